@@ -126,6 +126,9 @@ func checkStanding(s *wire.Standing, before basis) *Absence {
 	if n := len(s.GetTip().GetPast()); n > lineage.MaxPast {
 		return violation(client.ViolationStanding, "its history names %d earlier runs", n)
 	}
+	if n := len(s.GetTip().GetLosses()); n > lineage.MaxLosses {
+		return violation(client.ViolationStanding, "its history names %d losses", n)
+	}
 	for producer, batch := range s.GetProgress() {
 		if len(producer) > roster.MaxProducerBytes || item.CheckKey([]byte(producer)) != nil || batch == 0 || batch > math.MaxInt64 {
 			return violation(client.ViolationStanding, "there can be no batch %d of a producer %.40q", batch, producer)

@@ -103,7 +103,7 @@ var defects = []defect{
 	{"a debt has the branch's generation", "fleet/session.go", "roster.Mark{Generation: mark.Generation,", "roster.Mark{Generation: got.Generation,"},
 	{"a refused debt counts as told", "fleet/session.go", "debt != nil && reply.Refusal == nil", "debt != nil"},
 	{"a second debt is not told", "fleet/session.go", "s.told.Generation < debt.Generation || !s.told.Covers(debt)", "s.told.Generation < debt.Generation || len(s.told.Progress) == 0"},
-	{"a debt is told for ever", "fleet/session.go", "\t\ts.debt = nil\n", ""},
+	{"a debt is told for ever", "fleet/session.go", "\ts.debt = nil\n", ""},
 	{"the hello is not held against the mark", "fleet/session.go", "\tb.add(s)\n\ts.observe(reply, before)", "\tb.add(s)\n\ts.observe(reply, basis{at: before.at})"},
 	{"a question claims a newer seq than its basis", "fleet/member.go", "KnownSeq: c.before.seq,", "KnownSeq: c.before.seq + 1,"},
 	{"a poll claims a newer seq than its basis", "fleet/session.go", "request.KnownGeneration = before.seq,", "request.KnownGeneration = before.seq+1,"},

@@ -224,16 +224,21 @@ func (s *session) poll(ctx context.Context, priority link.Priority) (moved bool,
 	s.branch.mu.Lock()
 	defer s.branch.mu.Unlock()
 	if debt != nil && reply.Refusal == nil {
-		s.told = s.told.Merge(roster.Mark{Generation: debt.Generation, Progress: debt.Progress})
-		s.toldTips = debt.Tips
-		// Any debt that arose meanwhile is found again by the next poll.
-		s.debt = nil
+		s.confirm(debt)
 	}
 	s.observe(reply, before)
 	if reply.Refusal != nil {
 		return false, errors.New(printable(reply.Refusal.Detail))
 	}
 	return s.seq > before.seq, nil
+}
+
+// confirm notes that the branch has recorded a debt. The caller holds the branch's mu.
+func (s *session) confirm(debt *wire.Debt) {
+	s.told = s.told.Merge(roster.Mark{Generation: debt.Generation, Progress: debt.Progress})
+	s.toldTips = debt.Tips
+	// Any debt that arose meanwhile is found again by the next poll.
+	s.debt = nil
 }
 
 // exchange sends one of the session's own requests. The reply has a snapshot.
@@ -292,7 +297,7 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	got := before.complete(standing)
 	got.Seen = time.Now().Unix()
 	lacking := got.Lacks(before.mark)
-	tip := before.completeTip(reply)
+	tip := before.completeTip(reply, got.Progress)
 	var unheld []lineage.Tip
 	unheld, got.Tips = before.holdTips(got.TipsToHold(before.mark), tip, standing.GetHeld())
 	behind := len(unheld) > 0 || len(lacking) > 0 || standing.GetBehind()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -26,21 +27,22 @@ func (b basis) tipsToAsk() (tips []*wire.Tip) {
 	return tips
 }
 
-// completeTip returns a reply's tip, with what it leaves out because the request knew it.
-func (b basis) completeTip(reply *wire.Reply) lineage.Tip {
+// completeTip returns a reply's tip, with what it leaves out because the request knew it. The progress is the reply's, complete.
+func (b basis) completeTip(reply *wire.Reply, progress roster.Progress) lineage.Tip {
 	t := reply.Standing.GetTip().Lineage()
 	t.Seq = reply.Snapshot.Seq
-	// The border has bounded the progress, and so the claims that go with it.
-	maps.DeleteFunc(t.Claims, func(producer string, c lineage.Claim) bool {
-		return c.Batch == 0 || c.Batch != reply.Standing.Progress[producer]
-	})
 	if t.Run == 0 {
 		t.Run, t.Past = b.tip.Run, b.tip.Past
+	}
+	if len(t.Losses) == 0 {
+		t.Losses = b.tip.Losses
 	}
 	if moved := t.Claims; len(b.tip.Claims) > 0 {
 		t.Claims = maps.Clone(b.tip.Claims)
 		maps.Copy(t.Claims, moved)
 	}
+	// The border has bounded the progress, and so the claims that go with it.
+	maps.DeleteFunc(t.Claims, func(producer string, c lineage.Claim) bool { return c.Batch == 0 || c.Batch != progress[producer] })
 	return t
 }
 
