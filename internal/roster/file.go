@@ -188,8 +188,9 @@ func (s *fileStore) Update(_ context.Context, keys []string, change func(string,
 		if err != nil {
 			return err
 		}
-		changed = changed || !bytes.Equal(value, records[key])
-		records[key] = value
+		if !bytes.Equal(value, records[key]) {
+			records[key], changed = value, true
+		}
 	}
 	if !changed {
 		return nil

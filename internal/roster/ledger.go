@@ -72,6 +72,11 @@ func NewLedger(store Store, log *slog.Logger) *Ledger {
 
 // Load catches up with the store. If there is a copy, it gives each of the two what only the other has.
 func (l *Ledger) Load(ctx context.Context) error {
+	if l.own != l.shared {
+		if err := l.checkFirstMerge(ctx); err != nil {
+			return err
+		}
+	}
 	// The copy comes first, or a roster from the other store would replace its own unseen.
 	for _, s := range slices.Backward(l.sinks) {
 		if err := l.load(ctx, s.store); err != nil {
@@ -81,6 +86,8 @@ func (l *Ledger) Load(ctx context.Context) error {
 	if l.own != l.shared {
 		l.mend()
 		l.flush(ctx)
+		// If this fails, the next start only checks again.
+		_ = l.own.store.Update(ctx, []string{mergedKey}, func(string, []byte) ([]byte, error) { return []byte("1"), nil })
 	}
 	return nil
 }
@@ -206,10 +213,7 @@ func (l *Ledger) absorb(key string, value []byte, isNews bool) (changed bool, er
 		l.roster, l.stamp.Roster, other = roster, other.Roster, Stamp{Version: before.Version, Roster: before.Roster}
 	}
 	l.restamp()
-	// Of two rosters that were changed apart, one stands. The other was confirmed too, so a person must decide.
-	if other.Version > 1 {
-		l.witness(other, "a store of the fleet")
-	}
+	l.noteRivals(other)
 	switch {
 	case l.own == l.shared:
 	case l.stamp.Revocations != before.Revocations:

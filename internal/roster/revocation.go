@@ -21,12 +21,14 @@ func (l *Ledger) revocationKey() func(serial string) string {
 	for _, r := range l.all.Revocations {
 		size += 128 + 2*len(r.Serial) + len(`\u0000`)*(len(r.Branch)+len(r.Reason))
 		if size > oneRecordBytes {
-			return func(serial string) string {
-				return fmt.Sprintf("%s/%02d", revocationsKey, crc32.ChecksumIEEE([]byte(serial))%markShards)
-			}
+			return func(serial string) string { return revocationShard(crc32.ChecksumIEEE([]byte(serial))) }
 		}
 	}
 	return func(string) string { return revocationsKey }
+}
+
+func revocationShard(hash uint32) string {
+	return fmt.Sprintf("%s/%02d", revocationsKey, hash%markShards)
 }
 
 // Revoke bars a certificate, and returns the revocation in force: the first, if there were several.

@@ -218,7 +218,7 @@ func (l *Ledger) recordsOf(keys ...string) map[string]*record {
 		records[key] = r
 		switch {
 		case key == rosterKey:
-			r.Roster, r.Files = l.all.Roster, maps.Clone(l.all.Files)
+			r.Roster, r.Files, r.Rivals = l.all.Roster, maps.Clone(l.all.Files), maps.Clone(l.all.Rivals)
 		case key == hintsKey:
 			r.Hints = maps.Clone(l.all.Hints)
 		case strings.HasPrefix(key, revocationsKey):

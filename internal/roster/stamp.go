@@ -74,13 +74,24 @@ func (l *Ledger) restamp() {
 
 // covers reports whether the ledger has all that a stamp names, or has written it off. The caller holds mu.
 func (l *Ledger) covers(s Stamp) bool {
-	return l.isWrittenOff(s) || l.hasRoster(s) && l.hasRevocations(s)
+	return l.all.Roster.writesOff(s.Version) || l.hasRoster(s) && l.hasRevocations(s)
 }
 
-// isWrittenOff reports whether a stamp is from before the oldest version that the roster recognises.
-func (l *Ledger) isWrittenOff(s Stamp) bool {
-	r := l.all.Roster
-	return r != nil && s.Version < r.Version-int64(len(r.Earlier))
+// writesOff reports whether a version is from before the oldest that the roster recognises.
+func (s *storedRoster) writesOff(version int64) bool {
+	return s != nil && version < s.Version-int64(len(s.Earlier))
+}
+
+// noteRivals is given the roster that has just given way in a merge, if any. One that was changed apart from the roster that stands
+// was confirmed too, so a person must decide. It is stored as a rival, since the merge leaves no other trace of it. The caller holds mu.
+func (l *Ledger) noteRivals(beaten Stamp) {
+	if beaten.Version > max(1, l.all.Rivals[beaten.Roster]) && !l.covers(beaten) {
+		l.all.merge(record{Rivals: map[uint64]int64{beaten.Roster: beaten.Version}})
+		l.touch(rosterKey)
+	}
+	for id, version := range l.all.Rivals {
+		l.witness(Stamp{Version: version, Roster: id}, "a store of the fleet")
+	}
 }
 
 // hasRoster reports whether the roster has been the stamp's, at that version or since.
