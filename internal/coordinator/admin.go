@@ -46,6 +46,7 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "the roster is not valid: %v", err)
 	}
+	n.awaitWitnesses(r.Context())
 	change, err := n.ledger.SetRoster(r.Context(), next, edit)
 	switch {
 	case errors.Is(err, roster.ErrOutdated):

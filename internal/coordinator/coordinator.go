@@ -88,9 +88,12 @@ type Node struct {
 	loaded chan struct{}
 	// held counts the questions that are waiting for the node to be ready.
 	held atomic.Int64
-	// enforcing guards enforced, which is the ledger's channel of news as of the last enforceNews.
+	// enforcing guards enforced, which has the rules as of the last enforceNews.
 	enforcing sync.Mutex
-	enforced  <-chan struct{}
+	enforced  roster.Rules
+	// reading lets one readSince run at a time, and lastRead is when the last that succeeded began.
+	reading  chan struct{}
+	lastRead atomic.Pointer[time.Time]
 	// accepting lets one saveAccepted run at a time.
 	accepting sync.Mutex
 }
@@ -112,7 +115,7 @@ func Open(config Config) (_ *Node, err error) {
 	config.Hour = cmp.Or(config.Hour, time.Hour)
 	config.StandingEvery = cmp.Or(config.StandingEvery, DefaultStandingEvery)
 	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
-	n := &Node{config: config, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), loaded: make(chan struct{})}
+	n := &Node{config: config, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), loaded: make(chan struct{}), reading: make(chan struct{}, 1)}
 	defer func() {
 		if err != nil {
 			n.close()
@@ -145,7 +148,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
-		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.desk.Answer, Share: config.LinkShare,
+		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.answerApplication, Share: config.LinkShare,
 		PortPackets: config.PortPackets, PortKbps: config.PortKbps,
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
@@ -270,6 +273,9 @@ func (n *Node) catchUp(ctx context.Context) error {
 		case err == nil:
 			n.caughtUp.Store(true)
 			return nil
+		case errors.Is(err, roster.ErrChangedApart):
+			return fmt.Errorf("%w. To keep etcd's, move %s away. To keep its own, start without --etcd, take a copy with 'treetop roster', "+
+				"store that at a coordinator that has etcd, and start again", err, filepath.Join(n.config.Dir, roster.BoltFile))
 		case n.shared == nil:
 			return err
 		}

@@ -5,6 +5,7 @@ package coordinator
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,10 +24,8 @@ import (
 const (
 	// A branch may show a change a moment before etcd does, so an outdated coordinator waits for catchUpPatience before it refuses.
 	catchUpPatience = 2 * time.Second
-	// A change that another coordinator confirmed before a question arrived is shown by that question's first replies, or by a poll.
-	// So a question starts again if such news comes within newsWithin. Later news is of a later change.
-	// That time is counted in ticks, so that a pause of this process does not use it up.
-	newsWithin, newsTick = 6 * time.Second, 250 * time.Millisecond
+	// A question that has taken rereadAfter has the store read, so that no later change makes it start again.
+	rereadAfter = time.Second
 )
 
 // awaitCurrent returns a problem if the ledger is outdated, and stays so for patience.
@@ -56,43 +55,82 @@ func (n *Node) current(handler httpapi.Handler) httpapi.Handler {
 	})
 }
 
-// enforceNews puts in force what other coordinators have changed, and returns the channel of the next news.
+// enforceNews puts the ledger's rules in force, also for the answers that were kept, and returns the channel of the next news.
 func (n *Node) enforceNews() <-chan struct{} {
 	n.enforcing.Lock()
 	defer n.enforcing.Unlock()
-	if news := n.ledger.News(); news != n.enforced {
+	news := n.ledger.News()
+	if rules := n.ledger.Rules(n.config.Identity.Authority()); rules != n.enforced {
 		n.fleet.Enforce()
-		n.enforced = news
+		n.engine.Outdate()
+		n.enforced = rules
 	}
-	return n.enforced
+	return news
+}
+
+// hasReadSince reports whether the ledger has read the roster and revocations as they were stored at some time after t.
+func (n *Node) hasReadSince(t time.Time) bool {
+	last := n.lastRead.Load()
+	return last != nil && last.After(t)
+}
+
+// readSince tries to make hasReadSince true. Questions that call it together share one read.
+func (n *Node) readSince(ctx context.Context, t time.Time) bool {
+	select {
+	case n.reading <- struct{}{}:
+		defer func() { <-n.reading }()
+	case <-ctx.Done():
+		return false
+	}
+	if began := time.Now(); !n.hasReadSince(t) && n.ledger.Reread(ctx) == nil {
+		n.lastRead.Store(&began)
+	}
+	return n.hasReadSince(t)
+}
+
+// isOvertaken waits until ctx ends, or until it is clear that a question must start again because of a change that may have been
+// confirmed before it arrived. Any news may be of such a change until the question is upToDate: the store has been read since it arrived.
+func (n *Node) isOvertaken(ctx context.Context, arrived time.Time, upToDate bool, news <-chan struct{}) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			return !upToDate && n.ledger.News() != news
+		case <-time.After(rereadAfter):
+			upToDate = upToDate || n.readSince(ctx, arrived) && n.ledger.News() == news
+		case <-news:
+			if !upToDate {
+				return true
+			}
+			// If the store lacks what a branch has shown, reading it has proved nothing.
+			news = n.ledger.News()
+			if n.ledger.Outdated() != nil && n.readSince(ctx, time.Now()) && n.ledger.Outdated() != nil {
+				return true
+			}
+		}
+	}
 }
 
 // vouched returns what ask answers under a roster and revocations that are current, once the marks that it raised are saved.
 func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (none A, _ error) {
-	for ticks := newsWithin / newsTick; ; q.Admitted = true {
+	arrived, wait := time.Now(), q.Wait
+	for again := false; ; again = true {
 		if err := n.awaitCurrent(ctx, catchUpPatience); err != nil {
 			return none, err
 		}
+		upToDate := n.hasReadSince(arrived)
 		news := n.enforceNews()
 		if n.ledger.Outdated() != nil {
 			continue
 		}
+		q.Admitted = q.Admitted || again
+		if again && wait > 0 {
+			q.Wait = max(wait-time.Since(arrived), time.Millisecond)
+		}
 		attempt, cancel := context.WithCancel(ctx)
-		overtaken := make(chan bool)
+		overtaken := make(chan bool, 1)
 		go func() {
-			for ticks > 0 && attempt.Err() == nil && n.ledger.News() == news {
-				select {
-				case <-news:
-				case <-attempt.Done():
-				case <-time.After(newsTick):
-				}
-				ticks--
-			}
-			again := ticks > 0 && n.ledger.News() != news
-			if again {
-				cancel()
-			}
-			overtaken <- again
+			overtaken <- n.isOvertaken(attempt, arrived, upToDate, news)
+			cancel()
 		}()
 		answer, err := ask(attempt, new(q))
 		cancel()
@@ -115,6 +153,24 @@ func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(
 func (n *Node) publish(ctx context.Context) {
 	n.fleet.Enforce()
 	n.fleet.Publish(ctx)
+}
+
+// answerApplication has the branches witness the revocation that a join may make, before the join is confirmed.
+func (n *Node) answerApplication(ctx context.Context, from string, chain []*x509.Certificate, body []byte) (reply []byte, granted bool) {
+	before, _ := n.ledger.Stamp()
+	reply, granted = n.desk.Answer(ctx, from, chain, body)
+	if after, _ := n.ledger.Stamp(); granted && after != before {
+		n.publish(ctx)
+	}
+	return reply, granted
+}
+
+// awaitWitnesses gives the branches time to show a later roster, if etcd has only the one from a file. Another
+// coordinator may yet bring that later roster, and an edit that was confirmed meanwhile could not be merged with it.
+func (n *Node) awaitWitnesses(ctx context.Context) {
+	if n.shared != nil && n.ledger.Roster().Version == 1 {
+		_ = n.awaitReady(ctx, questionPatience)
+	}
 }
 
 func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {

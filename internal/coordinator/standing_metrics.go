@@ -65,6 +65,9 @@ func (n *Node) collectStanding(s *standingQuestion, metrics chan<- prometheus.Me
 	}
 	state := s.state.Load()
 	a := state.answer
+	if n.ledger.Outdated() != nil {
+		a = nil
+	}
 	gauge(upDesc, oneIf(a != nil && state.failure == nil))
 	if a == nil {
 		return

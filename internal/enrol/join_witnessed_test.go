@@ -1,0 +1,56 @@
+package enrol_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+)
+
+// newLoneBed has one coordinator without etcd, and leeds, which is up. truro is on the roster too.
+func newLoneBed(t *testing.T) (*bed, *node) {
+	t.Parallel()
+	b := &bed{T: t, dir: t.TempDir(), binary: launchtest.Binary(t)}
+	b.run("pki init --dir pki")
+	b.check(os.WriteFile(b.path("roster.csv"), []byte("name,kbps\nleeds,100000\ntruro,100000\n"), 0o600))
+	b.copy("hq.pem", "pki/coordinator.pem")
+	hq := b.coordinator("hq", "")
+	api := must(client.New(client.Config{Servers: []string{"http://" + hq.addr}}))
+	t.Cleanup(api.Close)
+	b.hq, b.api = []*node{hq}, []*client.Client{api}
+	b.eventually(func() error { _, err := api.Invitations(t.Context()); return err })
+	b.join("leeds")
+	b.branch("leeds")
+	b.awaitState(hq, "leeds", client.StateUp)
+	b.eventually(func() error { _, err := os.Stat(b.path("leeds/stamp")); return err })
+	return b, hq
+}
+
+func TestTheRevocationThatAJoinMakesIsWitnessedBeforeTheJoinEnds(t *testing.T) {
+	b, _ := newLoneBed(t)
+	b.join("truro")
+	before := b.read("leeds/stamp")
+	b.run(b.invite("truro") + " --identity replacement.pem")
+	if b.read("leeds/stamp") == before {
+		t.Error("truro's first identity is revoked, but only the coordinator's disk knows")
+	}
+}
+
+func TestAUsedInvitationStaysUsedWhenALoneCoordinatorsDiskGoesBack(t *testing.T) {
+	if knownbug.Open(t, 101) {
+		return
+	}
+	b, hq := newLoneBed(t)
+	join := b.invite("truro")
+	backup := b.read("hq/fleet.db")
+	b.run(join + " --identity truro.pem")
+	hq.kill()
+	b.check(os.WriteFile(b.path("hq/fleet.db"), []byte(backup), 0o600))
+	hq.start()
+	b.awaitState(hq, "leeds", client.StateUp)
+	if b.try(join+" --identity thief.pem --timeout 5s") == nil {
+		t.Error("a second machine has joined with one invitation")
+	}
+}
