@@ -165,10 +165,10 @@ func (n *Node) answerApplication(ctx context.Context, from string, chain []*x509
 	return reply, granted
 }
 
-// awaitWitnesses gives the branches time to show a later roster, if etcd has only the one from a file. Another
-// coordinator may yet bring that later roster, and an edit that was confirmed meanwhile could not be merged with it.
+// awaitWitnesses gives the branches time after a start to show a later roster than etcd has. Another coordinator
+// may yet bring that roster, and an edit that was confirmed meanwhile could not be merged with it.
 func (n *Node) awaitWitnesses(ctx context.Context) {
-	if n.shared != nil && n.ledger.Roster().Version == 1 {
+	if n.shared != nil {
 		_ = n.awaitReady(ctx, questionPatience)
 	}
 }
