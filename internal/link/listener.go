@@ -51,6 +51,7 @@ type Listener struct {
 	fleet      *protocol.Fleet
 	// dropped is the socket's count, as last seen.
 	dropped atomic.Int64
+	serial  atomic.Uint64
 
 	admitted chan *Conn
 	ctx      context.Context // ends when the listener closes
@@ -92,7 +93,9 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 	l.registerMetrics()
 	l.handshakes = newHandshakeLimit(config.Registerer)
 	l.transport.VerifySourceAddress, l.transport.ConnContext = l.handshakes.needsProof, l.handshakes.begin
-	l.quic, err = l.transport.Listen(tls, withApplicationStream(quicConfig()))
+	metered := withApplicationStream(quicConfig())
+	metered.Tracer = meterOf
+	l.quic, err = l.transport.Listen(tls, metered)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +115,7 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 }
 
 func (l *Listener) admit(q *quic.Conn) {
+	guard(q)
 	if q.ConnectionState().TLS.NegotiatedProtocol == applicationProtocol {
 		l.answerApplication(q)
 		return

@@ -78,6 +78,8 @@ type outgoing struct {
 	// queuedAt is when the message was made, leftAt when new data last left, and arrived whether any piece is known to have arrived.
 	queuedAt, leftAt time.Duration
 	arrived          bool
+	// servedAt is when any of its packets last left or, if it is Exempt, any of its call's.
+	servedAt time.Duration
 }
 
 func newOutgoing(h header, body []byte, loss float64) *outgoing {
@@ -94,13 +96,15 @@ func (m *outgoing) quota() int {
 	switch priority := m.flags.priority(); {
 	case priority == Background:
 		return backgroundQuota
-	case m.paged:
+	case m.paged, priority == Exempt:
 		return pageQuota
 	case priority != Urgent || m.size > 4*maxShard:
 		return ordinaryQuota
 	}
 	return briefQuota
 }
+
+func (m *outgoing) stillSince() time.Duration { return max(m.queuedAt, m.servedAt) }
 
 // wire returns about how long each of its packets is.
 func (m *outgoing) wire() int { return m.shard + usualOverhead }

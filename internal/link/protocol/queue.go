@@ -8,6 +8,9 @@ import (
 
 // This file decides which of an End's messages sends the next packet.
 
+// A message is starved once it has sent nothing for starvedAfter.
+const starvedAfter, briefRun = 3 * time.Second, 4 * maxWire
+
 // send queues a message.
 func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoing {
 	m := newOutgoing(h, body, e.path.loss())
@@ -25,8 +28,8 @@ func (e *End) enqueue(m *outgoing) {
 	}
 }
 
-// choose returns the message whose turn it is and now, or else when the share will allow one.
-func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
+// choose returns the message whose turn it is and now, or else when the share will allow one. It also says whether the turn is one of a starved message.
+func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved bool) {
 	e.queue = slices.DeleteFunc(e.queue, func(m *outgoing) bool {
 		if m.pending() && m.dataSent() && !e.affordsParity(now, m) {
 			m.next = m.shards() + m.parity
@@ -34,19 +37,61 @@ func (e *End) choose(now time.Duration) (winner *outgoing, at time.Duration) {
 		return !m.pending()
 	})
 	if len(e.queue) == 0 || e.windowIsFull() {
-		return nil, Never
+		return nil, Never, false
 	}
 	// While the first message waits for room in the share, the others wait too. Only an Exempt one needs no room.
-	winner = slices.MinFunc(e.queue, e.compare)
-	_, at = e.account.room(now, quotas[winner.quota()])
-	at = min(at, e.lastPiece+airtime(winner.wire(), leastPart*e.refill()))
-	if at <= now || winner.flags.priority() == Exempt {
-		return winner, now
+	first := slices.MinFunc(e.queue, e.compare)
+	firstAt := e.roomAt(now, first, first.quota())
+	oldest, oldestAt := e.starved(now, first)
+	switch {
+	case oldestAt <= now && (oldest != first || firstAt > now):
+		return oldest, now, true
+	case firstAt <= now:
+		return first, now, false
 	}
-	if i := slices.IndexFunc(e.queue, func(m *outgoing) bool { return m.flags.priority() == Exempt }); i >= 0 {
-		return e.queue[i], now
+	for _, other := range e.queue {
+		if other.flags.priority() == Exempt && (m == nil || e.compare(other, m) < 0) {
+			m = other
+		}
 	}
-	return nil, at
+	if m != nil {
+		return m, now, false
+	}
+	return nil, min(firstAt, oldestAt), false
+}
+
+// roomAt returns when a quota has room for a message's next packet.
+func (e *End) roomAt(now time.Duration, m *outgoing, kind int) time.Duration {
+	q := quotas[kind]
+	_, at := e.account.room(now, q)
+	if kind == briefQuota {
+		_, slowly := e.account.room(now, quota{q.limit, quotas[ordinaryQuota].keep})
+		_, sparing := e.account.room(now, quota{q.limit - min(e.part*dialReserve/e.allowance(e.way.rate), q.keep), q.keep})
+		at = min(slowly, sparing)
+	}
+	return min(at, e.lastPiece+airtime(m.wire(), leastPart*e.refill()))
+}
+
+// starved returns the message that has stood still for longest, and when it may pass all others for one packet.
+// Such packets take at most leastPart of the share, and without them more urgent messages could hold one up for ever.
+// They pass a brief message, or use its reserve, only after briefRun bytes of nothing else.
+func (e *End) starved(now time.Duration, first *outgoing) (oldest *outgoing, at time.Duration) {
+	for _, m := range e.queue {
+		if !m.dataSent() && m.flags.priority() != Exempt && (oldest == nil || m.stillSince() < oldest.stillSince()) {
+			oldest = m
+		}
+	}
+	if oldest == nil || first.quota() == briefQuota && e.briefBytes < briefRun {
+		return nil, Never
+	}
+	at = max(oldest.stillSince()+starvedAfter, e.lastStarved+airtime(oldest.wire(), leastPart*e.refill()))
+	switch {
+	case at > now:
+		return oldest, at
+	case e.briefBytes < briefRun:
+		return oldest, e.roomAt(now, oldest, ordinaryQuota)
+	}
+	return oldest, e.roomAt(now, oldest, briefQuota)
 }
 
 // compare orders messages by quota, and then by turn.
@@ -58,6 +103,8 @@ func (e *End) compare(a, b *outgoing) int {
 // had the share to itself. So a short message passes a long one that came a little earlier, but cannot starve it.
 func (e *End) turn(m *outgoing) time.Duration {
 	switch {
+	case m.flags.priority() == Exempt:
+		return m.stillSince() // a packet for each call in turn, since nothing limits how much they ask for
 	case m.paged:
 		return -time.Duration(bit(len(m.repairs) > 0)) // pages go in order, after repairs
 	case m.dataSent():
@@ -81,7 +128,7 @@ func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
 	return m.flags.priority() == Exempt || e.credit(now, pageQuota) > 0 || m.quota() == briefQuota && e.parityUntil < now+parityBurst
 }
 
-func (e *End) sendPiece(now time.Duration, m *outgoing) {
+func (e *End) sendPiece(now time.Duration, m *outgoing, starved bool) {
 	if m.dataSent() && e.credit(now, pageQuota) == 0 {
 		e.parityUntil = max(e.parityUntil, now) + airtime(m.wire(), parityPart*e.refill())
 	}
@@ -90,6 +137,22 @@ func (e *End) sendPiece(now time.Duration, m *outgoing) {
 	// A call's silence counts from leftAt. Repairs to an end that does not answer must not keep putting that off.
 	if !m.dataSent() && (e.probes == 0 || len(m.repairs) == 0) {
 		m.leftAt = now
+	}
+	switch {
+	case starved:
+		e.lastStarved, e.briefBytes = now, 0
+	case m.quota() == briefQuota:
+		e.briefBytes += m.wire()
+	case m.flags.priority() != Exempt:
+		e.briefBytes = 0
+	}
+	m.servedAt = now
+	if m.flags.priority() == Exempt {
+		for _, other := range e.queue {
+			if other.call == m.call {
+				other.servedAt = now
+			}
+		}
 	}
 	p := m.take()
 	e.lastPiece = now

@@ -21,6 +21,8 @@ type Site struct {
 	up way
 	// down is the ledger of the way down.
 	down ledger
+	// began is when the first connection was admitted.
+	began time.Duration
 	// The branch's dials have sent so many bytes that no connection has paid for.
 	dialled int
 	// handshakes counts those that have been paid for.
@@ -57,6 +59,8 @@ type Server struct {
 	// lastShown is when a status last left. lastStatus is of one that listed some call, or Never.
 	lastShown, lastStatus time.Duration
 	challenged            *response
+	// The owner sets Detoured once it has passed on a packet from an address that the branch did not dial.
+	Detoured bool
 }
 
 // A Job is a call as the branch sees it.
@@ -156,8 +160,9 @@ func (s *Server) gather(now time.Duration, p piece) error {
 func (s *Server) obey(now time.Duration, b beat) {
 	site := s.site
 	if site.up.roster == 0 {
-		site.up = newWay(now, b.roster)
+		site.up, site.began = newWay(now, b.roster), now
 		site.up.planFirstTest(now, now+b.testAfter, b.usual)
+		site.up.books = b.before != nil && !site.up.tested
 	} else if b.roster != s.roster && b.roster != site.up.roster {
 		// Coordinators may disagree for a while, so only one whose figure has changed is obeyed.
 		site.up.changeRoster(now, b.roster, now+b.testAfter)
@@ -165,8 +170,11 @@ func (s *Server) obey(now time.Duration, b beat) {
 	s.share, s.peerRate, s.congested = b.share, site.up.usual, b.congested
 	if !s.Admitted() {
 		s.way, site.up.ends = &site.up, append(site.up.ends, &s.End)
-		site.up.ledger.inherit(now, b.before.received, s.allowance(site.up.rate))
-		site.down.inherit(now, b.before.sent, s.allowance(site.up.rate))
+		if b.before != nil {
+			seen := int((now - site.began) / time.Second)
+			site.up.ledger.inherit(now, b.before.received, seen)
+			site.down.inherit(now, b.before.sent, seen)
+		}
 		s.handshakesBefore, s.part = site.handshakes, 0
 		s.takePart(now)
 	}
@@ -194,6 +202,7 @@ func (s *Server) tick(now time.Duration) time.Duration {
 	}
 	site := s.site
 	s.takePart(now)
+	s.account.booked, s.account.bookedAt = retestRoom*float64(bit(site.up.books)), site.up.longTestAt
 	if site.dialled > 0 {
 		site.up.charge(now, site.dialled)
 		site.handshakes, site.dialled = site.handshakes+site.dialled, 0
@@ -210,7 +219,7 @@ func (s *Server) report() report {
 	const step = 2 << 10
 	return report{
 		rate: up.rate, usual: float64(bit(up.tested)) * up.usual, part: s.part, due: s.due,
-		handshakes: (s.site.handshakes - s.handshakesBefore) / step * step,
+		handshakes: (s.site.handshakes - s.handshakesBefore) / step * step, detoured: s.Detoured,
 	}
 }
 
