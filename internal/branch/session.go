@@ -13,6 +13,7 @@ import (
 
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/store"
@@ -34,6 +35,8 @@ type session struct {
 	// counters is how many the coordinator has. That differs from the branch while some are being added.
 	counters atomic.Int64
 	feeds    feedTeller
+	// epoch is the one that the hello's reply named.
+	epoch atomic.Uint64
 }
 
 func (n *Node) newSession() link.Handler {
@@ -56,11 +59,14 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 		return fmt.Errorf("the request is malformed: %w", err)
 	}
 	s.node.clockOffset.Store(int64(s.node.config.Now().Sub(time.UnixMilli(request.SentAtMillis))))
-	r := &replier{node: s.node, feeds: &s.feeds, request: request, transmit: send}
+	r := &replier{node: s.node, feeds: &s.feeds, request: request, transmit: send, epoch: s.epoch.Load()}
 	r.heard, r.clocks = s.node.hearTime(request)
 	var err error
 	if reads := request.GetReads(); reads != nil {
-		err = s.serveReads(r, reads)
+		if err := s.node.shippers.wait(ctx); err != nil {
+			return err
+		}
+		err = s.serveReads(ctx, r, reads)
 	} else {
 		err = s.serveFresh(r, request)
 	}
@@ -103,7 +109,7 @@ func (n *Node) hearTime(request *wire.Request) (store.Heard, *wire.Clocks) {
 }
 
 // serveReads serves one round of each of some questions, all from one snapshot.
-func (s *session) serveReads(r *replier, reads *wire.Reads) error {
+func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads) error {
 	if n := len(reads.Reads); n == 0 || n > wire.MaxReads || n > 1 && (!reads.Take || slices.ContainsFunc(reads.Reads, isPaged)) {
 		return fmt.Errorf("it cannot serve these %d reads together", n)
 	}
@@ -123,15 +129,15 @@ func (s *session) serveReads(r *replier, reads *wire.Reads) error {
 	reply := &wire.Reply{}
 	for i, read := range reads.Reads {
 		s.node.reads.WithLabelValues(roundLabels[min(int(pins[i].rounds.Add(1)), len(roundLabels))-1]).Inc()
-		err := s.read(pins[i], read, func(part *wire.Part) error {
+		err := s.read(ctx, pins[i], read, func(part *wire.Part) error {
 			if part.Tell.More {
 				return r.send(&wire.Reply{Parts: []*wire.Part{part}})
 			}
 			reply.Parts = append(reply.Parts, part)
 			return nil
 		})
-		if r.broken {
-			return err
+		if r.broken || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
 		} else if err != nil {
 			reply.Parts = append(reply.Parts, &wire.Part{Refusal: s.node.refusal(err)})
 		}
@@ -145,7 +151,7 @@ func (s *session) serveReads(r *replier, reads *wire.Reads) error {
 func isPaged(read *wire.Read) bool { return read.Ask.GetPaged() }
 
 // read calls send with each page of the reply to one read.
-func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) error {
+func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*wire.Part) error) error {
 	selection := read.Selection.Item()
 	table, err := p.Select(selection)
 	if err != nil {
@@ -163,13 +169,21 @@ func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) err
 		defer t.Close()
 		tables, also = append(tables, t), append(also, t)
 	}
+	// Work for a call that has been cancelled would hold up the calls that are still wanted.
+	defer context.AfterFunc(ctx, func() {
+		for _, t := range tables {
+			t.Abandon()
+		}
+	})()
 	failure := func() (err error) {
 		for _, t := range tables {
 			err = cmp.Or(err, t.Err())
 		}
 		return err
 	}
+	roofs := roofsOf(p, read.Ask.GetRoofs())
 	tell := func(tell *wire.Tell) error {
+		tell.Roofs, roofs = roofs, nil
 		// A table that met damage gives zeros, and those must never leave the branch.
 		if err := failure(); err != nil {
 			return err
@@ -187,6 +201,22 @@ func (s *session) read(p *pin, read *wire.Read, send func(*wire.Part) error) err
 		return cmp.Or(failure(), err) // the table knows why a key could not be read
 	}
 	return nil
+}
+
+// roofsOf returns the level of the largest key in each of the first counters, or nil if one cannot be read. The read may not need that counter.
+func roofsOf(p *pin, counters uint32) (levels []byte) {
+	for counter := range int(min(counters, item.MaxCounters)) {
+		table, err := p.Select(item.Selection{Counter: counter})
+		if err != nil {
+			return nil
+		}
+		levels, err = append(levels, byte(report.RoofLevel(table))), table.Err()
+		table.Close()
+		if err != nil {
+			return nil
+		}
+	}
+	return levels
 }
 
 // serveFresh serves the requests that are answered from a snapshot of their own.
@@ -213,6 +243,7 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 		if shared := n.pinSets.share(s.pins, hello.Process); shared != s.pins {
 			s.pins = shared
 		}
+		s.epoch.Store(snap.Epoch())
 		r.snapshot.Epoch, reply.Hello = snap.Epoch(), n.hello
 	}
 	if err != nil {
@@ -246,6 +277,7 @@ type replier struct {
 	node     *Node
 	feeds    *feedTeller
 	request  *wire.Request
+	epoch    uint64
 	heard    store.Heard
 	clocks   *wire.Clocks
 	transmit func([]byte) error
@@ -262,6 +294,16 @@ func (r *replier) describe(snap snapshot) {
 		Coverage: wire.NewCoverage(snap.Coverage()),
 	}
 	r.standing.Stamp = r.node.witness.hear(r.request)
+	if r.epoch != 0 && snap.Epoch() != r.epoch {
+		r.snapshot.Epoch = snap.Epoch()
+	}
+	r.standing.Tip, r.standing.Losses = wire.NewTip(snap.Tip(r.request.KnownSeq)), snap.Losses()
+	r.standing.Tip.Seq = 0 // the snapshot has it
+	for i, t := range r.request.Tips[:min(len(r.request.Tips), lineage.MaxTips)] {
+		if snap.Holds(t.Lineage()) {
+			r.standing.Held |= 1 << i
+		}
+	}
 	if snap.accepted.Generation != r.request.KnownGeneration {
 		r.standing.Forgiven = snap.accepted.Forgiven
 	}
@@ -293,6 +335,15 @@ func (n *Node) troubles() uint32 {
 	}
 	if health.Unvouched() {
 		sum |= wire.Trouble_TROUBLE_UNVOUCHED
+	}
+	if health.Unconfirmed() {
+		sum |= wire.Trouble_TROUBLE_UNCONFIRMED
+	}
+	if health.AwaitsProducers() {
+		sum |= wire.Trouble_TROUBLE_UNHEARD
+	}
+	if health.BeyondReplay() {
+		sum |= wire.Trouble_TROUBLE_BEYOND_REPLAY
 	}
 	if n.certificateInDoubt() {
 		sum |= wire.Trouble_TROUBLE_CERTIFICATE

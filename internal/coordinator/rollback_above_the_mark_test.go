@@ -33,9 +33,6 @@ const emptyBatchAboveTheMark = "key\trequests\tbytes_saved\n"
 
 // Once p has shown that the disk is old, the branch knows as much as after a restore, when it waits for every producer.
 func TestADiskThatIsKnownToBeOldWaitsForItsOtherProducers(t *testing.T) {
-	if knownbug.Open(t, 20) {
-		return
-	}
 	c, b := lostAboveTheMark(newRig(t, 1, "b1"))
 	b.wantReply("POST", "/v1/updates?producer=p&batch=4", emptyBatchAboveTheMark, 409, `"expected_batch":2`)
 	c.want("", "incomplete b1:behind")
@@ -48,9 +45,6 @@ func TestADiskThatIsKnownToBeOldWaitsForItsOtherProducers(t *testing.T) {
 
 // A producer that has restarted sends again from the last batch whose receipt it had saved.
 func TestAGapAfterARepeatedBatchShowsALoss(t *testing.T) {
-	if knownbug.Open(t, 20) {
-		return
-	}
 	c, b := lostAboveTheMark(newRig(t, 1, "b1"))
 	b.wantReply("POST", "/v1/updates?producer=p&batch=1", "key\trequests\tbytes_saved\n/a\t1\t1\n", 200, `"duplicate":true`)
 	b.wantReply("POST", "/v1/updates?producer=p&batch=4", emptyBatchAboveTheMark, 409, `"expected_batch":2`)
@@ -60,9 +54,6 @@ func TestAGapAfterARepeatedBatchShowsALoss(t *testing.T) {
 }
 
 func TestMaxAgeDoesNotServeASnapshotThatHasSinceBeenFoundToLackBatches(t *testing.T) {
-	if knownbug.Open(t, 20) {
-		return
-	}
 	c, b := lostAboveTheMark(newRig(t, 1, "b1"))
 	c.top("max_age=1h&k=7&prefix=/") // nobody can know yet
 	b.wantReply("POST", "/v1/updates?producer=p&batch=4", emptyBatchAboveTheMark, 409, `"expected_batch":2`)
@@ -70,4 +61,27 @@ func TestMaxAgeDoesNotServeASnapshotThatHasSinceBeenFoundToLackBatches(t *testin
 	if answer := c.top("max_age=1h&k=7&prefix=/"); answer.Status == client.Exact {
 		t.Errorf("the coordinator lists b1 as behind, but says %q of a snapshot that was taken after the loss", summary(answer))
 	}
+}
+
+// No coordinator saw the lost batches, and no producer has called since.
+func TestADiskThatLostOnlyUnseenBatchesIsNotCounted(t *testing.T) {
+	if knownbug.Open(t, 20) {
+		return
+	}
+	c, _ := lostAboveTheMark(newRig(t, 1, "b1"))
+	if answer := c.top(""); answer.Status == client.Exact {
+		t.Errorf("/b=1001 was acknowledged, but the answer is %q", summary(answer))
+	}
+}
+
+// The coordinator never sees the branch behind.
+func TestMaxAgeDoesNotServeASnapshotWhoseLossWasReplayedBetweenTwoPolls(t *testing.T) {
+	c, b := lostAboveTheMark(newRig(t, 1, "b1"))
+	c.top("max_age=1h&k=7&prefix=/")
+	b.wantReply("POST", "/v1/updates?producer=p&batch=4", emptyBatchAboveTheMark, 409, `"expected_batch":2`)
+	b.send("p", 2, "/a", 10)
+	b.send("p", 3, "/a", 10)
+	b.send("q", 2, "/b", 1000)
+	c.want("by=requests", "exact /a=3 /b=2")
+	c.want("max_age=1h&k=7&prefix=/", "exact /b=1001 /a=21")
 }

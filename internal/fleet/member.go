@@ -40,6 +40,8 @@ type Status struct {
 	Epoch   uint64
 	// Generation is the first whose reports still hold. It rises when a loss is accepted.
 	Generation uint64
+	// Setbacks rises when a disk whose snapshots have been counted is found to be behind. Those may have lacked batches too.
+	Setbacks uint64
 	// LastContact is zero if no coordinator has heard from the branch.
 	LastContact time.Time
 	// Stats has the nominal figures of a branch that is down.
@@ -60,7 +62,7 @@ func (f *Fleet) Members() *Members {
 	return f.members
 }
 
-// Changes counts the changes to the roster, to the Absence or Epoch of any member, and the losses accepted here. The
+// Changes counts the changes to the roster, to the Absence, Epoch or Setbacks of any member, and the losses accepted here. The
 // members concerned are Changed by the time that the count rises. Silence and its end are counted within sweepEvery.
 func (f *Fleet) Changes() uint64 {
 	f.Members()
@@ -76,15 +78,15 @@ func (m *Member) Status() Status {
 	b.mu.Lock()
 	v := b.judge()
 	b.changed.Store(false)
-	absence := b.absence
+	absence, setbacks := b.absence, b.setbacks
 	b.mu.Unlock()
 	mark := b.fleet.ledger.Mark(b.name)
 	if v.usable {
-		return Status{Generation: mark.Since, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
+		return Status{Generation: mark.Since, Setbacks: setbacks, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
 	}
 	rate := float64(m.Kbps) * 1000 / 8
 	return Status{
-		Absence: absence, Generation: mark.Since, LastContact: v.lastContact(mark),
+		Absence: absence, Generation: mark.Since, Setbacks: setbacks, LastContact: v.lastContact(mark),
 		Stats: link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: b.fleet.config.Share},
 	}
 }
@@ -155,6 +157,7 @@ func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Repl
 	body := &wire.Request{KnownSeq: c.before.seq, KnownGeneration: c.before.accepted.Generation, Body: &wire.Request_Reads{Reads: reads}}
 	if reads.Take {
 		c.session.tellStamp(body)
+		body.Tips = c.before.tipsToAsk()
 	}
 	var err error
 	request.Body, err = proto.Marshal(b.fleet.tellTime(body, c.before.clock))
@@ -247,7 +250,7 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 	parts := make([]Part, len(reply.Parts))
 	for i, p := range reply.Parts {
 		page := c.next
-		page.Read, page.Tell = c.reads.Reads[i], p.Tell
+		page.Read, page.Tell, page.Ahead = c.reads.Reads[i], p.Tell, p.Ahead
 		page.Snapshot = report.Snapshot{Epoch: s.epoch, Seq: c.snapshot.Seq - p.Ahead, SinceSeq: p.SinceSeq, TakenAtMillis: c.snapshot.TakenAtMillis}
 		parts[i] = Part{Page: page}
 		if p.Refusal != nil {

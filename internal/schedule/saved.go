@@ -42,6 +42,8 @@ type File struct {
 type header struct {
 	// View is nil in the file of a counter's catalogue.
 	View *viewKey
+	// Roofs marks the file of a view's roofs, or without a View that of the branches' own.
+	Roofs bool
 	// Selection and Slides are those of a view.
 	Selection item.Selection
 	Slides    bool
@@ -55,14 +57,28 @@ type header struct {
 }
 
 func (h header) name() string {
-	if h.View == nil {
+	switch {
+	case h.View == nil && h.Roofs:
+		return "roofs"
+	case h.View == nil:
 		return fmt.Sprint("catalogue-", h.Counter)
+	case h.Roofs:
+		return h.View.name() + "-roofs"
 	}
 	return h.View.name()
 }
 
 func (key viewKey) name() string {
 	return fmt.Sprintf("%x", xxh3.HashString128(fmt.Sprintf("%#v", key)).Bytes())
+}
+
+// file returns one that starts with a header, to which it adds the branches' names.
+func (s *Scheduler) file(h header, write func(io.Writer) error) File {
+	for _, b := range s.branches[len(s.names):] {
+		s.names = append(s.names, b.Name)
+	}
+	h.Branches = s.names
+	return File{h.name(), func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }}
 }
 
 // Unsaved returns the files that are due. If the process is stopping, so is whatever has
@@ -72,14 +88,7 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 		files = append(files, File{Name: key.name()})
 	}
 	s.forgotten = nil
-	var names []string
-	add := func(h header, write func(io.Writer) error) {
-		for _, b := range s.branches[len(names):] {
-			names = append(names, b.Name)
-		}
-		h.Branches = names
-		files = append(files, File{h.name(), func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }})
-	}
+	add := func(h header, write func(io.Writer) error) { files = append(files, s.file(h, write)) }
 	views := maps.Values(s.all)
 	// A stop may be cut short, so the views that are worth most go first.
 	if stopping {
@@ -135,7 +144,10 @@ func (s *Scheduler) newerThanStanding(v *view) (reports []*report.Report) {
 }
 
 // Load takes back a file, which the caller has checked for damage. It is called before any other method.
+// The files may hold far more than the memory does, so the views give way after each one.
 func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
+	s.limitViews(now)
+	defer s.makeRoom(now, 0)
 	var h header
 	r := bytes.NewReader(data)
 	if err := gob.NewDecoder(r).Decode(&h); err != nil {
@@ -147,6 +159,9 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	numbers := make([]int, len(h.Branches))
 	for i, name := range h.Branches {
 		numbers[i] = s.branchNamed(name).number
+	}
+	if h.View == nil && h.Roofs {
+		return s.loadBranchRoofs(r, numbers)
 	}
 	if h.View == nil {
 		catalogue, err := plan.ReadCatalogue(r, s.config.Secret, numbers)
@@ -165,8 +180,17 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
+	// The view's own file has the guess, and comes first by its name.
+	if v := s.all[*h.View]; h.Roofs && v != nil {
+		v.takeRoofs(reports)
+		v.asked = later(v.asked, h.Asked)
+		v.measure()
+		return nil
+	}
 	v := s.view(*h.View)
-	v.selection, v.slides = h.Selection, h.Slides
+	v.selection, v.slides, v.roofed = h.Selection, h.Slides, v.roofed || h.Roofs
+	// Until upkeep has chosen its counters, the view of all keys must not give way for any of them.
+	v.standing = !s.config.NoUpkeep && v.key == viewKey{Keys: item.Selection{Counter: v.key.Keys.Counter}}
 	for number, r := range reports {
 		v.keep(number, r, 0)
 	}
@@ -193,15 +217,15 @@ type Hint struct {
 	Asked   int64
 }
 
-// mostHints is how many views a coordinator tells the others of.
-const mostHints = 256
+// mostHints is how many views a coordinator tells the others of. Hints are kept for an hour, so one with a long key is not worth its memory.
+const mostHints, mostHintBytes = 256, 4 << 10
 
 // ExchangeHints takes the hints that coordinators have shared, and returns those of this one that are new, by a name for each.
 func (s *Scheduler) ExchangeHints(now time.Time, theirs []Hint) map[string]Hint {
 	for _, h := range theirs {
 		asked := time.Unix(h.Asked, 0)
 		valid := h.View.Keys.Counter >= 0 && h.View.Keys.Counter < len(s.counters) && h.Also.Within(len(s.counters)) && h.K > 0 && h.K <= plan.MaxK && tierOf(h.K) == h.View.Tier
-		if !valid || now.Sub(asked) > viewLife || s.all[h.View] == nil && len(s.all) >= maxViews/2 {
+		if !valid || h.View.bytes() > mostHintBytes || now.Sub(asked) > viewLife || s.all[h.View] == nil && len(s.all) >= maxViews/2 {
 			continue
 		}
 		v := s.view(h.View)
@@ -219,7 +243,7 @@ func (s *Scheduler) ExchangeHints(now time.Time, theirs []Hint) map[string]Hint 
 		h := Hint{View: v.key, Also: v.also, K: v.k, Asks: 1 << math.Ilogb(float64(max(1, v.asks))), Asked: v.asked.Truncate(10 * time.Minute).Unix()}
 		// A hint names a window by its age, which for one that stands still is soon another's.
 		lasting := v.slides || v.key.Since.Unit != window.Step(s.hour())
-		if v.asks > 0 && lasting && v.guess.Covers(v.k) && (h.K != v.shared.K || h.Asks != v.shared.Asks || h.Asked != v.shared.Asked) {
+		if v.asks > 0 && lasting && v.key.bytes() <= mostHintBytes && v.guess.Covers(v.k) && (h.K != v.shared.K || h.Asks != v.shared.Asks || h.Asked != v.shared.Asked) {
 			ours[v.key.name()], v.shared = h, h
 		}
 	}

@@ -11,7 +11,7 @@
 // The files follow a question through:
 //
 //   - question.go gives it a job (job.go), or finds one that it can share.
-//   - queue.go admits the job and orders it among the others, by its cost (cost.go).
+//   - admission.go admits the job, and queue.go orders it among the others, by its cost (cost.go).
 //   - task.go has package plan lay out its next round, on a core of the caller's.
 //   - round.go starts that round if there is memory for it (memory.go). A round is one read
 //     for each of some branches. Reads travel in calls (calls.go), which leave as the port allows (port.go).
@@ -32,6 +32,7 @@ import (
 	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/report"
 )
 
 // Config sets up a Scheduler.
@@ -75,7 +76,8 @@ type Question struct {
 	Asker string
 	// Tag names the question in Underway.
 	Tag string
-	// Admitted means that it is too late to refuse it. The caller sets it for one that has already waited.
+	// Admitted means that it has already waited, so it is not refused for what it seems to cost. It still
+	// gets ErrBusy if there is no pin for it, or if its turn has not come by the last time at which it could start.
 	Admitted bool
 
 	arrived time.Time
@@ -115,6 +117,7 @@ type Scheduler struct {
 	queue
 	views
 	upkeep
+	roofs
 
 	lastPin uint64
 	// prices has the usual cost of each kind of question.
@@ -142,7 +145,9 @@ func New(config Config) *Scheduler {
 	s := &Scheduler{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), salts: rand.NewChaCha8(seed)}
 	s.numbers = map[string]int{}
 	s.all = map[viewKey]*view{}
+	s.served, s.unroofed = map[*view]map[int]*report.Report{}, map[string]bool{}
 	s.askers = map[string]*asker{}
+	s.claims = map[claimKey]*claim{}
 	s.prices = map[kind]price{}
 	s.counters = make([]counter, config.Counters)
 	for i := range s.counters {

@@ -1,0 +1,59 @@
+package lineage
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+)
+
+func tip(run, seq uint64, past ...Point) Tip { return Tip{Point: Point{run, seq}, Past: past} }
+
+func TestJoinDropsOnlyTheTipsThatAnotherIncludes(t *testing.T) {
+	reverted := tip(2, 5)
+	reverted.Digest = 7
+	for name, c := range map[string]struct {
+		a, b Tip
+		want []Point
+	}{
+		"one run":                       {tip(2, 5), tip(2, 9), []Point{{2, 9}}},
+		"a restart":                     {tip(2, 5), tip(3, 6, Point{2, 5}), []Point{{3, 6}}},
+		"an old disk that has gone on":  {tip(2, 5), tip(3, 9, Point{2, 4}), []Point{{3, 9}, {2, 5}}},
+		"one that has been replayed":    {tip(2, 5), tip(3, 9, Point{2, 4}).Holding(Point{2, 5}), []Point{{3, 9}}},
+		"a replay of less":              {tip(2, 6), tip(3, 9).Holding(Point{2, 5}), []Point{{3, 9}, {2, 6}}},
+		"two that hold each other":      {tip(2, 5).Holding(Point{3, 5}), tip(3, 5).Holding(Point{2, 5}), []Point{{2, 5}}},
+		"one that holds its descendant": {tip(2, 5).Holding(Point{3, 5}), tip(3, 5, Point{2, 5}), []Point{{3, 5}}},
+		"two states of one point":       {tip(2, 5), reverted, []Point{{2, 5}, {2, 5}}},
+	} {
+		joined, whole := Join([]Tip{c.a}, []Tip{c.b})
+		if !whole || !slices.EqualFunc(joined, c.want, func(t Tip, p Point) bool { return t.Point == p }) {
+			t.Errorf("%s: got %+v, want %v", name, joined, c.want)
+		}
+		other, _ := Join([]Tip{c.b}, []Tip{c.a})
+		again, _ := Join(joined, []Tip{c.a})
+		if !reflect.DeepEqual(joined, other) || !reflect.DeepEqual(joined, again) {
+			t.Errorf("%s: got %+v, but %+v the other way round, and %+v when joined again", name, joined, other, again)
+		}
+	}
+}
+
+// An old copy of a mark may bring the tip back after the snapshot that held it has been replaced.
+func TestALaterTipOfARunHoldsWhatAnEarlierOneDid(t *testing.T) {
+	tips := []Tip{tip(3, 9).Holding(Point{2, 5})}
+	for _, next := range []Tip{tip(3, 10), tip(2, 5)} {
+		tips, _ = Join(tips, []Tip{next})
+	}
+	if len(tips) != 1 || tips[0].Seq != 10 {
+		t.Errorf("got %+v", tips)
+	}
+}
+
+func TestJoinSaysWhenItHasNoRoom(t *testing.T) {
+	var tips []Tip
+	for run := range uint64(2 * MaxTips) {
+		var whole bool
+		tips, whole = Join(tips, []Tip{tip(2+run, 1)})
+		if len(tips) > MaxTips || whole != (run < MaxTips) {
+			t.Fatalf("after %d runs it has %d tips, and whole is %t", run+1, len(tips), whole)
+		}
+	}
+}
