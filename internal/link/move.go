@@ -31,6 +31,8 @@ type moves struct {
 	secret string
 	// to is the last address that was seen to have answered, if any.
 	to route
+	// Until sparedUntil, a new packet's challenge counts against the coordinator's limit like any other.
+	sparedUntil time.Duration
 	// lately has some of the addresses that were challenged. One that is pushed out is only challenged sooner.
 	lately [8]struct {
 		route route
@@ -67,10 +69,17 @@ func (c *Conn) arrived(now time.Duration, from route, fresh bool) {
 		m.to, every = from, rechallengeEvery
 	}
 	last := &m.lately[maphash.Comparable(routeSeed, from)%uint64(len(m.lately))]
-	if (last.route != from || now-last.at >= every) && c.mux.disowns.Allow() {
-		last.route, last.at = from, now
-		c.write(c.caller.Challenge(now, challenge), from)
+	switch {
+	case last.route == from && now-last.at < every:
+		return
+	case fresh && now >= m.sparedUntil:
+		// Anyone can use up the limit, but only the branch can make a new packet.
+		m.sparedUntil = now + challengeEvery
+	case !c.mux.disowns.Allow():
+		return
 	}
+	last.route, last.at = from, now
+	c.write(c.caller.Challenge(now, challenge), from)
 }
 
 // move goes to an address that has answered, if the present one does not.

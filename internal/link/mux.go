@@ -17,7 +17,7 @@ const (
 	// handshakeQueue is how many of QUIC's packets may wait for it, while handshakes keep all cores busy.
 	handshakeQueue = 4 * maxHandshakes
 	// A restarted coordinator disowns a large fleet's connections within a few seconds, and a flood draws no more
-	// disownings and challenges than that.
+	// disownings, and challenges of copied packets, than that.
 	disownsPerSecond, disownsAtOnce = 10_000, 2_000
 	// A branch's handshake has only a few packets.
 	branchQueue = 64

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -237,8 +238,8 @@ func TestTheHostsDropsLowerThePortsCapacityForAWhile(t *testing.T) {
 		l := must(listen(droppingSocket{plainSocket{bed.open(1, &bed.down)}, &drops}, config))
 		defer l.Close()
 		// The drops are felt: so many links have had no answer.
-		for range 32 {
-			c := protocol.NewCaller(0, protocol.Config{Send: func(protocol.Packet) {}}, l.fleet, "b", 128)
+		for i := range 32 {
+			c := protocol.NewCaller(0, protocol.Config{Send: func(protocol.Packet) {}}, l.fleet, fmt.Sprint("b", i), 128)
 			c.Advance(c.Advance(0))
 		}
 		// after returns the part of the configured capacity that is left after so many seconds.

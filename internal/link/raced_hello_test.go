@@ -80,6 +80,26 @@ func raceHello(t *testing.T, bed *testbed, forges bool, decoys int) error {
 	return err
 }
 
+// A coordinator answers a hello at the address that it first came from. This stranger forges nothing, and passes nothing on.
+func TestAStrangerWhoRacesEveryHelloCannotKeepABranchOut(t *testing.T) {
+	if knownbug.Open(t, 120) {
+		return
+	}
+	simulate(t, fastest, func(t *testing.T, bed *testbed) {
+		l, own, thief := bed.listen(1), bed.open(branchPort, &bed.up), bed.victim()
+		own.watch(func(packet []byte) { after(0, func() { must(thief.WriteTo(packet, l.Addr())) }) })
+		defer own.watch(nil)
+		target := bed.newTarget(must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))), own, supply)
+		var err error
+		for range 10 {
+			if _, err = target.connect(t.Context(), nil); err == nil {
+				return
+			}
+		}
+		t.Errorf("the link is sound, and the last of ten dials ends with: %v", err)
+	})
+}
+
 func TestAStrangerWhoRacesAHelloCannotWithholdCalls(t *testing.T) {
 	for name, test := range map[string]struct {
 		forges bool

@@ -54,12 +54,12 @@ type Caller struct {
 
 // NewCaller returns the end of a branch's link that has so many Kb/s in the roster.
 func NewCaller(now time.Duration, config Config, fleet *Fleet, branch string, kbps int) *Caller {
-	fleet.links.Add(1)
 	c := &Caller{fleet: fleet, down: newWay(now, rosterRate(kbps)), upFellAt: longAgo, lastSign: now, owesBeat: true}
 	c.down.tested = true // the branch tests for it
 	c.testAt = fleet.testTurn(now, longTestSize(c.down.roster))
 	c.init(now, config, c, &c.down, fleet.share)
 	c.history = fleet.history(branch)
+	c.history.count(&c.history.open, 1, &fleet.links)
 	before := c.history.lately(now)
 	c.history.add(now, config.HandshakeSent, config.HandshakeReceived)
 	if total(before.received) > 0 {
@@ -95,7 +95,7 @@ func (c *Caller) follow(up float64) {
 }
 
 func (c *Caller) stop() {
-	c.fleet.links.Add(-1)
+	c.history.count(&c.history.open, -1, &c.fleet.links)
 	c.setTroubled(false)
 	for len(c.calls) > 0 {
 		c.calls[0].finish(c.closedError())
@@ -118,7 +118,7 @@ func (c *Caller) find(id uint64) *Call {
 // Stats returns what is known of the link now.
 func (c *Caller) Stats(now time.Duration) Stats {
 	// A large message's bytes are this part of those on the wire.
-	useful := float64(maxShard) / (maxShard + usualOverhead) * codedShards / float64(codedShards+parityFor(codedShards, c.path.loss()))
+	useful := float64(maxShard) / (maxShard + usualOverhead) * codedShards / float64(codedShards+parityFor(codedShards, c.down.loss()))
 	upRoom, _ := c.upAccount.room(now, quotas[ordinaryQuota])
 	// A question has the part that is due as soon as it is asked. More room is released while its burst lasts.
 	share := c.share * c.due
@@ -228,7 +228,7 @@ func (c *Caller) tick(now time.Duration) time.Duration {
 
 func (c *Caller) setTroubled(troubled bool) {
 	if troubled != c.troubled {
-		c.fleet.troubled.Add(int64(bit(troubled) - bit(c.troubled)))
+		c.history.count(&c.history.troubled, bit(troubled)-bit(c.troubled), &c.fleet.troubled)
 		c.troubled = troubled
 	}
 }

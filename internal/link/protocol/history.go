@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,16 @@ type history struct {
 	sent, received ledger
 	// usual is the last result of the branch's test, which was made under that rate in the roster.
 	usual, roster float64
+	// So many of the link's connections are open, and in trouble.
+	open, troubled int
+}
+
+// count changes one of those numbers, and the fleet's count of the links that have any. So a name counts once, however often it connects.
+func (h *history) count(connections *int, by int, links *atomic.Int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	links.Add(int64(bit(*connections+by > 0) - bit(*connections > 0)))
+	*connections += by
 }
 
 // Traffic is the wire bytes of each second, the present one first.

@@ -89,8 +89,14 @@ func newPath(rtt time.Duration) path {
 
 func (p *path) rtt() time.Duration { return p.recent.get() }
 
-// loss returns the chance that a packet is lost. One loss is put down to chance.
-func (p *path) loss() float64 { return max((p.lost-1)/(p.packets+lossHorizon/4), minLoss) }
+// loss returns the chance that a packet is lost, from what all the way's connections have seen. One loss is put down to chance.
+func (w *way) loss() float64 {
+	var lost, packets float64
+	for _, e := range w.ends {
+		lost, packets = lost+e.path.lost, packets+e.path.packets
+	}
+	return max((lost-1)/(packets+lossHorizon/4), minLoss)
+}
 
 func (p *path) count(packets, lost int) {
 	p.newPackets, p.newLost = p.newPackets+float64(packets), p.newLost+float64(lost)

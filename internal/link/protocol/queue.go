@@ -13,7 +13,7 @@ const starvedAfter, briefRun = 3 * time.Second, 4 * maxWire
 
 // send queues a message.
 func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoing {
-	m := newOutgoing(h, body, e.path.loss())
+	m := newOutgoing(h, body, e.way.loss())
 	if paged || h.flags.priority() == Background {
 		m.parity = 0 // nobody would notice a repair
 	}

@@ -88,8 +88,8 @@ func TestOnlyALinksOwnLossBringsItMoreParity(t *testing.T) {
 			r.fetch(Urgent, 80, 500)
 		}
 		for _, e := range r.ends {
-			if more := parityFor(1, e.path.loss()) > 1; more != wantMore {
-				t.Errorf("with %d of 100 links in trouble, the loss is thought to be %v", troubled, e.path.loss())
+			if more := parityFor(1, e.way.loss()) > 1; more != wantMore {
+				t.Errorf("with %d of 100 links in trouble, the loss is thought to be %v", troubled, e.way.loss())
 			}
 		}
 	}

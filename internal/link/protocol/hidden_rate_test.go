@@ -1,0 +1,27 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
+)
+
+// A bucket hides that a link is a little slower than its roster from a few seconds at the roster's rate, and small calls never show it.
+func TestTheShareHoldsWhereABucketHidesAWrongRoster(t *testing.T) {
+	for _, rate := range []struct{ real, roster int }{{360, 512}, {400, 512}, {700, 1000}, {1400, 2000}} {
+		r := newRig(t, netmodel.Shape{Kbps: rate.real, RTT: 400 * time.Millisecond, Bucket: largestBucket}, rate.roster, 1)
+		r.run(30 * time.Second)
+		for c := r.callers[0]; r.now < 2*time.Minute; r.run(20 * time.Millisecond) {
+			// Calls come evenly, at a little under half of the roster's rate.
+			if want := uint64((r.now - 30*time.Second).Seconds() * 0.45 * float64(rate.roster) * BytesPerKbit / 1000); len(c.calls) < 100 {
+				for range min(want-c.nextCall, 3) {
+					r.call(c, Urgent, 80, 900)
+				}
+			}
+		}
+		if used := r.busiest(); used > 0.5 {
+			t.Errorf("%.1f%% of %d Kb/s was used, with %d in the roster", 100*used, rate.real, rate.roster)
+		}
+	}
+}
