@@ -11,3 +11,6 @@
 **Test.** `TestAStrangerWhoRacesAHelloCannotWithholdCalls`. Its case that forges is marked.
 
 **Cost.** One more number in a report. If a relay changes the address that it answers from, the branch is deaf for up to 6 s.
+
+**It needs no forgery.** A stranger who wins the race with every hello, and passes nothing back, keeps the branch from connecting at all (the marked `TestAStrangerWhoRacesEveryHelloCannotKeepABranchOut`). QUIC answers a hello where it first came from, and anyone who sees a first packet has its keys (RFC 9000, section 21.2).
+Answering every address would not help, since the stranger could as well send a different hello, or a close, under the same id. Only a handshake whose first packet is authenticated could mend that.

@@ -11,3 +11,6 @@
 **Test.** `TestRestartsEveryEightSecondsKeepToTheShare`, and the marked `TestRestartsEverySecondKeepToTheShare`.
 
 **Cost.** A branch that restarts on a full link gets no fresh burst. If its link must be tested afresh, that takes 20 s, in which the link counts as 128 Kb/s and messages have 40% of its share, or a tenth while the inherited bytes fill it. A first beat has up to 42 more numbers.
+
+**Since then.** Those figures were for two coordinators. With three, a restart every second took 86% and one every 5 s 55%: until the first report, each coordinator took its own bytes for all that the way down had carried.
+It now supposes that the others have used their parts as fully (`TestRestartsKeepToTheShareOfTheWayDownFromThreeCoordinators`), so on a busy link its first calls may wait a round trip longer. With up to three, a restart every 5 s keeps to the share, one every 3 s took at most 51%, and one every second 56%, beside handshakes.

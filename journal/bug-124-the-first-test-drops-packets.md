@@ -4,8 +4,10 @@
 
 **Cause.** A long test is one burst, so that a token bucket cannot refill while it runs ([journal 182](182-a-test-of-half-a-second.md)). A slow link drops most of it, and the site's other packets of that half second.
 
-**Fix.** None yet. The earlier test went at the roster's rate and dropped nothing, but took 130 KB of an allowance of 160 KB on the slowest links.
+**Fix.** We went back to a test of 192 KB at the roster's rate, for rosters of 512 Kb/s or more, and nothing was dropped. But a bucket of 64 KB hides a third of such a test, so links with 70% of their roster's rate passed it.
+Small calls then took 68% of them for as long as they came, as they do at `368bc46` (69%). That is worse than half a second of loss, so it was taken back.
+To prove 90% of 512 Kb/s without going faster takes 10 s of the whole link, which is all of a window's share.
 
-**Test.** `TestALinkWithARightRosterDropsNothing`, which is marked.
+**Test.** `TestALinkWithARightRosterDropsNothing`, which is marked. `TestTheShareHoldsWhereABucketHidesAWrongRoster` is what a fix must not break.
 
 **Cost.** None.

@@ -9,3 +9,5 @@
 **Test.** `TestStrangersHandshakesKeepToTheirMemoryHoweverTheyAreCutUp`, `TestAnApplicantCannotMakeACoordinatorHoldMuch` and `TestABranchsHandshakeKeepsWithinItsBudget`.
 
 **Cost.** A handshake may still hold those 40 KB beside its usual 55, and what TLS unpacks from 4 KB. Packets that are sent again count, so a very bad link could lose a dial: with a round trip of 2 s and 20% loss, the worst of 30 dials drew 25 KB.
+
+**Tried since.** Applications with a name of 64 letters drew at most 25 KB, after up to 45 rotations and on links that lost 30% or repeated half of their packets. Of six kinds of certificate chain of up to 4 KB, the worst held 97 KB of heap in all, against 34 KB for an ordinary applicant.

@@ -9,3 +9,5 @@
 **Test.** `TestAStrangerWithTwoAddressesCannotKeepAConnectionThatItTookDuringACut`.
 
 **Cost.** Replays from many addresses can draw one small challenge each. They count against the coordinator's limit of 10,000 such answers a second.
+
+**A hole in the fix.** Anyone could use that limit up with rubbish, and an honest branch that a NAT had moved then went unchallenged. A new packet, which only the branch can make, now draws ten challenges a second outside the limit (`TestAFloodOfRubbishDoesNotStopAMove`).

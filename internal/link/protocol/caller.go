@@ -69,8 +69,9 @@ func NewCaller(now time.Duration, config Config, fleet *Fleet, branch string, kb
 		c.testAt = max(c.testAt, now+ShareWindow) // the window may have no room for a test
 	}
 	c.reported, c.upAccount = report{rate: c.down.rate}, c.account
-	// This stands until the first report says how much the link has carried.
-	c.account.at(now).spent = max(usualBurst, float64(total(before.sent))/c.allowance(max(c.down.rate, c.history.usualUnder(c.down.roster))))
+	// This stands until the first report says how much the link has carried. Other coordinators may have used their parts as fully as this one.
+	carried := float64(total(before.sent)) / c.history.lastPart()
+	c.account.at(now).spent = max(usualBurst, carried/c.allowance(max(c.down.rate, c.history.usualUnder(c.down.roster))))
 	return c
 }
 

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,8 @@ type history struct {
 	sent, received ledger
 	// usual is the last result of the branch's test, which was made under that rate in the roster.
 	usual, roster float64
+	// part is the last part of the share that the branch gave this coordinator, or 0.
+	part float64
 	// So many of the link's connections are open, and in trouble.
 	open, troubled int
 }
@@ -53,6 +56,19 @@ func (h *history) lately(now time.Duration) traffic {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return traffic{h.sent.spent(now), h.received.spent(now)}
+}
+
+func (h *history) setPart(part float64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.part = part
+}
+
+// lastPart returns all of the share unless the branch has ever said otherwise.
+func (h *history) lastPart() float64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return cmp.Or(h.part, 1)
 }
 
 func (h *history) setUsual(usual, roster float64) {

@@ -68,6 +68,7 @@ func (s *Server) takePart(now time.Duration) {
 // takePart takes a new part from a report.
 func (c *Caller) takePart(now time.Duration, r report) {
 	c.part, c.paced = r.part, r.part
+	c.history.setPart(r.part)
 	c.account.at(now)
 	down := ledger{account{end: c.account.end}}
 	down.inherit(now, r.down, 0)

@@ -37,3 +37,16 @@ func TestRestartsEverySecondKeepToTheShare(t *testing.T) {
 	}
 	restartAgainAndAgain(t, time.Second, 0.5)
 }
+
+// Until a new process has reported, each coordinator knows only what it has sent itself.
+func TestRestartsKeepToTheShareOfTheWayDownFromThreeCoordinators(t *testing.T) {
+	for _, life := range []time.Duration{2 * time.Second, 5 * time.Second} {
+		r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, 3)
+		for r.saturate(900, life); r.now < 45*time.Second; r.saturate(900, life) {
+			r.restart()
+		}
+		if used := r.busiest(); used > 0.5 {
+			t.Errorf("with a restart every %v they took %.1f%% of the link", life, 100*used)
+		}
+	}
+}
