@@ -130,7 +130,7 @@ func TestANewProducerDoesNotPayAKnownDebt(t *testing.T) {
 	}
 }
 
-// Anonymous batches count under a new name after each start, and a shop may start every day for years.
+// Each start begins a new run, and a shop may start every day for years.
 func TestAMarkDoesNotGrowWithRestarts(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	r.setHour(0)
@@ -154,7 +154,7 @@ func TestAMarkDoesNotGrowWithRestarts(t *testing.T) {
 	for range 24 {
 		day(true)
 	}
-	if _, marks := c.do("GET", "/debug/marks", ""); strings.Count(marks, "~") > 2*anonymous.Kept {
+	if _, marks := c.do("GET", "/debug/marks", ""); strings.Count(marks, "~") > 2 || strings.Count(marks, `"run"`) > 7 {
 		t.Errorf("the mark is %s", marks)
 	}
 
@@ -215,12 +215,20 @@ func TestTwoProcessesWithOneIdentityAreNotCounted(t *testing.T) {
 	for round := range 2 {
 		twin := r.branch("b1", func(c *branch.Config) { c.Dir = r.path(fmt.Sprint("twin", round)) })
 		c.await("b1", client.StateDown, "duplicate")
-		// What the twin takes meanwhile must not leave the real branch in debt.
-		twin.send("", 0, "/twin", 1000)
-		twin.send("", 0, "/twin", 1000)
-		c.awaitSeq("b1", 2)
 		c.want("", "incomplete b1:unreachable")
+		if round == 1 {
+			twin.send("", 0, "/twin", 1000)
+			twin.send("", 0, "/twin", 1000)
+			c.awaitSeq("b1", 2)
+			c.want("", "incomplete b1:unreachable")
+		}
 		twin.stop()
+		// The real branch is in debt only for what the twin has acknowledged.
+		if round == 1 {
+			c.await("b1", client.StateBehind, "behind")
+			c.want("", "incomplete b1:behind")
+			must(c.api.AcceptLoss(t.Context(), "b1", "the twin was a mistake"))(t)
+		}
 		c.await("b1", client.StateUp)
 		c.want("", "exact /a=1")
 	}

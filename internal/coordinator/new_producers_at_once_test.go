@@ -11,15 +11,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // A branch "refuses new ones" before it has more producers than a coordinator will take. That must also hold
 // if they all send at once, or open with a gap: producers are remembered for good, so nothing could cure the branch.
 func TestNewProducersCannotPutABranchOutOfEveryAnswer(t *testing.T) {
-	if knownbug.Open(t, 65) {
-		return
-	}
 	const producers, body = 200, "key\trequests\n/other\t1\n"
 	path := func(i, batch int) string {
 		return fmt.Sprintf("/v1/updates?producer=%s%d&batch=%d", url.QueryEscape(strings.Repeat("é", 120)), i, batch)

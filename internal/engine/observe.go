@@ -88,6 +88,7 @@ func (e *Engine) observeMembers(members *fleet.Members) {
 	e.locked(func(time.Time) {
 		e.members = members.All
 		e.scheduler.Observe(f)
+		e.outbox.setLimit(e.scheduler.OutboxLimit())
 	})
 }
 
@@ -95,7 +96,7 @@ func row(m *fleet.Member) schedule.Branch {
 	status := m.Status()
 	s := &status.Stats
 	return schedule.Branch{
-		Name: m.Name, Nominal: float64(m.Kbps) * 1000 / 8, Generation: status.Generation,
+		Name: m.Name, Nominal: float64(m.Kbps) * 1000 / 8, Generation: status.Generation, Setbacks: status.Setbacks,
 		Absence: status.Absence, Epoch: status.Epoch, LastContact: status.LastContact, Slowed: s.Slowed, Untested: s.Untested,
 		Link: plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share},
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/roster"
 )
 
@@ -25,6 +26,8 @@ const (
 	detailNotConnected = "it is not connected"
 	detailSilent       = "it has gone silent"
 	detailDuplicate    = "two processes are using its identity: stop one of them"
+	detailSuccessor    = "another process was using its identity, and has yet to answer or to fall silent"
+	detailNewEpoch     = "it has begun a new epoch, and must connect again"
 	detailBehind       = "it lacks batches that it once acknowledged: have its producers replay them, or run 'treetop accept-loss'"
 )
 
@@ -64,6 +67,10 @@ type branch struct {
 	// absence and epoch are those of the last judgement, as in a Status.
 	absence *Absence
 	epoch   uint64
+	// counted is the point of the last snapshot that was not behind, and losses the count in the last standing.
+	// setbacks counts the times that the disk of such a snapshot has turned out to be old.
+	counted          lineage.Point
+	losses, setbacks uint64
 	// up is the session of the last judgement if that was up, or else nil.
 	up *session
 }
@@ -85,6 +92,7 @@ type judgement struct {
 func (b *branch) judge() judgement {
 	v := judgement{state: client.StateDown, lastHeard: b.lastHeard}
 	var live *session
+	awaited := false
 	for _, s := range slices.Backward(b.sessions) {
 		heard, silent := s.conn.Pulse()
 		if heard.After(v.lastHeard) {
@@ -97,6 +105,9 @@ func (b *branch) judge() judgement {
 		case s.answered.After(live.greeted):
 			// This older process answered a request that was sent after the newer one's hello, so both are alive.
 			v.duplicate = true
+		case s.place == 0 || s.place != live.place:
+			// It may be alive, and have acknowledged batches that the newer one lacks.
+			awaited = true
 		}
 	}
 	v.session = live
@@ -111,6 +122,8 @@ func (b *branch) judge() judgement {
 		v.session, v.detail = b.sessions[len(b.sessions)-1], detailSilent
 	case v.duplicate:
 		v.detail = detailDuplicate
+	case awaited && !live.behind:
+		v.detail = detailSuccessor
 	case live.disagreement != nil:
 		v.detail = live.disagreement.Error()
 	case live.behind:
@@ -199,7 +212,7 @@ func push(list []*session, s *session) []*session {
 	return append(list, s)
 }
 
-// add puts a greeted session to use at once, since the usual cause of a second
+// add lists a greeted session. The usual cause of a second
 // one is a restart. It polls the others, to learn whether they are still alive. The caller holds mu.
 func (b *branch) add(s *session) {
 	// Hellos can finish in any order, and a process keeps the connection that it made last.

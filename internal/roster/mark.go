@@ -5,7 +5,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
 )
 
 // Accepting a loss forgives the batches that were acknowledged before it, and no
@@ -24,6 +26,8 @@ const (
 	keptEndedEpochs = 3
 	// MaxForgiven is how many forgiven epochs are remembered.
 	MaxForgiven = 16
+	// untraced stands in Progress for the tips that a mark had no room for. No branch has a batch of this name.
+	untraced = anonymous.Prefix + "untraced"
 )
 
 // A Mark is how far a branch is known to have got. Its maps and slices are shared
@@ -39,6 +43,8 @@ type Mark struct {
 	Since uint64 `json:"since,omitempty"`
 	// Progress falls only when the whole mark is forgiven.
 	Progress Progress `json:"progress,omitempty"`
+	// Tips are the ends of the histories in which Progress was seen, but for those that another includes. They are forgiven with Progress.
+	Tips []lineage.Tip `json:"tips,omitempty"`
 	// Epochs are the newest first. All of Progress was acknowledged in those that have not Ended, or before them.
 	Epochs []Epoch `json:"epochs,omitempty"`
 	// Seen is when a coordinator last heard from the branch, roughly, in Unix seconds.
@@ -56,9 +62,13 @@ type Epoch struct {
 	Version uint64 `json:"version,omitempty"`
 }
 
-// Bytes returns the most that m's progress and forgiven epochs can take in JSON.
+// Bytes returns about the most that m's progress, tips and forgiven epochs can take in JSON.
 func (m Mark) Bytes() int {
-	return m.Progress.Bytes() + len(m.Forgiven)*len(`"18446744073709551615":9223372036854775807,`)
+	n := m.Progress.Bytes() + len(m.Forgiven)*len(`"18446744073709551615":9223372036854775807,`)
+	for _, t := range m.Tips {
+		n += t.Bytes()
+	}
+	return n
 }
 
 // forgives reports whether m knows of a loss that was accepted after all of other's progress.
@@ -74,6 +84,14 @@ func (m Mark) Lacks(other Mark) Progress {
 		return nil
 	}
 	return m.Progress.Lacks(other.Progress)
+}
+
+// TipsToHold returns the tips of other that m has not forgiven. Numbers cannot say whether a snapshot holds them.
+func (m Mark) TipsToHold(other Mark) []lineage.Tip {
+	if m.forgives(other) {
+		return nil
+	}
+	return other.Tips
 }
 
 // Covers reports whether m has lost nothing of other that was not forgiven.
@@ -94,9 +112,15 @@ func (m Mark) Merge(other Mark) Mark {
 	since := max(m.sinceAfter(other, forgiven), other.sinceAfter(m, forgiven))
 	switch {
 	case other.forgives(m):
+		m.Tips = other.Tips
 		m.Progress, m.Coverage = other.Progress, other.Coverage
 	case !m.forgives(other):
 		m.Progress = m.Progress.Join(other.Progress)
+		tips, whole := lineage.Join(m.Tips, other.Tips)
+		m.Tips = tips
+		if !whole {
+			m.Progress = m.Progress.Join(Progress{untraced: 1})
+		}
 		if other.Coverage.Compare(m.Coverage) > 0 {
 			m.Coverage = other.Coverage
 		}

@@ -98,10 +98,14 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 		j.planning, j.planned = false, t.rounds[i]
 		if j.planned != nil {
 			s.measureRound(j)
+			s.priceRound(j)
 			continue
 		}
 		if len(j.questions) > 0 {
 			s.learnPrice(j)
+			s.learnDrag(now, j)
+		} else if j.warms {
+			s.learnFromWarming(j)
 		}
 		j.finish(now)
 		s.drop(now, j)
