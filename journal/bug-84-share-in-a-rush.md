@@ -1,4 +1,4 @@
-# Bug 84: a rush went beyond the share as coordinators came and went
+# Bug 84: a rush went beyond the share as coordinators came and went (partly open)
 
 **How it showed.** Familiar questions filled a link while a coordinator restarted, joined or stopped. They took 64% of it at first, and 53% after [the ledger](240-the-share-follows-the-questions.md).
 
