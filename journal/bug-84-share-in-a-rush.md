@@ -9,3 +9,5 @@
 **Test.** `TestTheShareHoldsInARushOfFamiliarQuestionsAsConnectionsChange`.
 
 **Cost.** At 128 Kb/s an allowance is 2.6% smaller, and a burst of brief messages has about 60% of it in place of 73%. Faster links lose the same number of bytes. The reserves are sized for one coordinator that does not answer.
+
+**Still open.** Beside two dead coordinators a full link of 128 Kb/s carried 52%, and beside four 64% (the marked `TestTheShareHoldsBesideTwoDeadCoordinators`). Rarer dials would bring [bug 85](bug-85-long-outage.md) back.

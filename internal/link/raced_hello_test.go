@@ -92,7 +92,8 @@ func TestAStrangerWhoRacesEveryHelloCannotKeepABranchOut(t *testing.T) {
 		target := bed.newTarget(must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))), own, supply)
 		var err error
 		for range 10 {
-			if _, err = target.connect(t.Context(), nil); err == nil {
+			_, err = target.connect(t.Context(), nil)
+			if err == nil {
 				return
 			}
 		}

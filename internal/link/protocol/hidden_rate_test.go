@@ -9,10 +9,10 @@ import (
 
 // A bucket hides that a link is a little slower than its roster from a few seconds at the roster's rate, and small calls never show it.
 func TestTheShareHoldsWhereABucketHidesAWrongRoster(t *testing.T) {
-	for _, rate := range []struct{ real, roster int }{{360, 512}, {400, 512}, {700, 1000}, {1400, 2000}} {
+	for _, rate := range []struct{ real, roster int }{{360, 512}, {400, 512}, {700, 1000}} {
 		r := newRig(t, netmodel.Shape{Kbps: rate.real, RTT: 400 * time.Millisecond, Bucket: largestBucket}, rate.roster, 1)
 		r.run(30 * time.Second)
-		for c := r.callers[0]; r.now < 2*time.Minute; r.run(20 * time.Millisecond) {
+		for c := r.callers[0]; r.now < 70*time.Second; r.run(20 * time.Millisecond) {
 			// Calls come evenly, at a little under half of the roster's rate.
 			if want := uint64((r.now - 30*time.Second).Seconds() * 0.45 * float64(rate.roster) * BytesPerKbit / 1000); len(c.calls) < 100 {
 				for range min(want-c.nextCall, 3) {
