@@ -11,3 +11,7 @@ The second run's attempt timed out too, its retry got "duplicate", and `Flush` s
 **Test.** `client.TestAProducerRestartedDuringAStallLosesNothingThatItConfirms`, `store.TestANewBatchIsNeverCalledADuplicateOfAnother`.
 
 **Cost.** One more field in a receipt. A producer that does not use the Go client must read it, or send `Treetop-New-Batch`, since an old number must still get 200.
+
+**Two more cases.** A batch that is too old to have a digest never `differs`. So after a branch had run on an empty folder for a moment, a retry could still take an ancient batch for its own.
+A duplicate's receipt now gives `last_batch` if the branch has later ones, and the producer then moves to a free number.
+And a new batch that a proxy had repeated was sent again under another number, and counted twice. A duplicate with the same contents is now counted once, and `Flush` warns of a namesake. Tests: `branch/duplicates_test.go`.

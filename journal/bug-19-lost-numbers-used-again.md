@@ -20,3 +20,7 @@ A branch that cannot say so is told a digest of each producer's batches, and onl
 Each mark has a tip. With 16,384 busy branches, one of two coordinators wrote 43 MB to etcd in a minute (`-run LargestFleetsMarks -soak 62s`), where journal 205 had 19 MB. The figures for an hour in the docs are scaled from that.
 A replay that adds other values to the first two counters than the lost batches did now needs `accept-loss`. So does one that gets over 16,384 batches past the mark before the branch meets a coordinator.
 Batches from before the upgrade are still compared by number.
+
+**A rogue's claims.** Replies with one `seq` and ever new producers each passed the border, and their claims added up in the mark: 3.4 MB after 30 polls. A tip now has only the claims that its progress has. Test: `fleet.TestARoguesClaimsDoNotAddUp`.
+
+**Stories.** `fleet.TestStories` runs a real store and two coordinators' marks through random restarts, copies, replays, reused numbers, late replies and acceptances. `-stories 1000` tells more of them.

@@ -15,3 +15,6 @@ Waiting for every producer after every start would keep a branch out for one tha
 
 **Cost.** After a loss, a branch with a producer that has finished for good needs `accept-loss`. A producer that opens with a wrong number has that effect too.
 After a start a branch is late for questions until its shipper calls, which it does every 5 s, or for 15 s if the shipper has stopped.
+
+**A copy that was behind already** doubted nobody again, so it counted without the batches of a producer that had called before the copy was made. Evidence about a producer that has called now starts the wait afresh.
+Test: `store.TestACopyThatWasBehindAlreadyWaitsForItsProducersAgain`. `treetop lab check` now also holds a disk that has shown a gap to every producer that it knows.

@@ -9,3 +9,6 @@
 **Test.** `coordinator.TestAProducerThatHasForgottenItsNumberDoesNotVouchForARestoredBranch`, `store.TestAnOldDiskWaitsForEveryProducerThatCanSayHowFarItHadGot`.
 
 **Cost.** Such a branch needs `accept-loss` even if the producer had lost nothing. A program avoids that by saving what `Flush` returns. Other producers that ask for their number must send the header themselves.
+
+**Still open.** The branch keeps in memory which producers have asked. That now outlasts the new epoch after a revert with memory, but not a restart: if the disk is found to be old only after one,
+the producer's next batch passes for its call. It needs an entry in the log. Test: `store.TestAProducerThatAskedAnOldDiskNeverVouchesForIt`, whose case of a restart is marked.

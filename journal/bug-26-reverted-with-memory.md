@@ -11,3 +11,9 @@ A process that finds that it has lost its own batches starts a new epoch and a n
 **Test.** `coordinator/reverted_with_memory_test.go`, `store.TestAProcessThatHasLostItsOwnBatchesStartsAnotherEpoch`.
 
 **Cost.** One more header. Until the branch finds out, its receipts still repeat an `(epoch, seq)`: nothing in the machine shows that it was reverted.
+
+**A restart before it is told** made the reverted run look like an ordinary old copy, so windows from before the restart were exact without the lost batches.
+If the disk has more batches that the other history lacks than came after the point where they seem to part, the loss now begins with the run. Test: `store.TestARestartDoesNotHideWhereARevertedProcessWentBackTo`.
+
+**Still open.** Marks merge two tips of one run by the higher `seq`. So if the machine gets past the lost `seq` under the same numbers, and first meets a coordinator that has not heard of the lost tip, that tip is dropped.
+Keeping both until the branch confirms would make a mark grow with each poll at a coordinator that the branch cannot reach, and end in `accept-loss` after a plain cut. Test: `fleet.TestASecondCoordinatorKeepsTheEvidenceOfARevertWithMemory`, which is marked.

@@ -12,3 +12,9 @@ The branch remembers which numbers were written off, and a batch under one of th
 
 **Cost.** More windows list the branch as missing. A gap from a producer that the disk does not know spoils all earlier windows, also after a restore. So does a history that shares no run with the disk, as when an empty folder took batches in its place.
 A producer that uses written-off numbers for new batches must send `Treetop-New-Batch`, or its windows are lost until it is past them.
+
+**Two more cases.** A copy may be from after a loss, but from before that was found. If a coordinator told it of the repaired history before any gap did, it lost windows only from the time of the copy, and served the lost batch's hour as exact.
+A tip now names up to four losses that were found late, in the state and on the wire. Test: `store.TestACopyLearnsOfTheLossesThatItsOriginalFoundLater`.
+
+And written-off numbers excused any gap among them, also when new batches had taken them and been lost in turn. Now they excuse only the gap that was accepted, or that of a producer that has called since the start.
+Test: `store.TestAnAcceptedLossExcusesNoLaterGapUnderItsNumbers`. A producer that shows a smaller gap after a restart therefore puts the branch behind again.

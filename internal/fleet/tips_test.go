@@ -2,9 +2,13 @@ package fleet
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -28,5 +32,50 @@ func TestARoguesClaimsDoNotAddUp(t *testing.T) {
 	_ = r.poll()
 	if n := r.ledger.Mark(first).Bytes(); n > 5*roster.MaxProgressBytes {
 		t.Errorf("its mark takes %d bytes", n)
+	}
+}
+
+// A machine is reverted with its memory, and gets to seq 9 of its run with other batches than one coordinator saw up to seq 7.
+// It meets another coordinator first, which has not heard of those.
+func TestASecondCoordinatorKeepsTheEvidenceOfARevertWithMemory(t *testing.T) {
+	if knownbug.Open(t, 26) {
+		return
+	}
+	r, p := single(t)
+	p.editReplies(func(request *wire.Request, reply *wire.Reply) {
+		reply.Standing.Tip = &wire.Tip{Run: 3, Digest: 2}
+		for i, asked := range request.Tips {
+			if asked.Digest == 2 {
+				reply.Standing.Held |= 1 << i
+			}
+		}
+	})
+	p.advance(9)
+	must(0, r.poll())
+	r.ledger.Raise(first, roster.Mark{Progress: roster.Progress{"p": 7}, Tips: []lineage.Tip{{Point: lineage.Point{Run: 3, Seq: 7}, Digest: 1}}})
+	must(0, r.poll())
+	r.wantState(client.StateBehind)
+}
+
+func TestATipHasFewLosses(t *testing.T) {
+	if checkStanding(&wire.Standing{Tip: &wire.Tip{Losses: make([]*wire.Loss, lineage.MaxLosses+1)}}, basis{}) == nil {
+		t.Error("the border takes any number")
+	}
+}
+
+func TestATipKeepsTheLossesThatAReplyLeavesOut(t *testing.T) {
+	r, p := single(t)
+	p.editReplies(func(request *wire.Request, reply *wire.Reply) {
+		reply.Standing.Tip, reply.Standing.Held = &wire.Tip{Run: 3}, 1
+		if request.KnownSeq <= 5 {
+			reply.Standing.Tip.Losses = []*wire.Loss{{From: 2, Found: 5}}
+		}
+	})
+	for seq := uint64(6); seq <= 7; seq++ {
+		p.advance(seq)
+		must(0, r.poll())
+	}
+	if tips := r.ledger.Mark(first).Tips; len(tips) != 1 || tips[0].Seq != 7 || !slices.Equal(tips[0].Losses, []lineage.Loss{{From: 2, Found: 5}}) {
+		t.Errorf("the mark's tips are %+v", tips)
 	}
 }

@@ -100,6 +100,16 @@ func (j *judge) debts(branch int) map[*history][]debt {
 		for _, post := range h.Posts {
 			if post.Status == http.StatusConflict && !post.Skips {
 				d := debt{life: h, known: post.Received}
+				// A gap shows that the disk is old, so it waits for each producer that it knows. A copy
+				// that may have been behind already can take the gap for a part of that earlier loss.
+				if disk := h.disk; disk.parent != nil && !j.hadAnotherDisk(j.Branches[branch], disk.CopiedAt) {
+					acked := j.times[branch].ackedBefore(disk.Started)
+					for p := range named {
+						if disk.Base[p] > 0 {
+							d.owed[p] = acked[p]
+						}
+					}
+				}
 				d.owed[post.Producer] = post.Number - 1
 				debts[h.disk] = append(debts[h.disk], d)
 			}
