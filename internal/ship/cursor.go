@@ -31,7 +31,7 @@ type cursor struct {
 	Inode  uint64 // of the live file in which it was written, or 0 if that was never seen
 	// Rotated means that it has been seen in a rotated file while the live file did not hold it.
 	Rotated bool
-	// Copied means that a rotated file was being made of it while it was live. Only then can a copy be short.
+	// Copied means that a rotated file was being made of it while it was read. Only then can a copy be short.
 	Copied bool `json:",omitempty"`
 	// Edited means that a file has contradicted it. A shorter file that begins like it is then no longer taken for a copy.
 	Edited bool `json:",omitempty"`
@@ -49,6 +49,7 @@ type chunk struct {
 	midLine  bool   // it starts within a line that was too long
 	last     bool   // the file ended before the chunk was full
 	statusAt places // as the lines before it have shown
+	unfit    int    // as lineCounts.unfit of the lines before it
 }
 
 // headOf returns the whole lines that start in the first headBytes of text. It cuts a line that is too long.

@@ -89,7 +89,7 @@ func TestTheBatchesOfAnOutboxOfVersion3AreReplayedAsTheyWere(t *testing.T) {
 	w.want["/a.png?v=1"] = 2
 	w.expectAll()
 	l := w.ship.outbox
-	l.Version, l.Rules[0].Lenient, w.config.Rules.Lenient = 3, false, false
+	l.Version, l.Sampled, l.Rules[0].Lenient, w.config.Rules.Lenient = 3, false, false, false
 	w.must(l.commit(nil))
 	w.expectTheSameAgain()
 

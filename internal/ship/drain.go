@@ -121,8 +121,6 @@ func (s *shipper) drain(ctx context.Context, inventory *inventory, f *file, c *c
 		if err := f.sync(); err != nil {
 			return err
 		}
-		// A copy that has been begun since the files were listed may end before these lines.
-		c.Copied = c.Copied || f.live && s.source.checkStill(inventory.series) != nil
 		// The branch may have gained counters since the last batch, and these lines must count in them.
 		if len(s.parser.Counters) < len(s.Rules.Counters) {
 			if _, err := s.fitCounters(ctx); err != nil {
@@ -130,7 +128,10 @@ func (s *shipper) drain(ctx context.Context, inventory *inventory, f *file, c *c
 			}
 		}
 		s.outbox.adopt(c)
-		next.statusAt = s.outbox.StatusAt
+		if l := s.outbox; !l.Sampled {
+			l.StatusAt, l.Sampled = cmp.Or(l.StatusAt, inventory.firstStatus(next.data, c.Tail)), true
+		}
+		next.statusAt, next.unfit = s.outbox.StatusAt, s.outbox.Unfit
 		batch, lines := s.parser.batch(next)
 		if f.live || s.outbox.StatusAt == 0 { // a rotated file may be in an earlier format
 			s.outbox.StatusAt = lines.statusAt
@@ -143,13 +144,12 @@ func (s *shipper) drain(ctx context.Context, inventory *inventory, f *file, c *c
 			}
 		}
 		c.advance(next.data)
+		// A copy that has been begun by now may end before these lines.
+		c.Copied = c.Copied || !f.live || len(inventory.rotatedCopies(c)) > 0 || inventory.isFilling() || s.source.checkStill(inventory.series) != nil
 		s.note(f, lines)
 		// The warning that the format has changed ends with the first good line, but the others stay uncounted.
 		if l := s.outbox; c.Inode != 0 {
-			l.Unfit += lines.unfit
-			if lines.counted > 0 {
-				l.Missed, l.Unfit = l.Missed || l.Unfit >= mostBadInARow, 0
-			}
+			l.Missed, l.Unfit = l.Missed || lines.spell, lines.unfit
 		}
 		if err := s.send(ctx, batch, e, c); err != nil {
 			return err

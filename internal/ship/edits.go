@@ -3,6 +3,8 @@ package ship
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
+	"maps"
 	"regexp"
 	"slices"
 )
@@ -13,14 +15,27 @@ const trimmedBytes = 64 << 20
 var (
 	ncsaTime = regexp.MustCompile(`^\S+ \S+ (?:[^"\\]|\\.)*\[([^\]"]*)\] "`)
 	anyTime  = regexp.MustCompile(`(?:\d{4}-\d\d-\d\d.|\d\d/\w{3}/\d{4}:)\d\d:\d\d:\d\d(?:[.,]\d+)?|\b\d{10}\.\d{3}\b`)
+	// clientText is a field in quotes, or a URL. A field in quotes that starts with a time stays.
+	clientText = regexp.MustCompile(`"(` + anyTime.String() + `)?(?:[^"\\]|\\.)*"|(?:^|\s)(?:\w+=)?(?:https?:/)?/\S*`)
+	timeName   = regexp.MustCompile(`(?i)time|date|^(?:t|ts|msec|start\w*)$`)
 )
 
 // timeOf returns the time that the server wrote in a line, as it is spelt, or "" if it finds none.
+// It does not look where a web client can put one.
 func timeOf(line []byte) string {
-	if m := ncsaTime.FindSubmatch(line); m != nil {
+	if m := ncsaTime.FindSubmatch(line); m != nil && line[0] != '{' {
 		return cmp.Or(string(anyTime.Find(m[1])), string(m[1]))
 	}
-	return string(anyTime.Find(line))
+	var object map[string]json.RawMessage
+	if json.Unmarshal(line, &object) != nil {
+		return string(anyTime.Find(clientText.ReplaceAll(line, []byte("$1 "))))
+	}
+	for _, name := range slices.Sorted(maps.Keys(object)) {
+		if at := anyTime.Find(object[name]); at != nil && timeName.MatchString(name) {
+			return string(at)
+		}
+	}
+	return ""
 }
 
 // madeFrom returns a stretch that f, which seems to be a new one, is an edited copy of.

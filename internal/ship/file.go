@@ -73,6 +73,8 @@ type file struct {
 
 func (f *file) compressed() bool { return f.decompress != nil }
 
+func (f *file) isEmpty() bool { return f.hasHead && len(f.head) == 0 }
+
 func open(n name) (*file, error) {
 	disk, err := os.Open(n.path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -116,6 +118,15 @@ func (f *file) close() {
 	if !f.borrowed {
 		f.disk.Close()
 	}
+}
+
+// born tells apart two files that have had one inode. It is 0 where the file system does not keep that time.
+func (f *file) born() int64 {
+	var stat unix.Statx_t
+	if unix.Statx(int(f.disk.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
 }
 
 // deleted describes a file that has no name left. For any other it returns nil.

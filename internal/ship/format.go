@@ -160,8 +160,10 @@ func (r Rules) compile() (*parser, error) {
 // lineCounts says what became of the lines of one batch.
 type lineCounts struct {
 	counted, ignored, bad int
-	// unfit are those of the bad lines that are not in one of the Formats at all, which no web client can bring about.
+	// unfit is how many of the last lines are not in one of the Formats at all, which no web client can bring about.
+	// spell means that a line that fits has come after mostBadInARow of those.
 	unfit int
+	spell bool
 	// cut are those of the bad lines that were requests for some object, which the server did not name in full.
 	cut      int
 	statusAt places // after the last line
@@ -175,7 +177,7 @@ type lineCounts struct {
 //
 // The batch names only the counters that its lines say something of. If only some lines do, that counter is marked as partial.
 func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
-	batch, t, skip := client.NewBatch(p.Counters...), lineCounts{}, c.midLine
+	batch, t, skip := client.NewBatch(p.Counters...), lineCounts{unfit: c.unfit}, c.midLine
 	silent := make([]int, len(p.Counters)) // for each counter, the lines that say nothing of it
 	p.statusAt = c.statusAt
 	for line := range bytes.Lines(c.data) {
@@ -190,6 +192,11 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 		if whole {
 			err = p.add(batch, line)
 		}
+		if errors.Is(err, errUnfit) && p.Pattern == "" {
+			t.unfit++
+		} else if !errors.Is(err, errUnserved) {
+			t.spell, t.unfit = t.spell || t.unfit >= mostBadInARow, 0
+		}
 		switch {
 		case errors.Is(err, errNoObject):
 			t.ignored++
@@ -197,8 +204,6 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 			t.bad++
 			if errors.Is(err, errCutURL) {
 				t.cut++
-			} else if errors.Is(err, errUnfit) && p.Pattern == "" {
-				t.unfit++
 			}
 			if t.bad == 1 {
 				t.firstBad, t.whyBad = line, err
@@ -236,6 +241,9 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 }
 
 var errLongLine, errUnfit = errors.New("the line is too long"), errors.New("the line does not fit the format")
+
+// errUnserved is a line that fits only as far as its status.
+var errUnserved = fmt.Errorf("%w", errNoObject)
 
 // tells reports whether the last line has the fields that a counter is worked out from.
 func (p *parser) tells(counter string) bool {
@@ -305,7 +313,7 @@ func (p *parser) pathOf(line []byte) string {
 func (p *parser) splitPattern(line []byte) error {
 	at := p.pattern.FindSubmatchIndex(line)
 	if at == nil && p.isNCSA && unserved.Match(line) {
-		return errNoObject
+		return errUnserved
 	} else if at == nil {
 		return errUnfit
 	}

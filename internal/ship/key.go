@@ -82,6 +82,8 @@ var (
 	errCutURL = errors.New("its URL has the length at which Varnish cuts them: give Varnish the settings that come with Treetop")
 	// varnishEnding is what deploy/caches adds to varnishncsa's format: the Host header, and the operator's word that URLs are logged whole.
 	varnishEnding = regexp.MustCompile(` host=(` + quoted + `) vsl_reclen=\d+ \w+$`)
+	// forgedHost is a Host header that nginx or Varnish has put before a path, and that would pass for another host or for a query.
+	forgedHost    = regexp.MustCompile(`^https?://([^/?@]*[?@][^/]*)(/.*)$`)
 	varnishEscape = regexp.MustCompile(`\\(?:x[[:xdigit:]]{2}|.)`)
 )
 
@@ -101,6 +103,9 @@ func (p *parser) splitVarnishURL(line []byte) error {
 			}
 		}
 		return nil
+	}
+	if m := forgedHost.FindStringSubmatch(url); m != nil {
+		p.fields[hostField], p.fields[urlField] = m[1], m[2]
 	}
 	rest := strings.TrimPrefix(url, "http://")
 	target := rest[max(0, strings.IndexByte(rest, '/')):]

@@ -66,3 +66,39 @@ func Look(config Config) (Sample, error) {
 	}
 	return sample, cmp.Or(err, series.unreadable)
 }
+
+// sampledBytes bounds the search for a log's first cache status.
+const sampledBytes = 64 << 20
+
+// firstStatus says where a log has its cache status, going by the first line that does not end in a dash: of some texts,
+// or else of its newest files. Without that, a health check that the cache answers itself would leave the misses partly counted for good.
+func (s *inventory) firstStatus(texts ...[]byte) (at places) {
+	tells := func(text []byte) bool {
+		for line := range bytes.Lines(text) {
+			if !bytes.HasSuffix(bytes.TrimRight(line, "\"\r\n"), []byte("-")) {
+				if _, t := s.parser.batch(chunk{data: line}); t.counted > 0 {
+					at = t.statusAt
+					return true
+				}
+			}
+		}
+		return false
+	}
+	if !s.parser.isNCSA || slices.ContainsFunc(texts, tells) {
+		return at
+	}
+	left := sampledBytes
+	for _, f := range slices.SortedStableFunc(slices.Values(s.files), func(a, b *file) int { return cmp.Compare(b.version.Modified, a.version.Modified) }) {
+		for offset := f.begin; left > 0; offset += chunkBytes {
+			data, _ := f.read(offset, chunkBytes) // a file that cannot be read tells nothing
+			if tells(data) {
+				return at
+			}
+			left -= len(data)
+			if len(data) < chunkBytes {
+				break
+			}
+		}
+	}
+	return 0
+}

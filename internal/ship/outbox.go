@@ -47,15 +47,27 @@ type header struct {
 	Rules         []Rules
 	// Missed means that some lines may never be counted, and that no batch has said so yet.
 	Missed bool `json:",omitempty"`
-	// Unfit is how many lines have not fitted the format since the last batch that counted any.
+	// Unfit is how many of the newest lines have not fitted the format.
 	Unfit int `json:",omitempty"`
 	// Doubted means that the live file has been in doubt, and no person has settled that.
 	Doubted bool `json:",omitempty"`
-	// Idle means that the live file had no line when it was last seen, so no cursor stands for it. IdleInode is the last inode that it had.
-	Idle      bool   `json:",omitempty"`
-	IdleInode uint64 `json:",omitempty"`
-	// StatusAt is what the newest lines have shown of the log's format.
+	idleness
+	// StatusAt is what the newest lines have shown of the log's format. Sampled means that it has been given a first value.
 	StatusAt places `json:",omitempty"`
+	Sampled  bool   `json:",omitempty"`
+}
+
+// An idleness is what is known of a live file that no cursor stands for.
+type idleness struct {
+	// Idle means that it had no line when it was last seen.
+	Idle bool `json:",omitempty"`
+	// These are the last inode that it had, when that was made, and when it was last written while it had no line.
+	IdleInode    uint64 `json:",omitempty"`
+	IdleBorn     int64  `json:",omitempty"`
+	IdleModified int64  `json:",omitempty"`
+	// IdleAfter is the cursor of the newest rotated file that had lines. If an empty one was newer, IdleAfterEmpty is its time.
+	IdleAfter      uint64 `json:",omitempty"`
+	IdleAfterEmpty int64  `json:",omitempty"`
 }
 
 // An extent says which bytes a batch was made from. The zero extent is an empty batch.

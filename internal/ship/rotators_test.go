@@ -152,8 +152,11 @@ func playLogrotate(r *trial, logrotate, options string) {
 		r.beHostile(hostileTexts[r.IntN(len(hostileTexts))], hostileTexts[r.IntN(len(hostileTexts))])
 	}
 
-	var behind int // rotations since the shipper was last known to have everything
+	var behind int       // rotations since the shipper was last known to have everything
+	var firstLines []int // of each day
+	var blind bool       // a rotation has left no line that was counted, so the shipper may be unable to tell it from several
 	for day := range 6 {
+		firstLines = append(firstLines, r.lines)
 		if has("# each file has a header") && (day == 0 || !has("copy")) {
 			r.write(fileHeader)
 			r.step()
@@ -178,6 +181,12 @@ func playLogrotate(r *trial, logrotate, options string) {
 		if staysUp {
 			r.write(r.someLines())
 		}
+
+		counted, knows := r.counted(), false
+		for n := firstLines[min(day, max(0, day+1-keeps))]; n < r.lines; n++ {
+			knows = knows || counted[fmt.Sprint("/", n)] > 0
+		}
+		blind = blind || !knows
 
 		var output bytes.Buffer
 		cmd := exec.Command(logrotate, "--force", "--state", filepath.Join(dir, "state"), conf)
@@ -214,6 +223,9 @@ func playLogrotate(r *trial, logrotate, options string) {
 		if c.Inode != 0 && !c.Rotated && !c.MissedSince.IsZero() && slices.ContainsFunc(r.mayBeLost, startsWith) {
 			vanished++
 		}
+	}
+	if blind {
+		vanished += strings.Count(r.log.String(), "have vanished") // TestOneRotationOfAnUnseenFileRaisesNoAlarm shows this
 	}
 	if keeps > 0 && strings.Count(r.log.String(), "vanished") != vanished {
 		r.t.Errorf("%d files vanished, but the shipper said:\n%s", vanished, &r.log)

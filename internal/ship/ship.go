@@ -22,9 +22,9 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -90,6 +90,7 @@ type shipper struct {
 	delivered time.Time  // when it was last heard from
 	alone     time.Time  // when it last had no batches of an outbox that this one does not know
 	looked    time.Time  // when the last look at the files that got to their end began
+	claimed   *os.File   // the log's folder: see claim
 	reading   *inventory // of the poll under way
 	logGone   bool       // there has been a live file, and the last look found none
 	warned    map[string]time.Time
@@ -158,16 +159,12 @@ func newShipper(config Config) (*shipper, error) {
 		path, _ := filepath.Abs(s.Log)
 		l.Sender = fmt.Sprintf("%08x", uint32(xxh3.HashString(path)))
 	}
-	// An outbox of an earlier version has not noted the log's format, but has some of its lines.
-	if c := l.lastLive(); c != nil && l.StatusAt == 0 {
-		_, lines := parser.batch(chunk{data: slices.Concat(c.Head, c.Tail)})
-		l.StatusAt = lines.statusAt
-	}
 	return s, nil
 }
 
 func (s *shipper) close() error {
 	s.source.close()
+	s.unclaim()
 	return s.outbox.db.Close()
 }
 

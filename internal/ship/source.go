@@ -207,6 +207,17 @@ func (s *series) close() {
 	}
 }
 
+// isFilling reports whether a rotated file that had no line has grown, as a copy does that had just been begun.
+func (s *series) isFilling() bool {
+	return slices.ContainsFunc(s.files, func(f *file) bool {
+		if f.live || f.unlisted || len(f.head) > 0 {
+			return false
+		}
+		info, err := f.disk.Stat()
+		return err == nil && info.Size() > f.version.Size
+	})
+}
+
 // checkStill returns errRotating if the names are no longer those of s, which may then have missed a file.
 func (src *source) checkStill(s *series) error {
 	if names, err := src.list(); err != nil || !slices.Equal(names, s.names) {

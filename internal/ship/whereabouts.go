@@ -11,31 +11,40 @@ import (
 
 // noteOutrun finds out whether rotation may have deleted a file that the shipper never saw. It must come before any file is read.
 //
-// Rotation deletes the oldest file first, so nothing is missing while one from the last look is left. If the live file had
-// lines then, noteWhereabouts misses its stretch. This is for when it had none.
+// Rotation deletes the oldest file first, so nothing is missing while the newest from the last look is left. An older one
+// shows nothing, since rotation may have forgotten it. If the live file had lines then, noteWhereabouts misses its stretch.
+// This is for when it had none.
 func (s *shipper) noteOutrun(inventory *inventory) error {
 	l := s.outbox
 	if !l.Idle || inventory.watched {
 		return nil
 	}
-	var someGone bool
-	for _, c := range l.cursors {
-		if c.MissedSince.IsZero() && len(inventory.rotatedCopies(c)) > 0 {
-			return nil
-		}
-		someGone = someGone || c.MissedSince.IsZero()
-	}
-	rotated := slices.ContainsFunc(inventory.files, func(f *file) bool { return !f.live && len(f.head) > 0 })
+	var unknown bool // a rotated file has lines that were not there
 	// With no live file, the inode is that of an earlier one, which is gone too.
 	liveGone := l.IdleInode != 0 && !slices.ContainsFunc(inventory.names, func(n name) bool { return n.id.inode == l.IdleInode })
-	if !liveGone && !(someGone && rotated) {
+	for _, f := range inventory.files {
+		switch {
+		case f.unlisted:
+			continue
+		case f.live:
+		case f.id.inode == l.IdleInode && l.IdleBorn != 0 && f.born() == l.IdleBorn:
+			return nil
+		case f.isEmpty() && (f.version.Modified == l.IdleModified || f.version.Modified == l.IdleAfterEmpty):
+			return nil // logrotate keeps the time of a file that it compresses
+		case len(f.head) > 0:
+			unknown = unknown || !slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) })
+		}
+		liveGone = liveGone || f.id.inode == l.IdleInode && l.IdleBorn != 0 && f.born() != l.IdleBorn
+	}
+	newest := slices.IndexFunc(l.cursors, func(c *cursor) bool { return c.ID == l.IdleAfter })
+	if newest >= 0 && len(inventory.rotatedCopies(l.cursors[newest])) > 0 || !liveGone && !(newest >= 0 && unknown) {
 		return nil
 	}
 	if err := s.source.checkStill(inventory.series); err != nil {
 		return err
 	}
 	s.vanished.Inc()
-	s.Logger.Warn("every file of the log has vanished since it was last read, so rotation may have deleted lines that are uncounted; keep rotated files for longer", "log", s.Log)
+	s.Logger.Warn("the newest files of the log have vanished since it was last read, so rotation may have deleted lines that are uncounted; keep rotated files for longer", "log", s.Log)
 	l.Idle, l.Missed = false, true
 	return l.commit(nil)
 }
@@ -45,11 +54,17 @@ func (s *shipper) noteOutrun(inventory *inventory) error {
 func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	l, live := s.outbox, inventory.series.live()
 	hasLive := live != nil
+	now, newest := idleness{Idle: inventory.live == nil}, int64(0)
 	for _, c := range slices.Clone(s.outbox.cursors) {
 		before, copies := *c, inventory.rotatedCopies(c)
 		if hasLive && len(copies) > 0 && c != inventory.live && !c.Rotated {
 			if err := s.syncRotation(live); err != nil {
 				return err
+			}
+		}
+		for _, f := range copies {
+			if now.Idle && f.version.Modified >= newest {
+				now.IdleAfter, newest = c.ID, f.version.Modified
 			}
 		}
 		c.Finished = slices.DeleteFunc(c.Finished, func(v version) bool {
@@ -80,16 +95,24 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 			}
 		}
 	}
-	idle, inode := inventory.live == nil, l.IdleInode
-	if hasLive {
-		inode = live.id.inode
+	for _, f := range inventory.files {
+		if now.Idle && !f.live && !f.unlisted && f.isEmpty() && f.version.Modified > newest {
+			now.IdleAfterEmpty, newest = f.version.Modified, f.version.Modified
+		}
 	}
-	s.logGone = !hasLive && (inode != 0 || l.lastLive() != nil)
-	if !l.Doubted && idle == l.Idle && inode == l.IdleInode {
+	now.IdleInode, now.IdleBorn, now.IdleModified = l.IdleInode, l.IdleBorn, l.IdleModified
+	if hasLive && !live.spent {
+		now.IdleInode, now.IdleBorn = live.id.inode, live.born()
+	}
+	if hasLive && now.Idle {
+		now.IdleModified = live.version.Modified
+	}
+	s.logGone = !hasLive && (now.IdleInode != 0 || l.lastLive() != nil)
+	if !l.Doubted && now == l.idleness {
 		return nil
 	}
 	// A doubt that has ended by itself has gone with its file, and so with the new lines in it.
-	l.Missed, l.Doubted, l.Idle, l.IdleInode = l.Missed || l.Doubted, false, idle, inode
+	l.Missed, l.Doubted, l.idleness = l.Missed || l.Doubted, false, now
 	return l.commit(nil)
 }
 

@@ -41,8 +41,9 @@ func TestAnswersAdmitLinesThatRotationTookAndNoOthers(t *testing.T) {
 						night()
 					}
 					w.must(w.poll())
-					// With nothing left that it knows, it cannot tell two nights from more.
-					w.expectAdmitted(!maps.Equal(w.counted(), w.want) || idle && away == 2)
+					// With nothing left that it knows, by its lines or its inode, it cannot tell two nights from more.
+					known := way == "rename" && w.ship.outbox.IdleBorn != 0
+					w.expectAdmitted(!maps.Equal(w.counted(), w.want) || idle && away == 2 && !known)
 				})
 			}
 		}

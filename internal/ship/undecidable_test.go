@@ -1,0 +1,136 @@
+package ship
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+// expectTrueOrTold demands that every line has counted once, unless the shipper doubts a file or has told the branch.
+func (w *world) expectTrueOrTold() {
+	w.t.Helper()
+	if err := w.poll(); !errors.As(err, new(*doubt)) && !maps.Equal(w.counted(), w.want) {
+		w.t.Logf("counted %v, and the cache logged %v", w.counted(), w.want)
+		w.expectAdmitted(true)
+	}
+}
+
+func TestAFileThatTheShipperNeverSawIsAdmitted(t *testing.T) {
+	if knownbug.Open(t, 16) {
+		return
+	}
+	t.Run("it comes and goes between two looks", func(t *testing.T) {
+		w := newWorld(t)
+		w.writeLines("/a", 20)
+		w.expectAll()
+		w.logrotate("rotate 0", "create")
+		w.writeLines("/unseen", 20)
+		w.logrotate("rotate 0", "create")
+		w.expectTrueOrTold()
+	})
+	for _, keeps := range []int{0, 1} {
+		t.Run(fmt.Sprint("copytruncate outruns a shipper that has seen no file, with rotate ", keeps), func(t *testing.T) {
+			w := newWorld(t)
+			w.expectAll()
+			w.stop()
+			for day := range 2 {
+				w.writeLines(fmt.Sprint("/", day), 20)
+				w.logrotate(fmt.Sprint("rotate ", keeps), "copytruncate")
+			}
+			w.expectTrueOrTold()
+		})
+	}
+}
+
+func TestASpellThatAPatternDoesNotFitIsAdmitted(t *testing.T) {
+	if knownbug.Open(t, 16) {
+		return
+	}
+	w := newWorld(t)
+	w.writeLines("/a", 1)
+	w.expectAll()
+	w.before = "another format: "
+	w.writeLines("/b", 10*mostBadInARow)
+	w.before = ""
+	w.writeLines("/a", 1)
+	w.expectTrueOrTold()
+}
+
+func TestEditsThatLeaveNoTraceAreNoticed(t *testing.T) {
+	if knownbug.Open(t, 33) {
+		return
+	}
+	edits := map[string]func(w *world){
+		"the times are rewritten": func(w *world) {
+			w.put(".1", bytes.ReplaceAll(w.content(""), []byte("2027:09:"), []byte("2027:10:")))
+		},
+		"it is cut, added to and compressed between two looks": func(w *world) {
+			w.put(".1.gz", pack(".gz", slices.Concat(requests(0, 50, 1), requests(100, 130, 1))))
+			w.want["/a"] += 30
+		},
+	}
+	for name, edit := range edits {
+		t.Run(name, func(t *testing.T) {
+			w := newNginxWorld(t)
+			w.write(string(requests(0, 100, 1)))
+			w.want["/a"] = 100
+			w.expectAll()
+			edit(w)
+			w.must(w.writer.Truncate(0))
+			if err := w.poll(); !errors.As(err, new(*doubt)) && !maps.Equal(w.counted(), w.want) {
+				t.Errorf("counted %v, and the cache logged %v", w.counted(), w.want)
+			}
+		})
+	}
+}
+
+// varnishncsa's own format has the same line for the host shop.example/img and the path /b.bin.
+func TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat(t *testing.T) {
+	if knownbug.Open(t, 34) {
+		return
+	}
+	w := newNginxWorld(t)
+	w.config.Rules.Format = "varnish"
+	w.write(strings.Replace(string(requests(0, 1, 1)), "GET /a", "GET http://shop.example/img/b.bin", 1))
+	w.want["shop.example%2Fimg/b.bin"] = 1
+	w.expectTrueOrTold()
+}
+
+// A new disk gets its shipper before its backup. The logs have every line, so none need be given up.
+func TestABackupThatIsRestoredUnderANewOutboxNeedsNoPerson(t *testing.T) {
+	if knownbug.Open(t, 111) {
+		return
+	}
+	w := newWorld(t)
+	w.writeLines("/saved", 1)
+	w.expectAll()
+	backup := slices.Clone(w.applied)
+	w.stop()
+	w.must(os.RemoveAll(w.config.Dir))
+	w.restore(0)
+	w.writeLines("/since", 1)
+	w.expectAll()
+	w.applied, w.epoch = backup, w.epoch+1
+	w.expectAll()
+}
+
+// Nothing is lost here, but the files are the same as after two rotations that keep one file.
+func TestOneRotationOfAnUnseenFileRaisesNoAlarm(t *testing.T) {
+	if knownbug.Open(t, 110) {
+		return
+	}
+	w := newWorld(t)
+	w.expectAll()
+	w.stop()
+	w.writeLines("/a", 20)
+	w.logrotate("rotate 14", "create", "compress")
+	w.expectAll()
+	w.expectAdmitted(false)
+}
