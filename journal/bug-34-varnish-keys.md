@@ -9,3 +9,7 @@
 **Tests.** `ship/varnish_long_url_test.go`, `ship/varnish_host_header_test.go` and `TestWhatVarnishMakesOfAHostAndAURL`.
 
 **The cost.** Operators must change two settings and restart Varnish. Until they do, a forged header leaves no trace in the log, and cannot be caught.
+
+**A hole found later.** nginx lets `?` and `@` through in a `Host` header, so `x@shop.example` chose a key of `shop.example`. Such a host is now escaped in a whole URL too: `TestAHostHeaderChoosesNoKeyThroughNginx`.
+
+**Still open**, in `TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat`. In the stock format a host with a slash gives the same line as an honest request, so no shipper can tell them apart.

@@ -9,3 +9,5 @@
 **Tests.** `coordinator/ratio_of_trailing_dash_test.go` and `TestADashIsAMissOnlyInThePlaceOfAStatus`. Three cases of `TestFormats` asserted the bug.
 
 **The cost.** With an unlabelled status, a redirect that is the very first line leaves the misses partly counted.
+
+**A hole found later.** After an upgrade the shipper looked for a status only in the first and last lines that it had kept. Where those were a health check that nginx answers itself, the next dash withheld the hit ratio for good. It now starts from the first line that does not end in a dash, in the batch or in up to 64 MB of the newest files: `TestAHealthCheckAfterAnUpgradeDoesNotSpoilTheHitRatio`. So the cost above is left only where the log has no such line at all.
