@@ -83,8 +83,13 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 		warn(warnSettings, known.disagreement.Error())
 	}
 	if v.state == client.StateBehind {
-		warn(warnBehind, detailBehind+describeDebt(known.progress, mark.Progress))
-		if isUnvouched(known.troubles) && !mark.VouchesFor(known.accepted) {
+		warn(warnBehind, detailBehind+describeDebt(known.progress, mark.Progress)+describeDoubts(known.troubles))
+		// Its advice ends in an acceptance, which must not come before the producers have called.
+		switch {
+		case known.troubles&uint32(wire.Trouble_TROUBLE_UNHEARD) != 0:
+		case known.troubles&uint32(wire.Trouble_TROUBLE_UNCONFIRMED) != 0:
+			warn(warnUnvouched, "it was restored, and may lack a producer that began after the backup: let all its producers replay and then run 'treetop accept-loss'")
+		case isUnvouched(known.troubles) && !mark.VouchesFor(known.accepted):
 			warn(warnUnvouched, "it was restored, and this coordinator does not know which producers it had: start any coordinator that does, or let all its producers replay and then run 'treetop accept-loss'")
 		}
 	}
@@ -108,6 +113,17 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 		warn(warnCertificate, "its certificate expires soon, or its identity file cannot be read or written: its log says why it has not renewed itself")
 	}
 	return d
+}
+
+// describeDoubts says what else a branch is waiting for.
+func describeDoubts(troubles uint32) (text string) {
+	if troubles&uint32(wire.Trouble_TROUBLE_UNHEARD) != 0 {
+		text += "; its disk is old, and some producers have not called since: its /readyz names them"
+	}
+	if troubles&uint32(wire.Trouble_TROUBLE_BEYOND_REPLAY) != 0 {
+		text += "; some of the loss cannot be replayed, so only 'treetop accept-loss' ends it"
+	}
+	return text
 }
 
 // describeDebt names the first few producers that have batches to replay.
