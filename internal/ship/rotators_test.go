@@ -224,8 +224,9 @@ func playLogrotate(r *trial, logrotate, options string) {
 			vanished++
 		}
 	}
-	if blind {
-		vanished += strings.Count(r.log.String(), "have vanished") // TestOneRotationOfAnUnseenFileRaisesNoAlarm shows this
+	// TestOneRotationOfAnUnseenFileRaisesNoAlarm shows the first. In the second, the newest file does vanish: the server has written into one that was being shredded.
+	if blind || has("shred") && r.mayBeLost != nil {
+		vanished += strings.Count(r.log.String(), "have vanished")
 	}
 	if keeps > 0 && strings.Count(r.log.String(), "vanished") != vanished {
 		r.t.Errorf("%d files vanished, but the shipper said:\n%s", vanished, &r.log)
