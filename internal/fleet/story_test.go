@@ -37,7 +37,9 @@ type story struct {
 	fleet *Fleet
 	kind  storyKind
 	log   []string
-	clock atomic.Int64
+	// events are the few that this story draws from, so that some stories have much of what is rare.
+	events []int
+	clock  atomic.Int64
 
 	disk      storyDisk
 	store     *store.Store
@@ -78,8 +80,9 @@ type storyBatch struct {
 type batchSet map[*storyBatch]bool
 
 type storyProducer struct {
-	name string
-	sent []*storyBatch
+	name       string
+	sent       []*storyBatch
+	writtenOff []uint64
 }
 
 // A storySite is a coordinator. seen has the batches of the snapshots that have raised its mark.
@@ -118,7 +121,9 @@ func (d storyDisk) copy() storyDisk {
 func (s *story) start() {
 	s.store = must(store.Open(store.Options{
 		Dir: "/b", Branch: "b", Secret: storySecret, Counters: item.DefaultCounters(), FS: s.disk.fs, Logger: slog.New(slog.DiscardHandler), Now: s.now,
-		Uptime: func() uptime.Reading { return uptime.Reading{Boot: "b", Elapsed: time.Duration(s.clock.Load()) * time.Second} },
+		Uptime: func() uptime.Reading {
+			return uptime.Reading{Boot: "b", Elapsed: time.Duration(s.clock.Load()) * time.Second}
+		},
 	}))
 	s.store.HearTime(s.now(), nil)
 	for _, c := range s.sites {
@@ -150,7 +155,8 @@ func (s *story) send(p *storyProducer, finish bool) {
 	receipt, err := s.apply(p, number, b, false)
 	if gap, ok := errors.AsType[*store.GapError](err); ok {
 		for _, earlier := range p.sent[gap.Expected-1:] {
-			s.disk.shown[earlier] = true
+			// A gap that ends where an accepted loss did cannot be told from that loss.
+			s.disk.shown[earlier] = s.disk.shown[earlier] || !slices.Contains(p.writtenOff, uint64(number-1))
 		}
 		for n := int(gap.Expected); n < number; n++ {
 			if !finish && s.IntN(3) == 0 {
@@ -170,7 +176,7 @@ func (s *story) send(p *storyProducer, finish bool) {
 
 func (s *story) reopen(c *storySite, from storyMark) {
 	s.names++
-	c.branch, c.session, c.late, c.seen = s.fleet.branch(fmt.Sprint(s.t.Name(), s.names)), nil, nil, batchSet{}
+	c.branch, c.session, c.late, c.seen = s.fleet.branch(fmt.Sprint(s.t.Name(), "/", s.names)), nil, nil, batchSet{}
 	s.learn(c, from)
 }
 
@@ -291,6 +297,9 @@ func (s *story) accept(c *storySite) {
 	mark := s.markOf(c).mark
 	s.owe(&wire.Debt{Generation: mark.Generation, Forgiven: mark.Forgiven, Progress: c.session.progress.Lacks(mark.Progress), Tips: wireTips(mark.Tips)})
 	s.disk.accepted = s.disk.accepted.Accept(mark.EpochIDs())
+	for _, p := range s.producers {
+		p.writtenOff = append(p.writtenOff, s.store.Health().Owed[p.name])
+	}
 	must(0, s.store.AcceptLoss())
 	snap := s.store.Pin()
 	has := s.read(snap, item.Selection{})
@@ -306,7 +315,7 @@ func (s *story) accept(c *storySite) {
 func (s *story) step() {
 	i := s.IntN(2)
 	c, other, p := s.sites[i], s.sites[1-i], s.producers[s.IntN(len(s.producers))]
-	switch n := s.IntN(100); {
+	switch n := s.events[s.IntN(len(s.events))]; {
 	case n < 28:
 		s.send(p, false)
 	case n < 48:
@@ -369,6 +378,7 @@ func TestStories(t *testing.T) {
 				t.Parallel()
 				s := &story{Rand: rand.New(rand.NewPCG(seed, uint64(kind))), t: t, fleet: fleet, kind: storyKind(kind)}
 				s.clock.Store(storyStart + 10)
+				s.events = append(s.Perm(100)[:8+s.IntN(30)], 0, 30, 60, 85, 90)
 				s.disk, s.producers = storyDisk{fs: vfs.NewMem(), shown: batchSet{}}, []*storyProducer{{name: "p"}, {name: "q"}}
 				if s.kind != replayed && seed%2 == 0 {
 					s.producers = append(s.producers, &storyProducer{})
