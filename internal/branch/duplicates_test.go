@@ -55,7 +55,8 @@ func TestFlushTakesNoAncientBatchForItsOwn(t *testing.T) {
 	}
 	requests := 0
 	if got := flushAll(t, n, func(r *http.Request) (*http.Response, error) {
-		switch requests++; requests {
+		requests++
+		switch requests {
 		case 1:
 			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"expected_batch":1}`))}, nil
 		case 2:

@@ -79,3 +79,28 @@ func TestATipKeepsTheLossesThatAReplyLeavesOut(t *testing.T) {
 		t.Errorf("the mark's tips are %+v", tips)
 	}
 }
+
+// The branch is past the mark's seq in the same run, and cannot record the debt.
+func TestATipThatWasNotHeldIsAskedAboutAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.ledger.Raise(first, roster.Mark{Tips: []lineage.Tip{{Point: lineage.Point{Run: 3, Seq: 4}, Digest: 1}}})
+	r.dial(first, &puppet{hello: r.config.Hello, seq: 5, edit: func(request *wire.Request, reply *wire.Reply) {
+		reply.Standing.Tip = &wire.Tip{Run: 3, Digest: 2}
+		if request.GetOwe() != nil {
+			reply.Refusal = &wire.Refusal{Detail: "the disk is full"}
+		}
+	}})
+	eventually(t, "it has connected", func() bool { return r.judgement().state != client.StateDown })
+	for range 2 {
+		_ = r.poll()
+		r.wantState(client.StateBehind)
+	}
+}
+
+func TestAForgivenMarkLosesItsTips(t *testing.T) {
+	old := roster.Mark{Tips: []lineage.Tip{{Point: lineage.Point{Run: 3, Seq: 4}}}, Epochs: []roster.Epoch{{ID: 7}}}
+	if tips := old.Merge(old.Accept(old.EpochIDs())).Tips; len(tips) > 0 {
+		t.Errorf("it still has %+v", tips)
+	}
+}

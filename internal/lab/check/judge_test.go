@@ -267,6 +267,13 @@ func TestJudge(t *testing.T) {
 			s.Exchanges, s.Trials = []*Exchange{wiped()}, nil
 			s.Lives[3].Posts = []Post{{Number: 2, Status: http.StatusConflict, Expected: 1, Sent: at(32), Received: at(32.1)}}
 		}},
+		{"a disk that has shown a gap counts before its other producer has called", Behind, func(s story) {
+			s.Lives[2] = &Life{Origin: fromCopy, CopiedAt: at(5), Epoch: "c", Started: at(20), Ended: at(40), Base: first, BaseSeq: 2, Posts: []Post{
+				{Producer: 1, Number: 3, Status: http.StatusConflict, Expected: 2, Sent: at(21), Received: at(21.1)},
+				{Producer: 1, Number: 2, Status: http.StatusOK, Epoch: "c", Seq: 3, Sent: at(22), Received: at(22.1)},
+			}}
+			s.Exchanges, s.Trials = []*Exchange{answered(25, "c", none, Progress{1, 2}, "b", none, first)}, nil
+		}},
 		{"a window is cut short", Windows, func(s story) { since(s.Exchanges[1], at(0)) }},
 		{"another window than was asked", Windows, func(s story) { s.Exchanges[1].Question.Since = at(0) }},
 		{"last starts at the step before", "", func(s story) { last(s, 1600*time.Millisecond) }},

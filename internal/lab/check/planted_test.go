@@ -99,7 +99,9 @@ var plantedBugs = []struct {
 		{"answer/answer.go", "q.Arrived.Add(-q.MaxAge))", "q.Arrived.Add(-q.MaxAge-300*time.Millisecond))"},
 	}},
 	{"keeps marks by seq alone", Behind, []Kind{rollBack}, []edit{
+		// Either of these would hide it: tips, and an old disk's wait for its other producers.
 		{"fleet/tips.go", "if got.Run == 0 || ", "if true || "},
+		{"store/debts.go", "!heard && last.Seq <= shared", "!heard && last.Seq <= shared && false"},
 		{"roster/mark.go", "m.Progress.Covers(other.Progress)", "m.Progress.seq() >= other.Progress.seq()"},
 		{"roster/mark.go", "		m.Progress = m.Progress.Join(other.Progress)\n", "		if other.Progress.seq() > m.Progress.seq() {\nm.Progress = other.Progress\n}\n"},
 		{"roster/progress.go", "// Join returns", "func (p Progress) seq() (n uint64) {\n	for _, batch := range p {\n		n += batch\n	}\n	return n\n}\n\n// Join returns"},
@@ -116,9 +118,6 @@ var plantedBugs = []struct {
 	{"forgets that a gap shows a loss", Behind, []Kind{rollBack, wipe, restore}, []edit{
 		{"store/debts.go", "return len(l.Owed) > 0 || len(l.Unheard) > 0", "return len(l.Owed) > 0"},
 		{"store/debts.go", "if last.Seq > g.committer.epochSeq {", "if !l.Unheard[b.producer] {"},
-	}},
-	{"waits only for the producer that showed the gap", Behind, []Kind{rollBack}, []edit{
-		{"store/debts.go", "!heard && last.Seq <= shared", "!heard && last.Seq <= shared && false"},
 	}},
 	{"serves a window that overlaps a replay", Windows, []Kind{rollBack, wipe}, []edit{
 		{"store/window.go", "			return 0, 0, ErrWindowLost\n", ""},
