@@ -11,8 +11,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // A backupSite is a fleet of one branch that has counted two batches, in the working folder.
@@ -88,9 +86,6 @@ func (s *backupSite) wantBothBatches(file, after string) {
 
 // The nightly job runs on the night after the disk has died, when the backup is the only copy of the counts.
 func TestTheBackupOfABranchThatHasLostItsDiskDoesNotReplaceTheGoodOne(t *testing.T) {
-	if knownbug.Open(t, 8) {
-		return
-	}
 	s := newBackupSite(t)
 	nightly := "backup leeds.tar --server http://" + s.shop
 	s.until(nightly, 0, "Saved")
@@ -118,9 +113,6 @@ func TestTheBackupOfABranchThatHasLostItsDiskDoesNotReplaceTheGoodOne(t *testing
 // "Every block is checked on the way." The branch checks its files and then reads them again to send them,
 // so a bit that a failing disk or memory flips on the second reading, or later, meets no check.
 func TestABackupThatIsDamagedOnTheWayDoesNotReplaceTheGoodOne(t *testing.T) {
-	if knownbug.Open(t, 8) {
-		return
-	}
 	s := newBackupSite(t)
 	s.until("backup leeds.tar --server http://"+s.shop, 0, "Saved")
 	flipping := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -144,9 +136,6 @@ func TestABackupThatIsDamagedOnTheWayDoesNotReplaceTheGoodOne(t *testing.T) {
 
 // "Keep it on another disk."
 func TestABackupThroughALinkReachesTheOtherDisk(t *testing.T) {
-	if knownbug.Open(t, 8) {
-		return
-	}
 	s := newBackupSite(t)
 	s.check(os.Mkdir("other-disk", 0o700))
 	s.check(os.WriteFile("other-disk/leeds.tar", []byte("last year's"), 0o600))
@@ -154,4 +143,32 @@ func TestABackupThroughALinkReachesTheOtherDisk(t *testing.T) {
 	if code, said := s.run("backup leeds.tar --server http://" + s.shop); code == 0 {
 		s.wantBothBatches("other-disk/leeds.tar", "leeds.tar was a link, and backup said: "+said)
 	}
+}
+
+func TestABackupReplacesOnlyAnEarlierOneOfTheSameHistory(t *testing.T) {
+	s := newBackupSite(t)
+	server := " --server http://" + s.shop
+	s.check(os.Mkdir("other-disk", 0o700))
+	s.check(os.Symlink("other-disk/leeds.tar", "leeds.tar"))
+	for range 2 {
+		s.until("backup leeds.tar"+server, 0, "Saved")
+		s.stopBranch()
+		s.startBranch()
+	}
+	s.until("backup roster.csv"+server, 1, "not a backup")
+
+	// The new disk comes to have more batches than the old one had, under the same numbers.
+	s.stopBranch()
+	s.check(os.RemoveAll("leeds"))
+	s.startBranch()
+	for _, batch := range []string{"1", "2", "3"} {
+		reply, err := http.Post("http://"+s.shop+"/v1/updates?producer=p&batch="+batch, "text/tab-separated-values", strings.NewReader("key\tbytes_saved\n/other\t1\n"))
+		s.check(err)
+		reply.Body.Close()
+	}
+	code, said := s.run("backup leeds.tar" + server)
+	if code != 1 || !strings.Contains(said, "move it aside") {
+		t.Errorf("exit %d: %s", code, said)
+	}
+	s.wantBothBatches("other-disk/leeds.tar", said)
 }

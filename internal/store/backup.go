@@ -2,11 +2,12 @@ package store
 
 import (
 	"archive/tar"
-	"bytes"
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"slices"
 	"time"
@@ -27,31 +28,37 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 		}
 		s.noteDamage(err)
 	}()
+	// The first pass finds damage while the caller can still be told of it.
 	for i := 0; i < len(members) && err == nil; i++ {
-		err = cmp.Or(ctx.Err(), members[i].verify())
+		err = cmp.Or(ctx.Err(), members[i].copyTo(io.Discard))
 	}
 	if err != nil {
 		return err
 	}
-	archive := tar.NewWriter(w)
+	out, sum := bufio.NewWriterSize(w, 64<<10), crc32.New(castagnoli)
+	archive := tar.NewWriter(out)
 	for _, m := range members {
-		if err := archive.WriteHeader(&tar.Header{Name: m.name, Mode: 0o600, Size: m.size, ModTime: s.opts.Now()}); err != nil {
+		header, to := &tar.Header{Name: m.name, Mode: 0o600, Size: m.size, ModTime: s.opts.Now()}, io.MultiWriter(archive, sum)
+		if m.name == stateName {
+			header.PAXRecords = map[string]string{sumRecord: formatSum(sum)}
+		}
+		if err := archive.WriteHeader(header); err != nil {
 			return err
 		}
-		if _, err := io.CopyN(archive, m.contents, m.size); err != nil {
+		if err := m.copyTo(to); err != nil {
 			return fmt.Errorf("copying %s: %w", m.name, err)
 		}
 	}
-	return archive.Close()
+	return cmp.Or(archive.Close(), out.Flush())
 }
 
 // A member is one file of a backup. It is held open, so it can still be read if a checkpoint deletes it.
 type member struct {
-	name     string
-	size     int64
-	contents io.Reader
-	file     io.Closer
-	verify   func() error
+	name string
+	size int64
+	file io.Closer
+	// copyTo checks the very bytes that it writes, since a failing disk need not give the same ones twice.
+	copyTo func(io.Writer) error
 }
 
 func (s *Store) openMembers() (members []member, _ error) {
@@ -66,7 +73,7 @@ func (s *Store) openMembers() (members []member, _ error) {
 	add := func(f folder, name string) error {
 		b, err := f.openBlocks(name)
 		if err == nil {
-			members = append(members, member{name, b.size, io.NewSectionReader(b.file, 0, b.size), b.file, b.verify})
+			members = append(members, member{name, b.size, b.file, b.copyTo})
 		}
 		return err
 	}
@@ -85,12 +92,7 @@ func (s *Store) openMembers() (members []member, _ error) {
 			return members, err
 		}
 		seg.synced = end.length
-		head := bytes.NewReader(logHead(seg.name, seg.previous, seg.synced))
-		contents := io.MultiReader(head, io.NewSectionReader(seg.file, logHeadBytes, seg.synced))
-		members = append(members, member{seg.name, logHeadBytes + seg.synced, contents, seg.file, func() error {
-			_, err := seg.replay(seg.synced, seg.synced, func([]byte) error { return nil })
-			return err
-		}})
+		members = append(members, member{seg.name, logHeadBytes + seg.synced, seg.file, seg.copyTo})
 		end.length = seg.previous
 	}
 	// The state file on disk may already be that of the next checkpoint.
@@ -100,24 +102,6 @@ func (s *Store) openMembers() (members []member, _ error) {
 		err = add(inMemory, stateName)
 	}
 	return members, err
-}
-
-var errCutShort = errors.New("the backup is cut short")
-
-// CheckBackup reads a backup to its end, and says if it is not whole.
-func CheckBackup(backup io.Reader) error {
-	for archive := tar.NewReader(backup); ; {
-		header, err := archive.Next()
-		if err == nil && header.Name == stateName {
-			_, err = archive.Next()
-			if err == io.EOF {
-				return nil
-			}
-		}
-		if err != nil {
-			return fmt.Errorf("%w: %w", errCutShort, err)
-		}
-	}
 }
 
 // A Report describes a data folder in which nothing is damaged.
@@ -192,7 +176,7 @@ func (f folder) verifyBlocks(name string) error {
 		return err
 	}
 	defer file.close()
-	return file.verify()
+	return file.copyTo(io.Discard)
 }
 
 // Restore unpacks a backup into a folder that holds no store, and verifies it. It is for a person who knows that no
@@ -257,10 +241,7 @@ func restore(fs vfs.FS, dir string, backup io.Reader, restored event) (_ *Report
 
 func (f folder) storeFiles() ([]string, error) {
 	names, err := f.fs.List(f.dir)
-	return slices.DeleteFunc(names, func(name string) bool {
-		_, _, ours := parseName(name)
-		return !ours && name != stateName
-	}), err
+	return slices.DeleteFunc(names, func(name string) bool { return !isStoreFile(name) }), err
 }
 
 // unpack writes all of an archive but its state file, which it returns.
@@ -272,21 +253,30 @@ func (f folder) unpack(archive *tar.Reader) (*state, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		target := f
 		if header.Name == stateName {
-			target = folder{vfs.NewMem(), ""}
-		} else if _, _, ours := parseName(header.Name); !ours {
+			return stateFrom(archive)
+		}
+		if _, _, ours := parseName(header.Name); !ours {
 			return nil, fmt.Errorf("%q is not a file of a data folder", header.Name)
 		}
-		err = target.publish(header.Name, func(file vfs.File) error {
-			_, err := io.Copy(struct{ io.Writer }{file}, archive)
-			return err
-		})
-		if err != nil {
+		if err := f.copyIn(header.Name, archive); err != nil {
 			return nil, err
 		}
-		if header.Name == stateName {
-			return target.readState()
-		}
 	}
+}
+
+func (f folder) copyIn(name string, contents io.Reader) error {
+	return f.publish(name, func(file vfs.File) error {
+		_, err := io.Copy(struct{ io.Writer }{file}, contents)
+		return err
+	})
+}
+
+// stateFrom checks and decodes the contents of a state file.
+func stateFrom(contents io.Reader) (*state, error) {
+	inMemory := folder{vfs.NewMem(), ""}
+	if err := inMemory.copyIn(stateName, contents); err != nil {
+		return nil, err
+	}
+	return inMemory.readState()
 }

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // An onceCachedFS has one bad byte in each key file. The first read of it comes from the kernel's cache, and is right.
@@ -44,9 +42,6 @@ func (f onceCachedFile) ReadAt(b []byte, at int64) (int, error) {
 // "Every block is checked on the way." A backup that the branch and `treetop backup` both
 // pass replaces the last good one, so it must restore, whatever the disk did meanwhile.
 func TestABackupThatIsCalledGoodRestores(t *testing.T) {
-	if knownbug.Open(t, 8) {
-		return
-	}
 	fs := onceCachedFS{vfs.NewMem(), new(atomic.Bool)}
 	s := mustOpen(t, testOptions(fs, newClock()))
 	mustSend(t, s, "p", 1, one("/"+strings.Repeat("a", 1500), 1))
@@ -59,5 +54,20 @@ func TestABackupThatIsCalledGoodRestores(t *testing.T) {
 	}
 	if _, err := Restore(vfs.NewMem(), "/restored", &archive); err != nil {
 		t.Errorf("the backup was called good, but: %v", err)
+	}
+}
+
+func TestAStreamedBackupThatHasChangedIsNotCalledGood(t *testing.T) {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	mustSend(t, s, "p", 1, one("/the-key", 1))
+	var archive bytes.Buffer
+	wantError(t, s.Backup(t.Context(), &archive), nil)
+	wantError(t, CheckBackup(bytes.NewReader(archive.Bytes())), nil)
+	for _, text := range []string{"/the-key", "secret_check"} {
+		harmed := bytes.Clone(archive.Bytes())
+		harmed[bytes.Index(harmed, []byte(text))] ^= 1
+		if CheckBackup(bytes.NewReader(harmed)) == nil {
+			t.Errorf("a bit of %q is flipped, and the backup is called good", text)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"bufio"
 	"encoding/binary"
+	"io"
 	"slices"
 	"sync"
 
@@ -171,12 +172,21 @@ func (b *blockBuffer) get(block int) ([]byte, error) {
 	return b.folder.unseal(b.name, b.offsets[block], b.buf[b.offsets[block]-start:b.offsets[block+1]-start])
 }
 
-func (b *blockFile) verify() (err error) {
+// copyTo writes out the whole file, each part once its checksum has matched.
+func (b *blockFile) copyTo(w io.Writer) error {
 	var buf []byte
-	for block := 0; block < b.blocks() && err == nil; block++ {
-		_, err = b.read(block, &buf)
+	var start int64
+	for _, end := range slices.Concat(b.offsets, []int64{b.size - trailerBytes, b.size}) {
+		buf = slices.Grow(buf[:0], int(end-start))[:end-start]
+		if _, err := b.folder.readSealed(b.file, b.name, start, buf); err != nil {
+			return err
+		}
+		if _, err := w.Write(buf); err != nil {
+			return err
+		}
+		start = end
 	}
-	return err
+	return nil
 }
 
 func (b *blockFile) malformed(block int) error {

@@ -93,6 +93,14 @@ func (d *decoder) id() item.ID {
 	return item.ID{}
 }
 
+func (d *decoder) batchHeader(kind byte) batchHeader {
+	h := batchHeader{seq: d.uvarint(), at: int64(d.uvarint()), producer: string(d.bytes()), number: d.uvarint(), digested: kind == batchEntry}
+	if h.digested {
+		h.digests = digests{d.uvarint(), d.uvarint()}
+	}
+	return h
+}
+
 // apply makes one entry of the log take effect on the rows and on s.manifest,
 // which must be unpublished. It is the only way in which either changes, in
 // recovery as in service. It consumes the entry. The caller holds s.mu.
@@ -102,10 +110,7 @@ func (s *Store) apply(entry []byte) error {
 	}
 	switch d := (decoder{rest: entry[1:]}); entry[0] {
 	case batchEntry, plainBatchEntry:
-		h := batchHeader{seq: d.uvarint(), at: int64(d.uvarint()), producer: string(d.bytes()), number: d.uvarint(), digested: entry[0] == batchEntry}
-		if h.digested {
-			h.digests = digests{d.uvarint(), d.uvarint()}
-		}
+		h := d.batchHeader(entry[0])
 		if h.seq != s.manifest.Seq+1 {
 			return fmt.Errorf("batch %d follows batch %d", h.seq, s.manifest.Seq)
 		}

@@ -40,6 +40,11 @@ func parseName(name string) (kind string, number uint64, ok bool) {
 	return kind, number, err == nil && (kind == logKind || kind == keysKind || kind == valuesKind || kind == baselineKind)
 }
 
+func isStoreFile(name string) bool {
+	_, _, numbered := parseName(name)
+	return numbered || name == stateName
+}
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // checksum covers some bytes and the place where they belong, so that good

@@ -184,7 +184,20 @@ func (f folder) openSegment(number uint64) (*segment, error) {
 // replay passes on each whole entry in the first limit bytes, and returns where
 // the last one ends. That must not be before sure.
 func (s *segment) replay(sure, limit int64, apply func([]byte) error) (int64, error) {
-	source := &watchedReader{Reader: io.NewSectionReader(s.file, logHeadBytes, limit)}
+	return s.replayFrom(io.NewSectionReader(s.file, logHeadBytes, limit), sure, apply)
+}
+
+// copyTo writes out the synced part of the segment, and fails if the entries that it has written are not sound.
+func (s *segment) copyTo(w io.Writer) error {
+	if _, err := w.Write(logHead(s.name, s.previous, s.synced)); err != nil {
+		return err
+	}
+	_, err := s.replayFrom(io.TeeReader(io.NewSectionReader(s.file, logHeadBytes, s.synced), w), s.synced, func([]byte) error { return nil })
+	return err
+}
+
+func (s *segment) replayFrom(body io.Reader, sure int64, apply func([]byte) error) (int64, error) {
+	source := &watchedReader{Reader: body}
 	records := record.NewReader(source, 0)
 	var entry offHeapBuffer
 	defer free(&entry.bytes)

@@ -224,32 +224,38 @@ func (f folder) lastSegment(first uint64) (uint64, error) {
 const mostSegments = 4
 
 func (s *Store) replay() (*segment, error) {
-	newest, err := s.folder.lastSegment(s.saved.Segment)
-	if err != nil {
-		return nil, err
-	}
-	if newest-s.saved.Segment >= mostSegments {
+	newest, bytes, err := s.folder.replay(s.saved.Segment, s.apply)
+	if err == nil && newest.number-s.saved.Segment >= mostSegments {
 		s.committer.changes++
 	}
-	current, err := s.folder.openSegment(s.saved.Segment)
+	s.committer.logged += bytes
+	return newest, err
+}
+
+// replay passes on the entries of the log from a segment on. It returns the newest segment, closed, and the size of the log.
+func (f folder) replay(first uint64, apply func([]byte) error) (_ *segment, bytes int64, _ error) {
+	newest, err := f.lastSegment(first)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
+	}
+	current, err := f.openSegment(first)
+	if err != nil {
+		return nil, 0, err
 	}
 	defer func() { current.file.Close() }()
-	for number := s.saved.Segment; number < newest; number++ {
-		next, err := s.folder.openSegment(number + 1)
+	for number := first; number < newest; number++ {
+		next, err := f.openSegment(number + 1)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		_, err = current.replay(next.previous, next.previous, s.apply)
+		_, err = current.replay(next.previous, next.previous, apply)
 		current.file.Close()
 		current = next
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		s.committer.logged += next.previous
+		bytes += next.previous
 	}
-	current.end, err = current.replay(current.synced, current.size, s.apply)
-	s.committer.logged += current.end
-	return current, err
+	current.end, err = current.replay(current.synced, current.size, apply)
+	return current, bytes + current.end, err
 }

@@ -1,0 +1,175 @@
+package store
+
+// Reading a backup without restoring it: whether it is sound, and whether it has all that another has.
+
+import (
+	"archive/tar"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/anonymous"
+	"github.com/fernway/treetop/internal/lineage"
+)
+
+// sumRecord is the field of the state's tar header that has the checksum of the files before it.
+// A block file can only be checked from its end, which a reader of a stream cannot do.
+const sumRecord = "comment"
+
+func formatSum(sum hash.Hash32) string { return fmt.Sprintf("crc32c %08x", sum.Sum32()) }
+
+var errCutShort = errors.New("the backup is cut short")
+
+// ErrNoBackup says that a file does not even start as a backup does.
+var ErrNoBackup = errors.New("it is not a backup")
+
+// CheckBackup reads a backup to its end, and says if it is not whole, or not what the branch sent.
+func CheckBackup(backup io.Reader) error {
+	archive, sum := tar.NewReader(backup), crc32.New(castagnoli)
+	for {
+		header, err := archive.Next()
+		if err != nil {
+			return fmt.Errorf("%w: %w", errCutShort, err)
+		}
+		if header.Name != stateName {
+			if _, err := io.Copy(sum, archive); err != nil {
+				return fmt.Errorf("%w: %w", errCutShort, err)
+			}
+			continue
+		}
+		if sent, found := header.PAXRecords[sumRecord]; found && sent != formatSum(sum) {
+			return errors.New("the backup was damaged on its way")
+		}
+		if _, err := stateFrom(archive); err != nil {
+			return err
+		}
+		if _, err := archive.Next(); err != io.EOF {
+			return errors.Join(errCutShort, err)
+		}
+		return nil
+	}
+}
+
+// An Archive is what a backup holds.
+type Archive struct {
+	owner    owner
+	manifest *manifest
+}
+
+// ReadArchive checks every block of a backup. If it finds damage, it returns with the error as much
+// as it could learn of the batches, or nil if that is nothing.
+func ReadArchive(backup *io.SectionReader) (*Archive, error) {
+	files, err := listArchive(backup)
+	if err != nil {
+		return nil, err
+	}
+	f := folder{files, ""}
+	st, err := f.readState()
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{st.owner, st.Manifest.clone()}
+	_, _, err = f.replay(st.Segment, a.follow)
+	for _, name := range st.files() {
+		err = cmp.Or(err, f.verifyBlocks(name))
+	}
+	return a, err
+}
+
+// follow applies an entry of the log to the manifest alone.
+func (a *Archive) follow(entry []byte) error {
+	if len(entry) == 0 {
+		return errMalformed
+	}
+	d := decoder{rest: entry[1:]}
+	if entry[0] != eventEntry {
+		a.manifest.addBatch(d.batchHeader(entry[0]))
+		return nil
+	}
+	var e event
+	if err := json.Unmarshal(d.rest, &e); err != nil {
+		return err
+	}
+	e.upgrade(a.manifest, len(a.owner.Counters))
+	a.manifest.addEvent(&e)
+	return nil
+}
+
+// Lacks says why the backup is no substitute for an older one, or returns nil if it goes on from that one.
+func (a *Archive) Lacks(older *Archive) error {
+	has, had := a.manifest, older.manifest
+	if had.Seq == 0 {
+		return nil
+	}
+	if a.owner.Branch != older.owner.Branch || a.owner.SecretCheck != older.owner.SecretCheck {
+		return fmt.Errorf("it is the backup of another branch, %q", older.owner.Branch)
+	}
+	tip := lineage.Tip{Point: lineage.Point{Run: cmp.Or(had.Runs.last(), lineage.Root), Seq: had.Seq}, Digest: had.Digests.last()}
+	holds := has.leadsThrough(tip)
+	// All folders of older formats have the same run, and no digests.
+	for producer, last := range had.Producers {
+		now := has.Producers[producer]
+		holds = holds && (anonymous.Is(producer) || now.Batch > last.Batch || now.Batch == last.Batch && now.Seq == last.Seq)
+	}
+	if !holds {
+		return fmt.Errorf("it has %d batches, and the branch's %d do not go on from those, as after the loss of a disk", had.Seq, has.Seq)
+	}
+	return nil
+}
+
+// An archiveFS lets the files of a backup be read in place. It can do nothing else.
+type archiveFS struct {
+	vfs.FS
+	files map[string]archiveFile
+}
+
+type archiveFile struct {
+	vfs.File
+	header   *tar.Header
+	contents *io.SectionReader
+}
+
+func listArchive(backup *io.SectionReader) (archiveFS, error) {
+	a := archiveFS{vfs.NewMem(), map[string]archiveFile{}}
+	for archive := tar.NewReader(backup); ; {
+		header, err := archive.Next()
+		if errors.As(err, new(*fs.PathError)) {
+			return a, err
+		}
+		if len(a.files) == 0 && (err != nil || !isStoreFile(header.Name)) {
+			return a, ErrNoBackup
+		}
+		if err != nil {
+			return a, nil // whoever needs the rest will find it missing
+		}
+		at, _ := backup.Seek(0, io.SeekCurrent) // that cannot fail
+		a.files[header.Name] = archiveFile{header: header, contents: io.NewSectionReader(backup, at, header.Size)}
+	}
+}
+
+func (a archiveFS) List(string) ([]string, error) { return slices.Collect(maps.Keys(a.files)), nil }
+
+func (a archiveFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+	file, found := a.files[name]
+	if !found {
+		return nil, fs.ErrNotExist
+	}
+	return file, nil
+}
+
+func (f archiveFile) ReadAt(b []byte, at int64) (int, error) { return f.contents.ReadAt(b, at) }
+func (f archiveFile) Stat() (vfs.FileInfo, error)            { return archiveInfo{f.header.FileInfo()}, nil }
+func (archiveFile) Close() error                             { return nil }
+
+type archiveInfo struct{ fs.FileInfo }
+
+func (archiveInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }
