@@ -9,7 +9,6 @@ package store
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/fernway/treetop/internal/window"
 )
@@ -94,40 +93,15 @@ func (g *group) cut(slots uint32) {
 	g.addEvent(event{Baseline: &b})
 }
 
-// age moves the horizon past the batches that are older than the retention. It
-// needs no batch, so a branch that is closed, or full, ages too.
-func (g *group) age() {
-	l, hour := g.manifest, g.hourSeconds()
-	if g.opts.Retention == 0 || !l.Timeline.Known {
-		return
-	}
-	now := g.now
-	if now < l.Timeline.Settles {
-		now = l.Timeline.Contradicted
-	}
-	// An hour is spared for a coordinator whose clock is slower.
-	horizon := l.lastBefore(oldestKept(now-hour, hour, int64(g.opts.Retention/time.Second)), true)
-	if horizon == l.Horizon {
-		return
-	}
-	if horizon == l.Seq {
-		g.cut(g.rows.slots())
-	}
-	g.retire(horizon)
-}
-
 // retire sets the horizon, and drops the baselines that no window needs any more. It keeps a fixed number of each
 // kind, whatever their age, so that a wrong clock cannot make the branch drop them all.
 func (g *group) retire(horizon uint64) {
-	l, hour := g.manifest, g.hourSeconds()
-	days := int64(dailyBaselines)
-	if g.opts.Retention > 0 {
-		days = int64(g.opts.Retention/g.opts.Hour)/hoursPerDay + 2
-	}
+	l := g.manifest
+	hour, days := g.keptDays()
 	// Of the baselines that stand for a multiple of each step, so many are kept.
 	// The one that starts the present hour or day is not one of the 48, or the 35. Nor is that of
 	// the present step one of the 24, and one more serves a question that was under way as the step turned.
-	step := g.stepSeconds()
+	step := window.Step(hour)
 	scales := []struct{ step, left int64 }{
 		{step, window.StepHours*hour/step + 2}, {hour, hourlyBaselines + 1}, {hoursPerDay * hour, days + 1}, {monthDays * hoursPerDay * hour, monthlyBaselines},
 	}

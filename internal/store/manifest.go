@@ -40,6 +40,8 @@ type manifest struct {
 	// Horizon is the Seq of the oldest baseline at which a window may start. Keys
 	// that have not changed since then may have been forgotten.
 	Horizon uint64 `json:"horizon,omitempty"`
+	// Policy is the last that a coordinator has shared.
+	Policy policy `json:"policy,omitzero"`
 
 	descent
 	counting
@@ -83,6 +85,7 @@ type event struct {
 	Baseline   *baseline         `json:"baseline,omitempty"`
 	Retire     *retirement       `json:"retire,omitempty"`
 	Forget     []uint32          `json:"forget,omitempty"`
+	Policy     *policy           `json:"policy,omitempty"`
 	Naming     *naming           `json:"naming,omitempty"`
 
 	// Only format 3 has this one.
@@ -134,6 +137,8 @@ func (l *manifest) addEvent(e *event) {
 		delete(l.Unheard, e.Heard)
 	case e.Naming != nil:
 		l.setNaming(e.Naming)
+	case e.Policy != nil:
+		l.Policy = *e.Policy
 	case e.Unpairing != nil:
 		l.Unpairing = *e.Unpairing
 	case e.Accept:

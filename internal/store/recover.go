@@ -53,9 +53,6 @@ func (s *Store) open() (err error) {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
-	if s.manifest.Horizon > 0 && s.opts.Retention == 0 {
-		return fmt.Errorf("the folder has been kept with a retention and no longer has lifetime totals; set one, as long as you like")
-	}
 	s.logEnd = s.committer.log.end
 	if err := s.addCounters(); err != nil {
 		return err

@@ -69,6 +69,8 @@ type Options struct {
 	Hour time.Duration
 	// Retention is how far back questions may reach. Zero forgets nothing.
 	Retention time.Duration
+	// AwaitFleet means that Hour and Retention may be mistyped. Nothing is then forgotten by them until MatchFleet.
+	AwaitFleet bool
 	// KeyLimit is how many keys make the store full (full.go). Zero means DefaultKeyLimit.
 	KeyLimit int
 
@@ -175,6 +177,8 @@ type Store struct {
 	// keyFileBytes is their size.
 	keyFileBytes atomic.Int64
 
+	// matched is set once a coordinator has shown the same hour and retention.
+	matched atomic.Bool
 	// forgotten is the last horizon that forget has dealt with.
 	forgotten atomic.Uint64
 	// allowance is how many more bytes baselines may take as increases, before one is whole again.

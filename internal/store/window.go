@@ -62,7 +62,7 @@ func (p *Snapshot) window(sel item.Selection) (since, until uint64, err error) {
 func (p *Snapshot) keptSince() uint64 {
 	l, opts := p.manifest, &p.store.opts
 	if opts.Retention == 0 {
-		return 0
+		return l.Horizon // of a retention that it once had
 	}
 	now := p.takenAt
 	if !p.known {

@@ -301,7 +301,8 @@ func TestRetentionKeepsTheSize(t *testing.T) {
 
 	s.Close()
 	opts.Retention = 0
-	if _, err := Open(opts); err == nil {
+	p := mustOpen(t, opts).Pin()
+	if table := must(p.Select(item.Selection{})); table.SinceSeq() != p.manifest.Horizon || table.SinceSeq() == 0 || p.Coverage().KeptSince == 0 {
 		t.Error("lifetime totals are offered after keys were forgotten")
 	}
 }
