@@ -110,7 +110,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.store, err = store.Open(store.Options{
 		Dir: config.Dir, Branch: config.Identity.Name(), Secret: secret, Counters: config.Counters,
-		Hour: config.Hour, Retention: config.Retention, KeyLimit: config.KeyLimit,
+		Hour: config.Hour, Retention: config.Retention, AwaitFleet: true, KeyLimit: config.KeyLimit,
 		Now: config.Now, Uptime: config.Uptime, Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {

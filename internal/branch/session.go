@@ -214,6 +214,8 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 	if hello := request.GetHello(); hello != nil {
 		if err := wire.Disagreement(hello, n.hello); err != nil {
 			n.log.Error("a coordinator will not count this branch", "error", err)
+		} else {
+			n.store.MatchFleet()
 		}
 		s.counters.Store(int64(len(hello.Counters)))
 		if shared := n.pinSets.share(s.pins, hello.Process); shared != s.pins {
