@@ -8,4 +8,4 @@
 
 **Test.** `mistaken_retention_test.go` and `retention_taken_away_test.go` in `coordinator`, and `store.TestOnlySettingsThatTheFleetSharesForgetAnything`.
 
-**Cost.** A new field and event in format 5. A new retention frees nothing until the branch has met a coordinator. Until its first such meeting a branch keeps up to 400 midnights, not 35.
+**Cost.** A new field and event in format 5. A new retention frees nothing until the branch has met a coordinator. Until its first such meeting a branch with a retention keeps up to 400 midnights, not 35.

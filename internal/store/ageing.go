@@ -36,7 +36,7 @@ func (g *group) policyMatches() bool { return !g.opts.AwaitFleet || g.manifest.P
 func (g *group) keptDays() (hour, days int64) {
 	own, fleets := g.ownPolicy(), g.manifest.Policy
 	switch {
-	case g.policyMatches():
+	case g.policyMatches(), fleets == policy{} && own.Retention == 0 && g.manifest.Horizon == 0:
 		return own.Hour, own.days()
 	case fleets == policy{}:
 		return own.Hour, max(own.days(), unmatchedDays)
