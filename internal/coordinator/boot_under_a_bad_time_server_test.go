@@ -7,16 +7,12 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/uptime"
 )
 
 // For one hour the fleet's time server is a year fast, and in that hour a branch boots. What it acknowledged
 // two hours ago is well within the retention of 35 days, so it must still be counted once the time is right.
 func TestABootWhileTheFleetsTimeIsWrongForgetsNothing(t *testing.T) {
-	if knownbug.Open(t, 10) {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	r.retention = 35 * day
 	var hoursUp atomic.Int64

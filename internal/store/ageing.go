@@ -1,9 +1,101 @@
 package store
 
 // Ageing. Forgetting cannot be undone, so it is never done on one party's word. The retention
-// must be one that a coordinator has too.
+// must be one that a coordinator has too, and the time must really have passed.
+//
+// Only uptime shows that. Whenever the timeline moves on without it, as over a boot or by a correction, that
+// is a leap, and may be the work of a bad time server or a thief. Keys age by the timeline less its leaps. A leap
+// is believed once it has stood, by uptime, for as long as it is itself and at least a day, and the wall clock bears it out.
 
-import "time"
+import (
+	"slices"
+	"time"
+)
+
+// maxLeaps bounds the manifest. Further leaps are added to the newest.
+const maxLeaps = 64
+
+// A leap is so many seconds by which the timeline has outrun uptime.
+type leap struct {
+	Seconds int64 `json:"seconds"`
+	// Lived is when it came, by leaping.lived.
+	Lived int64 `json:"lived"`
+}
+
+// leaping is the part of the manifest that tells time which has passed from time which is only said to have.
+type leaping struct {
+	// Leaps are those that are not yet believed, oldest first.
+	Leaps []leap `json:"leaps,omitempty"`
+	// Leapt is the sum of all leaps and steps back that there have been.
+	Leapt int64 `json:"leapt,omitempty"`
+}
+
+// lived turns a known time into one that runs with uptime alone.
+func (l *leaping) lived(now int64) int64 { return now - l.Leapt }
+
+// unproven returns by how many seconds the timeline may be fast.
+func (l *leaping) unproven() (seconds int64) {
+	for _, leap := range l.Leaps {
+		seconds += leap.Seconds
+	}
+	return seconds
+}
+
+// leapOf returns how far an agreement moves the time beyond what uptime accounts for. It may be negative.
+func (l *manifest) leapOf(c *clockChange) int64 {
+	t, booted := l.Timeline, c.OffsetMicros/microsPerSecond
+	if t.Known {
+		return booted - t.OffsetMicros/microsPerSecond
+	}
+	before := t.Agreed
+	if !l.LastBatch.provisional {
+		before = max(before, l.LastBatch.unix)
+	}
+	if before == 0 {
+		return 0
+	}
+	return max(booted-before, min(c.Agreed-before, 0))
+}
+
+// addLeap records a leap. One that is negative undoes the newest.
+func (l *leaping) addLeap(seconds, now, hour int64) {
+	l.Leapt += seconds
+	l.Leaps = slices.Clone(l.Leaps)
+	for seconds < 0 && len(l.Leaps) > 0 {
+		last := len(l.Leaps) - 1
+		if seconds += l.Leaps[last].Seconds; seconds > 0 {
+			l.Leaps[last].Seconds = seconds
+			return
+		}
+		l.Leaps = l.Leaps[:last]
+	}
+	switch last, lived := len(l.Leaps)-1, l.lived(now); {
+	case seconds <= 0:
+	case last >= 0 && lived < l.Leaps[last].Lived+hour:
+		l.Leaps[last].Seconds += seconds
+	case last+1 == maxLeaps:
+		l.Leaps[last] = leap{l.Leaps[last].Seconds + seconds, lived}
+	default:
+		l.Leaps = append(l.Leaps, leap{seconds, lived})
+	}
+}
+
+// believeLeaps logs the leaps that have stood for long enough. After a whole retention even a false one
+// can do no harm, since all that came before it is then that old.
+func (g *group) believeLeaps() {
+	l, own := g.manifest, g.ownPolicy()
+	day, wallAgrees := hoursPerDay*own.Hour, g.agree(g.readClocks().wallOffset(), l.Timeline.OffsetMicros)
+	var believed []leap
+	for _, leap := range l.Leaps {
+		stood := l.lived(g.now) - leap.Lived - own.Hour // it includes those of the next hour
+		if stood >= max(day, leap.Seconds) && wallAgrees || own.Retention > 0 && stood >= own.Retention+day {
+			believed = append(believed, leap)
+		}
+	}
+	if believed != nil {
+		g.addEvent(event{Believe: believed})
+	}
+}
 
 // unmatchedDays is how many midnights are kept, at the least, by a store that does not know the fleet's retention.
 const unmatchedDays = 400
@@ -51,12 +143,16 @@ func (g *group) age() {
 	if own := g.ownPolicy(); g.matched.Load() && l.Policy != own {
 		g.addEvent(event{Policy: &own})
 	}
-	if !g.policyMatches() || g.opts.Retention == 0 || !l.Timeline.Known {
+	if !g.policyMatches() || !l.Timeline.Known {
 		return
 	}
-	now := g.now
-	if now < l.Timeline.Settles {
-		now = l.Timeline.Contradicted
+	g.believeLeaps()
+	if g.opts.Retention == 0 {
+		return
+	}
+	now := g.now - l.unproven()
+	if g.now < l.Timeline.Settles {
+		now = min(now, l.Timeline.Contradicted)
 	}
 	// An hour is spared for a coordinator whose clock is slower.
 	horizon := l.lastBefore(oldestKept(now-hour, hour, int64(g.opts.Retention/time.Second)), true)

@@ -108,8 +108,13 @@ func (g *group) retire(horizon uint64) {
 
 	r, bases := retirement{Horizon: horizon}, map[uint64]bool{}
 	horizons, nextDay := days+1, l.LastBatch.unix/(hoursPerDay*hour)
-	for _, b := range slices.Backward(l.Baselines) {
-		wanted := b.Seq == l.Seq || l.spansBoot(b)
+	// Ageing may lag by more than the days that are kept, and must still find a next horizon.
+	next := -1
+	if g.opts.Retention > 0 && l.unproven() > hour {
+		next = slices.IndexFunc(l.Baselines, func(b baseline) bool { return b.Seq > horizon })
+	}
+	for n, b := range slices.Backward(l.Baselines) {
+		wanted := b.Seq == l.Seq || n == next || l.spansBoot(b)
 		// The last of a day can be the horizon, even if a faulty clock has it stand for no time.
 		day := b.After.unix / (hoursPerDay * hour)
 		if g.opts.Retention > 0 && day < nextDay && horizons > 0 {

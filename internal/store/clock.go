@@ -120,7 +120,7 @@ func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
 	if h.newest.boot != "" {
 		offset, agreed = h.newest.offsetMicros, true
 	}
-	if c != nil && c.Uptime <= r.Uptime.Elapsed && c.Uptime.Microseconds() >= h.measuredAt {
+	if c != nil && c.Uptime <= r.Uptime.Elapsed && c.Uptime.Microseconds() >= h.measuredAt && s.isPossible(c, r) {
 		offset, agreed, h.measuredAt = c.Time.UnixMicro()-c.Uptime.Microseconds(), true, c.Uptime.Microseconds()
 		// A correction can be off by a round trip, so a wall clock that it bears out is preferred.
 		if s.agree(r.wallOffset(), offset) {
@@ -163,6 +163,19 @@ func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
 		}
 	}
 	return heard
+}
+
+// latestTime is the last that a correction may name. Coordinators refuse a snapshot from after the year 9999, and so could not undo it.
+var latestTime = time.Date(9000, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// isPossible reports whether a correction may be followed. Without the wall clock's support it may not go
+// back before a time that has surely come, since batches would then pass for older than they are. The caller holds s.mu.
+func (s *Store) isPossible(c *Correction, r ClockReading) bool {
+	if c.Time.Unix() < 0 || c.Time.After(latestTime) || c.Uptime < 0 {
+		return false
+	}
+	l, offset := s.manifest, c.Time.UnixMicro()-c.Uptime.Microseconds()
+	return s.agree(r.wallOffset(), offset) || (r.uptimeMicros()+offset)/microsPerSecond >= l.Timeline.Agreed-l.unproven()
 }
 
 // logTime commits a group that has only the timeline's events, if HearTime has asked for one.

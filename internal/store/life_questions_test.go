@@ -188,6 +188,12 @@ func (l *life) checkSize() {
 	if len(l.pauses) > 0 {
 		oldest -= 3 * day
 	}
+	// Time that uptime has not shown to pass ages nothing until it is believed. If that takes long, the horizon moves in strides as long.
+	unproven := l.s.manifest.unproven()
+	l.mostUnproven = max(l.mostUnproven, unproven)
+	if oldest -= unproven; l.mostUnproven > day {
+		oldest -= l.mostUnproven
+	}
 	recent := len(l.disk)
 	for _, b := range l.disk {
 		if b.last < oldest {

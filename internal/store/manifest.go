@@ -43,6 +43,7 @@ type manifest struct {
 	// Policy is the last that a coordinator has shared.
 	Policy policy `json:"policy,omitzero"`
 
+	leaping
 	descent
 	counting
 	manifest1
@@ -85,6 +86,7 @@ type event struct {
 	Baseline   *baseline         `json:"baseline,omitempty"`
 	Retire     *retirement       `json:"retire,omitempty"`
 	Forget     []uint32          `json:"forget,omitempty"`
+	Believe    []leap            `json:"believe,omitempty"`
 	Policy     *policy           `json:"policy,omitempty"`
 	Naming     *naming           `json:"naming,omitempty"`
 
@@ -137,6 +139,8 @@ func (l *manifest) addEvent(e *event) {
 		delete(l.Unheard, e.Heard)
 	case e.Naming != nil:
 		l.setNaming(e.Naming)
+	case e.Believe != nil:
+		l.Leaps = slices.DeleteFunc(slices.Clone(l.Leaps), func(l leap) bool { return slices.Contains(e.Believe, l) })
 	case e.Policy != nil:
 		l.Policy = *e.Policy
 	case e.Unpairing != nil:

@@ -69,6 +69,9 @@ type timeline struct {
 	// SetBackUntil is a day after the last contradiction that set the time back. Until then a step
 	// forward may be undoing that one. Otherwise it is taken for a pause since the last agreement.
 	SetBackUntil int64 `json:"set_back_until,omitempty"`
+	// SetBackBy is the last step back of over a day, which went to the time SetBackTo. A like step forward undoes it, however late.
+	SetBackBy int64 `json:"set_back_by,omitempty"`
+	SetBackTo int64 `json:"set_back_to,omitempty"`
 }
 
 // A clockChange gives the timeline a new offset.
@@ -154,14 +157,20 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 		*t = timeline{Boot: c.Boot, OffsetMicros: c.OffsetMicros, BootSeq: l.Seq, Agreed: t.Agreed}
 		return
 	}
+	if c.Agreed != 0 {
+		l.addLeap(l.leapOf(c), now, c.Hour)
+	}
 	var step int64
 	if change := c.OffsetMicros - t.OffsetMicros; abs(change) > microsPerSecond*tolerance {
 		step = change / microsPerSecond
 	}
 	// A pause puts in doubt only the times since the last agreement. Any other step may be undoing an earlier one.
 	paused := step > 0 && t.Agreed >= t.SetBackUntil
+	undoes := t.SetBackBy > 0 && step > t.SetBackBy/2
 	for m, latest := range l.moments() {
 		switch {
+		case undoes && latest && m.unix >= t.SetBackTo:
+			m.unix += step
 		case !m.provisional:
 		case !t.Known:
 			m.unix += step
@@ -172,6 +181,11 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 		case latest == (step > 0):
 			m.unix += step
 		}
+	}
+	if undoes {
+		t.SetBackBy, t.SetBackTo = 0, 0
+	} else if t.Known && step < -hoursPerDay*c.Hour {
+		t.SetBackBy, t.SetBackTo = -step, now
 	}
 	t.OffsetMicros = c.OffsetMicros
 	if c.Agreed == 0 {
