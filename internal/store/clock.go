@@ -225,6 +225,9 @@ func (g *group) keepTime() {
 		g.now = max(g.now, last.unix) // an agreement may move the offset back a little
 	}
 	g.now, g.ended = g.boundary.stamp(g.now, g.tolerance())
+	if t.Known && !t.Outrun && r.wallOffset() > t.OffsetMicros && !g.agree(r.wallOffset(), t.OffsetMicros) {
+		g.addEvent(event{Outrun: true})
+	}
 }
 
 // now returns the time by the published timeline if that is known, and else by

@@ -153,6 +153,9 @@ func (p *Snapshot) Coverage() *item.Coverage {
 		if b, found := l.baselineAt(forgotten); found {
 			last = b.After
 		}
+		if last.provisional {
+			last.unix += p.wallAhead
+		}
 		coverage.KeptSince = (last.unix/step + 1) * step
 	}
 	return coverage

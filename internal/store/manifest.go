@@ -87,6 +87,7 @@ type event struct {
 	Retire     *retirement       `json:"retire,omitempty"`
 	Forget     []uint32          `json:"forget,omitempty"`
 	Believe    []leap            `json:"believe,omitempty"`
+	Outrun     bool              `json:"outrun,omitempty"`
 	Policy     *policy           `json:"policy,omitempty"`
 	Naming     *naming           `json:"naming,omitempty"`
 
@@ -141,6 +142,8 @@ func (l *manifest) addEvent(e *event) {
 		l.setNaming(e.Naming)
 	case e.Believe != nil:
 		l.Leaps = slices.DeleteFunc(slices.Clone(l.Leaps), func(l leap) bool { return slices.Contains(e.Believe, l) })
+	case e.Outrun:
+		l.Timeline.Outrun = true
 	case e.Policy != nil:
 		l.Policy = *e.Policy
 	case e.Unpairing != nil:

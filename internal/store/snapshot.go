@@ -119,12 +119,14 @@ func (s *Store) shedHistory() {
 // A Snapshot is the store after some number of batches, all of them synced.
 // It is safe for concurrent use, also with Close.
 type Snapshot struct {
-	epoch      uint64
-	store      *Store
-	manifest   *manifest
-	takenAt    time.Time
-	known      bool // takenAt is by a known timeline
-	confirmed  bool // the asker has agreed with the timeline, so its provisional times hold
+	epoch     uint64
+	store     *Store
+	manifest  *manifest
+	takenAt   time.Time
+	known     bool // takenAt is by a known timeline
+	confirmed bool // the asker has agreed with the timeline, so its provisional times hold
+	// wallAhead is by how many seconds the wall clock was ahead of an unconfirmed timeline, as it is after a pause.
+	wallAhead  int64
 	doubted    bool
 	slots      uint32
 	generation uint64
@@ -163,6 +165,9 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 	}
 	p := s.pinLocked(now, false)
 	p.known, p.confirmed = known, known && s.confirms(heard.agreed)
+	if ahead := s.opts.Now().Unix() - now.Unix(); !p.confirmed && ahead > s.tolerance() {
+		p.wallAhead = ahead
+	}
 	return p
 }
 

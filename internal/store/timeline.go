@@ -61,6 +61,8 @@ type timeline struct {
 	// Agreed is the time of the last agreement, in this boot or an earlier one.
 	// Every batch that is logged after it arrived after it.
 	Agreed int64 `json:"agreed,omitempty"`
+	// Outrun is set if the wall clock has been seen ahead of the timeline since then. Uptime may have stood still.
+	Outrun bool `json:"outrun,omitempty"`
 	// Settles is a day after an agreement contradicted an earlier one. Until then
 	// either may be the wrong one, so times stay provisional for a day, and keys are
 	// aged only up to Contradicted, which is when that happened by the slower of the two.
@@ -138,6 +140,8 @@ func (l *manifest) endBoot(now, tolerance int64) {
 	for m, latest := range l.moments() {
 		switch {
 		case !m.provisional:
+		case t.Outrun && latest && m.unix >= t.Agreed: // nobody can say now which clock was right
+			m.unix = now
 		case t.Known:
 			m.provisional = false
 			m.allowForDrift(latest, t.Agreed, tolerance)
@@ -214,7 +218,7 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 	if setBack {
 		t.SetBackUntil = t.Settles
 	}
-	t.Known, t.Agreed = true, c.Agreed
+	t.Known, t.Agreed, t.Outrun = true, c.Agreed, false
 	finalBefore := c.Agreed
 	if c.Agreed < t.Settles {
 		finalBefore -= hoursPerDay * c.Hour
