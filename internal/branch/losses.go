@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/roster"
@@ -97,7 +98,27 @@ func (l *losses) owe(debt *wire.Debt) error {
 	return l.oweLocked(debt)
 }
 
+// leastGenerationLimit is believed whatever the clock says. As milliseconds it is in 2004.
+const leastGenerationLimit = 1 << 40
+
+// checkDebt refuses what no coordinator would believe of the branch, since the branch would then repeat it for good.
+// Coordinators believe a generation up to their time in milliseconds.
+func (l *losses) checkDebt(debt *wire.Debt) error {
+	if generation := debt.GetGeneration(); generation > max(l.accepted.Generation, uint64(max(time.Now().UnixMilli(), leastGenerationLimit))) {
+		return fmt.Errorf("%d losses cannot have been accepted", generation)
+	}
+	for _, generation := range debt.GetForgiven() {
+		if generation > debt.GetGeneration() {
+			return fmt.Errorf("a forgiveness from generation %d is after the debt's own", generation)
+		}
+	}
+	return nil
+}
+
 func (l *losses) oweLocked(debt *wire.Debt) error {
+	if err := l.checkDebt(debt); err != nil {
+		return err
+	}
 	if debt.GetGeneration() < l.accepted.Generation {
 		return nil
 	}
