@@ -37,7 +37,7 @@ func fileName(kind string, number uint64) string { return fmt.Sprintf("%s-%012d"
 func parseName(name string) (kind string, number uint64, ok bool) {
 	kind, digits, _ := strings.Cut(name, "-")
 	number, err := strconv.ParseUint(digits, 10, 64)
-	return kind, number, err == nil && (kind == logKind || kind == keysKind || kind == valuesKind || kind == baselineKind)
+	return kind, number, err == nil && len(digits) == 12 && (kind == logKind || kind == keysKind || kind == valuesKind || kind == baselineKind)
 }
 
 func isStoreFile(name string) bool {
