@@ -208,6 +208,10 @@ func (s *segment) replayFrom(body io.Reader, sure int64, apply func([]byte) erro
 			entry.bytes = entry.bytes[:0]
 			_, err = io.CopyBuffer(&entry, r, buffer)
 		}
+		// The reader passes over zeros at the end of a block, and with them over the entry that started there.
+		if err == nil && records.Offset() != entryEnd(end, int64(len(entry.bytes))) {
+			err = errMalformed
+		}
 		switch {
 		case source.err != nil:
 			return 0, fmt.Errorf("reading %s after offset %d: %w", s.folder.path(s.name), logHeadBytes+end, source.err)
@@ -222,6 +226,18 @@ func (s *segment) replayFrom(body io.Reader, sure int64, apply func([]byte) erro
 		if err := apply(entry.bytes); err != nil {
 			return 0, s.folder.damage(s.name, logHeadBytes+end, "%v", err)
 		}
+	}
+}
+
+// entryEnd returns where an entry of so many bytes ends, if the one before it ended at start.
+func entryEnd(start, length int64) int64 {
+	const blockBytes, chunkHeaderBytes = 32 << 10, 7
+	for end := start; ; {
+		room := blockBytes - end%blockBytes
+		if room >= chunkHeaderBytes+length {
+			return end + chunkHeaderBytes + length
+		}
+		end, length = end+room, length-max(room-chunkHeaderBytes, 0)
 	}
 }
 

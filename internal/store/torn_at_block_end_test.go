@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -9,7 +10,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/cockroachdb/pebble/v2/record"
 )
 
 // tearAtABlocksEnd lets a group of entries start 12 bytes before the end of one of the log's 32 KiB blocks, and
@@ -71,9 +72,6 @@ func tearAtABlocksEnd(t *testing.T, c *clock, group ...func(*Store)) (image, uin
 
 // A power cut is not damage, and needs nothing from anyone.
 func TestAWriteTornAtTheEndOfALogBlockIsNotDamage(t *testing.T) {
-	if knownbug.Open(t, 30) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := newClock()
 		files, acknowledged := tearAtABlocksEnd(t, c,
@@ -92,9 +90,6 @@ func TestAWriteTornAtTheEndOfALogBlockIsNotDamage(t *testing.T) {
 
 // If a batch outlives a power loss, so does the record of the counters that it left out.
 func TestAWriteTornAtTheEndOfALogBlockClaimsNoMoreThanWasCounted(t *testing.T) {
-	if knownbug.Open(t, 30) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := newClock()
 		files, acknowledged := tearAtABlocksEnd(t, c, func(s *Store) {
@@ -109,4 +104,19 @@ func TestAWriteTornAtTheEndOfALogBlockClaimsNoMoreThanWasCounted(t *testing.T) {
 			t.Errorf("batch %d left out the second counter, but the coverage is %+v", p.Seq(), p.Coverage())
 		}
 	})
+}
+
+func TestEntryEndIsWhereTheWriterEnds(t *testing.T) {
+	const block = 32 << 10
+	for first := block - 30; first < block+5; first++ {
+		for _, length := range []int{1, 2, 3, 5, 9, block - 8, block - 7, block - 6, 2*block - 14, 3 * block} {
+			records := record.NewWriter(io.Discard)
+			wantError(t, writeEntries(records, [][]byte{make([]byte, first)}), nil)
+			start := records.Size()
+			wantError(t, writeEntries(records, [][]byte{make([]byte, length)}), nil)
+			if got := entryEnd(start, int64(length)); got != records.Size() {
+				t.Fatalf("%d bytes after %d end at %d, not %d", length, start, records.Size(), got)
+			}
+		}
+	}
 }
