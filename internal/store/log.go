@@ -5,8 +5,8 @@ package store
 //
 // A log alone cannot tell a write torn by a power loss, which is harmless, from
 // damage to its last entries, which is not. So after each sync the writer notes
-// in the segment's head how many bytes are synced. This witness reaches the
-// disk with the next sync at the latest, and is never ahead of the truth. A bad
+// in the segment's head how many bytes are synced. This witness is synced
+// before anything is acknowledged, and is never ahead of the truth. A bad
 // entry before it is damage; a bad entry after it is a torn write.
 //
 // A segment is never written again after an error or a restart. The head of the
@@ -117,6 +117,9 @@ func (w *logWriter) append(entries [][]byte) (int64, error) {
 	if err == nil {
 		err = w.file.SyncData()
 	}
+	if err == nil {
+		err = w.vouch(w.records.Size())
+	}
 	if err != nil {
 		w.close()
 		return 0, err
@@ -124,12 +127,17 @@ func (w *logWriter) append(entries [][]byte) (int64, error) {
 	written := w.records.Size() - w.end.length
 	w.end.length += written
 	w.unused = false
+	return written, nil
+}
+
+// vouch writes and syncs the witness. It needs a sync of its own, or it could reach the disk before its entries.
+func (w *logWriter) vouch(synced int64) error {
 	w.syncs++
 	at := witnessAt * (1 + w.syncs%2)
-	if _, err := w.file.WriteAt(sealLength(fileName(logKind, w.end.segment), at, w.end.length), at); err != nil {
-		w.close() // the entries are safe, and the next segment will vouch for them
+	if _, err := w.file.WriteAt(sealLength(fileName(logKind, w.end.segment), at, synced), at); err != nil {
+		return err
 	}
-	return written, nil
+	return w.file.SyncData()
 }
 
 func writeEntries(records *record.Writer, entries [][]byte) error {
