@@ -227,7 +227,7 @@ func restore(fs vfs.FS, dir string, backup io.Reader, restored event) (_ *Report
 		return nil, err
 	}
 	last.file.Close()
-	log := &logWriter{folder: f, end: logEnd{newest, last.synced}}
+	log := &logWriter{folder: f, unmarked: st.Segment, end: logEnd{newest, last.synced}}
 	defer log.close()
 	if _, err := log.append([][]byte{restored.encode()}); err != nil {
 		return nil, err

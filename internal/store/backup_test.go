@@ -175,7 +175,6 @@ func TestDamage(t *testing.T) {
 		}
 	}
 	names := slices.Sorted(maps.Keys(good))
-	newestSegment := names[slices.IndexFunc(names, func(name string) bool { return name > baselineKind })-1]
 	for _, name := range names {
 		data, first := good[name], 0
 		if strings.HasPrefix(name, logKind) {
@@ -193,11 +192,7 @@ func TestDamage(t *testing.T) {
 				try(name, offset, data[:offset])
 			}
 		}
-		// Without its newest segment a folder is a sound, older one, which
-		// producers and coordinators find out.
-		if name != newestSegment {
-			try(name, 0, nil)
-		}
+		try(name, 0, nil)
 	}
 }
 

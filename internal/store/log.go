@@ -11,6 +11,9 @@ package store
 //
 // A segment is never written again after an error or a restart. The head of the
 // next one says where it ends, which disowns whatever a failed write left there.
+//
+// The one exception is a note in its head that the next exists. Nothing is
+// acknowledged from that one until then, so its loss cannot go unnoticed.
 
 import (
 	"bytes"
@@ -18,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,6 +32,7 @@ import (
 const (
 	previousAt   = headerBytes
 	witnessAt    = 512
+	followedAt   = 2*witnessAt + 12
 	logHeadBytes = 3 * 512
 )
 
@@ -66,6 +71,8 @@ type logWriter struct {
 	folder   folder
 	end      logEnd // of what is synced
 	previous int64  // the length of the segment before end.segment
+	// unmarked is the first segment whose head may not say that it is followed.
+	unmarked uint64
 	// unused is set while this writer has synced no entry to a segment of its own.
 	unused  bool
 	file    vfs.File // nil if the next append must start a segment
@@ -98,11 +105,33 @@ func (w *logWriter) rotate() error {
 		return err
 	}
 	w.end, w.previous, w.unused = logEnd{segment, 0}, previous, true
+	if err := w.markFollowed(); err != nil {
+		return err
+	}
 	file, err := w.folder.fs.OpenReadWrite(w.folder.path(fileName(logKind, segment)), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	w.file, w.records = file, record.NewWriter(io.NewOffsetWriter(file, logHeadBytes))
+	return nil
+}
+
+// markFollowed notes in each segment but the newest that it has a successor.
+func (w *logWriter) markFollowed() error {
+	for ; w.unmarked < w.end.segment; w.unmarked++ {
+		name := fileName(logKind, w.unmarked)
+		if _, err := w.folder.fs.Stat(w.folder.path(name)); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		file, err := w.folder.fs.OpenReadWrite(w.folder.path(name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_, err = file.WriteAt(sealLength(name, followedAt, 1), followedAt)
+		if err := errors.Join(err, file.SyncData(), file.Close()); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -158,6 +187,7 @@ type segment struct {
 	size     int64 // of its entries, good or not
 	previous int64
 	synced   int64 // by its witness
+	followed bool  // by its head
 	// unwitnessed holds the entries that replay has met after synced.
 	unwitnessed [][]byte
 	end         int64 // of the last entry that replay has met
@@ -179,6 +209,7 @@ func (f folder) openSegment(number uint64) (*segment, error) {
 	previous, err := length(previousAt)
 	one, errOne := length(witnessAt)
 	two, errTwo := length(2 * witnessAt)
+	_, errFollowed := length(followedAt)
 	if err == nil && errOne != nil && errTwo != nil {
 		err = errOne
 	}
@@ -186,7 +217,7 @@ func (f folder) openSegment(number uint64) (*segment, error) {
 		file.Close()
 		return nil, err
 	}
-	return &segment{folder: f, number: number, name: name, file: file, size: max(size-logHeadBytes, 0), previous: previous, synced: max(one, two)}, nil
+	return &segment{folder: f, number: number, name: name, file: file, size: max(size-logHeadBytes, 0), previous: previous, synced: max(one, two), followed: errFollowed == nil}, nil
 }
 
 // replay passes on each whole entry in the first limit bytes, and returns where
@@ -270,9 +301,9 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// resume returns a writer that goes on after the newest segment, which has been replayed.
-func (s *segment) resume() *logWriter {
-	return &logWriter{folder: s.folder, end: logEnd{s.number, s.end}, stranded: s.unwitnessed, witness: s.synced}
+// resume returns a writer that goes on after the newest segment, which has been replayed from the first.
+func (s *segment) resume(first uint64) *logWriter {
+	return &logWriter{folder: s.folder, unmarked: first, end: logEnd{s.number, s.end}, stranded: s.unwitnessed, witness: s.synced}
 }
 
 // moveStranded copies to a new segment, atomically, the entries that the last run wrote after its witness. They

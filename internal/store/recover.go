@@ -45,7 +45,7 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	s.committer.log = newest.resume()
+	s.committer.log = newest.resume(s.saved.Segment)
 	// With no room the store serves what it has read, and acknowledges nothing until that is sure to last.
 	err = s.committer.log.moveStranded()
 	if errors.Is(err, syscall.ENOSPC) {
@@ -252,6 +252,9 @@ func (f folder) replay(first uint64, apply func([]byte) error) (_ *segment, byte
 			return nil, 0, err
 		}
 		bytes += next.previous
+	}
+	if current.followed {
+		return nil, 0, f.damage(fileName(logKind, newest+1), 0, "the file is missing")
 	}
 	current.end, err = current.replay(current.synced, current.size, apply)
 	return current, bytes + current.end, err
