@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/display"
 	"github.com/fernway/treetop/internal/store"
 )
@@ -25,7 +27,10 @@ power loss is not damage. A running branch makes the same checks whenever it is 
 		Example: "  treetop verify --data /var/lib/treetop",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return folder.run(cmd, "is sound", func() (*store.Report, error) { return store.Verify(vfs.Default, folder.dir) })
+			return folder.run(cmd, "is sound", func() (*store.Report, error) {
+				report, err := store.Verify(vfs.Default, folder.dir)
+				return report, errors.Join(err, branch.Verify(folder.dir))
+			})
 		},
 	}
 	folder.register(cmd)

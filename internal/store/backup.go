@@ -3,6 +3,7 @@ package store
 import (
 	"archive/tar"
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -120,11 +122,7 @@ type Report struct {
 // Verify reads all of a stopped branch's data folder, and changes nothing. It
 // returns a *DamageError for each damaged file, joined.
 func Verify(fs vfs.FS, dir string) (*Report, error) {
-	f := folder{fs, dir}
-	if _, err := fs.Stat(dir); err != nil {
-		return nil, err
-	}
-	lock, err := f.lock()
+	f, lock, err := folder{fs, dir}.hold(syscall.LOCK_SH)
 	if err != nil {
 		return nil, err
 	}
@@ -197,7 +195,7 @@ func restore(fs vfs.FS, dir string, backup io.Reader, restored event) (_ *Report
 	if err := f.make(); err != nil {
 		return nil, err
 	}
-	lock, err := f.lock()
+	f, lock, err := f.hold(syscall.LOCK_EX)
 	if err != nil {
 		return nil, err
 	}
@@ -209,7 +207,7 @@ func restore(fs vfs.FS, dir string, backup io.Reader, restored event) (_ *Report
 		if err != nil {
 			names, _ := f.storeFiles()
 			for _, name := range names {
-				_ = fs.Remove(f.path(name)) // without a state file, what is left cannot be opened
+				_ = f.fs.Remove(f.path(name)) // without a state file, what is left cannot be opened
 			}
 		}
 	}()
@@ -227,9 +225,9 @@ func restore(fs vfs.FS, dir string, backup io.Reader, restored event) (_ *Report
 		return nil, err
 	}
 	last.file.Close()
-	log := &logWriter{folder: f, unmarked: st.Segment, end: logEnd{newest, last.synced}}
-	defer log.close()
-	if _, err := log.append([][]byte{restored.encode()}); err != nil {
+	// Root may be restoring into another user's folder, so it only ever writes to files that it has just created.
+	log := &logWriter{folder: f, end: logEnd{newest, last.synced}, witness: last.synced, stranded: [][]byte{restored.encode()}}
+	if err := log.moveStranded(); err != nil {
 		return nil, err
 	}
 	report, err := f.verify(st)
@@ -256,10 +254,20 @@ func (f folder) unpack(archive *tar.Reader) (*state, error) {
 		if header.Name == stateName {
 			return stateFrom(archive)
 		}
-		if _, _, ours := parseName(header.Name); !ours {
+		kind, _, ours := parseName(header.Name)
+		if !ours {
 			return nil, fmt.Errorf("%q is not a file of a data folder", header.Name)
 		}
-		if err := f.copyIn(header.Name, archive); err != nil {
+		var contents io.Reader = archive
+		if kind == logKind { // the restore adds a segment after all of them
+			head := make([]byte, logHeadBytes)
+			if _, err := io.ReadFull(archive, head); err != nil {
+				return nil, err
+			}
+			copy(head[followedAt:], sealLength(header.Name, followedAt, 1))
+			contents = io.MultiReader(bytes.NewReader(head), archive)
+		}
+		if err := f.copyIn(header.Name, contents); err != nil {
 			return nil, err
 		}
 	}

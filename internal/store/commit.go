@@ -16,7 +16,9 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -210,6 +212,9 @@ func (s *Store) write(g *group) error {
 	}
 	began := time.Now()
 	written, err := c.log.append(g.entries)
+	if errors.Is(err, fs.ErrNotExist) { // only memory has what was in that segment
+		c.changes++
+	}
 	if err != nil {
 		return s.logFailed(g.owed, err)
 	}

@@ -104,14 +104,6 @@ func (f folder) make() error {
 	return nil
 }
 
-func (f folder) lock() (io.Closer, error) {
-	lock, err := f.fs.Lock(f.path(lockName))
-	if err != nil {
-		return nil, fmt.Errorf("cannot lock the folder; if it is in use, stop that branch or choose another: %w", err)
-	}
-	return lock, nil
-}
-
 func (f folder) sync() error {
 	dir, err := f.fs.OpenDir(f.dir)
 	if err != nil {

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // lockedOnDisk returns a running store with one batch, and another path to its folder.
@@ -27,9 +25,6 @@ func lockedOnDisk(t *testing.T) (s *Store, c *clock, otherPath string) {
 // Told that the folder cannot be locked, somebody deletes what looks like a stale lock.
 // The second branch may be refused, or either may refuse batches. What they acknowledge must last.
 func TestDeletingTheLockLosesNoBatch(t *testing.T) {
-	if knownbug.Open(t, 14) {
-		return
-	}
 	first, _, otherPath := lockedOnDisk(t)
 	_ = os.Remove(filepath.Join(otherPath, "lock"))
 	opts := first.opts
@@ -55,9 +50,6 @@ func TestDeletingTheLockLosesNoBatch(t *testing.T) {
 // The guide's steps for a restore, but the branch has not stopped. It may refuse batches from then on.
 // What it acknowledges must be in one of the two folders, and neither may be spoilt.
 func TestMovingARunningBranchsFolderSpoilsNothing(t *testing.T) {
-	if knownbug.Open(t, 14) {
-		return
-	}
 	s, c, otherPath := lockedOnDisk(t)
 	var backup bytes.Buffer
 	wantError(t, s.Backup(t.Context(), &backup), nil)
@@ -88,4 +80,18 @@ func TestMovingARunningBranchsFolderSpoilsNothing(t *testing.T) {
 	if newest < last {
 		t.Errorf("%d batches were acknowledged, and no sound folder has more than %d", last, newest)
 	}
+}
+
+// The branch has all its counts in memory, so it saves them again.
+func TestDeletingTheLogOfARunningBranchLosesNoBatch(t *testing.T) {
+	s, _, _ := lockedOnDisk(t)
+	mustSend(t, s, "p", 2, one("/a", 1))
+	for _, name := range must(filepath.Glob(filepath.Join(s.opts.Dir, "log-*"))) {
+		wantError(t, os.Remove(name), nil)
+	}
+	_, err := send(s, "p", 3, one("/a", 1))
+	wantError(t, err, ErrDisk)
+	settle(s)
+	mustSend(t, s, "p", 3, one("/a", 1))
+	wantValue(t, reopen(t, s), "/a", 0, 0, 3)
 }

@@ -149,6 +149,9 @@ func (w *logWriter) append(entries [][]byte) (int64, error) {
 	if err == nil {
 		err = w.vouch(w.records.Size())
 	}
+	if err == nil { // a file that has been deleted, or moved away with its folder, takes writes all the same
+		_, err = w.folder.fs.Stat(w.folder.path(fileName(logKind, w.end.segment)))
+	}
 	if err != nil {
 		w.close()
 		return 0, err

@@ -16,7 +16,7 @@ func (s *Store) open() (err error) {
 	if err := s.folder.make(); err != nil {
 		return err
 	}
-	s.lock, err = s.folder.lock()
+	s.folder, s.lock, err = s.folder.hold(syscall.LOCK_EX)
 	if err != nil {
 		return err
 	}
