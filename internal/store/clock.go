@@ -76,6 +76,8 @@ type hearing struct {
 	newest agreement
 	// measuredAt is the uptime at which its offset was measured, and not just found to be near enough.
 	measuredAt int64
+	// wallAhead is how far the wall clock was ahead at the last agreement. That much is its own error, and no pause.
+	wallAhead int64
 	// due asks the committer for a group. It was last set at the uptime askedAt.
 	due     bool
 	askedAt int64
@@ -142,7 +144,7 @@ func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
 	heard := Heard{ClockReading: r, WallAgrees: wallAgrees}
 	if wallAgrees || agreed && s.agree(up+offset, sent.UnixMicro()) {
 		h.newest = agreement{boot, up, offset}
-		heard.agreed = h.newest
+		heard.agreed, h.wallAhead = h.newest, max(r.wallOffset()-offset, 0)
 	}
 
 	news := h.newest.boot != "" && !(known && s.agree(h.newest.offsetMicros, l.Timeline.OffsetMicros))
@@ -225,7 +227,7 @@ func (g *group) keepTime() {
 		g.now = max(g.now, last.unix) // an agreement may move the offset back a little
 	}
 	g.now, g.ended = g.boundary.stamp(g.now, g.tolerance())
-	if t.Known && !t.Outrun && r.wallOffset() > t.OffsetMicros && !g.agree(r.wallOffset(), t.OffsetMicros) {
+	if t.Known && !t.Outrun && r.wallOffset()-t.OffsetMicros > g.hearing.wallAhead+microsPerSecond*g.tolerance() {
 		g.addEvent(event{Outrun: true})
 	}
 }

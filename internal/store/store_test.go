@@ -208,8 +208,8 @@ func TestGroup(t *testing.T) {
 		synctest.Wait()
 		refused := func(err error) string { return fmt.Sprint(0, false, err) }
 		want := [...]string{"2 false <nil>", "3 false <nil>", "3 true <nil>", refused(ErrOverflow), refused(&GapError{3}), "4 false <nil>", refused(ErrOverloaded)}
-		if results != want || syncs != 2 {
-			t.Errorf("got %q in %d syncs, want %q in 2", results, syncs, want)
+		if results != want || syncs != 4 { // a group syncs its entries, and then the witness
+			t.Errorf("got %q in %d syncs, want %q in 4", results, syncs, want)
 		}
 	})
 }

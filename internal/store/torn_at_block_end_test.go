@@ -30,9 +30,10 @@ func tearAtABlocksEnd(t *testing.T, c *clock, group ...func(*Store)) (image, uin
 	s := mustOpen(t, opts)
 	defer s.Close()
 	var acknowledged uint64
+	// A filler adds nothing, so its digests always take the same room.
 	fill := func(keyBytes int) {
 		acknowledged++
-		mustSend(t, s, "filler", acknowledged, one(fmt.Sprintf("/%03d", acknowledged)+strings.Repeat("x", keyBytes-4), 1))
+		mustSend(t, s, "filler", acknowledged, one(fmt.Sprintf("/%03d", acknowledged)+strings.Repeat("x", keyBytes-4), 0))
 	}
 	fill(1000)
 	var segment string
@@ -54,12 +55,13 @@ func tearAtABlocksEnd(t *testing.T, c *clock, group ...func(*Store)) (image, uin
 	var senders sync.WaitGroup
 	var files image
 	powerLoss := func() { files = d.files() }
+	witnessSync := func() { beforeSync.Store(&powerLoss) }
 	gather := func() {
 		for _, send := range group {
 			senders.Go(func() { send(s) })
 			synctest.Wait()
 		}
-		beforeSync.Store(&powerLoss)
+		beforeSync.Store(&witnessSync)
 	}
 	beforeSync.Store(&gather)
 	fill(start - size() - overhead)
