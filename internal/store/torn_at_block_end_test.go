@@ -30,10 +30,18 @@ func tearAtABlocksEnd(t *testing.T, c *clock, group ...func(*Store)) (image, uin
 	s := mustOpen(t, opts)
 	defer s.Close()
 	var acknowledged uint64
-	// A filler adds nothing, so its digests always take the same room.
 	fill := func(keyBytes int) {
 		acknowledged++
-		mustSend(t, s, "filler", acknowledged, one(fmt.Sprintf("/%03d", acknowledged)+strings.Repeat("x", keyBytes-4), 0))
+		key := fmt.Sprintf("/%03d", acknowledged) + strings.Repeat("x", keyBytes-4)
+		// The value is chosen so that every filler's digest takes the same room.
+		for value := uint64(1); ; value++ {
+			var d digests
+			filler := one(key, value)
+			if d.add(testSecret.ID([]byte(key)), filler.values[:]); d.leading>>63 == 1 || value == 127 {
+				mustSend(t, s, "filler", acknowledged, filler)
+				return
+			}
+		}
 	}
 	fill(1000)
 	var segment string
