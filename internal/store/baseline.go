@@ -84,7 +84,7 @@ func (g *group) cut(slots uint32) {
 	if _, found := l.baselineAt(l.Seq); found {
 		return
 	}
-	b := baseline{Seq: l.Seq, After: l.LastBatch, Through: l.stamp(g.now), Step: g.stepSeconds(), Slots: slots, Counters: len(g.opts.Counters)}
+	b := baseline{Seq: l.Seq, After: l.LastBatch, Through: l.stamp(g.now), Step: g.stepSeconds(), Slots: slots, Counters: g.loggedCounters}
 	// Midnights are kept for months, and are whole so that they keep no other file.
 	if g.allowance.Load() > 0 && !b.covers(hoursPerDay*g.hourSeconds()) {
 		newest := l.newestBaseline()

@@ -107,7 +107,9 @@ func (s *Store) backlog() int64 {
 	return max(s.committer.logged/min(max(32*int64(s.rows.keys), l.minLogBytes), l.maxLogBytes), int64(s.fresh.bytes()/l.freshBytes))
 }
 
-func (s *Store) checkpointDue() bool { return s.backlog() > 0 || s.committer.changes > 0 }
+func (s *Store) checkpointDue() bool {
+	return s.backlog() > 0 || s.committer.changes > 0 || s.addingCounters()
+}
 
 // paceCheckpoints begins a checkpoint if one is due, and keeps batches from
 // running so far ahead that memory, the log or the next checkpoint would grow
@@ -122,7 +124,7 @@ func (s *Store) paceCheckpoints() (held bool, refusal error) {
 	h := &s.history
 	i := slices.IndexFunc(h.pins, func(p *Snapshot) bool { return p.internal })
 	outrun := c.checkpointed != nil && i >= 0 && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.checkpointUndo)
-	if !outrun && s.backlog() < 2 && s.fresh.bytes() < s.opts.limits.freshBytes && len(s.unsaved) < mostUnsaved {
+	if !outrun && !s.addingCounters() && s.backlog() < 2 && s.fresh.bytes() < s.opts.limits.freshBytes && len(s.unsaved) < mostUnsaved {
 		return false, nil
 	}
 	if s.checkpointErr != nil {
@@ -147,9 +149,13 @@ type checkpoint struct {
 // beginCheckpoint runs on the committer. It fixes the state that the checkpoint will save, and leaves the writing
 // to another goroutine.
 func (s *Store) beginCheckpoint() error {
-	cp, err := s.newCheckpoint()
-	if err != nil {
-		return err
+	cp := s.committer.unfinished
+	s.committer.unfinished = nil
+	if cp == nil {
+		var err error
+		if cp, err = s.newCheckpoint(); err != nil {
+			return err
+		}
 	}
 	done := make(chan struct{})
 	s.committer.checkpointed = done
@@ -242,6 +248,7 @@ func (cp *checkpoint) awaitRetry(failure error, earlier int) bool {
 // plan chooses the key files to merge: those of which a third is forgotten, and
 // some of like size if there are too many.
 func (cp *checkpoint) plan() {
+	cp.merging, cp.state.KeyFiles, cp.homes = nil, nil, [256]uint8{}
 	var live [256]int
 	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
 		cp.pace.background()

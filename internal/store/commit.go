@@ -66,6 +66,8 @@ type committer struct {
 	changes int
 	// checkpointed is closed when the checkpoint under way ends; nil if none is.
 	checkpointed chan struct{}
+	// unfinished is a checkpoint that Open has begun, and found no room for.
+	unfinished *checkpoint
 	// sinceUpkeep counts the updates since upkeep was last asked for.
 	sinceUpkeep int
 	warned      bool
@@ -161,6 +163,7 @@ func (s *Store) commitLoop() {
 			_ = s.write(g) // s.logErr has it
 		case <-c.checkpointed:
 			c.checkpointed = nil
+			s.noteCheckpoint()
 		case <-s.queue.wake:
 		}
 		select {

@@ -10,8 +10,10 @@ package store
 // Renaming the state file switches all three, so a crash leaves the old folder or the new.
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -162,9 +164,10 @@ func (p *Snapshot) Coverage() *item.Coverage {
 }
 
 // addCounters saves a folder that has just been recovered with the counters that it lacks, if there are any.
+// With no room that is left to the committer, which takes no batch until it is done.
 func (s *Store) addCounters() error {
 	had := s.loggedCounters
-	if had == len(s.opts.Counters) {
+	if !s.addingCounters() {
 		return nil
 	}
 	s.manifest = s.manifest.clone()
@@ -173,16 +176,32 @@ func (s *Store) addCounters() error {
 	}
 	cp, err := s.newCheckpoint()
 	if err == nil {
-		defer cp.pin.Close()
 		cp.plan()
 		err = cp.write()
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		s.committer.unfinished = cp
+		return nil
+	}
+	if cp != nil {
+		cp.pin.Close()
 	}
 	if err != nil {
 		return fmt.Errorf("adding the counters %q: %w", s.opts.Counters[had:], err)
 	}
-	s.loggedCounters = len(s.opts.Counters)
-	s.opts.Logger.Info("added counters to the data folder", "counters", s.opts.Counters[had:])
+	s.noteCheckpoint()
 	return nil
+}
+
+// addingCounters reports whether the state file lacks some counters. The log can then hold no batch.
+func (s *Store) addingCounters() bool { return s.loggedCounters < len(s.opts.Counters) }
+
+// noteCheckpoint is called once a checkpoint has been written. Each has all the counters.
+func (s *Store) noteCheckpoint() {
+	if s.addingCounters() {
+		s.opts.Logger.Info("added counters to the data folder", "counters", s.opts.Counters[s.loggedCounters:])
+		s.loggedCounters = len(s.opts.Counters)
+	}
 }
 
 // Counters returns the names of the counters, in order.

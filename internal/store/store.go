@@ -153,7 +153,7 @@ type Store struct {
 	owner   owner
 	otherID item.ID // of item.OtherKey
 	metrics *metrics
-	// loggedCounters is how many increments an update has in the log. Once Open has returned, that is all.
+	// loggedCounters is how many increments an update has in the log. Once a checkpoint has been written, that is all.
 	loggedCounters int
 
 	queue     queue
@@ -225,6 +225,9 @@ func Open(opts Options) (*Store, error) {
 	}
 	s.beginEpoch(s.manifest.Seq)
 	s.warm()
+	if s.addingCounters() {
+		s.queue.signal()
+	}
 	s.workers.Go(s.commitLoop)
 	s.workers.Go(s.upkeepLoop)
 	return s, nil
