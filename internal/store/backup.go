@@ -20,15 +20,18 @@ import (
 )
 
 // Backup writes a tar archive of the store, with every batch acknowledged before the call. Updates and checkpoints
-// go on meanwhile. It fails if it meets a damaged block. The state file comes last, so an archive that is cut
-// short cannot be restored.
+// go on meanwhile. It fails if it meets a damaged block, and then mends what it can for the next.
+// The state file comes last, so an archive that is cut short cannot be restored.
 func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 	members, err := s.openMembers()
 	defer func() {
 		for _, m := range members {
 			m.file.Close()
 		}
-		s.noteDamage(err)
+		if isDamage(err) {
+			s.noteDamage(err)
+			s.mend()
+		}
 	}()
 	// The first pass finds damage while the caller can still be told of it.
 	for i := 0; i < len(members) && err == nil; i++ {

@@ -116,6 +116,9 @@ func (s *Store) checkpointDue() bool {
 // without bound. They are held while the checkpoint is at work, and refused while it is failing.
 func (s *Store) paceCheckpoints() (held bool, refusal error) {
 	c := &s.committer
+	if s.resave.Swap(false) {
+		c.changes++
+	}
 	if c.checkpointed == nil && s.checkpointDue() {
 		refusal = s.beginCheckpoint()
 	}
@@ -142,6 +145,8 @@ type checkpoint struct {
 	// merging holds the key files that merged replaces.
 	merging []*keyFile
 	merged  keyFileInfo
+	// planFailed is set if one of them has turned out to be damaged.
+	planFailed bool
 	// homes maps a slot's home in memory to its home in the checkpoint.
 	homes [256]uint8
 }
@@ -200,6 +205,11 @@ func (cp *checkpoint) run() {
 	cp.plan()
 	for failures := 0; ; failures++ {
 		err := cp.write()
+		for err != nil && cp.planFailed {
+			cp.noteDamage(err)
+			cp.plan()
+			err = cp.write()
+		}
 		if err != nil {
 			cp.noteDamage(err)
 			err = fmt.Errorf("writing a checkpoint: %w", err)
@@ -246,9 +256,9 @@ func (cp *checkpoint) awaitRetry(failure error, earlier int) bool {
 }
 
 // plan chooses the key files to merge: those of which a third is forgotten, and
-// some of like size if there are too many.
+// some of like size if there are too many. A damaged one stays as it is until all its keys are forgotten.
 func (cp *checkpoint) plan() {
-	cp.merging, cp.state.KeyFiles, cp.homes = nil, nil, [256]uint8{}
+	cp.merging, cp.state.KeyFiles, cp.homes, cp.planFailed = nil, nil, [256]uint8{}, false
 	var live [256]int
 	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
 		cp.pace.background()
@@ -264,11 +274,11 @@ func (cp *checkpoint) plan() {
 
 	files := slices.SortedStableFunc(slices.Values(cp.keyFiles), func(a, b *keyFile) int { return cmp.Compare(live[a.Home], live[b.Home]) })
 	var crowd []*keyFile
-	if len(files) >= cp.opts.limits.keyFiles {
-		crowd = mostAlike(files, &live)
+	if sound := slices.DeleteFunc(slices.Clone(files), func(k *keyFile) bool { return k.unmergeable }); len(sound) >= cp.opts.limits.keyFiles {
+		crowd = mostAlike(sound, &live)
 	}
 	for _, k := range files {
-		worn := cp.isWorn(k, k.Keys-live[k.Home]) && len(cp.merging) < mergeWidth
+		worn := cp.isWorn(k, k.Keys-live[k.Home]) && len(cp.merging) < mergeWidth && !k.unmergeable
 		if worn || live[k.Home] == 0 || slices.Contains(crowd, k) {
 			cp.merging = append(cp.merging, k)
 			cp.merged.Keys += live[k.Home]
@@ -383,10 +393,16 @@ func (cp *checkpoint) writeFreeSlots(w *blockWriter) {
 func (cp *checkpoint) mergedKeys() keySource {
 	var sources []keySource
 	for _, k := range cp.merging {
+		if k.unmergeable { // all its keys are forgotten
+			continue
+		}
 		next := k.source()
 		sources = append(sources, func() (key []byte, slot uint32, err error) {
 			for live := false; !live; {
 				key, slot, err = next()
+				if isDamage(err) {
+					k.unmergeable, cp.planFailed = true, true
+				}
 				if key == nil || err != nil {
 					return nil, 0, err
 				}

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -13,9 +14,6 @@ import (
 // docs/format.md: damage in a key "is met when a question needs that block; the branch is then missing from that
 // answer". One flipped bit in the text of one old key must not make a disk that takes every write refuse all batches for good.
 func TestADamagedKeyStopsNoUpdates(t *testing.T) {
-	if knownbug.Open(t, 64) {
-		return
-	}
 	d, c := newDisk(nil), newClock()
 	s := mustOpen(t, testOptions(d, c))
 	number := uint64(0)
@@ -52,5 +50,28 @@ func TestADamagedKeyStopsNoUpdates(t *testing.T) {
 		if err := sendNewKeys(); err != nil {
 			t.Fatalf("batch %d is refused for good: %v", number, err)
 		}
+	}
+}
+
+// The text of one old key is damaged. Every count is sound, and the disk may be about to fail altogether.
+func TestADamagedKeyStopsNoBackups(t *testing.T) {
+	if knownbug.Open(t, 159) {
+		return
+	}
+	d, c := newDisk(nil), newClock()
+	s := mustOpen(t, testOptions(d, c))
+	mustSend(t, s, "p", 1, everyKey(500)...)
+	settle(s)
+	wantError(t, s.Close(), nil)
+	files := d.files()
+	for name, data := range files {
+		if strings.HasPrefix(name, keysKind) {
+			data[headerBytes+5] ^= 1
+		}
+	}
+	s = mustOpen(t, testOptions(newDisk(files), c))
+	if s.Backup(t.Context(), io.Discard) != nil { // it may first report what it has found
+		settle(s)
+		wantError(t, s.Backup(t.Context(), io.Discard), nil)
 	}
 }

@@ -182,6 +182,8 @@ type keyFile struct {
 	keyFileInfo
 	*blockFile
 	firstSlots []uint32 // of each block of bindings
+	// unmergeable is set by a checkpoint that has met damage in it. Only checkpoints read it.
+	unmergeable bool
 }
 
 func (f folder) openKeyFile(info keyFileInfo) (*keyFile, error) {

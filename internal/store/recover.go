@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"syscall"
 	"time"
@@ -106,11 +107,10 @@ func (s *Store) recover() (*segment, error) {
 		return nil, err
 	}
 	for _, name := range baselineFiles(nil, s.manifest) {
-		file, _, _, err := s.folder.open(name)
-		if err != nil {
-			return nil, err
+		// One that is damaged costs only its windows. One that is missing may have been moved, and can be put back.
+		if _, err := s.folder.fs.Stat(s.folder.path(name)); errors.Is(err, fs.ErrNotExist) {
+			return nil, s.folder.damage(name, 0, "the file is missing")
 		}
-		file.Close()
 	}
 	s.fresh = &freshKeys{home: s.unusedHome()}
 	return s.replay()

@@ -179,6 +179,8 @@ type Store struct {
 
 	// matched is set once a coordinator has shown the same hour and retention.
 	matched atomic.Bool
+	// resave asks for a checkpoint, since the last may rest on a damaged file.
+	resave atomic.Bool
 	// forgotten is the last horizon that forget has dealt with.
 	forgotten atomic.Uint64
 	// allowance is how many more bytes baselines may take as increases, before one is whole again.
@@ -351,7 +353,7 @@ func (s *Store) Health() Health {
 
 // noteDamage makes damage that one reader met known to the operator.
 func (s *Store) noteDamage(err error) {
-	if !errors.As(err, new(*DamageError)) {
+	if !isDamage(err) {
 		return
 	}
 	s.mu.Lock()
@@ -360,5 +362,7 @@ func (s *Store) noteDamage(err error) {
 	s.mu.Unlock()
 	if first {
 		s.opts.Logger.Error("the data folder is damaged", "error", err)
+		s.resave.Store(true)
+		s.queue.signal()
 	}
 }

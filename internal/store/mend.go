@@ -1,0 +1,39 @@
+package store
+
+// Mending. Memory has every count, so damage to their copies on disk need cost no more than the edges of some windows.
+
+import (
+	"errors"
+	"slices"
+)
+
+func isDamage(err error) bool { return errors.As(err, new(*DamageError)) }
+
+// mend drops the baselines that are damaged, and those that build on them, and has the counts saved again.
+// It reads each baseline afresh, so that one bad read drops nothing. The horizon's baseline has to stay.
+func (s *Store) mend() {
+	s.filesMu.RLock()
+	baselines := s.saved.Manifest.Baselines
+	s.filesMu.RUnlock()
+	var damaged []uint64
+	for _, b := range baselines {
+		s.pace.background()
+		if b.Seq > 0 && isDamage(s.folder.verifyBlocks(fileName(baselineKind, b.Seq))) {
+			damaged = append(damaged, b.Seq)
+		}
+	}
+	_ = s.alone(func(g *group) { // if that fails, the next backup tries again
+		g.committer.changes++
+		r := retirement{Horizon: g.manifest.Horizon}
+		for _, b := range g.manifest.Baselines {
+			if slices.Contains(damaged, b.Seq) || slices.Contains(r.Drop, b.Base) {
+				r.Drop = append(r.Drop, b.Seq)
+			}
+		}
+		if len(r.Drop) > 0 && !slices.Contains(r.Drop, r.Horizon) {
+			s.opts.Logger.Warn("dropping damaged baselines; windows that start or end at them will be refused", "seqs", r.Drop)
+			g.addEvent(event{Retire: &r})
+		}
+	})
+	s.queue.signal()
+}
