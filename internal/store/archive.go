@@ -78,7 +78,7 @@ func ReadArchive(backup *io.SectionReader) (*Archive, error) {
 		return nil, err
 	}
 	a := &Archive{st.owner, st.Manifest.clone()}
-	_, _, err = f.replay(st.Segment, a.follow)
+	_, _, err = f.replay(st.Segment, false, a.follow)
 	for _, name := range st.files() {
 		err = cmp.Or(err, f.verifyBlocks(name))
 	}

@@ -209,8 +209,8 @@ func (s *Store) write(g *group) error {
 	freeScratch(&g.bound.cells)
 	defer freeScratch(&g.largeEntry)
 	c := &s.committer
-	// Even "duplicate" is an acknowledgement, and may rest on a stranded entry.
-	if len(g.entries) == 0 && len(c.log.stranded) == 0 {
+	// Even "duplicate" is an acknowledgement, and may rest on an entry that only the next segment can vouch for.
+	if len(g.entries) == 0 && len(c.log.stranded) == 0 && !(g.duplicates && c.log.resumed) {
 		return nil
 	}
 	began := time.Now()
@@ -278,12 +278,13 @@ func (s *Store) logFailed(doubts map[string]uint64, cause error) error {
 // A group is the requests that share one sync of the log (a group commit), and the entries planned for them.
 type group struct {
 	*Store
-	manifest *manifest // as the entries will leave it
-	now      int64
-	ended    chan struct{} // closed once it has applied or failed
-	refusal  error         // if set, no batch is taken
-	entries  [][]byte
-	updates  int
+	manifest   *manifest // as the entries will leave it
+	now        int64
+	ended      chan struct{} // closed once it has applied or failed
+	refusal    error         // if set, no batch is taken
+	entries    [][]byte
+	updates    int
+	duplicates bool
 	// largeEntry is the one of them that is scratch, if any.
 	largeEntry []byte
 
@@ -318,6 +319,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 		// No other batch may pass for this one, even with the same contents.
 		h.digests = digests{leading: mix(b.digests.leading+b.digests.rest+uint64(g.now), g.epoch)}
 	} else if receipt, err := g.checkNumber(b); receipt.Duplicate || err != nil {
+		g.duplicates = g.duplicates || receipt.Duplicate
 		return receipt, err
 	}
 	if g.refusal != nil {

@@ -15,10 +15,11 @@ import (
 
 // The header of every file has the format in which it was written.
 const (
-	oldestFormat  = 1
-	packedFormat  = 3 // the first whose columns are packed
-	basedFormat   = 4 // the first whose files of counters name their base
-	formatVersion = 5
+	oldestFormat    = 1
+	packedFormat    = 3 // the first whose columns are packed
+	basedFormat     = 4 // the first whose files of counters name their base
+	witnessedFormat = 5 // the first whose witness is synced before an acknowledgement
+	formatVersion   = 5
 )
 
 // The files of a data folder. All but the first two are numbered.

@@ -71,6 +71,8 @@ type logWriter struct {
 	folder   folder
 	end      logEnd // of what is synced
 	previous int64  // the length of the segment before end.segment
+	// resumed is set until the first rotation. The last run's witness may be only in the page cache.
+	resumed bool
 	// unmarked is the first segment whose head may not say that it is followed.
 	unmarked uint64
 	// unused is set while this writer has synced no entry to a segment of its own.
@@ -108,6 +110,7 @@ func (w *logWriter) rotate() error {
 	if err := w.markFollowed(); err != nil {
 		return err
 	}
+	w.resumed = false
 	file, err := w.folder.fs.OpenReadWrite(w.folder.path(fileName(logKind, segment)), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -190,7 +193,9 @@ type segment struct {
 	size     int64 // of its entries, good or not
 	previous int64
 	synced   int64 // by its witness
-	followed bool  // by its head
+	// conclusive means that nothing after the witness was acknowledged: both copies are sound, and were synced first.
+	conclusive bool
+	followed   bool // by its head
 	// unwitnessed holds the entries that replay has met after synced.
 	unwitnessed [][]byte
 	end         int64 // of the last entry that replay has met
@@ -198,7 +203,7 @@ type segment struct {
 
 func (f folder) openSegment(number uint64) (*segment, error) {
 	name := fileName(logKind, number)
-	file, size, _, err := f.open(name)
+	file, size, format, err := f.open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -220,7 +225,10 @@ func (f folder) openSegment(number uint64) (*segment, error) {
 		file.Close()
 		return nil, err
 	}
-	return &segment{folder: f, number: number, name: name, file: file, size: max(size-logHeadBytes, 0), previous: previous, synced: max(one, two), followed: errFollowed == nil}, nil
+	return &segment{
+		folder: f, number: number, name: name, file: file, size: max(size-logHeadBytes, 0), previous: previous, synced: max(one, two),
+		conclusive: format >= witnessedFormat && errOne == nil && errTwo == nil, followed: errFollowed == nil,
+	}, nil
 }
 
 // replay passes on each whole entry in the first limit bytes, and returns where
@@ -306,7 +314,7 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 
 // resume returns a writer that goes on after the newest segment, which has been replayed from the first.
 func (s *segment) resume(first uint64) *logWriter {
-	return &logWriter{folder: s.folder, unmarked: first, end: logEnd{s.number, s.end}, stranded: s.unwitnessed, witness: s.synced}
+	return &logWriter{folder: s.folder, resumed: true, unmarked: first, end: logEnd{s.number, s.end}, stranded: s.unwitnessed, witness: s.synced}
 }
 
 // moveStranded copies to a new segment, atomically, the entries that the last run wrote after its witness. They

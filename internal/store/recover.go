@@ -12,6 +12,9 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
+// errUnwitnessed says that the log ends in entries which were never acknowledged, and that there is no room to make them last.
+var errUnwitnessed = errors.New("no room for the entries after the witness")
+
 func (s *Store) open() (err error) {
 	began := time.Now()
 	if err := s.folder.make(); err != nil {
@@ -47,9 +50,11 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	s.committer.log = newest.resume(s.saved.Segment)
-	// With no room the store serves what it has read, and acknowledges nothing until that is sure to last.
 	err = s.committer.log.moveStranded()
-	if errors.Is(err, syscall.ENOSPC) {
+	if errors.Is(err, syscall.ENOSPC) && newest.conclusive {
+		return errUnwitnessed
+	} else if errors.Is(err, syscall.ENOSPC) {
+		// They may have been acknowledged. The store serves them, and acknowledges nothing until they are sure to last.
 		_ = s.logFailed(nil, err) // s.logErr has it
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
@@ -221,7 +226,7 @@ func (f folder) lastSegment(first uint64) (uint64, error) {
 const mostSegments = 4
 
 func (s *Store) replay() (*segment, error) {
-	newest, bytes, err := s.folder.replay(s.saved.Segment, s.apply)
+	newest, bytes, err := s.folder.replay(s.saved.Segment, s.witnessedOnly, s.apply)
 	if err == nil && newest.number-s.saved.Segment >= mostSegments {
 		s.committer.changes++
 	}
@@ -230,7 +235,7 @@ func (s *Store) replay() (*segment, error) {
 }
 
 // replay passes on the entries of the log from a segment on. It returns the newest segment, closed, and the size of the log.
-func (f folder) replay(first uint64, apply func([]byte) error) (_ *segment, bytes int64, _ error) {
+func (f folder) replay(first uint64, witnessedOnly bool, apply func([]byte) error) (_ *segment, bytes int64, _ error) {
 	newest, err := f.lastSegment(first)
 	if err != nil {
 		return nil, 0, err
@@ -255,6 +260,9 @@ func (f folder) replay(first uint64, apply func([]byte) error) (_ *segment, byte
 	}
 	if current.followed {
 		return nil, 0, f.damage(fileName(logKind, newest+1), 0, "the file is missing")
+	}
+	if witnessedOnly && current.conclusive {
+		current.size = current.synced
 	}
 	current.end, err = current.replay(current.synced, current.size, apply)
 	return current, bytes + current.end, err

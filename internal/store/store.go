@@ -153,6 +153,8 @@ type Store struct {
 	owner   owner
 	otherID item.ID // of item.OtherKey
 	metrics *metrics
+	// witnessedOnly has recovery leave out what was surely never acknowledged.
+	witnessedOnly bool
 	// loggedCounters is how many increments an update has in the log. Once a checkpoint has been written, that is all.
 	loggedCounters int
 
@@ -217,7 +219,14 @@ func Open(opts Options) (*Store, error) {
 		return nil, err
 	}
 	s := newStore(opts)
-	if err := s.open(); err != nil {
+	err := s.open()
+	if errors.Is(err, errUnwitnessed) {
+		_ = s.release() // nothing was written
+		s = newStore(opts)
+		s.witnessedOnly = true
+		err = s.open()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", opts.Dir, err), s.release())
 	}
 	if opts.Registerer != nil {

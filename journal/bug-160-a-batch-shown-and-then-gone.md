@@ -1,0 +1,11 @@
+# Bug 160: a start on a full disk showed a batch that a power loss could undo
+
+**How it showed.** `TestPowerLoss` failed now and then, as with `-seed 300205`: a sync failed, the branch restarted with no room, a snapshot had the refused batch, and a power loss took it.
+
+**Cause.** Entries after the witness might have been acknowledged, so a start served them even if it had no room to make them last.
+
+**Fix.** The witness is now synced first ([bug 13](bug-13-the-last-batch-damaged.md)), so they were not acknowledged. With no room, the start recovers again without them. The first duplicate after a start waits for a new segment, so that no acknowledgement rests on a witness that is only in the page cache. A segment of an older format, or with a bad copy of its witness, is served as before.
+
+**Test.** `store.TestAStartOnAFullDiskShowsNoBatchThatAPowerLossWouldUndo`, and that seed.
+
+**Cost.** Such a start reads the folder twice. After a start on a full disk even a duplicate is refused.
