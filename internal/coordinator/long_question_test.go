@@ -8,16 +8,12 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // "A pin is a lease of 30 s, or as asked up to 2 h", and an over_budget answer names a wait that is enough.
 // While such a question is under way the branch takes 450,000 updates, which is 150 s of the reference
 // load, or a few seconds of a shipper's backlog. None of them is even of a key that the question is about.
 func TestALongQuestionKeepsItsSnapshotAtABusyBranch(t *testing.T) {
-	if knownbug.Open(t, 79) {
-		return
-	}
 	r := newRig(t, 1, "a")
 	r.check(os.WriteFile(r.path("roster.csv"), []byte("name,kbps\na,512\n"), 0o600))
 	c, a := r.coordinator(0), r.branch("a")

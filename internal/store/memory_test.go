@@ -91,7 +91,7 @@ func TestTheLeastRecentlyUsedTallyMakesRoomUnlessItIsBeingRead(t *testing.T) {
 func TestASnapshotIsLostOnlyOnceTheUndoLogIsFull(t *testing.T) {
 	opts := testOptions(vfs.NewMem(), newClock())
 	opts.limits = defaultLimits
-	opts.limits.undoEntries = 500
+	opts.limits.undoEntries, opts.limits.keptUndo = 500, 500
 	s, lines := mustOpen(t, opts), everyKey(1500)
 	mustSend(t, s, "", 0, lines...)
 	p := s.Pin()

@@ -19,12 +19,14 @@ type history struct {
 	pinned     bool // in this generation
 
 	// An entry of the undo log is a slot, the position of that slot's entry
-	// before it (or 0), and its values. Positions start at 1 and never repeat.
+	// before it (or 0), and its values. Positions start at 1, and only compact changes them.
 	// They are kept in pages, so that the log grows and shrinks without being copied.
 	pages   [][]uint64
 	width   int
 	made    uint64 // entries ever
 	dropped uint64 // the first so many, which nobody reads any more
+	// compacted is its length after the last compact, or less.
+	compacted uint64
 	// newest has the low half of the position of each slot's last entry that is not dropped.
 	newest map[uint32]uint32
 }
@@ -102,11 +104,41 @@ func (h *history) trim() {
 	}
 }
 
-// shedHistory keeps the undo log within its limit by invalidating the oldest snapshots. Updates are never refused
-// for a snapshot's sake.
+func (h *history) len() uint64 { return h.made - h.dropped }
+
+// compact drops the entries that were made only for pins which have closed since, and renumbers the rest.
+// A pin that is held for long then costs one entry for each row that has changed, however often.
+func (h *history) compact() {
+	end, pins := h.made, h.pins
+	h.made, h.newest = h.dropped, map[uint32]uint32{}
+	var pinned uint64 // the old position of the newest pin before the entry
+	for position := h.dropped + 1; position <= end+1; position++ {
+		for ; len(pins) > 0 && pins[0].position <= position; pins = pins[1:] {
+			pinned, pins[0].position = pins[0].position, h.nextPosition()
+		}
+		if position > end || h.entry(position)[1] >= pinned {
+			continue
+		}
+		h.made++
+		entry := h.entry(h.made)
+		copy(entry, h.entry(position))
+		slot := uint32(entry[0])
+		entry[1], h.newest[slot] = h.last(slot), uint32(h.made)
+	}
+	h.pages = slices.Delete(h.pages, int((h.made+pageEntries-1)/pageEntries-h.dropped/pageEntries), len(h.pages))
+}
+
+// shedHistory keeps the undo log within its limits: by compacting it, or else by invalidating the oldest
+// snapshots. Updates are never refused for a snapshot's sake.
 func (s *Store) shedHistory() {
-	h := &s.history
-	for i := 0; i < len(h.pins) && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.undoEntries); {
+	h, limits := &s.history, &s.opts.limits
+	if h.compacted = min(h.compacted, h.len()); h.len() <= h.compacted+uint64(limits.undoEntries) {
+		return
+	}
+	h.compact()
+	h.compacted = h.len()
+	most := uint64(max(limits.undoEntries, min(2*int(s.rows.slots()), limits.keptUndo)))
+	for i := 0; i < len(h.pins) && h.nextPosition()-h.pins[i].position > most; {
 		if h.pins[i].internal {
 			i++
 			continue

@@ -93,7 +93,8 @@ type limits struct {
 	keyFiles        int
 	sortKeys        int // new keys that are sorted in one step; at most 1<<16
 	invertSlots     int // whose ranks in a new key file are found in one pass
-	undoEntries     int // since a snapshot, before it is lost
+	undoEntries     int // by which the undo log may grow before it is compacted
+	keptUndo        int // since a snapshot, once compacted, before it is lost
 	checkpointUndo  int // since a checkpoint began, before batches wait for it
 	changes         int // of one counter that are kept for tallies to catch up with
 	headSlots       int // a longer result is streamed from the index
@@ -110,7 +111,7 @@ type limits struct {
 var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
-	undoEntries: 3 << 17, checkpointUndo: 1 << 18, changes: 1 << 17,
+	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
 	groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
 }
