@@ -16,7 +16,8 @@ import (
 const (
 	// handshakeQueue is how many of QUIC's packets may wait for it, while handshakes keep all cores busy.
 	handshakeQueue = 4 * maxHandshakes
-	// A restarted coordinator disowns a large fleet's connections within a few seconds, and a flood draws no more than that.
+	// A restarted coordinator disowns a large fleet's connections within a few seconds, and a flood draws no more
+	// disownings and challenges than that.
 	disownsPerSecond, disownsAtOnce = 10_000, 2_000
 	// A branch's handshake has only a few packets.
 	branchQueue = 64
@@ -28,7 +29,7 @@ type mux struct {
 	socket udpSocket
 	// Its connections count time from origin.
 	origin time.Time
-	// A coordinator limits how often it disowns connections. A branch is told of the wire bytes that its handshakes send.
+	// A coordinator limits how often it disowns connections or challenges addresses. A branch is told of the wire bytes that its handshakes send.
 	disowns *rate.Limiter
 	dialled func(wire int)
 
@@ -121,22 +122,25 @@ func (m *mux) close(reason string) error {
 	return err
 }
 
-// A handshakeSocket is a mux as QUIC sees it. Its addresses are routes.
+// A handshakeSocket is a mux as QUIC sees it. Its addresses are routes, with or without a meter.
 type handshakeSocket struct{ mux *mux }
 
 func (s handshakeSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 	select {
 	case p := <-s.mux.handshakes:
-		return copy(b, p.data), p.peer, nil
+		return copy(b, p.data), &meteredRoute{route: p.peer}, nil
 	case <-s.mux.stopped:
 		return 0, nil, s.mux.err
 	}
 }
 
 func (s handshakeSocket) WriteTo(b []byte, to net.Addr) (int, error) {
-	s.mux.socket.write(b, to.(route))
+	if m, ok := to.(*meteredRoute); ok && m.overdrawn() {
+		return 0, errOverdrawn
+	}
+	s.mux.socket.write(b, unmetered(to))
 	if s.mux.dialled != nil {
-		s.mux.dialled(len(b) + to.(route).headerBytes())
+		s.mux.dialled(len(b) + unmetered(to).headerBytes())
 	}
 	return len(b), nil
 }
