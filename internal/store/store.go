@@ -24,7 +24,7 @@
 // The store knows which history it holds (lineage.go), and what it lacks of others (debts.go).
 //
 // Times come from the machine's uptime, and count only once two clocks have agreed
-// on what it stands for (timeline.go, clock.go).
+// on what it stands for (timeline.go, clock.go). Keys age only by time that has surely passed (ageing.go).
 //
 // One goroutine writes the log and changes the rows (commit.go), another writes
 // checkpoints (checkpoint.go), and a third gets ready for the next questions (upkeep.go).
