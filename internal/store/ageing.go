@@ -63,7 +63,8 @@ func (l *leaping) addLeap(seconds, now, hour int64) {
 	l.Leaps = slices.Clone(l.Leaps)
 	for seconds < 0 && len(l.Leaps) > 0 {
 		last := len(l.Leaps) - 1
-		if seconds += l.Leaps[last].Seconds; seconds > 0 {
+		seconds += l.Leaps[last].Seconds
+		if seconds > 0 {
 			l.Leaps[last].Seconds = seconds
 			return
 		}

@@ -158,7 +158,8 @@ func (s *Store) beginCheckpoint() error {
 	s.committer.unfinished = nil
 	if cp == nil {
 		var err error
-		if cp, err = s.newCheckpoint(); err != nil {
+		cp, err = s.newCheckpoint()
+		if err != nil {
 			return err
 		}
 	}

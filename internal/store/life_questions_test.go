@@ -191,7 +191,8 @@ func (l *life) checkSize() {
 	// Time that uptime has not shown to pass ages nothing until it is believed. If that takes long, the horizon moves in strides as long.
 	unproven := l.s.manifest.unproven()
 	l.mostUnproven = max(l.mostUnproven, unproven)
-	if oldest -= unproven; l.mostUnproven > day {
+	oldest -= unproven
+	if l.mostUnproven > day {
 		oldest -= l.mostUnproven
 	}
 	recent := len(l.disk)

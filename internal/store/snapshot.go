@@ -132,7 +132,8 @@ func (h *history) compact() {
 // snapshots. Updates are never refused for a snapshot's sake.
 func (s *Store) shedHistory() {
 	h, limits := &s.history, &s.opts.limits
-	if h.compacted = min(h.compacted, h.len()); h.len() <= h.compacted+uint64(limits.undoEntries) {
+	h.compacted = min(h.compacted, h.len())
+	if h.len() <= h.compacted+uint64(limits.undoEntries) {
 		return
 	}
 	h.compact()

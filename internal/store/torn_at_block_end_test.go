@@ -37,7 +37,8 @@ func tearAtABlocksEnd(t *testing.T, c *clock, group ...func(*Store)) (image, uin
 		for value := uint64(1); ; value++ {
 			var d digests
 			filler := one(key, value)
-			if d.add(testSecret.ID([]byte(key)), filler.values[:]); d.leading>>63 == 1 || value == 127 {
+			d.add(testSecret.ID([]byte(key)), filler.values[:])
+			if d.leading>>63 == 1 || value == 127 {
 				mustSend(t, s, "filler", acknowledged, filler)
 				return
 			}
