@@ -107,13 +107,18 @@ func (s *Store) backlog() int64 {
 	return max(s.committer.logged/min(max(32*int64(s.rows.keys), l.minLogBytes), l.maxLogBytes), int64(s.fresh.bytes()/l.freshBytes))
 }
 
-func (s *Store) checkpointDue() bool { return s.backlog() > 0 || s.committer.changes > 0 }
+func (s *Store) checkpointDue() bool {
+	return s.backlog() > 0 || s.committer.changes > 0 || s.addingCounters()
+}
 
 // paceCheckpoints begins a checkpoint if one is due, and keeps batches from
 // running so far ahead that memory, the log or the next checkpoint would grow
 // without bound. They are held while the checkpoint is at work, and refused while it is failing.
 func (s *Store) paceCheckpoints() (held bool, refusal error) {
 	c := &s.committer
+	if s.resave.Swap(false) {
+		c.changes++
+	}
 	if c.checkpointed == nil && s.checkpointDue() {
 		refusal = s.beginCheckpoint()
 	}
@@ -122,7 +127,7 @@ func (s *Store) paceCheckpoints() (held bool, refusal error) {
 	h := &s.history
 	i := slices.IndexFunc(h.pins, func(p *Snapshot) bool { return p.internal })
 	outrun := c.checkpointed != nil && i >= 0 && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.checkpointUndo)
-	if !outrun && s.backlog() < 2 && s.fresh.bytes() < s.opts.limits.freshBytes && len(s.unsaved) < mostUnsaved {
+	if !outrun && !s.addingCounters() && s.backlog() < 2 && s.fresh.bytes() < s.opts.limits.freshBytes && len(s.unsaved) < mostUnsaved {
 		return false, nil
 	}
 	if s.checkpointErr != nil {
@@ -140,6 +145,8 @@ type checkpoint struct {
 	// merging holds the key files that merged replaces.
 	merging []*keyFile
 	merged  keyFileInfo
+	// planFailed is set if one of them has turned out to be damaged.
+	planFailed bool
 	// homes maps a slot's home in memory to its home in the checkpoint.
 	homes [256]uint8
 }
@@ -147,9 +154,14 @@ type checkpoint struct {
 // beginCheckpoint runs on the committer. It fixes the state that the checkpoint will save, and leaves the writing
 // to another goroutine.
 func (s *Store) beginCheckpoint() error {
-	cp, err := s.newCheckpoint()
-	if err != nil {
-		return err
+	cp := s.committer.unfinished
+	s.committer.unfinished = nil
+	if cp == nil {
+		var err error
+		cp, err = s.newCheckpoint()
+		if err != nil {
+			return err
+		}
 	}
 	done := make(chan struct{})
 	s.committer.checkpointed = done
@@ -194,6 +206,11 @@ func (cp *checkpoint) run() {
 	cp.plan()
 	for failures := 0; ; failures++ {
 		err := cp.write()
+		for err != nil && cp.planFailed {
+			cp.noteDamage(err)
+			cp.plan()
+			err = cp.write()
+		}
 		if err != nil {
 			cp.noteDamage(err)
 			err = fmt.Errorf("writing a checkpoint: %w", err)
@@ -240,8 +257,9 @@ func (cp *checkpoint) awaitRetry(failure error, earlier int) bool {
 }
 
 // plan chooses the key files to merge: those of which a third is forgotten, and
-// some of like size if there are too many.
+// some of like size if there are too many. A damaged one stays as it is until all its keys are forgotten.
 func (cp *checkpoint) plan() {
+	cp.merging, cp.state.KeyFiles, cp.homes, cp.planFailed = nil, nil, [256]uint8{}, false
 	var live [256]int
 	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
 		cp.pace.background()
@@ -257,11 +275,11 @@ func (cp *checkpoint) plan() {
 
 	files := slices.SortedStableFunc(slices.Values(cp.keyFiles), func(a, b *keyFile) int { return cmp.Compare(live[a.Home], live[b.Home]) })
 	var crowd []*keyFile
-	if len(files) >= cp.opts.limits.keyFiles {
-		crowd = mostAlike(files, &live)
+	if sound := slices.DeleteFunc(slices.Clone(files), func(k *keyFile) bool { return k.unmergeable }); len(sound) >= cp.opts.limits.keyFiles {
+		crowd = mostAlike(sound, &live)
 	}
 	for _, k := range files {
-		worn := cp.isWorn(k, k.Keys-live[k.Home]) && len(cp.merging) < mergeWidth
+		worn := cp.isWorn(k, k.Keys-live[k.Home]) && len(cp.merging) < mergeWidth && !k.unmergeable
 		if worn || live[k.Home] == 0 || slices.Contains(crowd, k) {
 			cp.merging = append(cp.merging, k)
 			cp.merged.Keys += live[k.Home]
@@ -376,10 +394,16 @@ func (cp *checkpoint) writeFreeSlots(w *blockWriter) {
 func (cp *checkpoint) mergedKeys() keySource {
 	var sources []keySource
 	for _, k := range cp.merging {
+		if k.unmergeable { // all its keys are forgotten
+			continue
+		}
 		next := k.source()
 		sources = append(sources, func() (key []byte, slot uint32, err error) {
 			for live := false; !live; {
 				key, slot, err = next()
+				if isDamage(err) {
+					k.unmergeable, cp.planFailed = true, true
+				}
 				if key == nil || err != nil {
 					return nil, 0, err
 				}

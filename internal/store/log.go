@@ -5,12 +5,15 @@ package store
 //
 // A log alone cannot tell a write torn by a power loss, which is harmless, from
 // damage to its last entries, which is not. So after each sync the writer notes
-// in the segment's head how many bytes are synced. This witness reaches the
-// disk with the next sync at the latest, and is never ahead of the truth. A bad
+// in the segment's head how many bytes are synced. This witness is synced
+// before anything is acknowledged, and is never ahead of the truth. A bad
 // entry before it is damage; a bad entry after it is a torn write.
 //
 // A segment is never written again after an error or a restart. The head of the
 // next one says where it ends, which disowns whatever a failed write left there.
+//
+// The one exception is a note in its head that the next exists. Nothing is
+// acknowledged from that one until then, so its loss cannot go unnoticed.
 
 import (
 	"bytes"
@@ -18,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,6 +32,7 @@ import (
 const (
 	previousAt   = headerBytes
 	witnessAt    = 512
+	followedAt   = 2*witnessAt + 12
 	logHeadBytes = 3 * 512
 )
 
@@ -66,6 +71,10 @@ type logWriter struct {
 	folder   folder
 	end      logEnd // of what is synced
 	previous int64  // the length of the segment before end.segment
+	// resumed is set until the first rotation. The last run's witness may be only in the page cache.
+	resumed bool
+	// unmarked is the first segment whose head may not say that it is followed.
+	unmarked uint64
 	// unused is set while this writer has synced no entry to a segment of its own.
 	unused  bool
 	file    vfs.File // nil if the next append must start a segment
@@ -98,11 +107,34 @@ func (w *logWriter) rotate() error {
 		return err
 	}
 	w.end, w.previous, w.unused = logEnd{segment, 0}, previous, true
+	if err := w.markFollowed(); err != nil {
+		return err
+	}
+	w.resumed = false
 	file, err := w.folder.fs.OpenReadWrite(w.folder.path(fileName(logKind, segment)), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	w.file, w.records = file, record.NewWriter(io.NewOffsetWriter(file, logHeadBytes))
+	return nil
+}
+
+// markFollowed notes in each segment but the newest that it has a successor.
+func (w *logWriter) markFollowed() error {
+	for ; w.unmarked < w.end.segment; w.unmarked++ {
+		name := fileName(logKind, w.unmarked)
+		if _, err := w.folder.fs.Stat(w.folder.path(name)); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		file, err := w.folder.fs.OpenReadWrite(w.folder.path(name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_, err = file.WriteAt(sealLength(name, followedAt, 1), followedAt)
+		if err := errors.Join(err, file.SyncData(), file.Close()); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -117,6 +149,12 @@ func (w *logWriter) append(entries [][]byte) (int64, error) {
 	if err == nil {
 		err = w.file.SyncData()
 	}
+	if err == nil {
+		err = w.vouch(w.records.Size())
+	}
+	if err == nil { // a file that has been deleted, or moved away with its folder, takes writes all the same
+		_, err = w.folder.fs.Stat(w.folder.path(fileName(logKind, w.end.segment)))
+	}
 	if err != nil {
 		w.close()
 		return 0, err
@@ -124,12 +162,17 @@ func (w *logWriter) append(entries [][]byte) (int64, error) {
 	written := w.records.Size() - w.end.length
 	w.end.length += written
 	w.unused = false
+	return written, nil
+}
+
+// vouch writes and syncs the witness. It needs a sync of its own, or it could reach the disk before its entries.
+func (w *logWriter) vouch(synced int64) error {
 	w.syncs++
 	at := witnessAt * (1 + w.syncs%2)
-	if _, err := w.file.WriteAt(sealLength(fileName(logKind, w.end.segment), at, w.end.length), at); err != nil {
-		w.close() // the entries are safe, and the next segment will vouch for them
+	if _, err := w.file.WriteAt(sealLength(fileName(logKind, w.end.segment), at, synced), at); err != nil {
+		return err
 	}
-	return written, nil
+	return w.file.SyncData()
 }
 
 func writeEntries(records *record.Writer, entries [][]byte) error {
@@ -150,6 +193,9 @@ type segment struct {
 	size     int64 // of its entries, good or not
 	previous int64
 	synced   int64 // by its witness
+	// conclusive means that nothing after the witness was acknowledged: both copies are sound, and were synced first.
+	conclusive bool
+	followed   bool // by its head
 	// unwitnessed holds the entries that replay has met after synced.
 	unwitnessed [][]byte
 	end         int64 // of the last entry that replay has met
@@ -157,7 +203,7 @@ type segment struct {
 
 func (f folder) openSegment(number uint64) (*segment, error) {
 	name := fileName(logKind, number)
-	file, size, _, err := f.open(name)
+	file, size, format, err := f.open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -171,6 +217,7 @@ func (f folder) openSegment(number uint64) (*segment, error) {
 	previous, err := length(previousAt)
 	one, errOne := length(witnessAt)
 	two, errTwo := length(2 * witnessAt)
+	_, errFollowed := length(followedAt)
 	if err == nil && errOne != nil && errTwo != nil {
 		err = errOne
 	}
@@ -178,13 +225,29 @@ func (f folder) openSegment(number uint64) (*segment, error) {
 		file.Close()
 		return nil, err
 	}
-	return &segment{folder: f, number: number, name: name, file: file, size: max(size-logHeadBytes, 0), previous: previous, synced: max(one, two)}, nil
+	return &segment{
+		folder: f, number: number, name: name, file: file, size: max(size-logHeadBytes, 0), previous: previous, synced: max(one, two),
+		conclusive: format >= witnessedFormat && errOne == nil && errTwo == nil, followed: errFollowed == nil,
+	}, nil
 }
 
 // replay passes on each whole entry in the first limit bytes, and returns where
 // the last one ends. That must not be before sure.
 func (s *segment) replay(sure, limit int64, apply func([]byte) error) (int64, error) {
-	source := &watchedReader{Reader: io.NewSectionReader(s.file, logHeadBytes, limit)}
+	return s.replayFrom(io.NewSectionReader(s.file, logHeadBytes, limit), sure, apply)
+}
+
+// copyTo writes out the synced part of the segment, and fails if the entries that it has written are not sound.
+func (s *segment) copyTo(w io.Writer) error {
+	if _, err := w.Write(logHead(s.name, s.previous, s.synced)); err != nil {
+		return err
+	}
+	_, err := s.replayFrom(io.TeeReader(io.NewSectionReader(s.file, logHeadBytes, s.synced), w), s.synced, func([]byte) error { return nil })
+	return err
+}
+
+func (s *segment) replayFrom(body io.Reader, sure int64, apply func([]byte) error) (int64, error) {
+	source := &watchedReader{Reader: body}
 	records := record.NewReader(source, 0)
 	var entry offHeapBuffer
 	defer free(&entry.bytes)
@@ -194,6 +257,10 @@ func (s *segment) replay(sure, limit int64, apply func([]byte) error) (int64, er
 		if err == nil {
 			entry.bytes = entry.bytes[:0]
 			_, err = io.CopyBuffer(&entry, r, buffer)
+		}
+		// The reader passes over zeros at the end of a block, and with them over the entry that started there.
+		if err == nil && records.Offset() != entryEnd(end, int64(len(entry.bytes))) {
+			err = errMalformed
 		}
 		switch {
 		case source.err != nil:
@@ -209,6 +276,18 @@ func (s *segment) replay(sure, limit int64, apply func([]byte) error) (int64, er
 		if err := apply(entry.bytes); err != nil {
 			return 0, s.folder.damage(s.name, logHeadBytes+end, "%v", err)
 		}
+	}
+}
+
+// entryEnd returns where an entry of so many bytes ends, if the one before it ended at start.
+func entryEnd(start, length int64) int64 {
+	const blockBytes, chunkHeaderBytes = 32 << 10, 7
+	for end := start; ; {
+		room := blockBytes - end%blockBytes
+		if room >= chunkHeaderBytes+length {
+			return end + chunkHeaderBytes + length
+		}
+		end, length = end+room, length-max(room-chunkHeaderBytes, 0)
 	}
 }
 
@@ -233,9 +312,9 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// resume returns a writer that goes on after the newest segment, which has been replayed.
-func (s *segment) resume() *logWriter {
-	return &logWriter{folder: s.folder, end: logEnd{s.number, s.end}, stranded: s.unwitnessed, witness: s.synced}
+// resume returns a writer that goes on after the newest segment, which has been replayed from the first.
+func (s *segment) resume(first uint64) *logWriter {
+	return &logWriter{folder: s.folder, resumed: true, unmarked: first, end: logEnd{s.number, s.end}, stranded: s.unwitnessed, witness: s.synced}
 }
 
 // moveStranded copies to a new segment, atomically, the entries that the last run wrote after its witness. They

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"syscall"
 	"time"
@@ -11,12 +12,15 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
+// errUnwitnessed says that the log ends in entries which were never acknowledged, and that there is no room to make them last.
+var errUnwitnessed = errors.New("no room for the entries after the witness")
+
 func (s *Store) open() (err error) {
 	began := time.Now()
 	if err := s.folder.make(); err != nil {
 		return err
 	}
-	s.lock, err = s.folder.lock()
+	s.folder, s.lock, err = s.folder.hold(syscall.LOCK_EX)
 	if err != nil {
 		return err
 	}
@@ -45,16 +49,15 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	s.committer.log = newest.resume()
-	// With no room the store serves what it has read, and acknowledges nothing until that is sure to last.
+	s.committer.log = newest.resume(s.saved.Segment)
 	err = s.committer.log.moveStranded()
-	if errors.Is(err, syscall.ENOSPC) {
+	if errors.Is(err, syscall.ENOSPC) && newest.conclusive {
+		return errUnwitnessed
+	} else if errors.Is(err, syscall.ENOSPC) {
+		// They may have been acknowledged. The store serves them, and acknowledges nothing until they are sure to last.
 		_ = s.logFailed(nil, err) // s.logErr has it
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
-	}
-	if s.manifest.Horizon > 0 && s.opts.Retention == 0 {
-		return fmt.Errorf("the folder has been kept with a retention and no longer has lifetime totals; set one, as long as you like")
 	}
 	s.logEnd = s.committer.log.end
 	if err := s.addCounters(); err != nil {
@@ -109,11 +112,10 @@ func (s *Store) recover() (*segment, error) {
 		return nil, err
 	}
 	for _, name := range baselineFiles(nil, s.manifest) {
-		file, _, _, err := s.folder.open(name)
-		if err != nil {
-			return nil, err
+		// One that is damaged costs only its windows. One that is missing may have been moved, and can be put back.
+		if _, err := s.folder.fs.Stat(s.folder.path(name)); errors.Is(err, fs.ErrNotExist) {
+			return nil, s.folder.damage(name, 0, "the file is missing")
 		}
-		file.Close()
 	}
 	s.fresh = &freshKeys{home: s.unusedHome()}
 	return s.replay()
@@ -224,32 +226,44 @@ func (f folder) lastSegment(first uint64) (uint64, error) {
 const mostSegments = 4
 
 func (s *Store) replay() (*segment, error) {
-	newest, err := s.folder.lastSegment(s.saved.Segment)
-	if err != nil {
-		return nil, err
-	}
-	if newest-s.saved.Segment >= mostSegments {
+	newest, bytes, err := s.folder.replay(s.saved.Segment, s.witnessedOnly, s.apply)
+	if err == nil && newest.number-s.saved.Segment >= mostSegments {
 		s.committer.changes++
 	}
-	current, err := s.folder.openSegment(s.saved.Segment)
+	s.committer.logged += bytes
+	return newest, err
+}
+
+// replay passes on the entries of the log from a segment on. It returns the newest segment, closed, and the size of the log.
+func (f folder) replay(first uint64, witnessedOnly bool, apply func([]byte) error) (_ *segment, bytes int64, _ error) {
+	newest, err := f.lastSegment(first)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
+	}
+	current, err := f.openSegment(first)
+	if err != nil {
+		return nil, 0, err
 	}
 	defer func() { current.file.Close() }()
-	for number := s.saved.Segment; number < newest; number++ {
-		next, err := s.folder.openSegment(number + 1)
+	for number := first; number < newest; number++ {
+		next, err := f.openSegment(number + 1)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		_, err = current.replay(next.previous, next.previous, s.apply)
+		_, err = current.replay(next.previous, next.previous, apply)
 		current.file.Close()
 		current = next
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		s.committer.logged += next.previous
+		bytes += next.previous
 	}
-	current.end, err = current.replay(current.synced, current.size, s.apply)
-	s.committer.logged += current.end
-	return current, err
+	if current.followed {
+		return nil, 0, f.damage(fileName(logKind, newest+1), 0, "the file is missing")
+	}
+	if witnessedOnly && current.conclusive {
+		current.size = current.synced
+	}
+	current.end, err = current.replay(current.synced, current.size, apply)
+	return current, bytes + current.end, err
 }

@@ -24,7 +24,7 @@
 // The store knows which history it holds (lineage.go), and what it lacks of others (debts.go).
 //
 // Times come from the machine's uptime, and count only once two clocks have agreed
-// on what it stands for (timeline.go, clock.go).
+// on what it stands for (timeline.go, clock.go). Keys age only by time that has surely passed (ageing.go).
 //
 // One goroutine writes the log and changes the rows (commit.go), another writes
 // checkpoints (checkpoint.go), and a third gets ready for the next questions (upkeep.go).
@@ -69,6 +69,8 @@ type Options struct {
 	Hour time.Duration
 	// Retention is how far back questions may reach. Zero forgets nothing.
 	Retention time.Duration
+	// AwaitFleet means that Hour and Retention may be mistyped. Nothing is then forgotten by them until MatchFleet.
+	AwaitFleet bool
 	// KeyLimit is how many keys make the store full (full.go). Zero means DefaultKeyLimit.
 	KeyLimit int
 
@@ -91,7 +93,8 @@ type limits struct {
 	keyFiles        int
 	sortKeys        int // new keys that are sorted in one step; at most 1<<16
 	invertSlots     int // whose ranks in a new key file are found in one pass
-	undoEntries     int // since a snapshot, before it is lost
+	undoEntries     int // by which the undo log may grow before it is compacted
+	keptUndo        int // since a snapshot, once compacted, before it is lost
 	checkpointUndo  int // since a checkpoint began, before batches wait for it
 	changes         int // of one counter that are kept for tallies to catch up with
 	headSlots       int // a longer result is streamed from the index
@@ -108,7 +111,7 @@ type limits struct {
 var defaultLimits = limits{
 	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
-	undoEntries: 3 << 17, checkpointUndo: 1 << 18, changes: 1 << 17,
+	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
 	groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
 }
@@ -151,7 +154,9 @@ type Store struct {
 	owner   owner
 	otherID item.ID // of item.OtherKey
 	metrics *metrics
-	// loggedCounters is how many increments an update has in the log. Once Open has returned, that is all.
+	// witnessedOnly has recovery leave out what was surely never acknowledged.
+	witnessedOnly bool
+	// loggedCounters is how many increments an update has in the log. Once a checkpoint has been written, that is all.
 	loggedCounters int
 
 	queue     queue
@@ -175,6 +180,10 @@ type Store struct {
 	// keyFileBytes is their size.
 	keyFileBytes atomic.Int64
 
+	// matched is set once a coordinator has shown the same hour and retention.
+	matched atomic.Bool
+	// resave asks for a checkpoint, since the last may rest on a damaged file.
+	resave atomic.Bool
 	// forgotten is the last horizon that forget has dealt with.
 	forgotten atomic.Uint64
 	// allowance is how many more bytes baselines may take as increases, before one is whole again.
@@ -211,7 +220,14 @@ func Open(opts Options) (*Store, error) {
 		return nil, err
 	}
 	s := newStore(opts)
-	if err := s.open(); err != nil {
+	err := s.open()
+	if errors.Is(err, errUnwitnessed) {
+		_ = s.release() // nothing was written
+		s = newStore(opts)
+		s.witnessedOnly = true
+		err = s.open()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", opts.Dir, err), s.release())
 	}
 	if opts.Registerer != nil {
@@ -221,6 +237,9 @@ func Open(opts Options) (*Store, error) {
 	}
 	s.beginEpoch(s.manifest.Seq)
 	s.warm()
+	if s.addingCounters() {
+		s.queue.signal()
+	}
 	s.workers.Go(s.commitLoop)
 	s.workers.Go(s.upkeepLoop)
 	return s, nil
@@ -344,7 +363,7 @@ func (s *Store) Health() Health {
 
 // noteDamage makes damage that one reader met known to the operator.
 func (s *Store) noteDamage(err error) {
-	if !errors.As(err, new(*DamageError)) {
+	if !isDamage(err) {
 		return
 	}
 	s.mu.Lock()
@@ -353,5 +372,7 @@ func (s *Store) noteDamage(err error) {
 	s.mu.Unlock()
 	if first {
 		s.opts.Logger.Error("the data folder is damaged", "error", err)
+		s.resave.Store(true)
+		s.queue.signal()
 	}
 }
