@@ -188,7 +188,8 @@ func (g *group) partedFrom(t lineage.Tip) (shared uint64, reverted bool) {
 }
 
 // doubtProducers returns what to wait for when the disk turns out to be old: each producer that has
-// not shown how far it had got, either in this epoch or by a batch after the seq shared.
+// not shown in this epoch how far it had got. A batch after the seq shared may be the old disk's own,
+// so it passes for a call only if the disk lacks nothing, and so has had its replay.
 func (g *group) doubtProducers(shared uint64, lacking map[string]uint64) (doubted []string) {
 	if g.manifest.explains(lacking) {
 		return nil // they were doubted when this loss began
@@ -197,7 +198,9 @@ func (g *group) doubtProducers(shared uint64, lacking map[string]uint64) (doubte
 		switch how, heard := g.committer.heard[producer]; {
 		case how == Asked:
 			doubted = append(doubted, anyForgetful)
-		case !heard && last.Seq <= shared && !anonymous.Is(producer):
+		case anonymous.Is(producer):
+			doubted = append(doubted, anyProducer)
+		case !heard && (last.Seq <= shared || len(lacking) > 0):
 			doubted = append(doubted, producer)
 		}
 	}

@@ -141,3 +141,30 @@ func TestAProducerThatAskedAnOldDiskNeverVouchesForIt(t *testing.T) {
 		})
 	}
 }
+
+// The disk had gone on from where it parted from the mark's history, and has lost a batch of its own since.
+func TestABatchFromBeforeTheStartIsNoCall(t *testing.T) {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	mustSend(t, s, "p", 1)
+	sibling := copyOf(t, s)
+	mustSend(t, s, "p", 2)
+	mustSend(t, sibling, "q", 1)
+	old := copyOf(t, sibling)
+	mustSend(t, sibling, "q", 2, one("/unseen", 1))
+	wantError(t, old.Owe(nil, tipOf(s)), nil)
+	mustSend(t, old, "p", 2)
+	wantBehind(t, old, true)
+	mustSend(t, old, "q", 2, one("/unseen", 1))
+	wantBehind(t, old, false)
+}
+
+// Whoever sends anonymous batches can never say how far it had got.
+func TestAnOldDiskWithAnonymousBatchesWaitsForAPerson(t *testing.T) {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	mustSend(t, s, "", 0, one("/a", 1))
+	old := copyOf(t, s)
+	mustSend(t, s, "", 0, one("/unseen", 1))
+	wantGap(t, old, "p", 2, 1)
+	mustSend(t, old, "p", 1)
+	wantBehind(t, old, true)
+}
