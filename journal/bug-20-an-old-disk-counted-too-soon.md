@@ -18,3 +18,7 @@ After a start a branch is late for questions until its shipper calls, which it d
 
 **A copy that was behind already** doubted nobody again, so it counted without the batches of a producer that had called before the copy was made. Evidence about a producer that has called now starts the wait afresh.
 Test: `store.TestACopyThatWasBehindAlreadyWaitsForItsProducersAgain`. `treetop lab check` now also holds a disk that has shown a gap to every producer that it knows.
+
+**Two producers were spared the wait.** One whose last batch came after the point where the histories seem to part was taken to have called, though that batch may be the old disk's own. Now only a call since the start counts, unless the disk already has all that the mark has.
+And nobody waited for anonymous senders, who cannot call. An old disk that has anonymous batches now needs `accept-loss`, however long ago they came.
+Tests: `store.TestABatchFromBeforeTheStartIsNoCall`, `store.TestAnOldDiskWithAnonymousBatchesWaitsForAPerson`.

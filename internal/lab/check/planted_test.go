@@ -101,7 +101,7 @@ var plantedBugs = []struct {
 	{"keeps marks by seq alone", Behind, []Kind{rollBack}, []edit{
 		// Either of these would hide it: tips, and an old disk's wait for its other producers.
 		{"fleet/tips.go", "if got.Run == 0 || ", "if true || "},
-		{"store/debts.go", "!heard && last.Seq <= shared", "!heard && last.Seq <= shared && false"},
+		{"store/debts.go", "case !heard && ", "case !heard && false && "},
 		{"roster/mark.go", "m.Progress.Covers(other.Progress)", "m.Progress.seq() >= other.Progress.seq()"},
 		{"roster/mark.go", "		m.Progress = m.Progress.Join(other.Progress)\n", "		if other.Progress.seq() > m.Progress.seq() {\nm.Progress = other.Progress\n}\n"},
 		{"roster/progress.go", "// Join returns", "func (p Progress) seq() (n uint64) {\n	for _, batch := range p {\n		n += batch\n	}\n	return n\n}\n\n// Join returns"},
