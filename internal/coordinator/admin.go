@@ -46,7 +46,10 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "the roster is not valid: %v", err)
 	}
-	n.awaitWitnesses(r.Context())
+	// The branches may yet show a later roster, with which an edit that was confirmed meanwhile could not be merged.
+	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
+		return err
+	}
 	change, err := n.ledger.SetRoster(r.Context(), next, edit)
 	switch {
 	case errors.Is(err, roster.ErrOutdated):

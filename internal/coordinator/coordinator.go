@@ -94,6 +94,8 @@ type Node struct {
 	// reading lets one readSince run at a time, and lastRead is when the last that succeeded began.
 	reading  chan struct{}
 	lastRead atomic.Pointer[time.Time]
+	// readsFail means that a readFirst has failed, and retryReads has not succeeded since.
+	readsFail atomic.Bool
 	// accepting lets one saveAccepted run at a time.
 	accepting sync.Mutex
 }
@@ -300,6 +302,10 @@ func (n *Node) work(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		n.ledger.Run(saving)
+		return nil
+	})
+	group.Go(func() error {
+		n.retryReads(ctx)
 		return nil
 	})
 	group.Go(func() error {

@@ -4,6 +4,7 @@ package coordinator
 // two are not known to be out of date, and that all three are on disk before the answer leaves.
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"encoding/json"
@@ -13,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -24,8 +26,10 @@ import (
 const (
 	// A branch may show a change a moment before etcd does, so an outdated coordinator waits for catchUpPatience before it refuses.
 	catchUpPatience = 2 * time.Second
-	// A question that has taken rereadAfter has the store read, so that no later change makes it start again.
-	rereadAfter = time.Second
+	// A question waits up to readPatience for etcd to be read. If that fails it goes ahead, and tries again every rereadEvery.
+	readPatience, rereadEvery = 2 * time.Second, time.Second
+	// A question that has waited for refusalPatience is not refused for its cost, since a 429 comes at once.
+	refusalPatience = 500 * time.Millisecond
 )
 
 // awaitCurrent returns a problem if the ledger is outdated, and stays so for patience.
@@ -46,8 +50,12 @@ func outdated(err error) error {
 }
 
 // current wraps a route that shows the roster or the revocations, or an answer that was kept.
+// Until the coordinator is ready, the branches have not had their chance to show that those are out of date.
 func (n *Node) current(handler httpapi.Handler) httpapi.Handler {
 	return n.plain(func(w http.ResponseWriter, r *http.Request) error {
+		if err := n.awaitReady(r.Context(), questionPatience); err != nil {
+			return err
+		}
 		if err := n.awaitCurrent(r.Context(), catchUpPatience); err != nil {
 			return err
 		}
@@ -69,9 +77,10 @@ func (n *Node) enforceNews() <-chan struct{} {
 }
 
 // hasReadSince reports whether the ledger has read the roster and revocations as they were stored at some time after t.
+// Without etcd nobody else stores any.
 func (n *Node) hasReadSince(t time.Time) bool {
 	last := n.lastRead.Load()
-	return last != nil && last.After(t)
+	return n.shared == nil || last != nil && last.After(t)
 }
 
 // readSince tries to make hasReadSince true. Questions that call it together share one read.
@@ -88,65 +97,92 @@ func (n *Node) readSince(ctx context.Context, t time.Time) bool {
 	return n.hasReadSince(t)
 }
 
-// isOvertaken waits until ctx ends, or until it is clear that a question must start again because of a change that may have been
+// readFirst has etcd read for a question that has just arrived, so that any news during its rounds is of a change that it need not see.
+// While etcd is down, questions do not wait for that.
+func (n *Node) readFirst(ctx context.Context, arrived time.Time) {
+	if n.hasReadSince(arrived) || n.readsFail.Load() {
+		return
+	}
+	read, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	if !n.readSince(read, arrived) && ctx.Err() == nil {
+		n.readsFail.Store(true)
+	}
+}
+
+// retryReads finds out when questions can wait for etcd again.
+func (n *Node) retryReads(ctx context.Context) {
+	for ctx.Err() == nil {
+		if began := time.Now(); n.readsFail.Load() && n.readSince(ctx, began) && time.Since(began) < readPatience {
+			n.readsFail.Store(false)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(rereadEvery):
+		}
+	}
+}
+
+// isOvertaken waits until ctx ends, or until it is clear that a question has missed a change that may have been
 // confirmed before it arrived. Any news may be of such a change until the question is upToDate: the store has been read since it arrived.
 func (n *Node) isOvertaken(ctx context.Context, arrived time.Time, upToDate bool, news <-chan struct{}) bool {
 	for {
 		select {
 		case <-ctx.Done():
 			return !upToDate && n.ledger.News() != news
-		case <-time.After(rereadAfter):
+		case <-time.After(rereadEvery):
 			upToDate = upToDate || n.readSince(ctx, arrived) && n.ledger.News() == news
 		case <-news:
 			if !upToDate {
 				return true
 			}
-			// If the store lacks what a branch has shown, reading it has proved nothing.
+			// If the store lacks what a branch has shown, reading it has proved nothing. A stamp that is shown during the read may be of a later change.
 			news = n.ledger.News()
-			if n.ledger.Outdated() != nil && n.readSince(ctx, time.Now()) && n.ledger.Outdated() != nil {
+			shown := n.ledger.Doubts()
+			if len(shown) > 0 && n.readSince(ctx, time.Now()) && slices.ContainsFunc(n.ledger.Doubts(), func(s roster.Stamp) bool { return slices.Contains(shown, s) }) {
 				return true
 			}
 		}
 	}
 }
 
+// errOvertaken ends a question that could only be answered by starting again, with more than three round trips in all.
+var errOvertaken = httpapi.Laterf(http.StatusServiceUnavailable, "%v, or were when the question began: ask again", roster.ErrOutdated)
+
 // vouched returns what ask answers under a roster and revocations that are current, once the marks that it raised are saved.
 func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (none A, _ error) {
-	arrived, wait := time.Now(), q.Wait
-	for again := false; ; again = true {
+	arrived := time.Now()
+	n.readFirst(ctx, arrived)
+	var upToDate bool
+	var news <-chan struct{}
+	for news == nil || n.ledger.Outdated() != nil {
 		if err := n.awaitCurrent(ctx, catchUpPatience); err != nil {
 			return none, err
 		}
-		upToDate := n.hasReadSince(arrived)
-		news := n.enforceNews()
-		if n.ledger.Outdated() != nil {
-			continue
-		}
-		q.Admitted = q.Admitted || again
-		if again && wait > 0 {
-			q.Wait = max(wait-time.Since(arrived), time.Millisecond)
-		}
-		attempt, cancel := context.WithCancel(ctx)
-		overtaken := make(chan bool, 1)
-		go func() {
-			overtaken <- n.isOvertaken(attempt, arrived, upToDate, news)
-			cancel()
-		}()
-		answer, err := ask(attempt, new(q))
-		cancel()
-		if <-overtaken && ctx.Err() == nil {
-			continue
-		} else if err != nil {
-			return none, err
-		}
-		if err := n.awaitCurrent(ctx, catchUpPatience); err != nil {
-			return none, err
-		}
-		if err := n.ledger.Save(ctx); err != nil {
-			return none, httpapi.Laterf(http.StatusServiceUnavailable, "this coordinator cannot save how far its branches have got: ask another, and mend this one's disk")
-		}
-		return answer, nil
+		upToDate = n.hasReadSince(arrived)
+		news = n.enforceNews()
 	}
+	q.Admitted = q.Admitted || n.shared != nil && time.Since(arrived) > refusalPatience
+	attempt, cancel := context.WithCancel(ctx)
+	overtaken := make(chan bool, 1)
+	go func() {
+		overtaken <- n.isOvertaken(attempt, arrived, upToDate, news)
+		cancel()
+	}()
+	answer, err := ask(attempt, &q)
+	cancel()
+	if <-overtaken && ctx.Err() == nil {
+		return none, cmp.Or[error](n.awaitCurrent(ctx, 0), errOvertaken)
+	} else if err != nil {
+		return none, err
+	}
+	if err := n.awaitCurrent(ctx, catchUpPatience); err != nil {
+		return none, err
+	}
+	if err := n.ledger.Save(ctx); err != nil {
+		return none, httpapi.Laterf(http.StatusServiceUnavailable, "this coordinator cannot save how far its branches have got: ask another, and mend this one's disk")
+	}
+	return answer, nil
 }
 
 // publish puts a change that this coordinator has stored in force, here and at the branches.
@@ -165,19 +201,14 @@ func (n *Node) answerApplication(ctx context.Context, from string, chain []*x509
 	return reply, granted
 }
 
-// awaitWitnesses gives the branches time after a start to show a later roster than etcd has. Another coordinator
-// may yet bring that roster, and an edit that was confirmed meanwhile could not be merged with it.
-func (n *Node) awaitWitnesses(ctx context.Context) {
-	if n.shared != nil {
-		_ = n.awaitReady(ctx, questionPatience)
-	}
-}
-
 func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 	var request struct {
 		Reason string `json:"reason"`
 	}
 	if err := readJSON(r, &request); err != nil {
+		return err
+	}
+	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
 		return err
 	}
 	evidence := n.ledger.Outdated()

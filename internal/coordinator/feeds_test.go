@@ -51,8 +51,11 @@ func TestABranchThatIsNotFedSaysSoEverywhere(t *testing.T) {
 	}
 
 	// A shipper that is alive and gets nowhere is no better, however often it restarts.
-	pass(time.Minute, func() { r.check(b.api.ReportFeed(t.Context(), "squid", false, "no \x1b[2Jlog")) })
-	c.awaitNotFed("", "b1")
+	// A branch tells of its feeds at most every 15 s. With a question at each step it does so at every second one, the last too, wherever the polls fall.
+	pass(time.Minute, func() {
+		r.check(b.api.ReportFeed(t.Context(), "squid", false, "no \x1b[2Jlog"))
+		c.awaitNotFed("", "b1")
+	})
 	if advice := c.await("b1", client.StateUp, "not_fed").Warnings[0].Advice; !strings.Contains(advice, "has not caught up for 2m0s (it said: no ?[2Jlog)") {
 		t.Errorf("the advice is %q", advice)
 	}

@@ -135,6 +135,8 @@ func TestOneCoordinatorsMarkVouchesAtAll(t *testing.T) {
 	c.await("b1", client.StateBehind, "behind")
 	knowing.stop()
 	b.stop()
+	// Until it is down, the coordinator shows the state of the old connection.
+	c.await("b1", client.StateDown)
 	b = r.branch("b1")
 	c.await("b1", client.StateBehind, "behind")
 	c.want("", "incomplete b1:behind")

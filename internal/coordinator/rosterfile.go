@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/fernway/treetop/internal/roster"
 )
@@ -26,6 +27,10 @@ func (n *Node) ReloadRoster(ctx context.Context) error {
 		return errors.New("the coordinator has no --roster file to read")
 	case !n.caughtUp.Load():
 		return errors.New("the coordinator has not caught up with its store yet")
+	}
+	// Nobody sends a signal again, so this outlasts the longest wait for branches.
+	if err := n.awaitReady(ctx, time.Minute); err != nil {
+		return err
 	}
 	return n.applyRosterFile(ctx, true)
 }

@@ -9,10 +9,24 @@ import (
 
 // Reread returns nil once the ledger has every change of the roster or revocations that the shared store had at the call.
 func (l *Ledger) Reread(ctx context.Context) error {
-	keys := []string{rosterKey, revocationsKey}
-	for shard := range markShards {
-		keys = append(keys, revocationShard(uint32(shard)))
+	if err := l.learnAll(ctx, rosterKey, revocationsKey); err != nil {
+		return err
 	}
+	// No coordinator writes to the shards until the one record is full. Half of that leaves room for what only it has.
+	l.mu.RLock()
+	sharded := l.revocationsExceed(oneRecordBytes / 2)
+	l.mu.RUnlock()
+	if !sharded {
+		return nil
+	}
+	var shards []string
+	for shard := range markShards {
+		shards = append(shards, revocationShard(uint32(shard)))
+	}
+	return l.learnAll(ctx, shards...)
+}
+
+func (l *Ledger) learnAll(ctx context.Context, keys ...string) error {
 	records, err := read(ctx, l.shared.store, keys...)
 	for key, value := range records {
 		err = errors.Join(err, l.learn(ctx, key, value))

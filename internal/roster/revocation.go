@@ -17,14 +17,21 @@ const oneRecordBytes = 1 << 20
 
 // revocationKey returns the function that gives the record of each serial number. The caller holds mu.
 func (l *Ledger) revocationKey() func(serial string) string {
-	size := 0
-	for _, r := range l.all.Revocations {
-		size += 128 + 2*len(r.Serial) + len(`\u0000`)*(len(r.Branch)+len(r.Reason))
-		if size > oneRecordBytes {
-			return func(serial string) string { return revocationShard(crc32.ChecksumIEEE([]byte(serial))) }
-		}
+	if l.revocationsExceed(oneRecordBytes) {
+		return func(serial string) string { return revocationShard(crc32.ChecksumIEEE([]byte(serial))) }
 	}
 	return func(string) string { return revocationsKey }
+}
+
+// revocationsExceed reports whether the revocations might take more than so many bytes in JSON. The caller holds mu.
+func (l *Ledger) revocationsExceed(bytes int) bool {
+	for _, r := range l.all.Revocations {
+		bytes -= 128 + 2*len(r.Serial) + len(`\u0000`)*(len(r.Branch)+len(r.Reason))
+		if bytes < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func revocationShard(hash uint32) string {

@@ -151,6 +151,13 @@ func (l *Ledger) Outdated() error {
 		ErrOutdated, l.stamp.Version, l.stamp.Revocations, l.doubts[s], s.Version, s.Revocations)
 }
 
+// Doubts returns the stamps that make the ledger outdated.
+func (l *Ledger) Doubts() []Stamp {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return slices.Collect(maps.Keys(l.doubts))
+}
+
 // newestDoubt returns the zero value if there is none. The caller holds mu.
 func (l *Ledger) newestDoubt() (newest Stamp) {
 	for s := range l.doubts {
