@@ -1,11 +1,13 @@
-# Bug 101: a used invitation works again after a restore (open)
+# Bug 101: a used invitation worked again after a restore
 
-**How it shows.** The only coordinator's `fleet.db` is put back from between an invitation and its use. Until it expires, whoever has that invitation can join under the branch's name, and the first machine is not revoked.
+**How it showed.** The only coordinator's `fleet.db` was put back from between an invitation and its use. Until it expired, whoever had that invitation could join under the branch's name.
 
-**Cause.** Only the fleet's store knows that an invitation was used. The stamps of [bug 5](bug-05-coordinator-with-an-old-disk.md) do not cover it.
+**Cause.** Only the fleet's store knew that an invitation was used. The stamps of [bug 5](bug-05-coordinator-with-an-old-disk.md) did not cover it.
 
-**What was considered.** With joins in the stamp, every restore of a fleet that uses invitations would stop all answers until a person acts, and the invitation would be open again after `accept-roster`. The first machine's certificate is no evidence: that of a machine which is being replaced may have been renewed since the invitation too.
+**Fix.** A stamp has the time of the last join, and a join is confirmed once the branches have it. A coordinator that is shown a join which its store lacks cannot tell whose it was. So before the next join it ends every open invitation that is older. Answers go on. A join waits until the coordinator is ready, so that the branches are heard first.
 
-**Test.** `enrol/join_witnessed_test.go`, marked as expected to fail.
+As in [bug 100](bug-100-a-change-without-a-witness.md), it takes a witness: a branch that was shown the join, and connects before the next one. Two things are not mended. The restored store does not know the first machine, so joining again does not revoke it. And an invitation that was withdrawn after the backup, with no join since, is open again.
 
-**Meanwhile.** After a restore, run `treetop invite` again for each branch whose invitation is listed as open. That withdraws the old one.
+**Test.** `enrol/join_witnessed_test.go`, `roster.TestOnlyALostJoinEndsOpenInvitations`.
+
+**Cost.** Each join waits up to 3 s, and sends every connected branch a new stamp. After such a restore, branches with open invitations must be invited again. A stamp has 8 more bytes, and an invitation the field `joined`.

@@ -4,13 +4,12 @@
 
 **Cause.** It learned of changes only from its watch on etcd.
 
-**Fix.** The stamps of [bug 5](bug-05-coordinator-with-an-old-disk.md). A change is confirmed only once the connected branches have its stamp, or after 3 s, and every first reply shows a stamp that is new. The coordinator checks before a question and after it (`coordinator/current.go`). If it learns of another's change before it has read etcd on a question's behalf, which it tries after one second, the question starts again.
+**Fix.** The stamps of [bug 5](bug-05-coordinator-with-an-old-disk.md). A change is confirmed only once the connected branches have its stamp, or after 3 s, and every first reply shows a stamp that is new. The coordinator checks before a question and after it (`coordinator/current.go`). It reads etcd before each question. If it cannot, and learns of another's change during the question, that gets 503 ([bug 102](bug-102-a-question-that-started-again.md)).
 
-A first version restarted only in a question's first 6 s, so a question that outlasted a longer cut was exact on the old roster. It also gave the second attempt a whole new `wait`, and three paths went round it: `max_age` served a revoked branch's counts, `/metrics/standing` went on exporting, and a join did not wait for witnesses of its revocation.
+A first version started such a question again, but only in a question's first 6 s, so a question that outlasted a longer cut was exact on the old roster. It also gave the second attempt a whole new `wait`, and three paths went round it: `max_age` served a revoked branch's counts, `/metrics/standing` went on exporting, and a join did not wait for witnesses of its revocation.
 
 **Still open.** If no branch that the cut-off coordinator reaches has the stamp, it answers on the old roster. It sees just what it would see if etcd were down, and answers are promised then. The only cure is to give up that promise, or to refuse every change, revocations too, while any branch is out of reach. Meanwhile, send questions to a coordinator whose `treetop_ledger_up` is 1.
 
 **Test.** `coordinator/cut_off_from_etcd_test.go`, `enrol/join_witnessed_test.go`, and `coordinator/late_news_test.go`, where the open case is marked.
 
-**Cost.** A coordinator without etcd stops answering once the roster changes elsewhere. A change takes a round trip to the branches. While questions take over a second, etcd is read about once a second.
-A question that starts again makes more than three round trips in all, and `rounds` counts only the last attempt. That takes a change at another coordinator in its first second, or a cut from etcd that ends during it. In the second case a question without a `wait` gets a second deadline.
+**Cost.** A coordinator without etcd stops answering once the roster changes elsewhere. A change takes a round trip to the branches.

@@ -145,8 +145,9 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.desk = &enrol.Desk{
 		Identity: config.Identity, Ledger: n.ledger, Ready: n.caughtUp.Load, Audit: n.http,
-		Lifetime: cmp.Or(config.CertificateLifetime, pki.RenewedLifetime),
-		Settings: enrol.Settings{Counters: config.Counters, Hour: config.Hour, Retention: config.Retention},
+		AwaitWitnesses: func(ctx context.Context) error { return n.awaitReady(ctx, joinPatience) },
+		Lifetime:       cmp.Or(config.CertificateLifetime, pki.RenewedLifetime),
+		Settings:       enrol.Settings{Counters: config.Counters, Hour: config.Hour, Retention: config.Retention},
 	}
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{

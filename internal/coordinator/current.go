@@ -191,7 +191,7 @@ func (n *Node) publish(ctx context.Context) {
 	n.fleet.Publish(ctx)
 }
 
-// answerApplication has the branches witness the revocation that a join may make, before the join is confirmed.
+// answerApplication has the branches witness a join, and any revocation that it makes, before it is confirmed.
 func (n *Node) answerApplication(ctx context.Context, from string, chain []*x509.Certificate, body []byte) (reply []byte, granted bool) {
 	before, _ := n.ledger.Stamp()
 	reply, granted = n.desk.Answer(ctx, from, chain, body)

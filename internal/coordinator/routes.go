@@ -18,6 +18,7 @@ import (
 const (
 	probePatience    = 100 * time.Millisecond
 	questionPatience = 15 * time.Second
+	joinPatience     = 5 * time.Second
 	// mostHeld questions may wait for that. It is too late for a 429 afterwards, so any more get that at once.
 	mostHeld = 64
 )

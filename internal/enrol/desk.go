@@ -28,7 +28,9 @@ type Desk struct {
 	Ledger   *roster.Ledger
 	// Ready reports whether the ledger has been loaded. Until then it lacks the revocations.
 	Ready func() bool
-	Audit Auditor
+	// AwaitWitnesses returns nil once the branches have had their chance to show that the ledger has lost a join.
+	AwaitWitnesses func(context.Context) error
+	Audit          Auditor
 	// Lifetime is that of the certificates that it signs.
 	Lifetime time.Duration
 	Settings Settings
@@ -98,6 +100,9 @@ func (d *Desk) check(ctx context.Context, chain []*x509.Certificate, asked reque
 }
 
 func (d *Desk) redeem(ctx context.Context, name, secret, serial string) error {
+	if d.AwaitWitnesses(ctx) != nil {
+		return errors.New("the coordinator has only just started")
+	}
 	err := d.Ledger.Redeem(ctx, name, hash(secret), serial)
 	switch {
 	case err == nil:

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
@@ -39,9 +38,6 @@ func TestTheRevocationThatAJoinMakesIsWitnessedBeforeTheJoinEnds(t *testing.T) {
 }
 
 func TestAUsedInvitationStaysUsedWhenALoneCoordinatorsDiskGoesBack(t *testing.T) {
-	if knownbug.Open(t, 101) {
-		return
-	}
 	b, hq := newLoneBed(t)
 	join := b.invite("truro")
 	backup := b.read("hq/fleet.db")
@@ -53,4 +49,5 @@ func TestAUsedInvitationStaysUsedWhenALoneCoordinatorsDiskGoesBack(t *testing.T)
 	if b.try(join+" --identity thief.pem --timeout 5s") == nil {
 		t.Error("a second machine has joined with one invitation")
 	}
+	b.run(b.invite("truro") + " --identity replacement.pem")
 }

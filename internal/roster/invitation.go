@@ -30,6 +30,8 @@ type Invitation struct {
 	Used    bool      `json:"used,omitempty"`
 	// Serial is the serial number of the identity that last joined under the branch's name, with this invitation or an earlier one.
 	Serial string `json:"serial,omitempty"`
+	// Joined is when that was, in Unix nanoseconds. Whatever the clocks say, it is after the invitation's Version and every known join.
+	Joined int64 `json:"joined,omitempty"`
 }
 
 // merge picks the later. Two share a version only if the store once lost one of them.
@@ -38,7 +40,11 @@ func (a Invitation) merge(b Invitation) Invitation {
 		a, b = b, a
 	}
 	// An invitation that was made without knowing of an earlier identity must still revoke it.
-	a.Serial = cmp.Or(a.Serial, b.Serial)
+	a.Serial, a.Joined = cmp.Or(a.Serial, b.Serial), max(a.Joined, b.Joined)
+	// expireDoubtful leaves the version alone, so that a join which turns up after all still wins.
+	if a.Version == b.Version && b.Expires.Before(a.Expires) {
+		a.Expires = b.Expires
+	}
 	return a
 }
 
@@ -63,8 +69,44 @@ func (l *Ledger) Invitations() map[string]Invitation {
 // Invite stores a branch's invitation, in place of any earlier one.
 func (l *Ledger) Invite(ctx context.Context, branch string, hash []byte, expires time.Time) error {
 	return l.changeInvitation(ctx, branch, func(old Invitation) (Invitation, error) {
-		return Invitation{Version: max(old.Version+1, time.Now().UnixNano()), Hash: hash, Expires: expires, Serial: old.Serial}, nil
+		return Invitation{Version: l.nowAfter(old), Hash: hash, Expires: expires, Serial: old.Serial, Joined: old.Joined}, nil
 	})
+}
+
+// nowAfter returns the time in Unix nanoseconds, put after an invitation and every known join.
+func (l *Ledger) nowAfter(in Invitation) int64 {
+	stamp, _ := l.Stamp()
+	return max(time.Now().UnixNano(), in.Version+1, stamp.LastJoin+1)
+}
+
+// expireDoubtful ends the open invitations that are older than a join which a branch has witnessed and the store
+// has lost, since any of them may have been used. It must come before a later join, which would hide the loss.
+func (l *Ledger) expireDoubtful(ctx context.Context) error {
+	l.mu.RLock()
+	shown, lacks := l.shownJoin, l.shownJoin > l.lastJoin
+	l.mu.RUnlock()
+	if !lacks {
+		return nil
+	}
+	// It may only be another coordinator's, of which the watch has yet to tell.
+	if err := l.load(ctx, l.shared.store); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	lost := shown > l.lastJoin
+	for branch, in := range l.all.Invitations {
+		if lost && !in.Used && in.Version < shown && time.Now().Before(in.Expires) {
+			l.log.Warn("the fleet's store has lost a join, so an invitation that may have been used is ended: invite the branch again", "branch", branch)
+			in.Expires = time.Now().UTC()
+			l.all.Invitations[branch] = in
+			l.touch(invitationKey(branch))
+		}
+	}
+	l.mu.Unlock()
+	if !lost {
+		return nil
+	}
+	return l.awaitFlush(ctx, l.shared)
 }
 
 // errRevokeFirst stops a change that would forget a serial number that still works.
@@ -73,6 +115,9 @@ var errRevokeFirst = errors.New("the branch's earlier identity is not revoked")
 // Redeem uses up an invitation for the identity with a serial number, and revokes any that joined under that name before.
 // Only one identity can succeed, whichever coordinators are asked. That one may repeat it, in case it missed the reply.
 func (l *Ledger) Redeem(ctx context.Context, branch string, hash []byte, serial string) error {
+	if err := l.expireDoubtful(ctx); err != nil {
+		return err
+	}
 	for {
 		var earlier string
 		err := l.changeInvitation(ctx, branch, func(in Invitation) (Invitation, error) {
@@ -89,7 +134,7 @@ func (l *Ledger) Redeem(ctx context.Context, branch string, hash []byte, serial 
 			case earlier != "" && earlier != serial && !l.Revoked(earlier):
 				return in, errRevokeFirst
 			}
-			in.Version, in.Used, in.Serial = in.Version+1, true, serial
+			in.Version, in.Used, in.Serial, in.Joined = in.Version+1, true, serial, l.nowAfter(in)
 			return in, nil
 		})
 		if !errors.Is(err, errRevokeFirst) {

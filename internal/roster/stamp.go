@@ -34,6 +34,8 @@ type Stamp struct {
 	// A disk that goes back in time loses the newest, so later revocations cannot make up for them.
 	Revocations int64
 	Newest      [8]uint64
+	// LastJoin is the latest Joined of any invitation. A ledger that lacks it is not outdated: see expireDoubtful.
+	LastJoin int64
 }
 
 func digest(text []byte) uint64 {
@@ -114,13 +116,20 @@ func (l *Ledger) hasRevocations(s Stamp) bool {
 func (l *Ledger) Stamp() (_ Stamp, current bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return l.stamp, len(l.doubts) == 0 && l.stamp.Version > 0
+	stamp := l.stamp
+	stamp.LastJoin = max(l.lastJoin, l.shownJoin)
+	return stamp, len(l.doubts) == 0 && l.stamp.Version > 0
 }
 
 // Witness holds a stamp, which the caller knows a coordinator to have made, against the ledger. by says who has it.
 func (l *Ledger) Witness(s Stamp, by string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	// Only a thief's stamp is near an overflow.
+	if s.LastJoin < 3<<61 {
+		l.shownJoin = max(l.shownJoin, s.LastJoin)
+	}
+	s.LastJoin = 0
 	l.witness(s, by)
 }
 
