@@ -84,6 +84,8 @@ type Node struct {
 	suspensions   suspensions
 	// caughtUp is set once the ledger holds all that was stored before this node started.
 	caughtUp atomic.Bool
+	// foundOpen means that the ledger had open invitations then.
+	foundOpen atomic.Bool
 	// loaded is closed once the engine has read its files.
 	loaded chan struct{}
 	// held counts the questions that are waiting for the node to be ready.
@@ -145,7 +147,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.desk = &enrol.Desk{
 		Identity: config.Identity, Ledger: n.ledger, Ready: n.caughtUp.Load, Audit: n.http,
-		AwaitWitnesses: func(ctx context.Context) error { return n.awaitReady(ctx, joinPatience) },
+		AwaitWitnesses: n.awaitWitnessesOfJoins,
 		Lifetime:       cmp.Or(config.CertificateLifetime, pki.RenewedLifetime),
 		Settings:       enrol.Settings{Counters: config.Counters, Hour: config.Hour, Retention: config.Retention},
 	}
@@ -274,6 +276,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 		case err == nil && n.ledger.Roster().Version == 0:
 			return errors.New("no roster is stored yet: give one with --roster")
 		case err == nil:
+			n.foundOpen.Store(n.hasOpenInvitations())
 			n.caughtUp.Store(true)
 			return nil
 		case errors.Is(err, roster.ErrChangedApart):

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"maps"
 	"net"
 	"net/http"
@@ -49,6 +50,23 @@ func (n *Node) serveInvitations(w http.ResponseWriter, _ *http.Request) error {
 		list.Invitations = append(list.Invitations, n.describeInvitation(branch))
 	}
 	return httpapi.WriteJSON(w, list)
+}
+
+func (n *Node) hasOpenInvitations() bool {
+	for _, in := range n.ledger.Invitations() {
+		if !in.Used && time.Now().Before(in.Expires) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitWitnessesOfJoins holds a join after a start, if the store may be from before one of its invitations was used.
+func (n *Node) awaitWitnessesOfJoins(ctx context.Context) error {
+	if !n.foundOpen.Load() {
+		return nil
+	}
+	return n.awaitReady(ctx, joinPatience)
 }
 
 func (n *Node) describeInvitation(branch string) client.Invitation {

@@ -49,5 +49,6 @@ func TestAUsedInvitationStaysUsedWhenALoneCoordinatorsDiskGoesBack(t *testing.T)
 	if b.try(join+" --identity thief.pem --timeout 5s") == nil {
 		t.Error("a second machine has joined with one invitation")
 	}
+	b.wantFailure(join+" --identity thief.pem", "expired")
 	b.run(b.invite("truro") + " --identity replacement.pem")
 }
