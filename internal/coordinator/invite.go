@@ -34,9 +34,13 @@ func (n *Node) invite(w http.ResponseWriter, r *http.Request) error {
 	if err := n.config.Identity.CanIssue(); err != nil {
 		return httpapi.Problemf(http.StatusConflict, "%v", err)
 	}
+	withdraws := n.ledger.Invitation(request.Branch).Open()
 	invitation, err := n.desk.Invite(r.Context(), request.Branch, time.Now().Add(life).UTC())
 	if err != nil {
 		return n.unsaved(err)
+	}
+	if withdraws {
+		n.publish(r.Context())
 	}
 	made := n.describeInvitation(request.Branch)
 	made.Text = invitation.String()
@@ -54,7 +58,7 @@ func (n *Node) serveInvitations(w http.ResponseWriter, _ *http.Request) error {
 
 func (n *Node) hasOpenInvitations() bool {
 	for _, in := range n.ledger.Invitations() {
-		if !in.Used && time.Now().Before(in.Expires) {
+		if in.Open() {
 			return true
 		}
 	}

@@ -52,3 +52,15 @@ func TestAUsedInvitationStaysUsedWhenALoneCoordinatorsDiskGoesBack(t *testing.T)
 	b.wantFailure(join+" --identity thief.pem", "expired")
 	b.run(b.invite("truro") + " --identity replacement.pem")
 }
+
+func TestAWithdrawnInvitationStaysWithdrawnWhenALoneCoordinatorsDiskGoesBack(t *testing.T) {
+	b, hq := newLoneBed(t)
+	leaked := b.invite("truro")
+	backup := b.read("hq/fleet.db")
+	b.invite("truro")
+	hq.kill()
+	b.check(os.WriteFile(b.path("hq/fleet.db"), []byte(backup), 0o600))
+	hq.start()
+	b.awaitState(hq, "leeds", client.StateUp)
+	b.wantFailure(leaked+" --identity thief.pem", "expired")
+}

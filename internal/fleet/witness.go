@@ -92,7 +92,7 @@ func (s *session) dueStamp() (_ roster.Stamp, due bool) {
 	ledger, held := s.branch.fleet.ledger, s.stamp.Stamp
 	ours, current := ledger.Stamp()
 	// Coordinators may order the same revocations differently, and must not take turns at replacing the stamp.
-	if !current || s.stamp.id == 0 || held.Version == ours.Version && held.Roster == ours.Roster && held.Revocations == ours.Revocations && held.LastJoin >= ours.LastJoin {
+	if !current || s.stamp.id == 0 || held.Version == ours.Version && held.Roster == ours.Roster && held.Revocations == ours.Revocations && held.LastClosed >= ours.LastClosed {
 		return ours, false
 	}
 	// The ledger has changed since the branch showed its stamp, perhaps to a roster that was made without knowing of that one.

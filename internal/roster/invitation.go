@@ -30,9 +30,13 @@ type Invitation struct {
 	Used    bool      `json:"used,omitempty"`
 	// Serial is the serial number of the identity that last joined under the branch's name, with this invitation or an earlier one.
 	Serial string `json:"serial,omitempty"`
-	// Joined is when that was, in Unix nanoseconds. Whatever the clocks say, it is after the invitation's Version and every known join.
-	Joined int64 `json:"joined,omitempty"`
+	// Closed is when one of the branch's invitations was last used or withdrawn, in Unix nanoseconds. Whatever
+	// the clocks say, it is after that invitation's Version, and after every other Closed that was known.
+	Closed int64 `json:"closed,omitempty"`
 }
+
+// Open reports whether the invitation can still be used.
+func (a Invitation) Open() bool { return !a.Used && time.Now().Before(a.Expires) }
 
 // merge picks the later. Two share a version only if the store once lost one of them.
 func (a Invitation) merge(b Invitation) Invitation {
@@ -40,7 +44,7 @@ func (a Invitation) merge(b Invitation) Invitation {
 		a, b = b, a
 	}
 	// An invitation that was made without knowing of an earlier identity must still revoke it.
-	a.Serial, a.Joined = cmp.Or(a.Serial, b.Serial), max(a.Joined, b.Joined)
+	a.Serial, a.Closed = cmp.Or(a.Serial, b.Serial), max(a.Closed, b.Closed)
 	// expireDoubtful leaves the version alone, so that a join which turns up after all still wins.
 	if a.Version == b.Version && b.Expires.Before(a.Expires) {
 		a.Expires = b.Expires
@@ -69,21 +73,25 @@ func (l *Ledger) Invitations() map[string]Invitation {
 // Invite stores a branch's invitation, in place of any earlier one.
 func (l *Ledger) Invite(ctx context.Context, branch string, hash []byte, expires time.Time) error {
 	return l.changeInvitation(ctx, branch, func(old Invitation) (Invitation, error) {
-		return Invitation{Version: l.nowAfter(old), Hash: hash, Expires: expires, Serial: old.Serial, Joined: old.Joined}, nil
+		in := Invitation{Version: l.nowAfter(old), Hash: hash, Expires: expires, Serial: old.Serial, Closed: old.Closed}
+		if old.Open() {
+			in.Closed = in.Version
+		}
+		return in, nil
 	})
 }
 
-// nowAfter returns the time in Unix nanoseconds, put after an invitation and every known join.
+// nowAfter returns the time in Unix nanoseconds, put after an invitation and every known Closed.
 func (l *Ledger) nowAfter(in Invitation) int64 {
 	stamp, _ := l.Stamp()
-	return max(time.Now().UnixNano(), in.Version+1, stamp.LastJoin+1)
+	return max(time.Now().UnixNano(), in.Version+1, stamp.LastClosed+1)
 }
 
-// expireDoubtful ends the open invitations that are older than a join which a branch has witnessed and the store
-// has lost, since any of them may have been used. It must come before a later join, which would hide the loss.
+// expireDoubtful ends the open invitations that are older than a join or withdrawal which a branch has witnessed and
+// the store has lost, since it may have been of any of them. It must come before a later join, which would hide the loss.
 func (l *Ledger) expireDoubtful(ctx context.Context) error {
 	l.mu.RLock()
-	shown, lacks := l.shownJoin, l.shownJoin > l.lastJoin
+	shown, lacks := l.shownClosed, l.shownClosed > l.lastClosed
 	l.mu.RUnlock()
 	if !lacks {
 		return nil
@@ -93,10 +101,10 @@ func (l *Ledger) expireDoubtful(ctx context.Context) error {
 		return err
 	}
 	l.mu.Lock()
-	lost := shown > l.lastJoin
+	lost := shown > l.lastClosed
 	for branch, in := range l.all.Invitations {
-		if lost && !in.Used && in.Version < shown && time.Now().Before(in.Expires) {
-			l.log.Warn("the fleet's store has lost a join, so an invitation that may have been used is ended: invite the branch again", "branch", branch)
+		if lost && in.Open() && in.Version < shown {
+			l.log.Warn("the fleet's store has lost a join or a withdrawal, so an older invitation is ended: invite the branch again", "branch", branch)
 			in.Expires = time.Now().UTC()
 			l.all.Invitations[branch] = in
 			l.touch(invitationKey(branch))
@@ -134,7 +142,7 @@ func (l *Ledger) Redeem(ctx context.Context, branch string, hash []byte, serial 
 			case earlier != "" && earlier != serial && !l.Revoked(earlier):
 				return in, errRevokeFirst
 			}
-			in.Version, in.Used, in.Serial, in.Joined = in.Version+1, true, serial, l.nowAfter(in)
+			in.Version, in.Used, in.Serial, in.Closed = in.Version+1, true, serial, l.nowAfter(in)
 			return in, nil
 		})
 		if !errors.Is(err, errRevokeFirst) {

@@ -53,8 +53,8 @@ type Ledger struct {
 	// doubts has the stamps that the ledger does not cover, each with its first witness.
 	doubts map[Stamp]string
 	news   chan struct{}
-	// lastJoin is the latest Joined of the invitations, and shownJoin the latest that a stamp has shown.
-	lastJoin, shownJoin int64
+	// lastClosed is the latest Closed of the invitations, and shownClosed the latest that a stamp has shown.
+	lastClosed, shownClosed int64
 }
 
 // A heldMark is one branch's mark in memory. unsaved has the bit of each sink that it has not been copied for since it rose.
@@ -214,7 +214,7 @@ func (l *Ledger) absorb(key string, value []byte, isNews bool) (changed bool, er
 	old, before := l.all.Roster, l.stamp
 	l.all.merge(stored)
 	for _, in := range stored.Invitations {
-		l.lastJoin = max(l.lastJoin, in.Joined)
+		l.lastClosed = max(l.lastClosed, in.Closed)
 	}
 	if l.all.Roster != old {
 		l.roster, l.stamp.Roster, other = roster, other.Roster, Stamp{Version: before.Version, Roster: before.Roster}

@@ -34,8 +34,8 @@ type Stamp struct {
 	// A disk that goes back in time loses the newest, so later revocations cannot make up for them.
 	Revocations int64
 	Newest      [8]uint64
-	// LastJoin is the latest Joined of any invitation. A ledger that lacks it is not outdated: see expireDoubtful.
-	LastJoin int64
+	// LastClosed is the latest Closed of any invitation. A ledger that lacks it is not outdated: see expireDoubtful.
+	LastClosed int64
 }
 
 func digest(text []byte) uint64 {
@@ -117,7 +117,7 @@ func (l *Ledger) Stamp() (_ Stamp, current bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	stamp := l.stamp
-	stamp.LastJoin = max(l.lastJoin, l.shownJoin)
+	stamp.LastClosed = max(l.lastClosed, l.shownClosed)
 	return stamp, len(l.doubts) == 0 && l.stamp.Version > 0
 }
 
@@ -126,10 +126,10 @@ func (l *Ledger) Witness(s Stamp, by string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// Only a thief's stamp is near an overflow.
-	if s.LastJoin < 3<<61 {
-		l.shownJoin = max(l.shownJoin, s.LastJoin)
+	if s.LastClosed < 3<<61 {
+		l.shownClosed = max(l.shownClosed, s.LastClosed)
 	}
-	s.LastJoin = 0
+	s.LastClosed = 0
 	l.witness(s, by)
 }
 
