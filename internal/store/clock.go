@@ -76,6 +76,8 @@ type hearing struct {
 	newest agreement
 	// measuredAt is the uptime at which its offset was measured, and not just found to be near enough.
 	measuredAt int64
+	// wallAhead is how far the wall clock was ahead at the last agreement. That much is its own error, and no pause.
+	wallAhead int64
 	// due asks the committer for a group. It was last set at the uptime askedAt.
 	due     bool
 	askedAt int64
@@ -120,7 +122,7 @@ func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
 	if h.newest.boot != "" {
 		offset, agreed = h.newest.offsetMicros, true
 	}
-	if c != nil && c.Uptime <= r.Uptime.Elapsed && c.Uptime.Microseconds() >= h.measuredAt {
+	if c != nil && c.Uptime <= r.Uptime.Elapsed && c.Uptime.Microseconds() >= h.measuredAt && s.isPossible(c, r) {
 		offset, agreed, h.measuredAt = c.Time.UnixMicro()-c.Uptime.Microseconds(), true, c.Uptime.Microseconds()
 		// A correction can be off by a round trip, so a wall clock that it bears out is preferred.
 		if s.agree(r.wallOffset(), offset) {
@@ -142,7 +144,7 @@ func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
 	heard := Heard{ClockReading: r, WallAgrees: wallAgrees}
 	if wallAgrees || agreed && s.agree(up+offset, sent.UnixMicro()) {
 		h.newest = agreement{boot, up, offset}
-		heard.agreed = h.newest
+		heard.agreed, h.wallAhead = h.newest, max(r.wallOffset()-offset, 0)
 	}
 
 	news := h.newest.boot != "" && !(known && s.agree(h.newest.offsetMicros, l.Timeline.OffsetMicros))
@@ -163,6 +165,19 @@ func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
 		}
 	}
 	return heard
+}
+
+// latestTime is the last that a correction may name. Coordinators refuse a snapshot from after the year 9999, and so could not undo it.
+var latestTime = time.Date(9000, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// isPossible reports whether a correction may be followed. Without the wall clock's support it may not go
+// back before a time that has surely come, since batches would then pass for older than they are. The caller holds s.mu.
+func (s *Store) isPossible(c *Correction, r ClockReading) bool {
+	if c.Time.Unix() < 0 || c.Time.After(latestTime) || c.Uptime < 0 {
+		return false
+	}
+	l, offset := s.manifest, c.Time.UnixMicro()-c.Uptime.Microseconds()
+	return s.agree(r.wallOffset(), offset) || (r.uptimeMicros()+offset)/microsPerSecond >= l.Timeline.Agreed-l.unproven()
 }
 
 // logTime commits a group that has only the timeline's events, if HearTime has asked for one.
@@ -212,6 +227,9 @@ func (g *group) keepTime() {
 		g.now = max(g.now, last.unix) // an agreement may move the offset back a little
 	}
 	g.now, g.ended = g.boundary.stamp(g.now, g.tolerance())
+	if t.Known && !t.Outrun && r.wallOffset()-t.OffsetMicros > g.hearing.wallAhead+microsPerSecond*g.tolerance() {
+		g.addEvent(event{Outrun: true})
+	}
 }
 
 // now returns the time by the published timeline if that is known, and else by

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -9,7 +10,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/cockroachdb/pebble/v2/record"
 )
 
 // tearAtABlocksEnd lets a group of entries start 12 bytes before the end of one of the log's 32 KiB blocks, and
@@ -31,7 +32,17 @@ func tearAtABlocksEnd(t *testing.T, c *clock, group ...func(*Store)) (image, uin
 	var acknowledged uint64
 	fill := func(keyBytes int) {
 		acknowledged++
-		mustSend(t, s, "filler", acknowledged, one(fmt.Sprintf("/%03d", acknowledged)+strings.Repeat("x", keyBytes-4), 1))
+		key := fmt.Sprintf("/%03d", acknowledged) + strings.Repeat("x", keyBytes-4)
+		// The value is chosen so that every filler's digest takes the same room.
+		for value := uint64(1); ; value++ {
+			var d digests
+			filler := one(key, value)
+			d.add(testSecret.ID([]byte(key)), filler.values[:])
+			if d.leading>>63 == 1 || value == 127 {
+				mustSend(t, s, "filler", acknowledged, filler)
+				return
+			}
+		}
 	}
 	fill(1000)
 	var segment string
@@ -53,12 +64,13 @@ func tearAtABlocksEnd(t *testing.T, c *clock, group ...func(*Store)) (image, uin
 	var senders sync.WaitGroup
 	var files image
 	powerLoss := func() { files = d.files() }
+	witnessSync := func() { beforeSync.Store(&powerLoss) }
 	gather := func() {
 		for _, send := range group {
 			senders.Go(func() { send(s) })
 			synctest.Wait()
 		}
-		beforeSync.Store(&powerLoss)
+		beforeSync.Store(&witnessSync)
 	}
 	beforeSync.Store(&gather)
 	fill(start - size() - overhead)
@@ -71,9 +83,6 @@ func tearAtABlocksEnd(t *testing.T, c *clock, group ...func(*Store)) (image, uin
 
 // A power cut is not damage, and needs nothing from anyone.
 func TestAWriteTornAtTheEndOfALogBlockIsNotDamage(t *testing.T) {
-	if knownbug.Open(t, 30) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := newClock()
 		files, acknowledged := tearAtABlocksEnd(t, c,
@@ -92,9 +101,6 @@ func TestAWriteTornAtTheEndOfALogBlockIsNotDamage(t *testing.T) {
 
 // If a batch outlives a power loss, so does the record of the counters that it left out.
 func TestAWriteTornAtTheEndOfALogBlockClaimsNoMoreThanWasCounted(t *testing.T) {
-	if knownbug.Open(t, 30) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := newClock()
 		files, acknowledged := tearAtABlocksEnd(t, c, func(s *Store) {
@@ -109,4 +115,19 @@ func TestAWriteTornAtTheEndOfALogBlockClaimsNoMoreThanWasCounted(t *testing.T) {
 			t.Errorf("batch %d left out the second counter, but the coverage is %+v", p.Seq(), p.Coverage())
 		}
 	})
+}
+
+func TestEntryEndIsWhereTheWriterEnds(t *testing.T) {
+	const block = 32 << 10
+	for first := block - 30; first < block+5; first++ {
+		for _, length := range []int{1, 2, 3, 5, 9, block - 8, block - 7, block - 6, 2*block - 14, 3 * block} {
+			records := record.NewWriter(io.Discard)
+			wantError(t, writeEntries(records, [][]byte{make([]byte, first)}), nil)
+			start := records.Size()
+			wantError(t, writeEntries(records, [][]byte{make([]byte, length)}), nil)
+			if got := entryEnd(start, int64(length)); got != records.Size() {
+				t.Fatalf("%d bytes after %d end at %d, not %d", length, start, records.Size(), got)
+			}
+		}
+	}
 }
