@@ -93,6 +93,13 @@ func testReads(t *testing.T, released string, fields map[string]string) {
 	if !slices.Equal(got, []uint64{all[key][0], all[key][1], 0, 0}) {
 		t.Errorf("%s has %v, want %v", key, got, all[key])
 	}
+	// Roofs speak of all keys, whatever the read selects.
+	all.add(long)
+	r.fillTables(all, "")
+	roofs := r.read("/b/", &report.Request{Ask: &wire.Ask{Leaders: 1, Roofs: 2}})[0].Roofs
+	if want := []item.Level{report.RoofLevel(r.tables[0]), report.RoofLevel(r.tables[1])}; roofs == nil || !slices.Equal(roofs.Levels, want) {
+		t.Errorf("the roofs are %+v, want %v", roofs, want)
+	}
 	present := declarations(read(t, "../internal/wire/ask.proto"))
 	for name := range fields {
 		if present[name] != "" && !r.used[name] {
@@ -266,6 +273,7 @@ func (r *reader) checkOthers(prefix string) {
 	r.compare(prefix, outlined)
 
 	r.compare(prefix, &report.Request{Ask: &wire.Ask{ValuesOf: [][]byte{[]byte(r.tables[0][0].Key), []byte("/no such key")}}, Values: 2})
+	r.compare(prefix, &report.Request{Ask: &wire.Ask{ValuesOfIds: r.tables[0][0].ID.Append(nil)}, Values: 1})
 	if r.rng.IntN(4) == 0 {
 		r.compare(prefix, &report.Request{Ask: &wire.Ask{List: &wire.List{Above: 50}, Paged: true}})
 	}
