@@ -30,7 +30,13 @@ type Invitation struct {
 	Used    bool      `json:"used,omitempty"`
 	// Serial is the serial number of the identity that last joined under the branch's name, with this invitation or an earlier one.
 	Serial string `json:"serial,omitempty"`
+	// Closed is when one of the branch's invitations was last used or withdrawn, in Unix nanoseconds. Whatever
+	// the clocks say, it is after that invitation's Version, and after every other Closed that was known.
+	Closed int64 `json:"closed,omitempty"`
 }
+
+// Open reports whether the invitation can still be used.
+func (a Invitation) Open() bool { return !a.Used && time.Now().Before(a.Expires) }
 
 // merge picks the later. Two share a version only if the store once lost one of them.
 func (a Invitation) merge(b Invitation) Invitation {
@@ -38,7 +44,11 @@ func (a Invitation) merge(b Invitation) Invitation {
 		a, b = b, a
 	}
 	// An invitation that was made without knowing of an earlier identity must still revoke it.
-	a.Serial = cmp.Or(a.Serial, b.Serial)
+	a.Serial, a.Closed = cmp.Or(a.Serial, b.Serial), max(a.Closed, b.Closed)
+	// expireDoubtful leaves the version alone, so that a join which turns up after all still wins.
+	if a.Version == b.Version && b.Expires.Before(a.Expires) {
+		a.Expires = b.Expires
+	}
 	return a
 }
 
@@ -63,8 +73,48 @@ func (l *Ledger) Invitations() map[string]Invitation {
 // Invite stores a branch's invitation, in place of any earlier one.
 func (l *Ledger) Invite(ctx context.Context, branch string, hash []byte, expires time.Time) error {
 	return l.changeInvitation(ctx, branch, func(old Invitation) (Invitation, error) {
-		return Invitation{Version: max(old.Version+1, time.Now().UnixNano()), Hash: hash, Expires: expires, Serial: old.Serial}, nil
+		in := Invitation{Version: l.nowAfter(old), Hash: hash, Expires: expires, Serial: old.Serial, Closed: old.Closed}
+		if old.Open() {
+			in.Closed = in.Version
+		}
+		return in, nil
 	})
+}
+
+// nowAfter returns the time in Unix nanoseconds, put after an invitation and every known Closed.
+func (l *Ledger) nowAfter(in Invitation) int64 {
+	stamp, _ := l.Stamp()
+	return max(time.Now().UnixNano(), in.Version+1, stamp.LastClosed+1)
+}
+
+// expireDoubtful ends the open invitations that are older than a join or withdrawal which a branch has witnessed and
+// the store has lost, since it may have been of any of them. It must come before a later join, which would hide the loss.
+func (l *Ledger) expireDoubtful(ctx context.Context) error {
+	l.mu.RLock()
+	shown, lacks := l.shownClosed, l.shownClosed > l.lastClosed
+	l.mu.RUnlock()
+	if !lacks {
+		return nil
+	}
+	// It may only be another coordinator's, of which the watch has yet to tell.
+	if err := l.load(ctx, l.shared.store); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	lost := shown > l.lastClosed
+	for branch, in := range l.all.Invitations {
+		if lost && in.Open() && in.Version < shown {
+			l.log.Warn("the fleet's store has lost a join or a withdrawal, so an older invitation is ended: invite the branch again", "branch", branch)
+			in.Expires = time.Now().UTC()
+			l.all.Invitations[branch] = in
+			l.touch(invitationKey(branch))
+		}
+	}
+	l.mu.Unlock()
+	if !lost {
+		return nil
+	}
+	return l.awaitFlush(ctx, l.shared)
 }
 
 // errRevokeFirst stops a change that would forget a serial number that still works.
@@ -73,6 +123,9 @@ var errRevokeFirst = errors.New("the branch's earlier identity is not revoked")
 // Redeem uses up an invitation for the identity with a serial number, and revokes any that joined under that name before.
 // Only one identity can succeed, whichever coordinators are asked. That one may repeat it, in case it missed the reply.
 func (l *Ledger) Redeem(ctx context.Context, branch string, hash []byte, serial string) error {
+	if err := l.expireDoubtful(ctx); err != nil {
+		return err
+	}
 	for {
 		var earlier string
 		err := l.changeInvitation(ctx, branch, func(in Invitation) (Invitation, error) {
@@ -89,7 +142,7 @@ func (l *Ledger) Redeem(ctx context.Context, branch string, hash []byte, serial 
 			case earlier != "" && earlier != serial && !l.Revoked(earlier):
 				return in, errRevokeFirst
 			}
-			in.Version, in.Used, in.Serial = in.Version+1, true, serial
+			in.Version, in.Used, in.Serial, in.Closed = in.Version+1, true, serial, l.nowAfter(in)
 			return in, nil
 		})
 		if !errors.Is(err, errRevokeFirst) {
