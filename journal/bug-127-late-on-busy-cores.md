@@ -19,3 +19,11 @@ A round goes on past its deadline while most of its branches are still at it and
 ## The cost
 
 A question whose branches all trickle is answered incomplete up to 39 s later than it was.
+
+## The cause in the plan
+
+That only widened the margin. Nothing had to be listed: the catalogue had seen the start of the crowd but not its leader, so the branch raised its threshold above every name,
+and sent one ceiling, the leader's. Stage 2 cannot name an item that it knows only by a ceiling. It lowered the threshold into the crowd, all of which then survived.
+
+Stage 2 is now skipped if the highest peaks would leave few survivors even at the lowest values that their levels allow (`fewStandOut`). The question takes two short rounds.
+`TestAWinnerThatStandsOutOfAGrownCrowdIsOpenedAndNothingIsListed` shows it. A machine that is slow enough can still run out of any `wait`.

@@ -87,9 +87,9 @@ func (q *Query) givesEveryName(r *report.Report) bool {
 // slack returns the excess at which a fingerprint's upper bound reaches tau. It is 0 if the thresholds alone reach it.
 func (q *Query) slack(tau uint64) uint64 { return tau - min(tau, q.thresholdSum) }
 
-// near returns the excess from which a fingerprint is worth knowing about.
+// near returns the excess from which a fingerprint is worth knowing about. Without slack, that takes in an item that is one level above every threshold.
 func (q *Query) near() uint64 {
-	return fractionOf(max(1, cmp.Or(q.slack(q.deepTau), q.slack(q.tau), q.thresholdSum/4)), nearFraction)
+	return fractionOf(max(1, cmp.Or(q.slack(q.deepTau), q.slack(q.tau), q.thresholdSum/6)), nearFraction)
 }
 
 // peaksAbove returns the unopened peaks whose excess is at least cut, the highest first, and whether those are all.
@@ -137,22 +137,27 @@ func excessUnder(cover proof.Cover, peaks []proof.Peak) iter.Seq2[int, uint64] {
 	}
 }
 
-// likelyTau estimates what τ will be once the highest peaks have been opened. It takes
-// each peak for one item, which is nearly always so, but proves nothing.
+// likelyTau estimates what τ will be once the highest peaks have been opened.
 func (q *Query) likelyTau() uint64 {
+	return q.tauAfterOpening(func(_, ceiling uint64) float64 { return float64(ceiling) / mostLooseness })
+}
+
+// tauAfterOpening returns that τ if each ceiling stands for some value. It takes
+// each peak for one item, which is nearly always so, but proves nothing.
+func (q *Query) tauAfterOpening(value func(threshold, ceiling uint64) float64) uint64 {
 	peaks, _ := q.peaksAbove(q.slack(q.tau))
 	peaks = peaks[:min(len(peaks), 2*q.k)]
 	slices.SortFunc(peaks, byFingerprint)
-	// A peak's ceilings add up to its excess and the thresholds of the branches that have them.
+	totals := make([]float64, len(peaks))
 	for _, b := range q.present() {
 		cover := q.sum.Cover(b)
-		for i := range excessUnder(cover, peaks) {
-			peaks[i].Excess += cover.Threshold
+		for i, excess := range excessUnder(cover, peaks) {
+			totals[i] += value(cover.Threshold, cover.Threshold+excess)
 		}
 	}
 	likely := slices.Clone(q.known)
-	for _, peak := range peaks {
-		likely = append(likely, candidate{lower: uint64(float64(peak.Excess) / mostLooseness)})
+	for _, total := range totals {
+		likely = append(likely, candidate{lower: uint64(total)})
 	}
 	return kthOf(likely, q.k, candidate.proven)
 }

@@ -67,7 +67,22 @@ func (q *Query) needsReports() bool {
 		return true
 	}
 	nearlyDone := q.slack(q.tau) > 0 && q.survivors <= q.fewSurvivors()
-	return !nearlyDone && q.thresholdSum >= fractionOf(q.likelyTau(), coarseAlpha)
+	return !nearlyDone && q.thresholdSum >= fractionOf(q.likelyTau(), coarseAlpha) && !q.fewStandOut()
+}
+
+// fewStandOut reports whether the highest peaks would leave few survivors even if they were as low as their levels allow.
+// Stage 2 cannot name those items. It would lower the thresholds into the crowd below them, and all of that would survive.
+func (q *Query) fewStandOut() bool {
+	tau := q.tauAfterOpening(func(threshold, ceiling uint64) float64 {
+		// A difference may have left a ceiling one level too high.
+		return float64(1 + max(threshold, (max(item.LevelOf(ceiling), 2)-2).Ceiling()))
+	})
+	if tau <= max(q.tau, q.thresholdSum) {
+		return false
+	}
+	peaks, below := q.sum.Peaks(q.slack(tau))
+	peaks = slices.DeleteFunc(peaks, func(p proof.Peak) bool { return p.Excess < q.slack(tau) })
+	return below < q.slack(tau) && len(peaks) <= q.fewSurvivors()
 }
 
 func (q *Query) askForReports() *Round {

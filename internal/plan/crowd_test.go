@@ -1,0 +1,29 @@
+package plan
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// The catalogue has seen only the start of a crowd, and not the item that leads it. So the
+// branches raise their thresholds above every name, and only a ceiling shows the winner.
+func TestAWinnerThatStandsOutOfAGrownCrowdIsOpenedAndNothingIsListed(t *testing.T) {
+	t.Parallel()
+	for _, branches := range []int{1, 3} {
+		d := newDesk(tabulate(branches, 500, "/0/%d", func(int, int) uint64 { return 850 }), Link{RTT: .01, Up: 16e3, Down: 16e3, Share: 1})
+		d.survey(t, 1)
+		grown := map[string]uint64{"/0/first": 1000}
+		for i := range 10_000 {
+			grown[fmt.Sprint("/0/new/", i)] = 850
+		}
+		for _, s := range d.sites {
+			s.add(grown)
+		}
+		for range 2 {
+			if result, r := d.ask(t, 1, 1, 60); !result.Exact() || strings.Contains(r.story(), "everything") || len(r.rounds) > 2 {
+				t.Errorf("with %d branches: %s", branches, r.story())
+			}
+		}
+	}
+}
