@@ -181,9 +181,9 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 		}
 		return err
 	}
-	roofs := roofsOf(p, read.Ask.GetRoofs())
+	roofs, roofsSince := roofsOf(p, read.Ask.GetRoofs())
 	tell := func(tell *wire.Tell) error {
-		tell.Roofs, roofs = roofs, nil
+		tell.Roofs, tell.RoofsSinceSeq, roofs, roofsSince = roofs, roofsSince, nil, 0
 		// A table that met damage gives zeros, and those must never leave the branch.
 		if err := failure(); err != nil {
 			return err
@@ -204,19 +204,19 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 }
 
 // roofsOf returns the level of the largest key in each of the first counters, or nil if one cannot be read. The read may not need that counter.
-func roofsOf(p *pin, counters uint32) (levels []byte) {
+func roofsOf(p *pin, counters uint32) (levels []byte, sinceSeq uint64) {
 	for counter := range int(min(counters, item.MaxCounters)) {
 		table, err := p.Select(item.Selection{Counter: counter})
 		if err != nil {
-			return nil
+			return nil, 0
 		}
-		levels, err = append(levels, byte(report.RoofLevel(table))), table.Err()
+		levels, sinceSeq, err = append(levels, byte(report.RoofLevel(table))), table.SinceSeq(), table.Err()
 		table.Close()
 		if err != nil {
-			return nil
+			return nil, 0
 		}
 	}
-	return levels
+	return levels, sinceSeq
 }
 
 // serveFresh serves the requests that are answered from a snapshot of their own.

@@ -99,3 +99,26 @@ func TestABranchThatWasCountedOnceIsBoundedByEveryCounterAndPrefix(t *testing.T)
 		c.await("a", client.StateUp)
 	}
 }
+
+// What the retention has let go is not under the roofs, so the answer must not name those batches.
+func TestRoofsNameOnlyTheBatchesThatTheRetentionKeeps(t *testing.T) {
+	r := newRig(t, 1, "a", "b")
+	r.retention = 2 * time.Hour
+	r.setHour(0)
+	noSurveys := func(config *coordinator.Config) { config.Plan = "tput" }
+	c, a, b := r.coordinator(0, noSurveys), r.branch("a"), r.branch("b")
+	c.await("a", client.StateUp)
+	c.await("b", client.StateUp)
+	b.send("p", 1, "/w/old", 1_000_000)
+	for hour := 1; hour < 6; hour++ {
+		r.setHour(hour)
+		a.send("p", hour, "/v/x", 1000)
+		b.send("p", hour+1, "/w/y", 1)
+	}
+	want := c.want("plan=adaptive&prefix=/v/", "exact /v/x=3000").Snapshots["b"]
+	b.stop()
+	answer := c.want("plan=adaptive&k=1", "incomplete b:unreachable")
+	if got := answer.Snapshots["b"]; got.Seq != want.Seq || got.SinceSeq == nil || *got.SinceSeq != *want.SinceSeq {
+		t.Errorf("b counts at %+v, but was read after seq %d: %s", got, *want.SinceSeq, summary(answer))
+	}
+}

@@ -291,7 +291,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	if err := r.readListed(reply, tell, secret, bits); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(r.describePage(reply, page.Number), reply.checkSelected(), reply.readRoofs(tell.Roofs, page.Ahead)); err != nil {
+	if err := cmp.Or(r.describePage(reply, page.Number), reply.checkSelected(), reply.readRoofs(tell, page.Ahead)); err != nil {
 		return nil, err
 	}
 	if reply.More && len(reply.Listed)+len(reply.Keys) == 0 {

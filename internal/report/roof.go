@@ -5,6 +5,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // A roof is the least that a report can say: that no item is above some value. It bounds a branch loosely, but
@@ -30,7 +31,7 @@ func (r *Report) isRoof() bool { return r.Threshold > 0 && r.Names.Len() == 0 &&
 // RoofLevel returns the level of a table's largest item.
 func RoofLevel(t Table) item.Level { return t.Histogram().Leaving(0, 0) }
 
-// Roofs bound all of a branch's keys over all time at one snapshot, in each counter. They never change.
+// Roofs bound all that a branch keeps at one snapshot, in each counter. They never change.
 type Roofs struct {
 	Source proof.Source
 	Levels []item.Level
@@ -54,16 +55,17 @@ func (r Roofs) Archived() Roofs {
 }
 
 // readRoofs takes the levels that came with a reply. Its snapshot may be a window's, which the branch was so many batches ahead of.
-func (reply *Reply) readRoofs(levels []byte, ahead uint64) error {
+func (reply *Reply) readRoofs(tell *wire.Tell, ahead uint64) error {
+	levels, seq := tell.Roofs, reply.Snapshot.Seq+ahead
 	if len(levels) == 0 {
 		return nil
 	}
-	if len(levels) != int(reply.ask.Roofs) || slices.Max(levels) >= item.Levels {
+	if len(levels) != int(reply.ask.Roofs) || slices.Max(levels) >= item.Levels || tell.RoofsSinceSeq > seq {
 		return errMalformed
 	}
 	r := &Roofs{Source: reply.Source, Bits: reply.bits}
 	r.Source.Selection = item.Selection{}
-	r.Source.Snapshot.Seq, r.Source.Snapshot.SinceSeq = reply.Snapshot.Seq+ahead, 0
+	r.Source.Snapshot.Seq, r.Source.Snapshot.SinceSeq = seq, tell.RoofsSinceSeq
 	for _, level := range levels {
 		r.Levels = append(r.Levels, item.Level(level))
 	}
