@@ -75,6 +75,9 @@ func (r *Report) Supersedes(other *Report) bool {
 // reports of other branches are left out.
 func (r *Report) Bytes() int {
 	size := int(unsafe.Sizeof(*r)) + r.Values.Bytes() + r.Ceilings.Bytes()
+	// Each has its own copy of the texts, which the asker chooses.
+	f := r.Selection.Filter
+	size += len(r.Selection.Prefix) + len(f.Contains) + len(f.Exclude) + len(f.Suffix)
 	for _, values := range r.Also {
 		size += int(unsafe.Sizeof(values)) + values.Bytes()
 	}
