@@ -27,6 +27,8 @@ const (
 	dragRise, dragFall = 0.5, 0.125
 	// tripsTime is what a job's round trips take, in seconds. That is in no cost.
 	tripsTime = mostRounds * longestTrip
+	// No job without a wait takes longer than longestJob.
+	longestJob = defaultBudget * 7 / 2
 
 	// A claim counts once its question has been refused for claimAfter. It is forgotten after claimLife without asking.
 	claimAfter, claimLife = 5 * time.Second, 150 * time.Second
@@ -34,6 +36,8 @@ const (
 	claimPause = 3 * time.Second
 	// The claims of one asker and of all are bounded.
 	mostOwnClaims, mostClaims = 256, 4096
+	// Claims keep at most claimedPins free. That admits the oldest, and those that are never asked again shut nobody out.
+	claimedPins = mostPins / 8
 )
 
 type admission struct {
@@ -82,7 +86,7 @@ type precedence struct {
 func (s *Scheduler) precedenceOver(now time.Time, j *job, since time.Time) (p precedence) {
 	add := func(c *claim) {
 		if c.forPin {
-			p.pins++
+			p.pins = min(p.pins+1, claimedPins)
 			return
 		}
 		p.time.addCost(c.cost, c.slowest)
@@ -191,8 +195,9 @@ func (s *Scheduler) drag(now time.Time) float64 {
 
 // learnDrag holds the time that a job has taken against its cost, and that of the work which started beside it. A job
 // that has waited for a branch which never answered, or while the coordinator stood still, says nothing of the queue.
+// Nor does one that has taken longer than only a wait allows: one slow branch is enough for that.
 func (s *Scheduler) learnDrag(now time.Time, j *job) {
-	if j.priority > Ordinary || j.missing > 0 && (!j.waitUntil.IsZero() || !j.heldUp) || s.resumed.After(j.start) {
+	if j.priority > Ordinary || j.missing > 0 && (!j.waitUntil.IsZero() || !j.heldUp) || s.resumed.After(j.start) || now.Sub(j.start) > longestJob {
 		return
 	}
 	expected := max(startBacklog, j.ahead) + j.spent.seconds() + tripsTime

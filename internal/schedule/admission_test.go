@@ -162,3 +162,52 @@ func TestClaimsThatNobodyAsksAgainRefuseNoQuestion(t *testing.T) {
 		t.Errorf("%d claims are left", len(w.claims))
 	}
 }
+
+// A script asks more than there are pins for, tries again a minute later, and ends.
+func TestClaimsForPinsLeaveAnIdleCoordinatorOpenToTheirAsker(t *testing.T) {
+	t.Parallel()
+	w, _ := twoRegions(Config{NoUpkeep: true})
+	for range 2 {
+		for i := range 2 * mostPins {
+			w.put(Question{Key: fmt.Sprint("/", i)})
+		}
+		w.run(time.Minute)
+	}
+	all, q := w.record(), w.put(Question{K: 10})
+	w.run(10 * time.Second)
+	if !all[q].exact() {
+		t.Errorf("with %d claims and no job: %v", len(w.claims), all[q])
+	}
+}
+
+func TestALongWaitForOneBranchGetsNoLaterQuestionRefused(t *testing.T) {
+	t.Parallel()
+	refused := func(pause time.Duration, set func(*site, bool)) (n int) {
+		w := slowWorld()
+		all, q := w.record(), w.put(Question{K: 10, Wait: time.Hour})
+		w.sites[0].delay += pause
+		set(w.sites[0], true)
+		w.run(time.Second)
+		w.sites[0].delay -= pause
+		set(w.sites[0], false)
+		w.run(pause + 15*time.Second)
+		if !all[q].exact() {
+			t.Fatal(all[q])
+		}
+		for range 20 {
+			w.put(Question{K: 100, Cold: true})
+		}
+		w.run(time.Minute)
+		for _, g := range all {
+			if !g.exact() {
+				n++
+			}
+		}
+		return n
+	}
+	for name, set := range map[string]func(*site, bool){"a reply that trickles": func(*site, bool) {}, "a pause": func(s *site, paused bool) { s.queued = !paused }} {
+		if usual, after := refused(0, set), refused(20*time.Minute, set); after > usual {
+			t.Errorf("after %s, %d of 20 questions are refused, and otherwise %d", name, after, usual)
+		}
+	}
+}
