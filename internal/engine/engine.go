@@ -237,7 +237,7 @@ func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*answer.Outcome
 	})
 	select {
 	case got := <-answered:
-		if q.Key == "" {
+		if q.Key == "" && got.Err == nil {
 			e.saveRoofs()
 		}
 		return got.Outcome, got.Err

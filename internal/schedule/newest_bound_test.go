@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -178,6 +179,32 @@ func TestAViewThatIsEvictedDoesNotTakeABranchBackToAnOlderReport(t *testing.T) {
 	w, away, q, want := newerUnderAPrefix(t, Config{})
 	w.makeRoom(w.now, w.memory())
 	if got := w.countedAt(t, q, away); got != want {
+		t.Errorf("it counts at seq %d, want %d", got, want)
+	}
+}
+
+// A window that stands still moves to another key as it ages. The coordinator is killed before that question has ended.
+func TestAViewThatHasAgedKeepsItsRoofsOnDisk(t *testing.T) {
+	t.Parallel()
+	w, away := twoRegions(Config{NoUpkeep: true})
+	w.run(time.Hour)
+	disk := map[string]File{}
+	save := func() {
+		for _, file := range slices.Concat(w.Unsaved(w.now, false), w.UnsavedRoofs()) {
+			if disk[file.Name] = file; file.Write == nil {
+				delete(disk, file.Name)
+			}
+		}
+	}
+	q := Question{K: 1, Selection: item.Selection{Since: w.now.Add(-15 * time.Minute).Truncate(5 * time.Minute).Unix()}}
+	want := w.countedAt(t, q, away)
+	save()
+	w.run(5 * time.Minute)
+	w.put(q)
+	w.run(100 * time.Millisecond)
+	save()
+	w.takeAway(away)
+	if got := w.restart(t, slices.Collect(maps.Values(disk))).countedAt(t, q, away); got != want {
 		t.Errorf("it counts at seq %d, want %d", got, want)
 	}
 }

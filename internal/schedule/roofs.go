@@ -65,9 +65,6 @@ func (s *Scheduler) dropRoofs(v *view) {
 
 // UnsavedRoofs returns the files that are to be written, in this order, before any answer so far is passed on.
 func (s *Scheduler) UnsavedRoofs() (files []File) {
-	for name := range s.unroofed {
-		files = append(files, File{Name: name})
-	}
 	for v, standIns := range s.served {
 		reports := make([]*report.Report, len(s.branches))
 		for number := range reports {
@@ -81,6 +78,11 @@ func (s *Scheduler) UnsavedRoofs() (files []File) {
 		v.roofed = true
 		h := header{View: new(v.key), Roofs: true, Selection: v.selection, Slides: v.slides, K: v.k, Asks: v.asks, Asked: v.asked}
 		files = append(files, s.file(h, func(w io.Writer) error { return plan.WriteView(w, nil, roofsOf(reports)) }))
+		delete(s.unroofed, h.name())
+	}
+	// A view that has moved to another key loses its old file only once it has the new one.
+	for name := range s.unroofed {
+		files = append(files, File{Name: name})
 	}
 	if s.roofsChanged {
 		all := map[int]report.Roofs{}

@@ -117,8 +117,14 @@ func (s *Scheduler) viewFor(now time.Time, q *Question, guide *view) *view {
 	case guide != nil && guide.key.Tier == key.Tier && guide.selection == q.Selection && !guide.slides:
 		// The window stands still, and so has aged.
 		v = guide
+		standIns, roofed := s.served[v], v.roofed
 		s.unlist(v)
 		v.key, s.all[key] = key, v
+		if standIns != nil {
+			s.served[v] = standIns
+		} else if roofed {
+			s.served[v] = map[int]*report.Report{}
+		}
 	default:
 		s.limitViews(now)
 		v = s.view(key)
