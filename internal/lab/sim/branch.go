@@ -216,8 +216,13 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 	if _, ok := b.fleet.library.numbers[selection.Prefix]; !ok {
 		return fmt.Errorf("the traffic has no directory %q", selection.Prefix)
 	}
+	var roofs []byte
+	for counter := range int(read.Ask.GetRoofs()) {
+		roofs = append(roofs, byte(report.RoofLevel(b.countsOf(item.Selection{}, seq).table(now, item.Selection{Counter: counter}, counter))))
+	}
 	c := b.countsOf(selection, seq)
 	tell := func(tell *wire.Tell) error {
+		tell.Roofs, roofs = roofs, nil
 		send(&wire.Part{SinceSeq: c.since, Ahead: seq - c.seq, Tell: tell})
 		return nil
 	}

@@ -224,6 +224,7 @@ func (p *process) advance() {
 		p.answered = append(p.answered, a)
 		p.cores.run(Work{AnswerBranch: len(p.members)}, func() {
 			p.answered = slices.DeleteFunc(p.answered, func(other *asker) bool { return other == a })
+			p.write(p.scheduler.UnsavedRoofs())
 			a.finish(got.Outcome, nil)
 		})
 	}
@@ -350,7 +351,12 @@ func (p *process) progress(scheduled *schedule.Call) (progress schedule.Progress
 }
 
 func (p *process) save() {
-	for _, file := range p.scheduler.Unsaved(p.fleet.time(), false) {
+	p.write(p.scheduler.Unsaved(p.fleet.time(), false))
+	p.write(p.scheduler.UnsavedRoofs())
+}
+
+func (p *process) write(files []schedule.File) {
+	for _, file := range files {
 		p.files[file.Name] = file.Write
 		if file.Write == nil {
 			delete(p.files, file.Name)
