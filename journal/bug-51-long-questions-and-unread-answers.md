@@ -19,3 +19,10 @@ A view is charged for its key and for the keys of its newest answer, and a long 
 ## The cost
 
 While the outbox is full, a large answer can get 503 after its work has been done, and a slow reader can lose its connection. A view whose key has over 4 KiB is not kept warm at other coordinators.
+
+## Holes in the fix
+
+Each branch's report has its own copy of the question's prefix and filter, up to 3 KB, and a view's size left those out. They now count (`TestTheTextsInEachBranchsReportCountAsMemory`).
+
+The room of an answer that was hung up on went to whichever answer woke first, mostly the same asker's next. So one asker that never read could still get the others' large answers dropped with 503.
+Askers now take turns, and one that is hung up on goes to the back (`TestTheRoomOfAnUnreadAnswerGoesToTheAskerThatNeededIt`). Many such askers together can still do it.

@@ -32,12 +32,19 @@ type outbox struct {
 	byAsker      map[string]int
 	// large has the visits that hold more than smallBytes of answers, and waiting those that wait for room.
 	large, waiting map[*visit]bool
+	// turns has the askers with an answer that waits, and lastTurn is the highest number that one has had.
+	turns    map[string]*turn
+	lastTurn int
 	// freed is closed and replaced when a large one ends.
 	freed chan struct{}
 }
 
+// A turn is an asker's place among those that wait, and the bytes that it waits for. It goes to the
+// back when it gets room or is hung up on. Otherwise its next answer could take the room that was freed for another's.
+type turn struct{ number, bytes int }
+
 func newOutbox() *outbox {
-	return &outbox{byAsker: map[string]int{}, large: map[*visit]bool{}, waiting: map[*visit]bool{}, freed: make(chan struct{})}
+	return &outbox{byAsker: map[string]int{}, large: map[*visit]bool{}, waiting: map[*visit]bool{}, turns: map[string]*turn{}, freed: make(chan struct{})}
 }
 
 func (o *outbox) setLimit(limit int) {
@@ -145,8 +152,14 @@ func reserve(ctx context.Context, bytes int, outcome *answer.Outcome, keeps int)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	defer delete(o.waiting, v)
-	// One that holds much already must not wait, since others may be waiting for it. One alone may take any amount.
-	for v.answers+bytes > smallBytes && !o.large[v] && len(o.large) > 0 && o.bytes+bytes > o.limit {
+	queued := false
+	// One that holds much already must not wait, since others may be waiting for it.
+	for v.answers+bytes > smallBytes && !o.large[v] && !o.hasRoom(v.asker, bytes) {
+		if !queued {
+			queued = true
+			o.want(v.asker, bytes)
+			defer o.want(v.asker, -bytes)
+		}
 		if !o.waiting[v] {
 			v.since, v.outcome, v.keeps, o.waiting[v] = began, outcome, keeps, true
 			if o.keptByWaiting() > o.limit {
@@ -173,8 +186,39 @@ func reserve(ctx context.Context, bytes int, outcome *answer.Outcome, keeps int)
 	v.answers += bytes
 	if v.answers > smallBytes && !o.large[v] {
 		v.since, o.large[v] = time.Now(), true
+		o.sendBack(v.asker)
 	}
 	return nil
+}
+
+// hasRoom reports whether an answer fits beside those whose turn comes first. One alone may take any amount.
+func (o *outbox) hasRoom(asker string, bytes int) bool {
+	own, ahead := o.turns[asker], 0
+	for _, t := range o.turns {
+		if own == nil || t.number < own.number {
+			ahead += t.bytes
+		}
+	}
+	return len(o.large) == 0 && ahead == 0 || o.bytes+ahead+bytes <= o.limit
+}
+
+// want changes the bytes that an asker waits for.
+func (o *outbox) want(asker string, bytes int) {
+	if o.turns[asker] == nil {
+		o.turns[asker] = &turn{}
+		o.sendBack(asker)
+	}
+	o.turns[asker].bytes += bytes
+	if o.turns[asker].bytes == 0 {
+		delete(o.turns, asker)
+	}
+}
+
+func (o *outbox) sendBack(asker string) {
+	if t := o.turns[asker]; t != nil {
+		o.lastTurn++
+		t.number = o.lastTurn
+	}
 }
 
 // keptByWaiting returns the memory of the outcomes that wait for room. Many may wait with the same one.
@@ -199,6 +243,7 @@ func (o *outbox) hangUpFor(waiting *visit) {
 		}
 	}
 	if worst != nil {
+		o.sendBack(worst.asker)
 		worst.hangUp()
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/fernway/treetop/internal/schedule"
 )
@@ -44,7 +46,46 @@ func TestUnreadAnswersHoldUpOnlyTheirOwnAsker(t *testing.T) {
 		t.Errorf("another asker's: %v; the unread one: %v", err, unread.Err())
 	}
 	done()
-	if o := e.outbox; o.bytes+len(o.byAsker)+len(o.large)+len(o.waiting) != 0 {
+	if o := e.outbox; o.bytes+len(o.byAsker)+len(o.large)+len(o.waiting)+len(o.turns) != 0 {
 		t.Errorf("%d bytes are still held, by %v", o.bytes, o.byAsker)
 	}
+}
+
+// The slow asker always has more answers waiting, each ready to take the room of one that is hung up on.
+func TestTheRoomOfAnUnreadAnswerGoesToTheAskerThatNeededIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 10 << 20
+		e := &Engine{outbox: newOutbox()}
+		e.outbox.setLimit(limit)
+		life, stop := context.WithCancel(t.Context())
+		defer stop()
+		go func() {
+			for ; life.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				go func() {
+					unread, hangUp := context.WithCancel(life)
+					defer hangUp()
+					if ctx, done, err := e.Attend(unread, "slow", 100, hangUp); err == nil {
+						defer done()
+						if reserve(ctx, limit*3/4, nil, 0) == nil {
+							<-unread.Done()
+						}
+					}
+				}()
+			}
+		}()
+		for i := range 20 {
+			time.Sleep(700 * time.Millisecond)
+			ctx, done, err := e.Attend(life, "another", 100, nil)
+			if err == nil {
+				err = reserve(ctx, limit*3/4, nil, 0)
+				done()
+			}
+			if err != nil {
+				t.Errorf("answer %d: %v", i, err)
+			}
+		}
+		stop()
+		time.Sleep(time.Second)
+	})
 }
