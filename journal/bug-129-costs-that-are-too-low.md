@@ -19,3 +19,8 @@ Each job's real time is held against its cost. Admission multiplies costs by tha
 ## The cost
 
 After slow answers, more questions are refused while there is a queue. That halves in a minute.
+
+## A hole in the fix
+
+One question that waited 20 minutes for one paused branch raised the drag so far that 13 of the next 20 questions were refused.
+A job that has taken over 70 s, which only a `wait` allows, no longer moves the drag (`TestALongWaitForOneBranchGetsNoLaterQuestionRefused`).

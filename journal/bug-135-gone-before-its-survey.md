@@ -10,3 +10,6 @@
 The transcript `schedule/testdata/stragglers` had three answers that were unbounded for this reason.
 
 **Cost.** Two fields on the wire. For its first question a branch scans its keys by every counter. A roof is loose: it adds the branch's largest value to every upper bound. The lookup of one key fetches none.
+
+**A hole in the fix.** With a retention, the roofs cover only what the branch keeps, but the answer named all its batches from the first. Its bounds were then false for the snapshot that it named.
+The reply now says where the roofs begin (`roofs_since_seq`). `TestRoofsNameOnlyTheBatchesThatTheRetentionKeeps` shows it.

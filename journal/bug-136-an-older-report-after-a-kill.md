@@ -16,3 +16,6 @@ and its largest value to every upper bound. Few rows are then certain until it i
 **Still open.** A coordinator that is short of memory drops reports, and may then use an older one. Keeping roofs in their place would take memory for each branch in each view, just when there is none.
 `schedule.TestAViewThatIsEvictedDoesNotTakeABranchBackToAnOlderReport` shows it, and is marked as expected to fail.
 The roofs are not synced, so a power cut can lose the last ones, as can a disk that is full or hangs. In each case the answer names its snapshot, and is true for it.
+
+**Holes in the fix.** A view whose window had aged lost its files when its next question began, and got new ones only when that ended. Its roofs now move with it (`TestAViewThatHasAgedKeepsItsRoofsOnDisk`).
+And a refusal waited for the disk as an answer does, which it no longer does. The simulation now sends and saves roofs, so `TestPromises` holds them against the truth.

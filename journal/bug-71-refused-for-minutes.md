@@ -19,3 +19,8 @@ A question that has been refused for 5 s has a claim, and later questions leave 
 ## The cost
 
 In an overload, a new question is more often refused at first. A claim that is given up can keep others from an idle link for 3 s.
+
+## A hole in the fix
+
+Every claim that lacked a pin kept one free. A script that asked 472 questions twice, a minute apart, left 256 claims, and an idle coordinator then refused its asker everything until they lapsed.
+Claims now keep at most 29 pins free, which still admits the oldest (`TestClaimsForPinsLeaveAnIdleCoordinatorOpenToTheirAsker`).
