@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +16,18 @@ type history struct {
 	sent, received ledger
 	// usual is the last result of the branch's test, which was made under that rate in the roster.
 	usual, roster float64
+	// part is the last part of the share that the branch gave this coordinator, or 0.
+	part float64
+	// So many of the link's connections are open, and in trouble.
+	open, troubled int
+}
+
+// count changes one of those numbers, and the fleet's count of the links that have any. So a name counts once, however often it connects.
+func (h *history) count(connections *int, by int, links *atomic.Int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	links.Add(int64(bit(*connections+by > 0) - bit(*connections > 0)))
+	*connections += by
 }
 
 // Traffic is the wire bytes of each second, the present one first.
@@ -42,6 +56,19 @@ func (h *history) lately(now time.Duration) traffic {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return traffic{h.sent.spent(now), h.received.spent(now)}
+}
+
+func (h *history) setPart(part float64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.part = part
+}
+
+// lastPart returns all of the share unless the branch has ever said otherwise.
+func (h *history) lastPart() float64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return cmp.Or(h.part, 1)
 }
 
 func (h *history) setUsual(usual, roster float64) {
