@@ -191,7 +191,8 @@ func TestAViewThatHasAgedKeepsItsRoofsOnDisk(t *testing.T) {
 	disk := map[string]File{}
 	save := func() {
 		for _, file := range slices.Concat(w.Unsaved(w.now, false), w.UnsavedRoofs()) {
-			if disk[file.Name] = file; file.Write == nil {
+			disk[file.Name] = file
+			if file.Write == nil {
 				delete(disk, file.Name)
 			}
 		}
