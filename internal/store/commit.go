@@ -5,7 +5,7 @@ package store
 //
 //  1. plans: decides each request against the state that those before it will
 //     leave, and encodes the accepted ones as entries of the log;
-//  2. writes the entries, and syncs once;
+//  2. writes the entries and syncs them, and then the witness (log.go);
 //  3. applies them, by decoding them as recovery would;
 //  4. replies.
 //
@@ -16,7 +16,9 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -64,6 +66,8 @@ type committer struct {
 	changes int
 	// checkpointed is closed when the checkpoint under way ends; nil if none is.
 	checkpointed chan struct{}
+	// unfinished is a checkpoint that Open has begun, and found no room for.
+	unfinished *checkpoint
 	// sinceUpkeep counts the updates since upkeep was last asked for.
 	sinceUpkeep int
 	warned      bool
@@ -159,6 +163,7 @@ func (s *Store) commitLoop() {
 			_ = s.write(g) // s.logErr has it
 		case <-c.checkpointed:
 			c.checkpointed = nil
+			s.noteCheckpoint()
 		case <-s.queue.wake:
 		}
 		select {
@@ -204,12 +209,15 @@ func (s *Store) write(g *group) error {
 	freeScratch(&g.bound.cells)
 	defer freeScratch(&g.largeEntry)
 	c := &s.committer
-	// Even "duplicate" is an acknowledgement, and may rest on a stranded entry.
-	if len(g.entries) == 0 && len(c.log.stranded) == 0 {
+	// Even "duplicate" is an acknowledgement, and may rest on an entry that only the next segment can vouch for.
+	if len(g.entries) == 0 && len(c.log.stranded) == 0 && !(g.duplicates && c.log.resumed) {
 		return nil
 	}
 	began := time.Now()
 	written, err := c.log.append(g.entries)
+	if errors.Is(err, fs.ErrNotExist) { // only memory has what was in that segment
+		c.changes++
+	}
 	if err != nil {
 		return s.logFailed(g.owed, err)
 	}
@@ -270,12 +278,13 @@ func (s *Store) logFailed(doubts map[string]uint64, cause error) error {
 // A group is the requests that share one sync of the log (a group commit), and the entries planned for them.
 type group struct {
 	*Store
-	manifest *manifest // as the entries will leave it
-	now      int64
-	ended    chan struct{} // closed once it has applied or failed
-	refusal  error         // if set, no batch is taken
-	entries  [][]byte
-	updates  int
+	manifest   *manifest // as the entries will leave it
+	now        int64
+	ended      chan struct{} // closed once it has applied or failed
+	refusal    error         // if set, no batch is taken
+	entries    [][]byte
+	updates    int
+	duplicates bool
 	// largeEntry is the one of them that is scratch, if any.
 	largeEntry []byte
 
@@ -310,6 +319,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 		// No other batch may pass for this one, even with the same contents.
 		h.digests = digests{leading: mix(b.digests.leading+b.digests.rest+uint64(g.now), g.epoch)}
 	} else if receipt, err := g.checkNumber(b); receipt.Duplicate || err != nil {
+		g.duplicates = g.duplicates || receipt.Duplicate
 		return receipt, err
 	}
 	if g.refusal != nil {

@@ -15,10 +15,11 @@ import (
 
 // The header of every file has the format in which it was written.
 const (
-	oldestFormat  = 1
-	packedFormat  = 3 // the first whose columns are packed
-	basedFormat   = 4 // the first whose files of counters name their base
-	formatVersion = 5
+	oldestFormat    = 1
+	packedFormat    = 3 // the first whose columns are packed
+	basedFormat     = 4 // the first whose files of counters name their base
+	witnessedFormat = 5 // the first whose witness is synced before an acknowledgement
+	formatVersion   = 5
 )
 
 // The files of a data folder. All but the first two are numbered.
@@ -37,7 +38,12 @@ func fileName(kind string, number uint64) string { return fmt.Sprintf("%s-%012d"
 func parseName(name string) (kind string, number uint64, ok bool) {
 	kind, digits, _ := strings.Cut(name, "-")
 	number, err := strconv.ParseUint(digits, 10, 64)
-	return kind, number, err == nil && (kind == logKind || kind == keysKind || kind == valuesKind || kind == baselineKind)
+	return kind, number, err == nil && len(digits) == 12 && (kind == logKind || kind == keysKind || kind == valuesKind || kind == baselineKind)
+}
+
+func isStoreFile(name string) bool {
+	_, _, numbered := parseName(name)
+	return numbered || name == stateName
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -97,14 +103,6 @@ func (f folder) make() error {
 		}
 	}
 	return nil
-}
-
-func (f folder) lock() (io.Closer, error) {
-	lock, err := f.fs.Lock(f.path(lockName))
-	if err != nil {
-		return nil, fmt.Errorf("cannot lock the folder; if it is in use, stop that branch or choose another: %w", err)
-	}
-	return lock, nil
 }
 
 func (f folder) sync() error {

@@ -40,7 +40,10 @@ type manifest struct {
 	// Horizon is the Seq of the oldest baseline at which a window may start. Keys
 	// that have not changed since then may have been forgotten.
 	Horizon uint64 `json:"horizon,omitempty"`
+	// Policy is the last that a coordinator has shared.
+	Policy policy `json:"policy,omitzero"`
 
+	leaping
 	descent
 	counting
 	manifest1
@@ -83,6 +86,9 @@ type event struct {
 	Baseline   *baseline         `json:"baseline,omitempty"`
 	Retire     *retirement       `json:"retire,omitempty"`
 	Forget     []uint32          `json:"forget,omitempty"`
+	Believe    []leap            `json:"believe,omitempty"`
+	Outrun     bool              `json:"outrun,omitempty"`
+	Policy     *policy           `json:"policy,omitempty"`
 	Naming     *naming           `json:"naming,omitempty"`
 
 	// Only format 3 has this one.
@@ -134,6 +140,12 @@ func (l *manifest) addEvent(e *event) {
 		delete(l.Unheard, e.Heard)
 	case e.Naming != nil:
 		l.setNaming(e.Naming)
+	case e.Believe != nil:
+		l.Leaps = slices.DeleteFunc(slices.Clone(l.Leaps), func(l leap) bool { return slices.Contains(e.Believe, l) })
+	case e.Outrun:
+		l.Timeline.Outrun = true
+	case e.Policy != nil:
+		l.Policy = *e.Policy
 	case e.Unpairing != nil:
 		l.Unpairing = *e.Unpairing
 	case e.Accept:

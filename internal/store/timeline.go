@@ -61,6 +61,8 @@ type timeline struct {
 	// Agreed is the time of the last agreement, in this boot or an earlier one.
 	// Every batch that is logged after it arrived after it.
 	Agreed int64 `json:"agreed,omitempty"`
+	// Outrun is set if the wall clock has been seen ahead of the timeline since then. Uptime may have stood still.
+	Outrun bool `json:"outrun,omitempty"`
 	// Settles is a day after an agreement contradicted an earlier one. Until then
 	// either may be the wrong one, so times stay provisional for a day, and keys are
 	// aged only up to Contradicted, which is when that happened by the slower of the two.
@@ -69,6 +71,9 @@ type timeline struct {
 	// SetBackUntil is a day after the last contradiction that set the time back. Until then a step
 	// forward may be undoing that one. Otherwise it is taken for a pause since the last agreement.
 	SetBackUntil int64 `json:"set_back_until,omitempty"`
+	// SetBackBy is the last step back of over a day, which went to the time SetBackTo. A like step forward undoes it, however late.
+	SetBackBy int64 `json:"set_back_by,omitempty"`
+	SetBackTo int64 `json:"set_back_to,omitempty"`
 }
 
 // A clockChange gives the timeline a new offset.
@@ -135,6 +140,8 @@ func (l *manifest) endBoot(now, tolerance int64) {
 	for m, latest := range l.moments() {
 		switch {
 		case !m.provisional:
+		case t.Outrun && latest && m.unix >= t.Agreed: // nobody can say now which clock was right
+			m.unix = now
 		case t.Known:
 			m.provisional = false
 			m.allowForDrift(latest, t.Agreed, tolerance)
@@ -154,14 +161,20 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 		*t = timeline{Boot: c.Boot, OffsetMicros: c.OffsetMicros, BootSeq: l.Seq, Agreed: t.Agreed}
 		return
 	}
+	if c.Agreed != 0 {
+		l.addLeap(l.leapOf(c), now, c.Hour)
+	}
 	var step int64
 	if change := c.OffsetMicros - t.OffsetMicros; abs(change) > microsPerSecond*tolerance {
 		step = change / microsPerSecond
 	}
 	// A pause puts in doubt only the times since the last agreement. Any other step may be undoing an earlier one.
 	paused := step > 0 && t.Agreed >= t.SetBackUntil
+	undoes := t.SetBackBy > 0 && step > t.SetBackBy/2
 	for m, latest := range l.moments() {
 		switch {
+		case undoes && latest && m.unix >= t.SetBackTo:
+			m.unix += step
 		case !m.provisional:
 		case !t.Known:
 			m.unix += step
@@ -172,6 +185,11 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 		case latest == (step > 0):
 			m.unix += step
 		}
+	}
+	if undoes {
+		t.SetBackBy, t.SetBackTo = 0, 0
+	} else if t.Known && step < -hoursPerDay*c.Hour {
+		t.SetBackBy, t.SetBackTo = -step, now
 	}
 	t.OffsetMicros = c.OffsetMicros
 	if c.Agreed == 0 {
@@ -200,7 +218,7 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 	if setBack {
 		t.SetBackUntil = t.Settles
 	}
-	t.Known, t.Agreed = true, c.Agreed
+	t.Known, t.Agreed, t.Outrun = true, c.Agreed, false
 	finalBefore := c.Agreed
 	if c.Agreed < t.Settles {
 		finalBefore -= hoursPerDay * c.Hour
