@@ -27,3 +27,6 @@ and sent one ceiling, the leader's. Stage 2 cannot name an item that it knows on
 
 Stage 2 is now skipped if the highest peaks would leave few survivors even at the lowest values that their levels allow (`fewStandOut`). The question takes two short rounds.
 `TestAWinnerThatStandsOutOfAGrownCrowdIsOpenedAndNothingIsListed` shows it. A machine that is slow enough can still run out of any `wait`.
+
+A second way led to the same list. Names are made as short as the catalogue's count of items allows. A branch that had outgrown that count could take a stranger for a name, and stage 2 then had no candidates at all.
+Such a branch now sends its leaders beside the report (`TestABranchThatHasOutgrownTheNamesSendsLeadersAndNothingIsListed`). By design a stranger still matches in up to one of 128 first rounds, and may then cost the list.

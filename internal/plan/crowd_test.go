@@ -27,3 +27,20 @@ func TestAWinnerThatStandsOutOfAGrownCrowdIsOpenedAndNothingIsListed(t *testing.
 		}
 	}
 }
+
+// The names were made for far fewer items, so the branch takes some stranger for one, and its first report is of no use.
+func TestABranchThatHasOutgrownTheNamesSendsLeadersAndNothingIsListed(t *testing.T) {
+	t.Parallel()
+	d := newDesk(tabulate(1, 15_000, "/0/%d", func(int, int) uint64 { return 850 }), Link{RTT: .01, Up: 1e6, Down: 1e6, Share: 1})
+	d.NameBytes = 3
+	d.survey(t, 1)
+	grown := map[string]uint64{"/0/first": 1000}
+	for i := range 100_000 {
+		grown[fmt.Sprint("/0/new/", i)] = 850
+	}
+	d.sites[0].add(grown)
+	result, r := d.ask(t, 1, 1, 60)
+	if !result.Exact() || !strings.Contains(r.story(), `"guess" "reports"`) || strings.Contains(r.story(), "everything") {
+		t.Error(r.story())
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -34,6 +35,8 @@ func pace(t Table, items int) {
 }
 
 const (
+	// A coordinator makes names so long that it expects under rareMistakes in a whole round.
+	rareMistakes = 1.0 / 128
 	// pacedItems take about 100 µs.
 	pacedItems = 1 << 11
 	// PageBytes is the size at which a page is sent. The coordinator holds about two pages of every branch.
@@ -120,8 +123,8 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 }
 
 // tellReport makes the report that ask describes, unless that needs a base which is
-// gone. Things are not as the coordinator expects if there is none, or if the
-// total has halved or doubled since the base.
+// gone. Things are not as the coordinator expects if there is none, or if the total has doubled since the base.
+// Where there is no total to compare with, they are not if the items are so many that one may well be mistaken for a name.
 func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
 	base := bases.find(ask.View, ask.Base)
 	if base == nil && ask.NameBytes == 0 {
@@ -141,7 +144,11 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 	if ask.View != 0 {
 		bases.keep(ask.View, made)
 	}
-	return made, d, base == nothing || ask.WiderBase || made.Total <= 2*base.Total, nil
+	if base == nothing || ask.WiderBase {
+		mistakes := math.Ldexp(float64(names.Len())*float64(t.Histogram().Above(0)), -8*names.form.Width)
+		return made, d, mistakes <= rareMistakes, nil
+	}
+	return made, d, made.Total <= 2*base.Total, nil
 }
 
 // makeReport drafts a report with the lowest threshold, from least up, that gives at most so many ceilings.
