@@ -34,6 +34,8 @@ type Stamp struct {
 	// A disk that goes back in time loses the newest, so later revocations cannot make up for them.
 	Revocations int64
 	Newest      [8]uint64
+	// LastClosed is the latest Closed of any invitation. A ledger that lacks it is not outdated: see expireDoubtful.
+	LastClosed int64
 }
 
 func digest(text []byte) uint64 {
@@ -114,13 +116,20 @@ func (l *Ledger) hasRevocations(s Stamp) bool {
 func (l *Ledger) Stamp() (_ Stamp, current bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return l.stamp, len(l.doubts) == 0 && l.stamp.Version > 0
+	stamp := l.stamp
+	stamp.LastClosed = max(l.lastClosed, l.shownClosed)
+	return stamp, len(l.doubts) == 0 && l.stamp.Version > 0
 }
 
 // Witness holds a stamp, which the caller knows a coordinator to have made, against the ledger. by says who has it.
 func (l *Ledger) Witness(s Stamp, by string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	// Only a thief's stamp is near an overflow.
+	if s.LastClosed < 3<<61 {
+		l.shownClosed = max(l.shownClosed, s.LastClosed)
+	}
+	s.LastClosed = 0
 	l.witness(s, by)
 }
 
@@ -149,6 +158,13 @@ func (l *Ledger) Outdated() error {
 	s := l.newestDoubt()
 	return fmt.Errorf("%w: it has roster version %d and %d revocations, and %s knows of a version %d and %d revocations that are not all among them",
 		ErrOutdated, l.stamp.Version, l.stamp.Revocations, l.doubts[s], s.Version, s.Revocations)
+}
+
+// Doubts returns the stamps that make the ledger outdated.
+func (l *Ledger) Doubts() []Stamp {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return slices.Collect(maps.Keys(l.doubts))
 }
 
 // newestDoubt returns the zero value if there is none. The caller holds mu.
