@@ -79,6 +79,9 @@ func ReadArchive(backup *io.SectionReader) (*Archive, error) {
 	}
 	a := &Archive{st.owner, st.Manifest.clone()}
 	_, _, err = f.replay(st.Segment, false, a.follow)
+	if err != nil && !isDamage(err) { // it may have many more batches
+		return nil, err
+	}
 	for _, name := range st.files() {
 		err = cmp.Or(err, f.verifyBlocks(name))
 	}

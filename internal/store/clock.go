@@ -213,8 +213,10 @@ func (g *group) keepTime() {
 	}
 	switch {
 	case heard.boot == t.Boot && heard.uptimeMicros <= r.uptimeMicros()+microsPerSecond*g.tolerance():
-		// An idle branch has no provisional times, and so writes nothing.
-		routine := heard.unix() > t.Agreed+g.tolerance() && g.manifest.hasProvisional()
+		// An idle branch has no provisional times, and so writes nothing, unless it has keys to age.
+		// A boot makes a leap of all the time since the last agreement that was logged.
+		ageing := g.opts.Retention > 0 && g.manifest.Horizon < g.manifest.Seq && heard.unix() > t.Agreed+g.stepSeconds()
+		routine := heard.unix() > t.Agreed+g.tolerance() && (ageing || g.manifest.hasProvisional())
 		if routine || !t.Known || abs(heard.offsetMicros-t.OffsetMicros) > microsPerSecond*g.tolerance()/2 {
 			change(clockChange{OffsetMicros: heard.offsetMicros, Agreed: heard.unix()})
 		}

@@ -39,7 +39,7 @@ func (f folder) hold(how int) (folder, io.Closer, error) {
 		err = syscall.Fstat(int(dir.Fd()), &held.identity)
 	}
 	if err == nil {
-		err = checkOlderLock(f.path(lockName))
+		err = held.takeOlderLock(f.path(lockName))
 	}
 	if err != nil {
 		dir.Close()
@@ -48,17 +48,19 @@ func (f folder) hold(how int) (folder, io.Closer, error) {
 	return folder{held, f.dir}, held, nil
 }
 
-// checkOlderLock fails if a release from before format 5 is running on the folder. Those lock a file.
-func checkOlderLock(path string) error {
+// takeOlderLock fails if a release from before format 5 is running on the folder, and keeps one from starting.
+// Those lock a file, which every folder of theirs has.
+func (h *heldFS) takeOlderLock(path string) error {
 	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return nil
 	}
-	defer file.Close()
-	lock := syscall.Flock_t{Type: syscall.F_RDLCK}
-	if syscall.FcntlFlock(file.Fd(), syscall.F_GETLK, &lock) == nil && lock.Type != syscall.F_UNLCK {
+	err = syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_RDLCK})
+	if errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EACCES) {
+		file.Close()
 		return syscall.EWOULDBLOCK
 	}
+	h.older = file
 	return nil
 }
 
@@ -68,10 +70,14 @@ type heldFS struct {
 	path     string
 	dir      vfs.File
 	identity syscall.Stat_t
+	older    *os.File // the lock file, if there is one
 }
 
 // Close unlocks first, since a child process that is just starting has a copy of the descriptor.
 func (h *heldFS) Close() error {
+	if h.older != nil {
+		h.older.Close()
+	}
 	return errors.Join(syscall.Flock(int(h.dir.Fd()), syscall.LOCK_UN), h.dir.Close())
 }
 

@@ -60,11 +60,19 @@ func (s *Store) open() (err error) {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
 	s.logEnd = s.committer.log.end
+	sweep := func() {
+		if err := s.sweep(); err != nil {
+			s.opts.Logger.Warn("could not remove old files", "error", err)
+		}
+	}
+	if s.addingCounters() {
+		sweep() // to make room
+	}
 	if err := s.addCounters(); err != nil {
 		return err
 	}
-	if err := s.sweep(); err != nil {
-		s.opts.Logger.Warn("could not remove old files", "error", err)
+	if !s.addingCounters() { // a checkpoint that has failed may have renamed its state file all the same
+		sweep()
 	}
 	s.opts.Logger.Info("opened the data folder", "dir", s.opts.Dir, "keys", s.rows.keys, "seq", s.manifest.Seq,
 		"behind", s.manifest.behind(), "took", time.Since(began).Round(time.Millisecond))
