@@ -6,8 +6,10 @@
 
 **Fix.** The branch checks the very bytes that it sends, and ends with their checksum. The command reads the saved file back, block by block, and reads the old file too. It replaces that only if the new history leads through the old one's last batch. It follows links, and never replaces a file that is no backup.
 
+A failed read of the old file's log at first made it seem to end there, so an empty backup could replace it. Now the command fails.
+
 Folders from before format 5 have no names for their histories, so two such backups are compared by their batch numbers alone.
 
-**Test.** `backup_keeps_the_good_one_test.go` in `cmd/treetop`, and `backup_of_a_failing_disk_test.go` in `store`.
+**Test.** `backup_keeps_the_good_one_test.go` in `cmd/treetop`, and `backup_of_a_failing_disk_test.go` and `unreadable_backup_test.go` in `store`.
 
-**Cost.** The old and the new file are each read once more. After a lost disk that was not restored from this file, backups fail until a person moves it aside.
+**Cost.** The old and the new file are each read once more. After a lost disk that was not restored from this file, backups fail until a person moves it aside. That holds after a full replay too, since only the old file knows in which windows those batches were.

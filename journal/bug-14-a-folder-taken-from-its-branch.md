@@ -6,8 +6,10 @@
 
 **Fix.** The lock is on the directory. Before it opens, renames or removes a file, and before it acknowledges, the store checks that its path still leads there. If its newest log file is deleted under it, it refuses that batch and writes a checkpoint.
 
+If an older release has left its `lock` file, the store locks that too. Only testing it let that release start beside an upgraded branch that had not yet written.
+
 The check and the step are two system calls, so a folder that is swapped just between them is still touched once.
 
-**Test.** `store/folder_taken_from_its_branch_test.go`.
+**Test.** `store/folder_taken_from_its_branch_test.go` and `store/older_lock_linux_test.go`.
 
 **Cost.** Two `stat` calls for each group of batches. On a network file system a directory's lock may hold only within one machine.

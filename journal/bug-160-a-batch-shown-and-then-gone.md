@@ -6,6 +6,8 @@
 
 **Fix.** The witness is now synced first ([bug 13](bug-13-the-last-batch-damaged.md)), so they were not acknowledged. With no room, the start recovers again without them. The first duplicate after a start waits for a new segment, so that no acknowledgement rests on a witness that is only in the page cache. A segment of an older format, or with a bad copy of its witness, is served as before.
 
-**Test.** `store.TestAStartOnAFullDiskShowsNoBatchThatAPowerLossWouldUndo`, and that seed.
+An earlier start may have shown a batch by a witness that was only in the page cache. So each start writes and syncs that witness again. If that fails too, and a power loss and a full disk follow, such a batch is still left out; it was never acknowledged.
 
-**Cost.** Such a start reads the folder twice. After a start on a full disk even a duplicate is refused.
+**Test.** `store.TestAStartOnAFullDiskShowsNoBatchThatAPowerLossWouldUndo`, `TestABatchThatAStartHasShownOutlivesAPowerLossAndAFullDisk`, and that seed.
+
+**Cost.** Each start takes one more sync, and one without room reads the folder twice. After a start on a full disk even a duplicate is refused.

@@ -6,6 +6,8 @@
 
 **Fix.** The first is in [an earlier entry](171-starting-on-a-full-disk.md). If there is no room to add counters, the branch now starts, answers with zeros for them, and refuses batches until that checkpoint is written.
 
-**Test.** `start_on_full_disk_test.go` and `counter_added_on_full_disk_test.go` in `store`.
+That checkpoint can fail after renaming its state file. At first the start then swept away the files that it named, and the folder was damaged. Now nothing is swept until it has succeeded.
+
+**Test.** `start_on_full_disk_test.go`, `upgrade_on_full_disk_test.go` and `counter_added_on_full_disk_test.go` in `store`.
 
 **Cost.** None. A new folder still needs room.

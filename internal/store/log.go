@@ -12,8 +12,8 @@ package store
 // A segment is never written again after an error or a restart. The head of the
 // next one says where it ends, which disowns whatever a failed write left there.
 //
-// The one exception is a note in its head that the next exists. Nothing is
-// acknowledged from that one until then, so its loss cannot go unnoticed.
+// Only its head is: a start writes the same witness again, and a note there says that the next
+// exists. Nothing is acknowledged from that one until then, so its loss cannot go unnoticed.
 
 import (
 	"bytes"
@@ -126,16 +126,21 @@ func (w *logWriter) markFollowed() error {
 		if _, err := w.folder.fs.Stat(w.folder.path(name)); errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		file, err := w.folder.fs.OpenReadWrite(w.folder.path(name), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		_, err = file.WriteAt(sealLength(name, followedAt, 1), followedAt)
-		if err := errors.Join(err, file.SyncData(), file.Close()); err != nil {
+		if err := w.folder.noteInHead(name, followedAt, 1); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// noteInHead writes and syncs one field of the head of a segment that is not open for writing.
+func (f folder) noteInHead(name string, at, value int64) error {
+	file, err := f.fs.OpenReadWrite(f.path(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(sealLength(name, at, value), at)
+	return errors.Join(err, file.SyncData(), file.Close())
 }
 
 // append makes entries durable, and returns how many bytes they took.
@@ -196,6 +201,8 @@ type segment struct {
 	// conclusive means that nothing after the witness was acknowledged: both copies are sound, and were synced first.
 	conclusive bool
 	followed   bool // by its head
+	// newerAt is the offset of the witness's larger copy, or 0 if they are equal.
+	newerAt int64
 	// unwitnessed holds the entries that replay has met after synced.
 	unwitnessed [][]byte
 	end         int64 // of the last entry that replay has met
@@ -225,9 +232,15 @@ func (f folder) openSegment(number uint64) (*segment, error) {
 		file.Close()
 		return nil, err
 	}
+	var newerAt int64
+	if one > two {
+		newerAt = witnessAt
+	} else if two > one {
+		newerAt = 2 * witnessAt
+	}
 	return &segment{
 		folder: f, number: number, name: name, file: file, size: max(size-logHeadBytes, 0), previous: previous, synced: max(one, two),
-		conclusive: format >= witnessedFormat && errOne == nil && errTwo == nil, followed: errFollowed == nil,
+		conclusive: format >= witnessedFormat && errOne == nil && errTwo == nil, followed: errFollowed == nil, newerAt: newerAt,
 	}, nil
 }
 
@@ -310,6 +323,15 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 		r.err = err
 	}
 	return n, err
+}
+
+// renewWitness makes sure of a witness that the last run may have left only in the page cache. Without it, a later
+// start on a full disk could leave out what this one shows. It needs no room, and a tear leaves the other copy.
+func (s *segment) renewWitness() error {
+	if !s.conclusive || s.newerAt == 0 {
+		return nil
+	}
+	return s.folder.noteInHead(s.name, s.newerAt, s.synced)
 }
 
 // resume returns a writer that goes on after the newest segment, which has been replayed from the first.

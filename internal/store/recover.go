@@ -49,6 +49,9 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
+	if err := newest.renewWitness(); err != nil { // its entries are synced, so questions can go on
+		s.opts.Logger.Warn("could not write to the log", "error", err)
+	}
 	s.committer.log = newest.resume(s.saved.Segment)
 	err = s.committer.log.moveStranded()
 	if errors.Is(err, syscall.ENOSPC) && newest.conclusive {

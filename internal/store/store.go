@@ -222,7 +222,7 @@ func Open(opts Options) (*Store, error) {
 	s := newStore(opts)
 	err := s.open()
 	if errors.Is(err, errUnwitnessed) {
-		_ = s.release() // nothing was written
+		_ = s.release() // no write is outstanding
 		s = newStore(opts)
 		s.witnessedOnly = true
 		err = s.open()
