@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"maps"
 	"net"
 	"net/http"
@@ -33,9 +34,13 @@ func (n *Node) invite(w http.ResponseWriter, r *http.Request) error {
 	if err := n.config.Identity.CanIssue(); err != nil {
 		return httpapi.Problemf(http.StatusConflict, "%v", err)
 	}
+	withdraws := n.ledger.Invitation(request.Branch).Open()
 	invitation, err := n.desk.Invite(r.Context(), request.Branch, time.Now().Add(life).UTC())
 	if err != nil {
 		return n.unsaved(err)
+	}
+	if withdraws {
+		n.publish(r.Context())
 	}
 	made := n.describeInvitation(request.Branch)
 	made.Text = invitation.String()
@@ -49,6 +54,23 @@ func (n *Node) serveInvitations(w http.ResponseWriter, _ *http.Request) error {
 		list.Invitations = append(list.Invitations, n.describeInvitation(branch))
 	}
 	return httpapi.WriteJSON(w, list)
+}
+
+func (n *Node) hasOpenInvitations() bool {
+	for _, in := range n.ledger.Invitations() {
+		if in.Open() {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitWitnessesOfJoins holds a join after a start, if the store may be from before one of its invitations was used.
+func (n *Node) awaitWitnessesOfJoins(ctx context.Context) error {
+	if !n.foundOpen.Load() {
+		return nil
+	}
+	return n.awaitReady(ctx, joinPatience)
 }
 
 func (n *Node) describeInvitation(branch string) client.Invitation {
