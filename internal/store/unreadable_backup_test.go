@@ -17,7 +17,8 @@ type hiccupReader struct {
 }
 
 func (r *hiccupReader) ReadAt(b []byte, at int64) (int, error) {
-	if r.left--; r.left == 0 {
+	r.left--
+	if r.left == 0 {
 		return 0, &fs.PathError{Op: "read", Path: "leeds.tar", Err: syscall.EIO}
 	}
 	return r.ReaderAt.ReadAt(b, at)
