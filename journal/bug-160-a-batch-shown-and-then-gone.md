@@ -6,7 +6,9 @@
 
 **Fix.** The witness is now synced first ([bug 13](bug-13-the-last-batch-damaged.md)), so they were not acknowledged. With no room, the start recovers again without them. The first duplicate after a start waits for a new segment, so that no acknowledgement rests on a witness that is only in the page cache. A segment of an older format, or with a bad copy of its witness, is served as before.
 
-An earlier start may have shown a batch by a witness that was only in the page cache. So each start writes and syncs that witness again. If that fails too, and a power loss and a full disk follow, such a batch is still left out; it was never acknowledged.
+An earlier start may have shown a batch by a witness that was only in the page cache. So each start writes and syncs that witness again.
+
+**Still open.** If that write fails too, and a power loss and a full disk follow, such a batch is left out until it is sent again. It was never acknowledged. Refusing to start would mend that, but a disk that has turned read-only could then not be backed up. `TestABatchThatAStartHasShownOnAFailingDiskOutlivesAPowerLossAndAFullDisk` is marked as expected to fail.
 
 **Test.** `store.TestAStartOnAFullDiskShowsNoBatchThatAPowerLossWouldUndo`, `TestABatchThatAStartHasShownOutlivesAPowerLossAndAFullDisk`, and that seed.
 
