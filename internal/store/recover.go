@@ -49,6 +49,9 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
+	if err := newest.renewWitness(); err != nil { // its entries are synced, so questions can go on
+		s.opts.Logger.Warn("could not write to the log", "error", err)
+	}
 	s.committer.log = newest.resume(s.saved.Segment)
 	err = s.committer.log.moveStranded()
 	if errors.Is(err, syscall.ENOSPC) && newest.conclusive {
@@ -60,11 +63,19 @@ func (s *Store) open() (err error) {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
 	s.logEnd = s.committer.log.end
+	sweep := func() {
+		if err := s.sweep(); err != nil {
+			s.opts.Logger.Warn("could not remove old files", "error", err)
+		}
+	}
+	if s.addingCounters() {
+		sweep() // to make room
+	}
 	if err := s.addCounters(); err != nil {
 		return err
 	}
-	if err := s.sweep(); err != nil {
-		s.opts.Logger.Warn("could not remove old files", "error", err)
+	if !s.addingCounters() { // a checkpoint that has failed may have renamed its state file all the same
+		sweep()
 	}
 	s.opts.Logger.Info("opened the data folder", "dir", s.opts.Dir, "keys", s.rows.keys, "seq", s.manifest.Seq,
 		"behind", s.manifest.behind(), "took", time.Since(began).Round(time.Millisecond))
