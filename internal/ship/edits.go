@@ -16,8 +16,10 @@ var (
 	ncsaTime = regexp.MustCompile(`^\S+ \S+ (?:[^"\\]|\\.)*\[([^\]"]*)\] "`)
 	anyTime  = regexp.MustCompile(`(?:\d{4}-\d\d-\d\d.|\d\d/\w{3}/\d{4}:)\d\d:\d\d:\d\d(?:[.,]\d+)?|\b\d{10}\.\d{3}\b`)
 	// clientText is a field in quotes, or a URL. A field in quotes that starts with a time stays.
-	clientText = regexp.MustCompile(`"(` + anyTime.String() + `)?(?:[^"\\]|\\.)*"|(?:^|\s)(?:\w+=)?(?:https?:/)?/\S*`)
+	clientText = regexp.MustCompile(`"(?:\[?(` + anyTime.String() + `))?(?:[^"\\]|\\.)*"|(?:^|\s)(?:\w+=)?(?:https?:/)?/\S*`)
 	timeName   = regexp.MustCompile(`(?i)time|date|^(?:t|ts|msec|start\w*)$`)
+	// clientName is a field of JSON whose value a web client may choose.
+	clientName = regexp.MustCompile(`(?i)^(?:http|args?|cookies?)(?:_|$)|agent|refer|ur[il]$|path|query|host|user|header|^(?:key|request)$`)
 )
 
 // timeOf returns the time that the server wrote in a line, as it is spelt, or "" if it finds none.
@@ -30,9 +32,21 @@ func timeOf(line []byte) string {
 	if json.Unmarshal(line, &object) != nil {
 		return string(anyTime.Find(clientText.ReplaceAll(line, []byte("$1 "))))
 	}
+	return cmp.Or(timeIn(object, true), timeIn(object, false))
+}
+
+// timeIn returns the first time in an object, at any depth. With named, its field's name must say that it is one.
+func timeIn(object map[string]json.RawMessage, named bool) string {
 	for _, name := range slices.Sorted(maps.Keys(object)) {
-		if at := anyTime.Find(object[name]); at != nil && timeName.MatchString(name) {
-			return string(at)
+		var inner map[string]json.RawMessage
+		var at string
+		if json.Unmarshal(object[name], &inner) == nil {
+			at = timeIn(inner, named && !timeName.MatchString(name))
+		} else if !clientName.MatchString(name) && (!named || timeName.MatchString(name)) {
+			at = string(anyTime.Find(object[name]))
+		}
+		if at != "" {
+			return at
 		}
 	}
 	return ""

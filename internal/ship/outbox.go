@@ -65,9 +65,11 @@ type idleness struct {
 	IdleInode    uint64 `json:",omitempty"`
 	IdleBorn     int64  `json:",omitempty"`
 	IdleModified int64  `json:",omitempty"`
-	// IdleAfter is the cursor of the newest rotated file that had lines. If an empty one was newer, IdleAfterEmpty is its time.
-	IdleAfter      uint64 `json:",omitempty"`
-	IdleAfterEmpty int64  `json:",omitempty"`
+	// IdleAfter is the cursor of the newest rotated file that had lines. IdleAfterKept is the same without the files that rotation
+	// was about to delete. If an empty one was as new, IdleAfterEmpty has its time, and during a rotation those of the next newest.
+	IdleAfterKept  uint64   `json:",omitempty"`
+	IdleAfter      uint64   `json:",omitempty"`
+	IdleAfterEmpty [4]int64 `json:"IdleAfterEmpties,omitzero"`
 }
 
 // An extent says which bytes a batch was made from. The zero extent is an empty batch.

@@ -43,12 +43,15 @@ type trial struct {
 	crashes, restores bool
 	// mayBeLost holds the keys of lines that were written at a moment when rotation itself can drop them.
 	mayBeLost []string
+	// poll is the world's, or that of a model that watches it.
+	poll func() error
 }
 
 func newTrial(t *testing.T, seed uint64) *trial {
 	r := &trial{world: newWorld(t), Rand: rand.New(rand.NewPCG(seed, 0)), crashes: true}
 	// A batch with such a line cannot be made again, so a crash before it is delivered would be a loss.
 	r.during = func() bool { return r.crashes && r.mayBeLost == nil && r.IntN(10) == 0 }
+	r.poll = r.world.poll
 	return r
 }
 
@@ -91,7 +94,8 @@ func (r *trial) catchUp() {
 			delete(r.want, key)
 		}
 	}
-	r.expectAll()
+	r.must(r.poll())
+	r.expectCounted()
 	r.crashes = crashes
 }
 
@@ -152,11 +156,13 @@ func playLogrotate(r *trial, logrotate, options string) {
 		r.beHostile(hostileTexts[r.IntN(len(hostileTexts))], hostileTexts[r.IntN(len(hostileTexts))])
 	}
 
-	var behind int       // rotations since the shipper was last known to have everything
-	var firstLines []int // of each day
-	var blind bool       // a rotation has left no line that was counted, so the shipper may be unable to tell it from several
+	model := &alarmModel{world: r.world, has: has, keeps: keeps, lossy: writesMeanwhile && !lossless}
+	if keeps > 0 {
+		r.poll = model.poll
+	}
+
+	var behind int // rotations since the shipper was last known to have everything
 	for day := range 6 {
-		firstLines = append(firstLines, r.lines)
 		if has("# each file has a header") && (day == 0 || !has("copy")) {
 			r.write(fileHeader)
 			r.step()
@@ -182,16 +188,11 @@ func playLogrotate(r *trial, logrotate, options string) {
 			r.write(r.someLines())
 		}
 
-		counted, knows := r.counted(), false
-		for n := firstLines[min(day, max(0, day+1-keeps))]; n < r.lines; n++ {
-			knows = knows || counted[fmt.Sprint("/", n)] > 0
-		}
-		blind = blind || !knows
-
 		var output bytes.Buffer
 		cmd := exec.Command(logrotate, "--force", "--state", filepath.Join(dir, "state"), conf)
 		cmd.Env = append(os.Environ(), fmt.Sprint("TZ=ZZZ+", 12-day)) // so that each date is new
 		cmd.Stdout, cmd.Stderr = &output, &output
+		model.rotating, model.outgoing = true, sight(r.config.Log)
 		r.must(cmd.Start())
 		done := make(chan error, 1)
 		go func() { done <- cmd.Wait() }()
@@ -210,23 +211,20 @@ func playLogrotate(r *trial, logrotate, options string) {
 			r.t.Fatalf("logrotate: %v\n%s", err, &output)
 		}
 		behind++
+		model.day, model.rotating = day+1, false
 		if renames {
 			reopen()
 		}
 	}
 	r.catchUp()
 	// A stretch does vanish if its very first line came between copytruncate's copy and its truncation.
-	var vanished int
+	vanished := model.alarms
 	for _, c := range r.ship.outbox.cursors {
 		first, _, _ := strings.Cut(strings.TrimPrefix(string(c.Head), fileHeader), "\n")
 		startsWith := func(key string) bool { return strings.Contains(first, " "+key+" ") }
 		if c.Inode != 0 && !c.Rotated && !c.MissedSince.IsZero() && slices.ContainsFunc(r.mayBeLost, startsWith) {
 			vanished++
 		}
-	}
-	// TestOneRotationOfAnUnseenFileRaisesNoAlarm shows the first. In the second, the newest file does vanish: the server has written into one that was being shredded.
-	if blind || has("shred") && r.mayBeLost != nil {
-		vanished += strings.Count(r.log.String(), "have vanished")
 	}
 	if keeps > 0 && strings.Count(r.log.String(), "vanished") != vanished {
 		r.t.Errorf("%d files vanished, but the shipper said:\n%s", vanished, &r.log)

@@ -37,7 +37,7 @@ func (s *shipper) start(ctx context.Context) error {
 	} else if outdated && !s.FromEnd {
 		return s.unknownLines()
 	}
-	if s.claim() && (outdated || l.Producer == "") {
+	if s.claim(outdated || l.Producer == "") {
 		return refusal{fmt.Errorf("another shipper is reading %s as %q, so its lines would count twice: stop that one first", s.Log, s.Name)}
 	}
 	if outdated || l.Producer == "" {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -29,15 +30,17 @@ func (s *shipper) noteOutrun(inventory *inventory) error {
 		case f.live:
 		case f.id.inode == l.IdleInode && l.IdleBorn != 0 && f.born() == l.IdleBorn:
 			return nil
-		case f.isEmpty() && (f.version.Modified == l.IdleModified || f.version.Modified == l.IdleAfterEmpty):
+		case f.isEmpty() && (f.version.Modified == l.IdleModified || f.version.Modified != 0 && slices.Contains(l.IdleAfterEmpty[:], f.version.Modified)):
 			return nil // logrotate keeps the time of a file that it compresses
 		case len(f.head) > 0:
 			unknown = unknown || !slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) })
 		}
 		liveGone = liveGone || f.id.inode == l.IdleInode && l.IdleBorn != 0 && f.born() != l.IdleBorn
 	}
-	newest := slices.IndexFunc(l.cursors, func(c *cursor) bool { return c.ID == l.IdleAfter })
-	if newest >= 0 && len(inventory.rotatedCopies(l.cursors[newest])) > 0 || !liveGone && !(newest >= 0 && unknown) {
+	newestLeft := slices.ContainsFunc(l.cursors, func(c *cursor) bool {
+		return (c.ID == l.IdleAfter || c.ID == l.IdleAfterKept) && len(inventory.rotatedCopies(c)) > 0
+	})
+	if newestLeft || !liveGone && !(l.IdleAfter != 0 && unknown) {
 		return nil
 	}
 	if err := s.source.checkStill(inventory.series); err != nil {
@@ -54,7 +57,8 @@ func (s *shipper) noteOutrun(inventory *inventory) error {
 func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	l, live := s.outbox, inventory.series.live()
 	hasLive := live != nil
-	now, newest := idleness{Idle: inventory.live == nil}, int64(0)
+	now := idleness{Idle: inventory.live == nil}
+	var newest, newestKept int64
 	for _, c := range slices.Clone(s.outbox.cursors) {
 		before, copies := *c, inventory.rotatedCopies(c)
 		if hasLive && len(copies) > 0 && c != inventory.live && !c.Rotated {
@@ -65,6 +69,10 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 		for _, f := range copies {
 			if now.Idle && f.version.Modified >= newest {
 				now.IdleAfter, newest = c.ID, f.version.Modified
+			}
+			// Of two files with one time, this takes the other.
+			if now.Idle && f.version.Modified > newestKept && !inventory.isOnItsWayOut(f) {
+				now.IdleAfterKept, newestKept = c.ID, f.version.Modified
 			}
 		}
 		c.Finished = slices.DeleteFunc(c.Finished, func(v version) bool {
@@ -95,11 +103,19 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 			}
 		}
 	}
+	var empty []int64
 	for _, f := range inventory.files {
-		if now.Idle && !f.live && !f.unlisted && f.isEmpty() && f.version.Modified > newest {
-			now.IdleAfterEmpty, newest = f.version.Modified, f.version.Modified
+		// An empty file has the time when it was made, and the server writes to the one before it until it is told.
+		if now.Idle && !f.live && !f.unlisted && f.isEmpty() && f.version.Modified > newest-int64(keptOpenFor) {
+			empty = append(empty, f.version.Modified)
 		}
 	}
+	slices.Sort(empty)
+	slices.Reverse(empty)
+	if !slices.ContainsFunc(inventory.files, inventory.isOnItsWayOut) {
+		empty = empty[:min(len(empty), 1)] // only a rotation that is under way changes their times
+	}
+	copy(now.IdleAfterEmpty[:], empty)
 	now.IdleInode, now.IdleBorn, now.IdleModified = l.IdleInode, l.IdleBorn, l.IdleModified
 	if hasLive && !live.spent {
 		now.IdleInode, now.IdleBorn = live.id.inode, live.born()
@@ -114,6 +130,12 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	// A doubt that has ended by itself has gone with its file, and so with the new lines in it.
 	l.Missed, l.Doubted, l.idleness = l.Missed || l.Doubted, false, now
 	return l.commit(nil)
+}
+
+// isOnItsWayOut reports whether f is renamecopy's, or is being compressed. What a server writes to it now goes with it.
+func (s *series) isOnItsWayOut(f *file) bool {
+	return !f.live && !f.unlisted && (strings.HasSuffix(f.path, ".tmp") ||
+		slices.ContainsFunc(s.names, func(other name) bool { return strings.HasPrefix(other.path, f.path+".") }))
 }
 
 // syncRotation puts on disk the truncation or the renaming that the shipper has seen. If a power cut undid one

@@ -183,6 +183,11 @@ func (w *world) stop() {
 func (w *world) expectAll() {
 	w.t.Helper()
 	w.must(w.poll())
+	w.expectCounted()
+}
+
+func (w *world) expectCounted() {
+	w.t.Helper()
 	if got := w.counted(); !maps.Equal(got, w.want) || w.confessed {
 		w.t.Fatalf("counted %v, want %v; a loss was reported: %t\n%s", got, w.want, w.confessed, &w.log)
 	}

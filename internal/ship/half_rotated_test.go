@@ -1,0 +1,110 @@
+package ship
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"testing"
+	"time"
+)
+
+// The shipper's last look is in the middle of a rotation. It comes back after the next.
+func TestAFileOnItsWayOutRaisesNoAlarm(t *testing.T) {
+	looks := map[string]func(w *world) (leaving string){
+		"the server writes into a file that has been shredded": func(w *world) string {
+			w.writeLines("/a", 20)
+			w.put(".1.gz", pack(".gz", w.content("")))
+			w.must(os.Chtimes(w.path(".1.gz"), time.Time{}, time.Now().Add(-time.Second)))
+			w.rename("", ".1")
+			w.must(w.writer.Truncate(0))
+			w.writeLines("/late", 1)
+			return ".1"
+		},
+		"an empty file is being compressed": func(w *world) string {
+			w.age(time.Hour)
+			w.rename("", ".1")
+			w.put(".1.gz", nil)
+			return ".1"
+		},
+	}
+	for name, look := range looks {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			leaving := look(w)
+			w.reopen()
+			w.age(time.Minute)
+			w.expectAll()
+			w.stop()
+			if len(w.content(".1.gz")) == 0 {
+				info, err := os.Stat(w.path(leaving))
+				w.must(err)
+				w.put(".1.gz", pack(".gz", nil))
+				w.must(os.Chtimes(w.path(".1.gz"), time.Time{}, info.ModTime()))
+			}
+			w.must(os.Remove(w.path(leaving)))
+			w.writeLines("/b", 20)
+			w.logrotate("rotate 2", "create", "compress")
+			w.expectAll()
+			w.expectAdmitted(false)
+		})
+	}
+}
+
+func TestAMaskedLogIsNoticedWhereverItsTimeIs(t *testing.T) {
+	for _, format := range []string{
+		`{"client":"10.0.0.17","url":"/a","logged_at":"2027-01-04T09:00:%02dZ"}`,
+		`{"client":"10.0.0.17","url":"/a","event":{"time":"2027-01-04T09:00:%02dZ"}}`,
+		`/a 10.0.0.17 "[04/Jan/2027:09:00:%02d +0000]"`,
+	} {
+		w := newWorld(t)
+		w.config.Rules = Rules{Format: "json", Counters: []string{"requests"}}
+		if format[0] != '{' {
+			w.config.Rules.Pattern = `^(?P<url>\S+) `
+		}
+		for second := range 50 {
+			w.write(fmt.Sprintf(format+"\n", second))
+		}
+		w.want["/a"] = 50
+		w.expectAll()
+		w.put(".1", bytes.ReplaceAll(w.content(""), []byte("10.0.0.17"), []byte("5f1c")))
+		w.must(w.writer.Truncate(0))
+		if err := w.poll(); !errors.As(err, new(*doubt)) || !maps.Equal(w.counted(), w.want) {
+			t.Errorf("%s: poll = %v, with %v counted", format, err, w.counted())
+		}
+	}
+}
+
+func TestATimeInAHeaderIsNotTheServers(t *testing.T) {
+	for _, name := range []string{"http_date", "arg_time", "cookie_updated", "agent"} {
+		for _, ours := range []string{"time", "when"} {
+			line := fmt.Sprintf(`{%q:"2020-01-01T00:00:00Z",%q:"2027-01-04T09:00:00Z"}`, name, ours)
+			if at := timeOf([]byte(line)); at != "2027-01-04T09:00:00" {
+				t.Errorf("the time of %s is %q", line, at)
+			}
+		}
+	}
+}
+
+// The service starts just after a shipper that was run by hand has taken up the log, and before the branch can tell of that one.
+func TestAShipperThatReturnsBesideANewOneCountsNothingTwice(t *testing.T) {
+	w := newWorld(t)
+	w.config.FromEnd = true
+	w.expectAll()
+	w.writeLines("/a", 1)
+	w.expectAll()
+	w.stop()
+	config := w.config
+	config.Dir += "-second"
+	second, err := newShipper(config)
+	w.must(err)
+	defer second.close()
+	w.must(second.start(t.Context()))
+	w.writeLines("/b", 1)
+	_ = w.poll()
+	w.must(second.poll(t.Context()))
+	if !maps.Equal(w.counted(), w.want) {
+		t.Errorf("counted %v, want %v", w.counted(), w.want)
+	}
+}
