@@ -12,4 +12,4 @@ A batch that is sent again is also the same as before. The outbox records the ke
 
 **The cost.** It takes a person, who chooses between the backup and the new count: nothing says where in the logs the backup ends. One more request to the branch every five seconds, and version 4 of the outbox.
 
-**A hole found later.** Two live shippers of one log, with different folders and a left-over `--from-end`, both counted its lines until the next check, up to five seconds later. A shipper now holds a shared lock on one byte of the log's folder, and none takes up a log while another holds that. `TestASecondShipperOfOneLogCountsNothingTwice` shows it. A log that is shipped to two branches needs two names. That the restore takes a person is [bug 111](bug-111-restore-under-a-new-outbox.md).
+**A hole found later.** Two live shippers of one log, with different folders and a left-over `--from-end`, both counted its lines until the next check, up to five seconds later. A shipper now holds a shared lock on one byte of the log's folder, and none takes up a log while another holds that. `TestASecondShipperOfOneLogCountsNothingTwice` shows it. Nor does a shipper come back beside one that has taken up the log, of which the branch may not know yet (`TestAShipperThatReturnsBesideANewOneCountsNothingTwice`). A log that is shipped to two branches needs two names. That the restore takes a person is [bug 111](bug-111-restore-under-a-new-outbox.md).

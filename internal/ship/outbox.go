@@ -70,6 +70,8 @@ type idleness struct {
 	IdleAfterKept  uint64   `json:",omitempty"`
 	IdleAfter      uint64   `json:",omitempty"`
 	IdleAfterEmpty [4]int64 `json:"IdleAfterEmpties,omitzero"`
+	// IdleAfterOld means that the empty one was much newer, so that only it shows anything.
+	IdleAfterOld bool `json:",omitempty"`
 }
 
 // An extent says which bytes a batch was made from. The zero extent is an empty batch.

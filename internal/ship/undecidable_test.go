@@ -35,6 +35,17 @@ func TestAFileThatTheShipperNeverSawIsAdmitted(t *testing.T) {
 		w.logrotate("rotate 0", "create")
 		w.expectTrueOrTold()
 	})
+	t.Run("the only rotated file that it saw is one that rotation has forgotten", func(t *testing.T) {
+		w := newWorld(t)
+		w.put(".52", []byte(w.line("/last-year", 1, 0)))
+		w.expectAll()
+		w.stop()
+		for day := range 2 {
+			w.writeLines(fmt.Sprint("/", day), 20)
+			w.logrotate("rotate 1", "create")
+		}
+		w.expectTrueOrTold()
+	})
 	for _, keeps := range []int{0, 1} {
 		t.Run(fmt.Sprint("copytruncate outruns a shipper that has seen no file, with rotate ", keeps), func(t *testing.T) {
 			w := newWorld(t)

@@ -37,7 +37,7 @@ func (s *shipper) noteOutrun(inventory *inventory) error {
 		}
 		liveGone = liveGone || f.id.inode == l.IdleInode && l.IdleBorn != 0 && f.born() != l.IdleBorn
 	}
-	newestLeft := slices.ContainsFunc(l.cursors, func(c *cursor) bool {
+	newestLeft := !l.IdleAfterOld && slices.ContainsFunc(l.cursors, func(c *cursor) bool {
 		return (c.ID == l.IdleAfter || c.ID == l.IdleAfterKept) && len(inventory.rotatedCopies(c)) > 0
 	})
 	if newestLeft || !liveGone && !(l.IdleAfter != 0 && unknown) {
@@ -114,6 +114,7 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	slices.Reverse(empty)
 	if !slices.ContainsFunc(inventory.files, inventory.isOnItsWayOut) {
 		empty = empty[:min(len(empty), 1)] // only a rotation that is under way changes their times
+		now.IdleAfterOld = len(empty) > 0 && empty[0] > newest+int64(keptOpenFor)
 	}
 	copy(now.IdleAfterEmpty[:], empty)
 	now.IdleInode, now.IdleBorn, now.IdleModified = l.IdleInode, l.IdleBorn, l.IdleModified

@@ -108,3 +108,21 @@ func TestAShipperThatReturnsBesideANewOneCountsNothingTwice(t *testing.T) {
 		t.Errorf("counted %v, want %v", w.counted(), w.want)
 	}
 }
+
+// The shop has been closed, so the only file with lines is one that rotation has forgotten.
+func TestAStrayFileBehindEmptyOnesDoesNotHideALoss(t *testing.T) {
+	for _, mode := range []string{"create", "copytruncate"} {
+		w := newWorld(t)
+		w.put(".52", []byte(w.line("/last-year", 1, 0)))
+		w.must(os.Chtimes(w.path(".52"), time.Time{}, time.Now().AddDate(-1, 0, 0)))
+		w.logrotate("rotate 2", mode)
+		w.expectAll()
+		w.stop()
+		for day := range 3 {
+			w.writeLines(fmt.Sprint("/", day), 20)
+			w.logrotate("rotate 2", mode)
+		}
+		w.must(w.poll())
+		w.expectAdmitted(true)
+	}
+}
