@@ -52,6 +52,24 @@ func TestAFileOnItsWayOutRaisesNoAlarm(t *testing.T) {
 	}
 }
 
+// The log has been empty for two days. The server writes its first lines between the renaming and being told of it.
+func TestLateLinesInAnEmptyRotatedFileRaiseNoAlarm(t *testing.T) {
+	w := newWorld(t)
+	w.put(".3", []byte(w.line("/a", 1, 0)))
+	w.put(".2", nil)
+	for _, suffix := range []string{".3", ".2"} {
+		w.must(os.Chtimes(w.path(suffix), time.Time{}, time.Now().Add(-time.Hour)))
+	}
+	w.rename("", ".1")
+	w.put("", nil)
+	w.expectAll()
+	w.stop()
+	w.must(os.Remove(w.path(".3")))
+	w.writeLines("/late", 1)
+	w.expectAll()
+	w.expectAdmitted(false)
+}
+
 func TestAMaskedLogIsNoticedWhereverItsTimeIs(t *testing.T) {
 	for _, format := range []string{
 		`{"client":"10.0.0.17","url":"/a","logged_at":"2027-01-04T09:00:%02dZ"}`,
@@ -116,6 +134,7 @@ func TestAStrayFileBehindEmptyOnesDoesNotHideALoss(t *testing.T) {
 		w.put(".52", []byte(w.line("/last-year", 1, 0)))
 		w.must(os.Chtimes(w.path(".52"), time.Time{}, time.Now().AddDate(-1, 0, 0)))
 		w.logrotate("rotate 2", mode)
+		w.age(2 * keptOpenFor)
 		w.expectAll()
 		w.stop()
 		for day := range 3 {

@@ -112,8 +112,9 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	}
 	slices.Sort(empty)
 	slices.Reverse(empty)
-	if !slices.ContainsFunc(inventory.files, inventory.isOnItsWayOut) {
-		empty = empty[:min(len(empty), 1)] // only a rotation that is under way changes their times
+	// Their times change only while they are rotated, and until the server has moved to the new file.
+	if hasLive && time.Since(time.Unix(0, live.version.Modified)) > keptOpenFor && !slices.ContainsFunc(inventory.files, inventory.isOnItsWayOut) {
+		empty = empty[:min(len(empty), 1)]
 		now.IdleAfterOld = len(empty) > 0 && empty[0] > newest+int64(keptOpenFor)
 	}
 	copy(now.IdleAfterEmpty[:], empty)
