@@ -84,6 +84,8 @@ type Node struct {
 	suspensions   suspensions
 	// caughtUp is set once the ledger holds all that was stored before this node started.
 	caughtUp atomic.Bool
+	// foundOpen means that the ledger had open invitations then.
+	foundOpen atomic.Bool
 	// loaded is closed once the engine has read its files.
 	loaded chan struct{}
 	// held counts the questions that are waiting for the node to be ready.
@@ -94,6 +96,8 @@ type Node struct {
 	// reading lets one readSince run at a time, and lastRead is when the last that succeeded began.
 	reading  chan struct{}
 	lastRead atomic.Pointer[time.Time]
+	// readsFail means that a readFirst has failed, and retryReads has not succeeded since.
+	readsFail atomic.Bool
 	// accepting lets one saveAccepted run at a time.
 	accepting sync.Mutex
 }
@@ -143,8 +147,9 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.desk = &enrol.Desk{
 		Identity: config.Identity, Ledger: n.ledger, Ready: n.caughtUp.Load, Audit: n.http,
-		Lifetime: cmp.Or(config.CertificateLifetime, pki.RenewedLifetime),
-		Settings: enrol.Settings{Counters: config.Counters, Hour: config.Hour, Retention: config.Retention},
+		AwaitWitnesses: n.awaitWitnessesOfJoins,
+		Lifetime:       cmp.Or(config.CertificateLifetime, pki.RenewedLifetime),
+		Settings:       enrol.Settings{Counters: config.Counters, Hour: config.Hour, Retention: config.Retention},
 	}
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
@@ -271,6 +276,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 		case err == nil && n.ledger.Roster().Version == 0:
 			return errors.New("no roster is stored yet: give one with --roster")
 		case err == nil:
+			n.foundOpen.Store(n.hasOpenInvitations())
 			n.caughtUp.Store(true)
 			return nil
 		case errors.Is(err, roster.ErrChangedApart):
@@ -300,6 +306,10 @@ func (n *Node) work(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		n.ledger.Run(saving)
+		return nil
+	})
+	group.Go(func() error {
+		n.retryReads(ctx)
 		return nil
 	})
 	group.Go(func() error {
