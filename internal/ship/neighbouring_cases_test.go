@@ -70,6 +70,25 @@ func TestLateLinesInAnEmptyRotatedFileRaiseNoAlarm(t *testing.T) {
 	w.expectAdmitted(false)
 }
 
+// Twice, renamecopy drops the one line that came after its copy. The shipper is killed before there is a new live file.
+func TestFilesWithOnlyAHeaderRaiseNoSecondAlarm(t *testing.T) {
+	w := newWorld(t)
+	for _, suffix := range []string{".2", ".1"} {
+		w.reopen()
+		w.write(fileHeader + w.line("/late", 1, 0))
+		w.expectAll()
+		w.must(os.Remove(w.path("")))
+		w.put(suffix, []byte(fileHeader))
+	}
+	w.stop()
+	w.expectAll()
+	w.stop()
+	w.expectAll()
+	if bytes.Contains(w.log.Bytes(), []byte("have vanished")) {
+		t.Error(&w.log)
+	}
+}
+
 func TestAMaskedLogIsNoticedWhereverItsTimeIs(t *testing.T) {
 	for _, format := range []string{
 		`{"client":"10.0.0.17","url":"/a","logged_at":"2027-01-04T09:00:%02dZ"}`,

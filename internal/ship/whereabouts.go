@@ -30,7 +30,7 @@ func (s *shipper) noteOutrun(inventory *inventory) error {
 		case f.live:
 		case f.id.inode == l.IdleInode && l.IdleBorn != 0 && f.born() == l.IdleBorn:
 			return nil
-		case f.isEmpty() && (f.version.Modified == l.IdleModified || f.version.Modified != 0 && slices.Contains(l.IdleAfterEmpty[:], f.version.Modified)):
+		case inventory.isBare(f) && (f.version.Modified == l.IdleModified || f.version.Modified != 0 && slices.Contains(l.IdleAfterEmpty[:], f.version.Modified)):
 			return nil // logrotate keeps the time of a file that it compresses
 		case len(f.head) > 0:
 			unknown = unknown || !slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) })
@@ -106,7 +106,7 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	var empty []int64
 	for _, f := range inventory.files {
 		// An empty file has the time when it was made, and the server writes to the one before it until it is told.
-		if now.Idle && !f.live && !f.unlisted && f.isEmpty() && f.version.Modified > newest-int64(keptOpenFor) {
+		if now.Idle && !f.live && !f.unlisted && inventory.isBare(f) && f.version.Modified > newest-int64(keptOpenFor) {
 			empty = append(empty, f.version.Modified)
 		}
 	}
@@ -132,6 +132,12 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	// A doubt that has ended by itself has gone with its file, and so with the new lines in it.
 	l.Missed, l.Doubted, l.idleness = l.Missed || l.Doubted, false, now
 	return l.commit(nil)
+}
+
+// isBare reports whether f is empty, or only a header that no stretch is known by. Only its time tells it from others.
+func (s *inventory) isBare(f *file) bool {
+	return f.isEmpty() || slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool { return c.beginsLike(f) }) &&
+		!slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool { return s.holds(f, c) })
 }
 
 // isOnItsWayOut reports whether f is renamecopy's, or is being compressed. What a server writes to it now goes with it.
