@@ -5,10 +5,10 @@
 **Cause.** The branch could not tell a number that the producer remembered from one that it had been given.
 
 **Fix.** The first batch under a number from the branch has the header `Treetop-Numbering: asked`. If the branch is waiting for that producer, or finds in the same epoch that its disk is old, it stays behind until the loss is accepted.
+It also logs the `seq` at which a producer last asked. So after a restart the same holds if the loss may have begun before that.
 
-**Test.** `coordinator.TestAProducerThatHasForgottenItsNumberDoesNotVouchForARestoredBranch`, `store.TestAnOldDiskWaitsForEveryProducerThatCanSayHowFarItHadGot`.
+**Test.** `coordinator.TestAProducerThatHasForgottenItsNumberDoesNotVouchForARestoredBranch`, `store.TestAnOldDiskWaitsForEveryProducerThatCanSayHowFarItHadGot`,
+`store.TestAProducerThatAskedAnOldDiskNeverVouchesForIt`, `store.TestOnlyAProducerThatMayHaveAskedTheOldDiskNeedsAPerson`.
 
 **Cost.** Such a branch needs `accept-loss` even if the producer had lost nothing. A program avoids that by saving what `Flush` returns. Other producers that ask for their number must send the header themselves.
-
-**Still open.** The branch keeps in memory which producers have asked. That now outlasts the new epoch after a revert with memory, but not a restart: if the disk is found to be old only after one,
-the producer's next batch passes for its call. It needs an entry in the log. Test: `store.TestAProducerThatAskedAnOldDiskNeverVouchesForIt`, whose case of a restart is marked.
+A gap shows only that the loss began after its producer's last batch, so a producer that asked the healthy disk after that batch costs an acceptance too. Format 5 has a new event and field.

@@ -131,7 +131,12 @@ func (g *group) oweMark(progress map[string]uint64, tips []lineage.Tip) {
 func (g *group) owe(progress map[string]uint64) {
 	if lacking := g.manifest.lacks(progress); len(lacking) > 0 {
 		maps.Copy(g.owed, lacking)
-		g.addEvent(event{Owe: lacking, Doubt: g.doubtProducers(g.manifest.Seq, lacking)})
+		shared := g.manifest.Seq
+		for producer := range lacking {
+			shared = min(shared, g.manifest.Producers[producer].Seq)
+		}
+		doubted := g.doubtProducers(g.manifest.Seq, lacking)
+		g.addEvent(event{Owe: lacking, Doubt: append(doubted, g.manifest.doubtAskers(shared, lacking)...)})
 	}
 }
 
@@ -154,6 +159,7 @@ func (g *group) adopt(t lineage.Tip, lacking map[string]uint64) {
 		claimed[producer] = claim.Batch
 	}
 	e := event{Adopt: a, Doubt: g.doubtProducers(shared, l.lacks(claimed))}
+	e.Doubt = append(e.Doubt, l.doubtAskers(a.Shared, l.lacks(claimed))...)
 	for producer, claim := range t.Claims {
 		if has := l.Producers[producer]; has.Batch < claim.Batch {
 			a.Due[producer], g.owed[producer] = claim, max(g.owed[producer], claim.Batch)
@@ -208,6 +214,15 @@ func (g *group) doubtProducers(shared uint64, lacking map[string]uint64) (doubte
 	return slices.Compact(doubted)
 }
 
+// doubtAskers returns what to wait for if the disk may have gone back as far as the seq shared, and
+// a producer has asked for its number since, in whichever epoch. Its later batches rest on that number.
+func (l *manifest) doubtAskers(shared uint64, lacking map[string]uint64) []string {
+	if l.LastAsked <= shared || l.explains(lacking) {
+		return nil
+	}
+	return []string{anyForgetful}
+}
+
 // explains reports whether these batches may be part of a loss that is known. They are not if their
 // producer has called since it was found: then this disk is a copy, from the time of that loss.
 func (l *manifest) explains(lacking map[string]uint64) bool {
@@ -223,6 +238,9 @@ func (l *manifest) explains(lacking map[string]uint64) bool {
 func (g *group) hear(b *Batch) {
 	if heard := g.committer.heard; heard[b.producer] != Asked && len(heard) < 2*maxProducers {
 		heard[b.producer] = b.numbering
+	}
+	if b.numbering == Asked && g.manifest.LastAsked <= g.manifest.Seq {
+		g.addEvent(event{Asked: true})
 	}
 	switch {
 	case !g.manifest.Unheard[b.producer]:
@@ -378,6 +396,7 @@ func (l *manifest) writeOff() {
 	clear(l.Owed)
 	clear(l.Due)
 	clear(l.Unheard)
+	l.LastAsked = 0
 }
 
 func (l *manifest) addRestore() {

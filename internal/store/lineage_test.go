@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // A copy is made of a disk that has lost a batch and does not know it yet. The original finds out, and is repaired.
@@ -122,9 +120,6 @@ func TestARestartDoesNotHideWhereARevertedProcessWentBackTo(t *testing.T) {
 func TestAProducerThatAskedAnOldDiskNeverVouchesForIt(t *testing.T) {
 	for _, between := range []string{"a revert with memory", "a restart"} {
 		t.Run(between, func(t *testing.T) {
-			if between == "a restart" && knownbug.Open(t, 24) {
-				return
-			}
 			s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
 			mustSend(t, s, "p", 1)
 			mustSend(t, s, "q", 1)
@@ -139,6 +134,49 @@ func TestAProducerThatAskedAnOldDiskNeverVouchesForIt(t *testing.T) {
 			must(sendNumbered(t, s, Remembered, true, "p", 3, 1))
 			wantBehind(t, s, true)
 		})
+	}
+}
+
+// After a restart, it matters whether p asked the old disk, or the healthy one before the copy was made.
+func TestOnlyAProducerThatMayHaveAskedTheOldDiskNeedsAPerson(t *testing.T) {
+	for _, evidence := range []string{"a mark", "a gap"} {
+		for asked, needsPerson := range map[string]bool{"the healthy disk": false, "the old disk": true} {
+			t.Run(evidence+", and it asked "+asked, func(t *testing.T) {
+				s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+				must(sendNumbered(t, s, Asked, true, "p", 1, 1))
+				s = reopen(t, s)
+				wantBehind(t, s, false)
+				mustSend(t, s, "q", 1)
+				old := copyOf(t, s)
+				mustSend(t, s, "q", 2)
+				how := Remembered
+				if needsPerson {
+					how = Asked
+				}
+				must(sendNumbered(t, old, how, true, "p", 2, 1))
+				old = reopen(t, old)
+				wantBehind(t, old, false)
+				if evidence == "a mark" {
+					wantError(t, old.Owe(nil, tipOf(s)), nil)
+				} else {
+					wantGap(t, old, "q", 3, 2)
+				}
+				mustSend(t, old, "q", 2)
+				mustSend(t, old, "p", 3)
+				wantBehind(t, old, needsPerson)
+
+				// An acceptance settles it, even for a loss that may reach back to the start.
+				wantError(t, old.AcceptLoss(), nil)
+				if needsPerson {
+					old = reopen(t, old)
+					wantGap(t, old, "r", 2, 1)
+					mustSend(t, old, "r", 1)
+					mustSend(t, old, "q", 3)
+					mustSend(t, old, "p", 4)
+					wantBehind(t, old, false)
+				}
+			})
+		}
 	}
 }
 

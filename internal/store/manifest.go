@@ -31,6 +31,8 @@ type manifest struct {
 	WrittenOff map[string]uint64 `json:"written_off,omitempty"`
 	// Unheard holds the producers that have yet to call since the disk was found to be old, and the other doubts in debts.go.
 	Unheard map[string]bool `json:"unheard,omitempty"`
+	// LastAsked is the seq that was next when a producer last sent a number that it had from the branch, or 0 if none has since the last acceptance.
+	LastAsked uint64 `json:"last_asked,omitempty"`
 	// Losses are in order of their ends. The last is ongoing iff behind().
 	Losses    []loss `json:"lost,omitempty"`
 	LossCount uint64 `json:"loss_count,omitempty"`
@@ -80,6 +82,7 @@ type event struct {
 	Doubt      []string          `json:"doubt,omitempty"`
 	Run        uint64            `json:"run,omitempty"`
 	Heard      string            `json:"heard,omitempty"`
+	Asked      bool              `json:"asked,omitempty"`
 	Accept     bool              `json:"accept,omitempty"`
 	Restored   bool              `json:"restored,omitempty"`
 	Clock      *clockChange      `json:"clock,omitempty"`
@@ -138,6 +141,8 @@ func (l *manifest) addEvent(e *event) {
 		delete(l.WrittenOff, e.Renumbered)
 	case e.Heard != "":
 		delete(l.Unheard, e.Heard)
+	case e.Asked:
+		l.LastAsked = l.Seq + 1
 	case e.Naming != nil:
 		l.setNaming(e.Naming)
 	case e.Believe != nil:
