@@ -47,7 +47,8 @@ func (j *judge) receipts(h *history) {
 		}
 		switch post.Status {
 		case http.StatusOK:
-			holds(OneSnapshot, post.Epoch == h.Epoch, "was acknowledged in another epoch")
+			// The rogue's lies come back to its store as batches that it has lost, and it then begins a new epoch.
+			holds(OneSnapshot, post.Epoch == h.Epoch || j.Branches[h.Branch] == j.Rogue, "was acknowledged in another epoch")
 			holds(Once, p == anonymous || n <= acked[p]+1, "was taken across a gap")
 			if post.Duplicate {
 				holds(Durable, p != anonymous && n <= tried[p], "was new, but was dropped as a duplicate")

@@ -69,7 +69,7 @@ func (s *site) awaitReplay(ctx context.Context, but int32) bool {
 // rests between new batches, but not between the first rush of them.
 func (p *producer) send(ctx context.Context, rush uint64) {
 	highest := &p.acked[p.index]
-	first := highest.Load() + 1
+	first, skip := highest.Load()+1, uint64(0)
 	for next, caughtUp := first, false; ctx.Err() == nil; {
 		post := p.attempt(ctx, next)
 		switch {
@@ -93,7 +93,12 @@ func (p *producer) send(ctx context.Context, rush uint64) {
 		case 0, 1:
 			p.record(ctx, Post{Number: 1 + p.rng.Uint64N(next-1)})
 		case 2:
-			p.record(ctx, Post{Number: next + 1 + p.rng.Uint64N(3), Skips: true})
+			skip = 1 + p.rng.Uint64N(3)
+		}
+		// A gap is a loss unless this process has applied one of the producer's batches, so a skip waits for that.
+		if skip > 0 && !post.Duplicate {
+			p.record(ctx, Post{Number: next + skip, Skips: true})
+			skip = 0
 		}
 		p.rest(ctx)
 	}
