@@ -4,7 +4,7 @@
 
 **Cause.** Two things that do not follow the keys outgrow the fixed allowance. In life 1193 the tallies, which remember recent questions, took 108 KB, 91 KB of it reached through their windows.
 In lives 1112 and 1144 the tallies took 60 and 29 KB, and the history's digests and the producer's about 34 and 37 KB, which the test counts twice because two manifests share them.
-The digests grow with the batches, up to 16,384 in each trail.
+Both have limits of their own: 20 MiB for the tallies, and 16,384 digests in each trail.
 
 **Still open.** It was traced, and no fix was tried. Either the tallies and the trails must shrink with a small store, or the bound must give each its own term.
 
