@@ -48,14 +48,8 @@ type reader struct {
 // testReads sends random reads to a branch of the release, over a link that loses packets, until every field of its ask.proto has been used.
 func testReads(t *testing.T, released string, fields map[string]string) {
 	t.Parallel()
-	u := newUpgrade(t)
-	u.run(released, "pki init --dir pki")
-	u.run(released, "pki issue --dir pki leeds")
-	r := &reader{upgrade: u, rng: rand.New(rand.NewPCG(1, 2)), used: map[string]bool{}}
-	nat := startNAT(u, r.listen())
-	u.addrs["hq"] = nat.inside.LocalAddr().String()
-	u.branch("leeds", released)
-	u.expectUp(r.member)
+	r, nat := startReader(t, released, time.Hour, 0)
+	u := r.upgrade
 
 	all, names := counts{}, proof.NoNames
 	var base *report.Report
@@ -100,6 +94,7 @@ func testReads(t *testing.T, released string, fields map[string]string) {
 	if want := []item.Level{report.RoofLevel(r.tables[0]), report.RoofLevel(r.tables[1])}; roofs == nil || !slices.Equal(roofs.Levels, want) {
 		t.Errorf("the roofs are %+v, want %v", roofs, want)
 	}
+	maps.Copy(r.used, readAgedRoofs(t, released))
 	present := declarations(read(t, "../internal/wire/ask.proto"))
 	for name := range fields {
 		if present[name] != "" && !r.used[name] {
@@ -108,10 +103,38 @@ func testReads(t *testing.T, released string, fields map[string]string) {
 	}
 }
 
+// startReader starts a branch of the release, and a reader that reaches it through a NAT.
+func startReader(t *testing.T, released string, hour, retention time.Duration) (*reader, *nat) {
+	u := newUpgrade(t)
+	u.flags = fmt.Sprint("--hour ", hour, " --retention ", retention)
+	u.run(released, "pki init --dir pki")
+	u.run(released, "pki issue --dir pki leeds")
+	r := &reader{upgrade: u, rng: rand.New(rand.NewPCG(1, 2)), used: map[string]bool{}}
+	nat := startNAT(u, r.listen(hour, retention))
+	u.addrs["hq"] = nat.inside.LocalAddr().String()
+	u.branch("leeds", released)
+	u.expectUp(r.member)
+	return r, nat
+}
+
+// readAgedRoofs reads a branch until its retention has let its one batch go, and returns the fields that were used.
+func readAgedRoofs(t *testing.T, released string) map[string]bool {
+	r, _ := startReader(t, released, 2*time.Second, 2*time.Second)
+	r.send("leeds", "p", 1, counts{"/old": {1, 1}})
+	r.eventually(func() error {
+		roofs := r.read("", &report.Request{Ask: &wire.Ask{Leaders: 1, Roofs: 1}})[0].Roofs
+		if roofs == nil || roofs.Source.Snapshot.SinceSeq != 1 {
+			return fmt.Errorf("the roofs are %+v, want them to start after batch 1", roofs)
+		}
+		return nil
+	})
+	return r.used
+}
+
 func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
 
 // listen runs a fleet of one branch, and returns its address.
-func (r *reader) listen() string {
+func (r *reader) listen(hour, retention time.Duration) string {
 	log := slog.New(slog.DiscardHandler)
 	identity, err := pki.Load(filepath.Join(r.dir, "pki/coordinator.pem"))
 	r.must(err)
@@ -124,7 +147,7 @@ func (r *reader) listen() string {
 	_, err = ledger.SetRoster(r.Context(), list, client.RosterEdit{})
 	r.must(err)
 	r.secret, r.twin = identity.Secret(), report.NewReporter(identity.Secret(), report.PageBytes)
-	hello := wire.NewHello("", r.secret, item.DefaultCounters(), time.Hour, 0)
+	hello := wire.NewHello("", r.secret, item.DefaultCounters(), hour, retention)
 	f, err := fleet.New(fleet.Config{Addr: "127.0.0.1:0", Identity: identity, Ledger: ledger, Hello: hello, Share: 1, Logger: log})
 	r.must(err)
 	done := make(chan error)

@@ -32,7 +32,7 @@ The last column marks an entry whose design or figures a later one replaced, in 
 | [110](110-the-proof-takes-nobodys-word.md) | The proof takes nobody's word, and what breaking the plan and the scheduler at random shows. | |
 | [67](67-breaking-the-proof.md) | Breaking the proof and the reports in 163 small ways, and what their tests found. | |
 | [78](78-bounding-a-missing-branch.md) | Bounding a missing branch under any prefix: outlines, and counting and weighing rivals. | |
-| [175](175-the-newest-report.md) | A missing branch counts at its newest report on the same keys. The newest on any keys lost. | |
+| [175](175-the-newest-report.md) | A missing branch counts at its newest report on the same keys. The newest on any keys lost. | by [bug 43](bug-43-the-newest-snapshot.md) |
 | [176](176-rows-in-doubt.md) | Why rows were in doubt: ceilings that could stand for many items, and outlines of half their size. | |
 | [86](86-questions-that-do-not-fit.md) | Questions that do not fit their budget: opening the likeliest survivors, the wait that is quoted, and views that failed for good. | |
 
@@ -214,6 +214,9 @@ The last column marks an entry whose design or figures a later one replaced, in 
 | [151](151-the-fourth-check.md) | The fourth check: every run, six defects, four mistakes of the check and the lab, and what is open. | |
 | [152](152-auditing-the-tests.md) | The fifth check: an audit of the tests, and what the check did not see. | |
 | [251](251-the-sixth-check.md) | The check once more: no wrong answer, late refusals on starved cores, and one planted bug that never struck. | |
+| [252](252-the-seventh-check.md) | The check of the fixes to the known bugs, mostly by the separate checker, and an upgrade from `368bc46`. | |
+| [253](253-reading-the-replaced-tests.md) | A second reading of the tests that those fixes replaced. | |
+| [254](254-what-the-fixes-cost.md) | What those fixes cost in speed. | |
 | [16](16-whole-lives.md) | A thousand simulated branch-years, and what they found. | |
 | [34](34-a-rogue-branch.md) | A branch that lies at random, and what it takes to make it find anything. | |
 | [80](80-from-outside.md) | What broke when the program was driven through its public names only. | |
@@ -236,3 +239,140 @@ The last column marks an entry whose design or figures a later one replaced, in 
 | [235](235-breaking-the-mend-of-losses.md) | A fresh reading of accepted losses and the full branch: a wrong exact answer, and lesser defects. | |
 | [245](245-breaking-the-packed-reports.md) | A fresh reading of the proof, the packed reports and the scheduler: no wrong answer, and four other defects. | |
 | [246](246-breaking-the-edges.md) | A fresh reading of logs, listeners, etcd and the console: false hit ratios, a lost roster and a security hole. | |
+
+## Bugs
+
+Each entry says how a bug showed, what caused it, how it was fixed and which test shows it. [The known issues](../README.md#known-issues) are those that are still open, in whole or in part.
+
+| Bug | Subject |
+| --- | --- |
+| [1](bug-01-move-to-etcd.md) | The move to etcd dropped confirmed changes |
+| [2](bug-02-etcd-lost-its-disk.md) | An empty etcd made a restarted coordinator forget |
+| [3](bug-03-leaving-etcd.md) | A coordinator without its etcd forgot everything |
+| [4](bug-04-old-roster-file.md) | A restart put an old roster file back in force |
+| [5](bug-05-coordinator-with-an-old-disk.md) | A coordinator with an old or empty disk answered on an old roster |
+| [6](bug-06-damaged-fleet-db.md) | Damage to fleet.db was believed |
+| [7](bug-07-two-rotations.md) | Two rotations at once lost the authority's key |
+| [8](bug-08-a-backup-replaced-the-good-one.md) | A backup replaced the only good one |
+| [9](bug-09-a-mistyped-retention.md) | A mistyped retention forgot counts for good |
+| [10](bug-10-a-bad-time-server.md) | A bad time server made a branch forget every key |
+| [11](bug-11-flush-of-a-dropped-batch.md) | `Flush` succeeded for a batch that was dropped |
+| [12](bug-12-the-newest-segment-lost.md) | A folder without its newest log file passed for sound |
+| [13](bug-13-the-last-batch-damaged.md) | Damage to the last acknowledged batch passed for a torn write |
+| [14](bug-14-a-folder-taken-from-its-branch.md) | Two branches wrote to one folder |
+| [15](bug-15-other-peoples-files.md) | The store took other files for its own |
+| [16](bug-16-lines-lost-unseen.md) | Lines that were lost, and nobody at headquarters knew |
+| [17](bug-17-cut-off-from-etcd.md) | A coordinator that was cut off from etcd answered on an old roster (partly open) |
+| [18](bug-18-unsaved-mark.md) | A mark that had been answered was lost in a kill |
+| [19](bug-19-lost-numbers-used-again.md) | New batches under lost numbers hid a loss |
+| [20](bug-20-an-old-disk-counted-too-soon.md) | A disk that was known to be old counted too soon |
+| [21](bug-21-an-old-acceptance.md) | An old disk's accepted loss excused a newer one |
+| [22](bug-22-anonymous-batches-hidden.md) | An old disk hid anonymous batches |
+| [23](bug-23-a-producer-after-the-backup.md) | A restored branch counted without a producer that began after the backup |
+| [24](bug-24-a-forgetful-producer.md) | A producer that had forgotten its number vouched for a restored branch |
+| [25](bug-25-the-surviving-twin.md) | The twin that lacked batches was counted |
+| [26](bug-26-reverted-with-memory.md) | A machine that was reverted with its memory hid its loss |
+| [27](bug-27-windows-over-a-loss.md) | Windows over a loss were exact and false |
+| [28](bug-28-a-replay-without-a-gap.md) | A replay that showed no gap moved batches to another window |
+| [29](bug-29-a-pause-and-a-reboot.md) | A paused machine that rebooted counted batches in an earlier hour |
+| [30](bug-30-torn-at-a-block-end.md) | A write torn at the end of a log block lost one entry and kept the next |
+| [31](bug-31-new-outbox-then-restore.md) | A new outbox, and then a restore |
+| [32](bug-32-power-cut-undoes-truncation.md) | A power cut that undoes a truncation |
+| [33](bug-33-edited-logs.md) | Logs that were masked, trimmed or cut |
+| [34](bug-34-varnish-keys.md) | Varnish's long URLs, and its Host header |
+| [35](bug-35-trailing-dash.md) | A dash that was not a cache status |
+| [36](bug-36-one-update-vouched-for-all.md) | One update vouched for the counters of a whole batch |
+| [37](bug-37-coverage-of-another-disk.md) | A snapshot was held against another disk's coverage |
+| [38](bug-38-overview-hit-ratio.md) | The overview showed a hit ratio that was never true |
+| [39](bug-39-shares-of-unknown-traffic.md) | Shares of traffic that was not known |
+| [40](bug-40-kept-answer-age.md) | A kept answer from an outage had the age 0 |
+| [41](bug-41-frozen-coordinator.md) | The Fleet page passed for fresh while its coordinator hung |
+| [42](bug-42-report-from-before-an-accepted-loss.md) | A saved report outlived an accepted loss |
+| [43](bug-43-the-newest-snapshot.md) | A missing branch was counted at an older snapshot than its newest |
+| [44](bug-44-visitor-through-a-cache.md) | A cache's visitors had every right at the branch |
+| [45](bug-45-deleted-token-kept-working.md) | A deleted token kept working |
+| [46](bug-46-splintered-handshake.md) | A stranger's handshake could hold 1.6 MB |
+| [47](bug-47-thief-without-a-beat.md) | A rotation did not drop a thief who sent no beat |
+| [48](bug-48-a-thief-erased-a-branch.md) | A thief of the coordinators' identity could erase a branch, or shut it out |
+| [49](bug-49-stolen-authority-put-back.md) | An old coordinator.pem revived a stolen authority |
+| [50](bug-50-a-link-named-lock.md) | `verify` and `restore` emptied whatever `lock` linked to |
+| [51](bug-51-long-questions-and-unread-answers.md) | One asker took a coordinator past its memory |
+| [52](bug-52-claim-spelling.md) | A claim spelt Groups stood in for groups |
+| [53](bug-53-mapped-loopback.md) | Another site could ask at [::ffff:127.0.0.1] |
+| [54](bug-54-many-revocations.md) | Etcd refused revocation number 8,787 |
+| [55](bug-55-a-branch-that-ignores-a-filter.md) | A branch that ignored a filter got an honest one listed as missing |
+| [56](bug-56-stranger-with-two-addresses.md) | A stranger with two addresses kept a connection |
+| [57](bug-57-aged-standing-question.md) | An aged standing question stopped the next start |
+| [58](bug-58-saved-views-at-a-start.md) | A start loaded every saved view |
+| [59](bug-59-no-way-back-from-a-throttle.md) | A link never recovered from a throttle |
+| [60](bug-60-flood-of-urls.md) | A flood of URLs |
+| [61](bug-61-no-start-on-a-full-disk.md) | A branch did not start on a full disk |
+| [62](bug-62-deleted-logs-held-open.md) | Deleted logs that freed no space |
+| [63](bug-63-damaged-hints.md) | Damaged hints stopped a coordinator |
+| [63](bug-63-half-made-outbox.md) | A half-made outbox |
+| [64](bug-64-one-damaged-block.md) | One damaged key or old baseline stopped all updates, all backups or the start |
+| [65](bug-65-too-many-producers.md) | Too many producers put a branch out of every answer |
+| [66](bug-66-certificate-from-the-future.md) | A minute of wrong time locked branches out for weeks |
+| [67](bug-67-a-view-outgrows-its-names.md) | A view gathered more names than a branch accepts |
+| [68](bug-68-a-deadline-put-off.md) | Later polls put off a deadline |
+| [69](bug-69-reads-that-nobody-wants.md) | A branch finished reads whose asker had gone |
+| [70](bug-70-pins-run-out.md) | Pins ran out |
+| [71](bug-71-refused-for-minutes.md) | A question was refused for minutes on end |
+| [72](bug-72-tput-behind-tput.md) | A small TPUT question waited for minutes |
+| [73](bug-73-starved-by-small-questions.md) | Small questions starved `accept-loss` |
+| [74](bug-74-reserve-address.md) | An address in reserve was never dialled again |
+| [75](bug-75-overtaken-report.md) | One late packet left a link slowed for good |
+| [76](bug-76-flush-behind-another.md) | `Flush` ignored its deadline behind another |
+| [77](bug-77-healthy-branches-late-in-a-burst.md) | A burst made healthy branches late |
+| [78](bug-78-a-forgotten-base.md) | A panel whose branch had forgotten its report fetched nearly every key |
+| [79](bug-79-a-busy-branch-dropped-a-pin.md) | A busy branch dropped a long question's snapshot |
+| [80](bug-80-over-budget-on-an-estimate.md) | A healthy branch was listed as over budget on an estimate |
+| [81](bug-81-tput-on-long-keys.md) | TPUT on long keys called a healthy branch unreachable |
+| [82](bug-82-no-bound-by-misses.md) | A missing branch had no upper bound by `misses` or `bytes_missed` |
+| [83](bug-83-lowered-rate.md) | A lowered rate in the roster was ignored |
+| [84](bug-84-share-in-a-rush.md) | A rush went beyond the share as coordinators came and went (partly open) |
+| [85](bug-85-long-outage.md) | A branch returned up to 16 s after its coordinator |
+| [86](bug-86-unfed-unnoticed.md) | A branch that was not fed, and did not say so |
+| [87](bug-87-what-verify-missed.md) | `verify` passed a damaged `generation`, and failed on a read-only disk |
+| [88](bug-88-a-record-cut-after-a-restart.md) | The benchmark's judge called a right answer wrong |
+| [100](bug-100-a-change-without-a-witness.md) | A lost change that no branch has witnessed (open) |
+| [101](bug-101-used-invitation-comes-back.md) | A used invitation worked again after a restore |
+| [102](bug-102-a-question-that-started-again.md) | A question that started again took more than three round trips |
+| [103](bug-103-nowhere-to-write.md) | A coordinator that can write nowhere fails questions (open) |
+| [104](bug-104-ready-but-outdated.md) | `/readyz` is 200 at a coordinator that refuses questions (open) |
+| [105](bug-105-a-gap-after-a-revert.md) | After a revert with memory, a plain producer's gap passes for its mistake |
+| [106](bug-106-a-replay-with-other-misses.md) | A batch that differs only in a later counter passes for a replay |
+| [110](bug-110-false-alarm-of-missed-lines.md) | A false alarm of missed lines |
+| [111](bug-111-restore-under-a-new-outbox.md) | A restore under a new outbox takes a person |
+| [115](bug-115-damaged-secret-handed-on.md) | Pki rotate handed on a damaged hash secret |
+| [116](bug-116-join-replaced-an-identity.md) | Join replaced the only identity |
+| [117](bug-117-unsynced-bundles.md) | The pki commands did not sync what they wrote |
+| [118](bug-118-unknown-relay.md) | An unknown relay passes for a local program (open) |
+| [120](bug-120-a-raced-hello.md) | A stranger who raced a hello could withhold calls (partly open) |
+| [121](bug-121-renewal-pushed-out.md) | A renewal could cost a branch one of its coordinators |
+| [122](bug-122-quick-restarts.md) | Quick restarts of a branch went beyond the share (partly open) |
+| [123](bug-123-a-busy-link-is-not-retested.md) | A busy link keeps a low rate from a spoilt test (open) |
+| [124](bug-124-the-first-test-drops-packets.md) | A link's first test overflows it (open) |
+| [125](bug-125-loss-learned-apart.md) | A branch's connections learned of loss apart |
+| [126](bug-126-three-names-congest.md) | Three names could make the port seem congested |
+| [127](bug-127-late-on-busy-cores.md) | A working branch was late on busy cores |
+| [128](bug-128-a-claim-of-a-slow-link.md) | A rogue that claimed a slow link had questions refused |
+| [129](bug-129-costs-that-are-too-low.md) | An overload was admitted because costs were too low |
+| [130](bug-130-a-first-burst-that-is-far-dearer.md) | A first burst that is far dearer than it seems makes healthy branches late |
+| [131](bug-131-replies-bunch-at-the-port.md) | Replies bunch at the port |
+| [135](bug-135-gone-before-its-survey.md) | A branch that went away before its first survey was bounded only by what had been asked |
+| [136](bug-136-an-older-report-after-a-kill.md) | A coordinator that has lost a report goes back to an older one |
+| [140](bug-140-regions-of-an-incomplete-item.md) | An item's regions looked whole while a branch was missing |
+| [141](bug-141-not-fed-left-out.md) | The overview and CSV left out branches that are not fed |
+| [142](bug-142-ages-across-a-suspension.md) | Answers did not age while the host was suspended |
+| [143](bug-143-short-patience.md) | A Go client with little patience never tried its next server |
+| [144](bug-144-a-phase-before-its-faults.md) | A benchmark's phase could begin before its faults |
+| [145](bug-145-a-run-ended-during-a-restart.md) | A benchmark did not wait for a host that was starting again |
+| [150](bug-150-half-closed-sender.md) | A batch that applied was reported as cancelled |
+| [158](bug-158-kept-since-in-a-pause.md) | `kept_since` was too early during a pause |
+| [159](bug-159-a-damaged-key-stops-backups.md) | A damaged key stops backups (open) |
+| [160](bug-160-a-batch-shown-and-then-gone.md) | A start on a full disk showed a batch that a power loss could undo |
+| [161](bug-161-a-pin-after-two-million-keys.md) | A pin is lost once two million keys have changed (open) |
+| [162](bug-162-more-memory-than-its-keys-need.md) | A small store holds more memory than its keys account for |
+| [173](bug-173-a-debt-lost-with-its-disk.md) | A loss that only a gap had shown was forgotten with the disk |
+| [177](bug-177-silent-by-the-coordinators-own-backlog.md) | A coordinator's own backlog makes branches silent |

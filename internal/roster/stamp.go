@@ -204,7 +204,7 @@ func (l *Ledger) announce() {
 
 // WriteOff declares that what the ledger is known to lack is gone for good, and reports whether there was any such thing.
 // The roster gets a version above every stamp that is known, and recognises no earlier one. So a branch
-// that returns later with another stamp from the lost time does not stop the answers again.
+// that returns later with a stamp of a lower version does not stop the answers again.
 func (l *Ledger) WriteOff(ctx context.Context) (lost bool, err error) {
 	// What the store still has is not lost.
 	if err := l.load(ctx, l.shared.store); err != nil {

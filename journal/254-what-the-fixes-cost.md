@@ -1,0 +1,23 @@
+# What the fixes cost in speed
+
+Each bug's entry has its own cost. This one times them together against `368bc46`, alternately, three times each, on an idle machine of 32 cores. Nothing was tuned.
+The later builds also hold the work on speed of entries 170 to 251, so a gain here is not the fixes'. The fleet is small, and nothing was timed at 2,400 branches or with etcd.
+
+```sh
+treetop lab bench --branches 100 --counters 20000 --seed 5 --settle 8s first,scope=all,times=2,gap=300ms familiar,times=5,gap=300ms
+go test ./internal/branch -run XXX -bench Ingest -benchtime 2s
+```
+
+| The range over the runs | `368bc46` | Since | At |
+| --- | --- | --- | --- |
+| a familiar question: median | 0.64 to 0.68 s | 0.64 to 0.65 s | `c6f6f08` |
+| the same: worst | 0.70 s | 0.71 s | |
+| a first-time question that uses no memory: median | 2.3 to 2.9 s | 1.9 to 2.2 s | |
+| the same: worst | 3.4 s | 2.3 s | |
+| the same: rounds by `bytes_saved` | 2 | **3** | |
+| intake of TSV, in million updates a second | 0.98, 1.26, 1.28 | **0.96, 1.11, 1.12** | `62e96bb` |
+| intake of JSON | 0.64, 0.69, 0.76 | **0.52, 0.53, 0.61** | |
+| a core's share for 3,000 updates a second | 3.0 to 4.1% | **3.6 to 4.7%** | |
+| memory of 100 branches with 20,000 counters each | 0.88 to 0.92 GB | **1.25 to 1.27 GB** | |
+
+The memory is from runs that also asked under prefixes. We did not trace its rise.
