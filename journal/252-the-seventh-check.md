@@ -4,7 +4,8 @@ Someone who wrote none of the code held the builds to [the list of promises](../
 The tools were the separate checker, which was written from the documents alone, `treetop lab check`, and an upgrade from `368bc46`.
 
 **Once the [histories](bug-19-lost-numbers-used-again.md) were in, every answer was true of the snapshots that it named.** But the documents excused many answers that lacked an acknowledged batch, and we count those as bugs too.
-Four of their causes have been mended since, and the others are [below](#what-is-left). The last build had only the scenarios, the upgrade and two random runs.
+Four of their causes have been mended since, and the others are [below](#what-is-left). The last trial merge had only the scenarios, the upgrade and two random runs.
+Someone else then [repeated the check on the merged code](#on-the-merged-code). No answer was wrong there either, but `refuses-soon` was broken, and the lab's check misjudged `roster`.
 
 A lettered build is a trial merge, and no commit:
 
@@ -84,7 +85,7 @@ We traced the excused cases of the random runs, and made five more:
 
 - A disk that lost only batches which no coordinator had seen is counted until a producer's gap shows it. It has the same bytes as one that was never sent them.
 - A branch that knows of a loss is counted without a producer that neither its disk nor a mark knows. This was the commonest case. Only a person's word after every loss would cure it.
-- `debt-lost-with-disk` could be cured by raising the mark with what a branch says that it owes.
+- `debt-lost-with-disk` could be cured by raising the mark with what a branch says that it owes. It is [bug 173](bug-173-a-debt-lost-with-its-disk.md).
 - A lone coordinator that loses its disk loses its marks, and a branch's loss at the same time may go unnoticed. Every `mark-not-shared` case followed such a loss of the store.
 - A batch under a number that an old disk has used for other data gets 200 as a duplicate, and is dropped (seed 7201).
 
@@ -97,7 +98,7 @@ We traced the excused cases of the random runs, and made five more:
 | `dbd301d` | 9103 | fast, `--crowds --coordinators 2 --answers 1500` | 154 | 1,896 | `missing-listed` 6 |
 | C | 9104 | fast, `--rogue --forgetful --answers 1500` | 568 | 2,892 | `one-snapshot` 4,376 |
 
-*Fast* is `--links 20000kbps/40ms --hour 12s`. In both failures the check expected what the nodes did before the histories. Neither was rerun.
+*Fast* is `--links 20000kbps/40ms --hour 12s`. In both failures the check expected what the nodes did before the histories. It has since been mended for both, and both were [run again](#on-the-merged-code).
 
 - In 9103 a producer skipped a number on purpose, just after a duplicate at a restarted branch. That now counts as a loss, so the branch was behind until the number came.
 - In 9104 every case is a receipt of the rogue, which had begun a new epoch. It seems that its false replies raised its own mark, and that it took this for a revert with memory.
@@ -112,6 +113,40 @@ On `dbd301d` we ran a lone coordinator and two with etcd, with either the coordi
 - **Nothing was lost.** A closed window kept its answer, the roster and revocation held, and the wiped branch was behind until its replay. The old build refuses the converted folders.
 - A new coordinator, and a branch of either build, say why they cannot talk. **An old coordinator does not.** It shows a new branch as not connected, and logs that too many processes use its identity. So upgrade the coordinators first.
 - The saved views are dropped, so a branch has no bounds until it has been upgraded.
+
+## On the merged code
+
+The build was `c6f6f08`. The first runs went side by side on ten cores, which they shared with a full CI run. The machine's load was 23 at the start, and up to 110.
+
+| Run | Flags | Faults | Answers | Broken | Excused |
+| --- | --- | --- | --- | --- | --- |
+| Seed 9014, 4 minutes | | 113 | 1,987 | | |
+| Seed 9015, 4 minutes | `-coordinators 3 -links slow -faults 3 -hour 1m` | 160 | 679 | | `above-the-mark` 2 |
+| Seed 9016, 4 minutes | `-coordinators 3 -branches 8 -move old-first` | 125 | 2,304 | | |
+| The lab's check, 9103 | as above | 160 | 2,799 | `refuses-soon` 796 | |
+| The same, with the cores sampled | as above | 143 | 1,876 | `refuses-soon` 372 | |
+| The lab's check, 9104 | as above | 513 | 1,834 | `roster` 24 | |
+
+- **18 of the 20 scenarios pass** with `-strict`. `above-the-mark` and `debt-lost-with-disk` still give an exact answer without an acknowledged batch. The 14 shorter ones about branches' disks and losses had the same results on `635dbd3`, which changes the store.
+- Seed 9015 fails `-strict`. Incomplete answers counted a rolled-back branch without a producer's first batch, which no coordinator had seen.
+- The upgrade, with etcd and the branches first, passed 126 of its 127 checks, and nothing was lost. The other is the old coordinator, which does not say why it cannot talk.
+- The earlier failures of 9103 and 9104, `missing-listed` and `one-snapshot`, did not come again.
+
+**`refuses-soon` is broken by the coordinator.** In the first run of 9103, 782 refusals took between 1 and 1.7 s, and 14 took 25 s.
+With etcd, a question first waits up to 2 s for a read of the roster. After half a second `vouched` sets `Admitted`, so that the question is queued instead of refused.
+But it sets that on a copy. If the scheduler then finds no pin for the question, or drops it at its last moment, `afterHolding` does not see the flag, and the refusal leaves as a late 429.
+
+A trial test that stalls etcd got 121 such refusals of 276 questions. For the runs themselves the cause is by reading. Some slow crowds came while etcd was down, and others while the coordinator's threads waited for a core several times as long as they ran, so starvation had a part.
+
+We tried passing the flag back, which makes those refusals 503, as they are after a start. The trial test then passed, and 9103 kept `refuses-soon`, at a lower load of 32 to 19.
+But it broke `available` 78 times in 135 faults and 2,354 answers, all with that 503, in one crowd while etcd was being wiped. So that only renames the refusal. A cure must refuse before the wait for etcd, or answer after it.
+
+**`roster` was misjudged by the check.** The logs show that all 24 answers went by the roster that they named.
+
+- In 19, an edit had stored version 2, and the coordinator was killed before it confirmed that. Three minutes later a wiped store gave out version 2 again, and the judge held the early answers to that later edit. With a trial change that leaves out what was confirmed after a lost store, the same record has only the other five.
+- In those, `accept-roster` made version 10, and waited 3 s for the branches. An edit made version 11 meanwhile, and the reply named that, as what was now in force. So the check never learned of version 10.
+
+None of the trial changes is in either build.
 
 ## Not checked
 
