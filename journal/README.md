@@ -105,6 +105,8 @@ The last column marks an entry whose design or figures a later one replaced, in 
 | [101](101-what-a-step-writes.md) | What a step writes: increases, until they have cost as much as a whole copy. | |
 | [102](102-windows-without-memory.md) | Windows read from their files, and tallies from a log of changes. What that costs a read. | |
 | [103](103-filters-and-groups-at-a-branch.md) | Filters in one pass over a key, and one tree for all groups. | |
+| [165](bug-165-a-late-refusal.md) | A question that has waited for etcd is refused late (open) |
+| [166](bug-166-the-version-of-an-accepted-roster.md) | `accept-roster` could name another edit's version |
 | [173](173-first-reads-again.md) | One pass for a filter and a depth, and why a million groups still take over a second. | |
 | [104](104-intake-and-the-old-limit.md) | Why intake fell, and which savings of memory could go. | |
 | [170](170-a-full-branch.md) | A flood of URLs goes to one key, and answers say so. The limit also bounds the disk. | |

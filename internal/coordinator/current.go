@@ -218,8 +218,9 @@ func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 	} else if !lost {
 		return httpapi.Problemf(http.StatusConflict, "there is nothing to accept: this coordinator knows of no newer roster or revocations")
 	}
-	n.publish(r.Context())
+	// Publishing can take seconds, in which an edit may make a later version.
 	now := n.ledger.Roster()
+	n.publish(r.Context())
 	n.log.Warn("an administrator has written off a newer roster or revocations", "by", n.http.Caller(r), "reason", request.Reason, "evidence", evidence, "roster_version", now.Version)
 	return httpapi.WriteJSON(w, client.AcceptedRoster{Version: now.Version, Branches: len(now.Entries), Revocations: len(n.ledger.Revocations())})
 }
