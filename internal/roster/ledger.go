@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/hex"
 	"fmt"
 	"log/slog"
@@ -41,6 +42,8 @@ type Ledger struct {
 
 	// marks has a *heldMark for each branch. Every call reads a mark and every reply raises one, so they share no lock.
 	marks sync.Map
+	// writing has the digest of each record that a commit is storing.
+	writing sync.Map
 
 	mu sync.RWMutex
 	// all holds everything else that was read from the store or is not yet written to it.
@@ -55,6 +58,7 @@ type Ledger struct {
 	news   chan struct{}
 	// lastClosed is the latest Closed of the invitations, and shownClosed the latest that a stamp has shown.
 	lastClosed, shownClosed int64
+	seat                    tenure
 }
 
 // A heldMark is one branch's mark in memory. unsaved has the bit of each sink that it has not been copied for since it rose.
@@ -71,6 +75,7 @@ func NewLedger(store Store, log *slog.Logger) *Ledger {
 		shared: s, own: s, sinks: []*sink{s}, log: log,
 		wake: make(chan struct{}, 1), reread: make(chan struct{}, 1), news: make(chan struct{}),
 		roster: &Roster{}, revoked: map[uint64]bool{}, doubts: map[Stamp]string{},
+		seat: tenure{id: rand.Text(), due: make(chan struct{}, 1)},
 	}
 }
 
@@ -113,7 +118,8 @@ func (l *Ledger) load(ctx context.Context, from Store) error {
 
 // learn absorbs a record that another coordinator may have written.
 func (l *Ledger) learn(ctx context.Context, key string, value []byte) error {
-	changed, err := l.absorb(key, value, true)
+	_, mine := l.writing.Load(digest(value))
+	changed, err := l.absorb(key, value, !mine)
 	if changed {
 		l.saveCopy(ctx)
 	}
@@ -126,6 +132,7 @@ func (l *Ledger) Run(ctx context.Context) {
 	defer following.Wait()
 	following.Go(func() { l.follow(ctx) })
 	following.Go(func() { l.catchUp(ctx) })
+	following.Go(func() { l.keepSeat(ctx) })
 	mend := time.NewTicker(mendEvery)
 	defer mend.Stop()
 	for ctx.Err() == nil {
@@ -189,7 +196,7 @@ func sleep(ctx context.Context, d time.Duration) {
 
 // absorb merges a stored record into memory, and reports whether that changed the roster or added a revocation.
 func (l *Ledger) absorb(key string, value []byte, isNews bool) (changed bool, err error) {
-	if key != rosterKey && key != hintsKey && !strings.HasPrefix(key, revocationsKey) && !strings.HasPrefix(key, marksKey) && !strings.HasPrefix(key, invitationsKey) {
+	if key != rosterKey && key != hintsKey && key != seatsKey && !strings.HasPrefix(key, revocationsKey) && !strings.HasPrefix(key, marksKey) && !strings.HasPrefix(key, invitationsKey) {
 		return false, nil // a newer version's, or not a ledger's at all
 	}
 	stored, err := decodeRecord(key, value)
@@ -228,6 +235,9 @@ func (l *Ledger) absorb(key string, value []byte, isNews bool) (changed bool, er
 		l.touchAt(l.own, l.keysOf(record{Revocations: l.all.Revocations})...)
 	default:
 		l.touchAt(l.own, l.keysOf(stored)...)
+	}
+	if l.seatIsStale() {
+		signal(l.seat.due)
 	}
 	changed = l.stamp != before
 	if changed && isNews {

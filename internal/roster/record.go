@@ -86,6 +86,10 @@ type record struct {
 	Invitations map[string]Invitation        `json:"invitations,omitempty"`
 	Hints       map[string]hint              `json:"hints,omitempty"`
 	Marks       map[string]Mark              `json:"marks,omitempty"`
+	Seats       map[string]seat              `json:"seats,omitempty"`
+	// Voters goes with Seats, and has each list of voters by its digest. So does Call, which rises to have every seat renewed.
+	Voters map[uint64][]byte `json:"voters,omitempty"`
+	Call   int64             `json:"call,omitempty"`
 }
 
 type storedRoster struct {
@@ -172,6 +176,7 @@ func (r *record) merge(other record) {
 		return a
 	})
 	pruneHints(r.Hints, time.Now())
+	r.mergeSeats(other)
 }
 
 func mergeMaps[K comparable, V any](into, from map[K]V, merge func(a, b V) V) map[K]V {

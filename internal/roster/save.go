@@ -96,6 +96,9 @@ func (l *Ledger) keysOf(r record) (keys []string) {
 	if r.Roster != nil {
 		keys = append(keys, rosterKey)
 	}
+	if len(r.Seats) > 0 {
+		keys = append(keys, seatsKey)
+	}
 	if len(r.Revocations) > 0 {
 		keyOf := l.revocationKey()
 		for serial := range r.Revocations {
@@ -223,6 +226,8 @@ func (l *Ledger) recordsOf(keys ...string) map[string]*record {
 		switch {
 		case key == rosterKey:
 			r.Roster, r.Files, r.Rivals = l.all.Roster, maps.Clone(l.all.Files), maps.Clone(l.all.Rivals)
+		case key == seatsKey:
+			r.Seats, r.Voters, r.Call = maps.Clone(l.all.Seats), maps.Clone(l.all.Voters), l.all.Call
 		case key == hintsKey:
 			r.Hints = maps.Clone(l.all.Hints)
 		case strings.HasPrefix(key, revocationsKey):
@@ -271,6 +276,8 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 	known := l.recordsOf(key)[key]
 	l.mu.RUnlock()
 	var found []byte
+	var mine uint64
+	defer func() { l.writing.Delete(mine) }()
 	err = update(ctx, l.shared.store, []string{key}, func(_ string, stored *record) (err error) {
 		found, err = json.Marshal(stored)
 		if err != nil {
@@ -279,6 +286,17 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 		stored.merge(*known)
 		err = change(stored)
 		result = *stored
+		if err != nil || l.own == l.shared {
+			return err
+		}
+		// The watch may bring this write back before it has returned. Only what it was built on can be news.
+		if _, err := l.absorb(key, found, true); err != nil {
+			return err
+		}
+		value, err := stored.encode()
+		l.writing.Delete(mine)
+		mine = digest(value)
+		l.writing.Store(mine, true)
 		return err
 	})
 	// What another coordinator has stored holds even if this change is refused.
@@ -292,7 +310,10 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 	if err == nil {
 		_, err = l.absorb(key, value, false)
 	}
-	l.saveCopy(ctx)
+	// Seats reach the copy in the background, so that a slow disk holds up no confirmation.
+	if key != seatsKey {
+		l.saveCopy(ctx)
+	}
 	return result, err
 }
 

@@ -1,0 +1,250 @@
+package roster
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A coordinator that cannot read etcd cannot tell whether etcd is down, or others are changing the roster in it.
+// So each holds a seat in etcd, which names its voters: the branches on its roster. Two rules then meet in at least one branch.
+//
+//   - A change is confirmed only when, for every other seat, its coordinator has read the change or half of its voters hold the stamp.
+//   - A coordinator that cannot read etcd is sure of its state only when more than half of its voters have shown no later stamp.
+
+const (
+	// seatsKey holds every seat. lastSeatKey, in the copy, names that of the process which last had the folder.
+	seatsKey, lastSeatKey = "seats", "last-seat"
+	// A seat that was not renewed for vacantAfter is no company to the others. It binds their changes all the same.
+	vacantAfter = 3 * mendEvery
+	// A seat binds no change once it was not renewed for seatLife. Its coordinator gives it up after half of that, whatever the clocks' errors.
+	seatLife = 14 * 24 * time.Hour
+)
+
+// A seat stands for one process of a coordinator.
+type seat struct {
+	// Renewed is in Unix nanoseconds, and rises at each renewal whatever the clock says.
+	Renewed int64 `json:"renewed"`
+	// Heard is a Call after which the coordinator has read the roster and revocations.
+	Heard int64 `json:"heard"`
+	// Voters is a key of the record's Voters.
+	Voters uint64 `json:"voters"`
+	// Left means that the process has ended.
+	Left bool `json:"left,omitempty"`
+}
+
+func (a seat) merge(b seat) seat {
+	if a.Renewed < b.Renewed {
+		return b
+	} else if a.Renewed == b.Renewed {
+		a.Left = a.Left || b.Left
+	}
+	return a
+}
+
+func (a seat) age() time.Duration { return time.Since(time.Unix(0, a.Renewed)) }
+
+func (r *record) mergeSeats(other record) {
+	r.Call = max(r.Call, other.Call)
+	r.Seats = mergeMaps(r.Seats, other.Seats, seat.merge)
+	r.Voters = mergeMaps(r.Voters, other.Voters, func(a, _ []byte) []byte { return a })
+	used := map[uint64]bool{}
+	for id, s := range r.Seats {
+		// One that was left is kept too, to prevail over the copies in which it was not.
+		if s.age() > seatLife {
+			delete(r.Seats, id)
+		} else if !s.Left {
+			used[s.Voters] = true
+		}
+	}
+	maps.DeleteFunc(r.Voters, func(id uint64, _ []byte) bool { return !used[id] })
+}
+
+// voters returns the digests of the roster's names, in 8 bytes each.
+func (r *Roster) voters() (list []byte) {
+	for _, entry := range r.Entries {
+		list = binary.LittleEndian.AppendUint64(list, digest([]byte(entry.Name)))
+	}
+	return list
+}
+
+// A tenure is what a ledger knows of its own seat.
+type tenure struct {
+	id string
+	// due asks for a renewal.
+	due chan struct{}
+	// renewing lets one renewal run at a time. The ledger's mu guards the rest.
+	renewing sync.Mutex
+	// held is the seat as it was last known to be stored. rosters has that of its voters, and of any write since that may have succeeded.
+	held    seat
+	rosters []*Roster
+}
+
+// TakeSeat must succeed before a coordinator that shares its store answers anything. It ends the seat of the folder's last process.
+func (l *Ledger) TakeSeat(ctx context.Context) error {
+	if l.own == l.shared {
+		return nil
+	}
+	records, err := read(ctx, l.own.store, lastSeatKey)
+	if err != nil {
+		return err
+	}
+	if err := l.renewSeat(ctx, string(records[lastSeatKey])); err != nil {
+		return err
+	}
+	// If this fails, the seat may outlive the process, as it does when a disk is lost.
+	_ = l.own.store.Update(ctx, []string{lastSeatKey}, func(string, []byte) ([]byte, error) { return []byte(l.seat.id), nil })
+	// A change that was confirmed before the seat was stored has not waited for it.
+	return l.Reread(ctx)
+}
+
+// renewSeat reads the roster and revocations, and says so. It also ends the seat that is named, if any.
+func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
+	l.seat.renewing.Lock()
+	defer l.seat.renewing.Unlock()
+	l.mu.RLock()
+	call := l.all.Call
+	l.mu.RUnlock()
+	if err := l.Reread(ctx); err != nil {
+		return err
+	}
+	roster := l.Roster()
+	voters := roster.voters()
+	next := seat{Heard: call, Voters: digest(voters)}
+	_, err := l.commit(ctx, seatsKey, func(stored *record) error {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if !slices.Contains(l.seat.rosters, roster) {
+			l.seat.rosters = append(l.seat.rosters, roster)
+		}
+		stored.endSeat(ended)
+		next.Renewed = max(time.Now().UnixNano(), stored.Seats[l.seat.id].Renewed+1)
+		stored.merge(record{Seats: map[string]seat{l.seat.id: next}, Voters: map[uint64][]byte{next.Voters: voters}})
+		return nil
+	})
+	if err == nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.seat.held, l.seat.rosters = next, []*Roster{roster}
+	}
+	return err
+}
+
+func (r *record) endSeat(id string) {
+	if s, ok := r.Seats[id]; ok {
+		s.Left = true
+		r.Seats[id] = s
+	}
+}
+
+// seatIsStale reports whether the ledger has a seat that does not say what the ledger knows. The caller holds mu.
+func (l *Ledger) seatIsStale() bool {
+	held := l.seat.held
+	return held.Renewed != 0 && (held.Heard < l.all.Call || l.seat.rosters[0] != l.roster || l.all.Seats[l.seat.id].Left)
+}
+
+// keepSeat renews the seat, if one was taken, until ctx ends. Then it leaves it.
+func (l *Ledger) keepSeat(ctx context.Context) {
+	l.mu.RLock()
+	taken := l.seat.held.Renewed != 0
+	l.mu.RUnlock()
+	if !taken {
+		return
+	}
+	for due := time.After(mendEvery); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+			continue
+		case <-due:
+		case <-l.seat.due:
+			l.mu.RLock()
+			stale := l.seatIsStale()
+			l.mu.RUnlock()
+			if !stale {
+				continue
+			}
+		}
+		due = time.After(mendEvery)
+		if l.renewSeat(ctx, "") != nil {
+			due = time.After(time.Second)
+		}
+	}
+	// An etcd that is down must not hold up the stop. The next start on this folder ends the seat then.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	_, _ = l.commit(ctx, seatsKey, func(stored *record) error {
+		stored.endSeat(l.seat.id)
+		return nil
+	})
+}
+
+// Alone reports whether no other coordinator was running when this one was last in touch with the store.
+func (l *Ledger) Alone() bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for id, s := range l.all.Seats {
+		if id != l.seat.id && !s.Left && s.Renewed > l.seat.held.Renewed-int64(vacantAfter) {
+			return false
+		}
+	}
+	return true
+}
+
+// IsMajority reports whether the named branches are enough to show any change that was confirmed without this coordinator.
+func (l *Ledger) IsMajority(branches map[string]bool) bool {
+	l.mu.RLock()
+	rosters := slices.Clone(l.seat.rosters)
+	lapsed := l.seat.held.age() > seatLife/2
+	l.mu.RUnlock()
+	return !lapsed && !slices.ContainsFunc(rosters, func(r *Roster) bool {
+		heard := 0
+		for _, entry := range r.Entries {
+			if branches[entry.Name] {
+				heard++
+			}
+		}
+		return 2*heard <= len(r.Entries)
+	})
+}
+
+// CallSeats asks the other coordinators to read what has been stored, and returns the call's number for Unaware.
+func (l *Ledger) CallSeats(ctx context.Context) (call int64, err error) {
+	if l.own == l.shared {
+		return 0, nil
+	}
+	_, err = l.commit(ctx, seatsKey, func(stored *record) error {
+		call = max(time.Now().UnixNano(), stored.Call+1)
+		stored.Call = call
+		return nil
+	})
+	return call, err
+}
+
+// Unaware counts the other coordinators that might still answer without a change that was stored before a call, and whose stamp the witnesses hold.
+func (l *Ledger) Unaware(call int64, witnesses map[string]bool) (unaware int) {
+	holds := make(map[uint64]bool, len(witnesses))
+	for name := range witnesses {
+		holds[digest([]byte(name))] = true
+	}
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for id, s := range l.all.Seats {
+		// A folder that has left etcd still has the seats of that time.
+		if l.own == l.shared || id == l.seat.id || s.Left || s.Heard >= call {
+			continue
+		}
+		voters, held := l.all.Voters[s.Voters], 0
+		for voter := range slices.Chunk(voters, 8) {
+			if len(voter) == 8 && holds[binary.LittleEndian.Uint64(voter)] {
+				held++
+			}
+		}
+		if len(voters) == 0 || 2*held < len(voters)/8 {
+			unaware++
+		}
+	}
+	return unaware
+}
