@@ -81,6 +81,8 @@ type session struct {
 	// stamp is the one that the branch has last shown, and offered the last that it was polled for.
 	stamp   sealedStamp
 	offered roster.Stamp
+	// canvassed is the latest time since which a question needs an answer from it.
+	canvassed time.Time
 }
 
 // A basis is what was known before a request was sent. The reply is checked against that, and not against what is known when it arrives.
@@ -247,8 +249,8 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, priority 
 	defer cancel()
 	s.branch.mu.Lock()
 	before := s.basis(time.Now(), s.branch.fleet.ledger.Mark(s.branch.name))
-	if s.tellStamp(request).Stamp != nil {
-		priority = link.Urgent // a confirmation may be waiting for it
+	if s.tellStamp(request).Stamp != nil || s.canvassed.After(s.answered) {
+		priority = link.Urgent // a confirmation or an answer may be waiting for it
 	}
 	s.branch.mu.Unlock()
 	request.KnownSeq, request.KnownGeneration = before.seq, before.accepted.Generation

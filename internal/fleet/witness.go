@@ -141,3 +141,46 @@ func (b *branch) offerStamp() (awaited bool) {
 	}
 	return awaited || len(b.greeting) > 0
 }
+
+// Witnesses returns the branches that hold the stamp of a change that the ledger has, or a later one.
+func (f *Fleet) Witnesses(change roster.Stamp) map[string]bool {
+	ours, current := f.ledger.Stamp()
+	return f.branchesWith(func(s *session) bool {
+		// As many revocations are the same ones only if the ledger covers the stamp, and has no more.
+		return current && s.stamp.Version >= change.Version && s.stamp.Revocations == ours.Revocations
+	})
+}
+
+// Concurring returns the branches that have answered a request sent since t, and have shown nothing later than a stamp.
+func (f *Fleet) Concurring(t time.Time, with roster.Stamp) map[string]bool {
+	return f.branchesWith(func(s *session) bool {
+		return !s.answered.Before(t) && s.stamp.Version <= with.Version && s.stamp.Revocations <= with.Revocations
+	})
+}
+
+// Canvass has the branches polled that have not been since t.
+func (f *Fleet) Canvass(t time.Time) {
+	f.branchesWith(func(s *session) bool {
+		if s.answered.Before(t) && s.canvassed.Before(t) {
+			s.canvassed = t
+			signal(s.wake)
+		}
+		return false
+	})
+}
+
+// branchesWith returns the names of the branches that have a session which passes a test. The test is run under the branch's mu.
+func (f *Fleet) branchesWith(test func(*session) bool) map[string]bool {
+	f.mu.Lock()
+	all := f.all
+	f.mu.Unlock()
+	names := map[string]bool{}
+	for _, b := range all {
+		b.mu.Lock()
+		if slices.ContainsFunc(b.sessions, test) {
+			names[b.name] = true
+		}
+		b.mu.Unlock()
+	}
+	return names
+}
