@@ -133,3 +133,6 @@ func KeySerial(cert *x509.Certificate) string {
 	sum := sha256.Sum256(cert.RawSubjectPublicKeyInfo)
 	return new(big.Int).SetBytes(sum[:digestBytes]).Text(16)
 }
+
+// SignedAt returns the second in which a certificate was signed or last renewed.
+func SignedAt(cert *x509.Certificate) time.Time { return cert.NotBefore.Add(backdating) }
