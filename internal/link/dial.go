@@ -47,6 +47,8 @@ type DialConfig struct {
 	Coordinators []string
 	// NewHandler is called once for each connection.
 	NewHandler func() Handler
+	// Dialled, if set, is told after each dial whether the coordinator has refused the branch. It must not block.
+	Dialled    func(addr string, refused bool)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -142,6 +144,10 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 	}
 	for ctx.Err() == nil {
 		s, err := t.connect(ctx, current)
+		if d.config.Dialled != nil {
+			e, closed := errors.AsType[*quic.ApplicationError](err)
+			d.config.Dialled(addr, closed && e.Remote && e.ErrorCode == protocol.CodeRefused)
+		}
 		switch {
 		case err != nil:
 			d.metrics.failures.Inc()
