@@ -43,6 +43,8 @@ type Config struct {
 	Hello *wire.Hello
 	// Applications answers the requests of branches for certificates. It may be nil.
 	Applications link.ApplicationHandler
+	// Dialled, if set, is shown the certificate of each branch that dials, before it is admitted or refused.
+	Dialled func(name string, cert *x509.Certificate)
 	// Share is the part of each link to take; 0 means link.DefaultShare.
 	Share float64
 	// PortPackets and PortKbps are as in link.ListenConfig.
@@ -176,6 +178,9 @@ const loadPatience = 10 * time.Second
 func (f *Fleet) admitOnceRunning(name string, cert *x509.Certificate) (kbps int, err error) {
 	select {
 	case <-f.running:
+		if f.config.Dialled != nil {
+			f.config.Dialled(name, cert)
+		}
 		kbps, err = f.admit(name, cert)
 		if err == nil && !f.branch(name).connections.Allow() {
 			err = errors.New("this identity connects too often")

@@ -80,6 +80,13 @@ func (s *session) hearStamp(standing *wire.Standing) {
 	s.witness()
 }
 
+// Witness holds a stamp that has come by no session against the ledger, if a coordinator has sealed it.
+func (f *Fleet) Witness(sealed []byte, by string) {
+	if got := f.unseal(sealed); got.Version != 0 {
+		f.ledger.Witness(got.Stamp, by)
+	}
+}
+
 func (s *session) witness() {
 	if s.stamp.Version != 0 {
 		s.branch.fleet.ledger.Witness(s.stamp.Stamp, "the branch "+s.branch.name)
