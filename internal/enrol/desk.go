@@ -30,7 +30,9 @@ type Desk struct {
 	Ready func() bool
 	// AwaitWitnesses returns nil once the branches have had their chance to show that the ledger has lost a join.
 	AwaitWitnesses func(context.Context) error
-	Audit          Auditor
+	// Witness holds a sealed stamp against the ledger.
+	Witness func(stamp []byte, by string)
+	Audit   Auditor
 	// Lifetime is that of the certificates that it signs.
 	Lifetime time.Duration
 	Settings Settings
@@ -53,6 +55,9 @@ func (d *Desk) Invite(ctx context.Context, branch string, expires time.Time) (In
 func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificate, body []byte) (_ []byte, granted bool) {
 	var asked request
 	_ = json.Unmarshal(body, &asked) // a malformed request is taken for a renewal, which rests on the chain alone
+	if asked.Stamp != nil {
+		return d.hear(from, asked.Stamp), false
+	}
 	event, name, serial := "renewal", chain[0].Subject.CommonName, pki.Serial(chain[0])
 	if asked.Secret != "" {
 		event, name, serial = "join", asked.Branch, pki.KeySerial(chain[0])
@@ -81,10 +86,31 @@ func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificat
 	return encoded, granted
 }
 
+var errNotReady = errors.New("the coordinator has not caught up with its store")
+
+// hear takes a stamp from anyone, since only its seal counts.
+func (d *Desk) hear(from string, stamp []byte) []byte {
+	var answer reply
+	if d.Ready() {
+		d.Witness(stamp, "a refused branch at "+from)
+	} else {
+		answer.Later = errNotReady.Error()
+	}
+	encoded, _ := json.Marshal(answer) // it holds only strings, bytes and numbers
+	return encoded
+}
+
+// Recognise is shown the verified certificate of each branch that dials. It may be the only trace of a join.
+func (d *Desk) Recognise(name string, cert *x509.Certificate) {
+	if serial := pki.Serial(cert); serial == pki.KeySerial(cert) && !d.Identity.Superseded(cert) {
+		d.Ledger.WitnessJoin(context.Background(), name, serial, pki.SignedAt(cert))
+	}
+}
+
 func (d *Desk) check(ctx context.Context, chain []*x509.Certificate, asked request, name, serial string) error {
 	switch {
 	case !d.Ready():
-		return errors.New("the coordinator has not caught up with its store")
+		return errNotReady
 	case d.Ledger.Revoked(serial):
 		return refusal{errors.New("its certificate is revoked")}
 	case asked.Secret != "":

@@ -52,6 +52,8 @@ type Settings struct {
 type request struct {
 	Branch string `json:"branch,omitempty"`
 	Secret string `json:"secret,omitempty"`
+	// Stamp makes it no application: the branch has been refused, and shows what it has witnessed.
+	Stamp []byte `json:"stamp,omitempty"`
 }
 
 // A reply has a grant, or a refusal, or says why the branch should try again later.

@@ -10,6 +10,15 @@ import (
 
 // newLoneBed has one coordinator without etcd, and leeds, which is up. truro is on the roster too.
 func newLoneBed(t *testing.T) (*bed, *node) {
+	b, hq := newEmptyLoneBed(t)
+	b.join("leeds")
+	b.branch("leeds")
+	b.awaitState(hq, "leeds", client.StateUp)
+	b.eventually(func() error { _, err := os.Stat(b.path("leeds/stamp")); return err })
+	return b, hq
+}
+
+func newEmptyLoneBed(t *testing.T) (*bed, *node) {
 	t.Parallel()
 	b := &bed{T: t, dir: t.TempDir(), binary: launchtest.Binary(t)}
 	b.run("pki init --dir pki")
@@ -20,10 +29,6 @@ func newLoneBed(t *testing.T) (*bed, *node) {
 	t.Cleanup(api.Close)
 	b.hq, b.api = []*node{hq}, []*client.Client{api}
 	b.eventually(func() error { _, err := api.Invitations(t.Context()); return err })
-	b.join("leeds")
-	b.branch("leeds")
-	b.awaitState(hq, "leeds", client.StateUp)
-	b.eventually(func() error { _, err := os.Stat(b.path("leeds/stamp")); return err })
 	return b, hq
 }
 
@@ -63,4 +68,20 @@ func TestAWithdrawnInvitationStaysWithdrawnWhenALoneCoordinatorsDiskGoesBack(t *
 	hq.start()
 	b.awaitState(hq, "leeds", client.StateUp)
 	b.wantFailure(leaked+" --identity thief.pem", "expired")
+}
+
+// No branch is connected during the second join, so its certificate is the only trace of it.
+func TestACertificateShowsThatItsJoinWasLost(t *testing.T) {
+	b, hq := newEmptyLoneBed(t)
+	b.run(b.invite("truro") + " --identity stolen.pem")
+	join := b.invite("truro")
+	backup := b.read("hq/fleet.db")
+	b.run(join + " --identity truro.pem")
+	hq.kill()
+	b.check(os.WriteFile(b.path("hq/fleet.db"), []byte(backup), 0o600))
+	hq.start()
+	b.branch("truro")
+	b.awaitState(hq, "truro", client.StateUp)
+	b.wantFailure(join+" --identity thief.pem", "expired")
+	b.branch("stolen").awaitLog("certificate is revoked")
 }

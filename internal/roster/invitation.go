@@ -117,6 +117,36 @@ func (l *Ledger) expireDoubtful(ctx context.Context) error {
 	return l.awaitFlush(ctx, l.shared)
 }
 
+// WitnessJoin holds the certificate of a branch that has joined against its invitation. One that was signed after an
+// invitation which the store has as unused shows that the join was lost. The invitation then ends, and the identity that it was to replace is revoked.
+// The certificate is not put on record, since that would let one that a thief has signed outlast a rotation.
+func (l *Ledger) WitnessJoin(ctx context.Context, branch, serial string, issued time.Time) {
+	isLost := func(in Invitation) bool {
+		return in.Version != 0 && !in.Used && in.Serial != serial && issued.Unix() >= in.Version/int64(time.Second) && issued.Before(in.Expires) &&
+			!l.Revoked(serial) && (in.Open() || in.Serial != "" && !l.Revoked(in.Serial))
+	}
+	if !isLost(l.Invitation(branch)) {
+		return
+	}
+	// It may only be another coordinator's, of which the watch has yet to tell.
+	err := l.learnAll(ctx, invitationKey(branch))
+	in := l.Invitation(branch)
+	if err != nil || !isLost(in) {
+		return
+	}
+	l.log.Warn("a branch's certificate shows that the fleet's store has lost its join, so that invitation is ended", "branch", branch, "serial", serial)
+	if in.Serial != "" {
+		_, err = l.Revoke(ctx, client.Revocation{Serial: in.Serial, Branch: branch, Reason: "the branch joined again", At: time.Now().UTC()})
+	}
+	if err == nil && in.Open() {
+		in.Expires = time.Now().UTC()
+		err = l.changeInvitation(ctx, branch, func(Invitation) (Invitation, error) { return in, nil })
+	}
+	if err != nil {
+		l.log.Error("cannot store what a lost join had changed", "branch", branch, "error", err)
+	}
+}
+
 // errRevokeFirst stops a change that would forget a serial number that still works.
 var errRevokeFirst = errors.New("the branch's earlier identity is not revoked")
 

@@ -1,0 +1,75 @@
+package enrol
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/pki"
+)
+
+// showEvery is how often a branch that goes on being refused shows its stamp again, in case the coordinator has restarted between two dials.
+const showEvery = time.Minute
+
+// Refusals shows a branch's stamp to each coordinator that refuses it. The refusal may come of
+// an old roster, and the branch may be the only witness of the change that added it.
+type Refusals struct {
+	identity *pki.Identity
+	stamp    func() []byte
+	// dials has, for each coordinator, whether its dials were refused.
+	dials map[string]chan bool
+}
+
+// NewRefusals returns the Refusals of a branch. Call Run.
+func NewRefusals(identity *pki.Identity, coordinators []string, stamp func() []byte) *Refusals {
+	r := &Refusals{identity: identity, stamp: stamp, dials: map[string]chan bool{}}
+	for _, addr := range coordinators {
+		r.dials[addr] = make(chan bool, 4)
+	}
+	return r
+}
+
+// Dialled is link.DialConfig's.
+func (r *Refusals) Dialled(addr string, refused bool) {
+	select {
+	case r.dials[addr] <- refused:
+	default:
+	}
+}
+
+// Run returns when ctx ends.
+func (r *Refusals) Run(ctx context.Context) {
+	var following sync.WaitGroup
+	defer following.Wait()
+	for addr := range r.dials {
+		following.Go(func() { r.follow(ctx, addr) })
+	}
+}
+
+func (r *Refusals) follow(ctx context.Context, addr string) {
+	for next := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case refused := <-r.dials[addr]:
+			if !refused {
+				next = time.Now()
+			} else if stamp := r.stamp(); len(stamp) > 0 && !time.Now().Before(next) {
+				next = time.Now().Add(r.show(ctx, addr, stamp))
+			}
+		}
+	}
+}
+
+// show returns how long to wait before showing the stamp again.
+func (r *Refusals) show(ctx context.Context, addr string, stamp []byte) time.Duration {
+	body, _ := json.Marshal(request{Stamp: stamp}) // bytes cannot fail
+	body, err := link.Apply(ctx, addr, r.identity.Renewal().TLS, body)
+	var answer reply
+	if err != nil || json.Unmarshal(body, &answer) != nil || answer.Later == errNotReady.Error() {
+		return showEvery / 4
+	}
+	return showEvery
+}
