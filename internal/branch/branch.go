@@ -166,10 +166,15 @@ func (n *Node) Run(ctx context.Context) error {
 	n.log.Info("the branch is ready", "branch", n.config.Identity.Name(), "url", n.URL(), "version", n.config.Build)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.http.Run(ctx) })
+	refusals := enrol.NewRefusals(n.config.Identity, n.config.Coordinators, n.witness.held)
+	group.Go(func() error {
+		refusals.Run(ctx)
+		return nil
+	})
 	group.Go(func() error {
 		return link.Dial(ctx, link.DialConfig{
 			Identity: n.config.Identity, Coordinators: n.config.Coordinators,
-			NewHandler: n.newSession, Logger: n.log, Registerer: n.config.Registry,
+			NewHandler: n.newSession, Dialled: refusals.Dialled, Logger: n.log, Registerer: n.config.Registry,
 		})
 	})
 	group.Go(func() error {

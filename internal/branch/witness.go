@@ -48,3 +48,9 @@ func (w *witness) hear(request *wire.Request) []byte {
 	}
 	return w.stamp
 }
+
+func (w *witness) held() []byte {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.stamp
+}
