@@ -21,6 +21,8 @@ type RosterChange struct {
 	Removed  []string `json:"removed"`
 	// Changed lists the branches that have a new rate or new labels.
 	Changed []string `json:"changed"`
+	// Unwitnessed means that the only coordinator has no etcd, and no branch has heard of the change. Until one does, it would be lost with that disk, unnoticed.
+	Unwitnessed bool `json:"unwitnessed,omitempty"`
 }
 
 // A RosterEdit says what a new roster may do to the one in force. The zero value may only add branches.
@@ -53,6 +55,8 @@ type Revocation struct {
 	Branch string    `json:"branch,omitempty"`
 	Reason string    `json:"reason,omitempty"`
 	At     time.Time `json:"revoked_at,omitzero"`
+	// Unwitnessed is as in a RosterChange. Only Revoke sets it.
+	Unwitnessed bool `json:"unwitnessed,omitempty"`
 }
 
 // A RevocationRequest is the body of POST /v1/revocations.

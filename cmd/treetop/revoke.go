@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -36,11 +37,17 @@ those that were issued by hand. For one of the latter, give --dir.`,
 				return err
 			}
 			defer c.Close()
+			var failures []error
 			for _, request := range requests {
 				revocation, err := c.Revoke(cmd.Context(), request)
-				if err != nil {
-					return err
+				// One that is in force but not confirmed must not hold back the next.
+				if p, ok := errors.AsType[*client.Problem](err); ok && p.Temporary() {
+					failures = append(failures, fmt.Errorf("%s: %w", request.Serial, err))
+					continue
+				} else if err != nil {
+					return errors.Join(append(failures, err)...)
 				}
+				warnIfUnwitnessed(cmd, revocation.Unwitnessed)
 				text := fmt.Sprintf("Certificate %s of %s is revoked.", revocation.Serial, revocation.Branch)
 				if revocation.Branch == "" {
 					text = fmt.Sprintf("The serial number %s is stored as revoked, but no certificate is known to have it. That has an effect only if it is a branch's.", revocation.Serial)
@@ -49,7 +56,7 @@ those that were issued by hand. For one of the latter, give --dir.`,
 					return err
 				}
 			}
-			return nil
+			return errors.Join(failures...)
 		},
 	}
 	cmd.Flags().StringVar(&common.Reason, "reason", "", "`TEXT` to keep with the revocation")

@@ -56,6 +56,7 @@ with. A new kbps is used within seconds.`,
 			if err != nil {
 				return err
 			}
+			warnIfUnwitnessed(cmd, change.Unwitnessed)
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), display.Safe(fmt.Sprintf("Roster version %d has %d branches. Added: %s. Removed: %s. Changed: %s.",
 				change.Version, change.Branches, roster.SomeNames(change.Added), roster.SomeNames(change.Removed), roster.SomeNames(change.Changed))))
 			return err
@@ -65,4 +66,10 @@ with. A new kbps is used within seconds.`,
 	cmd.Flags().BoolVar(&edit.Overwrite, "overwrite", false, "let a FILE that names no version change rates and labels")
 	server.register(cmd, defaultCoordinator)
 	return cmd
+}
+
+func warnIfUnwitnessed(cmd *cobra.Command, unwitnessed bool) {
+	if unwitnessed {
+		cmd.PrintErrln("No branch has heard of this change yet, so only the coordinator's disk knows of it: back up its fleet.db.")
+	}
 }

@@ -312,6 +312,7 @@ paths:
                   added: {type: array, items: {type: string}}
                   removed: {type: array, items: {type: string}}
                   changed: {type: array, items: {type: string}}
+                  unwitnessed: {type: boolean, description: "Only the coordinator's disk knows of it so far, so back up `fleet.db`."}
         "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -951,3 +952,4 @@ components:
         branch: {type: string, description: Whose certificate it is. Absent if the revocation was forced.}
         reason: {type: string}
         revoked_at: {type: string, format: date-time, readOnly: true}
+        unwitnessed: {type: boolean, readOnly: true, description: "Only the coordinator's disk knows of it so far, so back up `fleet.db`."}
