@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -66,7 +65,11 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 	case err != nil:
 		return n.unsaved(err)
 	}
-	n.announceRoster(r.Context(), change, n.http.Caller(r))
+	n.recordRoster(change, n.http.Caller(r))
+	change.Unwitnessed, err = n.confirm(r.Context())
+	if err != nil {
+		return err
+	}
 	return httpapi.WriteJSON(w, change)
 }
 
@@ -83,11 +86,10 @@ func parseRosterEdit(r *http.Request) (client.RosterEdit, error) {
 	return edit, query.Err()
 }
 
-func (n *Node) announceRoster(ctx context.Context, change client.RosterChange, source string) {
+func (n *Node) recordRoster(change client.RosterChange, source string) {
 	n.http.Audit("roster", "who", source, "version", change.Version, "added", change.Added, "changed", change.Changed, "removed", change.Removed)
 	n.log.Info("the roster is set", "by", source, "roster_version", change.Version, "branches", change.Branches,
 		"added", len(change.Added), "changed", len(change.Changed), "removed", change.Removed)
-	n.publish(ctx)
 }
 
 // unsaved explains a change that the store did not confirm. A write that timed out may still have happened.
@@ -162,8 +164,11 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request) (err error) {
 	if err != nil {
 		return n.unsaved(err)
 	}
-	n.publish(r.Context())
 	n.log.Warn("a certificate is revoked", "serial", request.Serial, "branch", holder, "by", n.http.Caller(r), "reason", request.Reason)
+	revocation.Unwitnessed, err = n.confirm(r.Context())
+	if err != nil {
+		return err
+	}
 	revocation.Branch = cmp.Or(revocation.Branch, holder)
 	return httpapi.WriteJSON(w, revocation)
 }

@@ -90,12 +90,14 @@ type Node struct {
 	loaded chan struct{}
 	// held counts the questions that are waiting for the node to be ready.
 	held atomic.Int64
+	// asking counts those that are past that.
+	asking atomic.Int64
 	// enforcing guards enforced, which has the rules as of the last enforceNews.
 	enforcing sync.Mutex
 	enforced  roster.Rules
-	// reading lets one readSince run at a time, and lastRead is when the last that succeeded began.
+	// reading lets one readSince run at a time, and lastRead is the last that succeeded.
 	reading  chan struct{}
-	lastRead atomic.Pointer[time.Time]
+	lastRead atomic.Pointer[reading]
 	// readsFail means that a readFirst has failed, and retryReads has not succeeded since.
 	readsFail atomic.Bool
 	// accepting lets one saveAccepted run at a time.
@@ -147,13 +149,14 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.desk = &enrol.Desk{
 		Identity: config.Identity, Ledger: n.ledger, Ready: n.caughtUp.Load, Audit: n.http,
+		Witness:        func(stamp []byte, by string) { n.fleet.Witness(stamp, by) },
 		AwaitWitnesses: n.awaitWitnessesOfJoins,
 		Lifetime:       cmp.Or(config.CertificateLifetime, pki.RenewedLifetime),
 		Settings:       enrol.Settings{Counters: config.Counters, Hour: config.Hour, Retention: config.Retention},
 	}
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
-		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.answerApplication, Share: config.LinkShare,
+		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.answerApplication, Dialled: n.desk.Recognise, Share: config.LinkShare,
 		PortPackets: config.PortPackets, PortKbps: config.PortKbps,
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
@@ -297,7 +300,10 @@ func (n *Node) load(ctx context.Context) error {
 	if err := n.ledger.Load(ctx); err != nil {
 		return err
 	}
-	return n.applyRosterFile(ctx, false)
+	if err := n.applyRosterFile(ctx, false); err != nil || n.ledger.Roster().Version == 0 {
+		return err
+	}
+	return n.ledger.TakeSeat(ctx)
 }
 
 func (n *Node) work(ctx context.Context) error {

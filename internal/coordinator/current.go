@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -28,8 +29,13 @@ const (
 	catchUpPatience = 2 * time.Second
 	// A question waits up to readPatience for etcd to be read. If that fails it goes ahead, and tries again every rereadEvery.
 	readPatience, rereadEvery = 2 * time.Second, time.Second
-	// A question that has waited for refusalPatience is not refused for its cost, since a 429 comes at once.
-	refusalPatience = 500 * time.Millisecond
+	// A 429 must come within a second, so a question waits beyond refusalPatience only while there are at most mostPatient in all.
+	refusalPatience, mostPatient = 400 * time.Millisecond, 4
+	// Without etcd, an answer waits for most branches to be heard until footingPatience after its question arrived.
+	footingPatience = 8 * time.Second
+	// A change waits up to confirmPatience for the other coordinators, beyond its wait for the branches.
+	confirmPatience = 5 * time.Second
+	checkEvery      = 50 * time.Millisecond
 )
 
 // awaitCurrent returns a problem if the ledger is outdated, and stays so for patience.
@@ -76,11 +82,17 @@ func (n *Node) enforceNews() <-chan struct{} {
 	return news
 }
 
+// A reading is a read of etcd that has succeeded. news is the ledger's as it ended.
+type reading struct {
+	began time.Time
+	news  <-chan struct{}
+}
+
 // hasReadSince reports whether the ledger has read the roster and revocations as they were stored at some time after t.
 // Without etcd nobody else stores any.
 func (n *Node) hasReadSince(t time.Time) bool {
 	last := n.lastRead.Load()
-	return n.shared == nil || last != nil && last.After(t)
+	return n.shared == nil || last != nil && last.began.After(t)
 }
 
 // readSince tries to make hasReadSince true. Questions that call it together share one read.
@@ -92,21 +104,37 @@ func (n *Node) readSince(ctx context.Context, t time.Time) bool {
 		return false
 	}
 	if began := time.Now(); !n.hasReadSince(t) && n.ledger.Reread(ctx) == nil {
-		n.lastRead.Store(&began)
+		n.lastRead.Store(&reading{began, n.ledger.News()})
 	}
 	return n.hasReadSince(t)
 }
 
 // readFirst has etcd read for a question that has just arrived, so that any news during its rounds is of a change that it need not see.
-// While etcd is down, questions do not wait for that.
+// While etcd is down, questions do not wait for that. In a crowd they wait only while a refusal would still be in time.
 func (n *Node) readFirst(ctx context.Context, arrived time.Time) {
 	if n.hasReadSince(arrived) || n.readsFail.Load() {
 		return
 	}
-	read, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	if !n.readSince(read, arrived) && ctx.Err() == nil {
-		n.readsFail.Store(true)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		read, cancel := context.WithTimeout(context.WithoutCancel(ctx), readPatience)
+		defer cancel()
+		if !n.readSince(read, arrived) {
+			n.readsFail.Store(true)
+		}
+	}()
+	for pause := refusalPatience; ; pause = checkEvery {
+		select {
+		case <-done:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+			if n.asking.Load() > mostPatient {
+				return
+			}
+		}
 	}
 }
 
@@ -123,17 +151,55 @@ func (n *Node) retryReads(ctx context.Context) {
 	}
 }
 
-// isOvertaken waits until ctx ends, or until it is clear that a question has missed a change that may have been
-// confirmed before it arrived. Any news may be of such a change until the question is upToDate: the store has been read since it arrived.
-func (n *Node) isOvertaken(ctx context.Context, arrived time.Time, upToDate bool, news <-chan struct{}) bool {
-	for {
+// A footing is the roster and revocations on which a question began.
+type footing struct {
+	arrived time.Time
+	stamp   roster.Stamp
+	news    <-chan struct{}
+	// upToDate means that they have every change that was confirmed before it arrived. Until then, any news may be of such a change.
+	upToDate atomic.Bool
+}
+
+// establish reports whether the footing is up to date: etcd has had no news since the question arrived, or most branches have had none.
+func (n *Node) establish(f *footing) bool {
+	if f.upToDate.Load() {
+		return true
+	}
+	last := n.lastRead.Load()
+	if last != nil && last.began.After(f.arrived) && (last.news == f.news || n.ledger.News() == f.news) ||
+		n.ledger.IsMajority(n.fleet.Concurring(f.arrived, f.stamp)) && n.ledger.Outdated() == nil {
+		f.upToDate.Store(true)
+	}
+	return f.upToDate.Load()
+}
+
+// awaitFooting holds an answer until its footing is established, and returns a problem if it is not in time.
+func (n *Node) awaitFooting(ctx context.Context, f *footing, exact bool) error {
+	// The only coordinator must get through an outage of etcd with any number of branches. Another may have been started meanwhile, so it calls nothing exact.
+	if n.establish(f) || !exact && n.ledger.Alone() {
+		return nil
+	}
+	for n.fleet.Canvass(f.arrived); !n.establish(f); time.Sleep(checkEvery) {
+		if ctx.Err() != nil || time.Since(f.arrived) > footingPatience {
+			return errNoFooting
+		}
+	}
+	return nil
+}
+
+var errNoFooting = httpapi.Laterf(http.StatusServiceUnavailable,
+	"this coordinator reaches neither etcd nor most of the branches, so it cannot tell whether its roster or revocations are out of date: ask another, or mend either")
+
+// isOvertaken waits until ctx ends, or until it is clear that a question has missed a change that may have been confirmed before it arrived.
+func (n *Node) isOvertaken(ctx context.Context, f *footing) bool {
+	for news := f.news; ; {
 		select {
 		case <-ctx.Done():
-			return !upToDate && n.ledger.News() != news
+			return n.ledger.News() != news && !n.establish(f)
 		case <-time.After(rereadEvery):
-			upToDate = upToDate || n.readSince(ctx, arrived) && n.ledger.News() == news
+			n.establish(f)
 		case <-news:
-			if !upToDate {
+			if !n.establish(f) {
 				return true
 			}
 			// If the store lacks what a branch has shown, reading it has proved nothing. A stamp that is shown during the read may be of a later change.
@@ -150,26 +216,38 @@ func (n *Node) isOvertaken(ctx context.Context, arrived time.Time, upToDate bool
 var errOvertaken = httpapi.Laterf(http.StatusServiceUnavailable, "%v, or were when the question began: ask again", roster.ErrOutdated)
 
 // vouched returns what ask answers under a roster and revocations that are current, once the marks that it raised are saved.
-func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (none A, _ error) {
-	arrived := time.Now()
-	n.readFirst(ctx, arrived)
-	var upToDate bool
-	var news <-chan struct{}
-	for news == nil || n.ledger.Outdated() != nil {
+func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error), isExact func(A) bool) (none A, _ error) {
+	n.asking.Add(1)
+	defer n.asking.Add(-1)
+	f := &footing{arrived: time.Now()}
+	n.readFirst(ctx, f.arrived)
+	read := time.Now()
+	for f.news == nil || n.ledger.Outdated() != nil {
 		if err := n.awaitCurrent(ctx, catchUpPatience); err != nil {
 			return none, err
 		}
-		upToDate = n.hasReadSince(arrived)
-		news = n.enforceNews()
+		f.upToDate.Store(n.hasReadSince(f.arrived))
+		f.stamp, _ = n.ledger.Stamp()
+		f.news = n.enforceNews()
 	}
-	q.Admitted = q.Admitted || n.shared != nil && time.Since(arrived) > refusalPatience
+	wasOutdated := n.shared != nil && time.Since(read) > refusalPatience
+	q.Admitted = q.Admitted || n.shared != nil && time.Since(f.arrived) > 2*refusalPatience
+	// Its own rounds may not reach most branches, and it must not take a round trip more.
+	if !f.upToDate.Load() && (q.Where != nil || q.MaxAge > 0) {
+		n.fleet.Canvass(f.arrived)
+	}
 	attempt, cancel := context.WithCancel(ctx)
 	overtaken := make(chan bool, 1)
 	go func() {
-		overtaken <- n.isOvertaken(attempt, arrived, upToDate, news)
+		overtaken <- n.isOvertaken(attempt, f)
 		cancel()
 	}()
 	answer, err := ask(attempt, &q)
+	if err == nil {
+		err = n.awaitFooting(attempt, f, isExact(answer))
+	} else if wasOutdated && errors.Is(err, schedule.ErrBusy) {
+		err = errOvertaken
+	}
 	cancel()
 	if <-overtaken && ctx.Err() == nil {
 		return none, cmp.Or[error](n.awaitCurrent(ctx, 0), errOvertaken)
@@ -191,11 +269,48 @@ func (n *Node) publish(ctx context.Context) {
 	n.fleet.Publish(ctx)
 }
 
+// confirm publishes a change, and succeeds once no coordinator can answer without it. It reports whether only this one's disk knows of it.
+func (n *Node) confirm(ctx context.Context) (unwitnessed bool, _ error) {
+	n.fleet.Enforce()
+	change, _ := n.ledger.Stamp()
+	var call int64
+	called := make(chan error, 1)
+	go func() {
+		var err error
+		call, err = n.ledger.CallSeats(ctx)
+		called <- err
+	}()
+	n.fleet.Publish(ctx)
+	if err := <-called; err != nil {
+		n.log.Warn("cannot tell the other coordinators of a change", "error", err)
+		return false, unconfirmed("etcd has stopped answering")
+	}
+	for began := time.Now(); ; time.Sleep(checkEvery) {
+		witnesses := n.fleet.Witnesses(change)
+		unaware := n.ledger.Unaware(call, witnesses)
+		if unaware == 0 {
+			return n.shared == nil && len(witnesses) == 0, nil
+		} else if ctx.Err() != nil || time.Since(began) > confirmPatience {
+			n.log.Warn("a change is in force here, but not confirmed", "coordinators_out_of_reach", unaware)
+			return false, unconfirmed("another coordinator is down or cut off from etcd, and under half of the branches have heard of it")
+		}
+	}
+}
+
+func unconfirmed(why string) error {
+	return httpapi.Laterf(http.StatusServiceUnavailable,
+		"the change is stored, and in force at every coordinator that reaches etcd, but it is not confirmed: %s. Send it again once that is mended", why)
+}
+
 // answerApplication has the branches witness a join, and any revocation that it makes, before it is confirmed.
 func (n *Node) answerApplication(ctx context.Context, from string, chain []*x509.Certificate, body []byte) (reply []byte, granted bool) {
 	before, _ := n.ledger.Stamp()
 	reply, granted = n.desk.Answer(ctx, from, chain, body)
-	if after, _ := n.ledger.Stamp(); granted && after != before {
+	switch after, _ := n.ledger.Stamp(); {
+	case granted && after.Revocations != before.Revocations:
+		// The grant stands even if this fails, and is logged: the confirmation may need this very branch as a witness.
+		_, _ = n.confirm(ctx)
+	case granted && after != before:
 		n.publish(ctx)
 	}
 	return reply, granted

@@ -14,7 +14,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // A stallingLine passes on nothing while stalled is set, and closes nothing, so neither end notices.
@@ -147,9 +146,6 @@ func TestAQuestionThatStartsAgainDoesNotWaitAnew(t *testing.T) {
 
 // Nothing that far can reach has heard of the change, so all is as it would be if etcd were down.
 func TestACoordinatorThatIsCutOffWithItsBranchesGivesNoExactAnswerOnTheOldRoster(t *testing.T) {
-	if knownbug.Open(t, 17) {
-		return
-	}
 	r := newRig(t, 2, "b1", "b2")
 	var stalled atomic.Bool
 	near, far := r.twoWithOneFarFromEtcd(&stalled)
@@ -157,8 +153,18 @@ func TestACoordinatorThatIsCutOffWithItsBranchesGivesNoExactAnswerOnTheOldRoster
 	near.awaitLoaded()
 	far.awaitTop("", "exact /a=1")
 	stalled.Store(true)
-	must(near.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
-	if got := far.exactWhileCutOff(); got != "" {
+	status, reply := near.do("PUT", "/v1/roster", string(rosterOf("b1", "b2")))
+	if got := far.exactWhileCutOff(); got != "" && (status != 503 || !strings.Contains(reply, "not confirmed")) {
+		t.Errorf("adding b2 gave %d %s before the question, but the answer is %q", status, reply, got)
+	}
+	near.awaitRoster("b1", "b2")
+	stalled.Store(false)
+	r.eventually(func() error {
+		_, err := near.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{})
+		return err
+	})
+	stalled.Store(true)
+	if got := far.exactWhileCutOff(); got == "exact /a=1" {
 		t.Errorf("b2 was confirmed before the question, but the answer is %q", got)
 	}
 }

@@ -8,15 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
 // More questions wait for a stalled etcd than a branch has pins. It is then too late to refuse them with 429.
 func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
-	if knownbug.Open(t, 165) {
-		return
-	}
 	const questions = wire.MaxPins + 20
 	r := newRig(t, 2, "b1", "b2")
 	var stalled atomic.Bool

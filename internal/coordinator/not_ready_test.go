@@ -106,7 +106,7 @@ func TestAQuestionThatACutHasLeftOnAnOldRosterIsRefusedRatherThanStartedAgain(t 
 	near.awaitReady()
 	far.awaitTop("", "exact /a=1")
 	stalled.Store(true)
-	must(near.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	near.wantReply("PUT", "/v1/roster", string(rosterOf("b1", "b2")), 503, "not confirmed")
 	cut.Store(true)
 	var ending sync.WaitGroup
 	defer ending.Wait()

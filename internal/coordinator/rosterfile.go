@@ -71,7 +71,12 @@ func (n *Node) applyRosterFile(ctx context.Context, asked bool) error {
 	change, err := n.ledger.ApplyFile(ctx, file)
 	switch stored := n.ledger.Roster(); {
 	case err == nil:
-		n.announceRoster(ctx, change, n.config.RosterFile)
+		n.recordRoster(change, n.config.RosterFile)
+		if asked {
+			_, _ = n.confirm(ctx) // it logs a failure, and a signal has no other reply
+		} else {
+			n.publish(ctx)
+		}
 	case asked && errors.Is(err, roster.ErrStale):
 		return fmt.Errorf("%w: take a new copy with 'treetop roster', or delete the file's version line to apply it as it stands", err)
 	case asked || !errors.Is(err, roster.ErrNotEdited) && !errors.Is(err, roster.ErrStale) && !errors.Is(err, roster.ErrOutdated):
