@@ -52,8 +52,14 @@ func (j *job) roundDeadline(now time.Time) time.Time {
 	return later(j.deadline, now.Add(min(j.leastRound(), left)))
 }
 
-// lastMoment is when the job's last round ends at the latest.
-func (j *job) lastMoment() time.Time { return j.lastTurn().Add(2*j.leastRound() - answerTime) }
+// lastMoment is when the job's last round ends at the latest. What its questions have waited elsewhere may take a part of one round.
+func (j *job) lastMoment() time.Time {
+	var waited time.Duration
+	for _, q := range j.questions {
+		waited = max(waited, q.Waited)
+	}
+	return j.lastTurn().Add(2*j.leastRound() - answerTime - min(waited, j.leastRound()/4))
+}
 
 // isHeldUp reports whether a call has waited behind others of ours: it has not left, or its branch has since answered one of those.
 func isHeldUp(c *Call) bool { return c == nil || c.branch.replied.After(c.sent) }

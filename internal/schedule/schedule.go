@@ -79,6 +79,8 @@ type Question struct {
 	// Admitted means that it has already waited, so it is not refused for what it seems to cost. It still
 	// gets ErrBusy if there is no pin for it, or if its turn has not come by the last time at which it could start.
 	Admitted bool
+	// Waited is how long it has waited for etcd, which must not put off its end.
+	Waited time.Duration
 
 	arrived time.Time
 	// job is nil if the question was answered or refused as it arrived.
