@@ -78,7 +78,7 @@ type tenure struct {
 	due chan struct{}
 	// renewing lets one renewal run at a time. The ledger's mu guards the rest.
 	renewing sync.Mutex
-	// held is the seat as it was last known to be stored. rosters has that of its voters, and of any write since that may have succeeded.
+	// held is the seat as it was last known to be stored. rosters has that of its voters, and any other that a change may be counting.
 	held    seat
 	rosters []*Roster
 }
@@ -114,7 +114,7 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 	roster := l.Roster()
 	voters := roster.voters()
 	next := seat{Heard: call, Voters: digest(voters)}
-	_, err := l.commit(ctx, seatsKey, func(stored *record) error {
+	result, err := l.commit(ctx, seatsKey, func(stored *record) error {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if !slices.Contains(l.seat.rosters, roster) {
@@ -128,7 +128,11 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 	if err == nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.seat.held, l.seat.rosters = next, []*Roster{roster}
+		l.seat.held = next
+		// A change that the read has missed may be counting the earlier voters.
+		if result.Call == call {
+			l.seat.rosters = []*Roster{roster}
+		}
 	}
 	return err
 }
