@@ -231,7 +231,10 @@ func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(
 		f.news = n.enforceNews()
 	}
 	wasOutdated := n.shared != nil && time.Since(read) > refusalPatience
-	q.Admitted = q.Admitted || n.shared != nil && time.Since(f.arrived) > 2*refusalPatience
+	if n.shared != nil {
+		q.Waited = time.Since(f.arrived)
+		q.Admitted = q.Admitted || q.Waited > 2*refusalPatience
+	}
 	// Its own rounds may not reach most branches, and it must not take a round trip more.
 	if !f.upToDate.Load() && (q.Where != nil || q.MaxAge > 0) {
 		n.fleet.Canvass(f.arrived)
