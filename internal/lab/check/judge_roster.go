@@ -32,9 +32,20 @@ func (j *judge) rosterUsed(i int) {
 }
 
 // outdated reports whether a question was rightly refused because its coordinator could not learn of an edit:
-// the store has lately lost its disk, or etcd was out of reach.
+// the store has lately lost its disk, or etcd was out of reach. With half of the branches away too, it cannot know that there was none.
 func (j *judge) outdated(x *Exchange) bool {
 	const writeBack, reconnect = 70 * time.Second, 10 * time.Second
+	if strings.Contains(x.Failure, "neither etcd nor most of the branches") {
+		from, away := x.Sent.Add(-reconnect), 0
+		for i := range j.Branches {
+			if j.troubled(node{branchPart, i}, from, x.Received) {
+				away++
+			}
+		}
+		if 2*away >= len(j.Branches) && j.troubled(node{etcdPart, 0}, from, x.Received) {
+			return true
+		}
+	}
 	return strings.Contains(x.Failure, outdatedText) && slices.ContainsFunc(j.Edits, func(e *Edit) bool { return e.Sent.Before(x.Received) }) &&
 		(j.storeLost(x.Sent.Add(-writeBack), x.Received) || j.troubled(node{etcdPart, 0}, x.Sent.Add(-reconnect), x.Received))
 }
