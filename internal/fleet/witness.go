@@ -80,11 +80,17 @@ func (s *session) hearStamp(standing *wire.Standing) {
 	s.witness()
 }
 
-// Witness holds a stamp that has come by no session against the ledger, if a coordinator has sealed it.
-func (f *Fleet) Witness(sealed []byte, by string) {
-	if got := f.unseal(sealed); got.Version != 0 {
-		f.ledger.Witness(got.Stamp, by)
+// Witness holds a stamp that has come by no session against the ledger, if a coordinator has sealed it. It returns any that should replace it.
+func (f *Fleet) Witness(sealed []byte, by string) (newer []byte) {
+	got := f.unseal(sealed)
+	if got.Version == 0 {
+		return nil
 	}
+	f.ledger.Witness(got.Stamp, by)
+	if ours, current := f.ledger.Stamp(); current && ours != got.Stamp {
+		return f.seal(ours)
+	}
+	return nil
 }
 
 func (s *session) witness() {
