@@ -166,7 +166,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.log.Info("the branch is ready", "branch", n.config.Identity.Name(), "url", n.URL(), "version", n.config.Build)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.http.Run(ctx) })
-	refusals := enrol.NewRefusals(n.config.Identity, n.config.Coordinators, n.witness.held)
+	refusals := enrol.NewRefusals(n.config.Identity, n.config.Coordinators, n.witness)
 	group.Go(func() error {
 		refusals.Run(ctx)
 		return nil

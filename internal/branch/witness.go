@@ -37,20 +37,33 @@ func openWitness(dir string, log *slog.Logger) *witness {
 func (w *witness) hear(request *wire.Request) []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if n := len(request.Stamp); n > 0 && n <= wire.MaxStampBytes && request.KnownStamp == w.id {
-		w.stamp, w.id = request.Stamp, wire.StampID(request.Stamp)
-		if err := roster.ReplaceFile(w.path, w.stamp); err != nil {
-			w.log.Warn("cannot save the coordinators' stamp, so it is kept only in memory", "error", err)
-		}
-	}
+	w.replace(request.KnownStamp, request.Stamp)
 	if request.KnownStamp == w.id || request.KnownStamp == 0 && request.GetHello() == nil {
 		return nil
 	}
 	return w.stamp
 }
 
-func (w *witness) held() []byte {
+// replace takes a stamp in place of the one with an id. The caller holds mu.
+func (w *witness) replace(id uint32, stamp []byte) {
+	if n := len(stamp); n > 0 && n <= wire.MaxStampBytes && id == w.id {
+		w.stamp, w.id = stamp, wire.StampID(stamp)
+		if err := roster.ReplaceFile(w.path, w.stamp); err != nil {
+			w.log.Warn("cannot save the coordinators' stamp, so it is kept only in memory", "error", err)
+		}
+	}
+}
+
+// Stamp implements enrol.Witness.
+func (w *witness) Stamp() []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.stamp
+}
+
+// Replace implements enrol.Witness.
+func (w *witness) Replace(old, newer []byte) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.replace(wire.StampID(old), newer)
 }
