@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,7 +12,7 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// More questions wait for a stalled etcd than a branch has pins. It is then too late to refuse them with 429.
+// There are more questions than a branch has pins, and etcd stalls. After waiting for that, it would be too late for a 429.
 func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
 	const questions = wire.MaxPins + 20
 	r := newRig(t, 2, "b1", "b2")
@@ -28,27 +29,41 @@ func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
 	})
 	far.awaitConnected("b1")
 	far.awaitReady()
-	stalled.Store(true)
-	defer stalled.Store(false)
 
 	var askers sync.WaitGroup
-	var late, unavailable atomic.Int64
+	defer askers.Wait()
+	defer close(resume)
+	var refused atomic.Int64
+	ask := func(i int) int {
+		status, _ := far.do("GET", fmt.Sprintf("/v1/top?wait=2m&prefix=/%d/", i), "")
+		return status
+	}
 	for i := range questions {
 		askers.Go(func() {
-			sent := time.Now()
-			status, _ := far.do("GET", fmt.Sprintf("/v1/top?wait=1m&prefix=/%d/", i), "")
-			if status == 429 && time.Since(sent) > 1900*time.Millisecond {
-				late.Add(1)
-			} else if status == 503 {
-				unavailable.Add(1)
+			if ask(i) == 429 {
+				refused.Add(1)
 			}
 		})
 	}
-	time.Sleep(4 * time.Second)
-	close(resume)
-	askers.Wait()
-	t.Logf("%d got 503", unavailable.Load())
-	if late.Load() > 0 {
-		t.Errorf("%d of %d questions got 429 after waiting for etcd", late.Load(), questions)
+	r.eventually(func() error {
+		_, text := far.do("GET", "/v1/questions", "")
+		if underWay := strings.Count(text, `"seconds"`); underWay+int(refused.Load()) < questions {
+			return fmt.Errorf("%d questions are under way, and %d refused", underWay, refused.Load())
+		}
+		return nil
+	})
+
+	// Only these are timed, since a busy machine takes over a second just to receive the others.
+	stalled.Store(true)
+	defer stalled.Store(false)
+	var timed sync.WaitGroup
+	for i := range 8 {
+		timed.Go(func() {
+			sent := time.Now()
+			if status, took := ask(questions+i), time.Since(sent); status != 429 || took > 1900*time.Millisecond {
+				t.Errorf("a question got %d after %v", status, took)
+			}
+		})
 	}
+	timed.Wait()
 }

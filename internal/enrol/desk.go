@@ -30,8 +30,8 @@ type Desk struct {
 	Ready func() bool
 	// AwaitWitnesses returns nil once the branches have had their chance to show that the ledger has lost a join.
 	AwaitWitnesses func(context.Context) error
-	// Witness holds a sealed stamp against the ledger.
-	Witness func(stamp []byte, by string)
+	// Witness holds a sealed stamp against the ledger, and returns any that should replace it.
+	Witness func(stamp []byte, by string) (newer []byte)
 	Audit   Auditor
 	// Lifetime is that of the certificates that it signs.
 	Lifetime time.Duration
@@ -92,7 +92,7 @@ var errNotReady = errors.New("the coordinator has not caught up with its store")
 func (d *Desk) hear(from string, stamp []byte) []byte {
 	var answer reply
 	if d.Ready() {
-		d.Witness(stamp, "a refused branch at "+from)
+		answer.Stamp = d.Witness(stamp, "a refused branch at "+from)
 	} else {
 		answer.Later = errNotReady.Error()
 	}

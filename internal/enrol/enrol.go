@@ -62,6 +62,8 @@ type reply struct {
 	Settings Settings  `json:"settings,omitzero"`
 	Refused  string    `json:"refused,omitempty"`
 	Later    string    `json:"later,omitempty"`
+	// Stamp replaces the one that a request has shown.
+	Stamp []byte `json:"stamp,omitempty"`
 }
 
 // A refusal is an error that trying again will not mend.

@@ -13,18 +13,26 @@ import (
 // showEvery is how often a branch that goes on being refused shows its stamp again, in case the coordinator has restarted between two dials.
 const showEvery = time.Minute
 
+// A Witness keeps a branch's stamp.
+type Witness interface {
+	Stamp() []byte
+	// Replace does nothing if newer is empty, or the stamp is no longer old.
+	Replace(old, newer []byte)
+}
+
 // Refusals shows a branch's stamp to each coordinator that refuses it. The refusal may come of
 // an old roster, and the branch may be the only witness of the change that added it.
+// If the refusal is right, the branch gets the newer stamp, and so witnesses its own removal or revocation.
 type Refusals struct {
 	identity *pki.Identity
-	stamp    func() []byte
+	witness  Witness
 	// dials has, for each coordinator, whether its dials were refused.
 	dials map[string]chan bool
 }
 
 // NewRefusals returns the Refusals of a branch. Call Run.
-func NewRefusals(identity *pki.Identity, coordinators []string, stamp func() []byte) *Refusals {
-	r := &Refusals{identity: identity, stamp: stamp, dials: map[string]chan bool{}}
+func NewRefusals(identity *pki.Identity, coordinators []string, witness Witness) *Refusals {
+	r := &Refusals{identity: identity, witness: witness, dials: map[string]chan bool{}}
 	for _, addr := range coordinators {
 		r.dials[addr] = make(chan bool, 4)
 	}
@@ -56,7 +64,7 @@ func (r *Refusals) follow(ctx context.Context, addr string) {
 		case refused := <-r.dials[addr]:
 			if !refused {
 				next = time.Now()
-			} else if stamp := r.stamp(); len(stamp) > 0 && !time.Now().Before(next) {
+			} else if stamp := r.witness.Stamp(); len(stamp) > 0 && !time.Now().Before(next) {
 				next = time.Now().Add(r.show(ctx, addr, stamp))
 			}
 		}
@@ -71,5 +79,6 @@ func (r *Refusals) show(ctx context.Context, addr string, stamp []byte) time.Dur
 	if err != nil || json.Unmarshal(body, &answer) != nil || answer.Later == errNotReady.Error() {
 		return showEvery / 4
 	}
+	r.witness.Replace(stamp, answer.Stamp)
 	return showEvery
 }
