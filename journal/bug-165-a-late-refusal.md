@@ -1,10 +1,15 @@
-# Bug 165: a question that has waited for etcd is refused late (open)
+# Bug 165: a question that had waited for etcd was refused late
 
 **How it showed.** `treetop lab check --seed 9103`, with crowds and two coordinators, broke `refuses-soon`: [796 refusals took over a second](252-the-seventh-check.md#on-the-merged-code).
+One question took 72 s as etcd stopped, and two got a needless 503 as it returned.
 
-**Cause.** Since [bug 102](bug-102-a-question-that-started-again.md) a question first waits up to 2 s for a read of etcd. If the scheduler then has no room for it, the 429 is late.
+**Cause.** Since [bug 102](bug-102-a-question-that-started-again.md) a question first waited up to 2 s for a read of etcd. If the scheduler then had no room for it, the 429 was late, and if it had, the wait came on top of the deadline.
+The 503s came of the coordinator's own edit, which its watch brought back before the write had returned, and which so passed for another's.
 
-**What was tried.** Giving 503 instead, as for questions that have waited for a start. The same seed then broke `available` 78 times, so that was not kept. The fix of bug 102 stays, since it ended a false count of rounds.
-Next would be to let only `mostHeld` questions wait beyond half a second, and to refuse the others then.
+**Fix.** Giving 503 in place of the late 429 only broke `available` instead. Now a question waits beyond 0.4 s only while there are at most four in all. Otherwise it goes to the scheduler, and the read goes on beside it.
+News during such a question does not end it if [most branches](bug-17-cut-off-from-etcd.md) have replied first. The wait comes off the last round's time. The ledger knows its own writes by their digests.
+Seed 9103 then kept every promise, with 251 tests of `refuses-soon`.
 
-**Test.** `coordinator.TestAQuestionThatHasWaitedForEtcdIsNotRefused`, which is expected to fail.
+**Test.** `coordinator.TestAQuestionThatHasWaitedForEtcdIsNotRefused`, `schedule.TestAQuestionThatHasWaitedForEtcdEndsNoLater` and `roster.TestOnlyAnotherCoordinatorsChangeIsNews`.
+
+**Cost.** While a read of etcd takes over 0.4 s, a question in a crowd gets 503 if another coordinator's change arrives before both that read and the replies of most branches.

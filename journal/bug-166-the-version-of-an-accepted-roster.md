@@ -6,6 +6,6 @@
 
 **Fix.** The version is read first. The judge no longer takes an edit from after a loss of the store for one from before it.
 
-**Test.** The judge's change clears those 19 on the saved record. The coordinator's has no test of its own yet.
+**Test.** The judge's change clears those 19 on the saved record. The coordinator's is `TestAcceptRosterNamesItsOwnVersionThoughAnEditFollows`.
 
 **Cost.** None.

@@ -1,15 +1,28 @@
-# Bug 17: a coordinator that was cut off from etcd answered on an old roster (partly open)
+# Bug 17: a coordinator that was cut off from etcd answered on an old roster
 
 **How it showed.** It called answers exact without a branch that another coordinator had confirmed, and counted a revoked branch. A short pause had the same effect.
 
 **Cause.** It learned of changes only from its watch on etcd.
 
-**Fix.** The stamps of [bug 5](bug-05-coordinator-with-an-old-disk.md). A change is confirmed only once the connected branches have its stamp, or after 3 s, and every first reply shows a stamp that is new. The coordinator checks before a question and after it (`coordinator/current.go`). It reads etcd before each question. If it cannot, and learns of another's change during the question, that gets 503 ([bug 102](bug-102-a-question-that-started-again.md)).
+**Fix, first part.** The stamps of [bug 5](bug-05-coordinator-with-an-old-disk.md). A change leaves its stamp with the connected branches, and every first reply shows a stamp that is new.
+The coordinator reads etcd before each question. If it cannot, and learns of another's change during the question, that gets 503 ([bug 102](bug-102-a-question-that-started-again.md)).
 
-A first version started such a question again, but only in a question's first 6 s, so a question that outlasted a longer cut was exact on the old roster. It also gave the second attempt a whole new `wait`, and three paths went round it: `max_age` served a revoked branch's counts, `/metrics/standing` went on exporting, and a join did not wait for witnesses of its revocation.
+That left a coordinator none of whose branches had the stamp. It saw just what it would see if etcd were down.
 
-**Still open.** If no branch that the cut-off coordinator reaches has the stamp, it answers on the old roster. It sees just what it would see if etcd were down, and answers are promised then. The only cure is to give up that promise, or to refuse every change, revocations too, while any branch is out of reach. Meanwhile, send questions to a coordinator whose `treetop_ledger_up` is 1.
+**Fix, second part.** Two quorums that must meet (`roster/seat.go`, and [Seats](../docs/fleet-state.md#seats)). Each coordinator registers in etcd, with the branches on its roster.
+A change is in force at once, but is confirmed only when every other coordinator has read it, or half of that one's branches hold the stamp.
+A coordinator that cannot read etcd answers only when more than half of its branches have replied since the question arrived.
 
-**Test.** `coordinator/cut_off_from_etcd_test.go`, `enrol/join_witnessed_test.go`, and `coordinator/late_news_test.go`, where the open case is marked.
+The half is counted on the other coordinator's roster, which may be many versions old. A majority of the new roster could be all newcomers, whom it would not admit.
 
-**Cost.** A coordinator without etcd stops answering once the roster changes elsewhere. A change takes a round trip to the branches.
+**What cannot be had.** A dead coordinator looks like one that is cut off with most of the branches. So while one is dead and most branches are away, a change is not confirmed.
+A registration ends after 14 days, so that this does not last for ever. [Bug 195](bug-195-no-longer-alone.md) is what remains for incomplete answers.
+
+**Test.** `coordinator/cut_off_from_etcd_test.go`, `late_news_test.go` and `seats_test.go`. `roster/seat_test.go` tries every split of some small fleets.
+
+**Cost.**
+
+- Without etcd, a coordinator gives 503 while half of the branches or more are away, once the roster changes elsewhere, and after 7 days. The only coordinator still gives incomplete answers.
+- Without etcd, a question with `where` or `max_age` has every branch polled, each at most four times a second.
+- A change takes a round trip to the branches, and one more write to etcd by each coordinator. One that cannot be confirmed takes up to 8 s to say so.
+- Each coordinator rewrites a record once a minute, which has 11 bytes for each branch.
