@@ -56,11 +56,11 @@ func TestARosterDoesOnlyWhatWasAsked(t *testing.T) {
 	}{
 		{rosterOf("b1"), client.RosterEdit{IfVersion: 1, Overwrite: true}, "HTTP 409"},
 		{slower, client.RosterEdit{Remove: true}, "HTTP 428"},
-		{rosterOf("b1", "b2", "b3"), client.RosterEdit{}, "{2 3 [b3] [] []}"},
+		{rosterOf("b1", "b2", "b3"), client.RosterEdit{}, "{2 3 [b3] [] [] true}"},
 		{slower, client.RosterEdit{IfVersion: 1, Remove: true, Overwrite: true}, "HTTP 412"},
-		{slower, client.RosterEdit{IfVersion: 2}, "{3 3 [] [] [b1]}"},
-		{slower, client.RosterEdit{IfVersion: 2}, "{3 3 [] [] []}"}, // as after a lost reply
-		{rosterOf("b1"), client.RosterEdit{Remove: true, Overwrite: true}, "{4 1 [] [b2 b3] [b1]}"},
+		{slower, client.RosterEdit{IfVersion: 2}, "{3 3 [] [] [b1] true}"},
+		{slower, client.RosterEdit{IfVersion: 2}, "{3 3 [] [] [] true}"}, // as after a lost reply
+		{rosterOf("b1"), client.RosterEdit{Remove: true, Overwrite: true}, "{4 1 [] [b2 b3] [b1] true}"},
 	} {
 		if got := fmt.Sprint(c.api.SetRoster(t.Context(), step.roster, step.edit)); !strings.Contains(got, step.want) {
 			t.Errorf("step %d: got %s, want %s", i, got, step.want)

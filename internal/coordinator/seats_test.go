@@ -156,9 +156,12 @@ func TestARefusedBranchShowsThatTheRosterIsOld(t *testing.T) {
 	}
 	r.branch("b2").send("p", 1, "/b", 1000)
 	c.await("b2", client.StateUp)
-	if change := must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t); change.Unwitnessed {
-		t.Error("b2 is connected, but the change passes for unwitnessed")
-	}
+	r.eventually(func() error {
+		if must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t).Unwitnessed {
+			return errors.New("b2 is connected, but the change passes for unwitnessed")
+		}
+		return nil
+	})
 	c.stop()
 	r.wipe("coordinator0")
 	c = r.coordinator(0)

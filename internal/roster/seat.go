@@ -177,7 +177,10 @@ func (l *Ledger) keepSeat(ctx context.Context) {
 		}
 	}
 	// An etcd that is down must not hold up the stop. The next start on this folder ends the seat then.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	if l.troubleAt(l.shared) != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeTimeout/2)
 	defer cancel()
 	_, _ = l.commit(ctx, seatsKey, func(stored *record) error {
 		stored.endSeat(l.seat.id)
