@@ -39,6 +39,7 @@ type Ledger struct {
 	// wake asks for a write, and reread for all of the shared store to be read again.
 	wake, reread chan struct{}
 	cutOff       atomic.Bool
+	lastRead     atomic.Pointer[time.Time]
 
 	// marks has a *heldMark for each branch. Every call reads a mark and every reply raises one, so they share no lock.
 	marks sync.Map

@@ -1,14 +1,28 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 )
 
 // Reread returns nil once the ledger has every change of the roster or revocations that the shared store had at the call.
 func (l *Ledger) Reread(ctx context.Context) error {
+	began := time.Now()
+	err := l.readRules(ctx)
+	if err == nil {
+		l.lastRead.Store(&began)
+	}
+	return err
+}
+
+// LastRead returns when a recent Reread that succeeded began, or the zero time.
+func (l *Ledger) LastRead() time.Time { return *cmp.Or(l.lastRead.Load(), new(time.Time)) }
+
+func (l *Ledger) readRules(ctx context.Context) error {
 	if err := l.learnAll(ctx, rosterKey, revocationsKey); err != nil {
 		return err
 	}
