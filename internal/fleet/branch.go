@@ -50,6 +50,9 @@ type branch struct {
 	greeting []*session
 	// retired holds those that their process has replaced, which are finishing their calls.
 	retired []*session
+	// shown is the stamp that it has last shown, and forgot when one was last older than the one before.
+	shown  roster.Stamp
+	forgot time.Time
 	// arrived is when arrive last reported a first connection.
 	arrived time.Time
 	// last is the newest session that has ended, and lastHeard its last sign of life.

@@ -76,7 +76,12 @@ func (s *session) hearStamp(standing *wire.Standing) {
 	if standing == nil || standing.Stamp == nil {
 		return
 	}
-	s.stamp = s.branch.fleet.unseal(standing.Stamp)
+	b := s.branch
+	s.stamp = b.fleet.unseal(standing.Stamp)
+	if s.stamp.Version < b.shown.Version || s.stamp.Revocations < b.shown.Revocations {
+		b.forgot = time.Now()
+	}
+	b.shown = s.stamp.Stamp
 	s.witness()
 }
 
@@ -165,8 +170,13 @@ func (f *Fleet) Witnesses(change roster.Stamp) map[string]bool {
 }
 
 // Concurring returns the branches that have answered a request sent since t, and have shown nothing later than a stamp.
+// It leaves out those that have come back with an old or empty disk since the ledger last read its store, as they may have lost a later one.
 func (f *Fleet) Concurring(t time.Time, with roster.Stamp) map[string]bool {
+	read, alone := f.ledger.LastRead(), f.ledger.Alone()
 	return f.branchesWith(func(s *session) bool {
+		if !alone && (s.branch.forgot.After(read) || s.behind && s.greeted.After(read)) {
+			return false
+		}
 		return !s.answered.Before(t) && s.stamp.Version <= with.Version && s.stamp.Revocations <= with.Revocations
 	})
 }
