@@ -14,6 +14,7 @@ A change is in force at once, but is confirmed only when every other coordinator
 A coordinator that cannot read etcd answers only when more than half of its branches have replied since the question arrived.
 
 The half is counted on the other coordinator's roster, which may be many versions old. A majority of the new roster could be all newcomers, whom it would not admit.
+A branch that is seen to have lost its disk during the cut has no vote, since it may have lost the stamp.
 
 **What cannot be had.** A dead coordinator looks like one that is cut off with most of the branches. So while one is dead and most branches are away, a change is not confirmed.
 A registration ends after 14 days, so that this does not last for ever. [Bug 195](bug-195-no-longer-alone.md) is what remains for incomplete answers.

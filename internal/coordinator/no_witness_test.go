@@ -37,7 +37,8 @@ func TestARevokedBranchWitnessesItsOwnRevocation(t *testing.T) {
 	stampOtherThan := func(old string) (stamp string) {
 		r.eventually(func() error {
 			text, _ := os.ReadFile(r.path("b1/stamp"))
-			if stamp = string(text); stamp == old {
+			stamp = string(text)
+			if stamp == old {
 				return errors.New("b1 has no new stamp")
 			}
 			return nil

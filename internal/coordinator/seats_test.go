@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"context"
 	"errors"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,31 @@ func TestTheLargerSideOfASplitConfirmsChangesAndTheSmallerGivesNoAnswer(t *testi
 	stalled.Store(false)
 	far.await("a1", client.StateDown, "certificate_refused")
 	far.want("where=region=a", "incomplete a1:unreachable")
+}
+
+func TestAWitnessThatHasLostItsDiskMakesNoMajority(t *testing.T) {
+	r := newRig(t, 2, "a1", "b1", "b2")
+	var stalled atomic.Bool
+	etcd := r.stallableEtcd(&stalled)
+	near, far := r.coordinator(0), r.farFromEtcd(1, etcd)
+	r.branch("a1", r.dialling(1)).send("p", 1, "/a", 1)
+	r.branch("b1", r.dialling(0))
+	b2 := r.branch("b2")
+	r.eventually(func() error { _, err := os.Stat(r.path("b2/stamp")); return err })
+	b2.stop()
+	b2 = r.branch("b2")
+	far.awaitTop("", "incomplete b1:unreachable")
+	b2.stop()
+	b2 = r.branch("b2", r.dialling(0))
+	near.awaitTop("where=region=b", "exact")
+
+	stalled.Store(true)
+	must(near.api.Revoke(t.Context(), client.RevocationRequest{Serial: far.await("a1", client.StateUp).Serial, Force: true}))(t)
+	b2.stop()
+	r.wipe("b2")
+	r.branch("b2", r.dialling(1))
+	far.await("b2", client.StateUp)
+	far.wantReply("GET", "/v1/top?wait=1m&where=region=a", "", 503, "neither etcd nor most")
 }
 
 func TestARevocationThatCannotBeConfirmedIsInForceAtOnce(t *testing.T) {
