@@ -6,10 +6,10 @@ One question took 72 s as etcd stopped, and two got a needless 503 as it returne
 **Cause.** Since [bug 102](bug-102-a-question-that-started-again.md) a question first waited up to 2 s for a read of etcd. If the scheduler then had no room for it, the 429 was late, and if it had, the wait came on top of the deadline.
 The 503s came of the coordinator's own edit, which its watch brought back before the write had returned, and which so passed for another's.
 
-**Fix.** Giving 503 in place of the late 429 only broke `available` instead. Now a question waits beyond 0.4 s only while there are at most four in all. Otherwise it goes to the scheduler, and the read goes on beside it.
+**Fix.** Giving 503 in place of the late 429 only broke `available` instead. Now a question waits beyond 0.4 s only while there are at most four in all, and beyond 0.1 s only among 64. Otherwise it goes to the scheduler, and the read goes on beside it.
 News during such a question does not end it if [most branches](bug-17-cut-off-from-etcd.md) have replied first. The wait comes off the last round's time. The ledger knows its own writes by their digests.
 Seed 9103 then kept every promise, with 251 tests of `refuses-soon`.
 
 **Test.** `coordinator.TestAQuestionThatHasWaitedForEtcdIsNotRefused`, `schedule.TestAQuestionThatHasWaitedForEtcdEndsNoLater` and `roster.TestOnlyAnotherCoordinatorsChangeIsNews`.
 
-**Cost.** While a read of etcd takes over 0.4 s, a question in a crowd gets 503 if another coordinator's change arrives before both that read and the replies of most branches.
+**Cost.** While a read of etcd takes longer than that, a question in a crowd gets 503 if another coordinator's change arrives before both that read and the replies of most branches.

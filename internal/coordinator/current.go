@@ -30,6 +30,7 @@ const (
 	// A question waits up to readPatience for etcd to be read. If that fails it goes ahead, and tries again every rereadEvery.
 	readPatience, rereadEvery = 2 * time.Second, time.Second
 	// A 429 must come within a second, so a question waits beyond refusalPatience only while there are at most mostPatient in all.
+	// A crowd of over mostHeld needs more of that second to be admitted, and waits a quarter as long.
 	refusalPatience, mostPatient = 400 * time.Millisecond, 4
 	// Without etcd, an answer waits for most branches to be heard until footingPatience after its question arrived.
 	footingPatience = 8 * time.Second
@@ -124,14 +125,15 @@ func (n *Node) readFirst(ctx context.Context, arrived time.Time) {
 			n.readsFail.Store(true)
 		}
 	}()
-	for pause := refusalPatience; ; pause = checkEvery {
+	for {
 		select {
 		case <-done:
 			return
 		case <-ctx.Done():
 			return
-		case <-time.After(pause):
-			if n.asking.Load() > mostPatient {
+		case <-time.After(checkEvery):
+			asking, waited := n.asking.Load(), time.Since(arrived)
+			if asking > mostPatient && waited >= refusalPatience || asking > mostHeld && waited >= refusalPatience/4 {
 				return
 			}
 		}
@@ -221,7 +223,7 @@ func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(
 	defer n.asking.Add(-1)
 	f := &footing{arrived: time.Now()}
 	n.readFirst(ctx, f.arrived)
-	read := time.Now()
+	wasOutdated := n.ledger.Outdated() != nil
 	for f.news == nil || n.ledger.Outdated() != nil {
 		if err := n.awaitCurrent(ctx, catchUpPatience); err != nil {
 			return none, err
@@ -230,7 +232,6 @@ func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(
 		f.stamp, _ = n.ledger.Stamp()
 		f.news = n.enforceNews()
 	}
-	wasOutdated := n.shared != nil && time.Since(read) > refusalPatience
 	if n.shared != nil {
 		q.Waited = time.Since(f.arrived)
 		q.Admitted = q.Admitted || q.Waited > 2*refusalPatience
@@ -248,7 +249,7 @@ func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(
 	answer, err := ask(attempt, &q)
 	if err == nil {
 		err = n.awaitFooting(attempt, f, isExact(answer))
-	} else if wasOutdated && errors.Is(err, schedule.ErrBusy) {
+	} else if wasOutdated && q.Waited > refusalPatience && errors.Is(err, schedule.ErrBusy) {
 		err = errOvertaken
 	}
 	cancel()

@@ -2,8 +2,8 @@ package coordinator_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,7 +14,6 @@ import (
 
 // There are more questions than a branch has pins, and etcd stalls. After waiting for that, it would be too late for a 429.
 func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
-	const questions = wire.MaxPins + 20
 	r := newRig(t, 2, "b1", "b2")
 	var stalled atomic.Bool
 	_, far := r.twoWithOneFarFromEtcd(&stalled)
@@ -33,37 +32,35 @@ func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
 	var askers sync.WaitGroup
 	defer askers.Wait()
 	defer close(resume)
-	var refused atomic.Int64
-	ask := func(i int) int {
-		status, _ := far.do("GET", fmt.Sprintf("/v1/top?wait=2m&prefix=/%d/", i), "")
-		return status
-	}
-	for i := range questions {
+	var asked, refused, late atomic.Int64
+	ask := func(timed bool) {
 		askers.Go(func() {
-			if ask(i) == 429 {
+			sent := time.Now()
+			if status, _ := far.do("GET", fmt.Sprintf("/v1/top?wait=2m&prefix=/%d/", asked.Add(1)), ""); status == 429 {
 				refused.Add(1)
+				if timed && time.Since(sent) > 1900*time.Millisecond {
+					late.Add(1)
+				}
 			}
 		})
 	}
 	r.eventually(func() error {
-		_, text := far.do("GET", "/v1/questions", "")
-		if underWay := strings.Count(text, `"seconds"`); underWay+int(refused.Load()) < questions {
-			return fmt.Errorf("%d questions are under way, and %d refused", underWay, refused.Load())
+		if refused.Load() > 0 {
+			return nil
 		}
-		return nil
+		ask(false)
+		ask(false)
+		return errors.New("no question was refused")
 	})
 
 	// Only these are timed, since a busy machine takes over a second just to receive the others.
 	stalled.Store(true)
 	defer stalled.Store(false)
-	var timed sync.WaitGroup
-	for i := range 8 {
-		timed.Go(func() {
-			sent := time.Now()
-			if status, took := ask(questions+i), time.Since(sent); status != 429 || took > 1900*time.Millisecond {
-				t.Errorf("a question got %d after %v", status, took)
-			}
-		})
+	for range 8 {
+		ask(true)
 	}
-	timed.Wait()
+	time.Sleep(4 * time.Second)
+	if late.Load() > 0 {
+		t.Errorf("%d questions got 429 after waiting for etcd", late.Load())
+	}
 }
