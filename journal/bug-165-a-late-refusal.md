@@ -8,7 +8,8 @@ The 503s came of the coordinator's own edit, which its watch brought back before
 
 **Fix.** Giving 503 in place of the late 429 only broke `available` instead. Now a question waits beyond 0.4 s only while there are at most four in all, and beyond 0.1 s only among 64. Otherwise it goes to the scheduler, and the read goes on beside it.
 News during such a question does not end it if [most branches](bug-17-cut-off-from-etcd.md) have replied first. The wait comes off the last round's time. The ledger knows its own writes by their digests.
-Seed 9103 then kept every promise, with 251 tests of `refuses-soon`.
+Seed 9103 was run four times while the fix took shape, on 32 cores with a load average of 50 to 150. Two runs kept every promise. The two on the busiest machine broke `refuses-soon` 48 and 279 times,
+by refusals of up to 2 s in a crowd. etcd had no fault at those moments. The processors are the likely cause, but that was not shown.
 
 **Test.** `coordinator.TestAQuestionThatHasWaitedForEtcdIsNotRefused`, `schedule.TestAQuestionThatHasWaitedForEtcdEndsNoLater` and `roster.TestOnlyAnotherCoordinatorsChangeIsNews`.
 
