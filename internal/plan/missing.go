@@ -9,7 +9,7 @@ import (
 func (q *Query) standIn(b int) (best *report.Report) {
 	m := &q.members[b]
 	for _, r := range []*report.Report{m.Last, m.Other, q.Catalogue.report(m.Number, q.Selection.Prefix)} {
-		if q.admits(b, r) && q.prefers(r, best) {
+		if q.admits(b, r) && q.prefers(r, best) && (m.Outdated == nil || !m.Outdated(r)) {
 			best = r
 		}
 	}
