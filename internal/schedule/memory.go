@@ -49,7 +49,7 @@ func (s *Scheduler) cacheBytes() (size int) {
 	for _, c := range s.counters {
 		size += c.catalogueBytes + c.watcherBytes
 	}
-	return size
+	return size + s.remnantBytes
 }
 
 // unpacked is how many times its size on the wire a reply takes in memory, with what is made of it. A report stays packed, and takes less.
@@ -172,7 +172,7 @@ func (s *Scheduler) makeRoom(now time.Time, more int) {
 	worthOfRest := func(v *view) float64 { return math.Ldexp(v.worth(now), v.halved) }
 	for excess > 0 && len(reported) > 0 {
 		v := slices.MinFunc(reported, func(a, b *view) int { return cmp.Compare(worthOfRest(a), worthOfRest(b)) })
-		excess -= v.shrink(func() { s.halve(v) })
+		excess -= s.shrink(v, s.halve)
 		if v.reports == nil {
 			reported = without(reported, v)
 		}
@@ -188,17 +188,17 @@ func (s *Scheduler) makeRoom(now time.Time, more int) {
 	excess = min(excess, guesses-s.memory()/guessesPart)
 	for _, v := range slices.Backward(views) {
 		if excess > 0 {
-			excess -= v.shrink(func() { s.forget(v) })
+			excess -= s.shrink(v, s.forget)
 		}
 	}
 }
 
 // shrink returns the bytes that a change to the view frees.
-func (v *view) shrink(change func()) int {
-	before := v.bytes
-	change()
+func (s *Scheduler) shrink(v *view, change func(*view)) int {
+	before := v.bytes + s.remnantBytes
+	change(v)
 	v.measure()
-	return before - v.bytes
+	return before - v.bytes - s.remnantBytes
 }
 
 // coarsenLargest cuts down a report that takes more memory than all the rest of its view's, and returns the bytes that this frees.
@@ -224,10 +224,10 @@ const mostHalvings = 4
 func (s *Scheduler) halve(v *view) {
 	v.halved++
 	if v.halved > mostHalvings {
-		v.reports, v.recent, v.next = nil, nil, nil
+		s.empty(v)
 	}
 	if v.next != nil {
-		v.next.shrink(func() { s.halve(v.next) })
+		s.shrink(v.next, s.halve)
 	}
 	var present []int
 	takes := make([]float64, len(v.reports))
@@ -241,7 +241,9 @@ func (s *Scheduler) halve(v *view) {
 		}
 	}
 	slices.SortFunc(present, func(a, b int) int { return cmp.Compare(takes[a], takes[b]) })
+	dropped := make([]*report.Report, len(v.reports))
 	for _, number := range present[:len(present)/2] {
-		v.reports[number] = kept{}
+		dropped[number], v.reports[number] = v.reports[number].Report, kept{}
 	}
+	s.leave(v, dropped)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/plan"
 )
 
@@ -173,9 +172,6 @@ func TestAViewOutlivesItsHourWhileItHasTheNewestReportOfABranchThatIsAway(t *tes
 
 func TestAViewThatIsEvictedDoesNotTakeABranchBackToAnOlderReport(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 136) {
-		return
-	}
 	w, away, q, want := newerUnderAPrefix(t, Config{})
 	w.makeRoom(w.now, w.memory())
 	if got := w.countedAt(t, q, away); got != want {

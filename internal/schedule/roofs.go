@@ -1,10 +1,12 @@
 package schedule
 
 import (
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
@@ -17,8 +19,8 @@ import (
 //     leaves the next one a loose bound at that snapshot, in place of a tight one that is known to be out of date.
 
 type roofs struct {
-	// served has the views that have served an answer since their roofs were saved, each with the roofs of its stand-ins by the branch's number.
-	served map[*view]map[int]*report.Report
+	// served has the views that have served an answer since their roofs were saved.
+	served map[*view]bool
 	// unroofed has the names of the files that are to be removed.
 	unroofed map[string]bool
 	// roofsChanged means that some branch's are not saved.
@@ -47,12 +49,46 @@ func (s *Scheduler) askForRoofs(j *job, member int, read *plan.Read) {
 
 // noteAnswer has the roofs of a job's view saved. The stand-ins are by member.
 func (s *Scheduler) noteAnswer(j *job, standIns map[int]*report.Report) {
-	if s.served[j.view] == nil {
-		s.served[j.view] = map[int]*report.Report{}
-	}
+	v := j.view
+	s.served[v] = true
+	reports := v.newestReports()
+	reports = append(reports, make([]*report.Report, len(s.branches)-len(reports))...)
 	for member, roof := range standIns {
-		s.served[j.view][j.members[member].number] = roof
+		if number := j.members[member].number; v.prefers(roof, reports[number]) {
+			reports[number] = roof
+		}
 	}
+	old := v.standIns
+	v.standIns = nil
+	for number, roof := range reports {
+		if r := old.report(number); r != nil && r.Selection != roof.Selection {
+			s.displace(v, number, r)
+		}
+		if roof != v.report(number) {
+			v.standIns = cmp.Or(v.standIns, &view{tag: v.tag})
+			v.standIns.keep(number, roof, 0)
+		}
+	}
+}
+
+// prefers reports whether a report says more than another, which may be nil, about the view's question.
+func (v *view) prefers(r, other *report.Report) bool {
+	if other != nil && r.Selection.Includes(v.selection) != other.Selection.Includes(v.selection) {
+		return r.Selection.Includes(v.selection)
+	}
+	return r.Supersedes(other)
+}
+
+// newestReports returns, by the branch's number, the view's report or the stand-in that has taken its place.
+func (v *view) newestReports() []*report.Report {
+	reports := make([]*report.Report, max(len(v.reports), len(cmp.Or(v.standIns, v).reports)))
+	for number := range reports {
+		reports[number] = v.report(number)
+		if roof := v.standIns.report(number); roof != nil && v.prefers(roof, reports[number]) {
+			reports[number] = roof
+		}
+	}
+	return reports
 }
 
 // dropRoofs is for a view that is being taken from under its key.
@@ -65,20 +101,19 @@ func (s *Scheduler) dropRoofs(v *view) {
 
 // UnsavedRoofs returns the files that are to be written, in this order, before any answer so far is passed on.
 func (s *Scheduler) UnsavedRoofs() (files []File) {
-	for v, standIns := range s.served {
-		reports := make([]*report.Report, len(s.branches))
-		for number := range reports {
-			reports[number] = v.report(number)
-		}
-		for number, roof := range standIns {
-			if old := reports[number]; roof.Supersedes(old) || !old.Selection.Includes(v.selection) {
-				reports[number] = roof
+	// A file may lack a report that it had, so whatever now speaks for that report goes first.
+	files = s.unsavedRemnants()
+	for _, standing := range []bool{true, false} {
+		for v := range s.served {
+			if v.standing != standing {
+				continue
 			}
+			reports := v.newestReports()
+			v.roofed, v.roofsBehind = true, false
+			h := header{View: new(v.key), Roofs: true, Selection: v.selection, Slides: v.slides, K: v.k, Asks: v.asks, Asked: v.asked}
+			files = append(files, s.file(h, func(w io.Writer) error { return plan.WriteView(w, nil, roofsOf(reports)) }))
+			delete(s.unroofed, h.name())
 		}
-		v.roofed = true
-		h := header{View: new(v.key), Roofs: true, Selection: v.selection, Slides: v.slides, K: v.k, Asks: v.asks, Asked: v.asked}
-		files = append(files, s.file(h, func(w io.Writer) error { return plan.WriteView(w, nil, roofsOf(reports)) }))
-		delete(s.unroofed, h.name())
 	}
 	// A view that has moved to another key loses its old file only once it has the new one.
 	for name := range s.unroofed {
@@ -98,6 +133,22 @@ func (s *Scheduler) UnsavedRoofs() (files []File) {
 	s.roofsChanged = false
 	return files
 }
+
+// ResaveRoofs makes every file of UnsavedRoofs due again, since some could not be written.
+func (s *Scheduler) ResaveRoofs() {
+	for _, v := range s.all {
+		if v.roofed {
+			s.served[v] = true
+		}
+	}
+	for _, r := range s.left {
+		r.due = true
+	}
+	s.roofsChanged, s.floorsChanged = true, true
+}
+
+// HasRoofs reports whether a file is one of those from UnsavedRoofs. If it is lost, the others may be known to be out of date.
+func HasRoofs(name string) bool { return strings.HasSuffix(name, "roofs") }
 
 func roofsOf(reports []*report.Report) []*report.Report {
 	roofs := slices.Clone(reports)
@@ -125,11 +176,16 @@ func (s *Scheduler) loadBranchRoofs(r io.Reader, numbers []int) error {
 }
 
 // takeRoofs adds saved roofs to what the view's own file has given it, where they are newer.
-func (v *view) takeRoofs(roofs map[int]*report.Report) {
+// It returns those of the rest that are on another window, by the branch's number.
+func (v *view) takeRoofs(roofs map[int]*report.Report) []*report.Report {
+	rest := &view{}
 	for number, roof := range roofs {
 		if old := v.report(number); roof.Supersedes(old) || roof.Selection.Since > old.Selection.Since {
 			v.keep(number, roof, 0)
+		} else if roof.Selection != old.Selection {
+			rest.keep(number, roof, 0)
 		}
 	}
 	v.roofed = true
+	return rest.newestReports()
 }

@@ -145,7 +145,8 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 		got = Part{Absence: noMemory, Bytes: got.Bytes}
 	}
 	if got.Reply != nil && got.Reply.Report != nil && j.view != nil {
-		j.view.keep(j.members[p.member].number, got.Reply.Report, j.pin)
+		number := j.members[p.member].number
+		s.displace(j.view, number, j.view.keep(number, got.Reply.Report, j.pin))
 	}
 	if got.Reply != nil && got.Reply.Roofs != nil {
 		c.branch.roofs, s.roofsChanged = got.Reply.Roofs, true

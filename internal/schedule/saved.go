@@ -44,6 +44,9 @@ type header struct {
 	View *viewKey
 	// Roofs marks the file of a view's roofs, or without a View that of the branches' own.
 	Roofs bool
+	// Remnant is the id of a remnant, whose file has a Selection and no View. Floors marks the file of the floors.
+	Remnant uint64
+	Floors  bool
 	// Selection and Slides are those of a view.
 	Selection item.Selection
 	Slides    bool
@@ -58,6 +61,10 @@ type header struct {
 
 func (h header) name() string {
 	switch {
+	case h.Remnant != 0:
+		return fmt.Sprintf("remnant-%016x-roofs", h.Remnant)
+	case h.Floors:
+		return "forgotten-roofs"
 	case h.View == nil && h.Roofs:
 		return "roofs"
 	case h.View == nil:
@@ -160,7 +167,12 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	for i, name := range h.Branches {
 		numbers[i] = s.branchNamed(name).number
 	}
-	if h.View == nil && h.Roofs {
+	switch {
+	case h.Remnant != 0:
+		return s.loadRemnant(h, r, numbers)
+	case h.Floors:
+		return s.loadFloors(r, numbers)
+	case h.View == nil && h.Roofs:
 		return s.loadBranchRoofs(r, numbers)
 	}
 	if h.View == nil {
@@ -182,8 +194,8 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	}
 	// The view's own file has the guess, and comes first by its name.
 	if v := s.all[*h.View]; h.Roofs && v != nil {
-		v.takeRoofs(reports)
 		v.asked = later(v.asked, h.Asked)
+		s.leave(v, v.takeRoofs(reports))
 		v.measure()
 		return nil
 	}

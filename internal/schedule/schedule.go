@@ -17,6 +17,7 @@
 //     for each of some branches. Reads travel in calls (calls.go), which leave as the port allows (port.go).
 //   - deadline.go ends the round when the replies that it lacks are not worth waiting for.
 //   - answer.go hands on the verdict, and a view (views.go) keeps what was learned.
+//     What a view lets go leaves a remnant (remnants.go).
 //
 // Between questions, upkeep.go keeps the catalogue (survey.go) and the views (refresh.go) fresh.
 package schedule
@@ -32,7 +33,6 @@ import (
 	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
-	"github.com/fernway/treetop/internal/report"
 )
 
 // Config sets up a Scheduler.
@@ -118,6 +118,7 @@ type Scheduler struct {
 	views
 	upkeep
 	roofs
+	remnants
 
 	lastPin uint64
 	// prices has the usual cost of each kind of question.
@@ -145,7 +146,8 @@ func New(config Config) *Scheduler {
 	s := &Scheduler{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), salts: rand.NewChaCha8(seed)}
 	s.numbers = map[string]int{}
 	s.all = map[viewKey]*view{}
-	s.served, s.unroofed = map[*view]map[int]*report.Report{}, map[string]bool{}
+	s.served, s.unroofed = map[*view]bool{}, map[string]bool{}
+	s.floors = map[floorKey][]floor{}
 	s.askers = map[string]*asker{}
 	s.claims = map[claimKey]*claim{}
 	s.prices = map[kind]price{}

@@ -36,6 +36,8 @@ type view struct {
 	slides    bool
 	// next is nil, or has what upkeep has learned of the window to which this one is about to slide. It is under no key.
 	next *view
+	// standIns is nil, or has the roofs of other views' reports that have bounded missing branches in its answers. It is under no key.
+	standIns *view
 
 	guess *plan.Guess
 	// guessed is the pin of the job that made the guess.
@@ -64,8 +66,8 @@ type view struct {
 	// unsaved means that it has changed since it was saved, and gained that it now bounds a branch that it did not.
 	unsaved, gained bool
 	saved           time.Time
-	// roofed means that its roofs have a file.
-	roofed bool
+	// roofed means that its roofs have a file, and roofsBehind that it has kept a report since.
+	roofed, roofsBehind bool
 	// savedK is that of the guess in its file.
 	savedK int
 	// shared is the view as last told to other coordinators.
@@ -103,6 +105,9 @@ func (s *Scheduler) slide(q *Question) {
 	if v.selection == next.selection {
 		return
 	}
+	for number, r := range v.reports {
+		s.displace(v, number, r.Report)
+	}
 	v.tag, v.selection, v.slides, v.freshness = next.tag, next.selection, true, next.freshness
 	v.guess, v.guessed, v.reports, v.halved = next.guess, next.guessed, next.reports, 0
 }
@@ -117,13 +122,11 @@ func (s *Scheduler) viewFor(now time.Time, q *Question, guide *view) *view {
 	case guide != nil && guide.key.Tier == key.Tier && guide.selection == q.Selection && !guide.slides:
 		// The window stands still, and so has aged.
 		v = guide
-		standIns, roofed := s.served[v], v.roofed
+		roofed := v.roofed || s.served[v]
 		s.unlist(v)
 		v.key, s.all[key] = key, v
-		if standIns != nil {
-			s.served[v] = standIns
-		} else if roofed {
-			s.served[v] = map[int]*report.Report{}
+		if roofed {
+			s.served[v] = true
 		}
 	default:
 		s.limitViews(now)
@@ -194,8 +197,15 @@ func (s *Scheduler) idleViews(now time.Time) []*view {
 }
 
 func (s *Scheduler) forget(v *view) {
+	s.empty(v)
 	s.unlist(v)
-	v.guess, v.reports, v.recent, v.next = nil, nil, nil, nil
+	v.guess = nil
+}
+
+// empty lets go of all a view's reports.
+func (s *Scheduler) empty(v *view) {
+	s.leave(v, v.newestReports())
+	v.reports, v.standIns, v.recent, v.next = nil, nil, nil, nil
 }
 
 // unlist takes a view from under its key, and has its file removed.
@@ -219,6 +229,7 @@ func (s *Scheduler) expire(now time.Time) {
 			}
 		}
 	}
+	s.expireRemnants(now)
 	for _, b := range s.branches {
 		if b.Absence != offRoster {
 			continue
@@ -228,7 +239,8 @@ func (s *Scheduler) expire(now time.Time) {
 			continue
 		}
 		for _, v := range s.all {
-			if b.number < len(v.reports) && v.reports[b.number].Report != nil {
+			if r := v.report(b.number); r != nil {
+				s.raiseFloor(b.number, r)
 				v.reports[b.number], v.unsaved = kept{}, true
 			}
 		}
@@ -257,9 +269,9 @@ func (s *Scheduler) hasLastWord(v *view, branches []*branch) bool {
 	})
 }
 
-// report returns the view's report of a branch, or nil. It may be on an earlier window.
+// report returns the view's report of a branch, or nil. It may be on an earlier window. The view may be nil.
 func (v *view) report(number int) *report.Report {
-	if number < len(v.reports) {
+	if v != nil && number < len(v.reports) {
 		return v.reports[number].Report
 	}
 	return nil
@@ -269,7 +281,8 @@ func (v *view) report(number int) *report.Report {
 func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options *plan.Options) {
 	c := &s.counters[j.selection.Counter]
 	options.View, options.Guess, options.Newcomers, options.Catalogue = j.view.tag, guide.guess, c.newcomers, c.catalogue
-	bounding, lacking := s.bounding(j), false
+	s.leaveDisplaced()
+	bounding, floors, lacking := s.bounding(j), s.floors[floorKeyOf(j.selection)], false
 	for i := range branches {
 		b := &branches[i]
 		if b.Number < len(c.totals) {
@@ -279,6 +292,9 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		b.Other, lacking = newestBound(bounding, j.selection, b.Number, b.Generation), lacking || b.Last == nil
 		if roof := s.branches[b.Number].roofs.Report(j.selection.Counter); roof != nil && roof.Selection.Includes(j.selection) && roof.Supersedes(b.Other) {
 			b.Other = roof
+		}
+		if b.Number < len(floors) {
+			b.Outdated = floors[b.Number].outdates
 		}
 	}
 	if lacking || !guide.guess.Covers(j.k) {
@@ -302,21 +318,31 @@ func (s *Scheduler) covering(j *job) (views []*view) {
 // bounding returns the views whose reports may bound a job's values. A view whose window has slid on still has
 // the old window's report of a branch that is away, so it is enough that it has a window if the job has one.
 func (s *Scheduler) bounding(j *job) (views []*view) {
+	views = s.holders(func(selection item.Selection) bool { return mayInclude(selection, j.selection) })
+	slices.SortStableFunc(views, func(a, b *view) int { return cmp.Or(b.read.Compare(a.read), cmp.Compare(a.tag, b.tag)) })
+	return views
+}
+
+// mayInclude is Includes, whatever window each has.
+func mayInclude(selection, other item.Selection) bool {
+	moved := selection
+	moved.Since, moved.Until = other.Since, other.Until
+	return selection.Windowed() == other.Windowed() && moved.Includes(other)
+}
+
+// holders returns all that has reports for some selections, whether it is under a key or not.
+func (s *Scheduler) holders(wanted func(item.Selection) bool) (views []*view) {
 	for _, v := range s.all {
-		moved := v.selection
-		moved.Since, moved.Until = j.selection.Since, j.selection.Until
-		if v.selection.Windowed() != j.selection.Windowed() || !moved.Includes(j.selection) {
-			continue
-		}
-		if v.reports != nil {
-			views = append(views, v)
-		}
-		if v.next != nil {
-			views = append(views, v.next)
+		if wanted(v.selection) {
+			views = append(views, v, v.next, v.standIns)
 		}
 	}
-	slices.SortFunc(views, func(a, b *view) int { return cmp.Or(b.read.Compare(a.read), cmp.Compare(a.tag, b.tag)) })
-	return views
+	for _, r := range s.left {
+		if wanted(r.selection) {
+			views = append(views, r.view)
+		}
+	}
+	return slices.DeleteFunc(views, func(v *view) bool { return v == nil || v.reports == nil })
 }
 
 // newestBound returns a branch's newest report that includes a selection, or nil. One from before an accepted loss bounds nothing.
@@ -350,8 +376,9 @@ func lenderFor(j *job, covering []*view) (lender plan.Lender) {
 	return lender
 }
 
-// keep takes a report that came in the job with that pin, even if it came late.
-func (v *view) keep(number int, r *report.Report, pin uint64) {
+// keep takes a report that came in the job with that pin, even if it came late. If the view had
+// one on another selection, it returns whichever of the two it does not keep.
+func (v *view) keep(number int, r *report.Report, pin uint64) (displaced *report.Report) {
 	v.reports = append(v.reports, make([]kept, max(0, number+1-len(v.reports)))...)
 	old := v.reports[number]
 	newer := pin >= old.pin
@@ -361,7 +388,15 @@ func (v *view) keep(number int, r *report.Report, pin uint64) {
 	}
 	if old.Report == nil || newer {
 		v.reports[number], v.halved, v.unsaved, v.gained = kept{r, pin}, 0, true, v.gained || old.Report == nil
+		v.roofsBehind = true
 	}
+	switch {
+	case old.Report == nil || old.Selection == r.Selection:
+		return nil
+	case newer:
+		return old.Report
+	}
+	return r
 }
 
 // learn takes the guess of a job that started when the view's was from. If another
@@ -388,6 +423,10 @@ func (v *view) measure() {
 	}
 	if v.next != nil {
 		v.bytes += v.next.bytes
+	}
+	if v.standIns != nil {
+		v.standIns.measure()
+		v.bytes += v.standIns.bytes
 	}
 }
 

@@ -1,0 +1,284 @@
+package schedule
+
+import (
+	"cmp"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/report"
+)
+
+// If a view simply dropped a report, an older one from elsewhere could take its place, and make a row
+// certain that an earlier answer has shown to be overtaken. So a report is forgotten in two steps:
+//
+//   - Unless the standing view has one as new, its roof stays in a remnant, and goes on bounding the branch.
+//   - Remnants have a small part of the memory. The oldest are folded into floors, which keep only the
+//     snapshot. No report from before its branch's floor bounds anything.
+//
+// Both are saved with the roofs, before an answer leaves.
+
+// Remnants take at most one part in remnantsPart of the memory.
+const remnantsPart = 32
+
+// A remnant is a view under no key, whose reports are roofs and never change. It was last asked for when the view that left it was.
+type remnant struct {
+	*view
+	id uint64
+	// due means that its file has yet to be written.
+	due bool
+}
+
+// A floor is the newest snapshot of a branch that has been forgotten altogether.
+type floor struct {
+	Generation, Seq uint64
+	TakenAtMillis   int64
+}
+
+// A floorKey stands for the selections that share floors. None includes a selection of another key.
+type floorKey struct {
+	Counter             int
+	Since, Until, Depth bool
+}
+
+func floorKeyOf(s item.Selection) floorKey {
+	return floorKey{s.Counter, s.Since != 0, s.Until != 0, s.Depth != 0}
+}
+
+func floorOf(r *report.Report) floor {
+	return floor{r.Generation, r.Snapshot.Seq, r.Snapshot.TakenAtMillis}
+}
+
+func (f floor) isAbove(other floor) bool {
+	return cmp.Or(cmp.Compare(f.Generation, other.Generation), cmp.Compare(f.Seq, other.Seq)) > 0
+}
+
+// outdates reports whether a newer report than r may have been forgotten. A window that has ended stays at its last seq, however late it is read.
+func (f floor) outdates(r *report.Report) bool {
+	return f.isAbove(floorOf(r)) && (r.Selection.Until == 0 || r.Snapshot.TakenAtMillis <= f.TakenAtMillis)
+}
+
+type remnants struct {
+	// left has the oldest first.
+	left []*remnant
+	// displaced has the reports that may yet need one, in views under no key.
+	displaced []*view
+	// floors are by the branch's number. floorsChanged means that they are not saved.
+	floors        map[floorKey][]floor
+	floorsChanged bool
+	// remnantBytes is the memory of both.
+	remnantBytes int
+}
+
+// isNewer reports whether r is to be preferred to another report, which may be nil, for having more batches.
+func isNewer(r, other *report.Report) bool {
+	return other == nil || r.Supersedes(other) && (r.Snapshot.Seq != other.Snapshot.Seq || r.Generation != other.Generation)
+}
+
+// leave makes a remnant of the reports that a view is letting go. They are by the branch's number, and any may be nil.
+func (s *Scheduler) leave(v *view, reports []*report.Report) {
+	standing := s.all[viewKey{Keys: item.Selection{Counter: v.selection.Counter}}]
+	for number, r := range reports {
+		if r == nil || standing == nil || !standing.standing || !standing.selection.Includes(r.Selection) || isNewer(r, standing.report(number)) {
+			continue
+		}
+		reports[number] = nil
+		// The standing view now speaks for it, and so must on disk too.
+		if standing.roofsBehind {
+			s.served[standing] = true
+		}
+	}
+	s.addRemnant(v.selection, later(v.asked, v.read), roofsOf(reports))
+	s.limitRemnants()
+}
+
+// displace notes that a view no longer has a report, which may be nil, since it has one on another window or other keys instead.
+func (s *Scheduler) displace(v *view, number int, r *report.Report) {
+	if r == nil {
+		return
+	}
+	i := slices.IndexFunc(s.displaced, func(d *view) bool { return d.selection == r.Selection && d.report(number) == nil })
+	if i < 0 {
+		i, s.displaced = len(s.displaced), append(s.displaced, &view{selection: r.Selection, asked: later(v.asked, v.read)})
+	}
+	s.displaced[i].keep(number, r, 0)
+}
+
+// leaveDisplaced is called before reports are looked for or saved. Windows slide every
+// few minutes, so their reports leave a remnant only where some older one could take their place.
+func (s *Scheduler) leaveDisplaced() {
+	for _, d := range s.displaced {
+		others := s.holders(func(other item.Selection) bool {
+			return mayInclude(other, d.selection) || mayInclude(d.selection, other)
+		})
+		reports := d.newestReports()
+		for number, r := range reports {
+			hasOlder := func(v *view) bool {
+				old := v.report(number)
+				return old != nil && (old.Selection.Includes(r.Selection) || r.Selection.Includes(old.Selection)) && isNewer(r, old)
+			}
+			if r != nil && !slices.ContainsFunc(others, hasOlder) {
+				reports[number] = nil
+			}
+		}
+		s.leave(d, reports)
+	}
+	s.displaced = nil
+}
+
+// addRemnant names a remnant by what it holds, so that its file takes the name of no other.
+func (s *Scheduler) addRemnant(selection item.Selection, asked time.Time, roofs []*report.Report) {
+	r, content := &remnant{view: &view{key: viewKey{Keys: selection}, selection: selection, asked: asked}, due: true}, xxh3.New()
+	for number, roof := range roofs {
+		if roof != nil {
+			r.keep(number, roof, 0)
+			_, _ = fmt.Fprintln(content, roof.Branch, roof.Selection, roof.Snapshot, roof.Generation)
+		}
+	}
+	_, _ = fmt.Fprintf(content, "%#v", selection)
+	r.id = content.Sum64() | 1
+	if r.reports == nil || slices.ContainsFunc(s.left, func(other *remnant) bool { return other.id == r.id }) {
+		return
+	}
+	r.measure()
+	s.insertRemnant(r)
+}
+
+func (s *Scheduler) insertRemnant(r *remnant) {
+	at, _ := slices.BinarySearchFunc(s.left, r.asked, func(r *remnant, asked time.Time) int { return r.asked.Compare(asked) })
+	s.left, s.remnantBytes = slices.Insert(s.left, at, r), s.remnantBytes+r.bytes
+}
+
+func (r *remnant) header() header {
+	return header{Remnant: r.id, Selection: r.selection, Asked: r.asked}
+}
+
+// isAway reports whether a branch is on the roster and cannot be asked.
+func (s *Scheduler) isAway(number int) bool {
+	absence := s.branches[number].Absence
+	return absence != nil && absence != offRoster
+}
+
+// limitRemnants folds the oldest until the rest fit. The roofs of branches that are away are in use, and go last.
+func (s *Scheduler) limitRemnants() {
+	if s.remnantBytes <= s.memory()/remnantsPart {
+		return
+	}
+	for _, spared := range []func(int) bool{s.isAway, func(int) bool { return false }} {
+		for _, r := range slices.Clone(s.left) {
+			if s.remnantBytes <= s.memory()/remnantsPart {
+				return
+			}
+			s.fold(r, spared)
+		}
+	}
+}
+
+func (s *Scheduler) expireRemnants(now time.Time) {
+	// A view leaves its remnant as it expires, and other views may then have older reports for as long again.
+	for _, r := range slices.Clone(s.left) {
+		if now.Sub(r.asked) > 2*viewLife {
+			s.fold(r, s.isAway)
+		}
+	}
+}
+
+// fold raises the floors to a remnant's roofs, and keeps only those of some branches.
+func (s *Scheduler) fold(r *remnant, spared func(number int) bool) {
+	rest, folded := make([]*report.Report, len(r.reports)), false
+	for number, roof := range r.reports {
+		switch {
+		case roof.Report == nil:
+		case spared(number):
+			rest[number] = roof.Report
+		default:
+			s.raiseFloor(number, roof.Report)
+			folded = true
+		}
+	}
+	if !folded {
+		return
+	}
+	s.left, s.remnantBytes = without(s.left, r), s.remnantBytes-r.bytes
+	if r.roofed {
+		s.unroofed[r.header().name()] = true
+	}
+	s.addRemnant(r.selection, r.asked, rest)
+}
+
+func (s *Scheduler) raiseFloor(number int, r *report.Report) {
+	s.raiseFloorTo(floorKeyOf(r.Selection), number, floorOf(r))
+}
+
+func (s *Scheduler) raiseFloorTo(key floorKey, number int, to floor) {
+	floors := s.floors[key]
+	if more := len(s.branches) - len(floors); more > 0 {
+		floors = append(floors, make([]floor, more)...)
+		s.floors[key], s.remnantBytes = floors, s.remnantBytes+more*int(unsafe.Sizeof(to))
+	}
+	old := floors[number]
+	if old.isAbove(to) {
+		to.Generation, to.Seq = old.Generation, old.Seq
+	}
+	to.TakenAtMillis = max(to.TakenAtMillis, old.TakenAtMillis)
+	floors[number], s.floorsChanged = to, s.floorsChanged || to != old
+}
+
+func (s *Scheduler) unsavedRemnants() (files []File) {
+	s.leaveDisplaced()
+	if s.floorsChanged && len(s.floors) > 0 {
+		floors := map[floorKey][]floor{}
+		for key, list := range s.floors {
+			floors[key] = slices.Clone(list)
+		}
+		files = append(files, s.file(header{Floors: true}, func(w io.Writer) error { return gob.NewEncoder(w).Encode(floors) }))
+	}
+	s.floorsChanged = false
+	for _, r := range s.left {
+		if r.due {
+			roofs := r.newestReports()
+			r.due, r.roofed = false, true
+			files = append(files, s.file(r.header(), func(w io.Writer) error { return plan.WriteView(w, nil, roofs) }))
+			delete(s.unroofed, r.header().name())
+		}
+	}
+	return files
+}
+
+func (s *Scheduler) loadRemnant(h header, from io.Reader, numbers []int) error {
+	_, roofs, err := plan.ReadView(from, numbers)
+	// A view that gave way as it was loaded may have left the same again.
+	if err != nil || slices.ContainsFunc(s.left, func(r *remnant) bool { return r.id == h.Remnant }) {
+		return err
+	}
+	r := &remnant{view: &view{key: viewKey{Keys: h.Selection}, selection: h.Selection, asked: h.Asked}, id: h.Remnant}
+	r.takeRoofs(roofs)
+	r.measure()
+	s.insertRemnant(r)
+	s.limitRemnants()
+	return nil
+}
+
+func (s *Scheduler) loadFloors(from io.Reader, numbers []int) error {
+	var floors map[floorKey][]floor
+	if err := gob.NewDecoder(from).Decode(&floors); err != nil {
+		return err
+	}
+	for key, list := range floors {
+		if len(list) > len(numbers) {
+			return errors.New("it has floors of a branch that it does not name")
+		}
+		for number, f := range list {
+			s.raiseFloorTo(key, numbers[number], f)
+		}
+	}
+	return nil
+}

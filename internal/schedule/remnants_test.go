@@ -1,0 +1,145 @@
+package schedule
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+var forgetfulLives = flag.Uint64("forgetful-lives", 12, "how many coordinators to put through evictions and kills")
+
+// A disk has the files that a world has saved, by name.
+type disk map[string]File
+
+func (d disk) write(files []File) {
+	for _, file := range files {
+		d[file.Name] = file
+		if file.Write == nil {
+			delete(d, file.Name)
+		}
+	}
+}
+
+func (d disk) files() (files []File) {
+	for _, name := range slices.Sorted(maps.Keys(d)) {
+		files = append(files, d[name])
+	}
+	return files
+}
+
+func (w *world) foldAll() {
+	for _, r := range slices.Clone(w.left) {
+		w.fold(r, func(int) bool { return false })
+	}
+}
+
+// A question may find a missing branch unbounded only once remnants have been folded, or its window has moved on.
+func TestNoQuestionGoesBackToAnOlderSnapshot(t *testing.T) {
+	t.Parallel()
+	for seed := range *forgetfulLives {
+		dice := rand.New(rand.NewPCG(seed, 136))
+		w, d := newWorld(Config{NoUpkeep: seed%3 == 0, Seed: seed}), disk{}
+		w.now = w.now.Add(time.Hour)
+		for _, region := range []string{"north", "south", "south"} {
+			w.add(300*time.Millisecond, 2000, region, 10)
+		}
+		used, folded := map[item.Selection]uint64{}, false
+		var story []string
+	life:
+		for range 120 {
+			away := w.sites[1]
+			switch n := dice.IntN(20); {
+			case n < 9:
+				q := Question{K: []int{1, 1, 200}[dice.IntN(3)], Selection: item.Selection{Prefix: []string{"", "/", "/0/", "/1/"}[dice.IntN(4)]}}
+				if seed%2 == 1 {
+					q.Selection.Since = w.now.Add(-time.Duration(15+5*dice.IntN(2)) * time.Minute).Truncate(5 * time.Minute).Unix()
+				}
+				got, before := w.countedAt(t, q, away), used[q.Selection]
+				story = append(story, fmt.Sprintf("top %d of %q since %d: seq %d", q.K, q.Selection.Prefix, q.Selection.Since, got))
+				if got < before && (got > 0 || !folded && q.Selection.Since == 0) {
+					t.Errorf("seed %d: it had been counted at seq %d: %s", seed, before, strings.Join(story, "; "))
+					break life
+				}
+				used[q.Selection] = max(got, before)
+				d.write(w.UnsavedRoofs())
+				if away.Absence == nil {
+					away.count("/0/new", 1000)
+				}
+			case n < 12 && away.Absence == nil:
+				story = append(story, "away")
+				w.takeAway(away)
+			case n < 12:
+				story = append(story, "back")
+				away.Absence = nil
+				w.observe()
+			case n < 14:
+				story = append(story, "evict")
+				if idle := w.idleViews(w.now); len(idle) > 0 {
+					w.shrink(idle[dice.IntN(len(idle))], []func(*view){w.halve, w.empty, w.forget}[dice.IntN(3)])
+				}
+			case n < 16:
+				story = append(story, "save")
+				d.write(w.Unsaved(w.now, false))
+			case n < 17:
+				story = append(story, "kill")
+				files := w.UnsavedRoofs()
+				d.write(files[:dice.IntN(len(files)+1)])
+				w = w.restart(t, d.files())
+			case n < 19:
+				story = append(story, "wait")
+				w.run(time.Duration(dice.IntN(150)) * time.Second)
+			case seed%4 > 1:
+				story, folded = append(story, "fold"), true
+				w.foldAll()
+			}
+		}
+	}
+}
+
+func TestRemnantsKeepToTheirPartOfTheMemory(t *testing.T) {
+	t.Parallel()
+	w, away, q, want := newerUnderAPrefix(t, Config{Memory: 8 << 20})
+	w.makeRoom(w.now, w.memory())
+	for i := range 40 {
+		w.sites[0].count("/0/new", 1)
+		w.countedAt(t, Question{K: 1, Selection: item.Selection{Prefix: fmt.Sprint("/0/", i), Depth: 1}}, away)
+		w.makeRoom(w.now, w.memory())
+		if w.remnantBytes > w.memory()/remnantsPart {
+			t.Fatalf("remnants take %d bytes of %d", w.remnantBytes, w.memory())
+		}
+	}
+	if len(w.floors) == 0 {
+		t.Error("no remnant has been folded")
+	}
+	if got := w.countedAt(t, q, away); got != want {
+		t.Errorf("it counts at seq %d, want %d", got, want)
+	}
+}
+
+func TestABranchIsBoundedAgainOnceItHasPassedItsFloor(t *testing.T) {
+	t.Parallel()
+	w, away, q, _ := newerUnderAPrefix(t, Config{})
+	d := disk{}
+	w.makeRoom(w.now, w.memory())
+	d.write(w.UnsavedRoofs())
+	w.foldAll()
+	d.write(slices.Concat(w.Unsaved(w.now, true), w.UnsavedRoofs()))
+	w = w.restart(t, d.files())
+	if got := w.countedAt(t, q, away); got != 0 {
+		t.Errorf("it counts at seq %d, which is from before a snapshot that has been forgotten", got)
+	}
+	away.Absence = nil
+	w.observe()
+	w.run(2 * standingRefresh)
+	w.takeAway(away)
+	if got := w.countedAt(t, q, away); got != 1+away.batches {
+		t.Errorf("it counts at seq %d, want %d", got, 1+away.batches)
+	}
+}
