@@ -195,7 +195,7 @@ func explain(err error) error {
 		return httpapi.Problemf(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, schedule.ErrBusy):
 		return httpapi.Laterf(http.StatusTooManyRequests, "%v", err)
-	case errors.Is(err, engine.ErrStopping), errors.Is(err, engine.ErrUnread):
+	case errors.Is(err, engine.ErrStopping), errors.Is(err, engine.ErrUnread), errors.Is(err, engine.ErrDisk):
 		return httpapi.Laterf(http.StatusServiceUnavailable, "%v: ask another, or this one in a moment", err)
 	}
 	return err

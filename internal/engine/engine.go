@@ -73,10 +73,8 @@ type Engine struct {
 
 	observer observer
 	callQueues
-	// roofTurn is full while roofs are being saved. It guards roofsFail, which means that the last attempt has failed.
-	roofTurn  chan struct{}
-	roofsFail bool
-	outbox    *outbox
+	roofs  roofKeeper
+	outbox *outbox
 
 	// mu guards the rest. Nothing slow is done under it.
 	mu        sync.Mutex
@@ -102,7 +100,7 @@ func New(config Config) (*Engine, error) {
 		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), alarm: time.NewTimer(0), callQueues: newCallQueues(),
 		outbox: newOutbox(), askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
 	}
-	e.roofTurn = make(chan struct{}, 1)
+	e.roofs = roofKeeper{turn: make(chan struct{}, 1), patience: roofPatience}
 	e.scheduler = schedule.New(schedule.Config{
 		Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
 		Hour: config.Hour, Memory: config.Memory, Cores: runtime.GOMAXPROCS(0), Progress: e.progress,
@@ -146,12 +144,12 @@ func (e *Engine) Run(ctx context.Context) {
 	workers.Go(func() {
 		every(ctx, saveEvery, func(time.Time) {
 			e.saveFiles(false)
-			e.saveRoofs()
+			_ = e.saveRoofs(ctx) // it has logged any failure
 		})
 		e.saveFiles(true)
-		e.saveRoofs()
 		// The turn is kept, since nothing may be written once Run has returned.
-		e.roofTurn <- struct{}{}
+		e.roofs.turn <- struct{}{}
+		_ = e.writeRoofs(true)
 	})
 	for {
 		select {
@@ -235,10 +233,15 @@ func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*answer.Outcome
 		delete(e.askers, q)
 		e.scheduler.Withdraw(now, q)
 	})
+	return e.await(ctx, q, answered)
+}
+
+// await passes on what comes of a question. Only a ranking waits for the disk.
+func (e *Engine) await(ctx context.Context, q *schedule.Question, answered <-chan schedule.Answer) (*answer.Outcome, error) {
 	select {
 	case got := <-answered:
 		if q.Key == "" && got.Err == nil {
-			e.saveRoofs()
+			got.Err = e.saveRoofs(ctx)
 		}
 		return got.Outcome, got.Err
 	case <-ctx.Done():

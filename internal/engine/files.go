@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -23,8 +24,6 @@ import (
 const (
 	savedFormat = "treetop view 5"
 	saveEvery   = 250 * time.Millisecond
-	// roofPatience is the longest that an answer waits for the disk.
-	roofPatience = time.Second
 )
 
 func (e *Engine) viewsDir() string { return filepath.Join(e.config.Dir, "views") }
@@ -38,44 +37,14 @@ func (e *Engine) saveFiles(stopping bool) {
 	var files []schedule.File
 	e.locked(func(now time.Time) { files = e.scheduler.Unsaved(now, stopping) })
 	for _, file := range files {
-		if err := e.save(file, true); err != nil {
+		if err := e.save(file); err != nil {
 			e.config.Logger.Warn("cannot save a view: after a restart, branches that are away may be unbounded", "error", err)
 		}
 	}
 }
 
-// saveRoofs returns once the roofs of every answer so far would outlive the process. An answer
-// is true without them, so a disk that hangs or fails does not hold it back for good.
-func (e *Engine) saveRoofs() {
-	patience, done := time.After(roofPatience), make(chan struct{})
-	select {
-	case e.roofTurn <- struct{}{}:
-	case <-patience:
-		return
-	case <-e.stopped:
-		return
-	}
-	go func() {
-		defer close(done)
-		defer func() { <-e.roofTurn }()
-		var files []schedule.File
-		e.locked(func(time.Time) { files = e.scheduler.UnsavedRoofs() })
-		for _, file := range files {
-			err := e.save(file, false)
-			if err != nil && !e.roofsFail {
-				e.config.Logger.Warn("cannot save an answer's snapshots: after a crash, branches that are away may count at older ones", "error", err)
-			}
-			e.roofsFail = err != nil
-		}
-	}()
-	select {
-	case <-done:
-	case <-patience:
-	}
-}
-
-// save writes or removes a file. Unless it is synced, a power cut may undo or damage it.
-func (e *Engine) save(f schedule.File, sync bool) error {
+// save writes or removes a file. Until the folder is synced, a power cut may undo that.
+func (e *Engine) save(f schedule.File) error {
 	path := filepath.Join(e.viewsDir(), f.Name)
 	if f.Write == nil {
 		_ = os.Remove(path) // one that stays is dropped at the next start
@@ -94,9 +63,6 @@ func (e *Engine) save(f schedule.File, sync bool) error {
 	if err := errors.Join(binary.Write(buffered, binary.LittleEndian, checksum.Sum64()), buffered.Flush()); err != nil {
 		return err
 	}
-	if !sync {
-		return os.Rename(file.Name(), path) // Cleanup closes it
-	}
 	return file.CloseAtomicallyReplace()
 }
 
@@ -108,6 +74,11 @@ func (e *Engine) Load() error {
 		e.config.LimitMemory(e.config.Memory)
 	}
 	files, err := os.ReadDir(e.viewsDir())
+	if slices.ContainsFunc(files, e.showsLostRoofs) {
+		e.config.Logger.Warn("dropping all saved views, since they may be older than the last answers: branches that are away are unbounded until they are back")
+		e.dropAll(files)
+		return err
+	}
 	for _, file := range files {
 		path := filepath.Join(e.viewsDir(), file.Name())
 		if err := e.load(path); err != nil {
@@ -119,9 +90,18 @@ func (e *Engine) Load() error {
 }
 
 func (e *Engine) load(path string) error {
+	body, err := e.readFile(path)
+	if err == nil {
+		e.locked(func(now time.Time) { err = e.scheduler.Load(now, filepath.Base(path), body) })
+	}
+	return err
+}
+
+// readFile returns what the scheduler has written to a file.
+func (e *Engine) readFile(path string) ([]byte, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	body := data[:max(0, len(data)-8)]
 	// It may be from before some counters were added.
@@ -129,9 +109,8 @@ func (e *Engine) load(path string) error {
 		checksum := e.newChecksum(e.config.Counters[:n])
 		_, _ = checksum.Write(body) // a hash cannot fail
 		if bytes.Equal(data[len(body):], binary.LittleEndian.AppendUint64(nil, checksum.Sum64())) {
-			e.locked(func(now time.Time) { err = e.scheduler.Load(now, filepath.Base(path), body) })
-			return err
+			return body, nil
 		}
 	}
-	return errors.New("it is damaged, or from another version or fleet")
+	return nil, errors.New("it is damaged, or from another version or fleet")
 }

@@ -1,0 +1,166 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/internal/schedule"
+)
+
+// The next process must not count a missing branch at an older snapshot than an answer has. So an answer leaves only
+// once its roofs are on the disk, or else once the folder is disowned: it then has a file that makes the next process drop all the others.
+const (
+	disownedName = "disowned"
+	// roofPatience is the longest that an answer waits for the disk.
+	roofPatience = 20 * time.Second
+	// resaveEvery is how often all roofs are tried again while the folder is disowned.
+	resaveEvery = 10 * time.Second
+)
+
+// ErrDisk is the error of a ranking that could be neither saved nor disowned.
+var ErrDisk = errors.New("the coordinator's disk hangs, or takes no change at all")
+
+type roofKeeper struct {
+	// turn is full while roofs are being saved, and guards the rest.
+	turn     chan struct{}
+	patience time.Duration
+	// failed is when some could last not be saved. It is zero if all have been since.
+	failed time.Time
+	// disowned means that the disk says so. forGood means that the folder has files, or lacks some, that no saving will put right.
+	disowned, forGood bool
+}
+
+// saveRoofs returns nil once no answer so far can be undone by a kill or a power cut.
+func (e *Engine) saveRoofs(ctx context.Context) error {
+	patience, turn, done := time.After(e.roofs.patience), e.roofs.turn, make(chan error, 1)
+	for {
+		select {
+		case turn <- struct{}{}:
+			turn = nil
+			go func() {
+				defer func() { <-e.roofs.turn }()
+				done <- e.writeRoofs(false)
+			}()
+		case err := <-done:
+			return err
+		case <-patience:
+			return ErrDisk
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-e.stopped:
+			return ErrStopping
+		}
+	}
+}
+
+// writeRoofs is called with the turn.
+func (e *Engine) writeRoofs(stopping bool) error {
+	k := &e.roofs
+	behind := !k.failed.IsZero()
+	if behind && !stopping && time.Since(k.failed) < resaveEvery {
+		return e.disown()
+	}
+	var files []schedule.File
+	e.locked(func(time.Time) {
+		if behind {
+			e.scheduler.ResaveRoofs()
+		}
+		files = e.scheduler.UnsavedRoofs()
+	})
+	var err error
+	for _, file := range files {
+		if err == nil || file.Write == nil && e.disown() == nil {
+			err = errors.Join(err, e.save(file))
+		}
+	}
+	if err == nil && len(files) > 0 {
+		err = e.syncViewsDir()
+	}
+	if err != nil {
+		if !behind {
+			e.config.Logger.Warn("cannot save an answer's snapshots: after a crash, branches that are away will be unbounded", "error", err)
+		}
+		k.failed = time.Now()
+		return e.disown()
+	}
+	k.failed = time.Time{}
+	if k.forGood {
+		return e.disown()
+	}
+	if behind {
+		_ = os.Remove(filepath.Join(e.viewsDir(), disownedName)) // if it stays, the next process only knows less
+		k.disowned = false
+	}
+	return nil
+}
+
+// disown needs no room on the disk.
+func (e *Engine) disown() error {
+	if e.roofs.disowned {
+		return nil
+	}
+	path := filepath.Join(e.viewsDir(), disownedName)
+	err := os.WriteFile(path, nil, 0o600)
+	if err != nil {
+		// There may be no inode left, so some file gives up its own. A folder with no files needs no disowning.
+		files, unread := os.ReadDir(e.viewsDir())
+		if len(files) == 0 && (unread == nil || errors.Is(unread, fs.ErrNotExist)) {
+			return nil
+		}
+		if len(files) > 0 {
+			err = os.Rename(filepath.Join(e.viewsDir(), files[len(files)-1].Name()), path)
+			e.roofs.forGood = e.roofs.forGood || err == nil
+		}
+	}
+	if err != nil || e.syncViewsDir() != nil {
+		return ErrDisk
+	}
+	e.roofs.disowned = true
+	return nil
+}
+
+func (e *Engine) syncViewsDir() error {
+	dir, err := os.Open(e.viewsDir())
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+// showsLostRoofs reports whether a file shows that the folder may lack the roofs of some answer.
+func (e *Engine) showsLostRoofs(file fs.DirEntry) bool {
+	// A file that was never published has a dot in front.
+	if name := file.Name(); !schedule.HasRoofs(name) || strings.HasPrefix(name, ".") {
+		return name == disownedName
+	}
+	_, err := e.readFile(filepath.Join(e.viewsDir(), file.Name()))
+	return err != nil
+}
+
+// dropAll empties the folder. Whatever shows why goes last.
+func (e *Engine) dropAll(files []fs.DirEntry) {
+	var others, evidence []string
+	for _, file := range files {
+		if e.showsLostRoofs(file) {
+			evidence = append(evidence, file.Name())
+		} else {
+			others = append(others, file.Name())
+		}
+	}
+	for _, names := range [][]string{others, evidence} {
+		var err error
+		for _, name := range names {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(e.viewsDir(), name)))
+		}
+		if err != nil || e.syncViewsDir() != nil {
+			e.roofs.forGood = true
+			return
+		}
+	}
+}
