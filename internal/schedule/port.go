@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -9,9 +10,10 @@ import (
 
 // All links meet at the coordinator's port. A round that left at once would overflow
 // the port's queue. So calls leave one after another, in the queue's order, and each is followed by a pause
-// for as long as it and its reply take the port. That holds the replies to the port's rate over a
-// round, but not at each moment: the farthest branches are asked first, and so replies overlap.
+// for as long as it and its reply take the port. The farthest branches are asked first, so their replies would still
+// overlap. Each therefore books the slot in which it is due, and a read whose slot is full lets the round's others pass.
 const (
+	replySlot = 10 * time.Millisecond
 	// portBurst is how far the calls that leave together may run ahead of the port.
 	portBurst = 5 * time.Millisecond
 	// packetBytes is the size of a full packet's part of a message, and headerBytes is the rest of it.
@@ -38,21 +40,48 @@ func (p Port) seconds(down, up float64) float64 {
 func (s *Scheduler) sendCalls(now time.Time) {
 	var pins *wire.Reads
 	for _, j := range s.jobs {
-		for r := j.round; r != nil && len(r.unsent) > 0; {
-			if s.portFree.Sub(now) > portBurst {
-				s.wakeBy(s.portFree.Add(-portBurst / 2))
-				return
-			}
+		r := j.round
+		if r == nil {
+			continue
+		}
+		var passed []int
+		for len(r.unsent) > 0 && s.portFree.Sub(now) <= portBurst {
 			member := r.unsent[0]
 			r.unsent = r.unsent[1:]
-			if pins == nil {
-				pins = s.openPins()
-			}
-			if p := (part{r, member, r.reads[member]}); p.isUnsent() {
+			p := part{r, member, r.reads[member]}
+			switch {
+			case !p.isUnsent():
+			case s.repliesDue[s.slotOf(now, j.members[member])] >= replySlot.Seconds():
+				passed = append(passed, member)
+			default:
+				if pins == nil {
+					pins = s.openPins()
+				}
 				s.sendCall(now, s.board(p), pins)
 			}
 		}
+		if passed != nil {
+			r.unsent = append(passed, r.unsent...)
+		}
+		// Later jobs wait too, or their far branches would take every slot before this one's near ones could.
+		if len(r.unsent) > 0 {
+			s.wakeBy(later(s.portFree.Add(-portBurst/2), now.Add(portBurst/2)))
+			return
+		}
 	}
+}
+
+// slotOf returns when the reply to a call that leaves now would begin to come.
+func (s *Scheduler) slotOf(now time.Time, b *branch) int64 {
+	return now.Add(seconds(s.usualLink(b).RTT)).UnixNano() / int64(replySlot)
+}
+
+// forgetSlots drops those that have passed, and those from before the clock was set back.
+func (s *Scheduler) forgetSlots(now time.Time) {
+	maps.DeleteFunc(s.repliesDue, func(slot int64, _ float64) bool {
+		ahead := time.Duration(slot+1)*replySlot - time.Duration(now.UnixNano())
+		return ahead < 0 || ahead > time.Minute
+	})
 }
 
 // isUnsent reports whether the read is wanted, and has not left.
@@ -93,4 +122,5 @@ func (s *Scheduler) chargePort(now time.Time, c *Call) {
 		p.round.port += pause / float64(len(c.parts))
 	}
 	s.portFree = later(s.portFree, now).Add(seconds(pause))
+	s.repliesDue[s.slotOf(now, c.branch)] += pause
 }

@@ -1,18 +1,15 @@
 package schedule
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // The farthest branches leave first, so their replies come closer together than the calls left.
 func TestShortRepliesComeNoFasterThanThePortCarries(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 131) {
-		return
-	}
 	const branches, window = 4000, 50 * time.Millisecond
 	w := newWorld(Config{NoUpkeep: true})
 	w.port = Port{Packets: 25_000, Bytes: 1e9}
@@ -36,6 +33,10 @@ func TestShortRepliesComeNoFasterThanThePortCarries(t *testing.T) {
 			packets[(w.now.Sub(w.origin) + seconds(c.branch.Link.RTT)).Truncate(window)] += 2
 			sent++
 		}
+	}
+	// The farthest replies take 0.6 s, and all of them 0.32 s of the port.
+	if last := slices.Max(slices.Collect(maps.Keys(packets))); last > 920*time.Millisecond {
+		t.Errorf("the last replies come after %v", last)
 	}
 	for at, n := range packets {
 		if most := 1.1 * w.port.Packets * window.Seconds(); n > most {

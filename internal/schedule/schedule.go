@@ -129,6 +129,8 @@ type Scheduler struct {
 	computing [priorities]int
 	// portFree is when the pause after the last call ends.
 	portFree time.Time
+	// repliesDue has the seconds of the port that are booked in each replySlot.
+	repliesDue map[int64]float64
 	// resumed is when the process last ran again after standing still.
 	resumed time.Time
 	// wake is what the last Actions asked for, and out what the next will be.
@@ -150,6 +152,7 @@ func New(config Config) *Scheduler {
 	s.floors = map[floorKey][]floor{}
 	s.askers = map[string]*asker{}
 	s.claims = map[claimKey]*claim{}
+	s.repliesDue = map[int64]float64{}
 	s.prices = map[kind]price{}
 	s.counters = make([]counter, config.Counters)
 	for i := range s.counters {

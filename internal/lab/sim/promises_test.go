@@ -264,6 +264,14 @@ func (tr *trial) window() (since, until time.Time) {
 // longestWait is beyond any budget of a question that has no wait, but for TPUT's.
 const longestWait = 3 * time.Minute
 
+// mostTime is the bound that docs/scheduling.md gives.
+func mostTime(q client.Question) time.Duration {
+	if q.Wait > 0 {
+		return q.Wait + 40*time.Second
+	}
+	return 70 * time.Second
+}
+
 func (tr *trial) ask(coordinators []*coordinator, asker string, q client.Question, limit time.Duration, answered func(*client.Answer)) {
 	sent, replies, name := tr.Now(), 0, fmt.Sprintf("top %d by %s (plan %q, wait %v)", q.K, operators.ViewName(q), q.Plan, q.Wait)
 	tr.underway++
@@ -275,6 +283,9 @@ func (tr *trial) ask(coordinators []*coordinator, asker string, q client.Questio
 		}
 		if took > longestWait+q.Wait && q.Plan == "" {
 			tr.breachf("%s took %v", name, took)
+		}
+		if q.Plan == "" && tr.upset.Before(sent) && took > mostTime(q) {
+			tr.breachf("%s took %v, although no coordinator was upset", name, took)
 		}
 		tr.transcript = append(tr.transcript, fmt.Sprint(tr.now, name, err))
 		switch {
