@@ -54,7 +54,15 @@ func (e *endpoint) open(q *quic.Conn, took time.Duration, coordinator bool) (con
 	e.metrics.sent.Add(float64(sent))
 	e.metrics.received.Add(float64(received))
 	send := func(p protocol.Packet) { e.write(p, e.route) }
-	return protocol.Config{RTT: firstRTT(s, took), HeaderBytes: e.route.headerBytes(), HandshakeSent: sent, HandshakeReceived: received, Send: send}, err
+	return protocol.Config{RTT: firstRTT(s, took), HeaderBytes: e.route.headerBytes(), HandshakeSent: sent, HandshakeReceived: received, Send: send, Backlog: e.backlog}, err
+}
+
+// backlog is 0 for a socket that has no queues of its own.
+func (e *endpoint) backlog() time.Duration {
+	if port, ok := e.mux.socket.(interface{ backlog() time.Duration }); ok {
+		return port.backlog()
+	}
+	return 0
 }
 
 // start puts an end to work. The caller has entered.

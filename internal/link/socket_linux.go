@@ -48,8 +48,15 @@ type portSocket struct {
 	fds []unix.PollFd // nil once closed; each Revents belongs to one reader
 
 	// A datagram without data stops the writer.
-	outbox chan datagram
+	outbox chan outgoing
 	writer sync.WaitGroup
+	// sending and reading are how long packets have lately waited for the writer and for a reader.
+	sending, reading wait
+}
+
+type outgoing struct {
+	datagram
+	queued time.Time
 }
 
 func openSocket(addr string) (udpSocket, error) {
@@ -64,7 +71,7 @@ func growBuffer(fd, size int) {
 }
 
 func openSockets(addr string, buffer int, grow func(fd, size int)) (*portSocket, error) {
-	s := &portSocket{outbox: make(chan datagram, maxOutbox)}
+	s := &portSocket{outbox: make(chan outgoing, maxOutbox)}
 	each, timeout := buffer/readers(), unix.NsecToTimeval(int64(patience))
 	// The first socket binds without SO_REUSEPORT, and so fails if any other process has the port.
 	for len(s.fds) < maxSockets && (buffer > 0 || len(s.fds) < readers()) {
@@ -142,9 +149,15 @@ func (s *portSocket) read(take func([]byte, route)) error {
 	for fds := range slices.Chunk(s.fds, max(len(s.fds)/readers(), 1)) {
 		all.Go(func() error {
 			buffer := make([]byte, maxReceived+unix.CmsgSpace(unix.SizeofInet6Pktinfo))
-			for {
-				if err := s.receive(fds, buffer, take); err != nil {
+			for drained := time.Now(); ; {
+				more, err := s.receive(fds, buffer, take)
+				if err != nil {
 					return err
+				}
+				if more {
+					s.reading.note(time.Since(drained))
+				} else {
+					drained = time.Now()
 				}
 			}
 		})
@@ -155,14 +168,14 @@ func (s *portSocket) read(take func([]byte, route)) error {
 }
 
 // receive waits for packets at some sockets, and takes them. Unless there are more, it then lets the next ones gather.
-func (s *portSocket) receive(fds []unix.PollFd, buffer []byte, take func([]byte, route)) error {
+func (s *portSocket) receive(fds []unix.PollFd, buffer []byte, take func([]byte, route)) (more bool, _ error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.fds == nil {
-		return net.ErrClosed
+		return false, net.ErrClosed
 	}
 	if _, err := unix.Poll(fds, int(patience.Milliseconds())); err != nil && err != unix.EINTR {
-		return err
+		return false, err
 	}
 	pause, control := time.Duration(s.pause.Load()), buffer[maxReceived:]
 	for _, fd := range fds {
@@ -174,12 +187,33 @@ func (s *portSocket) receive(fds []unix.PollFd, buffer []byte, take func([]byte,
 			}
 			take(buffer[:n], routeOf(from, control[:controlBytes]))
 			if i == readTurn {
-				pause = 0
+				pause, more = 0, true
 			}
 		}
 	}
 	time.Sleep(pause.Truncate(time.Millisecond))
-	return nil
+	return more, nil
+}
+
+// backlog returns how long a packet and its answer now wait in this host.
+func (s *portSocket) backlog() time.Duration { return s.sending.left() + s.reading.left() }
+
+// A wait is the longest that packets have lately had. It runs down by itself, in case no more come.
+type wait struct{ until atomic.Int64 }
+
+// longestWait keeps a flood, under which the readers never catch up, from hiding a real silence for good.
+const longestWait = 10 * time.Second
+
+var waitsBegan = time.Now()
+
+func (w *wait) note(d time.Duration) {
+	if d = min(d, longestWait); d > w.left() {
+		w.until.Store(int64(time.Since(waitsBegan) + d))
+	}
+}
+
+func (w *wait) left() time.Duration {
+	return max(0, time.Duration(w.until.Load())-time.Since(waitsBegan))
 }
 
 // routeOf reads a packet's sender, and the IP_PKTINFO or IPV6_PKTINFO that came with it, if any.
@@ -222,7 +256,7 @@ func (s *portSocket) address(r route) (to unix.Sockaddr, control []byte) {
 
 func (s *portSocket) write(packet []byte, to route) {
 	select {
-	case s.outbox <- datagram{slices.Clone(packet), to}:
+	case s.outbox <- outgoing{datagram{slices.Clone(packet), to}, time.Now()}:
 	default:
 		s.unsent.Add(1)
 	}
@@ -247,6 +281,7 @@ func (s *portSocket) dropped() int64 {
 // drain is the writer. Close waits for it, so the descriptor is still ours.
 func (s *portSocket) drain() {
 	for p := <-s.outbox; p.data != nil; p = <-s.outbox {
+		s.sending.note(time.Since(p.queued))
 		to, control := s.address(p.peer)
 		if unix.Sendmsg(int(s.fds[0].Fd), p.data, control, to, 0) == unix.EAGAIN {
 			s.unsent.Add(1)
@@ -256,7 +291,7 @@ func (s *portSocket) drain() {
 
 // Close first sends what is in the outbox.
 func (s *portSocket) Close() (err error) {
-	s.outbox <- datagram{}
+	s.outbox <- outgoing{}
 	s.writer.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -60,7 +60,7 @@ func TestAnUntunedHostHoldsAWaveOfReplies(t *testing.T) {
 	}
 	kept, buffer := 0, make([]byte, 2*maxReceived)
 	for deadline := time.Now().Add(5 * time.Second); kept < peers*each; {
-		must(0, socket.receive(socket.fds, buffer, func([]byte, route) { kept++ }))
+		must(socket.receive(socket.fds, buffer, func([]byte, route) { kept++ }))
 		if time.Now().After(deadline) {
 			t.Fatalf("only %d packets were kept", kept)
 		}

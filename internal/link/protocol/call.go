@@ -134,7 +134,7 @@ func (call *Call) Progress(now time.Duration) Progress {
 	default:
 		sign = max(sign, c.waitingSince) // the request waits here because the branch does not answer
 	}
-	return Progress{Silence: now - sign, Work: call.work}
+	return Progress{Silence: max(0, now-sign-2*c.backlog()), Work: call.work}
 }
 
 func (call *Call) noteWork(now time.Duration, working bool) {

@@ -22,6 +22,8 @@ type Config struct {
 	HandshakeSent, HandshakeReceived int
 	// Send puts a packet on the link. It must not keep the body.
 	Send func(Packet)
+	// Backlog, if not nil, returns how long packets now wait in this end's own host.
+	Backlog func() time.Duration
 }
 
 // A role is a Caller's or a Server's part in calls.
@@ -97,6 +99,8 @@ type End struct {
 	// waitingSince is when the oldest packet that is owed an acknowledgement left, or Never.
 	waitingSince, lastProbe time.Duration
 	probes                  int // since lastAnswered
+	// probeLeaves is when the last probe will have got out of this host.
+	probeLeaves time.Duration
 
 	// Repairs counts the pieces that were sent again. The owner may clear it.
 	Repairs int

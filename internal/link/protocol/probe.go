@@ -19,6 +19,21 @@ const (
 
 // probeAt returns when the next probe is due.
 func (e *End) probeAt() time.Duration {
+	if e.probes == 0 {
+		return e.usualProbeAt()
+	}
+	return max(e.usualProbeAt(), e.probeLeaves)
+}
+
+// backlog returns how long packets wait in this end's own host. That time is no evidence against the other end.
+func (e *End) backlog() time.Duration {
+	if e.config.Backlog == nil {
+		return 0
+	}
+	return e.config.Backlog()
+}
+
+func (e *End) usualProbeAt() time.Duration {
 	switch {
 	case e.waitingSince == Never:
 		return Never
@@ -44,6 +59,7 @@ func (e *End) probe(now time.Duration) {
 		}
 	}
 	e.probes, e.lastProbe = e.probes+1, now
+	e.probeLeaves = now + e.backlog()
 	e.transmit(now, sentPacket{awaited: true}, f)
 }
 

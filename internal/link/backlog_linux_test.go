@@ -1,0 +1,42 @@
+package link
+
+import (
+	"net"
+	"testing"
+	"time"
+)
+
+func TestAPortSaysHowLongItsPacketsWait(t *testing.T) {
+	s, err := openSockets("127.0.0.1:0", 1<<20, growBuffer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	conn, err := net.DialUDP("udp", nil, s.addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	for range 2 * readTurn {
+		_, _ = conn.Write([]byte{1})
+	}
+	backlogs := make(chan time.Duration, 2*readTurn)
+	go func() {
+		_ = s.read(func([]byte, route) {
+			backlogs <- (&endpoint{mux: &mux{socket: s}}).backlog()
+			time.Sleep(20 * time.Millisecond)
+		})
+	}()
+	for range readTurn {
+		<-backlogs
+	}
+	if got := <-backlogs; got <= 0 {
+		t.Errorf("with a reader that is over a second behind, the backlog is %v", got)
+	}
+
+	s.outbox <- outgoing{datagram{[]byte{1}, route{remote: conn.LocalAddr().(*net.UDPAddr).AddrPort()}}, time.Now().Add(-time.Hour)}
+	_, _ = conn.Read(make([]byte, 1))
+	if got := s.sending.left(); got <= 0 || got > longestWait {
+		t.Errorf("after a packet has waited an hour for the writer, that wait is %v", got)
+	}
+}
