@@ -140,6 +140,9 @@ func (c *cores) take(d time.Duration) time.Duration {
 	return c.freeAt[first]
 }
 
+// backlog returns how long new work waits for a core.
+func (c *cores) backlog() time.Duration { return max(0, slices.Min(c.freeAt)-c.fleet.now) }
+
 // spend returns when one of each of some units, which are short, will have been done.
 func (c *cores) spend(some ...Unit) time.Duration {
 	var d time.Duration

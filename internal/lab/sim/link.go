@@ -17,6 +17,8 @@ const (
 	handshakeBytes = 6000
 	// A packet that is not due for longQueue is queued on a line that has failed.
 	longQueue = 2 * time.Second
+	// A line is first in, first out. So a packet takes its place at most lineAhead early, or it would hold up other coordinators' while it waits for a core.
+	lineAhead = 100 * time.Millisecond
 	// timerGrain is what the link's alarms are rounded up to.
 	timerGrain = time.Millisecond
 )
@@ -112,9 +114,9 @@ func (p *peer) dial() {
 func (p *peer) connect() {
 	b, f, old := p.branch, p.branch.fleet, p.last
 	c := &conn{peer: p, process: p.coordinator.process, epoch: b.epoch, session: &session{branch: b, pins: map[uint64]pin{}}, calls: map[uint64]*call{}}
-	config := protocol.Config{RTT: b.state.Shape.RTT, HeaderBytes: netmodel.HeaderBytes, Send: c.sendDown}
+	config := protocol.Config{RTT: b.state.Shape.RTT, HeaderBytes: netmodel.HeaderBytes, Send: c.sendDown, Backlog: c.process.cores.backlog}
 	c.caller = protocol.NewCaller(f.now, config, c.process.links, b.Name, b.NominalKbps)
-	config.Send = c.sendUp
+	config.Send, config.Backlog = c.sendUp, nil
 	c.server = protocol.NewServer(f.now, config, b.site, c.serve)
 	b.site.Dialled(handshakeBytes)
 	advanceCaller, advanceServer := c.advanceCaller, c.advanceServer
@@ -213,13 +215,25 @@ func (b *branch) hasten() {
 func (c *conn) sendDown(p protocol.Packet) {
 	b, payload := c.branch, len(p.Body)+protocol.SealBytes
 	at, ok := c.process.port.Out.Enter(c.process.cores.spend(Packet, Host), payload)
-	if ok {
-		at, ok = b.link.Down.Enter(b.state.Shape, at, payload)
-	}
 	if !ok {
 		return
 	}
-	c.lastDue, p.Body = at, slices.Clone(p.Body)
+	p.Body = slices.Clone(p.Body)
+	if at <= b.fleet.now+lineAhead {
+		c.enterDown(p, at)
+		return
+	}
+	c.lastDue = max(c.lastDue, at)
+	b.fleet.at(at-lineAhead, func() { c.enterDown(p, at) })
+}
+
+func (c *conn) enterDown(p protocol.Packet, at time.Duration) {
+	b := c.branch
+	at, ok := b.link.Down.Enter(b.state.Shape, at, len(p.Body)+protocol.SealBytes)
+	if !ok {
+		return
+	}
+	c.lastDue = at
 	b.carry(&b.link.Down, at, func() {
 		if b.link.Down.Leave() {
 			c.atBranch(func() {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
@@ -13,9 +12,6 @@ import (
 // The links are perfect, but the coordinator's one core handles only about 800 packets a second. Its probes wait there for seconds.
 func TestACoordinatorsOwnBacklogMakesNoBranchSilent(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 177) {
-		return
-	}
 	const branches = 39
 	w, badTraffic := workload.New(workload.Spec{Shape: "mixed", Seed: 1, Branches: branches, Counters: 100, Rate: 1, Interval: time.Second})
 	sites, badSites := launch.Spec{Branches: branches, Seed: 1, Links: launch.NoLinks}.Sites()
