@@ -52,6 +52,6 @@ The first version of the liar's test passed when a caller believed a hundred tim
 
 - A stranger who relays packets while the link is cut carries the connection until it stops relaying. With two addresses of its own it could probably then keep the branch's address from being challenged, until the connection times out and is dialled again.
 - A flood that really fills the port or its readers slows everyone. That is for a firewall.
-- One name's twelve connections cannot make the port seem congested, but three names' can in a fleet of under about 70.
+- One name's twelve connections cannot make the port seem congested, but three names' can in a fleet of under about 70 (mended since: [bug 126](bug-126-three-names-congest.md)).
 - At a port set below 16 Mb/s, a name that connects twice a second can put off other branches' first tests.
 - After a NAT's mapping has gone stale a branch needs about 25 s, by the code: 20 to give up, and 5 for a dial from the old port.

@@ -12,6 +12,8 @@ A branch's processor is in no cost, and [the drag](bug-129-costs-that-are-too-lo
 
 The changes for [bug 77](bug-77-healthy-branches-late-in-a-burst.md) are enough where the links are what is scarce. For work that nothing has measured yet, three promises cannot all be kept:
 a refusal comes within a second, an answer within 70 s, and a healthy branch is never `late`. Only admitting about three questions at a time would be sure, and that refuses every dashboard.
+Take two fleets whose branches need 0.01 s and 4 s for a read, and which have not been read yet. For the first second they look the same, and by then each question has been admitted or refused.
+Admitting twenty is right in the first, and is 80 s of work in the second, even at one round each. Failing the excess later would break the first promise, and give those askers no bounds at all.
 The third promise gives way. The answer is then marked incomplete, and its bounds hold.
 
 ## The test

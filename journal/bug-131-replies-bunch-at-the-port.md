@@ -1,21 +1,11 @@
-# Bug 131 (open): replies bunch at the port
+# Bug 131: replies bunched at the port
 
-## How it showed
+**How it showed.** With 4,000 branches and a port of 25,000 packets a second, 5,300 packets came in 50 ms, where there is room for 1,250. Those that were dropped had to be sent again.
 
-With 4,000 branches and a port of 25,000 packets a second, 5,300 packets come in 50 ms, where there is room for 1,250. Those that are dropped must be sent again.
+**Cause.** The farthest branches are asked first, so their replies came closer together than the calls left.
 
-## The cause
+**Fix.** Each call books its reply's time at the port, in the 10 ms in which that is due. A call whose slot is full waits, and the others of its round pass it.
 
-The farthest branches are asked first, so their replies come closer together than the calls left.
+**Test.** `TestShortRepliesComeNoFasterThanThePortCarries`.
 
-## What was tried
-
-The test had been withdrawn ([journal 156](156-tests-that-were-loosened.md)), and is back. No fix was tried. Spacing calls by when their replies are due would add up to the port's time to every round.
-
-## The test
-
-`TestShortRepliesComeNoFasterThanThePortCarries`, marked as expected to fail.
-
-## The cost
-
-None.
+**Cost.** Where replies would have bunched, a round takes up to the port's time longer. In that test the last reply comes after 0.85 to 0.9 s, where the farthest round trip is 0.6 s.

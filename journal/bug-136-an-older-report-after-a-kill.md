@@ -1,21 +1,24 @@
 # Bug 136: a coordinator that has lost a report goes back to an older one
 
 **How it showed.** A coordinator was killed while a branch was away. It then counted that branch at the last report that it had saved, older than the one that the same question had last used.
-So a leader that was known to have been overtaken could be `certain`. The same happened when a view expired, an hour after its last question.
+So a leader that was known to have been overtaken could be `certain`. The same happened when a view expired, an hour after its last question, when memory was short, and after a power cut or a full disk.
 
-**Cause.** Views are saved now and then: with 2,400 branches, every two minutes for the view of all keys, and every eight for others. They are too large to save for each answer.
+**Cause.** Views are saved now and then: with 2,400 branches, every two minutes for the view of all keys, and every eight for others. They are too large to save for each answer. And a report that was dropped left no trace, so an older one from another view took its place.
 
-**Fix.** Before an answer leaves, the coordinator writes the *roof* of each of its reports: the snapshot, and a bound on the largest item. After a restart a roof takes the place of any older report.
-A view does not expire while it has the newest report of a branch that is away.
+**Fix.** Before an answer leaves, the coordinator writes and syncs the *roof* of each of its reports: the snapshot, and a bound on the largest item. After a restart a roof takes the place of any older report.
 
-**Tests.** `coordinator/roofs_test.go`, `schedule/newest_bound_test.go`.
+- A report that is dropped, or gives way to another window's, leaves its roof in a *remnant*, unless the view of all keys has one as new. Remnants have a 32nd of the memory.
+  The oldest are folded into *floors*: the newest forgotten snapshot of each branch, by counter and kind of question. No older report bounds the branch. Both are saved with the roofs.
+- If roofs cannot be written, an empty file disowns the folder, and the next process drops all of it. So it does if a file of roofs is damaged. Saving is tried again every 10 s.
+- If even that file cannot be made, the answer does not leave ([bug 220](bug-220-a-disk-that-takes-no-change.md)).
 
-**Cost.** Each answer waits for one file to be written, for at most a second. With 2,400 branches and k = 100 it had 117 KB, and took 12 ms to make on a busy machine. After a kill, a branch that is away and is known only by its roof adds nothing to the lower bounds,
-and its largest value to every upper bound. Few rows are then certain until it is back.
+**Holes in earlier fixes.** A view whose window had aged lost its files until its next question ended. Rewriting a view's roofs lost those of the reports that had stood in from other views.
+After a restart, upkeep could overwrite a window's roofs with reports on the window before. A failed save was never retried. A refusal waited for the disk.
 
-**Still open.** A coordinator that is short of memory drops reports, and may then use an older one. Keeping roofs in their place would take memory for each branch in each view, just when there is none.
-`schedule.TestAViewThatIsEvictedDoesNotTakeABranchBackToAnOlderReport` shows it, and is marked as expected to fail.
-The roofs are not synced, so a power cut can lose the last ones, as can a disk that is full or hangs. In each case the answer names its snapshot, and is true for it.
+**Tests.** `coordinator/roofs_test.go`, `engine/roofs_test.go`, `schedule/newest_bound_test.go` and `schedule/remnants_test.go`. The last mixes questions, evictions, sliding windows and kills at random; `-forgetful-lives` sets how many.
+No test cuts real power.
 
-**Holes in the fix.** A view whose window had aged lost its files when its next question began, and got new ones only when that ended. Its roofs now move with it (`TestAViewThatHasAgedKeepsItsRoofsOnDisk`).
-And a refusal waited for the disk as an answer does, which it no longer does. The simulation now sends and saves roofs, so `TestPromises` holds them against the truth.
+**Cost.** Each ranking waits for a file and its folder to be synced. With 2,400 branches and k = 100 the file had 117 KB. A branch that is known only by its roof adds nothing to the lower bounds,
+and its largest value to every upper bound, so few rows are certain until it is back. One that is below its floor has no upper bound, also for other questions of that kind.
+
+**What is not claimed.** Each coordinator knows only its own reports, and keeps none from a question with `cold`, an `alpha` or `plan=tput`.

@@ -15,6 +15,7 @@ import (
 //
 // Costs are estimates, and leave out the branches' processors and the jobs that will pass. So
 // admission multiplies them by the drag: how much longer jobs have lately taken than their costs said.
+// Time spent waiting for one branch alone counts only against the questions that include it, since a rogue can take as long as it likes.
 //
 // A question that is refused and asked again has a claim. Questions that came later leave room for it, so it is admitted in the end.
 const (
@@ -41,10 +42,8 @@ const (
 )
 
 type admission struct {
-	// dragExcess is the drag less 1.
-	dragExcess float64
-	// dragAt is when that was last measured.
-	dragAt time.Time
+	// drag leaves out the time that jobs have waited for one branch alone.
+	drag   drag
 	claims map[claimKey]*claim
 	// lastClaim is when the newest began.
 	lastClaim time.Time
@@ -181,16 +180,45 @@ func (s *Scheduler) hasTimeFor(now time.Time, j *job, older precedence, hasClaim
 // duration returns how long some seconds of work like j's will really take. Costs are at
 // the share, but links that have been idle send their first burst at their full rate.
 func (s *Scheduler) duration(now time.Time, j *job, work float64) time.Duration {
-	work *= s.drag(now)
+	work *= s.dragOn(now, j)
 	if j.cost.links > max(j.cost.port, j.cost.cores) {
 		work -= min(work, s.burst*j.cost.breadth) * (1 - s.share)
 	}
 	return seconds(work)
 }
 
-// drag is at least 1, and returns to that while nothing is measured.
-func (s *Scheduler) drag(now time.Time) float64 {
-	return 1 + s.dragExcess*math.Exp2(-now.Sub(s.dragAt).Seconds()/(3*loadHalfLife.Seconds()))
+// A drag is at least 1, and returns to that while nothing is measured.
+type drag struct {
+	// excess is the drag less 1, as it was last measured.
+	excess float64
+	at     time.Time
+}
+
+func (d drag) read(now time.Time) float64 {
+	if d.excess == 0 {
+		return 1
+	}
+	return 1 + d.excess*math.Exp2(-now.Sub(d.at).Seconds()/(3*loadHalfLife.Seconds()))
+}
+
+// after returns the drag once a job on some part of the fleet has shown one.
+func (d drag) after(now time.Time, seen, breadth float64) drag {
+	was, gain := d.read(now), dragFall
+	if seen > was {
+		gain = dragRise
+	}
+	return drag{was - 1 + gain*breadth*(max(1, seen)-was), now}
+}
+
+// dragOn returns the largest among a job's branches.
+func (s *Scheduler) dragOn(now time.Time, j *job) float64 {
+	most := s.drag.read(now)
+	for _, b := range j.members {
+		if b.drag.excess > most-1 {
+			most = max(most, b.drag.read(now))
+		}
+	}
+	return most
 }
 
 // learnDrag holds the time that a job has taken against its cost, and that of the work which started beside it. A job
@@ -201,11 +229,14 @@ func (s *Scheduler) learnDrag(now time.Time, j *job) {
 		return
 	}
 	expected := max(startBacklog, j.ahead) + j.spent.seconds() + tripsTime
-	drag, seen, gain := s.drag(now), max(1, now.Sub(j.start).Seconds()/expected), dragFall
-	if seen > drag {
-		gain = dragRise
+	common := now.Sub(j.start)
+	for _, alone := range j.alone {
+		common -= alone
 	}
-	s.dragExcess, s.dragAt = drag-1+gain*j.spent.breadth*(seen-drag), now
+	for member, b := range j.members {
+		b.drag = b.drag.after(now, (common+j.alone[member]).Seconds()/expected, j.spent.breadth)
+	}
+	s.drag = s.drag.after(now, common.Seconds()/expected, j.spent.breadth)
 }
 
 // hasPinFor reports whether a pin is free for a new job, and its asker may have it. Pins that are held for long are counted apart too.

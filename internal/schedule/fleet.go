@@ -64,6 +64,8 @@ type branch struct {
 	sharing []part
 	// roofs is nil unless it has been counted before it had a listing by every counter.
 	roofs *report.Roofs
+	// drag includes the time that jobs have waited for it alone.
+	drag drag
 	// held is the memory that jobs hold for its replies.
 	held int
 }

@@ -58,6 +58,8 @@ type job struct {
 	ahead, plannedLinks float64
 	// onApproval means that it did not fit its budget, and is in the queue only because it had already waited.
 	onApproval bool
+	// alone has how long its rounds have waited for just one member, by that member.
+	alone map[int]time.Duration
 	// heldUp means that some round has gone on past its deadline.
 	heldUp bool
 	// slowest is the member with the slowest link, of whose share one byte takes byteSeconds.
@@ -125,6 +127,7 @@ func (s *Scheduler) start(now time.Time, j *job) {
 	j.absences = make([]*Absence, n)
 	j.pinned = make([]bool, n)
 	j.held = make([]int, n)
+	j.alone = map[int]time.Duration{}
 	j.reserved.breadth = float64(n) / float64(len(s.roster))
 	j.spent.breadth = j.reserved.breadth
 	j.cost.breadth = j.reserved.breadth

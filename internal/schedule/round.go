@@ -37,6 +37,8 @@ type round struct {
 	heard, reviewed time.Time
 	// merging is when its lists last went on without a lagging one, or else its start.
 	merging time.Time
+	// settled is when a member last answered in full or was lost, or else its start.
+	settled time.Time
 
 	// links has the seconds that each member's read takes of its link: as planned, until its reply is whole.
 	// port has those that the calls have taken of the port.
@@ -88,7 +90,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	r := &round{
 		job: j, paged: planned.Paged, selection: wire.NewSelection(j.selection),
 		reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n),
-		start: now, heard: now, merging: now, deadline: j.roundDeadline(now),
+		start: now, heard: now, merging: now, settled: now, deadline: j.roundDeadline(now),
 	}
 	if planned.Trial {
 		r.trial = planned
@@ -202,8 +204,10 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 	s.resume(r)
 	if r.open == 0 {
 		r.describe().WaitedFor = j.members[member].Name
+		j.alone[member] += now.Sub(r.settled)
 		s.endRound(now, r)
 	}
+	r.settled = now
 }
 
 func (s *Scheduler) endRound(now time.Time, r *round) {

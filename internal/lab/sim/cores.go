@@ -125,6 +125,8 @@ type cores struct {
 	freeAt []time.Duration
 	// used is the time that the process has had of them.
 	used time.Duration
+	// starved is when the last work that had to wait over a second for one began.
+	starved time.Duration
 }
 
 // take gives some time to the core that is free soonest, and returns when it will have passed.
@@ -135,6 +137,9 @@ func (c *cores) take(d time.Duration) time.Duration {
 		if at < c.freeAt[first] {
 			first = i
 		}
+	}
+	if c.freeAt[first] > c.fleet.now+time.Second {
+		c.starved = c.freeAt[first]
 	}
 	c.freeAt[first] = max(c.freeAt[first], c.fleet.now) + d
 	return c.freeAt[first]

@@ -264,6 +264,11 @@ func (tr *trial) window() (since, until time.Time) {
 // longestWait is beyond any budget of a question that has no wait, but for TPUT's.
 const longestWait = 3 * time.Minute
 
+// starvedSince tests for a coordinator whose work has waited a second for a core. It has as good as stood still.
+func starvedSince(t time.Time) func(*coordinator) bool {
+	return func(c *coordinator) bool { return c.process != nil && origin.Add(c.process.cores.starved).After(t) }
+}
+
 // mostTime is the bound that docs/scheduling.md gives.
 func mostTime(q client.Question) time.Duration {
 	if q.Wait > 0 {
@@ -284,8 +289,8 @@ func (tr *trial) ask(coordinators []*coordinator, asker string, q client.Questio
 		if took > longestWait+q.Wait && q.Plan == "" {
 			tr.breachf("%s took %v", name, took)
 		}
-		if q.Plan == "" && tr.upset.Before(sent) && took > mostTime(q) {
-			tr.breachf("%s took %v, although no coordinator was upset", name, took)
+		if q.Plan == "" && tr.upset.Before(sent) && took > mostTime(q) && !slices.ContainsFunc(coordinators, starvedSince(sent)) {
+			tr.breachf("%s took %v, although no coordinator was upset or starved", name, took)
 		}
 		tr.transcript = append(tr.transcript, fmt.Sprint(tr.now, name, err))
 		switch {

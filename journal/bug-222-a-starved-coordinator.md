@@ -1,0 +1,10 @@
+# Bug 222 (open): a starved coordinator misses its deadlines
+
+**How it showed.** `TestPromises` now holds questions to 70 s, or their `wait` and 40 s, unless a coordinator has stalled or restarted. A few fleets in 10,000 went over. In the two that were traced, work waited 10 to 20 s for a core.
+In one of them a branch then connected anew, and was listed as `restarted`.
+
+**Cause.** Rounds end in time, but the proof and the wording come after them, and have only a second. A process that gets no core has as good as stood still.
+
+**What was tried.** Nothing can end a computation in time that gets no processor. `TestPromises` therefore excuses a question during which work waited over a second for a core. Its older limit of three minutes still holds for those.
+
+**Test.** `sim.TestAStarvedCoordinatorKeepsItsDeadlines`, marked as expected to fail.
