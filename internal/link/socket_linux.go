@@ -207,7 +207,8 @@ const longestWait = 10 * time.Second
 var waitsBegan = time.Now()
 
 func (w *wait) note(d time.Duration) {
-	if d = min(d, longestWait); d > w.left() {
+	d = min(d, longestWait)
+	if d > w.left() {
 		w.until.Store(int64(time.Since(waitsBegan) + d))
 	}
 }
