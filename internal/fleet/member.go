@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/roster"
@@ -89,18 +88,6 @@ func (m *Member) Status() Status {
 		Absence: absence, Generation: mark.Since, Setbacks: setbacks, LastContact: v.lastContact(mark),
 		Stats: link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: b.fleet.config.Share},
 	}
-}
-
-// Coverage returns the newest that is known of what a branch has counted, or nil if nothing is. It comes
-// from the branch's connection while the branch is up, and from its mark while it is down or behind.
-func (f *Fleet) Coverage(name string) *item.Coverage {
-	b := f.branch(name)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.up != nil {
-		return b.up.coverage
-	}
-	return f.ledger.Mark(name).Coverage
 }
 
 // absence is that of a branch that is not usable.

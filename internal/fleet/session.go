@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/roster"
@@ -42,10 +41,9 @@ type facts struct {
 	place       uint64
 	// disagreement, if set, bars the connection from everything but polls.
 	disagreement error
-	// progress is the branch's whole progress at seq, and coverage what it had counted by then.
+	// progress is the branch's whole progress at seq.
 	seq      uint64
 	progress roster.Progress
-	coverage *item.Coverage
 	// tip is the end of its history at seq. whole means that its newest snapshot held every tip of the mark.
 	tip   lineage.Tip
 	whole bool
@@ -303,12 +301,11 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	behind := len(unheld) > 0 || len(lacking) > 0 || standing.GetBehind()
 	// Replies overtake one another, and only the newest says how things stand.
 	newest := !before.at.Before(s.answered)
-	coverage := standing.GetCoverage().Item(s.epoch, seq)
 	if !behind {
-		got.Coverage = coverage
+		got.Coverage = standing.GetCoverage().Item(s.epoch, seq)
 	}
 	if seq > s.seq || seq == s.seq && newest {
-		s.coverage, s.tip = coverage, tip
+		s.tip = tip
 	}
 	if seq > s.seq {
 		s.seq, s.progress = seq, got.Progress
