@@ -36,7 +36,7 @@ const (
 	Late        Reason = "late"        // connected, but past its deadline
 	Restarted   Reason = "restarted"   // it lost the pinned snapshot
 	Behind      Reason = "behind"      // it came back with less than it once had
-	OverBudget  Reason = "over_budget" // the proof needs more of its link than the question may use
+	OverBudget  Reason = "over_budget" // the proof needs more of its link than the question may use, or it is Missing.Full
 )
 
 // An Answer is the reply to GET /v1/top. Every figure speaks of its Snapshots.
@@ -145,7 +145,7 @@ type Item struct {
 	// exactly, and neither is PartlyCounted.
 	HitRatio     *float64 `json:"hit_ratio,omitempty"`
 	ByteHitRatio *float64 `json:"byte_hit_ratio,omitempty"`
-	// Answered is only in an incomplete answer to a question with Also, and only if all its values are known.
+	// Answered is only in an incomplete answer to a question with Also, and only if all its values are known and no branch is Missing.Full.
 	Answered *Answered `json:"answered,omitempty"`
 }
 
@@ -191,12 +191,23 @@ type Missing struct {
 	Reason Reason `json:"reason"`
 	// Violation is set if the branch is unreachable because it broke the protocol.
 	Violation Violation `json:"violation,omitempty"`
+	// Full is set, with the reason OverBudget, if the branch answered but had no room to count some of the window's traffic by name.
+	// What it did count is in the lower bounds, and the rest in every upper bound. Neither a wait nor another coordinator helps.
+	Full bool `json:"full,omitempty"`
 	// Detail is for people, and may change between versions.
 	Detail string `json:"detail,omitempty"`
 	// LastContact is nil if this coordinator has never heard from the branch.
 	LastContact *time.Time `json:"last_contact,omitempty"`
 	// SnapshotAgeSeconds is nil if the answer names no snapshot of the branch.
 	SnapshotAgeSeconds *float64 `json:"snapshot_age_seconds,omitempty"`
+}
+
+// Why returns "full" for a branch that is Full, and the Reason of any other.
+func (m Missing) Why() string {
+	if m.Full {
+		return "full"
+	}
+	return string(m.Reason)
 }
 
 // An Explanation tells how an answer was reached.

@@ -91,18 +91,22 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	if err := o.check(q); err != nil {
 		return Ranking{}, err
 	}
-	verdict := o.Verdict.Top(q.K)
+	verdict, asked := o.Verdict.Top(q.K), q.Also.With(q.Selection.Counter)
 	names, parts := verdict.Question().Branches, verdict.Parts()
 	a := &client.Answer{
 		Status: client.Incomplete, By: counters[q.Selection.Counter], K: q.K, Rounds: len(o.Explanation.Rounds), Items: []client.Item{},
-		Branches: len(names), RosterVersion: o.Roster.Version, Missing: o.missing(names, parts),
+		Branches: len(names), RosterVersion: o.Roster.Version, Missing: o.missing(names, parts, asked),
 		AgeSeconds: q.Arrived.Sub(o.asked(q.Arrived)).Seconds(), WaitNeededSeconds: math.Ceil(o.Needed),
 	}
-	if verdict.Exact() {
-		a.Status = client.Exact
-	} else if len(a.Missing) == 0 {
+	absent := slices.ContainsFunc(parts, func(p proof.Part) bool { return p.Missing })
+	if !verdict.Exact() && !absent {
 		return Ranking{}, defect("every branch answered, yet the proof did not close")
 	}
+	if len(a.Missing) == 0 {
+		a.Status = client.Exact
+	}
+	full := slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Full })
+	verdict = verdict.WithUnnamed()
 	rest, bounded := verdict.Rest()
 	a.UnlistedUpper = countIf(bounded, rest)
 	for i, row := range verdict.Rows() {
@@ -121,15 +125,15 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 			}
 			it.Also[counters[counter]] = bounds
 		}
-		if q.Also != 0 {
-			it.Answered = answered(&verdict, i, q.Also.With(q.Selection.Counter), counters)
+		if q.Also != 0 && !full {
+			it.Answered = answered(&verdict, i, asked, counters)
 		}
 		a.Items = append(a.Items, it)
 	}
 	for _, total := range o.Totals {
 		a.AllTraffic += float64(total)
 	}
-	if a.Status != client.Exact && a.AllTraffic > 0 {
+	if absent && a.AllTraffic > 0 {
 		a.UncountedEstimate = new(o.uncounted(parts))
 	}
 	if q.Explain {
@@ -193,14 +197,28 @@ func (o *Outcome) asked(latest time.Time) time.Time {
 	return latest
 }
 
+const (
+	detailFull        = "it was at its limit of keys, and counted new ones without their names: set --retention or raise --key-limit, and ask for a later window"
+	detailCounterFull = "a key's counter had reached 2^50, so its lines were left out: the shipper's log names the key"
+)
+
 // missing lists the missing branches, with their reasons and the ages of their snapshots.
-func (o *Outcome) missing(names []string, parts []proof.Part) []client.Missing {
+// One that answered is among them if it was too full to count all of some counter that was asked for by name.
+func (o *Outcome) missing(names []string, parts []proof.Part, asked item.CounterSet) []client.Missing {
 	all := []client.Missing{}
 	for b, p := range parts {
-		if !p.Missing {
+		var m client.Missing
+		switch {
+		case p.Missing:
+			m = o.Reasons[names[b]]
+		case p.Source.Lacks(asked):
+			m = client.Missing{Reason: client.OverBudget, Full: true, Detail: detailFull}
+			if slices.Contains(p.Source.Unnamed[:], item.Unbounded) {
+				m.Detail = detailCounterFull
+			}
+		default:
 			continue
 		}
-		m := o.Reasons[names[b]]
 		m.Branch, m.Reason = names[b], cmp.Or(m.Reason, client.Late)
 		if p.Source != nil {
 			m.SnapshotAgeSeconds = new(max(0, o.End.Sub(time.UnixMilli(p.Source.Snapshot.TakenAtMillis)).Seconds()))
@@ -232,8 +250,9 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 		return Lookup{}, defect("it has looked at other branches")
 	}
 	a := &client.ItemAnswer{Status: client.Incomplete, Key: q.Key, Lower: map[string]client.Count{}, Holders: []client.Holder{}}
-	for _, counter := range counters {
-		a.Lower[counter] = 0
+	var all item.CounterSet
+	for i, counter := range counters {
+		a.Lower[counter], all = 0, all.With(i)
 	}
 	id := secret.ID([]byte(q.Key))
 	names, parts := make([]string, len(places)), make([]proof.Part, len(places))
@@ -257,7 +276,7 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 		a.Holders = append(a.Holders, holder)
 	}
 	named := o.snapshots(names, parts)
-	a.Snapshots, a.Missing = named.byName(), o.missing(names, parts)
+	a.Snapshots, a.Missing = named.byName(), o.missing(names, parts, all)
 	if len(a.Missing) == 0 {
 		a.Status, a.Totals = client.Exact, a.Lower
 	}

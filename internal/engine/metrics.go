@@ -57,7 +57,7 @@ func (m metrics) answered(class string, a *client.Answer, wait time.Duration) {
 	m.waits.WithLabelValues(class).Observe(wait.Seconds())
 	m.rounds.WithLabelValues(class, strconv.Itoa(a.Rounds)).Inc()
 	for _, missing := range a.Missing {
-		m.missing.WithLabelValues(string(missing.Reason)).Inc()
+		m.missing.WithLabelValues(missing.Why()).Inc()
 	}
 }
 

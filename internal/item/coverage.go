@@ -20,8 +20,8 @@ type Coverage struct {
 	Gaps []Gap `json:"gaps,omitempty"`
 	// KeptSince is a time, in Unix seconds, since which the branch keeps every batch. It is 0 if that is all of them.
 	KeptSince int64 `json:"kept_since,omitempty"`
-	// MayHaveOverflowed means that the branch has had a loss, and batches that allow overflow. They may have overflowed before they were replayed.
-	MayHaveOverflowed bool `json:"may_have_overflowed,omitempty"`
+	// WithUnnamed means that the coordinator that heard it keeps each reply's Unnamed. Saved reports may be of one that did not.
+	WithUnnamed bool `json:"with_unnamed,omitempty"`
 	// NotFed means that one of the branch's feeds had stopped, or was far behind. A coordinator fills it in for a report.
 	NotFed bool `json:"not_fed,omitempty"`
 }

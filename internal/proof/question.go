@@ -38,8 +38,10 @@ type Source struct {
 	Asked time.Time
 	// Generation is how many of the branch's losses had been accepted by then.
 	Generation uint64
-	// Coverage is what the branch said that this very snapshot had counted, or nil. No proof reads it.
+	// Coverage is what the branch said that this very snapshot had counted, or nil.
 	Coverage *item.Coverage
+	// Unnamed is the window's traffic that is in none of the reply's items.
+	Unnamed item.Unnamed
 }
 
 // Admits reports whether some bounds, which may be nil, hold for the question at the branch with place b.

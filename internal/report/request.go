@@ -241,6 +241,11 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	}
 	source := proof.Source{Branch: page.Branch, Selection: page.Read.Selection.Item(), Snapshot: page.Snapshot, Asked: page.Asked, Generation: page.Generation}
 	source.Coverage = page.Coverage
+	unnamed, err := readUnnamed(tell.Unnamed)
+	if err != nil {
+		return nil, err
+	}
+	source.Unnamed = unnamed
 	if r.Earlier != nil {
 		source.Asked, source.Generation = r.Earlier.Asked, r.Earlier.Generation
 		source.Coverage = r.Earlier.Coverage
@@ -249,7 +254,6 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 		}
 	}
 	reply := &Reply{Source: source, Total: float64(tell.Total), More: tell.More, Values: tell.Values, bits: bits, ask: ask}
-	var err error
 	// A branch that is sent all the names needs no base, so it has no reason to send no report.
 	if ask.Report.GetNameBytes() > 0 && tell.Report == nil {
 		return nil, errMalformed

@@ -31,6 +31,13 @@ func (r *Report) isRoof() bool { return r.Threshold > 0 && r.Names.Len() == 0 &&
 // RoofLevel returns the level of a table's largest item.
 func RoofLevel(t Table) item.Level { return t.Histogram().Leaving(0, 0) }
 
+// RoofWith returns a level that bounds a table's largest item with all that is unnamed in its counter, if any does.
+func RoofWith(t Table, unnamed item.Unnamed, counter int) (item.Level, bool) {
+	most, bounded := unnamed.Most(counter)
+	most += RoofLevel(t).Ceiling()
+	return item.LevelOf(min(most, item.MaxValue)), bounded && most <= item.MaxValue
+}
+
 // Roofs bound all that a branch keeps at one snapshot, in each counter. They never change.
 type Roofs struct {
 	Source proof.Source
@@ -64,7 +71,7 @@ func (reply *Reply) readRoofs(tell *wire.Tell, ahead uint64) error {
 		return errMalformed
 	}
 	r := &Roofs{Source: reply.Source, Bits: reply.bits}
-	r.Source.Selection = item.Selection{}
+	r.Source.Selection, r.Source.Unnamed = item.Selection{}, item.Unnamed{} // the levels allow for what is unnamed
 	r.Source.Snapshot.Seq, r.Source.Snapshot.SinceSeq = seq, tell.RoofsSinceSeq
 	for _, level := range levels {
 		r.Levels = append(r.Levels, item.Level(level))

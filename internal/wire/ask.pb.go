@@ -511,11 +511,14 @@ type Tell struct {
 	// Pairs (fingerprint, level of the rise).
 	Rising  []byte   `protobuf:"bytes,8,opt,name=rising,proto3" json:"rising,omitempty"`
 	Outline *Outline `protobuf:"bytes,9,opt,name=outline,proto3" json:"outline,omitempty"`
-	// For each of the ask's roofs, the level of that counter's largest key in all that the branch keeps, whatever
-	// the read selects. Only the first page has them, and a branch that cannot tell sends none.
+	// For each of the ask's roofs, a level that bounds that counter's largest key, with all that is unnamed, in all that the branch
+	// keeps, whatever the read selects. Only the first page has them, and a branch that cannot tell sends none.
 	Roofs []byte `protobuf:"bytes,10,opt,name=roofs,proto3" json:"roofs,omitempty"`
 	// The last batch before those that the roofs cover. It is 0 unless a retention has let some go.
 	RoofsSinceSeq uint64 `protobuf:"varint,11,opt,name=roofs_since_seq,json=roofsSinceSeq,proto3" json:"roofs_since_seq,omitempty"`
+	// For each counter, the level of the traffic in the read's window that the branch was too full to count by name,
+	// whatever the prefix and filter, or 255 if the amount is not known. Zeros at the end are left out. Every page has it.
+	Unnamed       []byte `protobuf:"bytes,12,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +628,13 @@ func (x *Tell) GetRoofsSinceSeq() uint64 {
 		return x.RoofsSinceSeq
 	}
 	return 0
+}
+
+func (x *Tell) GetUnnamed() []byte {
+	if x != nil {
+		return x.Unnamed
+	}
+	return nil
 }
 
 // An Outline has one ceiling for each item that is above its directory's threshold.
@@ -1002,7 +1012,7 @@ const file_ask_proto_rawDesc = "" +
 	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
-	"wider_base\x18\t \x01(\bR\twiderBase\"\xfb\x02\n" +
+	"wider_base\x18\t \x01(\bR\twiderBase\"\x95\x03\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12/\n" +
@@ -1015,7 +1025,8 @@ const file_ask_proto_rawDesc = "" +
 	"\aoutline\x18\t \x01(\v2\x15.treetop.wire.OutlineR\aoutline\x12\x14\n" +
 	"\x05roofs\x18\n" +
 	" \x01(\fR\x05roofs\x12&\n" +
-	"\x0froofs_since_seq\x18\v \x01(\x04R\rroofsSinceSeqJ\x04\b\x18\x10\x19\"G\n" +
+	"\x0froofs_since_seq\x18\v \x01(\x04R\rroofsSinceSeq\x12\x18\n" +
+	"\aunnamed\x18\f \x01(\fR\aunnamedJ\x04\b\x18\x10\x19\"G\n" +
 	"\aOutline\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
 	"\bceilings\x18\x02 \x01(\fR\bceilings\"\x80\x01\n" +

@@ -4,7 +4,7 @@ import "github.com/fernway/treetop/internal/item"
 
 // NewCoverage returns a coverage as it travels. Its seq is that of the reply's snapshot.
 func NewCoverage(c *item.Coverage) *Coverage {
-	told := &Coverage{Counters: uint32(c.Counters), KeptSince: c.KeptSince, MayHaveOverflowed: c.MayHaveOverflowed}
+	told := &Coverage{Counters: uint32(c.Counters), KeptSince: c.KeptSince}
 	for _, gap := range c.Gaps {
 		told.Gaps = append(told.Gaps, &Gap{
 			Counters: uint32(gap.Counters), Since: gap.Since,
@@ -19,7 +19,7 @@ func (c *Coverage) Item(epoch, seq uint64) *item.Coverage {
 	if c == nil {
 		return nil
 	}
-	coverage := &item.Coverage{Seq: seq, Epoch: epoch, Counters: int(c.Counters), KeptSince: c.KeptSince, MayHaveOverflowed: c.MayHaveOverflowed}
+	coverage := &item.Coverage{Seq: seq, Epoch: epoch, Counters: int(c.Counters), KeptSince: c.KeptSince, WithUnnamed: true}
 	for _, gap := range c.Gaps {
 		coverage.Gaps = append(coverage.Gaps, item.Gap{
 			Counters: item.CounterSet(gap.Counters), Since: gap.Since,

@@ -555,7 +555,9 @@ type Hello struct {
 	// A random number that stands for the sender's process. A branch gives the connections of one coordinator's process the same pins.
 	Process uint64 `protobuf:"fixed64,13,opt,name=process,proto3" json:"process,omitempty"`
 	// From a branch: stands for its data folder and its machine's boot, or is 0. The folder is locked, so an earlier process with the same place has ended.
-	Place         uint64 `protobuf:"fixed64,14,opt,name=place,proto3" json:"place,omitempty"`
+	Place uint64 `protobuf:"fixed64,14,opt,name=place,proto3" json:"place,omitempty"`
+	// From a coordinator: it reads Tell.unnamed, so the branch leaves the item (other) out wherever that stands for it.
+	ReadsUnnamed  bool `protobuf:"varint,20,opt,name=reads_unnamed,json=readsUnnamed,proto3" json:"reads_unnamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +653,13 @@ func (x *Hello) GetPlace() uint64 {
 		return x.Place
 	}
 	return 0
+}
+
+func (x *Hello) GetReadsUnnamed() bool {
+	if x != nil {
+		return x.ReadsUnnamed
+	}
+	return false
 }
 
 // Standing says how far the branch had got when it took the reply's snapshot.
@@ -1167,13 +1176,12 @@ func (x *Feed) GetProblem() string {
 
 // Coverage is item.Coverage at the reply's snapshot: what its batches have really counted.
 type Coverage struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Counters          uint32                 `protobuf:"varint,1,opt,name=counters,proto3" json:"counters,omitempty"`
-	Gaps              []*Gap                 `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	KeptSince         int64                  `protobuf:"varint,3,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
-	MayHaveOverflowed bool                   `protobuf:"varint,4,opt,name=may_have_overflowed,json=mayHaveOverflowed,proto3" json:"may_have_overflowed,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Counters      uint32                 `protobuf:"varint,1,opt,name=counters,proto3" json:"counters,omitempty"`
+	Gaps          []*Gap                 `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	KeptSince     int64                  `protobuf:"varint,3,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Coverage) Reset() {
@@ -1225,13 +1233,6 @@ func (x *Coverage) GetKeptSince() int64 {
 		return x.KeptSince
 	}
 	return 0
-}
-
-func (x *Coverage) GetMayHaveOverflowed() bool {
-	if x != nil {
-		return x.MayHaveOverflowed
-	}
-	return false
 }
 
 // Gap is item.Gap.
@@ -1806,7 +1807,7 @@ const file_session_proto_rawDesc = "" +
 	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\x04R\x05ahead\x12/\n" +
 	"\arefusal\x18\x03 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12&\n" +
-	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\xb4\x02\n" +
+	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\xd9\x02\n" +
 	"\x05Hello\x12'\n" +
 	"\x0foldest_protocol\x18\x01 \x01(\rR\x0eoldestProtocol\x12'\n" +
 	"\x0fnewest_protocol\x18\x02 \x01(\rR\x0enewestProtocol\x12\x14\n" +
@@ -1816,7 +1817,8 @@ const file_session_proto_rawDesc = "" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
 	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12\x18\n" +
 	"\aprocess\x18\r \x01(\x06R\aprocess\x12\x14\n" +
-	"\x05place\x18\x0e \x01(\x06R\x05placeJ\x04\b\f\x10\r\"\xe5\x04\n" +
+	"\x05place\x18\x0e \x01(\x06R\x05place\x12#\n" +
+	"\rreads_unnamed\x18\x14 \x01(\bR\freadsUnnamedJ\x04\b\f\x10\r\"\xe5\x04\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
@@ -1866,13 +1868,12 @@ const file_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12'\n" +
 	"\x0fbacklog_seconds\x18\x03 \x01(\rR\x0ebacklogSeconds\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"\x9c\x01\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"r\n" +
 	"\bCoverage\x12\x1a\n" +
 	"\bcounters\x18\x01 \x01(\rR\bcounters\x12%\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x11.treetop.wire.GapR\x04gaps\x12\x1d\n" +
 	"\n" +
-	"kept_since\x18\x03 \x01(\x03R\tkeptSince\x12.\n" +
-	"\x13may_have_overflowed\x18\x04 \x01(\bR\x11mayHaveOverflowed\"\xc3\x01\n" +
+	"kept_since\x18\x03 \x01(\x03R\tkeptSinceJ\x04\b\x04\x10\x05\"\xc3\x01\n" +
 	"\x03Gap\x12\x1a\n" +
 	"\bcounters\x18\x01 \x01(\rR\bcounters\x12$\n" +
 	"\x0efirst_left_out\x18\x02 \x01(\x04R\ffirstLeftOut\x12$\n" +
