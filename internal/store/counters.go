@@ -25,6 +25,8 @@ type naming struct {
 	LeftOut item.CounterSet `json:"left_out,omitempty"`
 	// MayOverflow means that its producer allowed that, whether or not it did.
 	MayOverflow bool `json:"may_overflow,omitempty"`
+	// LacksKeys means that its producer took keys out of it, because their counters were full.
+	LacksKeys bool `json:"lacks_keys,omitempty"`
 }
 
 // counting is the part of the manifest from which a snapshot's Coverage is made.
@@ -37,6 +39,8 @@ type counting struct {
 	Counted [item.MaxCounters]counted `json:"counted,omitzero"`
 	// OverflowAllowed means that some batch had MayOverflow.
 	OverflowAllowed bool `json:"overflow_allowed,omitempty"`
+	// LackedKeys spans the batches that had LacksKeys.
+	LackedKeys item.Span `json:"lacked_keys,omitzero"`
 
 	// This is all that format 3 recorded. For each counter it has the last batch that came before the counter was
 	// added, or that named only the other of its ratio. Unpairing has the counters for which its next batch did so.
@@ -61,7 +65,7 @@ func (b *Batch) Partial(partial item.CounterSet) { b.partial = partial }
 // noteNaming logs the naming of the group's next batch, unless it is that of the last.
 func (g *group) noteNaming(b *Batch) {
 	// A batch that adds nothing may still stand for traffic that it could not count.
-	next := naming{LeftOut: b.partial, MayOverflow: b.mayOverflow}
+	next := naming{LeftOut: b.partial, MayOverflow: b.mayOverflow, LacksKeys: b.lacksKeys}
 	if b.Len() > 0 {
 		var everNamed item.CounterSet
 		for counter, name := range g.opts.Counters {
@@ -100,6 +104,9 @@ func (l *manifest) countLastBatch() {
 	}
 	l.OverflowAllowed = l.OverflowAllowed || l.Naming.MayOverflow
 	batch := item.Span{l.Seq, l.Seq}
+	if l.Naming.LacksKeys {
+		l.LackedKeys = l.LackedKeys.Join(batch)
+	}
 	for _, counter := range l.Naming.LeftOut.All() {
 		c := &l.Counted[counter]
 		c.LeftOut, c.Since = c.LeftOut.Join(batch), moment{}
@@ -138,7 +145,7 @@ func (l *manifest) counted(counter int, name string) counted {
 // Coverage says what the snapshot's batches have counted. It gives only the times that a window could rest on.
 func (p *Snapshot) Coverage() *item.Coverage {
 	l, names := p.manifest, p.store.opts.Counters
-	coverage := &item.Coverage{Seq: l.Seq, Counters: len(names), MayHaveOverflowed: len(l.Losses) > 0 && l.OverflowAllowed}
+	coverage := &item.Coverage{Seq: l.Seq, Counters: len(names)}
 	for counter, name := range names {
 		c := l.counted(counter, name)
 		if c.LeftOut == (item.Span{}) {

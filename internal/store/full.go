@@ -5,7 +5,7 @@ package store
 // A full store goes on counting the keys that it has. It refuses a batch with any other key, unless the
 // producer has allowed it to overflow. Then the updates of those keys are added to item.OtherKey, so the
 // sum over all keys stays true. A single key may now have too little, so the batch is recorded as one that left
-// its counters out (counters.go), and every answer that holds it says so.
+// its counters out (counters.go), and Unnamed says by how much.
 
 import (
 	"fmt"
@@ -19,6 +19,35 @@ const keyBytes = 256
 
 // AllowOverflow lets a full store count the batch's new keys as item.OtherKey, instead of refusing it.
 func (b *Batch) AllowOverflow() { b.mayOverflow = true }
+
+// LacksKeys says that the producer took some keys out of the batch, because their counters were full.
+func (b *Batch) LacksKeys() { b.lacksKeys = true }
+
+// Unnamed bounds the traffic in a selection's window that is not counted by name. That is what item.OtherKey has gained
+// there, unless no batch of the window can have overflowed: any producer may use that text as a key of its own.
+func (p *Snapshot) Unnamed(sel item.Selection) (u item.Unnamed, _ error) {
+	l := p.manifest
+	since, until, err := p.window(sel)
+	if err != nil {
+		return u, err
+	}
+	for counter := range p.store.opts.Counters {
+		if l.LackedKeys.Overlaps(since, until) {
+			u[counter] = item.Unbounded
+		} else if l.OverflowAllowed && l.Counted[counter].LeftOut.Overlaps(since, until) {
+			t, err := p.table(item.Selection{Counter: counter, Since: sel.Since, Until: sel.Until})
+			if err != nil {
+				return u, err
+			}
+			u[counter], err = item.LevelOf(t.Value(p.store.otherID)), t.Err()
+			t.Close()
+			if err != nil {
+				return u, err
+			}
+		}
+	}
+	return u, nil
+}
 
 // used is what counts against the limit. The caller may read the rows.
 func (s *Store) used() int { return max(s.rows.keys, int(s.keyFileBytes.Load()/keyBytes)) }
