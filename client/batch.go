@@ -16,6 +16,9 @@ const maxBatchBytes = 32 << 20
 // ErrBatchFull means that a batch must be sent before more can be added.
 var ErrBatchFull = errors.New("the batch is as large as a branch allows: send it first")
 
+// ErrSumTooLarge is wrapped by the error of an increment that would fit by itself, but not with what the batch has for its key.
+var ErrSumTooLarge = errors.New("must stay below 2^50")
+
 // A Batch is a set of increments that a branch applies whole or not at all.
 // Increments of one key are summed, so a popular key is sent once.
 type Batch struct {
@@ -26,7 +29,7 @@ type Batch struct {
 	values   []uint64       // len(counters) for each key
 	size     int            // ≥ len(encode())
 
-	mayOverflow bool
+	mayOverflow, lacksKeys bool
 }
 
 // NewBatch returns an empty batch for some or all of the fleet's counters.
@@ -44,8 +47,10 @@ func (b *Batch) Add(key string, values ...uint64) error {
 	}
 	row, known := b.rows[key]
 	for i, value := range values {
-		if value > item.MaxValue || known && b.values[row*n+i]+value > item.MaxValue {
+		if value > item.MaxValue {
 			return fmt.Errorf("%s must stay below 2^50", b.counters[i])
+		} else if known && b.values[row*n+i]+value > item.MaxValue {
+			return fmt.Errorf("%s %w", b.counters[i], ErrSumTooLarge)
 		}
 	}
 	if known {
@@ -71,7 +76,7 @@ func (b *Batch) Add(key string, values ...uint64) error {
 // empty returns a batch with no keys, and with all else that has been said of b.
 func (b *Batch) empty(counters []string) *Batch {
 	e := NewBatch(counters...)
-	e.partial, e.mayOverflow = slices.Clone(b.partial), b.mayOverflow
+	e.partial, e.mayOverflow, e.lacksKeys = slices.Clone(b.partial), b.mayOverflow, b.lacksKeys
 	return e
 }
 
@@ -109,12 +114,16 @@ func (b *Batch) MarkPartial(counters ...string) {
 	}
 }
 
-// OtherKey has the counts of the keys that full branches had no room for.
+// OtherKey is where a full branch keeps the counts of the keys that it has no room for. Answers give those as a wider upper bound, not as a row.
 const OtherKey = item.OtherKey
 
 // AllowOverflow lets a branch that is full count the batch's new keys as OtherKey, where it would otherwise
-// refuse the batch until it has room. Answers that hold such a batch have its counters as PartlyCounted.
+// refuse the batch until it has room. Answers that hold such a batch are incomplete: see Missing.Full.
 func (b *Batch) AllowOverflow() { b.mayOverflow = true }
+
+// MarkKeysLeftOut says that some keys' increments were left out of the batch because their counters are full.
+// Answers that hold such a batch are incomplete, and have no upper bounds.
+func (b *Batch) MarkKeysLeftOut() { b.lacksKeys = true }
 
 // Len returns the number of distinct keys.
 func (b *Batch) Len() int { return len(b.keys) }

@@ -38,6 +38,9 @@ const PartialHeader = "Treetop-Partial-Counters"
 // OverflowHeader, set to "true", lets a full branch count the batch's new keys as OtherKey instead of refusing it.
 const OverflowHeader = "Treetop-Allow-Overflow"
 
+// LacksKeysHeader, set to "true", says that keys were taken out of the batch because their counters are full.
+const LacksKeysHeader = "Treetop-Lacks-Keys"
+
 // A Receipt says that a batch is on the branch's disk.
 type Receipt struct {
 	// Epoch is new each time that the branch starts.
@@ -216,6 +219,9 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	}
 	if batch.mayOverflow {
 		header.Set(OverflowHeader, "true")
+	}
+	if batch.lacksKeys {
+		header.Set(LacksKeysHeader, "true")
 	}
 	if len(batch.partial) > 0 {
 		header.Set(PartialHeader, strings.Join(batch.partial, ","))

@@ -164,7 +164,7 @@ type lineCounts struct {
 	// spell means that a line that fits has come after mostBadInARow of those.
 	unfit int
 	spell bool
-	// cut are those of the bad lines that were requests for some object, which the server did not name in full.
+	// cut are those of the bad lines that were requests for some object, which the server did not name in full or whose sum was too large.
 	cut      int
 	statusAt places // after the last line
 	// uncounted are the counters that some counted line says nothing of.
@@ -204,6 +204,9 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 			t.bad++
 			if errors.Is(err, errCutURL) {
 				t.cut++
+			} else if errors.Is(err, client.ErrSumTooLarge) {
+				t.cut++
+				batch.MarkKeysLeftOut()
 			}
 			if t.bad == 1 {
 				t.firstBad, t.whyBad = line, err

@@ -101,6 +101,7 @@ func (a amendment) apply(batch *client.Batch) (*client.Batch, error) {
 	}
 	batch = batch.Without(a.Without)
 	batch.MarkPartial(a.Partial...)
+	batch.MarkKeysLeftOut()
 	return batch, nil
 }
 
