@@ -34,7 +34,9 @@ type session struct {
 	pins *pinSet
 	// counters is how many the coordinator has. That differs from the branch while some are being added.
 	counters atomic.Int64
-	feeds    feedTeller
+	// readsUnnamed is from the coordinator's hello.
+	readsUnnamed atomic.Bool
+	feeds        feedTeller
 	// epoch is the one that the hello's reply named.
 	epoch atomic.Uint64
 }
@@ -159,6 +161,10 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 	}
 	// A pin outlives its question by seconds, and hundreds of them must not each hold a cache.
 	defer table.Close()
+	unnamed, err := p.Unnamed(selection)
+	if err != nil {
+		return err
+	}
 	var also []report.Table
 	tables, other := []*store.Table{table}, selection
 	for _, other.Counter = range item.CounterSet(read.Ask.GetAlso()).All() {
@@ -167,7 +173,7 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 			return err
 		}
 		defer t.Close()
-		tables, also = append(tables, t), append(also, t)
+		tables, also = append(tables, t), append(also, s.byName(t, unnamed[other.Counter]))
 	}
 	// Work for a call that has been cancelled would hold up the calls that are still wanted.
 	defer context.AfterFunc(ctx, func() {
@@ -184,6 +190,7 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 	roofs, roofsSince := roofsOf(p, read.Ask.GetRoofs())
 	tell := func(tell *wire.Tell) error {
 		tell.Roofs, tell.RoofsSinceSeq, roofs, roofsSince = roofs, roofsSince, nil, 0
+		tell.Unnamed = report.TellUnnamed(unnamed)
 		// A table that met damage gives zeros, and those must never leave the branch.
 		if err := failure(); err != nil {
 			return err
@@ -191,28 +198,44 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 		return send(&wire.Part{SinceSeq: table.SinceSeq(), Ahead: p.Seq() - table.Seq(), Tell: tell})
 	}
 	if id := read.Ask.GetLookup(); id != nil {
-		values, err := s.lookUp(p.snapshot, selection, id)
+		values, err := s.lookUp(p.snapshot, selection, unnamed, id)
 		if err != nil {
 			return err
 		}
 		return tell(&wire.Tell{Values: values})
 	}
-	if err := s.node.reporter.Answer(table, read.Ask, tell, also...); err != nil {
+	if err := s.node.reporter.Answer(s.byName(table, unnamed[selection.Counter]), read.Ask, tell, also...); err != nil {
 		return cmp.Or(failure(), err) // the table knows why a key could not be read
 	}
 	return nil
 }
 
-// roofsOf returns the level of the largest key in each of the first counters, or nil if one cannot be read. The read may not need that counter.
+// byName returns a table without item.OtherKey, if that holds unnamed traffic and so is no key of anyone's.
+func (s *session) byName(t *store.Table, unnamed item.Level) report.Table {
+	if unnamed == 0 || !s.readsUnnamed.Load() {
+		return t
+	}
+	return report.Without(t, s.node.config.Identity.Secret().ID([]byte(item.OtherKey)))
+}
+
+// roofsOf returns a level that bounds every key in each of the first counters, or nil if one cannot be read or has none. The read may not need that counter.
 func roofsOf(p *pin, counters uint32) (levels []byte, sinceSeq uint64) {
+	if counters == 0 {
+		return nil, 0
+	}
+	unnamed, err := p.Unnamed(item.Selection{})
+	if err != nil {
+		return nil, 0
+	}
 	for counter := range int(min(counters, item.MaxCounters)) {
 		table, err := p.Select(item.Selection{Counter: counter})
 		if err != nil {
 			return nil, 0
 		}
-		levels, sinceSeq, err = append(levels, byte(report.RoofLevel(table))), table.SinceSeq(), table.Err()
+		roof, bounded := report.RoofWith(table, unnamed, counter)
+		levels, sinceSeq, err = append(levels, byte(roof)), table.SinceSeq(), table.Err()
 		table.Close()
-		if err != nil {
+		if err != nil || !bounded {
 			return nil, 0
 		}
 	}
@@ -242,6 +265,7 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 			n.store.MatchFleet()
 		}
 		s.counters.Store(int64(len(hello.Counters)))
+		s.readsUnnamed.Store(hello.ReadsUnnamed)
 		if shared := n.pinSets.share(s.pins, hello.Process); shared != s.pins {
 			s.pins = shared
 		}
@@ -255,7 +279,7 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 }
 
 // lookUp returns each of the coordinator's counters of a key, in the selection's window.
-func (s *session) lookUp(snap snapshot, selection item.Selection, id []byte) (values []uint64, err error) {
+func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed item.Unnamed, id []byte) (values []uint64, err error) {
 	if len(id) != item.IDBytes {
 		return nil, errors.New("the lookup has no id")
 	}
@@ -264,7 +288,7 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, id []byte) (va
 		if err != nil {
 			return nil, err
 		}
-		values, err = append(values, table.Value(item.ReadID(id))), table.Err()
+		values, err = append(values, s.byName(table, unnamed[selection.Counter]).Value(item.ReadID(id))), table.Err()
 		table.Close()
 		if err != nil {
 			return nil, err
