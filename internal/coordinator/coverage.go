@@ -3,6 +3,7 @@ package coordinator
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -37,6 +38,11 @@ func partsOf(snapshots answer.Snapshots, missing []client.Missing) (parts []part
 		parts = append(parts, part{name, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), isMissing[name], float64(s.Total), s.Coverage})
 	}
 	return parts
+}
+
+// absent returns the missing branches that did not answer.
+func absent(missing []client.Missing) []client.Missing {
+	return slices.DeleteFunc(slices.Clone(missing), func(m client.Missing) bool { return m.Full })
 }
 
 func namesOf(missing []client.Missing) map[string]bool {

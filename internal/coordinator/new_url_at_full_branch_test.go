@@ -6,16 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // A URL becomes the most popular of all after one of its branches is full. An exact answer must have it, with all its requests.
 func TestAURLThatIsNewToAFullBranchIsNotMissingFromAnExactAnswer(t *testing.T) {
-	if knownbug.Open(t, 60) {
-		return
-	}
 	r := newRig(t, 1, "b1", "b2")
 	c := r.coordinator(0)
 	r.branch("b1").post(allCounters + "/new\t1\t10\t0\t0\n")
@@ -30,8 +25,8 @@ func TestAURLThatIsNewToAFullBranchIsNotMissingFromAnExactAnswer(t *testing.T) {
 	serve(4, "/a", 1)
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		answer := c.top("by=requests")
-		if got := summary(answer); strings.Contains(got, "/a=4") {
-			if answer.Status == client.Exact && !strings.Contains(got, "/new=101") {
+		if got := bounds(answer); strings.Contains(got, "/a=4") {
+			if got != "incomplete b2:full /a=4..116 /b=2..114 /new=1..113 rest=112" {
 				t.Errorf("/new had 101 requests, and the answer is %q", got)
 			}
 			return

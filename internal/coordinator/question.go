@@ -119,7 +119,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	if err != nil {
 		return nil, explain(q.afterHolding(err))
 	}
-	covered := partsOf(answer.Snapshots(), answer.Missing)
+	covered := partsOf(answer.Snapshots(), absent(answer.Missing))
 	if q.fromNow {
 		asked = asked.Add(-seconds(answer.AgeSeconds))
 		if err := n.checkClock(asked, covered); err != nil {
@@ -131,7 +131,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	addRatios(answer.Answer)
 	answer.Sources = map[string][]client.Source{}
 	for _, label := range q.sources {
-		answer.Sources[label] = sources(answer.Roster, label, covered, answer.Missing)
+		answer.Sources[label] = sources(answer.Roster, label, covered, absent(answer.Missing))
 	}
 	return answer, nil
 }
@@ -168,7 +168,7 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	if err != nil {
 		return nil, q.afterHolding(err)
 	}
-	answer, covered := found.ItemAnswer, partsOf(found.Named, found.Missing)
+	answer, covered := found.ItemAnswer, partsOf(found.Named, absent(found.Missing))
 	if q.fromNow {
 		if err := n.checkClock(asked, covered); err != nil {
 			return nil, err

@@ -75,8 +75,8 @@ func TestTheFirstLinesAfterACounterIsAddedCountInIt(t *testing.T) {
 	c.awaitSummary("by=misses", "exact /a=500")
 }
 
-// A web client asks for more URLs than its branch has room for. The shipper goes on, no request is lost
-// from the sum, and the answer says that a key may have had more.
+// A web client asks for more URLs than its branch has room for. The shipper goes on, and the answer
+// says that any key may have had all the requests that found no room.
 func TestAFloodOfNewURLsDoesNotStopTheShipper(t *testing.T) {
 	r := newRig(t, 1, "b1", "b2")
 	c := r.coordinator(0)
@@ -104,12 +104,12 @@ func TestAFloodOfNewURLsDoesNotStopTheShipper(t *testing.T) {
 		flood = append(flood, fmt.Sprint("/a?", 1+i))
 	}
 	serve(append(flood, "/a", "/new")...)
-	a := c.awaitSummary(query, "exact (other)=5001 /a=102 /a?0=2")
+	a := c.awaitBounds(query, "incomplete b2:full /a=102..5222 /a?0=2..5122 rest=5120")
 	partly := a.PartlyCounted["requests"]
-	if partly.Branches != 1 || partly.Never != 0 || partly.Examples[0] != "b2" || len(a.CountedSince) > 0 || a.Items[1].HitRatio != nil {
-		t.Errorf("after the flood the answer has %+v and %+v", a.Coverage, a.Items[1])
+	if partly.Branches != 1 || partly.Never != 0 || partly.Examples[0] != "b2" || len(a.CountedSince) > 0 || a.Items[0].HitRatio != nil {
+		t.Errorf("after the flood the answer has %+v and %+v", a.Coverage, a.Items[0])
 	}
-	if a := c.awaitSummary("by=requests&prefix=/new", "exact"); a.PartlyCounted["requests"].Branches != 1 {
+	if a := c.awaitBounds("by=requests&prefix=/new", "incomplete b2:full rest=5120"); a.PartlyCounted["requests"].Branches != 1 {
 		t.Errorf("/new was served, and the answer is empty with %+v", a.Coverage)
 	}
 	c.await("b2", client.StateUp, "nearly_full")
@@ -178,18 +178,18 @@ func TestAReplayWithMoreRoomDoesNotVouchForAnEarlierSnapshot(t *testing.T) {
 			Client: b.api, Logger: r.logger("shipper"),
 		}))
 	}
-	const query, overflowed = "by=requests&also=misses", "exact (other)=1 /a=1"
+	const query, overflowed = "by=requests&also=misses", "incomplete b1:full /a=1..2 rest=1"
 	serve("/a")
 	serve("/b")
-	c.awaitSummary(query, overflowed)
+	c.awaitBounds(query, overflowed)
 
 	b.stop()
 	r.wipe("b1")
 	b = r.branch("b1")
 	serve("/b")
 	c.await("b1", client.StateUp)
-	if a := c.want(query+"&max_age=1h", overflowed); a.PartlyCounted["requests"].Branches != 1 || a.Items[1].HitRatio != nil {
-		t.Errorf("the kept answer has %+v and %+v", a.Coverage, a.Items[1])
+	if a := c.wantBounds(query+"&max_age=1h", overflowed); a.PartlyCounted["requests"].Branches != 1 || a.Items[0].HitRatio != nil {
+		t.Errorf("the kept answer has %+v and %+v", a.Coverage, a.Items[0])
 	}
 	if a := c.want(query, "exact /b=2 /a=1"); a.PartlyCounted != nil {
 		t.Errorf("the new answer has %+v", a.Coverage)
