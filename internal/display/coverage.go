@@ -117,12 +117,12 @@ func coverageCells(coverage client.Coverage) []string {
 
 // WhyEmpty says why an answer lists no keys, and what to try.
 func WhyEmpty(q client.Question, a *client.Answer) string {
-	switch {
-	case len(a.Missing) == a.Branches && a.Branches > 0 && a.Missing[0].Detail != "":
-		return fmt.Sprintf("No keys are listed, because no branch answered (%s: %s).", a.Missing[0].Branch, a.Missing[0].Detail)
-	case len(a.Missing) == a.Branches:
+	switch missing := absent(a.Missing); {
+	case len(missing) == a.Branches && a.Branches > 0 && missing[0].Detail != "":
+		return fmt.Sprintf("No keys are listed, because no branch answered (%s: %s).", missing[0].Branch, missing[0].Detail)
+	case len(missing) == a.Branches:
 		return "No keys are listed, because no branch answered."
-	case len(a.Missing) > 0:
+	case len(missing) > 0:
 		return "At the branches that answered, " + whyNoKeys(q, a)
 	}
 	why := whyNoKeys(q, a)

@@ -18,7 +18,11 @@ func ItemVerdict(a *client.ItemAnswer, now time.Time) string {
 	if a.Status == client.Exact {
 		return fmt.Sprintf("EXACT: summed over %s.", counted(len(a.Snapshots), "branch", "branches"))
 	}
-	return whoIsMissing(a.Missing, a.Branches(), now) + " Their counts are left out, so the true totals may be higher."
+	lack := " Their counts are left out"
+	if len(absent(a.Missing)) < len(a.Missing) {
+		lack = " Some of their counts are left out"
+	}
+	return whoIsMissing(a.Missing, a.Branches(), now) + lack + ", so the true totals may be higher." + fullNote(a.Missing)
 }
 
 // A source is a branch, or all the branches with one value of a label.
@@ -127,7 +131,7 @@ func ItemRows(a *client.ItemAnswer) [][]string {
 		rows = append(rows, slices.Concat(row, []string{string(a.Status), ""}, coverageCells(a.Coverage)))
 	}
 	for _, m := range a.Missing {
-		rows = append(rows, slices.Concat([]string{m.Branch}, make([]string, len(labels)+len(counters)), []string{string(a.Status), string(m.Reason)}, coverageCells(a.Coverage)))
+		rows = append(rows, slices.Concat([]string{m.Branch}, make([]string, len(labels)+len(counters)), []string{string(a.Status), m.Why()}, coverageCells(a.Coverage)))
 	}
 	return rows
 }

@@ -23,7 +23,7 @@ func Verdict(a *client.Answer, now time.Time) string {
 		}
 		return s
 	}
-	s := whoIsMissing(a.Missing, a.Branches, now) + " " + outlook(a)
+	s := whoIsMissing(a.Missing, a.Branches, now) + " " + outlook(a) + fullNote(a.Missing)
 	if a.UncountedEstimate != nil && *a.UncountedEstimate > 0 {
 		s += fmt.Sprintf(" An estimated %s of traffic is uncounted.", share(*a.UncountedEstimate, 1))
 	}
@@ -49,12 +49,12 @@ func whoIsMissing(missing []client.Missing, of int, now time.Time) string {
 	missing = slices.Clone(missing)
 	slices.SortStableFunc(missing, func(a, b client.Missing) int { return contact(a).Compare(contact(b)) })
 	var names, others []string
-	rest := map[client.Reason]int{}
+	rest := map[string]int{}
 	for i, m := range missing {
 		if i < namedMissing {
 			names = append(names, fmt.Sprintf("%s (%s)", m.Branch, absence(m, now)))
 		} else {
-			rest[m.Reason]++
+			rest[m.Why()]++
 		}
 	}
 	for reason, n := range rest {
@@ -76,13 +76,28 @@ func whoIsMissing(missing []client.Missing, of int, now time.Time) string {
 	return s + "."
 }
 
-func words(r client.Reason) string { return strings.ReplaceAll(string(r), "_", " ") }
+func words(why string) string { return strings.ReplaceAll(why, "_", " ") }
+
+// absent returns the missing branches that did not answer.
+func absent(missing []client.Missing) []client.Missing {
+	return slices.DeleteFunc(slices.Clone(missing), func(m client.Missing) bool { return m.Full })
+}
+
+// fullNote says what to do about the first branch that is full, if any is. It starts with a space.
+func fullNote(missing []client.Missing) string {
+	for _, m := range missing {
+		if m.Full {
+			return fmt.Sprintf(" Asking again will not help with a full branch (%s: %s).", m.Branch, m.Detail)
+		}
+	}
+	return ""
+}
 
 // absence says why one branch is missing. Only an unreachable one has a "since": the others are connected.
 func absence(m client.Missing, now time.Time) string {
 	switch {
 	case m.Reason != client.Unreachable:
-		return words(m.Reason)
+		return words(m.Why())
 	case m.LastContact == nil:
 		return "unreachable, not heard from"
 	}

@@ -5,7 +5,7 @@ import { banner, byId, caveat, el, fill, set, tally } from "./dom.js";
 import { age, counted, grouped, isPartly, sentence, trafficFigure, windowUsed, words } from "./format.js";
 import { rankingTable, ratioNote } from "./ranking.js";
 import { answered, groupLabel, sourceTable } from "./sources.js";
-import { coverageNotes, whoIsMissing } from "./verdict.js";
+import { coverageNotes, fullNote, whoIsMissing } from "./verdict.js";
 
 const rows = "8";
 const refreshMillis = 30_000;
@@ -187,7 +187,7 @@ function drawSummary({ panels, label, sources, branches, outdated }) {
   const notes = coverageNotes(leastCounted(answers), answers[0]?.branches);
   fill(byId("overview-notes"),
     outdated && banner("problem", "Out of date", `${outdated.message} What is shown may be out of date.`),
-    worst && banner("incomplete", "Incomplete", whoIsMissing(worst.missing, worst.branches, new Date()), " The true figures may be higher, and their order may differ.", ratioNote(...answers)),
+    worst && banner("incomplete", "Incomplete", whoIsMissing(worst.missing, worst.branches, new Date()), " The true figures may be higher, and their order may differ.", fullNote(worst.missing), ratioNote(...answers)),
     caveat(notes));
   fill(byId("overview-window"), answers[0] && sentence(windowUsed(answers[0], panels[0].question)));
 

@@ -3,8 +3,10 @@ import { age, ageOf, counted, grouped, moment, share, words } from "./format.js"
 
 const namedMissing = 3;
 
+const whyMissing = (m) => (m.full ? "full" : m.reason);
+
 export function absence(missing, now) {
-  if (missing.reason !== "unreachable") return words(missing.reason);
+  if (missing.reason !== "unreachable") return words(whyMissing(missing));
   return missing.last_contact ? `unreachable for ${ageOf(missing.last_contact, now)}` : "unreachable, not heard from";
 }
 
@@ -14,7 +16,7 @@ export function whoIsMissing(missing, of, now) {
   const sorted = longestSilentFirst(missing);
   const names = sorted.slice(0, namedMissing).map((m) => `${m.branch} (${absence(m, now)})`);
   const rest = sorted.slice(namedMissing);
-  const reasons = [...Map.groupBy(rest, (m) => m.reason)];
+  const reasons = [...Map.groupBy(rest, whyMissing)];
   const others = reasons.map(([reason, list]) => (reasons.length > 1 ? `${grouped(list.length)} ` : "") + words(reason)).sort();
   const more = rest.length ? ` and ${grouped(rest.length)} more (${others.join(", ")})` : "";
   return `${grouped(missing.length)} of ${counted(of, "branch", "branches")} ${missing.length === 1 ? "is" : "are"} missing: ${names.join(", ")}${more}.`;
@@ -32,10 +34,16 @@ export function outlook({ items, missing, k, unlisted_upper }) {
   return `${start}the ranking is proven; only traffic since then could change it.`;
 }
 
+// fullNote says what to do about the first branch that is full, if any is. It starts with a space.
+export function fullNote(missing) {
+  const m = missing.find(({ full }) => full);
+  return m ? ` Asking again will not help with a full branch (${m.branch}: ${m.detail}).` : "";
+}
+
 // doubts is all that must be said of an incomplete answer.
 export function doubts(answer, now) {
   const estimate = answer.uncounted_share_estimate > 0 ? ` An estimated ${share(answer.uncounted_share_estimate, 1)} of traffic is uncounted.` : "";
-  return `${whoIsMissing(answer.missing, answer.branches, now)} ${outlook(answer)}${estimate}`;
+  return `${whoIsMissing(answer.missing, answer.branches, now)} ${outlook(answer)}${fullNote(answer.missing)}${estimate}`;
 }
 
 // coverageNotes has some sentences on what was not counted. Counters of which the same is to be said share one.
@@ -58,7 +66,7 @@ const cacheCounters = ["bytes_saved", "misses", "bytes_missed"];
 
 // whyEmpty says why an answer lists no keys, and what to try.
 export function whyEmpty(question, answer) {
-  const { missing, branches } = answer;
+  const [missing, branches] = [answer.missing.filter((m) => !m.full), answer.branches];
   if (missing.length === branches) return `No keys are listed, because no branch answered${missing[0]?.detail ? ` (${missing[0].branch}: ${missing[0].detail})` : ""}.`;
   const why = whyNoKeys(question, answer);
   return missing.length > 0 ? `At the branches that answered, ${why}` : why[0].toUpperCase() + why.slice(1);
