@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -95,6 +96,9 @@ func testReads(t *testing.T, released string, fields map[string]string) {
 		t.Errorf("the roofs are %+v, want %v", roofs, want)
 	}
 	maps.Copy(r.used, readAgedRoofs(t, released))
+	if fields["Tell.unnamed"] != "" {
+		maps.Copy(r.used, readUnnamed(t, released))
+	}
 	present := declarations(read(t, "../internal/wire/ask.proto"))
 	for name := range fields {
 		if present[name] != "" && !r.used[name] {
@@ -104,7 +108,7 @@ func testReads(t *testing.T, released string, fields map[string]string) {
 }
 
 // startReader starts a branch of the release, and a reader that reaches it through a NAT.
-func startReader(t *testing.T, released string, hour, retention time.Duration) (*reader, *nat) {
+func startReader(t *testing.T, released string, hour, retention time.Duration, branchFlags ...string) (*reader, *nat) {
 	u := newUpgrade(t)
 	u.flags = fmt.Sprint("--hour ", hour, " --retention ", retention)
 	u.run(released, "pki init --dir pki")
@@ -112,6 +116,7 @@ func startReader(t *testing.T, released string, hour, retention time.Duration) (
 	r := &reader{upgrade: u, rng: rand.New(rand.NewPCG(1, 2)), used: map[string]bool{}}
 	nat := startNAT(u, r.listen(hour, retention))
 	u.addrs["hq"] = nat.inside.LocalAddr().String()
+	u.flags += " " + strings.Join(branchFlags, " ")
 	u.branch("leeds", released)
 	u.expectUp(r.member)
 	return r, nat
@@ -128,6 +133,22 @@ func readAgedRoofs(t *testing.T, released string) map[string]bool {
 		}
 		return nil
 	})
+	return r.used
+}
+
+// readUnnamed reads a branch that had no room for a key, and returns the fields that were used.
+func readUnnamed(t *testing.T, released string) map[string]bool {
+	r, _ := startReader(t, released, time.Hour, 0, "--key-limit 1")
+	r.send("leeds", "p", 1, counts{"/old": {1, 1}})
+	request, err := http.NewRequest(http.MethodPost, "http://"+r.addrs["leeds"]+"/v1/updates?producer=p&batch=2", strings.NewReader("key\trequests\n/new\t7\n"))
+	r.must(err)
+	request.Header = http.Header{"Content-Type": {"text/tab-separated-values"}, client.OverflowHeader: {"true"}}
+	response, err := http.DefaultClient.Do(request)
+	r.must(err)
+	response.Body.Close()
+	if got := r.read("", &report.Request{Ask: &wire.Ask{Leaders: 5}})[0]; got.Unnamed != (item.Unnamed{7}) || len(got.Leaders.Entries) != 1 {
+		r.Errorf("%v is unnamed beside %v, want 7 requests beside one key", got.Unnamed, got.Leaders.Entries)
+	}
 	return r.used
 }
 

@@ -74,7 +74,7 @@ Give --dir to keep the nodes' logs.`,
 	flags.IntVar(&config.Answers, "answers", 1000, "and this many answers")
 	flags.StringSliceVar(&kinds, "only", nil, fmt.Sprint("the kinds of fault to draw from (default: all of ", check.Kinds(), ")"))
 	flags.DurationVar(&config.Hour, "hour", check.ShortHour, "the length of the fleet's hour; 12s has twelve steps, as a real one does")
-	flags.BoolVar(&config.Full, "full", false, "have every branch at its key limit, so that some keys are counted as (other)")
+	flags.BoolVar(&config.Full, "full", false, "have every branch at its key limit, so that some keys are counted without their names")
 	flags.BoolVar(&config.Forgetful, "forgetful", false, "give the fleet a retention, so that branches forget idle keys")
 	flags.BoolVar(&config.Rogue, "rogue", false, "have one branch taken over: it changes any field of its replies at random")
 	flags.BoolVar(&config.Crowds, "crowds", false, "besides a dashboard's bursts, ask many questions at once, at times more than a coordinator admits")

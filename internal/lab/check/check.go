@@ -306,7 +306,7 @@ func (r *run) awaitExact(ctx context.Context, coordinator int, question func() *
 		x.Coordinator = coordinator
 		i := r.ask(ctx, x)
 		switch {
-		case x.Answer != nil && x.Answer.Status == client.Exact:
+		case x.allAnswered():
 			return true
 		case !sleep(ctx, 250*time.Millisecond):
 			return false

@@ -161,7 +161,7 @@ func (j *judge) readLives() {
 		j.times[b].add(life)
 		for p, tried := range all[i].tried {
 			for n := uint64(len(j.batches[b][p])); n < min(tried, maxBatches); n++ {
-				j.batches[b][p] = append(j.batches[b][p], j.traffic.counted(b, p, n+1))
+				j.batches[b][p] = append(j.batches[b][p], j.traffic.batch(b, p, n+1))
 			}
 		}
 	}

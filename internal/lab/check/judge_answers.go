@@ -83,16 +83,16 @@ func (j *judge) deadline(i int) {
 // A question that is over this quickly cannot have outlived its lease or its connection.
 const quick = 2 * time.Second
 
-// attendance checks that an answer accounts for just the branches asked about, and returns the missing.
+// attendance checks that an answer accounts for just the branches asked about, and returns which of the missing did not answer.
 func (j *judge) attendance(i int) map[string]bool {
 	x := j.Exchanges[i]
 	status, _, list := x.scope()
 	j.ofExchange(i, MissingListed, (status == client.Exact) == (len(list) == 0), "it is %s with %d branches missing", status, len(list))
 
 	reasons := []client.Reason{client.Unreachable, client.Late, client.Restarted, client.Behind, client.OverBudget}
-	missing := map[string]bool{}
+	missing, listed := map[string]bool{}, map[string]bool{}
 	for _, m := range list {
-		j.ofExchange(i, MissingListed, !missing[m.Branch] && slices.Contains(reasons, m.Reason), "%s is listed twice, or for the unknown reason %q", m.Branch, m.Reason)
+		j.ofExchange(i, MissingListed, !listed[m.Branch] && slices.Contains(reasons, m.Reason), "%s is listed twice, or for the unknown reason %q", m.Branch, m.Reason)
 		j.ofExchange(i, MissingListed, m.Violation == "" || m.Branch == j.Rogue, "%s is honest, but is blamed: %s", m.Branch, m.Detail)
 		if m.Reason == client.Restarted && m.Branch != j.Rogue && x.Received.Sub(x.oldest()) < quick {
 			cause := j.troubled(node{branchPart, slices.Index(j.Branches, m.Branch)}, x.oldest().Add(-time.Minute), x.Received)
@@ -102,7 +102,7 @@ func (j *judge) attendance(i int) map[string]bool {
 		if m.Reason == client.Behind && m.Branch != j.Rogue && !x.windowed() && !j.Forgetful {
 			j.ofExchange(i, MissingListed, j.hadAnotherDisk(m.Branch, x.Received), "%s is said to be behind, but has only ever had its own disk: %s", m.Branch, m.Detail)
 		}
-		missing[m.Branch] = true
+		missing[m.Branch], listed[m.Branch] = !m.Full, true
 	}
 	got := x.branches()
 	one, other := selected(j.Branches, x.Question.Where, 0), selected(j.Branches, x.Question.Where, 1)
@@ -164,6 +164,8 @@ func (j *judge) read(i int, name string, snapshot client.Snapshot) *reading {
 type span struct {
 	branch     int
 	start, end Progress
+	// byName leaves out the keys that the branch has no room for.
+	byName bool
 }
 
 // A finding is the outcome of one test of an answer's figures.
@@ -184,7 +186,7 @@ func (j *judge) figures(i int, readings []*reading, unbounded, tainted bool) {
 		for _, end := range r.ends {
 			for _, start := range r.starts {
 				if end.covers(start) {
-					choices[b] = append(choices[b], span{r.life.Branch, start, end})
+					choices[b] = append(choices[b], span{branch: r.life.Branch, start: start, end: end})
 				}
 			}
 		}
@@ -207,7 +209,7 @@ func (j *judge) figures(i int, readings []*reading, unbounded, tainted bool) {
 		default:
 			findings = slices.Concat(j.topFigures(x, spans, unbounded), j.otherFigures(x, spans, unbounded))
 		}
-		findings = append(findings, j.coverage(j.Exchanges[i], readings, spans, tainted))
+		findings = append(findings, j.coverage(j.Exchanges[i], readings, spans, tainted), j.fullness(j.Exchanges[i], spans))
 		if !slices.ContainsFunc(findings, func(f finding) bool { return f.broken != "" }) {
 			break
 		}
@@ -222,7 +224,9 @@ func (j *judge) count(totals []uint64, s span, counter int) {
 	for p, batches := range j.batches[s.branch] {
 		for _, batch := range batches[min(s.start[p], maxBatches):min(s.end[p], maxBatches)] {
 			for _, u := range batch {
-				totals[u.key] += u.values[counter]
+				if !s.byName || !j.traffic.lacks(s.branch, u.key) {
+					totals[u.key] += u.values[counter]
+				}
 			}
 		}
 	}
@@ -359,7 +363,7 @@ func (j *judge) itemFigures(x *Exchange, spans []span, tainted bool) []finding {
 		sum := held[j.Rogue]
 		for _, s := range spans {
 			totals := make([]uint64, len(j.traffic.keys))
-			j.count(totals, s, c)
+			j.count(totals, s.named(), c)
 			name, value := j.Branches[s.branch], client.Count(totals[j.keys[x.Key]])
 			sum += value
 			if held[name] != value && x.Points == 0 {

@@ -119,7 +119,7 @@ func (j *judge) lateStart(i int) {
 func (j *judge) sourcesFlaw(x *Exchange, spans []span, shift int) string {
 	traffic := map[string]float64{}
 	for _, s := range spans {
-		for total := range maps.Values(j.items(x.Question, []span{s}, slices.Index(counters[:], x.Question.By))) {
+		for total := range maps.Values(j.items(x.Question, []span{s.named()}, slices.Index(counters[:], x.Question.By))) {
 			traffic[j.Branches[s.branch]] += float64(total)
 		}
 	}

@@ -61,7 +61,7 @@ func newStory() story {
 func answered(t float64, epoch0 string, start0, end0 Progress, epoch1 string, start1, end1 Progress) *Exchange {
 	traffic, totals := newTraffic(1, 2), map[string]client.Count{}
 	answer := &client.Answer{Status: client.Exact, Rounds: 2, RosterVersion: 1, Snapshots: map[string]client.Snapshot{}}
-	for _, s := range []span{{0, start0, end0}, {1, start1, end1}} {
+	for _, s := range []span{{branch: 0, start: start0, end: end0}, {branch: 1, start: start1, end: end1}} {
 		for p := range named {
 			for n := s.start[p] + 1; n <= s.end[p]; n++ {
 				for _, u := range traffic.batch(s.branch, p, n) {

@@ -204,7 +204,7 @@ func (j *judge) newestReports(readings []*reading) {
 	}
 	witnesses := map[string][]*reading{}
 	for _, r := range readings {
-		if remembering(r.Exchange) && !r.missing && r.Answer.Status == client.Exact {
+		if remembering(r.Exchange) && !r.missing && r.allAnswered() {
 			witnesses[asked(r)] = append(witnesses[asked(r)], r)
 		}
 	}
@@ -390,7 +390,7 @@ func (j *judge) rounds() {
 // or than three. A busy machine can only add to it, so the least over several
 // askings is the fair measure. Only an exact answer shows anything.
 func (t *Trial) excess(x *Exchange) int {
-	if x.Answer == nil || len(x.Answer.Missing) > 0 {
+	if !x.allAnswered() {
 		return 1 << 20
 	}
 	return int(x.Received.Sub(x.Sent)/t.RoundTrip) - min(x.Answer.Rounds, 3)

@@ -80,10 +80,10 @@ var plantedBugs = []struct {
 		{"engine/files.go", "err = e.scheduler.Load(now, filepath.Base(path), body)", ""},
 	}},
 	{"leaves late branches off the list", MissingListed, []Kind{pause, slow}, []edit{
-		{"answer/answer.go", "\t\tif !p.Missing {\n", "if !p.Missing || o.Reasons[names[b]].Reason == client.Late {\n"},
+		{"answer/answer.go", "\t\tcase p.Missing:\n", "case p.Missing && o.Reasons[names[b]].Reason == client.Late:\ncontinue\ncase p.Missing:\n"},
 	}},
 	{"calls a branch behind that is only out of reach", MissingListed, []Kind{kill, cutBoth}, []edit{
-		{"answer/answer.go", "\t\tif !p.Missing {\n", "if why := o.Reasons[names[b]]; p.Missing && why.Reason == client.Unreachable {\nwhy.Reason = client.Behind\no.Reasons[names[b]] = why\n}\nif !p.Missing {\n"},
+		{"answer/answer.go", "\t\t\tm = o.Reasons[names[b]]\n", "if m = o.Reasons[names[b]]; m.Reason == client.Unreachable {\nm.Reason = client.Behind\n}\n"},
 	}},
 	{"dates a snapshot from its answer", OneSnapshot, []Kind{kill, cutBoth}, []edit{
 		{"engine/answer.go", "time.UnixMilli(s.TakenAtMillis)", "time.Now()"},
@@ -182,6 +182,9 @@ var plantedBugs = []struct {
 	}},
 	{"drops a key that finds no room, in a full fleet", Exact, []Kind{kill}, []edit{
 		{"store/commit.go", "\t\t\tkey, id, slot, known := g.countedAs(b, u)\n", "key, id, slot, known := g.countedAs(b, u)\nif id != u.id {\ncontinue\n}\n"},
+	}},
+	{"leaves what is unnamed out of the bounds, in a full fleet", Bounds, []Kind{kill}, []edit{
+		{"answer/answer.go", "\tverdict = verdict.WithUnnamed()\n", ""},
 	}},
 	{"takes a batch that overflowed for whole, in a full fleet", Counted, []Kind{kill}, []edit{
 		{"store/counters.go", "next.LeftOut |= next.Named", ""},

@@ -145,10 +145,15 @@ func (x *Exchange) branches() []string {
 	return slices.Compact(names)
 }
 
-// lacks reports whether the answer lists a branch as missing.
+// allAnswered reports whether there is an answer, and it is exact but for full branches.
+func (x *Exchange) allAnswered() bool {
+	return x.Answer != nil && !slices.ContainsFunc(x.Answer.Missing, func(m client.Missing) bool { return !m.Full })
+}
+
+// lacks reports whether the answer lists a branch as missing, and not just as full.
 func (x *Exchange) lacks(branch string) bool {
 	_, _, missing := x.scope()
-	return slices.ContainsFunc(missing, func(m client.Missing) bool { return m.Branch == branch })
+	return slices.ContainsFunc(missing, func(m client.Missing) bool { return m.Branch == branch && !m.Full })
 }
 
 // window returns the window that the answer says it used. A zero time is an open end.
