@@ -1,5 +1,7 @@
 # A full branch
 
+The answers have changed since: they are [incomplete, and have no row `(other)`](bug-60-flood-of-urls.md).
+
 **The problem.** Nothing that a web client sends should stop a shipper. But a client that is served 20 million URLs filled the branch, which then refused every batch
 with a new key. Batches go in order, so the keys that it had were no longer counted either. Reading the code showed a quicker way: 5 million URLs of 2 KB fill the 10 GB of disk that the guide allows.
 

@@ -1,24 +1,22 @@
 # A flood of URLs
 
-**How it showed.** At 20 million keys a branch refused every batch with a new key, so the shipper stopped for all keys.
+**How it showed.** At 20 million keys a branch refused every batch with a new key, so the shipper stopped for all keys. Once [a full branch](170-a-full-branch.md) counted such keys as `(other)`,
+the answer was wrong instead: `exact (other)=100 /a=4 /b=2 /new=1`, where `/new` had 101 requests and was the true first.
 
-**The cause.** Batches go in order, and a full branch had no way to take part of one.
+**The cause.** `(other)` was an item like any other, and an answer was exact whenever every branch had answered.
 
-**The fix.** [A full branch](170-a-full-branch.md) counts the keys that it has, and the rest under `(other)`. Nothing is held back, the sum stays true, and every answer that holds such a batch says that its counters are partly counted. The guide now gives the key limit that fits its 640 MB.
+**The fix.** What `(other)` gained in a window is no item. It is a bound on how much more any key may have had.
 
-**Tests.** `coordinator/flood_of_urls_test.go`, which fills a branch to the real limit, and `TestAFloodOfNewURLsDoesNotStopTheShipper`.
+1. Each reply has that amount for each counter, as a level, and leaves `(other)` out. The store needs no new record for it: it knew already which batches left a counter out, and whether any was allowed
+   to overflow. So folders and backups that overflowed earlier are covered, and a window between two floods is exact. Commit `368bc46` never overflowed.
+2. The amount is part of a report's source. It therefore goes wherever the report goes: into kept answers, onto disk, and into the bounds of a branch that is away. A roof has it added in.
+   A report that an earlier build saved gives no upper bound for a counter that it left out.
+3. After the last round the proof adds the amounts to every upper bound, and the answer lists the branch. The plan and the scheduler still see a closed proof, so nothing is asked again or waited for.
 
-**The cost.** A URL that is new to a full branch loses its name, however popular it becomes. The answer's status is still `exact`, and only `partly_counted` and the row `(other)` show it.
+The five reasons are fixed, so the branch is `over_budget` with `"full": true`, and no wait is suggested. `unreachable` would make clients try another coordinator, and `behind` would send people to accept a loss.
 
-**Still open.** `TestAURLThatIsNewToAFullBranchIsNotMissingFromAnExactAnswer` gets `exact (other)=100 /a=4 /b=2 /new=1`, where `/new` had 101 requests and is the true first.
+**Tests.** `TestAURLThatIsNewToAFullBranchIsNotMissingFromAnExactAnswer`, `coordinator/full_branch_test.go` for each kind of question, and `TestNoUnnamedTrafficMakesAVerdictWrong` for the proof.
+The store's simulated lives check the amount in the windows that they read. `treetop lab check --full` now recounts by the real keys. `coordinator/flood_of_urls_test.go` fills a branch to the real limit.
 
-No change to the shipper alone mends it. If it held the new URLs' lines back, the branch would answer without them, just as exactly. If it made the branch `behind`, one client could take a branch out of every answer for good. Nor can the coordinator alone: an overflow reaches it as the same gap as a log without cache statuses, and an answer is exact just when no branch is missing.
-
-**The design that would.** It changes the store, the wire, the proof and the checker together.
-
-1. The store keeps the span of the batches that overflowed, and `item.Coverage` carries it. It is set for good, like a gap, so it costs two numbers.
-2. A reply whose window overlaps that span gives its `(other)` for that window as a *slack*, whatever the prefix or filter, and no longer as an item. Any key may have had that much more there.
-3. The proof adds the slacks to every upper bound, and to that of the keys that it has not seen, as it does a missing branch's bound. The branch's own counts still make the lower bounds. An answer with any slack is `incomplete`, and lists the branch with a new reason, `full`, so that "exact just when none is missing" holds. Asking again does not help, so the scheduler must not.
-4. So that the counts are not lost, the branch's receipt says that a batch overflowed, and the outbox marks its extent. With more room, `treetop restore` of a backup from before the flood then has the shipper replay them by name, as it does today, and the shipper can say which logs to keep for that.
-
-The price is that one client can make a branch's lifetime answers incomplete until a retention passes, though with tight bounds for all that is not near the size of the flood.
+**The cost.** One web client can make a branch's answers incomplete for as long as the branch is full, and those without a window until a retention has passed. Even a key that the branch has always had gets the wider bound.
+A full branch sends one byte for each counter, and two more, on each page. A branch of `789d2df` does not send the amount, so its overflow is wrong as before until it is upgraded.

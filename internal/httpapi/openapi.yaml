@@ -406,7 +406,8 @@ paths:
         - {name: batch, in: query, schema: {type: integer, format: int64, minimum: 1}}
         - {name: Treetop-New-Batch, in: header, schema: {type: boolean}, description: "The producer has never sent this number before, so the batch must not pass for one that the branch has, or has lost."}
         - {name: Treetop-Numbering, in: header, schema: {type: string, enum: [remembered, asked]}, description: "`remembered`: the branch has acknowledged every earlier number, so a gap is always a loss. `asked`: the producer has the number only from the branch, so it cannot tell a branch with an old disk what that lacks."}
-        - {name: Treetop-Allow-Overflow, in: header, schema: {type: boolean}, description: "A branch that is full may count the batch's new keys under the key `(other)`, instead of refusing it with 507. Answers that hold such a batch have its counters in `partly_counted`."}
+        - {name: Treetop-Allow-Overflow, in: header, schema: {type: boolean}, description: "A branch that is full may count the batch's new keys without their names, instead of refusing it with 507. Answers that hold such a batch are `incomplete`, and list the branch as `full`."}
+        - {name: Treetop-Lacks-Keys, in: header, schema: {type: boolean}, description: "Some keys' increments were left out of the batch, because their counters are full. Answers that hold such a batch list the branch as `full`, and have no upper bounds."}
         - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out. So they do a counter that only some updates of a JSON batch name. An unknown name is 400."}
       requestBody:
         required: true
@@ -857,7 +858,12 @@ components:
               * `restarted`: it lost the pinned snapshot.
               * `behind`: it came back with less than it once had. Or the question's window overlaps a past
                 loss, or has an edge at which the branch's clock was in doubt; `detail` says which.
-              * `over_budget`: the proof needs more of its link than the question may use.
+              * `over_budget`: the proof needs more of its link than the question may use, or the branch is `full`.
+          full:
+            type: boolean
+            description: |
+              Present, with the reason `over_budget`, if the branch answered but had no room to count some of the window's traffic by name.
+              What it did count is in the lower bounds, and the rest in every upper bound. Neither a `wait` nor another coordinator helps.
           violation:
             type: string
             description: |
