@@ -50,7 +50,8 @@ func (n node) wantBounds(query, want string) *client.Answer {
 func (n node) awaitBounds(query, want string) (answer *client.Answer) {
 	n.Helper()
 	n.eventually(func() error {
-		if answer = n.top(query); bounds(answer) != want {
+		answer = n.top(query)
+		if bounds(answer) != want {
 			return fmt.Errorf("%q: got %q, want %q", query, bounds(answer), want)
 		}
 		return nil
@@ -141,10 +142,11 @@ func TestOnlyWindowsThatHoldAnOverflowAreIncomplete(t *testing.T) {
 // Whichever report bounds a branch that has gone, also one from disk, must allow for what it had not named.
 func TestAFullBranchThatIsAwayIsBoundedWithWhatItHadNotNamed(t *testing.T) {
 	r := newRig(t, 1, "b1", "b2")
-	c, b2 := r.coordinator(0), r.branch("b2", twoKeys)
+	b2 := r.branch("b2", twoKeys)
 	r.branch("b1").post(allCounters + "/top\t50\t50\t50\t50\n/x/new\t1\t1\t1\t1\n")
 	b2.overflow("/a\t2\t2\t2\t2\n/b\t2\t2\t2\t2\n")
 	b2.overflow("/x/new\t100\t100\t100\t100\n")
+	c := r.coordinator(0) // only now, so that it has no report from before the overflow
 	c.awaitBounds("by=requests&k=1", "incomplete b2:full /top=50..162 rest=114")
 	b2.stop()
 	for restarts := range 2 {
@@ -152,7 +154,8 @@ func TestAFullBranchThatIsAwayIsBoundedWithWhatItHadNotNamed(t *testing.T) {
 		for _, q := range []client.Question{{By: "requests", K: 1}, {By: "requests", Prefix: "/x/"}, {By: "misses", K: 1}, {K: 1, Exclude: []string{"/a"}}} {
 			var a *client.Answer
 			c.eventually(func() (err error) {
-				if a, err = c.api.Top(t.Context(), q); err == nil && (len(a.Missing) != 1 || a.Missing[0].Full) {
+				a, err = c.api.Top(t.Context(), q)
+				if err == nil && (len(a.Missing) != 1 || a.Missing[0].Full) {
 					err = fmt.Errorf("got %s", bounds(a))
 				}
 				return err
