@@ -265,7 +265,7 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 			n.store.MatchFleet()
 		}
 		s.counters.Store(int64(len(hello.Counters)))
-		s.readsUnnamed.Store(hello.ReadsUnnamed)
+		s.readsUnnamed.Store(hello.KnowsUnnamed)
 		if shared := n.pinSets.share(s.pins, hello.Process); shared != s.pins {
 			s.pins = shared
 		}

@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,7 +12,10 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lab/rogue"
+	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // bounds is summary with the bounds of an incomplete answer. A row that is certain has a "!".
@@ -180,6 +184,30 @@ func TestAKeyThatIsCalledOtherIsAKeyUnlessItHoldsAnOverflow(t *testing.T) {
 	c.want("", "exact (other)=3 /a=1")
 	b.overflow("/new\t2\t2\t0\t0\n")
 	c.wantBounds("", "incomplete b1:full /a=1..6 rest=5")
+}
+
+func TestAFullBranchOfABuildThatDoesNotTellWhatIsUnnamedIsNotExact(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	relay := must(rogue.Start(rogue.Config{
+		BranchIdentity: r.authority.Path("b1"), CoordinatorIdentity: r.authority.Path(pki.Coordinator), Coordinators: r.addrs,
+		Tamper: func(_ context.Context, _ *wire.Request, reply *wire.Reply) {
+			if reply.Hello != nil {
+				reply.Hello.KnowsUnnamed = false
+			}
+			for _, part := range reply.Parts {
+				if part.Tell != nil {
+					part.Tell.Unnamed = nil
+				}
+			}
+		},
+	}))(t)
+	t.Cleanup(relay.Close)
+	b := r.branch("b1", twoKeys, func(config *branch.Config) { config.Coordinators = relay.Addrs() })
+	b.overflow("/a\t2\t2\t0\t0\n/b\t1\t1\t0\t0\n")
+	c.awaitBounds("", "exact /a=2 /b=1")
+	b.overflow("/new\t9\t9\t0\t0\n")
+	c.wantBounds("", "incomplete b1:full /a=2..∞ /b=1..∞ rest=∞")
 }
 
 func TestLinesThatAFullCounterKeepsOutAreNotMissingFromAnExactAnswer(t *testing.T) {

@@ -20,8 +20,9 @@ type Coverage struct {
 	Gaps []Gap `json:"gaps,omitempty"`
 	// KeptSince is a time, in Unix seconds, since which the branch keeps every batch. It is 0 if that is all of them.
 	KeptSince int64 `json:"kept_since,omitempty"`
-	// WithUnnamed means that the coordinator that heard it keeps each reply's Unnamed. Saved reports may be of one that did not.
-	WithUnnamed bool `json:"with_unnamed,omitempty"`
+	// WithUnnamed means that a report's Unnamed can be relied on. A coordinator fills it in, unless the branch is of a build that
+	// does not tell that, and may be full. Reports that such a build has saved lack it too.
+	WithUnnamed bool `json:"-"`
 	// NotFed means that one of the branch's feeds had stopped, or was far behind. A coordinator fills it in for a report.
 	NotFed bool `json:"not_fed,omitempty"`
 }

@@ -21,7 +21,7 @@ func (s *Source) Lacks(counters item.CounterSet) bool {
 }
 
 func (s *Source) unnamed(counter int) (most uint64, bounded bool) {
-	// In a report that was saved without Unnamed, any gap may be an overflow.
+	// Where Unnamed was not told or not saved, any gap may be an overflow.
 	if c := s.Coverage; c != nil && !c.WithUnnamed && c.Gap(counter).LeftOut.Overlaps(s.Snapshot.SinceSeq, s.Snapshot.Seq) {
 		return item.MaxValue, false
 	}

@@ -19,7 +19,7 @@ func (c *Coverage) Item(epoch, seq uint64) *item.Coverage {
 	if c == nil {
 		return nil
 	}
-	coverage := &item.Coverage{Seq: seq, Epoch: epoch, Counters: int(c.Counters), KeptSince: c.KeptSince, WithUnnamed: true}
+	coverage := &item.Coverage{Seq: seq, Epoch: epoch, Counters: int(c.Counters), KeptSince: c.KeptSince}
 	for _, gap := range c.Gaps {
 		coverage.Gaps = append(coverage.Gaps, item.Gap{
 			Counters: item.CounterSet(gap.Counters), Since: gap.Since,

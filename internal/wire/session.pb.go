@@ -556,8 +556,8 @@ type Hello struct {
 	Process uint64 `protobuf:"fixed64,13,opt,name=process,proto3" json:"process,omitempty"`
 	// From a branch: stands for its data folder and its machine's boot, or is 0. The folder is locked, so an earlier process with the same place has ended.
 	Place uint64 `protobuf:"fixed64,14,opt,name=place,proto3" json:"place,omitempty"`
-	// From a coordinator: it reads Tell.unnamed, so the branch leaves the item (other) out wherever that stands for it.
-	ReadsUnnamed  bool `protobuf:"varint,20,opt,name=reads_unnamed,json=readsUnnamed,proto3" json:"reads_unnamed,omitempty"`
+	// The sender knows of Tell.unnamed. Only for such a coordinator does a branch leave out the item (other).
+	KnowsUnnamed  bool `protobuf:"varint,20,opt,name=knows_unnamed,json=knowsUnnamed,proto3" json:"knows_unnamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,9 +655,9 @@ func (x *Hello) GetPlace() uint64 {
 	return 0
 }
 
-func (x *Hello) GetReadsUnnamed() bool {
+func (x *Hello) GetKnowsUnnamed() bool {
 	if x != nil {
-		return x.ReadsUnnamed
+		return x.KnowsUnnamed
 	}
 	return false
 }
@@ -1818,7 +1818,7 @@ const file_session_proto_rawDesc = "" +
 	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12\x18\n" +
 	"\aprocess\x18\r \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05place\x18\x0e \x01(\x06R\x05place\x12#\n" +
-	"\rreads_unnamed\x18\x14 \x01(\bR\freadsUnnamedJ\x04\b\f\x10\r\"\xe5\x04\n" +
+	"\rknows_unnamed\x18\x14 \x01(\bR\fknowsUnnamedJ\x04\b\f\x10\r\"\xe5\x04\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
