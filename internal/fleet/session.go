@@ -39,6 +39,8 @@ type facts struct {
 	build       string
 	epoch       uint64
 	place       uint64
+	// tellsUnnamed is from its hello.
+	tellsUnnamed bool
 	// disagreement, if set, bars the connection from everything but polls.
 	disagreement error
 	// progress is the branch's whole progress at seq.
@@ -193,6 +195,7 @@ func (s *session) greet(ctx context.Context) error {
 	defer b.mu.Unlock()
 	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
 	s.disagreement, s.place = wire.Disagreement(ours, reply.GetHello()), reply.GetHello().Place
+	s.tellsUnnamed = reply.GetHello().KnowsUnnamed
 	b.add(s)
 	s.observe(reply, before)
 	if _, due := s.dueStamp(); due {
