@@ -22,9 +22,8 @@ The skip is put off, not dropped, the random draws are the same, and the judge i
 **The rogue's receipts may name another epoch: as strict as it can be.** Only that one rule is lifted, and only for the rogue. Its receipts are still held to `once` and `durable`.
 The cause was found by reading, so a needless new epoch that only a rogue's lies can bring about would pass.
 
-**Out of date: too loose, and left so.** The administrator runs `accept-roster` as soon as a coordinator says so, and records the result as an edit. That can hide a lost edit, or a coordinator that would never have caught up.
-Accepting only after a lost store, and only once the others have had their minute to write back, would mend it. That changes the timing of runs with real processes, and was not tried.
-The gap is in [promises.md](../docs/promises.md#what-this-check-does-not-see).
+**Out of date: too loose at first.** The administrator ran `accept-roster` as soon as any coordinator said so, which could hide a lost edit, or a coordinator that would never have caught up.
+It now does so only after a lost store, and only when every coordinator says so, since none is then left to write the edit back.
 
 ## The separate checker
 

@@ -148,11 +148,7 @@ func (j *judge) remembers(earlier, later *Exchange) bool {
 
 // storeLost reports whether the disk that keeps the marks and the roster was lost at some time from from to to.
 func (j *judge) storeLost(from, to time.Time) bool {
-	keeper := node{etcdPart, 0}
-	if j.Coordinators == 1 {
-		keeper = node{coordinatorPart, 0}
-	}
-	return j.troubled(keeper, from, to, wipe, rollBack)
+	return j.troubled(j.keeper(), from, to, wipe, rollBack)
 }
 
 // remembering reports whether a question uses, and adds to, what its coordinator remembers of all time.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 )
 
@@ -12,7 +13,7 @@ const outdatedText = "roster or revocations are out of date"
 
 // acceptRoster does what such a coordinator advises once its store is lost, and records the roster that is then in force as an edit.
 func (r *run) acceptRoster(ctx context.Context, c int) {
-	if _, reply := r.call(ctx, http.MethodGet, r.fleet.CoordinatorURLs[c]+"/readyz", "", ""); !bytes.Contains(reply, []byte(`"outdated"`)) {
+	if !r.beyondRecall(ctx) {
 		return
 	}
 	sent := now()
@@ -32,6 +33,29 @@ func (r *run) acceptRoster(ctx context.Context, c int) {
 		}
 		r.write(func(record *Record) { record.Edits = append(record.Edits, edit) })
 	}
+}
+
+// beyondRecall reports whether the store has lost its disk, and every coordinator knows that it lacks an edit.
+// Until then one of them may still write the edit back, and an acceptance would hide that none does.
+func (r *run) beyondRecall(ctx context.Context) bool {
+	var lost bool
+	r.write(func(record *Record) {
+		lost = slices.ContainsFunc(record.Faults, func(f *Fault) bool {
+			return node{f.Part, f.Index} == record.keeper() && (f.Kind == wipe || f.Kind == rollBack)
+		})
+	})
+	return lost && !slices.ContainsFunc(r.fleet.CoordinatorURLs, func(url string) bool {
+		_, reply := r.call(ctx, http.MethodGet, url+"/readyz", "", "")
+		return !bytes.Contains(reply, []byte(`"outdated"`))
+	})
+}
+
+// keeper is the node whose disk is the store.
+func (r *Record) keeper() node {
+	if r.Coordinators == 1 {
+		return node{coordinatorPart, 0}
+	}
+	return node{etcdPart, 0}
 }
 
 func (r *run) hasShift(text []byte, shift int) bool {
