@@ -25,10 +25,11 @@ type Conn struct {
 	moves  moves
 	// retired means that the connection ends with its last call.
 	retired bool
+	knocks  chan struct{}
 }
 
 func newConn(l *Listener, q *quic.Conn, cert *x509.Certificate, kbps int) (*Conn, error) {
-	c := &Conn{cert: cert, serial: l.serial.Add(1)}
+	c := &Conn{cert: cert, serial: l.serial.Add(1), knocks: make(chan struct{}, 1)}
 	c.mux, c.role, c.metrics, c.mu = l.mux, c, l.metrics, &c.lock
 	config, err := c.open(q, time.Since(slotOf(q).taken), true)
 	if err != nil {
@@ -61,6 +62,9 @@ func (c *Conn) RemoteAddr() net.Addr {
 
 // Done is closed when the connection has ended.
 func (c *Conn) Done() <-chan struct{} { return c.ctx.Done() }
+
+// Knocks has an element if the branch has asked for a call since the last was taken. See Knocker.
+func (c *Conn) Knocks() <-chan struct{} { return c.knocks }
 
 // Err says why the connection ended, or returns nil.
 func (c *Conn) Err() error { return context.Cause(c.ctx) }
@@ -112,6 +116,13 @@ func (*Conn) disowned(time.Duration) {}
 
 func (c *Conn) settle(now time.Duration) {
 	c.move(now)
+	if c.caller.Knocked {
+		c.caller.Knocked = false
+		select {
+		case c.knocks <- struct{}{}:
+		default:
+		}
+	}
 	if c.retired && c.caller.OpenCalls() == 0 {
 		c.caller.Close(now, protocol.CodeReplaced, reasonReplaced)
 	}

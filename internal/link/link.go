@@ -43,6 +43,12 @@ const DefaultShare = 0.5
 // drainLimit is how long a connection that has been replaced stays open for the calls that it still has.
 const drainLimit = 5 * time.Minute
 
+// A Knocker is a Handler that may have news while its coordinator is not calling.
+type Knocker interface {
+	// SetKnock runs once, before any Serve. It must not call knock, which asks the coordinator for a call and does not block.
+	SetKnock(knock func())
+}
+
 // A Handler serves the calls of one connection.
 type Handler interface {
 	// Serve runs at most once for each call, and concurrently with other calls.

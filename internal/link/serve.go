@@ -37,6 +37,9 @@ func newServer(d *dialer, m *mux, q *quic.Conn, ours *x509.Certificate, took tim
 	now := s.enter()
 	defer s.leave(now)
 	s.protocol = protocol.NewServer(now, config, &d.site, s.serve)
+	if k, ok := s.handler.(Knocker); ok {
+		k.SetKnock(s.knock)
+	}
 	err = s.start(&s.protocol.End)
 	d.running.Go(s.wait)
 	return s, err
@@ -52,6 +55,12 @@ func (s *server) wait() {
 	}
 	s.handlers.Wait()
 	s.handler.Close()
+}
+
+func (s *server) knock() {
+	now := s.enter()
+	defer s.leave(now)
+	s.protocol.Knock()
 }
 
 func (s *server) settle(time.Duration) {

@@ -50,6 +50,8 @@ type Caller struct {
 	// Responded is the last response to a challenge, and movedAt when the branch's address last changed.
 	Responded Challenge
 	movedAt   time.Duration
+	// Knocked is set when the branch knocks. The owner clears it.
+	Knocked bool
 }
 
 // NewCaller returns the end of a branch's link that has so many Kb/s in the roster.
@@ -200,6 +202,8 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 		c.reported = f
 	case response:
 		c.Responded = Challenge(f)
+	case knock:
+		c.Knocked = true
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ const (
 	kindClose
 	kindChallenge
 	kindResponse
+	kindKnock
 
 	kindMask = 0x0f
 )
@@ -107,6 +108,9 @@ type grant struct {
 	call  uint64
 	taken int
 }
+
+// A knock says that the branch has news, and would like to be called.
+type knock struct{}
 
 // Closed is the frame that ends a connection, and the error of one that has ended so.
 type Closed struct {
@@ -205,6 +209,8 @@ func (r report) appendTo(b []byte) []byte {
 func (g grant) appendTo(b []byte) []byte {
 	return appendNumbers(append(b, kindGrant), g.call, uint64(g.taken))
 }
+
+func (knock) appendTo(b []byte) []byte { return append(b, kindKnock) }
 
 func (f Closed) appendTo(b []byte) []byte {
 	reason := f.Reason[:min(len(f.Reason), maxText)]
@@ -312,6 +318,8 @@ func decode(encoded []byte) (f frame, err error) {
 		f = r.challenge()
 	case kindResponse:
 		f = response(r.challenge())
+	case kindKnock:
+		f = knock{}
 	}
 	if r.err != nil {
 		return nil, r.err

@@ -60,7 +60,8 @@ type Server struct {
 	lastShown, lastStatus time.Duration
 	challenged            *response
 	// The owner sets Detoured once it has passed on a packet from an address that the branch did not dial.
-	Detoured bool
+	Detoured  bool
+	owesKnock bool
 }
 
 // A Job is a call as the branch sees it.
@@ -93,6 +94,9 @@ func NewServer(now time.Duration, config Config, site *Site, serve func(*Job)) *
 
 // Admitted reports whether the coordinator has sent a beat.
 func (s *Server) Admitted() bool { return s.roster > 0 }
+
+// Knock asks the coordinator for a call.
+func (s *Server) Knock() { s.owesKnock = true }
 
 func (s *Server) stop() {
 	for _, j := range s.jobs {
@@ -207,7 +211,7 @@ func (s *Server) tick(now time.Duration) time.Duration {
 		site.up.charge(now, site.dialled)
 		site.handshakes, site.dialled = site.handshakes+site.dialled, 0
 	}
-	if s.challenged != nil || s.report() != s.reported {
+	if s.challenged != nil || s.owesKnock || s.report() != s.reported {
 		return now
 	}
 	return min(s.statusAt(), max(s.lastHeard, s.lastSent)+LonelyAfter)
@@ -244,6 +248,10 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 	if r := s.challenged; r != nil {
 		s.challenged = nil
 		return *r, func() {} // the probes that follow a loss draw a new challenge
+	}
+	if s.owesKnock {
+		s.owesKnock = false
+		return knock{}, s.Knock
 	}
 	if now < s.statusAt() {
 		s.reported = s.report()
