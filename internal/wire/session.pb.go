@@ -150,7 +150,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{19, 0}
+	return file_session_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // A Request with no body is a poll: it asks only for a fresh Snapshot and its Standing.
@@ -177,7 +177,9 @@ type Request struct {
 	// The StampID of the stamp that the branch has last shown on this connection, or 0.
 	KnownStamp uint32 `protobuf:"fixed32,12,opt,name=known_stamp,json=knownStamp,proto3" json:"known_stamp,omitempty"`
 	// A sealed stamp of the roster and revocations. The branch keeps it only in place of known_stamp.
-	Stamp         []byte `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp []byte `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The id of the last Owed on this connection that the coordinator has added to its mark, or 0.
+	KnownOwed     uint64 `protobuf:"varint,16,opt,name=known_owed,json=knownOwed,proto3" json:"known_owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,13 @@ func (x *Request) GetStamp() []byte {
 		return x.Stamp
 	}
 	return nil
+}
+
+func (x *Request) GetKnownOwed() uint64 {
+	if x != nil {
+		return x.KnownOwed
+	}
+	return 0
 }
 
 type isRequest_Body interface {
@@ -680,7 +689,11 @@ type Standing struct {
 	// Sent now and then. Without it, the last that was sent on this connection stands.
 	Feeds *Feeds `protobuf:"bytes,8,opt,name=feeds,proto3" json:"feeds,omitempty"`
 	// The stamp that the branch keeps, empty if it has none. It comes with the hello, and whenever it is not the request's known_stamp.
-	Stamp         []byte `protobuf:"bytes,15,opt,name=stamp,proto3,oneof" json:"stamp,omitempty"`
+	Stamp []byte `protobuf:"bytes,15,opt,name=stamp,proto3,oneof" json:"stamp,omitempty"`
+	// Debts that this connection has not confirmed in this generation.
+	Owed *Owed `protobuf:"bytes,16,opt,name=owed,proto3" json:"owed,omitempty"`
+	// As in lineage.Tip. It comes with the hello, and whenever the request names a tip. Without it, the last on this connection stands.
+	Stretch       uint32 `protobuf:"fixed32,17,opt,name=stretch,proto3" json:"stretch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +812,73 @@ func (x *Standing) GetStamp() []byte {
 	return nil
 }
 
+func (x *Standing) GetOwed() *Owed {
+	if x != nil {
+		return x.Owed
+	}
+	return nil
+}
+
+func (x *Standing) GetStretch() uint32 {
+	if x != nil {
+		return x.Stretch
+	}
+	return 0
+}
+
+// Owed is batches that the branch knows itself to lack. If they are many it has only some, and the next Owed has more.
+type Owed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Progress      map[string]uint64      `protobuf:"bytes,2,rep,name=progress,proto3" json:"progress,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Owed) Reset() {
+	*x = Owed{}
+	mi := &file_session_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owed) ProtoMessage() {}
+
+func (x *Owed) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owed.ProtoReflect.Descriptor instead.
+func (*Owed) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Owed) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Owed) GetProgress() map[string]uint64 {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 // Tip is lineage.Tip.
 type Tip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -814,7 +894,7 @@ type Tip struct {
 
 func (x *Tip) Reset() {
 	*x = Tip{}
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +906,7 @@ func (x *Tip) String() string {
 func (*Tip) ProtoMessage() {}
 
 func (x *Tip) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +919,7 @@ func (x *Tip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tip.ProtoReflect.Descriptor instead.
 func (*Tip) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{6}
+	return file_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tip) GetRun() uint64 {
@@ -895,7 +975,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +987,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1000,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7}
+	return file_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Loss) GetFrom() uint64 {
@@ -948,7 +1028,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1040,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1053,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{8}
+	return file_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Point) GetRun() uint64 {
@@ -1002,7 +1082,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1094,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1107,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{9}
+	return file_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Claim) GetBatch() uint64 {
@@ -1061,7 +1141,7 @@ type Feeds struct {
 
 func (x *Feeds) Reset() {
 	*x = Feeds{}
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1153,7 @@ func (x *Feeds) String() string {
 func (*Feeds) ProtoMessage() {}
 
 func (x *Feeds) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1166,7 @@ func (x *Feeds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeds.ProtoReflect.Descriptor instead.
 func (*Feeds) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{10}
+	return file_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Feeds) GetFeeds() []*Feed {
@@ -1109,7 +1189,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1201,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1214,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{11}
+	return file_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Feed) GetName() string {
@@ -1178,7 +1258,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_session_proto_msgTypes[12]
+	mi := &file_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1270,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[12]
+	mi := &file_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1283,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{12}
+	return file_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Coverage) GetCounters() uint32 {
@@ -1251,7 +1331,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_session_proto_msgTypes[13]
+	mi := &file_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1343,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[13]
+	mi := &file_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1356,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{13}
+	return file_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Gap) GetCounters() uint32 {
@@ -1341,7 +1421,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_session_proto_msgTypes[14]
+	mi := &file_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1433,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[14]
+	mi := &file_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1446,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{14}
+	return file_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Debt) GetGeneration() uint64 {
@@ -1427,7 +1507,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_session_proto_msgTypes[15]
+	mi := &file_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1519,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[15]
+	mi := &file_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1532,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{15}
+	return file_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reads) GetReads() []*Read {
@@ -1498,7 +1578,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_session_proto_msgTypes[16]
+	mi := &file_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1590,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[16]
+	mi := &file_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1603,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{16}
+	return file_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Read) GetPin() uint64 {
@@ -1572,7 +1652,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_session_proto_msgTypes[17]
+	mi := &file_session_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1664,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[17]
+	mi := &file_session_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1677,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{17}
+	return file_session_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Selection) GetCounter() uint32 {
@@ -1669,7 +1749,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_session_proto_msgTypes[18]
+	mi := &file_session_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1761,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[18]
+	mi := &file_session_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1774,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{18}
+	return file_session_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Snapshot) GetEpoch() uint64 {
@@ -1728,7 +1808,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_session_proto_msgTypes[19]
+	mi := &file_session_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1820,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[19]
+	mi := &file_session_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1833,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{19}
+	return file_session_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1774,7 +1854,7 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\xd8\x03\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\xf7\x03\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12)\n" +
 	"\x10known_generation\x18\b \x01(\x04R\x0fknownGeneration\x12%\n" +
@@ -1790,7 +1870,9 @@ const file_session_proto_rawDesc = "" +
 	"correction\x12\x1f\n" +
 	"\vknown_stamp\x18\f \x01(\aR\n" +
 	"knownStamp\x12\x14\n" +
-	"\x05stamp\x18\r \x01(\fR\x05stampB\x06\n" +
+	"\x05stamp\x18\r \x01(\fR\x05stamp\x12\x1d\n" +
+	"\n" +
+	"known_owed\x18\x10 \x01(\x04R\tknownOwedB\x06\n" +
 	"\x04bodyJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"N\n" +
 	"\x06Clocks\x12#\n" +
 	"\ruptime_millis\x18\x01 \x01(\x03R\fuptimeMillis\x12\x1f\n" +
@@ -1816,7 +1898,7 @@ const file_session_proto_rawDesc = "" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
 	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12\x18\n" +
 	"\aprocess\x18\r \x01(\x06R\aprocess\x12\x14\n" +
-	"\x05place\x18\x0e \x01(\x06R\x05placeJ\x04\b\f\x10\r\"\xe5\x04\n" +
+	"\x05place\x18\x0e \x01(\x06R\x05placeJ\x04\b\f\x10\r\"\xa7\x05\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
@@ -1832,14 +1914,22 @@ const file_session_proto_rawDesc = "" +
 	"\x04held\x18\v \x01(\rR\x04held\x12\x16\n" +
 	"\x06losses\x18\f \x01(\x04R\x06losses\x12)\n" +
 	"\x05feeds\x18\b \x01(\v2\x13.treetop.wire.FeedsR\x05feeds\x12\x19\n" +
-	"\x05stamp\x18\x0f \x01(\fH\x00R\x05stamp\x88\x01\x01\x1a;\n" +
+	"\x05stamp\x18\x0f \x01(\fH\x00R\x05stamp\x88\x01\x01\x12&\n" +
+	"\x04owed\x18\x10 \x01(\v2\x12.treetop.wire.OwedR\x04owed\x12\x18\n" +
+	"\astretch\x18\x11 \x01(\aR\astretch\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a;\n" +
 	"\rForgivenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\b\n" +
-	"\x06_stampJ\x04\b\x02\x10\x03\"\x9d\x02\n" +
+	"\x06_stampJ\x04\b\x02\x10\x03\"\x91\x01\n" +
+	"\x04Owed\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
+	"\bprogress\x18\x02 \x03(\v2 .treetop.wire.Owed.ProgressEntryR\bprogress\x1a;\n" +
+	"\rProgressEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9d\x02\n" +
 	"\x03Tip\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -1955,7 +2045,7 @@ func file_session_proto_rawDescGZIP() []byte {
 }
 
 var file_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_session_proto_goTypes = []any{
 	(Trouble)(0),      // 0: treetop.wire.Trouble
 	(Refusal_Code)(0), // 1: treetop.wire.Refusal.Code
@@ -1965,66 +2055,70 @@ var file_session_proto_goTypes = []any{
 	(*Part)(nil),      // 5: treetop.wire.Part
 	(*Hello)(nil),     // 6: treetop.wire.Hello
 	(*Standing)(nil),  // 7: treetop.wire.Standing
-	(*Tip)(nil),       // 8: treetop.wire.Tip
-	(*Loss)(nil),      // 9: treetop.wire.Loss
-	(*Point)(nil),     // 10: treetop.wire.Point
-	(*Claim)(nil),     // 11: treetop.wire.Claim
-	(*Feeds)(nil),     // 12: treetop.wire.Feeds
-	(*Feed)(nil),      // 13: treetop.wire.Feed
-	(*Coverage)(nil),  // 14: treetop.wire.Coverage
-	(*Gap)(nil),       // 15: treetop.wire.Gap
-	(*Debt)(nil),      // 16: treetop.wire.Debt
-	(*Reads)(nil),     // 17: treetop.wire.Reads
-	(*Read)(nil),      // 18: treetop.wire.Read
-	(*Selection)(nil), // 19: treetop.wire.Selection
-	(*Snapshot)(nil),  // 20: treetop.wire.Snapshot
-	(*Refusal)(nil),   // 21: treetop.wire.Refusal
-	nil,               // 22: treetop.wire.Standing.ProgressEntry
-	nil,               // 23: treetop.wire.Standing.ForgivenEntry
-	nil,               // 24: treetop.wire.Tip.ClaimsEntry
-	nil,               // 25: treetop.wire.Debt.ProgressEntry
-	nil,               // 26: treetop.wire.Debt.ForgivenEntry
-	(*Tell)(nil),      // 27: treetop.wire.Tell
-	(*Ask)(nil),       // 28: treetop.wire.Ask
+	(*Owed)(nil),      // 8: treetop.wire.Owed
+	(*Tip)(nil),       // 9: treetop.wire.Tip
+	(*Loss)(nil),      // 10: treetop.wire.Loss
+	(*Point)(nil),     // 11: treetop.wire.Point
+	(*Claim)(nil),     // 12: treetop.wire.Claim
+	(*Feeds)(nil),     // 13: treetop.wire.Feeds
+	(*Feed)(nil),      // 14: treetop.wire.Feed
+	(*Coverage)(nil),  // 15: treetop.wire.Coverage
+	(*Gap)(nil),       // 16: treetop.wire.Gap
+	(*Debt)(nil),      // 17: treetop.wire.Debt
+	(*Reads)(nil),     // 18: treetop.wire.Reads
+	(*Read)(nil),      // 19: treetop.wire.Read
+	(*Selection)(nil), // 20: treetop.wire.Selection
+	(*Snapshot)(nil),  // 21: treetop.wire.Snapshot
+	(*Refusal)(nil),   // 22: treetop.wire.Refusal
+	nil,               // 23: treetop.wire.Standing.ProgressEntry
+	nil,               // 24: treetop.wire.Standing.ForgivenEntry
+	nil,               // 25: treetop.wire.Owed.ProgressEntry
+	nil,               // 26: treetop.wire.Tip.ClaimsEntry
+	nil,               // 27: treetop.wire.Debt.ProgressEntry
+	nil,               // 28: treetop.wire.Debt.ForgivenEntry
+	(*Tell)(nil),      // 29: treetop.wire.Tell
+	(*Ask)(nil),       // 30: treetop.wire.Ask
 }
 var file_session_proto_depIdxs = []int32{
-	8,  // 0: treetop.wire.Request.tips:type_name -> treetop.wire.Tip
-	17, // 1: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
+	9,  // 0: treetop.wire.Request.tips:type_name -> treetop.wire.Tip
+	18, // 1: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
 	6,  // 2: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
-	16, // 3: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
-	16, // 4: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
+	17, // 3: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
+	17, // 4: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
 	3,  // 5: treetop.wire.Request.correction:type_name -> treetop.wire.Clocks
-	20, // 6: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
-	21, // 7: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
+	21, // 6: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
+	22, // 7: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
 	6,  // 8: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
 	7,  // 9: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
 	5,  // 10: treetop.wire.Reply.parts:type_name -> treetop.wire.Part
-	21, // 11: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
-	27, // 12: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
-	22, // 13: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
-	23, // 14: treetop.wire.Standing.forgiven:type_name -> treetop.wire.Standing.ForgivenEntry
+	22, // 11: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
+	29, // 12: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
+	23, // 13: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
+	24, // 14: treetop.wire.Standing.forgiven:type_name -> treetop.wire.Standing.ForgivenEntry
 	3,  // 15: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
-	14, // 16: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
-	8,  // 17: treetop.wire.Standing.tip:type_name -> treetop.wire.Tip
-	12, // 18: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
-	10, // 19: treetop.wire.Tip.past:type_name -> treetop.wire.Point
-	24, // 20: treetop.wire.Tip.claims:type_name -> treetop.wire.Tip.ClaimsEntry
-	9,  // 21: treetop.wire.Tip.losses:type_name -> treetop.wire.Loss
-	13, // 22: treetop.wire.Feeds.feeds:type_name -> treetop.wire.Feed
-	15, // 23: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
-	25, // 24: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
-	26, // 25: treetop.wire.Debt.forgiven:type_name -> treetop.wire.Debt.ForgivenEntry
-	8,  // 26: treetop.wire.Debt.tips:type_name -> treetop.wire.Tip
-	18, // 27: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
-	19, // 28: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
-	28, // 29: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
-	1,  // 30: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
-	11, // 31: treetop.wire.Tip.ClaimsEntry.value:type_name -> treetop.wire.Claim
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	15, // 16: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
+	9,  // 17: treetop.wire.Standing.tip:type_name -> treetop.wire.Tip
+	13, // 18: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
+	8,  // 19: treetop.wire.Standing.owed:type_name -> treetop.wire.Owed
+	25, // 20: treetop.wire.Owed.progress:type_name -> treetop.wire.Owed.ProgressEntry
+	11, // 21: treetop.wire.Tip.past:type_name -> treetop.wire.Point
+	26, // 22: treetop.wire.Tip.claims:type_name -> treetop.wire.Tip.ClaimsEntry
+	10, // 23: treetop.wire.Tip.losses:type_name -> treetop.wire.Loss
+	14, // 24: treetop.wire.Feeds.feeds:type_name -> treetop.wire.Feed
+	16, // 25: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
+	27, // 26: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
+	28, // 27: treetop.wire.Debt.forgiven:type_name -> treetop.wire.Debt.ForgivenEntry
+	9,  // 28: treetop.wire.Debt.tips:type_name -> treetop.wire.Tip
+	19, // 29: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
+	20, // 30: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
+	30, // 31: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
+	1,  // 32: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
+	12, // 33: treetop.wire.Tip.ClaimsEntry.value:type_name -> treetop.wire.Claim
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -2046,7 +2140,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
