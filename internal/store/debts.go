@@ -223,16 +223,9 @@ func (l *manifest) doubtAskers(shared uint64, lacking map[string]uint64) []strin
 	return []string{anyForgetful}
 }
 
-// explains reports whether these batches may be part of a loss that is known. They are not if their
-// producer has called since it was found: then this disk is a copy, from the time of that loss.
-func (l *manifest) explains(lacking map[string]uint64) bool {
-	for producer := range lacking {
-		if l.Producers[producer].Batch > 0 && !l.Unheard[producer] && !anonymous.Is(producer) {
-			return false
-		}
-	}
-	return l.behind()
-}
+// explains reports whether a loss that is known accounts for some evidence. It does not if more batches turn out to be
+// lacking, whoever sent them: this disk may be a copy from the time of that loss, and older than the calls since.
+func (l *manifest) explains(lacking map[string]uint64) bool { return len(lacking) == 0 && l.behind() }
 
 // hear notes that a producer has shown how far it had got, or that it cannot.
 func (g *group) hear(b *Batch) {

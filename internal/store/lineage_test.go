@@ -61,18 +61,52 @@ func TestACopyThatWasBehindAlreadyWaitsForItsProducersAgain(t *testing.T) {
 	}
 }
 
-// One loss is often found several times, and a producer that has called about it need not call after each restart.
-func TestAnotherGapOfTheSameLossDoubtsNobodyAgain(t *testing.T) {
+// waitingForQ returns a store that has found a loss, has had p's replay, and has yet to hear from q.
+func waitingForQ(t *testing.T) *Store {
 	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
 	mustSend(t, s, "p", 1)
 	mustSend(t, s, "q", 1)
 	s = reopen(t, s)
 	wantGap(t, s, "p", 3, 2)
 	mustSend(t, s, "p", 2)
-	s = reopen(t, s)
+	return s
+}
+
+// One loss is often found several times, and a producer that has called about it need not call each time.
+func TestAnotherGapOfTheSameLossDoubtsNobodyAgain(t *testing.T) {
+	s := waitingForQ(t)
 	wantGap(t, s, "q", 3, 2)
 	mustSend(t, s, "q", 2)
 	wantBehind(t, s, false)
+}
+
+func TestARestartWhileBehindDoubtsNobodyAgain(t *testing.T) {
+	s := reopen(t, waitingForQ(t))
+	mustSend(t, s, "q", 1)
+	wantBehind(t, s, false)
+}
+
+// The copy's only evidence is of the producer that it was waiting for anyway.
+func TestACopyThatWasMadeWhileBehindMayBeOlderStill(t *testing.T) {
+	for _, evidence := range []string{"a mark", "a gap"} {
+		t.Run(evidence, func(t *testing.T) {
+			s := waitingForQ(t)
+			old := copyOf(t, s)
+			mustSend(t, s, "q", 2)
+			seen := tipOf(s)
+			mustSend(t, s, "p", 3, one("/unseen", 1))
+
+			if evidence == "a mark" {
+				wantError(t, old.Owe(nil, seen), nil)
+			} else {
+				wantGap(t, old, "q", 3, 2)
+			}
+			mustSend(t, old, "q", 2)
+			wantBehind(t, old, true)
+			mustSend(t, old, "p", 3, one("/unseen", 1))
+			wantBehind(t, old, false)
+		})
+	}
 }
 
 func TestAnAcceptedLossExcusesNoLaterGapUnderItsNumbers(t *testing.T) {
