@@ -239,6 +239,7 @@ func (s *Store) write(g *group) error {
 	s.shedHistory()
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted = c.log.end, nil, false
+	s.unlogged = nil
 	s.mu.Unlock()
 
 	if recovered {
@@ -268,6 +269,7 @@ func (s *Store) logFailed(doubts map[string]uint64, cause error) error {
 	s.mu.Lock()
 	first := s.logErr == nil
 	s.logErr, s.doubted = err, len(doubts) > 0
+	s.unlogged = doubts
 	s.mu.Unlock()
 	if first {
 		s.opts.Logger.Error("refusing updates", "error", err)

@@ -90,6 +90,21 @@ func (s *Store) AcceptLoss() error {
 	})
 }
 
+// Debts returns what the store knows to have been acknowledged, and lacks. Whichever disk the branch has next, it must have that too.
+func (s *Store) Debts() map[string]uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	debts := cloneMap(s.manifest.Owed)
+	for producer, batch := range s.unlogged {
+		debts[producer] = max(debts[producer], batch)
+	}
+	// Another disk would find each of the other doubts for itself.
+	if s.manifest.Unheard[anyForgetful] {
+		debts[anyForgetful] = 1
+	}
+	return debts
+}
+
 // beginEpoch starts an epoch and a run, and forgets which producers have called. Open calls it, and so does the
 // committer if it finds that the process was reverted with its memory, since seqs are then given out again.
 func (s *Store) beginEpoch(seq uint64) {
@@ -290,6 +305,10 @@ func (g *group) noteGap(b *Batch) {
 	if last.Batch == 0 && !l.hasRoomFor(b.producer) {
 		g.owe(map[string]uint64{anyProducer: 1})
 		return
+	}
+	// With a run of its own, a coordinator that sees this disk will have any other told of the loss, even one that has had the replay.
+	if l.Owed[b.producer] == 0 {
+		g.addEvent(event{Run: g.newRun()})
 	}
 	// The debt comes first, or a crash between the two events could end the wait for this producer.
 	g.owe(map[string]uint64{b.producer: lost})

@@ -207,8 +207,9 @@ type Store struct {
 	boundary boundary
 	tallies  tallies
 	unsaved  map[uint64]*Snapshot // baselines that have no file yet, by seq
-	// doubted is set while evidence of a loss could not be written down.
+	// doubted is set while evidence of a loss could not be written down, and unlogged has that evidence.
 	doubted               bool
+	unlogged              map[string]uint64
 	logErr, checkpointErr error
 	damage                error
 }
