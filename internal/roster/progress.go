@@ -2,6 +2,7 @@ package roster
 
 import (
 	"maps"
+	"math"
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
@@ -21,6 +22,11 @@ const (
 	// MaxProgressBytes bounds what is remembered of one branch: about 3,000 producers.
 	MaxProgressBytes = item.MaxProducersBytes
 )
+
+// IsBatch reports whether a Progress may have this entry.
+func IsBatch(producer string, batch uint64) bool {
+	return len(producer) <= MaxProducerBytes && item.CheckKey([]byte(producer)) == nil && batch > 0 && batch <= math.MaxInt64
+}
 
 // Bytes returns the most that p can take in JSON, however far its batches rise.
 func (p Progress) Bytes() int { return item.ProducersBytes(p) }

@@ -7,6 +7,8 @@ const (
 	MaxPins = 256
 	// MaxReads is how many reads one request may carry.
 	MaxReads = 32
+	// MaxOwedBytes bounds one Owed, by item.ProducersBytes.
+	MaxOwedBytes = 8 << 10
 )
 
 // NewSelection returns a selection as it travels.
