@@ -70,6 +70,9 @@ type Node struct {
 	// sessions counts the connections to coordinators. clockOffset is the wall clock less the time in the last request.
 	sessions, clockOffset atomic.Int64
 	pinSets               pinSets
+	knocker               knocker
+	// stretch is as in lineage.Tip.
+	stretch atomic.Uint32
 
 	reads       *prometheus.CounterVec
 	pins        prometheus.Gauge

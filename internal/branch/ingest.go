@@ -96,6 +96,9 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if err == nil || errors.As(err, new(*store.GapError)) {
 		n.shippers.hear(producer)
 	}
+	if n.isNews(producer, number, applied, err) {
+		n.knocker.knock()
+	}
 	if err != nil {
 		return explain(err)
 	}

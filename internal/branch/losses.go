@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/roster"
@@ -47,6 +48,8 @@ type losses struct {
 type snapshot struct {
 	*store.Snapshot
 	accepted roster.Mark
+	// debts is nil unless it is behind.
+	debts roster.Progress
 }
 
 func openLosses(dir string, st *store.Store, log *slog.Logger) (*losses, error) {
@@ -88,7 +91,11 @@ func formatGeneration(accepted roster.Mark) string {
 func (l *losses) pin(heard store.Heard) snapshot {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return snapshot{l.store.PinFor(heard), l.accepted}
+	snap := snapshot{Snapshot: l.store.PinFor(heard), accepted: l.accepted}
+	if snap.Behind() {
+		snap.debts = l.store.Debts()
+	}
+	return snap
 }
 
 // owe records a debt, unless it is from an earlier generation and so may have been forgiven.
@@ -123,7 +130,11 @@ func (l *losses) oweLocked(debt *wire.Debt) error {
 	if debt.GetGeneration() < l.accepted.Generation {
 		return nil
 	}
-	progress := debt.GetProgress()
+	// A doubt that the branch has reported comes back as a debt, and would cost it all its windows.
+	progress, doubts := maps.Clone(debt.GetProgress()), l.store.Health().Unheard
+	maps.DeleteFunc(progress, func(producer string, _ uint64) bool {
+		return anonymous.Is(producer) && slices.Contains(doubts, producer)
+	})
 	if len(progress) > 0 {
 		l.log.Warn("a coordinator knows of batches that this branch has lost; it is behind until their producers replay them", "last_batches", progress)
 	}

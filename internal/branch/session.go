@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,7 @@ type session struct {
 	// counters is how many the coordinator has. That differs from the branch while some are being added.
 	counters atomic.Int64
 	feeds    feedTeller
+	debts    debtTeller
 	// epoch is the one that the hello's reply named.
 	epoch atomic.Uint64
 }
@@ -48,6 +50,7 @@ func (n *Node) newSession() link.Handler {
 
 // Close implements link.Handler.
 func (s *session) Close() {
+	s.node.knocker.forget(s)
 	s.node.pinSets.leave(s.pins)
 	s.node.sessions.Add(-1)
 }
@@ -59,7 +62,7 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 		return fmt.Errorf("the request is malformed: %w", err)
 	}
 	s.node.clockOffset.Store(int64(s.node.config.Now().Sub(time.UnixMilli(request.SentAtMillis))))
-	r := &replier{node: s.node, feeds: &s.feeds, request: request, transmit: send, epoch: s.epoch.Load()}
+	r := &replier{node: s.node, feeds: &s.feeds, debts: &s.debts, request: request, transmit: send, epoch: s.epoch.Load()}
 	r.heard, r.clocks = s.node.hearTime(request)
 	var err error
 	if reads := request.GetReads(); reads != nil {
@@ -223,6 +226,9 @@ func roofsOf(p *pin, counters uint32) (levels []byte, sinceSeq uint64) {
 func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 	n, reply := s.node, &wire.Reply{}
 	switch body := request.Body.(type) {
+	case *wire.Request_Hello:
+		// A reverted machine may draw the same random numbers again, but it is not sent the same hello.
+		n.stretch.Store(rand.Uint32() ^ uint32(body.Hello.GetProcess()) ^ uint32(request.SentAtMillis)<<1 | 1)
 	case *wire.Request_Owe:
 		err = n.losses.owe(body.Owe)
 	case *wire.Request_AcceptLoss:
@@ -278,6 +284,7 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, id []byte) (va
 type replier struct {
 	node     *Node
 	feeds    *feedTeller
+	debts    *debtTeller
 	request  *wire.Request
 	epoch    uint64
 	heard    store.Heard
@@ -305,6 +312,12 @@ func (r *replier) describe(snap snapshot) {
 		if snap.Holds(t.Lineage()) {
 			r.standing.Held |= 1 << i
 		}
+	}
+	if r.request.GetHello() != nil || len(r.request.Tips) > 0 {
+		r.standing.Stretch = r.node.stretch.Load()
+	}
+	if reads := r.request.GetReads(); reads == nil || reads.Take {
+		r.standing.Owed = r.debts.tell(snap, r.request.KnownOwed)
 	}
 	if snap.accepted.Generation != r.request.KnownGeneration {
 		r.standing.Forgiven = snap.accepted.Forgiven

@@ -4,14 +4,10 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // No coordinator saw the lost batches. A gap shows the loss, and the disk goes back again before any replay.
 func TestALossThatOnlyAGapHasShownOutlivesTheDisk(t *testing.T) {
-	if knownbug.Open(t, 173) {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	c, b := lostAboveTheMark(r)
 	b.wantReply("POST", "/v1/updates?producer=p&batch=4", emptyBatchAboveTheMark, 409, `"expected_batch":2`)

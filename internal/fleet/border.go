@@ -129,10 +129,16 @@ func checkStanding(s *wire.Standing, before basis) *Absence {
 	if n := len(s.GetTip().GetLosses()); n > lineage.MaxLosses {
 		return violation(client.ViolationStanding, "its history names %d losses", n)
 	}
-	for producer, batch := range s.GetProgress() {
-		if len(producer) > roster.MaxProducerBytes || item.CheckKey([]byte(producer)) != nil || batch == 0 || batch > math.MaxInt64 {
-			return violation(client.ViolationStanding, "there can be no batch %d of a producer %.40q", batch, producer)
+	owed := s.GetOwed().GetProgress()
+	for _, progress := range [...]map[string]uint64{s.GetProgress(), owed} {
+		for producer, batch := range progress {
+			if !roster.IsBatch(producer, batch) {
+				return violation(client.ViolationStanding, "there can be no batch %d of a producer %.40q", batch, producer)
+			}
 		}
+	}
+	if item.ProducersBytes(owed) > wire.MaxOwedBytes {
+		return violation(client.ViolationStanding, "it names the debts of %d producers at once", len(owed))
 	}
 	if all := before.progress.Join(s.GetProgress()); all.Bytes() > roster.MaxProgressBytes {
 		return violation(client.ViolationStanding, "its %d producers take over %d KiB to remember", len(all), roster.MaxProgressBytes>>10)

@@ -129,7 +129,7 @@ var defects = []defect{
 	{"the forgiven epochs are not saved", "branch/losses.go", "\t\tline += fmt", "\t\t_ = fmt"},
 	{"a generation that was not saved is used", "branch/losses.go", "\tif err := replaceFile(", "\tl.accepted = accepted\n\tif err := replaceFile("},
 	{"the generation's checksum is not checked", "branch/losses.go", "string(text) != formatGeneration(l.accepted)", "false"},
-	{"a snapshot has no generation", "branch/losses.go", "l.store.PinFor(heard), l.accepted}", "l.store.PinFor(heard), roster.Mark{}}"},
+	{"a snapshot has no generation", "branch/losses.go", ", accepted: l.accepted}", "}"},
 	{"every reply has the forgiven epochs", "branch/session.go", "snap.accepted.Generation != r.request.KnownGeneration", "true"},
 
 	{"a mark may grow without limit", "roster/ledger.go", "mark.Progress.Bytes() > MaxProgressBytes", "false"},
@@ -147,7 +147,7 @@ var defects = []defect{
 	{"any number of epochs may be forgiven", "fleet/border.go", "n > roster.MaxForgiven", "false"},
 	{"a forgiveness may be from a later generation", "fleet/border.go", "generation > s.GetGeneration()", "generation < 0"},
 	{"a generation is believed only by steps", "fleet/border.go", "uint64(max(before.at.UnixMilli(), 0))", "0"},
-	{"a producer's name is not checked", "fleet/border.go", " || item.CheckKey([]byte(producer)) != nil", ""},
+	{"a producer's name is not checked", "roster/progress.go", " && item.CheckKey([]byte(producer)) == nil", ""},
 	{"producers are limited only in each reply", "fleet/border.go", "before.progress.Join(s.GetProgress())", "roster.Progress(s.GetProgress())"},
 	{"a later page's snapshot is believed", "fleet/border.go", "reply.Snapshot, reply.Standing = nil, nil", "_ = reply"},
 	{"a hello may lack an epoch", "fleet/border.go", " || reply.Snapshot.Epoch == 0", ""},

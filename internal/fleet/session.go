@@ -75,7 +75,9 @@ type session struct {
 	debt     *wire.Debt
 	told     roster.Mark
 	toldTips []*wire.Tip
-	stopping bool
+	// knownOwed is the id of the last of the branch's own debts that have gone into the mark.
+	knownOwed uint64
+	stopping  bool
 	// rules are those under which its certificate was last admitted.
 	rules roster.Rules
 	// stamp is the one that the branch has last shown, and offered the last that it was polled for.
@@ -99,7 +101,9 @@ type basis struct {
 }
 
 func newSession(b *branch, conn *link.Conn) *session {
-	return &session{branch: b, conn: conn, wake: make(chan struct{}, 1), facts: facts{certificate: conn.Certificate()}}
+	// If the branch names no stretch, the connection is one.
+	tip := lineage.Tip{Stretch: rand.Uint32() | 1}
+	return &session{branch: b, conn: conn, wake: make(chan struct{}, 1), facts: facts{certificate: conn.Certificate(), tip: tip}}
 }
 
 // run greets the branch, and then polls it whenever questions have not.
@@ -130,6 +134,7 @@ func (s *session) run(ctx context.Context) {
 		case <-s.conn.Done():
 			return
 		case <-s.wake:
+		case <-s.conn.Knocks():
 		case <-time.After(time.Until(due)):
 			if s.nextPoll(pause, idle).After(due) {
 				pause = b.fleet.pollPause()
@@ -250,6 +255,7 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, priority 
 	if s.tellStamp(request).Stamp != nil {
 		priority = link.Urgent // a confirmation may be waiting for it
 	}
+	request.KnownOwed = s.knownOwed
 	s.branch.mu.Unlock()
 	request.KnownSeq, request.KnownGeneration = before.seq, before.accepted.Generation
 	request.Tips = before.tipsToAsk()
@@ -334,6 +340,9 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	}
 	// What a twin has acknowledged must not be missed either, whichever of the two is stopped.
 	mark := before.mark.Observe(s.epoch, got)
+	if owed := standing.GetOwed(); owed != nil {
+		mark.Progress, s.knownOwed = mark.Progress.Join(owed.Progress), owed.Id
+	}
 	b.fleet.ledger.Raise(b.name, mark)
 	if v.duplicate {
 		// Each would be told of the other's batches for as long as both run.

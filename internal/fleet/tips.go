@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -11,11 +12,13 @@ import (
 )
 
 // A snapshot counts only if it holds each tip of the mark, and so has the very batches that were seen. Only the
-// branch can say that, so a request names the tips. It leaves out one of the run that the connection
-// is in: once the branch has held the mark on this connection, a higher seq of that run holds a lower one.
+// branch can say that, so a request names the tips. It leaves out one of the run and the stretch that the
+// connection is in: once the branch has held the mark on this connection, a higher seq of that run holds a lower one.
 
 // asks reports whether the request names a tip of its mark.
-func (b basis) asks(t lineage.Tip) bool { return !b.whole || t.Run != b.tip.Run }
+func (b basis) asks(t lineage.Tip) bool {
+	return !b.whole || t.Run != b.tip.Run || t.Stretch != b.tip.Stretch
+}
 
 // tipsToAsk returns the tips for the request.
 func (b basis) tipsToAsk() (tips []*wire.Tip) {
@@ -30,7 +33,7 @@ func (b basis) tipsToAsk() (tips []*wire.Tip) {
 // completeTip returns a reply's tip, with what it leaves out because the request knew it. The progress is the reply's, complete.
 func (b basis) completeTip(reply *wire.Reply, progress roster.Progress) lineage.Tip {
 	t := reply.Standing.GetTip().Lineage()
-	t.Seq = reply.Snapshot.Seq
+	t.Seq, t.Stretch = reply.Snapshot.Seq, cmp.Or(reply.Standing.GetStretch(), b.tip.Stretch)
 	if t.Run == 0 {
 		t.Run, t.Past = b.tip.Run, b.tip.Past
 	}
@@ -55,7 +58,7 @@ func (b basis) holdTips(tips []lineage.Tip, got lineage.Tip, heldBits uint32) (u
 			held, heldBits = heldBits&1 == 1, heldBits>>1
 		}
 		if held {
-			got = got.Holding(t.Point)
+			got = got.Holding(t.Point).Following(t)
 		} else {
 			unheld = append(unheld, t)
 		}

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
@@ -38,9 +37,6 @@ func TestARoguesClaimsDoNotAddUp(t *testing.T) {
 // A machine is reverted with its memory, and gets to seq 9 of its run with other batches than one coordinator saw up to seq 7.
 // It meets another coordinator first, which has not heard of those.
 func TestASecondCoordinatorKeepsTheEvidenceOfARevertWithMemory(t *testing.T) {
-	if knownbug.Open(t, 26) {
-		return
-	}
 	r, p := single(t)
 	p.editReplies(func(request *wire.Request, reply *wire.Reply) {
 		reply.Standing.Tip = &wire.Tip{Run: 3, Digest: 2}

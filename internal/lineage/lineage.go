@@ -6,6 +6,9 @@
 //
 // A disk whose runs do not lead through a point may still have all of that point's batches, because their
 // producers have replayed them. The point's claims decide that: each is a digest of all of one producer's batches.
+//
+// A machine that is reverted with its memory does repeat its run, but its connections end. So a branch also starts a
+// stretch, with a new id, at each hello. Within a stretch a later point includes an earlier one. Between two, only the branch can say so.
 package lineage
 
 // Root is the run that every history starts with. It has the batches from releases that recorded no runs.
@@ -35,6 +38,12 @@ type Loss struct {
 	Found uint64 `json:"found"`
 }
 
+// A Sighting stands for the tips of a stretch up to a seq.
+type Sighting struct {
+	Stretch uint32 `json:"stretch"`
+	Seq     uint64 `json:"seq"`
+}
+
 // A Tip is the end of a history, as a snapshot had it. Its maps and slices are replaced and never changed.
 type Tip struct {
 	Point
@@ -47,6 +56,10 @@ type Tip struct {
 	Losses []Loss `json:"losses,omitempty"`
 	// Held has other points that the branch has confirmed that this history includes.
 	Held []Point `json:"held,omitempty"`
+	// Stretch is the one in which a coordinator saw the tip, or 0 if that did not record it.
+	Stretch uint32 `json:"stretch,omitempty"`
+	// Follows has the tips of other stretches that the branch has confirmed that this history includes, latest first.
+	Follows []Sighting `json:"follows,omitempty"`
 	// Claims is by producer.
 	Claims map[string]Claim `json:"claims,omitempty"`
 }

@@ -16,6 +16,8 @@ const (
 	MaxLosses = 4
 	// maxHeld bounds a tip's Held. A point that is dropped from it is confirmed again.
 	maxHeld = 2 * MaxTips
+	// A tip takes over the Follows of an earlier stretch until it has keptFollows. That serves copies of the mark that are a little old.
+	keptFollows = 3
 	// maxBytes bounds the tips of a mark, unless it has only one.
 	maxBytes = 4 * item.MaxProducersBytes
 )
@@ -29,13 +31,13 @@ func reach(points []Point, p Point) bool {
 
 // Same reports whether two tips say the same.
 func (t Tip) Same(other Tip) bool {
-	return t.Point == other.Point && t.Digest == other.Digest && slices.Equal(t.Held, other.Held)
+	return t.Point == other.Point && t.Digest == other.Digest && slices.Equal(t.Held, other.Held) && t.Stretch == other.Stretch && slices.Equal(t.Follows, other.Follows)
 }
 
 // Bytes returns about the most that t takes in JSON.
 func (t Tip) Bytes() int {
 	const point, claim = len(`{"run":18446744073709551615,"seq":1234567890},`), len(`{"batch":,"sum":18446744073709551615}`)
-	return item.ProducersBytes(t.Claims) + claim*len(t.Claims) + point*(2+len(t.Past)+len(t.Losses)+len(t.Held))
+	return item.ProducersBytes(t.Claims) + claim*len(t.Claims) + point*(2+len(t.Past)+len(t.Losses)+len(t.Held)+len(t.Follows))
 }
 
 // Holding returns t with more points in Held.
@@ -53,6 +55,29 @@ func (t Tip) Holding(points ...Point) Tip {
 
 func latestFirst(a, b Point) int { return cmp.Or(cmp.Compare(b.Seq, a.Seq), cmp.Compare(a.Run, b.Run)) }
 
+// Following returns t with the branch's word that it includes another tip.
+func (t Tip) Following(other Tip) Tip {
+	return t.following(maxHeld, Sighting{other.Stretch, other.Seq})
+}
+
+// following returns t with more sightings in Follows. It adds no stretch once there are most.
+func (t Tip) following(most int, sightings ...Sighting) Tip {
+	for _, s := range sightings {
+		others := slices.DeleteFunc(slices.Clone(t.Follows), func(has Sighting) bool { return has.Stretch == s.Stretch })
+		if t.follows(s) || len(others) >= max(most, len(t.Follows)) {
+			continue
+		}
+		t.Follows = append(others, s)
+		slices.SortFunc(t.Follows, func(a, b Sighting) int { return cmp.Or(cmp.Compare(b.Seq, a.Seq), cmp.Compare(a.Stretch, b.Stretch)) })
+	}
+	return t
+}
+
+// follows reports whether no revert with memory can have come between a sighting and t.
+func (t Tip) follows(s Sighting) bool {
+	return t.Stretch == s.Stretch || slices.ContainsFunc(t.Follows, func(has Sighting) bool { return has.Stretch == s.Stretch && has.Seq >= s.Seq })
+}
+
 // Join returns the tips of a and b that no other includes, in the same order whichever comes first.
 // If those are too many it leaves some out, and says so.
 func Join(a, b []Tip) (joined []Tip, whole bool) {
@@ -60,32 +85,50 @@ func Join(a, b []Tip) (joined []Tip, whole bool) {
 		return a, true
 	}
 	all := slices.Concat(a, b)
-	slices.SortStableFunc(all, func(x, y Tip) int { return cmp.Or(latestFirst(x.Point, y.Point), cmp.Compare(x.Digest, y.Digest)) })
+	slices.SortStableFunc(all, func(x, y Tip) int {
+		return cmp.Or(latestFirst(x.Point, y.Point), cmp.Compare(x.Digest, y.Digest), cmp.Compare(x.Stretch, y.Stretch))
+	})
 	// Only a tip that is still kept can stand for another, so two that include each other leave one.
 	drop := func(includes func(t, other Tip) bool) {
 		for i := len(all) - 1; i >= 0; i-- {
 			for j, t := range all {
 				if j != i && includes(t, all[i]) {
 					if t.Run == all[i].Run {
-						all[j] = t.Holding(all[i].Held...)
+						t = t.Holding(all[i].Held...)
 					}
+					most := keptFollows
+					if t.Stretch == all[i].Stretch {
+						most = maxHeld
+					}
+					all[j] = t.following(most, all[i].Follows...)
 					all = slices.Delete(all, i, i+1)
 					break
 				}
 			}
 		}
 	}
-	// Descent goes first. A history that has only adopted another may be a copy from before that one's losses.
-	drop(func(t, other Tip) bool {
-		return t.LeadsThrough(other.Point) && (t.Point != other.Point || t.Digest == other.Digest)
-	})
-	drop(func(t, other Tip) bool { return reach(t.Held, other.Point) })
+	// A tip that the branch has not confirmed is kept only while there is room, so that no cut can fill a mark.
+	for _, confirmed := range []func(t, other Tip) bool{
+		func(t, other Tip) bool { return t.follows(Sighting{other.Stretch, other.Seq}) },
+		func(Tip, Tip) bool { return fitting(all) < len(all) },
+	} {
+		// Descent goes first. A history that has only adopted another may be a copy from before that one's losses.
+		drop(func(t, other Tip) bool {
+			return t.LeadsThrough(other.Point) && (t.Point != other.Point || t.Digest == other.Digest) && confirmed(t, other)
+		})
+		drop(func(t, other Tip) bool { return reach(t.Held, other.Point) && confirmed(t, other) })
+	}
+	n := fitting(all)
+	return all[:n], n == len(all)
+}
+
+// fitting returns how many of the first tips a mark has room for.
+func fitting(tips []Tip) int {
 	bytes := 0
-	for i, t := range all {
-		bytes += t.Bytes()
-		if i == MaxTips || i > 0 && bytes > maxBytes {
-			return all[:i], false
+	for i := 0; len(tips) > 1 && i < len(tips); i++ {
+		if bytes += tips[i].Bytes(); i == MaxTips || i > 0 && bytes > maxBytes {
+			return i
 		}
 	}
-	return all, true
+	return len(tips)
 }

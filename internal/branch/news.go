@@ -1,0 +1,89 @@
+package branch
+
+// What only the branch's disk knows goes with that disk. So a branch tells its coordinators what it owes, and
+// knocks when it has learned something that should not wait for the next poll.
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// A debtTeller gives one connection each of the branch's debts until the coordinator confirms it.
+type debtTeller struct {
+	mu sync.Mutex
+	// confirmed is in the coordinator's mark, unless an acceptance after generation has taken it out.
+	generation uint64
+	confirmed  roster.Progress
+	// offered is the last that was told, under the id offers.
+	offered roster.Progress
+	offers  uint64
+}
+
+// tell returns the debts for a snapshot's standing, or nil. The request has confirmed the id known.
+func (t *debtTeller) tell(snap snapshot, known uint64) *wire.Owed {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if snap.accepted.Generation != t.generation {
+		t.generation, t.confirmed, t.offered = snap.accepted.Generation, nil, nil
+	}
+	if known == t.offers {
+		t.confirmed, t.offered = t.confirmed.Join(t.offered), nil
+	}
+	if t.confirmed.Covers(snap.debts) {
+		return nil
+	}
+	untold, page, bytes := t.confirmed.Lacks(snap.debts), roster.Progress{}, 0
+	for _, producer := range slices.Sorted(maps.Keys(untold)) {
+		// A thief may have told the branch of a debt that no coordinator would believe.
+		if !roster.IsBatch(producer, untold[producer]) {
+			continue
+		}
+		if bytes += (roster.Progress{producer: 0}).Bytes(); bytes > wire.MaxOwedBytes {
+			break
+		}
+		page[producer] = untold[producer]
+	}
+	if !maps.Equal(page, t.offered) {
+		t.offered = page
+		t.offers++
+	}
+	return &wire.Owed{Id: t.offers, Progress: page}
+}
+
+// A knocker asks every connected coordinator for a poll.
+type knocker struct {
+	// anonymous is set by the process's first batch without a producer.
+	anonymous atomic.Bool
+	// knocks has a func() for each *session.
+	knocks sync.Map
+}
+
+// SetKnock implements link.Knocker.
+func (s *session) SetKnock(knock func()) { s.node.knocker.knocks.Store(s, knock) }
+
+func (k *knocker) forget(s *session) { k.knocks.Delete(s) }
+
+func (k *knocker) knock() {
+	for _, knock := range k.knocks.Range {
+		knock.(func())()
+	}
+}
+
+// isNews reports whether the outcome of a batch shows a loss, or a producer that no mark may name yet.
+// A disk that comes back old waits only for the producers that it or a mark knows.
+func (n *Node) isNews(producer string, number uint64, applied store.Receipt, err error) bool {
+	switch {
+	case err != nil:
+		return (errors.As(err, new(*store.GapError)) || errors.Is(err, store.ErrDisk)) && n.store.Health().Behind
+	case producer == "":
+		return !n.knocker.anonymous.Swap(true)
+	}
+	return number == 1 && !applied.Duplicate
+}
