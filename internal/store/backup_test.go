@@ -121,6 +121,11 @@ func TestRestoredStoreIsBehind(t *testing.T) {
 	r = reopen(t, r)
 	wantBehind(t, r, true)
 	mustSend(t, r, "latest", 1)
+	// That debt came after a restart, so the disk may be a copy from before more of their batches.
+	for producer, batch := range map[string]uint64{"p": 2, "q": 1, "later": 1} {
+		wantBehind(t, r, true)
+		mustSend(t, r, producer, batch)
+	}
 	wantBehind(t, r, false)
 }
 

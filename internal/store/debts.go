@@ -212,13 +212,16 @@ func (g *group) partedFrom(t lineage.Tip) (shared uint64, reverted bool) {
 // not shown in this epoch how far it had got. A batch after the seq shared may be the old disk's own,
 // so it passes for a call only if the disk lacks nothing, and so has had its replay.
 func (g *group) doubtProducers(shared uint64, lacking map[string]uint64) (doubted []string) {
-	if g.manifest.explains(lacking) {
-		return nil // they were doubted when this loss began
+	// If a known loss explains what is lacking, the disk may still be a copy from the time of that loss. So a call before this epoch is no call.
+	explained := g.manifest.explains(lacking)
+	if explained && len(lacking) == 0 {
+		return nil
 	}
 	for producer, last := range g.manifest.Producers {
 		switch how, heard := g.committer.heard[producer]; {
 		case how == Asked:
 			doubted = append(doubted, anyForgetful)
+		case anonymous.Is(producer) && explained:
 		case anonymous.Is(producer):
 			doubted = append(doubted, anyProducer)
 		case !heard && (last.Seq <= shared || len(lacking) > 0):
@@ -238,9 +241,16 @@ func (l *manifest) doubtAskers(shared uint64, lacking map[string]uint64) []strin
 	return []string{anyForgetful}
 }
 
-// explains reports whether a loss that is known accounts for some evidence. It does not if more batches turn out to be
-// lacking, whoever sent them: this disk may be a copy from the time of that loss, and older than the calls since.
-func (l *manifest) explains(lacking map[string]uint64) bool { return len(lacking) == 0 && l.behind() }
+// explains reports whether these batches may be part of a loss that is known. They are not if their
+// producer has called since it was found: then this disk is a copy, from the time of that loss.
+func (l *manifest) explains(lacking map[string]uint64) bool {
+	for producer := range lacking {
+		if l.Producers[producer].Batch > 0 && !l.Unheard[producer] && !anonymous.Is(producer) {
+			return false
+		}
+	}
+	return l.behind()
+}
 
 // hear notes that a producer has shown how far it had got, or that it cannot.
 func (g *group) hear(b *Batch) {
