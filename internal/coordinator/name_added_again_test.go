@@ -2,37 +2,32 @@ package coordinator_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/fernway/treetop/client"
 )
 
-// A name keeps its mark while it is off the roster. So a new machine under it is behind, like any empty disk, and
-// is counted only once the loss has been accepted. From then on nothing that the old machine said bounds it.
-func TestANameThatIsAddedAgainIsNotBoundedByTheOldMachineOnceTheNewOneCounts(t *testing.T) {
-	r := newRig(t, 1, "a", "b")
-	c, a, b := r.coordinator(0), r.branch("a"), r.branch("b")
-	a.send("p", 1, "/v/kept", 10)
-	b.send("p", 1, "/v/old", 1000)
-	c.await("a", client.StateUp)
-	c.await("b", client.StateUp)
-	window := "k=1&since=" + time.Now().UTC().Truncate(24*time.Hour).Add(-24*time.Hour).Format(time.RFC3339)
-	old := c.want(window, "exact /v/old=1000").Snapshots["b"]
-	b.stop()
-	for _, names := range [][]string{{"a"}, {"a", "b"}} {
-		must(c.api.SetRoster(t.Context(), rosterOf(names...), client.RosterEdit{Remove: true, Overwrite: true}))(t)
-	}
+// A name stands for its counts, on whichever machine. So its mark and its reports outlive a removal, and end together.
+func TestANameThatIsAddedAgainOwesItsCountsUntilTheLossIsAccepted(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	c, old := r.coordinator(0), r.branch("b1")
+	old.send("p", 1, "/a", 1000)
+	r.branch("b2").send("p", 1, "/a", 1)
+	c.awaitTop("", "exact /a=1001")
+	must(c.api.SetRoster(t.Context(), rosterOf("b2"), client.RosterEdit{Remove: true}))(t)
+	c.want("", "exact /a=1")
+	old.stop()
+	r.wipe("b1")
+	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
 
-	r.wipe("b")
-	b = r.branch("b")
-	c.await("b", client.StateBehind, "behind")
-	must(c.api.AcceptLoss(t.Context(), "b", "a new machine"))(t)
-	c.await("b", client.StateUp)
-	b.stop()
-	c.await("b", client.StateDown)
-	for _, query := range []string{window, "k=1", "k=1&by=misses&prefix=/v/"} {
-		if got := c.want(query, "incomplete b:unreachable").Snapshots["b"]; got.Epoch == old.Epoch {
-			t.Errorf("%s: b counts at the old machine's snapshot %+v", query, got)
-		}
+	replacement := r.branch("b1")
+	c.await("b1", client.StateBehind, "behind")
+	if answer := c.top(""); answer.Status == client.Exact {
+		t.Errorf("nobody has accepted the loss, but the answer is %q", summary(answer))
+	}
+	must(c.api.AcceptLoss(t.Context(), "b1", "a test"))(t)
+	replacement.stop()
+	c.await("b1", client.StateDown)
+	if answer := c.top(""); len(answer.Items) != 1 || answer.Items[0].Lower != 1 {
+		t.Errorf("the old machine's reports still bound it: %+v", answer.Items)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,6 +89,7 @@ func (r *rig) judgement() judgement {
 type puppet struct {
 	hello *wire.Hello
 	stop  context.CancelFunc
+	knock atomic.Pointer[func()]
 	// reads hands each Read to the test, which replies through the channel and closes it.
 	reads chan chan *wire.Reply
 

@@ -48,6 +48,7 @@ type story struct {
 	batches   []*storyBatch
 	sites     [2]*storySite
 	names     int
+	stretch   uint32
 }
 
 type storyKind int
@@ -85,18 +86,20 @@ type storyProducer struct {
 	writtenOff []uint64
 }
 
-// A storySite is a coordinator. seen has the batches of the snapshots that have raised its mark.
+// A storySite is a coordinator. seen has the batches of the snapshots that have raised its mark, and shown those that their disks knew of.
 type storySite struct {
 	session *session
 	branch  *branch
 	seen    batchSet
+	shown   batchSet
 	late    []func()
 	old     []storyMark
 }
 
 type storyMark struct {
-	mark roster.Mark
-	seen batchSet
+	mark  roster.Mark
+	seen  batchSet
+	shown batchSet
 }
 
 const storyStart = 20_000 * 24 * 3600
@@ -177,16 +180,18 @@ func (s *story) send(p *storyProducer, finish bool) {
 func (s *story) reopen(c *storySite, from storyMark) {
 	s.names++
 	c.branch, c.session, c.late, c.seen = s.fleet.branch(fmt.Sprint(s.t.Name(), "/", s.names)), nil, nil, batchSet{}
+	c.shown = batchSet{}
 	s.learn(c, from)
 }
 
 func (s *story) learn(c *storySite, from storyMark) {
 	s.fleet.ledger.Raise(c.branch.name, from.mark)
 	maps.Copy(c.seen, from.seen)
+	maps.Copy(c.shown, from.shown)
 }
 
 func (s *story) markOf(c *storySite) storyMark {
-	return storyMark{s.fleet.ledger.Mark(c.branch.name), maps.Clone(c.seen)}
+	return storyMark{s.fleet.ledger.Mark(c.branch.name), maps.Clone(c.seen), maps.Clone(c.shown)}
 }
 
 // owe does what package branch does with a debt.
@@ -206,6 +211,8 @@ func (s *story) owe(debt *wire.Debt) {
 func (s *story) ask(c *storySite, tells bool) func() (counted bool) {
 	if c.session == nil {
 		c.session = &session{branch: c.branch, wake: make(chan struct{}, 1)}
+		s.stretch++
+		c.session.tip.Stretch = s.stretch
 	}
 	session, known := c.session, s.markOf(c)
 	before := session.basis(time.Now(), known.mark)
@@ -223,12 +230,18 @@ func (s *story) ask(c *storySite, tells bool) func() (counted bool) {
 		Progress: snap.Progress(before.seq), Generation: s.disk.accepted.Generation, Forgiven: s.disk.accepted.Forgiven,
 		Behind: snap.Behind(), Tip: wire.NewTip(snap.Tip(before.seq)), Losses: snap.Losses(),
 	}}
+	reply.Standing.Owed = &wire.Owed{Progress: s.store.Debts()}
 	for i, t := range before.tipsToAsk() {
+		reply.Standing.Stretch = s.stretch
 		if snap.Holds(t.Lineage()) {
 			reply.Standing.Held |= 1 << i
 		}
 	}
-	isDue := func(b *storyBatch) bool { return !b.forgiven && (known.seen[b] || s.disk.shown[b] && !b.disowned) }
+	shown := maps.Clone(s.disk.shown)
+	maps.DeleteFunc(shown, func(_ *storyBatch, is bool) bool { return !is })
+	isDue := func(b *storyBatch) bool {
+		return !b.forgiven && (known.seen[b] || (shown[b] || known.shown[b]) && !b.disowned)
+	}
 	has, wrong := s.read(snap, item.Selection{}), ""
 	for i, b := range s.batches {
 		if !has[b] && isDue(b) {
@@ -254,6 +267,7 @@ func (s *story) ask(c *storySite, tells bool) func() (counted bool) {
 		}
 		counted := session.observe(reply, before) == nil
 		maps.Copy(c.seen, has)
+		maps.Copy(c.shown, shown)
 		s.say("  coordinator %d told %t, got seq %d, counted %t", slices.Index(s.sites[:], c), debt != nil, reply.Snapshot.Seq, counted)
 		if counted && wrong != "" {
 			s.fail("a snapshot was counted, but %s", wrong)

@@ -47,6 +47,56 @@ func TestALaterTipOfARunHoldsWhatAnEarlierOneDid(t *testing.T) {
 	}
 }
 
+func seenIn(stretch uint32, t Tip) Tip {
+	t.Stretch = stretch
+	return t
+}
+
+func TestOnlyTheBranchCanJoinTwoStretches(t *testing.T) {
+	lost := seenIn(1, tip(2, 7))
+	for name, later := range map[string]Tip{
+		"the same run":        tip(2, 9),
+		"after a restart":     tip(3, 10, Point{2, 9}),
+		"on yet another disk": tip(3, 10).Holding(Point{2, 9}),
+	} {
+		for want, branchSaid := range map[int]Tip{1: lost, 2: seenIn(1, tip(2, 6))} {
+			later := seenIn(5, later).Following(branchSaid)
+			joined, _ := Join([]Tip{lost}, []Tip{later})
+			if other, _ := Join([]Tip{later}, []Tip{lost}); len(joined) != want || !reflect.DeepEqual(joined, other) {
+				t.Errorf("%s: got %+v, and %+v the other way round, want %d", name, joined, other, want)
+			}
+		}
+	}
+}
+
+// A coordinator that cannot reach the branch hears only of every fifth stretch.
+func TestUnconfirmedTipsCannotFillAMark(t *testing.T) {
+	var near, far []Tip
+	for i := range uint32(100) {
+		next := seenIn(1+i, tip(2, uint64(i)))
+		for _, asked := range near {
+			next = next.Following(asked)
+		}
+		if near, _ = Join(near, []Tip{next}); len(near) != 1 || len(near[0].Follows) > keptFollows {
+			t.Fatalf("the coordinator that asks has %+v", near)
+		}
+		whole := true
+		if i%5 == 0 {
+			far, whole = Join(far, near)
+		}
+		if !whole || len(far) > MaxTips {
+			t.Fatalf("the other has %+v, and whole is %t", far, whole)
+		}
+	}
+	next := seenIn(1000, tip(2, 100))
+	for _, asked := range far {
+		next = next.Following(asked)
+	}
+	if far, _ = Join(far, []Tip{next}); len(far) != 1 {
+		t.Errorf("once the branch has confirmed them it has %+v", far)
+	}
+}
+
 func TestJoinSaysWhenItHasNoRoom(t *testing.T) {
 	var tips []Tip
 	for run := range uint64(2 * MaxTips) {

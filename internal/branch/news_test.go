@@ -1,0 +1,79 @@
+package branch
+
+import (
+	"fmt"
+	"maps"
+	"sync/atomic"
+	"testing"
+
+	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+func TestABranchKnocksForALossOrANewProducer(t *testing.T) {
+	n := start(t)
+	s := n.newSession().(*session)
+	var knocks atomic.Int64
+	s.SetKnock(func() { knocks.Add(1) })
+	for _, step := range []struct {
+		query  string
+		knocks int64
+	}{
+		{"?producer=p&batch=1", 1},
+		{"?producer=p&batch=1", 0},
+		{"?producer=p&batch=2", 0},
+		{"?producer=p&batch=9", 0}, // only its mistake
+		{"", 1},
+		{"", 0},
+		{"?producer=q&batch=9", 1},
+	} {
+		if post(t, n, step.query, oneUpdate); knocks.Swap(0) != step.knocks {
+			t.Errorf("%q: want %d knocks", step.query, step.knocks)
+		}
+	}
+	s.Close()
+	if post(t, n, "?producer=r&batch=1", oneUpdate); knocks.Load() != 0 {
+		t.Error("it knocks on a connection that has ended")
+	}
+}
+
+func TestEachDebtIsToldUntilItIsConfirmed(t *testing.T) {
+	n := start(t)
+	s := n.newSession()
+	defer s.Close()
+	debts := roster.Progress{}
+	for i := range uint64(1000) {
+		debts[fmt.Sprint("producer-", i)] = 1 + i
+	}
+	check(t, n.store.Owe(debts))
+	check(t, n.store.Owe(map[string]uint64{"from a thief": 1 << 63}))
+	heard, request := roster.Progress{}, &wire.Request{}
+	for range 10 {
+		lost, owed := ask(t, s, request).Standing.Owed, ask(t, s, request).Standing.Owed
+		if page := roster.Progress(owed.GetProgress()); page.Bytes() > wire.MaxOwedBytes || !maps.Equal(page, lost.GetProgress()) {
+			t.Fatalf("after %v came %v", lost, owed)
+		}
+		heard, request.KnownOwed = heard.Join(owed.GetProgress()), owed.GetId()
+	}
+	if again := ask(t, s, request).Standing.Owed.GetProgress(); !maps.Equal(heard, debts) || len(again) > 0 {
+		t.Errorf("it has told %d of %d debts, and now tells %v", len(heard), len(debts), again)
+	}
+
+	// An acceptance takes them out of the mark, so a like debt is news again.
+	ask(t, s, &wire.Request{Body: &wire.Request_AcceptLoss{AcceptLoss: &wire.Debt{}}})
+	want(t, post(t, n, "?producer=producer-9&batch=3", oneUpdate), "409", "")
+	if owed := ask(t, s, request).Standing.Owed.GetProgress(); !maps.Equal(owed, map[string]uint64{"producer-9": 2}) {
+		t.Errorf("it tells %v", owed)
+	}
+}
+
+func TestConnectionsShareTheStretchOfTheLastHello(t *testing.T) {
+	n := start(t)
+	first, second, hello := n.newSession(), n.newSession(), &wire.Request{Body: &wire.Request_Hello{Hello: n.hello}}
+	defer first.Close()
+	defer second.Close()
+	old, last := ask(t, first, hello).Standing.Stretch, ask(t, second, hello).Standing.Stretch
+	if now := ask(t, first, &wire.Request{Tips: []*wire.Tip{{}}}).Standing.Stretch; old == 0 || old == last || now != last {
+		t.Errorf("the hellos began %x and %x, and the first connection is now in %x", old, last, now)
+	}
+}
