@@ -164,13 +164,18 @@ func (n *Node) registerMetrics() {
 // URL returns where the branch takes updates.
 func (n *Node) URL() string { return n.http.URL() }
 
-// Run serves until ctx ends, finishes the updates under way, and closes the store.
+// Run serves until ctx ends, finishes the updates under way, shows them to a coordinator, and closes the store.
 func (n *Node) Run(ctx context.Context) error {
 	n.log.Info("the branch is ready", "branch", n.config.Identity.Name(), "url", n.URL(), "version", n.config.Build)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return n.http.Run(ctx) })
+	linked, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
-		return link.Dial(ctx, link.DialConfig{
+		defer hangUp()
+		defer n.showLastBatch()
+		return n.http.Run(ctx)
+	})
+	group.Go(func() error {
+		return link.Dial(linked, link.DialConfig{
 			Identity: n.config.Identity, Coordinators: n.config.Coordinators,
 			NewHandler: n.newSession, Logger: n.log, Registerer: n.config.Registry,
 		})

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/store"
@@ -73,6 +74,29 @@ func (k *knocker) forget(s *session) { k.knocks.Delete(s) }
 func (k *knocker) knock() {
 	for _, knock := range k.knocks.Range {
 		knock.(func())()
+	}
+}
+
+// A stopping branch knocks every partingKnocks, for at most partingPatience. That is two polls on the farthest links.
+const partingKnocks, partingPatience = 50 * time.Millisecond, 2 * time.Second
+
+// showLastBatch waits until a connected coordinator has seen every batch, since disks are replaced while their branches are stopped.
+func (n *Node) showLastBatch() {
+	snap := n.store.Pin()
+	seq := snap.Seq()
+	snap.Close()
+	for deadline := time.Now().Add(partingPatience); time.Now().Before(deadline); time.Sleep(partingKnocks) {
+		connected := false
+		for s := range n.knocker.knocks.Range {
+			if s.(*session).known.Load() >= seq {
+				return
+			}
+			connected = true
+		}
+		if !connected {
+			return
+		}
+		n.knocker.knock()
 	}
 }
 

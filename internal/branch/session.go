@@ -39,6 +39,8 @@ type session struct {
 	debts    debtTeller
 	// epoch is the one that the hello's reply named.
 	epoch atomic.Uint64
+	// known is a seq that the coordinator has said that it has seen.
+	known atomic.Uint64
 }
 
 func (n *Node) newSession() link.Handler {
@@ -64,6 +66,7 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 	s.node.clockOffset.Store(int64(s.node.config.Now().Sub(time.UnixMilli(request.SentAtMillis))))
 	r := &replier{node: s.node, feeds: &s.feeds, debts: &s.debts, request: request, transmit: send, epoch: s.epoch.Load()}
 	r.heard, r.clocks = s.node.hearTime(request)
+	s.known.Store(max(s.known.Load(), request.KnownSeq))
 	var err error
 	if reads := request.GetReads(); reads != nil {
 		if err := s.node.shippers.wait(ctx); err != nil {

@@ -85,3 +85,19 @@ func TestMaxAgeDoesNotServeASnapshotWhoseLossWasReplayedBetweenTwoPolls(t *testi
 	c.want("by=requests", "exact /a=3 /b=2")
 	c.want("max_age=1h&k=7&prefix=/", "exact /b=1001 /a=21")
 }
+
+// No question or poll comes between the last batch and the stop.
+func TestABranchShowsItsLastBatchBeforeItStops(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0), r.branch("b1")
+	b.send("p", 1, "/a", 1)
+	b.stop()
+	r.copyDir("old", "b1")
+	b = r.branch("b1")
+	c.awaitTop("", "exact /a=1")
+	b.send("p", 2, "/a", 10)
+	goBackAgain(c, b)
+	r.branch("b1")
+	c.awaitConnected("b1")
+	c.want("", "incomplete b1:behind")
+}
