@@ -46,7 +46,8 @@ func (t *debtTeller) tell(snap snapshot, known uint64) *wire.Owed {
 		if !roster.IsBatch(producer, untold[producer]) {
 			continue
 		}
-		if bytes += (roster.Progress{producer: 0}).Bytes(); bytes > wire.MaxOwedBytes {
+		bytes += roster.Progress{producer: 0}.Bytes()
+		if bytes > wire.MaxOwedBytes {
 			break
 		}
 		page[producer] = untold[producer]

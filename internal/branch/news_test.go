@@ -27,12 +27,14 @@ func TestABranchKnocksForALossOrANewProducer(t *testing.T) {
 		{"", 0},
 		{"?producer=q&batch=9", 1},
 	} {
-		if post(t, n, step.query, oneUpdate); knocks.Swap(0) != step.knocks {
+		post(t, n, step.query, oneUpdate)
+		if knocks.Swap(0) != step.knocks {
 			t.Errorf("%q: want %d knocks", step.query, step.knocks)
 		}
 	}
 	s.Close()
-	if post(t, n, "?producer=r&batch=1", oneUpdate); knocks.Load() != 0 {
+	post(t, n, "?producer=r&batch=1", oneUpdate)
+	if knocks.Load() != 0 {
 		t.Error("it knocks on a connection that has ended")
 	}
 }

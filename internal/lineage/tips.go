@@ -126,7 +126,8 @@ func Join(a, b []Tip) (joined []Tip, whole bool) {
 func fitting(tips []Tip) int {
 	bytes := 0
 	for i := 0; len(tips) > 1 && i < len(tips); i++ {
-		if bytes += tips[i].Bytes(); i == MaxTips || i > 0 && bytes > maxBytes {
+		bytes += tips[i].Bytes()
+		if i == MaxTips || i > 0 && bytes > maxBytes {
 			return i
 		}
 	}

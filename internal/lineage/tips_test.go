@@ -77,7 +77,8 @@ func TestUnconfirmedTipsCannotFillAMark(t *testing.T) {
 		for _, asked := range near {
 			next = next.Following(asked)
 		}
-		if near, _ = Join(near, []Tip{next}); len(near) != 1 || len(near[0].Follows) > keptFollows {
+		near, _ = Join(near, []Tip{next})
+		if len(near) != 1 || len(near[0].Follows) > keptFollows {
 			t.Fatalf("the coordinator that asks has %+v", near)
 		}
 		whole := true
@@ -92,7 +93,8 @@ func TestUnconfirmedTipsCannotFillAMark(t *testing.T) {
 	for _, asked := range far {
 		next = next.Following(asked)
 	}
-	if far, _ = Join(far, []Tip{next}); len(far) != 1 {
+	far, _ = Join(far, []Tip{next})
+	if len(far) != 1 {
 		t.Errorf("once the branch has confirmed them it has %+v", far)
 	}
 }
