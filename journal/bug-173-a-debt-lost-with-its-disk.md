@@ -1,16 +1,20 @@
 # Bug 173: a loss that only a gap had shown was forgotten with the disk
 
 **How it showed.** A branch acknowledged batches while it was cut off, and was rolled back. A producer's gap showed the loss, and the coordinator listed the branch as `behind`.
-The disk went back again before any replay, and the same coordinator counted it in an exact answer. It lasts until a producer sends again and so shows its gap again.
+The disk went back again before any replay, and the same coordinator counted it in an exact answer.
 
-**Cause.** A standing says only that the branch is behind, and not what it owes. A debt that a gap has shown never enters the mark, so only the branch's disk has it.
+**Cause.** A standing said only that the branch was behind, and not what it owed. So only the branch's disk had that.
 
-**Still open.** No fix has been tried, since it changes the wire. The design:
+**Fix.**
 
-- The standing of a branch that is behind carries what it owes, and the coordinator raises the mark by that, in the standing's epoch. Any later disk is then told of the debt, and waits for its other producers too.
-- A gap may be a producer's mistake. It must not enter the mark beyond what `accept-loss` can clear: an acceptance must forgive the epoch that raised it, at every coordinator, and no late standing from before the acceptance may bring it back.
-- The border must check the owed names and numbers as it does progress, within the same 128 KiB. A mark that only a debt has raised must not vouch for a restore.
+- A standing names the branch's debts, 8 KiB at a time, until a request confirms them. The coordinator raises the mark by them in the standing's epoch, so an acceptance forgives them like any other progress.
+  They include debts that a failing disk could not log, and the doubt about a producer that had only asked for its number.
+- A gap starts a run. Numbers alone would not do: a producer that has had its 409 may replay into the next old disk, which then sees no gap and has all that the mark has.
+  That disk does not hold the run, so it is told of the loss, gives up its windows, and waits for its other producers.
+- Only coordinators make calls, and they poll every 5 s. So the link has a new frame, the knock, with which a branch asks for a poll at once.
 
-**Test.** `coordinator.TestALossThatOnlyAGapHasShownOutlivesTheDisk`, which is marked.
+**Test.** `coordinator/debt_lost_with_its_disk_test.go`, `branch/news_test.go`, `fleet/debts_test.go`. `fleet.TestStories` now holds every disk to each gap that a coordinator was shown.
 
-**Cost.** None so far. If a branch that is `behind` loses its disk again, have its producers send again before trusting an answer.
+**Cost.** If an old disk shows a gap and the right disk is then put back, that cannot be told from a replay into a copy. It loses its windows since the two parted, and waits for its producers.
+A mistaken gap can no longer be undone by putting back a copy: send those batches, or accept the loss.
+A gap that is seen while the branch is cut off still goes with the disk, since no other node has it. That is [bug 20](bug-20-an-old-disk-counted-too-soon.md).

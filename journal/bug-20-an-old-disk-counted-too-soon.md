@@ -11,13 +11,24 @@ When a disk that has been counted is found behind, no earlier answer is served a
 **Still open.** If no coordinator saw the lost batches and no producer has called yet, the disk has the same bytes as one that was never sent them.
 Waiting for every producer after every start would keep a branch out for one that has finished. A folder's inode would show a copy that was made with `cp`, but not a snapshot of the disk, and would also hold back a folder that was only moved.
 
+So take two runs. In one, a branch is cut off, takes nothing, and is killed. In the other it takes a batch first, and its disk is put back. Afterwards every node has the same bytes in both.
+Counting the branch is wrong in the second. Not counting it means that in the first, a plain restart, it waits for a producer that may never call.
+
+What can be done is to keep the unseen batches few. A connected branch used to show them only at the next poll, up to 5 s later, even when it was stopped in good order, which is how most disks are replaced.
+It now knocks for a poll before it stops, and at a producer's first batch, so that the mark names each producer that an old disk must wait for.
+An idle shipper calls every 5 s. An idle Go `Producer` sends its last batch again at each `Flush`, which shows a gap; it has no timer of its own.
+
 **Test.** `coordinator/rollback_above_the_mark_test.go`, in which `TestADiskThatLostOnlyUnseenBatchesIsNotCounted` is the open part; `coordinator.TestQuestionsWaitForTheShippersAfterAStart`.
 
 **Cost.** After a loss, a branch with a producer that has finished for good needs `accept-loss`. A producer that opens with a wrong number has that effect too.
 After a start a branch is late for questions until its shipper calls, which it does every 5 s, or for 15 s if the shipper has stopped.
+A stop takes up to 2 s longer if the branch has batches that no coordinator has seen, and its link has just been cut.
 
 **A copy that was behind already** doubted nobody again, so it counted without the batches of a producer that had called before the copy was made. Evidence about a producer that has called now starts the wait afresh.
 Test: `store.TestACopyThatWasBehindAlreadyWaitsForItsProducersAgain`. `treetop lab check` now also holds a disk that has shown a gap to every producer that it knows.
+
+That left the copy whose only evidence was of a producer that it was still waiting for. It cannot tell that from a plain restart in mid-replay, so both now wait for every producer that has not called since the start.
+A restart with no new evidence doubts nobody. Test: `store.TestACopyThatWasMadeWhileBehindMayBeOlderStill`.
 
 **Two producers were spared the wait.** One whose last batch came after the point where the histories seem to part was taken to have called, though that batch may be the old disk's own. Now only a call since the start counts, unless the disk already has all that the mark has.
 And nobody waited for anonymous senders, who cannot call. An old disk that has anonymous batches now needs `accept-loss`, however long ago they came.

@@ -15,5 +15,10 @@ A process that finds that it has lost its own batches starts a new epoch and a n
 **A restart before it is told** made the reverted run look like an ordinary old copy, so windows from before the restart were exact without the lost batches.
 If the disk has more batches that the other history lacks than came after the point where they seem to part, the loss now begins with the run. Test: `store.TestARestartDoesNotHideWhereARevertedProcessWentBackTo`.
 
-**Still open.** Marks merge two tips of one run by the higher `seq`. So if the machine gets past the lost `seq` under the same numbers, and first meets a coordinator that has not heard of the lost tip, that tip is dropped.
-Keeping both until the branch confirms would make a mark grow with each poll at a coordinator that the branch cannot reach, and end in `accept-loss` after a plain cut. Test: `fleet.TestASecondCoordinatorKeepsTheEvidenceOfARevertWithMemory`, which is marked.
+**A second coordinator dropped the evidence.** Marks merged two tips of one run by the higher `seq`. If the machine got past the lost `seq` under the same numbers, and first met a coordinator that had not heard of the lost tip, that tip was dropped.
+Keeping every tip until the branch confirms it would make a mark grow with each poll. But a revert ends the machine's connections, so it can only come before a hello.
+Each hello now starts a *stretch* with a new id, which all of the branch's connections report. Tips of one stretch merge by `seq`, so coordinators that stay connected still keep one tip between them.
+A tip of another stretch stays until the branch has said that it holds it. A coordinator that is cut off may gather such tips. If it has more than eight it merges the oldest by `seq`, as before, so a cut never ends in `accept-loss`.
+Tests: `coordinator.TestMarksThatMergeKeepTheEvidenceOfARevertWithMemory`, `fleet.TestASecondCoordinatorKeepsTheEvidenceOfARevertWithMemory`, `lineage/tips_test.go`.
+
+That adds an id and about three earlier ones to each stored mark, and 6 bytes to a hello. A mark is written once more after each new connection. An ordinary poll is no longer than it was.
