@@ -134,10 +134,10 @@ func (g *group) enterRun() {
 }
 
 func (g *group) oweMark(progress map[string]uint64, tips []lineage.Tip) {
-	for _, t := range tips {
-		if !g.manifest.leadsThrough(t) && !g.manifest.hasAdopted(t.Point) {
-			g.adopt(t, g.manifest.lacks(progress))
-		}
+	// Two tips of one run may be two histories, so adopting one must not excuse the other.
+	has := func(t lineage.Tip) bool { return g.manifest.leadsThrough(t) || g.manifest.hasAdopted(t.Point) }
+	for _, t := range slices.DeleteFunc(slices.Clone(tips), has) {
+		g.adopt(t, g.manifest.lacks(progress))
 	}
 	g.owe(progress)
 }
