@@ -1,9 +1,9 @@
 # Bug 221 (open): a branch that fills its own way up seems silent
 
-**How it showed.** In one of 8,000 random fleets, `TestPromises` found a healthy branch `unreachable` for under a second, 11 s after every fault had been mended.
+**How it showed.** In three of about 15,000 random fleets (seeds 212256, 231643 and 233024), `TestPromises` found a healthy branch `unreachable` for a second or two, after every fault had been mended.
 
-**Cause.** Its way up had 32 Kb/s, a quarter of the slowest that Treetop is made for. It sent at about 128 Kb/s, which is what a link is assumed to have if a fault has spoilt its test.
-Its acknowledgements then waited in the router's queue for about 5 s. The coordinator's probes are spaced for the assumed rate, so all of them had gone by then.
+**Cause.** Each had two coordinators, and a way up of 32 to 48 Kb/s, far below the slowest that Treetop is made for. The first branch was seen to send at about 128 Kb/s, which is what a link is assumed to have.
+In the other two the queue filled a minute after the start, when a link's test is repeated; their packets were not traced. The acknowledgements waited seconds in the router's queue, and all probes had gone by then.
 
 **What was tried.** Nothing. The branch's packets keep coming meanwhile, but so they do when only the way down is cut, which must count as silence.
 
