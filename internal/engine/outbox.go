@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -19,6 +21,11 @@ const (
 	smallBytes = 64 << 10
 	// An answer waits roomPatience for room. Meanwhile an asker that holds more, and has been reading for slowReader, is hung up on.
 	roomPatience, slowReader = 5 * time.Second, 2 * time.Second
+	// An asker's pace is the longest that it has held a large answer in the last paceMemory, and newPace until it has held one.
+	paceMemory, newPace = 10 * time.Minute, slowReader / 2
+	// An asker queues as if it had come paceWeight times its pace later. A quick reader then waits only for the newcomers
+	// that came 3 s before it, and a newcomer likewise for slow readers. Those give up in time for it to have its turn.
+	paceWeight = 3
 	// rowBytes and snapshotBytes are what those take in an answer, as values and then as JSON, without a row's key.
 	rowBytes, snapshotBytes = 400, 400
 )
@@ -35,16 +42,33 @@ type outbox struct {
 	// turns has the askers with an answer that waits, and lastTurn is the highest number that one has had.
 	turns    map[string]*turn
 	lastTurn int
-	// freed is closed and replaced when a large one ends.
+	paces    map[string]pace
+	swept    time.Time
+	// freed is closed and replaced when a large one ends, or one that waits is dropped.
 	freed chan struct{}
 }
 
 // A turn is an asker's place among those that wait, and the bytes that it waits for. It goes to the
-// back when it gets room or is hung up on. Otherwise its next answer could take the room that was freed for another's.
-type turn struct{ number, bytes int }
+// back when one of its answers stops waiting, is hung up on or ends. Otherwise its next answer could take the room that was freed for another's.
+type turn struct {
+	place         time.Time
+	number, bytes int
+	// used is how long the asker has held room while others of its answers waited. If that is longer, it counts as its pace.
+	used time.Duration
+}
+
+func (t *turn) before(other *turn) bool {
+	return cmp.Or(t.place.Compare(other.place), t.number-other.number) < 0
+}
+
+// A pace is how long an asker held an answer, and when.
+type pace struct {
+	held time.Duration
+	at   time.Time
+}
 
 func newOutbox() *outbox {
-	return &outbox{byAsker: map[string]int{}, large: map[*visit]bool{}, waiting: map[*visit]bool{}, turns: map[string]*turn{}, freed: make(chan struct{})}
+	return &outbox{byAsker: map[string]int{}, large: map[*visit]bool{}, waiting: map[*visit]bool{}, turns: map[string]*turn{}, paces: map[string]pace{}, freed: make(chan struct{})}
 }
 
 func (o *outbox) setLimit(limit int) {
@@ -64,6 +88,8 @@ type visit struct {
 	// While it waits it keeps an outcome alive, which takes keeps bytes.
 	outcome *answer.Outcome
 	keeps   int
+	// dropped means that there is no memory for it to wait.
+	dropped bool
 }
 
 type visitKey struct{}
@@ -104,8 +130,29 @@ func (v *visit) end() {
 	v.add(-v.bytes)
 	if o.large[v] {
 		delete(o.large, v)
-		close(o.freed)
-		o.freed = make(chan struct{})
+		o.notePace(v)
+		o.wake()
+	}
+}
+
+func (o *outbox) wake() {
+	close(o.freed)
+	o.freed = make(chan struct{})
+}
+
+// notePace records how long a large visit held its room. Quick reads do not make up for a slow one, or an asker could alternate.
+func (o *outbox) notePace(v *visit) {
+	if time.Since(o.swept) > paceMemory/10 {
+		o.swept = time.Now()
+		maps.DeleteFunc(o.paces, func(_ string, p pace) bool { return time.Since(p.at) > paceMemory })
+	}
+	held := min(time.Since(v.since), slowReader)
+	if held >= o.paces[v.asker].held {
+		o.paces[v.asker] = pace{held, time.Now()}
+	}
+	if t := o.turns[v.asker]; t != nil {
+		t.used = min(t.used+held, slowReader)
+		o.sendBack(v.asker)
 	}
 }
 
@@ -159,14 +206,13 @@ func reserve(ctx context.Context, bytes int, outcome *answer.Outcome, keeps int)
 			queued = true
 			o.want(v.asker, bytes)
 			defer o.want(v.asker, -bytes)
+			continue // its place may be the first
 		}
-		if !o.waiting[v] {
+		if !o.waiting[v] && !v.dropped {
 			v.since, v.outcome, v.keeps, o.waiting[v] = began, outcome, keeps, true
-			if o.keptByWaiting() > o.limit {
-				return ErrUnread
-			}
+			o.shortenQueue()
 		}
-		if time.Since(began) > roomPatience {
+		if v.dropped || time.Since(began) > roomPatience {
 			return ErrUnread
 		}
 		o.hangUpFor(v)
@@ -195,7 +241,7 @@ func reserve(ctx context.Context, bytes int, outcome *answer.Outcome, keeps int)
 func (o *outbox) hasRoom(asker string, bytes int) bool {
 	own, ahead := o.turns[asker], 0
 	for _, t := range o.turns {
-		if own == nil || t.number < own.number {
+		if own == nil || t.before(own) {
 			ahead += t.bytes
 		}
 	}
@@ -206,6 +252,8 @@ func (o *outbox) hasRoom(asker string, bytes int) bool {
 func (o *outbox) want(asker string, bytes int) {
 	if o.turns[asker] == nil {
 		o.turns[asker] = &turn{}
+	}
+	if o.turns[asker].bytes == 0 || bytes < 0 {
 		o.sendBack(asker)
 	}
 	o.turns[asker].bytes += bytes
@@ -216,8 +264,27 @@ func (o *outbox) want(asker string, bytes int) {
 
 func (o *outbox) sendBack(asker string) {
 	if t := o.turns[asker]; t != nil {
+		p, known := o.paces[asker]
+		if !known {
+			p.held = newPace
+		}
 		o.lastTurn++
-		t.number = o.lastTurn
+		t.place, t.number = time.Now().Add(paceWeight*max(p.held, t.used)), o.lastTurn
+	}
+}
+
+// shortenQueue drops the last answers in the queue until the outcomes of the rest fit the limit.
+func (o *outbox) shortenQueue() {
+	for o.keptByWaiting() > o.limit {
+		var last *visit
+		for v := range o.waiting {
+			if last == nil || o.turns[last.asker].before(o.turns[v.asker]) || v.asker == last.asker && v.since.After(last.since) {
+				last = v
+			}
+		}
+		last.dropped = true
+		delete(o.waiting, last)
+		o.wake()
 	}
 }
 
