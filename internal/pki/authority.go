@@ -50,6 +50,8 @@ const (
 	backdating = 7 * 24 * time.Hour
 	// serverName stands in for the coordinator's address, which a relay may hide.
 	serverName = "coordinator.treetop.invalid"
+	// issuerSuffix follows the authority's name in that of each of its issuers.
+	issuerSuffix = " issuer"
 )
 
 var branchName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
@@ -247,7 +249,7 @@ func (a *Authority) IssueCoordinator(lifetime time.Duration) (string, error) {
 
 func (a *Authority) issueCoordinator(lifetime time.Duration) (path string, err error) {
 	// The issuer outlasts every certificate that it signs. Its usage binds them too, so none can be a coordinator's.
-	issuer := branchTemplate(a.cert.Subject.CommonName+" issuer", lifetime+MaxRenewedLifetime)
+	issuer := branchTemplate(a.cert.Subject.CommonName+issuerSuffix, lifetime+MaxRenewedLifetime)
 	issuer.KeyUsage, issuer.BasicConstraintsValid, issuer.IsCA, issuer.MaxPathLenZero = x509.KeyUsageCertSign, true, true, true
 	b := bundle{former: a.former, vouched: a.vouched}
 	b.issuer, b.issuerKey, err = a.certify(issuer)

@@ -93,7 +93,14 @@ func verifyCoordinator(chain []*x509.Certificate, trusted *x509.Certificate) (*x
 func verifyBranch(chain []*x509.Certificate, authority *x509.Certificate, at time.Time) error {
 	// More than an issuer would only be work that a stranger has set.
 	_, err := verify(chain[:min(len(chain), 2)], authority, x509.VerifyOptions{CurrentTime: at, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
-	return err
+	if err != nil {
+		return err
+	}
+	// Superseded goes by this name, and a thief of the authority's key could name an issuer after its successor.
+	if name := chain[0].Issuer.CommonName; strings.TrimSuffix(name, issuerSuffix) != authority.Subject.CommonName {
+		return fmt.Errorf("the certificate's issuer, %.80q, is not named after the authority", name)
+	}
+	return nil
 }
 
 // verify returns the path from a node's certificate, which is the first of chain, to the authority.
@@ -121,7 +128,7 @@ func verify(chain []*x509.Certificate, authority *x509.Certificate, options x509
 func (id *Identity) Authority() string { return id.latest().authority.Subject.CommonName }
 
 // Superseded reports whether a certificate that was verified earlier is from before a rotation.
-// An issuer's name starts with its authority's, which is random, so no earlier certificate can have it.
+// Verifying it showed that its issuer is named after the authority of that time.
 func (id *Identity) Superseded(cert *x509.Certificate) bool {
 	return !strings.HasPrefix(cert.Issuer.CommonName, id.Authority())
 }
