@@ -37,3 +37,9 @@ func TestTheUnitsRestartWhateverTheStatus(t *testing.T) {
 		t.Errorf("a node that crashes may stay down:\n%s", common)
 	}
 }
+
+func TestTheShippersReadTheTokenThatJoiningMakes(t *testing.T) {
+	if unit := read(t, "systemd/treetop-ship@.service"); !strings.Contains(unit, "\nEnvironmentFile=-/etc/treetop/ship.env\n") {
+		t.Errorf("the unit is:\n%s", unit)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -55,7 +56,7 @@ loss of a disk the command therefore fails, and keeps FILE, until you move that 
 			return err
 		},
 	}
-	server.register(cmd, "http://127.0.0.1:7071")
+	server.register(cmd, defaultBranch)
 	return cmd
 }
 
@@ -100,9 +101,17 @@ func followLinks(path string) (string, error) {
 			return "", err
 		}
 		path = filepath.Join(dir, name)
+		info, err := os.Lstat(path)
+		if err != nil || info.Mode()&fs.ModeSymlink == 0 {
+			return path, nil
+		}
+		// Otherwise anyone could leave a link in /tmp that has root make a file anywhere, with keys that they chose in it.
+		if uid := int(info.Sys().(*syscall.Stat_t).Uid); uid != 0 && uid != os.Geteuid() {
+			return "", fmt.Errorf("%s is another user's link: name the file itself", path)
+		}
 		target, err := os.Readlink(path)
 		if err != nil {
-			return path, nil
+			return "", err
 		}
 		path = target
 		if !filepath.IsAbs(target) {

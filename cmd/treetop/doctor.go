@@ -114,9 +114,9 @@ func checkCommand(ctx context.Context, args []string, getenv func(string) string
 			Rules: ship.Rules{Format: text("format"), Pattern: text("pattern"), Counters: list("counters"), Host: text("host")},
 		}), nil
 	}
-	node := doctor.Node{Dir: text("data"), Identity: text("identity"), Listen: text("listen"), TLSCert: text("tls-cert")}
+	node := doctor.Node{Dir: text("data"), Identity: text("identity"), Listen: text("listen"), TLSCert: text("tls-cert"), Tokens: text("tokens")}
 	if cmd.Name() == "branch" {
-		node.UDP = list("coordinator")
+		node.UDP, node.Token = list("coordinator"), packagedBranch.tokenFor("http://"+node.Listen)
 		return doctor.Branch(ctx, node), nil
 	}
 	node.UDP = []string{text("listen-branches")}

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -20,11 +22,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/internal/enrol"
+	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 )
 
 // packagedBranch is where the package's units look for things.
 var packagedBranch = branchService{user: "treetop", identity: "/var/lib/treetop/identity/branch.pem", settings: "/etc/treetop/branch.env"}
+
+// These files are beside a packaged branch's settings: its tokens, that of its shippers, and root's.
+const branchTokensFile, shipperSettingsFile, rootTokenFile = "branch.tokens", "ship.env", "branch.token"
 
 var shipperName = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]*$`)
 
@@ -41,7 +47,8 @@ The branch's key is made here and never leaves. A coordinator signs its certific
 branch renews by itself from then on. The same machine can safely run this command again.
 
 Run as root where the package is installed, it also writes the fleet's settings to
-` + packagedBranch.settings + ` and starts the services. With --identity it writes only that file.`,
+` + packagedBranch.settings + ` and starts the services. A new branch then needs tokens, even on loopback:
+its shippers have one, and so have root's commands. With --identity it writes only that file.`,
 		Example: "  treetop join --coordinator hq.example:7070 --ship nginx leeds:SECRET:PIN\n  treetop join --coordinator hq.example:7070 --identity leeds.pem leeds:SECRET:PIN",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -153,11 +160,78 @@ func (s branchService) join(ctx context.Context, invitation enrol.Invitation, co
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	// A branch that has run without tokens may have producers that would be shut out.
+	if !sets(old, "TREETOP_COORDINATOR") && !sets(old, "TREETOP_TOKENS") {
+		if err := s.makeTokens(owner); err != nil {
+			return err
+		}
+		settings["TREETOP_TOKENS"] = s.beside(branchTokensFile)
+	}
 	err = errors.Join(giveTo(owner, s.identity), renameio.WriteFile(s.settings, []byte(withSettings(string(old), settings)), 0o600))
 	if err != nil {
 		return err
 	}
 	return startUnits(shippers)
+}
+
+func (s branchService) beside(name string) string {
+	return filepath.Join(filepath.Dir(s.settings), name)
+}
+
+// sets reports whether an environment file has a setting.
+func sets(file []byte, name string) bool {
+	return regexp.MustCompile(`(?m)^[ \t]*` + name + `[ \t]*=`).Match(file)
+}
+
+// makeTokens gives a token to the shippers and one to root. A node without tokens cannot tell them from every relay on its machine.
+func (s branchService) makeTokens(owner *user.User) error {
+	tokens := s.beside(branchTokensFile)
+	for _, holder := range []struct {
+		name, file, format string
+		rights             []httpapi.Right
+	}{
+		{"shippers", shipperSettingsFile, "TREETOP_TOKEN=%s\n", []httpapi.Right{httpapi.Ingest}},
+		{"root", rootTokenFile, "%s\n", []httpapi.Right{httpapi.Ask, httpapi.Ingest, httpapi.Admin}},
+	} {
+		err := writePrivate(s.beside(holder.file), func(w io.Writer) error {
+			// A join that was cut short may have used the plain name.
+			secret, err := httpapi.AddToken(tokens, httpapi.Token{Name: holder.name + "-" + rand.Text()[:6], Rights: holder.rights})
+			if err == nil {
+				_, err = fmt.Fprintf(w, holder.format, secret)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	group, err := strconv.Atoi(owner.Gid)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(os.Lchown(tokens, -1, group), os.Chmod(tokens, 0o640)); err != nil {
+		return err
+	}
+	// The settings that name these files must not outlast them in a power cut.
+	for _, path := range []string{tokens, filepath.Dir(tokens)} {
+		file, err := os.Open(path)
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tokenFor returns root's token if url is the packaged branch's own, and the caller may read it. Otherwise it is empty.
+func (s branchService) tokenFor(url string) string {
+	if url != defaultBranch {
+		return ""
+	}
+	secret, _ := os.ReadFile(s.beside(rootTokenFile))
+	return strings.TrimSpace(string(secret))
 }
 
 func giveTo(owner *user.User, path string) error {

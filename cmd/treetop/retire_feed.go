@@ -30,7 +30,7 @@ Stop the shipper first, or it is expected again. What it has counted stays.`,
 			return err
 		},
 	}
-	server.register(cmd, "http://127.0.0.1:7071")
+	server.register(cmd, defaultBranch)
 	cmd.Flags().Lookup("server").Usage = "the branch's `URL`"
 	return cmd
 }

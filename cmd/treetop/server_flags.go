@@ -10,8 +10,8 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
-// defaultCoordinator is where commands look for a coordinator when --server is left out.
-const defaultCoordinator = "http://127.0.0.1:7070"
+// defaultCoordinator and defaultBranch are where commands look for a node when --server is left out.
+const defaultCoordinator, defaultBranch = "http://127.0.0.1:7070", "http://127.0.0.1:7071"
 
 // serverFlags are --server, --token and --ca, which every command that calls a node shares.
 type serverFlags struct {
@@ -31,6 +31,9 @@ func (f *serverFlags) register(cmd *cobra.Command, server string) {
 // config returns the client configuration that the flags describe.
 func (f *serverFlags) config() (client.Config, error) {
 	config := client.Config{Servers: f.servers, Token: f.token}
+	if f.token == "" && len(f.servers) == 1 {
+		config.Token = packagedBranch.tokenFor(f.servers[0])
+	}
 	if f.caFile == "" {
 		return config, nil
 	}

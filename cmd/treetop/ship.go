@@ -104,7 +104,7 @@ increment from the JSON field, or the pattern's group, of its own name.`,
 	flags.StringVar(&listen.TLSCert, "tls-cert", "", "the PEM `FILE` of the certificate for HTTPS")
 	flags.StringVar(&listen.TLSKey, "tls-key", "", "the PEM `FILE` of its key")
 	flags.StringVar(&listen.Tokens, "tokens", "", "the `FILE` that 'treetop token' writes")
-	server.register(cmd, "http://127.0.0.1:7071")
+	server.register(cmd, defaultBranch)
 	flags.Lookup("server").Usage = "the branch's `URL`"
 	cmd.MarkFlagsMutuallyExclusive("format", "pattern")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("data"), cmd.MarkFlagDirname("data"),

@@ -45,13 +45,15 @@ func (c check) fail(found, advice string) Finding { return Finding{string(c), Pr
 type Node struct {
 	Dir, Identity   string
 	Listen, TLSCert string
+	// Tokens is the node's file of them, and Token one that the doctor may show it.
+	Tokens, Token string
 	// UDP has the coordinators that a branch dials, or a coordinator's own port.
 	UDP []string
 }
 
 // Branch checks a branch.
 func Branch(ctx context.Context, n Node) []Finding {
-	findings := []Finding{checkIdentity(n.Identity, false), checkDisk(n.Dir), checkClockIsSet()}
+	findings := []Finding{checkIdentity(n.Identity, false), checkDisk(n.Dir), checkClockIsSet(), checkTokens(n.Tokens)}
 	for _, addr := range n.UDP {
 		findings = append(findings, checkUDP(ctx, addr))
 	}
@@ -65,7 +67,7 @@ func Branch(ctx context.Context, n Node) []Finding {
 
 // Coordinator checks a coordinator.
 func Coordinator(ctx context.Context, n Node) []Finding {
-	findings := []Finding{checkIdentity(n.Identity, true), checkDisk(n.Dir), checkClockIsSet(), checkBuffers()}
+	findings := []Finding{checkIdentity(n.Identity, true), checkDisk(n.Dir), checkClockIsSet(), checkBuffers(), checkTokens(n.Tokens)}
 	for _, addr := range n.UDP {
 		findings = append(findings, checkOwnPort(ctx, addr))
 	}

@@ -51,6 +51,14 @@ func checkDates(c check, cert *x509.Certificate, advice string) Finding {
 	return c.ok("the certificate of %s lasts until %s", cert.Subject.CommonName, day(cert.NotAfter))
 }
 
+func checkTokens(path string) Finding {
+	const c = check("tokens")
+	if path == "" {
+		return c.warn("it has none, so it may take a tunnel or a proxy on this machine for a local program", "If strangers can use one, give it --tokens: see \"Proxies and loopback\" in security.md.")
+	}
+	return c.ok("callers must show one that is in %s", path)
+}
+
 // A state is a node's reply to GET /readyz.
 type state struct {
 	// Status is a word, or in a problem a number.
@@ -79,6 +87,9 @@ func checkRunning(ctx context.Context, n Node) (_ *state, findings []Finding) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, append(findings, c.fail(err.Error(), "Give --listen as HOST:PORT."))
+	}
+	if n.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+n.Token)
 	}
 	reply, err := (&http.Client{Transport: transport, Timeout: patience}).Do(request)
 	if err != nil {
@@ -134,7 +145,7 @@ func (s *state) findings(dialled int) (findings []Finding) {
 		findings = append(findings, data.fail("it has lost batches that it once had", "Start its shippers, which send them again. If the logs are gone, use 'treetop accept-loss'."))
 	}
 	if s.Coordinators == nil {
-		return append(findings, connected.warn("a branch that listens off loopback tells its state only for a token", "Use 'treetop branches' at headquarters."))
+		return append(findings, connected.warn("a branch with tokens tells its state only for one", "Run the doctor as root, or use 'treetop branches' at headquarters."))
 	}
 
 	const whyNot = "If UDP gets through, the coordinator has refused it, and the branch's log says why: it may be off the roster, revoked, of another fleet or of another version."

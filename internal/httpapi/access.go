@@ -103,7 +103,7 @@ func (s *Server) checkLocal(r *http.Request, right Right) error {
 	if err := checkOrigin(r); err != nil || right == Public {
 		return err
 	}
-	return s.checkDirect(r)
+	return s.checkDirect(r, right)
 }
 
 // checkOrigin refuses a request that a page of another origin has caused.

@@ -138,7 +138,7 @@ type conn struct {
 	secured                     atomic.Bool
 	heard, hasCore, hasDeadline atomic.Bool
 	// direct is set once the other end is known not to be a proxy's.
-	direct atomic.Bool
+	direct atomic.Pointer[owner]
 
 	cost   int // 0 unless it is open and anonymous
 	source *source

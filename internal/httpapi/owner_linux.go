@@ -85,7 +85,8 @@ func readOwner(at, to netip.AddrPort) (owner, error) {
 				continue
 			}
 			o, err := searchTable("/proc/self/net/"+table.name, " "+tableForm(at, table.size)+" "+tableForm(to, table.size)+" ")
-			if !errors.Is(err, errNoOwner) {
+			// A kernel without IPv6 has no table for it.
+			if !errors.Is(err, errNoOwner) && (table.size == 4 || !errors.Is(err, os.ErrNotExist)) {
 				return o, err
 			}
 		}

@@ -34,7 +34,7 @@ type programs struct {
 // A place is a process, and the number of a socket that it has had, or 0.
 type place struct{ pid, fd int }
 
-// check refuses a socket that a proxy's process holds. If the node may not see who holds it,
+// check refuses a socket that the process of a proxy or a tunnel holds. If the node may not see who holds it,
 // it refuses the user of any proxy whose sockets are hidden, unless that is root.
 func (p *programs) check(o owner, stillOpen func() error) error {
 	self := os.Geteuid()
@@ -68,6 +68,9 @@ func (p *programs) check(o owner, stillOpen func() error) error {
 	ownName, _ := nameOf("/proc/self")
 	switch {
 	case found(all, ownName):
+		return s.refusal
+	case s.suspicion != nil && s.visible && found(all, ""):
+		// It is a command or a shipper, which has the node's name.
 		return s.refusal
 	case s.suspicion != nil:
 		return s.suspicion
@@ -104,21 +107,23 @@ func (s *search) endsAt(at place, passOver string) bool {
 		return false
 	}
 	name, err := nameOf(dir)
-	isProxy, held := slices.Contains(proxyPrograms, name), false
+	isTunnel := slices.Contains(tunnelPrograms, name)
+	isProxy, held := isTunnel || slices.Contains(proxyPrograms, name), false
 	if err == nil && (isProxy || s.visible && name != passOver) {
 		held, err = s.heldBy(dir, at.fd)
 	}
 	switch {
 	case held && isProxy:
-		s.refusal = fmt.Errorf("it comes from %s", name)
+		s.refusal = refusef("it comes from %s", name)
 		return true
 	case held:
 		// A remembered id may have passed to a thread, which has its process's files but a name of its own.
 		ids, _ := status(dir, "Tgid")
 		return slices.Contains(ids, strconv.Itoa(at.pid))
 	case errors.Is(err, os.ErrPermission):
-		if isProxy && s.uid != 0 && runsAs(dir, s.uid) {
-			s.suspicion = fmt.Errorf("it comes from %s, or from its user", name)
+		// Whoever has logged in by SSH has a hidden sshd, and only among the node's own user can their other programs be told from it.
+		if isProxy && s.uid != 0 && (!isTunnel || int(s.uid) == os.Geteuid()) && runsAs(dir, s.uid) {
+			s.suspicion = refusef("it comes from %s, or from its user", name)
 		}
 	case err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.ESRCH):
 		// A node that is out of files must not take a proxy for a process that has ended.

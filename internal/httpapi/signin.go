@@ -48,10 +48,28 @@ type SignInConfig struct {
 // Check refuses a provider that anyone on the network could stand in for.
 func (c SignInConfig) Check() error {
 	issuer, err := url.Parse(c.Issuer)
-	if c.Issuer == "" || err == nil && issuer.Host != "" && (issuer.Scheme == "https" || isLoopbackName(issuer.Host)) {
+	if c.Issuer == "" || err == nil && isPrivate(issuer) {
 		return nil
 	}
 	return fmt.Errorf("--oidc-issuer must start with https://, not be %q", c.Issuer)
+}
+
+// isPrivate reports whether nobody on the network can read or answer a request to a URL.
+func isPrivate(u *url.URL) bool {
+	return u.Host != "" && (u.Scheme == "https" || isLoopbackName(u.Host))
+}
+
+// privateTransport holds the addresses that a provider gives, and its redirections, to the same rule as its own.
+type privateTransport struct{}
+
+func (privateTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	if isPrivate(r.URL) {
+		return http.DefaultTransport.RoundTrip(r)
+	}
+	if r.Body != nil {
+		_ = r.Body.Close() // it was never read
+	}
+	return nil, errors.New("off loopback the provider must use HTTPS")
 }
 
 // A signIn runs the authorization code flow with PKCE. All its state is in
@@ -219,7 +237,7 @@ func (in *signIn) redeem(provider *oidc.Provider, r *http.Request, a attempt) (p
 }
 
 func withProviderClient(ctx context.Context) context.Context {
-	return oidc.ClientContext(ctx, &http.Client{Timeout: providerTimeout})
+	return oidc.ClientContext(ctx, &http.Client{Timeout: providerTimeout, Transport: privateTransport{}})
 }
 
 func (in *signIn) discover(ctx context.Context) (*oidc.Provider, error) {

@@ -61,7 +61,8 @@ func (tokens tokenSet) add(fields []string) error {
 	token := Token{Name: fields[0], Rights: rights}
 	if len(fields) == 4 {
 		token.Expires, err = time.Parse(time.RFC3339, fields[3])
-		if err != nil {
+		// The zero time would stand for no expiry.
+		if err != nil || token.Expires.IsZero() {
 			return errors.New("the expiry must be a time such as 2027-06-30T00:00:00Z")
 		}
 	}
