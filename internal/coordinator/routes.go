@@ -7,6 +7,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/console"
+	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/schedule"
 	"github.com/fernway/treetop/internal/window"
@@ -35,10 +36,10 @@ func (n *Node) addRoutes() {
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
 	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.current(n.serveStandingAnswer)))
 	s.Mount("GET /metrics/standing", httpapi.Ask, n.standingMetrics())
-	s.Handle("GET /v1/fleet", httpapi.Ask, n.plain(n.serveFleet))
-	s.Handle("GET /v1/branches", httpapi.Ask, n.plain(n.serveBranches))
+	s.Handle("GET /v1/fleet", httpapi.Ask, n.plain(n.listing(n.serveFleet)))
+	s.Handle("GET /v1/branches", httpapi.Ask, n.plain(n.listing(n.serveBranches)))
 	s.Handle("GET /v1/questions", httpapi.Ask, n.plain(n.serveQuestions))
-	s.Handle("GET /v1/roster", httpapi.Ask, n.current(n.serveRoster))
+	s.Handle("GET /v1/roster", httpapi.Ask, n.current(n.listing(n.serveRoster)))
 
 	s.Handle("PUT /v1/roster", httpapi.Admin, n.changeRoster)
 	s.Handle("POST /v1/roster/accept", httpapi.Admin, n.plain(n.acceptRoster))
@@ -49,6 +50,16 @@ func (n *Node) addRoutes() {
 	s.Handle("POST /v1/revocations", httpapi.Admin, n.plain(n.revoke))
 
 	s.Debug("marks", "how far each branch is known to have got", func() any { return n.ledger.Marks() })
+}
+
+// listing wraps a route whose reply grows with the roster, and so counts like an answer until it has been read.
+func (n *Node) listing(handler httpapi.Handler) httpapi.Handler {
+	return n.attended(func(w http.ResponseWriter, r *http.Request) error {
+		if err := engine.ReserveListing(r.Context(), n.ledger.Roster()); err != nil {
+			return err
+		}
+		return handler(w, r)
+	})
 }
 
 // plain wraps a route that takes no parameters and needs only the ledger.

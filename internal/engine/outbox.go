@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/schedule"
 )
 
@@ -28,6 +29,8 @@ const (
 	paceWeight = 3
 	// rowBytes and snapshotBytes are what those take in an answer, as values and then as JSON, without a row's key.
 	rowBytes, snapshotBytes = 400, 400
+	// branchBytes is the same for a branch's state, without its labels.
+	branchBytes = 1000
 )
 
 // ErrUnread means that an answer was dropped for lack of memory.
@@ -161,6 +164,17 @@ func (a *Answer) Reserve(ctx context.Context) error {
 	bytes := snapshotBytes * a.Branches
 	for _, it := range a.Items {
 		bytes += rowBytes*(1+len(it.Also)) + jsonBytes(it.Key)
+	}
+	return reserve(ctx, bytes, nil, 0)
+}
+
+// ReserveListing waits until there is room to write something about each branch of a roster, with its labels.
+func ReserveListing(ctx context.Context, r *roster.Roster) error {
+	bytes := branchBytes * len(r.Entries)
+	for _, entry := range r.Entries {
+		for label, value := range entry.Labels {
+			bytes += len(`"":"",`) + len(label) + jsonBytes(value)
+		}
 	}
 	return reserve(ctx, bytes, nil, 0)
 }

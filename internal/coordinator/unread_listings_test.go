@@ -1,0 +1,49 @@
+package coordinator_test
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/schedule"
+)
+
+// The list of branches is as long as the roster. JSON spells each of these labels' characters with six, so that it
+// does not fit in a socket's buffers. The test measures the heap, so it runs alone.
+func TestListsOfBranchesThatAreNotReadStayWithinTheMemoryLimit(t *testing.T) {
+	r := newSerialRig(t, 1)
+	roster := "name,kbps,note\n"
+	for i := range 1000 {
+		roster += fmt.Sprintf("b%d,128,%s\n", i, strings.Repeat("<", 2000))
+	}
+	r.check(os.WriteFile(r.path("roster.csv"), []byte(roster), 0o600))
+	c := r.coordinator(0, withLeastMemory)
+	r.eventually(func() error {
+		if status, body := c.do("GET", "/v1/branches", ""); status != http.StatusOK {
+			return fmt.Errorf("got %d: %s", status, body)
+		}
+		return nil
+	})
+
+	before := liveHeapNow()
+	var conns []net.Conn
+	for range 40 {
+		conn := must(net.Dial("tcp", strings.TrimPrefix(c.url, "http://")))(t)
+		defer conn.Close()
+		must(fmt.Fprint(conn, "GET /v1/branches HTTP/1.1\r\nHost: localhost\r\n\r\n"))(t)
+		conns = append(conns, conn)
+	}
+	// The first byte shows that a list, or a refusal, has been made.
+	patience := time.Now().Add(40 * time.Second)
+	for _, conn := range conns {
+		r.check(conn.SetReadDeadline(patience))
+		_, _ = conn.Read(make([]byte, 1))
+	}
+	if held := liveHeapNow() - before; held > schedule.LeastMemory {
+		t.Errorf("for %d requests the coordinator holds %d MiB, and --memory is %d MiB", len(conns), held>>20, schedule.LeastMemory>>20)
+	}
+}
