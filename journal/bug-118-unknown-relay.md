@@ -1,10 +1,20 @@
-# Bug 118: an unknown relay passes for a local program (open)
+# Bug 118: an unknown relay passes for a local program (open, in part)
 
-**How it shows.** Whoever can reach a relay on a node's machine has every right at a node without tokens, if the relay adds no header and the node knows neither its user nor its process.
+**How it shows.** Whoever can reach a relay on a node's machine has a local program's rights at a node without tokens, if the relay adds no header and the node knows neither its user nor its process.
 
-**Cause.** A local program needs no token on loopback. Such a relay sends the same bytes from the same kind of process.
+**Cause.** A local program needs no token on loopback.
 
-**What was tried.** [Bug 44](bug-44-visitor-through-a-cache.md) shuts out the known caches and proxies. Refusing every program that also listens on a port would shut out Prometheus, and any server that sends its own counts.
-Give the node `--tokens`.
+**What is mended.**
 
-**Test.** `TestAStrangerGetsNoRightThroughAnUnknownRelay`, which is expected to fail.
+- `treetop join` gives a new packaged branch tokens, for its shippers and for root. The guide's coordinators have always had them. In a fleet that is set up by the guide, no relay therefore has any right.
+- Without tokens, `admin` is only for root and the node's own user, who can read the data folder anyway. No relay under another user gives a backup, whether or not the node can see it.
+- The node knows `sshd`, `socat` and other tunnels by name, as it does [the caches](bug-44-visitor-through-a-cache.md). Real `ssh -L`, `socat` and `systemd-socket-proxyd` got a backup before, and now get 403.
+- `treetop doctor` warns of a node without tokens.
+
+**Why the rest cannot be.** Take one server that listens for visitors and calls the node. In one run it sends its own counts. In the other it copies the same bytes from a visitor.
+The user, the process, its sockets and the request are the same in both. To refuse it breaks the promise that loopback needs no token, and to serve it is this bug. Give the node `--tokens`.
+
+**Test.** `TestAStrangerGetsNoRightThroughAnUnknownRelay` is expected to fail. For what is mended: `TestABranchThatJoinsByTheGuideGivesARelayNoRight`, `TestAnotherUserHasEveryRightButAdmin` and `TestAKnownTunnelGetsNoRight`.
+
+**Cost.** A producer of your own needs a token at a new packaged branch. Branches that are already installed get tokens only by hand, since an upgrade must not shut out their producers.
+Other users need `sudo` or a token for a backup. Reaching a node by `ssh -L`, or calling it with `socat`, needs tokens. So does a program that hides its sockets, if it runs as the node's user while that user is logged in by SSH.

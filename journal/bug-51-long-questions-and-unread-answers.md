@@ -25,4 +25,10 @@ While the outbox is full, a large answer can get 503 after its work has been don
 Each branch's report has its own copy of the question's prefix and filter, up to 3 KB, and a view's size left those out. They now count (`TestTheTextsInEachBranchsReportCountAsMemory`).
 
 The room of an answer that was hung up on went to whichever answer woke first, mostly the same asker's next. So one asker that never read could still get the others' large answers dropped with 503.
-Askers now take turns, and one that is hung up on goes to the back (`TestTheRoomOfAnUnreadAnswerGoesToTheAskerThatNeededIt`). Many such askers together can still do it.
+Askers now take turns, and one that is hung up on goes to the back (`TestTheRoomOfAnUnreadAnswerGoesToTheAskerThatNeededIt`).
+
+Many such askers together could still do it, since each held the room for 2 s of the 5 s that an answer waits, and their outcomes could fill the queue. The outbox now remembers for ten minutes how long each asker has held an answer.
+Quick readers queue ahead of new askers, and those ahead of slow readers. A full queue drops its last answer, not its newest (`TestManyAskersWhoNeverReadDoNotGetAnothersAnswersDropped`).
+An asker that keeps the room busy counts as slow meanwhile (`TestAQuickReaderDoesNotKeepOthersFromTheRoom`). While several quick readers keep the outbox full, a slow one gets 503.
+
+A new asker that reads cannot be told from new ones that do not until each has been tried. So a crowd's first turn can still cost a new asker a 503, and so can a crowd that reads quickly and then stops, once in ten minutes.
