@@ -90,6 +90,21 @@ func (s *Store) AcceptLoss() error {
 	})
 }
 
+// Debts returns what the store knows to have been acknowledged, and lacks. Whichever disk the branch has next, it must have that too.
+func (s *Store) Debts() map[string]uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	debts := cloneMap(s.manifest.Owed)
+	for producer, batch := range s.unlogged {
+		debts[producer] = max(debts[producer], batch)
+	}
+	// Another disk would find each of the other doubts for itself.
+	if s.manifest.Unheard[anyForgetful] {
+		debts[anyForgetful] = 1
+	}
+	return debts
+}
+
 // beginEpoch starts an epoch and a run, and forgets which producers have called. Open calls it, and so does the
 // committer if it finds that the process was reverted with its memory, since seqs are then given out again.
 func (s *Store) beginEpoch(seq uint64) {
@@ -119,10 +134,10 @@ func (g *group) enterRun() {
 }
 
 func (g *group) oweMark(progress map[string]uint64, tips []lineage.Tip) {
-	for _, t := range tips {
-		if !g.manifest.leadsThrough(t) && !g.manifest.hasAdopted(t.Point) {
-			g.adopt(t, g.manifest.lacks(progress))
-		}
+	// Two tips of one run may be two histories, so adopting one must not excuse the other.
+	has := func(t lineage.Tip) bool { return g.manifest.leadsThrough(t) || g.manifest.hasAdopted(t.Point) }
+	for _, t := range slices.DeleteFunc(slices.Clone(tips), has) {
+		g.adopt(t, g.manifest.lacks(progress))
 	}
 	g.owe(progress)
 }
@@ -197,13 +212,16 @@ func (g *group) partedFrom(t lineage.Tip) (shared uint64, reverted bool) {
 // not shown in this epoch how far it had got. A batch after the seq shared may be the old disk's own,
 // so it passes for a call only if the disk lacks nothing, and so has had its replay.
 func (g *group) doubtProducers(shared uint64, lacking map[string]uint64) (doubted []string) {
-	if g.manifest.explains(lacking) {
-		return nil // they were doubted when this loss began
+	// If a known loss explains what is lacking, the disk may still be a copy from the time of that loss. So a call before this epoch is no call.
+	explained := g.manifest.explains(lacking)
+	if explained && len(lacking) == 0 {
+		return nil
 	}
 	for producer, last := range g.manifest.Producers {
 		switch how, heard := g.committer.heard[producer]; {
 		case how == Asked:
 			doubted = append(doubted, anyForgetful)
+		case anonymous.Is(producer) && explained:
 		case anonymous.Is(producer):
 			doubted = append(doubted, anyProducer)
 		case !heard && (last.Seq <= shared || len(lacking) > 0):
@@ -297,6 +315,10 @@ func (g *group) noteGap(b *Batch) {
 	if last.Batch == 0 && !l.hasRoomFor(b.producer) {
 		g.owe(map[string]uint64{anyProducer: 1})
 		return
+	}
+	// With a run of its own, a coordinator that sees this disk will have any other told of the loss, even one that has had the replay.
+	if l.Owed[b.producer] == 0 {
+		g.addEvent(event{Run: g.newRun()})
 	}
 	// The debt comes first, or a crash between the two events could end the wait for this producer.
 	g.owe(map[string]uint64{b.producer: lost})
