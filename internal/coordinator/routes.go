@@ -35,7 +35,7 @@ func (n *Node) addRoutes() {
 	s.Handle("GET /v1/history", httpapi.Ask, n.attended(n.serveHistory))
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
 	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.current(n.serveStandingAnswer)))
-	s.Mount("GET /metrics/standing", httpapi.Ask, n.standingMetrics())
+	s.Handle("GET /metrics/standing", httpapi.Ask, n.attended(n.standingMetrics()))
 	s.Handle("GET /v1/fleet", httpapi.Ask, n.plain(n.listing(n.serveFleet)))
 	s.Handle("GET /v1/branches", httpapi.Ask, n.plain(n.listing(n.serveBranches)))
 	s.Handle("GET /v1/questions", httpapi.Ask, n.plain(n.serveQuestions))

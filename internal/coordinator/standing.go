@@ -38,7 +38,9 @@ var (
 
 type standingQuestion struct {
 	name, query string
-	state       atomic.Pointer[standingState]
+	// series is the most that it adds to a scrape.
+	series int
+	state  atomic.Pointer[standingState]
 }
 
 // A standingState is a standing question's newest answer, and the error of its last asking if that failed. It is
@@ -83,7 +85,8 @@ func (n *Node) readStandingFile() (questions []*standingQuestion, _ error) {
 			return nil, fail("%v", err)
 		}
 		s.state.Store(&standingState{})
-		questions, series = append(questions, s), series+mostSeries(q)
+		s.series = mostSeries(q)
+		questions, series = append(questions, s), series+s.series
 		if len(questions) > maxStandingQuestions || series > maxStandingSeries {
 			return nil, fail("there may be %d questions with %d series in all, and these %d can have %d: ask fewer, or lower k or also",
 				maxStandingQuestions, maxStandingSeries, len(questions), series)

@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/engine"
+	"github.com/fernway/treetop/internal/httpapi"
 )
 
 func standingDesc(name, help string, labels ...string) *prometheus.Desc {
@@ -45,14 +47,27 @@ func mostSeries(q *question) int {
 
 // standingMetrics serves the newest answers. They have a page of their own, since their
 // keys come and go: an operator may want to keep them for less long than the coordinator's health.
-func (n *Node) standingMetrics() http.Handler {
+func (n *Node) standingMetrics() httpapi.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		for _, s := range n.standing {
 			n.collectStanding(s, metrics)
 		}
 	}))
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	page := promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	return func(w http.ResponseWriter, r *http.Request) error {
+		// A scrape holds all of its series until it has been read. Their keys are those of the kept answers, and not copies.
+		const seriesBytes = 500
+		bytes := 0
+		for _, s := range n.standing {
+			bytes += seriesBytes * s.series
+		}
+		if err := engine.Reserve(r.Context(), bytes); err != nil {
+			return err
+		}
+		page.ServeHTTP(w, r)
+		return nil
+	}
 }
 
 func (n *Node) collectStanding(s *standingQuestion, metrics chan<- prometheus.Metric) {

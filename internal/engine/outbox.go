@@ -168,6 +168,9 @@ func (a *Answer) Reserve(ctx context.Context) error {
 	return reserve(ctx, bytes, nil, 0)
 }
 
+// Reserve waits until there is room for a reply that takes so many bytes.
+func Reserve(ctx context.Context, bytes int) error { return reserve(ctx, bytes, nil, 0) }
+
 // ReserveListing waits until there is room to write something about each branch of a roster, with its labels.
 func ReserveListing(ctx context.Context, r *roster.Roster) error {
 	bytes := branchBytes * len(r.Entries)
