@@ -91,10 +91,16 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if r.Header.Get(client.OverflowHeader) == "true" {
 		batch.AllowOverflow()
 	}
+	if r.Header.Get(client.LacksKeysHeader) == "true" {
+		batch.LacksKeys()
+	}
 	// A sender that has closed its half of the connection counts as gone, but still waits to hear whether the batch applied.
 	applied, err := n.store.Apply(context.WithoutCancel(r.Context()), batch)
 	if err == nil || errors.As(err, new(*store.GapError)) {
 		n.shippers.hear(producer)
+	}
+	if n.isNews(producer, number, applied, err) {
+		n.knocker.knock()
 	}
 	if err != nil {
 		return explain(err)

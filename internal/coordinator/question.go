@@ -119,7 +119,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	if err != nil {
 		return nil, explain(q.afterHolding(err))
 	}
-	covered := partsOf(answer.Snapshots(), answer.Missing)
+	covered := partsOf(answer.Snapshots(), absent(answer.Missing))
 	if q.fromNow {
 		asked = asked.Add(-seconds(answer.AgeSeconds))
 		if err := n.checkClock(asked, covered); err != nil {
@@ -131,7 +131,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	addRatios(answer.Answer)
 	answer.Sources = map[string][]client.Source{}
 	for _, label := range q.sources {
-		answer.Sources[label] = sources(answer.Roster, label, covered, answer.Missing)
+		answer.Sources[label] = sources(answer.Roster, label, covered, absent(answer.Missing))
 	}
 	return answer, nil
 }
@@ -168,7 +168,7 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	if err != nil {
 		return nil, q.afterHolding(err)
 	}
-	answer, covered := found.ItemAnswer, partsOf(found.Named, found.Missing)
+	answer, covered := found.ItemAnswer, partsOf(found.Named, absent(found.Missing))
 	if q.fromNow {
 		if err := n.checkClock(asked, covered); err != nil {
 			return nil, err
@@ -195,7 +195,7 @@ func explain(err error) error {
 		return httpapi.Problemf(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, schedule.ErrBusy):
 		return httpapi.Laterf(http.StatusTooManyRequests, "%v", err)
-	case errors.Is(err, engine.ErrStopping), errors.Is(err, engine.ErrUnread):
+	case errors.Is(err, engine.ErrStopping), errors.Is(err, engine.ErrUnread), errors.Is(err, engine.ErrDisk):
 		return httpapi.Laterf(http.StatusServiceUnavailable, "%v: ask another, or this one in a moment", err)
 	}
 	return err

@@ -148,11 +148,7 @@ func (j *judge) remembers(earlier, later *Exchange) bool {
 
 // storeLost reports whether the disk that keeps the marks and the roster was lost at some time from from to to.
 func (j *judge) storeLost(from, to time.Time) bool {
-	keeper := node{etcdPart, 0}
-	if j.Coordinators == 1 {
-		keeper = node{coordinatorPart, 0}
-	}
-	return j.troubled(keeper, from, to, wipe, rollBack)
+	return j.troubled(j.keeper(), from, to, wipe, rollBack)
 }
 
 // remembering reports whether a question uses, and adds to, what its coordinator remembers of all time.
@@ -204,7 +200,7 @@ func (j *judge) newestReports(readings []*reading) {
 	}
 	witnesses := map[string][]*reading{}
 	for _, r := range readings {
-		if remembering(r.Exchange) && !r.missing && r.Answer.Status == client.Exact {
+		if remembering(r.Exchange) && !r.missing && r.allAnswered() {
 			witnesses[asked(r)] = append(witnesses[asked(r)], r)
 		}
 	}
@@ -390,7 +386,7 @@ func (j *judge) rounds() {
 // or than three. A busy machine can only add to it, so the least over several
 // askings is the fair measure. Only an exact answer shows anything.
 func (t *Trial) excess(x *Exchange) int {
-	if x.Answer == nil || len(x.Answer.Missing) > 0 {
+	if !x.allAnswered() {
 		return 1 << 20
 	}
 	return int(x.Received.Sub(x.Sent)/t.RoundTrip) - min(x.Answer.Rounds, 3)
