@@ -26,7 +26,12 @@ type Claim struct {
 	Batch uint64 `json:"batch"`
 	After uint64 `json:"after,omitempty"`
 	Sum   uint64 `json:"sum"`
+	// Later has digests of the counters that Sum leaves out, in base64 without padding. Only a store reads them.
+	Later string `json:"later,omitempty"`
 }
+
+// MaxLaterBytes is the most that a claim's Later stands for: a number and a sum for each of six counters.
+const MaxLaterBytes = 6 * (10 + 4)
 
 // A Loss is one that a history found late: after batch Found it learned that it had lacked batches since batch From.
 // A copy from between the two lacks them too, and does not know.

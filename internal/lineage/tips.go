@@ -35,7 +35,13 @@ func (t Tip) Same(other Tip) bool {
 // Bytes returns about the most that t takes in JSON.
 func (t Tip) Bytes() int {
 	const point, claim = len(`{"run":18446744073709551615,"seq":1234567890},`), len(`{"batch":,"sum":18446744073709551615}`)
-	return item.ProducersBytes(t.Claims) + claim*len(t.Claims) + point*(2+len(t.Past)+len(t.Losses)+len(t.Held))
+	later := 0
+	for _, c := range t.Claims {
+		if c.Later != "" {
+			later += len(`,"later":""`) + len(c.Later)
+		}
+	}
+	return item.ProducersBytes(t.Claims) + later + claim*len(t.Claims) + point*(2+len(t.Past)+len(t.Losses)+len(t.Held))
 }
 
 // Holding returns t with more points in Held.

@@ -996,6 +996,7 @@ type Claim struct {
 	Batch         uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	Later         []byte                 `protobuf:"bytes,4,opt,name=later,proto3" json:"later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1050,13 @@ func (x *Claim) GetSum() uint64 {
 		return x.Sum
 	}
 	return 0
+}
+
+func (x *Claim) GetLater() []byte {
+	if x != nil {
+		return x.Later
+	}
+	return nil
 }
 
 // Feeds are all the producers that have promised to stay in touch with the branch.
@@ -1855,11 +1863,12 @@ const file_session_proto_rawDesc = "" +
 	"\x05found\x18\x02 \x01(\x04R\x05found\"+\n" +
 	"\x05Point\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"E\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"[\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"1\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x14\n" +
+	"\x05later\x18\x04 \x01(\fR\x05later\"1\n" +
 	"\x05Feeds\x12(\n" +
 	"\x05feeds\x18\x01 \x03(\v2\x12.treetop.wire.FeedR\x05feeds\"\x84\x01\n" +
 	"\x04Feed\x12\x12\n" +

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/fernway/treetop/internal/lineage"
+import (
+	"encoding/base64"
+
+	"github.com/fernway/treetop/internal/lineage"
+)
 
 // NewTip returns the message for a tip. It leaves out Held, which only coordinators keep.
 func NewTip(t lineage.Tip) *Tip {
@@ -12,7 +16,8 @@ func NewTip(t lineage.Tip) *Tip {
 		m.Losses = append(m.Losses, &Loss{From: l.From, Found: l.Found})
 	}
 	for producer, c := range t.Claims {
-		m.Claims[producer] = &Claim{Batch: c.Batch, After: c.After, Sum: c.Sum}
+		later, _ := base64.RawStdEncoding.DecodeString(c.Later) // what is malformed claims nothing
+		m.Claims[producer] = &Claim{Batch: c.Batch, After: c.After, Sum: c.Sum, Later: later}
 	}
 	return m
 }
@@ -30,7 +35,8 @@ func (m *Tip) Lineage() lineage.Tip {
 		t.Claims = make(map[string]lineage.Claim, len(m.Claims))
 	}
 	for producer, c := range m.GetClaims() {
-		t.Claims[producer] = lineage.Claim{Batch: c.GetBatch(), After: c.GetAfter(), Sum: c.GetSum()}
+		later := c.GetLater()[:min(len(c.GetLater()), lineage.MaxLaterBytes)]
+		t.Claims[producer] = lineage.Claim{Batch: c.GetBatch(), After: c.GetAfter(), Sum: c.GetSum(), Later: base64.RawStdEncoding.EncodeToString(later)}
 	}
 	return t
 }
