@@ -321,6 +321,8 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	} else if receipt, err := g.checkNumber(b); receipt.Duplicate || err != nil {
 		g.duplicates = g.duplicates || receipt.Duplicate
 		return receipt, err
+	} else {
+		h.laterCounters = max(b.counters-leadingCounters, 0)
 	}
 	if g.refusal != nil {
 		return Receipt{}, g.refusal
@@ -392,10 +394,10 @@ func (g *group) encode(h batchHeader, b *Batch) []byte {
 	var entry []byte
 	if isLarge[byte](len(b.packed)) {
 		// Room for every key to be new costs nothing until it is written, and growing would leave copies.
-		g.largeEntry = scratch[byte](64 + len(h.producer) + len(b.packed) + b.Len()*(binary.MaxVarintLen32+item.IDBytes) + item.MaxKeyBytes + updateRoom)
+		g.largeEntry = scratch[byte](128 + len(h.producer) + len(b.packed) + b.Len()*(binary.MaxVarintLen32+item.IDBytes) + item.MaxKeyBytes + updateRoom)
 		entry = g.largeEntry[:0]
 	} else {
-		entry = make([]byte, 0, 64+len(h.producer)+b.Len()*(4+3*b.counters))
+		entry = make([]byte, 0, 128+len(h.producer)+b.Len()*(4+3*b.counters))
 	}
 	entry = h.append(entry)
 	last := len(g.bound.entries)

@@ -255,7 +255,7 @@ func (g *group) hear(b *Batch) {
 func (g *group) checkNumber(b *Batch) (Receipt, error) {
 	l := g.manifest
 	last := l.Producers[b.producer]
-	differs := b.number <= last.Batch && last.differs(b.number, b.digests)
+	differs := b.number <= last.Batch && (last.differs(b.number, b.digests) || last.laterDiffers(b))
 	switch owed := l.Owed[b.producer]; {
 	case b.isNew && differs:
 		return Receipt{}, &NotNewError{}

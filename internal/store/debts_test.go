@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lineage"
 )
 
@@ -216,9 +215,6 @@ func TestAnUpgradedFoldersBatchesCanBeReplayed(t *testing.T) {
 
 // Every key and both leading counters are the same, so only the misses tell the new batch from the lost one.
 func TestABatchThatDiffersOnlyInALaterCounterDoesNotPayForALostOne(t *testing.T) {
-	if knownbug.Open(t, 106) {
-		return
-	}
 	withMisses := func(misses uint64) *Store {
 		opts := testOptions(vfs.NewMem(), newClock())
 		opts.Counters = item.DefaultCounters()

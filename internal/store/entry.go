@@ -14,6 +14,7 @@ const (
 	plainBatchEntry = 1 // without a digest, as before format 5
 	eventEntry      = 2
 	batchEntry      = 3
+	wideBatchEntry  = 4 // with a digest for each counter after the leading ones
 )
 
 type batchHeader struct {
@@ -23,14 +24,28 @@ type batchHeader struct {
 	number   uint64
 	digests  digests
 	digested bool
+	// laterCounters is how many of digests.later it has.
+	laterCounters int
 }
 
 func (h batchHeader) append(b []byte) []byte {
-	b = binary.AppendUvarint(append(b, batchEntry), h.seq)
+	kind := byte(batchEntry)
+	if h.laterCounters > 0 {
+		kind = wideBatchEntry
+	}
+	b = binary.AppendUvarint(append(b, kind), h.seq)
 	b = binary.AppendUvarint(b, uint64(h.at))
 	b = appendBytes(b, []byte(h.producer))
 	b = binary.AppendUvarint(b, h.number)
-	return binary.AppendUvarint(binary.AppendUvarint(b, h.digests.leading), h.digests.rest)
+	b = binary.AppendUvarint(b, h.digests.leading)
+	if kind == batchEntry {
+		return binary.AppendUvarint(b, h.digests.rest)
+	}
+	b = binary.AppendUvarint(b, uint64(h.laterCounters))
+	for _, digest := range h.digests.later[:h.laterCounters] {
+		b = binary.AppendUvarint(b, digest)
+	}
+	return b
 }
 
 func appendBytes(b, text []byte) []byte {
@@ -94,9 +109,17 @@ func (d *decoder) id() item.ID {
 }
 
 func (d *decoder) batchHeader(kind byte) batchHeader {
-	h := batchHeader{seq: d.uvarint(), at: int64(d.uvarint()), producer: string(d.bytes()), number: d.uvarint(), digested: kind == batchEntry}
-	if h.digested {
-		h.digests = digests{d.uvarint(), d.uvarint()}
+	h := batchHeader{seq: d.uvarint(), at: int64(d.uvarint()), producer: string(d.bytes()), number: d.uvarint(), digested: kind != plainBatchEntry}
+	switch kind {
+	case batchEntry:
+		h.digests = digests{leading: d.uvarint(), rest: d.uvarint()}
+	case wideBatchEntry:
+		h.digests.leading = d.uvarint()
+		h.laterCounters = int(min(d.uvarint(), uint64(len(h.digests.later))))
+		for i := range h.laterCounters {
+			h.digests.later[i] = d.uvarint()
+			h.digests.rest += h.digests.later[i]
+		}
 	}
 	return h
 }
@@ -109,7 +132,7 @@ func (s *Store) apply(entry []byte) error {
 		return errMalformed
 	}
 	switch d := (decoder{rest: entry[1:]}); entry[0] {
-	case batchEntry, plainBatchEntry:
+	case batchEntry, wideBatchEntry, plainBatchEntry:
 		h := d.batchHeader(entry[0])
 		if h.seq != s.manifest.Seq+1 {
 			return fmt.Errorf("batch %d follows batch %d", h.seq, s.manifest.Seq)

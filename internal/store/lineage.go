@@ -22,17 +22,19 @@ const (
 	maxAdopted = 64
 )
 
-// A trail is the newest values of a series. Clones of a manifest share its array. That is safe because only
+// A series keeps its newest values. Clones of a manifest share its array. That is safe because only
 // the committer adds to it, always from the newest manifest, and so beyond the end of any that is published.
-type trail []uint64
+type series[T uint32 | uint64] []T
 
-func (t trail) add(value uint64, most int) trail {
+type trail = series[uint64]
+
+func (t series[T]) add(value T, most int) series[T] {
 	t = append(t, value)
 	return t[max(len(t)-most, 0):]
 }
 
 // back returns the value that came n before the last.
-func (t trail) back(n uint64) (_ uint64, kept bool) {
+func (t series[T]) back(n uint64) (_ T, kept bool) {
 	if n >= uint64(len(t)) {
 		return 0, false
 	}
@@ -40,31 +42,26 @@ func (t trail) back(n uint64) (_ uint64, kept bool) {
 }
 
 // last returns the last value, or 0.
-func (t trail) last() uint64 {
+func (t series[T]) last() T {
 	value, _ := t.back(0)
 	return value
 }
 
-// MarshalText writes eight bytes for each value, in base64.
-func (t trail) MarshalText() ([]byte, error) {
-	raw := make([]byte, 0, 8*len(t))
-	for _, value := range t {
-		raw = binary.LittleEndian.AppendUint64(raw, value)
-	}
-	return base64.StdEncoding.AppendEncode(nil, raw), nil
+// MarshalText writes the bytes of each value, in base64.
+func (t series[T]) MarshalText() ([]byte, error) {
+	raw, err := binary.Append(nil, binary.LittleEndian, []T(t))
+	return base64.StdEncoding.AppendEncode(nil, raw), err
 }
 
 // UnmarshalText reads what MarshalText writes.
-func (t *trail) UnmarshalText(text []byte) error {
+func (t *series[T]) UnmarshalText(text []byte) error {
 	raw, err := base64.StdEncoding.AppendDecode(nil, text)
-	if err != nil || len(raw)%8 != 0 {
+	if err != nil || len(raw)%sizeOf[T]() != 0 {
 		return errMalformed
 	}
-	*t = make(trail, len(raw)/8)
-	for i := range *t {
-		(*t)[i] = binary.LittleEndian.Uint64(raw[8*i:])
-	}
-	return nil
+	*t = make(series[T], len(raw)/sizeOf[T]())
+	_, err = binary.Decode(raw, binary.LittleEndian, []T(*t))
+	return err
 }
 
 // descent is the part of the manifest that names its history.
@@ -121,19 +118,24 @@ func mix(a, b uint64) uint64 {
 }
 
 // A batch's digests depend only on what it adds to each counter of each key, so a replay may have another order or encoding.
-// A shipper replays with the counters that the branch has by then, and counters are added at the end. So
-// histories are compared by the first leadingCounters, unless a batch adds nothing to those.
+// Counters are added at the end, so every replay has the first leadingCounters. The others are compared one by one (later.go).
 const leadingCounters = 2
 
-type digests struct{ leading, rest uint64 }
+type digests struct {
+	// rest is the sum of later.
+	leading, rest uint64
+	later         [item.MaxCounters - leadingCounters]uint64
+}
 
 func (d *digests) add(id item.ID, values []uint64) {
 	for counter, value := range values {
-		part := &d.rest
+		term := value * (mix(id.Lo, uint64(counter)) | 1)
 		if counter < leadingCounters {
-			part = &d.leading
+			d.leading += term
+		} else {
+			d.rest += term
+			d.later[counter-leadingCounters] += term
 		}
-		*part += value * (mix(id.Lo, uint64(counter)) | 1)
 	}
 }
 
@@ -165,6 +167,9 @@ func (p progress) differs(number uint64, d digests) bool {
 
 // bearsOut reports whether the producer's batches include those of a claim, whose number they must have reached.
 func (p progress) bearsOut(c lineage.Claim) bool {
+	if p.laterContradicts(c) {
+		return false
+	}
 	before, comparable := p.sumAt(c.After)
 	if !comparable || c.Batch <= p.after() {
 		return true // digests began at different upgrades, so only the numbers can be compared
@@ -181,7 +186,11 @@ func (l *manifest) addDigest(h batchHeader) progress {
 	}
 	last := l.Producers[h.producer]
 	next.After, next.Rest = last.after(), h.digests.rest
-	next.Sums = last.Sums.add(last.Sums.last()+mix(h.number, h.digests.lasting()), min(longestTrail, 2+trailsShared/(1+len(l.Producers))))
+	most := min(longestTrail, 2+trailsShared/(1+len(l.Producers)))
+	next.Sums = last.Sums.add(last.Sums.last()+mix(h.number, h.digests.lasting()), most)
+	if l.Naming != nil {
+		next.Later = last.nextLater(h, l.Naming.Named, most)
+	}
 	l.Digests = l.Digests.add(mix(l.Digests.last()+uint64(h.at), next.Sums.last()), longestTrail)
 	return next
 }
@@ -244,7 +253,7 @@ func (p *Snapshot) Tip(afterSeq uint64) lineage.Tip {
 	t := lineage.Tip{Point: lineage.Point{Seq: l.Seq}, Digest: l.Digests.last(), Claims: map[string]lineage.Claim{}}
 	for producer, last := range l.Producers {
 		if last.Seq > afterSeq && len(last.Sums) > 0 {
-			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last()}
+			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim()}
 		}
 	}
 	if n := len(l.FoundLate); n > 0 && l.FoundLate[n-1].Found >= afterSeq {

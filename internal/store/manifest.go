@@ -60,6 +60,8 @@ type progress struct {
 	Sums  trail  `json:"sums,omitempty"`
 	// Rest is the last batch's digest of the counters that Sums may leave out.
 	Rest uint64 `json:"rest,omitempty"`
+	// Later is by counter, from the first after the leading ones. It is replaced and never changed.
+	Later []laterSums `json:"later,omitempty"`
 }
 
 // A loss spans the times at which lost batches may first have arrived, and the

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// A story is one producer's batches. Each is a word with a digit for each of the folder's counters, or "-" for one that it does not name.
+func tell(t *testing.T, s *Store, story string) *Store {
+	for _, word := range strings.Fields(story) {
+		names := append(item.DefaultCounters(), "errors")[:len(word)]
+		if s == nil || len(names) > len(s.opts.Counters) {
+			opts := testOptions(vfs.NewMem(), newClock())
+			if s != nil {
+				opts = s.opts
+				wantError(t, s.Close(), nil)
+			}
+			opts.Counters = names
+			s = mustOpen(t, opts)
+		}
+		must(s.Apply(t.Context(), batchOf(t, s, s.NextBatch("p"), word)))
+	}
+	return s
+}
+
+func batchOf(t *testing.T, s *Store, number uint64, word string) *Batch {
+	var named item.CounterSet
+	values := make([]uint64, len(word))
+	for counter, digit := range word {
+		if digit != '-' {
+			named, values[counter] = named.With(counter), uint64(digit-'0')
+		}
+	}
+	b := s.NewBatch("p", number)
+	wantError(t, b.Add([]byte("/a"), values), nil)
+	b.Names(named)
+	return b
+}
+
+func TestAReplayIsComparedInTheCountersThatBothDisksHad(t *testing.T) {
+	for _, c := range []struct {
+		lost, replay string
+		pays         bool
+	}{
+		{"1111 1122", "1111 1122 1133", true},
+		{"1111 1122", "1111 1123 1133", false},
+		{"1111 1122", "1122 1111", false},
+		{"1100", "1110", false},
+		{"11 111 1111", "1155 1115 1111", true},
+		{"11 111 1111", "1155 1125 1111", false},
+		{"111", "1115", true},
+		{"111", "1125", false},
+		{"1111 1111", "111 111", true},
+		{"1111 1111", "111 112", false},
+		{"1111 1111", "11 1111", true},
+		{"11 11-- 1111", "1155 1155 1111", true},
+		{"11--1", "11---", false},
+		{"11--1 11--- 11--2", "11--1 11--3 11--2", false},
+	} {
+		t.Run(c.lost+" by "+c.replay, func(t *testing.T) {
+			tip := tipOf(reopen(t, tell(t, nil, c.lost)))
+			s := tell(t, nil, c.replay)
+			settle(s)
+			s = reopen(t, s)
+			wantError(t, s.Owe(nil, tip), nil)
+			wantBehind(t, s, !c.pays)
+
+			// The mark may also come before the replay is over.
+			first, rest, _ := strings.Cut(c.replay, " ")
+			s = tell(t, nil, first)
+			wantError(t, s.Owe(nil, tip), nil)
+			wantBehind(t, tell(t, reopen(t, s), rest), !c.pays)
+		})
+	}
+}
+
+func TestAnOlderDuplicateDiffersByALaterCounter(t *testing.T) {
+	s := tell(t, nil, "11 1111 1111")
+	for _, c := range []struct {
+		number  uint64
+		word    string
+		differs bool
+	}{{1, "1155", false}, {2, "1111", false}, {2, "11--", false}, {2, "1112", true}} {
+		if got := must(s.Apply(t.Context(), batchOf(t, s, c.number, c.word))); got.Differs != c.differs {
+			t.Errorf("%+v gave %+v", c, got)
+		}
+	}
+}
