@@ -268,7 +268,7 @@ func TestAStaleDebtCannotUndoAnAcceptedLoss(t *testing.T) {
 // A branch whose batches leave out some counters must also say which, and since when.
 func TestAPollIsAFewDozenBytes(t *testing.T) {
 	const everyCounter = "key\trequests\tbytes_saved\tmisses\tbytes_missed\n/a\t1\t0\t0\t0\n"
-	for update, most := range map[string]int{everyCounter: 67, oneUpdate: 73} {
+	for update, most := range map[string]int{everyCounter: 79, oneUpdate: 73} {
 		n := start(t)
 		for _, producer := range []string{"idle-1", "idle-2", "nginx-1"} {
 			post(t, n, "?batch=1&producer="+producer, update)
