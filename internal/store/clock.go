@@ -106,6 +106,7 @@ type Heard struct {
 	WallAgrees bool
 	// agreed is zero unless a second clock agreed with the request's.
 	agreed agreement
+	sent   time.Time
 }
 
 // HearTime tells the store when a coordinator sent a request, by that coordinator's clock,
@@ -141,14 +142,14 @@ func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
 	if wallAgrees {
 		offset, h.measuredAt = r.wallOffset(), up
 	}
-	heard := Heard{ClockReading: r, WallAgrees: wallAgrees}
+	heard := Heard{ClockReading: r, WallAgrees: wallAgrees, sent: sent}
 	if wallAgrees || agreed && s.agree(up+offset, sent.UnixMicro()) {
 		h.newest = agreement{boot, up, offset}
 		heard.agreed, h.wallAhead = h.newest, max(r.wallOffset()-offset, 0)
 	}
 
 	news := h.newest.boot != "" && !(known && s.agree(h.newest.offsetMicros, l.Timeline.OffsetMicros))
-	if news || !s.agree(up, h.askedAt) {
+	if news || !s.agree(up, h.askedAt) || l.isDatedBy(h.newest) {
 		h.due, h.askedAt = true, up
 		s.queue.signal()
 	}
@@ -165,6 +166,24 @@ func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
 		}
 	}
 	return heard
+}
+
+// isDatedBy reports whether an agreement shows that no pause came before the last batches. That is
+// logged at once, since a boot would otherwise put in doubt all the time for which the machine was off.
+// A request that was held up by the pause comes together with its first batch, so a whole second must lie between them.
+func (l *manifest) isDatedBy(a agreement) bool {
+	if !l.Timeline.Pausable {
+		return false
+	}
+	last := l.lastUnagreed()
+	return last > 0 && a.unix() > last+1
+}
+
+// AwaitsAgreement reports whether a boot would cost windows that one more request from a coordinator can save.
+func (s *Store) AwaitsAgreement() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.logErr == nil && s.manifest.Timeline.Pausable && s.manifest.lastUnagreed() > 0
 }
 
 // latestTime is the last that a correction may name. Coordinators refuse a snapshot from after the year 9999, and so could not undo it.
@@ -201,7 +220,7 @@ func (g *group) keepTime() {
 	r, heard, t := g.readClocks(), g.hearing.newest, &g.manifest.Timeline
 	timeBy := func(offset int64) int64 { return max((r.uptimeMicros()+offset)/microsPerSecond, 1) }
 	change := func(c clockChange) {
-		g.now, c.Hour = timeBy(c.OffsetMicros), g.hourSeconds()
+		g.now, c.Hour, c.Pausable = timeBy(c.OffsetMicros), g.hourSeconds(), !r.Uptime.Steady
 		g.addEvent(event{Clock: &c})
 	}
 	if !g.follows(g.manifest, r) {
@@ -217,7 +236,7 @@ func (g *group) keepTime() {
 		// A boot makes a leap of all the time since the last agreement that was logged.
 		ageing := g.opts.Retention > 0 && g.manifest.Horizon < g.manifest.Seq && heard.unix() > t.Agreed+g.stepSeconds()
 		routine := heard.unix() > t.Agreed+g.tolerance() && (ageing || g.manifest.hasProvisional())
-		if routine || !t.Known || abs(heard.offsetMicros-t.OffsetMicros) > microsPerSecond*g.tolerance()/2 {
+		if routine || g.manifest.isDatedBy(heard) || !t.Known || abs(heard.offsetMicros-t.OffsetMicros) > microsPerSecond*g.tolerance()/2 {
 			change(clockChange{OffsetMicros: heard.offsetMicros, Agreed: heard.unix()})
 		}
 	case !t.Known && !g.agree(r.wallOffset(), t.OffsetMicros):

@@ -23,6 +23,7 @@ type machine struct {
 	// booted is the true time at which uptime was 0, moved on by any pause.
 	boots, booted atomic.Int64
 	driftPPM      int64
+	steady        bool // it is known not to be virtual
 	opts          Options
 	s             *Store
 	// heard is from the last request since the program started.
@@ -35,7 +36,7 @@ func newMachine(t *testing.T) *machine {
 	m.opts.Now = func() time.Time { return time.Unix(m.Load()+m.wallError.Load(), 0) }
 	m.opts.Uptime = func() uptime.Reading {
 		seconds := time.Duration(m.Load() - m.booted.Load())
-		return uptime.Reading{Boot: fmt.Sprint(m.boots.Load()), Elapsed: seconds * (time.Second + time.Duration(m.driftPPM)*time.Microsecond)}
+		return uptime.Reading{Boot: fmt.Sprint(m.boots.Load()), Elapsed: seconds * (time.Second + time.Duration(m.driftPPM)*time.Microsecond), Steady: m.steady}
 	}
 	t.Cleanup(func() { m.s.Close() })
 	return m
@@ -116,6 +117,15 @@ func startMachine(t *testing.T, wallError int64) *machine {
 	return m
 }
 
+// startHardware is startMachine for one that cannot be paused.
+func startHardware(t *testing.T, wallError int64) *machine {
+	m := newMachine(t)
+	m.steady = true
+	m.wallError.Store(wallError)
+	m.reboot(0)
+	return m
+}
+
 const year = 365 * day
 
 func TestBootsWithoutBatchesLeaveFewFiles(t *testing.T) {
@@ -162,7 +172,7 @@ func TestAStepBackIntoAnIdleGap(t *testing.T) {
 
 func TestABootWithAWrongClockIsDatedAfterwards(t *testing.T) {
 	for _, wrong := range []int64{-27*year - 1234, -5 * hour, 1234, year + 1234} {
-		m := startMachine(t, 0)
+		m := startHardware(t, 0)
 		m.add(0, 1)
 		m.meet(0)
 		m.wallError.Store(wrong)
@@ -180,7 +190,7 @@ func TestABootWithAWrongClockIsDatedAfterwards(t *testing.T) {
 
 // The wall clock is put right before any coordinator is heard, so the baselines fall on true hours.
 func TestAnUnknownTimelineFollowsTheWallClock(t *testing.T) {
-	m := startMachine(t, -27*year-1800)
+	m := startHardware(t, -27*year-1800)
 	m.add(0, 1)
 	m.wallError.Store(0)
 	m.Store(at(1) - 5)
@@ -193,7 +203,7 @@ func TestAnUnknownTimelineFollowsTheWallClock(t *testing.T) {
 
 // A board without a clock battery resumes from the time at which it was switched off.
 func TestABootThatNeverMetACoordinatorLosesOnlyItsOwnHours(t *testing.T) {
-	m := startMachine(t, 0)
+	m := startHardware(t, 0)
 	m.add(0, 1)
 	m.meet(0)
 	m.add(2, 2)
@@ -214,7 +224,7 @@ func TestABootThatNeverMetACoordinatorLosesOnlyItsOwnHours(t *testing.T) {
 }
 
 func TestOneWrongCoordinatorMovesNothing(t *testing.T) {
-	m := startMachine(t, 0)
+	m := startHardware(t, 0)
 	m.hear(m.trueTime().Add(5 * time.Hour))
 	m.add(0, 1)
 	m.wantUnknown(0)
@@ -228,6 +238,7 @@ func TestOneWrongCoordinatorMovesNothing(t *testing.T) {
 	m.hear(m.trueTime())
 	m.want(1, 2, 2)
 	m.want(2, 0, 4)
+	settle(m.s) // that agreement is logged in the background
 
 	// Nor can the two take a new boot back to before what is known.
 	m.wallError.Store(-27 * year)
@@ -427,6 +438,7 @@ func TestCorrectionsApplyInTheOrderInWhichTheyWereMeasured(t *testing.T) {
 func TestUptimeThatGoesBackIsANewBoot(t *testing.T) {
 	m := startMachine(t, 0)
 	m.add(10, 1)
+	m.Add(5)
 	m.meet(0)
 	m.booted.Add(8 * hour)
 	m.restart()

@@ -156,7 +156,7 @@ func (p *Snapshot) Coverage() *item.Coverage {
 			last = b.After
 		}
 		if last.provisional {
-			last.unix += p.wallAhead
+			last.unix += p.lag
 		}
 		coverage.KeptSince = (last.unix/step + 1) * step
 	}

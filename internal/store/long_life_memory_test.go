@@ -11,7 +11,7 @@ func TestASmallStoreThatIsAskedManyWindowsKeepsToItsMemory(t *testing.T) {
 	if knownbug.Open(t, 162) {
 		return
 	}
-	l := newLife(t, 1193)
+	l := newLife(t, 1193, false)
 	l.faults = faults
 	defer func() { l.s.Close() }()
 	for end := l.Load() + 60*day; l.Load() < end; {

@@ -158,8 +158,8 @@ type Snapshot struct {
 	takenAt   time.Time
 	known     bool // takenAt is by a known timeline
 	confirmed bool // the asker has agreed with the timeline, so its provisional times hold
-	// wallAhead is by how many seconds the wall clock was ahead of an unconfirmed timeline, as it is after a pause.
-	wallAhead  int64
+	// lag is by how many seconds the wall clock or the asker's was ahead of an unconfirmed timeline, as after a pause.
+	lag        int64
 	doubted    bool
 	slots      uint32
 	generation uint64
@@ -198,8 +198,8 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 	}
 	p := s.pinLocked(now, false)
 	p.known, p.confirmed = known, known && s.confirms(heard.agreed)
-	if ahead := s.opts.Now().Unix() - now.Unix(); !p.confirmed && ahead > s.tolerance() {
-		p.wallAhead = ahead
+	if ahead := max(s.opts.Now().Unix(), heard.sent.Unix()) - now.Unix(); !p.confirmed && ahead > s.tolerance() {
+		p.lag = ahead
 	}
 	return p
 }

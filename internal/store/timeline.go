@@ -63,11 +63,15 @@ type timeline struct {
 	Agreed int64 `json:"agreed,omitempty"`
 	// Outrun is set if the wall clock has been seen ahead of the timeline since then. Uptime may have stood still.
 	Outrun bool `json:"outrun,omitempty"`
+	// Pausable is set if uptime and the wall clock may both have stood still, which leaves no sign until the next agreement.
+	Pausable bool `json:"pausable,omitempty"`
 	// Settles is a day after an agreement contradicted an earlier one. Until then
 	// either may be the wrong one, so times stay provisional for a day, and keys are
 	// aged only up to Contradicted, which is when that happened by the slower of the two.
 	Settles      int64 `json:"settles,omitempty"`
 	Contradicted int64 `json:"contradicted,omitempty"`
+	// Gained is the sum of the steps forward since the timeline was last settled.
+	Gained int64 `json:"gained,omitempty"`
 	// SetBackUntil is a day after the last contradiction that set the time back. Until then a step
 	// forward may be undoing that one. Otherwise it is taken for a pause since the last agreement.
 	SetBackUntil int64 `json:"set_back_until,omitempty"`
@@ -85,6 +89,8 @@ type clockChange struct {
 	Agreed int64 `json:"agreed,omitempty"`
 	// Hour is the fleet's, in seconds. The tolerance follows from it.
 	Hour int64 `json:"hour"`
+	// Pausable is set unless the machine is known not to be virtual.
+	Pausable bool `json:"pausable,omitempty"`
 }
 
 // stamp returns the moment of an entry that was logged at a time.
@@ -115,6 +121,16 @@ func (l *manifest) hasProvisional() bool {
 	return false
 }
 
+// lastUnagreed returns the last time that a pause since the last agreement would have made too early, or 0 if there is none.
+func (l *manifest) lastUnagreed() (last int64) {
+	for m, latest := range l.moments() {
+		if m.provisional && latest && m.unix >= l.Timeline.Agreed {
+			last = max(last, m.unix)
+		}
+	}
+	return last
+}
+
 // widen moves a bound outwards.
 func (m *moment) widen(latest bool, seconds int64) {
 	if latest {
@@ -140,7 +156,7 @@ func (l *manifest) endBoot(now, tolerance int64) {
 	for m, latest := range l.moments() {
 		switch {
 		case !m.provisional:
-		case t.Outrun && latest && m.unix >= t.Agreed: // nobody can say now which clock was right
+		case (t.Outrun || t.Pausable) && latest && m.unix >= t.Agreed: // nobody can say now whether there was a pause
 			m.unix = now
 		case t.Known:
 			m.provisional = false
@@ -156,9 +172,10 @@ func (l *manifest) endBoot(now, tolerance int64) {
 // changeClock applies a change that was logged at the time now, by the new offset.
 func (l *manifest) changeClock(c *clockChange, now int64) {
 	t, tolerance := &l.Timeline, toleranceSeconds(c.Hour)
+	t.Pausable = t.Pausable || c.Pausable
 	if c.Boot != "" {
 		l.endBoot(now, tolerance)
-		*t = timeline{Boot: c.Boot, OffsetMicros: c.OffsetMicros, BootSeq: l.Seq, Agreed: t.Agreed}
+		*t = timeline{Boot: c.Boot, OffsetMicros: c.OffsetMicros, BootSeq: l.Seq, Agreed: t.Agreed, Pausable: c.Pausable}
 		return
 	}
 	if c.Agreed != 0 {
@@ -176,12 +193,16 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 		case undoes && latest && m.unix >= t.SetBackTo:
 			m.unix += step
 		case !m.provisional:
+		case !t.Known && t.Pausable && step != 0 && !latest: // any part of the step may be a pause that came after it
+			*m = moment{unix: t.Agreed}
 		case !t.Known:
 			m.unix += step
 			if c.Agreed != 0 {
 				m.allowForDrift(latest, c.Agreed, tolerance)
 			}
 		case paused && m.unix < t.Agreed:
+		case step < 0 && !latest && t.Pausable && t.Agreed < t.Settles: // a pause may hide part of a step back
+			m.unix -= max(-step, t.Gained)
 		case latest == (step > 0):
 			m.unix += step
 		}
@@ -209,11 +230,14 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 			*m = moment{}
 		}
 	}
+	if t.Agreed >= t.Settles {
+		t.Gained = 0
+	}
 	if setForward || setBack {
 		t.Settles, t.Contradicted = now+hoursPerDay*c.Hour, now
 	}
 	if setForward {
-		t.Contradicted -= step
+		t.Contradicted, t.Gained = t.Contradicted-step, t.Gained+step
 	}
 	if setBack {
 		t.SetBackUntil = t.Settles

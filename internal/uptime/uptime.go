@@ -4,6 +4,8 @@ package uptime
 
 import (
 	"crypto/rand"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -11,9 +13,21 @@ import (
 type Reading struct {
 	Boot    string
 	Elapsed time.Duration
+	// Steady means that the machine is known not to be virtual, so nothing can pause it and stop Elapsed.
+	Steady bool
 }
 
 var processID, processStart = rand.Text(), time.Now()
 
 // ofProcess stands in where the system has no such clock: each run of the program is then a boot.
-func ofProcess() Reading { return Reading{processID, time.Since(processStart)} }
+func ofProcess() Reading { return Reading{Boot: processID, Elapsed: time.Since(processStart)} }
+
+// namesNoHypervisor reads /proc/cpuinfo. Only x86 has the flags that tell, so any other machine may be virtual.
+func namesNoHypervisor(cpus string) bool {
+	for line := range strings.Lines(cpus) {
+		if fields := strings.Fields(line); len(fields) > 0 && fields[0] == "flags" {
+			return slices.Contains(fields, "fpu") && !slices.Contains(fields, "hypervisor")
+		}
+	}
+	return false
+}

@@ -20,5 +20,11 @@ func Now() Reading {
 	if bootID() == "" || unix.ClockGettime(unix.CLOCK_BOOTTIME, &t) != nil {
 		return ofProcess()
 	}
-	return Reading{bootID(), time.Duration(t.Nano())}
+	return Reading{bootID(), time.Duration(t.Nano()), onHardware()}
 }
+
+var onHardware = sync.OnceValue(func() bool {
+	cpus, _ := os.ReadFile("/proc/cpuinfo") // without it, it may be virtual
+	_, err := os.Stat("/proc/xen")
+	return namesNoHypervisor(string(cpus)) && err != nil
+})
