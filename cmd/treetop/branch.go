@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -49,7 +50,8 @@ so it needs no open port, and goes on counting while none can be reached.`,
 			}
 			collectSooner(branchGCPercent)
 			node, err := branch.Open(branch.Config{
-				Dir: f.dir, Identity: f.identity, HTTP: f.http, Coordinators: coordinators,
+				Linger: 8 * time.Second, // a poll comes every five
+				Dir:    f.dir, Identity: f.identity, HTTP: f.http, Coordinators: coordinators,
 				Counters: f.counters, Hour: f.hour, Retention: f.retention, KeyLimit: keyLimit,
 				Build: buildVersion(), Now: f.now, Logger: f.log, Registry: f.registry,
 			})

@@ -43,6 +43,8 @@ type Config struct {
 	Hour, Retention time.Duration
 	// KeyLimit is how many keys make the branch full. Zero means store.DefaultKeyLimit.
 	KeyLimit int
+	// Linger is how long a branch that stops may wait for a coordinator to confirm the time of its last batches.
+	Linger time.Duration
 	// Build is the version of the binary.
 	Build    string
 	Now      func() time.Time
@@ -161,13 +163,29 @@ func (n *Node) registerMetrics() {
 // URL returns where the branch takes updates.
 func (n *Node) URL() string { return n.http.URL() }
 
+// linger waits for the next poll, if one can come and a boot without it would cost windows. See docs/time.md.
+func (n *Node) linger(ctx context.Context) {
+	for end := time.Now().Add(n.config.Linger); ctx.Err() == nil && time.Now().Before(end) && n.sessions.Load() > 0 && n.store.AwaitsAgreement(); {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
 // Run serves until ctx ends, finishes the updates under way, and closes the store.
 func (n *Node) Run(ctx context.Context) error {
 	n.log.Info("the branch is ready", "branch", n.config.Identity.Name(), "url", n.URL(), "version", n.config.Build)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return n.http.Run(ctx) })
+	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
+	if n.config.Linger == 0 {
+		context.AfterFunc(ctx, unlink)
+	}
 	group.Go(func() error {
-		return link.Dial(ctx, link.DialConfig{
+		defer unlink()
+		err := n.http.Run(ctx)
+		n.linger(linked)
+		return err
+	})
+	group.Go(func() error {
+		return link.Dial(linked, link.DialConfig{
 			Identity: n.config.Identity, Coordinators: n.config.Coordinators,
 			NewHandler: n.newSession, Logger: n.log, Registerer: n.config.Registry,
 		})
