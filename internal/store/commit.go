@@ -236,11 +236,14 @@ func (s *Store) write(g *group) error {
 			panic(fmt.Sprintf("store: an entry that was planned does not apply: %v", err))
 		}
 	}
-	s.shedHistory()
+	mustSpill := s.shedHistory()
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted = c.log.end, nil, false
 	s.mu.Unlock()
 
+	if mustSpill {
+		s.spillHistory()
+	}
 	if recovered {
 		s.opts.Logger.Info("the disk takes writes again")
 	}

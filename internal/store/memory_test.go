@@ -89,16 +89,16 @@ func TestTheLeastRecentlyUsedTallyMakesRoomUnlessItIsBeingRead(t *testing.T) {
 }
 
 func TestASnapshotIsLostOnlyOnceTheUndoLogIsFull(t *testing.T) {
-	opts := testOptions(vfs.NewMem(), newClock())
+	opts := testOptions(roomyFS{vfs.NewMem(), 1 << 29}, newClock())
 	opts.limits = defaultLimits
-	opts.limits.undoEntries, opts.limits.keptUndo = 500, 500
+	opts.limits.undoEntries, opts.limits.keptUndo = 600, 600
 	s, lines := mustOpen(t, opts), everyKey(1500)
 	mustSend(t, s, "", 0, lines...)
 	p := s.Pin()
-	mustSend(t, s, "", 0, lines[:500]...)
+	mustSend(t, s, "", 0, lines[:600]...)
 	_, err := p.Select(item.Selection{})
 	wantError(t, err, nil)
-	mustSend(t, s, "", 0, lines[500])
+	mustSend(t, s, "", 0, lines[600])
 	_, err = p.Select(item.Selection{})
 	wantError(t, err, ErrSnapshotLost)
 }

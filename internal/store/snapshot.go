@@ -27,29 +27,59 @@ type history struct {
 	dropped uint64 // the first so many, which nobody reads any more
 	// compacted is its length after the last compact, or less.
 	compacted uint64
-	// newest has the low half of the position of each slot's last entry that is not dropped.
+	// newest has the low bits of the position of each slot's last entry that is not dropped, and hasEntry.
 	newest map[uint32]uint32
+	// spills hold the oldest pages of a very long log (spill.go). From the first until the log is empty, bySlot
+	// stands in for newest, which would take several times the memory.
+	spills []spill
+	bySlot []uint32
 }
 
 const (
 	generationMask = 1<<(64-valueBits) - 1
 	pageEntries    = 512
+	hasEntry       = 1 << 31
 )
 
 func (h *history) nextPosition() uint64 { return h.made + 1 }
 
 func (h *history) entry(position uint64) []uint64 {
 	page := h.pages[(position-1)/pageEntries-h.dropped/pageEntries]
-	return page[int((position-1)%pageEntries)*h.width:][:h.width]
+	entry := page[int((position-1)%pageEntries)*h.width:][:h.width]
+	if len(h.spills) > 0 && position <= h.spilledTo()*pageEntries && entry[0] != sealEntry(position, entry) {
+		panic("store: the disk has changed a snapshot's undo log") // a restart costs time, and going on might cost an answer
+	}
+	return entry
 }
 
 // last returns the position of a slot's last entry, or 0.
 func (h *history) last(slot uint32) uint64 {
-	low, found := h.newest[slot]
-	if !found {
+	low := h.newest[slot]
+	if h.bySlot != nil {
+		low = h.bySlot[slot]
+	}
+	if low == 0 {
 		return 0
 	}
-	return h.dropped + uint64(low-uint32(h.dropped))
+	return h.dropped + uint64((low-uint32(h.dropped))&^hasEntry)
+}
+
+// setLast records the position of a slot's last entry. One that has been dropped is none.
+func (h *history) setLast(slot uint32, position uint64) {
+	var low uint32
+	if position > h.dropped {
+		low = uint32(position) | hasEntry
+	}
+	switch {
+	case h.bySlot != nil:
+		h.bySlot[slot] = low
+	case low == 0:
+		delete(h.newest, slot)
+	case h.newest == nil:
+		h.newest = map[uint32]uint32{slot: low}
+	default:
+		h.newest[slot] = low
+	}
 }
 
 // beginChanges returns the generation with which to stamp changed rows.
@@ -74,14 +104,11 @@ func (h *history) save(slot uint32, values []uint64) {
 	if previous >= pin.position {
 		return
 	}
-	if h.newest == nil {
-		h.newest = map[uint32]uint32{}
-	}
 	if len(h.pages) == 0 || h.made%pageEntries == 0 {
 		h.pages = append(h.pages, make([]uint64, pageEntries*h.width))
 	}
 	h.made++
-	h.newest[slot] = uint32(h.made)
+	h.setLast(slot, h.made)
 	entry := h.entry(h.made)
 	entry[0], entry[1] = uint64(slot), previous
 	copy(entry[2:], values)
@@ -90,55 +117,80 @@ func (h *history) save(slot uint32, values []uint64) {
 // trim drops the entries that no pin needs.
 func (h *history) trim() {
 	if len(h.pins) == 0 || h.pins[0].position == h.nextPosition() {
-		h.dropped, h.pages, h.newest = h.made, nil, nil
+		h.dropAll()
 		return
 	}
 	for h.dropped+1 < h.pins[0].position {
 		if slot := uint32(h.entry(h.dropped + 1)[0]); h.last(slot) == h.dropped+1 {
-			delete(h.newest, slot)
+			h.setLast(slot, 0)
 		}
 		h.dropped++
 		if h.dropped%pageEntries == 0 {
 			h.pages = slices.Delete(h.pages, 0, 1)
 		}
 	}
+	h.freeSpills()
+}
+
+func (h *history) dropAll() {
+	h.dropped, h.pages, h.newest = h.made, nil, nil
+	h.freeSpills()
+	free(&h.bySlot)
 }
 
 func (h *history) len() uint64 { return h.made - h.dropped }
 
 // compact drops the entries that were made only for pins which have closed since, and renumbers the rest.
 // A pin that is held for long then costs one entry for each row that has changed, however often.
+// Pages that have been spilled stay as they are.
 func (h *history) compact() {
-	end, pins := h.made, h.pins
-	h.made, h.newest = h.dropped, map[uint32]uint32{}
+	end, pins, kept := h.made, h.pins, max(h.dropped, h.spilledTo()*pageEntries)
+	h.made = kept
 	var pinned uint64 // the old position of the newest pin before the entry
-	for position := h.dropped + 1; position <= end+1; position++ {
+	for position := kept + 1; position <= end+1; position++ {
 		for ; len(pins) > 0 && pins[0].position <= position; pins = pins[1:] {
-			pinned, pins[0].position = pins[0].position, h.nextPosition()
+			pinned, pins[0].position = pins[0].position, min(pins[0].position, h.nextPosition())
 		}
-		if position > end || h.entry(position)[1] >= pinned {
+		if position > end {
+			break
+		}
+		old := h.entry(position)
+		slot := uint32(old[0])
+		if old[1] <= kept {
+			h.setLast(slot, old[1])
+		}
+		if old[1] >= pinned {
 			continue
 		}
 		h.made++
 		entry := h.entry(h.made)
-		copy(entry, h.entry(position))
-		slot := uint32(entry[0])
-		entry[1], h.newest[slot] = h.last(slot), uint32(h.made)
+		copy(entry, old)
+		entry[1] = h.last(slot)
+		h.setLast(slot, h.made)
 	}
 	h.pages = slices.Delete(h.pages, int((h.made+pageEntries-1)/pageEntries-h.dropped/pageEntries), len(h.pages))
 }
 
-// shedHistory keeps the undo log within its limits: by compacting it, or else by invalidating the oldest
-// snapshots. Updates are never refused for a snapshot's sake.
-func (s *Store) shedHistory() {
+// shedHistory keeps the undo log within its limits, by compacting it. If it is still too long, then a small store
+// invalidates the oldest snapshots, and a large one must spill it. Updates are never refused for a snapshot's sake.
+func (s *Store) shedHistory() (mustSpill bool) {
 	h, limits := &s.history, &s.opts.limits
 	h.compacted = min(h.compacted, h.len())
 	if h.len() <= h.compacted+uint64(limits.undoEntries) {
-		return
+		return false
 	}
 	h.compact()
 	h.compacted = h.len()
-	most := uint64(max(limits.undoEntries, min(2*int(s.rows.slots()), limits.keptUndo)))
+	most := uint64(max(limits.undoEntries, 2*int(s.rows.slots())))
+	if most <= limits.undoInHeap() {
+		s.shedPins(most)
+	}
+	return most > limits.undoInHeap()
+}
+
+// shedPins invalidates the snapshots that need over so many entries of the undo log.
+func (s *Store) shedPins(most uint64) {
+	h := &s.history
 	for i := 0; i < len(h.pins) && h.nextPosition()-h.pins[i].position > most; {
 		if h.pins[i].internal {
 			i++
@@ -173,7 +225,7 @@ type Snapshot struct {
 }
 
 // Pin returns the present state, which holds every acknowledged batch. The
-// caller closes it. If the rows that change meanwhile outgrow the undo log, it
+// caller closes it. If the undo log outgrows its room meanwhile, it
 // fails with ErrSnapshotLost. Its times rest on the last agreement of two clocks.
 func (s *Store) Pin() *Snapshot {
 	s.mu.RLock()

@@ -94,7 +94,7 @@ type limits struct {
 	sortKeys        int // new keys that are sorted in one step; at most 1<<16
 	invertSlots     int // whose ranks in a new key file are found in one pass
 	undoEntries     int // by which the undo log may grow before it is compacted
-	keptUndo        int // since a snapshot, once compacted, before it is lost
+	keptUndo        int // in the heap, once compacted, before they are spilled
 	checkpointUndo  int // since a checkpoint began, before batches wait for it
 	changes         int // of one counter that are kept for tallies to catch up with
 	headSlots       int // a longer result is streamed from the index
@@ -291,6 +291,7 @@ func (s *Store) release() error {
 	for _, tr := range s.tallies.trees {
 		tr.free()
 	}
+	s.history.dropAll()
 	s.rows.free()
 	s.fresh.free()
 	s.frozen.free()
