@@ -63,6 +63,8 @@ func CheckBackup(backup io.Reader) error {
 type Archive struct {
 	owner    owner
 	manifest *manifest
+	// KeysWithoutText is as in a Report.
+	KeysWithoutText int
 }
 
 // ReadArchive checks every block of a backup. If it finds damage, it returns with the error as much
@@ -77,15 +79,14 @@ func ReadArchive(backup *io.SectionReader) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{st.owner, st.Manifest.clone()}
+	a := &Archive{owner: st.owner, manifest: st.Manifest.clone()}
 	_, _, err = f.replay(st.Segment, false, a.follow)
 	if err != nil && !isDamage(err) { // it may have many more batches
 		return nil, err
 	}
-	for _, name := range st.files() {
-		err = cmp.Or(err, f.verifyBlocks(name))
-	}
-	return a, err
+	var failures []error
+	a.KeysWithoutText, failures = f.verifyFiles(st)
+	return a, cmp.Or(err, cmp.Or(failures...))
 }
 
 // follow applies an entry of the log to the manifest alone.
@@ -125,6 +126,9 @@ func (a *Archive) Lacks(older *Archive) error {
 	}
 	if !holds {
 		return fmt.Errorf("it has %d batches, and the branch's %d do not go on from those, as after the loss of a disk", had.Seq, has.Seq)
+	}
+	if a.KeysWithoutText > older.KeysWithoutText {
+		return fmt.Errorf("it may have the text of keys that the branch has lost to damage, which are up to %d", a.KeysWithoutText)
 	}
 	return nil
 }

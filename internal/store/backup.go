@@ -28,8 +28,9 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 		for _, m := range members {
 			m.file.Close()
 		}
-		if isDamage(err) {
+		if isDamage(err) || errors.Is(err, syscall.EIO) {
 			s.noteDamage(err)
+			s.findBadKeys()
 			s.mend()
 		}
 	}()
@@ -77,10 +78,15 @@ func (s *Store) openMembers() (members []member, _ error) {
 	}
 	add := func(f folder, name string) error {
 		b, err := f.openBlocks(name)
-		if err == nil {
-			members = append(members, member{name, b.size, b.file, b.copyTo})
+		if err != nil {
+			return err
 		}
-		return err
+		m := member{name, b.size, b.file, b.copyTo}
+		if i := slices.IndexFunc(s.keyFiles, func(k *keyFile) bool { return k.name == name }); i >= 0 {
+			m.copyTo = s.keyFiles[i].salvage(b, s.opts.Secret)
+		}
+		members = append(members, m)
+		return nil
 	}
 	for _, name := range s.saved.files() {
 		if err := add(s.folder, name); err != nil {
@@ -118,6 +124,8 @@ type Report struct {
 	Keys      int       `json:"keys"`
 	Baselines int       `json:"baselines"`
 	Behind    bool      `json:"behind"`
+	// KeysWithoutText is at most how many keys had lost their text to damage when a backup was made.
+	KeysWithoutText int `json:"keys_without_text,omitempty"`
 	// NextBatch is where each producer must go on from.
 	NextBatch map[string]uint64 `json:"next_batch"`
 }
@@ -142,12 +150,7 @@ func (f folder) verify(st *state) (*Report, error) {
 	if err := opts.complete(); err != nil {
 		return nil, err
 	}
-	var failures []error
-	for _, name := range st.files() {
-		if err := f.verifyBlocks(name); err != nil {
-			failures = append(failures, err)
-		}
-	}
+	withoutText, failures := f.verifyFiles(st)
 	s := newStore(opts)
 	s.saved = st
 	defer s.release()
@@ -159,7 +162,7 @@ func (f folder) verify(st *state) (*Report, error) {
 		return nil, errors.Join(failures...)
 	}
 	l := s.manifest
-	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.rows.keys, Baselines: len(l.Baselines), Behind: l.behind(), NextBatch: map[string]uint64{}}
+	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.rows.keys, Baselines: len(l.Baselines), Behind: l.behind(), KeysWithoutText: withoutText, NextBatch: map[string]uint64{}}
 	if l.Seq > 0 {
 		report.LastBatch = time.Unix(l.LastBatch.unix, 0).UTC()
 	}
@@ -169,6 +172,23 @@ func (f folder) verify(st *state) (*Report, error) {
 		}
 	}
 	return report, nil
+}
+
+// verifyFiles reads every block of a checkpoint. It returns how many keys have no text, and an error for each bad file.
+func (f folder) verifyFiles(st *state) (withoutText int, failures []error) {
+	for _, name := range st.files() {
+		var lost int
+		var err error
+		if i := slices.IndexFunc(st.KeyFiles, func(k keyFileInfo) bool { return fileName(keysKind, k.Number) == name }); i >= 0 {
+			lost, err = f.checkKeyFile(st.KeyFiles[i])
+		} else {
+			err = f.verifyBlocks(name)
+		}
+		if withoutText += lost; err != nil {
+			failures = append(failures, err)
+		}
+	}
+	return withoutText, failures
 }
 
 func (f folder) verifyBlocks(name string) error {

@@ -174,12 +174,24 @@ func (b *blockBuffer) get(block int) ([]byte, error) {
 
 // copyTo writes out the whole file, each part once its checksum has matched.
 func (b *blockFile) copyTo(w io.Writer) error {
+	return b.copyWith(w, func(int, int) []byte { return nil })
+}
+
+// copyWith is copyTo, but asks for a substitute of the same length for each block that cannot be read.
+func (b *blockFile) copyWith(w io.Writer, substitute func(block, length int) []byte) error {
 	var buf []byte
 	var start int64
-	for _, end := range slices.Concat(b.offsets, []int64{b.size - trailerBytes, b.size}) {
+	for part, end := range slices.Concat(b.offsets, []int64{b.size - trailerBytes, b.size}) {
 		buf = slices.Grow(buf[:0], int(end-start))[:end-start]
 		if _, err := b.folder.readSealed(b.file, b.name, start, buf); err != nil {
-			return err
+			if part == 0 || part > b.blocks() {
+				return err
+			}
+			other := substitute(part-1, len(buf)-4)
+			if other == nil || len(other) != len(buf)-4 {
+				return err
+			}
+			buf = seal(b.name, start, other)
 		}
 		if _, err := w.Write(buf); err != nil {
 			return err

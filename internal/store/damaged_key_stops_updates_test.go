@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -8,7 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/item"
 )
 
 // docs/format.md: damage in a key "is met when a question needs that block; the branch is then missing from that
@@ -55,9 +58,6 @@ func TestADamagedKeyStopsNoUpdates(t *testing.T) {
 
 // The text of one old key is damaged. Every count is sound, and the disk may be about to fail altogether.
 func TestADamagedKeyStopsNoBackups(t *testing.T) {
-	if knownbug.Open(t, 159) {
-		return
-	}
 	d, c := newDisk(nil), newClock()
 	s := mustOpen(t, testOptions(d, c))
 	mustSend(t, s, "p", 1, everyKey(500)...)
@@ -73,5 +73,58 @@ func TestADamagedKeyStopsNoBackups(t *testing.T) {
 	if s.Backup(t.Context(), io.Discard) != nil { // it may first report what it has found
 		settle(s)
 		wantError(t, s.Backup(t.Context(), io.Discard), nil)
+	}
+}
+
+// Each block of a key file in turn goes bad under a running branch.
+func TestABackupOfADamagedKeyFileHasEveryCountAndSaysWhatItLacks(t *testing.T) {
+	const keys = 300
+	read := func(archive []byte) *Archive {
+		return must(ReadArchive(io.NewSectionReader(bytes.NewReader(archive), 0, int64(len(archive)))))
+	}
+	for block, lost := range []int{64, 64, 64, 64, 44, 0, 0, 0, 0} {
+		opts := testOptions(vfs.NewMem(), newClock())
+		s := mustOpen(t, opts)
+		mustSend(t, s, "p", 1, everyKey(keys)...)
+		settle(s)
+		var sound, salvaged bytes.Buffer
+		wantError(t, s.Backup(t.Context(), &sound), nil)
+		k := s.keyFiles[0]
+		file := must(opts.FS.OpenReadWrite(s.folder.path(k.name), vfs.WriteCategoryUnspecified))
+		must(file.WriteAt([]byte("bad"), k.offsets[block]+1))
+		wantError(t, file.Close(), nil)
+		if err := s.Backup(t.Context(), io.Discard); !isDamage(err) {
+			t.Fatalf("block %d: the first backup gave %v", block, err)
+		}
+		wantError(t, s.Backup(t.Context(), &salvaged), nil)
+		wantError(t, CheckBackup(bytes.NewReader(salvaged.Bytes())), nil)
+		if err := read(salvaged.Bytes()).Lacks(read(sound.Bytes())); (err != nil) != (lost > 0) {
+			t.Errorf("block %d: in place of a sound backup: %v", block, err)
+		}
+
+		opts.FS = vfs.NewMem()
+		if report := must(Restore(opts.FS, opts.Dir, &salvaged)); report.Keys != keys || report.KeysWithoutText != lost {
+			t.Errorf("block %d: %+v", block, report)
+		}
+		restored := mustOpen(t, opts)
+		wantError(t, restored.AcceptLoss(), nil)
+		unnamed := 0
+		for _, l := range everyKey(keys) {
+			p, id := restored.Pin(), testSecret.ID([]byte(l.key))
+			table := must(p.Select(item.Selection{}))
+			if got := table.Value(id); got != l.values[0] {
+				t.Fatalf("block %d: %s has %d", block, l.key, got)
+			}
+			if key, _ := table.Key(id); isDamage(table.Err()) {
+				unnamed++
+			} else if key != l.key {
+				t.Fatalf("block %d: %s is called %q", block, l.key, key)
+			}
+			p.Close()
+		}
+		if unnamed != lost {
+			t.Errorf("block %d: %d keys have no text, want %d", block, unnamed, lost)
+		}
+		wantError(t, restored.Backup(t.Context(), io.Discard), nil)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -184,6 +185,8 @@ type keyFile struct {
 	firstSlots []uint32 // of each block of bindings
 	// unmergeable is set by a checkpoint that has met damage in it. Only checkpoints read it.
 	unmergeable bool
+	// bad lists the blocks that backups may do without, in order.
+	bad atomic.Pointer[[]int]
 }
 
 func (f folder) openKeyFile(info keyFileInfo) (*keyFile, error) {
