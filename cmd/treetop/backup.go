@@ -51,7 +51,11 @@ loss of a disk the command therefore fails, and keeps FILE, until you move that 
 			if err := saveBackup(args[0], copyTo); err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Saved %s.\n", args[0])
+			text := fmt.Sprintf("Saved %s.\n", args[0])
+			if saved, err := readBackup(args[0]); err == nil && saved.KeysWithoutText > 0 {
+				text += describeLostText(saved.KeysWithoutText)
+			}
+			_, err = fmt.Fprint(cmd.OutOrStdout(), text)
 			return err
 		},
 	}

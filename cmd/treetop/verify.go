@@ -65,9 +65,16 @@ func (f *folderFlags) run(cmd *cobra.Command, outcome string, work func() (*stor
 	for _, producer := range slices.Sorted(maps.Keys(r.NextBatch)) {
 		text += fmt.Sprintf("  %s goes on from batch %d\n", display.Safe(producer), r.NextBatch[producer])
 	}
+	if r.KeysWithoutText > 0 {
+		text += describeLostText(r.KeysWithoutText)
+	}
 	if r.Behind {
 		text += "The branch is behind until its producers have replayed, or until 'treetop accept-loss'.\n"
 	}
 	_, err = fmt.Fprint(cmd.OutOrStdout(), text)
 	return err
+}
+
+func describeLostText(keys int) string {
+	return fmt.Sprintf("The text of up to %d keys was lost to damage. Their counts are kept, but the branch is missing from answers that need that text.\n", keys)
 }
