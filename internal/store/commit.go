@@ -238,7 +238,7 @@ func (s *Store) write(g *group) error {
 	}
 	mustSpill := s.shedHistory()
 	recovered := s.logErr != nil
-	s.logEnd, s.logErr, s.doubted = c.log.end, nil, false
+	s.logEnd, s.logErr, s.doubted, s.unsure = c.log.end, nil, false, false
 	s.mu.Unlock()
 
 	if mustSpill {

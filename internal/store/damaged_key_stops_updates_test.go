@@ -79,13 +79,14 @@ func TestADamagedKeyStopsNoBackups(t *testing.T) {
 // Each block of a key file in turn goes bad under a running branch.
 func TestABackupOfADamagedKeyFileHasEveryCountAndSaysWhatItLacks(t *testing.T) {
 	const keys = 300
+	lines := everyKey(keys)
 	read := func(archive []byte) *Archive {
 		return must(ReadArchive(io.NewSectionReader(bytes.NewReader(archive), 0, int64(len(archive)))))
 	}
 	for block, lost := range []int{64, 64, 64, 64, 44, 0, 0, 0, 0} {
 		opts := testOptions(vfs.NewMem(), newClock())
 		s := mustOpen(t, opts)
-		mustSend(t, s, "p", 1, everyKey(keys)...)
+		mustSend(t, s, "p", 1, lines...)
 		settle(s)
 		var sound, salvaged bytes.Buffer
 		wantError(t, s.Backup(t.Context(), &sound), nil)
@@ -109,7 +110,7 @@ func TestABackupOfADamagedKeyFileHasEveryCountAndSaysWhatItLacks(t *testing.T) {
 		restored := mustOpen(t, opts)
 		wantError(t, restored.AcceptLoss(), nil)
 		unnamed := 0
-		for _, l := range everyKey(keys) {
+		for _, l := range lines {
 			p, id := restored.Pin(), testSecret.ID([]byte(l.key))
 			table := must(p.Select(item.Selection{}))
 			if got := table.Value(id); got != l.values[0] {

@@ -71,7 +71,7 @@ func TestPinsReadRightFromASpilledUndoLog(t *testing.T) {
 		}
 		s.mu.RLock()
 		mostSpills = max(mostSpills, len(s.history.spills))
-		if inHeap := s.history.made - max(s.history.dropped, s.history.spilledTo()*pageEntries); inHeap > 1100+600 {
+		if inHeap := s.history.inHeap(); inHeap > 1100+600 {
 			t.Errorf("%d entries are in the heap", inHeap)
 		}
 		s.mu.RUnlock()

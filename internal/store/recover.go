@@ -49,9 +49,8 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := newest.renewWitness(); err != nil { // its entries are synced, so questions can go on
-		s.opts.Logger.Warn("could not write to the log", "error", err)
-	}
+	// After a boot, all that can be read is on the disk.
+	unsure := newest.renewWitness() != nil && s.manifest.Timeline.Boot == s.opts.Uptime().Boot
 	s.committer.log = newest.resume(s.saved.Segment)
 	err = s.committer.log.moveStranded()
 	if errors.Is(err, syscall.ENOSPC) && newest.conclusive {
@@ -61,6 +60,13 @@ func (s *Store) open() (err error) {
 		_ = s.logFailed(nil, err) // s.logErr has it
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
+	}
+	// The head of a next segment does as well as the witness. Without either, the folder can be backed up, but not counted.
+	if unsure && s.committer.log.end.segment == newest.number {
+		if err := s.committer.log.rotate(); err != nil {
+			_ = s.logFailed(nil, err) // s.logErr has it
+			s.unsure = true
+		}
 	}
 	s.logEnd = s.committer.log.end
 	sweep := func() {

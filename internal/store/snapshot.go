@@ -176,7 +176,7 @@ func (h *history) compact() {
 func (s *Store) shedHistory() (mustSpill bool) {
 	h, limits := &s.history, &s.opts.limits
 	h.compacted = min(h.compacted, h.len())
-	if h.len() <= h.compacted+uint64(limits.undoEntries) {
+	if slack := uint64(limits.undoEntries); h.len() <= h.compacted+slack && h.inHeap() <= limits.undoInHeap()+slack {
 		return false
 	}
 	h.compact()
@@ -259,7 +259,7 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
 	h := &s.history
 	p := &Snapshot{
-		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted,
+		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure,
 		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal,
 	}
 	for counter := range s.changes {

@@ -42,6 +42,8 @@ func (h *history) spilledTo() uint64 {
 	return h.spills[len(h.spills)-1].end
 }
 
+func (h *history) inHeap() uint64 { return h.made - max(h.dropped, h.spilledTo()*pageEntries) }
+
 // freeSpills frees those that hold no page any more.
 func (h *history) freeSpills() {
 	for len(h.spills) > 0 && h.spills[0].end <= h.firstPage() {
@@ -57,17 +59,14 @@ func (s *Store) spillHistory() {
 	most := limits.undoInHeap()
 	for {
 		s.mu.RLock()
-		first := h.spilledTo()
-		var pages [][]uint64
-		if h.made > max(h.dropped, first*pageEntries)+most {
-			pages = h.pages[first-h.firstPage() : h.made/pageEntries-h.firstPage()] // those that are full
-			pages = slices.Clone(pages[:min(len(pages), 1+limits.undoEntries/pageEntries)])
-		}
-		length := h.len()
-		s.mu.RUnlock()
-		if len(pages) == 0 {
+		if h.inHeap() <= most {
+			s.mu.RUnlock()
 			return
 		}
+		first, length := h.spilledTo(), h.len()
+		pages := h.pages[first-h.firstPage() : h.made/pageEntries-h.firstPage()] // those that are full
+		pages = slices.Clone(pages[:min(len(pages), 1+limits.undoEntries/pageEntries)])
+		s.mu.RUnlock()
 		words, err := s.folder.mapCopy(first, pages, 8*length*uint64(h.width))
 		s.mu.Lock()
 		if err != nil {
@@ -101,6 +100,9 @@ func (h *history) adoptSpill(sp spill) {
 // mapCopy seals pages, writes them to a file, and maps it. Updates must not run out of room for a snapshot's sake, so it leaves
 // a gigabyte of the disk free, and as much again as the whole undo log takes.
 func (f folder) mapCopy(first uint64, pages [][]uint64, undoBytes uint64) (words []uint64, err error) {
+	if len(pages) == 0 {
+		return nil, errors.New("no page is full")
+	}
 	if usage, err := f.fs.GetDiskUsage(f.dir); err == nil && usage.AvailBytes < 1<<30+undoBytes {
 		return nil, errNoRoomToSpill
 	}

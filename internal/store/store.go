@@ -208,7 +208,9 @@ type Store struct {
 	tallies  tallies
 	unsaved  map[uint64]*Snapshot // baselines that have no file yet, by seq
 	// doubted is set while evidence of a loss could not be written down.
-	doubted               bool
+	doubted bool
+	// unsure is set while the last batches rest on a witness that may be only in the page cache.
+	unsure                bool
 	logErr, checkpointErr error
 	damage                error
 }
@@ -357,7 +359,7 @@ func (s *Store) Health() Health {
 	return Health{
 		Keys: s.rows.keys, Used: s.used(), KeyLimit: s.opts.KeyLimit,
 		DiskError: cmp.Or(s.logErr, s.checkpointErr), Damage: s.damage,
-		Behind: s.doubted || s.manifest.behind(),
+		Behind: s.doubted || s.unsure || s.manifest.behind(),
 		Owed:   maps.Clone(s.manifest.Owed), Unheard: slices.Sorted(maps.Keys(s.manifest.Unheard)),
 	}
 }
