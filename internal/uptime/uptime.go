@@ -22,7 +22,7 @@ var processID, processStart = rand.Text(), time.Now()
 // ofProcess stands in where the system has no such clock: each run of the program is then a boot.
 func ofProcess() Reading { return Reading{Boot: processID, Elapsed: time.Since(processStart)} }
 
-// namesNoHypervisor reads /proc/cpuinfo. Only x86 has the flags that tell, so any other machine may be virtual.
+// namesNoHypervisor reads /proc/cpuinfo. Only x86 has the flags that tell.
 func namesNoHypervisor(cpus string) bool {
 	for line := range strings.Lines(cpus) {
 		if fields := strings.Fields(line); len(fields) > 0 && fields[0] == "flags" {
@@ -30,4 +30,11 @@ func namesNoHypervisor(cpus string) bool {
 		}
 	}
 	return false
+}
+
+// isRealBoard reads the names in the root of a device tree. Boards without a clock battery have one.
+func isRealBoard(compatible string) bool {
+	return compatible != "" && !slices.ContainsFunc([]string{"virt", "xen", "qemu", "kvm", "pseries"}, func(word string) bool {
+		return strings.Contains(strings.ToLower(compatible), word)
+	})
 }

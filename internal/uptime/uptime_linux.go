@@ -23,8 +23,14 @@ func Now() Reading {
 	return Reading{bootID(), time.Duration(t.Nano()), onHardware()}
 }
 
+// onHardware is false if the files cannot be read.
 var onHardware = sync.OnceValue(func() bool {
-	cpus, _ := os.ReadFile("/proc/cpuinfo") // without it, it may be virtual
-	_, err := os.Stat("/proc/xen")
-	return namesNoHypervisor(string(cpus)) && err != nil
+	for _, sign := range []string{"/proc/xen", "/proc/device-tree/hypervisor"} {
+		if _, err := os.Stat(sign); err == nil {
+			return false
+		}
+	}
+	cpus, _ := os.ReadFile("/proc/cpuinfo")
+	board, _ := os.ReadFile("/proc/device-tree/compatible")
+	return namesNoHypervisor(string(cpus)) || isRealBoard(string(board))
 })

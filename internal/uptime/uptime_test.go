@@ -15,3 +15,11 @@ func TestAMachineMayBeVirtualUnlessItShowsOtherwise(t *testing.T) {
 		}
 	}
 }
+
+func TestABoardIsRealUnlessItsNameSaysOtherwise(t *testing.T) {
+	for name, want := range map[string]bool{"raspberrypi,4-model-b\x00brcm,bcm2711\x00": true, "linux,dummy-virt\x00": false, "xen,xenvm\x00": false, "": false} {
+		if got := isRealBoard(name); got != want {
+			t.Errorf("%q gave %v", name, got)
+		}
+	}
+}
