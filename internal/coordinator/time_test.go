@@ -29,12 +29,14 @@ func (w *wallClock) now() time.Time {
 	return w.rig.now().Add(time.Duration(w.off.Load()) * time.Second)
 }
 
-// boot gives a branch this wall clock, on a machine that has just started.
+// boot gives a branch this wall clock, on a machine that has just started, and is not virtual.
 func (w *wallClock) boot(name string) func(*branch.Config) {
 	booted := w.rig.now()
 	return func(c *branch.Config) {
 		c.Now = w.now
-		c.Uptime = func() uptime.Reading { return uptime.Reading{Boot: name, Elapsed: w.rig.now().Sub(booted)} }
+		c.Uptime = func() uptime.Reading {
+			return uptime.Reading{Boot: name, Elapsed: w.rig.now().Sub(booted), Steady: true}
+		}
 	}
 }
 
