@@ -1,10 +1,49 @@
 package store
 
-import "reflect"
+import (
+	"cmp"
+	"reflect"
+	"time"
+)
 
 // A store's memory may follow its keys, and not its age. A key has a row of 33 bytes, its part of
-// the index and of the tallies, and its text until the next checkpoint.
-const fixedBytes, bytesPerKey = 128 << 10, 80
+// the index, and its text until the next checkpoint. The trails and the tallies follow other things, and are weighed apart.
+const fixedBytes, bytesPerKey = 64 << 10, 80
+
+// weighTrails checks that each trail has at most one value for each batch or run, and no more than its limit. It then empties them.
+func (l *life) weighTrails(m *manifest) {
+	check := func(length, capacity int, most uint64) {
+		// An array doubles as it grows, and is then rounded up.
+		if most = min(most, longestTrail); uint64(length) > most || uint64(capacity) > 3*most+16 {
+			l.Fatalf("a trail has %d values and room for %d, where %d are allowed", length, capacity, most)
+		}
+	}
+	check(len(m.Digests), cap(m.Digests), m.Seq)
+	check(len(m.Runs), cap(m.Runs), m.RunCount)
+	check(len(m.RunStarts), cap(m.RunStarts), m.RunCount)
+	m.Digests, m.Runs, m.RunStarts = nil, nil, nil
+	for name, p := range m.Producers {
+		check(len(p.Sums), cap(p.Sums), p.Batch)
+		for _, later := range p.Later {
+			check(len(later.Sums), cap(later.Sums), p.Batch)
+		}
+		m.Producers[name] = progress{}
+	}
+}
+
+// weighTallies checks that they follow the questions of the last hours and the keys, and then empties them.
+func (l *life) weighTallies(ts *tallies) {
+	var oldest, newest time.Duration
+	for _, t := range ts.all {
+		oldest, newest = min(cmp.Or(oldest, t.usedAt), t.usedAt), max(newest, t.usedAt)
+	}
+	size := reachable(reflect.ValueOf(ts), map[uintptr]bool{})
+	l.noteMost("bytes of tallies", size)
+	if newest-oldest > tallyIdle || size > 2*tallyBytes*(1+len(ts.all))+32*l.mostKeys*len(ts.all) {
+		l.Fatalf("%d tallies over %v take %d bytes, for %d keys", len(ts.all), newest-oldest, size, l.mostKeys)
+	}
+	*ts = tallies{}
+}
 
 // closeAndWeigh closes the store, and checks all the memory that it held: the arrays outside
 // the heap as far as they are written, and all that can be reached from it in the heap.
@@ -18,6 +57,9 @@ func (l *life) closeAndWeigh() {
 	size := int(s.rows.slots())*(1+8*(2+s.rows.counters)) + 4*len(s.rows.index) + s.fresh.bytes()
 	s.mu.RUnlock()
 	s.Close()
+	l.weighTallies(&s.tallies)
+	l.weighTrails(s.manifest)
+	l.weighTrails(s.saved.Manifest)
 	size += reachable(reflect.ValueOf(s), map[uintptr]bool{})
 	l.noteMost("bytes of memory", size)
 	l.noteMost("keys", l.mostKeys)

@@ -2,15 +2,10 @@ package store
 
 import (
 	"testing"
-
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // This is TestWholeLives with -life 1193 -lives 1 -days 60.
 func TestASmallStoreThatIsAskedManyWindowsKeepsToItsMemory(t *testing.T) {
-	if knownbug.Open(t, 162) {
-		return
-	}
 	l := newLife(t, 1193, false)
 	l.faults = faults
 	defer func() { l.s.Close() }()
