@@ -43,8 +43,6 @@ type Config struct {
 	Hour, Retention time.Duration
 	// KeyLimit is how many keys make the branch full. Zero means store.DefaultKeyLimit.
 	KeyLimit int
-	// Linger is how long a branch that stops may wait for a coordinator to confirm the time of its last batches.
-	Linger time.Duration
 	// Build is the version of the binary.
 	Build    string
 	Now      func() time.Time
@@ -72,6 +70,9 @@ type Node struct {
 	// sessions counts the connections to coordinators. clockOffset is the wall clock less the time in the last request.
 	sessions, clockOffset atomic.Int64
 	pinSets               pinSets
+	knocker               knocker
+	// stretch is as in lineage.Tip.
+	stretch atomic.Uint32
 
 	reads       *prometheus.CounterVec
 	pins        prometheus.Gauge
@@ -163,26 +164,15 @@ func (n *Node) registerMetrics() {
 // URL returns where the branch takes updates.
 func (n *Node) URL() string { return n.http.URL() }
 
-// linger waits for the next poll, if one can come and a boot without it would cost windows. See docs/time.md.
-func (n *Node) linger(ctx context.Context) {
-	for end := time.Now().Add(n.config.Linger); ctx.Err() == nil && time.Now().Before(end) && n.sessions.Load() > 0 && n.store.AwaitsAgreement(); {
-		time.Sleep(10 * time.Millisecond)
-	}
-}
-
-// Run serves until ctx ends, finishes the updates under way, and closes the store.
+// Run serves until ctx ends, finishes the updates under way, shows them to a coordinator, and closes the store.
 func (n *Node) Run(ctx context.Context) error {
 	n.log.Info("the branch is ready", "branch", n.config.Identity.Name(), "url", n.URL(), "version", n.config.Build)
 	group, ctx := errgroup.WithContext(ctx)
-	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
-	if n.config.Linger == 0 {
-		context.AfterFunc(ctx, unlink)
-	}
+	linked, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
-		defer unlink()
-		err := n.http.Run(ctx)
-		n.linger(linked)
-		return err
+		defer hangUp()
+		defer n.showLastBatch()
+		return n.http.Run(ctx)
 	})
 	group.Go(func() error {
 		return link.Dial(linked, link.DialConfig{

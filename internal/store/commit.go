@@ -239,6 +239,7 @@ func (s *Store) write(g *group) error {
 	mustSpill := s.shedHistory()
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted, s.unsure = c.log.end, nil, false, false
+	s.unlogged = nil
 	s.mu.Unlock()
 
 	if mustSpill {
@@ -271,6 +272,7 @@ func (s *Store) logFailed(doubts map[string]uint64, cause error) error {
 	s.mu.Lock()
 	first := s.logErr == nil
 	s.logErr, s.doubted = err, len(doubts) > 0
+	s.unlogged = doubts
 	s.mu.Unlock()
 	if first {
 		s.opts.Logger.Error("refusing updates", "error", err)
