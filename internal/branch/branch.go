@@ -171,6 +171,7 @@ func (n *Node) Run(ctx context.Context) error {
 	linked, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
 		defer hangUp()
+		defer n.dateLastBatch()
 		defer n.showLastBatch()
 		return n.http.Run(ctx)
 	})

@@ -101,6 +101,16 @@ func (n *Node) showLastBatch() {
 	}
 }
 
+// dateLastBatch waits until a request has confirmed the time of the last batch, if a boot would otherwise cost windows.
+// That request must come up to two seconds after the batch. See docs/time.md.
+func (n *Node) dateLastBatch() {
+	deadline := time.Now().Add(2*time.Second + partingPatience)
+	for n.sessions.Load() > 0 && n.store.AwaitsAgreement() && time.Now().Before(deadline) {
+		n.knocker.knock()
+		time.Sleep(partingKnocks)
+	}
+}
+
 // isNews reports whether the outcome of a batch shows a loss, or a producer that no mark may name yet.
 // A disk that comes back old waits only for the producers that it or a mark knows.
 func (n *Node) isNews(producer string, number uint64, applied store.Receipt, err error) bool {
