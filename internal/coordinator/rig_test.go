@@ -96,7 +96,7 @@ func (r *rig) now() time.Time {
 // uptime runs with the rig's clock, so setting that lets time pass. A wrong clock is a node's own Now.
 func (r *rig) uptime() uptime.Reading {
 	if unix := r.clock.Load(); unix != 0 {
-		return uptime.Reading{Boot: "rig", Elapsed: time.Duration(unix) * time.Second}
+		return uptime.Reading{Boot: "rig", Elapsed: time.Duration(unix) * time.Second, Steady: true}
 	}
 	return uptime.Now()
 }
