@@ -99,13 +99,16 @@ const briskLoad = "load,speed=30,incidents=0s,rushes=0s,dashboards=1,panels=4,po
 func TestARecordIsCheckedAfterAPowerLoss(t *testing.T) {
 	h := newTestHosts(t, briskLoad+"12s", briskLoad+"3s,cut=r03", briskLoad+"3s,wait=1m")
 	wait, kill := h.startAll()
+	began := time.Now()
 	time.Sleep(2 * time.Second)
 	kill()
+	killed := time.Since(began).Seconds()
 	// Only the hub now knows what that host's branches have acknowledged.
 	if err := os.RemoveAll(h.notes); err != nil {
 		t.Fatal(err)
 	}
 	time.Sleep(time.Second)
+	restarted := time.Since(began).Seconds()
 	h.start(2)
 	if err := wait(); err != nil {
 		t.Fatal(err)
@@ -126,7 +129,11 @@ func TestARecordIsCheckedAfterAPowerLoss(t *testing.T) {
 		t.Fatalf("there are %d phases", len(report.Phases))
 	}
 	loss, cut, mended := report.Phases[0], report.Phases[1], report.Phases[2]
-	if len(loss.Absences) != 1 || loss.MeanOut == 0 || loss.All.Exact == 1 {
+	// The operators ask at random, and now and then ask nothing about all branches in the second for which the host is surely away.
+	missed := func(q Record) bool {
+		return q.At >= killed && q.At < restarted && !strings.Contains(q.View, " in ")
+	}
+	if len(loss.Absences) != 1 || loss.MeanOut == 0 || loss.All.Exact == 1 && slices.ContainsFunc(loss.Questions, missed) {
 		t.Errorf("with the absences %v, %v of the answers were exact and %v branches were out", loss.Absences, loss.All.Exact, loss.MeanOut)
 	}
 	escaped := func(q Record) bool { return q.Status == client.Exact && !strings.Contains(q.View, " in ") }
