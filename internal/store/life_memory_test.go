@@ -1,9 +1,8 @@
 package store
 
 import (
-	"cmp"
 	"reflect"
-	"time"
+	"slices"
 )
 
 // A store's memory may follow its keys, and not its age. A key has a row of 33 bytes, its part of
@@ -33,14 +32,17 @@ func (l *life) weighTrails(m *manifest) {
 
 // weighTallies checks that they follow the questions of the last hours and the keys, and then empties them.
 func (l *life) weighTallies(ts *tallies) {
-	var oldest, newest time.Duration
-	for _, t := range ts.all {
-		oldest, newest = min(cmp.Or(oldest, t.usedAt), t.usedAt), max(newest, t.usedAt)
+	// Each round of questions has five selections, in up to four counters. Idle tallies go when the next is made.
+	rounds := 0
+	for i, at := range l.askedAt {
+		first, _ := slices.BinarySearch(l.askedAt, at-tallyIdle)
+		rounds = max(rounds, i+1-first)
 	}
+	l.askedAt = nil
 	size := reachable(reflect.ValueOf(ts), map[uintptr]bool{})
 	l.noteMost("bytes of tallies", size)
-	if newest-oldest > tallyIdle || size > 2*tallyBytes*(1+len(ts.all))+32*l.mostKeys*len(ts.all) {
-		l.Fatalf("%d tallies over %v take %d bytes, for %d keys", len(ts.all), newest-oldest, size, l.mostKeys)
+	if len(ts.all) > 5*4*rounds || size > 2*tallyBytes*(1+len(ts.all))+32*l.mostKeys*len(ts.all) {
+		l.Fatalf("%d tallies of %d rounds take %d bytes, for %d keys", len(ts.all), rounds, size, l.mostKeys)
 	}
 	*ts = tallies{}
 }

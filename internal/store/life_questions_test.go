@@ -38,6 +38,7 @@ func (l *life) someQuestions() []question {
 func (l *life) askWindows(mustAnswer bool) {
 	p := l.s.PinFor(l.heard)
 	defer p.Close()
+	l.askedAt = append(l.askedAt, l.s.uptime())
 	for _, q := range l.someQuestions() {
 		sel := q.Selection
 		owed := mustAnswer && q.kept && sel.Since > l.calmSince && !l.inPause(sel.Since) && !l.inPause(sel.Until) &&
