@@ -1,10 +1,15 @@
-# Bug 106: a batch that differs only in a later counter passes for a replay
+# Bug 106: a batch that differed only in a later counter passed for a replay
 
-**How it shows.** A branch loses a batch. Another comes under its number with the same keys, `requests` and `bytes_saved`, but other `misses`. The debt counts as paid.
+**How it showed.** A branch loses a batch. Another comes under its number with the same keys, `requests` and `bytes_saved`, but other `misses`. The debt counted as paid.
 
-**Cause.** [Histories](../docs/fleet-state.md#histories) are compared by the first two counters, unless a batch adds nothing to those.
+**Cause.** [Histories](../docs/fleet-state.md#histories) were compared by the first two counters. One digest of all would not do, since a shipper replays with the counters that the branch has by then.
 
-**What was tried.** A digest of all counters. A shipper replays with the counters that the branch has by then, so a faithful replay after a counter was added needed `accept-loss`, and `TestAShipperFollowsItsBranchsCounters` failed.
-A digest for each counter would also need to know, for each batch of the lost disk, which counters it had.
+**Fix.** Each later counter has a digest of its own for each producer, from the first batch in which that producer named it. A claim carries those, and a replay must bear out each that its disk has.
+An older duplicate that differs in such a counter is reported too.
 
-**Test.** `store.TestABatchThatDiffersOnlyInALaterCounterDoesNotPayForALostOne`, which is marked as expected to fail.
+**Limits.** A counter is not compared over batches from before these digests, if the new disk gained it later than the lost one, or if the new disk began it earlier and the lost one's first batch with it is over 16,384 back.
+
+**Test.** `store.TestABatchThatDiffersOnlyInALaterCounterDoesNotPayForALostOne`, and `later_test.go`.
+
+**Cost.** A poll that reports a batch with four counters takes 79 bytes, and took 67. Each such counter adds up to 87 KB to `state` for a busy producer, and up to 10 bytes to a batch in the log, under a new kind of entry.
+A replay that leaves out a counter which the lost batches had, and the disk has, needs `accept-loss`.

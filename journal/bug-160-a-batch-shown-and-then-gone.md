@@ -8,8 +8,8 @@
 
 An earlier start may have shown a batch by a witness that was only in the page cache. So each start writes and syncs that witness again.
 
-**Still open.** If that write fails too, and a power loss and a full disk follow, such a batch is left out until it is sent again. It was never acknowledged. Refusing to start would mend that, but a disk that has turned read-only could then not be backed up. `TestABatchThatAStartHasShownOnAFailingDiskOutlivesAPowerLossAndAFullDisk` is marked as expected to fail.
+If that write fails too, it starts a new segment, whose head does as well. If it cannot, the branch is behind until a write succeeds, so no answer counts that batch, and a backup can still be made. After a boot none of this is needed, since all that can be read is on the disk.
 
-**Test.** `store.TestAStartOnAFullDiskShowsNoBatchThatAPowerLossWouldUndo`, `TestABatchThatAStartHasShownOutlivesAPowerLossAndAFullDisk`, and that seed.
+**Test.** `store.TestAStartOnAFullDiskShowsNoBatchThatAPowerLossWouldUndo`, `TestABatchThatAStartHasShownOutlivesAPowerLossAndAFullDisk`, `TestABatchThatAStartHasShownOnAFailingDiskOutlivesAPowerLossAndAFullDisk`, `TestABranchThatCannotMakeSureOfItsLastBatchIsNotCountedUntilItCan`, and that seed.
 
-**Cost.** Each start takes one more sync, and one without room reads the folder twice. After a start on a full disk even a duplicate is refused.
+**Cost.** Each start takes one more sync, and one without room reads the folder twice. After a start on a full disk even a duplicate is refused. A branch that restarts on a disk that has turned read-only is missing from answers until the machine boots.

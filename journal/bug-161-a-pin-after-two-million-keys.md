@@ -1,9 +1,12 @@
-# Bug 161: a pin is lost once two million keys have changed (open)
+# Bug 161: a pin was lost once two million keys had changed
 
-**How it showed.** Once [bug 79](bug-79-a-busy-branch-dropped-a-pin.md) was mended, a long question could still lose its snapshot at a branch with more keys than that.
+**How it showed.** Once [bug 79](bug-79-a-busy-branch-dropped-a-pin.md) was mended, a long question could still lose its snapshot at a branch with more keys than that, and the branch was listed as `restarted`.
 
-**Cause.** The undo log keeps one entry in memory for each row that has changed since the pin, and is bounded.
+**Cause.** The undo log kept one entry in memory for each row that had changed since the pin, and was bounded.
 
-**Fix.** None yet. Holding every row twice would double the store's memory. Spilling the log to disk has not been tried.
+**Fix.** Beyond that bound its oldest pages go to nameless files, which are mapped, so the system can take them out of memory. Each entry there has a checksum, and a bad one stops the process instead of spoiling an answer.
+The pin is dropped only if the write fails, or would leave the disk too little room for updates.
 
-**Test.** `store.TestAPinOutlivesAChangeToEveryRowOfALargeStore`, which is expected to fail.
+**Test.** `store.TestAPinOutlivesAChangeToEveryRowOfALargeStore` and `TestPinsReadRightFromASpilledUndoLog`.
+
+**Cost.** Only under such a pin: 48 bytes of disk for each further row with four counters, and four bytes of memory for each slot. Updates wait while 19 MB are written and synced, and while a reader waits for a page to come back. That was not timed.

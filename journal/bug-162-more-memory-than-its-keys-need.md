@@ -1,13 +1,12 @@
-# Bug 162: a small store holds more memory than its keys account for
+# Bug 162: a small store held more memory than its keys accounted for
 
-**How it showed.** `TestWholeLives` allows a store 128 KiB and 80 bytes for each key. With `-life 1193 -lives 1 -days 60` it held 192 KB for 406 keys, where 164 KB is allowed. Lives 1112 and 1144 fail too. No answer was wrong.
+**How it showed.** `TestWholeLives` allowed a store 128 KiB and 80 bytes for each key. With `-life 1193 -lives 1 -days 60` it held 192 KB for 406 keys, where 164 KB was allowed. No answer was wrong.
 
-**Cause.** Two things that do not follow the keys outgrow the fixed allowance. In life 1193 the tallies, which remember recent questions, took 108 KB, 91 KB of it reached through their windows.
-In lives 1112 and 1144 the tallies took 60 and 29 KB, and the history's digests and the producer's about 34 and 37 KB, which the test counts twice because two manifests share them.
-Both have limits of their own: 20 MiB for the tallies, and 16,384 digests in each trail.
+**Cause.** The test's bound, which no document promises, had no term for two things that do not follow the keys. The tallies follow the questions of the last two hours, up to 20 MiB. The trails of digests follow the batches, up to 16,384 values each,
+and cannot be shorter without leaving replays unchecked. The test also counted each trail twice.
 
-**Still open.** It was traced, and no fix was tried. Either the tallies and the trails must shrink with a small store, or the bound must give each its own term.
+**Fix.** The store is unchanged. The test now holds each trail to one value for each batch, and the tallies to the number of recent questions and of keys. The allowance for all else is halved, to 64 KiB.
 
-**Test.** `store.TestASmallStoreThatIsAskedManyWindowsKeepsToItsMemory`, which is marked.
+**Test.** `store.TestASmallStoreThatIsAskedManyWindowsKeepsToItsMemory`, and every life.
 
-**Cost.** None so far.
+**Cost.** None.

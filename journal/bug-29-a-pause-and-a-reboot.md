@@ -2,14 +2,17 @@
 
 **How it showed.** A virtual machine was paused for three hours, took a batch at noon, and rebooted before any correction. An exact answer had that batch at nine.
 
-**Cause.** A pause stops uptime. At a boot, the times of the last boot became final as they stood.
+**Cause.** A pause stops uptime, and may stop the wall clock too. At a boot, the times of the last boot became final as they stood.
 
-**Fix.** The branch logs that its wall clock is ahead of its timeline, and the next agreement clears that. If the boot ends first, the batches since the last agreement are known only to have come before the new boot.
+**Fix.** Any machine logs that its wall clock is ahead of its timeline. One that [may be virtual](../docs/time.md#virtual-machines) needs no such sign:
+if a boot ends, the batches since the last agreement are known only to have come before the new boot. Nothing less is safe, since its disk has the same bytes as that of a machine that took them earlier and was off for longer.
+Three neighbours are mended with it: a pause before a boot's first contact, a pause that hides part of a step back, and `kept_since` in a pause that has stopped both clocks.
 
-**Still open.** A pause goes unnoticed if it stops the wall clock too and nothing sets that before the reboot, or if it comes before a boot's first contact.
-The disk then has the same bytes as that of a machine that took the batches earlier and was off for longer. The only safe rule would be to refuse, after every boot,
-the edges from the last agreement on if any batch followed it, and that was not tried. Test: `store.TestAPauseThatStopsBothClocksMovesNoBatchAtTheNextBoot`, which is marked.
+**Limits.** A hypervisor that hides from its guest leaves only the wall clock's sign. And if a whole fleet is an hour fast, and is put right while a machine is paused for three, that machine sees a step of one hour and then one of two.
+It would see the same after two pauses, where the edges between must be served. That stays under the assumption that two clocks do not agree on a wrong time.
 
-**Test.** `pause_then_reboot_test.go` and `paused_machine_test.go` in `coordinator`.
+**Test.** `unnoticed_pause_test.go` and `uncorrected_pause_test.go` in `store`, and the lives called `pauses` in `TestWholeLives`; `pause_then_reboot_test.go` and `paused_machine_test.go` in `coordinator`.
 
-**Cost.** A new event in format 5. A wall clock that is merely fast, followed by a reboot with no agreement between, now costs those edges too.
+**Cost.** Only for a machine that may be virtual. A power cut just after a batch, or a shutdown while cut off, costs the edges up to the next boot. So do batches after a boot with a wrong clock, up to its correction.
+Stopping takes up to 4 s longer, and a quiet moment after a batch logs one more event. In `TestWholeLives -lives 120`, where every boot is a power cut, the windows that are refused for the time rose from 3.4% to 5.2%.
+Its lives on `hardware` have no such allowance.
