@@ -184,7 +184,8 @@ func (f folder) verifyFiles(st *state) (withoutText int, failures []error) {
 		} else {
 			err = f.verifyBlocks(name)
 		}
-		if withoutText += lost; err != nil {
+		withoutText += lost
+		if err != nil {
 			failures = append(failures, err)
 		}
 	}

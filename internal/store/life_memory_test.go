@@ -13,7 +13,8 @@ const fixedBytes, bytesPerKey = 64 << 10, 80
 func (l *life) weighTrails(m *manifest) {
 	check := func(length, capacity int, most uint64) {
 		// An array doubles as it grows, and is then rounded up.
-		if most = min(most, longestTrail); uint64(length) > most || uint64(capacity) > 3*most+16 {
+		most = min(most, longestTrail)
+		if uint64(length) > most || uint64(capacity) > 3*most+16 {
 			l.Fatalf("a trail has %d values and room for %d, where %d are allowed", length, capacity, most)
 		}
 	}
