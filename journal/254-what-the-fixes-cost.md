@@ -20,4 +20,6 @@ go test ./internal/branch -run XXX -bench Ingest -benchtime 2s
 | a core's share for 3,000 updates a second | 3.0 to 4.1% | **3.6 to 4.7%** | |
 | memory of 100 branches with 20,000 counters each | 0.88 to 0.92 GB | **1.25 to 1.27 GB** | |
 
-The memory is from runs that also asked under prefixes. We did not trace its rise.
+The memory is from runs that also asked under prefixes. Its rise is garbage that is [allowed on purpose](250-a-poll-and-its-garbage.md), and no leak.
+With four such branches under load, each had a live heap of 2.2 to 3.1 MB in both builds. The heap that it held from the system was about 6 MB before and up to 11.8 MB since, and about 6 MB again with `GOGC=25`.
+A heap of over 20 MB is collected as before, so the sizes in the guide stand.
