@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
@@ -24,8 +25,9 @@ func TestACleanShutdownCostsAVirtualMachineNoEdge(t *testing.T) {
 	c.want("", "exact /evening=1")
 	b.send("p", 2, "/evening", 1)
 	c.want("", "exact /evening=2")
-	r.clock.Add(3)
+	seconds := time.AfterFunc(300*time.Millisecond, func() { r.clock.Add(3) }) // they pass while it stops
 	b.stop()
+	seconds.Stop()
 	c.await("b1", client.StateDown)
 
 	r.setHour(8)
