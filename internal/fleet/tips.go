@@ -46,6 +46,7 @@ func (b basis) completeTip(reply *wire.Reply, progress roster.Progress) lineage.
 	}
 	// The border has bounded the progress, and so the claims that go with it.
 	maps.DeleteFunc(t.Claims, func(producer string, c lineage.Claim) bool { return c.Batch == 0 || c.Batch != progress[producer] })
+	t.BoundLater()
 	return t
 }
 

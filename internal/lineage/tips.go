@@ -37,13 +37,29 @@ func (t Tip) Same(other Tip) bool {
 // Bytes returns about the most that t takes in JSON.
 func (t Tip) Bytes() int {
 	const point, claim = len(`{"run":18446744073709551615,"seq":1234567890},`), len(`{"batch":,"sum":18446744073709551615}`)
-	later := 0
+	return item.ProducersBytes(t.Claims) + t.laterBytes() + claim*len(t.Claims) + point*(2+len(t.Past)+len(t.Losses)+len(t.Held)+len(t.Follows))
+}
+
+func (t Tip) laterBytes() (n int) {
 	for _, c := range t.Claims {
 		if c.Later != "" {
-			later += len(`,"later":""`) + len(c.Later)
+			n += len(`,"later":""`) + len(c.Later)
 		}
 	}
-	return item.ProducersBytes(t.Claims) + later + claim*len(t.Claims) + point*(2+len(t.Past)+len(t.Losses)+len(t.Held)+len(t.Follows))
+	return n
+}
+
+// BoundLater drops the claims' Later if those take more room than the producers may, so that no branch can swell its mark with them.
+func (t *Tip) BoundLater() {
+	if t.laterBytes() <= item.MaxProducersBytes {
+		return
+	}
+	claims := make(map[string]Claim, len(t.Claims))
+	for producer, c := range t.Claims {
+		c.Later = ""
+		claims[producer] = c
+	}
+	t.Claims = claims
 }
 
 // Holding returns t with more points in Held.
