@@ -108,7 +108,7 @@ func (c *Conn) Measured() (kbps, loss float64) {
 	return c.caller.Measured()
 }
 
-func (*Conn) disowned(time.Duration) {}
+func (*Conn) disowned(time.Duration, route) {}
 
 func (c *Conn) settle(now time.Duration) {
 	c.move(now)

@@ -5,15 +5,10 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // One coordinator fills the link, and the branch keeps dialling two that have died.
 func TestTheShareHoldsBesideTwoDeadCoordinators(t *testing.T) {
-	if knownbug.Open(t, 84) {
-		return
-	}
 	for _, after := range []time.Duration{2 * time.Second, 9 * time.Second, 17 * time.Second, 25 * time.Second} {
 		simulate(t, slowest, func(t *testing.T, bed *testbed) {
 			c, start := bed.connectAll(3, supply)[0], time.Now()

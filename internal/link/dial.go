@@ -34,6 +34,9 @@ const (
 	// times in the life that is left to its certificates if that is more often.
 	renewalEvery, renewalLooks = time.Minute, 16
 
+	// While dials fail, one round of a name's addresses in envelopeEvery goes in envelopes (envelope.go). If that succeeds, the next dial has them too.
+	envelopeEvery = 3
+
 	// alertNoProtocol is TLS's no_application_protocol, as a QUIC error.
 	alertNoProtocol = 0x100 + 120
 	// connectionRefused is QUIC's CONNECTION_REFUSED.
@@ -110,6 +113,8 @@ type target struct {
 	addr string
 	// failures counts the dials that have failed. Each moves on to the name's next address.
 	failures int
+	// spoilt counts the dials that have ended in a way that a stranger could have caused. It decides which go in envelopes.
+	spoilt int
 	// mux and transport are nil until a dial needs them.
 	mux       *mux
 	transport *quic.Transport
@@ -173,6 +178,9 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 		}
 		if ended == nil {
 			continue
+		}
+		if errors.Is(ended, errAstray) {
+			t.spoilt++
 		}
 		current = nil
 		if needed := d.lost(ended, renewal); needed != nil {
@@ -263,6 +271,9 @@ func resolve(ctx context.Context, hostPort string) (addrs []netip.AddrPort, err 
 
 // connect returns an admitted connection. Old is the one that it is to replace, or nil.
 func (t *target) connect(ctx context.Context, old *server) (*server, error) {
+	if err := t.awaitRoom(ctx); err != nil {
+		return nil, err
+	}
 	addrs, err := resolve(ctx, t.addr)
 	if err != nil {
 		return nil, err
@@ -272,14 +283,22 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 		if err != nil {
 			return nil, err
 		}
-		t.mux = newMux(plainSocket{socket}, t.origin, t.dialled)
+		t.mux = newMux(plainSocket{socket}, t.config.Identity, t.origin, t.dialled)
 		t.transport = newTransport(t.mux)
 	}
 	config, ours, began := t.tls, t.config.Identity.Certificate(), time.Now()
 	if old != nil && old.quiet() {
 		config = unlessRevived(config, old)
 	}
-	q, err := t.transport.Dial(ctx, route{remote: addrs[t.failures%len(addrs)]}, config, quicConfig())
+	to, enveloped := route{remote: addrs[t.failures%len(addrs)]}, netip.AddrPort{}
+	if t.spoilt/len(addrs)%envelopeEvery == envelopeEvery-1 {
+		enveloped = to.remote
+	}
+	t.mux.envelopes.begin(enveloped)
+	q, err := t.transport.Dial(ctx, to, config, quicConfig())
+	if err != nil {
+		t.spoilt++
+	}
 	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == alertNoProtocol {
 		return nil, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", config.NextProtos)
 	} else if err != nil {
@@ -308,6 +327,9 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 		now := s.enter()
 		s.end.Stop(context.Cause(q.Context()))
 		s.leave(now)
+	}
+	if _, refused := errors.AsType[*quic.ApplicationError](context.Cause(s.ctx)); !refused {
+		t.spoilt++
 	}
 	return nil, context.Cause(s.ctx)
 }
@@ -342,11 +364,33 @@ func unlessRevived(config *tls.Config, old *server) *tls.Config {
 	return config
 }
 
-// dialled counts a packet of a handshake against the share.
-func (d *dialer) dialled(wire int) {
+// dialled counts a packet of a handshake against the share, unless that has no room for it.
+func (d *dialer) dialled(wire int) bool {
 	d.siteMu.Lock()
 	defer d.siteMu.Unlock()
-	d.site.Dialled(wire)
+	now := time.Since(d.origin)
+	if d.site.DialRoom(now) < wire {
+		return false
+	}
+	d.site.Dialled(now, wire)
+	return true
+}
+
+// awaitRoom returns once the share has room for a handshake. It looks at random times, so that no address always comes last.
+func (d *dialer) awaitRoom(ctx context.Context) error {
+	for {
+		d.siteMu.Lock()
+		room := d.site.DialRoom(time.Since(d.origin))
+		d.siteMu.Unlock()
+		if room >= protocol.HandshakeBytes {
+			return nil
+		}
+		select {
+		case <-time.After(minBackoff + rand.N(minBackoff)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // hold returns why a connection has ended, or nil if it should be renewed: because the coordinator seems to have

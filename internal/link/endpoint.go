@@ -15,9 +15,11 @@ type role interface {
 	// takes reports whether a genuine packet from some address is to be used.
 	takes(now time.Duration, from route) bool
 	// arrived is told of a genuine packet, and whether it was new.
-	arrived(now time.Duration, from route, fresh bool)
+	arrived(now time.Duration, from route, p protocol.Packet, fresh bool)
+	// sent is told of each packet that has gone to the route.
+	sent(p protocol.Packet)
 	// disowned is told of a packet that claims that the other end does not know the connection. Anyone could have sent it.
-	disowned(now time.Duration)
+	disowned(now time.Duration, from route)
 	// settle runs before each step of the protocol.
 	settle(now time.Duration)
 }
@@ -53,7 +55,10 @@ func (e *endpoint) open(q *quic.Conn, took time.Duration, coordinator bool) (con
 	sent, received := int(s.BytesSent+header*s.PacketsSent), int(s.BytesReceived+header*s.PacketsReceived)
 	e.metrics.sent.Add(float64(sent))
 	e.metrics.received.Add(float64(received))
-	send := func(p protocol.Packet) { e.write(p, e.route) }
+	send := func(p protocol.Packet) {
+		e.write(p, e.route)
+		e.role.sent(p)
+	}
 	return protocol.Config{RTT: firstRTT(s, took), HeaderBytes: e.route.headerBytes(), HandshakeSent: sent, HandshakeReceived: received, Send: send}, err
 }
 
@@ -129,7 +134,7 @@ func (e *endpoint) take(packet []byte, from route) {
 	now := e.enter()
 	defer e.leave(now)
 	if !genuine {
-		e.role.disowned(now)
+		e.role.disowned(now, from)
 		return
 	}
 	if !e.role.takes(now, from) {
@@ -139,7 +144,7 @@ func (e *endpoint) take(packet []byte, from route) {
 	if fresh {
 		e.metrics.received.Add(float64(len(packet) + from.headerBytes()))
 	}
-	e.role.arrived(now, from, fresh)
+	e.role.arrived(now, from, p, fresh)
 }
 
 var packetBuffers = sync.Pool{New: func() any { return new([maxPacket]byte) }}

@@ -20,6 +20,8 @@ const (
 	maxHandshakes = 4096
 	// maxUnproven of them may come from addresses that could be forged.
 	maxUnproven = 256
+	// So may maxEnveloped more, which only the fleet's own nodes can have begun. Each also keeps its replies.
+	maxEnveloped = 64
 	// A handshake that fails keeps its slot this much longer. That turns the limit
 	// on memory into one on work: failing fast earns a stranger no more tries.
 	failurePenalty = 5 * time.Second
@@ -41,12 +43,15 @@ var errTooManyHandshakes = errors.New("too many handshakes are under way")
 // about 1/(n+1) each and leave as much for everyone else.
 type handshakeLimit struct {
 	retried, refused prometheus.Counter
+	envelopes        *envelopes
 
 	mu sync.Mutex
 	// held counts slots by source; total is its sum. Unproven addresses share the
 	// zero source, so a forger cannot use up the part of the address that it names.
 	held  map[netip.Prefix]int
 	total int
+	// enveloped counts the slots whose replies are kept.
+	enveloped int
 	// refusals holds when each proven address and port was last refused for lack of a slot.
 	refusals map[string]time.Time
 }
@@ -72,9 +77,17 @@ func (h *handshakeLimit) taken() int {
 	return h.total
 }
 
-// needsProof is QUIC's VerifySourceAddress.
-func (h *handshakeLimit) needsProof(net.Addr) bool {
-	if h.taken() < maxUnproven {
+// keepsReplies reports whether a new handshake is one of the few in envelopes that are answered at every address. The caller holds mu.
+func (h *handshakeLimit) keepsReplies(peer net.Addr) bool {
+	m, ok := peer.(*meteredRoute)
+	return ok && m.enveloped && h.enveloped < maxEnveloped && h.envelopes.isNew(m.dial)
+}
+
+// needsProof is QUIC's VerifySourceAddress. A hello in an envelope is spared, since a stranger who sent a copy ahead would be the one to be asked.
+func (h *handshakeLimit) needsProof(peer net.Addr) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.total < maxUnproven || h.keepsReplies(peer) {
 		return false
 	}
 	h.retried.Inc()
@@ -107,9 +120,18 @@ func (h *handshakeLimit) begin(ctx context.Context, peer *quic.ClientInfo) (cont
 	}
 	h.held[source]++
 	h.total++
+	var forget func()
+	if h.keepsReplies(peer.RemoteAddr) {
+		h.enveloped++
+		forget = h.envelopes.keep(peer.RemoteAddr.(*meteredRoute))
+	}
 	release := sync.OnceFunc(func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
+		if forget != nil {
+			h.enveloped--
+			forget()
+		}
 		h.total--
 		h.held[source]--
 		if h.held[source] == 0 {

@@ -87,11 +87,12 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 		tls.GetConfigForClient = offerApplications(config.Identity)
 	}
 
-	l := &Listener{config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn), mux: newMux(socket, time.Now(), nil)}
+	l := &Listener{config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn), mux: newMux(socket, config.Identity, time.Now(), nil)}
 	l.fleet = protocol.NewFleet(config.Share, config.PortPackets, config.PortKbps)
 	l.transport = newTransport(l.mux)
 	l.registerMetrics()
 	l.handshakes = newHandshakeLimit(config.Registerer)
+	l.handshakes.envelopes = l.mux.envelopes
 	l.transport.VerifySourceAddress, l.transport.ConnContext = l.handshakes.needsProof, l.handshakes.begin
 	metered := withApplicationStream(quicConfig())
 	metered.Tracer = meterOf

@@ -3,70 +3,143 @@ package link
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"hash/maphash"
+	"net/netip"
 	"time"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/peeraddr"
 )
 
 // A coordinator follows a branch that a NAT has moved (RFC 9000, section 9.3). But anyone who sees a packet can send a copy
-// from another address, ahead of it, and pass on what comes back. So where packets come from proves little. Three rules
+// from another address, ahead of it, and pass on what comes back. So where packets come from proves little. Four rules
 // keep a connection from such a stranger, or take it back:
 //
-//   - A connection moves only while what it sends goes unanswered, to an address that has answered a challenge.
+//   - A connection moves only while what it sends goes unanswered, or its address has long sent nothing, and only to an address that has answered a challenge.
 //   - Every address is challenged, without waiting for another, so a stranger's many addresses cannot crowd out the branch's.
 //   - A branch that hears its coordinator at the address that it dialled ignores all others. So the first challenge that
 //     goes to the branch's own address leaves a stranger's way unanswered.
+//   - A stranger who forges the coordinator's address escapes that rule, and may pass on just enough to seem sound. So while
+//     packets come from the present address and from a second that has answered, both get everything. If there are more, they draw lots.
 const (
 	// An address is challenged at most once in challengeEvery, or in rechallengeEvery if it has answered.
 	challengeEvery, rechallengeEvery = 100 * time.Millisecond, time.Second
 	// directLasts is how long a branch ignores other addresses after a packet from the one that it dialled. It spans a lost beat.
 	directLasts = 6 * time.Second
+	// An address that has sent none of aloneFor packets, for directLasts, is one that the branch has left.
+	aloneFor = 16
+	// A second address has drawEvery to end the link's trouble. That outlasts the memory of trouble that came before it.
+	drawEvery = 7 * time.Second
 )
 
 // moves is what a coordinator knows of a branch's other addresses.
 type moves struct {
 	// secret makes each address's challenge, which therefore need not be stored. It is empty until one is needed.
 	secret string
-	// to is the last address that was seen to have answered, if any.
+	// Only an answer of the present round can move the connection. used means that a challenge of it has gone.
+	round uint16
+	used  bool
+	// to is the last address that was seen to have answered in this round, if any.
 	to route
 	// Until sparedUntil, a new packet's challenge counts against the coordinator's limit like any other.
 	sparedUntil time.Duration
+	// Until doubtedUntil, the senders of late copies are challenged too.
+	doubtedUntil time.Duration
 	// lately has some of the addresses that were challenged. One that is pushed out is only challenged sooner.
 	lately [8]struct {
 		route route
 		at    time.Duration
 	}
+
+	// second has answered at some time, and was last heard at secondAt. It has sent alone packets since the present address sent one, at presentAt.
+	second              route
+	secondAt, presentAt time.Duration
+	alone               int
+	// doubled means that the present address has been heard since second answered, so one of them is a stranger's.
+	doubled bool
+	// next is the address that has drawn the lowest lot, of those that have answered since drawnAt.
+	next    route
+	drawnAt time.Duration
 }
 
 var routeSeed = maphash.MakeSeed()
 
-func (m *moves) challenge(to route) protocol.Challenge {
+func (m *moves) challenge(to route, round uint16) protocol.Challenge {
 	if m.secret == "" {
 		m.secret = rand.Text()
 	}
-	sum := sha256.Sum256(fmt.Append(nil, m.secret, to.remote, to.local))
+	sum := sha256.Sum256(fmt.Append(nil, m.secret, round, to.remote, to.local))
+	binary.BigEndian.PutUint16(sum[:], round)
 	return protocol.Challenge(sum[:])
 }
 
-// forget makes all answers so far worthless.
-func (m *moves) forget() { m.secret, m.to = "", route{} }
+// forget lets no answer so far move the connection.
+func (m *moves) forget() {
+	if m.used {
+		m.round++
+		if m.round == 0 {
+			m.secret = ""
+		}
+	}
+	m.to, m.used = route{}, false
+}
+
+// lot ranks an address in the present draw. Its source counts first, so that all the ports of one stranger have one chance.
+func (m *moves) lot(r route) uint64 {
+	type ticket struct {
+		drawnAt time.Duration
+		source  netip.Prefix
+		route   route
+	}
+	return maphash.Comparable(routeSeed, ticket{m.drawnAt, peeraddr.Source(r), route{}})<<32 | maphash.Comparable(routeSeed, ticket{m.drawnAt, netip.Prefix{}, r})>>32
+}
+
+// answered notes an address that has answered a challenge.
+func (m *moves) answered(now time.Duration, from route) {
+	switch {
+	case from == m.second:
+	case m.second == route{}:
+		m.setSecond(now, from)
+	case m.next == route{} || m.lot(from) < m.lot(m.next):
+		m.next = from
+	}
+}
+
+func (m *moves) setSecond(now time.Duration, to route) {
+	m.second, m.secondAt, m.alone, m.doubled, m.next, m.drawnAt = to, now, 0, false, route{}, now
+}
 
 func (*Conn) takes(time.Duration, route) bool { return true }
 
-func (c *Conn) arrived(now time.Duration, from route, fresh bool) {
+func (c *Conn) arrived(now time.Duration, from route, p protocol.Packet, fresh bool) {
 	m, unanswered := &c.moves, c.caller.Unanswered(now)
-	if from == c.route && !unanswered {
-		m.forget()
+	switch from {
+	case c.route:
+		m.presentAt, m.alone, m.doubled = now, 0, m.second != route{}
+		if !unanswered {
+			m.forget()
+		}
+		return
+	case m.second:
+		m.secondAt, m.alone = now, m.alone+1
+	}
+	if answer, ok := p.Response(); ok && m.secret != "" {
+		if round := binary.BigEndian.Uint16(answer[:]); answer == m.challenge(from, round) {
+			m.answered(now, from)
+			if round == m.round {
+				m.to = from
+			}
+		}
 	}
 	// If a stranger has the connection, the branch's own packets may all come second.
-	if from == c.route || !fresh && !unanswered && !c.caller.Detoured() || c.caller.Err() != nil {
+	if !fresh && !unanswered && !c.caller.Detoured() && now >= m.doubtedUntil || c.caller.Err() != nil {
 		return
 	}
-	challenge, every := m.challenge(from), challengeEvery
-	if c.caller.Responded == challenge {
-		m.to, every = from, rechallengeEvery
+	every := challengeEvery
+	if from == m.to || from == m.second && !unanswered {
+		every = rechallengeEvery
 	}
 	last := &m.lately[maphash.Comparable(routeSeed, from)%uint64(len(m.lately))]
 	switch {
@@ -78,15 +151,38 @@ func (c *Conn) arrived(now time.Duration, from route, fresh bool) {
 	case !c.mux.disowns.Allow():
 		return
 	}
-	last.route, last.at = from, now
-	c.write(c.caller.Challenge(now, challenge), from)
+	last.route, last.at, m.used = from, now, true
+	c.write(c.caller.Challenge(now, m.challenge(from, m.round)), from)
 }
 
-// move goes to an address that has answered, if the present one does not.
+// sent gives the second address all that the present one gets, while both seem to be the branch's.
+func (c *Conn) sent(p protocol.Packet) {
+	if c.moves.doubled {
+		c.write(p, c.moves.second)
+	}
+}
+
+// move goes to an address that has answered, if the present one does not answer or has long sent nothing.
+// It gives up a second address that has gone quiet, or beside which the link is still in trouble.
 func (c *Conn) move(now time.Duration) {
-	if c.moves.to != (route{}) && c.caller.Unanswered(now) {
-		c.route = c.moves.to
-		c.moves.forget()
+	m, to := &c.moves, route{}
+	troubled := c.caller.Troubled() || c.caller.Repairs > 0
+	if troubled {
+		m.doubtedUntil = now + directLasts
+	}
+	switch {
+	case m.to != route{} && c.caller.Unanswered(now):
+		to = m.to
+	case m.second == route{}:
+	case m.alone >= aloneFor && now-m.presentAt > directLasts:
+		to = m.second
+	case now-m.secondAt > directLasts, troubled && m.next != route{} && now-m.drawnAt > drawEvery:
+		m.setSecond(now, m.next)
+	}
+	if to != (route{}) {
+		c.route, m.presentAt = to, now
+		m.forget()
+		m.setSecond(now, route{})
 		c.caller.Moved(now)
 	}
 }
@@ -105,4 +201,5 @@ func (s *server) takes(now time.Duration, from route) bool {
 }
 
 // A branch sends only to the address that it dialled.
-func (*server) arrived(time.Duration, route, bool) {}
+func (*server) arrived(time.Duration, route, protocol.Packet, bool) {}
+func (*server) sent(protocol.Packet)                                {}

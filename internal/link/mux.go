@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/pki"
 )
 
 const (
@@ -29,11 +30,12 @@ type mux struct {
 	socket udpSocket
 	// Its connections count time from origin.
 	origin time.Time
-	// A coordinator limits how often it disowns connections or challenges addresses. A branch is told of the wire bytes that its handshakes send.
+	// A coordinator limits how often it disowns connections or challenges addresses. A branch is asked whether its handshakes may send so many wire bytes.
 	disowns *rate.Limiter
-	dialled func(wire int)
+	dialled func(wire int) bool
 
-	handshakes chan datagram
+	envelopes  *envelopes
+	handshakes chan handshakeDatagram
 	stopped    chan struct{} // closed when reading has ended, because of err
 	err        error
 
@@ -42,13 +44,13 @@ type mux struct {
 }
 
 // newMux returns a coordinator's mux or, if dialled is set, a branch's.
-func newMux(socket udpSocket, origin time.Time, dialled func(wire int)) *mux {
+func newMux(socket udpSocket, identity *pki.Identity, origin time.Time, dialled func(wire int) bool) *mux {
 	m := &mux{
-		socket: socket, dialled: dialled, handshakes: make(chan datagram, branchQueue),
+		socket: socket, dialled: dialled, envelopes: newEnvelopes(identity), handshakes: make(chan handshakeDatagram, branchQueue),
 		origin: origin, stopped: make(chan struct{}), endpoints: map[connectionID]*endpoint{},
 	}
 	if dialled == nil {
-		m.disowns, m.handshakes = rate.NewLimiter(disownsPerSecond, disownsAtOnce), make(chan datagram, handshakeQueue)
+		m.disowns, m.handshakes = rate.NewLimiter(disownsPerSecond, disownsAtOnce), make(chan handshakeDatagram, handshakeQueue)
 	}
 	go func() {
 		defer close(m.stopped)
@@ -62,10 +64,7 @@ func (m *mux) take(packet []byte, from route) {
 		return
 	}
 	if packet[0] < protocol.Untracked || packet[0] > typeUnknown {
-		select {
-		case m.handshakes <- datagram{slices.Clone(packet), from}:
-		default:
-		}
+		m.takeHandshake(packet, from)
 		return
 	}
 	id := readID(packet)
@@ -77,6 +76,34 @@ func (m *mux) take(packet []byte, from route) {
 	} else if m.disowns != nil && len(packet) > protocol.SealBytes && m.disowns.Allow() {
 		// The answer is shorter than any packet that draws one, so it can neither amplify nor loop.
 		m.socket.write(appendID(nil, typeUnknown, id), from)
+	}
+}
+
+// A handshakeDatagram is one of QUIC's.
+type handshakeDatagram struct {
+	datagram
+	enveloped bool
+}
+
+func (m *mux) takeHandshake(packet []byte, from route) {
+	d := handshakeDatagram{datagram{peer: from}, packet[0] == typeEnvelope}
+	switch {
+	case m.dialled != nil:
+		d.data = m.envelopes.atBranch(packet, from)
+	case !d.enveloped:
+		d.data = slices.Clone(packet)
+	default:
+		var lacks int
+		lacks, d.data, _ = m.envelopes.open(packet)
+		for _, reply := range m.envelopes.repeats(dialOf(d.data), from, lacks, len(packet)) {
+			m.socket.write(reply, from)
+		}
+	}
+	if d.data != nil {
+		select {
+		case m.handshakes <- d:
+		default:
+		}
 	}
 }
 
@@ -128,20 +155,26 @@ type handshakeSocket struct{ mux *mux }
 func (s handshakeSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 	select {
 	case p := <-s.mux.handshakes:
-		return copy(b, p.data), &meteredRoute{route: p.peer}, nil
+		return copy(b, p.data), &meteredRoute{route: p.peer, enveloped: p.enveloped, dial: dialOf(p.data)}, nil
 	case <-s.mux.stopped:
 		return 0, nil, s.mux.err
 	}
 }
 
 func (s handshakeSocket) WriteTo(b []byte, to net.Addr) (int, error) {
-	if m, ok := to.(*meteredRoute); ok && m.overdrawn() {
+	packet := b
+	switch peer, metered := to.(*meteredRoute); {
+	case s.mux.dialled != nil:
+		packet = s.mux.envelopes.fromBranch(b)
+		if !s.mux.dialled(len(packet) + unmetered(to).headerBytes()) {
+			return len(b), nil // QUIC takes it for lost
+		}
+	case metered && peer.overdrawn():
 		return 0, errOverdrawn
+	case metered && peer.enveloped:
+		packet = s.mux.envelopes.fromCoordinator(b, peer.dial)
 	}
-	s.mux.socket.write(b, unmetered(to))
-	if s.mux.dialled != nil {
-		s.mux.dialled(len(b) + unmetered(to).headerBytes())
-	}
+	s.mux.socket.write(packet, unmetered(to))
 	return len(b), nil
 }
 

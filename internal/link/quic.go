@@ -12,7 +12,9 @@ import (
 // A QUIC connection lasts only for the handshake: it proves both identities and the
 // branch's address, agrees on the protocol and the keys, and carries a refusal.
 
-func newTransport(m *mux) *quic.Transport { return &quic.Transport{Conn: handshakeSocket{m}} }
+func newTransport(m *mux) *quic.Transport {
+	return &quic.Transport{Conn: handshakeSocket{m}, ConnectionIDLength: len(dialID{})}
+}
 
 // leastPacket is the least that QUIC allows. It fits a tunnel of 1,280 bytes.
 const leastPacket = 1200

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
 )
@@ -82,9 +81,6 @@ func raceHello(t *testing.T, bed *testbed, forges bool, decoys int) error {
 
 // A coordinator answers a hello at the address that it first came from. This stranger forges nothing, and passes nothing on.
 func TestAStrangerWhoRacesEveryHelloCannotKeepABranchOut(t *testing.T) {
-	if knownbug.Open(t, 120) {
-		return
-	}
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		l, own, thief := bed.listen(1), bed.open(branchPort, &bed.up), bed.victim()
 		own.watch(func(packet []byte) { after(0, func() { must(thief.WriteTo(packet, l.Addr())) }) })
@@ -111,9 +107,6 @@ func TestAStrangerWhoRacesAHelloCannotWithholdCalls(t *testing.T) {
 		"forging the coordinator's address": {forges: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if test.forges && knownbug.Open(t, 120) {
-				return
-			}
 			simulate(t, fastest, func(t *testing.T, bed *testbed) {
 				if err := raceHello(t, bed, test.forges, test.decoys); err != nil {
 					t.Errorf("the link is sound, and a call ends with: %v", err)

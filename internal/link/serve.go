@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"sync"
 	"time"
 
@@ -61,10 +62,15 @@ func (s *server) settle(time.Duration) {
 	}
 }
 
+// errAstray ends a connection that a stranger has carried to another of the fleet's coordinators.
+var errAstray = errors.New("the address that was dialled does not know the connection, and only another has answered")
+
 // disowned has the branch dial again if the coordinator has gone quiet, as it will have after a restart.
 // The connection stays open meanwhile, so a stranger's claim costs at most a dial.
-func (s *server) disowned(now time.Duration) {
-	if s.isQuiet(now) {
+func (s *server) disowned(now time.Duration, from route) {
+	if from.remote == s.route.remote && s.protocol.Detoured && s.directUntil == 0 {
+		s.end.Stop(errAstray)
+	} else if s.isQuiet(now) {
 		select {
 		case s.doubted <- struct{}{}:
 		default:

@@ -47,9 +47,8 @@ type Caller struct {
 	// grants has the paged calls whose branch must be told of pages that were taken.
 	grants []*Call
 
-	// Responded is the last response to a challenge, and movedAt when the branch's address last changed.
-	Responded Challenge
-	movedAt   time.Duration
+	// movedAt is when the branch's address last changed.
+	movedAt time.Duration
 }
 
 // NewCaller returns the end of a branch's link that has so many Kb/s in the roster.
@@ -157,6 +156,9 @@ func (c *Caller) Unanswered(now time.Duration) bool {
 	return c.probes > slowProbes && now-max(c.waitingSince, c.movedAt) > 2*c.path.rtt()+time.Second
 }
 
+// Troubled reports whether the link is overdue, delayed or losing packets.
+func (c *Caller) Troubled() bool { return c.troubled }
+
 // Detoured reports whether the branch has had our packets from an address that it did not dial.
 func (c *Caller) Detoured() bool { return c.reported.detoured }
 
@@ -198,8 +200,6 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 		c.down.charge(now, int(c.part*float64(max(f.handshakes-c.reported.handshakes, 0))))
 		f.handshakes = max(f.handshakes, c.reported.handshakes)
 		c.reported = f
-	case response:
-		c.Responded = Challenge(f)
 	}
 	return nil
 }

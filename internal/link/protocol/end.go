@@ -78,7 +78,9 @@ type End struct {
 	received          ack
 	receivedAt        time.Duration
 	untrackedReceived uint32
-	receivedBytes     int64
+	// untrackedSeen has a bit for each of the last untracked numbers that has come, the newest lowest.
+	untrackedSeen uint64
+	receivedBytes int64
 	// newestState is the number of the newest packet that had a beat or a report.
 	newestState uint32
 	// acked is the newest packet that this end has acknowledged. The next acknowledgement is due at ackAt.

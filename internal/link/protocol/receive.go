@@ -20,8 +20,11 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 	case e.err != nil:
 		return false
 	case p.Type == Untracked && p.Number > e.untrackedReceived:
-		e.untrackedReceived = p.Number
-	case p.Type == Untracked || !e.received.add(p.Number):
+		e.untrackedReceived, e.untrackedSeen = p.Number, e.untrackedSeen<<(p.Number-e.untrackedReceived)|1
+	case p.Type == Untracked:
+		e.receiveLate(now, p)
+		return false
+	case !e.received.add(p.Number):
 		return false
 	case p.Number >= expected:
 		e.receivedAt = now
@@ -54,6 +57,30 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 		e.ackAt = min(e.ackAt, now+delay)
 	}
 	return true
+}
+
+// receiveLate takes a challenge from an untracked packet that a later one has overtaken, as all that come by a stranger's shorter way do.
+func (e *End) receiveLate(now time.Duration, p Packet) {
+	if own := uint64(1) << (e.untrackedReceived - p.Number); own&^e.untrackedSeen != 0 {
+		e.untrackedSeen |= own
+		if challenge, ok := p.frame().(Challenge); ok {
+			_ = e.role.receive(now, challenge, len(p.Body)+SealBytes+e.config.HeaderBytes) // it cannot fail
+		}
+	}
+}
+
+// frame returns a packet's frame, or nil.
+func (p Packet) frame() frame {
+	r := reader{rest: p.Body}
+	r.ack()
+	f, _ := decode(r.rest)
+	return f
+}
+
+// Response returns the challenge that a packet answers, if any.
+func (p Packet) Response() (Challenge, bool) {
+	r, ok := p.frame().(response)
+	return Challenge(r), ok
 }
 
 // overtaken reports whether a frame says how things stood before one that has already been taken.

@@ -11,6 +11,8 @@ import (
 const (
 	// LonelyAfter is how long a branch waits for a beat before it asks whether the coordinator is there.
 	LonelyAfter = beatEvery + unhurriedProbeEvery
+	// assumedShare stands until a coordinator has given the share.
+	assumedShare = 0.5
 	// A branch remembers at most maxRemembered calls of one coordinator, and holds at most maxHeld bytes of their requests.
 	maxRemembered, maxHeld = 4 * MaxCalls, 4 * MaxMessage
 )
@@ -23,17 +25,12 @@ type Site struct {
 	down ledger
 	// began is when the first connection was admitted.
 	began time.Duration
-	// The branch's dials have sent so many bytes that no connection has paid for.
-	dialled int
-	// handshakes counts those that have been paid for.
-	handshakes int
-}
-
-// Dialled counts wire bytes that a handshake has sent. It is taken to draw as many, and the site's connections pay for both.
-func (s *Site) Dialled(wire int) {
-	// Those that were sent during a long outage have left the window.
-	const twoHandshakes = 24 << 10
-	s.dialled = min(s.dialled+wire, twoHandshakes)
+	// dials is the ledger of handshakes alone. They are in the way up's too.
+	dials ledger
+	// share is the last that a coordinator gave, or 0.
+	share float64
+	// Handshakes are taken to have drawn so many bytes down the link, and dialled more that are yet to be reported.
+	handshakes, dialled int
 }
 
 // A Server is a branch's end of its connection to one coordinator.
@@ -87,7 +84,7 @@ func NewServer(now time.Duration, config Config, site *Site, serve func(*Job)) *
 	s := &Server{site: site, serve: serve, lastStatus: Never}
 	// Until the first beat gives the terms, the link is taken to be the slowest.
 	unknown := newWay(now, slowestRate)
-	s.init(now, config, s, &unknown, 0.5)
+	s.init(now, config, s, &unknown, assumedShare)
 	return s
 }
 
@@ -161,12 +158,14 @@ func (s *Server) obey(now time.Duration, b beat) {
 	site := s.site
 	if site.up.roster == 0 {
 		site.up, site.began = newWay(now, b.roster), now
+		site.up.ledger = site.dials
 		site.up.planFirstTest(now, now+b.testAfter, b.usual)
 		site.up.books = b.before != nil && !site.up.tested
 	} else if b.roster != s.roster && b.roster != site.up.roster {
 		// Coordinators may disagree for a while, so only one whose figure has changed is obeyed.
 		site.up.changeRoster(now, b.roster, now+b.testAfter)
 	}
+	site.share = b.share
 	s.share, s.peerRate, s.congested = b.share, site.up.usual, b.congested
 	if !s.Admitted() {
 		s.way, site.up.ends = &site.up, append(site.up.ends, &s.End)
@@ -197,16 +196,18 @@ func (s *Server) obey(now time.Duration, b beat) {
 }
 
 func (s *Server) tick(now time.Duration) time.Duration {
-	if !s.Admitted() {
-		return Never
+	switch {
+	case s.Admitted():
+	case s.challenged != nil:
+		return now
+	default:
+		// The beat may have gone to a stranger who sent the hello ahead. A packet shows the coordinator where the branch is.
+		return s.lastSent + LonelyAfter
 	}
 	site := s.site
 	s.takePart(now)
 	s.account.booked, s.account.bookedAt = retestRoom*float64(bit(site.up.books)), site.up.longTestAt
-	if site.dialled > 0 {
-		site.up.charge(now, site.dialled)
-		site.handshakes, site.dialled = site.handshakes+site.dialled, 0
-	}
+	site.handshakes, site.dialled = site.handshakes+site.dialled, 0
 	if s.challenged != nil || s.report() != s.reported {
 		return now
 	}
@@ -244,6 +245,9 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 	if r := s.challenged; r != nil {
 		s.challenged = nil
 		return *r, func() {} // the probes that follow a loss draw a new challenge
+	}
+	if !s.Admitted() {
+		return padding(1), func() {}
 	}
 	if now < s.statusAt() {
 		s.reported = s.report()

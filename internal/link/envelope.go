@@ -1,0 +1,213 @@
+package link
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"net/netip"
+	"sync"
+
+	"github.com/fernway/treetop/internal/pki"
+)
+
+// Anyone who sees a QUIC hello has its keys (RFC 9000, section 21.2). They can end the handshake with a packet of their own, or send
+// a copy ahead, and QUIC then answers only them. So after two dials have failed, a branch sends the next one's datagrams in envelopes:
+//
+//   - An envelope is sealed under the fleet's secret. A stranger can copy it, but cannot see the ids that a packet of its own would need.
+//   - A coordinator keeps its replies, and repeats them to every address that a copy comes from. So no copy can take the branch's answer.
+//
+// Other dials stay plain, so that a node of another version or another fleet can still say what is wrong.
+//
+// An envelope is its type, a random nonce, and then, sealed with AES-256-GCM: a count, the datagram, a 1, and any zeros.
+// A coordinator's count numbers its replies, and a branch's is that of the first reply that it lacks.
+const (
+	typeEnvelope = typeUnknown + 1
+	// A copy draws at most amplification times its own bytes, as a hello does in QUIC. So a branch pads to leastEnveloped, which draws a full reply.
+	amplification, leastEnveloped = 3, 420
+	// A handshake keeps at most so many replies, and so many bytes of them. That is more than the longest chain of certificates that QUIC takes.
+	maxReplies, maxReplyBytes = 32, 20 << 10
+	// unkept is the count of a reply that is not kept.
+	unkept = 255
+	// maxSeen bounds how many dials are remembered.
+	maxSeen = 1 << 16
+)
+
+// A dialID is the QUIC connection id that a branch has chosen for itself.
+type dialID [4]byte
+
+// dialOf returns the id in the long header (RFC 8999) of a datagram from a branch, or zero.
+func dialOf(datagram []byte) (id dialID) {
+	const theirLength = 5
+	if len(datagram) <= theirLength || datagram[0]&0x80 == 0 {
+		return id
+	}
+	if at := theirLength + 1 + int(datagram[theirLength]); at+len(id) < len(datagram) && int(datagram[at]) == len(id) {
+		copy(id[:], datagram[at+1:])
+	}
+	return id
+}
+
+// isFor reports whether a datagram from a coordinator, with a long header or a short one, belongs to a dial.
+func isFor(datagram []byte, id dialID) bool {
+	at := 1
+	if datagram[0]&0x80 != 0 {
+		at = 6
+	}
+	return bytes.HasPrefix(datagram[min(at, len(datagram)):], id[:])
+}
+
+// envelopes are what a mux needs for such handshakes.
+type envelopes struct {
+	ours, theirs cipher.AEAD
+
+	mu sync.Mutex
+	// A coordinator has the replies of each handshake.
+	replies map[dialID]*replies
+	// seen has the dials whose replies have been kept before, so that recorded hellos cannot take the place of new ones again and again.
+	seen map[dialID]bool
+	// While a branch's dial is in envelopes, it takes them from only that address. It has had the replies whose bits are set.
+	only netip.AddrPort
+	dial dialID
+	had  uint32
+}
+
+type replies struct {
+	to    route
+	sent  [][]byte
+	bytes int
+}
+
+func newEnvelopes(identity *pki.Identity) *envelopes {
+	secret := identity.Secret()
+	key := func(sender string) cipher.AEAD {
+		key, err := hkdf.Key(sha256.New, secret[:], nil, "treetop envelope from a "+sender, 32)
+		if err != nil {
+			panic(err) // the length is in range
+		}
+		block, err := aes.NewCipher(key)
+		if err != nil {
+			panic(err) // the key has 32 bytes
+		}
+		aead, err := cipher.NewGCMWithRandomNonce(block)
+		if err != nil {
+			panic(err) // the block is AES's
+		}
+		return aead
+	}
+	e := &envelopes{ours: key("branch"), theirs: key("coordinator"), replies: map[dialID]*replies{}, seen: map[dialID]bool{}}
+	if identity.IsCoordinator() {
+		e.ours, e.theirs = e.theirs, e.ours
+	}
+	return e
+}
+
+func (e *envelopes) seal(count int, datagram []byte, least int) []byte {
+	plain := append(append([]byte{byte(count)}, datagram...), 1)
+	return e.ours.Seal([]byte{typeEnvelope}, nil, append(plain, make([]byte, max(least-len(plain), 0))...), nil)
+}
+
+func (e *envelopes) open(packet []byte) (count int, datagram []byte, genuine bool) {
+	plain, err := e.theirs.Open(nil, nil, packet[1:], nil)
+	if plain = bytes.TrimRight(plain, "\x00"); err != nil || len(plain) < 3 {
+		return 0, nil, false
+	}
+	return int(plain[0]), plain[1 : len(plain)-1], true
+}
+
+// begin starts a branch's dial: in envelopes to an address, or plain if that is zero.
+func (e *envelopes) begin(to netip.AddrPort) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.only = to
+}
+
+// fromBranch returns what a branch sends for one of QUIC's datagrams.
+func (e *envelopes) fromBranch(datagram []byte) []byte {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.only.IsValid() {
+		return datagram
+	}
+	if id := dialOf(datagram); id != e.dial && id != (dialID{}) {
+		e.dial, e.had = id, 0
+	}
+	lacks := 0
+	for e.had>>lacks&1 != 0 {
+		lacks++
+	}
+	return e.seal(lacks, datagram, leastEnveloped)
+}
+
+// atBranch returns QUIC's datagram from a packet, or nil if that is not of the present dial's kind.
+func (e *envelopes) atBranch(packet []byte, from route) []byte {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	switch e.only {
+	case netip.AddrPort{}:
+		return bytes.Clone(packet)
+	case from.remote:
+	default:
+		return nil // a stranger may have taken the hello to another coordinator
+	}
+	count, datagram, genuine := e.open(packet)
+	if genuine && count < maxReplies && isFor(datagram, e.dial) {
+		e.had |= 1 << count
+	}
+	return datagram
+}
+
+func (e *envelopes) isNew(dial dialID) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return !e.seen[dial]
+}
+
+// keep has a handshake's replies kept until the function that it returns is called.
+func (e *envelopes) keep(peer *meteredRoute) (forget func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	r := &replies{to: peer.route}
+	if len(e.seen) >= maxSeen {
+		clear(e.seen)
+	}
+	e.replies[peer.dial], e.seen[peer.dial] = r, true
+	return func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if e.replies[peer.dial] == r {
+			delete(e.replies, peer.dial)
+		}
+	}
+}
+
+// fromCoordinator returns the envelope of a reply.
+func (e *envelopes) fromCoordinator(datagram []byte, dial dialID) []byte {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	r := e.replies[dial]
+	if r == nil || len(r.sent) == maxReplies || r.bytes+len(datagram) > maxReplyBytes {
+		return e.seal(unkept, datagram, 0)
+	}
+	packet := e.seal(len(r.sent), datagram, 0)
+	r.sent, r.bytes = append(r.sent, packet), r.bytes+len(packet)
+	return packet
+}
+
+// repeats returns the replies for an envelope of some size, if it has come from an address that QUIC does not answer.
+func (e *envelopes) repeats(dial dialID, from route, lacks, size int) (packets [][]byte) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	r, left := e.replies[dial], amplification*size
+	if r == nil || r.to == from || dial == (dialID{}) {
+		return nil
+	}
+	for _, packet := range r.sent[min(lacks, len(r.sent)):] {
+		if left -= len(packet); left < 0 {
+			break
+		}
+		packets = append(packets, packet)
+	}
+	return packets
+}

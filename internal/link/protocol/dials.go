@@ -1,0 +1,46 @@
+package protocol
+
+import (
+	"cmp"
+	"time"
+)
+
+// A branch's dials are paid from the same allowance as its messages. They go while the last window has room, which messages
+// always leave for one handshake. What dials take is then missing for messages, so the next dial again finds room first.
+const (
+	// HandshakeBytes is about what a dial sends if it is answered.
+	HandshakeBytes = 6 << 10
+	// Dials may fill a window to dialLimit of the allowance. Beside a connection they take at most dialPart of it.
+	dialLimit, dialPart = 0.98, 0.5
+	// Dials may always have leastDials in a window, or a link whose signals fill its share could never be dialled over.
+	leastDials = 8 << 10
+)
+
+// carried returns the bytes of the last window.
+func (l *ledger) carried(now time.Duration) (bytes float64) {
+	l.at(now)
+	for _, second := range l.slots {
+		bytes += second.spent + second.lost
+	}
+	return bytes
+}
+
+// DialRoom returns how many wire bytes handshakes may send now.
+func (s *Site) DialRoom(now time.Duration) int {
+	allowance := cmp.Or(s.share, assumedShare) * cmp.Or(s.up.rate, slowestRate) * ShareWindow.Seconds()
+	dials := s.dials.carried(now)
+	room := dialLimit*allowance - s.up.ledger.carried(now)
+	if len(s.up.ends) > 0 {
+		room = min(room, dialPart*allowance-dials)
+	}
+	return int(max(room, leastDials-dials))
+}
+
+// Dialled counts wire bytes that a handshake has sent. It is taken to draw as many, and the site's connections pay for both.
+func (s *Site) Dialled(now time.Duration, wire int) {
+	s.dials.at(now).lost += float64(wire)
+	s.up.charge(now, wire)
+	// Those that were sent during a long outage have drawn nothing, or have left the window.
+	const twoHandshakes = 24 << 10
+	s.dialled = min(s.dialled+wire, twoHandshakes)
+}
