@@ -116,7 +116,7 @@ func (p *peer) connect() {
 	c.caller = protocol.NewCaller(f.now, config, c.process.links, b.Name, b.NominalKbps)
 	config.Send = c.sendUp
 	c.server = protocol.NewServer(f.now, config, b.site, c.serve)
-	b.site.Dialled(handshakeBytes)
+	b.site.Dialled(f.now, handshakeBytes)
 	advanceCaller, advanceServer := c.advanceCaller, c.advanceServer
 	c.callerAlarm.ring = func() {
 		if c.callerAlarm.at <= f.now {
