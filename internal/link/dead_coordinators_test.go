@@ -33,3 +33,50 @@ func TestTheShareHoldsBesideTwoDeadCoordinators(t *testing.T) {
 		})
 	}
 }
+
+// With no connection at all, dials are the link's only traffic.
+func TestDialsAloneKeepToTheShare(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		start := time.Now()
+		bed.dial(6, func() Handler { return serveFunc(supply) })
+		time.Sleep(2 * time.Minute)
+		if used := float64(bed.up.busiest(start, shareWindow)) / (128 * bytesPerKbit * shareWindow.Seconds()); used > DefaultShare {
+			t.Errorf("%.1f%% of the way up was used in 20 s", 100*used)
+		}
+	})
+}
+
+// Neither the questions nor the dials to four dead coordinators may keep the branch from a fifth that comes back.
+func TestACoordinatorIsFoundBesideDeadOnesOnAFullLink(t *testing.T) {
+	for _, dead := range []int{0, 1, 4} {
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			l, start := bed.listen(1), time.Now()
+			bed.dial(2+dead, func() Handler { return serveFunc(supply) })
+			c := bed.accept(l)
+			ctx, cancel := context.WithCancel(t.Context())
+			var calling sync.WaitGroup
+			defer calling.Wait()
+			defer cancel()
+			for range 8 {
+				calling.Go(func() {
+					for ctx.Err() == nil && c.Err() == nil {
+						_, _ = c.Call(ctx, Request{Body: order(80, 1, 3000), Priority: Urgent}).Next(ctx)
+					}
+				})
+			}
+			var longest time.Duration
+			for range 5 {
+				time.Sleep(47 * time.Second)
+				returned, back := bed.listen(2), time.Now()
+				bed.accept(returned)
+				longest = max(longest, time.Since(back))
+				returned.Close()
+			}
+			used := float64(bed.up.busiest(start, shareWindow)) / (128 * bytesPerKbit * shareWindow.Seconds())
+			t.Logf("beside %d dead coordinators it took up to %v, and %.1f%% of the way up was used in 20 s", dead, longest.Round(time.Second), 100*used)
+			if used > DefaultShare {
+				t.Error("that is beyond the share")
+			}
+		})
+	}
+}

@@ -295,6 +295,7 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 		enveloped = to.remote
 	}
 	t.mux.envelopes.begin(enveloped)
+	t.mux.helloAt.Store(unsent)
 	q, err := t.transport.Dial(ctx, to, config, quicConfig())
 	if err != nil {
 		t.spoilt++

@@ -138,6 +138,7 @@ func (e *endpoint) take(packet []byte, from route) {
 		return
 	}
 	if !e.role.takes(now, from) {
+		e.role.arrived(now, from, p, e.end.IsNewest(p))
 		return
 	}
 	fresh := e.end.Receive(now, p)

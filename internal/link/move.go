@@ -6,11 +6,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
-	"net/netip"
 	"time"
 
 	"github.com/fernway/treetop/internal/link/protocol"
-	"github.com/fernway/treetop/internal/peeraddr"
 )
 
 // A coordinator follows a branch that a NAT has moved (RFC 9000, section 9.3). But anyone who sees a packet can send a copy
@@ -22,7 +20,7 @@ import (
 //   - A branch that hears its coordinator at the address that it dialled ignores all others. So the first challenge that
 //     goes to the branch's own address leaves a stranger's way unanswered.
 //   - A stranger who forges the coordinator's address escapes that rule, and may pass on just enough to seem sound. So while
-//     packets come from the present address and from a second that has answered, both get everything. If there are more, they draw lots.
+//     packets come from the present address and from a second that has answered, both get everything.
 const (
 	// An address is challenged at most once in challengeEvery, or in rechallengeEvery if it has answered.
 	challengeEvery, rechallengeEvery = 100 * time.Millisecond, time.Second
@@ -30,8 +28,6 @@ const (
 	directLasts = 6 * time.Second
 	// An address that has sent none of aloneFor packets, for directLasts, is one that the branch has left.
 	aloneFor = 16
-	// A second address has drawEvery to end the link's trouble. That outlasts the memory of trouble that came before it.
-	drawEvery = 7 * time.Second
 )
 
 // moves is what a coordinator knows of a branch's other addresses.
@@ -43,8 +39,6 @@ type moves struct {
 	used  bool
 	// to is the last address that was seen to have answered in this round, if any.
 	to route
-	// Until sparedUntil, a new packet's challenge counts against the coordinator's limit like any other.
-	sparedUntil time.Duration
 	// Until doubtedUntil, the senders of late copies are challenged too.
 	doubtedUntil time.Duration
 	// lately has some of the addresses that were challenged. One that is pushed out is only challenged sooner.
@@ -59,9 +53,6 @@ type moves struct {
 	alone               int
 	// doubled means that the present address has been heard since second answered, so one of them is a stranger's.
 	doubled bool
-	// next is the address that has drawn the lowest lot, of those that have answered since drawnAt.
-	next    route
-	drawnAt time.Duration
 }
 
 var routeSeed = maphash.MakeSeed()
@@ -86,32 +77,14 @@ func (m *moves) forget() {
 	m.to, m.used = route{}, false
 }
 
-// lot ranks an address in the present draw. Its source counts first, so that all the ports of one stranger have one chance.
-func (m *moves) lot(r route) uint64 {
-	type ticket struct {
-		drawnAt time.Duration
-		source  netip.Prefix
-		route   route
-	}
-	return maphash.Comparable(routeSeed, ticket{m.drawnAt, peeraddr.Source(r), route{}})<<32 | maphash.Comparable(routeSeed, ticket{m.drawnAt, netip.Prefix{}, r})>>32
-}
-
-// answered notes an address that has answered a challenge.
-func (m *moves) answered(now time.Duration, from route) {
-	switch {
-	case from == m.second:
-	case m.second == route{}:
-		m.setSecond(now, from)
-	case m.next == route{} || m.lot(from) < m.lot(m.next):
-		m.next = from
-	}
-}
-
 func (m *moves) setSecond(now time.Duration, to route) {
-	m.second, m.secondAt, m.alone, m.doubled, m.next, m.drawnAt = to, now, 0, false, route{}, now
+	m.second, m.secondAt, m.alone, m.doubled = to, now, 0, false
 }
 
-func (*Conn) takes(time.Duration, route) bool { return true }
+// takes uses no packet from an address that has not answered. A stranger's copy would make all that it has overtaken seem lost, and the link slow.
+func (c *Conn) takes(_ time.Duration, from route) bool {
+	return from == c.route || from == c.moves.second
+}
 
 func (c *Conn) arrived(now time.Duration, from route, p protocol.Packet, fresh bool) {
 	m, unanswered := &c.moves, c.caller.Unanswered(now)
@@ -127,7 +100,9 @@ func (c *Conn) arrived(now time.Duration, from route, p protocol.Packet, fresh b
 	}
 	if answer, ok := p.Response(); ok && m.secret != "" {
 		if round := binary.BigEndian.Uint16(answer[:]); answer == m.challenge(from, round) {
-			m.answered(now, from)
+			if m.second == (route{}) {
+				m.setSecond(now, from)
+			}
 			if round == m.round {
 				m.to = from
 			}
@@ -142,15 +117,10 @@ func (c *Conn) arrived(now time.Duration, from route, p protocol.Packet, fresh b
 		every = rechallengeEvery
 	}
 	last := &m.lately[maphash.Comparable(routeSeed, from)%uint64(len(m.lately))]
-	switch {
-	case last.route == from && now-last.at < every:
-		return
-	case fresh && now >= m.sparedUntil:
-		// Anyone can use up the limit, but only the branch can make a new packet.
-		m.sparedUntil = now + challengeEvery
-	case !c.mux.disowns.Allow():
+	if last.route == from && now-last.at < every {
 		return
 	}
+	// There is no other limit, since a stranger could use it up. A challenge is about as long as the shortest packet that draws one.
 	last.route, last.at, m.used = from, now, true
 	c.write(c.caller.Challenge(now, m.challenge(from, m.round)), from)
 }
@@ -163,11 +133,10 @@ func (c *Conn) sent(p protocol.Packet) {
 }
 
 // move goes to an address that has answered, if the present one does not answer or has long sent nothing.
-// It gives up a second address that has gone quiet, or beside which the link is still in trouble.
+// It gives up a second address that has gone quiet.
 func (c *Conn) move(now time.Duration) {
 	m, to := &c.moves, route{}
-	troubled := c.caller.Troubled() || c.caller.Repairs > 0
-	if troubled {
+	if c.caller.Troubled() || c.caller.Repairs > 0 {
 		m.doubtedUntil = now + directLasts
 	}
 	switch {
@@ -176,8 +145,8 @@ func (c *Conn) move(now time.Duration) {
 	case m.second == route{}:
 	case m.alone >= aloneFor && now-m.presentAt > directLasts:
 		to = m.second
-	case now-m.secondAt > directLasts, troubled && m.next != route{} && now-m.drawnAt > drawEvery:
-		m.setSecond(now, m.next)
+	case now-m.secondAt > directLasts:
+		m.setSecond(now, route{})
 	}
 	if to != (route{}) {
 		c.route, m.presentAt = to, now

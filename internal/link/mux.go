@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,8 +18,7 @@ import (
 const (
 	// handshakeQueue is how many of QUIC's packets may wait for it, while handshakes keep all cores busy.
 	handshakeQueue = 4 * maxHandshakes
-	// A restarted coordinator disowns a large fleet's connections within a few seconds, and a flood draws no more
-	// disownings, and challenges of copied packets, than that.
+	// A restarted coordinator disowns a large fleet's connections within a few seconds, and a flood draws no more than that.
 	disownsPerSecond, disownsAtOnce = 10_000, 2_000
 	// A branch's handshake has only a few packets.
 	branchQueue = 64
@@ -30,9 +30,12 @@ type mux struct {
 	socket udpSocket
 	// Its connections count time from origin.
 	origin time.Time
-	// A coordinator limits how often it disowns connections or challenges addresses. A branch is asked whether its handshakes may send so many wire bytes.
+	// A coordinator limits how often it disowns connections. A branch is asked whether its handshakes may send so many wire bytes.
 	disowns *rate.Limiter
 	dialled func(wire int) bool
+
+	// helloAt is when a branch's present dial first sent, as a time since origin, or else unsent or answered.
+	helloAt atomic.Int64
 
 	envelopes  *envelopes
 	handshakes chan handshakeDatagram
@@ -100,11 +103,25 @@ func (m *mux) takeHandshake(packet []byte, from route) {
 		}
 	}
 	if d.data != nil {
+		m.helloAt.Store(answered)
 		select {
 		case m.handshakes <- d:
 		default:
 		}
 	}
+}
+
+// QUIC repeats a hello after 200 and 600 ms, which on a long link doubles a handshake's bytes for nothing.
+// So what follows the hello's own packets, which leave within helloTakes, is dropped until an answer has come or helloWaits has passed.
+const helloTakes, helloWaits = 150 * time.Millisecond, time.Second
+
+const unsent, answered = -1, -2
+
+func (m *mux) repeatsTooSoon() bool {
+	now := time.Since(m.origin)
+	m.helloAt.CompareAndSwap(unsent, int64(now))
+	at := time.Duration(m.helloAt.Load())
+	return at >= 0 && now-at > helloTakes && now-at < helloWaits
 }
 
 func (m *mux) add(e *endpoint) error {
@@ -166,7 +183,7 @@ func (s handshakeSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 	switch peer, metered := to.(*meteredRoute); {
 	case s.mux.dialled != nil:
 		packet = s.mux.envelopes.fromBranch(b)
-		if !s.mux.dialled(len(packet) + unmetered(to).headerBytes()) {
+		if s.mux.repeatsTooSoon() || !s.mux.dialled(len(packet) + unmetered(to).headerBytes()) {
 			return len(b), nil // QUIC takes it for lost
 		}
 	case metered && peer.overdrawn():

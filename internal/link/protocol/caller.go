@@ -59,18 +59,24 @@ func NewCaller(now time.Duration, config Config, fleet *Fleet, branch string, kb
 	c.init(now, config, c, &c.down, fleet.share)
 	c.history = fleet.history(branch)
 	c.history.count(&c.history.open, 1, &fleet.links)
+	// A process that crashes may have had a round trip's worth on its way, which nobody has counted.
+	unseen := max(c.history.usualUnder(c.down.roster), c.down.rate) * (config.RTT + ackDelay).Seconds()
+	again := c.history.start(now, int(unseen*c.history.lastPart()))
 	before := c.history.lately(now)
 	c.history.add(now, config.HandshakeSent, config.HandshakeReceived)
 	if total(before.received) > 0 {
 		c.before = &before
 	}
-	if total(before.received) > largestBucket/8 {
+	if again || total(before.received) > largestBucket/8 {
 		c.testAt = max(c.testAt, now+ShareWindow) // the window may have no room for a test
 	}
 	c.reported, c.upAccount = report{rate: c.down.rate}, c.account
 	// This stands until the first report says how much the link has carried. Other coordinators may have used their parts as fully as this one.
 	carried := float64(total(before.sent)) / c.history.lastPart()
 	c.account.at(now).spent = max(usualBurst, carried/c.allowance(max(c.down.rate, c.history.usualUnder(c.down.roster))))
+	if again {
+		c.account.at(now).spent = max(c.account.at(now).spent, 1) // the earlier process may not have lived to give a part
+	}
 	return c
 }
 

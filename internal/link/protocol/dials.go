@@ -5,31 +5,35 @@ import (
 	"time"
 )
 
-// A branch's dials are paid from the same allowance as its messages. They go while the last window has room, which messages
+// A branch's dials are paid from the same allowance as its messages. They go while every window has room, which messages
 // always leave for one handshake. What dials take is then missing for messages, so the next dial again finds room first.
 const (
 	// HandshakeBytes is about what a dial sends if it is answered.
 	HandshakeBytes = 6 << 10
 	// Dials may fill a window to dialLimit of the allowance. Beside a connection they take at most dialPart of it.
 	dialLimit, dialPart = 0.98, 0.5
+	// They keep dialKeep of each window back for what cannot be stopped: signals, and the leastPart that messages get.
+	dialKeep = 0.2
 	// Dials may always have leastDials in a window, or a link whose signals fill its share could never be dialled over.
 	leastDials = 8 << 10
 )
 
-// carried returns the bytes of the last window.
-func (l *ledger) carried(now time.Duration) (bytes float64) {
+// fullest returns the most bytes that any window which includes the present will have, if so many a second are still to come.
+func (l *ledger) fullest(now time.Duration, coming float64) (most float64) {
 	l.at(now)
+	bytes, closes := 0.0, l.end+ShareWindow
 	for _, second := range l.slots {
 		bytes += second.spent + second.lost
+		most, closes = max(most, bytes+coming*(closes-now).Seconds()), closes-time.Second
 	}
-	return bytes
+	return most
 }
 
 // DialRoom returns how many wire bytes handshakes may send now.
 func (s *Site) DialRoom(now time.Duration) int {
 	allowance := cmp.Or(s.share, assumedShare) * cmp.Or(s.up.rate, slowestRate) * ShareWindow.Seconds()
-	dials := s.dials.carried(now)
-	room := dialLimit*allowance - s.up.ledger.carried(now)
+	dials := s.dials.fullest(now, 0)
+	room := dialLimit*allowance - s.up.ledger.fullest(now, dialKeep*allowance/ShareWindow.Seconds())
 	if len(s.up.ends) > 0 {
 		room = min(room, dialPart*allowance-dials)
 	}

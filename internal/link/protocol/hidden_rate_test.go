@@ -25,3 +25,18 @@ func TestTheShareHoldsWhereABucketHidesAWrongRoster(t *testing.T) {
 		}
 	}
 }
+
+// Small packets pass a policer between a test's long ones.
+func TestSmallCallsDoNotMakeATestShowTooMuch(t *testing.T) {
+	for _, kbps := range []int{128, 200} {
+		for at := 100 * time.Millisecond; at < 600*time.Millisecond; at += 2 * time.Millisecond {
+			r := newRig(t, netmodel.Shape{Kbps: kbps, RTT: 200 * time.Millisecond, Bucket: largestBucket, Policed: true}, 512, 1)
+			r.run(at)
+			r.call(r.callers[0], Urgent, 80, 10)
+			r.run(5 * time.Second)
+			if shown := r.site.up.usual / BytesPerKbit; shown > 1.1*float64(kbps) {
+				t.Errorf("with a call after %v, %d Kb/s are thought to be %.0f", at, kbps, shown)
+			}
+		}
+	}
+}

@@ -18,6 +18,8 @@ type history struct {
 	usual, roster float64
 	// part is the last part of the share that the branch gave this coordinator, or 0.
 	part float64
+	// youngUntil is a window after the last connection began.
+	youngUntil time.Duration
 	// So many of the link's connections are open, and in trouble.
 	open, troubled int
 }
@@ -49,6 +51,17 @@ func (h *history) add(now time.Duration, sent, received int) {
 	defer h.mu.Unlock()
 	h.sent.at(now).spent += float64(sent)
 	h.received.at(now).spent += float64(received)
+}
+
+// start notes a new connection, and reports whether another began in the last window. If so, both ways are charged some bytes for its end.
+func (h *history) start(now time.Duration, unseen int) (again bool) {
+	h.mu.Lock()
+	again, h.youngUntil = now < h.youngUntil, now+ShareWindow
+	h.mu.Unlock()
+	if again {
+		h.add(now, unseen, unseen)
+	}
+	return again
 }
 
 // lately returns the traffic of the last window.

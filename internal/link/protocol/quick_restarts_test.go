@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
@@ -32,10 +31,26 @@ func TestRestartsEveryEightSecondsKeepToTheShare(t *testing.T) {
 
 // No coordinator remembers what was on its way when a branch crashed, or what a new process sends before it is told.
 func TestRestartsEverySecondKeepToTheShare(t *testing.T) {
-	if knownbug.Open(t, 122) {
-		return
-	}
 	restartAgainAndAgain(t, time.Second, 0.5)
+}
+
+// A process may not live to report, or to end its first test.
+func TestACrashLoopKeepsToTheShare(t *testing.T) {
+	for _, shape := range []netmodel.Shape{
+		{Kbps: 128, RTT: 400 * time.Millisecond, Bucket: largestBucket}, {Kbps: 128, RTT: 200 * time.Millisecond, Bucket: 32 << 10}, {Kbps: 128, RTT: 600 * time.Millisecond},
+	} {
+		for _, life := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second} {
+			for _, coordinators := range []int{1, 4} {
+				r := newRig(t, shape, 1024, coordinators)
+				for r.saturate(900, life); r.now < 45*time.Second; r.saturate(900, life) {
+					r.restart()
+				}
+				if used := r.busiest(); used > 0.5 {
+					t.Errorf("%s, with a restart every %v: %d coordinators took %.1f%% of the link", shape.Describe(), life, coordinators, 100*used)
+				}
+			}
+		}
+	}
 }
 
 // Until a new process has reported, each coordinator knows only what it has sent itself.

@@ -59,6 +59,14 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 	return true
 }
 
+// IsNewest reports whether a packet is later than all of its series that have been received.
+func (e *End) IsNewest(p Packet) bool {
+	if p.Type == Untracked {
+		return p.Number > e.untrackedReceived
+	}
+	return p.Number > e.received.newest
+}
+
 // receiveLate takes a challenge from an untracked packet that a later one has overtaken, as all that come by a stranger's shorter way do.
 func (e *End) receiveLate(now time.Duration, p Packet) {
 	if own := uint64(1) << (e.untrackedReceived - p.Number); own&^e.untrackedSeen != 0 {
@@ -188,6 +196,8 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 	}
 	e.path.lastArrival = a.arrived
 	switch newest := &settled[len(settled)-1]; {
+	case newest.tested && e.test.long && newest.wire < testPadding:
+		// A policer passes a small packet while it saves up for a long one, which would then seem to have taken no time.
 	case newest.tested:
 		e.test.time(newest.at, a.arrived)
 	case pace != e.pace(), e.way.tester != nil:
