@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/roster"
@@ -40,12 +39,13 @@ type facts struct {
 	build       string
 	epoch       uint64
 	place       uint64
+	// tellsUnnamed is from its hello.
+	tellsUnnamed bool
 	// disagreement, if set, bars the connection from everything but polls.
 	disagreement error
-	// progress is the branch's whole progress at seq, and coverage what it had counted by then.
+	// progress is the branch's whole progress at seq.
 	seq      uint64
 	progress roster.Progress
-	coverage *item.Coverage
 	// tip is the end of its history at seq. whole means that its newest snapshot held every tip of the mark.
 	tip   lineage.Tip
 	whole bool
@@ -75,7 +75,9 @@ type session struct {
 	debt     *wire.Debt
 	told     roster.Mark
 	toldTips []*wire.Tip
-	stopping bool
+	// knownOwed is the id of the last of the branch's own debts that have gone into the mark.
+	knownOwed uint64
+	stopping  bool
 	// rules are those under which its certificate was last admitted.
 	rules roster.Rules
 	// stamp is the one that the branch has last shown, and offered the last that it was polled for.
@@ -99,7 +101,9 @@ type basis struct {
 }
 
 func newSession(b *branch, conn *link.Conn) *session {
-	return &session{branch: b, conn: conn, wake: make(chan struct{}, 1), facts: facts{certificate: conn.Certificate()}}
+	// If the branch names no stretch, the connection is one.
+	tip := lineage.Tip{Stretch: rand.Uint32() | 1}
+	return &session{branch: b, conn: conn, wake: make(chan struct{}, 1), facts: facts{certificate: conn.Certificate(), tip: tip}}
 }
 
 // run greets the branch, and then polls it whenever questions have not.
@@ -130,6 +134,7 @@ func (s *session) run(ctx context.Context) {
 		case <-s.conn.Done():
 			return
 		case <-s.wake:
+		case <-s.conn.Knocks():
 		case <-time.After(time.Until(due)):
 			if s.nextPoll(pause, idle).After(due) {
 				pause = b.fleet.pollPause()
@@ -195,6 +200,7 @@ func (s *session) greet(ctx context.Context) error {
 	defer b.mu.Unlock()
 	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
 	s.disagreement, s.place = wire.Disagreement(ours, reply.GetHello()), reply.GetHello().Place
+	s.tellsUnnamed = reply.GetHello().KnowsUnnamed
 	b.add(s)
 	s.observe(reply, before)
 	if _, due := s.dueStamp(); due {
@@ -250,6 +256,7 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, priority 
 	if s.tellStamp(request).Stamp != nil {
 		priority = link.Urgent // a confirmation may be waiting for it
 	}
+	request.KnownOwed = s.knownOwed
 	s.branch.mu.Unlock()
 	request.KnownSeq, request.KnownGeneration = before.seq, before.accepted.Generation
 	request.Tips = before.tipsToAsk()
@@ -303,12 +310,11 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	behind := len(unheld) > 0 || len(lacking) > 0 || standing.GetBehind()
 	// Replies overtake one another, and only the newest says how things stand.
 	newest := !before.at.Before(s.answered)
-	coverage := standing.GetCoverage().Item(s.epoch, seq)
 	if !behind {
-		got.Coverage = coverage
+		got.Coverage = standing.GetCoverage().Item(s.epoch, seq)
 	}
 	if seq > s.seq || seq == s.seq && newest {
-		s.coverage, s.tip = coverage, tip
+		s.tip = tip
 	}
 	if seq > s.seq {
 		s.seq, s.progress = seq, got.Progress
@@ -334,6 +340,9 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	}
 	// What a twin has acknowledged must not be missed either, whichever of the two is stopped.
 	mark := before.mark.Observe(s.epoch, got)
+	if owed := standing.GetOwed(); owed != nil {
+		mark.Progress, s.knownOwed = mark.Progress.Join(owed.Progress), owed.Id
+	}
 	b.fleet.ledger.Raise(b.name, mark)
 	if v.duplicate {
 		// Each would be told of the other's batches for as long as both run.

@@ -49,6 +49,8 @@ type Caller struct {
 
 	// movedAt is when the branch's address last changed.
 	movedAt time.Duration
+	// Knocked is set when the branch knocks. The owner clears it.
+	Knocked bool
 }
 
 // NewCaller returns the end of a branch's link that has so many Kb/s in the roster.
@@ -206,6 +208,8 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 		c.down.charge(now, int(c.part*float64(max(f.handshakes-c.reported.handshakes, 0))))
 		f.handshakes = max(f.handshakes, c.reported.handshakes)
 		c.reported = f
+	case knock:
+		c.Knocked = true
 	}
 	return nil
 }
