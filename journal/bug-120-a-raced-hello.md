@@ -1,16 +1,32 @@
 # Bug 120: a stranger who raced a hello could withhold calls (partly open)
 
-**How it showed.** A stranger sent the coordinator a copy of a branch's hello first, and later passed on only short packets. Probes were answered, so the connection stayed with it ([journal 245](245-breaking-the-packed-reports.md)).
+**How it showed.** A stranger sees a branch's packets, and has a shorter way to the coordinator. It sent a copy of each hello first, and passed on nothing, or only short packets ([journal 245](245-breaking-the-packed-reports.md)). The branch was kept out of answers.
+It could also answer a hello itself, or carry it to another of the fleet's coordinators.
 
-**Cause.** The branch took packets from anywhere, and the coordinator ignored the branch's own, which always came second.
+**Cause.** QUIC answers a hello where it first came from, and anyone who sees one has its keys (RFC 9000, section 21.2). A connection moved only if nothing at all was answered.
 
-**Fix.** A branch reports that it has been reached from an address that it did not dial. The coordinator then challenges the senders of late copies too. That challenge reaches the branch directly, and it ignores all other addresses for 6 s. The stranger's way goes unanswered, and the connection moves back.
+**Fix.**
 
-**Still open.** A stranger who also forges the coordinator's address looks direct to the branch. A coordinator could move when only long packets are lost, but a stranger with many addresses would win the connection again.
+- While dials fail, every third goes in envelopes that are sealed under the fleet's hash secret. A stranger can only copy those. The coordinator repeats its replies to every address that a copy comes from, so the branch's own gets them too.
+- A branch that gets no beat sends a packet, which lets the coordinator find it. If only a detour has answered, and the address that it dialled disowns the connection, it dials again.
+- A branch that hears its coordinator directly ignores all other addresses for 6 s, so a stranger's way goes unanswered and the connection moves back.
+- A stranger who forges the coordinator's address looks direct. So while two addresses send the branch's packets and have answered a challenge, both get everything.
 
-**Test.** `TestAStrangerWhoRacesAHelloCannotWithholdCalls`. Its case that forges is marked.
+**Test.** `TestAStrangerWhoRacesEveryHelloCannotKeepABranchOut`, `TestAStrangerWhoRacesAHelloCannotWithholdCalls`, and those of `meddler_test.go`.
 
-**Cost.** One more number in a report. If a relay changes the address that it answers from, the branch is deaf for up to 6 s.
+**What a stranger can still do.** It can always spoil two dials in three, and fill a slow link with rubbish, as anyone can who reaches it. It can keep a branch out in these ways:
 
-**It needs no forgery.** A stranger who wins the race with every hello, and passes nothing back, keeps the branch from connecting at all (the marked `TestAStrangerWhoRacesEveryHelloCannotKeepABranchOut`). QUIC answers a hello where it first came from, and anyone who sees a first packet has its keys (RFC 9000, section 21.2).
-Answering every address would not help, since the stranger could as well send a different hello, or a close, under the same id. Only a handshake whose first packet is authenticated could mend that.
+| It needs | How | Why that is open |
+| --- | --- | --- |
+| to forge the coordinator's address, and several addresses of its own | It holds both of the addresses that the coordinator sends to. | Until one fails, its ways and the true one look the same to both ends. We tried drawing lots among them. Its short packets overtake the long ones, so the true address seemed to fail too. |
+| to forge that address, and a second coordinator | It carries every dial to the other one. | All coordinators have one identity, and none knows at which address a branch dials it. |
+| to forge either end's address | It hastens some packets, and the link seems slow. | An overtaken packet counts as lost. |
+| one of the branch's coordinators to be down | It carries that dial to another, where it takes the place of the direct connection. | It looks like a relay that answers from another address. |
+| nothing more | It spoils every application, until the branch's certificate expires. | Applications are never in envelopes, and a branch that joins has no secret yet. |
+| the fleet's hash secret | It opens the envelopes. | |
+
+The marked `TestAForgerCannotKeepABranchOut` shows the first two. The last three are known from reading the code.
+
+**Cost.** A coordinator may hold 64 more unproven handshakes, with up to 20 KB of replies each, and remembers 65,536 dials. Earlier builds ignore envelopes, so every third dial after an outage is lost on them.
+Packets from a new address count only once it has answered a challenge. A stranger can make a coordinator send one branch's packets twice. If a relay changes the address that it answers from, the branch is deaf for up to 6 s.
+A connection whose relay only ever answers from another address can be ended by a forger.

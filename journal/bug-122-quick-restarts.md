@@ -2,15 +2,22 @@
 
 **How it showed.** On saturated links, a restart every 8 s took up to 82% of a link, and one every 3 s up to 110% ([journal 211](211-the-share-across-restarts.md)).
 
-**Cause.** A new process inherited at most 40% of an allowance, whatever had been carried. A test that was put off after a restart came on top of a full window.
+**Cause.** A new process inherited at most 40% of an allowance, whatever had been carried. Nobody counted what was on its way at a crash, and a process that died during its first test made another at once.
 
-**Fix.** A coordinator remembers each of the last 20 seconds, with handshakes, and the branch inherits all of it. Messages leave room for a test that has been put off. A restart every 8 s now keeps to the share.
+**Fix.** A coordinator remembers each of the last 20 seconds, and the branch inherits all of it. A connection that begins within 20 s of the one before is also charged a round trip of the link, has no burst until the branch has reported, and puts its test off.
+Beside handshakes, restarts every 0.3 to 3 s now take at most 47% of a link with up to four coordinators, where they took up to 120%. A hello is no longer repeated within a second.
 
-**Still open.** A restart every 3 s took up to 52%, and one every second 62%, beside handshakes. No coordinator knows what was on its way at the crash, and a new process must dial before it can be told anything.
+**Still open.** The handshakes. A new process must dial before it can be told anything, and QUIC takes a long link's delay for loss, so a handshake takes up to 12 KB. We measured these parts of a full link of 128 Kb/s:
 
-**Test.** `TestRestartsEveryEightSecondsKeepToTheShare`, and the marked `TestRestartsEverySecondKeepToTheShare`.
+| A restart every | 1 s | 3 s | 5 s | 8 s | 21 s |
+| --- | --- | --- | --- | --- | --- |
+| One coordinator | 85% | 38% | 37% | 41% | 46% |
+| Two | 100% | 76% | 45% | 47% | 45% |
+| Three | 100% | 100% | 67% | 55% | 45% |
 
-**Cost.** A branch that restarts on a full link gets no fresh burst. If its link must be tested afresh, that takes 20 s, in which the link counts as 128 Kb/s and messages have 40% of its share, or a tenth while the inherited bytes fill it. A first beat has up to 42 more numbers.
+Making the dials take turns did not help. A process cannot tell its first start from its twentieth, so it would have to wait many seconds at every start, or keep the times of its starts on disk. The second is left to try.
 
-**Since then.** Those figures were for two coordinators. With three, a restart every second took 86% and one every 5 s 55%: until the first report, each coordinator took its own bytes for all that the way down had carried.
-It now supposes that the others have used their parts as fully (`TestRestartsKeepToTheShareOfTheWayDownFromThreeCoordinators`), so on a busy link its first calls may wait a round trip longer. With up to three, a restart every 5 s keeps to the share, one every 3 s took at most 51%, and one every second 56%, beside handshakes.
+**Test.** `TestRestartsEverySecondKeepToTheShare`, `TestACrashLoopKeepsToTheShare`, and `TestTheHandshakesOfACrashLoopKeepToTheShare`, of which two cases are marked.
+
+**Cost.** A branch that restarts on a full link gets no fresh burst, and one that does so every second may answer nothing. If its link must be tested afresh, that takes 20 s, in which the link counts as 128 Kb/s.
+A lost hello costs 1.4 s, where it cost 0.2 s. A first beat has up to 42 more numbers.

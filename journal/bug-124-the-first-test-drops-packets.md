@@ -8,6 +8,10 @@
 Small calls then took 68% of them for as long as they came, as they do at `368bc46` (69%). That is worse than half a second of loss, so it was taken back.
 To prove 90% of 512 Kb/s without going faster takes 10 s of the whole link, which is all of a window's share.
 
+**Why it is open.** Take a link of 512 Kb/s with no bucket, and one of 128 Kb/s with a bucket of 64 KB, both with 512 in the roster. A sender that overflows neither keeps near 512 Kb/s, and sees the same on both for over a second.
+After *t* seconds it has proved only 512 Kb/s less 64 KB ÷ *t*. To prove the 80% that `TestTheSlowerWaysRateIsKnownSoonAfterConnecting` asks for takes 5 s of the whole link, and `TestATestCostsLittleMoreThanTheBucket` allows 1.5 s.
+So a fix must give up one of those: each start would hold the whole link for 5 s, or links would be rated lower for good. The burst keeps to the share, since what a link drops is not carried.
+
 **Test.** `TestALinkWithARightRosterDropsNothing`, which is marked. `TestTheShareHoldsWhereABucketHidesAWrongRoster` is what a fix must not break.
 
 **Cost.** None.

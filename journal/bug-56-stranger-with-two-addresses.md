@@ -8,6 +8,6 @@
 
 **Test.** `TestAStrangerWithTwoAddressesCannotKeepAConnectionThatItTookDuringACut`.
 
-**Cost.** Replays from many addresses can draw one small challenge each. They count against the coordinator's limit of 10,000 such answers a second.
+**Cost.** Replays from many addresses can draw one small challenge each.
 
-**A hole in the fix.** Anyone could use that limit up with rubbish, and an honest branch that a NAT had moved then went unchallenged. A new packet, which only the branch can make, now draws ten challenges a second outside the limit (`TestAFloodOfRubbishDoesNotStopAMove`).
+**A hole in the fix.** Challenges counted against the coordinator's limit of 10,000 answers a second. Anyone could use that up with rubbish, and an honest branch that a NAT had moved then went unchallenged. They no longer count (`TestAFloodOfRubbishDoesNotStopAMove`, and [bug 227](bug-227-a-flood-kept-a-connection.md)).

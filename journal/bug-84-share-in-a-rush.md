@@ -1,13 +1,13 @@
-# Bug 84: a rush went beyond the share as coordinators came and went (partly open)
+# Bug 84: a rush went beyond the share as coordinators came and went
 
-**How it showed.** Familiar questions filled a link while a coordinator restarted, joined or stopped. They took 64% of it at first, and 53% after [the ledger](240-the-share-follows-the-questions.md).
+**How it showed.** Familiar questions filled a link while a coordinator restarted, joined or stopped, and took 64% of it. Beside two dead coordinators a full link of 128 Kb/s carried 52%. Dials to six took 60% by themselves.
 
-**Cause.** Dials do not wait for room. They came on top of windows that brief messages had already filled, and a dial that nobody answers sends about 12 KB.
+**Cause.** Dials did not wait for room, and one that nobody answered sent about 12 KB.
 
-**Fix.** Every allowance leaves 4 KB for a handshake. A burst of brief messages also stops 20 KB short, and may take that only at the pace of an ordinary message, which leaves room for dials that keep failing.
+**Fix.** Every packet of a dial is entered in the link's ledger as it leaves. A dial waits until there is room for a handshake, and a packet that finds none is dropped. Messages leave room for one handshake, so dials find it first.
+Beside a connection they take at most half of the allowance. They may always have 8 KB in a window, so that no link is too slow to dial over.
 
-**Test.** `TestTheShareHoldsInARushOfFamiliarQuestionsAsConnectionsChange`.
+**Test.** `TestTheShareHoldsInARushOfFamiliarQuestionsAsConnectionsChange`, and those of `dead_coordinators_test.go`.
 
-**Cost.** At 128 Kb/s an allowance is 2.6% smaller, and a burst of brief messages has about 60% of it in place of 73%. Faster links lose the same number of bytes. The reserves are sized for one coordinator that does not answer.
-
-**Still open.** Beside two dead coordinators a full link of 128 Kb/s carried 52%, and beside four 64% (the marked `TestTheShareHoldsBesideTwoDeadCoordinators`). Rarer dials would bring [bug 85](bug-85-long-outage.md) back.
+**Cost.** At 128 Kb/s an allowance is 2.6% smaller, and a burst of brief messages has about 60% of it in place of 73%. On a full link of that rate, a coordinator that came back waited up to 11 s for the branch, and up to 16 s beside four dead ones.
+It may list the branch as unreachable meanwhile.

@@ -110,7 +110,8 @@ func (e *envelopes) seal(count int, datagram []byte, least int) []byte {
 
 func (e *envelopes) open(packet []byte) (count int, datagram []byte, genuine bool) {
 	plain, err := e.theirs.Open(nil, nil, packet[1:], nil)
-	if plain = bytes.TrimRight(plain, "\x00"); err != nil || len(plain) < 3 {
+	plain = bytes.TrimRight(plain, "\x00")
+	if err != nil || len(plain) < 3 {
 		return 0, nil, false
 	}
 	return int(plain[0]), plain[1 : len(plain)-1], true
@@ -204,7 +205,8 @@ func (e *envelopes) repeats(dial dialID, from route, lacks, size int) (packets [
 		return nil
 	}
 	for _, packet := range r.sent[min(lacks, len(r.sent)):] {
-		if left -= len(packet); left < 0 {
+		left -= len(packet)
+		if left < 0 {
 			break
 		}
 		packets = append(packets, packet)

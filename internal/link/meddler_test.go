@@ -89,7 +89,8 @@ func serves(t *testing.T, l *Listener, within time.Duration) bool {
 			patience, giveUp := context.WithTimeout(ctx, 3*time.Second)
 			_, err := c.Call(patience, Request{Body: order(5000, 1, 5000)}).Next(patience)
 			giveUp()
-			if good++; err != nil {
+			good++
+			if err != nil {
 				good = 0
 			} else if good == 10 {
 				return true
@@ -247,7 +248,8 @@ func TestAStrangerWhoHastensSomePacketsDoesNotSlowALink(t *testing.T) {
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		c, thief, n := bed.connect(supply), bed.victim(), 0
 		bed.branch.watch(func(packet []byte) {
-			if n++; n%8 == 0 {
+			n++
+			if n%8 == 0 {
 				after(0, func() { must(thief.WriteTo(packet, c.mux.socket.LocalAddr())) })
 			}
 		})

@@ -183,7 +183,7 @@ func (s handshakeSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 	switch peer, metered := to.(*meteredRoute); {
 	case s.mux.dialled != nil:
 		packet = s.mux.envelopes.fromBranch(b)
-		if s.mux.repeatsTooSoon() || !s.mux.dialled(len(packet) + unmetered(to).headerBytes()) {
+		if s.mux.repeatsTooSoon() || !s.mux.dialled(len(packet)+unmetered(to).headerBytes()) {
 			return len(b), nil // QUIC takes it for lost
 		}
 	case metered && peer.overdrawn():
