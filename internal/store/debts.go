@@ -55,11 +55,19 @@ const (
 // Numbered says how the producer came by the batch's number, and whether it has never sent a batch of that number before.
 func (b *Batch) Numbered(how Numbering, isNew bool) { b.numbering, b.isNew = how, isNew }
 
-// An adoption is what the store lacks of another history.
-type adoption struct {
+// An adopted is a tip of another history that the store has been told of.
+type adopted struct {
 	lineage.Point
+	Digest uint64 `json:"digest,omitempty"`
 	// Shared is how many of the store's first batches that history has too, at the least, and has found no loss among.
 	Shared uint64 `json:"shared"`
+}
+
+// An adoption is what the store lacks of another history.
+type adoption struct {
+	adopted
+	// Within means that the tip is part of one that was adopted before, and so shows no new loss.
+	Within bool `json:"within,omitempty"`
 	// Due has the claims that the producers have yet to reach.
 	Due map[string]lineage.Claim `json:"due,omitempty"`
 }
@@ -134,12 +142,56 @@ func (g *group) enterRun() {
 }
 
 func (g *group) oweMark(progress map[string]uint64, tips []lineage.Tip) {
-	// Two tips of one run may be two histories, so adopting one must not excuse the other.
-	has := func(t lineage.Tip) bool { return g.manifest.leadsThrough(t) || g.manifest.hasAdopted(t.Point) }
-	for _, t := range slices.DeleteFunc(slices.Clone(tips), has) {
-		g.adopt(t, g.manifest.lacks(progress))
+	for _, t := range tips {
+		if g.manifest.leadsThrough(t) || g.manifest.hasAdopted(t) {
+			continue
+		}
+		if a := g.withinAdopted(t); a != nil {
+			g.addEvent(event{Adopt: a})
+		} else {
+			g.adopt(t, g.manifest.lacks(progress))
+		}
 	}
 	g.owe(progress)
+}
+
+// withinAdopted returns the adoption of a tip that is part of one that the store has adopted, or else nil.
+// A lower seq of the same run does not show that, since a revert with memory may have come between.
+func (g *group) withinAdopted(t lineage.Tip) *adoption {
+	l := g.manifest
+	a := &adoption{adopted: adopted{Point: t.Point, Digest: t.Digest}, Within: true, Due: map[string]lineage.Claim{}}
+	if _, end, _ := l.findRun(t.Run); t.Seq > end {
+		t.Digest = 0 // the store's batch of that seq is a replay, and so has another time
+	}
+	shared, _ := g.partedFrom(t)
+	a.Shared = lostAfter(t, shared)
+	if !slices.ContainsFunc(l.Adopted, func(later adopted) bool { return later.Reaches(t.Point) && later.Shared <= a.Shared }) {
+		return nil
+	}
+	for producer, claim := range t.Claims {
+		has := l.Producers[producer]
+		_, kept := has.sumAt(claim.Batch)
+		switch {
+		case claim.Batch > max(has.Batch, l.Owed[producer]):
+			return nil
+		case claim.Batch > has.Batch:
+			a.Due[producer] = claim
+		case kept && !has.bearsOut(claim):
+			return nil
+		}
+	}
+	return a
+}
+
+// lostAfter returns the seq after which windows are lost, given how many batches the store shares with a tip's history.
+func lostAfter(t lineage.Tip, shared uint64) uint64 {
+	after := shared
+	for _, lost := range t.Losses {
+		if lost.Found >= shared {
+			after = min(after, lost.From)
+		}
+	}
+	return after
 }
 
 // owe records the entries of progress that are neither applied nor owed already.
@@ -163,12 +215,7 @@ func (g *group) adopt(t lineage.Tip, lacking map[string]uint64) {
 	if reverted {
 		g.beginEpoch(l.Seq)
 	}
-	a := &adoption{Point: t.Point, Shared: shared, Due: map[string]lineage.Claim{}}
-	for _, lost := range t.Losses {
-		if lost.Found >= shared {
-			a.Shared = min(a.Shared, lost.From)
-		}
-	}
+	a := &adoption{adopted: adopted{t.Point, t.Digest, lostAfter(t, shared)}, Due: map[string]lineage.Claim{}}
 	claimed := map[string]uint64{}
 	for producer, claim := range t.Claims {
 		claimed[producer] = claim.Batch
@@ -396,7 +443,7 @@ func (l *manifest) addDebts(progress map[string]uint64) {
 }
 
 func (l *manifest) addAdoption(a *adoption) {
-	l.Adopted = append(slices.Clip(l.Adopted[max(len(l.Adopted)+1-maxAdopted, 0):]), a.Point)
+	l.Adopted = append(slices.Clip(l.Adopted[max(len(l.Adopted)+1-maxAdopted, 0):]), a.adopted)
 	for producer, claim := range a.Due {
 		l.Owed[producer] = max(l.Owed[producer], claim.Batch)
 		due := l.Due[producer]
@@ -406,7 +453,9 @@ func (l *manifest) addAdoption(a *adoption) {
 		}
 		l.Due[producer] = slices.Insert(slices.Clip(due), i, claim)
 	}
-	l.findLoss(a.Shared)
+	if !a.Within {
+		l.findLoss(a.Shared)
+	}
 }
 
 func (l *manifest) writeOff() {

@@ -18,7 +18,7 @@ const (
 	longestTrail = 1 << 14
 	// trailsShared is divided among the producers' trails if there are many.
 	trailsShared = 4 * longestTrail
-	// maxAdopted is how many points of other histories are remembered. One that is forgotten is told again.
+	// maxAdopted is how many tips of other histories are remembered. One that is forgotten is told again.
 	maxAdopted = 64
 )
 
@@ -74,8 +74,8 @@ type descent struct {
 	RootEnd uint64 `json:"root_end,omitempty"`
 	// Digests has the history's digest after each of the newest batches.
 	Digests trail `json:"digests,omitempty"`
-	// Adopted has points of other histories. The store has their batches, or owes them, or has had their loss accepted.
-	Adopted []lineage.Point `json:"adopted,omitempty"`
+	// Adopted has tips of other histories. The store has their batches, or owes them, or has had their loss accepted.
+	Adopted []adopted `json:"adopted,omitempty"`
 	// FoundLate is for the tip. It is replaced and never changed.
 	FoundLate []lineage.Loss `json:"found_late,omitempty"`
 }
@@ -233,14 +233,15 @@ func (l *manifest) leadsThrough(t lineage.Tip) bool {
 	return found && t.Seq <= end && !l.contradicts(t)
 }
 
-func (l *manifest) hasAdopted(p lineage.Point) bool {
-	return slices.ContainsFunc(l.Adopted, func(adopted lineage.Point) bool { return adopted.Reaches(p) })
+// hasAdopted reports whether the store has been told of this very tip.
+func (l *manifest) hasAdopted(t lineage.Tip) bool {
+	return slices.ContainsFunc(l.Adopted, func(a adopted) bool { return a.Point == t.Point && a.Digest == t.Digest })
 }
 
 // Holds reports whether the snapshot has all the batches of a tip that were not written off, and knows which windows they are in.
 // It needs only the tip's point and digest. If it does not hold a tip, tell that to Owe.
 func (p *Snapshot) Holds(t lineage.Tip) bool {
-	return p.manifest.leadsThrough(t) || p.manifest.hasAdopted(t.Point) && !p.Behind()
+	return p.manifest.leadsThrough(t) || p.manifest.hasAdopted(t) && !p.Behind()
 }
 
 // Losses counts the losses that the snapshot's disk has learned of.
