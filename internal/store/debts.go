@@ -260,15 +260,14 @@ func (g *group) partedFrom(t lineage.Tip) (shared uint64, reverted bool) {
 // so it passes for a call only if the disk lacks nothing, and so has had its replay.
 func (g *group) doubtProducers(shared uint64, lacking map[string]uint64) (doubted []string) {
 	// If a known loss explains what is lacking, the disk may still be a copy from the time of that loss. So a call before this epoch is no call.
-	explained := g.manifest.explains(lacking)
-	if explained && len(lacking) == 0 {
-		return nil
-	}
-	for producer, last := range g.manifest.Producers {
+	l := g.manifest
+	explained := l.explains(lacking)
+	for producer, last := range l.Producers {
 		switch how, heard := g.committer.heard[producer]; {
 		case how == Asked:
 			doubted = append(doubted, anyForgetful)
-		case anonymous.Is(producer) && explained:
+		case anonymous.Is(producer) && explained && !(l.cameWhileBehind(last.Seq) && l.cameWhileBehind(g.committer.epochSeq)):
+			// Those from before the loss were doubted when it was found, or a restore has a person's word for them.
 		case anonymous.Is(producer):
 			doubted = append(doubted, anyProducer)
 		case !heard && (last.Seq <= shared || len(lacking) > 0):
@@ -282,7 +281,7 @@ func (g *group) doubtProducers(shared uint64, lacking map[string]uint64) (doubte
 // doubtAskers returns what to wait for if the disk may have gone back as far as the seq shared, and
 // a producer has asked for its number since, in whichever epoch. Its later batches rest on that number.
 func (l *manifest) doubtAskers(shared uint64, lacking map[string]uint64) []string {
-	if l.LastAsked <= shared || l.explains(lacking) {
+	if l.LastAsked <= shared || l.explains(lacking) && !l.cameWhileBehind(l.LastAsked) {
 		return nil
 	}
 	return []string{anyForgetful}
@@ -297,6 +296,11 @@ func (l *manifest) explains(lacking map[string]uint64) bool {
 		}
 	}
 	return l.behind()
+}
+
+// cameWhileBehind reports whether the batch of this seq came after the last loss was found.
+func (l *manifest) cameWhileBehind(seq uint64) bool {
+	return l.FirstBehind != 0 && seq >= l.FirstBehind
 }
 
 // hear notes that a producer has shown how far it had got, or that it cannot.
@@ -480,5 +484,5 @@ func (l *manifest) addRestore() {
 		l.Unheard[anyProducer] = true
 	}
 	l.Unheard[anyMark] = true
-	l.lose(l.Seq)
+	l.findLoss(l.Seq)
 }

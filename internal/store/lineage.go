@@ -76,13 +76,18 @@ type descent struct {
 	Digests trail `json:"digests,omitempty"`
 	// Adopted has tips of other histories. The store has their batches, or owes them, or has had their loss accepted.
 	Adopted []adopted `json:"adopted,omitempty"`
+	// FirstBehind is the seq that was next when the last loss was found, or 0.
+	FirstBehind uint64 `json:"first_behind,omitempty"`
 	// FoundLate is for the tip. It is replaced and never changed.
 	FoundLate []lineage.Loss `json:"found_late,omitempty"`
 }
 
 // findLoss records that the batches after fromSeq may be lost, also for the copies of the disk that were made since.
 func (l *manifest) findLoss(fromSeq uint64) {
-	l.lose(fromSeq)
+	known := l.LossCount
+	if l.lose(fromSeq); l.LossCount > known {
+		l.FirstBehind = l.Seq + 1
+	}
 	if fromSeq >= l.Seq {
 		return
 	}

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/lineage"
+)
+
+// A coordinator that was cut off comes back with an older mark. That is no new loss, whenever it comes.
+func TestAnEarlierTipOfAnAdoptedRunCostsNothing(t *testing.T) {
+	for _, told := range []uint64{1, 2, 3, 4} {
+		c := newClock()
+		s := mustOpen(t, testOptions(vfs.NewMem(), c))
+		mustSend(t, s, "idle", 1, one("/early", 1))
+		c.Store(at(1) + 10)
+		mustSend(t, s, "p", 1, one("/a", 1))
+		old := copyOf(t, s)
+		var tips []lineage.Tip
+		for n := uint64(2); n <= 4; n++ {
+			mustSend(t, s, "p", n, one("/a", n))
+			tips = append(tips, tipOf(s))
+		}
+		c.Store(at(2) + 10)
+		wantError(t, old.Owe(nil, tips[2]), nil)
+		mustSend(t, old, "idle", 1, one("/early", 1))
+		for n := uint64(1); n <= 4; n++ {
+			if n > 1 {
+				mustSend(t, old, "p", n, one("/a", n))
+			}
+			if old = reopen(t, old); n == told {
+				wantError(t, old.Owe(nil, tips[1], tips[0]), nil)
+			}
+		}
+		old = reopen(t, old)
+		wantBehind(t, old, false)
+		for _, tip := range tips {
+			wantHeld(t, old, tip, true)
+		}
+		wantValue(t, old, "/early", at(0), at(1), 1)
+		if n := old.manifest.LossCount; n != 1 {
+			t.Errorf("told after batch %d, it counts %d losses", told, n)
+		}
+	}
+}
+
+// With many producers, each keeps the digests of few batches.
+func TestAnEarlierTipThatIsTooOldToCompareNeedsNoPerson(t *testing.T) {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	mustSend(t, s, "p", 1, one("/a", 1))
+	earlier := tipOf(s)
+	mustSend(t, s, "p", 2)
+	empty := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	wantError(t, empty.Owe(nil, tipOf(s)), nil)
+	mustSend(t, empty, "p", 1, one("/a", 1))
+	for n := uint64(2); n <= 2+longestTrail; n++ {
+		mustSend(t, empty, "p", n)
+	}
+	wantError(t, empty.Owe(nil, earlier), nil)
+	wantHeld(t, empty, earlier, true)
+}
+
+// The copy knows already that it owes all that the mark has. Only the mark's run shows that the replay went to another disk.
+func TestACopyThatOwesAllOfAMarkWaitsForItsProducersAgain(t *testing.T) {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	mustSend(t, s, "p", 1)
+	mustSend(t, s, "q", 1)
+	s = reopen(t, s)
+	wantGap(t, s, "p", 3, 2)
+	mustSend(t, s, "q", 1)
+	old := copyOf(t, s)
+	mustSend(t, s, "p", 2)
+	seen := tipOf(s)
+	mustSend(t, s, "q", 2, one("/unseen", 1))
+
+	wantError(t, old.Owe(nil, seen), nil)
+	mustSend(t, old, "p", 2)
+	wantBehind(t, old, true)
+	mustSend(t, old, "q", 2, one("/unseen", 1))
+	wantBehind(t, old, false)
+}
+
+// Neither an anonymous sender nor a producer that has asked for its number can say what a copy lacks.
+func TestACopyThatWasMadeWhileBehindDoubtsThoseWhoCannotCall(t *testing.T) {
+	for name, send := range map[string]func(*testing.T, *Store){
+		"anonymous": func(t *testing.T, s *Store) { mustSend(t, s, "", 0, one("/a", 1)) },
+		"asked":     func(t *testing.T, s *Store) { must(sendNumbered(t, s, Asked, true, "new", 1, 1)) },
+	} {
+		for when, needsPerson := range map[string]bool{"before a backup": false, "while behind": true} {
+			t.Run(name+" "+when, func(t *testing.T) {
+				s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+				mustSend(t, s, "p", 1)
+				if !needsPerson {
+					send(t, s)
+				}
+				var backup bytes.Buffer
+				wantError(t, s.Backup(t.Context(), &backup), nil)
+				opts := s.opts
+				opts.FS = vfs.NewMem()
+				must(Restore(opts.FS, opts.Dir, &backup))
+				s = mustOpen(t, opts)
+				wantError(t, s.Vouch(nil), nil)
+				mustSend(t, s, "other", 1)
+				if needsPerson {
+					send(t, s)
+				}
+
+				old := copyOf(t, s)
+				wantGap(t, old, "p", 3, 2)
+				mustSend(t, old, "p", 2)
+				mustSend(t, old, "other", 2)
+				mustSend(t, old, "new", old.NextBatch("new"))
+				wantBehind(t, old, needsPerson)
+			})
+		}
+	}
+}
