@@ -115,8 +115,11 @@ func Join(a, b []Tip) (joined []Tip, whole bool) {
 		for i := len(all) - 1; i >= 0; i-- {
 			for j, t := range all {
 				if j != i && includes(t, all[i]) {
-					if t.Run == all[i].Run {
-						t = t.Holding(all[i].Held...)
+					// A later run leaves room for the points that its own snapshots hold.
+					if held := all[i].Held; t.Run == all[i].Run {
+						t = t.Holding(held...)
+					} else if t.LeadsThrough(all[i].Point) {
+						t = t.Holding(held[:min(len(held), MaxTips)]...)
 					}
 					most := keptFollows
 					if t.Stretch == all[i].Stretch {

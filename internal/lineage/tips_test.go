@@ -109,3 +109,24 @@ func TestJoinSaysWhenItHasNoRoom(t *testing.T) {
 		}
 	}
 }
+
+// A coordinator cannot reach the branch, and etcd only now and then. The branch restarts several times in between.
+func TestCutsAndRestartsCannotFillAMark(t *testing.T) {
+	var near, far []Tip
+	var past []Point
+	for i := range uint32(200) {
+		next := seenIn(1+i, tip(uint64(2+i), uint64(1+i), past...))
+		past = append([]Point{next.Point}, past[:min(len(past), 1)]...)
+		for _, asked := range near {
+			next = next.Holding(asked.Point).Following(asked)
+		}
+		near, _ = Join(near, []Tip{next})
+		if i%5 == 0 {
+			whole := true
+			if far, whole = Join(far, near); !whole {
+				t.Fatalf("after %d restarts only a person can mend the mark", i)
+			}
+			near = far
+		}
+	}
+}
