@@ -61,3 +61,19 @@ func TestARoguesDebtsDoNotAddUp(t *testing.T) {
 		t.Errorf("its progress takes %d bytes", n)
 	}
 }
+
+func TestADebtThatAMarkHasNoRoomForStillBinds(t *testing.T) {
+	r, p := single(t)
+	full := roster.Progress{"p": 5}
+	for i := 0; full.Bytes() < roster.MaxProgressBytes-300; i++ {
+		full[fmt.Sprintf("%0200d", i)] = 1
+	}
+	r.ledger.Raise(first, roster.Mark{Progress: full})
+	p.editReplies(func(_ *wire.Request, reply *wire.Reply) {
+		reply.Standing.Owed = &wire.Owed{Id: 1, Progress: map[string]uint64{fmt.Sprintf("a%0200d", 0): 1, fmt.Sprintf("b%0200d", 0): 1}}
+	})
+	must(0, r.poll())
+	if full.Covers(r.ledger.Mark(first).Progress) {
+		t.Error("a disk that knows nothing of the debt covers the mark")
+	}
+}

@@ -318,7 +318,7 @@ func (l *Ledger) Raise(branch string, mark Mark) {
 		old := held.mark
 		mark = old.Merge(mark)
 		if !mark.forgives(old) && len(mark.Progress) > len(old.Progress) && mark.Progress.Bytes() > MaxProgressBytes {
-			mark.Progress = old.Progress
+			mark.Progress = old.Progress.Join(Progress{untraced: 1})
 		}
 		held.mark = mark
 		// A change of Seen alone is not worth a write. It is saved by the next mend.

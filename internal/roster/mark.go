@@ -26,7 +26,7 @@ const (
 	keptEndedEpochs = 3
 	// MaxForgiven is how many forgiven epochs are remembered.
 	MaxForgiven = 16
-	// untraced stands in Progress for the tips that a mark had no room for. No branch has a batch of this name.
+	// untraced stands in Progress for the tips or producers that a mark had no room for. No branch has a batch of this name.
 	untraced = anonymous.Prefix + "untraced"
 )
 
