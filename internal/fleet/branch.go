@@ -70,10 +70,10 @@ type branch struct {
 	// absence and epoch are those of the last judgement, as in a Status.
 	absence *Absence
 	epoch   uint64
-	// counted is the point of the last snapshot that was not behind, and losses the count in the last standing.
+	// counted and countedEpoch are those of the last snapshot that was not behind, and losses the count in the last standing.
 	// setbacks counts the times that the disk of such a snapshot has turned out to be old.
-	counted          lineage.Point
-	losses, setbacks uint64
+	counted                        lineage.Point
+	countedEpoch, losses, setbacks uint64
 	// up is the session of the last judgement if that was up, or else nil.
 	up *session
 }

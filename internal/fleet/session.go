@@ -332,7 +332,7 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 		if behind && !s.behind {
 			signal(s.wake)
 		}
-		b.noteSetback(tip, standing.GetLosses(), behind, behind && !s.behind && len(unheld) == 0)
+		s.noteSetback(tip, unheld, standing.GetLosses(), behind)
 		s.behind, s.whole = behind, len(unheld) == 0
 		s.measureClock(reply, instant{before.at, before.wall})
 	}

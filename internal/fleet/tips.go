@@ -72,16 +72,19 @@ func (b basis) holdTips(tips []lineage.Tip, got lineage.Tip, heldBits uint32) (u
 }
 
 // noteSetback finds out whether the snapshots that have been counted may have lacked batches: the disk that they
-// came from has learned of a loss. If another disk has, they still hold. The caller holds mu.
-func (b *branch) noteSetback(tip lineage.Tip, losses uint64, behind, fellBehindByItself bool) {
-	sameDisk := b.counted.Run == 0 || tip.LeadsThrough(b.counted)
-	if fellBehindByItself || sameDisk && losses != b.losses {
+// came from has learned of a loss. If another disk has, they still hold. The caller holds the branch's mu.
+func (s *session) noteSetback(tip lineage.Tip, unheld []lineage.Tip, losses uint64, behind bool) {
+	b := s.branch
+	// A tip names only a few of its earlier runs, so leaving one out does not show another disk.
+	otherDisk := s.epoch != b.countedEpoch && !tip.LeadsThrough(b.counted) &&
+		slices.ContainsFunc(unheld, func(t lineage.Tip) bool { return t.LeadsThrough(b.counted) })
+	if behind && !s.behind && len(unheld) == 0 || !otherDisk && losses != b.losses {
 		b.setbacks++
 		b.change(b.absence, b.epoch)
 	}
 	b.losses = losses
 	if !behind {
-		b.counted = tip.Point
+		b.counted, b.countedEpoch = tip.Point, s.epoch
 	}
 }
 

@@ -100,3 +100,34 @@ func TestAForgivenMarkLosesItsTips(t *testing.T) {
 		t.Errorf("it still has %+v", tips)
 	}
 }
+
+// Each producer's gap starts a run, and a tip names only a few earlier ones.
+func TestALossThatManyGapsShowAtOnceIsASetback(t *testing.T) {
+	for _, between := range []string{"a poll", "a restart"} {
+		t.Run(between, func(t *testing.T) {
+			r, p := single(t)
+			p.editReplies(func(_ *wire.Request, reply *wire.Reply) {
+				reply.Standing.Tip, reply.Standing.Held = &wire.Tip{Run: 3}, 1
+			})
+			must(0, r.poll())
+			before := r.member().Status().Setbacks
+			gaps := func(_ *wire.Request, reply *wire.Reply) {
+				reply.Standing.Tip = &wire.Tip{Run: 11, Past: []*wire.Point{{Run: 9, Seq: 5}, {Run: 7, Seq: 5}}}
+				// The replay may be over too.
+				reply.Standing.Held, reply.Standing.Losses, reply.Standing.Behind = 3, 1, between == "a poll"
+			}
+			if between == "a poll" {
+				p.editReplies(gaps)
+				must(0, r.poll())
+			} else {
+				p.stop()
+				eventually(t, "it is down", func() bool { return r.judgement().session == nil })
+				r.dial(first, &puppet{hello: r.config.Hello, seq: 5, edit: gaps})
+				eventually(t, "it is up", func() bool { return r.judgement().usable })
+			}
+			if r.member().Status().Setbacks == before {
+				t.Error("answers from before the loss was found may still be served")
+			}
+		})
+	}
+}
