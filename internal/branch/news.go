@@ -59,6 +59,13 @@ func (t *debtTeller) tell(snap snapshot, known uint64) *wire.Owed {
 	return &wire.Owed{Id: t.offers, Progress: page}
 }
 
+// hasTold reports whether the coordinator has confirmed all of a snapshot's debts.
+func (t *debtTeller) hasTold(snap snapshot) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(snap.debts) == 0 || t.generation == snap.accepted.Generation && t.confirmed.Covers(snap.debts)
+}
+
 // A knocker asks every connected coordinator for a poll.
 type knocker struct {
 	// anonymous is set by the process's first batch without a producer.
@@ -81,15 +88,14 @@ func (k *knocker) knock() {
 // A stopping branch knocks every partingKnocks, for at most partingPatience. That is two polls on the farthest links.
 const partingKnocks, partingPatience = 50 * time.Millisecond, 2 * time.Second
 
-// showLastBatch waits until a connected coordinator has seen every batch, since disks are replaced while their branches are stopped.
+// showLastBatch waits until a connected coordinator has seen every batch and every debt, since disks are replaced while their branches are stopped.
 func (n *Node) showLastBatch() {
-	snap := n.store.Pin()
-	seq := snap.Seq()
-	snap.Close()
+	snap := n.losses.pin(store.Heard{})
+	defer snap.Close()
 	for deadline := time.Now().Add(partingPatience); time.Now().Before(deadline); time.Sleep(partingKnocks) {
 		connected := false
 		for s := range n.knocker.knocks.Range {
-			if s.(*session).known.Load() >= seq {
+			if s := s.(*session); s.known.Load() >= snap.Seq() && s.debts.hasTold(snap) {
 				return
 			}
 			connected = true

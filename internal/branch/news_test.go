@@ -79,3 +79,21 @@ func TestConnectionsShareTheStretchOfTheLastHello(t *testing.T) {
 		t.Errorf("the hellos began %x and %x, and the first connection is now in %x", old, last, now)
 	}
 }
+
+// A gap adds no batch, so the coordinator has seen the last one already.
+func TestABranchShowsItsDebtsBeforeItStops(t *testing.T) {
+	n := start(t)
+	s := n.newSession().(*session)
+	defer s.Close()
+	want(t, post(t, n, "?producer=p&batch=3", oneUpdate), "409", "")
+	heard, request := roster.Progress{}, &wire.Request{}
+	s.SetKnock(func() {
+		if owed := ask(t, s, request).Standing.Owed; owed != nil {
+			heard, request.KnownOwed = heard.Join(owed.Progress), owed.Id
+		}
+	})
+	n.showLastBatch()
+	if heard["p"] != 2 {
+		t.Errorf("the coordinator has heard of %v", heard)
+	}
+}
