@@ -13,6 +13,13 @@ The disk went back again before any replay, and the same coordinator counted it 
   That disk does not hold the run, so it is told of the loss, gives up its windows, and waits for its other producers.
 - Only coordinators make calls, and they poll every 5 s. So the link has a new frame, the knock, with which a branch asks for a poll at once.
 
+Three holes in that were mended afterwards:
+
+- A tip names only a few earlier runs, so the gaps of several producers between two polls made the disk look like another. Answers that were kept for `max_age` then outlived the finding of the loss.
+  Only a disk that does not hold the counted snapshot now passes for another. Test: `fleet.TestALossThatManyGapsShowAtOnceIsASetback`.
+- A branch that was stopped just after a gap did not wait to show its debt. Test: `branch.TestABranchShowsItsDebtsBeforeItStops`.
+- A debt for which a mark had no room was confirmed and dropped. The mark now has `~untraced` in its place, which only `accept-loss` ends. Test: `fleet.TestADebtThatAMarkHasNoRoomForStillBinds`.
+
 **Test.** `coordinator/debt_lost_with_its_disk_test.go`, `branch/news_test.go`, `fleet/debts_test.go`. `fleet.TestStories` now holds every disk to each gap that a coordinator was shown.
 
 **Cost.** If an old disk shows a gap and the right disk is then put back, that cannot be told from a replay into a copy. It loses its windows since the two parted, and waits for its producers.

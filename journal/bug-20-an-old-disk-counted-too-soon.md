@@ -14,6 +14,9 @@ Waiting for every producer after every start would keep a branch out for one tha
 So take two runs. In one, a branch is cut off, takes nothing, and is killed. In the other it takes a batch first, and its disk is put back. Afterwards every node has the same bytes in both.
 Counting the branch is wrong in the second. Not counting it means that in the first, a plain restart, it waits for a producer that may never call.
 
+Acknowledging only what a coordinator has seen would end that, but a branch must take updates while it is cut off.
+A restore is no evidence either: it does not show that any batch was lost. So a restored folder that is replaced by a plain copy is this same case, and cannot be told from the right disk being put back.
+
 What can be done is to keep the unseen batches few. A connected branch used to show them only at the next poll, up to 5 s later, even when it was stopped in good order, which is how most disks are replaced.
 It now knocks for a poll before it stops, and at a producer's first batch, so that the mark names each producer that an old disk must wait for.
 An idle shipper calls every 5 s. An idle Go `Producer` sends its last batch again at each `Flush`, which shows a gap; it has no timer of its own.
@@ -29,6 +32,9 @@ Test: `store.TestACopyThatWasBehindAlreadyWaitsForItsProducersAgain`. `treetop l
 
 That left the copy whose only evidence was of a producer that it was still waiting for. It cannot tell that from a plain restart in mid-replay, so both now wait for every producer that has not called since the start.
 A restart with no new evidence doubts nobody. Test: `store.TestACopyThatWasMadeWhileBehindMayBeOlderStill`.
+
+Such a copy still doubted nobody if it already owed all that the mark had. Nor did it doubt an anonymous sender, or a producer that had asked for its number, whose batch came while it was behind.
+It now does, so a restart in mid-replay that is followed by new evidence needs `accept-loss` if there were such batches. Tests: `store/adoptions_test.go`.
 
 **Two producers were spared the wait.** One whose last batch came after the point where the histories seem to part was taken to have called, though that batch may be the old disk's own. Now only a call since the start counts, unless the disk already has all that the mark has.
 And nobody waited for anonymous senders, who cannot call. An old disk that has anonymous batches now needs `accept-loss`, however long ago they came.

@@ -101,3 +101,28 @@ func TestABranchShowsItsLastBatchBeforeItStops(t *testing.T) {
 	c.awaitConnected("b1")
 	c.want("", "incomplete b1:behind")
 }
+
+// The producer late began during the cut, so neither the old disk nor the mark has its name.
+func TestADiskThatIsKnownToBeOldIsNotCountedWithoutAnUnknownProducer(t *testing.T) {
+	if knownbug.Open(t, 20) {
+		return
+	}
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0), r.branch("b1")
+	b.send("p", 1, "/a", 1)
+	c.awaitTop("", "exact /a=1")
+	b.stop()
+	c.await("b1", client.StateDown)
+	r.copyDir("old", "b1")
+	b = r.branch("b1", func(config *branch.Config) { config.Coordinators = []string{"127.0.0.1:1"} })
+	b.send("p", 2, "/a", 10)
+	b.send("late", 1, "/b", 1000)
+	goBackAgain(c, b)
+	b = r.branch("b1")
+	c.awaitConnected("b1")
+	b.wantReply("POST", "/v1/updates?producer=p&batch=3", emptyBatchAboveTheMark, 409, `"expected_batch":2`)
+	b.send("p", 2, "/a", 10)
+	if answer := c.top(""); answer.Status == client.Exact {
+		t.Errorf("the disk has lost /b=1000, but the answer is %q", summary(answer))
+	}
+}

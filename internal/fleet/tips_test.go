@@ -80,9 +80,9 @@ func TestATipKeepsTheLossesThatAReplyLeavesOut(t *testing.T) {
 func TestATipThatWasNotHeldIsAskedAboutAgain(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
-	r.ledger.Raise(first, roster.Mark{Tips: []lineage.Tip{{Point: lineage.Point{Run: 3, Seq: 4}, Digest: 1}}})
+	r.ledger.Raise(first, roster.Mark{Tips: []lineage.Tip{{Point: lineage.Point{Run: 3, Seq: 4}, Digest: 1, Stretch: 7}}})
 	r.dial(first, &puppet{hello: r.config.Hello, seq: 5, edit: func(request *wire.Request, reply *wire.Reply) {
-		reply.Standing.Tip = &wire.Tip{Run: 3, Digest: 2}
+		reply.Standing.Tip, reply.Standing.Stretch = &wire.Tip{Run: 3, Digest: 2}, 7
 		if request.GetOwe() != nil {
 			reply.Refusal = &wire.Refusal{Detail: "the disk is full"}
 		}
@@ -129,5 +129,17 @@ func TestALossThatManyGapsShowAtOnceIsASetback(t *testing.T) {
 				t.Error("answers from before the loss was found may still be served")
 			}
 		})
+	}
+}
+
+func TestATipOfAnotherStretchGoesOnceItIsHeld(t *testing.T) {
+	r, p := single(t)
+	r.ledger.Raise(first, roster.Mark{Tips: []lineage.Tip{{Point: lineage.Point{Run: 3, Seq: 4}, Stretch: 1}}})
+	p.editReplies(func(_ *wire.Request, reply *wire.Reply) {
+		reply.Standing.Tip, reply.Standing.Held, reply.Standing.Stretch = &wire.Tip{Run: 3}, 3, 7
+	})
+	must(0, r.poll())
+	if tips := r.ledger.Mark(first).Tips; len(tips) != 1 || tips[0].Seq != 5 {
+		t.Errorf("the mark's tips are %+v", tips)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // A story is one producer's batches. Each is a word with a digit for each of the folder's counters, or "-" for one that it does not name.
@@ -89,4 +90,14 @@ func TestAnOlderDuplicateDiffersByALaterCounter(t *testing.T) {
 			t.Errorf("%+v gave %+v", c, got)
 		}
 	}
+}
+
+// A claim has one sum for each counter, so it can be compared only over the very batches that it covers.
+func TestALaterCounterIsComparedWhereTheDisksBeganItApart(t *testing.T) {
+	if knownbug.Open(t, 106) {
+		return
+	}
+	s := tell(t, nil, "11 1112")
+	wantError(t, s.Owe(nil, tipOf(tell(t, nil, "1100 1111"))), nil)
+	wantBehind(t, s, true)
 }
