@@ -104,6 +104,11 @@ func (m *alarmModel) predict() (may, must bool) {
 		tied = tied || !f.hasLines() && slices.ContainsFunc(e.rotated, func(old sighting) bool { return !old.hasLines() && old.modified == f.modified })
 	}
 	due := replaced && !m.has("copytruncate") || unread && slices.ContainsFunc(e.rotated, sighting.hasLines)
+	if live := sight(m.config.Log); m.has("copytruncate") && live.modified != e.live.modified {
+		// A file with only a header passes for an early copy of a live file that has one.
+		onlyHeaders := live.hasLines() && !slices.ContainsFunc(m.sightRotated(), func(f sighting) bool { return !f.onlyHeader })
+		return true, !tied && !onlyHeaders
+	}
 	return due, due && !tied
 }
 

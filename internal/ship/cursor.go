@@ -41,6 +41,11 @@ type cursor struct {
 	MissedSince time.Time `json:",omitzero"`
 	// Forgotten means that the outbox has dropped its extents.
 	Forgotten bool
+
+	// These are not saved. recent is the text just before Offset, until the stretch has been seen rotated.
+	recent []byte
+	// copies are the short files that have been checked against the recorded batches.
+	copies []version
 }
 
 // A chunk is the bytes of one batch: whole lines, or part of one that is too long.
@@ -141,6 +146,12 @@ func (c *cursor) next(f *file) (chunk, error) {
 func (c *cursor) advance(data []byte) {
 	if len(c.Head) < headBytes {
 		c.Head = headOf(slices.Concat(c.Head, data))
+	}
+	if c.recent != nil {
+		if len(c.recent) > 2*recentBytes {
+			c.recent = bytes.Clone(c.recent[len(c.recent)-recentBytes:])
+		}
+		c.recent = append(c.recent, data...)
 	}
 	c.Tail = tailOf(slices.Concat(c.Tail, data))
 	c.Offset, c.Forgotten = c.Offset+int64(len(data)), false

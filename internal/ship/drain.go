@@ -48,7 +48,7 @@ func (s *shipper) shipFile(ctx context.Context, inventory *inventory, f *file) e
 	var changed bool
 	if f.live {
 		// If it was truncated just now, its stretch would seem to be in no file at all.
-		if err := f.checkHead(); err != nil {
+		if err := cmp.Or(c.recall(f), f.checkHead()); err != nil {
 			return err
 		}
 		copied := c.Copied || len(inventory.rotatedCopies(c)) > 0
@@ -148,7 +148,8 @@ func (s *shipper) drain(ctx context.Context, inventory *inventory, f *file, c *c
 		c.Copied = c.Copied || !f.live || len(inventory.rotatedCopies(c)) > 0 || inventory.isFilling() || s.source.checkStill(inventory.series) != nil
 		s.note(f, lines)
 		// The warning that the format has changed ends with the first good line, but the others stay uncounted.
-		if l := s.outbox; c.Inode != 0 {
+		// Only the first look may meet files that are older than the format.
+		if l := s.outbox; c.Inode != 0 || l.IdleInode != 0 {
 			l.Missed, l.Unfit = l.Missed || lines.spell, lines.unfit
 		}
 		if err := s.send(ctx, batch, e, c); err != nil {

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
+	"time"
 )
 
 // trimmedBytes is how much of the end of a log is looked for at the start of the next.
@@ -15,6 +17,8 @@ const trimmedBytes = 64 << 20
 var (
 	ncsaTime = regexp.MustCompile(`^\S+ \S+ (?:[^"\\]|\\.)*\[([^\]"]*)\] "`)
 	anyTime  = regexp.MustCompile(`(?:\d{4}-\d\d-\d\d.|\d\d/\w{3}/\d{4}:)\d\d:\d\d:\d\d(?:[.,]\d+)?|\b\d{10}\.\d{3}\b`)
+	// zonedTime is a time with its zone, if it has one.
+	zonedTime = regexp.MustCompile(`(?:` + anyTime.String() + `)(?:Z| ?[+-]\d\d:?\d\d)?`)
 	// clientText is a field in quotes, or a URL. A field in quotes that starts with a time stays.
 	clientText = regexp.MustCompile(`"(?:\[?(` + anyTime.String() + `))?(?:[^"\\]|\\.)*"|(?:^|\s)(?:\w+=)?(?:https?:/)?/\S*`)
 	timeName   = regexp.MustCompile(`(?i)time|date|^(?:t|ts|msec|start\w*)$`)
@@ -58,7 +62,7 @@ func (s *inventory) madeFrom(f *file, c *cursor) (*cursor, error) {
 		return nil, nil
 	}
 	for _, other := range slices.Backward(s.outbox.cursors) {
-		if !agree(f.head, other.Head) && s.isRewritten(f, other) {
+		if !agree(f.head, other.Head) && (s.isRewritten(f, other) || s.isRetimed(f, other)) {
 			return other, nil
 		}
 	}
@@ -91,6 +95,51 @@ func (s *inventory) isRewritten(f *file, c *cursor) bool {
 	}
 	// A log that is rotated twice in a second has two stretches that start at the same time.
 	return len(times) > 1 || len(times) == 1 && sameKeys && c != s.live && len(s.rotatedCopies(c)) == 0
+}
+
+// isRetimed reports whether f is c's stretch with other times, as after a change of zone. Health checks also make one day's
+// lines like another's. So the stretch must have gone as f came, and f must be either too old to be new traffic, or alike to the stretch's end.
+func (s *inventory) isRetimed(f *file, c *cursor) bool {
+	if len(c.Head) < headBytes || len(f.head) < headBytes || c == s.live || !c.MissedSince.IsZero() {
+		return false
+	}
+	ours, theirs := zonedTime.ReplaceAll(f.head, nil), zonedTime.ReplaceAll(c.Head, nil)
+	if !agree(ours, theirs) || len(s.rotatedCopies(c)) > 0 {
+		return false
+	}
+	if last := s.outbox.lastLive(); last != nil {
+		lines := bytes.Split(bytes.TrimSpace(last.Tail), newline)
+		first, _, _ := bytes.Cut(f.head, newline)
+		// zoneSlack allows for the end of summer time.
+		if at := parseTime(timeOf(first)); !at.IsZero() && at.Before(parseTime(timeOf(lines[len(lines)-1])).Add(-zoneSlack)) {
+			return true
+		}
+	}
+	tail, _ := f.read(c.Offset-int64(len(c.Tail)), int64(len(c.Tail))+1) // a file that cannot be read is not counted either
+	if len(tail) < len(c.Tail) || !bytes.Equal(zonedTime.ReplaceAll(tail[:len(c.Tail)], nil), zonedTime.ReplaceAll(c.Tail, nil)) {
+		return false
+	}
+	// A monitor can write a whole day's lines again. Those are doubted only if they take the place of the live file's, to the byte.
+	different := len(slices.CompactFunc(slices.SortedFunc(bytes.Lines(theirs), bytes.Compare), bytes.Equal))
+	return different > monitorLines || !c.Rotated && c.Inode != 0 && len(tail) == len(c.Tail)
+}
+
+const (
+	zoneSlack = 2 * time.Hour
+	// monitorLines is how many different lines a log may start with, and yet have only a monitor's requests.
+	monitorLines = 4
+)
+
+// parseTime reads what timeOf returns, as if in UTC. It returns the zero time for any other text.
+func parseTime(text string) time.Time {
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
+		return time.Unix(int64(seconds), 0)
+	}
+	at, err := time.Parse("02/Jan/2006:15:04:05", text)
+	if err != nil && len(text) > len(time.DateOnly) {
+		at, _ = time.Parse(time.DateTime, text[:len(time.DateOnly)]+" "+text[len(time.DateOnly)+1:])
+	}
+	return at
 }
 
 // startsInside reports whether f starts with lines that another file has from some point on, as when a log is trimmed to its last lines.

@@ -51,6 +51,7 @@ type file struct {
 	name
 	disk    *os.File
 	version version
+	changed int64 // when it was last written or renamed
 	// unlisted means that rotation has deleted it or moved it out of sight. borrowed means that disk is the source's to close.
 	unlisted, borrowed bool
 	// spent means that it was deleted with all its lines counted, and has been closed.
@@ -98,6 +99,7 @@ func (f *file) inspect() error {
 		return errRotating
 	}
 	f.version = version{f.id.inode, info.Size(), info.ModTime().UnixNano()}
+	f.changed = info.Sys().(*syscall.Stat_t).Ctim.Nano()
 	// A web client may choose how a log starts, so a magic number alone does not make a file compressed.
 	if f.live && !compressedName.MatchString(f.path) {
 		return nil

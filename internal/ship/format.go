@@ -33,6 +33,8 @@ type Rules struct {
 	Verbatim bool `json:",omitempty"`
 	// Lenient takes any cache status that is not a hit for a miss, and any host as it is. Only batches from an outbox of version 3 or less have it.
 	Lenient bool `json:",omitempty"`
+	// DoubtHosts marks a batch as partial if a Host header may have chosen one of its keys. The shipper sets it for Varnish.
+	DoubtHosts bool `json:",omitempty"`
 }
 
 // Formats are the log formats known by name.
@@ -99,6 +101,8 @@ type parser struct {
 	isNCSA  bool
 	// statusAt says where the lines so far have had a cache status.
 	statusAt places
+	// hostInDoubt means that the last line does not show where its host ends.
+	hostInDoubt bool
 	// fields, given and values are those of the last line. A field that is given may be empty.
 	fields []string
 	given  []bool
@@ -160,13 +164,15 @@ func (r Rules) compile() (*parser, error) {
 // lineCounts says what became of the lines of one batch.
 type lineCounts struct {
 	counted, ignored, bad int
-	// unfit is how many of the last lines are not in one of the Formats at all, which no web client can bring about.
-	// spell means that a line that fits has come after mostBadInARow of those.
+	// unfit is how many of the last lines do not fit the format at all, which with one of the Formats no web client can bring about.
+	// spell means that there have been mostBadInARow of those.
 	unfit int
 	spell bool
 	// cut are those of the bad lines that were requests for some object, which the server did not name in full.
-	cut      int
-	statusAt places // after the last line
+	cut int
+	// hostInDoubt means that some counted line may be of another object than its key says.
+	hostInDoubt bool
+	statusAt    places // after the last line
 	// uncounted are the counters that some counted line says nothing of.
 	uncounted []string
 	firstBad  []byte
@@ -192,10 +198,12 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 		if whole {
 			err = p.add(batch, line)
 		}
-		if errors.Is(err, errUnfit) && p.Pattern == "" {
+		if errors.Is(err, errUnfit) {
 			t.unfit++
-		} else if !errors.Is(err, errUnserved) {
-			t.spell, t.unfit = t.spell || t.unfit >= mostBadInARow, 0
+		}
+		t.spell = t.spell || t.unfit >= mostBadInARow
+		if !errors.Is(err, errUnfit) && !errors.Is(err, errUnserved) {
+			t.unfit = 0
 		}
 		switch {
 		case errors.Is(err, errNoObject):
@@ -210,6 +218,7 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 			}
 		default:
 			t.counted++
+			t.hostInDoubt = t.hostInDoubt || p.hostInDoubt
 			for i, counter := range p.Counters {
 				if !p.tells(counter) {
 					silent[i]++
@@ -227,7 +236,7 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 		}
 	}
 	t.statusAt = p.statusAt
-	if t.cut > 0 {
+	if t.cut > 0 || t.hostInDoubt {
 		batch.MarkPartial(p.Counters...)
 	} else {
 		batch.MarkPartial(t.uncounted...)
@@ -323,6 +332,9 @@ func (p *parser) splitPattern(line []byte) error {
 		if i := slices.Index(p.names, name); i >= 0 && at[2*group] >= 0 && !p.given[i] {
 			p.fields[i], p.given[i] = string(line[at[2*group]:at[2*group+1]]), true
 		}
+	}
+	if !p.given[keyField] && !p.given[urlField] {
+		return errNoObject // the pattern passes over such lines on purpose
 	}
 	if !p.isNCSA || p.Lenient {
 		return nil

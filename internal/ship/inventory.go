@@ -32,9 +32,10 @@ type inventory struct {
 	outbox *outbox
 	// live is the cursor of the live file, once that has been read.
 	live *cursor
-	// watched means that the last look was a moment ago, so that at most one rotation has come between.
-	watched bool
-	parser  *parser
+	// watched means that the last look was a moment ago. followed means that the live file has been
+	// replaced since, however long ago that was, and that look has accounted for every file that took its place.
+	watched, followed bool
+	parser            *parser
 }
 
 // A doubt is a file of which the shipper cannot tell what it has counted.
@@ -134,7 +135,7 @@ func (s *inventory) contradicts(f *file, c *cursor, reach reach) bool {
 		return false
 	case reach == shorter:
 		// A copy may be short, but the original has lost bytes.
-		return f.live || c.Edited || c.writtenIn(f) || !s.mayBeCopy(f, c)
+		return f.live || c.Edited || c.writtenIn(f) || !s.mayBeCopy(f, c) || s.outbox.endsOtherwise(f, c)
 	case reach == whole:
 		// The live file has been replaced by one like it.
 		return f.live && c.Inode != 0 && len(s.rotatedCopies(c)) > 0
@@ -143,7 +144,7 @@ func (s *inventory) contradicts(f *file, c *cursor, reach reach) bool {
 }
 
 // mayBeCopy reports whether rotation explains a file that ends before c. It must have been seen at work while the stretch
-// was live, or the whole stretch must still be there. Otherwise the file may have been cut, and have gained other lines.
+// was live, or the whole stretch must still be there, or the file must end among the lines that the shipper remembers. Otherwise the file may have been cut, and have gained other lines.
 func (s *inventory) mayBeCopy(f *file, c *cursor) bool {
 	return c.Copied || c.Rotated || c.Inode == 0 || c == s.live || f.unlisted || slices.ContainsFunc(s.files, func(other *file) bool {
 		if other == f || !c.finishedIn(other) && !c.beginsLike(other) {
@@ -151,7 +152,7 @@ func (s *inventory) mayBeCopy(f *file, c *cursor) bool {
 		}
 		reach, _ := c.reachOf(other)
 		return reach == whole
-	}) || s.watched
+	}) || s.watched && c.remembersEndOf(f)
 }
 
 // hasLeft reports whether rotation has taken c's stretch out of the live file. If the live

@@ -90,6 +90,7 @@ var (
 // splitVarnishURL parts the Host header from the target. varnishncsa joins the two, whatever they hold.
 func (p *parser) splitVarnishURL(line []byte) error {
 	url := p.fields[urlField]
+	p.hostInDoubt = false
 	var ending [][]byte
 	if bytes.Contains(line, []byte(`" vsl_reclen=`)) {
 		ending = varnishEnding.FindSubmatch(line)
@@ -109,6 +110,8 @@ func (p *parser) splitVarnishURL(line []byte) error {
 	}
 	rest := strings.TrimPrefix(url, "http://")
 	target := rest[max(0, strings.IndexByte(rest, '/')):]
+	// The header may have reached as far as any later slash.
+	p.hostInDoubt = p.DoubtHosts && strings.Count(target, "/") > 1
 	if p.Format != "varnish" || len(target) < stockVarnishURL || p.DropQuery && strings.Contains(target, "?") {
 		return nil
 	}

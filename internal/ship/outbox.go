@@ -59,8 +59,9 @@ type header struct {
 
 // An idleness is what is known of a live file that no cursor stands for.
 type idleness struct {
-	// Idle means that it had no line when it was last seen.
-	Idle bool `json:",omitempty"`
+	// Idle means that it had no line at the last look, and IdleAbsent that it was not there.
+	Idle       bool `json:",omitempty"`
+	IdleAbsent bool `json:",omitempty"`
 	// These are the last inode that it had, when that was made, and when it was last written while it had no line.
 	IdleInode    uint64 `json:",omitempty"`
 	IdleBorn     int64  `json:",omitempty"`
@@ -72,6 +73,8 @@ type idleness struct {
 	IdleAfterEmpty [4]int64 `json:"IdleAfterEmpties,omitzero"`
 	// IdleAfterOld means that the empty one was much newer, so that only it shows anything.
 	IdleAfterOld bool `json:",omitempty"`
+	// IdleChanged is when a rotated file was last made, written or renamed.
+	IdleChanged int64 `json:",omitempty"`
 }
 
 // An extent says which bytes a batch was made from. The zero extent is an empty batch.
@@ -348,11 +351,16 @@ func (l *outbox) lookUp(number uint64) (e extent, found bool, err error) {
 	err = l.db.View(func(tx *bolt.Tx) (err error) {
 		if raw := tx.Bucket(extentBucket).Get(numberKey(number)); raw != nil {
 			found = true
-			_, err = binary.Decode(slices.Concat(raw, make([]byte, binary.Size(e))), binary.BigEndian, &e)
+			e, err = decodeExtent(raw)
 		}
 		return err
 	})
 	return e, found, err
+}
+
+func decodeExtent(raw []byte) (e extent, err error) {
+	_, err = binary.Decode(slices.Concat(raw, make([]byte, binary.Size(e))), binary.BigEndian, &e)
+	return e, err
 }
 
 // forget drops a cursor's extents, and the empty ones that come before them.

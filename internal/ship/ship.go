@@ -98,7 +98,11 @@ type shipper struct {
 	total     lineCounts
 	bad       lineCounts // the live file's bad lines since the last that counted
 
-	warnedOfFormat bool
+	arrivals arrivals
+	// Since the look of looked, the arrivals have been counted without a break, and there has been one.
+	unbroken, renamed bool
+
+	warnedOfFormat, warnedOfWatch bool
 }
 
 // A refusal is an error that stops the shipper, because only a person can mend it.
@@ -142,6 +146,7 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func newShipper(config Config) (*shipper, error) {
+	config.Rules.DoubtHosts = config.Rules.Format == "varnish" && config.Rules.Pattern == ""
 	parser, err := config.Rules.compile()
 	if err != nil {
 		return nil, err
@@ -152,7 +157,7 @@ func newShipper(config Config) (*shipper, error) {
 	}
 	s := &shipper{
 		Config: config, metrics: newMetrics(config.Registerer), source: newSource(config.Log, config.Rotated), outbox: l,
-		warned: map[string]time.Time{}, doubts: map[doubtKey]datedDoubt{},
+		warned: map[string]time.Time{}, doubts: map[doubtKey]datedDoubt{}, arrivals: arrivals{fd: -1},
 	}
 	s.use(parser)
 	if l.Sender == "" {
@@ -164,6 +169,7 @@ func newShipper(config Config) (*shipper, error) {
 
 func (s *shipper) close() error {
 	s.source.close()
+	s.arrivals.close()
 	s.unclaim()
 	return s.outbox.db.Close()
 }
@@ -191,13 +197,12 @@ func (s *shipper) poll(ctx context.Context) error {
 		return err
 	}
 	began := time.Now()
-	inventory, err := newInventory(s.source, s.outbox)
+	inventory, err := s.look()
 	if err != nil {
 		return err
 	}
 	defer inventory.close()
 	defer s.source.keepOpen(inventory.series)
-	inventory.watched, inventory.parser = began.Sub(s.looked) < keptOpenFor, s.parser
 	s.reading = inventory
 	defer func() { s.reading = nil }()
 	if err := s.noteOutrun(inventory); err != nil {
@@ -229,7 +234,7 @@ func (s *shipper) poll(ctx context.Context) error {
 	if err := s.noteWhereabouts(inventory); err != nil {
 		return err
 	}
-	s.looked = began
+	s.looked, s.unbroken, s.renamed = began, s.arrivals.fd >= 0, false
 	return s.admit(ctx)
 }
 
@@ -255,6 +260,10 @@ func (s *shipper) note(f *file, t lineCounts) {
 	if t.bad > 0 {
 		s.warn("skipped lines that could not be understood", "file", f.path, "bad_lines", s.total.bad, "good_lines", s.total.counted,
 			"why", t.whyBad, "sample", string(t.firstBad[:min(len(t.firstBad), sampleBytes)]))
+	}
+	if t.hostInDoubt {
+		s.warn("in this format a Host header can pass for the start of a path, so answers will say that the counters are partly counted; "+
+			"give Varnish the settings that come with Treetop", "file", f.path)
 	}
 	if len(t.uncounted) > 0 && !s.warnedOfFormat {
 		s.warnedOfFormat = true

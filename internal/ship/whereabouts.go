@@ -1,55 +1,137 @@
 package ship
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
 )
 
-// noteOutrun finds out whether rotation may have deleted a file that the shipper never saw. It must come before any file is read.
+// noteOutrun finds out whether rotation may have deleted lines that the shipper never saw. It must come before any file is read.
 //
 // Rotation deletes the oldest file first, so nothing is missing while the newest from the last look is left. An older one
 // shows nothing, since rotation may have forgotten it. If the live file had lines then, noteWhereabouts misses its stretch.
 // This is for when it had none.
 func (s *shipper) noteOutrun(inventory *inventory) error {
 	l := s.outbox
-	if !l.Idle || inventory.watched {
-		return nil
-	}
-	var unknown bool // a rotated file has lines that were not there
-	// With no live file, the inode is that of an earlier one, which is gone too.
-	liveGone := l.IdleInode != 0 && !slices.ContainsFunc(inventory.names, func(n name) bool { return n.id.inode == l.IdleInode })
-	for _, f := range inventory.files {
-		switch {
-		case f.unlisted:
-			continue
-		case f.live:
-		case f.id.inode == l.IdleInode && l.IdleBorn != 0 && f.born() == l.IdleBorn:
-			return nil
-		case inventory.isBare(f) && (f.version.Modified == l.IdleModified || f.version.Modified != 0 && slices.Contains(l.IdleAfterEmpty[:], f.version.Modified)):
-			return nil // logrotate keeps the time of a file that it compresses
-		case len(f.head) > 0:
-			unknown = unknown || !slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) })
-		}
-		liveGone = liveGone || f.id.inode == l.IdleInode && l.IdleBorn != 0 && f.born() != l.IdleBorn
-	}
-	newestLeft := !l.IdleAfterOld && slices.ContainsFunc(l.cursors, func(c *cursor) bool {
-		return (c.ID == l.IdleAfter || c.ID == l.IdleAfterKept) && len(inventory.rotatedCopies(c)) > 0
-	})
-	if newestLeft || !liveGone && !(l.IdleAfter != 0 && unknown) {
+	if !l.Idle || !inventory.isEmptiedWithNoCopy() && (inventory.watched || inventory.followed || !inventory.isOutrun()) {
 		return nil
 	}
 	if err := s.source.checkStill(inventory.series); err != nil {
 		return err
 	}
+	l.Idle = false
+	return s.noteVanished("the newest files of the log have vanished since it was last read, so rotation may have deleted lines that are uncounted; keep rotated files for longer")
+}
+
+func (s *shipper) noteVanished(message string) error {
 	s.vanished.Inc()
-	s.Logger.Warn("the newest files of the log have vanished since it was last read, so rotation may have deleted lines that are uncounted; keep rotated files for longer", "log", s.Log)
-	l.Idle, l.Missed = false, true
-	return l.commit(nil)
+	s.Logger.Warn(message, "log", s.Log)
+	s.outbox.Missed = true
+	return s.outbox.commit(nil)
+}
+
+// writtenSinceIdle returns the live file if it is the one that had no line, and has been written or truncated since.
+func (s *inventory) writtenSinceIdle() *file {
+	l, live := s.outbox, s.series.live()
+	if live == nil || live.id.inode != l.IdleInode || l.IdleModified == 0 || live.version.Modified <= l.IdleModified || live.born() != l.IdleBorn {
+		return nil
+	}
+	return live
+}
+
+// isEmptiedWithNoCopy reports whether the live file has been truncated, and no rotated file was made just before.
+func (s *inventory) isEmptiedWithNoCopy() bool {
+	live := s.writtenSinceIdle()
+	return live != nil && live.version.Size == 0 && s.unreadable == nil && !slices.ContainsFunc(s.files, func(f *file) bool {
+		return !f.live && !f.unlisted && f.changed > live.version.Modified-int64(keptOpenFor)
+	})
+}
+
+// isOutrun reports whether the log has been rotated since it had no line, and none of the files that were then the newest is left.
+func (s *inventory) isOutrun() bool {
+	l, written := s.outbox, s.writtenSinceIdle()
+	var copied bool // a rotated file has been made of the live one
+	// With no live file, the inode is that of an earlier one, which is gone too.
+	liveGone := l.IdleInode != 0 && !slices.ContainsFunc(s.names, func(n name) bool { return n.id.inode == l.IdleInode })
+	for _, f := range s.files {
+		switch {
+		case f.unlisted:
+			continue
+		case f.live:
+		case f.id.inode == l.IdleInode && l.IdleBorn != 0 && f.born() == l.IdleBorn:
+			return false
+		case s.isBare(f) && (f.version.Modified == l.IdleModified || f.version.Modified != 0 && slices.Contains(l.IdleAfterEmpty[:], f.version.Modified) && !s.isStray(f)):
+			return false // logrotate keeps the time of a file that it compresses
+		case written != nil && !s.isBare(f) && len(f.head) > 0 && bytes.HasPrefix(written.head, f.head):
+			// The live file still has these lines.
+		case s.isBare(f):
+			copied = copied || written != nil && f.version.Modified > l.IdleModified
+		case len(f.head) > 0:
+			copied = copied || (l.IdleAfter != 0 || written != nil) && !slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) })
+		}
+		liveGone = liveGone || f.id.inode == l.IdleInode && l.IdleBorn != 0 && f.born() != l.IdleBorn
+	}
+	newestLeft := !l.IdleAfterOld && slices.ContainsFunc(l.cursors, func(c *cursor) bool {
+		return (c.ID == l.IdleAfter || c.ID == l.IdleAfterKept) && slices.ContainsFunc(s.rotatedCopies(c), func(f *file) bool { return !s.isStray(f) })
+	})
+	return !newestLeft && (liveGone || copied)
+}
+
+var digits = regexp.MustCompile(`\d+`)
+
+// isStray reports whether rotation has forgotten f: it has not been touched since the live file had no line, and no file that has continues its name.
+func (s *inventory) isStray(f *file) bool {
+	since := s.outbox.IdleChanged
+	if f.changed > since {
+		return false
+	}
+	// If there was no live file, a new one does not show that there has been a rotation.
+	rotated := !s.outbox.IdleAbsent
+	for _, other := range s.files {
+		if !other.live && !other.unlisted && other.changed > since {
+			if continuesName(other, f) {
+				return false
+			}
+			rotated = true
+		}
+	}
+	return rotated
+}
+
+// continuesName reports whether newer has the name of older, but for another date, a higher count, or the count just before.
+func continuesName(newer, older *file) bool {
+	shape, ours := nameParts(newer)
+	otherShape, theirs := nameParts(older)
+	if shape != otherShape {
+		return false
+	}
+	for i := range ours {
+		if ours[i] != theirs[i] {
+			isDate := max(ours[i], theirs[i]) >= 1000 || !slices.Equal(ours[i+1:], theirs[i+1:])
+			return isDate || ours[i] >= theirs[i]-1
+		}
+	}
+	return true
+}
+
+// nameParts splits a file's path into its numbers and the rest, without any ending that compression has added.
+func nameParts(f *file) (shape string, numbers []int) {
+	path := f.path
+	if f.compressed() {
+		path = strings.TrimSuffix(path, filepath.Ext(path))
+	}
+	return digits.ReplaceAllStringFunc(path, func(text string) string {
+		n, _ := strconv.Atoi(text)
+		numbers = append(numbers, n)
+		return "0"
+	}), numbers
 }
 
 // noteWhereabouts records which stretches have been rotated and which are gone. It forgets those that have been
@@ -57,7 +139,7 @@ func (s *shipper) noteOutrun(inventory *inventory) error {
 func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	l, live := s.outbox, inventory.series.live()
 	hasLive := live != nil
-	now := idleness{Idle: inventory.live == nil}
+	now := idleness{Idle: inventory.live == nil, IdleAbsent: !hasLive}
 	var newest, newestKept int64
 	for _, c := range slices.Clone(s.outbox.cursors) {
 		before, copies := *c, inventory.rotatedCopies(c)
@@ -88,7 +170,7 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 					"log", s.Log, "read_bytes", c.Offset-c.Begin)
 				// One that is still open has been read to its end, and only a shipper that was away can have missed those after it.
 				stillOpen := slices.ContainsFunc(inventory.files, func(f *file) bool { return f.unlisted && c.writtenIn(f) && c.beginsLike(f) })
-				l.Missed = l.Missed || !stillOpen || !inventory.watched
+				l.Missed = l.Missed || !stillOpen || !inventory.watched && !inventory.followed
 			}
 			c.MissedSince = time.Now()
 		case time.Since(c.MissedSince) > forgetAfter && !c.Forgotten, c.Forgotten && s.outbox.Cursors-c.ID >= keptCursors:
@@ -96,6 +178,9 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 				return err
 			}
 			continue
+		}
+		if c != inventory.live && (c.Rotated || len(copies) == 0) {
+			c.recent = nil
 		}
 		if c.Rotated != before.Rotated || !c.MissedSince.Equal(before.MissedSince) || len(c.Finished) != len(before.Finished) {
 			if err := s.outbox.commit(nil, c); err != nil {
@@ -105,6 +190,9 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	}
 	var empty []int64
 	for _, f := range inventory.files {
+		if now.Idle && !f.live && !f.unlisted {
+			now.IdleChanged = max(now.IdleChanged, f.changed)
+		}
 		// An empty file has the time when it was made, and the server writes to the one before it until it is told.
 		if now.Idle && !f.live && !f.unlisted && inventory.isBare(f) && f.version.Modified > newest-int64(keptOpenFor) {
 			empty = append(empty, f.version.Modified)
