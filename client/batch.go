@@ -26,7 +26,8 @@ type Batch struct {
 	values   []uint64       // len(counters) for each key
 	size     int            // ≥ len(encode())
 
-	mayOverflow bool
+	mayOverflow  bool
+	reportedLoss uint64 // see LossHeader
 }
 
 // NewBatch returns an empty batch for some or all of the fleet's counters.

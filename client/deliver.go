@@ -35,6 +35,15 @@ const (
 // PartialHeader lists, with commas between, the counters that a batch has for only part of its traffic.
 const PartialHeader = "Treetop-Partial-Counters"
 
+// LossHeader is on the empty batch that stands in for one that is gone. It has the number under which the loss was reported,
+// so that a branch whose disk has gone back since that report cannot take the empty batch for the real one.
+const LossHeader = "Treetop-Reported-Loss"
+
+// LossReport is the producer in whose batches a gap reports that one of producer's is gone.
+func LossReport(producer string, number uint64) string {
+	return fmt.Sprintf("%s.lost-%d", producer, number)
+}
+
 // OverflowHeader, set to "true", lets a full branch count the batch's new keys as OtherKey instead of refusing it.
 const OverflowHeader = "Treetop-Allow-Overflow"
 
@@ -97,8 +106,8 @@ type Delivery struct {
 func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 	var (
 		number    = d.Number
-		sent      bool // some attempt of this call may have applied Number
-		confessed bool // the branch knows of a loss, and has not failed since
+		sent      bool   // some attempt of this call may have applied Number
+		confessed uint64 // the batch whose loss the branch knows of, if it has not failed since
 		retry     = backoff{tell: d.Retrying}
 	)
 	for {
@@ -112,17 +121,19 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		}
 		if errors.Is(err, ErrGone) {
 			err = nil
-			if !confessed {
-				err, confessed = c.confess(ctx, d, number), true
+			if confessed == 0 {
+				err, confessed = c.confess(ctx, d, number), number
 			}
 			if err == nil {
-				receipt, err = c.post(ctx, d.Producer, number, NewBatch(d.Batch.counters...), false, NumberRemembered)
+				standIn := NewBatch(d.Batch.counters...)
+				standIn.reportedLoss = confessed
+				receipt, err = c.post(ctx, d.Producer, number, standIn, false, NumberRemembered)
 			}
 		}
 		if err == nil && receipt.OwedBatch > d.Number {
 			err = c.confess(ctx, d, receipt.OwedBatch)
 		}
-		if err == nil && receipt.Differs && d.Final && number == d.Number {
+		if err == nil && receipt.Differs && (d.Final || number < d.Number) {
 			err = c.confess(ctx, d, number)
 		}
 		p, refused := errors.AsType[*Problem](err)
@@ -133,9 +144,9 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		case err == nil:
 			number, retry.pause = number+1, 0
 		case refused && p.Status == http.StatusConflict && 0 < p.ExpectedBatch && p.ExpectedBatch < number:
-			number, confessed = p.ExpectedBatch, false
+			number, confessed = p.ExpectedBatch, 0
 		default:
-			sent, confessed = sent || number == d.Number, false
+			sent, confessed = sent || number == d.Number, 0
 			if err := retry.after(ctx, err); err != nil {
 				return Receipt{}, err
 			}
@@ -188,7 +199,7 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 
 // confess makes the branch owe a batch that will never come.
 func (c *Client) confess(ctx context.Context, d Delivery, lost uint64) error {
-	_, err := c.post(ctx, fmt.Sprintf("%s.lost-%d", d.Producer, lost), 2, NewBatch(d.Batch.counters...), false, NumberRemembered)
+	_, err := c.post(ctx, LossReport(d.Producer, lost), 2, NewBatch(d.Batch.counters...), false, NumberRemembered)
 	if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusConflict {
 		return nil
 	}
@@ -216,6 +227,9 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	}
 	if batch.mayOverflow {
 		header.Set(OverflowHeader, "true")
+	}
+	if batch.reportedLoss > 0 {
+		header.Set(LossHeader, strconv.FormatUint(batch.reportedLoss, 10))
 	}
 	if len(batch.partial) > 0 {
 		header.Set(PartialHeader, strings.Join(batch.partial, ","))
