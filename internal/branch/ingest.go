@@ -75,6 +75,9 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if err := body.reserve(max(r.ContentLength, 0)); err != nil {
 		return err
 	}
+	if err := n.noteReportedLoss(r, producer, number); err != nil {
+		return err
+	}
 	batch := n.store.NewBatch(producer, number)
 	told, err := decode(body, n.config.Counters, batch.Add)
 	if body.err != nil || err != nil {

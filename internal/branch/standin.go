@@ -1,0 +1,34 @@
+package branch
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/store"
+)
+
+// noteReportedLoss records the loss that an empty batch stands in for, before that batch can hide it. The producer
+// has reported it already, but perhaps to a disk that has gone back since.
+func (n *Node) noteReportedLoss(r *http.Request, producer string, number uint64) error {
+	text := r.Header.Get(client.LossHeader)
+	if text == "" {
+		return nil
+	}
+	lost, err := strconv.ParseUint(text, 10, 64)
+	name := client.LossReport(producer, lost)
+	if err != nil || lost == 0 || lost > number || store.CheckProducer(name) != nil {
+		return httpapi.Problemf(http.StatusBadRequest, "%s must be the number of this batch, or of an earlier one", client.LossHeader)
+	} else if number < n.store.NextBatch(producer) {
+		return nil // a duplicate changes nothing
+	}
+	gap := n.store.NewBatch(name, 2)
+	gap.Numbered(numberings[client.NumberRemembered], false)
+	if _, err := n.store.Apply(context.WithoutCancel(r.Context()), gap); err != nil && !errors.As(err, new(*store.GapError)) {
+		return explain(err)
+	}
+	return nil
+}
