@@ -23,9 +23,6 @@ func (w *world) expectTrueOrTold() {
 }
 
 func TestAFileThatTheShipperNeverSawIsAdmitted(t *testing.T) {
-	if knownbug.Open(t, 16) {
-		return
-	}
 	t.Run("it comes and goes between two looks", func(t *testing.T) {
 		w := newWorld(t)
 		w.writeLines("/a", 20)
@@ -61,9 +58,6 @@ func TestAFileThatTheShipperNeverSawIsAdmitted(t *testing.T) {
 }
 
 func TestASpellThatAPatternDoesNotFitIsAdmitted(t *testing.T) {
-	if knownbug.Open(t, 16) {
-		return
-	}
 	w := newWorld(t)
 	w.writeLines("/a", 1)
 	w.expectAll()
@@ -74,10 +68,46 @@ func TestASpellThatAPatternDoesNotFitIsAdmitted(t *testing.T) {
 	w.expectTrueOrTold()
 }
 
-func TestEditsThatLeaveNoTraceAreNoticed(t *testing.T) {
+// Each of these leaves the files as a day with no loss would.
+func TestLossesThatLookLikeAnOrdinaryDayAreAdmitted(t *testing.T) {
+	if knownbug.Open(t, 16) {
+		return
+	}
+	t.Run("an empty log is written, truncated with no copy, and written again", func(t *testing.T) {
+		w := newWorld(t)
+		w.expectAll()
+		w.stop()
+		w.writeLines("/lost", 20)
+		w.logrotate("rotate 0", "copytruncate")
+		w.writeLines("/a", 20)
+		w.expectTrueOrTold()
+	})
+	t.Run("a spell in another format is as short as a burst of error messages", func(t *testing.T) {
+		w := newWorld(t)
+		w.before = "another format: "
+		w.writeLines("/lost", mostBadInARow-1)
+		w.before = ""
+		w.writeLines("/a", 1)
+		w.expectTrueOrTold()
+	})
+}
+
+// With other times and other addresses, the lines are just what new visitors would have written.
+func TestALogWhoseTimesAndAddressesAreRewrittenIsNoticed(t *testing.T) {
 	if knownbug.Open(t, 33) {
 		return
 	}
+	w := newNginxWorld(t)
+	w.write(string(requests(0, 100, 1)))
+	w.want["/a"] = 100
+	w.expectAll()
+	w.put("", []byte(strings.NewReplacer("2027:09:", "2027:10:", "10.0.0.17", "10.0.0.0").Replace(string(w.content("")))))
+	if err := w.poll(); !errors.As(err, new(*doubt)) {
+		w.expectCounted()
+	}
+}
+
+func TestEditsThatLeaveNoTraceAreNoticed(t *testing.T) {
 	edits := map[string]func(w *world){
 		"the times are rewritten": func(w *world) {
 			w.put(".1", bytes.ReplaceAll(w.content(""), []byte("2027:09:"), []byte("2027:10:")))
@@ -104,14 +134,25 @@ func TestEditsThatLeaveNoTraceAreNoticed(t *testing.T) {
 
 // varnishncsa's own format has the same line for the host shop.example/img and the path /b.bin.
 func TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat(t *testing.T) {
+	w := newNginxWorld(t)
+	w.config.Rules.Format = "varnish"
+	w.write(strings.Replace(string(requests(0, 1, 1)), "GET /a", "GET http://shop.example/img/b.bin", 1))
+	w.want["shop.example%2Fimg/b.bin"] = 1
+	w.expectTrueOrTold()
+}
+
+// Answers say that they are partly counted, but the other object has the request all the same.
+func TestAHostHeaderAddsNothingToAnotherObjectInVarnishsOwnFormat(t *testing.T) {
 	if knownbug.Open(t, 34) {
 		return
 	}
 	w := newNginxWorld(t)
 	w.config.Rules.Format = "varnish"
 	w.write(strings.Replace(string(requests(0, 1, 1)), "GET /a", "GET http://shop.example/img/b.bin", 1))
-	w.want["shop.example%2Fimg/b.bin"] = 1
-	w.expectTrueOrTold()
+	_ = w.poll()
+	if n := w.counted()["shop.example/img/b.bin"]; n > 0 {
+		t.Errorf("nobody asked for shop.example/img/b.bin, and it has counted %d", n)
+	}
 }
 
 // A new disk gets its shipper before its backup. The logs have every line, so none need be given up.

@@ -107,6 +107,9 @@ func (s *inventory) isStray(f *file) bool {
 
 // continuesName reports whether newer has the name of older, but for another date, a higher count, or the count just before.
 func continuesName(newer, older *file) bool {
+	if strings.HasPrefix(newer.path, older.path+".") {
+		return true // it is being compressed
+	}
 	shape, ours := nameParts(newer)
 	otherShape, theirs := nameParts(older)
 	if shape != otherShape {
