@@ -86,7 +86,11 @@ func (m *alarmModel) predict() (may, must bool) {
 	if m.rotating {
 		day++
 	}
-	if e == nil || day == e.day || e.day > 0 && day-e.day < m.keeps || m.has("copy") {
+	if e == nil || day == e.day || e.day > 0 && day-e.day < m.keeps {
+		return false, false
+	}
+	// Empty copies beside a log that has been written are also what copytruncate leaves of a loss.
+	if m.has("copy") && (e.day == 0 && !e.raced || day-e.day < m.keeps || !m.rotating && !slices.ContainsFunc(m.sightRotated(), func(f sighting) bool { return !f.hasLines() })) {
 		return false, false
 	}
 	if e.raced || m.rotating {
@@ -102,6 +106,10 @@ func (m *alarmModel) predict() (may, must bool) {
 		unread = unread || f.hasLines() && !slices.ContainsFunc(e.read, func(old sighting) bool { return old.firstLine == f.firstLine })
 		// Two rotations within one tick of the clock make empty files that nothing tells apart.
 		tied = tied || !f.hasLines() && slices.ContainsFunc(e.rotated, func(old sighting) bool { return !old.hasLines() && old.modified == f.modified })
+	}
+	if m.has("copy") {
+		due := sight(m.config.Log).modified != e.live.modified
+		return due, due && !tied
 	}
 	due := replaced && !m.has("copytruncate") || unread && slices.ContainsFunc(e.rotated, sighting.hasLines)
 	if live := sight(m.config.Log); m.has("copytruncate") && live.modified != e.live.modified {

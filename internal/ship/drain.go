@@ -152,6 +152,9 @@ func (s *shipper) drain(ctx context.Context, inventory *inventory, f *file, c *c
 		if l := s.outbox; c.Inode != 0 || l.IdleInode != 0 {
 			l.Missed, l.Unfit = l.Missed || lines.spell, lines.unfit
 		}
+		if next.last {
+			s.outbox.strike(f)
+		}
 		if err := s.send(ctx, batch, e, c); err != nil {
 			return err
 		}

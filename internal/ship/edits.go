@@ -22,6 +22,8 @@ var (
 	// clientText is a field in quotes, or a URL. A field in quotes that starts with a time stays.
 	clientText = regexp.MustCompile(`"(?:\[?(` + anyTime.String() + `))?(?:[^"\\]|\\.)*"|(?:^|\s)(?:\w+=)?(?:https?:/)?/\S*`)
 	timeName   = regexp.MustCompile(`(?i)time|date|^(?:t|ts|msec|start\w*)$`)
+	// clientObject is a field of JSON in which a web client may choose the names too.
+	clientObject = regexp.MustCompile(`(?i)header|cookie|query|param|^args?$`)
 	// clientName is a field of JSON whose value a web client may choose.
 	clientName = regexp.MustCompile(`(?i)^(?:http|args?|cookies?)(?:_|$)|agent|refer|ur[il]$|path|query|host|user|header|^(?:key|request)$`)
 )
@@ -44,7 +46,9 @@ func timeIn(object map[string]json.RawMessage, named bool) string {
 	for _, name := range slices.Sorted(maps.Keys(object)) {
 		var inner map[string]json.RawMessage
 		var at string
-		if json.Unmarshal(object[name], &inner) == nil {
+		if clientObject.MatchString(name) {
+			continue
+		} else if json.Unmarshal(object[name], &inner) == nil {
 			at = timeIn(inner, named && !timeName.MatchString(name))
 		} else if !clientName.MatchString(name) && (!named || timeName.MatchString(name)) {
 			at = string(anyTime.Find(object[name]))
@@ -100,7 +104,7 @@ func (s *inventory) isRewritten(f *file, c *cursor) bool {
 // isRetimed reports whether f is c's stretch with other times, as after a change of zone. Health checks also make one day's
 // lines like another's. So the stretch must have gone as f came, and f must be either too old to be new traffic, or alike to the stretch's end.
 func (s *inventory) isRetimed(f *file, c *cursor) bool {
-	if len(c.Head) < headBytes || len(f.head) < headBytes || c == s.live || !c.MissedSince.IsZero() {
+	if len(c.Head) < headBytes || len(f.head) < headBytes || c == s.live || f.live && c.Rotated || !c.MissedSince.IsZero() {
 		return false
 	}
 	ours, theirs := zonedTime.ReplaceAll(f.head, nil), zonedTime.ReplaceAll(c.Head, nil)

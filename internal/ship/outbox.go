@@ -52,6 +52,8 @@ type header struct {
 	// Doubted means that the live file has been in doubt, and no person has settled that.
 	Doubted bool `json:",omitempty"`
 	idleness
+	// Backlog has the rotated files that were new to the shipper, until it has read them to the end.
+	Backlog []headSum `json:",omitempty"`
 	// StatusAt is what the newest lines have shown of the log's format. Sampled means that it has been given a first value.
 	StatusAt places `json:",omitempty"`
 	Sampled  bool   `json:",omitempty"`

@@ -229,6 +229,9 @@ func playLogrotate(r *trial, logrotate, options string) {
 	if keeps > 0 && strings.Count(r.log.String(), "vanished") != vanished {
 		r.t.Errorf("%d files vanished, but the shipper said:\n%s", vanished, &r.log)
 	}
+	if keeps > 0 && r.mayBeLost == nil && strings.Contains(r.log.String(), "its lines are uncounted") {
+		r.t.Errorf("no line was lost, but the shipper said:\n%s", &r.log)
+	}
 	if r.restores {
 		r.restore(0)
 		r.catchUp()

@@ -208,6 +208,9 @@ func (s *shipper) poll(ctx context.Context) error {
 	if err := s.noteOutrun(inventory); err != nil {
 		return err
 	}
+	if err := s.noteBacklog(inventory); err != nil {
+		return err
+	}
 	failures := inventory.unreadable
 	maps.DeleteFunc(s.doubts, func(_ doubtKey, d datedDoubt) bool { return time.Since(d.at) >= warnEvery })
 	var doubtful float64
@@ -215,6 +218,12 @@ func (s *shipper) poll(ctx context.Context) error {
 		err := s.shipFile(ctx, inventory, f)
 		if !s.settled || errors.As(err, new(outboxError)) {
 			return err
+		}
+		// A person may move a doubtful file away, as a spare copy.
+		if (err == nil || errors.As(err, new(*doubt))) && s.outbox.strike(f) {
+			if err := s.outbox.commit(nil); err != nil {
+				return err
+			}
 		}
 		// A file that cannot be read must not hold up the others. Nothing can be done about one that is deleted.
 		if !f.unlisted {

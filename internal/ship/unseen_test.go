@@ -244,3 +244,33 @@ func TestOnlyLinesThatAHostHeaderCouldHaveChosenAreAdmitted(t *testing.T) {
 	w.expectLogged("Host header")
 	w.expectTheSameAgain()
 }
+
+// The shipper comes back to a backlog, and is killed in the middle of it. Rotation then deletes the oldest file.
+func TestABacklogThatRotationOvertakesIsAdmitted(t *testing.T) {
+	for batches := 1; batches <= 4; batches++ {
+		w := newWorld(t)
+		w.writeLines("/read", 20)
+		w.logrotate("rotate 2", "create")
+		w.expectAll()
+		w.stop()
+		w.write(w.line("/long", 1, chunkBytes*2/3) + w.line("/long", 1, chunkBytes*2/3))
+		w.logrotate("rotate 2", "create")
+		w.writeLines("/live", 20)
+		before := len(w.applied)
+		w.during = func() bool { return len(w.applied) >= before+batches }
+		w.must(w.poll())
+		w.stop()
+		w.during = func() bool { return false }
+		w.logrotate("rotate 2", "create")
+		w.logrotate("rotate 2", "create")
+		w.expectTruth()
+	}
+}
+
+// Caddy logs each header of a request, under the name that the client gave it.
+func TestATimeAmongNestedHeadersIsNotTheServers(t *testing.T) {
+	line := `{"request":{"uri":"/a","headers":{"Date":["2020-01-01T00:00:00Z"]}},"ts":"2027-01-04T09:00:00Z"}`
+	if at := timeOf([]byte(line)); at != "2027-01-04T09:00:00" {
+		t.Errorf("the time is %q", at)
+	}
+}

@@ -72,7 +72,8 @@ func (s *inventory) isOutrun() bool {
 		case written != nil && !s.isBare(f) && len(f.head) > 0 && bytes.HasPrefix(written.head, f.head):
 			// The live file still has these lines.
 		case s.isBare(f):
-			copied = copied || written != nil && f.version.Modified > l.IdleModified
+			// A first copy may only have been begun, if the live file still has something.
+			copied = copied || written != nil && f.version.Modified > l.IdleModified && (l.IdleChanged != 0 || written.version.Size == 0)
 		case len(f.head) > 0:
 			copied = copied || (l.IdleAfter != 0 || written != nil) && !slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) })
 		}
@@ -107,8 +108,8 @@ func (s *inventory) isStray(f *file) bool {
 
 // continuesName reports whether newer has the name of older, but for another date, a higher count, or the count just before.
 func continuesName(newer, older *file) bool {
-	if strings.HasPrefix(newer.path, older.path+".") {
-		return true // it is being compressed
+	if strings.HasPrefix(newer.path, older.path+".") || strings.HasPrefix(older.path, newer.path+".") {
+		return true // one is being compressed into the other
 	}
 	shape, ours := nameParts(newer)
 	otherShape, theirs := nameParts(older)

@@ -1,0 +1,51 @@
+package ship
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A headSum names a file by its head, which may yet grow.
+type headSum struct {
+	Size int
+	Sum  uint64
+}
+
+func (h headSum) begins(f *file) bool {
+	return len(f.head) >= h.Size && xxh3.Hash(f.head[:h.Size]) == h.Sum
+}
+
+// noteBacklog records the rotated files that have not been read at all, and admits those that have gone before they were read to the end.
+// It must come before any file is read: reading the live one ends what noteOutrun goes by, and the shipper may then be killed.
+func (s *shipper) noteBacklog(inventory *inventory) error {
+	l := s.outbox
+	isGone := func(h headSum) bool { return !slices.ContainsFunc(inventory.files, h.begins) }
+	if inventory.unreadable == nil && slices.ContainsFunc(l.Backlog, isGone) {
+		if err := s.source.checkStill(inventory.series); err != nil {
+			return err
+		}
+		l.Backlog = slices.DeleteFunc(l.Backlog, isGone)
+		if err := s.noteVanished("a rotated file was deleted before it had been read, so its lines are uncounted; keep rotated files for longer"); err != nil {
+			return err
+		}
+	}
+	known := len(l.Backlog)
+	for _, f := range inventory.files {
+		h := headSum{len(f.head), xxh3.Hash(f.head)}
+		if !f.live && h.Size > 0 && !slices.Contains(l.Backlog, h) && !slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) }) {
+			l.Backlog = append(l.Backlog, h)
+		}
+	}
+	if len(l.Backlog) == known {
+		return nil
+	}
+	return l.commit(nil)
+}
+
+// strike takes f off the backlog, without saving that, and reports whether it was on it.
+func (l *outbox) strike(f *file) bool {
+	before := len(l.Backlog)
+	l.Backlog = slices.DeleteFunc(l.Backlog, func(h headSum) bool { return h.begins(f) })
+	return len(l.Backlog) < before
+}
