@@ -10,6 +10,10 @@ A look in the middle of a rotation also raised it later, if the newest file was 
 
 `TestRealLogrotate` once forbade the alarm, which no shipper that admits such a loss can obey. It now has a model (`alarm_model_test.go`) that says for each poll whether the alarm is due, and fails if it is missing or comes unbidden. Only where the shipper looked while logrotate ran, or two empty files have one time, can both answers be right. `TestTheAlarmComesExactlyWhenItIsDue` plays the model with no race.
 
+A shipper that is running no longer raises it, however long its branch keeps it from looking, if rotation replaces the live file: the kernel counts the rotations (`TestARunningShipperCountsTheRotationsBetweenItsLooks`). A stopped one has no such witness. A hard link to the live file would be one, but logrotate refuses a log that has two names.
+
+Closing more of [bug 16](bug-16-lines-lost-unseen.md) added cases, each of which looks like a loss. With `copytruncate` or `copy`, the alarm now also comes if only empty copies are left, and with `copytruncate` if the shipper had seen no rotated file. It comes if an empty log is touched or truncated and no copy is made, or is deleted while the shipper is down.
+
 **Test.** `TestOneRotationOfAnUnseenFileRaisesNoAlarm`, marked as open.
 
 **The cost.** Until a retention passes, a hit ratio needs a window that starts after the alarm.

@@ -8,8 +8,21 @@
 
 **Tests.** `coordinator/lines_lost_unseen_test.go`, `ship/outrun_in_silence_test.go` and `ship/whereabouts_test.go`.
 
-**The cost.** The mark stays, so questions without a window give no hit ratio afterwards. It can be a false alarm, when rotation took just the files that had been read. A file that is made and deleted within a minute, under a running shipper, still goes unnoticed.
+**The cost.** The mark stays, so questions without a window give no hit ratio afterwards. It can be a false alarm, when rotation took just the files that had been read.
 
 **Holes found later.** With an empty live file, an old file that rotation had forgotten, or a reused inode, hid a loss. Now only the newest file of the last look shows that nothing is missing, and an inode is known with its time of birth. Rotating an empty log while the shipper was down raised a false alarm, and so did a hundred foreign lines scattered through one batch, which a client can cause where nginx's errors share the file. An empty file is now known by its time, and the lines must be in a row. `ship/ordinary_life_test.go` shows these. A forgotten file still hid a loss if all the newer ones were empty; now the newest of those decides (`TestAStrayFileBehindEmptyOnesDoesNotHideALoss`).
 
-**Still open**, in `TestAFileThatTheShipperNeverSawIsAdmitted` and `TestASpellThatAPatternDoesNotFitIsAdmitted`. A file that comes and goes between two looks leaves nothing behind. Nor does `copytruncate` leave anything to miss if the shipper has never seen a line or a rotated file, and a forgotten file that is the only rotated one passes for yesterday's. To mark every such rotation would mark each night of a log with `rotate 0`. Lines that a pattern does not fit are never admitted, since a pattern may be meant to pass over some, and a client may be able to write them. [Bug 110](bug-110-false-alarm-of-missed-lines.md) has the false alarms that are left.
+**Files that the shipper never saw.** Five more ways to lose lines in silence are closed, with tests in `ship/unseen_test.go` and `TestAFileThatTheShipperNeverSawIsAdmitted`:
+
+- *A file came and went between two looks.* The shipper now has the kernel count the files that take the log's name (inotify), and compares that with the files that are left. If it can get no watch it says so, and goes on without.
+- *A forgotten file passed for yesterday's.* A rotated file now shows that nothing is missing only if rotation has touched it since, or a newer file continues its name.
+- *`copytruncate` outran a shipper that had seen no file with lines, or left only empty copies, or none.* An empty log that has been written or truncated since now counts as rotated.
+- *The shipper was killed in its backlog, and rotation took the rest.* The outbox now lists the rotated files that it has yet to read.
+- *A pattern did not fit.* A hundred such lines in a row are now admitted as in any format, while the spell lasts as well as at its end, and also in a file that was rotated unseen. A pattern passes over lines on purpose by matching them outside its `url` or `key` group.
+
+These cost one inotify instance, and one or two syncs for each rotated file that is new to the shipper. A client that can write a hundred lines in a row that a pattern does not fit can have hit ratios withheld. There are more [false alarms](bug-110-false-alarm-of-missed-lines.md).
+
+**Still open**, in `TestLossesThatLookLikeAnOrdinaryDayAreAdmitted`.
+
+- A stopped shipper last saw an empty log, which is then written, truncated with no copy, and written again. The file has the same inode and time of birth, and could have the same bytes and times, as one that was only written. To admit the first would mark every start after a quiet night.
+- Fewer than a hundred lines in a row do not fit. They are what a server's error messages look like where those share the file, and any client can cause one. To admit them would let every visitor withhold the hit ratio.

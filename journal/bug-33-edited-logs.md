@@ -8,8 +8,14 @@
 
 **Tests.** `ship/masked_addresses_test.go`, `coordinator/edited_logs_test.go` and `TestEditsThatMakeCountedLinesLookNew`.
 
-**The cost.** After each rotation the shipper reads the last 64 MB of the old file again, or all of it if it is already compressed. An edit that changes the times too cannot be told from new traffic, and a cut with compression between two looks of a running shipper still passes for a copy.
+**The cost.** After each rotation the shipper reads the last 64 MB of the old file again, or all of it if it is already compressed.
 
 **Holes found later.** The fix made false doubts. A shipper that read past the end of a copy and was then killed doubted the copy, if it had been empty at the look, if the stretch was new, or if the lines were read from the renamed file. Of logrotate's 12,960 combinations, 167 ended so with one seed. The shipper now notes each of these with the batch. A client could also cause a doubt with times in its URLs, in JSON or with a pattern, and with slow requests through Varnish, which logs when a request began. Times are now taken only from where the server writes them, and Varnish's format has the request's id. `ship/ordinary_life_test.go` and `ship/varnish_slow_requests_test.go` show these. Varnish's other formats are still open to the slow requests. That mend missed a time in a nested field of JSON, in one with an unusual name, or in quotes and brackets, so such a log counted twice when it was masked; and it took a header such as `http_date` for the server's time. Now any field will do whose name is not that of a client's text (`TestAMaskedLogIsNoticedWhereverItsTimeIs`, `TestATimeInAHeaderIsNotTheServers`).
 
-**Still open**, in `TestEditsThatLeaveNoTraceAreNoticed`. Lines with other times are just what new traffic looks like. To doubt every short file whose making was not seen would stop a shipper each night where a script makes its copy in another folder. Checking the short file against the sums of the recorded batches would catch most cuts, though not one within the last batch.
+A client could still choose the time through a nested header, as Caddy logs them (`TestATimeAmongNestedHeadersIsNotTheServers`).
+
+**Cut, added to and compressed.** A short file now passes for a copy only if it ends with counted bytes. The shipper compares it with the last 4 MB that it has read, which it keeps in memory, and with the sum of the last recorded batch that lies within it. If it did not see the copy being made, the file must end within those 4 MB. `TestAShortFileIsACopyOnlyIfItEndsWithCountedLines` shows it. That costs up to about 10 MB of memory. A script that makes its copy in another folder, and falls more than 4 MB behind, now causes a doubt.
+
+**Rewritten times.** A new file is doubted if it comes as a known one goes, and starts with the same lines but for their times. Health checks also make one day like another, so it must also be older than the newest counted line, or alike at the old file's end too (`TestALogInAnotherZoneIsNoNewTraffic`).
+
+**Still open**, in `TestALogWhoseTimesAndAddressesAreRewrittenIsNoticed`. If the times and other fields are rewritten, the file is byte for byte what new visitors could have written after a rotation that keeps nothing. To doubt it would stop such a shipper every night. So is a file with other times that has under a kilobyte, or whose original is left beside it. And lines that are added after a cut go unnoticed if the file was seen rotated or copied, is no longer in memory, and ends within the batch in which it was cut: the outbox has one sum for each batch, not for each line.

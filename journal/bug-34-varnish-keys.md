@@ -8,8 +8,10 @@
 
 **Tests.** `ship/varnish_long_url_test.go`, `ship/varnish_host_header_test.go` and `TestWhatVarnishMakesOfAHostAndAURL`.
 
-**The cost.** Operators must change two settings and restart Varnish. Until they do, a forged header leaves no trace in the log, and cannot be caught.
+**The cost.** Operators must change two settings and restart Varnish.
 
 **A hole found later.** nginx lets `?` and `@` through in a `Host` header, so `x@shop.example` chose a key of `shop.example`. Such a host is now escaped in a whole URL too: `TestAHostHeaderChoosesNoKeyThroughNginx`.
 
-**Still open**, in `TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat`. In the stock format a host with a slash gives the same line as an honest request, so no shipper can tell them apart.
+**The stock format is no longer taken in silence.** A line without the header's own field is in doubt if its path has a second slash, since the header may have reached that far. Its batch marks the counters as partial, and the shipper says why (`TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat`, `TestOnlyLinesThatAHostHeaderCouldHaveChosenAreAdmitted`). Earlier batches are replayed as they were. The cost is the hit ratio of every window with such a line, so install the settings before upgrading the shipper.
+
+**Still open**, in `TestAHostHeaderAddsNothingToAnotherObjectInVarnishsOwnFormat`. The forged request still counts for the other object. Its line is the same as an honest one, so a shipper must count both or neither. To leave both out would give up nearly every line of such a log, and to wait for a person would stop running shippers at an upgrade.
