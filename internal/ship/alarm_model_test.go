@@ -90,7 +90,7 @@ func (m *alarmModel) predict() (may, must bool) {
 		return false, false
 	}
 	// Empty copies beside a log that has been written are also what copytruncate leaves of a loss.
-	if m.has("copy") && (e.day == 0 && !e.raced || day-e.day < m.keeps || !m.rotating && !slices.ContainsFunc(m.sightRotated(), func(f sighting) bool { return !f.hasLines() })) {
+	if m.has("copy") && (e.day == 0 && !e.raced || !m.rotating && !slices.ContainsFunc(m.sightRotated(), func(f sighting) bool { return !f.hasLines() })) {
 		return false, false
 	}
 	if e.raced || m.rotating {

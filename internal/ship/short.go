@@ -70,7 +70,8 @@ func (l *outbox) lastExtentWithin(c *cursor, size int64) (found extent) {
 				continue
 			}
 			var e extent
-			if e, err = decodeExtent(raw); e.Start+e.Size <= size {
+			e, err = decodeExtent(raw)
+			if e.Start+e.Size <= size {
 				found = e
 				break
 			}

@@ -93,17 +93,17 @@ func (s *inventory) isStray(f *file) bool {
 	if f.changed > since {
 		return false
 	}
-	// If there was no live file, a new one does not show that there has been a rotation.
-	rotated := !s.outbox.IdleAbsent
+	var touched, added bool
 	for _, other := range s.files {
 		if !other.live && !other.unlisted && other.changed > since {
 			if continuesName(other, f) {
 				return false
 			}
-			rotated = true
+			touched, added = true, added || len(other.head) > 0 || other.born() > since
 		}
 	}
-	return rotated
+	// An old file that is being shredded does not show that a rotation has passed f by. Nor does a live file where there was none.
+	return added || !touched && !s.outbox.IdleAbsent
 }
 
 // continuesName reports whether newer has the name of older, but for another date, a higher count, or the count just before.
