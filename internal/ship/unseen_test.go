@@ -274,3 +274,20 @@ func TestATimeAmongNestedHeadersIsNotTheServers(t *testing.T) {
 		t.Errorf("the time is %q", at)
 	}
 }
+
+// Neither file is a copy that has been made since the shipper saw it empty.
+func TestARotatedFileThatWasAlreadyThereRaisesNoAlarm(t *testing.T) {
+	for _, late := range []int{0, 1} {
+		w := newWorld(t)
+		w.age(time.Hour)
+		w.put(".1", nil)
+		w.expectAll()
+		w.stop()
+		if late > 0 {
+			w.put(".1", []byte(w.line("/late", 1, 0)))
+		}
+		w.writeLines("/a", 20)
+		w.expectAll()
+		w.expectAdmitted(false)
+	}
+}

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -73,9 +74,9 @@ func (s *inventory) isOutrun() bool {
 			// The live file still has these lines.
 		case s.isBare(f):
 			// A first copy may only have been begun, if the live file still has something.
-			copied = copied || written != nil && f.version.Modified > l.IdleModified && (l.IdleChanged != 0 || written.version.Size == 0)
+			copied = copied || written != nil && s.isAdded(f) && (l.IdleChanged != 0 || written.version.Size == 0)
 		case len(f.head) > 0:
-			copied = copied || (l.IdleAfter != 0 || written != nil) && !slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) })
+			copied = copied || (l.IdleAfter != 0 || written != nil && s.isAdded(f)) && !slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) })
 		}
 		liveGone = liveGone || f.id.inode == l.IdleInode && l.IdleBorn != 0 && f.born() != l.IdleBorn
 	}
@@ -84,6 +85,9 @@ func (s *inventory) isOutrun() bool {
 	})
 	return !newestLeft && (liveGone || copied)
 }
+
+// isAdded reports whether a rotated file has been made since the live file had no line.
+func (s *inventory) isAdded(f *file) bool { return cmp.Or(f.born(), f.changed) > s.outbox.IdleChanged }
 
 var digits = regexp.MustCompile(`\d+`)
 
@@ -99,7 +103,7 @@ func (s *inventory) isStray(f *file) bool {
 			if continuesName(other, f) {
 				return false
 			}
-			touched, added = true, added || len(other.head) > 0 || other.born() > since
+			touched, added = true, added || len(other.head) > 0 || s.isAdded(other)
 		}
 	}
 	// An old file that is being shredded does not show that a rotation has passed f by. Nor does a live file where there was none.
