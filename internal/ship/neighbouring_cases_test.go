@@ -164,3 +164,29 @@ func TestAStrayFileBehindEmptyOnesDoesNotHideALoss(t *testing.T) {
 		w.expectAdmitted(true)
 	}
 }
+
+// The server writes one line after its header has been compressed. The shipper's last look comes before logrotate has given the compressed file its time.
+func TestAFileThatIsStillBeingCompressedRaisesNoAlarm(t *testing.T) {
+	w := newWorld(t)
+	w.config.Rotated = []string{"access.log?*"}
+	w.put("-20270101", []byte(fileHeader+w.line("/a", 1, 0)))
+	w.put("-20270102", []byte(fileHeader+w.line("/b", 1, 0)))
+	w.must(os.Chtimes(w.path("-20270101"), time.Time{}, time.Now().Add(-2*time.Hour)))
+	w.must(os.Chtimes(w.path("-20270102"), time.Time{}, time.Now().Add(-time.Hour)))
+	w.expectAll()
+	w.write(fileHeader)
+	w.expectAll()
+	w.rename("", "-20270103")
+	w.put("-20270103.packed", pack(".gz", []byte(fileHeader)))
+	w.expectAll()
+	w.writeLines("/late", 1)
+	w.expectAll()
+	w.stop()
+	w.must(os.Chtimes(w.path("-20270103.packed"), time.Time{}, time.Now().Add(-time.Minute)))
+	w.must(os.Remove(w.path("-20270103")))
+	w.reopen()
+	w.expectAll()
+	if bytes.Contains(w.log.Bytes(), []byte("have vanished")) {
+		t.Error(&w.log)
+	}
+}

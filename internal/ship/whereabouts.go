@@ -160,8 +160,8 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 			if now.Idle && f.version.Modified >= newest {
 				now.IdleAfter, newest = c.ID, f.version.Modified
 			}
-			// Of two files with one time, this takes the other.
-			if now.Idle && f.version.Modified > newestKept && !inventory.isOnItsWayOut(f) {
+			// Of two files with one time, this takes the other. What is being made of a file on its way out may not hold the stretch in the end.
+			if now.Idle && f.version.Modified > newestKept && !slices.ContainsFunc(copies, inventory.isOnItsWayOut) {
 				now.IdleAfterKept, newestKept = c.ID, f.version.Modified
 			}
 		}
