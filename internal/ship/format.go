@@ -168,7 +168,7 @@ type lineCounts struct {
 	// spell means that there have been mostBadInARow of those.
 	unfit int
 	spell bool
-	// cut are those of the bad lines that were requests for some object, which the server did not name in full.
+	// cut are those of the bad lines that were requests for some object, which the server did not name in full or whose sum was too large.
 	cut int
 	// hostInDoubt means that some counted line may be of another object than its key says.
 	hostInDoubt bool
@@ -212,6 +212,9 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 			t.bad++
 			if errors.Is(err, errCutURL) {
 				t.cut++
+			} else if errors.Is(err, client.ErrSumTooLarge) {
+				t.cut++
+				batch.MarkKeysLeftOut()
 			}
 			if t.bad == 1 {
 				t.firstBad, t.whyBad = line, err
