@@ -291,3 +291,18 @@ func TestARotatedFileThatWasAlreadyThereRaisesNoAlarm(t *testing.T) {
 		w.expectAdmitted(false)
 	}
 }
+
+// The shipper last looked before there was a new live file. It comes back as renamecopy has moved that aside, and has made no copy yet.
+func TestARotationThatHasOnlyBegunRaisesNoAlarm(t *testing.T) {
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	w.put("-20270101", w.content(""))
+	w.must(os.Remove(w.path("")))
+	w.expectAll()
+	w.stop()
+	time.Sleep(20 * time.Millisecond) // a file's times move in ticks
+	w.put(".tmp", []byte(w.line("/b", 1, 0)))
+	w.expectAll()
+	w.expectAdmitted(false)
+}

@@ -103,10 +103,10 @@ func (s *inventory) isStray(f *file) bool {
 			if continuesName(other, f) {
 				return false
 			}
-			touched, added = true, added || len(other.head) > 0 || s.isAdded(other)
+			touched, added = true, added || s.isAdded(other) && !s.isOnItsWayOut(other)
 		}
 	}
-	// An old file that is being shredded does not show that a rotation has passed f by. Nor does a live file where there was none.
+	// A file that is being shredded or copied does not show that a rotation has passed f by. Nor does a live file where there was none.
 	return added || !touched && !s.outbox.IdleAbsent
 }
 
