@@ -33,7 +33,7 @@ func (s *shipper) noteBacklog(inventory *inventory) error {
 	known := len(l.Backlog)
 	for _, f := range inventory.files {
 		h := headSum{len(f.head), xxh3.Hash(f.head)}
-		if !f.live && h.Size > 0 && !slices.Contains(l.Backlog, h) && !slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) }) {
+		if !f.live && l.isNew(f) && !slices.Contains(l.Backlog, h) {
 			l.Backlog = append(l.Backlog, h)
 		}
 	}
@@ -41,6 +41,11 @@ func (s *shipper) noteBacklog(inventory *inventory) error {
 		return nil
 	}
 	return l.commit(nil)
+}
+
+// isNew reports whether f has lines, and begins like no known stretch.
+func (l *outbox) isNew(f *file) bool {
+	return len(f.head) > 0 && !slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) })
 }
 
 // strike takes f off the backlog, without saving that, and reports whether it was on it.

@@ -306,3 +306,18 @@ func TestARotationThatHasOnlyBegunRaisesNoAlarm(t *testing.T) {
 	w.expectAll()
 	w.expectAdmitted(false)
 }
+
+// The server's late line has the same tick of the clock as the last change that the shipper saw.
+func TestALateLineInTheSameTickRaisesNoAlarm(t *testing.T) {
+	w := newWorld(t)
+	w.put("-20270101", []byte(w.line("/a", 1, 0)))
+	w.put("-20270102", nil)
+	w.expectAll()
+	time.Sleep(20 * time.Millisecond)
+	w.put("-20270102", []byte(w.line("/late", 1, 0)))
+	w.ship.outbox.IdleChanged = time.Now().UnixNano()
+	w.must(w.ship.outbox.commit(nil))
+	w.stop()
+	w.expectAll()
+	w.expectAdmitted(false)
+}

@@ -76,7 +76,7 @@ func (s *inventory) isOutrun() bool {
 			// A first copy may only have been begun, if the live file still has something.
 			copied = copied || written != nil && s.isAdded(f) && (l.IdleChanged != 0 || written.version.Size == 0)
 		case len(f.head) > 0:
-			copied = copied || (l.IdleAfter != 0 || written != nil && s.isAdded(f)) && !slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) })
+			copied = copied || (l.IdleAfter != 0 || written != nil && s.isAdded(f)) && l.isNew(f)
 		}
 		liveGone = liveGone || f.id.inode == l.IdleInode && l.IdleBorn != 0 && f.born() != l.IdleBorn
 	}
@@ -99,7 +99,8 @@ func (s *inventory) isStray(f *file) bool {
 	}
 	var touched, added bool
 	for _, other := range s.files {
-		if !other.live && !other.unlisted && other.changed > since {
+		// New lines show a change even if it came within the same tick of the clock.
+		if !other.live && !other.unlisted && (other.changed > since || s.outbox.isNew(other)) {
 			if continuesName(other, f) {
 				return false
 			}
