@@ -52,6 +52,8 @@ type Settings struct {
 type request struct {
 	Branch string `json:"branch,omitempty"`
 	Secret string `json:"secret,omitempty"`
+	// Stamp makes it no application: the branch has been refused, and shows what it has witnessed.
+	Stamp []byte `json:"stamp,omitempty"`
 }
 
 // A reply has a grant, or a refusal, or says why the branch should try again later.
@@ -60,6 +62,8 @@ type reply struct {
 	Settings Settings  `json:"settings,omitzero"`
 	Refused  string    `json:"refused,omitempty"`
 	Later    string    `json:"later,omitempty"`
+	// Stamp replaces the one that a request has shown.
+	Stamp []byte `json:"stamp,omitempty"`
 }
 
 // A refusal is an error that trying again will not mend.

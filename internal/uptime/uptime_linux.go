@@ -20,5 +20,17 @@ func Now() Reading {
 	if bootID() == "" || unix.ClockGettime(unix.CLOCK_BOOTTIME, &t) != nil {
 		return ofProcess()
 	}
-	return Reading{bootID(), time.Duration(t.Nano())}
+	return Reading{bootID(), time.Duration(t.Nano()), onHardware()}
 }
+
+// onHardware is false if the files cannot be read.
+var onHardware = sync.OnceValue(func() bool {
+	for _, sign := range []string{"/proc/xen", "/proc/device-tree/hypervisor"} {
+		if _, err := os.Stat(sign); err == nil {
+			return false
+		}
+	}
+	cpus, _ := os.ReadFile("/proc/cpuinfo")
+	board, _ := os.ReadFile("/proc/device-tree/compatible")
+	return namesNoHypervisor(string(cpus)) || isRealBoard(string(board))
+})
