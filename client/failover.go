@@ -103,9 +103,7 @@ func getBest[T verdict](ctx context.Context, c *Client, path string, query url.V
 
 func (a Answer) unreached() (n, of int) { return countUnreachable(a.Missing), a.Branches }
 
-func (a ItemAnswer) unreached() (n, of int) {
-	return countUnreachable(a.Missing), len(a.Snapshots) + len(a.Missing)
-}
+func (a ItemAnswer) unreached() (n, of int) { return countUnreachable(a.Missing), a.Branches() }
 
 func countUnreachable(missing []Missing) (n int) {
 	for _, m := range missing {
