@@ -23,7 +23,7 @@ import (
 type naming struct {
 	Named   item.CounterSet `json:"named,omitempty"`
 	LeftOut item.CounterSet `json:"left_out,omitempty"`
-	// MayOverflow means that its producer allowed that, whether or not it did.
+	// MayOverflow means that it overflowed. Some older builds set it whenever the producer allowed that.
 	MayOverflow bool `json:"may_overflow,omitempty"`
 	// LacksKeys means that its producer took keys out of it, because their counters were full.
 	LacksKeys bool `json:"lacks_keys,omitempty"`
@@ -65,7 +65,10 @@ func (b *Batch) Partial(partial item.CounterSet) { b.partial = partial }
 // noteNaming logs the naming of the group's next batch, unless it is that of the last.
 func (g *group) noteNaming(b *Batch) {
 	// A batch that adds nothing may still stand for traffic that it could not count.
-	next := naming{LeftOut: b.partial, MayOverflow: b.mayOverflow, LacksKeys: b.lacksKeys}
+	next := naming{LeftOut: b.partial, MayOverflow: b.overflows, LacksKeys: b.lacksKeys}
+	if b.lacksKeys {
+		next.LeftOut = 1<<len(g.opts.Counters) - 1
+	}
 	if b.Len() > 0 {
 		var everNamed item.CounterSet
 		for counter, name := range g.opts.Counters {
