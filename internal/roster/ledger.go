@@ -206,7 +206,7 @@ func (l *Ledger) absorb(key string, value []byte, isNews bool) (changed bool, er
 		other = Stamp{Version: roster.Version, Roster: roster.Digest()}
 	}
 	for branch, mark := range stored.Marks {
-		l.withMark(branch, func(held *heldMark) { held.mark, held.unsaved = held.mark.Merge(mark), held.unsaved|copyBit })
+		l.withMark(branch, func(held *heldMark) { held.mark, held.unsaved = held.mark.mergeStored(mark), held.unsaved|copyBit })
 	}
 	stored.Marks = nil
 	l.mu.Lock()

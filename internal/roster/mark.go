@@ -130,6 +130,16 @@ func (m Mark) Merge(other Mark) Mark {
 	return m
 }
 
+// mergeStored is Merge for a mark from a store. An empty m, as at a start, has not met the branch,
+// so the stored mark's acceptances are no news to it: only that mark knows which reports they have voided.
+func (m Mark) mergeStored(stored Mark) Mark {
+	merged := m.Merge(stored)
+	if m.Generation == 0 && len(m.Epochs)+len(m.Progress) == 0 {
+		merged.Since = stored.Since
+	}
+	return merged
+}
+
 // generationWith returns the least generation that m can have once it knows of forgiven.
 func (m Mark) generationWith(forgiven map[uint64]uint64) uint64 {
 	if maps.Equal(m.Forgiven, forgiven) {
