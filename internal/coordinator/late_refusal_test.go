@@ -2,22 +2,18 @@ package coordinator_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// More questions wait for a stalled etcd than a branch has pins. It is then too late to refuse them with 429.
+// There are more questions than a branch has pins, and etcd stalls. After waiting for that, it would be too late for a 429.
 func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
-	if knownbug.Open(t, 165) {
-		return
-	}
-	const questions = wire.MaxPins + 20
 	r := newRig(t, 2, "b1", "b2")
 	var stalled atomic.Bool
 	_, far := r.twoWithOneFarFromEtcd(&stalled)
@@ -32,27 +28,39 @@ func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
 	})
 	far.awaitConnected("b1")
 	far.awaitReady()
-	stalled.Store(true)
-	defer stalled.Store(false)
 
 	var askers sync.WaitGroup
-	var late, unavailable atomic.Int64
-	for i := range questions {
+	defer askers.Wait()
+	defer close(resume)
+	var asked, refused, late atomic.Int64
+	ask := func(timed bool) {
 		askers.Go(func() {
 			sent := time.Now()
-			status, _ := far.do("GET", fmt.Sprintf("/v1/top?wait=1m&prefix=/%d/", i), "")
-			if status == 429 && time.Since(sent) > 1900*time.Millisecond {
-				late.Add(1)
-			} else if status == 503 {
-				unavailable.Add(1)
+			if status, _ := far.do("GET", fmt.Sprintf("/v1/top?wait=2m&prefix=/%d/", asked.Add(1)), ""); status == 429 {
+				refused.Add(1)
+				if timed && time.Since(sent) > 1900*time.Millisecond {
+					late.Add(1)
+				}
 			}
 		})
 	}
+	r.eventually(func() error {
+		if refused.Load() > 0 {
+			return nil
+		}
+		ask(false)
+		ask(false)
+		return errors.New("no question was refused")
+	})
+
+	// Only these are timed, since a busy machine takes over a second just to receive the others.
+	stalled.Store(true)
+	defer stalled.Store(false)
+	for range 8 {
+		ask(true)
+	}
 	time.Sleep(4 * time.Second)
-	close(resume)
-	askers.Wait()
-	t.Logf("%d got 503", unavailable.Load())
 	if late.Load() > 0 {
-		t.Errorf("%d of %d questions got 429 after waiting for etcd", late.Load(), questions)
+		t.Errorf("%d questions got 429 after waiting for etcd", late.Load())
 	}
 }

@@ -47,9 +47,8 @@ type Caller struct {
 	// grants has the paged calls whose branch must be told of pages that were taken.
 	grants []*Call
 
-	// Responded is the last response to a challenge, and movedAt when the branch's address last changed.
-	Responded Challenge
-	movedAt   time.Duration
+	// movedAt is when the branch's address last changed.
+	movedAt time.Duration
 	// Knocked is set when the branch knocks. The owner clears it.
 	Knocked bool
 }
@@ -62,18 +61,24 @@ func NewCaller(now time.Duration, config Config, fleet *Fleet, branch string, kb
 	c.init(now, config, c, &c.down, fleet.share)
 	c.history = fleet.history(branch)
 	c.history.count(&c.history.open, 1, &fleet.links)
+	// A process that crashes may have had a round trip's worth on its way, which nobody has counted.
+	unseen := max(c.history.usualUnder(c.down.roster), c.down.rate) * (config.RTT + ackDelay).Seconds()
+	again := c.history.start(now, int(unseen*c.history.lastPart()))
 	before := c.history.lately(now)
 	c.history.add(now, config.HandshakeSent, config.HandshakeReceived)
 	if total(before.received) > 0 {
 		c.before = &before
 	}
-	if total(before.received) > largestBucket/8 {
+	if again || total(before.received) > largestBucket/8 {
 		c.testAt = max(c.testAt, now+ShareWindow) // the window may have no room for a test
 	}
 	c.reported, c.upAccount = report{rate: c.down.rate}, c.account
 	// This stands until the first report says how much the link has carried. Other coordinators may have used their parts as fully as this one.
 	carried := float64(total(before.sent)) / c.history.lastPart()
 	c.account.at(now).spent = max(usualBurst, carried/c.allowance(max(c.down.rate, c.history.usualUnder(c.down.roster))))
+	if again {
+		c.account.at(now).spent = max(c.account.at(now).spent, 1) // the earlier process may not have lived to give a part
+	}
 	return c
 }
 
@@ -159,6 +164,9 @@ func (c *Caller) Unanswered(now time.Duration) bool {
 	return c.probes > slowProbes && now-max(c.waitingSince, c.movedAt) > 2*c.path.rtt()+time.Second
 }
 
+// Troubled reports whether the link is overdue, delayed or losing packets.
+func (c *Caller) Troubled() bool { return c.troubled }
+
 // Detoured reports whether the branch has had our packets from an address that it did not dial.
 func (c *Caller) Detoured() bool { return c.reported.detoured }
 
@@ -200,8 +208,6 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 		c.down.charge(now, int(c.part*float64(max(f.handshakes-c.reported.handshakes, 0))))
 		f.handshakes = max(f.handshakes, c.reported.handshakes)
 		c.reported = f
-	case response:
-		c.Responded = Challenge(f)
 	case knock:
 		c.Knocked = true
 	}
