@@ -122,11 +122,11 @@ func TestCutsAndRestartsCannotFillAMark(t *testing.T) {
 		}
 		near, _ = Join(near, []Tip{next})
 		if i%5 == 0 {
-			whole := true
-			if far, whole = Join(far, near); !whole {
+			merged, whole := Join(far, near)
+			if !whole {
 				t.Fatalf("after %d restarts only a person can mend the mark", i)
 			}
-			near = far
+			near, far = merged, merged
 		}
 	}
 }
