@@ -30,7 +30,8 @@ func TestAnEarlierTipOfAnAdoptedRunCostsNothing(t *testing.T) {
 			if n > 1 {
 				mustSend(t, old, "p", n, one("/a", n))
 			}
-			if old = reopen(t, old); n == told {
+			old = reopen(t, old)
+			if n == told {
 				wantError(t, old.Owe(nil, tips[1], tips[0]), nil)
 			}
 		}

@@ -85,7 +85,8 @@ type descent struct {
 // findLoss records that the batches after fromSeq may be lost, also for the copies of the disk that were made since.
 func (l *manifest) findLoss(fromSeq uint64) {
 	known := l.LossCount
-	if l.lose(fromSeq); l.LossCount > known {
+	l.lose(fromSeq)
+	if l.LossCount > known {
 		l.FirstBehind = l.Seq + 1
 	}
 	if fromSeq >= l.Seq {
