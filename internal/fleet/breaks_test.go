@@ -3,6 +3,7 @@ package fleet
 import (
 	"flag"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -166,6 +167,8 @@ func TestEachMutationIsCaught(t *testing.T) {
 			m.Import = "github.com/fernway/treetop/internal/roster"
 		}
 		// Its own package's tests are the quickest, and those of the nodes together the slowest.
-		m.Check(t, *mutateSkip, filepath.Dir(m.File), "../coordinator")
+		own := filepath.Dir(m.File)
+		others := slices.DeleteFunc([]string{"../roster", "../fleet", "../coordinator"}, func(pkg string) bool { return pkg == own })
+		m.Check(t, *mutateSkip, append([]string{own}, others...)...)
 	}
 }

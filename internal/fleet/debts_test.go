@@ -77,3 +77,21 @@ func TestADebtThatAMarkHasNoRoomForStillBinds(t *testing.T) {
 		t.Error("a disk that knows nothing of the debt covers the mark")
 	}
 }
+
+func TestEndlessKnocksDoNotMakeThePollsSpin(t *testing.T) {
+	r, p := single(t)
+	polls := make(chan time.Time, 1000)
+	p.editReplies(func(*wire.Request, *wire.Reply) { polls <- time.Now() })
+	eventually(r.t, "it has been polled four times", func() bool {
+		(*p.knock.Load())()
+		return len(polls) >= 4
+	})
+	last := <-polls
+	for range 3 {
+		next := <-polls
+		if next.Sub(last) < pollGap {
+			t.Errorf("two polls came %v apart", next.Sub(last))
+		}
+		last = next
+	}
+}
