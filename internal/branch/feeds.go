@@ -231,12 +231,13 @@ type feedTeller struct {
 }
 
 // tell returns the feeds if they are due, or if the branch has become fed or not fed. Otherwise it returns nil.
-func (t *feedTeller) tell(f *feeds) *wire.Feeds {
+// Replies overtake one another, so each question is told for itself that its snapshot is not fed.
+func (t *feedTeller) tell(f *feeds, question bool) *wire.Feeds {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	list, now := f.list(), f.uptime().Elapsed
 	notFed := slices.ContainsFunc(list, client.Feed.InTrouble)
-	if now < t.next && notFed == t.notFed {
+	if now < t.next && notFed == t.notFed && !(notFed && question) {
 		return nil
 	}
 	t.next, t.notFed = now+tellFeedsEvery, notFed

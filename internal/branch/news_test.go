@@ -5,8 +5,10 @@ import (
 	"maps"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/uptime"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -95,5 +97,22 @@ func TestABranchShowsItsDebtsBeforeItStops(t *testing.T) {
 	n.showLastBatch()
 	if heard["p"] != 2 {
 		t.Errorf("the coordinator has heard of %v", heard)
+	}
+}
+
+// A question's reply may overtake the poll's that told of it first.
+func TestEachQuestionIsToldThatABranchIsNotFed(t *testing.T) {
+	n := start(t)
+	s := n.newSession()
+	defer s.Close()
+	check(t, n.feeds.report(feedID{"nginx", ""}, true, ""))
+	later := uptime.Now()
+	later.Elapsed += time.Hour
+	n.feeds.now, n.feeds.uptime = func() time.Time { return time.Now().Add(time.Hour) }, func() uptime.Reading { return later }
+	if ask(t, s, &wire.Request{}).Standing.Feeds == nil || ask(t, s, &wire.Request{}).Standing.Feeds != nil {
+		t.Error("the first poll, and no other, should be told")
+	}
+	if ask(t, s, taking(valueOfA(1))).Standing.Feeds == nil {
+		t.Error("a question was not told")
 	}
 }
