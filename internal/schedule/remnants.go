@@ -26,8 +26,8 @@ import (
 //
 // Both are saved with the roofs, before an answer leaves.
 
-// Remnants take at most one part in remnantsPart of the memory.
-const remnantsPart = 32
+// Remnants take one part in remnantsPart of the memory. With the roofs that are needed, they take at most one in neededPart.
+const remnantsPart, neededPart = 32, 8
 
 // A remnant is a view under no key, whose reports are roofs and never change. It was last asked for when the view that left it was.
 type remnant struct {
@@ -39,8 +39,10 @@ type remnant struct {
 
 // A floor is the newest snapshot of a branch that has been forgotten altogether.
 type floor struct {
-	Generation, Seq uint64
-	TakenAtMillis   int64
+	Generation, Epoch, Seq uint64
+	TakenAtMillis          int64
+	// SetBack means that the branch has been read below its floor, so its numbers cannot be compared across processes. Epoch is then the last that was read.
+	SetBack bool
 }
 
 // A floorKey stands for the selections that share floors. None includes a selection of another key.
@@ -54,7 +56,7 @@ func floorKeyOf(s item.Selection) floorKey {
 }
 
 func floorOf(r *report.Report) floor {
-	return floor{r.Generation, r.Snapshot.Seq, r.Snapshot.TakenAtMillis}
+	return floor{Generation: r.Generation, Epoch: r.Snapshot.Epoch, Seq: r.Snapshot.Seq, TakenAtMillis: r.Snapshot.TakenAtMillis}
 }
 
 func (f floor) isAbove(other floor) bool {
@@ -63,7 +65,25 @@ func (f floor) isAbove(other floor) bool {
 
 // outdates reports whether a newer report than r may have been forgotten. A window that has ended stays at its last seq, however late it is read.
 func (f floor) outdates(r *report.Report) bool {
+	if f.SetBack && r.Snapshot.Epoch != f.Epoch {
+		return true
+	}
 	return f.isAbove(floorOf(r)) && (r.Selection.Until == 0 || r.Snapshot.TakenAtMillis <= f.TakenAtMillis)
+}
+
+// with returns the floor that stands for both.
+func (f floor) with(other floor) floor {
+	if f.SetBack && f.Epoch != other.Epoch {
+		return f
+	}
+	if other.SetBack && f.Epoch != other.Epoch {
+		return other
+	}
+	if other.isAbove(f) {
+		f.Generation, f.Epoch, f.Seq = other.Generation, other.Epoch, other.Seq
+	}
+	f.TakenAtMillis, f.SetBack = max(f.TakenAtMillis, other.TakenAtMillis), f.SetBack || other.SetBack
+	return f
 }
 
 type remnants struct {
@@ -74,8 +94,8 @@ type remnants struct {
 	// floors are by the branch's number. floorsChanged means that they are not saved.
 	floors        map[floorKey][]floor
 	floorsChanged bool
-	// remnantBytes is the memory of both.
-	remnantBytes int
+	// remnantBytes is the memory of both, and neededBytes how much of that could not be folded when that was last tried.
+	remnantBytes, neededBytes int
 }
 
 // isNewer reports whether r is to be preferred to another report, which may be nil, for having more batches.
@@ -85,19 +105,25 @@ func isNewer(r, other *report.Report) bool {
 
 // leave makes a remnant of the reports that a view is letting go. They are by the branch's number, and any may be nil.
 func (s *Scheduler) leave(v *view, reports []*report.Report) {
-	standing := s.all[viewKey{Keys: item.Selection{Counter: v.selection.Counter}}]
 	for number, r := range reports {
-		if r == nil || standing == nil || !standing.standing || !standing.selection.Includes(r.Selection) || isNewer(r, standing.report(number)) {
-			continue
-		}
-		reports[number] = nil
-		// The standing view now speaks for it, and so must on disk too.
-		if standing.roofsBehind {
-			s.served[standing] = true
+		if r != nil && s.passToStanding(number, r) {
+			reports[number] = nil
 		}
 	}
 	s.addRemnant(v.selection, later(v.asked, v.read), roofsOf(reports))
 	s.limitRemnants()
+}
+
+// passToStanding reports whether the standing view has as new a report as r. It then speaks for r, and so must on disk too.
+func (s *Scheduler) passToStanding(number int, r *report.Report) bool {
+	standing := s.all[viewKey{Keys: item.Selection{Counter: r.Selection.Counter}}]
+	if standing == nil || !standing.standing || !standing.selection.Includes(r.Selection) || isNewer(r, standing.report(number)) {
+		return false
+	}
+	if standing.roofsBehind {
+		s.served[standing] = true
+	}
+	return true
 }
 
 // displace notes that a view no longer has a report, which may be nil, since it has one on another window or other keys instead.
@@ -162,42 +188,68 @@ func (r *remnant) header() header {
 }
 
 // isAway reports whether a branch is on the roster and cannot be asked.
-func (s *Scheduler) isAway(number int) bool {
+func (s *Scheduler) isAway(number int, _ *report.Report) bool {
 	absence := s.branches[number].Absence
 	return absence != nil && absence != offRoster
 }
 
-// limitRemnants folds the oldest until the rest fit. The roofs of branches that are away are in use, and go last.
+// isNeeded reports whether a roof is in use, or else is newer than its branch's listing, which
+// its floor would put out of use: the branch might go away with nothing to bound it, whatever is asked.
+func (s *Scheduler) isNeeded(number int, roof *report.Report) bool {
+	b, c := s.branches[number], &s.counters[roof.Selection.Counter]
+	if s.isAway(number, roof) {
+		return true
+	}
+	if roof.Selection.Windowed() || roof.Selection.Depth != 0 || roof.Generation < b.Generation || s.Roster != nil && b.Absence == offRoster {
+		return false
+	}
+	listed, _, _ := c.catalogue.Surveyed(number)
+	return !c.catalogue.Bounds(number, roof.Generation) || listed.Seq < roof.Snapshot.Seq
+}
+
+// limitRemnants folds the oldest until the rest fit. Of the roofs that are needed, those of branches that are away go last.
 func (s *Scheduler) limitRemnants() {
-	if s.remnantBytes <= s.memory()/remnantsPart {
+	part, most := s.memory()/remnantsPart, s.memory()/neededPart
+	if s.remnantBytes <= min(part+s.neededBytes, most) {
 		return
 	}
-	for _, spared := range []func(int) bool{s.isAway, func(int) bool { return false }} {
+	foldTo := func(bytes int, spared func(int, *report.Report) bool) {
 		for _, r := range slices.Clone(s.left) {
-			if s.remnantBytes <= s.memory()/remnantsPart {
-				return
+			if s.remnantBytes > bytes {
+				s.fold(r, spared)
 			}
-			s.fold(r, spared)
 		}
 	}
+	foldTo(part, s.isNeeded)
+	// Some room to spare keeps this from being done for every remnant.
+	foldTo(most-part, s.isAway)
+	foldTo(most-part, spareNone)
+	s.neededBytes = 0
+	if s.remnantBytes > part {
+		s.neededBytes = s.remnantBytes
+	}
 }
+
+func spareNone(int, *report.Report) bool { return false }
 
 func (s *Scheduler) expireRemnants(now time.Time) {
 	// A view leaves its remnant as it expires, and other views may then have older reports for as long again.
 	for _, r := range slices.Clone(s.left) {
 		if now.Sub(r.asked) > 2*viewLife {
-			s.fold(r, s.isAway)
+			s.fold(r, s.isNeeded)
 		}
 	}
 }
 
 // fold raises the floors to a remnant's roofs, and keeps only those of some branches.
-func (s *Scheduler) fold(r *remnant, spared func(number int) bool) {
+func (s *Scheduler) fold(r *remnant, spared func(number int, roof *report.Report) bool) {
 	rest, folded := make([]*report.Report, len(r.reports)), false
 	for number, roof := range r.reports {
 		switch {
 		case roof.Report == nil:
-		case spared(number):
+		case s.passToStanding(number, roof.Report):
+			folded = true
+		case spared(number, roof.Report):
 			rest[number] = roof.Report
 		default:
 			s.raiseFloor(number, roof.Report)
@@ -224,12 +276,18 @@ func (s *Scheduler) raiseFloorTo(key floorKey, number int, to floor) {
 		floors = append(floors, make([]floor, more)...)
 		s.floors[key], s.remnantBytes = floors, s.remnantBytes+more*int(unsafe.Sizeof(to))
 	}
-	old := floors[number]
-	if old.isAbove(to) {
-		to.Generation, to.Seq = old.Generation, old.Seq
+	to = floors[number].with(to)
+	floors[number], s.floorsChanged = to, s.floorsChanged || to != floors[number]
+}
+
+// resetFloor takes a report that has just come. If a new process is below its floor, that is from a
+// history that was lost or made up, and would leave the branch unbounded until it had got as far again.
+func (s *Scheduler) resetFloor(number int, r *report.Report) {
+	floors := s.floors[floorKeyOf(r.Selection)]
+	if number < len(floors) && floors[number].Epoch != r.Snapshot.Epoch && floors[number].outdates(r) {
+		floors[number] = floorOf(r)
+		floors[number].SetBack, s.floorsChanged = true, true
 	}
-	to.TakenAtMillis = max(to.TakenAtMillis, old.TakenAtMillis)
-	floors[number], s.floorsChanged = to, s.floorsChanged || to != old
 }
 
 func (s *Scheduler) unsavedRemnants() (files []File) {

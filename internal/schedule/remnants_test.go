@@ -36,7 +36,7 @@ func (d disk) files() (files []File) {
 
 func (w *world) foldAll() {
 	for _, r := range slices.Clone(w.left) {
-		w.fold(r, func(int) bool { return false })
+		w.fold(r, spareNone)
 	}
 }
 

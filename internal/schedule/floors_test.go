@@ -1,0 +1,139 @@
+package schedule
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+func (w *world) bringBack(s *site) {
+	s.Absence = nil
+	w.observe()
+}
+
+func TestABranchThatIsBackForAMomentAfterHoursStaysBounded(t *testing.T) {
+	t.Parallel()
+	w, away, q, want := newerUnderAPrefix(t, Config{})
+	w.makeRoom(w.now, w.memory())
+	w.run(2*viewLife + time.Minute)
+	away.silent = true
+	w.bringBack(away)
+	w.run(time.Second)
+	w.takeAway(away)
+	if all, got := w.countedAt(t, Question{K: 1}, away), w.countedAt(t, q, away); all == 0 || got != want {
+		t.Errorf("it counts at seq %d, and under the prefix at %d, want %d", all, got, want)
+	}
+}
+
+// floodWithPrefixes evicts so many views, each of which has a branch at a newer snapshot than the view of all keys. The branch then goes away.
+func floodWithPrefixes(t *testing.T, views int) {
+	w, away := twoRegions(Config{Memory: 8 << 20})
+	w.run(time.Minute)
+	away.count("/0/new", 1)
+	for i := range views {
+		w.put(Question{K: 1, Selection: under("/0/", i)})
+		w.run(500 * time.Millisecond)
+		w.makeRoom(w.now, w.memory())
+		if w.remnantBytes > w.memory()/8 {
+			t.Fatalf("remnants take %d bytes of %d", w.remnantBytes, w.memory())
+		}
+	}
+	w.takeAway(away)
+	if all, first := w.countedAt(t, Question{K: 1}, away), w.countedAt(t, Question{K: 1, Selection: under("/0/", 0)}, away); all == 0 || first != 1+away.batches {
+		t.Errorf("it counts at seq %d, and under the first prefix at %d", all, first)
+	}
+}
+
+func TestARushOfEvictionsLeavesAMissingBranchBounded(t *testing.T) {
+	t.Parallel()
+	floodWithPrefixes(t, 30)
+}
+
+func TestAFloodOfEvictionsLeavesAMissingBranchBounded(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 224) {
+		return
+	}
+	floodWithPrefixes(t, 100)
+}
+
+// Marks hold no seq, so a branch that has lied about its own owes nothing once it is honest again.
+func TestAFloorFromAFalseSeqDoesNotLast(t *testing.T) {
+	t.Parallel()
+	for _, selection := range []item.Selection{{}, {Depth: 1}} {
+		t.Run(fmt.Sprint(selection.Depth), func(t *testing.T) {
+			w, rogue := twoRegions(Config{NoUpkeep: true})
+			q, d := Question{K: 1, Selection: selection}, disk{}
+			rogue.batches = 1 << 60
+			w.countedAt(t, q, rogue)
+			w.makeRoom(w.now, w.memory())
+			w.foldAll()
+			rogue.batches = 5
+			for range 2 {
+				rogue.Epoch++
+				rogue.count("/0/new", 1000)
+				w.bringBack(rogue)
+				want := w.countedAt(t, q, rogue)
+				w.takeAway(rogue)
+				d.write(w.UnsavedRoofs())
+				for _, w := range []*world{w, w.restart(t, d.files())} {
+					if got := w.countedAt(t, q, rogue); got != want {
+						t.Errorf("it counts at seq %d, want %d", got, want)
+					}
+				}
+			}
+			// What is forgotten from then on is still not undone.
+			w.bringBack(rogue)
+			rogue.count("/0/new", 1000)
+			want := w.countedAt(t, Question{K: 200, Selection: selection}, rogue)
+			w.shrink(w.all[viewKey{Keys: selection, Tier: 1}], w.forget)
+			w.foldAll()
+			w.takeAway(rogue)
+			if got := w.countedAt(t, q, rogue); got != 0 && got != want {
+				t.Errorf("it counts at seq %d, although it has been read at %d", got, want)
+			}
+		})
+	}
+}
+
+func TestRoofsWithAFalseSeqDoNotPassForNewerAfterARestart(t *testing.T) {
+	t.Parallel()
+	w, rogue := twoRegions(Config{NoUpkeep: true})
+	rogue.batches = 1 << 60
+	w.countedAt(t, Question{K: 1}, rogue)
+	d := disk{}
+	d.write(w.UnsavedRoofs())
+	rogue.Epoch, rogue.batches = 2, 5
+	w.observe()
+	want := w.countedAt(t, Question{K: 1}, rogue)
+	d.write(w.UnsavedRoofs())
+	w.takeAway(rogue)
+	if got := w.restart(t, d.files()).countedAt(t, Question{K: 1}, rogue); got != want {
+		t.Errorf("it counts at seq %d, want %d", got, want)
+	}
+}
+
+func TestARemnantKeepsWhatAFullBranchCouldNotName(t *testing.T) {
+	t.Parallel()
+	w, away := twoRegions(Config{NoUpkeep: true})
+	unnamed := item.Unnamed{item.LevelOf(1 << 40)}
+	away.lie = func(_ *wire.Ask, tell *wire.Tell) time.Duration {
+		tell.Unnamed = []byte{byte(unnamed[0])}
+		return 0
+	}
+	q, d := Question{K: 1, Selection: item.Selection{Depth: 1}}, disk{}
+	w.countedAt(t, q, away)
+	w.makeRoom(w.now, w.memory())
+	w.takeAway(away)
+	d.write(slices.Concat(w.Unsaved(w.now, false), w.UnsavedRoofs()))
+	for _, w := range []*world{w, w.restart(t, d.files())} {
+		if a, _ := w.await(t, new(q)); a.UnlistedUpper == nil || *a.UnlistedUpper < 1<<40 {
+			t.Errorf("%+v", a)
+		}
+	}
+}
