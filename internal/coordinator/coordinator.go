@@ -162,7 +162,7 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.engine, err = engine.New(engine.Config{
-		Fleet: n.fleet, Dir: config.Dir, Secret: secret, Counters: config.Counters, Hour: config.Hour, Plan: config.Plan, Alpha: config.Alpha,
+		Fleet: n.fleet, Dir: config.Dir, Shared: n.shared, Secret: secret, Counters: config.Counters, Hour: config.Hour, Plan: config.Plan, Alpha: config.Alpha,
 		Memory: config.Memory, LimitMemory: config.LimitMemory, Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {

@@ -42,7 +42,9 @@ const (
 type Config struct {
 	Fleet *fleet.Fleet
 	// Dir is where the engine may keep what it remembers of branches.
-	Dir      string
+	Dir string
+	// Shared is etcd, or nil.
+	Shared   SharedStore
 	Secret   item.Secret
 	Counters []string
 	// Hour is the length of the fleet's hour.
@@ -144,7 +146,7 @@ func (e *Engine) Run(ctx context.Context) {
 	workers.Go(func() {
 		every(ctx, saveEvery, func(time.Time) {
 			e.saveFiles(false)
-			_ = e.saveRoofs(ctx) // it has logged any failure
+			_ = e.awaitDisk(ctx) // it has logged any failure
 		})
 		e.saveFiles(true)
 		// The turn is kept, since nothing may be written once Run has returned.
