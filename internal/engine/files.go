@@ -3,6 +3,7 @@ package engine
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -74,10 +75,10 @@ func (e *Engine) Load() error {
 		e.config.LimitMemory(e.config.Memory)
 	}
 	files, err := os.ReadDir(e.viewsDir())
-	if slices.ContainsFunc(files, e.showsLostRoofs) {
+	if !e.loadDeed() || slices.ContainsFunc(files, e.showsLostRoofs) {
 		e.config.Logger.Warn("dropping all saved views, since they may be older than the last answers: branches that are away are unbounded until they are back")
 		e.dropAll(files)
-		return err
+		files = nil
 	}
 	for _, file := range files {
 		path := filepath.Join(e.viewsDir(), file.Name())
@@ -85,6 +86,10 @@ func (e *Engine) Load() error {
 			e.config.Logger.Warn("dropping a saved view, which will be learned again", "file", path, "error", err)
 			_ = os.Remove(path)
 		}
+	}
+	// The folder gets its deed before the first answer needs one.
+	if e.config.Shared != nil {
+		_ = e.awaitDisk(context.Background())
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 
 // The next process must not count a missing branch at an older snapshot than an answer has. So an answer leaves only
 // once its roofs are on the disk, or else once the folder is disowned: it then has a file that makes the next process drop all the others.
+// If the disk does not take even that, the folder is disowned in etcd (deed.go).
 const (
 	disownedName = "disowned"
 	// roofPatience is the longest that an answer waits for the disk.
@@ -23,7 +24,7 @@ const (
 )
 
 // ErrDisk is the error of a ranking that could be neither saved nor disowned.
-var ErrDisk = errors.New("the coordinator's disk hangs, or takes no change at all")
+var ErrDisk = errors.New("the coordinator's disk hangs, or takes no change at all, and no etcd can be told so")
 
 type roofKeeper struct {
 	// turn is full while roofs are being saved, and guards the rest.
@@ -33,10 +34,24 @@ type roofKeeper struct {
 	failed time.Time
 	// disowned means that the disk says so. forGood means that the folder has files, or lacks some, that no saving will put right.
 	disowned, forGood bool
+	// deed guards itself.
+	deed deed
 }
 
 // saveRoofs returns nil once no answer so far can be undone by a kill or a power cut.
 func (e *Engine) saveRoofs(ctx context.Context) error {
+	if e.roofs.deed.isVoid() {
+		return nil
+	}
+	err := e.awaitDisk(ctx)
+	if errors.Is(err, ErrDisk) && e.voidDeed(ctx) == nil {
+		return nil
+	}
+	return err
+}
+
+// awaitDisk is saveRoofs on the coordinator's own disk alone.
+func (e *Engine) awaitDisk(ctx context.Context) error {
 	patience, turn, done := time.After(e.roofs.patience), e.roofs.turn, make(chan error, 1)
 	for {
 		select {
@@ -64,6 +79,11 @@ func (e *Engine) writeRoofs(stopping bool) error {
 	behind := !k.failed.IsZero()
 	if behind && !stopping && time.Since(k.failed) < resaveEvery {
 		return e.disown()
+	}
+	// The number is drawn before the files are, so they have every answer that has left under an earlier one.
+	var number uint64
+	if (!behind || stopping) && !k.forGood {
+		number = k.deed.nextIfDoubted()
 	}
 	var files []schedule.File
 	e.locked(func(time.Time) {
@@ -96,6 +116,10 @@ func (e *Engine) writeRoofs(stopping bool) error {
 		_ = os.Remove(filepath.Join(e.viewsDir(), disownedName)) // if it stays, the next process only knows less
 		k.disowned = false
 	}
+	if number != 0 {
+		e.saveDeed(number)
+	}
+	e.firstDeed()
 	return nil
 }
 
@@ -124,8 +148,10 @@ func (e *Engine) disown() error {
 	return nil
 }
 
-func (e *Engine) syncViewsDir() error {
-	dir, err := os.Open(e.viewsDir())
+func (e *Engine) syncViewsDir() error { return syncDir(e.viewsDir()) }
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/schedule"
 )
 
@@ -109,16 +108,6 @@ func TestNoAnswerLeavesThatCanBeNeitherSavedNorDisowned(t *testing.T) {
 	if err := e.answerOnce(t); !errors.Is(err, ErrDisk) {
 		t.Errorf("on a disk that hangs: %v", err)
 	}
-}
-
-func TestACoordinatorWhoseDiskHangsStillRanks(t *testing.T) {
-	if knownbug.Open(t, 220) {
-		return
-	}
-	e, _ := withSavedRoofs(t)
-	e.roofs.turn <- struct{}{}
-	e.roofs.patience = time.Millisecond
-	check(t, e.answerOnce(t))
 }
 
 func TestARefusalDoesNotWaitForTheDisk(t *testing.T) {

@@ -1,0 +1,155 @@
+package engine
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+// A SharedStore keeps records off the coordinator's own disk. See roster.Store.
+type SharedStore interface {
+	Update(ctx context.Context, keys []string, change func(key string, old []byte) ([]byte, error)) error
+}
+
+const (
+	deedName = "views-deed"
+	// voidKey is followed by a folder's id. The record has the highest number of its deeds that are void.
+	voidKey = "void-views/"
+	// sharedPatience is how long one exchange with etcd may take. A start tries mostDeedReads of them.
+	sharedPatience, mostDeedReads = 5 * time.Second, 12
+)
+
+// A deed is a file that gives the folder of views an id and a number. A coordinator whose disk takes no change declares
+// that number void in etcd, and goes on answering. The next process reads etcd before it starts, and drops a folder whose deed is void.
+// Once the disk has all the roofs again, the folder gets the next number. Numbers only rise, so a write that lands late does no harm.
+type deed struct {
+	mu sync.Mutex
+	// id is empty if the disk may have no deed.
+	id string
+	// The disk has a number from saved to drawn. Etcd has one from void to doubted.
+	saved, drawn, void, doubted uint64
+}
+
+// isVoid reports whether the next process will drop the folder, whatever has been written to it.
+func (d *deed) isVoid() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.id != "" && d.void >= d.drawn
+}
+
+// nextIfDoubted returns the number of a new deed if the folder's may be void, and otherwise 0.
+func (d *deed) nextIfDoubted() uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.id == "" || d.doubted < d.saved {
+		return 0
+	}
+	d.drawn = max(d.drawn, d.doubted) + 1
+	return d.drawn
+}
+
+func (e *Engine) writeDeed(id string, number uint64) error {
+	err := renameio.WriteFile(filepath.Join(e.config.Dir, deedName), fmt.Appendln(nil, id, number), 0o600, renameio.WithTempDir(e.config.Dir))
+	if err != nil {
+		return err
+	}
+	return syncDir(e.config.Dir)
+}
+
+// saveDeed is called with the turn. If it fails, the next process only knows less.
+func (e *Engine) saveDeed(number uint64) {
+	if d := &e.roofs.deed; e.writeDeed(d.id, number) == nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.saved = number
+	}
+}
+
+// voidDeed returns nil once etcd knows that the folder may lack the roofs of any answer so far.
+func (e *Engine) voidDeed(ctx context.Context) error {
+	d := &e.roofs.deed
+	d.mu.Lock()
+	id, number, known := d.id, d.drawn, d.void >= d.drawn
+	d.doubted = max(d.doubted, number)
+	d.mu.Unlock()
+	if id == "" {
+		return ErrDisk
+	}
+	if known {
+		return nil
+	}
+	if _, err := e.raiseVoid(ctx, id, number); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.void < d.saved {
+		e.config.Logger.Warn("the disk hangs or takes no change, so etcd now says that its saved views are out of date: after a restart, branches that are away will be unbounded")
+	}
+	d.void = max(d.void, number)
+	return nil
+}
+
+// raiseVoid returns etcd's record of a folder, once that is at least some number.
+func (e *Engine) raiseVoid(ctx context.Context, id string, least uint64) (void uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, sharedPatience)
+	defer cancel()
+	err = e.config.Shared.Update(ctx, []string{voidKey + id}, func(_ string, old []byte) ([]byte, error) {
+		void, _ = strconv.ParseUint(string(old), 10, 64) // it is 0 if there is none
+		if void >= least {
+			return old, nil
+		}
+		void = least
+		return strconv.AppendUint(nil, void, 10), nil
+	})
+	return void, err
+}
+
+// loadDeed reports whether the folder's files can be trusted. Those under a damaged deed cannot, nor any while etcd cannot be read.
+func (e *Engine) loadDeed() bool {
+	if e.config.Shared == nil {
+		return true
+	}
+	d := &e.roofs.deed
+	text, err := os.ReadFile(filepath.Join(e.config.Dir, deedName))
+	if err == nil {
+		_, err = fmt.Sscanln(string(text), &d.id, &d.saved)
+	}
+	if err != nil {
+		d.id, d.saved = "", 0
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	d.drawn = d.saved
+	for range mostDeedReads {
+		again := time.After(sharedPatience)
+		if d.void, err = e.raiseVoid(context.Background(), d.id, 0); err == nil {
+			d.doubted = d.void
+			return d.void < d.saved
+		}
+		<-again
+	}
+	d.void = 0
+	return false
+}
+
+// firstDeed gives a folder that has none its deed, without which a disk that fails stops the rankings. It is called with the turn.
+func (e *Engine) firstDeed() {
+	d := &e.roofs.deed
+	if e.config.Shared == nil || d.id != "" || e.roofs.forGood {
+		return
+	}
+	if id := rand.Text(); e.writeDeed(id, 1) == nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.id, d.saved, d.drawn, d.doubted = id, 1, 1, 0
+	}
+}
