@@ -94,7 +94,7 @@ type limits struct {
 	sortKeys        int // new keys that are sorted in one step; at most 1<<16
 	invertSlots     int // whose ranks in a new key file are found in one pass
 	undoEntries     int // by which the undo log may grow before it is compacted
-	keptUndo        int // since a snapshot, once compacted, before it is lost
+	keptUndo        int // in the heap, once compacted, before they are spilled
 	checkpointUndo  int // since a checkpoint began, before batches wait for it
 	changes         int // of one counter that are kept for tallies to catch up with
 	headSlots       int // a longer result is streamed from the index
@@ -208,8 +208,10 @@ type Store struct {
 	tallies  tallies
 	unsaved  map[uint64]*Snapshot // baselines that have no file yet, by seq
 	// doubted is set while evidence of a loss could not be written down, and unlogged has that evidence.
-	doubted               bool
-	unlogged              map[string]uint64
+	doubted  bool
+	unlogged map[string]uint64
+	// unsure is set while the last batches rest on a witness that may be only in the page cache.
+	unsure                bool
 	logErr, checkpointErr error
 	damage                error
 }
@@ -292,6 +294,7 @@ func (s *Store) release() error {
 	for _, tr := range s.tallies.trees {
 		tr.free()
 	}
+	s.history.dropAll()
 	s.rows.free()
 	s.fresh.free()
 	s.frozen.free()
@@ -357,7 +360,7 @@ func (s *Store) Health() Health {
 	return Health{
 		Keys: s.rows.keys, Used: s.used(), KeyLimit: s.opts.KeyLimit,
 		DiskError: cmp.Or(s.logErr, s.checkpointErr), Damage: s.damage,
-		Behind: s.doubted || s.manifest.behind(),
+		Behind: s.doubted || s.unsure || s.manifest.behind(),
 		Owed:   maps.Clone(s.manifest.Owed), Unheard: slices.Sorted(maps.Keys(s.manifest.Unheard)),
 	}
 }
