@@ -193,14 +193,17 @@ func (s *Scheduler) isAway(number int, _ *report.Report) bool {
 	return absence != nil && absence != offRoster
 }
 
-// isNeeded reports whether a roof is in use, or else is newer than its branch's listing, which
-// its floor would put out of use: the branch might go away with nothing to bound it, whatever is asked.
+// isNeeded reports whether a roof is in use, or else is newer than its branch's listing and own roofs. Its floor
+// would put those out of use, and the branch might go away with nothing to bound it, whatever is asked.
 func (s *Scheduler) isNeeded(number int, roof *report.Report) bool {
 	b, c := s.branches[number], &s.counters[roof.Selection.Counter]
 	if s.isAway(number, roof) {
 		return true
 	}
 	if roof.Selection.Windowed() || roof.Selection.Depth != 0 || roof.Generation < b.Generation || s.Roster != nil && b.Absence == offRoster {
+		return false
+	}
+	if own := b.roofs.Report(roof.Selection.Counter); own != nil && !floorOf(roof).outdates(own) {
 		return false
 	}
 	listed, _, _ := c.catalogue.Surveyed(number)
