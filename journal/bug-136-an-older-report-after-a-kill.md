@@ -7,15 +7,20 @@ So a leader that was known to have been overtaken could be `certain`. The same h
 
 **Fix.** Before an answer leaves, the coordinator writes and syncs the *roof* of each of its reports: the snapshot, and a bound on the largest item. After a restart a roof takes the place of any older report.
 
-- A report that is dropped, or gives way to another window's, leaves its roof in a *remnant*, unless the view of all keys has one as new. Remnants have a 32nd of the memory.
+- A report that is dropped, or gives way to another window's, leaves its roof in a *remnant*, unless the view of all keys has one as new. Remnants have a 32nd of the memory, and up to an eighth for the roofs that some branch's bounds rest on.
   The oldest are folded into *floors*: the newest forgotten snapshot of each branch, by counter and kind of question. No older report bounds the branch. Both are saved with the roofs.
 - If roofs cannot be written, an empty file disowns the folder, and the next process drops all of it. So it does if a file of roofs is damaged. Saving is tried again every 10 s.
-- If even that file cannot be made, the answer does not leave ([bug 220](bug-220-a-disk-that-takes-no-change.md)).
+- If even that file cannot be made, the folder is disowned in etcd, or else the answer does not leave ([bug 220](bug-220-a-disk-that-takes-no-change.md)).
 
 **Holes in earlier fixes.** A view whose window had aged lost its files until its next question ended. Rewriting a view's roofs lost those of the reports that had stood in from other views.
 After a restart, upkeep could overwrite a window's roofs with reports on the window before. A failed save was never retried. A refusal waited for the disk.
 
-**Tests.** `coordinator/roofs_test.go`, `engine/roofs_test.go`, `schedule/newest_bound_test.go` and `schedule/remnants_test.go`. The last mixes questions, evictions, sliding windows and kills at random; `-forgetful-lives` sets how many.
+**Holes in the floors.** A floor could put a branch's only listing out of use, and leave it unbounded for every question: after 30 evictions in a small memory, or when it came back for a second after two hours away.
+Such roofs are now kept until a newer report on all keys has come ([bug 224](bug-224-a-floor-above-every-bound.md) is what is left).
+And a floor from a false seq of 2^60 lasted for good, since marks hold no seq and no loss has to be accepted. A new process that is read below its floor now sets it back, and from then on only the last process's reports count.
+Roofs that the branch sent with such a seq are dropped likewise.
+
+**Tests.** `coordinator/roofs_test.go`, `engine/roofs_test.go`, `schedule/newest_bound_test.go`, `schedule/floors_test.go` and `schedule/remnants_test.go`. The last mixes questions, evictions, sliding windows and kills at random; `-forgetful-lives` sets how many.
 No test cuts real power.
 
 **Cost.** Each ranking waits for a file and its folder to be synced. With 2,400 branches and k = 100 the file had 117 KB. A branch that is known only by its roof adds nothing to the lower bounds,

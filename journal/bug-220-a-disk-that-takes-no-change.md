@@ -1,13 +1,19 @@
-# Bug 220 (open): a coordinator whose disk takes no change ranks nothing
+# Bug 220: a coordinator whose disk took no change ranked nothing, even with etcd
 
-**How it shows.** The disk is read-only, or hangs for 20 s. Rankings get 503, although with etcd the coordinator could save its marks. A disk that is merely full is not such a case.
+**How it showed.** The disk was read-only, or hung for 20 s. Rankings got 503, although the coordinator could save its marks in etcd.
 
-**Cause.** The fix of bug 136: an answer leaves only once the next process cannot go back behind it.
+**Cause.** The fix of bug 136: an answer leaves only once the next process cannot go back behind it, and only the disk could see to that.
 
-**Why both cannot be kept.** Say that it answers with batch 2 of a branch, and changes nothing on its disk. The branch goes away, and the coordinator is restarted. Its disk is just as it would be had it been killed before that answer,
-and then it must bound the branch by its report on batch 1. So it does here too, and may call a leader certain that it has shown to be overtaken. The marks do not tell the two runs apart, since they move on without any answer.
-A right answer outranks availability. Keeping that one fact in etcd as well would let it go on; that has not been built.
+**Fix.** A small file, the *deed*, gives the folder of views an id and a number. If the disk takes neither the roofs nor the file that disowns them, the coordinator declares that number void in etcd, and answers.
+A process reads etcd before it starts anyway, and now drops a folder whose deed is void. So a plain kill or power cut loses no bounds.
+Once the disk has all the roofs again, the folder gets the next number. That is drawn before the roofs are gathered, and an answer voids the highest that has been drawn, so a write that hangs and lands late does no harm.
 
-**Test.** `engine.TestACoordinatorWhoseDiskHangsStillRanks`, marked as expected to fail.
+A note on the disk alone cannot do this. Written at the start, it would be there after every kill, and written later, it needs the disk.
+So with no etcd, or none that answers, rankings still get 503. That is [bug 103](bug-103-nowhere-to-write.md).
 
-**Meanwhile.** Ask another coordinator. Answers resume by themselves once the disk works.
+**Tests.** `engine/deed_test.go`, and `coordinator/void_views_test.go` with a real etcd.
+
+**Cost.** One more read of etcd at a start. If that fails for a minute, the saved views are dropped. On a disk that hangs, the first rankings wait 20 s for it.
+While the deed is void, a restart leaves branches that are away unbounded. Each ranking on a healthy disk still waits for its sync.
+
+**What is not claimed.** Like marks that only etcd took, the note is lost if etcd loses its disk, or is left out of the next start, before the coordinator's disk works again.

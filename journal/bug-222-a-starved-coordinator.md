@@ -5,6 +5,9 @@ In one of them a branch then connected anew, and was listed as `restarted`.
 
 **Cause.** Rounds end in time, but the proof and the wording come after them, and have only a second. A process that gets no core has as good as stood still.
 
-**What was tried.** Nothing can end a computation in time that gets no processor. `TestPromises` therefore excuses a question during which work waited over a second for a core. Its older limit of three minutes still holds for those.
+**What was tried.** Jobs ended their rounds earlier, by twice the longest time that any plan had lately taken. Of three fleets that fail, one then passed; the others' first late answers took 74 and 72 s instead of 75 and 91 s.
+It also listed a working branch as `late` (`TestTimeSpentOnPlanningMakesNoWorkingBranchLate`), and did nothing for the time that wording takes, so it was not kept.
+
+Nothing can end a computation in time that gets no processor. `TestPromises` therefore excuses a question during which work waited over a second for a core. Its older limit of three minutes still holds for those.
 
 **Test.** `sim.TestAStarvedCoordinatorKeepsItsDeadlines`, marked as expected to fail.

@@ -42,6 +42,8 @@ type branch struct {
 	peers []*peer
 	// held has what waits for a paused process or a hung disk.
 	held []func()
+	// unnamed is nil, or the key that it is too full to count by name. Lookups find that all the same.
+	unnamed *item.ID
 	// servedAt is the time of the last request that was served.
 	servedAt time.Duration
 
@@ -221,8 +223,9 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 		roofs = append(roofs, byte(report.RoofLevel(b.countsOf(item.Selection{}, seq).table(now, item.Selection{Counter: counter}, counter))))
 	}
 	c := b.countsOf(selection, seq)
+	var unnamed item.Unnamed
 	tell := func(tell *wire.Tell) error {
-		tell.Roofs, roofs = roofs, nil
+		tell.Roofs, tell.Unnamed, roofs = roofs, report.TellUnnamed(unnamed), nil
 		send(&wire.Part{SinceSeq: c.since, Ahead: seq - c.seq, Tell: tell})
 		return nil
 	}
@@ -233,13 +236,20 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 		}
 		return tell(&wire.Tell{Values: values})
 	}
+	byName := func(t *table) report.Table { return grouped{t} }
+	if b.unnamed != nil {
+		byName = func(t *table) report.Table { return report.Without(grouped{t}, *b.unnamed) }
+		for counter := range counters {
+			unnamed[counter] = item.LevelOf(c.table(now, item.Selection{}, counter).Value(*b.unnamed))
+		}
+	}
 	t := c.table(now, selection, selection.Counter)
 	t.keysRead = 0
 	var also []report.Table
 	for _, counter := range item.CounterSet(read.Ask.Also).All() {
-		also = append(also, grouped{c.table(now, selection, counter)})
+		also = append(also, byName(c.table(now, selection, counter)))
 	}
-	err := reporter.Answer(grouped{t}, read.Ask, tell, also...)
+	err := reporter.Answer(byName(t), read.Ask, tell, also...)
 	s.keysRead += t.keysRead
 	return err
 }
