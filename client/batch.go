@@ -30,6 +30,7 @@ type Batch struct {
 	size     int            // ≥ len(encode())
 
 	mayOverflow, lacksKeys bool
+	reportedLoss           uint64 // see LossHeader
 }
 
 // NewBatch returns an empty batch for some or all of the fleet's counters.
