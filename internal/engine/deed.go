@@ -131,7 +131,8 @@ func (e *Engine) loadDeed() bool {
 	d.drawn = d.saved
 	for range mostDeedReads {
 		again := time.After(sharedPatience)
-		if d.void, err = e.raiseVoid(context.Background(), d.id, 0); err == nil {
+		d.void, err = e.raiseVoid(context.Background(), d.id, 0)
+		if err == nil {
 			d.doubted = d.void
 			return d.void < d.saved
 		}

@@ -22,7 +22,8 @@ type store struct {
 func (s *store) Update(_ context.Context, keys []string, change func(string, []byte) ([]byte, error)) (err error) {
 	s.Lock()
 	defer s.Unlock()
-	if s.records[keys[0]], err = change(keys[0], s.records[keys[0]]); s.down {
+	s.records[keys[0]], err = change(keys[0], s.records[keys[0]])
+	if s.down {
 		return errors.New("etcd is down")
 	}
 	return err

@@ -42,7 +42,7 @@ func TestFullBranchesMakeNoAnswerWrong(t *testing.T) {
 		}
 		tr.Close()
 	}
-	if t.Logf("%d answers list a full branch, and %d one that is away", full, away); full == 0 || away == 0 {
-		t.Fail()
+	if full == 0 || away == 0 {
+		t.Errorf("%d answers list a full branch, and %d one that is away", full, away)
 	}
 }
