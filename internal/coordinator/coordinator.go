@@ -98,8 +98,9 @@ type Node struct {
 	lastRead atomic.Pointer[time.Time]
 	// readsFail means that a readFirst has failed, and retryReads has not succeeded since.
 	readsFail atomic.Bool
-	// accepting lets one saveAccepted run at a time.
+	// accepting lets one saveAccepted run at a time, and accepted is the text that it last wrote.
 	accepting sync.Mutex
+	accepted  string
 }
 
 // Open locks the data folder and binds both addresses. It does not wait for etcd. Run must follow.
@@ -321,6 +322,10 @@ func (n *Node) work(ctx context.Context) error {
 		if err := n.dropVoidViews(); err != nil {
 			return err
 		}
+		group.Go(func() error {
+			n.followAccepted(saving)
+			return nil
+		})
 		if err := n.engine.Load(); err != nil {
 			return fmt.Errorf("read saved views: %w", err)
 		}

@@ -240,10 +240,36 @@ func (n *Node) saveAccepted(ctx context.Context) error {
 		}
 	}
 	text, _ := json.Marshal(since) // strings and numbers cannot fail
+	if len(since) == 0 || string(text) == n.accepted {
+		return nil
+	}
 	if err := n.ledger.Save(ctx); err != nil {
 		return err
 	}
-	return roster.ReplaceFile(filepath.Join(n.config.Dir, acceptedFile), text)
+	if err := roster.ReplaceFile(filepath.Join(n.config.Dir, acceptedFile), text); err != nil {
+		return err
+	}
+	n.accepted = string(text)
+	return nil
+}
+
+// followAccepted saves the acceptances that this coordinator hears of from etcd or a branch, each second and once more when ctx ends.
+func (n *Node) followAccepted(ctx context.Context) {
+	for failing := false; ; {
+		stopping := ctx.Err() != nil
+		err := n.saveAccepted(context.WithoutCancel(ctx))
+		if err != nil && !failing {
+			n.log.Error("cannot save an accepted loss", "error", err)
+		}
+		if stopping {
+			return
+		}
+		failing = err != nil
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Second):
+		}
+	}
 }
 
 // dropVoidViews removes the saved views if the ledger has forgotten an accepted loss, and so cannot tell which of their reports hold.
