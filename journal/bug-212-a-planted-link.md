@@ -4,8 +4,9 @@
 
 **Cause.** The command follows links itself, in order to replace the file and not the link. That also passed by the kernel's guard on links in shared folders.
 
-**Fix.** It follows a link to the file only if that is the caller's own, or root's.
+**Fix.** It follows a link only if that is the caller's own or root's, or if the file goes into a folder of the link's owner.
+At first that held only for the last part of the path, so a link in place of a folder did the same harm. Now every part is checked. The folder is then opened once, and held against the checked path where `/proc` allows, so a swap meanwhile does not help.
 
-**Test.** `TestABackupDoesNotFollowAnotherUsersLink`, which can plant the link only as root.
+**Test.** `cmd/treetop/planted_link_test.go`, which can plant another user's link only as root.
 
 **Cost.** With another user's link, name the file itself.

@@ -1,13 +1,14 @@
 package main
 
 import (
-	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -66,63 +67,100 @@ func saveBackup(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
+	folder, err := os.OpenRoot(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	dir, err := folder.Open(".")
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	temp, err := os.CreateTemp(dir.Name(), filepath.Base(path)+".*.tmp")
-	if err != nil {
-		return err
+	if !isAt(dir, folder.Name()) {
+		return fmt.Errorf("%s has just been swapped for a link, so nothing was saved", folder.Name())
 	}
-	defer os.Remove(temp.Name())
+	name := filepath.Base(path)
+	tempName := name + "." + rand.Text()[:10] + ".tmp"
+	temp, err := folder.OpenFile(tempName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return fmt.Errorf("%s: %w", folder.Name(), err)
+	}
+	defer folder.Remove(tempName)
 	if err := errors.Join(write(temp), temp.Sync(), temp.Close()); err != nil {
 		return err
 	}
-	fresh, err := readBackup(temp.Name())
+	fresh, err := readBackup(folder, tempName)
 	if err != nil {
 		return fmt.Errorf("the new backup does not read back, so %s is unchanged: %w", path, err)
 	}
-	if err := mayReplace(path, fresh); err != nil {
+	if err := mayReplace(folder, name, fresh); err != nil {
 		return fmt.Errorf("nothing was saved, in order to keep %s: %w; move it aside, or name another file", path, err)
 	}
-	if err := os.Rename(temp.Name(), path); err != nil {
+	if err := folder.Rename(tempName, name); err != nil {
 		return err
 	}
 	return dir.Sync()
 }
 
-// followLinks returns the file that a path leads to, which need not exist yet.
+// followLinks returns the path, without links, of the file that a path leads to. That need not exist yet.
 func followLinks(path string) (string, error) {
-	for range 40 {
-		dir, name := filepath.Split(path)
-		dir, err := filepath.EvalSymlinks(cmp.Or(dir, "."))
+	done, rest := ".", strings.Split(path, "/")
+	if filepath.IsAbs(path) {
+		done = "/"
+	}
+	// others has the links that are neither root's nor the caller's.
+	others := map[string]int{}
+	for links := 0; len(rest) > 0; {
+		next := filepath.Join(done, rest[0])
+		rest = rest[1:]
+		info, err := os.Lstat(next)
+		if err != nil && len(rest) > 0 {
+			return "", err
+		} else if err != nil || info.Mode()&fs.ModeSymlink == 0 {
+			done = next
+			continue
+		}
+		if links++; links > 40 {
+			return "", fmt.Errorf("%s is a loop of links", path)
+		}
+		target, err := os.Readlink(next)
 		if err != nil {
 			return "", err
 		}
-		path = filepath.Join(dir, name)
-		info, err := os.Lstat(path)
-		if err != nil || info.Mode()&fs.ModeSymlink == 0 {
-			return path, nil
+		if uid := ownerOf(info); uid != 0 && uid != os.Geteuid() {
+			others[next] = uid
 		}
-		// Otherwise anyone could leave a link in /tmp that has root make a file anywhere, with keys that they chose in it.
-		if uid := int(info.Sys().(*syscall.Stat_t).Uid); uid != 0 && uid != os.Geteuid() {
-			return "", fmt.Errorf("%s is another user's link: name the file itself", path)
+		if filepath.IsAbs(target) {
+			done = "/"
 		}
-		target, err := os.Readlink(path)
-		if err != nil {
-			return "", err
-		}
-		path = target
-		if !filepath.IsAbs(target) {
-			path = dir + string(filepath.Separator) + target
+		rest = append(strings.Split(target, "/"), rest...)
+	}
+	// Otherwise anyone could leave a link in /tmp that has root make a file anywhere, with keys that they chose in it.
+	for link, uid := range others {
+		if folder, err := os.Lstat(filepath.Dir(done)); err != nil || ownerOf(folder) != uid {
+			return "", fmt.Errorf("%s is another user's link, and leads out of their folders: name the file itself", link)
 		}
 	}
-	return "", fmt.Errorf("%s is a loop of links", path)
+	return done, nil
 }
 
-func mayReplace(path string, fresh *store.Archive) error {
-	switch info, err := os.Lstat(path); {
+// isAt reports whether a folder was opened without following a link, or true if the system cannot tell.
+func isAt(dir *os.File, path string) bool {
+	opened, err := os.Readlink(fmt.Sprint("/proc/self/fd/", dir.Fd()))
+	if err == nil && !filepath.IsAbs(path) {
+		var here string
+		here, err = os.Readlink("/proc/self/cwd")
+		path = filepath.Join(here, path)
+	}
+	// Some file systems ignore case.
+	return err != nil || strings.EqualFold(opened, path)
+}
+
+func ownerOf(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
+
+func mayReplace(folder *os.Root, name string, fresh *store.Archive) error {
+	switch info, err := folder.Lstat(name); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
@@ -132,7 +170,7 @@ func mayReplace(path string, fresh *store.Archive) error {
 	case info.Size() == 0:
 		return nil
 	}
-	old, err := readBackup(path)
+	old, err := readBackup(folder, name)
 	switch {
 	case old != nil: // even if it is damaged, it may be the last trace of those batches
 		return fresh.Lacks(old)
@@ -142,8 +180,8 @@ func mayReplace(path string, fresh *store.Archive) error {
 	return err
 }
 
-func readBackup(path string) (*store.Archive, error) {
-	file, err := os.Open(path)
+func readBackup(folder *os.Root, name string) (*store.Archive, error) {
+	file, err := folder.Open(name)
 	if err != nil {
 		return nil, err
 	}
