@@ -26,6 +26,10 @@ const (
 	// Each is charged connCost for its goroutines, buffers and TLS, and byteCost for
 	// each byte of its present request: parsed, short header lines grow that much.
 	connCost, byteCost = 64 << 10, 24
+	// knownLimit is the same for the connections of known callers. Each is charged
+	// knownCost, and for its present request what that takes: lineCost for each header line, and its text.
+	knownLimit          = 256 << 20
+	knownCost, lineCost = 32 << 10, 128
 
 	// A peer must take writeChunk bytes of a reply in each writeTimeout.
 	writeChunk   = 32 << 10
@@ -39,6 +43,8 @@ const (
 // loses its oldest connection. Refusing new ones instead would let a flood lock
 // honest callers out; this way they need only send their request before their own
 // source has opened a thousand more connections.
+//
+// Known callers share a second limit, of which each may hold as much as it leaves free. A connection beyond that stays anonymous.
 type listener struct {
 	net.Listener
 	// connCost is raised if that keeps anonymous connections to half of the process's files.
@@ -54,6 +60,9 @@ type listener struct {
 	anonymous []*conn // oldest first
 	sources   map[netip.Prefix]*source
 	spent     int // the sum of the sources' costs
+	// callers has the cost of each known caller's connections, and knownSpent the sum.
+	callers    map[string]int
+	knownSpent int
 }
 
 // A source is the anonymous connections of one sender.
@@ -64,7 +73,7 @@ type source struct {
 }
 
 func newListener(inner net.Listener, withTLS bool, registry prometheus.Registerer) *listener {
-	l := &listener{Listener: inner, connCost: connCost, sources: map[netip.Prefix]*source{}}
+	l := &listener{Listener: inner, connCost: connCost, sources: map[netip.Prefix]*source{}, callers: map[string]int{}}
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Cur/2 < anonymousLimit/connCost {
 		l.connCost = anonymousLimit / int(files.Cur/2)
@@ -84,7 +93,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &conn{Conn: inner, listener: l, from: peeraddr.Source(inner.RemoteAddr()), closed: make(chan struct{})}
-	c.setAnonymous(true)
+	c.setAnonymous()
 	return c, nil
 }
 
@@ -142,6 +151,10 @@ type conn struct {
 
 	cost   int // 0 unless it is open and anonymous
 	source *source
+	// known is what it costs its caller, and 0 unless it is open and not anonymous. If it is idle, what it reads is a new request.
+	known  int
+	caller string
+	idle   bool
 }
 
 type connKey struct{}
@@ -169,36 +182,80 @@ func noteState(inner net.Conn, state http.ConnState) {
 		c.releaseCore()
 	case http.StateIdle:
 		// A request that is over costs nothing more.
-		c.recharge(func(int) int { return c.listener.connCost })
+		c.account(func(l *listener) {
+			c.idle = true
+			if c.known > 0 {
+				l.chargeCaller(c, c.caller, knownCost)
+			} else if c.cost > 0 {
+				l.charge(c, l.connCost)
+			}
+		})
 	}
 }
 
-// recharge changes the cost of a connection that is anonymous.
-func (c *conn) recharge(change func(old int) int) {
+// account changes the accounts of a connection. One that has closed costs nothing.
+func (c *conn) account(change func(*listener)) {
 	l := c.listener
 	l.mu.Lock()
-	if c.cost > 0 {
-		l.charge(c, change(c.cost))
-	}
-	l.mu.Unlock()
-	l.evict(anonymousLimit)
-}
-
-func (c *conn) setAnonymous(anonymous bool) {
-	l := c.listener
-	l.mu.Lock()
+	change(l)
 	select {
 	case <-c.closed:
-		anonymous = false
-	default:
-	}
-	if anonymous {
-		l.charge(c, max(c.cost, l.connCost))
-	} else {
+		l.release(c)
 		l.charge(c, 0)
+	default:
 	}
 	l.mu.Unlock()
 	l.evict(anonymousLimit)
+}
+
+// chargeCaller makes a connection a known caller's, or leaves it anonymous if that has no room. The caller holds mu.
+func (l *listener) chargeCaller(c *conn, caller string, cost int) {
+	l.release(c)
+	if l.callers[caller]+cost > knownLimit-l.knownSpent-cost {
+		l.charge(c, max(cost, l.connCost))
+		return
+	}
+	l.charge(c, 0)
+	c.caller, c.known = caller, cost
+	l.callers[caller] += cost
+	l.knownSpent += cost
+}
+
+// release takes a connection off its caller's account. The caller holds mu.
+func (l *listener) release(c *conn) {
+	l.callers[c.caller] -= c.known
+	l.knownSpent -= c.known
+	if l.callers[c.caller] == 0 {
+		delete(l.callers, c.caller)
+	}
+	c.known = 0
+}
+
+func (c *conn) setAnonymous() {
+	c.account(func(l *listener) {
+		l.charge(c, max(c.cost, c.known, l.connCost))
+		l.release(c)
+	})
+}
+
+// setKnown charges a connection to a caller, whose present request has been read but for its body.
+func (c *conn) setKnown(caller string, cost int) {
+	c.account(func(l *listener) {
+		c.idle = false
+		l.chargeCaller(c, caller, cost)
+	})
+}
+
+// costOf returns about what a known caller's connection takes while it has a request.
+func costOf(r *http.Request) int {
+	// The target is kept as it came, and again without its escapes.
+	cost := knownCost + 2*len(r.RequestURI) + len(r.Host)
+	for name, values := range r.Header {
+		for _, value := range values {
+			cost += lineCost + len(name) + len(value)
+		}
+	}
+	return cost
 }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -216,7 +273,13 @@ func (c *conn) Read(p []byte) (int, error) {
 		_, _ = io.Copy(io.Discard, c.Conn) // until the handshake's deadline at most
 		return 0, errors.New("the client sent plain HTTP")
 	}
-	c.recharge(func(old int) int { return old + n*byteCost })
+	c.account(func(l *listener) {
+		if c.cost > 0 {
+			l.charge(c, c.cost+n*byteCost)
+		} else if c.known > 0 && c.idle {
+			l.chargeCaller(c, c.caller, c.known+n*byteCost)
+		}
+	})
 	if c.listener.cores != nil && !c.secured.Load() && !c.awaitCore() {
 		return 0, net.ErrClosed
 	}
@@ -284,6 +347,6 @@ func (c *conn) CloseWrite() error {
 func (c *conn) Close() error {
 	c.closing.Do(func() { close(c.closed) })
 	c.releaseCore()
-	c.setAnonymous(false)
+	c.account(func(*listener) {}) // takes it off the books
 	return c.Conn.Close()
 }

@@ -130,13 +130,32 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 		return WriteJSON(w, map[string]string{"status": "ok"})
 	})
 	// A compressor would cost a branch more memory than the page itself.
-	s.Mount("GET /metrics", Ask, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	s.Mount("GET /metrics", Ask, whole(promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})))
 	s.Handle("GET /openapi.yaml", Public, serveOpenAPI)
 	s.mountDebug()
 	if config.SignIn.Issuer != "" {
 		s.mountSignIn(config.SignIn)
 	}
 	return s, nil
+}
+
+// whole lets a handler finish before its reply is written, so that a slow reader keeps only the page alive, and not what it was made from.
+func whole(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		held := &heldReply{ResponseWriter: w}
+		handler.ServeHTTP(held, r)
+		_, _ = w.Write(held.body) // if it fails, the caller has gone
+	})
+}
+
+type heldReply struct {
+	http.ResponseWriter
+	body []byte
+}
+
+func (h *heldReply) Write(p []byte) (int, error) {
+	h.body = append(h.body, p...)
+	return len(p), nil
 }
 
 func loadCertificate(files [][]byte) (*tls.Certificate, error) {
@@ -160,7 +179,7 @@ func (s *Server) Handle(pattern string, right Right, handler Handler) {
 		defer func() { s.auditReply(r, right, reply, time.Since(started)) }()
 		err := s.Authorize(r, right)
 		if err == nil && right != Public {
-			trust(w, r)
+			s.trust(w, r)
 		}
 		if err == nil && right == Admin {
 			err = s.auditAct(r)
@@ -177,8 +196,8 @@ func (s *Server) Handle(pattern string, right Right, handler Handler) {
 }
 
 // trust lifts the limits on anonymous callers from a request that has been authorized.
-func trust(w http.ResponseWriter, r *http.Request) {
-	connOf(r).setAnonymous(false)
+func (s *Server) trust(w http.ResponseWriter, r *http.Request) {
+	connOf(r).setKnown(s.Asker(r), costOf(r))
 	// Without a body, a read deadline would cancel the request itself.
 	if r.Method != http.MethodGet && r.ContentLength != 0 {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // every real connection has deadlines
@@ -195,8 +214,10 @@ func (s *Server) Mount(pattern string, right Right, handler http.Handler) {
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	who := s.identify(r)
-	if s.tokens != nil {
-		connOf(r).setAnonymous(who.name == "")
+	if who.name != "" {
+		connOf(r).setKnown(who.name, costOf(r))
+	} else if s.tokens != nil {
+		connOf(r).setAnonymous()
 	}
 	r = r.WithContext(context.WithValue(r.Context(), callerKey{}, who))
 	w.Header().Set("X-Content-Type-Options", "nosniff")
