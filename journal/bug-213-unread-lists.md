@@ -6,6 +6,8 @@
 
 **Fix.** `/v1/branches`, `/v1/fleet` and `/v1/roster` reserve room in it too, by the size of the roster, and `/metrics/standing` by its series.
 
+`/metrics` and `/v1/questions` stay outside it. The first does not grow with the roster, and the second has a few numbers and a tag of at most 128 bytes for each question under way. What many such replies hold is bounded with [their connections](bug-215-connections-with-a-token.md).
+
 **Test.** `TestListsOfBranchesThatAreNotReadStayWithinTheMemoryLimit` and `TestScrapesThatAreNotReadStayWithinTheMemoryLimit`.
 
 **Cost.** While the outbox is full, these routes can wait 5 s, and get 429 or 503.

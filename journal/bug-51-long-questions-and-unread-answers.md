@@ -32,3 +32,4 @@ Quick readers queue ahead of new askers, and those ahead of slow readers. A full
 An asker that keeps the room busy counts as slow meanwhile (`TestAQuickReaderDoesNotKeepOthersFromTheRoom`). While several quick readers keep the outbox full, a slow one gets 503.
 
 A new asker that reads cannot be told from new ones that do not until each has been tried. So a crowd's first turn can still cost a new asker a 503, and so can a crowd that reads quickly and then stops, once in ten minutes.
+That much is open (`TestANewAskerIsAnsweredDuringACrowdsFirstTurn`). To serve it in time, the coordinator would have to pass `--memory`, or hang up on new askers before an honest one could have read.
