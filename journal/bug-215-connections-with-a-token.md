@@ -10,4 +10,6 @@ Only the limit on open files bounded that, at a branch as at a coordinator.
 
 **Test.** `httpapi/callers_test.go`.
 
-**Cost.** A caller with over about 5,000 connections loses some. The account does not fall with `--memory`, so a coordinator with a low one can still pass it by a bounded amount.
+**Cost.** A caller with over about 5,000 connections loses some.
+
+**Still open.** The two accounts do not fall with `--memory`, so many callers together can pass a low one, by a bounded amount (`TestTheConnectionsOfManyCallersStayWithinTheLeastMemory`). Smaller accounts would close the connections of an honest crowd.

@@ -121,7 +121,8 @@ func followLinks(path string) (string, error) {
 			done = next
 			continue
 		}
-		if links++; links > 40 {
+		links++
+		if links > 40 {
 			return "", fmt.Errorf("%s is a loop of links", path)
 		}
 		target, err := os.Readlink(next)
