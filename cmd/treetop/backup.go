@@ -50,10 +50,15 @@ loss of a disk the command therefore fails, and keeps FILE, until you move that 
 			if args[0] == "-" {
 				return copyTo(cmd.OutOrStdout())
 			}
-			if err := saveBackup(args[0], copyTo); err != nil {
+			saved, err := saveBackup(args[0], copyTo)
+			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Saved %s.\n", args[0])
+			text := fmt.Sprintf("Saved %s.\n", args[0])
+			if saved.KeysWithoutText > 0 {
+				text += describeLostText(saved.KeysWithoutText)
+			}
+			_, err = fmt.Fprint(cmd.OutOrStdout(), text)
 			return err
 		},
 	}
@@ -62,45 +67,45 @@ loss of a disk the command therefore fails, and keeps FILE, until you move that 
 }
 
 // saveBackup leaves a file as it was unless the new one is on disk, is sound, and has all that the old one has.
-func saveBackup(path string, write func(io.Writer) error) error {
+func saveBackup(path string, write func(io.Writer) error) (*store.Archive, error) {
 	path, err := followLinks(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	folder, err := os.OpenRoot(filepath.Dir(path))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer folder.Close()
 	dir, err := folder.Open(".")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer dir.Close()
 	if !isAt(dir, folder.Name()) {
-		return fmt.Errorf("%s has just been swapped for a link, so nothing was saved", folder.Name())
+		return nil, fmt.Errorf("%s has just been swapped for a link, so nothing was saved", folder.Name())
 	}
 	name := filepath.Base(path)
 	tempName := name + "." + rand.Text()[:10] + ".tmp"
 	temp, err := folder.OpenFile(tempName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
-		return fmt.Errorf("%s: %w", folder.Name(), err)
+		return nil, fmt.Errorf("%s: %w", folder.Name(), err)
 	}
 	defer folder.Remove(tempName)
 	if err := errors.Join(write(temp), temp.Sync(), temp.Close()); err != nil {
-		return err
+		return nil, err
 	}
 	fresh, err := readBackup(folder, tempName)
 	if err != nil {
-		return fmt.Errorf("the new backup does not read back, so %s is unchanged: %w", path, err)
+		return nil, fmt.Errorf("the new backup does not read back, so %s is unchanged: %w", path, err)
 	}
 	if err := mayReplace(folder, name, fresh); err != nil {
-		return fmt.Errorf("nothing was saved, in order to keep %s: %w; move it aside, or name another file", path, err)
+		return nil, fmt.Errorf("nothing was saved, in order to keep %s: %w; move it aside, or name another file", path, err)
 	}
 	if err := folder.Rename(tempName, name); err != nil {
-		return err
+		return nil, err
 	}
-	return dir.Sync()
+	return fresh, dir.Sync()
 }
 
 // followLinks returns the path, without links, of the file that a path leads to. That need not exist yet.

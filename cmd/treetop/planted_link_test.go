@@ -18,7 +18,7 @@ func TestABackupDoesNotFollowAnotherUsersLink(t *testing.T) {
 	}
 	planted := os.Lchown(link, os.Geteuid()+1000, -1) == nil
 	followed := false
-	err := saveBackup(link, func(io.Writer) error { followed = true; return io.EOF })
+	_, err := saveBackup(link, func(io.Writer) error { followed = true; return io.EOF })
 	if followed == planted || planted && !strings.Contains(err.Error(), "another user's link") {
 		t.Errorf("the link is another's: %t; it was followed: %t; %v", planted, followed, err)
 	}
@@ -39,7 +39,7 @@ func TestABackupFollowsAnotherUsersLinkOnlyIntoTheirOwnFolder(t *testing.T) {
 		"planted/leeds.tar": planted, at("planted/profile.d/leeds.tar"): planted, "own": planted, "honest/../etc/leeds.tar": planted,
 		"honest/leeds.tar": false, "etc/profile.d/../leeds.tar": false,
 	} {
-		err := saveBackup(path, func(io.Writer) error { return io.EOF })
+		_, err := saveBackup(path, func(io.Writer) error { return io.EOF })
 		if followed := errors.Is(err, io.EOF); followed == refused || refused && !strings.Contains(err.Error(), "another user's link") {
 			t.Errorf("%s: %v", path, err)
 		}
@@ -53,7 +53,7 @@ func TestABackupStaysInAFolderThatIsSwappedForALinkMeanwhile(t *testing.T) {
 		t.Fatal(err)
 	}
 	var decoy string
-	_ = saveBackup(at("backups/leeds.tar"), func(w io.Writer) error {
+	_, _ = saveBackup(at("backups/leeds.tar"), func(w io.Writer) error {
 		decoy = filepath.Join(at("etc"), filepath.Base(w.(*os.File).Name()))
 		return errors.Join(os.WriteFile(decoy, nil, 0o600), os.Rename(at("backups"), at("moved")), os.Symlink("etc", at("backups")))
 	})
