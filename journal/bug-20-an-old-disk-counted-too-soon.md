@@ -21,7 +21,14 @@ What can be done is to keep the unseen batches few. A connected branch used to s
 It now knocks for a poll before it stops, and at a producer's first batch, so that the mark names each producer that an old disk must wait for.
 An idle shipper calls every 5 s. An idle Go `Producer` sends its last batch again at each `Flush`, which shows a gap; it has no timer of its own.
 
-**Test.** `coordinator/rollback_above_the_mark_test.go`, in which `TestADiskThatLostOnlyUnseenBatchesIsNotCounted` is the open part; `coordinator.TestQuestionsWaitForTheShippersAfterAStart`.
+**Also open:** a disk that has noticed its loss is counted after the replay, though a producer that neither it nor the mark knows may have lost batches too.
+Take two runs in which a branch is cut off, takes a batch of `p`, and goes back to its old disk, and `p` shows the gap and replays. In one of them a new producer also sent a batch during the cut, and has been quiet since. Every node has the same bytes in both.
+Counting the branch is wrong in that one. Not counting it means that no replay ever repairs a branch without a person, though a node with an old disk is promised to catch up.
+
+Waiting for `accept-loss` after any evidence of an old disk was tried. Of 113 of the coordinator's tests about losses, 12 then failed, among them `TestAfterARevertWithMemoryAReplayIsNotNewTraffic`, which showed [bug 26](bug-26-reverted-with-memory.md) and demands that a replay is enough.
+Waiting only after a gap fails that test too. It would pass if a revert with memory were spared, but that has the same two runs, and any other lost disk would still need a person.
+
+**Test.** `coordinator/rollback_above_the_mark_test.go`, in which `TestADiskThatLostOnlyUnseenBatchesIsNotCounted` and `TestADiskThatIsKnownToBeOldIsNotCountedWithoutAnUnknownProducer` are the open parts; `coordinator.TestQuestionsWaitForTheShippersAfterAStart`.
 
 **Cost.** After a loss, a branch with a producer that has finished for good needs `accept-loss`. A producer that opens with a wrong number has that effect too.
 After a start a branch is late for questions until its shipper calls, which it does every 5 s, or for 15 s if the shipper has stopped.
