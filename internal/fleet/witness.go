@@ -172,9 +172,9 @@ func (f *Fleet) Witnesses(change roster.Stamp) map[string]bool {
 // Concurring returns the branches that have answered a request sent since t, and have shown nothing later than a stamp.
 // It leaves out those that have come back with an old or empty disk since the ledger last read its store, as they may have lost a later one.
 func (f *Fleet) Concurring(t time.Time, with roster.Stamp) map[string]bool {
-	read, alone := f.ledger.LastRead(), f.ledger.Alone()
+	read := f.ledger.LastRead()
 	return f.branchesWith(func(s *session) bool {
-		if !alone && (s.branch.forgot.After(read) || s.behind && s.greeted.After(read)) {
+		if s.branch.forgot.After(read) || s.behind && s.greeted.After(read) {
 			return false
 		}
 		return !s.answered.Before(t) && s.stamp.Version <= with.Version && s.stamp.Revocations <= with.Revocations
