@@ -42,9 +42,7 @@ func (j *judge) outdated(x *Exchange) bool {
 				away++
 			}
 		}
-		if 2*away >= len(j.Branches) && j.troubled(node{etcdPart, 0}, from, x.Received) {
-			return true
-		}
+		return 2*away >= len(j.Branches) && j.troubled(node{etcdPart, 0}, from, x.Received)
 	}
 	return strings.Contains(x.Failure, outdatedText) && slices.ContainsFunc(j.Edits, func(e *Edit) bool { return e.Sent.Before(x.Received) }) &&
 		(j.storeLost(x.Sent.Add(-writeBack), x.Received) || j.troubled(node{etcdPart, 0}, x.Sent.Add(-reconnect), x.Received))
