@@ -115,6 +115,12 @@ func (c *Client) AcceptRoster(ctx context.Context, reason string) (*AcceptedRost
 	return decode[AcceptedRoster](c.postJSON(ctx, "/v1/roster/accept", map[string]string{"reason": reason}))
 }
 
+// AcceptDeadCoordinators declares dead every coordinator that does not reach etcd, so that no change waits for it.
+// One that is only cut off may then answer without later changes. It needs the right to administer.
+func (c *Client) AcceptDeadCoordinators(ctx context.Context, reason string) (*AcceptedRoster, error) {
+	return decode[AcceptedRoster](c.postJSON(ctx, "/v1/roster/accept", map[string]any{"reason": reason, "dead_coordinators": true}))
+}
+
 // Revoke bars a branch's certificate. It needs the right to administer.
 func (c *Client) Revoke(ctx context.Context, request RevocationRequest) (*Revocation, error) {
 	return decode[Revocation](c.postJSON(ctx, "/v1/revocations", request))

@@ -9,6 +9,7 @@ import (
 func newAcceptRosterCommand() *cobra.Command {
 	var server serverFlags
 	var reason string
+	var dead bool
 	cmd := &cobra.Command{
 		Use:   "accept-roster",
 		Short: "Write off a newer roster or revocations that are gone for good",
@@ -18,7 +19,11 @@ Branches remember the last roster and revocations that a coordinator showed them
 that lacks those, because its disk is old or empty, answers no question. The cure is to let it
 reach etcd, or to put back its newest fleet.db. If no copy is left, this command makes the roster
 and revocations that it has the fleet's. Then make the lost changes again: until you do, branches
-that were added are left out of exact answers, and certificates that were revoked are admitted.`,
+that were added are left out of exact answers, and certificates that were revoked are admitted.
+
+With --dead-coordinators it writes off coordinators instead: all that do not reach etcd now. One
+that was killed and will not come back on its folder otherwise keeps changes from being confirmed
+for 14 days, while too few branches are up. One that is only cut off could then miss a change.`,
 		Example: `  treetop accept-roster --reason "the disk died, and there is no backup"`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -27,6 +32,12 @@ that were added are left out of exact answers, and certificates that were revoke
 				return err
 			}
 			defer c.Close()
+			if dead {
+				if _, err = c.AcceptDeadCoordinators(cmd.Context(), reason); err == nil {
+					_, err = fmt.Fprintln(cmd.OutOrStdout(), "Changes no longer wait for the coordinators that gave no sign of life.")
+				}
+				return err
+			}
 			now, err := c.AcceptRoster(cmd.Context(), reason)
 			if err != nil {
 				return err
@@ -36,6 +47,7 @@ that were added are left out of exact answers, and certificates that were revoke
 		},
 	}
 	cmd.Flags().StringVar(&reason, "reason", "", "`TEXT` for the log: why the newer state cannot be put back")
+	cmd.Flags().BoolVar(&dead, "dead-coordinators", false, "write off the coordinators that do not reach etcd, and no roster")
 	server.register(cmd, defaultCoordinator)
 	return cmd
 }

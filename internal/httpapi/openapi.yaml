@@ -259,7 +259,11 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {reason: {type: string, description: For the log.}}}
+            schema:
+              type: object
+              properties:
+                reason: {type: string, description: For the log.}
+                dead_coordinators: {type: boolean, description: "Write off no roster, but every coordinator that does not reach etcd, so that changes are confirmed without it."}
       responses:
         "200":
           description: What is now in force.
@@ -272,7 +276,7 @@ paths:
                   roster_version: {type: integer}
                   branches: {type: integer}
                   revocations: {type: integer}
-        "409": {description: The coordinator is not out of date., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
+        "409": {description: There is nothing to write off., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/roster:
