@@ -20,8 +20,9 @@
 **Why the rest stays.** Take two runs. In one, a branch is revoked while no branch is connected, and the disk is then put back from before that. In the other, the coordinator is just restarted.
 Every disk and every message is then the same in both. To refuse in the first is to need a person after each restart.
 A witness that is cut off, or has yet to dial when the others have connected, is as good as none until it arrives.
+A coordinator could stay unready for 10 s after each start, however many branches were in. That would end the second case and not the first, and make every restart that much longer, so it does not.
 
-**Test.** `coordinator/no_witness_test.go`, where the open case is marked, `coordinator.TestARefusedBranchShowsThatTheRosterIsOld` and `enrol.TestACertificateShowsThatItsJoinWasLost`.
+**Test.** `coordinator/no_witness_test.go`, where the open case is marked, as is `TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld`, `coordinator.TestARefusedBranchShowsThatTheRosterIsOld` and `enrol.TestACertificateShowsThatItsJoinWasLost`.
 
 **Cost.** A refused branch makes one more handshake a minute with each coordinator.
 

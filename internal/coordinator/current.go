@@ -63,11 +63,27 @@ func (n *Node) current(handler httpapi.Handler) httpapi.Handler {
 		if err := n.awaitReady(r.Context(), questionPatience); err != nil {
 			return err
 		}
-		if err := n.awaitCurrent(r.Context(), catchUpPatience); err != nil {
+		if err := n.awaitSure(r.Context()); err != nil {
 			return err
 		}
 		return handler(w, r)
 	})
+}
+
+// awaitSure returns nil once the ledger has every change that was confirmed before the call.
+func (n *Node) awaitSure(ctx context.Context) error {
+	arrived := time.Now()
+	n.readFirst(ctx, arrived)
+	for {
+		f := &footing{arrived: arrived}
+		if err := n.takeFooting(ctx, f); err != nil {
+			return err
+		}
+		// Nothing has been built on the footing, so news only calls for another.
+		if err := n.awaitFooting(ctx, f); !errors.Is(err, errOvertaken) {
+			return err
+		}
+	}
 }
 
 // enforceNews puts the ledger's rules in force, also for the answers that were kept, and returns the channel of the next news.
@@ -162,6 +178,19 @@ type footing struct {
 	upToDate atomic.Bool
 }
 
+// takeFooting fills in a footing once the ledger is not known to be outdated.
+func (n *Node) takeFooting(ctx context.Context, f *footing) error {
+	for f.news == nil || n.ledger.Outdated() != nil {
+		if err := n.awaitCurrent(ctx, catchUpPatience); err != nil {
+			return err
+		}
+		f.upToDate.Store(n.hasReadSince(f.arrived))
+		f.stamp, _ = n.ledger.Stamp()
+		f.news = n.enforceNews()
+	}
+	return nil
+}
+
 // establish reports whether the footing is up to date: etcd has had no news since the question arrived, or most branches have had none.
 func (n *Node) establish(f *footing) bool {
 	if f.upToDate.Load() {
@@ -176,13 +205,18 @@ func (n *Node) establish(f *footing) bool {
 }
 
 // awaitFooting holds an answer until its footing is established, and returns a problem if it is not in time.
-func (n *Node) awaitFooting(ctx context.Context, f *footing, exact bool) error {
-	// The only coordinator must get through an outage of etcd with any number of branches. Another may have been started meanwhile, so it calls nothing exact.
-	if n.establish(f) || !exact && n.ledger.Alone() {
+func (n *Node) awaitFooting(ctx context.Context, f *footing) error {
+	if n.establish(f) {
 		return nil
 	}
+	// etcd may be back, and nothing else has it read for a question that did not wait for it.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go n.readSince(ctx, f.arrived)
 	for n.fleet.Canvass(f.arrived); !n.establish(f); time.Sleep(checkEvery) {
-		if ctx.Err() != nil || time.Since(f.arrived) > footingPatience {
+		if n.ledger.News() != f.news {
+			return errOvertaken
+		} else if ctx.Err() != nil || time.Since(f.arrived) > footingPatience {
 			return errNoFooting
 		}
 	}
@@ -218,19 +252,14 @@ func (n *Node) isOvertaken(ctx context.Context, f *footing) bool {
 var errOvertaken = httpapi.Laterf(http.StatusServiceUnavailable, "%v, or were when the question began: ask again", roster.ErrOutdated)
 
 // vouched returns what ask answers under a roster and revocations that are current, once the marks that it raised are saved.
-func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error), isExact func(A) bool) (none A, _ error) {
+func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (none A, _ error) {
 	n.asking.Add(1)
 	defer n.asking.Add(-1)
 	f := &footing{arrived: time.Now()}
 	n.readFirst(ctx, f.arrived)
 	wasOutdated := n.ledger.Outdated() != nil
-	for f.news == nil || n.ledger.Outdated() != nil {
-		if err := n.awaitCurrent(ctx, catchUpPatience); err != nil {
-			return none, err
-		}
-		f.upToDate.Store(n.hasReadSince(f.arrived))
-		f.stamp, _ = n.ledger.Stamp()
-		f.news = n.enforceNews()
+	if err := n.takeFooting(ctx, f); err != nil {
+		return none, err
 	}
 	if n.shared != nil {
 		q.Waited = time.Since(f.arrived)
@@ -248,7 +277,7 @@ func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(
 	}()
 	answer, err := ask(attempt, &q)
 	if err == nil {
-		err = n.awaitFooting(attempt, f, isExact(answer))
+		err = n.awaitFooting(attempt, f)
 	} else if wasOutdated && q.Waited > refusalPatience && errors.Is(err, schedule.ErrBusy) {
 		err = errOvertaken
 	}
@@ -296,7 +325,8 @@ func (n *Node) confirm(ctx context.Context) (unwitnessed bool, _ error) {
 			return n.shared == nil && len(witnesses) == 0, nil
 		} else if ctx.Err() != nil || time.Since(began) > confirmPatience {
 			n.log.Warn("a change is in force here, but not confirmed", "coordinators_out_of_reach", unaware)
-			return false, unconfirmed("another coordinator is down or cut off from etcd, and under half of the branches have heard of it")
+			return false, unconfirmed("another coordinator is down or cut off from etcd, and too few branches have heard of it " +
+				"(if that one is gone for good, run 'treetop accept-roster --dead-coordinators')")
 		}
 	}
 }
@@ -322,13 +352,17 @@ func (n *Node) answerApplication(ctx context.Context, from string, chain []*x509
 
 func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 	var request struct {
-		Reason string `json:"reason"`
+		Reason           string `json:"reason"`
+		DeadCoordinators bool   `json:"dead_coordinators"`
 	}
 	if err := readJSON(r, &request); err != nil {
 		return err
 	}
 	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
 		return err
+	}
+	if request.DeadCoordinators {
+		return n.acceptDeaths(w, r, request.Reason)
 	}
 	evidence := n.ledger.Outdated()
 	lost, err := n.ledger.WriteOff(r.Context())
@@ -341,6 +375,26 @@ func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 	now := n.ledger.Roster()
 	n.publish(r.Context())
 	n.log.Warn("an administrator has written off a newer roster or revocations", "by", n.http.Caller(r), "reason", request.Reason, "evidence", evidence, "roster_version", now.Version)
+	return httpapi.WriteJSON(w, client.AcceptedRoster{Version: now.Version, Branches: len(now.Entries), Revocations: len(n.ledger.Revocations())})
+}
+
+// acceptDeaths stops changes from waiting for the coordinators that give no sign of life.
+func (n *Node) acceptDeaths(w http.ResponseWriter, r *http.Request, reason string) error {
+	call, err := n.ledger.CallSeats(r.Context())
+	if err != nil {
+		return n.unsaved(err)
+	}
+	for began := time.Now(); n.ledger.Unaware(call, nil) > 0 && time.Since(began) < confirmPatience; {
+		time.Sleep(checkEvery)
+	}
+	ended, err := n.ledger.EndSeats(r.Context(), call)
+	if err != nil {
+		return n.unsaved(err)
+	} else if ended == 0 {
+		return httpapi.Problemf(http.StatusConflict, "there is nothing to accept: every coordinator that has not been stopped is running")
+	}
+	n.log.Warn("an administrator has declared the silent coordinators dead", "by", n.http.Caller(r), "reason", reason, "seats", ended)
+	now := n.ledger.Roster()
 	return httpapi.WriteJSON(w, client.AcceptedRoster{Version: now.Version, Branches: len(now.Entries), Revocations: len(n.ledger.Revocations())})
 }
 

@@ -164,7 +164,7 @@ func TestACoordinatorThatIsCutOffWithItsBranchesGivesNoExactAnswerOnTheOldRoster
 		return err
 	})
 	stalled.Store(true)
-	if got := far.exactWhileCutOff(); got == "exact /a=1" {
+	if got := far.exactWhileCutOff(); got != "" {
 		t.Errorf("b2 was confirmed before the question, but the answer is %q", got)
 	}
 }

@@ -32,7 +32,7 @@ func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
 	var askers sync.WaitGroup
 	defer askers.Wait()
 	defer close(resume)
-	var asked, refused, late atomic.Int64
+	var asked, refused, soon, late atomic.Int64
 	ask := func(timed bool) {
 		askers.Go(func() {
 			sent := time.Now()
@@ -40,6 +40,8 @@ func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
 				refused.Add(1)
 				if timed && time.Since(sent) > 1900*time.Millisecond {
 					late.Add(1)
+				} else if timed {
+					soon.Add(1)
 				}
 			}
 		})
@@ -60,7 +62,7 @@ func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
 		ask(true)
 	}
 	time.Sleep(4 * time.Second)
-	if late.Load() > 0 {
-		t.Errorf("%d questions got 429 after waiting for etcd", late.Load())
+	if late.Load() > 0 || soon.Load() == 0 {
+		t.Errorf("%d questions got 429 after waiting for etcd, and %d at once", late.Load(), soon.Load())
 	}
 }

@@ -1,10 +1,13 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -12,16 +15,19 @@ import (
 // A coordinator that cannot read etcd cannot tell whether etcd is down, or others are changing the roster in it.
 // So each holds a seat in etcd, which names its voters: the branches on its roster. Two rules then meet in at least one branch.
 //
-//   - A change is confirmed only when, for every other seat, its coordinator has read the change or half of its voters hold the stamp.
+//   - A change is confirmed only when, for every other seat, its coordinator has read the change or a quorum of its voters hold the stamp.
 //   - A coordinator that cannot read etcd is sure of its state only when more than half of its voters have shown no later stamp.
 
 const (
 	// seatsKey holds every seat. lastSeatKey, in the copy, names that of the process which last had the folder.
 	seatsKey, lastSeatKey = "seats", "last-seat"
-	// A seat that was not renewed for vacantAfter is no company to the others. It binds their changes all the same.
-	vacantAfter = 3 * mendEvery
 	// A seat binds no change once it was not renewed for seatLife. Its coordinator gives it up after half of that, whatever the clocks' errors.
 	seatLife = 14 * 24 * time.Hour
+	// The record must fit in one write to etcd however often coordinators crash, or none could start.
+	// It keeps mostSeats that were left, as many that were not, and mostVoterBytes of lists.
+	mostSeats, mostVoterBytes = 256, 768 << 10
+	// crowdPrefix, with the digest of a list of voters, names the seat that stands for all those with that list for which there was no room.
+	crowdPrefix = "crowd-"
 )
 
 // A seat stands for one process of a coordinator.
@@ -51,16 +57,38 @@ func (r *record) mergeSeats(other record) {
 	r.Call = max(r.Call, other.Call)
 	r.Seats = mergeMaps(r.Seats, other.Seats, seat.merge)
 	r.Voters = mergeMaps(r.Voters, other.Voters, func(a, _ []byte) []byte { return a })
-	used := map[uint64]bool{}
-	for id, s := range r.Seats {
-		// One that was left is kept too, to prevail over the copies in which it was not.
-		if s.age() > seatLife {
-			delete(r.Seats, id)
-		} else if !s.Left {
-			used[s.Voters] = true
+	// One that was left is kept too, to prevail over the copies in which it was not.
+	maps.DeleteFunc(r.Seats, func(_ string, s seat) bool { return s.age() > seatLife })
+	// Whatever gives way for lack of room can only hold up a confirmation, and never allow one.
+	var left, held int
+	for _, id := range r.newestSeats() {
+		switch s := r.Seats[id]; {
+		case strings.HasPrefix(id, crowdPrefix):
+		case s.Left:
+			if left++; left > mostSeats {
+				delete(r.Seats, id)
+			}
+		default:
+			if held++; held > mostSeats {
+				crowd := fmt.Sprint(crowdPrefix, s.Voters)
+				r.Seats[crowd] = r.Seats[crowd].merge(seat{Renewed: s.Renewed, Voters: s.Voters})
+				delete(r.Seats, id)
+			}
+		}
+	}
+	used, room := map[uint64]bool{}, mostVoterBytes
+	for _, id := range r.newestSeats() {
+		if s := r.Seats[id]; !s.Left && !used[s.Voters] && len(r.Voters[s.Voters]) <= room {
+			used[s.Voters], room = true, room-len(r.Voters[s.Voters])
 		}
 	}
 	maps.DeleteFunc(r.Voters, func(id uint64, _ []byte) bool { return !used[id] })
+}
+
+func (r *record) newestSeats() []string {
+	return slices.SortedFunc(maps.Keys(r.Seats), func(a, b string) int {
+		return cmp.Or(cmp.Compare(r.Seats[b].Renewed, r.Seats[a].Renewed), strings.Compare(a, b))
+	})
 }
 
 // voters returns the digests of the roster's names, in 8 bytes each.
@@ -188,23 +216,15 @@ func (l *Ledger) keepSeat(ctx context.Context) {
 	})
 }
 
-// Alone reports whether no other coordinator was running when this one was last in touch with the store.
-func (l *Ledger) Alone() bool {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	for id, s := range l.all.Seats {
-		if id != l.seat.id && !s.Left && s.Renewed > l.seat.held.Renewed-int64(vacantAfter) {
-			return false
-		}
-	}
-	return true
-}
-
 // IsMajority reports whether the named branches are enough to show any change that was confirmed without this coordinator.
 func (l *Ledger) IsMajority(branches map[string]bool) bool {
 	l.mu.RLock()
 	rosters := slices.Clone(l.seat.rosters)
 	lapsed := l.seat.held.age() > seatLife/2
+	// Another coordinator ends the seat by its own clock, which may be far ahead of this one.
+	for _, s := range l.all.Seats {
+		lapsed = lapsed || !s.Left && s.Renewed-l.seat.held.Renewed > int64(seatLife/2)
+	}
 	l.mu.RUnlock()
 	return !lapsed && !slices.ContainsFunc(rosters, func(r *Roster) bool {
 		heard := 0
@@ -249,9 +269,36 @@ func (l *Ledger) Unaware(call int64, witnesses map[string]bool) (unaware int) {
 				held++
 			}
 		}
-		if len(voters) == 0 || 2*held < len(voters)/8 {
+		if len(voters) == 0 || held < quorum(len(voters)/8) {
 			unaware++
 		}
 	}
 	return unaware
+}
+
+// quorum returns how many of a seat's voters must hold a stamp. Half of them meet every majority in one branch, but that may be a rogue or
+// have lost the stamp. One more make it two. Under four voters that would take them all, and no revocation could be confirmed.
+func quorum(voters int) int {
+	if voters < 4 {
+		return (voters + 1) / 2
+	}
+	return (voters+1)/2 + 1
+}
+
+// EndSeats ends the other seats whose coordinators have not read the store since a call, on a person's word that they are dead. It returns their number.
+func (l *Ledger) EndSeats(ctx context.Context, call int64) (ended int, err error) {
+	if l.own == l.shared {
+		return 0, nil
+	}
+	_, err = l.commit(ctx, seatsKey, func(stored *record) error {
+		ended = 0
+		for id, s := range stored.Seats {
+			if id != l.seat.id && !s.Left && s.Heard < call {
+				stored.endSeat(id)
+				ended++
+			}
+		}
+		return nil
+	})
+	return ended, err
 }

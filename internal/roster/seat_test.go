@@ -1,12 +1,15 @@
 package roster
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/knownbug"
 )
 
 func seated(t *testing.T, shared Store, names string) *Ledger {
@@ -44,14 +47,19 @@ func subset(names string, bits int) map[string]bool {
 
 func TestWitnessesThatConfirmMeetEveryMajority(t *testing.T) {
 	const all = "abcdefg"
-	for _, old := range []string{"a", "ab", "abc", "abcd"} {
+	for _, old := range []string{"a", "ab", "abc", "abcd", "abcde", "abcdefg"} {
 		store := newMemoryStore()
 		far, near := seated(t, store, old), seated(t, store, old)
 		setNames(t, near, "aefg")
 		call, err := near.CallSeats(t.Context())
 		check(t, err)
 		for witnesses := range 1 << len(all) {
-			confirmed, answers := near.Unaware(call, subset(all, witnesses)) == 0, far.IsMajority(subset(all, ^witnesses))
+			// From four voters on, one witness denies the change to far.
+			rest := ^witnesses
+			if len(old) >= 4 {
+				rest |= witnesses & -witnesses
+			}
+			confirmed, answers := near.Unaware(call, subset(all, witnesses)) == 0, far.IsMajority(subset(all, rest))
 			if confirmed == answers {
 				t.Errorf("%s, with the witnesses %v: confirmed is %t, and so is answering from the rest", old, subset(all, witnesses), confirmed)
 			}
@@ -67,9 +75,9 @@ func TestWitnessesThatConfirmMeetEveryMajority(t *testing.T) {
 
 func TestASeatIsGivenUpBeforeItStopsBinding(t *testing.T) {
 	for _, c := range []struct {
-		age                     time.Duration
-		alone, answers, binding bool
-	}{{0, false, true, true}, {time.Hour, true, true, true}, {seatLife * 3 / 4, true, false, true}, {seatLife + time.Hour, true, false, false}} {
+		age              time.Duration
+		answers, binding bool
+	}{{0, true, true}, {time.Hour, true, true}, {seatLife * 3 / 4, false, true}, {seatLife + time.Hour, false, false}} {
 		store := newMemoryStore()
 		far := seated(t, store, "a")
 		far.seat.held.Renewed -= int64(c.age)
@@ -80,7 +88,7 @@ func TestASeatIsGivenUpBeforeItStopsBinding(t *testing.T) {
 		near := seated(t, store, "a")
 		call, err := near.CallSeats(t.Context())
 		check(t, err)
-		if near.Alone() != c.alone || far.IsMajority(subset("a", 1)) != c.answers || near.Unaware(call, nil) > 0 != c.binding {
+		if far.IsMajority(subset("a", 1)) != c.answers || near.Unaware(call, nil) > 0 != c.binding {
 			t.Errorf("want %+v", c)
 		}
 	}
@@ -95,6 +103,95 @@ func TestSeatsOutliveEtcdsDisk(t *testing.T) {
 	check(t, err)
 	if near.Unaware(call, nil) != 1 {
 		t.Error("the other coordinator is forgotten")
+	}
+}
+
+// Each crash leaves a seat. If they outgrew what etcd takes in one write, no coordinator could start.
+func TestSeatsFitInEtcdHoweverOftenCoordinatorsCrash(t *testing.T) {
+	for name, c := range map[string]struct {
+		crashes, rosters, branches int
+		left                       bool
+	}{
+		"on one folder":               {20_000, 1, 1, true},
+		"on a new folder each time":   {20_000, 1, 1, false},
+		"between edits of a big list": {20, 20, 16_384, false},
+	} {
+		store := newMemoryStore()
+		crashed := record{Seats: map[string]seat{}, Voters: map[uint64][]byte{}}
+		for i := range c.crashes {
+			voters := uint64(i % c.rosters)
+			crashed.Seats[rand.Text()] = seat{Renewed: time.Now().UnixNano() - int64(i), Voters: voters, Left: c.left}
+			crashed.Voters[voters] = bytes.Repeat((&Roster{Entries: []Entry{{Name: "a"}}}).voters(), c.branches)
+		}
+		check(t, update(t.Context(), store, []string{seatsKey}, func(_ string, stored *record) error {
+			stored.merge(crashed)
+			return nil
+		}))
+		near := seated(t, store, "a")
+		call, err := near.CallSeats(t.Context())
+		check(t, err)
+		if size := len(store.records[seatsKey]); size > 1200<<10 {
+			t.Errorf("%s: the seats take %d bytes", name, size)
+		}
+		if c.rosters == 1 && near.Unaware(call, subset("a", 1)) > 0 {
+			t.Errorf("%s: every branch is a witness, but the change is not confirmed", name)
+		}
+		// The oldest may be only cut off, and must bind also when all later ones have left.
+		_, err = near.commit(t.Context(), seatsKey, func(stored *record) error {
+			for _, id := range crashed.newestSeats()[:c.crashes-1] {
+				stored.endSeat(id)
+			}
+			return nil
+		})
+		check(t, err)
+		if binds := near.Unaware(call, nil) > 0; binds == c.left {
+			t.Errorf("%s: that the oldest seat binds is %t", name, binds)
+		}
+	}
+}
+
+func TestASeatIsGivenUpIfAnotherClockWouldEndIt(t *testing.T) {
+	store := newMemoryStore()
+	far := seated(t, store, "a")
+	check(t, update(t.Context(), store, []string{seatsKey}, func(_ string, stored *record) error {
+		stored.Seats["ahead"] = seat{Renewed: time.Now().Add(seatLife + time.Hour).UnixNano()}
+		return nil
+	}))
+	check(t, far.renewSeat(t.Context(), ""))
+	if far.IsMajority(subset("a", 1)) {
+		t.Error("it relies on a seat that the other takes for over 14 days old")
+	}
+}
+
+// far is cut off, and nothing that near can read has its seat.
+func TestACoordinatorWhoseSeatIsUnknownHoldsUpAChange(t *testing.T) {
+	for name, forget := range map[string]func(*testing.T, *memoryStore, *Ledger) *Ledger{
+		"etcd was wiped": func(t *testing.T, store *memoryStore, _ *Ledger) *Ledger {
+			clear(store.records)
+			return seated(t, store, "a")
+		},
+		"its folder was copied": func(t *testing.T, store *memoryStore, far *Ledger) *Ledger {
+			near := store.ledger()
+			near.KeepCopy(far.own.store)
+			check(t, near.Load(t.Context()))
+			check(t, near.TakeSeat(t.Context()))
+			return near
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Open(t, 197) {
+				return
+			}
+			store := newMemoryStore()
+			far := seated(t, store, "a")
+			near := forget(t, store, far)
+			setNames(t, near, "ab")
+			call, err := near.CallSeats(t.Context())
+			check(t, err)
+			if near.Unaware(call, nil) == 0 && far.IsMajority(subset("a", 1)) {
+				t.Error("the change is confirmed, and far answers without it")
+			}
+		})
 	}
 }
 

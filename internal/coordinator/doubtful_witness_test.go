@@ -1,0 +1,156 @@
+package coordinator_test
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+// awaitStamp returns once a branch has saved a stamp.
+func (r *rig) awaitStamp(name string) []byte {
+	var stamp []byte
+	r.eventually(func() (err error) {
+		stamp, err = os.ReadFile(r.path(name + "/stamp"))
+		return err
+	})
+	return stamp
+}
+
+// wantNoAnswerAfterWitnessesForget has near revoke a1 before some witnesses. Some of them then put back their old stamps, and cross to far.
+func wantNoAnswerAfterWitnessesForget(t *testing.T, withFar, withNear []string, forgetful int) {
+	r := newRig(t, 2, append(withFar, withNear...)...)
+	var stalled atomic.Bool
+	etcd := r.stallableEtcd(&stalled)
+	near, far := r.coordinator(0), r.farFromEtcd(1, etcd)
+	for _, name := range withFar {
+		r.branch(name, r.dialling(1))
+		far.await(name, client.StateUp)
+	}
+	witnesses, stamps := map[string]node{}, map[string][]byte{}
+	for _, name := range withNear {
+		witnesses[name], stamps[name] = r.branch(name, r.dialling(0)), r.awaitStamp(name)
+	}
+	stalled.Store(true)
+	_, err := near.api.Revoke(t.Context(), client.RevocationRequest{Serial: far.await("a1", client.StateUp).Serial, Force: true})
+	if err != nil && strings.Contains(err.Error(), "not confirmed") {
+		return
+	}
+	r.check(err)
+	for _, name := range withNear[:forgetful] {
+		witnesses[name].stop()
+		r.check(os.WriteFile(r.path(name+"/stamp"), stamps[name], 0o600))
+		r.branch(name, r.dialling(1))
+		far.await(name, client.StateUp)
+	}
+	far.wantReply("GET", "/v1/top?wait=1m&where=name=a1", "", 503, "neither etcd nor most")
+}
+
+func TestOneWitnessThatDeniesAChangeMakesNoMajority(t *testing.T) {
+	t.Run("half have heard", func(t *testing.T) {
+		wantNoAnswerAfterWitnessesForget(t, []string{"a1", "a2"}, []string{"b1", "b2"}, 1)
+	})
+	t.Run("more have heard", func(t *testing.T) {
+		wantNoAnswerAfterWitnessesForget(t, []string{"a1"}, []string{"b1", "b2", "b3"}, 1)
+	})
+}
+
+func TestTwoWitnessesThatDenyAChangeMakeNoMajority(t *testing.T) {
+	if knownbug.Open(t, 196) {
+		return
+	}
+	wantNoAnswerAfterWitnessesForget(t, []string{"a1"}, []string{"b1", "b2", "b3"}, 2)
+}
+
+// No branch is up, and a coordinator has gone without leaving its seat.
+func TestAPersonCanWriteOffACoordinatorThatIsGoneForGood(t *testing.T) {
+	r := newRig(t, 3, "b1")
+	var stalled atomic.Bool
+	etcd := r.stallableEtcd(&stalled)
+	near, other, gone := r.coordinator(0), r.coordinator(1), r.farFromEtcd(2, etcd)
+	for _, c := range []node{near, other, gone} {
+		c.awaitLoaded()
+	}
+	stalled.Store(true)
+	defer stalled.Store(false)
+	near.wantReply("PUT", "/v1/roster", string(rosterOf("b1", "b2")), 503, "--dead-coordinators")
+	near.wantReply("POST", "/v1/roster/accept", "", 409, "nothing to accept")
+	must(near.api.AcceptDeadCoordinators(t.Context(), "a test"))(t)
+	if change := must(other.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{IfVersion: 1}))(t); change.Version != 2 {
+		t.Errorf("the edit that was sent again has made version %d", change.Version)
+	}
+
+	// It was only cut off, and binds the others again once it is back.
+	r.eventually(func() error {
+		stalled.Store(false)
+		gone.awaitRoster("b1", "b2")
+		time.Sleep(2 * time.Second)
+		stalled.Store(true)
+		if status, text := near.do("PUT", "/v1/roster", string(rosterOf("b1", "b2"))); status != 503 {
+			return errors.New(text)
+		}
+		return nil
+	})
+}
+
+// The other coordinator looks just the same if it is cut off from etcd with b1.
+func TestAChangeIsConfirmedBesideADeadCoordinatorWhileTheBranchesAreOff(t *testing.T) {
+	if knownbug.Open(t, 199) {
+		return
+	}
+	r := newRig(t, 2, "b1")
+	var stalled atomic.Bool
+	etcd := r.stallableEtcd(&stalled)
+	near := r.coordinator(0)
+	r.farFromEtcd(1, etcd).awaitLoaded()
+	near.awaitLoaded()
+	stalled.Store(true)
+	must(near.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+}
+
+// The read that finds etcd back has begun before the second question, and so says nothing for it.
+func TestAQuestionThatArrivesJustBeforeEtcdIsBackNeedsNoBranches(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	var stalled atomic.Bool
+	etcd := r.stallableEtcd(&stalled)
+	r.coordinator(0).awaitLoaded()
+	far := r.farFromEtcd(1, etcd)
+	far.awaitTop("", "incomplete b1:unreachable")
+	stalled.Store(true)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() { far.do("GET", "/v1/top", "") })
+	time.Sleep(3300 * time.Millisecond)
+	asking.Go(func() { far.wantReply("GET", "/v1/top", "", 200, "incomplete") })
+	time.Sleep(300 * time.Millisecond)
+	stalled.Store(false)
+}
+
+// The old roster's only branch is quick, and the only witness is slow to dial.
+func TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld(t *testing.T) {
+	if knownbug.Open(t, 100) {
+		return
+	}
+	r := newRig(t, 1, "b1", "b2")
+	r.writeRoster("b1")
+	c := r.coordinator(0)
+	c.awaitLoaded()
+	b2 := r.branch("b2")
+	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	r.awaitStamp("b2")
+	b2.stop()
+	c.stop()
+	r.wipe("coordinator0")
+	c = r.coordinator(0)
+	r.branch("b1").send("p", 1, "/a", 1)
+	c.await("b1", client.StateUp)
+	if got := c.exactWhileCutOff(); got != "" {
+		t.Errorf("b2 was confirmed, and has had no time to dial, but the answer is %q", got)
+	}
+}

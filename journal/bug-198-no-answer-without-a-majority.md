@@ -1,0 +1,13 @@
+# Bug 198: no answer without etcd and half of the branches (open)
+
+**How it shows.** etcd is down, and half of the branches or more are away. A running coordinator gives 503, where promise P55 says that it fails no question, and the brief that it gives bounds.
+So it does after 7 days without etcd.
+
+**Cause.** It is the price of fixing bugs [17](bug-17-cut-off-from-etcd.md) and [195](bug-195-no-longer-alone.md).
+
+**Why it stays.** Take two runs. In one, etcd and those branches are down. In the other they are only out of this coordinator's reach, and another has confirmed a revocation with them.
+It sees the same in both. An answer would count a revoked branch in the second, and a refusal breaks P55 in the first. The promise that protects the answer is the one kept.
+
+**Test.** `coordinator.TestTheOnlyCoordinatorAnswersWithoutEtcdAndWithoutItsBranches`, marked as expected to fail.
+
+**Meanwhile.** Mend etcd. The only coordinator needs none, and can be restarted without `--etcd`.
