@@ -9,7 +9,18 @@ The 503s came of the coordinator's own edit, which its watch brought back before
 **Fix.** Giving 503 in place of the late 429 only broke `available` instead. Now a question waits beyond 0.4 s only while there are at most four in all, and beyond 0.1 s only among 64. Otherwise it goes to the scheduler, and the read goes on beside it.
 News during such a question does not end it if [most branches](bug-17-cut-off-from-etcd.md) have replied first. The wait comes off the last round's time. The ledger knows its own writes by their digests.
 Seed 9103 was run four times while the fix took shape, on 32 cores with a load average of 50 to 150. Two runs kept every promise. The two on the busiest machine broke `refuses-soon` 48 and 279 times,
-by refusals of up to 2 s in a crowd. etcd had no fault at those moments. The processors are the likely cause, but that was not shown.
+by refusals of up to 2 s in a crowd. etcd had no fault at those moments.
+
+**Those were the machine's.** The seed was run again with timers inside the coordinator, on the same 32 cores.
+
+| Load average | Priority | Late refusals | The slowest, inside the coordinator |
+| --- | --- | --- | --- |
+| 64 to 102 | ordinary | 0 of 286 | 0.33 s |
+| 225 to 391, two runs | ordinary | 557 of 1,062, and 349 of 1,795 | 2.9 s |
+| 170 to 299 | `nice -n -10` | 0 of 265 | 0.74 s |
+
+In the runs that failed, the late questions were waiting for the scheduler's lock. Its holder kept it for up to 0.83 s, and had a processor for at most 4 ms of that.
+So a coordinator that is starved refuses late, as it does everything else ([bug 222](../README.md#known-issues)).
 
 **Test.** `coordinator.TestAQuestionThatHasWaitedForEtcdIsNotRefused`, `schedule.TestAQuestionThatHasWaitedForEtcdEndsNoLater` and `roster.TestOnlyAnotherCoordinatorsChangeIsNews`.
 
