@@ -17,7 +17,7 @@ by refusals of up to 2 s in a crowd. etcd had no fault at those moments.
 | --- | --- | --- | --- |
 | 64 to 102 | ordinary | 0 of 286 | 0.33 s |
 | 225 to 391, two runs | ordinary | 557 of 1,062, and 349 of 1,795 | 2.9 s |
-| 170 to 299 | `nice -n -10` | 0 of 265 | 0.74 s |
+| 132 to 299, two runs | `nice -n -10` | 0 of 265, and 0 of 946 | 0.74 s in the first |
 
 In the runs that failed, the late questions were waiting for the scheduler's lock. Its holder kept it for up to 0.83 s, and had a processor for at most 4 ms of that.
 So a coordinator that is starved refuses late, as it does everything else ([bug 222](../README.md#known-issues)).

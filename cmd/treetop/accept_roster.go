@@ -33,9 +33,10 @@ for 14 days, while too few branches are up. One that is only cut off could then 
 			}
 			defer c.Close()
 			if dead {
-				if _, err = c.AcceptDeadCoordinators(cmd.Context(), reason); err == nil {
-					_, err = fmt.Fprintln(cmd.OutOrStdout(), "Changes no longer wait for the coordinators that gave no sign of life.")
+				if _, err := c.AcceptDeadCoordinators(cmd.Context(), reason); err != nil {
+					return err
 				}
+				_, err = fmt.Fprintln(cmd.OutOrStdout(), "Changes no longer wait for the coordinators that gave no sign of life.")
 				return err
 			}
 			now, err := c.AcceptRoster(cmd.Context(), reason)

@@ -65,11 +65,13 @@ func (r *record) mergeSeats(other record) {
 		switch s := r.Seats[id]; {
 		case strings.HasPrefix(id, crowdPrefix):
 		case s.Left:
-			if left++; left > mostSeats {
+			left++
+			if left > mostSeats {
 				delete(r.Seats, id)
 			}
 		default:
-			if held++; held > mostSeats {
+			held++
+			if held > mostSeats {
 				crowd := fmt.Sprint(crowdPrefix, s.Voters)
 				r.Seats[crowd] = r.Seats[crowd].merge(seat{Renewed: s.Renewed, Voters: s.Voters})
 				delete(r.Seats, id)
