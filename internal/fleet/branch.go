@@ -50,7 +50,7 @@ type branch struct {
 	greeting []*session
 	// retired holds those that their process has replaced, which are finishing their calls.
 	retired []*session
-	// shown is the stamp that it has last shown, and forgot when one was last older than the one before.
+	// shown is the stamp that it has last shown, and forgot when it last came with an older one, or with a disk that proved to be old.
 	shown  roster.Stamp
 	forgot time.Time
 	// arrived is when arrive last reported a first connection.

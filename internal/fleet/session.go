@@ -333,6 +333,9 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 			signal(s.wake)
 		}
 		b.noteSetback(tip, standing.GetLosses(), behind, behind && !s.behind && len(unheld) == 0)
+		if behind && s.greeted.After(b.forgot) {
+			b.forgot = s.greeted
+		}
 		s.behind, s.whole = behind, len(unheld) == 0
 		s.measureClock(reply, instant{before.at, before.wall})
 	}

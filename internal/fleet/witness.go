@@ -174,7 +174,7 @@ func (f *Fleet) Witnesses(change roster.Stamp) map[string]bool {
 func (f *Fleet) Concurring(t time.Time, with roster.Stamp) map[string]bool {
 	read := f.ledger.LastRead()
 	return f.branchesWith(func(s *session) bool {
-		if s.branch.forgot.After(read) || s.behind && s.greeted.After(read) {
+		if s.branch.forgot.After(read) {
 			return false
 		}
 		return !s.answered.Before(t) && s.stamp.Version <= with.Version && s.stamp.Revocations <= with.Revocations
