@@ -19,6 +19,7 @@ A branch that is seen to have lost its disk during the cut has no vote, since it
 **Holes in that, found later.**
 
 - Half of the branches met a majority in just one, so one rogue or one old disk could hide a change. From four branches on it now takes one more than half.
+- A witness with an old disk had no vote while it was behind, but got it back by a replay, which brings back no stamp.
 - The only coordinator was let off the majority ([bug 195](bug-195-no-longer-alone.md)). So were reads of the roster, the revocations and standing answers.
 - Each start left a seat for 14 days. Enough crashes would have made the record too large for etcd, and then no coordinator could start. It is now bounded.
 - A coordinator whose clock was 14 days behind another's relied on a seat that the other had dropped. It now sees that from the other's seat.

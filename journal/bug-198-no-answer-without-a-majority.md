@@ -1,7 +1,7 @@
 # Bug 198: no answer without etcd and half of the branches (open)
 
 **How it shows.** etcd is down, and half of the branches or more are away. A running coordinator gives 503, where promise P55 says that it fails no question, and the brief that it gives bounds.
-So it does after 7 days without etcd.
+A branch that has come back behind during the outage counts as away, since it may have lost a stamp. It also gives 503 after 7 days without etcd.
 
 **Cause.** It is the price of fixing bugs [17](bug-17-cut-off-from-etcd.md) and [195](bug-195-no-longer-alone.md).
 

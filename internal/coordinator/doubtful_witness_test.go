@@ -68,6 +68,31 @@ func TestTwoWitnessesThatDenyAChangeMakeNoMajority(t *testing.T) {
 	wantNoAnswerAfterWitnessesForget(t, []string{"a1"}, []string{"b1", "b2", "b3"}, 2)
 }
 
+// A replay brings back its batches, but not its stamp.
+func TestAWitnessWithAnOldDiskMakesNoMajorityAfterItsReplay(t *testing.T) {
+	r := newRig(t, 2, "a1", "b1", "b2")
+	var stalled atomic.Bool
+	etcd := r.stallableEtcd(&stalled)
+	near, far := r.coordinator(0), r.farFromEtcd(1, etcd)
+	r.branch("a1", r.dialling(1))
+	r.branch("b1", r.dialling(0))
+	b2 := r.branch("b2", r.dialling(0))
+	b2.send("p", 1, "/b", 1)
+	near.awaitTop("where=region=b", "exact /b=1")
+	far.awaitReply("/debug/marks", `"p":1`)
+	serial := far.await("a1", client.StateUp).Serial
+
+	stalled.Store(true)
+	must(near.api.Revoke(t.Context(), client.RevocationRequest{Serial: serial, Force: true}))(t)
+	b2.stop()
+	r.wipe("b2")
+	b2 = r.branch("b2", r.dialling(1))
+	far.await("b2", client.StateBehind, "behind")
+	b2.send("p", 1, "/b", 1)
+	far.await("b2", client.StateUp)
+	far.wantReply("GET", "/v1/top?wait=1m&where=region=a", "", 503, "neither etcd nor most")
+}
+
 // No branch is up, and a coordinator has gone without leaving its seat.
 func TestAPersonCanWriteOffACoordinatorThatIsGoneForGood(t *testing.T) {
 	r := newRig(t, 3, "b1")
