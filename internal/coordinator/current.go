@@ -176,6 +176,9 @@ type footing struct {
 	news    <-chan struct{}
 	// upToDate means that they have every change that was confirmed before it arrived. Until then, any news may be of such a change.
 	upToDate atomic.Bool
+	// countsNone is set once its answer turns out to list every branch as missing. It has then read nothing from one that a change may
+	// have barred, so the branches with old disks vote too. Otherwise a small fleet could not even be told that they are behind.
+	countsNone atomic.Bool
 }
 
 // takeFooting fills in a footing once the ledger is not known to be outdated.
@@ -198,7 +201,7 @@ func (n *Node) establish(f *footing) bool {
 	}
 	last := n.lastRead.Load()
 	if last != nil && last.began.After(f.arrived) && (last.news == f.news || n.ledger.News() == f.news) ||
-		n.ledger.IsMajority(n.fleet.Concurring(f.arrived, f.stamp)) && n.ledger.Outdated() == nil {
+		n.ledger.IsMajority(n.fleet.Concurring(f.arrived, f.stamp, f.countsNone.Load())) && n.ledger.Outdated() == nil {
 		f.upToDate.Store(true)
 	}
 	return f.upToDate.Load()
@@ -252,7 +255,7 @@ func (n *Node) isOvertaken(ctx context.Context, f *footing) bool {
 var errOvertaken = httpapi.Laterf(http.StatusServiceUnavailable, "%v, or were when the question began: ask again", roster.ErrOutdated)
 
 // vouched returns what ask answers under a roster and revocations that are current, once the marks that it raised are saved.
-func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (none A, _ error) {
+func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error), countsNone func(A) bool) (none A, _ error) {
 	n.asking.Add(1)
 	defer n.asking.Add(-1)
 	f := &footing{arrived: time.Now()}
@@ -277,6 +280,7 @@ func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(
 	}()
 	answer, err := ask(attempt, &q)
 	if err == nil {
+		f.countsNone.Store(countsNone(answer))
 		err = n.awaitFooting(attempt, f)
 	} else if wasOutdated && q.Waited > refusalPatience && errors.Is(err, schedule.ErrBusy) {
 		err = errOvertaken

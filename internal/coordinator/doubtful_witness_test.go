@@ -179,3 +179,26 @@ func TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld(t *testing.T) {
 		t.Errorf("b2 was confirmed, and has had no time to dial, but the answer is %q", got)
 	}
 }
+
+func TestWithoutEtcdAnAnswerStillSaysThatTheOnlyBranchIsBehind(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	var stalled atomic.Bool
+	etcd := r.stallableEtcd(&stalled)
+	r.coordinator(0)
+	far := r.farFromEtcd(1, etcd)
+	b1 := r.branch("b1")
+	b1.send("p", 1, "/b", 1)
+	far.awaitTop("", "exact /b=1")
+
+	stalled.Store(true)
+	b1.stop()
+	r.wipe("b1")
+	b1 = r.branch("b1")
+	far.await("b1", client.StateBehind, "behind")
+	far.wantReply("GET", "/v1/top", "", 200, `"reason":"behind"`)
+	far.wantReply("GET", "/v1/item?key=/b", "", 200, `"reason":"behind"`)
+	// It may have lost a later stamp, so nothing is read from it on its own word.
+	b1.send("p", 1, "/b", 1)
+	far.await("b1", client.StateUp)
+	far.wantReply("GET", "/v1/top", "", 503, "neither etcd nor most")
+}

@@ -170,11 +170,11 @@ func (f *Fleet) Witnesses(change roster.Stamp) map[string]bool {
 }
 
 // Concurring returns the branches that have answered a request sent since t, and have shown nothing later than a stamp.
-// It leaves out those that have come back with an old or empty disk since the ledger last read its store, as they may have lost a later one.
-func (f *Fleet) Concurring(t time.Time, with roster.Stamp) map[string]bool {
+// Unless forgetfulToo, it leaves out those that have come back with an old or empty disk since the ledger last read its store, as they may have lost a later one.
+func (f *Fleet) Concurring(t time.Time, with roster.Stamp, forgetfulToo bool) map[string]bool {
 	read := f.ledger.LastRead()
 	return f.branchesWith(func(s *session) bool {
-		if s.branch.forgot.After(read) {
+		if !forgetfulToo && s.branch.forgot.After(read) {
 			return false
 		}
 		return !s.answered.Before(t) && s.stamp.Version <= with.Version && s.stamp.Revocations <= with.Revocations
