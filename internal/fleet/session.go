@@ -333,6 +333,9 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 			signal(s.wake)
 		}
 		s.noteSetback(tip, unheld, standing.GetLosses(), behind)
+		if behind && s.greeted.After(b.forgot) {
+			b.forgot = s.greeted
+		}
 		s.behind, s.whole = behind, len(unheld) == 0
 		s.measureClock(reply, instant{before.at, before.wall})
 	}
