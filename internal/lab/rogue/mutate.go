@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -158,7 +159,12 @@ func (m *Mutator) changeList(list protoreflect.List, field protoreflect.FieldDes
 		if m.rng.IntN(2) == 0 {
 			a = list.NewElement()
 		}
-		for range m.many() {
+		// A relay may share its heap with the coordinator that is measured, so it goes only a little past the longest message.
+		copies := m.many()
+		if field.Message() != nil {
+			copies = min(copies, 1+link.MaxMessage/max(proto.Size(a.Message().Interface()), 1))
+		}
+		for range copies {
 			list.Append(a)
 		}
 	default:
