@@ -90,7 +90,8 @@ func (m *alarmModel) predict() (may, must bool) {
 		return false, false
 	}
 	// Empty copies beside a log that has been written are also what copytruncate leaves of a loss.
-	if m.has("copy") && (e.day == 0 && !e.raced || !m.rotating && !slices.ContainsFunc(m.sightRotated(), func(f sighting) bool { return !f.hasLines() })) {
+	hasEmptyCopy := m.rotating || slices.ContainsFunc(m.sightRotated(), func(f sighting) bool { return !f.hasLines() })
+	if m.has("copy") && (e.day == 0 && !e.raced || !hasEmptyCopy || sight(m.config.Log).modified == e.live.modified) {
 		return false, false
 	}
 	if e.raced || m.rotating {
@@ -108,8 +109,7 @@ func (m *alarmModel) predict() (may, must bool) {
 		tied = tied || !f.hasLines() && slices.ContainsFunc(e.rotated, func(old sighting) bool { return !old.hasLines() && old.modified == f.modified })
 	}
 	if m.has("copy") {
-		due := sight(m.config.Log).modified != e.live.modified
-		return due, due && !tied
+		return true, !tied
 	}
 	due := replaced && !m.has("copytruncate") || unread && slices.ContainsFunc(e.rotated, sighting.hasLines)
 	if live := sight(m.config.Log); m.has("copytruncate") && live.modified != e.live.modified {
@@ -213,7 +213,7 @@ func TestALossCanLookLikeOneRotation(t *testing.T) {
 
 // The sample of TestRealLogrotate seldom meets an alarm that is due. Here the shipper is away for each pair of nights, with and without lines.
 func TestTheAlarmComesExactlyWhenItIsDue(t *testing.T) {
-	for _, mode := range []string{"create", "copytruncate", "renamecopy"} {
+	for _, mode := range []string{"create", "copytruncate", "copy", "renamecopy"} {
 		for _, packing := range []string{"nocompress", "compress", "delaycompress"} {
 			t.Run(mode+", "+packing, func(t *testing.T) {
 				t.Parallel()

@@ -19,6 +19,8 @@ type arrivals struct {
 	count int
 }
 
+const arrival = unix.IN_CREATE | unix.IN_MOVED_TO
+
 // watch starts counting, unless it is. Without a watch the shipper has only what the files show.
 func (a *arrivals) watch(live string) error {
 	if a.fd >= 0 {
@@ -28,7 +30,8 @@ func (a *arrivals) watch(live string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := unix.InotifyAddWatch(fd, filepath.Dir(live), unix.IN_CREATE|unix.IN_MOVED_TO|unix.IN_MOVE_SELF); err != nil {
+	// The kernel merges events that are alike and in a row, so a departure must stand between two arrivals.
+	if _, err := unix.InotifyAddWatch(fd, filepath.Dir(live), arrival|unix.IN_DELETE|unix.IN_MOVED_FROM|unix.IN_MOVE_SELF); err != nil {
 		return errors.Join(err, unix.Close(fd))
 	}
 	*a = arrivals{fd: fd, name: filepath.Base(live), since: time.Now()}
@@ -54,7 +57,7 @@ func (a *arrivals) read() (arrived bool) {
 			mask, end := binary.NativeEndian.Uint32(events[4:]), unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:])
 			if mask&(unix.IN_Q_OVERFLOW|unix.IN_IGNORED|unix.IN_MOVE_SELF) != 0 {
 				a.close()
-			} else if string(bytes.TrimRight(events[unix.SizeofInotifyEvent:end], "\x00")) == a.name {
+			} else if mask&arrival != 0 && string(bytes.TrimRight(events[unix.SizeofInotifyEvent:end], "\x00")) == a.name {
 				a.count, arrived = a.count+1, true
 			}
 			events = events[end:]
@@ -82,6 +85,9 @@ func (s *shipper) look() (*inventory, error) {
 		inventory.close()
 		return nil, errRotating
 	}
+	if a.count > 0 && isLink(s.Log) {
+		a.count, s.unbroken = 0, false // a link is made again at each reload, so its arrivals are not files
+	}
 	s.renamed = s.renamed || a.count > 0
 	inventory.watched, inventory.parser = began.Sub(s.looked) < keptOpenFor, s.parser
 	inventory.followed = s.unbroken && s.renamed && a.fd >= 0
@@ -100,6 +106,12 @@ func (s *shipper) look() (*inventory, error) {
 	}
 	a.since, a.count = began, 0
 	return inventory, nil
+}
+
+// isLink reports whether path is a second name for a file.
+func isLink(path string) bool {
+	var stat unix.Stat_t
+	return unix.Lstat(path, &stat) == nil && (stat.Mode&unix.S_IFMT == unix.S_IFLNK || stat.Nlink > 1)
 }
 
 // fileTimeTick is how far a file's time can lag behind the clock.

@@ -143,7 +143,11 @@ func (s *shipper) drain(ctx context.Context, inventory *inventory, f *file, c *c
 				Rules: s.rules, MidLine: next.midLine, StatusAt: next.statusAt,
 			}
 		}
+		hadLittle := len(c.Head) < headBytes
 		c.advance(next.data)
+		if hadLittle {
+			inventory.recheckFinished(c)
+		}
 		// A copy that has been begun by now may end before these lines.
 		c.Copied = c.Copied || !f.live || len(inventory.rotatedCopies(c)) > 0 || inventory.isFilling() || s.source.checkStill(inventory.series) != nil
 		s.note(f, lines)

@@ -19,6 +19,7 @@ var (
 	anyTime  = regexp.MustCompile(`(?:\d{4}-\d\d-\d\d.|\d\d/\w{3}/\d{4}:)\d\d:\d\d:\d\d(?:[.,]\d+)?|\b\d{10}\.\d{3}\b`)
 	// zonedTime is a time with its zone, if it has one.
 	zonedTime = regexp.MustCompile(`(?:` + anyTime.String() + `)(?:Z| ?[+-]\d\d:?\d\d)?`)
+	zone      = regexp.MustCompile(`^ ?([+-]\d\d):?(\d\d)`)
 	// clientText is a field in quotes, or a URL. A field in quotes that starts with a time stays.
 	clientText = regexp.MustCompile(`"(?:\[?(` + anyTime.String() + `))?(?:[^"\\]|\\.)*"|(?:^|\s)(?:\w+=)?(?:https?:/)?/\S*`)
 	timeName   = regexp.MustCompile(`(?i)time|date|^(?:t|ts|msec|start\w*)$`)
@@ -102,7 +103,7 @@ func (s *inventory) isRewritten(f *file, c *cursor) bool {
 }
 
 // isRetimed reports whether f is c's stretch with other times, as after a change of zone. Health checks also make one day's
-// lines like another's. So the stretch must have gone as f came, and f must be either too old to be new traffic, or alike to the stretch's end.
+// lines like another's. So the stretch must have gone as f came, and f must either start before the stretch was over, or be alike to its end.
 func (s *inventory) isRetimed(f *file, c *cursor) bool {
 	if len(c.Head) < headBytes || len(f.head) < headBytes || c == s.live || f.live && c.Rotated || !c.MissedSince.IsZero() {
 		return false
@@ -111,13 +112,13 @@ func (s *inventory) isRetimed(f *file, c *cursor) bool {
 	if !agree(ours, theirs) || len(s.rotatedCopies(c)) > 0 {
 		return false
 	}
-	if last := s.outbox.lastLive(); last != nil {
-		lines := bytes.Split(bytes.TrimSpace(last.Tail), newline)
-		first, _, _ := bytes.Cut(f.head, newline)
-		// zoneSlack allows for the end of summer time.
-		if at := parseTime(timeOf(first)); !at.IsZero() && at.Before(parseTime(timeOf(lines[len(lines)-1])).Add(-zoneSlack)) {
-			return true
-		}
+	first, _, _ := bytes.Cut(f.head, newline)
+	theirFirst, _, _ := bytes.Cut(c.Head, newline)
+	last := bytes.TrimSpace(c.Tail)
+	last = last[bytes.LastIndexByte(last, '\n')+1:]
+	// zoneSlack allows for the end of summer time, in a log that has no zones.
+	if at := momentOf(first); !at.IsZero() && (at.Equal(momentOf(theirFirst)) || at.Before(momentOf(last).Add(-zoneSlack))) {
+		return true
 	}
 	tail, _ := f.read(c.Offset-int64(len(c.Tail)), int64(len(c.Tail))+1) // a file that cannot be read is not counted either
 	if len(tail) < len(c.Tail) || !bytes.Equal(zonedTime.ReplaceAll(tail[:len(c.Tail)], nil), zonedTime.ReplaceAll(c.Tail, nil)) {
@@ -134,14 +135,23 @@ const (
 	monitorLines = 4
 )
 
-// parseTime reads what timeOf returns, as if in UTC. It returns the zero time for any other text.
-func parseTime(text string) time.Time {
+// momentOf returns the time of a line, in UTC if it has no zone, or the zero time.
+func momentOf(line []byte) time.Time {
+	text := timeOf(line)
 	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
-		return time.Unix(int64(seconds), 0)
+		return time.UnixMilli(int64(seconds * 1000))
 	}
 	at, err := time.Parse("02/Jan/2006:15:04:05", text)
 	if err != nil && len(text) > len(time.DateOnly) {
-		at, _ = time.Parse(time.DateTime, text[:len(time.DateOnly)]+" "+text[len(time.DateOnly)+1:])
+		at, err = time.Parse(time.DateTime, text[:len(time.DateOnly)]+" "+text[len(time.DateOnly)+1:])
+	}
+	if err != nil {
+		return time.Time{}
+	}
+	_, rest, _ := bytes.Cut(line, []byte(text))
+	if m := zone.FindSubmatch(rest); m != nil {
+		offset, _ := time.ParseDuration(string(m[1]) + "h" + string(m[2]) + "m")
+		return at.Add(-offset)
 	}
 	return at
 }

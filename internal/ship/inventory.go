@@ -181,6 +181,15 @@ func (s *inventory) rotatedCopies(c *cursor) (copies []*file) {
 	return copies
 }
 
+// recheckFinished is for when c's head has grown. A compressed file that held all of it may now be only a header.
+func (s *inventory) recheckFinished(c *cursor) {
+	for _, f := range s.files {
+		if c.finishedIn(f) && f.readHead() == nil && !s.holds(f, c) {
+			c.Finished = slices.DeleteFunc(c.Finished, func(v version) bool { return v == f.version })
+		}
+	}
+}
+
 // countedIn returns another stretch of which f has whole lines beyond c. A server can write the same
 // lines twice within a second, so this is asked only where rotation does not explain the bytes.
 func (s *inventory) countedIn(f *file, c *cursor) (*cursor, error) {

@@ -24,11 +24,27 @@ func (s *shipper) noteOutrun(inventory *inventory) error {
 	if !l.Idle || !inventory.isEmptiedWithNoCopy() && (inventory.watched || inventory.followed || !inventory.isOutrun()) {
 		return nil
 	}
-	if err := s.source.checkStill(inventory.series); err != nil {
+	if err := cmp.Or(inventory.checkNoFirstWrite(), s.source.checkStill(inventory.series)); err != nil {
 		return err
 	}
 	l.Idle = false
 	return s.noteVanished("the newest files of the log have vanished since it was last read, so rotation may have deleted lines that are uncounted; keep rotated files for longer")
+}
+
+// writeTakes is how long a write may be held up between giving a file its time and giving it its bytes.
+const writeTakes = 250 * time.Millisecond
+
+// checkNoFirstWrite returns errRotating if the live file only seemed truncated, because its first line was being written.
+func (s *inventory) checkNoFirstWrite() error {
+	live := s.writtenSinceIdle()
+	if live == nil || live.version.Size > 0 {
+		return nil
+	}
+	time.Sleep(min(writeTakes, time.Until(time.Unix(0, live.version.Modified).Add(writeTakes))))
+	if info, err := live.disk.Stat(); err != nil || info.Size() > 0 {
+		return cmp.Or(err, errRotating)
+	}
+	return nil
 }
 
 func (s *shipper) noteVanished(message string) error {
