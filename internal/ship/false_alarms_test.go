@@ -73,11 +73,13 @@ func TestAFirstLineThatIsBeingWrittenIsNoTruncation(t *testing.T) {
 func TestACopyOfOnlyTheHeaderIsNoWitnessForALateLine(t *testing.T) {
 	for _, looksBefore := range []bool{false, true} {
 		w := newWorld(t)
-		w.write(fileHeader + w.line("/yesterday", 1, 0))
-		w.age(time.Hour)
-		w.expectAll()
-		w.rename("", ".2")
-		w.reopen()
+		for _, days := range []int{3, 2} {
+			w.write(fileHeader + w.line("/earlier", 1, 0))
+			w.age(time.Duration(days) * 24 * time.Hour)
+			w.expectAll()
+			w.rename("", fmt.Sprint(".", days))
+			w.reopen()
+		}
 		w.write(fileHeader)
 		w.expectAll()
 		w.must(os.Remove(w.path("")))

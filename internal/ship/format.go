@@ -33,8 +33,6 @@ type Rules struct {
 	Verbatim bool `json:",omitempty"`
 	// Lenient takes any cache status that is not a hit for a miss, and any host as it is. Only batches from an outbox of version 3 or less have it.
 	Lenient bool `json:",omitempty"`
-	// DoubtHosts marks a batch as partial if a Host header may have chosen one of its keys. The shipper sets it for Varnish.
-	DoubtHosts bool `json:",omitempty"`
 }
 
 // Formats are the log formats known by name.
@@ -239,7 +237,7 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 		}
 	}
 	t.statusAt = p.statusAt
-	if t.cut > 0 || t.hostInDoubt {
+	if t.cut > 0 {
 		batch.MarkPartial(p.Counters...)
 	} else {
 		batch.MarkPartial(t.uncounted...)

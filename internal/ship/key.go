@@ -111,7 +111,7 @@ func (p *parser) splitVarnishURL(line []byte) error {
 	rest := strings.TrimPrefix(url, "http://")
 	target := rest[max(0, strings.IndexByte(rest, '/')):]
 	// The header may have reached as far as any later slash.
-	p.hostInDoubt = p.DoubtHosts && strings.Count(target, "/") > 1
+	p.hostInDoubt = p.Format == "varnish" && strings.Count(target, "/") > 1
 	if p.Format != "varnish" || len(target) < stockVarnishURL || p.DropQuery && strings.Contains(target, "?") {
 		return nil
 	}

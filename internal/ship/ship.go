@@ -102,7 +102,7 @@ type shipper struct {
 	// Since the look of looked, the arrivals have been counted without a break, and there has been one.
 	unbroken, renamed bool
 
-	warnedOfFormat, warnedOfWatch bool
+	warnedOfFormat, warnedOfHost, warnedOfWatch bool
 }
 
 // A refusal is an error that stops the shipper, because only a person can mend it.
@@ -146,7 +146,6 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func newShipper(config Config) (*shipper, error) {
-	config.Rules.DoubtHosts = config.Rules.Format == "varnish" && config.Rules.Pattern == ""
 	parser, err := config.Rules.compile()
 	if err != nil {
 		return nil, err
@@ -270,9 +269,9 @@ func (s *shipper) note(f *file, t lineCounts) {
 		s.warn("skipped lines that could not be understood", "file", f.path, "bad_lines", s.total.bad, "good_lines", s.total.counted,
 			"why", t.whyBad, "sample", string(t.firstBad[:min(len(t.firstBad), sampleBytes)]))
 	}
-	if t.hostInDoubt {
-		s.warn("in this format a Host header can pass for the start of a path, so answers will say that the counters are partly counted; "+
-			"give Varnish the settings that come with Treetop", "file", f.path)
+	if t.hostInDoubt && !s.warnedOfHost {
+		s.warnedOfHost = true
+		s.Logger.Warn("in this format a Host header can pass for the start of a path; give Varnish the settings that come with Treetop", "file", f.path)
 	}
 	if len(t.uncounted) > 0 && !s.warnedOfFormat {
 		s.warnedOfFormat = true

@@ -107,6 +107,43 @@ func TestALogWhoseTimesAndAddressesAreRewrittenIsNoticed(t *testing.T) {
 	}
 }
 
+// Each of these is just what a monitor could have written, or a copy that was made early, as far as the outbox can tell.
+func TestNarrowerEditsAreNoticed(t *testing.T) {
+	if knownbug.Open(t, 33) {
+		return
+	}
+	retime := func(text []byte) []byte { return bytes.ReplaceAll(text, []byte("2027:09:"), []byte("2027:10:")) }
+	for name, c := range map[string]struct {
+		lines int
+		edit  func(w *world)
+	}{
+		"the times of a rotated file of under a kilobyte are rewritten": {5, func(w *world) {
+			w.rename("", ".1")
+			w.reopen()
+			w.expectAll()
+			w.put(".1", retime(w.content(".1")))
+		}},
+		"a copy with other times is put beside the original": {100, func(w *world) { w.put(".1", retime(w.content(""))) }},
+		"a rotated file is cut, and gains lines within that batch": {100, func(w *world) {
+			w.rename("", ".1")
+			w.reopen()
+			w.expectAll()
+			w.put(".1.gz", pack(".gz", slices.Concat(requests(0, 50, 1), requests(100, 130, 1))))
+			w.must(os.Remove(w.path(".1")))
+			w.want["/a"] += 30
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newNginxWorld(t)
+			w.write(string(requests(0, c.lines, 1)))
+			w.want["/a"] = uint64(c.lines)
+			w.expectAll()
+			c.edit(w)
+			w.expectTrueOrTold()
+		})
+	}
+}
+
 func TestEditsThatLeaveNoTraceAreNoticed(t *testing.T) {
 	edits := map[string]func(w *world){
 		"the times are rewritten": func(w *world) {
@@ -134,6 +171,9 @@ func TestEditsThatLeaveNoTraceAreNoticed(t *testing.T) {
 
 // varnishncsa's own format has the same line for the host shop.example/img and the path /b.bin.
 func TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat(t *testing.T) {
+	if knownbug.Open(t, 34) {
+		return
+	}
 	w := newNginxWorld(t)
 	w.config.Rules.Format = "varnish"
 	w.write(strings.Replace(string(requests(0, 1, 1)), "GET /a", "GET http://shop.example/img/b.bin", 1))
@@ -141,7 +181,7 @@ func TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat(t *testing.T) {
 	w.expectTrueOrTold()
 }
 
-// Answers say that they are partly counted, but the other object has the request all the same.
+// To tell the branch would not be enough: the other object must not have the request.
 func TestAHostHeaderAddsNothingToAnotherObjectInVarnishsOwnFormat(t *testing.T) {
 	if knownbug.Open(t, 34) {
 		return

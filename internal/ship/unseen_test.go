@@ -227,7 +227,7 @@ func TestALogInAnotherZoneIsNoNewTraffic(t *testing.T) {
 	}
 }
 
-func TestOnlyLinesThatAHostHeaderCouldHaveChosenAreAdmitted(t *testing.T) {
+func TestVarnishsOwnFormatIsWarnedOfAndKeepsItsHitRatio(t *testing.T) {
 	line := func(second int, url, ending string) string {
 		return strings.NewReplacer("GET /a", "GET "+url, "HIT", ending).Replace(string(requests(second, second+1, 1)))
 	}
@@ -236,11 +236,13 @@ func TestOnlyLinesThatAHostHeaderCouldHaveChosenAreAdmitted(t *testing.T) {
 	w.write(line(0, "http://shop/b.bin", "hit") + line(1, "http://shop/img/b.bin", `id=7 host="shop" vsl_reclen=8192 hit`))
 	w.want["shop/b.bin"], w.want["shop/img/b.bin"] = 1, 1
 	w.expectAll()
-	w.expectAdmitted(false)
+	if strings.Contains(w.log.String(), "Host header") {
+		t.Errorf("no host was in doubt, but the shipper said:\n%s", &w.log)
+	}
 	w.write(line(2, "http://shop/img/b.bin", "hit"))
 	w.want["shop/img/b.bin"]++
 	w.expectAll()
-	w.expectAdmitted(true)
+	w.expectAdmitted(false)
 	w.expectLogged("Host header")
 	w.expectTheSameAgain()
 }
