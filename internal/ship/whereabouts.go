@@ -21,7 +21,7 @@ import (
 // This is for when it had none.
 func (s *shipper) noteOutrun(inventory *inventory) error {
 	l := s.outbox
-	if !l.Idle || !inventory.isEmptiedWithNoCopy() && (inventory.watched || inventory.followed || !inventory.isOutrun()) {
+	if !l.Idle || !inventory.isEmptiedWithNoCopy() && (inventory.watched || inventory.followed && !inventory.isShredded() || !inventory.isOutrun()) {
 		return nil
 	}
 	if err := cmp.Or(inventory.checkNoFirstWrite(), s.source.checkStill(inventory.series)); err != nil {
@@ -68,6 +68,13 @@ func (s *inventory) isEmptiedWithNoCopy() bool {
 	live := s.writtenSinceIdle()
 	return live != nil && live.version.Size == 0 && s.unreadable == nil && !slices.ContainsFunc(s.files, func(f *file) bool {
 		return !f.live && !f.unlisted && f.changed > live.version.Modified-int64(keptOpenFor)
+	})
+}
+
+// isShredded reports whether the file that had no line has been deleted, and wiped of what it may have gained since.
+func (s *inventory) isShredded() bool {
+	return slices.ContainsFunc(s.files, func(f *file) bool {
+		return f.unlisted && f.id.inode == s.outbox.IdleInode && len(f.head) == 0 && f.version.Modified != s.outbox.IdleModified
 	})
 }
 

@@ -116,3 +116,18 @@ func TestRotationsIntoAnotherFolderAreAllCounted(t *testing.T) {
 		}
 	}
 }
+
+// The shipper counts the rotations and still has the first file open, but shred has destroyed what was written to that.
+func TestAShreddedFileIsNotAccountedForByBeingOpen(t *testing.T) {
+	for rotations := 1; rotations <= 2; rotations++ {
+		w := newWorld(t)
+		w.age(time.Hour)
+		w.expectAll()
+		w.ship.looked = w.ship.looked.Add(-time.Hour) // its branch has been down
+		for day := range rotations {
+			w.writeLines(fmt.Sprint("/", day), 20)
+			w.logrotate("rotate 1", "create", "shred")
+		}
+		w.expectTruth()
+	}
+}
