@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -129,5 +130,28 @@ func TestAShreddedFileIsNotAccountedForByBeingOpen(t *testing.T) {
 			w.logrotate("rotate 1", "create", "shred")
 		}
 		w.expectTruth()
+	}
+}
+
+// A file is edited as it is rotated, with lines that have not been read. Nobody settles the doubt before rotation deletes it.
+func TestADoubtedRotatedFileThatGoesUnsettledIsAdmitted(t *testing.T) {
+	for _, settled := range []bool{false, true} {
+		w := newNginxWorld(t)
+		w.write(string(requests(0, 100, 1)))
+		w.want["/a"] = 100
+		w.expectAll()
+		w.put(".1", requests(0, 100, 1))
+		w.put(".2", bytes.ReplaceAll(requests(0, 130, 1), []byte("10.0.0.17"), []byte("5f1c")))
+		w.must(w.writer.Truncate(0))
+		if settled {
+			skipDoubtedFile(t, w)
+			w.expectAll()
+		} else if err := w.poll(); !errors.As(err, new(*doubt)) {
+			t.Fatalf("poll = %v", err)
+		}
+		w.stop()
+		w.must(os.Remove(w.path(".2")))
+		w.expectAll()
+		w.expectAdmitted(!settled)
 	}
 }

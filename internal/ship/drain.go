@@ -37,7 +37,7 @@ func (s *shipper) shipFile(ctx context.Context, inventory *inventory, f *file) e
 		if c == nil {
 			s.doubts[key] = datedDoubt{d, time.Now()}
 		}
-		if doubted := c == nil && (f.live || s.outbox.Doubted); doubted != s.outbox.Doubted {
+		if doubted := c == nil && (!f.unlisted || s.outbox.Doubted); doubted != s.outbox.Doubted {
 			s.outbox.Doubted = doubted
 			err = cmp.Or(s.outbox.commit(nil), err)
 		}

@@ -49,7 +49,7 @@ type header struct {
 	Missed bool `json:",omitempty"`
 	// Unfit is how many of the newest lines have not fitted the format.
 	Unfit int `json:",omitempty"`
-	// Doubted means that the live file has been in doubt, and no person has settled that.
+	// Doubted means that a file has been in doubt, and no person has settled that.
 	Doubted bool `json:",omitempty"`
 	idleness
 	// Backlog has the rotated files that were new to the shipper, until it has read them to the end.

@@ -218,7 +218,7 @@ func (s *shipper) poll(ctx context.Context) error {
 		if !s.settled || errors.As(err, new(outboxError)) {
 			return err
 		}
-		// A person may move a doubtful file away, as a spare copy.
+		// Doubted answers for a doubtful file from here on.
 		if (err == nil || errors.As(err, new(*doubt))) && s.outbox.strike(f) {
 			if err := s.outbox.commit(nil); err != nil {
 				return err
