@@ -22,6 +22,12 @@
 
 These cost one inotify instance, and one or two syncs for each rotated file that is new to the shipper. A client that can write a hundred lines in a row that a pattern does not fit can have hit ratios withheld. There are more [false alarms](bug-110-false-alarm-of-missed-lines.md).
 
+**Three more**, with tests in `ship/between_looks_test.go`. The first two came with the count of arrivals, since a shipper that has counted them raises no other alarm.
+
+- *Rotation into another folder.* The kernel merges events that are alike and in a row, so several new live files counted as one. The shipper now watches departures too, which stand between them.
+- *`shred`.* The empty file that the shipper had open was taken as accounted for, though it had been written and wiped.
+- *A doubted rotated file that nobody settled* went with its new lines and no sign; only a live one was admitted. So moving a spare copy away now marks the counters too, unless `--skip-file` has settled it first.
+
 **Still open**, in `TestLossesThatLookLikeAnOrdinaryDayAreAdmitted`.
 
 - A stopped shipper last saw an empty log, which is then written, truncated with no copy, and written again. The file has the same inode and time of birth, and could have the same bytes and times, as one that was only written. To admit the first would mark every start after a quiet night.

@@ -16,6 +16,6 @@ A client could still choose the time through a nested header, as Caddy logs them
 
 **Cut, added to and compressed.** A short file now passes for a copy only if it ends with counted bytes. The shipper compares it with the last 4 MB that it has read, which it keeps in memory, and with the sum of the last recorded batch that lies within it. If it did not see the copy being made, the file must end within those 4 MB. `TestAShortFileIsACopyOnlyIfItEndsWithCountedLines` shows it. That costs up to about 10 MB of memory. A script that makes its copy in another folder, and falls more than 4 MB behind, now causes a doubt.
 
-**Rewritten times.** A new file is doubted if it comes as a known one goes, and starts with the same lines but for their times. Health checks also make one day like another, so it must also be older than the newest counted line, or alike at the old file's end too (`TestALogInAnotherZoneIsNoNewTraffic`).
+**Rewritten times.** A new file is doubted if it comes as a known one goes, and starts with the same lines but for their times. Health checks also make one day like another, so it must also start at the old file's first moment or over two hours before its last, or be alike at the old file's end too (`TestALogInAnotherZoneIsNoNewTraffic`). At first it was enough to be older than the newest counted line. But the live file is read first, so that stopped a shipper that had missed a whole day, if each night began with health checks (`TestADayThatWasMissedIsNotAnOldDayWithOtherTimes`).
 
-**Still open**, in `TestALogWhoseTimesAndAddressesAreRewrittenIsNoticed`. If the times and other fields are rewritten, the file is byte for byte what new visitors could have written after a rotation that keeps nothing. To doubt it would stop such a shipper every night. So is a file with other times that has under a kilobyte, or whose original is left beside it. And lines that are added after a cut go unnoticed if the file was seen rotated or copied, is no longer in memory, and ends within the batch in which it was cut: the outbox has one sum for each batch, not for each line.
+**Still open**, in `TestALogWhoseTimesAndAddressesAreRewrittenIsNoticed`. If the times and other fields are rewritten, the file is byte for byte what new visitors could have written after a rotation that keeps nothing. To doubt it would stop such a shipper every night. So is a file with other times that has under a kilobyte, or whose original is left beside it. And lines that are added after a cut go unnoticed if the file was seen rotated or copied, is no longer in memory, and ends within the batch in which it was cut: the outbox has one sum for each batch, not for each line. `TestNarrowerEditsAreNoticed` shows these three.

@@ -12,6 +12,6 @@
 
 **A hole found later.** nginx lets `?` and `@` through in a `Host` header, so `x@shop.example` chose a key of `shop.example`. Such a host is now escaped in a whole URL too: `TestAHostHeaderChoosesNoKeyThroughNginx`.
 
-**The stock format is no longer taken in silence.** A line without the header's own field is in doubt if its path has a second slash, since the header may have reached that far. Its batch marks the counters as partial, and the shipper says why (`TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat`, `TestOnlyLinesThatAHostHeaderCouldHaveChosenAreAdmitted`). Earlier batches are replayed as they were. The cost is the hit ratio of every window with such a line, so install the settings before upgrading the shipper.
+**A mend that was undone.** A line without the header's own field is in doubt if its path has a second slash, so for a while its batch marked the counters as partial. That was only a warning: the forged request still counted for the other object, in an exact answer. And nearly every honest path has a second slash, so one such Varnish took the hit ratio from the whole fleet, for good in questions with no window, and drowned the same mark for lines that were really lost. The bug does less harm, since a client can also add to an object's count by asking for it. The shipper now only says it in its own log (`TestVarnishsOwnFormatIsWarnedOfAndKeepsItsHitRatio`).
 
-**Still open**, in `TestAHostHeaderAddsNothingToAnotherObjectInVarnishsOwnFormat`. The forged request still counts for the other object. Its line is the same as an honest one, so a shipper must count both or neither. To leave both out would give up nearly every line of such a log, and to wait for a person would stop running shippers at an upgrade.
+**Still open** for the stock format, in `TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat` and `TestAHostHeaderAddsNothingToAnotherObjectInVarnishsOwnFormat`. A forged request's line is the same as an honest one, so a shipper must count both or neither. To leave both out would give up nearly every line of such a log, and to wait for a person would stop running shippers at an upgrade.
