@@ -33,6 +33,8 @@ type Rules struct {
 	Verbatim bool `json:",omitempty"`
 	// Lenient takes any cache status that is not a hit for a miss, and any host as it is. Only batches from an outbox of version 3 or less have it.
 	Lenient bool `json:",omitempty"`
+	// Shortens counts a key that is too long under its start and its sum. The shipper sets it; earlier batches left such lines out.
+	Shortens bool `json:",omitempty"`
 }
 
 // Formats are the log formats known by name.
@@ -299,6 +301,9 @@ func (p *parser) add(batch *client.Batch, line []byte) error {
 				return err
 			}
 		}
+	}
+	if p.Shortens {
+		key = shorten(key)
 	}
 	return batch.Add(key, p.values...)
 }

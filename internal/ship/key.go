@@ -3,10 +3,15 @@ package ship
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf8"
+
+	"github.com/fernway/treetop/internal/item"
 )
 
 // errNoObject is a line that was understood, and is not about an object that was served.
@@ -36,6 +41,21 @@ func (p *parser) key() (string, error) {
 		key, _, _ = strings.Cut(key, "?")
 	}
 	return key, nil
+}
+
+// shorten makes a key fit. Its start keeps it with its host and its folders, and its sum apart from other objects.
+// No URL's key has the ellipsis, which respell would escape.
+func shorten(key string) string {
+	if len(key) <= item.MaxKeyBytes {
+		return key
+	}
+	sum := sha256.Sum256([]byte(key))
+	ending := fmt.Sprintf("…%x", sum[:16])
+	end := item.MaxKeyBytes - len(ending)
+	for end > 0 && !utf8.RuneStart(key[end]) {
+		end--
+	}
+	return key[:end] + ending
 }
 
 // objectKey returns the one spelling of a request's target, whichever cache logged it: "host/path?query",

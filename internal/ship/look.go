@@ -27,6 +27,7 @@ type Sample struct {
 
 // Look samples the live file, or a plain rotated one if that has no lines yet. It needs no outbox, and changes nothing.
 func Look(config Config) (Sample, error) {
+	config.Rules.Shortens = true
 	p, err := config.Rules.compile()
 	if err != nil {
 		return Sample{}, err

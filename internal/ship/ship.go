@@ -146,6 +146,7 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func newShipper(config Config) (*shipper, error) {
+	config.Rules.Shortens = true
 	parser, err := config.Rules.compile()
 	if err != nil {
 		return nil, err
