@@ -6,7 +6,7 @@
 
 **What was tried.** The shipper now also knows a file by its inode and time of birth, and an empty one by its time, which ends the alarm for a closed shop and for a file that was only renamed. For the rest it would have to know how many files rotation keeps. We kept the alarm, since the other choice is to lose lines in silence. `TestALossCanLookLikeOneRotation` shows that both histories leave the same names and bytes, and no file that the shipper has seen.
 
-A look in the middle of a rotation also raised it later, if the newest file was one that was being shredded or compressed. The shipper now remembers the newest file that stays, too (`TestAFileOnItsWayOutRaisesNoAlarm`). For a minute after a rotation it keeps the times of several empty files, since the server may still write to one, and it knows a file with only a header by its time. A compressed file whose original is still there does not count as one that stays, since it may lack the last lines, and has yet to be given its time. That failed one of 38,880 runs of `TestRealLogrotate` (`TestAFileThatIsStillBeingCompressedRaisesNoAlarm`). One of the next 25,920 runs failed because the outbox remembered a compressed file as a copy of a stretch when both were only a header. A late line then made the stretch longer, and the file stayed its witness until logrotate gave it its time. Such a file is now judged again when a stretch's first lines grow (`TestACopyOfOnlyTheHeaderIsNoWitnessForALateLine`).
+A look in the middle of a rotation also raised it later, if the newest file was one that was being shredded or compressed. The shipper now remembers the newest file that stays, too (`TestAFileOnItsWayOutRaisesNoAlarm`). For a minute after a rotation it keeps the times of several empty files, since the server may still write to one, and it knows a file with only a header by its time. A compressed file whose original is still there does not count as one that stays, since it may lack the last lines, and has yet to be given its time. That failed one of 38,880 runs of `TestRealLogrotate` (`TestAFileThatIsStillBeingCompressedRaisesNoAlarm`). One of the next 25,920 runs failed because the outbox remembered a compressed file as a copy of a stretch when both were only a header. A late line then made the stretch longer, and the file stayed its witness until logrotate gave it its time. Such a file is now judged again when a stretch's first lines grow (`TestACopyOfOnlyTheHeaderIsNoWitnessForALateLine`). Seven whole matrices, 90,720 runs, have passed since.
 
 `TestRealLogrotate` once forbade the alarm, which no shipper that admits such a loss can obey. It now has a model (`alarm_model_test.go`) that says for each poll whether the alarm is due, and fails if it is missing or comes unbidden. Only where the shipper looked while logrotate ran, or two empty files have one time, can both answers be right. `TestTheAlarmComesExactlyWhenItIsDue` plays the model with no race.
 
