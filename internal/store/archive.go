@@ -65,6 +65,7 @@ type Archive struct {
 	manifest *manifest
 	// KeysWithoutText is as in a Report.
 	KeysWithoutText int
+	fillers         []filler
 }
 
 // ReadArchive checks every block of a backup. If it finds damage, it returns with the error as much
@@ -85,7 +86,8 @@ func ReadArchive(backup *io.SectionReader) (*Archive, error) {
 		return nil, err
 	}
 	var failures []error
-	a.KeysWithoutText, failures = f.verifyFiles(st)
+	a.fillers, failures = f.verifyFiles(st)
+	a.KeysWithoutText = keysOf(a.fillers)
 	return a, cmp.Or(err, cmp.Or(failures...))
 }
 
@@ -127,7 +129,7 @@ func (a *Archive) Lacks(older *Archive) error {
 	if !holds {
 		return fmt.Errorf("it has %d batches, and the branch's %d do not go on from those, as after the loss of a disk", had.Seq, has.Seq)
 	}
-	if a.KeysWithoutText > older.KeysWithoutText {
+	if slices.ContainsFunc(a.fillers, func(f filler) bool { return !slices.Contains(older.fillers, f) }) {
 		return fmt.Errorf("it may have the text of keys that the branch has lost to damage, which are up to %d", a.KeysWithoutText)
 	}
 	return nil

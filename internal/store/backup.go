@@ -77,16 +77,18 @@ func (s *Store) openMembers() (members []member, _ error) {
 		return nil, ErrClosed
 	}
 	add := func(f folder, name string) error {
-		b, err := f.openBlocks(name)
-		if err != nil {
+		if i := slices.IndexFunc(s.keyFiles, func(k *keyFile) bool { return k.name == name }); i >= 0 {
+			b, err := s.keyFiles[i].openAgain()
+			if err == nil {
+				members = append(members, member{name, b.size, b.file, s.keyFiles[i].salvage(b, s.opts.Secret)})
+			}
 			return err
 		}
-		m := member{name, b.size, b.file, b.copyTo}
-		if i := slices.IndexFunc(s.keyFiles, func(k *keyFile) bool { return k.name == name }); i >= 0 {
-			m.copyTo = s.keyFiles[i].salvage(b, s.opts.Secret)
+		b, err := f.openBlocks(name)
+		if err == nil {
+			members = append(members, member{name, b.size, b.file, b.copyTo})
 		}
-		members = append(members, m)
-		return nil
+		return err
 	}
 	for _, name := range s.saved.files() {
 		if err := add(s.folder, name); err != nil {
@@ -150,7 +152,7 @@ func (f folder) verify(st *state) (*Report, error) {
 	if err := opts.complete(); err != nil {
 		return nil, err
 	}
-	withoutText, failures := f.verifyFiles(st)
+	fillers, failures := f.verifyFiles(st)
 	s := newStore(opts)
 	s.saved = st
 	defer s.release()
@@ -162,7 +164,7 @@ func (f folder) verify(st *state) (*Report, error) {
 		return nil, errors.Join(failures...)
 	}
 	l := s.manifest
-	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.rows.keys, Baselines: len(l.Baselines), Behind: l.behind(), KeysWithoutText: withoutText, NextBatch: map[string]uint64{}}
+	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.rows.keys, Baselines: len(l.Baselines), Behind: l.behind(), KeysWithoutText: keysOf(fillers), NextBatch: map[string]uint64{}}
 	if l.Seq > 0 {
 		report.LastBatch = time.Unix(l.LastBatch.unix, 0).UTC()
 	}
@@ -174,22 +176,22 @@ func (f folder) verify(st *state) (*Report, error) {
 	return report, nil
 }
 
-// verifyFiles reads every block of a checkpoint. It returns how many keys have no text, and an error for each bad file.
-func (f folder) verifyFiles(st *state) (withoutText int, failures []error) {
+// verifyFiles reads every block of a checkpoint. It returns the text that is lost, and an error for each bad file.
+func (f folder) verifyFiles(st *state) (fillers []filler, failures []error) {
 	for _, name := range st.files() {
-		var lost int
+		var lost []filler
 		var err error
 		if i := slices.IndexFunc(st.KeyFiles, func(k keyFileInfo) bool { return fileName(keysKind, k.Number) == name }); i >= 0 {
 			lost, err = f.checkKeyFile(st.KeyFiles[i])
 		} else {
 			err = f.verifyBlocks(name)
 		}
-		withoutText += lost
+		fillers = append(fillers, lost...)
 		if err != nil {
 			failures = append(failures, err)
 		}
 	}
-	return withoutText, failures
+	return fillers, failures
 }
 
 func (f folder) verifyBlocks(name string) error {

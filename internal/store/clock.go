@@ -78,11 +78,25 @@ type hearing struct {
 	measuredAt int64
 	// wallAhead is how far the wall clock was ahead at the last agreement. That much is its own error, and no pause.
 	wallAhead int64
+	// lead is the furthest that an agreeing request's time was ahead of the branch's: in the period that began at the uptime leadSince, and in the one before.
+	lead, leadBefore, leadSince int64
 	// due asks the committer for a group. It was last set at the uptime askedAt.
 	due     bool
 	askedAt int64
 	// logged, if anyone waits for that group, is closed after it.
 	logged chan struct{}
+}
+
+// heldUp returns by how much a request, whose time is so far ahead of the branch's, took longer than the promptest of late.
+// One that was sent before a pause agrees with the clocks that the pause has stopped, and so speaks only for the time up to its sending.
+func (h *hearing) heldUp(lead, up, tolerance int64) int64 {
+	if h.leadSince == 0 {
+		h.leadSince = up
+	} else if abs(up-h.leadSince) > 2*microsPerSecond*tolerance {
+		h.lead, h.leadBefore, h.leadSince = lead, h.lead, up
+	}
+	h.lead = max(h.lead, lead)
+	return max(h.lead, h.leadBefore) - lead
 }
 
 // follows reports whether a manifest's timeline is that of the reading's boot.
@@ -144,7 +158,11 @@ func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
 	}
 	heard := Heard{ClockReading: r, WallAgrees: wallAgrees, sent: sent}
 	if wallAgrees || agreed && s.agree(up+offset, sent.UnixMicro()) {
-		h.newest = agreement{boot, up, offset}
+		at := up
+		if !r.Uptime.Steady {
+			at = min(up, max(h.newest.uptimeMicros, up-h.heldUp(sent.UnixMicro()-up-offset, up, s.tolerance())))
+		}
+		h.newest = agreement{boot, at, offset}
 		heard.agreed, h.wallAhead = h.newest, max(r.wallOffset()-offset, 0)
 	}
 
@@ -170,7 +188,7 @@ func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
 
 // isDatedBy reports whether an agreement shows that no pause came before the last batches. That is
 // logged at once, since a boot would otherwise put in doubt all the time for which the machine was off.
-// A request that was held up by the pause comes together with its first batch, so a whole second must lie between them.
+// A request may have been in flight when the pause began, so a whole second must lie between them.
 func (l *manifest) isDatedBy(a agreement) bool {
 	if !l.Timeline.Pausable {
 		return false

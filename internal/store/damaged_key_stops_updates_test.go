@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // docs/format.md: damage in a key "is met when a question needs that block; the branch is then missing from that
@@ -128,4 +129,148 @@ func TestABackupOfADamagedKeyFileHasEveryCountAndSaysWhatItLacks(t *testing.T) {
 		}
 		wantError(t, restored.Backup(t.Context(), io.Discard), nil)
 	}
+}
+
+// spoiled is a running store of 300 keys in one file, which has five blocks of text, one of slots, two of bindings, and a last.
+type spoiled struct {
+	*testing.T
+	s     *Store
+	k     *keyFile
+	lines []line
+}
+
+func toSpoil(t *testing.T) spoiled {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	lines := everyKey(300)
+	mustSend(t, s, "p", 1, lines...)
+	settle(s)
+	return spoiled{t, s, s.keyFiles[0], lines}
+}
+
+// flip spoils a byte, or puts it right again.
+func (x spoiled) flip(at int64) {
+	file, b := must(x.s.opts.FS.OpenReadWrite(x.s.folder.path(x.k.name), vfs.WriteCategoryUnspecified)), make([]byte, 1)
+	must(file.ReadAt(b, at))
+	must(file.WriteAt([]byte{^b[0]}, at))
+	wantError(x.T, file.Close(), nil)
+}
+
+// backup returns the second of two.
+func (x spoiled) backup() []byte {
+	var archive bytes.Buffer
+	_ = x.s.Backup(x.Context(), io.Discard) // it finds the damage
+	wantError(x.T, x.s.Backup(x.Context(), &archive), nil)
+	return archive.Bytes()
+}
+
+func (x spoiled) restore(backup []byte) (*Store, *Report) {
+	opts := testOptions(vfs.NewMem(), newClock())
+	report := must(Restore(opts.FS, opts.Dir, bytes.NewReader(backup)))
+	s := mustOpen(x.T, opts)
+	wantError(x.T, s.AcceptLoss(), nil)
+	return s, report
+}
+
+func mustReadArchive(backup []byte) *Archive {
+	return must(ReadArchive(io.NewSectionReader(bytes.NewReader(backup), 0, int64(len(backup)))))
+}
+
+// A failing disk reads one block again, and loses another. Each backup has text that the other lacks.
+func TestABackupThatLacksOtherTextReplacesNone(t *testing.T) {
+	x := toSpoil(t)
+	x.flip(x.k.offsets[0])
+	older := mustReadArchive(x.backup())
+	wantError(t, mustReadArchive(x.backup()).Lacks(older), nil)
+	x.flip(x.k.offsets[0])
+	wantError(t, mustReadArchive(x.backup()).Lacks(older), nil)
+	x.flip(x.k.offsets[1])
+	if mustReadArchive(x.backup()).Lacks(older) == nil {
+		t.Error("it may replace the only copy of the second block")
+	}
+}
+
+func TestDamageAroundAKeyFilesBlocksCostsABackupNothing(t *testing.T) {
+	for _, part := range []string{"header", "index", "trailer"} {
+		x := toSpoil(t)
+		x.flip(map[string]int64{"header": 9, "index": x.k.offsets[x.k.blocks()], "trailer": x.k.size - 1}[part])
+		if _, report := x.restore(x.backup()); report.Keys != 300 || report.KeysWithoutText != 0 {
+			t.Errorf("with a bad %s: %+v", part, report)
+		}
+	}
+}
+
+func TestDamageToTwoRunsOfAKeyFileStopsNoBackups(t *testing.T) {
+	if knownbug.Open(t, 159) {
+		return
+	}
+	x := toSpoil(t)
+	x.flip(x.k.offsets[0])
+	x.flip(x.k.offsets[x.k.firstBindingBlock()])
+	x.restore(x.backup())
+}
+
+// The restored branch goes on taking keys, and merging its files. Each read is right, or fails.
+func TestABranchThatWasRestoredWithoutSomeTextGivesNoWrongKey(t *testing.T) {
+	for block := range 5 {
+		x := toSpoil(t)
+		x.flip(x.k.offsets[block])
+		s, _ := x.restore(x.backup())
+		lines := x.lines
+		for i := range 12 {
+			lines = append(lines, one(fmt.Sprint(lines[25*i].key, "/new"), 1))
+			mustSend(t, s, "", 0, lines[len(lines)-1])
+			settle(s)
+		}
+		s = reopen(t, s)
+		var answered, failed int
+		for i := 0; i < len(lines); i += 7 {
+			key := lines[i].key
+			for _, sel := range []item.Selection{{}, {Prefix: key}, {Prefix: key[:len(key)-1]}, {Prefix: key[:1]}} {
+				var want float64
+				for _, l := range lines {
+					if strings.HasPrefix(l.key, sel.Prefix) {
+						want += float64(l.values[0])
+					}
+				}
+				p := s.Pin()
+				table, err := p.Select(sel)
+				if err == nil {
+					total := table.Total()
+					text, _ := table.Key(testSecret.ID([]byte(key)))
+					if err = table.Err(); err == nil && (total != want || text != key && lines[i].values[0] > 0) {
+						t.Fatalf("block %d, %+v: %s is called %q, and the total is %v, want %v", block, sel, key, text, total, want)
+					}
+				}
+				p.Close()
+				if err == nil {
+					answered++
+				} else if failed++; !isDamage(err) {
+					t.Fatal(err)
+				}
+			}
+		}
+		if answered == 0 || failed == 0 {
+			t.Errorf("block %d: %d reads were answered and %d failed", block, answered, failed)
+		}
+	}
+}
+
+// What a retention has left out is known only from that baseline.
+func TestDamageToTheHorizonsBaselineStopsNoBackups(t *testing.T) {
+	if knownbug.Open(t, 159) {
+		return
+	}
+	m := newMachine(t)
+	m.opts.Retention = 3 * time.Hour
+	m.reboot(0)
+	for h := range int64(60) {
+		m.add(h, 1)
+		m.meet(0)
+	}
+	if m.s.manifest.Horizon == 0 {
+		return // so that a wrong setup cannot pass for the bug
+	}
+	x := spoiled{T: t, s: m.s, k: &keyFile{blockFile: &blockFile{name: fileName(baselineKind, m.s.manifest.Horizon)}}}
+	x.flip(headerBytes)
+	x.backup()
 }

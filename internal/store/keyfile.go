@@ -299,6 +299,7 @@ func (c *keyCursor) at(rank int) (_ []byte, err error) {
 	for ; c.next <= rank; c.next++ {
 		shared, rest := c.block.frontCoded()
 		if c.block.bad || shared > uint64(len(c.key)) {
+			c.next = 0 // or c.key would pass for the last of the block before
 			return nil, c.file.malformed(block)
 		}
 		c.key = append(c.key[:shared], rest...)

@@ -7,6 +7,7 @@ import (
 
 // A store's memory may follow its keys, and not its age. A key has a row of 33 bytes, its part of
 // the index, and its text until the next checkpoint. The trails and the tallies follow other things, and are weighed apart.
+// In the usual lives they are few, and must also fit in as many fixed bytes again.
 const fixedBytes, bytesPerKey = 64 << 10, 80
 
 // weighTrails checks that each trail has at most one value for each batch or run, and no more than its limit. It then empties them.
@@ -27,7 +28,8 @@ func (l *life) weighTrails(m *manifest) {
 		for _, later := range p.Later {
 			check(len(later.Sums), cap(later.Sums), p.Batch)
 		}
-		m.Producers[name] = progress{}
+		p.Sums, p.Later = nil, nil
+		m.Producers[name] = p
 	}
 }
 
@@ -60,6 +62,9 @@ func (l *life) closeAndWeigh() {
 	size := int(s.rows.slots())*(1+8*(2+s.rows.counters)) + 4*len(s.rows.index) + s.fresh.bytes()
 	s.mu.RUnlock()
 	s.Close()
+	if all := size + reachable(reflect.ValueOf(s), map[uintptr]bool{}); l.usual && all > 2*fixedBytes+bytesPerKey*l.mostKeys {
+		l.Fatalf("it holds %d bytes of memory with its trails and tallies, and never had over %d keys", all, l.mostKeys)
+	}
 	l.weighTallies(&s.tallies)
 	l.weighTrails(s.manifest)
 	l.weighTrails(s.saved.Manifest)

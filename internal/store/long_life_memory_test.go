@@ -4,9 +4,9 @@ import (
 	"testing"
 )
 
-// This is TestWholeLives with -life 1193 -lives 1 -days 60.
+// This is TestWholeLives/^life with -life 1193 -lives 1 -days 60.
 func TestASmallStoreThatIsAskedManyWindowsKeepsToItsMemory(t *testing.T) {
-	l := newLife(t, 1193, false)
+	l := newLife(t, 1193, true)
 	l.faults = faults
 	defer func() { l.s.Close() }()
 	for end := l.Load() + 60*day; l.Load() < end; {

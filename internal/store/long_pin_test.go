@@ -1,9 +1,14 @@
 package store
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -96,4 +101,87 @@ type roomyFS struct {
 
 func (fs roomyFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: fs.room}, nil
+}
+
+// Each of many open pins makes the undo log save the same rows again.
+func TestOverlappingPinsCostASmallStoreNoSnapshot(t *testing.T) {
+	opts := testOptions(vfs.NewMem(), newClock())
+	opts.limits = defaultLimits
+	opts.limits.undoEntries = 600
+	s := mustOpen(t, opts)
+	var pins []*Snapshot
+	lines := everyKey(500)
+	for range 12 {
+		mustSend(t, s, "", 0, lines...)
+		pins = append(pins, s.Pin())
+	}
+	for i, p := range pins {
+		l := lines[499]
+		if got, err := valueAt(p, l.key, 0, 0); err != nil || got != uint64(i+1)*l.values[0] {
+			t.Errorf("pin %d has %d (%v)", i, got, err)
+		}
+	}
+}
+
+// Readers open, read and close pins while the log is compacted and spilled to a disk that is full now and then.
+func TestPinsReadRightOrAreLostWhileTheUndoLogSpills(t *testing.T) {
+	const keys, batches = 3000, 150
+	fs := &fillingFS{FS: vfs.Default}
+	opts := testOptions(fs, newClock())
+	opts.Dir, opts.limits = t.TempDir(), defaultLimits
+	opts.limits.undoEntries, opts.limits.keptUndo = 600, 1100
+	s := mustOpen(t, opts)
+	// Batch n adds 1 to a range of keys, which follows from n.
+	first := func(n uint64) int { return int((n - 1) * 769 % keys) }
+	var lines []line
+	for i := range keys {
+		lines = append(lines, one(fmt.Sprint("/", i), 1))
+	}
+	var done atomic.Bool
+	var readers sync.WaitGroup
+	for reader := range uint64(6) {
+		readers.Go(func() {
+			rng := rand.New(rand.NewPCG(reader, 1))
+			for !done.Load() {
+				p := s.Pin()
+				table, err := p.Select(item.Selection{})
+				for end := p.Seq() + rng.Uint64N(2<<reader); !done.Load() && err == nil && tipOf(s).Seq <= end; time.Sleep(100 * time.Microsecond) {
+					i, want := rng.IntN(keys), uint64(0)
+					for n := range p.Seq() {
+						if first(n+1) <= i {
+							want++
+						}
+					}
+					got := table.Value(testSecret.ID([]byte(lines[i].key)))
+					if err = table.Err(); err == nil && got != want {
+						t.Errorf("after %d batches %s has %d, want %d", p.Seq(), lines[i].key, got, want)
+					}
+				}
+				if err != nil && !(errors.Is(err, ErrSnapshotLost) && fs.wasFull.Load()) {
+					t.Error(err)
+				}
+				p.Close()
+			}
+		})
+	}
+	for n := uint64(1); n <= batches; n++ {
+		fs.full.Store(n > batches/2 && n%20 < 4)
+		mustSend(t, s, "p", n, lines[first(n):]...)
+	}
+	done.Store(true)
+	readers.Wait()
+}
+
+// A fillingFS says that it has no room while full is set.
+type fillingFS struct {
+	vfs.FS
+	full, wasFull atomic.Bool
+}
+
+func (fs *fillingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if fs.full.Load() {
+		fs.wasFull.Store(true)
+		return vfs.DiskUsage{}, nil
+	}
+	return vfs.DiskUsage{AvailBytes: 1 << 40}, nil
 }

@@ -9,7 +9,9 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -22,11 +24,24 @@ func isFiller(block []byte) bool {
 	return len(block) > 0 && block[0] == fillerByte && bytes.Count(block, []byte{fillerByte}) == len(block)
 }
 
-// checkKeyFile reads every block, and returns how many keys have a filler for their text.
-func (f folder) checkKeyFile(info keyFileInfo) (lost int, _ error) {
+// A filler names a block of text that is lost. Its file is never merged, so it keeps that name.
+type filler struct {
+	file        uint64
+	block, keys int
+}
+
+func keysOf(fillers []filler) (keys int) {
+	for _, f := range fillers {
+		keys += f.keys
+	}
+	return keys
+}
+
+// checkKeyFile reads every block, and returns the fillers.
+func (f folder) checkKeyFile(info keyFileInfo) (lost []filler, _ error) {
 	file, err := f.openBlocks(fileName(keysKind, info.Number))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer file.close()
 	var buf []byte
@@ -36,10 +51,21 @@ func (f folder) checkKeyFile(info keyFileInfo) (lost int, _ error) {
 			return lost, err
 		}
 		if block < info.firstSlotBlock() && isFiller(b) {
-			lost += min(keysPerBlock, info.Keys-block*keysPerBlock)
+			lost = append(lost, filler{info.Number, block, min(keysPerBlock, info.Keys-block*keysPerBlock)})
 		}
 	}
 	return lost, nil
+}
+
+// openAgain opens the file for a reader that may outlive k. Its header and index were read before, and may have gone bad since.
+func (k *keyFile) openAgain() (*blockFile, error) {
+	again := *k.blockFile
+	file, err := k.folder.fs.Open(k.folder.path(k.name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, k.folder.damage(k.name, 0, "the file is missing")
+	}
+	again.file = file
+	return &again, err
 }
 
 // findBadKeys notes the blocks of key files that cannot be read. Later backups do without those that still cannot.
@@ -48,7 +74,7 @@ func (s *Store) findBadKeys() {
 	files := slices.Clone(s.keyFiles)
 	s.filesMu.RUnlock()
 	for _, k := range files {
-		file, err := s.folder.openBlocks(k.name)
+		file, err := k.openAgain()
 		if err != nil {
 			continue
 		}
@@ -83,6 +109,9 @@ func (k *keyFile) salvage(again *blockFile, secret item.Secret) func(io.Writer) 
 	s := &salvage{keyFile{keyFileInfo: k.keyFileInfo, blockFile: again, firstSlots: k.firstSlots}, secret}
 	return func(w io.Writer) error {
 		return again.copyWith(w, func(block, length int) []byte {
+			if block < 0 || block >= again.blocks() {
+				return again.frame(block)
+			}
 			if _, known := slices.BinarySearch(*bad, block); !known {
 				return nil
 			}

@@ -50,14 +50,17 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	// After a boot, all that can be read is on the disk.
-	unsure := newest.renewWitness() != nil && s.manifest.Timeline.Boot == s.opts.Uptime().Boot
+	now := s.opts.Uptime()
+	sameBoot := s.manifest.Timeline.Boot == now.Boot || now.OfProcess
+	unsure := newest.renewWitness() != nil && sameBoot
 	s.committer.log = newest.resume(s.saved.Segment)
 	err = s.committer.log.moveStranded()
 	if errors.Is(err, syscall.ENOSPC) && newest.conclusive {
 		return errUnwitnessed
 	} else if errors.Is(err, syscall.ENOSPC) {
-		// They may have been acknowledged. The store serves them, and acknowledges nothing until they are sure to last.
+		// They may have been acknowledged, so they stay. Until they are sure to last, nothing is acknowledged, and no answer counts them.
 		_ = s.logFailed(nil, err) // s.logErr has it
+		s.unsure = sameBoot
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}

@@ -25,7 +25,7 @@ type history struct {
 	width   int
 	made    uint64 // entries ever
 	dropped uint64 // the first so many, which nobody reads any more
-	// compacted is its length after the last compact, or less.
+	// compacted is how many were in the heap after the last compact, or less.
 	compacted uint64
 	// newest has the low bits of the position of each slot's last entry that is not dropped, and hasEntry.
 	newest map[uint32]uint32
@@ -171,21 +171,24 @@ func (h *history) compact() {
 	h.pages = slices.Delete(h.pages, int((h.made+pageEntries-1)/pageEntries-h.dropped/pageEntries), len(h.pages))
 }
 
-// shedHistory keeps the undo log within its limits, by compacting it. If it is still too long, then a small store
-// invalidates the oldest snapshots, and a large one must spill it. Updates are never refused for a snapshot's sake.
+// undoInHeap is how many entries of the undo log may stay in memory, once it is compacted.
+func (s *Store) undoInHeap() uint64 {
+	limits := &s.opts.limits
+	return uint64(max(limits.undoEntries, min(2*int(s.rows.slots()), limits.keptUndo)))
+}
+
+// shedHistory keeps the undo log within its limits, by compacting it. If it is still too long, it must be spilled.
+// Updates are never refused for a snapshot's sake.
 func (s *Store) shedHistory() (mustSpill bool) {
-	h, limits := &s.history, &s.opts.limits
-	h.compacted = min(h.compacted, h.len())
-	if slack := uint64(limits.undoEntries); h.len() <= h.compacted+slack && h.inHeap() <= limits.undoInHeap()+slack {
+	h := &s.history
+	h.compacted = min(h.compacted, h.inHeap())
+	if h.inHeap() <= h.compacted+uint64(s.opts.limits.undoEntries) {
 		return false
 	}
 	h.compact()
-	h.compacted = h.len()
-	most := uint64(max(limits.undoEntries, 2*int(s.rows.slots())))
-	if most <= limits.undoInHeap() {
-		s.shedPins(most)
-	}
-	return most > limits.undoInHeap()
+	h.compacted = h.inHeap()
+	s.shedPins(hasEntry / 2) // newest has no more bits
+	return h.inHeap() > s.undoInHeap()
 }
 
 // shedPins invalidates the snapshots that need over so many entries of the undo log.

@@ -18,8 +18,6 @@ type spill struct {
 	words      []uint64
 }
 
-func (l *limits) undoInHeap() uint64 { return uint64(max(l.undoEntries, l.keptUndo)) }
-
 // sealEntry returns the first word of a spilled entry: its slot, under a checksum.
 func sealEntry(position uint64, entry []uint64) uint64 {
 	slot := uint64(uint32(entry[0]))
@@ -56,7 +54,7 @@ func (h *history) freeSpills() {
 // the committer, which alone changes pages, and so can read them without the lock.
 func (s *Store) spillHistory() {
 	h, limits := &s.history, &s.opts.limits
-	most := limits.undoInHeap()
+	most := s.undoInHeap()
 	for {
 		s.mu.RLock()
 		if h.inHeap() <= most {
@@ -88,6 +86,7 @@ func (h *history) adoptSpill(sp spill) {
 	}
 	h.spills = append(h.spills, sp)
 	h.freeSpills()
+	h.compacted = min(h.compacted, h.inHeap())
 	if h.bySlot == nil && len(h.spills) > 0 {
 		h.bySlot = allocate[uint32](maxSlots)
 		for slot, low := range h.newest {

@@ -210,7 +210,7 @@ type Store struct {
 	// doubted is set while evidence of a loss could not be written down, and unlogged has that evidence.
 	doubted  bool
 	unlogged map[string]uint64
-	// unsure is set while the last batches rest on a witness that may be only in the page cache.
+	// unsure is set while the last batches, or their witness, may be only in the page cache.
 	unsure                bool
 	logErr, checkpointErr error
 	damage                error

@@ -100,3 +100,23 @@ func TestAPowerCutCostsHardwareNoEdge(t *testing.T) {
 	m.add(31, 2)
 	m.want(24, 0, 2)
 }
+
+// On hardware, TestABootWithAWrongClockIsDatedAfterwards demands more. Here the step may have been a pause.
+func TestAVirtualMachineThatBootsWithAWrongClockLosesOnlyTheEdgesUpToItsLastEarlyBatch(t *testing.T) {
+	for _, wrong := range []int64{-27*year - 1234, -5 * hour, 1234, year + 1234} {
+		m := startMachine(t, 0)
+		m.add(0, 1)
+		m.Add(5)
+		m.meet(0)
+		m.wallError.Store(wrong)
+		m.reboot(5 * hour)
+		m.add(5, 2)
+		m.add(32, 4)
+		m.meet(0)
+		m.add(34, 8)
+		m.wantRightOrRefused(34, map[int64]uint64{0: 1, 5: 2, 32: 4, 34: 8})
+		m.want(0, 0, 15)
+		m.want(0, 33, 7)
+		m.want(33, 0, 8)
+	}
+}

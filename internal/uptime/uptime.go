@@ -15,12 +15,16 @@ type Reading struct {
 	Elapsed time.Duration
 	// Steady means that the machine is known not to be virtual, so nothing can pause it and stop Elapsed.
 	Steady bool
+	// OfProcess means that the system does not name its boots, so a new Boot may be only a new run of the program.
+	OfProcess bool
 }
 
 var processID, processStart = rand.Text(), time.Now()
 
 // ofProcess stands in where the system has no such clock: each run of the program is then a boot.
-func ofProcess() Reading { return Reading{Boot: processID, Elapsed: time.Since(processStart)} }
+func ofProcess() Reading {
+	return Reading{Boot: processID, Elapsed: time.Since(processStart), OfProcess: true}
+}
 
 // namesNoHypervisor reads /proc/cpuinfo. Only x86 has the flags that tell.
 func namesNoHypervisor(cpus string) bool {
@@ -34,7 +38,12 @@ func namesNoHypervisor(cpus string) bool {
 
 // isRealBoard reads the names in the root of a device tree. Boards without a clock battery have one.
 func isRealBoard(compatible string) bool {
-	return compatible != "" && !slices.ContainsFunc([]string{"virt", "xen", "qemu", "kvm", "pseries"}, func(word string) bool {
-		return strings.Contains(strings.ToLower(compatible), word)
+	return compatible != "" && !namesAHypervisor(compatible)
+}
+
+// namesAHypervisor reads what a machine calls itself or its maker.
+func namesAHypervisor(name string) bool {
+	return slices.ContainsFunc([]string{"virt", "xen", "qemu", "kvm", "pseries", "vmware", "bochs", "parallels", "bhyve"}, func(word string) bool {
+		return strings.Contains(strings.ToLower(name), word)
 	})
 }

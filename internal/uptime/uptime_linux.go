@@ -20,13 +20,19 @@ func Now() Reading {
 	if bootID() == "" || unix.ClockGettime(unix.CLOCK_BOOTTIME, &t) != nil {
 		return ofProcess()
 	}
-	return Reading{bootID(), time.Duration(t.Nano()), onHardware()}
+	return Reading{Boot: bootID(), Elapsed: time.Duration(t.Nano()), Steady: onHardware()}
 }
 
 // onHardware is false if the files cannot be read.
 var onHardware = sync.OnceValue(func() bool {
 	for _, sign := range []string{"/proc/xen", "/proc/device-tree/hypervisor"} {
 		if _, err := os.Stat(sign); err == nil {
+			return false
+		}
+	}
+	// A hypervisor that clears the processor's flag mostly leaves its name in the firmware.
+	for _, field := range []string{"sys_vendor", "product_name"} {
+		if name, _ := os.ReadFile("/sys/class/dmi/id/" + field); namesAHypervisor(string(name)) {
 			return false
 		}
 	}

@@ -23,3 +23,11 @@ func TestABoardIsRealUnlessItsNameSaysOtherwise(t *testing.T) {
 		}
 	}
 }
+
+func TestFirmwareThatNamesAHypervisor(t *testing.T) {
+	for name, want := range map[string]bool{"QEMU\n": true, "VMware, Inc.\n": true, "Virtual Machine\n": true, "Dell Inc.\n": false, "": false} {
+		if namesAHypervisor(name) != want {
+			t.Errorf("%q: want %t", name, want)
+		}
+	}
+}
