@@ -436,15 +436,19 @@ func TestCorrectionsApplyInTheOrderInWhichTheyWereMeasured(t *testing.T) {
 
 // A virtual machine is reverted to an image of its memory, and keeps its disk.
 func TestUptimeThatGoesBackIsANewBoot(t *testing.T) {
-	m := startMachine(t, 0)
-	m.add(10, 1)
-	m.Add(5)
-	m.meet(0)
-	m.booted.Add(8 * hour)
-	m.restart()
-	m.add(12, 2)
-	m.meet(0)
-	m.want(11, 13, 2)
+	for _, start := range []func(*testing.T, int64) *machine{startHardware, startMachine} {
+		m := start(t, 0)
+		m.add(10, 1)
+		if !m.steady { // only a later request rules out a pause
+			m.Add(5)
+		}
+		m.meet(0)
+		m.booted.Add(8 * hour)
+		m.restart()
+		m.add(12, 2)
+		m.meet(0)
+		m.want(11, 13, 2)
+	}
 }
 
 // Here uptime steps back with the wall clock, under a program that goes on running.
