@@ -76,8 +76,26 @@ func (s *session) hearStamp(standing *wire.Standing) {
 	if standing == nil || standing.Stamp == nil {
 		return
 	}
-	s.stamp = s.branch.fleet.unseal(standing.Stamp)
+	b := s.branch
+	s.stamp = b.fleet.unseal(standing.Stamp)
+	if s.stamp.Version < b.shown.Version || s.stamp.Revocations < b.shown.Revocations {
+		b.forgot = time.Now()
+	}
+	b.shown = s.stamp.Stamp
 	s.witness()
+}
+
+// Witness holds a stamp that has come by no session against the ledger, if a coordinator has sealed it. It returns any that should replace it.
+func (f *Fleet) Witness(sealed []byte, by string) (newer []byte) {
+	got := f.unseal(sealed)
+	if got.Version == 0 {
+		return nil
+	}
+	f.ledger.Witness(got.Stamp, by)
+	if ours, current := f.ledger.Stamp(); current && ours != got.Stamp {
+		return f.seal(ours)
+	}
+	return nil
 }
 
 func (s *session) witness() {
@@ -140,4 +158,52 @@ func (b *branch) offerStamp() (awaited bool) {
 		}
 	}
 	return awaited || len(b.greeting) > 0
+}
+
+// Witnesses returns the branches that hold the stamp of a change that the ledger has, or a later one.
+func (f *Fleet) Witnesses(change roster.Stamp) map[string]bool {
+	ours, current := f.ledger.Stamp()
+	return f.branchesWith(func(s *session) bool {
+		// As many revocations are the same ones only if the ledger covers the stamp, and has no more.
+		return current && s.stamp.Version >= change.Version && s.stamp.Revocations == ours.Revocations
+	})
+}
+
+// Concurring returns the branches that have answered a request sent since t, and have shown nothing later than a stamp.
+// It leaves out those that have come back with an old or empty disk since the ledger last read its store, as they may have lost a later one.
+func (f *Fleet) Concurring(t time.Time, with roster.Stamp) map[string]bool {
+	read, alone := f.ledger.LastRead(), f.ledger.Alone()
+	return f.branchesWith(func(s *session) bool {
+		if !alone && (s.branch.forgot.After(read) || s.behind && s.greeted.After(read)) {
+			return false
+		}
+		return !s.answered.Before(t) && s.stamp.Version <= with.Version && s.stamp.Revocations <= with.Revocations
+	})
+}
+
+// Canvass has the branches polled that have not been since t.
+func (f *Fleet) Canvass(t time.Time) {
+	f.branchesWith(func(s *session) bool {
+		if s.answered.Before(t) && s.canvassed.Before(t) {
+			s.canvassed = t
+			signal(s.wake)
+		}
+		return false
+	})
+}
+
+// branchesWith returns the names of the branches that have a session which passes a test. The test is run under the branch's mu.
+func (f *Fleet) branchesWith(test func(*session) bool) map[string]bool {
+	f.mu.Lock()
+	all := f.all
+	f.mu.Unlock()
+	names := map[string]bool{}
+	for _, b := range all {
+		b.mu.Lock()
+		if slices.ContainsFunc(b.sessions, test) {
+			names[b.name] = true
+		}
+		b.mu.Unlock()
+	}
+	return names
 }
