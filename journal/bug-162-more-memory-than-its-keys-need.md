@@ -6,6 +6,7 @@
 and cannot be shorter without leaving replays unchecked. The test also counted each trail twice.
 
 **Fix.** The store is unchanged. The test now holds each trail to one value for each batch, and the tallies to the number of recent questions and of keys. The allowance for all else is halved, to 64 KiB.
+The lives that are run by default must also keep to the first bound. In that life, 72 tallies of recent questions took 108 KB ([entry 256](256-a-second-reading-of-the-store-tests.md)).
 
 **Test.** `store.TestASmallStoreThatIsAskedManyWindowsKeepsToItsMemory`, and every life.
 

@@ -454,7 +454,13 @@ func TestUptimeThatGoesBackIsANewBoot(t *testing.T) {
 // Here uptime steps back with the wall clock, under a program that goes on running.
 func TestAnAgreementFromBeforeUptimeWentBackDatesNothing(t *testing.T) {
 	c := newClock()
-	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	opts := testOptions(vfs.NewMem(), c)
+	opts.Uptime = func() uptime.Reading { // a virtual machine would have to doubt the batches that no request has followed
+		r := c.uptime()
+		r.Steady = true
+		return r
+	}
+	s := mustOpen(t, opts)
 	mustSend(t, s, "p", 1, one("/a", 1))
 	for d := int64(4); d < 20; d++ {
 		c.Store(at(24*d) + 600) // clear of midnight by more than uptime can have drifted

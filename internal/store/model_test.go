@@ -44,7 +44,7 @@ func (c *clock) now() time.Time { return time.Unix(c.Load(), 0) }
 
 // uptime runs with the clock, so setting that lets time pass. A machine has clocks that go wrong.
 func (c *clock) uptime() uptime.Reading {
-	return uptime.Reading{Boot: "test", Elapsed: time.Duration(c.Load()) * time.Second, Steady: true}
+	return uptime.Reading{Boot: "test", Elapsed: time.Duration(c.Load()) * time.Second}
 }
 
 // openAgreed opens a store, and has a coordinator agree with its clock.
