@@ -237,14 +237,18 @@ func TestABranchThatWasRestoredWithoutSomeTextGivesNoWrongKey(t *testing.T) {
 				if err == nil {
 					total := table.Total()
 					text, _ := table.Key(testSecret.ID([]byte(key)))
-					if err = table.Err(); err == nil && (total != want || text != key && lines[i].values[0] > 0) {
+					err = table.Err()
+					if err == nil && (total != want || text != key && lines[i].values[0] > 0) {
 						t.Fatalf("block %d, %+v: %s is called %q, and the total is %v, want %v", block, sel, key, text, total, want)
 					}
 				}
 				p.Close()
-				if err == nil {
+				switch {
+				case err == nil:
 					answered++
-				} else if failed++; !isDamage(err) {
+				case isDamage(err):
+					failed++
+				default:
 					t.Fatal(err)
 				}
 			}

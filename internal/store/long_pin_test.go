@@ -153,7 +153,8 @@ func TestPinsReadRightOrAreLostWhileTheUndoLogSpills(t *testing.T) {
 						}
 					}
 					got := table.Value(testSecret.ID([]byte(lines[i].key)))
-					if err = table.Err(); err == nil && got != want {
+					err = table.Err()
+					if err == nil && got != want {
 						t.Errorf("after %d batches %s has %d, want %d", p.Seq(), lines[i].key, got, want)
 					}
 				}
