@@ -255,8 +255,8 @@ func TestACoordinatorTooOldToTellTheTimeAgreesWithNoClock(t *testing.T) {
 	m := newMachine(t)
 	m.wallError.Store(10 - m.Load())
 	m.reboot(0)
-	if m.s.HearTime(time.UnixMilli(0), nil).WallAgrees || m.s.manifest.Timeline.Known {
-		t.Errorf("the branch believes that it is 1970: %+v", m.s.manifest.Timeline)
+	if m.s.HearTime(time.UnixMilli(0), nil).WallAgrees || m.s.published().Timeline.Known {
+		t.Errorf("the branch believes that it is 1970: %+v", m.s.published().Timeline)
 	}
 }
 

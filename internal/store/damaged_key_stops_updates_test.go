@@ -271,10 +271,10 @@ func TestDamageToTheHorizonsBaselineStopsNoBackups(t *testing.T) {
 		m.add(h, 1)
 		m.meet(0)
 	}
-	if m.s.manifest.Horizon == 0 {
+	if m.s.published().Horizon == 0 {
 		return // so that a wrong setup cannot pass for the bug
 	}
-	x := spoiled{T: t, s: m.s, k: &keyFile{blockFile: &blockFile{name: fileName(baselineKind, m.s.manifest.Horizon)}}}
+	x := spoiled{T: t, s: m.s, k: &keyFile{blockFile: &blockFile{name: fileName(baselineKind, m.s.published().Horizon)}}}
 	x.flip(headerBytes)
 	x.backup()
 }

@@ -69,7 +69,7 @@ func TestWhatAnOlderReleaseKnewOfItsCountersIsKept(t *testing.T) {
 	for range 3 {
 		for counter, want := range []item.Span{{}, {1, 4}, {1, 5}, {1, 5}, {1, 2}} {
 			if got := s.Pin().Coverage().Gap(counter).LeftOut; got != want {
-				t.Errorf("at seq %d, %s is left out of %v, want %v", s.manifest.Seq, opts.Counters[counter], got, want)
+				t.Errorf("at seq %d, %s is left out of %v, want %v", s.published().Seq, opts.Counters[counter], got, want)
 			}
 		}
 		c.Add(step)

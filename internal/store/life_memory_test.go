@@ -66,7 +66,7 @@ func (l *life) closeAndWeigh() {
 		l.Fatalf("it holds %d bytes of memory with its trails and tallies, and never had over %d keys", all, l.mostKeys)
 	}
 	l.weighTallies(&s.tallies)
-	l.weighTrails(s.manifest)
+	l.weighTrails(s.published())
 	l.weighTrails(s.saved.Manifest)
 	size += reachable(reflect.ValueOf(s), map[uintptr]bool{})
 	l.noteMost("bytes of memory", size)

@@ -146,7 +146,7 @@ func (l *life) askAll() {
 func (l *life) checkCoverage(coverage *item.Coverage, all *Table) {
 	for _, b := range l.disk[:all.SinceSeq()] {
 		if b.last > coverage.KeptSince+edgeError {
-			l.Fatalf("it says that it keeps all since %d, but lacks the batch of %d\n%+v", coverage.KeptSince, b.last, l.s.manifest)
+			l.Fatalf("it says that it keeps all since %d, but lacks the batch of %d\n%+v", coverage.KeptSince, b.last, l.s.published())
 		}
 	}
 	for counter := range item.DefaultCounters() {
@@ -162,7 +162,7 @@ func (l *life) checkCoverage(coverage *item.Coverage, all *Table) {
 		early := got.Since != 0 && (want.Since == 0 || got.Since < want.Since-edgeError)
 		vague := want.Since > l.calmSince && !l.inPause(want.Since) && abs(got.Since-want.Since) > edgeError
 		if got.LeftOut[1] != want.LeftOut[1] || want.LeftOut[1] > 0 && got.LeftOut[0] != want.LeftOut[0] || early || vague {
-			l.Fatalf("counter %d has the gap %+v, want %+v\n%+v", counter, got, want, l.s.manifest)
+			l.Fatalf("counter %d has the gap %+v, want %+v\n%+v", counter, got, want, l.s.published())
 		}
 		if want.Since != 0 {
 			l.counts["counters with a start"]++
@@ -171,14 +171,14 @@ func (l *life) checkCoverage(coverage *item.Coverage, all *Table) {
 }
 
 func (l *life) checkSize() {
-	baselines, files := len(l.s.manifest.Baselines), len(must(l.opts.FS.List(l.opts.Dir)))
+	baselines, files := len(l.s.published().Baselines), len(must(l.opts.FS.List(l.opts.Dir)))
 	l.noteMost("baselines", baselines)
 	l.noteMost("files", files)
 	retention, day := int64(l.opts.Retention/time.Second), hoursPerDay*l.hour()
 	// Beside those there are the monthly ones, and after a fault some that stand for no time.
 	most := hourlyBaselines + max(dailyBaselines, int(retention/day)) + 36
-	if baselines > most || files > most+l.opts.limits.keyFiles+10 || len(l.s.manifest.Losses) > maxLosses {
-		l.Fatalf("%d baselines and %d files\n%+v", baselines, files, l.s.manifest)
+	if baselines > most || files > most+l.opts.limits.keyFiles+10 || len(l.s.published().Losses) > maxLosses {
+		l.Fatalf("%d baselines and %d files\n%+v", baselines, files, l.s.published())
 	}
 	if retention == 0 {
 		return
@@ -193,7 +193,7 @@ func (l *life) checkSize() {
 		oldest -= 3 * day
 	}
 	// Time that uptime has not shown to pass ages nothing until it is believed. If that takes long, the horizon moves in strides as long.
-	unproven := l.s.manifest.unproven()
+	unproven := l.s.published().unproven()
 	l.mostUnproven = max(l.mostUnproven, unproven)
 	oldest -= unproven
 	if l.mostUnproven > day {
@@ -206,6 +206,6 @@ func (l *life) checkSize() {
 		}
 	}
 	if keys := l.s.Health().Keys; keys > recent+1 {
-		l.Fatalf("it holds %d keys, and %d came since %d\n%+v", keys, recent+1, oldest, l.s.manifest)
+		l.Fatalf("it holds %d keys, and %d came since %d\n%+v", keys, recent+1, oldest, l.s.published())
 	}
 }

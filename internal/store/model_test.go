@@ -344,3 +344,10 @@ func TestAgainstModel(t *testing.T) {
 		})
 	}
 }
+
+// published returns the manifest, which the committer may be replacing: it logs an agreement without being waited for.
+func (s *Store) published() *manifest {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.manifest
+}

@@ -367,7 +367,7 @@ func BenchmarkWindows(b *testing.B) {
 	now--
 	c.Store(at(now) + 10)
 	settle(s.Store)
-	report("disk for baselines (≤ 2,000 MB)", "%.0f MB in %d baselines", folderMB(dir, baselineKind), len(s.manifest.Baselines))
+	report("disk for baselines (≤ 2,000 MB)", "%.0f MB in %d baselines", folderMB(dir, baselineKind), len(s.published().Baselines))
 
 	s.Close()
 	debug.FreeOSMemory()

@@ -74,7 +74,7 @@ func TestNoWrongTimeAgesKeys(t *testing.T) {
 			m.wallError.Store(0)
 			m.Add(hour)
 			m.meet(0)
-			if horizon := m.s.manifest.Horizon; horizon != 0 {
+			if horizon := m.s.published().Horizon; horizon != 0 {
 				t.Errorf("the horizon is %d", horizon)
 			}
 			if got, err := m.value(0, 0); got != 1000 || err != nil {

@@ -39,8 +39,8 @@ func TestBaselinesKept(t *testing.T) {
 			t.Errorf("since hour %d: %d, %v", h, got, err)
 		}
 	}
-	for _, b := range s.manifest.Baselines {
-		if base, _ := s.manifest.baselineAt(b.Base); base.Base != 0 {
+	for _, b := range s.published().Baselines {
+		if base, _ := s.published().baselineAt(b.Base); base.Base != 0 {
 			t.Errorf("the baseline at %d is the sum of more than two files", b.Seq)
 		}
 	}
