@@ -219,6 +219,9 @@ The last column marks an entry whose design or figures a later one replaced, in 
 | [252](252-the-seventh-check.md) | The check of the fixes to the known bugs, mostly by the separate checker, and an upgrade from `368bc46`. | |
 | [253](253-reading-the-replaced-tests.md) | A second reading of the tests that those fixes replaced. | |
 | [254](254-what-the-fixes-cost.md) | What those fixes cost in speed. | |
+| [255](255-the-eighth-check.md) | The check of the fixes to what was left, with splits from etcd, full branches and the shipper. | |
+| [256](256-a-second-reading-of-the-store-tests.md) | A second reading of the store's tests that those fixes changed. | |
+| [257](257-a-second-reading-of-the-coordinator-tests.md) | The same for the coordinator's. | |
 | [16](16-whole-lives.md) | A thousand simulated branch-years, and what they found. | |
 | [34](34-a-rogue-branch.md) | A branch that lies at random, and what it takes to make it find anything. | |
 | [80](80-from-outside.md) | What broke when the program was driven through its public names only. | |
@@ -263,11 +266,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [13](bug-13-the-last-batch-damaged.md) | Damage to the last acknowledged batch passed for a torn write |
 | [14](bug-14-a-folder-taken-from-its-branch.md) | Two branches wrote to one folder |
 | [15](bug-15-other-peoples-files.md) | The store took other files for its own |
-| [16](bug-16-lines-lost-unseen.md) | Lines that were lost, and nobody at headquarters knew |
-| [17](bug-17-cut-off-from-etcd.md) | A coordinator that was cut off from etcd answered on an old roster (partly open) |
+| [16](bug-16-lines-lost-unseen.md) | Lines that were lost, and nobody at headquarters knew (open) |
+| [17](bug-17-cut-off-from-etcd.md) | A coordinator that was cut off from etcd answered on an old roster |
 | [18](bug-18-unsaved-mark.md) | A mark that had been answered was lost in a kill |
 | [19](bug-19-lost-numbers-used-again.md) | New batches under lost numbers hid a loss |
-| [20](bug-20-an-old-disk-counted-too-soon.md) | A disk that was known to be old counted too soon |
+| [20](bug-20-an-old-disk-counted-too-soon.md) | A disk that was known to be old counted too soon (open) |
 | [21](bug-21-an-old-acceptance.md) | An old disk's accepted loss excused a newer one |
 | [22](bug-22-anonymous-batches-hidden.md) | An old disk hid anonymous batches |
 | [23](bug-23-a-producer-after-the-backup.md) | A restored branch counted without a producer that began after the backup |
@@ -276,12 +279,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [26](bug-26-reverted-with-memory.md) | A machine that was reverted with its memory hid its loss |
 | [27](bug-27-windows-over-a-loss.md) | Windows over a loss were exact and false |
 | [28](bug-28-a-replay-without-a-gap.md) | A replay that showed no gap moved batches to another window |
-| [29](bug-29-a-pause-and-a-reboot.md) | A paused machine that rebooted counted batches in an earlier hour |
+| [29](bug-29-a-pause-and-a-reboot.md) | A paused machine that rebooted counted batches in an earlier hour (open) |
 | [30](bug-30-torn-at-a-block-end.md) | A write torn at the end of a log block lost one entry and kept the next |
 | [31](bug-31-new-outbox-then-restore.md) | A new outbox, and then a restore |
 | [32](bug-32-power-cut-undoes-truncation.md) | A power cut that undoes a truncation |
-| [33](bug-33-edited-logs.md) | Logs that were masked, trimmed or cut |
-| [34](bug-34-varnish-keys.md) | Varnish's long URLs, and its Host header |
+| [33](bug-33-edited-logs.md) | Logs that were masked, trimmed or cut (open) |
+| [34](bug-34-varnish-keys.md) | Varnish's long URLs, and its Host header (open) |
 | [35](bug-35-trailing-dash.md) | A dash that was not a cache status |
 | [36](bug-36-one-update-vouched-for-all.md) | One update vouched for the counters of a whole batch |
 | [37](bug-37-coverage-of-another-disk.md) | A snapshot was held against another disk's coverage |
@@ -298,7 +301,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [48](bug-48-a-thief-erased-a-branch.md) | A thief of the coordinators' identity could erase a branch, or shut it out |
 | [49](bug-49-stolen-authority-put-back.md) | An old coordinator.pem revived a stolen authority |
 | [50](bug-50-a-link-named-lock.md) | `verify` and `restore` emptied whatever `lock` linked to |
-| [51](bug-51-long-questions-and-unread-answers.md) | One asker took a coordinator past its memory |
+| [51](bug-51-long-questions-and-unread-answers.md) | One asker took a coordinator past its memory (open) |
 | [52](bug-52-claim-spelling.md) | A claim spelt Groups stood in for groups |
 | [53](bug-53-mapped-loopback.md) | Another site could ask at [::ffff:127.0.0.1] |
 | [54](bug-54-many-revocations.md) | Etcd refused revocation number 8,787 |
@@ -332,7 +335,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [81](bug-81-tput-on-long-keys.md) | TPUT on long keys called a healthy branch unreachable |
 | [82](bug-82-no-bound-by-misses.md) | A missing branch had no upper bound by `misses` or `bytes_missed` |
 | [83](bug-83-lowered-rate.md) | A lowered rate in the roster was ignored |
-| [84](bug-84-share-in-a-rush.md) | A rush went beyond the share as coordinators came and went (partly open) |
+| [84](bug-84-share-in-a-rush.md) | A rush went beyond the share as coordinators came and went |
 | [85](bug-85-long-outage.md) | A branch returned up to 16 s after its coordinator |
 | [86](bug-86-unfed-unnoticed.md) | A branch that was not fed, and did not say so |
 | [87](bug-87-what-verify-missed.md) | `verify` passed a damaged `generation`, and failed on a read-only disk |
@@ -342,17 +345,17 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [102](bug-102-a-question-that-started-again.md) | A question that started again took more than three round trips |
 | [103](bug-103-nowhere-to-write.md) | A coordinator that can write nowhere fails questions (open) |
 | [104](bug-104-ready-but-outdated.md) | `/readyz` is 200 at a coordinator that refuses questions (open) |
-| [105](bug-105-a-gap-after-a-revert.md) | After a revert with memory, a plain producer's gap passes for its mistake |
-| [106](bug-106-a-replay-with-other-misses.md) | A batch that differs only in a later counter passes for a replay |
-| [110](bug-110-false-alarm-of-missed-lines.md) | A false alarm of missed lines |
-| [111](bug-111-restore-under-a-new-outbox.md) | A restore under a new outbox takes a person |
+| [105](bug-105-a-gap-after-a-revert.md) | After a revert with memory, a plain producer's gap passes for its mistake (open) |
+| [106](bug-106-a-replay-with-other-misses.md) | A batch that differs only in a later counter passes for a replay (open) |
+| [110](bug-110-false-alarm-of-missed-lines.md) | A false alarm of missed lines (open) |
+| [111](bug-111-restore-under-a-new-outbox.md) | A restore under a new outbox takes a person (open) |
 | [115](bug-115-damaged-secret-handed-on.md) | Pki rotate handed on a damaged hash secret |
 | [116](bug-116-join-replaced-an-identity.md) | Join replaced the only identity |
 | [117](bug-117-unsynced-bundles.md) | The pki commands did not sync what they wrote |
 | [118](bug-118-unknown-relay.md) | An unknown relay passes for a local program (open) |
-| [120](bug-120-a-raced-hello.md) | A stranger who raced a hello could withhold calls (partly open) |
+| [120](bug-120-a-raced-hello.md) | A stranger who raced a hello could withhold calls (open) |
 | [121](bug-121-renewal-pushed-out.md) | A renewal could cost a branch one of its coordinators |
-| [122](bug-122-quick-restarts.md) | Quick restarts of a branch went beyond the share (partly open) |
+| [122](bug-122-quick-restarts.md) | Quick restarts of a branch went beyond the share (open) |
 | [123](bug-123-a-busy-link-is-not-retested.md) | A busy link keeps a low rate from a spoilt test (open) |
 | [124](bug-124-the-first-test-drops-packets.md) | A link's first test overflows it (open) |
 | [125](bug-125-loss-learned-apart.md) | A branch's connections learned of loss apart |
@@ -360,7 +363,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [127](bug-127-late-on-busy-cores.md) | A working branch was late on busy cores |
 | [128](bug-128-a-claim-of-a-slow-link.md) | A rogue that claimed a slow link had questions refused |
 | [129](bug-129-costs-that-are-too-low.md) | An overload was admitted because costs were too low |
-| [130](bug-130-a-first-burst-that-is-far-dearer.md) | A first burst that is far dearer than it seems makes healthy branches late |
+| [130](bug-130-a-first-burst-that-is-far-dearer.md) | A first burst that is far dearer than it seems makes healthy branches late (open) |
 | [131](bug-131-replies-bunch-at-the-port.md) | Replies bunch at the port |
 | [135](bug-135-gone-before-its-survey.md) | A branch that went away before its first survey was bounded only by what had been asked |
 | [136](bug-136-an-older-report-after-a-kill.md) | A coordinator that has lost a report goes back to an older one |
@@ -374,7 +377,35 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [158](bug-158-kept-since-in-a-pause.md) | `kept_since` was too early during a pause |
 | [159](bug-159-a-damaged-key-stops-backups.md) | A damaged key stops backups (open) |
 | [160](bug-160-a-batch-shown-and-then-gone.md) | A start on a full disk showed a batch that a power loss could undo |
-| [161](bug-161-a-pin-after-two-million-keys.md) | A pin is lost once two million keys have changed (open) |
+| [161](bug-161-a-pin-after-two-million-keys.md) | A pin is lost once two million keys have changed |
 | [162](bug-162-more-memory-than-its-keys-need.md) | A small store holds more memory than its keys account for |
+| [165](bug-165-a-late-refusal.md) | A question that had waited for etcd was refused late |
+| [166](bug-166-the-version-of-an-accepted-roster.md) | Accept-roster could name another edit's version |
 | [173](bug-173-a-debt-lost-with-its-disk.md) | A loss that only a gap had shown was forgotten with the disk |
 | [177](bug-177-silent-by-the-coordinators-own-backlog.md) | A coordinator's own backlog makes branches silent |
+| [185](bug-185-lines-of-a-full-counter.md) | Lines that a full counter kept out were missing from exact answers (open) |
+| [186](bug-186-a-restart-voided-reports.md) | A coordinator's restart left a branch unbounded |
+| [190](bug-190-two-tips-of-a-run.md) | A replay of one tip of a run passed for an earlier tip too |
+| [191](bug-191-cuts-filled-a-mark.md) | Cuts and restarts alone could fill a mark |
+| [192](bug-192-not-fed-was-overtaken.md) | A kept answer lost its `not_fed` |
+| [195](bug-195-no-longer-alone.md) | A coordinator wrongly took itself for the only one |
+| [196](bug-196-witnesses-that-deny.md) | Witnesses that deny a change (open) |
+| [197](bug-197-an-unknown-seat.md) | A coordinator whose seat the others do not know (open) |
+| [198](bug-198-no-answer-without-a-majority.md) | No answer without etcd and half of the branches (open) |
+| [199](bug-199-a-dead-coordinators-seat.md) | A dead coordinator keeps changes from being confirmed (open) |
+| [205](bug-205-a-stand-in-hid-a-loss.md) | An empty stand-in hid a loss |
+| [206](bug-206-long-urls-uncounted.md) | Long URLs were missing from totals |
+| [210](bug-210-a-forged-issuer.md) | A thief's connection outlasted a rotation |
+| [211](bug-211-honest-callers-refused.md) | A node without tokens refused honest local programs |
+| [212](bug-212-a-planted-link.md) | Root's backup followed another user's link |
+| [213](bug-213-unread-lists.md) | Unread lists of branches took a coordinator past its memory |
+| [214](bug-214-two-doubts-that-failed-open.md) | A provider over plain HTTP, and a token that never expired |
+| [215](bug-215-connections-with-a-token.md) | One token could use up a node's memory with connections (open) |
+| [220](bug-220-a-disk-that-takes-no-change.md) | A coordinator whose disk took no change ranked nothing, even with etcd |
+| [221](bug-221-a-full-way-up.md) | A branch that fills its own way up seems silent (open) |
+| [222](bug-222-a-starved-coordinator.md) | A starved coordinator misses its deadlines (open) |
+| [223](bug-223-a-rogue-that-dawdles.md) | A rogue that dawdled got questions on other branches refused |
+| [224](bug-224-a-floor-above-every-bound.md) | A missing branch that was counted before can be unbounded (open) |
+| [225](bug-225-a-test-showed-too-much.md) | A small call made a link's test show too high a rate |
+| [226](bug-226-hastened-copies.md) | A stranger's copies made a link seem slow |
+| [227](bug-227-a-flood-kept-a-connection.md) | A flood let a stranger keep a connection |
