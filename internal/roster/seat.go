@@ -111,6 +111,8 @@ type tenure struct {
 	// held is the seat as it was last known to be stored. rosters has that of its voters, and any other that a change may be counting.
 	held    seat
 	rosters []*Roster
+	// ended means that another coordinator has ended the seat, and may since have confirmed a change that the ledger has not read.
+	ended bool
 }
 
 // TakeSeat must succeed before a coordinator that shares its store answers anything. It ends the seat of the folder's last process.
@@ -150,6 +152,7 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 		if !slices.Contains(l.seat.rosters, roster) {
 			l.seat.rosters = append(l.seat.rosters, roster)
 		}
+		l.seat.ended = l.seat.ended || stored.Seats[l.seat.id].Left
 		stored.endSeat(ended)
 		next.Renewed = max(time.Now().UnixNano(), stored.Seats[l.seat.id].Renewed+1)
 		stored.merge(record{Seats: map[string]seat{l.seat.id: next}, Voters: map[uint64][]byte{next.Voters: voters}})
@@ -161,7 +164,7 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 		l.seat.held = next
 		// A change that the read has missed may be counting the earlier voters.
 		if result.Call == call {
-			l.seat.rosters = []*Roster{roster}
+			l.seat.rosters, l.seat.ended = []*Roster{roster}, false
 		}
 	}
 	return err
@@ -222,7 +225,7 @@ func (l *Ledger) keepSeat(ctx context.Context) {
 func (l *Ledger) IsMajority(branches map[string]bool) bool {
 	l.mu.RLock()
 	rosters := slices.Clone(l.seat.rosters)
-	lapsed := l.seat.held.age() > seatLife/2
+	lapsed := l.seat.held.age() > seatLife/2 || l.seat.ended || l.all.Seats[l.seat.id].Left
 	// Another coordinator ends the seat by its own clock, which may be far ahead of this one.
 	for _, s := range l.all.Seats {
 		lapsed = lapsed || !s.Left && s.Renewed-l.seat.held.Renewed > int64(seatLife/2)

@@ -224,3 +224,47 @@ func TestOnlyAnotherCoordinatorsChangeIsNews(t *testing.T) {
 		t.Error("the edit that its own was built on is no news")
 	}
 }
+
+// An overtakenStore has something happen just before its next write.
+type overtakenStore struct {
+	*memoryStore
+	meanwhile func()
+}
+
+func (s *overtakenStore) Update(ctx context.Context, keys []string, change func(string, []byte) ([]byte, error)) error {
+	if meanwhile := s.meanwhile; meanwhile != nil && keys[0] == seatsKey {
+		s.meanwhile = nil
+		meanwhile()
+	}
+	return s.memoryStore.Update(ctx, keys, change)
+}
+
+// far was taken for dead. It may be cut off again at any step of its return.
+func TestASeatThatWasEndedIsNotReliedOnUntilItIsTakenAndTheStoreIsRead(t *testing.T) {
+	store := &overtakenStore{memoryStore: newMemoryStore()}
+	far, near := seated(t, store, "a"), seated(t, store.memoryStore, "a")
+	call, err := near.CallSeats(t.Context())
+	check(t, err)
+	_, err = near.EndSeats(t.Context(), call)
+	check(t, err)
+	check(t, far.Load(t.Context()))
+	if far.IsMajority(subset("a", 1)) {
+		t.Error("it relies on a seat that it knows to have ended")
+	}
+	store.meanwhile = func() {
+		setNames(t, near, "ab")
+		call, err := near.CallSeats(t.Context())
+		check(t, err)
+		if near.Unaware(call, nil) > 0 {
+			t.Error("a seat that has ended holds up a change")
+		}
+	}
+	check(t, far.renewSeat(t.Context(), ""))
+	if far.IsMajority(subset("a", 1)) {
+		t.Error("it would answer without a change that was confirmed just before it took its seat again")
+	}
+	check(t, far.renewSeat(t.Context(), ""))
+	if !far.IsMajority(subset("ab", 3)) {
+		t.Error("it has read the change, and still does not rely on its seat")
+	}
+}
