@@ -176,9 +176,13 @@ type footing struct {
 	news    <-chan struct{}
 	// upToDate means that they have every change that was confirmed before it arrived. Until then, any news may be of such a change.
 	upToDate atomic.Bool
-	// countsNone is set once its answer turns out to list every branch as missing. It has then read nothing from one that a change may
-	// have barred, so the branches with old disks vote too. Otherwise a small fleet could not even be told that they are behind.
+	// countsNone is set once its answer turns out to list the whole roster as behind. Branches with old disks then vote too, or a small
+	// fleet could not even be told of that. No other answer gets their votes, since its bounds may rest on the reports of a revoked branch.
 	countsNone atomic.Bool
+}
+
+func (n *Node) areAllBehind(missing []client.Missing) bool {
+	return len(missing) == len(n.ledger.Roster().Entries) && !slices.ContainsFunc(missing, func(m client.Missing) bool { return m.Reason != client.Behind })
 }
 
 // takeFooting fills in a footing once the ledger is not known to be outdated.

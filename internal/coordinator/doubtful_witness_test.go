@@ -202,3 +202,36 @@ func TestWithoutEtcdAnAnswerStillSaysThatTheOnlyBranchIsBehind(t *testing.T) {
 	far.await("b1", client.StateUp)
 	far.wantReply("GET", "/v1/top", "", 503, "neither etcd nor most")
 }
+
+// The answer would list its only branch as missing, and still count what that thief has reported.
+func TestAWitnessWithAnOldDiskDoesNotVouchForTheReportsOfARevokedBranch(t *testing.T) {
+	r := newRig(t, 2, "a1", "b1", "b2")
+	var stalled atomic.Bool
+	etcd := r.stallableEtcd(&stalled)
+	near, far := r.coordinator(0), r.farFromEtcd(1, etcd)
+	thief := r.branch("a1", r.dialling(1))
+	thief.send("p", 1, "/forged", 1000)
+	far.awaitTop("where=region=a", "exact /forged=1000")
+	serial := far.await("a1", client.StateUp).Serial
+	witnesses := map[string]node{"b1": r.branch("b1", r.dialling(0)), "b2": r.branch("b2", r.dialling(0))}
+	for name, b := range witnesses {
+		b.send("of-"+name, 1, "/b", 1)
+		far.awaitInMark(`"of-` + name + `":1`)
+	}
+
+	stalled.Store(true)
+	must(near.api.Revoke(t.Context(), client.RevocationRequest{Serial: serial, Force: true}))(t)
+	thief.stop()
+	far.await("a1", client.StateDown)
+	for name, b := range witnesses {
+		b.stop()
+		r.wipe(name)
+		r.branch(name, r.dialling(1))
+		far.await(name, client.StateBehind, "behind")
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, path := range []string{"/v1/top", "/v1/top?where=region=a", "/v1/item?key=/forged&where=region=a"} {
+		asking.Go(func() { far.wantReply("GET", path, "", 503, "neither etcd nor most") })
+	}
+}

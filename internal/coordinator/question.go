@@ -115,7 +115,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	n.suspensions.look(n.config.Uptime, n.engine.Outdate)
 	answer, err := vouched(ctx, n, q.Question, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
 		return n.engine.Top(ctx, sent, q.plan)
-	}, func(a *engine.Answer) bool { return a.Branches > 0 && len(absent(a.Missing)) == a.Branches })
+	}, func(a *engine.Answer) bool { return n.areAllBehind(a.Missing) })
 	if err != nil {
 		return nil, explain(q.afterHolding(err))
 	}
@@ -164,7 +164,7 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
 		return nil, err
 	}
-	found, err := vouched(ctx, n, q.Question, n.engine.Item, func(a answer.Lookup) bool { return len(a.Missing) > 0 && len(absent(a.Missing)) == a.Branches() })
+	found, err := vouched(ctx, n, q.Question, n.engine.Item, func(a answer.Lookup) bool { return n.areAllBehind(a.Missing) })
 	if err != nil {
 		return nil, q.afterHolding(err)
 	}
