@@ -83,6 +83,9 @@ func TestEveryKindOfQuestionAllowsForWhatAFullBranchHasNotNamed(t *testing.T) {
 	c, b2 := r.coordinator(0), r.branch("b2", twoKeys)
 	r.branch("b1").post(allCounters + "/x/new\t1\t10\t0\t0\n")
 	b2.overflow("/x/a\t100\t1000\t0\t0\n/y/b\t2\t20\t0\t0\n")
+	c.awaitLoaded()
+	c.awaitConnected("b1")
+	c.awaitConnected("b2")
 	c.want("by=requests", "exact /x/a=100 /y/b=2 /x/new=1")
 	b2.overflow("/x/new\t8\t0\t8\t64\n")
 
@@ -181,6 +184,8 @@ func TestAKeyThatIsCalledOtherIsAKeyUnlessItHoldsAnOverflow(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	c, b := r.coordinator(0), r.branch("b1", twoKeys)
 	b.overflow("(other)\t3\t3\t0\t0\n/a\t1\t1\t0\t0\n")
+	c.awaitLoaded()
+	c.awaitConnected("b1")
 	c.want("", "exact (other)=3 /a=1")
 	b.overflow("/new\t2\t2\t0\t0\n")
 	c.wantBounds("", "incomplete b1:full /a=1..6 rest=5")
@@ -217,6 +222,8 @@ func TestLinesThatAFullCounterKeepsOutAreNotMissingFromAnExactAnswer(t *testing.
 		s.serve("/full", 1000)
 		s.serve("/other", 10)
 		s.check(ship.Run(t.Context(), s.shipper(true, false)))
+		s.c.awaitLoaded()
+		s.c.awaitConnected("b1")
 		s.c.wantBounds("by=requests", "incomplete b1:full /other=10..∞ /full=1..∞ rest=∞")
 
 		s.b.stop()
@@ -232,6 +239,8 @@ func TestLinesThatAFullCounterKeepsOutAreNotMissingFromAnExactAnswer(t *testing.
 		line := fmt.Sprintf("::1 - - [1] \"GET /big HTTP/1.1\" 200 %d HIT\n", 1<<40)
 		s.check(os.WriteFile(s.log, []byte(strings.Repeat(line, 1100)), 0o600))
 		s.check(ship.Run(t.Context(), s.shipper(true, false)))
+		s.c.awaitLoaded()
+		s.c.awaitConnected("b1")
 		s.c.wantBounds("by=requests", "incomplete b1:full /big=1023..∞ rest=∞")
 	})
 }

@@ -220,6 +220,12 @@ func TestAcceptRosterNamesItsOwnVersionThoughAnEditFollows(t *testing.T) {
 	r.branch("b1", func(c *branch.Config) { c.Coordinators = []string{r.cuttableLink(0, &cut)} })
 	c.await("b1", client.StateUp)
 	lost := must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	r.eventually(func() error {
+		if must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t).Unwitnessed {
+			return errors.New("b1 lacks the stamp")
+		}
+		return nil
+	})
 	c.stop()
 	r.wipe("coordinator0")
 	c = r.coordinator(0)
