@@ -22,3 +22,21 @@ The attack that went with this reading changed four of the new tests.
 - The test of bug 195 lost its mark, and the one that demands the opposite of the only coordinator is now marked as bug 198.
 - The test of every split now lets one witness deny the change, from four voters on.
 - The test of a seat's age no longer asks whether a coordinator is alone, since nothing does.
+
+## A third reading
+
+Someone else again read those three, and three more.
+
+| Test | Verdict |
+| --- | --- |
+| `TestTheOnlyCoordinatorAnswersWithoutEtcdAndWithoutItsBranches`, now marked | Right. Its steps and its demand are the same, and no coordinator can pass both it and the test of bug 195. |
+| `roster.TestWitnessesThatConfirmMeetEveryMajority` | Stricter for safety: it has larger fleets, and a witness that denies. It still demands that exactly one side goes ahead, so it also fixes the price, one witness more. |
+| `roster.TestASeatIsGivenUpBeforeItStopsBinding` | As strict. Only the check of a function that is gone has left it. |
+| `ship.TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat`, marked again | Right. It is word for word what it was at `789d2df`. |
+| `ship.TestVarnishsOwnFormatIsWarnedOfAndKeepsItsHitRatio` | Right. The test that it replaces demanded the mend that was [undone](bug-34-varnish-keys.md). It checks the counts, the warning, its absence for sound lines, and the replay. |
+| `late_news_test.go`, which allows `exact /b=1000 /a=1` | Right. That is the true answer on the confirmed roster. Every other exact answer still fails. |
+
+The coordinator's other new tests were read for races, and run three times with the race detector, 30 at once on two cores. None failed.
+Five could have, on a slower machine, and now wait first: four in `full_branch_test.go` asked before their branches were known to have connected, and `TestAcceptRosterNamesItsOwnVersionThoughAnEditFollows` wiped a disk before its witness was known to have the stamp.
+
+`TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld` never started its witness again, so no wait could have passed it. The witness now dials late, and the test has four ways to lose the change. The third is the old one.

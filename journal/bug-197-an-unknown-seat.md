@@ -5,11 +5,18 @@
 **Cause.** A change waits only for [the seats](../docs/fleet-state.md#seats) that its coordinator knows. It knows none for the first in three cases.
 
 - etcd was wiped, and no running coordinator has the seat in its folder.
-- It was started on a copy of the first one's folder, and so ended that seat as its own earlier one. The first takes it again as soon as it reaches etcd.
+- It was started on a clone of the first one's whole disk, and so ended that seat as its own earlier one. The first takes it again as soon as it reaches etcd.
 - One of the two runs a build from before seats. Such a pair is as it was before [bug 17](bug-17-cut-off-from-etcd.md) was fixed.
 
-**Why it stays.** In the first case the second coordinator sees what it would see in a new fleet, and in the second what it would see after a plain restart.
+**What was mended.** Any copy of the folder used to end the seat. `fleet.db` now names its own inode and time of birth, and a copy ends none (`roster.TestOnlyTheOriginalFolderEndsTheSeatOfItsLastProcess`).
+The cost is that a coordinator which is killed, and then restored from a backup of that run, leaves a seat behind, as one with a lost disk does ([bug 199](bug-199-a-dead-coordinators-seat.md)).
+
+A coordinator also went on relying on a seat that it knew another to have ended, and on one that it had taken again just after a change. It now has no majority until it holds the seat and has read etcd since
+(`roster.TestASeatThatWasEndedIsNotReliedOnUntilItIsTakenAndTheStoreIsRead`).
+
+**Why the rest stays.** In the first case the second coordinator sees what it would see in a new fleet, and in the second what it would see after a plain restart.
 To be safe in those, every change would need half of the branches: a new fleet could confirm no roster, and a fleet that is off at night no revocation.
+An earlier build asks for no majority and waits for no seat, whatever this one does.
 
 **Test.** `roster.TestACoordinatorWhoseSeatIsUnknownHoldsUpAChange`, marked as expected to fail, has the first two cases.
 

@@ -1,7 +1,7 @@
 # Bug 198: no answer without etcd and half of the branches (open)
 
 **How it shows.** etcd is down, and half of the branches or more are away. A running coordinator gives 503, where promise P55 says that it fails no question, and the brief that it gives bounds.
-A branch that has come back behind during the outage counts as away, since it may have lost a stamp, unless the answer lists every branch as missing. It also gives 503 after 7 days without etcd.
+A branch that has come back behind during the outage counts as away, since it may have lost a stamp, unless the answer lists the whole roster as behind. It also gives 503 after 7 days without etcd.
 
 **Cause.** It is the price of fixing bugs [17](bug-17-cut-off-from-etcd.md) and [195](bug-195-no-longer-alone.md).
 
@@ -9,8 +9,9 @@ A branch that has come back behind during the outage counts as away, since it ma
 It sees the same in both. An answer would count a revoked branch in the second, and a refusal breaks P55 in the first. The promise that protects the answer is the one kept.
 
 **What was mended.** At first a fleet of one was not even told that its branch was behind, and the scenario `accepted-disk-returns-unheard` never ended.
-An answer that lists every branch as missing has read nothing from a revoked one, so branches with old disks now vote for it (`TestWithoutEtcdAnAnswerStillSaysThatTheOnlyBranchIsBehind`).
-The price is one more way into [bug 196](bug-196-witnesses-that-deny.md): such an answer can go by the old roster, and use old reports.
+Branches with old disks now vote for an answer that lists the whole roster as behind (`TestWithoutEtcdAnAnswerStillSaysThatTheOnlyBranchIsBehind`).
+For a while they voted for any answer whose branches were all missing. Its bounds could then rest on the reports of a revoked branch that had hung up (`TestAWitnessWithAnOldDiskDoesNotVouchForTheReportsOfARevokedBranch`).
+The price is one more way into [bug 196](bug-196-witnesses-that-deny.md): if every branch is behind at once, the answer can go by the old roster, and use old reports.
 
 **Test.** `coordinator.TestTheOnlyCoordinatorAnswersWithoutEtcdAndWithoutItsBranches`, marked as expected to fail.
 

@@ -158,7 +158,7 @@ func Open(config Config) (_ *Node, err error) {
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
 		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.answerApplication, Dialled: n.desk.Recognise, Share: config.LinkShare,
-		PortPackets: config.PortPackets, PortKbps: config.PortKbps,
+		PortPackets: config.PortPackets, PortKbps: config.PortKbps, MayBeOld: n.shared == nil && !roster.IsOriginal(n.local),
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
 	})

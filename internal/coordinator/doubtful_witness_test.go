@@ -159,24 +159,61 @@ func TestAQuestionThatArrivesJustBeforeEtcdIsBackNeedsNoBranches(t *testing.T) {
 
 // The old roster's only branch is quick, and the only witness is slow to dial.
 func TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld(t *testing.T) {
-	if knownbug.Open(t, 100) {
-		return
+	t.Parallel()
+	// Each is called before the change, and returns what loses it.
+	for name, c := range map[string]struct {
+		keep func(r *rig) (lose func())
+		open bool
+	}{
+		"a backup is written over fleet.db": {keep: func(r *rig) func() {
+			backup := must(os.ReadFile(r.path("coordinator0/fleet.db")))(r)
+			return func() { r.check(os.WriteFile(r.path("coordinator0/fleet.db"), backup, 0o600)) }
+		}},
+		"the disk is empty": {keep: func(r *rig) func() { return func() { r.wipe("coordinator0") } }},
+		"the disk is empty, and so is the quick branch's": {open: true, keep: func(r *rig) func() {
+			return func() { r.wipe("coordinator0"); r.wipe("b1") }
+		}},
+		"the very file comes back, as in a snapshot of the disk": {open: true, keep: func(r *rig) func() {
+			r.check(os.Link(r.path("coordinator0/fleet.db"), r.path("snapshot")))
+			return func() { r.check(os.Rename(r.path("snapshot"), r.path("coordinator0/fleet.db"))) }
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if c.open && knownbug.Open(t, 100) {
+				return
+			}
+			wantASlowWitnessHeard(newRig(t, 1, "b1", "b2"), c.keep)
+		})
 	}
-	r := newRig(t, 1, "b1", "b2")
+}
+
+func wantASlowWitnessHeard(r *rig, keep func(*rig) (lose func())) {
 	r.writeRoster("b1")
-	c := r.coordinator(0)
+	c, b1 := r.coordinator(0), r.branch("b1")
+	c.awaitTop("", "exact")
+	r.awaitStamp("b1")
+	b1.stop()
+	c.stop()
+	lose := keep(r)
+	c = r.coordinator(0)
 	c.awaitLoaded()
+	must(c.api.SetRoster(r.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(r)
 	b2 := r.branch("b2")
-	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
 	r.awaitStamp("b2")
 	b2.stop()
 	c.stop()
-	r.wipe("coordinator0")
-	c = r.coordinator(0)
+	lose()
+
 	r.branch("b1").send("p", 1, "/a", 1)
-	c.await("b1", client.StateUp)
-	if got := c.exactWhileCutOff(); got != "" {
-		t.Errorf("b2 was confirmed, and has had no time to dial, but the answer is %q", got)
+	c = r.coordinator(0)
+	c.awaitLoaded()
+	c.awaitConnected("b1")
+	answer := make(chan string, 1)
+	go func() { answer <- c.exactWhileCutOff() }()
+	time.Sleep(time.Second)
+	r.branch("b2")
+	if got := <-answer; got != "" {
+		r.Errorf("b2 was confirmed, and has had no time to dial, but the answer is %q", got)
 	}
 }
 

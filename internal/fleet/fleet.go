@@ -39,6 +39,8 @@ type Config struct {
 	Identity *pki.Identity
 	// Ledger must be loaded before Run.
 	Ledger *roster.Ledger
+	// MayBeOld means that the ledger's only store is new or a copy, and so may lack changes.
+	MayBeOld bool
 	// Hello holds the settings that every branch must share.
 	Hello *wire.Hello
 	// Applications answers the requests of branches for certificates. It may be nil.
@@ -71,6 +73,8 @@ type Fleet struct {
 	changes   atomic.Uint64
 	// arrivals counts first connections, as soon as their handshakes end. On a long link the hello comes a second later.
 	arrivals atomic.Int64
+	// hasPast means that the fleet has run before: the ledger had marks at the start, or a branch has come with a stamp.
+	hasPast atomic.Bool
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
 	majorityTime atomic.Pointer[majority]
 	seals        seals
@@ -139,6 +143,7 @@ func (f *Fleet) Close() {
 
 // Run serves branches until ctx ends, and then closes every connection.
 func (f *Fleet) Run(ctx context.Context) error {
+	f.hasPast.Store(len(f.ledger.Marks()) > 0)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer f.Close()

@@ -116,7 +116,9 @@ func (f *Fleet) settle(ctx context.Context, started time.Time, away time.Duratio
 		if n := f.arrivals.Load(); now.absent < fewest || n != arrivals {
 			fewest, arrivals, arrived = min(fewest, now.absent), n, time.Now()
 		}
-		if now.settled(away, time.Since(started), time.Since(arrived)) {
+		// The only witness of a lost change may be off the old roster, so the roll cannot say when all have come. A new fleet has lost none.
+		awaitsWitness := f.config.MayBeOld && away == protocol.Never && f.hasPast.Load() && f.ledger.Outdated() == nil
+		if age := time.Since(started); now.settled(away, age, time.Since(arrived)) && (!awaitsWitness || age >= settlePatience) {
 			f.countClocks()
 			f.mu.Lock()
 			defer f.mu.Unlock()

@@ -77,7 +77,11 @@ func (s *session) hearStamp(standing *wire.Standing) {
 		return
 	}
 	b := s.branch
+	first := s.stamp.id == 0
 	s.stamp = b.fleet.unseal(standing.Stamp)
+	if first && s.stamp.Version != 0 {
+		b.fleet.hasPast.Store(true)
+	}
 	if s.stamp.Version < b.shown.Version || s.stamp.Revocations < b.shown.Revocations {
 		b.forgot = time.Now()
 	}

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // BoltFile is the name of the store in a coordinator's data folder.
@@ -24,6 +26,9 @@ const BoltFile = "fleet.db"
 // all that. It is only ever replaced whole, by renaming. So no crash leaves part of a write, and a file
 // that fails its checksum is damaged: there is no older state in it to fall back on unnoticed.
 const fileTag = "treetop-fleet-v1\n"
+
+// ownFileKey is where the file names itself. Each write makes a new file, so a backup that is put back names another, even if it is written over the old one.
+const ownFileKey = "own-file"
 
 const lockPatience = time.Second
 
@@ -39,6 +44,26 @@ type fileStore struct {
 	records map[string][]byte
 	// doubtful means that the last write failed, so the file may hold either state.
 	doubtful, closed bool
+	// original means that the file, as it was opened, was the very one that a coordinator had written.
+	original bool
+}
+
+// IsOriginal reports whether a store that OpenBolt has returned was neither new nor a copy. A snapshot of a whole disk passes for the original.
+func IsOriginal(s Store) bool {
+	file, ok := s.(*fileStore)
+	return ok && file.original
+}
+
+// identify tells a file from its copies, also after a reboot, which may renumber the devices.
+func identify(path string) []byte {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &stat) != nil {
+		return nil
+	}
+	if stat.Mask&unix.STATX_BTIME == 0 {
+		stat.Btime = unix.StatxTimestamp{}
+	}
+	return fmt.Appendf(nil, "%016x%016x%08x", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec)
 }
 
 // OpenBolt opens or creates a coordinator's own store, and locks its folder. It converts a file in bbolt's format.
@@ -88,6 +113,12 @@ func (s *fileStore) read() error {
 		err = errors.New("it is empty")
 	case bytes.HasPrefix(data, []byte(fileTag)):
 		s.records, err = decodeFile(data)
+		s.original = bytes.Equal(s.records[ownFileKey], identify(s.path))
+		delete(s.records, ownFileKey)
+		if !s.original {
+			// The process that had the original may still be running.
+			delete(s.records, lastSeatKey)
+		}
 	default:
 		records, err = readBolt(s.path)
 		if err == nil {
@@ -130,16 +161,24 @@ func decodeFile(data []byte) (map[string][]byte, error) {
 	return records, nil
 }
 
-func (s *fileStore) write(records map[string][]byte) error {
+func encodeFile(records map[string][]byte) []byte {
 	data := []byte(fileTag)
 	for _, key := range slices.Sorted(maps.Keys(records)) {
 		for _, field := range [][]byte{[]byte(key), records[key]} {
 			data = append(binary.LittleEndian.AppendUint32(data, uint32(len(field))), field...)
 		}
 	}
-	data = binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+}
+
+func (s *fileStore) write(records map[string][]byte) error {
 	s.doubtful = true
-	if err := ReplaceFile(s.path, data); err != nil {
+	err := replaceFile(s.path, func(temporary string) []byte {
+		named := maps.Clone(records)
+		named[ownFileKey] = identify(temporary)
+		return encodeFile(named)
+	})
+	if err != nil {
 		return err
 	}
 	s.records, s.doubtful = records, false
@@ -148,13 +187,17 @@ func (s *fileStore) write(records map[string][]byte) error {
 
 // ReplaceFile gives a file new contents, all or nothing, and syncs it and its folder. It is for one writer at a time.
 func ReplaceFile(path string, data []byte) error {
+	return replaceFile(path, func(string) []byte { return data })
+}
+
+func replaceFile(path string, contents func(temporary string) []byte) error {
 	temporary := path + ".new"
 	_ = os.Remove(temporary) // if it stays, the next line fails
 	file, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	_, err = file.Write(contents(temporary))
 	err = errors.Join(err, file.Sync(), file.Close())
 	if err == nil {
 		err = os.Rename(temporary, path)

@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -170,7 +172,7 @@ func TestACoordinatorWhoseSeatIsUnknownHoldsUpAChange(t *testing.T) {
 			clear(store.records)
 			return seated(t, store, "a")
 		},
-		"its folder was copied": func(t *testing.T, store *memoryStore, far *Ledger) *Ledger {
+		"its whole disk was cloned": func(t *testing.T, store *memoryStore, far *Ledger) *Ledger {
 			near := store.ledger()
 			near.KeepCopy(far.own.store)
 			check(t, near.Load(t.Context()))
@@ -267,4 +269,29 @@ func TestASeatThatWasEndedIsNotReliedOnUntilItIsTakenAndTheStoreIsRead(t *testin
 	if !far.IsMajority(subset("ab", 3)) {
 		t.Error("it has read the change, and still does not rely on its seat")
 	}
+}
+
+func TestOnlyTheOriginalFolderEndsTheSeatOfItsLastProcess(t *testing.T) {
+	shared, original, copied := newMemoryStore(), t.TempDir(), t.TempDir()
+	start := func(dir string, wantOriginal bool, wantUnaware int) {
+		t.Helper()
+		own, err := OpenBolt(filepath.Join(dir, BoltFile))
+		check(t, err)
+		defer own.Close()
+		l := shared.ledger()
+		l.KeepCopy(own)
+		check(t, l.Load(t.Context()))
+		setNames(t, l, "a")
+		check(t, l.TakeSeat(t.Context()))
+		call, err := l.CallSeats(t.Context())
+		check(t, err)
+		if got := l.Unaware(call, nil); got != wantUnaware || IsOriginal(own) != wantOriginal {
+			t.Errorf("%d seats hold up a change, want %d; original: %t", got, wantUnaware, IsOriginal(own))
+		}
+	}
+	start(original, false, 0)
+	start(original, true, 0)
+	check(t, os.CopyFS(copied, os.DirFS(original)))
+	start(copied, false, 1)
+	start(copied, true, 1)
 }
