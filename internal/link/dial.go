@@ -34,9 +34,6 @@ const (
 	// times in the life that is left to its certificates if that is more often.
 	renewalEvery, renewalLooks = time.Minute, 16
 
-	// While dials fail, one round of a name's addresses in envelopeEvery goes in envelopes (envelope.go). If that succeeds, the next dial has them too.
-	envelopeEvery = 3
-
 	// alertNoProtocol is TLS's no_application_protocol, as a QUIC error.
 	alertNoProtocol = 0x100 + 120
 	// connectionRefused is QUIC's CONNECTION_REFUSED.
@@ -79,6 +76,9 @@ type dialer struct {
 	held int
 	// needed, unless nil, is closed when one of those is lost. Addresses in reserve wait for that.
 	needed chan struct{}
+	// detoured is the target of the newest handshake, if another address answered that. directLost is when a direct connection last failed.
+	detoured   *target
+	directLost time.Time
 }
 
 func newDialer(openSocket func() (net.PacketConn, error), config DialConfig) (*dialer, error) {
@@ -117,6 +117,11 @@ type target struct {
 	failures int
 	// spoilt counts the dials that have ended in a way that a stranger could have caused. It decides which go in envelopes.
 	spoilt int
+	// wary means that one of those was answered from another address, since a plain dial last succeeded.
+	wary bool
+	// A connection of this address's pushed out a direct one at shunnedAt. These are guarded by the dialer's mu.
+	shunnedAt  time.Time
+	shunnedFor time.Duration
 	// mux and transport are nil until a dial needs them.
 	mux       *mux
 	transport *quic.Transport
@@ -186,10 +191,11 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			continue
 		}
 		if errors.Is(ended, errAstray) {
-			t.spoilt++
+			t.spoilt, t.wary = t.spoilt+1, true
 		}
+		direct := current.wasDirect()
 		current = nil
-		if needed := d.lost(ended, renewal); needed != nil {
+		if needed := t.lost(ended, renewal, direct); needed != nil {
 			log.Warn("another address leads to the same coordinator; keeping this one in reserve")
 			select {
 			case <-needed:
@@ -237,11 +243,21 @@ func (d *dialer) gained() {
 // so two addresses that lead to it would push each other out for ever. The one
 // pushed out gets a channel, and does not dial again until that is closed, or reserveLasts has passed.
 // A renewal dials again at once, since it may have been pushed out by the very connection that it renews.
-func (d *dialer) lost(why error, renewal bool) (needed chan struct{}) {
+// So does a direct connection that a detoured one has pushed out.
+func (t *target) lost(why error, renewal, direct bool) (needed chan struct{}) {
+	d := t.dialer
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.held--
-	if e, ok := errors.AsType[protocol.Closed](why); ok && e.Code == protocol.CodeReplaced && d.held > 0 && !renewal {
+	e, closed := errors.AsType[protocol.Closed](why)
+	replaced := closed && e.Code == protocol.CodeReplaced
+	switch {
+	case direct && !replaced:
+		d.directLost = time.Now()
+	case direct && d.detoured != nil && d.detoured != t:
+		d.detoured.shun()
+		return nil
+	case replaced && d.held > 0 && !renewal:
 		if d.needed == nil {
 			d.needed = make(chan struct{})
 		}
@@ -296,15 +312,14 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 	if old != nil && old.quiet() {
 		config = unlessRevived(config, old)
 	}
-	to, enveloped := route{remote: addrs[t.failures%len(addrs)]}, netip.AddrPort{}
-	if t.spoilt/len(addrs)%envelopeEvery == envelopeEvery-1 {
-		enveloped = to.remote
-	}
-	t.mux.envelopes.begin(enveloped)
+	to, kind := route{remote: addrs[t.failures%len(addrs)]}, t.nextKind(len(addrs))
+	t.mux.envelopes.begin(to.remote, kind)
 	t.mux.helloAt.Store(unsent)
 	q, err := t.transport.Dial(ctx, to, config, quicConfig())
 	if err != nil {
-		t.spoilt++
+		t.spoil()
+	} else {
+		t.shookHands()
 	}
 	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == alertNoProtocol {
 		return nil, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", config.NextProtos)
@@ -324,6 +339,7 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 	go closeOnRotation(s, t.config.Identity)
 	select {
 	case <-s.admitted:
+		t.wary = t.wary && kind != plainDial
 		return s, nil
 	case <-time.After(protocol.IdleTimeout):
 		s.close(protocol.CodeClosed, "the coordinator has sent no beat")
@@ -336,7 +352,7 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 		s.leave(now)
 	}
 	if _, refused := errors.AsType[*quic.ApplicationError](context.Cause(s.ctx)); !refused {
-		t.spoilt++
+		t.spoil()
 	}
 	return nil, context.Cause(s.ctx)
 }

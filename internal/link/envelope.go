@@ -67,11 +67,23 @@ type envelopes struct {
 	replies map[dialID]*replies
 	// seen has the dials whose replies have been kept before, so that recorded hellos cannot take the place of new ones again and again.
 	seen map[dialID]bool
-	// While a branch's dial is in envelopes, it takes them from only that address. It has had the replies whose bits are set.
-	only netip.AddrPort
+	// A branch's present dial is to that address, and of that kind. detoured means that another address has answered.
+	to       netip.AddrPort
+	kind     dialKind
+	detoured bool
+	// It has had the replies whose bits are set.
 	dial dialID
 	had  uint32
 }
+
+type dialKind int
+
+const (
+	plainDial dialKind = iota
+	envelopedDial
+	// A strictDial is in envelopes too, and takes them only from the address dialled. So a stranger who forges nothing cannot carry it to another coordinator.
+	strictDial
+)
 
 type replies struct {
 	to    route
@@ -117,18 +129,25 @@ func (e *envelopes) open(packet []byte) (count int, datagram []byte, genuine boo
 	return int(plain[0]), plain[1 : len(plain)-1], true
 }
 
-// begin starts a branch's dial: in envelopes to an address, or plain if that is zero.
-func (e *envelopes) begin(to netip.AddrPort) {
+// begin starts a branch's dial.
+func (e *envelopes) begin(to netip.AddrPort, kind dialKind) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.only = to
+	e.to, e.kind, e.detoured = to, kind, false
+}
+
+// wasDetoured reports whether the present dial has taken a packet from an address that it did not dial.
+func (e *envelopes) wasDetoured() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.detoured
 }
 
 // fromBranch returns what a branch sends for one of QUIC's datagrams.
 func (e *envelopes) fromBranch(datagram []byte) []byte {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !e.only.IsValid() {
+	if e.kind == plainDial {
 		return datagram
 	}
 	if id := dialOf(datagram); id != e.dial && id != (dialID{}) {
@@ -145,12 +164,14 @@ func (e *envelopes) fromBranch(datagram []byte) []byte {
 func (e *envelopes) atBranch(packet []byte, from route) []byte {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	switch e.only {
-	case netip.AddrPort{}:
+	if from.remote != e.to {
+		if e.kind == strictDial {
+			return nil
+		}
+		e.detoured = true
+	}
+	if e.kind == plainDial {
 		return bytes.Clone(packet)
-	case from.remote:
-	default:
-		return nil // a stranger may have taken the hello to another coordinator
 	}
 	count, datagram, genuine := e.open(packet)
 	if genuine && count < maxReplies && isFor(datagram, e.dial) {

@@ -169,6 +169,13 @@ func (s *server) takes(now time.Duration, from route) bool {
 	return true
 }
 
+// wasDirect reports whether any packet has come from the address that was dialled.
+func (s *server) wasDirect() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.directUntil != 0
+}
+
 // A branch sends only to the address that it dialled.
 func (*server) arrived(time.Duration, route, protocol.Packet, bool) {}
 func (*server) sent(protocol.Packet)                                {}

@@ -57,8 +57,10 @@ type Server struct {
 	lastShown, lastStatus time.Duration
 	challenged            *response
 	// The owner sets Detoured once it has passed on a packet from an address that the branch did not dial.
-	Detoured  bool
+	Detoured bool
+	// A knock that is owed may leave at nextKnock.
 	owesKnock bool
+	nextKnock time.Duration
 }
 
 // A Job is a call as the branch sees it.
@@ -212,10 +214,17 @@ func (s *Server) tick(now time.Duration) time.Duration {
 	s.takePart(now)
 	s.account.booked, s.account.bookedAt = retestRoom*float64(bit(site.up.books)), site.up.longTestAt
 	site.handshakes, site.dialled = site.handshakes+site.dialled, 0
-	if s.challenged != nil || s.owesKnock || s.report() != s.reported {
+	if s.challenged != nil || s.report() != s.reported {
 		return now
 	}
-	return min(s.statusAt(), max(s.lastHeard, s.lastSent)+LonelyAfter)
+	return min(s.knockAt(), s.statusAt(), max(s.lastHeard, s.lastSent)+LonelyAfter)
+}
+
+func (s *Server) knockAt() time.Duration {
+	if !s.owesKnock {
+		return Never
+	}
+	return s.nextKnock
 }
 
 func (s *Server) report() report {
@@ -253,8 +262,9 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 	if !s.Admitted() {
 		return padding(1), func() {}
 	}
-	if s.owesKnock {
-		s.owesKnock = false
+	if now >= s.knockAt() {
+		// Signals never wait for room, and the branch's producers decide how often it knocks.
+		s.owesKnock, s.nextKnock = false, now+s.signalEvery()
 		return knock{}, s.Knock
 	}
 	if now < s.statusAt() {
