@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	// maxApplication bounds a request, and a reply.
 	maxApplication     = 4 << 10
 	applicationTimeout = 20 * time.Second
+	// An application in envelopes asks so often for the replies that may have gone to a stranger.
+	remindEvery = 500 * time.Millisecond
 )
 
 // An ApplicationHandler answers a request from the holder of the key of chain's first certificate.
@@ -80,9 +83,25 @@ func (l *Listener) answerApplication(q *quic.Conn) {
 
 // Apply sends one request to the coordinator at HOST:PORT, and returns its reply. It tries each of the host's addresses in turn.
 func Apply(ctx context.Context, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
+	return applicant{openSocket: openAnyPort}.apply(ctx, addr, config, request)
+}
+
+// ApplyInEnvelopes is Apply for a branch that has the fleet's secret. A stranger who sees the packets cannot spoil it.
+// It fails at a coordinator of an earlier release, or behind a relay that answers from another address.
+func ApplyInEnvelopes(ctx context.Context, identity *pki.Identity, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
+	return applicant{openAnyPort, identity}.apply(ctx, addr, config, request)
+}
+
+type applicant struct {
+	openSocket func() (net.PacketConn, error)
+	// identity, if set, seals the envelopes.
+	identity *pki.Identity
+}
+
+func (a applicant) apply(ctx context.Context, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
 	addrs, err := resolve(ctx, addr)
 	for _, to := range addrs {
-		reply, err = applyAt(ctx, net.UDPAddrFromAddrPort(to), config, request)
+		reply, err = a.applyAt(ctx, to, config, request)
 		if err == nil || ctx.Err() != nil {
 			break
 		}
@@ -90,16 +109,44 @@ func Apply(ctx context.Context, addr string, config *tls.Config, request []byte)
 	return reply, err
 }
 
-func applyAt(ctx context.Context, remote net.Addr, config *tls.Config, request []byte) ([]byte, error) {
+// dial returns a connection, and what closes its socket.
+func (a applicant) dial(ctx context.Context, to netip.AddrPort, config *tls.Config) (q *quic.Conn, closeSocket func(), err error) {
+	socket, err := a.openSocket()
+	if err != nil {
+		return nil, func() {}, err
+	}
+	if a.identity == nil {
+		q, err = quic.Dial(ctx, smallSocket{socket}, net.UDPAddrFromAddrPort(to), config, quicConfig())
+		return q, func() { socket.Close() }, err
+	}
+	m := newMux(plainSocket{socket}, a.identity, time.Now(), func(int) bool { return true })
+	m.envelopes.begin(to, strictDial)
+	m.helloAt.Store(unsent)
+	transport := newTransport(m)
+	q, err = transport.Dial(ctx, route{remote: to}, config, quicConfig())
+	if err == nil {
+		go remind(q, m)
+	}
+	return q, func() { _ = errors.Join(m.close(""), transport.Close()) }, err
+}
+
+func remind(q *quic.Conn, m *mux) {
+	for {
+		select {
+		case <-time.After(remindEvery):
+			m.socket.write(m.envelopes.reminder(), unmetered(q.RemoteAddr()))
+		case <-q.Context().Done():
+			return
+		}
+	}
+}
+
+func (a applicant) applyAt(ctx context.Context, to netip.AddrPort, config *tls.Config, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, applicationTimeout)
 	defer cancel()
 	config.NextProtos = []string{applicationProtocol}
-	socket, err := openAnyPort()
-	if err != nil {
-		return nil, err
-	}
-	defer socket.Close()
-	q, err := quic.Dial(ctx, smallSocket{socket}, remote, config, quicConfig())
+	q, closeSocket, err := a.dial(ctx, to, config)
+	defer closeSocket()
 	refusal, refused := errors.AsType[*quic.TransportError](err)
 	if refused && refusal.ErrorCode == alertNoProtocol {
 		return nil, errors.New("the coordinator is too old to sign certificates: upgrade it")

@@ -22,6 +22,7 @@ import (
 //
 // An envelope is its type, a random nonce, and then, sealed with AES-256-GCM: a count, the datagram, a 1, and any zeros.
 // A coordinator's count numbers its replies, and a branch's is that of the first reply that it lacks.
+// A reply opens only with its dial's id, so a recorded one is of no use in another dial.
 const (
 	typeEnvelope = typeUnknown + 1
 	// A copy draws at most amplification times its own bytes, as a hello does in QUIC. So a branch pads to leastEnveloped, which draws a full reply.
@@ -47,15 +48,6 @@ func dialOf(datagram []byte) (id dialID) {
 		copy(id[:], datagram[at+1:])
 	}
 	return id
-}
-
-// isFor reports whether a datagram from a coordinator, with a long header or a short one, belongs to a dial.
-func isFor(datagram []byte, id dialID) bool {
-	at := 1
-	if datagram[0]&0x80 != 0 {
-		at = 6
-	}
-	return bytes.HasPrefix(datagram[min(at, len(datagram)):], id[:])
 }
 
 // envelopes are what a mux needs for such handshakes.
@@ -115,13 +107,13 @@ func newEnvelopes(identity *pki.Identity) *envelopes {
 	return e
 }
 
-func (e *envelopes) seal(count int, datagram []byte, least int) []byte {
+func (e *envelopes) seal(count int, datagram []byte, least int, dial []byte) []byte {
 	plain := append(append([]byte{byte(count)}, datagram...), 1)
-	return e.ours.Seal([]byte{typeEnvelope}, nil, append(plain, make([]byte, max(least-len(plain), 0))...), nil)
+	return e.ours.Seal([]byte{typeEnvelope}, nil, append(plain, make([]byte, max(least-len(plain), 0))...), dial)
 }
 
-func (e *envelopes) open(packet []byte) (count int, datagram []byte, genuine bool) {
-	plain, err := e.theirs.Open(nil, nil, packet[1:], nil)
+func (e *envelopes) open(packet, dial []byte) (count int, datagram []byte, genuine bool) {
+	plain, err := e.theirs.Open(nil, nil, packet[1:], dial)
 	plain = bytes.TrimRight(plain, "\x00")
 	if err != nil || len(plain) < 3 {
 		return 0, nil, false
@@ -157,7 +149,15 @@ func (e *envelopes) fromBranch(datagram []byte) []byte {
 	for e.had>>lacks&1 != 0 {
 		lacks++
 	}
-	return e.seal(lacks, datagram, leastEnveloped)
+	return e.seal(lacks, datagram, leastEnveloped, nil)
+}
+
+// reminder returns an envelope that only asks for the replies that the branch lacks. Once a handshake is over, QUIC's own datagrams no longer name the dial.
+func (e *envelopes) reminder() []byte {
+	e.mu.Lock()
+	header := append([]byte{0x80, 0, 0, 0, 0, 0, byte(len(e.dial))}, e.dial[:]...) // QUIC drops it, since it has version 0
+	e.mu.Unlock()
+	return e.fromBranch(header)
 }
 
 // atBranch returns QUIC's datagram from a packet, or nil if that is not of the present dial's kind.
@@ -173,8 +173,8 @@ func (e *envelopes) atBranch(packet []byte, from route) []byte {
 	if e.kind == plainDial {
 		return bytes.Clone(packet)
 	}
-	count, datagram, genuine := e.open(packet)
-	if genuine && count < maxReplies && isFor(datagram, e.dial) {
+	count, datagram, genuine := e.open(packet, e.dial[:])
+	if genuine && count < maxReplies {
 		e.had |= 1 << count
 	}
 	return datagram
@@ -210,9 +210,9 @@ func (e *envelopes) fromCoordinator(datagram []byte, dial dialID) []byte {
 	defer e.mu.Unlock()
 	r := e.replies[dial]
 	if r == nil || len(r.sent) == maxReplies || r.bytes+len(datagram) > maxReplyBytes {
-		return e.seal(unkept, datagram, 0)
+		return e.seal(unkept, datagram, 0, dial[:])
 	}
-	packet := e.seal(len(r.sent), datagram, 0)
+	packet := e.seal(len(r.sent), datagram, 0, dial[:])
 	r.sent, r.bytes = append(r.sent, packet), r.bytes+len(packet)
 	return packet
 }

@@ -21,7 +21,7 @@ func TestADialInEnvelopesOverRealSockets(t *testing.T) {
 	defer target.closeSocket()
 	must(target.connect(t.Context(), nil))
 	fetch(t, must(l.Accept(t.Context())), familiar())
-	if wire := len(l.mux.envelopes.seal(0, make([]byte, leastPacket), 0)) + protocol.IPv6Bytes; wire > 1280 {
+	if wire := len(l.mux.envelopes.seal(0, make([]byte, leastPacket), 0, nil)) + protocol.IPv6Bytes; wire > 1280 {
 		t.Errorf("an envelope takes %d bytes", wire)
 	}
 }

@@ -97,7 +97,7 @@ func (m *mux) takeHandshake(packet []byte, from route) {
 		d.data = slices.Clone(packet)
 	default:
 		var lacks int
-		lacks, d.data, _ = m.envelopes.open(packet)
+		lacks, d.data, _ = m.envelopes.open(packet, nil)
 		for _, reply := range m.envelopes.repeats(dialOf(d.data), from, lacks, len(packet)) {
 			m.socket.write(reply, from)
 		}

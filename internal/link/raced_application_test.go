@@ -1,0 +1,79 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"crypto/x509"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/pki"
+)
+
+// applyPast makes ten applications while a stranger sends copies of all their packets ahead, from so many ports. It returns how many got their reply.
+func applyPast(t *testing.T, bed *testbed, ports int, enveloped bool) (answered int) {
+	grant := noise(1, maxApplication)
+	coordinator, short := bed.open(1, nil), &line{shape: lan, random: rand.New(rand.NewPCG(4, 4))}
+	coordinator.line = func(to int) *line { return map[bool]*line{true: short, false: &bed.down}[to >= 2000] }
+	l := must(listen(plainSocket{coordinator}, ListenConfig{
+		Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit,
+		Applications: func(context.Context, string, []*x509.Certificate, []byte) ([]byte, bool) {
+			time.Sleep(time.Second)
+			return grant, true
+		},
+	}))
+	defer l.Close()
+	var thieves []*socket
+	for i := range ports {
+		thieves = append(thieves, bed.open(2000+i, short))
+	}
+	identity := must(pki.Load(must(bed.authority.Issue("b0", time.Hour))))
+	for i := range 10 {
+		own := bed.open(branchPort+i, &bed.up)
+		own.watch(func(packet []byte) {
+			after(0, func() {
+				for _, thief := range thieves {
+					must(thief.WriteTo(packet, &net.UDPAddr{Port: 1}))
+				}
+			})
+		})
+		a := applicant{openSocket: fixed(own)}
+		if enveloped {
+			a.identity = identity
+		}
+		reply, err := a.apply(t.Context(), "127.0.0.1:1", identity.Renewal().TLS, []byte("{}"))
+		if err == nil && bytes.Equal(reply, grant) {
+			answered++
+		}
+		time.Sleep(time.Second)
+	}
+	return answered
+}
+
+func TestAStrangerCannotSpoilEveryRenewal(t *testing.T) {
+	for _, ports := range []int{0, 1, 10} {
+		t.Run(fmt.Sprint(ports, " ports"), func(t *testing.T) {
+			simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
+				if answered := applyPast(t, bed, ports, true); answered < 8 {
+					t.Errorf("the link is sound, and %d of 10 applications were answered", answered)
+				}
+			})
+		})
+	}
+}
+
+// A branch that joins has no secret to seal envelopes with.
+func TestAStrangerCannotSpoilEveryJoin(t *testing.T) {
+	if knownbug.Open(t, 120) {
+		return
+	}
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		if applyPast(t, bed, 1, false) == 0 {
+			t.Error("the link is sound, and no application was answered")
+		}
+	})
+}
