@@ -22,6 +22,8 @@ const (
 	maxIdlePause = time.Hour
 	// lookEvery is how often a branch looks at the clock, which may have been set, and at its file, which may have been replaced.
 	lookEvery = time.Minute
+	// While renewals fail, one attempt in envelopeEvery goes in envelopes, in case a stranger spoils the plain ones.
+	envelopeEvery = 3
 )
 
 // Join gets a branch its first certificate, and writes its bundle to path. It tries each coordinator in turn until one decides or ctx ends.
@@ -36,7 +38,7 @@ func Join(ctx context.Context, in Invitation, coordinators []string, path string
 			if err != nil {
 				return Settings{}, err
 			}
-			settings, err := apply(ctx, addr, application, request{Branch: in.Branch, Secret: in.Secret})
+			settings, err := apply(ctx, addr, nil, application, request{Branch: in.Branch, Secret: in.Secret})
 			switch {
 			case err == nil, errors.As(err, new(refusal)):
 				return settings, errors.Join(err, os.RemoveAll(joining.KeyPath()))
@@ -87,6 +89,8 @@ type renewer struct {
 	earliest, failing time.Time
 	// complaints holds the error that was last logged for each coordinator.
 	complaints map[string]string
+	// failures counts the attempts that have failed in a row.
+	failures int
 }
 
 func (r *renewer) untilDue() time.Duration {
@@ -111,9 +115,13 @@ func (r *renewer) lifeLeft() time.Duration {
 // try asks the coordinators in turn until one renews the certificate. After a rotation that must be one with the new authority.
 func (r *renewer) try(ctx context.Context, rotated bool) {
 	old := r.identity.Certificate()
+	var sealer *pki.Identity
+	if r.failures%envelopeEvery == envelopeEvery-1 {
+		sealer = r.identity
+	}
 	for _, i := range rand.Perm(len(r.coordinators)) {
 		addr := r.coordinators[i]
-		_, err := apply(ctx, addr, r.identity.Renewal(), request{})
+		_, err := apply(ctx, addr, sealer, r.identity.Renewal(), request{})
 		if err != nil {
 			if ctx.Err() == nil && r.complaints[addr] != err.Error() {
 				r.log.Warn("cannot renew the certificate; will keep trying", "expires", old.NotAfter, "error", err)
@@ -124,6 +132,7 @@ func (r *renewer) try(ctx context.Context, rotated bool) {
 			return
 		}
 	}
+	r.failures++
 	if r.failing.IsZero() {
 		r.failing = time.Now()
 	}
@@ -133,6 +142,7 @@ func (r *renewer) try(ctx context.Context, rotated bool) {
 func (r *renewer) succeeded() {
 	// A branch whose clock is far ahead would find the new certificate due at once.
 	r.earliest, r.failing = time.Now().Add(min(r.identity.Lifetime()/4, maxIdlePause)), time.Time{}
+	r.failures = 0
 	clear(r.complaints)
 	// A dial that was under way may have asked for the renewal that has just been made.
 	select {
@@ -141,9 +151,15 @@ func (r *renewer) succeeded() {
 	}
 }
 
-func apply(ctx context.Context, addr string, application *pki.Application, asked request) (Settings, error) {
+// apply uses envelopes if it has a sealer.
+func apply(ctx context.Context, addr string, sealer *pki.Identity, application *pki.Application, asked request) (Settings, error) {
 	body, _ := json.Marshal(asked) // it holds only strings
-	body, err := link.Apply(ctx, addr, application.TLS, body)
+	var err error
+	if sealer == nil {
+		body, err = link.Apply(ctx, addr, application.TLS, body)
+	} else {
+		body, err = link.ApplyInEnvelopes(ctx, sealer, addr, application.TLS, body)
+	}
 	var answer reply
 	if err == nil {
 		err = json.Unmarshal(body, &answer)
