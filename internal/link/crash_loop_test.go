@@ -1,9 +1,13 @@
 package link
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,13 +18,15 @@ import (
 )
 
 // crashLoop returns the most of either way that was used in a window, handshakes included. The branch is killed after each life, while questions fill its link.
-func crashLoop(t *testing.T, coordinators int, life time.Duration) (used float64) {
+// The first process lives longer, by healthy.
+func crashLoop(t *testing.T, coordinators int, healthy, life time.Duration, body []byte) (used float64) {
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		var running sync.WaitGroup
 		defer running.Wait()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		config := DialConfig{Identity: must(pki.Load(must(bed.authority.Issue("b0", pki.DefaultLifetime)))), NewHandler: func() Handler { return serveFunc(supply) }}
+		config.TrafficFile = filepath.Join(t.TempDir(), "traffic")
 		for port := range coordinators {
 			l := bed.listen(port + 1)
 			config.Coordinators = append(config.Coordinators, l.Addr().String())
@@ -29,7 +35,7 @@ func crashLoop(t *testing.T, coordinators int, life time.Duration) (used float64
 					for range 8 {
 						running.Go(func() {
 							for ctx.Err() == nil && c.Err() == nil {
-								_, _ = c.Call(ctx, Request{Body: order(80, 1, 3000), Priority: Urgent}).Next(ctx)
+								_, _ = c.Call(ctx, Request{Body: body, Priority: Urgent}).Next(ctx)
 							}
 						})
 					}
@@ -38,12 +44,12 @@ func crashLoop(t *testing.T, coordinators int, life time.Duration) (used float64
 		}
 		var port atomic.Int32
 		start := time.Now()
-		for time.Since(start) < 45*time.Second {
+		for next := healthy + life; time.Since(start) < healthy+45*time.Second; next = life {
 			process, kill := context.WithCancel(ctx)
 			running.Go(func() {
 				must(0, dial(process, func() (net.PacketConn, error) { return bed.open(branchPort+int(port.Add(1)), &bed.up), nil }, config))
 			})
-			time.Sleep(life)
+			time.Sleep(next)
 			bed.mu.Lock()
 			for port := range bed.sockets {
 				if port > branchPort {
@@ -63,15 +69,74 @@ func TestTheHandshakesOfACrashLoopKeepToTheShare(t *testing.T) {
 	for _, test := range []struct {
 		coordinators int
 		life         time.Duration
-		open         bool
-	}{{1, 3 * time.Second, false}, {2, 8 * time.Second, false}, {3, 21 * time.Second, false}, {1, time.Second, true}, {3, 5 * time.Second, true}} {
+	}{{1, 3 * time.Second}, {2, 8 * time.Second}, {3, 21 * time.Second}, {1, time.Second}, {3, 5 * time.Second}, {1, 300 * time.Millisecond}, {2, 3 * time.Second}, {5, 8 * time.Second}} {
 		t.Run(fmt.Sprintf("%d coordinators, every %v", test.coordinators, test.life), func(t *testing.T) {
-			if test.open && knownbug.Open(t, 122) {
-				return
-			}
-			if used := crashLoop(t, test.coordinators, test.life); used > DefaultShare {
+			if used := crashLoop(t, test.coordinators, 0, test.life, order(80, 1, 3000)); used > DefaultShare {
 				t.Errorf("%.1f%% of a way was used in 20 s", 100*used)
 			}
 		})
 	}
+}
+
+// The link is full when the crashes begin.
+func TestTheFirstCrashesKeepToTheShare(t *testing.T) {
+	replies, requests := order(80, 1, 3000), order(3000, 1, 80)
+	for name, test := range map[string]struct {
+		coordinators int
+		life         time.Duration
+		body         []byte
+		open         bool
+	}{
+		"three coordinators, every 5 s":  {3, 5 * time.Second, replies, false},
+		"three coordinators, every 21 s": {3, 21 * time.Second, replies, false},
+		"requests fill the way down":     {2, time.Second, requests, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if test.open && knownbug.Open(t, 122) {
+				return
+			}
+			for _, healthy := range []time.Duration{10, 17, 25, 33, 41, 50} {
+				if used := crashLoop(t, test.coordinators, healthy*time.Second, test.life, test.body); used > DefaultShare {
+					t.Errorf("after %d s, %.1f%% of a way was used in 20 s", healthy, 100*used)
+				}
+			}
+		})
+	}
+}
+
+// An ordinary restart waits for nothing, and no file can cost more than a window.
+func TestWhatTheTrafficFileCosts(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		l, path := bed.listen(1), filepath.Join(t.TempDir(), "traffic")
+		config := DialConfig{
+			Identity: must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))), Coordinators: []string{"127.0.0.1:1"},
+			NewHandler: func() Handler { return serveFunc(supply) }, TrafficFile: path,
+		}
+		live := func(what string, within time.Duration) {
+			ctx, stop := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			defer running.Wait()
+			defer stop()
+			start := time.Now()
+			running.Go(func() { must(0, dial(ctx, fixed(bed.open(branchPort, &bed.up)), config)) })
+			c := bed.accept(l)
+			if took := time.Since(start); took > within {
+				t.Errorf("with %s, the branch connected after %v", what, took)
+			}
+			fetch(t, c, familiar())
+		}
+		dated := func(at time.Time) []byte {
+			return append(binary.BigEndian.AppendUint64(nil, uint64(at.UnixNano())), bytes.Repeat([]byte{0xff}, 1000)...)
+		}
+		live("no file", 2*time.Second)
+		live("the file of a short life", 2*time.Second)
+		must(0, os.WriteFile(path, []byte("torn"), 0o600))
+		live("a torn file", 2*time.Second)
+		must(0, os.WriteFile(path, dated(time.Now().Add(time.Hour)), 0o600))
+		live("a file of the future", 2*time.Second)
+		must(0, os.WriteFile(path, dated(time.Now()), 0o600))
+		live("a file of nonsense", shareWindow+3*time.Second)
+		config.TrafficFile = t.TempDir()
+		live("a file that cannot be opened", 2*time.Second)
+	})
 }

@@ -47,6 +47,8 @@ type DialConfig struct {
 	Coordinators []string
 	// NewHandler is called once for each connection.
 	NewHandler func() Handler
+	// TrafficFile, if set, is the path of a small file in which the branch notes what its link has lately carried, so that restarts keep to the share.
+	TrafficFile string
 	// Dialled, if set, is told after each dial whether the coordinator has refused the branch. It must not block.
 	Dialled    func(addr string, refused bool)
 	Logger     *slog.Logger
@@ -70,6 +72,8 @@ type dialer struct {
 	// siteMu is the lock of all the branch's connections.
 	siteMu sync.Mutex
 	site   protocol.Site
+	// dialsChanged wakes keepTraffic.
+	dialsChanged chan struct{}
 
 	mu sync.Mutex
 	// held counts the addresses that have a connection.
@@ -93,13 +97,16 @@ func newDialer(openSocket func() (net.PacketConn, error), config DialConfig) (*d
 		return nil, err
 	}
 	tls.NextProtos = protocols
-	return &dialer{config: config, openSocket: openSocket, tls: tls, origin: time.Now(), metrics: newMetrics(config.Registerer)}, nil
+	return &dialer{config: config, openSocket: openSocket, tls: tls, origin: time.Now(), metrics: newMetrics(config.Registerer), dialsChanged: make(chan struct{}, 1)}, nil
 }
 
 func dial(ctx context.Context, openSocket func() (net.PacketConn, error), config DialConfig) error {
 	d, err := newDialer(openSocket, config)
 	if err != nil {
 		return err
+	}
+	if config.TrafficFile != "" {
+		d.recallTraffic(ctx)
 	}
 	for _, addr := range config.Coordinators {
 		d.running.Go(func() { d.maintain(ctx, addr) })
@@ -396,6 +403,10 @@ func (d *dialer) dialled(wire int) bool {
 		return false
 	}
 	d.site.Dialled(now, wire)
+	select {
+	case d.dialsChanged <- struct{}{}:
+	default:
+	}
 	return true
 }
 

@@ -31,6 +31,9 @@ func (l *ledger) fullest(now time.Duration, coming float64) (most float64) {
 
 // DialRoom returns how many wire bytes handshakes may send now.
 func (s *Site) DialRoom(now time.Duration) int {
+	if now < s.firstDialAt {
+		return 0
+	}
 	allowance := cmp.Or(s.share, assumedShare) * cmp.Or(s.up.rate, slowestRate) * ShareWindow.Seconds()
 	dials := s.dials.fullest(now, 0)
 	room := dialLimit*allowance - s.up.ledger.fullest(now, dialKeep*allowance/ShareWindow.Seconds())

@@ -27,6 +27,10 @@ type Site struct {
 	began time.Duration
 	// dials is the ledger of handshakes alone. They are in the way up's too.
 	dials ledger
+	// These come from an earlier process (legacy.go).
+	firstDialAt       time.Duration
+	recalledAllowance uint32
+	recalled          ledger
 	// share is the last that a coordinator gave, or 0.
 	share float64
 	// Handshakes are taken to have drawn so many bytes down the link, and dialled more that are yet to be reported.
