@@ -182,7 +182,7 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		return link.Dial(linked, link.DialConfig{
-			Identity: n.config.Identity, Coordinators: n.config.Coordinators,
+			Identity: n.config.Identity, Coordinators: n.config.Coordinators, TrafficFile: filepath.Join(n.config.Dir, "traffic"),
 			NewHandler: n.newSession, Dialled: refusals.Dialled, Logger: n.log, Registerer: n.config.Registry,
 		})
 	})
