@@ -11,9 +11,6 @@ import (
 // The branch takes its way up, of 32 Kb/s, for one of 128. It fills the router's queue, where its acknowledgements wait for 5 s.
 func TestABranchThatFillsItsOwnWayUpIsNotSilent(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 221) {
-		return
-	}
 	if tr := runTrial(t, 212256, Config{OwnBases: true}); len(tr.breaches) > 0 {
 		t.Error(tr.breaches[0])
 	}

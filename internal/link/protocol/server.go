@@ -31,6 +31,9 @@ type Site struct {
 	firstDialAt       time.Duration
 	recalledAllowance uint32
 	recalled          ledger
+	// servers has the open connections, admitted or not. They have sent unescorted bytes in bulk since the last escort.
+	servers    []*Server
+	unescorted int
 	// share is the last that a coordinator gave, or 0.
 	share float64
 	// Handshakes are taken to have drawn so many bytes down the link, and dialled more that are yet to be reported.
@@ -92,6 +95,7 @@ func NewServer(now time.Duration, config Config, site *Site, serve func(*Job)) *
 	// Until the first beat gives the terms, the link is taken to be the slowest.
 	unknown := newWay(now, slowestRate)
 	s.init(now, config, s, &unknown, assumedShare)
+	site.servers = append(site.servers, s)
 	return s
 }
 
@@ -106,6 +110,7 @@ func (s *Server) stop() {
 		j.end()
 	}
 	s.jobs = nil
+	s.site.servers = slices.DeleteFunc(s.site.servers, func(other *Server) bool { return other == s })
 }
 
 func (s *Server) find(call uint64) (int, bool) {

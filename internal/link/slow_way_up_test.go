@@ -1,0 +1,66 @@
+package link
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+// mostSilence is what the scheduler allows on these links: two round trips and 1.5 s.
+const mostSilence = 2100 * time.Millisecond
+
+// longestSilence has two coordinators call a branch of 512 Kb/s, whose way up is far slower and has a queue of 5 s.
+// It returns the longest silence of any call.
+func longestSilence(t *testing.T, upKbps, reply int, lasting time.Duration) (longest time.Duration) {
+	simulate(t, shape{kbps: 512, delay: 150 * time.Millisecond}, func(t *testing.T, bed *testbed) {
+		bed.up.set(shape{kbps: upKbps, delay: 150 * time.Millisecond, queue: 5 * time.Second})
+		listeners := []*Listener{bed.listen(1), bed.listen(2)}
+		bed.dial(2, func() Handler { return serveFunc(supply) })
+		ctx, cancel := context.WithTimeout(t.Context(), lasting)
+		defer cancel()
+		var calling sync.WaitGroup
+		defer calling.Wait()
+		var mu sync.Mutex
+		for _, l := range listeners {
+			calling.Go(func() {
+				for c := must(l.Accept(ctx)); ctx.Err() == nil; time.Sleep(time.Second) {
+					ended := make(chan error, 1)
+					call := c.Call(ctx, Request{Body: order(80, 1, reply), Deliver: func(_ []byte, err error) { ended <- err }})
+					for ; len(ended) == 0 && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+						mu.Lock()
+						longest = max(longest, call.Progress().Silence)
+						mu.Unlock()
+					}
+				}
+			})
+		}
+	})
+	return longest
+}
+
+// One coordinator sees the test or the reply that fills the queue. The other must not take the wait for silence.
+func TestAFullWayUpIsSilenceToNeitherCoordinator(t *testing.T) {
+	for _, upKbps := range []int{48, 64} {
+		for _, reply := range []int{50, 30_000} {
+			t.Run(fmt.Sprintf("%d Kb/s, replies of %d bytes", upKbps, reply), func(t *testing.T) {
+				if silence := longestSilence(t, upKbps, reply, 2*time.Minute); silence > mostSilence {
+					t.Errorf("a healthy call was silent for %v", silence)
+				}
+			})
+		}
+	}
+}
+
+// Two handshakes are over 2 s of this link.
+func TestHandshakesThatFillTheWayUpAreNotSilence(t *testing.T) {
+	if knownbug.Open(t, 221) {
+		return
+	}
+	if silence := longestSilence(t, 32, 50, 15*time.Second); silence > mostSilence {
+		t.Errorf("a healthy call was silent for %v", silence)
+	}
+}
