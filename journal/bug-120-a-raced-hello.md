@@ -8,24 +8,27 @@ It could also answer a hello itself, or carry it to another of the fleet's coord
 **Fix.**
 
 - While dials fail, every third goes in envelopes that are sealed under the fleet's hash secret. A stranger can only copy those. The coordinator repeats its replies to every address that a copy comes from, so the branch's own gets them too.
+- Every third failing renewal goes in envelopes too. The branch then keeps asking for the replies that it lacks.
+- A dial takes answers from any address, as some relays need. Once such a dial has failed, its envelopes are taken only from the address dialled. Doing that from the start made a branch behind such a relay wait up to 23 s for a coordinator, in place of 11 s.
+- A stranger could carry the dials of a dead coordinator to a live one, where they pushed the direct connection into reserve: 102 of 200 calls failed. Now the direct one dials again at once, and the other address gets only strict envelopes, for a minute at first and an hour at most. At most 7 calls failed.
 - A branch that gets no beat sends a packet, which lets the coordinator find it. If only a detour has answered, and the address that it dialled disowns the connection, it dials again.
 - A branch that hears its coordinator directly ignores all other addresses for 6 s, so a stranger's way goes unanswered and the connection moves back.
 - A stranger who forges the coordinator's address looks direct. So while two addresses send the branch's packets and have answered a challenge, both get everything.
 
-**Test.** `TestAStrangerWhoRacesEveryHelloCannotKeepABranchOut`, `TestAStrangerWhoRacesAHelloCannotWithholdCalls`, and those of `meddler_test.go`.
+**Test.** `TestAStrangerWhoRacesEveryHelloCannotKeepABranchOut`, `TestAStrangerWhoRacesAHelloCannotWithholdCalls`, those of `meddler_test.go` and `carried_dial_test.go`, `TestAStrangerCannotSpoilEveryRenewal`, and `enrol.TestARenewalGetsPastAStrangerWhoSpoilsPlainOnes`.
 
-**What a stranger can still do.** It can always spoil two dials in three, and fill a slow link with rubbish, as anyone can who reaches it. It can keep a branch out in these ways:
+**What a stranger can still do.** It can always spoil two dials in three, break a connection for a few seconds now and then while another coordinator is down, and fill a slow link with rubbish, as anyone can who reaches it. It can keep a branch out in these ways:
 
 | It needs | How | Why that is open |
 | --- | --- | --- |
 | to forge the coordinator's address, and several addresses of its own | It holds both of the addresses that the coordinator sends to. | Until one fails, its ways and the true one look the same to both ends. We tried drawing lots among them. Its short packets overtake the long ones, so the true address seemed to fail too. |
 | to forge that address, and a second coordinator | It carries every dial to the other one. | All coordinators have one identity, and none knows at which address a branch dials it. |
 | to forge either end's address | It hastens some packets, and the link seems slow. | An overtaken packet counts as lost. |
-| one of the branch's coordinators to be down | It carries that dial to another, where it takes the place of the direct connection. | It looks like a relay that answers from another address. |
-| nothing more | It spoils every application, until the branch's certificate expires. | Applications are never in envelopes, and a branch that joins has no secret yet. |
-| the fleet's hash secret | It opens the envelopes. | |
+| nothing more | It spoils every attempt to join. | A branch that joins does not have the fleet's secret yet. |
+| the fleet's hash secret | It opens the envelopes, and they are then no better than plain dials. | A revoked branch keeps the secret, and no rotation changes it. |
 
-The marked `TestAForgerCannotKeepABranchOut` shows the first two. The last three are known from reading the code.
+The marked `TestAForgerCannotKeepABranchOut` shows the first two. The others have `TestAForgerWhoHastensSomePacketsDoesNotSlowALink`, `TestAStrangerCannotSpoilEveryJoin` and `TestAHolderOfTheSecretCannotKeepABranchOut`, marked too.
+A refused branch's [stamp](../docs/fleet-state.md#witnesses) also goes in a plain application.
 
 **Cost.** A coordinator may hold 64 more unproven handshakes, with up to 20 KB of replies each, and remembers 65,536 dials. Earlier builds ignore envelopes, so every third dial after an outage is lost on them.
 Packets from a new address count only once it has answered a challenge. A stranger can make a coordinator send one branch's packets twice. If a relay changes the address that it answers from, the branch is deaf for up to 6 s.

@@ -11,3 +11,4 @@ Beside a connection they take at most half of the allowance. They may always hav
 
 **Cost.** At 128 Kb/s an allowance is 2.6% smaller, and a burst of brief messages has about 60% of it in place of 73%. On a full link of that rate, a coordinator that came back waited up to 11 s for the branch, and up to 16 s beside four dead ones.
 It may list the branch as unreachable meanwhile.
+A small share costs more. With a tenth of 128 Kb/s, a branch was back at three coordinators up to 29 s after their outage, and with a twentieth 58 s, where both took about 10 s.

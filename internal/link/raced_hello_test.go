@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
 )
@@ -114,4 +115,52 @@ func TestAStrangerWhoRacesAHelloCannotWithholdCalls(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A revoked branch still has the fleet's secret. It opens each envelope, and sends the content ahead.
+func TestAHolderOfTheSecretCannotKeepABranchOut(t *testing.T) {
+	if knownbug.Open(t, 120) {
+		return
+	}
+	simulate(t, fastest, func(t *testing.T, bed *testbed) {
+		l, own, thief := bed.listen(1), bed.open(branchPort, &bed.up), bed.victim()
+		own.watch(func(packet []byte) {
+			if _, datagram, genuine := l.mux.envelopes.open(packet, nil); genuine {
+				packet = datagram
+			}
+			after(0, func() { must(thief.WriteTo(packet, l.Addr())) })
+		})
+		defer own.watch(nil)
+		target := bed.newTarget(must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))), own, supply)
+		for range 10 {
+			if _, err := target.connect(t.Context(), nil); err == nil {
+				return
+			}
+		}
+		t.Error("the link is sound, and ten dials have failed")
+	})
+}
+
+// A copy in the branch's own name overtakes other packets, which then seem lost.
+func TestAForgerWhoHastensSomePacketsDoesNotSlowALink(t *testing.T) {
+	if knownbug.Open(t, 120) {
+		return
+	}
+	simulate(t, fastest, func(t *testing.T, bed *testbed) {
+		c, n := bed.connect(supply), 0
+		coordinator, from := c.mux.socket.(plainSocket).PacketConn.(*socket), bed.branch.LocalAddr()
+		bed.branch.watch(func(data []byte) {
+			n++
+			if n%8 == 0 {
+				coordinator.inbox <- packet{data, from}
+			}
+		})
+		defer bed.branch.watch(nil)
+		for range 10 {
+			time.Sleep(5 * time.Second)
+			if took := fetch(t, c, Request{Body: order(80, 1, 200e3)}); took > 3*time.Second {
+				t.Fatalf("a reply of 0.8 s of the link took %v", took)
+			}
+		}
+	})
 }
