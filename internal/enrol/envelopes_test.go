@@ -45,8 +45,10 @@ func TestARenewalGetsPastAStrangerWhoSpoilsPlainOnes(t *testing.T) {
 			to := stranger
 			if from.String() == coordinator.String() || from.String() == stranger.String() {
 				to = branch
-			} else if branch = from; packet[0] == envelope {
-				to = coordinator
+			} else if packet[0] == envelope {
+				branch, to = from, coordinator
+			} else {
+				branch = from
 			}
 			_, _ = path.WriteTo(packet[:n], to)
 		}

@@ -102,7 +102,7 @@ func TestTheDialsOfADeadCoordinatorCannotKeepABranchFromALiveOne(t *testing.T) {
 
 				back := must(listen(plainSocket{bed.open(2, &bed.down)}, ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit}))
 				defer back.Close()
-				if !serves(t, back, time.Minute) {
+				if !serves(t, back, 2*reserveLasts+time.Minute) { // its address may be in reserve
 					t.Error("the branch does not serve the coordinator that has come back")
 				}
 			})

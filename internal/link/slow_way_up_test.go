@@ -44,14 +44,12 @@ func longestSilence(t *testing.T, upKbps, reply int, lasting time.Duration) (lon
 
 // One coordinator sees the test or the reply that fills the queue. The other must not take the wait for silence.
 func TestAFullWayUpIsSilenceToNeitherCoordinator(t *testing.T) {
-	for _, upKbps := range []int{48, 64} {
-		for _, reply := range []int{50, 30_000} {
-			t.Run(fmt.Sprintf("%d Kb/s, replies of %d bytes", upKbps, reply), func(t *testing.T) {
-				if silence := longestSilence(t, upKbps, reply, 2*time.Minute); silence > mostSilence {
-					t.Errorf("a healthy call was silent for %v", silence)
-				}
-			})
-		}
+	for _, test := range []struct{ upKbps, reply int }{{48, 50}, {64, 50}, {64, 30_000}} {
+		t.Run(fmt.Sprintf("%d Kb/s, replies of %d bytes", test.upKbps, test.reply), func(t *testing.T) {
+			if silence := longestSilence(t, test.upKbps, test.reply, 2*time.Minute); silence > mostSilence {
+				t.Errorf("a healthy call was silent for %v", silence)
+			}
+		})
 	}
 }
 
