@@ -436,21 +436,31 @@ func TestCorrectionsApplyInTheOrderInWhichTheyWereMeasured(t *testing.T) {
 
 // A virtual machine is reverted to an image of its memory, and keeps its disk.
 func TestUptimeThatGoesBackIsANewBoot(t *testing.T) {
-	m := startMachine(t, 0)
-	m.add(10, 1)
-	m.Add(5)
-	m.meet(0)
-	m.booted.Add(8 * hour)
-	m.restart()
-	m.add(12, 2)
-	m.meet(0)
-	m.want(11, 13, 2)
+	for _, start := range []func(*testing.T, int64) *machine{startHardware, startMachine} {
+		m := start(t, 0)
+		m.add(10, 1)
+		if !m.steady { // only a later request rules out a pause
+			m.Add(5)
+		}
+		m.meet(0)
+		m.booted.Add(8 * hour)
+		m.restart()
+		m.add(12, 2)
+		m.meet(0)
+		m.want(11, 13, 2)
+	}
 }
 
 // Here uptime steps back with the wall clock, under a program that goes on running.
 func TestAnAgreementFromBeforeUptimeWentBackDatesNothing(t *testing.T) {
 	c := newClock()
-	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	opts := testOptions(vfs.NewMem(), c)
+	opts.Uptime = func() uptime.Reading { // a virtual machine would have to doubt the batches that no request has followed
+		r := c.uptime()
+		r.Steady = true
+		return r
+	}
+	s := mustOpen(t, opts)
 	mustSend(t, s, "p", 1, one("/a", 1))
 	for d := int64(4); d < 20; d++ {
 		c.Store(at(24*d) + 600) // clear of midnight by more than uptime can have drifted
