@@ -35,7 +35,8 @@ type way struct {
 	// The roster's rate has stood since rosterAt. Only one test runs at a time, for tester.
 	rosterAt, shortTestAt, longTestAt time.Duration
 	tester                            *End
-	// books means that messages leave room for the first test, which does not wait for any. That is for a link that was already in use.
+	// books means that messages leave room for the next long test, which does not wait for any. That is for
+	// the first on a link that was already in use, and for the second, since calls could put that off for ever.
 	books bool
 }
 

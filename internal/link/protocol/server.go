@@ -221,7 +221,7 @@ func (s *Server) tick(now time.Duration) time.Duration {
 	}
 	site := s.site
 	s.takePart(now)
-	s.account.booked, s.account.bookedAt = retestRoom*float64(bit(site.up.books)), site.up.longTestAt
+	s.account.booked, s.account.bookedAt = site.up.booked(), site.up.longTestAt
 	site.handshakes, site.dialled = site.handshakes+site.dialled, 0
 	if s.challenged != nil || s.report() != s.reported {
 		return now

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
@@ -33,9 +32,6 @@ func TestSmallQuestionsStarveNoOtherCall(t *testing.T) {
 func TestAShortFaultAtTheFirstTestDoesNotLast(t *testing.T) {
 	for name, every := range map[string]time.Duration{"a few calls": 2 * time.Second, "calls that fill the share": 400 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			if every < time.Second && knownbug.Open(t, 123) {
-				return
-			}
 			healthy := netmodel.Shape{Kbps: 2000, RTT: 400 * time.Millisecond}
 			r := newRig(t, netmodel.Shape{Kbps: 128, RTT: healthy.RTT}, 2000, 3)
 			r.run(2600 * time.Millisecond)

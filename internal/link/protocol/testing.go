@@ -143,7 +143,12 @@ func (w *way) changeRoster(now time.Duration, roster float64, testAt time.Durati
 	w.tested = w.tested && !(raised && w.longTestAt != Never)
 }
 
-// startTest begins a test if one is due. All but the first wait for room in the share, a short one for at most a window.
+// booked returns how much of an allowance messages must leave for the next long test. None is made after a fall.
+func (w *way) booked() float64 {
+	return retestRoom * float64(bit(w.books && (!w.tested || w.rate >= w.usual)))
+}
+
+// startTest begins a test if one is due. All that are not first or booked wait for room in the share, a short one for at most a window.
 func (e *End) startTest(now time.Duration) {
 	w := e.way
 	if now < min(w.shortTestAt, w.longTestAt) || w.tester != nil || e.congested {
@@ -156,7 +161,7 @@ func (e *End) startTest(now time.Duration) {
 	}
 	t := test{began: now}
 	switch {
-	case now >= w.longTestAt && (!w.tested || room >= retestRoom && w.rate >= w.usual):
+	case now >= w.longTestAt && (!w.tested || (w.books || room >= retestRoom) && w.rate >= w.usual):
 		t.long, t.size = true, longTestSize(w.ceiling())
 		t.pace = float64(t.size) / testTime.Seconds()
 	case now < w.shortTestAt:
@@ -196,6 +201,7 @@ func (e *End) endTest(now time.Duration) {
 	switch {
 	case t.long && (shown == 0 || first):
 		w.planLongTest(now + max(retryAfter, now-w.rosterAt))
+		w.books = first && w.longTestAt != Never
 	case t.long:
 		w.planLongTest(now + max(retestAfter, now-w.rosterAt))
 	}
