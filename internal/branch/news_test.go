@@ -5,8 +5,10 @@ import (
 	"maps"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/uptime"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -77,5 +79,40 @@ func TestConnectionsShareTheStretchOfTheLastHello(t *testing.T) {
 	old, last := ask(t, first, hello).Standing.Stretch, ask(t, second, hello).Standing.Stretch
 	if now := ask(t, first, &wire.Request{Tips: []*wire.Tip{{}}}).Standing.Stretch; old == 0 || old == last || now != last {
 		t.Errorf("the hellos began %x and %x, and the first connection is now in %x", old, last, now)
+	}
+}
+
+// A gap adds no batch, so the coordinator has seen the last one already.
+func TestABranchShowsItsDebtsBeforeItStops(t *testing.T) {
+	n := start(t)
+	s := n.newSession().(*session)
+	defer s.Close()
+	want(t, post(t, n, "?producer=p&batch=3", oneUpdate), "409", "")
+	heard, request := roster.Progress{}, &wire.Request{}
+	s.SetKnock(func() {
+		if owed := ask(t, s, request).Standing.Owed; owed != nil {
+			heard, request.KnownOwed = heard.Join(owed.Progress), owed.Id
+		}
+	})
+	n.showLastBatch()
+	if heard["p"] != 2 {
+		t.Errorf("the coordinator has heard of %v", heard)
+	}
+}
+
+// A question's reply may overtake the poll's that told of it first.
+func TestEachQuestionIsToldThatABranchIsNotFed(t *testing.T) {
+	n := start(t)
+	s := n.newSession()
+	defer s.Close()
+	check(t, n.feeds.report(feedID{"nginx", ""}, true, ""))
+	later := uptime.Now()
+	later.Elapsed += time.Hour
+	n.feeds.now, n.feeds.uptime = func() time.Time { return time.Now().Add(time.Hour) }, func() uptime.Reading { return later }
+	if ask(t, s, &wire.Request{}).Standing.Feeds == nil || ask(t, s, &wire.Request{}).Standing.Feeds != nil {
+		t.Error("the first poll, and no other, should be told")
+	}
+	if ask(t, s, taking(valueOfA(1))).Standing.Feeds == nil {
+		t.Error("a question was not told")
 	}
 }

@@ -37,7 +37,7 @@ func (s *shipper) shipFile(ctx context.Context, inventory *inventory, f *file) e
 		if c == nil {
 			s.doubts[key] = datedDoubt{d, time.Now()}
 		}
-		if doubted := c == nil && (f.live || s.outbox.Doubted); doubted != s.outbox.Doubted {
+		if doubted := c == nil && (!f.unlisted || s.outbox.Doubted); doubted != s.outbox.Doubted {
 			s.outbox.Doubted = doubted
 			err = cmp.Or(s.outbox.commit(nil), err)
 		}
@@ -143,7 +143,11 @@ func (s *shipper) drain(ctx context.Context, inventory *inventory, f *file, c *c
 				Rules: s.rules, MidLine: next.midLine, StatusAt: next.statusAt,
 			}
 		}
+		hadLittle := len(c.Head) < headBytes
 		c.advance(next.data)
+		if hadLittle {
+			inventory.recheckFinished(c)
+		}
 		// A copy that has been begun by now may end before these lines.
 		c.Copied = c.Copied || !f.live || len(inventory.rotatedCopies(c)) > 0 || inventory.isFilling() || s.source.checkStill(inventory.series) != nil
 		s.note(f, lines)
