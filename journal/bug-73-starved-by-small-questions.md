@@ -4,7 +4,7 @@
 
 **Cause.** It began with a poll in the background, and a link sent nothing of a lower kind while a higher one waited. That poll has since become urgent, but other polls, and any reply of over four packets, could still wait for ever. A link that had tested low was tested again only after an hour.
 
-**Fix.** A message that has sent nothing for 3 s passes the others for one packet. A link that tests low is tested again after a minute, unless it is too busy ([bug 123](bug-123-a-busy-link-is-not-retested.md)). A later test that shows nothing no longer lowers the rate.
+**Fix.** A message that has sent nothing for 3 s passes the others for one packet. A link that tests low is tested again after a minute ([bug 123](bug-123-a-busy-link-is-not-retested.md)). A later test that shows nothing no longer lowers the rate.
 
 **Test.** `TestSmallQuestionsStarveNoOtherCall` and `TestAShortFaultAtTheFirstTestDoesNotLast`.
 
