@@ -71,3 +71,32 @@ func TestACallerThatHasSpentItsPartLeavesRoomForOthers(t *testing.T) {
 		}
 	})
 }
+
+// Its token has been shown, and whoever reads a body bounds it.
+func TestACallerThatHasSpentItsPartCanStillSendALargeBody(t *testing.T) {
+	simulate(t, false, func(t *testing.T, n *pipeNet) {
+		crowd := &conn{Conn: n.dial(1), listener: n.listener, closed: make(chan struct{})}
+		crowd.setKnown("honest", knownLimit/2)
+		waiting, sender := n.dial(1), n.dial(1)
+		send(waiting, n.request("GET /slow")+"\r\n")
+		const size = 4 << 20
+		send(sender, fmt.Sprint(n.request("POST /slow"), "Content-Length: ", size, "\r\n\r\n", strings.Repeat("x", size)))
+		n.wantOK(waiting)
+		_, err := io.Copy(io.Discard, n.wantOK(sender).Body)
+		check(t, err)
+
+		// The next request has shown nothing yet.
+		before := n.spentNow()
+		send(sender, "GET /"+strings.Repeat("x", 1000))
+		if grown := n.spentNow() - before; grown < 1000*byteCost {
+			t.Errorf("its head is charged %d bytes", grown)
+		}
+	})
+}
+
+func (n *pipeNet) spentNow() int {
+	synctest.Wait()
+	n.listener.mu.Lock()
+	defer n.listener.mu.Unlock()
+	return n.listener.spent
+}

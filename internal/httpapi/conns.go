@@ -151,10 +151,11 @@ type conn struct {
 
 	cost   int // 0 unless it is open and anonymous
 	source *source
-	// known is what it costs its caller, and 0 unless it is open and not anonymous. If it is idle, what it reads is a new request.
+	// known is what it costs its caller, and 0 unless it is open and not anonymous.
 	known  int
 	caller string
-	idle   bool
+	// inBody means that a known caller's request is under way. What it reads is then a body, which its handler bounds.
+	inBody bool
 }
 
 type connKey struct{}
@@ -183,7 +184,7 @@ func noteState(inner net.Conn, state http.ConnState) {
 	case http.StateIdle:
 		// A request that is over costs nothing more.
 		c.account(func(l *listener) {
-			c.idle = true
+			c.inBody = false
 			if c.known > 0 {
 				l.chargeCaller(c, c.caller, knownCost)
 			} else if c.cost > 0 {
@@ -233,6 +234,7 @@ func (l *listener) release(c *conn) {
 
 func (c *conn) setAnonymous() {
 	c.account(func(l *listener) {
+		c.inBody = false
 		l.charge(c, max(c.cost, c.known, l.connCost))
 		l.release(c)
 	})
@@ -241,7 +243,7 @@ func (c *conn) setAnonymous() {
 // setKnown charges a connection to a caller, whose present request has been read but for its body.
 func (c *conn) setKnown(caller string, cost int) {
 	c.account(func(l *listener) {
-		c.idle = false
+		c.inBody = true
 		l.chargeCaller(c, caller, cost)
 	})
 }
@@ -274,9 +276,11 @@ func (c *conn) Read(p []byte) (int, error) {
 		return 0, errors.New("the client sent plain HTTP")
 	}
 	c.account(func(l *listener) {
-		if c.cost > 0 {
+		switch {
+		case c.inBody:
+		case c.cost > 0:
 			l.charge(c, c.cost+n*byteCost)
-		} else if c.known > 0 && c.idle {
+		case c.known > 0:
 			l.chargeCaller(c, c.caller, c.known+n*byteCost)
 		}
 	})
