@@ -39,7 +39,7 @@ type deed struct {
 	saved, drawn, void, doubted uint64
 }
 
-// isVoid reports whether the next process will drop the folder, whatever has been written to it.
+// isVoid reports whether etcd has been told to have the folder dropped, whatever has been written to it.
 func (d *deed) isVoid() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -75,17 +75,15 @@ func (e *Engine) saveDeed(number uint64) {
 }
 
 // voidDeed returns nil once etcd knows that the folder may lack the roofs of any answer so far.
+// It asks each time, since etcd may have lost its disk.
 func (e *Engine) voidDeed(ctx context.Context) error {
 	d := &e.roofs.deed
 	d.mu.Lock()
-	id, number, known := d.id, d.drawn, d.void >= d.drawn
+	id, number := d.id, d.drawn
 	d.doubted = max(d.doubted, number)
 	d.mu.Unlock()
 	if id == "" {
 		return ErrDisk
-	}
-	if known {
-		return nil
 	}
 	if _, err := e.raiseVoid(ctx, id, number); err != nil {
 		return err

@@ -136,3 +136,13 @@ func TestViewsFromBeforeDeedsAreKept(t *testing.T) {
 	check(t, os.Remove(filepath.Join(e.config.Dir, deedName)))
 	s.wantViews(t, e, 1)
 }
+
+// Etcd loses its disk while the coordinator runs, and answers go on under the void deed.
+func TestAnEtcdThatHasLostTheVoidDeedIsToldAgain(t *testing.T) {
+	e, s := withEtcd(t)
+	e.hang()
+	check(t, e.answerOnce(t))
+	clear(s.records)
+	check(t, e.answerOnce(t))
+	s.wantViews(t, e, 0)
+}

@@ -40,7 +40,7 @@ type roofKeeper struct {
 
 // saveRoofs returns nil once no answer so far can be undone by a kill or a power cut.
 func (e *Engine) saveRoofs(ctx context.Context) error {
-	if e.roofs.deed.isVoid() {
+	if e.roofs.deed.isVoid() && e.voidDeed(ctx) == nil {
 		return nil
 	}
 	err := e.awaitDisk(ctx)
