@@ -19,6 +19,7 @@ After a restart, upkeep could overwrite a window's roofs with reports on the win
 Such roofs are now kept until a newer report on all keys has come ([bug 224](bug-224-a-floor-above-every-bound.md) is what is left).
 And a floor from a false seq of 2^60 lasted for good, since marks hold no seq and no loss has to be accepted. A new process that is read below its floor now sets it back, and from then on only the last process's reports count.
 Roofs that the branch sent with such a seq are dropped likewise.
+A report on a window with an end passed its floor if its time was later, which a clock that was set back could bring about. That now holds only if the window had ended when it was read.
 
 **Tests.** `coordinator/roofs_test.go`, `engine/roofs_test.go`, `schedule/newest_bound_test.go`, `schedule/floors_test.go` and `schedule/remnants_test.go`. The last mixes questions, evictions, sliding windows and kills at random; `-forgetful-lives` sets how many.
 No test cuts real power.

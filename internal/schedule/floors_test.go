@@ -137,3 +137,41 @@ func TestARemnantKeepsWhatAFullBranchCouldNotName(t *testing.T) {
 		}
 	}
 }
+
+// The older report seems to be the later one, but its window had not ended, so its seq was not the last.
+func TestAClockThatIsSetBackLiftsNoReportOverItsFloor(t *testing.T) {
+	t.Parallel()
+	w, away := twoRegions(Config{NoUpkeep: true})
+	q := Question{K: 1, Selection: item.Selection{Until: w.now.Add(time.Hour).Unix()}}
+	away.clockMillis = w.now.UnixMilli()
+	w.countedAt(t, q, away)
+	away.clockMillis -= 1000
+	away.count("/0/new", 5_000_000)
+	want := w.countedAt(t, Question{K: 200, Selection: q.Selection}, away)
+	w.shrink(w.all[w.keyOf(&Question{K: 200, Selection: q.Selection, arrived: w.now})], w.forget)
+	w.foldAll()
+	w.takeAway(away)
+	if got := w.countedAt(t, q, away); got != 0 && got != want {
+		t.Errorf("it counts at seq %d, although it has been read at %d", got, want)
+	}
+}
+
+func TestABranchThatWasOnceSetBackStaysBoundedAfterAPlainRestart(t *testing.T) {
+	t.Parallel()
+	w, away := twoRegions(Config{})
+	away.batches = 1 << 60
+	w.countedAt(t, Question{K: 1, Selection: under("/0/", 0)}, away)
+	w.makeRoom(w.now, w.memory())
+	w.foldAll()
+	away.batches = 5
+	for range 2 {
+		away.Epoch++
+		w.bringBack(away)
+		w.countedAt(t, Question{K: 1, Selection: under("/1/", 0)}, away)
+		w.run(2 * standingRefresh)
+		w.takeAway(away)
+		if got := w.countedAt(t, Question{K: 1, Selection: under("/2/", 0)}, away); got != 6 {
+			t.Errorf("in epoch %d it counts at seq %d, want 6", away.Epoch, got)
+		}
+	}
+}

@@ -68,7 +68,9 @@ func (f floor) outdates(r *report.Report) bool {
 	if f.SetBack && r.Snapshot.Epoch != f.Epoch {
 		return true
 	}
-	return f.isAbove(floorOf(r)) && (r.Selection.Until == 0 || r.Snapshot.TakenAtMillis <= f.TakenAtMillis)
+	// A clock can be set back, so a later time says nothing of a window that was still open.
+	ended := r.Selection.Until != 0 && r.Snapshot.TakenAtMillis >= 1000*r.Selection.Until
+	return f.isAbove(floorOf(r)) && (!ended || r.Snapshot.TakenAtMillis <= f.TakenAtMillis)
 }
 
 // with returns the floor that stands for both.

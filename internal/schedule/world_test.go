@@ -49,6 +49,8 @@ type event struct {
 type site struct {
 	// batches counts the changes to its counts that a test has cared to number.
 	batches uint64
+	// clockMillis is when it says that its snapshots were taken.
+	clockMillis int64
 	Branch
 	region   string
 	counts   map[string]uint64
@@ -208,7 +210,7 @@ func (w *world) send(c *Call, s *site) {
 				tell.Roofs = slices.Repeat([]byte{byte(report.RoofLevel(reporttest.NewTable(s.counts)))}, int(read.Ask.Roofs))
 			}
 			size := proto.Size(tell)
-			page := report.Page{Branch: s.Name, Read: read, Snapshot: report.Snapshot{Epoch: s.Epoch, Seq: 1 + s.batches}, Asked: w.now, Number: len(parts) - i, Tell: tell}
+			page := report.Page{Branch: s.Name, Read: read, Snapshot: report.Snapshot{Epoch: s.Epoch, Seq: 1 + s.batches, TakenAtMillis: s.clockMillis}, Asked: w.now, Number: len(parts) - i, Tell: tell}
 			parts, bytes = append(parts, c.Read(i, page, size)), bytes+size
 			return nil
 		})
