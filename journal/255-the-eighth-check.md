@@ -13,6 +13,20 @@ some answers, exact ones among them, still [lack an acknowledged batch](#what-is
 - `-key-limit` fills every other branch. One that is listed as full must have been sent that many keys. It owes all that a counted branch does, and the bounds are held to the real keys. Such an answer counts as recovery.
 - `accepted-disk-returns-unheard` waited for an answer from a coordinator that has no etcd, and whose only branch is behind. That is now a 503, since such a branch does not vote. The story waits for the list of branches instead, and demands an answer after `accept-loss`.
 
+### A second reading
+
+Someone else read these changes, and tightened two of them.
+
+| Change | Verdict |
+| --- | --- |
+| The 503 for want of a majority | Needed, but too loose. It counted a branch whose disk merely took no writes, and allowed half of one branch fewer after any roster edit. Now half is of a roster that had been sent by then, a branch off it counts on neither side, and a pause or a slow link excuses 10 s, not 20. The faults still need not overlap. |
+| `/v1/item` beside a full branch | Too loose: any values up to the truth passed, even 0, and at every branch. Now only a full branch may give less than it has. |
+| An answer that lists only full branches counts as recovery | Sound. Waiting cannot better it, and each claim to be full is checked. |
+| `accepted-disk-returns-unheard` | Sound. Its question is still asked and judged, and the faults are the same. |
+| The shipper's order, and `late_start` | Sound. Both scripts are new, and their first versions asked for what nothing promises. |
+
+The tighter checker gave the same verdicts on the 25 whole records that have such a 503 or a full branch. They have 177 of those refusals.
+
 ## Random runs
 
 All had `-strict`, and seeds above 9200 are new. By default there are 12 branches, one coordinator, fast links, two faults at once, and rushes of 40 questions. Each seed ran on one build only.

@@ -11,3 +11,6 @@ Any higher generation forgives an empty mark, so `Since` became 1.
 **Test.** `TestARestartVoidsJustTheReportsThatWereVoid`.
 
 **The cost.** None.
+
+**What is not claimed.** `Since` speaks only for the epochs that its mark knew. If a coordinator missed an acceptance and kept its views, and every mark that knew their epoch is lost, they hold until the branch is counted again.
+That is what is left of [bug 42](bug-42-report-from-before-an-accepted-loss.md). It was found by reading, and an old `fleet.db` did the same before this fix.
