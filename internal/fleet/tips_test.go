@@ -80,9 +80,9 @@ func TestATipKeepsTheLossesThatAReplyLeavesOut(t *testing.T) {
 func TestATipThatWasNotHeldIsAskedAboutAgain(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
-	r.ledger.Raise(first, roster.Mark{Tips: []lineage.Tip{{Point: lineage.Point{Run: 3, Seq: 4}, Digest: 1}}})
+	r.ledger.Raise(first, roster.Mark{Tips: []lineage.Tip{{Point: lineage.Point{Run: 3, Seq: 4}, Digest: 1, Stretch: 7}}})
 	r.dial(first, &puppet{hello: r.config.Hello, seq: 5, edit: func(request *wire.Request, reply *wire.Reply) {
-		reply.Standing.Tip = &wire.Tip{Run: 3, Digest: 2}
+		reply.Standing.Tip, reply.Standing.Stretch = &wire.Tip{Run: 3, Digest: 2}, 7
 		if request.GetOwe() != nil {
 			reply.Refusal = &wire.Refusal{Detail: "the disk is full"}
 		}
@@ -98,5 +98,48 @@ func TestAForgivenMarkLosesItsTips(t *testing.T) {
 	old := roster.Mark{Tips: []lineage.Tip{{Point: lineage.Point{Run: 3, Seq: 4}}}, Epochs: []roster.Epoch{{ID: 7}}}
 	if tips := old.Merge(old.Accept(old.EpochIDs())).Tips; len(tips) > 0 {
 		t.Errorf("it still has %+v", tips)
+	}
+}
+
+// Each producer's gap starts a run, and a tip names only a few earlier ones.
+func TestALossThatManyGapsShowAtOnceIsASetback(t *testing.T) {
+	for _, between := range []string{"a poll", "a restart"} {
+		t.Run(between, func(t *testing.T) {
+			r, p := single(t)
+			p.editReplies(func(_ *wire.Request, reply *wire.Reply) {
+				reply.Standing.Tip, reply.Standing.Held = &wire.Tip{Run: 3}, 1
+			})
+			must(0, r.poll())
+			before := r.member().Status().Setbacks
+			gaps := func(_ *wire.Request, reply *wire.Reply) {
+				reply.Standing.Tip = &wire.Tip{Run: 11, Past: []*wire.Point{{Run: 9, Seq: 5}, {Run: 7, Seq: 5}}}
+				// The replay may be over too.
+				reply.Standing.Held, reply.Standing.Losses, reply.Standing.Behind = 3, 1, between == "a poll"
+			}
+			if between == "a poll" {
+				p.editReplies(gaps)
+				must(0, r.poll())
+			} else {
+				p.stop()
+				eventually(t, "it is down", func() bool { return r.judgement().session == nil })
+				r.dial(first, &puppet{hello: r.config.Hello, seq: 5, edit: gaps})
+				eventually(t, "it is up", func() bool { return r.judgement().usable })
+			}
+			if r.member().Status().Setbacks == before {
+				t.Error("answers from before the loss was found may still be served")
+			}
+		})
+	}
+}
+
+func TestATipOfAnotherStretchGoesOnceItIsHeld(t *testing.T) {
+	r, p := single(t)
+	r.ledger.Raise(first, roster.Mark{Tips: []lineage.Tip{{Point: lineage.Point{Run: 3, Seq: 4}, Stretch: 1}}})
+	p.editReplies(func(_ *wire.Request, reply *wire.Reply) {
+		reply.Standing.Tip, reply.Standing.Held, reply.Standing.Stretch = &wire.Tip{Run: 3}, 3, 7
+	})
+	must(0, r.poll())
+	if tips := r.ledger.Mark(first).Tips; len(tips) != 1 || tips[0].Seq != 5 {
+		t.Errorf("the mark's tips are %+v", tips)
 	}
 }

@@ -21,14 +21,30 @@ import (
 // This is for when it had none.
 func (s *shipper) noteOutrun(inventory *inventory) error {
 	l := s.outbox
-	if !l.Idle || !inventory.isEmptiedWithNoCopy() && (inventory.watched || inventory.followed || !inventory.isOutrun()) {
+	if !l.Idle || !inventory.isEmptiedWithNoCopy() && (inventory.watched || inventory.followed && !inventory.isShredded() || !inventory.isOutrun()) {
 		return nil
 	}
-	if err := s.source.checkStill(inventory.series); err != nil {
+	if err := cmp.Or(inventory.checkNoFirstWrite(), s.source.checkStill(inventory.series)); err != nil {
 		return err
 	}
 	l.Idle = false
 	return s.noteVanished("the newest files of the log have vanished since it was last read, so rotation may have deleted lines that are uncounted; keep rotated files for longer")
+}
+
+// writeTakes is how long a write may be held up between giving a file its time and giving it its bytes.
+const writeTakes = 250 * time.Millisecond
+
+// checkNoFirstWrite returns errRotating if the live file only seemed truncated, because its first line was being written.
+func (s *inventory) checkNoFirstWrite() error {
+	live := s.writtenSinceIdle()
+	if live == nil || live.version.Size > 0 {
+		return nil
+	}
+	time.Sleep(min(writeTakes, time.Until(time.Unix(0, live.version.Modified).Add(writeTakes))))
+	if info, err := live.disk.Stat(); err != nil || info.Size() > 0 {
+		return cmp.Or(err, errRotating)
+	}
+	return nil
 }
 
 func (s *shipper) noteVanished(message string) error {
@@ -52,6 +68,13 @@ func (s *inventory) isEmptiedWithNoCopy() bool {
 	live := s.writtenSinceIdle()
 	return live != nil && live.version.Size == 0 && s.unreadable == nil && !slices.ContainsFunc(s.files, func(f *file) bool {
 		return !f.live && !f.unlisted && f.changed > live.version.Modified-int64(keptOpenFor)
+	})
+}
+
+// isShredded reports whether the file that had no line has been deleted, and wiped of what it may have gained since.
+func (s *inventory) isShredded() bool {
+	return slices.ContainsFunc(s.files, func(f *file) bool {
+		return f.unlisted && f.id.inode == s.outbox.IdleInode && len(f.head) == 0 && f.version.Modified != s.outbox.IdleModified
 	})
 }
 
