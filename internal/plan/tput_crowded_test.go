@@ -12,6 +12,7 @@ import (
 )
 
 func TestOneBranchsTiedKeysGetNoOtherListedByTPUT(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, 285) {
 		return
 	}
