@@ -356,7 +356,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [120](bug-120-a-raced-hello.md) | A stranger who raced a hello could withhold calls (open) |
 | [121](bug-121-renewal-pushed-out.md) | A renewal could cost a branch one of its coordinators |
 | [122](bug-122-quick-restarts.md) | Quick restarts of a branch went beyond the share (open) |
-| [123](bug-123-a-busy-link-is-not-retested.md) | A busy link keeps a low rate from a spoilt test (open) |
+| [123](bug-123-a-busy-link-is-not-retested.md) | A busy link keeps a low rate from a spoilt test |
 | [124](bug-124-the-first-test-drops-packets.md) | A link's first test overflows it (open) |
 | [125](bug-125-loss-learned-apart.md) | A branch's connections learned of loss apart |
 | [126](bug-126-three-names-congest.md) | Three names could make the port seem congested |
@@ -409,3 +409,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [225](bug-225-a-test-showed-too-much.md) | A small call made a link's test show too high a rate |
 | [226](bug-226-hastened-copies.md) | A stranger's copies made a link seem slow |
 | [227](bug-227-a-flood-kept-a-connection.md) | A flood let a stranger keep a connection |
+| [228](bug-228-knocks-beyond-the-share.md) | Knocks could fill a link |
+| [285](bug-285-tput-lists-every-branch.md) | With TPUT, one branch's tied keys get every branch listed (open) |
