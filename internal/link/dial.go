@@ -34,9 +34,6 @@ const (
 	// times in the life that is left to its certificates if that is more often.
 	renewalEvery, renewalLooks = time.Minute, 16
 
-	// While dials fail, one round of a name's addresses in envelopeEvery goes in envelopes (envelope.go). If that succeeds, the next dial has them too.
-	envelopeEvery = 3
-
 	// alertNoProtocol is TLS's no_application_protocol, as a QUIC error.
 	alertNoProtocol = 0x100 + 120
 	// connectionRefused is QUIC's CONNECTION_REFUSED.
@@ -50,6 +47,8 @@ type DialConfig struct {
 	Coordinators []string
 	// NewHandler is called once for each connection.
 	NewHandler func() Handler
+	// TrafficFile, if set, is the path of a small file in which the branch notes what its link has lately carried, so that restarts keep to the share.
+	TrafficFile string
 	// Dialled, if set, is told after each dial whether the coordinator has refused the branch. It must not block.
 	Dialled    func(addr string, refused bool)
 	Logger     *slog.Logger
@@ -73,12 +72,17 @@ type dialer struct {
 	// siteMu is the lock of all the branch's connections.
 	siteMu sync.Mutex
 	site   protocol.Site
+	// dialsChanged wakes keepTraffic.
+	dialsChanged chan struct{}
 
 	mu sync.Mutex
 	// held counts the addresses that have a connection.
 	held int
 	// needed, unless nil, is closed when one of those is lost. Addresses in reserve wait for that.
 	needed chan struct{}
+	// detoured is the target of the newest handshake, if another address answered that. directLost is when a direct connection last failed.
+	detoured   *target
+	directLost time.Time
 }
 
 func newDialer(openSocket func() (net.PacketConn, error), config DialConfig) (*dialer, error) {
@@ -93,13 +97,16 @@ func newDialer(openSocket func() (net.PacketConn, error), config DialConfig) (*d
 		return nil, err
 	}
 	tls.NextProtos = protocols
-	return &dialer{config: config, openSocket: openSocket, tls: tls, origin: time.Now(), metrics: newMetrics(config.Registerer)}, nil
+	return &dialer{config: config, openSocket: openSocket, tls: tls, origin: time.Now(), metrics: newMetrics(config.Registerer), dialsChanged: make(chan struct{}, 1)}, nil
 }
 
 func dial(ctx context.Context, openSocket func() (net.PacketConn, error), config DialConfig) error {
 	d, err := newDialer(openSocket, config)
 	if err != nil {
 		return err
+	}
+	if config.TrafficFile != "" {
+		d.recallTraffic(ctx)
 	}
 	for _, addr := range config.Coordinators {
 		d.running.Go(func() { d.maintain(ctx, addr) })
@@ -117,6 +124,11 @@ type target struct {
 	failures int
 	// spoilt counts the dials that have ended in a way that a stranger could have caused. It decides which go in envelopes.
 	spoilt int
+	// wary means that one of those was answered from another address, since a plain dial last succeeded.
+	wary bool
+	// A connection of this address's pushed out a direct one at shunnedAt. These are guarded by the dialer's mu.
+	shunnedAt  time.Time
+	shunnedFor time.Duration
 	// mux and transport are nil until a dial needs them.
 	mux       *mux
 	transport *quic.Transport
@@ -186,10 +198,11 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			continue
 		}
 		if errors.Is(ended, errAstray) {
-			t.spoilt++
+			t.spoilt, t.wary = t.spoilt+1, true
 		}
+		direct := current.wasDirect()
 		current = nil
-		if needed := d.lost(ended, renewal); needed != nil {
+		if needed := t.lost(ended, renewal, direct); needed != nil {
 			log.Warn("another address leads to the same coordinator; keeping this one in reserve")
 			select {
 			case <-needed:
@@ -237,11 +250,21 @@ func (d *dialer) gained() {
 // so two addresses that lead to it would push each other out for ever. The one
 // pushed out gets a channel, and does not dial again until that is closed, or reserveLasts has passed.
 // A renewal dials again at once, since it may have been pushed out by the very connection that it renews.
-func (d *dialer) lost(why error, renewal bool) (needed chan struct{}) {
+// So does a direct connection that a detoured one has pushed out.
+func (t *target) lost(why error, renewal, direct bool) (needed chan struct{}) {
+	d := t.dialer
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.held--
-	if e, ok := errors.AsType[protocol.Closed](why); ok && e.Code == protocol.CodeReplaced && d.held > 0 && !renewal {
+	e, closed := errors.AsType[protocol.Closed](why)
+	replaced := closed && e.Code == protocol.CodeReplaced
+	switch {
+	case direct && !replaced:
+		d.directLost = time.Now()
+	case direct && d.detoured != nil && d.detoured != t:
+		d.detoured.shun()
+		return nil
+	case replaced && d.held > 0 && !renewal:
 		if d.needed == nil {
 			d.needed = make(chan struct{})
 		}
@@ -296,15 +319,14 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 	if old != nil && old.quiet() {
 		config = unlessRevived(config, old)
 	}
-	to, enveloped := route{remote: addrs[t.failures%len(addrs)]}, netip.AddrPort{}
-	if t.spoilt/len(addrs)%envelopeEvery == envelopeEvery-1 {
-		enveloped = to.remote
-	}
-	t.mux.envelopes.begin(enveloped)
+	to, kind := route{remote: addrs[t.failures%len(addrs)]}, t.nextKind(len(addrs))
+	t.mux.envelopes.begin(to.remote, kind)
 	t.mux.helloAt.Store(unsent)
 	q, err := t.transport.Dial(ctx, to, config, quicConfig())
 	if err != nil {
-		t.spoilt++
+		t.spoil()
+	} else {
+		t.shookHands()
 	}
 	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == alertNoProtocol {
 		return nil, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", config.NextProtos)
@@ -324,6 +346,7 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 	go closeOnRotation(s, t.config.Identity)
 	select {
 	case <-s.admitted:
+		t.wary = t.wary && kind != plainDial
 		return s, nil
 	case <-time.After(protocol.IdleTimeout):
 		s.close(protocol.CodeClosed, "the coordinator has sent no beat")
@@ -336,7 +359,7 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 		s.leave(now)
 	}
 	if _, refused := errors.AsType[*quic.ApplicationError](context.Cause(s.ctx)); !refused {
-		t.spoilt++
+		t.spoil()
 	}
 	return nil, context.Cause(s.ctx)
 }
@@ -380,6 +403,10 @@ func (d *dialer) dialled(wire int) bool {
 		return false
 	}
 	d.site.Dialled(now, wire)
+	select {
+	case d.dialsChanged <- struct{}{}:
+	default:
+	}
 	return true
 }
 

@@ -27,6 +27,13 @@ type Site struct {
 	began time.Duration
 	// dials is the ledger of handshakes alone. They are in the way up's too.
 	dials ledger
+	// These come from an earlier process (legacy.go).
+	firstDialAt       time.Duration
+	recalledAllowance uint32
+	recalled          ledger
+	// servers has the open connections, admitted or not. They have sent unescorted bytes in bulk since the last escort.
+	servers    []*Server
+	unescorted int
 	// share is the last that a coordinator gave, or 0.
 	share float64
 	// Handshakes are taken to have drawn so many bytes down the link, and dialled more that are yet to be reported.
@@ -57,8 +64,10 @@ type Server struct {
 	lastShown, lastStatus time.Duration
 	challenged            *response
 	// The owner sets Detoured once it has passed on a packet from an address that the branch did not dial.
-	Detoured  bool
+	Detoured bool
+	// A knock that is owed may leave at nextKnock.
 	owesKnock bool
+	nextKnock time.Duration
 }
 
 // A Job is a call as the branch sees it.
@@ -86,6 +95,7 @@ func NewServer(now time.Duration, config Config, site *Site, serve func(*Job)) *
 	// Until the first beat gives the terms, the link is taken to be the slowest.
 	unknown := newWay(now, slowestRate)
 	s.init(now, config, s, &unknown, assumedShare)
+	site.servers = append(site.servers, s)
 	return s
 }
 
@@ -100,6 +110,7 @@ func (s *Server) stop() {
 		j.end()
 	}
 	s.jobs = nil
+	s.site.servers = slices.DeleteFunc(s.site.servers, func(other *Server) bool { return other == s })
 }
 
 func (s *Server) find(call uint64) (int, bool) {
@@ -210,12 +221,19 @@ func (s *Server) tick(now time.Duration) time.Duration {
 	}
 	site := s.site
 	s.takePart(now)
-	s.account.booked, s.account.bookedAt = retestRoom*float64(bit(site.up.books)), site.up.longTestAt
+	s.account.booked, s.account.bookedAt = site.up.booked(), site.up.longTestAt
 	site.handshakes, site.dialled = site.handshakes+site.dialled, 0
-	if s.challenged != nil || s.owesKnock || s.report() != s.reported {
+	if s.challenged != nil || s.report() != s.reported {
 		return now
 	}
-	return min(s.statusAt(), max(s.lastHeard, s.lastSent)+LonelyAfter)
+	return min(s.knockAt(), s.statusAt(), max(s.lastHeard, s.lastSent)+LonelyAfter)
+}
+
+func (s *Server) knockAt() time.Duration {
+	if !s.owesKnock {
+		return Never
+	}
+	return s.nextKnock
 }
 
 func (s *Server) report() report {
@@ -253,8 +271,9 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 	if !s.Admitted() {
 		return padding(1), func() {}
 	}
-	if s.owesKnock {
-		s.owesKnock = false
+	if now >= s.knockAt() {
+		// Signals never wait for room, and the branch's producers decide how often it knocks.
+		s.owesKnock, s.nextKnock = false, now+s.signalEvery()
 		return knock{}, s.Knock
 	}
 	if now < s.statusAt() {
