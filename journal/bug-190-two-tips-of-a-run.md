@@ -8,7 +8,7 @@ Then the branch loses its disk, is told of the later history, and has that repla
 **Fix.** A disk holds only the very tips that it has been told of, by run, `seq` and digest. It is told any other whole.
 If that is an earlier point of an adopted run, its claims are borne out or owed already, and it reaches no further back, the disk logs it as `within` and records no new loss. Otherwise it is a loss like any other.
 
-**Test.** `store.TestAReplayOfOneTipOfARunIsNoneOfAnother`. `TestAnEarlierTipOfAnAdoptedRunCostsNothing` has the other direction.
+**Test.** `store.TestAReplayOfOneTipOfARunIsNoneOfAnother`. `TestAnEarlierTipOfAnAdoptedRunCostsNothing` has the other direction, and `TestNoOrderOfOldMarksKeepsAReplayedDiskBehind` many old marks at once.
 
 **Cost.** A coordinator that comes back with an older mark lists a repaired branch as behind for one more poll.
 An earlier claim whose digest the disk no longer keeps is compared by number, so that a long cut needs no person. That is the limit that [bug 26](bug-26-reverted-with-memory.md) has too.

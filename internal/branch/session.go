@@ -108,7 +108,7 @@ func (n *Node) hearTime(request *wire.Request) (store.Heard, *wire.Clocks) {
 	if c := request.Correction; c != nil {
 		correction = &store.Correction{Uptime: time.Duration(c.UptimeMillis) * time.Millisecond, Time: time.UnixMilli(c.TimeMillis)}
 	}
-	heard := n.store.HearTime(time.UnixMilli(request.SentAtMillis), correction)
+	heard := n.store.HearRequest(time.UnixMilli(request.SentAtMillis), request.KnownSeq, correction)
 	// A request without a time gives the branch's clocks nothing to disagree with.
 	if heard.WallAgrees || request.SentAtMillis == 0 {
 		return heard, nil

@@ -9,6 +9,8 @@ package store
 //     Correction. Only that can overrule what the branch already knows.
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/internal/uptime"
@@ -80,6 +82,8 @@ type hearing struct {
 	wallAhead int64
 	// lead is the furthest that an agreeing request's time was ahead of the branch's: in the period that began at the uptime leadSince, and in the one before.
 	lead, leadBefore, leadSince int64
+	// starts has some of the newest groups, at most one a second.
+	starts []groupStart
 	// due asks the committer for a group. It was last set at the uptime askedAt.
 	due     bool
 	askedAt int64
@@ -97,6 +101,40 @@ func (h *hearing) heldUp(lead, up, tolerance int64) int64 {
 	}
 	h.lead = max(h.lead, lead)
 	return max(h.lead, h.leadBefore) - lead
+}
+
+// A groupStart says that every batch after a seq came at an uptime, or later, and which offset stamped it.
+type groupStart struct {
+	seq                        uint64
+	uptimeMicros, offsetMicros int64
+}
+
+// keptStarts covers the time from one poll's reply to the next poll, on the slowest link.
+const keptStarts = 64
+
+func (h *hearing) noteGroup(start groupStart) {
+	if n := len(h.starts); n == 0 || start.uptimeMicros >= h.starts[n-1].uptimeMicros+microsPerSecond {
+		h.starts = append(h.starts[max(n+1-keptStarts, 0):], start)
+	}
+}
+
+// unseenSince returns an instant before which a request's sender had seen every batch, at worst that of the boot. A batch
+// that it had not seen may have come after a pause that began while the request was in flight. The caller holds s.mu.
+func (s *Store) unseenSince(seen uint64, r ClockReading, offset int64) groupStart {
+	l := s.manifest
+	seen = max(seen, l.Timeline.BootSeq)
+	if !l.LastBatch.provisional || !s.follows(l, r) {
+		seen = max(seen, l.Seq)
+	}
+	if seen > l.Seq || seen == l.Seq && !s.boundary.isOpen() {
+		return groupStart{seen, r.uptimeMicros(), offset}
+	}
+	for _, start := range slices.Backward(s.hearing.starts) {
+		if start.seq <= seen {
+			return start
+		}
+	}
+	return groupStart{}
 }
 
 // follows reports whether a manifest's timeline is that of the reading's boot.
@@ -123,9 +161,14 @@ type Heard struct {
 	sent   time.Time
 }
 
-// HearTime tells the store when a coordinator sent a request, by that coordinator's clock,
-// and passes on its correction if there is one. The request's snapshot is then taken with PinFor.
+// HearTime is HearRequest for a request that was surely sent after every batch.
 func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
+	return s.HearRequest(sent, math.MaxUint64, c)
+}
+
+// HearRequest tells the store when a coordinator sent a request, by that coordinator's clock, and which seq it had seen
+// by then. It passes on its correction if there is one. The request's snapshot is then taken with PinFor.
+func (s *Store) HearRequest(sent time.Time, seen uint64, c *Correction) Heard {
 	s.mu.Lock()
 	r, l, h := s.readClocks(), s.manifest, &s.hearing
 	up, boot := r.uptimeMicros(), r.Uptime.Boot
@@ -160,10 +203,22 @@ func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
 	if wallAgrees || agreed && s.agree(up+offset, sent.UnixMicro()) {
 		at := up
 		if !r.Uptime.Steady {
-			at = min(up, max(h.newest.uptimeMicros, up-h.heldUp(sent.UnixMicro()-up-offset, up, s.tolerance())))
+			// A small change of the offset moves an agreement's time, and no batch's. So earlier instants keep their times.
+			then := func(uptimeMicros, offsetMicros int64) int64 {
+				return max(uptimeMicros-min(abs(offset-offsetMicros), microsPerSecond*s.tolerance()), 0)
+			}
+			unseen := s.unseenSince(seen, r, offset)
+			at = min(then(unseen.uptimeMicros, unseen.offsetMicros), up-h.heldUp(sent.UnixMicro()-up-offset, up, s.tolerance()))
+			if t := l.Timeline; known {
+				at = max(at, then(t.Agreed*microsPerSecond-t.OffsetMicros, t.OffsetMicros))
+			}
+			at = min(up, max(at, then(h.newest.uptimeMicros, h.newest.offsetMicros)))
 		}
-		h.newest = agreement{boot, at, offset}
-		heard.agreed, h.wallAhead = h.newest, max(r.wallOffset()-offset, 0)
+		// A boot's first agreement cannot be put far back, since drift is measured from it. The next request will have seen more.
+		if agreed || up-at <= keptStarts*microsPerSecond {
+			h.newest = agreement{boot, at, offset}
+			heard.agreed, h.wallAhead = h.newest, max(r.wallOffset()-offset, 0)
+		}
 	}
 
 	news := h.newest.boot != "" && !(known && s.agree(h.newest.offsetMicros, l.Timeline.OffsetMicros))
@@ -247,6 +302,7 @@ func (g *group) keepTime() {
 			heard, g.hearing.newest, g.hearing.measuredAt = agreement{}, agreement{}, 0
 		}
 		change(clockChange{Boot: r.Uptime.Boot, OffsetMicros: r.wallOffset()})
+		g.hearing.starts = nil
 	}
 	switch {
 	case heard.boot == t.Boot && heard.uptimeMicros <= r.uptimeMicros()+microsPerSecond*g.tolerance():
@@ -254,13 +310,16 @@ func (g *group) keepTime() {
 		// A boot makes a leap of all the time since the last agreement that was logged.
 		ageing := g.opts.Retention > 0 && g.manifest.Horizon < g.manifest.Seq && heard.unix() > t.Agreed+g.stepSeconds()
 		routine := heard.unix() > t.Agreed+g.tolerance() && (ageing || g.manifest.hasProvisional())
-		if routine || g.manifest.isDatedBy(heard) || !t.Known || abs(heard.offsetMicros-t.OffsetMicros) > microsPerSecond*g.tolerance()/2 {
+		// A batch that is stamped before the newest agreement would pass for one that no pause came before.
+		lags := t.Pausable && heard.unix() > timeBy(t.OffsetMicros)
+		if routine || lags || g.manifest.isDatedBy(heard) || !t.Known || abs(heard.offsetMicros-t.OffsetMicros) > microsPerSecond*g.tolerance()/2 {
 			change(clockChange{OffsetMicros: heard.offsetMicros, Agreed: heard.unix()})
 		}
 	case !t.Known && !g.agree(r.wallOffset(), t.OffsetMicros):
 		// The wall clock has been set, and is the best guess at where the hours fall.
 		change(clockChange{OffsetMicros: r.wallOffset()})
 	}
+	g.hearing.noteGroup(groupStart{g.manifest.Seq, r.uptimeMicros(), t.OffsetMicros})
 	g.now = timeBy(t.OffsetMicros)
 	if last := g.manifest.LastBatch; t.Known || last.provisional {
 		g.now = max(g.now, last.unix) // an agreement may move the offset back a little
@@ -314,12 +373,18 @@ func (b *boundary) show(now, hour int64) <-chan struct{} {
 	if start := now / step * step; start > b.shown || b.shown-now > toleranceSeconds(hour) {
 		b.shown = start
 	}
-	select {
-	case <-b.ended:
-	default:
-		if b.stamped < b.shown {
-			return b.ended
-		}
+	if b.isOpen() && b.stamped < b.shown {
+		return b.ended
 	}
 	return nil
+}
+
+// isOpen reports whether a group has its time, and has not ended.
+func (b *boundary) isOpen() bool {
+	select {
+	case <-b.ended:
+		return false
+	default:
+		return b.ended != nil
+	}
 }

@@ -97,7 +97,9 @@ func TestALaterCounterIsComparedWhereTheDisksBeganItApart(t *testing.T) {
 	if knownbug.Open(t, 106) {
 		return
 	}
-	s := tell(t, nil, "11 1112")
-	wantError(t, s.Owe(nil, tipOf(tell(t, nil, "1100 1111"))), nil)
-	wantBehind(t, s, true)
+	for lost, replay := range map[string]string{"1100 1111": "11 1112", "1111 1111 1111": "11 1112 1111"} {
+		s := tell(t, nil, replay)
+		wantError(t, s.Owe(nil, tipOf(tell(t, nil, lost))), nil)
+		wantBehind(t, s, true)
+	}
 }
