@@ -22,7 +22,7 @@ It has a marked test in `held_up_request_test.go`.
 **Limits.** If a whole fleet is an hour fast, and is put right while a machine is paused for three, that machine sees a step of one hour and then one of two.
 It would see the same after two pauses, where the edges between must be served. That stays under the assumption that two clocks do not agree on a wrong time.
 
-**Test.** `held_up_request_test.go`, `unnoticed_pause_test.go` and `uncorrected_pause_test.go` in `store`, and the lives called `pauses` in `TestWholeLives`; `pause_then_reboot_test.go` and `paused_machine_test.go` in `coordinator`.
+**Test.** `held_up_request_test.go`, `unnoticed_pause_test.go` and `uncorrected_pause_test.go` in `store`, and the lives called `pauses` in `TestWholeLives`; `dating_test.go` in `branch`; `pause_then_reboot_test.go` and `paused_machine_test.go` in `coordinator`.
 
 **Cost.** Only for a machine that may be virtual. A power cut just after a batch, or a shutdown while cut off, costs the edges up to the next boot. So do batches after a boot with a wrong clock, up to its correction.
 A batch is dated by the second request after it, so on an idle fleet "just after" is up to two polls, or 10 s, and a hello dates none.

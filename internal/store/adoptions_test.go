@@ -41,7 +41,7 @@ func TestAnEarlierTipOfAnAdoptedRunCostsNothing(t *testing.T) {
 			wantHeld(t, old, tip, true)
 		}
 		wantValue(t, old, "/early", at(0), at(1), 1)
-		if n := old.manifest.LossCount; n != 1 {
+		if n := old.published().LossCount; n != 1 {
 			t.Errorf("told after batch %d, it counts %d losses", told, n)
 		}
 	}
