@@ -22,6 +22,7 @@ import (
 //
 // An envelope is its type, a random nonce, and then, sealed with AES-256-GCM: a count, the datagram, a 1, and any zeros.
 // A coordinator's count numbers its replies, and a branch's is that of the first reply that it lacks.
+// A reply opens only with its dial's id, so a recorded one is of no use in another dial.
 const (
 	typeEnvelope = typeUnknown + 1
 	// A copy draws at most amplification times its own bytes, as a hello does in QUIC. So a branch pads to leastEnveloped, which draws a full reply.
@@ -49,15 +50,6 @@ func dialOf(datagram []byte) (id dialID) {
 	return id
 }
 
-// isFor reports whether a datagram from a coordinator, with a long header or a short one, belongs to a dial.
-func isFor(datagram []byte, id dialID) bool {
-	at := 1
-	if datagram[0]&0x80 != 0 {
-		at = 6
-	}
-	return bytes.HasPrefix(datagram[min(at, len(datagram)):], id[:])
-}
-
 // envelopes are what a mux needs for such handshakes.
 type envelopes struct {
 	ours, theirs cipher.AEAD
@@ -67,11 +59,23 @@ type envelopes struct {
 	replies map[dialID]*replies
 	// seen has the dials whose replies have been kept before, so that recorded hellos cannot take the place of new ones again and again.
 	seen map[dialID]bool
-	// While a branch's dial is in envelopes, it takes them from only that address. It has had the replies whose bits are set.
-	only netip.AddrPort
+	// A branch's present dial is to that address, and of that kind. detoured means that another address has answered.
+	to       netip.AddrPort
+	kind     dialKind
+	detoured bool
+	// It has had the replies whose bits are set.
 	dial dialID
 	had  uint32
 }
+
+type dialKind int
+
+const (
+	plainDial dialKind = iota
+	envelopedDial
+	// A strictDial is in envelopes too, and takes them only from the address dialled. So a stranger who forges nothing cannot carry it to another coordinator.
+	strictDial
+)
 
 type replies struct {
 	to    route
@@ -103,13 +107,13 @@ func newEnvelopes(identity *pki.Identity) *envelopes {
 	return e
 }
 
-func (e *envelopes) seal(count int, datagram []byte, least int) []byte {
+func (e *envelopes) seal(count int, datagram []byte, least int, dial []byte) []byte {
 	plain := append(append([]byte{byte(count)}, datagram...), 1)
-	return e.ours.Seal([]byte{typeEnvelope}, nil, append(plain, make([]byte, max(least-len(plain), 0))...), nil)
+	return e.ours.Seal([]byte{typeEnvelope}, nil, append(plain, make([]byte, max(least-len(plain), 0))...), dial)
 }
 
-func (e *envelopes) open(packet []byte) (count int, datagram []byte, genuine bool) {
-	plain, err := e.theirs.Open(nil, nil, packet[1:], nil)
+func (e *envelopes) open(packet, dial []byte) (count int, datagram []byte, genuine bool) {
+	plain, err := e.theirs.Open(nil, nil, packet[1:], dial)
 	plain = bytes.TrimRight(plain, "\x00")
 	if err != nil || len(plain) < 3 {
 		return 0, nil, false
@@ -117,18 +121,25 @@ func (e *envelopes) open(packet []byte) (count int, datagram []byte, genuine boo
 	return int(plain[0]), plain[1 : len(plain)-1], true
 }
 
-// begin starts a branch's dial: in envelopes to an address, or plain if that is zero.
-func (e *envelopes) begin(to netip.AddrPort) {
+// begin starts a branch's dial.
+func (e *envelopes) begin(to netip.AddrPort, kind dialKind) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.only = to
+	e.to, e.kind, e.detoured = to, kind, false
+}
+
+// wasDetoured reports whether the present dial has taken a packet from an address that it did not dial.
+func (e *envelopes) wasDetoured() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.detoured
 }
 
 // fromBranch returns what a branch sends for one of QUIC's datagrams.
 func (e *envelopes) fromBranch(datagram []byte) []byte {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !e.only.IsValid() {
+	if e.kind == plainDial {
 		return datagram
 	}
 	if id := dialOf(datagram); id != e.dial && id != (dialID{}) {
@@ -138,22 +149,32 @@ func (e *envelopes) fromBranch(datagram []byte) []byte {
 	for e.had>>lacks&1 != 0 {
 		lacks++
 	}
-	return e.seal(lacks, datagram, leastEnveloped)
+	return e.seal(lacks, datagram, leastEnveloped, nil)
+}
+
+// reminder returns an envelope that only asks for the replies that the branch lacks. Once a handshake is over, QUIC's own datagrams no longer name the dial.
+func (e *envelopes) reminder() []byte {
+	e.mu.Lock()
+	header := append([]byte{0x80, 0, 0, 0, 0, 0, byte(len(e.dial))}, e.dial[:]...) // QUIC drops it, since it has version 0
+	e.mu.Unlock()
+	return e.fromBranch(header)
 }
 
 // atBranch returns QUIC's datagram from a packet, or nil if that is not of the present dial's kind.
 func (e *envelopes) atBranch(packet []byte, from route) []byte {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	switch e.only {
-	case netip.AddrPort{}:
-		return bytes.Clone(packet)
-	case from.remote:
-	default:
-		return nil // a stranger may have taken the hello to another coordinator
+	if from.remote != e.to {
+		if e.kind == strictDial {
+			return nil
+		}
+		e.detoured = true
 	}
-	count, datagram, genuine := e.open(packet)
-	if genuine && count < maxReplies && isFor(datagram, e.dial) {
+	if e.kind == plainDial {
+		return bytes.Clone(packet)
+	}
+	count, datagram, genuine := e.open(packet, e.dial[:])
+	if genuine && count < maxReplies {
 		e.had |= 1 << count
 	}
 	return datagram
@@ -189,9 +210,9 @@ func (e *envelopes) fromCoordinator(datagram []byte, dial dialID) []byte {
 	defer e.mu.Unlock()
 	r := e.replies[dial]
 	if r == nil || len(r.sent) == maxReplies || r.bytes+len(datagram) > maxReplyBytes {
-		return e.seal(unkept, datagram, 0)
+		return e.seal(unkept, datagram, 0, dial[:])
 	}
-	packet := e.seal(len(r.sent), datagram, 0)
+	packet := e.seal(len(r.sent), datagram, 0, dial[:])
 	r.sent, r.bytes = append(r.sent, packet), r.bytes+len(packet)
 	return packet
 }
