@@ -137,6 +137,19 @@ Each exact answer had to be a recount of some first lines of each file, and the 
 
 The 65% was on `088ae6e`, with faults, on a policed link of 128 Kb/s up, while the emulator was up to 226 ms late. We kept no logs, and do not know the cause. The same command on `6d64b86` gave 44%.
 
+## With 2,400 branches
+
+One of the authors ran this later, on `60634aa`, with about 5,000 counters at each branch. The load reached 550, and the emulator did not keep time, so the run says nothing of speed.
+
+```sh
+treetop lab bench --branches 2400 --coordinators 2 --counters 5000 --rate 2 --seed 2401 load,for=1m,speed=3,spread=true \
+  load,for=3m,speed=3,spread=true,faults=0.01,outage=30s,kill-coordinator=40s,revive-coordinator=30s familiar,times=3
+```
+
+All 902 answers were checked against the traffic, and none was wrong. No question was refused or failed, and answers were exact again after the faults. One link carried 58% in the first phase, which is [bug 290](bug-290-a-stall-during-the-test.md).
+
+On that build the unchanged checker passed 14 of its 15 scenarios with `-strict`: all but `above-the-mark`. That includes `accepted-disk-returns-unheard` as it was first written ([bug 198](bug-198-no-answer-without-a-majority.md)).
+
 ## Not checked
 
-Security (P69 to P73), but for the lab's rogue. Real power cuts, reverts with memory, rotation that deletes files, an etcd of several members, and any fleet of over 60 branches. Anything that came after `f03f400` and `4377af9`, or those two merged. The second had only twelve scenarios, which passed, and two random runs.
+Security (P69 to P73), but for the lab's rogue. Real power cuts, reverts with memory, rotation that deletes files, an etcd of several members, and, by this checker, any fleet of over 60 branches. Anything that came after `f03f400` and `4377af9`, or those two merged. The second had only twelve scenarios, which passed, and two random runs.
