@@ -17,6 +17,7 @@ Three holes in that were mended afterwards:
 
 - A tip names only a few earlier runs, so the gaps of several producers between two polls made the disk look like another. Answers that were kept for `max_age` then outlived the finding of the loss.
   Only a disk that does not hold the counted snapshot now passes for another. Test: `fleet.TestALossThatManyGapsShowAtOnceIsASetback`.
+  That at first dropped the kept answers needlessly if a new disk had its replay before it dialled, which failed a test now and then. The connection now remembers that it is of another disk (`coordinator.TestALossAtANewDiskLeavesTheOldDisksAnswerKept`).
 - A branch that was stopped just after a gap did not wait to show its debt. Test: `branch.TestABranchShowsItsDebtsBeforeItStops`.
 - A debt for which a mark had no room was confirmed and dropped. The mark now has `~untraced` in its place, which only `accept-loss` ends. Test: `fleet.TestADebtThatAMarkHasNoRoomForStillBinds`.
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/fernway/treetop/client"
@@ -194,4 +195,24 @@ func TestAReplayWithMoreRoomDoesNotVouchForAnEarlierSnapshot(t *testing.T) {
 	if a := c.want(query, "exact /b=2 /a=1"); a.PartlyCounted != nil {
 		t.Errorf("the new answer has %+v", a.Coverage)
 	}
+}
+
+// The replay is over before the branch dials, so it learns of the lost history and holds it in one step.
+func TestALossAtANewDiskLeavesTheOldDisksAnswerKept(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0), r.branch("b1")
+	b.send("p", 1, "/a", 1)
+	c.awaitSummary("", "exact /a=1")
+
+	b.stop()
+	r.wipe("b1")
+	var cut atomic.Bool
+	cut.Store(true)
+	b = r.branch("b1", func(config *branch.Config) { config.Coordinators = []string{r.cuttableLink(0, &cut)} })
+	b.send("p", 1, "/a", 1)
+	b.send("p", 2, "/b", 2)
+	cut.Store(false)
+	c.await("b1", client.StateUp)
+	c.want("max_age=1h", "exact /a=1")
+	c.want("", "exact /b=2 /a=1")
 }

@@ -49,6 +49,8 @@ type facts struct {
 	// tip is the end of its history at seq. whole means that its newest snapshot held every tip of the mark.
 	tip   lineage.Tip
 	whole bool
+	// apartFrom is a counted snapshot that has been shown to be of another disk, or nil.
+	apartFrom *lineage.Point
 	// accepted has the newest generation that the branch has reported, with its forgiven epochs.
 	accepted roster.Mark
 	behind   bool

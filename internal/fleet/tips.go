@@ -76,8 +76,11 @@ func (b basis) holdTips(tips []lineage.Tip, got lineage.Tip, heldBits uint32) (u
 func (s *session) noteSetback(tip lineage.Tip, unheld []lineage.Tip, losses uint64, behind bool) {
 	b := s.branch
 	// A tip names only a few of its earlier runs, so leaving one out does not show another disk.
-	otherDisk := s.epoch != b.countedEpoch && !tip.LeadsThrough(b.counted) &&
-		slices.ContainsFunc(unheld, func(t lineage.Tip) bool { return t.LeadsThrough(b.counted) })
+	if !tip.LeadsThrough(b.counted) && slices.ContainsFunc(unheld, func(t lineage.Tip) bool { return t.LeadsThrough(b.counted) }) {
+		s.apartFrom = new(b.counted)
+	}
+	// That must outlast the reply, since one that has had its replay counts the loss only when it holds every tip.
+	otherDisk := s.epoch != b.countedEpoch && s.apartFrom != nil && *s.apartFrom == b.counted
 	if behind && !s.behind && len(unheld) == 0 || !otherDisk && losses != b.losses {
 		b.setbacks++
 		b.change(b.absence, b.epoch)
