@@ -86,7 +86,7 @@ Of the 20 older ones only `above-the-mark` fails on `a64986a`. `debt-lost-with-d
   It waited for the producers that it or a mark knew, and missed a quiet one. That had begun during a cut, just before the loss or while the branch was off the roster, or a lone coordinator had lost its marks too.
   This part has a cure: wait for a person after any sign of an old disk, as a restore does. Then no replay would heal a branch by itself, against P46 and P60.
 - A disk that lost only unseen batches, and has had no sign of it, is counted. Only the scenario showed that.
-- **[Bug 100](bug-100-a-change-without-a-witness.md).** A lone coordinator on an old disk is ready once the branches of its old roster are up. An added branch that knew better dialled 2 s later, and an exact answer had left it out meanwhile. Staying unready for a whole redial would cure that.
+- **[Bug 100](bug-100-a-change-without-a-witness.md).** A lone coordinator on an old disk is ready once the branches of its old roster are up. An added branch that knew better dialled 2 s later, and an exact answer had left it out meanwhile. It now [stays unready for 10 s](#on-the-merged-code) on a copy, which mends that scenario.
 - `numbers-reused`: a batch under a number that an old disk had used for other data got 200, as P5 demands, with `differs`. No answer was wrong for it.
 - Once, on `f03f400`, a branch that had been killed, wiped and forgiven within 3 s stayed `unreachable` until 20 s after the kill, while the coordinator waited for the dead process to fall silent. That is within P60.
 
@@ -150,6 +150,32 @@ All 902 answers were checked against the traffic, and none was wrong. No questio
 
 On that build the unchanged checker passed 14 of its 15 scenarios with `-strict`: all but `above-the-mark`. That includes `accepted-disk-returns-unheard` as it was first written ([bug 198](bug-198-no-answer-without-a-majority.md)).
 
+## On the merged code
+
+Someone else, who wrote none of the fixes, repeated the check on `958af2a` with the tighter checker, at loads of 65 to 300. **The runs found no wrong answer and no loss beyond bugs 20 and 100.** One scenario no longer ends, and a trial by hand found one more way into bug 100.
+
+| Run | Result |
+| --- | --- |
+| The 29 scenarios, with `-strict` | 26 pass, now with `added-branch-is-witness`. `above-the-mark` and `unwitnessed-change` fail as before. `accepted-disk-returns-unheard` does not end. |
+| Seeds 9401 to 9406, 3 minutes each, with `-strict`: one to three coordinators, slow links, `-splits`, `-key-limit`, both moves to etcd, rushes of up to 150 | 710 faults and 5,397 answers; nothing broken or excused |
+| `lab check` with one coordinator (seed 9411) and with two (9412) | 794 faults and 4,861 answers; every promise kept |
+| Upgrades from `368bc46` and `789d2df`, each lone and with etcd | nothing lost |
+| The shipper, with renames and lost disks (seed 9407) | 55,969 lines; nothing broken |
+
+- **`accepted-disk-returns-unheard`** gets 503 after `accept-loss`, four times out of four, and we stopped it. Since `b714547` a branch that came back behind has no vote until etcd is back, even when it is up again.
+  That is [bug 198](bug-198-no-answer-without-a-majority.md), and no answer was wrong. The story as it was first written asks nothing there, and passes.
+- **A branch can wait longer to dial than a coordinator waits for it.** In the runs, branches waited 21 times because of their file `traffic`, for up to 10 s, and all came back. But that wait can be 20 s, and a coordinator on a copy of `fleet.db` waits 10 s.
+  We backed up `fleet.db`, added a branch, and restarted that branch nine times in quick succession. Then we put the backup back, and started everything. From 10 s to 22 s the answer was exact without that branch, which was running and not cut off.
+  With its `traffic` deleted, the coordinator rightly refused from the start. This is [bug 100](bug-100-a-change-without-a-witness.md): its mend covers only a witness that dials within 10 s.
+
+Two tests that were rewritten last had a second reading.
+
+| Test | Verdict |
+| --- | --- |
+| `coordinator.TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld` | Sound, with the same demand. Its witness now comes back, which is easier, but no wait could pass without that. The old story's disks are one of the marked cases, and both of those still fail. The other two fail without the fix. It does not hold the wait to 10 s: its witness comes after 1 s, so a wait of 3 s passes too. The real wait also passed with a witness that came after 8 s. |
+| `store.TestARequestThatWasInFlightAtAPauseDatesNoLaterBatch` | Stricter. The old story is one of its eight cases, with the seq that a real poll would carry, and each also demands an answer. All eight fail if the store ignores that seq. |
+
 ## Not checked
 
-Security (P69 to P73), but for the lab's rogue. Real power cuts, reverts with memory, rotation that deletes files, an etcd of several members, and, by this checker, any fleet of over 60 branches. Anything that came after `f03f400` and `4377af9`, or those two merged. The second had only twelve scenarios, which passed, and two random runs.
+Security (P69 to P73), but for the lab's rogue. Real power cuts, reverts with memory, rotation that deletes files, an etcd of several members, and, by this checker, any fleet of over 60 branches. A pause that stops a machine's clocks, which only tests simulate.
+On `958af2a`: the rows that the checker does not see, but for one run of the shipper; the lab's rogue and crowds; and 2,400 branches. Anything that came after that commit.
