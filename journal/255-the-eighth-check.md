@@ -166,7 +166,8 @@ Someone else, who wrote none of the fixes, repeated the check on `958af2a` with 
   That is [bug 198](bug-198-no-answer-without-a-majority.md), and no answer was wrong. The story as it was first written asks nothing there, and passes.
 - **A branch can wait longer to dial than a coordinator waits for it.** In the runs, branches waited 21 times because of their file `traffic`, for up to 10 s, and all came back. But that wait can be 20 s, and a coordinator on a copy of `fleet.db` waits 10 s.
   We backed up `fleet.db`, added a branch, and restarted that branch nine times in quick succession. Then we put the backup back, and started everything. From 10 s to 22 s the answer was exact without that branch, which was running and not cut off.
-  With its `traffic` deleted, the coordinator rightly refused from the start. This is [bug 100](bug-100-a-change-without-a-witness.md): its mend covers only a witness that dials within 10 s.
+  With its `traffic` deleted, the coordinator rightly refused from the start. This is [bug 100](bug-100-a-change-without-a-witness.md): its mend covered only a witness that dials within 10 s.
+  The wait has since been raised to 25 s. Its author repeated that trial, which then gave only 503, and ran `added-branch-is-witness` and `lab check` with one coordinator (seed 20011), which passed.
 
 Two tests that were rewritten last had a second reading.
 

@@ -10,7 +10,8 @@
 - If the refusal is right, the branch gets the newer stamp. A revoked machine that goes on running then shows its own revocation to a coordinator that has lost it. A thief can delete the file, so nothing counts on that.
 - A certificate that was signed while its invitation was open shows a lost join. The invitation ends, and the identity that it was to replace is revoked (`Ledger.WitnessJoin`).
 - A coordinator used to be ready once its old roster was in, so it gave a wrong exact answer until a witness off that roster had dialled. `fleet.db` now names its own inode and time of birth.
-  If it is a copy, or is new and a branch comes with a stamp, the coordinator waits 10 s, which is as long as branches get to dial again. A plain restart does not wait.
+  If it is a copy, or is new and a branch comes with a stamp, the coordinator waits 25 s. A plain restart does not wait.
+  It first waited 10 s, but since the fix of bug 122 a branch that has just restarted may wait 20 s before it dials (`TestAWitnessThatWaitsForRoomOnItsLinkShowsThatTheRosterIsOld`).
 - The reply to an edit or a revocation says `unwitnessed` if no branch has the stamp, and the commands then ask for a backup.
 
 **What was tried, and not kept.**
@@ -22,10 +23,10 @@
 **Why the rest stays.** Take two runs. In one, a branch is revoked while no branch is connected, and the disk is then put back from before that. In the other, the coordinator is just restarted.
 Every disk and every message is then the same in both. To refuse in the first is to need a person after each restart.
 A witness that is cut off is as good as none until it arrives. So is one that has yet to dial, where the start looks like an ordinary one: the whole disk went back to a snapshot,
-or it is empty and the branches that have come have no stamp, or the coordinator was restarted again within the 10 s. Only waiting after every start would end those.
+or it is empty and the branches that have come have no stamp, or the coordinator was restarted again within the 25 s. Only waiting after every start would end those.
 
 **Test.** `coordinator/no_witness_test.go`, where the open case is marked, as are two cases of `TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld`, `coordinator.TestARefusedBranchShowsThatTheRosterIsOld` and `enrol.TestACertificateShowsThatItsJoinWasLost`.
 
-**Cost.** A refused branch makes one more handshake a minute with each coordinator. A coordinator without etcd takes 10 s to be ready after a restore, a move to another disk, a lost disk, or the upgrade to this build.
+**Cost.** A refused branch makes one more handshake a minute with each coordinator. A coordinator without etcd takes 25 s to be ready after a restore, a move to another disk, a lost disk, or the upgrade to this build. A question that comes in the first 10 s of those gets 503.
 
 **Meanwhile.** Use etcd, or back up `fleet.db` after each change.

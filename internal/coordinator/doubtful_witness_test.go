@@ -182,12 +182,17 @@ func TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld(t *testing.T) {
 			if c.open && knownbug.Open(t, 100) {
 				return
 			}
-			wantASlowWitnessHeard(newRig(t, 1, "b1", "b2"), c.keep)
+			wantASlowWitnessHeard(newRig(t, 1, "b1", "b2"), c.keep, time.Second)
 		})
 	}
 }
 
-func wantASlowWitnessHeard(r *rig, keep func(*rig) (lose func())) {
+// After a restart on a full link a branch waits for room before it dials.
+func TestAWitnessThatWaitsForRoomOnItsLinkShowsThatTheRosterIsOld(t *testing.T) {
+	wantASlowWitnessHeard(newRig(t, 1, "b1", "b2"), func(r *rig) func() { return func() { r.wipe("coordinator0") } }, 14*time.Second)
+}
+
+func wantASlowWitnessHeard(r *rig, keep func(*rig) (lose func()), late time.Duration) {
 	r.writeRoster("b1")
 	c, b1 := r.coordinator(0), r.branch("b1")
 	c.awaitTop("", "exact")
@@ -210,7 +215,7 @@ func wantASlowWitnessHeard(r *rig, keep func(*rig) (lose func())) {
 	c.awaitConnected("b1")
 	answer := make(chan string, 1)
 	go func() { answer <- c.exactWhileCutOff() }()
-	time.Sleep(time.Second)
+	time.Sleep(late)
 	r.branch("b2")
 	if got := <-answer; got != "" {
 		r.Errorf("b2 was confirmed, and has had no time to dial, but the answer is %q", got)

@@ -19,6 +19,8 @@ const (
 	settleQuiet = 2 * time.Second
 	// settlePatience is how long branches get to notice a restart and dial again.
 	settlePatience = 10 * time.Second
+	// witnessPatience is how long a witness gets. One that has just restarted may first wait 20 s for room on its link.
+	witnessPatience = 25 * time.Second
 	settleLimit    = 30 * time.Second
 	// usualOutage is the fraction of a fleet that may be down on an ordinary day.
 	usualOutage = 0.02
@@ -118,7 +120,7 @@ func (f *Fleet) settle(ctx context.Context, started time.Time, away time.Duratio
 		}
 		// The only witness of a lost change may be off the old roster, so the roll cannot say when all have come. A new fleet has lost none.
 		awaitsWitness := f.config.MayBeOld && away == protocol.Never && f.hasPast.Load() && f.ledger.Outdated() == nil
-		if age := time.Since(started); now.settled(away, age, time.Since(arrived)) && (!awaitsWitness || age >= settlePatience) {
+		if age := time.Since(started); now.settled(away, age, time.Since(arrived)) && (!awaitsWitness || age >= witnessPatience) {
 			f.countClocks()
 			f.mu.Lock()
 			defer f.mu.Unlock()
