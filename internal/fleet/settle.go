@@ -21,7 +21,7 @@ const (
 	settlePatience = 10 * time.Second
 	// witnessPatience is how long a witness gets. One that has just restarted may first wait 20 s for room on its link.
 	witnessPatience = 25 * time.Second
-	settleLimit    = 30 * time.Second
+	settleLimit     = 30 * time.Second
 	// usualOutage is the fraction of a fleet that may be down on an ordinary day.
 	usualOutage = 0.02
 	// A branch is expected back if its mark was seen at most expectedWithin before the fleet's newest mark.

@@ -468,6 +468,7 @@ func (r *run) putRoster(ctx context.Context, coordinator, shift int, kbps func(u
 		r.must(json.Unmarshal(reply, &change))
 	}
 	edit.Received, edit.Version = now(), change.Version
+	edit.Unchanged = status == http.StatusOK && len(change.Added)+len(change.Removed)+len(change.Changed) == 0
 	r.write(func(record *Record) { record.Edits = append(record.Edits, edit) })
 }
 

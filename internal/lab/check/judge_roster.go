@@ -16,7 +16,8 @@ func (j *judge) rosterUsed(i int) {
 	fits := func(shift int) bool { return slices.Equal(got, selected(j.Branches, x.Question.Where, shift)) }
 	// A store that has lost its disk gives out the same versions again.
 	open := j.storeLost(time.Time{}, x.Received) || !slices.ContainsFunc(j.Edits, func(e *Edit) bool {
-		return e.Version == version && !j.storeLost(time.Time{}, e.Received)
+		// An edit that changed nothing did not make the version, but does show what is in it.
+		return e.Version == version && !j.storeLost(time.Time{}, e.Received) && !(e.Unchanged && fits(e.Shift))
 	})
 	explained := version == 1 && fits(0) || slices.ContainsFunc(j.Edits, func(e *Edit) bool {
 		return e.Sent.Before(x.Received) && (e.Version == version || e.Version == 0 && open) && fits(e.Shift)

@@ -183,6 +183,12 @@ func TestJudge(t *testing.T) {
 			s.Faults = append(s.Faults, &Fault{Part: coordinatorPart, Kind: kind, Began: at(31.2), Ended: at(32)})
 		}
 	}
+	// sentAgain leaves that edit unconfirmed, and has a later one report version 2.
+	sentAgain := func(s story, shift int, unchanged bool) {
+		edited(s, 2, 0)
+		s.Edits[0].Version = 0
+		s.Edits = append(s.Edits, &Edit{Shift: shift, Sent: at(40), Received: at(40.1), Version: 2, Unchanged: unchanged})
+	}
 	wrongCoordinator := &Fault{Part: coordinatorPart, Kind: wrongClock, Began: at(11), Ended: at(13)}
 	for _, test := range []struct {
 		lie    string
@@ -363,6 +369,9 @@ func TestJudge(t *testing.T) {
 		{"a new roster", "", func(s story) { edited(s, 2, 0) }},
 		{"a confirmed roster is lost in a crash", Rosters, func(s story) { edited(s, 1, 0, kill) }},
 		{"a confirmed roster is lost with the disk", "", func(s story) { edited(s, 1, 0, wipe) }},
+		{"an unconfirmed edit is sent again later", "", func(s story) { sentAgain(s, 0, true) }},
+		{"a version is named before the edit that makes it", Rosters, func(s story) { sentAgain(s, 0, false) }},
+		{"a version turns out to have other labels", Rosters, func(s story) { sentAgain(s, 1, true) }},
 		{"a new roster's version with the old one's labels", Rosters, func(s story) { edited(s, 2, 1) }},
 		{"never exact again", Recovers, func(s story) { s.Stuck = []string{"b1 is still behind"} }},
 	} {

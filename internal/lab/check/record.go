@@ -211,6 +211,8 @@ type Edit struct {
 	Sent, Received time.Time
 	// Version is 0 unless the edit was confirmed. It may then have been applied or not.
 	Version int64
+	// Unchanged means that it found its roster in force already, so an earlier edit has made that version.
+	Unchanged bool `json:",omitempty"`
 }
 
 // A Trial times one question on links that all have the same long round trip.
