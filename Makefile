@@ -16,6 +16,9 @@ demo: build
 
 # Every test, with none skipped for want of a program. Some run the built
 # binary, whose sources Go's cache of results cannot see: hence -count=1.
+# TREETOP_TEST_ALL=1 fails a test that would be skipped. It is off elsewhere, so that
+# `go test` needs only Go; set it wherever a skip must not pass unseen. There is no
+# gain to measure, and no journal entry covers it.
 test: lint
 	scripts/install-test-packages
 	TREETOP_TEST_ALL=1 go test -race -count=1 -timeout 30m ./...

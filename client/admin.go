@@ -31,9 +31,12 @@ type RosterEdit struct {
 	// is in force by now, the edit is refused with 412.
 	IfVersion int64
 	// Remove allows branches to be left out. Otherwise that is refused with 409.
+	// It is off because a file of one row once removed all the other branches. Set it when a branch has closed. There is no gain to measure
+	// (journal 36).
 	Remove bool
 	// Overwrite allows rates and labels to change without IfVersion, at the risk of
 	// undoing someone else's edit. Otherwise that is refused with 428.
+	// That risk is why it is off. Set it if the roster is made elsewhere, and nobody edits it here. There is no gain to measure (journal 36).
 	Overwrite bool
 }
 
@@ -68,6 +71,7 @@ type RevocationRequest struct {
 	// that is the certificate with which it last saw some branch connect.
 	Certificate []byte `json:"certificate,omitempty"`
 	// Force stores a serial number that nothing vouches for.
+	// It is off because a mistyped number would seem revoked. Set it if the certificate is lost. There is no gain to measure (journal 36).
 	Force bool `json:"force,omitempty"`
 }
 

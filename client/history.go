@@ -26,6 +26,8 @@ type HistoryQuestion struct {
 	Where []string
 	Wait  time.Duration
 	// NoSnapshots leaves out each point's Snapshots, which in a large fleet are nearly all of the reply.
+	// That saves about 6 MB for 24 points of 2,400 branches (journal 106). It is off because an answer is promised to name its snapshots. Set it
+	// for a chart, which does not show them.
 	NoSnapshots bool
 }
 

@@ -32,17 +32,25 @@ type Question struct {
 	Since, Until time.Time
 	// Widen lets Since and Until be any times. The coordinator moves them
 	// outwards to the nearest that branches keep, and the answer says where.
+	// It is off because the answer would be about another window than the one asked for. Set it for times that come from a person or from Grafana,
+	// as the command line does. The gain was not measured (journal 51 and 141).
 	Widen bool
 	// Last takes the place of Since: the window starts at the newest time that
 	// branches keep and that is at least so long ago.
 	Last time.Duration
 	// Wait is how long to wait for slow branches and large transfers. With
 	// zero, each branch gets a deadline that fits its link.
+	// It gains an exact answer where a branch would be late or over budget; how often was not measured. It is off because one slow branch then
+	// holds up the answer. Set it when an answer quotes a wait (journal 06 and 07).
 	Wait time.Duration
 	// MaxAge accepts snapshots up to this old. With zero, they hold every
 	// update that was acknowledged before the question arrived.
+	// A kept answer took 11 ms in the first design (journal 230). It is off because such an answer may lack acknowledged updates. Set it for a
+	// dashboard that many have open.
 	MaxAge time.Duration
 	// Explain asks for Answer.Explain.
+	// That shows what each round cost and whom it waited for. It is off because it lengthens the reply, by how much was not measured. Set it to
+	// learn why a question is slow, as journal 04 did.
 	Explain bool
 	// Tag marks the question in the list that Underway returns.
 	Tag string
@@ -50,6 +58,8 @@ type Question struct {
 	// Plan, Alpha and Cold are for measuring, and need the right to administer.
 	// Plan and Alpha override the coordinator's. Cold makes the coordinator
 	// neither use nor change what it remembers of earlier questions.
+	// They are off because they can only slow a question: TPUT took 59 s on 2,400 branches (journal 02). Set them to compare plans, or to time a
+	// first question again (journal 47). Cold has no gain to measure.
 	Plan  string
 	Alpha float64
 	Cold  bool

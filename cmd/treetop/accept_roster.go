@@ -48,6 +48,9 @@ for 14 days, while too few branches are up. One that is only cut off could then 
 		},
 	}
 	cmd.Flags().StringVar(&reason, "reason", "", "`TEXT` for the log: why the newer state cannot be put back")
+	// This lets changes be confirmed without waiting 14 days for a dead coordinator's seat. It is off because a coordinator that is only cut off
+	// looks the same, and would go on answering without them. Give it when you know that it is gone for good. Nothing was measured (journal
+	// bug-199).
 	cmd.Flags().BoolVar(&dead, "dead-coordinators", false, "write off the coordinators that do not reach etcd, and no roster")
 	server.register(cmd, defaultCoordinator)
 	return cmd

@@ -90,12 +90,18 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 	flags := cmd.Flags()
 	flags.StringVar(&config.BranchAddr, "listen-branches", ":7070", "the UDP `HOST:PORT` that branches dial")
 	flags.StringVar(&config.RosterFile, "roster", "", "the CSV `FILE` of branches: name, kbps, then labels (required until one is stored)")
+	// Standing questions put answers into Prometheus. They are off because each loads every link on a timer, though nobody may look. Turn them on
+	// for graphs and alerts. The gain was not measured (journal 106).
 	flags.StringVar(&config.StandingFile, "standing", "", "a `FILE` of questions to keep asking for Prometheus, one on each line, as in: hot by=requests&last=15m&k=10")
 	flags.DurationVar(&config.StandingEvery, "standing-every", coordinator.DefaultStandingEvery, "how often to ask each of them")
+	// With etcd several coordinators share the fleet's state, so questions go on while one is down. It is off because it is one more service to
+	// run. Turn it on for a second coordinator, or if the first may lose its disk. The gain in uptime was not measured (journal 31 and bug-100).
 	flags.StringSliceVar(&config.Etcd, "etcd", nil, "the `URLS` of the etcd that several coordinators share")
 	flags.StringVar(&etcdFiles.TrustedCAFile, "etcd-ca", "", "the PEM `FILE` of the authority that vouches for etcd")
 	flags.StringVar(&etcdFiles.CertFile, "etcd-cert", "", "the PEM `FILE` of the certificate to show etcd")
 	flags.StringVar(&etcdFiles.KeyFile, "etcd-key", "", "the PEM `FILE` of its key")
+	// The plan tput gives a yardstick, and nothing else. It is off because it is slow: 59 s for a question on 2,400 branches of mixed traffic
+	// (journal 02). Turn it on only to compare.
 	flags.StringVar(&config.Plan, "plan", engine.Adaptive, "adaptive, or tput: the published algorithm, as a yardstick")
 	flags.Float64Var(&config.Alpha, "alpha", 0.5, "the pruning parameter of --plan tput")
 	flags.Float64Var(&config.LinkShare, "link-share", link.DefaultShare, "the part of each branch's link that Treetop may take over time")
@@ -105,6 +111,8 @@ start after the file was edited, and on SIGHUP; 'treetop roster' replaces it ove
 	flags.DurationVar(&config.CertificateLifetime, "certificate-lifetime", pki.RenewedLifetime, "how long the certificates that it signs for branches are valid, to test a fleet")
 	cobra.CheckErr(flags.MarkHidden("certificate-lifetime"))
 	signIn := &f.http.SignIn
+	// Sign-in lets people use the console without a token each. It is off because it needs the site's own provider. Turn it on if there is one,
+	// and many people ask. The gain was not measured, and no commercial provider was tried (journal 132).
 	flags.StringVar(&signIn.Issuer, "oidc-issuer", "", "the `URL` of the OpenID Connect provider through which people sign in to the console")
 	flags.StringVar(&signIn.ClientID, "oidc-client-id", "", "the `ID` under which the provider knows Treetop")
 	flags.StringVar(&signIn.ClientSecret, "oidc-client-secret", "", "its `SECRET`; TREETOP_OIDC_CLIENT_SECRET keeps it out of the process list")

@@ -33,6 +33,7 @@ When branches are missing from a period its totals are only lower bounds, and th
 	flags.StringVar((*string)(&h.question.Period), "period", string(client.Hour), "`hour` or day")
 	flags.IntVar(&h.question.Points, "points", 0, "how many periods: up to 48 hours or 35 days (default 24 or 7)")
 	flags.StringVar(&h.by, "by", "", "the `counter` that the bars show (default bytes_saved)")
+	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&h.question.Wait, "wait", 0, "wait up to this long for slow branches")
 	h.register(cmd)
 	completeFlag(cmd, "by", h.completeCounters())

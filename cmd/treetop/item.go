@@ -39,6 +39,7 @@ When branches are missing the totals are only lower bounds, and the command exit
 	flags.StringVar(&it.group, "group", "region", "the `label` by which the table groups branches")
 	flags.IntVar(&it.rows, "rows", 10, "how many groups and branches the table shows")
 	it.window.register(cmd)
+	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&it.question.Wait, "wait", 0, "wait up to this long for slow branches")
 	it.register(cmd)
 	completeFlag(cmd, "by", it.completeCounters())

@@ -73,6 +73,8 @@ its shippers have one, and so have root's commands. With --identity it writes on
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&coordinators, "coordinator", nil, "the `HOST:PORT` of a coordinator's --listen-branches; name each one (required)")
+	// This saves starting the shipper by hand. It is off because only the site knows its cache, and some feed their branch by other means. Give it
+	// if that cache runs here. The gain was not measured, and no journal entry covers it.
 	flags.StringSliceVar(&shippers, "ship", nil, "also start the shipper for this `CACHE`: nginx, varnish or squid")
 	flags.StringVar(&identity, "identity", "", "write the identity to this `FILE`, and start nothing")
 	flags.DurationVar(&timeout, "timeout", time.Minute, "how long to keep trying")

@@ -54,6 +54,8 @@ ClickHouse's links have the same rates and delays as Treetop's, but no loss, slo
 	}
 	contest.Fleet.RegisterFlags(cmd.Flags())
 	contest.Traffic.RegisterFlags(cmd.Flags())
+	// This spares a comparison the wait for slow links; by how much was not measured. It is off because its times then mean nothing. Turn it on if
+	// only bytes matter, or the hosts' own networks are slowed (journal 70).
 	cmd.Flags().BoolVar(&contest.Fleet.Unshaped, "unshaped", false, "do not slow the links, and so measure only bytes")
 	cmd.Flags().StringVar(&contest.By, "by", "bytes_saved", "the counter to rank by")
 	cmd.Flags().IntVarP(&contest.K, "k", "k", 100, "how many items to ask for")

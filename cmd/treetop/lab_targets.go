@@ -54,6 +54,8 @@ After a power loss, run the host's command again. --check then checks every answ
 	flags := cmd.Flags()
 	config.RegisterFlags(flags)
 	settings.RegisterFlags(flags)
+	// A simulation lets one machine try a fleet that it could not run. It is off because it flatters: 17 of 24 figures were within 15% of real
+	// processes, and nearly all were faster (journal 90). Turn it on to compare designs, not to report a result.
 	flags.BoolVar(&simulate, "simulate", false, "simulate the fleets, instead of running real processes")
 	flags.Float64Var(&config.Length, "length", 1, "a factor on the phases' lengths; at 1, the familiar classes with a target have the 1,000 questions of a p99")
 	flags.IntVar(&config.Large, "large-branches", 10_000, "how many branches the row large has")
@@ -65,6 +67,8 @@ After a power loss, run the host's command again. --check then checks every answ
 	flags.StringVar(&config.Fleet.PKI, "pki", "", "with --hosts: this host's copy of one `FOLDER` made by 'treetop pki init'")
 	flags.IntVar(&config.Port, "port", 7070, "with --hosts: the first of the 28 ports that headquarters listens on")
 	flags.DurationVar(&config.Patience, "patience", 2*time.Minute, "with --hosts: how long to wait for the rest once half are loaded; the run leaves out the branches of any that are not")
+	// This checks the answers of a run on many hosts. It is off because a run on one host checks its own. Give it after each run with --hosts.
+	// There is no gain to measure (journal 220).
 	flags.BoolVar(&check, "check", false, "run nothing, but check the records that a run on many hosts has left in --out")
 	for _, name := range layoutFlags {
 		flags.Lookup(name).Hidden = true

@@ -48,6 +48,8 @@ and keep it up for questions until Ctrl-C. No node outlives this command.`,
 	flags := cmd.Flags()
 	u.fleet.RegisterFlags(flags)
 	u.traffic.RegisterFlags(flags)
+	// This gives an empty fleet to send your own updates to. It is off because a demo needs something to show. Turn it on to try a producer. It
+	// saves memory but hardly any cores: 16.6 GiB and about 4 cores, against 34 GiB and 4 with traffic (journal 41).
 	flags.BoolVar(&u.idle, "idle", false, "send no traffic: leave the branches empty for your own")
 	flags.DurationVar(&u.report, "report", 0, "print the fleet's use of the machine this often (default: never)")
 	return cmd

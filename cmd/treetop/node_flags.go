@@ -40,14 +40,24 @@ func (f *nodeFlags) register(cmd *cobra.Command, listen string) {
 	flags.StringVar(&f.dir, "data", "", "the node's data `DIR`, made if it does not exist (required)")
 	flags.StringVar(&f.identityFile, "identity", "", "the node's .pem `FILE` from 'treetop pki' or 'treetop join'; renewed in place (required)")
 	flags.StringVar(&f.http.Addr, "listen", listen, "the `HOST:PORT` for HTTP; off loopback it needs the next three")
+	// HTTPS lets other hosts reach the node. It is off because it needs a certificate that only the site can get, so the node serves loopback
+	// alone. Turn it on with any other --listen. Its cost was not measured, and no journal entry covers it.
 	flags.StringVar(&f.http.TLSCert, "tls-cert", "", "the PEM `FILE` of the certificate for HTTPS; renewed in place")
 	flags.StringVar(&f.http.TLSKey, "tls-key", "", "the PEM `FILE` of its key")
+	// Tokens keep out strangers, also those whom a relay on this machine lets in. They are off because each client must first be given one. Turn
+	// them on for every real node; 'treetop join' does for a new branch. There is no figure for the gain: see journal bug-44 and bug-118.
 	flags.StringVar(&f.http.Tokens, "tokens", "", "the `FILE` that 'treetop token' writes; changes need no restart")
+	// The audit log shows who asked and who changed what. It is off because someone must choose a file and rotate it. Turn it on where several
+	// people administer. Nothing about it was measured (journal 132).
 	flags.StringVar(&f.http.AuditLog, "audit-log", "", "the `FILE` in which to record refusals, questions and administrators' acts")
 	flags.StringSliceVar(&f.counters, "counters", item.DefaultCounters(), "the `NAMES` of up to 8 counters; the same on every node, where new ones may be added at the end")
 	flags.DurationVar(&f.hour, "hour", time.Hour, "the length of an hour for windows; shorten it only to test, and on every node alike")
+	// A retention frees the memory of idle keys, and so keeps a branch from filling. It is off because it forgets counts for good, and with them
+	// the lifetime totals. Turn it on if new URLs never stop coming. What it frees on real traffic was not measured (journal 13 and 15).
 	flags.DurationVar(&f.retention, "retention", 0, "forget keys unchanged for this long, such as 840h; the same on every node (default: forget nothing)")
 	flags.StringVar(&f.logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
+	// An offset lets the lab show that a wrong clock makes no window wrong. It is off because it is a fault: use it only in a test. There is no
+	// gain to measure (journal 14).
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "run with a wrong clock, to test a fleet")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("data"), cmd.MarkFlagRequired("identity"), cmd.MarkFlagDirname("data"), flags.MarkHidden("clock-offset")))
 }

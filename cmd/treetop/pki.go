@@ -180,6 +180,9 @@ With --stolen, only those are renewed that this folder or a used invitation has 
 		},
 	}
 	pkiDirFlag(cmd, &dir)
+	// This keeps a thief from renewing forged certificates under the new authority. It is off because only keys on record are then let in, so
+	// coordinators that had lost their store would turn away the whole fleet. Give it if coordinator.pem or authority.key may have been stolen.
+	// There is no figure for the gain (journal 131).
 	cmd.Flags().BoolVar(&stolen, "stolen", false, "shut out the certificates that a thief may have made")
 	return cmd
 }

@@ -46,6 +46,8 @@ that knew it before.`,
 		},
 	}
 	folder.register(cmd)
+	// This saves the 'treetop accept-loss' that a restored branch otherwise waits for. It is off because no disk can know it, and if it is untrue,
+	// exact answers lack batches. Give it only if you know every producer. The time saved was not measured (journal bug-23).
 	cmd.Flags().BoolVar(&noNewProducers, "no-new-producers", false, "no producer began, and no anonymous batch was sent, after the backup was made")
 	return cmd
 }

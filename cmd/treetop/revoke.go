@@ -61,6 +61,8 @@ those that were issued by hand. For one of the latter, give --dir.`,
 	}
 	cmd.Flags().StringVar(&common.Reason, "reason", "", "`TEXT` to keep with the revocation")
 	cmd.Flags().StringVar(&dir, "dir", "", "the `FOLDER` of the fleet's authority, in which to look the certificates up")
+	// This revokes a certificate of which only the number is left. It is off because a mistyped number would seem revoked while the real one still
+	// works. Give it if the certificate is not in the authority's folder. There is no gain to measure (journal 36).
 	cmd.Flags().BoolVar(&common.Force, "force", false, "store a serial number even if no certificate is known to have it")
 	server.register(cmd, defaultCoordinator)
 	return cmd

@@ -62,6 +62,7 @@ with. A new kbps is used within seconds.`,
 			return err
 		},
 	}
+	// client.RosterEdit says what these two gain, why they are off, and when to use them.
 	cmd.Flags().BoolVar(&edit.Remove, "remove", false, "remove the branches that FILE leaves out")
 	cmd.Flags().BoolVar(&edit.Overwrite, "overwrite", false, "let a FILE that names no version change rates and labels")
 	server.register(cmd, defaultCoordinator)

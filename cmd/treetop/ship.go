@@ -93,13 +93,22 @@ increment from the JSON field, or the pattern's group, of its own name.`,
 	flags.StringVar(&config.Rules.Format, "format", "nginx", "the log's `FORMAT`: "+strings.Join(ship.Formats, ", "))
 	flags.StringVar(&config.Rules.Pattern, "pattern", "", "a `REGEXP` whose groups are named like the JSON fields (url or key, host, status, method, bytes, cache), in place of --format")
 	flags.StringSliceVar(&config.Rules.Counters, "counters", item.DefaultCounters(), "the `NAMES` of the fleet's counters to add to; of the default ones, those that the branch has")
+	// This counts an object once, whatever its query, so a branch has fewer keys. It is off because a query may name the object, and what is cut
+	// cannot be had back. Turn it on, at every shipper and from the start, if queries carry sessions or signatures. The keys saved were not
+	// measured; journal 170 says why it never turns itself on.
 	flags.BoolVar(&config.Rules.DropQuery, "drop-query", false, "cut each key at its first question mark")
 	flags.StringVar(&config.Rules.Host, "host", "", "the `HOST` of each URL that the log gives none for")
 	flags.StringSliceVar(&config.Rotated, "rotated", nil, "`GLOBS` that match every rotated file and no other log, relative to LOG's folder (default: the usual names beside it)")
 	flags.StringSliceVar(&config.SkipFiles, "skip-file", nil, "go on from the end of the doubtful files with these `IDS`")
 	flags.StringSliceVar(&config.CountFiles, "count-file", nil, "count the doubtful files with these `IDS` from their start")
+	// This lets a shipper start again after it has lost its --data, without counting lines twice. It is off because the lines that it skips are
+	// never counted. Give it once, when the shipper asks for it or old lines are not wanted. There is no gain to measure (journal 56 and bug-31).
 	flags.BoolVar(&config.FromEnd, "from-end", false, "skip what the files hold now, if --data is new or the branch has lines that it does not know of")
+	// This lets a script load a finished log. It is off because a live log must be followed, and the branch does not notice if such a run never
+	// comes again. Give it for old logs. There is no gain to measure (journal bug-86).
 	flags.BoolVar(&config.Once, "once", false, "stop at the end of the log")
+	// Metrics show the shipper's lag and its bad lines. They are off because each log's shipper needs a port of its own. Turn them on wherever
+	// Prometheus can reach them. The gain was not measured; journal bug-16 has losses that answers do not show.
 	flags.StringVar(&listen.Addr, "listen", "", "serve /metrics at this `HOST:PORT`; off loopback it needs the next three")
 	flags.StringVar(&listen.TLSCert, "tls-cert", "", "the PEM `FILE` of the certificate for HTTPS")
 	flags.StringVar(&listen.TLSKey, "tls-key", "", "the PEM `FILE` of its key")

@@ -63,6 +63,8 @@ The token is shown only this once. To withdraw it, delete its line. Nodes need n
 	}
 	cmd.Flags().StringVar(&file, "tokens", "", "the `FILE` to add it to, made if it does not exist (required)")
 	cmd.Flags().StringSliceVar(&names, "rights", nil, "any of ask, ingest and admin (required)")
+	// An expiry limits the use of a leaked token. It is off because nothing renews a token, so a shipper would stop. Give it for a person or a
+	// passing job. The gain was not measured, and no journal entry covers it.
 	cmd.Flags().DurationVar(&life, "expires-in", 0, "how long the token works, such as 720h (default: until its line is deleted)")
 	cmd.Flags().StringVar(&out, "out", "", "write the token to this `FILE`, which only you can read, instead of printing it")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("tokens"), cmd.MarkFlagRequired("rights")))

@@ -73,9 +73,12 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
 	flags.StringArrayVar(&q.Suffix, "suffix", nil, "only keys that end with this `text`; repeat it for alternatives")
 	flags.IntVar(&q.Depth, "depth", 0, "rank hosts or directories: group keys up to the `N`th / after the prefix, 1 to 16")
 	t.window.register(cmd)
+	// client.Question says what each of the next three gains, why it is off, and when to use it.
 	flags.DurationVar(&q.Wait, "wait", 0, "wait up to this long for slow branches and large transfers")
 	flags.DurationVar(&q.MaxAge, "max-age", 0, "accept snapshots up to this old")
 	flags.BoolVar(&q.Explain, "explain", false, "show what each round cost and whom it waited for")
+	// Watching keeps the table fresh. It is off because a script needs the command to end, and each question loads the links. Turn it on to follow
+	// an incident. The gain was not measured (journal 51).
 	flags.BoolVar(&t.watch, "watch", false, "keep asking until interrupted")
 	flags.DurationVar(&t.every, "every", 10*time.Second, "the pause between the questions of --watch")
 	t.register(cmd)

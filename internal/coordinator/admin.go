@@ -75,6 +75,7 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 
 func parseRosterEdit(r *http.Request) (client.RosterEdit, error) {
 	query := httpapi.ParseQuery(r)
+	// client.RosterEdit says why these are off unless asked for, and when to ask.
 	edit := client.RosterEdit{Remove: query.Bool("remove"), Overwrite: query.Bool("overwrite")}
 	if tag := r.Header.Get("If-Match"); tag != "" && tag != "*" {
 		var err error

@@ -79,6 +79,7 @@ func (n *Node) readTop(query *httpapi.Query) (*question, error) {
 	counter, k, prefix := n.readCounter(query), query.Uint("k", defaultK, 1, plan.MaxK), strings.Clone(query.Text("prefix"))
 	q := n.readScope(query)
 	q.K, q.Selection.Counter, q.Selection.Prefix = int(k), counter, prefix
+	// client.Question says why max_age, explain and cold are off unless asked for, and when to ask.
 	q.MaxAge, q.Explain, q.Tag = query.Duration("max_age", longestMaxAge), query.Bool("explain"), query.Text("tag")
 	for _, name := range query.All("also") {
 		q.Also = q.Also.With(n.findCounter(query, "also", name))

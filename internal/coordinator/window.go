@@ -19,6 +19,7 @@ func (n *Node) readWindow(query *httpapi.Query) (since, until int64) {
 	now := n.config.Now()
 	grid := window.At(now, n.hourSeconds())
 	from, to := query.Time("since"), query.Time("until")
+	// client.Question.Widen says what this gains, why it is off, and when to use it.
 	widen := query.Bool("widen")
 	if !widen {
 		n.checkEdge(query, "since", from, grid)

@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// With strict set to 1, the tests of open bugs fail. It is off so that CI passes while bugs are open. Set it to see a bug, or to try a fix.
+	// There is no gain to measure, and no journal entry covers it.
 	strict  = "TREETOP_TEST_STRICT"
 	timeout = 10 * time.Minute
 )

@@ -25,6 +25,8 @@ import (
 )
 
 var (
+	// This shows what a wave costs a coordinator. It is off because it needs a quiet machine and thousands of sockets. Turn it on after a change
+	// to the socket or the sealing. It has no gain of its own; journal 26 has what it showed.
 	measureLoad = flag.Bool("load", false, "measure what waves cost a coordinator, over real sockets")
 	loadTarget  = flag.String("load-target", "", "set by TestLoad for the process that plays its branches")
 )

@@ -22,6 +22,8 @@ import (
 
 // A wave calls every link of a fleet at once, and waits for the slowest.
 var (
+	// These two, and -heavy, give figures for a change to the link layer: turn one on before and after such a change. They are off because they
+	// measure, and assert nothing about speed. They have no gain of their own; journal 20 and 22 have what they showed.
 	emulateWaves  = flag.Bool("emulate", false, "measure waves in real time, through the lab's emulator")
 	simulateWaves = flag.Bool("simulate", false, "measure waves on a simulated clock, as if work took no time")
 

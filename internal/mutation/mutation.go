@@ -21,6 +21,8 @@ import (
 	"testing"
 )
 
+// Mutations show whether the tests notice a careless edit. They are off because they are slow: the store's first 85 took two minutes on four
+// cores (journal 17). Turn them on after a change to a package that has a table of them.
 var mutate = flag.Bool("mutate", false, "run TestEachMutationIsCaught, which takes some minutes")
 
 // firstFailure finds the test that failed, or how the test binary died.

@@ -20,6 +20,8 @@ import (
 )
 
 var (
+	// Random mutants show whether a mistake outside the proof can make an answer wrong. They are off for their time. Ask for some after a change
+	// to the planner or the proof; journal 110 has the counts of such runs.
 	mutants    = flag.Int("mutants", 0, "run so many random mutants, which takes about a third of a second each")
 	mutantSeed = flag.Uint64("mutant-seed", 1, "the seed from which they are drawn")
 )

@@ -48,6 +48,8 @@ type Config struct {
 	// Progress returns the evidence on a call that has been sent and has not ended. It is called during Advance.
 	Progress func(*Call) Progress
 	// NoUpkeep leaves the links alone between questions.
+	// A yardstick or a test then sees only its own traffic. It is off because upkeep prepares familiar questions, and the bounds of missing
+	// branches (journal 05 and 145). Only the plan tput and tests set it. The bytes that it saves were not measured.
 	NoUpkeep bool
 	// Seed decides the tags by which branches tell one coordinator's views from another's, and the salts of names.
 	Seed uint64

@@ -18,6 +18,8 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
+// This tries the combinations that the usual 20 leave out. It is off because it takes about four minutes of CPU (journal 54). Turn it on after
+// a change to how files are recognised. How many more bugs it finds was not measured.
 var matrix = flag.Bool("matrix", false, "have TestRealLogrotate try every combination of options, and not a sample")
 
 // logrotateOptions are all that change what becomes of a log's bytes or of its name. A rotation has one from each row.

@@ -62,6 +62,8 @@ var kinds = []kind{
 		f.DurationVar(&m.Duration, "for", m.Duration, "how long they ask; from 2h, each hour is checked and reported by itself")
 		f.IntVar(&m.Questions, "questions", 0, "or else how many questions they ask")
 		f.DurationVar(&p.maxAge, "max-age", 0, "the max_age of familiar questions")
+		// Spreading the operators loads every coordinator. It is off because real clients all ask the first, and it hid a wait: 17 s against their
+		// 23.5 s (journal 240). Turn it on to stand for a load balancer.
 		f.BoolVar(&p.spread, "spread", false, "whether the operators begin at different coordinators, and not all at the first")
 		p.registerAsking(f, 0, 2*time.Minute)
 	}, (*session).askOnSchedule},

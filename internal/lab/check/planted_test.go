@@ -10,6 +10,8 @@ import (
 	"testing"
 )
 
+// Planted bugs show that the check can fail. They are off because each takes minutes. Turn them on after a change to the judge. Journal 62
+// counts the violations that each caused.
 var planted = flag.Bool("planted", false, "build the nodes with one bug after another, and see that the check finds each (slow)")
 
 // An edit replaces text that occurs once in a file of the product.

@@ -19,6 +19,8 @@ import (
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
+// This tests the comparison against the real thing. It is off because 'make test' does not install ClickHouse. Turn it on after a change to
+// this package. There is no gain to measure (journal 75).
 var withClickHouse = flag.Bool("clickhouse", false, "also test against a real ClickHouse, which must be installed")
 
 func TestRealClickHouse(t *testing.T) {

@@ -67,6 +67,7 @@ type Spec struct {
 	TBF bool
 	// DirectDisks spares the branches' reads and syncs a trip through the
 	// launcher, where a large fleet's would queue. No disk can then be hung.
+	// That is why it is off. Set it for a large fleet whose disks need not hang, as 'lab bench' does. The gain was not measured (journal 82).
 	DirectDisks bool
 
 	// BranchArgs and CoordinatorArgs are added to the nodes' command lines, and
@@ -84,6 +85,8 @@ type Spec struct {
 	// fleet has a copy. It is only read. "": the fleet makes its own.
 	PKI string
 	// NoWait lets Start return before the branches have reached a coordinator.
+	// It is off because a first question would find branches missing. Set it if the branches or the coordinators are on other hosts (journal 220).
+	// There is no gain to measure.
 	NoWait bool
 }
 
@@ -98,11 +101,15 @@ func (s *Spec) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&s.Loss, "loss", s.Loss, "the share of packets lost, each way")
 	flags.Float64Var(&s.Burst, "burst", s.Burst, "the mean number of packets lost in a row (default: losses are independent)")
 	flags.IntVar(&s.Bucket, "bucket", s.Bucket, "give every link a token bucket of so many `BYTES`, such as 32768 (default: as --links has it)")
+	// This tries every link with a policer, the hardest case for a link's test. It is off because --links already mixes in some. Turn it on after
+	// a change to how rates are learned. It was not compared with a real policer, and its gain was not measured (journal 120).
 	flags.BoolVar(&s.Policed, "policed", s.Policed, "with --bucket: drop the packets that find it empty, instead of queueing them")
 	flags.Float64Var(&s.Uplink, "uplink", s.Uplink, "each link's rate from the branch, as a share of the rate in the roster (default: as --links has it)")
 	flags.Float64Var(&s.CrossTraffic, "cross-traffic", s.CrossTraffic, "the share of each link that the site's other traffic asks for, in bursts")
 	flags.StringVar(&s.Port, "coordinator-port", s.Port, "limits on each coordinator's own port, such as pps=140000,kbps=1000000,queue=2000,stall=50ms,every=5s (default: none)")
 	flags.Float64Var(&s.WrongRates, "wrong-rates", s.WrongRates, "the share of branches whose rate in the roster is wrong by a factor of 2 to 8 (default: as --links has it)")
+	// This checks the emulator against real token buckets. It is off because it needs a network namespace, and the two agreed: 90.2% of answers
+	// were exact, against 90.4% (journal 120). Turn it on after a change to the emulator, or to confirm a result.
 	flags.BoolVar(&s.TBF, "tbf", s.TBF, "have Linux's tbf set the rates of the links that are not policed; run the command under 'unshare -rn'")
 	flags.StringArrayVar(&s.BranchArgs, "branch-arg", s.BranchArgs, "an argument for every branch, such as --branch-arg=--hour=1m (repeatable)")
 	flags.StringArrayVar(&s.CoordinatorArgs, "coordinator-arg", s.CoordinatorArgs, "an argument for every coordinator (repeatable)")

@@ -30,6 +30,8 @@ var (
 	leastFaults  = flag.Int("faults", 0, "and until so many faults have been inflicted")
 	firstSeed    = flag.Uint64("seed", 1, "the seed of the first fleet")
 	leastFleets  = flag.Uint64("fleets", 12, "how many fleets to draw at least")
+	// This lets a long search for wrong answers go on past a fleet that is only slow to recover. It is off because it drops the promise of
+	// recovery. Turn it on only for such a search. The gain was not measured, and no journal entry covers it.
 	lenient      = flag.Bool("last-may-be-incomplete", false, "let a fleet's last answer be incomplete, though every fault is mended")
 	mostBranches = flag.Int("branches", 40, "the most branches in a fleet")
 )

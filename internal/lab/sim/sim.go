@@ -60,9 +60,13 @@ type Config struct {
 	// Misjudge, if not nil, may change what a scheduler is told of a branch and its link.
 	Misjudge func(branch int, told *schedule.Branch)
 	// Uncached has branches read their disks for every reply, so that a hung disk holds up all of them.
+	// That is a harder fault. It is off because a real store seldom reads its disk: with a hung one all 119 familiar answers were exact (journal
+	// 90). Set it to test promises, not to measure waits. Its gain was not measured.
 	Uncached bool
 	// OwnBases has each branch keep its own copies of the reports that it has sent, and not
 	// borrow the coordinator's. That changes no result, and takes several times the memory.
+	// It is off for that memory. Set it to test promises, since it shows a branch and a coordinator that disagree about a base (journal 90). Its
+	// gain was not measured.
 	OwnBases bool
 	// Workers is how many goroutines work for the branches. With 0 the caller's does.
 	Workers int
