@@ -222,6 +222,7 @@ The last column marks an entry whose design or figures a later one replaced, in 
 | [255](255-the-eighth-check.md) | The check of the fixes to what was left, with splits from etcd, full branches and the shipper. | |
 | [256](256-a-second-reading-of-the-store-tests.md) | A second reading of the store's tests that those fixes changed. | |
 | [257](257-a-second-reading-of-the-coordinator-tests.md) | The same for the coordinator's. | |
+| [258](258-the-suspicions.md) | What became of each thing that was suspected at `368bc46`. | |
 | [16](16-whole-lives.md) | A thousand simulated branch-years, and what they found. | |
 | [34](34-a-rogue-branch.md) | A branch that lies at random, and what it takes to make it find anything. | |
 | [80](80-from-outside.md) | What broke when the program was driven through its public names only. | |
