@@ -80,6 +80,9 @@ func (e *Engine) Load() error {
 		e.dropAll(files)
 		files = nil
 	}
+	if i := slices.IndexFunc(files, func(file os.DirEntry) bool { return file.Name() == schedule.FirstFile }); i > 0 {
+		files = slices.Concat(files[i:i+1], files[:i], files[i+1:])
+	}
 	for _, file := range files {
 		path := filepath.Join(e.viewsDir(), file.Name())
 		if err := e.load(path); err != nil {

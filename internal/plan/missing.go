@@ -8,10 +8,14 @@ import (
 // standIn returns the newest report that bounds branch b at an earlier snapshot, or nil. Its listing counts as a report on the question's prefix.
 func (q *Query) standIn(b int) (best *report.Report) {
 	m := &q.members[b]
+	bounds := func(r *report.Report) bool { return q.admits(b, r) && (m.Outdated == nil || !m.Outdated(r)) }
 	for _, r := range []*report.Report{m.Last, m.Other, q.Catalogue.report(m.Number, q.Selection.Prefix)} {
-		if q.admits(b, r) && q.prefers(r, best) && (m.Outdated == nil || !m.Outdated(r)) {
+		if bounds(r) && q.prefers(r, best) {
 			best = r
 		}
+	}
+	if best == nil && bounds(m.Roof) {
+		return m.Roof
 	}
 	return best
 }

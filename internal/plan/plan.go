@@ -97,6 +97,8 @@ type Branch struct {
 	// Last is the view's newest report of the branch, and the base of its next. It may be on an earlier window.
 	// Other is its newest in any view that includes the question. Either may be nil, and either bounds the branch only if the proof admits it.
 	Last, Other *report.Report
+	// Roof, if not nil, bounds all its keys. It is so loose that it stands in only when no report does, however much newer it is.
+	Roof *report.Report
 	// Outdated, if not nil, reports whether a newer report than some other has been had and forgotten. That other then bounds nothing.
 	Outdated func(*report.Report) bool
 	// Total is the sum of all its values when it was last heard from, or 0.

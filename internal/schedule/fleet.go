@@ -62,7 +62,7 @@ type branch struct {
 	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.
 	sharing []part
-	// roofs is nil unless it has been counted before it had a listing by every counter.
+	// roofs is nil unless it has been asked for them.
 	roofs *report.Roofs
 	// drag includes the time that jobs have waited for it alone.
 	drag drag

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -56,10 +55,67 @@ func TestARushOfEvictionsLeavesAMissingBranchBounded(t *testing.T) {
 
 func TestAFloodOfEvictionsLeavesAMissingBranchBounded(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 224) {
-		return
-	}
 	floodWithPrefixes(t, 100)
+}
+
+// The flood evicts views that were read while there was room, and goes on after the branch has gone away.
+func TestAFloodDuringAnOutageLeavesAMissingBranchBounded(t *testing.T) {
+	t.Parallel()
+	for _, views := range []int{1, 10, 30, 100} {
+		t.Run(fmt.Sprint(views), func(t *testing.T) {
+			w, away := twoRegions(Config{Memory: 8 << 20})
+			w.run(time.Minute)
+			ask := func(selection item.Selection) {
+				w.put(Question{K: 1, Selection: selection})
+				w.run(500 * time.Millisecond)
+			}
+			w.Scheduler.config.NoUpkeep = true
+			w.run(5 * time.Second)
+			for i := range views {
+				away.count("/0/new", 1)
+				ask(under("/0/", i, "/"))
+				ask(item.Selection{Prefix: fmt.Sprint("/0/", i), Depth: 1})
+			}
+			away.count("/0/new", 1)
+			ask(under("/0/"))
+			w.run(5 * time.Second)
+			w.takeAway(away)
+			// Each of these has the last report as its stand-in.
+			for i := range 200 {
+				ask(under("/0/x", i))
+				w.makeRoom(w.now, w.memory())
+			}
+			d := disk{}
+			d.write(slices.Concat(w.Unsaved(w.now, true), w.UnsavedRoofs()))
+			for _, w := range []*world{w, w.restart(t, d.files())} {
+				if all, last := w.countedAt(t, Question{K: 1}, away), w.countedAt(t, Question{K: 1, Selection: under("/0/")}, away); all == 0 || last != 1+away.batches {
+					t.Errorf("it counts at seq %d, and under the last prefix at %d of %d", all, last, 1+away.batches)
+				}
+			}
+		})
+	}
+}
+
+// A branch's own roofs give no lower bounds, and cost it work.
+func TestABranchsOwnRoofsAreALastResort(t *testing.T) {
+	t.Parallel()
+	w, away := twoRegions(Config{Memory: 8 << 20})
+	w.run(time.Minute)
+	want := w.countedAt(t, Question{K: 1}, away)
+	w.Scheduler.config.NoUpkeep = true
+	w.run(5 * time.Second)
+	away.count("/0/new", 1)
+	asked := 0
+	for away.lie = func(ask *wire.Ask, _ *wire.Tell) time.Duration { asked += int(ask.Roofs); return 0 }; asked == 0 && len(w.all) < 100; {
+		w.countedAt(t, Question{K: 1, Selection: under("/0/", len(w.all))}, away)
+	}
+	if asked == 0 || len(w.all) < 8 {
+		t.Fatalf("with %d views it has been asked for %d roofs", len(w.all), asked)
+	}
+	w.takeAway(away)
+	if got := w.countedAt(t, Question{K: 1}, away); got != want {
+		t.Errorf("it counts at seq %d, and its report on all keys is of %d", got, want)
+	}
 }
 
 // Marks hold no seq, so a branch that has lied about its own owes nothing once it is honest again.

@@ -25,6 +25,9 @@ import (
 //     snapshot. No report from before its branch's floor bounds anything.
 //
 // Both are saved with the roofs, before an answer leaves.
+//
+// A floor must not rise above all that bounds its branch's keys. So a report comes without the branch's own roofs
+// only while the remnants have room for every report that exists (mayForget), and such reports are folded last.
 
 // Remnants take one part in remnantsPart of the memory. With the roofs that are needed, they take at most one in neededPart.
 const remnantsPart, neededPart = 32, 8
@@ -108,12 +111,60 @@ func isNewer(r, other *report.Report) bool {
 // leave makes a remnant of the reports that a view is letting go. They are by the branch's number, and any may be nil.
 func (s *Scheduler) leave(v *view, reports []*report.Report) {
 	for number, r := range reports {
-		if r != nil && s.passToStanding(number, r) {
+		if r != nil && (s.passToStanding(number, r) || r.Selection != v.selection && s.isInRemnant(number, r)) {
 			reports[number] = nil
 		}
 	}
 	s.addRemnant(v.selection, later(v.asked, v.read), roofsOf(reports))
 	s.limitRemnants()
+}
+
+// isInRemnant reports whether some remnant has a report's roof already. Any number of views may have had it as a stand-in.
+func (s *Scheduler) isInRemnant(number int, r *report.Report) bool {
+	return slices.ContainsFunc(s.left, func(left *remnant) bool {
+		roof := left.report(number)
+		return roof != nil && roof.Snapshot == r.Snapshot && roof.Generation == r.Generation && roof.Selection == r.Selection
+	})
+}
+
+// sharesFloorsWithAllKeys reports whether a selection's floors are those that can put a branch's listing and own roofs out of use.
+func sharesFloorsWithAllKeys(selection item.Selection) bool {
+	return !selection.Windowed() && selection.Depth == 0
+}
+
+// mayForget reports whether a job's reports might have to be folded before the standing view has
+// newer ones: the remnants would not have room if every view of their kind let go of all its reports.
+func (s *Scheduler) mayForget(j *job) bool {
+	if j.view == nil || j.view.standing || !sharesFloorsWithAllKeys(j.selection) {
+		return false
+	}
+	bytes := s.remnantBytes
+	add := func(v *view) {
+		if v != nil && sharesFloorsWithAllKeys(v.selection) {
+			bytes += v.mostLeft(len(s.branches))
+		}
+	}
+	for _, v := range s.all {
+		if v.reports != nil {
+			add(v)
+		}
+	}
+	for _, other := range s.jobs {
+		if other.view != nil && other.view.reports == nil {
+			add(other.view)
+		}
+	}
+	return bytes > s.memory()/neededPart-s.memory()/remnantsPart
+}
+
+// mostLeft bounds the memory of the remnants that a view leaves in a fleet of so many branches. It leaves one for each halving.
+func (v *view) mostLeft(branches int) int {
+	var roof report.Report
+	roof.Selection = v.selection
+	empty := view{key: viewKey{Keys: v.selection}}
+	empty.measure()
+	// A slice that has grown may have twice the room that it needs.
+	return branches*roof.Bytes() + (mostHalvings+1)*(empty.bytes+2*branches*keptBytes)
 }
 
 // passToStanding reports whether the standing view has as new a report as r. It then speaks for r, and so must on disk too.
@@ -195,14 +246,16 @@ func (s *Scheduler) isAway(number int, _ *report.Report) bool {
 	return absence != nil && absence != offRoster
 }
 
-// isNeeded reports whether a roof is in use, or else is newer than its branch's listing and own roofs. Its floor
-// would put those out of use, and the branch might go away with nothing to bound it, whatever is asked.
+// isNeeded reports whether a roof is in use, or is above all bounds.
 func (s *Scheduler) isNeeded(number int, roof *report.Report) bool {
+	return s.isAway(number, roof) || s.isAboveAllBounds(number, roof)
+}
+
+// isAboveAllBounds reports whether a roof is newer than its branch's listing and own roofs. Its floor
+// would put those out of use, and the branch might go away with nothing to bound it, whatever is asked.
+func (s *Scheduler) isAboveAllBounds(number int, roof *report.Report) bool {
 	b, c := s.branches[number], &s.counters[roof.Selection.Counter]
-	if s.isAway(number, roof) {
-		return true
-	}
-	if roof.Selection.Windowed() || roof.Selection.Depth != 0 || roof.Generation < b.Generation || s.Roster != nil && b.Absence == offRoster {
+	if !sharesFloorsWithAllKeys(roof.Selection) || roof.Generation < b.Generation || s.Roster != nil && b.Absence == offRoster {
 		return false
 	}
 	if own := b.roofs.Report(roof.Selection.Counter); own != nil && !floorOf(roof).outdates(own) {
@@ -212,7 +265,7 @@ func (s *Scheduler) isNeeded(number int, roof *report.Report) bool {
 	return !c.catalogue.Bounds(number, roof.Generation) || listed.Seq < roof.Snapshot.Seq
 }
 
-// limitRemnants folds the oldest until the rest fit. Of the roofs that are needed, those of branches that are away go last.
+// limitRemnants folds the oldest until the rest fit. The roofs that are above all bounds go last, and only if branches have failed to send their own.
 func (s *Scheduler) limitRemnants() {
 	part, most := s.memory()/remnantsPart, s.memory()/neededPart
 	if s.remnantBytes <= min(part+s.neededBytes, most) {
@@ -227,6 +280,7 @@ func (s *Scheduler) limitRemnants() {
 	}
 	foldTo(part, s.isNeeded)
 	// Some room to spare keeps this from being done for every remnant.
+	foldTo(most-part, s.isAboveAllBounds)
 	foldTo(most-part, s.isAway)
 	foldTo(most-part, spareNone)
 	s.neededBytes = 0

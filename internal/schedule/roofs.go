@@ -15,6 +15,8 @@ import (
 // Surveys and saved views come later than answers do. Roofs (see package report) cover the time between:
 //
 //   - A branch that lacks a listing sends its roof in every counter with the first question that counts it.
+//     So does every branch with each report that might have to be forgotten for lack of memory. These roofs
+//     bound a branch only when nothing else does.
 //   - Before an answer leaves, the roofs of its reports are saved. A process that is killed then
 //     leaves the next one a loose bound at that snapshot, in place of a tight one that is known to be out of date.
 
@@ -48,11 +50,20 @@ func (s *Scheduler) dropLostRoofs(b *branch, r *report.Report) {
 	}
 }
 
-// askForRoofs adds them to a read that has not left yet, if they are needed.
-func (s *Scheduler) askForRoofs(j *job, member int, read *plan.Read) {
-	if !j.isUpkeep() && !j.pinned[member] && read.Ask.Lookup == nil && s.lacksRoofs(j.members[member]) {
+// askForRoofs adds them to a read that has not left yet, if they are needed. mayForget is as of the start of the read's round.
+func (s *Scheduler) askForRoofs(j *job, member int, read *plan.Read, mayForget bool) {
+	if !j.pinned[member] && read.Ask.Lookup == nil && (mayForget || !j.isUpkeep() && s.lacksRoofs(j.members[member])) {
 		read.Ask.Roofs = uint32(len(s.counters))
 	}
+}
+
+// keepRoofs takes the roofs that have come in a reply. A job's read can pass that of an earlier job, so they may be the older.
+func (s *Scheduler) keepRoofs(b *branch, roofs *report.Roofs) {
+	if old := b.roofs; old != nil && old.Source.Generation == roofs.Source.Generation &&
+		old.Source.Snapshot.Epoch == roofs.Source.Snapshot.Epoch && old.Source.Snapshot.Seq > roofs.Source.Snapshot.Seq {
+		return
+	}
+	b.roofs, s.roofsChanged = roofs, true
 }
 
 // noteAnswer has the roofs of a job's view saved. The stand-ins are by member.
@@ -110,7 +121,16 @@ func (s *Scheduler) dropRoofs(v *view) {
 // UnsavedRoofs returns the files that are to be written, in this order, before any answer so far is passed on.
 func (s *Scheduler) UnsavedRoofs() (files []File) {
 	// A file may lack a report that it had, so whatever now speaks for that report goes first.
-	files = s.unsavedRemnants()
+	if s.roofsChanged {
+		all := map[int]report.Roofs{}
+		for _, b := range s.roster {
+			if b.roofs != nil {
+				all[b.number] = b.roofs.Archived()
+			}
+		}
+		files = append(files, s.file(header{Roofs: true}, func(w io.Writer) error { return gob.NewEncoder(w).Encode(all) }))
+	}
+	files = append(files, s.unsavedRemnants()...)
 	for _, standing := range []bool{true, false} {
 		for v := range s.served {
 			if v.standing != standing {
@@ -126,15 +146,6 @@ func (s *Scheduler) UnsavedRoofs() (files []File) {
 	// A view that has moved to another key loses its old file only once it has the new one.
 	for name := range s.unroofed {
 		files = append(files, File{Name: name})
-	}
-	if s.roofsChanged {
-		all := map[int]report.Roofs{}
-		for _, b := range s.roster {
-			if b.roofs != nil {
-				all[b.number] = b.roofs.Archived()
-			}
-		}
-		files = append(files, s.file(header{Roofs: true}, func(w io.Writer) error { return gob.NewEncoder(w).Encode(all) }))
 	}
 	clear(s.unroofed)
 	clear(s.served)

@@ -98,7 +98,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	j.planned, j.round = nil, r
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
 
-	expected, takes := cost{}, make([]float64, n)
+	expected, takes, mayForget := cost{}, make([]float64, n), s.mayForget(j)
 	for member, read := range r.reads {
 		if read == nil {
 			continue
@@ -109,7 +109,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 			j.lose(member, noMemory)
 			continue
 		}
-		s.askForRoofs(j, member, read)
+		s.askForRoofs(j, member, read, mayForget)
 		l := s.usualLink(b)
 		r.awaited[member] = true
 		r.unsent = append(r.unsent, member)
@@ -153,7 +153,7 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 		s.displace(j.view, number, j.view.keep(number, got.Reply.Report, j.pin))
 	}
 	if got.Reply != nil && got.Reply.Roofs != nil {
-		c.branch.roofs, s.roofsChanged = got.Reply.Roofs, true
+		s.keepRoofs(c.branch, got.Reply.Roofs)
 	}
 	if r.calls[p.member] != c {
 		return

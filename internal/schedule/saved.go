@@ -59,6 +59,9 @@ type header struct {
 	Branches []string
 }
 
+// FirstFile has the branches' own roofs. It is to be loaded before the others, since it tells which of their reports can safely give way.
+const FirstFile = "roofs"
+
 func (h header) name() string {
 	switch {
 	case h.Remnant != 0:
@@ -66,7 +69,7 @@ func (h header) name() string {
 	case h.Floors:
 		return "forgotten-roofs"
 	case h.View == nil && h.Roofs:
-		return "roofs"
+		return FirstFile
 	case h.View == nil:
 		return fmt.Sprint("catalogue-", h.Counter)
 	case h.Roofs:

@@ -80,6 +80,9 @@ type kept struct {
 	pin uint64
 }
 
+// keptBytes is about what a view takes for each branch, without the report.
+const keptBytes = 24
+
 type views struct {
 	all map[viewKey]*view
 	// forgotten has the views that are to be removed from the disk.
@@ -290,8 +293,8 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		}
 		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
 		b.Other, lacking = newestBound(bounding, j.selection, b.Number, b.Generation), lacking || b.Last == nil
-		if roof := s.branches[b.Number].roofs.Report(j.selection.Counter); roof != nil && roof.Selection.Includes(j.selection) && roof.Supersedes(b.Other) {
-			b.Other = roof
+		if roof := s.branches[b.Number].roofs.Report(j.selection.Counter); roof != nil && roof.Selection.Includes(j.selection) {
+			b.Roof = roof
 		}
 		if b.Number < len(floors) {
 			b.Outdated = floors[b.Number].outdates
@@ -409,7 +412,7 @@ func (v *view) learn(j *job, from, guess *plan.Guess) {
 }
 
 func (v *view) measure() {
-	v.bytes = 1<<10 + 24*cap(v.reports) + v.key.bytes()
+	v.bytes = 1<<10 + keptBytes*cap(v.reports) + v.key.bytes()
 	for _, r := range v.reports {
 		if r.Report != nil {
 			v.bytes += r.Bytes()
