@@ -13,6 +13,7 @@ import (
 const (
 	// maxSurvivorBytes bounds the keys that TPUT's last round sends to each branch.
 	// On data without skew every key survives, and the question is over budget.
+	// If a few branches have most of the survivors, only those are listed, and the round does without their own keys.
 	maxSurvivorBytes = 8 << 20
 	// A key of over longKey bytes goes as its id, and counts as that long. So several times MaxK always fit.
 	longKey = 256
@@ -127,11 +128,18 @@ func (p *TPUT) sift(subtotals []*proof.Subtotal) []*proof.Subtotal {
 
 func (p *TPUT) askSurvivors() *Round {
 	survivors := p.list.Subtotals()
-	tooLarge := p.Replies > 0 && float64(len(survivors)*len(p.members)*valueBytes) > p.Replies
+	tooLarge := func() bool { return p.Replies > 0 && float64(len(survivors)*len(p.members)*valueBytes) > p.Replies }
 	p.interim.Survivors = len(survivors)
-	if tooLarge || p.list.Dropped().Upper >= p.interim.Tau {
-		p.result.OverBudget = p.present()
-		return nil
+	if tooLarge() || p.list.Dropped().Upper >= p.interim.Tau {
+		crowding := p.crowding(survivors)
+		survivors = slices.DeleteFunc(survivors, func(t *proof.Subtotal) bool {
+			return !slices.ContainsFunc(t.Holders(), func(b uint16) bool { return !crowding[int(b)] })
+		})
+		if len(crowding) == 0 || tooLarge() {
+			p.result.OverBudget = p.present()
+			return nil
+		}
+		p.result.OverBudget = slices.DeleteFunc(p.present(), func(b int) bool { return !crowding[b] })
 	}
 	keys, ids, bytes := make([][][]byte, len(p.members)), make([][]byte, len(p.members)), make([]int, len(p.members))
 	for _, t := range survivors {
@@ -157,6 +165,28 @@ func (p *TPUT) askSurvivors() *Round {
 		read.Values = values
 		return read
 	})
+}
+
+// crowding returns the fewest branches whose keys make up over three quarters of the survivors, where a key is divided
+// among its holders. It returns none if that takes over half of the branches: the counts are then simply too even.
+func (p *TPUT) crowding(survivors []*proof.Subtotal) map[int]bool {
+	parts, all := make([]float64, len(p.members)), make([]int, len(p.members))
+	for _, t := range survivors {
+		for _, b := range t.Holders() {
+			parts[b] += 1 / float64(len(t.Holders()))
+		}
+	}
+	for b := range all {
+		all[b] = b
+	}
+	crowding, sum := map[int]bool{}, 0.0
+	for _, b := range sortedBy(all, func(b int) float64 { return -parts[b] })[:len(all)/2] {
+		crowding[b], sum = true, sum+parts[b]
+		if sum > 0.75*float64(len(survivors)) {
+			return crowding
+		}
+	}
+	return nil
 }
 
 // leadersAmong counts the entries that are leaders of branch b, and above its floor.

@@ -6,16 +6,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
 )
 
 func TestOneBranchsTiedKeysGetNoOtherListedByTPUT(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 285) {
-		return
-	}
 	sites := tabulate(3, 300, "/k/%d", func(i, _ int) uint64 { return 1 + 50/uint64(1+i) })
 	for i := range maxSurvivorBytes/longKey + 100 {
 		sites[0].history[0][fmt.Sprint("/own/", i, strings.Repeat("x", longKey))] = 100_000
@@ -25,5 +21,30 @@ func TestOneBranchsTiedKeysGetNoOtherListedByTPUT(t *testing.T) {
 	branches := d.branches(0)
 	if result := d.run(d.tput(0, 10, branches, .5), 0, branches).finish(t, 10); slices.ContainsFunc(result.OverBudget, func(b int) bool { return b != 0 }) {
 		t.Errorf("%v are over budget", result.OverBudget)
+	}
+}
+
+// Here it is the replies that would not fit the coordinator's memory.
+func TestTPUTListsOnlyTheBranchesThatCrowdItsLastRound(t *testing.T) {
+	t.Parallel()
+	for rogues, want := range map[int][]int{0: nil, 1: {0}, 2: {0, 1}, 6: {0, 1, 2, 3, 4, 5}} {
+		sites := tabulate(6, 300, "/k/%d", func(i, _ int) uint64 { return 1 + 5000/uint64(1+i) })
+		for b := range rogues {
+			// These tie with the fifth of the honest keys, so that four of those survive too.
+			for i := range 1000 {
+				sites[b].history[0][fmt.Sprint("/own/", b, "/", i)] = 6 * 1001
+			}
+		}
+		d := newDesk(sites, plainLink)
+		branches := d.branches(0)
+		job := d.tput(0, 10, branches, .5)
+		job.Replies = 500 * 6 * valueBytes
+		result := d.run(job, 0, branches).finish(t, 10)
+		if !slices.Equal(result.OverBudget, want) {
+			t.Errorf("with %d such branches %v are over budget", rogues, result.OverBudget)
+		}
+		if top := result.Rows()[0]; rogues < 6 && (top.Key != "/k/0" || top.Lower != top.Upper) {
+			t.Errorf("with %d such branches the leader is %+v", rogues, top)
+		}
 	}
 }
