@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,14 +13,89 @@ import (
 // None of the askers has been seen before, so the outbox learns which of them reads only by giving each its turn.
 func TestANewAskerIsAnsweredDuringACrowdsFirstTurn(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 51) {
-		return
-	}
 	inCrowd(t, crowdLimit*3/4, 0, func(t *testing.T, c crowd) {
 		c.pester(12, 900*time.Millisecond, time.Hour)
 		time.Sleep(100 * time.Millisecond)
 		if err := c.ask("newcomer", 50*time.Millisecond); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// askAmongStrangers has so many new askers put one question each. Every fifth reads its answer, and it returns how many of those got none.
+func askAmongStrangers(t *testing.T, askers int) int32 {
+	var failed atomic.Int32
+	inCrowd(t, crowdLimit*3/4, 0, func(t *testing.T, c crowd) {
+		var readers sync.WaitGroup
+		for i := range askers {
+			time.Sleep(7 * time.Millisecond)
+			if i%5 < 4 {
+				go c.ask(fmt.Sprint(i), time.Hour)
+				continue
+			}
+			readers.Go(func() {
+				began := time.Now()
+				if c.ask(fmt.Sprint(i), time.Millisecond) != nil {
+					failed.Add(1)
+				}
+				if took := time.Since(began); took > longPatience+time.Second {
+					t.Errorf("an answer has waited for %v", took)
+				}
+			})
+		}
+		readers.Wait()
+	})
+	return failed.Load()
+}
+
+func TestNewAskersAreAnsweredAmongTwentyWhoDoNotRead(t *testing.T) {
+	t.Parallel()
+	if failed := askAmongStrangers(t, 25); failed > 0 {
+		t.Errorf("%d readers got no answer", failed)
+	}
+}
+
+func TestNoAnswerWaitsForRoomBeyondAMinuteAfterItsRequest(t *testing.T) {
+	t.Parallel()
+	askAmongStrangers(t, 150)
+}
+
+func TestNewAskersAreAnsweredAmongAHundredWhoDoNotRead(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 51) {
+		return
+	}
+	if failed := askAmongStrangers(t, 125); failed > 0 {
+		t.Errorf("%d readers got no answer", failed)
+	}
+}
+
+func TestAnAskerIsAnsweredWhenACrowdOfQuickReadersStopsReading(t *testing.T) {
+	t.Parallel()
+	inCrowd(t, crowdLimit*3/4, 0, func(t *testing.T, c crowd) {
+		for i := range 12 {
+			check(t, c.ask(fmt.Sprint("pest", i), time.Millisecond))
+		}
+		c.pester(12, 900*time.Millisecond, time.Hour)
+		time.Sleep(100 * time.Millisecond)
+		if err := c.ask("newcomer", 50*time.Millisecond); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// However long new askers wait, they do not pile up ahead of one that is known to read.
+func TestAQuickReaderPassesACrowdThatWaitsForItsFirstTurn(t *testing.T) {
+	t.Parallel()
+	inCrowd(t, crowdLimit*3/4, 0, func(t *testing.T, c crowd) {
+		check(t, c.ask("regular", time.Millisecond))
+		c.pester(40, 900*time.Millisecond, time.Hour)
+		for range 20 {
+			time.Sleep(1700 * time.Millisecond)
+			began := time.Now()
+			if err := c.ask("regular", time.Millisecond); err != nil || time.Since(began) > roomPatience {
+				t.Errorf("after %v: %v", time.Since(began), err)
+			}
 		}
 	})
 }

@@ -22,6 +22,9 @@ const (
 	smallBytes = 64 << 10
 	// An answer waits roomPatience for room. Meanwhile an asker that holds more, and has been reading for slowReader, is hung up on.
 	roomPatience, slowReader = 5 * time.Second, 2 * time.Second
+	// Each new asker may hold the room for slowReader before it is known not to read. So the answer of an asker that has not been
+	// slow joins the queue anew after each roomPatience, until longPatience after its request came.
+	longPatience = time.Minute
 	// An asker's pace is the longest that it has held a large answer in the last paceMemory, and newPace until it has held one.
 	paceMemory, newPace = 10 * time.Minute, slowReader / 2
 	// An asker queues as if it had come paceWeight times its pace later. A quick reader then waits only for the newcomers
@@ -85,6 +88,7 @@ type visit struct {
 	outbox *outbox
 	asker  string
 	hangUp func()
+	came   time.Time
 	// It holds bytes, of which answers are for those. It began to wait, or became large, at since.
 	bytes, answers int
 	since          time.Time
@@ -112,7 +116,7 @@ func (e *Engine) Attend(ctx context.Context, asker string, bytes int, hangUp fun
 			return nil, nil, schedule.ErrBusy
 		}
 	}
-	v := &visit{outbox: o, asker: asker, hangUp: hangUp}
+	v := &visit{outbox: o, asker: asker, hangUp: hangUp, came: time.Now()}
 	v.add(bytes)
 	return context.WithValue(ctx, visitKey{}, v), v.end, nil
 }
@@ -216,7 +220,7 @@ func reserve(ctx context.Context, bytes int, outcome *answer.Outcome, keeps int)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	defer delete(o.waiting, v)
-	queued := false
+	queued, joined := false, began
 	// One that holds much already must not wait, since others may be waiting for it.
 	for v.answers+bytes > smallBytes && !o.large[v] && !o.hasRoom(v.asker, bytes) {
 		if !queued {
@@ -229,8 +233,13 @@ func reserve(ctx context.Context, bytes int, outcome *answer.Outcome, keeps int)
 			v.since, v.outcome, v.keeps, o.waiting[v] = began, outcome, keeps, true
 			o.shortenQueue()
 		}
-		if v.dropped || time.Since(began) > roomPatience {
+		expired := time.Since(joined) > roomPatience
+		if v.dropped || expired && !o.mayWaitOn(v) || time.Since(began) > roomPatience && time.Since(v.came) > longPatience {
 			return ErrUnread
+		}
+		if expired {
+			joined = time.Now()
+			o.sendBack(v.asker)
 		}
 		o.hangUpFor(v)
 		freed := o.freed
@@ -252,6 +261,16 @@ func reserve(ctx context.Context, bytes int, outcome *answer.Outcome, keeps int)
 		o.sendBack(v.asker)
 	}
 	return nil
+}
+
+// mayWaitOn reports whether a visit's asker has not been slower than a new one is taken to be.
+func (o *outbox) mayWaitOn(v *visit) bool {
+	for other := range o.large {
+		if other.asker == v.asker && time.Since(other.since) > newPace {
+			return false
+		}
+	}
+	return o.paces[v.asker].held <= newPace
 }
 
 // hasRoom reports whether an answer fits beside those whose turn comes first. One alone may take any amount.
