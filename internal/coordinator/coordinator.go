@@ -134,6 +134,7 @@ func Open(config Config) (_ *Node, err error) {
 		}
 	}
 	config.HTTP.SignIn.Key = func() ([32]byte, error) { return config.Identity.DeriveKey("console sessions") }
+	config.HTTP.Memory = config.Memory
 	n.http, err = httpapi.Listen(config.HTTP, n.log, config.Registry)
 	if err != nil {
 		return nil, err

@@ -7,15 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/schedule"
 )
 
 // Each of these addresses is a caller of its own. Their requests have long headers, and bodies that never come. The test measures the heap, so it runs alone.
 func TestTheConnectionsOfManyCallersStayWithinTheLeastMemory(t *testing.T) {
-	if knownbug.Open(t, 215) {
-		return
-	}
 	r := newSerialRig(t, 1, "a")
 	c := r.coordinator(0, withLeastMemory)
 	r.branch("a")

@@ -41,7 +41,7 @@ func (n *Node) addRoutes() {
 	s.Handle("GET /v1/questions", httpapi.Ask, n.plain(n.serveQuestions))
 	s.Handle("GET /v1/roster", httpapi.Ask, n.current(n.listing(n.serveRoster)))
 
-	s.Handle("PUT /v1/roster", httpapi.Admin, n.changeRoster)
+	s.Handle("PUT /v1/roster", httpapi.Admin, httpapi.FewAtOnce(n.changeRoster))
 	s.Handle("POST /v1/roster/accept", httpapi.Admin, n.plain(n.acceptRoster))
 	s.Handle("POST /v1/branches/{name}/accept-loss", httpapi.Admin, n.plain(n.acceptLoss))
 	s.Handle("GET /v1/invitations", httpapi.Admin, n.plain(n.serveInvitations))

@@ -31,6 +31,9 @@ const (
 	knownLimit          = 256 << 20
 	knownCost, lineCost = 32 << 10, 128
 
+	// In a node with a limit on its memory, the two take at most one in so many parts of that.
+	anonymousPart, knownPart = 16, 8
+
 	// A peer must take writeChunk bytes of a reply in each writeTimeout.
 	writeChunk   = 32 << 10
 	writeTimeout = time.Minute
@@ -47,6 +50,8 @@ const (
 // Known callers share a second limit, of which each may hold as much as it leaves free. A connection beyond that stays anonymous.
 type listener struct {
 	net.Listener
+	// anonymousLimit and knownLimit are the constants, or less in a node with little memory.
+	anonymousLimit, knownLimit int
 	// connCost is raised if that keeps anonymous connections to half of the process's files.
 	connCost int
 	// cores limits how many TLS handshakes compute at once. It is nil without TLS.
@@ -72,11 +77,15 @@ type source struct {
 	queue chan struct{}
 }
 
-func newListener(inner net.Listener, withTLS bool, registry prometheus.Registerer) *listener {
+func newListener(inner net.Listener, withTLS bool, memory int, registry prometheus.Registerer) *listener {
 	l := &listener{Listener: inner, connCost: connCost, sources: map[netip.Prefix]*source{}, callers: map[string]int{}}
+	l.anonymousLimit, l.knownLimit = anonymousLimit, knownLimit
+	if memory > 0 {
+		l.anonymousLimit, l.knownLimit = min(anonymousLimit, memory/anonymousPart), min(knownLimit, memory/knownPart)
+	}
 	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Cur/2 < anonymousLimit/connCost {
-		l.connCost = anonymousLimit / int(files.Cur/2)
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Cur/2 < uint64(l.anonymousLimit/connCost) {
+		l.connCost = l.anonymousLimit / int(files.Cur/2)
 	}
 	if withTLS {
 		l.cores = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
@@ -206,13 +215,13 @@ func (c *conn) account(change func(*listener)) {
 	default:
 	}
 	l.mu.Unlock()
-	l.evict(anonymousLimit)
+	l.evict(l.anonymousLimit)
 }
 
 // chargeCaller makes a connection a known caller's, or leaves it anonymous if that has no room. The caller holds mu.
 func (l *listener) chargeCaller(c *conn, caller string, cost int) {
 	l.release(c)
-	if l.callers[caller]+cost > knownLimit-l.knownSpent-cost {
+	if l.callers[caller]+cost > l.knownLimit-l.knownSpent-cost {
 		l.charge(c, max(cost, l.connCost))
 		return
 	}

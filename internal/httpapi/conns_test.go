@@ -281,7 +281,7 @@ func TestAStrangerThatReadsNoReplyHoldsUpNoHandshake(t *testing.T) {
 func TestHandshakesTakeTurnsBySource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &pipeNet{t: t, incoming: make(chan net.Conn, 1)}
-		l := newListener(n, true, nil)
+		l := newListener(n, true, 0, nil)
 		l.cores = make(chan struct{}, 1)
 		var order []byte // guarded by the one core
 		var servers sync.WaitGroup

@@ -13,7 +13,7 @@ type debugPage struct{ path, about string }
 func (s *Server) Debug(name, about string, value func() any) {
 	path := "/debug/" + name
 	s.debugPages = append(s.debugPages, debugPage{path, about})
-	s.Handle("GET "+path, Admin, func(w http.ResponseWriter, _ *http.Request) error { return WriteJSON(w, value()) })
+	s.Handle("GET "+path, Admin, FewAtOnce(func(w http.ResponseWriter, _ *http.Request) error { return WriteJSON(w, value()) }))
 }
 
 func (s *Server) mountDebug() {

@@ -42,6 +42,8 @@ type Config struct {
 	AuditLog string
 	// SignIn is in use if it has an issuer, and then needs Tokens.
 	SignIn SignInConfig
+	// Memory, if not 0, is the most bytes that the whole node may take. Connections get a part of it.
+	Memory int
 }
 
 // A Handler serves a request or says why not. The caller sees the detail of a
@@ -118,7 +120,7 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 			log.Warn("this system does not tell which program is calling, so a proxy that adds no header passes for a local program: if one runs here, give --tokens", "error", err)
 		}
 	}
-	s.listener = newListener(tcp, s.certificate != nil, registry)
+	s.listener = newListener(tcp, s.certificate != nil, config.Memory, registry)
 	s.requests = promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "treetop_http_requests_total", Help: "HTTP requests, by route and status code.",
 	}, []string{"route", "code"})
@@ -137,6 +139,23 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 		s.mountSignIn(config.SignIn)
 	}
 	return s, nil
+}
+
+// FewAtOnce wraps an administrator's route whose body or reply may take megabytes, which the listener does not count.
+// Two such requests are served at a time, and the others wait. A PUT with a small body need not.
+func FewAtOnce(handler Handler) Handler {
+	places := make(chan struct{}, 2)
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if r.Method != http.MethodPut || r.ContentLength < 0 || r.ContentLength > knownCost {
+			select {
+			case places <- struct{}{}:
+				defer func() { <-places }()
+			case <-r.Context().Done():
+				return r.Context().Err()
+			}
+		}
+		return handler(w, r)
+	}
 }
 
 // whole lets a handler finish before its reply is written, so that a slow reader keeps only the page alive, and not what it was made from.
