@@ -400,7 +400,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [212](bug-212-a-planted-link.md) | Root's backup followed another user's link |
 | [213](bug-213-unread-lists.md) | Unread lists of branches took a coordinator past its memory |
 | [214](bug-214-two-doubts-that-failed-open.md) | A provider over plain HTTP, and a token that never expired |
-| [215](bug-215-connections-with-a-token.md) | One token could use up a node's memory with connections (open) |
+| [215](bug-215-connections-with-a-token.md) | One token could use up a node's memory with connections |
 | [220](bug-220-a-disk-that-takes-no-change.md) | A coordinator whose disk took no change ranked nothing, even with etcd |
 | [221](bug-221-a-full-way-up.md) | A branch that fills its own way up seems silent (open) |
 | [222](bug-222-a-starved-coordinator.md) | A starved coordinator misses its deadlines (open) |
@@ -410,6 +410,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [226](bug-226-hastened-copies.md) | A stranger's copies made a link seem slow |
 | [227](bug-227-a-flood-kept-a-connection.md) | A flood let a stranger keep a connection |
 | [228](bug-228-knocks-beyond-the-share.md) | Knocks could fill a link |
-| [285](bug-285-tput-lists-every-branch.md) | With TPUT, one branch's tied keys get every branch listed (open) |
+| [285](bug-285-tput-lists-every-branch.md) | With TPUT, one branch's tied keys get every branch listed |
 | [290](bug-290-a-stall-during-the-test.md) | A stall during a link's test lets it be used beyond the share (open) |
 | [291](bug-291-an-edit-that-changed-nothing.md) | The lab's judge took an edit that changed nothing for the maker of its version |
+| [310](bug-310-rosters-on-their-way-in.md) | Rosters on their way in could take a coordinator past its memory |

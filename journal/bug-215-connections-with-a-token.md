@@ -15,4 +15,11 @@ A body that follows a valid token is now free in both accounts, since its handle
 
 **Cost.** A caller with over about 5,000 connections loses some.
 
-**Still open.** The two accounts do not fall with `--memory`, so many callers together can pass a low one, by a bounded amount (`TestTheConnectionsOfManyCallersStayWithinTheLeastMemory`). Smaller accounts would close the connections of an honest crowd.
+## Many callers together
+
+The two accounts did not fall with `--memory`, so 1,300 connections of 100 callers held 288 MiB where the limit was 256 MiB. **Found by** a test of the first fix with the least memory.
+
+The accounts now take at most an eighth and a sixteenth of `--memory`, which comes out of the garbage collector's room. With 2 GiB or more they are as before.
+The test is `TestTheConnectionsOfManyCallersStayWithinTheLeastMemory`. Bodies are [bug 310](bug-310-rosters-on-their-way-in.md).
+
+**Cost.** With the least memory one caller keeps 512 connections instead of 4,096, and 256 more are shared with strangers instead of 1,024. A larger crowd loses its oldest connections, also if it is honest.

@@ -1,13 +1,27 @@
-# Bug 224 (open): a missing branch that was counted before can be unbounded
+# Bug 224 (open, in part): a missing branch that was counted before can be unbounded
 
-**How it shows.** Many questions under new prefixes read a branch after the view of all keys last did, and their views are evicted. The branch goes away before that view is refreshed, which takes up to two minutes.
-It is then unbounded for every question by that counter, though a branch that has been counted is promised to stay bounded. So it is too after a restart on a disk that had failed.
+**How it showed.** Many questions under new prefixes read a branch after the view of all keys last did, and their views were evicted. The branch went away before that view was refreshed, which takes up to two minutes.
+It was then unbounded for every question by that counter, though a branch that has been counted is promised to stay bounded. So it is too after a restart on a disk that had failed.
+
+**Found by** a test that floods a small memory with new prefixes.
 
 **Cause.** The fix of [bug 136](bug-136-an-older-report-after-a-kill.md). What was known of the newer snapshot is gone, and the older report may call a leader certain that an answer has shown to be overtaken. Of the two promises, this keeps the one that protects the answer.
 
-**What was tried.** Those roofs no longer expire, go after all others but those of branches that are away, and have an eighth of the memory instead of a 32nd. With a limit of 8 MB, 30 such views now do no harm, and 100 still do.
-Any finite memory can be filled, since askers choose the prefixes. Only a roof on all keys in every reply would close it, and that has a branch scan its keys for each question.
+**Fix, for the flood.** More memory for remnants only moved the edge, since askers choose the prefixes. Now the scheduler works out, as each round starts, whether the remnants could hold every report that exists.
+If not, each branch sends its own roofs, on all keys, with its report. Forgetting that report then raises no floor above them. The reports that came without roofs fit, and are folded last.
 
-**Test.** `schedule.TestAFloodOfEvictionsLeavesAMissingBranchBounded`, marked as expected to fail.
+- A branch's own roofs stand in only when no report does. Otherwise a busy coordinator would give up its tight reports for them.
+- One report could stand in for any number of views, and each left a copy of it. So a flood *during* an outage did the same harm, after a single question. A remnant now takes no roof that another has.
+- The branches' roofs are saved before the floors, and loaded first. A late reply does not replace newer ones.
 
-**Meanwhile.** Ask another coordinator, or give this one more `--memory`. The bounds return with the branch.
+**Tests.** `schedule.TestAFloodOfEvictionsLeavesAMissingBranchBounded`, `TestAFloodDuringAnOutageLeavesAMissingBranchBounded` and `TestABranchsOwnRoofsAreALastResort`.
+
+**Cost.** With 2,400 branches and the default memory, roofs are asked for once there are about 150 views without a window or a depth, by our estimate of their size. With the least memory they always are.
+Each such question then takes a byte for each counter from each branch, has the branch bring its tallies of all keys up to date, and waits for one more file to be synced. A branch whose reports are forgotten is bounded loosely.
+
+**Still open.** A coordinator that starts on damaged roofs, or on a folder that it disowned because it could not write them, uses none of its saved reports. A start with a much lower `--memory` can likewise forget reports that had come without roofs.
+
+Take two runs in which a branch is saved at seq 5 and a file is then lost. In one, that file had the branch at seq 5. In the other it had seq 9, where an answer had shown a new leader.
+The disks are the same afterwards, and the branch is away. To bound it at seq 5 is right in the first run, and is bug 136 in the second. A second copy only moves the edge to the loss of both.
+
+`coordinator.TestAMissingBranchStaysBoundedAfterItsSavedRoofsAreDamaged` is marked as expected to fail. Ask another coordinator. The bounds return with the branch.

@@ -31,5 +31,11 @@ Many such askers together could still do it, since each held the room for 2 s of
 Quick readers queue ahead of new askers, and those ahead of slow readers. A full queue drops its last answer, not its newest (`TestManyAskersWhoNeverReadDoNotGetAnothersAnswersDropped`).
 An asker that keeps the room busy counts as slow meanwhile (`TestAQuickReaderDoesNotKeepOthersFromTheRoom`). While several quick readers keep the outbox full, a slow one gets 503.
 
-A new asker that reads cannot be told from new ones that do not until each has been tried. So a crowd's first turn can still cost a new asker a 503, and so can a crowd that reads quickly and then stops, once in ten minutes.
-That much is open (`TestANewAskerIsAnsweredDuringACrowdsFirstTurn`). To serve it in time, the coordinator would have to pass `--memory`, or hang up on new askers before an honest one could have read.
+A new asker that reads cannot be told from new ones that do not until each has been tried. So a crowd's first turn cost a new asker a 503, and so did a crowd that read quickly and then stopped.
+The answer of an asker that has not been slow now joins the queue anew every 5 s, until a minute after its request came (`engine/first_turn_test.go`). The cost is that such an asker may wait that long for its 503.
+Simply keeping its place was tried first, and had a known quick reader wait 57 s behind the crowd (`TestAQuickReaderPassesACrowdThatWaitsForItsFirstTurn`).
+
+## What is still open
+
+If only one answer fits, a minute has 30 turns of 2 s. With more new askers who do not read, one who does can still get 503 (`TestNewAskersAreAnsweredAmongAHundredWhoDoNotRead`).
+No order of turns avoids that: all look alike until tried, so the reader may be any of those that the minute does not reach. To serve it in time, the coordinator would have to pass `--memory`, or hang up on new askers before an honest one could have read.

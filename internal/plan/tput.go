@@ -35,14 +35,22 @@ type TPUT struct {
 	list     *proof.List
 	floors   []uint64
 	// owed counts the leaders that each branch has still to list again.
-	owed    map[int]int
+	owed map[int]int
+	// large has the largest value of each item that is still in the list, if that was over a quarter of τ when it came.
+	large   map[item.ID]held
 	interim Interim
 	result  Result
 }
 
+// A held is one branch's value of an item.
+type held struct {
+	by    uint16
+	value uint64
+}
+
 // NewTPUT returns a job that finds the top k by classic TPUT. Of the options it takes the Selection, the Start, and 0 < Alpha ≤ 1.
 func NewTPUT(fleet Fleet, k int, branches []Branch, options Options) *TPUT {
-	p := &TPUT{rounds: newRounds(fleet, branches), k: k, alpha: options.Alpha, interim: Interim{Tau: 1}}
+	p := &TPUT{rounds: newRounds(fleet, branches), k: k, alpha: options.Alpha, large: map[item.ID]held{}, interim: Interim{Tau: 1}}
 	p.question = p.newQuestion(options.Selection, options.Start)
 	return p
 }
@@ -101,13 +109,33 @@ func (p *TPUT) askAbove() *Round {
 			return newRead(&wire.Ask{WholeKeys: true, List: &wire.List{Above: p.floors[b]}}, 0, report.PageBytes)
 		}
 		if m.leaders().Rest <= floor {
-			_ = p.list.Page(b, m.said.LeadersPage()) // if it is refused, the verdict has the branch missing
+			_ = p.page(b, m.said.LeadersPage()) // if it is refused, the verdict has the branch missing
 			return nil
 		}
 		return newRead(&wire.Ask{WholeKeys: true, List: &wire.List{Above: floor, SkipLeaders: uint32(len(m.leaders().Entries))}}, 0, report.PageBytes)
 	})
 	round.Paged, round.Alpha = true, p.alpha
 	return round
+}
+
+// page adds a page of branch b to the list.
+func (p *TPUT) page(b int, page proof.Page) error {
+	for _, entries := range [][]proof.Entry{page.Skipped, page.Entries} {
+		for _, e := range entries {
+			if e.Value > p.interim.Tau/4 && e.Value > p.large[e.ID].value {
+				p.large[e.ID] = held{uint16(b), e.Value}
+			}
+		}
+	}
+	return p.list.Page(b, page)
+}
+
+// sponsors returns the branches that make an item survive: the one that gives most of its subtotal, or else all its holders.
+func (p *TPUT) sponsors(t *proof.Subtotal) []uint16 {
+	if most := p.large[t.Entry().ID]; most.value > t.Entry().Value/2 {
+		return []uint16{most.by}
+	}
+	return t.Holders()
 }
 
 // sift keeps the items whose upper bound reaches τ, the largest first if not all fit.
@@ -121,6 +149,8 @@ func (p *TPUT) sift(subtotals []*proof.Subtotal) []*proof.Subtotal {
 		if p.list.Upper(t) >= p.interim.Tau && room > 0 {
 			subtotals[i], subtotals[keep] = subtotals[keep], t
 			keep, room = keep+1, room-min(len(t.Entry().Key), longKey)
+		} else {
+			delete(p.large, t.Entry().ID)
 		}
 	}
 	return subtotals[:keep]
@@ -133,7 +163,7 @@ func (p *TPUT) askSurvivors() *Round {
 	if tooLarge() || p.list.Dropped().Upper >= p.interim.Tau {
 		crowding := p.crowding(survivors)
 		survivors = slices.DeleteFunc(survivors, func(t *proof.Subtotal) bool {
-			return !slices.ContainsFunc(t.Holders(), func(b uint16) bool { return !crowding[int(b)] })
+			return !slices.ContainsFunc(p.sponsors(t), func(b uint16) bool { return !crowding[int(b)] })
 		})
 		if len(crowding) == 0 || tooLarge() {
 			p.result.OverBudget = p.present()
@@ -168,12 +198,13 @@ func (p *TPUT) askSurvivors() *Round {
 }
 
 // crowding returns the fewest branches whose keys make up over three quarters of the survivors, where a key is divided
-// among its holders. It returns none if that takes over half of the branches: the counts are then simply too even.
+// among its sponsors. It returns none if that takes over half of the branches: the counts are then simply too even.
 func (p *TPUT) crowding(survivors []*proof.Subtotal) map[int]bool {
 	parts, all := make([]float64, len(p.members)), make([]int, len(p.members))
 	for _, t := range survivors {
-		for _, b := range t.Holders() {
-			parts[b] += 1 / float64(len(t.Holders()))
+		sponsors := p.sponsors(t)
+		for _, b := range sponsors {
+			parts[b] += 1 / float64(len(sponsors))
 		}
 	}
 	for b := range all {
@@ -213,7 +244,7 @@ func (p *TPUT) Accept(b int, reply *report.Reply) error {
 		if p.owed[b] > 0 && !reply.More {
 			return errTakenBack
 		}
-		return p.list.Page(b, reply.Page())
+		return p.page(b, reply.Page())
 	}
 	given := reply.Given(p.Secret)
 	for _, e := range given {

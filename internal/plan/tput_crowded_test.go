@@ -48,3 +48,22 @@ func TestTPUTListsOnlyTheBranchesThatCrowdItsLastRound(t *testing.T) {
 		}
 	}
 }
+
+// Every survivor is also a leader of an honest branch, which gives next to nothing of its total.
+func TestABranchThatRaisesTheOthersKeysGetsNoOtherListedByTPUT(t *testing.T) {
+	t.Parallel()
+	sites := tabulate(6, 1, "/k/%d", func(int, int) uint64 { return 1 })
+	for b, s := range sites[1:] {
+		for i := range 50 {
+			key := fmt.Sprint("/own/", b, "/", i)
+			s.history[0][key], sites[0].history[0][key] = 2, 100_000
+		}
+	}
+	d := newDesk(sites, plainLink)
+	branches := d.branches(0)
+	job := d.tput(0, 50, branches, .5)
+	job.Replies = 200 * 6 * valueBytes
+	if result := d.run(job, 0, branches).finish(t, 50); !slices.Equal(result.OverBudget, []int{0}) {
+		t.Errorf("%v are over budget", result.OverBudget)
+	}
+}
