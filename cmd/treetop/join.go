@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -44,11 +45,13 @@ func newJoinCommand() *cobra.Command {
 		Long: `Make this machine a branch, with an invitation from 'treetop invite'.
 
 The branch's key is made here and never leaves. A coordinator signs its certificate, which the
-branch renews by itself from then on. The same machine can safely run this command again.
+branch renews by itself from then on. The same machine can safely run this command again:
+it keeps the counters, the hour and the retention that it has, and says if the coordinator's differ.
 
 Run as root where the package is installed, it also writes the fleet's settings to
 ` + packagedBranch.settings + ` and starts the services. A new branch then needs tokens, even on loopback:
-its shippers have one, and so have root's commands. With --identity it writes only that file.`,
+its shippers have one, and so have root's commands. With --identity it writes only that file,
+and beside it the settings, in FILE.env.`,
 		Example: "  treetop join --coordinator hq.example:7070 --ship nginx leeds:SECRET:PIN\n  treetop join --coordinator hq.example:7070 --identity leeds.pem leeds:SECRET:PIN",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -64,7 +67,9 @@ its shippers have one, and so have root's commands. With --identity it writes on
 			if identity != "" {
 				return joinAlone(ctx, cmd, invitation, coordinators, identity)
 			}
-			if err := packagedBranch.join(ctx, invitation, coordinators, shippers); err != nil {
+			service := packagedBranch
+			service.notes = cmd.ErrOrStderr()
+			if err := service.join(ctx, invitation, coordinators, shippers); err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "This machine has joined as %s, and its services are started. 'treetop doctor' checks them.\n", invitation.Branch)
@@ -87,17 +92,53 @@ func joinAlone(ctx context.Context, cmd *cobra.Command, invitation enrol.Invitat
 	if err := os.MkdirAll(filepath.Dir(identity), 0o700); err != nil {
 		return err
 	}
-	settings, err := join(ctx, invitation, coordinators, identity)
+	file := identity + ".env"
+	old, settings, err := join(ctx, invitation, coordinators, identity, file, cmd.ErrOrStderr())
 	if err != nil {
 		return err
 	}
+	text := withSettings(string(old), settings)
+	if err := renameio.WriteFile(file, []byte(text), 0o600); err != nil {
+		return err
+	}
 	cmd.PrintErrf("This machine has joined as %s. Run 'treetop branch --data DIR' with these settings:\n", invitation.Branch)
-	_, err = fmt.Fprint(cmd.OutOrStdout(), withSettings("", settings))
+	_, err = fmt.Fprint(cmd.OutOrStdout(), text)
 	return err
 }
 
-// join writes the identity, and returns the environment that a branch of the fleet needs. An empty value stands for the default.
-func join(ctx context.Context, invitation enrol.Invitation, coordinators []string, identity string) (map[string]string, error) {
+// join writes the identity. It returns what the file of settings holds, and what is to be set in it.
+//
+// A branch forgets by a retention only if a coordinator has the same, so that one mistyped flag costs nothing. To copy the
+// coordinator's would defeat that. So a machine that has been set up keeps its own settings, and notes is told of any that differ.
+func join(ctx context.Context, invitation enrol.Invitation, coordinators []string, identity, file string, notes io.Writer) (old []byte, settings map[string]string, err error) {
+	old, err = os.ReadFile(file)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	_, noIdentity := os.Stat(identity)
+	setUp := sets(old, "TREETOP_COORDINATOR") && (noIdentity == nil || sets(old, "TREETOP_IDENTITY"))
+	settings, err = fleetSettings(ctx, invitation, coordinators, identity)
+	if err != nil || !setUp {
+		return old, settings, err
+	}
+	for _, name := range []string{"TREETOP_COUNTERS", "TREETOP_HOUR", "TREETOP_RETENTION"} {
+		if own, theirs := setting(old, name), settings[name]; !sameSetting(own, theirs) && notes != nil {
+			fmt.Fprintf(notes, "%s keeps %s=%s, but the coordinator has %s. Mend whichever is wrong.\n", file, name, own, cmp.Or(theirs, "the default"))
+		}
+		delete(settings, name)
+	}
+	return old, settings, nil
+}
+
+// sameSetting allows for the ways to spell a duration.
+func sameSetting(a, b string) bool {
+	x, errA := time.ParseDuration(a)
+	y, errB := time.ParseDuration(b)
+	return a == b || errA == nil && errB == nil && x == y
+}
+
+// fleetSettings writes the identity, and returns the environment that a branch of the fleet needs. An empty value stands for the default.
+func fleetSettings(ctx context.Context, invitation enrol.Invitation, coordinators []string, identity string) (map[string]string, error) {
 	fleet, err := enrol.Join(ctx, invitation, coordinators, identity)
 	if err != nil {
 		return nil, err
@@ -123,6 +164,8 @@ func join(ctx context.Context, invitation enrol.Invitation, coordinators []strin
 
 // withSettings returns an environment file with the settings in place of any of the same names.
 func withSettings(old string, settings map[string]string) string {
+	settings = maps.Clone(settings)
+	maps.DeleteFunc(settings, func(name, value string) bool { return setting([]byte(old), name) == value })
 	var text strings.Builder
 	for line := range strings.Lines(old) {
 		name, _, _ := strings.Cut(line, "=")
@@ -139,7 +182,11 @@ func withSettings(old string, settings map[string]string) string {
 }
 
 // A branchService is a branch that systemd runs as a user, with an identity file and an environment file.
-type branchService struct{ user, identity, settings string }
+type branchService struct {
+	user, identity, settings string
+	// notes, if not nil, is told what a person should look at.
+	notes io.Writer
+}
 
 func (s branchService) join(ctx context.Context, invitation enrol.Invitation, coordinators, shippers []string) error {
 	const advice = "install the package and run this as root, or give --identity FILE"
@@ -154,12 +201,8 @@ func (s branchService) join(ctx context.Context, invitation enrol.Invitation, co
 	if err != nil {
 		return fmt.Errorf("%w: %s", err, advice)
 	}
-	settings, err := join(ctx, invitation, coordinators, s.identity)
+	old, settings, err := join(ctx, invitation, coordinators, s.identity, s.settings, s.notes)
 	if err != nil {
-		return err
-	}
-	old, err := os.ReadFile(s.settings)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	// A branch that has run without tokens may have producers that would be shut out.
@@ -183,6 +226,16 @@ func (s branchService) beside(name string) string {
 // sets reports whether an environment file has a setting.
 func sets(file []byte, name string) bool {
 	return regexp.MustCompile(`(?m)^[ \t]*` + name + `[ \t]*=`).Match(file)
+}
+
+// setting returns a setting's value in an environment file, where the last line for it counts.
+func setting(file []byte, name string) (value string) {
+	for line := range strings.Lines(string(file)) {
+		if n, v, _ := strings.Cut(line, "="); strings.TrimSpace(n) == name {
+			value = strings.Trim(v, " \t\r\n\"'")
+		}
+	}
+	return value
 }
 
 // makeTokens gives a token to the shippers and one to root. A node without tokens cannot tell them from every relay on its machine.
