@@ -269,7 +269,7 @@ func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(
 		return none, err
 	}
 	if n.shared != nil {
-		q.Waited = time.Since(f.arrived)
+		q.Waited += time.Since(f.arrived)
 		q.Admitted = q.Admitted || q.Waited > 2*refusalPatience
 	}
 	// Its own rounds may not reach most branches, and it must not take a round trip more.

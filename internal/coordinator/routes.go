@@ -8,6 +8,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/console"
 	"github.com/fernway/treetop/internal/engine"
+	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/schedule"
 	"github.com/fernway/treetop/internal/window"
@@ -17,8 +18,9 @@ import (
 // no meanwhile, so a client that has another coordinator goes there. For one that has not, a late answer is better
 // than a refusal.
 const (
-	probePatience    = 100 * time.Millisecond
-	questionPatience = 15 * time.Second
+	probePatience = 100 * time.Millisecond
+	// questionPatience outlasts the longest wait for branches.
+	questionPatience = fleet.SettleLimit + time.Second
 	joinPatience     = 5 * time.Second
 	// mostHeld questions may wait for that. It is too late for a 429 afterwards, so any more get that at once.
 	mostHeld = 64
@@ -123,6 +125,7 @@ func (n *Node) holdUntilReady(ctx context.Context, q *schedule.Question) error {
 	if !q.Admitted {
 		return explain(schedule.ErrBusy)
 	}
+	defer func(began time.Time) { q.Waited += time.Since(began) }(time.Now())
 	return n.awaitReady(ctx, questionPatience)
 }
 

@@ -191,13 +191,13 @@ func (b *branch) pollUnlessPolledSince(t time.Time) {
 	}
 }
 
-// arrive lists a new connection, and reports whether it is the name's first within settleLimit.
+// arrive lists a new connection, and reports whether it is the name's first within SettleLimit.
 // A starting coordinator waits while branches arrive, and one that keeps reconnecting must not prolong that.
 func (b *branch) arrive(s *session) (first bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.greeting = push(b.greeting, s)
-	first = time.Since(b.arrived) > settleLimit
+	first = time.Since(b.arrived) > SettleLimit
 	if first {
 		b.arrived = time.Now()
 	}

@@ -21,7 +21,8 @@ const (
 	settlePatience = 10 * time.Second
 	// witnessPatience is how long a witness gets. One that has just restarted may first wait 20 s for room on its link.
 	witnessPatience = 25 * time.Second
-	settleLimit     = 30 * time.Second
+	// SettleLimit is the longest that branches are waited for.
+	SettleLimit = 30 * time.Second
 	// usualOutage is the fraction of a fleet that may be down on an ordinary day.
 	usualOutage = 0.02
 	// A branch is expected back if its mark was seen at most expectedWithin before the fleet's newest mark.
@@ -62,7 +63,7 @@ type roll struct{ branches, absent, expected int }
 // has been running again for age, and has seen no branch arrive for quiet.
 func (r roll) settled(away, age, quiet time.Duration) bool {
 	switch {
-	case r.absent == 0 || age >= settleLimit:
+	case r.absent == 0 || age >= SettleLimit:
 		return true
 	case away < protocol.IdleTimeout && age >= settlePatience:
 		// No branch has hung up, so any that still arrive are only the usual comings and goings.

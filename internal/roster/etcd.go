@@ -59,6 +59,8 @@ func keepCause(ctx context.Context, method string, request, reply any, conn *grp
 	err := call(ctx, method, request, reply, conn, options...)
 	if status.Code(err) == codes.DeadlineExceeded {
 		return errors.New(status.Convert(err).Message())
+	} else if status.Code(err) == codes.Canceled && errors.Is(context.Cause(ctx), errStoreSilent) {
+		return fmt.Errorf("%w: %s", errStoreSilent, status.Convert(err).Message())
 	}
 	return err
 }

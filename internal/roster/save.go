@@ -254,10 +254,46 @@ func (l *Ledger) recordsOf(keys ...string) map[string]*record {
 	return records
 }
 
+var errStoreSilent = errors.New("no reply in time")
+
+// A stopwatch sets off its alarm once it has run for a given time. It stands still while any pause lasts.
+type stopwatch struct {
+	mu     sync.Mutex
+	alarm  *time.Timer
+	left   time.Duration
+	since  time.Time
+	pauses int
+}
+
+func (w *stopwatch) pause() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.pauses == 0 {
+		w.alarm.Stop()
+		w.left -= time.Since(w.since)
+	}
+	w.pauses++
+}
+
+func (w *stopwatch) resume() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.pauses--
+	if w.pauses == 0 {
+		w.since = time.Now()
+		w.alarm.Reset(w.left)
+	}
+}
+
+// update gives the store storeTimeout. The coordinator's own work on the records, which takes seconds on a busy machine, does not count.
 func update(ctx context.Context, store Store, keys []string, change func(key string, stored *record) error) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	wait := &stopwatch{left: storeTimeout, since: time.Now(), alarm: time.AfterFunc(storeTimeout, func() { cancel(errStoreSilent) })}
+	defer wait.alarm.Stop()
 	return store.Update(ctx, keys, func(key string, old []byte) ([]byte, error) {
+		wait.pause()
+		defer wait.resume()
 		stored, err := decodeRecord(key, old)
 		if err == nil {
 			err = change(key, &stored)

@@ -35,6 +35,8 @@ const (
 	laggingAfter = 2.0 / 3
 	// A job has at most mostRounds. A question takes up to answerTime to reach the scheduler, and its answer to leave.
 	mostRounds, answerTime = 3, time.Second
+	// leastLeft is what remains of two leastRounds after the longest wait for a coordinator that is starting.
+	leastLeft = 7 * time.Second
 	// reviewEvery is how often the open calls are looked at.
 	reviewEvery = 50 * time.Millisecond
 )
@@ -52,13 +54,14 @@ func (j *job) roundDeadline(now time.Time) time.Time {
 	return later(j.deadline, now.Add(min(j.leastRound(), left)))
 }
 
-// lastMoment is when the job's last round ends at the latest. What its questions have waited elsewhere may take a part of one round.
+// lastMoment is when the job's last round ends at the latest. What its questions have waited elsewhere comes off that,
+// but leaves the rounds after the deadline leastLeft, or most of their time if that is short anyway.
 func (j *job) lastMoment() time.Time {
 	var waited time.Duration
 	for _, q := range j.questions {
 		waited = max(waited, q.Waited)
 	}
-	return j.lastTurn().Add(2*j.leastRound() - answerTime - min(waited, j.leastRound()/4))
+	return j.lastTurn().Add(2*j.leastRound() - answerTime - min(waited, max(j.leastRound()/4, 2*j.leastRound()-leastLeft)))
 }
 
 // isHeldUp reports whether a call has waited behind others of ours: it has not left, or its branch has since answered one of those.
