@@ -82,6 +82,9 @@ type Node struct {
 	standing      []*standingQuestion
 	desk          *enrol.Desk
 	suspensions   suspensions
+	// doubts is the record of that name, and authority that of the identity, as they were at the start.
+	doubts    []byte
+	authority string
 	// caughtUp is set once the ledger holds all that was stored before this node started.
 	caughtUp atomic.Bool
 	// foundOpen means that the ledger had open invitations then.
@@ -158,7 +161,7 @@ func Open(config Config) (_ *Node, err error) {
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
 		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.answerApplication, Dialled: n.desk.Recognise, Share: config.LinkShare,
-		PortPackets: config.PortPackets, PortKbps: config.PortKbps, MayBeOld: n.shared == nil && !roster.IsOriginal(n.local),
+		PortPackets: config.PortPackets, PortKbps: config.PortKbps, MayBeOld: n.shared == nil && len(n.doubts) > 0,
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
 	})
@@ -184,10 +187,13 @@ func (n *Node) openLedger() (err error) {
 	if err := os.MkdirAll(n.config.Dir, 0o700); err != nil {
 		return fmt.Errorf("--data: %w", err)
 	}
-	n.local, err = roster.OpenBolt(filepath.Join(n.config.Dir, roster.BoltFile))
+	path := filepath.Join(n.config.Dir, roster.BoltFile)
+	recent := isRecent(path)
+	n.local, err = roster.OpenBolt(path)
 	if err != nil {
 		return err
 	}
+	n.loadDoubts(recent && roster.IsOriginal(n.local))
 	// Another fleet's marks would put every branch of the same name in debt.
 	fleetID := fmt.Sprintf("%016x", n.config.Identity.Secret().ID([]byte("\x00fleet")).Hi)
 	err = n.local.Update(context.Background(), []string{"fleet"}, func(_ string, old []byte) ([]byte, error) {
@@ -280,6 +286,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 		case err == nil && n.ledger.Roster().Version == 0:
 			return errors.New("no roster is stored yet: give one with --roster")
 		case err == nil:
+			n.recallDoubts()
 			n.foundOpen.Store(n.hasOpenInvitations())
 			n.caughtUp.Store(true)
 			return nil
@@ -313,6 +320,10 @@ func (n *Node) work(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		n.ledger.Run(saving)
+		return nil
+	})
+	group.Go(func() error {
+		n.followDoubts(saving)
 		return nil
 	})
 	group.Go(func() error {

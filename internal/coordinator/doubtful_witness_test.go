@@ -7,10 +7,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/pki"
 )
 
 // awaitStamp returns once a branch has saved a stamp.
@@ -173,6 +175,21 @@ func TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld(t *testing.T) {
 		"the disk is empty, and so is the quick branch's": {open: true, keep: func(r *rig) func() {
 			return func() { r.wipe("coordinator0"); r.wipe("b1") }
 		}},
+		"the disk is empty, and so is the quick branch's, in a fleet that is not new": {keep: func(r *rig) func() {
+			return func() { r.wipe("coordinator0"); r.wipe("b1"); r.ageCoordinatorsCertificate(2 * time.Hour) }
+		}},
+		"a snapshot of the disk from ten minutes ago comes back": {keep: func(r *rig) func() {
+			r.check(os.Link(r.path("coordinator0/fleet.db"), r.path("snapshot")))
+			r.check(os.Chtimes(r.path("snapshot"), time.Time{}, time.Now().Add(-10*time.Minute)))
+			return func() { r.check(os.Rename(r.path("snapshot"), r.path("coordinator0/fleet.db"))) }
+		}},
+		"a backup is put back, and the coordinator is restarted while it waits": {keep: func(r *rig) func() {
+			r.copyDir("backup", "coordinator0")
+			return func() { r.copyDir("coordinator0", "backup"); r.startAndStopCoordinator() }
+		}},
+		"the disk is empty, and the coordinator is restarted while it waits": {keep: func(r *rig) func() {
+			return func() { r.wipe("coordinator0"); r.startAndStopCoordinator() }
+		}},
 		"the very file comes back, as in a snapshot of the disk": {open: true, keep: func(r *rig) func() {
 			r.check(os.Link(r.path("coordinator0/fleet.db"), r.path("snapshot")))
 			return func() { r.check(os.Rename(r.path("snapshot"), r.path("coordinator0/fleet.db"))) }
@@ -185,6 +202,46 @@ func TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld(t *testing.T) {
 			wantASlowWitnessHeard(newRig(t, 1, "b1", "b2"), c.keep, time.Second)
 		})
 	}
+}
+
+// startAndStopCoordinator runs it until b1 has connected.
+func (r *rig) startAndStopCoordinator() {
+	b1, c := r.branch("b1"), r.coordinator(0)
+	c.awaitConnected("b1")
+	c.stop()
+	b1.stop()
+}
+
+func (r *rig) ageCoordinatorsCertificate(age time.Duration) {
+	then := time.Now().Add(-age)
+	synctest.Test(r.T, func(t *testing.T) {
+		time.Sleep(time.Until(then))
+		must(r.authority.IssueCoordinator(pki.DefaultLifetime))(t)
+	})
+}
+
+// The only witness has shown its stamp, and is then switched off.
+func TestARestartDoesNotMakeACoordinatorForgetThatItIsOutdated(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b1 := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	c.want("", "incomplete b2:unreachable")
+	c.stop()
+	r.wipe("coordinator0")
+	c = r.coordinator(0)
+	c.awaitReply("/readyz", "outdated")
+	b1.stop()
+	c.stop()
+
+	c = r.coordinator(0)
+	c.awaitLoaded()
+	c.wantReply("GET", "/v1/roster", "", 503, "out of date")
+	must(c.api.AcceptRoster(t.Context(), "a test"))(t)
+	c.stop()
+	c = r.coordinator(0)
+	c.awaitLoaded()
+	c.wantReply("GET", "/v1/roster", "", 200, "b1")
 }
 
 // After a restart on a full link a branch waits for room before it dials.

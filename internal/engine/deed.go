@@ -26,6 +26,7 @@ const (
 	voidKey = "void-views/"
 	// sharedPatience is how long one exchange with etcd may take. A start tries mostDeedReads of them.
 	sharedPatience, mostDeedReads = 5 * time.Second, 12
+	repeatVoidEvery               = time.Second
 )
 
 // A deed is a file that gives the folder of views an id and a number. A coordinator whose disk takes no change declares
@@ -95,6 +96,13 @@ func (e *Engine) voidDeed(ctx context.Context) error {
 	}
 	d.void = max(d.void, number)
 	return nil
+}
+
+// repeatVoid tells etcd again of a deed that is void, in case it has lost its disk since the last answer.
+func (e *Engine) repeatVoid(ctx context.Context) {
+	if e.roofs.deed.isVoid() {
+		_ = e.voidDeed(ctx) // the next call tries again
+	}
 }
 
 // raiseVoid returns etcd's record of a folder, once that is at least some number.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // A store is etcd. While it is down, it loses its replies.
@@ -144,5 +145,27 @@ func TestAnEtcdThatHasLostTheVoidDeedIsToldAgain(t *testing.T) {
 	check(t, e.answerOnce(t))
 	clear(s.records)
 	check(t, e.answerOnce(t))
+	s.wantViews(t, e, 0)
+}
+
+// Etcd loses its disk after the last answer, and the coordinator is killed some seconds later.
+func TestAnEtcdThatHasLostTheVoidDeedIsToldAgainWithoutAnAnswer(t *testing.T) {
+	e, s := withEtcd(t)
+	e.hang()
+	check(t, e.answerOnce(t))
+	clear(s.records)
+	e.repeatVoid(t.Context())
+	s.wantViews(t, e, 0)
+}
+
+// Etcd loses its disk after the last answer, and the coordinator is killed before it is back.
+func TestAVoidDeedOutlivesEtcdsDiskAndItsProcess(t *testing.T) {
+	if knownbug.Open(t, 103) {
+		return
+	}
+	e, s := withEtcd(t)
+	e.hang()
+	check(t, e.answerOnce(t))
+	clear(s.records)
 	s.wantViews(t, e, 0)
 }

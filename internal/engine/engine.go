@@ -143,6 +143,7 @@ func (e *Engine) Run(ctx context.Context) {
 	e.serveCalls(ctx)
 	workers.Go(func() { every(ctx, observeEvery, e.observeAll) })
 	workers.Go(func() { every(ctx, hintsEvery, e.exchangeHints) })
+	workers.Go(func() { every(ctx, repeatVoidEvery, func(time.Time) { e.repeatVoid(ctx) }) })
 	workers.Go(func() {
 		every(ctx, saveEvery, func(time.Time) {
 			e.saveFiles(false)

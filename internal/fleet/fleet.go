@@ -39,7 +39,7 @@ type Config struct {
 	Identity *pki.Identity
 	// Ledger must be loaded before Run.
 	Ledger *roster.Ledger
-	// MayBeOld means that the ledger's only store is new or a copy, and so may lack changes.
+	// MayBeOld means that the ledger's only store is new, a copy or not recent, and so may lack changes.
 	MayBeOld bool
 	// Hello holds the settings that every branch must share.
 	Hello *wire.Hello
@@ -74,7 +74,10 @@ type Fleet struct {
 	// arrivals counts first connections, as soon as their handshakes end. On a long link the hello comes a second later.
 	arrivals atomic.Int64
 	// hasPast means that the fleet has run before: the ledger had marks at the start, or a branch has come with a stamp.
+	// A fleet that is older than newFor is taken to have.
 	hasPast atomic.Bool
+	// begun is set once it has first settled.
+	begun atomic.Bool
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
 	majorityTime atomic.Pointer[majority]
 	seals        seals
@@ -143,7 +146,7 @@ func (f *Fleet) Close() {
 
 // Run serves branches until ctx ends, and then closes every connection.
 func (f *Fleet) Run(ctx context.Context) error {
-	f.hasPast.Store(len(f.ledger.Marks()) > 0)
+	f.hasPast.Store(len(f.ledger.Marks()) > 0 || time.Since(pki.SignedAt(f.config.Identity.Certificate())) > newFor)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer f.Close()

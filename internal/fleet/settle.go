@@ -23,6 +23,8 @@ const (
 	witnessPatience = 25 * time.Second
 	// SettleLimit is the longest that branches are waited for.
 	SettleLimit = 30 * time.Second
+	// newFor is how long after its coordinator's certificate was signed an empty disk may pass for that of a new fleet.
+	newFor = time.Hour
 	// usualOutage is the fraction of a fleet that may be down on an ordinary day.
 	usualOutage = 0.02
 	// A branch is expected back if its mark was seen at most expectedWithin before the fleet's newest mark.
@@ -37,6 +39,12 @@ func (f *Fleet) Settled() <-chan struct{} {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.settledLocked()
+}
+
+// AwaitsWitnesses reports whether a process that took this one's place would have to wait for witnesses, as this one has yet to.
+// It would not once the first branches have shown that the fleet is new.
+func (f *Fleet) AwaitsWitnesses() bool {
+	return f.config.MayBeOld && !f.begun.Load() && (!isClosed(f.running) || f.hasPast.Load() || len(f.ledger.Marks()) == 0)
 }
 
 func (f *Fleet) settledLocked() chan struct{} {
@@ -122,6 +130,7 @@ func (f *Fleet) settle(ctx context.Context, started time.Time, away time.Duratio
 		// The only witness of a lost change may be off the old roster, so the roll cannot say when all have come. A new fleet has lost none.
 		awaitsWitness := f.config.MayBeOld && away == protocol.Never && f.hasPast.Load() && f.ledger.Outdated() == nil
 		if age := time.Since(started); now.settled(away, age, time.Since(arrived)) && (!awaitsWitness || age >= witnessPatience) {
+			f.begun.Store(true)
 			f.countClocks()
 			f.mu.Lock()
 			defer f.mu.Unlock()

@@ -86,6 +86,9 @@ func (l *Ledger) Load(ctx context.Context) error {
 		if err := l.checkFirstMerge(ctx); err != nil {
 			return err
 		}
+		if err := l.checkLastSeat(ctx); err != nil {
+			return err
+		}
 	}
 	// The copy comes first, or a roster from the other store would replace its own unseen.
 	for _, s := range slices.Backward(l.sinks) {

@@ -180,6 +180,9 @@ func (l *Ledger) flushTo(ctx context.Context, s *sink) (rest time.Duration, err 
 	case err == nil && s.trouble != nil:
 		l.log.Info("the fleet's state is being saved again", "own_disk", s == l.own)
 	}
+	if seats := records[seatsKey]; err == nil && s == l.own && seats != nil {
+		l.seat.saved = seats.Seats[l.seat.id].Renewed
+	}
 	s.trouble = err
 	if err != nil {
 		l.touchAt(s, keys...)

@@ -38,6 +38,8 @@ type seat struct {
 	Heard int64 `json:"heard"`
 	// Voters is a key of the record's Voters.
 	Voters uint64 `json:"voters"`
+	// Saved is a Renewed that the process had synced to its own disk. A folder that lacks it is not the one that the process went on using.
+	Saved int64 `json:"saved,omitempty"`
 	// Left means that the process has ended.
 	Left bool `json:"left,omitempty"`
 }
@@ -111,8 +113,30 @@ type tenure struct {
 	// held is the seat as it was last known to be stored. rosters has that of its voters, and any other that a change may be counting.
 	held    seat
 	rosters []*Roster
+	// saved is the latest Renewed that the copy has.
+	saved int64
 	// ended means that another coordinator has ended the seat, and may since have confirmed a change that the ledger has not read.
 	ended bool
+}
+
+// checkLastSeat keeps a clone of a whole disk from ending the seat of a process that went on after the clone was made, and may still be running.
+// It must come before the stores are merged.
+func (l *Ledger) checkLastSeat(ctx context.Context) error {
+	own, err := l.own.store.Load(ctx)
+	last := string(own[lastSeatKey])
+	if err != nil || last == "" {
+		return err
+	}
+	shared, err := read(ctx, l.shared.store, seatsKey)
+	if err != nil {
+		return err
+	}
+	ours, damaged := decodeRecord(seatsKey, own[seatsKey])
+	theirs, err := decodeRecord(seatsKey, shared[seatsKey])
+	if err := cmp.Or(damaged, err); err != nil || theirs.Seats[last].Saved <= ours.Seats[last].Renewed {
+		return err
+	}
+	return l.own.store.Update(ctx, []string{lastSeatKey}, func(string, []byte) ([]byte, error) { return []byte{}, nil })
 }
 
 // TakeSeat must succeed before a coordinator that shares its store answers anything. It ends the seat of the folder's last process.
@@ -152,6 +176,7 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 		if !slices.Contains(l.seat.rosters, roster) {
 			l.seat.rosters = append(l.seat.rosters, roster)
 		}
+		next.Saved = l.seat.saved
 		l.seat.ended = l.seat.ended || stored.Seats[l.seat.id].Left
 		stored.endSeat(ended)
 		next.Renewed = max(time.Now().UnixNano(), stored.Seats[l.seat.id].Renewed+1)

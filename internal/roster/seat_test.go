@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
@@ -294,4 +295,75 @@ func TestOnlyTheOriginalFolderEndsTheSeatOfItsLastProcess(t *testing.T) {
 	check(t, os.CopyFS(copied, os.DirFS(original)))
 	start(copied, false, 1)
 	start(copied, true, 1)
+}
+
+// far seems dead, and another machine is started from last night's snapshot of its disk.
+func TestAnEarlierCloneOfADiskEndsNoSeat(t *testing.T) {
+	for _, cloned := range []bool{true, false} {
+		store, clone := newMemoryStore(), newMemoryStore()
+		far := seated(t, store, "a")
+		disk := far.own.store.(*memoryStore)
+		far.flush(t.Context())
+		clone.records = maps.Clone(disk.records)
+		for range 2 {
+			far.flush(t.Context())
+			check(t, far.renewSeat(t.Context(), ""))
+			if cloned {
+				far.flush(t.Context())
+			}
+		}
+		if cloned {
+			disk = clone
+		}
+		// The first process is killed before it has taken a seat.
+		var near *Ledger
+		for range 2 {
+			near = store.ledger()
+			near.KeepCopy(disk)
+			check(t, near.Load(t.Context()))
+		}
+		check(t, near.TakeSeat(t.Context()))
+		call, err := near.CallSeats(t.Context())
+		check(t, err)
+		if binds := near.Unaware(call, nil) > 0; binds != cloned {
+			t.Errorf("cloned: %t, but that the last seat binds is %t", cloned, binds)
+		}
+	}
+}
+
+// An earlier build stores a change as this one does, but calls no seat and waits for none.
+func TestAChangeByAnEarlierBuild(t *testing.T) {
+	for name, cutOff := range map[string]bool{"is read from etcd": false, "reaches a coordinator that is cut off": true} {
+		t.Run(name, func(t *testing.T) {
+			if cutOff && knownbug.Open(t, 197) {
+				return
+			}
+			store := newMemoryStore()
+			far, earlier := seated(t, store, "a"), store.ledger()
+			check(t, earlier.Load(t.Context()))
+			setNames(t, earlier, "ab")
+			if !cutOff {
+				check(t, far.Reread(t.Context()))
+			}
+			if far.Roster().Version != earlier.Roster().Version && far.IsMajority(subset("a", 1)) {
+				t.Error("the change is confirmed, and far answers without it")
+			}
+		})
+	}
+}
+
+// An earlier build takes no seat, and answers on whatever roster it has last read.
+func TestAnEarlierBuildThatIsCutOffHoldsUpAChange(t *testing.T) {
+	if knownbug.Open(t, 197) {
+		return
+	}
+	store := newMemoryStore()
+	earlier := store.ledger()
+	setNames(t, earlier, "a")
+	near := seated(t, store, "ab")
+	call, err := near.CallSeats(t.Context())
+	check(t, err)
+	if near.Unaware(call, nil) == 0 && earlier.Roster().Version != near.Roster().Version {
+		t.Error("the change is confirmed, and the earlier build answers without it")
+	}
 }

@@ -160,11 +160,13 @@ func (l *Ledger) Outdated() error {
 		ErrOutdated, l.stamp.Version, l.stamp.Revocations, l.doubts[s], s.Version, s.Revocations)
 }
 
-// Doubts returns the stamps that make the ledger outdated.
+// Doubts returns the stamps that make the ledger outdated, oldest first.
 func (l *Ledger) Doubts() []Stamp {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return slices.Collect(maps.Keys(l.doubts))
+	return slices.SortedFunc(maps.Keys(l.doubts), func(a, b Stamp) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Revocations, b.Revocations), cmp.Compare(a.Roster, b.Roster), slices.Compare(a.Newest[:], b.Newest[:]))
+	})
 }
 
 // newestDoubt returns the zero value if there is none. The caller holds mu.
