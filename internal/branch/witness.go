@@ -21,6 +21,8 @@ type witness struct {
 	mu    sync.Mutex
 	stamp []byte
 	id    uint32
+	// failing means that the last stamp could not be saved.
+	failing bool
 }
 
 func openWitness(dir string, log *slog.Logger) *witness {
@@ -44,13 +46,16 @@ func (w *witness) hear(request *wire.Request) []byte {
 	return w.stamp
 }
 
-// replace takes a stamp in place of the one with an id. The caller holds mu.
+// replace takes a stamp in place of the one with an id, if it can be saved: a coordinator may confirm a change once it is shown. The caller holds mu.
 func (w *witness) replace(id uint32, stamp []byte) {
 	if n := len(stamp); n > 0 && n <= wire.MaxStampBytes && id == w.id {
-		w.stamp, w.id = stamp, wire.StampID(stamp)
-		if err := roster.ReplaceFile(w.path, w.stamp); err != nil {
-			w.log.Warn("cannot save the coordinators' stamp, so it is kept only in memory", "error", err)
+		err := roster.ReplaceFile(w.path, stamp)
+		if err == nil {
+			w.stamp, w.id = stamp, wire.StampID(stamp)
+		} else if !w.failing {
+			w.log.Warn("cannot save the coordinators' stamp, so this branch is no witness of their last change", "error", err)
 		}
+		w.failing = err != nil
 	}
 }
 

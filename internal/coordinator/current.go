@@ -205,10 +205,15 @@ func (n *Node) establish(f *footing) bool {
 	}
 	last := n.lastRead.Load()
 	if last != nil && last.began.After(f.arrived) && (last.news == f.news || n.ledger.News() == f.news) ||
-		n.ledger.IsMajority(n.fleet.Concurring(f.arrived, f.stamp, f.countsNone.Load())) && n.ledger.Outdated() == nil {
+		n.mostConcur(f) && n.ledger.Outdated() == nil {
 		f.upToDate.Store(true)
 	}
 	return f.upToDate.Load()
+}
+
+func (n *Node) mostConcur(f *footing) bool {
+	all, steady := n.fleet.Concurring(f.arrived, f.stamp, f.countsNone.Load())
+	return n.ledger.IsMajority(all) && n.ledger.MeetsEveryQuorum(steady)
 }
 
 // awaitFooting holds an answer until its footing is established, and returns a problem if it is not in time.

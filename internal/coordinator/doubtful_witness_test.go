@@ -64,10 +64,64 @@ func TestOneWitnessThatDeniesAChangeMakesNoMajority(t *testing.T) {
 }
 
 func TestTwoWitnessesThatDenyAChangeMakeNoMajority(t *testing.T) {
-	if knownbug.Open(t, 196) {
-		return
-	}
 	wantNoAnswerAfterWitnessesForget(t, []string{"a1"}, []string{"b1", "b2", "b3"}, 2)
+}
+
+func TestAWitnessAmongThreeThatDeniesAChangeMakesNoMajority(t *testing.T) {
+	t.Parallel()
+	t.Run("its disk is rolled back", func(t *testing.T) {
+		if knownbug.Open(t, 196) {
+			return
+		}
+		wantNoAnswerAfterWitnessesForget(t, []string{"a1"}, []string{"b1", "b2"}, 1)
+	})
+}
+
+func TestAnswersGoOnWithoutEtcdWhileHalfOfTheBranchesHaveNotRestarted(t *testing.T) {
+	names := []string{"b1", "b2", "b3", "b4"}
+	r := newRig(t, 1, names...)
+	etcd := r.useEtcd()
+	branches := map[string]node{}
+	for _, name := range names {
+		branches[name] = r.branch(name)
+	}
+	c := r.coordinator(0)
+	c.awaitTop("", "exact")
+	for _, name := range names {
+		r.awaitStamp(name)
+	}
+	c.want("", "exact")
+	etcd.Kill()
+	for _, name := range names[:2] {
+		branches[name].stop()
+		r.branch(name)
+	}
+	c.eventually(func() error {
+		if got := c.exactWhileCutOff(); got != "exact" {
+			return errors.New("there is no exact answer")
+		}
+		return nil
+	})
+	branches["b3"].stop()
+	r.branch("b3")
+	c.wantReply("GET", "/v1/top?wait=1m", "", 503, "neither etcd nor most")
+	etcd.Restart()
+	c.awaitReply("/v1/top?wait=1m", `"exact"`)
+}
+
+// It would hide the change after its next start.
+func TestABranchThatCannotSaveAStampIsNoWitness(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	r.branch("b1")
+	r.awaitStamp("b1")
+	// Nothing can be written under the name of a folder that is not empty.
+	r.check(os.MkdirAll(r.path("b1/stamp.new/full"), 0o700))
+	c.awaitTop("", "exact")
+	if !must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: "abc", Force: true}))(t).Unwitnessed {
+		t.Error("a stamp that is on no disk passes for a witness")
+	}
+	c.want("", "exact")
 }
 
 // A replay brings back its batches, but not its stamp.
@@ -180,8 +234,10 @@ func TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld(t *testing.T) {
 		}},
 		"a snapshot of the disk from ten minutes ago comes back": {keep: func(r *rig) func() {
 			r.check(os.Link(r.path("coordinator0/fleet.db"), r.path("snapshot")))
-			r.check(os.Chtimes(r.path("snapshot"), time.Time{}, time.Now().Add(-10*time.Minute)))
-			return func() { r.check(os.Rename(r.path("snapshot"), r.path("coordinator0/fleet.db"))) }
+			return func() {
+				r.check(os.Chtimes(r.path("snapshot"), time.Time{}, time.Now().Add(-10*time.Minute)))
+				r.check(os.Rename(r.path("snapshot"), r.path("coordinator0/fleet.db")))
+			}
 		}},
 		"a backup is put back, and the coordinator is restarted while it waits": {keep: func(r *rig) func() {
 			r.copyDir("backup", "coordinator0")

@@ -69,6 +69,8 @@ type session struct {
 	facts
 	// greeted is when the hello arrived.
 	greeted time.Time
+	// started is the latest time at which the process can have started, or zero if its build does not say.
+	started time.Time
 	// answered is when the newest request that the process has replied to was sent.
 	answered time.Time
 	// polled is when the last poll began.
@@ -205,6 +207,9 @@ func (s *session) greet(ctx context.Context) error {
 	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
 	s.disagreement, s.place = wire.Disagreement(ours, reply.GetHello()), reply.GetHello().Place
 	s.tellsUnnamed = reply.GetHello().KnowsUnnamed
+	if running := reply.GetHello().RunningMillis; running > 0 {
+		s.started = s.greeted.Add(-time.Duration(min(running-1, 1<<40)) * time.Millisecond)
+	}
 	b.add(s)
 	s.observe(reply, before)
 	if _, due := s.dueStamp(); due {

@@ -175,14 +175,20 @@ func (f *Fleet) Witnesses(change roster.Stamp) map[string]bool {
 
 // Concurring returns the branches that have answered a request sent since t, and have shown nothing later than a stamp.
 // Unless forgetfulToo, it leaves out those that have come back with an old or empty disk since the ledger last read its store, as they may have lost a later one.
-func (f *Fleet) Concurring(t time.Time, with roster.Stamp, forgetfulToo bool) map[string]bool {
-	read := f.ledger.LastRead()
-	return f.branchesWith(func(s *session) bool {
+// steady has those of them whose process has run since that read. Any other may have an old disk that nothing has shown up.
+func (f *Fleet) Concurring(t time.Time, with roster.Stamp, forgetfulToo bool) (all, steady map[string]bool) {
+	read, steady := f.ledger.LastRead(), map[string]bool{}
+	all = f.branchesWith(func(s *session) bool {
 		if !forgetfulToo && s.branch.forgot.After(read) {
 			return false
 		}
-		return !s.answered.Before(t) && s.stamp.Version <= with.Version && s.stamp.Revocations <= with.Revocations
+		concurs := !s.answered.Before(t) && s.stamp.Version <= with.Version && s.stamp.Revocations <= with.Revocations
+		if concurs && (forgetfulToo || !s.started.After(read)) {
+			steady[s.branch.name] = true
+		}
+		return concurs
 	})
+	return all, steady
 }
 
 // Canvass has the branches polled that have not been since t.

@@ -26,6 +26,8 @@ const (
 	// The record must fit in one write to etcd however often coordinators crash, or none could start.
 	// It keeps mostSeats that were left, as many that were not, and mostVoterBytes of lists.
 	mostSeats, mostVoterBytes = 256, 768 << 10
+	// A roster of under fewVoters can spare no branch to make up for one that hides a change.
+	fewVoters = 4
 	// crowdPrefix, with the digest of a list of voters, names the seat that stands for all those with that list for which there was no room.
 	crowdPrefix = "crowd-"
 )
@@ -256,15 +258,27 @@ func (l *Ledger) IsMajority(branches map[string]bool) bool {
 		lapsed = lapsed || !s.Left && s.Renewed-l.seat.held.Renewed > int64(seatLife/2)
 	}
 	l.mu.RUnlock()
-	return !lapsed && !slices.ContainsFunc(rosters, func(r *Roster) bool {
-		heard := 0
-		for _, entry := range r.Entries {
-			if branches[entry.Name] {
-				heard++
-			}
-		}
-		return 2*heard <= len(r.Entries)
+	return !lapsed && !slices.ContainsFunc(rosters, func(r *Roster) bool { return 2*r.count(branches) <= len(r.Entries) })
+}
+
+// MeetsEveryQuorum reports whether one of the named branches has witnessed any change that was confirmed without this coordinator.
+// That is not asked of a roster of under fewVoters, where the restart of a single branch could stop the answers.
+func (l *Ledger) MeetsEveryQuorum(branches map[string]bool) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return !slices.ContainsFunc(l.seat.rosters, func(r *Roster) bool {
+		return len(r.Entries) >= fewVoters && len(r.Entries)-r.count(branches) >= quorum(len(r.Entries))
 	})
+}
+
+// count returns how many of the named branches are on the roster.
+func (r *Roster) count(branches map[string]bool) (n int) {
+	for _, entry := range r.Entries {
+		if branches[entry.Name] {
+			n++
+		}
+	}
+	return n
 }
 
 // CallSeats asks the other coordinators to read what has been stored, and returns the call's number for Unaware.
@@ -309,7 +323,7 @@ func (l *Ledger) Unaware(call int64, witnesses map[string]bool) (unaware int) {
 // quorum returns how many of a seat's voters must hold a stamp. Half of them meet every majority in one branch, but that may be a rogue or
 // have lost the stamp. One more make it two. Under four voters that would take them all, and no revocation could be confirmed.
 func quorum(voters int) int {
-	if voters < 4 {
+	if voters < fewVoters {
 		return (voters + 1) / 2
 	}
 	return (voters+1)/2 + 1

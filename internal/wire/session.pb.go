@@ -566,7 +566,9 @@ type Hello struct {
 	// From a branch: stands for its data folder and its machine's boot, or is 0. The folder is locked, so an earlier process with the same place has ended.
 	Place uint64 `protobuf:"fixed64,14,opt,name=place,proto3" json:"place,omitempty"`
 	// The sender knows of Tell.unnamed. Only for such a coordinator does a branch leave out the item (other).
-	KnowsUnnamed  bool `protobuf:"varint,20,opt,name=knows_unnamed,json=knowsUnnamed,proto3" json:"knows_unnamed,omitempty"`
+	KnowsUnnamed bool `protobuf:"varint,20,opt,name=knows_unnamed,json=knowsUnnamed,proto3" json:"knows_unnamed,omitempty"`
+	// From a branch: how long its process has been running, and at least 1. Its stamp cannot have gone back in that time.
+	RunningMillis uint64 `protobuf:"varint,32,opt,name=running_millis,json=runningMillis,proto3" json:"running_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +671,13 @@ func (x *Hello) GetKnowsUnnamed() bool {
 		return x.KnowsUnnamed
 	}
 	return false
+}
+
+func (x *Hello) GetRunningMillis() uint64 {
+	if x != nil {
+		return x.RunningMillis
+	}
+	return 0
 }
 
 // Standing says how far the branch had got when it took the reply's snapshot.
@@ -1897,7 +1906,7 @@ const file_session_proto_rawDesc = "" +
 	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\x04R\x05ahead\x12/\n" +
 	"\arefusal\x18\x03 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12&\n" +
-	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\xd9\x02\n" +
+	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\x80\x03\n" +
 	"\x05Hello\x12'\n" +
 	"\x0foldest_protocol\x18\x01 \x01(\rR\x0eoldestProtocol\x12'\n" +
 	"\x0fnewest_protocol\x18\x02 \x01(\rR\x0enewestProtocol\x12\x14\n" +
@@ -1908,7 +1917,8 @@ const file_session_proto_rawDesc = "" +
 	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12\x18\n" +
 	"\aprocess\x18\r \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05place\x18\x0e \x01(\x06R\x05place\x12#\n" +
-	"\rknows_unnamed\x18\x14 \x01(\bR\fknowsUnnamedJ\x04\b\f\x10\r\"\xa7\x05\n" +
+	"\rknows_unnamed\x18\x14 \x01(\bR\fknowsUnnamed\x12%\n" +
+	"\x0erunning_millis\x18  \x01(\x04R\rrunningMillisJ\x04\b\f\x10\r\"\xa7\x05\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
