@@ -128,6 +128,7 @@ func TestCountedSinceDoesNotBelieveTheWallClock(t *testing.T) {
 // The upgrade that adds misses comes with a boot, on a machine that has no clock battery.
 // The time at which the counter was added must be put right as those of the batches are.
 func TestACounterThatIsAddedUnderAWrongClockIsDatedAfterwards(t *testing.T) {
+	t.Parallel()
 	for name, off := range map[string]time.Duration{"in 2000": -27 * year, "a year ahead": year} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1, "b1")

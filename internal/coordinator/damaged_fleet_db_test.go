@@ -75,6 +75,7 @@ func flipFleetDBBit(r *rig, after string, bit byte) func([]byte) []byte {
 // A coordinator may refuse a damaged fleet.db, or mend it. It must not go on as if a confirmed revocation had never been made.
 // A file that is shorter than two pages is cut in half.
 func TestARevocationOutlivesDamageToFleetDB(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"one flipped bit", "cut to nothing", "cut to two pages"} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1, "stolen")

@@ -55,6 +55,7 @@ func wantNoAnswerAfterWitnessesForget(t *testing.T, withFar, withNear []string, 
 }
 
 func TestOneWitnessThatDeniesAChangeMakesNoMajority(t *testing.T) {
+	t.Parallel()
 	t.Run("half have heard", func(t *testing.T) {
 		wantNoAnswerAfterWitnessesForget(t, []string{"a1", "a2"}, []string{"b1", "b2"}, 1)
 	})
@@ -182,10 +183,11 @@ func TestAPersonCanWriteOffACoordinatorThatIsGoneForGood(t *testing.T) {
 
 // The other coordinator looks just the same if it is cut off from etcd with b1.
 func TestAChangeIsConfirmedBesideADeadCoordinatorWhileTheBranchesAreOff(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, 199) {
 		return
 	}
-	r := newRig(t, 2, "b1")
+	r := newSerialRig(t, 2, "b1")
 	var stalled atomic.Bool
 	etcd := r.stallableEtcd(&stalled)
 	near := r.coordinator(0)

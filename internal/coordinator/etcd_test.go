@@ -98,6 +98,7 @@ func TestMovingToEtcdKeepsMarksAndRevocations(t *testing.T) {
 }
 
 func TestMovingToEtcdKeepsTheRosterWhicheverCoordinatorStartsFirst(t *testing.T) {
+	t.Parallel()
 	for _, newcomerFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("newcomer first: ", newcomerFirst), func(t *testing.T) {
 			r := newRig(t, 2, "b1", "b2")

@@ -216,6 +216,7 @@ func TestAFullBranchOfABuildThatDoesNotTellWhatIsUnnamedIsNotExact(t *testing.T)
 }
 
 func TestLinesThatAFullCounterKeepsOutAreNotMissingFromAnExactAnswer(t *testing.T) {
+	t.Parallel()
 	t.Run("at the branch", func(t *testing.T) {
 		s := newWatchedShop(t)
 		s.b.post(allCounters + fmt.Sprintf("/full\t1\t%d\t0\t0\n", item.MaxValue))

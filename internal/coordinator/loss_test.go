@@ -102,6 +102,7 @@ func TestABranchTellsACoordinatorWithAnEmptyDisk(t *testing.T) {
 
 // A producer that has forgotten its numbers must not fill a known loss with new batches, however few were lost.
 func TestANewProducerDoesNotPayAKnownDebt(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []int{1, 2} {
 		t.Run(fmt.Sprint(lost, " lost"), func(t *testing.T) {
 			r := newRig(t, 1, "b1")

@@ -11,10 +11,11 @@ import (
 
 // The only coordinator loses its disk, and no branch, not even the thief, was there to hear of the revocation.
 func TestARevocationThatNoBranchHasWitnessedOutlivesTheOnlyDisk(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, 100) {
 		return
 	}
-	r := newRig(t, 1, "b1")
+	r := newSerialRig(t, 1, "b1")
 	c := r.coordinator(0)
 	thief := r.branch("b1")
 	thief.send("", 0, "/forged", 1000)

@@ -58,19 +58,21 @@ func TestAFirstStartWithNoBranchTakesAnEditAndAnInvitation(t *testing.T) {
 }
 
 func TestACoordinatorThatRefusesQuestionsIsNotReady(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, 104) {
 		return
 	}
-	c := newRig(t, 1, "b1").wipedAfterChanges()
+	c := newSerialRig(t, 1, "b1").wipedAfterChanges()
 	c.wantReply("GET", "/v1/top", "", 503, "out of date")
 	c.wantReply("GET", "/readyz", "", 503, "")
 }
 
 func TestALoneCoordinatorThatCannotWriteFailsNoQuestion(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, 103) {
 		return
 	}
-	r := newRig(t, 1, "b1")
+	r := newSerialRig(t, 1, "b1")
 	c, b := r.coordinator(0), r.branch("b1")
 	c.awaitTop("", "exact")
 	// Nothing can be written under the name of a folder that is not empty.

@@ -11,6 +11,7 @@ import (
 
 // The branch and the coordinator both forget an accepted loss, and go on. A disk that remembers it then comes back.
 func TestAnAcceptedLossForgivesNoLaterOne(t *testing.T) {
+	t.Parallel()
 	for _, fate := range []string{"wiped", "restored", "rolled back"} {
 		t.Run(fate, func(t *testing.T) {
 			r := newRig(t, 1, "b1")
@@ -68,6 +69,7 @@ func TestAnAcceptedLossForgivesNoLaterOne(t *testing.T) {
 // A branch that has often restarted runs for a while on an empty folder, as when its disk is not mounted, and
 // takes a batch without a producer. Then its own disk comes back, without that batch.
 func TestAnOldDiskDoesNotHideALaterAnonymousBatch(t *testing.T) {
+	t.Parallel()
 	for _, loss := range []string{"owed", "accepted"} {
 		t.Run(loss, func(t *testing.T) {
 			r := newRig(t, 1, "b1")

@@ -69,6 +69,7 @@ func TestARestoreThatLacksNothingNeedsNoReplay(t *testing.T) {
 
 // No disk knows of q any more.
 func TestARestoreThatMeetsNoMarkWaitsForAnAdministrator(t *testing.T) {
+	t.Parallel()
 	for _, before := range []string{"nothing", "an empty folder", "another restore"} {
 		t.Run("after "+before, func(t *testing.T) {
 			r := newRig(t, 1, "b1")

@@ -119,10 +119,11 @@ func TestTwoCoordinatorsAnswerWithoutEtcdWhileMostBranchesAreUp(t *testing.T) {
 
 // It cannot tell this from newcomerDuringACut.
 func TestTheOnlyCoordinatorAnswersWithoutEtcdAndWithoutItsBranches(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, 198) {
 		return
 	}
-	r := newRig(t, 2, "b1", "b2", "b3")
+	r := newSerialRig(t, 2, "b1", "b2", "b3")
 	etcd := r.useEtcd()
 	retired := r.coordinator(1)
 	retired.awaitLoaded()

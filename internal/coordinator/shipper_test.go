@@ -119,6 +119,7 @@ func TestAFloodOfNewURLsDoesNotStopTheShipper(t *testing.T) {
 // A log that does not say which requests were hits says nothing of misses either. The second format is
 // that of nginx's own packages, whose last field is X-Forwarded-For.
 func TestALogWithoutACacheStatusGivesNoHitRatio(t *testing.T) {
+	t.Parallel()
 	for name, endings := range map[string][]string{
 		"combined": {`"-" "curl"`},
 		"main":     {`"-" "curl" "-"`},
@@ -144,6 +145,7 @@ func TestALogWithoutACacheStatusGivesNoHitRatio(t *testing.T) {
 
 // A log loses its cache status. Whichever counters the fleet has, its hits are no longer all counted.
 func TestHitsArePartlyCountedOnceALogLosesItsCacheStatus(t *testing.T) {
+	t.Parallel()
 	for _, counters := range [][]string{{"requests", "hits"}, {"hits"}} {
 		t.Run(strings.Join(counters, ","), func(t *testing.T) {
 			r := newRig(t, 1, "b1")

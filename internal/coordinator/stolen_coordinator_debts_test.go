@@ -12,6 +12,7 @@ import (
 
 // A branch repeats its debts, its history and its stamp to every coordinator, so it must take none that the border refuses.
 func TestAThiefOfTheCoordinatorsIdentityCannotHaveABranchBreakTheProtocol(t *testing.T) {
+	t.Parallel()
 	owe := func(debt *wire.Debt) *wire.Request { return &wire.Request{Body: &wire.Request_Owe{Owe: debt}} }
 	crowd, claims, tip := map[string]uint64{}, map[string]*wire.Claim{}, &wire.Tip{Run: 7, Seq: 1000}
 	for i := range uint64(5000) {

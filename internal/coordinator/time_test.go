@@ -78,6 +78,7 @@ func TestHoursResumeAfterAFirstBatchInTheFuture(t *testing.T) {
 
 // A machine without a clock battery boots in 2000, and takes a batch before it is synchronised.
 func TestBootsWithAnUnsetClockKeepTheirWindows(t *testing.T) {
+	t.Parallel()
 	for _, retention := range []time.Duration{0, 35 * day} {
 		t.Run(fmt.Sprint("retention ", retention), func(t *testing.T) {
 			r := newRig(t, 1, "b1")
@@ -156,6 +157,7 @@ func TestACoordinatorWithAWrongClockMisleadsNobody(t *testing.T) {
 
 // The advice for a branch that is nearly full is to set a retention.
 func TestARetentionCanBeSetOnAnOldFleet(t *testing.T) {
+	t.Parallel()
 	// With 90 days no baseline is old enough yet, so the question covers all hundred.
 	for days, want := range map[time.Duration]string{35: "exact /a=72", 90: "exact /a=200"} {
 		t.Run(fmt.Sprint(int(days), " days"), func(t *testing.T) {
@@ -177,6 +179,7 @@ func TestARetentionCanBeSetOnAnOldFleet(t *testing.T) {
 }
 
 func TestAQuestionWithoutAWindowIsExactOnceALossIsMended(t *testing.T) {
+	t.Parallel()
 	for cure, want := range map[string]string{"accept-loss": "exact /a=10", "replay": "exact /a=11"} {
 		t.Run(cure, func(t *testing.T) {
 			r := newRig(t, 1, "b1", "b2")
@@ -234,6 +237,7 @@ func TestADownBranchStaysBoundedWhenTheRetentionMoves(t *testing.T) {
 
 // A coordinator whose clock every branch contradicts must not call a part of the last 15 minutes, or none, exact.
 func TestLastDoesNotRestOnOneWrongClock(t *testing.T) {
+	t.Parallel()
 	for _, fast := range []time.Duration{10 * time.Minute, time.Hour} {
 		t.Run(fast.String(), func(t *testing.T) {
 			r := newRig(t, 2, "b1", "b2")

@@ -52,6 +52,7 @@ func TestAnOutdatedCoordinatorSaysSoUntilTheLossIsAccepted(t *testing.T) {
 }
 
 func TestACoordinatorThatIsGivenTheLostRosterNeedsNoAcceptance(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"in its file", "over HTTP"} {
 		t.Run(how, func(t *testing.T) {
 			r := newRig(t, 1, "b1", "b2")
