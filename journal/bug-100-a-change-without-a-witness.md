@@ -12,6 +12,10 @@
 - A coordinator used to be ready once its old roster was in, so it gave a wrong exact answer until a witness off that roster had dialled. `fleet.db` now names its own inode and time of birth.
   If it is a copy, or is new and a branch comes with a stamp, the coordinator waits 25 s. A plain restart does not wait.
   It first waited 10 s, but since the fix of bug 122 a branch that has just restarted may wait 20 s before it dials (`TestAWitnessThatWaitsForRoomOnItsLinkShowsThatTheRosterIsOld`).
+- Three more kinds of start wait too: one after a start that had not finished waiting, one on a `fleet.db` that was last written over 3 minutes ago, as in a snapshot of the disk,
+  and one on an empty disk when the coordinator's certificate is over an hour old, whatever the first branches show. Each is a case of `TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld`.
+- A restart made an outdated coordinator forget the stamps that it had been shown, so it answered if their witnesses had gone meanwhile. `fleet.db` now keeps them (`TestARestartDoesNotMakeACoordinatorForgetThatItIsOutdated`).
+  They are dropped after a rotation, since a thief may have made them up.
 - The reply to an edit or a revocation says `unwitnessed` if no branch has the stamp, and the commands then ask for a backup.
 
 **What was tried, and not kept.**
@@ -22,11 +26,11 @@
 
 **Why the rest stays.** Take two runs. In one, a branch is revoked while no branch is connected, and the disk is then put back from before that. In the other, the coordinator is just restarted.
 Every disk and every message is then the same in both. To refuse in the first is to need a person after each restart.
-A witness that is cut off is as good as none until it arrives. So is one that has yet to dial, where the start looks like an ordinary one: the whole disk went back to a snapshot,
-or it is empty and the branches that have come have no stamp, or the coordinator was restarted again within the 25 s. Only waiting after every start would end those.
+A witness that is cut off is as good as none until it arrives. So is one that has yet to dial, where the start looks like an ordinary one: the whole disk went back to a snapshot of the last 3 minutes,
+or it is empty, the certificate is new, and the branches that have come have no stamp. Only waiting 25 s after every restart, and at the first start of every trial, would end those, and a witness can be later than any wait.
 
 **Test.** `coordinator/no_witness_test.go`, where the open case is marked, as are two cases of `TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld`, `coordinator.TestARefusedBranchShowsThatTheRosterIsOld` and `enrol.TestACertificateShowsThatItsJoinWasLost`.
 
-**Cost.** A refused branch makes one more handshake a minute with each coordinator. A coordinator without etcd takes 25 s to be ready after a restore, a move to another disk, a lost disk, or the upgrade to this build. A question that comes in the first 10 s of those gets 503.
+**Cost.** A refused branch makes one more handshake a minute with each coordinator. A coordinator without etcd takes 25 s to be ready after a restore, a move to another disk, a lost disk, or the upgrade to this build. So it does after it was down for over 3 minutes, and at its first start if its certificate is over an hour old. Questions wait for that ([bug 320](bug-320-a-question-gave-up-too-soon.md)).
 
 **Meanwhile.** Use etcd, or back up `fleet.db` after each change.

@@ -1,15 +1,28 @@
 # Bug 196: witnesses that deny a change (open)
 
-**How it shows.** A coordinator is cut off from etcd. Another confirms a change, with just enough branches as witnesses. Two of those then go back to their old stamps, and dial the first.
-They complete its majority, and it answers without the change, even exactly. A rogue can do that, and so can a branch whose disk is rolled back, or which could not save its stamp and restarts.
+**How it shows.** A coordinator is cut off from etcd. Another confirms a change, with just enough branches as witnesses. Two of those then deny it, and dial the first.
+They complete its majority, and it answers without the change, even exactly. Two rogues can do that, and so can two machines that are reverted with their memory.
+Under four branches one is enough, and it need only restart on an old disk.
 
 **Cause.** The two quorums of [bug 17](bug-17-cut-off-from-etcd.md) are sure to share only two branches, or one in a fleet of under four.
 
-**What was mended.** They used to share only one in every fleet. Under four branches, two would take every branch as a witness, so no revocation could be confirmed.
+**What was mended.**
 
-**Why the rest stays.** Take two runs. In one, etcd is down, nothing has changed, and the two branches restart. In the other, the above happens. The first coordinator gets the same messages in both.
-Refusing in both would take the vote of every branch that restarts during an outage of etcd, and would still not stop two rogues, which need not restart. Larger quorums only move the number.
+- They used to share only one in every fleet. Under four branches, two would take every branch as a witness, so no revocation could be confirmed.
+- Any two branches that restarted on old disks were enough. A branch's hello now says how long its process has run, and a process never goes back to an older stamp.
+  From four branches on, an answer without etcd also needs half of the branches, rounded down, to have run since etcd was last read. The others are then too few to have confirmed a change, however many of their disks are old
+  (`TestTwoWitnessesThatDenyAChangeMakeNoMajority`). A branch of an earlier build does not say, and counts as before.
+- A branch that could not save a stamp showed it all the same, and lost it at its next start. It now takes only a stamp that it has saved (`TestABranchThatCannotSaveAStampIsNoWitness`).
 
-**Test.** `coordinator.TestTwoWitnessesThatDenyAChangeMakeNoMajority`, marked as expected to fail, and `TestOneWitnessThatDeniesAChangeMakesNoMajority`.
+**What was tried, and not kept.** The rule on restarts, for fleets of every size. `TestAMarkThatWasAnsweredOutlivesARestartWhileEtcdIsDown`, with one branch, and `TestTwoCoordinatorsAnswerWithoutEtcdWhileMostBranchesAreUp`, with three, then got 503.
+In so small a fleet the start of a single branch stops the answers until etcd is back.
+
+**Why the rest stays.** Take two runs. In one, etcd and the other witnesses are down, and nothing has changed. In the other, the two rogues say just what they said in the first. The coordinator gets the same messages in both.
+A reverted machine says the same too. To refuse in both is to need more branches than all but the witnesses and the liars, so larger quorums only move the number.
+
+**Test.** `coordinator.TestAWitnessAmongThreeThatDeniesAChangeMakesNoMajority`, marked as expected to fail. `TestAnswersGoOnWithoutEtcdWhileHalfOfTheBranchesHaveNotRestarted` has the limit of the new rule.
+
+**Cost.** [Bug 198](bug-198-no-answer-without-a-majority.md) is wider: branches that have started since etcd was last read can stop the answers until it is back. The lab's judge excuses that, and no more.
+A branch that cannot save a stamp is offered it in each request, and a change waits 3 s for it. A hello has up to 8 bytes more.
 
 **Meanwhile.** Stop a coordinator that is cut off, or ask one whose `treetop_ledger_up` is 1.

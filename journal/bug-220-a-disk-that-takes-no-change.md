@@ -9,6 +9,7 @@ A process reads etcd before it starts anyway, and now drops a folder whose deed 
 Once the disk has all the roofs again, the folder gets the next number. That is drawn before the roofs are gathered, and an answer voids the highest that has been drawn, so a write that hangs and lands late does no harm.
 
 At first etcd was told only once. If it then lost its disk, answers went on with nothing to void the folder. Now each answer under a void deed confirms the note, and writes it again if it is gone.
+So does the coordinator each second, since etcd may lose its disk after the last answer (`TestAnEtcdThatHasLostTheVoidDeedIsToldAgainWithoutAnAnswer`).
 
 A note on the disk alone cannot do this. Written at the start, it would be there after every kill, and written later, it needs the disk.
 So with no etcd, or none that answers, rankings still get 503. That is [bug 103](bug-103-nowhere-to-write.md).
@@ -21,4 +22,4 @@ So with no etcd, or none that answers, rankings still get 503. That is [bug 103]
 **Cost.** One more read of etcd at a start. If that fails for a minute, the saved views are dropped. On a disk that hangs, the first rankings wait 20 s for it.
 While the deed is void, each ranking reads etcd once more, and a restart leaves branches that are away unbounded. Each ranking on a healthy disk still waits for its sync.
 
-**What is not claimed.** Like marks that only etcd took, the note is lost if etcd loses its disk after the last answer, or is left out of the next start, before the coordinator's disk works again.
+**What is not claimed.** Like marks that only etcd took, the note is lost if etcd loses its disk and the coordinator is killed before it can write there again, or if etcd is left out of the next start, before the coordinator's disk works again. That is part of [bug 103](bug-103-nowhere-to-write.md).

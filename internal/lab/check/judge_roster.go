@@ -43,10 +43,28 @@ func (j *judge) outdated(x *Exchange) bool {
 				away++
 			}
 		}
-		return 2*away >= len(j.Branches) && j.troubled(node{etcdPart, 0}, from, x.Received)
+		return (2*away >= len(j.Branches) || j.mostRestarted(x, from, reconnect)) && j.troubled(node{etcdPart, 0}, from, x.Received)
 	}
 	return strings.Contains(x.Failure, outdatedText) && slices.ContainsFunc(j.Edits, func(e *Edit) bool { return e.Sent.Before(x.Received) }) &&
 		(j.storeLost(x.Sent.Add(-writeBack), x.Received) || j.troubled(node{etcdPart, 0}, x.Sent.Add(-reconnect), x.Received))
+}
+
+// mostRestarted reports whether enough branches to confirm an edit were away after from, or had restarted since the coordinator could last read etcd.
+func (j *judge) mostRestarted(x *Exchange, from time.Time, reconnect time.Duration) bool {
+	read, faults := from, slices.Concat(j.faults[node{etcdPart, 0}], j.faults[node{coordinatorPart, x.Coordinator}])
+	slices.SortFunc(faults, func(a, b *Fault) int { return b.Began.Compare(a.Began) })
+	for _, f := range faults {
+		if before := f.Began.Add(-reconnect); f.Ended.After(read) && before.Before(read) {
+			read = before
+		}
+	}
+	n, doubtful := len(j.Branches), 0
+	for i := range n {
+		if b := (node{branchPart, i}); j.troubled(b, from, x.Received) || j.troubled(b, read, x.Received, kill, wipe, rollBack, restore, twin, wrongClock) {
+			doubtful++
+		}
+	}
+	return n >= 4 && doubtful > (n+1)/2
 }
 
 // knowsOf reports whether a question's coordinator had to know of an edit. Unlike a mark, it is stored before it is confirmed.
