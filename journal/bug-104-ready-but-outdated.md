@@ -4,6 +4,9 @@
 
 **What was tried.** With 503 there, a move to etcd that starts a new coordinator first never ended. Only the old coordinator has the roster, and a rolling restart starts that one only when the new one is ready.
 
+Then 503 was tried only for a coordinator without etcd, which no rolling restart waits for. But whatever starts it waits for `/readyz` before anyone mends it.
+`lab check` with one coordinator (seed 20011) gave no answer after its 46th in over six minutes, where it otherwise gave 678. `TestAnOutdatedCoordinatorSaysSoUntilTheLossIsAccepted` hung too.
+
 **Why both cannot be kept.** The new coordinator is promised to be ready within 30 s, and to say so only if it can take questions. It cannot take them: a stamp proves that the roster has changed, but not how, so it can neither list the missing branches nor leave out the revoked ones. That would need every shop to hold the whole roster and all revocations. One of the two promises must give way. Little is lost with this one: a coordinator that has the state writes it back within a minute, and if none has, there is no better one to go to.
 
 **Test.** `coordinator.TestACoordinatorThatRefusesQuestionsIsNotReady`, marked as expected to fail.
