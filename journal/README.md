@@ -347,7 +347,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [103](bug-103-nowhere-to-write.md) | A coordinator that can write nowhere fails questions (open) |
 | [104](bug-104-ready-but-outdated.md) | `/readyz` is 200 at a coordinator that refuses questions (open) |
 | [105](bug-105-a-gap-after-a-revert.md) | After a revert with memory, a plain producer's gap passes for its mistake (open) |
-| [106](bug-106-a-replay-with-other-misses.md) | A batch that differs only in a later counter passes for a replay (open) |
+| [106](bug-106-a-replay-with-other-misses.md) | A batch that differed only in a later counter passed for a replay (open) |
 | [110](bug-110-false-alarm-of-missed-lines.md) | A false alarm of missed lines (open) |
 | [111](bug-111-restore-under-a-new-outbox.md) | A restore under a new outbox takes a person (open) |
 | [115](bug-115-damaged-secret-handed-on.md) | Pki rotate handed on a damaged hash secret |
@@ -357,7 +357,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [120](bug-120-a-raced-hello.md) | A stranger who raced a hello could withhold calls (open) |
 | [121](bug-121-renewal-pushed-out.md) | A renewal could cost a branch one of its coordinators |
 | [122](bug-122-quick-restarts.md) | Quick restarts of a branch went beyond the share (open) |
-| [123](bug-123-a-busy-link-is-not-retested.md) | A busy link keeps a low rate from a spoilt test |
+| [123](bug-123-a-busy-link-is-not-retested.md) | A busy link kept a low rate from a spoilt test |
 | [124](bug-124-the-first-test-drops-packets.md) | A link's first test overflows it (open) |
 | [125](bug-125-loss-learned-apart.md) | A branch's connections learned of loss apart |
 | [126](bug-126-three-names-congest.md) | Three names could make the port seem congested |
@@ -365,7 +365,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [128](bug-128-a-claim-of-a-slow-link.md) | A rogue that claimed a slow link had questions refused |
 | [129](bug-129-costs-that-are-too-low.md) | An overload was admitted because costs were too low |
 | [130](bug-130-a-first-burst-that-is-far-dearer.md) | A first burst that is far dearer than it seems makes healthy branches late (open) |
-| [131](bug-131-replies-bunch-at-the-port.md) | Replies bunch at the port |
+| [131](bug-131-replies-bunch-at-the-port.md) | Replies bunched at the port |
 | [135](bug-135-gone-before-its-survey.md) | A branch that went away before its first survey was bounded only by what had been asked |
 | [136](bug-136-an-older-report-after-a-kill.md) | A coordinator that has lost a report goes back to an older one |
 | [140](bug-140-regions-of-an-incomplete-item.md) | An item's regions looked whole while a branch was missing |
@@ -376,14 +376,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [145](bug-145-a-run-ended-during-a-restart.md) | A benchmark did not wait for a host that was starting again |
 | [150](bug-150-half-closed-sender.md) | A batch that applied was reported as cancelled |
 | [158](bug-158-kept-since-in-a-pause.md) | `kept_since` was too early during a pause |
-| [159](bug-159-a-damaged-key-stops-backups.md) | A damaged key stops backups (open) |
+| [159](bug-159-a-damaged-key-stops-backups.md) | A damaged key stopped backups (open) |
 | [160](bug-160-a-batch-shown-and-then-gone.md) | A start on a full disk showed a batch that a power loss could undo |
-| [161](bug-161-a-pin-after-two-million-keys.md) | A pin is lost once two million keys have changed |
-| [162](bug-162-more-memory-than-its-keys-need.md) | A small store holds more memory than its keys account for |
+| [161](bug-161-a-pin-after-two-million-keys.md) | A pin was lost once two million keys had changed |
+| [162](bug-162-more-memory-than-its-keys-need.md) | A small store held more memory than its keys accounted for |
 | [165](bug-165-a-late-refusal.md) | A question that had waited for etcd was refused late |
 | [166](bug-166-the-version-of-an-accepted-roster.md) | Accept-roster could name another edit's version |
 | [173](bug-173-a-debt-lost-with-its-disk.md) | A loss that only a gap had shown was forgotten with the disk |
-| [177](bug-177-silent-by-the-coordinators-own-backlog.md) | A coordinator's own backlog makes branches silent |
+| [177](bug-177-silent-by-the-coordinators-own-backlog.md) | A coordinator's own backlog made branches silent |
 | [185](bug-185-lines-of-a-full-counter.md) | Lines that a full counter kept out were missing from exact answers (open) |
 | [186](bug-186-a-restart-voided-reports.md) | A coordinator's restart left a branch unbounded |
 | [190](bug-190-two-tips-of-a-run.md) | A replay of one tip of a run passed for an earlier tip too |
@@ -403,7 +403,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [214](bug-214-two-doubts-that-failed-open.md) | A provider over plain HTTP, and a token that never expired |
 | [215](bug-215-connections-with-a-token.md) | One token could use up a node's memory with connections |
 | [220](bug-220-a-disk-that-takes-no-change.md) | A coordinator whose disk took no change ranked nothing, even with etcd |
-| [221](bug-221-a-full-way-up.md) | A branch that fills its own way up seems silent (open) |
+| [221](bug-221-a-full-way-up.md) | A branch that fills its own way up seemed silent (open) |
 | [222](bug-222-a-starved-coordinator.md) | A starved coordinator misses its deadlines (open) |
 | [223](bug-223-a-rogue-that-dawdles.md) | A rogue that dawdled got questions on other branches refused |
 | [224](bug-224-a-floor-above-every-bound.md) | A missing branch that was counted before can be unbounded (open) |
@@ -414,4 +414,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [285](bug-285-tput-lists-every-branch.md) | With TPUT, one branch's tied keys get every branch listed |
 | [290](bug-290-a-stall-during-the-test.md) | A stall during a link's test lets it be used beyond the share (open) |
 | [291](bug-291-an-edit-that-changed-nothing.md) | The lab's judge took an edit that changed nothing for the maker of its version |
+| [292](bug-292-joining-again-copied-a-typo.md) | Joining again copied a mistyped retention |
 | [310](bug-310-rosters-on-their-way-in.md) | Rosters on their way in could take a coordinator past its memory |
+| [320](bug-320-a-question-gave-up-too-soon.md) | A question gave up before the wait for witnesses was over |
+| [321](bug-321-own-work-counted-against-etcd.md) | A busy coordinator took its own work for etcd's silence |

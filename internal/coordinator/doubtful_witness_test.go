@@ -7,10 +7,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/pki"
 )
 
 // awaitStamp returns once a branch has saved a stamp.
@@ -53,6 +55,7 @@ func wantNoAnswerAfterWitnessesForget(t *testing.T, withFar, withNear []string, 
 }
 
 func TestOneWitnessThatDeniesAChangeMakesNoMajority(t *testing.T) {
+	t.Parallel()
 	t.Run("half have heard", func(t *testing.T) {
 		wantNoAnswerAfterWitnessesForget(t, []string{"a1", "a2"}, []string{"b1", "b2"}, 1)
 	})
@@ -62,10 +65,64 @@ func TestOneWitnessThatDeniesAChangeMakesNoMajority(t *testing.T) {
 }
 
 func TestTwoWitnessesThatDenyAChangeMakeNoMajority(t *testing.T) {
-	if knownbug.Open(t, 196) {
-		return
-	}
 	wantNoAnswerAfterWitnessesForget(t, []string{"a1"}, []string{"b1", "b2", "b3"}, 2)
+}
+
+func TestAWitnessAmongThreeThatDeniesAChangeMakesNoMajority(t *testing.T) {
+	t.Parallel()
+	t.Run("its disk is rolled back", func(t *testing.T) {
+		if knownbug.Open(t, 196) {
+			return
+		}
+		wantNoAnswerAfterWitnessesForget(t, []string{"a1"}, []string{"b1", "b2"}, 1)
+	})
+}
+
+func TestAnswersGoOnWithoutEtcdWhileHalfOfTheBranchesHaveNotRestarted(t *testing.T) {
+	names := []string{"b1", "b2", "b3", "b4"}
+	r := newRig(t, 1, names...)
+	etcd := r.useEtcd()
+	branches := map[string]node{}
+	for _, name := range names {
+		branches[name] = r.branch(name)
+	}
+	c := r.coordinator(0)
+	c.awaitTop("", "exact")
+	for _, name := range names {
+		r.awaitStamp(name)
+	}
+	c.want("", "exact")
+	etcd.Kill()
+	for _, name := range names[:2] {
+		branches[name].stop()
+		r.branch(name)
+	}
+	c.eventually(func() error {
+		if got := c.exactWhileCutOff(); got != "exact" {
+			return errors.New("there is no exact answer")
+		}
+		return nil
+	})
+	branches["b3"].stop()
+	r.branch("b3")
+	c.wantReply("GET", "/v1/top?wait=1m", "", 503, "neither etcd nor most")
+	etcd.Restart()
+	c.awaitReply("/v1/top?wait=1m", `"exact"`)
+}
+
+// It would hide the change after its next start.
+func TestABranchThatCannotSaveAStampIsNoWitness(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	r.branch("b1")
+	r.awaitStamp("b1")
+	// Nothing can be written under the name of a folder that is not empty.
+	r.check(os.MkdirAll(r.path("b1/stamp.new/full"), 0o700))
+	c.awaitTop("", "exact")
+	if !must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: "abc", Force: true}))(t).Unwitnessed {
+		t.Error("a stamp that is on no disk passes for a witness")
+	}
+	c.want("", "exact")
 }
 
 // A replay brings back its batches, but not its stamp.
@@ -126,10 +183,11 @@ func TestAPersonCanWriteOffACoordinatorThatIsGoneForGood(t *testing.T) {
 
 // The other coordinator looks just the same if it is cut off from etcd with b1.
 func TestAChangeIsConfirmedBesideADeadCoordinatorWhileTheBranchesAreOff(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, 199) {
 		return
 	}
-	r := newRig(t, 2, "b1")
+	r := newSerialRig(t, 2, "b1")
 	var stalled atomic.Bool
 	etcd := r.stallableEtcd(&stalled)
 	near := r.coordinator(0)
@@ -173,6 +231,23 @@ func TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld(t *testing.T) {
 		"the disk is empty, and so is the quick branch's": {open: true, keep: func(r *rig) func() {
 			return func() { r.wipe("coordinator0"); r.wipe("b1") }
 		}},
+		"the disk is empty, and so is the quick branch's, in a fleet that is not new": {keep: func(r *rig) func() {
+			return func() { r.wipe("coordinator0"); r.wipe("b1"); r.ageCoordinatorsCertificate(2 * time.Hour) }
+		}},
+		"a snapshot of the disk from ten minutes ago comes back": {keep: func(r *rig) func() {
+			r.check(os.Link(r.path("coordinator0/fleet.db"), r.path("snapshot")))
+			return func() {
+				r.check(os.Chtimes(r.path("snapshot"), time.Time{}, time.Now().Add(-10*time.Minute)))
+				r.check(os.Rename(r.path("snapshot"), r.path("coordinator0/fleet.db")))
+			}
+		}},
+		"a backup is put back, and the coordinator is restarted while it waits": {keep: func(r *rig) func() {
+			r.copyDir("backup", "coordinator0")
+			return func() { r.copyDir("coordinator0", "backup"); r.startAndStopCoordinator() }
+		}},
+		"the disk is empty, and the coordinator is restarted while it waits": {keep: func(r *rig) func() {
+			return func() { r.wipe("coordinator0"); r.startAndStopCoordinator() }
+		}},
 		"the very file comes back, as in a snapshot of the disk": {open: true, keep: func(r *rig) func() {
 			r.check(os.Link(r.path("coordinator0/fleet.db"), r.path("snapshot")))
 			return func() { r.check(os.Rename(r.path("snapshot"), r.path("coordinator0/fleet.db"))) }
@@ -185,6 +260,46 @@ func TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld(t *testing.T) {
 			wantASlowWitnessHeard(newRig(t, 1, "b1", "b2"), c.keep, time.Second)
 		})
 	}
+}
+
+// startAndStopCoordinator runs it until b1 has connected.
+func (r *rig) startAndStopCoordinator() {
+	b1, c := r.branch("b1"), r.coordinator(0)
+	c.awaitConnected("b1")
+	c.stop()
+	b1.stop()
+}
+
+func (r *rig) ageCoordinatorsCertificate(age time.Duration) {
+	then := time.Now().Add(-age)
+	synctest.Test(r.T, func(t *testing.T) {
+		time.Sleep(time.Until(then))
+		must(r.authority.IssueCoordinator(pki.DefaultLifetime))(t)
+	})
+}
+
+// The only witness has shown its stamp, and is then switched off.
+func TestARestartDoesNotMakeACoordinatorForgetThatItIsOutdated(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b1 := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	c.want("", "incomplete b2:unreachable")
+	c.stop()
+	r.wipe("coordinator0")
+	c = r.coordinator(0)
+	c.awaitReply("/readyz", "outdated")
+	b1.stop()
+	c.stop()
+
+	c = r.coordinator(0)
+	c.awaitLoaded()
+	c.wantReply("GET", "/v1/roster", "", 503, "out of date")
+	must(c.api.AcceptRoster(t.Context(), "a test"))(t)
+	c.stop()
+	c = r.coordinator(0)
+	c.awaitLoaded()
+	c.wantReply("GET", "/v1/roster", "", 200, "b1")
 }
 
 // After a restart on a full link a branch waits for room before it dials.
