@@ -82,9 +82,10 @@ type Node struct {
 	standing      []*standingQuestion
 	desk          *enrol.Desk
 	suspensions   suspensions
-	// doubts is the record of that name, and authority that of the identity, as they were at the start.
-	doubts    []byte
-	authority string
+	// doubts is the record of that name as it was at the start.
+	doubts []byte
+	// readingFile is held from reading the roster file until that is noted.
+	readingFile sync.Mutex
 	// caughtUp is set once the ledger holds all that was stored before this node started.
 	caughtUp atomic.Bool
 	// foundOpen means that the ledger had open invitations then.
@@ -324,6 +325,10 @@ func (n *Node) work(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		n.followDoubts(saving)
+		return nil
+	})
+	group.Go(func() error {
+		n.followRosterFile(saving)
 		return nil
 	})
 	group.Go(func() error {

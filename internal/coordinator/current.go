@@ -253,7 +253,7 @@ func (n *Node) isOvertaken(ctx context.Context, f *footing) bool {
 			// If the store lacks what a branch has shown, reading it has proved nothing. A stamp that is shown during the read may be of a later change.
 			news = n.ledger.News()
 			shown := n.ledger.Doubts()
-			if len(shown) > 0 && n.readSince(ctx, time.Now()) && slices.ContainsFunc(n.ledger.Doubts(), func(s roster.Stamp) bool { return slices.Contains(shown, s) }) {
+			if len(shown) > 0 && n.readSince(ctx, time.Now()) && slices.ContainsFunc(n.ledger.Doubts(), func(s roster.Evidence) bool { return slices.Contains(shown, s) }) {
 				return true
 			}
 		}
@@ -378,7 +378,7 @@ func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 		return n.acceptDeaths(w, r, request.Reason)
 	}
 	evidence := n.ledger.Outdated()
-	lost, err := n.ledger.WriteOff(r.Context())
+	lost, err := n.ledger.WriteOff(r.Context(), n.config.Identity.StolenAuthorities()...)
 	if err != nil {
 		return n.unsaved(err)
 	} else if !lost {

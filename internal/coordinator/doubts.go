@@ -22,9 +22,7 @@ const (
 )
 
 type savedDoubts struct {
-	// Authority is the one under which the process started. The thief of an earlier one may have made the stamps up.
-	Authority string         `json:"authority,omitempty"`
-	Stamps    []roster.Stamp `json:"stamps,omitempty"`
+	Stamps []roster.Evidence `json:"stamps,omitempty"`
 }
 
 func isRecent(path string) bool {
@@ -34,7 +32,6 @@ func isRecent(path string) bool {
 
 // loadDoubts reads what the last process doubted. Unless fleet.db is trusted it adds a doubt, and it must be the first to write that file.
 func (n *Node) loadDoubts(trusted bool) {
-	n.authority = n.config.Identity.Authority()
 	// If this fails, the file is as it was, and followDoubts tries again.
 	_ = n.local.Update(context.Background(), []string{doubtsKey}, func(_ string, old []byte) ([]byte, error) {
 		n.doubts = old
@@ -48,7 +45,7 @@ func (n *Node) loadDoubts(trusted bool) {
 // recallDoubts holds the stamps that the last process could not cover against a ledger that has been loaded.
 func (n *Node) recallDoubts() {
 	var saved savedDoubts
-	if json.Unmarshal(n.doubts, &saved) == nil && saved.Authority == n.authority {
+	if json.Unmarshal(n.doubts, &saved) == nil {
 		for _, stamp := range saved.Stamps {
 			n.ledger.Witness(stamp, "a witness from before the restart")
 		}
@@ -63,7 +60,7 @@ func (n *Node) followDoubts(ctx context.Context) {
 		awaits, stamps := n.fleet.AwaitsWitnesses(), n.ledger.Doubts()
 		var text []byte
 		if awaits || len(stamps) > 0 {
-			text, _ = json.Marshal(savedDoubts{n.authority, stamps}) // strings and numbers cannot fail
+			text, _ = json.Marshal(savedDoubts{stamps}) // strings and numbers cannot fail
 		}
 		// The ledger reports a disk that fails.
 		if !bytes.Equal(text, saved) && n.local.Update(ctx, []string{doubtsKey}, func(string, []byte) ([]byte, error) { return text, nil }) == nil {

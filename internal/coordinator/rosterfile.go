@@ -13,13 +13,17 @@ import (
 )
 
 // rosterFileKey, in the local store, holds the hash of the roster file as this coordinator last read it. It starts with the roster's Digest.
+// Eight bytes with roster.File.Matched follow it, unless an earlier build wrote it.
 const rosterFileKey = "roster-file"
+
+// matchFileEvery is how soon a new version of the roster is compared with the file.
+const matchFileEvery = 250 * time.Millisecond
 
 // ReloadRoster makes the roster file the fleet's roster.
 //
 // The stored roster is the one in force, and the file is one of two ways to change
 // it. At start the file is applied only if no roster is stored, or the file was
-// edited since this coordinator last read it and no coordinator has applied it since. So a restart, or a new coordinator
+// edited from the version that is still in force. So a restart, or a new coordinator
 // with a stale file, never undoes a change that was made over HTTP or elsewhere.
 func (n *Node) ReloadRoster(ctx context.Context) error {
 	switch {
@@ -49,28 +53,45 @@ func (n *Node) readRosterFile() (_ *roster.Roster, from int64, _ error) {
 	return parsed, from, nil
 }
 
+// loadRosterFile returns the file with what was last noted of it.
+func (n *Node) loadRosterFile(ctx context.Context) (file roster.File, err error) {
+	records, err := n.local.Load(ctx)
+	if err != nil {
+		return file, err
+	}
+	switch last := records[rosterFileKey]; len(last) {
+	case sha256.Size:
+		file.Last, file.Matched = binary.LittleEndian.Uint64(last), roster.NotNoted
+	case sha256.Size + 8:
+		file.Last, file.Matched = binary.LittleEndian.Uint64(last), int64(binary.LittleEndian.Uint64(last[sha256.Size:]))
+	}
+	file.Roster, file.From, err = n.readRosterFile()
+	return file, err
+}
+
 func (n *Node) applyRosterFile(ctx context.Context, asked bool) error {
 	if n.config.RosterFile == "" {
 		return nil
 	}
-	records, err := n.local.Load(ctx)
+	n.readingFile.Lock()
+	defer n.readingFile.Unlock()
+	before := n.ledger.Roster()
+	file, err := n.loadRosterFile(ctx)
 	if err != nil {
 		return err
 	}
-	file := roster.File{Asked: asked}
-	file.Roster, file.From, err = n.readRosterFile()
-	if err != nil {
-		return err
-	}
-	if last := records[rosterFileKey]; len(last) == sha256.Size {
-		file.Last = binary.LittleEndian.Uint64(last)
-	}
+	file.Asked = asked
 	if file.Last != 0 && n.shared == nil && n.ledger.Roster().Version == 0 {
 		return fmt.Errorf("%s was last used with etcd, by a build that kept no copy of the fleet's state: start once with --etcd", n.config.Dir)
 	}
 	change, err := n.ledger.ApplyFile(ctx, file)
+	matched := int64(0)
+	if before.Digest() == file.Roster.Digest() {
+		matched = before.Version
+	}
 	switch stored := n.ledger.Roster(); {
 	case err == nil:
+		matched = change.Version
 		n.recordRoster(change, n.config.RosterFile)
 		if asked {
 			_, _ = n.confirm(ctx) // it logs a failure, and a signal has no other reply
@@ -79,12 +100,47 @@ func (n *Node) applyRosterFile(ctx context.Context, asked bool) error {
 		}
 	case asked && errors.Is(err, roster.ErrStale):
 		return fmt.Errorf("%w: take a new copy with 'treetop roster', or delete the file's version line to apply it as it stands", err)
-	case asked || !errors.Is(err, roster.ErrNotEdited) && !errors.Is(err, roster.ErrStale) && !errors.Is(err, roster.ErrOutdated):
+	case asked || !errors.Is(err, roster.ErrNotEdited) && !errors.Is(err, roster.ErrMayUndo) && !errors.Is(err, roster.ErrStale) && !errors.Is(err, roster.ErrOutdated):
 		return err
 	case stored.Digest() != file.Roster.Digest():
 		n.log.Warn("the stored roster differs from the file and stays in force; send SIGHUP to apply the file",
 			"file", n.config.RosterFile, "roster_version", stored.Version, "why", err)
 	}
-	hash := sha256.Sum256(file.Roster.CSV())
-	return n.local.Update(ctx, []string{rosterFileKey}, func(string, []byte) ([]byte, error) { return hash[:], nil })
+	return n.noteRosterFile(ctx, file.Roster, matched)
+}
+
+func (n *Node) noteRosterFile(ctx context.Context, file *roster.Roster, matched int64) error {
+	hash := sha256.Sum256(file.CSV())
+	note := binary.LittleEndian.AppendUint64(hash[:], uint64(matched))
+	return n.local.Update(ctx, []string{rosterFileKey}, func(string, []byte) ([]byte, error) { return note, nil })
+}
+
+// followRosterFile notes each new version that the file matches, as when another coordinator has applied the same
+// file, or the roster was only given a higher number. The next edit of the file then applies at a start. It looks once more when ctx ends.
+func (n *Node) followRosterFile(ctx context.Context) {
+	var seen *roster.Roster
+	for stopping := n.config.RosterFile == ""; !stopping; {
+		select {
+		case <-ctx.Done():
+			stopping = true
+		case <-time.After(matchFileEvery):
+		}
+		// The roster is read before the file, so any later edit of the file is later than that version.
+		if stored := n.ledger.Roster(); stored != seen {
+			seen = stored
+			n.matchRosterFile(context.WithoutCancel(ctx), stored)
+		}
+	}
+}
+
+// matchRosterFile reports no failure, which only leaves the next edit to SIGHUP.
+func (n *Node) matchRosterFile(ctx context.Context, stored *roster.Roster) {
+	n.readingFile.Lock()
+	defer n.readingFile.Unlock()
+	file, err := n.loadRosterFile(ctx)
+	id := stored.Digest()
+	// An edit that was only sent over HTTP is not noted, so that putting the file back as it was does not undo it.
+	if err == nil && file.Roster.Digest() == id && file.Matched < stored.Version && (file.Last == id || n.ledger.FromFile(stored)) {
+		_ = n.noteRosterFile(ctx, file.Roster, stored.Version)
+	}
 }

@@ -19,9 +19,11 @@ import (
 const publishPatience = 3 * time.Second
 
 // A sealedStamp is a stamp as it travels. The stamp is zero if the seal is not a coordinator's, or there is none.
+// So it is if the authority was stolen: such a stamp proves nothing good of a branch, and is only evidence against the ledger.
 type sealedStamp struct {
 	roster.Stamp
-	sealed []byte
+	evidence roster.Evidence
+	sealed   []byte
 	// id is 0 until the branch has said what it keeps.
 	id uint32
 }
@@ -63,8 +65,12 @@ func (f *Fleet) unseal(sealed []byte) sealedStamp {
 	if bytes.Equal(f.seals.opened.sealed, sealed) {
 		return f.seals.opened
 	}
-	if message, ok := f.config.Identity.Unseal(sealed, binary.Size(got.Stamp)); ok {
-		_, _ = binary.Decode(message, binary.LittleEndian, &got.Stamp) // its length is right
+	if message, by, ok := f.config.Identity.Unseal(sealed, binary.Size(got.Stamp)); ok {
+		_, _ = binary.Decode(message, binary.LittleEndian, &got.evidence.Stamp) // its length is right
+		got.evidence.Authority, got.evidence.Stolen = by.Authority, by.Stolen
+		if !by.Stolen {
+			got.Stamp = got.evidence.Stamp
+		}
 		got.sealed = bytes.Clone(sealed)
 		f.seals.opened = got
 	}
@@ -79,7 +85,7 @@ func (s *session) hearStamp(standing *wire.Standing) {
 	b := s.branch
 	first := s.stamp.id == 0
 	s.stamp = b.fleet.unseal(standing.Stamp)
-	if first && s.stamp.Version != 0 {
+	if first && s.stamp.evidence.Version != 0 {
 		b.fleet.hasPast.Store(true)
 	}
 	if s.stamp.Version < b.shown.Version || s.stamp.Revocations < b.shown.Revocations {
@@ -92,19 +98,19 @@ func (s *session) hearStamp(standing *wire.Standing) {
 // Witness holds a stamp that has come by no session against the ledger, if a coordinator has sealed it. It returns any that should replace it.
 func (f *Fleet) Witness(sealed []byte, by string) (newer []byte) {
 	got := f.unseal(sealed)
-	if got.Version == 0 {
+	if got.evidence.Version == 0 {
 		return nil
 	}
-	f.ledger.Witness(got.Stamp, by)
-	if ours, current := f.ledger.Stamp(); current && ours != got.Stamp {
+	f.ledger.Witness(got.evidence, by)
+	if ours, current := f.ledger.Stamp(); current && !got.evidence.Stolen && ours != got.Stamp {
 		return f.seal(ours)
 	}
 	return nil
 }
 
 func (s *session) witness() {
-	if s.stamp.Version != 0 {
-		s.branch.fleet.ledger.Witness(s.stamp.Stamp, "the branch "+s.branch.name)
+	if s.stamp.evidence.Version != 0 {
+		s.branch.fleet.ledger.Witness(s.stamp.evidence, "the branch "+s.branch.name)
 	}
 }
 

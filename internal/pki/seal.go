@@ -15,25 +15,42 @@ func (id *Identity) Seal(message []byte) []byte {
 	return slices.Concat(message, ed25519.Sign(b.key, slices.Concat([]byte(sealContext), message)), b.cert.Raw)
 }
 
+// A Sealer is the authority under which a seal was made.
+type Sealer struct {
+	Authority string
+	// Stolen means that a thief may have made the seal.
+	Stolen bool
+}
+
+// StolenAuthorities returns the names of the authorities that were declared stolen.
+func (id *Identity) StolenAuthorities() (names []string) {
+	for _, former := range id.latest().former {
+		if former.stolen {
+			names = append(names, former.Subject.CommonName)
+		}
+	}
+	return names
+}
+
 // Unseal returns the message, of the given length, if a coordinator of this fleet has sealed it.
-// A seal outlasts its certificate and a rotation, unless that authority was declared stolen.
-func (id *Identity) Unseal(sealed []byte, length int) (message []byte, ok bool) {
+// A seal outlasts its certificate and a rotation.
+func (id *Identity) Unseal(sealed []byte, length int) (message []byte, by Sealer, ok bool) {
 	if len(sealed) < length+ed25519.SignatureSize {
-		return nil, false
+		return nil, by, false
 	}
 	message, signature := sealed[:length], sealed[length:][:ed25519.SignatureSize]
 	cert, err := x509.ParseCertificate(sealed[length+ed25519.SignatureSize:])
 	if err != nil || !(bundle{cert: cert}).isCoordinator() {
-		return nil, false
+		return nil, by, false
 	}
 	key, ok := cert.PublicKey.(ed25519.PublicKey)
 	if !ok || !ed25519.Verify(key, slices.Concat([]byte(sealContext), message), signature) {
-		return nil, false
+		return nil, by, false
 	}
 	for _, authority := range id.latest().authorities() {
-		if !authority.stolen && cert.CheckSignatureFrom(authority.Certificate) == nil {
-			return message, true
+		if cert.CheckSignatureFrom(authority.Certificate) == nil {
+			return message, Sealer{authority.Subject.CommonName, authority.stolen}, true
 		}
 	}
-	return nil, false
+	return nil, by, false
 }

@@ -27,7 +27,7 @@ func TestOnlyACoordinatorsSealOpens(t *testing.T) {
 	const message = "message"
 	want := func(what string, id *Identity, sealed []byte, opens bool) {
 		t.Helper()
-		if got, ok := id.Unseal(sealed, len(message)); ok != opens || ok && string(got) != message {
+		if got, by, ok := id.Unseal(sealed, len(message)); (ok && !by.Stolen) != opens || ok && string(got) != message {
 			t.Errorf("%s: got %q, %t", what, got, ok)
 		}
 	}

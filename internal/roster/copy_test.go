@@ -122,24 +122,24 @@ func TestWhenARosterFileIsApplied(t *testing.T) {
 	for i, step := range []struct {
 		// http, if set, is stored first. A coordinator that last read last then starts with file.
 		http, last, file string
-		from             int64
+		from, matched    int64
 		want             string
 	}{
 		{file: "a", want: "a"},
 		{file: "z", want: "a"}, // a second one that had found no roster either
-		{last: "a", file: "a b", want: "a b"},
-		{last: "a b", file: "a", want: "a"},
-		{http: "a c", last: "a b", file: "a", want: "a c"},
-		{http: "a c d", last: "a", file: "a c", want: "a c d"},
-		{last: "a c", file: "e", from: 4, want: "a c d"},
+		{last: "a", matched: 1, file: "a b", want: "a b"},
+		{last: "a b", matched: 2, file: "a", want: "a"},
+		{http: "a c", last: "a b", matched: 2, file: "a", want: "a c"},
+		{http: "a c d", last: "a", matched: 3, file: "a c", want: "a c d"},
+		{last: "a c", matched: 4, file: "e", from: 4, want: "a c d"},
 		{last: "e", file: "f", from: 5, want: "f"},
-		{last: "f", file: "g", from: 5, want: "g"},
+		{last: "f", matched: 6, file: "g", from: 5, want: "g"},
 	} {
 		l := store.ledger()
 		if step.http != "" {
 			setRosters(t, l, step.http)
 		}
-		file := File{Roster: rosterOf(t, step.file), From: step.from}
+		file := File{Roster: rosterOf(t, step.file), From: step.from, Matched: step.matched}
 		if step.last != "" {
 			file.Last = rosterOf(t, step.last).Digest()
 		}
@@ -182,12 +182,12 @@ func TestWhichStampsALedgerCovers(t *testing.T) {
 	} {
 		stamp, _ := live(strings.Split(c.theirs, ",")...).Stamp()
 		l := live(strings.Split(c.ours, ",")...)
-		l.Witness(stamp, "a branch")
+		l.Witness(Evidence{Stamp: stamp}, "a branch")
 		if own, current := l.Stamp(); current != c.covered || current && own.Version < stamp.Version {
 			t.Errorf("%+v: %v, at version %d", c, l.Outdated(), own.Version)
 		}
 		lost, err := l.WriteOff(t.Context())
-		l.Witness(stamp, "a branch")
+		l.Witness(Evidence{Stamp: stamp}, "a branch")
 		if lost == c.covered || err != nil || l.Outdated() != nil {
 			t.Errorf("%+v: writing off gave %t, %v, and then %v", c, lost, err, l.Outdated())
 		}

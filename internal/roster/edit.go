@@ -58,31 +58,34 @@ type File struct {
 	From int64
 	// Last is the Digest of the file as this coordinator read it before, or 0 if it never did.
 	Last uint64
+	// Matched is the latest version that had the text of Last while the file still did. It is 0 if none had, or else NotNoted.
+	Matched int64
 	// Asked means that a person has asked for the file to be applied now.
 	Asked bool
 }
 
-// ErrNotEdited means that a roster file holds nothing that the fleet has not had before.
-var ErrNotEdited = errors.New("the file has not been edited since it was applied or first read")
+// NotNoted is File.Matched in a folder of an earlier build.
+const NotNoted = -1
 
-// ApplyFile makes a file the roster, whatever that was, if there is none, or the file was asked for or is newly edited.
-// The store remembers which files were applied, since a coordinator's own disk may be from before it applied one.
+// The reasons for which a start leaves its roster file alone.
+var (
+	ErrNotEdited = errors.New("the file has not been edited since it was applied or first read")
+	ErrMayUndo   = errors.New("the roster has changed since it was the same as this file, so the file may undo a change")
+)
+
+// ApplyFile makes a file the roster, whatever that was, if there is none, or the file was asked for, or is an edit of the version in force.
 func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.RosterChange, err error) {
 	id := file.Roster.Digest()
 	_, err = l.commit(ctx, rosterKey, func(stored *record) (err error) {
 		edit := client.RosterEdit{Remove: true, Overwrite: true}
 		if stored.Roster != nil {
-			applied, last := stored.Files[id], stored.Files[file.Last]
-			// It may also have been sent over HTTP.
-			if i := slices.Index(stored.Roster.Earlier, id); i >= 0 {
-				applied = max(applied, stored.Roster.Version-1-int64(i))
-			}
-			// A file that is put back after a later one was applied has been edited too.
-			if edited := file.Last != 0 && file.Last != id && (applied == 0 || applied < last); !edited && !file.Asked {
-				return ErrNotEdited
+			if !file.Asked {
+				if err := file.follows(stored.Roster); err != nil {
+					return err
+				}
 			}
 			// The line need not be kept up to date while this file alone changes the roster.
-			if last != stored.Roster.Version {
+			if stored.Files[file.Last] != stored.Roster.Version {
 				edit.IfVersion = file.From
 			}
 		}
@@ -91,6 +94,38 @@ func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.Roster
 		return err
 	})
 	return change, err
+}
+
+// follows returns nil if the file was edited from the stored roster, and after that was stored. It can then undo no change but by intent.
+// The text alone does not show that: the edit may have been stored by other means, and taken back.
+func (f File) follows(stored *storedRoster) error {
+	id := f.Roster.Digest()
+	if f.Last == 0 || f.Last == id {
+		return ErrNotEdited
+	} else if f.From == stored.Version {
+		return nil
+	}
+	current, err := stored.unpack()
+	if err != nil {
+		return fmt.Errorf("the stored roster is damaged: %w", err)
+	}
+	unchanged := f.Matched == stored.Version
+	if f.Matched == NotNoted {
+		// Only the history can tell, once, whether the roster went to this edit and back.
+		unchanged = len(stored.Earlier) < keptRosters && !(slices.Contains(stored.Earlier, id) && slices.Contains(stored.Earlier, f.Last))
+	}
+	if !unchanged || current.Digest() != f.Last {
+		return ErrMayUndo
+	}
+	return nil
+}
+
+// FromFile reports whether a stored roster was put in force by some coordinator's file.
+func (l *Ledger) FromFile(r *Roster) bool {
+	id := r.Digest()
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.all.Files[id] == r.Version
 }
 
 func (l *Ledger) replace(stored *record, roster *Roster, edit client.RosterEdit) (change client.RosterChange, err error) {

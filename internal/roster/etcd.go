@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,12 @@ import (
 
 // etcdHistory is the least history that compaction leaves to etcd's other users.
 const etcdHistory = 5 * time.Minute
+
+// A call rests for leaderRest each time that leaderTries members have had no leader, as during an election.
+const (
+	leaderTries = 3
+	leaderRest  = 50 * time.Millisecond
+)
 
 type etcdStore struct {
 	client *etcd.Client
@@ -44,7 +51,7 @@ func OpenEtcd(endpoints []string, prefix string, security *tls.Config) (Store, e
 		TLS:                  security,
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: 5 * time.Second,
-		DialOptions:          []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 5 * time.Second}), grpc.WithChainUnaryInterceptor(keepCause)},
+		DialOptions:          []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 5 * time.Second}), grpc.WithChainUnaryInterceptor(keepCause, seekLeader)},
 		Logger:               zap.NewNop(),
 	})
 	if err != nil {
@@ -63,6 +70,20 @@ func keepCause(ctx context.Context, method string, request, reply any, conn *grp
 		return fmt.Errorf("%w: %s", errStoreSilent, status.Convert(err).Message())
 	}
 	return err
+}
+
+// seekLeader has a member of etcd that is cut off from its peers refuse a call, which it would otherwise hold until it timed out.
+// That member has then done nothing, so even a write is safe to send again, and each attempt goes to the next member.
+func seekLeader(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	ctx = etcd.WithRequireLeader(ctx)
+	for attempt := 1; ; attempt++ {
+		if err := call(ctx, method, request, reply, conn, options...); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			return err
+		}
+		if attempt%leaderTries == 0 {
+			sleep(ctx, leaderRest)
+		}
+	}
 }
 
 func (s *etcdStore) Load(ctx context.Context) (map[string][]byte, error) {

@@ -55,7 +55,7 @@ type Ledger struct {
 	stamp   Stamp
 	revoked map[uint64]bool
 	// doubts has the stamps that the ledger does not cover, each with its first witness.
-	doubts map[Stamp]string
+	doubts map[Evidence]string
 	news   chan struct{}
 	// lastClosed is the latest Closed of the invitations, and shownClosed the latest that a stamp has shown.
 	lastClosed, shownClosed int64
@@ -75,7 +75,7 @@ func NewLedger(store Store, log *slog.Logger) *Ledger {
 	return &Ledger{
 		shared: s, own: s, sinks: []*sink{s}, log: log,
 		wake: make(chan struct{}, 1), reread: make(chan struct{}, 1), news: make(chan struct{}),
-		roster: &Roster{}, revoked: map[uint64]bool{}, doubts: map[Stamp]string{},
+		roster: &Roster{}, revoked: map[uint64]bool{}, doubts: map[Evidence]string{},
 		seat: tenure{id: rand.Text(), due: make(chan struct{}, 1)},
 	}
 }

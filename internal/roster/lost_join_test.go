@@ -35,12 +35,12 @@ func TestOnlyALostJoinEndsOpenInvitations(t *testing.T) {
 	backup, lagging := maps.Clone(store.records), start()
 	join(first, "a", "1", nil)
 	stamp, _ := first.Stamp()
-	lagging.Witness(stamp, "a branch")
+	lagging.Witness(Evidence{Stamp: stamp}, "a branch")
 	join(lagging, "b", "2", nil)
 
 	store.records = backup
 	restored := start()
-	restored.Witness(stamp, "a branch")
+	restored.Witness(Evidence{Stamp: stamp}, "a branch")
 	invite(restored, "c")
 	join(restored, "c", "3", nil)
 	// That join has hidden the loss from the stamps.

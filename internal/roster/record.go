@@ -81,7 +81,9 @@ type record struct {
 	// Files goes with Roster. It has the version at which each of the last roster files was last applied, by its Digest.
 	Files map[uint64]int64 `json:"files,omitempty"`
 	// Rivals goes with Roster too. It has the version of each roster that was changed apart from it and gave way, by its Digest.
-	Rivals      map[uint64]int64             `json:"rivals,omitempty"`
+	Rivals map[uint64]int64 `json:"rivals,omitempty"`
+	// Void goes with Roster too. It names the stolen authorities whose stamps have been written off.
+	Void        map[string]bool              `json:"void,omitempty"`
 	Revocations map[string]client.Revocation `json:"revocations,omitempty"`
 	Invitations map[string]Invitation        `json:"invitations,omitempty"`
 	Hints       map[string]hint              `json:"hints,omitempty"`
@@ -159,6 +161,7 @@ func (r *record) merge(other record) {
 		oldest := slices.Sorted(maps.Values(r.Files))[len(r.Files)-keptRosters]
 		maps.DeleteFunc(r.Files, func(_ uint64, version int64) bool { return version < oldest })
 	}
+	r.Void = mergeMaps(r.Void, other.Void, func(a, b bool) bool { return a || b })
 	r.Rivals = mergeMaps(r.Rivals, other.Rivals, func(a, b int64) int64 { return max(a, b) })
 	maps.DeleteFunc(r.Rivals, func(_ uint64, version int64) bool { return r.Roster.writesOff(version) })
 	r.Revocations = mergeMaps(r.Revocations, other.Revocations, func(a, b client.Revocation) client.Revocation {

@@ -228,7 +228,7 @@ func (l *Ledger) recordsOf(keys ...string) map[string]*record {
 		records[key] = r
 		switch {
 		case key == rosterKey:
-			r.Roster, r.Files, r.Rivals = l.all.Roster, maps.Clone(l.all.Files), maps.Clone(l.all.Rivals)
+			r.Roster, r.Files, r.Rivals, r.Void = l.all.Roster, maps.Clone(l.all.Files), maps.Clone(l.all.Rivals), maps.Clone(l.all.Void)
 		case key == seatsKey:
 			r.Seats, r.Voters, r.Call = maps.Clone(l.all.Seats), maps.Clone(l.all.Voters), l.all.Call
 		case key == hintsKey:

@@ -38,6 +38,20 @@ type Stamp struct {
 	LastClosed int64
 }
 
+// Evidence is a stamp with the authority under which it was sealed, if it was.
+//
+// After a theft every stamp in the fleet is under a stolen authority, just when a disk is likely to be lost.
+// So such a stamp still makes a ledger outdated. But a thief can make any number of them, so it changes
+// nothing that is stored, and one WriteOff voids them all, with those that are yet to be made.
+type Evidence struct {
+	Stamp
+	Authority string `json:",omitempty"`
+	Stolen    bool   `json:",omitempty"`
+}
+
+// maxStolenDoubts bounds the doubts that a thief can raise. One is enough to stop the answers.
+const maxStolenDoubts = 64
+
 func digest(text []byte) uint64 {
 	sum := sha256.Sum256(text)
 	return binary.LittleEndian.Uint64(sum[:])
@@ -64,14 +78,14 @@ func (l *Ledger) restamp() {
 	}
 	for s := range l.doubts {
 		// The same roster under a later version lacks only its number, as after a start on an empty disk with a true file.
-		if s.Version > l.roster.Version && s.Roster == l.stamp.Roster && l.hasRevocations(s) {
+		if !s.Stolen && s.Version > l.roster.Version && s.Roster == l.stamp.Roster && l.hasRevocations(s.Stamp) {
 			renumbered := *l.roster
 			renumbered.Version, l.stamp.Version = s.Version, s.Version
 			l.roster, l.all.Roster = &renumbered, &storedRoster{Version: s.Version, CSV: l.all.Roster.CSV}
 			l.touch(rosterKey)
 		}
 	}
-	maps.DeleteFunc(l.doubts, func(s Stamp, _ string) bool { return l.covers(s) })
+	maps.DeleteFunc(l.doubts, func(s Evidence, _ string) bool { return l.all.Void[s.Authority] || l.covers(s.Stamp) })
 }
 
 // covers reports whether the ledger has all that a stamp names, or has written it off. The caller holds mu.
@@ -92,7 +106,7 @@ func (l *Ledger) noteRivals(beaten Stamp) {
 		l.touch(rosterKey)
 	}
 	for id, version := range l.all.Rivals {
-		l.witness(Stamp{Version: version, Roster: id}, "a store of the fleet")
+		l.witness(Evidence{Stamp: Stamp{Version: version, Roster: id}}, "a store of the fleet")
 	}
 }
 
@@ -122,20 +136,22 @@ func (l *Ledger) Stamp() (_ Stamp, current bool) {
 }
 
 // Witness holds a stamp, which the caller knows a coordinator to have made, against the ledger. by says who has it.
-func (l *Ledger) Witness(s Stamp, by string) {
+func (l *Ledger) Witness(s Evidence, by string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// Only a thief's stamp is near an overflow.
-	if s.LastClosed < 3<<61 {
+	if s.LastClosed < 3<<61 && !s.Stolen {
 		l.shownClosed = max(l.shownClosed, s.LastClosed)
 	}
 	s.LastClosed = 0
 	l.witness(s, by)
 }
 
-func (l *Ledger) witness(s Stamp, by string) {
+func (l *Ledger) witness(s Evidence, by string) {
 	// Only the thief of a coordinator's key can be that far ahead, and must not use up the version numbers.
-	if _, known := l.doubts[s]; known || l.covers(s) || s.Version > l.stamp.Version+1<<32 {
+	if _, known := l.doubts[s]; known || l.covers(s.Stamp) || s.Version > l.stamp.Version+1<<32 {
+		return
+	} else if l.all.Void[s.Authority] || s.Stolen && len(l.doubts) >= maxStolenDoubts {
 		return
 	}
 	l.doubts[s] = by
@@ -155,22 +171,26 @@ func (l *Ledger) Outdated() error {
 	if len(l.doubts) == 0 {
 		return nil
 	}
-	s := l.newestDoubt()
-	return fmt.Errorf("%w: it has roster version %d and %d revocations, and %s knows of a version %d and %d revocations that are not all among them",
-		ErrOutdated, l.stamp.Version, l.stamp.Revocations, l.doubts[s], s.Version, s.Revocations)
+	s, caveat := l.newestDoubt(), ""
+	if s.Stolen {
+		caveat = " (by a stamp under a stolen authority, which the thief may have made up)"
+	}
+	return fmt.Errorf("%w: it has roster version %d and %d revocations, and %s knows of a version %d and %d revocations that are not all among them%s",
+		ErrOutdated, l.stamp.Version, l.stamp.Revocations, l.doubts[s], s.Version, s.Revocations, caveat)
 }
 
 // Doubts returns the stamps that make the ledger outdated, oldest first.
-func (l *Ledger) Doubts() []Stamp {
+func (l *Ledger) Doubts() []Evidence {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return slices.SortedFunc(maps.Keys(l.doubts), func(a, b Stamp) int {
-		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Revocations, b.Revocations), cmp.Compare(a.Roster, b.Roster), slices.Compare(a.Newest[:], b.Newest[:]))
+	return slices.SortedFunc(maps.Keys(l.doubts), func(a, b Evidence) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Revocations, b.Revocations), cmp.Compare(a.Roster, b.Roster), slices.Compare(a.Newest[:], b.Newest[:]),
+			strings.Compare(a.Authority, b.Authority))
 	})
 }
 
 // newestDoubt returns the zero value if there is none. The caller holds mu.
-func (l *Ledger) newestDoubt() (newest Stamp) {
+func (l *Ledger) newestDoubt() (newest Evidence) {
 	for s := range l.doubts {
 		if cmp.Or(cmp.Compare(s.Version, newest.Version), cmp.Compare(s.Revocations, newest.Revocations)) > 0 {
 			newest = s
@@ -186,7 +206,7 @@ func (l *Ledger) forks(next *Roster) (forks bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for s := range l.doubts {
-		forks = forks || !l.hasRoster(s)
+		forks = forks || !l.hasRoster(s.Stamp)
 	}
 	return forks && l.newestDoubt().Roster != id
 }
@@ -206,8 +226,8 @@ func (l *Ledger) announce() {
 
 // WriteOff declares that what the ledger is known to lack is gone for good, and reports whether there was any such thing.
 // The roster gets a version above every stamp that is known, and recognises no earlier one. So a branch
-// that returns later with a stamp of a lower version does not stop the answers again.
-func (l *Ledger) WriteOff(ctx context.Context) (lost bool, err error) {
+// that returns later with a stamp of a lower version does not stop the answers again. Nor does any stamp under the stolen authorities.
+func (l *Ledger) WriteOff(ctx context.Context, stolen ...string) (lost bool, err error) {
 	// What the store still has is not lost.
 	if err := l.load(ctx, l.shared.store); err != nil {
 		return false, err
@@ -223,6 +243,9 @@ func (l *Ledger) WriteOff(ctx context.Context) (lost bool, err error) {
 			return errors.New("no roster is stored")
 		}
 		stored.Roster = &storedRoster{Version: max(stored.Roster.Version, newest.Version) + 1, CSV: stored.Roster.CSV}
+		for _, authority := range stolen {
+			stored.merge(record{Void: map[string]bool{authority: true}})
+		}
 		return nil
 	})
 	return true, err

@@ -1,0 +1,39 @@
+package roster
+
+import (
+	"fmt"
+	"testing"
+)
+
+// In each case the file was "a" when it was last read, and is now "a b".
+func TestAStartAppliesOnlyAnEditOfTheVersionInForce(t *testing.T) {
+	long := []string{"a", "a b"}
+	for i := range keptRosters + 1 {
+		long = append(long, fmt.Sprintf("a b c%d", i))
+	}
+	for name, c := range map[string]struct {
+		history       []string
+		matched, from int64
+		applies       bool
+	}{
+		"nothing has changed":                       {history: []string{"a"}, matched: 1, applies: true},
+		"another change":                            {history: []string{"a", "a c"}, matched: 1},
+		"another change, which the file names":      {history: []string{"a", "a c"}, matched: 1, from: 2, applies: true},
+		"the edit was taken back":                   {history: []string{"a", "a b", "a"}, matched: 1},
+		"the edit was made again after that":        {history: []string{"a", "a b", "a"}, matched: 3, applies: true},
+		"the edit is older than the history":        {history: long, matched: 1},
+		"another roster has that version":           {history: []string{"z"}, matched: 1},
+		"an upgrade, after changes by file":         {history: []string{"z", "a"}, matched: NotNoted, applies: true},
+		"an upgrade, with the file put back":        {history: []string{"a b", "a"}, matched: NotNoted, applies: true},
+		"an upgrade, after another change":          {history: []string{"a", "a c"}, matched: NotNoted},
+		"an upgrade, after the edit was taken back": {history: []string{"a", "a b", "a"}, matched: NotNoted},
+		"an upgrade, after a long history":          {history: append(long, "a"), matched: NotNoted},
+	} {
+		l := newMemoryStore().ledger()
+		setRosters(t, l, c.history...)
+		file := File{Roster: rosterOf(t, "a b"), From: c.from, Last: rosterOf(t, "a").Digest(), Matched: c.matched}
+		if _, err := l.ApplyFile(t.Context(), file); (l.Roster().Digest() == file.Roster.Digest()) != c.applies {
+			t.Errorf("%s: the roster is %q, after %v", name, l.Roster().CSV(), err)
+		}
+	}
+}
