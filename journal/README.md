@@ -415,3 +415,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [291](bug-291-an-edit-that-changed-nothing.md) | The lab's judge took an edit that changed nothing for the maker of its version |
 | [320](bug-320-a-question-gave-up-too-soon.md) | A question gave up before the wait for witnesses was over |
 | [321](bug-321-own-work-counted-against-etcd.md) | A busy coordinator took its own work for etcd's silence |
+| [325](bug-325-an-old-file-passed-for-new.md) | A start applied an old roster file over confirmed changes |
+| [326](bug-326-stamps-after-a-theft.md) | After a theft, an old or empty disk went unnoticed |
+| [327](bug-327-a-member-without-a-leader.md) | One etcd member without a leader stopped every change and every start |
+| [328](bug-328-an-upgrade-without-history.md) | An upgrade can apply a roster edit that was taken back (open) |

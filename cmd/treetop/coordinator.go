@@ -36,7 +36,8 @@ func newCoordinatorCommand() *cobra.Command {
 One coordinator keeps the fleet's state in its data folder. Several share it through --etcd.
 
 The stored roster is the one in force. The --roster file replaces it when none is stored, at a
-start after the file was edited, and on SIGHUP; 'treetop roster' replaces it over HTTP.`,
+start if the file was edited from the version in force, and on SIGHUP; 'treetop roster' replaces
+it over HTTP.`,
 		Example: `  treetop coordinator --data /var/lib/treetop --identity coordinator.pem --roster roster.csv
   treetop coordinator --data /var/lib/treetop --identity coordinator.pem --roster roster.csv \
     --listen :7070 --tls-cert hq.crt --tls-key hq.key --tokens tokens --etcd http://10.0.0.5:2379`,

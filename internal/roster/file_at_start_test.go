@@ -3,6 +3,8 @@ package roster
 import (
 	"fmt"
 	"testing"
+
+	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // In each case the file was "a" when it was last read, and is now "a b".
@@ -35,5 +37,21 @@ func TestAStartAppliesOnlyAnEditOfTheVersionInForce(t *testing.T) {
 		if _, err := l.ApplyFile(t.Context(), file); (l.Roster().Digest() == file.Roster.Digest()) != c.applies {
 			t.Errorf("%s: the roster is %q, after %v", name, l.Roster().CSV(), err)
 		}
+	}
+}
+
+// The build 368bc46 kept no history, so its folder is the same as if the file had been z, y and a, and were newly edited.
+func TestAnUpgradeDoesNotApplyAnEditThatWasTakenBack(t *testing.T) {
+	if knownbug.Open(t, 328) {
+		return
+	}
+	store := newMemoryStore()
+	// The versions were "a", "a b" and "a".
+	value, err := record{Roster: packRoster(rosterOf(t, "a"), 3)}.encode()
+	check(t, err)
+	check(t, store.Update(t.Context(), []string{rosterKey}, func(string, []byte) ([]byte, error) { return value, nil }))
+	file := File{Roster: rosterOf(t, "a b"), Last: rosterOf(t, "a").Digest(), Matched: NotNoted}
+	if change, err := store.ledger().ApplyFile(t.Context(), file); err == nil {
+		t.Errorf("the removal of b was confirmed, but the start made the change %+v", change)
 	}
 }
