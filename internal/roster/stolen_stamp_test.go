@@ -29,7 +29,8 @@ func TestOneWriteOffEndsAllThatAThiefsStampsCanDo(t *testing.T) {
 			t.Errorf("%s ledger: %v", name, err)
 		}
 	}
-	if l.Witness(forge(9000, "third"), "a branch"); l.Outdated() == nil {
+	l.Witness(forge(9000, "third"), "a branch")
+	if l.Outdated() == nil {
 		t.Error("the stamps from before a later theft are ignored")
 	}
 }
