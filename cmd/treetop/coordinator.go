@@ -142,15 +142,41 @@ func etcdSecurity(urls []string, files transport.TLSInfo) (*tls.Config, error) {
 	return config, nil
 }
 
+// reloadOn applies the roster file at each SIGHUP but those that a closing terminal sends, which nobody has asked for.
+// They come just before or after the process loses its terminal.
 func reloadOn(ctx context.Context, hangups <-chan os.Signal, node *coordinator.Node, log *slog.Logger) {
+	const lookEvery, quietFor = time.Second, 5 * time.Second
+	attached, closed := hasTerminal(), time.Time{}
+	look := func() {
+		if attached && !hasTerminal() {
+			attached, closed = false, time.Now()
+		}
+	}
 	for {
+		var next <-chan time.Time
+		if attached {
+			next = time.After(lookEvery)
+		}
 		select {
 		case <-ctx.Done():
 			return
+		case <-next:
+			look()
 		case <-hangups:
-			if err := node.ReloadRoster(ctx); err != nil {
+			if attached {
+				time.Sleep(lookEvery)
+				look()
+			}
+			if time.Since(closed) < quietFor {
+				log.Warn("the terminal has closed, so this SIGHUP does not apply the roster file")
+			} else if err := node.ReloadRoster(ctx); err != nil {
 				log.Error("reloading the roster file failed; 'treetop roster' shows what is in force", "error", err)
 			}
 		}
 	}
+}
+
+func hasTerminal() bool {
+	terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	return err == nil && terminal.Close() == nil
 }
