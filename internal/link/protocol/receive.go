@@ -199,7 +199,7 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 	case newest.tested && e.test.long && newest.wire < testPadding:
 		// A policer passes a small packet while it saves up for a long one, which would then seem to have taken no time.
 	case newest.tested:
-		e.test.time(newest.at, a.arrived)
+		e.test.time(newest.at, a.arrived, now-a.delay)
 	case pace != e.pace(), e.way.tester != nil:
 		// The packets left at another rate, or shared the link with a test.
 	case follow && offered.took > 0, e.path.delay > longDelay && timed.idle < e.path.delay:

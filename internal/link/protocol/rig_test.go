@@ -25,6 +25,9 @@ type rig struct {
 	ends       []*End
 	// passed has the packets that took their turn on each way of the link.
 	passed map[*netmodel.Line][]passage
+	// The host of stalled stands still until wakesAt.
+	stalled *End
+	wakesAt time.Duration
 }
 
 type event struct {
@@ -80,8 +83,18 @@ func (r *rig) carry(line *netmodel.Line, p Packet, to *End) {
 		return
 	}
 	p.Body, r.passed[line] = slices.Clone(p.Body), append(r.passed[line], passage{due, line.Flow.Bytes})
+	r.deliver(due, p, to)
+}
+
+func (r *rig) deliver(due time.Duration, p Packet, to *End) {
 	i := sort.Search(len(r.events), func(i int) bool { return r.events[i].at > due })
-	r.events = slices.Insert(r.events, i, event{due, func() { to.Receive(r.now, p) }})
+	r.events = slices.Insert(r.events, i, event{due, func() {
+		if to == r.stalled && r.now <= r.wakesAt {
+			r.deliver(r.wakesAt+1, p, to)
+		} else {
+			to.Receive(r.now, p)
+		}
+	}})
 }
 
 // run lets some time pass. Timers go off on whole milliseconds.
@@ -89,6 +102,10 @@ func (r *rig) run(d time.Duration) {
 	for end := r.now + d; r.now < end; {
 		next := end
 		for _, e := range r.ends {
+			if e == r.stalled && r.now < r.wakesAt {
+				next = min(next, r.wakesAt)
+				continue
+			}
 			next = min(next, (e.Advance(r.now) + time.Millisecond - 1).Truncate(time.Millisecond))
 			if e.err != nil {
 				r.t.Fatalf("after %v the connection has ended: %v", r.now, e.err)

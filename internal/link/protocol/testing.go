@@ -9,6 +9,9 @@ import "time"
 // shows its rate, or what arrives beyond a bucketful proves one. It goes so fast that a slow link drops most of it,
 // and pays for little more than its bucket. Only a branch makes one, and the way down is taken to be no faster.
 //
+// A host that stalls bunches packets: a sender lets the link's bucket fill, and a receiver times many at once. So a
+// test's times are taken by both hosts' clocks, and the longer counts. A stall can then make a result too low, but not too high.
+//
 // A short test only asks whether the link still has its usual rate: after a fall, or if that has been assumed.
 const (
 	testTime = 500 * time.Millisecond
@@ -36,17 +39,26 @@ const (
 // A test is one that is under way.
 type test struct {
 	long bool
-	// It has size bytes, which leave at pace from the time that it began.
-	size  int
-	pace  float64
-	began time.Duration
+	// It has size bytes, which leave at pace from the time that it began. The round trip was rtt then.
+	size       int
+	pace       float64
+	began, rtt time.Duration
 	// So many bytes have been sent. Of those, so many have met their fate, and have arrived.
 	sent, settled, arrived int
 
-	// The acknowledgements have timed its packets from first to latest. timed is of all between those.
-	first, latest milestone
-	timed         sample
-	lag           lag
+	// The acknowledgements have timed its packets up to latest. timed is of all since the first that they timed.
+	latest milestone
+	timed  sample
+	// The link had passed the latest packet so long after the test began. That is worked out from when the packets left,
+	// which is too early if the receiver timed them all late, and from when they were acknowledged.
+	sinceLeft, sinceAcked time.Duration
+
+	lag lag
+	// lead is the sample just before the lag's own, and leadLeft is when it began at the sender. A stall
+	// that bunches the lag's first packets is in it. bunched means that some of the lag's packets came at the test's pace or faster.
+	lead     sample
+	leadLeft time.Duration
+	bunched  bool
 }
 
 // A milestone is how far a test had come with some packet. That left so long after the test began, and arrived at a time on the receiver's clock.
@@ -69,30 +81,37 @@ func (t *test) nextAt() time.Duration {
 	return t.began + airtime(t.sent, t.pace)
 }
 
-// time takes the times at which the newest of the packets that are settled left and arrived.
-func (t *test) time(sentAt time.Duration, clock uint16) {
-	from, to := t.latest, milestone{t.settled, t.arrived, sentAt - t.began, clock}
+// time takes the times at which the newest of the packets that are settled left, arrived, and could have been acknowledged at the earliest.
+func (t *test) time(sentAt time.Duration, clock uint16, ackedAt time.Duration) {
+	from, to, acked := t.latest, milestone{t.settled, t.arrived, sentAt - t.began, clock}, ackedAt-t.began-t.rtt
 	t.latest = to
 	if from.arrived == 0 {
-		t.first = to
+		t.sinceLeft, t.sinceAcked = to.left, acked
 		return
 	}
 	idle := max(to.left-from.left-airtime(to.settled-from.settled, t.pace), 0)
 	s := sample{to.arrived - from.arrived, time.Duration(to.clock-from.clock) * timeUnit, idle}
 	t.timed = t.timed.plus(s)
+	t.sinceLeft, t.sinceAcked = max(t.sinceLeft+s.took, to.left), min(t.sinceAcked+s.took, acked)
 	t.lag.add(s, t.pace)
+	t.bunched = t.bunched || s.shortfall(t.pace) <= 0
+	if t.lag.bytes == 0 {
+		t.lead, t.leadLeft, t.bunched = s, from.left, false
+	}
 }
 
 // shown returns the rate that the test has shown, or 0. That is what the link has delivered beyond
-// a bucketful, or since it fell behind. A host that stalls can bunch packets, so it is never above their average.
+// a bucketful, or since it fell behind. It is never above the average of all packets, or of those since the lead.
 func (t *test) shown() float64 {
-	all := sample{bytes: t.latest.arrived, took: max(t.latest.left, t.first.left+t.timed.took)}
+	all := sample{bytes: t.latest.arrived, took: max(t.sinceLeft, t.sinceAcked)}
 	rate := sample{bytes: all.bytes - largestBucket, took: all.took}.rate()
 	if rate < keptUp*slowestRate {
 		rate = 0 // so little beyond a bucketful proves no rate
 	}
 	if t.lag.bytes > 0 {
-		most := all.rate()
+		// A bucket that was empty may still have held nearly a packet, which a bunch draws out.
+		wide := sample{bytes: t.lead.bytes + t.lag.bytes - testPadding*bit(t.bunched), took: max(t.lead.took+t.lag.took, t.latest.left-t.leadLeft)}
+		most := min(all.rate(), wide.rate())
 		if t.lag.bytes < 2*testPadding {
 			most = min(most, slowestRate) // one packet that a policer let through proves no more than is assumed
 		}
@@ -159,7 +178,7 @@ func (e *End) startTest(now time.Duration) {
 		own, _ := payer.account.room(now, quotas[briefQuota])
 		room = min(room, own)
 	}
-	t := test{began: now}
+	t := test{began: now, rtt: e.path.rtt()}
 	switch {
 	case now >= w.longTestAt && (!w.tested || (w.books || room >= retestRoom) && w.rate >= w.usual):
 		t.long, t.size = true, longTestSize(w.ceiling())
