@@ -119,7 +119,7 @@ func (a applicant) dial(ctx context.Context, to netip.AddrPort, config *tls.Conf
 		q, err = quic.Dial(ctx, smallSocket{socket}, net.UDPAddrFromAddrPort(to), config, quicConfig())
 		return q, func() { socket.Close() }, err
 	}
-	m := newMux(plainSocket{socket}, a.identity, time.Now(), func(int) bool { return true })
+	m := newMux(plainSocket{socket}, a.identity, time.Now(), func(int) bool { return true }, nil)
 	m.envelopes.begin(to, strictDial)
 	m.helloAt.Store(unsent)
 	transport := newTransport(m)

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -85,22 +84,33 @@ func TestTheFirstCrashesKeepToTheShare(t *testing.T) {
 		coordinators int
 		life         time.Duration
 		body         []byte
-		open         bool
 	}{
-		"three coordinators, every 5 s":  {3, 5 * time.Second, replies, false},
-		"three coordinators, every 21 s": {3, 21 * time.Second, replies, false},
-		"requests fill the way down":     {2, time.Second, requests, true},
+		"three coordinators, every 5 s":    {3, 5 * time.Second, replies},
+		"three coordinators, every 21 s":   {3, 21 * time.Second, replies},
+		"requests fill the way down":       {2, time.Second, requests},
+		"requests from one coordinator":    {1, 300 * time.Millisecond, requests},
+		"requests from three coordinators": {3, 5 * time.Second, requests},
+		"requests from five coordinators":  {5, 21 * time.Second, requests},
+		"replies to five coordinators":     {5, 8 * time.Second, replies},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if test.open && knownbug.Open(t, 122) {
-				return
-			}
 			for _, healthy := range []time.Duration{10, 17, 25, 33, 41, 50} {
 				if used := crashLoop(t, test.coordinators, healthy*time.Second, test.life, test.body); used > DefaultShare {
 					t.Errorf("after %d s, %.1f%% of a way was used in 20 s", healthy, 100*used)
 				}
 			}
 		})
+	}
+}
+
+// Five handshakes fill the link, so beats and reports are late, and each connection is busy before it knows its part. Nothing crashes.
+func TestAFirstStartWithFiveCoordinatorsKeepsToTheShare(t *testing.T) {
+	for name, body := range map[string][]byte{"replies": order(80, 1, 3000), "requests": order(3000, 1, 80)} {
+		for range 8 {
+			if used := crashLoop(t, 5, 0, 45*time.Second, body); used > DefaultShare {
+				t.Errorf("%s took %.1f%% of a way in 20 s", name, 100*used)
+			}
+		}
 	}
 }
 

@@ -97,7 +97,10 @@ func newDialer(openSocket func() (net.PacketConn, error), config DialConfig) (*d
 		return nil, err
 	}
 	tls.NextProtos = protocols
-	return &dialer{config: config, openSocket: openSocket, tls: tls, origin: time.Now(), metrics: newMetrics(config.Registerer), dialsChanged: make(chan struct{}, 1)}, nil
+	// The ledgers of all processes have the wall clock's seconds, so that one can take over another's without rounding.
+	now := time.Now()
+	origin := now.Add(-time.Duration(now.Nanosecond()))
+	return &dialer{config: config, openSocket: openSocket, tls: tls, origin: origin, metrics: newMetrics(config.Registerer), dialsChanged: make(chan struct{}, 1)}, nil
 }
 
 func dial(ctx context.Context, openSocket func() (net.PacketConn, error), config DialConfig) error {
@@ -312,7 +315,7 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 		if err != nil {
 			return nil, err
 		}
-		t.mux = newMux(plainSocket{socket}, t.config.Identity, t.origin, t.dialled)
+		t.mux = newMux(plainSocket{socket}, t.config.Identity, t.origin, t.dialled, t.drew)
 		t.transport = newTransport(t.mux)
 	}
 	config, ours, began := t.tls, t.config.Identity.Certificate(), time.Now()
@@ -408,6 +411,12 @@ func (d *dialer) dialled(wire int) bool {
 	default:
 	}
 	return true
+}
+
+func (d *dialer) drew(wire int) {
+	d.siteMu.Lock()
+	defer d.siteMu.Unlock()
+	d.site.Drew(time.Since(d.origin), wire)
 }
 
 // awaitRoom returns once the share has room for a handshake. It looks at random times, so that no address always comes last.

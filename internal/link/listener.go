@@ -87,7 +87,7 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 		tls.GetConfigForClient = offerApplications(config.Identity)
 	}
 
-	l := &Listener{config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn), mux: newMux(socket, config.Identity, time.Now(), nil)}
+	l := &Listener{config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn), mux: newMux(socket, config.Identity, time.Now(), nil, nil)}
 	l.fleet = protocol.NewFleet(config.Share, config.PortPackets, config.PortKbps)
 	l.transport = newTransport(l.mux)
 	l.registerMetrics()

@@ -33,6 +33,8 @@ type mux struct {
 	// A coordinator limits how often it disowns connections. A branch is asked whether its handshakes may send so many wire bytes.
 	disowns *rate.Limiter
 	dialled func(wire int) bool
+	// drew, if set, is told of the wire bytes that a branch's handshakes receive.
+	drew func(wire int)
 
 	// helloAt is when a branch's present dial first sent, as a time since origin, or else unsent or answered.
 	helloAt atomic.Int64
@@ -47,9 +49,9 @@ type mux struct {
 }
 
 // newMux returns a coordinator's mux or, if dialled is set, a branch's.
-func newMux(socket udpSocket, identity *pki.Identity, origin time.Time, dialled func(wire int) bool) *mux {
+func newMux(socket udpSocket, identity *pki.Identity, origin time.Time, dialled func(wire int) bool, drew func(wire int)) *mux {
 	m := &mux{
-		socket: socket, dialled: dialled, envelopes: newEnvelopes(identity), handshakes: make(chan handshakeDatagram, branchQueue),
+		socket: socket, dialled: dialled, drew: drew, envelopes: newEnvelopes(identity), handshakes: make(chan handshakeDatagram, branchQueue),
 		origin: origin, stopped: make(chan struct{}), endpoints: map[connectionID]*endpoint{},
 	}
 	if dialled == nil {
@@ -101,6 +103,9 @@ func (m *mux) takeHandshake(packet []byte, from route) {
 		for _, reply := range m.envelopes.repeats(dialOf(d.data), from, lacks, len(packet)) {
 			m.socket.write(reply, from)
 		}
+	}
+	if m.drew != nil {
+		m.drew(len(packet) + from.headerBytes())
 	}
 	if d.data != nil {
 		m.helloAt.Store(answered)

@@ -44,7 +44,7 @@ func longestSilence(t *testing.T, upKbps, reply int, lasting time.Duration) (lon
 
 // One coordinator sees the test or the reply that fills the queue. The other must not take the wait for silence.
 func TestAFullWayUpIsSilenceToNeitherCoordinator(t *testing.T) {
-	for _, test := range []struct{ upKbps, reply int }{{48, 50}, {64, 50}, {64, 30_000}} {
+	for _, test := range []struct{ upKbps, reply int }{{48, 50}, {64, 50}, {64, 30_000}, {48, 30_000}, {40, 30_000}} {
 		t.Run(fmt.Sprintf("%d Kb/s, replies of %d bytes", test.upKbps, test.reply), func(t *testing.T) {
 			if silence := longestSilence(t, test.upKbps, test.reply, 2*time.Minute); silence > mostSilence {
 				t.Errorf("a healthy call was silent for %v", silence)
@@ -55,10 +55,26 @@ func TestAFullWayUpIsSilenceToNeitherCoordinator(t *testing.T) {
 
 // Two handshakes are over 2 s of this link.
 func TestHandshakesThatFillTheWayUpAreNotSilence(t *testing.T) {
+	if silence := longestSilence(t, 32, 50, 15*time.Second); silence > mostSilence {
+		t.Errorf("a healthy call was silent for %v", silence)
+	}
+}
+
+// The test alone fills the queue, and the reply then overflows it.
+func TestAWayUpOfAFifthOfTheSlowestIsNotSilence(t *testing.T) {
 	if knownbug.Open(t, 221) {
 		return
 	}
-	if silence := longestSilence(t, 32, 50, 15*time.Second); silence > mostSilence {
+	for _, reply := range []int{3000, 30_000} {
+		if silence := longestSilence(t, 24, reply, time.Minute); silence > mostSilence {
+			t.Errorf("with replies of %d bytes, a healthy call was silent for %v", reply, silence)
+		}
+	}
+}
+
+// Only one packet in several gets into the full queue.
+func TestAWayUpThatOverflowsIsNotSilence(t *testing.T) {
+	if silence := longestSilence(t, 32, 30_000, time.Minute); silence > mostSilence {
 		t.Errorf("a healthy call was silent for %v", silence)
 	}
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"io"
@@ -15,7 +16,7 @@ const noteTrafficEvery = 500 * time.Millisecond
 
 // A trafficNote is the content of DialConfig.TrafficFile. Whatever it says, it costs at most a window's wait.
 type trafficNote struct {
-	// At is in Unix nanoseconds.
+	// At is when the legacy's present second began, in Unix nanoseconds.
 	At int64
 	protocol.Legacy
 }
@@ -28,8 +29,10 @@ func (d *dialer) recallTraffic(ctx context.Context) {
 		return
 	}
 	var note trafficNote
-	if binary.Read(file, binary.BigEndian, &note) == nil {
-		if wait := d.site.Recall(time.Since(d.origin), time.Since(time.Unix(0, note.At)), note.Legacy, len(d.config.Coordinators)); wait > 0 {
+	// An earlier build's note ends before Down.
+	if binary.Read(io.MultiReader(file, bytes.NewReader(make([]byte, binary.Size(note.Down)))), binary.BigEndian, &note) == nil {
+		now, second := d.second()
+		if wait := d.site.Recall(now, second.Sub(time.Unix(0, note.At)).Round(time.Second), note.Legacy, len(d.config.Coordinators)); wait > 0 {
 			d.config.Logger.Info("waiting to dial, since the link's share was used up before the restart", "wait", wait)
 		}
 	}
@@ -37,6 +40,13 @@ func (d *dialer) recallTraffic(ctx context.Context) {
 		defer file.Close()
 		d.keepTraffic(ctx, file)
 	})
+}
+
+// second returns the time since the origin, and when the ledgers' present second began.
+func (d *dialer) second() (now time.Duration, began time.Time) {
+	wall := time.Now()
+	now = wall.Sub(d.origin)
+	return now, wall.Add(-now % time.Second)
 }
 
 func (d *dialer) keepTraffic(ctx context.Context, file io.WriterAt) {
@@ -50,7 +60,8 @@ func (d *dialer) keepTraffic(ctx context.Context, file io.WriterAt) {
 			return
 		}
 		d.siteMu.Lock()
-		note := trafficNote{time.Now().UnixNano(), d.site.Legacy(time.Since(d.origin))}
+		now, second := d.second()
+		note := trafficNote{second.UnixNano(), d.site.Legacy(now)}
 		d.siteMu.Unlock()
 		if dialled || note.Busy() {
 			_ = binary.Write(io.NewOffsetWriter(file, 0), binary.BigEndian, note) // the next process then waits too little

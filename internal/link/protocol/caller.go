@@ -218,6 +218,9 @@ func (c *Caller) tick(now time.Duration) time.Duration {
 	if !c.tested() {
 		c.manyLostAt = longAgo // a long test is meant to lose packets
 	}
+	if c.reported.part == 0 {
+		c.awaitPart(now)
+	}
 	c.setTroubled(c.probes > 0 || c.path.delay > longDelay/2 || now-max(c.down.fellAt, c.upFellAt, c.manyLostAt) < troubleLasts)
 	c.congested = c.fleet.congested()
 	if c.congested {

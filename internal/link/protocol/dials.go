@@ -45,9 +45,31 @@ func (s *Site) DialRoom(now time.Duration) int {
 
 // Dialled counts wire bytes that a handshake has sent. It is taken to draw as many, and the site's connections pay for both.
 func (s *Site) Dialled(now time.Duration, wire int) {
+	if !s.up.tested || s.up.rate < slowestRate {
+		s.up.charge(now, s.escort(now, wire, nil))
+	}
 	s.dials.at(now).lost += float64(wire)
 	s.up.charge(now, wire)
 	// Those that were sent during a long outage have drawn nothing, or have left the window.
 	const twoHandshakes = 24 << 10
-	s.dialled = min(s.dialled+wire, twoHandshakes)
+	s.dialled, s.undrawn = min(s.dialled+wire, twoHandshakes), min(s.undrawn+wire, twoHandshakes)
+}
+
+// Drew counts wire bytes of a handshake that have come down the link. The connections pay for any that Dialled did not expect.
+func (s *Site) Drew(now time.Duration, wire int) {
+	if s.dialling(now) == 0 {
+		return // anyone can send such bytes
+	}
+	s.drawn.at(now).lost += float64(wire)
+	s.handshakes, s.undrawn = s.handshakes+max(wire-s.undrawn, 0), max(s.undrawn-wire, 0)
+}
+
+// dialling returns the bytes of this process's dials that may still be answered.
+func (s *Site) dialling(now time.Duration) (bytes float64) {
+	const answerSeconds = 4
+	s.dials.at(now)
+	for _, second := range s.dials.slots[:answerSeconds] {
+		bytes += second.lost
+	}
+	return bytes
 }

@@ -36,7 +36,7 @@ type role interface {
 	signal(now time.Duration) (f frame, lost func())
 	// mayHurry reports whether probes may go fast.
 	mayHurry() bool
-	// escort follows a packet that may help to fill a router's queue, and returns the wire bytes that it has sent. They count as the packet's.
+	// escort goes before a packet that may help to fill a router's queue, since a full one would drop what follows it. It returns the wire bytes that it has sent. They count as the packet's.
 	escort(now time.Duration, wire int) int
 	// stop runs once, when the connection has ended.
 	stop()
@@ -229,10 +229,13 @@ func (e *End) transmit(now time.Duration, s sentPacket, f frame) {
 	if s.awaited {
 		packetType, e.lastSent, e.waitingSince = Awaited, now, min(e.waitingSince, now)
 	}
-	s.wire = e.write(now, packetType, f)
-	if s.tested || s.bulk && e.mayBeQueueing() {
-		s.wire += e.role.escort(now, s.wire)
+	switch {
+	case s.bulk && !s.tested && e.seemsToQueue():
+		s.wire = e.role.escort(now, escortEvery) // a full queue may take only one packet in several, and none must go without
+	case s.tested || s.bulk && !e.way.tested:
+		s.wire = e.role.escort(now, maxWire)
 	}
+	s.wire += e.write(now, packetType, f)
 	s.number, s.at, e.trackedUntil = e.tracked, now, max(e.trackedUntil, now)+airtime(s.wire, paceGain*s.pace)
 	if s.tested {
 		e.test.sent, e.trackedUntil = e.test.sent+s.wire, now

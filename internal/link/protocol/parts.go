@@ -46,6 +46,14 @@ func (e *End) partOf(l ledger) account {
 	return l.account
 }
 
+// awaitPart holds messages back once a connection that has no part yet has sent a brief one's worth. It cannot know how many others do the same.
+func (e *End) awaitPart(now time.Duration) {
+	if total(e.way.ledger.spent(now)) > briefRun {
+		second := e.account.at(now)
+		second.spent = max(second.spent, 1)
+	}
+}
+
 // takePart brings the connection's part up to date. The coordinator is told in the next report.
 func (s *Server) takePart(now time.Duration) {
 	if slices.ContainsFunc(s.jobs, (*Job).isQuestion) {
@@ -60,7 +68,7 @@ func (s *Server) takePart(now time.Duration) {
 	part := own / (own + others)
 	if part != s.part {
 		s.part = part
-		s.account = s.partOf(s.way.ledger)
+		s.account = s.partOf(*s.way.ledger.atLeast(now, s.site.recalledUp))
 	}
 	s.due = askingWeight / (askingWeight + others)
 }

@@ -13,7 +13,7 @@ const (
 	// Fast probes take one part in probePart of the slower way. All of them then outlast a queue of 15 KB.
 	probePart = 8
 
-	// An escort follows so many bytes, which take 0.7 s at 32 Kb/s.
+	// An escort goes with every so many bytes, which take 0.7 s at 32 Kb/s.
 	escortEvery = 2700
 
 	// signalPart is how much of the share any other repeated signal may take.
@@ -66,27 +66,32 @@ func (e *End) probe(now time.Duration) {
 	e.transmit(now, sentPacket{awaited: true}, f)
 }
 
-// mayBeQueueing reports whether the way may be far slower than the rate at which this end sends.
-func (e *End) mayBeQueueing() bool {
-	return !e.way.tested || e.lag.strikes >= 1 || e.path.delay > longDelay
+// seemsToQueue reports whether there are signs that the way is slower than the rate at which this end sends.
+func (e *End) seemsToQueue() bool {
+	tester := e.way.tester
+	return tester != nil && tester.test.lag.strikes >= 1 || e.lag.strikes >= 1 || e.path.delay > longDelay
 }
 
 // escort sends a word to the branch's other coordinators, whose answers will wait behind bytes that they
-// do not see. One that has gone quiet gets none, since its way down may be cut.
-func (s *Server) escort(now time.Duration, wire int) (sent int) {
-	site := s.site
-	site.unescorted += wire
-	if site.unescorted < escortEvery {
+// do not see. One that has gone quiet gets none, since its way down may be cut. The sender is nil for a handshake.
+func (s *Site) escort(now time.Duration, wire int, sender *Server) (sent int) {
+	s.unescorted += wire
+	if s.unescorted < escortEvery {
 		return 0
 	}
-	site.unescorted = 0
-	for _, other := range site.servers {
-		if other != s && now-other.lastHeard < LonelyAfter {
+	s.unescorted = 0
+	for _, other := range s.servers {
+		if other != sender && now-other.lastHeard < LonelyAfter {
 			p := other.build(now, nil, Untracked, padding(2))
 			other.config.Send(p)
 			sent += len(p.Body) + SealBytes + other.config.HeaderBytes
 		}
 	}
+	return sent
+}
+
+func (s *Server) escort(now time.Duration, wire int) int {
+	sent := s.site.escort(now, wire, s)
 	if sent > 0 && s.test.nextAt() == Never {
 		s.way.pacer.spend(now, sent, s.pace())
 	}

@@ -69,6 +69,9 @@ func (e *End) roomAt(now time.Duration, m *outgoing, kind int) time.Duration {
 		_, sparing := e.account.room(now, quota{q.limit - min(e.part*dialReserve/e.allowance(e.way.rate), q.keep), q.keep})
 		at = min(slowly, sparing)
 	}
+	if e.probes > slowProbes {
+		return at // the other end may have died, and the leastParts of a crash loop's connections would add up
+	}
 	return min(at, e.lastPiece+airtime(m.wire(), leastPart*e.refill()))
 }
 
@@ -119,8 +122,12 @@ func (e *End) turn(m *outgoing) time.Duration {
 
 // windowIsFull reports whether so much is in flight that the link must have slowed or stopped.
 func (e *End) windowIsFull() bool {
-	window := 1.25*e.pace()*(e.path.rtt()+ackDelay).Seconds() + 4*maxWire
-	return e.waitingSince != Never && float64(e.path.inFlight) > window
+	return e.waitingSince != Never && float64(e.path.inFlight) > e.window(e.pace())
+}
+
+// window returns how many bytes may be in flight at some pace.
+func (e *End) window(pace float64) float64 {
+	return 1.25*pace*(e.path.rtt()+ackDelay).Seconds() + 4*maxWire
 }
 
 // affordsParity reports whether the share has room for a message's parity. If not, it is better to risk a repair than to delay other messages' data.

@@ -28,16 +28,18 @@ type Site struct {
 	// dials is the ledger of handshakes alone. They are in the way up's too.
 	dials ledger
 	// These come from an earlier process (legacy.go).
-	firstDialAt       time.Duration
-	recalledAllowance uint32
-	recalled          ledger
+	firstDialAt              time.Duration
+	recalledAllowance        uint32
+	recalledUp, recalledDown ledger
 	// servers has the open connections, admitted or not. They have sent unescorted bytes in bulk since the last escort.
 	servers    []*Server
 	unescorted int
 	// share is the last that a coordinator gave, or 0.
 	share float64
 	// Handshakes are taken to have drawn so many bytes down the link, and dialled more that are yet to be reported.
-	handshakes, dialled int
+	// Of those, undrawn have yet to come. drawn is the ledger of those that have.
+	handshakes, dialled, undrawn int
+	drawn                        ledger
 }
 
 // A Server is a branch's end of its connection to one coordinator.
@@ -58,7 +60,7 @@ type Server struct {
 
 	// reported is what the coordinator has been told, unless that was lost.
 	reported report
-	// handshakesBefore is the site's count when this connection was admitted.
+	// handshakesBefore is how much of the site's count this connection need not pay for.
 	handshakesBefore int
 	// lastShown is when a status last left. lastStatus is of one that listed some call, or Never.
 	lastShown, lastStatus time.Duration
@@ -183,13 +185,15 @@ func (s *Server) obey(now time.Duration, b beat) {
 	site.share = b.share
 	s.share, s.peerRate, s.congested = b.share, site.up.usual, b.congested
 	if !s.Admitted() {
+		site.up.charge(now, total(s.way.ledger.spent(now))) // replies to requests that overtook the beat
 		s.way, site.up.ends = &site.up, append(site.up.ends, &s.End)
 		if b.before != nil {
 			seen := int((now - site.began) / time.Second)
 			site.up.ledger.inherit(now, b.before.received, seen)
 			site.down.inherit(now, b.before.sent, seen)
 		}
-		s.handshakesBefore, s.part = site.handshakes, 0
+		// It pays for the handshakes of the last window, as the others have.
+		s.handshakesBefore, s.part = max(site.handshakes-int(sum(site.drawn.seconds(now))), 0), 0
 		s.takePart(now)
 	}
 	s.roster = b.roster
@@ -211,11 +215,11 @@ func (s *Server) obey(now time.Duration, b beat) {
 }
 
 func (s *Server) tick(now time.Duration) time.Duration {
-	switch {
-	case s.Admitted():
-	case s.challenged != nil:
-		return now
-	default:
+	if !s.Admitted() {
+		s.awaitPart(now)
+		if s.challenged != nil {
+			return now
+		}
 		// The beat may have gone to a stranger who sent the hello ahead. A packet shows the coordinator where the branch is.
 		return s.lastSent + LonelyAfter
 	}
@@ -279,7 +283,7 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 	if now < s.statusAt() {
 		s.reported = s.report()
 		r := s.reported
-		r.down = s.site.down.spent(now)
+		r.down = s.site.down.atLeast(now, s.site.recalledDown).spent(now)
 		return r, func() { s.reported = report{} }
 	}
 	var working status
