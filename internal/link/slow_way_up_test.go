@@ -74,7 +74,7 @@ func TestAWayUpOfAFifthOfTheSlowestIsNotSilence(t *testing.T) {
 
 // Only one packet in several gets into the full queue.
 func TestAWayUpThatOverflowsIsNotSilence(t *testing.T) {
-	if silence := longestSilence(t, 32, 30_000, time.Minute); silence > mostSilence {
+	if silence := longestSilence(t, 36, 30_000, time.Minute); silence > mostSilence {
 		t.Errorf("a healthy call was silent for %v", silence)
 	}
 }
