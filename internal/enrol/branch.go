@@ -2,6 +2,7 @@ package enrol
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -27,24 +28,35 @@ const (
 )
 
 // Join gets a branch its first certificate, and writes its bundle to path. It tries each coordinator in turn until one decides or ctx ends.
+// Every second round goes in envelopes, in case a stranger spoils the plain ones or answers them for another fleet.
 // The same machine can always run it again with the same invitation.
 func Join(ctx context.Context, in Invitation, coordinators []string, path string) (Settings, error) {
 	joining := pki.Joining{Name: in.Branch, Path: path, Pin: in.Pin, Invitation: hex.EncodeToString(hash(in.Secret)[:4])}
 	failures := make([]error, len(coordinators))
-	for began := time.Now(); ; {
-		strangers := 0
+	// strangers counts the addresses at which another fleet has answered the last plain round.
+	for began, strangers, enveloped := time.Now(), 0, false; ; enveloped = !enveloped {
+		send := sender(link.Apply)
+		if enveloped {
+			send = func(ctx context.Context, addr string, config *tls.Config, body []byte) ([]byte, error) {
+				return link.ApplyToJoin(ctx, hash(in.Secret), addr, config, body)
+			}
+		} else {
+			strangers = 0
+		}
 		for i, addr := range coordinators {
 			application, err := joining.Application()
 			if err != nil {
 				return Settings{}, err
 			}
-			settings, err := apply(ctx, addr, nil, application, request{Branch: in.Branch, Secret: in.Secret})
+			settings, err := apply(ctx, addr, send, application, request{Branch: in.Branch, Secret: in.Secret})
 			switch {
 			case err == nil, errors.As(err, new(refusal)):
 				return settings, errors.Join(err, os.RemoveAll(joining.KeyPath()))
 			case errors.Is(err, pki.ErrOtherFleet):
 				// The key stays, since it has used the invitation up.
 				return Settings{}, err
+			case enveloped:
+				continue // only a plain attempt can say what is wrong
 			case errors.Is(err, pki.ErrWrongFleet):
 				strangers++
 				err = fmt.Errorf("%s: %w", addr, pki.ErrWrongFleet)
@@ -53,7 +65,7 @@ func Join(ctx context.Context, in Invitation, coordinators []string, path string
 				failures[i] = err
 			}
 		}
-		if strangers == len(coordinators) {
+		if enveloped && strangers == len(coordinators) {
 			return Settings{}, errors.Join(failures...)
 		}
 		select {
@@ -115,13 +127,10 @@ func (r *renewer) lifeLeft() time.Duration {
 // try asks the coordinators in turn until one renews the certificate. After a rotation that must be one with the new authority.
 func (r *renewer) try(ctx context.Context, rotated bool) {
 	old := r.identity.Certificate()
-	var sealer *pki.Identity
-	if r.failures%envelopeEvery == envelopeEvery-1 {
-		sealer = r.identity
-	}
+	send := senderAfter(r.failures, r.identity)
 	for _, i := range rand.Perm(len(r.coordinators)) {
 		addr := r.coordinators[i]
-		_, err := apply(ctx, addr, sealer, r.identity.Renewal(), request{})
+		_, err := apply(ctx, addr, send, r.identity.Renewal(), request{})
 		if err != nil {
 			if ctx.Err() == nil && r.complaints[addr] != err.Error() {
 				r.log.Warn("cannot renew the certificate; will keep trying", "expires", old.NotAfter, "error", err)
@@ -151,15 +160,22 @@ func (r *renewer) succeeded() {
 	}
 }
 
-// apply uses envelopes if it has a sealer.
-func apply(ctx context.Context, addr string, sealer *pki.Identity, application *pki.Application, asked request) (Settings, error) {
-	body, _ := json.Marshal(asked) // it holds only strings
-	var err error
-	if sealer == nil {
-		body, err = link.Apply(ctx, addr, application.TLS, body)
-	} else {
-		body, err = link.ApplyInEnvelopes(ctx, sealer, addr, application.TLS, body)
+// A sender is link.Apply, or one of its forms with envelopes.
+type sender func(ctx context.Context, addr string, config *tls.Config, body []byte) ([]byte, error)
+
+// senderAfter returns how a branch that has the fleet's secret applies after so many failures.
+func senderAfter(failures int, identity *pki.Identity) sender {
+	if failures%envelopeEvery != envelopeEvery-1 {
+		return link.Apply
 	}
+	return func(ctx context.Context, addr string, config *tls.Config, body []byte) ([]byte, error) {
+		return link.ApplyInEnvelopes(ctx, identity, addr, config, body)
+	}
+}
+
+func apply(ctx context.Context, addr string, send sender, application *pki.Application, asked request) (Settings, error) {
+	body, _ := json.Marshal(asked) // it holds only strings
+	body, err := send(ctx, addr, application.TLS, body)
 	var answer reply
 	if err == nil {
 		err = json.Unmarshal(body, &answer)

@@ -2,9 +2,11 @@ package enrol_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/x509"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -14,15 +16,19 @@ import (
 	"github.com/fernway/treetop/internal/pki"
 )
 
-// A stranger answers every plain hello first, in the name of another fleet. It can do nothing with an envelope.
-func TestARenewalGetsPastAStrangerWhoSpoilsPlainOnes(t *testing.T) {
+const invited = "AAAAAAAAAAAAAAAAAAAAAAAAAA"
+
+// pastStranger runs apply until it has reached a coordinator at addr. A stranger answers every plain hello first, in the name of another fleet. It can do nothing with an envelope.
+func pastStranger(t *testing.T, within time.Duration, apply func(ctx context.Context, authority *pki.Authority, addr string)) {
+	t.Parallel()
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, reached := context.WithTimeout(t.Context(), time.Minute)
+	ctx, reached := context.WithTimeout(t.Context(), within)
 	defer reached()
 	listen := func(authority *pki.Authority) net.Addr {
 		l := must(link.Listen("127.0.0.1:0", link.ListenConfig{
-			Identity: must(pki.Load(authority.Path(pki.Coordinator))),
+			Identity:    must(pki.Load(authority.Path(pki.Coordinator))),
+			Invitations: func() [][]byte { hash := sha256.Sum256([]byte(invited)); return [][]byte{hash[:]} },
 			Applications: func(context.Context, string, []*x509.Certificate, []byte) ([]byte, bool) {
 				reached()
 				return nil, false
@@ -53,9 +59,40 @@ func TestARenewalGetsPastAStrangerWhoSpoilsPlainOnes(t *testing.T) {
 			_, _ = path.WriteTo(packet[:n], to)
 		}
 	})
-	identity := must(pki.Load(must(authority.Issue("b0", brief))))
-	enrol.KeepRenewed(ctx, identity, []string{path.LocalAddr().String()}, slog.New(slog.DiscardHandler))
+	apply(ctx, authority, path.LocalAddr().String())
 	if ctx.Err() != context.Canceled {
-		t.Error("no renewal has reached the coordinator")
+		t.Error("no application has reached the coordinator")
 	}
+}
+
+func TestARenewalGetsPastAStrangerWhoSpoilsPlainOnes(t *testing.T) {
+	pastStranger(t, time.Minute, func(ctx context.Context, authority *pki.Authority, addr string) {
+		enrol.KeepRenewed(ctx, must(pki.Load(must(authority.Issue("b0", brief)))), []string{addr}, slog.New(slog.DiscardHandler))
+	})
+}
+
+func TestAJoinGetsPastAStrangerWhoSpoilsPlainOnes(t *testing.T) {
+	pastStranger(t, time.Minute, func(ctx context.Context, authority *pki.Authority, addr string) {
+		in := enrol.Invitation{Branch: "b0", Secret: invited, Pin: must(pki.Load(authority.Path(pki.Coordinator))).Pin()}
+		_, err := enrol.Join(ctx, in, []string{addr}, filepath.Join(t.TempDir(), "branch.pem"))
+		t.Log(err)
+	})
+}
+
+type fixedStamp struct{}
+
+func (fixedStamp) Stamp() []byte       { return []byte("stamp") }
+func (fixedStamp) Replace(_, _ []byte) {}
+
+// Attempts are 15 s apart, and the third goes in envelopes.
+func TestAStampGetsPastAStrangerWhoSpoilsPlainOnes(t *testing.T) {
+	pastStranger(t, 3*time.Minute, func(ctx context.Context, authority *pki.Authority, addr string) {
+		refusals := enrol.NewRefusals(must(pki.Load(must(authority.Issue("b0", time.Hour)))), []string{addr}, fixedStamp{})
+		var running sync.WaitGroup
+		defer running.Wait()
+		running.Go(func() { refusals.Run(ctx) })
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			refusals.Dialled(addr, true)
+		}
+	})
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -57,7 +56,7 @@ func (r *Refusals) Run(ctx context.Context) {
 }
 
 func (r *Refusals) follow(ctx context.Context, addr string) {
-	for next := time.Now(); ; {
+	for next, failures := time.Now(), 0; ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -65,20 +64,24 @@ func (r *Refusals) follow(ctx context.Context, addr string) {
 			if !refused {
 				next = time.Now()
 			} else if stamp := r.witness.Stamp(); len(stamp) > 0 && !time.Now().Before(next) {
-				next = time.Now().Add(r.show(ctx, addr, stamp))
+				if r.show(ctx, addr, senderAfter(failures, r.identity), stamp) {
+					next, failures = time.Now().Add(showEvery), 0
+				} else {
+					next, failures = time.Now().Add(showEvery/4), failures+1
+				}
 			}
 		}
 	}
 }
 
-// show returns how long to wait before showing the stamp again.
-func (r *Refusals) show(ctx context.Context, addr string, stamp []byte) time.Duration {
+// show reports whether the coordinator has taken the stamp.
+func (r *Refusals) show(ctx context.Context, addr string, send sender, stamp []byte) bool {
 	body, _ := json.Marshal(request{Stamp: stamp}) // bytes cannot fail
-	body, err := link.Apply(ctx, addr, r.identity.Renewal().TLS, body)
+	body, err := send(ctx, addr, r.identity.Renewal().TLS, body)
 	var answer reply
 	if err != nil || json.Unmarshal(body, &answer) != nil || answer.Later == errNotReady.Error() {
-		return showEvery / 4
+		return false
 	}
 	r.witness.Replace(stamp, answer.Stamp)
-	return showEvery
+	return true
 }

@@ -117,6 +117,12 @@ func New(config Config) (*Fleet, error) {
 		PortPackets: config.PortPackets, PortKbps: config.PortKbps,
 		Outdated:     func(name string, why error) { f.branch(name).turnAway(warnSettings, why) },
 		Applications: config.Applications,
+		Invitations: func() (hashes [][]byte) {
+			for _, invitation := range config.Ledger.Invitations() {
+				hashes = append(hashes, invitation.Hash)
+			}
+			return hashes
+		},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("listen for branches: %w", err)

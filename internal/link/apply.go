@@ -89,13 +89,18 @@ func Apply(ctx context.Context, addr string, config *tls.Config, request []byte)
 // ApplyInEnvelopes is Apply for a branch that has the fleet's secret. A stranger who sees the packets cannot spoil it.
 // It fails at a coordinator of an earlier release, or behind a relay that answers from another address.
 func ApplyInEnvelopes(ctx context.Context, identity *pki.Identity, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
-	return applicant{openAnyPort, identity}.apply(ctx, addr, config, request)
+	return applicant{openAnyPort, fleetKeys(identity)}.apply(ctx, addr, config, request)
+}
+
+// ApplyToJoin is ApplyInEnvelopes for a branch that has only an invitation, whose secret has that SHA-256. It also fails at a coordinator that does not know the invitation.
+func ApplyToJoin(ctx context.Context, invitation []byte, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
+	return applicant{openAnyPort, joinKeys(invitation)}.apply(ctx, addr, config, request)
 }
 
 type applicant struct {
 	openSocket func() (net.PacketConn, error)
-	// identity, if set, seals the envelopes.
-	identity *pki.Identity
+	// keys, if set, seal the envelopes.
+	keys *envelopeKeys
 }
 
 func (a applicant) apply(ctx context.Context, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
@@ -115,11 +120,11 @@ func (a applicant) dial(ctx context.Context, to netip.AddrPort, config *tls.Conf
 	if err != nil {
 		return nil, func() {}, err
 	}
-	if a.identity == nil {
+	if a.keys == nil {
 		q, err = quic.Dial(ctx, smallSocket{socket}, net.UDPAddrFromAddrPort(to), config, quicConfig())
 		return q, func() { socket.Close() }, err
 	}
-	m := newMux(plainSocket{socket}, a.identity, time.Now(), func(int) bool { return true }, nil)
+	m := newMux(plainSocket{socket}, newEnvelopes(a.keys, nil), time.Now(), func(int) bool { return true }, nil)
 	m.envelopes.begin(to, strictDial)
 	m.helloAt.Store(unsent)
 	transport := newTransport(m)

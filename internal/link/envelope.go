@@ -2,20 +2,14 @@ package link
 
 import (
 	"bytes"
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"net/netip"
 	"sync"
-
-	"github.com/fernway/treetop/internal/pki"
 )
 
 // Anyone who sees a QUIC hello has its keys (RFC 9000, section 21.2). They can end the handshake with a packet of their own, or send
 // a copy ahead, and QUIC then answers only them. So after two dials have failed, a branch sends the next one's datagrams in envelopes:
 //
-//   - An envelope is sealed under the fleet's secret. A stranger can copy it, but cannot see the ids that a packet of its own would need.
+//   - An envelope is sealed under the fleet's secret, or an invitation's (envelope_keys.go). A stranger can copy it, but cannot see the ids that a packet of its own would need.
 //   - A coordinator keeps its replies, and repeats them to every address that a copy comes from. So no copy can take the branch's answer.
 //
 // Other dials stay plain, so that a node of another version or another fleet can still say what is wrong.
@@ -52,7 +46,8 @@ func dialOf(datagram []byte) (id dialID) {
 
 // envelopes are what a mux needs for such handshakes.
 type envelopes struct {
-	ours, theirs cipher.AEAD
+	*envelopeKeys
+	invitations invitations
 
 	mu sync.Mutex
 	// A coordinator has the replies of each handshake.
@@ -83,42 +78,20 @@ type replies struct {
 	bytes int
 }
 
-func newEnvelopes(identity *pki.Identity) *envelopes {
-	secret := identity.Secret()
-	key := func(sender string) cipher.AEAD {
-		key, err := hkdf.Key(sha256.New, secret[:], nil, "treetop envelope from a "+sender, 32)
-		if err != nil {
-			panic(err) // the length is in range
-		}
-		block, err := aes.NewCipher(key)
-		if err != nil {
-			panic(err) // the key has 32 bytes
-		}
-		aead, err := cipher.NewGCMWithRandomNonce(block)
-		if err != nil {
-			panic(err) // the block is AES's
-		}
-		return aead
-	}
-	e := &envelopes{ours: key("branch"), theirs: key("coordinator"), replies: map[dialID]*replies{}, seen: map[dialID]bool{}}
-	if identity.IsCoordinator() {
-		e.ours, e.theirs = e.theirs, e.ours
-	}
-	return e
+// newEnvelopes takes an end's own keys and, at a coordinator, any ListenConfig.Invitations.
+func newEnvelopes(keys *envelopeKeys, readInvitations func() [][]byte) *envelopes {
+	return &envelopes{envelopeKeys: keys, invitations: invitations{read: readInvitations}, replies: map[dialID]*replies{}, seen: map[dialID]bool{}}
 }
 
-func (e *envelopes) seal(count int, datagram []byte, least int, dial []byte) []byte {
-	plain := append(append([]byte{byte(count)}, datagram...), 1)
-	return e.ours.Seal([]byte{typeEnvelope}, nil, append(plain, make([]byte, max(least-len(plain), 0))...), dial)
-}
-
-func (e *envelopes) open(packet, dial []byte) (count int, datagram []byte, genuine bool) {
-	plain, err := e.theirs.Open(nil, nil, packet[1:], dial)
-	plain = bytes.TrimRight(plain, "\x00")
-	if err != nil || len(plain) < 3 {
-		return 0, nil, false
+// atCoordinator opens a branch's envelope, and returns the keys that did so. The datagram is nil if none do.
+func (e *envelopes) atCoordinator(packet []byte) (lacks int, datagram []byte, keys *envelopeKeys) {
+	if lacks, datagram, genuine := e.open(packet, nil); genuine {
+		return lacks, datagram, e.envelopeKeys
 	}
-	return int(plain[0]), plain[1 : len(plain)-1], true
+	if keys = e.invitations.keysFor(packet); keys != nil {
+		lacks, datagram, _ = keys.open(packet, nil)
+	}
+	return lacks, datagram, keys
 }
 
 // begin starts a branch's dial.
@@ -205,14 +178,15 @@ func (e *envelopes) keep(peer *meteredRoute) (forget func()) {
 }
 
 // fromCoordinator returns the envelope of a reply.
-func (e *envelopes) fromCoordinator(datagram []byte, dial dialID) []byte {
+func (e *envelopes) fromCoordinator(datagram []byte, peer *meteredRoute) []byte {
+	keys, dial := peer.keys, peer.dial
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	r := e.replies[dial]
 	if r == nil || len(r.sent) == maxReplies || r.bytes+len(datagram) > maxReplyBytes {
-		return e.seal(unkept, datagram, 0, dial[:])
+		return keys.seal(unkept, datagram, 0, dial[:])
 	}
-	packet := e.seal(len(r.sent), datagram, 0, dial[:])
+	packet := keys.seal(len(r.sent), datagram, 0, dial[:])
 	r.sent, r.bytes = append(r.sent, packet), r.bytes+len(packet)
 	return packet
 }

@@ -80,7 +80,7 @@ func (h *handshakeLimit) taken() int {
 // keepsReplies reports whether a new handshake is one of the few in envelopes that are answered at every address. The caller holds mu.
 func (h *handshakeLimit) keepsReplies(peer net.Addr) bool {
 	m, ok := peer.(*meteredRoute)
-	return ok && m.enveloped && h.enveloped < maxEnveloped && h.envelopes.isNew(m.dial)
+	return ok && m.keys != nil && h.enveloped < maxEnveloped && h.envelopes.isNew(m.dial)
 }
 
 // needsProof is QUIC's VerifySourceAddress. A hello in an envelope is spared, since a stranger who sent a copy ahead would be the one to be asked.

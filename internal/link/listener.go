@@ -36,8 +36,10 @@ type ListenConfig struct {
 	Outdated func(name string, why error)
 	// Applications, if set, answers the requests of branches for certificates.
 	Applications ApplicationHandler
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// Invitations, if set, returns the SHA-256 of the secret of each invitation, for ApplyToJoin.
+	Invitations func() [][]byte
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // A Listener accepts the connections of branches.
@@ -87,7 +89,8 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 		tls.GetConfigForClient = offerApplications(config.Identity)
 	}
 
-	l := &Listener{config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn), mux: newMux(socket, config.Identity, time.Now(), nil, nil)}
+	l := &Listener{config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn)}
+	l.mux = newMux(socket, newEnvelopes(fleetKeys(config.Identity), config.Invitations), time.Now(), nil, nil)
 	l.fleet = protocol.NewFleet(config.Share, config.PortPackets, config.PortKbps)
 	l.transport = newTransport(l.mux)
 	l.registerMetrics()

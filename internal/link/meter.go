@@ -30,10 +30,10 @@ var errOverdrawn = errors.New("the peer has sent more than a handshake needs")
 // as its meter. QUIC offers no other way to end a handshake than to fail its next write, which the acknowledgement soon makes.
 type meteredRoute struct {
 	route
-	// enveloped means that the packet came in an envelope. Its header names dial.
-	enveloped bool
-	dial      dialID
-	drawn     atomic.Int64
+	// keys have opened the packet's envelope, or are nil if it had none. Its header names dial.
+	keys  *envelopeKeys
+	dial  dialID
+	drawn atomic.Int64
 	// conn is set when the handshake is complete. The peer may then move to an address whose writes would not fail.
 	conn atomic.Pointer[quic.Conn]
 }

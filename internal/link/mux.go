@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fernway/treetop/internal/link/protocol"
-	"github.com/fernway/treetop/internal/pki"
 )
 
 const (
@@ -49,9 +48,9 @@ type mux struct {
 }
 
 // newMux returns a coordinator's mux or, if dialled is set, a branch's.
-func newMux(socket udpSocket, identity *pki.Identity, origin time.Time, dialled func(wire int) bool, drew func(wire int)) *mux {
+func newMux(socket udpSocket, envelopes *envelopes, origin time.Time, dialled func(wire int) bool, drew func(wire int)) *mux {
 	m := &mux{
-		socket: socket, dialled: dialled, drew: drew, envelopes: newEnvelopes(identity), handshakes: make(chan handshakeDatagram, branchQueue),
+		socket: socket, dialled: dialled, drew: drew, envelopes: envelopes, handshakes: make(chan handshakeDatagram, branchQueue),
 		origin: origin, stopped: make(chan struct{}), endpoints: map[connectionID]*endpoint{},
 	}
 	if dialled == nil {
@@ -87,19 +86,20 @@ func (m *mux) take(packet []byte, from route) {
 // A handshakeDatagram is one of QUIC's.
 type handshakeDatagram struct {
 	datagram
-	enveloped bool
+	// At a coordinator, keys have opened its envelope, if it had one.
+	keys *envelopeKeys
 }
 
 func (m *mux) takeHandshake(packet []byte, from route) {
-	d := handshakeDatagram{datagram{peer: from}, packet[0] == typeEnvelope}
+	d := handshakeDatagram{datagram: datagram{peer: from}}
 	switch {
 	case m.dialled != nil:
 		d.data = m.envelopes.atBranch(packet, from)
-	case !d.enveloped:
+	case packet[0] != typeEnvelope:
 		d.data = slices.Clone(packet)
 	default:
 		var lacks int
-		lacks, d.data, _ = m.envelopes.open(packet, nil)
+		lacks, d.data, d.keys = m.envelopes.atCoordinator(packet)
 		for _, reply := range m.envelopes.repeats(dialOf(d.data), from, lacks, len(packet)) {
 			m.socket.write(reply, from)
 		}
@@ -177,7 +177,7 @@ type handshakeSocket struct{ mux *mux }
 func (s handshakeSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 	select {
 	case p := <-s.mux.handshakes:
-		return copy(b, p.data), &meteredRoute{route: p.peer, enveloped: p.enveloped, dial: dialOf(p.data)}, nil
+		return copy(b, p.data), &meteredRoute{route: p.peer, keys: p.keys, dial: dialOf(p.data)}, nil
 	case <-s.mux.stopped:
 		return 0, nil, s.mux.err
 	}
@@ -193,8 +193,8 @@ func (s handshakeSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 		}
 	case metered && peer.overdrawn():
 		return 0, errOverdrawn
-	case metered && peer.enveloped:
-		packet = s.mux.envelopes.fromCoordinator(b, peer.dial)
+	case metered && peer.keys != nil:
+		packet = s.mux.envelopes.fromCoordinator(b, peer)
 	}
 	s.mux.socket.write(packet, unmetered(to))
 	return len(b), nil

@@ -10,17 +10,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/pki"
 )
 
 // applyPast makes ten applications while a stranger sends copies of all their packets ahead, from so many ports. It returns how many got their reply.
-func applyPast(t *testing.T, bed *testbed, ports int, enveloped bool) (answered int) {
-	grant := noise(1, maxApplication)
+func applyPast(t *testing.T, bed *testbed, ports int, joins bool) (answered int) {
+	grant, invitation := noise(1, maxApplication), noise(2, 32)
 	coordinator, short := bed.open(1, nil), &line{shape: lan, random: rand.New(rand.NewPCG(4, 4))}
 	coordinator.line = func(to int) *line { return map[bool]*line{true: short, false: &bed.down}[to >= 2000] }
 	l := must(listen(plainSocket{coordinator}, ListenConfig{
 		Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit,
+		Invitations: func() [][]byte { return [][]byte{noise(3, 32), invitation, nil} },
 		Applications: func(context.Context, string, []*x509.Certificate, []byte) ([]byte, bool) {
 			time.Sleep(time.Second)
 			return grant, true
@@ -41,9 +41,9 @@ func applyPast(t *testing.T, bed *testbed, ports int, enveloped bool) (answered 
 				}
 			})
 		})
-		a := applicant{openSocket: fixed(own)}
-		if enveloped {
-			a.identity = identity
+		a := applicant{openSocket: fixed(own), keys: fleetKeys(identity)}
+		if joins {
+			a.keys = joinKeys(invitation)
 		}
 		reply, err := a.apply(t.Context(), "127.0.0.1:1", identity.Renewal().TLS, []byte("{}"))
 		if err == nil && bytes.Equal(reply, grant) {
@@ -58,7 +58,7 @@ func TestAStrangerCannotSpoilEveryRenewal(t *testing.T) {
 	for _, ports := range []int{0, 1, 10} {
 		t.Run(fmt.Sprint(ports, " ports"), func(t *testing.T) {
 			simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
-				if answered := applyPast(t, bed, ports, true); answered < 8 {
+				if answered := applyPast(t, bed, ports, false); answered < 8 {
 					t.Errorf("the link is sound, and %d of 10 applications were answered", answered)
 				}
 			})
@@ -66,14 +66,11 @@ func TestAStrangerCannotSpoilEveryRenewal(t *testing.T) {
 	}
 }
 
-// A branch that joins has no secret to seal envelopes with.
+// A branch that joins has only its invitation to seal envelopes with.
 func TestAStrangerCannotSpoilEveryJoin(t *testing.T) {
-	if knownbug.Open(t, 120) {
-		return
-	}
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
-		if applyPast(t, bed, 1, false) == 0 {
-			t.Error("the link is sound, and no application was answered")
+		if answered := applyPast(t, bed, 1, true); answered < 8 {
+			t.Errorf("the link is sound, and %d of 10 applications were answered", answered)
 		}
 	})
 }
