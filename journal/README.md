@@ -355,7 +355,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [118](bug-118-unknown-relay.md) | An unknown relay passes for a local program (open) |
 | [120](bug-120-a-raced-hello.md) | A stranger who raced a hello could withhold calls (open) |
 | [121](bug-121-renewal-pushed-out.md) | A renewal could cost a branch one of its coordinators |
-| [122](bug-122-quick-restarts.md) | Quick restarts of a branch went beyond the share (open) |
+| [122](bug-122-quick-restarts.md) | Quick restarts of a branch went beyond the share |
 | [123](bug-123-a-busy-link-is-not-retested.md) | A busy link keeps a low rate from a spoilt test |
 | [124](bug-124-the-first-test-drops-packets.md) | A link's first test overflows it (open) |
 | [125](bug-125-loss-learned-apart.md) | A branch's connections learned of loss apart |
@@ -411,5 +411,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [227](bug-227-a-flood-kept-a-connection.md) | A flood let a stranger keep a connection |
 | [228](bug-228-knocks-beyond-the-share.md) | Knocks could fill a link |
 | [285](bug-285-tput-lists-every-branch.md) | With TPUT, one branch's tied keys get every branch listed (open) |
-| [290](bug-290-a-stall-during-the-test.md) | A stall during a link's test lets it be used beyond the share (open) |
+| [290](bug-290-a-stall-during-the-test.md) | A stall during a link's test let it be used beyond the share |
 | [291](bug-291-an-edit-that-changed-nothing.md) | The lab's judge took an edit that changed nothing for the maker of its version |
+| [305](bug-305-busy-before-its-part.md) | Connections that did not know their parts went beyond the share |

@@ -1,6 +1,8 @@
-# Bug 122: quick restarts of a branch went beyond the share (partly open)
+# Bug 122: quick restarts of a branch went beyond the share
 
 **How it showed.** On saturated links, a restart every 8 s took up to 82% of a link, and one every 3 s up to 110% ([journal 211](211-the-share-across-restarts.md)).
+
+**Found by** measuring saturated links across restarts.
 
 **Cause.** A new process inherited at most 40% of an allowance, whatever had been carried. Nobody counted what was on its way at a crash, and a process that died during its first test made another at once.
 
@@ -17,11 +19,20 @@ These are the most that we measured of 128 Kb/s with its way up full, without th
 | Three | 100%, 48% | 100%, 45% | 100%, 45% | 67%, 45% | 55%, 45% | 52%, 45% |
 | Five | 100%, 50% | 100%, 48% | 100%, 52% | 99%, 51% | 90%, 50% | 67%, 51% |
 
-**Still open.** Five coordinators, by a little, and a way down that requests fill. That took up to 70% with one to three coordinators, and 76% with five, where it took all of the link.
-The likely cause is that coordinators go on sending requests and handshakes to a process that has died, and no branch sees those bytes. Closing its connections as soon as the next process connects changed little.
+That left five coordinators, and a way down that requests fill, which took up to 76%. Closing the connections of a dead process as soon as the next one connected changed little. A trace of each second showed these causes:
 
-**Test.** `TestRestartsEverySecondKeepToTheShare`, `TestACrashLoopKeepsToTheShare`, and those of `crash_loop_test.go`. One case of `TestTheFirstCrashesKeepToTheShare` is marked.
+- The file lacked what coordinators send to a process after its death, and what its handshakes draw. It now has each way by itself, and the way down includes both.
+- The file only put off the dials. Now the connections' accounts start from it too, since each coordinator knows only its own bytes.
+- Each process rounded the file's age, so restarts every 0.6 s aged it by 1 s each. All ledgers now have the wall clock's seconds.
+- Each dead connection still got the tenth of the share that messages always have. One whose probes go unanswered now gets only what its account has room for.
+- The rest needed no crash, and is [bug 305](bug-305-busy-before-its-part.md).
 
-**Cost.** A branch that restarts on a full link, or after several other starts, waits up to 20 s before it dials. While its link is busy it rewrites 180 bytes twice a second, without a sync.
+With requests that fill the way down, two to five coordinators and a restart every 0.6 to 22 s, the most in 2,400 runs was 48.6%. We did not measure more than five coordinators.
+
+**Test.** `TestRestartsEverySecondKeepToTheShare`, `TestACrashLoopKeepsToTheShare`, and those of `crash_loop_test.go`.
+
+**Cost.** A branch that restarts on a full link, or after several other starts, waits up to 20 s before it dials. While its link is busy it rewrites 264 bytes twice a second, without a sync.
+At 128 Kb/s with a full way down, a restarted branch has reached two coordinators after up to 16 s, where it took up to 9 s before the way down was counted in full. With five it takes up to 23 s, even under a light load.
+With up to three coordinators and a light load it does not wait, unless it died during its handshakes.
 A branch that restarts on a full link gets no fresh burst, and one that does so every second may answer nothing. If its link must be tested afresh, that takes 20 s, in which the link counts as 128 Kb/s.
 A lost hello costs 1.4 s, where it cost 0.2 s. With 5% loss, the slowest of 500 dials took 10.9 s, where it took 1.9 s. A first beat has up to 42 more numbers.

@@ -1,10 +1,20 @@
-# Bug 290: a stall during a link's test lets it be used beyond the share (open)
+# Bug 290: a stall during a link's test let it be used beyond the share
 
-**How it shows.** On a busy machine, one link in a fleet of 2,400 carried 58% of its rate for 20 s, and one in a fleet of 60 carried 65% ([the eighth check](255-the-eighth-check.md)). Both were policed, with 128 Kb/s up.
+**How it showed.** On a busy machine, one link in a fleet of 2,400 carried 58% of its rate for 20 s, and one in a fleet of 60 carried 65%. Both were policed, with 128 Kb/s up.
 
-**Cause.** On the virtual clock, a stall of 160 ms during the branch's first test gives up to 59% on such a link, and a rate of twice the real one. Probably the policer's bucket fills during the stall, so that the next packets pass too close together.
-That this is what happened in those two runs is an inference: their logs were not kept. A delay on the path alone did not do it.
+**Found by** [the eighth check](255-the-eighth-check.md).
 
-**What was tried.** Nothing yet. A branch could throw away a test in which it sent a packet much later than it meant to.
+**Cause.** Once a link has fallen behind, the test takes its rate from the packets that follow. A sender that stalls just then lets the policer's bucket fill, so those packets pass together. A receiver that stalls times many packets at once.
+On the virtual clock, one stall of 160 ms had a link rated at up to eight times its rate. That this is what happened in those two runs is an inference: their logs were not kept.
 
-**Test.** `protocol.TestTheShareHoldsAfterAStallDuringTheTest`, marked as expected to fail.
+**Fix.** The test is not thrown away, since a branch cannot see its coordinator's stalls, and a busy host would never finish one. Its times are taken so that a stall can only lengthen them:
+
+- The rate since the link fell behind is never above the rate since one acknowledgement earlier, which includes any stall that bunched the first packets.
+- That time is the longer of the two hosts' measures. If packets were bunched, one is taken off for what the bucket may still have held.
+- The time of the whole test is checked against when its packets left, and when they were acknowledged.
+
+We tried 64 kinds of link with one stall of 20 ms to 1.5 s at either host or both, and with stalls that never end: 227,000 runs. None was rated over 1.02 times its rate. Without stalls, the mean result is as before.
+
+**Test.** `protocol.TestTheShareHoldsAfterAStallDuringTheTest` and `protocol.TestNoStallMakesATestShowTooMuch`.
+
+**Cost.** A test with a stall in it can show too little, as it could before. After a stall of 160 ms at both hosts, 7.8% of results are under 70% of the rate, where 7.1% were. Such a link is tested again after a minute.
