@@ -12,7 +12,7 @@ To prove 90% of 512 Kb/s without going faster takes 10 s of the whole link, whic
 
 We then built the long, gentle test in its place: 97% of the roster's rate, for 384 KB or 640 KB, stopped as soon as the link falls behind. It broke the share, which is worse than this bug.
 With 384 KB, links of 128 Kb/s with a bucket of 64 KB and 190 in the roster carried 85 to 89% for 20 s, and right rosters of 512 Kb/s were rated at 386. With 640 KB, the test alone took 51% of those.
-The first is no matter of tuning. At a pace *R*, a link of rate *r* with a bucket *B* shows nothing until it has carried *B* × *R* ÷ (*R* − *r*). Here that is 209 KB, and its allowance is 160 KB.
+The first is no matter of tuning. At a pace *R*, a link of rate *r* with a bucket *B* shows nothing until it has carried *B* × *R* ÷ (*R* − *r*). Here that is 200 KB, and its allowance is 160 KB.
 
 **Why it is open.** Take a link of 512 Kb/s with no bucket, and one of 128 Kb/s with a bucket of 64 KB, both with 512 in the roster. A sender that overflows neither keeps near 512 Kb/s, and sees the same on both for over a second.
 After *t* seconds it has proved only 512 Kb/s less 64 KB ÷ *t*. To prove the 80% that `TestTheSlowerWaysRateIsKnownSoonAfterConnecting` asks for takes 5 s of the whole link, and `TestATestCostsLittleMoreThanTheBucket` allows 1.5 s.

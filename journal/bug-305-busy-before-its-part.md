@@ -1,6 +1,6 @@
 # Bug 305: connections that did not know their parts went beyond the share
 
-**How it showed.** A branch with five coordinators started on a link of 128 Kb/s while all had questions for it. Its first 20 s took up to 52% of the way up and 58% of the way down, with no crash.
+**How it showed.** A branch with five coordinators started on a link of 128 Kb/s while all had questions for it. Its first 20 s took up to 52% of a way, with no crash.
 
 **Found by** tracing what was left of [bug 122](bug-122-quick-restarts.md), second by second.
 

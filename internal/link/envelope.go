@@ -88,7 +88,8 @@ func (e *envelopes) atCoordinator(packet []byte) (lacks int, datagram []byte, ke
 	if lacks, datagram, genuine := e.open(packet, nil); genuine {
 		return lacks, datagram, e.envelopeKeys
 	}
-	if keys = e.invitations.keysFor(packet); keys != nil {
+	keys = e.invitations.keysFor(packet)
+	if keys != nil {
 		lacks, datagram, _ = keys.open(packet, nil)
 	}
 	return lacks, datagram, keys
