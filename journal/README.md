@@ -356,7 +356,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [118](bug-118-unknown-relay.md) | An unknown relay passes for a local program (open) |
 | [120](bug-120-a-raced-hello.md) | A stranger who raced a hello could withhold calls (open) |
 | [121](bug-121-renewal-pushed-out.md) | A renewal could cost a branch one of its coordinators |
-| [122](bug-122-quick-restarts.md) | Quick restarts of a branch went beyond the share (open) |
+| [122](bug-122-quick-restarts.md) | Quick restarts of a branch went beyond the share |
 | [123](bug-123-a-busy-link-is-not-retested.md) | A busy link kept a low rate from a spoilt test |
 | [124](bug-124-the-first-test-drops-packets.md) | A link's first test overflows it (open) |
 | [125](bug-125-loss-learned-apart.md) | A branch's connections learned of loss apart |
@@ -412,9 +412,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [227](bug-227-a-flood-kept-a-connection.md) | A flood let a stranger keep a connection |
 | [228](bug-228-knocks-beyond-the-share.md) | Knocks could fill a link |
 | [285](bug-285-tput-lists-every-branch.md) | With TPUT, one branch's tied keys get every branch listed |
-| [290](bug-290-a-stall-during-the-test.md) | A stall during a link's test lets it be used beyond the share (open) |
+| [290](bug-290-a-stall-during-the-test.md) | A stall during a link's test let it be used beyond the share |
 | [291](bug-291-an-edit-that-changed-nothing.md) | The lab's judge took an edit that changed nothing for the maker of its version |
 | [292](bug-292-joining-again-copied-a-typo.md) | Joining again copied a mistyped retention |
+| [293](bug-293-a-closed-terminal.md) | Closing a terminal put an old roster file back |
+| [305](bug-305-busy-before-its-part.md) | Connections that did not know their parts went beyond the share |
 | [310](bug-310-rosters-on-their-way-in.md) | Rosters on their way in could take a coordinator past its memory |
 | [320](bug-320-a-question-gave-up-too-soon.md) | A question gave up before the wait for witnesses was over |
 | [321](bug-321-own-work-counted-against-etcd.md) | A busy coordinator took its own work for etcd's silence |
