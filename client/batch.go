@@ -29,8 +29,8 @@ type Batch struct {
 	values   []uint64       // len(counters) for each key
 	size     int            // ≥ len(encode())
 
-	mayOverflow, lacksKeys bool
-	reportedLoss           uint64 // see LossHeader
+	mayOverflow, lacksKeys, lackedKeys bool
+	reportedLoss                       uint64 // see LossHeader
 }
 
 // NewBatch returns an empty batch for some or all of the fleet's counters.
@@ -77,7 +77,7 @@ func (b *Batch) Add(key string, values ...uint64) error {
 // empty returns a batch with no keys, and with all else that has been said of b.
 func (b *Batch) empty(counters []string) *Batch {
 	e := NewBatch(counters...)
-	e.partial, e.mayOverflow, e.lacksKeys = slices.Clone(b.partial), b.mayOverflow, b.lacksKeys
+	e.partial, e.mayOverflow, e.lacksKeys, e.lackedKeys = slices.Clone(b.partial), b.mayOverflow, b.lacksKeys, b.lackedKeys
 	return e
 }
 
@@ -126,8 +126,20 @@ func (b *Batch) AllowOverflow() { b.mayOverflow = true }
 // Answers that hold such a batch are incomplete, and have no upper bounds.
 func (b *Batch) MarkKeysLeftOut() { b.lacksKeys = true }
 
+// MarkKeysLeftOutEarlier says that any earlier batch may have lacked keys too, and not have said so.
+// Answers about any time up to this batch are then incomplete.
+func (b *Batch) MarkKeysLeftOutEarlier() { b.lacksKeys, b.lackedKeys = true, true }
+
 // Len returns the number of distinct keys.
 func (b *Batch) Len() int { return len(b.keys) }
+
+// Largest returns the most that the batch adds to one counter of one key.
+func (b *Batch) Largest() (most uint64) {
+	for _, value := range b.values {
+		most = max(most, value)
+	}
+	return most
+}
 
 // encode returns the batch as tab-separated values.
 func (b *Batch) encode() []byte {

@@ -50,6 +50,9 @@ const OverflowHeader = "Treetop-Allow-Overflow"
 // LacksKeysHeader, set to "true", says that keys were taken out of the batch because their counters are full.
 const LacksKeysHeader = "Treetop-Lacks-Keys"
 
+// LackedKeysHeader, set to "true", says the same of this batch and of any before it.
+const LackedKeysHeader = "Treetop-Lacked-Keys"
+
 // A Receipt says that a batch is on the branch's disk.
 type Receipt struct {
 	// Epoch is new each time that the branch starts.
@@ -236,6 +239,9 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	}
 	if batch.lacksKeys {
 		header.Set(LacksKeysHeader, "true")
+	}
+	if batch.lackedKeys {
+		header.Set(LackedKeysHeader, "true")
 	}
 	if len(batch.partial) > 0 {
 		header.Set(PartialHeader, strings.Join(batch.partial, ","))

@@ -26,6 +26,8 @@ type Namesakes struct {
 	Senders []string `json:"senders,omitempty"`
 	// Counters are the branch's.
 	Counters []string `json:"counters,omitempty"`
+	// Room is how much any counter of any key could still gain. It is nil from a branch that does not know LackedKeysHeader.
+	Room *uint64 `json:"room,omitempty"`
 }
 
 // Namesakes asks a branch about a name. It makes one attempt.

@@ -60,6 +60,7 @@ type Node struct {
 	losses   *losses
 	feeds    *feeds
 	shippers *shippers
+	refusals refusals
 	witness  *witness
 	reporter *report.Reporter
 	http     *httpapi.Server

@@ -285,7 +285,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	if err := query.Err(); err != nil {
 		return err
 	}
-	found := client.Namesakes{Senders: n.feeds.senders(name), Counters: n.config.Counters}
+	found := client.Namesakes{Senders: n.feeds.senders(name), Counters: n.config.Counters, Room: new(n.store.Room())}
 	snap := n.store.Pin()
 	defer snap.Close()
 	for _, producer := range slices.Sorted(maps.Keys(snap.Progress(0))) {

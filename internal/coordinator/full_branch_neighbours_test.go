@@ -7,7 +7,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/ship"
 )
 
@@ -45,18 +44,37 @@ func TestABatchThatLacksKeysHasCountedNoCounterInFull(t *testing.T) {
 
 // The shipper of 368bc46 sends a refused batch again without the key, and says nothing of that.
 func TestLinesThatAnOlderShipperLeftOutAreNotMissingFromAnExactAnswer(t *testing.T) {
-	if knownbug.Open(t, 185) {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	c, b := r.coordinator(0), r.branch("b1")
-	b.send("old", 1, "/full", item.MaxValue)
-	if status, _ := b.do("POST", "/v1/updates?producer=old&batch=2", "key\trequests\tbytes_saved\n/full\t1000\t1\n/a\t1\t1\n"); status == http.StatusOK {
+	b.send("old.aaaaaaaa", 1, "/full", item.MaxValue)
+	if status, _ := b.do("POST", "/v1/updates?producer=old.aaaaaaaa&batch=2", "key\trequests\tbytes_saved\n/full\t1000\t1\n/a\t1\t1\n"); status == http.StatusOK {
 		t.Fatal("the counter had room")
 	}
-	b.send("old", 2, "/a", 1)
+	b.send("old.aaaaaaaa", 2, "/a", 1)
 	c.await("b1", client.StateUp)
 	if a := c.top("by=requests"); a.Status == client.Exact {
 		t.Errorf("/full has had 1,001 requests, and the answer is %q", summary(a))
+	}
+}
+
+// An upgraded shipper cannot say which of its earlier batches lacked keys.
+func TestKeysThatEarlierBatchesLackedAreMissingFromNoExactWindow(t *testing.T) {
+	s := newWatchedShop(t)
+	s.b.post(allCounters + "/a\t1\t1\t1\t1\n")
+	s.setHour(1)
+	s.b.post(allCounters + "/a\t2\t1\t1\t1\n")
+	s.c.awaitLoaded()
+	s.c.awaitBounds("by=requests&"+window(0, 1), "exact /a=1")
+	if !s.b.postAnonymousWithHeader(http.Header{"Content-Type": {"text/tab-separated-values"}, client.LackedKeysHeader: {"true"}}, allCounters) {
+		t.Fatal("the batch was refused")
+	}
+	s.c.wantBounds("by=requests&"+window(0, 1), "incomplete b1:full /a=1..∞ rest=∞")
+	s.b.stop()
+	s.setHour(2)
+	s.b = s.branch("b1")
+	s.b.post(allCounters + "/a\t4\t1\t1\t1\n")
+	s.c.awaitBounds("by=requests&"+window(2, 3), "exact /a=4")
+	if a := s.c.wantBounds("by=requests&"+window(0, 1), "incomplete b1:full /a=1..∞ rest=∞"); len(a.PartlyCounted) == 0 {
+		t.Error("no counter is partly counted")
 	}
 }

@@ -33,6 +33,12 @@ type cursor struct {
 	Rotated bool
 	// Copied means that a rotated file was being made of it while it was read. Only then can a copy be short.
 	Copied bool `json:",omitempty"`
+	// Settled is the Offset at which rotation had made all its short copies, or 0. Ends are the sizes of those.
+	Settled int64   `json:",omitempty"`
+	Ends    []int64 `json:",omitempty"`
+	// Sums are the lineSums of its last lines at that time, which start at SumsFrom.
+	Sums     []byte `json:",omitempty"`
+	SumsFrom int64  `json:",omitempty"`
 	// Edited means that a file has contradicted it. A shorter file that begins like it is then no longer taken for a copy.
 	Edited bool `json:",omitempty"`
 	// Finished lists compressed files that hold it and have nothing beyond Offset.

@@ -67,7 +67,7 @@ func (s *inventory) madeFrom(f *file, c *cursor) (*cursor, error) {
 		return nil, nil
 	}
 	for _, other := range slices.Backward(s.outbox.cursors) {
-		if !agree(f.head, other.Head) && (s.isRewritten(f, other) || s.isRetimed(f, other)) {
+		if !agree(f.head, other.Head) && (s.isRewritten(f, other) || s.isRetimed(f, other) || s.isShifted(f, other)) {
 			return other, nil
 		}
 	}

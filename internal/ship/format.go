@@ -168,6 +168,8 @@ type lineCounts struct {
 	// spell means that there have been mostBadInARow of those.
 	unfit int
 	spell bool
+	// skippedRequest means that some bad line may have been a request.
+	skippedRequest bool
 	// cut are those of the bad lines that were requests for some object, which the server did not name in full or whose sum was too large.
 	cut int
 	// hostInDoubt means that some counted line may be of another object than its key says.
@@ -215,6 +217,8 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 			} else if errors.Is(err, client.ErrSumTooLarge) {
 				t.cut++
 				batch.MarkKeysLeftOut()
+			} else if p.mayBeRequest(line, err) {
+				t.skippedRequest = true
 			}
 			if t.bad == 1 {
 				t.firstBad, t.whyBad = line, err
@@ -254,6 +258,23 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 
 var errLongLine, errUnfit = errors.New("the line is too long"), errors.New("the line does not fit the format")
 
+// serverMessage starts a line that is about no request that was served: a remark, a message of nginx, Squid or Varnish, or one of a container's script.
+var serverMessage = regexp.MustCompile(`^(?:#|\d{4}/\d\d/\d\d \d\d:\d\d:\d\d(?: \[[a-z]+\] |[.\d]*(?: kid\d+)?\| )|(?:nginx|Debug|Info|Warning|Error|[\w./-]+\.(?:env)?sh): )`)
+
+// mayBeRequest reports whether the last line, which could not be counted, may have been a request. Every URL has a slash, but a key need not.
+func (p *parser) mayBeRequest(line []byte, why error) bool {
+	switch {
+	case errors.Is(why, errNoKey):
+		return false
+	case errors.Is(why, errUnfit):
+		return !serverMessage.Match(line) && (bytes.IndexByte(line, '/') >= 0 || p.pattern != nil && p.pattern.SubexpIndex("key") >= 0)
+	}
+	return true
+}
+
+// errNoKey is a line of JSON with no field for a key, as a server's own messages are.
+var errNoKey = fmt.Errorf("%w: it has no key and no URL", errUnfit)
+
 // errUnserved is a line that fits only as far as its status.
 var errUnserved = fmt.Errorf("%w", errNoObject)
 
@@ -277,6 +298,8 @@ func (p *parser) add(batch *client.Batch, line []byte) error {
 	key, err := p.key()
 	if err != nil {
 		return err
+	} else if !p.given[keyField] && !p.given[urlField] {
+		return errNoKey
 	}
 	size, err := p.number(bytesField)
 	if err != nil {

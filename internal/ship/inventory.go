@@ -135,7 +135,7 @@ func (s *inventory) contradicts(f *file, c *cursor, reach reach) bool {
 		return false
 	case reach == shorter:
 		// A copy may be short, but the original has lost bytes.
-		return f.live || c.Edited || c.writtenIn(f) || !s.mayBeCopy(f, c) || s.outbox.endsOtherwise(f, c)
+		return f.live || c.Edited || c.writtenIn(f) || !s.mayBeCopy(f, c) || s.endsOtherwise(f, c)
 	case reach == whole:
 		// The live file has been replaced by one like it.
 		return f.live && c.Inode != 0 && len(s.rotatedCopies(c)) > 0

@@ -47,6 +47,9 @@ type header struct {
 	Rules         []Rules
 	// Missed means that some lines may never be counted, and that no batch has said so yet.
 	Missed bool `json:",omitempty"`
+	// Audited means that the batches of earlier builds have been checked for keys that they left out. Until then, those up to AuditedTo have.
+	Audited   bool   `json:",omitempty"`
+	AuditedTo uint64 `json:",omitempty"`
 	// Unfit is how many of the newest lines have not fitted the format.
 	Unfit int `json:",omitempty"`
 	// Doubted means that a file has been in doubt, and no person has settled that.
@@ -77,6 +80,8 @@ type idleness struct {
 	IdleAfterOld bool `json:",omitempty"`
 	// IdleChanged is when a rotated file was last made, written or renamed.
 	IdleChanged int64 `json:",omitempty"`
+	// Live is the live file's cursor at the last look that read every file, or 0 if that was idle.
+	Live uint64 `json:",omitempty"`
 }
 
 // An extent says which bytes a batch was made from. The zero extent is an empty batch.
@@ -90,6 +95,8 @@ type extent struct {
 	StatusAt places
 	// Missed makes the batch say that all its counters lack some lines.
 	Missed bool
+	// Lacked makes it say that any earlier batch may have lacked keys.
+	Lacked bool
 }
 
 // An amendment is something that a branch has refused of a batch for good. It is recorded before the rest is sent.
@@ -361,6 +368,18 @@ func (l *outbox) lookUp(number uint64) (e extent, found bool, err error) {
 	return e, found, err
 }
 
+// firstAfter returns the first batch after a number that the outbox has, or 0.
+func (l *outbox) firstAfter(after uint64) (number uint64, e extent, err error) {
+	err = l.db.View(func(tx *bolt.Tx) (err error) {
+		if key, raw := tx.Bucket(extentBucket).Cursor().Seek(numberKey(after + 1)); key != nil {
+			number = binary.BigEndian.Uint64(key)
+			e, err = decodeExtent(raw)
+		}
+		return err
+	})
+	return number, e, err
+}
+
 func decodeExtent(raw []byte) (e extent, err error) {
 	_, err = binary.Decode(slices.Concat(raw, make([]byte, binary.Size(e))), binary.BigEndian, &e)
 	return e, err
@@ -373,7 +392,7 @@ func (l *outbox) forget(c *cursor) error {
 		l.cursors = slices.DeleteFunc(l.cursors, func(other *cursor) bool { return other == c })
 		return l.commit(func(tx *bolt.Tx) error { return tx.Bucket(cursorBucket).Delete(numberKey(c.ID)) })
 	}
-	c.Forgotten = true
+	c.Forgotten, c.Sums = true, nil
 	return l.commit(func(tx *bolt.Tx) error {
 		extents := tx.Bucket(extentBucket)
 		var doomed, empty []uint64

@@ -22,13 +22,24 @@ type replay struct {
 	parserFor func(Rules) (*parser, error)
 }
 
-func (r *replay) close() { r.series.close() }
+func (r *replay) close() {
+	if r != nil {
+		r.series.close()
+	}
+}
 
 // letGo closes the files if one has been deleted, since the branch may be waiting for its room.
 func (r *replay) letGo() {
-	if r.series != nil && slices.ContainsFunc(r.series.files, func(f *file) bool { return !f.borrowed && deleted(f.disk) != nil }) {
+	if r != nil && r.series != nil && slices.ContainsFunc(r.series.files, func(f *file) bool { return !f.borrowed && deleted(f.disk) != nil }) {
 		r.series.close()
 		r.series = nil
+	}
+}
+
+// dropBorrowed forgets the files that the source may close, so that the replay can be kept for another poll.
+func (r *replay) dropBorrowed() {
+	if r.series != nil {
+		r.series.files = slices.DeleteFunc(r.series.files, func(f *file) bool { return f.borrowed })
 	}
 }
 
@@ -71,6 +82,9 @@ func (e extent) batch(p *parser, data []byte) *client.Batch {
 	batch, _ := p.batch(chunk{data: data, midLine: e.MidLine, statusAt: e.StatusAt})
 	if e.Missed {
 		batch.MarkPartial(p.Counters...)
+	}
+	if e.Lacked {
+		batch.MarkKeysLeftOutEarlier()
 	}
 	return batch
 }

@@ -92,6 +92,8 @@ type shipper struct {
 	looked    time.Time  // when the last look at the files that got to their end began
 	claimed   *os.File   // the log's folder: see claim
 	reading   *inventory // of the poll under way
+	room      *uint64    // as in client.Namesakes
+	auditing  *replay    // of the audit under way
 	logGone   bool       // there has been a live file, and the last look found none
 	warned    map[string]time.Time
 	doubts    map[doubtKey]datedDoubt
@@ -168,6 +170,7 @@ func newShipper(config Config) (*shipper, error) {
 }
 
 func (s *shipper) close() error {
+	s.auditing.close()
 	s.source.close()
 	s.arrivals.close()
 	s.unclaim()
@@ -194,6 +197,9 @@ func (s *shipper) poll(ctx context.Context) error {
 		}
 	}
 	if err := s.admit(ctx); err != nil {
+		return err
+	}
+	if err := s.audit(ctx); err != nil {
 		return err
 	}
 	began := time.Now()

@@ -72,6 +72,7 @@ func (s *shipper) start(ctx context.Context) error {
 func (s *shipper) namesakes(ctx context.Context) (client.Namesakes, error) {
 	l := s.outbox
 	found, err := s.Client.Namesakes(ctx, s.Name)
+	s.room = found.Room
 	if err == nil && l.Unacquainted && len(found.Producers) > 0 && (l.Last <= 1 || slices.Contains(found.Producers, l.Producer)) {
 		l.Others, l.Unacquainted = found.Producers, false
 		err = l.commit(nil)

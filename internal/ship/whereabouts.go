@@ -21,7 +21,7 @@ import (
 // This is for when it had none.
 func (s *shipper) noteOutrun(inventory *inventory) error {
 	l := s.outbox
-	if !l.Idle || !inventory.isEmptiedWithNoCopy() && (inventory.watched || inventory.followed && !inventory.isShredded() || !inventory.isOutrun()) {
+	if !l.Idle || !inventory.isEmptiedWithNoCopy() && !inventory.mayBeEmptiedAgain() && (inventory.watched || inventory.followed && !inventory.isShredded() || !inventory.isOutrun()) {
 		return nil
 	}
 	if err := cmp.Or(inventory.checkNoFirstWrite(), s.source.checkStill(inventory.series)); err != nil {
@@ -69,6 +69,14 @@ func (s *inventory) isEmptiedWithNoCopy() bool {
 	return live != nil && live.version.Size == 0 && s.unreadable == nil && !slices.ContainsFunc(s.files, func(f *file) bool {
 		return !f.live && !f.unlisted && f.changed > live.version.Modified-int64(keptOpenFor)
 	})
+}
+
+// mayBeEmptiedAgain reports whether a live file that was last emptied with no copy has been written while nobody watched.
+// It may have been emptied once more in between, which would leave no trace.
+func (s *inventory) mayBeEmptiedAgain() bool {
+	live, last := s.writtenSinceIdle(), s.outbox.lastLive()
+	return !s.watched && live != nil && last != nil && last.Inode == live.id.inode && !last.Rotated && !last.MissedSince.IsZero() &&
+		!slices.ContainsFunc(s.files, func(f *file) bool { return !f.live && !f.unlisted && f.changed > s.outbox.IdleChanged })
 }
 
 // isShredded reports whether the file that had no line has been deleted, and wiped of what it may have gained since.
@@ -172,6 +180,9 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	l, live := s.outbox, inventory.series.live()
 	hasLive := live != nil
 	now := idleness{Idle: inventory.live == nil, IdleAbsent: !hasLive}
+	if inventory.live != nil {
+		now.Live = inventory.live.ID
+	}
 	var newest, newestKept int64
 	for _, c := range slices.Clone(s.outbox.cursors) {
 		before, copies := *c, inventory.rotatedCopies(c)
@@ -214,7 +225,8 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 		if c != inventory.live && (c.Rotated || len(copies) == 0) {
 			c.recent = nil
 		}
-		if c.Rotated != before.Rotated || !c.MissedSince.Equal(before.MissedSince) || len(c.Finished) != len(before.Finished) {
+		inventory.settle(c, copies)
+		if c.Rotated != before.Rotated || c.Settled != before.Settled || !c.MissedSince.Equal(before.MissedSince) || len(c.Finished) != len(before.Finished) {
 			if err := s.outbox.commit(nil, c); err != nil {
 				return err
 			}
@@ -284,6 +296,7 @@ func (s *shipper) syncRotation(live *file) error {
 
 // letGo closes the files that have been deleted with all their lines counted, since the branch may be waiting for their room.
 func (s *shipper) letGo() {
+	s.auditing.letGo()
 	var open []*file
 	if s.reading != nil {
 		open = s.reading.files

@@ -27,6 +27,8 @@ type naming struct {
 	MayOverflow bool `json:"may_overflow,omitempty"`
 	// LacksKeys means that its producer took keys out of it, because their counters were full.
 	LacksKeys bool `json:"lacks_keys,omitempty"`
+	// LackedKeys means that any batch before it may have lacked keys too.
+	LackedKeys bool `json:"lacked_keys,omitempty"`
 }
 
 // counting is the part of the manifest from which a snapshot's Coverage is made.
@@ -65,7 +67,7 @@ func (b *Batch) Partial(partial item.CounterSet) { b.partial = partial }
 // noteNaming logs the naming of the group's next batch, unless it is that of the last.
 func (g *group) noteNaming(b *Batch) {
 	// A batch that adds nothing may still stand for traffic that it could not count.
-	next := naming{LeftOut: b.partial, MayOverflow: b.overflows, LacksKeys: b.lacksKeys}
+	next := naming{LeftOut: b.partial, MayOverflow: b.overflows, LacksKeys: b.lacksKeys, LackedKeys: b.lackedKeys}
 	if b.lacksKeys {
 		next.LeftOut = 1<<len(g.opts.Counters) - 1
 	}
@@ -107,6 +109,9 @@ func (l *manifest) countLastBatch() {
 	}
 	l.OverflowAllowed = l.OverflowAllowed || l.Naming.MayOverflow
 	batch := item.Span{l.Seq, l.Seq}
+	if l.Naming.LackedKeys {
+		l.lackKeysFromTheStart()
+	}
 	if l.Naming.LacksKeys {
 		l.LackedKeys = l.LackedKeys.Join(batch)
 	}

@@ -1,0 +1,28 @@
+package store
+
+// Keys that a producer left out of earlier batches without saying so, as earlier shippers did.
+
+import "github.com/fernway/treetop/internal/item"
+
+// LackedKeys says that this batch, and any before it, may lack keys whose counters were full.
+func (b *Batch) LackedKeys() { b.lacksKeys, b.lackedKeys = true, true }
+
+// Room returns how much any counter could still gain. Counters only rise, so no smaller increment has ever been refused.
+func (s *Store) Room() uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return item.MaxValue - s.rows.largest
+}
+
+// lackKeysFromTheStart extends the record of the last batch, which lacks keys, over all before it.
+func (l *manifest) lackKeysFromTheStart() {
+	all := item.Span{1, l.Seq}
+	l.LackedKeys = all
+	for _, counter := range l.Naming.LeftOut.All() {
+		c := &l.Counted[counter]
+		if addedLater := c.LeftOut[0] == 1; l.Unrecorded > 0 && !addedLater {
+			c.Named = c.Named.Join(item.Span{1, l.Unrecorded}) // as in counted, which will now take it for added later
+		}
+		c.LeftOut = all
+	}
+}
