@@ -53,6 +53,13 @@ const LacksKeysHeader = "Treetop-Lacks-Keys"
 // LackedKeysHeader, set to "true", says the same of this batch and of any before it.
 const LackedKeysHeader = "Treetop-Lacked-Keys"
 
+// BookmarkHeader says, in the producer's own words, how far in its source the batch reaches. The branch keeps
+// that of a producer's last batch, also in backups, unless it has more than MaxBookmarkBytes.
+const (
+	BookmarkHeader   = "Treetop-Bookmark"
+	MaxBookmarkBytes = 128
+)
+
 // A Receipt says that a batch is on the branch's disk.
 type Receipt struct {
 	// Epoch is new each time that the branch starts.
@@ -80,6 +87,8 @@ type Delivery struct {
 	Producer string
 	Number   uint64
 	Batch    *Batch
+	// Bookmark, if set, is sent with Batch: see BookmarkHeader.
+	Bookmark string
 	// New means that the producer has never sent a batch of this number, as far as it knows.
 	New bool
 	// Asked means that Number comes from ExpectedBatch, and not from the producer's own record.
@@ -133,7 +142,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 			if err == nil {
 				standIn := NewBatch(d.Batch.counters...)
 				standIn.reportedLoss = confessed
-				receipt, err = c.post(ctx, d.Producer, number, standIn, false, NumberRemembered)
+				receipt, err = c.post(ctx, d.Producer, number, standIn, false, NumberRemembered, "")
 			}
 		}
 		if err == nil && receipt.OwedBatch > d.Number {
@@ -176,8 +185,12 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 	if d.Asked && number == d.Number {
 		numbering = NumberAsked
 	}
+	var bookmark string
+	if number == d.Number {
+		bookmark = d.Bookmark
+	}
 	for {
-		receipt, err := c.post(ctx, d.Producer, number, batch, isNew, numbering)
+		receipt, err := c.post(ctx, d.Producer, number, batch, isNew, numbering, bookmark)
 		p, refused := errors.AsType[*Problem](err)
 		switch {
 		case !refused:
@@ -205,7 +218,7 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 
 // confess makes the branch owe a batch that will never come.
 func (c *Client) confess(ctx context.Context, d Delivery, lost uint64) error {
-	_, err := c.post(ctx, LossReport(d.Producer, lost), 2, NewBatch(d.Batch.counters...), false, NumberRemembered)
+	_, err := c.post(ctx, LossReport(d.Producer, lost), 2, NewBatch(d.Batch.counters...), false, NumberRemembered, "")
 	if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusConflict {
 		return nil
 	}
@@ -225,11 +238,14 @@ func (c *Client) ExpectedBatch(ctx context.Context, producer string) (uint64, er
 	return reply.Expected, err
 }
 
-func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch, isNew bool, numbering string) (receipt Receipt, err error) {
+func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch, isNew bool, numbering, bookmark string) (receipt Receipt, err error) {
 	query := url.Values{"producer": {producer}, "batch": {strconv.FormatUint(number, 10)}}
 	header := http.Header{"Content-Type": {"text/tab-separated-values"}, NumberingHeader: {numbering}}
 	if isNew {
 		header.Set(NewBatchHeader, "true")
+	}
+	if bookmark != "" {
+		header.Set(BookmarkHeader, bookmark)
 	}
 	if batch.mayOverflow {
 		header.Set(OverflowHeader, "true")

@@ -22,6 +22,9 @@ func ShipperOf(producer string) (name string, ok bool) {
 type Namesakes struct {
 	// Producers are those called NAME.RANDOM of which the branch has more than a first batch.
 	Producers []string `json:"namesakes,omitempty"`
+	// Batches has the number of the last batch of each, and Bookmark is that of the newest of those batches, if it had one.
+	Batches  map[string]uint64 `json:"batches,omitempty"`
+	Bookmark string            `json:"bookmark,omitempty"`
 	// Senders are those that report as the feed NAME, and keep up.
 	Senders []string `json:"senders,omitempty"`
 	// Counters are the branch's.

@@ -288,9 +288,14 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	found := client.Namesakes{Senders: n.feeds.senders(name), Counters: n.config.Counters, Room: new(n.store.Room())}
 	snap := n.store.Pin()
 	defer snap.Close()
-	for _, producer := range slices.Sorted(maps.Keys(snap.Progress(0))) {
-		if shipper, _ := client.ShipperOf(producer); shipper == name && n.store.NextBatch(producer) > 2 {
-			found.Producers = append(found.Producers, producer)
+	progress, newest := snap.Progress(0), uint64(0)
+	found.Batches = map[string]uint64{}
+	for _, producer := range slices.Sorted(maps.Keys(progress)) {
+		if shipper, _ := client.ShipperOf(producer); shipper == name && progress[producer] > 1 {
+			found.Producers, found.Batches[producer] = append(found.Producers, producer), progress[producer]
+			if text, seq := snap.Bookmark(producer); seq > newest {
+				found.Bookmark, newest = text, seq
+			}
 		}
 	}
 	return httpapi.WriteJSON(w, found)

@@ -90,6 +90,9 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	}
 	batch.Numbered(numbering, r.Header.Get(client.NewBatchHeader) == "true")
 	batch.Names(told.named)
+	if text := r.Header.Get(client.BookmarkHeader); len(text) <= client.MaxBookmarkBytes {
+		batch.Bookmark(text)
+	}
 	batch.Partial(partial | told.named&told.omitted)
 	if r.Header.Get(client.OverflowHeader) == "true" {
 		batch.AllowOverflow()

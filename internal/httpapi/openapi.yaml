@@ -414,6 +414,7 @@ paths:
         - {name: Treetop-Reported-Loss, in: header, schema: {type: integer, format: int64, minimum: 1}, description: "The batch is empty, and stands in for one that the producer cannot make again. The producer has reported that as a gap in the batches of `PRODUCER.lost-NUMBER`, with this number. The branch records that gap again before it applies the batch, in case its disk has gone back since."}
         - {name: Treetop-Allow-Overflow, in: header, schema: {type: boolean}, description: "A branch that is full may count the batch's new keys without their names, instead of refusing it with 507. Answers that hold such a batch are `incomplete`, and list the branch as `full`."}
         - {name: Treetop-Lacks-Keys, in: header, schema: {type: boolean}, description: "Some keys' increments were left out of the batch, because their counters are full. Answers that hold such a batch list the branch as `full`, and have no upper bounds."}
+        - {name: Treetop-Bookmark, in: header, schema: {type: string, maxLength: 128}, description: "How far in its source the batch reaches, in the producer's own words. The branch keeps that of each producer's last batch, also in backups."}
         - {name: Treetop-Lacked-Keys, in: header, schema: {type: boolean}, description: "The same may be true of this batch and of any before it. A shipper says so of what an earlier build of it left out."}
         - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out. So they do a counter that only some updates of a JSON batch name. An unknown name is 400."}
       requestBody:
@@ -500,6 +501,8 @@ paths:
                 type: object
                 properties:
                   namesakes: {type: array, items: {type: string}, description: "The producers called NAME.RANDOM, as a shipper's are, that have sent more than a first batch."}
+                  batches: {type: object, additionalProperties: {type: integer}, description: "The number of the last batch of each of those."}
+                  bookmark: {type: string, description: "The Treetop-Bookmark of the newest of those batches."}
                   senders: {type: array, items: {type: string}, description: "Those that report as the feed NAME, and keep up."}
                   counters: {type: array, items: {type: string}, description: "The branch's counters."}
                   room: {type: integer, description: "How much any counter of any key could still gain."}

@@ -25,7 +25,8 @@ func (r Rules) unmarking() bool { return !r.Shortens }
 // audit goes on with the audit, and tells the branch if it finds that keys may have been left out.
 func (s *shipper) audit(ctx context.Context) error {
 	l := s.outbox
-	if l.Audited || s.room == nil || !slices.ContainsFunc(l.Rules, Rules.unmarking) {
+	// An outbox that this one has replaced may have been of an earlier build too.
+	if l.Audited || s.room == nil || !slices.ContainsFunc(l.Rules, Rules.unmarking) && len(l.Others)+len(l.OthersUpTo) == 0 {
 		return nil
 	}
 	lacked := *s.room <= item.MaxValue/2

@@ -107,3 +107,18 @@ func TestAHugeBatchThatAnEarlierBuildLeftOutIsAdmittedWithoutItsLog(t *testing.T
 		t.Error("the branch was not told")
 	}
 }
+
+func TestAnOutboxThatReplacesAnotherSaysIfACounterIsNearlyFull(t *testing.T) {
+	w, before := newWorld(t), new(oldShipper)
+	c, err := client.New(client.Config{Servers: []string{w.useEmptyBranch("bytes")}, Transport: before})
+	w.must(err)
+	w.config.Client, w.config.FromEnd = c, true
+	w.expectARunToEndWell()
+	w.write(strings.Repeat(w.line("/huge", maxLineValue, 1), 1023))
+	w.expectARunToEndWell()
+	w.must(os.RemoveAll(w.config.Dir))
+	w.expectARunToEndWell()
+	if !before.told.Load() {
+		t.Error("the branch was not told")
+	}
+}

@@ -52,6 +52,8 @@ type cursor struct {
 	recent []byte
 	// copies are the short files that have been checked against the recorded batches.
 	copies []version
+	// time is what latest found when the Offset was timedAt.
+	time, timedAt int64
 }
 
 // A chunk is the bytes of one batch: whole lines, or part of one that is too long.

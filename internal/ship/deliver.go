@@ -146,7 +146,7 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 	receipt, err := client.Receipt{}, errAmended
 	for ; errors.Is(err, errAmended); isNew = false {
 		receipt, err = s.Client.Deliver(ctx, client.Delivery{
-			Producer: s.outbox.Producer, Number: s.outbox.Last, Batch: batch, New: isNew, Final: !isNew, Earlier: earlier, Refused: refused,
+			Producer: s.outbox.Producer, Number: s.outbox.Last, Batch: batch, Bookmark: s.bookmark(), New: isNew, Final: !isNew, Earlier: earlier, Refused: refused,
 			Retrying: func(err error) { s.failed(err); r.letGo() },
 		})
 	}

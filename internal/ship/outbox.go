@@ -40,6 +40,8 @@ type header struct {
 	// Unacquainted means that an earlier build, of the shipper or the branch, did not list them: they are those that the branch has beside this one's.
 	Others       []string `json:",omitempty"`
 	Unacquainted bool     `json:",omitempty"`
+	// OthersUpTo has the last batch that this outbox has allowed for, of each that it has gone on from by a bookmark.
+	OthersUpTo map[string]uint64 `json:",omitempty"`
 	// Sender tells this log's reports from those of another that is given the same name. It follows from where the log first was.
 	Sender string `json:",omitempty"`
 	// Last is the number of the newest batch, and Cursors the newest cursor's id.
@@ -306,9 +308,11 @@ func (l *outbox) lastLive() *cursor {
 	return nil
 }
 
-// strangers returns those of some producers that are neither this outbox nor among its Others.
-func (l *outbox) strangers(producers []string) []string {
-	return slices.DeleteFunc(slices.Clone(producers), func(p string) bool { return p == l.Producer || slices.Contains(l.Others, p) })
+// strangers returns the namesakes that have batches which this outbox has not allowed for.
+func (l *outbox) strangers(found client.Namesakes) []string {
+	return slices.DeleteFunc(slices.Clone(found.Producers), func(p string) bool {
+		return p == l.Producer || slices.Contains(l.Others, p) || l.OthersUpTo[p] > 0 && found.Batches[p] <= l.OthersUpTo[p]
+	})
 }
 
 // beginAgain makes the outbox a new producer that has sent nothing, and saves its cursors.
@@ -317,14 +321,18 @@ func (l *outbox) beginAgain(producer string, others []string) error {
 		others = append(others, l.Producer)
 	}
 	l.Producer, l.Last, l.Others = producer, 0, append(l.Others, others...)
+	l.Audited = false
 	return l.commit(func(tx *bolt.Tx) (err error) {
-		for _, name := range [][]byte{extentBucket, amendmentBucket} {
+		for _, name := range [][]byte{cursorBucket, extentBucket, amendmentBucket} {
 			err = errors.Join(err, tx.DeleteBucket(name))
 			_, again := tx.CreateBucket(name)
 			err = errors.Join(err, again)
 		}
-		return err
-	}, l.cursors...)
+		if err != nil {
+			return err
+		}
+		return l.put(tx, l.cursors)
+	})
 }
 
 func (l *outbox) amendments(number uint64) (all []amendment, err error) {

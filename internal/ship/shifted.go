@@ -35,7 +35,7 @@ func (s *inventory) isShifted(f *file, c *cursor) bool {
 		return false
 	}
 	shift, paths, evenly := ours[0].at.Sub(theirs[0].at), map[string]bool{}, !ours[0].at.IsZero() && !theirs[0].at.IsZero()
-	if shift != 0 && shift%(24*time.Hour) == 0 {
+	if days := shift.Round(24 * time.Hour); days != 0 && (shift-days).Abs() < 10*time.Minute {
 		return false // no two zones are whole days apart, but a monitor's days are
 	}
 	for i := range n {

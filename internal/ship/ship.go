@@ -12,7 +12,8 @@
 // So each outbox sends as a producer of its own, NAME.RANDOM, and leaves one
 // empty batch under the bare NAME. A new outbox that finds that batch at the
 // branch knows that some of the log has been counted, and will not guess how much.
-// Nor will one that later finds the batches of another, as in a backup that is restored.
+// Nor will one that later finds the batches of another, as in a backup that is restored,
+// unless they have a bookmark that says where they end (bookmark.go).
 package ship
 
 import (
@@ -181,6 +182,14 @@ func (r Rules) equal(other Rules) bool { return reflect.DeepEqual(r, other) }
 
 // poll ships all that the files hold now. After any error but an outboxError it may be called again.
 func (s *shipper) poll(ctx context.Context) error {
+	if err := s.pollOnce(ctx); !errors.Is(err, errRestored) {
+		return err
+	}
+	clear(s.doubts)
+	return s.pollOnce(ctx)
+}
+
+func (s *shipper) pollOnce(ctx context.Context) error {
 	if !s.started {
 		if err := s.start(ctx); err != nil {
 			return err

@@ -30,17 +30,30 @@ func (s *shipper) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	strangers := l.strangers(others.Producers)
+	strangers := l.strangers(others)
+	resumes := len(strangers) > 0 && s.mayResume(others)
 	outdated := expected-1 > known || len(strangers) > 0
 	if outdated && slices.ContainsFunc(others.Senders, func(sender string) bool { return sender != l.Sender }) {
 		return refusal{fmt.Errorf("a shipper of another log is running as %q: give this one another --name", s.Name)}
-	} else if outdated && !s.FromEnd {
+	} else if outdated && !s.FromEnd && !resumes {
 		return s.unknownLines()
 	}
 	if s.claim(outdated || l.Producer == "") {
 		return refusal{fmt.Errorf("another shipper is reading %s as %q, so its lines would count twice: stop that one first", s.Log, s.Name)}
 	}
-	if outdated || l.Producer == "" {
+	if resumes {
+		if err := s.resume(others.Bookmark); errors.Is(err, errNoBookmark) {
+			return s.unknownLines()
+		} else if err != nil {
+			return err
+		}
+		// Lines that this outbox has sent will be sent again, so it is a stranger to itself if its batches come back.
+		l.Producer, l.Others, l.OthersUpTo, l.Missed, l.Doubted = "", nil, others.Batches, true, false
+		if err := l.beginAgain(s.newProducer(), nil); err != nil {
+			return err
+		}
+		s.Logger.Warn("the branch has been restored from a backup of an earlier outbox; going on from where that ends")
+	} else if outdated || l.Producer == "" {
 		if err := s.takeUp(); err != nil {
 			return err
 		}
@@ -49,7 +62,7 @@ func (s *shipper) start(ctx context.Context) error {
 		if l.Producer == "" || len(strangers) > 0 {
 			l.Unacquainted = outdated && len(strangers) == 0 && others.Counters == nil // a branch of an earlier build names none
 			// Another outbox has counted some of the lines in this one's batches, so none of those may be sent again.
-			err = l.beginAgain(s.Name+"."+strings.ToLower(rand.Text()[:8]), strangers)
+			err = l.beginAgain(s.newProducer(), strangers)
 		} else {
 			l.Last = expected - 1
 			err = l.commit(nil, l.cursors...)
@@ -66,6 +79,8 @@ func (s *shipper) start(ctx context.Context) error {
 	s.started = true
 	return nil
 }
+
+func (s *shipper) newProducer() string { return s.Name + "." + strings.ToLower(rand.Text()[:8]) }
 
 // namesakes asks who else has used the name. An outbox that has no list of the others yet takes those that the
 // branch has beside its own batches, or any if it has sent no lines itself.
@@ -93,7 +108,11 @@ func (s *shipper) checkAlone(ctx context.Context) error {
 	others, err := s.namesakes(ctx)
 	if err != nil {
 		return err
-	} else if len(s.outbox.strangers(others.Producers)) > 0 {
+	}
+	if strangers := s.outbox.strangers(others); len(strangers) > 0 && s.mayResume(others) {
+		s.started, s.settled = false, false
+		return errRestored
+	} else if len(strangers) > 0 {
 		return s.unknownLines()
 	}
 	s.alone = time.Now()

@@ -68,7 +68,7 @@ func TestASpellThatAPatternDoesNotFitIsAdmitted(t *testing.T) {
 	w.expectTrueOrTold()
 }
 
-// Each of these leaves the files as a day with no loss would.
+// This leaves the files as a day with no loss would.
 func TestLossesThatLookLikeAnOrdinaryDayAreAdmitted(t *testing.T) {
 	if knownbug.Open(t, 16) {
 		return
@@ -82,21 +82,18 @@ func TestLossesThatLookLikeAnOrdinaryDayAreAdmitted(t *testing.T) {
 		w.writeLines("/a", 20)
 		w.expectTrueOrTold()
 	})
-	t.Run("a spell in another format is as short as a burst of error messages", func(t *testing.T) {
-		w := newWorld(t)
-		w.before = "another format: "
-		w.writeLines("/lost", mostBadInARow-1)
-		w.before = ""
-		w.writeLines("/a", 1)
-		w.expectTrueOrTold()
-	})
 }
 
-// With other times and other addresses, the lines are just what new visitors would have written.
+func TestAShortSpellInAnotherFormatIsAdmitted(t *testing.T) {
+	w := newWorld(t)
+	w.before = "another format: "
+	w.writeLines("/lost", mostBadInARow-1)
+	w.before = ""
+	w.writeLines("/a", 1)
+	w.expectTrueOrTold()
+}
+
 func TestALogWhoseTimesAndAddressesAreRewrittenIsNoticed(t *testing.T) {
-	if knownbug.Open(t, 33) {
-		return
-	}
 	w := newNginxWorld(t)
 	w.write(string(requests(0, 100, 1)))
 	w.want["/a"] = 100
@@ -107,11 +104,7 @@ func TestALogWhoseTimesAndAddressesAreRewrittenIsNoticed(t *testing.T) {
 	}
 }
 
-// Each of these is just what a monitor could have written, or a copy that was made early, as far as the outbox can tell.
 func TestNarrowerEditsAreNoticed(t *testing.T) {
-	if knownbug.Open(t, 33) {
-		return
-	}
 	retime := func(text []byte) []byte { return bytes.ReplaceAll(text, []byte("2027:09:"), []byte("2027:10:")) }
 	for name, c := range map[string]struct {
 		lines int
@@ -197,10 +190,18 @@ func TestAHostHeaderAddsNothingToAnotherObjectInVarnishsOwnFormat(t *testing.T) 
 
 // A new disk gets its shipper before its backup. The logs have every line, so none need be given up.
 func TestABackupThatIsRestoredUnderANewOutboxNeedsNoPerson(t *testing.T) {
-	if knownbug.Open(t, 111) {
-		return
-	}
+	t.Run("it has a bookmark", func(t *testing.T) { restoreUnderANewOutbox(t, true) })
+	t.Run("an earlier build made it", func(t *testing.T) {
+		if knownbug.Open(t, 111) {
+			return
+		}
+		restoreUnderANewOutbox(t, false)
+	})
+}
+
+func restoreUnderANewOutbox(t *testing.T, bookmarks bool) {
 	w := newWorld(t)
+	w.bookmarks = bookmarks
 	w.writeLines("/saved", 1)
 	w.expectAll()
 	backup := slices.Clone(w.applied)

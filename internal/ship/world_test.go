@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -42,6 +44,7 @@ type world struct {
 	epoch     int
 	confessed bool
 	oldBuild  bool   // the branch does not tell of namesakes
+	bookmarks bool   // the branch keeps them
 	refuse    string // if set, a batch with this text gets 400
 	// during runs before and after the branch applies a request. If it returns
 	// true, the shipper crashes there.
@@ -53,7 +56,7 @@ type world struct {
 	reports []url.Values // of the shipper as a feed
 }
 
-type applied struct{ producer, body, partial string }
+type applied struct{ producer, body, partial, bookmark string }
 
 func newWorld(t *testing.T) *world {
 	dir := t.TempDir()
@@ -117,13 +120,19 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		return reply(404, `{}`)
 	case r.Method == http.MethodGet:
 		batches, namesakes := map[string]int{}, []string{}
+		var bookmark string
 		for _, a := range w.applied {
 			batches[a.producer]++
+			if batches[a.producer] >= 2 && strings.HasPrefix(a.producer, producer+".") {
+				bookmark = a.bookmark
+			}
 			if batches[a.producer] == 2 && strings.HasPrefix(a.producer, producer+".") {
 				namesakes = append(namesakes, strconv.Quote(a.producer))
 			}
 		}
-		return reply(200, `{"expected_batch":%d,"namesakes":[%s]}`, expected, strings.Join(namesakes, ","))
+		maps.DeleteFunc(batches, func(p string, _ int) bool { return !slices.Contains(namesakes, strconv.Quote(p)) })
+		numbers, _ := json.Marshal(batches)
+		return reply(200, `{"expected_batch":%d,"namesakes":[%s],"batches":%s,"bookmark":%q}`, expected, strings.Join(namesakes, ","), numbers, bookmark)
 	case w.full.Load():
 		return reply(507, `{"detail":"no room"}`)
 	case number > expected:
@@ -134,7 +143,10 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		if w.refuse != "" && strings.Contains(string(body), w.refuse) {
 			return reply(400, `{}`)
 		}
-		w.applied = append(w.applied, applied{producer, string(body), r.Header.Get(client.PartialHeader)})
+		if !w.bookmarks {
+			r.Header.Del(client.BookmarkHeader)
+		}
+		w.applied = append(w.applied, applied{producer, string(body), r.Header.Get(client.PartialHeader), r.Header.Get(client.BookmarkHeader)})
 	}
 	return reply(200, `{"epoch":"%d","duplicate":%t}`, w.epoch, number < expected)
 }

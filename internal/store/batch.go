@@ -32,6 +32,7 @@ type Batch struct {
 	number    uint64
 	numbering Numbering
 	isNew     bool
+	bookmark  string
 
 	batchBuffers
 	count   int

@@ -346,6 +346,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	g.cutBeforeBatch(max(slots, g.rows.slots()))
 	g.manifest.addBatch(h)
 	g.entries, g.batches = append(g.entries, entry), append(g.batches, b)
+	g.noteBookmark(b)
 	g.updates += b.Len()
 	g.sum = min(g.sum+b.sum, item.MaxValue+1)
 	return Receipt{Epoch: g.epoch, Seq: h.seq}, nil

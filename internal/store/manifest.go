@@ -62,6 +62,8 @@ type progress struct {
 	Rest uint64 `json:"rest,omitempty"`
 	// Later is by counter, from the first after the leading ones. It is replaced and never changed.
 	Later []laterSums `json:"later,omitempty"`
+	// Bookmark is that of the last batch (bookmark.go).
+	Bookmark string `json:"bookmark,omitempty"`
 }
 
 // A loss spans the times at which lost batches may first have arrived, and the
@@ -95,6 +97,7 @@ type event struct {
 	Outrun     bool              `json:"outrun,omitempty"`
 	Policy     *policy           `json:"policy,omitempty"`
 	Naming     *naming           `json:"naming,omitempty"`
+	Bookmark   *bookmark         `json:"bookmark,omitempty"`
 
 	// Only format 3 has this one.
 	Unpairing *item.CounterSet `json:"unpairing,omitempty"`
@@ -147,6 +150,8 @@ func (l *manifest) addEvent(e *event) {
 		l.LastAsked = l.Seq + 1
 	case e.Naming != nil:
 		l.setNaming(e.Naming)
+	case e.Bookmark != nil:
+		l.setBookmark(e.Bookmark)
 	case e.Believe != nil:
 		l.Leaps = slices.DeleteFunc(slices.Clone(l.Leaps), func(l leap) bool { return slices.Contains(e.Believe, l) })
 	case e.Outrun:

@@ -1,0 +1,159 @@
+package ship
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/client"
+)
+
+// A backup that is restored under a new outbox has the batches of an old one, which is gone. So each batch
+// takes a bookmark to the branch, and the new outbox goes on from the one in the backup.
+//
+// A bookmark is the place in the newest stretch, and the latest time in any. Each file must then be one of three kinds:
+//
+//   - it has the bookmark's place, and counts from there;
+//   - it starts after that time, so the old outbox cannot have read it, and it counts from its start;
+//   - it is rotated and ends by that time, so it may have been counted, and is skipped.
+//
+// Any other file needs a person. A skipped file may have had lines that were not counted, so answers admit a gap.
+type bookmark struct {
+	offset, tailBytes int64
+	tailSum           uint64
+	latest            int64 // in Unix milliseconds
+}
+
+const bookmarkFormat = "1 %d %d %x %d"
+
+var (
+	errRestored   = errors.New("the branch has been restored from a backup of another outbox")
+	errNoBookmark = errors.New("the bookmark does not fit the files")
+)
+
+// bookmark returns the outbox's bookmark, or "" if it has no stretch that could be told from others.
+func (s *shipper) bookmark() string {
+	c := s.outbox.lastLive()
+	if c == nil {
+		return ""
+	} else if len(c.Head) < headBytes {
+		if _, lines := s.parser.batch(chunk{data: c.Head}); lines.counted == 0 {
+			return "" // it may be only a header
+		}
+	}
+	var latest int64
+	for _, other := range s.outbox.cursors {
+		latest = max(latest, other.latest())
+	}
+	return fmt.Sprintf(bookmarkFormat, c.Offset, len(c.Tail), xxh3.Hash(c.Tail), latest)
+}
+
+// latest returns the latest time in the stretch's first and last lines, in Unix milliseconds, or 0.
+func (c *cursor) latest() int64 {
+	if c.timedAt != c.Offset {
+		c.timedAt, c.time = c.Offset, 0
+		_, tail, _ := bytes.Cut(c.Tail, newline)
+		for line := range bytes.Lines(slices.Concat(c.Head, tail)) {
+			c.time = max(c.time, momentOf(line).UnixMilli())
+		}
+	}
+	return c.time
+}
+
+// mayResume reports whether the branch has another outbox's batches in the place of this one's, and knows where those end.
+// An outbox that has batches beside them may be running at the same time as the other, and a new one may be of another log.
+func (s *shipper) mayResume(others client.Namesakes) bool {
+	return others.Bookmark != "" && !s.FromEnd && s.outbox.Producer != "" && !slices.Contains(others.Producers, s.outbox.Producer)
+}
+
+// resume moves the cursors to a bookmark, without saving any. After an error they are as they were.
+func (s *shipper) resume(text string) error {
+	var b bookmark
+	if _, err := fmt.Sscanf(text, bookmarkFormat, &b.offset, &b.tailBytes, &b.tailSum, &b.latest); err != nil || b.tailBytes <= 0 || b.tailBytes > min(b.offset, chunkBytes) {
+		return errNoBookmark
+	}
+	inventory, err := newInventory(s.source, s.outbox)
+	if err != nil {
+		return err
+	}
+	defer inventory.close()
+	if inventory.unreadable != nil {
+		return inventory.unreadable
+	}
+	var placed []*cursor
+	var marked *cursor
+	for _, f := range inventory.files {
+		if err := s.outbox.readHead(f); err != nil {
+			return err
+		} else if len(f.head) == 0 {
+			continue
+		}
+		c, isMarked, err := b.place(f)
+		switch {
+		case err != nil:
+			return err
+		case isMarked && marked != nil && (b.tailBytes < tailBytes || !marked.beginsLike(f)):
+			return errNoBookmark
+		case isMarked && marked == nil:
+			marked = c
+		}
+		if c == nil {
+			continue
+		} else if i := slices.IndexFunc(placed, func(other *cursor) bool { return other.beginsLike(f) }); i < 0 {
+			placed = append(placed, c)
+		} else if c.Offset > placed[i].Offset {
+			placed[i] = c
+		}
+	}
+	if marked == nil || !slices.Contains(placed, marked) {
+		return errNoBookmark
+	} else if err := s.source.checkStill(inventory.series); err != nil {
+		return err
+	}
+	l := s.outbox
+	l.cursors = slices.DeleteFunc(l.cursors, func(c *cursor) bool { return slices.ContainsFunc(inventory.files, c.beginsLike) })
+	for _, c := range placed {
+		l.adopt(c)
+	}
+	l.idleness, l.Backlog = idleness{}, nil
+	return nil
+}
+
+// place returns the cursor from which f counts, or nil if that is its start.
+func (b bookmark) place(f *file) (_ *cursor, isMarked bool, _ error) {
+	c := newCursor(f)
+	tail, err := f.read(b.offset-b.tailBytes, b.tailBytes)
+	if err != nil {
+		return nil, false, err
+	} else if b.offset > f.begin && xxh3.Hash(tail) == b.tailSum {
+		c.Offset, c.Tail, c.Head = b.offset, bytes.Clone(tail), bytes.Clone(f.head[:min(int64(len(f.head)), b.offset-f.begin)])
+		c.Copied = true // nobody knows now whether a copy was being made
+		if f.live {
+			c.Inode = f.id.inode
+		}
+		return c, true, f.sync()
+	}
+	first, _, _ := bytes.Cut(f.head, newline)
+	if at := momentOf(first); at.IsZero() || b.latest == 0 {
+		return nil, false, errNoBookmark
+	} else if at.After(time.UnixMilli(b.latest)) {
+		return nil, false, nil
+	}
+	for {
+		next, err := c.next(f)
+		if err != nil {
+			return nil, false, err
+		} else if len(next.data) == 0 {
+			break
+		}
+		c.advance(next.data)
+	}
+	if f.live || c.latest() > b.latest {
+		return nil, false, errNoBookmark
+	}
+	return c, false, f.sync()
+}

@@ -1,0 +1,139 @@
+package ship
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+)
+
+// A shop logs lines with rising times, and has its branch backed up.
+type shop struct {
+	*world
+	second int
+}
+
+func newShop(t *testing.T) *shop {
+	s := &shop{world: newNginxWorld(t)}
+	s.bookmarks = true
+	return s
+}
+
+func (s *shop) serve(lines int) {
+	s.write(string(requests(s.second, s.second+lines, 1)))
+	s.second, s.want["/a"] = s.second+lines, s.want["/a"]+uint64(lines)
+}
+
+func (s *shop) backUp() []applied { s.expectAll(); return slices.Clone(s.applied) }
+
+func (s *shop) putBack(backup []applied) { s.applied, s.epoch = slices.Clone(backup), s.epoch+1 }
+
+// loseDisk has a new outbox count the logs into an empty branch.
+func (s *shop) loseDisk() {
+	s.stop()
+	s.must(os.RemoveAll(s.config.Dir))
+	s.restore(0)
+	s.expectAll()
+}
+
+func TestANewOutboxGoesOnFromTheBookmarkInABackup(t *testing.T) {
+	for _, rotation := range [][]string{{"create"}, {"create", "compress"}, {"copytruncate", "compress", "delaycompress"}} {
+		for nights := range 3 {
+			for _, crashAt := range []int{0, 3, 8, 13, 18, 23} {
+				t.Run(fmt.Sprint(rotation, nights, crashAt), func(t *testing.T) {
+					t.Parallel()
+					s := newShop(t)
+					night := func() { s.logrotate(append([]string{"rotate 9"}, rotation...)...) }
+					s.serve(30)
+					night()
+					s.serve(30)
+					backup := s.backUp()
+					for range nights {
+						s.serve(30)
+						night()
+					}
+					s.serve(5)
+					s.loseDisk()
+					s.putBack(backup)
+					s.serve(5)
+					calls := 0
+					s.during = func() bool { calls++; return calls == crashAt }
+					s.must(s.poll())
+					s.during = func() bool { return false }
+					s.expectAll()
+					s.stop()
+					s.serve(30)
+					night()
+					s.expectAll()
+				})
+			}
+		}
+	}
+}
+
+func TestAnyOrderOfRestoresCountsEachLineOnce(t *testing.T) {
+	s := newShop(t)
+	var disks [][]applied
+	for range 2 {
+		s.serve(30)
+		disks = append(disks, s.backUp())
+	}
+	s.loseDisk()
+	s.serve(30)
+	disks = append(disks, s.backUp())
+	// The older backup, the newer, and the new disk's own folder.
+	for _, i := range []int{0, 0, 1, 2, 0, 2} {
+		s.putBack(disks[i])
+		s.serve(3)
+		s.expectAll()
+	}
+}
+
+func TestABookmarkThatDoesNotFitNeedsAPerson(t *testing.T) {
+	for name, change := range map[string]func(s *shop){
+		"its file is gone": func(s *shop) { s.must(s.writer.Truncate(0)); s.serve(30) },
+		"a file has lines from both sides of it": func(s *shop) {
+			s.put(".1", requests(10, 40, 1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShop(t)
+			s.serve(30)
+			backup := s.backUp()
+			s.loseDisk()
+			s.stop()
+			change(s)
+			s.putBack(backup)
+			s.expectRefusal("--from-end")
+		})
+	}
+}
+
+// The old outbox had sent two batches of one line each. Both were of a file that is gone now, or the second was of the file that is left.
+func TestABackupWithNoBookmarkDoesNotSayWhereItEnds(t *testing.T) {
+	var backups [2][]string
+	var logs [2]string
+	for counted := range 2 {
+		s := &shop{world: newNginxWorld(t)}
+		for range 2 - counted {
+			s.serve(1)
+			s.expectAll()
+		}
+		s.rename("", ".1")
+		s.reopen()
+		s.second = 60
+		s.serve(1)
+		if counted > 0 {
+			s.expectAll()
+		}
+		for _, a := range s.applied {
+			if len(a.body) > len("key\trequests\n") {
+				backups[counted] = append(backups[counted], a.body)
+			}
+		}
+		logs[counted] = string(s.content(""))
+	}
+	if !slices.Equal(backups[0], backups[1]) || logs[0] != logs[1] {
+		t.Errorf("the backups are %q, and the logs %q", backups, logs)
+	}
+}
