@@ -16,6 +16,9 @@ Closing more of [bug 16](bug-16-lines-lost-unseen.md) added cases, each of which
 
 Two of the new ones were mended. The kernel gives a file its time before its bytes, so a look during the first write to an empty log took that for a truncation; the shipper now waits up to 250 ms and looks again (`TestAFirstLineThatIsBeingWrittenIsNoTruncation`). And a live name that is a link is made again at each reload, so its arrivals are not counted (`TestALinkThatIsMadeAgainIsNoLostFile`).
 
+**Why the rest cannot be mended.** Each alarm that is left has a twin that loses lines and leaves the same files. `TestALossCanLookLikeOneRotation` shows that for a rotation, and `TestALossInAnEmptyLogCanLeaveNoTrace` for an empty log that is touched.
+The time of access does not help, though `touch` sets it and a truncation does not: a script may do both. A shipper that stays silent in one history stays silent in its twin, which is [bug 16](bug-16-lines-lost-unseen.md), and worse.
+
 **Test.** `TestOneRotationOfAnUnseenFileRaisesNoAlarm`, marked as open.
 
 **The cost.** Until a retention passes, a hit ratio needs a window that starts after the alarm.

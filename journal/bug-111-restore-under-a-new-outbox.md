@@ -4,10 +4,14 @@
 
 **The cause.** The backup's batches are those of the lost outbox, which alone knew what bytes they were made of. [Stopping](bug-31-new-outbox-then-restore.md) is what keeps them from counting twice.
 
-**What would mend it.** Each batch could carry its cursor's head and offset, for the branch to keep with the producer, and so in its backups. A new outbox could then go on from there. That changes the branch's formats, and does nothing for the backups that exist, so it is not built.
+**The fix.** Each batch now has a bookmark: the place in the newest stretch, and the latest time in any. The branch keeps that of each producer's last batch, and so its backups have it.
+A shipper that finds another outbox's batches in the place of its own begins again from that bookmark, as a new producer (`ship/bookmark.go`). It counts the marked file from that place and later files from their start, and skips earlier ones.
+It notes how many of the other's batches it has allowed for, so it begins again if a newer backup is restored, or the new disk's own folder is put back.
 
-**Why the shipper cannot do it alone.** The branch tells only how many batches the old outbox sent, and a batch has any number of lines. So a backup with one line and a backup with two look the same, and any place that the shipper picks counts a line twice in one or loses it in the other. To skip to the end unasked would give up lines that the person could keep, by putting the new disk's folder back. The restored branch also waits for the lost outbox's producer, so it needs `accept-loss` in any case.
+**Tests.** `TestABackupThatIsRestoredUnderANewOutboxNeedsNoPerson`, `TestARealBackupSaysWhereInTheLogItEnds` and `ship/bookmark_test.go`.
 
-**Test.** `TestABackupThatIsRestoredUnderANewOutboxNeedsNoPerson`, marked as open.
+**The cost.** About 130 bytes more in the branch's log for each of a shipper's batches. Answers admit a gap, since a skipped file may have had lines that were not counted.
+The restored branch still waits for `accept-loss`, as it does after any restore. The shipper still stops if the marked file is gone, or if the times do not say on which side of the bookmark another file is.
 
-**The cost.** Restore before starting the shipper, and keep the outbox with the logs.
+**Still open** for a backup of an earlier build, in the second part of that first test. Such a backup has no bookmark. `TestABackupWithNoBookmarkDoesNotSayWhereItEnds` makes two histories with the same batches and the same log, of which one has counted the log's first line and the other has not.
+Any place that the shipper picks counts that line twice in one, or loses it in the other. To skip to the end unasked would give up lines that the person could keep, by putting the new disk's folder back.

@@ -28,7 +28,16 @@ These cost one inotify instance, and one or two syncs for each rotated file that
 - *`shred`.* The empty file that the shipper had open was taken as accounted for, though it had been written and wiped.
 - *A doubted rotated file that nobody settled* went with its new lines and no sign; only a live one was admitted. So moving a spare copy away now marks the counters too, unless `--skip-file` has settled it first.
 
-**Still open**, in `TestLossesThatLookLikeAnOrdinaryDayAreAdmitted`.
+**A few lines that do not fit.** Under a hundred in a row were taken for a server's error messages. Now one is admitted if it may be a request: it has a slash, or the pattern takes keys that are not URLs,
+and it does not start as a remark or a message of nginx, Squid, Varnish or a container's script does. So is a line that is too long, or has a bad number or key.
+A hundred lines of JSON in a row with no field for a key are now a spell too. Tests: `TestAShortSpellInAnotherFormatIsAdmitted`, `TestOneLineThatMayBeARequestIsAdmitted` and `TestASpellOfJSONWithOtherFieldsIsAdmitted`.
 
-- A stopped shipper last saw an empty log, which is then written, truncated with no copy, and written again. The file has the same inode and time of birth, and could have the same bytes and times, as one that was only written. To admit the first would mark every start after a quiet night.
-- Fewer than a hundred lines in a row do not fit. They are what a server's error messages look like where those share the file, and any client can cause one. To admit them would let every visitor withhold the hit ratio.
+That costs hit ratios. One torn line, or a message of another program that has a slash, marks the counters. So can a client, with one request, where it can write a line that does not fit:
+with a pattern that is too narrow, with JSON that is not escaped, or where error messages that quote its URL share the file.
+
+**A log that is always emptied with no copy.** If the shipper has seen that done to the live file, and the file was written while it was away, it admits a loss (`TestALogThatIsAlwaysEmptiedWithNoCopyIsNotTrustedAfterAStop`).
+That is a false alarm if the shop only opened, but each rotation of such a log raises one already.
+
+**Still open**, in `TestLossesThatLookLikeAnOrdinaryDayAreAdmitted`. A stopped shipper last saw an empty log, which it had not seen emptied with no copy. The log is written, truncated with no copy, and written again.
+`TestALossInAnEmptyLogCanLeaveNoTrace` shows that this leaves the same file with the same bytes as a log that was only written, and the last write sets its times in both. The shipper may not write to the log, so it can leave no mark there.
+To admit the first would mark every start after a quiet night.

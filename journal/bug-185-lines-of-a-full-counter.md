@@ -14,6 +14,16 @@ Such a batch leaves out every counter, whatever else its producer says. Otherwis
 **The cost.** A window between two such batches is incomplete too.
 A web client cannot bring it about with the stock counters, short of downloading a petabyte: they count lines and bytes that were sent. It can if a counter of the fleet's own is taken from a header.
 
-**Still open.** The shipper of `368bc46` left such lines out with no mark at all, and kept no record of it. Its folder and its outbox's batch numbers are just those of a log that never had the lines,
-and the key's total may be any distance below 2^50. So a branch cannot tell the two apart, and to doubt both would leave no upgraded branch exact.
-`TestLinesThatAnOlderShipperLeftOutAreNotMissingFromAnExactAnswer` is marked. A replay by the present shipper marks them.
+**Earlier builds.** The shipper of `368bc46` left such lines out with no mark, and that of `789d2df` marked them at most as partly counted. Two mends cover them.
+
+- *While such a shipper runs.* The branch remembers the number of each shipper's batch that it refused for a full counter, and takes the batch that next comes under that number for one that lacks keys
+  (`TestLinesThatAnOlderShipperLeftOutAreNotMissingFromAnExactAnswer`). It does not do so for other producers, which get the refusal and may mend a wrong value.
+- *Once it is upgraded.* A key was left out only if an increment was more than its counter had room for, and room only shrinks. So the shipper asks the branch for its least room, makes each old batch again from the logs, and compares (`ship/audit.go`).
+  If a counter is over half full it takes the loss for granted, also when the logs or the old outbox are gone. It then sends `Treetop-Lacked-Keys`, which marks every batch so far
+  (`TestAnUpgradedShipperSaysIfAnEarlierBuildLeftKeysOut`, `TestAnOutboxThatReplacesAnotherSaysIfACounterIsNearlyFull`, `TestKeysThatEarlierBatchesLackedAreMissingFromNoExactWindow`).
+
+An upgraded shipper reads its kept logs once more, for at most 200 ms of each poll, and answers are as before until it has found something. A branch with a counter of 2^49 or more loses its exact answers about the time before the upgrade, even if nothing was left out.
+
+**Still open**, in `TestAHugeBatchThatAnEarlierBuildLeftOutIsAdmittedWithoutItsLog`. Every counter is under half full, one batch of an earlier build added over 2^49 to one key and was refused, and that batch's log or outbox is gone.
+That takes over 512 lines of a terabyte each within one megabyte of log. The branch kept nothing of a refused batch, and the outbox has only the size and the sum of its bytes. Both are then as if those lines had been errors, which count nothing.
+To doubt that would leave no branch exact that has deleted a log since before its upgrade.

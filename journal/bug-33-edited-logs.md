@@ -18,4 +18,17 @@ A client could still choose the time through a nested header, as Caddy logs them
 
 **Rewritten times.** A new file is doubted if it comes as a known one goes, and starts with the same lines but for their times. Health checks also make one day like another, so it must also start at the old file's first moment or over two hours before its last, or be alike at the old file's end too (`TestALogInAnotherZoneIsNoNewTraffic`). At first it was enough to be older than the newest counted line. But the live file is read first, so that stopped a shipper that had missed a whole day, if each night began with health checks (`TestADayThatWasMissedIsNotAnOldDayWithOtherTimes`).
 
-**Still open**, in `TestALogWhoseTimesAndAddressesAreRewrittenIsNoticed`. If the times and other fields are rewritten, the file is byte for byte what new visitors could have written after a rotation that keeps nothing. To doubt it would stop such a shipper every night. So is a file with other times that has under a kilobyte, or whose original is left beside it. And lines that are added after a cut go unnoticed if the file was seen rotated or copied, is no longer in memory, and ends within the batch in which it was cut: the outbox has one sum for each batch, not for each line. `TestNarrowerEditsAreNoticed` shows these three.
+**Times and other fields, both rewritten.** A change of zone with masked addresses leaves each line's path, and the pauses between the lines. A new file is now doubted if it has those of a known stretch at its start and at the stretch's end (`ship/shifted.go`).
+A monitor repeats them too, so two more things must hold. The shift is not one of whole days. And either the known file went as the new one came, or the live file has not been rotated since the last look, so that rotation cannot have made a new file.
+That also finds a retimed file of under a kilobyte, and a retimed copy beside its original. Tests: `TestALogWhoseTimesAndAddressesAreRewrittenIsNoticed`, `TestNarrowerEditsAreNoticed` and `TestEditsOfTimesAndAddressesAreNoticedAfterARestart`.
+A file that a person puts back can now be doubted, if it starts with the same five or more paths as another at another time of day.
+
+**Cut after its rotation.** Rotation makes short copies only for a moment. Once that is over the cursor notes their sizes, and a sum of two bytes for each line of the last 256 KB. A later short file is doubted unless one of those, or a longer file, bears out its end
+(`TestNarrowerEditsAreNoticed`, `TestARotatedFileThatIsCutEarlyAndGainsLinesIsDoubted`). That costs about 4 KB of outbox for each rotated file, and a doubt for a file that was only cut, further back than that.
+
+We first kept a sum for every line of every batch. That passed the same test and needs no such moment, but at 3,000 lines a second it takes 520 MB of outbox a day, where there are 6 MB now. It could fill a branch's disk, so we took it out.
+
+**Still open.**
+
+- `TestALogThatIsMovedByADayAndMaskedIsNoticed`. Other fields are rewritten, and the times move by whole days, or not all alike. The file is then byte for byte what new visitors or a monitor could have written after a rotation. To doubt it would stop a shipper whose nights begin with health checks.
+- `TestAFileThatIsCutAndGainsLinesWhileItIsRotatedIsNoticed`. The file is cut and gains lines before the shipper has seen its rotation end, the shipper is restarted in between, and the file ends within the batch in which it was cut. A copy that was made early can end there too. Only the sums that we took out tell the two apart.

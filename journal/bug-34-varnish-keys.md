@@ -15,3 +15,5 @@
 **A mend that was undone.** A line without the header's own field is in doubt if its path has a second slash, so for a while its batch marked the counters as partial. That was only a warning: the forged request still counted for the other object, in an exact answer. And nearly every honest path has a second slash, so one such Varnish took the hit ratio from the whole fleet, for good in questions with no window, and drowned the same mark for lines that were really lost. The bug does less harm, since a client can also add to an object's count by asking for it. The shipper now only says it in its own log (`TestVarnishsOwnFormatIsWarnedOfAndKeepsItsHitRatio`).
 
 **Still open** for the stock format, in `TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat` and `TestAHostHeaderAddsNothingToAnotherObjectInVarnishsOwnFormat`. A forged request's line is the same as an honest one, so a shipper must count both or neither. To leave both out would give up nearly every line of such a log, and to wait for a person would stop running shippers at an upgrade.
+
+`TestVarnishsOwnFormatHasOneLineForAForgedRequestAndAnHonestOne` sends both requests through a real Varnish, and shows that the lines differ in nothing but their times. So no reader of that format can mend this. Only the format in `deploy/caches` does.

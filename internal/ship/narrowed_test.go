@@ -162,3 +162,19 @@ func TestALogThatIsMovedByADayAndMaskedIsNoticed(t *testing.T) {
 	w.put("", []byte(strings.NewReplacer("04/Jan", "05/Jan", "10.0.0.17", "10.0.0.0").Replace(string(w.content("")))))
 	w.expectTrueOrTold()
 }
+
+// A copy that was made early could end there too, and the outbox has only one sum for the batch in which the file was cut.
+func TestAFileThatIsCutAndGainsLinesWhileItIsRotatedIsNoticed(t *testing.T) {
+	if knownbug.Open(t, 33) {
+		return
+	}
+	w := newNginxWorld(t)
+	w.write(string(requests(0, 100, 1)))
+	w.put(".1", w.content(""))
+	w.want["/a"] = 130
+	w.must(w.poll())
+	w.stop()
+	w.put(".1", slices.Concat(requests(0, 50, 1), requests(100, 130, 1)))
+	w.must(w.writer.Truncate(0))
+	w.expectTrueOrTold()
+}
