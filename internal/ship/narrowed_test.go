@@ -160,7 +160,9 @@ func TestALogThatIsMovedByADayAndMaskedIsNoticed(t *testing.T) {
 	w.want["/a"] = 100
 	w.expectAll()
 	w.put("", []byte(strings.NewReplacer("04/Jan", "05/Jan", "10.0.0.17", "10.0.0.0").Replace(string(w.content("")))))
-	w.expectTrueOrTold()
+	if err := w.poll(); !errors.As(err, new(*doubt)) {
+		w.expectCounted()
+	}
 }
 
 // A copy that was made early could end there too, and the outbox has only one sum for the batch in which the file was cut.
