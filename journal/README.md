@@ -413,3 +413,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [285](bug-285-tput-lists-every-branch.md) | With TPUT, one branch's tied keys get every branch listed (open) |
 | [290](bug-290-a-stall-during-the-test.md) | A stall during a link's test lets it be used beyond the share (open) |
 | [291](bug-291-an-edit-that-changed-nothing.md) | The lab's judge took an edit that changed nothing for the maker of its version |
+| [300](bug-300-header-as-a-witness.md) | A copy of only a header stopped being a witness |

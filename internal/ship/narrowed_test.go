@@ -180,3 +180,35 @@ func TestAFileThatIsCutAndGainsLinesWhileItIsRotatedIsNoticed(t *testing.T) {
 	w.must(w.writer.Truncate(0))
 	w.expectTrueOrTold()
 }
+
+// renamecopy has copied a log that was only its header. The server then adds a line to the deleted original, and the shipper is killed once it has read that.
+func TestACopyOfOnlyTheHeaderStaysAWitnessWhenItsStretchGrows(t *testing.T) {
+	w := newWorld(t)
+	w.put(".2", []byte(fileHeader+w.line("/old", 1, 0)))
+	w.must(os.Chtimes(w.path(".2"), time.Time{}, time.Now().Add(-time.Hour)))
+	w.expectAll()
+	w.rename("", ".1")
+	w.reopen()
+	w.write(fileHeader + w.line("/a", 1, 0))
+	w.expectAll()
+	w.rename("", ".1")
+	w.must(os.Chtimes(w.path(".1"), time.Time{}, time.Now().Add(-time.Minute)))
+	w.reopen()
+	w.write(fileHeader)
+	w.expectAll()
+	w.rename("", ".tmp")
+	w.put(".0", w.content(".tmp"))
+	w.must(os.Remove(w.path(".tmp")))
+	w.expectAll()
+	l := w.ship.outbox
+	noted := l.idleness
+	w.writeLines("/late", 1)
+	w.expectAll()
+	l.idleness = noted // as if it had been killed before the end of that look
+	w.must(l.commit(nil))
+	w.stop()
+	w.expectAll()
+	if strings.Contains(w.log.String(), "have vanished") {
+		t.Errorf("a false alarm:\n%s", &w.log)
+	}
+}

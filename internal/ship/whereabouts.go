@@ -234,11 +234,14 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	}
 	var empty []int64
 	for _, f := range inventory.files {
-		if now.Idle && !f.live && !f.unlisted {
-			now.IdleChanged = max(now.IdleChanged, f.changed)
+		if !now.Idle || f.live || f.unlisted {
+			continue
 		}
+		now.IdleChanged = max(now.IdleChanged, f.changed)
 		// An empty file has the time when it was made, and the server writes to the one before it until it is told.
-		if now.Idle && !f.live && !f.unlisted && inventory.isBare(f) && f.version.Modified > newest-int64(keptOpenFor) {
+		// A copy of only a header becomes as bare as that, if its stretch gains such a line.
+		bare := inventory.isBare(f) || f.version.Modified == newest && bytes.Count(f.head, newline) == 1
+		if bare && f.version.Modified > newest-int64(keptOpenFor) {
 			empty = append(empty, f.version.Modified)
 		}
 	}
