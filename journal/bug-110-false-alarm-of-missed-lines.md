@@ -22,3 +22,5 @@ The time of access does not help, though `touch` sets it and a truncation does n
 **Test.** `TestOneRotationOfAnUnseenFileRaisesNoAlarm`, marked as open.
 
 **The cost.** Until a retention passes, a hit ratio needs a window that starts after the alarm.
+
+**Not yet explained.** With `-seed 965013264080`, combination 10676 of `TestRealLogrotate` (`renamecopy`, `shred`, headers) very rarely has an alarm on day 4, during a rotation, that the model forbids. It came once in 2,400 runs before [bug 300](bug-300-header-as-a-witness.md) was mended, and once since.
