@@ -22,10 +22,15 @@ func ShipperOf(producer string) (name string, ok bool) {
 type Namesakes struct {
 	// Producers are those called NAME.RANDOM of which the branch has more than a first batch.
 	Producers []string `json:"namesakes,omitempty"`
+	// Batches has the number of the last batch of each, and Bookmark is that of the newest of those batches, if it had one.
+	Batches  map[string]uint64 `json:"batches,omitempty"`
+	Bookmark string            `json:"bookmark,omitempty"`
 	// Senders are those that report as the feed NAME, and keep up.
 	Senders []string `json:"senders,omitempty"`
 	// Counters are the branch's.
 	Counters []string `json:"counters,omitempty"`
+	// Room is how much any counter of any key could still gain. It is nil from a branch that does not know LackedKeysHeader.
+	Room *uint64 `json:"room,omitempty"`
 }
 
 // Namesakes asks a branch about a name. It makes one attempt.

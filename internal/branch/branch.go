@@ -61,6 +61,7 @@ type Node struct {
 	losses   *losses
 	feeds    *feeds
 	shippers *shippers
+	refusals refusals
 	witness  *witness
 	reporter *report.Reporter
 	http     *httpapi.Server

@@ -90,15 +90,22 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	}
 	batch.Numbered(numbering, r.Header.Get(client.NewBatchHeader) == "true")
 	batch.Names(told.named)
+	if text := r.Header.Get(client.BookmarkHeader); len(text) <= client.MaxBookmarkBytes {
+		batch.Bookmark(text)
+	}
 	batch.Partial(partial | told.named&told.omitted)
 	if r.Header.Get(client.OverflowHeader) == "true" {
 		batch.AllowOverflow()
 	}
-	if r.Header.Get(client.LacksKeysHeader) == "true" {
+	if r.Header.Get(client.LacksKeysHeader) == "true" || n.refusals.has(producer, number) {
 		batch.LacksKeys()
+	}
+	if r.Header.Get(client.LackedKeysHeader) == "true" {
+		batch.LackedKeys()
 	}
 	// A sender that has closed its half of the connection counts as gone, but still waits to hear whether the batch applied.
 	applied, err := n.store.Apply(context.WithoutCancel(r.Context()), batch)
+	n.refusals.note(producer, number, err)
 	if err == nil || errors.As(err, new(*store.GapError)) {
 		n.shippers.hear(producer)
 	}

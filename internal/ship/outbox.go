@@ -40,6 +40,8 @@ type header struct {
 	// Unacquainted means that an earlier build, of the shipper or the branch, did not list them: they are those that the branch has beside this one's.
 	Others       []string `json:",omitempty"`
 	Unacquainted bool     `json:",omitempty"`
+	// OthersUpTo has the last batch that this outbox has allowed for, of each that it has gone on from by a bookmark.
+	OthersUpTo map[string]uint64 `json:",omitempty"`
 	// Sender tells this log's reports from those of another that is given the same name. It follows from where the log first was.
 	Sender string `json:",omitempty"`
 	// Last is the number of the newest batch, and Cursors the newest cursor's id.
@@ -47,6 +49,9 @@ type header struct {
 	Rules         []Rules
 	// Missed means that some lines may never be counted, and that no batch has said so yet.
 	Missed bool `json:",omitempty"`
+	// Audited means that the batches of earlier builds have been checked for keys that they left out. Until then, those up to AuditedTo have.
+	Audited   bool   `json:",omitempty"`
+	AuditedTo uint64 `json:",omitempty"`
 	// Unfit is how many of the newest lines have not fitted the format.
 	Unfit int `json:",omitempty"`
 	// Doubted means that a file has been in doubt, and no person has settled that.
@@ -77,6 +82,8 @@ type idleness struct {
 	IdleAfterOld bool `json:",omitempty"`
 	// IdleChanged is when a rotated file was last made, written or renamed.
 	IdleChanged int64 `json:",omitempty"`
+	// Live is the live file's cursor at the last look that read every file, or 0 if that was idle.
+	Live uint64 `json:",omitempty"`
 }
 
 // An extent says which bytes a batch was made from. The zero extent is an empty batch.
@@ -90,6 +97,8 @@ type extent struct {
 	StatusAt places
 	// Missed makes the batch say that all its counters lack some lines.
 	Missed bool
+	// Lacked makes it say that any earlier batch may have lacked keys.
+	Lacked bool
 }
 
 // An amendment is something that a branch has refused of a batch for good. It is recorded before the rest is sent.
@@ -299,9 +308,11 @@ func (l *outbox) lastLive() *cursor {
 	return nil
 }
 
-// strangers returns those of some producers that are neither this outbox nor among its Others.
-func (l *outbox) strangers(producers []string) []string {
-	return slices.DeleteFunc(slices.Clone(producers), func(p string) bool { return p == l.Producer || slices.Contains(l.Others, p) })
+// strangers returns the namesakes that have batches which this outbox has not allowed for.
+func (l *outbox) strangers(found client.Namesakes) []string {
+	return slices.DeleteFunc(slices.Clone(found.Producers), func(p string) bool {
+		return p == l.Producer || slices.Contains(l.Others, p) || l.OthersUpTo[p] > 0 && found.Batches[p] <= l.OthersUpTo[p]
+	})
 }
 
 // beginAgain makes the outbox a new producer that has sent nothing, and saves its cursors.
@@ -310,14 +321,18 @@ func (l *outbox) beginAgain(producer string, others []string) error {
 		others = append(others, l.Producer)
 	}
 	l.Producer, l.Last, l.Others = producer, 0, append(l.Others, others...)
+	l.Audited = false
 	return l.commit(func(tx *bolt.Tx) (err error) {
-		for _, name := range [][]byte{extentBucket, amendmentBucket} {
+		for _, name := range [][]byte{cursorBucket, extentBucket, amendmentBucket} {
 			err = errors.Join(err, tx.DeleteBucket(name))
 			_, again := tx.CreateBucket(name)
 			err = errors.Join(err, again)
 		}
-		return err
-	}, l.cursors...)
+		if err != nil {
+			return err
+		}
+		return l.put(tx, l.cursors)
+	})
 }
 
 func (l *outbox) amendments(number uint64) (all []amendment, err error) {
@@ -361,6 +376,18 @@ func (l *outbox) lookUp(number uint64) (e extent, found bool, err error) {
 	return e, found, err
 }
 
+// firstAfter returns the first batch after a number that the outbox has, or 0.
+func (l *outbox) firstAfter(after uint64) (number uint64, e extent, err error) {
+	err = l.db.View(func(tx *bolt.Tx) (err error) {
+		if key, raw := tx.Bucket(extentBucket).Cursor().Seek(numberKey(after + 1)); key != nil {
+			number = binary.BigEndian.Uint64(key)
+			e, err = decodeExtent(raw)
+		}
+		return err
+	})
+	return number, e, err
+}
+
 func decodeExtent(raw []byte) (e extent, err error) {
 	_, err = binary.Decode(slices.Concat(raw, make([]byte, binary.Size(e))), binary.BigEndian, &e)
 	return e, err
@@ -373,7 +400,7 @@ func (l *outbox) forget(c *cursor) error {
 		l.cursors = slices.DeleteFunc(l.cursors, func(other *cursor) bool { return other == c })
 		return l.commit(func(tx *bolt.Tx) error { return tx.Bucket(cursorBucket).Delete(numberKey(c.ID)) })
 	}
-	c.Forgotten = true
+	c.Forgotten, c.Sums = true, nil
 	return l.commit(func(tx *bolt.Tx) error {
 		extents := tx.Bucket(extentBucket)
 		var doomed, empty []uint64

@@ -32,6 +32,7 @@ type Batch struct {
 	number    uint64
 	numbering Numbering
 	isNew     bool
+	bookmark  string
 
 	batchBuffers
 	count   int
@@ -42,7 +43,7 @@ type Batch struct {
 	partial item.CounterSet
 	// overflows is set by the committer if the store has no room for the batch's new keys.
 	mayOverflow, overflows bool
-	lacksKeys              bool
+	lacksKeys, lackedKeys  bool
 	spent                  bool
 }
 
