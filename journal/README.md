@@ -418,4 +418,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [325](bug-325-an-old-file-passed-for-new.md) | A start applied an old roster file over confirmed changes |
 | [326](bug-326-stamps-after-a-theft.md) | After a theft, an old or empty disk went unnoticed |
 | [327](bug-327-a-member-without-a-leader.md) | One etcd member without a leader stopped every change and every start |
-| [328](bug-328-an-upgrade-without-history.md) | An upgrade can apply a roster edit that was taken back (open) |
+| [328](bug-328-an-upgrade-without-history.md) | An upgrade applied a roster edit that was taken back |
+| [340](bug-340-a-backup-and-a-stale-file.md) | A backup of `fleet.db` made a stale roster file pass for an edit |
+| [341](bug-341-a-leftover-roster.md) | An upgrade put a leftover roster in place of etcd's first one |
+| [342](bug-342-a-backup-under-a-running-coordinator.md) | A running coordinator overwrote a `fleet.db` that was put back |

@@ -9,7 +9,7 @@ Then over 256 edits followed, or another coordinator's file went back and on aga
 
 **Fix.** A start now needs proof. Each coordinator notes the version that its file last matched, and applies an edit only while that version, with that text, is in force, or if the file's version line names the version in force.
 An old disk has an old note, which fails that test. A running coordinator renews its note when a new version has the text of its file, so coordinators with the same file may restart in any order, and a roster that was only renumbered is no obstacle.
-A folder of an earlier build has no note. What remains for its first start is [bug 328](bug-328-an-upgrade-without-history.md).
+A folder of an earlier build has no note. For its first start, see [bug 328](bug-328-an-upgrade-without-history.md).
 
 **Tests.** `roster.TestAStartAppliesOnlyAnEditOfTheVersionInForce` and `coordinator.TestARestartDoesNotApplyAnEditedFileOverAnotherChange`. `coordinator.TestEitherCoordinatorAppliesAnEditOfTheirRosterFile` guards what worked before.
 

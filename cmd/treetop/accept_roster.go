@@ -17,9 +17,11 @@ func newAcceptRosterCommand() *cobra.Command {
 
 Branches remember the last roster and revocations that a coordinator showed them. A coordinator
 that lacks those, because its disk is old or empty, answers no question. The cure is to let it
-reach etcd, or to put back its newest fleet.db. If no copy is left, this command makes the roster
-and revocations that it has the fleet's. Then make the lost changes again: until you do, branches
-that were added are left out of exact answers, and certificates that were revoked are admitted.
+reach etcd, or to stop it, put back its newest fleet.db and start it.
+
+If no copy is left, this command makes the roster and revocations that it has the fleet's.
+Then make the lost changes again: until you do, branches that were added are left out of
+exact answers, and certificates that were revoked are admitted.
 
 With --dead-coordinators it writes off coordinators instead: all that do not reach etcd now. One
 that was killed and will not come back on its folder otherwise keeps changes from being confirmed

@@ -194,6 +194,7 @@ func (n *Node) openLedger() (err error) {
 	if err != nil {
 		return err
 	}
+	roster.LogTo(n.local, n.log)
 	n.loadDoubts(recent && roster.IsOriginal(n.local))
 	// Another fleet's marks would put every branch of the same name in debt.
 	fleetID := fmt.Sprintf("%016x", n.config.Identity.Secret().ID([]byte("\x00fleet")).Hi)

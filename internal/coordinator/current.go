@@ -53,7 +53,7 @@ func (n *Node) awaitCurrent(ctx context.Context, patience time.Duration) error {
 
 func outdated(err error) error {
 	return httpapi.Laterf(http.StatusServiceUnavailable,
-		"%v. Ask another, and see that this one reaches etcd, or put back its newest fleet.db. If the newer state is gone for good, run 'treetop accept-roster'", err)
+		"%v. Ask another, and see that this one reaches etcd, or stop it, put back its newest fleet.db and start it. If the newer state is gone for good, run 'treetop accept-roster'", err)
 }
 
 // current wraps a route that shows the roster or the revocations, or an answer that was kept.

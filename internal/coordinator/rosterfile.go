@@ -12,10 +12,6 @@ import (
 	"github.com/fernway/treetop/internal/roster"
 )
 
-// rosterFileKey, in the local store, holds the hash of the roster file as this coordinator last read it. It starts with the roster's Digest.
-// Eight bytes with roster.File.Matched follow it, unless an earlier build wrote it.
-const rosterFileKey = "roster-file"
-
 // matchFileEvery is how soon a new version of the roster is compared with the file.
 const matchFileEvery = 250 * time.Millisecond
 
@@ -59,7 +55,7 @@ func (n *Node) loadRosterFile(ctx context.Context) (file roster.File, err error)
 	if err != nil {
 		return file, err
 	}
-	switch last := records[rosterFileKey]; len(last) {
+	switch last := records[roster.FileNoteKey]; len(last) {
 	case sha256.Size:
 		file.Last, file.Matched = binary.LittleEndian.Uint64(last), roster.NotNoted
 	case sha256.Size + 8:
@@ -112,7 +108,7 @@ func (n *Node) applyRosterFile(ctx context.Context, asked bool) error {
 func (n *Node) noteRosterFile(ctx context.Context, file *roster.Roster, matched int64) error {
 	hash := sha256.Sum256(file.CSV())
 	note := binary.LittleEndian.AppendUint64(hash[:], uint64(matched))
-	return n.local.Update(ctx, []string{rosterFileKey}, func(string, []byte) ([]byte, error) { return note, nil })
+	return n.local.Update(ctx, []string{roster.FileNoteKey}, func(string, []byte) ([]byte, error) { return note, nil })
 }
 
 // followRosterFile notes each new version that the file matches, as when another coordinator has applied the same

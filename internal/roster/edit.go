@@ -58,7 +58,7 @@ type File struct {
 	From int64
 	// Last is the Digest of the file as this coordinator read it before, or 0 if it never did.
 	Last uint64
-	// Matched is the latest version that had the text of Last while the file still did. It is 0 if none had, or else NotNoted.
+	// Matched is the latest version that had the text of Last while the file still did. It is 0 if none is known to have, or else NotNoted.
 	Matched int64
 	// Asked means that a person has asked for the file to be applied now.
 	Asked bool
@@ -67,10 +67,14 @@ type File struct {
 // NotNoted is File.Matched in a folder of an earlier build.
 const NotNoted = -1
 
+// FileNoteKey, in a coordinator's own store, holds the SHA-256 of the roster file as that coordinator last read it, which starts with File.Last.
+// Eight bytes with File.Matched follow it, unless an earlier build wrote it.
+const FileNoteKey = "roster-file"
+
 // The reasons for which a start leaves its roster file alone.
 var (
 	ErrNotEdited = errors.New("the file has not been edited since it was applied or first read")
-	ErrMayUndo   = errors.New("the roster has changed since it was the same as this file, so the file may undo a change")
+	ErrMayUndo   = errors.New("nothing shows that the file was edited from the roster in force, so it may undo a change")
 )
 
 // ApplyFile makes a file the roster, whatever that was, if there is none, or the file was asked for, or is an edit of the version in force.
@@ -78,7 +82,8 @@ func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.Roster
 	id := file.Roster.Digest()
 	_, err = l.commit(ctx, rosterKey, func(stored *record) (err error) {
 		edit := client.RosterEdit{Remove: true, Overwrite: true}
-		if stored.Roster != nil {
+		isFirst := stored.Roster == nil
+		if !isFirst {
 			if !file.Asked {
 				if err := file.follows(stored.Roster); err != nil {
 					return err
@@ -90,7 +95,10 @@ func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.Roster
 			}
 		}
 		change, err = l.replace(stored, file.Roster, edit)
-		stored.merge(record{Files: map[uint64]int64{id: change.Version}})
+		// Only the file that began the store has version 1, which checkFirstMerge relies on.
+		if isFirst || change.Version > 1 {
+			stored.merge(record{Files: map[uint64]int64{id: change.Version}})
+		}
 		return err
 	})
 	return change, err
@@ -111,8 +119,8 @@ func (f File) follows(stored *storedRoster) error {
 	}
 	unchanged := f.Matched == stored.Version
 	if f.Matched == NotNoted {
-		// Only the history can tell, once, whether the roster went to this edit and back.
-		unchanged = len(stored.Earlier) < keptRosters && !(slices.Contains(stored.Earlier, id) && slices.Contains(stored.Earlier, f.Last))
+		// Only a history that goes back to version 1 can show that the roster never had this edit.
+		unchanged = !stored.writesOff(1) && !slices.Contains(stored.Earlier, id)
 	}
 	if !unchanged || current.Digest() != f.Last {
 		return ErrMayUndo

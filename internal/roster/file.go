@@ -3,11 +3,13 @@ package roster
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -30,6 +32,8 @@ const fileTag = "treetop-fleet-v1\n"
 // ownFileKey is where the file names itself. Each write makes a new file, so a backup that is put back names another, even if it is written over the old one.
 const ownFileKey = "own-file"
 
+const temporarySuffix = ".new"
+
 const lockPatience = time.Second
 
 var errInUse = errors.New("in use by another coordinator: stop it, or give this one its own --data")
@@ -46,6 +50,16 @@ type fileStore struct {
 	doubtful, closed bool
 	// original means that the file, as it was opened, was the very one that a coordinator had written.
 	original bool
+	// seal is that of the file which the store last read or wrote.
+	seal seal
+	log  *slog.Logger
+}
+
+// LogTo gives a store that OpenBolt has returned its log.
+func LogTo(s Store, log *slog.Logger) {
+	if file, ok := s.(*fileStore); ok {
+		file.log = log
+	}
 }
 
 // IsOriginal reports whether a store that OpenBolt has returned was neither new nor a copy. A snapshot of a whole disk passes for the original.
@@ -71,7 +85,7 @@ func OpenBolt(path string) (_ Store, err error) {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	s := &fileStore{path: path}
+	s := &fileStore{path: path, log: slog.Default()}
 	s.folder, err = os.Open(filepath.Dir(path))
 	if err != nil {
 		return nil, err
@@ -101,6 +115,7 @@ func (s *fileStore) lock() error {
 }
 
 func (s *fileStore) read() error {
+	s.seal = sealOf(s.path)
 	data, err := os.ReadFile(s.path)
 	var records map[string][]byte
 	switch {
@@ -116,12 +131,12 @@ func (s *fileStore) read() error {
 		s.original = bytes.Equal(s.records[ownFileKey], identify(s.path))
 		delete(s.records, ownFileKey)
 		if !s.original {
-			// The process that had the original may still be running.
-			delete(s.records, lastSeatKey)
+			disown(s.records)
 		}
 	default:
 		records, err = readBolt(s.path)
 		if err == nil {
+			disown(records)
 			return s.write(records)
 		}
 	}
@@ -129,6 +144,16 @@ func (s *fileStore) read() error {
 		return fmt.Errorf("%s is damaged (%w): put back its backup, or move it away to start without it", s.path, err)
 	}
 	return err
+}
+
+// disown takes out of a file that may be a copy what holds only for the original.
+func disown(records map[string][]byte) {
+	// The process that had the original may still be running.
+	delete(records, lastSeatKey)
+	// The note may be of another machine's roster file, so that this one differs without having been edited.
+	if note := records[FileNoteKey]; len(note) >= sha256.Size {
+		records[FileNoteKey] = binary.LittleEndian.AppendUint64(note[:sha256.Size:sha256.Size], 0)
+	}
 }
 
 // syncParents makes a new folder outlast a power cut. A parent that cannot be opened was not made for it.
@@ -173,11 +198,14 @@ func encodeFile(records map[string][]byte) []byte {
 
 func (s *fileStore) write(records map[string][]byte) error {
 	s.doubtful = true
+	if err := s.rescue(); err != nil {
+		return err
+	}
 	err := replaceFile(s.path, func(temporary string) []byte {
 		named := maps.Clone(records)
 		named[ownFileKey] = identify(temporary)
 		return encodeFile(named)
-	})
+	}, s.install)
 	if err != nil {
 		return err
 	}
@@ -187,11 +215,12 @@ func (s *fileStore) write(records map[string][]byte) error {
 
 // ReplaceFile gives a file new contents, all or nothing, and syncs it and its folder. It is for one writer at a time.
 func ReplaceFile(path string, data []byte) error {
-	return replaceFile(path, func(string) []byte { return data })
+	return replaceFile(path, func(string) []byte { return data }, os.Rename)
 }
 
-func replaceFile(path string, contents func(temporary string) []byte) error {
-	temporary := path + ".new"
+// replaceFile leaves the temporary file if install fails, since it may then be what was at path.
+func replaceFile(path string, contents func(temporary string) []byte, install func(temporary, path string) error) error {
+	temporary := path + temporarySuffix
 	_ = os.Remove(temporary) // if it stays, the next line fails
 	file, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -199,11 +228,11 @@ func replaceFile(path string, contents func(temporary string) []byte) error {
 	}
 	_, err = file.Write(contents(temporary))
 	err = errors.Join(err, file.Sync(), file.Close())
-	if err == nil {
-		err = os.Rename(temporary, path)
-	}
 	if err != nil {
 		_ = os.Remove(temporary)
+		return err
+	}
+	if err := install(temporary, path); err != nil {
 		return err
 	}
 	folder, err := os.Open(filepath.Dir(path))

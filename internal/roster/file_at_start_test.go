@@ -3,8 +3,6 @@ package roster
 import (
 	"fmt"
 	"testing"
-
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // In each case the file was "a" when it was last read, and is now "a b".
@@ -26,7 +24,7 @@ func TestAStartAppliesOnlyAnEditOfTheVersionInForce(t *testing.T) {
 		"the edit is older than the history":        {history: long, matched: 1},
 		"another roster has that version":           {history: []string{"z"}, matched: 1},
 		"an upgrade, after changes by file":         {history: []string{"z", "a"}, matched: NotNoted, applies: true},
-		"an upgrade, with the file put back":        {history: []string{"a b", "a"}, matched: NotNoted, applies: true},
+		"an upgrade, with the file put back":        {history: []string{"a b", "a"}, matched: NotNoted},
 		"an upgrade, after another change":          {history: []string{"a", "a c"}, matched: NotNoted},
 		"an upgrade, after the edit was taken back": {history: []string{"a", "a b", "a"}, matched: NotNoted},
 		"an upgrade, after a long history":          {history: append(long, "a"), matched: NotNoted},
@@ -42,9 +40,6 @@ func TestAStartAppliesOnlyAnEditOfTheVersionInForce(t *testing.T) {
 
 // The build 368bc46 kept no history, so its folder is the same as if the file had been z, y and a, and were newly edited.
 func TestAnUpgradeDoesNotApplyAnEditThatWasTakenBack(t *testing.T) {
-	if knownbug.Open(t, 328) {
-		return
-	}
 	store := newMemoryStore()
 	// The versions were "a", "a b" and "a".
 	value, err := record{Roster: packRoster(rosterOf(t, "a"), 3)}.encode()
@@ -53,5 +48,9 @@ func TestAnUpgradeDoesNotApplyAnEditThatWasTakenBack(t *testing.T) {
 	file := File{Roster: rosterOf(t, "a b"), Last: rosterOf(t, "a").Digest(), Matched: NotNoted}
 	if change, err := store.ledger().ApplyFile(t.Context(), file); err == nil {
 		t.Errorf("the removal of b was confirmed, but the start made the change %+v", change)
+	}
+	file.Asked = true
+	if change, err := store.ledger().ApplyFile(t.Context(), file); err != nil || change.Version != 4 {
+		t.Errorf("SIGHUP gave %+v and %v", change, err)
 	}
 }
