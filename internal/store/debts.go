@@ -421,6 +421,7 @@ func (l *manifest) pay(h batchHeader) {
 	if h.number >= l.WrittenOff[h.producer] {
 		delete(l.WrittenOff, h.producer)
 	}
+	l.keepStarts(h.producer)
 	due := l.Due[h.producer]
 	for ; len(due) > 0 && due[0].Batch <= h.number; due = due[1:] {
 		if !l.Producers[h.producer].bearsOut(due[0]) {

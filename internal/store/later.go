@@ -3,10 +3,15 @@ package store
 // The digests of the counters after the leading ones. A shipper replays with the counters that the branch has by then,
 // which may be more or fewer than the lost disk had. So each of these counters has a digest of its own, and is compared
 // over the batches for which the lost history had it: from the first in which its producer named it.
+//
+// A claim has one sum for those batches. If this disk has the counter for some of them, and cannot show
+// that its own sum is the same, the claim fails: a replay that differs would look no different.
 
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"iter"
+	"slices"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
@@ -19,6 +24,14 @@ type laterSums struct {
 	// After came before the first that named it. Sums has the digest from that one to each of the newest.
 	After uint64         `json:"after,omitempty"`
 	Sums  series[uint32] `json:"sums,omitempty"`
+	// Starts keeps the sums at which claims began, since a replay can be longer than Sums. It is replaced and never changed.
+	Starts []laterStart `json:"starts,omitempty"`
+}
+
+// A laterStart is a counter's sum after one batch.
+type laterStart struct {
+	Batch uint64 `json:"batch"`
+	Sum   uint32 `json:"sum"`
 }
 
 // laterTerm is what a batch adds to a counter's sum. It is 0 if the batch adds nothing, named or not.
@@ -46,19 +59,24 @@ func (p progress) nextLater(h batchHeader, named item.CounterSet, most int) (nex
 	return next
 }
 
+// laterAt returns a counter's sum after a batch that the producer has reached, unless that is no longer kept.
+func (p progress) laterAt(i int, number uint64) (_ uint32, kept bool) {
+	sums := p.Later[i]
+	if number <= sums.After {
+		return 0, true
+	}
+	for _, start := range sums.Starts {
+		if start.Batch == number {
+			return start.Sum, true
+		}
+	}
+	return sums.Sums.back(p.Batch - number)
+}
+
 // laterBetween returns a counter's digest of the batches from after+1 to last, if the store can tell.
 func (p progress) laterBetween(i int, after, last uint64) (_ uint32, known bool) {
-	if i >= len(p.Later) || after < p.Later[i].Lacked {
-		return 0, false
-	}
-	at := func(number uint64) (uint32, bool) {
-		if number <= p.Later[i].After {
-			return 0, true
-		}
-		return p.Later[i].Sums.back(p.Batch - number)
-	}
-	before, keptBefore := at(after)
-	sum, kept := at(last)
+	before, keptBefore := p.laterAt(i, after)
+	sum, kept := p.laterAt(i, last)
 	return sum - before, keptBefore && kept
 }
 
@@ -88,17 +106,51 @@ func (p progress) laterClaim() string {
 	return base64.RawStdEncoding.EncodeToString(raw[:used])
 }
 
-// laterContradicts reports whether the producer's batches are known to differ from a claim's in one of these counters.
-func (p progress) laterContradicts(c lineage.Claim) bool {
-	raw, _ := base64.RawStdEncoding.DecodeString(c.Later) // what is malformed claims nothing
-	d := decoder{rest: raw}
-	for i := 0; len(d.rest) > 0; i++ {
-		first := d.uvarint()
-		if first == 0 {
-			continue
+// A claimedSum is a claim's digest of one counter, over the batches after the first so many.
+type claimedSum struct {
+	after uint64
+	sum   uint32
+}
+
+// claimedSums yields those of the counters that both the claim and the store have.
+func (p progress) claimedSums(c lineage.Claim) iter.Seq2[int, claimedSum] {
+	return func(yield func(int, claimedSum) bool) {
+		raw, _ := base64.RawStdEncoding.DecodeString(c.Later) // what is malformed claims nothing
+		d := decoder{rest: raw}
+		for i := 0; len(d.rest) > 0 && i < len(p.Later); i++ {
+			first := d.uvarint()
+			if first == 0 {
+				continue
+			}
+			sum := d.take(4)
+			if d.bad || !yield(i, claimedSum{first - 1, binary.LittleEndian.Uint32(sum)}) {
+				return
+			}
 		}
-		claimed := d.take(4)
-		if sum, known := p.laterBetween(i, first-1, c.Batch); known && !d.bad && sum != binary.LittleEndian.Uint32(claimed) {
+	}
+}
+
+// keepStarts has the store keep the sums from which a producer's due claims will be compared.
+func (l *manifest) keepStarts(producer string) {
+	p := l.Producers[producer]
+	for _, c := range l.Due[producer] {
+		for i, claimed := range p.claimedSums(c) {
+			starts := p.Later[i].Starts
+			isNew := !slices.ContainsFunc(starts, func(s laterStart) bool { return s.Batch == claimed.after })
+			if sum, kept := p.laterAt(i, claimed.after); kept && isNew && claimed.after > p.Later[i].After {
+				p.Later = slices.Clone(p.Later)
+				p.Later[i].Starts = append(slices.Clip(starts[max(len(starts)+1-lineage.MaxTips, 0):]), laterStart{claimed.after, sum})
+				l.Producers[producer] = p
+			}
+		}
+	}
+}
+
+// laterFails reports whether the producer's batches may differ from a claim's in one of these counters. The batches
+// from before the folder had a counter added nothing to it. If those are all of the claim's, none has another value.
+func (p progress) laterFails(c lineage.Claim) bool {
+	for i, claimed := range p.claimedSums(c) {
+		if sum, known := p.laterBetween(i, claimed.after, c.Batch); c.Batch > p.Later[i].Lacked && (!known || sum != claimed.sum) {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -57,7 +58,10 @@ func TestAReplayIsComparedInTheCountersThatBothDisksHad(t *testing.T) {
 		{"111", "1125", false},
 		{"1111 1111", "111 111", true},
 		{"1111 1111", "111 112", false},
-		{"1111 1111", "11 1111", true},
+		{"1111 1111", "11 1111", false}, // it looks just like the next
+		{"1111 1111", "11 1112", false},
+		{"1100 1111", "11 1111", true},
+		{"1111", "11 1111", true},
 		{"11 11-- 1111", "1155 1155 1111", true},
 		{"11--1", "11---", false},
 		{"11--1 11--- 11--2", "11--1 11--3 11--2", false},
@@ -94,12 +98,57 @@ func TestAnOlderDuplicateDiffersByALaterCounter(t *testing.T) {
 
 // A claim has one sum for each counter, so it can be compared only over the very batches that it covers.
 func TestALaterCounterIsComparedWhereTheDisksBeganItApart(t *testing.T) {
-	if knownbug.Open(t, 106) {
-		return
-	}
 	for lost, replay := range map[string]string{"1100 1111": "11 1112", "1111 1111 1111": "11 1112 1111"} {
 		s := tell(t, nil, replay)
 		wantError(t, s.Owe(nil, tipOf(tell(t, nil, lost))), nil)
 		wantBehind(t, s, true)
 	}
+}
+
+// The lost disk gained its counters at batch 3, and the replay has them from the start.
+func TestALaterCounterIsComparedOverAReplayThatIsLongerThanItsTrail(t *testing.T) {
+	// With so many producers each keeps about 260 sums.
+	crowded := func() *Store {
+		s := tell(t, nil, "1155")
+		for i := range 250 {
+			mustSend(t, s, fmt.Sprint("q", i), 1)
+		}
+		return s
+	}
+	long := strings.Repeat("1111 ", 300)
+	lost := tell(t, nil, "11 11 1111 "+long)
+	earlier := tipOf(lost)
+	tip := tipOf(tell(t, lost, "1111"))
+	for third, pays := range map[string]bool{"1111": true, "1112": false} {
+		s := crowded()
+		wantError(t, s.Owe(nil, tip), nil)
+		s = tell(t, s, "1155 "+third+" "+long)
+		settle(s)
+		s = tell(t, reopen(t, s), "1111")
+		for i := range 250 {
+			mustSend(t, s, fmt.Sprint("q", i), 1)
+		}
+		wantBehind(t, s, !pays)
+		wantError(t, s.Owe(nil, earlier), nil) // from a coordinator that was away
+		wantBehind(t, s, !pays)
+	}
+
+	// The mark comes when the sum at batch 2 is gone.
+	s := tell(t, crowded(), "1155 1112 "+long+"1111")
+	wantError(t, s.Owe(nil, tip), nil)
+	wantBehind(t, s, true)
+}
+
+// A build that made no digests of these counters left none in its marks.
+func TestALaterCounterIsComparedThoughTheClaimHasNoDigestOfIt(t *testing.T) {
+	if knownbug.Open(t, 106) {
+		return
+	}
+	tip := tipOf(tell(t, nil, "1111 1111"))
+	claim := tip.Claims["p"]
+	claim.Later = ""
+	tip.Claims["p"] = claim
+	s := tell(t, nil, "1111 1112")
+	wantError(t, s.Owe(nil, tip), nil)
+	wantBehind(t, s, true)
 }

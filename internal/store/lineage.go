@@ -173,7 +173,7 @@ func (p progress) differs(number uint64, d digests) bool {
 
 // bearsOut reports whether the producer's batches include those of a claim, whose number they must have reached.
 func (p progress) bearsOut(c lineage.Claim) bool {
-	if p.laterContradicts(c) {
+	if p.laterFails(c) {
 		return false
 	}
 	before, comparable := p.sumAt(c.After)
