@@ -58,6 +58,10 @@ type committer struct {
 	runs     []uint64
 	// heard holds the producers that have shown in this epoch how far they had got, or have Asked.
 	heard map[string]Numbering
+	// wokeSeq batches came before the machine was last found to have stood still, and excused has
+	// the gaps that have passed for mistakes since the time was last confirmed. See reverts.go.
+	wokeSeq uint64
+	excused map[string]excusedGap
 	// doubts is evidence of loss that a failed write kept out of the log.
 	doubts map[string]uint64
 	// Since the last checkpoint began: the log's bytes, and the changes that wait
@@ -308,6 +312,7 @@ func (s *Store) newGroup(refusal error) *group {
 	g.keepTime()
 	g.age()
 	g.owe(s.committer.doubts)
+	g.judgeExcusedGaps()
 	return g
 }
 

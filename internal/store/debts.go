@@ -358,7 +358,8 @@ func (g *group) noteGap(b *Batch) {
 	}
 	// A process loses no batch that it has applied itself, unless it is reverted with its memory.
 	if last.Seq > g.committer.epochSeq {
-		if b.numbering != Remembered {
+		if b.numbering != Remembered && last.Seq > g.committer.wokeSeq {
+			g.excuseGap(b)
 			return
 		}
 		g.beginEpoch(l.Seq)
@@ -367,12 +368,16 @@ func (g *group) noteGap(b *Batch) {
 		g.owe(map[string]uint64{anyProducer: 1})
 		return
 	}
+	g.oweGap(b)
+}
+
+func (g *group) oweGap(b *Batch) {
 	// With a run of its own, a coordinator that sees this disk will have any other told of the loss, even one that has had the replay.
-	if l.Owed[b.producer] == 0 {
+	if g.manifest.Owed[b.producer] == 0 {
 		g.addEvent(event{Run: g.newRun()})
 	}
 	// The debt comes first, or a crash between the two events could end the wait for this producer.
-	g.owe(map[string]uint64{b.producer: lost})
+	g.owe(map[string]uint64{b.producer: b.number - 1})
 	g.hear(b)
 }
 
