@@ -58,6 +58,9 @@ loss of a disk the command therefore fails, and keeps FILE, until you move that 
 			if saved.KeysWithoutText > 0 {
 				text += describeLostText(saved.KeysWithoutText)
 			}
+			if saved.LacksBaseline {
+				text += lostBaselineText
+			}
 			_, err = fmt.Fprint(cmd.OutOrStdout(), text)
 			return err
 		},

@@ -68,12 +68,17 @@ func (f *folderFlags) run(cmd *cobra.Command, outcome string, work func() (*stor
 	if r.KeysWithoutText > 0 {
 		text += describeLostText(r.KeysWithoutText)
 	}
+	if r.LacksBaseline {
+		text += lostBaselineText
+	}
 	if r.Behind {
 		text += "The branch is behind until its producers have replayed, or until 'treetop accept-loss'.\n"
 	}
 	_, err = fmt.Fprint(cmd.OutOrStdout(), text)
 	return err
 }
+
+const lostBaselineText = "Part of a baseline was lost to damage. Every count is kept, but the branch is missing from answers that start or end at that baseline.\n"
 
 func describeLostText(keys int) string {
 	return fmt.Sprintf("The text of up to %d keys was lost to damage. Their counts are kept, but the branch is missing from answers that need that text.\n", keys)

@@ -63,8 +63,9 @@ func CheckBackup(backup io.Reader) error {
 type Archive struct {
 	owner    owner
 	manifest *manifest
-	// KeysWithoutText is as in a Report.
+	// These two are as in a Report.
 	KeysWithoutText int
+	LacksBaseline   bool
 	fillers         []filler
 }
 
@@ -87,7 +88,7 @@ func ReadArchive(backup *io.SectionReader) (*Archive, error) {
 	}
 	var failures []error
 	a.fillers, failures = f.verifyFiles(st)
-	a.KeysWithoutText = keysOf(a.fillers)
+	a.KeysWithoutText, a.LacksBaseline = keysOf(a.fillers), lacksBaseline(a.fillers)
 	return a, cmp.Or(err, cmp.Or(failures...))
 }
 
@@ -129,8 +130,16 @@ func (a *Archive) Lacks(older *Archive) error {
 	if !holds {
 		return fmt.Errorf("it has %d batches, and the branch's %d do not go on from those, as after the loss of a disk", had.Seq, has.Seq)
 	}
-	if slices.ContainsFunc(a.fillers, func(f filler) bool { return !slices.Contains(older.fillers, f) }) {
-		return fmt.Errorf("it may have the text of keys that the branch has lost to damage, which are up to %d", a.KeysWithoutText)
+	for _, f := range a.fillers {
+		kind, seq, _ := parseName(f.file)
+		_, hadBaseline := had.baselineAt(seq)
+		switch {
+		case slices.Contains(older.fillers, f):
+		case kind == keysKind:
+			return fmt.Errorf("it may have the text of keys that the branch has lost to damage, which are up to %d", a.KeysWithoutText)
+		case hadBaseline:
+			return errors.New("it may have a baseline that the branch has lost to damage")
+		}
 	}
 	return nil
 }

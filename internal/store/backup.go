@@ -28,7 +28,7 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 		for _, m := range members {
 			m.file.Close()
 		}
-		if isDamage(err) || errors.Is(err, syscall.EIO) {
+		if isUnreadable(err) {
 			s.noteDamage(err)
 			s.findBadKeys()
 			s.mend()
@@ -76,17 +76,24 @@ func (s *Store) openMembers() (members []member, _ error) {
 	if closed {
 		return nil, ErrClosed
 	}
-	add := func(f folder, name string) error {
+	salvageable := s.salvageable()
+	open := func(f folder, name string) (member, error) {
 		if i := slices.IndexFunc(s.keyFiles, func(k *keyFile) bool { return k.name == name }); i >= 0 {
-			b, err := s.keyFiles[i].openAgain()
-			if err == nil {
-				members = append(members, member{name, b.size, b.file, s.keyFiles[i].salvage(b, s.opts.Secret)})
-			}
-			return err
+			return s.keyFiles[i].member()
+		}
+		if slices.Contains(salvageable, name) {
+			return s.salvageBaseline(name)
 		}
 		b, err := f.openBlocks(name)
+		if err != nil {
+			return member{}, err
+		}
+		return member{name, b.size, b.file, b.copyTo}, nil
+	}
+	add := func(f folder, name string) error {
+		m, err := open(f, name)
 		if err == nil {
-			members = append(members, member{name, b.size, b.file, b.copyTo})
+			members = append(members, m)
 		}
 		return err
 	}
@@ -128,6 +135,8 @@ type Report struct {
 	Behind    bool      `json:"behind"`
 	// KeysWithoutText is at most how many keys had lost their text to damage when a backup was made.
 	KeysWithoutText int `json:"keys_without_text,omitempty"`
+	// LacksBaseline is set if damage had taken part of a baseline that could not be dropped when a backup was made.
+	LacksBaseline bool `json:"lacks_baseline,omitempty"`
 	// NextBatch is where each producer must go on from.
 	NextBatch map[string]uint64 `json:"next_batch"`
 }
@@ -165,6 +174,7 @@ func (f folder) verify(st *state) (*Report, error) {
 	}
 	l := s.manifest
 	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.rows.keys, Baselines: len(l.Baselines), Behind: l.behind(), KeysWithoutText: keysOf(fillers), NextBatch: map[string]uint64{}}
+	report.LacksBaseline = lacksBaseline(fillers)
 	if l.Seq > 0 {
 		report.LastBatch = time.Unix(l.LastBatch.unix, 0).UTC()
 	}
@@ -176,16 +186,14 @@ func (f folder) verify(st *state) (*Report, error) {
 	return report, nil
 }
 
-// verifyFiles reads every block of a checkpoint. It returns the text that is lost, and an error for each bad file.
+// verifyFiles reads every block of a checkpoint. It returns the fillers, and an error for each bad file.
 func (f folder) verifyFiles(st *state) (fillers []filler, failures []error) {
 	for _, name := range st.files() {
-		var lost []filler
-		var err error
+		keys := 0
 		if i := slices.IndexFunc(st.KeyFiles, func(k keyFileInfo) bool { return fileName(keysKind, k.Number) == name }); i >= 0 {
-			lost, err = f.checkKeyFile(st.KeyFiles[i])
-		} else {
-			err = f.verifyBlocks(name)
+			keys = st.KeyFiles[i].Keys
 		}
+		lost, err := f.findFillers(name, keys)
 		fillers = append(fillers, lost...)
 		if err != nil {
 			failures = append(failures, err)

@@ -174,22 +174,12 @@ func (b *blockBuffer) get(block int) ([]byte, error) {
 
 // copyTo writes out the whole file, each part once its checksum has matched.
 func (b *blockFile) copyTo(w io.Writer) error {
-	return b.copyWith(w, func(int, int) []byte { return nil })
-}
-
-// copyWith is copyTo, but asks for a substitute of the same length for each block that cannot be read.
-// The header counts as block -1, and the index and the trailer as two more after the last.
-func (b *blockFile) copyWith(w io.Writer, substitute func(block, length int) []byte) error {
 	var buf []byte
 	var start int64
-	for part, end := range slices.Concat(b.offsets, []int64{b.size - trailerBytes, b.size}) {
+	for _, end := range slices.Concat(b.offsets, []int64{b.size - trailerBytes, b.size}) {
 		buf = slices.Grow(buf[:0], int(end-start))[:end-start]
 		if _, err := b.folder.readSealed(b.file, b.name, start, buf); err != nil {
-			other := substitute(part-1, len(buf)-4)
-			if other == nil || len(other) != len(buf)-4 {
-				return err
-			}
-			buf = seal(b.name, start, other)
+			return err
 		}
 		if _, err := w.Write(buf); err != nil {
 			return err
@@ -199,19 +189,8 @@ func (b *blockFile) copyWith(w io.Writer, substitute func(block, length int) []b
 	return nil
 }
 
-// frame makes the header, the index or the trailer again, by the number that copyWith gives it.
-func (b *blockFile) frame(block int) (part []byte) {
-	switch {
-	case block < 0:
-		return binary.LittleEndian.AppendUint32([]byte(magic), b.format)
-	case block > b.blocks():
-		return binary.LittleEndian.AppendUint64(nil, uint64(b.offsets[b.blocks()]))
-	}
-	for i := range b.blocks() {
-		part = binary.AppendUvarint(part, uint64(b.offsets[i+1]-b.offsets[i]-4))
-	}
-	return part
-}
+// length returns how many bytes a block has, without its seal.
+func (b *blockFile) length(block int) int { return int(b.offsets[block+1] - b.offsets[block] - 4) }
 
 func (b *blockFile) malformed(block int) error {
 	return b.folder.damage(b.name, b.offsets[max(0, min(block, b.blocks()))], "block %d is missing or malformed", block)

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // docs/format.md: damage in a key "is met when a question needs that block; the branch is then missing from that
@@ -200,9 +199,6 @@ func TestDamageAroundAKeyFilesBlocksCostsABackupNothing(t *testing.T) {
 }
 
 func TestDamageToTwoRunsOfAKeyFileStopsNoBackups(t *testing.T) {
-	if knownbug.Open(t, 159) {
-		return
-	}
 	x := toSpoil(t)
 	x.flip(x.k.offsets[0])
 	x.flip(x.k.offsets[x.k.firstBindingBlock()])
@@ -261,9 +257,6 @@ func TestABranchThatWasRestoredWithoutSomeTextGivesNoWrongKey(t *testing.T) {
 
 // What a retention has left out is known only from that baseline.
 func TestDamageToTheHorizonsBaselineStopsNoBackups(t *testing.T) {
-	if knownbug.Open(t, 159) {
-		return
-	}
 	m := newMachine(t)
 	m.opts.Retention = 3 * time.Hour
 	m.reboot(0)
@@ -272,7 +265,7 @@ func TestDamageToTheHorizonsBaselineStopsNoBackups(t *testing.T) {
 		m.meet(0)
 	}
 	if m.s.published().Horizon == 0 {
-		return // so that a wrong setup cannot pass for the bug
+		t.Fatal("it has no horizon")
 	}
 	x := spoiled{T: t, s: m.s, k: &keyFile{blockFile: &blockFile{name: fileName(baselineKind, m.s.published().Horizon)}}}
 	x.flip(headerBytes)

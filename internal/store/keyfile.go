@@ -185,8 +185,8 @@ type keyFile struct {
 	firstSlots []uint32 // of each block of bindings
 	// unmergeable is set by a checkpoint that has met damage in it. Only checkpoints read it.
 	unmergeable bool
-	// bad lists the blocks that backups may do without, in order.
-	bad atomic.Pointer[[]int]
+	// patch is set once a backup has failed.
+	patch atomic.Pointer[patch]
 }
 
 func (f folder) openKeyFile(info keyFileInfo) (*keyFile, error) {
@@ -210,7 +210,7 @@ func (k *keyFile) readSlots(block, n int, slots []uint32, buf *[]byte) ([]uint32
 	if err != nil {
 		return nil, err
 	}
-	if len(b) != 4*n {
+	if len(b) != 4*n || isFiller(b) {
 		return nil, k.malformed(block)
 	}
 	slots = slices.Grow(slots[:0], n)[:n]
@@ -226,7 +226,7 @@ func (k *keyFile) slotsAround(rank int, slots []uint32, buf *[]byte) ([]uint32, 
 	return k.readSlots(k.firstSlotBlock()+block, min(slotsPerBlock, k.Keys-block*slotsPerBlock), slots, buf)
 }
 
-// eachBinding decodes one block of bindings.
+// eachBinding decodes one block of bindings. A rank of k.Keys is one that was lost to damage.
 func (k *keyFile) eachBinding(i int, buf *[]byte, f func(slot uint32, rank int, id item.ID)) error {
 	block := k.firstBindingBlock() + i
 	b, err := k.read(block, buf)
@@ -237,7 +237,7 @@ func (k *keyFile) eachBinding(i int, buf *[]byte, f func(slot uint32, rank int, 
 	for d := (decoder{rest: b}); len(d.rest) > 0; {
 		slot += uint32(d.uvarint())
 		rank, id := d.uvarint(), d.id()
-		if d.bad || rank >= uint64(k.Keys) {
+		if d.bad || rank > uint64(k.Keys) {
 			return k.malformed(block)
 		}
 		f(slot, int(rank), id)
@@ -271,7 +271,7 @@ func (k *keyFile) keyOf(slot uint32) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if found < 0 {
+	if found < 0 || found == k.Keys {
 		return nil, k.malformed(k.firstBindingBlock() + i)
 	}
 	return c.at(found)

@@ -1,61 +1,17 @@
 package store
 
-// Backups of a damaged file of keys. A key's text is nowhere else, but its id and its counts are sound, and must be saved.
-//
-// Such a backup has a filler in place of each block of text that is lost. A filler has a good checksum, so damage to the
-// backup itself still shows, but reads as damage: the restored branch fails the questions that the original failed.
-// The other blocks of a key file are made again, since each of the three runs follows from the other two.
+// Backups of a damaged file of keys (salvage.go). Lost text gets a filler. The other blocks are made again,
+// from the rest of the file and from the ids in memory.
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
-	"io"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
 )
-
-// fillerByte starts no uvarint that ends, so no block of keys consists of it.
-const fillerByte = 0xff
-
-func isFiller(block []byte) bool {
-	return len(block) > 0 && block[0] == fillerByte && bytes.Count(block, []byte{fillerByte}) == len(block)
-}
-
-// A filler names a block of text that is lost. Its file is never merged, so it keeps that name.
-type filler struct {
-	file        uint64
-	block, keys int
-}
-
-func keysOf(fillers []filler) (keys int) {
-	for _, f := range fillers {
-		keys += f.keys
-	}
-	return keys
-}
-
-// checkKeyFile reads every block, and returns the fillers.
-func (f folder) checkKeyFile(info keyFileInfo) (lost []filler, _ error) {
-	file, err := f.openBlocks(fileName(keysKind, info.Number))
-	if err != nil {
-		return nil, err
-	}
-	defer file.close()
-	var buf []byte
-	for block := range file.blocks() {
-		b, err := file.read(block, &buf)
-		if err != nil {
-			return lost, err
-		}
-		if block < info.firstSlotBlock() && isFiller(b) {
-			lost = append(lost, filler{info.Number, block, min(keysPerBlock, info.Keys-block*keysPerBlock)})
-		}
-	}
-	return lost, nil
-}
 
 // openAgain opens the file for a reader that may outlive k. Its header and index were read before, and may have gone bad since.
 func (k *keyFile) openAgain() (*blockFile, error) {
@@ -68,7 +24,19 @@ func (k *keyFile) openAgain() (*blockFile, error) {
 	return &again, err
 }
 
-// findBadKeys notes the blocks of key files that cannot be read. Later backups do without those that still cannot.
+// member opens the file for a backup.
+func (k *keyFile) member() (member, error) {
+	again, err := k.openAgain()
+	if err != nil {
+		return member{}, err
+	}
+	if p := k.patch.Load(); p != nil {
+		return p.member(again, again.file), nil
+	}
+	return member{k.name, again.size, again.file, again.copyTo}, nil
+}
+
+// findBadKeys gives each key file the patch with which later backups will copy it.
 func (s *Store) findBadKeys() {
 	s.filesMu.RLock()
 	files := slices.Clone(s.keyFiles)
@@ -78,105 +46,139 @@ func (s *Store) findBadKeys() {
 		if err != nil {
 			continue
 		}
-		var bad []int
-		var buf []byte
-		for block := range file.blocks() {
-			s.pace.background()
-			if _, err := file.read(block, &buf); err != nil {
-				bad = append(bad, block)
-			}
+		r := remaking{Store: s, file: &keyFile{keyFileInfo: k.keyFileInfo, blockFile: file, firstSlots: k.firstSlots}, patch: s.findBadBlocks(file)}
+		s.filesMu.RLock() // so that the file's home stays its own
+		s.mu.RLock()
+		inUse := !s.closed && slices.Contains(s.keyFiles, k)
+		s.mu.RUnlock()
+		if inUse {
+			r.remake()
+			k.patch.Store(r.patch)
 		}
+		s.filesMu.RUnlock()
 		file.close()
-		k.bad.Store(&bad)
-		if len(bad) > 0 {
+		if bad := r.patch.bad; len(bad) > 0 {
 			s.opts.Logger.Warn("a file of keys is damaged; the next backups will have every count, but may lack the text of some keys", "file", k.name, "blocks", len(bad))
 		}
 	}
 }
 
-// A salvage copies a key file that has bad blocks.
-type salvage struct {
-	keyFile
-	secret item.Secret
+// unknownSlot is the slot of a rank that no sound block tells of.
+const unknownSlot = math.MaxUint32
+
+// A remaking makes the bad blocks of one key file again. Its user holds filesMu.
+type remaking struct {
+	*Store
+	file  *keyFile
+	patch *patch
+	slots []uint32 // by rank
 }
 
-// salvage returns the function that copies the file, which has been opened again for that.
-func (k *keyFile) salvage(again *blockFile, secret item.Secret) func(io.Writer) error {
-	bad := k.bad.Load()
-	if bad == nil {
-		return again.copyTo
+func (r *remaking) remake() {
+	k, bad := r.file, r.patch.bad
+	if len(bad) == 0 || bad[len(bad)-1] < k.firstSlotBlock() {
+		return
 	}
-	s := &salvage{keyFile{keyFileInfo: k.keyFileInfo, blockFile: again, firstSlots: k.firstSlots}, secret}
-	return func(w io.Writer) error {
-		return again.copyWith(w, func(block, length int) []byte {
-			if block < 0 || block >= again.blocks() {
-				return again.frame(block)
+	r.slots = scratch[uint32](k.Keys)
+	defer freeScratch(&r.slots)
+	r.findSlots()
+	for _, block := range bad {
+		r.pace.background()
+		switch i := block - k.firstBindingBlock(); {
+		case block < k.firstSlotBlock():
+		case i < 0:
+			first := (block - k.firstSlotBlock()) * slotsPerBlock
+			if slots := r.slots[first:min(first+slotsPerBlock, k.Keys)]; !slices.Contains(slots, unknownSlot) {
+				r.patch.remade[block] = slotBytes(slots)
 			}
-			if _, known := slices.BinarySearch(*bad, block); !known {
-				return nil
-			}
-			return s.remake(block, length)
-		})
+		case i < len(k.firstSlots):
+			r.patch.remade[block] = r.bindings(i)
+		default:
+			r.patch.remade[block] = slotBytes(k.firstSlots)
+		}
 	}
 }
 
-// remake returns what stands for a bad block, or nil if that takes others that are bad too.
-func (s *salvage) remake(block, length int) (b []byte) {
-	switch bindings := block - s.firstBindingBlock(); {
-	case block < s.firstSlotBlock():
-		return bytes.Repeat([]byte{fillerByte}, length)
-	case bindings < 0:
-		return s.remakeSlots((block-s.firstSlotBlock())*slotsPerBlock, length)
-	case bindings < len(s.firstSlots):
-		return s.remakeBindings(bindings)
-	}
-	for _, slot := range s.firstSlots {
+func slotBytes(slots []uint32) (b []byte) {
+	for _, slot := range slots {
 		b = binary.LittleEndian.AppendUint32(b, slot)
 	}
 	return b
 }
 
-func (s *salvage) remakeSlots(firstRank, length int) []byte {
-	b := make([]byte, length)
+// findSlots learns each rank's slot from the blocks of slots, or else from the bindings, or else from the key's text.
+func (r *remaking) findSlots() {
+	k := r.file
 	var buf []byte
-	for i := range s.firstSlots {
-		err := s.eachBinding(i, &buf, func(slot uint32, rank int, _ item.ID) {
-			if at := 4 * (rank - firstRank); at >= 0 && at+4 <= length {
-				binary.LittleEndian.PutUint32(b[at:], slot)
+	for rank := range r.slots {
+		r.slots[rank] = unknownSlot
+	}
+	for rank := 0; rank < k.Keys; rank += slotsPerBlock {
+		slots, _ := k.slotsAround(rank, nil, &buf) // a bad block tells nothing
+		copy(r.slots[rank:], slots)
+	}
+	for i := range k.firstSlots {
+		_ = k.eachBinding(i, &buf, func(slot uint32, rank int, _ item.ID) { // likewise
+			if rank < k.Keys {
+				r.slots[rank] = slot
 			}
 		})
-		if err != nil {
-			return nil
-		}
 	}
-	return b
+	keys := keyCursor{file: k}
+	for rank, slot := range r.slots {
+		if slot != unknownSlot || r.patch.isBad(rank/keysPerBlock) {
+			continue
+		}
+		key, err := keys.at(rank)
+		if err != nil {
+			keys = keyCursor{file: k} // one that has met a filler reads no more
+			continue
+		}
+		r.mu.RLock()
+		if slot, found := r.rows.find(r.opts.Secret.ID(key)); found && r.rows.isAt(slot, k.Home) {
+			r.slots[rank] = slot
+		}
+		r.mu.RUnlock()
+	}
 }
 
-func (s *salvage) remakeBindings(i int) (b []byte) {
-	var bound []uint64 // slot and rank
-	last, rank := s.firstSlots[i], uint64(0)
-	err := s.slotsOfRanks(0, s.Keys, func(slots []uint32) error {
-		for _, slot := range slots {
-			if slot >= last && (i+1 == len(s.firstSlots) || slot < s.firstSlots[i+1]) {
-				bound = append(bound, uint64(slot)<<32|rank)
-			}
-			rank++
-		}
-		return nil
-	})
-	if err != nil {
-		return nil
+// bindings makes a block of bindings from the ids in memory.
+//
+// A slot that is in no key file may have been in this one at the last checkpoint, and then recovery demands a binding.
+// It gets a made-up id, which the log will free again. If the checkpoint has it free, or in a newer file, that id is never read.
+func (r *remaking) bindings(i int) (b []byte) {
+	k := r.file
+	last, end := k.firstSlots[i], r.saved.Slots
+	if i+1 < len(k.firstSlots) {
+		end = k.firstSlots[i+1]
 	}
-	slices.Sort(bound)
-	keys := keyCursor{file: &s.keyFile}
-	for _, both := range bound {
-		slot, rank := uint32(both>>32), uint32(both)
-		key, err := keys.at(int(rank))
-		if err != nil {
-			return nil
+	ranks := map[uint32]int{}
+	for rank, slot := range r.slots {
+		if slot >= last && slot < end {
+			ranks[slot] = rank
 		}
-		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(slot-last)), uint64(rank))
-		b, last = s.secret.ID(key).Append(b), slot
+	}
+	var isFile [256]bool
+	for _, other := range r.keyFiles {
+		isFile[other.Home] = true
+	}
+	for first := last; first < end; first += chunkSlots {
+		r.mu.RLock()
+		for slot := first; slot < min(first+chunkSlots, end); slot++ {
+			id := r.rows.id(slot)
+			if home := r.rows.home[slot]; !isFile[home] {
+				id = item.ID{Hi: randomID(), Lo: randomID()}
+			} else if home != k.Home {
+				continue
+			}
+			rank, known := ranks[slot]
+			if !known {
+				rank = k.Keys
+			}
+			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(slot-last)), uint64(rank))
+			b, last = id.Append(b), slot
+		}
+		r.mu.RUnlock()
 	}
 	return b
 }

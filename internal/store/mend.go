@@ -5,23 +5,37 @@ package store
 import (
 	"errors"
 	"slices"
+	"syscall"
 )
 
 func isDamage(err error) bool { return errors.As(err, new(*DamageError)) }
 
+func isUnreadable(err error) bool { return isDamage(err) || errors.Is(err, syscall.EIO) }
+
 // mend drops the baselines that are damaged, and those that build on them, and has the counts saved again.
-// It reads each baseline afresh, so that one bad read drops nothing. The horizon's baseline has to stay.
+// It reads each baseline afresh, so that one bad read drops nothing. If that would take the horizon's baseline it drops
+// none, and backups save what is left of them (salvage.go).
 func (s *Store) mend() {
 	s.filesMu.RLock()
 	baselines := s.saved.Manifest.Baselines
 	s.filesMu.RUnlock()
 	var damaged []uint64
+	var spoiled []string
 	for _, b := range baselines {
 		s.pace.background()
-		if b.Seq > 0 && isDamage(s.folder.verifyBlocks(fileName(baselineKind, b.Seq))) {
+		if b.Seq == 0 {
+			continue
+		}
+		name := fileName(baselineKind, b.Seq)
+		err := s.folder.verifyBlocks(name)
+		if isDamage(err) {
 			damaged = append(damaged, b.Seq)
 		}
+		if isUnreadable(err) {
+			spoiled = append(spoiled, name)
+		}
 	}
+	s.spoiled.Store(&spoiled)
 	_ = s.alone(func(g *group) { // if that fails, the next backup tries again
 		g.committer.changes++
 		r := retirement{Horizon: g.manifest.Horizon}

@@ -184,6 +184,8 @@ type Store struct {
 	matched atomic.Bool
 	// resave asks for a checkpoint, since the last may rest on a damaged file.
 	resave atomic.Bool
+	// spoiled names the damaged baselines that mend last found.
+	spoiled atomic.Pointer[[]string]
 	// forgotten is the last horizon that forget has dealt with.
 	forgotten atomic.Uint64
 	// allowance is how many more bytes baselines may take as increases, before one is whole again.
