@@ -120,6 +120,9 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, errors.Join(err, n.http.Close())
 	}
 	n.losses, err = openLosses(config.Dir, n.store, n.log)
+	if err == nil {
+		err = checkBirthmark(config.Dir, n.store, n.log)
+	}
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
 	}

@@ -187,8 +187,10 @@ func (l *losses) save(accepted roster.Mark) error {
 	return nil
 }
 
+const temporarySuffix = ".new"
+
 func replaceFile(path, text string) error {
-	temporary := path + ".new"
+	temporary := path + temporarySuffix
 	if err := os.WriteFile(temporary, []byte(text), 0o600); err != nil {
 		return err
 	}

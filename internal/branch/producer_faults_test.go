@@ -60,6 +60,7 @@ func (l *faultyLine) restart() {
 	if l.IntN(2) == 0 {
 		disk := filepath.Join(l.TempDir(), "disk")
 		check(l, os.CopyFS(disk, os.DirFS(l.config.Dir)))
+		check(l, os.Remove(filepath.Join(disk, BirthmarkFile))) // a snapshot of a whole disk does not show as a copy
 		l.tell("the branch restarts, and its disk is saved as %d", len(l.disks))
 		l.disks = append(l.disks, disk)
 	} else {

@@ -114,10 +114,11 @@ func (r *rig) writeRoster(names ...string) {
 	r.check(os.WriteFile(r.path("roster.csv"), rosterOf(names...), 0o600))
 }
 
-// copyDir replaces one folder with a copy of another.
+// copyDir replaces one folder with a copy of another. As after a snapshot of a whole disk, a branch cannot tell that it is a copy.
 func (r *rig) copyDir(to, from string) {
 	r.wipe(to)
 	r.check(os.CopyFS(r.path(to), os.DirFS(r.path(from))))
+	r.wipe(filepath.Join(to, branch.BirthmarkFile))
 }
 
 func (r *rig) wipe(dir string) { r.check(os.RemoveAll(r.path(dir))) }

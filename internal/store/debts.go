@@ -2,8 +2,8 @@ package store
 
 // Losses: how the store learns that it lacks acknowledged batches, and what it then waits for.
 //
-// The evidence is a producer's gap, a restore, or a coordinator's mark. Any of them shows that the
-// disk is old, so every other producer may have lost batches too. The store waits for each to call.
+// The evidence is a producer's gap, a restore, a copied folder, or a coordinator's mark. Any of them shows that the
+// disk is or may be old, so every other producer may have lost batches too. The store waits for each to call.
 
 import (
 	"fmt"
@@ -84,6 +84,15 @@ func (s *Store) Vouch(progress map[string]uint64, tips ...lineage.Tip) error {
 		g.oweMark(progress, tips)
 		if g.manifest.Unheard[anyMark] {
 			g.addEvent(event{Heard: anyMark})
+		}
+	})
+}
+
+// Copied tells the store that its folder is a copy, and so may be old. It is behind until each producer that it knows has called.
+func (s *Store) Copied() error {
+	return s.alone(func(g *group) {
+		if doubted := g.doubtProducers(g.manifest.Seq, nil); len(doubted) > 0 {
+			g.addEvent(event{Copied: true, Doubt: doubted})
 		}
 	})
 }
@@ -295,7 +304,7 @@ func (l *manifest) explains(lacking map[string]uint64) bool {
 			return false
 		}
 	}
-	return l.behind()
+	return l.behind() && !l.OnlyCopied
 }
 
 // cameWhileBehind reports whether the batch of this seq came after the last loss was found.
@@ -478,6 +487,12 @@ func (l *manifest) writeOff() {
 	clear(l.Due)
 	clear(l.Unheard)
 	l.LastAsked = 0
+}
+
+func (l *manifest) addCopy() {
+	onlyCopied := l.OnlyCopied || !l.behind()
+	l.findLoss(l.Seq)
+	l.OnlyCopied = onlyCopied
 }
 
 func (l *manifest) addRestore() {

@@ -85,6 +85,7 @@ type descent struct {
 // findLoss records that the batches after fromSeq may be lost, also for the copies of the disk that were made since.
 func (l *manifest) findLoss(fromSeq uint64) {
 	known := l.LossCount
+	l.OnlyCopied = false
 	l.lose(fromSeq)
 	if l.LossCount > known {
 		l.FirstBehind = l.Seq + 1

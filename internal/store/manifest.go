@@ -31,6 +31,8 @@ type manifest struct {
 	WrittenOff map[string]uint64 `json:"written_off,omitempty"`
 	// Unheard holds the producers that have yet to call since the disk was found to be old, and the other doubts in debts.go.
 	Unheard map[string]bool `json:"unheard,omitempty"`
+	// OnlyCopied is set if nothing shows the last loss but that the folder is a copy.
+	OnlyCopied bool `json:"only_copied,omitempty"`
 	// LastAsked is the seq that was next when a producer last sent a number that it had from the branch, or 0 if none has since the last acceptance.
 	LastAsked uint64 `json:"last_asked,omitempty"`
 	// Losses are in order of their ends. The last is ongoing iff behind().
@@ -87,6 +89,7 @@ type event struct {
 	Asked      bool              `json:"asked,omitempty"`
 	Accept     bool              `json:"accept,omitempty"`
 	Restored   bool              `json:"restored,omitempty"`
+	Copied     bool              `json:"copied,omitempty"`
 	Clock      *clockChange      `json:"clock,omitempty"`
 	Baseline   *baseline         `json:"baseline,omitempty"`
 	Retire     *retirement       `json:"retire,omitempty"`
@@ -159,6 +162,8 @@ func (l *manifest) addEvent(e *event) {
 		l.writeOff()
 	case e.Restored:
 		l.addRestore()
+	case e.Copied:
+		l.addCopy()
 	case e.Clock != nil:
 		l.changeClock(e.Clock, e.At)
 	}

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestACopyWaitsForItsProducersAcrossRestarts(t *testing.T) {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	wantError(t, s.Copied(), nil)
+	wantBehind(t, s, false) // it knows nobody to wait for
+	mustSend(t, s, "p", 1)
+	mustSend(t, s, "q", 1)
+	s = reopen(t, s)
+	wantError(t, s.Copied(), nil)
+	mustSend(t, s, "p", 1)
+	s = reopen(t, s)
+	wantBehind(t, s, true)
+	mustSend(t, s, "q", 2)
+	wantBehind(t, s, false)
+}
+
+// The producer q took its number from the branch after the point to which the disk turns out to have gone back.
+func TestThatAFolderIsACopyExplainsNoLossAway(t *testing.T) {
+	for _, copied := range []bool{false, true} {
+		s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+		mustSend(t, s, "p", 1)
+		asked := s.NewBatch("q", 1)
+		asked.Numbered(Asked, false)
+		must(s.Apply(t.Context(), asked))
+		s = reopen(t, s)
+		if copied {
+			wantError(t, s.Copied(), nil)
+		}
+		wantError(t, s.Owe(map[string]uint64{"p": 2}), nil)
+		if unheard := s.Health().Unheard; !slices.Contains(unheard, anyForgetful) {
+			t.Errorf("copied is %t, and it waits only for %q", copied, unheard)
+		}
+	}
+}
