@@ -375,7 +375,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [145](bug-145-a-run-ended-during-a-restart.md) | A benchmark did not wait for a host that was starting again |
 | [150](bug-150-half-closed-sender.md) | A batch that applied was reported as cancelled |
 | [158](bug-158-kept-since-in-a-pause.md) | `kept_since` was too early during a pause |
-| [159](bug-159-a-damaged-key-stops-backups.md) | A damaged key stops backups (open) |
+| [159](bug-159-a-damaged-key-stops-backups.md) | A damaged key stopped backups |
 | [160](bug-160-a-batch-shown-and-then-gone.md) | A start on a full disk showed a batch that a power loss could undo |
 | [161](bug-161-a-pin-after-two-million-keys.md) | A pin is lost once two million keys have changed |
 | [162](bug-162-more-memory-than-its-keys-need.md) | A small store holds more memory than its keys account for |

@@ -8,10 +8,17 @@ If the producer replays, totals are right again, but those batches count in the 
 **What was tried.** Taking every gap for a loss would let one mistaken request cost a branch its windows and, if it has a producer that has finished, need `accept-loss`. Both checks of the promises send such requests.
 [Bug 26](bug-26-reverted-with-memory.md) mends this for producers that send `Treetop-Numbering: remembered`, and for batches that a coordinator has seen. The rest is open.
 
-**Why the rest cannot be mended.** Take two runs. In one, a producer sends batch 1, then 3 too early, gets 409, and sends 2 and 3. In the other it sends 1 and 2, the machine is reverted, and it sends 3, gets 409, and sends 2 and 3.
-The branch has the same memory and gets the same requests in both, with the same contents. It is right to count batch 2 in the present window in the first, and wrong in the second.
-A revert also ends the branch's connections and stops its uptime, but so do a cut and a pause. To take a gap after one of those for a loss would let a cut and one early request need a person.
-Giving up only the windows after such a gap would need no person. But the totals would still be wrong until the replay, and a cut and one early request would cost a healthy branch its windows for good.
+**Fix, where the revert shows in the time.** A revert takes the uptime since the snapshot, so the fleet steps the machine's timeline forward. That step now counts as a start does:
+a gap is a loss unless the process has applied a batch of that producer since. A gap that was excused just before the step, and is still open, becomes a loss at the step.
+A replay that is over before the step needs nothing, since the step already refuses the edges around it. **Found by** reading the argument below again: it assumed that a cut looks like a revert, but a cut stops no uptime.
+
+**Still open.** The step comes only when the fleet has corrected the machine, and until then its totals lack the lost batches. It never comes if the snapshot was younger than the clocks' tolerance, and is not heeded on a machine that passes for hardware.
+
+Take two runs. In one, a producer sends batch 1, then 3 too early, gets 409, and sends 2 and 3. In the other it sends 1 and 2, the machine is reverted, and it sends 3, gets 409, and sends 2 and 3.
+Without a step, the branch has the same memory, clocks and requests in both. It is right to count batch 2 in the present window in the first, and wrong in the second.
+A revert also ends the branch's connections, but so does a cut. To take a gap after that for a loss would let a cut and one early request need a person.
 Only the producer knows which run it is in, and the header is how it says so.
 
-**Test.** `coordinator.TestAfterARevertWithMemoryAPlainProducersGapShowsALoss`, which is marked as expected to fail.
+**Test.** `store.TestAPlainProducersReplayAfterARevertCountsInNoWrongWindow` and `TestAPauseMakesNoLossOfOtherMistakes`. `coordinator.TestAfterARevertWithMemoryAPlainProducersGapShowsALoss` is the open part.
+
+**Cost.** A pause of a virtual machine looks the same. If a producer's first request after one skips a number by mistake, the branch is behind, as it would be after a restart.

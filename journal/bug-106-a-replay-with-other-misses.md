@@ -7,18 +7,21 @@
 **Fix.** Each later counter has a digest of its own for each producer, from the first batch in which that producer named it. A claim carries those, and a replay must bear out each that its disk has.
 An older duplicate that differs in such a counter is reported too.
 
-**Still open.** A counter is not compared over batches from before these digests, if the new disk gained it later than the lost one, or if the new disk began it earlier and the lost one's first batch with it is over 16,384 back.
-A claim has one sum for a counter, and such a disk has no sum of the same batches. A faithful replay looks the same to it, so refusing would make a counter that was added need `accept-loss`.
+**Disks that began a counter at different batches** were not compared in it. **Found by** the marked test of the first fix.
 
-**Tried for the open part.** Neither was kept.
+- If the new disk began earlier, it needs its own sum at the claim's first batch, which a long replay had pushed out of its trail. It now keeps that sum when it passes it.
+- If the new disk gained the counter later, its batches before that count as zeros. That is what it has of them, so a claim with other values there fails.
+- A claim that cannot be compared fails too. Only a disk that has the counter for none of the claim's batches passes, since it has no other values.
 
-- Refusing what cannot be compared closes the hole. But two faithful replays then needed `accept-loss`: one during which the counter was added, and one of 16,390 batches after the lost disk had gained the counter, which is what any long replay across an upgrade looks like.
-- Beginning a claim's sum at the first batch with a value passed the marked test as it then was, but not `1111 1111 1111` replayed as `11 1112 1111`, which that test now has too. It also let a value pass for a lost zero.
+No claim of bounded size does better for a later start. A claim is made before anyone knows where the next disk will begin. If it could be checked from every batch on, one could work out the last batch's digest from it,
+then the one before, and so on, so it would have to grow with each batch.
 
-No claim of bounded size mends the case of a later start. A claim is made before anyone knows where the next disk will begin. If it could be checked from every batch on, one could work out the last batch's digest from it,
-then the one before, and so on, so it would have to grow with each batch. Sums of a few suffixes would narrow the hole, and so would keeping the sum at a due claim's first batch. Each changes a format, and neither was built.
+**Still open.** A counter is not compared if one side has no digest of it. `789d2df` made none, neither of the batches that it lost nor of those that were replayed to it, and a mark drops them beyond 128 KiB.
+Nothing that is left says what those batches held, so a faithful replay and another have the same bytes. Failing such claims would make every loss across that upgrade need `accept-loss`.
 
-**Test.** `store.TestABatchThatDiffersOnlyInALaterCounterDoesNotPayForALostOne`, and `later_test.go`, in which `TestALaterCounterIsComparedWhereTheDisksBeganItApart` is the open part.
+**Test.** `store.TestABatchThatDiffersOnlyInALaterCounterDoesNotPayForALostOne`, and `later_test.go`, in which `TestALaterCounterIsComparedThoughTheClaimHasNoDigestOfIt` is the open part.
+The case of `1111 1111` replayed as `11 1111` used to demand that the debt is paid. It now demands the opposite, since no claim tells it from `11 1112`.
 
 **Cost.** A poll that reports a batch with four counters takes 79 bytes, and took 67. Each such counter adds up to 87 KB to `state` for a busy producer, and up to 10 bytes to a batch in the log, under a new kind of entry.
 A replay that leaves out a counter which the lost batches had, and the disk has, needs `accept-loss`.
+So does one in the middle of which the new disk gains a counter that the lost batches had. So does one that, before it meets a coordinator, gets over 16,384 batches past the point at which the lost disk gained a counter.

@@ -8,8 +8,17 @@ A gap that came after a duplicate showed nothing at all. And `max_age` served an
 **Fix.** Any evidence of an old disk now makes the branch wait for each producer that has not called since it started. A gap is a loss until this process has applied a batch of that producer.
 When a disk that has been counted is found behind, no earlier answer is served again. After any start, a branch also holds questions back until its shippers have called, for 15 s at most.
 
+**A copy in the folder's place** now shows, though its bytes are the same. Each start writes a file, `birthmark`, that holds its own time of birth and the folder's path, and no copy of it has that time.
+A branch that finds a copy at that path is behind until each producer that it knows has called. It takes that for no known loss, so a later gap or mark doubts all that it did before.
+**Found by** the marked test, which copies a folder. The rig now leaves the birthmark out of its copies, so that its tests still stand for a snapshot of a whole disk.
+Tests: `coordinator.TestAFolderThatWasReplacedByACopyWaitsForItsProducers`, `branch.TestOnlyACopyInTheFoldersPlaceIsDoubted` and `store/copied_test.go`.
+The cost falls on a whole copy that is put at the same path, as on a new disk: it loses the windows from its last batch until all have called, and needs `accept-loss` if it has anonymous batches or a producer that has finished. Deleting its `birthmark` first avoids that.
+
 **Still open.** If no coordinator saw the lost batches and no producer has called yet, the disk has the same bytes as one that was never sent them.
-Waiting for every producer after every start would keep a branch out for one that has finished. A folder's inode would show a copy that was made with `cp`, but not a snapshot of the disk, and would also hold back a folder that was only moved.
+Waiting for every producer after every start would keep a branch out for one that has finished. A snapshot of the disk keeps its times of birth, an emptied folder has no birthmark and knows no producer, and a copy under another path looks like a folder that was moved.
+
+Waiting without limit for the shippers alone, who have promised to call, was tried. Three of the coordinator's eight tests about feeds then failed, among them `TestABranchThatKeepsRestartingStillMissesItsShipper`.
+A branch whose shipper had stopped was left out of every answer after a plain restart, until a person started or retired the shipper. It is promised to be counted, and listed as `not_fed`.
 
 So take two runs. In one, a branch is cut off, takes nothing, and is killed. In the other it takes a batch first, and its disk is put back. Afterwards every node has the same bytes in both.
 Counting the branch is wrong in the second. Not counting it means that in the first, a plain restart, it waits for a producer that may never call.

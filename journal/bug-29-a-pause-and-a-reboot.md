@@ -19,6 +19,9 @@ A wall clock that had gained a few seconds on the timeline, too few to be logged
 so the only cure is to doubt all hardware too, and then every shop that is switched off while cut off, or boots without a clock battery, loses windows.
 It has a marked test in `held_up_request_test.go`.
 
+That cure was tried, by taking every machine for a virtual one. The marked test passed. But `TestAPowerCutCostsHardwareNoEdge`, `TestWholeLives` and six tests of boots and wrong clocks failed,
+among them `TestABootWithAWrongClockIsDatedAfterwards`. Every shop without a clock battery would lose edges for good at ordinary boots, and no person or replay could bring them back. It was not kept.
+
 **Limits.** If a whole fleet is an hour fast, and is put right while a machine is paused for three, that machine sees a step of one hour and then one of two.
 It would see the same after two pauses, where the edges between must be served. That stays under the assumption that two clocks do not agree on a wrong time.
 

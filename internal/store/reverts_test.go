@@ -29,7 +29,8 @@ func TestAPlainProducersReplayAfterARevertCountsInNoWrongWindow(t *testing.T) {
 	for _, corrected := range []uint64{0, 1, 2, 3} {
 		m := revertedMachine(t)
 		step := func(n uint64) {
-			if m.Add(1); n == corrected {
+			m.Add(1)
+			if n == corrected {
 				m.meet(0)
 				m.Add(hour)
 				m.meet(0)
