@@ -243,7 +243,11 @@ func (p *Process) RestoreData(dir string) error {
 	if err := p.wipe(); err != nil {
 		return err
 	}
-	return copyFolder(p.dir, dir)
+	if err := copyFolder(p.dir, dir); err != nil {
+		return err
+	}
+	// A branch would tell a copy by this file, but it cannot tell that of a whole disk.
+	return os.RemoveAll(filepath.Join(p.dir, "birthmark"))
 }
 
 func copyFolder(to, from string) error {
