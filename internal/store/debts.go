@@ -2,8 +2,8 @@ package store
 
 // Losses: how the store learns that it lacks acknowledged batches, and what it then waits for.
 //
-// The evidence is a producer's gap, a restore, or a coordinator's mark. Any of them shows that the
-// disk is old, so every other producer may have lost batches too. The store waits for each to call.
+// The evidence is a producer's gap, a restore, a copied folder, or a coordinator's mark. Any of them shows that the
+// disk is or may be old, so every other producer may have lost batches too. The store waits for each to call.
 
 import (
 	"fmt"
@@ -84,6 +84,15 @@ func (s *Store) Vouch(progress map[string]uint64, tips ...lineage.Tip) error {
 		g.oweMark(progress, tips)
 		if g.manifest.Unheard[anyMark] {
 			g.addEvent(event{Heard: anyMark})
+		}
+	})
+}
+
+// Copied tells the store that its folder is a copy, and so may be old. It is behind until each producer that it knows has called.
+func (s *Store) Copied() error {
+	return s.alone(func(g *group) {
+		if doubted := g.doubtProducers(g.manifest.Seq, nil); len(doubted) > 0 {
+			g.addEvent(event{Copied: true, Doubt: doubted})
 		}
 	})
 }
@@ -295,7 +304,7 @@ func (l *manifest) explains(lacking map[string]uint64) bool {
 			return false
 		}
 	}
-	return l.behind()
+	return l.behind() && !l.OnlyCopied
 }
 
 // cameWhileBehind reports whether the batch of this seq came after the last loss was found.
@@ -358,7 +367,8 @@ func (g *group) noteGap(b *Batch) {
 	}
 	// A process loses no batch that it has applied itself, unless it is reverted with its memory.
 	if last.Seq > g.committer.epochSeq {
-		if b.numbering != Remembered {
+		if b.numbering != Remembered && last.Seq > g.committer.wokeSeq {
+			g.excuseGap(b)
 			return
 		}
 		g.beginEpoch(l.Seq)
@@ -367,12 +377,16 @@ func (g *group) noteGap(b *Batch) {
 		g.owe(map[string]uint64{anyProducer: 1})
 		return
 	}
+	g.oweGap(b)
+}
+
+func (g *group) oweGap(b *Batch) {
 	// With a run of its own, a coordinator that sees this disk will have any other told of the loss, even one that has had the replay.
-	if l.Owed[b.producer] == 0 {
+	if g.manifest.Owed[b.producer] == 0 {
 		g.addEvent(event{Run: g.newRun()})
 	}
 	// The debt comes first, or a crash between the two events could end the wait for this producer.
-	g.owe(map[string]uint64{b.producer: lost})
+	g.owe(map[string]uint64{b.producer: b.number - 1})
 	g.hear(b)
 }
 
@@ -421,6 +435,7 @@ func (l *manifest) pay(h batchHeader) {
 	if h.number >= l.WrittenOff[h.producer] {
 		delete(l.WrittenOff, h.producer)
 	}
+	l.keepStarts(h.producer)
 	due := l.Due[h.producer]
 	for ; len(due) > 0 && due[0].Batch <= h.number; due = due[1:] {
 		if !l.Producers[h.producer].bearsOut(due[0]) {
@@ -472,6 +487,12 @@ func (l *manifest) writeOff() {
 	clear(l.Due)
 	clear(l.Unheard)
 	l.LastAsked = 0
+}
+
+func (l *manifest) addCopy() {
+	onlyCopied := l.OnlyCopied || !l.behind()
+	l.findLoss(l.Seq)
+	l.OnlyCopied = onlyCopied
 }
 
 func (l *manifest) addRestore() {

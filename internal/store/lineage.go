@@ -85,6 +85,7 @@ type descent struct {
 // findLoss records that the batches after fromSeq may be lost, also for the copies of the disk that were made since.
 func (l *manifest) findLoss(fromSeq uint64) {
 	known := l.LossCount
+	l.OnlyCopied = false
 	l.lose(fromSeq)
 	if l.LossCount > known {
 		l.FirstBehind = l.Seq + 1
@@ -173,7 +174,7 @@ func (p progress) differs(number uint64, d digests) bool {
 
 // bearsOut reports whether the producer's batches include those of a claim, whose number they must have reached.
 func (p progress) bearsOut(c lineage.Claim) bool {
-	if p.laterContradicts(c) {
+	if p.laterFails(c) {
 		return false
 	}
 	before, comparable := p.sumAt(c.After)
