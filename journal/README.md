@@ -428,3 +428,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [340](bug-340-a-backup-and-a-stale-file.md) | A backup of `fleet.db` made a stale roster file pass for an edit |
 | [341](bug-341-a-leftover-roster.md) | An upgrade put a leftover roster in place of etcd's first one |
 | [342](bug-342-a-backup-under-a-running-coordinator.md) | A running coordinator overwrote a `fleet.db` that was put back |
+| [370](bug-370-a-stand-in-in-the-wrong-remnant.md) | An evicted stand-in took a question back to an older snapshot |
+| [371](bug-371-a-repeated-batch-excused-a-gap.md) | After an accepted loss, a repeated batch hid a gap |
+| [372](bug-372-a-roster-that-grew.md) | A roster at the size limit was stored and could not be read |
+| [373](bug-373-a-clock-ended-seats.md) | A clock that was far ahead ended the other coordinators' seats |
+| [374](bug-374-an-old-branchs-overflow.md) | The overflow of a branch of `789d2df` became exact, and was a row |
+| [375](bug-375-two-etcds.md) | Coordinators on two etcd clusters miss each other's changes (open) |
+| [376](bug-376-a-hundred-rotations.md) | A branch could not follow a hundred rotations |

@@ -11,7 +11,7 @@ It was then unbounded for every question by that counter, though a branch that h
 If not, each branch sends its own roofs, on all keys, with its report. Forgetting that report then raises no floor above them. The reports that came without roofs fit, and are folded last.
 
 - A branch's own roofs stand in only when no report does. Otherwise a busy coordinator would give up its tight reports for them.
-- One report could stand in for any number of views, and each left a copy of it. So a flood *during* an outage did the same harm, after a single question. A remnant now takes no roof that another has.
+- One report could stand in for any number of views, and each left a copy of it. So a flood *during* an outage did the same harm, after a single question. A remnant now takes no roof that another has ([bug 370](bug-370-a-stand-in-in-the-wrong-remnant.md) mends which one keeps it).
 - The branches' roofs are saved before the floors, and loaded first. A late reply does not replace newer ones.
 
 **Tests.** `schedule.TestAFloodOfEvictionsLeavesAMissingBranchBounded`, `TestAFloodDuringAnOutageLeavesAMissingBranchBounded` and `TestABranchsOwnRoofsAreALastResort`.

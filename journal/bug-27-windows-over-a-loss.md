@@ -16,5 +16,5 @@ A producer that uses written-off numbers for new batches must send `Treetop-New-
 **Two more cases.** A copy may be from after a loss, but from before that was found. If a coordinator told it of the repaired history before any gap did, it lost windows only from the time of the copy, and served the lost batch's hour as exact.
 A tip now names up to four losses that were found late, in the state and on the wire. Test: `store.TestACopyLearnsOfTheLossesThatItsOriginalFoundLater`.
 
-And written-off numbers excused any gap among them, also when new batches had taken them and been lost in turn. Now they excuse only the gap that was accepted, or that of a producer that has called since the start.
+And written-off numbers excused any gap among them, also when new batches had taken them and been lost in turn. Now they excuse only the gap that was accepted, or that of a producer that has called since the start, with more than [a repeated batch](bug-371-a-repeated-batch-excused-a-gap.md).
 Test: `store.TestAnAcceptedLossExcusesNoLaterGapUnderItsNumbers`. A producer that shows a smaller gap after a restart therefore puts the branch behind again.

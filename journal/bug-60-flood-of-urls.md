@@ -24,5 +24,5 @@ The five reasons are fixed, so the branch is `over_budget` with `"full": true`, 
 The store's simulated lives check the amount in the windows that they read. `treetop lab check --full` now recounts by the real keys. `coordinator/flood_of_urls_test.go` fills a branch to the real limit.
 
 **The cost.** One web client can make a branch's answers incomplete for as long as the branch is full, and those without a window until a retention has passed. Even a key that the branch has always had gets the wider bound.
-A full branch sends one byte for each counter, and two more, on each page. A branch of `789d2df` does not send the amount. While it is nearly full, any counter that it has left out has no upper bound. If it is given room before it is upgraded, its overflow goes unnoticed until the upgrade.
+A full branch sends one byte for each counter, and two more, on each page. A branch of `789d2df` does not send the amount. While it is nearly full, any counter that it has left out has no upper bound. [Bug 374](bug-374-an-old-branchs-overflow.md) covers one that has since been given room.
 That commit was never released, and no release can do the same: `368bc46` refuses a batch for which it has no room, and its protocol 3 is not admitted.

@@ -110,8 +110,11 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	rest, bounded := verdict.Rest()
 	a.UnlistedUpper = countIf(bounded, rest)
 	for i, row := range verdict.Rows() {
+		if verdict.IsUnnamed(row) {
+			continue
+		}
 		it := client.Item{
-			Rank: i + 1, Key: row.Key, Lower: client.Count(row.Lower), Upper: countIf(bounded, row.Upper),
+			Rank: len(a.Items) + 1, Key: row.Key, Lower: client.Count(row.Lower), Upper: countIf(bounded, row.Upper),
 			Total: countIf(a.Status == client.Exact, row.Lower), Certain: verdict.Certain(row),
 		}
 		if q.Also != 0 {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -213,6 +214,31 @@ func TestAFullBranchOfABuildThatDoesNotTellWhatIsUnnamedIsNotExact(t *testing.T)
 	c.awaitBounds("", "exact /a=2 /b=1")
 	b.overflow("/new\t9\t9\t0\t0\n")
 	c.wantBounds("", "incomplete b1:full /a=2..∞ /b=1..∞ rest=∞")
+}
+
+// Such a build tells of its overflow only by a gap in its coverage, and lists (other) like any key.
+func TestTheOverflowOfThatBuildIsNoRowAndIsNotExactOnceItHasRoom(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	var overflowed atomic.Bool
+	relay := must(rogue.Start(rogue.Config{
+		BranchIdentity: r.authority.Path("b1"), CoordinatorIdentity: r.authority.Path(pki.Coordinator), Coordinators: r.addrs,
+		Tamper: func(_ context.Context, _ *wire.Request, reply *wire.Reply) {
+			if reply.Hello != nil {
+				reply.Hello.KnowsUnnamed = false
+			}
+			if reply.Snapshot != nil && reply.Standing.GetCoverage() != nil && overflowed.Load() && reply.Snapshot.Seq == 2 {
+				reply.Standing.Coverage.Gaps = []*wire.Gap{{Counters: 1, FirstLeftOut: 2, FirstNamed: 1, LastNamed: 2}}
+			}
+		},
+	}))(t)
+	t.Cleanup(relay.Close)
+	b := r.branch("b1", func(config *branch.Config) { config.Coordinators = relay.Addrs() })
+	b.post(allCounters + "/a\t2\t2\t0\t0\n(other)\t1\t1\t0\t0\n")
+	c.awaitBounds("", "exact /a=2 (other)=1")
+	overflowed.Store(true)
+	b.post(allCounters + "(other)\t9\t9\t0\t0\n")
+	c.wantBounds("by=requests", "incomplete b1:full /a=2..∞ rest=∞")
 }
 
 func TestLinesThatAFullCounterKeepsOutAreNotMissingFromAnExactAnswer(t *testing.T) {

@@ -21,7 +21,7 @@ type Coverage struct {
 	// KeptSince is a time, in Unix seconds, since which the branch keeps every batch. It is 0 if that is all of them.
 	KeptSince int64 `json:"kept_since,omitempty"`
 	// WithUnnamed means that a report's Unnamed can be relied on. A coordinator fills it in, unless the branch is of a build that
-	// does not tell that, and may be full. Reports that such a build has saved lack it too.
+	// does not tell that, and may have been full. Reports that such a build has saved lack it too.
 	WithUnnamed bool `json:"-"`
 	// NotFed means that one of the branch's feeds had stopped, or was far behind. A coordinator fills it in for a report.
 	NotFed bool `json:"not_fed,omitempty"`
@@ -78,6 +78,11 @@ func (c *Coverage) Gap(counter int) Gap {
 		}
 	}
 	return Gap{}
+}
+
+// MayHoldOverflow reports whether some batch may have both named a counter and left it out, as one does that overflows a full branch.
+func (c *Coverage) MayHoldOverflow() bool {
+	return slices.ContainsFunc(c.Gaps, func(g Gap) bool { return g.Named[1] != 0 && g.LeftOut.Overlaps(max(g.Named[0], 1)-1, g.Named[1]) })
 }
 
 // Compare orders the coverages of one branch from old to new, with nil first. Of two at the same

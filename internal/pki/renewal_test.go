@@ -8,6 +8,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -206,6 +207,40 @@ func TestRotation(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABranchFollowsHundredsOfRotations(t *testing.T) {
+	dir := t.TempDir()
+	authority := must(Init(dir))
+	b := branch(authority, "b0", day)
+	for range 220 {
+		next := &Authority{dir, bundle{secret: authority.secret, former: authority.authorities()}}
+		var err error
+		next.cert, next.key, err = authority.certify(authorityTemplate())
+		must(0, err)
+		next.authority, authority = next.cert, next
+	}
+	current := copyOf(t, must(authority.issueCoordinator(day)))
+	wantError(t, "renewing", errors.Join(renew(b, current, ""), connect(b, current)), "")
+}
+
+// A coordinator's key for renewals is signed by the authority too, but is no successor of it.
+func TestALongChainMakesNoAuthorityOfAnIssuer(t *testing.T) {
+	authority := must(Init(t.TempDir()))
+	stolen := copyOf(t, authority.Path(Coordinator)).latest()
+	chain, signer := []*x509.Certificate{stolen.issuer}, stolen.issuerKey
+	add := func(template *x509.Certificate) {
+		key := newKey()
+		chain, signer = slices.Insert(chain, 0, must(sign(template, chain[0], key.Public().(ed25519.PublicKey), signer))), key
+	}
+	for range 70 {
+		add(authorityTemplate())
+	}
+	template := newTemplate(Coordinator, day)
+	template.ExtKeyUsage, template.DNSNames = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}, []string{serverName}
+	add(template)
+	_, err := verifyCoordinator(chain, authority.cert)
+	wantError(t, "the forgery", err, "not valid")
 }
 
 func TestABundleThatRenewedInTheAuthoritysFolderCanBeRevoked(t *testing.T) {

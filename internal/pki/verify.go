@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -83,11 +84,26 @@ func (b bundle) authorities() []formerAuthority {
 
 // verifyCoordinator checks a coordinator's chain, and returns its authority: the trusted one, or a successor of that.
 func verifyCoordinator(chain []*x509.Certificate, trusted *x509.Certificate) (*x509.Certificate, error) {
+	// One verification checks at most 100 signatures, so the oldest successors of a long chain are followed one by one.
+	for ; len(chain) > longestChain; chain = chain[:len(chain)-1] {
+		if next := chain[len(chain)-1]; succeeds(next, trusted) {
+			trusted = next
+		}
+	}
 	path, err := verify(chain, trusted, x509.VerifyOptions{DNSName: serverName})
 	if err != nil {
 		return nil, fmt.Errorf("the coordinator's certificate is not valid under this branch's authority: %w", err)
 	}
 	return path[1], nil
+}
+
+const longestChain = 64
+
+// succeeds reports whether next is an authority that trusted has signed. An issuer is none: its usage and its path are limited.
+func succeeds(next, trusted *x509.Certificate) bool {
+	now := time.Now()
+	return bytes.Equal(next.RawIssuer, trusted.RawSubject) && next.IsCA && next.MaxPathLen < 0 && len(next.ExtKeyUsage) == 0 &&
+		!now.Before(next.NotBefore) && !now.After(next.NotAfter) && next.CheckSignatureFrom(trusted) == nil
 }
 
 func verifyBranch(chain []*x509.Certificate, authority *x509.Certificate, at time.Time) error {

@@ -21,11 +21,23 @@ func (s *Source) Lacks(counters item.CounterSet) bool {
 }
 
 func (s *Source) unnamed(counter int) (most uint64, bounded bool) {
-	// Where Unnamed was not told or not saved, any gap may be an overflow.
-	if c := s.Coverage; c != nil && !c.WithUnnamed && c.Gap(counter).LeftOut.Overlaps(s.Snapshot.SinceSeq, s.Snapshot.Seq) {
+	if s.hidesUnnamed(counter) {
 		return item.MaxValue, false
 	}
 	return s.Unnamed.Most(counter)
+}
+
+// Where Unnamed was not told or not saved, any gap may be an overflow.
+func (s *Source) hidesUnnamed(counter int) bool {
+	c := s.Coverage
+	return c != nil && !c.WithUnnamed && c.Gap(counter).LeftOut.Overlaps(s.Snapshot.SinceSeq, s.Snapshot.Seq)
+}
+
+// IsUnnamed reports whether a row may be the overflow of a branch that lists that like a key. The verdict has no upper bounds then.
+func (v Verdict) IsUnnamed(row Row) bool {
+	return row.Key == item.OtherKey && slices.ContainsFunc(v.parts, func(p Part) bool {
+		return p.Source != nil && p.Source.hidesUnnamed(v.question.Selection.Counter)
+	})
 }
 
 // WithUnnamed returns the verdict on all the traffic of its snapshots. Every item may have had all that is unnamed, and

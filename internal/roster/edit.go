@@ -154,6 +154,9 @@ func (l *Ledger) replace(stored *record, roster *Roster, edit client.RosterEdit)
 	if l.forks(roster) {
 		return change, ErrOutdated
 	}
+	if n := len(roster.CSV()); n > MaxBytes {
+		return change, fmt.Errorf("%w: as it is written out, it takes %d bytes, and may take %d", ErrTooLarge, n, MaxBytes)
+	}
 	change.Version++
 	stored.Roster = packRoster(roster, change.Version)
 	stored.Roster.Earlier = earlier[:min(len(earlier), keptRosters)]

@@ -223,11 +223,12 @@ func packRoster(r *Roster, version int64) *storedRoster {
 }
 
 func (s *storedRoster) unpack() (*Roster, error) {
-	text, err := decompress(s.CSV, MaxBytes)
+	// Earlier builds stored a roster that had grown past the limit as it was written out.
+	text, err := decompress(s.CSV, 2*MaxBytes)
 	if err != nil {
 		return nil, err
 	}
-	roster, err := Parse(text)
+	roster, err := parse(text)
 	if err != nil {
 		return nil, err
 	}

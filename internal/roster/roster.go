@@ -46,6 +46,10 @@ func Parse(text []byte) (*Roster, error) {
 	if len(text) > MaxBytes {
 		return nil, fmt.Errorf("a roster is at most %d bytes", MaxBytes)
 	}
+	return parse(text)
+}
+
+func parse(text []byte) (*Roster, error) {
 	text, _ = CutVersion(text)
 	reader := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff"))))
 	header, err := reader.Read()

@@ -36,6 +36,8 @@ const (
 type seat struct {
 	// Renewed is in Unix nanoseconds, and rises at each renewal whatever the clock says.
 	Renewed int64 `json:"renewed"`
+	// Ran is for how long the fleet's coordinators had run by then. Monotonic clocks measure it, so no wrong date can advance it. An earlier build leaves it 0.
+	Ran time.Duration `json:"ran,omitempty"`
 	// Heard is a Call after which the coordinator has read the roster and revocations.
 	Heard int64 `json:"heard"`
 	// Voters is a key of the record's Voters.
@@ -62,7 +64,8 @@ func (r *record) mergeSeats(other record) {
 	r.Seats = mergeMaps(r.Seats, other.Seats, seat.merge)
 	r.Voters = mergeMaps(r.Voters, other.Voters, func(a, _ []byte) []byte { return a })
 	// One that was left is kept too, to prevail over the copies in which it was not.
-	maps.DeleteFunc(r.Seats, func(_ string, s seat) bool { return s.age() > seatLife })
+	ran := r.ran()
+	maps.DeleteFunc(r.Seats, func(_ string, s seat) bool { return s.age() > seatLife && (s.Ran == 0 || ran-s.Ran > seatLife) })
 	// Whatever gives way for lack of room can only hold up a confirmation, and never allow one.
 	var left, held int
 	for _, id := range r.newestSeats() {
@@ -77,7 +80,7 @@ func (r *record) mergeSeats(other record) {
 			held++
 			if held > mostSeats {
 				crowd := fmt.Sprint(crowdPrefix, s.Voters)
-				r.Seats[crowd] = r.Seats[crowd].merge(seat{Renewed: s.Renewed, Voters: s.Voters})
+				r.Seats[crowd] = r.Seats[crowd].merge(seat{Renewed: s.Renewed, Ran: s.Ran, Voters: s.Voters})
 				delete(r.Seats, id)
 			}
 		}
@@ -89,6 +92,13 @@ func (r *record) mergeSeats(other record) {
 		}
 	}
 	maps.DeleteFunc(r.Voters, func(id uint64, _ []byte) bool { return !used[id] })
+}
+
+func (r *record) ran() (most time.Duration) {
+	for _, s := range r.Seats {
+		most = max(most, s.Ran)
+	}
+	return most
 }
 
 func (r *record) newestSeats() []string {
@@ -115,6 +125,8 @@ type tenure struct {
 	// held is the seat as it was last known to be stored. rosters has that of its voters, and any other that a change may be counting.
 	held    seat
 	rosters []*Roster
+	// heldAt is when the renewal of held was made.
+	heldAt time.Time
 	// saved is the latest Renewed that the copy has.
 	saved int64
 	// ended means that another coordinator has ended the seat, and may since have confirmed a change that the ledger has not read.
@@ -171,7 +183,7 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 	}
 	roster := l.Roster()
 	voters := roster.voters()
-	next := seat{Heard: call, Voters: digest(voters)}
+	next, now := seat{Heard: call, Voters: digest(voters)}, time.Now()
 	result, err := l.commit(ctx, seatsKey, func(stored *record) error {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -182,13 +194,14 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 		l.seat.ended = l.seat.ended || stored.Seats[l.seat.id].Left
 		stored.endSeat(ended)
 		next.Renewed = max(time.Now().UnixNano(), stored.Seats[l.seat.id].Renewed+1)
+		next.Ran = max(1, stored.ran(), l.all.ran(), l.seat.held.Ran+now.Sub(cmp.Or(l.seat.heldAt, now)))
 		stored.merge(record{Seats: map[string]seat{l.seat.id: next}, Voters: map[uint64][]byte{next.Voters: voters}})
 		return nil
 	})
 	if err == nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.seat.held = next
+		l.seat.held, l.seat.heldAt = next, now
 		// A change that the read has missed may be counting the earlier voters.
 		if result.Call == call {
 			l.seat.rosters, l.seat.ended = []*Roster{roster}, false

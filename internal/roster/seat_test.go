@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"maps"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -84,6 +86,7 @@ func TestASeatIsGivenUpBeforeItStopsBinding(t *testing.T) {
 		store := newMemoryStore()
 		far := seated(t, store, "a")
 		far.seat.held.Renewed -= int64(c.age)
+		far.seat.held.Ran -= c.age
 		check(t, update(t.Context(), store, []string{seatsKey}, func(_ string, stored *record) error {
 			stored.Seats[far.seat.id] = far.seat.held
 			return nil
@@ -166,6 +169,43 @@ func TestASeatIsGivenUpIfAnotherClockWouldEndIt(t *testing.T) {
 	}
 }
 
+// Each coordinator's time counts once, and adds up over restarts.
+func TestADeadCoordinatorsSeatEndsOnceTheOthersHaveRunForItsLife(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newMemoryStore()
+		dead := seated(t, store, "a")
+		for days := 3; days <= 15; days += 3 {
+			a, b := seated(t, store, "a"), seated(t, store, "a")
+			time.Sleep(3 * 24 * time.Hour)
+			check(t, errors.Join(a.renewSeat(t.Context(), ""), b.renewSeat(t.Context(), "")))
+			if _, held := b.all.Seats[dead.seat.id]; held != (days < 14) || b.all.ran().Truncate(time.Second) != time.Duration(days)*24*time.Hour {
+				t.Errorf("after %d days they have run for %v, and held is %t", days, b.all.ran(), held)
+			}
+		}
+	})
+}
+
+// far is cut off. The clock of near is so far ahead that every renewal before its start seems to be over 14 days old.
+func TestAClockThatIsAheadEndsNoSeat(t *testing.T) {
+	store := newMemoryStore()
+	far := seated(t, store, "a")
+	stored, err := decodeRecord(seatsKey, store.records[seatsKey])
+	check(t, err)
+	s := stored.Seats[far.seat.id]
+	s.Renewed -= int64(seatLife + time.Hour)
+	stored.Seats[far.seat.id] = s
+	store.records[seatsKey], err = json.Marshal(stored)
+	check(t, err)
+
+	near := seated(t, store, "a")
+	setNames(t, near, "ab")
+	call, err := near.CallSeats(t.Context())
+	check(t, err)
+	if near.Unaware(call, nil) == 0 && far.IsMajority(subset("a", 1)) {
+		t.Error("the change is confirmed, and far answers without it")
+	}
+}
+
 // far is cut off, and nothing that near can read has its seat.
 func TestACoordinatorWhoseSeatIsUnknownHoldsUpAChange(t *testing.T) {
 	for name, forget := range map[string]func(*testing.T, *memoryStore, *Ledger) *Ledger{
@@ -195,6 +235,30 @@ func TestACoordinatorWhoseSeatIsUnknownHoldsUpAChange(t *testing.T) {
 				t.Error("the change is confirmed, and far answers without it")
 			}
 		})
+	}
+}
+
+// far is stopped, and started on its folder with another cluster, which it can read.
+func TestACoordinatorThatHasMovedToAnotherEtcdMissesNoChange(t *testing.T) {
+	if knownbug.Open(t, 375) {
+		return
+	}
+	first := newMemoryStore()
+	near, stopped := seated(t, first, "a"), seated(t, first, "a")
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	stopped.keepSeat(ctx)
+	far := newMemoryStore().ledger()
+	far.KeepCopy(stopped.own.store)
+	check(t, far.Load(t.Context()))
+	if far.TakeSeat(t.Context()) != nil {
+		return
+	}
+	setNames(t, near, "ab")
+	call, err := near.CallSeats(t.Context())
+	check(t, err)
+	if near.Unaware(call, nil) == 0 && far.Reread(t.Context()) == nil && far.Outdated() == nil && far.Roster().Version != near.Roster().Version {
+		t.Error("the change is confirmed, and far answers without it")
 	}
 }
 

@@ -86,6 +86,32 @@ func TestTheLargestRoster(t *testing.T) {
 	})
 }
 
+// The stored text has a final newline, so it is longer than the one that was given.
+func TestARosterThatGrowsPastTheLimitIsNotStored(t *testing.T) {
+	text := []byte("name,kbps,note")
+	for i := 0; len(text) < MaxBytes; i++ {
+		text = fmt.Appendf(text, "\nb%04d,1,%02000d", i, 0)
+	}
+	largest, err := Parse(text[:MaxBytes])
+	check(t, err)
+	store := newMemoryStore()
+	l := store.ledger()
+	setNames(t, l, "a")
+	if _, err := l.SetRoster(t.Context(), largest, client.RosterEdit{Remove: true}); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("got %v", err)
+	}
+	check(t, store.ledger().Load(t.Context()))
+
+	// An earlier build may have stored it.
+	check(t, update(t.Context(), store, []string{rosterKey}, func(_ string, stored *record) error {
+		stored.Roster = packRoster(largest, 2)
+		return nil
+	}))
+	l = store.ledger()
+	check(t, l.Load(t.Context()))
+	setNames(t, l, "a")
+}
+
 func TestTheLargestFleetsMarks(t *testing.T) {
 	if *soak == 0 {
 		t.Skip("it needs -soak")

@@ -231,3 +231,33 @@ func TestABranchThatWasOnceSetBackStaysBoundedAfterAPlainRestart(t *testing.T) {
 		}
 	}
 }
+
+// The branch's own roof stands in for two views, and has no view of its own. Each is evicted in turn.
+func TestAnEvictedStandInStillBoundsTheQuestionsThatUsedIt(t *testing.T) {
+	t.Parallel()
+	w, away := twoRegions(Config{NoUpkeep: true, Counters: 2})
+	by := func(counter int, prefix string) Question {
+		return Question{K: 1, Selection: item.Selection{Counter: counter, Prefix: prefix}}
+	}
+	w.countedAt(t, by(1, "/0/c/"), away)
+	away.count("/0/c/d/new", 100_000)
+	// A flood would have the next read bring new roofs.
+	w.branches[1].roofs = nil
+	w.countedAt(t, by(0, "/0/c/d/"), away)
+	w.takeAway(away)
+	w.countedAt(t, by(1, "/0/"), away)
+	want := w.countedAt(t, by(1, "/0/c/d/"), away)
+	w.countedAt(t, by(1, "/1/"), away)
+	if want != 1+away.batches {
+		t.Fatalf("it counts at seq %d, so its own roof did not stand in", want)
+	}
+	w.shrink(w.all[viewKey{Keys: by(1, "/1/").Selection}], w.forget)
+	w.makeRoom(w.now, w.memory())
+	d := disk{}
+	d.write(slices.Concat(w.Unsaved(w.now, true), w.UnsavedRoofs()))
+	for _, w := range []*world{w, w.restart(t, d.files())} {
+		if got := w.countedAt(t, by(1, "/0/c/d/"), away); got != want {
+			t.Errorf("it counts at seq %d, although the same question has had it at %d", got, want)
+		}
+	}
+}

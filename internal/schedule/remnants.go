@@ -110,20 +110,28 @@ func isNewer(r, other *report.Report) bool {
 
 // leave makes a remnant of the reports that a view is letting go. They are by the branch's number, and any may be nil.
 func (s *Scheduler) leave(v *view, reports []*report.Report) {
+	// A branch's own roof has no view of its own to speak for it, so its one copy goes where every question finds it.
+	allKeys, onAllKeys := item.Selection{Counter: v.selection.Counter}, &view{}
 	for number, r := range reports {
 		if r != nil && (s.passToStanding(number, r) || r.Selection != v.selection && s.isInRemnant(number, r)) {
+			reports[number] = nil
+		} else if r != nil && r.Selection == allKeys && v.selection != allKeys {
+			onAllKeys.keep(number, r, 0)
 			reports[number] = nil
 		}
 	}
 	s.addRemnant(v.selection, later(v.asked, v.read), roofsOf(reports))
+	s.addRemnant(allKeys, later(v.asked, v.read), roofsOf(onAllKeys.newestReports()))
 	s.limitRemnants()
 }
 
 // isInRemnant reports whether some remnant has a report's roof already. Any number of views may have had it as a stand-in.
 func (s *Scheduler) isInRemnant(number int, r *report.Report) bool {
+	onAllKeys := r.Selection == item.Selection{Counter: r.Selection.Counter}
 	return slices.ContainsFunc(s.left, func(left *remnant) bool {
 		roof := left.report(number)
-		return roof != nil && roof.Snapshot == r.Snapshot && roof.Generation == r.Generation && roof.Selection == r.Selection
+		return roof != nil && roof.Snapshot == r.Snapshot && roof.Generation == r.Generation && roof.Selection == r.Selection &&
+			(!onAllKeys || left.selection == r.Selection)
 	})
 }
 

@@ -58,6 +58,8 @@ type committer struct {
 	runs     []uint64
 	// heard holds the producers that have shown in this epoch how far they had got, or have Asked.
 	heard map[string]Numbering
+	// skipped holds the producers that have left a gap in this epoch.
+	skipped map[string]bool
 	// wokeSeq batches came before the machine was last found to have stood still, and excused has
 	// the gaps that have passed for mistakes since the time was last confirmed. See reverts.go.
 	wokeSeq uint64

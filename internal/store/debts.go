@@ -130,6 +130,7 @@ func (s *Store) beginEpoch(seq uint64) {
 	asked := cloneMap(c.heard)
 	maps.DeleteFunc(asked, func(_ string, how Numbering) bool { return how != Asked })
 	c.epochSeq, c.heard, c.runs = seq, asked, append(c.runs, randomID())
+	c.skipped = map[string]bool{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.epoch != 0 {
@@ -360,7 +361,11 @@ func (g *group) noteGap(b *Batch) {
 	l, lost := g.manifest, b.number-1
 	last := l.Producers[b.producer]
 	// A gap that ends among the written-off numbers may be of batches that have taken them since.
-	_, heard := g.committer.heard[b.producer]
+	// A repeated batch does not rule that out, since any copy of the disk has it too.
+	heard := g.committer.skipped[b.producer] || last.Seq > g.committer.epochSeq
+	if len(g.committer.skipped) < 2*maxProducers {
+		g.committer.skipped[b.producer] = true
+	}
 	if writtenOff := l.WrittenOff[b.producer]; lost <= l.Owed[b.producer] || lost == writtenOff || lost < writtenOff && heard {
 		g.hear(b)
 		return

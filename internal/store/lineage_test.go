@@ -240,3 +240,18 @@ func TestAnOldDiskWithAnonymousBatchesWaitsForAPerson(t *testing.T) {
 	mustSend(t, old, "p", 1)
 	wantBehind(t, old, true)
 }
+
+// The copy is from after the acceptance. The producer has since used the written-off numbers for new batches.
+func TestARepeatedBatchExcusesNoGapUnderWrittenOffNumbers(t *testing.T) {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	mustSend(t, s, "p", 1, one("/a", 1))
+	s = reopen(t, s)
+	wantGap(t, s, "p", 1000, 2)
+	wantError(t, s.AcceptLoss(), nil)
+	s = reopen(t, s) // without p's new batch 2
+	mustSend(t, s, "p", 1, one("/a", 1))
+	wantGap(t, s, "p", 3, 2)
+	wantBehind(t, s, true)
+	mustSend(t, s, "p", 2, one("/a", 1))
+	wantBehind(t, s, false)
+}
