@@ -13,6 +13,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/rogue"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/ship"
@@ -218,6 +219,21 @@ func TestAFullBranchOfABuildThatDoesNotTellWhatIsUnnamedIsNotExact(t *testing.T)
 
 // Such a build tells of its overflow only by a gap in its coverage, and lists (other) like any key.
 func TestTheOverflowOfThatBuildIsNoRowAndIsNotExactOnceItHasRoom(t *testing.T) {
+	t.Run("named", func(t *testing.T) {
+		overflowOfThatBuild(t, &wire.Gap{Counters: 1, FirstLeftOut: 2, FirstNamed: 1, LastNamed: 2})
+	})
+	t.Run("partial", func(t *testing.T) {
+		overflowOfThatBuild(t, &wire.Gap{Counters: 1, FirstLeftOut: 2, FirstNamed: 1, LastNamed: 1})
+	})
+	t.Run("always partial", func(t *testing.T) {
+		if knownbug.Open(t, 374) {
+			return
+		}
+		overflowOfThatBuild(t, &wire.Gap{Counters: 1, FirstLeftOut: 1})
+	})
+}
+
+func overflowOfThatBuild(t *testing.T, gap *wire.Gap) {
 	r := newRig(t, 1, "b1")
 	c := r.coordinator(0)
 	var overflowed atomic.Bool
@@ -228,7 +244,7 @@ func TestTheOverflowOfThatBuildIsNoRowAndIsNotExactOnceItHasRoom(t *testing.T) {
 				reply.Hello.KnowsUnnamed = false
 			}
 			if reply.Snapshot != nil && reply.Standing.GetCoverage() != nil && overflowed.Load() && reply.Snapshot.Seq == 2 {
-				reply.Standing.Coverage.Gaps = []*wire.Gap{{Counters: 1, FirstLeftOut: 2, FirstNamed: 1, LastNamed: 2}}
+				reply.Standing.Coverage.Gaps = []*wire.Gap{gap}
 			}
 		},
 	}))(t)

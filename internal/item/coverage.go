@@ -80,9 +80,9 @@ func (c *Coverage) Gap(counter int) Gap {
 	return Gap{}
 }
 
-// MayHoldOverflow reports whether some batch may have both named a counter and left it out, as one does that overflows a full branch.
+// MayHoldOverflow reports whether a counter was left out in or after the first batch that named it. One that overflows a full branch does both.
 func (c *Coverage) MayHoldOverflow() bool {
-	return slices.ContainsFunc(c.Gaps, func(g Gap) bool { return g.Named[1] != 0 && g.LeftOut.Overlaps(max(g.Named[0], 1)-1, g.Named[1]) })
+	return slices.ContainsFunc(c.Gaps, func(g Gap) bool { return g.Named[1] != 0 && g.LeftOut[1] >= g.Named[0] })
 }
 
 // Compare orders the coverages of one branch from old to new, with nil first. Of two at the same
