@@ -416,6 +416,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [291](bug-291-an-edit-that-changed-nothing.md) | The lab's judge took an edit that changed nothing for the maker of its version |
 | [292](bug-292-joining-again-copied-a-typo.md) | Joining again copied a mistyped retention |
 | [293](bug-293-a-closed-terminal.md) | Closing a terminal put an old roster file back |
+| [294](bug-294-batches-without-digests.md) | Batches from before an upgrade are compared by number only (open) |
+| [295](bug-295-a-request-outlived-its-connection.md) | Requests outlived their connections |
 | [300](bug-300-header-as-a-witness.md) | A copy of only a header stopped being a witness |
 | [305](bug-305-busy-before-its-part.md) | Connections that did not know their parts went beyond the share |
 | [310](bug-310-rosters-on-their-way-in.md) | Rosters on their way in could take a coordinator past its memory |

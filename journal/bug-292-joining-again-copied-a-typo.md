@@ -6,7 +6,7 @@
 
 **Cause.** A branch forgets only by a retention that a coordinator shares ([bug 9](bug-09-a-mistyped-retention.md)). `join` replaced the branch's settings with that coordinator's, so one flag was both parties.
 
-**Fix.** A machine that has been set up keeps its counters, hour and retention, and `join` names any that differ. With `--identity FILE`, `join` keeps its settings in `FILE.env` for that purpose.
+**Fix.** A machine that has been set up keeps its counters, hour and retention, and `join` names any that differ. With `--identity FILE`, `join` keeps its settings in `FILE.joined` for that purpose.
 A machine that an earlier build joined with `--identity` has no such file, so the first repeat prints the coordinator's settings. It changes none by itself.
 
 **Test.** `TestJoiningAgainDoesNotCopyAMistypedRetention` in `cmd/treetop`.

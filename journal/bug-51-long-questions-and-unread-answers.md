@@ -39,3 +39,5 @@ Simply keeping its place was tried first, and had a known quick reader wait 57 s
 
 If only one answer fits, a minute has 30 turns of 2 s. With more new askers who do not read, one who does can still get 503 (`TestNewAskersAreAnsweredAmongAHundredWhoDoNotRead`).
 No order of turns avoids that: all look alike until tried, so the reader may be any of those that the minute does not reach. To serve it in time, the coordinator would have to pass `--memory`, or hang up on new askers before an honest one could have read.
+
+A tester noticed one more cost: while an asker's large answer waits for room, its other questions get 429. That can now last a minute.

@@ -51,7 +51,7 @@ it keeps the counters, the hour and the retention that it has, and says if the c
 Run as root where the package is installed, it also writes the fleet's settings to
 ` + packagedBranch.settings + ` and starts the services. A new branch then needs tokens, even on loopback:
 its shippers have one, and so have root's commands. With --identity it writes only that file,
-and beside it the settings, in FILE.env.`,
+and beside it the settings, in FILE.joined.`,
 		Example: "  treetop join --coordinator hq.example:7070 --ship nginx leeds:SECRET:PIN\n  treetop join --coordinator hq.example:7070 --identity leeds.pem leeds:SECRET:PIN",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -92,7 +92,7 @@ func joinAlone(ctx context.Context, cmd *cobra.Command, invitation enrol.Invitat
 	if err := os.MkdirAll(filepath.Dir(identity), 0o700); err != nil {
 		return err
 	}
-	file := identity + ".env"
+	file := identity + ".joined"
 	old, settings, err := join(ctx, invitation, coordinators, identity, file, cmd.ErrOrStderr())
 	if err != nil {
 		return err

@@ -56,7 +56,7 @@ func TestTheConnectionsOfOneTokenTakeBoundedMemory(t *testing.T) {
 func TestACallerThatHasSpentItsPartLeavesRoomForOthers(t *testing.T) {
 	simulate(t, false, func(t *testing.T, n *pipeNet) {
 		l := n.listener
-		open := func() *conn { return &conn{Conn: n.dial(1), listener: l, closed: make(chan struct{})} }
+		open := func() *conn { return l.newConn(n.dial(1)) }
 		greedy, other := open(), open()
 		greedy.setKnown("greedy", knownLimit/2)
 		other.setKnown("other", knownLimit/4)
@@ -75,7 +75,7 @@ func TestACallerThatHasSpentItsPartLeavesRoomForOthers(t *testing.T) {
 // Its token has been shown, and whoever reads a body bounds it.
 func TestACallerThatHasSpentItsPartCanStillSendALargeBody(t *testing.T) {
 	simulate(t, false, func(t *testing.T, n *pipeNet) {
-		crowd := &conn{Conn: n.dial(1), listener: n.listener, closed: make(chan struct{})}
+		crowd := n.listener.newConn(n.dial(1))
 		crowd.setKnown("honest", knownLimit/2)
 		waiting, sender := n.dial(1), n.dial(1)
 		send(waiting, n.request("GET /slow")+"\r\n")

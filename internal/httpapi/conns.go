@@ -101,9 +101,15 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: inner, listener: l, from: peeraddr.Source(inner.RemoteAddr()), closed: make(chan struct{})}
+	c := l.newConn(inner)
+	c.from = peeraddr.Source(inner.RemoteAddr())
 	c.setAnonymous()
 	return c, nil
+}
+
+func (l *listener) newConn(inner net.Conn) *conn {
+	life, end := context.WithCancel(context.Background())
+	return &conn{Conn: inner, listener: l, life: life, end: end}
 }
 
 // charge sets a connection's cost, where 0 takes it off the books. The caller holds mu.
@@ -150,8 +156,9 @@ type conn struct {
 	net.Conn
 	listener *listener
 	from     netip.Prefix
-	closing  sync.Once
-	closed   chan struct{}
+	// life ends when it is closed.
+	life context.Context
+	end  func()
 	// secured is set once the server has read a request, and so the handshake is over.
 	secured                     atomic.Bool
 	heard, hasCore, hasDeadline atomic.Bool
@@ -169,9 +176,13 @@ type conn struct {
 
 type connKey struct{}
 
-// withConn is http.Server's ConnContext.
-func withConn(ctx context.Context, c net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, unwrap(c))
+// withConn is http.Server's ConnContext. A closed connection is off the books, so its request must end.
+// The server would not tell one that has yet to read its body.
+func withConn(ctx context.Context, inner net.Conn) context.Context {
+	c := unwrap(inner)
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(c.life, cancel)
+	return context.WithValue(ctx, connKey{}, c)
 }
 
 func connOf(r *http.Request) *conn { return r.Context().Value(connKey{}).(*conn) }
@@ -209,7 +220,7 @@ func (c *conn) account(change func(*listener)) {
 	l.mu.Lock()
 	change(l)
 	select {
-	case <-c.closed:
+	case <-c.life.Done():
 		l.release(c)
 		l.charge(c, 0)
 	default:
@@ -309,14 +320,14 @@ func (c *conn) awaitCore() bool {
 	select {
 	case queue <- struct{}{}:
 		defer func() { <-queue }()
-	case <-c.closed:
+	case <-c.life.Done():
 		return false
 	}
 	select {
 	case l.cores <- struct{}{}:
 		c.hasCore.Store(true)
 		return true
-	case <-c.closed:
+	case <-c.life.Done():
 		return false
 	}
 }
@@ -358,7 +369,7 @@ func (c *conn) CloseWrite() error {
 }
 
 func (c *conn) Close() error {
-	c.closing.Do(func() { close(c.closed) })
+	c.end()
 	c.releaseCore()
 	c.account(func(*listener) {}) // takes it off the books
 	return c.Conn.Close()
