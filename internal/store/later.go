@@ -134,6 +134,10 @@ func (p progress) claimedSums(c lineage.Claim) iter.Seq2[int, claimedSum] {
 func (l *manifest) keepStarts(producer string) {
 	p := l.Producers[producer]
 	for _, c := range l.Due[producer] {
+		if sum, kept := p.sumAt(c.After); kept && c.After > p.after() {
+			p.Start.Batch, p.Start.Sum = c.After, sum
+			l.Producers[producer] = p
+		}
 		for i, claimed := range p.claimedSums(c) {
 			starts := p.Later[i].Starts
 			isNew := !slices.ContainsFunc(starts, func(s laterStart) bool { return s.Batch == claimed.after })

@@ -153,6 +153,8 @@ func (d digests) lasting() uint64 { return cmp.Or(d.leading, d.rest) }
 func (p progress) sumAt(number uint64) (_ uint64, kept bool) {
 	if number == p.after() {
 		return 0, true
+	} else if number == p.Start.Batch && number > p.after() {
+		return p.Start.Sum, true
 	}
 	return p.Sums.back(p.Batch - number)
 }
@@ -173,16 +175,11 @@ func (p progress) differs(number uint64, d digests) bool {
 }
 
 // bearsOut reports whether the producer's batches include those of a claim, whose number they must have reached.
+// A claim that cannot be compared fails, as when this disk took some of those batches before its upgrade.
 func (p progress) bearsOut(c lineage.Claim) bool {
-	if p.laterFails(c) {
-		return false
-	}
-	before, comparable := p.sumAt(c.After)
-	if !comparable || c.Batch <= p.after() {
-		return true // digests began at different upgrades, so only the numbers can be compared
-	}
+	before, keptBefore := p.sumAt(c.After)
 	sum, kept := p.sumAt(c.Batch)
-	return kept && sum-before == c.Sum
+	return keptBefore && kept && sum-before == c.Sum && !p.laterFails(c)
 }
 
 // addDigest records the digest of a batch that is being applied, and returns its producer's new progress.
@@ -192,7 +189,7 @@ func (l *manifest) addDigest(h batchHeader) progress {
 		return next
 	}
 	last := l.Producers[h.producer]
-	next.After, next.Rest = last.after(), h.digests.rest
+	next.After, next.Rest, next.Start = last.after(), h.digests.rest, last.Start
 	most := min(longestTrail, 2+trailsShared/(1+len(l.Producers)))
 	next.Sums = last.Sums.add(last.Sums.last()+mix(h.number, h.digests.lasting()), most)
 	if l.Naming != nil {

@@ -60,6 +60,11 @@ type progress struct {
 	// Sums has the digest of the batches from After+1 to each of the newest.
 	After uint64 `json:"after,omitempty"`
 	Sums  trail  `json:"sums,omitempty"`
+	// Start keeps the sum at which a lost disk was upgraded, and so its claims begin. A replay can be longer than Sums.
+	Start struct {
+		Batch uint64 `json:"batch"`
+		Sum   uint64 `json:"sum"`
+	} `json:"start,omitzero"`
 	// Rest is the last batch's digest of the counters that Sums may leave out.
 	Rest uint64 `json:"rest,omitempty"`
 	// Later is by counter, from the first after the leading ones. It is replaced and never changed.
