@@ -36,7 +36,7 @@ func TestAnotherUserHasEveryRightButAdmin(t *testing.T) {
 	for uid, admin := range map[uint32]int{0: http.StatusOK, self: http.StatusOK, self + 1000: http.StatusForbidden} {
 		for right, want := range map[Right]int{Ask: http.StatusOK, Ingest: http.StatusOK, Admin: admin} {
 			near, far := net.Pipe()
-			c := &conn{Conn: near, listener: s.listener}
+			c := s.listener.newConn(near)
 			c.direct.Store(&owner{uid: uid})
 			request := httptest.NewRequestWithContext(context.WithValue(t.Context(), connKey{}, c), "GET", "/right"+string(right), nil)
 			request.Host = "localhost"
