@@ -223,7 +223,7 @@ func (n *Node) registerMetrics() {
 	promauto.With(n.config.Registry).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "treetop_ledger_up", Help: "1 if the last writes of the fleet's state, to etcd and the data folder, succeeded, and that state is not known to be out of date.",
 	}, func() float64 {
-		if n.caughtUp.Load() && n.ledger.Trouble() == nil && n.ledger.Outdated() == nil {
+		if n.caughtUp.Load() && n.ledger.Trouble() == nil && n.ledger.Outdated() == nil && !n.ledger.IsApart() {
 			return 1
 		}
 		return 0
@@ -286,6 +286,9 @@ func (n *Node) catchUp(ctx context.Context) error {
 		case err == nil && n.ledger.Roster().Version == 0:
 			return errors.New("no roster is stored yet: give one with --roster")
 		case err == nil:
+			if n.ledger.IsApart() {
+				n.log.Warn("other coordinators may be running, so this one answers only while most branches vouch for its roster: " + adviceApart)
+			}
 			n.recallDoubts()
 			n.foundOpen.Store(n.hasOpenInvitations())
 			n.caughtUp.Store(true)

@@ -106,10 +106,10 @@ type reading struct {
 }
 
 // hasReadSince reports whether the ledger has read the roster and revocations as they were stored at some time after t.
-// Without etcd nobody else stores any.
+// Without etcd nobody else stores any, unless the ledger is apart from other coordinators.
 func (n *Node) hasReadSince(t time.Time) bool {
 	last := n.lastRead.Load()
-	return n.shared == nil || last != nil && last.began.After(t)
+	return n.shared == nil && !n.ledger.IsApart() || last != nil && last.began.After(t)
 }
 
 // readSince tries to make hasReadSince true. Questions that call it together share one read.
@@ -120,7 +120,7 @@ func (n *Node) readSince(ctx context.Context, t time.Time) bool {
 	case <-ctx.Done():
 		return false
 	}
-	if began := time.Now(); !n.hasReadSince(t) && n.ledger.Reread(ctx) == nil {
+	if began := time.Now(); n.shared != nil && !n.hasReadSince(t) && n.ledger.Reread(ctx) == nil {
 		n.lastRead.Store(&reading{began, n.ledger.News()})
 	}
 	return n.hasReadSince(t)
@@ -229,6 +229,9 @@ func (n *Node) awaitFooting(ctx context.Context, f *footing) error {
 		if n.ledger.News() != f.news {
 			return errOvertaken
 		} else if ctx.Err() != nil || time.Since(f.arrived) > footingPatience {
+			if n.ledger.IsApart() {
+				return errApart
+			}
 			return errNoFooting
 		}
 	}
@@ -237,6 +240,11 @@ func (n *Node) awaitFooting(ctx context.Context, f *footing) error {
 
 var errNoFooting = httpapi.Laterf(http.StatusServiceUnavailable,
 	"this coordinator reaches neither etcd nor most of the branches, so it cannot tell whether its roster or revocations are out of date: ask another, or mend either")
+
+const adviceApart = "start it with --etcd again. If the others are stopped for good, run 'treetop accept-roster --dead-coordinators'"
+
+var errApart = httpapi.Laterf(http.StatusServiceUnavailable,
+	"this coordinator runs without --etcd, and its branches cannot show that no other has changed the roster or revocations: ask another, or %s", adviceApart)
 
 // isOvertaken waits until ctx ends, or until it is clear that a question has missed a change that may have been confirmed before it arrived.
 func (n *Node) isOvertaken(ctx context.Context, f *footing) bool {
@@ -330,6 +338,9 @@ func (n *Node) confirm(ctx context.Context) (unwitnessed bool, _ error) {
 	if err := <-called; err != nil {
 		n.log.Warn("cannot tell the other coordinators of a change", "error", err)
 		return false, unconfirmed("etcd has stopped answering")
+	} else if n.ledger.IsApart() {
+		return false, httpapi.Laterf(http.StatusServiceUnavailable,
+			"the change is in force here, but it is not confirmed, since this coordinator cannot tell the others without etcd: %s. Then send it again", adviceApart)
 	}
 	for began := time.Now(); ; time.Sleep(checkEvery) {
 		witnesses := n.fleet.Witnesses(change)

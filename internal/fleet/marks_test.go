@@ -227,13 +227,33 @@ func TestADebtIsToldUntilItIsConfirmed(t *testing.T) {
 	p.awaitDebt(t, &wire.Debt{Progress: roster.Progress{"p": 7}})
 }
 
-func TestABranchThatMayNotCountDoesNotRaiseTheMark(t *testing.T) {
+func TestABranchWithAnotherSecretOrProtocolDoesNotRaiseTheMark(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1)
-	other := proto.CloneOf(r.config.Hello)
-	other.HourSeconds++
-	r.connect(first, 5, other)
-	r.wantMark(0, nil)
+	for _, change := range []func(*wire.Hello){func(h *wire.Hello) { h.SecretCheck++ }, func(h *wire.Hello) { h.NewestProtocol = 1 }} {
+		r := newRig(t, 1)
+		other := proto.CloneOf(r.config.Hello)
+		change(other)
+		r.connect(first, 5, other)
+		r.wantMark(0, nil)
+	}
+}
+
+func TestABranchWithOtherSettingsRaisesTheMarkAndIsToldItsDebt(t *testing.T) {
+	t.Parallel()
+	for _, change := range []func(*wire.Hello){
+		func(h *wire.Hello) { h.HourSeconds++ }, func(h *wire.Hello) { h.RetentionSeconds++ }, func(h *wire.Hello) { h.Counters = []string{"other"} },
+	} {
+		r := newRig(t, 1)
+		other := proto.CloneOf(r.config.Hello)
+		change(other)
+		r.ledger.Raise(first, roster.Mark{Progress: roster.Progress{"q": 2}})
+		p := r.connect(first, 5, other)
+		if r.wantMark(0, roster.Progress{"p": 5, "q": 2}); t.Failed() {
+			return
+		}
+		p.awaitDebt(t, &wire.Debt{Progress: roster.Progress{"q": 2}})
+		r.wantState(client.StateDown)
+	}
 }
 
 func TestTheOlderOfTwinsIsProbedAtOnce(t *testing.T) {

@@ -29,8 +29,10 @@ const (
 	pollBehindIdleEvery = 1500 * time.Millisecond
 	// Whatever a branch replies, this much time passes before its next poll, or pollRetry after a failure.
 	pollGap, pollRetry = 250 * time.Millisecond, time.Second
-	// exchangeTimeout ends a request that a connected branch never answers.
+	// exchangeTimeout ends a request that a connected branch holds up. The time that a long message needs on its link does not count.
 	exchangeTimeout = 30 * time.Second
+	// exchangeLimit ends a reply that trickles. An eighth of the share of a link of 128 Kb/s carries the longest debt and reply in that time.
+	exchangeLimit = 20 * time.Minute
 )
 
 // facts are what a branch has said of itself on one connection.
@@ -41,8 +43,10 @@ type facts struct {
 	place       uint64
 	// tellsUnnamed is from its hello.
 	tellsUnnamed bool
-	// disagreement, if set, bars the connection from everything but polls.
+	// disagreement, if set, bars the connection from everything but polls. Those still raise the mark, unless foreign is set.
 	disagreement error
+	// foreign means that it has another protocol or secret, so its progress and tips cannot be held against the mark.
+	foreign bool
 	// progress is the branch's whole progress at seq.
 	seq      uint64
 	progress roster.Progress
@@ -132,7 +136,7 @@ func (s *session) run(ctx context.Context) {
 	}
 	pause := b.fleet.pollPause()
 	var notBefore time.Time
-	for idle := false; ; {
+	for idle, priority := false, link.Background; ; {
 		due := s.nextPoll(pause, idle)
 		select {
 		case <-ctx.Done():
@@ -158,9 +162,12 @@ func (s *session) run(ctx context.Context) {
 		}
 		// Settled notices a stall. Calling it first lets this poll count as the branch's answer after the stall, so no second is needed.
 		b.fleet.Settled()
-		moved, err := s.poll(ctx, link.Background)
+		moved, err := s.poll(ctx, priority)
 		gap := pollGap
-		pause, idle = pollEvery, !moved
+		pause, idle, priority = pollEvery, !moved, link.Background
+		if errors.Is(err, context.DeadlineExceeded) {
+			priority = link.Ordinary // the reply may be too long for a Background call
+		}
 		if err != nil {
 			b.fleet.log.Debug("a poll failed", "branch", b.name, "error", err)
 			gap = pollRetry
@@ -206,7 +213,7 @@ func (s *session) greet(ctx context.Context) error {
 	defer b.mu.Unlock()
 	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
 	s.disagreement, s.place = wire.Disagreement(ours, reply.GetHello()), reply.GetHello().Place
-	s.tellsUnnamed = reply.GetHello().KnowsUnnamed
+	s.foreign, s.tellsUnnamed = wire.Foreign(ours, reply.GetHello()) != nil, reply.GetHello().KnowsUnnamed
 	if running := reply.GetHello().RunningMillis; running > 0 {
 		s.started = s.greeted.Add(-time.Duration(min(running-1, 1<<40)) * time.Millisecond)
 	}
@@ -258,8 +265,6 @@ func (s *session) confirm(debt *wire.Debt) {
 
 // exchange sends one of the session's own requests. The reply has a snapshot.
 func (s *session) exchange(ctx context.Context, request *wire.Request, priority link.Priority) (*wire.Reply, basis, error) {
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
 	s.branch.mu.Lock()
 	before := s.basis(time.Now(), s.branch.fleet.ledger.Mark(s.branch.name))
 	if s.tellStamp(request).Stamp != nil || s.canvassed.After(s.answered) {
@@ -273,7 +278,7 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, priority 
 	if err != nil {
 		return nil, before, err
 	}
-	body, err = s.conn.Call(ctx, link.Request{Body: body, Priority: priority, MaxReply: maxSessionReply}).Next(ctx)
+	body, err = awaitReply(ctx, s.conn.Call(ctx, link.Request{Body: body, Priority: priority, MaxReply: maxSessionReply}), priority)
 	if bad := s.linkViolation(err); bad != nil {
 		return nil, before, bad
 	} else if err != nil {
@@ -286,6 +291,33 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, priority 
 		return nil, before, errors.New("the branch refused: " + printable(reply.Refusal.Detail))
 	}
 	return reply, before, nil
+}
+
+// An openCall is a link.Call.
+type openCall interface {
+	Next(context.Context) ([]byte, error)
+	Progress() link.Progress
+	Cancel()
+}
+
+// awaitReply waits for as long as the branch keeps the call moving, up to exchangeLimit.
+// A Background call gets only exchangeTimeout in all, since questions can starve it while a debt waits for the next poll.
+func awaitReply(ctx context.Context, call openCall, priority link.Priority) ([]byte, error) {
+	for began, wait := time.Now(), exchangeTimeout; ; {
+		step, cancel := context.WithTimeout(ctx, wait)
+		body, err := call.Next(step)
+		timedOut := step.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err == nil {
+			return body, nil
+		}
+		held := call.Progress()
+		wait = min(exchangeTimeout-max(held.Silence, held.Work), exchangeLimit-time.Since(began))
+		if !timedOut || priority == link.Background || wait < pollGrid {
+			call.Cancel()
+			return nil, err
+		}
+	}
 }
 
 func (s *session) basis(now time.Time, mark roster.Mark) basis {
@@ -319,7 +351,8 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	behind := len(unheld) > 0 || len(lacking) > 0 || standing.GetBehind()
 	// Replies overtake one another, and only the newest says how things stand.
 	newest := !before.at.Before(s.answered)
-	if !behind {
+	// Coverage is in terms of the branch's own counters and retention.
+	if !behind && s.disagreement == nil {
 		got.Coverage = standing.GetCoverage().Item(s.epoch, seq)
 	}
 	if seq > s.seq || seq == s.seq && newest {
@@ -347,10 +380,10 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 		s.measureClock(reply, instant{before.at, before.wall})
 	}
 	v := b.judge()
-	if s.disagreement != nil {
+	if s.foreign {
 		return unreachable(s.disagreement.Error())
 	}
-	// What a twin has acknowledged must not be missed either, whichever of the two is stopped.
+	// What a branch with other settings has acknowledged must not be missed either, nor what a twin has, whichever of the two is stopped.
 	mark := before.mark.Observe(s.epoch, got)
 	if owed := standing.GetOwed(); owed != nil {
 		mark.Progress, s.knownOwed = mark.Progress.Join(owed.Progress), owed.Id
@@ -366,6 +399,9 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	}
 	if got.Generation < mark.Generation || len(lacking) > 0 || len(unheld) > 0 || vouches {
 		s.owe(roster.Mark{Generation: mark.Generation, Forgiven: mark.Forgiven, Progress: lacking, Tips: unheld}, vouches)
+	}
+	if s.disagreement != nil {
+		return unreachable(s.disagreement.Error())
 	}
 	if behind {
 		return &Absence{Reason: client.Behind, Detail: detailBehind}

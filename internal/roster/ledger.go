@@ -39,6 +39,7 @@ type Ledger struct {
 	// wake asks for a write, and reread for all of the shared store to be read again.
 	wake, reread chan struct{}
 	cutOff       atomic.Bool
+	apart        atomic.Bool
 	lastRead     atomic.Pointer[time.Time]
 
 	// marks has a *heldMark for each branch. Every call reads a mark and every reply raises one, so they share no lock.
@@ -67,6 +68,8 @@ type heldMark struct {
 	mu      sync.Mutex
 	mark    Mark
 	unsaved uint8
+	// inShard and inLarge say which of its two records are known to have had a copy.
+	inShard, inLarge bool
 }
 
 // NewLedger returns an empty ledger over store. Call Load, then Run.
@@ -90,6 +93,7 @@ func (l *Ledger) Load(ctx context.Context) error {
 			return err
 		}
 	}
+	l.dropOvertakenMarks(ctx)
 	// The copy comes first, or a roster from the other store would replace its own unseen.
 	for _, s := range slices.Backward(l.sinks) {
 		if err := l.load(ctx, s.store); err != nil {
@@ -217,7 +221,10 @@ func (l *Ledger) absorb(key string, value []byte, isNews bool) (changed bool, er
 		other = Stamp{Version: roster.Version, Roster: roster.Digest()}
 	}
 	for branch, mark := range stored.Marks {
-		l.withMark(branch, func(held *heldMark) { held.mark, held.unsaved = held.mark.mergeStored(mark), held.unsaved|copyBit })
+		l.withMark(branch, func(held *heldMark) {
+			held.mark, held.unsaved = held.mark.mergeStored(mark), held.unsaved|copyBit
+			held.noteRecord(key)
+		})
 	}
 	stored.Marks = nil
 	l.mu.Lock()

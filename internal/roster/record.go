@@ -59,13 +59,15 @@ var shardKeys = func() (keys [markShards]string) {
 	return keys
 }()
 
-// markKey returns the record to which a mark is written. Any older copy in the other merges into it.
+// markKey returns the record to which a mark is written. moved.go says what becomes of an older copy in the other.
 func markKey(branch string, mark Mark) string {
 	if mark.Bytes() > largeMarkBytes {
 		return largeMarkKey + branch
 	}
-	return shardKeys[crc32.ChecksumIEEE([]byte(branch))%markShards]
+	return shardKey(branch)
 }
+
+func shardKey(branch string) string { return shardKeys[crc32.ChecksumIEEE([]byte(branch))%markShards] }
 
 type hint struct {
 	Value []byte `json:"value"`

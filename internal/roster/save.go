@@ -82,13 +82,14 @@ func (l *Ledger) Trouble() (err error) {
 
 // mend schedules a write of every record but the hints.
 func (l *Ledger) mend() {
-	marks := l.Marks()
+	var marks []string
+	l.eachMark(func(branch string, held *heldMark) {
+		held.copies(branch, func(key string, _ Mark) { marks = append(marks, key) })
+	})
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.touch(l.keysOf(l.all)...)
-	for branch, mark := range marks {
-		l.touch(markKey(branch, mark))
-	}
+	l.touch(marks...)
 }
 
 // keysOf returns the keys under which r's roster, revocations and invitations are written, some more than once. The caller holds mu.
@@ -204,14 +205,16 @@ func (l *Ledger) takeDirty(s *sink) map[string]*record {
 	l.mu.Unlock()
 	marks := map[string]map[string]Mark{}
 	l.eachMark(func(branch string, held *heldMark) {
-		key := markKey(branch, held.mark)
-		if marks[key] == nil {
-			marks[key] = map[string]Mark{}
-		}
-		if held.unsaved&s.bit != 0 && records[key] == nil {
-			records[key] = &record{}
-		}
-		marks[key][branch], held.unsaved = held.mark, held.unsaved&^s.bit
+		held.copies(branch, func(key string, mark Mark) {
+			if marks[key] == nil {
+				marks[key] = map[string]Mark{}
+			}
+			if held.unsaved&s.bit != 0 && records[key] == nil {
+				records[key] = &record{}
+			}
+			marks[key][branch] = mark
+		})
+		held.unsaved &^= s.bit
 	})
 	for key, r := range records {
 		r.Marks = marks[key]

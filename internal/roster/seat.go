@@ -144,7 +144,7 @@ func (l *Ledger) checkLastSeat(ctx context.Context) error {
 // TakeSeat must succeed before a coordinator that shares its store answers anything. It ends the seat of the folder's last process.
 func (l *Ledger) TakeSeat(ctx context.Context) error {
 	if l.own == l.shared {
-		return nil
+		return l.resumeSeat(ctx)
 	}
 	records, err := read(ctx, l.own.store, lastSeatKey)
 	if err != nil {
@@ -155,6 +155,8 @@ func (l *Ledger) TakeSeat(ctx context.Context) error {
 	}
 	// If this fails, the seat may outlive the process, as it does when a disk is lost.
 	_ = l.own.store.Update(ctx, []string{lastSeatKey}, func(string, []byte) ([]byte, error) { return []byte(l.seat.id), nil })
+	// If this fails, a later start without etcd is only more careful than it need be.
+	_ = l.noteApart(ctx, false)
 	// A change that was confirmed before the seat was stored has not waited for it.
 	return l.Reread(ctx)
 }
@@ -215,7 +217,7 @@ func (l *Ledger) keepSeat(ctx context.Context) {
 	l.mu.RLock()
 	taken := l.seat.held.Renewed != 0
 	l.mu.RUnlock()
-	if !taken {
+	if !taken || l.own == l.shared {
 		return
 	}
 	for due := time.After(mendEvery); ctx.Err() == nil; {
@@ -242,10 +244,20 @@ func (l *Ledger) keepSeat(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeTimeout/2)
 	defer cancel()
+	var sent bool
 	_, _ = l.commit(ctx, seatsKey, func(stored *record) error {
 		stored.endSeat(l.seat.id)
+		sent = true
 		return nil
 	})
+	// Even a write that has failed may have ended the seat, and a start without etcd must not rely on it then.
+	if sent {
+		l.mu.Lock()
+		l.all.endSeat(l.seat.id)
+		l.touchAt(l.own, seatsKey)
+		l.mu.Unlock()
+		l.saveCopy(ctx)
+	}
 }
 
 // IsMajority reports whether the named branches are enough to show any change that was confirmed without this coordinator.
@@ -303,7 +315,7 @@ func (l *Ledger) Unaware(call int64, witnesses map[string]bool) (unaware int) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for id, s := range l.all.Seats {
-		// A folder that has left etcd still has the seats of that time.
+		// Without etcd no other coordinator can be called. See IsApart.
 		if l.own == l.shared || id == l.seat.id || s.Left || s.Heard >= call {
 			continue
 		}
@@ -332,7 +344,7 @@ func quorum(voters int) int {
 // EndSeats ends the other seats whose coordinators have not read the store since a call, on a person's word that they are dead. It returns their number.
 func (l *Ledger) EndSeats(ctx context.Context, call int64) (ended int, err error) {
 	if l.own == l.shared {
-		return 0, nil
+		return l.endOthers(ctx)
 	}
 	_, err = l.commit(ctx, seatsKey, func(stored *record) error {
 		ended = 0

@@ -30,8 +30,8 @@ func NewHello(build string, secret item.Secret, counters []string, hour, retenti
 	}
 }
 
-// Disagreement says why a coordinator and a branch cannot work together, or returns nil.
-func Disagreement(coordinator, branch *Hello) error {
+// Foreign says why a coordinator cannot even tell how far a branch has got, or returns nil.
+func Foreign(coordinator, branch *Hello) error {
 	c, b := coordinator, branch
 	switch {
 	case b.GetNewestProtocol() < c.GetOldestProtocol():
@@ -42,6 +42,16 @@ func Disagreement(coordinator, branch *Hello) error {
 			c.GetNewestProtocol(), b.GetOldestProtocol())
 	case b.GetSecretCheck() != c.GetSecretCheck():
 		return fmt.Errorf("the branch and the coordinator hold different fleet secrets: issue both identities from one folder")
+	}
+	return nil
+}
+
+// Disagreement says why a coordinator and a branch cannot work together, or returns nil.
+func Disagreement(coordinator, branch *Hello) error {
+	c, b := coordinator, branch
+	switch err := Foreign(c, b); {
+	case err != nil:
+		return err
 	case !item.Extends(b.GetCounters(), c.GetCounters()) && !item.Extends(c.GetCounters(), b.GetCounters()):
 		return fmt.Errorf("the branch counts %.40q and the coordinator %.40q: give both the same --counters, with new ones at the end", b.GetCounters(), c.GetCounters())
 	case b.GetHourSeconds() != c.GetHourSeconds():

@@ -1,0 +1,81 @@
+package roster
+
+import (
+	"context"
+	"time"
+)
+
+// A coordinator that is started without etcd is not thereby the only one. If its folder has the seat of another that has not left,
+// it is apart: that one may go on confirming changes, and counts on the holder of the folder's last seat to need a majority.
+// So the ledger goes on with that seat, as if its last process were still running and cut off from etcd.
+
+// apartKey, in the coordinator's own store, is not empty while it is apart. The seats that showed it lapse after seatLife, but their holders need not.
+const apartKey = "apart"
+
+// IsApart reports whether the ledger has no shared store, though other coordinators may be running.
+func (l *Ledger) IsApart() bool { return l.apart.Load() }
+
+// resumeSeat finds out whether a ledger without a shared store is apart.
+func (l *Ledger) resumeSeat(ctx context.Context) error {
+	records, err := read(ctx, l.own.store, lastSeatKey, seatsKey, apartKey)
+	if err != nil {
+		return err
+	}
+	stored, err := decodeRecord(seatsKey, records[seatsKey])
+	if err != nil {
+		return err
+	}
+	last, apart := string(records[lastSeatKey]), len(records[apartKey]) > 0
+	for id, s := range stored.Seats {
+		apart = apart || id != last && !s.Left
+	}
+	if !apart {
+		return nil
+	}
+	held := stored.Seats[last]
+	l.apart.Store(true)
+	// Each renewal follows a read of etcd.
+	l.lastRead.Store(new(time.Unix(0, held.Renewed)))
+	l.mu.Lock()
+	l.seat.held, l.seat.rosters = held, []*Roster{l.roster}
+	l.seat.ended = held.Left || held.Voters != digest(l.roster.voters())
+	l.mu.Unlock()
+	// If this fails, the seats show as much for as long as nothing else can be written.
+	_ = l.noteApart(ctx, true)
+	return nil
+}
+
+func (l *Ledger) noteApart(ctx context.Context, apart bool) error {
+	return l.own.store.Update(ctx, []string{apartKey}, func(_ string, old []byte) ([]byte, error) {
+		if apart {
+			return []byte("1"), nil
+		}
+		return old[:0], nil
+	})
+}
+
+// endOthers is EndSeats for a ledger without a shared store, which is then no longer apart.
+func (l *Ledger) endOthers(ctx context.Context) (ended int, err error) {
+	if !l.IsApart() {
+		return 0, nil
+	}
+	records, err := read(ctx, l.own.store, lastSeatKey)
+	if err != nil {
+		return 0, err
+	}
+	_, err = l.commit(ctx, seatsKey, func(stored *record) error {
+		for id, s := range stored.Seats {
+			if id != string(records[lastSeatKey]) && !s.Left {
+				stored.endSeat(id)
+				ended++
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		err = l.noteApart(ctx, false)
+	}
+	l.apart.Store(err != nil)
+	// The seats may all have lapsed.
+	return max(ended, 1), err
+}

@@ -1,0 +1,81 @@
+package roster
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A mark that grows past largeMarkBytes, or shrinks, moves to another record and leaves a copy behind. If that copy
+// stood still, the mark would soon forget its epoch. No acceptance would name it, and it would bind again at each load.
+//
+// So each write of the mark also merges its outline into the copy. The copy's epochs then end, and its progress is forgiven,
+// just when the mark's are. Nothing is deleted from a shared store, where another coordinator may be writing to either record.
+
+// outline returns what m knows of processes and acceptances, without what it has seen of the branch.
+func (m Mark) outline() Mark {
+	return Mark{Generation: m.Generation, Forgiven: m.Forgiven, Since: m.Since, Epochs: m.Epochs}
+}
+
+// noteRecord notes that a store has, or is about to have, a copy of the mark under key.
+func (h *heldMark) noteRecord(key string) {
+	if strings.HasPrefix(key, largeMarkKey) {
+		h.inLarge = true
+	} else {
+		h.inShard = true
+	}
+}
+
+// copies yields each record to which the mark must be written, and what that gets.
+func (h *heldMark) copies(branch string, yield func(key string, mark Mark)) {
+	key := markKey(branch, h.mark)
+	h.noteRecord(key)
+	yield(key, h.mark)
+	if !h.inLarge || !h.inShard {
+		return
+	}
+	other := shardKey(branch)
+	if other == key {
+		other = largeMarkKey + branch
+	}
+	yield(other, h.mark.outline())
+}
+
+// dropOvertakenMarks removes from the coordinator's own store the copies that earlier builds left to stand still.
+// That store has one writer at a time, which has merged all of it first, and whose Seen never falls. So the record with the
+// later Seen was written from a mark that had met the other, and lacks only what was forgiven. That does not hold in etcd.
+// If this fails, both copies are merged, which hides no loss.
+func (l *Ledger) dropOvertakenMarks(ctx context.Context) {
+	records, _ := l.own.store.Load(ctx)
+	shards, overtaken := map[string]record{}, map[string][]string{}
+	for key, value := range records {
+		branch, isLarge := strings.CutPrefix(key, largeMarkKey)
+		if !isLarge {
+			continue
+		}
+		shard := shardKey(branch)
+		if _, ok := shards[shard]; !ok {
+			shards[shard], _ = decodeRecord(shard, records[shard])
+		}
+		own, _ := decodeRecord(key, value)
+		large, inLarge := own.Marks[branch]
+		small, inShard := shards[shard].Marks[branch]
+		switch {
+		case !inLarge || !inShard:
+		case large.Seen > small.Seen && large.Generation > 0:
+			overtaken[shard] = append(overtaken[shard], branch)
+		case small.Seen > large.Seen && small.Generation > 0:
+			overtaken[key] = append(overtaken[key], branch)
+		}
+	}
+	if len(overtaken) == 0 {
+		return
+	}
+	_ = update(ctx, l.own.store, slices.Collect(maps.Keys(overtaken)), func(key string, stored *record) error {
+		for _, branch := range overtaken[key] {
+			delete(stored.Marks, branch)
+		}
+		return nil
+	})
+}
