@@ -415,3 +415,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [291](bug-291-an-edit-that-changed-nothing.md) | The lab's judge took an edit that changed nothing for the maker of its version |
 | [320](bug-320-a-question-gave-up-too-soon.md) | A question gave up before the wait for witnesses was over |
 | [321](bug-321-own-work-counted-against-etcd.md) | A busy coordinator took its own work for etcd's silence |
+| [330](bug-330-no-mark-while-settings-differ.md) | No mark was raised while a branch's settings differed |
+| [331](bug-331-restarted-without-etcd.md) | A cut-off coordinator that was restarted without etcd answered on an old roster |
+| [332](bug-332-an-accepted-loss-came-back.md) | An accepted loss came back from an old copy of a mark |
+| [333](bug-333-a-hello-that-never-ended.md) | A branch with many producers on a slow link never finished its hello |
+| [334](bug-334-left-etcd-before-another-came.md) | A coordinator that has left etcd does not know of one that starts later (open) |

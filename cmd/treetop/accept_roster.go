@@ -23,7 +23,8 @@ that were added are left out of exact answers, and certificates that were revoke
 
 With --dead-coordinators it writes off coordinators instead: all that do not reach etcd now. One
 that was killed and will not come back on its folder otherwise keeps changes from being confirmed
-for 14 days, while too few branches are up. One that is only cut off could then miss a change.`,
+for 14 days, while too few branches are up. One that is only cut off could then miss a change.
+At a coordinator that has left etcd for good, it writes off all of the others.`,
 		Example: `  treetop accept-roster --reason "the disk died, and there is no backup"`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -3,6 +3,8 @@ package roster
 import (
 	"context"
 	"testing"
+
+	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // withoutEtcd starts a ledger on the folder of another.
@@ -55,5 +57,20 @@ func TestALedgerIsApartUntilTheOthersAreWrittenOff(t *testing.T) {
 		if ended, err := l.EndSeats(t.Context(), 0); ended != 1 || err != nil || l.IsApart() || withoutEtcd(t, l).IsApart() {
 			t.Errorf("lapsed: %t: %d seats were ended, with %v, and apart is %t", lapsed, ended, err, l.IsApart())
 		}
+	}
+}
+
+// far's folder is that of the only coordinator, which must be able to leave etcd.
+func TestACoordinatorThatHasLeftEtcdBeforeAnotherCame(t *testing.T) {
+	if knownbug.Open(t, 334) {
+		return
+	}
+	store := newMemoryStore()
+	far := withoutEtcd(t, seated(t, store, "abc"))
+	near := seated(t, store, "abcd")
+	call, err := near.CallSeats(t.Context())
+	check(t, err)
+	if near.Unaware(call, subset("abc", 3)) == 0 && !far.IsApart() {
+		t.Error("the change is confirmed, and far answers without it")
 	}
 }

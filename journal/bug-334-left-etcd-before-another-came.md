@@ -1,0 +1,12 @@
+# Bug 334: a coordinator that has left etcd does not know of one that starts later (open)
+
+**How it shows.** The only running coordinator is restarted without `--etcd`. Another is started with etcd, and confirms a change of the roster. The first answers without it, unless a branch shows it the stamp.
+
+**Found by** asking what the fix of [bug 331](bug-331-restarted-without-etcd.md) leaves.
+
+**Why it stays.** Its folder and all that it hears are the same as those of a fleet's only coordinator that has left etcd for good, with some branches down. That one must give bounds, and must not need a person.
+To make every folder that has ever had a seat need a majority would close this, and take away the way out of [bug 198](bug-198-no-answer-without-a-majority.md). That was not tried.
+
+**Test.** `roster.TestACoordinatorThatHasLeftEtcdBeforeAnotherCame`, marked as expected to fail.
+
+**Meanwhile.** Take `--etcd` away only from the fleet's only coordinator, and give it back before you start another.
