@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +13,8 @@ import (
 )
 
 func newAcceptLossCommand() *cobra.Command {
-	var server serverFlags
+	// The debt of a branch with thousands of producers takes minutes on a slow link.
+	server := serverFlags{patience: 10 * time.Minute}
 	var reason string
 	cmd := &cobra.Command{
 		Use:   "accept-loss BRANCH",

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,9 @@ const defaultCoordinator, defaultBranch = "http://127.0.0.1:7070", "http://127.0
 
 // serverFlags are --server, --token and --ca, which every command that calls a node shares.
 type serverFlags struct {
+	// patience is no flag. A command may set it, for client.Config.
+	patience time.Duration
+
 	servers []string
 	token   string
 	caFile  string
@@ -30,7 +34,7 @@ func (f *serverFlags) register(cmd *cobra.Command, server string) {
 
 // config returns the client configuration that the flags describe.
 func (f *serverFlags) config() (client.Config, error) {
-	config := client.Config{Servers: f.servers, Token: f.token}
+	config := client.Config{Servers: f.servers, Token: f.token, Patience: f.patience}
 	if f.token == "" && len(f.servers) == 1 {
 		config.Token = packagedBranch.tokenFor(f.servers[0])
 	}

@@ -248,7 +248,8 @@ func TestABranchWithOtherSettingsRaisesTheMarkAndIsToldItsDebt(t *testing.T) {
 		change(other)
 		r.ledger.Raise(first, roster.Mark{Progress: roster.Progress{"q": 2}})
 		p := r.connect(first, 5, other)
-		if r.wantMark(0, roster.Progress{"p": 5, "q": 2}); t.Failed() {
+		r.wantMark(0, roster.Progress{"p": 5, "q": 2})
+		if t.Failed() {
 			return
 		}
 		p.awaitDebt(t, &wire.Debt{Progress: roster.Progress{"q": 2}})

@@ -136,7 +136,7 @@ func (s *session) run(ctx context.Context) {
 	}
 	pause := b.fleet.pollPause()
 	var notBefore time.Time
-	for idle, priority := false, link.Background; ; {
+	for idle := false; ; {
 		due := s.nextPoll(pause, idle)
 		select {
 		case <-ctx.Done():
@@ -162,12 +162,9 @@ func (s *session) run(ctx context.Context) {
 		}
 		// Settled notices a stall. Calling it first lets this poll count as the branch's answer after the stall, so no second is needed.
 		b.fleet.Settled()
-		moved, err := s.poll(ctx, priority)
+		moved, err := s.poll(ctx, link.Background)
 		gap := pollGap
-		pause, idle, priority = pollEvery, !moved, link.Background
-		if errors.Is(err, context.DeadlineExceeded) {
-			priority = link.Ordinary // the reply may be too long for a Background call
-		}
+		pause, idle = pollEvery, !moved
 		if err != nil {
 			b.fleet.log.Debug("a poll failed", "branch", b.name, "error", err)
 			gap = pollRetry
@@ -278,7 +275,9 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, priority 
 	if err != nil {
 		return nil, before, err
 	}
-	body, err = awaitReply(ctx, s.conn.Call(ctx, link.Request{Body: body, Priority: priority, MaxReply: maxSessionReply}), priority)
+	call := s.conn.Call(ctx, link.Request{Body: body, Priority: priority, MaxReply: maxSessionReply})
+	// Questions can starve a Background poll, and a debt or a stamp must not wait long behind it.
+	body, err = awaitReply(ctx, call, func() bool { return priority == link.Background && len(s.wake) > 0 })
 	if bad := s.linkViolation(err); bad != nil {
 		return nil, before, bad
 	} else if err != nil {
@@ -301,8 +300,8 @@ type openCall interface {
 }
 
 // awaitReply waits for as long as the branch keeps the call moving, up to exchangeLimit.
-// A Background call gets only exchangeTimeout in all, since questions can starve it while a debt waits for the next poll.
-func awaitReply(ctx context.Context, call openCall, priority link.Priority) ([]byte, error) {
+// After exchangeTimeout, and at least that often from then on, it also gives up if yields says so.
+func awaitReply(ctx context.Context, call openCall, yields func() bool) ([]byte, error) {
 	for began, wait := time.Now(), exchangeTimeout; ; {
 		step, cancel := context.WithTimeout(ctx, wait)
 		body, err := call.Next(step)
@@ -313,7 +312,7 @@ func awaitReply(ctx context.Context, call openCall, priority link.Priority) ([]b
 		}
 		held := call.Progress()
 		wait = min(exchangeTimeout-max(held.Silence, held.Work), exchangeLimit-time.Since(began))
-		if !timedOut || priority == link.Background || wait < pollGrid {
+		if !timedOut || yields() || wait < pollGrid {
 			call.Cancel()
 			return nil, err
 		}

@@ -37,20 +37,20 @@ func (c *slowCall) Progress() link.Progress {
 func TestALongReplyIsAwaitedWhileItMoves(t *testing.T) {
 	const never = 1000 * time.Hour
 	for name, c := range map[string]struct {
-		call     slowCall
-		priority link.Priority
-		ends     time.Duration
+		call   slowCall
+		yields bool
+		ends   time.Duration
 	}{
-		"a long hello on a slow link":  {slowCall{takes: 100 * time.Second, silentAfter: never}, link.Urgent, 100 * time.Second},
-		"a branch that says nothing":   {slowCall{takes: never}, link.Urgent, 30 * time.Second},
-		"a branch that hangs":          {slowCall{takes: never, works: true}, link.Urgent, 30 * time.Second},
-		"a reply that stops halfway":   {slowCall{takes: never, silentAfter: 50 * time.Second}, link.Urgent, 80 * time.Second},
-		"a rogue that trickles":        {slowCall{takes: never, silentAfter: never}, link.Urgent, 20 * time.Minute},
-		"a poll that questions starve": {slowCall{takes: never, silentAfter: never}, link.Background, 30 * time.Second},
+		"a long hello on a slow link": {slowCall{takes: 100 * time.Second, silentAfter: never}, false, 100 * time.Second},
+		"a branch that says nothing":  {slowCall{takes: never}, false, 30 * time.Second},
+		"a branch that hangs":         {slowCall{takes: never, works: true}, false, 30 * time.Second},
+		"a reply that stops halfway":  {slowCall{takes: never, silentAfter: 50 * time.Second}, false, 80 * time.Second},
+		"a rogue that trickles":       {slowCall{takes: never, silentAfter: never}, false, 20 * time.Minute},
+		"a poll that holds up a debt": {slowCall{takes: never, silentAfter: never}, true, 30 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c.call.began = time.Now()
-			_, err := awaitReply(t.Context(), &c.call, c.priority)
+			_, err := awaitReply(t.Context(), &c.call, func() bool { return c.yields })
 			if took, fails := time.Since(c.call.began), c.call.takes == never; took != c.ends || (err != nil) != fails || c.call.cancelled != fails {
 				t.Errorf("%s: after %v it gave %v, and cancelled is %t", name, took, err, c.call.cancelled)
 			}

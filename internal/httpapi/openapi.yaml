@@ -263,7 +263,7 @@ paths:
               type: object
               properties:
                 reason: {type: string, description: For the log.}
-                dead_coordinators: {type: boolean, description: "Write off no roster, but every coordinator that does not reach etcd, so that changes are confirmed without it."}
+                dead_coordinators: {type: boolean, description: "Write off no roster, but every coordinator that does not reach etcd, so that changes are confirmed without it. At a coordinator that has left etcd, that is all of the others."}
       responses:
         "200":
           description: What is now in force.

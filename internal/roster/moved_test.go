@@ -14,7 +14,7 @@ func producers(prefix string, n int) Progress {
 	return p
 }
 
-// loseAndAccept has the mark of b1 change its size, outlive five restarts, and be forgiven. It calls save after each step.
+// loseAndAccept has the mark of b1 change its size, outlive six restarts, and be forgiven. It calls save after each step.
 func loseAndAccept(l *Ledger, sizes [3]int, save func()) {
 	var seen int64
 	see := func(epoch uint64, snapshot Mark) {
@@ -24,16 +24,18 @@ func loseAndAccept(l *Ledger, sizes [3]int, save func()) {
 		save()
 	}
 	see(1, Mark{Progress: producers("old", sizes[0])})
-	if sizes[1] < sizes[0] {
-		see(1, l.Mark("b1").Accept([]uint64{1}))
+	// A mark shrinks by an acceptance, and enough later ones make it forget that.
+	for i := uint64(0); sizes[1] < sizes[0] && i <= MaxForgiven; i++ {
+		see(100+i, Mark{})
+		see(100+i, l.Mark("b1").Accept(l.Mark("b1").EpochIDs()))
 	}
 	for epoch := range uint64(6) {
-		see(epoch+1, Mark{Progress: producers("old", sizes[1])})
+		see(epoch+2, Mark{Progress: producers("old", sizes[1])})
 	}
 	accepted := l.Mark("b1").Accept(l.Mark("b1").EpochIDs())
-	see(6, accepted)
+	see(7, accepted)
 	accepted.Progress = producers("new", sizes[2])
-	see(6, accepted)
+	see(7, accepted)
 }
 
 func wantProgress(t *testing.T, l *Ledger, want Progress) {
