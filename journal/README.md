@@ -416,6 +416,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [291](bug-291-an-edit-that-changed-nothing.md) | The lab's judge took an edit that changed nothing for the maker of its version |
 | [292](bug-292-joining-again-copied-a-typo.md) | Joining again copied a mistyped retention |
 | [293](bug-293-a-closed-terminal.md) | Closing a terminal put an old roster file back |
+| [294](bug-294-batches-without-digests.md) | Batches from before an upgrade are compared by number only (open) |
+| [295](bug-295-a-request-outlived-its-connection.md) | Requests outlived their connections |
 | [300](bug-300-header-as-a-witness.md) | A copy of only a header stopped being a witness |
 | [305](bug-305-busy-before-its-part.md) | Connections that did not know their parts went beyond the share |
 | [310](bug-310-rosters-on-their-way-in.md) | Rosters on their way in could take a coordinator past its memory |
@@ -425,6 +427,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [326](bug-326-stamps-after-a-theft.md) | After a theft, an old or empty disk went unnoticed |
 | [327](bug-327-a-member-without-a-leader.md) | One etcd member without a leader stopped every change and every start |
 | [328](bug-328-an-upgrade-without-history.md) | An upgrade applied a roster edit that was taken back |
+| [330](bug-330-no-mark-while-settings-differ.md) | No mark was raised while a branch's settings differed |
+| [331](bug-331-restarted-without-etcd.md) | A cut-off coordinator that was restarted without etcd answered on an old roster |
+| [332](bug-332-an-accepted-loss-came-back.md) | An accepted loss came back from an old copy of a mark |
+| [333](bug-333-a-hello-that-never-ended.md) | A branch with many producers on a slow link never finished its hello |
+| [334](bug-334-left-etcd-before-another-came.md) | A coordinator that has left etcd does not know of one that starts later (open) |
 | [340](bug-340-a-backup-and-a-stale-file.md) | A backup of `fleet.db` made a stale roster file pass for an edit |
 | [341](bug-341-a-leftover-roster.md) | An upgrade put a leftover roster in place of etcd's first one |
 | [342](bug-342-a-backup-under-a-running-coordinator.md) | A running coordinator overwrote a `fleet.db` that was put back |
