@@ -428,3 +428,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [340](bug-340-a-backup-and-a-stale-file.md) | A backup of `fleet.db` made a stale roster file pass for an edit |
 | [341](bug-341-a-leftover-roster.md) | An upgrade put a leftover roster in place of etcd's first one |
 | [342](bug-342-a-backup-under-a-running-coordinator.md) | A running coordinator overwrote a `fleet.db` that was put back |
+| [345](bug-345-a-witness-after-a-rotation.md) | After a rotation, a refused branch never showed its stamp |
+| [346](bug-346-earlier-builds-never-restarted.md) | Branches of an earlier build counted as never restarted |
+| [347](bug-347-a-start-on-a-full-disk.md) | A coordinator with etcd did not start on a full disk |
+| [348](bug-348-a-kill-before-the-first-doubt.md) | A kill just after `fleet.db` was made ended the wait for witnesses |
+| [349](bug-349-an-edit-at-an-outdated-start.md) | An outdated coordinator applied its roster file at a start |
+| [365](bug-365-an-unrelated-write-off.md) | Any `accept-roster` voided the stamps from before a theft |
+| [366](bug-366-a-suspended-coordinator.md) | A suspended coordinator took restarted branches for steady |

@@ -15,7 +15,7 @@
 - Three more kinds of start wait too: one after a start that had not finished waiting, one on a `fleet.db` that was last written over 3 minutes ago, as in a snapshot of the disk,
   and one on an empty disk when the coordinator's certificate is over an hour old, whatever the first branches show. Each is a case of `TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld`.
 - A restart made an outdated coordinator forget the stamps that it had been shown, so it answered if their witnesses had gone meanwhile. `fleet.db` now keeps them (`TestARestartDoesNotMakeACoordinatorForgetThatItIsOutdated`).
-  They are dropped after a rotation, since a thief may have made them up.
+  The tester of the core found this too, with real processes: after such a restart, exact answers lacked a confirmed branch for the minute until that witness showed its stamp again.
 - The reply to an edit or a revocation says `unwitnessed` if no branch has the stamp, and the commands then ask for a backup.
 
 **What was tried, and not kept.**

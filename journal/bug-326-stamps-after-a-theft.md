@@ -7,7 +7,7 @@
 **Cause.** Stamps under a stolen authority were ignored and replaced, so that a thief could not stop the answers. Just after the rotation, every stamp in the fleet is such a one.
 
 **Fix.** Such a stamp is now held against the ledger, and can make it outdated. It does nothing else: it renumbers no roster, ends no invitation, counts towards no confirmation, and at most 64 are kept.
-`accept-roster` stores the names of the stolen authorities with the roster, and every coordinator then ignores all stamps under them, also those that are yet to be made. A later theft starts afresh. Saved doubts now outlast a rotation.
+An `accept-roster` [that writes one off](bug-365-an-unrelated-write-off.md) stores the names of the stolen authorities with the roster, and every coordinator then ignores all stamps under them, also those that are yet to be made. A later theft starts afresh. Saved doubts now outlast a rotation.
 
 Heeding those stamps only on a disk that looks old was considered. But neither a recent snapshot nor an old etcd looks old.
 

@@ -189,14 +189,16 @@ func (n *Node) openLedger() (err error) {
 	if err := os.MkdirAll(n.config.Dir, 0o700); err != nil {
 		return fmt.Errorf("--data: %w", err)
 	}
-	path := filepath.Join(n.config.Dir, roster.BoltFile)
-	recent := isRecent(path)
-	n.local, err = roster.OpenBolt(path)
+	n.local, err = roster.OpenBolt(filepath.Join(n.config.Dir, roster.BoltFile))
 	if err != nil {
 		return err
 	}
 	roster.LogTo(n.local, n.log)
-	n.loadDoubts(recent && roster.IsOriginal(n.local))
+	records, err := n.local.Load(context.Background())
+	if err != nil {
+		return err
+	}
+	n.doubts = records[roster.DoubtsKey]
 	// Another fleet's marks would put every branch of the same name in debt.
 	fleetID := fmt.Sprintf("%016x", n.config.Identity.Secret().ID([]byte("\x00fleet")).Hi)
 	err = n.local.Update(context.Background(), []string{"fleet"}, func(_ string, old []byte) ([]byte, error) {
@@ -310,6 +312,10 @@ func (n *Node) catchUp(ctx context.Context) error {
 func (n *Node) load(ctx context.Context) error {
 	if err := n.ledger.Load(ctx); err != nil {
 		return err
+	}
+	// An outdated roster must not be edited. A first one is stored all the same, and catchUp holds the doubts against that.
+	if n.ledger.Roster().Version > 0 {
+		n.recallDoubts()
 	}
 	if err := n.applyRosterFile(ctx, false); err != nil || n.ledger.Roster().Version == 0 {
 		return err

@@ -102,13 +102,15 @@ func (n *Node) applyRosterFile(ctx context.Context, asked bool) error {
 		n.log.Warn("the stored roster differs from the file and stays in force; send SIGHUP to apply the file",
 			"file", n.config.RosterFile, "roster_version", stored.Version, "why", err)
 	}
-	return n.noteRosterFile(ctx, file.Roster, matched)
+	n.noteRosterFile(ctx, file.Roster, matched)
+	return nil
 }
 
-func (n *Node) noteRosterFile(ctx context.Context, file *roster.Roster, matched int64) error {
+// noteRosterFile reports no failure, as the ledger does that. An old note is what a kill would leave, and lets no start undo a change.
+func (n *Node) noteRosterFile(ctx context.Context, file *roster.Roster, matched int64) {
 	hash := sha256.Sum256(file.CSV())
 	note := binary.LittleEndian.AppendUint64(hash[:], uint64(matched))
-	return n.local.Update(ctx, []string{roster.FileNoteKey}, func(string, []byte) ([]byte, error) { return note, nil })
+	_ = n.local.Update(ctx, []string{roster.FileNoteKey}, func(string, []byte) ([]byte, error) { return note, nil })
 }
 
 // followRosterFile notes each new version that the file matches, as when another coordinator has applied the same
@@ -137,6 +139,6 @@ func (n *Node) matchRosterFile(ctx context.Context, stored *roster.Roster) {
 	id := stored.Digest()
 	// An edit that was only sent over HTTP is not noted, so that putting the file back as it was does not undo it.
 	if err == nil && file.Roster.Digest() == id && file.Matched < stored.Version && (file.Last == id || n.ledger.FromFile(stored)) {
-		_ = n.noteRosterFile(ctx, file.Roster, stored.Version)
+		n.noteRosterFile(ctx, file.Roster, stored.Version)
 	}
 }

@@ -207,6 +207,8 @@ func (s *session) greet(ctx context.Context) error {
 	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
 	s.disagreement, s.place = wire.Disagreement(ours, reply.GetHello()), reply.GetHello().Place
 	s.tellsUnnamed = reply.GetHello().KnowsUnnamed
+	// An earlier build does not say how long it has run, but it is as old as its connection.
+	s.started = s.greeted
 	if running := reply.GetHello().RunningMillis; running > 0 {
 		s.started = s.greeted.Add(-time.Duration(min(running-1, 1<<40)) * time.Millisecond)
 	}

@@ -34,8 +34,8 @@ const (
 	// times in the life that is left to its certificates if that is more often.
 	renewalEvery, renewalLooks = time.Minute, 16
 
-	// alertNoProtocol is TLS's no_application_protocol, as a QUIC error.
-	alertNoProtocol = 0x100 + 120
+	// These are TLS's bad_certificate and no_application_protocol, as QUIC errors.
+	alertBadCertificate, alertNoProtocol = 0x100 + 42, 0x100 + 120
 	// connectionRefused is QUIC's CONNECTION_REFUSED.
 	connectionRefused = 2
 )
@@ -165,8 +165,7 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 	for ctx.Err() == nil {
 		s, err := t.connect(ctx, current)
 		if d.config.Dialled != nil {
-			e, closed := errors.AsType[*quic.ApplicationError](err)
-			d.config.Dialled(addr, closed && e.Remote && e.ErrorCode == protocol.CodeRefused)
+			d.config.Dialled(addr, isRefusal(err))
 		}
 		switch {
 		case err != nil:
@@ -215,6 +214,16 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 		}
 		pause(ended)
 	}
+}
+
+// isRefusal reports whether a dial has reached a coordinator that will not have the branch as it is.
+// A certificate that has expired or is from before a rotation ends the handshake itself, and an old roster may prevent its renewal.
+func isRefusal(err error) bool {
+	if e, ok := errors.AsType[*quic.ApplicationError](err); ok {
+		return e.Remote && e.ErrorCode == protocol.CodeRefused
+	}
+	e, ok := errors.AsType[*quic.TransportError](err)
+	return ok && e.Remote && e.ErrorCode == alertBadCertificate || errors.Is(err, pki.ErrSuperseded)
 }
 
 // retire closes a connection that has been replaced: soon if the coordinator is quiet on it, and otherwise

@@ -25,21 +25,21 @@ func TestOnlyACoordinatorsSealOpens(t *testing.T) {
 		return load(a.Path(Coordinator), nil)
 	}
 	const message = "message"
-	want := func(what string, id *Identity, sealed []byte, opens bool) {
+	want := func(what string, id *Identity, sealed []byte, opens, stolen bool) {
 		t.Helper()
-		if got, by, ok := id.Unseal(sealed, len(message)); (ok && !by.Stolen) != opens || ok && string(got) != message {
-			t.Errorf("%s: got %q, %t", what, got, ok)
+		if got, by, ok := id.Unseal(sealed, len(message)); ok != opens || by.Stolen != stolen || ok && string(got) != message {
+			t.Errorf("%s: got %q, %t, %+v", what, got, ok, by)
 		}
 	}
 	authority, err := Init(dir)
 	first := coordinator(authority, err)
 	sealed := first.Seal([]byte(message))
-	want("its own", first, sealed, true)
-	want("changed", first, append([]byte("M"), sealed[1:]...), false)
-	want("cut", first, sealed[:20], false)
-	want("a branch's", first, load(authority.Issue("b1", DefaultLifetime)).Seal([]byte(message)), false)
-	want("another fleet's", first, coordinator(Init(otherDir)).Seal([]byte(message)), false)
-	want("after a renewal", load(authority.IssueCoordinator(DefaultLifetime)), sealed, true)
-	want("after a rotation", coordinator(Rotate(dir, false)), sealed, true)
-	want("after a theft", coordinator(Rotate(dir, true)), sealed, false)
+	want("its own", first, sealed, true, false)
+	want("changed", first, append([]byte("M"), sealed[1:]...), false, false)
+	want("cut", first, sealed[:20], false, false)
+	want("a branch's", first, load(authority.Issue("b1", DefaultLifetime)).Seal([]byte(message)), false, false)
+	want("another fleet's", first, coordinator(Init(otherDir)).Seal([]byte(message)), false, false)
+	want("after a renewal", load(authority.IssueCoordinator(DefaultLifetime)), sealed, true, false)
+	want("after a rotation", coordinator(Rotate(dir, false)), sealed, true, false)
+	want("after a theft", coordinator(Rotate(dir, true)), sealed, true, true)
 }

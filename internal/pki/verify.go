@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// errSuperseded ends a branch's handshake with a coordinator that has a newer authority.
-var errSuperseded = errors.New("the fleet has a new authority, and this branch is renewing its certificate under it")
+// ErrSuperseded ends a branch's handshake with a coordinator that has a newer authority.
+var ErrSuperseded = errors.New("the fleet has a new authority, and this branch is renewing its certificate under it")
 
 // ServerTLS returns a coordinator's configuration, which accepts only the branches of the fleet's present authority.
 func (id *Identity) ServerTLS() (*tls.Config, error) {
@@ -45,7 +45,7 @@ func (id *Identity) ClientTLS() (*tls.Config, error) {
 		case id.superseded <- struct{}{}:
 		default:
 		}
-		return errSuperseded
+		return ErrSuperseded
 	}), nil
 }
 

@@ -124,14 +124,17 @@ func TestWhenARosterFileIsApplied(t *testing.T) {
 		http, last, file string
 		from, matched    int64
 		want             string
+		err              error
 	}{
 		{file: "a", want: "a"},
-		{file: "z", want: "a"}, // a second one that had found no roster either
+		{file: "z", want: "a", err: ErrNotEdited}, // a second one that had found no roster either
 		{last: "a", matched: 1, file: "a b", want: "a b"},
 		{last: "a b", matched: 2, file: "a", want: "a"},
-		{http: "a c", last: "a b", matched: 2, file: "a", want: "a c"},
-		{http: "a c d", last: "a", matched: 3, file: "a c", want: "a c d"},
-		{last: "a c", matched: 4, file: "e", from: 4, want: "a c d"},
+		{http: "a c", last: "a b", matched: 2, file: "a", want: "a c", err: ErrMayUndo},
+		{http: "a c d", last: "a", matched: 3, file: "a c", want: "a c d", err: ErrMayUndo},
+		{last: "a c", matched: 4, file: "e", from: 4, want: "a c d", err: ErrMayUndo},
+		// The note allows this edit, and only its version line stops it.
+		{last: "a c d", matched: 5, file: "e", from: 4, want: "a c d", err: ErrStale},
 		{last: "e", file: "f", from: 5, want: "f"},
 		{last: "f", matched: 6, file: "g", from: 5, want: "g"},
 	} {
@@ -143,7 +146,7 @@ func TestWhenARosterFileIsApplied(t *testing.T) {
 		if step.last != "" {
 			file.Last = rosterOf(t, step.last).Digest()
 		}
-		if _, err := l.ApplyFile(t.Context(), file); l.Roster().Digest() != rosterOf(t, step.want).Digest() {
+		if _, err := l.ApplyFile(t.Context(), file); l.Roster().Digest() != rosterOf(t, step.want).Digest() || !errors.Is(err, step.err) {
 			t.Errorf("step %d: the roster is %q, after %v", i, l.Roster().CSV(), err)
 		}
 	}

@@ -32,6 +32,13 @@ const fileTag = "treetop-fleet-v1\n"
 // ownFileKey is where the file names itself. Each write makes a new file, so a backup that is put back names another, even if it is written over the old one.
 const ownFileKey = "own-file"
 
+// DoubtsKey, in a coordinator's own store, is not empty while that coordinator waits for witnesses or is outdated.
+// A file that may be old gains it as it is opened, so no write can make the file look sound without storing the doubt.
+const DoubtsKey = "doubts"
+
+// A coordinator that has any branch writes the file each minute. One that is older than staleAfter may be from a snapshot of the disk.
+const staleAfter = 3 * time.Minute
+
 const temporarySuffix = ".new"
 
 const lockPatience = time.Second
@@ -48,8 +55,6 @@ type fileStore struct {
 	records map[string][]byte
 	// doubtful means that the last write failed, so the file may hold either state.
 	doubtful, closed bool
-	// original means that the file, as it was opened, was the very one that a coordinator had written.
-	original bool
 	// seal is that of the file which the store last read or wrote.
 	seal seal
 	log  *slog.Logger
@@ -62,10 +67,9 @@ func LogTo(s Store, log *slog.Logger) {
 	}
 }
 
-// IsOriginal reports whether a store that OpenBolt has returned was neither new nor a copy. A snapshot of a whole disk passes for the original.
-func IsOriginal(s Store) bool {
-	file, ok := s.(*fileStore)
-	return ok && file.original
+func isRecent(path string) bool {
+	file, err := os.Stat(path)
+	return err == nil && time.Since(file.ModTime()).Abs() < staleAfter
 }
 
 // identify tells a file from its copies, also after a reboot, which may renumber the devices.
@@ -121,29 +125,44 @@ func (s *fileStore) read() error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		syncParents(s.folder.Name())
-		return s.write(map[string][]byte{})
+		return s.write(doubted(map[string][]byte{}))
 	case err != nil:
 		return err
 	case len(data) == 0:
 		err = errors.New("it is empty")
 	case bytes.HasPrefix(data, []byte(fileTag)):
 		s.records, err = decodeFile(data)
-		s.original = bytes.Equal(s.records[ownFileKey], identify(s.path))
+		if err != nil {
+			break
+		}
+		// A snapshot of a whole disk passes for the original.
+		original := bytes.Equal(s.records[ownFileKey], identify(s.path))
 		delete(s.records, ownFileKey)
-		if !s.original {
+		if !original {
 			disown(s.records)
+		}
+		if !original || !isRecent(s.path) {
+			s.records = doubted(s.records)
 		}
 	default:
 		records, err = readBolt(s.path)
 		if err == nil {
 			disown(records)
-			return s.write(records)
+			return s.write(doubted(records))
 		}
 	}
 	if err != nil && !errors.Is(err, errInUse) {
 		return fmt.Errorf("%s is damaged (%w): put back its backup, or move it away to start without it", s.path, err)
 	}
 	return err
+}
+
+// doubted adds a doubt to records that have none.
+func doubted(records map[string][]byte) map[string][]byte {
+	if len(records[DoubtsKey]) == 0 {
+		records[DoubtsKey] = []byte("{}")
+	}
+	return records
 }
 
 // disown takes out of a file that may be a copy what holds only for the original.

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +22,14 @@ func (l *Ledger) Reread(ctx context.Context) error {
 }
 
 // LastRead returns when a recent Reread that succeeded began, or the zero time.
-func (l *Ledger) LastRead() time.Time { return *cmp.Or(l.lastRead.Load(), new(time.Time)) }
+// It goes by whichever clock makes that longer ago: the monotonic one stands still while the machine is suspended.
+func (l *Ledger) LastRead() time.Time {
+	read, now := l.lastRead.Load(), time.Now()
+	if read == nil {
+		return time.Time{}
+	}
+	return now.Add(-max(now.Sub(*read), now.Round(0).Sub(*read)))
+}
 
 func (l *Ledger) readRules(ctx context.Context) error {
 	if err := l.learnAll(ctx, rosterKey, revocationsKey); err != nil {

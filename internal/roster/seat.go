@@ -146,7 +146,7 @@ func (l *Ledger) TakeSeat(ctx context.Context) error {
 	if l.own == l.shared {
 		return nil
 	}
-	records, err := read(ctx, l.own.store, lastSeatKey)
+	records, err := l.own.store.Load(ctx)
 	if err != nil {
 		return err
 	}

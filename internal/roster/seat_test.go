@@ -286,8 +286,13 @@ func TestOnlyTheOriginalFolderEndsTheSeatOfItsLastProcess(t *testing.T) {
 		check(t, l.TakeSeat(t.Context()))
 		call, err := l.CallSeats(t.Context())
 		check(t, err)
-		if got := l.Unaware(call, nil); got != wantUnaware || IsOriginal(own) != wantOriginal {
-			t.Errorf("%d seats hold up a change, want %d; original: %t", got, wantUnaware, IsOriginal(own))
+		var original bool
+		check(t, own.Update(t.Context(), []string{DoubtsKey}, func(_ string, doubts []byte) ([]byte, error) {
+			original = len(doubts) == 0
+			return nil, nil
+		}))
+		if got := l.Unaware(call, nil); got != wantUnaware || original != wantOriginal {
+			t.Errorf("%d seats hold up a change, want %d; original: %t", got, wantUnaware, original)
 		}
 	}
 	start(original, false, 0)

@@ -226,7 +226,8 @@ func (l *Ledger) announce() {
 
 // WriteOff declares that what the ledger is known to lack is gone for good, and reports whether there was any such thing.
 // The roster gets a version above every stamp that is known, and recognises no earlier one. So a branch
-// that returns later with a stamp of a lower version does not stop the answers again. Nor does any stamp under the stolen authorities.
+// that returns later with a stamp of a lower version does not stop the answers again. If a stamp under
+// one of the stolen authorities is among those written off, no stamp under them does again.
 func (l *Ledger) WriteOff(ctx context.Context, stolen ...string) (lost bool, err error) {
 	// What the store still has is not lost.
 	if err := l.load(ctx, l.shared.store); err != nil {
@@ -234,6 +235,9 @@ func (l *Ledger) WriteOff(ctx context.Context, stolen ...string) (lost bool, err
 	}
 	l.mu.RLock()
 	newest := l.newestDoubt()
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(l.doubts)), func(s Evidence) bool { return slices.Contains(stolen, s.Authority) }) {
+		stolen = nil
+	}
 	l.mu.RUnlock()
 	if newest.Version == 0 {
 		return false, nil

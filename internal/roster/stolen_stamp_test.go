@@ -34,3 +34,15 @@ func TestOneWriteOffEndsAllThatAThiefsStampsCanDo(t *testing.T) {
 		t.Error("the stamps from before a later theft are ignored")
 	}
 }
+
+func TestAWriteOffThatNoStolenStampCalledForVoidsNone(t *testing.T) {
+	l := newMemoryStore().ledger()
+	setRosters(t, l, "a")
+	l.Witness(Evidence{Stamp: Stamp{Version: 2, Roster: 2}, Authority: "second"}, "a branch")
+	_, err := l.WriteOff(t.Context(), "first")
+	check(t, err)
+	l.Witness(Evidence{Stamp: Stamp{Version: 9, Roster: 9}, Authority: "first", Stolen: true}, "a branch that was off")
+	if l.Outdated() == nil {
+		t.Error("a later roster from before the theft goes unnoticed")
+	}
+}

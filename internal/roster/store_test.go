@@ -92,6 +92,7 @@ func TestUpdatesAreAtomicAndDurable(t *testing.T) {
 		}
 		check(t, s.Close())
 		records, err := open().Load(t.Context())
+		delete(records, DoubtsKey) // a new file begins with it
 		if got := fmt.Sprintf("%s", records); err != nil || got != "map[a:40 b:40]" {
 			t.Errorf("got %s, %v", got, err)
 		}

@@ -23,3 +23,29 @@ func TestOnlyRestartsOfMostBranchesWithinAnOutageOfEtcdExcuseARefusal(t *testing
 		}
 	}
 }
+
+func TestRestartsOfBranchesBeforeTheCoordinatorsLastStartExcuseNoRefusal(t *testing.T) {
+	second := func(n int64) time.Time { return time.Unix(n, 0) }
+	for _, c := range []struct {
+		kind    Kind
+		spans   [][2]int64
+		excused bool
+	}{
+		{kill, [][2]int64{{60, 62}, {71, 73}, {82, 84}, {92, 93}}, false},
+		{pause, [][2]int64{{60, 62}, {71, 73}, {82, 84}, {92, 93}}, true},
+		// It read etcd as it started, and took no question until it was ready.
+		{kill, [][2]int64{{55, 92}}, true},
+	} {
+		j, coordinator := &judge{Record: &Record{Branches: make([]string, 4)}}, node{coordinatorPart, 0}
+		j.faults = map[node][]*Fault{{etcdPart, 0}: {{Kind: kill, Began: second(100), Ended: second(200)}}}
+		for _, span := range c.spans {
+			j.faults[coordinator] = append(j.faults[coordinator], &Fault{Kind: c.kind, Began: second(span[0]), Ended: second(span[1])})
+		}
+		for i := range 3 {
+			j.faults[node{branchPart, i}] = []*Fault{{Kind: kill, Began: second(56), Ended: second(57)}}
+		}
+		if j.outdated(&Exchange{Sent: second(150), Received: second(158), Failure: "neither etcd nor most of the branches"}) != c.excused {
+			t.Errorf("want %+v", c)
+		}
+	}
+}

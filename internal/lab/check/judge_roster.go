@@ -58,6 +58,13 @@ func (j *judge) mostRestarted(x *Exchange, from time.Time, reconnect time.Durati
 			read = before
 		}
 	}
+	// A coordinator reads etcd as it starts. A slow hello makes a branch seem younger than it is, so that bound has the margin too.
+	for _, f := range j.faults[node{coordinatorPart, x.Coordinator}] {
+		if before := f.Began.Add(-reconnect); slices.Contains([]Kind{kill, wipe, rollBack, wrongClock}, f.Kind) && f.Ended.Before(x.Sent) && before.After(read) {
+			read = before
+		}
+	}
+	// A twin is no restart, but its old disk takes the branch's vote just the same.
 	n, doubtful := len(j.Branches), 0
 	for i := range n {
 		if b := (node{branchPart, i}); j.troubled(b, from, x.Received) || j.troubled(b, read, x.Received, kill, wipe, rollBack, restore, twin, wrongClock) {
