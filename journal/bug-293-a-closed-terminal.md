@@ -6,8 +6,10 @@
 
 **Cause.** SIGHUP applies the roster file, and a closing terminal sends SIGHUP too.
 
-**Fix.** A coordinator that has a terminal waits a second after the signal. It ignores a signal that comes with the loss of its terminal, or in the next five seconds, and says so.
+**Fix.** In a coordinator that was started in a terminal, SIGHUP applies the file only if a start would, which [undoes no change](../docs/fleet-state.md#the-roster). Any coordinator ignores a SIGHUP that comes together with SIGTERM.
+
+**What failed.** The first fix ignored a signal that came with the loss of the terminal. A tester got past that with `sudo`, which passes the signal on and keeps a terminal of its own open.
 
 **Test.** `TestClosingItsTerminalDoesNotApplyACoordinatorsRosterFile` in `cmd/treetop`.
 
-**Cost.** Under a terminal, a reload takes a second longer. Under systemd nothing changes.
+**Cost.** In a terminal, SIGHUP cannot force a file into place; `treetop roster FILE` does. Every reload begins a quarter of a second later.

@@ -142,41 +142,36 @@ func etcdSecurity(urls []string, files transport.TLSInfo) (*tls.Config, error) {
 	return config, nil
 }
 
-// reloadOn applies the roster file at each SIGHUP but those that a closing terminal sends, which nobody has asked for.
-// They come just before or after the process loses its terminal.
+// reloadOn applies the roster file at each SIGHUP. A terminal sends that too as it closes, by way of shells and sudo that
+// hide where it came from. So a process that was started in one does only what a start would do, which undoes no change.
 func reloadOn(ctx context.Context, hangups <-chan os.Signal, node *coordinator.Node, log *slog.Logger) {
-	const lookEvery, quietFor = time.Second, 5 * time.Second
-	attached, closed := hasTerminal(), time.Time{}
-	look := func() {
-		if attached && !hasTerminal() {
-			attached, closed = false, time.Now()
+	reload := node.ReloadRoster
+	if hasTerminal() {
+		reload = func(ctx context.Context) error {
+			log.Info("this coordinator was started in a terminal, so SIGHUP applies only an edit of the roster in force; 'treetop roster FILE' applies any")
+			return node.ReloadEditedRoster(ctx)
 		}
 	}
 	for {
-		var next <-chan time.Time
-		if attached {
-			next = time.After(lookEvery)
-		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-next:
-			look()
 		case <-hangups:
-			if attached {
-				time.Sleep(lookEvery)
-				look()
-			}
-			if time.Since(closed) < quietFor {
-				log.Warn("the terminal has closed, so this SIGHUP does not apply the roster file")
-			} else if err := node.ReloadRoster(ctx); err != nil {
-				log.Error("reloading the roster file failed; 'treetop roster' shows what is in force", "error", err)
-			}
+		}
+		// At a logout, SIGHUP comes together with SIGTERM.
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(250 * time.Millisecond):
+		}
+		if err := reload(ctx); err != nil {
+			log.Error("reloading the roster file failed; 'treetop roster' shows what is in force", "error", err)
 		}
 	}
 }
 
-func hasTerminal() bool {
+// hasTerminal is a variable for the test that signals its own process, which may run in one.
+var hasTerminal = func() bool {
 	terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	return err == nil && terminal.Close() == nil
 }

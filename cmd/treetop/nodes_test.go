@@ -59,6 +59,8 @@ func TestAFleetFromTheCommandLine(t *testing.T) {
 	until("pki issue --dir pki b1", 0, "")
 	t.Setenv("TREETOP_TOKEN", until("token --tokens tokens --rights ask,admin maria", 0, "treetop_"))
 	write("roster.csv", "name,kbps\nb1,100000\n")
+	defer func(real func() bool) { hasTerminal = real }(hasTerminal)
+	hasTerminal = func() bool { return false } // as under systemd
 	stopCoordinator := daemon("coordinator --data hq --identity pki/coordinator.pem --roster roster.csv --tokens tokens --counters hits --listen " + hq + " --listen-branches " + hq)
 	runBranch := " --identity pki/b1.pem --counters hits --listen " + shop + " --coordinator " + hq
 	stopBranch := daemon("branch --data first" + runBranch)

@@ -28,7 +28,6 @@ func TestClosingItsTerminalDoesNotApplyACoordinatorsRosterFile(t *testing.T) {
 	_, err := pki.Init(filepath.Join(dir, "pki"))
 	check(err)
 	check(os.WriteFile(filepath.Join(dir, "roster.csv"), []byte("name,kbps\nleeds,128\n"), 0o600))
-	check(os.WriteFile(filepath.Join(dir, "more.csv"), []byte("name,kbps\nleeds,128\nyork,128\n"), 0o600))
 	window, err := os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0)
 	check(err)
 	defer window.Close()
@@ -63,22 +62,26 @@ func TestClosingItsTerminalDoesNotApplyACoordinatorsRosterFile(t *testing.T) {
 		return code == 0 && !strings.Contains(roster, "york")
 	}
 
-	await("the first edit", addYork)
+	// An edit of the roster in force is applied.
+	await("the start", lacksYork)
+	check(os.WriteFile(filepath.Join(dir, "roster.csv"), []byte("name,kbps\nleeds,256\n"), 0o600))
 	check(node.Process.Signal(syscall.SIGHUP))
-	await("a signal while the terminal is open", lacksYork)
-
-	await("the second edit", addYork)
-	check(window.Close())
-	await("the hangup", func() bool {
-		if lacksYork() {
-			t.Fatal("closing the terminal removed a branch")
-		}
-		logged, _ := os.ReadFile(log.Name())
-		return strings.Contains(string(logged), "terminal has closed")
+	await("the edited file", func() bool {
+		_, roster, _ := runAsking(t.Context(), "roster", "--server", "http://"+hq)
+		return strings.Contains(roster, "256")
 	})
 
-	await("a signal after that", func() bool {
-		check(node.Process.Signal(syscall.SIGHUP))
-		return lacksYork()
-	})
+	check(os.WriteFile(filepath.Join(dir, "more.csv"), []byte("name,kbps\nleeds,256\nyork,128\n"), 0o600))
+	await("the edit over HTTP", addYork)
+	// sudo passes the signal on, and keeps its own terminal open.
+	for i, hangUp := range []func() error{func() error { return node.Process.Signal(syscall.SIGHUP) }, window.Close} {
+		check(hangUp())
+		await("the hangup", func() bool {
+			if lacksYork() {
+				t.Fatalf("hangup %d removed a branch", i)
+			}
+			logged, _ := os.ReadFile(log.Name())
+			return strings.Count(string(logged), "stays in force") > i
+		})
+	}
 }

@@ -21,7 +21,12 @@ const matchFileEvery = 250 * time.Millisecond
 // it. At start the file is applied only if no roster is stored, or the file was
 // edited from the version that is still in force. So a restart, or a new coordinator
 // with a stale file, never undoes a change that was made over HTTP or elsewhere.
-func (n *Node) ReloadRoster(ctx context.Context) error {
+func (n *Node) ReloadRoster(ctx context.Context) error { return n.reloadRoster(ctx, true) }
+
+// ReloadEditedRoster applies the roster file only if a start would.
+func (n *Node) ReloadEditedRoster(ctx context.Context) error { return n.reloadRoster(ctx, false) }
+
+func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 	switch {
 	case n.config.RosterFile == "":
 		return errors.New("the coordinator has no --roster file to read")
@@ -32,7 +37,7 @@ func (n *Node) ReloadRoster(ctx context.Context) error {
 	if err := n.awaitReady(ctx, time.Minute); err != nil {
 		return err
 	}
-	return n.applyRosterFile(ctx, true)
+	return n.applyRosterFile(ctx, asked)
 }
 
 // readRosterFile also returns the version that the file says it was edited from, or 0.
