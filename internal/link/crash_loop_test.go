@@ -18,8 +18,14 @@ import (
 
 // crashLoop returns the most of either way that was used in a window, handshakes included. The branch is killed after each life, while questions fill its link.
 // The first process lives longer, by healthy.
-func crashLoop(t *testing.T, coordinators int, healthy, life time.Duration, body []byte) (used float64) {
+func crashLoop(t *testing.T, coordinators int, healthy, life time.Duration, body []byte) float64 {
+	return crashLoopUnder(t, slowest.kbps, coordinators, healthy, life, body)
+}
+
+// crashLoopUnder is crashLoop with some Kb/s in the roster.
+func crashLoopUnder(t *testing.T, roster, coordinators int, healthy, life time.Duration, body []byte) (used float64) {
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		bed.setNominal(roster)
 		var running sync.WaitGroup
 		defer running.Wait()
 		ctx, cancel := context.WithCancel(t.Context())
@@ -74,6 +80,18 @@ func TestTheHandshakesOfACrashLoopKeepToTheShare(t *testing.T) {
 				t.Errorf("%.1f%% of a way was used in 20 s", 100*used)
 			}
 		})
+	}
+}
+
+// No process lives to correct the roster's rate (bug 307).
+func TestACrashLoopKeepsToTheShareOfALinkThatTheRosterOverrates(t *testing.T) {
+	for _, test := range []struct {
+		roster, coordinators int
+		life                 time.Duration
+	}{{512, 2, 2500 * time.Millisecond}, {512, 3, 3 * time.Second}, {512, 3, 5 * time.Second}, {2000, 2, 3 * time.Second}} {
+		if used := crashLoopUnder(t, test.roster, test.coordinators, 0, test.life, order(80, 1, 3000)); used > DefaultShare {
+			t.Errorf("%d Kb/s in the roster, %d coordinators, every %v: %.1f%% of a way was used in 20 s", test.roster, test.coordinators, test.life, 100*used)
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/fernway/treetop/internal/link/protocol"
 )
 
-// A busy link's traffic is noted so often, and a dial's at once. The file is never synced, since it matters for only 20 s.
+// A busy link's traffic and a new usual rate are noted so often, and a dial at once. The file is never synced, since it matters for only 20 s.
 const noteTrafficEvery = 500 * time.Millisecond
 
 // A trafficNote is the content of DialConfig.TrafficFile. Whatever it says, it costs at most a window's wait.
@@ -19,6 +19,18 @@ type trafficNote struct {
 	// At is when the legacy's present second began, in Unix nanoseconds.
 	At int64
 	protocol.Legacy
+	// Again repeats At. An earlier build's note ends before Down, and leaves the rest of the file as it was.
+	Again int64
+}
+
+// readTraffic returns the note in a file, without what an earlier build has left over.
+func readTraffic(file io.Reader) (note trafficNote, err error) {
+	rest := make([]byte, binary.Size(note.Down)+binary.Size(note.Tested)+binary.Size(note.Again))
+	err = binary.Read(io.MultiReader(file, bytes.NewReader(rest)), binary.BigEndian, &note)
+	if note.Again != note.At {
+		note.Legacy = protocol.Legacy{Allowance: note.Allowance, Up: note.Up, Dials: note.Dials}
+	}
+	return note, err
 }
 
 // recallTraffic reads the file, and has it kept up until ctx ends. A failing disk must not keep the branch from its coordinators.
@@ -28,9 +40,7 @@ func (d *dialer) recallTraffic(ctx context.Context) {
 		d.config.Logger.Warn("cannot note the link's traffic, so quick restarts may go beyond its share", "error", err)
 		return
 	}
-	var note trafficNote
-	// An earlier build's note ends before Down.
-	if binary.Read(io.MultiReader(file, bytes.NewReader(make([]byte, binary.Size(note.Down)))), binary.BigEndian, &note) == nil {
+	if note, err := readTraffic(file); err == nil {
 		now, second := d.second()
 		if wait := d.site.Recall(now, second.Sub(time.Unix(0, note.At)).Round(time.Second), note.Legacy, len(d.config.Coordinators)); wait > 0 {
 			d.config.Logger.Info("waiting to dial, since the link's share was used up before the restart", "wait", wait)
@@ -50,6 +60,7 @@ func (d *dialer) second() (now time.Duration, began time.Time) {
 }
 
 func (d *dialer) keepTraffic(ctx context.Context, file io.WriterAt) {
+	var noted protocol.TestResult
 	for {
 		dialled := false
 		select {
@@ -61,9 +72,11 @@ func (d *dialer) keepTraffic(ctx context.Context, file io.WriterAt) {
 		}
 		d.siteMu.Lock()
 		now, second := d.second()
-		note := trafficNote{second.UnixNano(), d.site.Legacy(now)}
+		note := trafficNote{second.UnixNano(), d.site.Legacy(now), second.UnixNano()}
+		testing := d.site.TestIsNear(now)
 		d.siteMu.Unlock()
-		if dialled || note.Busy() {
+		if dialled || testing || note.Busy() || note.Tested != noted {
+			noted = note.Tested
 			_ = binary.Write(io.NewOffsetWriter(file, 0), binary.BigEndian, note) // the next process then waits too little
 		}
 	}

@@ -26,7 +26,13 @@ type Legacy struct {
 	// These have the wire bytes of each second of the last window, the present one first. Up includes Dials.
 	// Down includes what the coordinators would go on sending if the process died now.
 	Up, Dials, Down [slots]uint32
+	Tested          TestResult
 }
+
+// A TestResult is the usual rate that a test has shown under some rate in the roster, in bytes a second. It is zero before the test, and after a fall.
+type TestResult struct{ Usual, Roster uint32 }
+
+func whole(bytes float64) uint32 { return uint32(min(bytes, math.MaxUint32)) }
 
 // Busy reports whether so much has been carried that a restart may soon have to wait.
 func (l Legacy) Busy() bool { return max(sum(l.Up), sum(l.Down)) > restartPart*l.allowance() }
@@ -45,7 +51,7 @@ func (l Legacy) allowance() float64 {
 func (l *ledger) seconds(now time.Duration) (bytes [slots]uint32) {
 	l.at(now)
 	for i, second := range l.slots {
-		bytes[i] = uint32(min(second.spent+second.lost, math.MaxUint32))
+		bytes[i] = whole(second.spent + second.lost)
 	}
 	return bytes
 }
@@ -68,14 +74,34 @@ func (s *Site) Legacy(now time.Duration) Legacy {
 	}
 	unfinished := max(s.dialling(now)-float64(len(s.up.ends)*HandshakeBytes), 0)
 	down.slots[0].lost += cutShortDraws*unfinished + min(s.afterDeath(), sum(s.down.seconds(now)))
-	l, rate := Legacy{s.recalledAllowance, s.up.ledger.atLeast(now, s.recalledUp).seconds(now), s.dials.seconds(now), down.seconds(now)}, s.up.roster
-	if s.up.tested {
-		rate = s.up.usual
+	l := Legacy{s.recalledAllowance, s.up.ledger.atLeast(now, s.recalledUp).seconds(now), s.dials.seconds(now), down.seconds(now), s.recalledTest}
+	if s.up.roster > 0 {
+		// The roster may be wrong, so an untested link's usual rate is the assumed one.
+		l.Allowance, l.Tested = whole(s.share*s.up.usual*ShareWindow.Seconds()), TestResult{}
 	}
-	if rate > 0 {
-		l.Allowance = uint32(min(s.share*rate*ShareWindow.Seconds(), math.MaxUint32))
+	if s.up.tested && s.up.rate >= s.up.usual {
+		l.Tested = TestResult{whole(s.up.usual), whole(s.up.roster)}
 	}
 	return l
+}
+
+// TestIsNear reports whether a long test is under way or about to be. The next process then needs a legacy, or it would make another at once.
+func (s *Site) TestIsNear(now time.Duration) bool {
+	return s.up.roster > 0 && now+time.Second >= s.up.longTestAt
+}
+
+// planFirstTest takes the first beat. Its coordinator may have restarted too, so the legacy counts as that one's history does:
+// a rate that it has stands for the test, and its traffic puts the test off.
+func (s *Site) planFirstTest(now time.Duration, b beat) {
+	if b.usual == 0 && s.recalledTest.Roster == whole(b.roster) {
+		b.usual = float64(s.recalledTest.Usual)
+	}
+	busy := total(s.recalledUp.spent(now)) > 0
+	if busy {
+		b.testAfter = max(b.testAfter, ShareWindow)
+	}
+	s.up.planFirstTest(now, now+b.testAfter, b.usual)
+	s.up.books = (b.before != nil || busy) && !s.up.tested
 }
 
 // afterDeath returns how many bytes busy coordinators send to a process that has died: all that they may have in flight, and then probes.
@@ -93,6 +119,7 @@ func (s *Site) Recall(now, ago time.Duration, l Legacy, coordinators int) time.D
 	if ago < 0 || ago >= ShareWindow {
 		return 0
 	}
+	s.recalledTest = l.Tested
 	dialsLeft := max(restartPart*l.allowance(), leastDials)
 	upLeft := max((1-unnoted)*l.allowance()-float64(coordinators*longHandshake), dialsLeft)
 	downLeft := max(upLeft-float64(coordinators*briefRun), dialsLeft) // each sends so much before it is told its part

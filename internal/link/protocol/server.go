@@ -31,6 +31,7 @@ type Site struct {
 	firstDialAt              time.Duration
 	recalledAllowance        uint32
 	recalledUp, recalledDown ledger
+	recalledTest             TestResult
 	// servers has the open connections, admitted or not. They have sent unescorted bytes in bulk since the last escort.
 	servers    []*Server
 	unescorted int
@@ -176,8 +177,7 @@ func (s *Server) obey(now time.Duration, b beat) {
 	if site.up.roster == 0 {
 		site.up, site.began = newWay(now, b.roster), now
 		site.up.ledger = site.dials
-		site.up.planFirstTest(now, now+b.testAfter, b.usual)
-		site.up.books = b.before != nil && !site.up.tested
+		site.planFirstTest(now, b)
 	} else if b.roster != s.roster && b.roster != site.up.roster {
 		// Coordinators may disagree for a while, so only one whose figure has changed is obeyed.
 		site.up.changeRoster(now, b.roster, now+b.testAfter)

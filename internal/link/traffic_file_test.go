@@ -1,0 +1,68 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/pki"
+)
+
+// An earlier build writes a shorter note over the front of the file (bug 308).
+func TestWhatAnEarlierBuildLeftOverIsNotRead(t *testing.T) {
+	ours := trafficNote{At: 1, Again: 1}
+	ours.Down[0], ours.Tested = 1<<20, protocol.TestResult{Usual: 1 << 20, Roster: 1 << 20}
+	file := must(binary.Append(nil, binary.BigEndian, ours))
+	if got := must(readTraffic(bytes.NewReader(file))); got != ours {
+		t.Errorf("read %+v, want %+v", got, ours)
+	}
+	want := protocol.Legacy{Allowance: 3}
+	want.Up[0], want.Dials[20] = 4, 5
+	var theirs []byte
+	for _, field := range []any{int64(2), want.Allowance, want.Up, want.Dials} {
+		theirs = must(binary.Append(theirs, binary.BigEndian, field))
+	}
+	copy(file, theirs)
+	for _, content := range [][]byte{file, theirs} {
+		if got := must(readTraffic(bytes.NewReader(content))); got.At != 2 || got.Legacy != want {
+			t.Errorf("of %d bytes, read %+v, want %+v", len(content), got, want)
+		}
+	}
+}
+
+// An idle link's file is seldom written, but the next process must know of a test and its result (bug 306).
+func TestAnIdleLinksTestsAreNoted(t *testing.T) {
+	simulate(t, shape{kbps: 1000, delay: 100 * time.Millisecond}, func(t *testing.T, bed *testbed) {
+		bed.setNominal(2000) // so that a second test follows the first
+		l, path := bed.listen(1), filepath.Join(t.TempDir(), "traffic")
+		config := DialConfig{
+			Identity: must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))), Coordinators: []string{"127.0.0.1:1"},
+			NewHandler: func() Handler { return serveFunc(supply) }, TrafficFile: path,
+		}
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		running.Go(func() { must(0, dial(ctx, fixed(bed.open(branchPort, &bed.up)), config)) })
+		bed.accept(l)
+		read := func() trafficNote { return must(readTraffic(bytes.NewReader(must(os.ReadFile(path))))) }
+		time.Sleep(30 * time.Second)
+		if read().Tested.Usual == 0 {
+			t.Error("the first test's result was not noted")
+		}
+		for since := time.Now(); bed.up.busiest(since, time.Second) < 10<<10; time.Sleep(50 * time.Millisecond) {
+			if time.Since(since) > time.Minute {
+				t.Fatal("no second test was made")
+			}
+		}
+		if age := time.Since(time.Unix(0, read().At)); age > 2*time.Second {
+			t.Errorf("during the second test the note was %v old", age)
+		}
+	})
+}
