@@ -420,6 +420,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [295](bug-295-a-request-outlived-its-connection.md) | Requests outlived their connections |
 | [300](bug-300-header-as-a-witness.md) | A copy of only a header stopped being a witness |
 | [305](bug-305-busy-before-its-part.md) | Connections that did not know their parts went beyond the share |
+| [306](bug-306-a-restart-with-the-coordinator.md) | A branch that restarted with its coordinator tested its link in a full window |
+| [307](bug-307-a-crash-loop-under-a-wrong-roster.md) | A crash loop took all of a link that the roster overrated |
+| [308](bug-308-the-rest-of-an-older-note.md) | After a downgrade, old traffic was read as new |
 | [310](bug-310-rosters-on-their-way-in.md) | Rosters on their way in could take a coordinator past its memory |
 | [320](bug-320-a-question-gave-up-too-soon.md) | A question gave up before the wait for witnesses was over |
 | [321](bug-321-own-work-counted-against-etcd.md) | A busy coordinator took its own work for etcd's silence |

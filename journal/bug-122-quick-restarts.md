@@ -28,6 +28,7 @@ That left five coordinators, and a way down that requests fill, which took up to
 - The rest needed no crash, and is [bug 305](bug-305-busy-before-its-part.md).
 
 With requests that fill the way down, two to five coordinators and a restart every 0.6 to 22 s, the most in 2,400 runs was 48.6%. We did not measure more than five coordinators.
+Two more cases were found later: [a restart together with the coordinator](bug-306-a-restart-with-the-coordinator.md), and [a roster that says too much](bug-307-a-crash-loop-under-a-wrong-roster.md).
 
 **Test.** `TestRestartsEverySecondKeepToTheShare`, `TestACrashLoopKeepsToTheShare`, and those of `crash_loop_test.go`.
 

@@ -13,8 +13,10 @@ On the virtual clock, one stall of 160 ms had a link rated at up to eight times 
 - That time is the longer of the two hosts' measures. If packets were bunched, one is taken off for what the bucket may still have held.
 - The time of the whole test is checked against when its packets left, and when they were acknowledged.
 
-We tried 64 kinds of link with one stall of 20 ms to 1.5 s at either host or both, and with stalls that never end: 227,000 runs. None was rated over 1.02 times its rate. Without stalls, the mean result is as before.
+We tried 64 kinds of link with one stall of 20 ms to 1.5 s at either host or both, and with stalls that never end: 227,000 runs. None was rated over 1.02 times its rate.
+Without stalls and with one coordinator, the mean result is as before. With three it is lower, as the cost says.
 
 **Test.** `protocol.TestTheShareHoldsAfterAStallDuringTheTest` and `protocol.TestNoStallMakesATestShowTooMuch`.
 
 **Cost.** A test with a stall in it can show too little, as it could before. After a stall of 160 ms at both hosts, 7.8% of results are under 70% of the rate, where 7.1% were. Such a link is tested again after a minute.
+With three coordinators and no stall, real processes usually rated their links 0 to 7% lower than before. A policed link of 256 Kb/s was rated at 128 to 168 Kb/s, where it had been 181 to 206.
