@@ -366,7 +366,9 @@ func (g *group) noteGap(b *Batch) {
 	if len(g.committer.skipped) < 2*maxProducers {
 		g.committer.skipped[b.producer] = true
 	}
-	if writtenOff := l.WrittenOff[b.producer]; lost <= l.Owed[b.producer] || lost == writtenOff || lost < writtenOff && heard {
+	// So may any gap, if the disk is known to be old.
+	writtenOff := l.WrittenOff[b.producer]
+	if accepted := lost == writtenOff || lost < writtenOff && heard; lost <= l.Owed[b.producer] || accepted && !l.Unheard[b.producer] {
 		g.hear(b)
 		return
 	}
