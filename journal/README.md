@@ -435,3 +435,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [340](bug-340-a-backup-and-a-stale-file.md) | A backup of `fleet.db` made a stale roster file pass for an edit |
 | [341](bug-341-a-leftover-roster.md) | An upgrade put a leftover roster in place of etcd's first one |
 | [342](bug-342-a-backup-under-a-running-coordinator.md) | A running coordinator overwrote a `fleet.db` that was put back |
+| [390](bug-390-a-roster-gave-way-unseen.md) | A roster that had served gave way unseen to one that did not descend from it |
+| [391](bug-391-its-own-file-was-set-aside.md) | A coordinator that was short of descriptors set aside its own `fleet.db` |
+| [392](bug-392-a-pilot-or-a-move.md) | An old lone folder replaces a first roster that is right, if it knows all of its branches (open) |

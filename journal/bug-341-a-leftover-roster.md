@@ -15,3 +15,5 @@ Then etcd's roster stays, the log says so, and the other is kept in `fleet.db` a
 
 **Cost.** A person must choose if the move to etcd was begun under `368bc46` less than a day before the upgrade, and the rosters differ in any other way. The same goes for a coordinator that was still running without etcd.
 Edits in a leftover roster are not brought back, as they were not under `368bc46`.
+
+[Bug 390](bug-390-a-roster-gave-way-unseen.md) closed four holes in this fix.

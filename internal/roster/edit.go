@@ -120,7 +120,7 @@ func (f File) follows(stored *storedRoster) error {
 	unchanged := f.Matched == stored.Version
 	if f.Matched == NotNoted {
 		// Only a history that goes back to version 1 can show that the roster never had this edit.
-		unchanged = !stored.writesOff(1) && !slices.Contains(stored.Earlier, id)
+		unchanged = !stored.writesOff(1) && !slices.Contains(stored.Earlier, 0) && !slices.Contains(stored.Earlier, id)
 	}
 	if !unchanged || current.Digest() != f.Last {
 		return ErrMayUndo

@@ -68,16 +68,32 @@ func IsOriginal(s Store) bool {
 	return ok && file.original
 }
 
-// identify tells a file from its copies, also after a reboot, which may renumber the devices.
+// identify tells a file from its copies, and from its hard links in other folders. It holds after a reboot, which may renumber the devices.
 func identify(path string) []byte {
 	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &stat) != nil {
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO, &stat) != nil {
 		return nil
 	}
-	if stat.Mask&unix.STATX_BTIME == 0 {
+	return fmt.Appendf(nil, "%016x%s %s", stat.Ino, birth(path), birth(filepath.Dir(path)))
+}
+
+// birth tells a file from an earlier one with the same inode. Where the disk keeps no time of birth, the file's handle has a generation.
+func birth(path string) string {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		if handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW); err == nil {
+			return fmt.Sprintf("%x", handle.Bytes())
+		}
 		stat.Btime = unix.StatxTimestamp{}
 	}
-	return fmt.Appendf(nil, "%016x%016x%08x", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec)
+	return fmt.Sprintf("%016x%08x", stat.Btime.Sec, stat.Btime.Nsec)
+}
+
+// namesItself reports whether the records of a file were written to that very file. Earlier builds did not name its folder.
+func namesItself(path string, records map[string][]byte) bool {
+	name := identify(path)
+	withoutFolder, _, _ := bytes.Cut(name, []byte(" "))
+	return bytes.Equal(records[ownFileKey], name) || bytes.Equal(records[ownFileKey], withoutFolder)
 }
 
 // OpenBolt opens or creates a coordinator's own store, and locks its folder. It converts a file in bbolt's format.
@@ -114,8 +130,11 @@ func (s *fileStore) lock() error {
 	}
 }
 
-func (s *fileStore) read() error {
-	s.seal = sealOf(s.path)
+func (s *fileStore) read() (err error) {
+	s.seal, err = sealOf(s.path)
+	if err != nil {
+		return err
+	}
 	data, err := os.ReadFile(s.path)
 	var records map[string][]byte
 	switch {
@@ -128,7 +147,7 @@ func (s *fileStore) read() error {
 		err = errors.New("it is empty")
 	case bytes.HasPrefix(data, []byte(fileTag)):
 		s.records, err = decodeFile(data)
-		s.original = bytes.Equal(s.records[ownFileKey], identify(s.path))
+		s.original = namesItself(s.path, s.records)
 		delete(s.records, ownFileKey)
 		if !s.original {
 			disown(s.records)

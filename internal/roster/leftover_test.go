@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // storeOf368bc46 has a roster with no history, and marks of some branches that were last seen at a given second.
@@ -19,6 +21,15 @@ func storeOf368bc46(t *testing.T, version int64, names, heard string, seen int64
 	return store
 }
 
+// begunLately is a store that this build has begun with a roster file.
+func begunLately(t *testing.T, names, heard string, seen int64) *memoryStore {
+	store := storeOf368bc46(t, 1, names, heard, seen)
+	delete(store.records, rosterKey)
+	_, err := store.ledger().ApplyFile(t.Context(), File{Roster: rosterOf(t, names)})
+	check(t, err)
+	return store
+}
+
 func TestWhichRosterAnUpgradeKeeps(t *testing.T) {
 	const week = 7 * 86400
 	old := func(version int64, names, heard string, seen int64) *memoryStore {
@@ -29,6 +40,11 @@ func TestWhichRosterAnUpgradeKeeps(t *testing.T) {
 		check(t, err)
 		return s
 	}
+	edited := func(s *memoryStore, rosters ...string) *memoryStore {
+		setRosters(t, s.ledger(), rosters...)
+		return s
+	}
+	begun := func(names, heard string, seen int64) *memoryStore { return begunLately(t, names, heard, seen) }
 	for name, c := range map[string]struct {
 		own, shared *memoryStore
 		// want is empty if a person must choose.
@@ -45,6 +61,20 @@ func TestWhichRosterAnUpgradeKeeps(t *testing.T) {
 		"the folder added a branch lately":     {old(2, "a b", "a b", 0), old(1, "a c", "a c", 60), ""},
 		"the folder removed a branch lately":   {old(2, "a", "a c", 0), old(1, "a c", "a c", 60), ""},
 		"etcd has long been idle":              {old(2, "a b", "a b", week), old(1, "a b c", "a b c", 0), ""},
+
+		"a stale file has served for a minute":       {old(2, "a b", "a b", 0), begun("a", "a", 60), "a b"},
+		"and has a branch that was removed":          {old(2, "a", "a c", 0), begun("a c", "a c", 60), "a"},
+		"and the folder was never edited":            {old(1, "b c", "b c", 0), begun("a b", "b", 60), "b c"},
+		"and the folder has it in its history":       {edited(begun("a c", "a", 0), "a"), begun("a c", "a c", week), "a"},
+		"a fuller file has served":                   {old(2, "a b", "a b", 0), begun("a b c", "a b c", 60), "a b c"},
+		"another file has served":                    {old(2, "a b", "a b", 0), begun("a c", "a c", 60), ""},
+		"another file has served, neither is edited": {old(1, "b c", "b c", 0), begun("a b", "a b", 60), ""},
+		"another file has served, and was edited":    {old(1, "b c", "b c", 0), edited(begun("a b", "a b", 60), "a b d"), ""},
+		"another file has served beside a history":   {edited(begun("p", "p", 0), "p q"), begun("a c", "a c", 60), ""},
+		"a shorter file has served for a week":       {old(2, "a b", "a b", 0), begun("a", "a", week), ""},
+		"the folder has never served":                {old(1, "b c", "", 0), begun("a b", "", 0), "a b"},
+		"etcd's was edited during the upgrade":       {old(2, "a b", "a b", 0), edited(old(1, "a b c", "a b c", 60), "a b c d", "a b c e"), "a b c e"},
+		"a first file was applied again":             {old(4, "a b", "a b", 0), withFile(edited(begun("a", "a", week), "a d"), "a"), ""},
 	} {
 		for range 2 {
 			l := c.shared.ledger()
@@ -57,5 +87,64 @@ func TestWhichRosterAnUpgradeKeeps(t *testing.T) {
 				t.Errorf("%s: the roster is %q, after %v and %v", name, l.Roster().CSV(), err, l.Outdated())
 			}
 		}
+	}
+}
+
+func started(t *testing.T, own, shared *memoryStore) *Ledger {
+	l := shared.ledger()
+	l.KeepCopy(own)
+	check(t, l.Load(t.Context()))
+	return l
+}
+
+func TestALeftoverInAnEmptyEtcdWritesNothingOff(t *testing.T) {
+	for version := range int64(3) {
+		folder, empty := newMemoryStore(), newMemoryStore()
+		stamp, _ := started(t, folder, storeOf368bc46(t, version+1, "a b c", "a b c", 60)).Stamp()
+		pilot := started(t, storeOf368bc46(t, 3, "a b", "a b", 0), empty)
+		pilot.Witness(Evidence{Stamp: stamp}, "a branch")
+		other := started(t, folder, empty)
+		if pilot.Outdated() == nil || other.Outdated() == nil && other.Roster().Digest() != stamp.Roster {
+			t.Errorf("version %d is gone, and the coordinators say %v and %v", stamp.Version, pilot.Outdated(), other.Outdated())
+		}
+		if stamp.Version < 3 {
+			setRosters(t, other, "a b c", "a b c d")
+			check(t, other.Outdated())
+		}
+	}
+}
+
+func TestALeftoverInAnEmptyEtcdDoesNotCoverTheStampsOfAFirstFile(t *testing.T) {
+	stamp, _ := started(t, newMemoryStore(), begunLately(t, "a b c", "a b c", 60)).Stamp()
+	pilot := started(t, storeOf368bc46(t, 2, "a b", "a b", 0), newMemoryStore())
+	pilot.Witness(Evidence{Stamp: stamp}, "a branch")
+	if pilot.Outdated() == nil {
+		t.Error("it would answer without c")
+	}
+}
+
+func TestARosterThatCameToAnEmptyEtcdNeedsNoPerson(t *testing.T) {
+	folder := storeOf368bc46(t, 2, "a b", "a b", 0)
+	l := started(t, folder, newMemoryStore())
+	check(t, l.Outdated())
+	if _, err := l.ApplyFile(t.Context(), File{Roster: rosterOf(t, "a"), Last: l.Roster().Digest(), Matched: NotNoted}); !errors.Is(err, ErrMayUndo) {
+		t.Errorf("an edit that may have been taken back gave %v", err)
+	}
+	// etcd is lost, and a new coordinator with a stale file is the first to write to it.
+	l = started(t, folder, begunLately(t, "a", "a", 60))
+	if l.Outdated() != nil || l.Roster().Version != 2 {
+		t.Errorf("the roster is %q, after %v", l.Roster().CSV(), l.Outdated())
+	}
+}
+
+// The same two stores are what a move to etcd leaves, if a new coordinator has a stale file.
+func TestAPilotsRosterDoesNotReplaceAFirstRosterThatIsRight(t *testing.T) {
+	if knownbug.Open(t, 392) {
+		return
+	}
+	l := begunLately(t, "a", "a", 60).ledger()
+	l.KeepCopy(storeOf368bc46(t, 2, "a b", "a b", 0))
+	if l.Load(t.Context()) == nil && l.Outdated() == nil && l.Roster().Version == 2 {
+		t.Error("b, which the fleet has left out, is back")
 	}
 }

@@ -3,7 +3,9 @@ package roster
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -40,5 +42,58 @@ func TestAFileThatIsPutUnderAnOpenStoreIsKept(t *testing.T) {
 		} else if got, _ := os.ReadFile(others[0]); !bytes.Equal(got, want) {
 			t.Errorf("%s: %s is not the backup", how, others[0])
 		}
+	}
+}
+
+func TestAStoreThatIsShortOfDescriptorsSetsNothingAsideAndLosesNothing(t *testing.T) {
+	// The limit holds for a whole process.
+	if os.Getenv("TREETOP_TEST_ALONE") == "" {
+		alone := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		alone.Env = append(os.Environ(), "TREETOP_TEST_ALONE=1")
+		if out, err := alone.CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, out)
+		}
+		return
+	}
+	path := filepath.Join(t.TempDir(), BoltFile)
+	store := opened(t)(OpenBolt(path)).(*fileStore)
+	short := func(f func()) {
+		var limit syscall.Rlimit
+		check(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+		check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}))
+		f()
+		check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
+	}
+	wantFound := func(want int) {
+		t.Helper()
+		check(t, store.write(map[string][]byte{}))
+		if found, _ := filepath.Glob(path + ".found-*"); len(found) != want {
+			t.Fatalf("%v are set aside, want %d", found, want)
+		}
+	}
+	_ = replaceFile(path, func(temporary string) []byte { return encodeFile(map[string][]byte{ownFileKey: identify(temporary)}) },
+		func(temporary, path string) (err error) {
+			short(func() { err = store.install(temporary, path) })
+			return err
+		})
+	wantFound(0)
+	check(t, os.WriteFile(path+temporarySuffix, encodeFile(map[string][]byte{"key": []byte("a backup that was swapped out")}), 0o600))
+	short(func() { _ = store.write(map[string][]byte{}) })
+	wantFound(1)
+}
+
+func TestAHardLinkInAnotherFolderIsACopy(t *testing.T) {
+	path, link := filepath.Join(t.TempDir(), BoltFile), filepath.Join(t.TempDir(), BoltFile)
+	// Two folders can be born in one tick of the clock.
+	for tries := 0; birth(filepath.Dir(path)) == birth(filepath.Dir(link)); tries++ {
+		if tries == 10_000 {
+			t.Skip("this file system does not tell folders apart")
+		}
+		link = filepath.Join(t.TempDir(), BoltFile)
+	}
+	check(t, opened(t)(OpenBolt(path)).Close())
+	check(t, os.Link(path, link))
+	if first, second := IsOriginal(opened(t)(OpenBolt(path))), IsOriginal(opened(t)(OpenBolt(link))); !first || second {
+		t.Errorf("the file is the original: %t, and its link: %t", first, second)
 	}
 }

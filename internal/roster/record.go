@@ -99,8 +99,13 @@ type record struct {
 type storedRoster struct {
 	Version int64  `json:"version"`
 	CSV     []byte `json:"csv_gzip"`
-	// Earlier has the Digests of the versions just before this one, newest first.
+	// Earlier has the Digests of the versions just before this one, newest first. An unknown one is 0: see beginShared.
 	Earlier []uint64 `json:"earlier,omitempty"`
+}
+
+// had reports whether the history has a Digest, at some version or since.
+func (s *storedRoster) had(version int64, id uint64) bool {
+	return version < s.Version && slices.Contains(s.Earlier[:min(s.Version-version, int64(len(s.Earlier)))], id)
 }
 
 func (r record) encode() ([]byte, error) {

@@ -80,32 +80,59 @@ const leftoverKey = "leftover-roster"
 // leftoverAfter is how long the fleet must have gone on without a folder for that to be taken as left over. No upgrade takes as long.
 const leftoverAfter = 24 * time.Hour
 
-// checkFirstMerge keeps a roster with no history from replacing the one in the shared store, which it would write off
-// unseen. Builds before 0.1.0 kept no history, and left the roster of a coordinator's days without etcd in its folder.
+// checkFirstMerge keeps a roster that has served from giving way unseen to one that does not descend from it. The merge would allow that
+// for a version 1, and for a roster with no history. Builds before 0.1.0 kept none, and left the roster of a coordinator's days without etcd in its folder.
 func (l *Ledger) checkFirstMerge(ctx context.Context) error {
 	own, err := loadSide(ctx, l.own.store)
 	if err != nil || own.roster == nil {
 		return err
 	}
 	shared, err := loadSide(ctx, l.shared.store)
-	if err != nil || shared.roster == nil || own.roster.Digest() == shared.roster.Digest() {
+	if err != nil {
 		return err
+	} else if shared.roster == nil {
+		return l.beginShared(ctx, own)
 	}
 	ours, theirs := own.roster.Version, shared.roster.Version
-	if !own.Roster.writesOff(theirs) && (ours != theirs || len(own.Roster.Earlier) > 0) {
+	hasHistory := len(own.Roster.Earlier) > 0 && !own.Roster.writesOff(theirs)
+	switch {
+	case own.roster.Digest() == shared.roster.Digest(), own.descendsFrom(shared), shared.descendsFrom(own), shared.Roster.writesOff(ours):
 		return nil
-	}
-	// A build with a history notes the file that began a store. That version 1 yields to any change, and the stamps guard it otherwise.
-	begunLately := slices.Contains(slices.Collect(maps.Values(shared.Files)), 1)
-	if begunLately && theirs == 1 {
-		return nil
-	} else if begunLately || !shared.outlived(own) {
+	case hasHistory && theirs > 1:
+		return nil // the merge keeps one as the other's rival
+	case ours == 1 && (own.seen == 0 || theirs > 1 && (shared.knows(own) || shared.outlasted(own))):
+		// The folder's is only a file.
+	case theirs == 1 && shared.begunLately() && own.knows(shared) && !shared.outlasted(own):
+		// So is etcd's. Between two of version 1 the merge would choose by their bytes.
+		return update(ctx, l.own.store, []string{rosterKey}, func(_ string, stored *record) error {
+			if ours == 1 {
+				stored.Roster = &storedRoster{Version: 2, CSV: own.Roster.CSV, Earlier: []uint64{shared.roster.Digest()}}
+			}
+			return nil
+		})
+	case hasHistory || !shared.outgrew(own) && (shared.begunLately() || !shared.outlasted(own)):
+		// A store that was begun lately may have outlasted the folder only because its coordinator was down.
 		return fmt.Errorf("%w, to versions %d and %d", ErrChangedApart, ours, theirs)
 	}
 	l.log.Warn("the roster in this folder is left over from before etcd; etcd's stays in force",
 		"leftover_version", ours, "roster_version", theirs, "only_in_leftover", SomeNames(own.roster.without(shared.roster)))
 	values := map[string][]byte{leftoverKey: own.value, rosterKey: shared.value}
 	return l.own.store.Update(ctx, []string{leftoverKey, rosterKey}, func(key string, _ []byte) ([]byte, error) { return values[key], nil })
+}
+
+// beginShared brings the roster of a build before 0.1.0 to a shared store that has none. That store may have lost the fleet's, so the
+// roster gets a history of unknown versions. It then writes off no stamp, and the roster of another coordinator becomes its rival.
+func (l *Ledger) beginShared(ctx context.Context, own side) error {
+	if own.Roster.Version == 1 || len(own.Roster.Earlier) > 0 || len(own.Files) > 0 {
+		return nil
+	}
+	return update(ctx, l.shared.store, []string{rosterKey}, func(_ string, stored *record) error {
+		if stored.Roster != nil {
+			return errors.New("another coordinator has just stored a roster") // the next Load compares the two
+		}
+		stored.Roster = &storedRoster{Version: own.Roster.Version, CSV: own.Roster.CSV, Earlier: make([]uint64, min(own.Roster.Version-1, keptRosters))}
+		return nil
+	})
 }
 
 // A side is the roster and the marks of one store before the first merge.
@@ -148,9 +175,30 @@ func loadSide(ctx context.Context, from Store) (s side, err error) {
 	return s, nil
 }
 
-// outlived reports whether the fleet has gone on with s and without old: for a long time, or with all of old's branches and one that old never knew.
-func (s side) outlived(old side) bool {
-	isNew := func(branch string) bool { return s.Marks[branch].Seen != 0 && old.Marks[branch].Seen == 0 }
-	grown := len(old.roster.without(s.roster)) == 0 && slices.ContainsFunc(s.roster.without(old.roster), isNew)
-	return s.seen-old.seen > int64(leftoverAfter.Seconds()) || s.seen >= old.seen && grown
+func (s side) descendsFrom(old side) bool {
+	return s.Roster.had(old.roster.Version, old.roster.Digest())
+}
+
+// begunLately reports whether a build with a history began the store, since that notes the file.
+func (s side) begunLately() bool {
+	first := s.roster.Digest()
+	if n := len(s.Roster.Earlier); n > 0 {
+		first = s.Roster.Earlier[n-1]
+	}
+	return slices.Contains(slices.Collect(maps.Values(s.Files)), 1) || !s.Roster.writesOff(1) && s.Files[first] != 0
+}
+
+// knows reports whether s lists, or has once heard, every branch that other lists and has heard.
+func (s side) knows(other side) bool {
+	return !slices.ContainsFunc(other.roster.without(s.roster), func(branch string) bool {
+		return other.Marks[branch].Seen != 0 && s.Marks[branch].Seen == 0
+	})
+}
+
+// outlasted reports whether the fleet has gone on for a long time with s and without old.
+func (s side) outlasted(old side) bool { return s.seen-old.seen > int64(leftoverAfter.Seconds()) }
+
+// outgrew reports whether the fleet has gone on with s, which has all of old's branches and one that old never knew.
+func (s side) outgrew(old side) bool {
+	return s.seen >= old.seen && len(old.roster.without(s.roster)) == 0 && !old.knows(s)
 }

@@ -101,7 +101,9 @@ func (s *storedRoster) writesOff(version int64) bool {
 // noteRivals is given the roster that has just given way in a merge, if any. One that was changed apart from the roster that stands
 // was confirmed too, so a person must decide. It is stored as a rival, since the merge leaves no other trace of it. The caller holds mu.
 func (l *Ledger) noteRivals(beaten Stamp) {
-	if beaten.Version > max(1, l.all.Rivals[beaten.Roster]) && !l.covers(beaten) {
+	// If the file that a later build began a store with has served, the stamps show it.
+	onlyAFile := beaten.Version == 1 && (l.stamp.Version == 1 || l.all.Files[beaten.Roster] != 0)
+	if !onlyAFile && beaten.Version > l.all.Rivals[beaten.Roster] && !l.covers(beaten) {
 		l.all.merge(record{Rivals: map[uint64]int64{beaten.Roster: beaten.Version}})
 		l.touch(rosterKey)
 	}
@@ -116,9 +118,9 @@ func (l *Ledger) hasRoster(s Stamp) bool {
 	if r == nil || s.Version > r.Version {
 		return false
 	}
-	// Version 1 is only the file of a coordinator that found no roster, and yields to any change.
-	since := r.Earlier[:min(r.Version-s.Version, int64(len(r.Earlier)))]
-	return s.Version == 1 && r.Version > 1 || s.Roster == l.stamp.Roster || slices.Contains(since, s.Roster)
+	// Version 1 is only the file of a coordinator that found no roster, and yields to any change, but not to a roster of unknown descent.
+	yields := s.Version == 1 && r.Version > 1 && !slices.Contains(r.Earlier, 0)
+	return yields || s.Roster == l.stamp.Roster || r.had(s.Version, s.Roster)
 }
 
 func (l *Ledger) hasRevocations(s Stamp) bool {

@@ -1,0 +1,12 @@
+# Bug 392: an old lone folder replaces a first roster that is right, if it knows all of its branches (open)
+
+**How it shows.** A fleet begins etcd with a roster file, and never edits it. The folder of an earlier lone coordinator then joins, less than a day after it last heard a branch, or at any time if its history has that file.
+If it lists or has heard every branch that the fleet has heard, its roster replaces the fleet's, with its branches and labels.
+In the other direction, a stale file that has all of the folder's branches, and one that was removed before it ever connected and has connected since, replaces the folder's roster with only a warning.
+
+**Found by** reading, while [bug 390](bug-390-a-roster-gave-way-unseen.md) was fixed.
+
+**Why it is open.** A move to etcd in which a new coordinator starts first, with a stale file, leaves the very same two stores and the same stamps. There the folder's roster must win, and no person may be needed.
+Failing the start whenever etcd's version 1 has heard a branch would stop that move, since branches dial the new coordinator at once.
+
+**Test.** `roster.TestAPilotsRosterDoesNotReplaceAFirstRosterThatIsRight`.
