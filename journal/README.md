@@ -420,6 +420,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [295](bug-295-a-request-outlived-its-connection.md) | Requests outlived their connections |
 | [300](bug-300-header-as-a-witness.md) | A copy of only a header stopped being a witness |
 | [305](bug-305-busy-before-its-part.md) | Connections that did not know their parts went beyond the share |
+| [306](bug-306-a-restart-with-the-coordinator.md) | A branch that restarted with its coordinator tested its link in a full window |
+| [307](bug-307-a-crash-loop-under-a-wrong-roster.md) | A crash loop took all of a link that the roster overrated |
+| [308](bug-308-the-rest-of-an-older-note.md) | After a downgrade, old traffic was read as new |
 | [310](bug-310-rosters-on-their-way-in.md) | Rosters on their way in could take a coordinator past its memory |
 | [320](bug-320-a-question-gave-up-too-soon.md) | A question gave up before the wait for witnesses was over |
 | [321](bug-321-own-work-counted-against-etcd.md) | A busy coordinator took its own work for etcd's silence |
@@ -435,6 +438,20 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [340](bug-340-a-backup-and-a-stale-file.md) | A backup of `fleet.db` made a stale roster file pass for an edit |
 | [341](bug-341-a-leftover-roster.md) | An upgrade put a leftover roster in place of etcd's first one |
 | [342](bug-342-a-backup-under-a-running-coordinator.md) | A running coordinator overwrote a `fleet.db` that was put back |
+| [345](bug-345-a-witness-after-a-rotation.md) | After a rotation, a refused branch never showed its stamp |
+| [346](bug-346-earlier-builds-never-restarted.md) | Branches of an earlier build counted as never restarted |
+| [347](bug-347-a-start-on-a-full-disk.md) | A coordinator with etcd did not start on a full disk |
+| [348](bug-348-a-kill-before-the-first-doubt.md) | A kill just after `fleet.db` was made ended the wait for witnesses |
+| [349](bug-349-an-edit-at-an-outdated-start.md) | An outdated coordinator applied its roster file at a start |
+| [365](bug-365-an-unrelated-write-off.md) | Any `accept-roster` voided the stamps from before a theft |
+| [366](bug-366-a-suspended-coordinator.md) | A suspended coordinator took restarted branches for steady |
+| [370](bug-370-a-stand-in-in-the-wrong-remnant.md) | An evicted stand-in took a question back to an older snapshot |
+| [371](bug-371-a-repeated-batch-excused-a-gap.md) | After an accepted loss, a repeated batch hid a gap |
+| [372](bug-372-a-roster-that-grew.md) | A roster at the size limit was stored and could not be read |
+| [373](bug-373-a-clock-ended-seats.md) | A clock that was far ahead ended the other coordinators' seats |
+| [374](bug-374-an-old-branchs-overflow.md) | The overflow of a branch of `789d2df` became exact, and was a row (open) |
+| [375](bug-375-two-etcds.md) | Coordinators on two etcd clusters miss each other's changes (open) |
+| [376](bug-376-a-hundred-rotations.md) | A branch could not follow a hundred rotations |
 | [390](bug-390-a-roster-gave-way-unseen.md) | A roster that had served gave way unseen to one that did not descend from it |
 | [391](bug-391-its-own-file-was-set-aside.md) | A coordinator that was short of descriptors set aside its own `fleet.db` |
 | [392](bug-392-a-pilot-or-a-move.md) | An old lone folder replaces a first roster that is right, if it knows all of its branches (open) |

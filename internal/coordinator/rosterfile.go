@@ -21,7 +21,12 @@ const matchFileEvery = 250 * time.Millisecond
 // it. At start the file is applied only if no roster is stored, or the file was
 // edited from the version that is still in force. So a restart, or a new coordinator
 // with a stale file, never undoes a change that was made over HTTP or elsewhere.
-func (n *Node) ReloadRoster(ctx context.Context) error {
+func (n *Node) ReloadRoster(ctx context.Context) error { return n.reloadRoster(ctx, true) }
+
+// ReloadEditedRoster applies the roster file only if a start would.
+func (n *Node) ReloadEditedRoster(ctx context.Context) error { return n.reloadRoster(ctx, false) }
+
+func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 	switch {
 	case n.config.RosterFile == "":
 		return errors.New("the coordinator has no --roster file to read")
@@ -32,7 +37,7 @@ func (n *Node) ReloadRoster(ctx context.Context) error {
 	if err := n.awaitReady(ctx, time.Minute); err != nil {
 		return err
 	}
-	return n.applyRosterFile(ctx, true)
+	return n.applyRosterFile(ctx, asked)
 }
 
 // readRosterFile also returns the version that the file says it was edited from, or 0.
@@ -102,13 +107,15 @@ func (n *Node) applyRosterFile(ctx context.Context, asked bool) error {
 		n.log.Warn("the stored roster differs from the file and stays in force; send SIGHUP to apply the file",
 			"file", n.config.RosterFile, "roster_version", stored.Version, "why", err)
 	}
-	return n.noteRosterFile(ctx, file.Roster, matched)
+	n.noteRosterFile(ctx, file.Roster, matched)
+	return nil
 }
 
-func (n *Node) noteRosterFile(ctx context.Context, file *roster.Roster, matched int64) error {
+// noteRosterFile reports no failure, as the ledger does that. An old note is what a kill would leave, and lets no start undo a change.
+func (n *Node) noteRosterFile(ctx context.Context, file *roster.Roster, matched int64) {
 	hash := sha256.Sum256(file.CSV())
 	note := binary.LittleEndian.AppendUint64(hash[:], uint64(matched))
-	return n.local.Update(ctx, []string{roster.FileNoteKey}, func(string, []byte) ([]byte, error) { return note, nil })
+	_ = n.local.Update(ctx, []string{roster.FileNoteKey}, func(string, []byte) ([]byte, error) { return note, nil })
 }
 
 // followRosterFile notes each new version that the file matches, as when another coordinator has applied the same
@@ -137,6 +144,6 @@ func (n *Node) matchRosterFile(ctx context.Context, stored *roster.Roster) {
 	id := stored.Digest()
 	// An edit that was only sent over HTTP is not noted, so that putting the file back as it was does not undo it.
 	if err == nil && file.Roster.Digest() == id && file.Matched < stored.Version && (file.Last == id || n.ledger.FromFile(stored)) {
-		_ = n.noteRosterFile(ctx, file.Roster, stored.Version)
+		n.noteRosterFile(ctx, file.Roster, stored.Version)
 	}
 }

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -9,8 +10,8 @@ import (
 	"time"
 )
 
-// errSuperseded ends a branch's handshake with a coordinator that has a newer authority.
-var errSuperseded = errors.New("the fleet has a new authority, and this branch is renewing its certificate under it")
+// ErrSuperseded ends a branch's handshake with a coordinator that has a newer authority.
+var ErrSuperseded = errors.New("the fleet has a new authority, and this branch is renewing its certificate under it")
 
 // ServerTLS returns a coordinator's configuration, which accepts only the branches of the fleet's present authority.
 func (id *Identity) ServerTLS() (*tls.Config, error) {
@@ -45,7 +46,7 @@ func (id *Identity) ClientTLS() (*tls.Config, error) {
 		case id.superseded <- struct{}{}:
 		default:
 		}
-		return errSuperseded
+		return ErrSuperseded
 	}), nil
 }
 
@@ -83,11 +84,26 @@ func (b bundle) authorities() []formerAuthority {
 
 // verifyCoordinator checks a coordinator's chain, and returns its authority: the trusted one, or a successor of that.
 func verifyCoordinator(chain []*x509.Certificate, trusted *x509.Certificate) (*x509.Certificate, error) {
+	// One verification checks at most 100 signatures, so the oldest successors of a long chain are followed one by one.
+	for ; len(chain) > longestChain; chain = chain[:len(chain)-1] {
+		if next := chain[len(chain)-1]; succeeds(next, trusted) {
+			trusted = next
+		}
+	}
 	path, err := verify(chain, trusted, x509.VerifyOptions{DNSName: serverName})
 	if err != nil {
 		return nil, fmt.Errorf("the coordinator's certificate is not valid under this branch's authority: %w", err)
 	}
 	return path[1], nil
+}
+
+const longestChain = 64
+
+// succeeds reports whether next is an authority that trusted has signed. An issuer is none: its usage and its path are limited.
+func succeeds(next, trusted *x509.Certificate) bool {
+	now := time.Now()
+	return bytes.Equal(next.RawIssuer, trusted.RawSubject) && next.IsCA && next.MaxPathLen < 0 && len(next.ExtKeyUsage) == 0 &&
+		!now.Before(next.NotBefore) && !now.After(next.NotAfter) && next.CheckSignatureFrom(trusted) == nil
 }
 
 func verifyBranch(chain []*x509.Certificate, authority *x509.Certificate, at time.Time) error {

@@ -91,9 +91,13 @@ func TestAHardLinkInAnotherFolderIsACopy(t *testing.T) {
 		}
 		link = filepath.Join(t.TempDir(), BoltFile)
 	}
-	check(t, opened(t)(OpenBolt(path)).Close())
+	store := opened(t)(OpenBolt(path))
+	check(t, store.Update(t.Context(), []string{lastSeatKey}, func(string, []byte) ([]byte, error) { return []byte("seat"), nil }))
+	check(t, store.Close())
 	check(t, os.Link(path, link))
-	if first, second := IsOriginal(opened(t)(OpenBolt(path))), IsOriginal(opened(t)(OpenBolt(link))); !first || second {
-		t.Errorf("the file is the original: %t, and its link: %t", first, second)
+	for name, wantSeat := range map[string]bool{path: true, link: false} {
+		if records, _ := opened(t)(OpenBolt(name)).Load(t.Context()); (records[lastSeatKey] != nil) != wantSeat {
+			t.Errorf("original: %t, and the last seat is %q", wantSeat, records[lastSeatKey])
+		}
 	}
 }

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +22,14 @@ func (l *Ledger) Reread(ctx context.Context) error {
 }
 
 // LastRead returns when a recent Reread that succeeded began, or the zero time.
-func (l *Ledger) LastRead() time.Time { return *cmp.Or(l.lastRead.Load(), new(time.Time)) }
+// It goes by whichever clock makes that longer ago: the monotonic one stands still while the machine is suspended.
+func (l *Ledger) LastRead() time.Time {
+	read, now := l.lastRead.Load(), time.Now()
+	if read == nil {
+		return time.Time{}
+	}
+	return now.Add(-max(now.Sub(*read), now.Round(0).Sub(*read)))
+}
 
 func (l *Ledger) readRules(ctx context.Context) error {
 	if err := l.learnAll(ctx, rosterKey, revocationsKey); err != nil {
@@ -103,11 +109,13 @@ func (l *Ledger) checkFirstMerge(ctx context.Context) error {
 	case ours == 1 && (own.seen == 0 || theirs > 1 && (shared.knows(own) || shared.outlasted(own))):
 		// The folder's is only a file.
 	case theirs == 1 && shared.begunLately() && own.knows(shared) && !shared.outlasted(own):
-		// So is etcd's. Between two of version 1 the merge would choose by their bytes.
+		// So is etcd's.
+		if ours > 1 {
+			return nil
+		}
+		// Between two of version 1 the merge would choose by their bytes.
 		return update(ctx, l.own.store, []string{rosterKey}, func(_ string, stored *record) error {
-			if ours == 1 {
-				stored.Roster = &storedRoster{Version: 2, CSV: own.Roster.CSV, Earlier: []uint64{shared.roster.Digest()}}
-			}
+			stored.Roster = &storedRoster{Version: 2, CSV: own.Roster.CSV, Earlier: []uint64{shared.roster.Digest()}}
 			return nil
 		})
 	case hasHistory || !shared.outgrew(own) && (shared.begunLately() || !shared.outlasted(own)):
