@@ -453,3 +453,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [374](bug-374-an-old-branchs-overflow.md) | The overflow of a branch of `789d2df` became exact, and was a row (open) |
 | [375](bug-375-two-etcds.md) | Coordinators on two etcd clusters miss each other's changes (open) |
 | [376](bug-376-a-hundred-rotations.md) | A branch could not follow a hundred rotations |
+| [390](bug-390-a-roster-gave-way-unseen.md) | A roster that had served gave way unseen to one that did not descend from it |
+| [391](bug-391-its-own-file-was-set-aside.md) | A coordinator that was short of descriptors set aside its own `fleet.db` |
+| [392](bug-392-a-pilot-or-a-move.md) | An old lone folder replaces a first roster that is right, if it knows all of its branches (open) |
