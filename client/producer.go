@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -57,7 +58,7 @@ func (p *Producer) Add(key string, values ...uint64) error {
 // Flush returns once all that was added before it is on the branch's disk, with
 // the number of the newest batch. It tries until ctx ends. After an error
 // nothing need be added again: the next Flush carries on. If a key's counter at
-// the branch is full, the rest is sent without that key, and the error names it.
+// the branch is full, the rest is sent without that key, and the error names each such key.
 //
 // Call it on a timer, even when idle: a branch with an old disk waits to hear from every producer.
 func (p *Producer) Flush(ctx context.Context) (last uint64, err error) {
@@ -126,7 +127,7 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 			if why.FullKey == "" {
 				return nil, why
 			}
-			p.dropped = fmt.Errorf("the increments of %q were left out: %w", why.FullKey, why)
+			p.dropped = errors.Join(p.dropped, fmt.Errorf("the increments of %q were left out: %w", why.FullKey, why))
 			rest := batch.Without(why.FullKey)
 			// A number must always mean the same contents.
 			if i := slices.Index(p.kept, batch); i >= 0 {

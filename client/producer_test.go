@@ -33,6 +33,7 @@ var scriptReplies = map[string]struct {
 	"owed 9":    {200, `{"epoch":"e","seq":1,"owed_batch":9}`},
 	"not new":   {412, `{"owed_batch":4}`},
 	"a is full": {400, `{"full_key":"a"}`},
+	"b is full": {400, `{"full_key":"b"}`},
 	"stranger":  {200, `{}`},
 	"busy":      {429, `{}`},
 	"bad":       {400, `{"detail":"no such counter"}`},
@@ -183,6 +184,15 @@ func TestAFullCounterDoesNotStopAProducer(t *testing.T) {
 		}
 		flush(t, p, 2, "c")
 	}, "p? => 1", "p 1 [a 1 b 1] => a is full", "p 1 [b 1] => ok", "p 2 [c 1] => ok")
+}
+
+func TestFlushNamesEachKeyThatWasLeftOut(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		_, _, _ = p.Add("a", 1), p.Add("b", 1), p.Add("c", 1)
+		if _, err := p.Flush(t.Context()); err == nil || !strings.Contains(err.Error(), `"a" were left out`) || !strings.Contains(err.Error(), `"b" were left out`) {
+			t.Errorf("Flush = %v", err)
+		}
+	}, "p? => 1", "p 1 [a 1 b 1 c 1] => a is full", "p 1 [b 1 c 1] => b is full", "p 1 [c 1] => ok")
 }
 
 func TestFailuresThatRetryingCannotCure(t *testing.T) {

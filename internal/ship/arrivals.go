@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,16 +16,22 @@ import (
 // An arrivals counts the files that take the live file's name, since a look sees only the last of them.
 // The kernel queues the events, so they are counted however long the shipper is kept from looking.
 type arrivals struct {
-	fd    int // of inotify, or -1 if there is no watch
-	name  string
-	since time.Time // when the count began
-	count int
+	fd     int // of inotify, or -1 if there is no watch
+	folder int // the watch on the live file's folder
+	source *source
+	since  time.Time // when the count began
+	count  int
+	// copies counts the rotated files that have been created, since copytruncate brings no new live file. One rotation
+	// may create several, so they are counted apart by their names without the numbers. pollOnce clears it.
+	copies map[string]int
+	// unclosed has, by their watches, the files that no writer has closed since they were last seen live.
+	unclosed map[int]fileID
 }
 
-const arrival = unix.IN_CREATE | unix.IN_MOVED_TO
+const arrival, departure = unix.IN_CREATE | unix.IN_MOVED_TO, unix.IN_DELETE | unix.IN_MOVED_FROM
 
 // watch starts counting, unless it is. Without a watch the shipper has only what the files show.
-func (a *arrivals) watch(live string) error {
+func (a *arrivals) watch(src *source) error {
 	if a.fd >= 0 {
 		return nil
 	}
@@ -31,11 +40,39 @@ func (a *arrivals) watch(live string) error {
 		return err
 	}
 	// The kernel merges events that are alike and in a row, so a departure must stand between two arrivals.
-	if _, err := unix.InotifyAddWatch(fd, filepath.Dir(live), arrival|unix.IN_DELETE|unix.IN_MOVED_FROM|unix.IN_MOVE_SELF); err != nil {
+	folder, err := unix.InotifyAddWatch(fd, filepath.Dir(src.live), arrival|departure|unix.IN_MOVE_SELF)
+	if err != nil {
 		return errors.Join(err, unix.Close(fd))
 	}
-	*a = arrivals{fd: fd, name: filepath.Base(live), since: time.Now()}
+	*a = arrivals{fd: fd, folder: folder, source: src, since: time.Now(), copies: map[string]int{}, unclosed: map[int]fileID{}}
 	return nil
+}
+
+// watchRotated also counts the copies that are made in the other folders that the globs name.
+func (a *arrivals) watchRotated() {
+	if a.fd < 0 {
+		return
+	}
+	for _, glob := range a.source.globs {
+		if !filepath.IsAbs(glob) {
+			glob = filepath.Join(filepath.Dir(a.source.live), glob)
+		}
+		_, _ = unix.InotifyAddWatch(a.fd, filepath.Dir(glob), unix.IN_CREATE|departure|unix.IN_MASK_ADD) // it may not have been made yet
+	}
+}
+
+// awaitClose watches for the server to close the live file, wherever that is moved to.
+func (a *arrivals) awaitClose(live *file) {
+	if a.fd < 0 || live == nil {
+		return
+	}
+	if watch, err := unix.InotifyAddWatch(a.fd, fmt.Sprint("/proc/self/fd/", live.disk.Fd()), unix.IN_CLOSE_WRITE|unix.IN_ONESHOT); err == nil {
+		a.unclosed[watch] = live.id
+	}
+}
+
+func (a *arrivals) isUnclosed(f *file) bool {
+	return a.fd >= 0 && slices.Contains(slices.Collect(maps.Values(a.unclosed)), f.id)
 }
 
 func (a *arrivals) close() {
@@ -55,10 +92,16 @@ func (a *arrivals) read() (arrived bool) {
 		}
 		for events := buffer[:n]; len(events) > 0; {
 			mask, end := binary.NativeEndian.Uint32(events[4:]), unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:])
-			if mask&(unix.IN_Q_OVERFLOW|unix.IN_IGNORED|unix.IN_MOVE_SELF) != 0 {
+			watch, name := int(binary.NativeEndian.Uint32(events)), string(bytes.TrimRight(events[unix.SizeofInotifyEvent:end], "\x00"))
+			beside := watch == a.folder
+			delete(a.unclosed, watch)
+			switch {
+			case mask&unix.IN_Q_OVERFLOW != 0, beside && mask&(unix.IN_IGNORED|unix.IN_MOVE_SELF) != 0:
 				a.close()
-			} else if mask&arrival != 0 && string(bytes.TrimRight(events[unix.SizeofInotifyEvent:end], "\x00")) == a.name {
+			case mask&arrival != 0 && beside && name == filepath.Base(a.source.live):
 				a.count, arrived = a.count+1, true
+			case mask&unix.IN_CREATE != 0 && a.source.mayBeRotated(name) && !compressedName.MatchString(name):
+				a.copies[digits.ReplaceAllString(name, "0")]++
 			}
 			events = events[end:]
 		}
@@ -72,11 +115,12 @@ func (s *shipper) look() (*inventory, error) {
 	a.read()
 	if a.fd < 0 {
 		s.unbroken = false
-		if err := a.watch(s.Log); err != nil && !s.Once && !s.warnedOfWatch && !errors.Is(err, unix.ENOENT) {
+		if err := a.watch(s.source); err != nil && !s.Once && !s.warnedOfWatch && !errors.Is(err, unix.ENOENT) {
 			s.warnedOfWatch = true
 			s.Logger.Warn("cannot watch the log's folder, so a file that comes and goes within a minute would go unnoticed", "error", err)
 		}
 	}
+	a.watchRotated()
 	inventory, err := newInventory(s.source, s.outbox)
 	if err != nil {
 		return nil, err
@@ -88,16 +132,16 @@ func (s *shipper) look() (*inventory, error) {
 	if a.count > 0 && isLink(s.Log) {
 		a.count, s.unbroken = 0, false // a link is made again at each reload, so its arrivals are not files
 	}
+	a.awaitClose(inventory.series.live())
 	s.renamed = s.renamed || a.count > 0
 	inventory.watched, inventory.parser = began.Sub(s.looked) < keptOpenFor, s.parser
 	inventory.followed = s.unbroken && s.renamed && a.fd >= 0
 	// Each arrival has been written since the count began. Rotation deletes the oldest first, so as many files as are that new are left.
-	left := len(inventory.names)
-	for _, f := range inventory.files {
-		if !f.live && !f.unlisted && f.version.Modified < a.since.Add(-fileTimeTick).UnixNano() {
-			left--
-		}
+	left := inventory.rotatedSince(a.since)
+	if inventory.series.live() != nil {
+		left++
 	}
+	inventory.copyGone = inventory.writtenSinceIdle() != nil && a.mostCopies() > max(1, inventory.rotatedSince(s.looked))
 	if a.count > left {
 		if err := s.noteVanished("a log file came and went between two looks, so its lines are uncounted; keep rotated files for longer"); err != nil {
 			inventory.close()
@@ -106,6 +150,24 @@ func (s *shipper) look() (*inventory, error) {
 	}
 	a.since, a.count = began, 0
 	return inventory, nil
+}
+
+func (a *arrivals) mostCopies() (most int) {
+	for _, n := range a.copies {
+		most = max(most, n)
+	}
+	return most
+}
+
+// rotatedSince returns how many of the rotated files may have been written since t.
+func (s *series) rotatedSince(t time.Time) int {
+	n := len(s.names)
+	for _, f := range s.files {
+		if f.live || !f.unlisted && f.version.Modified < t.Add(-fileTimeTick).UnixNano() {
+			n--
+		}
+	}
+	return n
 }
 
 // isLink reports whether path is a second name for a file.

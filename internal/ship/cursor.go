@@ -31,6 +31,8 @@ type cursor struct {
 	Inode  uint64 // of the live file in which it was written, or 0 if that was never seen
 	// Rotated means that it has been seen in a rotated file while the live file did not hold it.
 	Rotated bool
+	// Held means that the server had not closed that file at the last look, so it may have gained more lines.
+	Held bool `json:",omitempty"`
 	// Copied means that a rotated file was being made of it while it was read. Only then can a copy be short.
 	Copied bool `json:",omitempty"`
 	// Settled is the Offset at which rotation had made all its short copies, or 0. Ends are the sizes of those.

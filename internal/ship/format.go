@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
@@ -35,6 +36,15 @@ type Rules struct {
 	Lenient bool `json:",omitempty"`
 	// Shortens counts a key that is too long under its start and its sum. The shipper sets it; earlier batches left such lines out.
 	Shortens bool `json:",omitempty"`
+	// Attentive parts the records that Squid has joined, allows for a Host that VCL has changed, decodes only the escapes
+	// that the format has, and takes a URL with no scheme for a bad line. The shipper sets it; earlier batches did none of these.
+	Attentive bool `json:",omitempty"`
+}
+
+// current returns the rules with all that the shipper sets for new batches.
+func (r Rules) current() Rules {
+	r.Shortens, r.Attentive = true, true
+	return r
 }
 
 // Formats are the log formats known by name.
@@ -99,6 +109,7 @@ type parser struct {
 	pattern *regexp.Regexp // nil for JSON
 	names   []string       // of the fields
 	isNCSA  bool
+	isSquid bool
 	// statusAt says where the lines so far have had a cache status.
 	statusAt places
 	// hostInDoubt means that the last line does not show where its host ends.
@@ -139,7 +150,7 @@ func (r Rules) compile() (*parser, error) {
 		if pattern == "" {
 			return p, nil
 		}
-		p.isNCSA = pattern == ncsa
+		p.isNCSA, p.isSquid = pattern == ncsa, pattern == squid
 		if p.isNCSA && r.Lenient {
 			pattern = lenientNCSA
 		}
@@ -188,7 +199,7 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 	batch, t, skip := client.NewBatch(p.Counters...), lineCounts{unfit: c.unfit}, c.midLine
 	silent := make([]int, len(p.Counters)) // for each counter, the lines that say nothing of it
 	p.statusAt = c.statusAt
-	for line := range bytes.Lines(c.data) {
+	for line := range p.lines(c.data) {
 		whole := line[len(line)-1] == '\n'
 		// A writer that does not append leaves a run of zeros after a truncation.
 		line = bytes.TrimRight(bytes.TrimLeft(line, "\x00"), "\r\n")
@@ -264,8 +275,9 @@ var serverMessage = regexp.MustCompile(`^(?:#|\d{4}/\d\d/\d\d \d\d:\d\d:\d\d(?: 
 // mayBeRequest reports whether the last line, which could not be counted, may have been a request. Every URL has a slash, but a key need not.
 func (p *parser) mayBeRequest(line []byte, why error) bool {
 	switch {
-	case errors.Is(why, errNoKey):
-		return false
+	case errors.Is(why, errNoKey), errors.Is(why, errNoScheme):
+		_, err := strconv.Atoi(p.fields[statusField]) // a line with the status of an error does not get this far
+		return err == nil
 	case errors.Is(why, errUnfit):
 		return !serverMessage.Match(line) && (bytes.IndexByte(line, '/') >= 0 || p.pattern != nil && p.pattern.SubexpIndex("key") >= 0)
 	}
@@ -350,7 +362,9 @@ func (p *parser) pathOf(line []byte) string {
 
 func (p *parser) splitPattern(line []byte) error {
 	at := p.pattern.FindSubmatchIndex(line)
-	if at == nil && p.isNCSA && unserved.Match(line) {
+	if at == nil && p.isSquid && p.Attentive && len(line) == squidRecordBytes {
+		return p.splitCutRecord(line)
+	} else if at == nil && p.isNCSA && unserved.Match(line) {
 		return errUnserved
 	} else if at == nil {
 		return errUnfit
@@ -367,6 +381,14 @@ func (p *parser) splitPattern(line []byte) error {
 	}
 	if !p.isNCSA || p.Lenient {
 		return nil
+	}
+	if p.Attentive {
+		// nginx takes any number of spaces around a target. It logs a dash for the protocol of an HTTP/0.9 request.
+		url := p.fields[urlField]
+		if line[at[2*p.pattern.SubexpIndex("url")+1]] == '"' {
+			url = strings.TrimSuffix(url, " -")
+		}
+		p.fields[urlField] = strings.Trim(url, " ")
 	}
 	p.checkDash(line[at[2*p.pattern.SubexpIndex("bytes")+1]:])
 	return p.splitVarnishURL(line)
@@ -413,12 +435,33 @@ func (p *parser) splitJSON(line []byte) error {
 				break
 			}
 		}
+		if p.Attentive {
+			raw = escapeInvalid(raw)
+		}
 		p.fields[i], p.given[i] = "", raw != nil
 		if json.Unmarshal(raw, &p.fields[i]) != nil {
 			p.fields[i] = string(raw)
 		}
 	}
 	return nil
+}
+
+// escapeInvalid percent-encodes the bytes that are not UTF-8. nginx logs them as they came, and json.Unmarshal would make them all alike.
+func escapeInvalid(text []byte) []byte {
+	if utf8.Valid(text) {
+		return text
+	}
+	var out []byte
+	for len(text) > 0 {
+		r, size := utf8.DecodeRune(text)
+		if r == utf8.RuneError && size == 1 {
+			out = fmt.Appendf(out, "%%%02X", text[0])
+		} else {
+			out = append(out, text[:size]...)
+		}
+		text = text[size:]
+	}
+	return out
 }
 
 // number reads a field that servers leave empty, or write as a dash, when it is 0.

@@ -102,7 +102,7 @@ func TestObjectKeys(t *testing.T) {
 }
 
 func parse(t *testing.T, rules Rules, line string) string {
-	p, err := rules.compile()
+	p, err := rules.current().compile()
 	if err != nil {
 		t.Fatal(err)
 	}

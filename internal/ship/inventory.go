@@ -35,7 +35,9 @@ type inventory struct {
 	// watched means that the last look was a moment ago. followed means that the live file has been
 	// replaced since, however long ago that was, and that look has accounted for every file that took its place.
 	watched, followed bool
-	parser            *parser
+	// copyGone means that since the last look the live file, which had no line, has been copied more often than there are copies left.
+	copyGone bool
+	parser   *parser
 }
 
 // A doubt is a file of which the shipper cannot tell what it has counted.

@@ -17,7 +17,13 @@ import (
 // errNoObject is a line that was understood, and is not about an object that was served.
 var errNoObject = errors.New("no object was served")
 
-// key returns the key of the line that was last split, or errNoObject.
+var (
+	errNoScheme = fmt.Errorf("%w: its URL must start with a slash, http:// or https://", errUnfit)
+	// otherTarget is a request for something other than an HTTP URL, such as OPTIONS * or Squid's cache_object://. A host with a port is not one.
+	otherTarget = regexp.MustCompile(`^(?:\*$|[A-Za-z][\w+.-]*:\D)`)
+)
+
+// key returns the key of the line that was last split, or errNoObject or errNoScheme.
 func (p *parser) key() (string, error) {
 	key, url := p.fields[keyField], p.fields[urlField]
 	if !p.Verbatim {
@@ -26,12 +32,21 @@ func (p *parser) key() (string, error) {
 			return "", errNoObject
 		}
 		if key == "" && url != "" {
-			host := strings.TrimPrefix(p.fields[hostField], "-")
+			host := p.fields[hostField]
+			if host == "-" || !p.Attentive {
+				host = strings.TrimPrefix(host, "-")
+			}
+			if p.Attentive && (p.isSquid || p.pattern == nil) {
+				// Squid does not escape with backslashes, and JSON's escapes have been decoded.
+				host, url = strings.ReplaceAll(host, `\`, "%5C"), strings.ReplaceAll(url, `\`, "%5C")
+			}
 			if !p.Lenient {
 				host = escapeHost(host)
 			}
 			url = objectKey(url, cmp.Or(host, p.Host))
-			if url == "" {
+			if url == "" && p.Attentive && !otherTarget.MatchString(p.fields[urlField]) {
+				return "", errNoScheme
+			} else if url == "" {
 				return "", errNoObject
 			}
 		}
@@ -99,7 +114,7 @@ var hostEscaper = strings.NewReplacer("/", "%2F", "?", "%3F", "@", "%40", ":", "
 const stockVarnishURL = 254
 
 var (
-	errCutURL = errors.New("its URL has the length at which Varnish cuts them: give Varnish the settings that come with Treetop")
+	errCutURL = errors.New("the cache has cut its URL, as Squid does at 8 KB, and Varnish at 254 bytes without the settings that come with Treetop")
 	// varnishEnding is what deploy/caches adds to varnishncsa's format: the Host header, and the operator's word that URLs are logged whole.
 	varnishEnding = regexp.MustCompile(` host=(` + quoted + `) vsl_reclen=\d+ \w+$`)
 	// forgedHost is a Host header that nginx or Varnish has put before a path, and that would pass for another host or for a query.
@@ -117,6 +132,9 @@ func (p *parser) splitVarnishURL(line []byte) error {
 	}
 	if ending != nil {
 		host := string(ending[1][1 : len(ending[1])-1])
+		if p.Attentive {
+			return p.splitAtHost(url, host)
+		}
 		for _, prefix := range []string{"http://" + host, host} {
 			if target, ok := strings.CutPrefix(url, prefix); ok {
 				p.fields[hostField], p.fields[urlField] = host, target
@@ -138,6 +156,39 @@ func (p *parser) splitVarnishURL(line []byte) error {
 	if _, err := p.key(); err == nil && len(varnishEscape.ReplaceAllString(target, "x")) == stockVarnishURL {
 		return errCutURL
 	}
+	return nil
+}
+
+var (
+	// afterHost is what VCL usually takes from the end of a Host header, and then the start of a target.
+	afterHost      = regexp.MustCompile(`^(\.?(?::\d*)?)(?:/|(?i:https?://))`)
+	errChangedHost = errors.New("its URL does not show where the host ends: if VCL changes Host, give varnishncsa the settings that come with this release of Treetop")
+)
+
+// splitAtHost parts url, which starts with the Host header as it came. host is that header too or,
+// with the format of earlier releases, what VCL has made of it.
+func (p *parser) splitAtHost(url, host string) error {
+	for _, prefix := range []string{"http://" + host, host} {
+		if len(url) < len(prefix) || !strings.EqualFold(url[:len(prefix)], prefix) || !strings.HasPrefix(strings.ToLower(prefix), "http://") {
+			continue
+		}
+		rest := url[len(prefix):]
+		if m := afterHost.FindStringSubmatch(rest); m != nil {
+			p.fields[hostField], p.fields[urlField] = host, rest[len(m[1]):]
+			return nil
+		}
+		if _, err := p.key(); err != nil || !strings.Contains(rest, "/") {
+			return errNoObject
+		}
+		return errChangedHost // either VCL has shortened the host, or the target does not start with a slash
+	}
+	// VCL has changed the host in some other way. It is taken to have kept any slashes that a client put there.
+	rest, slashes := strings.TrimPrefix(url, "http://"), strings.Count(host, "/")
+	parts := strings.SplitN(rest, "/", slashes+2)
+	if len(parts) < slashes+2 {
+		return errNoObject
+	}
+	p.fields[hostField], p.fields[urlField] = strings.Join(parts[:slashes+1], "/"), "/"+parts[slashes+1]
 	return nil
 }
 

@@ -27,7 +27,7 @@ type Sample struct {
 
 // Look samples the live file, or a plain rotated one if that has no lines yet. It needs no outbox, and changes nothing.
 func Look(config Config) (Sample, error) {
-	config.Rules.Shortens = true
+	config.Rules = config.Rules.current()
 	p, err := config.Rules.compile()
 	if err != nil {
 		return Sample{}, err

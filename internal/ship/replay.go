@@ -122,7 +122,7 @@ func (r *replay) find(e extent) ([]byte, error) {
 		}
 		r.series.close()
 		var err error
-		r.series, err = r.source.open()
+		r.series, err = r.source.forReplay().open()
 		if err != nil {
 			return nil, err
 		}

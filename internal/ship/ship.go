@@ -149,7 +149,7 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func newShipper(config Config) (*shipper, error) {
-	config.Rules.Shortens = true
+	config.Rules = config.Rules.current()
 	parser, err := config.Rules.compile()
 	if err != nil {
 		return nil, err
@@ -259,6 +259,7 @@ func (s *shipper) pollOnce(ctx context.Context) error {
 		return err
 	}
 	s.looked, s.unbroken, s.renamed = began, s.arrivals.fd >= 0, false
+	clear(s.arrivals.copies)
 	return s.admit(ctx)
 }
 

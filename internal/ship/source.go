@@ -19,6 +19,8 @@ const keptOpenFor = time.Minute
 const (
 	compressedEnding = `\.(?:gz|zst|bz2|xz|lz4)`
 	countOrDate      = `[._-]\d[\d._:T-]*`
+	// date starts with more digits than a port has, or with a year and then a month, a week or a day.
+	date = `[._-](?:\d{6}[\d._:T-]*|20[0-6]\d[._-]\d{2,4}(?:[._:T-][\d._:T-]*)?)`
 )
 
 var compressedName = regexp.MustCompile(`^(.*)` + compressedEnding + `$`)
@@ -30,6 +32,8 @@ type source struct {
 	// The rotated files are those that match a glob or, if there is none, those beside live whose names match usual.
 	globs []string
 	usual *regexp.Regexp
+	// everRead also matches the other names that earlier builds read, whose batches a replay may need.
+	everRead *regexp.Regexp
 	// kept holds open the files that were lately live, so that their last lines can be read even if rotation deletes them.
 	kept map[fileID]*keptFile
 }
@@ -58,9 +62,29 @@ func newSource(live string, globs []string) *source {
 	base, ending := filepath.Base(live), filepath.Ext(live)
 	whole, stem, ext := regexp.QuoteMeta(base), regexp.QuoteMeta(base[:len(base)-len(ending)]), regexp.QuoteMeta(ending)
 	// access.log.1, access.log-20270104 and renamecopy's access.log.tmp; then access.1.log and
-	// access-20270104.log, but not access-8080.log, which is more likely another server's.
-	usual := `^(?:` + whole + `(?:` + countOrDate + `|\.tmp)|` + stem + `(?:\.\d{1,3}|[._-]\d{4}[\d._:T-]{2,})` + ext + `)(?:` + compressedEnding + `)?$`
-	return &source{live: live, globs: globs, usual: regexp.MustCompile(usual), kept: map[fileID]*keptFile{}}
+	// access-20270104.log, but not access-8080.log or access-8080.1.log, which are more likely another server's.
+	names := func(date string) *regexp.Regexp {
+		return regexp.MustCompile(`^(?:` + whole + `(?:` + countOrDate + `|\.tmp)|` + stem + `(?:\.\d{1,3}|` + date + `)` + ext + `)(?:` + compressedEnding + `)?$`)
+	}
+	return &source{live: live, globs: globs, usual: names(date), everRead: names(`[._-]\d{4}[\d._:T-]{2,}`), kept: map[fileID]*keptFile{}}
+}
+
+// forReplay returns a view of src that lists every file that a batch may have been made from.
+func (src *source) forReplay() *source {
+	wider := *src
+	wider.usual = src.everRead
+	return &wider
+}
+
+// mayBeRotated reports whether a file of this name, in whichever folder, may be a rotated one.
+func (src *source) mayBeRotated(base string) bool {
+	if len(src.globs) == 0 {
+		return src.usual.MatchString(base)
+	}
+	return slices.ContainsFunc(src.globs, func(glob string) bool {
+		matches, _ := filepath.Match(filepath.Base(glob), base) // rotatedPaths reports a bad glob
+		return matches
+	})
 }
 
 func (src *source) close() {

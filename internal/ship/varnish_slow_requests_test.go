@@ -21,7 +21,7 @@ func TestSlowRequestsAroundARotationRaiseNoDoubt(t *testing.T) {
 		for _, second := range seconds {
 			w.want["shop/a"]++
 			w.write(strings.NewReplacer("%h", "::1", "%l", "-", "%u", "-", "%t", fmt.Sprintf("[04/Jan/2027:23:59:%d +0000]", second),
-				"%r", "GET http://shop/a HTTP/1.1", "%s", "200", "%b", "2", "%{Referer}i", "-", "%{User-agent}i", "-", "%{Host}i", "shop",
+				"%r", "GET http://shop/a HTTP/1.1", "%s", "200", "%b", "2", "%{Referer}i", "-", "%{User-agent}i", "-", "%{VSL:ReqHeader:Host}x", "shop",
 				"%{Varnish:vxid}x", fmt.Sprint(w.want["shop/a"]), "%{Varnish:handling}x", "hit").Replace(format) + "\n")
 		}
 		w.expectAll()

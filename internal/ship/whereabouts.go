@@ -21,7 +21,7 @@ import (
 // This is for when it had none.
 func (s *shipper) noteOutrun(inventory *inventory) error {
 	l := s.outbox
-	if !l.Idle || !inventory.isEmptiedWithNoCopy() && !inventory.mayBeEmptiedAgain() && (inventory.watched || inventory.followed && !inventory.isShredded() || !inventory.isOutrun()) {
+	if !l.Idle || !inventory.isEmptiedWithNoCopy() && !inventory.mayBeEmptiedAgain() && (inventory.watched && !inventory.copyGone || inventory.followed && !inventory.isShredded() || !inventory.isOutrun()) {
 		return nil
 	}
 	if err := cmp.Or(inventory.checkNoFirstWrite(), s.source.checkStill(inventory.series)); err != nil {
@@ -206,13 +206,21 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 		switch {
 		case c == inventory.live || len(copies) > 0:
 			c.MissedSince, c.Rotated = time.Time{}, c.Rotated || hasLive && c != inventory.live
+			// A writer that opens the log for each line never closes the rotated file, but shows in the live one that it has moved on.
+			c.Held = slices.ContainsFunc(copies, func(f *file) bool {
+				return s.arrivals.isUnclosed(f) && (now.Idle || time.Since(time.Unix(0, f.version.Modified)) < keptOpenFor)
+			})
 		case c.MissedSince.IsZero() || c.MissedSince.After(time.Now()):
-			if c.MissedSince.IsZero() && !c.Rotated && c.Inode != 0 {
+			// One that is still open has been read to its end, and only a shipper that was away can have missed those after it.
+			stillOpen := slices.ContainsFunc(inventory.files, func(f *file) bool { return f.unlisted && c.writtenIn(f) && c.beginsLike(f) })
+			if c.MissedSince.IsZero() && c.Rotated && c.Held && !stillOpen && !inventory.watched {
+				s.vanished.Inc()
+				s.Logger.Warn("a rotated file vanished that the server had not been seen to close, so its last lines may be uncounted; keep rotated files for longer", "log", s.Log)
+				l.Missed = true
+			} else if c.MissedSince.IsZero() && !c.Rotated && c.Inode != 0 {
 				s.vanished.Inc()
 				s.Logger.Warn("a log file vanished before it was seen rotated, so its last lines and any files after it may be uncounted; keep rotated files, and give --rotated if they are not beside the log",
 					"log", s.Log, "read_bytes", c.Offset-c.Begin)
-				// One that is still open has been read to its end, and only a shipper that was away can have missed those after it.
-				stillOpen := slices.ContainsFunc(inventory.files, func(f *file) bool { return f.unlisted && c.writtenIn(f) && c.beginsLike(f) })
 				l.Missed = l.Missed || !stillOpen || !inventory.watched && !inventory.followed
 			}
 			c.MissedSince = time.Now()
@@ -226,7 +234,7 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 			c.recent = nil
 		}
 		inventory.settle(c, copies)
-		if c.Rotated != before.Rotated || c.Settled != before.Settled || !c.MissedSince.Equal(before.MissedSince) || len(c.Finished) != len(before.Finished) {
+		if c.Rotated != before.Rotated || c.Held != before.Held || c.Settled != before.Settled || !c.MissedSince.Equal(before.MissedSince) || len(c.Finished) != len(before.Finished) {
 			if err := s.outbox.commit(nil, c); err != nil {
 				return err
 			}

@@ -13,21 +13,17 @@ import (
 
 // Resolve reads both ends in the time zone of now, and widens them so that the window
 // holds all that was asked for: to steps within the last two hours, and else to whole
-// hours. A midnight always rounds down: in a time zone that is half an hour off, yesterday
+// hours. Among those hours a midnight always rounds down: in a time zone that is half an hour off, yesterday
 // must still end where today begins. An empty text is an open end, and gives the zero time.
 //
-// An end before the hours that are kept is widened to a midnight UTC, or if it
-// is a midnight itself, moved to the nearest one.
+// An end before the hours that are kept is widened to a midnight UTC, even if it is a local midnight.
 func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (since, until time.Time, err error) {
 	round := func(t time.Time, up bool) time.Time {
 		step, isMidnight := hourSeconds, t.Equal(midnight(t, 0))
 		if t.Unix() >= At(now, hourSeconds).scales[0].from {
 			step = Step(hourSeconds)
 		} else if t.Unix() < (now.Unix()/step-KeptHours)*step {
-			step *= hoursPerDay
-			if isMidnight {
-				t = t.Add(time.Duration(step/2) * time.Second)
-			}
+			step, isMidnight = step*hoursPerDay, false
 		}
 		rounded := time.Unix(t.Unix()/step*step, 0)
 		if up && !isMidnight && rounded.Before(t) {

@@ -30,7 +30,7 @@ export function resolve(sinceText, untilText, now, { hour_seconds, step_seconds 
     const old = time < (Math.floor(now / hour) - keptHours) * hour;
     const recent = time >= Math.ceil((now - stepHours * hour) / recentStep) * recentStep;
     const step = recent ? recentStep : old ? 24 * hour : hour;
-    const how = +time !== +midnight(time, 0) ? widen : old ? Math.round : Math.floor;
+    const how = old || +time !== +midnight(time, 0) ? widen : Math.floor;
     return how(time / step) * step;
   };
   let since, until;

@@ -1,0 +1,98 @@
+package ship
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+func TestANeighboursRotatedFilesAreNotRead(t *testing.T) {
+	w := newWorld(t)
+	put := func(name, text string) {
+		w.must(os.WriteFile(filepath.Join(filepath.Dir(w.config.Log), name), []byte(text), 0o600))
+	}
+	for _, part := range []string{"-8080", "-8080.1", "-8080-20270106", "_18080.12", "-8080-2027-01-06", "-2083.1", "-2083.10", "-2020.1", "-2020-20270106"} {
+		put("access"+part+".log", "1 /neighbour"+part+" 1\n")
+	}
+	for _, part := range []string{".1", "-20270104", "-2027010412", "-2027-01", "_2027-01-04T12:00", ".2027-01-04-12_00_00", "-1799211306", "-04012027", "-270104.1"} {
+		put("access"+part+".log", w.line("/"+part, 1, 0))
+	}
+	w.expectAll()
+}
+
+// An earlier build has counted a neighbour's file, and the branch then loses that batch.
+func TestABatchOfANeighboursFileCanStillBeReplayed(t *testing.T) {
+	w := newWorld(t)
+	w.config.Rotated = []string{"access-*"}
+	w.must(os.WriteFile(filepath.Join(filepath.Dir(w.config.Log), "access-8080.1.log"), []byte(w.line("/other", 1, 0)), 0o600))
+	w.expectAll()
+	w.config.Rotated = nil
+	w.expectTheSameAgain()
+	w.expectCounted()
+}
+
+// The shipper's last look was a moment ago, and found the log empty.
+func TestARunningShipperCountsTheCopiesBetweenItsLooks(t *testing.T) {
+	for _, option := range []string{"nocompress", "compress", "olddir old\ncreateolddir"} {
+		for keeps := 1; keeps <= 2; keeps++ {
+			for rotations := 1; rotations <= 3; rotations++ {
+				t.Run(fmt.Sprint(option, ", ", keeps, ", ", rotations), func(t *testing.T) {
+					t.Parallel()
+					w := newWorld(t)
+					if option[0] == 'o' {
+						w.config.Rotated = []string{"old/access.log*"}
+					}
+					for day := range 1 + rotations {
+						w.writeLines(fmt.Sprint("/", day), 20)
+						w.logrotate(fmt.Sprint("rotate ", keeps), "copytruncate", option)
+						if day == 0 {
+							w.expectAll()
+						}
+					}
+					w.expectTruth()
+				})
+			}
+		}
+	}
+}
+
+// lateLines has the shipper stop after it has seen a rotation. The server may then write on to the rotated file, which the next rotation deletes.
+func lateLines(t *testing.T, late, restarts bool) {
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	if restarts {
+		w.stop()
+	}
+	w.rename("", ".1")
+	w.put("", nil)
+	if !late {
+		w.reopen()
+	}
+	w.expectAll()
+	w.stop()
+	if late {
+		w.writeLines("/late", 5)
+		w.reopen()
+	}
+	w.writeLines("/b", 20)
+	w.rename("", ".1")
+	w.reopen()
+	w.expectTruth()
+}
+
+func TestLateLinesInARotatedFileThatIsDeletedAreAdmitted(t *testing.T) {
+	lateLines(t, true, false)
+	lateLines(t, false, false)
+	lateLines(t, false, true)
+}
+
+func TestLateLinesAreAdmittedByAShipperThatStartedAfterTheRotation(t *testing.T) {
+	if knownbug.Open(t, 357) {
+		return
+	}
+	lateLines(t, true, true)
+}
