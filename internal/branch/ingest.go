@@ -75,9 +75,6 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if err := body.reserve(max(r.ContentLength, 0)); err != nil {
 		return err
 	}
-	if err := n.noteReportedLoss(r, producer, number); err != nil {
-		return err
-	}
 	batch := n.store.NewBatch(producer, number)
 	told, err := decode(body, n.config.Counters, batch.Add)
 	if body.err != nil || err != nil {
@@ -87,6 +84,10 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		return body.err
 	} else if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
+	}
+	if err := n.noteReportedLoss(r, producer, number, batch); err != nil {
+		batch.Discard()
+		return err
 	}
 	batch.Numbered(numbering, r.Header.Get(client.NewBatchHeader) == "true")
 	batch.Names(told.named)

@@ -1,0 +1,33 @@
+package branch
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+)
+
+func TestARefusedStandInRecordsNoLoss(t *testing.T) {
+	n := start(t)
+	want(t, post(t, n, "", "key\trequests\n/full\t1125899906842623\n"), "200", `"seq":1`)
+	for _, c := range []struct {
+		body, isNew  string
+		status, owed int
+	}{
+		{"key\trequests\n/a\tmany\n", "", 400, 0},
+		{"key\trequests\n/full\t1\n", "", 400, 0},
+		{"key\trequests\n", "true", 400, 0},
+		{"key\trequests\n", "", 200, 1},
+	} {
+		request, err := http.NewRequest("POST", n.URL()+"/v1/updates?producer=p&batch=1", strings.NewReader(c.body))
+		check(t, err)
+		request.Header = http.Header{"Content-Type": {typeTSV}, client.LossHeader: {"1"}, client.NewBatchHeader: {c.isNew}}
+		reply, err := http.DefaultClient.Do(request)
+		check(t, err)
+		check(t, reply.Body.Close())
+		if owed := n.store.Health().Owed; reply.StatusCode != c.status || len(owed) != c.owed {
+			t.Fatalf("%+v got %d, and the branch is owed %v", c, reply.StatusCode, owed)
+		}
+	}
+}
