@@ -414,3 +414,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [290](bug-290-a-stall-during-the-test.md) | A stall during a link's test lets it be used beyond the share (open) |
 | [291](bug-291-an-edit-that-changed-nothing.md) | The lab's judge took an edit that changed nothing for the maker of its version |
 | [300](bug-300-header-as-a-witness.md) | A copy of only a header stopped being a witness |
+| [350](bug-350-squid-joins-records.md) | A long URL at Squid hid the next request |
+| [351](bug-351-a-host-that-vcl-changed.md) | Varnish lost or misplaced requests whose Host had been changed |
+| [352](bug-352-served-lines-with-no-key.md) | Served lines that gave no key vanished unseen |
+| [353](bug-353-a-neighbours-rotated-files.md) | A neighbouring log's rotated files counted twice |
+| [354](bug-354-two-copies-within-a-minute.md) | Two copytruncates within a minute lost a file unseen |
+| [355](bug-355-json-merged-keys.md) | A JSON log gave different objects one key |
+| [356](bug-356-an-old-midnight-moved-inwards.md) | An old local midnight was moved inwards |
+| [357](bug-357-late-lines-in-a-deleted-file.md) | Late lines in a rotated file can be lost unseen (open) |
+| [358](bug-358-flush-named-one-key.md) | Flush named only the last key that it left out |
+| [359](bug-359-a-refused-stand-in.md) | A refused stand-in recorded its loss |

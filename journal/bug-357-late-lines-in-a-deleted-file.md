@@ -1,0 +1,17 @@
+# Late lines in a rotated file can be lost unseen (open)
+
+**How it showed.** The shipper saw a rotation and stopped. The server wrote five more lines to the rotated file. Rotation deleted just that file before the shipper came back, and answers had no sign of the loss.
+
+**Found by** reading the shipper, and then a test.
+
+**The cause.** A file that had been seen rotated was taken to be complete.
+
+**The fix.** inotify tells the shipper when a writer closes the file that was live. Until then the stretch is `Held`. If such a stretch vanishes while the shipper is away, the counters are partly counted.
+
+**What is left.** A shipper that starts between the renaming and the server's reopening cannot tell whether the file is still open: a lease needs the file's owner, and `/proc` the server's user.
+If it stops again before the late lines, and stays down until that file is deleted, the loss has no sign. The files are then the same as after no loss.
+Doubting every rotated file that a new process meets would raise the alarm of [bug 110](bug-110-false-alarm-of-missed-lines.md) in shops that rotate at boot.
+
+**Tests.** `TestLateLinesInARotatedFileThatIsDeletedAreAdmitted`. `TestLateLinesAreAdmittedByAShipperThatStartedAfterTheRotation` is marked as open.
+
+**The cost.** A cursor has a new field, which earlier builds ignore. The alarm can be false if the server held the file and wrote nothing more.
