@@ -135,6 +135,7 @@ func (s *shipper) look() (*inventory, error) {
 	a.awaitClose(inventory.series.live())
 	s.renamed = s.renamed || a.count > 0
 	inventory.watched, inventory.parser = began.Sub(s.looked) < keptOpenFor, s.parser
+	inventory.dropNoise()
 	inventory.followed = s.unbroken && s.renamed && a.fd >= 0
 	// Each arrival has been written since the count began. Rotation deletes the oldest first, so as many files as are that new are left.
 	left := inventory.rotatedSince(a.since)

@@ -62,6 +62,7 @@ type file struct {
 	head    []byte
 	begin   int64
 	binary  bool // it does not start as a log does
+	garbled bool // it starts with bytes that are not text, and is too short to show whether it is binary
 	hasHead bool // these have been read
 
 	// A compressed file can only be read forwards. ahead is the content from
@@ -164,6 +165,7 @@ func (f *file) readHead() error {
 		}
 	}
 	f.head, f.begin, f.binary, f.hasHead = headOf(text), begin, isBinary(text), true
+	f.garbled = len(text) < garbledBytes && !startsAsText(text)
 	return nil
 }
 
@@ -173,14 +175,21 @@ func (f *file) readHead() error {
 // A file is binary if its first 24 bytes are not text, and its first headBytes hold a control character.
 // A web client can bring about the first, since some servers log bytes above 127 as they came. But servers escape control characters.
 func isBinary(text []byte) bool {
+	return !startsAsText(text) && bytes.ContainsFunc(text[:min(len(text), headBytes)], isControl)
+}
+
+// garbledBytes of noise are all but sure to hold a control character.
+const garbledBytes = 256
+
+func startsAsText(text []byte) bool {
 	for at := 0; at < 24 && utf8.FullRune(text[at:]); {
 		r, size := utf8.DecodeRune(text[at:])
 		if r == utf8.RuneError || isControl(r) {
-			return bytes.ContainsFunc(text[:min(len(text), headBytes)], isControl)
+			return false
 		}
 		at += size
 	}
-	return false
+	return true
 }
 
 // isControl reports whether r is a control character that no log has. Logs do have holes, tabs and colours.

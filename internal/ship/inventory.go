@@ -81,6 +81,17 @@ func (l *outbox) readHead(f *file) error {
 	return fmt.Errorf("%s is neither text nor in gzip, zstd, bzip2 or xz: decompress it where it is, or move it away", f.path)
 }
 
+// dropNoise empties the head of a small rotated file that shred is overwriting, which would pass for the newest stretch.
+// Such a file is garbled, and no line of it fits the format.
+func (s *inventory) dropNoise() {
+	fits := func(line []byte) bool { return !errors.Is(s.parser.split(bytes.TrimRight(line, "\r\n")), errUnfit) }
+	for _, f := range s.files {
+		if f.garbled && !f.live && s.outbox.isNew(f) && !slices.ContainsFunc(slices.Collect(bytes.Lines(f.head)), fits) {
+			f.head = nil
+		}
+	}
+}
+
 // cursorFor returns the cursor from which f is to be read, or a *doubt. The cursor of a new stretch has no ID.
 // It must be called for the live file first, and each file must be read before it is called for the next.
 func (s *inventory) cursorFor(f *file) (*cursor, error) {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/internal/knownbug"
 )
@@ -95,4 +96,25 @@ func TestLateLinesAreAdmittedByAShipperThatStartedAfterTheRotation(t *testing.T)
 		return
 	}
 	lateLines(t, true, true)
+}
+
+// shred fills a file of a few bytes with noise, which may happen to have a newline and no control character.
+func TestASmallFileThatIsBeingShreddedIsNoStretch(t *testing.T) {
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.age(time.Second)
+	w.expectAll()
+	w.rename("", ".1")
+	w.put(".2", []byte("k\xf3/\x99 q\xc0\xe1Z\xfe8\x87w)\xb2\n\xd4x\xaa0\xff"))
+	w.expectAll()
+	w.stop()
+	w.must(os.Remove(w.path(".2")))
+	w.expectAll()
+	w.expectAdmitted(false)
+
+	// A client may choose such a start for a line that counts.
+	w.beHostile("\xf3\x99", "")
+	w.stop()
+	w.put(".0", []byte(w.line("/b", 1, 0)))
+	w.expectAll()
 }
