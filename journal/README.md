@@ -424,3 +424,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [357](bug-357-late-lines-in-a-deleted-file.md) | Late lines in a rotated file can be lost unseen (open) |
 | [358](bug-358-flush-named-one-key.md) | Flush named only the last key that it left out |
 | [359](bug-359-a-refused-stand-in.md) | A refused stand-in recorded its loss |
+| [360](bug-360-noise-as-a-witness.md) | A shredded file's noise passed for the newest stretch |

@@ -23,4 +23,5 @@ The time of access does not help, though `touch` sets it and a truncation does n
 
 **The cost.** Until a retention passes, a hit ratio needs a window that starts after the alarm.
 
-**Not yet explained.** With `-seed 965013264080`, combination 10676 of `TestRealLogrotate` (`renamecopy`, `shred`, headers) very rarely has an alarm on day 4, during a rotation, that the model forbids. It came once in 2,400 runs before [bug 300](bug-300-header-as-a-witness.md) was mended, and once since.
+**Not yet explained.** [Bug 360](bug-360-noise-as-a-witness.md) explains most of the alarms that the model forbids. With `-seed 160054556901`, combination 6691 of `TestRealLogrotate` (`copytruncate`, `shred`, a line written during the copy) still has one in about 1,000 runs.
+With `-seed 663049433675`, combination 4642 (`shred`, a writer that does not append) once doubted a file that was being shredded.

@@ -7,6 +7,7 @@
 **The cause.** A file that had been seen rotated was taken to be complete.
 
 **The fix.** inotify tells the shipper when a writer closes the file that was live. Until then the stretch is `Held`. If such a stretch vanishes while the shipper is away, the counters are partly counted.
+A file that is compressed at once is left out, since rotation itself drops its late lines (`TestAFileThatIsCompressedAtOnceIsNotHeld`).
 
 **What is left.** A shipper that starts between the renaming and the server's reopening cannot tell whether the file is still open: a lease needs the file's owner, and `/proc` the server's user.
 If it stops again before the late lines, and stays down until that file is deleted, the loss has no sign. The files are then the same as after no loss.

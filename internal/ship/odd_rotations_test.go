@@ -2,8 +2,10 @@ package ship
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,4 +119,61 @@ func TestASmallFileThatIsBeingShreddedIsNoStretch(t *testing.T) {
 	w.stop()
 	w.put(".0", []byte(w.line("/b", 1, 0)))
 	w.expectAll()
+}
+
+// renamecopy is compressing a copy of only the header. The shipper reads a late line of the deleted original, and is killed.
+func TestAStretchThatOutgrowsItsCopyIsAdmittedOnce(t *testing.T) {
+	w := newWorld(t)
+	w.put(".2", []byte(fileHeader+w.line("/earlier", 1, 0)))
+	w.must(os.Chtimes(w.path(".2"), time.Time{}, time.Now().Add(-time.Hour)))
+	w.write(fileHeader)
+	w.expectAll()
+	w.must(os.Remove(w.path("")))
+	w.put(".1", []byte(fileHeader))
+	w.put(".1.gz", nil)
+	w.expectAll()
+	w.writeLines("/late", 1)
+	w.readAndDie()
+	w.must(os.Remove(w.path(".1")))
+	w.put(".1.gz", pack(".gz", []byte(fileHeader)))
+	w.must(os.Chtimes(w.path(".1.gz"), time.Time{}, time.Now().Add(-time.Second)))
+	w.must(os.Remove(w.path(".2")))
+	w.reopen()
+	w.expectAll()
+	w.expectAdmitted(true)
+	if strings.Count(w.log.String(), "vanished") != 1 {
+		t.Error(&w.log)
+	}
+}
+
+// Compression drops a late line itself, if the shipper has not read it by then. Here it has.
+func TestAFileThatIsCompressedAtOnceIsNotHeld(t *testing.T) {
+	for _, header := range []string{"", fileHeader} {
+		w := newWorld(t)
+		w.write(header)
+		w.expectAll()
+		w.rename("", ".1")
+		w.put("", nil)
+		w.expectAll()
+		w.put(".1.gz", pack(".gz", []byte(header)))
+		w.writeLines("/late", 1)
+		if header == "" {
+			w.expectAll()
+			w.stop()
+		} else {
+			w.readAndDie()
+		}
+		w.must(os.Remove(w.path(".1")))
+		w.expectAll()
+		if strings.Contains(w.log.String(), "seen to close") {
+			t.Error(&w.log)
+		}
+	}
+}
+
+// readAndDie kills the shipper as soon as all lines have counted, before the end of its look.
+func (w *world) readAndDie() {
+	w.during = func() bool { return maps.Equal(w.counted(), w.want) }
+	w.must(w.poll())
+	w.during = func() bool { return false }
 }

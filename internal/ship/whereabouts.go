@@ -24,11 +24,22 @@ func (s *shipper) noteOutrun(inventory *inventory) error {
 	if !l.Idle || !inventory.isEmptiedWithNoCopy() && !inventory.mayBeEmptiedAgain() && (inventory.watched && !inventory.copyGone || inventory.followed && !inventory.isShredded() || !inventory.isOutrun()) {
 		return nil
 	}
+	if inventory.missesNewest() {
+		return nil // noteWhereabouts admits that
+	}
 	if err := cmp.Or(inventory.checkNoFirstWrite(), s.source.checkStill(inventory.series)); err != nil {
 		return err
 	}
 	l.Idle = false
 	return s.noteVanished("the newest files of the log have vanished since it was last read, so rotation may have deleted lines that are uncounted; keep rotated files for longer")
+}
+
+// missesNewest reports whether the newest stretch has just gone from every file, without having been seen rotated.
+func (s *inventory) missesNewest() bool {
+	return slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool {
+		return c.ID == s.outbox.IdleAfter && c.Inode != 0 && !c.Rotated && c.MissedSince.IsZero() &&
+			!slices.ContainsFunc(s.files, func(f *file) bool { return c.finishedIn(f) || s.holds(f, c) || f.unlisted && c.beginsLike(f) })
+	})
 }
 
 // writeTakes is how long a write may be held up between giving a file its time and giving it its bytes.
@@ -208,12 +219,12 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 			c.MissedSince, c.Rotated = time.Time{}, c.Rotated || hasLive && c != inventory.live
 			// A writer that opens the log for each line never closes the rotated file, but shows in the live one that it has moved on.
 			c.Held = slices.ContainsFunc(copies, func(f *file) bool {
-				return s.arrivals.isUnclosed(f) && (now.Idle || time.Since(time.Unix(0, f.version.Modified)) < keptOpenFor)
+				return s.arrivals.isUnclosed(f) && !inventory.isOnItsWayOut(f) && (now.Idle || time.Since(time.Unix(0, f.version.Modified)) < keptOpenFor)
 			})
 		case c.MissedSince.IsZero() || c.MissedSince.After(time.Now()):
-			// One that is still open has been read to its end, and only a shipper that was away can have missed those after it.
-			stillOpen := slices.ContainsFunc(inventory.files, func(f *file) bool { return f.unlisted && c.writtenIn(f) && c.beginsLike(f) })
-			if c.MissedSince.IsZero() && c.Rotated && c.Held && !stillOpen && !inventory.watched {
+			// If its start is left, the file is still open, or was compressed at once, which drops late lines whatever the shipper does.
+			startLeft := slices.ContainsFunc(inventory.files, func(f *file) bool { return !f.live && c.beginsLike(f) })
+			if c.MissedSince.IsZero() && c.Rotated && c.Held && !startLeft && !inventory.watched {
 				s.vanished.Inc()
 				s.Logger.Warn("a rotated file vanished that the server had not been seen to close, so its last lines may be uncounted; keep rotated files for longer", "log", s.Log)
 				l.Missed = true
@@ -221,6 +232,8 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 				s.vanished.Inc()
 				s.Logger.Warn("a log file vanished before it was seen rotated, so its last lines and any files after it may be uncounted; keep rotated files, and give --rotated if they are not beside the log",
 					"log", s.Log, "read_bytes", c.Offset-c.Begin)
+				// One that is still open has been read to its end, and only a shipper that was away can have missed those after it.
+				stillOpen := slices.ContainsFunc(inventory.files, func(f *file) bool { return f.unlisted && c.writtenIn(f) && c.beginsLike(f) })
 				l.Missed = l.Missed || !stillOpen || !inventory.watched && !inventory.followed
 			}
 			c.MissedSince = time.Now()
