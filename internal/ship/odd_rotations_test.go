@@ -177,3 +177,22 @@ func (w *world) readAndDie() {
 	w.must(w.poll())
 	w.during = func() bool { return false }
 }
+
+// A file with only a header passes for an early copy of any stretch. That the server holds it says nothing of an older one.
+func TestAHeaderThatIsHeldDoesNotHoldAnOlderStretch(t *testing.T) {
+	w := newWorld(t)
+	w.write(fileHeader + w.line("/a", 1, 0))
+	w.expectAll()
+	w.rename("", ".2")
+	w.reopen()
+	w.expectAll()
+	w.write(fileHeader)
+	w.rename("", ".1")
+	w.expectAll()
+	w.stop()
+	w.writeLines("/late", 1)
+	w.must(os.Remove(w.path(".2")))
+	w.reopen()
+	w.expectAll()
+	w.expectAdmitted(false)
+}
