@@ -146,7 +146,7 @@ func playLogrotate(r *trial, logrotate, options string) {
 		if has("# the writer appends") {
 			flags |= os.O_APPEND
 		}
-		r.must(r.writer.Close())
+		r.must(r.closeWriter())
 		var err error
 		r.writer, err = os.OpenFile(r.config.Log, flags, 0o600)
 		r.must(err)

@@ -18,6 +18,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -224,8 +225,15 @@ func (w *world) write(text string) {
 	w.must(err)
 }
 
+// closeWriter waits out any process that another test is starting, which would hold the file open as a server does.
+func (w *world) closeWriter() error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	return w.writer.Close()
+}
+
 func (w *world) reopen() {
-	w.writer.Close()
+	_ = w.closeWriter() // at first there is none
 	var err error
 	w.writer, err = os.OpenFile(w.config.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	w.must(err)
