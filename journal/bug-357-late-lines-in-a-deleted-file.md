@@ -16,3 +16,6 @@ Doubting every rotated file that a new process meets would raise the alarm of [b
 **Tests.** `TestLateLinesInARotatedFileThatIsDeletedAreAdmitted`. `TestLateLinesAreAdmittedByAShipperThatStartedAfterTheRotation` is marked as open.
 
 **The cost.** A cursor has a new field, which earlier builds ignore. The alarm can be false if the server held the file and wrote nothing more.
+
+**Not yet explained.** `TestRealLogrotate` meets this alarm in about one of 10,000 combinations (`-seed 796070427772`, combination 1676). A child that another test is starting may share the writer's file for a moment,
+so that the close comes late. The tests now close it under `syscall.ForkLock`, but the alarm has come once since.
