@@ -444,6 +444,17 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [347](bug-347-a-start-on-a-full-disk.md) | A coordinator with etcd did not start on a full disk |
 | [348](bug-348-a-kill-before-the-first-doubt.md) | A kill just after `fleet.db` was made ended the wait for witnesses |
 | [349](bug-349-an-edit-at-an-outdated-start.md) | An outdated coordinator applied its roster file at a start |
+| [350](bug-350-squid-joins-records.md) | A long URL at Squid hid the next request |
+| [351](bug-351-a-host-that-vcl-changed.md) | Varnish lost or misplaced requests whose Host had been changed |
+| [352](bug-352-served-lines-with-no-key.md) | Served lines that gave no key vanished unseen |
+| [353](bug-353-a-neighbours-rotated-files.md) | A neighbouring log's rotated files counted twice |
+| [354](bug-354-two-copies-within-a-minute.md) | Two copytruncates within a minute lost a file unseen |
+| [355](bug-355-json-merged-keys.md) | A JSON log gave different objects one key |
+| [356](bug-356-an-old-midnight-moved-inwards.md) | An old local midnight was moved inwards |
+| [357](bug-357-late-lines-in-a-deleted-file.md) | Late lines in a rotated file can be lost unseen (open) |
+| [358](bug-358-flush-named-one-key.md) | Flush named only the last key that it left out |
+| [359](bug-359-a-refused-stand-in.md) | A refused stand-in recorded its loss |
+| [360](bug-360-noise-as-a-witness.md) | A shredded file's noise passed for the newest stretch |
 | [365](bug-365-an-unrelated-write-off.md) | Any `accept-roster` voided the stamps from before a theft |
 | [366](bug-366-a-suspended-coordinator.md) | A suspended coordinator took restarted branches for steady |
 | [370](bug-370-a-stand-in-in-the-wrong-remnant.md) | An evicted stand-in took a question back to an older snapshot |

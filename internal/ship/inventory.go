@@ -35,7 +35,9 @@ type inventory struct {
 	// watched means that the last look was a moment ago. followed means that the live file has been
 	// replaced since, however long ago that was, and that look has accounted for every file that took its place.
 	watched, followed bool
-	parser            *parser
+	// copyGone means that since the last look the live file, which had no line, has been copied more often than there are copies left.
+	copyGone bool
+	parser   *parser
 }
 
 // A doubt is a file of which the shipper cannot tell what it has counted.
@@ -77,6 +79,17 @@ func (l *outbox) readHead(f *file) error {
 		return nil // it has been shredded
 	}
 	return fmt.Errorf("%s is neither text nor in gzip, zstd, bzip2 or xz: decompress it where it is, or move it away", f.path)
+}
+
+// dropNoise empties the head of a small rotated file that shred is overwriting, which would pass for the newest stretch.
+// Such a file is garbled, and no line of it fits the format.
+func (s *inventory) dropNoise() {
+	fits := func(line []byte) bool { return !errors.Is(s.parser.split(bytes.TrimRight(line, "\r\n")), errUnfit) }
+	for _, f := range s.files {
+		if f.garbled && !f.live && s.outbox.isNew(f) && !slices.ContainsFunc(slices.Collect(bytes.Lines(f.head)), fits) {
+			f.head = nil
+		}
+	}
 }
 
 // cursorFor returns the cursor from which f is to be read, or a *doubt. The cursor of a new stretch has no ID.

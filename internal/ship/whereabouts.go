@@ -21,14 +21,25 @@ import (
 // This is for when it had none.
 func (s *shipper) noteOutrun(inventory *inventory) error {
 	l := s.outbox
-	if !l.Idle || !inventory.isEmptiedWithNoCopy() && !inventory.mayBeEmptiedAgain() && (inventory.watched || inventory.followed && !inventory.isShredded() || !inventory.isOutrun()) {
+	if !l.Idle || !inventory.isEmptiedWithNoCopy() && !inventory.mayBeEmptiedAgain() && (inventory.watched && !inventory.copyGone || inventory.followed && !inventory.isShredded() || !inventory.isOutrun()) {
 		return nil
+	}
+	if inventory.missesNewest() {
+		return nil // noteWhereabouts admits that
 	}
 	if err := cmp.Or(inventory.checkNoFirstWrite(), s.source.checkStill(inventory.series)); err != nil {
 		return err
 	}
 	l.Idle = false
 	return s.noteVanished("the newest files of the log have vanished since it was last read, so rotation may have deleted lines that are uncounted; keep rotated files for longer")
+}
+
+// missesNewest reports whether the newest stretch has just gone from every file, without having been seen rotated.
+func (s *inventory) missesNewest() bool {
+	return slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool {
+		return c.ID == s.outbox.IdleAfter && c.Inode != 0 && !c.Rotated && c.MissedSince.IsZero() &&
+			!slices.ContainsFunc(s.files, func(f *file) bool { return c.finishedIn(f) || s.holds(f, c) || f.unlisted && c.beginsLike(f) })
+	})
 }
 
 // writeTakes is how long a write may be held up between giving a file its time and giving it its bytes.
@@ -206,8 +217,18 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 		switch {
 		case c == inventory.live || len(copies) > 0:
 			c.MissedSince, c.Rotated = time.Time{}, c.Rotated || hasLive && c != inventory.live
+			// A writer that opens the log for each line never closes the rotated file, but shows in the live one that it has moved on.
+			c.Held = slices.ContainsFunc(copies, func(f *file) bool {
+				return s.arrivals.isUnclosed(f) && len(f.head) >= len(c.Head) && !inventory.isOnItsWayOut(f) && (now.Idle || time.Since(time.Unix(0, f.version.Modified)) < keptOpenFor)
+			})
 		case c.MissedSince.IsZero() || c.MissedSince.After(time.Now()):
-			if c.MissedSince.IsZero() && !c.Rotated && c.Inode != 0 {
+			// If its start is left, the file is still open, or was compressed at once, which drops late lines whatever the shipper does.
+			startLeft := slices.ContainsFunc(inventory.files, func(f *file) bool { return !f.live && c.beginsLike(f) })
+			if c.MissedSince.IsZero() && c.Rotated && c.Held && !startLeft && !inventory.watched {
+				s.vanished.Inc()
+				s.Logger.Warn("a rotated file vanished that the server had not been seen to close, so its last lines may be uncounted; keep rotated files for longer", "log", s.Log)
+				l.Missed = true
+			} else if c.MissedSince.IsZero() && !c.Rotated && c.Inode != 0 {
 				s.vanished.Inc()
 				s.Logger.Warn("a log file vanished before it was seen rotated, so its last lines and any files after it may be uncounted; keep rotated files, and give --rotated if they are not beside the log",
 					"log", s.Log, "read_bytes", c.Offset-c.Begin)
@@ -226,7 +247,7 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 			c.recent = nil
 		}
 		inventory.settle(c, copies)
-		if c.Rotated != before.Rotated || c.Settled != before.Settled || !c.MissedSince.Equal(before.MissedSince) || len(c.Finished) != len(before.Finished) {
+		if c.Rotated != before.Rotated || c.Held != before.Held || c.Settled != before.Settled || !c.MissedSince.Equal(before.MissedSince) || len(c.Finished) != len(before.Finished) {
 			if err := s.outbox.commit(nil, c); err != nil {
 				return err
 			}
