@@ -53,18 +53,19 @@ type Config struct {
 
 // A Node is a running branch.
 type Node struct {
-	config   Config
-	log      *slog.Logger
-	hello    *wire.Hello
-	opened   time.Time
-	store    *store.Store
-	losses   *losses
-	feeds    *feeds
-	shippers *shippers
-	refusals refusals
-	witness  *witness
-	reporter *report.Reporter
-	http     *httpapi.Server
+	config    Config
+	log       *slog.Logger
+	hello     *wire.Hello
+	opened    time.Time
+	store     *store.Store
+	losses    *losses
+	birthmark *birthmark
+	feeds     *feeds
+	shippers  *shippers
+	refusals  refusals
+	witness   *witness
+	reporter  *report.Reporter
+	http      *httpapi.Server
 	// intake is the bytes of the bodies in progress.
 	intake             atomic.Int64
 	certificateChecked atomic.Int64
@@ -124,7 +125,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.losses, err = openLosses(config.Dir, n.store, n.log)
 	if err == nil {
-		err = checkBirthmark(config.Dir, n.store, n.log)
+		n.birthmark, err = checkBirthmark(config.Dir, n.store, n.log)
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
@@ -200,6 +201,12 @@ func (n *Node) Run(ctx context.Context) error {
 		n.config.Identity.LogChanges(ctx, n.log)
 		return nil
 	})
+	group.Go(func() error {
+		n.birthmark.keepFresh(ctx)
+		return nil
+	})
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
-	return errors.Join(group.Wait(), n.store.Close())
+	err := group.Wait()
+	n.birthmark.renew()
+	return errors.Join(err, n.store.Close())
 }

@@ -15,6 +15,8 @@ import (
 // The branch refuses an increment only if it is more than the key has room for, and room only shrinks. So no key was left out
 // unless an old batch has an increment of more than the least room that the branch has now. The audit makes each old batch again to see.
 // If some counter is over half full it does not rely on the logs, which may be gone, and takes the loss for granted.
+//
+// A branch of an earlier build ignores the mark, and does not tell its room. So the audit also reports the keys that this outbox left out before it.
 
 // auditTakes is how long a poll may spend on the audit, so that new lines do not wait for it.
 const auditTakes = 200 * time.Millisecond
@@ -25,11 +27,20 @@ func (r Rules) unmarking() bool { return !r.Shortens }
 // audit goes on with the audit, and tells the branch if it finds that keys may have been left out.
 func (s *shipper) audit(ctx context.Context) error {
 	l := s.outbox
-	// An outbox that this one has replaced may have been of an earlier build too.
-	if l.Audited || s.room == nil || !slices.ContainsFunc(l.Rules, Rules.unmarking) && len(l.Others)+len(l.OthersUpTo) == 0 {
+	if s.room == nil && l.Audited {
+		l.Audited = false // the branch is of an earlier build again
+		return l.commit(nil)
+	} else if s.room == nil || l.Audited {
 		return nil
 	}
-	lacked := *s.room <= item.MaxValue/2
+	lacked, err := l.hasLeftKeysOut()
+	if err != nil {
+		return err
+	}
+	// An outbox that this one has replaced may have been of an earlier build too.
+	if slices.ContainsFunc(l.Rules, Rules.unmarking) || len(l.Others)+len(l.OthersUpTo) > 0 {
+		lacked = lacked || *s.room <= item.MaxValue/2
+	}
 	if s.auditing == nil {
 		s.auditing = s.newReplay(ctx)
 	}

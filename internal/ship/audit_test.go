@@ -1,6 +1,8 @@
 package ship
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"os"
 	"strings"
@@ -50,7 +52,7 @@ func upgradeAfter(t *testing.T, logsGone bool, batches ...int) (told bool) {
 	w.expectARunToEndWell()
 	l, err := openOutbox(w.config.Dir)
 	w.must(err)
-	l.Version, l.Rules[0].Shortens = 3, false
+	l.Version, l.Rules[0].Shortens, l.Audited = 3, false, false
 	w.must(l.commit(func(tx *bolt.Tx) error { return tx.DeleteBucket(amendmentBucket) }))
 	w.must(l.db.Close())
 	if !logsGone {
@@ -120,5 +122,41 @@ func TestAnOutboxThatReplacesAnotherSaysIfACounterIsNearlyFull(t *testing.T) {
 	w.expectARunToEndWell()
 	if !before.told.Load() {
 		t.Error("the branch was not told")
+	}
+}
+
+// An oldBranch is a real one that, while old is set, says nothing of its room and does not hear that a batch lacks keys.
+type oldBranch struct{ oldShipper }
+
+func (o *oldBranch) RoundTrip(r *http.Request) (*http.Response, error) {
+	reply, err := o.oldShipper.RoundTrip(r)
+	if err != nil || !o.old.Load() {
+		return reply, err
+	}
+	defer reply.Body.Close()
+	body, err := io.ReadAll(reply.Body)
+	changed := *reply
+	changed.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte(`"room"`), []byte(`"none"`))))
+	return &changed, err
+}
+
+func TestABranchIsToldOfKeysThatWereLeftOutBeforeItsUpgrade(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		w, branch := newWorld(t), new(oldBranch)
+		c, err := client.New(client.Config{Servers: []string{w.useEmptyBranch("bytes")}, Transport: branch})
+		w.must(err)
+		w.config.Client = c
+		w.expectARunToEndWell()
+		branch.old.Store(old)
+		for range 2 {
+			w.write(strings.Repeat(w.line("/huge", maxLineValue, 1), 1000))
+			w.writeLines("/a", 1)
+			w.expectARunToEndWell()
+		}
+		branch.old.Store(false)
+		w.expectARunToEndWell()
+		if told := branch.told.Load(); told != old {
+			t.Errorf("the branch was old: %t, and was told: %t", old, told)
+		}
 	}
 }

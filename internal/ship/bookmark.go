@@ -70,6 +70,21 @@ func (s *shipper) mayResume(others client.Namesakes) bool {
 	return others.Bookmark != "" && !s.FromEnd && s.outbox.Producer != "" && !slices.Contains(others.Producers, s.outbox.Producer)
 }
 
+// isOlder reports whether the branch has fewer of another outbox's batches than this one has gone on from. The lines between are then in neither.
+func (l *outbox) isOlder(others client.Namesakes) bool {
+	return slices.ContainsFunc(others.Producers, func(p string) bool { return others.Batches[p] < l.OthersUpTo[p] })
+}
+
+// mayBeInBackup reports whether f, which is new to the outbox, starts before the bookmark that the outbox has gone on from. It was out of sight then.
+func (l *outbox) mayBeInBackup(f *file) bool {
+	if f.live || l.OthersUntil == 0 {
+		return false
+	}
+	first, _, _ := bytes.Cut(f.head, newline)
+	at := momentOf(first)
+	return !at.IsZero() && at.UnixMilli() <= l.OthersUntil
+}
+
 // resume moves the cursors to a bookmark, without saving any. After an error they are as they were.
 func (s *shipper) resume(text string) error {
 	var b bookmark
@@ -119,7 +134,7 @@ func (s *shipper) resume(text string) error {
 	for _, c := range placed {
 		l.adopt(c)
 	}
-	l.idleness, l.Backlog = idleness{}, nil
+	l.idleness, l.Backlog, l.OthersUntil = idleness{}, nil, b.latest
 	return nil
 }
 

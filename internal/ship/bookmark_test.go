@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -136,4 +137,80 @@ func TestABackupWithNoBookmarkDoesNotSayWhereItEnds(t *testing.T) {
 	if !slices.Equal(backups[0], backups[1]) || logs[0] != logs[1] {
 		t.Errorf("the backups are %q, and the logs %q", backups, logs)
 	}
+}
+
+func TestAnOlderBackupIsGoneOnFromToo(t *testing.T) {
+	for _, running := range []bool{false, true} {
+		s := newShop(t)
+		s.serve(30)
+		older := s.backUp()
+		s.serve(30)
+		newer := s.backUp()
+		s.serve(30)
+		s.loseDisk()
+		s.putBack(newer)
+		s.must(s.poll())
+		s.expectAll()
+		if !running {
+			s.stop()
+		}
+		s.putBack(older)
+		s.expectAll()
+	}
+}
+
+func TestAnOlderBackupWhoseFileIsGoneStopsNoShipper(t *testing.T) {
+	s := newShop(t)
+	s.serve(30)
+	older := s.backUp()
+	s.logrotate("rotate 1", "create")
+	s.serve(30)
+	newer := s.backUp()
+	s.serve(5)
+	s.loseDisk()
+	s.putBack(newer)
+	s.expectAll()
+	s.must(os.Remove(s.path(".1")))
+	s.putBack(older)
+	s.want["/a"] -= 30
+	s.expectAll()
+	s.putBack(newer)
+	s.want["/a"] += 30
+	s.expectAll()
+}
+
+func TestAnOutboxOfAnEarlierBuildGoesOnFromEachBackup(t *testing.T) {
+	s := newShop(t)
+	s.serve(30)
+	older := s.backUp()
+	s.serve(30)
+	newer := s.backUp()
+	s.loseDisk()
+	s.ship.outbox.Unacquainted = true
+	s.must(s.ship.outbox.commit(nil))
+	s.stop()
+	for _, backup := range [][]applied{older, newer} {
+		s.putBack(backup)
+		s.expectAll()
+	}
+}
+
+func TestAFileThatWasOutOfSightAtTheBookmarkDoesNotCountAgain(t *testing.T) {
+	s := newShop(t)
+	s.serve(20)
+	s.logrotate("rotate 1", "create")
+	s.serve(30)
+	backup, archived := s.backUp(), s.content(".1")
+	s.must(os.Remove(s.path(".1")))
+	s.want["/a"] -= 20
+	s.loseDisk()
+	s.putBack(backup)
+	s.want["/a"] += 20
+	s.expectAll()
+	s.stop()
+	s.put(".1", archived)
+	if err := s.poll(); !errors.As(err, new(*doubt)) {
+		t.Errorf("poll = %v", err)
+	}
+	s.expectCounted()
 }

@@ -36,6 +36,8 @@ type cursor struct {
 	// Settled is the Offset at which rotation had made all its short copies, or 0. Ends are the sizes of those.
 	Settled int64   `json:",omitempty"`
 	Ends    []int64 `json:",omitempty"`
+	// NotesEnds is false for a stretch of an earlier build, which did not note where a compressed copy ends.
+	NotesEnds bool `json:",omitempty"`
 	// Sums are the lineSums of its last lines at that time, which start at SumsFrom.
 	Sums     []byte `json:",omitempty"`
 	SumsFrom int64  `json:",omitempty"`

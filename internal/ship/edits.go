@@ -103,7 +103,7 @@ func (s *inventory) isRewritten(f *file, c *cursor) bool {
 }
 
 // isRetimed reports whether f is c's stretch with other times, as after a change of zone. Health checks also make one day's
-// lines like another's. So the stretch must have gone as f came, and f must either start before the stretch was over, or be alike to its end.
+// lines like another's. So the stretch must have gone as f came, and f must either start before the stretch was over, or be alike to its end where rotation cannot have made it.
 func (s *inventory) isRetimed(f *file, c *cursor) bool {
 	if len(c.Head) < headBytes || len(f.head) < headBytes || c == s.live || f.live && c.Rotated || !c.MissedSince.IsZero() {
 		return false
@@ -119,6 +119,9 @@ func (s *inventory) isRetimed(f *file, c *cursor) bool {
 	// zoneSlack allows for the end of summer time, in a log that has no zones.
 	if at := momentOf(first); !at.IsZero() && (at.Equal(momentOf(theirFirst)) || at.Before(momentOf(last).Add(-zoneSlack))) {
 		return true
+	}
+	if !s.cameAlone(f) && !s.hasJustGone(c) {
+		return false // during an outage, rotation may have deleted one of a monitor's files and made another
 	}
 	tail, _ := f.read(c.Offset-int64(len(c.Tail)), int64(len(c.Tail))+1) // a file that cannot be read is not counted either
 	if len(tail) < len(c.Tail) || !bytes.Equal(zonedTime.ReplaceAll(tail[:len(c.Tail)], nil), zonedTime.ReplaceAll(c.Tail, nil)) {

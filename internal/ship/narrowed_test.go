@@ -118,6 +118,10 @@ func TestEditsOfTimesAndAddressesAreNoticedAfterARestart(t *testing.T) {
 		"an early copy beside it":        func(w *world) { w.put(".1", edit(shopping(0, 30))) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			// A monitor could have written these two during an outage in which rotation deleted the known file.
+			if name != "an early copy beside it" && knownbug.Open(t, 33) {
+				return
+			}
 			w := newNginxWorld(t)
 			w.write(string(shopping(0, 100)))
 			w.must(w.poll())

@@ -42,6 +42,8 @@ type header struct {
 	Unacquainted bool     `json:",omitempty"`
 	// OthersUpTo has the last batch that this outbox has allowed for, of each that it has gone on from by a bookmark.
 	OthersUpTo map[string]uint64 `json:",omitempty"`
+	// OthersUntil is the latest time in a line that those may have counted, in Unix milliseconds.
+	OthersUntil int64 `json:",omitempty"`
 	// Sender tells this log's reports from those of another that is given the same name. It follows from where the log first was.
 	Sender string `json:",omitempty"`
 	// Last is the number of the newest batch, and Cursors the newest cursor's id.
@@ -294,7 +296,7 @@ func numberKey(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 func (l *outbox) adopt(c *cursor) {
 	if c.ID == 0 {
 		l.Cursors++
-		c.ID, l.cursors = l.Cursors, append(l.cursors, c)
+		c.ID, c.NotesEnds, l.cursors = l.Cursors, true, append(l.cursors, c)
 	}
 }
 
@@ -343,6 +345,19 @@ func (l *outbox) amendments(number uint64) (all []amendment, err error) {
 		return nil
 	})
 	return all, err
+}
+
+// hasLeftKeysOut reports whether some batch has been sent without a key whose counter was full.
+func (l *outbox) hasLeftKeysOut() (has bool, _ error) {
+	err := l.db.View(func(tx *bolt.Tx) error {
+		return tx.Bucket(amendmentBucket).ForEach(func(_, raw []byte) error {
+			var all []amendment
+			err := json.Unmarshal(raw, &all)
+			has = has || slices.ContainsFunc(all, func(a amendment) bool { return a.Without != "" })
+			return err
+		})
+	})
+	return has, err
 }
 
 func (l *outbox) amend(number uint64, a amendment) error {

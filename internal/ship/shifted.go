@@ -7,7 +7,8 @@ import (
 )
 
 // A change of zone, with or without masked addresses, leaves what each line asked for and the pauses between the lines.
-// A monitor repeats those too, day after day. So they show an edit only where rotation does not explain the file.
+// A monitor repeats those too, hour after hour. So they show an edit only where rotation cannot have made the file:
+// it covers the same hours as the known one, or it has come while the shipper saw no rotation that could make it.
 
 // A visit is what such an edit leaves of a line.
 type visit struct {
@@ -24,40 +25,66 @@ func (s *inventory) visits(text []byte) (all []visit) {
 
 // isShifted reports whether f has the requests of c's stretch, at other times and perhaps in other words.
 func (s *inventory) isShifted(f *file, c *cursor) bool {
-	stray := !f.live && s.isUnrotated()
 	replaced := len(c.Head) >= headBytes && c != s.live && !(f.live && c.Rotated) && c.MissedSince.IsZero() && len(s.rotatedCopies(c)) == 0
+	stray := s.cameAlone(f)
 	if !stray && !replaced {
 		return false
 	}
 	ours, theirs := s.visits(f.head), s.visits(c.Head)
-	n := min(len(ours), len(theirs))
-	if n < 2 {
+	shift, alike := shiftOf(ours, theirs)
+	_, tail, _ := bytes.Cut(c.Tail, newline)
+	ending := s.visits(wholeLines(tail))
+	if !alike || len(ending) == 0 {
 		return false
 	}
-	shift, paths, evenly := ours[0].at.Sub(theirs[0].at), map[string]bool{}, !ours[0].at.IsZero() && !theirs[0].at.IsZero()
-	if days := shift.Round(24 * time.Hour); days != 0 && (shift-days).Abs() < 10*time.Minute {
+	span := ending[len(ending)-1].at.Sub(theirs[0].at)
+	if span <= 0 {
+		return false // within one second a server can write the same lines twice
+	} else if shift == 0 || shift.Abs() < span-zoneSlack {
+		found, _ := s.find(f, ending, shift)
+		return found
+	} else if days := shift.Round(24 * time.Hour); days != 0 && (shift-days).Abs() < 10*time.Minute {
 		return false // no two zones are whole days apart, but a monitor's days are
+	} else if !stray && !s.hasJustGone(c) || s.isRoutine(c) {
+		return false
 	}
-	for i := range n {
-		if ours[i].path != theirs[i].path {
-			return false
-		}
-		paths[ours[i].path], evenly = true, evenly && ours[i].at.Sub(theirs[i].at) == shift
+	paths := map[string]bool{}
+	for _, v := range ours[:min(len(ours), len(theirs))] {
+		paths[v.path] = true
 	}
 	varied := len(paths) > monitorLines
 	if stray && varied {
 		return true
-	} else if !evenly {
-		return false
-	}
-	_, tail, _ := bytes.Cut(c.Tail, newline)
-	ending := s.visits(wholeLines(tail))
-	// Within one second a server can write the same lines twice.
-	if len(ending) == 0 || !ending[len(ending)-1].at.After(theirs[0].at) {
-		return false
 	}
 	found, last := s.find(f, ending, shift)
-	return found && (varied || last && (stray || !c.Rotated && c.Inode != 0))
+	return found && (varied || last)
+}
+
+// shiftOf reports whether two lists start with the same paths and pauses, and how much later ours is.
+func shiftOf(ours, theirs []visit) (shift time.Duration, alike bool) {
+	n := min(len(ours), len(theirs))
+	if n < 2 || ours[0].at.IsZero() || theirs[0].at.IsZero() {
+		return 0, false
+	}
+	shift = ours[0].at.Sub(theirs[0].at)
+	return shift, slices.EqualFunc(ours[:n], theirs[:n], func(a, b visit) bool { return a.path == b.path && a.at.Sub(b.at) == shift })
+}
+
+// isRoutine reports whether another known stretch starts with the same requests as c's, as where a monitor is at work.
+func (s *inventory) isRoutine(c *cursor) bool {
+	ours := s.visits(c.Head)
+	return slices.ContainsFunc(s.outbox.cursors, func(other *cursor) bool {
+		_, alike := shiftOf(ours, s.visits(other.Head))
+		return other != c && alike
+	})
+}
+
+// hasJustGone reports whether c's stretch, which no file holds, was in the live file a moment ago. No server has had the time to write another like it.
+func (s *inventory) hasJustGone(c *cursor) bool { return s.watched && !c.Rotated && c.Inode != 0 }
+
+// cameAlone reports whether f, which is new, has come without a rotation. A file that was rotated empty may get lines until the server is told.
+func (s *inventory) cameAlone(f *file) bool {
+	return !f.live && s.isUnrotated() && s.outbox.IdleAfterEmpty[0] == 0
 }
 
 // isUnrotated reports whether the live file is still that of the last look that read every file. Rotation has then made no new stretch.

@@ -60,7 +60,8 @@ func (s *inventory) endsOtherwise(f *file, c *cursor) bool {
 		}
 	}
 	if size < c.Settled && !slices.Contains(c.Ends, size) && !s.explainsEnd(f, c, size) {
-		return true
+		// A plain file that is still being written may be on its way back from an archive. The next look checks it again.
+		return f.compressed() || time.Since(time.Unix(0, f.version.Modified)).Abs() >= keptOpenFor
 	} else if f.compressed() {
 		c.addEnd(size)
 	}
@@ -100,7 +101,7 @@ func (c *cursor) addEnd(size int64) {
 // while it was being copied, that is known only once its files have been quiet for a while.
 func (s *inventory) settle(c *cursor, copies []*file) {
 	if !c.Rotated || c.Settled == c.Offset || len(copies) == 0 || slices.ContainsFunc(copies, func(f *file) bool {
-		return s.isOnItsWayOut(f) || c.Copied && time.Since(time.Unix(0, f.version.Modified)) < keptOpenFor
+		return s.isOnItsWayOut(f) || f.compressed() && !c.NotesEnds || c.Copied && time.Since(time.Unix(0, f.version.Modified)) < keptOpenFor
 	}) {
 		return
 	}

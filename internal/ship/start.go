@@ -31,7 +31,7 @@ func (s *shipper) start(ctx context.Context) error {
 		return err
 	}
 	strangers := l.strangers(others)
-	resumes := len(strangers) > 0 && s.mayResume(others)
+	resumes := (len(strangers) > 0 || l.isOlder(others)) && s.mayResume(others)
 	outdated := expected-1 > known || len(strangers) > 0
 	if outdated && slices.ContainsFunc(others.Senders, func(sender string) bool { return sender != l.Sender }) {
 		return refusal{fmt.Errorf("a shipper of another log is running as %q: give this one another --name", s.Name)}
@@ -42,13 +42,22 @@ func (s *shipper) start(ctx context.Context) error {
 		return refusal{fmt.Errorf("another shipper is reading %s as %q, so its lines would count twice: stop that one first", s.Log, s.Name)}
 	}
 	if resumes {
-		if err := s.resume(others.Bookmark); errors.Is(err, errNoBookmark) {
-			return s.unknownLines()
-		} else if err != nil {
+		err = s.resume(others.Bookmark)
+	}
+	if errors.Is(err, errNoBookmark) && outdated {
+		return s.unknownLines()
+	} else if errors.Is(err, errNoBookmark) {
+		// This outbox's batches have none of the backup's lines, so they may follow it.
+		s.Logger.Warn("the branch has been restored from an older backup, whose bookmark does not fit the files; the lines between the two backups are not counted")
+		l.OthersUpTo, l.Missed = others.Batches, true
+		if err := l.commit(nil); err != nil {
 			return err
 		}
+	} else if err != nil {
+		return err
+	} else if resumes {
 		// Lines that this outbox has sent will be sent again, so it is a stranger to itself if its batches come back.
-		l.Producer, l.Others, l.OthersUpTo, l.Missed, l.Doubted = "", nil, others.Batches, true, false
+		l.Producer, l.Others, l.OthersUpTo, l.Unacquainted, l.Missed, l.Doubted = "", nil, others.Batches, false, true, false
 		if err := l.beginAgain(s.newProducer(), nil); err != nil {
 			return err
 		}
@@ -109,7 +118,7 @@ func (s *shipper) checkAlone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if strangers := s.outbox.strangers(others); len(strangers) > 0 && s.mayResume(others) {
+	if strangers := s.outbox.strangers(others); (len(strangers) > 0 || s.outbox.isOlder(others)) && s.mayResume(others) {
 		s.started, s.settled = false, false
 		return errRestored
 	} else if len(strangers) > 0 {

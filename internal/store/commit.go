@@ -66,6 +66,8 @@ type committer struct {
 	excused map[string]excusedGap
 	// doubts is evidence of loss that a failed write kept out of the log.
 	doubts map[string]uint64
+	// copyDoubts is whom the store waits for because it is a copy, until that is in the log.
+	copyDoubts []string
 	// Since the last checkpoint began: the log's bytes, and the changes that wait
 	// for the next, which are new baselines, keys to forget and segments to remove.
 	logged  int64
@@ -230,7 +232,7 @@ func (s *Store) write(g *group) error {
 	s.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 	s.metrics.updates.Add(float64(g.updates))
 	c.logged += written
-	c.doubts = nil
+	c.doubts, c.copyDoubts = nil, nil
 
 	if !s.rows.hasRoom(newKeys) {
 		s.growIndex(newKeys)
@@ -277,7 +279,7 @@ func (s *Store) logFailed(doubts map[string]uint64, cause error) error {
 	s.committer.doubts = doubts
 	s.mu.Lock()
 	first := s.logErr == nil
-	s.logErr, s.doubted = err, len(doubts) > 0
+	s.logErr, s.doubted = err, len(doubts)+len(s.committer.copyDoubts) > 0
 	s.unlogged = doubts
 	s.mu.Unlock()
 	if first {
@@ -313,6 +315,7 @@ func (s *Store) newGroup(refusal error) *group {
 	g := &group{Store: s, refusal: refusal, manifest: s.manifest.clone(), owed: map[string]uint64{}, usedBefore: s.used()}
 	g.keepTime()
 	g.age()
+	g.noteCopy()
 	g.owe(s.committer.doubts)
 	g.judgeExcusedGaps()
 	return g

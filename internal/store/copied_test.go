@@ -40,3 +40,27 @@ func TestThatAFolderIsACopyExplainsNoLossAway(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOnAFullDiskIsBehindAndNotesThatOnceThereIsRoom(t *testing.T) {
+	fs := &brimmingFS{FS: vfs.Default}
+	fs.room.Store(1 << 40)
+	opts := testOptions(fs, newClock())
+	opts.Dir = t.TempDir()
+	s := mustOpen(t, opts)
+	mustSend(t, s, "p", 1)
+	mustSend(t, s, "q", 1)
+	fs.room.Store(0)
+	s = reopen(t, s)
+	wantError(t, s.Copied(), ErrDisk)
+	wantBehind(t, s, true)
+	_, err := send(s, "p", 2)
+	wantError(t, err, ErrDisk)
+	wantBehind(t, s, true)
+
+	fs.room.Store(1 << 40)
+	mustSend(t, s, "p", 2)
+	s = reopen(t, s)
+	wantBehind(t, s, true)
+	mustSend(t, s, "q", 2)
+	wantBehind(t, s, false)
+}

@@ -89,12 +89,18 @@ func (s *Store) Vouch(progress map[string]uint64, tips ...lineage.Tip) error {
 }
 
 // Copied tells the store that its folder is a copy, and so may be old. It is behind until each producer that it knows has called.
+// So it is after ErrDisk, and the first write that succeeds then logs that.
 func (s *Store) Copied() error {
 	return s.alone(func(g *group) {
-		if doubted := g.doubtProducers(g.manifest.Seq, nil); len(doubted) > 0 {
-			g.addEvent(event{Copied: true, Doubt: doubted})
-		}
+		g.committer.copyDoubts = g.doubtProducers(g.manifest.Seq, nil)
+		g.noteCopy()
 	})
+}
+
+func (g *group) noteCopy() {
+	if doubted := g.committer.copyDoubts; len(doubted) > 0 {
+		g.addEvent(event{Copied: true, Doubt: doubted})
+	}
 }
 
 // AcceptLoss gives up on all that is owed. Windows that overlap the loss stay lost.

@@ -355,6 +355,13 @@ func (h Health) BeyondReplay() bool {
 // NearKeyLimit reports whether it is time to set a retention or raise the limit.
 func (h Health) NearKeyLimit() bool { return h.Used >= h.KeyLimit-h.KeyLimit/4 }
 
+// Seq returns how many batches the store has applied.
+func (s *Store) Seq() uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.manifest.Seq
+}
+
 // Health returns the store's present condition.
 func (s *Store) Health() Health {
 	s.mu.RLock()
