@@ -449,3 +449,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [374](bug-374-an-old-branchs-overflow.md) | The overflow of a branch of `789d2df` became exact, and was a row (open) |
 | [375](bug-375-two-etcds.md) | Coordinators on two etcd clusters miss each other's changes (open) |
 | [376](bug-376-a-hundred-rotations.md) | A branch could not follow a hundred rotations |
+| [380](bug-380-a-monitor-looked-like-an-edit.md) | After an outage, a monitor's requests looked like an edited log |
+| [381](bug-381-after-a-bookmark.md) | After a bookmark, lines could count twice or be left out |
+| [382](bug-382-short-files-that-nobody-cut.md) | Two short files that nobody had cut were doubted |
+| [383](bug-383-a-copy-on-a-full-disk.md) | A copied folder did not start on a full disk |
+| [384](bug-384-no-digest-is-not-zero.md) | A faithful replay needed `accept-loss` if `789d2df` had taken some batches |

@@ -15,3 +15,7 @@ The restored branch still waits for `accept-loss`, as it does after any restore.
 
 **Still open** for a backup of an earlier build, in the second part of that first test. Such a backup has no bookmark. `TestABackupWithNoBookmarkDoesNotSayWhereItEnds` makes two histories with the same batches and the same log, of which one has counted the log's first line and the other has not.
 Any place that the shipper picks counts that line twice in one, or loses it in the other. To skip to the end unasked would give up lines that the person could keep, by putting the new disk's folder back.
+
+It is also open for a new outbox that first starts after the restore (`TestANewOutboxThatStartsAfterTheRestoreNeedsNoPerson`). That one may be of another log, or its old folder may only be out of reach, so it stops as it always has. To let it take up a bookmark that fits was not tried.
+
+[Bug 381](bug-381-after-a-bookmark.md) has three holes in the fix.

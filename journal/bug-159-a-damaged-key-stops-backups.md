@@ -14,6 +14,8 @@ Such a backup restores with every count. The commands say how many keys may lack
 - The horizon's baseline cannot be dropped: moving the horizon on would forget counts that are still within the retention. It gets fillers too, once the checkpoint no longer builds on it.
   The restored branch fails the questions that need it, until the retention has moved on.
 
+**A file of keys that was deleted** under the running branch still stopped every backup. **Found by** deleting each kind of file on a real node. After the first backup has reported it, later ones read it through the handle that the branch has open (`TestAKeyFileThatWasDeletedStopsNoBackups`).
+
 **Test.** `store.TestADamagedKeyStopsNoBackups`, and `TestABackupOfADamagedKeyFileHasEveryCountAndSaysWhatItLacks`, which spoils each block in turn. The same file has tests of the header, of which backup may replace which, and of what a restored branch answers.
 `TestDamageToTwoRunsOfAKeyFileStopsNoBackups` and `TestDamageToTheHorizonsBaselineStopsNoBackups` failed before the second fix. `salvage_test.go` spoils 63 sets of blocks twice over, and each part of the horizon.
 

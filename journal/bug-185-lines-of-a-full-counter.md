@@ -24,6 +24,10 @@ A web client cannot bring it about with the stock counters, short of downloading
 
 An upgraded shipper reads its kept logs once more, for at most 200 ms of each poll, and answers are as before until it has found something. A branch with a counter of 2^49 or more loses its exact answers about the time before the upgrade, even if nothing was left out.
 
+**A branch of an earlier build** ignores `Treetop-Lacks-Keys`, so the keys that a newer shipper left out were missing once both were upgraded. **Found by** filling a counter under each pair of builds.
+Every outbox is now audited when it first meets a branch that tells its room, and again after it has met one that does not. It reports any key that it has left out until then, and a counter that is over half full (`TestABranchIsToldOfKeysThatWereLeftOutBeforeItsUpgrade`).
+An outbox of `fb008bc` does not know what its branch was, so it reports them too, and the windows before are incomplete.
+
 **Still open**, in `TestAHugeBatchThatAnEarlierBuildLeftOutIsAdmittedWithoutItsLog`. Every counter is under half full, one batch of an earlier build added over 2^49 to one key and was refused, and that batch's log or outbox is gone.
 That takes over 512 lines of a terabyte each within one megabyte of log. The branch kept nothing of a refused batch, and the outbox has only the size and the sum of its bytes. Both are then as if those lines had been errors, which count nothing.
 To doubt that would leave no branch exact that has deleted a log since before its upgrade.

@@ -14,6 +14,12 @@ A branch that finds a copy at that path is behind until each producer that it kn
 Tests: `coordinator.TestAFolderThatWasReplacedByACopyWaitsForItsProducers`, `branch.TestOnlyACopyInTheFoldersPlaceIsDoubted` and `store/copied_test.go`.
 The cost falls on a whole copy that is put at the same path, as on a new disk: it loses the windows from its last batch until all have called, and needs `accept-loss` if it has anonymous batches or a producer that has finished. Deleting its `birthmark` first avoids that.
 
+A copy of a running branch that was written over the folder, by `rsync` or `cp`, passed: it had the same birthmark, and the file kept its time of birth. **Found by** rolling back real nodes in both ways.
+The branch now makes the file anew within 5 s of each batch, and as it stops (`branch.TestACopyOfARunningBranchShowsIfItIsWrittenOverTheFolder`). That costs two syncs every 5 s while batches come.
+
+**Three copies still pass.** One from the last 5 s before a kill that is written over the files, in the last part of that test: to close it, each batch would wait for a new file.
+One from before the upgrade, which has no birthmark, like any folder at its upgrade. And the folder itself, if it was moved aside while a copy ran, and is moved back: nothing in it has changed. `branch.TestAnOldFolderWithNoBirthmarkOrWithItsOwnIsDoubted` has those two.
+
 **Still open.** If no coordinator saw the lost batches and no producer has called yet, the disk has the same bytes as one that was never sent them.
 Waiting for every producer after every start would keep a branch out for one that has finished. A snapshot of the disk keeps its times of birth, an emptied folder has no birthmark and knows no producer, and a copy under another path looks like a folder that was moved.
 

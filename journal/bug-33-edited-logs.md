@@ -19,9 +19,9 @@ A client could still choose the time through a nested header, as Caddy logs them
 **Rewritten times.** A new file is doubted if it comes as a known one goes, and starts with the same lines but for their times. Health checks also make one day like another, so it must also start at the old file's first moment or over two hours before its last, or be alike at the old file's end too (`TestALogInAnotherZoneIsNoNewTraffic`). At first it was enough to be older than the newest counted line. But the live file is read first, so that stopped a shipper that had missed a whole day, if each night began with health checks (`TestADayThatWasMissedIsNotAnOldDayWithOtherTimes`).
 
 **Times and other fields, both rewritten.** A change of zone with masked addresses leaves each line's path, and the pauses between the lines. A new file is now doubted if it has those of a known stretch at its start and at the stretch's end (`ship/shifted.go`).
-A monitor repeats them too, so two more things must hold. The shift is not one of whole days. And either the known file went as the new one came, or the live file has not been rotated since the last look, so that rotation cannot have made a new file.
+A monitor repeats them too, so two more things must hold. The shift is not one of whole days. And rotation cannot have made the new file, as [bug 380](bug-380-a-monitor-looked-like-an-edit.md) has since made strict.
 That also finds a retimed file of under a kilobyte, and a retimed copy beside its original. Tests: `TestALogWhoseTimesAndAddressesAreRewrittenIsNoticed`, `TestNarrowerEditsAreNoticed` and `TestEditsOfTimesAndAddressesAreNoticedAfterARestart`.
-A file that a person puts back can now be doubted, if it starts with the same five or more paths as another at another time of day.
+A file that a person puts back can now be doubted, if it starts with the same five or more paths as just one other, at another time of day.
 
 **Cut after its rotation.** Rotation makes short copies only for a moment. Once that is over the cursor notes their sizes, and a sum of two bytes for each line of the last 256 KB. A later short file is doubted unless one of those, or a longer file, bears out its end
 (`TestNarrowerEditsAreNoticed`, `TestARotatedFileThatIsCutEarlyAndGainsLinesIsDoubted`). That costs about 4 KB of outbox for each rotated file, and a doubt for a file that was only cut, further back than that.
@@ -30,5 +30,6 @@ We first kept a sum for every line of every batch. That passed the same test and
 
 **Still open.**
 
+- Two parts of `TestEditsOfTimesAndAddressesAreNoticedAfterARestart`. The times move so far that the file no longer covers its old hours, with two hours to spare, and the shipper was stopped or the log was rotated meanwhile. A monitor can write that file during an outage. These were doubted for a while, which was bug 380. Such a file also passes if other known files begin with the same requests.
 - `TestALogThatIsMovedByADayAndMaskedIsNoticed`. Other fields are rewritten, and the times move by whole days, or not all alike. The file is then byte for byte what new visitors or a monitor could have written after a rotation. To doubt it would stop a shipper whose nights begin with health checks.
 - `TestAFileThatIsCutAndGainsLinesWhileItIsRotatedIsNoticed`. The file is cut and gains lines before the shipper has seen its rotation end, the shipper is restarted in between, and the file ends within the batch in which it was cut. A copy that was made early can end there too. Only the sums that we took out tell the two apart.

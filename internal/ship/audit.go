@@ -37,8 +37,8 @@ func (s *shipper) audit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// An outbox that this one has replaced may have been of an earlier build too.
-	if slices.ContainsFunc(l.Rules, Rules.unmarking) || len(l.Others)+len(l.OthersUpTo) > 0 {
+	// An outbox that this one has replaced may have been of an earlier build too. One that has sent lines unaudited may have forgotten what it left out.
+	if slices.ContainsFunc(l.Rules, Rules.unmarking) || l.Last > 1 && len(l.cursors) > 0 || len(l.Others)+len(l.OthersUpTo) > 0 {
 		lacked = lacked || *s.room <= item.MaxValue/2
 	}
 	if s.auditing == nil {

@@ -141,7 +141,8 @@ func (o *oldBranch) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestABranchIsToldOfKeysThatWereLeftOutBeforeItsUpgrade(t *testing.T) {
-	for _, old := range []bool{false, true} {
+	for _, c := range [][2]bool{{false, false}, {true, false}, {true, true}} {
+		old, forgotten := c[0], c[1]
 		w, branch := newWorld(t), new(oldBranch)
 		c, err := client.New(client.Config{Servers: []string{w.useEmptyBranch("bytes")}, Transport: branch})
 		w.must(err)
@@ -152,6 +153,12 @@ func TestABranchIsToldOfKeysThatWereLeftOutBeforeItsUpgrade(t *testing.T) {
 			w.write(strings.Repeat(w.line("/huge", maxLineValue, 1), 1000))
 			w.writeLines("/a", 1)
 			w.expectARunToEndWell()
+		}
+		if forgotten {
+			l, err := openOutbox(w.config.Dir)
+			w.must(err)
+			w.must(l.commit(func(tx *bolt.Tx) error { return tx.DeleteBucket(amendmentBucket) }))
+			w.must(l.db.Close())
 		}
 		branch.old.Store(false)
 		w.expectARunToEndWell()

@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // A shop logs lines with rising times, and has its branch backed up.
@@ -213,4 +215,18 @@ func TestAFileThatWasOutOfSightAtTheBookmarkDoesNotCountAgain(t *testing.T) {
 		t.Errorf("poll = %v", err)
 	}
 	s.expectCounted()
+}
+
+// An outbox that has sent nothing may be of another log, or the old one may only be out of reach. So it does not take up the bookmark.
+func TestANewOutboxThatStartsAfterTheRestoreNeedsNoPerson(t *testing.T) {
+	if knownbug.Open(t, 111) {
+		return
+	}
+	s := newShop(t)
+	s.serve(30)
+	s.expectAll()
+	s.stop()
+	s.must(os.RemoveAll(s.config.Dir))
+	s.serve(30)
+	s.expectAll()
 }

@@ -192,7 +192,7 @@ func (g *group) withinAdopted(t lineage.Tip) *adoption {
 			return nil
 		case claim.Batch > has.Batch:
 			a.Due[producer] = claim
-		case kept && !has.bearsOut(claim):
+		case kept && !l.bearsOut(producer, claim):
 			return nil
 		}
 	}
@@ -241,7 +241,7 @@ func (g *group) adopt(t lineage.Tip, lacking map[string]uint64) {
 	for producer, claim := range t.Claims {
 		if has := l.Producers[producer]; has.Batch < claim.Batch {
 			a.Due[producer], g.owed[producer] = claim, max(g.owed[producer], claim.Batch)
-		} else if !has.bearsOut(claim) && !slices.Contains(e.Doubt, anyReused) {
+		} else if !l.bearsOut(producer, claim) && !slices.Contains(e.Doubt, anyReused) {
 			e.Doubt = append(e.Doubt, anyReused)
 		}
 	}
@@ -449,7 +449,7 @@ func (l *manifest) pay(h batchHeader) {
 	l.keepStarts(h.producer)
 	due := l.Due[h.producer]
 	for ; len(due) > 0 && due[0].Batch <= h.number; due = due[1:] {
-		if !l.Producers[h.producer].bearsOut(due[0]) {
+		if !l.bearsOut(h.producer, due[0]) {
 			l.Unheard[anyReused] = true
 		}
 	}

@@ -152,9 +152,14 @@ func (l *manifest) keepStarts(producer string) {
 
 // laterFails reports whether the producer's batches may differ from a claim's in one of these counters. The batches
 // from before the folder had a counter added nothing to it. If those are all of the claim's, none has another value.
-func (p progress) laterFails(c lineage.Claim) bool {
+// If the folder has always had it, those batches have values but no digest, and a claim that covers some is not compared.
+func (l *manifest) laterFails(p progress, c lineage.Claim) bool {
 	for i, claimed := range p.claimedSums(c) {
-		if sum, known := p.laterBetween(i, claimed.after, c.Batch); c.Batch > p.Later[i].Lacked && (!known || sum != claimed.sum) {
+		lacked, counted := p.Later[i].Lacked, l.Counted[leadingCounters+i]
+		if alwaysHad := counted.LeftOut[0] != 1 || counted.Named[0] == 1; c.Batch <= lacked || alwaysHad && claimed.after < lacked {
+			continue
+		}
+		if sum, known := p.laterBetween(i, claimed.after, c.Batch); !known || sum != claimed.sum {
 			return true
 		}
 	}

@@ -152,3 +152,23 @@ func TestALaterCounterIsComparedThoughTheClaimHasNoDigestOfIt(t *testing.T) {
 	wantError(t, s.Owe(nil, tip), nil)
 	wantBehind(t, s, true)
 }
+
+// The folder has had its counters from the start, and 789d2df took the first batch, with no digest of the later ones.
+func TestBatchesWithNoLaterDigestAreNotTakenForZeros(t *testing.T) {
+	for _, c := range []struct {
+		lost, rest string
+		pays       bool
+	}{{"1111 1122", "1122", true}, {"1111 1122", "1222", false}, {"11 1122", "1122", true}, {"11 1122", "1123", false}} {
+		s := tell(t, nil, "1111")
+		wantError(t, s.alone(func(*group) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.manifest = s.manifest.clone()
+			p := s.manifest.Producers["p"]
+			p.Later = nil
+			s.manifest.Producers["p"] = p
+		}), nil)
+		wantError(t, s.Owe(nil, tipOf(tell(t, nil, c.lost))), nil)
+		wantBehind(t, tell(t, s, c.rest), !c.pays)
+	}
+}

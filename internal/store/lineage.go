@@ -176,10 +176,11 @@ func (p progress) differs(number uint64, d digests) bool {
 
 // bearsOut reports whether the producer's batches include those of a claim, whose number they must have reached.
 // A claim that cannot be compared fails, as when this disk took some of those batches before its upgrade.
-func (p progress) bearsOut(c lineage.Claim) bool {
+func (l *manifest) bearsOut(producer string, c lineage.Claim) bool {
+	p := l.Producers[producer]
 	before, keptBefore := p.sumAt(c.After)
 	sum, kept := p.sumAt(c.Batch)
-	return keptBefore && kept && sum-before == c.Sum && !p.laterFails(c)
+	return keptBefore && kept && sum-before == c.Sum && !l.laterFails(p, c)
 }
 
 // addDigest records the digest of a batch that is being applied, and returns its producer's new progress.

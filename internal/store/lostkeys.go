@@ -10,23 +10,33 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/fernway/treetop/internal/item"
 )
 
 // openAgain opens the file for a reader that may outlive k. Its header and index were read before, and may have gone bad since.
-func (k *keyFile) openAgain() (*blockFile, error) {
+// With borrow, one that has been deleted is read through k's own handle, which fails once k is closed.
+func (k *keyFile) openAgain(borrow bool) (*blockFile, error) {
 	again := *k.blockFile
 	file, err := k.folder.fs.Open(k.folder.path(k.name))
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && borrow {
+		file, err = borrowedFile{k.file}, nil
+	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil, k.folder.damage(k.name, 0, "the file is missing")
 	}
 	again.file = file
 	return &again, err
 }
 
-// member opens the file for a backup.
+// A borrowedFile is closed by its owner.
+type borrowedFile struct{ vfs.File }
+
+func (borrowedFile) Close() error { return nil }
+
+// member opens the file for a backup. The first that finds it missing fails, so that the damage is reported.
 func (k *keyFile) member() (member, error) {
-	again, err := k.openAgain()
+	again, err := k.openAgain(k.patch.Load() != nil)
 	if err != nil {
 		return member{}, err
 	}
@@ -42,7 +52,7 @@ func (s *Store) findBadKeys() {
 	files := slices.Clone(s.keyFiles)
 	s.filesMu.RUnlock()
 	for _, k := range files {
-		file, err := k.openAgain()
+		file, err := k.openAgain(true)
 		if err != nil {
 			continue
 		}

@@ -173,3 +173,13 @@ func TestABackupOfADamagedHorizonHasEveryCountAndSaysWhatItLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyFileThatWasDeletedStopsNoBackups(t *testing.T) {
+	x := toSpoil(t)
+	wantError(t, x.s.opts.FS.Remove(x.s.folder.path(x.k.name)), nil)
+	s, report := x.restore(x.backup())
+	if unnamed := wantCounts(t, s, x.lines); unnamed != 0 || report.KeysWithoutText != 0 || x.s.Health().Damage == nil {
+		t.Errorf("%d keys have no text: %+v, %+v", unnamed, report, x.s.Health())
+	}
+	wantCounts(t, x.s, x.lines)
+}
