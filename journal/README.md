@@ -464,6 +464,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [374](bug-374-an-old-branchs-overflow.md) | The overflow of a branch of `789d2df` became exact, and was a row (open) |
 | [375](bug-375-two-etcds.md) | Coordinators on two etcd clusters miss each other's changes (open) |
 | [376](bug-376-a-hundred-rotations.md) | A branch could not follow a hundred rotations |
+| [380](bug-380-a-monitor-looked-like-an-edit.md) | After an outage, a monitor's requests looked like an edited log |
+| [381](bug-381-after-a-bookmark.md) | After a bookmark, lines could count twice or be left out |
+| [382](bug-382-short-files-that-nobody-cut.md) | Two short files that nobody had cut were doubted |
+| [383](bug-383-a-copy-on-a-full-disk.md) | A copied folder did not start on a full disk |
+| [384](bug-384-no-digest-is-not-zero.md) | A faithful replay needed `accept-loss` if `789d2df` had taken some batches |
 | [390](bug-390-a-roster-gave-way-unseen.md) | A roster that had served gave way unseen to one that did not descend from it |
 | [391](bug-391-its-own-file-was-set-aside.md) | A coordinator that was short of descriptors set aside its own `fleet.db` |
 | [392](bug-392-a-pilot-or-a-move.md) | An old lone folder replaces a first roster that is right, if it knows all of its branches (open) |

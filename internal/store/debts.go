@@ -89,12 +89,18 @@ func (s *Store) Vouch(progress map[string]uint64, tips ...lineage.Tip) error {
 }
 
 // Copied tells the store that its folder is a copy, and so may be old. It is behind until each producer that it knows has called.
+// So it is after ErrDisk, and the first write that succeeds then logs that.
 func (s *Store) Copied() error {
 	return s.alone(func(g *group) {
-		if doubted := g.doubtProducers(g.manifest.Seq, nil); len(doubted) > 0 {
-			g.addEvent(event{Copied: true, Doubt: doubted})
-		}
+		g.committer.copyDoubts = g.doubtProducers(g.manifest.Seq, nil)
+		g.noteCopy()
 	})
+}
+
+func (g *group) noteCopy() {
+	if doubted := g.committer.copyDoubts; len(doubted) > 0 {
+		g.addEvent(event{Copied: true, Doubt: doubted})
+	}
 }
 
 // AcceptLoss gives up on all that is owed. Windows that overlap the loss stay lost.
@@ -186,7 +192,7 @@ func (g *group) withinAdopted(t lineage.Tip) *adoption {
 			return nil
 		case claim.Batch > has.Batch:
 			a.Due[producer] = claim
-		case kept && !has.bearsOut(claim):
+		case kept && !l.bearsOut(producer, claim):
 			return nil
 		}
 	}
@@ -235,7 +241,7 @@ func (g *group) adopt(t lineage.Tip, lacking map[string]uint64) {
 	for producer, claim := range t.Claims {
 		if has := l.Producers[producer]; has.Batch < claim.Batch {
 			a.Due[producer], g.owed[producer] = claim, max(g.owed[producer], claim.Batch)
-		} else if !has.bearsOut(claim) && !slices.Contains(e.Doubt, anyReused) {
+		} else if !l.bearsOut(producer, claim) && !slices.Contains(e.Doubt, anyReused) {
 			e.Doubt = append(e.Doubt, anyReused)
 		}
 	}
@@ -445,7 +451,7 @@ func (l *manifest) pay(h batchHeader) {
 	l.keepStarts(h.producer)
 	due := l.Due[h.producer]
 	for ; len(due) > 0 && due[0].Batch <= h.number; due = due[1:] {
-		if !l.Producers[h.producer].bearsOut(due[0]) {
+		if !l.bearsOut(h.producer, due[0]) {
 			l.Unheard[anyReused] = true
 		}
 	}
