@@ -248,7 +248,7 @@ The last column marks an entry whose design or figures a later one replaced, in 
 
 ## Bugs
 
-Each entry says how a bug showed, what caused it, how it was fixed and which test shows it. [The known issues](../README.md#known-issues) are those that are still open, in whole or in part.
+Each entry says how a bug showed, who found it, what caused it, how it was fixed and which test shows it. [The known issues](../README.md#known-issues) are those that are still open, in whole or in part.
 
 | Bug | Subject |
 | --- | --- |

@@ -2,6 +2,8 @@
 
 **How it showed.** After a single coordinator was given `--etcd`, its old roster file was in force again. If a new coordinator had started first, the roster, marks and revocations were all gone.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** `fleet.db` was brought along only if etcd was empty, and the roster file was then applied as if the fleet were new.
 
 **Fix.** A ledger now has two stores: etcd, and a copy in `fleet.db` (`roster/save.go`). It merges both into memory at every start, and writes memory back to both. Records merge in any order, so the move is no special case. The file is applied to a new fleet only if neither store has a roster.

@@ -2,6 +2,8 @@
 
 **How it showed.** It left an added branch out of exact answers, and counted a revoked one.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** Nothing that it held could show what it had lost.
 
 **Fix.** Branches are witnesses ([fleet-state.md](../docs/fleet-state.md#witnesses)). Each keeps a stamp of the roster and revocations, signed by a coordinator so that a rogue cannot make one up. A coordinator that is shown a stamp that it does not cover refuses questions until it has that state, or until `treetop accept-roster` writes it off. A stamp names contents as well as numbers, so new changes on the old disk do not hide the loss.

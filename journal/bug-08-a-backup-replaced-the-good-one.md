@@ -2,6 +2,8 @@
 
 **How it showed.** After a disk was lost, the nightly `treetop backup` said "Saved", and the file then held an empty branch. A flipped bit did the same. A link was replaced, so the other disk got nothing.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The branch checked its files, and then read them again to send them. The command only checked that the archive had an end.
 
 **Fix.** The branch checks the very bytes that it sends, and ends with their checksum. The command reads the saved file back, block by block, and reads the old file too. It replaces that only if the new history leads through the old one's last batch. It follows links, and never replaces a file that is no backup.

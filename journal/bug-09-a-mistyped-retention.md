@@ -2,6 +2,8 @@
 
 **How it showed.** One branch was started with `--retention 35h` for 35 days. The coordinator refused to count it, but the branch forgot all that was older. Without the flag it then did not start.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The store acted on its own flag.
 
 **Fix.** When a coordinator's hello has the same hour and retention, the branch logs them as its `policy`. While its flags differ from that, it ages nothing, and keeps the baselines that the policy needs. A branch whose retention is taken away starts, and answers from its horizon on, with `kept_since`.

@@ -2,6 +2,8 @@
 
 **How it showed.** With a retention of 35 days, a branch booted while the fleet's clocks were a year fast, and forgot all its keys. Two wrong steps in a row did the same.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** Keys aged by the agreed time. The only guard was a pause of one day after a step, and that day was measured by the wrong time itself.
 
 **Fix.** Keys age by uptime. Whatever else moves the time forward is logged as a leap, and counts only once it has [stood for long enough](../docs/time.md#when-keys-are-forgotten). A large step back that is undone days later no longer leaves batches dated in the past.

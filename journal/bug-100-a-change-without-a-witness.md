@@ -2,6 +2,8 @@
 
 **How it shows.** The only coordinator, which has no etcd, loses its disk after a revocation, a roster change or a join. No branch that heard of the change shows that. The coordinator then answers as if the change had never been made.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** The stamps of [bug 5](bug-05-coordinator-with-an-old-disk.md) are nearly the only evidence outside headquarters, and only admitted branches could show or get one.
 
 **What was mended.**

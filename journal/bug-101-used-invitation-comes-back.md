@@ -2,6 +2,8 @@
 
 **How it showed.** The only coordinator's `fleet.db` was put back from between an invitation and its use. Until it expired, whoever had that invitation could join under the branch's name.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** Only the fleet's store knew that an invitation was used. The stamps of [bug 5](bug-05-coordinator-with-an-old-disk.md) did not cover it.
 
 **Fix.** A stamp has the time at which an invitation was last used or withdrawn, and either is confirmed once the branches have it. A coordinator that is shown a join which its store lacks cannot tell whose it was. So before the next join it ends every open invitation that is older. Answers go on. If a start finds open invitations, joins wait until the coordinator is ready, so that the branches are heard first.

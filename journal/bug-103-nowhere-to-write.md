@@ -2,6 +2,8 @@
 
 **How it shows.** The only coordinator's disk is full or failing. Once any branch has moved on, questions get 503, though a running coordinator is promised to fail none.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** The fix of [bug 18](bug-18-unsaved-mark.md): an answer waits until its marks are on a disk.
 
 **Why both cannot be kept.** Say that it answers with batch 2 of a branch, and writes nothing. Then it is killed, and the branch's disk goes back to batch 1. Every disk now has the bytes that it would have if batch 2 had never been sent. In that other run the coordinator must answer exactly with batch 1, so in this one it does too: an exact answer without a batch that it has counted before. A right answer outranks availability.

@@ -2,6 +2,8 @@
 
 **How it shows.** A coordinator is [outdated](bug-05-coordinator-with-an-old-disk.md), and its store lacks the newer state too. `/readyz` is 200 with the status `outdated`, while questions get 503. One that cannot reach etcd does give 503.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **What was tried.** With 503 there, a move to etcd that starts a new coordinator first never ended. Only the old coordinator has the roster, and a rolling restart starts that one only when the new one is ready.
 
 Then 503 was tried only for a coordinator without etcd, which no rolling restart waits for. But whatever starts it waits for `/readyz` before anyone mends it.

@@ -3,6 +3,8 @@
 **How it showed.** A program gave up on a `Flush` while its branch's disk was stalled, and was started again. The first run's batch was still in the branch's queue, and took the number that the second run used.
 The second run's attempt timed out too, its retry got "duplicate", and `Flush` succeeded for increments that were never applied.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** "Duplicate" said only that the number was taken. A producer that had retried took that for its own earlier attempt.
 
 **Fix.** The branch keeps a digest of what each recent batch added ([bug 19](bug-19-lost-numbers-used-again.md)). A duplicate with other contents gets `"differs": true`, or 412 if it was sent as new.

@@ -2,6 +2,8 @@
 
 **How it showed.** A new disk gets its shipper first, and its backup afterwards. The shipper stops. With `--from-end` it gives up the lines since the backup, though the logs still have them.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **The cause.** The backup's batches are those of the lost outbox, which alone knew what bytes they were made of. [Stopping](bug-31-new-outbox-then-restore.md) is what keeps them from counting twice.
 
 **The fix.** Each batch now has a bookmark: the place in the newest stretch, and the latest time in any. The branch keeps that of each producer's last batch, and so its backups have it.

@@ -2,6 +2,8 @@
 
 **How it shows.** Whoever can reach a relay on a node's machine has a local program's rights at a node without tokens, if the relay adds no header and the node knows neither its user nor its process.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** A local program needs no token on loopback.
 
 **What is mended.**

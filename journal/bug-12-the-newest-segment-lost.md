@@ -2,6 +2,8 @@
 
 **How it showed.** With that file deleted, `treetop verify` found nothing, and the branch started with half of its batches.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** Each segment names the one before it, and nothing named the newest.
 
 **Fix.** Before a segment takes an entry, the head of the one before it is marked as followed, and synced. A newest segment with that mark is damage, so the branch does not start, and names the missing file.

@@ -2,6 +2,8 @@
 
 **How it showed.** A link of 2 Mb/s was throttled during its first test. It was still rated at 128 Kb/s two minutes later, because small calls filled its share.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** A long test waits until the link is quiet, since it may cost over half of an allowance.
 
 **Fix.** If the first test shows much less than the roster, messages leave room for a second, a minute later, which then does not wait. Nothing is booked while the rate has fallen, since no long test is made then.

@@ -4,6 +4,8 @@
 
 `TestAWinnerFromACrowdNearTheCutIsFound` failed now and then. With four copies on one core, one copy's only branch was `late` although it was sending pages.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 ## The cause
 
 Depending on how much of the traffic the catalogue has seen, the plan's last round lists all 350,000 keys. Under the race detector that takes 16 s on free cores. In the failed run the coordinator's own planning took 25 s of the wait of 60 s, and the list was cut off when the wait ended.

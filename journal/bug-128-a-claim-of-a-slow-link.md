@@ -4,6 +4,8 @@
 
 In a fleet of under 50 branches, one branch that reported a very low rate or share had most of a dashboard refused.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 ## The cause
 
 A job's cost is that of its slowest links, leaving out one in fifty. Under 50 none is left out.

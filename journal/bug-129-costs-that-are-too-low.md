@@ -4,6 +4,8 @@
 
 In a steady overload, admitted questions ended incomplete with healthy branches missing ([journal 204](204-what-real-hosts-still-miss.md), [241](241-two-minutes-without-an-answer.md)).
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 ## The cause
 
 A cost leaves out the branches' processors, and the jobs that will pass. So the queue held far more than a budget of real work.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a power cut and one flipped bit, the branch started without a batch that it had acknowledged, and was not behind.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The witness, which says how much of the log is synced, reached the disk only with the next group's sync.
 
 **Fix.** The witness is synced before the group is acknowledged. If that fails, the group is refused.

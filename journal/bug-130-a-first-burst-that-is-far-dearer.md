@@ -4,6 +4,8 @@
 
 Two hundred first-time questions came at once to an idle coordinator, whose branches took 0.4 s over each read. Some of those that were admitted listed healthy branches as `late`.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 ## The cause
 
 A branch's processor is in no cost, and [the drag](bug-129-costs-that-are-too-low.md) is known only once some jobs have ended.

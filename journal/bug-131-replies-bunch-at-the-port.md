@@ -2,6 +2,8 @@
 
 **How it showed.** With 4,000 branches and a port of 25,000 packets a second, 5,300 packets came in 50 ms, where there is room for 1,250. Those that were dropped had to be sent again.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** The farthest branches are asked first, so their replies came closer together than the calls left.
 
 **Fix.** Each call books its reply's time at the port, in the 10 ms in which that is due. A call whose slot is full waits, and the others of its round pass it.

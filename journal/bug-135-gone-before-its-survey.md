@@ -2,6 +2,8 @@
 
 **How it showed.** A branch joined, was counted by one counter or under one prefix, and went away at once. For any other question its upper bounds were null, although `stays-bounded` makes no such exception.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** A report bounds one selection. All else waited for the surveys, and a survey for a few branches waits up to a minute for others to join it. With `--plan tput` there are none.
 
 **Fix.** A question asks each branch that lacks a listing for its *roofs*: the level of its largest key in each counter. They come in the reply that counts the branch, and are saved before the answer leaves.

@@ -3,6 +3,8 @@
 **How it showed.** A coordinator was killed while a branch was away. It then counted that branch at the last report that it had saved, older than the one that the same question had last used.
 So a leader that was known to have been overtaken could be `certain`. The same happened when a view expired, an hour after its last question, when memory was short, and after a power cut or a full disk.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** Views are saved now and then: with 2,400 branches, every two minutes for the view of all keys, and every eight for others. They are too large to save for each answer. And a report that was dropped left no trace, so an older one from another view took its place.
 
 **Fix.** Before an answer leaves, the coordinator writes and syncs the *roof* of each of its reports: the snapshot, and a bound on the largest item. After a restart a roof takes the place of any older report.

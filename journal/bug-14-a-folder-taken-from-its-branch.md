@@ -2,6 +2,8 @@
 
 **How it showed.** With `lock` deleted, or the folder moved aside for a restore, a second writer got in, and acknowledged batches vanished.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The lock was on a file, and the store reached its files by their paths.
 
 **Fix.** The lock is on the directory. Before it opens, renames or removes a file, and before it acknowledges, the store checks that its path still leads there. If its newest log file is deleted under it, it refuses that batch and writes a checkpoint.

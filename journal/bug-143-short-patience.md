@@ -2,6 +2,8 @@
 
 **How it showed.** The first coordinator replied 429 with a `Retry-After` longer than the client's `Patience`. The client failed at once, although the second was idle.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** A client first waits out a busy server instead of trying the next. It then found that the wait was too long, and gave up.
 
 **Fix.** It stays with a busy server only if the pause ends within its patience.

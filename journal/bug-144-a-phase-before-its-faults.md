@@ -2,6 +2,8 @@
 
 **How it showed.** With six runs on three cores, `TestARecordIsCheckedAfterAPowerLoss` failed once in twelve: a region was to be cut off, yet an answer about all branches was exact. The cut had come 53 ms into the phase. One seed in ten has such a question in the first 20 ms.
 
+**Found by** `TestARecordIsCheckedAfterAPowerLoss`, on busy cores.
+
 **Cause.** The hub named a time for the faults and started the clock then. Each host began them by a timer of its own, which is late on busy cores.
 
 **Fix.** A host sends a bulletin as soon as the faults are in force, and the hub waits for all of those, for up to two seconds.

@@ -2,6 +2,8 @@
 
 **How it showed.** A log that was deleted before it was read, or lines that a left-over `--from-end` skipped, were missing from exact answers with no sign. If the live file was empty when the shipper stopped, not even its own log said so.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **The cause.** The shipper only wrote a warning at the branch, where nobody reads it. It noticed a lost file by its cursor, and an empty file has none.
 
 **The fix.** The outbox notes that lines may be missing, in the same write as whatever showed it. The shipper then sends an empty batch that marks every counter as partial, so answers say `partly_counted`. It does so for a file that vanished and was not open to its end, for a skip after a lost outbox, for a doubt whose file went unsettled, for a hundred lines in a row in another format, and when the live file was empty and no file of the last look is left. A full counter already marked its batch.

@@ -2,6 +2,8 @@
 
 **How it showed.** `TestPowerLoss` failed now and then, as with `-seed 300205`: a sync failed, the branch restarted with no room, a snapshot had the refused batch, and a power loss took it.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** Entries after the witness might have been acknowledged, so a start served them even if it had no room to make them last.
 
 **Fix.** The witness is now synced first ([bug 13](bug-13-the-last-batch-damaged.md)), so they were not acknowledged. With no room, the start recovers again without them. The first duplicate after a start waits for a new segment, so that no acknowledgement rests on a witness that is only in the page cache. In a segment of an older format, or with a bad copy of its witness, they may have been acknowledged. They stay, and the branch is behind until they have been copied.

@@ -2,6 +2,8 @@
 
 **How it showed.** Once [bug 79](bug-79-a-busy-branch-dropped-a-pin.md) was mended, a long question could still lose its snapshot at a branch with more keys than that, and the branch was listed as `restarted`.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** The undo log kept one entry in memory for each row that had changed since the pin, and was bounded.
 
 **Fix.** Beyond that bound its oldest pages go to nameless files, which are mapped, so the system can take them out of memory. Each entry there has a checksum, and a bad one stops the process instead of spoiling an answer.

@@ -2,6 +2,8 @@
 
 **How it showed.** `TestWholeLives` allowed a store 128 KiB and 80 bytes for each key. With `-life 1193 -lives 1 -days 60` it held 192 KB for 406 keys, where 164 KB was allowed. No answer was wrong.
 
+**Found by** `TestWholeLives`, with another seed.
+
 **Cause.** The test's bound, which no document promises, had no term for two things that do not follow the keys. The tallies follow the questions of the last two hours, up to 20 MiB. The trails of digests follow the batches, up to 16,384 values each,
 and cannot be shorter without leaving replays unchecked. The test also counted each trail twice.
 

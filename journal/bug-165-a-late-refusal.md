@@ -3,6 +3,8 @@
 **How it showed.** `treetop lab check --seed 9103`, with crowds and two coordinators, broke `refuses-soon`: [796 refusals took over a second](252-the-seventh-check.md#on-the-merged-code).
 One question took 72 s as etcd stopped, and two got a needless 503 as it returned.
 
+**Found by** [the seventh check](252-the-seventh-check.md).
+
 **Cause.** Since [bug 102](bug-102-a-question-that-started-again.md) a question first waited up to 2 s for a read of etcd. If the scheduler then had no room for it, the 429 was late, and if it had, the wait came on top of the deadline.
 The 503s came of the coordinator's own edit, which its watch brought back before the write had returned, and which so passed for another's.
 

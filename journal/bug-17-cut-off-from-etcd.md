@@ -2,6 +2,8 @@
 
 **How it showed.** It called answers exact without a branch that another coordinator had confirmed, and counted a revoked branch. A short pause had the same effect.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** It learned of changes only from its watch on etcd.
 
 **Fix, first part.** The stamps of [bug 5](bug-05-coordinator-with-an-old-disk.md). A change leaves its stamp with the connected branches, and every first reply shows a stamp that is new.

@@ -3,6 +3,8 @@
 **How it showed.** A branch acknowledged batches while it was cut off, and was rolled back. A producer's gap showed the loss, and the coordinator listed the branch as `behind`.
 The disk went back again before any replay, and the same coordinator counted it in an exact answer.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** A standing said only that the branch was behind, and not what it owed. So only the branch's disk had that.
 
 **Fix.**

@@ -2,6 +2,8 @@
 
 **How it showed.** In about one of 1,000 random fleets, `TestPromises` found healthy branches `unreachable` after every fault had been mended. The links were perfect, and the coordinator's cores were over 20 times slower than usual.
 
+**Found by** `TestPromises`, on random fleets.
+
 **Cause.** Its packets waited seconds for a core. A probe counted from when it was handed over, and 26 of them take under 2 s. So they had all been counted before the first had left.
 
 **Fix.** The port measures how long packets wait for its writer and its readers. No probe follows another until that time has passed, and it is left out of a call's silence.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a kill, a coordinator counted a rolled-back branch at less than it had already answered.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** Marks were written in the background, and with etcd not at all while that was down.
 
 **Fix.** Every answer waits for `Ledger.Save`, which syncs the marks to `fleet.db`, or to etcd if that fails. Answers that wait together share one write.

@@ -3,6 +3,8 @@
 **How it showed.** A machine went back to a snapshot, producer and all, and sent new batches under the numbers of the lost ones before its link was up. The coordinator counted it as whole.
 So it did for a disk from before an accepted loss, which also answered 200 to new batches and dropped them.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** A mark held the last batch number of each producer, and two copies of a disk go on from the same numbers.
 
 **Fix.** Marks now compare [histories](../docs/fleet-state.md#histories). Each process starts a run with a random id, and a mark keeps the run and `seq` that it saw until a branch says that its own runs lead through them.

@@ -4,6 +4,8 @@
 They complete its majority, and it answers without the change, even exactly. Two rogues can do that, and so can two machines that are reverted with their memory.
 Under four branches one is enough, and it need only restart on an old disk.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** The two quorums of [bug 17](bug-17-cut-off-from-etcd.md) are sure to share only two branches, or one in a fleet of under four.
 
 **What was mended.**

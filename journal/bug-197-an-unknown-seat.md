@@ -2,6 +2,8 @@
 
 **How it shows.** A coordinator is cut off from etcd, with most branches. Another confirms a change without waiting for it, and no branch of that majority hears of the change. The first answers without it.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** A change waits only for [the seats](../docs/fleet-state.md#seats) that its coordinator knows. It knows none for the first in three cases.
 
 - etcd was wiped, and no running coordinator has the seat in its folder.

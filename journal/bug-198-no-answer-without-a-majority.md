@@ -4,6 +4,8 @@
 A branch that has come back behind during the outage counts as away, since it may have lost a stamp, unless the answer lists the whole roster as behind. It also gives 503 after 7 days without etcd.
 From four branches on it does so, too, unless half of them, rounded down, have run since etcd was last read, which is at each question and once a minute. The others may have old disks ([bug 196](bug-196-witnesses-that-deny.md)).
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** It is the price of fixing bugs [17](bug-17-cut-off-from-etcd.md) and [195](bug-195-no-longer-alone.md).
 
 **Why it stays.** Take two runs. In one, etcd and those branches are down. In the other they are only out of this coordinator's reach, and another has confirmed a revocation with them.

@@ -3,6 +3,8 @@
 **How it showed.** A branch lost batches that no coordinator had seen. One producer's gap showed that, and after its replay the branch counted, although another producer had not called yet.
 A gap that came after a duplicate showed nothing at all. And `max_age` served an answer from a snapshot of a branch that had since been found behind.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** Only a restore waited for every producer. Only a producer's very first request could show a gap. Kept answers were dropped only when a loss was accepted.
 
 **Fix.** Any evidence of an old disk now makes the branch wait for each producer that has not called since it started. A gap is a loss until this process has applied a batch of that producer.

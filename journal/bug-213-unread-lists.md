@@ -2,6 +2,8 @@
 
 **How it showed.** Forty unread replies of `/v1/branches`, for a roster with long labels, held 462 MiB at a coordinator with a `--memory` of 256 MiB. So did 150 unread scrapes of `/metrics/standing`, with 410 MiB.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** [The outbox](bug-51-long-questions-and-unread-answers.md) counted only the answers to questions.
 
 **Fix.** `/v1/branches`, `/v1/fleet` and `/v1/roster` reserve room in it too, by the size of the roster, and `/metrics/standing` by its series.

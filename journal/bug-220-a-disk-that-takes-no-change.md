@@ -2,6 +2,8 @@
 
 **How it showed.** The disk was read-only, or hung for 20 s. Rankings got 503, although the coordinator could save its marks in etcd.
 
+**Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
+
 **Cause.** The fix of bug 136: an answer leaves only once the next process cannot go back behind it, and only the disk could see to that.
 
 **Fix.** A small file, the *deed*, gives the folder of views an id and a number. If the disk takes neither the roofs nor the file that disowns them, the coordinator declares that number void in etcd, and answers.

@@ -3,6 +3,8 @@
 **How it showed.** `TestPromises` now holds questions to 70 s, or their `wait` and 40 s, unless a coordinator has stalled or restarted. A few fleets in 10,000 went over. In the two that were traced, work waited 10 to 20 s for a core.
 In one of them a branch then connected anew, and was listed as `restarted`.
 
+**Found by** `TestPromises`, on random fleets.
+
 **Cause.** Rounds end in time, but the proof and the wording come after them, and have only a second. A process that gets no core has as good as stood still.
 
 **What was tried.** Jobs ended their rounds earlier, by twice the longest time that any plan had lately taken. Of three fleets that fail, one then passed; the others' first late answers took 74 and 72 s instead of 75 and 91 s.

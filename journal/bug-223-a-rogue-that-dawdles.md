@@ -2,6 +2,8 @@
 
 **How it showed.** One of 20 branches gave signs of life, and sent each reply after 19 s. Then 28 of 90 questions on a region without it were refused.
 
+**Found by** the readers of `368bc46`, who [suspected it](258-the-suspicions.md).
+
 **Cause.** Admission multiplies costs by the drag: how much longer jobs have lately taken than expected. There was one drag for the whole fleet.
 
 **Fix.** The time for which a round waits for one branch alone now raises only that branch's drag. A question is judged by the largest among its own branches.

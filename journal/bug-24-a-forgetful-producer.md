@@ -2,6 +2,8 @@
 
 **How it showed.** A Go `Producer` that starts from 0 asks the branch for its next number. A restored branch took that batch as proof that the producer had lost nothing.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The branch could not tell a number that the producer remembered from one that it had been given.
 
 **Fix.** The first batch under a number from the branch has the header `Treetop-Numbering: asked`. If the branch is waiting for that producer, or finds in the same epoch that its disk is old, it stays behind until the loss is accepted.

@@ -2,6 +2,8 @@
 
 **How it showed.** A branch's folder was copied to a new machine while the old one still took batches. When the old one was stopped, or was only slow, the copy was counted without them.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** Neither twin raised the mark while both were connected. And a second process was counted at once, before the first had answered.
 
 **Fix.** Both twins raise the mark, which keeps a tip for each ([bug 19](bug-19-lost-numbers-used-again.md)). A second process is not counted until the first has closed or fallen silent.

@@ -3,6 +3,8 @@
 **How it showed.** A virtual machine went back to a snapshot that included its memory, so the branch kept its epoch. New anonymous batches paid off the lost ones, and one `(epoch, seq)` named two states.
 A producer's gap was taken for its mistake, so its replay counted in the wrong hour.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The store assumed that a process never loses what it has applied itself.
 
 **Fix.** No batch pays for an anonymous one. A tip has a digest of the whole history, which the branch checks at each hello. The Go client and the shipper send `Treetop-Numbering: remembered`, which makes any gap a loss.

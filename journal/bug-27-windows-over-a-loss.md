@@ -3,6 +3,8 @@
 **How it showed.** In three ways. A disk that had never been told of an accepted loss served the window of the lost batch as empty. So did a restored disk whose loss was over a day older than its backup.
 And a replay that went on after `accept-loss` counted as new traffic.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** Only the disk that was told of a loss remembered it. A restore assumed that no loss reached back more than a day before the backup. An acceptance ended the loss at once.
 
 **Fix.** An acceptance starts a new run, so any other disk fails to hold the mark's tip, and loses its windows from where the two [histories](../docs/fleet-state.md#histories) parted. That point also replaces the guess of a day.

@@ -2,6 +2,8 @@
 
 **How it showed.** A virtual machine was paused for three hours, took a batch at noon, and rebooted before any correction. An exact answer had that batch at nine.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** A pause stops uptime, and may stop the wall clock too. At a boot, the times of the last boot became final as they stood.
 
 **Fix.** Any machine logs that its wall clock is ahead of its timeline. One that [may be virtual](../docs/time.md#virtual-machines) needs no such sign:

@@ -2,6 +2,8 @@
 
 **How it showed.** A disk died. On the new one a shipper counted the logs into an empty branch, and the operator then restored the backup. The shipper replayed everything on top of it, so the lines in the backup counted twice.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **The cause.** The shipper looked for another outbox's batches only when its own was new.
 
 **The fix.** The outbox lists the other outboxes that it has made way for. The shipper asks the branch for the producers of its name at each start, at each new epoch, before each replay and every five seconds, and stops if one is not on the list. Its first batch is always empty, so no lines reach a restored branch without a replay. With `--from-end` it begins again as a new producer, and answers admit the gap.

@@ -2,6 +2,8 @@
 
 **How it showed.** After `copytruncate` and a power cut, the whole log counted twice. After `--from-end` and a power cut, the shipper doubted its log.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **The cause.** The outbox was synced and the log was not. The outbox then said that the lines had left the live file, so when they came back they passed for new ones.
 
 **The fix.** The shipper syncs the live file and its folder before it records a rotation, and a file before it records a skip.

@@ -2,6 +2,8 @@
 
 **How it showed.** A log whose addresses were masked counted again, and so did one trimmed to its last lines beside a copy. One that was cut, gained lines and was compressed was skipped.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **The cause.** A file is known by its first bytes. The first two seemed new, and the third seemed a short copy.
 
 **The fix.** All three are now doubts, which wait for a person. A new file is doubted if its first lines have the times of a known file's first lines, or if it starts with lines, from more than one moment, that are in the file that was live before it. A short file passes for a copy only if the shipper saw rotation at work, or the whole is still there.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two objects with long URLs were counted under one key that nobody had asked for. The header `Host: shop.example/img` counted `/b.bin` as `shop.example/img/b.bin`.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **The cause.** Varnish cuts a URL in its log at 254 bytes, and `varnishncsa` joins the header to the path with nothing between.
 
 **The fix.** `deploy/caches` raises `vsl_reclen`, and logs the header in a field of its own. The shipper parts the two, and escapes a host that holds `/`, `?` or `@`, in every format. In the stock format it leaves out a URL of just 254 bytes, and marks the counters as partial.

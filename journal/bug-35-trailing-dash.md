@@ -2,6 +2,8 @@
 
 **How it showed.** A log that ended in another empty field gave a hit ratio of 0.10, where every request was a hit.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **The cause.** nginx writes a dash for any empty variable, and the shipper took a last dash for the status of a redirect, which is a miss.
 
 **The fix.** A dash is a status if it is labelled as one, or if the last line with a value in that place had a status there. Otherwise the line says nothing of misses. The outbox keeps those places with each batch, so a replay is the same. The format in `deploy/caches` now has the label.

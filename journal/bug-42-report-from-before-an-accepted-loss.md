@@ -2,6 +2,8 @@
 
 **How it showed.** After a restart, a missing branch was counted at a report from the disk that had died, and its row was `certain`.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** Only the mark says which reports are void. It was not saved if etcd was down, and `fleet.db` could be put back from a backup while the saved views stayed.
 
 **Fix.** `accept-loss` saves the marks before it returns, and notes in `accepted.json` which reports they void. A coordinator whose marks are older than that file drops its saved views.

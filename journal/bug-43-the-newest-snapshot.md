@@ -2,6 +2,8 @@
 
 **How it showed.** An exact answer showed a new leader at one branch. That branch went away, and a question under a prefix named it at an older snapshot, and called the old leader `certain`. The same happened after a clean restart of the coordinator.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The plan preferred a report on the question's own keys to a newer one on more keys, because it makes more rows certain ([175](175-the-newest-report.md)). And a coordinator that stopped saved only its standing views.
 
 **Fix.** The newest report that covers the question wins, as the interface says (`Report.Supersedes`). The keys decide only between reports on the same batches. Every view is searched, also one whose window has since slid on.

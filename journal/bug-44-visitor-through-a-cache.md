@@ -2,6 +2,8 @@
 
 **How it showed.** With the guide's set-up, a visitor asked Squid for `http://127.0.0.1:7071/v1/backup` and got it, and could send counts too.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** A listener without tokens trusted every connection from loopback. The cache is on loopback, and fetches for strangers.
 
 **Fix.** The node refuses a request that bears a proxy's headers. A proxy can be set to add none, so it also asks the kernel who has the other end of the connection,

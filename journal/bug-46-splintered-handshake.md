@@ -2,6 +2,8 @@
 
 **How it showed.** 250 hellos that were cut into frames of one byte held more than all 4,096 handshakes are allowed.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** QUIC keeps each frame that comes out of order, at about a hundred bytes for one. The limit counted handshakes, and not what they held.
 
 **Fix.** Each handshake has a meter (`link/meter.go`), which QUIC tells of every frame through its tracing interface, so encrypted frames count too. At 40 KB, or at a hello or chain of over 4 KB, the handshake is ended. QUIC has no call for that, so its next write is made to fail. An applicant's certificate may have no URIs, which take the most memory to parse.

@@ -4,6 +4,8 @@
 
 Three hundred questions with a very long `where`, or a hundred large answers that nobody read, took more than `--memory`.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 ## The cause
 
 A view's size left out its key. Nothing counted a request's text, or an answer between its job and its reader.

@@ -2,6 +2,8 @@
 
 **How it showed.** An image on another site's page made a coordinator without tokens carry out a question.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The node took that address for loopback. Browsers do not, and so leave out the header that names the request's site.
 
 **Fix.** That form of `Host` is refused.

@@ -2,6 +2,8 @@
 
 **How it showed.** Every further revocation failed, so a thief could not be barred.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** All revocations shared one record, and etcd takes 1.5 MiB in one write.
 
 **Fix.** Once they might take 1 MiB, revocations are spread over 64 records by their serial numbers. Until then they stay in the one record, so that coordinators of earlier builds see them during an upgrade.

@@ -2,6 +2,8 @@
 
 **How it showed.** One branch listed a large item that the question ruled out. The answer listed the slowest honest branch as `over_budget`.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The proof will not list such an item, so it stayed open with nobody missing, and the plan then blamed the slowest link. The liar passed in two ways.
 A key in a reply was held against the prefix but not the filter. And a branch that sent only the id was never asked for the key, if the coordinator knew it from another view.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A stranger took a connection during a cut, and then replayed one packet from a second address. The connection never came back.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** A coordinator challenged one address at a time, and the stranger's always came first.
 
 **Fix.** A challenge is now a keyed hash of its address, so every address can be challenged at once and nothing is stored (`link/move.go`). [Bug 120](bug-120-a-raced-hello.md) has the branch's part.

@@ -4,6 +4,8 @@
 
 A coordinator that had kept to `--memory` while it ran went far past it as it started. A host with only that much would kill it at every start.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 ## The cause
 
 A view that gives up its reports in memory keeps them in its file, and nothing was evicted while the files were read.

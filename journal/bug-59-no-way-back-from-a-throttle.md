@@ -2,6 +2,8 @@
 
 **How it showed.** After 15 s at a few Kb/s, a healthy link never carried an ordinary reply again.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The test that restores a link's rate waited for room in the share. At so low a rate, signals took all the room.
 
 **Fix.** [Earlier work](183-faults-on-the-slowest-links.md) mended it: a short test waits for at most 20 s, and messages always get a tenth of the share.

@@ -3,6 +3,8 @@
 **How it showed.** At 20 million keys a branch refused every batch with a new key, so the shipper stopped for all keys. Once [a full branch](170-a-full-branch.md) counted such keys as `(other)`,
 the answer was wrong instead: `exact (other)=100 /a=4 /b=2 /new=1`, where `/new` had 101 requests and was the true first.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **The cause.** `(other)` was an item like any other, and an answer was exact whenever every branch had answered.
 
 **The fix.** What `(other)` gained in a window is no item. It is a bound on how much more any key may have had.

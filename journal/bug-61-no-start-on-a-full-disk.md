@@ -2,6 +2,8 @@
 
 **How it showed.** A branch that had been answering questions on a full disk failed to start again.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** A start could need to write: to move the entries after the log's witness, or to add counters.
 
 **Fix.** The first is in [an earlier entry](171-starting-on-a-full-disk.md). If there is no room to add counters, the branch now starts, answers with zeros for them, and refuses batches until that checkpoint is written.

@@ -2,6 +2,8 @@
 
 **How it showed.** With every clock two months fast, a branch renewed. Once the clocks were right its certificate had not begun, and it was refused.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The branch saw no reason to renew, and a coordinator would not have renewed a certificate from the future.
 
 **Fix.** Such a certificate is due at once, and a coordinator checks it as of its start, just as it checks an expired one as of its end.

@@ -4,6 +4,8 @@
 
 On full links, a panel that polled with a `wait` got neither an answer nor a refusal.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 ## The cause
 
 Each poll joined the job that was still queued, and gave it a new deadline.

@@ -4,6 +4,8 @@
 
 After 700 questions that were hung up on, the next question waited for all of them.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 ## The cause
 
 A new filter or depth waits for its turn at the branch's keys. The call's cancellation never reached that queue.

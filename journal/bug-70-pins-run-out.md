@@ -4,6 +4,8 @@
 
 Questions hung, waited 82 s, or lost their snapshot at a healthy branch.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 ## The cause
 
 Pins were counted as jobs started, not as they were admitted, and questions that had waited for readiness were not counted at all. A branch also kept the pins of up to 32 jobs that had ended, which the coordinator left out of its count.

@@ -4,6 +4,8 @@
 
 With no fault at all, one question got 429 again and again while others were answered.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 ## The cause
 
 A refusal left no trace. Small questions took each place as it freed, so there was never room for a large one.

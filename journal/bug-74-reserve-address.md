@@ -2,6 +2,8 @@
 
 **How it showed.** While one coordinator was serviced, its address led to the other. When it was back, branches never found it.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** A branch dialled such an address again only when it lost another connection.
 
 **Fix.** It also dials it after one to two minutes.

@@ -4,6 +4,8 @@
 
 Sixty-four first-time questions came at once, and half or more of the answers called healthy branches `late`.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 ## The cause
 
 Each cost up to six times its estimate, so too many were admitted. At 30 s all that were still queued started together, and their rounds ended on time whatever held them up.

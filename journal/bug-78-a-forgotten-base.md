@@ -2,6 +2,8 @@
 
 **How it showed.** Other questions pushed a panel's last report out of a branch's memory, and the panel's window then moved. Over a slow link its answer was not exact.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** When a window had moved, the first round allowed a branch only one leader in place of a report. That left the second round almost nothing to choose names from, and a τ that was far too low.
 
 **Fix.** Commit `9ae524a` removed that special case, so such a branch sends as many leaders as for a first-time question. Nothing more was needed.

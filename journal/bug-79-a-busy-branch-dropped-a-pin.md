@@ -2,6 +2,8 @@
 
 **How it showed.** A question with a long `wait` listed a healthy branch as `restarted` once that had taken about 400,000 updates.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The undo log had a fixed limit, and saved a row again for every newer pin, even after that had closed.
 
 **Fix.** At that limit the log is compacted to the entries that open pins need, so a long pin costs one entry for each row that has changed. It is dropped only beyond two entries for each slot, or 2,097,152 in all.

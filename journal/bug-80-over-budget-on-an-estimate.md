@@ -2,6 +2,8 @@
 
 **How it showed.** With one branch down, another that had listed both of its directories at once was `over_budget`. And a busy branch with 7,000 leading items of its own was dropped, because the other links were thought slower than they were.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** A round that looked too long left a note of whom to blame, and any inexact answer used it, whatever had made it inexact. And a last round that one branch's survivors made look too long for the others was not tried, lest a liar get them all listed.
 
 **Fix.** The note is forgotten once everyone has answered a round from which nothing was left out. Nobody is blamed if the branches that answered have said all that the proof needs.

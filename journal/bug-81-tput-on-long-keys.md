@@ -2,6 +2,8 @@
 
 **How it showed.** With k = 10,000 and keys of 2,006 bytes, the branch failed: "a reply or page may have at most 16777216 bytes".
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** TPUT's first round fetches k leaders with their keys in one message. Its last round had room for only 8 MiB of keys, too.
 
 **Fix.** Above k = 7,620 the leaders come as ids. The second round, which has pages, lists them again with their keys, and a branch that takes one back is refused.

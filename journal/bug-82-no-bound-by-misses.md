@@ -2,6 +2,8 @@
 
 **How it showed.** A branch that had been counted went away. By the first two counters it was bounded, and by the others every upper bound was null.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** Only the first two counters were surveyed before someone ranked by them, and by then the branch was gone.
 
 **Fix.** Every counter is surveyed. One that nobody ranks by gets nothing else: no watches, no full outlines and no standing view, whose proof could be dear on counts as flat as misses often are.

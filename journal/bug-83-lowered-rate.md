@@ -2,6 +2,8 @@
 
 **How it showed.** A branch went on sending at its earlier `kbps`.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The rate was taken from the roster only once.
 
 **Fix.** `Fleet.Enforce` gives each connection the roster's rate after every change, and the branch obeys it.

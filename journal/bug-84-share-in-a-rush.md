@@ -2,6 +2,8 @@
 
 **How it showed.** Familiar questions filled a link while a coordinator restarted, joined or stopped, and took 64% of it. Beside two dead coordinators a full link of 128 Kb/s carried 52%. Dials to six took 60% by themselves.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** Dials did not wait for room, and one that nobody answered sent about 12 KB.
 
 **Fix.** Every packet of a dial is entered in the link's ledger as it leaves. A dial waits until there is room for a handshake, and a packet that finds none is dropped. Messages leave room for one handshake, so dials find it first.

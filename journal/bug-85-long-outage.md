@@ -2,6 +2,8 @@
 
 **How it showed.** A coordinator that started after a long outage listed healthy branches as unreachable.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **Cause.** The longest pause between dials, 10 s, was only the mean of a random one. A dial that fails is also silent for its last 2 s.
 
 **Fix.** No pause is over 8 s.

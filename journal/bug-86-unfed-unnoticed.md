@@ -2,6 +2,8 @@
 
 **How it showed.** Answers had no `not_fed` for a dead shipper after a restore, while the branch kept restarting, or if another shipper had the same name. Nor had they for a log that was gone, or in an answer kept for `max_age`.
 
+**Found by** the readers and outside checks that listed the bugs of `368bc46`.
+
 **The cause.** A backup has no list of feeds, each start gave every feed a new minute, and a feed was only a name. The shipper took a missing log for a quiet one, and an answer asked how the branch was now.
 
 **The fix.** A folder with no list expects the shippers whose batches it waits for. The times of the last reports are kept on disk. A feed is a name and a sender, and a second log is refused the name of one that is running. A log that has existed and is gone is a problem that the shipper reports. Each report of a branch keeps whether it was fed.

@@ -4,6 +4,8 @@
 With that seed, two of eight runs side by side failed: "the snapshot of b0002 ends at batch 68, but no more than 64 had been sent".
 Both failed only on the first part of a record, which the test cuts short on purpose. Their whole records had no wrong answer and no lost batch.
 
+**Found by** CI, which refused a submission.
+
 **Cause.** Hosts tell the hub of acknowledgements once a second, so a host that is killed has sent batches that the record lacks. It repeats them after its restart.
 The judge allowed for that in two ways, and both missed:
 
