@@ -472,3 +472,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [390](bug-390-a-roster-gave-way-unseen.md) | A roster that had served gave way unseen to one that did not descend from it |
 | [391](bug-391-its-own-file-was-set-aside.md) | A coordinator that was short of descriptors set aside its own `fleet.db` |
 | [392](bug-392-a-pilot-or-a-move.md) | An old lone folder replaces a first roster that is right, if it knows all of its branches (open) |
+| [395](bug-395-a-seat-that-no-longer-bound.md) | A coordinator whose disk was full resumed a seat that no longer bound |
+| [396](bug-396-an-apart-coordinator-stored-changes.md) | A coordinator that was apart stored the changes that it refused |
+| [397](bug-397-the-only-coordinator-was-apart.md) | The only coordinator took its own last seat for another's |

@@ -17,3 +17,4 @@ To fail both would make every replay to an upgraded branch need a person.
 
 **Cost.** An upgraded disk or its backup needs `accept-loss` if it is put back after its old batches were replayed to another disk.
 So does a replay that gets over 16,384 batches past the lost disk's upgrade before it meets a coordinator, or fewer with over three producers. `state` gains an optional field.
+So does a branch that takes batches after its upgrade, goes back to `368bc46` from an earlier backup, gets their replay there, and is upgraded again. The replayed batches have no digest to compare.

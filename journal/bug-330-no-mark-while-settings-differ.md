@@ -11,6 +11,8 @@ Its disk then went back to before the change, and the answer was exact without t
 raises its mark and is told its debts, but is still not counted. Its coverage stays out of the mark, since that is in terms of its own settings.
 
 **Test.** `fleet.TestABranchWithOtherSettingsRaisesTheMarkAndIsToldItsDebt`. `TestABranchThatMayNotCountDoesNotRaiseTheMark` demanded the bug for another hour.
-It is now `TestABranchWithAnotherSecretOrProtocolDoesNotRaiseTheMark`.
+It is now `TestABranchWithAnotherSecretOrProtocolDoesNotRaiseTheMark`. `TestTheCoverageOfABranchWithOtherSettingsStaysOutOfTheMark` is for the coverage.
 
 **Cost.** A branch that took batches under mistyped settings, and is then emptied, is behind until they are replayed or the loss is accepted.
+If its `--counters` were in the wrong order, a replay is not enough: it shows `~reused` until `treetop accept-loss`. A digest goes by each counter's position, so the faithful replay looks like other batches.
+To leave the digests of such a branch out of the mark would compare its batches by number alone, and other batches could then pass for them in an exact answer.

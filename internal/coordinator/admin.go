@@ -95,6 +95,9 @@ func (n *Node) recordRoster(change client.RosterChange, source string) {
 
 // unsaved explains a change that the store did not confirm. A write that timed out may still have happened.
 func (n *Node) unsaved(err error) error {
+	if errors.Is(err, roster.ErrApart) {
+		return httpapi.Laterf(http.StatusServiceUnavailable, "%v: send it to another, or %s", err, adviceApart)
+	}
 	n.log.Error("cannot store a change", "error", err)
 	return httpapi.Laterf(http.StatusServiceUnavailable,
 		"the fleet's store refused the change or did not confirm it in time, so it may or may not be stored: mend etcd or this coordinator's disk, and send it again")

@@ -316,6 +316,9 @@ func (n *Node) load(ctx context.Context) error {
 	if err := n.ledger.Load(ctx); err != nil {
 		return err
 	}
+	if err := n.ledger.ResumeSeat(ctx); err != nil {
+		return err
+	}
 	// An outdated roster must not be edited. A first one is stored all the same, and catchUp holds the doubts against that.
 	if n.ledger.Roster().Version > 0 {
 		n.recallDoubts()

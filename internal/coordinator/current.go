@@ -338,9 +338,6 @@ func (n *Node) confirm(ctx context.Context) (unwitnessed bool, _ error) {
 	if err := <-called; err != nil {
 		n.log.Warn("cannot tell the other coordinators of a change", "error", err)
 		return false, unconfirmed("etcd has stopped answering")
-	} else if n.ledger.IsApart() {
-		return false, httpapi.Laterf(http.StatusServiceUnavailable,
-			"the change is in force here, but it is not confirmed, since this coordinator cannot tell the others without etcd: %s. Then send it again", adviceApart)
 	}
 	for began := time.Now(); ; time.Sleep(checkEvery) {
 		witnesses := n.fleet.Witnesses(change)
@@ -349,6 +346,9 @@ func (n *Node) confirm(ctx context.Context) (unwitnessed bool, _ error) {
 			return n.shared == nil && len(witnesses) == 0, nil
 		} else if ctx.Err() != nil || time.Since(began) > confirmPatience {
 			n.log.Warn("a change is in force here, but not confirmed", "coordinators_out_of_reach", unaware)
+			if n.ledger.Trouble() != nil {
+				return false, unconfirmed("this coordinator cannot write to its disk or to etcd, and too few branches have heard of it")
+			}
 			return false, unconfirmed("another coordinator is down or cut off from etcd, and too few branches have heard of it " +
 				"(if that one is gone for good, run 'treetop accept-roster --dead-coordinators')")
 		}

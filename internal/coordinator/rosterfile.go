@@ -99,6 +99,12 @@ func (n *Node) applyRosterFile(ctx context.Context, asked bool) error {
 		} else {
 			n.publish(ctx)
 		}
+	case !asked && errors.Is(err, roster.ErrApart):
+		if stored.Digest() != file.Roster.Digest() {
+			n.log.Warn("the stored roster differs from the file and stays in force", "file", n.config.RosterFile, "roster_version", stored.Version, "why", err)
+		}
+		// The file is not noted, so an edit still counts as one at a later start.
+		return nil
 	case asked && errors.Is(err, roster.ErrStale):
 		return fmt.Errorf("%w: take a new copy with 'treetop roster', or delete the file's version line to apply it as it stands", err)
 	case asked || !errors.Is(err, roster.ErrNotEdited) && !errors.Is(err, roster.ErrMayUndo) && !errors.Is(err, roster.ErrStale) && !errors.Is(err, roster.ErrOutdated):

@@ -135,6 +135,8 @@ func (d *Desk) redeem(ctx context.Context, name, secret, serial string) error {
 		return nil
 	case errors.Is(err, roster.ErrNotInvited), errors.Is(err, roster.ErrInvitationUsed), errors.Is(err, roster.ErrInvitationExpired):
 		return refusal{err}
+	case errors.Is(err, roster.ErrApart):
+		return err
 	}
 	// The store's own error is not for strangers.
 	return errors.New("the coordinator cannot write to its store: mend etcd or its disk")

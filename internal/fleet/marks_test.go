@@ -257,6 +257,23 @@ func TestABranchWithOtherSettingsRaisesTheMarkAndIsToldItsDebt(t *testing.T) {
 	}
 }
 
+// Neither branch is behind, so only the settings can keep its coverage out.
+func TestTheCoverageOfABranchWithOtherSettingsStaysOutOfTheMark(t *testing.T) {
+	t.Parallel()
+	for _, differs := range []bool{false, true} {
+		r := newRig(t, 1)
+		hello := proto.CloneOf(r.config.Hello)
+		if differs {
+			hello.RetentionSeconds++
+		}
+		r.dial(first, &puppet{hello: hello, seq: 5, edit: func(_ *wire.Request, reply *wire.Reply) { reply.Standing.Coverage = &wire.Coverage{Counters: 1} }})
+		eventually(t, "the mark is raised", func() bool { return r.ledger.Mark(first).Progress["p"] == 5 })
+		if got := r.ledger.Mark(first).Coverage; (got == nil) != differs {
+			t.Errorf("the settings differ: %t, and the mark has the coverage %+v", differs, got)
+		}
+	}
+}
+
 func TestTheOlderOfTwinsIsProbedAtOnce(t *testing.T) {
 	r, p := single(t)
 	old := r.judgement().session

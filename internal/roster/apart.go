@@ -2,12 +2,18 @@ package roster
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
 // A coordinator that is started without etcd is not thereby the only one. If its folder has the seat of another that has not left,
 // it is apart: that one may go on confirming changes, and counts on the holder of the folder's last seat to need a majority.
 // So the ledger goes on with that seat, as if its last process were still running and cut off from etcd.
+// For that, a folder must never show its seat as more binding than etcd may have it: etcd hears that a seat has ended,
+// or has read a change, only once the folder has that.
+
+// ErrApart refuses every change while the ledger is apart. One that it stored could later replace one that another had confirmed.
+var ErrApart = errors.New("this coordinator runs without --etcd while others may be running, so it stores no change")
 
 // apartKey, in the coordinator's own store, is not empty while it is apart. The seats that showed it lapse after seatLife, but their holders need not.
 const apartKey = "apart"
@@ -15,8 +21,11 @@ const apartKey = "apart"
 // IsApart reports whether the ledger has no shared store, though other coordinators may be running.
 func (l *Ledger) IsApart() bool { return l.apart.Load() }
 
-// resumeSeat finds out whether a ledger without a shared store is apart.
-func (l *Ledger) resumeSeat(ctx context.Context) error {
+// ResumeSeat finds out whether a ledger without a shared store is apart. It must follow Load, and come before any change.
+func (l *Ledger) ResumeSeat(ctx context.Context) error {
+	if l.own != l.shared {
+		return nil
+	}
 	records, err := read(ctx, l.own.store, lastSeatKey, seatsKey, apartKey)
 	if err != nil {
 		return err

@@ -40,6 +40,7 @@ type Ledger struct {
 	wake, reread chan struct{}
 	cutOff       atomic.Bool
 	apart        atomic.Bool
+	copyLags     atomic.Bool
 	lastRead     atomic.Pointer[time.Time]
 
 	// marks has a *heldMark for each branch. Every call reads a mark and every reply raises one, so they share no lock.
@@ -129,7 +130,7 @@ func (l *Ledger) learn(ctx context.Context, key string, value []byte) error {
 	_, mine := l.writing.Load(digest(value))
 	changed, err := l.absorb(key, value, !mine)
 	if changed {
-		l.saveCopy(ctx)
+		_ = l.saveCopy(ctx)
 	}
 	return err
 }

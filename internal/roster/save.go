@@ -314,6 +314,9 @@ func update(ctx context.Context, store Store, keys []string, change func(key str
 // commit changes one record in the shared store, and only then in memory and in the copy.
 // The change is given the record with memory merged in, since the store may have come back old.
 func (l *Ledger) commit(ctx context.Context, key string, change func(stored *record) error) (result record, err error) {
+	if l.IsApart() && key != seatsKey {
+		return result, ErrApart
+	}
 	l.mu.RLock()
 	known := l.recordsOf(key)[key]
 	l.mu.RUnlock()
@@ -354,14 +357,16 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 	}
 	// Seats reach the copy in the background, so that a slow disk holds up no confirmation.
 	if key != seatsKey {
-		l.saveCopy(ctx)
+		_ = l.saveCopy(ctx)
 	}
 	return result, err
 }
 
-// saveCopy writes to the copy what the shared store already has, so a failure is only Trouble.
-func (l *Ledger) saveCopy(ctx context.Context) {
+// saveCopy writes to the copy what the shared store already has, so a failure undoes nothing. It sets copyLags.
+func (l *Ledger) saveCopy(ctx context.Context) (err error) {
 	if l.own != l.shared {
-		_ = l.awaitFlush(ctx, l.own)
+		err = l.awaitFlush(ctx, l.own)
+		l.copyLags.Store(err != nil)
 	}
+	return err
 }

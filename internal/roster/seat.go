@@ -156,24 +156,51 @@ func (l *Ledger) checkLastSeat(ctx context.Context) error {
 // TakeSeat must succeed before a coordinator that shares its store answers anything. It ends the seat of the folder's last process.
 func (l *Ledger) TakeSeat(ctx context.Context) error {
 	if l.own == l.shared {
-		return l.resumeSeat(ctx)
+		return nil
 	}
-	records, err := l.own.store.Load(ctx)
-	if err != nil {
+	if err := l.renewSeat(ctx, l.takeFolder(ctx)); err != nil {
 		return err
 	}
-	if err := l.renewSeat(ctx, string(records[lastSeatKey])); err != nil {
-		return err
-	}
-	// If this fails, the seat may outlive the process, as it does when a disk is lost.
-	_ = l.own.store.Update(ctx, []string{lastSeatKey}, func(string, []byte) ([]byte, error) { return []byte(l.seat.id), nil })
 	// If this fails, a later start without etcd is only more careful than it need be.
 	_ = l.noteApart(ctx, false)
 	// A change that was confirmed before the seat was stored has not waited for it.
 	return l.Reread(ctx)
 }
 
-// renewSeat reads the roster and revocations, and says so. It also ends the seat that is named, if any.
+// takeFolder has the folder name this process's seat, and end the one that it named before, in one write. It returns that one, which may then be
+// ended in etcd too. It returns "" if there is none, or the write fails: a start without etcd would still resume that seat.
+func (l *Ledger) takeFolder(ctx context.Context) (ended string) {
+	records, err := l.own.store.Load(ctx)
+	last := string(records[lastSeatKey])
+	if err != nil || last == l.seat.id {
+		return ""
+	}
+	l.mu.RLock()
+	newest, known := l.all.Seats[last]
+	l.mu.RUnlock()
+	err = l.own.store.Update(ctx, []string{seatsKey, lastSeatKey}, func(key string, old []byte) ([]byte, error) {
+		if key == lastSeatKey {
+			return []byte(l.seat.id), nil
+		}
+		stored, err := decodeRecord(key, old)
+		if err != nil || !known {
+			return old, err
+		}
+		stored.merge(record{Seats: map[string]seat{last: newest}})
+		stored.endSeat(last)
+		return stored.encode()
+	})
+	if err != nil {
+		return ""
+	}
+	// The folder no longer names it, so memory must see to it that etcd hears of the end.
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all.endSeat(last)
+	return last
+}
+
+// renewSeat reads and saves the roster and revocations, and says so. It also ends the seat that is named, if any.
 func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 	l.seat.renewing.Lock()
 	defer l.seat.renewing.Unlock()
@@ -184,6 +211,14 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 		return err
 	}
 	roster := l.Roster()
+	unsaved := l.saveCopy(ctx)
+	l.mu.RLock()
+	resumable := l.seat.saved != 0
+	l.mu.RUnlock()
+	// A folder that does not have the seat yet gets it in one write with the roster and revocations.
+	if unsaved != nil && resumable {
+		return unsaved
+	}
 	voters := roster.voters()
 	next, now := seat{Heard: call, Voters: digest(voters)}, time.Now()
 	result, err := l.commit(ctx, seatsKey, func(stored *record) error {
@@ -247,8 +282,10 @@ func (l *Ledger) keepSeat(ctx context.Context) {
 			}
 		}
 		due = time.After(mendEvery)
-		if l.renewSeat(ctx, "") != nil {
-			due = time.After(time.Second)
+		if l.renewSeat(ctx, l.takeFolder(ctx)) != nil {
+			// Its own read may have asked for another renewal.
+			sleep(ctx, time.Second)
+			due = time.After(0)
 		}
 	}
 	// An etcd that is down must not hold up the stop. The next start on this folder ends the seat then.
@@ -257,20 +294,14 @@ func (l *Ledger) keepSeat(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeTimeout/2)
 	defer cancel()
-	var sent bool
 	_, _ = l.commit(ctx, seatsKey, func(stored *record) error {
 		stored.endSeat(l.seat.id)
-		sent = true
-		return nil
+		// etcd has answered, and is written only if the folder was. Even a write that fails may end the seat there.
+		return update(ctx, l.own.store, []string{seatsKey}, func(_ string, own *record) error {
+			own.merge(*stored)
+			return nil
+		})
 	})
-	// Even a write that has failed may have ended the seat, and a start without etcd must not rely on it then.
-	if sent {
-		l.mu.Lock()
-		l.all.endSeat(l.seat.id)
-		l.touchAt(l.own, seatsKey)
-		l.mu.Unlock()
-		l.saveCopy(ctx)
-	}
 }
 
 // IsMajority reports whether the named branches are enough to show any change that was confirmed without this coordinator.
@@ -320,6 +351,7 @@ func (l *Ledger) CallSeats(ctx context.Context) (call int64, err error) {
 }
 
 // Unaware counts the other coordinators that might still answer without a change that was stored before a call, and whose stamp the witnesses hold.
+// This one counts too if its folder may lack the change.
 func (l *Ledger) Unaware(call int64, witnesses map[string]bool) (unaware int) {
 	holds := make(map[uint64]bool, len(witnesses))
 	for name := range witnesses {
@@ -329,7 +361,7 @@ func (l *Ledger) Unaware(call int64, witnesses map[string]bool) (unaware int) {
 	defer l.mu.RUnlock()
 	for id, s := range l.all.Seats {
 		// Without etcd no other coordinator can be called. See IsApart.
-		if l.own == l.shared || id == l.seat.id || s.Left || s.Heard >= call {
+		if l.own == l.shared || id == l.seat.id && !l.copyLags.Load() || s.Left || s.Heard >= call {
 			continue
 		}
 		voters, held := l.all.Voters[s.Voters], 0
