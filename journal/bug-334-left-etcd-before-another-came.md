@@ -1,6 +1,7 @@
 # Bug 334: a coordinator that has left etcd does not know of one that starts later (open)
 
 **How it shows.** The only running coordinator is restarted without `--etcd`. Another is started with etcd, and confirms a change of the roster. The first answers without it, unless a branch shows it the stamp.
+The same holds if the other came while the first one's disk was full, so that its folder never learned of it.
 
 **Found by** asking what the fix of [bug 331](bug-331-restarted-without-etcd.md) leaves.
 
