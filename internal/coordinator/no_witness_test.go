@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/pki"
 )
 
 // The only coordinator loses its disk, and no branch, not even the thief, was there to hear of the revocation.
@@ -28,6 +30,39 @@ func TestARevocationThatNoBranchHasWitnessedOutlivesTheOnlyDisk(t *testing.T) {
 	c = r.coordinator(0)
 	if got := c.exactFromAnOldDisk(); got == string(client.Exact)+" /forged=1000" {
 		t.Errorf("b1 is revoked, but the answer is %q", got)
+	}
+}
+
+// The coordinator goes back to a copy from before a rotation, with its certificate. b1 has missed the rotation, and b2 was added after it.
+func TestAWitnessFromAfterARotationShowsThatTheRosterIsOld(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 297) {
+		return
+	}
+	r := newSerialRig(t, 1, "b1")
+	identity := r.authority.Path(pki.Coordinator)
+	certificate := must(os.ReadFile(identity))(t)
+	c := r.coordinator(0)
+	c.awaitLoaded()
+	c.stop()
+	r.check(os.Link(r.path("coordinator0/fleet.db"), r.path("snapshot")))
+	r.authority = must(pki.Rotate(r.path("pki"), false))(t)
+	must(r.authority.Issue("b2", pki.DefaultLifetime))(t)
+	c = r.coordinator(0)
+	c.awaitLoaded()
+	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	b2 := r.branch("b2")
+	r.awaitStamp("b2")
+	b2.stop()
+	c.stop()
+	r.check(os.Rename(r.path("snapshot"), r.path("coordinator0/fleet.db")))
+	r.check(os.WriteFile(identity, certificate, 0o600))
+	c = r.coordinator(0)
+	r.branch("b2").send("p", 1, "/b", 100)
+	time.Sleep(2 * time.Second) // for b2 to dial first
+	r.branch("b1").send("p", 1, "/a", 1)
+	if got := c.exactFromAnOldDisk(); got == string(client.Exact)+" /a=1" {
+		t.Errorf("b2 was added, and has been dialling, but the answer is %q", got)
 	}
 }
 
