@@ -183,6 +183,13 @@ func (src *source) open() (*series, error) {
 		}
 		s.unreadable = errors.Join(s.unreadable, err)
 	}
+	// The live file is taken for a log whatever it holds, but rotation may have moved it and begun to shred it since it was opened.
+	if live := s.live(); live != nil && (live.binary || live.garbled) {
+		if info, err := os.Stat(src.live); err != nil || idOf(info) != live.id {
+			s.close()
+			return nil, errRotating
+		}
+	}
 	for id, k := range src.kept {
 		if !slices.ContainsFunc(names, func(n name) bool { return n.id == id }) {
 			_ = s.add(&file{name: name{path: k.disk.Name(), id: id}, disk: k.disk, unlisted: true, borrowed: true}) // nothing can be done about a deleted file that cannot be read

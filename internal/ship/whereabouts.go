@@ -83,10 +83,12 @@ func (s *inventory) isEmptiedWithNoCopy() bool {
 }
 
 // mayBeEmptiedAgain reports whether a live file that was last emptied with no copy has been written while nobody watched.
-// It may have been emptied once more in between, which would leave no trace.
+// It may have been emptied once more in between, which would leave no trace. An empty copy from just before is
+// copytruncate's, which had passed when the lines came.
 func (s *inventory) mayBeEmptiedAgain() bool {
 	live, last := s.writtenSinceIdle(), s.outbox.lastLive()
-	return !s.watched && live != nil && last != nil && last.Inode == live.id.inode && !last.Rotated && !last.MissedSince.IsZero() &&
+	copied := s.outbox.IdleAfterEmpty[0] > s.outbox.IdleModified-int64(keptOpenFor)
+	return !s.watched && !copied && live != nil && last != nil && last.Inode == live.id.inode && !last.Rotated && !last.MissedSince.IsZero() &&
 		!slices.ContainsFunc(s.files, func(f *file) bool { return !f.live && !f.unlisted && f.changed > s.outbox.IdleChanged })
 }
 

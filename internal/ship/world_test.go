@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -225,11 +226,15 @@ func (w *world) write(text string) {
 	w.must(err)
 }
 
-// closeWriter waits out any process that another test is starting, which would hold the file open as a server does.
+// closeWriter returns once the kernel has closed the file, and told its watchers. A process that another test is starting
+// shares the file until some time after exec, as a server's child would. The kernel drops the lock last of all.
 func (w *world) closeWriter() error {
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	return w.writer.Close()
+	other, err := os.Open(fmt.Sprint("/proc/self/fd/", w.writer.Fd()))
+	if err != nil {
+		return w.writer.Close()
+	}
+	defer other.Close()
+	return errors.Join(syscall.Flock(int(w.writer.Fd()), syscall.LOCK_EX), w.writer.Close(), syscall.Flock(int(other.Fd()), syscall.LOCK_SH))
 }
 
 func (w *world) reopen() {
