@@ -473,3 +473,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [390](bug-390-a-roster-gave-way-unseen.md) | A roster that had served gave way unseen to one that did not descend from it |
 | [391](bug-391-its-own-file-was-set-aside.md) | A coordinator that was short of descriptors set aside its own `fleet.db` |
 | [392](bug-392-a-pilot-or-a-move.md) | An old lone folder replaces a first roster that is right, if it knows all of its branches (open) |
+| [400](bug-400-an-empty-copy-was-no-copy.md) | An empty copy passed for no copy |
+| [401](bug-401-a-live-file-was-being-shredded.md) | A file that was being shredded passed for the live one |

@@ -23,5 +23,4 @@ The time of access does not help, though `touch` sets it and a truncation does n
 
 **The cost.** Until a retention passes, a hit ratio needs a window that starts after the alarm.
 
-**Not yet explained.** [Bug 360](bug-360-noise-as-a-witness.md) explains most of the alarms that the model forbids. With `-seed 160054556901`, combination 6691 of `TestRealLogrotate` (`copytruncate`, `shred`, a line written during the copy) still has one in about 1,000 runs.
-With `-seed 663049433675`, combination 4642 (`shred`, a writer that does not append) once doubted a file that was being shredded.
+The alarms that the model forbade have led to bugs [360](bug-360-noise-as-a-witness.md), [400](bug-400-an-empty-copy-was-no-copy.md) and [401](bug-401-a-live-file-was-being-shredded.md).

@@ -17,5 +17,5 @@ Doubting every rotated file that a new process meets would raise the alarm of [b
 
 **The cost.** A cursor has a new field, which earlier builds ignore. The alarm can be false if the server held the file and wrote nothing more.
 
-**Not yet explained.** `TestRealLogrotate` meets this alarm in about one of 10,000 combinations (`-seed 796070427772`, combination 1676). A child that another test is starting may share the writer's file for a moment,
-so that the close comes late. The tests now close it under `syscall.ForkLock`, but the alarm has come once since.
+**A fault of the test.** `TestRealLogrotate` met this alarm in about one of 10,000 combinations (`-seed 796070427772`, combination 1676). A child that another test is starting shares the writer's file, so the close comes late, and the alarm is then right.
+Closing under `syscall.ForkLock` was not enough, since that is released before the child's `exec` has closed its files: 9 of 20,000 such closes were late. The tests now wait for the file's `flock`, which the kernel drops after it has told inotify. None of 20,000 was late.
