@@ -420,6 +420,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [295](bug-295-a-request-outlived-its-connection.md) | Requests outlived their connections |
 | [296](bug-296-a-second-loss-at-the-same-number.md) | A second loss that ended at the same number passed for the first (open) |
 | [297](bug-297-back-to-before-a-rotation.md) | A coordinator that goes back to before a rotation is shown no stamp (open) |
+| [298](bug-298-a-reload-undid-a-later-edit.md) | A reload undid an edit that came after it |
 | [300](bug-300-header-as-a-witness.md) | A copy of only a header stopped being a witness |
 | [305](bug-305-busy-before-its-part.md) | Connections that did not know their parts went beyond the share |
 | [306](bug-306-a-restart-with-the-coordinator.md) | A branch that restarted with its coordinator tested its link in a full window |

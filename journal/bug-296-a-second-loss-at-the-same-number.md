@@ -13,4 +13,4 @@ To doubt that gap would undo `accept-loss` at each plain restart, until the prod
 
 **Test.** `store/same_gap_test.go`, whose second test is the open case.
 
-**Cost.** A producer that is still stuck on an accepted loss when its branch is restored needs a second `accept-loss`.
+**Cost.** A producer that is still stuck on an accepted loss when its branch is restored, or its folder is replaced by a copy, needs a second `accept-loss`.

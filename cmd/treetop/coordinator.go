@@ -144,30 +144,39 @@ func etcdSecurity(urls []string, files transport.TLSInfo) (*tls.Config, error) {
 
 // reloadOn applies the roster file at each SIGHUP. A terminal sends that too as it closes, by way of shells and sudo that
 // hide where it came from. So a process that was started in one does only what a start would do, which undoes no change.
-func reloadOn(ctx context.Context, hangups <-chan os.Signal, node *coordinator.Node, log *slog.Logger) {
-	reload := node.ReloadRoster
-	if hasTerminal() {
-		reload = func(ctx context.Context) error {
-			log.Info("this coordinator was started in a terminal, so SIGHUP applies only an edit of the roster in force; 'treetop roster FILE' applies any")
-			return node.ReloadEditedRoster(ctx)
-		}
-	}
+func reloadOn(ctx context.Context, hangups <-chan os.Signal, node reloader, log *slog.Logger) {
+	inTerminal := hasTerminal()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-hangups:
 		}
-		// At a logout, SIGHUP comes together with SIGTERM.
+		// At a logout, SIGHUP comes together with SIGTERM. The file must not undo a change that is made during this wait.
+		version := node.RosterVersion()
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(250 * time.Millisecond):
 		}
+		reload := node.ReloadRoster
+		if inTerminal {
+			log.Info("this coordinator was started in a terminal, so SIGHUP applies only an edit of the roster in force; 'treetop roster FILE' applies any")
+		}
+		if inTerminal || node.RosterVersion() != version {
+			reload = node.ReloadEditedRoster
+		}
 		if err := reload(ctx); err != nil {
 			log.Error("reloading the roster file failed; 'treetop roster' shows what is in force", "error", err)
 		}
 	}
+}
+
+// A reloader is a coordinator.Node.
+type reloader interface {
+	RosterVersion() int64
+	ReloadRoster(context.Context) error
+	ReloadEditedRoster(context.Context) error
 }
 
 // hasTerminal is a variable for the test that signals its own process, which may run in one.

@@ -26,6 +26,9 @@ func (n *Node) ReloadRoster(ctx context.Context) error { return n.reloadRoster(c
 // ReloadEditedRoster applies the roster file only if a start would.
 func (n *Node) ReloadEditedRoster(ctx context.Context) error { return n.reloadRoster(ctx, false) }
 
+// RosterVersion returns the version of the roster in force.
+func (n *Node) RosterVersion() int64 { return n.ledger.Roster().Version }
+
 func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 	switch {
 	case n.config.RosterFile == "":
