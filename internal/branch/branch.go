@@ -194,7 +194,7 @@ func (n *Node) Run(ctx context.Context) error {
 		})
 	})
 	group.Go(func() error {
-		enrol.KeepRenewed(ctx, n.config.Identity, n.config.Coordinators, n.log)
+		enrol.KeepRenewed(ctx, n.config.Identity, n.config.Coordinators, refusals.TurnedDown, n.log)
 		return nil
 	})
 	group.Go(func() error {

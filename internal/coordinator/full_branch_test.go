@@ -254,7 +254,10 @@ func overflowOfThatBuild(t *testing.T, gap *wire.Gap) {
 	c.awaitBounds("", "exact /a=2 (other)=1")
 	overflowed.Store(true)
 	b.post(allCounters + "(other)\t9\t9\t0\t0\n")
-	c.wantBounds("by=requests", "incomplete b1:full /a=2..∞ rest=∞")
+	a := c.wantBounds("by=requests", "incomplete b1:full /a=2..∞ rest=∞")
+	if advice := a.Missing[0].Detail; !strings.HasSuffix(advice, "upgrade it") {
+		t.Errorf("more room would not help, and the advice is %q", advice)
+	}
 }
 
 func TestLinesThatAFullCounterKeepsOutAreNotMissingFromAnExactAnswer(t *testing.T) {

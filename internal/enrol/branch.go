@@ -77,8 +77,9 @@ func Join(ctx context.Context, in Invitation, coordinators []string, path string
 }
 
 // KeepRenewed renews a branch's certificate until ctx ends: when half of its life has passed, when it is dated in the future, and when the fleet has a new authority.
-func KeepRenewed(ctx context.Context, identity *pki.Identity, coordinators []string, log *slog.Logger) {
-	r := renewer{identity: identity, coordinators: coordinators, log: log, complaints: map[string]string{}}
+// It tells turnedDown of each coordinator that has replied without renewing it.
+func KeepRenewed(ctx context.Context, identity *pki.Identity, coordinators []string, turnedDown func(addr string), log *slog.Logger) {
+	r := renewer{identity: identity, coordinators: coordinators, turnedDown: turnedDown, log: log, complaints: map[string]string{}}
 	for {
 		select {
 		case <-ctx.Done():
@@ -96,6 +97,7 @@ func KeepRenewed(ctx context.Context, identity *pki.Identity, coordinators []str
 type renewer struct {
 	identity     *pki.Identity
 	coordinators []string
+	turnedDown   func(addr string)
 	log          *slog.Logger
 	// earliest is the time before which it does not try again. failing is when the present failures began, or zero.
 	earliest, failing time.Time
@@ -131,6 +133,9 @@ func (r *renewer) try(ctx context.Context, rotated bool) {
 	for _, i := range rand.Perm(len(r.coordinators)) {
 		addr := r.coordinators[i]
 		_, err := apply(ctx, addr, send, r.identity.Renewal(), request{})
+		if errors.As(err, new(refusal)) || errors.As(err, new(postponement)) {
+			r.turnedDown(addr)
+		}
 		if err != nil {
 			if ctx.Err() == nil && r.complaints[addr] != err.Error() {
 				r.log.Warn("cannot renew the certificate; will keep trying", "expires", old.NotAfter, "error", err)
@@ -185,7 +190,7 @@ func apply(ctx context.Context, addr string, send sender, application *pki.Appli
 	case answer.Refused != "":
 		return Settings{}, refusal{fmt.Errorf("%s refuses the branch: %s. It needs a new invitation from 'treetop invite'", addr, answer.Refused)}
 	case answer.Later != "":
-		err = errors.New(answer.Later)
+		err = postponement{errors.New(answer.Later)}
 	default:
 		err = application.Accept(answer.Grant)
 	}

@@ -56,7 +56,7 @@ func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificat
 	var asked request
 	_ = json.Unmarshal(body, &asked) // a malformed request is taken for a renewal, which rests on the chain alone
 	if asked.Stamp != nil {
-		return d.hear(from, asked.Stamp), false
+		return d.hear(from, chain[0], asked.Stamp), false
 	}
 	event, name, serial := "renewal", chain[0].Subject.CommonName, pki.Serial(chain[0])
 	if asked.Secret != "" {
@@ -89,10 +89,14 @@ func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificat
 var errNotReady = errors.New("the coordinator has not caught up with its store")
 
 // hear takes a stamp from anyone, since only its seal counts.
-func (d *Desk) hear(from string, stamp []byte) []byte {
+func (d *Desk) hear(from string, holder *x509.Certificate, stamp []byte) []byte {
 	var answer reply
 	if d.Ready() {
 		answer.Stamp = d.Witness(stamp, "a refused branch at "+from)
+		// A branch from before a rotation reaches only coordinators that have missed the rotation, and those cannot open a newer seal.
+		if d.Identity.Superseded(holder) {
+			answer.Stamp = nil
+		}
 	} else {
 		answer.Later = errNotReady.Error()
 	}

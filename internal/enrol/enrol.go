@@ -68,3 +68,6 @@ type reply struct {
 
 // A refusal is an error that trying again will not mend.
 type refusal struct{ error }
+
+// A postponement is a coordinator's reply that the branch should try again later.
+type postponement struct{ error }

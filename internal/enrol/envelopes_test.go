@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/x509"
+	"errors"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -67,7 +68,7 @@ func pastStranger(t *testing.T, within time.Duration, apply func(ctx context.Con
 
 func TestARenewalGetsPastAStrangerWhoSpoilsPlainOnes(t *testing.T) {
 	pastStranger(t, time.Minute, func(ctx context.Context, authority *pki.Authority, addr string) {
-		enrol.KeepRenewed(ctx, must(pki.Load(must(authority.Issue("b0", brief)))), []string{addr}, slog.New(slog.DiscardHandler))
+		enrol.KeepRenewed(ctx, must(pki.Load(must(authority.Issue("b0", brief)))), []string{addr}, func(string) {}, slog.New(slog.DiscardHandler))
 	})
 }
 
@@ -92,7 +93,7 @@ func TestAStampGetsPastAStrangerWhoSpoilsPlainOnes(t *testing.T) {
 		defer running.Wait()
 		running.Go(func() { refusals.Run(ctx) })
 		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-			refusals.Dialled(addr, true)
+			refusals.Dialled(addr, errors.New("refused"))
 		}
 	})
 }

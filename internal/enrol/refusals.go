@@ -2,7 +2,9 @@ package enrol
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"sync"
 	"time"
 
@@ -11,6 +13,10 @@ import (
 
 // showEvery is how often a branch that goes on being refused shows its stamp again, in case the coordinator has restarted between two dials.
 const showEvery = time.Minute
+
+// renewalPatience is how long the showing of a stamp waits for a renewal that is neither granted nor turned down.
+// With the pause before a dial, it must fit in the 25 s for which a coordinator on an old disk awaits witnesses.
+const renewalPatience = 10 * time.Second
 
 // A Witness keeps a branch's stamp.
 type Witness interface {
@@ -21,27 +27,44 @@ type Witness interface {
 
 // Refusals shows a branch's stamp to each coordinator that refuses it. The refusal may come of
 // an old roster, and the branch may be the only witness of the change that added it.
-// If the refusal is right, the branch gets the newer stamp, and so witnesses its own removal or revocation.
+// If the refusal is right, the branch gets the newer stamp, and so witnesses its own removal or revocation, unless it is from before a rotation.
 type Refusals struct {
 	identity *pki.Identity
 	witness  Witness
-	// dials has, for each coordinator, whether its dials were refused.
-	dials map[string]chan bool
+	// dials has, for each coordinator, how its dials have ended.
+	dials map[string]chan dial
+	// turnedDown has a signal for each coordinator that has turned a renewal down.
+	turnedDown map[string]chan struct{}
+	sender     func(failures int, identity *pki.Identity) sender
+}
+
+type dial struct {
+	// refusal is nil unless the coordinator has refused the branch.
+	refusal error
+	ours    *x509.Certificate
 }
 
 // NewRefusals returns the Refusals of a branch. Call Run.
 func NewRefusals(identity *pki.Identity, coordinators []string, witness Witness) *Refusals {
-	r := &Refusals{identity: identity, witness: witness, dials: map[string]chan bool{}}
+	r := &Refusals{identity: identity, witness: witness, dials: map[string]chan dial{}, turnedDown: map[string]chan struct{}{}, sender: senderAfter}
 	for _, addr := range coordinators {
-		r.dials[addr] = make(chan bool, 4)
+		r.dials[addr], r.turnedDown[addr] = make(chan dial, 4), make(chan struct{}, 1)
 	}
 	return r
 }
 
 // Dialled is link.DialConfig's.
-func (r *Refusals) Dialled(addr string, refused bool) {
+func (r *Refusals) Dialled(addr string, refusal error) {
 	select {
-	case r.dials[addr] <- refused:
+	case r.dials[addr] <- dial{refusal, r.identity.Certificate()}:
+	default:
+	}
+}
+
+// TurnedDown is KeepRenewed's.
+func (r *Refusals) TurnedDown(addr string) {
+	select {
+	case r.turnedDown[addr] <- struct{}{}:
 	default:
 	}
 }
@@ -60,16 +83,39 @@ func (r *Refusals) follow(ctx context.Context, addr string) {
 		select {
 		case <-ctx.Done():
 			return
-		case refused := <-r.dials[addr]:
-			if !refused {
+		case d := <-r.dials[addr]:
+			if d.refusal == nil {
 				next = time.Now()
 			} else if stamp := r.witness.Stamp(); len(stamp) > 0 && !time.Now().Before(next) {
-				if r.show(ctx, addr, senderAfter(failures, r.identity), stamp) {
+				if errors.Is(d.refusal, pki.ErrSuperseded) && r.awaitRenewal(ctx, addr, d.ours) {
+					continue
+				}
+				if r.show(ctx, addr, r.sender(failures, r.identity), stamp) {
 					next, failures = time.Now().Add(showEvery), 0
 				} else {
 					next, failures = time.Now().Add(showEvery/4), failures+1
 				}
 			}
+		}
+	}
+}
+
+// awaitRenewal reports whether the renewal that a rotation has set off has made it needless to show the stamp, which the next hello carries.
+// A slow link has no room for both handshakes.
+func (r *Refusals) awaitRenewal(ctx context.Context, addr string, old *x509.Certificate) (needless bool) {
+	for patience := time.After(renewalPatience); ; {
+		changed := r.identity.Changed()
+		if r.identity.Superseded(old) {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return true
+		case <-r.turnedDown[addr]:
+			return false
+		case <-patience:
+			return false
 		}
 	}
 }

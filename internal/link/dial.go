@@ -49,8 +49,8 @@ type DialConfig struct {
 	NewHandler func() Handler
 	// TrafficFile, if set, is the path of a small file in which the branch notes what its link has lately carried, so that restarts keep to the share.
 	TrafficFile string
-	// Dialled, if set, is told after each dial whether the coordinator has refused the branch. It must not block.
-	Dialled    func(addr string, refused bool)
+	// Dialled, if set, is told after each dial why the coordinator has refused the branch, or nil if it has not. It must not block.
+	Dialled    func(addr string, refusal error)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -164,8 +164,10 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 	}
 	for ctx.Err() == nil {
 		s, err := t.connect(ctx, current)
-		if d.config.Dialled != nil {
-			d.config.Dialled(addr, isRefusal(err))
+		if tell := d.config.Dialled; tell != nil && isRefusal(err) {
+			tell(addr, err)
+		} else if tell != nil {
+			tell(addr, nil)
 		}
 		switch {
 		case err != nil:

@@ -33,6 +33,16 @@ func (s *Source) hidesUnnamed(counter int) bool {
 	return c != nil && !c.WithUnnamed && c.Gap(counter).LeftOut.Overlaps(s.Snapshot.SinceSeq, s.Snapshot.Seq)
 }
 
+// OnlyDoubted reports whether all that it lacks of the counters is gaps that may be an overflow, of which it has not told.
+func (s *Source) OnlyDoubted(counters item.CounterSet) bool {
+	for _, counter := range counters.All() {
+		if most, _ := s.Unnamed.Most(counter); most > 0 {
+			return false
+		}
+	}
+	return s.Lacks(counters)
+}
+
 // IsUnnamed reports whether a row may be the overflow of a branch that lists that like a key. The verdict has no upper bounds then.
 func (v Verdict) IsUnnamed(row Row) bool {
 	return row.Key == item.OtherKey && slices.ContainsFunc(v.parts, func(p Part) bool {

@@ -100,6 +100,26 @@ func TestASeatIsGivenUpBeforeItStopsBinding(t *testing.T) {
 	}
 }
 
+// Such a build does not say for how long the coordinators had run.
+func TestTheSeatOfAnEarlierBuildEndsByDate(t *testing.T) {
+	for age, binding := range map[time.Duration]bool{seatLife - time.Hour: true, seatLife + time.Hour: false} {
+		store := newMemoryStore()
+		far := seated(t, store, "a")
+		far.seat.held.Renewed -= int64(age)
+		far.seat.held.Ran = 0
+		check(t, update(t.Context(), store, []string{seatsKey}, func(_ string, stored *record) error {
+			stored.Seats[far.seat.id] = far.seat.held
+			return nil
+		}))
+		near := seated(t, store, "a")
+		call, err := near.CallSeats(t.Context())
+		check(t, err)
+		if near.Unaware(call, nil) > 0 != binding {
+			t.Errorf("after %v, want binding=%t", age, binding)
+		}
+	}
+}
+
 func TestSeatsOutliveEtcdsDisk(t *testing.T) {
 	store := newMemoryStore()
 	seated(t, store, "a")
