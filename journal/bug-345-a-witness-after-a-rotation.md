@@ -10,5 +10,5 @@
 
 **Test.** `coordinator.TestABranchWhoseCertificateNoLongerServesShowsThatTheRosterIsOld`.
 
-**Cost.** At a rotation each branch makes one more handshake with each coordinator, and one a minute until it is renewed. Those count against the limits on strangers. What that adds to a large fleet's rotation was not measured.
-Showing the stamp only after a second dial would save most of them, but a slow link's second dial can come after the 25 s for which witnesses are awaited. A branch of an earlier build still does not show it.
+**Cost.** A branch that is not renewed makes one more handshake a minute with each coordinator. Those count against the limits on strangers.
+The fix caused bugs [405](bug-405-two-handshakes-at-a-rotation.md) and [406](bug-406-a-stamp-that-could-not-be-opened.md). A branch of an earlier build still does not show it.

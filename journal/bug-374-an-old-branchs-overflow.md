@@ -12,7 +12,7 @@ Once the branch had room, as a retention can give it with nobody's doing, the an
 **Test.** `coordinator.TestTheOverflowOfThatBuildIsNoRowAndIsNotExactOnceItHasRoom`.
 
 **Cost.** Such an answer may have one row fewer than was asked for. Until it is upgraded, a doubted branch is listed as full wherever the window has a gap in a counter that is asked for.
-One whose shipper has missed lines is doubted too.
+One whose shipper has missed lines is doubted too. The answer advises to upgrade it.
 
 **Still open.** A batch that is partial in a counter does not name it. If all batches up to the last overflow were partial in its counters, the branch looks like one whose log has no cache status, or which gained a counter.
 Its answers are exact once it has room, and say "partly counted". To doubt all of those would make a fleet's answers incomplete during every upgrade from that build. The test's case "always partial" is marked as expected to fail.

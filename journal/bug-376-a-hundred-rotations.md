@@ -11,3 +11,5 @@
 **Tests.** `pki.TestABranchFollowsHundredsOfRotations` and `TestALongChainMakesNoAuthorityOfAnIssuer`.
 
 **Cost.** None for a shorter chain. Every handshake still carries every authority, and Go takes no more than 256 KiB of certificates.
+A slow link ends it far sooner, as it did before this fix. At 128 Kb/s with a queue of 2 s, a branch connected after 140 rotations and not after 160.
+The certificates overrun the queue, and QUIC keeps only so much of a handshake behind a lost packet (`CRYPTO_BUFFER_EXCEEDED`).
