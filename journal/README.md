@@ -474,3 +474,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [392](bug-392-a-pilot-or-a-move.md) | An old lone folder replaces a first roster that is right, if it knows all of its branches (open) |
 | [405](bug-405-two-handshakes-at-a-rotation.md) | At a rotation, showing the stamp crowded out the renewal on a slow link |
 | [406](bug-406-a-stamp-that-could-not-be-opened.md) | A removed branch got a stamp that a coordinator from before a rotation could not open |
+| [407](bug-407-rotations-outgrow-a-slow-link.md) | After about 100 rotations, handshakes outgrow a slow link (open) |

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 )
@@ -115,5 +116,21 @@ func TestABranchFromBeforeARotationIsHeardAndKeepsItsStamp(t *testing.T) {
 		if err := json.Unmarshal(body, &answer); err != nil || !heard || string(answer.Stamp) != want {
 			t.Errorf("%s: heard=%t, and got the stamp %q, %v; want %q", branch.Name(), heard, answer.Stamp, err, want)
 		}
+	}
+}
+
+func TestAHandshakeFitsASlowLinksQueueAfterManyRotations(t *testing.T) {
+	if knownbug.Open(t, 407) {
+		return
+	}
+	dir := t.TempDir()
+	authority := got(pki.Init(dir))
+	for range 100 {
+		authority = got(pki.Rotate(dir, false))
+	}
+	config := got(got(pki.Load(authority.Path(pki.Coordinator))).ServerTLS())
+	const queue = 2 * 128_000 / 8
+	if size := len(slices.Concat(got(config.GetCertificate(&tls.ClientHelloInfo{})).Certificate...)); size > queue {
+		t.Errorf("the certificates take %d bytes, and 2 s at 128 Kb/s hold %d", size, queue)
 	}
 }
