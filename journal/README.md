@@ -479,3 +479,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [397](bug-397-the-only-coordinator-was-apart.md) | The only coordinator took its own last seat for another's |
 | [400](bug-400-an-empty-copy-was-no-copy.md) | An empty copy passed for no copy |
 | [401](bug-401-a-live-file-was-being-shredded.md) | A file that was being shredded passed for the live one |
+| [405](bug-405-two-handshakes-at-a-rotation.md) | At a rotation, showing the stamp crowded out the renewal on a slow link |
+| [406](bug-406-a-stamp-that-could-not-be-opened.md) | A removed branch got a stamp that a coordinator from before a rotation could not open |
+| [407](bug-407-rotations-outgrow-a-slow-link.md) | After about 100 rotations, handshakes outgrow a slow link (open) |
