@@ -6,7 +6,7 @@
 
 **Cause.** A gap that ends at the last written-off number was always taken for the accepted loss.
 
-**Fix.** It is not, while the branch has evidence that its disk is old and waits for that producer.
+**Fix.** It is not, while the branch has evidence that its disk is old and waits for that producer. A repeat of the disk's last batch ends that wait, but a gap after it is still a new loss, until the branch restarts.
 
 **Still open.** A snapshot of the disk gives no such evidence. It has the bytes of a disk that was only restarted, and the producer sends the same number in both cases.
 To doubt that gap would undo `accept-loss` at each plain restart, until the producer has moved on. The batch's contents could tell the two apart only if the branch had seen the first gap before the snapshot, and the two batches differ. That was not built.

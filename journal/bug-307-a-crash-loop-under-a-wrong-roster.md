@@ -11,3 +11,5 @@
 **Test.** `TestACrashLoopKeepsToTheShareOfALinkThatTheRosterOverrates`, which took up to 72% without the fix.
 
 **Cost.** A fast link that has not been tested waits to dial as one of 128 Kb/s does: after several starts in a row, or on a full window, and for at most 20 s. A tested link waits as before.
+
+A tester saw one more cost, six times out of six. After three of twelve branches had each been killed four times in six seconds, a healthy branch's questions took 11 to 16 s for a while. No answer was wrong. That this fix causes it is a guess; it was not traced.

@@ -76,13 +76,14 @@ it over HTTP.`,
 			hangups := make(chan os.Signal, 1)
 			signal.Notify(hangups, syscall.SIGHUP)
 			defer signal.Stop(hangups)
+			inTerminal := hasTerminal() // it may close during the start
 			node, err := coordinator.Open(config)
 			if err != nil {
 				return err
 			}
 			ctx, cancel := context.WithCancel(cmd.Context())
 			defer cancel()
-			go reloadOn(ctx, hangups, node, f.log)
+			go reloadOn(ctx, hangups, inTerminal, node, f.log)
 			go collectEarly(ctx, coordinatorGCPercent)
 			return node.Run(ctx)
 		},
@@ -144,8 +145,7 @@ func etcdSecurity(urls []string, files transport.TLSInfo) (*tls.Config, error) {
 
 // reloadOn applies the roster file at each SIGHUP. A terminal sends that too as it closes, by way of shells and sudo that
 // hide where it came from. So a process that was started in one does only what a start would do, which undoes no change.
-func reloadOn(ctx context.Context, hangups <-chan os.Signal, node reloader, log *slog.Logger) {
-	inTerminal := hasTerminal()
+func reloadOn(ctx context.Context, hangups <-chan os.Signal, inTerminal bool, node reloader, log *slog.Logger) {
 	for {
 		select {
 		case <-ctx.Done():

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"os/exec"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -19,14 +20,12 @@ func (c *countedReloads) ReloadEditedRoster(context.Context) error { c.careful.A
 
 // Bugs 293 and 298.
 func TestAReloadIsForcedOnlyIfNothingFollowsItsSignal(t *testing.T) {
-	defer func(real func() bool) { hasTerminal = real }(hasTerminal)
-	hasTerminal = func() bool { return false }
 	for next, want := range map[string][2]int64{"nothing": {1, 0}, "an edit": {0, 1}, "SIGTERM": {0, 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			defer stop()
 			hangups, node := make(chan os.Signal), new(countedReloads)
-			go reloadOn(ctx, hangups, node, slog.New(slog.DiscardHandler))
+			go reloadOn(ctx, hangups, false, node, slog.New(slog.DiscardHandler))
 			hangups <- syscall.SIGHUP
 			time.Sleep(50 * time.Millisecond)
 			switch next {
@@ -40,5 +39,20 @@ func TestAReloadIsForcedOnlyIfNothingFollowsItsSignal(t *testing.T) {
 				t.Errorf("if %s follows, the forced and careful reloads are %v, want %v", next, got, want)
 			}
 		})
+	}
+}
+
+// As under systemd, where a reload must be able to force the file.
+func TestAProcessInASessionOfItsOwnHasNoTerminal(t *testing.T) {
+	if os.Getenv("TREETOP_TEST_ALONE") != "" {
+		if hasTerminal() {
+			t.Error("it has one")
+		}
+		return
+	}
+	alone := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	alone.Env, alone.SysProcAttr = append(os.Environ(), "TREETOP_TEST_ALONE=1"), &syscall.SysProcAttr{Setsid: true}
+	if out, err := alone.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
 	}
 }

@@ -60,6 +60,8 @@ type committer struct {
 	heard map[string]Numbering
 	// skipped holds the producers that have left a gap in this epoch.
 	skipped map[string]bool
+	// onlyRepeated holds those that have ended the store's wait for them with a repeated batch, since it last accepted a loss.
+	onlyRepeated map[string]bool
 	// wokeSeq batches came before the machine was last found to have stood still, and excused has
 	// the gaps that have passed for mistakes since the time was last confirmed. See reverts.go.
 	wokeSeq uint64

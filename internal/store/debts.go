@@ -109,6 +109,7 @@ func (s *Store) AcceptLoss() error {
 		if g.manifest.behind() {
 			// With a run of its own, no copy of the disk that knows nothing of the loss can pass for this one.
 			g.addEvent(event{Accept: true, Run: g.newRun()})
+			clear(g.committer.onlyRepeated)
 		}
 	})
 }
@@ -136,7 +137,7 @@ func (s *Store) beginEpoch(seq uint64) {
 	asked := cloneMap(c.heard)
 	maps.DeleteFunc(asked, func(_ string, how Numbering) bool { return how != Asked })
 	c.epochSeq, c.heard, c.runs = seq, asked, append(c.runs, randomID())
-	c.skipped = map[string]bool{}
+	c.skipped, c.onlyRepeated = map[string]bool{}, map[string]bool{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.epoch != 0 {
@@ -347,6 +348,9 @@ func (g *group) checkNumber(b *Batch) (Receipt, error) {
 	case b.number <= last.Batch:
 		// One that is still resending old batches has not yet shown how far it had got.
 		if b.number == last.Batch && !differs {
+			if l.Unheard[b.producer] {
+				g.committer.onlyRepeated[b.producer] = true
+			}
 			g.hear(b)
 		}
 		return Receipt{Epoch: g.epoch, Seq: l.Seq, Duplicate: true, Differs: differs}, nil
@@ -373,8 +377,8 @@ func (g *group) noteGap(b *Batch) {
 		g.committer.skipped[b.producer] = true
 	}
 	// So may any gap, if the disk is known to be old.
-	writtenOff := l.WrittenOff[b.producer]
-	if accepted := lost == writtenOff || lost < writtenOff && heard; lost <= l.Owed[b.producer] || accepted && !l.Unheard[b.producer] {
+	writtenOff, mayBeOld := l.WrittenOff[b.producer], l.Unheard[b.producer] || g.committer.onlyRepeated[b.producer]
+	if accepted := lost == writtenOff || lost < writtenOff && heard; lost <= l.Owed[b.producer] || accepted && !mayBeOld {
 		g.hear(b)
 		return
 	}

@@ -22,12 +22,18 @@ func beforeTheNumberWasUsedAgain(t *testing.T) *Store {
 
 // Bug 296.
 func TestAnAcceptedLossExcusesNoGapAtADiskThatMayBeOld(t *testing.T) {
-	old := beforeTheNumberWasUsedAgain(t)
-	wantError(t, old.Copied(), nil)
-	wantGap(t, old, "p", 3, 2)
-	wantBehind(t, old, true)
-	mustSend(t, old, "p", 2, one("/b", 100))
-	wantBehind(t, old, false)
+	for _, repeats := range []bool{false, true} {
+		old := beforeTheNumberWasUsedAgain(t)
+		wantError(t, old.Copied(), nil)
+		if repeats {
+			mustSend(t, old, "p", 1, one("/a", 1))
+		}
+		wantGap(t, old, "p", 3, 2)
+		wantBehind(t, old, true)
+		wantError(t, old.AcceptLoss(), nil)
+		wantGap(t, old, "p", 3, 2)
+		wantBehind(t, old, false)
+	}
 }
 
 func TestAnAcceptedLossExcusesNoGapAtASnapshotOfTheDisk(t *testing.T) {
