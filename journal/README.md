@@ -478,3 +478,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [397](bug-397-the-only-coordinator-was-apart.md) | The only coordinator took its own last seat for another's |
 | [400](bug-400-an-empty-copy-was-no-copy.md) | An empty copy passed for no copy |
 | [401](bug-401-a-live-file-was-being-shredded.md) | A file that was being shredded passed for the live one |
+| [415](bug-415-a-clean-stop-left-a-seat.md) | A clean stop on a full or slow disk left a seat that no folder would end |
+| [416](bug-416-a-full-disk-passed-for-death.md) | A running coordinator whose disk was full was written off as dead |
+| [417](bug-417-a-full-disk-keeps-a-seat.md) | A coordinator that is stopped on a full disk keeps its seat if its folder is then copied (open) |
+| [418](bug-418-a-hung-disk-passes-for-death.md) | A running coordinator whose disk hangs is written off as dead (open) |

@@ -349,7 +349,7 @@ func (n *Node) confirm(ctx context.Context) (unwitnessed bool, _ error) {
 			if n.ledger.Trouble() != nil {
 				return false, unconfirmed("this coordinator cannot write to its disk or to etcd, and too few branches have heard of it")
 			}
-			return false, unconfirmed("another coordinator is down or cut off from etcd, and too few branches have heard of it " +
+			return false, unconfirmed("another coordinator is down or cut off from etcd, or a disk is full or slow, and too few branches have heard of it " +
 				"(if that one is gone for good, run 'treetop accept-roster --dead-coordinators')")
 		}
 	}

@@ -40,6 +40,8 @@ type seat struct {
 	Ran time.Duration `json:"ran,omitempty"`
 	// Heard is a Call after which the coordinator has read the roster and revocations.
 	Heard int64 `json:"heard"`
+	// Alive is a Call that the coordinator has seen while it could not save. It confirms nothing, and only keeps EndSeats off.
+	Alive int64 `json:"alive,omitempty"`
 	// Voters is a key of the record's Voters.
 	Voters uint64 `json:"voters"`
 	// Saved is a Renewed that the process had synced to its own disk. A folder that lacks it is not the one that the process went on using.
@@ -52,7 +54,7 @@ func (a seat) merge(b seat) seat {
 	if a.Renewed < b.Renewed {
 		return b
 	} else if a.Renewed == b.Renewed {
-		a.Left = a.Left || b.Left
+		a.Left, a.Alive = a.Left || b.Left, max(a.Alive, b.Alive)
 	}
 	return a
 }
@@ -217,6 +219,7 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 	l.mu.RUnlock()
 	// A folder that does not have the seat yet gets it in one write with the roster and revocations.
 	if unsaved != nil && resumable {
+		l.showLife(ctx, call)
 		return unsaved
 	}
 	voters := roster.voters()
@@ -245,6 +248,17 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 		}
 	}
 	return err
+}
+
+// showLife answers a call without renewing the seat. If it fails, the next try at a renewal repeats it.
+func (l *Ledger) showLife(ctx context.Context, call int64) {
+	_, _ = l.commit(ctx, seatsKey, func(stored *record) error {
+		if s, ok := stored.Seats[l.seat.id]; ok {
+			s.Alive = max(s.Alive, call)
+			stored.Seats[l.seat.id] = s
+		}
+		return nil
+	})
 }
 
 func (r *record) endSeat(id string) {
@@ -292,16 +306,34 @@ func (l *Ledger) keepSeat(ctx context.Context) {
 	if l.troubleAt(l.shared) != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeTimeout/2)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), savePatience)
 	defer cancel()
+	// The folder's write does not use up etcd's time.
+	wait := &stopwatch{left: storeTimeout / 2, since: time.Now(), alarm: time.AfterFunc(storeTimeout/2, cancel)}
+	defer wait.alarm.Stop()
 	_, _ = l.commit(ctx, seatsKey, func(stored *record) error {
+		wait.pause()
+		defer wait.resume()
 		stored.endSeat(l.seat.id)
-		// etcd has answered, and is written only if the folder was. Even a write that fails may end the seat there.
-		return update(ctx, l.own.store, []string{seatsKey}, func(_ string, own *record) error {
+		// etcd has answered, and is written only if the folder was, or cannot resume the seat. Even a write that fails may end the seat there.
+		err := update(ctx, l.own.store, []string{seatsKey}, func(_ string, own *record) error {
 			own.merge(*stored)
 			return nil
 		})
+		if err != nil && l.folderLacksSeat(ctx) {
+			return nil
+		}
+		return err
 	})
+}
+
+// folderLacksSeat reports whether the folder neither names nor has this process's seat.
+// To resume it takes both. A write that failed may have reached the disk, but none adds both.
+func (l *Ledger) folderLacksSeat(ctx context.Context) bool {
+	records, err := l.own.store.Load(ctx)
+	own, damaged := decodeRecord(seatsKey, records[seatsKey])
+	_, has := own.Seats[l.seat.id]
+	return err == nil && damaged == nil && !has && string(records[lastSeatKey]) != l.seat.id
 }
 
 // IsMajority reports whether the named branches are enough to show any change that was confirmed without this coordinator.
@@ -386,7 +418,7 @@ func quorum(voters int) int {
 	return (voters+1)/2 + 1
 }
 
-// EndSeats ends the other seats whose coordinators have not read the store since a call, on a person's word that they are dead. It returns their number.
+// EndSeats ends the other seats whose coordinators have not answered a call, on a person's word that they are dead. It returns their number.
 func (l *Ledger) EndSeats(ctx context.Context, call int64) (ended int, err error) {
 	if l.own == l.shared {
 		return l.endOthers(ctx)
@@ -394,7 +426,7 @@ func (l *Ledger) EndSeats(ctx context.Context, call int64) (ended int, err error
 	_, err = l.commit(ctx, seatsKey, func(stored *record) error {
 		ended = 0
 		for id, s := range stored.Seats {
-			if id != l.seat.id && !s.Left && s.Heard < call {
+			if id != l.seat.id && !s.Left && max(s.Heard, s.Alive) < call {
 				stored.endSeat(id)
 				ended++
 			}
