@@ -482,3 +482,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [405](bug-405-two-handshakes-at-a-rotation.md) | At a rotation, showing the stamp crowded out the renewal on a slow link |
 | [406](bug-406-a-stamp-that-could-not-be-opened.md) | A removed branch got a stamp that a coordinator from before a rotation could not open |
 | [407](bug-407-rotations-outgrow-a-slow-link.md) | After about 100 rotations, handshakes outgrow a slow link (open) |
+| [415](bug-415-a-clean-stop-left-a-seat.md) | A clean stop on a full or slow disk left a seat that no folder would end |
+| [416](bug-416-a-full-disk-passed-for-death.md) | A running coordinator whose disk was full was written off as dead |
+| [417](bug-417-a-full-disk-keeps-a-seat.md) | A coordinator that is stopped on a full disk keeps its seat if its folder is then copied (open) |
+| [418](bug-418-a-hung-disk-passes-for-death.md) | A running coordinator whose disk hangs is written off as dead (open) |
