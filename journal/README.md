@@ -478,3 +478,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [397](bug-397-the-only-coordinator-was-apart.md) | The only coordinator took its own last seat for another's |
 | [400](bug-400-an-empty-copy-was-no-copy.md) | An empty copy passed for no copy |
 | [401](bug-401-a-live-file-was-being-shredded.md) | A file that was being shredded passed for the live one |
+| [420](bug-420-a-refuted-file-was-promoted.md) | A stale file that had never given an answer became version 2 |
+| [421](bug-421-two-first-rosters-raced.md) | Two first rosters that reached an empty etcd together were chosen by their bytes |
+| [422](bug-422-a-stale-file-stops-a-move.md) | A stale file that never gave an answer can stop a move to etcd (open) |

@@ -26,4 +26,4 @@ Any stamp of another roster then stops the answers, and a coordinator that has a
 After the loss of etcd above, questions get 503 until the right roster is stored again, or `treetop accept-roster` is run.
 A lone folder of `368bc46` whose last change was `accept-roster`, and which has applied no file since its upgrade, looks like a leftover: after a move to an empty etcd, a stamp that it had written off stops the answers again.
 
-**Limit.** [Bug 392](bug-392-a-pilot-or-a-move.md).
+**Limit.** [Bug 392](bug-392-a-pilot-or-a-move.md). This fix caused bugs [420](bug-420-a-refuted-file-was-promoted.md) and [422](bug-422-a-stale-file-stops-a-move.md), and missed [421](bug-421-two-first-rosters-raced.md).

@@ -2,6 +2,7 @@
 
 **How it shows.** A fleet begins etcd with a roster file, and never edits it. The folder of an earlier lone coordinator then joins, less than a day after it last heard a branch, or at any time if its history has that file.
 If it lists or has heard every branch that the fleet has heard, its roster replaces the fleet's, with its branches and labels.
+So does the stale file of a new coordinator that first ran without `--etcd`, if it heard only branches with no stamp, or was killed in the quarter of a second before it saved its doubts ([bug 420](bug-420-a-refuted-file-was-promoted.md)).
 In the other direction, a stale file that has all of the folder's branches, and one that was removed before it ever connected and has connected since, replaces the folder's roster with only a warning.
 
 **Found by** reading, while [bug 390](bug-390-a-roster-gave-way-unseen.md) was fixed.

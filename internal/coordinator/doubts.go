@@ -14,7 +14,7 @@ import (
 // saveDoubtsEvery is how soon a change of the doubts is on the disk.
 const saveDoubtsEvery = 250 * time.Millisecond
 
-// savedDoubts is the value of roster.DoubtsKey.
+// savedDoubts is the value of roster.DoubtsKey. The ledger reads Stamps too, at a folder's first merge.
 type savedDoubts struct {
 	Stamps []roster.Evidence `json:"stamps,omitempty"`
 }

@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"strings"
 	"testing"
@@ -134,6 +136,73 @@ func TestARosterThatCameToAnEmptyEtcdNeedsNoPerson(t *testing.T) {
 	l = started(t, folder, begunLately(t, "a", "a", 60))
 	if l.Outdated() != nil || l.Roster().Version != 2 {
 		t.Errorf("the roster is %q, after %v", l.Roster().CSV(), l.Outdated())
+	}
+}
+
+func TestAFileThatTheStampsRefutedIsNotPromoted(t *testing.T) {
+	for doubted, wantErr := range map[string]error{"a b c": ErrChangedApart, "a b d": ErrChangedApart, "a b": nil} {
+		// A stamp of the folder's own roster is doubted only for its revocation.
+		stamp := Stamp{Version: 1, Roster: rosterOf(t, doubted).Digest(), Revocations: 1}
+		doubts, err := json.Marshal(map[string][]Evidence{"stamps": {{Stamp: stamp}}})
+		check(t, err)
+		folder := begunLately(t, "a b", "a b", 60)
+		folder.records[DoubtsKey] = doubts
+		for range 2 {
+			l := begunLately(t, "a b c", "a b", 60).ledger()
+			l.KeepCopy(folder)
+			if err := l.Load(t.Context()); !errors.Is(err, wantErr) {
+				t.Errorf("with a stamp of %q, the start gave %v and version %d", doubted, err, l.Roster().Version)
+			}
+		}
+	}
+}
+
+// A justBegunStore is empty when it is first loaded, and then calls overtake.
+type justBegunStore struct {
+	*memoryStore
+	overtake func()
+}
+
+func (s *justBegunStore) Load(ctx context.Context) (map[string][]byte, error) {
+	if overtake := s.overtake; overtake != nil {
+		s.overtake = nil
+		overtake()
+		return nil, nil
+	}
+	return s.memoryStore.Load(ctx)
+}
+
+func TestAFileThatReachesAnEmptyEtcdJustBeforeAFolderGivesWay(t *testing.T) {
+	// The order of their bytes favours the file in one of the two.
+	for served, stale := range map[string]string{"b c": "a b", "a b": "b c"} {
+		for _, folder := range []*memoryStore{storeOf368bc46(t, 1, served, served, 0), begunLately(t, served, served, 0)} {
+			etcd := newMemoryStore()
+			l := NewLedger(&justBegunStore{etcd, func() {
+				_, err := etcd.ledger().ApplyFile(t.Context(), File{Roster: rosterOf(t, stale)})
+				check(t, err)
+			}}, etcd.ledger().log)
+			l.KeepCopy(folder)
+			if l.Load(t.Context()) != nil {
+				check(t, l.Load(t.Context()))
+			}
+			if l.Outdated() != nil || l.Roster().Digest() != rosterOf(t, served).Digest() {
+				t.Errorf("%q had served, and the roster is %q, after %v", served, l.Roster().CSV(), l.Outdated())
+			}
+		}
+	}
+}
+
+func TestAStaleFileThatNeverAnsweredDoesNotStopAMove(t *testing.T) {
+	if knownbug.Open(t, 422) {
+		return
+	}
+	folder, etcd := begunLately(t, "a b c", "a b c", 0), begunLately(t, "a b d", "a b d", 60)
+	stamp := Stamp{Version: 1, Roster: rosterOf(t, "a b c").Digest()}
+	newcomer := started(t, newMemoryStore(), etcd)
+	newcomer.Witness(Evidence{Stamp: stamp}, "a branch")
+	newcomer.flush(t.Context())
+	if l := started(t, folder, etcd); l.Roster().Digest() != stamp.Roster {
+		t.Errorf("the roster is %q", l.Roster().CSV())
 	}
 }
 

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -112,8 +113,12 @@ func (l *Ledger) checkFirstMerge(ctx context.Context) error {
 		// So is etcd's.
 		if ours > 1 {
 			return nil
+		} else if own.refuted {
+			// A version 2 would cover the very stamps that speak against it.
+			return fmt.Errorf("%w, and a branch has shown this coordinator that its own may be a stale file", ErrChangedApart)
 		}
 		// Between two of version 1 the merge would choose by their bytes.
+		l.log.Warn("the roster in this folder has served, and replaces the file that began etcd", "only_in_etcd", SomeNames(shared.roster.without(own.roster)))
 		return update(ctx, l.own.store, []string{rosterKey}, func(_ string, stored *record) error {
 			stored.Roster = &storedRoster{Version: 2, CSV: own.Roster.CSV, Earlier: []uint64{shared.roster.Digest()}}
 			return nil
@@ -128,17 +133,18 @@ func (l *Ledger) checkFirstMerge(ctx context.Context) error {
 	return l.own.store.Update(ctx, []string{leftoverKey, rosterKey}, func(key string, _ []byte) ([]byte, error) { return values[key], nil })
 }
 
-// beginShared brings the roster of a build before 0.1.0 to a shared store that has none. That store may have lost the fleet's, so the
-// roster gets a history of unknown versions. It then writes off no stamp, and the roster of another coordinator becomes its rival.
+// beginShared brings the folder's roster to a shared store, if that still has none. That store may have lost the fleet's, so the roster of a
+// build before 0.1.0 gets a history of unknown versions. It then writes off no stamp, and the roster of another coordinator becomes its rival.
 func (l *Ledger) beginShared(ctx context.Context, own side) error {
-	if own.Roster.Version == 1 || len(own.Roster.Earlier) > 0 || len(own.Files) > 0 {
-		return nil
+	first := *own.Roster
+	if first.Version > 1 && len(first.Earlier) == 0 && len(own.Files) == 0 {
+		first.Earlier = make([]uint64, min(first.Version-1, keptRosters))
 	}
 	return update(ctx, l.shared.store, []string{rosterKey}, func(_ string, stored *record) error {
 		if stored.Roster != nil {
 			return errors.New("another coordinator has just stored a roster") // the next Load compares the two
 		}
-		stored.Roster = &storedRoster{Version: own.Roster.Version, CSV: own.Roster.CSV, Earlier: make([]uint64, min(own.Roster.Version-1, keptRosters))}
+		stored.merge(record{Roster: &first, Files: own.Files, Rivals: own.Rivals, Void: own.Void})
 		return nil
 	})
 }
@@ -151,6 +157,8 @@ type side struct {
 	value  []byte
 	// seen is the latest Seen of the marks.
 	seen int64
+	// refuted means that the store's coordinator was outdated by a stamp of another roster.
+	refuted bool
 }
 
 func loadSide(ctx context.Context, from Store) (s side, err error) {
@@ -179,6 +187,11 @@ func loadSide(ctx context.Context, from Store) (s side, err error) {
 	s.roster, err = s.Roster.unpack()
 	if err != nil {
 		return s, fmt.Errorf("the stored roster is damaged: %w", err)
+	}
+	var doubts struct{ Stamps []Evidence }
+	if json.Unmarshal(records[DoubtsKey], &doubts) == nil {
+		id := s.roster.Digest()
+		s.refuted = slices.ContainsFunc(doubts.Stamps, func(e Evidence) bool { return e.Roster != id })
 	}
 	return s, nil
 }
