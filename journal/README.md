@@ -475,3 +475,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [395](bug-395-a-seat-that-no-longer-bound.md) | A coordinator whose disk was full resumed a seat that no longer bound |
 | [396](bug-396-an-apart-coordinator-stored-changes.md) | A coordinator that was apart stored the changes that it refused |
 | [397](bug-397-the-only-coordinator-was-apart.md) | The only coordinator took its own last seat for another's |
+| [410](bug-410-one-odd-request.md) | One odd request made every counter partly counted |
+| [411](bug-411-a-clock-ahead-in-a-bookmark.md) | A clock that had been ahead put later files in doubt |
+| [412](bug-412-a-backup-without-an-outbox.md) | A backup that lacked a whole outbox was not seen to be older |
+| [413](bug-413-a-cut-record-ended-a-file.md) | A record that Squid had cut was lost unseen at the end of a rotated file |

@@ -13,4 +13,4 @@ We did not add a `logformat` to `squid.conf`: a second `access_log` for the same
 **Test.** `TestARecordThatSquidCutsDoesNotTakeTheNextWithIt`.
 
 **The cost.** A visitor who is served a URL of over 8 KB makes the counters partly counted, unless `--drop-query` leaves its key whole. So does a megabyte of cut records in a row.
-A cut record has no newline, so like any unfinished line it is not read until another follows it in its file.
+A cut record has no newline, so like any unfinished line it is not read until another follows it in its file. [Bug 413](bug-413-a-cut-record-ended-a-file.md) is about one that none follows.

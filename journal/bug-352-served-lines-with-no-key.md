@@ -11,4 +11,4 @@ Errors, `OPTIONS *` and other schemes are still ignored, since any client can se
 
 **Test.** `TestAServedLineThatGivesNoKeyIsAdmitted`.
 
-**The cost.** If Varnish serves a target such as `a/b`, which no origin should accept, the counters are partly counted.
+**The cost.** If Varnish serves a target such as `a/b`, and has the earlier format, the counters are partly counted. See [bug 410](bug-410-one-odd-request.md).

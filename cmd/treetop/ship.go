@@ -43,7 +43,7 @@ cache status counts as neither a hit nor a miss, and answers say so.
 Formats:
   nginx    the combined format, with cache=$upstream_cache_status as the last field, and for the host
            "$request_method $scheme://$host$request_uri $server_protocol" in place of "$request".
-  varnish  varnishncsa's format, ending in id=%{Varnish:vxid}x host="%{VSL:ReqHeader:Host}x" vsl_reclen=8192
+  varnish  varnishncsa's format, ending in id=%{Varnish:vxid}x as_sent host="%{VSL:ReqHeader:Host}x" vsl_reclen=8192
            %{Varnish:handling}x, from a varnishd that has -p vsl_reclen=8192
   squid    Squid's native format, with 'strip_query_terms off'
   json     an object on each line, with url (or request_uri, uri), host (or http_host), status,

@@ -72,17 +72,28 @@ func (s *shipper) mayResume(others client.Namesakes) bool {
 
 // isOlder reports whether the branch has fewer of another outbox's batches than this one has gone on from. The lines between are then in neither.
 func (l *outbox) isOlder(others client.Namesakes) bool {
-	return slices.ContainsFunc(others.Producers, func(p string) bool { return others.Batches[p] < l.OthersUpTo[p] })
+	for producer, last := range l.OthersUpTo {
+		if others.Batches[producer] < last {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeInBackup reports whether f, which is new to the outbox, starts before the bookmark that the outbox has gone on from. It was out of sight then.
-func (l *outbox) mayBeInBackup(f *file) bool {
+// So may a file be that a clock has dated ahead: after both the present and the start of the live file, which may be nil.
+func (l *outbox) mayBeInBackup(f, live *file) bool {
 	if f.live || l.OthersUntil == 0 {
 		return false
 	}
+	at := f.firstMoment()
+	isAhead := at.After(time.Now()) && (live == nil || at.After(live.firstMoment()))
+	return !at.IsZero() && (at.UnixMilli() <= l.OthersUntil || isAhead && at.UnixMilli() <= l.OthersAhead)
+}
+
+func (f *file) firstMoment() time.Time {
 	first, _, _ := bytes.Cut(f.head, newline)
-	at := momentOf(first)
-	return !at.IsZero() && at.UnixMilli() <= l.OthersUntil
+	return momentOf(first)
 }
 
 // resume moves the cursors to a bookmark, without saving any. After an error they are as they were.
@@ -134,7 +145,8 @@ func (s *shipper) resume(text string) error {
 	for _, c := range placed {
 		l.adopt(c)
 	}
-	l.idleness, l.Backlog, l.OthersUntil = idleness{}, nil, b.latest
+	l.idleness, l.Backlog = idleness{}, nil
+	l.OthersUntil, l.OthersAhead = min(b.latest, max(time.Now().UnixMilli(), marked.latest())), b.latest
 	return nil
 }
 
@@ -152,8 +164,7 @@ func (b bookmark) place(f *file) (_ *cursor, isMarked bool, _ error) {
 		}
 		return c, true, f.sync()
 	}
-	first, _, _ := bytes.Cut(f.head, newline)
-	if at := momentOf(first); at.IsZero() || b.latest == 0 {
+	if at := f.firstMoment(); at.IsZero() || b.latest == 0 {
 		return nil, false, errNoBookmark
 	} else if at.After(time.UnixMilli(b.latest)) {
 		return nil, false, nil

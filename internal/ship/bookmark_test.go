@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/internal/knownbug"
 )
@@ -211,6 +212,55 @@ func TestAFileThatWasOutOfSightAtTheBookmarkDoesNotCountAgain(t *testing.T) {
 	s.expectAll()
 	s.stop()
 	s.put(".1", archived)
+	if err := s.poll(); !errors.As(err, new(*doubt)) {
+		t.Errorf("poll = %v", err)
+	}
+	s.expectCounted()
+}
+
+func TestABackupThatLacksAWholeOutboxIsGoneOnFrom(t *testing.T) {
+	s := newShop(t)
+	var backups [][]applied
+	for i := range 2 {
+		s.serve(30)
+		backups = append(backups, s.backUp())
+		s.loseDisk()
+		s.putBack(backups[i])
+		s.expectAll()
+	}
+	s.putBack(backups[0])
+	s.expectAll()
+}
+
+func TestAClockThatWasAheadPutsOnlyItsOwnFilesInDoubt(t *testing.T) {
+	s := newShop(t)
+	serveOn := func(day int) {
+		for i := range 30 {
+			at := time.Now().AddDate(0, 0, day).Add(time.Duration(i) * time.Second).Format("02/Jan/2006:15:04:05 -0700")
+			s.write(`10.0.0.17 - - [` + at + `] "GET /a HTTP/1.1" 200 1 "-" "curl" HIT` + "\n")
+		}
+		s.want["/a"] += 30
+	}
+	night := func() { s.logrotate("rotate 9", "create") }
+	serveOn(365)
+	night()
+	serveOn(-2)
+	backup, ahead := s.backUp(), s.content(".1")
+	s.must(os.Remove(s.path(".1")))
+	s.want["/a"] -= 30
+	s.loseDisk()
+	s.putBack(backup)
+	s.want["/a"] += 30
+	s.expectAll()
+
+	s.stop()
+	for _, day := range []int{30, 31} {
+		night()
+		serveOn(day)
+	}
+	s.expectAll()
+
+	s.put(".9", ahead)
 	if err := s.poll(); !errors.As(err, new(*doubt)) {
 		t.Errorf("poll = %v", err)
 	}

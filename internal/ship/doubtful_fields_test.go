@@ -51,7 +51,7 @@ func TestWhatVarnishMakesOfAHostAndAURL(t *testing.T) {
 		{"http://shop?x=/p", "shop?x=", "shop%3Fx=/p [1]"},
 		{"http://a@shop/p", "a@shop", "a%40shop/p [1]"},
 		{"http://shop/img/p", "http://shop/img", "http%3A%2F%2Fshop%2Fimg/p [1]"},
-		{"http://shop.example/p", "shop", "bad"},
+		{"http://shop.example/p", "shop", "bad, once ignored"},
 		{"http://localhost/p", "-", "localhost/p [1]"},
 		{"http://shop" + cut, "shop", "shop" + cut + " [1]"},
 		// The rest are from a Varnish with its stock settings.

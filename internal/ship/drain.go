@@ -24,7 +24,9 @@ type (
 
 // shipFile ships what f holds that has not been counted.
 func (s *shipper) shipFile(ctx context.Context, inventory *inventory, f *file) error {
-	if len(f.head) == 0 || f.spent {
+	if f.isEmpty() {
+		return s.noteCutEnd(f, f.begin)
+	} else if len(f.head) == 0 || f.spent {
 		return nil
 	}
 	key := doubtKey{f.id, string(f.head)}
@@ -60,7 +62,10 @@ func (s *shipper) shipFile(ctx context.Context, inventory *inventory, f *file) e
 			return err
 		}
 	}
-	if err := s.drain(ctx, inventory, f, c); err != nil || !f.compressed() || c.ID == 0 || c.finishedIn(f) {
+	if err := s.drain(ctx, inventory, f, c); err != nil {
+		return err
+	}
+	if err := s.noteCutEnd(f, c.Offset); err != nil || !f.compressed() || c.ID == 0 || c.finishedIn(f) {
 		return err
 	}
 	// The file will not be read again, so each stretch that it holds must remember it.

@@ -101,8 +101,15 @@ func TestObjectKeys(t *testing.T) {
 	}
 }
 
+// parse returns what a line gives now, followed by anything else that it gives in a replay of an earlier build's batch.
 func parse(t *testing.T, rules Rules, line string) string {
-	p, err := rules.current().compile()
+	earlier := parseBy(t, rules, line)
+	rules.Shortens = true
+	return strings.Join(slices.Compact([]string{parseBy(t, rules.current(), line), parseBy(t, rules, line), earlier}), ", once ")
+}
+
+func parseBy(t *testing.T, rules Rules, line string) string {
+	p, err := rules.compile()
 	if err != nil {
 		t.Fatal(err)
 	}

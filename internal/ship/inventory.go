@@ -132,7 +132,7 @@ func (s *inventory) cursorFor(f *file) (*cursor, error) {
 		return nil, err
 	} else if other != nil {
 		return nil, newDoubt(f, other, "it starts with requests that are in another file")
-	} else if c.ID == 0 && s.outbox.mayBeInBackup(f) {
+	} else if c.ID == 0 && s.outbox.mayBeInBackup(f, s.series.live()) {
 		return nil, newDoubt(f, c, "it starts before the end of the backup that was restored, which may have its lines")
 	}
 	return c, nil

@@ -40,6 +40,9 @@ func (p *parser) key() (string, error) {
 				// Squid does not escape with backslashes, and JSON's escapes have been decoded.
 				host, url = strings.ReplaceAll(host, `\`, "%5C"), strings.ReplaceAll(url, `\`, "%5C")
 			}
+			if p.Attentive && strings.HasPrefix(url, "?") {
+				url = "/" + url // nginx's $request_uri for http://host?query
+			}
 			if !p.Lenient {
 				host = escapeHost(host)
 			}
@@ -133,7 +136,7 @@ func (p *parser) splitVarnishURL(line []byte) error {
 	if ending != nil {
 		host := string(ending[1][1 : len(ending[1])-1])
 		if p.Attentive {
-			return p.splitAtHost(url, host)
+			return p.splitAtHost(url, host, bytes.HasSuffix(line[:len(line)-len(ending[0])], []byte(" as_sent")))
 		}
 		for _, prefix := range []string{"http://" + host, host} {
 			if target, ok := strings.CutPrefix(url, prefix); ok {
@@ -165,19 +168,19 @@ var (
 	errChangedHost = errors.New("its URL does not show where the host ends: if VCL changes Host, give varnishncsa the settings that come with this release of Treetop")
 )
 
-// splitAtHost parts url, which starts with the Host header as it came. host is that header too or,
-// with the format of earlier releases, what VCL has made of it.
-func (p *parser) splitAtHost(url, host string) error {
+// splitAtHost parts url, which starts with the Host header as it came. host is that header too if the line says asSent.
+// With the format of earlier releases it is what VCL has made of it.
+func (p *parser) splitAtHost(url, host string, asSent bool) error {
 	for _, prefix := range []string{"http://" + host, host} {
 		if len(url) < len(prefix) || !strings.EqualFold(url[:len(prefix)], prefix) || !strings.HasPrefix(strings.ToLower(prefix), "http://") {
 			continue
 		}
 		rest := url[len(prefix):]
-		if m := afterHost.FindStringSubmatch(rest); m != nil {
+		if m := afterHost.FindStringSubmatch(rest); m != nil && (!asSent || m[1] == "") {
 			p.fields[hostField], p.fields[urlField] = host, rest[len(m[1]):]
 			return nil
 		}
-		if _, err := p.key(); err != nil || !strings.Contains(rest, "/") {
+		if _, err := p.key(); err != nil || asSent || !strings.Contains(rest, "/") || otherTarget.MatchString(rest) {
 			return errNoObject
 		}
 		return errChangedHost // either VCL has shortened the host, or the target does not start with a slash

@@ -43,8 +43,49 @@ func TestARecordThatSquidCutsDoesNotTakeTheNextWithIt(t *testing.T) {
 	w.expectAll()
 }
 
+func TestACutRecordThatEndsARotatedFileIsAdmittedOnce(t *testing.T) {
+	for _, status := range []int{200, 400} {
+		for _, ending := range []string{".1", ".1.gz"} {
+			for before := range 2 {
+				t.Run(fmt.Sprint(status, ending, before), func(t *testing.T) {
+					w := newWorld(t)
+					w.config.Rules = Rules{Format: "squid", Counters: []string{"requests"}}
+					w.write(strings.Repeat(squidRecord(1, 200, "/hot"), before) + squidRecord(2, status, "/"+strings.Repeat("a", 9000)))
+					w.must(w.poll())
+					w.expectAdmitted(false)
+					w.stop()
+					if ending == ".1" {
+						w.put(ending, w.content(""))
+					} else {
+						w.put(ending, pack(".gz", w.content("")))
+					}
+					w.put("", []byte(squidRecord(3, 200, "/hot")))
+					w.want["shop/hot"] = uint64(before + 1)
+					w.expectAll()
+					w.expectAdmitted(status == 200)
+					w.expectTheSameAgain()
+
+					sent := len(w.applied)
+					w.stop()
+					w.expectAll()
+					for _, a := range w.applied[sent:] {
+						if a.partial != "" {
+							t.Error("the record was admitted again")
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
 func varnishLine(url, host string) string {
 	return `::1 - - [04/Jan/2027:13:00:02 +0000] "GET ` + url + ` HTTP/1.1" 200 1 "-" "-" id=1 host="` + host + `" vsl_reclen=8192 hit`
+}
+
+// sentLine is in the format of deploy/caches.
+func sentLine(url, host string) string {
+	return strings.Replace(varnishLine(url, host), " host=", " as_sent host=", 1)
 }
 
 func nginxLine(request string) string {
@@ -63,6 +104,10 @@ func TestKeysOfOddLines(t *testing.T) {
 		{"varnish", varnishLine("http://X@shop/b", "backend"), "x%40shop/b", "shop/b"},
 		{"varnish", varnishLine("http://-shop/b", "-shop"), "-shop/b", "shop/b"},
 		{"varnish", varnishLine("http://shopabc", "shop"), "", ""},
+		{"varnish", sentLine("http://Shop:80/img/b", "Shop:80"), "shop/img/b", "shop/img/b"},
+		{"varnish", sentLine("http://shop/img/b", "shop/img"), "shop%2Fimg/b", "shop%2Fimg/b"},
+		{"varnish", sentLine("http://shop./b", "shop"), "", ""},
+		{"json", `{"host":"shop","request_uri":"?x","status":200}`, "shop/?x", ""},
 		{"squid", strings.TrimSpace(squidRecord(1, 200, `/\x41\\`)), "shop/%5Cx41%5C%5C", "shop/A%5C"},
 		{"nginx", nginxLine("GET http://shop/a -"), "shop/a", "shop/a%20-"},
 		{"nginx", nginxLine("GET http://shop/a - HTTP/1.1"), "shop/a%20-", "shop/a%20-"},
@@ -110,6 +155,9 @@ func TestAServedLineThatGivesNoKeyIsAdmitted(t *testing.T) {
 		{"nginx", nginxLine("OPTIONS * HTTP/1.1"), mostBadInARow, false},
 		{"nginx", nginxLine("GET ftp://shop/a HTTP/1.1"), mostBadInARow, false},
 		{"varnish", varnishLine("http://shopabc", "shop"), mostBadInARow, false},
+		{"varnish", varnishLine("http://shopftp://x/y", "shop"), mostBadInARow, false},
+		{"varnish", sentLine("http://shopftp://x/y", "shop"), mostBadInARow, false},
+		{"varnish", sentLine("http://shopa/b", "shop"), mostBadInARow, false},
 	} {
 		t.Run(c.line, func(t *testing.T) {
 			w := newWorld(t)

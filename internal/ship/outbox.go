@@ -43,7 +43,11 @@ type header struct {
 	// OthersUpTo has the last batch that this outbox has allowed for, of each that it has gone on from by a bookmark.
 	OthersUpTo map[string]uint64 `json:",omitempty"`
 	// OthersUntil is the latest time in a line that those may have counted, in Unix milliseconds.
+	// It leaves out the times that a clock had dated ahead, which go up to OthersAhead.
 	OthersUntil int64 `json:",omitempty"`
+	OthersAhead int64 `json:",omitempty"`
+	// CutEnds are the sums of the records that Squid has cut at the ends of rotated files, so that each is admitted once.
+	CutEnds []uint64 `json:",omitempty"`
 	// Sender tells this log's reports from those of another that is given the same name. It follows from where the log first was.
 	Sender string `json:",omitempty"`
 	// Last is the number of the newest batch, and Cursors the newest cursor's id.

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // Squid cuts a record after squidRecordBytes. That takes its newline too, so the next record goes on in the same line.
@@ -47,4 +49,22 @@ func (p *parser) splitCutRecord(line []byte) error {
 		return err
 	}
 	return errCutURL
+}
+
+// noteCutEnd admits a gap if all that a rotated file has after offset is cut records, and one was served. No newline will end them, so no batch has them.
+func (s *shipper) noteCutEnd(f *file, offset int64) error {
+	if !s.parser.isSquid || f.live {
+		return nil
+	}
+	end, _ := f.read(offset, chunkBytes) // the reading of its lines reports a file that cannot be read
+	l, sum := s.outbox, xxh3.Hash(end)
+	if len(end) == 0 || len(end)%squidRecordBytes != 0 || bytes.Contains(end, newline) || slices.Contains(l.CutEnds, sum) {
+		return nil
+	}
+	if _, t := s.parser.batch(chunk{data: slices.Concat(end, newline)}); t.counted+t.cut > 0 {
+		s.Logger.Warn("a rotated file ends in a request that Squid has cut, which is not counted", "file", f.path)
+		l.Missed = true
+	}
+	l.CutEnds = append(l.CutEnds[max(0, len(l.CutEnds)-keptCursors):], sum)
+	return l.commit(nil)
 }
