@@ -479,3 +479,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [411](bug-411-a-clock-ahead-in-a-bookmark.md) | A clock that had been ahead put later files in doubt |
 | [412](bug-412-a-backup-without-an-outbox.md) | A backup that lacked a whole outbox was not seen to be older |
 | [413](bug-413-a-cut-record-ended-a-file.md) | A record that Squid had cut was lost unseen at the end of a rotated file |
+| [414](bug-414-a-file-back-on-its-wrong-date.md) | A file that was dated ahead counts again if it comes back on those dates (open) |

@@ -6,9 +6,9 @@
 
 **The cause.** The outbox kept the latest time in any stretch, and doubted each new rotated file that started by then.
 
-**The fix.** That time is now at most the moment of going on, or the marked stretch's own latest time if that is later. A file that starts after it is doubted only if it is itself dated ahead: after both the present and the start of the live file.
+**The fix.** That time is now at most the moment of going on, or the marked stretch's own latest time if that is later. A file that starts after it is doubted only if it is itself dated ahead, or the latest time has passed.
 
 **Test.** `TestAClockThatWasAheadPutsOnlyItsOwnFilesInDoubt`.
 
 **The cost.** The outbox's header gains `OthersAhead`. If the marked stretch itself starts or ends ahead, the doubts last as before.
-A file that starts ahead, is in the backup, and stays out of sight until its date has passed looks like a new one, and counts again.
+An outage across that latest time can still need a person, once. The fix opened [bug 414](bug-414-a-file-back-on-its-wrong-date.md).

@@ -81,14 +81,19 @@ func (l *outbox) isOlder(others client.Namesakes) bool {
 }
 
 // mayBeInBackup reports whether f, which is new to the outbox, starts before the bookmark that the outbox has gone on from. It was out of sight then.
-// So may a file be that a clock has dated ahead: after both the present and the start of the live file, which may be nil.
+// A clock that was ahead must not put the files of the present in doubt until its date. The live file, which may be nil, helps to tell the present.
 func (l *outbox) mayBeInBackup(f, live *file) bool {
 	if f.live || l.OthersUntil == 0 {
 		return false
 	}
-	at := f.firstMoment()
-	isAhead := at.After(time.Now()) && (live == nil || at.After(live.firstMoment()))
-	return !at.IsZero() && (at.UnixMilli() <= l.OthersUntil || isAhead && at.UnixMilli() <= l.OthersAhead)
+	at, present := f.firstMoment().UnixMilli(), time.Now().UnixMilli()
+	if live != nil {
+		present = max(present, live.firstMoment().UnixMilli())
+	}
+	if l.OthersUntil < at && at <= present && present <= l.OthersAhead {
+		return false
+	}
+	return at > 0 && at <= max(l.OthersUntil, l.OthersAhead)
 }
 
 func (f *file) firstMoment() time.Time {

@@ -233,6 +233,19 @@ func TestABackupThatLacksAWholeOutboxIsGoneOnFrom(t *testing.T) {
 }
 
 func TestAClockThatWasAheadPutsOnlyItsOwnFilesInDoubt(t *testing.T) {
+	bringBackAFileFromAhead(t, 31)
+	bringBackAFileFromAhead(t, 400)
+}
+
+func TestAFileThatWasDatedAheadDoesNotCountAgainOnThoseDates(t *testing.T) {
+	if knownbug.Open(t, 414) {
+		return
+	}
+	bringBackAFileFromAhead(t, 362)
+}
+
+// bringBackAFileFromAhead has a backup with a file that is dated 360 to 365 days ahead, and that is out of sight until backOn days from now.
+func bringBackAFileFromAhead(t *testing.T, backOn int) {
 	s := newShop(t)
 	serveOn := func(day int) {
 		for i := range 30 {
@@ -242,24 +255,28 @@ func TestAClockThatWasAheadPutsOnlyItsOwnFilesInDoubt(t *testing.T) {
 		s.want["/a"] += 30
 	}
 	night := func() { s.logrotate("rotate 9", "create") }
+	serveOn(360)
 	serveOn(365)
 	night()
 	serveOn(-2)
 	backup, ahead := s.backUp(), s.content(".1")
 	s.must(os.Remove(s.path(".1")))
-	s.want["/a"] -= 30
+	s.want["/a"] -= 60
 	s.loseDisk()
 	s.putBack(backup)
-	s.want["/a"] += 30
+	s.want["/a"] += 60
 	s.expectAll()
 
 	s.stop()
-	for _, day := range []int{30, 31} {
+	for _, day := range []int{29, 30} {
 		night()
 		serveOn(day)
 	}
 	s.expectAll()
 
+	night()
+	serveOn(backOn)
+	s.expectAll()
 	s.put(".9", ahead)
 	if err := s.poll(); !errors.As(err, new(*doubt)) {
 		t.Errorf("poll = %v", err)
