@@ -482,6 +482,11 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [405](bug-405-two-handshakes-at-a-rotation.md) | At a rotation, showing the stamp crowded out the renewal on a slow link |
 | [406](bug-406-a-stamp-that-could-not-be-opened.md) | A removed branch got a stamp that a coordinator from before a rotation could not open |
 | [407](bug-407-rotations-outgrow-a-slow-link.md) | After about 100 rotations, handshakes outgrow a slow link (open) |
+| [410](bug-410-one-odd-request.md) | One odd request made every counter partly counted |
+| [411](bug-411-a-clock-ahead-in-a-bookmark.md) | A clock that had been ahead put later files in doubt |
+| [412](bug-412-a-backup-without-an-outbox.md) | A backup that lacked a whole outbox was not seen to be older |
+| [413](bug-413-a-cut-record-ended-a-file.md) | A record that Squid had cut was lost unseen at the end of a rotated file |
+| [414](bug-414-a-file-back-on-its-wrong-date.md) | A file that was dated ahead counts again if it comes back on those dates (open) |
 | [415](bug-415-a-clean-stop-left-a-seat.md) | A clean stop on a full or slow disk left a seat that no folder would end |
 | [416](bug-416-a-full-disk-passed-for-death.md) | A running coordinator whose disk was full was written off as dead |
 | [417](bug-417-a-full-disk-keeps-a-seat.md) | A coordinator that is stopped on a full disk keeps its seat if its folder is then copied (open) |

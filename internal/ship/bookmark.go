@@ -72,17 +72,33 @@ func (s *shipper) mayResume(others client.Namesakes) bool {
 
 // isOlder reports whether the branch has fewer of another outbox's batches than this one has gone on from. The lines between are then in neither.
 func (l *outbox) isOlder(others client.Namesakes) bool {
-	return slices.ContainsFunc(others.Producers, func(p string) bool { return others.Batches[p] < l.OthersUpTo[p] })
+	for producer, last := range l.OthersUpTo {
+		if others.Batches[producer] < last {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeInBackup reports whether f, which is new to the outbox, starts before the bookmark that the outbox has gone on from. It was out of sight then.
-func (l *outbox) mayBeInBackup(f *file) bool {
+// A clock that was ahead must not put the files of the present in doubt until its date. The live file, which may be nil, helps to tell the present.
+func (l *outbox) mayBeInBackup(f, live *file) bool {
 	if f.live || l.OthersUntil == 0 {
 		return false
 	}
+	at, present := f.firstMoment().UnixMilli(), time.Now().UnixMilli()
+	if live != nil {
+		present = max(present, live.firstMoment().UnixMilli())
+	}
+	if l.OthersUntil < at && at <= present && present <= l.OthersAhead {
+		return false
+	}
+	return at > 0 && at <= max(l.OthersUntil, l.OthersAhead)
+}
+
+func (f *file) firstMoment() time.Time {
 	first, _, _ := bytes.Cut(f.head, newline)
-	at := momentOf(first)
-	return !at.IsZero() && at.UnixMilli() <= l.OthersUntil
+	return momentOf(first)
 }
 
 // resume moves the cursors to a bookmark, without saving any. After an error they are as they were.
@@ -134,7 +150,8 @@ func (s *shipper) resume(text string) error {
 	for _, c := range placed {
 		l.adopt(c)
 	}
-	l.idleness, l.Backlog, l.OthersUntil = idleness{}, nil, b.latest
+	l.idleness, l.Backlog = idleness{}, nil
+	l.OthersUntil, l.OthersAhead = min(b.latest, max(time.Now().UnixMilli(), marked.latest())), b.latest
 	return nil
 }
 
@@ -152,8 +169,7 @@ func (b bookmark) place(f *file) (_ *cursor, isMarked bool, _ error) {
 		}
 		return c, true, f.sync()
 	}
-	first, _, _ := bytes.Cut(f.head, newline)
-	if at := momentOf(first); at.IsZero() || b.latest == 0 {
+	if at := f.firstMoment(); at.IsZero() || b.latest == 0 {
 		return nil, false, errNoBookmark
 	} else if at.After(time.UnixMilli(b.latest)) {
 		return nil, false, nil
