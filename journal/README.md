@@ -490,7 +490,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [415](bug-415-a-clean-stop-left-a-seat.md) | A clean stop on a full or slow disk left a seat that no folder would end |
 | [416](bug-416-a-full-disk-passed-for-death.md) | A running coordinator whose disk was full was written off as dead |
 | [417](bug-417-a-full-disk-keeps-a-seat.md) | A coordinator that is stopped on a full disk keeps its seat if its folder is then copied (open) |
-| [418](bug-418-a-hung-disk-passes-for-death.md) | A running coordinator whose disk hangs is written off as dead (open) |
+| [418](bug-418-a-hung-disk-passes-for-death.md) | A coordinator that cannot save stays written off (open) |
 | [420](bug-420-a-refuted-file-was-promoted.md) | A stale file that had never given an answer became version 2 |
 | [421](bug-421-two-first-rosters-raced.md) | Two first rosters that reached an empty etcd together were chosen by their bytes |
 | [422](bug-422-a-stale-file-stops-a-move.md) | A stale file that never gave an answer can stop a move to etcd (open) |

@@ -1,7 +1,9 @@
 package roster
 
 import (
+	"bytes"
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -94,13 +96,35 @@ func TestACoordinatorWithAFullDiskIsWrittenOffOnlyWhenSilent(t *testing.T) {
 	}
 }
 
+// A serialStore lets one update run at a time, and counts those that change a record.
+type serialStore struct {
+	Store
+	mu     sync.Mutex
+	writes int
+}
+
+func (s *serialStore) Update(ctx context.Context, keys []string, change func(string, []byte) ([]byte, error)) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.Store.Update(ctx, keys, func(key string, old []byte) ([]byte, error) {
+		value, err := change(key, old)
+		if !bytes.Equal(value, old) {
+			s.writes++
+		}
+		return value, err
+	})
+}
+
+func (s *serialStore) written() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.writes
+}
+
 func TestACoordinatorWhoseDiskHangsIsNotWrittenOff(t *testing.T) {
-	if knownbug.Open(t, 418) {
-		return
-	}
 	var ended int
 	synctest.Test(t, func(t *testing.T) {
-		store, ctx := newMemoryStore(), t.Context()
+		store, ctx := &serialStore{Store: newMemoryStore()}, t.Context()
 		near, far := seated(t, store, "abc"), seated(t, store, "abc")
 		far.flush(ctx)
 		call, err := near.CallSeats(ctx)
@@ -115,5 +139,78 @@ func TestACoordinatorWhoseDiskHangsIsNotWrittenOff(t *testing.T) {
 	})
 	if ended != 0 {
 		t.Error("a coordinator that runs and reads etcd is written off")
+	}
+}
+
+func TestACallThatComesDuringAHungWriteIsAnswered(t *testing.T) {
+	for name, wait := range map[string]func(context.Context, *Ledger) error{
+		"a renewal":                   func(ctx context.Context, l *Ledger) error { return l.renewSeat(ctx, "") },
+		"a read that learns a change": func(ctx context.Context, l *Ledger) error { return l.Reread(ctx) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store, ctx := &serialStore{Store: newMemoryStore()}, t.Context()
+				near, far := seated(t, store, "abc"), seated(t, store, "abc")
+				far.flush(ctx)
+				hang, done := make(chan struct{}), make(chan error)
+				far.own.store = watchedStore{far.own.store, func() { <-hang }}
+				setNames(t, near, "abcd")
+				go func() { done <- wait(ctx, far) }()
+				time.Sleep(2500 * time.Millisecond)
+				call, err := near.CallSeats(ctx)
+				check(t, err)
+				before := store.written()
+				time.Sleep(5 * time.Second)
+				if n := store.written() - before; n != 1 {
+					t.Errorf("it answers the call with %d writes", n)
+				}
+				// A renewal that began before the call must not take the answer back.
+				close(hang)
+				check(t, <-done)
+				if ended, err := near.EndSeats(ctx, call); ended != 0 || err != nil || near.Unaware(call, nil) != 1 {
+					t.Errorf("%d seats are ended, with %v, and %d hold up a change", ended, err, near.Unaware(call, nil))
+				}
+			})
+		})
+	}
+}
+
+func TestAHealthyDiskAnswersACallWithOneWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, ctx := &serialStore{Store: newMemoryStore()}, t.Context()
+		near, far := seated(t, store, "abc"), seated(t, store, "abc")
+		_, err := near.CallSeats(ctx)
+		check(t, err)
+		before := store.written()
+		check(t, far.load(ctx, store))
+		check(t, far.renewSeat(ctx, far.takeFolder(ctx)))
+		// Nothing that the renewal began may answer this one.
+		_, err = near.CallSeats(ctx)
+		check(t, err)
+		time.Sleep(time.Minute)
+		if n := store.written() - before; n != 2 {
+			t.Errorf("a renewal and a call take %d writes", n)
+		}
+	})
+}
+
+func TestACoordinatorThatComesBackWithAFullDiskHoldsUpAChange(t *testing.T) {
+	if knownbug.Open(t, 418) {
+		return
+	}
+	store, ctx := newMemoryStore(), t.Context()
+	near, far := seated(t, store, "abc"), seated(t, store, "abc")
+	far.flush(ctx)
+	call, err := near.CallSeats(ctx)
+	check(t, err)
+	_, err = near.EndSeats(ctx, call)
+	check(t, err)
+	far.own.store = fullStore{far.own.store}
+	check(t, far.load(ctx, store))
+	_ = far.renewSeat(ctx, "")
+	call, err = near.CallSeats(ctx)
+	check(t, err)
+	if near.Unaware(call, nil) != 1 {
+		t.Error("a change is confirmed without a coordinator that reads etcd, and whose folder still has its seat")
 	}
 }

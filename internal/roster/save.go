@@ -365,6 +365,7 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 // saveCopy writes to the copy what the shared store already has, so a failure undoes nothing. It sets copyLags.
 func (l *Ledger) saveCopy(ctx context.Context) (err error) {
 	if l.own != l.shared {
+		defer l.keepShowingLife(ctx)()
 		err = l.awaitFlush(ctx, l.own)
 		l.copyLags.Store(err != nil)
 	}

@@ -30,6 +30,8 @@ const (
 	fewVoters = 4
 	// crowdPrefix, with the digest of a list of voters, names the seat that stands for all those with that list for which there was no room.
 	crowdPrefix = "crowd-"
+	// A coordinator that waits for its disk looks for a call every lifeEvery, which is well within the time that a call is given.
+	lifeEvery = time.Second
 )
 
 // A seat stands for one process of a coordinator.
@@ -172,6 +174,7 @@ func (l *Ledger) TakeSeat(ctx context.Context) error {
 // takeFolder has the folder name this process's seat, and end the one that it named before, in one write. It returns that one, which may then be
 // ended in etcd too. It returns "" if there is none, or the write fails: a start without etcd would still resume that seat.
 func (l *Ledger) takeFolder(ctx context.Context) (ended string) {
+	defer l.keepShowingLife(ctx)()
 	records, err := l.own.store.Load(ctx)
 	last := string(records[lastSeatKey])
 	if err != nil || last == l.seat.id {
@@ -219,7 +222,7 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 	l.mu.RUnlock()
 	// A folder that does not have the seat yet gets it in one write with the roster and revocations.
 	if unsaved != nil && resumable {
-		l.showLife(ctx, call)
+		l.showLife(ctx)
 		return unsaved
 	}
 	voters := roster.voters()
@@ -230,7 +233,7 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 		if !slices.Contains(l.seat.rosters, roster) {
 			l.seat.rosters = append(l.seat.rosters, roster)
 		}
-		next.Saved = l.seat.saved
+		next.Saved, next.Alive = l.seat.saved, stored.Seats[l.seat.id].Alive
 		l.seat.ended = l.seat.ended || stored.Seats[l.seat.id].Left
 		stored.endSeat(ended)
 		next.Renewed = max(time.Now().UnixNano(), stored.Seats[l.seat.id].Renewed+1)
@@ -250,15 +253,31 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 	return err
 }
 
-// showLife answers a call without renewing the seat. If it fails, the next try at a renewal repeats it.
-func (l *Ledger) showLife(ctx context.Context, call int64) {
+// showLife answers the latest call without renewing the seat. If it fails, the next try at a renewal repeats it.
+func (l *Ledger) showLife(ctx context.Context) {
 	_, _ = l.commit(ctx, seatsKey, func(stored *record) error {
-		if s, ok := stored.Seats[l.seat.id]; ok {
-			s.Alive = max(s.Alive, call)
+		if s, ok := stored.Seats[l.seat.id]; ok && max(s.Heard, s.Alive) < stored.Call {
+			s.Alive = stored.Call
 			stored.Seats[l.seat.id] = s
 		}
 		return nil
 	})
+}
+
+// keepShowingLife answers calls during a wait for the disk, until stop is called. A wait of under lifeEvery costs etcd nothing.
+// It asks etcd for the call, since the watch may be waiting for the disk too.
+func (l *Ledger) keepShowingLife(ctx context.Context) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if l.seat.held.Renewed != 0 {
+		go func() {
+			for sleep(ctx, lifeEvery); ctx.Err() == nil; sleep(ctx, lifeEvery) {
+				l.showLife(ctx)
+			}
+		}()
+	}
+	return stop
 }
 
 func (r *record) endSeat(id string) {
