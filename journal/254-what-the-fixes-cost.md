@@ -23,3 +23,14 @@ go test ./internal/branch -run XXX -bench Ingest -benchtime 2s
 The memory is from runs that also asked under prefixes. Its rise is garbage that is [allowed on purpose](250-a-poll-and-its-garbage.md), and no leak.
 With four such branches under load, each had a live heap of 2.2 to 3.1 MB in both builds. The heap that it held from the system was about 6 MB before and up to 11.8 MB since, and about 6 MB again with `GOGC=25`.
 A heap of over 20 MB is collected as before, so the sizes in the guide stand.
+
+## After the testers' finds
+
+The same commands, again alternately and three times each. Only these rows of the output were kept, so the familiar question was not timed again.
+
+| Each run | `368bc46` | `4052514` |
+| --- | --- | --- |
+| the slower of two first-time questions that may use what upkeep has learned | 1.70, 1.74, 1.75 s | 0.65, 0.68, 0.71 s |
+| intake of TSV, in million updates a second | 1.10, 1.12, 1.25 | **0.90, 1.01, 1.16** |
+| intake of JSON | 0.50, 0.61, 0.72 | **0.47, 0.49, 0.52** |
+| a core's share for 3,000 updates a second | 3.1 to 4.5% | **3.6 to 4.7%** |

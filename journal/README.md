@@ -494,3 +494,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [420](bug-420-a-refuted-file-was-promoted.md) | A stale file that had never given an answer became version 2 |
 | [421](bug-421-two-first-rosters-raced.md) | Two first rosters that reached an empty etcd together were chosen by their bytes |
 | [422](bug-422-a-stale-file-stops-a-move.md) | A stale file that never gave an answer can stop a move to etcd (open) |
+| [423](bug-423-a-witness-waited-twice.md) | A witness waited twice, and came too late |
+| [424](bug-424-a-reload-just-after-a-start.md) | A reload just after a start applied nothing |
+| [425](bug-425-squid-ends-a-cut-record-with-a-zero.md) | Squid's `stdio` module still hid a request behind a long URL |
+| [426](bug-426-the-right-backup-after-the-wrong-one.md) | The right backup after the wrong one stopped the shipper |

@@ -8,6 +8,8 @@
 
 **Fix.** If the roster changes during the wait, the reload does only what a start would. An edit that is under way just as the wait ends can still come first, as one that is sent together with the signal always could.
 
+A second tester found that a signal which waited behind another reload still noted the version too late. Each is now noted as it comes.
+
 **Test.** `TestAReloadIsForcedOnlyIfNothingFollowsItsSignal` in `cmd/treetop`.
 
 **Cost.** Such a reload applies nothing, and says so. Send the signal again.

@@ -14,3 +14,5 @@ It was then started with `--etcd`, and its file replaced the fleet's version 1. 
 **Cost.** A person must move that `fleet.db` away. The folder does not give way by itself, since a right roster has the same doubt once a coordinator with a stale file has stamped one of its branches. That move needs a person too.
 
 **Limit.** A folder that has heard branches and saved no such doubt is still promoted: [bug 392](bug-392-a-pilot-or-a-move.md).
+
+A tester then found that the error's advice could not be followed, since such a coordinator refuses `treetop roster`. It now names the `--roster` file for that case.

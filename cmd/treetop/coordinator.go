@@ -146,14 +146,29 @@ func etcdSecurity(urls []string, files transport.TLSInfo) (*tls.Config, error) {
 // reloadOn applies the roster file at each SIGHUP. A terminal sends that too as it closes, by way of shells and sudo that
 // hide where it came from. So a process that was started in one does only what a start would do, which undoes no change.
 func reloadOn(ctx context.Context, hangups <-chan os.Signal, inTerminal bool, node reloader, log *slog.Logger) {
+	// Each signal stands for the version that was in force when it came, however long it waits for the reload before it.
+	versions := make(chan int64, 1)
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-hangups:
+			}
+			select {
+			case versions <- node.RosterVersion():
+			default:
+			}
+		}
+	}()
 	for {
+		var version int64
 		select {
 		case <-ctx.Done():
 			return
-		case <-hangups:
+		case version = <-versions:
 		}
 		// At a logout, SIGHUP comes together with SIGTERM. The file must not undo a change that is made during this wait.
-		version := node.RosterVersion()
 		select {
 		case <-ctx.Done():
 			return
@@ -163,7 +178,8 @@ func reloadOn(ctx context.Context, hangups <-chan os.Signal, inTerminal bool, no
 		if inTerminal {
 			log.Info("this coordinator was started in a terminal, so SIGHUP applies only an edit of the roster in force; 'treetop roster FILE' applies any")
 		}
-		if inTerminal || node.RosterVersion() != version {
+		// There is no version until the start has loaded one.
+		if inTerminal || version != 0 && node.RosterVersion() != version {
 			reload = node.ReloadEditedRoster
 		}
 		if err := reload(ctx); err != nil {

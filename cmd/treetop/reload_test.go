@@ -18,18 +18,25 @@ func (c *countedReloads) RosterVersion() int64                     { return c.ve
 func (c *countedReloads) ReloadRoster(context.Context) error       { c.forced.Add(1); return nil }
 func (c *countedReloads) ReloadEditedRoster(context.Context) error { c.careful.Add(1); return nil }
 
-// Bugs 293 and 298.
+// Bugs 293, 298 and 424.
 func TestAReloadIsForcedOnlyIfNothingFollowsItsSignal(t *testing.T) {
-	for next, want := range map[string][2]int64{"nothing": {1, 0}, "an edit": {0, 1}, "SIGTERM": {0, 0}} {
+	for next, want := range map[string][2]int64{"nothing": {1, 0}, "an edit": {0, 1}, "SIGTERM": {0, 0}, "a signal and an edit": {0, 2}, "the end of the start": {1, 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			defer stop()
-			hangups, node := make(chan os.Signal), new(countedReloads)
+			hangups, node := make(chan os.Signal, 1), new(countedReloads)
+			if next != "the end of the start" {
+				node.version.Store(1)
+			}
 			go reloadOn(ctx, hangups, false, node, slog.New(slog.DiscardHandler))
 			hangups <- syscall.SIGHUP
 			time.Sleep(50 * time.Millisecond)
 			switch next {
-			case "an edit":
+			case "a signal and an edit":
+				hangups <- syscall.SIGHUP
+				time.Sleep(50 * time.Millisecond)
+				node.version.Add(1)
+			case "an edit", "the end of the start":
 				node.version.Add(1)
 			case "SIGTERM":
 				stop()

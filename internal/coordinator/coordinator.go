@@ -299,8 +299,8 @@ func (n *Node) catchUp(ctx context.Context) error {
 			n.caughtUp.Store(true)
 			return nil
 		case errors.Is(err, roster.ErrChangedApart):
-			return fmt.Errorf("%w. To keep etcd's, move %s away. To keep its own, start without --etcd, take a copy with 'treetop roster', "+
-				"store that at a coordinator that has etcd, and start again", err, filepath.Join(n.config.Dir, roster.BoltFile))
+			return fmt.Errorf("%w. To keep etcd's, move %s away. To keep its own, start without --etcd, take a copy with 'treetop roster' "+
+				"(or, if that is refused, take its --roster file), store that at a coordinator that has etcd, and start again", err, filepath.Join(n.config.Dir, roster.BoltFile))
 		case n.shared == nil:
 			return err
 		}

@@ -18,6 +18,9 @@ const showEvery = time.Minute
 // With the pause before a dial, it must fit in the 25 s for which a coordinator on an old disk awaits witnesses.
 const renewalPatience = 10 * time.Second
 
+// dialledBy is how long a branch that has restarted may wait for room on its link. The wait for a renewal must not come on top of that.
+const dialledBy = 20 * time.Second
+
 // A Witness keeps a branch's stamp.
 type Witness interface {
 	Stamp() []byte
@@ -35,6 +38,7 @@ type Refusals struct {
 	dials map[string]chan dial
 	// turnedDown has a signal for each coordinator that has turned a renewal down.
 	turnedDown map[string]chan struct{}
+	began      time.Time
 	sender     func(failures int, identity *pki.Identity) sender
 }
 
@@ -46,7 +50,7 @@ type dial struct {
 
 // NewRefusals returns the Refusals of a branch. Call Run.
 func NewRefusals(identity *pki.Identity, coordinators []string, witness Witness) *Refusals {
-	r := &Refusals{identity: identity, witness: witness, dials: map[string]chan dial{}, turnedDown: map[string]chan struct{}{}, sender: senderAfter}
+	r := &Refusals{identity: identity, witness: witness, dials: map[string]chan dial{}, turnedDown: map[string]chan struct{}{}, began: time.Now(), sender: senderAfter}
 	for _, addr := range coordinators {
 		r.dials[addr], r.turnedDown[addr] = make(chan dial, 4), make(chan struct{}, 1)
 	}
@@ -103,7 +107,11 @@ func (r *Refusals) follow(ctx context.Context, addr string) {
 // awaitRenewal reports whether the renewal that a rotation has set off has made it needless to show the stamp, which the next hello carries.
 // A slow link has no room for both handshakes.
 func (r *Refusals) awaitRenewal(ctx context.Context, addr string, old *x509.Certificate) (needless bool) {
-	for patience := time.After(renewalPatience); ; {
+	wait := renewalPatience
+	if age := time.Since(r.began); age < dialledBy+renewalPatience {
+		wait = min(wait, dialledBy-age)
+	}
+	for patience := time.After(wait); ; {
 		changed := r.identity.Changed()
 		if r.identity.Superseded(old) {
 			return true

@@ -77,6 +77,31 @@ func TestAtARotationTheStampWaitsForTheRenewal(t *testing.T) {
 	}
 }
 
+// Bug 423. A branch that restarts may wait 20 s before its first dial, and a coordinator waits only 25 s for it.
+func TestABranchThatHasWaitedToDialDoesNotWaitToShowItsStampToo(t *testing.T) {
+	const s = time.Second
+	for dialled, want := range map[time.Duration]time.Duration{5 * s: 15 * s, 15 * s: 20 * s, 21 * s: 21 * s, 60 * s: 70 * s} {
+		synctest.Test(t, func(t *testing.T) {
+			identity := got(pki.Load(got(got(pki.Init(t.TempDir())).Issue("b0", time.Hour))))
+			r, began := NewRefusals(identity, []string{"hq"}, someStamp{}), time.Now()
+			var shown time.Duration
+			r.sender = func(int, *pki.Identity) sender {
+				return func(context.Context, string, *tls.Config, []byte) ([]byte, error) {
+					shown = time.Since(began)
+					return []byte("{}"), nil
+				}
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			time.AfterFunc(dialled, func() { r.Dialled("hq", pki.ErrSuperseded) })
+			r.Run(ctx)
+			if shown != want {
+				t.Errorf("after a dial at %v the stamp was shown at %v, want %v", dialled, shown, want)
+			}
+		})
+	}
+}
+
 func TestARenewalThatIsTurnedDownIsToldOf(t *testing.T) {
 	for _, answer := range []reply{{Refused: "revoked"}, {Later: "not on the roster"}} {
 		authority := got(pki.Init(t.TempDir()))

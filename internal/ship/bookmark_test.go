@@ -232,6 +232,29 @@ func TestABackupThatLacksAWholeOutboxIsGoneOnFrom(t *testing.T) {
 	s.expectAll()
 }
 
+// Bug 426. Neither backup's bookmark fits the files any more.
+func TestTheRightBackupCanFollowOneThatWasTooOld(t *testing.T) {
+	s := newShop(t)
+	var backups [][]applied
+	for i := range 2 {
+		s.serve(30)
+		backups = append(backups, s.backUp())
+		s.loseDisk()
+		s.putBack(backups[i])
+		s.expectAll()
+	}
+	s.logrotate("rotate 9", "create")
+	s.serve(30)
+	s.expectAll()
+	s.must(os.Remove(s.path(".1")))
+	s.stop()
+	s.putBack(backups[0])
+	s.must(s.poll())
+	s.stop()
+	s.putBack(backups[1])
+	s.expectAll()
+}
+
 func TestAClockThatWasAheadPutsOnlyItsOwnFilesInDoubt(t *testing.T) {
 	bringBackAFileFromAhead(t, 31)
 	bringBackAFileFromAhead(t, 400)

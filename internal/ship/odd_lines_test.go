@@ -79,6 +79,24 @@ func TestACutRecordThatEndsARotatedFileIsAdmittedOnce(t *testing.T) {
 	}
 }
 
+// Bug 425. Squid's stdio module ends a cut record with a zero byte, where its daemon writes nothing.
+func TestACutRecordMayEndInAZero(t *testing.T) {
+	cut := func(status int) string { return squidRecord(1, status, "/"+strings.Repeat("a", 9000)) + "\x00" }
+	w := newWorld(t)
+	w.config.Rules = Rules{Format: "squid", Counters: []string{"requests"}}
+	w.write(cut(400) + cut(400) + squidRecord(2, 200, "/hot") + cut(200))
+	w.want["shop/hot"] = 1
+	w.expectAll()
+	w.expectAdmitted(false)
+	w.stop()
+	w.put(".1", w.content(""))
+	w.put("", []byte(squidRecord(3, 200, "/hot")))
+	w.want["shop/hot"]++
+	w.expectAll()
+	w.expectAdmitted(true)
+	w.expectTheSameAgain()
+}
+
 func varnishLine(url, host string) string {
 	return `::1 - - [04/Jan/2027:13:00:02 +0000] "GET ` + url + ` HTTP/1.1" 200 1 "-" "-" id=1 host="` + host + `" vsl_reclen=8192 hit`
 }

@@ -42,6 +42,8 @@ type header struct {
 	Unacquainted bool     `json:",omitempty"`
 	// OthersUpTo has the last batch that this outbox has allowed for, of each that it has gone on from by a bookmark.
 	OthersUpTo map[string]uint64 `json:",omitempty"`
+	// OthersOnce has what OthersUpTo had before a backup that was too old lowered it. This outbox has none of the lines of those batches either.
+	OthersOnce map[string]uint64 `json:",omitempty"`
 	// OthersUntil is the latest time in a line that those may have counted, in Unix milliseconds.
 	// It leaves out the times that a clock had dated ahead, which go up to OthersAhead.
 	OthersUntil int64 `json:",omitempty"`
@@ -317,7 +319,8 @@ func (l *outbox) lastLive() *cursor {
 // strangers returns the namesakes that have batches which this outbox has not allowed for.
 func (l *outbox) strangers(found client.Namesakes) []string {
 	return slices.DeleteFunc(slices.Clone(found.Producers), func(p string) bool {
-		return p == l.Producer || slices.Contains(l.Others, p) || l.OthersUpTo[p] > 0 && found.Batches[p] <= l.OthersUpTo[p]
+		allowed := max(l.OthersUpTo[p], l.OthersOnce[p])
+		return p == l.Producer || slices.Contains(l.Others, p) || allowed > 0 && found.Batches[p] <= allowed
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 )
 
 // Squid cuts a record after squidRecordBytes. That takes its newline too, so the next record goes on in the same line.
+// Its stdio module writes a zero byte between the two.
 // A record has squidFields fields. Any more are the headers that log_mime_hdrs adds, in which a client could forge a record.
 const squidRecordBytes, squidFields = 8191, 10
 
@@ -27,7 +28,7 @@ func (p *parser) lines(data []byte) iter.Seq[[]byte] {
 				if !yield(slices.Concat(text[:squidRecordBytes], newline)) {
 					return
 				}
-				line = text[squidRecordBytes:]
+				line = bytes.TrimLeft(text[squidRecordBytes:], "\x00")
 			}
 			if !yield(line) {
 				return
@@ -37,7 +38,7 @@ func (p *parser) lines(data []byte) iter.Seq[[]byte] {
 }
 
 func startsWithCutRecord(line []byte) bool {
-	return len(line) > squidRecordBytes && squidRecordStart.Match(line[squidRecordBytes:]) && len(bytes.Fields(line[:squidRecordBytes])) <= squidFields
+	return len(line) > squidRecordBytes && squidRecordStart.Match(bytes.TrimLeft(line[squidRecordBytes:], "\x00")) && len(bytes.Fields(line[:squidRecordBytes])) <= squidFields
 }
 
 // splitCutRecord splits a record that ends within its URL. It returns errCutURL if an object was served whose key is not all there.
@@ -57,6 +58,7 @@ func (s *shipper) noteCutEnd(f *file, offset int64) error {
 		return nil
 	}
 	end, _ := f.read(offset, chunkBytes) // the reading of its lines reports a file that cannot be read
+	end = bytes.ReplaceAll(end, []byte{0}, nil)
 	l, sum := s.outbox, xxh3.Hash(end)
 	if len(end) == 0 || len(end)%squidRecordBytes != 0 || bytes.Contains(end, newline) || slices.Contains(l.CutEnds, sum) {
 		return nil

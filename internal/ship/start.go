@@ -49,6 +49,9 @@ func (s *shipper) start(ctx context.Context) error {
 	} else if errors.Is(err, errNoBookmark) {
 		// This outbox's batches have none of the backup's lines, so they may follow it.
 		s.Logger.Warn("the branch has been restored from an older backup, whose bookmark does not fit the files; the lines between the two backups are not counted")
+		if l.OthersOnce == nil {
+			l.OthersOnce = l.OthersUpTo
+		}
 		l.OthersUpTo, l.Missed = others.Batches, true
 		if err := l.commit(nil); err != nil {
 			return err
@@ -58,6 +61,7 @@ func (s *shipper) start(ctx context.Context) error {
 	} else if resumes {
 		// Lines that this outbox has sent will be sent again, so it is a stranger to itself if its batches come back.
 		l.Producer, l.Others, l.OthersUpTo, l.Unacquainted, l.Missed, l.Doubted = "", nil, others.Batches, false, true, false
+		l.OthersOnce = nil
 		if err := l.beginAgain(s.newProducer(), nil); err != nil {
 			return err
 		}
