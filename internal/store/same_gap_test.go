@@ -30,6 +30,9 @@ func TestAnAcceptedLossExcusesNoGapAtADiskThatMayBeOld(t *testing.T) {
 		}
 		wantGap(t, old, "p", 3, 2)
 		wantBehind(t, old, true)
+		replayed := copyOf(t, old)
+		mustSend(t, replayed, "p", 2, one("/b", 100))
+		wantBehind(t, replayed, false)
 		wantError(t, old.AcceptLoss(), nil)
 		wantGap(t, old, "p", 3, 2)
 		wantBehind(t, old, false)
