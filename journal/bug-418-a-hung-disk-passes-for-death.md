@@ -18,5 +18,10 @@ A coordinator whose disk hangs holds up changes, like one whose disk is full, un
 `showLife` could take the seat back, but it must then never undo the end of the seat at a clean stop, and the folder would still lack the changes that were confirmed before it came back.
 Until then, run the command only while every running coordinator can reach etcd.
 
+The tester of the fix found two more ways, on a frozen file system with real processes. Each gave a wrong exact answer, and neither has a test or a fix yet.
+
+- The log is a file on the hung disk. The ledger logs while it holds its lock, in `save.go`, `stamp.go` and `invitation.go`, so it cannot show life. A build that logged after the unlock in `save.go` was spared.
+- After SIGTERM a coordinator with a hung disk goes on running, but shows no life. If it is then written off and killed, its folder still has the seat.
+
 **Tests.** `roster.TestACoordinatorWhoseDiskHangsIsNotWrittenOff`, `TestACallThatComesDuringAHungWriteIsAnswered` and `TestAHealthyDiskAnswersACallWithOneWrite` pass.
 `TestACoordinatorThatComesBackWithAFullDiskHoldsUpAChange` is expected to fail.
