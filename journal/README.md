@@ -223,6 +223,7 @@ The last column marks an entry whose design or figures a later one replaced, in 
 | [256](256-a-second-reading-of-the-store-tests.md) | A second reading of the store's tests that those fixes changed. | |
 | [257](257-a-second-reading-of-the-coordinator-tests.md) | The same for the coordinator's. | |
 | [258](258-the-suspicions.md) | What became of each thing that was suspected at `368bc46`. | |
+| [259](259-the-ninth-check.md) | The check of the fixes to what testers found. | |
 | [16](16-whole-lives.md) | A thousand simulated branch-years, and what they found. | |
 | [34](34-a-rogue-branch.md) | A branch that lies at random, and what it takes to make it find anything. | |
 | [80](80-from-outside.md) | What broke when the program was driven through its public names only. | |
@@ -498,3 +499,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [424](bug-424-a-reload-just-after-a-start.md) | A reload just after a start applied nothing |
 | [425](bug-425-squid-ends-a-cut-record-with-a-zero.md) | Squid's `stdio` module still hid a request behind a long URL |
 | [426](bug-426-the-right-backup-after-the-wrong-one.md) | The right backup after the wrong one stopped the shipper |
+| [427](bug-427-a-waiting-reload-undid-an-edit.md) | A reload that waited for the branches undid an edit |

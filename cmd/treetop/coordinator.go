@@ -155,10 +155,16 @@ func reloadOn(ctx context.Context, hangups <-chan os.Signal, inTerminal bool, no
 				return
 			case <-hangups:
 			}
+			// There is no version until the start has loaded one.
+			for began := time.Now(); node.RosterVersion() == 0 && time.Since(began) < time.Second; {
+				time.Sleep(5 * time.Millisecond)
+			}
+			// The latest signal takes the place of one that still waits.
 			select {
-			case versions <- node.RosterVersion():
+			case <-versions:
 			default:
 			}
+			versions <- node.RosterVersion()
 		}
 	}()
 	for {
@@ -178,8 +184,7 @@ func reloadOn(ctx context.Context, hangups <-chan os.Signal, inTerminal bool, no
 		if inTerminal {
 			log.Info("this coordinator was started in a terminal, so SIGHUP applies only an edit of the roster in force; 'treetop roster FILE' applies any")
 		}
-		// There is no version until the start has loaded one.
-		if inTerminal || version != 0 && node.RosterVersion() != version {
+		if inTerminal || node.RosterVersion() != version {
 			reload = node.ReloadEditedRoster
 		}
 		if err := reload(ctx); err != nil {

@@ -323,7 +323,7 @@ func (n *Node) load(ctx context.Context) error {
 	if n.ledger.Roster().Version > 0 {
 		n.recallDoubts()
 	}
-	if err := n.applyRosterFile(ctx, false); err != nil || n.ledger.Roster().Version == 0 {
+	if err := n.applyRosterFile(ctx, 0); err != nil || n.ledger.Roster().Version == 0 {
 		return err
 	}
 	return n.ledger.TakeSeat(ctx)

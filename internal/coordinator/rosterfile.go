@@ -36,11 +36,16 @@ func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 	case !n.caughtUp.Load():
 		return errors.New("the coordinator has not caught up with its store yet")
 	}
+	// The file must not undo a change that is made during this wait.
+	var askedAt int64
+	if asked {
+		askedAt = n.RosterVersion()
+	}
 	// Nobody sends a signal again, so this outlasts the longest wait for branches.
 	if err := n.awaitReady(ctx, time.Minute); err != nil {
 		return err
 	}
-	return n.applyRosterFile(ctx, asked)
+	return n.applyRosterFile(ctx, askedAt)
 }
 
 // readRosterFile also returns the version that the file says it was edited from, or 0.
@@ -73,7 +78,7 @@ func (n *Node) loadRosterFile(ctx context.Context) (file roster.File, err error)
 	return file, err
 }
 
-func (n *Node) applyRosterFile(ctx context.Context, asked bool) error {
+func (n *Node) applyRosterFile(ctx context.Context, askedAt int64) error {
 	if n.config.RosterFile == "" {
 		return nil
 	}
@@ -84,7 +89,8 @@ func (n *Node) applyRosterFile(ctx context.Context, asked bool) error {
 	if err != nil {
 		return err
 	}
-	file.Asked = asked
+	asked := askedAt != 0
+	file.Asked, file.AskedAt = asked, askedAt
 	if file.Last != 0 && n.shared == nil && n.ledger.Roster().Version == 0 {
 		return fmt.Errorf("%s was last used with etcd, by a build that kept no copy of the fleet's state: start once with --etcd", n.config.Dir)
 	}

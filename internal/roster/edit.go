@@ -62,6 +62,8 @@ type File struct {
 	Matched int64
 	// Asked means that a person has asked for the file to be applied now.
 	Asked bool
+	// AskedAt is the version that was in force then, or 0. The request does not cover a later one.
+	AskedAt int64
 }
 
 // NotNoted is File.Matched in a folder of an earlier build.
@@ -84,7 +86,7 @@ func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.Roster
 		edit := client.RosterEdit{Remove: true, Overwrite: true}
 		isFirst := stored.Roster == nil
 		if !isFirst {
-			if !file.Asked {
+			if !file.Asked || file.AskedAt != 0 && stored.Roster.Version > file.AskedAt {
 				if err := file.follows(stored.Roster); err != nil {
 					return err
 				}

@@ -54,3 +54,15 @@ func TestAnUpgradeDoesNotApplyAnEditThatWasTakenBack(t *testing.T) {
 		t.Errorf("SIGHUP gave %+v and %v", change, err)
 	}
 }
+
+// Bug 427. A reload may wait a minute for the branches.
+func TestAReloadCoversNoVersionThatCameAfterItWasAskedFor(t *testing.T) {
+	for askedAt, applies := range map[int64]bool{1: false, 2: true} {
+		l := newMemoryStore().ledger()
+		setRosters(t, l, "a", "a c")
+		file := File{Roster: rosterOf(t, "a"), Last: rosterOf(t, "a").Digest(), Matched: 1, Asked: true, AskedAt: askedAt}
+		if _, err := l.ApplyFile(t.Context(), file); (l.Roster().Digest() == file.Roster.Digest()) != applies {
+			t.Errorf("asked for at version %d: the roster is %q, after %v", askedAt, l.Roster().CSV(), err)
+		}
+	}
+}
