@@ -110,3 +110,8 @@ Two other ways would leave no word. A branch does not catch SIGHUP. And the chec
 
 Real power cuts, reverts with memory, a browser, expired certificates, a rogue's share of memory and of etcd, and any fleet of more than a few dozen branches. We did not try to reproduce the known issues that no run showed.
 On `051ccf0`: the moves to etcd but for their scenarios, the testers' scripts, and the rows that name an earlier commit. Anything that came after it.
+
+## After the last fix
+
+Another tester repeated part of this on `e35aeee`, with `-strict`. The unchanged checker passed all 15 scenarios. Seed 94273, with three coordinators, passed with 108 faults and 1,621 answers.
+Seed 94271, with one, broke nothing in 55 faults and 1,096 answers, but had two cases of `store-lost`.

@@ -12,3 +12,4 @@ An edit that is sent together with the signal, or made at another coordinator be
 **Test.** `roster.TestAReloadCoversNoVersionThatCameAfterItWasAskedFor`.
 
 **Cost.** Such a reload applies nothing, and says so. Send the signal again.
+A tester saw that also when nobody had edited the roster, and the branches had only raised the version of an old disk during the wait.

@@ -91,7 +91,7 @@ var plantedBugs = []struct {
 		{"engine/answer.go", "time.UnixMilli(s.TakenAtMillis)", "time.Now()"},
 	}},
 	{"applies its roster file at every start", Rosters, []Kind{kill, relabel}, []edit{
-		{"coordinator/rosterfile.go", "file.Asked = asked", "file.Asked = true"},
+		{"coordinator/rosterfile.go", "file.Asked, file.AskedAt = asked, askedAt", "file.Asked, file.AskedAt = true, askedAt"},
 	}},
 	{"leaves a question in its queue for 71 s", Deadline, []Kind{cutBoth}, []edit{
 		{"engine/engine.go", "\te.observeChanges()\n\tanswered :=", "if q.K == 5 && time.Now().UnixMicro()%20 == 0 {\ntime.Sleep(71 * time.Second)\n}\ne.observeChanges()\nanswered :="},
