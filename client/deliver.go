@@ -101,6 +101,11 @@ type Delivery struct {
 	// Refused, if set, is asked about a batch whose content the branch will never take. It returns
 	// a batch with fewer keys to send in its place, or ErrGone, or an error that ends the delivery.
 	Refused func(batch *Batch, why *Problem) (*Batch, error)
+	// Before, if set, is called before each attempt at Batch. Its error counts as that attempt's, or ends the delivery if it is final.
+	Before func() (final bool, _ error)
+	// Seen, if set, returns the NamesakesHeader for an attempt at any batch. A refusal for it is a failure
+	// like any other, so Before and Earlier must bring it up to date after one.
+	Seen func() string
 	// Retrying, if set, is told of each failure after which Deliver will try again.
 	Retrying func(error)
 }
@@ -129,10 +134,19 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		var receipt Receipt
 		isNew := d.New && number == d.Number && !sent
 		batch, err := d.batch(number)
-		if err == nil {
-			receipt, err = c.offerBatch(ctx, &d, number, batch, isNew)
-		} else if !errors.Is(err, ErrGone) {
+		if err != nil && !errors.Is(err, ErrGone) {
 			return Receipt{}, fmt.Errorf("making batch %d again: %w", number, err)
+		}
+		if number == d.Number && d.Before != nil {
+			var final bool
+			final, err = d.Before()
+			if final {
+				return Receipt{}, err
+			}
+		}
+		offered := err == nil
+		if offered {
+			receipt, err = c.offerBatch(ctx, &d, number, batch, isNew)
 		}
 		if errors.Is(err, ErrGone) {
 			err = nil
@@ -142,7 +156,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 			if err == nil {
 				standIn := NewBatch(d.Batch.counters...)
 				standIn.reportedLoss = confessed
-				receipt, err = c.post(ctx, d.Producer, number, standIn, false, NumberRemembered, "")
+				receipt, err = c.post(ctx, d.Producer, number, standIn, false, NumberRemembered, "", "")
 			}
 		}
 		if err == nil && receipt.OwedBatch > d.Number {
@@ -161,7 +175,8 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		case refused && p.Status == http.StatusConflict && 0 < p.ExpectedBatch && p.ExpectedBatch < number:
 			number, confessed = p.ExpectedBatch, 0
 		default:
-			sent, confessed = sent || number == d.Number, 0
+			overtaken := refused && p.Overtaken // the batch was not applied, so it is as new as before
+			sent, confessed = sent || offered && number == d.Number && !overtaken, 0
 			if err := retry.after(ctx, err); err != nil {
 				return Receipt{}, err
 			}
@@ -190,10 +205,14 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 		bookmark = d.Bookmark
 	}
 	for {
-		receipt, err := c.post(ctx, d.Producer, number, batch, isNew, numbering, bookmark)
+		var seen string
+		if d.Seen != nil {
+			seen = d.Seen()
+		}
+		receipt, err := c.post(ctx, d.Producer, number, batch, isNew, numbering, bookmark, seen)
 		p, refused := errors.AsType[*Problem](err)
 		switch {
-		case !refused:
+		case !refused || p.Overtaken:
 			return receipt, err
 		case isNew && p.Status == http.StatusPreconditionFailed && p.OwedBatch == 0:
 			err, isNew = nil, false // the receipt will say that another batch has the number
@@ -218,7 +237,7 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 
 // confess makes the branch owe a batch that will never come.
 func (c *Client) confess(ctx context.Context, d Delivery, lost uint64) error {
-	_, err := c.post(ctx, LossReport(d.Producer, lost), 2, NewBatch(d.Batch.counters...), false, NumberRemembered, "")
+	_, err := c.post(ctx, LossReport(d.Producer, lost), 2, NewBatch(d.Batch.counters...), false, NumberRemembered, "", "")
 	if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusConflict {
 		return nil
 	}
@@ -238,7 +257,7 @@ func (c *Client) ExpectedBatch(ctx context.Context, producer string) (uint64, er
 	return reply.Expected, err
 }
 
-func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch, isNew bool, numbering, bookmark string) (receipt Receipt, err error) {
+func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch, isNew bool, numbering, bookmark, seen string) (receipt Receipt, err error) {
 	query := url.Values{"producer": {producer}, "batch": {strconv.FormatUint(number, 10)}}
 	header := http.Header{"Content-Type": {"text/tab-separated-values"}, NumberingHeader: {numbering}}
 	if isNew {
@@ -246,6 +265,9 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	}
 	if bookmark != "" {
 		header.Set(BookmarkHeader, bookmark)
+	}
+	if seen != "" {
+		header.Set(NamesakesHeader, seen)
 	}
 	if batch.mayOverflow {
 		header.Set(OverflowHeader, "true")

@@ -2,10 +2,14 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 )
 
 var shipperProducer = regexp.MustCompile(`^(.+)\.[a-z2-7]{8}$`)
@@ -31,6 +35,21 @@ type Namesakes struct {
 	Counters []string `json:"counters,omitempty"`
 	// Room is how much any counter of any key could still gain. It is nil from a branch that does not know LackedKeysHeader.
 	Room *uint64 `json:"room,omitempty"`
+}
+
+// NamesakesHeader has what Seen returned when a shipper last found that it may go on. If the namesakes' batches
+// are no longer those, the branch applies nothing, and replies with a Problem that says Overtaken.
+const NamesakesHeader = "Treetop-Seen-Namesakes"
+
+// Seen returns a digest of Batches, without those of the producer own.
+func (n Namesakes) Seen(own string) string {
+	sum := sha256.New()
+	for _, producer := range slices.Sorted(maps.Keys(n.Batches)) {
+		if producer != own {
+			fmt.Fprintf(sum, "%s %d\n", producer, n.Batches[producer])
+		}
+	}
+	return fmt.Sprintf("%x", sum.Sum(nil)[:16])
 }
 
 // Namesakes asks a branch about a name. It makes one attempt.

@@ -20,6 +20,8 @@ type Problem struct {
 	ExpectedBatch uint64 `json:"expected_batch,omitempty"`
 	// OwedBatch is the newest batch that the branch has lost, when Status is 412.
 	OwedBatch uint64 `json:"owed_batch,omitempty"`
+	// Overtaken means that NamesakesHeader is out of date, when that is why Status is 412.
+	Overtaken bool `json:"overtaken,omitempty"`
 	// FullKey is a key that the batch would take to 2^50, when that is why Status is 400.
 	FullKey string `json:"full_key,omitempty"`
 	// RetryAfter is the reply's Retry-After header, or 0.
@@ -32,7 +34,7 @@ func (p *Problem) Error() string {
 
 // Temporary reports whether the same request may succeed later or at another server.
 func (p *Problem) Temporary() bool {
-	return p.Status == http.StatusRequestTimeout || p.Status == http.StatusTooManyRequests || p.Status >= 500
+	return p.Status == http.StatusRequestTimeout || p.Status == http.StatusTooManyRequests || p.Status >= 500 || p.Overtaken
 }
 
 // readProblem also copes with a body that is no problem document, such as a proxy's error page.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
@@ -40,7 +41,7 @@ func TestAProducerRestartedDuringAStallLosesNothingThatItConfirms(t *testing.T) 
 			saved, err := flush(first, time.Minute)
 			must(err)
 			if err := branch.SetState(fault.StateOf(branch.Shape, fault.HangDisk)); err != nil {
-				t.Skip(err)
+				knownbug.Lacks(t, err)
 			}
 			must(first.Add("/never-confirmed", 1))
 			if _, err := flush(first, 2*time.Second); err == nil {

@@ -28,6 +28,7 @@ archive; it appears, or is replaced, only once it is whole, synced and read back
 
 An existing FILE is replaced only if it is a backup whose batches the branch still has. After the
 loss of a disk the command therefore fails, and keeps FILE, until you move that aside.
+So it does while other batches stand in for lost ones, until 'treetop accept-loss'.
 "-" is standard output. Whatever you redirect that to has no such protection.`,
 		Example: `  treetop backup b0417.tar
   treetop backup --server https://b0417:7071 - | zstd > b0417.tar.zst`,

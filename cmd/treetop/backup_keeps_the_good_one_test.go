@@ -172,3 +172,15 @@ func TestABackupReplacesOnlyAnEarlierOneOfTheSameHistory(t *testing.T) {
 	}
 	s.wantBothBatches("other-disk/leeds.tar", said)
 }
+
+// Bug 493. A producer that starts its replay at the branch's next batch is taken to have no later one.
+func TestRestoreSaysHowToReplay(t *testing.T) {
+	s := newBackupSite(t)
+	s.until("backup good.tar --server http://"+s.shop, 0, "Saved")
+	for _, line := range []string{"restore good.tar --data again --no-new-producers", "verify --data again", "restore --help"} {
+		if code, output := s.run(line); code != 0 || !strings.Contains(output, "NEWEST batch first") || strings.Contains(output, "goes on from") {
+			t.Errorf("treetop %s: exit %d\n%s", line, code, output)
+		}
+	}
+	s.until("verify --data again", 0, "the batches of p up to 2\n")
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -23,7 +24,9 @@ Only you can know that, since one may have begun that neither the backup nor a c
 
 With --no-new-producers you say now that none has. The branch then counts again by itself, once
 each producer has called and replayed what came after the backup, and it has met a coordinator
-that knew it before.`,
+that knew it before.
+
+` + strings.TrimSpace(replayText),
 		Example: `  treetop restore b0417.tar --data /var/lib/treetop
   zstd -d < b0417.tar.zst | treetop restore - --data /var/lib/treetop`,
 		Args: cobra.ExactArgs(1),

@@ -63,7 +63,7 @@ func (f *folderFlags) run(cmd *cobra.Command, outcome string, work func() (*stor
 	}
 	text += ".\n"
 	for _, producer := range slices.Sorted(maps.Keys(r.NextBatch)) {
-		text += fmt.Sprintf("  %s goes on from batch %d\n", display.Safe(producer), r.NextBatch[producer])
+		text += fmt.Sprintf("  it has the batches of %s up to %d\n", display.Safe(producer), r.NextBatch[producer]-1)
 	}
 	if r.KeysWithoutText > 0 {
 		text += describeLostText(r.KeysWithoutText)
@@ -72,11 +72,17 @@ func (f *folderFlags) run(cmd *cobra.Command, outcome string, work func() (*stor
 		text += lostBaselineText
 	}
 	if r.Behind {
-		text += "The branch is behind until its producers have replayed, or until 'treetop accept-loss'.\n"
+		text += "The branch is behind until its producers have replayed, or until 'treetop accept-loss'.\n" + replayText
 	}
 	_, err = fmt.Fprint(cmd.OutOrStdout(), text)
 	return err
 }
+
+// replayText is for producers of a site's own. The branch takes its next batch, or its last, for a sign that the producer has no later one.
+const replayText = `Each producer must send its NEWEST batch first, and then go on from the number in the 409.
+If it starts with an older one, the branch can count before the replay is over.
+The shipper and the Go client do this by themselves.
+`
 
 const lostBaselineText = "Part of a baseline was lost to damage. Every count is kept, but the branch is missing from answers that start or end at that baseline.\n"
 

@@ -4,31 +4,31 @@ package branch
 // that it is a copy, but the file system can: no program can give a file another's time of birth.
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
-	"time"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/wire"
 )
 
-// BirthmarkFile has its own time of birth, a space, and the folder's path. It is made anew at each start and
-// after new batches, so an older copy shows even if it was written over the folder's files, or left unchanged ones alone.
+// BirthmarkFile has its own time of birth, a space, the folder's path, a newline, and the store's seq. It is made anew at each start and
+// before a batch is acknowledged, so an older copy shows even if it was written over the folder's files, or left unchanged ones alone.
 const BirthmarkFile = "birthmark"
-
-// renewEvery is how often the birthmark is made anew while batches come.
-const renewEvery = 5 * time.Second
 
 type birthmark struct {
 	dir   string
 	store *store.Store
 	log   *slog.Logger
+
+	mu sync.Mutex
 	// seq is the store's when this process last made the file, if it has.
 	seq          uint64
 	made, warned bool
@@ -51,8 +51,11 @@ func checkBirthmark(dir string, st *store.Store, log *slog.Logger) (*birthmark, 
 	}
 	path := filepath.Join(dir, BirthmarkFile)
 	text, _ := os.ReadFile(path) // a folder without one shows nothing
-	written, place, _ := strings.Cut(string(text), " ")
-	if born := birthOf(path); place == dir && born != "" && written != "" && born != written {
+	line, rest, _ := strings.Cut(string(text), "\n")
+	written, place, _ := strings.Cut(line, " ")
+	seq, _ := strconv.ParseUint(rest, 10, 64) // earlier builds wrote none
+	// A copy of a running branch may have taken the log before the last batch, and this file after it.
+	if born := birthOf(path); place == dir && (born != "" && written != "" && born != written || seq > st.Seq()) {
 		log.Warn("the data folder has been replaced by a copy, which may be old; the branch is behind until its producers have called")
 		if err := st.Copied(); err != nil && !errors.Is(err, store.ErrDisk) {
 			return nil, fmt.Errorf("note that %s is a copy: %w", dir, err)
@@ -63,25 +66,17 @@ func checkBirthmark(dir string, st *store.Store, log *slog.Logger) (*birthmark, 
 	return b, nil
 }
 
-// keepFresh renews the birthmark until ctx ends.
-func (b *birthmark) keepFresh(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(renewEvery):
-			b.renew()
-		}
-	}
-}
-
 // renew makes the file anew if there have been batches. While the store cannot write, the old file may be all that shows a copy.
+// Callers that wait together share one new file.
 func (b *birthmark) renew() {
-	seq := b.store.Seq()
-	if b.made && seq == b.seq || b.store.Health().DiskError != nil {
+	needed := b.store.Seq()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.made && needed <= b.seq || b.store.Health().DiskError != nil {
 		return
 	}
-	err := renewBirthmark(filepath.Join(b.dir, BirthmarkFile), b.dir)
+	seq := b.store.Seq()
+	err := renewBirthmark(filepath.Join(b.dir, BirthmarkFile), b.dir, seq)
 	if err == nil {
 		b.seq, b.made = seq, true
 	} else if !b.warned {
@@ -90,11 +85,17 @@ func (b *birthmark) renew() {
 	b.warned = err != nil
 }
 
-func renewBirthmark(path, dir string) error {
+// acceptLoss also renews a birthmark that a full disk has kept old, or the next start would find the same copy again.
+func (n *Node) acceptLoss(debt *wire.Debt) error {
+	defer n.birthmark.renew()
+	return n.losses.acceptLoss(debt)
+}
+
+func renewBirthmark(path, dir string, seq uint64) error {
 	temporary := path + temporarySuffix
 	_ = os.Remove(temporary) // a crash may have left one
 	if err := os.WriteFile(temporary, nil, 0o600); err != nil {
 		return err
 	}
-	return replaceFile(path, birthOf(temporary)+" "+dir)
+	return replaceFile(path, fmt.Sprintf("%s %s\n%d", birthOf(temporary), dir, seq))
 }

@@ -9,11 +9,12 @@ import (
 
 	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 func TestOnlyACopyInTheFoldersPlaceIsDoubted(t *testing.T) {
 	if birthOf(t.TempDir()) == "" {
-		t.Skip("this file system has no times of birth")
+		knownbug.Lacks(t, "this file system has no times of birth")
 	}
 	// start returns whether the folder starts behind, and then has p send a batch.
 	start := func(t *testing.T, dir string) (behind bool) {
@@ -68,7 +69,7 @@ type life struct {
 
 func begin(t *testing.T, dir string) life {
 	if birthOf(t.TempDir()) == "" {
-		t.Skip("this file system has no times of birth")
+		knownbug.Lacks(t, "this file system has no times of birth")
 	}
 	time.Sleep(20 * time.Millisecond)
 	st, err := store.Open(store.Options{Dir: dir, Branch: "b1"})
@@ -96,29 +97,78 @@ func (l life) wantBehind(want bool) {
 
 // Only the birthmark is written over here, in place, as cp does it.
 func TestACopyOfARunningBranchShowsIfItIsWrittenOverTheFolder(t *testing.T) {
-	for _, c := range []struct {
-		name           string
-		batch, renewed bool
-	}{{"no batch came since", false, true}, {"a batch came since", true, true}, {"it was killed at once", true, false}} {
-		t.Run(c.name, func(t *testing.T) {
-			if !c.renewed && knownbug.Open(t, 20) {
-				return
-			}
-			l := begin(t, t.TempDir()).send()
-			l.renew()
-			path := filepath.Join(l.dir, BirthmarkFile)
-			copied, err := os.ReadFile(path)
-			check(t, err)
-			if c.batch {
-				l.send()
-			}
-			if c.renewed {
-				l.renew()
-			}
-			l.kill()
-			check(t, os.WriteFile(path, copied, 0o600))
-			begin(t, l.dir).wantBehind(c.batch)
-		})
+	for _, batch := range []bool{false, true} {
+		n := start(t)
+		if birthOf(n.config.Dir) == "" {
+			knownbug.Lacks(t, "this file system has no times of birth")
+		}
+		want(t, post(t, n, "?producer=p&batch=1", oneUpdate), "200", "")
+		path := filepath.Join(n.config.Dir, BirthmarkFile)
+		copied, err := os.ReadFile(path)
+		check(t, err)
+		time.Sleep(20 * time.Millisecond)
+		if batch {
+			want(t, post(t, n, "?producer=p&batch=2", oneUpdate), "200", "")
+		} else {
+			want(t, post(t, n, "?producer=p&batch=1", oneUpdate), "200", `"duplicate":true`)
+		}
+		check(t, os.WriteFile(path, copied, 0o600))
+		// The branch is not stopped, since it stands for one that is killed now. Another store stands for the next start's.
+		next := t.TempDir()
+		begin(t, next).send().kill()
+		l := begin(t, next)
+		_, err = checkBirthmark(n.config.Dir, l.store, n.log)
+		check(t, err)
+		l.wantBehind(batch)
+	}
+}
+
+// Bug 495.
+func TestARestartUndoesNoAcceptanceOfACopyThatBeganOnAFullDisk(t *testing.T) {
+	n := start(t)
+	if birthOf(n.config.Dir) == "" {
+		knownbug.Lacks(t, "this file system has no times of birth")
+	}
+	want(t, post(t, n, "?producer=p&batch=1", oneUpdate), "200", "")
+	// Such a start leaves the copy's birthmark in place.
+	check(t, os.WriteFile(filepath.Join(n.config.Dir, BirthmarkFile), []byte("1.000000000 "+n.config.Dir+"\n1"), 0o600))
+	n.birthmark.made = false
+	check(t, n.store.Copied())
+	check(t, n.acceptLoss(&wire.Debt{}))
+
+	// The branch is killed now, and another store stands for the next start's.
+	next := t.TempDir()
+	begin(t, next).send().kill()
+	l := begin(t, next)
+	_, err := checkBirthmark(n.config.Dir, l.store, n.log)
+	check(t, err)
+	l.wantBehind(false)
+}
+
+// The log was copied before the last batch, and the birthmark after it.
+func TestACopyThatWasMadeAcrossTheLastBatchShows(t *testing.T) {
+	dir, old := filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "old")
+	begin(t, dir).send().kill()
+	check(t, os.CopyFS(old, os.DirFS(dir)))
+	l := begin(t, dir).send()
+	l.renew()
+	l.kill()
+	check(t, os.Rename(filepath.Join(dir, BirthmarkFile), filepath.Join(old, BirthmarkFile)))
+	check(t, os.RemoveAll(dir))
+	check(t, os.Rename(old, dir))
+	begin(t, dir).wantBehind(true)
+}
+
+func TestABirthmarkOfAnEarlierBuildIsUnderstood(t *testing.T) {
+	for _, own := range []bool{false, true} {
+		dir := t.TempDir()
+		begin(t, dir).send().kill()
+		path, born := filepath.Join(dir, BirthmarkFile), "1.000000000"
+		if own {
+			born = birthOf(path)
+		}
+		check(t, os.WriteFile(path, []byte(born+" "+dir), 0o600))
+		begin(t, dir).wantBehind(!own)
 	}
 }
 

@@ -41,6 +41,8 @@ type Config struct {
 	// Their zero values mean the default counters, an hour, and forget nothing.
 	Counters        []string
 	Hour, Retention time.Duration
+	// RetentionCopied is when 'treetop join' copied Retention from a coordinator, if it did.
+	RetentionCopied time.Time
 	// KeyLimit is how many keys make the branch full. Zero means store.DefaultKeyLimit.
 	KeyLimit int
 	// Build is the version of the binary.
@@ -117,7 +119,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.store, err = store.Open(store.Options{
 		Dir: config.Dir, Branch: config.Identity.Name(), Secret: secret, Counters: config.Counters,
-		Hour: config.Hour, Retention: config.Retention, AwaitFleet: true, KeyLimit: config.KeyLimit,
+		Hour: config.Hour, Retention: config.Retention, RetentionCopied: config.RetentionCopied, AwaitFleet: true, KeyLimit: config.KeyLimit,
 		Now: config.Now, Uptime: config.Uptime, Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {
@@ -201,12 +203,8 @@ func (n *Node) Run(ctx context.Context) error {
 		n.config.Identity.LogChanges(ctx, n.log)
 		return nil
 	})
-	group.Go(func() error {
-		n.birthmark.keepFresh(ctx)
-		return nil
-	})
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
 	err := group.Wait()
-	n.birthmark.renew()
+	n.birthmark.renew() // the disk may have been failing when it was due
 	return errors.Join(err, n.store.Close())
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"maps"
 	"net/http"
 	"os"
@@ -288,15 +289,38 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	found := client.Namesakes{Senders: n.feeds.senders(name), Counters: n.config.Counters, Room: new(n.store.Room())}
 	snap := n.store.Pin()
 	defer snap.Close()
-	progress, newest := snap.Progress(0), uint64(0)
-	found.Batches = map[string]uint64{}
-	for _, producer := range slices.Sorted(maps.Keys(progress)) {
-		if shipper, _ := client.ShipperOf(producer); shipper == name && progress[producer] > 1 {
-			found.Producers, found.Batches[producer] = append(found.Producers, producer), progress[producer]
-			if text, seq := snap.Bookmark(producer); seq > newest {
-				found.Bookmark, newest = text, seq
-			}
+	found.Batches = namesakes(name, maps.All(snap.Progress(0)))
+	found.Producers = slices.Sorted(maps.Keys(found.Batches))
+	var newest uint64
+	for _, producer := range found.Producers {
+		if text, seq := snap.Bookmark(producer); seq > newest {
+			found.Bookmark, newest = text, seq
 		}
 	}
 	return httpapi.WriteJSON(w, found)
+}
+
+// namesakes returns the last batch of each of a name's outboxes that has sent more than its first, which is empty.
+func namesakes(name string, progress iter.Seq2[string, uint64]) map[string]uint64 {
+	batches := map[string]uint64{}
+	for producer, last := range progress {
+		if last > 1 && strings.HasPrefix(producer, name) {
+			if shipper, _ := client.ShipperOf(producer); shipper == name {
+				batches[producer] = last
+			}
+		}
+	}
+	return batches
+}
+
+// onlyIfSeen has a shipper's batch refused if its namesakes' batches have changed since it looked, for they may hold its lines.
+func onlyIfSeen(batch *store.Batch, producer, seen string) {
+	if seen == "" {
+		return
+	}
+	if name, isShipper := client.ShipperOf(producer); isShipper {
+		batch.OnlyIf(func(progress iter.Seq2[string, uint64]) bool {
+			return client.Namesakes{Batches: namesakes(name, progress)}.Seen(producer) == seen
+		})
+	}
 }

@@ -90,6 +90,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		return err
 	}
 	batch.Numbered(numbering, r.Header.Get(client.NewBatchHeader) == "true")
+	onlyIfSeen(batch, producer, r.Header.Get(client.NamesakesHeader))
 	batch.Names(told.named)
 	if text := r.Header.Get(client.BookmarkHeader); len(text) <= client.MaxBookmarkBytes {
 		batch.Bookmark(text)
@@ -116,6 +117,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if err != nil {
 		return explain(err)
 	}
+	n.birthmark.renew()
 	receipt := client.Receipt{
 		Epoch: wire.FormatEpoch(applied.Epoch), Seq: applied.Seq, Duplicate: applied.Duplicate, Differs: applied.Differs,
 		OwedBatch: n.store.Health().Owed[producer],
@@ -179,6 +181,10 @@ func explain(err error) error {
 	switch {
 	case errors.Is(err, store.ErrInvalid):
 		return httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
+	case errors.Is(err, store.ErrCondition):
+		problem := httpapi.Problemf(http.StatusPreconditionFailed, "the batches of another outbox of this name have changed since the shipper looked; nothing was applied")
+		problem.Overtaken = true
+		return problem
 	case errors.Is(err, store.ErrOverloaded):
 		return errOverloaded
 	case errors.Is(err, store.ErrFull):

@@ -84,6 +84,8 @@ type Node struct {
 	suspensions   suspensions
 	// doubts is the record of that name as it was at the start.
 	doubts []byte
+	// beganEtcd means that this start found etcd empty, or follows one that did and had not finished its wait for witnesses.
+	beganEtcd atomic.Bool
 	// readingFile is held from reading the roster file until that is noted.
 	readingFile sync.Mutex
 	// caughtUp is set once the ledger holds all that was stored before this node started.
@@ -163,7 +165,7 @@ func Open(config Config) (_ *Node, err error) {
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
 		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.answerApplication, Dialled: n.desk.Recognise, Share: config.LinkShare,
-		PortPackets: config.PortPackets, PortKbps: config.PortKbps, MayBeOld: n.shared == nil && len(n.doubts) > 0,
+		PortPackets: config.PortPackets, PortKbps: config.PortKbps, MayBeOld: n.mayBeOld,
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
 	})
@@ -295,6 +297,9 @@ func (n *Node) catchUp(ctx context.Context) error {
 				n.log.Warn("other coordinators may be running, so this one answers only while most branches vouch for its roster: " + adviceApart)
 			}
 			n.recallDoubts()
+			if n.shared != nil && n.ledger.FoundEmpty() {
+				n.beganEtcd.Store(true)
+			}
 			n.foundOpen.Store(n.hasOpenInvitations())
 			n.caughtUp.Store(true)
 			return nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // No coordinator saw the lost batch, and no producer has called since. Only the file system shows that the folder is a copy.
@@ -37,6 +38,6 @@ func TestAFolderThatWasReplacedByACopyWaitsForItsProducers(t *testing.T) {
 
 func needBirthTimes(t *testing.T, birthmark string) {
 	if text := must(os.ReadFile(birthmark))(t); text[0] == ' ' {
-		t.Skip("this file system has no times of birth")
+		knownbug.Lacks(t, "this file system has no times of birth")
 	}
 }

@@ -86,12 +86,14 @@ func (n *Node) awaitSure(ctx context.Context) error {
 	}
 }
 
+func (n *Node) rules() roster.Rules { return n.ledger.Rules(n.config.Identity.Authority()) }
+
 // enforceNews puts the ledger's rules in force, also for the answers that were kept, and returns the channel of the next news.
 func (n *Node) enforceNews() <-chan struct{} {
 	n.enforcing.Lock()
 	defer n.enforcing.Unlock()
 	news := n.ledger.News()
-	if rules := n.ledger.Rules(n.config.Identity.Authority()); rules != n.enforced {
+	if rules := n.rules(); rules != n.enforced {
 		n.fleet.Enforce()
 		n.engine.Outdate()
 		n.enforced = rules

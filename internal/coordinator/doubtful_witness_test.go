@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"strings"
@@ -11,8 +12,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/lab/rogue"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // awaitStamp returns once a branch has saved a stamp.
@@ -27,6 +31,11 @@ func (r *rig) awaitStamp(name string) []byte {
 
 // wantNoAnswerAfterWitnessesForget has near revoke a1 before some witnesses. Some of them then put back their old stamps, and cross to far.
 func wantNoAnswerAfterWitnessesForget(t *testing.T, withFar, withNear []string, forgetful int) {
+	wantNoAnswerAfterWitnessesCross(t, withFar, withNear, forgetful, func(r *rig, name string) { r.branch(name, r.dialling(1)) })
+}
+
+// wantNoAnswerAfterWitnessesCross has cross start each of those witnesses at far.
+func wantNoAnswerAfterWitnessesCross(t *testing.T, withFar, withNear []string, forgetful int, cross func(r *rig, name string)) {
 	r := newRig(t, 2, append(withFar, withNear...)...)
 	var stalled atomic.Bool
 	etcd := r.stallableEtcd(&stalled)
@@ -48,7 +57,7 @@ func wantNoAnswerAfterWitnessesForget(t *testing.T, withFar, withNear []string, 
 	for _, name := range withNear[:forgetful] {
 		witnesses[name].stop()
 		r.check(os.WriteFile(r.path(name+"/stamp"), stamps[name], 0o600))
-		r.branch(name, r.dialling(1))
+		cross(r, name)
 		far.await(name, client.StateUp)
 	}
 	far.wantReply("GET", "/v1/top?wait=1m&where=name=a1", "", 503, "neither etcd nor most")
@@ -76,6 +85,34 @@ func TestAWitnessAmongThreeThatDeniesAChangeMakesNoMajority(t *testing.T) {
 		}
 		wantNoAnswerAfterWitnessesForget(t, []string{"a1"}, []string{"b1", "b2"}, 1)
 	})
+}
+
+// A relay has each witness say that it has run for longer than far's clocks have since its start.
+func TestTwoWitnessesThatSeemNotToHaveRestartedMakeNoMajority(t *testing.T) {
+	t.Parallel()
+	began := time.Now()
+	for name, ran := range map[string]func(sinceStart time.Duration) time.Duration{
+		"they lie, or are reverted with their memory":    func(time.Duration) time.Duration { return time.Since(began) },
+		"they start while the coordinator's clocks stop": func(sinceStart time.Duration) time.Duration { return sinceStart + time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Open(t, 196) {
+				return
+			}
+			wantNoAnswerAfterWitnessesCross(t, []string{"a1"}, []string{"b1", "b2", "b3"}, 2, func(r *rig, name string) {
+				relay := must(rogue.Start(rogue.Config{
+					BranchIdentity: r.authority.Path(name), CoordinatorIdentity: r.authority.Path(pki.Coordinator), Coordinators: r.addrs[1:],
+					Tamper: func(_ context.Context, _ *wire.Request, reply *wire.Reply) {
+						if hello := reply.GetHello(); hello != nil {
+							hello.RunningMillis = uint64(ran(time.Duration(hello.RunningMillis) * time.Millisecond).Milliseconds())
+						}
+					},
+				}))(r)
+				r.Cleanup(relay.Close)
+				r.branch(name, func(c *branch.Config) { c.Coordinators = relay.Addrs() })
+			})
+		})
+	}
 }
 
 func TestAnswersGoOnWithoutEtcdWhileHalfOfTheBranchesHaveNotRestarted(t *testing.T) {

@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -36,9 +37,15 @@ func TestARevocationThatNoBranchHasWitnessedOutlivesTheOnlyDisk(t *testing.T) {
 // The coordinator goes back to a copy from before a rotation, with its certificate. b1 has missed the rotation, and b2 was added after it.
 func TestAWitnessFromAfterARotationShowsThatTheRosterIsOld(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 297) {
-		return
+	for _, rotations := range []int{1, 5} {
+		t.Run(fmt.Sprint(rotations), func(t *testing.T) {
+			t.Parallel()
+			goBackToBeforeRotations(t, rotations)
+		})
 	}
+}
+
+func goBackToBeforeRotations(t *testing.T, rotations int) {
 	r := newSerialRig(t, 1, "b1")
 	identity := r.authority.Path(pki.Coordinator)
 	certificate := must(os.ReadFile(identity))(t)
@@ -46,7 +53,9 @@ func TestAWitnessFromAfterARotationShowsThatTheRosterIsOld(t *testing.T) {
 	c.awaitLoaded()
 	c.stop()
 	r.check(os.Link(r.path("coordinator0/fleet.db"), r.path("snapshot")))
-	r.authority = must(pki.Rotate(r.path("pki"), false))(t)
+	for range rotations {
+		r.authority = must(pki.Rotate(r.path("pki"), false))(t)
+	}
 	must(r.authority.Issue("b2", pki.DefaultLifetime))(t)
 	c = r.coordinator(0)
 	c.awaitLoaded()
@@ -61,9 +70,8 @@ func TestAWitnessFromAfterARotationShowsThatTheRosterIsOld(t *testing.T) {
 	r.branch("b2").send("p", 1, "/b", 100)
 	time.Sleep(2 * time.Second) // for b2 to dial first
 	r.branch("b1").send("p", 1, "/a", 1)
-	if got := c.exactFromAnOldDisk(); got == string(client.Exact)+" /a=1" {
-		t.Errorf("b2 was added, and has been dialling, but the answer is %q", got)
-	}
+	c.await("b1", client.StateUp)
+	c.wantReply("GET", "/v1/top", "", 503, "out of date")
 }
 
 func TestARevokedBranchWitnessesItsOwnRevocation(t *testing.T) {

@@ -25,6 +25,7 @@ import (
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testlog"
 	"github.com/fernway/treetop/internal/uptime"
 )
 
@@ -160,7 +161,7 @@ func (r *rig) run(url string, run func(context.Context) error) node {
 }
 
 func (r *rig) logger(name string) *slog.Logger {
-	return slog.New(slog.NewTextHandler(r.Output(), nil)).With("node", name)
+	return testlog.New(r).With("node", name)
 }
 
 func (r *rig) branchConfig(name string) branch.Config {

@@ -19,11 +19,15 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/window"
 )
 
 const (
 	// DefaultStandingEvery is the time between two askings of a standing question.
 	DefaultStandingEvery = time.Minute
+	// After a change of the rules, an asking that fails or misses more branches than before is repeated after firstRetry, and then ever less often.
+	firstRetry = 2 * time.Second
 	// maxStandingQuestions bounds what they cost the links, and maxStandingSeries what they cost Prometheus in one scrape.
 	maxStandingQuestions, maxStandingSeries = 32, 10_000
 	// standingAsker is whom they count against, among the tokens and addresses of other askers.
@@ -50,6 +54,8 @@ type standingState struct {
 	answer *engine.Answer
 	asked  time.Duration
 	clock  time.Time
+	// rules were in force when it was asked for.
+	rules roster.Rules
 	// failure says why the last asking gave no answer, or is nil.
 	failure error
 }
@@ -80,7 +86,7 @@ func (n *Node) readStandingFile() (questions []*standingQuestion, _ error) {
 		if slices.ContainsFunc(questions, func(other *standingQuestion) bool { return other.name == s.name }) {
 			return nil, fail("the name %s is taken", s.name)
 		}
-		q, err := n.readStanding(fixedTime.ReplaceAllString(s.query, ""))
+		q, err := n.readStanding(timeless(s.query))
 		if err != nil {
 			return nil, fail("%v", err)
 		}
@@ -93,6 +99,18 @@ func (n *Node) readStandingFile() (questions []*standingQuestion, _ error) {
 		}
 	}
 	return questions, nil
+}
+
+// timeless takes out of a query what is valid only at some times. The retention starts at a whole hour or day, so that holds for a long last too.
+func timeless(query string) string {
+	parameters := strings.Split(fixedTime.ReplaceAllString(query, ""), "&")
+	for i, parameter := range parameters {
+		text, isLast := strings.CutPrefix(parameter, "last=")
+		if _, err := window.ParseLast(text); isLast && err == nil {
+			parameters[i] = "last=1s"
+		}
+	}
+	return strings.Join(parameters, "&")
 }
 
 // readStanding returns the question as of now, since its window may slide.
@@ -111,12 +129,33 @@ func (n *Node) askStanding(ctx context.Context) {
 		asking.Go(func() {
 			// All are asked at once the first time. Each then comes early by its own amount, so no answer grows older than every.
 			next := time.Now().Add(-every * time.Duration(i) / time.Duration(len(n.standing)))
+			// pause is that before a retry, or 0. usual is how many branches were missing before the rules changed.
+			var pause time.Duration
+			var usual int
 			for ctx.Err() == nil {
-				n.refresh(ctx, s)
-				next = next.Add(every * (1 + max(0, time.Since(next))/every))
-				select {
-				case <-ctx.Done():
-				case <-time.After(time.Until(next)):
+				rules, due := n.rules(), !time.Now().Before(next)
+				n.refresh(ctx, s, rules)
+				if due {
+					next = next.Add(every * (1 + max(0, time.Since(next))/every))
+				}
+				// A rotation drops every branch for a moment, so what is asked just then must not stand for a whole turn.
+				until, state := next, s.state.Load()
+				switch {
+				case pause > 0 && pause < every && (state.failure != nil || len(state.answer.Missing) > usual):
+					until = time.Now().Add(min(pause, time.Until(next)))
+					pause *= 2
+				case state.failure == nil:
+					pause, usual = 0, len(state.answer.Missing)
+				}
+				// Under new rules the question is asked out of turn.
+				for waiting := true; waiting; waiting = ctx.Err() == nil && time.Now().Before(until) && n.rules() == rules {
+					select {
+					case <-ctx.Done():
+					case <-time.After(min(time.Until(until), time.Second)):
+					}
+				}
+				if n.rules() != rules {
+					pause = firstRetry
 				}
 			}
 		})
@@ -124,7 +163,7 @@ func (n *Node) askStanding(ctx context.Context) {
 }
 
 // refresh asks a standing question once. If that fails, the last answer stays and grows older.
-func (n *Node) refresh(ctx context.Context, s *standingQuestion) {
+func (n *Node) refresh(ctx context.Context, s *standingQuestion, rules roster.Rules) {
 	old, asked, clock := s.state.Load(), n.config.Uptime().Elapsed, n.config.Now()
 	q, err := n.readStanding(s.query)
 	var answer *engine.Answer
@@ -133,13 +172,22 @@ func (n *Node) refresh(ctx context.Context, s *standingQuestion) {
 	}
 	if err == nil {
 		age := seconds(answer.AgeSeconds)
-		s.state.Store(&standingState{answer: answer, asked: asked - age, clock: clock.Add(-age)})
+		s.state.Store(&standingState{answer: answer, asked: asked - age, clock: clock.Add(-age), rules: rules})
 		return
 	}
 	if old.failure == nil && ctx.Err() == nil {
 		n.log.Warn("a standing question has no new answer", "question", s.name, "error", err)
 	}
-	s.state.Store(&standingState{answer: old.answer, asked: old.asked, clock: old.clock, failure: err})
+	s.state.Store(&standingState{answer: old.answer, asked: old.asked, clock: old.clock, rules: old.rules, failure: err})
+}
+
+// stateOf returns a question's state, without an answer that is from before a revocation or a rotation, and so may have a thief's counts.
+func (n *Node) stateOf(s *standingQuestion) *standingState {
+	state := s.state.Load()
+	if !state.rules.TrustAlike(n.rules()) {
+		return &standingState{failure: state.failure}
+	}
+	return state
 }
 
 // ageSeconds goes by the uptime, which runs on while the host is suspended.
@@ -152,7 +200,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 func (n *Node) serveStandingQuestions(w http.ResponseWriter, _ *http.Request) error {
 	list := []client.StandingQuestion{}
 	for _, s := range n.standing {
-		state, entry := s.state.Load(), client.StandingQuestion{Name: s.name, Query: s.query}
+		state, entry := n.stateOf(s), client.StandingQuestion{Name: s.name, Query: s.query}
 		if state.answer != nil {
 			entry.Status, entry.AgeSeconds = state.answer.Status, new(n.ageSeconds(state))
 		}
@@ -170,7 +218,7 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 	if i < 0 {
 		return httpapi.Problemf(http.StatusNotFound, "this coordinator has no standing question %q: add it to the file that --standing names", name)
 	}
-	state := n.standing[i].state.Load()
+	state := n.stateOf(n.standing[i])
 	switch {
 	case state.answer == nil && state.failure != nil:
 		return httpapi.Laterf(http.StatusServiceUnavailable, "%s has no answer yet: %v", name, state.failure)

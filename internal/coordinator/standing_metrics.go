@@ -78,7 +78,7 @@ func (n *Node) collectStanding(s *standingQuestion, metrics chan<- prometheus.Me
 		}
 		metrics <- metric
 	}
-	state := s.state.Load()
+	state := n.stateOf(s)
 	a := state.answer
 	if n.ledger.Outdated() != nil {
 		a = nil

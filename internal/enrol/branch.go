@@ -173,6 +173,10 @@ func senderAfter(failures int, identity *pki.Identity) sender {
 	if failures%envelopeEvery != envelopeEvery-1 {
 		return link.Apply
 	}
+	return inEnvelopes(identity)
+}
+
+func inEnvelopes(identity *pki.Identity) sender {
 	return func(ctx context.Context, addr string, config *tls.Config, body []byte) ([]byte, error) {
 		return link.ApplyInEnvelopes(ctx, identity, addr, config, body)
 	}

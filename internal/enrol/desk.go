@@ -93,6 +93,7 @@ func (d *Desk) hear(from string, holder *x509.Certificate, stamp []byte) []byte 
 	var answer reply
 	if d.Ready() {
 		answer.Stamp = d.Witness(stamp, "a refused branch at "+from)
+		answer.Outdated = d.Ledger.Outdated() != nil
 		// A branch from before a rotation reaches only coordinators that have missed the rotation, and those cannot open a newer seal.
 		if d.Identity.Superseded(holder) {
 			answer.Stamp = nil

@@ -64,6 +64,8 @@ type reply struct {
 	Later    string    `json:"later,omitempty"`
 	// Stamp replaces the one that a request has shown.
 	Stamp []byte `json:"stamp,omitempty"`
+	// Outdated tells one who has shown a stamp that the coordinator lacks a change. An earlier build never says so.
+	Outdated bool `json:"outdated,omitempty"`
 }
 
 // A refusal is an error that trying again will not mend.

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -13,6 +14,10 @@ import (
 
 // showEvery is how often a branch that goes on being refused shows its stamp again, in case the coordinator has restarted between two dials.
 const showEvery = time.Minute
+
+// outdatedEvery takes its place while the only coordinator is outdated. A person is then likely to try another backup, which forgets the stamp.
+// With a wait of dialledBy for the next dial, it must fit in the 25 s for which that start awaits witnesses.
+const outdatedEvery = 3 * time.Second
 
 // renewalPatience is how long the showing of a stamp waits for a renewal that is neither granted nor turned down.
 // With the pause before a dial, it must fit in the 25 s for which a coordinator on an old disk awaits witnesses.
@@ -40,6 +45,8 @@ type Refusals struct {
 	turnedDown map[string]chan struct{}
 	began      time.Time
 	sender     func(failures int, identity *pki.Identity) sender
+	// enveloped is the sender for a coordinator that is not trusted.
+	enveloped sender
 }
 
 type dial struct {
@@ -50,7 +57,7 @@ type dial struct {
 
 // NewRefusals returns the Refusals of a branch. Call Run.
 func NewRefusals(identity *pki.Identity, coordinators []string, witness Witness) *Refusals {
-	r := &Refusals{identity: identity, witness: witness, dials: map[string]chan dial{}, turnedDown: map[string]chan struct{}{}, began: time.Now(), sender: senderAfter}
+	r := &Refusals{identity: identity, witness: witness, dials: map[string]chan dial{}, turnedDown: map[string]chan struct{}{}, began: time.Now(), sender: senderAfter, enveloped: inEnvelopes(identity)}
 	for _, addr := range coordinators {
 		r.dials[addr], r.turnedDown[addr] = make(chan dial, 4), make(chan struct{}, 1)
 	}
@@ -83,21 +90,30 @@ func (r *Refusals) Run(ctx context.Context) {
 }
 
 func (r *Refusals) follow(ctx context.Context, addr string) {
-	for next, failures := time.Now(), 0; ; {
+	for next, failures, last := time.Now(), 0, ""; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case d := <-r.dials[addr]:
-			if d.refusal == nil {
-				next = time.Now()
-			} else if stamp := r.witness.Stamp(); len(stamp) > 0 && !time.Now().Before(next) {
+			// Other words may be those of another process, or of one that has another authority now. What is not trusted has no say in them.
+			words, trusted := fmt.Sprint(d.refusal), !errors.Is(d.refusal, pki.ErrMissedRotation)
+			if !trusted {
+				words = ""
+			}
+			if words != last {
+				next, last = time.Now(), words
+			}
+			if stamp := r.witness.Stamp(); d.refusal != nil && len(stamp) > 0 && !time.Now().Before(next) {
 				if errors.Is(d.refusal, pki.ErrSuperseded) && r.awaitRenewal(ctx, addr, d.ours) {
 					continue
 				}
-				if r.show(ctx, addr, r.sender(failures, r.identity), stamp) {
-					next, failures = time.Now().Add(showEvery), 0
-				} else {
+				switch taken, outdated := r.show(ctx, addr, failures, stamp, trusted); {
+				case !taken:
 					next, failures = time.Now().Add(showEvery/4), failures+1
+				case outdated && len(r.dials) == 1:
+					next, failures = time.Now().Add(outdatedEvery), 0
+				default:
+					next, failures = time.Now().Add(showEvery), 0
 				}
 			}
 		}
@@ -128,14 +144,22 @@ func (r *Refusals) awaitRenewal(ctx context.Context, addr string, old *x509.Cert
 	}
 }
 
-// show reports whether the coordinator has taken the stamp.
-func (r *Refusals) show(ctx context.Context, addr string, send sender, stamp []byte) bool {
-	body, _ := json.Marshal(request{Stamp: stamp}) // bytes cannot fail
-	body, err := send(ctx, addr, r.identity.Renewal().TLS, body)
+// show reports whether the coordinator has taken the stamp, and whether it says that it is outdated. One that is not trusted can replace no stamp,
+// and is shown it only in envelopes, so that nobody without the fleet's secret reads it.
+func (r *Refusals) show(ctx context.Context, addr string, failures int, stamp []byte, trusted bool) (taken, outdated bool) {
+	send, shown, config := r.sender(failures, r.identity), stamp, r.identity.Renewal().TLS
+	if !trusted {
+		send = r.enveloped
+		shown, config = r.identity.Testimony(stamp)
+	}
+	body, _ := json.Marshal(request{Stamp: shown}) // bytes cannot fail
+	body, err := send(ctx, addr, config, body)
 	var answer reply
 	if err != nil || json.Unmarshal(body, &answer) != nil || answer.Later == errNotReady.Error() {
-		return false
+		return false, false
 	}
-	r.witness.Replace(stamp, answer.Stamp)
-	return true
+	if trusted {
+		r.witness.Replace(stamp, answer.Stamp)
+	}
+	return true, answer.Outdated
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/roster"
 )
 
 func got[T any](value T, err error) T {
@@ -134,6 +135,7 @@ func TestABranchFromBeforeARotationIsHeardAndKeepsItsStamp(t *testing.T) {
 		heard := false
 		desk := Desk{
 			Identity: got(pki.Load(authority.Path(pki.Coordinator))), Ready: func() bool { return true },
+			Ledger:  roster.NewLedger(nil, slog.New(slog.DiscardHandler)),
 			Witness: func([]byte, string) []byte { heard = true; return []byte("newer") },
 		}
 		body, _ := desk.Answer(t.Context(), "shop", []*x509.Certificate{branch.Certificate()}, got(json.Marshal(request{Stamp: []byte("stamp")})))
@@ -144,6 +146,7 @@ func TestABranchFromBeforeARotationIsHeardAndKeepsItsStamp(t *testing.T) {
 	}
 }
 
+// The hello names no authority, as that of an earlier build. A branch that has missed all the rotations is sent as much.
 func TestAHandshakeFitsASlowLinksQueueAfterManyRotations(t *testing.T) {
 	if knownbug.Open(t, 407) {
 		return

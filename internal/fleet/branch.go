@@ -58,6 +58,8 @@ type branch struct {
 	// last is the newest session that has ended, and lastHeard its last sign of life.
 	last      *facts
 	lastHeard time.Time
+	// hasSaidStamp means that it has told this process which stamp it keeps, if any.
+	hasSaidStamp bool
 	// turnedAway says why the latest handshake was refused, and badHello what was wrong with
 	// the latest hello. Each lasts until a connection is put to use.
 	turnedAway *client.Warning

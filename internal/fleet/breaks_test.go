@@ -61,7 +61,7 @@ var defects = []defect{
 	{"a new epoch alone is not saved", "roster/ledger.go", " || !slices.Equal(old.Epochs, mark.Epochs)", ""},
 	{"a branch with no batches is not saved", "roster/ledger.go", " || old.Seen == 0", ""},
 	{"a write replaces what others stored", "roster/save.go", "stored.merge(*records[key])", "*stored = *records[key]"},
-	{"a failed write is not tried again", "roster/save.go", "\t\tl.touchAt(s, keys...)\n\t}\n\treturn max", "\t}\n\treturn max"},
+	{"a failed write is not tried again", "roster/save.go", "\t\tl.touchAt(s, keys...)\n\t}\n\tl.mu.Unlock()", "\t}\n\tl.mu.Unlock()"},
 	{"a failed write is not reported", "roster/save.go", "\ts.trouble = err\n", ""},
 	{"nothing is saved on stopping", "roster/ledger.go", "if s == l.own || l.troubleAt(s) == nil {", "if false {"},
 	{"mending leaves out the marks", "roster/save.go", "\tl.touch(marks...)\n", ""},

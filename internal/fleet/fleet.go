@@ -39,8 +39,8 @@ type Config struct {
 	Identity *pki.Identity
 	// Ledger must be loaded before Run.
 	Ledger *roster.Ledger
-	// MayBeOld means that the ledger's only store is new, a copy or not recent, and so may lack changes.
-	MayBeOld bool
+	// MayBeOld reports whether all that the ledger has is from a store that is new, a copy or not recent, and so may lack changes. It may be nil.
+	MayBeOld func() bool
 	// Hello holds the settings that every branch must share.
 	Hello *wire.Hello
 	// Applications answers the requests of branches for certificates. It may be nil.
@@ -101,6 +101,9 @@ func New(config Config) (*Fleet, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
+	if config.MayBeOld == nil {
+		config.MayBeOld = func() bool { return false }
+	}
 	if config.Share == 0 {
 		config.Share = link.DefaultShare
 	}
@@ -152,7 +155,7 @@ func (f *Fleet) Close() {
 
 // Run serves branches until ctx ends, and then closes every connection.
 func (f *Fleet) Run(ctx context.Context) error {
-	f.hasPast.Store(len(f.ledger.Marks()) > 0 || time.Since(pki.SignedAt(f.config.Identity.Certificate())) > newFor)
+	f.hasPast.Store(len(f.ledger.Marks()) > 0 || !MayBeNew(f.config.Identity))
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer f.Close()
@@ -176,6 +179,11 @@ func (f *Fleet) Run(ctx context.Context) error {
 		}
 		running.Go(func() { s.run(ctx) })
 	}
+}
+
+// MayBeNew reports whether a coordinator's certificate is young enough to be that of a new fleet.
+func MayBeNew(coordinator *pki.Identity) bool {
+	return time.Since(pki.SignedAt(coordinator.Certificate())) <= newFor
 }
 
 // ShareViews offers hints about the views in use to other coordinators, and to

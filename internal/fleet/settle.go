@@ -44,7 +44,7 @@ func (f *Fleet) Settled() <-chan struct{} {
 // AwaitsWitnesses reports whether a process that took this one's place would have to wait for witnesses, as this one has yet to.
 // It would not once the first branches have shown that the fleet is new.
 func (f *Fleet) AwaitsWitnesses() bool {
-	return f.config.MayBeOld && !f.begun.Load() && (!isClosed(f.running) || f.hasPast.Load() || len(f.ledger.Marks()) == 0)
+	return f.config.MayBeOld() && !f.begun.Load() && (!isClosed(f.running) || f.hasPast.Load() || len(f.ledger.Marks()) == 0)
 }
 
 func (f *Fleet) settledLocked() chan struct{} {
@@ -128,7 +128,7 @@ func (f *Fleet) settle(ctx context.Context, started time.Time, away time.Duratio
 			fewest, arrivals, arrived = min(fewest, now.absent), n, time.Now()
 		}
 		// The only witness of a lost change may be off the old roster, so the roll cannot say when all have come. A new fleet has lost none.
-		awaitsWitness := f.config.MayBeOld && away == protocol.Never && f.hasPast.Load() && f.ledger.Outdated() == nil
+		awaitsWitness := f.config.MayBeOld() && away == protocol.Never && f.hasPast.Load() && f.ledger.Outdated() == nil
 		if age := time.Since(started); now.settled(away, age, time.Since(arrived)) && (!awaitsWitness || age >= witnessPatience) {
 			f.begun.Store(true)
 			f.countClocks()

@@ -83,11 +83,12 @@ func (s *session) hearStamp(standing *wire.Standing) {
 		return
 	}
 	b := s.branch
-	first := s.stamp.id == 0
 	s.stamp = b.fleet.unseal(standing.Stamp)
-	if first && s.stamp.evidence.Version != 0 {
+	// A branch that came without a stamp and dials again has the one that it got since, which shows no past.
+	if !b.hasSaidStamp && s.stamp.evidence.Version != 0 {
 		b.fleet.hasPast.Store(true)
 	}
+	b.hasSaidStamp = true
 	if s.stamp.Version < b.shown.Version || s.stamp.Revocations < b.shown.Revocations {
 		b.forgot = time.Now()
 	}

@@ -415,6 +415,7 @@ paths:
         - {name: Treetop-Allow-Overflow, in: header, schema: {type: boolean}, description: "A branch that is full may count the batch's new keys without their names, instead of refusing it with 507. Answers that hold such a batch are `incomplete`, and list the branch as `full`."}
         - {name: Treetop-Lacks-Keys, in: header, schema: {type: boolean}, description: "Some keys' increments were left out of the batch, because their counters are full. Answers that hold such a batch list the branch as `full`, and have no upper bounds."}
         - {name: Treetop-Bookmark, in: header, schema: {type: string, maxLength: 128}, description: "How far in its source the batch reaches, in the producer's own words. The branch keeps that of each producer's last batch, also in backups."}
+        - {name: Treetop-Seen-Namesakes, in: header, schema: {type: string}, description: "A shipper's digest of the `batches` that it last read from `/v1/shippers/{name}`, without its own. If those have changed, the batch is refused with 412 and `overtaken`."}
         - {name: Treetop-Lacked-Keys, in: header, schema: {type: boolean}, description: "The same may be true of this batch and of any before it. A shipper says so of what an earlier build of it left out."}
         - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out. So they do a counter that only some updates of a JSON batch name. An unknown name is 400."}
       requestBody:
@@ -458,7 +459,7 @@ paths:
           description: The batch skips a number. Send again from `expected_batch`.
           content: {application/problem+json: {schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {required: [expected_batch]}]}}}
         "412":
-          description: The batch was sent as new, but the branch has lost this producer's batches up to `owed_batch`. Without that field, it has another batch under this number.
+          description: The batch was sent as new, but the branch has lost this producer's batches up to `owed_batch`. Without that field, it has another batch under this number. With `overtaken`, it is `Treetop-Seen-Namesakes` that is out of date.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
@@ -709,6 +710,7 @@ components:
         detail: {type: string, description: What to change.}
         expected_batch: {type: integer, format: int64}
         owed_batch: {type: integer, format: int64}
+        overtaken: {type: boolean, description: "The batches of the shipper's namesakes have changed since it looked. It must look again before it sends the batch again."}
         full_key: {type: string, description: A key that the batch would take to 2^50. The batch can be sent again without it.}
 
     Answer:

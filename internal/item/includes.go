@@ -23,10 +23,8 @@ func (s Selection) Includes(other Selection) bool {
 // PrefixOnly reports whether the selection's items are simply the keys under its prefix.
 func (s Selection) PrefixOnly() bool { return s.Filter == (Filter{}) && s.Depth == 0 }
 
-// MayHave reports whether a text can be that of one of the selection's items. A group's text need not pass the filter, as its keys do.
-func (s Selection) MayHave(text string) bool { return s.Sieve()(text) }
-
-// Sieve returns MayHave for many texts: it makes the filter's matcher only once, when that is first needed.
+// Sieve returns a test of whether a text can be that of one of the selection's items. A group's text need not pass the filter, as its keys do.
+// It makes the filter's matcher only once, when that is first needed.
 func (s Selection) Sieve() func(text string) bool {
 	if s.Filter == (Filter{}) || s.Depth != 0 {
 		return func(text string) bool { return strings.HasPrefix(text, s.Prefix) }

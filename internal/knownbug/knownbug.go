@@ -57,6 +57,16 @@ func Open(t testing.TB, bug int) bool {
 	return true
 }
 
+// Lacks skips t because this machine lacks something that it needs. Under TREETOP_TEST_ALL=1 it fails t instead,
+// so that a fix cannot go untested unseen.
+func Lacks(t testing.TB, what any) {
+	t.Helper()
+	if os.Getenv("TREETOP_TEST_ALL") == "1" {
+		t.Fatal(what)
+	}
+	t.Skip(what)
+}
+
 // only gives the value of -test.run that picks the named test or subtest, and no other.
 func only(name string) string {
 	parts := strings.Split(name, "/")

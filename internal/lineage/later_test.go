@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/fernway/treetop/internal/item"
 )
 
 func TestLaterDigestsCannotSwellATip(t *testing.T) {
@@ -12,9 +14,28 @@ func TestLaterDigestsCannotSwellATip(t *testing.T) {
 		for i := range producers {
 			tip.Claims[fmt.Sprint(i)] = Claim{Batch: 1, Sum: 7, Later: strings.Repeat("A", MaxLaterBytes*4/3)}
 		}
+		want := LaterDropped
+		if kept {
+			want = tip.Claims["0"].Later
+		}
 		tip.BoundLater()
-		if c := tip.Claims["0"]; (c.Later != "") != kept || c.Sum != 7 || len(tip.Claims) != producers {
+		if c := tip.Claims["0"]; c.Later != want || tip.laterBytes() > item.MaxProducersBytes || c.Sum != 7 || len(tip.Claims) != producers {
 			t.Errorf("of %d claims, the first is %+v", producers, c)
+		}
+	}
+}
+
+// Bug 494. Origins add nothing to the largest tip, and never cost a claim its Later.
+func TestOriginsGiveWayToLaterDigests(t *testing.T) {
+	later := strings.Repeat("A", MaxLaterBytes*4/3)
+	for producers, want := range map[int]uint32{900: 3, 1000: 0} {
+		tip := Tip{Claims: map[string]Claim{}}
+		for i := range producers {
+			tip.Claims[fmt.Sprint(i)] = Claim{Batch: 1, Sum: 7, Later: later, Origin: 3}
+		}
+		tip.BoundLater()
+		if got := tip.Claims["0"]; got.Origin != want || got.Later != later {
+			t.Errorf("with %d producers a claim is %+v", producers, got)
 		}
 	}
 }

@@ -31,10 +31,15 @@ type Claim struct {
 	Sum   uint64 `json:"sum"`
 	// Later has digests of the counters that Sum leaves out, in base64 without padding. Only a store reads them.
 	Later string `json:"later,omitempty"`
+	// Origin is the low half of the run that took the last of them that is not empty, if that came as new and this is known. Otherwise it is 0.
+	Origin uint32 `json:"origin,omitempty"`
 }
 
 // MaxLaterBytes is the most that a claim's Later stands for: a number and a sum for each of six counters.
 const MaxLaterBytes = 6 * (10 + 4)
+
+// LaterDropped stands for a Later that a mark had no room for, so that no replay bears the claim out. Earlier builds read it as a digest that is cut short, and ignore it.
+const LaterDropped = "AQ"
 
 // A Loss is one that a history found late: after batch Found it learned that it had lacked batches since batch From.
 // A copy from between the two lacks them too, and does not know.

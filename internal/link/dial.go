@@ -220,12 +220,13 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 
 // isRefusal reports whether a dial has reached a coordinator that will not have the branch as it is.
 // A certificate that has expired or is from before a rotation ends the handshake itself, and an old roster may prevent its renewal.
+// A coordinator that has gone back to before a rotation cannot verify the branch at all, though it is the branch that ends that handshake.
 func isRefusal(err error) bool {
 	if e, ok := errors.AsType[*quic.ApplicationError](err); ok {
 		return e.Remote && e.ErrorCode == protocol.CodeRefused
 	}
 	e, ok := errors.AsType[*quic.TransportError](err)
-	return ok && e.Remote && e.ErrorCode == alertBadCertificate || errors.Is(err, pki.ErrSuperseded)
+	return ok && e.Remote && e.ErrorCode == alertBadCertificate || errors.Is(err, pki.ErrSuperseded) || errors.Is(err, pki.ErrMissedRotation)
 }
 
 // retire closes a connection that has been replaced: soon if the coordinator is quiet on it, and otherwise
@@ -329,7 +330,8 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 		t.mux = newMux(plainSocket{socket}, newEnvelopes(fleetKeys(t.config.Identity), nil), t.origin, t.dialled, t.drew)
 		t.transport = newTransport(t.mux)
 	}
-	config, ours, began := t.tls, t.config.Identity.Certificate(), time.Now()
+	config, ours, began := t.tls.Clone(), t.config.Identity.Certificate(), time.Now()
+	config.ServerName = t.config.Identity.ServerName()
 	if old != nil && old.quiet() {
 		config = unlessRevived(config, old)
 	}

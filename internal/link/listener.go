@@ -51,6 +51,8 @@ type Listener struct {
 	metrics    *metrics
 	handshakes *handshakeLimit
 	fleet      *protocol.Fleet
+	// began is in each refusal, so that a branch can tell that another process is refusing it, which has not seen its stamp.
+	began string
 	// dropped is the socket's count, as last seen.
 	dropped atomic.Int64
 	serial  atomic.Uint64
@@ -90,6 +92,7 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 	}
 
 	l := &Listener{config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn)}
+	l.began = time.Now().UTC().Format(time.RFC3339Nano)
 	l.mux = newMux(socket, newEnvelopes(fleetKeys(config.Identity), config.Invitations), time.Now(), nil, nil)
 	l.fleet = protocol.NewFleet(config.Share, config.PortPackets, config.PortKbps)
 	l.transport = newTransport(l.mux)
@@ -139,7 +142,7 @@ func (l *Listener) admit(q *quic.Conn) {
 	if err != nil {
 		l.metrics.failures.Inc()
 		l.config.Logger.Debug("refused a branch", "branch", cert.Subject.CommonName, "address", q.RemoteAddr(), "error", err)
-		q.CloseWithError(protocol.CodeRefused, err.Error())
+		q.CloseWithError(protocol.CodeRefused, fmt.Sprintf("%v (the coordinator has run since %s)", err, l.began))
 		return
 	}
 	slotOf(q).free()

@@ -26,20 +26,22 @@ var ErrOtherFleet = errors.New("this machine is a branch of another fleet than t
 // An Application is a branch's side of one request for a certificate. Make the request under TLS, and give the reply to Accept.
 type Application struct {
 	TLS *tls.Config
-	// authority is the coordinator's, once the handshake has verified it.
+	// authority is the coordinator's, once the handshake has verified it. earlier are those that it has sent after that one.
 	authority *x509.Certificate
+	earlier   []*x509.Certificate
 	own       bundle
 	keep      func(bundle) error
 }
 
-// newApplication presents own's certificate, and verifies the coordinator under the authority that trust picks.
-func newApplication(own bundle, trust func(chain []*x509.Certificate) (*x509.Certificate, error), keep func(bundle) error) *Application {
+// newApplication presents own's certificate, and verifies the coordinator under the authority that trust picks, which has that pin.
+func newApplication(own bundle, trustedPin string, trust func(chain []*x509.Certificate) (*x509.Certificate, error), keep func(bundle) error) *Application {
 	a := &Application{own: own, keep: keep}
-	a.TLS = clientTLS(own.keyPair, func(chain []*x509.Certificate) error {
+	a.TLS = clientTLS(trustedPin, own.keyPair, func(chain []*x509.Certificate) error {
 		trusted, err := trust(chain)
 		if err == nil {
 			a.authority, err = verifyCoordinator(chain, trusted)
 		}
+		a.earlier = chain[min(len(chain), 2):min(len(chain), 2+maxEarlier)]
 		return err
 	})
 	return a
@@ -50,7 +52,7 @@ func newApplication(own bundle, trust func(chain []*x509.Certificate) (*x509.Cer
 func (id *Identity) Renewal() *Application {
 	own := id.latest()
 	trust := func([]*x509.Certificate) (*x509.Certificate, error) { return own.authority, nil }
-	return newApplication(own, trust, func(renewed bundle) error {
+	return newApplication(own, pin(own.authority), trust, func(renewed bundle) error {
 		if !bytes.Equal(fingerprint(renewed.cert), fingerprint(own.cert)) || renewed.secret != own.secret {
 			return errors.New("the coordinator's reply is for another identity")
 		}
@@ -114,7 +116,7 @@ func (j Joining) Application() (*Application, error) {
 		}
 		return save(j.Path, first.encode(), os.Rename, true)
 	}
-	return newApplication(bundle{cert: cert, key: key, invitation: j.Invitation}, trust, keep), nil
+	return newApplication(bundle{cert: cert, key: key, invitation: j.Invitation}, j.Pin, trust, keep), nil
 }
 
 func keepKey(path string) (ed25519.PrivateKey, error) {
@@ -140,7 +142,7 @@ func (a *Application) Accept(grant Grant) error {
 	if certErr != nil || issuerErr != nil || len(grant.Secret) != len(item.Secret{}) {
 		return errors.New("the coordinator's reply is malformed")
 	}
-	b := bundle{cert: cert, issuer: issuer, authority: a.authority, key: a.own.key, invitation: a.own.invitation, secret: item.Secret(grant.Secret)}
+	b := bundle{cert: cert, issuer: issuer, authority: a.authority, earlier: a.earlier, key: a.own.key, invitation: a.own.invitation, secret: item.Secret(grant.Secret)}
 	if err := errors.Join(b.check(), verifyBranch([]*x509.Certificate{cert, issuer}, a.authority, time.Now())); err != nil {
 		return fmt.Errorf("the new certificate is not valid: %w", err)
 	}

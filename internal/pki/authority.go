@@ -217,7 +217,11 @@ func (a *Authority) Issue(name string, lifetime time.Duration) (string, error) {
 	if err := CheckName(name); err != nil {
 		return "", err
 	}
-	return a.unlessRotated(func() (string, error) { return a.issue(branchTemplate(name, lifetime), bundle{}) })
+	var b bundle
+	for _, former := range a.former[:min(len(a.former), maxEarlier)] {
+		b.earlier = append(b.earlier, former.Certificate)
+	}
+	return a.unlessRotated(func() (string, error) { return a.issue(branchTemplate(name, lifetime), b) })
 }
 
 // Sync makes the named nodes' bundles, and the record of them, survive a power cut.

@@ -28,6 +28,8 @@ type bundle struct {
 	issuerKey ed25519.PrivateKey
 	// former are the fleet's earlier authorities, newest first. Each has signed the one before it in the list.
 	former []formerAuthority
+	// earlier are the last few of those in a branch's bundle. The branch does not trust them, and only shows them in a Testimony.
+	earlier []*x509.Certificate
 	// vouched holds the fingerprints of the branches' bundles that had been issued by hand when a key was last declared stolen.
 	vouched []byte
 	// invitation names the one that a branch joined with. It is no secret.
@@ -50,6 +52,7 @@ const (
 	issuerKeyBlock   = "TREETOP ISSUER KEY"
 	formerBlock      = "TREETOP FORMER AUTHORITY"
 	stolenBlock      = "TREETOP STOLEN AUTHORITY"
+	earlierBlock     = "TREETOP EARLIER AUTHORITY"
 	vouchedBlock     = "TREETOP VOUCHED BRANCHES"
 	invitationBlock  = "TREETOP INVITATION"
 	checksumBlock    = "TREETOP ID SECRET CHECKSUM"
@@ -114,6 +117,10 @@ func (b *bundle) addOptional(block *pem.Block) (err error) {
 		former := formerAuthority{stolen: block.Type == stolenBlock}
 		former.Certificate, err = x509.ParseCertificate(block.Bytes)
 		b.former = append(b.former, former)
+	case earlierBlock:
+		var earlier *x509.Certificate
+		earlier, err = x509.ParseCertificate(block.Bytes)
+		b.earlier = append(b.earlier, earlier)
 	case vouchedBlock:
 		b.vouched = block.Bytes
 	case invitationBlock:
@@ -188,6 +195,9 @@ func (b bundle) encode() (text []byte) {
 		} else {
 			add(formerBlock, former.Raw)
 		}
+	}
+	for _, earlier := range b.earlier {
+		add(earlierBlock, earlier.Raw)
 	}
 	if b.vouched != nil {
 		add(vouchedBlock, b.vouched)

@@ -22,7 +22,7 @@ func TestAThiefsConnectionDoesNotOutlastARotation(t *testing.T) {
 	must(0, err)
 	key := newKey()
 	cert := must(sign(branchTemplate("b0", day), issuer, key.Public().(ed25519.PublicKey), issuerKey))
-	thief := clientTLS(func() *tls.Certificate { return bundle{cert: cert, key: key, issuer: issuer}.keyPair() }, func([]*x509.Certificate) error { return nil })
+	thief := clientTLS(late.Pin(), func() *tls.Certificate { return bundle{cert: cert, key: key, issuer: issuer}.keyPair() }, func([]*x509.Certificate) error { return nil })
 	_, refused := handshake(must(late.ServerTLS()), thief)
 
 	put(late.path, must(os.ReadFile(rotated.Path(Coordinator))))

@@ -37,12 +37,8 @@ type Grant struct {
 func (id *Identity) ApplicationTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			b := id.latest()
-			// A branch that is joining has only a pin, so it needs the first authority too.
-			pair := b.keyPair()
-			pair.Certificate = append(pair.Certificate, b.authorities()[len(b.former)].Raw)
-			return pair, nil
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return id.latest().keyPairFor(hello, true), nil
 		},
 	}
 }

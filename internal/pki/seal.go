@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/ed25519"
+	"crypto/tls"
 	"crypto/x509"
 	"slices"
 )
@@ -33,24 +34,49 @@ func (id *Identity) StolenAuthorities() (names []string) {
 }
 
 // Unseal returns the message, of the given length, if a coordinator of this fleet has sealed it.
-// A seal outlasts its certificate and a rotation.
+// A seal outlasts its certificate and a rotation. One from after a rotation that this coordinator has missed opens if the authorities since then follow it,
+// as from Testimony. It counts as made under the known authority whose key has begun them, since that key can make any seal.
 func (id *Identity) Unseal(sealed []byte, length int) (message []byte, by Sealer, ok bool) {
 	if len(sealed) < length+ed25519.SignatureSize {
 		return nil, by, false
 	}
 	message, signature := sealed[:length], sealed[length:][:ed25519.SignatureSize]
-	cert, err := x509.ParseCertificate(sealed[length+ed25519.SignatureSize:])
-	if err != nil || !(bundle{cert: cert}).isCoordinator() {
+	certs, err := x509.ParseCertificates(sealed[length+ed25519.SignatureSize:])
+	if err != nil || len(certs) == 0 || len(certs) > 2+maxEarlier || !(bundle{cert: certs[0]}).isCoordinator() {
 		return nil, by, false
 	}
+	cert := certs[0]
 	key, ok := cert.PublicKey.(ed25519.PublicKey)
 	if !ok || !ed25519.Verify(key, slices.Concat([]byte(sealContext), message), signature) {
 		return nil, by, false
 	}
 	for _, authority := range id.latest().authorities() {
-		if cert.CheckSignatureFrom(authority.Certificate) == nil {
+		if signedUnder(authority.Certificate, cert, certs[1:]) {
 			return message, Sealer{authority.Subject.CommonName, authority.stolen}, true
 		}
 	}
 	return nil, by, false
+}
+
+// signedUnder reports whether cert is signed by the authority, or by a successor of it among others, which are newest first.
+func signedUnder(authority, cert *x509.Certificate, others []*x509.Certificate) bool {
+	if cert.CheckSignatureFrom(authority) == nil {
+		return true
+	}
+	i := slices.IndexFunc(others, func(next *x509.Certificate) bool { return succeeds(next, authority) })
+	return i >= 0 && signedUnder(others[i], cert, others[:i])
+}
+
+// maxEarlier is how many authorities a branch keeps from before its own. With that one and a stamp they fit in an application.
+const maxEarlier = 4
+
+// Testimony returns what a branch needs to show a seal to a coordinator that has missed a rotation: the seal followed by the
+// branch's authorities, and a configuration that accepts any peer, since the branch no longer trusts that one. Believe nothing that it replies.
+func (id *Identity) Testimony(sealed []byte) ([]byte, *tls.Config) {
+	b := id.latest()
+	sealed = slices.Concat(sealed, b.authority.Raw)
+	for _, authority := range b.earlier {
+		sealed = append(sealed, authority.Raw...)
+	}
+	return sealed, clientTLS(pin(b.authority), b.keyPair, func([]*x509.Certificate) error { return nil })
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -13,14 +14,19 @@ import (
 // ErrSuperseded ends a branch's handshake with a coordinator that has a newer authority.
 var ErrSuperseded = errors.New("the fleet has a new authority, and this branch is renewing its certificate under it")
 
+// ErrMissedRotation ends a branch's handshake with a coordinator that may be under an earlier authority. Any stranger can cause it.
+var ErrMissedRotation = errors.New("it may be from before a rotation")
+
 // ServerTLS returns a coordinator's configuration, which accepts only the branches of the fleet's present authority.
 func (id *Identity) ServerTLS() (*tls.Config, error) {
 	if !id.IsCoordinator() {
 		return nil, fmt.Errorf("%s is the identity of branch %q: a coordinator needs %s.pem", id.path, id.Name(), Coordinator)
 	}
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS13,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.keyPair(), nil },
+		MinVersion: tls.VersionTLS13,
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return id.latest().keyPairFor(hello, false), nil
+		},
 		// ClientCAs could not follow a rotation, so VerifyConnection takes its place.
 		ClientAuth: tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {
@@ -36,9 +42,12 @@ func (id *Identity) ClientTLS() (*tls.Config, error) {
 	if id.IsCoordinator() {
 		return nil, errors.New(id.path + " is a coordinator's identity: a branch needs its own, from 'treetop join' or 'treetop pki issue'")
 	}
-	return clientTLS(id.keyPair, func(chain []*x509.Certificate) error {
+	return clientTLS(id.Pin(), id.keyPair, func(chain []*x509.Certificate) error {
 		ours := id.latest().authority
 		theirs, err := verifyCoordinator(chain, ours)
+		if errors.As(err, new(x509.UnknownAuthorityError)) && !bytes.Equal(ours.RawIssuer, ours.RawSubject) {
+			return fmt.Errorf("%w; %w", err, ErrMissedRotation)
+		}
 		if err != nil || theirs.Equal(ours) {
 			return err
 		}
@@ -50,29 +59,51 @@ func (id *Identity) ClientTLS() (*tls.Config, error) {
 	}), nil
 }
 
-func clientTLS(keyPair func() *tls.Certificate, verify func(chain []*x509.Certificate) error) *tls.Config {
+// ServerName returns the server name for a branch's next hello. A configuration from ClientTLS keeps the one that it was made with.
+func (id *Identity) ServerName() string { return id.Pin() + pinSuffix }
+
+// pinSuffix follows the pin of a branch's authority in the server name of its hello.
+const pinSuffix = "." + serverName
+
+func clientTLS(trustedPin string, keyPair func() *tls.Certificate, verify func(chain []*x509.Certificate) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS13,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return keyPair(), nil },
-		ServerName:           serverName,
+		ServerName:           trustedPin + pinSuffix,
 		// RootCAs could not follow a rotation, so VerifyConnection takes its place.
 		InsecureSkipVerify: true,
 		VerifyConnection:   func(state tls.ConnectionState) error { return verify(state.PeerCertificates) },
 	}
 }
 
-// keyPair returns what a handshake presents. A coordinator adds each authority that has a predecessor,
-// so that a branch can follow the signatures from its own authority to the present one.
+// keyPair returns what a branch presents in a handshake.
 func (id *Identity) keyPair() *tls.Certificate { return id.latest().keyPair() }
 
 func (b bundle) keyPair() *tls.Certificate {
 	pair := &tls.Certificate{Certificate: [][]byte{b.cert.Raw}, PrivateKey: b.key, Leaf: b.cert}
-	if b.isCoordinator() {
-		for _, authority := range b.authorities()[:len(b.former)] {
-			pair.Certificate = append(pair.Certificate, authority.Raw)
-		}
-	} else if b.issuer != nil {
+	if !b.isCoordinator() && b.issuer != nil {
 		pair.Certificate = append(pair.Certificate, b.issuer.Raw)
+	}
+	return pair
+}
+
+// keyPairFor returns what a coordinator presents. It adds the authorities that are later than the one in the hello,
+// so that the branch can follow their signatures to the present one. The hello of an earlier build names none, which counts as the first.
+// No chain would help a branch whose authority is unknown.
+func (b bundle) keyPairFor(hello *tls.ClientHelloInfo, applicant bool) *tls.Certificate {
+	pair, authorities, count := b.keyPair(), b.authorities(), len(b.former)
+	if theirs, named := strings.CutSuffix(hello.ServerName, pinSuffix); named {
+		count = slices.IndexFunc(authorities, func(a formerAuthority) bool { return pin(a.Certificate) == theirs })
+	}
+	if count < 0 {
+		return pair
+	}
+	if applicant {
+		// A branch that is joining has only a pin, so it needs that authority too. Every applicant keeps the last few.
+		count = min(max(count, maxEarlier)+1, len(authorities))
+	}
+	for _, authority := range authorities[:count] {
+		pair.Certificate = append(pair.Certificate, authority.Raw)
 	}
 	return pair
 }

@@ -56,12 +56,13 @@ func (n *Newcomers) latest() uint64 {
 // since returns a selection's newcomers that might reach tau and have risen after a version: the largest, and no more than most.
 func (n *Newcomers) since(version uint64, selection item.Selection, tau uint64, most int) map[item.ID]string {
 	var found []newcomer
+	mayHave := selection.Sieve()
 	for _, c := range slices.Backward(n.list) {
 		if c.version <= version || selection.Depth != 0 {
 			break
 		}
 		large := c.rise >= tau/risenParts || c.rise >= tau/risingParts && c.version+fewWatches > n.version
-		if large && selection.MayHave(c.key) {
+		if large && mayHave(c.key) {
 			found = append(found, c)
 		}
 	}

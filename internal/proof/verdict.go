@@ -93,9 +93,10 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 	v := Verdict{question: s.question, k: k, parts: s.parts(list, e.GivenUp)}
 	v.bounded = !slices.ContainsFunc(v.parts, func(p Part) bool { return p.Source == nil })
 	v.complete = !slices.ContainsFunc(v.parts, func(p Part) bool { return p.Missing })
+	mayHave := s.question.Selection.Sieve()
 	keyed := func(id item.ID, key string) string {
 		key = cmp.Or(key, e.Key(id))
-		if key == "" || !s.question.Selection.MayHave(key) || s.question.Secret.ID([]byte(key)) != id {
+		if key == "" || !mayHave(key) || s.question.Secret.ID([]byte(key)) != id {
 			return ""
 		}
 		return key

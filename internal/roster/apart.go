@@ -34,14 +34,10 @@ func (l *Ledger) ResumeSeat(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	last, apart := string(records[lastSeatKey]), len(records[apartKey]) > 0
-	for id, s := range stored.Seats {
-		apart = apart || id != last && !s.Left
-	}
-	if !apart {
+	if !showsApart(records, stored) {
 		return nil
 	}
-	held := stored.Seats[last]
+	held := stored.Seats[string(records[lastSeatKey])]
 	l.apart.Store(true)
 	// Each renewal follows a read of etcd.
 	l.lastRead.Store(new(time.Unix(0, held.Renewed)))
@@ -52,6 +48,15 @@ func (l *Ledger) ResumeSeat(ctx context.Context) error {
 	// If this fails, the seats show as much for as long as nothing else can be written.
 	_ = l.noteApart(ctx, true)
 	return nil
+}
+
+// showsApart takes a folder's records, and its seats decoded.
+func showsApart(records map[string][]byte, seats record) bool {
+	apart := len(records[apartKey]) > 0
+	for id, s := range seats.Seats {
+		apart = apart || id != string(records[lastSeatKey]) && !s.Left
+	}
+	return apart
 }
 
 func (l *Ledger) noteApart(ctx context.Context, apart bool) error {

@@ -79,6 +79,26 @@ func TestACoordinatorThatHasLeftEtcdBeforeAnotherCame(t *testing.T) {
 	}
 }
 
+// far's folder is again that of the only coordinator, since near came while its disk was full.
+func TestACoordinatorThatCouldNotSaveAnothersSeatLeavesEtcd(t *testing.T) {
+	if knownbug.Open(t, 334) {
+		return
+	}
+	store := newMemoryStore()
+	far := seated(t, store, "abc")
+	far.flush(t.Context())
+	disk := far.own.store
+	far.own.store = fullStore{disk}
+	near := seated(t, store, "abc")
+	check(t, far.Load(t.Context()))
+	setNames(t, near, "abcd")
+	call, err := near.CallSeats(t.Context())
+	check(t, err)
+	if near.Unaware(call, subset("abc", 3)) == 0 && !afterKill(t, disk).IsApart() {
+		t.Error("the change is confirmed, and far answers without it")
+	}
+}
+
 func TestALedgerThatIsApartStoresNoChange(t *testing.T) {
 	store, ctx, hash := newMemoryStore(), t.Context(), []byte("hash")
 	near := seated(t, store, "abc")

@@ -3,6 +3,9 @@ package roster
 import (
 	"bytes"
 	"context"
+	"errors"
+	"log/slog"
+	"maps"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -43,15 +46,71 @@ func TestASeatThatNoFolderHasEndsWithItsProcess(t *testing.T) {
 }
 
 func TestAStopOnAFullDiskAndAMoveLeaveNoSeat(t *testing.T) {
-	if knownbug.Open(t, 417) {
-		return
-	}
 	store := newMemoryStore()
 	disk := stoppedWhenFull(t, store)
 	disown(disk.records)
 	moved := restarted(t, store, disk)
 	check(t, moved.TakeSeat(t.Context()))
 	wantNoOtherSeat(t, moved)
+}
+
+func TestAStopOnAFullDiskBesideAnotherCoordinatorAndAMoveLeaveNoSeat(t *testing.T) {
+	if knownbug.Open(t, 417) {
+		return
+	}
+	store := newMemoryStore()
+	other := seated(t, store, "abc")
+	disk := stoppedWhenFull(t, store)
+	disown(disk.records)
+	moved := restarted(t, store, disk)
+	check(t, moved.TakeSeat(t.Context()))
+	leave(t, moved)
+	wantNoOtherSeat(t, other)
+}
+
+// An unsyncedStore takes every write, and reports that it has failed. Load shows the records from before those.
+type unsyncedStore struct {
+	Store
+	synced map[string][]byte
+}
+
+func (s unsyncedStore) Load(context.Context) (map[string][]byte, error) { return s.synced, nil }
+
+func (s unsyncedStore) Update(ctx context.Context, keys []string, change func(string, []byte) ([]byte, error)) error {
+	return errors.Join(s.Store.Update(ctx, keys, change), errors.New("the sync has failed"))
+}
+
+func TestAStopOnAFullDiskKeepsASeatThatTheFolderMayResume(t *testing.T) {
+	// Each leaves a folder that is apart, though no other coordinator runs any more.
+	for name, play := range map[string]func(store, disk *memoryStore, l *Ledger){
+		"it has the seat of one that has left since": func(store, _ *memoryStore, l *Ledger) {
+			other := seated(t, store, "abc")
+			check(t, l.Load(t.Context()))
+			leave(t, other)
+		},
+		"a write that failed has given it such a seat": func(store, disk *memoryStore, l *Ledger) {
+			l.own.store = unsyncedStore{disk, maps.Clone(disk.records)}
+			other := seated(t, store, "abc")
+			check(t, l.load(t.Context(), store))
+			l.flush(t.Context())
+			leave(t, other)
+		},
+		"it says that it is apart": func(_, _ *memoryStore, l *Ledger) { check(t, l.noteApart(t.Context(), true)) },
+	} {
+		store := newMemoryStore()
+		l := seated(t, store, "abc")
+		l.flush(t.Context())
+		disk := l.own.store.(*memoryStore)
+		play(store, disk, l)
+		l.own.store = fullStore{l.own.store}
+		leave(t, l)
+		near := seated(t, store, "abcd")
+		call, err := near.CallSeats(t.Context())
+		check(t, err)
+		if relies, binds := afterKill(t, disk).IsMajority(subset("abc", 7)), near.Unaware(call, nil) == 1; !relies || !binds {
+			t.Errorf("%s: that the folder relies on its seat is %t, and that the seat binds is %t", name, relies, binds)
+		}
+	}
 }
 
 // A punctualStore, like etcd, writes nothing once the context has ended.
@@ -195,9 +254,6 @@ func TestAHealthyDiskAnswersACallWithOneWrite(t *testing.T) {
 }
 
 func TestACoordinatorThatComesBackWithAFullDiskHoldsUpAChange(t *testing.T) {
-	if knownbug.Open(t, 418) {
-		return
-	}
 	store, ctx := newMemoryStore(), t.Context()
 	near, far := seated(t, store, "abc"), seated(t, store, "abc")
 	far.flush(ctx)
@@ -213,4 +269,169 @@ func TestACoordinatorThatComesBackWithAFullDiskHoldsUpAChange(t *testing.T) {
 	if near.Unaware(call, nil) != 1 {
 		t.Error("a change is confirmed without a coordinator that reads etcd, and whose folder still has its seat")
 	}
+}
+
+// A hungLog takes no line until it is released, like a file on a disk that hangs.
+type hungLog struct{ reached, released chan struct{} }
+
+func (h hungLog) Write(line []byte) (int, error) {
+	signal(h.reached)
+	<-h.released
+	return len(line), nil
+}
+
+// Showing life takes the ledger's lock.
+func TestALogThatHangsDoesNotHoldTheLedgersLock(t *testing.T) {
+	for name, play := range map[string]func(context.Context, *Ledger){
+		"a write fails": func(ctx context.Context, l *Ledger) {
+			l.own.store = fullStore{l.own.store}
+			l.flush(ctx)
+		},
+		"a write succeeds again": func(ctx context.Context, l *Ledger) {
+			l.own.trouble = errors.New("the disk is full")
+			l.flush(ctx)
+		},
+		"a branch shows a later stamp": func(_ context.Context, l *Ledger) {
+			l.Witness(Evidence{Stamp: Stamp{Version: 9}}, "a branch")
+		},
+		"a lost join ends an invitation": func(ctx context.Context, l *Ledger) {
+			l.shownClosed = l.Invitation("a").Version + 1
+			_ = l.expireDoubtful(ctx)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l := seated(t, newMemoryStore(), "abc")
+				check(t, l.Invite(t.Context(), "a", nil, time.Now().Add(time.Hour)))
+				l.mend()
+				log := hungLog{make(chan struct{}, 1), make(chan struct{})}
+				defer close(log.released)
+				l.log = slog.New(slog.NewTextHandler(log, nil))
+				go play(t.Context(), l)
+				<-log.reached
+				synctest.Wait()
+				if !l.mu.TryLock() {
+					t.Fatal("the ledger holds its lock while it waits for its log")
+				}
+				l.mu.Unlock()
+			})
+		})
+	}
+}
+
+// A hungStore begins no update until it is released.
+type hungStore struct {
+	Store
+	released chan struct{}
+}
+
+func (s hungStore) Update(ctx context.Context, keys []string, change func(string, []byte) ([]byte, error)) error {
+	<-s.released
+	return s.Store.Update(ctx, keys, change)
+}
+
+// A racingStore, like etcd, holds no lock during a change, and calls it again if the record has changed meanwhile.
+type racingStore struct {
+	*memoryStore
+	mu sync.Mutex
+}
+
+func (s *racingStore) Update(_ context.Context, keys []string, change func(string, []byte) ([]byte, error)) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := 0; i < len(keys); {
+		old := s.records[keys[i]]
+		s.mu.Unlock()
+		value, err := change(keys[i], old)
+		s.mu.Lock()
+		if err != nil {
+			return err
+		} else if bytes.Equal(old, s.records[keys[i]]) {
+			s.records[keys[i]] = value
+			i++
+		}
+	}
+	return nil
+}
+
+// writeOff does what 'accept-roster --dead-coordinators' does, and returns how many seats it has ended.
+func writeOff(t *testing.T, l *Ledger) int {
+	call, err := l.CallSeats(t.Context())
+	check(t, err)
+	time.Sleep(5 * time.Second)
+	ended, err := l.EndSeats(t.Context(), call)
+	check(t, err)
+	return ended
+}
+
+func TestACoordinatorWhoseStopHangsIsNotWrittenOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &racingStore{memoryStore: newMemoryStore()}
+		near, far := seated(t, store, "abc"), seated(t, store, "abc")
+		far.flush(t.Context())
+		disk := hungStore{&serialStore{Store: far.own.store}, make(chan struct{})}
+		far.own.store = disk
+		stopped, stop := context.WithCancel(t.Context())
+		stop()
+		var running sync.WaitGroup
+		running.Go(func() { far.Run(stopped) })
+		time.Sleep(time.Minute)
+		if writeOff(t, near) != 0 {
+			t.Error("it is written off while it runs, and its folder has its seat")
+		}
+		close(disk.released)
+		running.Wait()
+		time.Sleep(time.Minute)
+		wantNoOtherSeat(t, near)
+	})
+}
+
+func TestASeatThatIsTakenBackWithoutTheDiskOnlyBindsTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, ctx := &racingStore{memoryStore: newMemoryStore()}, t.Context()
+		near, far := seated(t, store, "abc"), seated(t, store, "abcd")
+		check(t, near.renewSeat(ctx, ""))
+		far.flush(ctx)
+		// No other seat has far's voters, so the write-off drops their list.
+		setNames(t, near, "abcde")
+		check(t, near.renewSeat(ctx, ""))
+		writeOff(t, near)
+		far.showLife(ctx)
+		call, err := near.CallSeats(ctx)
+		check(t, err)
+		if few, most := near.Unaware(call, subset("abcd", 3)), near.Unaware(call, subset("abcd", 7)); few != 1 || most != 0 {
+			t.Errorf("%d seats hold up a change with two witnesses of four, and %d with three", few, most)
+		}
+		far.flush(ctx)
+		if far.IsMajority(subset("abcde", 31)) || afterKill(t, far.own.store).IsMajority(subset("abcde", 31)) {
+			t.Error("it, or its folder, relies on the seat before it has read what was confirmed without it")
+		}
+		check(t, far.load(ctx, store))
+		check(t, far.renewSeat(ctx, ""))
+		if !far.IsMajority(subset("abcde", 31)) {
+			t.Error("it has renewed its seat, and does not rely on it")
+		}
+		leave(t, far)
+		far.showLife(ctx)
+		wantNoOtherSeat(t, near)
+	})
+}
+
+// far's folder has the same bytes as if it had never been written off.
+func TestAFolderThatNeverHeardOfItsWriteOffMissesNoChange(t *testing.T) {
+	if knownbug.Open(t, 418) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		store := newMemoryStore()
+		near, far := seated(t, store, "abc"), seated(t, store, "abc")
+		far.flush(t.Context())
+		writeOff(t, near)
+		setNames(t, near, "abcd")
+		call, err := near.CallSeats(t.Context())
+		check(t, err)
+		if near.Unaware(call, nil) == 0 && afterKill(t, far.own.store).IsMajority(subset("abc", 7)) {
+			t.Error("the change is confirmed with no witness, and the folder answers without it")
+		}
+	})
 }

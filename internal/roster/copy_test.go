@@ -153,9 +153,17 @@ func TestWhenARosterFileIsApplied(t *testing.T) {
 }
 
 func TestWhichStampsALedgerCovers(t *testing.T) {
+	t.Run("a branch was heard first", func(t *testing.T) { whichStampsALedgerCovers(t, true) })
+	t.Run("none was heard", func(t *testing.T) { whichStampsALedgerCovers(t, false) })
+}
+
+func whichStampsALedgerCovers(t *testing.T, heard bool) {
 	// A story has rosters, and serial numbers after an exclamation mark.
 	live := func(story ...string) *Ledger {
 		l := newMemoryStore().ledger()
+		if heard {
+			l.Raise("a", Mark{Seen: 1})
+		}
 		for i, step := range story {
 			if serial, ok := strings.CutPrefix(step, "!"); ok {
 				_, err := l.Revoke(t.Context(), client.Revocation{Serial: serial, At: time.Unix(int64(i), 0)})
@@ -172,7 +180,8 @@ func TestWhichStampsALedgerCovers(t *testing.T) {
 	}{
 		{"a,b", "a,b,c", true},
 		{"a,!1", "a,!2,!1,b", true},
-		{"z", "a,b", true},
+		{"z", "a,b", heard},
+		{"a", "a,b,c", true},
 		{"a,b,c", "c", true},
 		{"a,b", "a", false},
 		{"z", "a", false},

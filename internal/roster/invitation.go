@@ -100,17 +100,21 @@ func (l *Ledger) expireDoubtful(ctx context.Context) error {
 	if err := l.load(ctx, l.shared.store); err != nil {
 		return err
 	}
+	var ended []string
 	l.mu.Lock()
 	lost := shown > l.lastClosed
 	for branch, in := range l.all.Invitations {
 		if lost && in.Open() && in.Version < shown {
-			l.log.Warn("the fleet's store has lost a join or a withdrawal, so an older invitation is ended: invite the branch again", "branch", branch)
+			ended = append(ended, branch)
 			in.Expires = time.Now().UTC()
 			l.all.Invitations[branch] = in
 			l.touch(invitationKey(branch))
 		}
 	}
 	l.mu.Unlock()
+	for _, branch := range ended {
+		l.log.Warn("the fleet's store has lost a join or a withdrawal, so an older invitation is ended: invite the branch again", "branch", branch)
+	}
 	if !lost {
 		return nil
 	}

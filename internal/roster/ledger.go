@@ -48,6 +48,7 @@ type Ledger struct {
 	// writing has the digest of each record that a commit is storing.
 	writing sync.Map
 
+	// Nothing logs while it holds mu. The log may be on a disk that hangs, and showLife needs mu just then.
 	mu sync.RWMutex
 	// all holds everything else that was read from the store or is not yet written to it.
 	all record
@@ -62,6 +63,8 @@ type Ledger struct {
 	// lastClosed is the latest Closed of the invitations, and shownClosed the latest that a stamp has shown.
 	lastClosed, shownClosed int64
 	seat                    tenure
+	// foundEmpty means that a Load found no roster in the shared store.
+	foundEmpty atomic.Bool
 }
 
 // A heldMark is one branch's mark in memory. unsaved has the bit of each sink that it has not been copied for since it rose.
@@ -101,6 +104,9 @@ func (l *Ledger) Load(ctx context.Context) error {
 			return err
 		}
 	}
+	if l.Roster().Version == 0 {
+		l.foundEmpty.Store(true)
+	}
 	if l.own != l.shared {
 		l.mend()
 		l.flush(ctx)
@@ -137,6 +143,10 @@ func (l *Ledger) learn(ctx context.Context, key string, value []byte) error {
 
 // Run exchanges changes with the store until ctx ends, and then saves what is left.
 func (l *Ledger) Run(ctx context.Context) {
+	// A stop waits for the disk too, and the folder keeps its seat meanwhile.
+	running, done := context.WithCancel(context.WithoutCancel(ctx))
+	defer done()
+	context.AfterFunc(ctx, func() { l.keepShowingLife(running) })
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { l.follow(ctx) })
@@ -179,17 +189,25 @@ func (l *Ledger) catchUp(ctx context.Context) {
 // CutOff reports whether the ledger is outdated, and has failed to read the shared store.
 func (l *Ledger) CutOff() bool { return l.cutOff.Load() && l.Outdated() != nil }
 
+// follow never waits for the log, which may be on a disk that hangs. It would miss the call of a write-off.
 func (l *Ledger) follow(ctx context.Context) {
+	var logging atomic.Bool
 	for ctx.Err() == nil {
 		// Each watch is renewed after mendEvery. One on a store that has come back with an older disk stays silent, and a proxy can hide that restart.
 		watch, cancel := context.WithTimeout(ctx, mendEvery)
 		err := l.shared.store.Follow(watch, func(key string, value []byte) {
 			if err := l.learn(ctx, key, value); err != nil {
-				l.log.Error("cannot read what another coordinator stored", "error", err)
+				go l.log.Error("cannot read what another coordinator stored", "error", err)
 			}
 		})
 		if watch.Err() == nil {
-			l.log.Debug("lost the watch on the fleet's store", "error", err)
+			// These come each second, and must not pile up.
+			if logging.CompareAndSwap(false, true) {
+				go func() {
+					defer logging.Store(false)
+					l.log.Debug("lost the watch on the fleet's store", "error", err)
+				}()
+			}
 			sleep(ctx, time.Second)
 		}
 		cancel()
@@ -271,6 +289,11 @@ type Rules struct {
 	roster    *Roster
 	// revocations is their number, which identifies them since none is ever dropped.
 	revocations int
+}
+
+// TrustAlike reports whether both have the same authority and revocations, whatever their rosters.
+func (r Rules) TrustAlike(other Rules) bool {
+	return r.authority == other.authority && r.revocations == other.revocations
 }
 
 // Rules returns the rules in force, under the named authority.

@@ -206,6 +206,19 @@ func TestAStaleFileThatNeverAnsweredDoesNotStopAMove(t *testing.T) {
 	}
 }
 
+// The fleet has served on its first roster. A pilot's branch then shows its stamp, which looks just like the case above.
+func TestAPilotsStampDoesNotLetItsFolderReplaceTheFleetsRoster(t *testing.T) {
+	pilot, etcd := begunLately(t, "a b c", "a b c", 0), begunLately(t, "a b d", "a b d", 60)
+	fleet := started(t, newMemoryStore(), etcd)
+	fleet.Witness(Evidence{Stamp: Stamp{Version: 1, Roster: rosterOf(t, "a b c").Digest()}}, "c")
+	fleet.flush(t.Context())
+	l := etcd.ledger()
+	l.KeepCopy(pilot)
+	if l.Load(t.Context()) == nil && l.Outdated() == nil && l.Roster().Digest() != rosterOf(t, "a b d").Digest() {
+		t.Error("d, which has been counted in exact answers, is gone")
+	}
+}
+
 // The same two stores are what a move to etcd leaves, if a new coordinator has a stale file.
 func TestAPilotsRosterDoesNotReplaceAFirstRosterThatIsRight(t *testing.T) {
 	if knownbug.Open(t, 392) {
@@ -215,5 +228,29 @@ func TestAPilotsRosterDoesNotReplaceAFirstRosterThatIsRight(t *testing.T) {
 	l.KeepCopy(storeOf368bc46(t, 2, "a b", "a b", 0))
 	if l.Load(t.Context()) == nil && l.Outdated() == nil && l.Roster().Version == 2 {
 		t.Error("b, which the fleet has left out, is back")
+	}
+}
+
+// The new folder has heard only branches with no stamp. The same two stores are what a lone coordinator's move leaves, after a new one with a stale file.
+func TestAStaleFileThatRanWithoutEtcdDoesNotReplaceAFirstRosterThatIsRight(t *testing.T) {
+	if knownbug.Open(t, 392) {
+		return
+	}
+	l := begunLately(t, "a b c", "", 0).ledger()
+	l.KeepCopy(begunLately(t, "a b", "a b", 60))
+	if l.Load(t.Context()) == nil && l.Outdated() == nil && l.Roster().Digest() != rosterOf(t, "a b c").Digest() {
+		t.Error("c, which is on the fleet's roster, is gone")
+	}
+}
+
+// c was removed before it had ever connected. The same two stores are what a fleet leaves that has outgrown its pilot.
+func TestAStaleFileWithARemovedBranchDoesNotReplaceTheFoldersRoster(t *testing.T) {
+	if knownbug.Open(t, 392) {
+		return
+	}
+	l := begunLately(t, "a b c", "a b c", 60).ledger()
+	l.KeepCopy(storeOf368bc46(t, 2, "a b", "a b", 0))
+	if l.Load(t.Context()) == nil && l.Outdated() == nil && l.Roster().Digest() != rosterOf(t, "a b").Digest() {
+		t.Error("c, which the fleet has removed, is back")
 	}
 }

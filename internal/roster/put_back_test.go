@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/fernway/treetop/internal/knownbug"
 )
 
 func TestAFileThatIsPutUnderAnOpenStoreIsKept(t *testing.T) {
@@ -87,7 +89,7 @@ func TestAHardLinkInAnotherFolderIsACopy(t *testing.T) {
 	// Two folders can be born in one tick of the clock.
 	for tries := 0; birth(filepath.Dir(path)) == birth(filepath.Dir(link)); tries++ {
 		if tries == 10_000 {
-			t.Skip("this file system does not tell folders apart")
+			knownbug.Lacks(t, "this file system does not tell folders apart")
 		}
 		link = filepath.Join(t.TempDir(), BoltFile)
 	}

@@ -101,6 +101,11 @@ type storedRoster struct {
 	CSV     []byte `json:"csv_gzip"`
 	// Earlier has the Digests of the versions just before this one, newest first. An unknown one is 0: see beginShared.
 	Earlier []uint64 `json:"earlier,omitempty"`
+	// Blind means that version 1 was edited before any branch could show that the fleet had another.
+	Blind bool `json:"blind,omitempty"`
+	// Unforgiven is one more than the most revocations of any stamp that the last write-off was shown. An earlier build leaves it 0.
+	// A roster that was renumbered by a stamp has -1, which forgives none, and gives way to the write-off itself.
+	Unforgiven int64 `json:"unforgiven,omitempty"`
 }
 
 // had reports whether the history has a Digest, at some version or since.
@@ -220,9 +225,11 @@ func pruneHints(hints map[string]hint, now time.Time) {
 	}
 }
 
-// after orders rosters. Two share a version only if the store once lost one of them.
+// after orders rosters. Two share a version only if the store once lost one of them, or one was renumbered by a stamp.
+// Then the one that forgives less stands. An Unforgiven of 0 forgives all.
 func (s *storedRoster) after(other *storedRoster) bool {
-	return other == nil || cmp.Or(cmp.Compare(s.Version, other.Version), bytes.Compare(s.CSV, other.CSV), slices.Compare(s.Earlier, other.Earlier)) > 0
+	return other == nil || cmp.Or(cmp.Compare(s.Version, other.Version), bytes.Compare(s.CSV, other.CSV), slices.Compare(s.Earlier, other.Earlier),
+		cmp.Compare(uint64(other.Unforgiven-1), uint64(s.Unforgiven-1))) > 0
 }
 
 func packRoster(r *Roster, version int64) *storedRoster {

@@ -98,6 +98,7 @@ func (l *Ledger) checkFirstMerge(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if shared.roster == nil {
+		l.foundEmpty.Store(true)
 		return l.beginShared(ctx, own)
 	}
 	ours, theirs := own.roster.Version, shared.roster.Version
@@ -109,6 +110,11 @@ func (l *Ledger) checkFirstMerge(ctx context.Context) error {
 		return nil // the merge keeps one as the other's rival
 	case ours == 1 && (own.seen == 0 || theirs > 1 && (shared.knows(own) || shared.outlasted(own))):
 		// The folder's is only a file.
+		if own.seen != 0 && shared.Roster.Blind && len(own.roster.without(shared.roster)) == 0 {
+			if err := l.adoptFirst(ctx, own, shared); err != nil {
+				return err
+			}
+		}
 	case theirs == 1 && shared.begunLately() && own.knows(shared) && !shared.outlasted(own):
 		// So is etcd's.
 		if ours > 1 {
@@ -131,6 +137,20 @@ func (l *Ledger) checkFirstMerge(ctx context.Context) error {
 		"leftover_version", ours, "roster_version", theirs, "only_in_leftover", SomeNames(own.roster.without(shared.roster)))
 	values := map[string][]byte{leftoverKey: own.value, rosterKey: shared.value}
 	return l.own.store.Update(ctx, []string{leftoverKey, rosterKey}, func(key string, _ []byte) ([]byte, error) { return values[key], nil })
+}
+
+// adoptFirst has a blind roster cover the stamps of the folder's version 1, by a new version that has it in its history.
+func (l *Ledger) adoptFirst(ctx context.Context, own, shared side) error {
+	return update(ctx, l.shared.store, []string{rosterKey}, func(_ string, stored *record) error {
+		if stored.Roster == nil || stored.Roster.Version != shared.Roster.Version {
+			return errors.New("another coordinator has just stored a roster") // the next Load compares the two
+		}
+		next := *stored.Roster
+		next.Version++
+		next.Earlier = append([]uint64{own.roster.Digest()}, next.Earlier[:min(len(next.Earlier), keptRosters-1)]...)
+		stored.Roster = &next
+		return nil
+	})
 }
 
 // beginShared brings the folder's roster to a shared store, if that still has none. That store may have lost the fleet's, so the roster of a
@@ -194,6 +214,21 @@ func loadSide(ctx context.Context, from Store) (s side, err error) {
 		s.refuted = slices.ContainsFunc(doubts.Stamps, func(e Evidence) bool { return e.Roster != id })
 	}
 	return s, nil
+}
+
+// FoundEmpty reports whether a Load found no roster in the shared store, which then knew no more than this ledger.
+func (l *Ledger) FoundEmpty() bool { return l.foundEmpty.Load() }
+
+// IsAlone reports whether no other coordinator has a seat that it has not left.
+func (l *Ledger) IsAlone() bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for id, s := range l.all.Seats {
+		if id != l.seat.id && !s.Left {
+			return false
+		}
+	}
+	return true
 }
 
 func (s side) descendsFrom(old side) bool {

@@ -174,19 +174,20 @@ func (l *Ledger) flushTo(ctx context.Context, s *sink) (rest time.Duration, err 
 		return nil
 	})
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch {
-	case err != nil && s.trouble == nil:
-		l.log.Error("cannot save the fleet's state", "own_disk", s == l.own, "error", err)
-	case err == nil && s.trouble != nil:
-		l.log.Info("the fleet's state is being saved again", "own_disk", s == l.own)
-	}
 	if seats := records[seatsKey]; err == nil && s == l.own && seats != nil {
 		l.seat.saved = seats.Seats[l.seat.id].Renewed
 	}
+	failedBefore := s.trouble != nil
 	s.trouble = err
 	if err != nil {
 		l.touchAt(s, keys...)
+	}
+	l.mu.Unlock()
+	switch {
+	case err != nil && !failedBefore:
+		l.log.Error("cannot save the fleet's state", "own_disk", s == l.own, "error", err)
+	case err == nil && failedBefore:
+		l.log.Info("the fleet's state is being saved again", "own_disk", s == l.own)
 	}
 	return max(min(time.Duration(marks)*restPerMark, maxRest), time.Duration(size)*restPerByte), err
 }

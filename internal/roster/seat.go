@@ -135,6 +135,26 @@ type tenure struct {
 	saved int64
 	// ended means that another coordinator has ended the seat, and may since have confirmed a change that the ledger has not read.
 	ended bool
+	// leaving means that the process is stopping, and ends the seat itself.
+	leaving bool
+	// last is set while the folder still names the seat of an earlier process, because it takes no write.
+	last lastSeat
+}
+
+// A lastSeat is the one that a start without etcd would resume. The process that has the folder answers for it.
+type lastSeat struct {
+	id string
+	// reliedOn means that the folder is apart, and lacks the end of the seat. digest and voters are as the folder has them.
+	reliedOn bool
+	digest   uint64
+	voters   []byte
+}
+
+func lastSeatOf(records map[string][]byte) lastSeat {
+	id := string(records[lastSeatKey])
+	own, _ := decodeRecord(seatsKey, records[seatsKey]) // a folder with a damaged one does not start
+	s, has := own.Seats[id]
+	return lastSeat{id, has && !s.Left && showsApart(records, own), s.Voters, own.Voters[s.Voters]}
 }
 
 // checkLastSeat keeps a clone of a whole disk from ending the seat of a process that went on after the clone was made, and may still be running.
@@ -195,12 +215,14 @@ func (l *Ledger) takeFolder(ctx context.Context) (ended string) {
 		stored.endSeat(last)
 		return stored.encode()
 	})
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if err != nil {
+		l.seat.last = lastSeatOf(records)
 		return ""
 	}
 	// The folder no longer names it, so memory must see to it that etcd hears of the end.
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.seat.last = lastSeat{}
 	l.all.endSeat(last)
 	return last
 }
@@ -236,6 +258,7 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 		next.Saved, next.Alive = l.seat.saved, stored.Seats[l.seat.id].Alive
 		l.seat.ended = l.seat.ended || stored.Seats[l.seat.id].Left
 		stored.endSeat(ended)
+		l.seat.last.answer(stored)
 		next.Renewed = max(time.Now().UnixNano(), stored.Seats[l.seat.id].Renewed+1)
 		next.Ran = max(1, stored.ran(), l.all.ran(), l.seat.held.Ran+now.Sub(cmp.Or(l.seat.heldAt, now)))
 		stored.merge(record{Seats: map[string]seat{l.seat.id: next}, Voters: map[uint64][]byte{next.Voters: voters}})
@@ -253,15 +276,58 @@ func (l *Ledger) renewSeat(ctx context.Context, ended string) error {
 	return err
 }
 
-// showLife answers the latest call without renewing the seat. If it fails, the next try at a renewal repeats it.
+// showLife answers the latest call without saying that it has read anything. If it fails, the next try at a renewal repeats it.
 func (l *Ledger) showLife(ctx context.Context) {
 	_, _ = l.commit(ctx, seatsKey, func(stored *record) error {
-		if s, ok := stored.Seats[l.seat.id]; ok && max(s.Heard, s.Alive) < stored.Call {
-			s.Alive = stored.Call
-			stored.Seats[l.seat.id] = s
-		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.takeSeatBack(stored)
+		stored.noteLife(l.seat.id)
+		l.seat.last.answer(stored)
 		return nil
 	})
+}
+
+func (r *record) noteLife(id string) {
+	if s, ok := r.Seats[id]; ok && max(s.Heard, s.Alive) < r.Call {
+		s.Alive = r.Call
+		r.Seats[id] = s
+	}
+}
+
+// answer keeps the seat from being written off, and takes it back if it has been.
+func (last lastSeat) answer(stored *record) {
+	if last.reliedOn && stored.Seats[last.id].Left {
+		stored.reinstate(last.id, last.digest, last.voters)
+	}
+	stored.noteLife(last.id)
+}
+
+// reinstate undoes the end of a seat. ResumeSeat will not rely on it, since its voters are not stored under their digest.
+func (r *record) reinstate(id string, digest uint64, voters []byte) {
+	s := r.Seats[id]
+	s.Left, s.Renewed, s.Voters = false, s.Renewed+1, digest+1
+	back := record{Seats: map[string]seat{id: s}}
+	if voters != nil {
+		back.Voters = map[uint64][]byte{s.Voters: voters}
+	}
+	r.merge(back)
+}
+
+// takeSeatBack has a seat that another coordinator has ended bind the others again, since the folder may still show it as held.
+// Changes may have been confirmed meanwhile, so neither this process nor a later one relies on it before it is renewed. The caller holds mu.
+func (l *Ledger) takeSeatBack(stored *record) {
+	if !stored.Seats[l.seat.id].Left || l.seat.leaving {
+		return
+	}
+	l.seat.ended = true
+	var held []byte
+	for _, r := range l.seat.rosters {
+		if voters := r.voters(); digest(voters) == l.seat.held.Voters {
+			held = voters
+		}
+	}
+	stored.reinstate(l.seat.id, l.seat.held.Voters, held)
 }
 
 // keepShowingLife answers calls during a wait for the disk, until stop is called. A wait of under lifeEvery costs etcd nothing.
@@ -270,7 +336,7 @@ func (l *Ledger) keepShowingLife(ctx context.Context) (stop func()) {
 	ctx, stop = context.WithCancel(ctx)
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	if l.seat.held.Renewed != 0 {
+	if l.seat.held.Renewed != 0 && l.own != l.shared {
 		go func() {
 			for sleep(ctx, lifeEvery); ctx.Err() == nil; sleep(ctx, lifeEvery) {
 				l.showLife(ctx)
@@ -325,6 +391,9 @@ func (l *Ledger) keepSeat(ctx context.Context) {
 	if l.troubleAt(l.shared) != nil {
 		return
 	}
+	l.mu.Lock()
+	l.seat.leaving = true
+	l.mu.Unlock()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), savePatience)
 	defer cancel()
 	// The folder's write does not use up etcd's time.
@@ -334,25 +403,45 @@ func (l *Ledger) keepSeat(ctx context.Context) {
 		wait.pause()
 		defer wait.resume()
 		stored.endSeat(l.seat.id)
+		// A sign of life has this change run again, and must not cost the folder another write. Only etcd needs it.
+		ours := record{Seats: maps.Clone(stored.Seats), Voters: stored.Voters, Call: stored.Call}
+		for id, s := range ours.Seats {
+			s.Alive = 0
+			ours.Seats[id] = s
+		}
 		// etcd has answered, and is written only if the folder was, or cannot resume the seat. Even a write that fails may end the seat there.
 		err := update(ctx, l.own.store, []string{seatsKey}, func(_ string, own *record) error {
-			own.merge(*stored)
+			own.merge(ours)
 			return nil
 		})
-		if err != nil && l.folderLacksSeat(ctx) {
+		if err != nil && l.folderCannotResume(ctx, stored) {
 			return nil
 		}
 		return err
 	})
 }
 
-// folderLacksSeat reports whether the folder neither names nor has this process's seat.
-// To resume it takes both. A write that failed may have reached the disk, but none adds both.
-func (l *Ledger) folderLacksSeat(ctx context.Context) bool {
+// folderCannotResume reports whether no start without etcd would rely on this process's seat. known has every seat that the process knows.
+// A write that failed may have reached the disk, so the answer holds for what such a write may have added too.
+func (l *Ledger) folderCannotResume(ctx context.Context, known *record) bool {
 	records, err := l.own.store.Load(ctx)
 	own, damaged := decodeRecord(seatsKey, records[seatsKey])
-	_, has := own.Seats[l.seat.id]
-	return err == nil && damaged == nil && !has && string(records[lastSeatKey]) != l.seat.id
+	if err != nil || damaged != nil {
+		return false
+	}
+	// To resume the seat, the folder must both name it and have it. No write adds both.
+	if _, has := own.Seats[l.seat.id]; !has && string(records[lastSeatKey]) != l.seat.id {
+		return true
+	}
+	// It must also be apart. It is not if it has had the end of every other seat.
+	for _, seats := range []map[string]seat{own.Seats, known.Seats} {
+		for id, s := range seats {
+			if saved := own.Seats[id]; id != l.seat.id && (!saved.Left || saved.Renewed < s.Renewed) {
+				return false
+			}
+		}
+	}
+	return len(records[apartKey]) == 0
 }
 
 // IsMajority reports whether the named branches are enough to show any change that was confirmed without this coordinator.

@@ -81,7 +81,7 @@ func (l *Ledger) restamp() {
 		if !s.Stolen && s.Version > l.roster.Version && s.Roster == l.stamp.Roster && l.hasRevocations(s.Stamp) {
 			renumbered := *l.roster
 			renumbered.Version, l.stamp.Version = s.Version, s.Version
-			l.roster, l.all.Roster = &renumbered, &storedRoster{Version: s.Version, CSV: l.all.Roster.CSV}
+			l.roster, l.all.Roster = &renumbered, &storedRoster{Version: s.Version, CSV: l.all.Roster.CSV, Unforgiven: -1}
 			l.touch(rosterKey)
 		}
 	}
@@ -90,7 +90,11 @@ func (l *Ledger) restamp() {
 
 // covers reports whether the ledger has all that a stamp names, or has written it off. The caller holds mu.
 func (l *Ledger) covers(s Stamp) bool {
-	return l.all.Roster.writesOff(s.Version) || l.hasRoster(s) && l.hasRevocations(s)
+	if l.all.Roster.writesOff(s.Version) {
+		// A revocation does not raise the version, so the stamp may be later than all that were written off.
+		return l.all.Roster.Unforgiven == 0 || s.Revocations < l.all.Roster.Unforgiven || l.hasRevocations(s)
+	}
+	return l.hasRoster(s) && l.hasRevocations(s)
 }
 
 // writesOff reports whether a version is from before the oldest that the roster recognises.
@@ -119,7 +123,7 @@ func (l *Ledger) hasRoster(s Stamp) bool {
 		return false
 	}
 	// Version 1 is only the file of a coordinator that found no roster, and yields to any change, but not to a roster of unknown descent.
-	yields := s.Version == 1 && r.Version > 1 && !slices.Contains(r.Earlier, 0)
+	yields := s.Version == 1 && r.Version > 1 && !r.Blind && !slices.Contains(r.Earlier, 0)
 	return yields || s.Roster == l.stamp.Roster || r.had(s.Version, s.Roster)
 }
 
@@ -159,7 +163,8 @@ func (l *Ledger) witness(s Evidence, by string) {
 	l.doubts[s] = by
 	l.restamp()
 	if len(l.doubts) > 0 {
-		l.log.Warn("the fleet has a roster or revocations that this coordinator lacks; it answers no question until it has them",
+		// The caller holds mu, and may be the watch. Neither may wait for the log.
+		go l.log.Warn("the fleet has a roster or revocations that this coordinator lacks; it answers no question until it has them",
 			"witness", by, "roster_version", s.Version, "revocations", s.Revocations)
 		l.announce()
 		signal(l.reread)
@@ -228,7 +233,7 @@ func (l *Ledger) announce() {
 
 // WriteOff declares that what the ledger is known to lack is gone for good, and reports whether there was any such thing.
 // The roster gets a version above every stamp that is known, and recognises no earlier one. So a branch
-// that returns later with a stamp of a lower version does not stop the answers again. If a stamp under
+// that returns later with a stamp of a lower version does not stop the answers again, unless it has more revocations. If a stamp under
 // one of the stolen authorities is among those written off, no stamp under them does again.
 func (l *Ledger) WriteOff(ctx context.Context, stolen ...string) (lost bool, err error) {
 	// What the store still has is not lost.
@@ -240,6 +245,12 @@ func (l *Ledger) WriteOff(ctx context.Context, stolen ...string) (lost bool, err
 	if !slices.ContainsFunc(slices.Collect(maps.Keys(l.doubts)), func(s Evidence) bool { return slices.Contains(stolen, s.Authority) }) {
 		stolen = nil
 	}
+	unforgiven := int64(1)
+	for s := range l.doubts {
+		if !slices.Contains(stolen, s.Authority) {
+			unforgiven = max(unforgiven, min(s.Revocations, 1<<62)+1)
+		}
+	}
 	l.mu.RUnlock()
 	if newest.Version == 0 {
 		return false, nil
@@ -248,7 +259,7 @@ func (l *Ledger) WriteOff(ctx context.Context, stolen ...string) (lost bool, err
 		if stored.Roster == nil {
 			return errors.New("no roster is stored")
 		}
-		stored.Roster = &storedRoster{Version: max(stored.Roster.Version, newest.Version) + 1, CSV: stored.Roster.CSV}
+		stored.Roster = &storedRoster{Version: max(stored.Roster.Version, newest.Version) + 1, CSV: stored.Roster.CSV, Unforgiven: unforgiven}
 		for _, authority := range stolen {
 			stored.merge(record{Void: map[string]bool{authority: true}})
 		}

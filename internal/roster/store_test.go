@@ -15,6 +15,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/roster/etcdtest"
+	"github.com/fernway/treetop/internal/testlog"
 )
 
 // forEachStore runs a contract against both stores. Each call of open gives the same data again.
@@ -60,7 +61,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 // run loads a ledger and runs it until stop is called or the test ends.
 func run(t *testing.T, store Store) (_ *Ledger, stop func()) {
-	l := NewLedger(store, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	l := NewLedger(store, testlog.New(t))
 	check(t, l.Load(t.Context()))
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup

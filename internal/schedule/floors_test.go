@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -258,6 +259,58 @@ func TestAnEvictedStandInStillBoundsTheQuestionsThatUsedIt(t *testing.T) {
 	for _, w := range []*world{w, w.restart(t, d.files())} {
 		if got := w.countedAt(t, by(1, "/0/c/d/"), away); got != want {
 			t.Errorf("it counts at seq %d, although the same question has had it at %d", got, want)
+		}
+	}
+}
+
+// There was room for every report, so none came with the branch's own roofs. The next process has no room for them.
+func TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 224) {
+		return
+	}
+	w, away := twoRegions(Config{})
+	w.run(time.Minute)
+	w.Scheduler.config.NoUpkeep = true
+	w.run(5 * time.Second)
+	away.count("/0/new", 1)
+	d := disk{}
+	for i := range 600 {
+		w.countedAt(t, Question{K: 1, Selection: under("/0/", i)}, away)
+	}
+	w.takeAway(away)
+	d.write(slices.Concat(w.Unsaved(w.now, true), w.UnsavedRoofs()))
+	for _, memory := range []int{w.config.Memory, 8 << 20} {
+		w.config.Memory = memory
+		if w.restart(t, d.files()).countedAt(t, Question{K: 1}, away) == 0 {
+			t.Errorf("with a memory of %d it is unbounded", memory)
+		}
+	}
+}
+
+// A branch with a listing sends no roofs of its own, and a survey drops the listing of one that is off the roster.
+func TestAMissingBranchStaysBoundedAfterASpellOffTheRoster(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 224) {
+		return
+	}
+	for _, removed := range []bool{false, true} {
+		w, away := twoRegions(Config{Counters: item.ReadyCounters + 1})
+		w.run(time.Minute)
+		w.countedAt(t, Question{K: 1}, away)
+		w.takeAway(away)
+		w.run(time.Minute)
+		all := w.sites
+		if removed {
+			w.sites = all[:1]
+			w.observe()
+		}
+		w.sites[0].count("/0/new", 1<<30)
+		w.run(10 * time.Minute)
+		w.sites = all
+		w.observe()
+		if w.countedAt(t, Question{K: 1, Selection: item.Selection{Counter: item.ReadyCounters}}, away) == 0 {
+			t.Errorf("with removed=%t it is unbounded", removed)
 		}
 	}
 }

@@ -136,6 +136,9 @@ func (s *shipper) look() (*inventory, error) {
 	s.renamed = s.renamed || a.count > 0
 	inventory.watched, inventory.parser = began.Sub(s.looked) < keptOpenFor, s.parser
 	inventory.dropNoise()
+	if inventory.unreadable != nil {
+		s.unbroken = false // a file that is only listed can go unread
+	}
 	inventory.followed = s.unbroken && s.renamed && a.fd >= 0
 	// Each arrival has been written since the count began. Rotation deletes the oldest first, so as many files as are that new are left.
 	left := inventory.rotatedSince(a.since)

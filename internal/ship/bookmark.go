@@ -26,9 +26,35 @@ type bookmark struct {
 	offset, tailBytes int64
 	tailSum           uint64
 	latest            int64 // in Unix milliseconds
+	// Only a log whose clock was once ahead has these: the stretches that are dated after the newest, and their latest time.
+	ahead   int64
+	strayed stretchSet
 }
 
-const bookmarkFormat = "1 %d %d %x %d"
+// Earlier builds write and read only bookmarkFormat. Both together fit in client.MaxBookmarkBytes.
+const bookmarkFormat, aheadFormat = "1 %d %d %x %d", " %d %x"
+
+// A stretchSet is a Bloom filter of stretches' first lines. It may have one that was never added, and lacks none that was.
+type stretchSet []byte
+
+const stretchSetBytes = 24
+
+// with returns the set with the stretch that begins with head.
+func (set stretchSet) with(head []byte) stretchSet {
+	first, _, _ := bytes.Cut(head, newline)
+	more := make(stretchSet, stretchSetBytes)
+	copy(more, set)
+	for seed := range uint64(3) {
+		bit := xxh3.HashSeed(first, seed) % (8 * stretchSetBytes)
+		more[bit/8] |= 1 << (bit % 8)
+	}
+	return more
+}
+
+// mayHave is true of any stretch if there is no set, as when an earlier build made the bookmark.
+func (set stretchSet) mayHave(head []byte) bool {
+	return len(set) != stretchSetBytes || bytes.Equal(set, set.with(head))
+}
 
 var (
 	errRestored   = errors.New("the branch has been restored from a backup of another outbox")
@@ -45,11 +71,26 @@ func (s *shipper) bookmark() string {
 			return "" // it may be only a header
 		}
 	}
-	var latest int64
-	for _, other := range s.outbox.cursors {
-		latest = max(latest, other.latest())
+	var b bookmark
+	l := s.outbox
+	// The outbox before this one may have read such stretches, which this one has never seen.
+	if l.OthersAhead > max(l.OthersUntil, c.latest()) {
+		b.ahead, b.strayed = l.OthersAhead, l.OthersStrayed
+		if len(b.strayed) != stretchSetBytes {
+			b.strayed = bytes.Repeat([]byte{0xff}, stretchSetBytes)
+		}
 	}
-	return fmt.Sprintf(bookmarkFormat, c.Offset, len(c.Tail), xxh3.Hash(c.Tail), latest)
+	for _, other := range l.cursors {
+		b.latest = max(b.latest, other.latest())
+		if other.latest() > c.latest() {
+			b.ahead, b.strayed = max(b.ahead, other.latest()), b.strayed.with(other.Head)
+		}
+	}
+	text := fmt.Sprintf(bookmarkFormat, c.Offset, len(c.Tail), xxh3.Hash(c.Tail), b.latest)
+	if b.ahead > 0 {
+		text += fmt.Sprintf(aheadFormat, b.ahead, []byte(b.strayed))
+	}
+	return text
 }
 
 // latest returns the latest time in the stretch's first and last lines, in Unix milliseconds, or 0.
@@ -91,7 +132,7 @@ func (l *outbox) mayBeInBackup(f, live *file) bool {
 		present = max(present, live.firstMoment().UnixMilli())
 	}
 	if l.OthersUntil < at && at <= present && present <= l.OthersAhead {
-		return false
+		return l.OthersStrayed.mayHave(f.head)
 	}
 	return at > 0 && at <= max(l.OthersUntil, l.OthersAhead)
 }
@@ -104,7 +145,9 @@ func (f *file) firstMoment() time.Time {
 // resume moves the cursors to a bookmark, without saving any. After an error they are as they were.
 func (s *shipper) resume(text string) error {
 	var b bookmark
-	if _, err := fmt.Sscanf(text, bookmarkFormat, &b.offset, &b.tailBytes, &b.tailSum, &b.latest); err != nil || b.tailBytes <= 0 || b.tailBytes > min(b.offset, chunkBytes) {
+	const required = 4
+	fields, _ := fmt.Sscanf(text, bookmarkFormat+aheadFormat, &b.offset, &b.tailBytes, &b.tailSum, &b.latest, &b.ahead, (*[]byte)(&b.strayed))
+	if fields < required || b.tailBytes <= 0 || b.tailBytes > min(b.offset, chunkBytes) {
 		return errNoBookmark
 	}
 	inventory, err := newInventory(s.source, s.outbox)
@@ -151,7 +194,8 @@ func (s *shipper) resume(text string) error {
 		l.adopt(c)
 	}
 	l.idleness, l.Backlog = idleness{}, nil
-	l.OthersUntil, l.OthersAhead = min(b.latest, max(time.Now().UnixMilli(), marked.latest())), b.latest
+	l.OthersUntil = min(b.latest, max(time.Now().UnixMilli(), marked.latest()))
+	l.OthersAhead, l.OthersStrayed = max(b.latest, b.ahead), b.strayed
 	return nil
 }
 

@@ -3,11 +3,13 @@ package ship
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/knownbug"
 )
 
@@ -256,19 +258,18 @@ func TestTheRightBackupCanFollowOneThatWasTooOld(t *testing.T) {
 }
 
 func TestAClockThatWasAheadPutsOnlyItsOwnFilesInDoubt(t *testing.T) {
-	bringBackAFileFromAhead(t, 31)
-	bringBackAFileFromAhead(t, 400)
+	bringBackAFileFromAhead(t, 31, 1)
+	bringBackAFileFromAhead(t, 31, 2)
+	bringBackAFileFromAhead(t, 400, 1)
 }
 
 func TestAFileThatWasDatedAheadDoesNotCountAgainOnThoseDates(t *testing.T) {
-	if knownbug.Open(t, 414) {
-		return
-	}
-	bringBackAFileFromAhead(t, 362)
+	bringBackAFileFromAhead(t, 362, 1)
+	bringBackAFileFromAhead(t, 362, 2)
 }
 
 // bringBackAFileFromAhead has a backup with a file that is dated 360 to 365 days ahead, and that is out of sight until backOn days from now.
-func bringBackAFileFromAhead(t *testing.T, backOn int) {
+func bringBackAFileFromAhead(t *testing.T, backOn, lostDisks int) {
 	s := newShop(t)
 	serveOn := func(day int) {
 		for i := range 30 {
@@ -289,6 +290,16 @@ func bringBackAFileFromAhead(t *testing.T, backOn int) {
 	s.putBack(backup)
 	s.want["/a"] += 60
 	s.expectAll()
+	for range lostDisks - 1 {
+		night()
+		serveOn(-1)
+		backup = s.backUp()
+		s.want["/a"] -= 60
+		s.loseDisk()
+		s.putBack(backup)
+		s.want["/a"] += 60
+		s.expectAll()
+	}
 
 	s.stop()
 	for _, day := range []int{29, 30} {
@@ -319,4 +330,28 @@ func TestANewOutboxThatStartsAfterTheRestoreNeedsNoPerson(t *testing.T) {
 	s.must(os.RemoveAll(s.config.Dir))
 	s.serve(30)
 	s.expectAll()
+}
+
+// The shipper is started once on another folder, as before its disk is mounted.
+func TestAnOutboxThatWasOutOfReachGoesOnByItself(t *testing.T) {
+	s := newShop(t)
+	s.serve(30)
+	s.expectAll()
+	s.stop()
+	own := s.config.Dir
+	s.config.Dir += "-empty"
+	s.serve(30)
+	_ = s.poll()
+	s.stop()
+	s.config.Dir = own
+	s.serve(30)
+	s.expectAll()
+}
+
+func TestABookmarkWithStrayedStretchesFitsItsHeader(t *testing.T) {
+	const lastMoment = 253402300799999 // of the year 9999
+	text := fmt.Sprintf(bookmarkFormat+aheadFormat, math.MaxInt64, chunkBytes, uint64(math.MaxUint64), lastMoment, lastMoment, make([]byte, stretchSetBytes))
+	if len(text) > client.MaxBookmarkBytes {
+		t.Errorf("%q has %d bytes", text, len(text))
+	}
 }

@@ -143,11 +143,18 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 		}
 		return nil, err
 	}
+	// Another outbox may have taken this one's place while the branch was out of reach, and counted the same lines.
+	before := func() (final bool, err error) {
+		if time.Since(s.alone) >= heartbeatEvery {
+			err = s.checkAlone(ctx)
+		}
+		return errors.Is(err, errRestored) || errors.As(err, new(refusal)) || errors.As(err, new(outboxError)), err
+	}
 	receipt, err := client.Receipt{}, errAmended
 	for ; errors.Is(err, errAmended); isNew = false {
 		receipt, err = s.Client.Deliver(ctx, client.Delivery{
 			Producer: s.outbox.Producer, Number: s.outbox.Last, Batch: batch, Bookmark: s.bookmark(), New: isNew, Final: !isNew, Earlier: earlier, Refused: refused,
-			Retrying: func(err error) { s.failed(err); r.letGo() },
+			Before: before, Seen: func() string { return s.seen }, Retrying: func(err error) { s.failed(err); r.letGo(); s.alone = time.Time{} },
 		})
 	}
 	if errors.Is(err, errGivenUp) {

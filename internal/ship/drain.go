@@ -158,7 +158,7 @@ func (s *shipper) drain(ctx context.Context, inventory *inventory, f *file, c *c
 		s.note(f, lines)
 		// The warning that the format has changed ends with the first good line, but the others stay uncounted.
 		// Only the first look may meet files that are older than the format.
-		if l := s.outbox; c.Inode != 0 || l.IdleInode != 0 {
+		if l := s.outbox; c.Inode != 0 || l.IdleInode != 0 || l.IdleAbsent {
 			l.Missed, l.Unfit = l.Missed || lines.spell || lines.skippedRequest, lines.unfit
 		}
 		if next.last {

@@ -71,6 +71,11 @@ func (s *inventory) madeFrom(f *file, c *cursor) (*cursor, error) {
 			return other, nil
 		}
 	}
+	if s.live != nil && s.live.ID != 0 && !f.live {
+		if taken, err := isTakenFrom(f, s.series.live(), s.live.Offset); taken || err != nil {
+			return s.live, err
+		}
+	}
 	last := s.outbox.lastLive()
 	for _, other := range s.outbox.cursors {
 		if other != last && (other.Inode == 0 || other.Rotated) {
@@ -98,8 +103,20 @@ func (s *inventory) isRewritten(f *file, c *cursor) bool {
 			times[at], sameKeys = true, sameKeys && s.parser.pathOf(ours[i]) == s.parser.pathOf(theirs[i])
 		}
 	}
-	// A log that is rotated twice in a second has two stretches that start at the same time.
-	return len(times) > 1 || len(times) == 1 && sameKeys && c != s.live && len(s.rotatedCopies(c)) == 0
+	if c == s.live || len(s.rotatedCopies(c)) > 0 {
+		// A log that is rotated twice in a second has two stretches that start at the same time.
+		return len(times) > 1 && !isRepeatedHour(ours[0], theirs[0], c)
+	}
+	return len(times) > 1 || len(times) == 1 && sameKeys
+}
+
+// isRepeatedHour reports whether two first lines that spell the same time are from either side of the end of summer time.
+// Their zones then put them further apart than c's stretch lasts.
+func isRepeatedHour(ours, theirs []byte, c *cursor) bool {
+	last := bytes.TrimSpace(c.Tail)
+	last = last[bytes.LastIndexByte(last, '\n')+1:]
+	apart := momentOf(ours).Sub(momentOf(theirs)).Abs()
+	return 0 < apart && apart <= zoneSlack && momentOf(last).Sub(momentOf(theirs)) <= apart
 }
 
 // isRetimed reports whether f is c's stretch with other times, as after a change of zone. Health checks also make one day's
@@ -179,6 +196,48 @@ func startsInside(f, other *file, near int64) (bool, error) {
 			return false, nil // a file that cannot be read must not hold up the others
 		}
 	}
+}
+
+// comparedMoments is more than a server's workers spend writing to both files at a rotation.
+const comparedMoments = 4
+
+// isTakenFrom reports whether a rotated file is a part of the live one, as tail or grep makes.
+func isTakenFrom(f, live *file, near int64) (bool, error) {
+	if n := sharedMoments(f, live); n < 2 || n == comparedMoments {
+		return n == comparedMoments, nil
+	}
+	return startsInside(f, live, near)
+}
+
+// sharedMoments takes the first line of each of the first comparedMoments times in f, and returns
+// how many of those, from the first on, other has in that order. A file that cannot be read shows nothing.
+func sharedMoments(f, other *file) (n int) {
+	text, _ := f.read(f.begin, chunkBytes)
+	var lines [][]byte
+	times := map[string]bool{"": true}
+	for line := range bytes.Lines(wholeLines(text)) {
+		if at := timeOf(line); !times[at] {
+			times[at], lines = true, append(lines, line)
+		}
+		if len(lines) == comparedMoments {
+			break
+		}
+	}
+	for offset := other.begin; len(lines) > 1 && n < len(lines); offset += chunkBytes {
+		theirs, _ := other.read(offset, chunkBytes+int64(len(text)))
+		more := len(theirs) > chunkBytes
+		for n < len(lines) {
+			_, rest, found := bytes.Cut(theirs, lines[n])
+			if !found {
+				break
+			}
+			theirs, n = rest, n+1
+		}
+		if !more {
+			break
+		}
+	}
+	return n
 }
 
 // spansMoments reports whether some lines differ in their times or, if they have none that can be found, in anything.

@@ -39,11 +39,14 @@ type Rules struct {
 	// Attentive parts the records that Squid has joined, allows for a Host that VCL has changed, decodes only the escapes
 	// that the format has, and takes a URL with no scheme for a bad line. The shipper sets it; earlier batches did none of these.
 	Attentive bool `json:",omitempty"`
+	// Wary parts Squid's records whatever spaces they have, and marks a batch in which a line may still hide one, or lacks
+	// the field of a counter that is not in Measures. The shipper sets it; earlier batches did none of these.
+	Wary bool `json:",omitempty"`
 }
 
 // current returns the rules with all that the shipper sets for new batches.
 func (r Rules) current() Rules {
-	r.Shortens, r.Attentive = true, true
+	r.Shortens, r.Attentive, r.Wary = true, true, true
 	return r
 }
 
@@ -114,6 +117,8 @@ type parser struct {
 	statusAt places
 	// hostInDoubt means that the last line does not show where its host ends.
 	hostInDoubt bool
+	// joined means that another of Squid's records seems to start within the last line.
+	joined bool
 	// fields, given and values are those of the last line. A field that is given may be empty.
 	fields []string
 	given  []bool
@@ -182,7 +187,8 @@ type lineCounts struct {
 	// skippedRequest means that some bad line may have been a request.
 	skippedRequest bool
 	// cut are those of the bad lines that were requests for some object, which the server did not name in full or whose sum was too large.
-	cut int
+	// A line that may hide another record adds to it too, and is one of joined.
+	cut, joined int
 	// hostInDoubt means that some counted line may be of another object than its key says.
 	hostInDoubt bool
 	statusAt    places // after the last line
@@ -210,6 +216,9 @@ func (p *parser) batch(c chunk) (*client.Batch, lineCounts) {
 		err := errLongLine
 		if whole {
 			err = p.add(batch, line)
+		}
+		if whole && p.joined {
+			t.cut, t.joined = t.cut+1, t.joined+1
 		}
 		if errors.Is(err, errUnfit) {
 			t.unfit++
@@ -299,8 +308,10 @@ func (p *parser) tells(counter string) bool {
 		return p.given[bytesField]
 	case "bytes_saved", "bytes_missed":
 		return p.given[cacheField] && p.given[bytesField]
+	case "requests":
+		return true
 	}
-	return true
+	return !p.Wary || p.given[slices.Index(p.names, counter)]
 }
 
 func (p *parser) add(batch *client.Batch, line []byte) error {
@@ -362,6 +373,7 @@ func (p *parser) pathOf(line []byte) string {
 
 func (p *parser) splitPattern(line []byte) error {
 	at := p.pattern.FindSubmatchIndex(line)
+	p.joined = false
 	if at == nil && p.isSquid && p.Attentive && len(line) == squidRecordBytes {
 		return p.splitCutRecord(line)
 	} else if at == nil && p.isNCSA && unserved.Match(line) {
@@ -378,6 +390,9 @@ func (p *parser) splitPattern(line []byte) error {
 	}
 	if !p.given[keyField] && !p.given[urlField] {
 		return errNoObject // the pattern passes over such lines on purpose
+	}
+	if p.isSquid && p.Wary {
+		return p.checkJoined(line, at[1])
 	}
 	if !p.isNCSA || p.Lenient {
 		return nil

@@ -172,10 +172,11 @@ func (s *inventory) mayBeCopy(f *file, c *cursor) bool {
 
 // hasLeft reports whether rotation has taken c's stretch out of the live file. If the live
 // file begins like it all the same, then the server has written the same lines again, and they are new.
+// It can do so only within one moment: a live file that has a copy's lines from several has been edited.
 func (s *inventory) hasLeft(c *cursor, live *file, reach reach) bool {
 	copies := s.rotatedCopies(c)
 	if reach == shorter {
-		return len(copies) > 0 || shareLittle(c, live)
+		return shareLittle(c, live) || len(copies) > 0 && !slices.ContainsFunc(copies, func(f *file) bool { return sharedMoments(live, f) > 1 })
 	}
 	return len(copies) > 0 && c.Rotated && c.Inode != 0 || reach == whole && slices.ContainsFunc(copies, c.writtenIn)
 }

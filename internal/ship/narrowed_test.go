@@ -82,7 +82,7 @@ func traceAfter(t *testing.T, history func(w *world)) trace {
 	w.must(err)
 	defer seen.Close()
 	history(w)
-	names, err := newSource(w.config.Log, nil).list()
+	names, _, err := newSource(w.config.Log, nil).list()
 	w.must(err)
 	return trace{len(names), deleted(seen) == nil, string(w.content(""))}
 }

@@ -44,10 +44,13 @@ type header struct {
 	OthersUpTo map[string]uint64 `json:",omitempty"`
 	// OthersOnce has what OthersUpTo had before a backup that was too old lowered it. This outbox has none of the lines of those batches either.
 	OthersOnce map[string]uint64 `json:",omitempty"`
+	// SkippedAt has the last batch of each of the Others when this outbox skipped to the end. A later one may have lines that it did not skip.
+	SkippedAt map[string]uint64 `json:",omitempty"`
 	// OthersUntil is the latest time in a line that those may have counted, in Unix milliseconds.
-	// It leaves out the times that a clock had dated ahead, which go up to OthersAhead.
-	OthersUntil int64 `json:",omitempty"`
-	OthersAhead int64 `json:",omitempty"`
+	// It leaves out the times that a clock had dated ahead, which go up to OthersAhead, and are in the stretches of OthersStrayed.
+	OthersUntil   int64      `json:",omitempty"`
+	OthersAhead   int64      `json:",omitempty"`
+	OthersStrayed stretchSet `json:",omitempty"`
 	// CutEnds are the sums of the records that Squid has cut at the ends of rotated files, so that each is admitted once.
 	CutEnds []uint64 `json:",omitempty"`
 	// Sender tells this log's reports from those of another that is given the same name. It follows from where the log first was.
@@ -92,6 +95,8 @@ type idleness struct {
 	IdleChanged int64 `json:",omitempty"`
 	// Live is the live file's cursor at the last look that read every file, or 0 if that was idle.
 	Live uint64 `json:",omitempty"`
+	// Numbering is that of the rotated files at that look.
+	Numbering numbering `json:",omitempty"`
 }
 
 // An extent says which bytes a batch was made from. The zero extent is an empty batch.
@@ -320,7 +325,8 @@ func (l *outbox) lastLive() *cursor {
 func (l *outbox) strangers(found client.Namesakes) []string {
 	return slices.DeleteFunc(slices.Clone(found.Producers), func(p string) bool {
 		allowed := max(l.OthersUpTo[p], l.OthersOnce[p])
-		return p == l.Producer || slices.Contains(l.Others, p) || allowed > 0 && found.Batches[p] <= allowed
+		wentOn := l.SkippedAt[p] > 0 && found.Batches[p] > l.SkippedAt[p]
+		return p == l.Producer || slices.Contains(l.Others, p) && !wentOn || allowed > 0 && found.Batches[p] <= allowed
 	})
 }
 

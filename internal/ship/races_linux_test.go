@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // copytruncate copies an empty log. Lines come, the shipper reads them, and the truncation drops them.
@@ -47,7 +49,7 @@ func TestALiveFileThatIsShreddedAsItIsOpenedIsNoStretch(t *testing.T) {
 				_, err = lease(unix.F_SETLEASE, unix.F_WRLCK)
 			}
 			if errors.Is(err, unix.EINVAL) {
-				t.Skip("this file system has no leases")
+				knownbug.Lacks(t, "this file system has no leases")
 			}
 			w.must(err)
 			rotated := make(chan error, 1)

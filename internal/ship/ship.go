@@ -93,6 +93,7 @@ type shipper struct {
 	looked    time.Time  // when the last look at the files that got to their end began
 	claimed   *os.File   // the log's folder: see claim
 	reading   *inventory // of the poll under way
+	seen      string     // the namesakes' batches when it was last found alone
 	room      *uint64    // as in client.Namesakes
 	auditing  *replay    // of the audit under way
 	logGone   bool       // there has been a live file, and the last look found none
@@ -220,6 +221,9 @@ func (s *shipper) pollOnce(ctx context.Context) error {
 	defer s.source.keepOpen(inventory.series)
 	s.reading = inventory
 	defer func() { s.reading = nil }()
+	if err := s.noteMissingNumber(inventory); err != nil {
+		return err
+	}
 	if err := s.noteOutrun(inventory); err != nil {
 		return err
 	}
@@ -277,14 +281,19 @@ func (s *shipper) note(f *file, t lineCounts) {
 	s.badLines.Add(float64(t.bad))
 	s.ignoredLines.Add(float64(t.ignored))
 	s.total.counted, s.total.ignored, s.total.bad = s.total.counted+t.counted, s.total.ignored+t.ignored, s.total.bad+t.bad
-	if f.live && t.counted > 0 {
+	// Where there has never been a live file, the server writes to the others.
+	written := f.live || s.outbox.IdleAbsent && s.outbox.IdleInode == 0
+	if written && t.counted > 0 {
 		s.bad = lineCounts{}
-	} else if f.live {
+	} else if written {
 		s.bad = lineCounts{bad: s.bad.bad + t.bad, whyBad: cmp.Or(t.whyBad, s.bad.whyBad)}
 	}
 	if t.bad > 0 {
 		s.warn("skipped lines that could not be understood", "file", f.path, "bad_lines", s.total.bad, "good_lines", s.total.counted,
 			"why", t.whyBad, "sample", string(t.firstBad[:min(len(t.firstBad), sampleBytes)]))
+	}
+	if t.joined > 0 {
+		s.warn("a second record starts within a line, as after a full disk, so answers will say that the counters are partly counted", "file", f.path)
 	}
 	if t.hostInDoubt && !s.warnedOfHost {
 		s.warnedOfHost = true
@@ -292,7 +301,7 @@ func (s *shipper) note(f *file, t lineCounts) {
 	}
 	if len(t.uncounted) > 0 && !s.warnedOfFormat {
 		s.warnedOfFormat = true
-		s.Logger.Warn("some lines have no cache status or no size, so answers will say that these counters are not counted; see 'treetop ship --help'",
+		s.Logger.Warn("some lines have no cache status or no size, or lack a counter's own field, so answers will say that these counters are not counted; see 'treetop ship --help'",
 			"counters", t.uncounted, "file", f.path)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -34,6 +35,8 @@ type source struct {
 	usual *regexp.Regexp
 	// everRead also matches the other names that earlier builds read, whose batches a replay may need.
 	everRead *regexp.Regexp
+	// numbered matches the names that have a count and no date, with any endings.
+	numbered *regexp.Regexp
 	// kept holds open the files that were lately live, so that their last lines can be read even if rotation deletes them.
 	kept map[fileID]*keptFile
 }
@@ -66,7 +69,8 @@ func newSource(live string, globs []string) *source {
 	names := func(date string) *regexp.Regexp {
 		return regexp.MustCompile(`^(?:` + whole + `(?:` + countOrDate + `|\.tmp)|` + stem + `(?:\.\d{1,3}|` + date + `)` + ext + `)(?:` + compressedEnding + `)?$`)
 	}
-	return &source{live: live, globs: globs, usual: names(date), everRead: names(`[._-]\d{4}[\d._:T-]{2,}`), kept: map[fileID]*keptFile{}}
+	numbered := regexp.MustCompile(`^(?:` + whole + `|` + stem + `)\.(\d{1,3})(?:\.[A-Za-z]\w*)*$`)
+	return &source{live: live, globs: globs, usual: names(date), everRead: names(`[._-]\d{4}[\d._:T-]{2,}`), numbered: numbered, kept: map[fileID]*keptFile{}}
 }
 
 // forReplay returns a view of src that lists every file that a batch may have been made from.
@@ -97,7 +101,9 @@ func (src *source) close() {
 //
 // It looks in the order in which rotation moves a file, and returns errRotating if one moves on before it
 // has been looked at, so that none is missed between two of its names.
-func (src *source) list() (names []name, err error) {
+//
+// unlistable says which of the globs' folders could not be read. That does not hold up the other files.
+func (src *source) list() (names []name, unlistable, err error) {
 	listed := map[fileID]bool{}
 	add := func(path string, live bool) error {
 		info, err := os.Stat(path)
@@ -115,34 +121,34 @@ func (src *source) list() (names []name, err error) {
 		return nil
 	}
 	if err := add(src.live, true); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	paths, err := src.rotatedPaths()
+	paths, unlistable, err := src.rotatedPaths()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, path := range paths {
 		if err := add(path, false); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return names, nil
+	return names, unlistable, nil
 }
 
-func (src *source) rotatedPaths() (paths []string, err error) {
+func (src *source) rotatedPaths() (paths []string, unlistable, err error) {
 	dir := filepath.Dir(src.live)
 	for _, glob := range src.globs {
 		if !filepath.IsAbs(glob) {
 			glob = filepath.Join(dir, glob)
 		}
-		matches, err := filepath.Glob(glob)
-		if err != nil {
-			return nil, err
+		if _, err := filepath.Match(glob, ""); err != nil {
+			return nil, nil, err
 		}
-		paths = append(paths, matches...)
+		matches, err := expand(glob)
+		paths, unlistable = append(paths, matches...), errors.Join(unlistable, err)
 	}
 	if len(src.globs) > 0 {
-		return paths, nil
+		return paths, unlistable, nil
 	}
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
@@ -150,28 +156,57 @@ func (src *source) rotatedPaths() (paths []string, err error) {
 			paths = append(paths, filepath.Join(dir, entry.Name()))
 		}
 	}
-	return paths, err
+	return paths, nil, err
+}
+
+// expand is like filepath.Glob, but also says which folders it could not read. It passes over lost+found, which only root can.
+func expand(glob string) (matches []string, unlistable error) {
+	unlessAbsent := func(err error) error {
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+			return nil
+		}
+		return err
+	}
+	if !strings.ContainsAny(glob, `*?[\`) {
+		if _, err := os.Lstat(glob); err != nil {
+			return nil, unlessAbsent(err)
+		}
+		return []string{glob}, nil
+	}
+	dirs, unlistable := expand(filepath.Dir(glob))
+	for _, dir := range dirs {
+		entries, err := os.ReadDir(dir)
+		unlistable = errors.Join(unlistable, unlessAbsent(err))
+		for _, entry := range entries {
+			if matched, err := filepath.Match(filepath.Base(glob), entry.Name()); err != nil {
+				return nil, err
+			} else if matched && entry.Name() != "lost+found" {
+				matches = append(matches, filepath.Join(dir, entry.Name()))
+			}
+		}
+	}
+	return matches, unlistable
 }
 
 // A series is the files of one log at one moment, open. The live file is first.
 type series struct {
 	names []name
 	files []*file
-	// unreadable says why some names have no file.
+	// unreadable says why some names have no file, or some folders no names.
 	unreadable error
 }
 
 // open opens every file, and reads the heads of those that are not compressed. It reads the live
 // one first: if that has been truncated, then its copy is complete.
 func (src *source) open() (*series, error) {
-	names, err := src.list()
+	names, unlistable, err := src.list()
 	if err != nil {
 		return nil, err
 	}
 	if len(names) == 0 && len(src.kept) == 0 {
-		return nil, fmt.Errorf("there is no file %s", src.live)
+		return nil, cmp.Or(unlistable, fmt.Errorf("there is no file %s", src.live))
 	}
-	s := &series{names: names}
+	s := &series{names: names, unreadable: unlistable}
 	for _, n := range names {
 		f, err := open(n)
 		if err == nil {
@@ -251,7 +286,7 @@ func (s *series) isFilling() bool {
 
 // checkStill returns errRotating if the names are no longer those of s, which may then have missed a file.
 func (src *source) checkStill(s *series) error {
-	if names, err := src.list(); err != nil || !slices.Equal(names, s.names) {
+	if names, _, err := src.list(); err != nil || !slices.Equal(names, s.names) {
 		return cmp.Or(err, errRotating)
 	}
 	return nil

@@ -61,7 +61,7 @@ func (s *shipper) start(ctx context.Context) error {
 	} else if resumes {
 		// Lines that this outbox has sent will be sent again, so it is a stranger to itself if its batches come back.
 		l.Producer, l.Others, l.OthersUpTo, l.Unacquainted, l.Missed, l.Doubted = "", nil, others.Batches, false, true, false
-		l.OthersOnce = nil
+		l.OthersOnce, l.SkippedAt = nil, nil
 		if err := l.beginAgain(s.newProducer(), nil); err != nil {
 			return err
 		}
@@ -74,6 +74,12 @@ func (s *shipper) start(ctx context.Context) error {
 		l.Missed, l.Doubted = l.Missed || outdated, false
 		if l.Producer == "" || len(strangers) > 0 {
 			l.Unacquainted = outdated && len(strangers) == 0 && others.Counters == nil // a branch of an earlier build names none
+			for _, stranger := range strangers {
+				if l.SkippedAt == nil {
+					l.SkippedAt = map[string]uint64{}
+				}
+				l.SkippedAt[stranger] = others.Batches[stranger]
+			}
 			// Another outbox has counted some of the lines in this one's batches, so none of those may be sent again.
 			err = l.beginAgain(s.newProducer(), strangers)
 		} else {
@@ -116,7 +122,8 @@ func (s *shipper) unknownLines() error {
 
 // checkAlone refuses to go on beside the batches of an outbox that this one does not know, since they may be of the same lines.
 // It must pass before lines go to a branch that may have been restored. The first batch never has any, so that
-// is at each new epoch and before each replay.
+// is at each new epoch and before each replay. Another outbox can also begin at any time, so
+// it is repeated with the heartbeat and after each failure. The branch refuses a batch if what this check saw has changed since.
 func (s *shipper) checkAlone(ctx context.Context) error {
 	others, err := s.namesakes(ctx)
 	if err != nil {
@@ -128,7 +135,7 @@ func (s *shipper) checkAlone(ctx context.Context) error {
 	} else if len(strangers) > 0 {
 		return s.unknownLines()
 	}
-	s.alone = time.Now()
+	s.alone, s.seen = time.Now(), others.Seen(s.outbox.Producer)
 	return nil
 }
 

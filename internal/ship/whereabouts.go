@@ -103,6 +103,9 @@ func (s *inventory) isShredded() bool {
 func (s *inventory) isOutrun() bool {
 	l, written := s.outbox, s.writtenSinceIdle()
 	var copied bool // a rotated file has been made of the live one
+	// With never a live file, the server begins each of the others itself. One that it has only gone on with was the newest.
+	// That excuses only empty files, since the server may also have emptied an old file to use it again.
+	var begun, continued bool
 	// With no live file, the inode is that of an earlier one, which is gone too.
 	liveGone := l.IdleInode != 0 && !slices.ContainsFunc(s.names, func(n name) bool { return n.id.inode == l.IdleInode })
 	for _, f := range s.files {
@@ -122,12 +125,16 @@ func (s *inventory) isOutrun() bool {
 		case len(f.head) > 0:
 			copied = copied || (l.IdleAfter != 0 || written != nil && s.isAdded(f)) && l.isNew(f)
 		}
+		if !f.live && l.IdleAbsent && l.IdleInode == 0 && l.IdleChanged != 0 {
+			added := s.isAdded(f)
+			begun, continued = begun || added, continued || !added && min(f.version.Modified, f.changed) > l.IdleChanged
+		}
 		liveGone = liveGone || f.id.inode == l.IdleInode && l.IdleBorn != 0 && f.born() != l.IdleBorn
 	}
 	newestLeft := !l.IdleAfterOld && slices.ContainsFunc(l.cursors, func(c *cursor) bool {
 		return (c.ID == l.IdleAfter || c.ID == l.IdleAfterKept) && slices.ContainsFunc(s.rotatedCopies(c), func(f *file) bool { return !s.isStray(f) })
 	})
-	return !newestLeft && (liveGone || copied)
+	return !newestLeft && (liveGone || copied || begun && !continued)
 }
 
 // isAdded reports whether a rotated file has been made since the live file had no line.
@@ -192,7 +199,7 @@ func nameParts(f *file) (shape string, numbers []int) {
 func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	l, live := s.outbox, inventory.series.live()
 	hasLive := live != nil
-	now := idleness{Idle: inventory.live == nil, IdleAbsent: !hasLive}
+	now := idleness{Idle: inventory.live == nil, IdleAbsent: !hasLive, Numbering: numberingOf(s.source.numbers(inventory.series))}
 	if inventory.live != nil {
 		now.Live = inventory.live.ID
 	}

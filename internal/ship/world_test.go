@@ -140,6 +140,8 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	case number > expected:
 		w.confessed = w.confessed || strings.Contains(producer, ".lost-")
 		return reply(409, `{"expected_batch":%d}`, expected)
+	case number == expected && w.isOvertaken(producer, r.Header.Get(client.NamesakesHeader)):
+		return reply(412, `{"overtaken":true}`)
 	case number == expected:
 		body, _ := io.ReadAll(r.Body)
 		if w.refuse != "" && strings.Contains(string(body), w.refuse) {
@@ -151,6 +153,18 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		w.applied = append(w.applied, applied{producer, string(body), r.Header.Get(client.PartialHeader), r.Header.Get(client.BookmarkHeader)})
 	}
 	return reply(200, `{"epoch":"%d","duplicate":%t}`, w.epoch, number < expected)
+}
+
+func (w *world) isOvertaken(producer, seen string) bool {
+	name, _ := client.ShipperOf(producer)
+	batches := map[string]uint64{}
+	for _, a := range w.applied {
+		if strings.HasPrefix(a.producer, name+".") {
+			batches[a.producer]++
+		}
+	}
+	maps.DeleteFunc(batches, func(_ string, last uint64) bool { return last < 2 })
+	return !w.oldBuild && seen != "" && seen != client.Namesakes{Batches: batches}.Seen(producer)
 }
 
 // restore rolls the branch back to its first n batches.

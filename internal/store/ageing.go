@@ -125,6 +125,35 @@ func (s *Store) MatchFleet() { s.matched.Store(true) }
 // policyMatches reports whether the store's own settings may be acted on.
 func (g *group) policyMatches() bool { return !g.opts.AwaitFleet || g.manifest.Policy == g.ownPolicy() }
 
+// restoredDays is how long after the end of its loss a restored folder forgets nothing by other settings than its backup's.
+const restoredDays = 7
+
+// keepsAllOf reports whether p forgets nothing that other keeps. To wait with such a policy would only leave the other in force.
+func (p policy) keepsAllOf(other policy) bool {
+	return p.Hour == other.Hour && (p.Retention == 0 || other.Retention != 0 && p.Retention >= other.Retention)
+}
+
+// keepsRestoredPolicy reports whether it is too soon to replace the policy that came with a backup. A new machine has its
+// settings from the coordinator that it joined by, so their match is only one party's word. The wait lets a person mend it.
+func (g *group) keepsRestoredPolicy() bool {
+	l, own := g.manifest, g.ownPolicy()
+	if !l.PolicyRestored || own.keepsAllOf(l.Policy) || len(l.Losses) == 0 {
+		return false
+	}
+	last := l.Losses[len(l.Losses)-1]
+	wait := restoredDays * hoursPerDay * max(own.Hour, l.Policy.Hour)
+	return last.Ongoing || last.To.provisional || !l.Timeline.Known || g.now-l.unproven() < last.To.unix+wait
+}
+
+// keepsMovedPolicy is the same wait for a folder that had another retention before this machine joined. It runs from the join.
+func (g *group) keepsMovedPolicy() bool {
+	l, own, copied := g.manifest, g.ownPolicy(), g.opts.RetentionCopied
+	if copied.IsZero() || l.Policy == (policy{}) || l.Policy.Retention == own.Retention || own.keepsAllOf(l.Policy) {
+		return false
+	}
+	return !l.Timeline.Known || g.now-l.unproven() < copied.Unix()+restoredDays*hoursPerDay*max(own.Hour, l.Policy.Hour)
+}
+
 // keptDays returns the hour by which baselines are kept, and for how many days.
 func (g *group) keptDays() (hour, days int64) {
 	own, fleets := g.ownPolicy(), g.manifest.Policy
@@ -141,7 +170,7 @@ func (g *group) keptDays() (hour, days int64) {
 // needs no batch, so a branch that is closed, or full, ages too.
 func (g *group) age() {
 	l, hour := g.manifest, g.hourSeconds()
-	if own := g.ownPolicy(); g.matched.Load() && l.Policy != own {
+	if own := g.ownPolicy(); g.matched.Load() && (l.Policy != own || l.PolicyRestored) && !g.keepsRestoredPolicy() && !g.keepsMovedPolicy() {
 		g.addEvent(event{Policy: &own})
 	}
 	if !g.policyMatches() || !l.Timeline.Known {

@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -111,6 +112,8 @@ func (a *Archive) follow(entry []byte) error {
 	return nil
 }
 
+const stillMendable = "which a restore of that file may still mend, unless you give them up with 'treetop accept-loss'"
+
 // Lacks says why the backup is no substitute for an older one, or returns nil if it goes on from that one.
 func (a *Archive) Lacks(older *Archive) error {
 	has, had := a.manifest, older.manifest
@@ -129,6 +132,15 @@ func (a *Archive) Lacks(older *Archive) error {
 	}
 	if !holds {
 		return fmt.Errorf("it has %d batches, and the branch's %d do not go on from those, as after the loss of a disk", had.Seq, has.Seq)
+	}
+	// A restore can replay only the numbers that are free in its backup.
+	for _, producer := range slices.Sorted(maps.Keys(has.Owed)) {
+		if strings.Contains(producer, lostSuffix) && had.Owed[producer] == 0 {
+			return fmt.Errorf("the branch has empty batches in place of lost ones (%s), %s", producer, stillMendable)
+		}
+	}
+	if has.Unheard[anyReused] && !had.Unheard[anyReused] {
+		return errors.New("the branch has other batches in place of lost ones, " + stillMendable)
 	}
 	for _, f := range a.fillers {
 		kind, seq, _ := parseName(f.file)

@@ -137,7 +137,7 @@ type Report struct {
 	KeysWithoutText int `json:"keys_without_text,omitempty"`
 	// LacksBaseline is set if damage had taken part of a baseline that could not be dropped when a backup was made.
 	LacksBaseline bool `json:"lacks_baseline,omitempty"`
-	// NextBatch is where each producer must go on from.
+	// NextBatch is each producer's first batch that the folder lacks.
 	NextBatch map[string]uint64 `json:"next_batch"`
 }
 

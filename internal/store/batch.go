@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"sync"
 
 	"github.com/fernway/treetop/internal/anonymous"
@@ -33,6 +34,7 @@ type Batch struct {
 	numbering Numbering
 	isNew     bool
 	bookmark  string
+	condition func(progress iter.Seq2[string, uint64]) bool
 
 	batchBuffers
 	count   int

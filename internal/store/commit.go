@@ -60,8 +60,8 @@ type committer struct {
 	heard map[string]Numbering
 	// skipped holds the producers that have left a gap in this epoch.
 	skipped map[string]bool
-	// onlyRepeated holds those that have ended the store's wait for them with a repeated batch, since it last accepted a loss.
-	onlyRepeated map[string]bool
+	// firstNew has each producer's first batch that came to this process as new. See newbatches.go.
+	firstNew map[string]uint64
 	// wokeSeq batches came before the machine was last found to have stood still, and excused has
 	// the gaps that have passed for mistakes since the time was last confirmed. See reverts.go.
 	wokeSeq uint64
@@ -86,7 +86,7 @@ type committer struct {
 // Apply adds a batch to the counters. It returns once the batch is synced and
 // Pin sees it. If ctx ends first the batch may still apply, and whatever happens it
 // cannot be used again. It refuses with *GapError, *NotNewError, ErrInvalid, *OverflowError,
-// ErrOverloaded, ErrDisk or ErrFull.
+// ErrOverloaded, ErrDisk, ErrFull or ErrCondition.
 func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
 	if err := b.check(); err != nil {
 		b.Discard()
@@ -320,6 +320,7 @@ func (s *Store) newGroup(refusal error) *group {
 	g.noteCopy()
 	g.owe(s.committer.doubts)
 	g.judgeExcusedGaps()
+	g.dropJudgedGaps()
 	return g
 }
 
@@ -352,6 +353,8 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	}
 	g.enterRun()
 	g.noteReplay(b)
+	g.noteNew(b)
+	g.noteOrigin(b)
 	slots := g.nextSlot
 	entry := g.encode(h, b)
 	g.noteNaming(b)

@@ -8,6 +8,7 @@ package store
 // Counters are added when a folder is opened, by one checkpoint. Its values file has the
 // new columns, its state file the new names, and the log after it the longer updates.
 // Renaming the state file switches all three, so a crash leaves the old folder or the new.
+// A counter that no batch has used can get another name in the same way, and then counts as added.
 
 import (
 	"errors"
@@ -178,16 +179,54 @@ func (p *Snapshot) Coverage() *item.Coverage {
 	return coverage
 }
 
+func (s *Store) otherCounters() error {
+	return fmt.Errorf("the folder has the counters %q, not %q; name those first and any new ones after them, or use another folder", s.saved.Counters, s.opts.Counters)
+}
+
+// checkRenamed fails if the options of a folder that has just been recovered have another name
+// for its first counter, which was never added, for a default one, or for one that a batch has used.
+func (s *Store) checkRenamed() error {
+	for c, name := range s.savedCounters {
+		if name == s.opts.Counters[c] {
+			continue
+		}
+		if slices.Contains(s.opts.Counters, name) || slices.Contains(s.savedCounters, s.opts.Counters[c]) || slices.Contains(item.DefaultCounters(), name) {
+			return s.otherCounters() // it is out of place or left out, and not mistyped
+		}
+		used := c == 0 || s.manifest.counted(c, name).Named != item.Span{}
+		// A batch that has a counter for part of its traffic adds to it without naming it.
+		for slot := uint32(0); slot < s.rows.slots() && !used; slot++ {
+			used = s.rows.value(slot, c) > 0
+		}
+		if used {
+			return s.otherCounters()
+		}
+	}
+	return nil
+}
+
+// unsavedCounters returns the names that the state file does not have in their places.
+func (s *Store) unsavedCounters() (names []string) {
+	for c, name := range s.opts.Counters {
+		if c >= len(s.savedCounters) || name != s.savedCounters[c] {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // addCounters saves a folder that has just been recovered with the counters that it lacks, if there are any.
 // With no room that is left to the committer, which takes no batch until it is done.
 func (s *Store) addCounters() error {
-	had := s.loggedCounters
+	added := s.unsavedCounters()
 	if !s.addingCounters() {
 		return nil
 	}
 	s.manifest = s.manifest.clone()
-	for c := had; c < len(s.opts.Counters) && s.manifest.Seq > 0; c++ {
-		s.manifest.Counted[c].LeftOut = item.Span{1, s.manifest.Seq}
+	for c, name := range s.opts.Counters {
+		if slices.Contains(added, name) && s.manifest.Seq > 0 {
+			s.manifest.Counted[c].LeftOut = item.Span{1, s.manifest.Seq}
+		}
 	}
 	cp, err := s.newCheckpoint()
 	if err == nil {
@@ -202,20 +241,20 @@ func (s *Store) addCounters() error {
 		cp.pin.Close()
 	}
 	if err != nil {
-		return fmt.Errorf("adding the counters %q: %w", s.opts.Counters[had:], err)
+		return fmt.Errorf("adding the counters %q: %w", added, err)
 	}
 	s.noteCheckpoint()
 	return nil
 }
 
 // addingCounters reports whether the state file lacks some counters. The log can then hold no batch.
-func (s *Store) addingCounters() bool { return s.loggedCounters < len(s.opts.Counters) }
+func (s *Store) addingCounters() bool { return !slices.Equal(s.savedCounters, s.opts.Counters) }
 
 // noteCheckpoint is called once a checkpoint has been written. Each has all the counters.
 func (s *Store) noteCheckpoint() {
 	if s.addingCounters() {
-		s.opts.Logger.Info("added counters to the data folder", "counters", s.opts.Counters[s.loggedCounters:])
-		s.loggedCounters = len(s.opts.Counters)
+		s.opts.Logger.Info("added counters to the data folder", "counters", s.unsavedCounters())
+		s.loggedCounters, s.savedCounters = len(s.opts.Counters), s.opts.Counters
 	}
 }
 

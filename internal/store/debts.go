@@ -55,6 +55,13 @@ const (
 // Numbered says how the producer came by the batch's number, and whether it has never sent a batch of that number before.
 func (b *Batch) Numbered(how Numbering, isNew bool) { b.numbering, b.isNew = how, isNew }
 
+// A refusedBatch is one that left a gap. A producer that is stuck on a loss sends the same one again.
+type refusedBatch struct {
+	Producer string `json:"producer"`
+	Number   uint64 `json:"batch"`
+	Digest   uint64 `json:"digest"`
+}
+
 // An adopted is a tip of another history that the store has been told of.
 type adopted struct {
 	lineage.Point
@@ -109,7 +116,6 @@ func (s *Store) AcceptLoss() error {
 		if g.manifest.behind() {
 			// With a run of its own, no copy of the disk that knows nothing of the loss can pass for this one.
 			g.addEvent(event{Accept: true, Run: g.newRun()})
-			clear(g.committer.onlyRepeated)
 		}
 	})
 }
@@ -137,7 +143,7 @@ func (s *Store) beginEpoch(seq uint64) {
 	asked := cloneMap(c.heard)
 	maps.DeleteFunc(asked, func(_ string, how Numbering) bool { return how != Asked })
 	c.epochSeq, c.heard, c.runs = seq, asked, append(c.runs, randomID())
-	c.skipped, c.onlyRepeated = map[string]bool{}, map[string]bool{}
+	c.skipped = map[string]bool{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.epoch != 0 {
@@ -239,6 +245,9 @@ func (g *group) adopt(t lineage.Tip, lacking map[string]uint64) {
 	}
 	e := event{Adopt: a, Doubt: g.doubtProducers(shared, l.lacks(claimed))}
 	e.Doubt = append(e.Doubt, l.doubtAskers(a.Shared, l.lacks(claimed))...)
+	if g.reusedNumbersOf(t) {
+		e.Doubt = append(e.Doubt, anyReused)
+	}
 	for producer, claim := range t.Claims {
 		if has := l.Producers[producer]; has.Batch < claim.Batch {
 			a.Due[producer], g.owed[producer] = claim, max(g.owed[producer], claim.Batch)
@@ -348,22 +357,35 @@ func (g *group) checkNumber(b *Batch) (Receipt, error) {
 	case b.number <= last.Batch:
 		// One that is still resending old batches has not yet shown how far it had got.
 		if b.number == last.Batch && !differs {
-			if l.Unheard[b.producer] {
-				g.committer.onlyRepeated[b.producer] = true
+			if l.Unheard[b.producer] && l.WrittenOff[b.producer] > 0 {
+				g.addEvent(event{Repeated: b.producer})
 			}
 			g.hear(b)
 		}
+		g.noteOtherBatch(b)
 		return Receipt{Epoch: g.epoch, Seq: l.Seq, Duplicate: true, Differs: differs}, nil
 	case b.isNew && b.number <= owed:
 		return Receipt{}, &NotNewError{Owed: owed}
 	case b.number > last.Batch+1:
 		g.noteGap(b)
+		g.rememberGap(b)
 		return Receipt{}, &GapError{Expected: last.Batch + 1}
+	case b.condition != nil && !b.condition(l.progress):
+		return Receipt{}, ErrCondition
 	case last.Batch == 0 && !l.hasRoomFor(b.producer):
 		return Receipt{}, fmt.Errorf("%w: it knows %d producers, and can remember no more: reuse their names", ErrFull, len(l.Producers))
 	}
 	g.hear(b)
 	return Receipt{}, nil
+}
+
+// noteOtherBatch takes a duplicate with other contents for a loss, if the disk may be old and waits for its producer.
+// A producer that states its numbering reads the receipt, and sends the batch under another number or reports it itself.
+func (g *group) noteOtherBatch(b *Batch) {
+	l := g.manifest
+	if l.Unheard[b.producer] && !l.Unheard[anyReused] && b.numbering == Unstated && b.Len() > 0 && l.Producers[b.producer].sumDiffers(b.number, b.digests) {
+		g.addEvent(event{Doubt: []string{anyReused}})
+	}
 }
 
 // noteGap owes the batches that a producer has skipped, unless the gap is only its mistake.
@@ -377,8 +399,11 @@ func (g *group) noteGap(b *Batch) {
 		g.committer.skipped[b.producer] = true
 	}
 	// So may any gap, if the disk is known to be old.
-	writtenOff, mayBeOld := l.WrittenOff[b.producer], l.Unheard[b.producer] || g.committer.onlyRepeated[b.producer]
-	if accepted := lost == writtenOff || lost < writtenOff && heard; lost <= l.Owed[b.producer] || accepted && !mayBeOld {
+	writtenOff, mayBeOld := l.WrittenOff[b.producer], l.Unheard[b.producer] || l.OnlyRepeated[b.producer]
+	// Another batch than the one that was refused shows that too. But a plain producer that this process has heard may only have added to that one.
+	refused := l.Refused[b.producer]
+	movedOn := refused.Number == b.number && refused.Digest != b.digests.lasting() && (!heard || b.numbering == Remembered)
+	if accepted := lost == writtenOff || lost < writtenOff && heard; lost <= l.Owed[b.producer] || accepted && !mayBeOld && !movedOn {
 		g.hear(b)
 		return
 	}
@@ -395,6 +420,14 @@ func (g *group) noteGap(b *Batch) {
 		return
 	}
 	g.oweGap(b)
+}
+
+// rememberGap logs which batch comes just after the producer's lost ones, whether those are owed or written off.
+func (g *group) rememberGap(b *Batch) {
+	l, r := g.manifest, refusedBatch{b.producer, b.number, b.digests.lasting()}
+	if b.number-1 == max(l.Owed[b.producer], l.WrittenOff[b.producer]) && l.Refused[b.producer] != r {
+		g.addEvent(event{Refused: &r})
+	}
 }
 
 func (g *group) oweGap(b *Batch) {
@@ -450,7 +483,7 @@ func (l *manifest) pay(h batchHeader) {
 		delete(l.Owed, h.producer)
 	}
 	if h.number >= l.WrittenOff[h.producer] {
-		delete(l.WrittenOff, h.producer)
+		l.dropWrittenOff(h.producer)
 	}
 	l.keepStarts(h.producer)
 	due := l.Due[h.producer]
@@ -463,6 +496,15 @@ func (l *manifest) pay(h batchHeader) {
 		delete(l.Due, h.producer)
 	} else {
 		l.Due[h.producer] = due
+	}
+}
+
+// dropWrittenOff forgets a producer's accepted loss. Its refused batch is kept while the batches before that are owed.
+func (l *manifest) dropWrittenOff(producer string) {
+	delete(l.WrittenOff, producer)
+	delete(l.OnlyRepeated, producer)
+	if l.Owed[producer] == 0 {
+		delete(l.Refused, producer)
 	}
 }
 
@@ -503,6 +545,8 @@ func (l *manifest) writeOff() {
 	clear(l.Owed)
 	clear(l.Due)
 	clear(l.Unheard)
+	clear(l.OnlyRepeated)
+	maps.DeleteFunc(l.Refused, func(producer string, _ refusedBatch) bool { return l.WrittenOff[producer] == 0 })
 	l.LastAsked = 0
 }
 
@@ -521,6 +565,6 @@ func (l *manifest) addRestore() {
 	if len(l.Unheard) == 0 {
 		l.Unheard[anyProducer] = true
 	}
-	l.Unheard[anyMark] = true
+	l.Unheard[anyMark], l.PolicyRestored = true, true
 	l.findLoss(l.Seq)
 }

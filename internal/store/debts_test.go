@@ -115,7 +115,7 @@ func TestAnOldDiskWaitsForEveryProducerThatCanSayHowFarItHadGot(t *testing.T) {
 			mustSend(t, s, "p", 2)
 			if !callsFirst {
 				s = reopen(t, s)
-				mustSend(t, s, "q", 1, one("/other", 1))
+				sendOther(t, s, Remembered, "q", 1)
 				wantBehind(t, s, true)
 				must(sendNumbered(t, s, how, true, "q", 2, 1))
 			}

@@ -13,6 +13,7 @@ var (
 	ErrOverloaded = errors.New("the branch is overloaded; try again shortly")
 	ErrDisk       = errors.New("the branch cannot write to its disk; make room or replace the disk")
 	ErrFull       = errors.New("the branch is full")
+	ErrCondition  = errors.New("the batch's condition does not hold")
 )
 
 // Reasons why a snapshot cannot be read.

@@ -154,6 +154,9 @@ func (l *manifest) keepStarts(producer string) {
 // from before the folder had a counter added nothing to it. If those are all of the claim's, none has another value.
 // If the folder has always had it, those batches have values but no digest, and a claim that covers some is not compared.
 func (l *manifest) laterFails(p progress, c lineage.Claim) bool {
+	if c.Later == lineage.LaterDropped {
+		return len(p.Later) > 0
+	}
 	for i, claimed := range p.claimedSums(c) {
 		lacked, counted := p.Later[i].Lacked, l.Counted[leadingCounters+i]
 		if alwaysHad := counted.LeftOut[0] != 1 || counted.Named[0] == 1; c.Batch <= lacked || alwaysHad && claimed.after < lacked {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/lineage"
 )
 
 // A story is one producer's batches. Each is a word with a digit for each of the folder's counters, or "-" for one that it does not name.
@@ -148,6 +149,19 @@ func TestALaterCounterIsComparedThoughTheClaimHasNoDigestOfIt(t *testing.T) {
 	claim := tip.Claims["p"]
 	claim.Later = ""
 	tip.Claims["p"] = claim
+	s := tell(t, nil, "1111 1112")
+	wantError(t, s.Owe(nil, tip), nil)
+	wantBehind(t, s, true)
+}
+
+// Thousands of other producers leave the mark no room for these digests.
+func TestAClaimWhoseLaterDigestsWereDroppedIsNotBorneOut(t *testing.T) {
+	tip := tipOf(tell(t, nil, "1111 1111"))
+	for i := range 5000 {
+		tip.Claims[fmt.Sprint(i)] = lineage.Claim{Later: strings.Repeat("A", 40)}
+	}
+	tip.BoundLater()
+	tip.Claims = map[string]lineage.Claim{"p": tip.Claims["p"]}
 	s := tell(t, nil, "1111 1112")
 	wantError(t, s.Owe(nil, tip), nil)
 	wantBehind(t, s, true)

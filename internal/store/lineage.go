@@ -174,13 +174,20 @@ func (p progress) differs(number uint64, d digests) bool {
 	return kept && keptBefore && (sum-before != mix(number, d.lasting()) || number == p.Batch && d.rest != p.Rest)
 }
 
+// sumDiffers is differs without the counters that a replay may have gained or lost.
+func (p progress) sumDiffers(number uint64, d digests) bool {
+	sum, kept := p.sumAt(number)
+	before, keptBefore := p.sumAt(number - 1)
+	return kept && keptBefore && sum-before != mix(number, d.lasting())
+}
+
 // bearsOut reports whether the producer's batches include those of a claim, whose number they must have reached.
 // A claim that cannot be compared fails, as when this disk took some of those batches before its upgrade.
 func (l *manifest) bearsOut(producer string, c lineage.Claim) bool {
 	p := l.Producers[producer]
 	before, keptBefore := p.sumAt(c.After)
 	sum, kept := p.sumAt(c.Batch)
-	return keptBefore && kept && sum-before == c.Sum && !l.laterFails(p, c)
+	return keptBefore && kept && sum-before == c.Sum && !l.laterFails(p, c) && !l.hasOtherOrigin(producer, c)
 }
 
 // addDigest records the digest of a batch that is being applied, and returns its producer's new progress.
@@ -259,7 +266,7 @@ func (p *Snapshot) Tip(afterSeq uint64) lineage.Tip {
 	t := lineage.Tip{Point: lineage.Point{Seq: l.Seq}, Digest: l.Digests.last(), Claims: map[string]lineage.Claim{}}
 	for producer, last := range l.Producers {
 		if last.Seq > afterSeq && len(last.Sums) > 0 {
-			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim()}
+			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim(), Origin: l.originOf(producer, last.Batch)}
 		}
 	}
 	if n := len(l.FoundLate); n > 0 && l.FoundLate[n-1].Found >= afterSeq {

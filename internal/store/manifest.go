@@ -23,14 +23,23 @@ type manifest struct {
 	Timeline  timeline            `json:"timeline,omitzero"`
 	Producers map[string]progress `json:"producers"`
 
+	// Origins says which runs took each producer's batches as new (newbatches.go). It is replaced and never changed.
+	Origins map[string][]origin `json:"origins,omitempty"`
+
 	// Owed has the last of each producer's batches that were once acknowledged, and are missing now.
 	Owed map[string]uint64 `json:"owed,omitempty"`
 	// Due says what the owed batches held, where that is known, in order of number.
 	Due map[string][]lineage.Claim `json:"due,omitempty"`
 	// WrittenOff has what was owed when a loss was accepted, until the producer is past it.
 	WrittenOff map[string]uint64 `json:"written_off,omitempty"`
+	// Refused has the batch with which a producer last showed the gap that is owed or written off.
+	Refused map[string]refusedBatch `json:"refused,omitempty"`
+	// OnlyRepeated holds those in WrittenOff that have ended the store's wait for them with a repeated batch, since it last accepted a loss.
+	OnlyRepeated map[string]bool `json:"only_repeated,omitempty"`
 	// Unheard holds the producers that have yet to call since the disk was found to be old, and the other doubts in debts.go.
 	Unheard map[string]bool `json:"unheard,omitempty"`
+	// Excused has the gaps that have passed for their producers' mistakes, until the time shows whether they were (reverts.go).
+	Excused map[string]excusedGap `json:"excused,omitempty"`
 	// OnlyCopied is set if nothing shows the last loss but that the folder is a copy.
 	OnlyCopied bool `json:"only_copied,omitempty"`
 	// LastAsked is the seq that was next when a producer last sent a number that it had from the branch, or 0 if none has since the last acceptance.
@@ -46,6 +55,8 @@ type manifest struct {
 	Horizon uint64 `json:"horizon,omitempty"`
 	// Policy is the last that a coordinator has shared.
 	Policy policy `json:"policy,omitzero"`
+	// PolicyRestored is set if Policy came with a backup, and no coordinator has shared one since.
+	PolicyRestored bool `json:"policy_restored,omitempty"`
 
 	leaping
 	descent
@@ -90,6 +101,10 @@ type event struct {
 	Adopt      *adoption         `json:"adopt,omitempty"`
 	Replay     bool              `json:"replay,omitempty"`
 	Renumbered string            `json:"renumbered,omitempty"`
+	Refused    *refusedBatch     `json:"refused,omitempty"`
+	Repeated   string            `json:"repeated,omitempty"`
+	Excused    *excusedGap       `json:"excused,omitempty"`
+	Judged     []string          `json:"judged,omitempty"`
 	Doubt      []string          `json:"doubt,omitempty"`
 	Run        uint64            `json:"run,omitempty"`
 	Heard      string            `json:"heard,omitempty"`
@@ -106,6 +121,7 @@ type event struct {
 	Policy     *policy           `json:"policy,omitempty"`
 	Naming     *naming           `json:"naming,omitempty"`
 	Bookmark   *bookmark         `json:"bookmark,omitempty"`
+	Origin     *originChange     `json:"origin,omitempty"`
 
 	// Only format 3 has this one.
 	Unpairing *item.CounterSet `json:"unpairing,omitempty"`
@@ -116,6 +132,7 @@ func (l *manifest) clone() *manifest {
 	c := *l
 	c.Producers, c.Owed, c.Unheard = cloneMap(l.Producers), cloneMap(l.Owed), cloneMap(l.Unheard)
 	c.Due, c.WrittenOff = cloneMap(l.Due), cloneMap(l.WrittenOff)
+	c.Refused, c.OnlyRepeated, c.Excused = cloneMap(l.Refused), cloneMap(l.OnlyRepeated), cloneMap(l.Excused)
 	c.Losses, c.Baselines = slices.Clone(l.Losses), slices.Clone(l.Baselines)
 	return &c
 }
@@ -151,7 +168,17 @@ func (l *manifest) addEvent(e *event) {
 	case e.Replay && len(l.Losses) > 0:
 		l.Losses[len(l.Losses)-1].Ongoing = true // so that it ends now
 	case e.Renumbered != "":
-		delete(l.WrittenOff, e.Renumbered)
+		l.dropWrittenOff(e.Renumbered)
+	case e.Refused != nil:
+		l.Refused[e.Refused.Producer] = *e.Refused
+	case e.Repeated != "":
+		l.OnlyRepeated[e.Repeated] = true
+	case e.Excused != nil:
+		l.Excused[e.Excused.Producer] = *e.Excused
+	case e.Judged != nil:
+		for _, producer := range e.Judged {
+			delete(l.Excused, producer)
+		}
 	case e.Heard != "":
 		delete(l.Unheard, e.Heard)
 	case e.Asked:
@@ -160,12 +187,14 @@ func (l *manifest) addEvent(e *event) {
 		l.setNaming(e.Naming)
 	case e.Bookmark != nil:
 		l.setBookmark(e.Bookmark)
+	case e.Origin != nil:
+		l.addOrigin(e.Origin)
 	case e.Believe != nil:
 		l.Leaps = slices.DeleteFunc(slices.Clone(l.Leaps), func(l leap) bool { return slices.Contains(e.Believe, l) })
 	case e.Outrun:
 		l.Timeline.Outrun = true
 	case e.Policy != nil:
-		l.Policy = *e.Policy
+		l.Policy, l.PolicyRestored = *e.Policy, false
 	case e.Unpairing != nil:
 		l.Unpairing = *e.Unpairing
 	case e.Accept:

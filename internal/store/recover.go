@@ -38,8 +38,8 @@ func (s *Store) open() (err error) {
 		return fmt.Errorf("the folder belongs to branch %q, not %q; use that branch's identity, or another folder", theirs.Branch, s.owner.Branch)
 	case theirs.SecretCheck != s.owner.SecretCheck:
 		return fmt.Errorf("the folder belongs to a fleet with another secret; use an identity from that fleet, or another folder")
-	case !item.Extends(s.owner.Counters, theirs.Counters):
-		return fmt.Errorf("the folder has the counters %q, not %q; name those first and any new ones after them, or use another folder", theirs.Counters, s.owner.Counters)
+	case len(s.owner.Counters) < len(theirs.Counters):
+		return s.otherCounters()
 	}
 	// The last run may have died between renaming a file and syncing the folder.
 	if err := s.folder.sync(); err != nil {
@@ -47,6 +47,9 @@ func (s *Store) open() (err error) {
 	}
 	newest, err := s.recover()
 	if err != nil {
+		return err
+	}
+	if err := s.checkRenamed(); err != nil {
 		return err
 	}
 	// After a boot, all that can be read is on the disk.
@@ -121,6 +124,7 @@ func (f folder) initialize(o owner) error {
 // and returns the newest segment, closed.
 func (s *Store) recover() (*segment, error) {
 	s.manifest, s.loggedCounters = s.saved.Manifest.clone(), len(s.saved.Counters)
+	s.savedCounters = s.saved.Counters
 	s.rows = newRows(len(s.opts.Counters))
 	s.history.width = 2 + len(s.opts.Counters)
 	s.allowance.Store(s.saved.Allowance)

@@ -5,6 +5,7 @@ package store
 // Such a producer's gap passes for its mistake if this process has applied its last batch. But a machine that is reverted
 // loses the uptime since its snapshot, and the fleet then steps its timeline forward. So that step counts as a start does:
 // a producer's first request after it shows a loss if it leaves a gap. So does a gap that came just before the step was known.
+// Such gaps are logged too, since the branch may be restarted before the step.
 
 import (
 	"maps"
@@ -13,15 +14,37 @@ import (
 
 // An excusedGap is a request for a batch of some number, at some uptime, that was taken for its producer's mistake.
 type excusedGap struct {
-	number       uint64
-	uptimeMicros int64
+	Producer     string `json:"producer"`
+	Number       uint64 `json:"batch"`
+	UptimeMicros int64  `json:"uptime_micros"`
 }
 
 func (g *group) excuseGap(b *Batch) {
 	if g.committer.excused == nil {
 		g.committer.excused = map[string]excusedGap{}
 	}
-	g.committer.excused[b.producer] = excusedGap{b.number, g.readClocks().uptimeMicros()}
+	gap := excusedGap{b.producer, b.number, g.readClocks().uptimeMicros()}
+	g.committer.excused[b.producer] = gap
+	if g.manifest.Timeline.Pausable && g.logErr == nil && g.manifest.Excused[b.producer].Number != b.number {
+		g.addEvent(event{Excused: &gap})
+	}
+}
+
+// recallExcusedGaps takes over those of the last process, unless the machine has booted since.
+func (s *Store) recallExcusedGaps() {
+	if s.manifest.Timeline.Boot == s.opts.Uptime().Boot {
+		s.committer.excused = maps.Clone(s.manifest.Excused)
+	}
+}
+
+// dropJudgedGaps logs which gaps are no longer excused. That can wait while the disk takes no writes.
+func (g *group) dropJudgedGaps() {
+	judged := slices.DeleteFunc(slices.Sorted(maps.Keys(g.manifest.Excused)), func(producer string) bool {
+		return g.committer.excused[producer].Number != 0
+	})
+	if len(judged) > 0 && g.logErr == nil {
+		g.addEvent(event{Judged: judged})
+	}
 }
 
 // woke reports whether the group has learned that the uptime of a machine that may be virtual stood still.
@@ -39,17 +62,17 @@ func (g *group) judgeExcusedGaps() {
 			defer g.mu.RUnlock()
 			agreed := g.hearing.newest
 			maps.DeleteFunc(c.excused, func(_ string, gap excusedGap) bool {
-				return g.confirms(agreed) && gap.uptimeMicros < agreed.uptimeMicros
+				return g.confirms(agreed) && gap.UptimeMicros < agreed.uptimeMicros
 			})
 		}
 		return
 	}
-	maps.DeleteFunc(c.excused, func(producer string, gap excusedGap) bool { return l.Producers[producer].Batch >= gap.number-1 })
+	maps.DeleteFunc(c.excused, func(producer string, gap excusedGap) bool { return l.Producers[producer].Batch >= gap.Number-1 })
 	if len(c.excused) > 0 {
 		g.beginEpoch(l.Seq)
 	}
 	for _, producer := range slices.Sorted(maps.Keys(c.excused)) {
-		g.oweGap(&Batch{producer: producer, number: c.excused[producer].number})
+		g.oweGap(&Batch{producer: producer, number: c.excused[producer].Number})
 	}
 	c.wokeSeq, c.excused = l.Seq, nil
 }

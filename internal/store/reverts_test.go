@@ -75,3 +75,33 @@ func TestAPauseMakesNoLossOfOtherMistakes(t *testing.T) {
 	m.wantGap(9)
 	wantBehind(t, m.s, false)
 }
+
+func TestARestartBeforeTheStepForgetsNoExcusedGap(t *testing.T) {
+	m := revertedMachine(t)
+	m.wantGap(4)
+	m.restart()
+	m.meet(0)
+	m.restart()
+	mustSend(t, m.s, "p", 2, one("/a", 10))
+	wantBehind(t, m.s, true)
+	mustSend(t, m.s, "p", 3, one("/a", 10))
+	wantBehind(t, m.s, false)
+}
+
+func TestARestartRevivesNoMistake(t *testing.T) {
+	for name, between := range map[string]func(*machine){
+		"the time was confirmed": func(m *machine) { m.Add(40); m.meet(0); m.restart() },
+		"the machine was booted": func(m *machine) { m.reboot(hour); m.meet(0); m.restart() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := revertedMachine(t)
+			m.meet(0)
+			mustSend(t, m.s, "p", 2)
+			m.wantGap(9)
+			between(m)
+			m.pause(hour)
+			m.meet(0)
+			wantBehind(t, m.s, false)
+		})
+	}
+}

@@ -71,6 +71,8 @@ type Options struct {
 	Retention time.Duration
 	// AwaitFleet means that Hour and Retention may be mistyped. Nothing is then forgotten by them until MatchFleet.
 	AwaitFleet bool
+	// RetentionCopied is when Retention was copied from a coordinator, if it was.
+	RetentionCopied time.Time
 	// KeyLimit is how many keys make the store full (full.go). Zero means DefaultKeyLimit.
 	KeyLimit int
 
@@ -158,6 +160,8 @@ type Store struct {
 	witnessedOnly bool
 	// loggedCounters is how many increments an update has in the log. Once a checkpoint has been written, that is all.
 	loggedCounters int
+	// savedCounters has the names in the state file, for the committer.
+	savedCounters []string
 
 	queue     queue
 	committer committer
@@ -241,6 +245,7 @@ func Open(opts Options) (*Store, error) {
 		}
 	}
 	s.beginEpoch(s.manifest.Seq)
+	s.recallExcusedGaps()
 	s.warm()
 	if s.addingCounters() {
 		s.queue.signal()

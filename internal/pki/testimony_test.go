@@ -1,0 +1,78 @@
+package pki
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+const witnessed = "message"
+
+// wantTestimonyHeard has a coordinator miss some rotations. Branches that were issued, joined and renewed since then show it a new seal.
+func wantTestimonyHeard(t *testing.T, rotations int) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		authority := must(Init(dir))
+		old, renewed := copyOf(t, authority.Path(Coordinator)), copyOf(t, must(authority.Issue("b0", time.Hour)))
+		hq := must(Load(authority.Path(Coordinator)))
+		for range rotations {
+			authority = must(Rotate(dir, false))
+			must(0, renew(renewed, hq, ""))
+		}
+		for _, b := range []*Identity{must(Load(renewed.path)), branch(authority, "b1", time.Hour), join(t, hq, "b2", "")} {
+			wantError(t, "a dial", connect(b, old), ErrMissedRotation.Error())
+			shown, config := b.Testimony(hq.Seal([]byte(witnessed)))
+			must(handshake(old.ApplicationTLS(), config))
+			if got, by, _ := old.Unseal(shown, len(witnessed)); string(got) != witnessed || by != (Sealer{Authority: old.Authority()}) {
+				t.Errorf("after %d rotations, the seal of %s opens as %q by %+v", rotations, b.Name(), got, by)
+			}
+		}
+	})
+}
+
+// Bug 297.
+func TestASealOpensAtACoordinatorThatHasMissedRotations(t *testing.T) {
+	for rotations := 1; rotations <= 5; rotations++ {
+		wantTestimonyHeard(t, rotations)
+	}
+}
+
+func TestASealOpensAtACoordinatorThatHasMissedSixRotations(t *testing.T) {
+	if knownbug.Open(t, 297) {
+		return
+	}
+	wantTestimonyHeard(t, 6)
+}
+
+func TestOnlyAnAuthoritysKeyCanLeadToALaterSeal(t *testing.T) {
+	dir := t.TempDir()
+	first := must(Init(dir))
+	hq, b0 := must(Load(first.Path(Coordinator))), branch(first, "b0", time.Hour).latest()
+	// forge makes a successor of parent, and a seal under that.
+	forge := func(parent *x509.Certificate, key ed25519.PrivateKey, between ...byte) []byte {
+		thief := &Authority{t.TempDir(), bundle{key: newKey(), secret: first.secret}}
+		thief.cert = must(sign(authorityTemplate(), parent, thief.key.Public().(ed25519.PublicKey), key))
+		return slices.Concat(must(Load(must(thief.issueCoordinator(time.Hour)))).Seal([]byte(witnessed)), thief.cert.Raw, between)
+	}
+	held, namesake := hq.latest(), *first.cert
+	namesake.PublicKey = b0.key.Public()
+	for key, sealed := range map[string][]byte{
+		"the issuer's":      forge(held.issuer, held.issuerKey, held.issuer.Raw...),
+		"the coordinators'": forge(held.cert, held.key, held.cert.Raw...),
+		"a branch's":        forge(b0.cert, b0.key, b0.cert.Raw...),
+		"a namesake's":      forge(&namesake, b0.key),
+	} {
+		if _, _, ok := hq.Unseal(sealed, len(witnessed)); ok {
+			t.Errorf("%s key has made a seal under a successor", key)
+		}
+	}
+	must(Rotate(dir, true))
+	if _, by, ok := hq.Unseal(forge(first.cert, first.key), len(witnessed)); !ok || by != (Sealer{first.cert.Subject.CommonName, true}) {
+		t.Errorf("a thief's successor of a stolen authority passes for %+v, %t", by, ok)
+	}
+}

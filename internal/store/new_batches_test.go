@@ -1,0 +1,165 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+// runJob sends batches that are all alike.
+func runJob(t *testing.T, s *Store, isNew bool, first, last uint64) {
+	t.Helper()
+	for n := first; n <= last; n++ {
+		must(sendNumbered(t, s, Remembered, isNew, "job", n, 1))
+	}
+}
+
+// forkedJob returns a store with five batches of a job, and a copy with two.
+func forkedJob(t *testing.T) (s, old *Store) {
+	s = mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	runJob(t, s, true, 1, 2)
+	old = copyOf(t, s)
+	runJob(t, s, true, 3, 5)
+	return s, old
+}
+
+// Bug 494. The job has gone back with the disk, and runs again before a coordinator is met.
+func TestNewBatchesDoNotPassForAReplayWithTheSameContents(t *testing.T) {
+	for last := uint64(3); last <= 6; last++ {
+		s, old := forkedJob(t)
+		runJob(t, old, true, 3, last)
+		wantError(t, old.Owe(nil, tipOf(s)), nil)
+		runJob(t, old, false, last+1, 7)
+		old = reopen(t, old)
+		wantBehind(t, old, true)
+		wantError(t, old.AcceptLoss(), nil)
+		wantError(t, old.Owe(nil, tipOf(s)), nil)
+		wantHeld(t, old, tipOf(s), true)
+	}
+}
+
+func TestARestartDoesNotLetNewBatchesPassForAReplay(t *testing.T) {
+	s, old := forkedJob(t)
+	runJob(t, old, true, 3, 5)
+	old = reopen(t, old)
+	wantError(t, old.Owe(nil, tipOf(s)), nil)
+	runJob(t, old, true, 6, 6)
+	wantBehind(t, old, true)
+}
+
+// The lost disk ends with an empty batch, and the old one restarts after each batch.
+func TestAnOriginOutlastsEmptyBatchesAndLaterRuns(t *testing.T) {
+	s, old := forkedJob(t)
+	for n := uint64(3); n <= 5; n++ {
+		runJob(t, old, true, n, n)
+		old = reopen(t, old)
+	}
+	for _, disk := range []*Store{s, old} {
+		must(disk.Apply(t.Context(), disk.NewBatch("job", 6)))
+	}
+	runJob(t, old, true, 7, 7)
+	old = reopen(t, old)
+	wantError(t, old.Owe(nil, tipOf(s)), nil)
+	runJob(t, old, true, 8, 8)
+	wantBehind(t, old, true)
+}
+
+// Both disks took batch 2 in one run, and the claim of an earlier build names no run.
+func TestASharedOrUnknownOriginIsNotDoubted(t *testing.T) {
+	for _, known := range []bool{true, false} {
+		s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+		runJob(t, s, true, 1, 2)
+		old := copyOf(t, s)
+		for _, disk := range []*Store{s, old} {
+			mustSend(t, disk, "other", 1, one("/a", 1))
+		}
+		tip := tipOf(s)
+		if claim := tip.Claims["job"]; !known {
+			claim.Origin = 0
+			tip.Claims["job"] = claim
+		}
+		old = reopen(t, old)
+		wantError(t, old.Owe(nil, tip), nil)
+		runJob(t, old, true, 3, 3)
+		wantBehind(t, old, false)
+	}
+}
+
+// The job has gone back with the disk, and does not say that its batches are new.
+func TestNewBatchesWithoutTheHeaderDoNotPassForAReplay(t *testing.T) {
+	if knownbug.Open(t, 494) {
+		return
+	}
+	s, old := forkedJob(t)
+	runJob(t, old, false, 3, 5)
+	wantError(t, old.Owe(nil, tipOf(s)), nil)
+	runJob(t, old, false, 6, 6)
+	wantBehind(t, old, true)
+}
+
+func TestNewBatchesThatWereReplayedFaithfullyAreNotDoubted(t *testing.T) {
+	for _, restarted := range []bool{true, false} {
+		s, old := forkedJob(t)
+		runJob(t, old, false, 3, 5)
+		runJob(t, old, true, 6, 6)
+		wantError(t, old.Owe(nil, tipOf(s)), nil)
+		wantBehind(t, old, false)
+
+		// The first disk returns.
+		if restarted {
+			s = reopen(t, s)
+		}
+		wantError(t, s.Owe(nil, tipOf(old)), nil)
+		runJob(t, s, false, 6, 6)
+		wantBehind(t, s, false)
+	}
+}
+
+// An empty batch is like any other, so nothing is lost if a new one takes its number.
+func TestANewEmptyBatchMayStandForALostOne(t *testing.T) {
+	s, _ := forkedJob(t)
+	old := copyOf(t, s)
+	for _, disk := range []*Store{s, old} {
+		b := disk.NewBatch("job", 6)
+		b.Numbered(Remembered, true)
+		must(disk.Apply(t.Context(), b))
+	}
+	wantError(t, old.Owe(nil, tipOf(s)), nil)
+	wantBehind(t, old, false)
+}
+
+// Bug 493. The producer has sent five batches, and starts its replay at the first that the backup lacks.
+func TestAReplayThatLeavesNoGapIsNotCountedBeforeItsEnd(t *testing.T) {
+	if knownbug.Open(t, 20) {
+		return
+	}
+	s := restoredJob(t)
+	mustSend(t, s, "job", 3, one("/a", 1))
+	wantBehind(t, s, true)
+}
+
+// This is what 'treetop restore' tells producers to do.
+func TestAReplayThatOpensWithTheNewestBatchIsCountedAtItsEnd(t *testing.T) {
+	s := restoredJob(t)
+	wantGap(t, s, "job", 5, 3)
+	for n := uint64(3); n <= 5; n++ {
+		wantBehind(t, s, n < 5)
+		mustSend(t, s, "job", n, one("/a", 1))
+	}
+	wantBehind(t, s, false)
+}
+
+// restoredJob returns a restored store that has two batches of a job, and waits only for that.
+func restoredJob(t *testing.T) *Store {
+	s, old := forkedJob(t)
+	opts := s.opts
+	opts.FS = vfs.NewMem()
+	must(Restore(opts.FS, testDir, bytes.NewReader(backupOf(t, old))))
+	restored := mustOpen(t, opts)
+	wantError(t, restored.Vouch(nil), nil)
+	wantBehind(t, restored, true)
+	return restored
+}

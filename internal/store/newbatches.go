@@ -1,0 +1,96 @@
+package store
+
+// New batches under lost numbers, when both have the same contents.
+//
+// A claim's digest cannot tell those from a replay. But a batch that its producer called new has been sent to no other disk
+// before. If another history has a batch of that number, it is therefore another batch, or a later replay of this one.
+// A replay elsewhere comes only after this process has ended, so the record is kept in memory, and a start forgets it.
+//
+// After a start it takes the other history's word as well. A batch is new only once, so if two runs have each taken a batch
+// of one number as new, those are two batches. The log therefore has each batch's origin, and a claim has that of its last.
+
+import (
+	"slices"
+
+	"github.com/fernway/treetop/internal/lineage"
+)
+
+// maxOrigins is how many changes of origin are remembered for a producer.
+const maxOrigins = 16
+
+// An origin holds for a producer's batches from one number on. Run is as lineage.Claim's Origin.
+type origin struct {
+	From uint64 `json:"from"`
+	Run  uint32 `json:"run,omitempty"`
+}
+
+type originChange struct {
+	Producer string `json:"producer"`
+	origin
+}
+
+// originOf returns the origin of a batch that the store has, or 0.
+func (l *manifest) originOf(producer string, number uint64) uint32 {
+	for _, o := range slices.Backward(l.Origins[producer]) {
+		if o.From <= number {
+			return o.Run
+		}
+	}
+	return 0
+}
+
+func (l *manifest) addOrigin(c *originChange) {
+	kept := l.Origins[c.Producer]
+	l.Origins = cloneMap(l.Origins)
+	l.Origins[c.Producer] = append(slices.Clip(kept[max(len(kept)+1-maxOrigins, 0):]), c.origin)
+}
+
+// noteOrigin logs the origin of a batch that is about to be logged. If a crash comes between them, the next batch corrects it.
+func (g *group) noteOrigin(b *Batch) {
+	l := g.manifest
+	var run uint32
+	switch {
+	case b.producer == "":
+		return
+	case b.Len() == 0:
+		run = l.originOf(b.producer, b.number-1)
+	case b.isNew:
+		run = uint32(l.Runs.last())
+	}
+	if run != l.originOf(b.producer, b.number) {
+		g.addEvent(event{Origin: &originChange{b.producer, origin{b.number, run}}})
+	}
+}
+
+// hasOtherOrigin reports whether the store and a claim's history each took the claim's last batch as new.
+func (l *manifest) hasOtherOrigin(producer string, c lineage.Claim) bool {
+	own := l.originOf(producer, c.Batch)
+	return own != 0 && c.Origin != 0 && own != c.Origin
+}
+
+// noteNew records a batch that is being applied. An empty one can hide only another that is empty.
+func (g *group) noteNew(b *Batch) {
+	c := &g.committer
+	if !b.isNew || b.producer == "" || b.Len() == 0 || c.firstNew[b.producer] != 0 {
+		return
+	}
+	if c.firstNew == nil {
+		c.firstNew = map[string]uint64{}
+	}
+	c.firstNew[b.producer] = b.number
+}
+
+// reusedNumbersOf reports whether this process has taken a new batch under a number that another history has used.
+// It cannot tell if that history has one of the process's runs, since the two may then share the batch.
+func (g *group) reusedNumbersOf(t lineage.Tip) bool {
+	own := func(p lineage.Point) bool { return slices.Contains(g.committer.runs, p.Run) }
+	if own(t.Point) || slices.ContainsFunc(t.Past, own) {
+		return false
+	}
+	for producer, first := range g.committer.firstNew {
+		if first <= t.Claims[producer].Batch {
+			return true
+		}
+	}
+	return false
+}
