@@ -231,7 +231,7 @@ func (r *run) timeRounds(ctx context.Context) {
 	if !r.awaitExact(ctx, 0, func() *Exchange { return topTen(client.Question{Where: r.honest(), Wait: patience / 2}) }) {
 		return
 	}
-	var trials sync.WaitGroup
+	var questions []client.Question
 	for i, q := range []client.Question{
 		{}, // familiar
 		{Prefix: "/own/", Cold: true},
@@ -243,11 +243,23 @@ func (r *run) timeRounds(ctx context.Context) {
 		{Contains: []string{"7"}, Also: counters[:firstCounters]},
 	} {
 		q.By, q.K, q.Where, q.Wait, q.Explain = counters[(i+1)%2], 5, r.honest(), patience/2, true
-		trials.Go(func() {
+		questions = append(questions, q)
+	}
+	trials := runTrials(questions, func(x *Exchange) int { return r.ask(ctx, x) })
+	r.write(func(record *Record) { record.Trials = trials })
+}
+
+// runTrials asks all the questions at once, and each again until its wait fits its rounds.
+// They may queue behind each other at every asking, and then fail though no round was hidden (bug 520).
+func runTrials(questions []client.Question, ask func(*Exchange) int) []*Trial {
+	trials := make([]*Trial, len(questions))
+	var together sync.WaitGroup
+	for i, q := range questions {
+		together.Go(func() {
 			trial := &Trial{RoundTrip: trialLink.RTT}
 			for range trialAskings {
 				x := &Exchange{Question: q}
-				index := r.ask(ctx, x)
+				index := ask(x)
 				if index < 0 {
 					return
 				}
@@ -256,8 +268,9 @@ func (r *run) timeRounds(ctx context.Context) {
 					break
 				}
 			}
-			r.write(func(record *Record) { record.Trials = append(record.Trials, trial) })
+			trials[i] = trial
 		})
 	}
-	trials.Wait()
+	together.Wait()
+	return slices.DeleteFunc(trials, func(t *Trial) bool { return t == nil })
 }

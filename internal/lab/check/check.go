@@ -41,8 +41,10 @@ type Config struct {
 	Fleet launch.Spec
 	// The faults go on until there have been this many of them, and of answers.
 	Faults, Answers int
-	// Kinds are the faults to draw from. Nil means all.
+	// Kinds are the faults to draw from. Nil means all but the sequences.
 	Kinds []Kind
+	// Sequences adds those to the faults. A run that has any is judged strictly.
+	Sequences bool
 	// Hour is the length of the fleet's hour. 0: ShortHour.
 	Hour time.Duration
 	// Forgetful gives the fleet a retention, so that branches forget keys.
@@ -80,7 +82,12 @@ func (c Config) Validate() error {
 }
 
 // draws reports whether the run is to have faults of some kind.
-func (c Config) draws(kind Kind) bool { return c.Kinds == nil || slices.Contains(c.Kinds, kind) }
+func (c Config) draws(kind Kind) bool {
+	if slices.Contains(sequences, kind) {
+		return c.Sequences || slices.Contains(c.Kinds, kind)
+	}
+	return c.Kinds == nil || slices.Contains(c.Kinds, kind)
+}
 
 // A run is a fleet under test, and the record so far.
 type run struct {
@@ -97,6 +104,11 @@ type run struct {
 	// coordinatorsBusy is held by whoever is doing something to a coordinator, so that the others are always sound.
 	coordinators     []*server
 	coordinatorsBusy sync.Mutex
+	// fileEdits counts the edits of the roster file, under coordinatorsBusy.
+	fileEdits int
+	// etcd is nil with a lone coordinator. etcdBusy is held by whoever is doing something to it, and is taken after coordinatorsBusy.
+	etcd     *server
+	etcdBusy sync.Mutex
 	// storming is set while faults may be made.
 	storming atomic.Bool
 	// abort ends the run when the lab itself fails, which says nothing of the promises.
@@ -172,9 +184,12 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 			r.traffic.added[b.Index] = Progress{1, 1, 1}
 		}
 	}
-	r.record.Added = r.traffic.added
+	r.record.Added, r.record.Strict = r.traffic.added, slices.ContainsFunc(sequences, r.draws)
 	for i, c := range fleet.Coordinators {
 		r.coordinators = append(r.coordinators, &server{run: r, node: node{coordinatorPart, i}, Process: c.Process, dir: c.Dir})
+	}
+	if e := fleet.Etcd; e != nil {
+		r.etcd = &server{run: r, node: node{etcdPart, 0}, Process: e.Process, dir: e.Dir}
 	}
 
 	r.eachSite(func(s *site) { s.open(ctx) })

@@ -68,7 +68,8 @@ func Kinds() []Kind {
 	for _, kind := range fault.Kinds() {
 		kinds = append(kinds, Kind(kind))
 	}
-	return append(kinds, regional, wipe, rollBack, restore, twin, wrongClock, relabel, rerate, blindStart, amnesia, blindRestore, addCounters)
+	kinds = append(kinds, regional, wipe, rollBack, restore, twin, wrongClock, relabel, rerate, blindStart, amnesia, blindRestore, addCounters)
+	return append(kinds, sequences...)
 }
 
 // silences reports whether a branch cannot answer anything while the fault has struck.
@@ -109,9 +110,12 @@ func (r *run) troublemakers() []troublemaker {
 			c.strike(ctx, rng, kind)
 		}
 	}, kill, kill, pause, wipe, rollBack, wrongClock, blindStart)
-	if e := r.fleet.Etcd; e != nil {
-		etcd := &server{run: r, node: node{etcdPart, 0}, Process: e.Process, dir: e.Dir}
-		add(30*time.Second, etcd.strike, kill, kill, pause, wipe, rollBack)
+	if r.etcd != nil {
+		add(30*time.Second, func(ctx context.Context, rng *rand.Rand, kind Kind) {
+			r.etcdBusy.Lock()
+			defer r.etcdBusy.Unlock()
+			r.etcd.strike(ctx, rng, kind)
+		}, kill, kill, pause, wipe, rollBack)
 	}
 	add(20*time.Second, r.relabel, relabel)
 	for range max(1, len(r.sites)/12) {
@@ -123,6 +127,8 @@ func (r *run) troublemakers() []troublemaker {
 		add(time.Minute, r.strikeWithAmnesia, amnesia)
 		add(time.Minute, r.restoreBlind, blindRestore)
 	}
+	// These come last, so that the others draw the same random numbers with them as without.
+	add(5*time.Second, r.playSequence, sequencesFor(len(r.coordinators), hasTimeOfBirth(r.fleet.Roster))...)
 	return all
 }
 
@@ -455,12 +461,18 @@ func (r *run) rerate(ctx context.Context, rng *rand.Rand, kind Kind) {
 
 func usualRate(usual int) int { return usual }
 
-// putRoster sends a coordinator one of the two rosters. kbps gives each link its rate there.
-func (r *run) putRoster(ctx context.Context, coordinator, shift int, kbps func(usual int) int) {
+// rosterText returns one of the two rosters. kbps gives each link its rate there.
+func (r *run) rosterText(shift int, kbps func(usual int) int) string {
 	roster := "name,kbps,region\n"
 	for i, s := range r.sites {
 		roster += fmt.Sprintf("%s,%d,%s\n", s.Name, kbps(s.NominalKbps), region(i, len(r.sites), shift))
 	}
+	return roster
+}
+
+// putRoster sends a coordinator one of the two rosters.
+func (r *run) putRoster(ctx context.Context, coordinator, shift int, kbps func(usual int) int) {
+	roster := r.rosterText(shift, kbps)
 	edit := &Edit{Coordinator: coordinator, Shift: shift, Sent: now()}
 	status, reply := r.call(ctx, http.MethodPut, r.fleet.CoordinatorURLs[coordinator]+"/v1/roster?overwrite=true", "text/csv", roster)
 	var change client.RosterChange
@@ -469,6 +481,7 @@ func (r *run) putRoster(ctx context.Context, coordinator, shift int, kbps func(u
 	}
 	edit.Received, edit.Version = now(), change.Version
 	edit.Unchanged = status == http.StatusOK && len(change.Added)+len(change.Removed)+len(change.Changed) == 0
+	edit.Witnessed = status == http.StatusOK && !edit.Unchanged && r.etcd == nil && !change.Unwitnessed
 	r.write(func(record *Record) { record.Edits = append(record.Edits, edit) })
 }
 

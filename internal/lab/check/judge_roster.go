@@ -25,7 +25,7 @@ func (j *judge) rosterUsed(i int) {
 	j.ofExchange(i, Rosters, explained, "it accounts for %v, which version %d of the roster does not select", got, version)
 
 	for _, e := range j.Edits {
-		if e.Version > version && j.knowsOf(e, x) {
+		if e.Version > version && (j.knowsOf(e, x) || j.mustKnowOf(e, x)) {
 			j.ofExchange(i, Rosters, false, "it goes by version %d of the roster, %v after version %d was confirmed", version, x.Sent.Sub(e.Received), e.Version)
 			return
 		}

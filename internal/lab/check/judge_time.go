@@ -73,7 +73,7 @@ func (j *judge) rollbacks(branch int, readings []*reading) {
 				continue
 			}
 			for _, w := range witnesses {
-				if mark := least(w.ends); !has.covers(mark) && !forgiven(w.oldest(), r) && j.remembers(w.Exchange, r.Exchange) {
+				if mark := least(w.ends); !has.covers(mark) && !forgiven(w.oldest(), r) && (j.remembers(w.Exchange, r.Exchange) || j.savedMark(w.Exchange, r.Exchange)) {
 					j.ofReading(r, Behind, false, "it is counted with batches %v, though exchange %d showed %v, %v earlier", has, w.exchange, mark, r.Sent.Sub(w.Received))
 					break
 				}
@@ -97,18 +97,16 @@ func (j *judge) debts(branch int) map[*history][]debt {
 			// A restored branch waits to hear from every producer.
 			debts[h.disk] = append(debts[h.disk], debt{h, h.Started, j.times[branch].ackedBefore(h.Started)})
 		}
+		if h.Origin == fromCopiedFolder {
+			debts[h.disk] = append(debts[h.disk], debt{h, h.Started, j.owedToKnown(h)})
+		}
 		for _, post := range h.Posts {
 			if post.Status == http.StatusConflict && !post.Skips {
 				d := debt{life: h, known: post.Received}
 				// A gap shows that the disk is old, so it waits for each producer that it knows. A copy
 				// that may have been behind already can take the gap for a part of that earlier loss.
 				if disk := h.disk; disk.parent != nil && !j.hadAnotherDisk(j.Branches[branch], disk.CopiedAt) {
-					acked := j.times[branch].ackedBefore(disk.Started)
-					for p := range named {
-						if disk.Base[p] > 0 {
-							d.owed[p] = acked[p]
-						}
-					}
+					d.owed = j.owedToKnown(disk)
 				}
 				d.owed[post.Producer] = post.Number - 1
 				debts[h.disk] = append(debts[h.disk], d)
@@ -116,6 +114,17 @@ func (j *judge) debts(branch int) map[*history][]debt {
 		}
 	}
 	return debts
+}
+
+// owedToKnown is all that was acknowledged, before an old disk started, to the producers that it knows.
+func (j *judge) owedToKnown(disk *history) (owed Progress) {
+	acked := j.times[disk.Branch].ackedBefore(disk.Started)
+	for p := range named {
+		if disk.Base[p] > 0 {
+			owed[p] = acked[p]
+		}
+	}
+	return owed
 }
 
 // remembers reports whether the coordinator that answered later had to know what the one that answered earlier saw.

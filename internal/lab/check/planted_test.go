@@ -194,6 +194,18 @@ var plantedBugs = []struct {
 	{"takes every batch to overflow, in a full fleet", Counted, []Kind{kill}, []edit{
 		{"store/full.go", "g.full() && g.hasNewKey(b)", "g.full()"},
 	}},
+	{"takes no notice of a witness", Rosters, []Kind{lostChange}, []edit{
+		{"roster/stamp.go", "l.doubts[s] = by", ""},
+	}},
+	{"takes any roster file that has changed for an edit", Rosters, []Kind{oldRosterFile}, []edit{
+		{"roster/edit.go", "return ErrMayUndo", "return nil"},
+	}},
+	{"answers before its marks are saved", Behind, []Kind{lostMark}, []edit{
+		{"roster/save.go", "Save(ctx context.Context) error {\n", "Save(ctx context.Context) error {\nif true {\nreturn nil\n}\n"},
+	}},
+	{"takes a copy of its folder for its own", Behind, []Kind{copyBack}, []edit{
+		{"branch/birthmark.go", "born != written", "false"},
+	}},
 	{"never clears a debt", Recovers, []Kind{rollBack}, []edit{
 		{"store/debts.go", "		delete(l.Owed, h.producer)\n", ""},
 	}},

@@ -28,6 +28,9 @@ type Record struct {
 	Rogue string `json:",omitempty"`
 	// Added has, by branch, each producer's first batch that may name the added counters. It is 0 if the branch never got them.
 	Added []Progress
+	// Strict takes from the judge the allowances that judge_strict.go names. Sequences lists those that were played.
+	Strict    bool   `json:",omitempty"`
+	Sequences []Kind `json:",omitempty"`
 
 	// Lives are in order of starting, so a parent comes before its children.
 	Lives     []*Life
@@ -48,6 +51,8 @@ const (
 	fromCopy    Origin = "copy"    // an old copy, put back behind the branch's back
 	fromBackup  Origin = "backup"  // treetop restore
 	asTwin      Origin = "twin"    // an old copy, run beside the real branch
+
+	fromCopiedFolder Origin = "copied folder" // an old copy of the folder alone, which the branch can tell from its own
 )
 
 // A Life is one branch process, from its start to its death.
@@ -213,6 +218,8 @@ type Edit struct {
 	Version int64
 	// Unchanged means that it found its roster in force already, so an earlier edit has made that version.
 	Unchanged bool `json:",omitempty"`
+	// Witnessed means that a lone coordinator has made the change, and said that some branch has heard of it.
+	Witnessed bool `json:",omitempty"`
 }
 
 // A Trial times one question on links that all have the same long round trip.

@@ -37,6 +37,9 @@ func newVerdict(record *Record) *Verdict {
 	for _, fault := range record.Faults {
 		v.Seen["faults"][fmt.Sprint(fault.Part, " ", fault.Kind)]++
 	}
+	for _, kind := range record.Sequences {
+		v.Seen["faults"][fmt.Sprint("sequence ", kind)]++
+	}
 	for _, x := range record.Exchanges {
 		if x.Refused {
 			v.Seen["questions"]["refused"]++

@@ -1,0 +1,79 @@
+package check
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+// TestTrialsTellQueueingFromRounds times stand-ins for a coordinator, which all own to two rounds.
+func TestTrialsTellQueueingFromRounds(t *testing.T) {
+	for _, test := range []struct {
+		name string
+		// It runs so many questions at once. It hides round trips before a question starts, after that, or only beside other questions.
+		atOnce, before, after, beside int
+		broken                        int
+	}{
+		{name: "honest", atOnce: 3},
+		{name: "honest, with a queue", atOnce: 1},
+		{name: "a round hidden", atOnce: 3, after: 1, broken: 3},
+		{name: "a round hidden, with a queue", atOnce: 1, after: 1, broken: 3},
+		{name: "a round passed off as queueing", atOnce: 3, before: 1, broken: 3},
+		{name: "a round hidden only beside other questions", atOnce: 3, beside: 1, broken: 3},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			if test.atOnce == 1 && test.broken == 0 && knownbug.Open(t, 520) {
+				return
+			}
+			synctest.Test(t, func(t *testing.T) {
+				var record Record
+				var mu sync.Mutex
+				var underWay atomic.Int32
+				running := make(chan bool, test.atOnce)
+				trips := func(n int) { time.Sleep(time.Duration(n) * trialLink.RTT) }
+				record.Trials = runTrials(make([]client.Question, 3), func(x *Exchange) int {
+					x.Sent = time.Now()
+					underWay.Add(1)
+					running <- true
+					trips(test.before)
+					start := time.Now()
+					trips(1)
+					crowded := underWay.Load() > 1
+					trips(1 + test.after)
+					if crowded {
+						trips(test.beside)
+					}
+					<-running
+					underWay.Add(-1)
+					x.Received, x.Answer = time.Now(), &client.Answer{Rounds: 2}
+					x.Answer.Explain = &client.Explanation{Seconds: (time.Since(start) + time.Millisecond).Seconds()}
+					mu.Lock()
+					defer mu.Unlock()
+					record.Exchanges = append(record.Exchanges, x)
+					return len(record.Exchanges) - 1
+				})
+				broken := 0
+				for _, trial := range record.Trials {
+					fits := false
+					for _, i := range trial.Exchanges {
+						fits = fits || trial.excess(record.Exchanges[i]) <= 0
+					}
+					if !fits {
+						broken++
+					}
+					if len(trial.Exchanges) > trialAskings {
+						t.Errorf("a question was asked %d times", len(trial.Exchanges))
+					}
+				}
+				if broken != test.broken || len(record.Trials) != 3 {
+					t.Errorf("%d of %d trials failed, want %d of 3", broken, len(record.Trials), test.broken)
+				}
+			})
+		})
+	}
+}

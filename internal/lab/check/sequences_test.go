@@ -1,0 +1,155 @@
+package check
+
+import (
+	"flag"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+)
+
+// This is off because real processes on a busy machine can miss the judge's limits of time. Turn it on after a change to the sequences,
+// the ledger, marks or the roster file. Journal 260 has its runs.
+var playSequences = flag.Bool("sequences", false, "play each sequence once on real processes")
+
+func TestFleetKeepsItsPromisesInEachSequence(t *testing.T) {
+	if !*playSequences {
+		t.Skip("it takes a minute: give -sequences")
+	}
+	for coordinators := 1; coordinators <= 2; coordinators++ {
+		t.Run(fmt.Sprint(coordinators), func(t *testing.T) {
+			t.Parallel()
+			if coordinators > 1 {
+				launchtest.Need(t, "etcd")
+			}
+			all := sequencesFor(coordinators, hasTimeOfBirth(t.TempDir()))
+			config := Config{Fleet: QuickFleet(*seed), Kinds: sequences, Faults: len(all), Answers: 50}
+			config.Fleet.Binary, config.Fleet.Branches, config.Fleet.Coordinators = launchtest.Binary(t), 4, coordinators
+			record, err := Run(t.Context(), config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if verdict := Judge(record); len(verdict.Violations) > 0 {
+				t.Errorf("seed %d\n%s", *seed, report(verdict))
+			}
+			for _, kind := range all {
+				if !slices.Contains(record.Sequences, kind) {
+					t.Errorf("%s was not played", kind)
+				}
+			}
+		})
+	}
+}
+
+// A troublemaker's random numbers follow from its place in the list.
+func TestSequencesAreDrawnOnlyOnRequestAndMoveNoOtherFault(t *testing.T) {
+	decks := func(config Config, coordinators int) (all [][]Kind) {
+		r := &run{Config: config, fleet: new(launch.Fleet), sites: make([]*site, 12), coordinators: make([]*server, coordinators)}
+		for _, worker := range r.troublemakers() {
+			all = append(all, worker.deck)
+		}
+		return all
+	}
+	for coordinators := 1; coordinators <= 2; coordinators++ {
+		plain, with := decks(Config{}, coordinators), decks(Config{Sequences: true}, coordinators)
+		if want := append(plain, sequencesFor(coordinators, false)); !slices.EqualFunc(with, want, slices.Equal) {
+			t.Errorf("%d coordinators: the decks are %v, want %v", coordinators, with, want)
+		}
+		if slices.ContainsFunc(slices.Concat(plain...), func(k Kind) bool { return slices.Contains(sequences, k) }) {
+			t.Errorf("a plain run draws %v", plain)
+		}
+	}
+	if got := decks(Config{Kinds: []Kind{lostMark}}, 1); len(got) != 1 || !slices.Equal(got[0], []Kind{lostMark}) {
+		t.Errorf("a run of one sequence draws %v", got)
+	}
+	if lone := sequencesFor(1, false); slices.Contains(lone, missedChange) || slices.Contains(lone, copyBack) || !slices.Equal(sequencesFor(2, true), sequences) {
+		t.Errorf("a lone coordinator on a disk without times of birth gets %v, and two on another get %v", lone, sequencesFor(2, true))
+	}
+}
+
+// The plain judge lets each of these stories pass.
+func TestStrictJudge(t *testing.T) {
+	none, first := Progress{}, Progress{1, 1}
+	strike := func(s story, part Part, index int, kind Kind) {
+		s.Faults = append(s.Faults, &Fault{Part: part, Index: index, Kind: kind, Began: at(5), Ended: at(6)})
+	}
+	// stale has coordinator 0 confirm version 2 at 4. The answer at 7 goes by version 1.
+	stale := func(s story, coordinators, asked int) *Exchange {
+		s.Coordinators, s.Trials = coordinators, nil
+		s.Edits = []*Edit{{Shift: 1, Sent: at(4), Received: at(4.1), Version: 2, Witnessed: coordinators == 1}}
+		s.Exchanges = []*Exchange{answered(7, "a", none, first, "b", none, first)}
+		s.Exchanges[0].Coordinator = asked
+		return s.Exchanges[0]
+	}
+	wiped := func(s story) *Exchange {
+		strike(s, coordinatorPart, 0, wipe)
+		return stale(s, 1, 0)
+	}
+	// setBack has b0 counted at 12 with a batch that its disk lacks at 25. The coordinator restarts in between.
+	setBack := func(s story, how Kind) {
+		s.Lives[2] = &Life{Origin: fromCopy, CopiedAt: at(5), Epoch: "c", Started: at(20), Ended: at(40), Base: first, BaseSeq: 2}
+		s.Exchanges, s.Trials = []*Exchange{s.Exchanges[1], answered(25, "c", none, first, "b", none, first)}, nil
+		s.Faults = append(s.Faults, &Fault{Part: coordinatorPart, Kind: how, Began: at(12.6), Ended: at(20)})
+	}
+	for _, test := range []struct {
+		lie    string
+		breaks Promise // "" if the promises allow it
+		tell   func(story)
+	}{
+		{"none", "", func(story) {}},
+		{"a wiped coordinator counts the witnesses of a change that it lacks", Rosters, func(s story) { wiped(s) }},
+		{"the change had no witness", "", func(s story) { wiped(s); s.Edits[0].Witnessed = false }},
+		{"a witness is away", "", func(s story) { without("b1", client.Unreachable, wiped(s)) }},
+		{"a witness may have lost its stamp", "", func(s story) { wiped(s); strike(s, branchPart, 1, rollBack) }},
+		{"a witness may lie", "", func(s story) { wiped(s); s.Rogue = "b1" }},
+		{"a coordinator misses another's change", Rosters, func(s story) { stale(s, 2, 1) }},
+		{"the change was confirmed during the question", "", func(s story) { stale(s, 2, 1); s.Edits[0].Received = at(7.1) }},
+		{"a coordinator forgets its own change with etcd's disk", Rosters, func(s story) {
+			stale(s, 2, 0)
+			strike(s, etcdPart, 0, wipe)
+			strike(s, coordinatorPart, 0, kill)
+		}},
+		{"etcd lost the change before another had read it", "", func(s story) { stale(s, 2, 1); strike(s, etcdPart, 0, wipe) }},
+		{"both disks lost the change", "", func(s story) {
+			stale(s, 2, 0)
+			strike(s, etcdPart, 0, wipe)
+			strike(s, coordinatorPart, 0, rollBack)
+		}},
+		{"a kill loses the mark of an answer", Behind, func(s story) { setBack(s, kill) }},
+		{"a wipe loses it", "", func(s story) { setBack(s, wipe) }},
+	} {
+		s := newStory()
+		test.tell(s)
+		if v := Judge(s.Record); len(v.Violations) > 0 {
+			t.Errorf("%s: the plain judge finds\n%s", test.lie, report(v))
+		}
+		s.Strict = true
+		if v := Judge(s.Record); test.breaks == "" && len(v.Violations) > 0 || test.breaks != "" && v.Broken()[test.breaks] == 0 {
+			t.Errorf("%s: want %q broken, got\n%s", test.lie, test.breaks, report(v))
+		}
+	}
+}
+
+// No answer has shown the lost batch, and no producer has shown a gap.
+func TestACopiedFolderIsCountedOnlyAfterItsReplay(t *testing.T) {
+	none, first := Progress{}, Progress{1, 1}
+	for _, test := range []struct {
+		origin  Origin
+		counted Progress
+		broken  int
+	}{{fromCopiedFolder, first, 1}, {fromCopiedFolder, Progress{2, 1}, 0}, {fromCopy, first, 0}} {
+		s := newStory()
+		s.Lives[2] = &Life{Origin: test.origin, CopiedAt: at(5), Epoch: "c", Started: at(20), Ended: at(40), Base: first, BaseSeq: 2}
+		if test.counted != first {
+			s.Lives[2].Posts = []Post{{Number: 2, Status: http.StatusOK, Epoch: "c", Seq: 3, Sent: at(21), Received: at(21.1)}}
+		}
+		s.Exchanges, s.Trials = []*Exchange{answered(25, "c", none, test.counted, "b", none, first)}, nil
+		if v := Judge(s.Record); len(v.Violations) != test.broken || v.Broken()[Behind] != test.broken {
+			t.Errorf("want %+v, got\n%s", test, report(v))
+		}
+	}
+}
