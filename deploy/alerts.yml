@@ -122,7 +122,17 @@ groups:
           runbook: docs/operating.md#the-shipper-doubts-a-file
 
       - alert: TreetopLogLinesLost
-        expr: increase(treetop_ship_vanished_logs_total[1h]) > 0 or increase(treetop_ship_lost_batches_total[1h]) > 0 or increase(treetop_ship_refusals_total[1h]) > 0
+        # A loss that is found at a start is in the first sample. increase() misses it if no sample came before, or the last process had the same count.
+        expr: >-
+          increase(treetop_ship_vanished_logs_total[1h]) > 0
+          or (treetop_ship_vanished_logs_total > 0 unless treetop_ship_vanished_logs_total offset 1h)
+          or (treetop_ship_vanished_logs_total > 0 and resets(treetop_ship_lines_total[1h]) > 0)
+          or increase(treetop_ship_lost_batches_total[1h]) > 0
+          or (treetop_ship_lost_batches_total > 0 unless treetop_ship_lost_batches_total offset 1h)
+          or (treetop_ship_lost_batches_total > 0 and resets(treetop_ship_lines_total[1h]) > 0)
+          or increase(treetop_ship_refusals_total[1h]) > 0
+          or (treetop_ship_refusals_total > 0 unless treetop_ship_refusals_total offset 1h)
+          or (treetop_ship_refusals_total > 0 and resets(treetop_ship_lines_total[1h]) > 0)
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} needed log files that are gone, or had lines refused."

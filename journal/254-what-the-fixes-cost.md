@@ -34,3 +34,20 @@ The same commands, again alternately and three times each. Only these rows of th
 | intake of TSV, in million updates a second | 1.10, 1.12, 1.25 | **0.90, 1.01, 1.16** |
 | intake of JSON | 0.50, 0.61, 0.72 | **0.47, 0.49, 0.52** |
 | a core's share for 3,000 updates a second | 3.1 to 4.5% | **3.6 to 4.7%** |
+
+## After the last finds
+
+The same commands, alternately and three times each. The host was busier than before, so compare only within this table. A branch now syncs four times for each batch, where it synced twice.
+
+| The range over the runs | `368bc46` | `90f5c3e` |
+| --- | --- | --- |
+| a familiar question: median | 0.63 to 0.69 s | 0.64 to 0.69 s |
+| the same: worst | 0.70 s | **0.76 s** |
+| a first-time question that uses no memory: median | 1.7 to 3.1 s | 1.8 to 2.1 s |
+| the same: worst | 3.3 s | 2.2 s |
+| the same: rounds by `bytes_saved` | 2 | **3** |
+| intake of TSV, in million updates a second | 0.76, 0.87, 1.04 | 0.80, 0.83, 0.99 |
+| intake of JSON | 0.47, 0.47, 0.55 | 0.46, 0.46, 0.59 |
+| a core's share for 3,000 updates a second | 3.5 to 4.7% | **3.9 to 5.6%** |
+
+Those batches have 10,000 and 300 updates. One sender of tiny batches pays far more for the syncs: see [bug 20](bug-20-an-old-disk-counted-too-soon.md).

@@ -224,6 +224,8 @@ The last column marks an entry whose design or figures a later one replaced, in 
 | [257](257-a-second-reading-of-the-coordinator-tests.md) | The same for the coordinator's. | |
 | [258](258-the-suspicions.md) | What became of each thing that was suspected at `368bc46`. | |
 | [259](259-the-ninth-check.md) | The check of the fixes to what testers found. | |
+| [260](260-sequences-in-the-check.md) | Five sequences with which the lab's check finds lost rosters, marks and batches, and what it still lacks. | |
+| [261](261-the-tenth-check.md) | The last check, and what its testers found. | |
 | [16](16-whole-lives.md) | A thousand simulated branch-years, and what they found. | |
 | [34](34-a-rogue-branch.md) | A branch that lies at random, and what it takes to make it find anything. | |
 | [80](80-from-outside.md) | What broke when the program was driven through its public names only. | |
@@ -420,7 +422,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [294](bug-294-batches-without-digests.md) | Batches from before an upgrade are compared by number only (open) |
 | [295](bug-295-a-request-outlived-its-connection.md) | Requests outlived their connections |
 | [296](bug-296-a-second-loss-at-the-same-number.md) | A second loss that ended at the same number passed for the first (open) |
-| [297](bug-297-back-to-before-a-rotation.md) | A coordinator that goes back to before a rotation is shown no stamp (open) |
+| [297](bug-297-back-to-before-a-rotation.md) | A coordinator that went back to before a rotation was shown no stamp (open) |
 | [298](bug-298-a-reload-undid-a-later-edit.md) | A reload undid an edit that came after it |
 | [300](bug-300-header-as-a-witness.md) | A copy of only a header stopped being a witness |
 | [305](bug-305-busy-before-its-part.md) | Connections that did not know their parts went beyond the share |
@@ -482,12 +484,12 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [401](bug-401-a-live-file-was-being-shredded.md) | A file that was being shredded passed for the live one |
 | [405](bug-405-two-handshakes-at-a-rotation.md) | At a rotation, showing the stamp crowded out the renewal on a slow link |
 | [406](bug-406-a-stamp-that-could-not-be-opened.md) | A removed branch got a stamp that a coordinator from before a rotation could not open |
-| [407](bug-407-rotations-outgrow-a-slow-link.md) | After about 100 rotations, handshakes outgrow a slow link (open) |
+| [407](bug-407-rotations-outgrow-a-slow-link.md) | After about 100 rotations, handshakes outgrew a slow link (open) |
 | [410](bug-410-one-odd-request.md) | One odd request made every counter partly counted |
 | [411](bug-411-a-clock-ahead-in-a-bookmark.md) | A clock that had been ahead put later files in doubt |
 | [412](bug-412-a-backup-without-an-outbox.md) | A backup that lacked a whole outbox was not seen to be older |
 | [413](bug-413-a-cut-record-ended-a-file.md) | A record that Squid had cut was lost unseen at the end of a rotated file |
-| [414](bug-414-a-file-back-on-its-wrong-date.md) | A file that was dated ahead counts again if it comes back on those dates (open) |
+| [414](bug-414-a-file-back-on-its-wrong-date.md) | A file that was dated ahead counted again if it came back on those dates |
 | [415](bug-415-a-clean-stop-left-a-seat.md) | A clean stop on a full or slow disk left a seat that no folder would end |
 | [416](bug-416-a-full-disk-passed-for-death.md) | A running coordinator whose disk was full was written off as dead |
 | [417](bug-417-a-full-disk-keeps-a-seat.md) | A coordinator that is stopped on a full disk keeps its seat if its folder is then copied (open) |
@@ -500,3 +502,50 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [425](bug-425-squid-ends-a-cut-record-with-a-zero.md) | Squid's `stdio` module still hid a request behind a long URL |
 | [426](bug-426-the-right-backup-after-the-wrong-one.md) | The right backup after the wrong one stopped the shipper |
 | [427](bug-427-a-waiting-reload-undid-an-edit.md) | A reload that waited for the branches undid an edit |
+| [470](bug-470-spaces-in-a-cut-record.md) | A visitor of Squid could still hide other people's requests |
+| [471](bug-471-a-torn-squid-record.md) | A Squid record that a full disk had torn made up a key and hid the next |
+| [472](bug-472-an-unreadable-log-rotated-away.md) | A log that the shipper could not read was rotated away with no sign |
+| [473](bug-473-a-counter-without-its-field.md) | A line without a custom counter's field counted as 0 |
+| [474](bug-474-a-file-deleted-out-of-turn.md) | An unread rotated file that is deleted out of turn can leave no sign (open) |
+| [475](bug-475-edits-through-a-rotated-name.md) | A part of the live log under a rotated name can count twice (open) |
+| [476](bug-476-unfit-lines-with-no-live-file.md) | Lines that did not fit were never admitted where the log has no live file |
+| [477](bug-477-dated-files-outran-a-shipper.md) | Dated files with no live one could outrun a shipper with no sign |
+| [478](bug-478-a-folder-that-cannot-be-listed.md) | A folder that the shipper could not list passed for an empty one |
+| [479](bug-479-the-repeated-hour.md) | The hour that ends summer time looked like an edited log |
+| [480](bug-480-a-standing-answer-outlived-a-revocation.md) | A standing answer outlived a revocation |
+| [481](bug-481-a-new-outbox-beside-a-live-one.md) | A new outbox went on beside an old one that was still alive |
+| [482](bug-482-a-replaced-shipper-tried-again.md) | A shipper that has been replaced can still add one batch |
+| [484](bug-484-a-ring-of-files.md) | A ring of reused files outran the shipper with no sign |
+| [485](bug-485-a-record-forged-in-cut-headers.md) | A visitor's long header made Squid's counters partly counted |
+| [486](bug-486-an-abandoned-rotation.md) | An abandoned rotation looks like a deleted file (open) |
+| [490](bug-490-a-join-copied-a-mistyped-retention.md) | A new machine forgets by a mistyped retention that it has from its join (open) |
+| [491](bug-491-stand-ins-replaced-the-good-backup.md) | A backup with stand-ins replaced the one that could mend them |
+| [492](bug-492-a-mistyped-counter-stayed.md) | A mistyped new counter shut a branch out for good |
+| [493](bug-493-restore-advised-a-gapless-replay.md) | `restore` told producers to replay in the way that makes a branch count too soon |
+| [494](bug-494-new-batches-passed-for-a-replay.md) | New batches with the contents of lost ones pass for their replay (open) |
+| [495](bug-495-a-restart-found-the-same-copy.md) | A restart undid the acceptance of a copy that had started on a full disk |
+| [496](bug-496-a-counter-out-of-place.md) | A counter in the wrong place shut a folder out for good |
+| [497](bug-497-a-restored-folder-kept-a-shorter-retention.md) | A restored folder kept a shorter retention for the fleet's |
+| [500](bug-500-a-testimony-silenced-the-witness.md) | A witness that had shown its stamp to an old `coordinator.pem` was silent for a minute |
+| [501](bug-501-a-sign-of-life-slowed-a-stop.md) | A sign of life cost a stop one more write |
+| [502](bug-502-a-restart-on-a-full-disk.md) | A coordinator that was restarted on a full disk was written off while it ran |
+| [504](bug-504-put-back-between-two-dials.md) | A coordinator that is put back between two dials is shown no stamp for a minute (open) |
+| [505](bug-505-a-matcher-for-each-row.md) | A filtered question built its matcher once for each row (open) |
+| [506](bug-506-asked-too-soon-after-a-rotation.md) | A rotation emptied the standing answers for a whole turn |
+| [507](bug-507-showings-took-the-link.md) | Showing a stamp to several outdated coordinators took most of a link |
+| [508](bug-508-showings-are-outside-the-share.md) | Showings of a stamp are outside the share (open) |
+| [510](bug-510-a-later-revocation-was-written-off.md) | A later revocation was written off unseen |
+| [511](bug-511-an-early-edit-buried-version-1.md) | An edit before any branch had dialled buried the fleet's version 1 (open) |
+| [512](bug-512-a-clock-ended-the-seat-of-a-wiped-etcd.md) | A clock that is far ahead ends a seat of a wiped etcd (open) |
+| [513](bug-513-a-long-last-stopped-some-starts.md) | A standing `last` just over the retention stopped the start at some hours |
+| [514](bug-514-an-alert-missed-a-loss-at-a-start.md) | `TreetopLogLinesLost` missed a loss that was found at a start |
+| [515](bug-515-old-tips-piled-up.md) | Old tips piled up in a mark's records, and a restart found no room for them (open) |
+| [516](bug-516-an-earlier-write-off-covered-a-revocation.md) | An earlier write-off covered a later revocation |
+| [517](bug-517-a-move-to-a-blind-roster.md) | A move to a blind roster needed a person |
+| [518](bug-518-a-failed-check-made-a-batch-old.md) | A failed check took `Treetop-New-Batch` from a batch |
+| [519](bug-519-a-move-covered-an-unheard-branch.md) | A move to a blind roster covered a branch that the folder had not heard |
+| [520](bug-520-trials-queued-behind-each-other.md) | The check's timed questions queued behind each other (open) |
+| [521](bug-521-an-empty-etcd-was-begun-without-witnesses.md) | An empty etcd was begun without a wait for witnesses (open) |
+| [522](bug-522-a-renumbered-roster-forgave-all.md) | A roster that was renumbered forgave every revocation |
+| [523](bug-523-a-new-fleet-waited-for-witnesses.md) | A new fleet waited for witnesses if a branch dialled twice |
+| [530](bug-530-another-batch-under-a-used-number.md) | Another batch under a used number gets 200 and is dropped (open) |

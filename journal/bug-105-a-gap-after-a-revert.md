@@ -12,7 +12,13 @@ If the producer replays, totals are right again, but those batches count in the 
 a gap is a loss unless the process has applied a batch of that producer since. A gap that was excused just before the step, and is still open, becomes a loss at the step.
 A replay that is over before the step needs nothing, since the step already refuses the edges around it. **Found by** reading the argument below again: it assumed that a cut looks like a revert, but a cut stops no uptime.
 
-**Still open.** The step comes only when the fleet has corrected the machine, and until then its totals lack the lost batches. It never comes if the snapshot was younger than the clocks' tolerance, and is not heeded on a machine that passes for hardware.
+**A restart before the step** forgot the excused gap, which was only in memory. **Found by** a tester of the fixes, with real nodes whose clocks were set back.
+On a machine that may be virtual the gap is now logged, and so is the end of its excuse. A boot ends it, since no step can follow. That costs two small writes for such a mistake, and the request that meets a disk's first failure gets that error instead of 409.
+Tests: `store.TestARestartBeforeTheStepForgetsNoExcusedGap` and `TestARestartRevivesNoMistake`.
+
+**Still open.** The step comes only when the fleet has corrected the machine, and until then its totals lack the lost batches. It never comes if the snapshot was younger than the clocks' tolerance or the machine boots first, and is not heeded on a machine that passes for hardware.
+To heed it there was tried, and `TestAPauseMakesNoLossOfOtherMistakes` failed. On real hardware such a step only corrects a clock, and one early request after it put the branch behind for batches that had never been sent.
+A guest whose hypervisor hides has the same clocks and requests as that hardware.
 
 Take two runs. In one, a producer sends batch 1, then 3 too early, gets 409, and sends 2 and 3. In the other it sends 1 and 2, the machine is reverted, and it sends 3, gets 409, and sends 2 and 3.
 Without a step, the branch has the same memory, clocks and requests in both. It is right to count batch 2 in the present window in the first, and wrong in the second.

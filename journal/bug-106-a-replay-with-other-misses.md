@@ -16,7 +16,10 @@ An older duplicate that differs in such a counter is reported too.
 No claim of bounded size does better for a later start. A claim is made before anyone knows where the next disk will begin. If it could be checked from every batch on, one could work out the last batch's digest from it,
 then the one before, and so on, so it would have to grow with each batch.
 
-**Still open.** A counter is not compared if one side has no digest of it. `789d2df` made none, neither of the batches that it lost nor of those that were replayed to it, and a mark drops them beyond 128 KiB.
+**A mark drops these digests beyond 128 KiB,** which takes over a thousand producers and more than the four stock counters. Any replay then passed. The claim now says that they were dropped, and fails
+(`TestAClaimWhoseLaterDigestsWereDroppedIsNotBorneOut`). Such a branch needs `accept-loss` after any loss, even with a faithful replay.
+
+**Still open.** A counter is not compared if one side has no digest of it. `789d2df` made none, neither of the batches that it lost nor of those that were replayed to it.
 Nothing that is left says what those batches held, so a faithful replay and another have the same bytes. Failing such claims would make every loss across that upgrade need `accept-loss`.
 
 **Test.** `store.TestABatchThatDiffersOnlyInALaterCounterDoesNotPayForALostOne`, and `later_test.go`, in which `TestALaterCounterIsComparedThoughTheClaimHasNoDigestOfIt` is the open part.

@@ -18,6 +18,11 @@ The restored branch still waits for `accept-loss`, as it does after any restore.
 **Still open** for a backup of an earlier build, in the second part of that first test. Such a backup has no bookmark. `TestABackupWithNoBookmarkDoesNotSayWhereItEnds` makes two histories with the same batches and the same log, of which one has counted the log's first line and the other has not.
 Any place that the shipper picks counts that line twice in one, or loses it in the other. To skip to the end unasked would give up lines that the person could keep, by putting the new disk's folder back.
 
-It is also open for a new outbox that first starts after the restore (`TestANewOutboxThatStartsAfterTheRestoreNeedsNoPerson`). That one may be of another log, or its old folder may only be out of reach, so it stops as it always has. To let it take up a bookmark that fits was not tried.
+It is also open for a new outbox that first starts after the restore (`TestANewOutboxThatStartsAfterTheRestoreNeedsNoPerson`). That one may be of another log, or its old folder may only be out of reach, so it stops as it always has. Two fixes were tried.
+
+- Every new outbox took up a bookmark that fits. That test passed, and `TestAnOutboxThatWasOutOfReachGoesOnByItself` failed: one start on an empty folder, as before a disk is mounted, shut the real outbox out.
+- It did so only while a restored branch still waited for the old producer. That was undone, since it caused [bug 481](bug-481-a-new-outbox-beside-a-live-one.md), which is worse than a stop.
+
+The new outbox and the branch have the same bytes whether the old one is lost or out of reach. If the marked file is gone, nothing shows whether the old outbox had read to its end.
 
 [Bug 381](bug-381-after-a-bookmark.md) has three holes in the fix.

@@ -13,6 +13,10 @@
 - The node knows `sshd`, `socat` and other tunnels by name, as it does [the caches](bug-44-visitor-through-a-cache.md). Real `ssh -L`, `socat` and `systemd-socket-proxyd` got a backup before, and now get 403.
 - `treetop doctor` warns of a node without tokens.
 
+**Tried.** We had the node refuse every process that also listens on a TCP port, as most relays do. With real processes, a small relay that had fetched a backup then got 403.
+But so did a server that sent its own counts and read `/metrics`, as a producer or Prometheus does, and a producer may drop a batch that gets 403.
+A relay that dials out to its visitors, as a reverse tunnel does, still got the backup, so keeping the rule for `admin` alone would not close that either. Under the units the node cannot see another user's sockets at all. It was not kept.
+
 **Why the rest cannot be.** Take one server that listens for visitors and calls the node. In one run it sends its own counts. In the other it copies the same bytes from a visitor.
 The user, the process, its sockets and the request are the same in both. To refuse it breaks the promise that loopback needs no token, and to serve it is this bug. Give the node `--tokens`.
 

@@ -26,9 +26,9 @@ It could also answer a hello itself, or carry it to another of the fleet's coord
 | It needs | How | Why that is open |
 | --- | --- | --- |
 | to forge the coordinator's address, and several addresses of its own | It holds both of the addresses that the coordinator sends to. | Until one fails, its ways and the true one look the same to both ends. We tried drawing lots among them. Its short packets overtake the long ones, so the true address seemed to fail too. |
-| to forge that address, and a second coordinator | It carries every dial to the other one. | All coordinators have one identity, and none knows at which address a branch dials it. So the branch gets the same packets as if the two had swapped addresses and the slower one were the stranger's, and no rule can choose rightly in both cases. It would have to stay connected to every coordinator that answers an address, which needs names for coordinators and a new handshake. We did not build that. |
+| to forge that address, and a second coordinator | It carries every dial to the other one. | All coordinators have one identity, and none knows at which address a branch dials it. So the branch gets the same packets as if the two had swapped addresses and the slower one were the stranger's, and no rule can choose rightly in both cases. We tried a branch that dials again when two handshakes answer one hello, and then takes the later. That passed this row's test. But a forger who sent its copy 700 ms late then kept the branch out, which it could not do before, and four cases of `TestAMeddlerCannotKeepABranchOut` failed. It was not kept. Staying connected to every coordinator that answers needs names for coordinators and a new handshake, and the same forger would still have the first row. |
 | to forge either end's address | It hastens some packets, and the link seems slow. | An overtaken packet counts as lost. We tried holding a packet for up to 600 ms until those before it have come. Doing so always passed the test, but a small call that lost a packet took 1.25 s in place of under 0.8 s. Doing so only after a duplicate cut a reply from 40 s or more to 5 s at worst, which still fails, since the rate falls before the first duplicate comes. It would also let one duplicate slow every later loss, and a forger would still have the first row. Neither was kept. |
-| the fleet's hash secret | It opens the envelopes, and they are then no better than plain dials. | A revoked branch keeps the secret, and no rotation changes it. A key for each branch would need a coordinator to know the branch, and one on an empty disk knows none. A branch cannot tell this stranger from an outage, so it would have to try such keys in every outage. Each try that is lost costs up to 13 s, and two in a row outlast the 25 s for which that coordinator waits for witnesses. Sealing to the coordinators' public key would avoid that, but branches do not store it. We built neither. |
+| the fleet's hash secret | It opens the envelopes, and they are then no better than plain dials. | A revoked branch keeps the secret, and no rotation changes it. A key for each branch would need a coordinator to know the branch, and one on an empty disk knows none. A branch cannot tell this stranger from an outage, so it would have to try such keys in every outage. Each try that is lost costs up to 13 s, and two in a row outlast the 25 s for which that coordinator waits for witnesses. Sealing to the coordinators' public key would avoid that, so we tried the best that it could do: a stranger who can make envelopes and open none. It began 70 handshakes of its own ahead of each copy, which took all 64 places for kept replies, and 60 dials in a row failed. Without those the third succeeded. So no way of sealing helps unless a coordinator can also tell the branches apart by their first packet. |
 
 The marked `TestAForgerCannotKeepABranchOut` shows the first two. The others have `TestAForgerWhoHastensSomePacketsDoesNotSlowALink` and `TestAHolderOfTheSecretCannotKeepABranchOut`, marked too.
 

@@ -23,7 +23,7 @@ In so small a fleet the start of a single branch stops the answers until etcd is
 A reverted machine says the same too. So does one that restarted on an old disk while [both of the coordinator's clocks stood still](bug-366-a-suspended-coordinator.md), until the wall clock is put right.
 To refuse in both is to need more branches than all but the witnesses and the liars, so larger quorums only move the number.
 
-**Test.** `coordinator.TestAWitnessAmongThreeThatDeniesAChangeMakesNoMajority`, marked as expected to fail. `TestAnswersGoOnWithoutEtcdWhileHalfOfTheBranchesHaveNotRestarted` has the limit of the new rule.
+**Test.** `coordinator.TestAWitnessAmongThreeThatDeniesAChangeMakesNoMajority`, marked as expected to fail. So is `TestTwoWitnessesThatSeemNotToHaveRestartedMakeNoMajority`, in which a relay changes the hellos to what liars, reverted machines or a pause would show. `TestAnswersGoOnWithoutEtcdWhileHalfOfTheBranchesHaveNotRestarted` has the limit of the new rule.
 
 **Cost.** [Bug 198](bug-198-no-answer-without-a-majority.md) is wider: branches that have started since etcd was last read can stop the answers until it is back. The lab's judge excuses that, but no restart from before the coordinator's own last start. It counts a twin too, whose old disk takes the branch's vote (`TestABranchThatHasHadATwinMakesNoMajorityUntilEtcdIsRead`).
 A branch that cannot save a stamp is offered it in each request, and a change waits 3 s for it. A hello has up to 8 bytes more.

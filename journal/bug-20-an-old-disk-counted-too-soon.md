@@ -17,10 +17,15 @@ Tests: `coordinator.TestAFolderThatWasReplacedByACopyWaitsForItsProducers`, `bra
 The cost falls on a whole copy that is put at the same path, as on a new disk: it loses the windows from its last batch until all have called, and needs `accept-loss` if it has anonymous batches or a producer that has finished. Deleting its `birthmark` first avoids that.
 
 A copy of a running branch that was written over the folder, by `rsync` or `cp`, passed: it had the same birthmark, and the file kept its time of birth. **Found by** rolling back real nodes in both ways.
-The branch now makes the file anew within 5 s of each batch, and as it stops (`branch.TestACopyOfARunningBranchShowsIfItIsWrittenOverTheFolder`). That costs two syncs every 5 s while batches come.
+At first the branch made the file anew every 5 s, which left the copy from just before a kill. It now does so before it acknowledges a batch (`branch.TestACopyOfARunningBranchShowsIfItIsWrittenOverTheFolder`).
+The file also has the store's seq, since a copy may take the log before the last batch and the file after it (`TestACopyThatWasMadeAcrossTheLastBatchShows`).
+That costs two more syncs for each batch, which batches that come together share, and about 3 KB of writes, besides 57 KB in ext4's journal. On a busy machine one sender of tiny batches went from about 650 a second to 260, and sixteen from 2,400 to 1,500.
+Batches of 10,000 updates went from 717,000 updates a second to 647,000.
 
-**Three copies still pass.** One from the last 5 s before a kill that is written over the files, in the last part of that test: to close it, each batch would wait for a new file.
-One from before the upgrade, which has no birthmark, like any folder at its upgrade. And the folder itself, if it was moved aside while a copy ran, and is moved back: nothing in it has changed. `branch.TestAnOldFolderWithNoBirthmarkOrWithItsOwnIsDoubted` has those two.
+**Four copies still pass.** One from before the upgrade has no birthmark, like any folder at its upgrade. The folder itself may be moved aside while a copy runs, and moved back: nothing in it has changed. `branch.TestAnOldFolderWithNoBirthmarkOrWithItsOwnIsDoubted` has those two.
+On a file system without times of birth, a copy can have every mark of the original but its inode and its time of change. A mount can renumber the one, and `chown` or a new label sets the other, so either would put a plain restart behind.
+A copy under another path has the bytes and the times of a folder that was moved to another disk. To doubt it was tried, and `TestOnlyACopyInTheFoldersPlaceIsDoubted/moved` failed:
+each such move lost windows, and needed `accept-loss` if the branch had anonymous batches or a producer that had finished.
 
 **Still open.** If no coordinator saw the lost batches and no producer has called yet, the disk has the same bytes as one that was never sent them.
 Waiting for every producer after every start would keep a branch out for one that has finished. A snapshot of the disk keeps its times of birth, an emptied folder has no birthmark and knows no producer, and a copy under another path looks like a folder that was moved.
@@ -44,6 +49,14 @@ Counting the branch is wrong in that one. Not counting it means that no replay e
 
 Waiting for `accept-loss` after any evidence of an old disk was tried. Of 113 of the coordinator's tests about losses, 12 then failed, among them `TestAfterARevertWithMemoryAReplayIsNotNewTraffic`, which showed [bug 26](bug-26-reverted-with-memory.md) and demands that a replay is enough.
 Waiting only after a gap fails that test too. It would pass if a revert with memory were spared, but that has the same two runs, and any other lost disk would still need a person.
+
+**Also open:** a replay that leaves no gap ends the wait for its producer at once. [Bug 493](bug-493-restore-advised-a-gapless-replay.md) has the argument, and `store.TestAReplayThatLeavesNoGapIsNotCountedBeforeItsEnd` shows it.
+
+**Also open:** batches that a coordinator had seen are missed too, while no running coordinator has its marks. In a move to etcd the old coordinator was stopped, a new one began an empty etcd, and a branch came back with an empty disk.
+Answers were exact without its batches until the old coordinator had joined. **Found by** a tester's lead, which another reproduced with real processes.
+Take two runs. In one that branch has never run, and in the other it has lost its disk. The marks are only in the old `fleet.db`, so every node that runs has the same bytes in both, and the first run is an ordinary new branch, which must count.
+Other branches could show by their stamps that the fleet is older than this etcd, but not that this branch had run, and a fleet of one has no others. The same holds if the only coordinator has lost its disk as well.
+The guide now says to move the old coordinator first. `coordinator.TestANewCoordinatorThatBeginsEtcdDoesNotCountAnEmptiedBranch` shows the case.
 
 **Test.** `coordinator/rollback_above_the_mark_test.go`, in which `TestADiskThatLostOnlyUnseenBatchesIsNotCounted` and `TestADiskThatIsKnownToBeOldIsNotCountedWithoutAnUnknownProducer` are the open parts; `coordinator.TestQuestionsWaitForTheShippersAfterAStart`.
 

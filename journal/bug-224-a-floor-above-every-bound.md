@@ -24,4 +24,11 @@ Each such question then takes a byte for each counter from each branch, has the 
 Take two runs in which a branch is saved at seq 5 and a file is then lost. In one, that file had the branch at seq 5. In the other it had seq 9, where an answer had shown a new leader.
 The disks are the same afterwards, and the branch is away. To bound it at seq 5 is right in the first run, and is bug 136 in the second. A second copy only moves the edge to the loss of both.
 
-`coordinator.TestAMissingBranchStaysBoundedAfterItsSavedRoofsAreDamaged` is marked as expected to fail. Ask another coordinator. The bounds return with the branch.
+For the lower `--memory`, we tried never folding a roof that is above all of its branch's bounds. The branch then stayed bounded, but nothing limited the remnants.
+With 1 MB for all views, 600 saved views left 0.9 MB of remnants where 0.13 MB is allowed, and only 30 views were kept. With 1,500 the remnants took 2.3 MB.
+That is [bug 58](bug-58-saved-views-at-a-start.md) again, in which a host kills the coordinator at every start, so it was not kept.
+
+A branch that is taken off the roster and put back while it is away can be unbounded too, in a counter whose views have no report of it. A tester found that with real processes, in 2 of 2 runs.
+A branch that has a listing sends no roofs of its own, and the next survey keeps only the listings of the roster. No fix was tried. The listings of former branches would need a limit in time and in memory, in every catalogue and its file.
+
+`coordinator.TestAMissingBranchStaysBoundedAfterItsSavedRoofsAreDamaged`, `schedule.TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory` and `TestAMissingBranchStaysBoundedAfterASpellOffTheRoster` are marked as expected to fail. Ask another coordinator. The bounds return with the branch.

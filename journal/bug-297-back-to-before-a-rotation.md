@@ -1,19 +1,29 @@
-# Bug 297: a coordinator that goes back to before a rotation is shown no stamp (open)
+# Bug 297: a coordinator that went back to before a rotation was shown no stamp (partly open)
 
-**How it shows.** The only coordinator is backed up, with `fleet.db` and `coordinator.pem`. While its one branch is off, the authority is rotated and a second branch is added. The backup is put back, and the first branch returns.
-Exact answers leave out the second branch for good, though that dials all the while. If any branch of the old roster has met the rotation, answers are incomplete instead, and do not list the added branch.
+**How it showed.** The only coordinator is backed up, with `fleet.db` and `coordinator.pem`. While its one branch is off, the authority is rotated and a second branch is added. The backup is put back, and the first branch returns.
+Exact answers left out the second branch for good, though that dialled all the while. If any branch of the old roster had met the rotation, answers were incomplete instead, and did not list the added branch.
 
 **Found by** the tester of the fix of [bug 345](bug-345-a-witness-after-a-rotation.md), with real processes, in 3 of 3 runs. That fix did not cause it.
 
-**Cause.** The witness trusts only the new authority, so it ends the handshake itself. It could not show its stamp anyway: that needs the same handshake, and the coordinator cannot open the seal of a later authority.
+**Cause.** The witness trusts only the new authority, so it ended the handshake itself. It could not show its stamp anyway: that needed the same handshake, and the coordinator could not open the seal of a later authority.
 
-**Why it is open.** A fix seems possible, but none is small, and none was built. These were weighed.
+**Fix.** A branch that cannot verify a coordinator shows it the stamp all the same, followed by its own authority and the four before that (`Testimony` in `pki/seal.go`).
+The coordinator follows those signatures from an authority that it knows, opens the seal, and treats the stamp as any other. So it stops answering only if it has lost a change, and not for the rotation alone.
 
-- The coordinator could take a failed handshake as the sign. Any stranger can fail one, and could then stop the answers.
-- The branch could accept the old certificate in order to show its stamp. The coordinator could not tell that stamp from noise, and a rotation exists so that branches stop talking to whoever has the old key.
-- The branch could show the new authority's certificate, which the old one has signed. That needs a new exchange in which neither side trusts the other. It proves a rotation and no lost change, so the coordinator would have to stop answering
-  until a person gave it the new `coordinator.pem`. It would also need a way to write off a successor that a thief of the old key has signed.
+- The seal counts as made under the known authority. Only that one's key can sign a successor, and that key could already make any seal. So a thief gains nothing, and `accept-roster` writes such a stamp off as before.
+- The branch takes no stamp from this coordinator, and sends the stamp only in [envelopes](../docs/link.md#packets), so that nobody without the fleet's hash secret reads it.
 
-**Test.** `coordinator.TestAWitnessFromAfterARotationShowsThatTheRosterIsOld`, marked as open.
+The first case now gets 503, which names the lost version. A rolling rotation with coordinators and branches of both builds made no coordinator outdated. This fix caused [bug 500](bug-500-a-testimony-silenced-the-witness.md).
 
-**Meanwhile.** Back up `coordinator.pem` again after each rotation, or use etcd.
+**Still open** in these cases.
+
+- The backup is from before six or more rotations. A coordinator reads at most 4 KB from a peer that it has not admitted, which holds a stamp and five authorities. Any larger limit would only move the number.
+- Either end runs an earlier build. A bundle that such a build wrote lacks the four authorities, so until its next renewal it serves for one rotation.
+- The witness is behind a relay that answers from another address, from which an application takes no envelope.
+
+**Test.** `coordinator.TestAWitnessFromAfterARotationShowsThatTheRosterIsOld`, `pki.TestASealOpensAtACoordinatorThatHasMissedRotations`, `pki.TestOnlyAnAuthoritysKeyCanLeadToALaterSeal` and `enrol.TestACoordinatorThatIsNotTrustedReplacesNoStamp`.
+`pki.TestASealOpensAtACoordinatorThatHasMissedSixRotations` is marked as open.
+
+**Cost.** A branch's bundle gains up to four blocks `TREETOP EARLIER AUTHORITY`, which earlier builds pass over, and the handshake of an application has up to 1.6 KB more.
+While a coordinator lacks the new `coordinator.pem`, each renewed branch makes one more handshake a minute with it, outside the share. At 128 Kb/s the busiest 20 s of the way up then rose from 17% to 32%.
+Anyone who has the fleet's hash secret, such as a revoked branch or the thief of any old `.pem`, and can lead a branch that has met a rotation to dial them, now learns its name and its stamp: the roster's version, the number of revocations, some digests and a time.

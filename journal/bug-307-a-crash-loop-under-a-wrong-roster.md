@@ -12,4 +12,5 @@
 
 **Cost.** A fast link that has not been tested waits to dial as one of 128 Kb/s does: after several starts in a row, or on a full window, and for at most 20 s. A tested link waits as before.
 
-A tester saw one more cost, six times out of six. After three of twelve branches had each been killed four times in six seconds, a healthy branch's questions took 11 to 16 s for a while. No answer was wrong. That this fix causes it is a guess; it was not traced.
+A tester saw one more cost, six times out of six. After three of twelve branches had each been killed four times in six seconds, a healthy branch's questions took 11 to 16 s for a while. No answer was wrong, and the wait was within the question's budget.
+Another tester traced it, and this fix only sets the timing. With nearly equal counts, a first-time question plans a long third round, of which a part is charged to questions on other links. Once an ordinary job is past its budget, light questions lose their urgency and wait behind that. With Zipf counts the same kills cost at most 3.9 s.

@@ -11,7 +11,8 @@ A file that is compressed at once is left out, since rotation itself drops its l
 
 **What is left.** A shipper that starts between the renaming and the server's reopening cannot tell whether the file is still open: a lease needs the file's owner, and `/proc` the server's user.
 If it stops again before the late lines, and stays down until that file is deleted, the loss has no sign. The files are then the same as after no loss.
-Doubting every rotated file that a new process meets would raise the alarm of [bug 110](bug-110-false-alarm-of-missed-lines.md) in shops that rotate at boot.
+It was tried to take a file for `Held` if a new process finds it rotated and the live file has no line yet. The marked test passed, and its twin without late lines failed.
+So did `TestRotatingAnEmptyLogRaisesNoAlarm`, `TestLateLinesInAnEmptyRotatedFileRaiseNoAlarm` and `TestTheAlarmComesExactlyWhenItIsDue`: a closed shop got the alarm of [bug 110](bug-110-false-alarm-of-missed-lines.md), and lost its hit ratios. It was not kept.
 
 **Tests.** `TestLateLinesInARotatedFileThatIsDeletedAreAdmitted`. `TestLateLinesAreAdmittedByAShipperThatStartedAfterTheRotation` is marked as open.
 

@@ -8,4 +8,4 @@
 
 **Test.** `store.TestACopyOnAFullDiskIsBehindAndNotesThatOnceThereIsRoom`.
 
-**Cost.** None.
+**Cost.** None, since [bug 495](bug-495-a-restart-found-the-same-copy.md) was fixed.

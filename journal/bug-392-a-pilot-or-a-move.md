@@ -8,6 +8,9 @@ In the other direction, a stale file that has all of the folder's branches, and 
 **Found by** reading, while [bug 390](bug-390-a-roster-gave-way-unseen.md) was fixed.
 
 **Why it is open.** A move to etcd in which a new coordinator starts first, with a stale file, leaves the very same two stores and the same stamps. There the folder's roster must win, and no person may be needed.
-Failing the start whenever etcd's version 1 has heard a branch would stop that move, since branches dial the new coordinator at once.
+In the other direction, the two stores are those of a fleet that has outgrown its pilot, where etcd's roster must win.
 
-**Test.** `roster.TestAPilotsRosterDoesNotReplaceAFirstRosterThatIsRight`.
+**What was tried, and not kept.** etcd's version 1 gave way only if it had heard no branch. The first marked test passed. But branches dial a new coordinator at once, so three ordinary moves in `TestWhichRosterAnUpgradeKeeps` then failed at the start, and needed a person.
+The other two marked tests still failed.
+
+**Test.** `roster.TestAPilotsRosterDoesNotReplaceAFirstRosterThatIsRight`, `TestAStaleFileThatRanWithoutEtcdDoesNotReplaceAFirstRosterThatIsRight` and `TestAStaleFileWithARemovedBranchDoesNotReplaceTheFoldersRoster`, all marked as expected to fail.

@@ -14,6 +14,6 @@ A coordinator whose folder lacks its own change counts itself among those that n
 **Tests.** `roster.TestAFolderThatLacksAChangeStillHoldsItUp` and `TestNoKillLeavesAFolderWithASeatThatEtcdHasEnded`.
 
 **Cost.** While any coordinator's disk is full, a change needs as many witnesses as if that one were cut off from etcd. That holds for the only coordinator too.
-If it is stopped meanwhile, its seat stays until it is started with room on that very folder, or is written off. A copy of the folder does not end it ([bug 417](bug-417-a-full-disk-keeps-a-seat.md)).
+If one of several is stopped meanwhile, its seat stays until it is started with room on that very folder, or is written off. A copy of the folder does not end it ([bug 417](bug-417-a-full-disk-keeps-a-seat.md)).
 Each renewal waits for what the folder has yet to be given. With syncs of 1 s at the other coordinator and two of five branches down, edits took 4.1 s and 3 of 10 got 503. Before, they took 0.1 s and none of 5 did.
 The fix also caused bugs [415](bug-415-a-clean-stop-left-a-seat.md), [416](bug-416-a-full-disk-passed-for-death.md) and [418](bug-418-a-hung-disk-passes-for-death.md).

@@ -1,14 +1,21 @@
-# Bug 407: after about 100 rotations, handshakes outgrow a slow link (open)
+# Bug 407: after about 100 rotations, handshakes outgrew a slow link (partly open)
 
 **How it showed.** At 128 Kb/s with a queue of 2 s, a rotation after 100 earlier ones took 57% of the link, and after 160 no branch connected.
 A coordinator on an empty disk waits 25 s for a witness that is off its roster. After up to 75 rotations it always heard one within 12 s. After 100 or 130 it did in 6 of 10 runs, and in 2 of 10 before the fix of [bug 405](bug-405-two-handshakes-at-a-rotation.md).
 
 **Found by** the tester of the fix of bug 376, and the witness while the fix of bug 405 was checked, with real processes behind a shaped relay.
 
-**Cause.** Every handshake carries every authority, in a burst that overruns the link's queue. QUIC keeps only so much of a handshake behind a lost packet.
+**Cause.** Every handshake carried every authority, in a burst that overruns the link's queue. QUIC keeps only so much of a handshake behind a lost packet.
 
-**Tried.** Holding the next renewal back while the stamp is shown did not cure it: the witness was still missed in one run of five, and in a sixth run the first connection failed.
+**Tried first.** Holding the next renewal back while the stamp is shown did not cure it: the witness was still missed in one run of five, and in a sixth run the first connection failed.
 
-**Not tried.** A branch could name its authority in its hello, and be sent only the later ones. That changes the handshake.
+**Fix.** A branch puts the pin of its authority in the server name of its hello, and the coordinator sends only the later authorities (`keyPairFor` in `pki/verify.go`). The branch verifies them as before, so the name decides nothing about trust.
+A coordinator of an earlier build ignores the name, and a branch of one is still sent every authority.
+On the same link, after 100, 160 and 300 rotations, a branch now connected in 2 s. It followed one more rotation in 4 s, with at most 21% of the link, as in a fleet that has never rotated.
 
-**Test.** `enrol.TestAHandshakeFitsASlowLinksQueueAfterManyRotations` is marked as expected to fail. It measures the cause, which is the size of the certificates.
+**Still open** for a branch that has itself missed about 100 rotations, and while either end runs an earlier build. Such a branch needs every signature since its own authority, because the old keys are gone and can sign no shorter way.
+It could fetch them over several handshakes. It would then have to remember a successor that no finished handshake has vouched for, and know when to forget one that a thief has signed. We did not build that. A new invitation brings such a branch back.
+
+**Test.** `link.TestABranchConnectsOverASlowLinkAfterManyRotations` and `pki.TestAHandshakeCarriesOnlyTheAuthoritiesThatABranchLacks`. The marked `enrol.TestAHandshakeFitsASlowLinksQueueAfterManyRotations` shows what is left.
+
+**Cost.** A hello has 53 more bytes, which fit in its padding. Whoever sees it can tell which authority the branch has. The pin is no secret: a coordinator shows that certificate to anyone who applies.

@@ -47,7 +47,7 @@ func markedBug(node ast.Node) string {
 	if !isSelector || !isLiteral {
 		return ""
 	}
-	if pkg, ok := function.X.(*ast.Ident); !ok || pkg.Name != "knownbug" {
+	if pkg, ok := function.X.(*ast.Ident); !ok || pkg.Name != "knownbug" || function.Sel.Name != "Open" {
 		return ""
 	}
 	return bug.Value

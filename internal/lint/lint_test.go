@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
 	{"internal/lineage"},
-	{"internal/anonymous", "internal/item", "internal/knownbug", "internal/mutation", "internal/peeraddr", "internal/uptime", "internal/window"},
+	{"internal/anonymous", "internal/item", "internal/knownbug", "internal/mutation", "internal/peeraddr", "internal/testlog", "internal/uptime", "internal/window"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.

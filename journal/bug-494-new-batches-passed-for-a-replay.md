@@ -1,0 +1,32 @@
+# Bug 494: new batches with the contents of lost ones pass for their replay
+
+**How it showed.** A job added 1 to one key at each run. After five runs its machine went back to a snapshot from after two, and it ran three more times before the link was up. The answer was exact, with 5 for 8.
+
+**Found by** the tester of the clients.
+
+**Cause.** The batches came with `Treetop-New-Batch`, but the branch heeded that only for a number that it already owed. Told of the mark later, it compared only digests, and those were equal.
+
+**Fix, within one process.** A branch remembers each producer's first batch that came as new and was not empty. If it is then told of another history that has that number, it waits for `~reused`.
+That history cannot have replayed the batch, since the process that first took it is still running.
+
+To keep just that record over a restart failed `TestNewBatchesThatWereReplayedFaithfullyAreNotDoubted`:
+a disk that returns after its batches were faithfully replayed to another has the same record, and is told a claim with the same digest.
+
+**Fix, across restarts.** A batch is new only once. So the branch logs each batch's *origin*, which is the run that took it as new, and a claim has the origin of its last batch that is not empty.
+If the branch has another origin for that batch, the two are different batches, and it waits for `~reused`. A replay has no origin, nor has a claim that an earlier build made or passed on, so neither is doubted.
+
+**Still open.** An origin is missing or the same in these cases, and the digests then decide as before.
+
+- The producer sends no such header. Its new batches are then the very requests that a replay would be.
+- A process was reverted with its memory. It repeats its run, and cannot tell which of its batches came before the snapshot.
+- The branch has restarted, and either disk took the last lost number in a retry, which has no header, or a node runs an earlier build.
+- The producer's origin has changed 16 times since that number, as after 16 starts with new batches and no coordinator.
+
+**Test.** `store/new_batches_test.go`, in which `TestNewBatchesWithoutTheHeaderDoNotPassForAReplay` is the open part. `wire.TestAClaimKeepsItsOrigin`.
+
+**Cost.** A producer that goes back with the disk, and makes the very same batch again from its source, now needs `accept-loss`. It did already if the link was up first.
+So does a process that keeps running while its batches are replayed to an older copy of its folder.
+A producer that keeps `Treetop-New-Batch` on a retry to an old disk, against the header's rule and as `curl --retry` would, now has the branch wait for `~reused` after a restart.
+A claim with an origin takes 5 more bytes in a reply and up to 20 in a mark. Those count towards the mark's limit, so a branch with hundreds of such producers has room for fewer tips.
+Origins share the 128 KiB of the later counters' digests and are dropped first, which needs over 900 producers. The largest tip is thus no larger than before.
+The log gains an event for a producer's first new batch in each run, and two for a batch that is taken in a retry. `state` gains `origins`.

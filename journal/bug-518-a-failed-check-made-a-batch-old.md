@@ -1,0 +1,13 @@
+# Bug 518: a failed check took `Treetop-New-Batch` from a batch
+
+**How it showed.** Only the shipper's check that it is alone was cut off. Its next batch then came without the header, though it had never been sent. Nothing was miscounted, but the fix of bug 494 rests on that header.
+
+**Found by** the tester of the fix of [bug 482](bug-482-a-replaced-shipper-tried-again.md), with real processes. That tester also wrote this fix.
+
+**Cause.** `Deliver` took any failed attempt for one that may have reached the branch.
+
+**Fix.** Only an attempt that offered the batch counts.
+
+**Test.** `ship.TestABatchIsStillNewAfterACheckThatFailed`.
+
+**Cost.** None.
