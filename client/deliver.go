@@ -108,10 +108,16 @@ type Delivery struct {
 	Seen func() string
 	// Retrying, if set, is told of each failure after which Deliver will try again.
 	Retrying func(error)
+
+	// compare, if set, is called before a replay from next, and with the receipt of Batch. Its error counts as the attempt's.
+	compare func(next uint64, receipt *Receipt) error
 }
 
 // Deliver returns once the branch holds the producer's batches 1 to Number. It
 // is for programs that keep their own record of what they sent; others use a Producer.
+//
+// Any disk must see the newest batch before a replay, or it would not know how much it lacks.
+// So a replay begins anew whenever the branch may have been given another.
 //
 // It bears with a branch that is down, busy or full until ctx ends. After an
 // error the batch may or may not have been applied: deliver it again.
@@ -128,6 +134,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		number    = d.Number
 		sent      bool   // some attempt of this call may have applied Number
 		confessed uint64 // the batch whose loss the branch knows of, if it has not failed since
+		epoch     string // of the last receipt of this replay
 		retry     = backoff{tell: d.Retrying}
 	)
 	for {
@@ -159,6 +166,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 				receipt, err = c.post(ctx, d.Producer, number, standIn, false, NumberRemembered, "", "")
 			}
 		}
+		answered := err == nil // if so, a failure below must lead to the same receipt again
 		if err == nil && receipt.OwedBatch > d.Number {
 			err = c.confess(ctx, d, receipt.OwedBatch)
 		}
@@ -166,17 +174,32 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 			err = c.confess(ctx, d, number)
 		}
 		p, refused := errors.AsType[*Problem](err)
+		gap := refused && p.Status == http.StatusConflict && 0 < p.ExpectedBatch && p.ExpectedBatch < number
 		switch {
+		case d.compare == nil || number != d.Number:
+		case gap:
+			err = d.compare(p.ExpectedBatch, nil)
+		case err == nil:
+			err = d.compare(number, &receipt)
+		}
+		switch {
+		case gap && number != d.Number:
+			number = d.Number
+		case gap && (err == nil || d.compare == nil):
+			number, confessed, epoch = p.ExpectedBatch, 0, ""
 		case err == nil && number == d.Number:
 			receipt.Duplicate = receipt.Duplicate && (!sent || receipt.Differs)
 			return receipt, nil
+		case err == nil && (receipt.Duplicate || epoch != "" && epoch != receipt.Epoch):
+			number = d.Number
 		case err == nil:
-			number, retry.pause = number+1, 0
-		case refused && p.Status == http.StatusConflict && 0 < p.ExpectedBatch && p.ExpectedBatch < number:
-			number, confessed = p.ExpectedBatch, 0
+			number, epoch, retry.pause = number+1, receipt.Epoch, 0
 		default:
-			overtaken := refused && p.Overtaken // the batch was not applied, so it is as new as before
-			sent, confessed = sent || offered && number == d.Number && !overtaken, 0
+			unapplied := gap || refused && p.Overtaken // so the batch is as new as before
+			sent, confessed = sent || offered && number == d.Number && !unapplied, 0
+			if !answered {
+				number = d.Number
+			}
 			if err := retry.after(ctx, err); err != nil {
 				return Receipt{}, err
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 )
@@ -31,6 +32,9 @@ type Producer struct {
 	keptSize   int
 	doubtful   bool   // batch last may not have arrived
 	confirmed  uint64 // the newest batch that is known to have arrived
+	epoch      string // of the branch when it said so
+	counted    uint64 // the newest such batch that had increments
+	reported   uint64 // a loss of batches up to this one has been reported
 	unnumbered *Batch // a batch whose number another had taken
 	dropped    error  // says which increments the branch refused, until a Flush reports it
 
@@ -141,6 +145,7 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 			}
 			return p.kept[number-oldest], nil
 		},
+		compare: func(next uint64, receipt *Receipt) error { return p.compare(ctx, next, receipt) },
 	})
 	p.doubtful = err != nil
 	if err != nil {
@@ -150,13 +155,47 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 	if receipt.Differs || receipt.LastBatch > p.last && p.last != p.confirmed {
 		return p.giveWay()
 	}
-	p.confirmed, p.asked = p.last, false
+	p.confirmed, p.epoch, p.asked = p.last, receipt.Epoch, false
+	if p.kept[len(p.kept)-1].Len() > 0 {
+		p.counted = p.last
+	}
 	if fresh && receipt.Duplicate {
 		// It may be this very request, repeated on its way, so it must not be sent under another number.
 		return fmt.Errorf("the branch already had batch %d from producer %q, with the same increments, and has counted them once. "+
 			"If another program also sends under the name, give each its own name", p.last, p.name)
 	}
 	return nil
+}
+
+// compare reports a loss if the branch has come back with a disk that has an earlier run's batches under numbers that
+// another disk acknowledged to this one. The branch has batches below next, and receipt is nil if it lacks that one.
+func (p *Producer) compare(ctx context.Context, next uint64, receipt *Receipt) error {
+	if p.counted <= p.reported || receipt != nil && receipt.Epoch == p.epoch {
+		return nil
+	}
+	// If the disk has got further than we have, ours may be too old for it to compare.
+	lost := receipt != nil && (receipt.Differs || receipt.LastBatch > p.last)
+	oldest := p.last + 1 - uint64(len(p.kept))
+	for number := min(next-1, p.counted); !lost && number >= max(oldest, p.reported+1); number-- {
+		if batch := p.kept[number-oldest]; batch.Len() > 0 {
+			repeat, err := p.client.post(ctx, p.name, number, batch, false, NumberRemembered, "", "")
+			if gap, ok := errors.AsType[*Problem](err); ok && gap.Status == http.StatusConflict {
+				return errors.New("the branch's disk has changed again")
+			}
+			if err != nil || !repeat.Differs {
+				return err
+			}
+			lost = true
+		}
+	}
+	if !lost {
+		return nil
+	}
+	err := p.client.confess(ctx, Delivery{Producer: p.name, Batch: p.kept[0]}, p.counted)
+	if err == nil {
+		p.reported = p.counted
+	}
+	return err
 }
 
 // giveWay leaves the newest number to the batch that the branch has under it. The next Flush sends ours under another.

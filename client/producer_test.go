@@ -29,6 +29,12 @@ var scriptReplies = map[string]struct {
 	"ok":        {200, `{"epoch":"e","seq":1}`},
 	"duplicate": {200, `{"epoch":"e","seq":1,"duplicate":true}`},
 	"another":   {200, `{"epoch":"e","seq":1,"duplicate":true,"differs":true}`},
+	// These come after a restart.
+	"ok anew":        {200, `{"epoch":"f","seq":1}`},
+	"duplicate anew": {200, `{"epoch":"f","seq":1,"duplicate":true}`},
+	"another anew":   {200, `{"epoch":"f","seq":1,"duplicate":true,"differs":true}`},
+	"further anew":   {200, `{"epoch":"f","seq":900,"duplicate":true,"last_batch":900}`},
+
 	"taken":     {412, `{}`},
 	"owed 9":    {200, `{"epoch":"e","seq":1,"owed_batch":9}`},
 	"not new":   {412, `{"owed_batch":4}`},
@@ -130,16 +136,16 @@ func TestProducerReplaysWhatItKept(t *testing.T) {
 		flush(t, p, 1, "a")
 		flush(t, p, 2, "b")
 		flush(t, p, 3, "c")
-	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok", "p 3 [c 1] => 2",
-		"p 2 [b 1] => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok", "p 3 [c 1] => ok")
+	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok", "p 3 [c 1] => 2", "p 1 [a 1] => duplicate",
+		"p 2 [b 1] => 1", "p 3 [c 1] => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok", "p 3 [c 1] => ok")
 }
 
 // After any failure the branch may have been restored again, and so have forgotten the loss.
 func TestALossIsConfessedBeforeItIsPaperedOver(t *testing.T) {
 	scripted(t, 4, func(t *testing.T, p *Producer) {
 		flush(t, p, 5, "a")
-	}, "p? => 2", "p 5 [a 1] => 2", "p.lost-2 2 [] => lost", "p.lost-2 2 [] => 1", "p 2 [] => ok", "p 3 [] => lost",
-		"p.lost-3 2 [] => 1", "p 3 [] => ok", "p 4 [] => ok", "p 5 [a 1] => ok")
+	}, "p? => 2", "p 5 [a 1] => 2", "p.lost-2 2 [] => lost", "p 5 [a 1] => 2", "p.lost-2 2 [] => 1", "p 2 [] => ok", "p 3 [] => lost",
+		"p 5 [a 1] => 3", "p.lost-3 2 [] => 1", "p 3 [] => ok", "p 4 [] => ok", "p 5 [a 1] => ok")
 }
 
 func TestNewBatchesDoNotPassForLostOnes(t *testing.T) {

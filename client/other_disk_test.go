@@ -1,0 +1,67 @@
+package client
+
+import "testing"
+
+// Bug 571. The backup is restored in mid-replay. Its last batch must not pass for the producer's newest.
+func TestAnotherDiskSeesTheNewestBatchFirst(t *testing.T) {
+	for name, lines := range map[string][]string{
+		"after a failure":   {"p 2 [b 1] => lost", "p 4 [d 1] => 3", "p 2 [b 1] => duplicate anew"},
+		"after a duplicate": {"p 2 [b 1] => duplicate", "p 4 [d 1] => 3", "p 2 [b 1] => duplicate"},
+		"in another epoch":  {"p 2 [b 1] => ok anew", "p 4 [d 1] => 3", "p 2 [b 1] => duplicate anew"},
+		"after another gap": {"p 2 [b 1] => 1", "p 4 [d 1] => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			all := []string{"p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok", "p 3 [c 1] => ok", "p 4 [d 1] => 1", "p 1 [a 1] => ok"}
+			scripted(t, 0, func(t *testing.T, p *Producer) {
+				for i, key := range []string{"a", "b", "c", "d"} {
+					flush(t, p, uint64(i+1), key)
+				}
+			}, append(append(all, lines...), "p 3 [c 1] => ok", "p 4 [d 1] => ok")...)
+		})
+	}
+}
+
+func TestAFailedReportOfAnotherBatchIsMadeAgain(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		flush(t, p, 1, "a")
+		flush(t, p, 2, "b")
+	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => 1", "p 1 [a 1] => another", "p.lost-1 2 [] => lost",
+		"p 1 [a 1] => another", "p.lost-1 2 [] => 1", "p 2 [b 1] => ok")
+}
+
+// Bug 570. The program started while the branch ran on an empty folder. Then the real disk returns, with an earlier run's batches.
+func TestBatchesOfAnInterimDiskAreReportedAsLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		givesWay bool
+		lines    []string
+	}{
+		"it has fewer": {false, []string{"p 3 [c 1] => 2", "p 1 [a 1] => lost", "p 3 [c 1] => 2", "p 1 [a 1] => another anew", "p.lost-2 2 [] => 1",
+			"p 2 [b 1] => ok anew", "p 3 [c 1] => ok anew"}},
+		"it has as many": {false, []string{"p 3 [c 1] => ok anew", "p 2 [b 1] => another anew", "p.lost-2 2 [] => lost",
+			"p 3 [c 1] => duplicate anew", "p 2 [b 1] => another anew", "p.lost-2 2 [] => 1"}},
+		"it has more":        {true, []string{"p 3 [c 1] => taken", "p 3 [c 1] => another anew", "p.lost-2 2 [] => 1"}},
+		"it has many more":   {true, []string{"p 3 [c 1] => further anew", "p.lost-2 2 [] => 1"}},
+		"it only restarted":  {false, []string{"p 3 [c 1] => ok anew", "p 2 [b 1] => duplicate anew"}},
+		"the name is shared": {true, []string{"p 3 [c 1] => taken", "p 3 [c 1] => another"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, 0, func(t *testing.T, p *Producer) {
+				flush(t, p, 1, "a")
+				flush(t, p, 2, "b")
+				_ = p.Add("c", 1)
+				if _, err := p.Flush(t.Context()); (err != nil) != test.givesWay {
+					t.Errorf("Flush = %v", err)
+				}
+			}, append([]string{"p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok"}, test.lines...)...)
+		})
+	}
+}
+
+// After the loss is accepted, the branch still has the other batch. A plain restart must not need a person again.
+func TestSuchALossIsReportedOnce(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		flush(t, p, 1, "a")
+		flush(t, p, 2)
+		flush(t, p, 2)
+	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [] => ok anew", "p 1 [a 1] => another anew", "p.lost-1 2 [] => 1", "p 2 [] => duplicate")
+}

@@ -1,0 +1,15 @@
+# Bug 570: the Go client dropped the batches of an interim disk
+
+**How it showed.** A machine rebooted without its link and its data disk, so the branch ran on an empty folder. A program with `NewProducer(name, 0, …)` flushed three batches there.
+The real disk returned, with an earlier run's batches under those numbers, and the program went on. Exact answers lacked the three. If the real disk had fewer batches than the other, no `Flush` even failed.
+
+**Found by** the tester of the clients, on real processes.
+
+**Cause.** A `Producer` compared only its newest batch with the branch's. It took all that the branch had under earlier numbers for its own, and `giveWay` dropped them without a report.
+
+**Fix.** Before a replay, and after a receipt of another epoch, it repeats its newest acknowledged batch that has increments and that the branch should have. If that differs, it reports the loss.
+So it does if a branch of another epoch has gone further under its name, since the branch compares only recent batches.
+
+**Tests.** `client.TestBatchesOfAnInterimDiskAreReportedAsLost` and `TestSuchALossIsReportedOnce`. Both of the tester's stories now end with the branch `behind`.
+
+**Cost.** One more request after each restart of the branch, and before each replay. If two programs share a name while the branch restarts, it needs `accept-loss`.

@@ -1,0 +1,13 @@
+# Bug 571: a disk that came in mid-replay never saw the newest batch
+
+**How it showed.** A branch started on an empty disk while its link was down, and the Go client began to replay. The operator then restored the backup. Exact answers had 10 to 59 of 60 acknowledged batches, and the replay counted as new traffic.
+
+**Found by** the tester of the core, on real processes.
+
+**Cause.** `Deliver` went on from where its replay was. The restored branch took the duplicate of its last batch for the producer's call. The gap had been shown only to the first disk.
+
+**Fix.** A replay begins anew with the newest batch after a failed request, a duplicate, another gap, or a receipt of another epoch. The guide asks the same of other producers.
+
+**Test.** `client.TestAnotherDiskSeesTheNewestBatchFirst`. The tester's story gives no wrong answer now. Two older tests list every request, and so gained the new ones: `TestProducerReplaysWhatItKept` and `TestALossIsConfessedBeforeItIsPaperedOver`.
+
+**Cost.** The newest batch is sent once more for each failure in a replay. A disk that is replaced between two requests, with none failing, is counted until the request after its first: that is the rest of [bug 20](bug-20-an-old-disk-counted-too-soon.md).
