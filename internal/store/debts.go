@@ -60,6 +60,8 @@ type refusedBatch struct {
 	Producer string `json:"producer"`
 	Number   uint64 `json:"batch"`
 	Digest   uint64 `json:"digest"`
+	// Repeat means that the lost disk may have acknowledged this batch too. It is owed once those before it are back.
+	Repeat bool `json:"repeat,omitempty"`
 }
 
 // An adopted is a tip of another history that the store has been told of.
@@ -424,7 +426,7 @@ func (g *group) noteGap(b *Batch) {
 
 // rememberGap logs which batch comes just after the producer's lost ones, whether those are owed or written off.
 func (g *group) rememberGap(b *Batch) {
-	l, r := g.manifest, refusedBatch{b.producer, b.number, b.digests.lasting()}
+	l, r := g.manifest, refusedBatch{b.producer, b.number, b.digests.lasting(), b.numbering == Remembered && !b.isNew && b.Len() > 0}
 	if b.number-1 == max(l.Owed[b.producer], l.WrittenOff[b.producer]) && l.Refused[b.producer] != r {
 		g.addEvent(event{Refused: &r})
 	}
@@ -479,7 +481,10 @@ func (l *manifest) pay(h batchHeader) {
 	if anonymous.Is(h.producer) {
 		return // it is no replay
 	}
-	if h.number >= l.Owed[h.producer] {
+	switch owed, refused := l.Owed[h.producer], l.Refused[h.producer]; {
+	case h.number == owed && refused.Repeat && refused.Number == owed+1:
+		l.Owed[h.producer] = refused.Number
+	case h.number >= owed:
 		delete(l.Owed, h.producer)
 	}
 	if h.number >= l.WrittenOff[h.producer] {

@@ -1,0 +1,17 @@
+# Bug 572: the batch that showed a gap was not waited for
+
+**How it showed.** A branch and its shipper died together, and the backup was restored. The shipper opened with its newest batch, which the lost disk had acknowledged.
+Once the batches before it were back, exact answers lacked that one, as a rule for one request. If the producer paused just then, the batch later counted in the wrong window.
+
+**Found by** the tester of the core, on real processes.
+
+**Cause.** A gap made the branch owe only the batches before the refused one.
+
+**Fix.** If the refused batch has increments, is not called new, and comes with `Treetop-Numbering: remembered`, it is owed too, from the moment that those before it are back. An accepted loss thus writes off the same numbers as before.
+
+**Test.** `store.TestTheBatchThatShowedAGapIsWaitedForToo`. The tester's story with a pause gives `incomplete` now, for the total and for the window.
+
+**Cost.** The manifest's `refused` gains `repeat`. A producer that dies just before that batch, and does not have it when it starts again, needs `accept-loss`.
+
+**Still open** for a producer that does not state its numbering. Its gap may be a mistake, after which it has no batch of that number. We tried waiting for those too.
+Fourteen of the store's tests then failed, each with a branch that stayed behind after all that it had lost was back. `store.TestAPlainProducersNewestBatchIsWaitedFor` is expected to fail.
