@@ -6,10 +6,28 @@
 
 **Cause.** The shipper assumed that the oldest file goes first, and the last one that it had read was still there.
 
-**Fix.** A shipper that was away admits a missing number below that of the last file that it read (`ship/numbers.go`). A number is also missing in the middle of a rotation, for as long as a `prerotate` script runs. So the live file must have been made within a minute after the older files were moved up. And the numbers must have run from 0 or 1 without a gap at the last look.
+**Fix.** A shipper that was away admits a missing number below that of the last file that it read (`ship/numbers.go`). A number is also missing in the middle of a rotation, for as long as a `prerotate` script runs. So one of these must show that the rotation is over:
 
-**What is left.** With dates for names the files are the same as after a day with no lines, which logrotate skips. With `copytruncate`, or without times of birth, they are the same as in the middle of a rotation. An alarm in those cases would take the hit ratios from healthy shops. The loss also has no sign if the numbers already had a gap, or the older files were changed since the rotation, as by `chmod`.
+- The live file was made within a minute after the older files were moved up.
+- The gap is between two files, and the older ones were moved a minute ago, or before the newer one was.
+- The older files were moved a minute ago, and the live file has been emptied since, or its first line is dated since.
 
-**Tests.** `ship.TestANumberedFileThatIsDeletedOutOfTurnIsAdmittedIfUnread` and `TestNumbersThatRotationLeavesOutRaiseNoAlarm`. `TestADatedFileThatIsDeletedOutOfTurnIsAdmitted` is marked as open.
+The last two came later, for `copytruncate`, `chmod`, a missing live file, and file systems without times of birth. A gap that was there at the last look no longer hides a new one, since it moves up with the last file that was read.
+Numbers that are days of the month have gaps too. They are told by a lower number on an older file.
 
-**Cost.** The outbox has a new field, `Numbering`, which earlier builds ignore. The alarm is false if the deleted file was empty, or [a rotation was abandoned](bug-486-an-abandoned-rotation.md). It is false once if logrotate's `start` is over 1, and the shipper was away for a rotation before it had noted any numbers.
+**What is left.** Each of these has a twin that loses nothing. `TestADeletedFileCanLeaveNoTrace` plays both, and finds the same names, the same bytes, and the same times of birth, writing and change. An alarm would take the hit ratios from the twin.
+
+| The deleted file | Its twin |
+| --- | --- |
+| has a date, and is a copy or is compressed | `notifempty` skipped a day |
+| has a date, and the next file was born long after the one before it was renamed | `nocreate`, and a server that was stopped for a day |
+| has the first number, and the older files were changed since | a `prerotate` script is running |
+| is the first copy of `copytruncate`, and the live file's lines have no time that shows it, or the rotation was under a minute ago | the same |
+| has the first number, and the files did not start at 0 or 1 at the last look | a higher `start` |
+
+The folder's own time shows that something was deleted, but not what, and the next rotation replaces it.
+
+**Tests.** `ship.TestANumberedFileThatIsDeletedOutOfTurnIsAdmittedIfUnread`, `TestAMissingNumberIsAdmittedHoweverTheLogIsRotated`, `TestNumbersThatRotationLeavesOutRaiseNoAlarm` and `TestAGapThatLastsWithNoLossRaisesNoAlarm`. `TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted` is marked as open.
+
+**Cost.** The outbox has new fields, `Numbering` and `IdleAfterNumber`, which earlier builds ignore. The alarm is false if the deleted file was empty, or [a rotation was abandoned](bug-486-an-abandoned-rotation.md), which now holds for `copytruncate` too.
+So it is if the shipper comes back over a minute into the `prerotate` script of a log that was empty and has since gained lines. It is false once if logrotate's `start` is over 1, and the shipper was away for a renaming before it had noted any numbers.

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"bytes"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -14,9 +15,11 @@ import (
 type numbering int
 
 const (
-	fromOne  numbering = iota // or none had a number
-	fromZero                  // as Squid has them
-	uneven                    // a missing number shows nothing
+	fromOne    numbering = iota
+	fromZero             // as Squid has them
+	uneven               // a missing number shows nothing
+	fromLowest           // the first number is not known, so only one that is missing between two others shows anything
+	unnumbered           // there were none yet, and they probably start at 1
 )
 
 // numberOf returns the number in a rotated file's name, or -1.
@@ -40,58 +43,151 @@ func (src *source) numbers(s *series) (numbers []int) {
 	return slices.Compact(numbers)
 }
 
-func numberingOf(numbers []int) numbering {
-	switch n := len(numbers); {
-	case n == 0 || numbers[0] == 1 && numbers[n-1] == n:
-		return fromOne
-	case numbers[n-1] == n-1:
-		return fromZero
+// numberingAt says what a missing number will show after a look, and which number its newest stretch had, if that was rotated.
+// The gaps that there are now will move up with that stretch, and so will not pass for new ones.
+func (s *shipper) numberingAt(inventory *inventory, look idleness) (_ numbering, last int) {
+	numbers := s.source.numbers(inventory.series)
+	if look.Idle {
+		last = s.lastRead(inventory, look)
 	}
-	return uneven
+	switch n := len(numbers); {
+	case n == 0:
+		return unnumbered, 0
+	case last < 0 && (numbers[0] > 1 || numbers[n-1]-numbers[0] >= n):
+		return uneven, 0
+	case numbers[0] == 0:
+		return fromZero, max(0, last)
+	case numbers[0] == 1:
+		return fromOne, max(0, last)
+	}
+	return fromLowest, last
+}
+
+// lastRead returns the lowest number of a file that holds the newest stretch of a look, or -1.
+func (s *shipper) lastRead(inventory *inventory, look idleness) int {
+	id, lowest := look.Live, -1
+	if look.Idle {
+		id = look.IdleAfter
+	}
+	if i := slices.IndexFunc(s.outbox.cursors, func(c *cursor) bool { return c.ID == id }); i >= 0 {
+		for _, f := range inventory.rotatedCopies(s.outbox.cursors[i]) {
+			if n := s.source.numberOf(f.path); n >= 0 && (lowest < 0 || n < lowest) {
+				lowest = n
+			}
+		}
+	}
+	return lowest
+}
+
+// growOlder reports whether no file with lines is older than number last, and yet has a lower number. One is if the numbers are days or hours.
+func (s *shipper) growOlder(inventory *inventory, last int) bool {
+	i := slices.IndexFunc(inventory.files, func(f *file) bool { return !f.live && s.source.numberOf(f.path) == last })
+	return i >= 0 && !slices.ContainsFunc(inventory.files, func(f *file) bool {
+		n := s.source.numberOf(f.path)
+		return 0 <= n && n < last && !f.live && f.version.Modified < inventory.files[i].version.Modified && !inventory.isBare(f)
+	})
+}
+
+// A gap is a missing number, with the files on either side.
+type gap struct {
+	number int
+	newer  *file // has the number before, if any does
+	older  []*file
 }
 
 // noteMissingNumber admits a numbered file that was rotated and deleted while the shipper was away. It must come before any file is read.
 func (s *shipper) noteMissingNumber(inventory *inventory) error {
-	l, live := s.outbox, inventory.series.live()
-	if inventory.watched || inventory.followed || l.Numbering == uneven || live == nil || l.IdleBorn == 0 || live.born() == l.IdleBorn ||
-		slices.ContainsFunc(inventory.files, inventory.isOnItsWayOut) {
+	l, numbers := s.outbox, s.source.numbers(inventory.series)
+	if inventory.watched || inventory.followed || l.Numbering == uneven || len(numbers) == 0 || slices.ContainsFunc(inventory.files, inventory.isOnItsWayOut) {
 		return nil
 	}
-	missing := 1
-	if l.Numbering == fromZero {
-		missing = 0
+	// A missing file is unread if it is newer than the last stretch that was read.
+	first, last := 1, s.lastRead(inventory, l.idleness)
+	if l.Idle && l.IdleAfter == 0 {
+		last = numbers[len(numbers)-1]
 	}
-	for numbers := s.source.numbers(inventory.series); slices.Contains(numbers, missing); {
-		missing++
+	if !s.growOlder(inventory, last) {
+		return nil
 	}
-	// The missing file is unread if it is newer than the last stretch that was read.
-	last := l.Live
-	if l.Idle {
-		last = l.IdleAfter
+	switch l.Numbering {
+	case fromZero:
+		first = 0
+	case fromLowest:
+		first = numbers[0]
 	}
-	var lastRead []*file
-	if i := slices.IndexFunc(l.cursors, func(c *cursor) bool { return c.ID == last }); i >= 0 {
-		lastRead = inventory.rotatedCopies(l.cursors[i])
-	}
-	unread, movedUp := l.Idle && last == 0, false
-	for _, f := range inventory.files {
-		if f.live || f.unlisted || s.source.numberOf(f.path) <= missing {
+	for n := first; n < min(last, first+last-l.IdleAfterNumber); n++ {
+		// A run of missing numbers is one gap.
+		if slices.Contains(numbers, n) || n > first && !slices.Contains(numbers, n-1) {
 			continue
 		}
-		unread = unread || slices.Contains(lastRead, f)
-		// A number is also missing while a rotation is under way. That one is over, if the live file was made just after f was moved.
-		lead := time.Duration(live.born() - f.changed)
-		if lead < 0 || lead == 0 && time.Since(time.Unix(0, f.changed)) < fileTimeTick {
-			return nil
+		g := gap{number: n}
+		for _, f := range inventory.files {
+			if number := s.source.numberOf(f.path); f.live || f.unlisted || number < 0 {
+				continue
+			} else if number > n {
+				g.older = append(g.older, f)
+			} else if number == n-1 && n > first {
+				g.newer = f
+			}
 		}
-		movedUp = movedUp || lead < keptOpenFor
+		if !inventory.isBehindNewLive(g) && !inventory.hasOutlastedRotation(g) {
+			continue
+		}
+		if err := s.source.checkStill(inventory.series); err != nil {
+			return err
+		}
+		l.Numbering = uneven
+		return s.noteVanished("a numbered file is missing that was rotated while the shipper was away, so its lines are uncounted; delete only the oldest files")
 	}
-	if !unread || !movedUp {
-		return nil
+	return nil
+}
+
+// moved returns when the files above a gap were last renamed, or changed in any other way.
+func (g gap) moved() (at time.Time) {
+	for _, f := range g.older {
+		if changed := time.Unix(0, f.changed); changed.After(at) {
+			at = changed
+		}
 	}
-	if err := s.source.checkStill(inventory.series); err != nil {
-		return err
+	return at
+}
+
+// A number is also missing while a rotation is under way. isBehindNewLive reports whether that
+// one is over, since the live file was made just after the files above the gap were moved.
+func (s *inventory) isBehindNewLive(g gap) bool {
+	live := s.series.live()
+	if live == nil || s.outbox.IdleBorn == 0 || live.born() == s.outbox.IdleBorn {
+		return false
 	}
-	l.Numbering = uneven
-	return s.noteVanished("a numbered file is missing that was rotated while the shipper was away, so its lines are uncounted; delete only the oldest files")
+	lead := time.Unix(0, live.born()).Sub(g.moved())
+	return lead < keptOpenFor && (lead > 0 || lead == 0 && time.Since(g.moved()) >= fileTimeTick)
+}
+
+// hasOutlastedRotation shows the same without a time of birth, which copytruncate does not change. Rotation moves the files up in a moment, so
+// a gap between two of them does not last. The first number stays free while a script runs, but the live file then still has its old lines.
+func (s *inventory) hasOutlastedRotation(g gap) bool {
+	l, live, moved := s.outbox, s.series.live(), g.moved()
+	switch {
+	case len(g.older) == 0 || moved.UnixNano() <= l.IdleChanged:
+		return false // nothing has been rotated
+	case live != nil && slices.ContainsFunc(s.files, func(f *file) bool {
+		return !f.live && len(f.head) >= min(len(live.head), headBytes) && agree(f.head, live.head)
+	}):
+		return false // logrotate's copy leaves every line in the live file
+	case g.newer != nil:
+		return time.Since(moved) >= keptOpenFor || time.Since(moved) >= fileTimeTick && g.newer.changed >= moved.UnixNano()
+	}
+	return live != nil && l.Numbering != unnumbered && time.Since(moved) >= keptOpenFor && live.hasBegunSince(moved)
+}
+
+// hasBegunSince reports whether f has been emptied since t, or has only lines that are dated since.
+func (f *file) hasBegunSince(t time.Time) bool {
+	modified := time.Unix(0, f.version.Modified)
+	for line := range bytes.Lines(f.head) {
+		// A time that is later than the last write is in a zone that the line does not name.
+		if at := momentOf(line); !at.IsZero() {
+			return !at.Before(t.Truncate(time.Second)) && at.Before(modified.Add(fileTimeTick))
+		}
+	}
+	return f.isEmpty() && !modified.Before(t)
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fernway/treetop/internal/knownbug"
@@ -81,6 +82,141 @@ func TestNumbersThatRotationLeavesOutRaiseNoAlarm(t *testing.T) {
 	}
 }
 
+// later runs f as if it were an hour from now, since nothing can set the time at which a file was renamed.
+func (w *world) later(f func()) {
+	outer, then := w.t, time.Now().Add(time.Hour)
+	defer func() { w.t = outer }()
+	synctest.Test(outer, func(t *testing.T) {
+		w.t = t
+		time.Sleep(time.Until(then))
+		f()
+	})
+}
+
+// serve writes some lines that have the present time.
+func (w *world) serve(key string) {
+	for range 20 {
+		w.write(strings.TrimSpace(w.line(key, 1, 60)) + time.Now().Format(" 2006-01-02T15:04:05.000Z07:00\n"))
+	}
+}
+
+func (w *world) remove(glob string) {
+	paths, _ := filepath.Glob(w.path(glob))
+	for _, path := range paths {
+		w.must(os.Remove(path))
+	}
+}
+
+// awayForThreeDays has the shipper read four rotated files and stop. Three rotations follow.
+func awayForThreeDays(t *testing.T, idle bool, before func(w *world), options ...string) *world {
+	w := newWorld(t)
+	for day := range 7 {
+		if day == 4 {
+			if !idle {
+				w.serve("/read")
+			}
+			w.expectAll()
+			before(w)
+			w.expectAll()
+			w.stop()
+			time.Sleep(20 * time.Millisecond) // for the files' clock to move on
+		}
+		w.serve(fmt.Sprint("/", day))
+		w.logrotate(append(options, "rotate 9")...)
+	}
+	return w
+}
+
+// Bug 474. No new live file shows that the rotation is over, or the numbers had a gap already.
+func TestAMissingNumberIsAdmittedHoweverTheLogIsRotated(t *testing.T) {
+	for name, c := range map[string]struct {
+		options       string
+		before, after func(w *world)
+		deleted       []int // of which 5 has been read, and 0 is none
+	}{
+		"copytruncate, and an empty log": {"copytruncate", nothing, nothing, []int{0, 1, 2, 5}},
+		"copytruncate, and new lines":    {"copytruncate", nothing, func(w *world) { w.serve("/today") }, []int{0, 1, 2, 5}},
+		"copy, which loses nothing":      {"copy", nothing, nothing, []int{0, 1, 2, 5}},
+		"no live file":                   {"nocreate", nothing, deletes(""), []int{0, 2, 5}},
+		"an old gap":                     {"create", deletes(".3*"), nothing, []int{0, 1, 2, 5}},
+		"an old gap at the start":        {"create", deletes(".1*"), nothing, []int{0, 2, 6}},
+		"chmod": {"create", nothing, func(w *world) {
+			time.Sleep(20 * time.Millisecond)
+			paths, _ := filepath.Glob(w.path(".7*"))
+			w.must(os.Chmod(paths[0], 0o640))
+		}, []int{0, 2, 5}},
+	} {
+		for _, packing := range []string{"compress", "compress\ndelaycompress"} {
+			t.Run(name+", "+packing, func(t *testing.T) {
+				t.Parallel()
+				for _, idle := range []bool{false, true} {
+					for _, n := range c.deleted {
+						w := awayForThreeDays(t, idle, c.before, c.options, packing)
+						c.after(w)
+						w.remove(fmt.Sprint(".", n, "*"))
+						t.Logf("idle: %t, deleted: %d", idle, n)
+						w.later(func() {
+							w.expectTruth()
+							w.stop()
+							w.must(w.poll())
+						})
+						if n := strings.Count(w.log.String(), "a numbered file is missing"); n > 1 {
+							t.Errorf("the loss was admitted %d times", n)
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+func (w *world) moveUp() {
+	for n := 9; n > 0; n-- {
+		_ = os.Rename(w.path(fmt.Sprint(".", n)), w.path(fmt.Sprint(".", n+1))) // not every number has a file
+	}
+}
+
+func TestAGapThatLastsWithNoLossRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	var worlds []*world
+	for _, mode := range []string{"create", "copytruncate"} {
+		for _, idle := range []bool{false, true} {
+			worlds = append(worlds, awayForThreeDays(t, idle, nothing, mode, "start 3"))
+			worlds = append(worlds, awayForThreeDays(t, idle, deletes(".1"), mode))
+			worlds = append(worlds, awayForThreeDays(t, idle, func(w *world) { w.put(".99", w.content("")) }, mode))
+			// A prerotate script runs for an hour.
+			w := awayForThreeDays(t, idle, nothing, mode)
+			w.serve("/today")
+			time.Sleep(time.Second)
+			w.moveUp()
+			w.serve("/meanwhile")
+			worlds = append(worlds, w)
+		}
+	}
+	// The numbers are days of the month, and the shop is closed on some.
+	for _, days := range [][]int{{3, 4, 8, 9, 12}, {24, 25, 30, 1, 2}, {24, 25, 28, 30, 1}} {
+		w := newWorld(t)
+		for i, day := range days {
+			w.serve(fmt.Sprint("/", day))
+			if i == 2 {
+				w.expectAll()
+				w.stop()
+			}
+			time.Sleep(20 * time.Millisecond)
+			w.rename("", fmt.Sprint(".", day))
+			w.reopen()
+		}
+		worlds = append(worlds, w)
+	}
+	for i, w := range worlds {
+		t.Log("world", i)
+		w.later(func() {
+			w.expectAll()
+			w.expectAdmitted(false)
+		})
+	}
+}
+
 // logrotate moves the files up, and leaves the live one if its script fails.
 func TestAnAbandonedRotationRaisesNoAlarm(t *testing.T) {
 	if knownbug.Open(t, 486) {
@@ -95,20 +231,30 @@ func TestAnAbandonedRotationRaisesNoAlarm(t *testing.T) {
 	w.expectTruth()
 }
 
-// With dates for names, nothing is left to show the file: logrotate also skips a day that has no lines.
-func TestADatedFileThatIsDeletedOutOfTurnIsAdmitted(t *testing.T) {
-	if knownbug.Open(t, 474) {
-		return
+// Each of these has a twin that loses nothing, in TestADeletedFileCanLeaveNoTrace.
+func TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted(t *testing.T) {
+	for name, h := range map[string]history{
+		"dated":                     {renamesTo("-20270101"), logsLost, renamesTo("-20270102"), deletes("-20270102")},
+		"number 1, and chmod":       {rotates, logsLost, rotates, deletes(".1"), func(w *world) { w.must(os.Chmod(w.path(".2"), 0o600)) }},
+		"a first copy, and no time": {copiesAndTruncates, logsLost, copiesAndTruncates, logsKept, deletes(".1")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Open(t, 474) {
+				return
+			}
+			w := newWorld(t)
+			w.put(".1", []byte(w.line("/old", 1, 0)))
+			w.writeLines("/read", 20)
+			w.expectAll()
+			w.stop()
+			for _, happen := range h {
+				time.Sleep(20 * time.Millisecond)
+				happen(w)
+			}
+			w.later(func() {
+				w.must(w.poll())
+				w.expectAdmitted(true)
+			})
+		})
 	}
-	w := newWorld(t)
-	w.writeLines("/read", 20)
-	w.expectAll()
-	w.stop()
-	for _, date := range []string{"-20270101", "-20270102"} {
-		w.rename("", date)
-		w.reopen()
-		w.writeLines("/after"+date, 20)
-	}
-	w.must(os.Remove(w.path("-20270102")))
-	w.expectTruth()
 }

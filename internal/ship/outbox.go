@@ -95,8 +95,9 @@ type idleness struct {
 	IdleChanged int64 `json:",omitempty"`
 	// Live is the live file's cursor at the last look that read every file, or 0 if that was idle.
 	Live uint64 `json:",omitempty"`
-	// Numbering is that of the rotated files at that look.
-	Numbering numbering `json:",omitempty"`
+	// Numbering is that of the rotated files at that look, and IdleAfterNumber the number of IdleAfter's file.
+	Numbering       numbering `json:",omitempty"`
+	IdleAfterNumber int       `json:",omitempty"`
 }
 
 // An extent says which bytes a batch was made from. The zero extent is an empty batch.

@@ -199,7 +199,7 @@ func nameParts(f *file) (shape string, numbers []int) {
 func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	l, live := s.outbox, inventory.series.live()
 	hasLive := live != nil
-	now := idleness{Idle: inventory.live == nil, IdleAbsent: !hasLive, Numbering: numberingOf(s.source.numbers(inventory.series))}
+	now := idleness{Idle: inventory.live == nil, IdleAbsent: !hasLive}
 	if inventory.live != nil {
 		now.Live = inventory.live.ID
 	}
@@ -262,6 +262,7 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 			}
 		}
 	}
+	now.Numbering, now.IdleAfterNumber = s.numberingAt(inventory, now)
 	var empty []int64
 	for _, f := range inventory.files {
 		if !now.Idle || f.live || f.unlisted {
