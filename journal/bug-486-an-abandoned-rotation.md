@@ -6,8 +6,13 @@
 
 **Cause.** The shipper takes a gap that outlasts a rotation for a deleted file.
 
-**Why it stays.** The file below the gap could show by its time of birth that it took over from the one above. But compression replaces that time, and a quiet spell before the rotation looks like the life of a deleted file. So such a rule would mend only some cases, and its margin would hide the loss of a short file. It was not written. The fix of bug 474 is kept, since a silent loss is worse.
+**Fix.** A gap raises no alarm if the file below it took over from the one above (`isBridged`). It did if it is the file that was live at the last look, or if it was born up to two seconds before the last write to the one above, as on a busy server.
+There is no margin the other way, since that would hide the loss of a short file.
 
-**Test.** `ship.TestAnAbandonedRotationRaisesNoAlarm`, marked as open.
+**What is left.** The server was quiet at the rotation before the abandoned one, or the file below the gap is a copy or has been compressed, which replaces its time of birth. The quiet spell can then be the life of a deleted file.
+`TestAnAbandonedRotationCanLookLikeADeletedFile` plays both histories, and finds the same names, bytes and times. So no shipper can be right after both, and a silent loss is worse.
+The times in the lines could stand in for a time of birth, but only to a second, and some servers log when a request began. That is a margin again.
+
+**Tests.** `ship.TestAnAbandonedRotationRaisesNoAlarmIfNoFileFitsTheGap`. `TestAnAbandonedRotationRaisesNoAlarm` is marked as open.
 
 **Cost.** Until a retention passes, a hit ratio needs a window that starts after the alarm.

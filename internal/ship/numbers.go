@@ -130,7 +130,7 @@ func (s *shipper) noteMissingNumber(inventory *inventory) error {
 				g.newer = f
 			}
 		}
-		if !inventory.isBehindNewLive(g) && !inventory.hasOutlastedRotation(g) {
+		if inventory.isBridged(g) || !inventory.isBehindNewLive(g) && !inventory.hasOutlastedRotation(g) {
 			continue
 		}
 		if err := s.source.checkStill(inventory.series); err != nil {
@@ -150,6 +150,19 @@ func (g gap) moved() (at time.Time) {
 		}
 	}
 	return at
+}
+
+// isBridged reports whether no unread file can have been in a gap, as after a rotation that was abandoned. Either the file below it is the
+// one that was live at the last look, or it was made while the server was still writing to one above.
+func (s *inventory) isBridged(g gap) bool {
+	if g.newer == nil || g.newer.compressed() || g.newer.born() == 0 {
+		return false
+	}
+	born := g.newer.born()
+	return g.newer.id.inode == s.outbox.IdleInode && born == s.outbox.IdleBorn || slices.ContainsFunc(g.older, func(f *file) bool {
+		late := time.Duration(f.version.Modified - born)
+		return 0 < late && late < fileTimeTick
+	})
 }
 
 // A number is also missing while a rotation is under way. isBehindNewLive reports whether that

@@ -3,6 +3,7 @@ package ship
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
 // awayForTwoDays has the shipper read three rotated files and stop, with or without lines in the live one. Two rotations follow.
@@ -214,6 +216,40 @@ func TestAGapThatLastsWithNoLossRaisesNoAlarm(t *testing.T) {
 			w.expectAll()
 			w.expectAdmitted(false)
 		})
+	}
+}
+
+// Bug 486. The files show that the one below the gap took over from the one above.
+func TestAnAbandonedRotationRaisesNoAlarmIfNoFileFitsTheGap(t *testing.T) {
+	t.Parallel()
+	for _, idle := range []bool{false, true} {
+		for _, packing := range []string{"nocompress", "compress\ndelaycompress"} {
+			w := newWorld(t)
+			if sight(w.path("")).born.Sec == 0 {
+				knownbug.Lacks(t, "this file system has no times of birth")
+			}
+			options := []string{"create", "rotate 9", packing}
+			w.serve("/read")
+			w.expectAll()
+			w.logrotate(options...)
+			if idle {
+				w.expectAll()
+			} else { // the server wrote on for a moment
+				w.must(os.Chtimes(w.path(".1"), time.Time{}, time.Unix(0, nanoseconds(sight(w.path("")).born)).Add(10*time.Millisecond)))
+			}
+			w.stop()
+			w.serve("/two-days")
+			conf := w.config.Dir + ".conf"
+			w.must(os.WriteFile(conf, fmt.Appendf(nil, "%s {\n%s\nprerotate\nfalse\nendscript\n}\n", w.config.Log, strings.Join(options, "\n")), 0o600))
+			if exec.Command(launchtest.Need(t, "logrotate"), "--force", "--state", conf+".state", conf).Run() == nil {
+				t.Fatal("the rotation was not abandoned")
+			}
+			w.logrotate(options...)
+			w.later(func() {
+				w.expectAll()
+				w.expectAdmitted(false)
+			})
+		}
 	}
 }
 

@@ -113,3 +113,14 @@ func TestADeletedFileCanLeaveNoTrace(t *testing.T) {
 		t.Run(name, func(t *testing.T) { expectTwins(t, pair[0], pair[1]) })
 	}
 }
+
+// Bug 486. The first history of each pair loses a file, and in the second a rotation is abandoned.
+func TestAnAbandonedRotationCanLookLikeADeletedFile(t *testing.T) {
+	t.Parallel()
+	expectTwins(t,
+		history{logsRead, rotates, logsLost, rotates, deletes(".1"), logsKept, rotates},
+		history{logsRead, nothing, nothing, rotates, movesUp, logsKept, rotates})
+	expectTwins(t,
+		history{logsRead, copiesAndTruncates, logsLost, copiesAndTruncates, deletes(".1"), logsKept, copiesAndTruncates},
+		history{logsRead, copiesAndTruncates, nothing, movesUp, nothing, logsKept, copiesAndTruncates})
+}
