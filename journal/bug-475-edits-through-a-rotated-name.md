@@ -8,8 +8,22 @@
 
 **Fix.** `sharedMoments` takes the first line of each of a file's first four times, and looks for them in another file. A live file that begins like its copy is doubted if two are there. A new rotated file is doubted if the live one has all four, or has two and all the lines around them.
 
-**What is left.** A part that lies within one second, or lines that were picked from up to three, still count again. So does a log whose times the shipper cannot find. A server can write the same lines twice within a second, and its workers write to both files for a moment at a rotation. A doubt of those would stop a shipper whose log nobody has edited.
+A smaller part, or one with no times, is doubted if it has come while there was no rotation, and the live file has each line of its first megabyte, in any order (`pickedFrom`).
+The stretch remembers such a file, since the doubt used to end with the next rotation, and the lines then counted again.
+A server can make that file in two ways, and neither is doubted. Its late lines may go to a file that was rotated empty. And `rotatelogs -n` goes on in a numbered file, and leaves the live one as it is.
 
-**Tests.** `ship.TestAnEditOfTheLiveFileThroughARotatedNameIsDoubted`. `TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted` is marked as open.
+**What is left.** A part that lies within one second, was picked from up to three, or has no times that the shipper can find, still counts again in these cases. Each has a twin in which the server writes the same lines twice, as it can within a second, or at any time if the lines have no times.
 
-**Cost.** The shipper searches the live file once for each rotated file that is new to it, as at its first start or after an outage.
+| The part | Its twin |
+| --- | --- |
+| comes before the shipper's first look, or together with a rotation, or with the first lines of an empty log | one rotation more |
+| has a number for its name, and the live file has not been written since | `rotatelogs -n` |
+| comes while the newest rotated file is empty | a worker is late to open the new file |
+
+`TestAPartOfTheLiveFileCanLookLikeNewLines` plays the first two, and finds the same names, bytes and times. `TestTheSameLinesInTwoFilesOfOneServerAreCounted` has the twins of the last two. A doubt there would stop a shipper whose log nobody has edited.
+In these cases a larger part is doubted only until the next rotation. If nobody has settled it by then it can count again, and the counters are marked as partly counted.
+
+**Tests.** `ship.TestAnEditOfTheLiveFileThroughARotatedNameIsDoubted` and `TestAFewLinesOfTheLiveFileUnderARotatedNameAreDoubted`. `TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted` is marked as open.
+
+**Cost.** The shipper searches the live file once for each rotated file that is new to it, as at its first start or after an outage, and twice if there was no rotation.
+The outbox has new fields, `LiveAlone` and `Picked`, which earlier builds ignore. An old file that a person puts back is doubted if its lines have no times and are all in the live file.

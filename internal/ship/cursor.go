@@ -45,6 +45,8 @@ type cursor struct {
 	SumsFrom int64  `json:",omitempty"`
 	// Edited means that a file has contradicted it. A shorter file that begins like it is then no longer taken for a copy.
 	Edited bool `json:",omitempty"`
+	// Picked names the files that were made of some of its lines while it was live.
+	Picked []headSum `json:",omitempty"`
 	// Finished lists compressed files that hold it and have nothing beyond Offset.
 	Finished []version `json:",omitempty"`
 	// MissedSince is zero while some listed file holds it.

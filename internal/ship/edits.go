@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 // trimmedBytes is how much of the end of a log is looked for at the start of the next.
@@ -70,6 +72,9 @@ func (s *inventory) madeFrom(f *file, c *cursor) (*cursor, error) {
 		if !agree(f.head, other.Head) && (s.isRewritten(f, other) || s.isRetimed(f, other) || s.isShifted(f, other)) {
 			return other, nil
 		}
+	}
+	if whole, err := s.pickedFrom(f); whole != nil || err != nil {
+		return whole, err
 	}
 	if s.live != nil && s.live.ID != 0 && !f.live {
 		if taken, err := isTakenFrom(f, s.series.live(), s.live.Offset); taken || err != nil {
@@ -196,6 +201,55 @@ func startsInside(f, other *file, near int64) (bool, error) {
 			return false, nil // a file that cannot be read must not hold up the others
 		}
 	}
+}
+
+// pickedFrom returns the stretch that f's lines were picked from, if f has come without a rotation and has only lines of the live file.
+// That needs no times. Only this look can show it, so the stretch remembers f.
+func (s *inventory) pickedFrom(f *file) (*cursor, error) {
+	if f.live || f.unlisted {
+		return nil, nil
+	}
+	sum := headSum{len(f.head), xxh3.Hash(f.head)}
+	if i := slices.IndexFunc(s.outbox.cursors, func(c *cursor) bool { return slices.Contains(c.Picked, sum) }); i >= 0 {
+		return s.outbox.cursors[i], nil
+	}
+	live := s.series.live()
+	if s.live == nil || !s.isUnrotated() || !s.outbox.LiveAlone {
+		return nil, nil
+	}
+	// rotatelogs -n leaves the live file as it is, and goes on in a numbered one, perhaps with the same lines.
+	if s.source.numberOf(f.path) >= 0 && live.version.Modified <= f.version.Modified || !hasOnlyLinesOf(f, live) {
+		return nil, nil
+	}
+	if err := cmp.Or(live.checkHead(), s.source.checkStill(s.series)); err != nil {
+		return nil, err
+	}
+	s.live.Picked = append(s.live.Picked, sum)
+	return s.live, s.outbox.commit(nil, s.live)
+}
+
+// hasOnlyLinesOf reports whether other has each line of f's first chunk. A file that cannot be read shows nothing.
+func hasOnlyLinesOf(f, other *file) bool {
+	text, _ := f.read(f.begin, chunkBytes)
+	wanted := map[string]bool{}
+	for line := range bytes.Lines(wholeLines(text)) {
+		wanted[string(line)] = true
+	}
+	for offset := other.begin; len(wanted) > 0; offset += int64(len(text)) {
+		text, _ = other.read(offset, chunkBytes)
+		if len(text) == 0 {
+			break
+		} else if lines := wholeLines(text); len(lines) > 0 {
+			text = lines
+		}
+		for line := range bytes.Lines(text) {
+			delete(wanted, string(line))
+			if len(wanted) == 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // comparedMoments is more than a server's workers spend writing to both files at a rotation.

@@ -29,6 +29,7 @@ import (
 // Timestamps keep real stretches from beginning alike. Where two do, see hasLeft.
 type inventory struct {
 	*series
+	source *source
 	outbox *outbox
 	// live is the cursor of the live file, once that has been read.
 	live *cursor
@@ -63,7 +64,7 @@ func newInventory(src *source, l *outbox) (*inventory, error) {
 			series.unreadable = errors.Join(series.unreadable, l.readHead(f))
 		}
 	}
-	return &inventory{series: series, outbox: l}, nil
+	return &inventory{series: series, source: src, outbox: l}, nil
 }
 
 // readHead reads f's head, and empties it if f is not a log. The live file is always one, and so is any that holds a known stretch.

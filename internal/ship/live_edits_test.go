@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/internal/knownbug"
 )
@@ -57,18 +58,94 @@ func TestAnEditOfTheLiveFileThroughARotatedNameIsDoubted(t *testing.T) {
 	}
 }
 
-// A server that is asked for one URL several times in a second, and is rotated twice in it, leaves the same files.
-func TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted(t *testing.T) {
-	if knownbug.Open(t, 475) {
-		return
+// Bug 475. The part has too few times to tell by, but has come while there was no rotation.
+func TestAFewLinesOfTheLiveFileUnderARotatedNameAreDoubted(t *testing.T) {
+	t.Parallel()
+	for name, commands := range map[string][]string{
+		"the last line":           {"tail -n 1 access.log >access.log.tmp"},
+		"three lines":             {"sed -n '20p;50p;80p' access.log >access.log.20270106"},
+		"backwards":               {"tac access.log >access.log.tmp"},
+		"the file is first empty": {"sleep 0.05; : >access.log.tmp", "tail -n 2 access.log >access.log.tmp"},
+		"a number":                {"tail -n 1 access.log >access.log.1; touch -d '1 minute ago' access.log.1"},
+	} {
+		for _, timed := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", ", timed), func(t *testing.T) {
+				w := newWorld(t)
+				if timed {
+					w.config.Rules, w.want["/a"] = Rules{Format: "nginx", Counters: []string{"requests"}}, 100
+					w.write(string(requests(0, 100, 1)))
+				} else {
+					w.writeLines("/a", 100)
+				}
+				if len(commands) > 1 && sight(w.path("")).born.Sec == 0 {
+					knownbug.Lacks(t, "this file system has no times of birth")
+				}
+				w.expectAll()
+				for _, command := range commands {
+					cmd := exec.Command("sh", "-c", command)
+					cmd.Dir = filepath.Dir(w.config.Log)
+					w.must(cmd.Run())
+					_ = w.poll()
+				}
+				// The doubt outlasts a restart and a rotation.
+				w.stop()
+				w.rename("", "-20270107")
+				w.reopen()
+				d, ok := errors.AsType[*doubt](w.poll())
+				w.expectCounted()
+				if !ok {
+					t.Fatal("there is no doubt")
+				}
+				w.stop()
+				w.config.SkipFiles = []string{d.id}
+				w.expectAll()
+				w.expectAdmitted(false)
+			})
+		}
 	}
-	w := newNginxWorld(t)
-	w.write(string(requests(0, 100, 1)))
-	w.want["/a"] = 100
-	w.expectAll()
-	w.put(".tmp", requests(99, 100, 1))
-	if err := w.poll(); !errors.As(err, new(*doubt)) {
-		w.expectCounted()
+}
+
+// A server can write the live file's lines to another that is new to the shipper, while the live file stays.
+func TestTheSameLinesInTwoFilesOfOneServerAreCounted(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]func(*world){"a worker is late": renamesTo(".1"), "rotatelogs -n": nothing} {
+		t.Run(name, func(t *testing.T) {
+			w := newNginxWorld(t)
+			before(w)
+			w.write(string(requests(0, 2, 1)))
+			w.want["/a"] = 2
+			w.expectAll()
+			w.put(".1", requests(1, 2, 1))
+			w.want["/a"]++
+			if name == "a worker is late" {
+				w.age(-time.Second)
+			}
+			w.expectAll()
+			w.expectAdmitted(false)
+		})
+	}
+}
+
+// Each of these has a twin, in TestAPartOfTheLiveFileCanLookLikeNewLines.
+func TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted(t *testing.T) {
+	for name, h := range map[string]history{
+		"a number":                 {func(w *world) { w.must(w.poll()) }, func(w *world) { w.put(".1", requests(99, 100, 1)) }},
+		"before the shipper looks": {func(w *world) { w.put(".tmp", requests(99, 100, 1)) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Open(t, 475) {
+				return
+			}
+			w := newNginxWorld(t)
+			w.write(string(requests(0, 100, 1)))
+			w.want["/a"] = 100
+			for _, happen := range h {
+				happen(w)
+			}
+			if err := w.poll(); !errors.As(err, new(*doubt)) {
+				w.expectCounted()
+			}
+		})
 	}
 }
 

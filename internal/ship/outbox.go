@@ -95,6 +95,8 @@ type idleness struct {
 	IdleChanged int64 `json:",omitempty"`
 	// Live is the live file's cursor at the last look that read every file, or 0 if that was idle.
 	Live uint64 `json:",omitempty"`
+	// LiveAlone means that no older file was empty then. The server's late lines would make a new stretch of such a one.
+	LiveAlone bool `json:",omitempty"`
 	// Numbering is that of the rotated files at that look, and IdleAfterNumber the number of IdleAfter's file.
 	Numbering       numbering `json:",omitempty"`
 	IdleAfterNumber int       `json:",omitempty"`

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"os"
@@ -123,4 +124,23 @@ func TestAnAbandonedRotationCanLookLikeADeletedFile(t *testing.T) {
 	expectTwins(t,
 		history{logsRead, copiesAndTruncates, logsLost, copiesAndTruncates, deletes(".1"), logsKept, copiesAndTruncates},
 		history{logsRead, copiesAndTruncates, nothing, movesUp, nothing, logsKept, copiesAndTruncates})
+}
+
+// Bug 475. In the first history of each pair a person copies a line, and in the second the server writes it again.
+func TestAPartOfTheLiveFileCanLookLikeNewLines(t *testing.T) {
+	t.Parallel()
+	copies := func(suffix string) func(*world) {
+		return func(w *world) { w.put(suffix, bytes.SplitAfter(w.content(""), newline)[1]) }
+	}
+	t.Run("a number, or rotatelogs -n", func(t *testing.T) {
+		goesOn := func(w *world) { w.put(".1", []byte("3 /kept 1\n")) }
+		expectTwins(t, history{both(logsRead, logsKept), copies(".1")}, history{both(logsRead, logsKept), goesOn})
+	})
+	t.Run("after a rotation that the shipper has not seen, or one rotation more", func(t *testing.T) {
+		const first, second = "-20270101", "-20270102"
+		today := logs("4 /today 1\n3 /kept 1\n")
+		expectTwins(t,
+			history{logsRead, copiesTo(first), both(today, copies(second))},
+			history{logsRead, copiesTo(first), both(both(logsKept, copiesTo(second)), today)})
+	})
 }

@@ -201,7 +201,7 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	hasLive := live != nil
 	now := idleness{Idle: inventory.live == nil, IdleAbsent: !hasLive}
 	if inventory.live != nil {
-		now.Live = inventory.live.ID
+		now.Live, now.LiveAlone = inventory.live.ID, !slices.ContainsFunc(inventory.files, inventory.awaitsLateLines)
 	}
 	var newest, newestKept int64
 	for _, c := range slices.Clone(s.outbox.cursors) {
@@ -298,6 +298,14 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	// A doubt that has ended by itself has gone with its file, and so with the new lines in it.
 	l.Missed, l.Doubted, l.idleness = l.Missed || l.Doubted, false, now
 	return l.commit(nil)
+}
+
+// awaitsLateLines reports whether f is empty, and may be the file that was live before the present one.
+func (s *inventory) awaitsLateLines(f *file) bool {
+	live := s.series.live()
+	return f != live && f.isEmpty() && f.born() <= live.born() && !slices.ContainsFunc(s.files, func(other *file) bool {
+		return !other.live && other.version.Modified > f.version.Modified+int64(keptOpenFor)
+	})
 }
 
 // isBare reports whether f is empty, or only a header that no stretch is known by. Only its time tells it from others.
