@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"unicode/utf8"
@@ -130,6 +131,21 @@ func (f *file) born() int64 {
 		return 0
 	}
 	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
+}
+
+// hasWriter reports whether some process is known to have the file open for writing, since the kernel then refuses a lease.
+// It tells only the file's owner, or a process with CAP_LEASE. A network's file system refuses leases for other reasons too.
+func (f *file) hasWriter() bool {
+	var system unix.Statfs_t
+	if unix.Fstatfs(int(f.disk.Fd()), &system) != nil ||
+		slices.Contains([]uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}, uint32(system.Type)) {
+		return false
+	}
+	_, err := unix.FcntlInt(f.disk.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, _ = unix.FcntlInt(f.disk.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // closing the file ends it too
+	}
+	return errors.Is(err, unix.EAGAIN)
 }
 
 // deleted describes a file that has no name left. For any other it returns nil.

@@ -5,9 +5,12 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/internal/knownbug"
 )
@@ -63,8 +66,7 @@ func TestARunningShipperCountsTheCopiesBetweenItsLooks(t *testing.T) {
 }
 
 // lateLines has the shipper stop after it has seen a rotation. The server may then write on to the rotated file, which the next rotation deletes.
-func lateLines(t *testing.T, late, restarts bool) {
-	w := newWorld(t)
+func lateLines(w *world, late, restarts bool) {
 	w.writeLines("/a", 20)
 	w.expectAll()
 	if restarts {
@@ -88,16 +90,30 @@ func lateLines(t *testing.T, late, restarts bool) {
 }
 
 func TestLateLinesInARotatedFileThatIsDeletedAreAdmitted(t *testing.T) {
-	lateLines(t, true, false)
-	lateLines(t, false, false)
-	lateLines(t, false, true)
+	lateLines(newWorld(t), true, false)
+	lateLines(newWorld(t), false, false)
+	lateLines(newWorld(t), false, true)
 }
 
 func TestLateLinesAreAdmittedByAShipperThatStartedAfterTheRotation(t *testing.T) {
+	lateLines(newWorld(t), true, true)
+}
+
+// The packaged shipper does not own the log, and has no capabilities.
+func TestLateLinesAreAdmittedByAShipperThatMayTakeNoLease(t *testing.T) {
 	if knownbug.Open(t, 357) {
 		return
 	}
-	lateLines(t, true, true)
+	w := newWorld(t)
+	if err := os.Chown(w.path(""), os.Getuid()+1, -1); err != nil {
+		knownbug.Lacks(t, err)
+	}
+	runtime.LockOSThread() // the thread ends with the test
+	header, capabilities := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	w.must(unix.Capget(&header, &capabilities[0]))
+	capabilities[0].Effective &^= 1 << unix.CAP_LEASE
+	w.must(unix.Capset(&header, &capabilities[0]))
+	lateLines(w, true, true)
 }
 
 // shred fills a file of a few bytes with noise, which may happen to have a newline and no control character.

@@ -228,7 +228,9 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 			c.MissedSince, c.Rotated = time.Time{}, c.Rotated || hasLive && c != inventory.live
 			// A writer that opens the log for each line never closes the rotated file, but shows in the live one that it has moved on.
 			c.Held = slices.ContainsFunc(copies, func(f *file) bool {
-				return s.arrivals.isUnclosed(f) && len(f.head) >= len(c.Head) && !inventory.isOnItsWayOut(f) && (now.Idle || time.Since(time.Unix(0, f.version.Modified)) < keptOpenFor)
+				// A shipper that has only just started has not watched the file. A copy that is being made is younger than the live file.
+				unwatched := (!before.Rotated || before.Held) && (c.writtenIn(f) || hasLive && f.born() < live.born())
+				return (s.arrivals.isUnclosed(f) || unwatched && f.hasWriter()) && len(f.head) >= len(c.Head) && !inventory.isOnItsWayOut(f) && (now.Idle || time.Since(time.Unix(0, f.version.Modified)) < keptOpenFor)
 			})
 		case c.MissedSince.IsZero() || c.MissedSince.After(time.Now()):
 			// If its start is left, the file is still open, or was compressed at once, which drops late lines whatever the shipper does.
