@@ -199,9 +199,9 @@ func nameParts(f *file) (shape string, numbers []int) {
 func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	l, live := s.outbox, inventory.series.live()
 	hasLive := live != nil
-	now := idleness{Idle: inventory.live == nil, IdleAbsent: !hasLive, Numbering: numberingOf(s.source.numbers(inventory.series))}
+	now := idleness{Idle: inventory.live == nil, IdleAbsent: !hasLive}
 	if inventory.live != nil {
-		now.Live = inventory.live.ID
+		now.Live, now.LiveAlone = inventory.live.ID, !slices.ContainsFunc(inventory.files, inventory.awaitsLateLines)
 	}
 	var newest, newestKept int64
 	for _, c := range slices.Clone(s.outbox.cursors) {
@@ -228,7 +228,9 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 			c.MissedSince, c.Rotated = time.Time{}, c.Rotated || hasLive && c != inventory.live
 			// A writer that opens the log for each line never closes the rotated file, but shows in the live one that it has moved on.
 			c.Held = slices.ContainsFunc(copies, func(f *file) bool {
-				return s.arrivals.isUnclosed(f) && len(f.head) >= len(c.Head) && !inventory.isOnItsWayOut(f) && (now.Idle || time.Since(time.Unix(0, f.version.Modified)) < keptOpenFor)
+				// A shipper that has only just started has not watched the file. A copy that is being made is younger than the live file.
+				unwatched := (!before.Rotated || before.Held) && (c.writtenIn(f) || hasLive && f.born() < live.born())
+				return (s.arrivals.isUnclosed(f) || unwatched && f.hasWriter()) && len(f.head) >= len(c.Head) && !inventory.isOnItsWayOut(f) && (now.Idle || time.Since(time.Unix(0, f.version.Modified)) < keptOpenFor)
 			})
 		case c.MissedSince.IsZero() || c.MissedSince.After(time.Now()):
 			// If its start is left, the file is still open, or was compressed at once, which drops late lines whatever the shipper does.
@@ -262,6 +264,7 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 			}
 		}
 	}
+	now.Numbering, now.IdleAfterNumber = s.numberingAt(inventory, now)
 	var empty []int64
 	for _, f := range inventory.files {
 		if !now.Idle || f.live || f.unlisted {
@@ -297,6 +300,14 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	// A doubt that has ended by itself has gone with its file, and so with the new lines in it.
 	l.Missed, l.Doubted, l.idleness = l.Missed || l.Doubted, false, now
 	return l.commit(nil)
+}
+
+// awaitsLateLines reports whether f is empty, and may be the file that was live before the present one.
+func (s *inventory) awaitsLateLines(f *file) bool {
+	live := s.series.live()
+	return f != live && f.isEmpty() && f.born() <= live.born() && !slices.ContainsFunc(s.files, func(other *file) bool {
+		return !other.live && other.version.Modified > f.version.Modified+int64(keptOpenFor)
+	})
 }
 
 // isBare reports whether f is empty, or only a header that no stretch is known by. Only its time tells it from others.
