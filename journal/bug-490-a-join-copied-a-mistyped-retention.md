@@ -11,14 +11,26 @@ Once the coordinator is mended the branch is `settings_differ`, which brings a p
 
 To refuse the nightly backup instead would not have kept the branch's counts. It would also have stopped the backups after each deliberate change.
 
-**Fix, for a folder that is moved.** A join that copies the retention notes its value and the time beside the identity, in `FILE.copied`. While the branch runs with that value,
-a folder that has another retention takes no new policy until 7 days after the join. A new folder has no policy, so it takes the first match as before.
+**Fix, on a machine that has joined.** A join that copies the retention notes its value and the time beside the identity, in `FILE.copied`. While the branch runs with that value,
+a moved or restored folder that kept more takes no new policy, and the log says why. That wait first ended 7 days after the join, and a flag that was still wrong then erased the history.
+It now has no limit, since time is no second party. A person ends it by mending the flag, or by deleting the note and restarting.
 
-**Still open.** Either folder forgets if the flag is still wrong after the 7 days. A moved one forgets at once if an earlier build made the join or recorded no policy, or the machine's clock was a week behind at the join.
-To wait without limit would need a person whenever a folder is from before a deliberate change, since it has the same bytes, flags, note and hellos as after a typo. Only a join that asks a person for the retention would be a second party.
+- A folder of an earlier build has no policy. It waits too if it has batches from over a day before the join. Midnights date those, so it takes two days to be sure. A new folder takes the first match as before.
+- The branch deletes the note once a coordinator shares another retention with it. A person has then set the machine's own, and a later return to the copied value acts at once.
 
-**Test.** `store.TestARestoredFolderForgetsNothingByAMistypedRetention` and `TestABackupFromBeforeAChangeOfRetentionNeedsNoPerson`. For a move, `TestAMovedFolderForgetsNothingByAMistypedRetention` and `TestJoiningAgainDoesNotCopyAMistypedRetention` in `cmd/treetop`.
-`TestAMistypedRetentionThatStandsForOverAWeekForgetsNothing` and `TestAFolderThatIsMovedAfterAJoinWithNoNoteForgetsNothing` are the open parts.
+With real processes and an hour of 1 s, a folder was moved to a machine that had joined with 5 s for 840. After nine such days the flags were mended. The old key was gone on `0e3b8df`, and is now kept.
 
-**Cost.** A backup that has another retention or hour than the fleet, or is from a build that recorded none, frees no key for 7 days. If that branch is full, raise its limit. `state` gains `policy_restored`.
-So does a folder that is moved to a new machine across a deliberate change, counting from the join. To delete `FILE.copied` and restart ends that wait.
+**Fix, with no note.** An earlier build's join left none. A folder that its birthmark shows to be a copy now waits 7 days, as a restored one does.
+
+**Still open** after such a join: at once if nothing shows that the folder has moved, and otherwise after the 7 days. That build wrote the very settings that a person writes for a deliberate change, so no later one can tell the two apart.
+We tried taking every shorter retention for a copied one. The marked test passed, but no deliberate change freed a key any more, and three tests of that failed.
+A new folder also forgets by the retention that it joined with. It has no other to go by, and neither has the first branch of a new fleet.
+
+**Test.** `store.TestARestoredFolderForgetsNothingByAMistypedRetention` and `TestABackupFromBeforeAChangeOfRetentionNeedsNoPerson`. For a move, `TestAMovedFolderForgetsNothingByAMistypedRetention`, `TestAMistypedRetentionThatStandsForOverAWeekForgetsNothing`,
+`TestAMovedFolderThatHasNoPolicyForgetsNothingByACopiedRetention` and `TestAFolderThatIsKnownForACopyForgetsNothingForAWeek`. In `cmd/treetop`, `TestJoiningAgainDoesNotCopyAMistypedRetention` and `TestAJoinsNoteGoesOnceAnotherRetentionIsShared`.
+`TestAFolderThatIsMovedAfterAJoinWithNoNoteForgetsNothing` is the open part.
+One test used to demand that a moved folder forgets after the 7 days, with the very inputs under which a marked one forbade it. It is now `TestAFolderThatIsMovedDuringAChangeOfRetentionForgetsOnceAPersonAgrees`.
+
+**Cost.** A backup or a copy that has another retention or hour than the fleet frees no key for 7 days, nor does a backup from a build that recorded none. If that branch is full, raise its limit. `state` gains `policy_restored`.
+A folder that comes to a newly joined machine across a deliberate shortening, or from a build that recorded no policy, frees no key until a person deletes the note. It is counted meanwhile, but may fill up.
+So may a new folder that takes batches before it meets a coordinator, if the machine's clock was over a day ahead at the join.

@@ -133,7 +133,7 @@ func (p policy) keepsAllOf(other policy) bool {
 	return p.Hour == other.Hour && (p.Retention == 0 || other.Retention != 0 && p.Retention >= other.Retention)
 }
 
-// keepsRestoredPolicy reports whether it is too soon to replace the policy that came with a backup. A new machine has its
+// keepsRestoredPolicy reports whether it is too soon to replace the policy that came with a backup or a copy. A new machine has its
 // settings from the coordinator that it joined by, so their match is only one party's word. The wait lets a person mend it.
 func (g *group) keepsRestoredPolicy() bool {
 	l, own := g.manifest, g.ownPolicy()
@@ -145,13 +145,23 @@ func (g *group) keepsRestoredPolicy() bool {
 	return last.Ongoing || last.To.provisional || !l.Timeline.Known || g.now-l.unproven() < last.To.unix+wait
 }
 
-// keepsMovedPolicy is the same wait for a folder that had another retention before this machine joined. It runs from the join.
-func (g *group) keepsMovedPolicy() bool {
+// keepsMovedPolicy reports whether the folder kept more before it came to a machine that has its retention only from a coordinator.
+// No wait makes that two parties' word, so it lasts until a person has changed the retention or vouched for it.
+func (g *group) keepsMovedPolicy() (keeps bool) {
 	l, own, copied := g.manifest, g.ownPolicy(), g.opts.RetentionCopied
-	if copied.IsZero() || l.Policy == (policy{}) || l.Policy.Retention == own.Retention || own.keepsAllOf(l.Policy) {
-		return false
+	switch {
+	case copied.IsZero() || own.Retention == 0:
+	case l.Policy == policy{}:
+		// An earlier build recorded none. A day is allowed for the clock that dated the join, and midnights date the batches to within another.
+		keeps = l.lastBefore(copied.Unix()-hoursPerDay*own.Hour, false) > 0
+	default:
+		keeps = l.Policy.Retention != own.Retention && !own.keepsAllOf(l.Policy)
 	}
-	return !l.Timeline.Known || g.now-l.unproven() < copied.Unix()+restoredDays*hoursPerDay*max(own.Hour, l.Policy.Hour)
+	if keeps && !g.toldOfCopied.Swap(true) {
+		g.opts.Logger.Warn("the branch forgets nothing, since its folder kept more than the retention that 'treetop join' copied from a coordinator; "+
+			"if that retention is right, delete the file whose name is the identity's with .copied added, and restart the branch", "retention", g.opts.Retention)
+	}
+	return keeps
 }
 
 // keptDays returns the hour by which baselines are kept, and for how many days.
@@ -170,7 +180,7 @@ func (g *group) keptDays() (hour, days int64) {
 // needs no batch, so a branch that is closed, or full, ages too.
 func (g *group) age() {
 	l, hour := g.manifest, g.hourSeconds()
-	if own := g.ownPolicy(); g.matched.Load() && (l.Policy != own || l.PolicyRestored) && !g.keepsRestoredPolicy() && !g.keepsMovedPolicy() {
+	if own := g.ownPolicy(); g.matched.Load() && (l.Policy != own || l.PolicyRestored) && !g.keepsMovedPolicy() && !g.keepsRestoredPolicy() {
 		g.addEvent(event{Policy: &own})
 	}
 	if !g.policyMatches() || !l.Timeline.Known {

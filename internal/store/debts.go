@@ -553,7 +553,7 @@ func (l *manifest) writeOff() {
 func (l *manifest) addCopy() {
 	onlyCopied := l.OnlyCopied || !l.behind()
 	l.findLoss(l.Seq)
-	l.OnlyCopied = onlyCopied
+	l.OnlyCopied, l.PolicyRestored = onlyCopied, true
 }
 
 func (l *manifest) addRestore() {

@@ -55,7 +55,7 @@ type manifest struct {
 	Horizon uint64 `json:"horizon,omitempty"`
 	// Policy is the last that a coordinator has shared.
 	Policy policy `json:"policy,omitzero"`
-	// PolicyRestored is set if Policy came with a backup, and no coordinator has shared one since.
+	// PolicyRestored is set if Policy came with a backup or a copy, and no coordinator has shared one since.
 	PolicyRestored bool `json:"policy_restored,omitempty"`
 
 	leaping

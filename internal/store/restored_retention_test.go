@@ -93,13 +93,16 @@ func TestAMovedFolderForgetsNothingByAMistypedRetention(t *testing.T) {
 	wantValue(t, m.s, "/old", 0, 0, 7)
 }
 
-func TestAFolderThatIsMovedDuringAChangeOfRetentionNeedsNoPerson(t *testing.T) {
+// The folder cannot tell this from a mistyped retention, so it waits for a person to take the join's note away.
+func TestAFolderThatIsMovedDuringAChangeOfRetentionForgetsOnceAPersonAgrees(t *testing.T) {
 	m := withHistory(t, rightRetention)
 	m.opts.RetentionCopied = m.opts.Now()
 	m.shareRetention(shortRetention)
-	m.live(48, 8*24)
+	m.live(48, 10*24)
 	m.wantKeys(2)
-	m.live(8*24, 10*24)
+	m.opts.RetentionCopied = time.Time{}
+	m.shareRetention(shortRetention)
+	m.live(10*24, 10*24+4)
 	m.wantKeys(1)
 }
 
@@ -113,18 +116,62 @@ func TestANewFolderForgetsByACopiedRetention(t *testing.T) {
 }
 
 func TestAMistypedRetentionThatStandsForOverAWeekForgetsNothing(t *testing.T) {
-	if knownbug.Open(t, 490) {
-		return
+	for name, arrive := range map[string]func(*machine){
+		"moved":                        func(*machine) {},
+		"restored":                     (*machine).restoreElsewhere,
+		"joined with its clock behind": func(m *machine) { m.opts.RetentionCopied = m.opts.Now().AddDate(0, -1, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := withHistory(t, rightRetention)
+			m.opts.RetentionCopied = m.opts.Now()
+			arrive(m)
+			m.shareRetention(shortRetention)
+			m.live(48, 10*24)
+			m.shareRetention(rightRetention)
+			wantValue(t, m.s, "/old", 0, 0, 7)
+		})
 	}
-	m := withHistory(t, rightRetention)
+}
+
+// Bug 490. An earlier build ran the folder, and recorded no policy.
+func TestAMovedFolderThatHasNoPolicyForgetsNothingByACopiedRetention(t *testing.T) {
+	m := newMachine(t)
+	m.opts.Retention, m.opts.AwaitFleet = rightRetention, true
+	m.reboot(0)
+	mustSend(t, m.s, "", 0, one("/old", 7))
+	m.live(0, 72)
 	m.opts.RetentionCopied = m.opts.Now()
 	m.shareRetention(shortRetention)
-	m.live(48, 10*24)
+	m.live(72, 12*24)
 	m.shareRetention(rightRetention)
 	wantValue(t, m.s, "/old", 0, 0, 7)
 }
 
-// An earlier build made the join, and left no note that it had copied the retention.
+func TestANewFolderThatMeetsItsCoordinatorLateForgetsByACopiedRetention(t *testing.T) {
+	m := newMachine(t)
+	m.opts.Retention, m.opts.AwaitFleet, m.opts.RetentionCopied = shortRetention, true, m.opts.Now().Add(12*time.Hour)
+	m.reboot(0)
+	mustSend(t, m.s, "", 0, one("/old", 7))
+	m.live(0, 48)
+	m.shareRetention(shortRetention)
+	m.live(48, 52)
+	m.wantKeys(1)
+}
+
+// Bug 490. An earlier build made the join, and left no note that it had copied the retention.
+func TestAFolderThatIsKnownForACopyForgetsNothingForAWeek(t *testing.T) {
+	m := withHistory(t, rightRetention)
+	m.reboot(0)
+	wantError(t, m.s.Copied(), nil)
+	wantError(t, m.s.AcceptLoss(), nil)
+	m.shareRetention(shortRetention)
+	m.live(48, 8*24)
+	m.wantKeys(2)
+	m.live(8*24, 10*24)
+	m.wantKeys(1)
+}
+
+// There is no note, and the folder has moved with its disk or to another path, so nothing shows that it has.
 func TestAFolderThatIsMovedAfterAJoinWithNoNoteForgetsNothing(t *testing.T) {
 	if knownbug.Open(t, 490) {
 		return

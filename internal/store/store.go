@@ -186,6 +186,8 @@ type Store struct {
 
 	// matched is set once a coordinator has shown the same hour and retention.
 	matched atomic.Bool
+	// toldOfCopied is set once the log says why a copied retention is not acted on.
+	toldOfCopied atomic.Bool
 	// resave asks for a checkpoint, since the last may rest on a damaged file.
 	resave atomic.Bool
 	// spoiled names the damaged baselines that mend last found.
