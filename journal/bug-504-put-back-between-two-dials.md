@@ -11,13 +11,20 @@ From 25 s after that start until 56 s, exact answers left out the added branch.
 
 Each refusal also names the time of the coordinator's start, and a refusal in other words than the last ends the pause. That covers a coordinator that was not outdated before the restore.
 
-**Still open** if either end runs an earlier build, or the handshake itself fails and the coordinator was not outdated when it last heard the stamp, or the branch dials [several addresses](bug-507-showings-took-the-link.md). That needs a branch whose certificate has expired or is from across a rotation,
-that is refused both before and after the restore, and is the only witness. The answers stop once the minute is over.
+**Second fix.** A handshake that fails, for a certificate that has expired or is from across a rotation, ends in an alert of TLS, which has no words. But the coordinator's own certificate comes before that.
+The time of its start now goes with the certificate, in the place of a stapled OCSP response (`link/refusal.go`), and a new one ends the pause. That adds no handshake, so it also serves a branch that dials [several addresses](bug-507-showings-took-the-link.md).
+A coordinator of an earlier build names no process. If it is the only one, it is shown the stamp after nearly every dial, as an outdated one is.
 
-An alert of TLS has no words, so the fix does not reach it. We weighed two other cures, and built neither.
-To show the stamp after every dial would double, for good and outside the share, the handshakes of every branch that is rightly refused. To await witnesses for 85 s would more than treble the outage after every restore.
+With real processes, the witness was from after a rotation, and the coordinator was killed, put back and started at once. On `0e3b8df` exact answers lacked the witness from 25 s on.
+The case now gets 503 within 8 s: with one address or two, whether or not the coordinator was outdated before, and with one address also at a coordinator of that build.
 
-**Tests.** `link.TestARefusalTellsOneProcessFromTheNext`, `enrol.TestAnotherProcessIsShownTheStampAtOnce`, `TestAnOutdatedCoordinatorIsShownTheStampAfterEveryDial` and `TestACoordinatorThatLacksNothingIsShownTheStampOnceAMinute` pass.
-`TestACoordinatorThatIsPutBackBetweenTwoRefusalsIsShownTheStampInTime` is marked as open.
+**Still open** if the branch runs an earlier build, or the coordinator does and the branch dials several addresses. Both still showed with real processes. The answers stop once the minute is over.
+In the first the pause is that build's. In the second nothing shows the restart, and to show the stamp to each coordinator after every dial was tried: it took up to 85% of a link, which is bug 507.
+To await witnesses for 85 s would cover the first too, but would more than treble the outage after every restore, for good.
 
-**Cost.** The reply gains the field `outdated`, which earlier builds pass over. While a coordinator is outdated, each branch that it refuses makes up to twice as many handshakes, and the added ones are outside the share.
+**Tests.** `link.TestARefusalTellsOneProcessFromTheNext` and `TestAFailedHandshakeTellsOneProcessFromTheNext`. In `enrol`, `TestAnotherProcessIsShownTheStampAtOnce`, `TestAProcessThatRefusesWithoutWordsIsShownTheStampAtOnce`,
+`TestACoordinatorThatIsPutBackBetweenTwoRefusalsIsShownTheStampInTime`, `TestAnOutdatedCoordinatorIsShownTheStampAfterEveryDial` and `TestACoordinatorThatLacksNothingIsShownTheStampOnceAMinute`.
+`TestOneOfSeveralCoordinatorsOfAnEarlierBuildIsShownTheStampInTime` is marked as open.
+
+**Cost.** The reply gains the field `outdated`, and a handshake about 40 bytes. Earlier builds pass over both. While a lone coordinator is outdated or runs an earlier build, each branch that it refuses makes up to twice as many handshakes, and the added ones are outside the share.
+Nobody vouches for the time of a start, so a stranger who answers a branch's dials can have it try one showing after each, in envelopes. Anyone who dials a coordinator can learn when it started.

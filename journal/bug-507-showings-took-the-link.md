@@ -10,4 +10,4 @@
 
 **Test.** `enrol.TestOneOfSeveralOutdatedCoordinatorsIsShownTheStampOnceAMinute`.
 
-**Cost.** A case of bug 504 is open again for a branch that dials several addresses.
+**Cost.** A case of bug 504 is open again for a branch that dials several addresses. Since the second fix of that bug, it needs an earlier build.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -16,6 +17,7 @@ import (
 const showEvery = time.Minute
 
 // outdatedEvery takes its place while the only coordinator is outdated. A person is then likely to try another backup, which forgets the stamp.
+// So it does if that coordinator runs an earlier build, whose restart may not show.
 // With a wait of dialledBy for the next dial, it must fit in the 25 s for which that start awaits witnesses.
 const outdatedEvery = 3 * time.Second
 
@@ -95,11 +97,13 @@ func (r *Refusals) follow(ctx context.Context, addr string) {
 		case <-ctx.Done():
 			return
 		case d := <-r.dials[addr]:
-			// Other words may be those of another process, or of one that has another authority now. What is not trusted has no say in them.
+			// Other words may be those of another process, or of one that has another authority now. What is not trusted can only name its process.
 			words, trusted := fmt.Sprint(d.refusal), !errors.Is(d.refusal, pki.ErrMissedRotation)
 			if !trusted {
 				words = ""
 			}
+			refusal, _ := errors.AsType[link.Refusal](d.refusal)
+			words += refusal.Process
 			if words != last {
 				next, last = time.Now(), words
 			}
@@ -110,7 +114,7 @@ func (r *Refusals) follow(ctx context.Context, addr string) {
 				switch taken, outdated := r.show(ctx, addr, failures, stamp, trusted); {
 				case !taken:
 					next, failures = time.Now().Add(showEvery/4), failures+1
-				case outdated && len(r.dials) == 1:
+				case (outdated || refusal.Process == "") && len(r.dials) == 1:
 					next, failures = time.Now().Add(outdatedEvery), 0
 				default:
 					next, failures = time.Now().Add(showEvery), 0

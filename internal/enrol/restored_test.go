@@ -13,6 +13,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/roster"
 )
@@ -20,7 +21,7 @@ import (
 var errNotListed = errors.New("not on the roster")
 
 // showings has a coordinator refuse a branch's dials, one every 8 s. It returns the numbers of the dials after which the stamp was shown.
-// If lacks is set, the stamp makes the coordinator outdated.
+// A plain error is the refusal of one and the same process. If lacks is set, the stamp makes the coordinator outdated.
 func showings(t *testing.T, lacks bool, refusals ...error) (shown map[int]bool) {
 	return showingsAmong(t, []string{"hq"}, lacks, refusals...)
 }
@@ -52,6 +53,9 @@ func showingsAmong(t *testing.T, coordinators []string, lacks bool, refusals ...
 		r.sender = func(int, *pki.Identity) sender { return r.enveloped }
 		go r.Run(t.Context())
 		for _, refusal := range refusals {
+			if !errors.As(refusal, new(link.Refusal)) {
+				refusal = link.Refusal{Err: refusal, Process: "first"}
+			}
 			r.Dialled("hq", refusal)
 			time.Sleep(8 * time.Second)
 		}
@@ -98,13 +102,34 @@ func TestAnotherProcessIsShownTheStampAtOnce(t *testing.T) {
 	}
 }
 
-// An alert of TLS has no words, and an earlier build's are always the same. The branch then cannot tell the process that lacked nothing
+// Bug 504. An alert of TLS has no words, so only the name of the process shows the restart.
+func TestAProcessThatRefusesWithoutWordsIsShownTheStampAtOnce(t *testing.T) {
+	for _, e := range []error{errors.New("tls: bad certificate"), pki.ErrMissedRotation} {
+		next := link.Refusal{Err: e, Process: "second"}
+		for _, coordinators := range [][]string{{"hq"}, {"hq", "other"}} {
+			if shown := showingsAmong(t, coordinators, false, e, e, next, next); len(shown) != 2 || !shown[2] {
+				t.Errorf("%q: one of %v restarted before the third of four dials, and the stamp was shown after %v", e, coordinators, shown)
+			}
+		}
+	}
+}
+
+// Bug 504. An earlier build's refusals are always the same, so the branch cannot tell the process that lacked nothing
 // from the one that has taken its place just after the first dial.
 func TestACoordinatorThatIsPutBackBetweenTwoRefusalsIsShownTheStampInTime(t *testing.T) {
+	e := link.Refusal{Err: errNotListed}
+	if shown := showings(t, false, e, e, e, e); len(shown) != 4 {
+		t.Errorf("of four dials, the stamp was shown after %v", shown)
+	}
+}
+
+// To show it to each of them so often took more than the share (bug 507).
+func TestOneOfSeveralCoordinatorsOfAnEarlierBuildIsShownTheStampInTime(t *testing.T) {
 	if knownbug.Open(t, 504) {
 		return
 	}
-	if shown := showings(t, false, errNotListed, errNotListed, errNotListed, errNotListed); len(shown) < 2 {
+	e := link.Refusal{Err: errNotListed}
+	if shown := showingsAmong(t, []string{"hq", "other"}, false, e, e, e, e); len(shown) < 2 {
 		t.Error("the stamp was not shown again within the 25 s for which a coordinator awaits witnesses")
 	}
 }

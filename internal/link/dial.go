@@ -49,7 +49,7 @@ type DialConfig struct {
 	NewHandler func() Handler
 	// TrafficFile, if set, is the path of a small file in which the branch notes what its link has lately carried, so that restarts keep to the share.
 	TrafficFile string
-	// Dialled, if set, is told after each dial why the coordinator has refused the branch, or nil if it has not. It must not block.
+	// Dialled, if set, is told after each dial of the coordinator's Refusal, or nil if there was none. It must not block.
 	Dialled    func(addr string, refusal error)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -314,7 +314,7 @@ func resolve(ctx context.Context, hostPort string) (addrs []netip.AddrPort, err 
 }
 
 // connect returns an admitted connection. Old is the one that it is to replace, or nil.
-func (t *target) connect(ctx context.Context, old *server) (*server, error) {
+func (t *target) connect(ctx context.Context, old *server) (_ *server, err error) {
 	if err := t.awaitRoom(ctx); err != nil {
 		return nil, err
 	}
@@ -332,6 +332,12 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 	}
 	config, ours, began := t.tls.Clone(), t.config.Identity.Certificate(), time.Now()
 	config.ServerName = t.config.Identity.ServerName()
+	process := hearProcess(config)
+	defer func() {
+		if isRefusal(err) {
+			err = Refusal{err, process()}
+		}
+	}()
 	if old != nil && old.quiet() {
 		config = unlessRevived(config, old)
 	}

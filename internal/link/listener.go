@@ -51,7 +51,7 @@ type Listener struct {
 	metrics    *metrics
 	handshakes *handshakeLimit
 	fleet      *protocol.Fleet
-	// began is in each refusal, so that a branch can tell that another process is refusing it, which has not seen its stamp.
+	// began is in each handshake and refusal, so that a branch can tell that another process is refusing it, which has not seen its stamp.
 	began string
 	// dropped is the socket's count, as last seen.
 	dropped atomic.Int64
@@ -93,6 +93,7 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 
 	l := &Listener{config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn)}
 	l.began = time.Now().UTC().Format(time.RFC3339Nano)
+	nameProcess(tls, l.began)
 	l.mux = newMux(socket, newEnvelopes(fleetKeys(config.Identity), config.Invitations), time.Now(), nil, nil)
 	l.fleet = protocol.NewFleet(config.Share, config.PortPackets, config.PortKbps)
 	l.transport = newTransport(l.mux)
