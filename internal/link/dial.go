@@ -157,9 +157,13 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			complaint = text
 			log.Warn("not connected; will keep dialling", "error", err)
 		}
+		latest := time.Now().Add(maxBackoff)
 		select {
 		case <-time.After(backoff(time.Since(outage), err)):
 		case <-ctx.Done():
+		}
+		if refusal, refused := errors.AsType[Refusal](err); refused {
+			d.leaveRoomForStamps(ctx, refusal, latest)
 		}
 	}
 	for ctx.Err() == nil {
@@ -335,7 +339,7 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 	process := hearProcess(config)
 	defer func() {
 		if isRefusal(err) {
-			err = Refusal{err, process()}
+			err = Refusal{err, process(), ours}
 		}
 	}()
 	if old != nil && old.quiet() {
@@ -440,19 +444,20 @@ func (d *dialer) drew(wire int) {
 
 // awaitRoom returns once the share has room for a handshake. It looks at random times, so that no address always comes last.
 func (d *dialer) awaitRoom(ctx context.Context) error {
-	for {
-		d.siteMu.Lock()
-		room := d.site.DialRoom(time.Since(d.origin))
-		d.siteMu.Unlock()
-		if room >= protocol.HandshakeBytes {
-			return nil
-		}
+	for d.room() < protocol.HandshakeBytes {
 		select {
 		case <-time.After(minBackoff + rand.N(minBackoff)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+	return nil
+}
+
+func (d *dialer) room() int {
+	d.siteMu.Lock()
+	defer d.siteMu.Unlock()
+	return d.site.DialRoom(time.Since(d.origin))
 }
 
 // hold returns why a connection has ended, or nil if it should be renewed: because the coordinator seems to have

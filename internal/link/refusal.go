@@ -5,8 +5,13 @@ package link
 // process's start therefore goes with that, in the place of a stapled OCSP response, for which every branch asks and has no other use.
 
 import (
+	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"sync/atomic"
+	"time"
+
+	"github.com/fernway/treetop/internal/link/protocol"
 )
 
 // A Refusal is the error of a dial that has reached a coordinator which will not have the branch as it is.
@@ -14,6 +19,8 @@ type Refusal struct {
 	Err error
 	// Process differs for each start of the coordinator, or is empty if that runs an earlier build. Nobody vouches for it.
 	Process string
+	// ours is the certificate that was refused.
+	ours *x509.Certificate
 }
 
 func (r Refusal) Error() string { return r.Err.Error() }
@@ -41,4 +48,21 @@ func hearProcess(config *tls.Config) (process func() string) {
 		return verify(state)
 	}
 	return func() string { return heard.Load().(string) }
+}
+
+// refusedRoom is about what a coordinator that goes on refusing a branch costs in one window: the showing of a stamp, and a dial every maxBackoff.
+// The share counts what they send, and they draw up to twice as much.
+const refusedRoom = 8 * protocol.HandshakeBytes
+
+// leaveRoomForStamps holds back the dial after a refusal while the share lacks refusedRoom for each other coordinator. The branch shows its stamp to
+// each by a handshake that cannot wait for the share, so the dials give way instead. They wait no later than they would in a long outage, or the stamp
+// would be late for a coordinator that has restarted. A new certificate ends the wait, since it may be admitted.
+func (d *dialer) leaveRoomForStamps(ctx context.Context, refusal Refusal, latest time.Time) {
+	needed := (len(d.config.Coordinators) - 1) * refusedRoom
+	for ctx.Err() == nil && time.Now().Before(latest) && d.room() < needed && d.config.Identity.Certificate().Equal(refusal.ours) {
+		select {
+		case <-time.After(min(minBackoff, time.Until(latest))):
+		case <-ctx.Done():
+		}
+	}
 }
