@@ -252,6 +252,10 @@ func retire(s *server) {
 // backoff returns how long to wait after a connection or a dial has ended with err. A coordinator that has no room
 // for a handshake refuses the same branch again for a while, and a few such dials would use up a slow link's share.
 func backoff(outage time.Duration, err error) time.Duration {
+	if errors.Is(err, errNoVerdict) {
+		// That dial has taken 20 of the 25 s for which the next process may await witnesses.
+		return 0
+	}
 	mean := min(max(outage/4, minBackoff), maxBackoff)
 	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == connectionRefused {
 		mean = max(mean, 2*refusalStands)
@@ -386,9 +390,15 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 	}
 	if _, refused := errors.AsType[*quic.ApplicationError](context.Cause(s.ctx)); !refused {
 		t.spoil()
+		if time.Since(began) >= protocol.IdleTimeout {
+			return nil, fmt.Errorf("%w: %w", errNoVerdict, context.Cause(s.ctx))
+		}
 	}
 	return nil, context.Cause(s.ctx)
 }
+
+// errNoVerdict ends a dial that has waited in vain after its handshake, as when the coordinator was killed just then.
+var errNoVerdict = errors.New("the coordinator neither admitted nor refused the branch")
 
 // closeOnRotation ends a connection as soon as the branch has a newer authority than the one that it was made under.
 // It waits neither for calls nor for a new connection, because the coordinator may be a thief's.
