@@ -19,6 +19,9 @@ then the one before, and so on, so it would have to grow with each batch.
 **A mark drops these digests beyond 128 KiB,** which takes over a thousand producers and more than the four stock counters. Any replay then passed. The claim now says that they were dropped, and fails
 (`TestAClaimWhoseLaterDigestsWereDroppedIsNotBorneOut`). Such a branch needs `accept-loss` after any loss, even with a faithful replay.
 
+With real processes, 2,300 producers each sent 128 batches, of which the last named eight counters. It takes that many batches, since a branch has room for only about 2,400 producers. The folder was then emptied, and all was sent again with one other value of `misses`.
+On `036f43a` the answer was exact, with 2,301 for 2,300. On `0e3b8df` the branch was `behind` until `accept-loss`, as it was after a faithful replay.
+
 **Still open.** A counter is not compared if one side has no digest of it. `789d2df` made none, neither of the batches that it lost nor of those that were replayed to it.
 Nothing that is left says what those batches held, so a faithful replay and another have the same bytes. Failing such claims would make every loss across that upgrade need `accept-loss`.
 

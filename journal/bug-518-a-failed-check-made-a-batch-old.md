@@ -8,6 +8,8 @@
 
 **Fix.** Only an attempt that offered the batch counts.
 
+**Rerun** on `0e3b8df` with a real shipper, branch and coordinator. A relay cut off only the check, three times. Each time the next batch that had never been sent came with the header, and the exact answer had all 60 lines.
+
 **Test.** `ship.TestABatchIsStillNewAfterACheckThatFailed`.
 
 **Cost.** None.
