@@ -28,7 +28,7 @@ A new folder also forgets by the retention that it joined with. It has no other 
 
 **Test.** `store.TestARestoredFolderForgetsNothingByAMistypedRetention` and `TestABackupFromBeforeAChangeOfRetentionNeedsNoPerson`. For a move, `TestAMovedFolderForgetsNothingByAMistypedRetention`, `TestAMistypedRetentionThatStandsForOverAWeekForgetsNothing`,
 `TestAMovedFolderThatHasNoPolicyForgetsNothingByACopiedRetention` and `TestAFolderThatIsKnownForACopyForgetsNothingForAWeek`. In `cmd/treetop`, `TestJoiningAgainDoesNotCopyAMistypedRetention` and `TestAJoinsNoteGoesOnceAnotherRetentionIsShared`.
-`TestAFolderThatIsMovedAfterAJoinWithNoNoteForgetsNothing` is the open part.
+`TestAFolderThatIsMovedAfterAJoinWithNoNoteForgetsNothing` and `TestAFolderThatIsRestoredAfterAJoinWithNoNoteForgetsNothing` are the open parts.
 One test used to demand that a moved folder forgets after the 7 days, with the very inputs under which a marked one forbade it. It is now `TestAFolderThatIsMovedDuringAChangeOfRetentionForgetsOnceAPersonAgrees`.
 
 **Cost.** A backup or a copy that has another retention or hour than the fleet frees no key for 7 days, nor does a backup from a build that recorded none. If that branch is full, raise its limit. `state` gains `policy_restored`.

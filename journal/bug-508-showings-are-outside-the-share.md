@@ -21,7 +21,7 @@ With three coordinators it now took at most 46%, and with two 44%. Keeping back 
 **Still open** with four coordinators across a rotation, and with more: a simulated link had 51 to 65% with five, and 72% with six. With a round trip of 600 ms it had up to 53% with two or three, and 55% with four.
 From four coordinators on, the dials are already 8 s apart. To space them further, or to make a showing wait, would turn a busy link into a wrong answer.
 
-**Test.** `link.TestABranchThatSeveralCoordinatorsRefuseKeepsToTheShare`, `TestDialsThatGiveWayStillBringTheStampInTime` and `TestANewCertificateEndsThePauseAfterARefusal`. `TestABranchThatSixCoordinatorsRefuseKeepsToTheShare` is marked as open.
+**Test.** `link.TestABranchThatSeveralCoordinatorsRefuseKeepsToTheShare`, `TestDialsThatGiveWayStillBringTheStampInTime` and `TestANewCertificateEndsThePauseAfterARefusal`. `TestABranchThatIsRefusedOverALongLinkKeepsToTheShare` is marked as open.
 They measure a link, and replace `enrol.TestShowingsToSeveralCoordinatorsWaitForRoom`, which demanded that showings wait.
 
 **Cost.** A branch with several coordinators may connect up to 8 s after the cause of a refusal has gone, also early in an outage. In that first half minute, a coordinator that restarts is shown the stamp about 2 s later on average.

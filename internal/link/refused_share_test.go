@@ -87,16 +87,18 @@ func TestDialsThatGiveWayStillBringTheStampInTime(t *testing.T) {
 	}
 }
 
-// Their dials are as rare as a witness's may be, and with the showings they still take more.
-func TestABranchThatSixCoordinatorsRefuseKeepsToTheShare(t *testing.T) {
+// Handshakes on a long link draw more. From four coordinators on, the dials are already as rare as a witness's may be.
+func TestABranchThatIsRefusedOverALongLinkKeepsToTheShare(t *testing.T) {
 	if knownbug.Open(t, 508) {
 		return
 	}
-	simulate(t, slowest, func(t *testing.T, bed *testbed) {
-		if used, _ := refusedByAll(t, bed, 6, 45*time.Second); used > DefaultShare {
-			t.Errorf("it took %.0f%% of its link", 100*used)
-		}
-	})
+	for _, coordinators := range []int{2, 3, 4, 6} {
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			if used, _ := refusedByAll(t, bed, coordinators, 8*time.Second); used > DefaultShare {
+				t.Errorf("refused by %d, it took %.0f%% of its link", coordinators, 100*used)
+			}
+		})
+	}
 }
 
 // A rotation has every coordinator refuse every branch once, and must not cost a pause.

@@ -203,3 +203,15 @@ func TestALongerRetentionIsTakenAtOnce(t *testing.T) {
 		wantValue(t, m.s, "/kept", 0, 0, 7)
 	}
 }
+
+func TestAFolderThatIsRestoredAfterAJoinWithNoNoteForgetsNothing(t *testing.T) {
+	if knownbug.Open(t, 490) {
+		return
+	}
+	m := withHistory(t, rightRetention)
+	m.restoreElsewhere()
+	m.shareRetention(shortRetention)
+	m.live(48, 10*24)
+	m.shareRetention(rightRetention)
+	wantValue(t, m.s, "/old", 0, 0, 7)
+}
