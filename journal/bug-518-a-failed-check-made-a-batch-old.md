@@ -8,7 +8,8 @@
 
 **Fix.** Only an attempt that offered the batch counts.
 
-**Rerun** on `0e3b8df` with a real shipper, branch and coordinator. A relay cut off only the check, three times. Each time the next batch that had never been sent came with the header, and the exact answer had all 60 lines.
+**Rerun** on `0e3b8df` with a real shipper, branch and coordinator. A relay held one reply for over 5 s, so that the next batch needed a check, and cut off only that check.
+The batch came with the header in 3 of 3 tries, and in none with the fix undone. The exact answer had all 60 lines.
 
 **Test.** `ship.TestABatchIsStillNewAfterACheckThatFailed`.
 

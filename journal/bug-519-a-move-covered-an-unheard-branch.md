@@ -8,7 +8,7 @@
 
 **Fix.** It must have all that the folder lists. Otherwise the first stamp of the folder's roster stops the answers.
 
-**Rerun** on `0e3b8df` with real processes and etcd. After the move the coordinator gave only 503, which named version 1, for the 50 s of the run.
+**Rerun** on `0e3b8df` with real processes and etcd. After the move the coordinator gave only 503, which named version 1, for the 50 s of the run. With the fix undone it was exact without c.
 With a blind roster that listed a, b and c, the same move needed no person, and the answer was exact with all three.
 
 **Test.** `roster.TestAMoveToABlindRosterThatLacksAnUnheardBranchCoversNoStamp`.
