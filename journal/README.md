@@ -552,3 +552,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [570](bug-570-batches-of-an-interim-disk.md) | The Go client dropped the batches of an interim disk |
 | [571](bug-571-another-disk-in-mid-replay.md) | A disk that came in mid-replay never saw the newest batch |
 | [572](bug-572-the-batch-that-showed-the-gap.md) | The batch that showed a gap was not waited for (open) |
+| [555](bug-555-killed-in-a-witnesss-dial.md) | A coordinator that was killed in a witness's dial was shown its stamp too late |

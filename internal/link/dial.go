@@ -49,7 +49,7 @@ type DialConfig struct {
 	NewHandler func() Handler
 	// TrafficFile, if set, is the path of a small file in which the branch notes what its link has lately carried, so that restarts keep to the share.
 	TrafficFile string
-	// Dialled, if set, is told after each dial why the coordinator has refused the branch, or nil if it has not. It must not block.
+	// Dialled, if set, is told after each dial of the coordinator's Refusal, or nil if there was none. It must not block.
 	Dialled    func(addr string, refusal error)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -157,9 +157,13 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			complaint = text
 			log.Warn("not connected; will keep dialling", "error", err)
 		}
+		latest := time.Now().Add(maxBackoff)
 		select {
 		case <-time.After(backoff(time.Since(outage), err)):
 		case <-ctx.Done():
+		}
+		if refusal, refused := errors.AsType[Refusal](err); refused {
+			d.leaveRoomForStamps(ctx, refusal, latest)
 		}
 	}
 	for ctx.Err() == nil {
@@ -248,6 +252,10 @@ func retire(s *server) {
 // backoff returns how long to wait after a connection or a dial has ended with err. A coordinator that has no room
 // for a handshake refuses the same branch again for a while, and a few such dials would use up a slow link's share.
 func backoff(outage time.Duration, err error) time.Duration {
+	if errors.Is(err, errNoVerdict) {
+		// That dial has taken 20 of the 25 s for which the next process may await witnesses.
+		return 0
+	}
 	mean := min(max(outage/4, minBackoff), maxBackoff)
 	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == connectionRefused {
 		mean = max(mean, 2*refusalStands)
@@ -314,7 +322,7 @@ func resolve(ctx context.Context, hostPort string) (addrs []netip.AddrPort, err 
 }
 
 // connect returns an admitted connection. Old is the one that it is to replace, or nil.
-func (t *target) connect(ctx context.Context, old *server) (*server, error) {
+func (t *target) connect(ctx context.Context, old *server) (_ *server, err error) {
 	if err := t.awaitRoom(ctx); err != nil {
 		return nil, err
 	}
@@ -332,6 +340,12 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 	}
 	config, ours, began := t.tls.Clone(), t.config.Identity.Certificate(), time.Now()
 	config.ServerName = t.config.Identity.ServerName()
+	process := hearProcess(config)
+	defer func() {
+		if isRefusal(err) {
+			err = Refusal{err, process(), ours}
+		}
+	}()
 	if old != nil && old.quiet() {
 		config = unlessRevived(config, old)
 	}
@@ -376,9 +390,15 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 	}
 	if _, refused := errors.AsType[*quic.ApplicationError](context.Cause(s.ctx)); !refused {
 		t.spoil()
+		if time.Since(began) >= protocol.IdleTimeout {
+			return nil, fmt.Errorf("%w: %w", errNoVerdict, context.Cause(s.ctx))
+		}
 	}
 	return nil, context.Cause(s.ctx)
 }
+
+// errNoVerdict ends a dial that has waited in vain after its handshake, as when the coordinator was killed just then.
+var errNoVerdict = errors.New("the coordinator neither admitted nor refused the branch")
 
 // closeOnRotation ends a connection as soon as the branch has a newer authority than the one that it was made under.
 // It waits neither for calls nor for a new connection, because the coordinator may be a thief's.
@@ -434,19 +454,20 @@ func (d *dialer) drew(wire int) {
 
 // awaitRoom returns once the share has room for a handshake. It looks at random times, so that no address always comes last.
 func (d *dialer) awaitRoom(ctx context.Context) error {
-	for {
-		d.siteMu.Lock()
-		room := d.site.DialRoom(time.Since(d.origin))
-		d.siteMu.Unlock()
-		if room >= protocol.HandshakeBytes {
-			return nil
-		}
+	for d.room() < protocol.HandshakeBytes {
 		select {
 		case <-time.After(minBackoff + rand.N(minBackoff)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+	return nil
+}
+
+func (d *dialer) room() int {
+	d.siteMu.Lock()
+	defer d.siteMu.Unlock()
+	return d.site.DialRoom(time.Since(d.origin))
 }
 
 // hold returns why a connection has ended, or nil if it should be renewed: because the coordinator seems to have
