@@ -28,9 +28,9 @@ type testHosts struct {
 	config Config
 	// notes is where the hosts note their acknowledgements.
 	notes string
-	// started is closed when the first phase's clock starts.
+	// started is closed when the first phase's clock starts, and clocks counts all that have.
 	started chan struct{}
-	once    sync.Once
+	clocks  atomic.Int32
 }
 
 var lastTestPort atomic.Int32
@@ -57,8 +57,8 @@ func newTestHosts(t *testing.T, phases ...string) *testHosts {
 }
 
 func (h *testHosts) Write(line []byte) (int, error) {
-	if bytes.HasPrefix(line, []byte("The clock starts")) {
-		h.once.Do(func() { close(h.started) })
+	if bytes.HasPrefix(line, []byte("The clock starts")) && h.clocks.Add(1) == 1 {
+		close(h.started)
 	}
 	return h.t.Output().Write(line)
 }
@@ -192,6 +192,69 @@ func TestARecordIsCheckedAfterAPowerLoss(t *testing.T) {
 	}
 	if cutShort == 0 {
 		t.Error("no part of the record gave figures for a phase that was cut short")
+	}
+}
+
+// A figure for first-time questions is false if the coordinator knows them from an earlier run, and one for familiar questions if it does not know them.
+func TestManyHosts(t *testing.T) {
+	const narrow, all = "familiar,by=requests,scope=prefix,times=1,gap=1s,wait=1m", "familiar,by=requests,scope=all,times=1,gap=1s,wait=1m"
+	h := newTestHosts(t, narrow, "idle,for=10m")
+	familiar := func(r Result) (each []bool) {
+		for _, q := range r.Questions {
+			each = append(each, q.Explain != nil && q.Explain.Familiar)
+		}
+		return each
+	}
+	check := func() Report {
+		report, err := CheckRecord(t.Context(), h.config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := familiar(report.Phases[0]); !slices.Equal(got, []bool{false, true}) {
+			t.Errorf("whether the coordinator knew a run's first question, and then the same again: %v", got)
+		}
+		for _, r := range report.Phases {
+			if r.Checked != len(r.Questions) || r.ListedOnly > 0 {
+				t.Errorf("%s: %d of %d answers were checked, %d of them in part", r.Phase, r.Checked, len(r.Questions), r.ListedOnly)
+			}
+		}
+		return report
+	}
+
+	// The first run is cut short, and so leaves its data in the folder, with the view that the coordinator has saved.
+	var kills []func()
+	for host := range 4 {
+		_, kill := h.start(host)
+		kills = append(kills, kill)
+	}
+	for deadline := time.Now().Add(5 * time.Minute); h.clocks.Load() < 2; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the second phase did not begin")
+		}
+	}
+	for _, kill := range kills {
+		kill()
+	}
+	first := check()
+
+	h.config.Phases = mustParse(t, narrow, all, "first,by=requests,scope=all,times=1,cut=r03", all)
+	wait, _ := h.startAll()
+	if err := wait(); err != nil {
+		t.Fatal(err)
+	}
+	second := check()
+	if was, is := first.Phases[0].Questions[0].View, second.Phases[0].Questions[0].View; was != is {
+		t.Errorf("the first run asked about %s, and the second about %s", was, is)
+	}
+	if cut := second.Phases[2]; cut.All.Exact != 0 || cut.MeanOut < .9 || cut.Checked != 1 {
+		t.Errorf("with another host's branch cut off, %v of the answers were exact and %v branches were out", cut.All.Exact, cut.MeanOut)
+	}
+	// A later phase finds the coordinator warm, and knows it: it asks no first-time question.
+	if last := second.Phases[3]; !slices.Equal(familiar(last), []bool{true}) || last.All.Exact != 1 || len(last.Conditions) > 0 {
+		t.Errorf("the last phase had the familiar questions %v, of which %v were exact, under %v", familiar(last), last.All.Exact, last.Conditions)
+	}
+	if a := second.Fleet.Audit; len(a.Restarted)+len(a.Lost) > 0 || a.Unconfirmed > 0 || a.Batches < 6 {
+		t.Errorf("the audit is %+v", a)
 	}
 }
 
