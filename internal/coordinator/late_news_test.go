@@ -2,11 +2,14 @@ package coordinator_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -123,6 +126,46 @@ func TestAQuestionThatOutlastsACutGoesByTheRosterThatWasConfirmedBeforeIt(t *tes
 	if got := <-got; got == "exact /a=1" {
 		t.Errorf("b2 was confirmed before the question, but the answer is %q", got)
 	}
+}
+
+// Bug 560. The roster ends as it began, so the branch's stamp brings far up to date, and etcd then has no news for it.
+func TestAQuestionNamesNoOldVersionOfARosterThatWasChangedBack(t *testing.T) {
+	r := newRig(t, 2, "b1", "b2")
+	var stalled, cut atomic.Bool
+	near, far := r.twoWithOneFarFromEtcd(&stalled)
+	r.branch("b1", func(c *branch.Config) { c.Coordinators = []string{r.addrs[0], r.cuttableLink(1, &cut)} }).send("p", 1, "/a", 1)
+	near.awaitTop("", "exact /a=1")
+	far.awaitTop("", "exact /a=1")
+
+	stalled.Store(true)
+	cut.Store(true)
+	must(near.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	confirmed := must(near.api.SetRoster(t.Context(), rosterOf("b1"), client.RosterEdit{Remove: true}))(t).Version
+	var asking sync.WaitGroup
+	var ended atomic.Bool
+	asking.Go(func() {
+		defer ended.Store(true)
+		status, reply := far.do("GET", "/v1/top?wait=1m", "")
+		var answer client.Answer
+		if status != 503 && (json.Unmarshal([]byte(reply), &answer) != nil || answer.RosterVersion != confirmed) {
+			t.Errorf("version %d was confirmed before the question, but it got %d %s", confirmed, status, reply)
+		}
+	})
+	defer asking.Wait()
+	defer stalled.Store(false)
+	far.eventually(func() error {
+		if _, text := far.do("GET", "/v1/questions", ""); !ended.Load() && !strings.Contains(text, "seconds") {
+			return errors.New("no question is under way")
+		}
+		return nil
+	})
+	cut.Store(false)
+	far.eventually(func() error {
+		if _, text := far.do("GET", "/metrics", ""); !strings.Contains(text, fmt.Sprintf("treetop_roster_version %d\n", confirmed)) {
+			return errors.New("far has not heard of the version")
+		}
+		return nil
+	})
 }
 
 func TestAQuestionThatStartsAgainDoesNotWaitAnew(t *testing.T) {

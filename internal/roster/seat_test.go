@@ -312,6 +312,18 @@ func TestOnlyAnotherCoordinatorsChangeIsNews(t *testing.T) {
 	}
 }
 
+// Bug 560.
+func TestALaterVersionOfTheSameRosterIsNews(t *testing.T) {
+	l := seated(t, newMemoryStore(), "a")
+	news := l.News()
+	later, _ := l.Stamp()
+	later.Version += 2
+	l.Witness(Evidence{Stamp: later}, "a branch")
+	if l.Roster().Version != later.Version || l.News() == news {
+		t.Errorf("it has version %d of %d, and news: %v", l.Roster().Version, later.Version, l.News() != news)
+	}
+}
+
 // An overtakenStore has something happen just before its next write.
 type overtakenStore struct {
 	*memoryStore

@@ -83,6 +83,7 @@ func (l *Ledger) restamp() {
 			renumbered.Version, l.stamp.Version = s.Version, s.Version
 			l.roster, l.all.Roster = &renumbered, &storedRoster{Version: s.Version, CSV: l.all.Roster.CSV, Unforgiven: -1}
 			l.touch(rosterKey)
+			l.announce() // the store will have nothing new to tell
 		}
 	}
 	maps.DeleteFunc(l.doubts, func(s Evidence, _ string) bool { return l.all.Void[s.Authority] || l.covers(s.Stamp) })
