@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -250,9 +251,11 @@ func (r *run) timeRounds(ctx context.Context) {
 }
 
 // runTrials asks all the questions at once, and each again until its wait fits its rounds.
-// They may queue behind each other at every asking, and then fail though no round was hidden (bug 520).
+// They may queue behind each other at every asking. So one that lost its time only before its job began is tried again
+// behind others that are about to end. It must then fit with every number of them, up to the number that were slow beside it.
 func runTrials(questions []client.Question, ask func(*Exchange) int) []*Trial {
 	trials := make([]*Trial, len(questions))
+	slow, mayHaveQueued := make([]bool, len(questions)), make([]bool, len(questions))
 	var together sync.WaitGroup
 	for i, q := range questions {
 		together.Go(func() {
@@ -264,13 +267,72 @@ func runTrials(questions []client.Question, ask func(*Exchange) int) []*Trial {
 					return
 				}
 				trial.Exchanges = append(trial.Exchanges, index)
-				if trial.excess(x) <= 0 {
+				if slow[i] = trial.excess(x) > 0; !slow[i] {
 					break
 				}
+				mayHaveQueued[i] = mayHaveQueued[i] || trial.jobFits(x)
 			}
 			trials[i] = trial
 		})
 	}
 	together.Wait()
+	most := max(1, len(slices.DeleteFunc(slices.Clone(slow), func(s bool) bool { return !s }))-1)
+	for i, q := range questions {
+		if !slow[i] || !mayHaveQueued[i] {
+			continue
+		}
+		var again *Trial
+		for company := 1; company <= most; company++ {
+			if again = tryBehind(q, company, ask); again == nil {
+				break
+			}
+		}
+		trials[i] = cmp.Or(again, trials[i])
+	}
 	return slices.DeleteFunc(trials, func(t *Trial) bool { return t == nil })
+}
+
+// jobFits reports whether the coordinator says that the question kept to its rounds once its job had begun.
+func (t *Trial) jobFits(x *Exchange) bool {
+	return x.allAnswered() && x.Answer.Explain != nil && int(x.Answer.Explain.Seconds/t.RoundTrip.Seconds()) <= min(x.Answer.Rounds, 3)
+}
+
+// tryBehind asks a question when so many like it have half a round trip left, and sends as many more after it, so that it is
+// never alone. A queue then costs it that half, and a hidden round a whole one. It returns nil if no asking fits.
+func tryBehind(q client.Question, company int, ask func(*Exchange) int) *Trial {
+	askCompany := func() {
+		var all sync.WaitGroup
+		for range company {
+			all.Go(func() { ask(&Exchange{Question: q}) })
+		}
+		all.Wait()
+	}
+	trial := &Trial{RoundTrip: trialLink.RTT}
+	// Those ahead are expected to take as long as they did the last time. If they end sooner, the question is not asked.
+	takes := patience
+	for range 1 + trialAskings {
+		x, index := &Exchange{Question: q}, -1
+		var asking sync.WaitGroup
+		asking.Add(1)
+		due := time.AfterFunc(takes-trial.RoundTrip/2, func() {
+			defer asking.Done()
+			asking.Go(func() { index = ask(x) })
+			time.Sleep(trial.RoundTrip / 4)
+			askCompany()
+		})
+		began := time.Now()
+		askCompany()
+		takes = time.Since(began)
+		if due.Stop() {
+			continue
+		}
+		if asking.Wait(); index < 0 {
+			return nil
+		}
+		trial.Exchanges = append(trial.Exchanges, index)
+		if trial.excess(x) <= 0 {
+			return trial
+		}
+	}
+	return nil
 }

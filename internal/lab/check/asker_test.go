@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // TestTrialsTellQueueingFromRounds times stand-ins for a coordinator, which all own to two rounds.
@@ -27,9 +27,6 @@ func TestTrialsTellQueueingFromRounds(t *testing.T) {
 		{name: "a round hidden only beside other questions", atOnce: 3, beside: 1, broken: 3},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			if test.atOnce == 1 && test.broken == 0 && knownbug.Open(t, 520) {
-				return
-			}
 			synctest.Test(t, func(t *testing.T) {
 				var record Record
 				var mu sync.Mutex
@@ -75,5 +72,64 @@ func TestTrialsTellQueueingFromRounds(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// These stand-ins get eight questions, as a real coordinator does. One that hides a round trip says that the time was spent in its queue.
+func TestTrialsFindARoundThatOnlyACrowdBringsOut(t *testing.T) {
+	// passes runs so many questions at once. It hides a round trip at one moment, if so many other questions are then under way.
+	passes := func(t *testing.T, atOnce int, moment string, others int32) (passed bool) {
+		synctest.Test(t, func(t *testing.T) {
+			var exchanges []*Exchange
+			var mu sync.Mutex
+			var underWay atomic.Int32
+			running := make(chan bool, atOnce)
+			reach := func(now string) {
+				if now == moment && underWay.Load() > others {
+					time.Sleep(trialLink.RTT)
+				}
+			}
+			trials := runTrials(make([]client.Question, 8), func(x *Exchange) int {
+				x.Sent = time.Now()
+				underWay.Add(1)
+				time.Sleep(time.Millisecond) // so those that are sent together see each other
+				reach("arrival")
+				running <- true
+				reach("start")
+				time.Sleep(trialLink.RTT)
+				reach("middle")
+				time.Sleep(trialLink.RTT)
+				reach("end")
+				<-running
+				time.Sleep(2 * time.Millisecond)
+				underWay.Add(-1)
+				x.Received, x.Answer = time.Now(), &client.Answer{Rounds: 2, Explain: &client.Explanation{Seconds: 2 * trialLink.RTT.Seconds()}}
+				mu.Lock()
+				defer mu.Unlock()
+				exchanges = append(exchanges, x)
+				return len(exchanges) - 1
+			})
+			passed = !slices.ContainsFunc(trials, func(trial *Trial) bool {
+				return !slices.ContainsFunc(trial.Exchanges, func(i int) bool { return trial.excess(exchanges[i]) <= 0 })
+			})
+		})
+		return passed
+	}
+	for atOnce := 1; atOnce <= 8; atOnce++ {
+		if !passes(t, atOnce, "never", 0) {
+			t.Errorf("an honest coordinator that runs %d at once fails", atOnce)
+		}
+	}
+	for _, moment := range []string{"arrival", "start", "middle", "end"} {
+		for others := range int32(8) {
+			if passes(t, 8, moment, others) {
+				t.Errorf("a round that is hidden at the %s beside %d others passes", moment, others)
+			}
+		}
+		for atOnce := 1; atOnce < 8; atOnce++ {
+			if passes(t, atOnce, moment, 1) {
+				t.Errorf("a round that is hidden at the %s beside another passes, if %d run at once", moment, atOnce)
+			}
+		}
 	}
 }

@@ -17,6 +17,9 @@ var planted = flag.Bool("planted", false, "build the nodes with one bug after an
 // An edit replaces text that occurs once in a file of the product.
 type edit struct{ file, old, new string }
 
+// greeting gives a member a way to spend one round trip.
+var greeting = edit{"fleet/member.go", "// Resume asks", "func (m *Member) Greet() {\nm.branch.mu.Lock()\nv := m.branch.judge()\nm.branch.mu.Unlock()\nif v.usable {\n_, _ = v.session.poll(context.Background(), link.Background)\n}\n}\n\n// Resume asks"}
+
 // plantedBugs are mistakes that someone could really make. The faults of each run
 // are narrowed only to make it short.
 var plantedBugs = []struct {
@@ -173,8 +176,13 @@ var plantedBugs = []struct {
 		{"engine/call.go", "\te.starts.push(c)\n", "if !c.Reads.Take && !c.Paged {\nc.member.Call(c.Reads, link.Request{Priority: c.Priority}, func(fleet.Reply) { e.starts.push(c) })\n} else {\ne.starts.push(c)\n}\n"},
 	}},
 	{"greets every branch first and does not say so", ThreeRounds, []Kind{pause}, []edit{
-		{"fleet/member.go", "// Resume asks", "func (m *Member) Greet() {\nm.branch.mu.Lock()\nv := m.branch.judge()\nm.branch.mu.Unlock()\nif v.usable {\n_, _ = v.session.poll(context.Background(), link.Background)\n}\n}\n\n// Resume asks"},
+		greeting,
 		{"engine/call.go", "\te.starts.push(c)\n", "go func() {\nif c.Reads.Take {\nc.member.Greet()\n}\ne.starts.push(c)\n}()\n"},
+	}},
+	{"greets a branch before a job, but only beside other questions", ThreeRounds, []Kind{pause}, []edit{
+		greeting,
+		{"engine/engine.go", "// ask waits for", "var underWay = make(chan bool, 1<<16)\n\n// ask waits for"},
+		{"engine/engine.go", "\te.observeChanges()\n\tanswered :=", "underWay <- true\ndefer func() { <-underWay }()\nif len(underWay) > 1 {\ne.config.Fleet.Members().All[0].Greet()\n}\ne.observeChanges()\nanswered :="},
 	}},
 	{"fails a question that loses a branch", Available, []Kind{kill, pause}, []edit{
 		{"schedule/answer.go", "\t\texplain.OwnSeconds -= r.Seconds\n", "if r.Answered < r.Asked {\nreturn nil, answer.ErrDefect\n}\n"},
