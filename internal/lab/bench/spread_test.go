@@ -130,8 +130,9 @@ func TestARecordIsCheckedAfterAPowerLoss(t *testing.T) {
 	}
 	loss, cut, mended := report.Phases[0], report.Phases[1], report.Phases[2]
 	// The operators ask at random, and now and then ask nothing about all branches in the second for which the host is surely away.
+	// On a busy machine a question that is due in that second may leave only when the host is back.
 	missed := func(q Record) bool {
-		return q.At >= killed && q.At < restarted && !strings.Contains(q.View, " in ")
+		return q.At >= killed && q.At+q.Took < restarted && !strings.Contains(q.View, " in ")
 	}
 	if len(loss.Absences) != 1 || loss.MeanOut == 0 || loss.All.Exact == 1 && slices.ContainsFunc(loss.Questions, missed) {
 		t.Errorf("with the absences %v, %v of the answers were exact and %v branches were out", loss.Absences, loss.All.Exact, loss.MeanOut)
