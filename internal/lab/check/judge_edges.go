@@ -117,6 +117,12 @@ func (j *judge) outOfReach(x *Exchange) bool {
 		edges = []time.Time{j.floor(x.Sent, j.Hour)}
 	case q.Last != 0:
 		edges = []time.Time{j.floor(x.Sent.Add(-q.Last), j.spacing(q.Last)), j.floor(x.Sent.Add(-q.Last), j.step())}
+		// The question may have reached its coordinator in a later step. The refusal must then name that edge.
+		for edge := edges[1].Add(j.step()); !edge.After(x.Received.Add(-q.Last)); edge = edge.Add(j.step()) {
+			if strings.Contains(x.Failure, edge.UTC().Format(time.RFC3339)) {
+				edges = append(edges, edge)
+			}
+		}
 	case q.Widen:
 		edges = []time.Time{j.floor(q.Since, j.Hour), j.floor(q.Since, j.step()), j.floor(cmp.Or(q.Until, q.Since), j.step()).Add(j.step())}
 	case j.Forgetful:
