@@ -41,6 +41,6 @@ All were of `036f43a`, with `--links 20000kbps/40ms`, on 32 shared cores with lo
 ## What the check still lacks
 
 - A run without a sequence keeps the old allowances, and each seed keeps its faults. `TestFleetKeepsItsPromises` is such a run.
-- The ordinary tests cover only which sequences are drawn and how a record is judged. `go test ./internal/lab/check -run EachSequence -sequences` plays them on real processes.
+- `TestFleetKeepsItsPromisesInEachSequence` plays each sequence only once, and without other faults. [Bug 561](bug-561-trials-on-late-links.md) has its runs on a busy machine.
 - The check makes no revocation, join, rotation, upgrade or move to etcd, and its rosters differ only in labels and rates. It fills no disk, damages no file, uses no lost batch number again, and runs no shipper. The bugs of those have only their own tests.
 - `copy-back` is left out on a file system without times of birth, where bug 20 is open.

@@ -219,8 +219,9 @@ func selected(names, where []string, shift int) (chosen []string) {
 // trialLink is fast and loses nothing, so that a wait on it is made of round trips.
 var trialLink = netmodel.Shape{Kbps: 100_000, RTT: 800 * time.Millisecond}
 
-// trialAskings is how often a question is timed before its wait is believed.
-const trialAskings = 4
+// trialAskings is how often a question is timed before its wait is believed. An asking during which the emulator sent a packet
+// over trialLateness late was not made on trialLink, and is made again, up to mostAskings in all. That cannot hide a round, since lateness only adds.
+const trialAskings, mostAskings, trialLateness = 4, 16, 50 * time.Millisecond
 
 // timeRounds times questions on long links, where no coordinator can hide a round.
 func (r *run) timeRounds(ctx context.Context) {
@@ -246,7 +247,13 @@ func (r *run) timeRounds(ctx context.Context) {
 		q.By, q.K, q.Where, q.Wait, q.Explain = counters[(i+1)%2], 5, r.honest(), patience/2, true
 		questions = append(questions, q)
 	}
-	trials := runTrials(questions, func(x *Exchange) int { return r.ask(ctx, x) })
+	trials := runTrials(questions, func(x *Exchange) int {
+		before := r.fleet.Emulator.Lateness()
+		index := r.ask(ctx, x)
+		late := r.fleet.Emulator.Lateness().Since(before)
+		x.LinksLate = late.Missed > 0 || late.Quantile(1) > trialLateness
+		return index
+	})
 	r.write(func(record *Record) { record.Trials = trials })
 }
 
@@ -260,17 +267,21 @@ func runTrials(questions []client.Question, ask func(*Exchange) int) []*Trial {
 	for i, q := range questions {
 		together.Go(func() {
 			trial := &Trial{RoundTrip: trialLink.RTT}
-			for range trialAskings {
+			for counted := 0; counted < trialAskings && len(trial.Exchanges) < mostAskings; {
 				x := &Exchange{Question: q}
 				index := ask(x)
 				if index < 0 {
 					return
 				}
 				trial.Exchanges = append(trial.Exchanges, index)
-				if slow[i] = trial.excess(x) > 0; !slow[i] {
+				slow[i] = trial.excess(x) > 0
+				if !slow[i] {
 					break
 				}
 				mayHaveQueued[i] = mayHaveQueued[i] || trial.jobFits(x)
+				if !x.LinksLate {
+					counted++
+				}
 			}
 			trials[i] = trial
 		})
@@ -283,7 +294,8 @@ func runTrials(questions []client.Question, ask func(*Exchange) int) []*Trial {
 		}
 		var again *Trial
 		for company := 1; company <= most; company++ {
-			if again = tryBehind(q, company, ask); again == nil {
+			again = tryBehind(q, company, ask)
+			if again == nil {
 				break
 			}
 		}
@@ -310,7 +322,7 @@ func tryBehind(q client.Question, company int, ask func(*Exchange) int) *Trial {
 	trial := &Trial{RoundTrip: trialLink.RTT}
 	// Those ahead are expected to take as long as they did the last time. If they end sooner, the question is not asked.
 	takes := patience
-	for range 1 + trialAskings {
+	for tries, counted := 0, 0; tries <= mostAskings && counted < trialAskings; tries++ {
 		x, index := &Exchange{Question: q}, -1
 		var asking sync.WaitGroup
 		asking.Add(1)
@@ -326,12 +338,15 @@ func tryBehind(q client.Question, company int, ask func(*Exchange) int) *Trial {
 		if due.Stop() {
 			continue
 		}
-		if asking.Wait(); index < 0 {
+		asking.Wait()
+		if index < 0 {
 			return nil
 		}
 		trial.Exchanges = append(trial.Exchanges, index)
 		if trial.excess(x) <= 0 {
 			return trial
+		} else if !x.LinksLate {
+			counted++
 		}
 	}
 	return nil

@@ -133,3 +133,33 @@ func TestTrialsFindARoundThatOnlyACrowdBringsOut(t *testing.T) {
 		}
 	}
 }
+
+// Bug 561. The machine adds a round trip to the first askings.
+func TestATrialDoesNotCountAskingsOnLateLinks(t *testing.T) {
+	for _, test := range []struct {
+		name         string
+		hidden, late int
+		askings      int
+		fits         bool
+	}{
+		{"honest", 0, 6, 7, true},
+		{"a round hidden", 1, 6, 6 + trialAskings, false},
+		{"a round hidden, and the links always late", 1, 1000, mostAskings, false},
+	} {
+		var asked []*Exchange
+		trial := runTrials(make([]client.Question, 1), func(x *Exchange) int {
+			trips := 2 + test.hidden
+			x.LinksLate = len(asked) < test.late
+			if x.LinksLate {
+				trips++
+			}
+			x.Received, x.Answer = x.Sent.Add(time.Duration(trips)*trialLink.RTT), &client.Answer{Rounds: 2}
+			asked = append(asked, x)
+			return len(asked) - 1
+		})[0]
+		fits := slices.ContainsFunc(trial.Exchanges, func(i int) bool { return trial.excess(asked[i]) <= 0 })
+		if fits != test.fits || len(asked) != test.askings {
+			t.Errorf("%s: it was asked %d times, and fitted: %v", test.name, len(asked), fits)
+		}
+	}
+}

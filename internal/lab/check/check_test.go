@@ -24,26 +24,7 @@ func TestFleetKeepsItsPromises(t *testing.T) {
 	} else {
 		t.Log("etcd is not installed, so there is only one coordinator")
 	}
-	// A failure leaves this folder, with the record and the logs.
-	dir, err := os.MkdirTemp("", "treetop-check-")
-	if err != nil {
-		t.Fatal(err)
-	}
-	config.Fleet.Dir = dir
-	record, err := Run(t.Context(), config)
-	saved := filepath.Join(dir, "check.json.gz")
-	if err == nil {
-		err = record.Save(saved)
-	}
-	if err != nil {
-		t.Fatalf("%v\nThe logs are in %s.", err, dir)
-	}
-	verdict := Judge(record)
-	t.Logf("seed %d\n%s", *seed, report(verdict))
-	if len(verdict.Violations) > 0 {
-		t.Fatalf("Promises were broken. The logs are beside the record: treetop lab check --judge %s", saved)
-	}
-	defer os.RemoveAll(dir)
+	_, verdict, saved := mustKeepPromises(t, config, "")
 	// These need luck, or crowds, to come up in so short a run; TestJudge has them for sure.
 	rare := []Promise{Certain, StaysBounded, NewestReport, AcceptedLoss, Behind, RefusesSoon}
 	for _, promise := range promises {
@@ -51,13 +32,39 @@ func TestFleetKeepsItsPromises(t *testing.T) {
 			t.Errorf("the run never put %q to the test", promise)
 		}
 	}
-	record, err = Load(saved)
+	record, err := Load(saved)
 	if err != nil {
 		t.Fatal(err)
 	}
 	if again := report(Judge(record)); again != report(verdict) {
 		t.Errorf("the saved record is judged differently:\n%s", again)
 	}
+}
+
+// mustKeepPromises makes a run in a new folder under parent, and ends the test if that breaks a promise. The record is saved until the test ends.
+func mustKeepPromises(t *testing.T, config Config, parent string) (record *Record, verdict *Verdict, saved string) {
+	t.Helper()
+	// A failure leaves this folder, with the record and the logs.
+	dir, err := os.MkdirTemp(parent, "treetop-check-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.Fleet.Dir = dir
+	record, err = Run(t.Context(), config)
+	saved = filepath.Join(dir, "check.json.gz")
+	if err == nil {
+		err = record.Save(saved)
+	}
+	if err != nil {
+		t.Fatalf("%v\nThe logs are in %s.", err, dir)
+	}
+	verdict = Judge(record)
+	t.Logf("seed %d\n%s", *seed, report(verdict))
+	if len(verdict.Violations) > 0 {
+		t.Fatalf("Promises were broken. The logs are beside the record: treetop lab check --judge %s", saved)
+	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return record, verdict, saved
 }
 
 func report(v *Verdict) string {

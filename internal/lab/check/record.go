@@ -112,6 +112,8 @@ type Exchange struct {
 	// A question InCrowd is not asked again if the coordinator is busy. Its Failure is then marked Refused.
 	InCrowd bool `json:",omitempty"`
 	Refused bool `json:",omitempty"`
+	// LinksLate marks an asking of a Trial during which the emulator did not keep time.
+	LinksLate bool `json:",omitempty"`
 
 	Answer  *client.Answer     `json:",omitempty"`
 	Item    *client.ItemAnswer `json:",omitempty"`

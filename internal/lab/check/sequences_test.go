@@ -1,41 +1,43 @@
 package check
 
 import (
-	"flag"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
-// This is off because real processes on a busy machine can miss the judge's limits of time. Turn it on after a change to the sequences,
-// the ledger, marks or the roster file. Journal 260 has its runs.
-var playSequences = flag.Bool("sequences", false, "play each sequence once on real processes")
-
-func TestFleetKeepsItsPromisesInEachSequence(t *testing.T) {
-	if !*playSequences {
-		t.Skip("it takes a minute: give -sequences")
+// quietDisk returns a folder in memory, if there is a fit one. An answer waits for two syncs, and on a disk that
+// other tests keep busy those can take as long as a round trip, which the judge must take for a hidden one.
+// No fault of the check loses what was written but not synced, so the disk has no other part in it.
+func quietDisk() string {
+	const memory, room = "/dev/shm", 2 << 30
+	var stat unix.Statfs_t
+	if unix.Statfs(memory, &stat) == nil && stat.Bavail*uint64(stat.Bsize) >= room && unix.Access(memory, unix.W_OK) == nil && hasTimeOfBirth(memory) {
+		return memory
 	}
+	return os.TempDir()
+}
+
+// The two fleets run in turn, since this process carries their links, and one's judge would make the other's late.
+func TestFleetKeepsItsPromisesInEachSequence(t *testing.T) {
 	for coordinators := 1; coordinators <= 2; coordinators++ {
 		t.Run(fmt.Sprint(coordinators), func(t *testing.T) {
-			t.Parallel()
 			if coordinators > 1 {
 				launchtest.Need(t, "etcd")
 			}
-			all := sequencesFor(coordinators, hasTimeOfBirth(t.TempDir()))
+			parent := quietDisk()
+			all := sequencesFor(coordinators, hasTimeOfBirth(parent))
 			config := Config{Fleet: QuickFleet(*seed), Kinds: sequences, Faults: len(all), Answers: 50}
 			config.Fleet.Binary, config.Fleet.Branches, config.Fleet.Coordinators = launchtest.Binary(t), 4, coordinators
-			record, err := Run(t.Context(), config)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if verdict := Judge(record); len(verdict.Violations) > 0 {
-				t.Errorf("seed %d\n%s", *seed, report(verdict))
-			}
+			record, _, _ := mustKeepPromises(t, config, parent)
 			for _, kind := range all {
 				if !slices.Contains(record.Sequences, kind) {
 					t.Errorf("%s was not played", kind)
