@@ -49,7 +49,7 @@ None was lost without cause, and none was put back.
 | `TestAListingReplacesABorrowedReportThatLeavesRowsInDoubt`, `TestAViewsOwnReportReplacesANewerOneThatLeavesRowsInDoubt` | Lost with their rule: [the newest report](175-the-newest-report.md) now counts. Both fail, with 18 certain rows where they ask for 100. Three tests hold the new rule. |
 | `TestAnItemThatClimbsFarDownEveryListIsNamedInTime`, `TestItemsThatKeepInStepAreNotNewcomers`, `TestOneScoutCannotMakeAClimber`, `TestAScoutThatFailsOrSlowsIsReplacedAndOneThatForgetsGoesOn` | Lost with [the scouts](179-no-scouts.md). |
 | `TestValuesThatAreAllZeroTakeNoMemory` | Lost with the [shared zeros](215-packed-reports.md). `TestHardTrafficIsPackedSmall` bounds what zeros take now. |
-| `TestManyHosts` | Replaced by the tests in `internal/lab/bench/spread_test.go`, which keep its cut, its stranger and its lost data. No test now asks whether a second run finds the coordinator warm. |
+| `TestManyHosts` | Replaced by the tests in `internal/lab/bench/spread_test.go`, which keep its cut, its stranger and its lost data. No test then asked whether a second run finds the coordinator warm. A new `TestManyHosts` does, by the coordinator's own word. A coordinator no longer outlives its run, so a second run must find it cold, even beside the first one's data, and a later phase must find it warm. |
 | `TestAnonymousNamesAreForgottenOnlyOnceCoordinatorsHaveHadTheirChance` | Lost with its subject: there is one anonymous name now. `internal/coordinator/loss_test.go` still demands that many unseen starts hide no loss. |
 
 **One skip is new**, in `TestAProducerRestartedDuringAStallLosesNothingThatItConfirms`, for a machine that cannot hang a disk. The test ran and passed.

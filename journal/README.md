@@ -226,6 +226,7 @@ The last column marks an entry whose design or figures a later one replaced, in 
 | [259](259-the-ninth-check.md) | The check of the fixes to what testers found. | |
 | [260](260-sequences-in-the-check.md) | Five sequences with which the lab's check finds lost rosters, marks and batches, and what it still lacks. | |
 | [261](261-the-tenth-check.md) | The last check, and what its testers found. | |
+| [262](262-one-batch-too-many.md) | A batch that no recorded client had sent, and where it probably came from. | |
 | [16](16-whole-lives.md) | A thousand simulated branch-years, and what they found. | |
 | [34](34-a-rogue-branch.md) | A branch that lies at random, and what it takes to make it find anything. | |
 | [80](80-from-outside.md) | What broke when the program was driven through its public names only. | |
@@ -544,8 +545,11 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [517](bug-517-a-move-to-a-blind-roster.md) | A move to a blind roster needed a person |
 | [518](bug-518-a-failed-check-made-a-batch-old.md) | A failed check took `Treetop-New-Batch` from a batch |
 | [519](bug-519-a-move-covered-an-unheard-branch.md) | A move to a blind roster covered a branch that the folder had not heard |
-| [520](bug-520-trials-queued-behind-each-other.md) | The check's timed questions queued behind each other (open) |
+| [520](bug-520-trials-queued-behind-each-other.md) | The check's timed questions queued behind each other |
 | [521](bug-521-an-empty-etcd-was-begun-without-witnesses.md) | An empty etcd was begun without a wait for witnesses (open) |
 | [522](bug-522-a-renumbered-roster-forgave-all.md) | A roster that was renumbered forgave every revocation |
 | [523](bug-523-a-new-fleet-waited-for-witnesses.md) | A new fleet waited for witnesses if a branch dialled twice |
 | [530](bug-530-another-batch-under-a-used-number.md) | Another batch under a used number gets 200 and is dropped (open) |
+| [560](bug-560-a-renumbered-roster-was-no-news.md) | An answer named an old version of a roster that had been changed back |
+| [561](bug-561-trials-on-late-links.md) | The check took a busy machine for a hidden round |
+| [562](bug-562-last-was-counted-from-the-sending.md) | The check counted `last` from when a question was sent |
