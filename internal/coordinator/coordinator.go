@@ -84,8 +84,6 @@ type Node struct {
 	suspensions   suspensions
 	// doubts is the record of that name as it was at the start.
 	doubts []byte
-	// beganEtcd means that this start found etcd empty, or follows one that did and had not finished its wait for witnesses.
-	beganEtcd atomic.Bool
 	// readingFile is held from reading the roster file until that is noted.
 	readingFile sync.Mutex
 	// caughtUp is set once the ledger holds all that was stored before this node started.
@@ -297,9 +295,6 @@ func (n *Node) catchUp(ctx context.Context) error {
 				n.log.Warn("other coordinators may be running, so this one answers only while most branches vouch for its roster: " + adviceApart)
 			}
 			n.recallDoubts()
-			if n.shared != nil && n.ledger.FoundEmpty() {
-				n.beganEtcd.Store(true)
-			}
 			n.foundOpen.Store(n.hasOpenInvitations())
 			n.caughtUp.Store(true)
 			return nil
@@ -318,6 +313,11 @@ func (n *Node) catchUp(ctx context.Context) error {
 }
 
 func (n *Node) load(ctx context.Context) error {
+	if n.shared != nil && len(n.doubts) > 0 {
+		if err := n.ledger.Begin(ctx); err != nil {
+			return err
+		}
+	}
 	if err := n.ledger.Load(ctx); err != nil {
 		return err
 	}

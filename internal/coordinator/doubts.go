@@ -18,8 +18,6 @@ const saveDoubtsEvery = 250 * time.Millisecond
 // savedDoubts is the value of roster.DoubtsKey. The ledger reads Stamps too, at a folder's first merge.
 type savedDoubts struct {
 	Stamps []roster.Evidence `json:"stamps,omitempty"`
-	// BeganEtcd is Node.beganEtcd, for as long as the wait lasts.
-	BeganEtcd bool `json:"began_etcd,omitempty"`
 }
 
 // mayBeOld reports whether the folder may lack a change, and no etcd makes up for that.
@@ -27,21 +25,17 @@ func (n *Node) mayBeOld() bool {
 	switch {
 	case len(n.doubts) == 0:
 		return false
-	case n.shared == nil:
+	case n.shared == nil || n.ledger.IsJustBegun():
 		return true
-	case fleet.MayBeNew(n.config.Identity):
-		// In a new fleet, the first branches can bring the stamps and marks of a coordinator that has started beside this one.
-		return n.beganEtcd.Load() && n.ledger.IsAlone()
 	}
-	// A first roster is only a file, with which another coordinator may have just begun etcd.
-	return n.beganEtcd.Load() || n.ledger.Roster().Version == 1
+	// A first roster is only a file, with which an earlier build may have just begun etcd.
+	return n.ledger.Roster().Version == 1 && !fleet.MayBeNew(n.config.Identity)
 }
 
 // recallDoubts holds the stamps that the last process could not cover against a ledger that has been loaded.
 func (n *Node) recallDoubts() {
 	var saved savedDoubts
 	if json.Unmarshal(n.doubts, &saved) == nil {
-		n.beganEtcd.Store(saved.BeganEtcd)
 		for _, stamp := range saved.Stamps {
 			n.ledger.Witness(stamp, "a witness from before the restart")
 		}
@@ -56,7 +50,7 @@ func (n *Node) followDoubts(ctx context.Context) {
 		awaits, stamps := n.fleet.AwaitsWitnesses(), n.ledger.Doubts()
 		var text []byte
 		if awaits || len(stamps) > 0 {
-			text, _ = json.Marshal(savedDoubts{stamps, awaits && n.beganEtcd.Load()}) // strings and numbers cannot fail
+			text, _ = json.Marshal(savedDoubts{stamps}) // strings and numbers cannot fail
 		}
 		// The ledger reports a disk that fails.
 		if !bytes.Equal(text, saved) && n.local.Update(ctx, []string{roster.DoubtsKey}, func(string, []byte) ([]byte, error) { return text, nil }) == nil {

@@ -73,9 +73,10 @@ type Fleet struct {
 	changes   atomic.Uint64
 	// arrivals counts first connections, as soon as their handshakes end. On a long link the hello comes a second later.
 	arrivals atomic.Int64
-	// hasPast means that the fleet has run before: the ledger had marks at the start, or a branch has come with a stamp.
-	// A fleet that is older than newFor is taken to have.
-	hasPast atomic.Bool
+	// aged means that the fleet was older than newFor at the start.
+	aged atomic.Bool
+	// known has the names of the branches that had a mark at the start, or first came with a stamp.
+	known sync.Map
 	// begun is set once it has first settled.
 	begun atomic.Bool
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
@@ -155,7 +156,10 @@ func (f *Fleet) Close() {
 
 // Run serves branches until ctx ends, and then closes every connection.
 func (f *Fleet) Run(ctx context.Context) error {
-	f.hasPast.Store(len(f.ledger.Marks()) > 0 || !MayBeNew(f.config.Identity))
+	f.aged.Store(!MayBeNew(f.config.Identity))
+	for name := range f.ledger.Marks() {
+		f.known.Store(name, true)
+	}
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer f.Close()

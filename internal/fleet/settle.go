@@ -44,7 +44,27 @@ func (f *Fleet) Settled() <-chan struct{} {
 // AwaitsWitnesses reports whether a process that took this one's place would have to wait for witnesses, as this one has yet to.
 // It would not once the first branches have shown that the fleet is new.
 func (f *Fleet) AwaitsWitnesses() bool {
-	return f.config.MayBeOld() && !f.begun.Load() && (!isClosed(f.running) || f.hasPast.Load() || len(f.ledger.Marks()) == 0)
+	return f.config.MayBeOld() && !f.begun.Load() && (!isClosed(f.running) || f.hasPast() || len(f.ledger.Marks()) == 0)
+}
+
+// hasPast reports whether the fleet has run before. In a new fleet, a branch can have the stamp and mark
+// of a coordinator that has started beside this one. That one then notes in etcd that it came without.
+func (f *Fleet) hasPast() bool {
+	for name := range f.known.Range {
+		if !f.ledger.CameUnstamped(name.(string)) {
+			return true
+		}
+	}
+	return f.aged.Load()
+}
+
+// noteFirstStamp takes the first thing that a branch tells this process about its stamp.
+func (f *Fleet) noteFirstStamp(name string, hasOne bool) {
+	if hasOne {
+		f.known.Store(name, true)
+	} else if _, known := f.known.Load(name); !known {
+		f.ledger.NoteUnstamped(name)
+	}
 }
 
 func (f *Fleet) settledLocked() chan struct{} {
@@ -88,9 +108,16 @@ func (r roll) settled(away, age, quiet time.Duration) bool {
 
 // sweep checks every second for what no message announces: silent links, expired certificates, and other coordinators' changes to the roster.
 func (f *Fleet) sweep(ctx context.Context) {
+	// listened is for how long witnesses could have reached a store that was just begun. It counts sweeps, so a stall adds nothing.
+	var listened time.Duration
 	for sleep(ctx, sweepEvery) {
 		f.Enforce()
 		f.countClocks()
+		if !f.ledger.IsJustBegun() || f.arrivals.Load() == 0 || f.ledger.Outdated() != nil {
+			listened = 0
+		} else if listened += sweepEvery; listened > witnessPatience {
+			f.ledger.NoteWitnessed()
+		}
 	}
 }
 
@@ -128,7 +155,7 @@ func (f *Fleet) settle(ctx context.Context, started time.Time, away time.Duratio
 			fewest, arrivals, arrived = min(fewest, now.absent), n, time.Now()
 		}
 		// The only witness of a lost change may be off the old roster, so the roll cannot say when all have come. A new fleet has lost none.
-		awaitsWitness := f.config.MayBeOld() && away == protocol.Never && f.hasPast.Load() && f.ledger.Outdated() == nil
+		awaitsWitness := f.config.MayBeOld() && away == protocol.Never && f.hasPast() && f.ledger.Outdated() == nil
 		if age := time.Since(started); now.settled(away, age, time.Since(arrived)) && (!awaitsWitness || age >= witnessPatience) {
 			f.begun.Store(true)
 			f.countClocks()

@@ -85,8 +85,8 @@ func (s *session) hearStamp(standing *wire.Standing) {
 	b := s.branch
 	s.stamp = b.fleet.unseal(standing.Stamp)
 	// A branch that came without a stamp and dials again has the one that it got since, which shows no past.
-	if !b.hasSaidStamp && s.stamp.evidence.Version != 0 {
-		b.fleet.hasPast.Store(true)
+	if !b.hasSaidStamp {
+		b.fleet.noteFirstStamp(b.name, s.stamp.evidence.Version != 0)
 	}
 	b.hasSaidStamp = true
 	if s.stamp.Version < b.shown.Version || s.stamp.Revocations < b.shown.Revocations {

@@ -63,8 +63,6 @@ type Ledger struct {
 	// lastClosed is the latest Closed of the invitations, and shownClosed the latest that a stamp has shown.
 	lastClosed, shownClosed int64
 	seat                    tenure
-	// foundEmpty means that a Load found no roster in the shared store.
-	foundEmpty atomic.Bool
 }
 
 // A heldMark is one branch's mark in memory. unsaved has the bit of each sink that it has not been copied for since it rose.
@@ -103,9 +101,6 @@ func (l *Ledger) Load(ctx context.Context) error {
 		if err := l.load(ctx, s.store); err != nil {
 			return err
 		}
-	}
-	if l.Roster().Version == 0 {
-		l.foundEmpty.Store(true)
 	}
 	if l.own != l.shared {
 		l.mend()
@@ -223,7 +218,7 @@ func sleep(ctx context.Context, d time.Duration) {
 
 // absorb merges a stored record into memory, and reports whether that changed the roster or added a revocation.
 func (l *Ledger) absorb(key string, value []byte, isNews bool) (changed bool, err error) {
-	if key != rosterKey && key != hintsKey && key != seatsKey && !strings.HasPrefix(key, revocationsKey) && !strings.HasPrefix(key, marksKey) && !strings.HasPrefix(key, invitationsKey) {
+	if key != rosterKey && key != hintsKey && key != begunKey && key != seatsKey && !strings.HasPrefix(key, revocationsKey) && !strings.HasPrefix(key, marksKey) && !strings.HasPrefix(key, invitationsKey) {
 		return false, nil // a newer version's, or not a ledger's at all
 	}
 	stored, err := decodeRecord(key, value)

@@ -23,6 +23,7 @@ const (
 	rosterKey      = "roster"
 	revocationsKey = "revocations" // alone, or followed by a slash and a shard's number
 	hintsKey       = "hints"
+	begunKey       = "begun"
 	invitationsKey = "invitations/"      // followed by a shard's number
 	marksKey       = "marks/"            // followed by a shard's number
 	largeMarkKey   = marksKey + "large/" // followed by a branch's name
@@ -94,6 +95,9 @@ type record struct {
 	// Voters goes with Seats, and has each list of voters by its digest. So does Call, which rises to have every seat renewed.
 	Voters map[uint64][]byte `json:"voters,omitempty"`
 	Call   int64             `json:"call,omitempty"`
+	// Begun is explained in begun.go. Unstamped goes with it, and has the digests of branches' names.
+	Begun     int             `json:"begun,omitempty"`
+	Unstamped map[uint64]bool `json:"unstamped,omitempty"`
 }
 
 type storedRoster struct {
@@ -192,6 +196,7 @@ func (r *record) merge(other record) {
 	})
 	pruneHints(r.Hints, time.Now())
 	r.mergeSeats(other)
+	r.mergeBegun(other)
 }
 
 func mergeMaps[K comparable, V any](into, from map[K]V, merge func(a, b V) V) map[K]V {

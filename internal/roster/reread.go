@@ -98,7 +98,6 @@ func (l *Ledger) checkFirstMerge(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if shared.roster == nil {
-		l.foundEmpty.Store(true)
 		return l.beginShared(ctx, own)
 	}
 	ours, theirs := own.roster.Version, shared.roster.Version
@@ -214,21 +213,6 @@ func loadSide(ctx context.Context, from Store) (s side, err error) {
 		s.refuted = slices.ContainsFunc(doubts.Stamps, func(e Evidence) bool { return e.Roster != id })
 	}
 	return s, nil
-}
-
-// FoundEmpty reports whether a Load found no roster in the shared store, which then knew no more than this ledger.
-func (l *Ledger) FoundEmpty() bool { return l.foundEmpty.Load() }
-
-// IsAlone reports whether no other coordinator has a seat that it has not left.
-func (l *Ledger) IsAlone() bool {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	for id, s := range l.all.Seats {
-		if id != l.seat.id && !s.Left {
-			return false
-		}
-	}
-	return true
 }
 
 func (s side) descendsFrom(old side) bool {

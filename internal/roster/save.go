@@ -235,6 +235,8 @@ func (l *Ledger) recordsOf(keys ...string) map[string]*record {
 			r.Roster, r.Files, r.Rivals, r.Void = l.all.Roster, maps.Clone(l.all.Files), maps.Clone(l.all.Rivals), maps.Clone(l.all.Void)
 		case key == seatsKey:
 			r.Seats, r.Voters, r.Call = maps.Clone(l.all.Seats), maps.Clone(l.all.Voters), l.all.Call
+		case key == begunKey:
+			r.Begun, r.Unstamped = l.all.Begun, maps.Clone(l.all.Unstamped)
 		case key == hintsKey:
 			r.Hints = maps.Clone(l.all.Hints)
 		case strings.HasPrefix(key, revocationsKey):
