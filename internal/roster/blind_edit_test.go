@@ -3,8 +3,6 @@ package roster
 import (
 	"errors"
 	"testing"
-
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 func TestAnEditBeforeAnyBranchIsHeardDoesNotCoverAnotherFirstRoster(t *testing.T) {
@@ -62,9 +60,6 @@ func TestANewFleetThatIsEditedEarlyNeedsNoPerson(t *testing.T) {
 
 // The branch that is heard first is new, or has lost its disk too, so it has no stamp.
 func TestAnEditAfterOnlyANewBranchWasHeardDoesNotCoverAnotherFirstRoster(t *testing.T) {
-	if knownbug.Open(t, 511) {
-		return
-	}
 	lost := newMemoryStore().ledger()
 	setRosters(t, lost, "a b c")
 	stamp, _ := lost.Stamp()

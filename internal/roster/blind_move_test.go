@@ -37,3 +37,17 @@ func TestAMoveToABlindRosterThatLacksAnUnheardBranchCoversNoStamp(t *testing.T) 
 		t.Error("a roster without c covers a stamp of the one with it")
 	}
 }
+
+// A new branch had dialled the other coordinator before that edit.
+func TestAMoveToAnEditedRosterThatHasHeardANewBranchNeedsNoPerson(t *testing.T) {
+	own := begunLately(t, "a b", "a b", 0)
+	shared := begunLately(t, "a b c", "c", 60)
+	edited := started(t, newMemoryStore(), shared)
+	ofTheFile, _ := edited.Stamp()
+	setRosters(t, edited, "a b c d")
+
+	l := started(t, own, shared)
+	l.Witness(Evidence{Stamp: Stamp{Version: 1, Roster: rosterOf(t, "a b").Digest()}}, "a")
+	l.Witness(Evidence{Stamp: ofTheFile}, "c")
+	check(t, l.Outdated())
+}

@@ -180,7 +180,7 @@ func whichStampsALedgerCovers(t *testing.T, heard bool) {
 	}{
 		{"a,b", "a,b,c", true},
 		{"a,!1", "a,!2,!1,b", true},
-		{"z", "a,b", heard},
+		{"z", "a,b", false},
 		{"a", "a,b,c", true},
 		{"a,b,c", "c", true},
 		{"a,b", "a", false},

@@ -163,7 +163,6 @@ func (l *Ledger) replace(stored *record, roster *Roster, edit client.RosterEdit)
 	before := stored.Roster
 	stored.Roster = packRoster(roster, change.Version)
 	if before != nil {
-		stored.Roster.Blind = before.Blind || before.Version == 1 && !l.hasHeardABranch()
 		stored.Roster.Unforgiven = before.Unforgiven
 	}
 	stored.Roster.Earlier = earlier[:min(len(earlier), keptRosters)]
@@ -171,11 +170,6 @@ func (l *Ledger) replace(stored *record, roster *Roster, edit client.RosterEdit)
 		return change, fmt.Errorf("%w: compressed, it takes %d KiB, and may take %d", ErrTooLarge, n>>10, maxPackedRoster>>10)
 	}
 	return change, permit(edit, old.Version, change)
-}
-
-func (l *Ledger) hasHeardABranch() (heard bool) {
-	l.eachMark(func(_ string, held *heldMark) { heard = heard || held.mark.Seen != 0 })
-	return heard
 }
 
 // compare says what replacing r with next would do.

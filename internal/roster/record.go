@@ -105,8 +105,6 @@ type storedRoster struct {
 	CSV     []byte `json:"csv_gzip"`
 	// Earlier has the Digests of the versions just before this one, newest first. An unknown one is 0: see beginShared.
 	Earlier []uint64 `json:"earlier,omitempty"`
-	// Blind means that version 1 was edited before any branch could show that the fleet had another.
-	Blind bool `json:"blind,omitempty"`
 	// Unforgiven is one more than the most revocations of any stamp that the last write-off was shown. An earlier build leaves it 0.
 	// A roster that was renumbered by a stamp has -1, which forgives none, and gives way to the write-off itself.
 	Unforgiven int64 `json:"unforgiven,omitempty"`

@@ -109,7 +109,7 @@ func (l *Ledger) checkFirstMerge(ctx context.Context) error {
 		return nil // the merge keeps one as the other's rival
 	case ours == 1 && (own.seen == 0 || theirs > 1 && (shared.knows(own) || shared.outlasted(own))):
 		// The folder's is only a file.
-		if own.seen != 0 && shared.Roster.Blind && len(own.roster.without(shared.roster)) == 0 {
+		if own.seen != 0 && len(own.roster.without(shared.roster)) == 0 {
 			if err := l.adoptFirst(ctx, own, shared); err != nil {
 				return err
 			}
@@ -138,7 +138,7 @@ func (l *Ledger) checkFirstMerge(ctx context.Context) error {
 	return l.own.store.Update(ctx, []string{leftoverKey, rosterKey}, func(key string, _ []byte) ([]byte, error) { return values[key], nil })
 }
 
-// adoptFirst has a blind roster cover the stamps of the folder's version 1, by a new version that has it in its history.
+// adoptFirst has the shared roster cover the stamps of the folder's version 1, by a new version that has it in its history.
 func (l *Ledger) adoptFirst(ctx context.Context, own, shared side) error {
 	return update(ctx, l.shared.store, []string{rosterKey}, func(_ string, stored *record) error {
 		if stored.Roster == nil || stored.Roster.Version != shared.Roster.Version {

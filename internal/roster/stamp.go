@@ -122,9 +122,8 @@ func (l *Ledger) hasRoster(s Stamp) bool {
 	if r == nil || s.Version > r.Version {
 		return false
 	}
-	// Version 1 is only the file of a coordinator that found no roster, and yields to any change, but not to a roster of unknown descent.
-	yields := s.Version == 1 && r.Version > 1 && !r.Blind && !slices.Contains(r.Earlier, 0)
-	return yields || s.Roster == l.stamp.Roster || r.had(s.Version, s.Roster)
+	// Another version 1 may be only a stray coordinator's file, but it may as well be the fleet's lost roster.
+	return s.Roster == l.stamp.Roster || r.had(s.Version, s.Roster)
 }
 
 func (l *Ledger) hasRevocations(s Stamp) bool {
