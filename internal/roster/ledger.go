@@ -72,6 +72,8 @@ type heldMark struct {
 	unsaved uint8
 	// inShard and inLarge say which of its two records are known to have had a copy.
 	inShard, inLarge bool
+	// met has what each of them is known to hold, in each store.
+	met map[place]metTips
 }
 
 // NewLedger returns an empty ledger over store. Call Load, then Run.
@@ -119,7 +121,7 @@ func (l *Ledger) load(ctx context.Context, from Store) error {
 		return err
 	}
 	for key, value := range records {
-		if err := l.learn(ctx, key, value); err != nil {
+		if err := l.learn(ctx, from, key, value); err != nil {
 			return err
 		}
 	}
@@ -127,9 +129,9 @@ func (l *Ledger) load(ctx context.Context, from Store) error {
 }
 
 // learn absorbs a record that another coordinator may have written.
-func (l *Ledger) learn(ctx context.Context, key string, value []byte) error {
+func (l *Ledger) learn(ctx context.Context, from Store, key string, value []byte) error {
 	_, mine := l.writing.Load(digest(value))
-	changed, err := l.absorb(key, value, !mine)
+	changed, err := l.absorb(from, key, value, !mine)
 	if changed {
 		_ = l.saveCopy(ctx)
 	}
@@ -191,7 +193,7 @@ func (l *Ledger) follow(ctx context.Context) {
 		// Each watch is renewed after mendEvery. One on a store that has come back with an older disk stays silent, and a proxy can hide that restart.
 		watch, cancel := context.WithTimeout(ctx, mendEvery)
 		err := l.shared.store.Follow(watch, func(key string, value []byte) {
-			if err := l.learn(ctx, key, value); err != nil {
+			if err := l.learn(ctx, l.shared.store, key, value); err != nil {
 				go l.log.Error("cannot read what another coordinator stored", "error", err)
 			}
 		})
@@ -217,7 +219,7 @@ func sleep(ctx context.Context, d time.Duration) {
 }
 
 // absorb merges a stored record into memory, and reports whether that changed the roster or added a revocation.
-func (l *Ledger) absorb(key string, value []byte, isNews bool) (changed bool, err error) {
+func (l *Ledger) absorb(from Store, key string, value []byte, isNews bool) (changed bool, err error) {
 	if key != rosterKey && key != hintsKey && key != begunKey && key != seatsKey && !strings.HasPrefix(key, revocationsKey) && !strings.HasPrefix(key, marksKey) && !strings.HasPrefix(key, invitationsKey) {
 		return false, nil // a newer version's, or not a ledger's at all
 	}
@@ -238,6 +240,7 @@ func (l *Ledger) absorb(key string, value []byte, isNews bool) (changed bool, er
 		l.withMark(branch, func(held *heldMark) {
 			held.mark, held.unsaved = held.mark.mergeStored(mark), held.unsaved|copyBit
 			held.noteRecord(key)
+			held.met[place{from, key}] = tipsOf(mark)
 		})
 	}
 	stored.Marks = nil
@@ -321,7 +324,7 @@ func (l *Ledger) Marks() map[string]Mark {
 func (l *Ledger) withMark(branch string, f func(*heldMark)) {
 	found, known := l.marks.Load(branch)
 	if !known {
-		found, _ = l.marks.LoadOrStore(branch, &heldMark{})
+		found, _ = l.marks.LoadOrStore(branch, &heldMark{met: map[place]metTips{}})
 	}
 	held := found.(*heldMark)
 	held.mu.Lock()

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/fernway/treetop/internal/lineage"
 )
 
 // A mark that grows past largeMarkBytes, or shrinks, moves to another record and leaves a copy behind. If that copy
@@ -40,6 +42,65 @@ func (h *heldMark) copies(branch string, yield func(key string, mark Mark)) {
 		other = largeMarkKey + branch
 	}
 	yield(other, h.mark.outline())
+}
+
+// The copy also keeps the tips that the mark had when it left. By its return, the mark's tips may no longer say that they
+// include those, and both would stay. But memory stands for every tip that it has merged, unless a loss was accepted since.
+// So a write of the whole mark takes such tips out of the record that it goes to. An outline takes out none, and nor
+// does any write take out a tip that the writer has not met. So each record by itself loses nothing, whoever else writes to it.
+
+// A place is one record of one store.
+type place struct {
+	store Store
+	key   string
+}
+
+// metTips are those of a stored mark that memory has merged, with only the fields that Same compares.
+type metTips struct {
+	generation uint64
+	tips       []lineage.Tip
+}
+
+func tipsOf(stored Mark) metTips {
+	met := metTips{stored.Generation, slices.Clone(stored.Tips)}
+	for i := range met.tips {
+		met.tips[i].Claims, met.tips[i].Past, met.tips[i].Losses = nil, nil, nil
+	}
+	return met
+}
+
+// metTips returns the tips that a mark which has moved stands for, in the record to which it is now written.
+func (h *heldMark) metTips(store Store, branch string) []lineage.Tip {
+	if !h.inLarge || !h.inShard {
+		return nil
+	}
+	met := h.met[place{store, markKey(branch, h.mark)}]
+	if met.generation != h.mark.Generation {
+		return nil
+	}
+	return met.tips
+}
+
+// dropMetTips prepares a stored record for its merge with a write.
+func (r *record) dropMetTips(write *record) {
+	for branch, mark := range write.Marks {
+		stored, met := r.Marks[branch], write.met[branch]
+		if len(met) > 0 && len(mark.Tips) > 0 && len(stored.Tips) > 0 && stored.Generation == mark.Generation {
+			stored.Tips = slices.DeleteFunc(stored.Tips, func(t lineage.Tip) bool { return slices.ContainsFunc(met, t.Same) })
+			r.Marks[branch] = stored
+		}
+	}
+}
+
+// noteWritten notes the tips that a write has left in a store.
+func (l *Ledger) noteWritten(store Store, records map[string]*record) {
+	for key, r := range records {
+		for branch, mark := range r.Marks {
+			if len(mark.Tips) > 0 {
+				l.withMark(branch, func(held *heldMark) { held.met[place{store, key}] = tipsOf(mark) })
+			}
+		}
+	}
 }
 
 // dropOvertakenMarks removes from the coordinator's own store the copies that earlier builds left to stand still.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lineage"
 )
 
 // The keys of the store. Each value is a record in JSON, with the one field
@@ -98,6 +99,9 @@ type record struct {
 	// Begun is explained in begun.go. Unstamped goes with it, and has the digests of branches' names.
 	Begun     int             `json:"begun,omitempty"`
 	Unstamped map[uint64]bool `json:"unstamped,omitempty"`
+
+	// met is not stored. In a record that is about to be written, it has the stored tips that Marks stands for.
+	met map[string][]lineage.Tip
 }
 
 type storedRoster struct {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lineage"
 )
 
 // A sink is a store that the ledger writes to, and what that store has yet to be given.
@@ -170,9 +171,13 @@ func (l *Ledger) flushTo(ctx context.Context, s *sink) (rest time.Duration, err 
 	}
 	keys := slices.Collect(maps.Keys(records))
 	err = update(ctx, s.store, keys, func(key string, stored *record) error {
+		stored.dropMetTips(records[key])
 		stored.merge(*records[key])
 		return nil
 	})
+	if err == nil {
+		l.noteWritten(s.store, records)
+	}
 	l.mu.Lock()
 	if seats := records[seatsKey]; err == nil && s == l.own && seats != nil {
 		l.seat.saved = seats.Seats[l.seat.id].Renewed
@@ -204,7 +209,7 @@ func (l *Ledger) takeDirty(s *sink) map[string]*record {
 	records := l.recordsOf(slices.Collect(maps.Keys(s.dirty))...)
 	clear(s.dirty)
 	l.mu.Unlock()
-	marks := map[string]map[string]Mark{}
+	marks, met := map[string]map[string]Mark{}, map[string][]lineage.Tip{}
 	l.eachMark(func(branch string, held *heldMark) {
 		held.copies(branch, func(key string, mark Mark) {
 			if marks[key] == nil {
@@ -216,9 +221,12 @@ func (l *Ledger) takeDirty(s *sink) map[string]*record {
 			marks[key][branch] = mark
 		})
 		held.unsaved &^= s.bit
+		if tips := held.metTips(s.store, branch); len(tips) > 0 {
+			met[branch] = tips
+		}
 	})
 	for key, r := range records {
-		r.Marks = marks[key]
+		r.Marks, r.met = marks[key], met
 	}
 	return records
 }
@@ -338,7 +346,7 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 			return err
 		}
 		// The watch may bring this write back before it has returned. Only what it was built on can be news.
-		if _, err := l.absorb(key, found, true); err != nil {
+		if _, err := l.absorb(l.shared.store, key, found, true); err != nil {
 			return err
 		}
 		value, err := stored.encode()
@@ -349,14 +357,14 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 	})
 	// What another coordinator has stored holds even if this change is refused.
 	if found != nil {
-		err = cmp.Or(l.learn(ctx, key, found), err)
+		err = cmp.Or(l.learn(ctx, l.shared.store, key, found), err)
 	}
 	if err != nil {
 		return result, err
 	}
 	value, err := json.Marshal(result)
 	if err == nil {
-		_, err = l.absorb(key, value, false)
+		_, err = l.absorb(l.shared.store, key, value, false)
 	}
 	// Seats reach the copy in the background, so that a slow disk holds up no confirmation.
 	if key != seatsKey {

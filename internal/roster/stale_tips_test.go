@@ -3,9 +3,10 @@ package roster
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lineage"
 )
 
@@ -68,16 +69,61 @@ func replaceDisks(t *testing.T, etcd bool, disksPerMove uint64, polls int) {
 }
 
 func TestARestartAfterManyReplacedDisksOwesNothing(t *testing.T) {
-	if knownbug.Open(t, 515) {
-		return
-	}
+	t.Parallel()
 	replaceDisks(t, false, 3, 2)
 }
 
 // The mark moves on each time before the branch has confirmed the tips that etcd gave back.
 func TestManyDisksThatEachLastOnePollOweNothing(t *testing.T) {
-	if knownbug.Open(t, 515) {
-		return
-	}
+	t.Parallel()
 	replaceDisks(t, true, 1, 1)
+}
+
+// Disks come and go, some without a replay. Two coordinators see them, write, read etcd and restart in any order.
+// A neighbour's writes share the shard. Each store must still stand for every disk that was seen before a write to it.
+func TestNoWriteOfAMovedMarkLosesATip(t *testing.T) {
+	t.Parallel()
+	neighbour := "n"
+	for i := 0; shardKey(neighbour) != shardKey("b1"); i++ {
+		neighbour = fmt.Sprint("n", i)
+	}
+	for seed := range uint64(30) {
+		rng, etcd := rand.New(rand.NewPCG(seed, 515)), newMemoryStore()
+		folders := []*memoryStore{newMemoryStore(), newMemoryStore()}
+		ledgers := []*Ledger{started(t, folders[0], etcd), started(t, folders[1], etcd)}
+		// holds has the disks that each was confirmed to include, with itself.
+		holds, unsaved, saved := map[uint64][]uint64{}, map[int][]uint64{}, map[*memoryStore][]uint64{}
+		for step := uint64(1); step <= 60; step++ {
+			i := rng.IntN(2)
+			switch l := ledgers[i]; rng.IntN(7) {
+			case 0, 1:
+				tip := tipOfDisk(step, rng.IntN(2) == 0)
+				holds[step], unsaved[i] = []uint64{step}, append(unsaved[i], step)
+				for _, old := range l.Mark("b1").Tips {
+					if rng.IntN(5) > 0 {
+						tip, holds[step] = tip.Holding(old.Point).Following(old), append(holds[step], holds[old.Seq]...)
+					}
+				}
+				seeTip(l, tip)
+			case 2:
+				check(t, l.load(t.Context(), etcd))
+			case 3:
+				ledgers[i], unsaved[i] = started(t, folders[i], etcd), nil
+			case 4:
+				l.Raise(neighbour, Mark{Progress: Progress{"p": step}})
+				fallthrough
+			default:
+				l.flush(t.Context())
+				saved[etcd], saved[folders[i]], unsaved[i] = append(saved[etcd], unsaved[i]...), append(saved[folders[i]], unsaved[i]...), nil
+			}
+			for store, disks := range saved {
+				mark := reloaded(t, store.ledger()).Mark("b1")
+				for _, disk := range disks {
+					if mark.Progress[untraced] == 0 && !slices.ContainsFunc(mark.Tips, func(tip lineage.Tip) bool { return slices.Contains(holds[tip.Seq], disk) }) {
+						t.Fatalf("seed %d: after step %d, a store has lost the tip of disk %d", seed, step, disk)
+					}
+				}
+			}
+		}
+	}
 }
