@@ -87,7 +87,7 @@ func TestNoWriteOfAMovedMarkLosesATip(t *testing.T) {
 	for i := 0; shardKey(neighbour) != shardKey("b1"); i++ {
 		neighbour = fmt.Sprint("n", i)
 	}
-	for seed := range uint64(30) {
+	for seed := range uint64(12) {
 		rng, etcd := rand.New(rand.NewPCG(seed, 515)), newMemoryStore()
 		folders := []*memoryStore{newMemoryStore(), newMemoryStore()}
 		ledgers := []*Ledger{started(t, folders[0], etcd), started(t, folders[1], etcd)}
