@@ -54,6 +54,20 @@ func (c *Catalogue) Bytes() (size int) {
 	return size
 }
 
+// BytesOf is the most of that which one branch's listing takes, with its keys.
+func (c *Catalogue) BytesOf(number int) int {
+	l := c.listing(number)
+	if l == nil {
+		return 0
+	}
+	size := l.Bytes()
+	items, _ := l.Within(c.Under(""))
+	for _, at := range items {
+		size += 72 + len(c.Keys()[at])
+	}
+	return size
+}
+
 func (c *Catalogue) key(id item.ID) string {
 	if c != nil {
 		if at, found := c.Find(id); found {

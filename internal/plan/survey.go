@@ -31,7 +31,9 @@ const (
 type Survey struct {
 	rounds
 	// Full, if not nil, says which members are to send a full outline.
-	Full    []bool
+	Full []bool
+	// Former has the numbers of some branches that have left the roster. They keep their listings too.
+	Former  []int
 	counter int
 	// catalogues has one for each counter. Keys are taken from any of them.
 	catalogues []*Catalogue
@@ -166,9 +168,11 @@ func (s *Survey) build() {
 		c.listings = grown(c.listings, m.Number)
 		if m.leaders() != nil {
 			c.listings[m.Number] = report.NewListing(m.said, c.Dictionary)
-		} else if old := s.old.listing(m.Number); old != nil {
-			c.listings[m.Number] = old.In(c.Dictionary)
 		}
+	}
+	for _, number := range s.kept() {
+		c.listings = grown(c.listings, number)
+		c.listings[number] = s.old.listing(number).In(c.Dictionary)
 	}
 	// Newcomers from before a survey of the whole fleet are on its lists.
 	c.newcomers = s.newcomers
@@ -178,16 +182,25 @@ func (s *Survey) build() {
 	s.made = c
 }
 
-// keptKeys returns the keys of the old listings that this survey has not replaced.
+// kept returns the numbers of the branches whose old listings this survey has not replaced.
+func (s *Survey) kept() []int {
+	numbers := slices.Clone(s.Former)
+	for _, m := range s.members {
+		if m.leaders() == nil {
+			numbers = append(numbers, m.Number)
+		}
+	}
+	return slices.DeleteFunc(numbers, func(number int) bool { return s.old.listing(number) == nil })
+}
+
+// keptKeys returns the keys of those listings.
 func (s *Survey) keptKeys() (keys []string) {
 	taken := make([]bool, len(s.old.Keys()))
-	for _, m := range s.members {
-		if l := s.old.listing(m.Number); l != nil && m.leaders() == nil {
-			items, _ := l.Within(s.old.Under(""))
-			for _, at := range items {
-				if !taken[at] {
-					taken[at], keys = true, append(keys, s.old.Keys()[at])
-				}
+	for _, number := range s.kept() {
+		items, _ := s.old.listing(number).Within(s.old.Under(""))
+		for _, at := range items {
+			if !taken[at] {
+				taken[at], keys = true, append(keys, s.old.Keys()[at])
 			}
 		}
 	}

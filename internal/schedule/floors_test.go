@@ -291,26 +291,38 @@ func TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory(t *testing.T) {
 // A branch with a listing sends no roofs of its own, and a survey drops the listing of one that is off the roster.
 func TestAMissingBranchStaysBoundedAfterASpellOffTheRoster(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 224) {
-		return
-	}
 	for _, removed := range []bool{false, true} {
-		w, away := twoRegions(Config{Counters: item.ReadyCounters + 1})
-		w.run(time.Minute)
-		w.countedAt(t, Question{K: 1}, away)
-		w.takeAway(away)
-		w.run(time.Minute)
-		all := w.sites
-		if removed {
-			w.sites = all[:1]
-			w.observe()
-		}
-		w.sites[0].count("/0/new", 1<<30)
-		w.run(10 * time.Minute)
-		w.sites = all
-		w.observe()
-		if w.countedAt(t, Question{K: 1, Selection: item.Selection{Counter: item.ReadyCounters}}, away) == 0 {
+		if !isBoundedAfterASpell(t, removed, 10*time.Minute) {
 			t.Errorf("with removed=%t it is unbounded", removed)
 		}
 	}
+}
+
+func TestAMissingBranchStaysBoundedAfterALongSpellOffTheRoster(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 224) {
+		return
+	}
+	if !isBoundedAfterASpell(t, true, 2*viewLife) {
+		t.Error("it is unbounded")
+	}
+}
+
+// isBoundedAfterASpell asks by a counter that has no view, once a branch has been away for a spell with a survey in it.
+func isBoundedAfterASpell(t *testing.T, removed bool, spell time.Duration) bool {
+	w, away := twoRegions(Config{Counters: item.ReadyCounters + 1})
+	w.run(time.Minute)
+	w.countedAt(t, Question{K: 1}, away)
+	w.takeAway(away)
+	w.run(time.Minute)
+	all := w.sites
+	if removed {
+		w.sites = all[:1]
+		w.observe()
+	}
+	w.sites[0].count("/0/new", 1<<30)
+	w.run(spell)
+	w.sites = all
+	w.observe()
+	return w.countedAt(t, Question{K: 1, Selection: item.Selection{Counter: item.ReadyCounters}}, away) != 0
 }

@@ -150,7 +150,7 @@ func (s *Scheduler) survey(now time.Time, i int) {
 			}
 		}
 		survey := plan.NewSurvey(s.planFleet(), branches, i, catalogues, c.newcomers)
-		survey.Full = full
+		survey.Full, survey.Former = full, s.former(now, c, j.members)
 		return survey
 	}
 	j.finish = func(now time.Time) {
@@ -165,6 +165,25 @@ func (s *Scheduler) survey(now time.Time, i int) {
 		c.nextSurvey = now.Add(surveyPause)
 		c.surveying = false
 	}
+}
+
+// former returns the numbers of the listed branches that a survey lacks, but that may be put back on the roster while they are away.
+// Like their reports, their listings are kept for viewLife. All of those together may take as much memory as the remnants.
+func (s *Scheduler) former(now time.Time, c *counter, members []*branch) (numbers []int) {
+	isMember := make([]bool, len(s.branches))
+	for _, b := range members {
+		isMember[b.number] = true
+	}
+	room := s.memory() / remnantsPart / len(s.counters)
+	for _, b := range s.branches {
+		if isMember[b.number] || now.Sub(cmp.Or(b.left, now)) > viewLife {
+			continue
+		}
+		if bytes := c.catalogue.BytesOf(b.number); bytes > 0 && bytes <= room {
+			numbers, room = append(numbers, b.number), room-bytes
+		}
+	}
+	return numbers
 }
 
 var notAsked = &Absence{Reason: client.Late, Detail: "it was not asked"}
