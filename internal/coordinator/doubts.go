@@ -22,14 +22,11 @@ type savedDoubts struct {
 
 // mayBeOld reports whether the folder may lack a change, and no etcd makes up for that.
 func (n *Node) mayBeOld() bool {
-	switch {
-	case len(n.doubts) == 0:
-		return false
-	case n.shared == nil || n.ledger.IsJustBegun():
-		return true
+	if n.ledger.IsJustBegun() {
+		return n.mayLag
 	}
 	// A first roster is only a file, with which an earlier build may have just begun etcd.
-	return n.ledger.Roster().Version == 1 && !fleet.MayBeNew(n.config.Identity)
+	return len(n.doubts) > 0 && (n.shared == nil || n.ledger.Roster().Version == 1 && !fleet.MayBeNew(n.config.Identity))
 }
 
 // recallDoubts holds the stamps that the last process could not cover against a ledger that has been loaded.

@@ -47,3 +47,54 @@ func TestACoordinatorWaitsForWitnessesAfterAnotherHasBegunEtcdFromABackup(t *tes
 		})
 	}
 }
+
+// Bug 545. The folder is whole and recent, but its coordinator was down while another confirmed a change.
+func TestACoordinatorThatMissedAChangeWaitsForWitnessesOnAnEmptyEtcd(t *testing.T) {
+	r := newRig(t, 2, "b1", "b2")
+	r.writeRoster("b1")
+	etcd := r.useEtcd()
+	c, b1 := r.coordinator(0), r.branch("b1")
+	c.awaitTop("", "exact")
+	r.awaitStamp("b1")
+	b1.stop()
+	c.stop()
+	other := r.coordinator(1)
+	other.awaitReady()
+	must(other.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	b2 := r.branch("b2")
+	r.awaitStamp("b2")
+	b2.stop()
+	other.stop()
+	etcd.Kill()
+	etcd.Wipe()
+	etcd.Restart()
+
+	r.branch("b1")
+	c = r.coordinator(0)
+	c.awaitLoaded()
+	c.awaitConnected("b1")
+	answer := make(chan string, 1)
+	go func() { answer <- c.exactWhileCutOff() }()
+	time.Sleep(time.Second)
+	r.branch("b2")
+	if got := <-answer; got != "" {
+		t.Errorf("b2 was confirmed, and has had no time to dial, but the answer is %q", got)
+	}
+}
+
+// Each coordinator finds marks and stamps of the other, and neither is of an earlier fleet.
+func TestANewFleetOfTwoCoordinatorsAwaitsNoWitness(t *testing.T) {
+	r := newRig(t, 2, "b1", "b2")
+	r.useEtcd()
+	first := r.coordinator(0)
+	r.branch("b1")
+	r.awaitStamp("b1")
+	first.awaitTop("where=name=b1", "exact")
+	began := time.Now()
+	second := r.coordinator(1)
+	r.branch("b2")
+	second.awaitReady()
+	if took := time.Since(began); took >= 25*time.Second {
+		t.Errorf("the second coordinator was ready after %v", took)
+	}
+}

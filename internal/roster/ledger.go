@@ -108,7 +108,7 @@ func (l *Ledger) Load(ctx context.Context) error {
 		l.mend()
 		l.flush(ctx)
 		// If this fails, the next start only checks again.
-		_ = l.own.store.Update(ctx, []string{mergedKey}, func(string, []byte) ([]byte, error) { return []byte("1"), nil })
+		_ = l.own.store.Update(ctx, []string{MergedKey}, func(string, []byte) ([]byte, error) { return []byte("1"), nil })
 	}
 	return nil
 }

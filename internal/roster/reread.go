@@ -78,8 +78,8 @@ func read(ctx context.Context, from Store, keys ...string) (map[string][]byte, e
 // ErrChangedApart means that the two stores have rosters of which neither is known to have replaced the other.
 var ErrChangedApart = errors.New("the rosters in this coordinator's folder and in etcd were changed apart")
 
-// mergedKey, in the copy, says that it has been merged with a shared store before.
-const mergedKey = "merged"
+// MergedKey, in the copy, says that it has been merged with a shared store before.
+const MergedKey = "merged"
 
 // leftoverKey, in the copy, keeps the record of a roster that checkFirstMerge has put out of force. Nothing reads it.
 const leftoverKey = "leftover-roster"
@@ -184,7 +184,7 @@ func loadSide(ctx context.Context, from Store) (s side, err error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	records, err := from.Load(ctx)
-	if err != nil || records[mergedKey] != nil {
+	if err != nil || records[MergedKey] != nil {
 		return s, err
 	}
 	for key, value := range records {
