@@ -20,13 +20,13 @@ type savedDoubts struct {
 	Stamps []roster.Evidence `json:"stamps,omitempty"`
 }
 
-// mayBeOld reports whether the folder may lack a change, and no etcd makes up for that.
+// mayBeOld reports whether the folder may lack a change, and etcd may not make up for that.
 func (n *Node) mayBeOld() bool {
 	if n.ledger.IsJustBegun() {
 		return n.mayLag
 	}
-	// A first roster is only a file, with which an earlier build may have just begun etcd.
-	return len(n.doubts) > 0 && (n.shared == nil || n.ledger.Roster().Version == 1 && !fleet.MayBeNew(n.config.Identity))
+	// etcd may be from a snapshot too. But a new fleet's second coordinator must not wait, and its start looks the same.
+	return len(n.doubts) > 0 && (n.shared == nil || !fleet.MayBeNew(n.config.Identity))
 }
 
 // recallDoubts holds the stamps that the last process could not cover against a ledger that has been loaded.

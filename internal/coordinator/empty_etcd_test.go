@@ -1,10 +1,14 @@
 package coordinator_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/roster"
 )
 
 // Bug 521. Neither the folder nor etcd has a roster, so the stale file is stored.
@@ -50,24 +54,55 @@ func TestACoordinatorWaitsForWitnessesAfterAnotherHasBegunEtcdFromABackup(t *tes
 
 // Bug 545. The folder is whole and recent, but its coordinator was down while another confirmed a change.
 func TestACoordinatorThatMissedAChangeWaitsForWitnessesOnAnEmptyEtcd(t *testing.T) {
-	r := newRig(t, 2, "b1", "b2")
-	r.writeRoster("b1")
-	etcd := r.useEtcd()
+	wantAMissedChangeHeard(newRig(t, 2, "b1", "b2"), func(r *rig, _ []string) { r.useEtcd() })
+}
+
+// Bug 546.
+func TestACoordinatorThatMissedAChangeWaitsForWitnessesOnAnOldEtcd(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ newFolder, oldCertificate bool }{
+		"a new folder": {true, true}, "a recent folder": {false, true}, "a young certificate": {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if !(c.newFolder && c.oldCertificate) && knownbug.Open(t, 546) {
+				return
+			}
+			wantAMissedChangeHeard(newSerialRig(t, 2, "b1", "b2"), func(r *rig, old []string) {
+				r.etcd = old
+				if c.newFolder {
+					r.wipe("coordinator0")
+				}
+				if c.oldCertificate {
+					r.ageCoordinatorsCertificate(2 * time.Hour)
+				}
+			})
+		})
+	}
+}
+
+// wantAMissedChangeHeard adds b2 while coordinator 0 and b1 are down. lose is given an etcd that is as it was before that.
+func wantAMissedChangeHeard(r *rig, lose func(r *rig, old []string)) {
+	r.writeRoster("b1", "b3")
+	r.useEtcd()
 	c, b1 := r.coordinator(0), r.branch("b1")
+	c.awaitReady()
+	must(c.api.SetRoster(r.Context(), rosterOf("b1"), client.RosterEdit{Remove: true}))(r)
 	c.awaitTop("", "exact")
+	r.awaitWitnessed()
 	r.awaitStamp("b1")
 	b1.stop()
 	c.stop()
+	old := r.etcd
+	r.useEtcd()
 	other := r.coordinator(1)
 	other.awaitReady()
-	must(other.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	must(other.api.SetRoster(r.Context(), rosterOf("b1", "b2"), client.RosterEdit{Remove: true}))(r)
 	b2 := r.branch("b2")
 	r.awaitStamp("b2")
 	b2.stop()
 	other.stop()
-	etcd.Kill()
-	etcd.Wipe()
-	etcd.Restart()
+	lose(r, old)
 
 	r.branch("b1")
 	c = r.coordinator(0)
@@ -78,7 +113,7 @@ func TestACoordinatorThatMissedAChangeWaitsForWitnessesOnAnEmptyEtcd(t *testing.
 	time.Sleep(time.Second)
 	r.branch("b2")
 	if got := <-answer; got != "" {
-		t.Errorf("b2 was confirmed, and has had no time to dial, but the answer is %q", got)
+		r.Errorf("b2 was confirmed, and has had no time to dial, but the answer is %q", got)
 	}
 }
 
@@ -97,4 +132,20 @@ func TestANewFleetOfTwoCoordinatorsAwaitsNoWitness(t *testing.T) {
 	if took := time.Since(began); took >= 25*time.Second {
 		t.Errorf("the second coordinator was ready after %v", took)
 	}
+}
+
+// awaitWitnessed returns once etcd no longer says that it has just been begun.
+func (r *rig) awaitWitnessed() {
+	store := must(roster.OpenEtcd(r.etcd, "treetop/", nil))(r)
+	defer store.Close()
+	r.eventually(func() error {
+		records, err := store.Load(r.Context())
+		for key, value := range records {
+			if strings.HasSuffix(key, "/begun") && string(value) == `{"begun":2}` {
+				return nil
+			}
+		}
+		time.Sleep(200 * time.Millisecond)
+		return errors.Join(err, errors.New("etcd has just been begun"))
+	})
 }

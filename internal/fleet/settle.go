@@ -113,9 +113,10 @@ func (f *Fleet) sweep(ctx context.Context) {
 	for sleep(ctx, sweepEvery) {
 		f.Enforce()
 		f.countClocks()
+		listened += sweepEvery
 		if !f.ledger.IsJustBegun() || f.arrivals.Load() == 0 || f.ledger.Outdated() != nil {
 			listened = 0
-		} else if listened += sweepEvery; listened > witnessPatience {
+		} else if listened > witnessPatience {
 			f.ledger.NoteWitnessed()
 		}
 	}
