@@ -535,17 +535,19 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [507](bug-507-showings-took-the-link.md) | Showing a stamp to several outdated coordinators took most of a link |
 | [508](bug-508-showings-are-outside-the-share.md) | Showings of a stamp are outside the share (open) |
 | [510](bug-510-a-later-revocation-was-written-off.md) | A later revocation was written off unseen |
-| [511](bug-511-an-early-edit-buried-version-1.md) | An edit before any branch had dialled buried the fleet's version 1 (open) |
+| [511](bug-511-an-early-edit-buried-version-1.md) | An edit before any branch had dialled buried the fleet's version 1 |
 | [512](bug-512-a-clock-ended-the-seat-of-a-wiped-etcd.md) | A clock that is far ahead ends a seat of a wiped etcd (open) |
 | [513](bug-513-a-long-last-stopped-some-starts.md) | A standing `last` just over the retention stopped the start at some hours |
 | [514](bug-514-an-alert-missed-a-loss-at-a-start.md) | `TreetopLogLinesLost` missed a loss that was found at a start |
-| [515](bug-515-old-tips-piled-up.md) | Old tips piled up in a mark's records, and a restart found no room for them (open) |
+| [515](bug-515-old-tips-piled-up.md) | Old tips piled up in a mark's records, and a restart found no room for them |
 | [516](bug-516-an-earlier-write-off-covered-a-revocation.md) | An earlier write-off covered a later revocation |
 | [517](bug-517-a-move-to-a-blind-roster.md) | A move to a blind roster needed a person |
 | [518](bug-518-a-failed-check-made-a-batch-old.md) | A failed check took `Treetop-New-Batch` from a batch |
 | [519](bug-519-a-move-covered-an-unheard-branch.md) | A move to a blind roster covered a branch that the folder had not heard |
 | [520](bug-520-trials-queued-behind-each-other.md) | The check's timed questions queued behind each other (open) |
-| [521](bug-521-an-empty-etcd-was-begun-without-witnesses.md) | An empty etcd was begun without a wait for witnesses (open) |
+| [521](bug-521-an-empty-etcd-was-begun-without-witnesses.md) | An empty etcd was begun without a wait for witnesses |
 | [522](bug-522-a-renumbered-roster-forgave-all.md) | A roster that was renumbered forgave every revocation |
 | [523](bug-523-a-new-fleet-waited-for-witnesses.md) | A new fleet waited for witnesses if a branch dialled twice |
 | [530](bug-530-another-batch-under-a-used-number.md) | Another batch under a used number gets 200 and is dropped (open) |
+| [545](bug-545-a-recent-folder-on-an-empty-etcd.md) | A recent folder that had missed a change began an empty etcd without a wait |
+| [546](bug-546-an-old-etcd-was-believed.md) | An etcd from a snapshot was believed without a wait for witnesses (open) |

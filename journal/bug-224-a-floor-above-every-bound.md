@@ -28,7 +28,9 @@ For the lower `--memory`, we tried never folding a roof that is above all of its
 With 1 MB for all views, 600 saved views left 0.9 MB of remnants where 0.13 MB is allowed, and only 30 views were kept. With 1,500 the remnants took 2.3 MB.
 That is [bug 58](bug-58-saved-views-at-a-start.md) again, in which a host kills the coordinator at every start, so it was not kept.
 
-A branch that is taken off the roster and put back while it is away can be unbounded too, in a counter whose views have no report of it. A tester found that with real processes, in 2 of 2 runs.
-A branch that has a listing sends no roofs of its own, and the next survey keeps only the listings of the roster. No fix was tried. The listings of former branches would need a limit in time and in memory, in every catalogue and its file.
+A branch that is taken off the roster and put back while it is away could be unbounded too, in a counter whose views have no report of it. A tester found that with real processes, in 2 of 2 runs.
+A branch that has a listing sends no roofs of its own, and the next survey kept only the listings of the roster.
+That is narrowed: a survey now also keeps those of the branches that left in the last 65 minutes, as views keep their reports (`TestAMissingBranchStaysBoundedAfterASpellOffTheRoster`).
+They may take a 32nd of the memory, and the file's format is the same. A branch that is put back later, or for which there was no room, is still like a new one. Without those limits, former branches could fill the memory.
 
-`coordinator.TestAMissingBranchStaysBoundedAfterItsSavedRoofsAreDamaged`, `schedule.TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory` and `TestAMissingBranchStaysBoundedAfterASpellOffTheRoster` are marked as expected to fail. Ask another coordinator. The bounds return with the branch.
+`coordinator.TestAMissingBranchStaysBoundedAfterItsSavedRoofsAreDamaged`, `schedule.TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory` and `TestAMissingBranchStaysBoundedAfterALongSpellOffTheRoster` are marked as expected to fail. Ask another coordinator. The bounds return with the branch.

@@ -1,4 +1,4 @@
-# Bug 515: old tips piled up in a mark's records, and a restart found no room for them (open)
+# Bug 515: old tips piled up in a mark's records, and a restart found no room for them
 
 **How it showed.** A branch's disk was restored, wiped or swapped 20 to 40 times, each time with a faithful replay and exact answers. After a plain restart of a coordinator, the branch owed `~untraced` until `accept-loss`. No answer was wrong.
 
@@ -9,8 +9,13 @@ Its tips no longer said that they include the old ones, so both stayed. `fleet.d
 
 **Tried, and undone.** A write to `fleet.db` gave each record the tips that memory had for it, and the record that was left got none. On real processes that ended the pile-up.
 But a tester then got a wrong exact answer from it, twice in two runs. A load can move a mark to its other record without marking it as unsaved. A neighbour's write then emptied the record that had the newest tip, and the other was not written.
-That is worse than a needless `accept-loss`. To mark such a move as unsaved may mend it, but that was not verified.
+That was worse than a needless `accept-loss`. The same fix, with both records always in one write, could still not reach etcd. Whether its test with etcd failed depended on the order in which the records were read, which is random.
 
-The fix could not reach etcd, where a write must merge, since a stored tip may be all that is left of what another coordinator saw. Nor can tips that have piled up already be told from those of lost histories.
+**Fix.** No record is emptied. The ledger remembers which tips it has read from each record or written to it, in each store. Memory stands for those, unless a loss was accepted since.
+When a mark that has moved is written whole, those tips are taken out of the record that gets it, in the same atomic change (`roster/moved.go`).
+A tip that another coordinator has just stored stays, and so do those of the record that was left. So each record by itself loses nothing, and that holds in etcd too.
 
-**Tests.** `roster.TestARestartAfterManyReplacedDisksOwesNothing` and `TestManyDisksThatEachLastOnePollOweNothing` are marked as open.
+**Tests.** `roster.TestARestartAfterManyReplacedDisksOwesNothing` and `TestManyDisksThatEachLastOnePollOweNothing`.
+`TestNoWriteOfAMovedMarkLosesATip` has two coordinators write, read and restart at random beside a neighbour, and fails if a write takes out a tip that its writer had not met.
+
+**Cost.** A few hundred bytes of memory for each branch. After a restart the branch is still asked about the tips that its mark last left behind. Tips that had piled up before the upgrade can still need one `accept-loss`.

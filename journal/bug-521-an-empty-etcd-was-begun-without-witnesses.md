@@ -1,4 +1,4 @@
-# Bug 521: an empty etcd was begun without a wait for witnesses (partly open)
+# Bug 521: an empty etcd was begun without a wait for witnesses
 
 **How it shows.** Branch b is added while a is down. The coordinator is stopped, and one with an empty folder begins an empty etcd with the old roster file. a dials at once, and b 8 s later.
 For about 10 s the answers are exact over a alone. Without `--etcd` the same start gives 503 from the first answer. Earlier builds do the same.
@@ -7,19 +7,18 @@ For about 10 s the answers are exact over a alone. Without `--etcd` the same sta
 
 **Cause.** The wait of [bug 100](bug-100-a-change-without-a-witness.md) was only for a coordinator without etcd. An etcd that has just been begun knows no more than the folder and the file that began it.
 
-**What was mended.** A coordinator whose `fleet.db` is new, a copy or not recent now waits 25 s with etcd too (`Node.mayBeOld`):
+**The first fix** had a coordinator wait 25 s if it found etcd empty, or found a roster of version 1. That left two cases, in which several coordinators start together.
+One did not wait if another had just begun etcd from an old backup with an edited roster. And with a certificate under an hour old, it did not wait if another had begun etcd or held a seat:
+a new fleet's coordinators see each other's stamps and marks, which look like those of an earlier fleet.
 
-- if it found no roster in etcd. `fleet.db` notes that as `began_etcd`, so a restart begins the wait again;
-- if the stored roster has version 1, since another coordinator may have just begun etcd with it.
+**Fix.** etcd has the record `begun` (`roster/begun.go`). A coordinator whose folder may be old writes it before the first roster, so whoever finds that roster finds the record too.
+While it stands, every such coordinator waits for witnesses. One that has had branches for 25 s, and is not outdated, ends it. No date is compared.
 
-While the coordinator's certificate is under an hour old, only the first holds, and only if no other coordinator has a seat.
+The record also names the branches that came without a stamp. What such a branch shows to another coordinator is no sign of an earlier fleet, so a new fleet is still ready at once.
+A note that is lost in a kill costs a wait, and no answer. `began_etcd` in `fleet.db` is gone.
 
-**What stays.** With such a young certificate, a coordinator does not wait if another has begun etcd or holds a seat, as one that was killed may. A new fleet's coordinators see each other's stamps and marks,
-which look like those of an earlier fleet. A wait there would cost most first starts of two coordinators 25 s, so it was not tried.
-Nor does a second coordinator wait if the first has just begun etcd from an old backup with an edited roster. Ending these needs a record in etcd of when it was begun. The limits of bug 100 hold too.
+**Tests.** `coordinator.TestACoordinatorThatBeginsAnEmptyEtcdWaitsForWitnesses`, `TestACoordinatorWaitsForWitnessesAfterAnotherHasBegunEtcdFromABackup` and `TestANewFleetOfTwoCoordinatorsAwaitsNoWitness`,
+and `roster.TestEveryLedgerKnowsThatEtcdWasJustBegunUntilOneHasHeardTheWitnesses`. With real processes, two coordinators that started together both gave an exact answer without b before the fix, and both give 503 now.
 
-**Test.** `coordinator.TestACoordinatorThatBeginsAnEmptyEtcdWaitsForWitnesses`. The case of a second coordinator with a young certificate is marked.
-
-**Cost.** Those starts take 25 s. In a fleet with etcd whose roster was never edited, that includes each new coordinator, and each that was down for over 3 minutes.
-
-**Meanwhile.** Start the coordinator with the newest folder first on an empty etcd, and the others when it is ready.
+**Cost.** Those starts take 25 s. Earlier builds ignore the record, and do not write it. The limits of bug 100 hold here too.
+Bugs [545](bug-545-a-recent-folder-on-an-empty-etcd.md) and [546](bug-546-an-old-etcd-was-believed.md) were found beside this one.
