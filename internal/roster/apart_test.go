@@ -173,10 +173,10 @@ func TestAFolderThatLacksAChangeStillHoldsItUp(t *testing.T) {
 			readers = append(readers, far)
 		}
 		for _, l := range readers {
-			check(t, l.load(ctx, store))
+			check(t, l.load(ctx, l.shared))
 			_ = l.renewSeat(ctx, "")
 		}
-		check(t, editor.load(ctx, store))
+		check(t, editor.load(ctx, editor.shared))
 		if l := afterKill(t, disk); editor.Unaware(call, nil) == 0 && l.Roster().Version == 1 && l.IsMajority(subset("abc", 7)) {
 			t.Errorf("%s: the change is confirmed with no witness, and the folder answers without it", name)
 		}

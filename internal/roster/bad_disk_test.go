@@ -91,7 +91,7 @@ func TestAStopOnAFullDiskKeepsASeatThatTheFolderMayResume(t *testing.T) {
 		"a write that failed has given it such a seat": func(store, disk *memoryStore, l *Ledger) {
 			l.own.store = unsyncedStore{disk, maps.Clone(disk.records)}
 			other := seated(t, store, "abc")
-			check(t, l.load(t.Context(), store))
+			check(t, l.load(t.Context(), l.shared))
 			l.flush(t.Context())
 			leave(t, other)
 		},
@@ -143,7 +143,7 @@ func TestACoordinatorWithAFullDiskIsWrittenOffOnlyWhenSilent(t *testing.T) {
 	far.own.store = fullStore{far.own.store}
 	call, err := near.CallSeats(ctx)
 	check(t, err)
-	check(t, far.load(ctx, store))
+	check(t, far.load(ctx, far.shared))
 	_ = far.renewSeat(ctx, "")
 	if ended, err := near.EndSeats(ctx, call); ended != 0 || err != nil || near.Unaware(call, nil) != 1 {
 		t.Errorf("while it runs, %d seats are ended, with %v, and %d hold up a change", ended, err, near.Unaware(call, nil))
@@ -188,7 +188,7 @@ func TestACoordinatorWhoseDiskHangsIsNotWrittenOff(t *testing.T) {
 		far.flush(ctx)
 		call, err := near.CallSeats(ctx)
 		check(t, err)
-		check(t, far.load(ctx, store))
+		check(t, far.load(ctx, far.shared))
 		// near gives its verdict while far is still in its write.
 		far.own.store = watchedStore{far.own.store, func() {
 			time.Sleep(6 * time.Second)
@@ -241,7 +241,7 @@ func TestAHealthyDiskAnswersACallWithOneWrite(t *testing.T) {
 		_, err := near.CallSeats(ctx)
 		check(t, err)
 		before := store.written()
-		check(t, far.load(ctx, store))
+		check(t, far.load(ctx, far.shared))
 		check(t, far.renewSeat(ctx, far.takeFolder(ctx)))
 		// Nothing that the renewal began may answer this one.
 		_, err = near.CallSeats(ctx)
@@ -262,7 +262,7 @@ func TestACoordinatorThatComesBackWithAFullDiskHoldsUpAChange(t *testing.T) {
 	_, err = near.EndSeats(ctx, call)
 	check(t, err)
 	far.own.store = fullStore{far.own.store}
-	check(t, far.load(ctx, store))
+	check(t, far.load(ctx, far.shared))
 	_ = far.renewSeat(ctx, "")
 	call, err = near.CallSeats(ctx)
 	check(t, err)
@@ -406,7 +406,7 @@ func TestASeatThatIsTakenBackWithoutTheDiskOnlyBindsTheOthers(t *testing.T) {
 		if far.IsMajority(subset("abcde", 31)) || afterKill(t, far.own.store).IsMajority(subset("abcde", 31)) {
 			t.Error("it, or its folder, relies on the seat before it has read what was confirmed without it")
 		}
-		check(t, far.load(ctx, store))
+		check(t, far.load(ctx, far.shared))
 		check(t, far.renewSeat(ctx, ""))
 		if !far.IsMajority(subset("abcde", 31)) {
 			t.Error("it has renewed its seat, and does not rely on it")

@@ -97,7 +97,7 @@ func (l *Ledger) expireDoubtful(ctx context.Context) error {
 		return nil
 	}
 	// It may only be another coordinator's, of which the watch has yet to tell.
-	if err := l.load(ctx, l.shared.store); err != nil {
+	if err := l.load(ctx, l.shared); err != nil {
 		return err
 	}
 	var ended []string

@@ -100,7 +100,7 @@ func (l *Ledger) Load(ctx context.Context) error {
 	l.dropOvertakenMarks(ctx)
 	// The copy comes first, or a roster from the other store would replace its own unseen.
 	for _, s := range slices.Backward(l.sinks) {
-		if err := l.load(ctx, s.store); err != nil {
+		if err := l.load(ctx, s); err != nil {
 			return err
 		}
 	}
@@ -113,10 +113,10 @@ func (l *Ledger) Load(ctx context.Context) error {
 	return nil
 }
 
-func (l *Ledger) load(ctx context.Context, from Store) error {
+func (l *Ledger) load(ctx context.Context, from *sink) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	records, err := from.Load(ctx)
+	records, err := from.store.Load(ctx)
 	if err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (l *Ledger) load(ctx context.Context, from Store) error {
 }
 
 // learn absorbs a record that another coordinator may have written.
-func (l *Ledger) learn(ctx context.Context, from Store, key string, value []byte) error {
+func (l *Ledger) learn(ctx context.Context, from *sink, key string, value []byte) error {
 	_, mine := l.writing.Load(digest(value))
 	changed, err := l.absorb(from, key, value, !mine)
 	if changed {
@@ -177,7 +177,7 @@ func (l *Ledger) catchUp(ctx context.Context) {
 		case <-l.reread:
 		}
 		for sleep(ctx, minRest); ctx.Err() == nil && l.Outdated() != nil; sleep(ctx, storeTimeout) {
-			l.cutOff.Store(l.load(ctx, l.shared.store) != nil)
+			l.cutOff.Store(l.load(ctx, l.shared) != nil)
 		}
 		l.cutOff.Store(false)
 	}
@@ -193,7 +193,7 @@ func (l *Ledger) follow(ctx context.Context) {
 		// Each watch is renewed after mendEvery. One on a store that has come back with an older disk stays silent, and a proxy can hide that restart.
 		watch, cancel := context.WithTimeout(ctx, mendEvery)
 		err := l.shared.store.Follow(watch, func(key string, value []byte) {
-			if err := l.learn(ctx, l.shared.store, key, value); err != nil {
+			if err := l.learn(ctx, l.shared, key, value); err != nil {
 				go l.log.Error("cannot read what another coordinator stored", "error", err)
 			}
 		})
@@ -219,7 +219,7 @@ func sleep(ctx context.Context, d time.Duration) {
 }
 
 // absorb merges a stored record into memory, and reports whether that changed the roster or added a revocation.
-func (l *Ledger) absorb(from Store, key string, value []byte, isNews bool) (changed bool, err error) {
+func (l *Ledger) absorb(from *sink, key string, value []byte, isNews bool) (changed bool, err error) {
 	if key != rosterKey && key != hintsKey && key != begunKey && key != seatsKey && !strings.HasPrefix(key, revocationsKey) && !strings.HasPrefix(key, marksKey) && !strings.HasPrefix(key, invitationsKey) {
 		return false, nil // a newer version's, or not a ledger's at all
 	}

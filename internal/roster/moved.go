@@ -51,7 +51,7 @@ func (h *heldMark) copies(branch string, yield func(key string, mark Mark)) {
 
 // A place is one record of one store.
 type place struct {
-	store Store
+	store *sink
 	key   string
 }
 
@@ -70,7 +70,7 @@ func tipsOf(stored Mark) metTips {
 }
 
 // metTips returns the tips that a mark which has moved stands for, in the record to which it is now written.
-func (h *heldMark) metTips(store Store, branch string) []lineage.Tip {
+func (h *heldMark) metTips(store *sink, branch string) []lineage.Tip {
 	if !h.inLarge || !h.inShard {
 		return nil
 	}
@@ -93,7 +93,7 @@ func (r *record) dropMetTips(write *record) {
 }
 
 // noteWritten notes the tips that a write has left in a store.
-func (l *Ledger) noteWritten(store Store, records map[string]*record) {
+func (l *Ledger) noteWritten(store *sink, records map[string]*record) {
 	for key, r := range records {
 		for branch, mark := range r.Marks {
 			if len(mark.Tips) > 0 {

@@ -53,7 +53,7 @@ func (l *Ledger) readRules(ctx context.Context) error {
 func (l *Ledger) learnAll(ctx context.Context, keys ...string) error {
 	records, err := read(ctx, l.shared.store, keys...)
 	for key, value := range records {
-		err = errors.Join(err, l.learn(ctx, l.shared.store, key, value))
+		err = errors.Join(err, l.learn(ctx, l.shared, key, value))
 	}
 	return err
 }

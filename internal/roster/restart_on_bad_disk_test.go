@@ -46,7 +46,7 @@ func restartedWhenFull(t *testing.T, shared, disk Store) *Ledger {
 func answered(t *testing.T, near, far *Ledger) (call int64) {
 	call, err := near.CallSeats(t.Context())
 	check(t, err)
-	check(t, far.load(t.Context(), far.shared.store))
+	check(t, far.load(t.Context(), far.shared))
 	_ = far.renewSeat(t.Context(), far.takeFolder(t.Context()))
 	return call
 }
@@ -69,7 +69,7 @@ func TestACoordinatorThatWasRestartedOnAFullDiskIsNotWrittenOff(t *testing.T) {
 	}
 	far.own.store = first.own.store
 	call = answered(t, near, far)
-	check(t, near.load(ctx, store))
+	check(t, near.load(ctx, near.shared))
 	if n := near.Unaware(call, nil); n != 0 {
 		t.Errorf("the disk has room again, and %d seats hold up a change", n)
 	}
@@ -88,7 +88,7 @@ func TestARestartOnAFullDiskTakesTheFoldersSeatBack(t *testing.T) {
 	check(t, err)
 	far := restartedWhenFull(t, store, first.own.store)
 	call = answered(t, near, far)
-	check(t, near.load(ctx, store))
+	check(t, near.load(ctx, near.shared))
 	if few, most := near.Unaware(call, subset("abcd", 3)), near.Unaware(call, subset("abcd", 7)); few != 1 || most != 0 {
 		t.Errorf("%d seats hold up a change with two witnesses of four, and %d with three", few, most)
 	}

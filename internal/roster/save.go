@@ -176,7 +176,7 @@ func (l *Ledger) flushTo(ctx context.Context, s *sink) (rest time.Duration, err 
 		return nil
 	})
 	if err == nil {
-		l.noteWritten(s.store, records)
+		l.noteWritten(s, records)
 	}
 	l.mu.Lock()
 	if seats := records[seatsKey]; err == nil && s == l.own && seats != nil {
@@ -221,7 +221,7 @@ func (l *Ledger) takeDirty(s *sink) map[string]*record {
 			marks[key][branch] = mark
 		})
 		held.unsaved &^= s.bit
-		if tips := held.metTips(s.store, branch); len(tips) > 0 {
+		if tips := held.metTips(s, branch); len(tips) > 0 {
 			met[branch] = tips
 		}
 	})
@@ -346,7 +346,7 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 			return err
 		}
 		// The watch may bring this write back before it has returned. Only what it was built on can be news.
-		if _, err := l.absorb(l.shared.store, key, found, true); err != nil {
+		if _, err := l.absorb(l.shared, key, found, true); err != nil {
 			return err
 		}
 		value, err := stored.encode()
@@ -357,14 +357,14 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 	})
 	// What another coordinator has stored holds even if this change is refused.
 	if found != nil {
-		err = cmp.Or(l.learn(ctx, l.shared.store, key, found), err)
+		err = cmp.Or(l.learn(ctx, l.shared, key, found), err)
 	}
 	if err != nil {
 		return result, err
 	}
 	value, err := json.Marshal(result)
 	if err == nil {
-		_, err = l.absorb(l.shared.store, key, value, false)
+		_, err = l.absorb(l.shared, key, value, false)
 	}
 	// Seats reach the copy in the background, so that a slow disk holds up no confirmation.
 	if key != seatsKey {

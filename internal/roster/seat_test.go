@@ -291,7 +291,7 @@ type echoingStore struct {
 func (s *echoingStore) Update(ctx context.Context, keys []string, change func(string, []byte) ([]byte, error)) error {
 	err := s.memoryStore.Update(ctx, keys, change)
 	if s.ledger != nil {
-		err = errors.Join(err, s.ledger.learn(ctx, s, keys[0], s.records[keys[0]]))
+		err = errors.Join(err, s.ledger.learn(ctx, s.ledger.shared, keys[0], s.records[keys[0]]))
 	}
 	return err
 }

@@ -56,7 +56,7 @@ func replaceDisks(t *testing.T, etcd bool, disksPerMove uint64, polls int) {
 			seeReplay(l, tipOfDisk(disk, disk/disksPerMove%2 == 1))
 			l.flush(t.Context())
 			if etcd {
-				check(t, l.load(t.Context(), l.shared.store)) // as the watch does
+				check(t, l.load(t.Context(), l.shared)) // as the watch does
 			}
 		}
 		if l.Mark("b1").Progress[untraced] > 0 {
@@ -106,7 +106,7 @@ func TestNoWriteOfAMovedMarkLosesATip(t *testing.T) {
 				}
 				seeTip(l, tip)
 			case 2:
-				check(t, l.load(t.Context(), etcd))
+				check(t, l.load(t.Context(), l.shared))
 			case 3:
 				ledgers[i], unsaved[i] = started(t, folders[i], etcd), nil
 			case 4:

@@ -236,7 +236,7 @@ func (l *Ledger) announce() {
 // one of the stolen authorities is among those written off, no stamp under them does again.
 func (l *Ledger) WriteOff(ctx context.Context, stolen ...string) (lost bool, err error) {
 	// What the store still has is not lost.
-	if err := l.load(ctx, l.shared.store); err != nil {
+	if err := l.load(ctx, l.shared); err != nil {
 		return false, err
 	}
 	l.mu.RLock()
