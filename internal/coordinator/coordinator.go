@@ -84,8 +84,8 @@ type Node struct {
 	suspensions   suspensions
 	// doubts is the record of that name as it was at the start.
 	doubts []byte
-	// mayLag means that the folder has doubts, or has been used with etcd, where others may have stored changes since.
-	mayLag bool
+	// hadEtcd means that the folder has been used with etcd, where others may have stored changes since.
+	hadEtcd bool
 	// readingFile is held from reading the roster file until that is noted.
 	readingFile sync.Mutex
 	// caughtUp is set once the ledger holds all that was stored before this node started.
@@ -201,7 +201,7 @@ func (n *Node) openLedger() (err error) {
 		return err
 	}
 	n.doubts = records[roster.DoubtsKey]
-	n.mayLag = len(n.doubts) > 0 || records[roster.MergedKey] != nil
+	n.hadEtcd = records[roster.MergedKey] != nil
 	// Another fleet's marks would put every branch of the same name in debt.
 	fleetID := fmt.Sprintf("%016x", n.config.Identity.Secret().ID([]byte("\x00fleet")).Hi)
 	err = n.local.Update(context.Background(), []string{"fleet"}, func(_ string, old []byte) ([]byte, error) {
@@ -316,7 +316,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 }
 
 func (n *Node) load(ctx context.Context) error {
-	if n.shared != nil && n.mayLag {
+	if n.shared != nil && (len(n.doubts) > 0 || n.hadEtcd) {
 		if err := n.ledger.Begin(ctx); err != nil {
 			return err
 		}

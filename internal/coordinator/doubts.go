@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"time"
 
-	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/roster"
 )
 
@@ -20,13 +19,9 @@ type savedDoubts struct {
 	Stamps []roster.Evidence `json:"stamps,omitempty"`
 }
 
-// mayBeOld reports whether the folder may lack a change, and etcd may not make up for that.
+// mayBeOld reports whether the folder may lack a change. etcd does not make up for that, since it may be empty or from a snapshot.
 func (n *Node) mayBeOld() bool {
-	if n.ledger.IsJustBegun() {
-		return n.mayLag
-	}
-	// etcd may be from a snapshot too. But a new fleet's second coordinator must not wait, and its start looks the same.
-	return len(n.doubts) > 0 && (n.shared == nil || !fleet.MayBeNew(n.config.Identity))
+	return len(n.doubts) > 0 || n.hadEtcd && n.ledger.IsJustBegun()
 }
 
 // recallDoubts holds the stamps that the last process could not cover against a ledger that has been loaded.

@@ -65,7 +65,7 @@ func TestACoordinatorThatMissedAChangeWaitsForWitnessesOnAnOldEtcd(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if !(c.newFolder && c.oldCertificate) && knownbug.Open(t, 546) {
+			if !c.newFolder && knownbug.Open(t, 546) {
 				return
 			}
 			wantAMissedChangeHeard(newSerialRig(t, 2, "b1", "b2"), func(r *rig, old []string) {

@@ -156,7 +156,7 @@ func (f *Fleet) Close() {
 
 // Run serves branches until ctx ends, and then closes every connection.
 func (f *Fleet) Run(ctx context.Context) error {
-	f.aged.Store(!MayBeNew(f.config.Identity))
+	f.aged.Store(!mayBeNew(f.config.Identity))
 	for name := range f.ledger.Marks() {
 		f.known.Store(name, true)
 	}
@@ -185,8 +185,8 @@ func (f *Fleet) Run(ctx context.Context) error {
 	}
 }
 
-// MayBeNew reports whether a coordinator's certificate is young enough to be that of a new fleet.
-func MayBeNew(coordinator *pki.Identity) bool {
+// mayBeNew reports whether a coordinator's certificate is young enough to be that of a new fleet.
+func mayBeNew(coordinator *pki.Identity) bool {
 	return time.Since(pki.SignedAt(coordinator.Certificate())) <= newFor
 }
 
