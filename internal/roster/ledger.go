@@ -247,6 +247,9 @@ func (l *Ledger) absorb(from *sink, key string, value []byte, isNews bool) (chan
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old, before := l.all.Roster, l.stamp
+	if from == l.shared {
+		stored.recount(&l.all)
+	}
 	l.all.merge(stored)
 	for _, in := range stored.Invitations {
 		l.lastClosed = max(l.lastClosed, in.Closed)

@@ -171,6 +171,9 @@ func (l *Ledger) flushTo(ctx context.Context, s *sink) (rest time.Duration, err 
 	}
 	keys := slices.Collect(maps.Keys(records))
 	err = update(ctx, s.store, keys, func(key string, stored *record) error {
+		if s == l.shared {
+			stored.recount(records[key])
+		}
 		stored.dropMetTips(records[key])
 		stored.merge(*records[key])
 		return nil
@@ -339,6 +342,7 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 		if err != nil {
 			return err
 		}
+		stored.recount(known)
 		stored.merge(*known)
 		err = change(stored)
 		result = *stored

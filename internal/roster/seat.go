@@ -56,7 +56,7 @@ func (a seat) merge(b seat) seat {
 	if a.Renewed < b.Renewed {
 		return b
 	} else if a.Renewed == b.Renewed {
-		a.Left, a.Alive = a.Left || b.Left, max(a.Alive, b.Alive)
+		a.Left, a.Alive, a.Ran = a.Left || b.Left, max(a.Alive, b.Alive), max(a.Ran, b.Ran)
 	}
 	return a
 }

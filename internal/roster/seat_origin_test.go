@@ -11,9 +11,6 @@ import (
 
 // far began an empty etcd on an empty folder, and is cut off. near has run for long, and its date is over 14 days ahead.
 func TestAClockThatIsAheadEndsNoSeatOfAWipedEtcd(t *testing.T) {
-	if knownbug.Open(t, 512) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		store := newMemoryStore()
 		near := seated(t, store, "a")
@@ -36,6 +33,59 @@ func TestAClockThatIsAheadEndsNoSeatOfAWipedEtcd(t *testing.T) {
 		check(t, err)
 		if near.Unaware(call, nil) == 0 && far.IsMajority(subset("a", 1)) {
 			t.Error("the change is confirmed, and far answers without it")
+		}
+	})
+}
+
+// As above, but near is on a new folder too, and etcd then goes back to a snapshot from before the wipe.
+func TestAClockThatIsAheadEndsNoSeatThatARestoredEtcdLacks(t *testing.T) {
+	if knownbug.Open(t, 512) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		store := newMemoryStore()
+		old := seated(t, store, "a")
+		time.Sleep(seatLife + time.Hour)
+		check(t, old.renewSeat(t.Context(), ""))
+		stored, err := decodeRecord(seatsKey, store.records[seatsKey])
+		check(t, err)
+		stored.endSeat(old.seat.id)
+		snapshot, err := json.Marshal(stored)
+		check(t, err)
+		clear(store.records)
+
+		far, near := seated(t, store, "a"), seated(t, store, "a")
+		s := near.all.Seats[far.seat.id]
+		s.Renewed -= int64(seatLife + time.Hour)
+		near.all.Seats[far.seat.id] = s
+		store.records[seatsKey] = snapshot
+
+		check(t, near.renewSeat(t.Context(), ""))
+		setNames(t, near, "ab")
+		call, err := near.CallSeats(t.Context())
+		check(t, err)
+		if near.Unaware(call, nil) == 0 && far.IsMajority(subset("a", 1)) {
+			t.Error("the change is confirmed, and far answers without it")
+		}
+	})
+}
+
+func TestADeadSeatOfAWipedEtcdStillEndsInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newMemoryStore()
+		near := seated(t, store, "a")
+		time.Sleep(2 * seatLife)
+		check(t, near.renewSeat(t.Context(), ""))
+		clear(store.records)
+		seated(t, store, "a")
+		for day := range 17 {
+			check(t, near.renewSeat(t.Context(), ""))
+			call, err := near.CallSeats(t.Context())
+			check(t, err)
+			if binds := near.Unaware(call, nil) > 0; binds != (day <= 14) {
+				t.Fatalf("on day %d, that it binds is %t", day, binds)
+			}
+			time.Sleep(24 * time.Hour)
 		}
 	})
 }
