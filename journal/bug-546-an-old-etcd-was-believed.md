@@ -6,14 +6,13 @@
 
 **Cause.** An etcd with an edited roster was taken to make up for any folder.
 
-**What was mended.** A coordinator whose `fleet.db` is new, a copy or over 3 minutes old waits 25 s with etcd as it does without, whatever the roster's version. That needs a certificate that is over an hour old.
+**What was mended.** A coordinator whose `fleet.db` is new, a copy or over 3 minutes old waits 25 s with etcd as it does without. A new fleet still does not, since its branches are noted as having come without a stamp.
 
 **What stays.** With a recent folder, both stores and all that the coordinator hears are the same as in an ordinary restart. Only a wait after every restart would end that, as in [bug 100](bug-100-a-change-without-a-witness.md).
 
-YOUNG
+**Test.** `coordinator.TestACoordinatorThatMissedAChangeWaitsForWitnessesOnAnOldEtcd`, where that case is marked.
 
-**Test.** `coordinator.TestACoordinatorThatMissedAChangeWaitsForWitnessesOnAnOldEtcd`, where those two cases are marked.
-
-**Cost.** With etcd, each new coordinator, and each that was down for over 3 minutes, takes 25 s to be ready. That held already if the roster had never been edited.
+**Cost.** With etcd, each new coordinator, and each that was down for over 3 minutes, takes 25 s to be ready. That held already if the roster had never been edited, and the certificate was over an hour old.
+In a new fleet it holds for a coordinator that is not ready within 25 s of the first branch.
 
 **Meanwhile.** After etcd is restored, start the coordinator with the newest folder first, and the others when it is ready.
