@@ -149,3 +149,31 @@ func (r *rig) awaitWitnessed() {
 		return errors.Join(err, errors.New("etcd has just been begun"))
 	})
 }
+
+// Bug 547. With no branch in sight, it had taken the fleet for a new one.
+func TestACoordinatorThatHasBegunEtcdWaitsForWitnessesIfTheFirstBranchIsLate(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	r.writeRoster("b1")
+	c, b1 := r.coordinator(0), r.branch("b1")
+	r.awaitStamp("b1")
+	b1.stop()
+	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	b2 := r.branch("b2")
+	r.awaitStamp("b2")
+	b2.stop()
+	c.stop()
+	r.wipe("coordinator0")
+	r.useEtcd()
+	c = r.coordinator(0)
+	c.awaitReady()
+
+	r.branch("b1")
+	c.awaitConnected("b1")
+	answer := make(chan string, 1)
+	go func() { answer <- c.exactWhileCutOff() }()
+	time.Sleep(time.Second)
+	r.branch("b2")
+	if got := <-answer; got != "" {
+		t.Errorf("b2 was confirmed, and has had no time to dial, but the answer is %q", got)
+	}
+}

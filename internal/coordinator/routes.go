@@ -109,6 +109,11 @@ func (n *Node) awaited() <-chan struct{} {
 			return done
 		}
 	}
+	if n.fleet.AwaitsLateWitnesses() {
+		soon := make(chan struct{})
+		time.AfterFunc(checkEvery, func() { close(soon) })
+		return soon
+	}
 	return nil
 }
 

@@ -77,6 +77,8 @@ type Fleet struct {
 	aged atomic.Bool
 	// known has the names of the branches that had a mark at the start, or first came with a stamp.
 	known sync.Map
+	// started is when Run began. It is set before begun.
+	started time.Time
 	// begun is set once it has first settled.
 	begun atomic.Bool
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
@@ -165,9 +167,9 @@ func (f *Fleet) Run(ctx context.Context) error {
 	defer f.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	started := time.Now()
+	f.started = time.Now()
 	close(f.running)
-	running.Go(func() { f.watch(ctx, started) })
+	running.Go(func() { f.watch(ctx, f.started) })
 	running.Go(func() { f.sweep(ctx) })
 	for {
 		conn, err := f.listener.Accept(ctx)

@@ -47,6 +47,12 @@ func (f *Fleet) AwaitsWitnesses() bool {
 	return f.config.MayBeOld() && !f.begun.Load() && (!isClosed(f.running) || f.hasPast() || len(f.ledger.Marks()) == 0)
 }
 
+// AwaitsLateWitnesses reports whether a fleet that has settled as a new one, on an etcd that was just begun, has since shown a past.
+// The witnesses then get the rest of their time.
+func (f *Fleet) AwaitsLateWitnesses() bool {
+	return f.begun.Load() && time.Since(f.started) < witnessPatience && f.ledger.IsJustBegun() && f.config.MayBeOld() && f.hasPast() && f.ledger.Outdated() == nil
+}
+
 // hasPast reports whether the fleet has run before. In a new fleet, a branch can have the stamp and mark
 // of a coordinator that has started beside this one. That one then notes in etcd that it came without.
 func (f *Fleet) hasPast() bool {
