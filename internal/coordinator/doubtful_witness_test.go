@@ -302,6 +302,7 @@ func TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld(t *testing.T) {
 // startAndStopCoordinator runs it until b1 has connected.
 func (r *rig) startAndStopCoordinator() {
 	b1, c := r.branch("b1"), r.coordinator(0)
+	c.awaitLoaded()
 	c.awaitConnected("b1")
 	c.stop()
 	b1.stop()
