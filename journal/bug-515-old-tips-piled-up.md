@@ -17,5 +17,6 @@ A tip that another coordinator has just stored stays, and so do those of the rec
 
 **Tests.** `roster.TestARestartAfterManyReplacedDisksOwesNothing` and `TestManyDisksThatEachLastOnePollOweNothing`.
 `TestNoWriteOfAMovedMarkLosesATip` has two coordinators write, read and restart at random beside a neighbour, and fails if a write takes out a tip that its writer had not met.
+With real processes, a branch of 14 producers owed `~untraced` after 45 disks and a restart before the fix, and owes nothing now.
 
 **Cost.** A few hundred bytes of memory for each branch. After a restart the branch is still asked about the tips that its mark last left behind. Tips that had piled up before the upgrade can still need one `accept-loss`.

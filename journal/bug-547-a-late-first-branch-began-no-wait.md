@@ -12,3 +12,4 @@
 
 **Cost.** `/readyz` can go back to 503 in those 25 s. In a new fleet it does only until the other coordinator's note has come through etcd.
 What is answered before any branch with a stamp has come is still [bug 100](bug-100-a-change-without-a-witness.md), as is this start without etcd.
+`TestACoordinatorThatHasBegunEtcdWaitsForWitnessesThoughNoBranchHasAStamp` is marked for that.

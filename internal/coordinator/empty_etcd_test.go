@@ -177,3 +177,14 @@ func TestACoordinatorThatHasBegunEtcdWaitsForWitnessesIfTheFirstBranchIsLate(t *
 		t.Errorf("b2 was confirmed, and has had no time to dial, but the answer is %q", got)
 	}
 }
+
+// All that it sees is what a new fleet's coordinator sees.
+func TestACoordinatorThatHasBegunEtcdWaitsForWitnessesThoughNoBranchHasAStamp(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 100) {
+		return
+	}
+	wantASlowWitnessHeard(newSerialRig(t, 1, "b1", "b2"), func(r *rig) func() {
+		return func() { r.wipe("coordinator0"); r.wipe("b1"); r.useEtcd() }
+	}, 5*time.Second)
+}
