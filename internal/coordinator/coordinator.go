@@ -84,8 +84,8 @@ type Node struct {
 	suspensions   suspensions
 	// doubts is the record of that name as it was at the start.
 	doubts []byte
-	// beganEtcd means that this start found etcd empty, or follows one that did and had not finished its wait for witnesses.
-	beganEtcd atomic.Bool
+	// hadEtcd means that the folder has been used with etcd, where others may have stored changes since.
+	hadEtcd bool
 	// readingFile is held from reading the roster file until that is noted.
 	readingFile sync.Mutex
 	// caughtUp is set once the ledger holds all that was stored before this node started.
@@ -201,6 +201,7 @@ func (n *Node) openLedger() (err error) {
 		return err
 	}
 	n.doubts = records[roster.DoubtsKey]
+	n.hadEtcd = records[roster.MergedKey] != nil
 	// Another fleet's marks would put every branch of the same name in debt.
 	fleetID := fmt.Sprintf("%016x", n.config.Identity.Secret().ID([]byte("\x00fleet")).Hi)
 	err = n.local.Update(context.Background(), []string{"fleet"}, func(_ string, old []byte) ([]byte, error) {
@@ -297,9 +298,6 @@ func (n *Node) catchUp(ctx context.Context) error {
 				n.log.Warn("other coordinators may be running, so this one answers only while most branches vouch for its roster: " + adviceApart)
 			}
 			n.recallDoubts()
-			if n.shared != nil && n.ledger.FoundEmpty() {
-				n.beganEtcd.Store(true)
-			}
 			n.foundOpen.Store(n.hasOpenInvitations())
 			n.caughtUp.Store(true)
 			return nil
@@ -318,6 +316,11 @@ func (n *Node) catchUp(ctx context.Context) error {
 }
 
 func (n *Node) load(ctx context.Context) error {
+	if n.shared != nil && (len(n.doubts) > 0 || n.hadEtcd) {
+		if err := n.ledger.Begin(ctx); err != nil {
+			return err
+		}
+	}
 	if err := n.ledger.Load(ctx); err != nil {
 		return err
 	}

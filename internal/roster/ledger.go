@@ -63,8 +63,6 @@ type Ledger struct {
 	// lastClosed is the latest Closed of the invitations, and shownClosed the latest that a stamp has shown.
 	lastClosed, shownClosed int64
 	seat                    tenure
-	// foundEmpty means that a Load found no roster in the shared store.
-	foundEmpty atomic.Bool
 }
 
 // A heldMark is one branch's mark in memory. unsaved has the bit of each sink that it has not been copied for since it rose.
@@ -74,6 +72,8 @@ type heldMark struct {
 	unsaved uint8
 	// inShard and inLarge say which of its two records are known to have had a copy.
 	inShard, inLarge bool
+	// met has what each of them is known to hold, in each store.
+	met map[place]metTips
 }
 
 // NewLedger returns an empty ledger over store. Call Load, then Run.
@@ -100,31 +100,28 @@ func (l *Ledger) Load(ctx context.Context) error {
 	l.dropOvertakenMarks(ctx)
 	// The copy comes first, or a roster from the other store would replace its own unseen.
 	for _, s := range slices.Backward(l.sinks) {
-		if err := l.load(ctx, s.store); err != nil {
+		if err := l.load(ctx, s); err != nil {
 			return err
 		}
-	}
-	if l.Roster().Version == 0 {
-		l.foundEmpty.Store(true)
 	}
 	if l.own != l.shared {
 		l.mend()
 		l.flush(ctx)
 		// If this fails, the next start only checks again.
-		_ = l.own.store.Update(ctx, []string{mergedKey}, func(string, []byte) ([]byte, error) { return []byte("1"), nil })
+		_ = l.own.store.Update(ctx, []string{MergedKey}, func(string, []byte) ([]byte, error) { return []byte("1"), nil })
 	}
 	return nil
 }
 
-func (l *Ledger) load(ctx context.Context, from Store) error {
+func (l *Ledger) load(ctx context.Context, from *sink) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	records, err := from.Load(ctx)
+	records, err := from.store.Load(ctx)
 	if err != nil {
 		return err
 	}
 	for key, value := range records {
-		if err := l.learn(ctx, key, value); err != nil {
+		if err := l.learn(ctx, from, key, value); err != nil {
 			return err
 		}
 	}
@@ -132,9 +129,9 @@ func (l *Ledger) load(ctx context.Context, from Store) error {
 }
 
 // learn absorbs a record that another coordinator may have written.
-func (l *Ledger) learn(ctx context.Context, key string, value []byte) error {
+func (l *Ledger) learn(ctx context.Context, from *sink, key string, value []byte) error {
 	_, mine := l.writing.Load(digest(value))
-	changed, err := l.absorb(key, value, !mine)
+	changed, err := l.absorb(from, key, value, !mine)
 	if changed {
 		_ = l.saveCopy(ctx)
 	}
@@ -180,7 +177,7 @@ func (l *Ledger) catchUp(ctx context.Context) {
 		case <-l.reread:
 		}
 		for sleep(ctx, minRest); ctx.Err() == nil && l.Outdated() != nil; sleep(ctx, storeTimeout) {
-			l.cutOff.Store(l.load(ctx, l.shared.store) != nil)
+			l.cutOff.Store(l.load(ctx, l.shared) != nil)
 		}
 		l.cutOff.Store(false)
 	}
@@ -196,7 +193,7 @@ func (l *Ledger) follow(ctx context.Context) {
 		// Each watch is renewed after mendEvery. One on a store that has come back with an older disk stays silent, and a proxy can hide that restart.
 		watch, cancel := context.WithTimeout(ctx, mendEvery)
 		err := l.shared.store.Follow(watch, func(key string, value []byte) {
-			if err := l.learn(ctx, key, value); err != nil {
+			if err := l.learn(ctx, l.shared, key, value); err != nil {
 				go l.log.Error("cannot read what another coordinator stored", "error", err)
 			}
 		})
@@ -222,8 +219,8 @@ func sleep(ctx context.Context, d time.Duration) {
 }
 
 // absorb merges a stored record into memory, and reports whether that changed the roster or added a revocation.
-func (l *Ledger) absorb(key string, value []byte, isNews bool) (changed bool, err error) {
-	if key != rosterKey && key != hintsKey && key != seatsKey && !strings.HasPrefix(key, revocationsKey) && !strings.HasPrefix(key, marksKey) && !strings.HasPrefix(key, invitationsKey) {
+func (l *Ledger) absorb(from *sink, key string, value []byte, isNews bool) (changed bool, err error) {
+	if key != rosterKey && key != hintsKey && key != begunKey && key != seatsKey && !strings.HasPrefix(key, revocationsKey) && !strings.HasPrefix(key, marksKey) && !strings.HasPrefix(key, invitationsKey) {
 		return false, nil // a newer version's, or not a ledger's at all
 	}
 	stored, err := decodeRecord(key, value)
@@ -243,12 +240,16 @@ func (l *Ledger) absorb(key string, value []byte, isNews bool) (changed bool, er
 		l.withMark(branch, func(held *heldMark) {
 			held.mark, held.unsaved = held.mark.mergeStored(mark), held.unsaved|copyBit
 			held.noteRecord(key)
+			held.met[place{from, key}] = tipsOf(mark)
 		})
 	}
 	stored.Marks = nil
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old, before := l.all.Roster, l.stamp
+	if from == l.shared {
+		stored.recount(&l.all)
+	}
 	l.all.merge(stored)
 	for _, in := range stored.Invitations {
 		l.lastClosed = max(l.lastClosed, in.Closed)
@@ -326,7 +327,7 @@ func (l *Ledger) Marks() map[string]Mark {
 func (l *Ledger) withMark(branch string, f func(*heldMark)) {
 	found, known := l.marks.Load(branch)
 	if !known {
-		found, _ = l.marks.LoadOrStore(branch, &heldMark{})
+		found, _ = l.marks.LoadOrStore(branch, &heldMark{met: map[place]metTips{}})
 	}
 	held := found.(*heldMark)
 	held.mu.Lock()

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lineage"
 )
 
 // The keys of the store. Each value is a record in JSON, with the one field
@@ -23,6 +24,7 @@ const (
 	rosterKey      = "roster"
 	revocationsKey = "revocations" // alone, or followed by a slash and a shard's number
 	hintsKey       = "hints"
+	begunKey       = "begun"
 	invitationsKey = "invitations/"      // followed by a shard's number
 	marksKey       = "marks/"            // followed by a shard's number
 	largeMarkKey   = marksKey + "large/" // followed by a branch's name
@@ -94,6 +96,12 @@ type record struct {
 	// Voters goes with Seats, and has each list of voters by its digest. So does Call, which rises to have every seat renewed.
 	Voters map[uint64][]byte `json:"voters,omitempty"`
 	Call   int64             `json:"call,omitempty"`
+	// Begun is explained in begun.go. Unstamped goes with it, and has the digests of branches' names.
+	Begun     int             `json:"begun,omitempty"`
+	Unstamped map[uint64]bool `json:"unstamped,omitempty"`
+
+	// met is not stored. In a record that is about to be written, it has the stored tips that Marks stands for.
+	met map[string][]lineage.Tip
 }
 
 type storedRoster struct {
@@ -101,8 +109,6 @@ type storedRoster struct {
 	CSV     []byte `json:"csv_gzip"`
 	// Earlier has the Digests of the versions just before this one, newest first. An unknown one is 0: see beginShared.
 	Earlier []uint64 `json:"earlier,omitempty"`
-	// Blind means that version 1 was edited before any branch could show that the fleet had another.
-	Blind bool `json:"blind,omitempty"`
 	// Unforgiven is one more than the most revocations of any stamp that the last write-off was shown. An earlier build leaves it 0.
 	// A roster that was renumbered by a stamp has -1, which forgives none, and gives way to the write-off itself.
 	Unforgiven int64 `json:"unforgiven,omitempty"`
@@ -192,6 +198,7 @@ func (r *record) merge(other record) {
 	})
 	pruneHints(r.Hints, time.Now())
 	r.mergeSeats(other)
+	r.mergeBegun(other)
 }
 
 func mergeMaps[K comparable, V any](into, from map[K]V, merge func(a, b V) V) map[K]V {

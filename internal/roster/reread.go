@@ -53,7 +53,7 @@ func (l *Ledger) readRules(ctx context.Context) error {
 func (l *Ledger) learnAll(ctx context.Context, keys ...string) error {
 	records, err := read(ctx, l.shared.store, keys...)
 	for key, value := range records {
-		err = errors.Join(err, l.learn(ctx, key, value))
+		err = errors.Join(err, l.learn(ctx, l.shared, key, value))
 	}
 	return err
 }
@@ -78,8 +78,8 @@ func read(ctx context.Context, from Store, keys ...string) (map[string][]byte, e
 // ErrChangedApart means that the two stores have rosters of which neither is known to have replaced the other.
 var ErrChangedApart = errors.New("the rosters in this coordinator's folder and in etcd were changed apart")
 
-// mergedKey, in the copy, says that it has been merged with a shared store before.
-const mergedKey = "merged"
+// MergedKey, in the copy, says that it has been merged with a shared store before.
+const MergedKey = "merged"
 
 // leftoverKey, in the copy, keeps the record of a roster that checkFirstMerge has put out of force. Nothing reads it.
 const leftoverKey = "leftover-roster"
@@ -98,7 +98,6 @@ func (l *Ledger) checkFirstMerge(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if shared.roster == nil {
-		l.foundEmpty.Store(true)
 		return l.beginShared(ctx, own)
 	}
 	ours, theirs := own.roster.Version, shared.roster.Version
@@ -110,7 +109,7 @@ func (l *Ledger) checkFirstMerge(ctx context.Context) error {
 		return nil // the merge keeps one as the other's rival
 	case ours == 1 && (own.seen == 0 || theirs > 1 && (shared.knows(own) || shared.outlasted(own))):
 		// The folder's is only a file.
-		if own.seen != 0 && shared.Roster.Blind && len(own.roster.without(shared.roster)) == 0 {
+		if own.seen != 0 && len(own.roster.without(shared.roster)) == 0 {
 			if err := l.adoptFirst(ctx, own, shared); err != nil {
 				return err
 			}
@@ -139,7 +138,7 @@ func (l *Ledger) checkFirstMerge(ctx context.Context) error {
 	return l.own.store.Update(ctx, []string{leftoverKey, rosterKey}, func(key string, _ []byte) ([]byte, error) { return values[key], nil })
 }
 
-// adoptFirst has a blind roster cover the stamps of the folder's version 1, by a new version that has it in its history.
+// adoptFirst has the shared roster cover the stamps of the folder's version 1, by a new version that has it in its history.
 func (l *Ledger) adoptFirst(ctx context.Context, own, shared side) error {
 	return update(ctx, l.shared.store, []string{rosterKey}, func(_ string, stored *record) error {
 		if stored.Roster == nil || stored.Roster.Version != shared.Roster.Version {
@@ -185,7 +184,7 @@ func loadSide(ctx context.Context, from Store) (s side, err error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	records, err := from.Load(ctx)
-	if err != nil || records[mergedKey] != nil {
+	if err != nil || records[MergedKey] != nil {
 		return s, err
 	}
 	for key, value := range records {
@@ -214,21 +213,6 @@ func loadSide(ctx context.Context, from Store) (s side, err error) {
 		s.refuted = slices.ContainsFunc(doubts.Stamps, func(e Evidence) bool { return e.Roster != id })
 	}
 	return s, nil
-}
-
-// FoundEmpty reports whether a Load found no roster in the shared store, which then knew no more than this ledger.
-func (l *Ledger) FoundEmpty() bool { return l.foundEmpty.Load() }
-
-// IsAlone reports whether no other coordinator has a seat that it has not left.
-func (l *Ledger) IsAlone() bool {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	for id, s := range l.all.Seats {
-		if id != l.seat.id && !s.Left {
-			return false
-		}
-	}
-	return true
 }
 
 func (s side) descendsFrom(old side) bool {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lineage"
 )
 
 // A sink is a store that the ledger writes to, and what that store has yet to be given.
@@ -170,9 +171,16 @@ func (l *Ledger) flushTo(ctx context.Context, s *sink) (rest time.Duration, err 
 	}
 	keys := slices.Collect(maps.Keys(records))
 	err = update(ctx, s.store, keys, func(key string, stored *record) error {
+		if s == l.shared {
+			stored.recount(records[key])
+		}
+		stored.dropMetTips(records[key])
 		stored.merge(*records[key])
 		return nil
 	})
+	if err == nil {
+		l.noteWritten(s, records)
+	}
 	l.mu.Lock()
 	if seats := records[seatsKey]; err == nil && s == l.own && seats != nil {
 		l.seat.saved = seats.Seats[l.seat.id].Renewed
@@ -204,7 +212,7 @@ func (l *Ledger) takeDirty(s *sink) map[string]*record {
 	records := l.recordsOf(slices.Collect(maps.Keys(s.dirty))...)
 	clear(s.dirty)
 	l.mu.Unlock()
-	marks := map[string]map[string]Mark{}
+	marks, met := map[string]map[string]Mark{}, map[string][]lineage.Tip{}
 	l.eachMark(func(branch string, held *heldMark) {
 		held.copies(branch, func(key string, mark Mark) {
 			if marks[key] == nil {
@@ -216,9 +224,12 @@ func (l *Ledger) takeDirty(s *sink) map[string]*record {
 			marks[key][branch] = mark
 		})
 		held.unsaved &^= s.bit
+		if tips := held.metTips(s, branch); len(tips) > 0 {
+			met[branch] = tips
+		}
 	})
 	for key, r := range records {
-		r.Marks = marks[key]
+		r.Marks, r.met = marks[key], met
 	}
 	return records
 }
@@ -235,6 +246,8 @@ func (l *Ledger) recordsOf(keys ...string) map[string]*record {
 			r.Roster, r.Files, r.Rivals, r.Void = l.all.Roster, maps.Clone(l.all.Files), maps.Clone(l.all.Rivals), maps.Clone(l.all.Void)
 		case key == seatsKey:
 			r.Seats, r.Voters, r.Call = maps.Clone(l.all.Seats), maps.Clone(l.all.Voters), l.all.Call
+		case key == begunKey:
+			r.Begun, r.Unstamped = l.all.Begun, maps.Clone(l.all.Unstamped)
 		case key == hintsKey:
 			r.Hints = maps.Clone(l.all.Hints)
 		case strings.HasPrefix(key, revocationsKey):
@@ -329,6 +342,7 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 		if err != nil {
 			return err
 		}
+		stored.recount(known)
 		stored.merge(*known)
 		err = change(stored)
 		result = *stored
@@ -336,7 +350,7 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 			return err
 		}
 		// The watch may bring this write back before it has returned. Only what it was built on can be news.
-		if _, err := l.absorb(key, found, true); err != nil {
+		if _, err := l.absorb(l.shared, key, found, true); err != nil {
 			return err
 		}
 		value, err := stored.encode()
@@ -347,14 +361,14 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 	})
 	// What another coordinator has stored holds even if this change is refused.
 	if found != nil {
-		err = cmp.Or(l.learn(ctx, key, found), err)
+		err = cmp.Or(l.learn(ctx, l.shared, key, found), err)
 	}
 	if err != nil {
 		return result, err
 	}
 	value, err := json.Marshal(result)
 	if err == nil {
-		_, err = l.absorb(key, value, false)
+		_, err = l.absorb(l.shared, key, value, false)
 	}
 	// Seats reach the copy in the background, so that a slow disk holds up no confirmation.
 	if key != seatsKey {
