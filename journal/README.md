@@ -549,3 +549,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [522](bug-522-a-renumbered-roster-forgave-all.md) | A roster that was renumbered forgave every revocation |
 | [523](bug-523-a-new-fleet-waited-for-witnesses.md) | A new fleet waited for witnesses if a branch dialled twice |
 | [530](bug-530-another-batch-under-a-used-number.md) | Another batch under a used number gets 200 and is dropped (open) |
+| [540](bug-540-a-rush-that-outlasts-two-minutes.md) | A rush of more than two minutes' work is refused for as long (open) |
