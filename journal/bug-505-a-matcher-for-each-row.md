@@ -9,9 +9,26 @@
 **Fix.** Both make one matcher, with `Selection.Sieve`. `MayHave` is gone.
 The case then peaked at 293 MiB in one run and 331 in another, of which 30 are the program itself.
 
-**Still open.** The collector is given all of `--memory`, so a busy coordinator with a small limit can still pass it by that much. The limit on handshakes does not depend on `--memory` either, and with a flood of those the peak was 361 MiB.
-No fix was tried. A lower limit for the collector must come with smaller budgets for questions, or it would collect without pause.
+**Three more causes, and their fixes.**
 
-**Test.** `proof.TestAFilterCostsAVerdictNoMemoryForEachRow`. `coordinator.TestTheCollectorsLimitLeavesRoomForTheProgram` is marked as open, and has only the first cause.
+- The collector was given all of `--memory`, though it does not count the program. It now gets 32 MiB less, and the budgets of views and jobs are parts of that.
+- The limit on handshakes did not depend on `--memory`. They now take at most an eighth of it, and the queue of their packets shrinks with them.
+  At most a quarter of the slots go to addresses that may be forged. At 256 of them a forger would have got branches refused, where they should be asked for proof.
+- Half of the cores planned at once, each with several MB to work in. Planning now counts on at most eight cores, or one for each 16 MiB that views and jobs may hold.
 
-**Cost.** None.
+These are the peaks in MiB with `--memory 256`, 32 cores, and six branches of 120,000 keys with flat counts. The askers put filtered questions with k from 1,000 to 10,000.
+
+| | Before | With the first two fixes | With all three |
+| --- | --- | --- | --- |
+| 16 askers | 338 | 251, 267 | 253 |
+| 16, and a flood of handshakes from 40 addresses | 394 | 261 | 260 |
+| 48 askers | 397, 401 | 335, 475 | 327, 357 |
+
+**Still open.** A job is charged by the size of its replies. Where counts are flat, what its plan makes of them is larger: peaks, subtotals and rivals. A profile had 140 MB in use while jobs and views were charged 60.
+Raising the charge was not tried. It would list branches as `over_budget` in questions that are exact today, so each plan would have to measure itself.
+
+**Test.** `proof.TestAFilterCostsAVerdictNoMemoryForEachRow`, `coordinator.TestTheCollectorsLimitLeavesRoomForTheProgram`, `coordinator.TestASmallMemoryAllowsFewerHandshakes`,
+`link.TestHandshakesKeepToTheirPartOfASmallMemory` and `schedule.TestManyCoresPlanFewJobsAtOnceInASmallMemory`. `schedule.TestAJobHoldsNoMoreMemoryThanItIsCharged` is marked as open.
+
+**Cost.** Views and jobs have 20 MiB less: 76 instead of 96 at the least `--memory`, where a large question is therefore sooner `over_budget`. There, at most four ordinary plans run at once.
+Under about 3 GiB of `--memory` there are fewer slots for handshakes, 344 at the least. So a large fleet reconnects more slowly, and fewer sources together can take them all. The default keeps all 4,096.

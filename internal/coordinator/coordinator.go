@@ -165,7 +165,7 @@ func Open(config Config) (_ *Node, err error) {
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
 		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.answerApplication, Dialled: n.desk.Recognise, Share: config.LinkShare,
-		PortPackets: config.PortPackets, PortKbps: config.PortKbps, MayBeOld: n.mayBeOld,
+		PortPackets: config.PortPackets, PortKbps: config.PortKbps, Memory: config.Memory, MayBeOld: n.mayBeOld,
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
 	})

@@ -53,7 +53,7 @@ type Config struct {
 	Plan  string
 	Alpha float64
 	// Memory is the most bytes that the coordinator may take; 0 means schedule.DefaultMemory.
-	// LimitMemory, if not nil, is told that figure, so that the garbage collector can keep to it.
+	// LimitMemory, if not nil, is told the part of that to which the garbage collector is to keep.
 	Memory      int
 	LimitMemory func(bytes int)
 	Logger      *slog.Logger

@@ -72,7 +72,7 @@ func (e *Engine) save(f schedule.File) error {
 func (e *Engine) Load() error {
 	// The default limit must wait for the roster.
 	if e.config.LimitMemory != nil && e.config.Memory > 0 {
-		e.config.LimitMemory(e.config.Memory)
+		e.config.LimitMemory(schedule.CollectorLimit(e.config.Memory))
 	}
 	files, err := os.ReadDir(e.viewsDir())
 	if !e.loadDeed() || slices.ContainsFunc(files, e.showsLostRoofs) {

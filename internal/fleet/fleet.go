@@ -49,8 +49,8 @@ type Config struct {
 	Dialled func(name string, cert *x509.Certificate)
 	// Share is the part of each link to take; 0 means link.DefaultShare.
 	Share float64
-	// PortPackets and PortKbps are as in link.ListenConfig.
-	PortPackets, PortKbps int
+	// PortPackets, PortKbps and Memory are as in link.ListenConfig.
+	PortPackets, PortKbps, Memory int
 	// Now is the wall clock, by which branches are told the time; nil means time.Now.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -120,7 +120,7 @@ func New(config Config) (*Fleet, error) {
 	var err error
 	f.listener, err = link.Listen(config.Addr, link.ListenConfig{
 		Identity: config.Identity, Admit: f.admitOnceRunning, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
-		PortPackets: config.PortPackets, PortKbps: config.PortKbps,
+		PortPackets: config.PortPackets, PortKbps: config.PortKbps, Memory: config.Memory,
 		Outdated:     func(name string, why error) { f.branch(name).turnAway(warnSettings, why) },
 		Applications: config.Applications,
 		Invitations: func() (hashes [][]byte) {

@@ -327,7 +327,7 @@ func (t *target) connect(ctx context.Context, old *server) (*server, error) {
 		if err != nil {
 			return nil, err
 		}
-		t.mux = newMux(plainSocket{socket}, newEnvelopes(fleetKeys(t.config.Identity), nil), t.origin, t.dialled, t.drew)
+		t.mux = newMux(plainSocket{socket}, newEnvelopes(fleetKeys(t.config.Identity), nil), branchQueue, t.origin, t.dialled, t.drew)
 		t.transport = newTransport(t.mux)
 	}
 	config, ours, began := t.tls.Clone(), t.config.Identity.Certificate(), time.Now()

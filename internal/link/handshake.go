@@ -18,6 +18,8 @@ import (
 const (
 	// maxHandshakes bounds the connections that have not been admitted yet. Each takes about 55 KB, and what its meter allows.
 	maxHandshakes = 4096
+	// In a coordinator with a limit on its memory, they take at most one in handshakePart parts of that, at handshakeBytes each.
+	handshakePart, handshakeBytes = 8, 55<<10 + handshakeBudget
 	// maxUnproven of them may come from addresses that could be forged.
 	maxUnproven = 256
 	// So may maxEnveloped more, which only the fleet's own nodes can have begun. Each also keeps its replies.
@@ -44,6 +46,8 @@ var errTooManyHandshakes = errors.New("too many handshakes are under way")
 type handshakeLimit struct {
 	retried, refused prometheus.Counter
 	envelopes        *envelopes
+	// most is how many slots there are.
+	most int
 
 	mu sync.Mutex
 	// held counts slots by source; total is its sum. Unproven addresses share the
@@ -56,6 +60,14 @@ type handshakeLimit struct {
 	refusals map[string]time.Time
 }
 
+// mostHandshakes returns how many a coordinator with so much memory takes at once. 0 means no limit on memory.
+func mostHandshakes(memory int) int {
+	if memory == 0 {
+		return maxHandshakes
+	}
+	return min(maxHandshakes, memory/handshakePart/handshakeBytes)
+}
+
 func newHandshakeLimit(registerer prometheus.Registerer) *handshakeLimit {
 	with := promauto.With(registerer)
 	deferred := with.NewCounterVec(prometheus.CounterOpts{
@@ -63,7 +75,7 @@ func newHandshakeLimit(registerer prometheus.Registerer) *handshakeLimit {
 	}, []string{"action"})
 	h := &handshakeLimit{
 		retried: deferred.WithLabelValues("retry"), refused: deferred.WithLabelValues("refuse"),
-		held: map[netip.Prefix]int{}, refusals: map[string]time.Time{},
+		most: maxHandshakes, held: map[netip.Prefix]int{}, refusals: map[string]time.Time{},
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "treetop_link_handshakes", Help: "Handshakes that are under way or have just failed.",
@@ -87,7 +99,8 @@ func (h *handshakeLimit) keepsReplies(peer net.Addr) bool {
 func (h *handshakeLimit) needsProof(peer net.Addr) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.total < maxUnproven || h.keepsReplies(peer) {
+	// The unproven are one source, so they must be asked for proof well before they would be refused.
+	if h.total < min(maxUnproven, h.most/4) || h.keepsReplies(peer) {
 		return false
 	}
 	h.retried.Inc()
@@ -148,7 +161,7 @@ func (h *handshakeLimit) refuses(source netip.Prefix, peer *quic.ClientInfo) boo
 	if time.Since(h.refusals[addr]) < refusalStands {
 		return true
 	}
-	full := h.held[source] >= maxHandshakes-h.total
+	full := h.held[source] >= h.most-h.total
 	if full && peer.AddrVerified {
 		if len(h.refusals) >= maxRefusals {
 			clear(h.refusals)

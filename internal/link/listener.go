@@ -32,6 +32,8 @@ type ListenConfig struct {
 	// PortPackets and PortKbps are what the coordinator's own line carries
 	// each way in a second; 0 means 100,000 packets and 1 Gb/s.
 	PortPackets, PortKbps int
+	// Memory is the coordinator's limit, of which handshakes take a part; 0 means the default, which has room for all.
+	Memory int
 	// Outdated, if set, is told of a branch that Admit took but that speaks an older protocol.
 	Outdated func(name string, why error)
 	// Applications, if set, answers the requests of branches for certificates.
@@ -93,12 +95,13 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 
 	l := &Listener{config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn)}
 	l.began = time.Now().UTC().Format(time.RFC3339Nano)
-	l.mux = newMux(socket, newEnvelopes(fleetKeys(config.Identity), config.Invitations), time.Now(), nil, nil)
+	slots := mostHandshakes(config.Memory)
+	l.mux = newMux(socket, newEnvelopes(fleetKeys(config.Identity), config.Invitations), handshakeQueue*slots, time.Now(), nil, nil)
 	l.fleet = protocol.NewFleet(config.Share, config.PortPackets, config.PortKbps)
 	l.transport = newTransport(l.mux)
 	l.registerMetrics()
 	l.handshakes = newHandshakeLimit(config.Registerer)
-	l.handshakes.envelopes = l.mux.envelopes
+	l.handshakes.envelopes, l.handshakes.most = l.mux.envelopes, slots
 	l.transport.VerifySourceAddress, l.transport.ConnContext = l.handshakes.needsProof, l.handshakes.begin
 	metered := withApplicationStream(quicConfig())
 	metered.Tracer = meterOf

@@ -64,7 +64,7 @@ func TestABranchsHandshakeKeepsWithinItsBudget(t *testing.T) {
 		config := must(must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))).ClientTLS())
 		config.NextProtos = protocols
 		// The listener's own handshakes are out of a test's reach, so this one is set up in the same way.
-		m := newMux(plainSocket{bed.open(1, &bed.down)}, newEnvelopes(fleetKeys(must(pki.Load(bed.authority.Path(pki.Coordinator)))), nil), time.Now(), nil, nil)
+		m := newMux(plainSocket{bed.open(1, &bed.down)}, newEnvelopes(fleetKeys(must(pki.Load(bed.authority.Path(pki.Coordinator)))), nil), handshakeQueue*maxHandshakes, time.Now(), nil, nil)
 		server, metered := newTransport(m), quicConfig()
 		defer server.Close()
 		defer m.close("")

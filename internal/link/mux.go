@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// handshakeQueue is how many of QUIC's packets may wait for it, while handshakes keep all cores busy.
-	handshakeQueue = 4 * maxHandshakes
+	// handshakeQueue is how many of QUIC's packets may wait for it for each slot, while handshakes keep all cores busy.
+	handshakeQueue = 4
 	// A restarted coordinator disowns a large fleet's connections within a few seconds, and a flood draws no more than that.
 	disownsPerSecond, disownsAtOnce = 10_000, 2_000
 	// A branch's handshake has only a few packets.
@@ -47,14 +47,14 @@ type mux struct {
 	endpoints map[connectionID]*endpoint
 }
 
-// newMux returns a coordinator's mux or, if dialled is set, a branch's.
-func newMux(socket udpSocket, envelopes *envelopes, origin time.Time, dialled func(wire int) bool, drew func(wire int)) *mux {
+// newMux returns a coordinator's mux or, if dialled is set, a branch's. Up to queue packets wait for QUIC.
+func newMux(socket udpSocket, envelopes *envelopes, queue int, origin time.Time, dialled func(wire int) bool, drew func(wire int)) *mux {
 	m := &mux{
-		socket: socket, dialled: dialled, drew: drew, envelopes: envelopes, handshakes: make(chan handshakeDatagram, branchQueue),
+		socket: socket, dialled: dialled, drew: drew, envelopes: envelopes, handshakes: make(chan handshakeDatagram, queue),
 		origin: origin, stopped: make(chan struct{}), endpoints: map[connectionID]*endpoint{},
 	}
 	if dialled == nil {
-		m.disowns, m.handshakes = rate.NewLimiter(disownsPerSecond, disownsAtOnce), make(chan handshakeDatagram, handshakeQueue)
+		m.disowns = rate.NewLimiter(disownsPerSecond, disownsAtOnce)
 	}
 	go func() {
 		defer close(m.stopped)

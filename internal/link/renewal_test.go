@@ -34,7 +34,7 @@ func TestABranchWhoseRenewalIsPushedOutDialsAgainAtOnce(t *testing.T) {
 // Whoever holds an address of a coordinator must not keep the branch from dialling it again by sending calls and no beat.
 func TestAConnectionThatIsNeverAdmittedEnds(t *testing.T) {
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
-		m, config := newMux(plainSocket{bed.open(1, &bed.down)}, newEnvelopes(fleetKeys(must(pki.Load(bed.authority.Path(pki.Coordinator)))), nil), time.Now(), nil, nil), quicConfig()
+		m, config := newMux(plainSocket{bed.open(1, &bed.down)}, newEnvelopes(fleetKeys(must(pki.Load(bed.authority.Path(pki.Coordinator)))), nil), handshakeQueue*maxHandshakes, time.Now(), nil, nil), quicConfig()
 		transport := newTransport(m)
 		defer transport.Close()
 		defer m.close("")

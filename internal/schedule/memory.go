@@ -16,8 +16,12 @@ import (
 const (
 	// baseBytes and branchBytes are what a coordinator holds with no view and no question.
 	baseBytes, branchBytes = 64 << 20, 32 << 10
-	// liveFraction is the part of the limit that may be in use. Garbage fills the rest between collections.
+	// programBytes is for the program's own code and tables, which the garbage collector does not count.
+	programBytes = 32 << 20
+	// liveFraction is the part of the collector's limit that may be in use. Garbage fills the rest between collections.
 	liveFraction = 0.625
+	// Planning counts on usualCores, or on one for each coreBytes that views and jobs may hold. What it takes meanwhile comes out of the collector's room.
+	usualCores, coreBytes = 8, 16 << 20
 	// leastJobBytes is there for replies however low the limit.
 	leastJobBytes = 4 << 20
 	// LeastMemory is the lowest limit that a coordinator accepts.
@@ -27,12 +31,15 @@ const (
 // DefaultMemory returns the limit for a coordinator of so many branches that has been given none.
 func DefaultMemory(branches int) int { return 5<<29 + branches*(512<<10) }
 
+// CollectorLimit returns how much of a coordinator's limit is left to the garbage collector.
+func CollectorLimit(memory int) int { return memory - programBytes }
+
 // memory returns how much of the limit views and jobs may hold.
 func (s *Scheduler) memory() int {
 	// While files are loaded there is no roster yet, and they name the branches.
 	branches := cmp.Or(len(s.roster), len(s.branches))
 	limit := cmp.Or(s.config.Memory, DefaultMemory(branches))
-	return max(int(liveFraction*float64(limit))-baseBytes-branches*branchBytes, limit/8)
+	return max(int(liveFraction*float64(CollectorLimit(limit)))-baseBytes-branches*branchBytes, limit/8)
 }
 
 // jobLimit returns how much all jobs together may hold.

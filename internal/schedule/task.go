@@ -31,8 +31,9 @@ func (t *Task) Run() {
 
 // width returns how many tasks of a priority may run at once. Planning can take a core for seconds, and Go
 // has no priorities. So all but the urgent plans take turns on some of the cores, and the rest are free for the links.
+// A plan also needs memory to work in, so a coordinator with little does not use many cores.
 func (s *Scheduler) width(priority Priority) int {
-	cores := cmp.Or(s.config.Cores, 8)
+	cores := min(cmp.Or(s.config.Cores, usualCores), max(usualCores, s.memory()/coreBytes))
 	return [priorities]int{Urgent: math.MaxInt, Ordinary: max(cores/2, 2), Exempt: max(cores/2, 2), Background: max(cores/4, 2)}[priority]
 }
 
