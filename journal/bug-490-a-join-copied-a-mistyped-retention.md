@@ -16,7 +16,7 @@ a moved or restored folder that kept more takes no new policy, and the log says 
 It now has no limit, since time is no second party. A person ends it by mending the flag, or by deleting the note and restarting.
 
 - A folder of an earlier build has no policy. It waits too if it has batches from over a day before the join. Midnights date those, so it takes two days to be sure. A new folder takes the first match as before.
-- The branch deletes the note once a coordinator shares another retention with it. A person has then set the machine's own, and a later return to the copied value acts at once.
+- Only a person deletes the note, so it also holds up a later return to the copied value. At first the branch deleted it once a coordinator shared another retention. A tester then lost a history by joining again while the old process ran, and that was undone.
 
 With real processes and an hour of 1 s, a folder was moved to a machine that had joined with 5 s for 840. After nine such days the flags were mended. The old key was gone on `0e3b8df`, and is now kept.
 
@@ -27,7 +27,7 @@ We tried taking every shorter retention for a copied one. The marked test passed
 A new folder also forgets by the retention that it joined with. It has no other to go by, and neither has the first branch of a new fleet.
 
 **Test.** `store.TestARestoredFolderForgetsNothingByAMistypedRetention` and `TestABackupFromBeforeAChangeOfRetentionNeedsNoPerson`. For a move, `TestAMovedFolderForgetsNothingByAMistypedRetention`, `TestAMistypedRetentionThatStandsForOverAWeekForgetsNothing`,
-`TestAMovedFolderThatHasNoPolicyForgetsNothingByACopiedRetention` and `TestAFolderThatIsKnownForACopyForgetsNothingForAWeek`. In `cmd/treetop`, `TestJoiningAgainDoesNotCopyAMistypedRetention` and `TestAJoinsNoteGoesOnceAnotherRetentionIsShared`.
+`TestAMovedFolderThatHasNoPolicyForgetsNothingByACopiedRetention` and `TestAFolderThatIsKnownForACopyForgetsNothingForAWeek`. In `cmd/treetop`, `TestJoiningAgainDoesNotCopyAMistypedRetention`.
 `TestAFolderThatIsMovedAfterAJoinWithNoNoteForgetsNothing` and `TestAFolderThatIsRestoredAfterAJoinWithNoNoteForgetsNothing` are the open parts.
 One test used to demand that a moved folder forgets after the 7 days, with the very inputs under which a marked one forbade it. It is now `TestAFolderThatIsMovedDuringAChangeOfRetentionForgetsOnceAPersonAgrees`.
 

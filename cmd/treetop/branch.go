@@ -51,8 +51,7 @@ so it needs no open port, and goes on counting while none can be reached.`,
 			node, err := branch.Open(branch.Config{
 				Dir: f.dir, Identity: f.identity, HTTP: f.http, Coordinators: coordinators,
 				Counters: f.counters, Hour: f.hour, Retention: f.retention, RetentionCopied: whenCopied(f.identityFile, f.retention), KeyLimit: keyLimit,
-				Matched: func() { dropOutdatedNote(f.identityFile, f.retention) },
-				Build:   buildVersion(), Now: f.now, Logger: f.log, Registry: f.registry,
+				Build: buildVersion(), Now: f.now, Logger: f.log, Registry: f.registry,
 			})
 			if err != nil {
 				return err

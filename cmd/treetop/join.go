@@ -154,14 +154,6 @@ func whenCopied(identity string, retention time.Duration) time.Time {
 	return time.Unix(at, 0)
 }
 
-// dropOutdatedNote is for a retention that a coordinator shares. If the join copied another, a person has since set this machine's own.
-// The note would otherwise hold up a later return to the copied one.
-func dropOutdatedNote(identity string, retention time.Duration) {
-	if whenCopied(identity, retention).IsZero() {
-		_ = os.Remove(identity + copiedSuffix) // a note that stays only keeps more
-	}
-}
-
 // sameSetting allows for the ways to spell a duration.
 func sameSetting(a, b string) bool {
 	x, errA := time.ParseDuration(a)

@@ -43,8 +43,6 @@ type Config struct {
 	Hour, Retention time.Duration
 	// RetentionCopied is when 'treetop join' copied Retention from a coordinator, if it did.
 	RetentionCopied time.Time
-	// Matched, if set, is called whenever a coordinator shows the same settings.
-	Matched func()
 	// KeyLimit is how many keys make the branch full. Zero means store.DefaultKeyLimit.
 	KeyLimit int
 	// Build is the version of the binary.

@@ -272,9 +272,6 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 			n.log.Error("a coordinator will not count this branch", "error", err)
 		} else {
 			n.store.MatchFleet()
-			if n.config.Matched != nil {
-				n.config.Matched()
-			}
 		}
 		s.counters.Store(int64(len(hello.Counters)))
 		s.readsUnnamed.Store(hello.KnowsUnnamed)
