@@ -109,8 +109,8 @@ type Delivery struct {
 	// Retrying, if set, is told of each failure after which Deliver will try again.
 	Retrying func(error)
 
-	// compare, if set, is called before a replay from next, and with the receipt of Batch. Its error counts as the attempt's.
-	compare func(next uint64, receipt *Receipt) error
+	// replaying, if set, is called before a replay from next.
+	replaying func(next uint64)
 }
 
 // Deliver returns once the branch holds the producer's batches 1 to Number. It
@@ -134,7 +134,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		number    = d.Number
 		sent      bool   // some attempt of this call may have applied Number
 		confessed uint64 // the batch whose loss the branch knows of, if it has not failed since
-		epoch     string // of the last receipt of this replay
+		epoch     string // of the process that has seen the gap, if it is known
 		retry     = backoff{tell: d.Retrying}
 	)
 	for {
@@ -176,17 +176,13 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		p, refused := errors.AsType[*Problem](err)
 		gap := refused && p.Status == http.StatusConflict && 0 < p.ExpectedBatch && p.ExpectedBatch < number
 		switch {
-		case d.compare == nil || number != d.Number:
-		case gap:
-			err = d.compare(p.ExpectedBatch, nil)
-		case err == nil:
-			err = d.compare(number, &receipt)
-		}
-		switch {
 		case gap && number != d.Number:
 			number = d.Number
-		case gap && (err == nil || d.compare == nil):
-			number, confessed, epoch = p.ExpectedBatch, 0, ""
+		case gap:
+			number, confessed, epoch = p.ExpectedBatch, 0, p.Epoch
+			if d.replaying != nil {
+				d.replaying(number)
+			}
 		case err == nil && number == d.Number:
 			receipt.Duplicate = receipt.Duplicate && (!sent || receipt.Differs)
 			return receipt, nil
@@ -195,9 +191,10 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		case err == nil:
 			number, epoch, retry.pause = number+1, receipt.Epoch, 0
 		default:
-			unapplied := gap || refused && p.Overtaken // so the batch is as new as before
-			sent, confessed = sent || offered && number == d.Number && !unapplied, 0
-			if !answered {
+			overtaken := refused && p.Overtaken // the batch was not applied, so it is as new as before
+			sent, confessed = sent || offered && number == d.Number && !overtaken, 0
+			// Behind a limit on the rate, the newest batch would use up every turn.
+			if busy := refused && (p.Status == http.StatusTooManyRequests || p.Status == http.StatusServiceUnavailable); !answered && !busy {
 				number = d.Number
 			}
 			if err := retry.after(ctx, err); err != nil {

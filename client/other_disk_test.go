@@ -1,13 +1,17 @@
 package client
 
-import "testing"
+import (
+	"context"
+	"testing"
+	"time"
+)
 
 // Bug 571. The backup is restored in mid-replay. Its last batch must not pass for the producer's newest.
 func TestAnotherDiskSeesTheNewestBatchFirst(t *testing.T) {
 	for name, lines := range map[string][]string{
-		"after a failure":   {"p 2 [b 1] => lost", "p 4 [d 1] => 3", "p 2 [b 1] => duplicate anew"},
-		"after a duplicate": {"p 2 [b 1] => duplicate", "p 4 [d 1] => 3", "p 2 [b 1] => duplicate"},
-		"in another epoch":  {"p 2 [b 1] => ok anew", "p 4 [d 1] => 3", "p 2 [b 1] => duplicate anew"},
+		"after a failure":   {"p 2 [b 1] => lost", "p 4 [d 1] => 3"},
+		"after a duplicate": {"p 2 [b 1] => duplicate", "p 4 [d 1] => 3"},
+		"in another epoch":  {"p 2 [b 1] => ok anew", "p 4 [d 1] => 3"},
 		"after another gap": {"p 2 [b 1] => 1", "p 4 [d 1] => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -35,10 +39,9 @@ func TestBatchesOfAnInterimDiskAreReportedAsLost(t *testing.T) {
 		givesWay bool
 		lines    []string
 	}{
-		"it has fewer": {false, []string{"p 3 [c 1] => 2", "p 1 [a 1] => lost", "p 3 [c 1] => 2", "p 1 [a 1] => another anew", "p.lost-2 2 [] => 1",
+		"it has fewer": {false, []string{"p 3 [c 1] => 2", "p 1 [a 1] => lost", "p 1 [a 1] => another anew", "p.lost-2 2 [] => 1",
 			"p 2 [b 1] => ok anew", "p 3 [c 1] => ok anew"}},
-		"it has as many": {false, []string{"p 3 [c 1] => ok anew", "p 2 [b 1] => another anew", "p.lost-2 2 [] => lost",
-			"p 3 [c 1] => duplicate anew", "p 2 [b 1] => another anew", "p.lost-2 2 [] => 1"}},
+		"it has as many":     {false, []string{"p 3 [c 1] => ok anew", "p 2 [b 1] => another anew", "p.lost-3 2 [] => lost", "p.lost-3 2 [] => 1"}},
 		"it has more":        {true, []string{"p 3 [c 1] => taken", "p 3 [c 1] => another anew", "p.lost-2 2 [] => 1"}},
 		"it has many more":   {true, []string{"p 3 [c 1] => further anew", "p.lost-2 2 [] => 1"}},
 		"it only restarted":  {false, []string{"p 3 [c 1] => ok anew", "p 2 [b 1] => duplicate anew"}},
@@ -64,4 +67,35 @@ func TestSuchALossIsReportedOnce(t *testing.T) {
 		flush(t, p, 2)
 		flush(t, p, 2)
 	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [] => ok anew", "p 1 [a 1] => another anew", "p.lost-1 2 [] => 1", "p 2 [] => duplicate")
+}
+
+// Bug 571. The disk is replaced between the gap and the first replayed batch.
+func TestAReplayIsForTheProcessThatSawTheGap(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		flush(t, p, 1)
+		flush(t, p, 2, "b")
+		flush(t, p, 3, "c")
+		flush(t, p, 4, "d")
+	}, "p? => 1", "p 1 [] => ok", "p 2 [b 1] => ok", "p 3 [c 1] => ok", "p 4 [d 1] => gap to 2", "p 2 [b 1] => ok anew",
+		"p 4 [d 1] => 3", "p 3 [c 1] => ok anew", "p 4 [d 1] => ok anew", "p 3 [c 1] => duplicate anew")
+}
+
+func TestAReplayGoesOnBehindALimitOnTheRate(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		flush(t, p, 1, "a")
+		flush(t, p, 2, "b")
+	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => 1", "p 1 [a 1] => busy", "p 1 [a 1] => ok", "p 2 [b 1] => busy", "p 2 [b 1] => ok")
+}
+
+func TestAComparisonHoldsUpNoBatch(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		flush(t, p, 1, "a")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_ = p.Add("b", 1)
+		if last, err := p.Flush(ctx); last != 2 || err != nil {
+			t.Errorf("Flush = %d, %v", last, err)
+		}
+		flush(t, p, 3, "c")
+	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok anew", "p 1 [a 1] => busy", "p 3 [c 1] => ok anew", "p 1 [a 1] => another anew", "p.lost-3 2 [] => 1")
 }

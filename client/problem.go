@@ -18,6 +18,8 @@ type Problem struct {
 	Detail string `json:"detail,omitempty"`
 	// ExpectedBatch is the number from which a producer must send again, when Status is 409.
 	ExpectedBatch uint64 `json:"expected_batch,omitempty"`
+	// Epoch is then the branch's, as in a Receipt. A branch of an earlier build leaves it out.
+	Epoch string `json:"epoch,omitempty"`
 	// OwedBatch is the newest batch that the branch has lost, when Status is 412.
 	OwedBatch uint64 `json:"owed_batch,omitempty"`
 	// Overtaken means that NamesakesHeader is out of date, when that is why Status is 412.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 )
@@ -20,8 +19,9 @@ const keptBytes = 32 << 20
 // less than it acknowledged, the Producer sends its latest batches again, and
 // reports older ones as lost (see Deliver).
 type Producer struct {
-	client *Client
-	name   string
+	client   *Client
+	name     string
+	counters []string
 
 	// flushing is a lock that is held while it has an element, so that a wait for it can end. It comes before adding.
 	flushing   chan struct{}
@@ -32,11 +32,9 @@ type Producer struct {
 	keptSize   int
 	doubtful   bool   // batch last may not have arrived
 	confirmed  uint64 // the newest batch that is known to have arrived
-	epoch      string // of the branch when it said so
-	counted    uint64 // the newest such batch that had increments
-	reported   uint64 // a loss of batches up to this one has been reported
 	unnumbered *Batch // a batch whose number another had taken
 	dropped    error  // says which increments the branch refused, until a Flush reports it
+	comparison
 
 	adding sync.Mutex
 	open   *Batch
@@ -49,7 +47,7 @@ type Producer struct {
 // pass it here. With 0 it cannot tell a branch what that has lost, so a branch that
 // comes back with an old disk while the program is down waits for 'treetop accept-loss'.
 func (c *Client) NewProducer(name string, last uint64, counters ...string) *Producer {
-	return &Producer{client: c, name: name, flushing: make(chan struct{}, 1), last: last, open: NewBatch(counters...)}
+	return &Producer{client: c, name: name, counters: counters, flushing: make(chan struct{}, 1), last: last, open: NewBatch(counters...)}
 }
 
 // Add adds one increment for each counter to key. It is not safe on disk until a later Flush succeeds.
@@ -72,6 +70,7 @@ func (p *Producer) Flush(ctx context.Context) (last uint64, err error) {
 	case <-ctx.Done():
 		return 0, fmt.Errorf("waiting for another Flush: %w", ctx.Err())
 	}
+	defer p.compare(ctx)
 	for retry := (backoff{}); !p.resumed; {
 		expected, err := p.client.ExpectedBatch(ctx, p.name)
 		if err == nil {
@@ -145,17 +144,25 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 			}
 			return p.kept[number-oldest], nil
 		},
-		compare: func(next uint64, receipt *Receipt) error { return p.compare(ctx, next, receipt) },
+		replaying: func(next uint64) {
+			// The branch compares only recent batches, so this cannot wait for the replay's end.
+			if !p.replaying {
+				p.replaying = true
+				p.suspect(next)
+				p.compare(ctx)
+			}
+		},
 	})
 	p.doubtful = err != nil
 	if err != nil {
 		return err
 	}
+	p.noteReceipt(receipt)
 	// A batch that has later ones after it is not ours, even if it is too old for the branch to compare.
 	if receipt.Differs || receipt.LastBatch > p.last && p.last != p.confirmed {
 		return p.giveWay()
 	}
-	p.confirmed, p.epoch, p.asked = p.last, receipt.Epoch, false
+	p.confirmed, p.asked = p.last, false
 	if p.kept[len(p.kept)-1].Len() > 0 {
 		p.counted = p.last
 	}
@@ -165,37 +172,6 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 			"If another program also sends under the name, give each its own name", p.last, p.name)
 	}
 	return nil
-}
-
-// compare reports a loss if the branch has come back with a disk that has an earlier run's batches under numbers that
-// another disk acknowledged to this one. The branch has batches below next, and receipt is nil if it lacks that one.
-func (p *Producer) compare(ctx context.Context, next uint64, receipt *Receipt) error {
-	if p.counted <= p.reported || receipt != nil && receipt.Epoch == p.epoch {
-		return nil
-	}
-	// If the disk has got further than we have, ours may be too old for it to compare.
-	lost := receipt != nil && (receipt.Differs || receipt.LastBatch > p.last)
-	oldest := p.last + 1 - uint64(len(p.kept))
-	for number := min(next-1, p.counted); !lost && number >= max(oldest, p.reported+1); number-- {
-		if batch := p.kept[number-oldest]; batch.Len() > 0 {
-			repeat, err := p.client.post(ctx, p.name, number, batch, false, NumberRemembered, "", "")
-			if gap, ok := errors.AsType[*Problem](err); ok && gap.Status == http.StatusConflict {
-				return errors.New("the branch's disk has changed again")
-			}
-			if err != nil || !repeat.Differs {
-				return err
-			}
-			lost = true
-		}
-	}
-	if !lost {
-		return nil
-	}
-	err := p.client.confess(ctx, Delivery{Producer: p.name, Batch: p.kept[0]}, p.counted)
-	if err == nil {
-		p.reported = p.counted
-	}
-	return err
 }
 
 // giveWay leaves the newest number to the batch that the branch has under it. The next Flush sends ours under another.

@@ -9,7 +9,9 @@ The real disk returned, with an earlier run's batches under those numbers, and t
 
 **Fix.** Before a replay, and after a receipt of another epoch, it repeats its newest acknowledged batch that has increments and that the branch should have. If that differs, it reports the loss.
 So it does if a branch of another epoch has gone further under its name, since the branch compares only recent batches.
+At first a failed comparison failed the `Flush`, and a tester stopped a producer for good with a short deadline. Now it holds up no batch, and a later `Flush` finishes it.
 
 **Tests.** `client.TestBatchesOfAnInterimDiskAreReportedAsLost` and `TestSuchALossIsReportedOnce`. Both of the tester's stories now end with the branch `behind`.
 
 **Cost.** One more request after each restart of the branch, and before each replay. If two programs share a name while the branch restarts, it needs `accept-loss`.
+Only one batch is compared, and only while the branch still has its digest. An earlier run's batch with the same number and contents passes for it, as in [bug 494](bug-494-new-batches-passed-for-a-replay.md).

@@ -6,8 +6,9 @@
 
 **Cause.** `Deliver` went on from where its replay was. The restored branch took the duplicate of its last batch for the producer's call. The gap had been shown only to the first disk.
 
-**Fix.** A replay begins anew with the newest batch after a failed request, a duplicate, another gap, or a receipt of another epoch. The guide asks the same of other producers.
+**Fix.** A replay begins anew with the newest batch after a failed request, a duplicate, another gap, or a receipt of another epoch than the gap's. The guide asks the same of other producers.
+A 409 now names the epoch, since a second tester replaced the disk just after it. A 429 or 503 does not count as a failure here, or a limit on the rate would stop a replay for good.
 
 **Test.** `client.TestAnotherDiskSeesTheNewestBatchFirst`. The tester's story gives no wrong answer now. Two older tests list every request, and so gained the new ones: `TestProducerReplaysWhatItKept` and `TestALossIsConfessedBeforeItIsPaperedOver`.
 
-**Cost.** The newest batch is sent once more for each failure in a replay. A disk that is replaced between two requests, with none failing, is counted until the request after its first: that is the rest of [bug 20](bug-20-an-old-disk-counted-too-soon.md).
+**Cost.** The newest batch is sent once more for each failure in a replay. A disk that is replaced between two requests, with none failing but for 429 or 503, is counted until the request after its first: that is the rest of [bug 20](bug-20-an-old-disk-counted-too-soon.md).

@@ -12,6 +12,7 @@ Once the batches before it were back, exact answers lacked that one, as a rule f
 **Test.** `store.TestTheBatchThatShowedAGapIsWaitedForToo`. The tester's story with a pause gives `incomplete` now, for the total and for the window.
 
 **Cost.** The manifest's `refused` gains `repeat`. A producer that dies just before that batch, and does not have it when it starts again, needs `accept-loss`.
+A full branch that refuses that batch with 507 stays behind until it has room, since it cannot tell that it never took it.
 
 **Still open** for a producer that does not state its numbering. Its gap may be a mistake, after which it has no batch of that number. We tried waiting for those too.
 Fourteen of the store's tests then failed, each with a branch that stayed behind after all that it had lost was back. `store.TestAPlainProducersNewestBatchIsWaitedFor` is expected to fail.

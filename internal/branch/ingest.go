@@ -114,7 +114,11 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if n.isNews(producer, number, applied, err) {
 		n.knocker.knock()
 	}
-	if err != nil {
+	if gap, ok := errors.AsType[*store.GapError](err); ok {
+		problem := httpapi.Problemf(http.StatusConflict, "this batch skips a number: send again from batch %d", gap.Expected)
+		problem.ExpectedBatch, problem.Epoch = gap.Expected, wire.FormatEpoch(applied.Epoch)
+		return problem
+	} else if err != nil {
 		return explain(err)
 	}
 	n.birthmark.renew()
@@ -163,11 +167,6 @@ func chooseDecoder(header http.Header) (decoder, error) {
 
 // explain turns the store's refusals into problems.
 func explain(err error) error {
-	if gap, ok := errors.AsType[*store.GapError](err); ok {
-		problem := httpapi.Problemf(http.StatusConflict, "this batch skips a number: send again from batch %d", gap.Expected)
-		problem.ExpectedBatch = gap.Expected
-		return problem
-	}
 	if notNew, ok := errors.AsType[*store.NotNewError](err); ok {
 		problem := httpapi.Problemf(http.StatusPreconditionFailed, "%v", err)
 		problem.OwedBatch = notNew.Owed

@@ -84,6 +84,7 @@ func TestNumberedBatchesApplyOnce(t *testing.T) {
 	want(t, post(t, n, "", oneUpdate), "200", `"seq":2,"duplicate":false`)
 	want(t, post(t, n, "?producer=p&batch=1", oneUpdate), "200", `"seq":2,"duplicate":true`)
 	want(t, post(t, n, "?producer=p&batch=3", oneUpdate), "409", `"expected_batch":2`)
+	want(t, post(t, n, "?producer=p&batch=3", oneUpdate), "409", `"epoch":"`)
 	want(t, post(t, n, "?producer=p&batch=2", "key\trequests\n"), "200", `"seq":3`)
 	want(t, call(t, n, "POST", "/v1/updates", "Application/JSON; charset=utf-8", strings.NewReader(`{"updates":[{"key":"/a","requests":1}]}`)), "200", `"seq":4`)
 	want(t, call(t, n, "GET", "/v1/producers/p", "", nil), "200", `{"expected_batch":3}`)

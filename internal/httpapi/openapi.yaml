@@ -709,6 +709,7 @@ components:
         status: {type: integer}
         detail: {type: string, description: What to change.}
         expected_batch: {type: integer, format: int64}
+        epoch: {type: string, description: "With `expected_batch`, the branch's epoch. If a receipt of the replay has another, begin again with the newest batch."}
         owed_batch: {type: integer, format: int64}
         overtaken: {type: boolean, description: "The batches of the shipper's namesakes have changed since it looked. It must look again before it sends the batch again."}
         full_key: {type: string, description: A key that the batch would take to 2^50. The batch can be sent again without it.}

@@ -371,7 +371,7 @@ func (g *group) checkNumber(b *Batch) (Receipt, error) {
 	case b.number > last.Batch+1:
 		g.noteGap(b)
 		g.rememberGap(b)
-		return Receipt{}, &GapError{Expected: last.Batch + 1}
+		return Receipt{Epoch: g.epoch}, &GapError{Expected: last.Batch + 1}
 	case b.condition != nil && !b.condition(l.progress):
 		return Receipt{}, ErrCondition
 	case last.Batch == 0 && !l.hasRoomFor(b.producer):

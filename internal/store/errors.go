@@ -27,7 +27,7 @@ var (
 	ErrClosed        = errors.New("the store is closed")
 )
 
-// A GapError refuses a batch whose predecessors have not been applied.
+// A GapError refuses a batch whose predecessors have not been applied. The receipt that comes with it has the epoch.
 type GapError struct{ Expected uint64 }
 
 func (e *GapError) Error() string {

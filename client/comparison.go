@@ -1,0 +1,64 @@
+package client
+
+import "context"
+
+// A comparison finds out whether the branch has come back with a disk that has an earlier run's batches under numbers
+// that another disk acknowledged to this one. It holds up no batch: what a Flush has no time for, the next one does.
+type comparison struct {
+	epoch     string // of the last receipt
+	counted   uint64 // the newest acknowledged batch that had increments
+	reported  uint64 // a loss of batches up to this one has been reported
+	replaying bool   // a replay has begun since the last receipt
+	// due is a batch to repeat, and dueNumber its number. lost is the number under which a loss has yet to be reported, or 0.
+	due       *Batch
+	dueNumber uint64
+	lost      uint64
+}
+
+// noteReceipt takes the receipt of the newest batch.
+func (p *Producer) noteReceipt(receipt Receipt) {
+	switch {
+	case receipt.Epoch == p.epoch || p.counted <= p.reported:
+	case receipt.Differs || receipt.LastBatch > p.last:
+		// The disk has got further than we have, so ours may be too old for it to compare.
+		p.lost = p.counted
+	default:
+		p.suspect(p.last)
+	}
+	p.epoch, p.replaying = receipt.Epoch, false
+}
+
+// suspect chooses the newest acknowledged batch before next that has increments, unless one is due already.
+func (p *Producer) suspect(next uint64) {
+	oldest := p.last + 1 - uint64(len(p.kept))
+	for number := min(next-1, p.counted); p.due == nil && number >= max(oldest, p.reported+1); number-- {
+		if batch := p.kept[number-oldest]; batch.Len() > 0 {
+			p.due, p.dueNumber = batch, number
+		}
+	}
+}
+
+// compare repeats the batch that is due, and reports a loss if the branch has another. It tries until ctx ends.
+func (p *Producer) compare(ctx context.Context) {
+	for retry := (backoff{}); ctx.Err() == nil && (p.lost != 0 || p.due != nil); {
+		var err error
+		if p.lost != 0 {
+			err = p.client.confess(ctx, Delivery{Producer: p.name, Batch: NewBatch(p.counters...)}, p.lost)
+			if err == nil {
+				p.reported, p.lost, p.due = p.lost, 0, nil
+			}
+		} else {
+			var receipt Receipt
+			receipt, err = p.client.post(ctx, p.name, p.dueNumber, p.due, false, NumberRemembered, "", "")
+			if err == nil {
+				p.due = nil
+			}
+			if err == nil && receipt.Differs {
+				p.lost = p.counted
+			}
+		}
+		if err != nil && retry.after(ctx, err) != nil {
+			return
+		}
+	}
+}
