@@ -545,7 +545,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [517](bug-517-a-move-to-a-blind-roster.md) | A move to a blind roster needed a person |
 | [518](bug-518-a-failed-check-made-a-batch-old.md) | A failed check took `Treetop-New-Batch` from a batch |
 | [519](bug-519-a-move-covered-an-unheard-branch.md) | A move to a blind roster covered a branch that the folder had not heard |
-| [520](bug-520-trials-queued-behind-each-other.md) | The check's timed questions queued behind each other |
+| [520](bug-520-trials-queued-behind-each-other.md) | The check's timed questions queued behind each other (open) |
 | [521](bug-521-an-empty-etcd-was-begun-without-witnesses.md) | An empty etcd was begun without a wait for witnesses |
 | [522](bug-522-a-renumbered-roster-forgave-all.md) | A roster that was renumbered forgave every revocation |
 | [523](bug-523-a-new-fleet-waited-for-witnesses.md) | A new fleet waited for witnesses if a branch dialled twice |

@@ -10,6 +10,7 @@
 - The links are emulated in the test's own process. When that is starved, their round trips are longer than 800 ms. A branch's test of its link then also seems to show too little, and the share holds replies back for up to 20 s.
 
 **Fix.** The emulator already records how late it is. An asking during which it dropped a packet, or sent one over 50 ms late, is not among the four that count, up to 16 in all. An answer must still fit the same limit, and lateness cannot make a hidden round fit.
+Its second reader notes that a round which is hidden only now and then has more askings to be lucky in, while the links are late.
 The test now always runs. It keeps its fleets in `/dev/shm` if that has room, and runs them in turn. Its seeds, faults and limits are as they were, and the four planted bugs of the sequences are found there too.
 
 **Test.** `check.TestATrialDoesNotCountAskingsOnLateLinks`. Each run below has both fleets, and a new seed.

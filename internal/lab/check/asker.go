@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -220,7 +219,7 @@ func selected(names, where []string, shift int) (chosen []string) {
 var trialLink = netmodel.Shape{Kbps: 100_000, RTT: 800 * time.Millisecond}
 
 // trialAskings is how often a question is timed before its wait is believed. An asking during which the emulator sent a packet
-// over trialLateness late was not made on trialLink, and is made again, up to mostAskings in all. That cannot hide a round, since lateness only adds.
+// over trialLateness late was not made on trialLink, and is made again, up to mostAskings in all. Lateness only adds, so a round that is always hidden is still found.
 const trialAskings, mostAskings, trialLateness = 4, 16, 50 * time.Millisecond
 
 // timeRounds times questions on long links, where no coordinator can hide a round.
@@ -258,11 +257,9 @@ func (r *run) timeRounds(ctx context.Context) {
 }
 
 // runTrials asks all the questions at once, and each again until its wait fits its rounds.
-// They may queue behind each other at every asking. So one that lost its time only before its job began is tried again
-// behind others that are about to end. It must then fit with every number of them, up to the number that were slow beside it.
+// They may queue behind each other at every asking, and then fail though no round was hidden (bug 520).
 func runTrials(questions []client.Question, ask func(*Exchange) int) []*Trial {
 	trials := make([]*Trial, len(questions))
-	slow, mayHaveQueued := make([]bool, len(questions)), make([]bool, len(questions))
 	var together sync.WaitGroup
 	for i, q := range questions {
 		together.Go(func() {
@@ -274,12 +271,9 @@ func runTrials(questions []client.Question, ask func(*Exchange) int) []*Trial {
 					return
 				}
 				trial.Exchanges = append(trial.Exchanges, index)
-				slow[i] = trial.excess(x) > 0
-				if !slow[i] {
+				if trial.excess(x) <= 0 {
 					break
-				}
-				mayHaveQueued[i] = mayHaveQueued[i] || trial.jobFits(x)
-				if !x.LinksLate {
+				} else if !x.LinksLate {
 					counted++
 				}
 			}
@@ -287,67 +281,5 @@ func runTrials(questions []client.Question, ask func(*Exchange) int) []*Trial {
 		})
 	}
 	together.Wait()
-	most := max(1, len(slices.DeleteFunc(slices.Clone(slow), func(s bool) bool { return !s }))-1)
-	for i, q := range questions {
-		if !slow[i] || !mayHaveQueued[i] {
-			continue
-		}
-		var again *Trial
-		for company := 1; company <= most; company++ {
-			again = tryBehind(q, company, ask)
-			if again == nil {
-				break
-			}
-		}
-		trials[i] = cmp.Or(again, trials[i])
-	}
 	return slices.DeleteFunc(trials, func(t *Trial) bool { return t == nil })
-}
-
-// jobFits reports whether the coordinator says that the question kept to its rounds once its job had begun.
-func (t *Trial) jobFits(x *Exchange) bool {
-	return x.allAnswered() && x.Answer.Explain != nil && int(x.Answer.Explain.Seconds/t.RoundTrip.Seconds()) <= min(x.Answer.Rounds, 3)
-}
-
-// tryBehind asks a question when so many like it have half a round trip left, and sends as many more after it, so that it is
-// never alone. A queue then costs it that half, and a hidden round a whole one. It returns nil if no asking fits.
-func tryBehind(q client.Question, company int, ask func(*Exchange) int) *Trial {
-	askCompany := func() {
-		var all sync.WaitGroup
-		for range company {
-			all.Go(func() { ask(&Exchange{Question: q}) })
-		}
-		all.Wait()
-	}
-	trial := &Trial{RoundTrip: trialLink.RTT}
-	// Those ahead are expected to take as long as they did the last time. If they end sooner, the question is not asked.
-	takes := patience
-	for tries, counted := 0, 0; tries <= mostAskings && counted < trialAskings; tries++ {
-		x, index := &Exchange{Question: q}, -1
-		var asking sync.WaitGroup
-		asking.Add(1)
-		due := time.AfterFunc(takes-trial.RoundTrip/2, func() {
-			defer asking.Done()
-			asking.Go(func() { index = ask(x) })
-			time.Sleep(trial.RoundTrip / 4)
-			askCompany()
-		})
-		began := time.Now()
-		askCompany()
-		takes = time.Since(began)
-		if due.Stop() {
-			continue
-		}
-		asking.Wait()
-		if index < 0 {
-			return nil
-		}
-		trial.Exchanges = append(trial.Exchanges, index)
-		if trial.excess(x) <= 0 {
-			return trial
-		} else if !x.LinksLate {
-			counted++
-		}
-	}
-	return nil
 }
