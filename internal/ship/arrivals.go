@@ -71,8 +71,8 @@ func (a *arrivals) awaitClose(live *file) {
 	}
 }
 
-func (a *arrivals) isUnclosed(f *file) bool {
-	return a.fd >= 0 && slices.Contains(slices.Collect(maps.Values(a.unclosed)), f.id)
+func (a *arrivals) isUnclosed(id fileID) bool {
+	return a.fd >= 0 && slices.Contains(slices.Collect(maps.Values(a.unclosed)), id)
 }
 
 func (a *arrivals) close() {

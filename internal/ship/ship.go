@@ -102,6 +102,7 @@ type shipper struct {
 	total     lineCounts
 	bad       lineCounts // the live file's bad lines since the last that counted
 
+	writes   writes
 	arrivals arrivals
 	// Since the look of looked, the arrivals have been counted without a break, and there has been one.
 	unbroken, renamed bool
@@ -161,7 +162,7 @@ func newShipper(config Config) (*shipper, error) {
 	}
 	s := &shipper{
 		Config: config, metrics: newMetrics(config.Registerer), source: newSource(config.Log, config.Rotated), outbox: l,
-		warned: map[string]time.Time{}, doubts: map[doubtKey]datedDoubt{}, arrivals: arrivals{fd: -1},
+		warned: map[string]time.Time{}, doubts: map[doubtKey]datedDoubt{}, arrivals: arrivals{fd: -1}, writes: writes{fd: -1},
 	}
 	s.use(parser)
 	if l.Sender == "" {
@@ -175,6 +176,7 @@ func (s *shipper) close() error {
 	s.auditing.close()
 	s.source.close()
 	s.arrivals.close()
+	s.writes.close()
 	s.unclaim()
 	return s.outbox.db.Close()
 }
@@ -218,7 +220,7 @@ func (s *shipper) pollOnce(ctx context.Context) error {
 		return err
 	}
 	defer inventory.close()
-	defer s.source.keepOpen(inventory.series)
+	defer s.source.keepOpen(inventory.series, func(id fileID) bool { return s.outbox.Idle && s.arrivals.isUnclosed(id) })
 	s.reading = inventory
 	defer func() { s.reading = nil }()
 	if err := s.noteMissingNumber(inventory); err != nil {
@@ -260,6 +262,9 @@ func (s *shipper) pollOnce(ctx context.Context) error {
 		return err
 	}
 	if err := s.noteWhereabouts(inventory); err != nil {
+		return err
+	}
+	if err := s.noteLostWrites(inventory); err != nil {
 		return err
 	}
 	s.looked, s.unbroken, s.renamed = began, s.arrivals.fd >= 0, false

@@ -293,7 +293,8 @@ func (src *source) checkStill(s *series) error {
 }
 
 // keepOpen takes over the live file of a series that has been read, and closes the kept files that have gone quiet.
-func (src *source) keepOpen(s *series) {
+// One with lines stays open while the server may still be using it, as when it has not been told of a rotation.
+func (src *source) keepOpen(s *series, mayBeInUse func(fileID) bool) {
 	if live := s.live(); live != nil && !live.spent {
 		if src.kept[live.id] == nil {
 			src.kept[live.id], live.borrowed = &keptFile{disk: live.disk}, true
@@ -303,7 +304,7 @@ func (src *source) keepOpen(s *series) {
 	for id, k := range src.kept {
 		if info, err := k.disk.Stat(); err == nil && info.Size() != k.size {
 			k.size, k.until = info.Size(), time.Now().Add(keptOpenFor)
-		} else if time.Now().After(k.until) {
+		} else if time.Now().After(k.until) && (k.size == 0 || !mayBeInUse(id)) {
 			k.disk.Close()
 			delete(src.kept, id)
 		}

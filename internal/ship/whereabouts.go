@@ -230,7 +230,7 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 			c.Held = slices.ContainsFunc(copies, func(f *file) bool {
 				// A shipper that has only just started has not watched the file. A copy that is being made is younger than the live file.
 				unwatched := (!before.Rotated || before.Held) && (c.writtenIn(f) || hasLive && f.born() < live.born())
-				return (s.arrivals.isUnclosed(f) || unwatched && f.hasWriter()) && len(f.head) >= len(c.Head) && !inventory.isOnItsWayOut(f) && (now.Idle || time.Since(time.Unix(0, f.version.Modified)) < keptOpenFor)
+				return (s.arrivals.isUnclosed(f.id) || unwatched && f.hasWriter()) && len(f.head) >= len(c.Head) && !inventory.isOnItsWayOut(f) && (now.Idle || time.Since(time.Unix(0, f.version.Modified)) < keptOpenFor)
 			})
 		case c.MissedSince.IsZero() || c.MissedSince.After(time.Now()):
 			// If its start is left, the file is still open, or was compressed at once, which drops late lines whatever the shipper does.

@@ -1,0 +1,121 @@
+package ship
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+// deletions leave the server writing to a deleted file, beside a new and empty one.
+var deletions = map[string]func(*world){
+	"rm": func(w *world) { w.remove(""); w.put("", nil) },
+	"compress": func(w *world) {
+		w.rename("", ".1")
+		w.put("", nil)
+		w.put(".1.gz", pack(".gz", w.content(".1")))
+		w.remove(".1")
+	},
+}
+
+// staysQuiet has the shipper look before and after a pause in which no file changes.
+func (w *world) staysQuiet() {
+	w.must(w.poll())
+	time.Sleep(fileTimeTick)
+	w.must(w.poll())
+}
+
+// Bug 550.
+func TestADeletedLogIsFollowedThroughAQuietMinute(t *testing.T) {
+	t.Parallel()
+	for _, deletion := range deletions {
+		w := newWorld(t)
+		quietMinute := func() {
+			w.expectAll()
+			for _, k := range w.ship.source.kept {
+				k.until = time.Time{}
+			}
+			w.expectAll()
+		}
+		w.writeLines("/a", 20)
+		w.expectAll()
+		deletion(w)
+		quietMinute()
+		w.writeLines("/hot", 20)
+		quietMinute()
+		w.expectAdmitted(false)
+		w.reopen()
+		quietMinute()
+		if n := len(w.ship.source.kept); n != 1 {
+			t.Errorf("%d files are open after the server has closed the deleted one", n)
+		}
+	}
+}
+
+// Bug 550.
+func TestWritesToADeletedLogAreAdmittedAfterARestart(t *testing.T) {
+	t.Parallel()
+	for name, deletion := range deletions {
+		for _, reopens := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", ", reopens), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t)
+				w.writeLines("/a", 20)
+				w.expectAll()
+				deletion(w)
+				w.expectAll()
+				w.stop()
+				if reopens {
+					w.reopen()
+				}
+				w.staysQuiet()
+				w.expectAdmitted(false)
+				w.writeLines("/hot", 20)
+				w.expectTruth()
+			})
+		}
+	}
+}
+
+func TestOtherWritesInTheFolderRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
+	for name, write := range map[string]func(*world){
+		"another log":               func(w *world) { w.put("~", []byte("an error\n")) },
+		"half a line":               logs("9 /half"),
+		"a slow compression":        func(w *world) { w.put(".1.gz", pack(".gz", w.content(".1"))[:20]) },
+		"a file that came and went": func(w *world) { w.put(".2", []byte("noise")); w.must(os.Remove(w.path(".2"))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			w.config.Rotated = []string{"old/*", "access.log.*"}
+			w.writeLines("/a", 20)
+			renamesTo(".1")(w)
+			w.put("~", nil)
+			w.put(".1.gz", nil)
+			w.staysQuiet()
+			write(w)
+			w.expectAll()
+			w.expectAll()
+			w.expectAdmitted(false)
+		})
+	}
+}
+
+// Nothing is left of such lines once the server has closed the file.
+func TestWritesToADeletedLogWhileTheShipperIsDownAreAdmitted(t *testing.T) {
+	if knownbug.Open(t, 550) {
+		return
+	}
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	deletions["compress"](w)
+	w.expectAll()
+	w.stop()
+	w.writeLines("/hot", 20)
+	w.reopen()
+	w.expectTruth()
+}
