@@ -145,6 +145,9 @@ func (s *shipper) look() (*inventory, error) {
 	if inventory.series.live() != nil {
 		left++
 	}
+	if a.count > 0 && inventory.hasRotatedEarlierLive(a.since) {
+		left-- // it has been written since too, but is no arrival
+	}
 	inventory.copyGone = inventory.writtenSinceIdle() != nil && a.mostCopies() > max(1, inventory.rotatedSince(s.looked))
 	if a.count > left {
 		if err := s.noteVanished("a log file came and went between two looks, so its lines are uncounted; keep rotated files for longer"); err != nil {
@@ -167,11 +170,28 @@ func (a *arrivals) mostCopies() (most int) {
 func (s *series) rotatedSince(t time.Time) int {
 	n := len(s.names)
 	for _, f := range s.files {
-		if f.live || !f.unlisted && f.version.Modified < t.Add(-fileTimeTick).UnixNano() {
+		if f.live || !f.unlisted && !f.mayBeWrittenSince(t) {
 			n--
 		}
 	}
 	return n
+}
+
+func (f *file) mayBeWrittenSince(t time.Time) bool {
+	return f.version.Modified >= t.Add(-fileTimeTick).UnixNano()
+}
+
+// hasRotatedEarlierLive reports whether rotatedSince counts a file that was live at an earlier look, or a copy of one.
+func (s *inventory) hasRotatedEarlierLive(t time.Time) bool {
+	return slices.ContainsFunc(s.files, func(f *file) bool {
+		if f.live || f.unlisted || !f.mayBeWrittenSince(t) {
+			return false
+		}
+		startsWith := func(head []byte) bool { return bytes.HasPrefix(f.head, head) && !s.parser.mayBeHeader(head) }
+		return s.source.kept[f.id] != nil ||
+			slices.ContainsFunc(s.files, func(kept *file) bool { return kept.unlisted && startsWith(kept.head) }) ||
+			slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool { return c.ID == s.outbox.Live && startsWith(c.Head) })
+	})
 }
 
 // isLink reports whether path is a second name for a file.

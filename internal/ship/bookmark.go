@@ -64,12 +64,8 @@ var (
 // bookmark returns the outbox's bookmark, or "" if it has no stretch that could be told from others.
 func (s *shipper) bookmark() string {
 	c := s.outbox.lastLive()
-	if c == nil {
+	if c == nil || s.parser.mayBeHeader(c.Head) {
 		return ""
-	} else if len(c.Head) < headBytes {
-		if _, lines := s.parser.batch(chunk{data: c.Head}); lines.counted == 0 {
-			return "" // it may be only a header
-		}
 	}
 	var b bookmark
 	l := s.outbox
@@ -91,6 +87,15 @@ func (s *shipper) bookmark() string {
 		text += fmt.Sprintf(aheadFormat, b.ahead, []byte(b.strayed))
 	}
 	return text
+}
+
+// mayBeHeader reports whether a head may be no more than any file of the log starts with.
+func (p *parser) mayBeHeader(head []byte) bool {
+	if len(head) >= headBytes {
+		return false
+	}
+	_, lines := p.batch(chunk{data: head})
+	return lines.counted == 0
 }
 
 // latest returns the latest time in the stretch's first and last lines, in Unix milliseconds, or 0.

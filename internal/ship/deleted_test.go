@@ -119,3 +119,35 @@ func TestWritesToADeletedLogWhileTheShipperIsDownAreAdmitted(t *testing.T) {
 	w.reopen()
 	w.expectTruth()
 }
+
+// Bug 551. The shipper runs, but waits for its branch. Each file is as new as the rotation.
+func TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted(t *testing.T) {
+	for _, packing := range []string{"nocompress", "compress", "compress\ndelaycompress"} {
+		t.Run(packing, func(t *testing.T) {
+			t.Parallel()
+			for _, header := range []string{"", fileHeader} {
+				for _, seen := range []int{0, 1, 20} {
+					for _, deleted := range []string{"", ".1*", ".none"} {
+						w := newWorld(t)
+						w.write(header)
+						w.writeLines("/a", seen)
+						w.expectAll()
+						w.ship.looked = w.ship.looked.Add(-time.Hour)
+						w.writeLines("/a", 5)
+						w.logrotate("rotate 9", "create", packing)
+						w.write(header)
+						w.writeLines("/hot", 20)
+						if deleted != "" {
+							w.logrotate("rotate 9", "create", packing)
+						}
+						w.remove(deleted)
+						w.reopen()
+						w.writeLines("/c", 20)
+						w.expectTruth()
+						w.stop()
+					}
+				}
+			}
+		})
+	}
+}

@@ -273,6 +273,7 @@ func TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted(t *testing.T) {
 		"dated":                     {renamesTo("-20270101"), logsLost, renamesTo("-20270102"), deletes("-20270102")},
 		"number 1, and chmod":       {rotates, logsLost, rotates, deletes(".1"), func(w *world) { w.must(os.Chmod(w.path(".2"), 0o600)) }},
 		"a first copy, and no time": {copiesAndTruncates, logsLost, copiesAndTruncates, logsKept, deletes(".1")},
+		"the live file":             {rotates, logsLost, deletes(""), (*world).reopen, logsKept},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if knownbug.Open(t, 474) {

@@ -97,6 +97,10 @@ func TestADeletedFileCanLeaveNoTrace(t *testing.T) {
 			{logsRead, renamesTo(first), logsLost, renamesTo(second), deletes(second), logsKept, renamesTo(third)},
 			{logsRead, func(w *world) { w.rename("", first) }, nothing, (*world).reopen, nothing, logsKept, renamesTo(third)},
 		},
+		"the live file, or nocreate while the server is stopped for a day": {
+			{logsRead, rotates, logsLost, deletes(""), (*world).reopen, logsKept},
+			{logsRead, func(w *world) { w.rename("", ".1") }, nothing, nothing, (*world).reopen, logsKept},
+		},
 		// The file that ends in ~ stands for any other in the folder.
 		"number 1 and then chmod, or a prerotate script is running": {
 			{logsRead, rotates, logsLost, rotates, func(w *world) { w.must(os.Chmod(w.path(".2"), 0o600)) }, deletes(".1")},
