@@ -42,11 +42,14 @@ type Rules struct {
 	// Wary parts Squid's records whatever spaces they have, and marks a batch in which a line may still hide one, or lacks
 	// the field of a counter that is not in Measures. The shipper sets it; earlier batches did none of these.
 	Wary bool `json:",omitempty"`
+	// Careful leaves out and marks a line of nginx or Varnish in which a second record starts. It also takes an odd protocol off a URL, JSON's
+	// null for no value, and a dash for no status. The shipper sets it; earlier batches did none of these.
+	Careful bool `json:",omitempty"`
 }
 
 // current returns the rules with all that the shipper sets for new batches.
 func (r Rules) current() Rules {
-	r.Shortens, r.Attentive, r.Wary = true, true, true
+	r.Shortens, r.Attentive, r.Wary, r.Careful = true, true, true, true
 	return r
 }
 
@@ -117,7 +120,7 @@ type parser struct {
 	statusAt places
 	// hostInDoubt means that the last line does not show where its host ends.
 	hostInDoubt bool
-	// joined means that another of Squid's records seems to start within the last line.
+	// joined means that another record seems to start within the last line.
 	joined bool
 	// fields, given and values are those of the last line. A field that is given may be empty.
 	fields []string
@@ -373,8 +376,10 @@ func (p *parser) pathOf(line []byte) string {
 
 func (p *parser) splitPattern(line []byte) error {
 	at := p.pattern.FindSubmatchIndex(line)
-	p.joined = false
-	if at == nil && p.isSquid && p.Attentive && len(line) == squidRecordBytes {
+	p.joined = p.isNCSA && p.Careful && hasSecondRecord(line)
+	if p.joined {
+		return errJoinedRecords
+	} else if at == nil && p.isSquid && p.Attentive && len(line) == squidRecordBytes {
 		return p.splitCutRecord(line)
 	} else if at == nil && p.isNCSA && unserved.Match(line) {
 		return errUnserved
