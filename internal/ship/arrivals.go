@@ -134,7 +134,7 @@ func (s *shipper) look() (*inventory, error) {
 	}
 	a.awaitClose(inventory.series.live())
 	s.renamed = s.renamed || a.count > 0
-	inventory.watched, inventory.parser = began.Sub(s.looked) < keptOpenFor, s.parser
+	inventory.began, inventory.watched, inventory.parser = began, began.Sub(s.looked) < keptOpenFor, s.parser
 	inventory.dropNoise()
 	if inventory.unreadable != nil {
 		s.unbroken = false // a file that is only listed can go unread

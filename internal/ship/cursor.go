@@ -35,6 +35,8 @@ type cursor struct {
 	Held bool `json:",omitempty"`
 	// Copied means that a rotated file was being made of it while it was read. Only then can a copy be short.
 	Copied bool `json:",omitempty"`
+	// Early has the times of the copies that were seen finished while the live file still held it. Those do not show that it was rotated.
+	Early []int64 `json:",omitempty"`
 	// Settled is the Offset at which rotation had made all its short copies, or 0. Ends are the sizes of those.
 	Settled int64   `json:",omitempty"`
 	Ends    []int64 `json:",omitempty"`

@@ -151,3 +151,64 @@ func TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted(t *testing.T) {
 		})
 	}
 }
+
+// Bug 553. logrotate's copy leaves the live file as it is.
+func TestAnEarlyCopyDoesNotExplainALaterTruncation(t *testing.T) {
+	for name, next := range map[string]func(*world){
+		"truncate":     func(w *world) { w.must(w.writer.Truncate(0)) },
+		"rm":           both(deletes(""), (*world).reopen),
+		"copy":         func(w *world) { w.logrotate("rotate 9", "copy", "compress", "delaycompress") },
+		"copytruncate": func(w *world) { w.logrotate("rotate 9", "copytruncate", "compress") },
+		"create":       func(w *world) { w.logrotate("rotate 9", "create", "compress") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, stopped := range []bool{false, true} {
+				w := newWorld(t)
+				w.writeLines("/a", 20)
+				w.logrotate("rotate 9", "copy")
+				w.must(os.Chtimes(w.path(".1"), time.Time{}, time.Now().Add(-time.Hour)))
+				w.expectAll()
+				w.ship.looked = w.ship.looked.Add(-time.Hour)
+				if stopped {
+					w.stop()
+				}
+				w.writeLines("/hot", 20)
+				next(w)
+				w.writeLines("/c", 20)
+				w.expectTruth()
+			}
+		})
+	}
+}
+
+// The shipper stops between copytruncate's two steps, and comes back an hour later.
+func TestACopyThatHadJustBeenMadeExplainsATruncation(t *testing.T) {
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.put(".1", w.content(""))
+	w.must(os.Chtimes(w.path(".1"), time.Time{}, time.Now().Add(time.Hour))) // so that it is new however slow the look is
+	w.expectAll()
+	w.stop()
+	w.must(w.writer.Truncate(0))
+	w.writeLines("/c", 20)
+	w.age(-2 * time.Hour)
+	w.expectAll()
+	w.expectAdmitted(false)
+}
+
+// The files are as after copytruncate.
+func TestATruncationAfterACopyThatTheShipperNeverSawIsAdmitted(t *testing.T) {
+	if knownbug.Open(t, 553) {
+		return
+	}
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	w.stop()
+	w.logrotate("rotate 9", "copy")
+	w.writeLines("/hot", 20)
+	w.must(w.writer.Truncate(0))
+	w.writeLines("/c", 20)
+	w.expectTruth()
+}

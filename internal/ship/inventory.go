@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -33,6 +34,8 @@ type inventory struct {
 	outbox *outbox
 	// live is the cursor of the live file, once that has been read.
 	live *cursor
+	// began is a time before any of the files was opened.
+	began time.Time
 	// watched means that the last look was a moment ago. followed means that the live file has been
 	// replaced since, however long ago that was, and that look has accounted for every file that took its place.
 	watched, followed bool

@@ -210,6 +210,14 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 			if err := s.syncRotation(live); err != nil {
 				return err
 			}
+			if inventory.hasOnlyEarlyCopies(c, copies) {
+				s.vanished.Inc()
+				s.Logger.Warn("the log was emptied or deleted long after its last copy was made, so its last lines may be uncounted", "log", s.Log)
+				l.Missed = true
+			}
+		}
+		if c == inventory.live {
+			c.Early = inventory.finishedTimes(copies)
 		}
 		for _, f := range copies {
 			if now.Idle && f.version.Modified >= newest {
@@ -243,9 +251,7 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 				s.vanished.Inc()
 				s.Logger.Warn("a log file vanished before it was seen rotated, so its last lines and any files after it may be uncounted; keep rotated files, and give --rotated if they are not beside the log",
 					"log", s.Log, "read_bytes", c.Offset-c.Begin)
-				// One that is still open has been read to its end, and only a shipper that was away can have missed those after it.
-				stillOpen := slices.ContainsFunc(inventory.files, func(f *file) bool { return f.unlisted && c.writtenIn(f) && c.beginsLike(f) })
-				l.Missed = l.Missed || !stillOpen || !inventory.watched && !inventory.followed
+				l.Missed = l.Missed || !inventory.hasReadToItsEnd(c)
 			}
 			c.MissedSince = time.Now()
 		case time.Since(c.MissedSince) > forgetAfter && !c.Forgotten, c.Forgotten && s.outbox.Cursors-c.ID >= keptCursors:
@@ -258,7 +264,7 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 			c.recent = nil
 		}
 		inventory.settle(c, copies)
-		if c.Rotated != before.Rotated || c.Held != before.Held || c.Settled != before.Settled || !c.MissedSince.Equal(before.MissedSince) || len(c.Finished) != len(before.Finished) {
+		if c.Rotated != before.Rotated || c.Held != before.Held || c.Settled != before.Settled || !c.MissedSince.Equal(before.MissedSince) || len(c.Finished) != len(before.Finished) || !slices.Equal(c.Early, before.Early) {
 			if err := s.outbox.commit(nil, c); err != nil {
 				return err
 			}
@@ -300,6 +306,28 @@ func (s *shipper) noteWhereabouts(inventory *inventory) error {
 	// A doubt that has ended by itself has gone with its file, and so with the new lines in it.
 	l.Missed, l.Doubted, l.idleness = l.Missed || l.Doubted, false, now
 	return l.commit(nil)
+}
+
+// hasReadToItsEnd reports whether c's file has been deleted but is still open. Only a shipper that was away can have missed the files after it.
+func (s *inventory) hasReadToItsEnd(c *cursor) bool {
+	return (s.watched || s.followed) && slices.ContainsFunc(s.files, func(f *file) bool { return f.unlisted && c.writtenIn(f) && c.beginsLike(f) })
+}
+
+// finishedTimes returns the times of those copies that had not been written for a while. copytruncate empties the live file as soon as its copy is on disk.
+func (s *inventory) finishedTimes(copies []*file) (times []int64) {
+	for _, f := range copies {
+		if !f.mayBeWrittenSince(s.began) {
+			times = append(times, f.version.Modified)
+		}
+	}
+	return times
+}
+
+// hasOnlyEarlyCopies reports whether c's stretch has left the live file with no copy made for that.
+func (s *inventory) hasOnlyEarlyCopies(c *cursor, copies []*file) bool {
+	return !s.hasReadToItsEnd(c) && !slices.ContainsFunc(copies, func(f *file) bool {
+		return c.writtenIn(f) || !slices.Contains(c.Early, f.version.Modified) || s.series.live().version.Modified < f.version.Modified+int64(keptOpenFor)
+	})
 }
 
 // awaitsLateLines reports whether f is empty, and may be the file that was live before the present one.
