@@ -34,6 +34,9 @@ type bookmark struct {
 // Earlier builds write and read only bookmarkFormat. Both together fit in client.MaxBookmarkBytes.
 const bookmarkFormat, aheadFormat = "1 %d %d %x %d", " %d %x"
 
+// noPlace is the bookmark while rotated files wait to be read. The live file is read first, so a place in it would have them skipped. It fits no files.
+const noPlace = "backlog"
+
 // A stretchSet is a Bloom filter of stretches' first lines. It may have one that was never added, and lacks none that was.
 type stretchSet []byte
 
@@ -66,6 +69,8 @@ func (s *shipper) bookmark() string {
 	c := s.outbox.lastLive()
 	if c == nil || s.parser.mayBeHeader(c.Head) {
 		return ""
+	} else if s.hasUnreadRotated() {
+		return noPlace
 	}
 	var b bookmark
 	l := s.outbox
@@ -87,6 +92,29 @@ func (s *shipper) bookmark() string {
 		text += fmt.Sprintf(aheadFormat, b.ahead, []byte(b.strayed))
 	}
 	return text
+}
+
+// hasUnreadRotated reports whether a rotated file is known to have lines that are in no batch.
+func (s *shipper) hasUnreadRotated() bool {
+	if s.reading == nil {
+		return len(s.outbox.Backlog) > 0
+	}
+	return slices.ContainsFunc(s.reading.files, func(f *file) bool {
+		if f.live || f.unlisted || f.spent || len(f.head) == 0 {
+			return false
+		}
+		furthest := newCursor(f)
+		for _, c := range s.outbox.cursors {
+			if c.beginsLike(f) && c.Offset > furthest.Offset {
+				furthest = c
+			}
+		}
+		if !f.compressed() && f.version.Size <= furthest.Offset {
+			return false // the server may be adding to it all the time
+		}
+		next, err := furthest.next(f)
+		return err != nil || len(next.data) > 0
+	})
 }
 
 // mayBeHeader reports whether a head may be no more than any file of the log starts with.
