@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -86,6 +87,8 @@ var (
 	patterns = map[string]string{"nginx": ncsa, "varnish": ncsa, "squid": squid}
 	// unserved is a line of ncsa with an error or no status. Its request may be anything, as a port scan's is.
 	unserved = regexp.MustCompile(ncsaStart + quoted + ` (?:[045]\d\d|-) `)
+	// oddProtocol ends a request that is served though it breaks the rules: nginx allows spaces after the protocol, and Varnish lower case.
+	oddProtocol = regexp.MustCompile(` (?i:HTTP)/[\d.]+ *$`)
 	// labelledDash ends a line whose format says that the dash is a cache status.
 	labelledDash = regexp.MustCompile(`^ (?i:\w*cache(?:_?status)?|u?cs)="?-"?$`)
 	// jsonAliases are nginx's and other usual names for some fields, in order of preference.
@@ -407,6 +410,9 @@ func (p *parser) splitPattern(line []byte) error {
 		url := p.fields[urlField]
 		if line[at[2*p.pattern.SubexpIndex("url")+1]] == '"' {
 			url = strings.TrimSuffix(url, " -")
+			if p.Careful {
+				url = oddProtocol.ReplaceAllString(url, "")
+			}
 		}
 		p.fields[urlField] = strings.Trim(url, " ")
 	}
@@ -446,6 +452,9 @@ func (p *parser) splitJSON(line []byte) error {
 	var object map[string]json.RawMessage
 	if err := json.Unmarshal(line, &object); err != nil {
 		return fmt.Errorf("%w: %w", errUnfit, err)
+	}
+	if p.Careful {
+		maps.DeleteFunc(object, func(_ string, raw json.RawMessage) bool { return string(raw) == "null" })
 	}
 	for i, name := range p.names {
 		raw := object[name]

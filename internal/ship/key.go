@@ -28,7 +28,7 @@ func (p *parser) key() (string, error) {
 	key, url := p.fields[keyField], p.fields[urlField]
 	if !p.Verbatim {
 		status, err := strconv.Atoi(p.fields[statusField])
-		if err == nil && (status < 200 || status >= 400) || p.fields[methodField] == "CONNECT" {
+		if err == nil && (status < 200 || status >= 400) || p.Careful && p.fields[statusField] == "-" || p.fields[methodField] == "CONNECT" {
 			return "", errNoObject
 		}
 		if key == "" && url != "" {
