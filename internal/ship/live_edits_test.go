@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -147,6 +148,24 @@ func TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The part is doubted for its times, which the next live file does not have.
+func TestTheDoubtOfALargerPartOutlastsTheNextRotation(t *testing.T) {
+	if knownbug.Open(t, 475) {
+		return
+	}
+	w := newNginxWorld(t)
+	w.write(string(requests(0, 100, 1)))
+	w.want["/a"] = 100
+	w.put(".tmp", slices.Concat(requests(20, 21, 1), requests(30, 31, 1), requests(40, 41, 1), requests(50, 80, 1)))
+	if err := w.poll(); !errors.As(err, new(*doubt)) {
+		t.Fatalf("poll = %v", err)
+	}
+	w.stop()
+	renamesTo("-20270107")(w)
+	_ = w.poll()
+	w.expectCounted()
 }
 
 // Bug 479. The log is rotated hourly, and has only a monitor's requests. The shipper meets either file first.

@@ -295,3 +295,16 @@ func TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted(t *testing.T) {
 		})
 	}
 }
+
+// For its first minute, the gap is taken for that of a rotation under way. The shipper has moved on by then.
+func TestAFirstCopyThatIsDeletedJustBeforeTheShipperReturnsIsAdmitted(t *testing.T) {
+	if knownbug.Open(t, 474) {
+		return
+	}
+	w := awayForThreeDays(t, false, nothing, "copytruncate")
+	w.serve("/today")
+	w.remove(".1")
+	w.must(w.poll())
+	w.stop()
+	w.later(w.expectTruth)
+}
