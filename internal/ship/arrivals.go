@@ -145,8 +145,10 @@ func (s *shipper) look() (*inventory, error) {
 	if inventory.series.live() != nil {
 		left++
 	}
-	if a.count > 0 && inventory.hasRotatedEarlierLive(a.since) {
-		left-- // it has been written since too, but is no arrival
+	for _, f := range inventory.files {
+		if a.count > 0 && !f.live && !f.unlisted && f.mayBeWrittenSince(a.since) && inventory.wasLiveBefore(f) {
+			left-- // it is as new, but is no arrival
+		}
 	}
 	inventory.copyGone = inventory.writtenSinceIdle() != nil && a.mostCopies() > max(1, inventory.rotatedSince(s.looked))
 	if a.count > left {
@@ -181,17 +183,12 @@ func (f *file) mayBeWrittenSince(t time.Time) bool {
 	return f.version.Modified >= t.Add(-fileTimeTick).UnixNano()
 }
 
-// hasRotatedEarlierLive reports whether rotatedSince counts a file that was live at an earlier look, or a copy of one.
-func (s *inventory) hasRotatedEarlierLive(t time.Time) bool {
-	return slices.ContainsFunc(s.files, func(f *file) bool {
-		if f.live || f.unlisted || !f.mayBeWrittenSince(t) {
-			return false
-		}
-		startsWith := func(head []byte) bool { return bytes.HasPrefix(f.head, head) && !s.parser.mayBeHeader(head) }
-		return s.source.kept[f.id] != nil ||
-			slices.ContainsFunc(s.files, func(kept *file) bool { return kept.unlisted && startsWith(kept.head) }) ||
-			slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool { return c.ID == s.outbox.Live && startsWith(c.Head) })
-	})
+// wasLiveBefore reports whether f was the live file at an earlier look, or is a copy of that.
+func (s *inventory) wasLiveBefore(f *file) bool {
+	startsWith := func(head []byte) bool { return bytes.HasPrefix(f.head, head) && !s.parser.mayBeHeader(head) }
+	return s.source.kept[f.id] != nil ||
+		slices.ContainsFunc(s.files, func(kept *file) bool { return kept.unlisted && startsWith(kept.head) }) ||
+		slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool { return c.ID == s.outbox.Live && startsWith(c.Head) })
 }
 
 // isLink reports whether path is a second name for a file.

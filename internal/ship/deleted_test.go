@@ -129,6 +129,9 @@ func TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted(t *testing.T) {
 				for _, seen := range []int{0, 1, 20} {
 					for _, deleted := range []string{"", ".1*", ".none"} {
 						w := newWorld(t)
+						w.writeLines("/a-moment-ago", 20)
+						w.expectAll()
+						w.logrotate("rotate 9", "create", packing)
 						w.write(header)
 						w.writeLines("/a", seen)
 						w.expectAll()
