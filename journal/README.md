@@ -549,6 +549,12 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [522](bug-522-a-renumbered-roster-forgave-all.md) | A roster that was renumbered forgave every revocation |
 | [523](bug-523-a-new-fleet-waited-for-witnesses.md) | A new fleet waited for witnesses if a branch dialled twice |
 | [530](bug-530-another-batch-under-a-used-number.md) | Another batch under a used number gets 200 and is dropped (open) |
+| [550](bug-550-writes-to-a-deleted-log.md) | Lines that are written to a deleted log can be lost unseen (open) |
+| [551](bug-551-a-file-deleted-while-the-shipper-waits.md) | A shipper that waited for its branch missed a deleted file |
+| [552](bug-552-a-torn-record-of-nginx-or-varnish.md) | A torn record of nginx or Varnish hid the next |
+| [553](bug-553-an-early-copy-hid-a-truncation.md) | An early copy of the log can hide a later truncation (open) |
+| [554](bug-554-a-bookmark-ahead-of-the-backlog.md) | A bookmark was ahead of the files that waited to be read |
 | [570](bug-570-batches-of-an-interim-disk.md) | The Go client dropped the batches of an interim disk |
 | [571](bug-571-another-disk-in-mid-replay.md) | A disk that came in mid-replay never saw the newest batch |
 | [572](bug-572-the-batch-that-showed-the-gap.md) | The batch that showed a gap was not waited for (open) |
+| [573](bug-573-odd-protocols-and-nulls.md) | An odd protocol became part of a key, and null counted as a value |

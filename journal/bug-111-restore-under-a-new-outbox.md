@@ -25,4 +25,7 @@ It is also open for a new outbox that first starts after the restore (`TestANewO
 
 The new outbox and the branch have the same bytes whether the old one is lost or out of reach. If the marked file is gone, nothing shows whether the old outbox had read to its end.
 
+It is open too for a backup that was taken while the shipper read [a backlog](bug-554-a-bookmark-ahead-of-the-backlog.md), or in the middle of a replay (`TestABackupFromWithinABacklogOrAReplayNeedsNoPerson`).
+Only the newest batch has a bookmark. The outbox does not keep what the cursors were at earlier ones, and a bookmark that was too far on would skip lines.
+
 [Bug 381](bug-381-after-a-bookmark.md) has three holes in the fix.

@@ -23,11 +23,12 @@ Numbers that are days of the month have gaps too. They are told by a lower numbe
 | has a date, and the next file was born long after the one before it was renamed | `nocreate`, and a server that was stopped for a day |
 | has the first number, and the older files were changed since | a `prerotate` script is running |
 | is the first copy of `copytruncate`, and the live file's lines have no time that shows it, or the rotation was under a minute ago | the same |
+| was the live file, and came after the last look | `nocreate`, and a server that was stopped for a day |
 | has the first number, and the files did not start at 0 or 1 at the last look | a higher `start` |
 
 The folder's own time shows that something was deleted, but not what, and the next rotation replaces it.
 
-**Tests.** `ship.TestANumberedFileThatIsDeletedOutOfTurnIsAdmittedIfUnread`, `TestAMissingNumberIsAdmittedHoweverTheLogIsRotated`, `TestNumbersThatRotationLeavesOutRaiseNoAlarm` and `TestAGapThatLastsWithNoLossRaisesNoAlarm`. `TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted` is marked as open.
+**Tests.** `ship.TestANumberedFileThatIsDeletedOutOfTurnIsAdmittedIfUnread`, `TestAMissingNumberIsAdmittedHoweverTheLogIsRotated`, `TestNumbersThatRotationLeavesOutRaiseNoAlarm` and `TestAGapThatLastsWithNoLossRaisesNoAlarm`. `TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted` and `TestAFirstCopyThatIsDeletedJustBeforeTheShipperReturnsIsAdmitted` are marked as open.
 
 **Cost.** The outbox has new fields, `Numbering` and `IdleAfterNumber`, which earlier builds ignore. The alarm is false if the deleted file was empty, or [a rotation was abandoned](bug-486-an-abandoned-rotation.md), which now holds for `copytruncate` too.
 So it is if the shipper comes back over a minute into the `prerotate` script of a log that was empty and has since gained lines. It is false once if logrotate's `start` is over 1, and the shipper was away for a renaming before it had noted any numbers.

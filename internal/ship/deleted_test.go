@@ -215,3 +215,22 @@ func TestATruncationAfterACopyThatTheShipperNeverSawIsAdmitted(t *testing.T) {
 	w.writeLines("/c", 20)
 	w.expectTruth()
 }
+
+// The new live file's lines explain the write.
+func TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 550) {
+		return
+	}
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	deletions["compress"](w)
+	w.expectAll()
+	w.stop()
+	w.staysQuiet()
+	w.writeLines("/hot", 20)
+	w.reopen()
+	w.writeLines("/c", 20)
+	w.expectTruth()
+}

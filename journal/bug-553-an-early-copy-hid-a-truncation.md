@@ -1,0 +1,17 @@
+# Bug 553: An early copy of the log can hide a later truncation (open)
+
+**How it showed.** logrotate made a `copy`. The shipper was then stopped, or waited for its branch. After 500 more requests somebody emptied the log, and the exact answer lacked them.
+
+**Found by** a tester of the clients and connectors, with real programs.
+
+**Cause.** Any file that had the start of a stretch showed that it had been rotated.
+
+**Fix.** The cursor notes the copies that had been finished for 2 s while the live file still held the stretch. If the stretch leaves the live file and there are only those, the counters are partly counted.
+The live file must have been written or emptied at least a minute after the last of them, so `copytruncate` on a slow disk raises no alarm under a shipper that keeps looking.
+
+**What is left.** A copy that the shipper has not seen in that state. The files are then as after `copytruncate` and a quiet spell, so an alarm would come after each night on which a shipper was down.
+
+**Tests.** `ship.TestAnEarlyCopyDoesNotExplainALaterTruncation` and `TestACopyThatHadJustBeenMadeExplainsATruncation`. `TestATruncationAfterACopyThatTheShipperNeverSawIsAdmitted` is marked as open.
+
+**Cost.** A cursor has a new field, `Early`, which earlier builds ignore. The alarm is false if nothing was written since the last look, as with any truncation that has no copy.
+So it is if `copytruncate` takes over 2 s to sync its copy, and the shipper stops just then for over a minute.
