@@ -183,12 +183,12 @@ func (f *file) mayBeWrittenSince(t time.Time) bool {
 	return f.version.Modified >= t.Add(-fileTimeTick).UnixNano()
 }
 
-// wasLiveBefore reports whether f was the live file at an earlier look, or is a copy of that.
+// wasLiveBefore reports whether f was the live file at an earlier look or before it, or is a copy of that.
 func (s *inventory) wasLiveBefore(f *file) bool {
 	startsWith := func(head []byte) bool { return bytes.HasPrefix(f.head, head) && !s.parser.mayBeHeader(head) }
 	return s.source.kept[f.id] != nil ||
 		slices.ContainsFunc(s.files, func(kept *file) bool { return kept.unlisted && startsWith(kept.head) }) ||
-		slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool { return c.ID == s.outbox.Live && startsWith(c.Head) })
+		slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool { return c.finishedIn(f) || c.ID == s.outbox.Live && startsWith(c.Head) })
 }
 
 // isLink reports whether path is a second name for a file.
