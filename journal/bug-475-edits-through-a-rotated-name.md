@@ -10,6 +10,7 @@
 
 A smaller part, or one with no times, is doubted if it has come while there was no rotation, and the live file has each line of its first megabyte, in any order (`pickedFrom`).
 The stretch remembers such a file, since the doubt used to end with the next rotation, and the lines then counted again.
+A file with only a header is not doubted, since `shred` can bring one into sight late. `TestRealLogrotate` found that in one of 12,960 combinations (`TestAHeaderThatComesIntoSightIsNoPartOfTheLiveFile`).
 A server can make that file in two ways, and neither is doubted. Its late lines may go to a file that was rotated empty. And `rotatelogs -n` goes on in a numbered file, and leaves the live one as it is.
 
 **What is left.** A part that lies within one second, was picked from up to three, or has no times that the shipper can find, still counts again in these cases. Each has a twin in which the server writes the same lines twice, as it can within a second, or at any time if the lines have no times.

@@ -214,7 +214,7 @@ func (s *inventory) pickedFrom(f *file) (*cursor, error) {
 		return s.outbox.cursors[i], nil
 	}
 	live := s.series.live()
-	if s.live == nil || !s.isUnrotated() || !s.outbox.LiveAlone {
+	if s.live == nil || !s.isUnrotated() || !s.outbox.LiveAlone || s.parser.mayBeHeader(f.head) {
 		return nil, nil
 	}
 	// rotatelogs -n leaves the live file as it is, and goes on in a numbered one, perhaps with the same lines.

@@ -127,6 +127,17 @@ func TestTheSameLinesInTwoFilesOfOneServerAreCounted(t *testing.T) {
 	}
 }
 
+// A day had only a header, after the hole of a writer that does not append. shred kept that file out of sight while it was compressed.
+func TestAHeaderThatComesIntoSightIsNoPartOfTheLiveFile(t *testing.T) {
+	w := newWorld(t)
+	w.write(fileHeader)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	w.put("-20270101.gz", pack(".gz", []byte("\x00\x00"+fileHeader)))
+	w.expectAll()
+	w.expectAdmitted(false)
+}
+
 // Each of these has a twin, in TestAPartOfTheLiveFileCanLookLikeNewLines.
 func TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted(t *testing.T) {
 	for name, h := range map[string]history{
