@@ -557,4 +557,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [570](bug-570-batches-of-an-interim-disk.md) | The Go client dropped the batches of an interim disk |
 | [571](bug-571-another-disk-in-mid-replay.md) | A disk that came in mid-replay never saw the newest batch |
 | [572](bug-572-the-batch-that-showed-the-gap.md) | The batch that showed a gap was not waited for (open) |
-| [573](bug-573-odd-protocols-and-nulls.md) | An odd protocol became part of a key, and null counted as a value |
+| [573](bug-573-odd-protocols-and-dashes.md) | An odd protocol became part of a key, and a dash passed for a status |

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -43,8 +42,8 @@ type Rules struct {
 	// Wary parts Squid's records whatever spaces they have, and marks a batch in which a line may still hide one, or lacks
 	// the field of a counter that is not in Measures. The shipper sets it; earlier batches did none of these.
 	Wary bool `json:",omitempty"`
-	// Careful leaves out and marks a line of nginx or Varnish in which a second record starts. It also takes an odd protocol off a URL, JSON's
-	// null for no value, and a dash for no status. The shipper sets it; earlier batches did none of these.
+	// Careful leaves out and marks a line of nginx or Varnish in which a second record starts. It also takes an odd protocol off a URL,
+	// and a dash for no status. The shipper sets it; earlier batches did none of these.
 	Careful bool `json:",omitempty"`
 }
 
@@ -452,9 +451,6 @@ func (p *parser) splitJSON(line []byte) error {
 	var object map[string]json.RawMessage
 	if err := json.Unmarshal(line, &object); err != nil {
 		return fmt.Errorf("%w: %w", errUnfit, err)
-	}
-	if p.Careful {
-		maps.DeleteFunc(object, func(_ string, raw json.RawMessage) bool { return string(raw) == "null" })
 	}
 	for i, name := range p.names {
 		raw := object[name]

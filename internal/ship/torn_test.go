@@ -75,15 +75,13 @@ func TestAVisitorCannotMakeARecordLookTorn(t *testing.T) {
 }
 
 // Bug 573.
-func TestOddProtocolsAndValuesThatSayNothing(t *testing.T) {
+func TestOddProtocolsAndADashForAStatus(t *testing.T) {
 	protocol := func(format, text string) string {
 		return strings.Replace(record(format, 200, "/a", "-"), "HTTP/1.1", text, 1)
 	}
 	for _, c := range []struct{ format, line, want, earlier string }{
 		{"nginx", protocol("nginx", "HTTP/1.1 "), "shop/a []", "shop/a%20HTTP/1.1 []"},
 		{"varnish", protocol("varnish", "http/1.1"), "shop/a []", "shop/a%20http/1.1 []"},
-		{"json", `{"url":"/a","bytes":10,"cache":null}` + "\n", "/a [misses]", "/a []"},
-		{"json", `{"url":"/a","bytes":null,"cache":"MISS"}` + "\n", "/a [bytes]", "/a []"},
 		{"json", `{"url":"/a","status":"-","bytes":10,"cache":"pipe"}` + "\n", " []", "/a []"},
 	} {
 		rules := Rules{Format: c.format, Counters: []string{"requests", "misses", "bytes"}}.current()
