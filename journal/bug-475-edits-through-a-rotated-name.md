@@ -10,6 +10,7 @@
 
 A smaller part, or one with no times, is doubted if it has come while there was no rotation, and the live file has each line of its first megabyte, in any order (`pickedFrom`).
 The stretch remembers such a file, since the doubt used to end with the next rotation, and the lines then counted again.
+A file with only a header is not doubted, since `shred` can bring one into sight late. `TestRealLogrotate` found that in one of 12,960 combinations (`TestAHeaderThatComesIntoSightIsNoPartOfTheLiveFile`).
 A server can make that file in two ways, and neither is doubted. Its late lines may go to a file that was rotated empty. And `rotatelogs -n` goes on in a numbered file, and leaves the live one as it is.
 
 **What is left.** A part that lies within one second, was picked from up to three, or has no times that the shipper can find, still counts again in these cases. Each has a twin in which the server writes the same lines twice, as it can within a second, or at any time if the lines have no times.
@@ -23,7 +24,7 @@ A server can make that file in two ways, and neither is doubted. Its late lines 
 `TestAPartOfTheLiveFileCanLookLikeNewLines` plays the first two, and finds the same names, bytes and times. `TestTheSameLinesInTwoFilesOfOneServerAreCounted` has the twins of the last two. A doubt there would stop a shipper whose log nobody has edited.
 In these cases a larger part is doubted only until the next rotation. If nobody has settled it by then it can count again, and the counters are marked as partly counted.
 
-**Tests.** `ship.TestAnEditOfTheLiveFileThroughARotatedNameIsDoubted` and `TestAFewLinesOfTheLiveFileUnderARotatedNameAreDoubted`. `TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted` is marked as open.
+**Tests.** `ship.TestAnEditOfTheLiveFileThroughARotatedNameIsDoubted` and `TestAFewLinesOfTheLiveFileUnderARotatedNameAreDoubted`. `TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted` and `TestTheDoubtOfALargerPartOutlastsTheNextRotation` are marked as open.
 
 **Cost.** The shipper searches the live file once for each rotated file that is new to it, as at its first start or after an outage, and twice if there was no rotation.
 The outbox has new fields, `LiveAlone` and `Picked`, which earlier builds ignore. An old file that a person puts back is doubted if its lines have no times and are all in the live file.

@@ -1,0 +1,236 @@
+package ship
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+// deletions leave the server writing to a deleted file, beside a new and empty one.
+var deletions = map[string]func(*world){
+	"rm": func(w *world) { w.remove(""); w.put("", nil) },
+	"compress": func(w *world) {
+		w.rename("", ".1")
+		w.put("", nil)
+		w.put(".1.gz", pack(".gz", w.content(".1")))
+		w.remove(".1")
+	},
+}
+
+// staysQuiet has the shipper look before and after a pause in which no file changes.
+func (w *world) staysQuiet() {
+	w.must(w.poll())
+	time.Sleep(fileTimeTick)
+	w.must(w.poll())
+}
+
+// Bug 550.
+func TestADeletedLogIsFollowedThroughAQuietMinute(t *testing.T) {
+	t.Parallel()
+	for _, deletion := range deletions {
+		w := newWorld(t)
+		quietMinute := func() {
+			w.expectAll()
+			for _, k := range w.ship.source.kept {
+				k.until = time.Time{}
+			}
+			w.expectAll()
+		}
+		w.writeLines("/a", 20)
+		w.expectAll()
+		deletion(w)
+		quietMinute()
+		w.writeLines("/hot", 20)
+		quietMinute()
+		w.expectAdmitted(false)
+		w.reopen()
+		quietMinute()
+		if n := len(w.ship.source.kept); n != 1 {
+			t.Errorf("%d files are open after the server has closed the deleted one", n)
+		}
+	}
+}
+
+// Bug 550.
+func TestWritesToADeletedLogAreAdmittedAfterARestart(t *testing.T) {
+	t.Parallel()
+	for name, deletion := range deletions {
+		for _, reopens := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", ", reopens), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t)
+				w.writeLines("/a", 20)
+				w.expectAll()
+				deletion(w)
+				w.expectAll()
+				w.stop()
+				if reopens {
+					w.reopen()
+				}
+				w.staysQuiet()
+				w.expectAdmitted(false)
+				w.writeLines("/hot", 20)
+				w.expectTruth()
+			})
+		}
+	}
+}
+
+func TestOtherWritesInTheFolderRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
+	for name, write := range map[string]func(*world){
+		"another log":               func(w *world) { w.put("~", []byte("an error\n")) },
+		"half a line":               logs("9 /half"),
+		"a slow compression":        func(w *world) { w.put(".1.gz", pack(".gz", w.content(".1"))[:20]) },
+		"a file that came and went": func(w *world) { w.put(".2", []byte("noise")); w.must(os.Remove(w.path(".2"))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			w.config.Rotated = []string{"old/*", "access.log.*"}
+			w.writeLines("/a", 20)
+			renamesTo(".1")(w)
+			w.put("~", nil)
+			w.put(".1.gz", nil)
+			w.staysQuiet()
+			write(w)
+			w.expectAll()
+			w.expectAll()
+			w.expectAdmitted(false)
+		})
+	}
+}
+
+// Nothing is left of such lines once the server has closed the file.
+func TestWritesToADeletedLogWhileTheShipperIsDownAreAdmitted(t *testing.T) {
+	if knownbug.Open(t, 550) {
+		return
+	}
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	deletions["compress"](w)
+	w.expectAll()
+	w.stop()
+	w.writeLines("/hot", 20)
+	w.reopen()
+	w.expectTruth()
+}
+
+// Bug 551. The shipper runs, but waits for its branch. Each file is as new as the rotation.
+func TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted(t *testing.T) {
+	for _, packing := range []string{"nocompress", "compress", "compress\ndelaycompress"} {
+		t.Run(packing, func(t *testing.T) {
+			t.Parallel()
+			for _, header := range []string{"", fileHeader} {
+				for _, seen := range []int{0, 1, 20} {
+					for _, deleted := range []string{"", ".1*", ".none"} {
+						w := newWorld(t)
+						w.writeLines("/a-moment-ago", 20)
+						w.expectAll()
+						w.logrotate("rotate 9", "create", packing)
+						w.write(header)
+						w.writeLines("/a", seen)
+						w.expectAll()
+						w.ship.looked = w.ship.looked.Add(-time.Hour)
+						w.writeLines("/a", 5)
+						w.logrotate("rotate 9", "create", packing)
+						w.write(header)
+						w.writeLines("/hot", 20)
+						if deleted != "" {
+							w.logrotate("rotate 9", "create", packing)
+						}
+						w.remove(deleted)
+						w.reopen()
+						w.writeLines("/c", 20)
+						w.expectTruth()
+						w.stop()
+					}
+				}
+			}
+		})
+	}
+}
+
+// Bug 553. logrotate's copy leaves the live file as it is.
+func TestAnEarlyCopyDoesNotExplainALaterTruncation(t *testing.T) {
+	for name, next := range map[string]func(*world){
+		"truncate":     func(w *world) { w.must(w.writer.Truncate(0)) },
+		"rm":           both(deletes(""), (*world).reopen),
+		"copy":         func(w *world) { w.logrotate("rotate 9", "copy", "compress", "delaycompress") },
+		"copytruncate": func(w *world) { w.logrotate("rotate 9", "copytruncate", "compress") },
+		"create":       func(w *world) { w.logrotate("rotate 9", "create", "compress") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, stopped := range []bool{false, true} {
+				w := newWorld(t)
+				w.writeLines("/a", 20)
+				w.logrotate("rotate 9", "copy")
+				w.must(os.Chtimes(w.path(".1"), time.Time{}, time.Now().Add(-time.Hour)))
+				w.expectAll()
+				w.ship.looked = w.ship.looked.Add(-time.Hour)
+				if stopped {
+					w.stop()
+				}
+				w.writeLines("/hot", 20)
+				next(w)
+				w.writeLines("/c", 20)
+				w.expectTruth()
+			}
+		})
+	}
+}
+
+// The shipper stops between copytruncate's two steps, and comes back an hour later.
+func TestACopyThatHadJustBeenMadeExplainsATruncation(t *testing.T) {
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.put(".1", w.content(""))
+	w.must(os.Chtimes(w.path(".1"), time.Time{}, time.Now().Add(time.Hour))) // so that it is new however slow the look is
+	w.expectAll()
+	w.stop()
+	w.must(w.writer.Truncate(0))
+	w.writeLines("/c", 20)
+	w.age(-2 * time.Hour)
+	w.expectAll()
+	w.expectAdmitted(false)
+}
+
+// The files are as after copytruncate.
+func TestATruncationAfterACopyThatTheShipperNeverSawIsAdmitted(t *testing.T) {
+	if knownbug.Open(t, 553) {
+		return
+	}
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	w.stop()
+	w.logrotate("rotate 9", "copy")
+	w.writeLines("/hot", 20)
+	w.must(w.writer.Truncate(0))
+	w.writeLines("/c", 20)
+	w.expectTruth()
+}
+
+// The new live file's lines explain the write.
+func TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 550) {
+		return
+	}
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	deletions["compress"](w)
+	w.expectAll()
+	w.stop()
+	w.staysQuiet()
+	w.writeLines("/hot", 20)
+	w.reopen()
+	w.writeLines("/c", 20)
+	w.expectTruth()
+}
