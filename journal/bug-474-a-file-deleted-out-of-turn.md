@@ -13,7 +13,8 @@
 - The older files were moved a minute ago, and the live file has been emptied since, or its first line is dated since.
 
 The last two came later, for `copytruncate`, `chmod`, a missing live file, and file systems without times of birth. A gap that was there at the last look no longer hides a new one, since it moves up with the last file that was read.
-Numbers that are days of the month have gaps too. They are told by a lower number on an older file.
+Numbers that are days of the month have gaps too. They are told by a lower number on an older file, unless some file was moved up after a newer one was written.
+A tester found that at first one leftover file turned the alarm off, and that days which wrapped round raised it.
 
 **What is left.** Each of these has a twin that loses nothing. `TestADeletedFileCanLeaveNoTrace` plays both, and finds the same names, the same bytes, and the same times of birth, writing and change. An alarm would take the hit ratios from the twin.
 
@@ -26,9 +27,11 @@ Numbers that are days of the month have gaps too. They are told by a lower numbe
 | was the live file, and came after the last look | `nocreate`, and a server that was stopped for a day |
 | has the first number, and the files did not start at 0 or 1 at the last look | a higher `start` |
 
+A leftover file with the deleted one's number hides the gap too, as after `compress` was turned on or off.
+
 The folder's own time shows that something was deleted, but not what, and the next rotation replaces it.
 
-**Tests.** `ship.TestANumberedFileThatIsDeletedOutOfTurnIsAdmittedIfUnread`, `TestAMissingNumberIsAdmittedHoweverTheLogIsRotated`, `TestNumbersThatRotationLeavesOutRaiseNoAlarm` and `TestAGapThatLastsWithNoLossRaisesNoAlarm`. `TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted` and `TestAFirstCopyThatIsDeletedJustBeforeTheShipperReturnsIsAdmitted` are marked as open.
+**Tests.** `ship.TestANumberedFileThatIsDeletedOutOfTurnIsAdmittedIfUnread`, `TestAMissingNumberIsAdmittedHoweverTheLogIsRotated`, `TestALeftoverFileHidesNoOtherNumber`, `TestDaysThatWrapRoundRaiseNoAlarm`, `TestNumbersThatRotationLeavesOutRaiseNoAlarm` and `TestAGapThatLastsWithNoLossRaisesNoAlarm`. `TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted` and `TestAFirstCopyThatIsDeletedJustBeforeTheShipperReturnsIsAdmitted` are marked as open.
 
 **Cost.** The outbox has new fields, `Numbering` and `IdleAfterNumber`, which earlier builds ignore. The alarm is false if the deleted file was empty, or [a rotation was abandoned](bug-486-an-abandoned-rotation.md), which now holds for `copytruncate` too.
 So it is if the shipper comes back over a minute into the `prerotate` script of a log that was empty and has since gained lines. It is false once if logrotate's `start` is over 1, and the shipper was away for a renaming before it had noted any numbers.

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -79,12 +80,32 @@ func (s *shipper) lastRead(inventory *inventory, look idleness) int {
 	return lowest
 }
 
-// growOlder reports whether no file with lines is older than number last, and yet has a lower number. One is if the numbers are days or hours.
+// growOlder reports whether the numbers rise with age, as days or hours do not. They do if a file was moved up after a newer one
+// with a lower number was written. Failing that, they must start at 0 or 1, and no file with lines below number last may be older.
 func (s *shipper) growOlder(inventory *inventory, last int) bool {
-	i := slices.IndexFunc(inventory.files, func(f *file) bool { return !f.live && s.source.numberOf(f.path) == last })
-	return i >= 0 && !slices.ContainsFunc(inventory.files, func(f *file) bool {
-		n := s.source.numberOf(f.path)
-		return 0 <= n && n < last && !f.live && f.version.Modified < inventory.files[i].version.Modified && !inventory.isBare(f)
+	files := slices.DeleteFunc(slices.Clone(inventory.files), func(f *file) bool { return f.live || s.source.numberOf(f.path) < 0 })
+	i := slices.IndexFunc(files, func(f *file) bool { return s.source.numberOf(f.path) == last })
+	if i < 0 {
+		return false
+	}
+	read, movedUp, disorder := files[i], false, false
+	for _, f := range files {
+		switch n := s.source.numberOf(f.path); {
+		case n > last:
+			movedUp = movedUp || f.version.Modified <= read.version.Modified && read.version.Modified < f.changed
+		case n < last && f.version.Modified >= read.version.Modified:
+			movedUp = movedUp || f.version.Modified < read.changed
+		case n < last:
+			disorder = disorder || !inventory.isBare(f)
+		}
+	}
+	return movedUp || !disorder && s.outbox.Numbering != fromLowest
+}
+
+// isBeingRotated is isOnItsWayOut, but not for a file that only shares its number with another, as after compression was turned on or off.
+func (s *inventory) isBeingRotated(f *file) bool {
+	return s.isOnItsWayOut(f) && !slices.ContainsFunc(s.files, func(other *file) bool {
+		return strings.HasPrefix(other.path, f.path+".") && min(len(f.head), len(other.head)) > 0 && !agree(f.head, other.head)
 	})
 }
 
@@ -98,7 +119,7 @@ type gap struct {
 // noteMissingNumber admits a numbered file that was rotated and deleted while the shipper was away. It must come before any file is read.
 func (s *shipper) noteMissingNumber(inventory *inventory) error {
 	l, numbers := s.outbox, s.source.numbers(inventory.series)
-	if inventory.watched || inventory.followed || l.Numbering == uneven || len(numbers) == 0 || slices.ContainsFunc(inventory.files, inventory.isOnItsWayOut) {
+	if inventory.watched || inventory.followed || l.Numbering == uneven || len(numbers) == 0 || slices.ContainsFunc(inventory.files, inventory.isBeingRotated) {
 		return nil
 	}
 	// A missing file is unread if it is newer than the last stretch that was read.

@@ -1,0 +1,91 @@
+package ship
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+// awayBesideALeftover has logrotate pass over a compressed file, since it is not told to compress. The shipper misses files 1 and 2.
+func awayBesideALeftover(t *testing.T, leftover, deleted string) {
+	w := newWorld(t)
+	if sight(w.path("")).born.Sec == 0 {
+		knownbug.Lacks(t, "this file system has no times of birth")
+	}
+	var packed bytes.Buffer
+	z := gzip.NewWriter(&packed)
+	w.serve("/old")
+	_, _ = z.Write(w.content(""))
+	w.must(z.Close())
+	w.expectAll()
+	w.put(leftover, packed.Bytes())
+	w.remove("")
+	w.reopen()
+	for day := range 5 {
+		time.Sleep(20 * time.Millisecond)
+		w.serve(fmt.Sprint("/", day))
+		if day <= 2 {
+			w.expectAll()
+		}
+		if day == 2 {
+			w.stop()
+		}
+		time.Sleep(20 * time.Millisecond)
+		w.logrotate("create", "rotate 9")
+	}
+	if deleted != "" {
+		w.remove(deleted)
+	}
+	w.later(func() {
+		w.must(w.poll())
+		w.expectAdmitted(deleted != "")
+	})
+}
+
+// Bug 474.
+func TestALeftoverFileHidesNoOtherNumber(t *testing.T) {
+	t.Parallel()
+	for _, leftover := range []string{".0.gz", ".2.gz"} {
+		for _, deleted := range []string{"", ".1"} {
+			t.Run(leftover+" "+deleted, func(t *testing.T) { awayBesideALeftover(t, leftover, deleted) })
+		}
+	}
+}
+
+func TestALeftoverFileHidesNotEvenItsOwnNumber(t *testing.T) {
+	if knownbug.Open(t, 474) {
+		return
+	}
+	awayBesideALeftover(t, ".2.gz", ".2")
+}
+
+// Bug 474. Only three files are kept, so the last that was read is the oldest.
+func TestDaysThatWrapRoundRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	days := []string{".28", ".29", ".30", ".31", ".01", ".02"}
+	for i, day := range days {
+		time.Sleep(20 * time.Millisecond)
+		w.serve("/" + day)
+		if i <= 3 {
+			w.expectAll()
+		}
+		if i == 3 {
+			w.stop()
+		}
+		time.Sleep(20 * time.Millisecond)
+		w.rename("", day)
+		w.reopen()
+		if i >= 3 {
+			w.remove(days[i-3])
+		}
+	}
+	w.later(func() {
+		w.expectAll()
+		w.expectAdmitted(false)
+	})
+}
