@@ -560,3 +560,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [545](bug-545-a-recent-folder-on-an-empty-etcd.md) | A recent folder that had missed a change began an empty etcd without a wait |
 | [546](bug-546-an-old-etcd-was-believed.md) | An etcd from a snapshot was believed without a wait for witnesses (open) |
 | [547](bug-547-a-late-first-branch-began-no-wait.md) | A first branch that came late began no wait for witnesses |
+| [565](bug-565-an-outdated-coordinator-confirmed-changes.md) | An outdated coordinator confirmed changes that its recovery undid |

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -49,6 +50,7 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
 		return err
 	}
+	_ = n.awaitCurrent(r.Context(), catchUpPatience) // if it stays outdated, the ledger takes only the roster that it lacks
 	change, err := n.ledger.SetRoster(r.Context(), next, edit)
 	switch {
 	case errors.Is(err, roster.ErrOutdated):
@@ -169,12 +171,29 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request) (err error) {
 		return n.unsaved(err)
 	}
 	n.log.Warn("a certificate is revoked", "serial", request.Serial, "branch", holder, "by", n.http.Caller(r), "reason", request.Reason)
-	revocation.Unwitnessed, err = n.confirm(r.Context())
+	revocation.Unwitnessed, err = n.confirmRevocation(r.Context(), request.Serial)
 	if err != nil {
 		return err
 	}
 	revocation.Branch = cmp.Or(revocation.Branch, holder)
 	return httpapi.WriteJSON(w, revocation)
+}
+
+// confirmRevocation is confirm for a revocation, which is put in force even while the ledger is outdated, or may yet prove to be.
+// Such a ledger leaves no stamp. So without etcd, putting back a newer fleet.db would lift the revocation unnoticed.
+func (n *Node) confirmRevocation(ctx context.Context, serial string) (unwitnessed bool, err error) {
+	unwitnessed, err = n.confirm(ctx)
+	if unwitnessed && n.fleet.AwaitsWitnesses() {
+		if n.awaitReady(ctx, questionPatience) != nil {
+			return false, unconfirmed("this coordinator has only just started")
+		}
+		unwitnessed, err = n.confirm(ctx)
+	}
+	if unwitnessed && n.ledger.MayLose(serial) {
+		return false, httpapi.Laterf(http.StatusServiceUnavailable, "the certificate is barred here from now on, but that is not confirmed, since %v, and a newer fleet.db would lift it. "+
+			"Send it again once you have put that back, or run 'treetop accept-roster'", roster.ErrOutdated)
+	}
+	return unwitnessed && n.ledger.Outdated() == nil, err
 }
 
 // holder returns the name in the certificate that a request is about, or "" if that is not known.

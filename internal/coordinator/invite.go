@@ -34,6 +34,10 @@ func (n *Node) invite(w http.ResponseWriter, r *http.Request) error {
 	if err := n.config.Identity.CanIssue(); err != nil {
 		return httpapi.Problemf(http.StatusConflict, "%v", err)
 	}
+	// A newer fleet.db would bring back the invitation that this one replaces.
+	if err := n.awaitCurrent(r.Context(), catchUpPatience); err != nil {
+		return err
+	}
 	withdraws := n.ledger.Invitation(request.Branch).Open()
 	invitation, err := n.desk.Invite(r.Context(), request.Branch, time.Now().Add(life).UTC())
 	if err != nil {
@@ -65,9 +69,9 @@ func (n *Node) hasOpenInvitations() bool {
 	return false
 }
 
-// awaitWitnessesOfJoins holds a join after a start, if the store may be from before one of its invitations was used.
+// awaitWitnessesOfJoins holds a join after a start, if the store may be from before one of its invitations was used, or may have to give way to a newer one.
 func (n *Node) awaitWitnessesOfJoins(ctx context.Context) error {
-	if !n.foundOpen.Load() {
+	if !n.foundOpen.Load() && (!n.fleet.AwaitsWitnesses() || len(n.ledger.Marks()) == 0) {
 		return nil
 	}
 	return n.awaitReady(ctx, joinPatience)

@@ -45,6 +45,7 @@ func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 	if err := n.awaitReady(ctx, time.Minute); err != nil {
 		return err
 	}
+	_ = n.awaitCurrent(ctx, catchUpPatience) // if it stays outdated, the ledger takes only the roster that it lacks
 	return n.applyRosterFile(ctx, askedAt)
 }
 

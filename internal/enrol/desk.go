@@ -134,6 +134,10 @@ func (d *Desk) redeem(ctx context.Context, name, secret, serial string) error {
 	if d.AwaitWitnesses(ctx) != nil {
 		return errors.New("the coordinator has only just started")
 	}
+	// A newer store would open the invitation again, and lift the revocation of the identity that this one replaces.
+	if d.Ledger.Outdated() != nil {
+		return roster.ErrOutdated
+	}
 	err := d.Ledger.Redeem(ctx, name, hash(secret), serial)
 	switch {
 	case err == nil:

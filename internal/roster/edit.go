@@ -149,12 +149,13 @@ func (l *Ledger) replace(stored *record, roster *Roster, edit client.RosterEdit)
 	}
 	change = old.compare(roster)
 	change.Version = old.Version
-	// An edit that changes nothing needs no permission, so a request whose reply was lost may be sent again.
-	if bytes.Equal(old.CSV(), roster.CSV()) {
-		return change, nil
-	}
-	if l.forks(roster) {
+	isChange := !bytes.Equal(old.CSV(), roster.CSV())
+	if l.forks(roster, isChange) {
 		return change, ErrOutdated
+	}
+	// An edit that changes nothing needs no permission, so a request whose reply was lost may be sent again.
+	if !isChange {
+		return change, nil
 	}
 	if n := len(roster.CSV()); n > MaxBytes {
 		return change, fmt.Errorf("%w: as it is written out, it takes %d bytes, and may take %d", ErrTooLarge, n, MaxBytes)

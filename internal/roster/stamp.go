@@ -206,16 +206,31 @@ func (l *Ledger) newestDoubt() (newest Evidence) {
 	return newest
 }
 
-// forks reports whether storing next would build on a roster that is known to have been replaced.
-// Storing the very roster that is lacking does not.
-func (l *Ledger) forks(next *Roster) (forks bool) {
+// forks reports whether storing next would build on a state that is known to have been replaced, so that putting the newer one back would undo it.
+// Storing the very roster that is lacking does not, nor does keeping one that no stamp speaks against.
+func (l *Ledger) forks(next *Roster, isChange bool) bool {
 	id := next.Digest()
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for s := range l.doubts {
-		forks = forks || !l.hasRoster(s.Stamp)
+		if !l.hasRoster(s.Stamp) {
+			return l.newestDoubt().Roster != id
+		}
 	}
-	return forks && l.newestDoubt().Roster != id
+	return isChange && len(l.doubts) > 0
+}
+
+// MayLose reports whether the ledger is outdated, and no stamp shows that the newer state has revoked a certificate too.
+func (l *Ledger) MayLose(serial string) bool {
+	id := digest([]byte(serial))
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for s := range l.doubts {
+		if slices.Contains(s.Newest[:], id) {
+			return false
+		}
+	}
+	return len(l.doubts) > 0
 }
 
 // News returns a channel that is closed when the ledger next learns that another coordinator has changed the roster or revocations.
