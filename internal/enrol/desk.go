@@ -118,6 +118,8 @@ func (d *Desk) check(ctx context.Context, chain []*x509.Certificate, asked reque
 		return errNotReady
 	case d.Ledger.Revoked(serial):
 		return refusal{errors.New("its certificate is revoked")}
+	case d.Ledger.MayBeRevoked(serial):
+		return roster.ErrOutdated
 	case asked.Secret != "":
 		return d.redeem(ctx, name, asked.Secret, serial)
 	}

@@ -28,6 +28,7 @@ const (
 	detailDuplicate    = "two processes are using its identity: stop one of them"
 	detailSuccessor    = "another process was using its identity, and has yet to answer or to fall silent"
 	detailNewEpoch     = "it has begun a new epoch, and must connect again"
+	detailMayBeRevoked = "its certificate is revoked, or may be among the revocations that this coordinator lacks"
 	detailBehind       = "it lacks batches that it once acknowledged: have its producers replay them, or run 'treetop accept-loss'"
 )
 
@@ -76,6 +77,8 @@ type branch struct {
 	// setbacks counts the times that the disk of such a snapshot has turned out to be old.
 	counted                        lineage.Point
 	countedEpoch, losses, setbacks uint64
+	// since is the mark's Since at the last review.
+	since uint64
 	// up is the session of the last judgement if that was up, or else nil.
 	up *session
 }
@@ -173,6 +176,11 @@ func (b *branch) review(rules roster.Rules, now time.Time) (doubtful []*session)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.judge()
+	// A revocation that is learned late voids reports, also those of a branch that has gone.
+	if since := b.fleet.ledger.Mark(b.name).Since; since != b.since {
+		b.since = since
+		b.change(b.absence, b.epoch)
+	}
 	for _, sessions := range [...][]*session{b.sessions, b.greeting, b.retired} {
 		for _, s := range sessions {
 			if s.rules != rules || now.After(s.certificate.NotAfter) {

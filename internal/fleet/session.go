@@ -12,6 +12,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -63,10 +64,12 @@ type facts struct {
 	clock    clockSample
 }
 
-// A session is one connection of one process. Its branch's mu guards all but branch, conn and wake.
+// A session is one connection of one process. Its branch's mu guards all but branch, conn, serial and wake.
 type session struct {
 	branch *branch
 	conn   *link.Conn
+	// serial is that of its certificate.
+	serial string
 	// wake asks for a poll now.
 	wake chan struct{}
 
@@ -113,7 +116,7 @@ type basis struct {
 func newSession(b *branch, conn *link.Conn) *session {
 	// If the branch names no stretch, the connection is one.
 	tip := lineage.Tip{Stretch: rand.Uint32() | 1}
-	return &session{branch: b, conn: conn, wake: make(chan struct{}, 1), facts: facts{certificate: conn.Certificate(), tip: tip}}
+	return &session{branch: b, conn: conn, serial: pki.Serial(conn.Certificate()), wake: make(chan struct{}, 1), facts: facts{certificate: conn.Certificate(), tip: tip}}
 }
 
 // run greets the branch, and then polls it whenever questions have not.
@@ -384,12 +387,16 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	if s.foreign {
 		return unreachable(s.disagreement.Error())
 	}
+	// The connection stays until the ledger is sure, since the branch may be a witness.
+	if b.fleet.ledger.MayBeRevoked(s.serial) {
+		return unreachable(detailMayBeRevoked)
+	}
 	// What a branch with other settings has acknowledged must not be missed either, nor what a twin has, whichever of the two is stopped.
 	mark := before.mark.Observe(s.epoch, got)
 	if owed := standing.GetOwed(); owed != nil {
 		mark.Progress, s.knownOwed = mark.Progress.Join(owed.Progress), owed.Id
 	}
-	b.fleet.ledger.Raise(b.name, mark)
+	b.fleet.ledger.RaiseBy(b.name, s.serial, mark)
 	if v.duplicate {
 		// Each would be told of the other's batches for as long as both run.
 		return unreachable(detailDuplicate)

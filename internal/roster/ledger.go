@@ -74,6 +74,8 @@ type heldMark struct {
 	inShard, inLarge bool
 	// met has what each of them is known to hold, in each store.
 	met map[place]metTips
+	// raised has, for each certificate's serial number, when its holder last raised the mark at this coordinator.
+	raised map[string]time.Time
 }
 
 // NewLedger returns an empty ledger over store. Call Load, then Run.
@@ -103,6 +105,9 @@ func (l *Ledger) Load(ctx context.Context) error {
 		if err := l.load(ctx, s); err != nil {
 			return err
 		}
+		if s != l.shared {
+			l.recallRaised()
+		}
 	}
 	if l.own != l.shared {
 		l.mend()
@@ -131,7 +136,7 @@ func (l *Ledger) load(ctx context.Context, from *sink) error {
 // learn absorbs a record that another coordinator may have written.
 func (l *Ledger) learn(ctx context.Context, from *sink, key string, value []byte) error {
 	_, mine := l.writing.Load(digest(value))
-	changed, err := l.absorb(from, key, value, !mine)
+	changed, err := l.absorb(ctx, from, key, value, !mine)
 	if changed {
 		_ = l.saveCopy(ctx)
 	}
@@ -177,7 +182,12 @@ func (l *Ledger) catchUp(ctx context.Context) {
 		case <-l.reread:
 		}
 		for sleep(ctx, minRest); ctx.Err() == nil && l.Outdated() != nil; sleep(ctx, storeTimeout) {
-			l.cutOff.Store(l.load(ctx, l.shared) != nil)
+			shown := l.Doubts()
+			err := l.load(ctx, l.shared)
+			l.cutOff.Store(err != nil)
+			if err == nil {
+				l.voidLostReports(ctx, shown)
+			}
 		}
 		l.cutOff.Store(false)
 	}
@@ -219,7 +229,7 @@ func sleep(ctx context.Context, d time.Duration) {
 }
 
 // absorb merges a stored record into memory, and reports whether that changed the roster or added a revocation.
-func (l *Ledger) absorb(from *sink, key string, value []byte, isNews bool) (changed bool, err error) {
+func (l *Ledger) absorb(ctx context.Context, from *sink, key string, value []byte, isNews bool) (changed bool, err error) {
 	if key != rosterKey && key != hintsKey && key != begunKey && key != seatsKey && !strings.HasPrefix(key, revocationsKey) && !strings.HasPrefix(key, marksKey) && !strings.HasPrefix(key, invitationsKey) {
 		return false, nil // a newer version's, or not a ledger's at all
 	}
@@ -235,6 +245,9 @@ func (l *Ledger) absorb(from *sink, key string, value []byte, isNews bool) (chan
 			return false, fmt.Errorf("the stored roster is damaged: %w", err)
 		}
 		other = Stamp{Version: roster.Version, Roster: roster.Digest()}
+	}
+	if isNews && from != l.own {
+		l.voidLateReports(ctx, stored.Revocations)
 	}
 	for branch, mark := range stored.Marks {
 		l.withMark(branch, func(held *heldMark) {
@@ -327,7 +340,7 @@ func (l *Ledger) Marks() map[string]Mark {
 func (l *Ledger) withMark(branch string, f func(*heldMark)) {
 	found, known := l.marks.Load(branch)
 	if !known {
-		found, _ = l.marks.LoadOrStore(branch, &heldMark{met: map[place]metTips{}})
+		found, _ = l.marks.LoadOrStore(branch, &heldMark{met: map[place]metTips{}, raised: map[string]time.Time{}})
 	}
 	held := found.(*heldMark)
 	held.mu.Lock()
@@ -348,7 +361,10 @@ func (l *Ledger) eachMark(f func(branch string, held *heldMark)) {
 // Progress that would take the mark past MaxProgressBytes is left out. A branch
 // may not have that many producers, so it lacks some of the mark's, and is behind
 // until it has them or its loss is accepted.
-func (l *Ledger) Raise(branch string, mark Mark) {
+func (l *Ledger) Raise(branch string, mark Mark) { l.RaiseBy(branch, beforeStart, mark) }
+
+// RaiseBy is Raise on the word of the holder of a certificate.
+func (l *Ledger) RaiseBy(branch, serial string, mark Mark) {
 	l.withMark(branch, func(held *heldMark) {
 		old := held.mark
 		mark = old.Merge(mark)
@@ -359,7 +375,7 @@ func (l *Ledger) Raise(branch string, mark Mark) {
 		// A change of Seen alone is not worth a write. It is saved by the next mend.
 		if !old.Covers(mark) || old.Generation != mark.Generation || !slices.Equal(old.Epochs, mark.Epochs) || old.Coverage != mark.Coverage || old.Seen == 0 ||
 			!slices.EqualFunc(old.Tips, mark.Tips, lineage.Tip.Same) {
-			held.unsaved = sharedBit | copyBit
+			held.unsaved, held.raised[serial] = sharedBit|copyBit, time.Now()
 			l.nudge()
 		}
 	})

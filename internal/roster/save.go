@@ -350,7 +350,7 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 			return err
 		}
 		// The watch may bring this write back before it has returned. Only what it was built on can be news.
-		if _, err := l.absorb(l.shared, key, found, true); err != nil {
+		if _, err := l.absorb(ctx, l.shared, key, found, true); err != nil {
 			return err
 		}
 		value, err := stored.encode()
@@ -368,7 +368,7 @@ func (l *Ledger) commit(ctx context.Context, key string, change func(stored *rec
 	}
 	value, err := json.Marshal(result)
 	if err == nil {
-		_, err = l.absorb(l.shared, key, value, false)
+		_, err = l.absorb(ctx, l.shared, key, value, false)
 	}
 	// Seats reach the copy in the background, so that a slow disk holds up no confirmation.
 	if key != seatsKey {
