@@ -562,4 +562,5 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [547](bug-547-a-late-first-branch-began-no-wait.md) | A first branch that came late began no wait for witnesses |
 | [565](bug-565-an-outdated-coordinator-confirmed-changes.md) | An outdated coordinator confirmed changes that its recovery undid |
 | [566](bug-566-a-revoked-machine-was-read.md) | What a revoked machine sent after its revocation was served |
+| [567](bug-567-an-early-snapshot-of-etcd.md) | An early snapshot of etcd passed for a new fleet |
 | [568](bug-568-a-thief-raised-a-mark-before-any-witness.md) | A revoked machine raises its branch's mark before any witness has come (open) |

@@ -334,6 +334,11 @@ func (n *Node) load(ctx context.Context) error {
 	if err := n.applyRosterFile(ctx, 0); err != nil || n.ledger.Roster().Version == 0 {
 		return err
 	}
+	if len(n.doubts) > 0 {
+		if err := n.ledger.DoubtNotes(ctx); err != nil {
+			return err
+		}
+	}
 	return n.ledger.TakeSeat(ctx)
 }
 

@@ -83,13 +83,25 @@ func TestACoordinatorThatMissedAChangeWaitsForWitnessesOnAnOldEtcd(t *testing.T)
 
 // wantAMissedChangeHeard adds b2 while coordinator 0 and b1 are down. lose is given an etcd that is as it was before that.
 func wantAMissedChangeHeard(r *rig, lose func(r *rig, old []string)) {
+	wantAChangeHeardThatWasMissedAfter(r, r.awaitWitnessed, lose)
+}
+
+// Bug 567. The snapshot still says that etcd has just been begun, and that b1 came without a stamp.
+func TestACoordinatorWaitsForWitnessesOnASnapshotOfANewFleetsEtcd(t *testing.T) {
+	wantAChangeHeardThatWasMissedAfter(newRig(t, 2, "b1", "b2"), func() {}, func(r *rig, old []string) {
+		r.etcd = old
+		r.wipe("coordinator0")
+	})
+}
+
+func wantAChangeHeardThatWasMissedAfter(r *rig, age func(), lose func(r *rig, old []string)) {
 	r.writeRoster("b1", "b3")
 	r.useEtcd()
 	c, b1 := r.coordinator(0), r.branch("b1")
 	c.awaitReady()
 	must(c.api.SetRoster(r.Context(), rosterOf("b1"), client.RosterEdit{Remove: true}))(r)
 	c.awaitTop("", "exact")
-	r.awaitWitnessed()
+	age()
 	r.awaitStamp("b1")
 	b1.stop()
 	c.stop()

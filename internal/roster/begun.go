@@ -40,10 +40,29 @@ func (l *Ledger) NoteUnstamped(branch string) {
 	l.noteWhileJustBegun(record{Unstamped: map[uint64]bool{digest([]byte(branch)): true}})
 }
 
+// DoubtNotes is for a coordinator whose folder may be old. The notes that it finds may be from a snapshot of the
+// store's first moments, and the fleet may have gone on since. The seats in such a snapshot answer no call.
+func (l *Ledger) DoubtNotes(ctx context.Context) error {
+	if !l.IsJustBegun() {
+		return nil
+	}
+	call, err := l.CallSeats(ctx)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.notesCall = call
+	return err
+}
+
 // CameUnstamped reports whether any coordinator has called NoteUnstamped for a branch, while IsJustBegun.
+// After DoubtNotes, every other seat must have answered since.
 func (l *Ledger) CameUnstamped(branch string) bool {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
+	for id, s := range l.all.Seats {
+		if id != l.seat.id && s.Heard < l.notesCall {
+			return false
+		}
+	}
 	return l.all.Unstamped[digest([]byte(branch))]
 }
 

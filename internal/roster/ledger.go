@@ -63,6 +63,8 @@ type Ledger struct {
 	// lastClosed is the latest Closed of the invitations, and shownClosed the latest that a stamp has shown.
 	lastClosed, shownClosed int64
 	seat                    tenure
+	// notesCall is the call that DoubtNotes made, or 0.
+	notesCall int64
 }
 
 // A heldMark is one branch's mark in memory. unsaved has the bit of each sink that it has not been copied for since it rose.
