@@ -71,8 +71,8 @@ func (a *arrivals) awaitClose(live *file) {
 	}
 }
 
-func (a *arrivals) isUnclosed(f *file) bool {
-	return a.fd >= 0 && slices.Contains(slices.Collect(maps.Values(a.unclosed)), f.id)
+func (a *arrivals) isUnclosed(id fileID) bool {
+	return a.fd >= 0 && slices.Contains(slices.Collect(maps.Values(a.unclosed)), id)
 }
 
 func (a *arrivals) close() {
@@ -134,7 +134,7 @@ func (s *shipper) look() (*inventory, error) {
 	}
 	a.awaitClose(inventory.series.live())
 	s.renamed = s.renamed || a.count > 0
-	inventory.watched, inventory.parser = began.Sub(s.looked) < keptOpenFor, s.parser
+	inventory.began, inventory.watched, inventory.parser = began, began.Sub(s.looked) < keptOpenFor, s.parser
 	inventory.dropNoise()
 	if inventory.unreadable != nil {
 		s.unbroken = false // a file that is only listed can go unread
@@ -144,6 +144,11 @@ func (s *shipper) look() (*inventory, error) {
 	left := inventory.rotatedSince(a.since)
 	if inventory.series.live() != nil {
 		left++
+	}
+	for _, f := range inventory.files {
+		if a.count > 0 && !f.live && !f.unlisted && f.mayBeWrittenSince(a.since) && inventory.wasLiveBefore(f) {
+			left-- // it is as new, but is no arrival
+		}
 	}
 	inventory.copyGone = inventory.writtenSinceIdle() != nil && a.mostCopies() > max(1, inventory.rotatedSince(s.looked))
 	if a.count > left {
@@ -167,11 +172,23 @@ func (a *arrivals) mostCopies() (most int) {
 func (s *series) rotatedSince(t time.Time) int {
 	n := len(s.names)
 	for _, f := range s.files {
-		if f.live || !f.unlisted && f.version.Modified < t.Add(-fileTimeTick).UnixNano() {
+		if f.live || !f.unlisted && !f.mayBeWrittenSince(t) {
 			n--
 		}
 	}
 	return n
+}
+
+func (f *file) mayBeWrittenSince(t time.Time) bool {
+	return f.version.Modified >= t.Add(-fileTimeTick).UnixNano()
+}
+
+// wasLiveBefore reports whether f was the live file at an earlier look or before it, or is a copy of that.
+func (s *inventory) wasLiveBefore(f *file) bool {
+	startsWith := func(head []byte) bool { return bytes.HasPrefix(f.head, head) && !s.parser.mayBeHeader(head) }
+	return s.source.kept[f.id] != nil ||
+		slices.ContainsFunc(s.files, func(kept *file) bool { return kept.unlisted && startsWith(kept.head) }) ||
+		slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool { return c.finishedIn(f) || c.ID == s.outbox.Live && startsWith(c.Head) })
 }
 
 // isLink reports whether path is a second name for a file.

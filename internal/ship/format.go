@@ -42,11 +42,14 @@ type Rules struct {
 	// Wary parts Squid's records whatever spaces they have, and marks a batch in which a line may still hide one, or lacks
 	// the field of a counter that is not in Measures. The shipper sets it; earlier batches did none of these.
 	Wary bool `json:",omitempty"`
+	// Careful leaves out and marks a line of nginx or Varnish in which a second record starts. It also takes an odd protocol off a URL,
+	// and a dash for no status. The shipper sets it; earlier batches did none of these.
+	Careful bool `json:",omitempty"`
 }
 
 // current returns the rules with all that the shipper sets for new batches.
 func (r Rules) current() Rules {
-	r.Shortens, r.Attentive, r.Wary = true, true, true
+	r.Shortens, r.Attentive, r.Wary, r.Careful = true, true, true, true
 	return r
 }
 
@@ -83,6 +86,8 @@ var (
 	patterns = map[string]string{"nginx": ncsa, "varnish": ncsa, "squid": squid}
 	// unserved is a line of ncsa with an error or no status. Its request may be anything, as a port scan's is.
 	unserved = regexp.MustCompile(ncsaStart + quoted + ` (?:[045]\d\d|-) `)
+	// oddProtocol ends a request that is served though it breaks the rules: nginx allows spaces after the protocol, and Varnish lower case.
+	oddProtocol = regexp.MustCompile(` (?i:HTTP)/[\d.]+ *$`)
 	// labelledDash ends a line whose format says that the dash is a cache status.
 	labelledDash = regexp.MustCompile(`^ (?i:\w*cache(?:_?status)?|u?cs)="?-"?$`)
 	// jsonAliases are nginx's and other usual names for some fields, in order of preference.
@@ -117,7 +122,7 @@ type parser struct {
 	statusAt places
 	// hostInDoubt means that the last line does not show where its host ends.
 	hostInDoubt bool
-	// joined means that another of Squid's records seems to start within the last line.
+	// joined means that another record seems to start within the last line.
 	joined bool
 	// fields, given and values are those of the last line. A field that is given may be empty.
 	fields []string
@@ -373,8 +378,10 @@ func (p *parser) pathOf(line []byte) string {
 
 func (p *parser) splitPattern(line []byte) error {
 	at := p.pattern.FindSubmatchIndex(line)
-	p.joined = false
-	if at == nil && p.isSquid && p.Attentive && len(line) == squidRecordBytes {
+	p.joined = p.isNCSA && p.Careful && hasSecondRecord(line)
+	if p.joined {
+		return errJoinedRecords
+	} else if at == nil && p.isSquid && p.Attentive && len(line) == squidRecordBytes {
 		return p.splitCutRecord(line)
 	} else if at == nil && p.isNCSA && unserved.Match(line) {
 		return errUnserved
@@ -402,6 +409,9 @@ func (p *parser) splitPattern(line []byte) error {
 		url := p.fields[urlField]
 		if line[at[2*p.pattern.SubexpIndex("url")+1]] == '"' {
 			url = strings.TrimSuffix(url, " -")
+			if p.Careful {
+				url = oddProtocol.ReplaceAllString(url, "")
+			}
 		}
 		p.fields[urlField] = strings.Trim(url, " ")
 	}
