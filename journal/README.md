@@ -566,4 +566,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [546](bug-546-an-old-etcd-was-believed.md) | An etcd from a snapshot was believed without a wait for witnesses (open) |
 | [547](bug-547-a-late-first-branch-began-no-wait.md) | A first branch that came late began no wait for witnesses |
 | [540](bug-540-a-rush-that-outlasts-two-minutes.md) | A rush of more than two minutes' work is refused for as long (open) |
+| [565](bug-565-an-outdated-coordinator-confirmed-changes.md) | An outdated coordinator confirmed changes that its recovery undid |
+| [566](bug-566-a-revoked-machine-was-read.md) | What a revoked machine sent after its revocation was served |
+| [567](bug-567-an-early-snapshot-of-etcd.md) | An early snapshot of etcd passed for a new fleet |
+| [568](bug-568-a-thief-raised-a-mark-before-any-witness.md) | A revoked machine raises its branch's mark before any witness has come (open) |
 | [573](bug-573-odd-protocols-and-dashes.md) | An odd protocol became part of a key, and a dash passed for a status |

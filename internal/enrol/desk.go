@@ -118,6 +118,8 @@ func (d *Desk) check(ctx context.Context, chain []*x509.Certificate, asked reque
 		return errNotReady
 	case d.Ledger.Revoked(serial):
 		return refusal{errors.New("its certificate is revoked")}
+	case d.Ledger.MayBeRevoked(serial):
+		return roster.ErrOutdated
 	case asked.Secret != "":
 		return d.redeem(ctx, name, asked.Secret, serial)
 	}
@@ -133,6 +135,10 @@ func (d *Desk) check(ctx context.Context, chain []*x509.Certificate, asked reque
 func (d *Desk) redeem(ctx context.Context, name, secret, serial string) error {
 	if d.AwaitWitnesses(ctx) != nil {
 		return errors.New("the coordinator has only just started")
+	}
+	// A newer store would open the invitation again, and lift the revocation of the identity that this one replaces.
+	if d.Ledger.Outdated() != nil {
+		return roster.ErrOutdated
 	}
 	err := d.Ledger.Redeem(ctx, name, hash(secret), serial)
 	switch {
