@@ -1,6 +1,11 @@
 package client
 
-import "context"
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+)
 
 // A comparison finds out whether the branch has come back with a disk that has an earlier run's batches under numbers
 // that another disk acknowledged to this one. It holds up no batch: what a Flush has no time for, the next one does.
@@ -13,6 +18,10 @@ type comparison struct {
 	due       *Batch
 	dueNumber uint64
 	lost      uint64
+	// notBefore spaces out the attempts that a deadline cuts short.
+	notBefore time.Time
+	// replayEpoch is that of the gap with which the replay began.
+	replayEpoch string
 }
 
 // noteReceipt takes the receipt of the newest batch.
@@ -38,8 +47,12 @@ func (p *Producer) suspect(next uint64) {
 	}
 }
 
-// compare repeats the batch that is due, and reports a loss if the branch has another. It tries until ctx ends.
+// compare repeats the batch that is due, and reports a loss if the branch has another. What fails stays due.
 func (p *Producer) compare(ctx context.Context) {
+	began := time.Now()
+	if p.lost == 0 && began.Before(p.notBefore) {
+		return
+	}
 	for retry := (backoff{}); ctx.Err() == nil && (p.lost != 0 || p.due != nil); {
 		var err error
 		if p.lost != 0 {
@@ -57,7 +70,13 @@ func (p *Producer) compare(ctx context.Context) {
 				p.lost = p.counted
 			}
 		}
-		if err != nil && retry.after(ctx, err) != nil {
+		// After any other failure the branch may have another disk, which must see the newest batch first.
+		why, refused := errors.AsType[*Problem](err)
+		mayRetry := p.lost != 0 || refused && why.Status == http.StatusTooManyRequests
+		if err != nil && (!mayRetry || retry.after(ctx, err) != nil) {
+			if ctx.Err() != nil {
+				p.notBefore = time.Now().Add(30 * time.Since(began))
+			}
 			return
 		}
 	}

@@ -110,7 +110,7 @@ type Delivery struct {
 	Retrying func(error)
 
 	// replaying, if set, is called before a replay from next.
-	replaying func(next uint64)
+	replaying func(next uint64, epoch string)
 }
 
 // Deliver returns once the branch holds the producer's batches 1 to Number. It
@@ -181,7 +181,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		case gap:
 			number, confessed, epoch = p.ExpectedBatch, 0, p.Epoch
 			if d.replaying != nil {
-				d.replaying(number)
+				d.replaying(number, epoch)
 			}
 		case err == nil && number == d.Number:
 			receipt.Duplicate = receipt.Duplicate && (!sent || receipt.Differs)

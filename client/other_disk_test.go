@@ -39,7 +39,7 @@ func TestBatchesOfAnInterimDiskAreReportedAsLost(t *testing.T) {
 		givesWay bool
 		lines    []string
 	}{
-		"it has fewer": {false, []string{"p 3 [c 1] => 2", "p 1 [a 1] => lost", "p 1 [a 1] => another anew", "p.lost-2 2 [] => 1",
+		"it has fewer": {false, []string{"p 3 [c 1] => 2", "p 1 [a 1] => busy", "p 1 [a 1] => another anew", "p.lost-2 2 [] => 1",
 			"p 2 [b 1] => ok anew", "p 3 [c 1] => ok anew"}},
 		"it has as many":     {false, []string{"p 3 [c 1] => ok anew", "p 2 [b 1] => another anew", "p.lost-3 2 [] => lost", "p.lost-3 2 [] => 1"}},
 		"it has more":        {true, []string{"p 3 [c 1] => taken", "p 3 [c 1] => another anew", "p.lost-2 2 [] => 1"}},
@@ -77,7 +77,7 @@ func TestAReplayIsForTheProcessThatSawTheGap(t *testing.T) {
 		flush(t, p, 3, "c")
 		flush(t, p, 4, "d")
 	}, "p? => 1", "p 1 [] => ok", "p 2 [b 1] => ok", "p 3 [c 1] => ok", "p 4 [d 1] => gap to 2", "p 2 [b 1] => ok anew",
-		"p 4 [d 1] => 3", "p 3 [c 1] => ok anew", "p 4 [d 1] => ok anew", "p 3 [c 1] => duplicate anew")
+		"p 4 [d 1] => 3", "p 2 [b 1] => duplicate anew", "p 3 [c 1] => ok anew", "p 4 [d 1] => ok anew", "p 3 [c 1] => duplicate anew")
 }
 
 func TestAReplayGoesOnBehindALimitOnTheRate(t *testing.T) {
@@ -96,6 +96,27 @@ func TestAComparisonHoldsUpNoBatch(t *testing.T) {
 		if last, err := p.Flush(ctx); last != 2 || err != nil {
 			t.Errorf("Flush = %d, %v", last, err)
 		}
+		flush(t, p, 3, "c") // it rests after using up a deadline
+		time.Sleep(time.Minute)
+		flush(t, p, 4, "d")
+	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok anew", "p 1 [a 1] => busy", "p 3 [c 1] => ok anew", "p 4 [d 1] => ok anew",
+		"p 1 [a 1] => another anew", "p.lost-4 2 [] => 1")
+}
+
+// The branch may have been restored, and would take the repeat for the producer's call.
+func TestAFailedComparisonWaitsForTheNextBatch(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		flush(t, p, 1, "a")
+		flush(t, p, 2, "b")
 		flush(t, p, 3, "c")
-	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok anew", "p 1 [a 1] => busy", "p 3 [c 1] => ok anew", "p 1 [a 1] => another anew", "p.lost-3 2 [] => 1")
+	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok anew", "p 1 [a 1] => lost", "p 3 [c 1] => ok anew", "p 1 [a 1] => duplicate anew")
+}
+
+func TestEachReplayIsCompared(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		flush(t, p, 1, "a")
+		flush(t, p, 2, "b")
+		flush(t, p, 3, "c")
+	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => 1", "p 1 [a 1] => unavailable", "p 1 [a 1] => ok", "p 2 [b 1] => ok",
+		"p 3 [c 1] => 2", "p 1 [a 1] => duplicate", "p 2 [b 1] => ok", "p 3 [c 1] => ok")
 }

@@ -70,7 +70,11 @@ func (p *Producer) Flush(ctx context.Context) (last uint64, err error) {
 	case <-ctx.Done():
 		return 0, fmt.Errorf("waiting for another Flush: %w", ctx.Err())
 	}
-	defer p.compare(ctx)
+	defer func() {
+		if !p.doubtful { // or the branch may not have seen the newest batch
+			p.compare(ctx)
+		}
+	}()
 	for retry := (backoff{}); !p.resumed; {
 		expected, err := p.client.ExpectedBatch(ctx, p.name)
 		if err == nil {
@@ -144,10 +148,10 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 			}
 			return p.kept[number-oldest], nil
 		},
-		replaying: func(next uint64) {
+		replaying: func(next uint64, epoch string) {
 			// The branch compares only recent batches, so this cannot wait for the replay's end.
-			if !p.replaying {
-				p.replaying = true
+			if !p.replaying || p.replayEpoch != epoch {
+				p.replaying, p.replayEpoch, p.due = true, epoch, nil
 				p.suspect(next)
 				p.compare(ctx)
 			}

@@ -35,15 +35,16 @@ var scriptReplies = map[string]struct {
 	"another anew":   {200, `{"epoch":"f","seq":1,"duplicate":true,"differs":true}`},
 	"further anew":   {200, `{"epoch":"f","seq":900,"duplicate":true,"last_batch":900}`},
 
-	"gap to 2":  {409, `{"expected_batch":2,"epoch":"e"}`},
-	"taken":     {412, `{}`},
-	"owed 9":    {200, `{"epoch":"e","seq":1,"owed_batch":9}`},
-	"not new":   {412, `{"owed_batch":4}`},
-	"a is full": {400, `{"full_key":"a"}`},
-	"b is full": {400, `{"full_key":"b"}`},
-	"stranger":  {200, `{}`},
-	"busy":      {429, `{}`},
-	"bad":       {400, `{"detail":"no such counter"}`},
+	"gap to 2":    {409, `{"expected_batch":2,"epoch":"e"}`},
+	"taken":       {412, `{}`},
+	"owed 9":      {200, `{"epoch":"e","seq":1,"owed_batch":9}`},
+	"not new":     {412, `{"owed_batch":4}`},
+	"a is full":   {400, `{"full_key":"a"}`},
+	"b is full":   {400, `{"full_key":"b"}`},
+	"stranger":    {200, `{}`},
+	"busy":        {429, `{}`},
+	"unavailable": {503, `{}`},
+	"bad":         {400, `{"detail":"no such counter"}`},
 }
 
 func (s *script) RoundTrip(r *http.Request) (*http.Response, error) {

@@ -10,6 +10,8 @@ The real disk returned, with an earlier run's batches under those numbers, and t
 **Fix.** Before a replay, and after a receipt of another epoch, it repeats its newest acknowledged batch that has increments and that the branch should have. If that differs, it reports the loss.
 So it does if a branch of another epoch has gone further under its name, since the branch compares only recent batches.
 At first a failed comparison failed the `Flush`, and a tester stopped a producer for good with a short deadline. Now it holds up no batch, and a later `Flush` finishes it.
+A second tester found that its retry could pass for the producer's call at a restored disk, that it could use up every deadline, and that a disk which came in mid-replay was not compared.
+So it is retried at once only after a 429, rests for 30 times as long as a deadline gave it, and is made for each epoch that shows a gap. Behind a proxy that always refuses it with 503, it is never made.
 
 **Tests.** `client.TestBatchesOfAnInterimDiskAreReportedAsLost` and `TestSuchALossIsReportedOnce`. Both of the tester's stories now end with the branch `behind`.
 
