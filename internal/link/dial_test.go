@@ -15,6 +15,7 @@ import (
 
 	"github.com/quic-go/quic-go"
 
+	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -279,7 +280,7 @@ func dialsThrough(t *testing.T, addr string, patience time.Duration, way func(co
 		Identity: must(pki.Load(authority.Path(pki.Coordinator))), Admit: func(string, *x509.Certificate) (int, error) { return 2000, nil },
 	})
 	if err != nil {
-		t.Skip(err)
+		knownbug.Lacks(t, err)
 	}
 	defer l.Close()
 	config := DialConfig{
@@ -437,7 +438,7 @@ func TestAnApplicantTriesEachAddressOfACoordinatorsName(t *testing.T) {
 	for _, addr := range []string{"127.0.0.1:0", "[::1]:0"} {
 		l, err := Listen(addr, ListenConfig{Identity: must(pki.Load(authority.Path(pki.Coordinator))), Applications: grant})
 		if err != nil {
-			t.Skip(err)
+			knownbug.Lacks(t, err)
 		}
 		defer l.Close()
 		_, port, _ := net.SplitHostPort(l.Addr().String())

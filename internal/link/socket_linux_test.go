@@ -1,6 +1,7 @@
 package link
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
 )
@@ -136,7 +138,7 @@ func TestLinksWorkOnAMachineWithIPv6Alone(t *testing.T) {
 	if os.Getenv(inside) == "" {
 		const setUp = "ip link set lo up mtu 1280 && ip address del 127.0.0.1/8 dev lo && ip -6 route get ::1"
 		if out, err := exec.Command("unshare", "-rn", "sh", "-c", setUp).CombinedOutput(); err != nil {
-			t.Skipf("cannot make a network namespace: %v: %s", err, out)
+			knownbug.Lacks(t, fmt.Sprintf("cannot make a network namespace: %v: %s", err, out))
 		}
 		again := exec.Command("unshare", "-rn", "sh", "-c", setUp+` && exec "$@"`, "sh", os.Args[0], "-test.run", t.Name())
 		again.Env = append(os.Environ(), inside+"=1")
