@@ -31,6 +31,6 @@ That is [bug 58](bug-58-saved-views-at-a-start.md) again, in which a host kills 
 A branch that is taken off the roster and put back while it is away could be unbounded too, in a counter whose views have no report of it. A tester found that with real processes, in 2 of 2 runs.
 A branch that has a listing sends no roofs of its own, and the next survey kept only the listings of the roster.
 That is narrowed: a survey now also keeps those of the branches that left in the last 65 minutes, as views keep their reports (`TestAMissingBranchStaysBoundedAfterASpellOffTheRoster`).
-They may take a 32nd of the memory, and the file's format is the same. A branch that is put back later, or for which there was no room, is still like a new one. Without those limits, former branches could fill the memory.
+They may take a 32nd of the memory (`TestFormerBranchesListingsKeepToTheirPartOfTheMemory`), and the file's format is the same. A branch that is put back later, or for which there was no room, is still like a new one. Without those limits, former branches could fill the memory.
 
 `coordinator.TestAMissingBranchStaysBoundedAfterItsSavedRoofsAreDamaged`, `schedule.TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory` and `TestAMissingBranchStaysBoundedAfterALongSpellOffTheRoster` are marked as expected to fail. Ask another coordinator. The bounds return with the branch.

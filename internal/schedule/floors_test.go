@@ -308,6 +308,28 @@ func TestAMissingBranchStaysBoundedAfterALongSpellOffTheRoster(t *testing.T) {
 	}
 }
 
+// Bug 224. A whole fleet has just left the roster, and its listings do not all fit.
+func TestFormerBranchesListingsKeepToTheirPartOfTheMemory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{Counters: 2})
+	for range 40 {
+		w.add(300*time.Millisecond, 2000, "north", 200)
+	}
+	w.run(time.Minute)
+	c := &w.counters[0]
+	if kept := w.former(w.now, c, nil); len(kept) != len(w.sites) {
+		t.Fatalf("with room for all, %d listings of %d are kept", len(kept), len(w.sites))
+	}
+	w.config.Memory = 16 << 20
+	kept, bytes, room := w.former(w.now, c, nil), 0, w.memory()/remnantsPart/len(w.counters)
+	for _, number := range kept {
+		bytes += c.catalogue.BytesOf(number)
+	}
+	if bytes > room || bytes < room/2 || len(kept) == len(w.sites) {
+		t.Errorf("%d listings of %d are kept, in %d bytes of %d", len(kept), len(w.sites), bytes, room)
+	}
+}
+
 // isBoundedAfterASpell asks by a counter that has no view, once a branch has been away for a spell with a survey in it.
 func isBoundedAfterASpell(t *testing.T, removed bool, spell time.Duration) bool {
 	w, away := twoRegions(Config{Counters: item.ReadyCounters + 1})
