@@ -15,18 +15,26 @@ a disk that returns after its batches were faithfully replayed to another has th
 **Fix, across restarts.** A batch is new only once. So the branch logs each batch's *origin*, which is the run that took it as new, and a claim has the origin of its last batch that is not empty.
 If the branch has another origin for that batch, the two are different batches, and it waits for `~reused`. A replay has no origin, nor has a claim that an earlier build made or passed on, so neither is doubted.
 
+**Fix, for retries.** A retry has no header, so it had no origin. Now a batch also has its run for an origin if that run has taken a new batch of the producer before it.
+If two runs each give one number an origin, the later of them has still taken a new batch under a number that was used. After a gap the batch may be a replay to a process that was reverted, and gets none.
+
+**Fix, for many restarts.** Only 16 changes of origin were kept. Now an origin is kept as long as the digests of its batches, and a claim that is older than those was always doubted.
+
 **Still open.** An origin is missing or the same in these cases, and the digests then decide as before.
 
 - The producer sends no such header. Its new batches are then the very requests that a replay would be.
 - A process was reverted with its memory. It repeats its run, and cannot tell which of its batches came before the snapshot.
-- The branch has restarted, and either disk took the last lost number in a retry, which has no header, or a node runs an earlier build.
-- The producer's origin has changed 16 times since that number, as after 16 starts with new batches and no coordinator.
+- The branch has restarted, and a node runs an earlier build.
+- The branch has restarted, and either disk took the last lost number in a retry, before any new batch of that run or after a gap in it.
+  Such a retry is just what a replay to an old disk looks like. To give it the origin of the run before failed `TestNewBatchesThatWereReplayedFaithfullyAreNotDoubted`.
+  A claim could name the numbers of its last new batches instead, in new fields of every reply and mark. That would not help if all the lost numbers came so, and we did not build it.
 
-**Test.** `store/new_batches_test.go`, in which `TestNewBatchesWithoutTheHeaderDoNotPassForAReplay` is the open part. `wire.TestAClaimKeepsItsOrigin`.
+**Test.** `store/new_batches_test.go`, in which `TestNewBatchesWithoutTheHeaderDoNotPassForAReplay` and `TestARetryAfterARestartDoesNotLetNewBatchesPassForAReplay` are the open part. `wire.TestAClaimKeepsItsOrigin`.
 
 **Cost.** A producer that goes back with the disk, and makes the very same batch again from its source, now needs `accept-loss`. It did already if the link was up first.
 So does a process that keeps running while its batches are replayed to an older copy of its folder.
+So does one that is reverted with its memory, sees no gap, and is replayed what a later run took before it meets a coordinator.
 A producer that keeps `Treetop-New-Batch` on a retry to an old disk, against the header's rule and as `curl --retry` would, now has the branch wait for `~reused` after a restart.
 A claim with an origin takes 5 more bytes in a reply and up to 20 in a mark. Those count towards the mark's limit, so a branch with hundreds of such producers has room for fewer tips.
 Origins share the 128 KiB of the later counters' digests and are dropped first, which needs over 900 producers. The largest tip is thus no larger than before.
-The log gains an event for a producer's first new batch in each run, and two for a batch that is taken in a retry. `state` gains `origins`.
+The log gains an event for a producer's first new batch in each run, and one if a retry comes before that. `state` gains `origins`, with about 35 bytes for each such event among the batches that still have digests.

@@ -31,7 +31,7 @@ type Claim struct {
 	Sum   uint64 `json:"sum"`
 	// Later has digests of the counters that Sum leaves out, in base64 without padding. Only a store reads them.
 	Later string `json:"later,omitempty"`
-	// Origin is the low half of the run that took the last of them that is not empty, if that came as new and this is known. Otherwise it is 0.
+	// Origin is the low half of the run that took the last of them that is not empty, if that came as new, or after a new one in that run, and this is known. Otherwise it is 0.
 	Origin uint32 `json:"origin,omitempty"`
 }
 

@@ -2,11 +2,14 @@ package store
 
 import (
 	"bytes"
+	"errors"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/lineage"
 )
 
 // runJob sends batches that are all alike.
@@ -65,6 +68,102 @@ func TestAnOriginOutlastsEmptyBatchesAndLaterRuns(t *testing.T) {
 	wantError(t, old.Owe(nil, tipOf(s)), nil)
 	runJob(t, old, true, 8, 8)
 	wantBehind(t, old, true)
+}
+
+// Either disk has taken the last lost number in a retry, which does not say that it is new.
+func TestARetryDoesNotLetNewBatchesPassForAReplay(t *testing.T) {
+	for _, retried := range [][2]bool{{true, false}, {false, true}, {true, true}} {
+		s, old := forkedJob(t)
+		runJob(t, s, !retried[0], 6, 6)
+		runJob(t, old, true, 3, 5)
+		runJob(t, old, !retried[1], 6, 6)
+		old = reopen(t, old)
+		wantError(t, old.Owe(nil, tipOf(s)), nil)
+		runJob(t, old, true, 7, 7)
+		wantBehind(t, old, true)
+	}
+}
+
+// The copy stands for a process that was reverted with its memory. The lost batches came in a later run.
+func TestAReplayAfterAGapIsNoRetry(t *testing.T) {
+	old := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	runJob(t, old, true, 1, 2)
+	s := copyOf(t, old)
+	runJob(t, s, true, 3, 4)
+	_, err := sendNumbered(t, old, Unstated, true, "job", 5, 1)
+	if !errors.As(err, new(*GapError)) {
+		t.Fatal(err)
+	}
+	runJob(t, old, false, 3, 4)
+	old = reopen(t, old)
+	wantError(t, old.Owe(nil, tipOf(s)), nil)
+	runJob(t, old, true, 5, 5)
+	wantBehind(t, old, false)
+}
+
+func TestARetryAfterARestartDoesNotLetNewBatchesPassForAReplay(t *testing.T) {
+	if knownbug.Open(t, 494) {
+		return
+	}
+	s, old := forkedJob(t)
+	runJob(t, old, true, 3, 4)
+	old = reopen(t, old)
+	runJob(t, old, false, 5, 5)
+	wantError(t, old.Owe(nil, tipOf(s)), nil)
+	runJob(t, old, true, 6, 6)
+	wantBehind(t, old, true)
+}
+
+func TestManyRestartsDoNotLetNewBatchesPassForAReplay(t *testing.T) {
+	s, old := forkedJob(t)
+	for n := uint64(3); n <= 45; n++ {
+		runJob(t, old, true, n, n)
+		old = reopen(t, old)
+	}
+	wantError(t, old.Owe(nil, tipOf(s)), nil)
+	runJob(t, old, true, 46, 46)
+	wantBehind(t, old, true)
+}
+
+func TestOriginsAreKeptAsLongAsDigests(t *testing.T) {
+	l := &manifest{Producers: map[string]progress{}}
+	const digests = 10
+	for n := uint64(1); n <= 100; n++ {
+		// A crash may come between an origin and its batch.
+		l.addOrigin(&originChange{"job", origin{n, 1}})
+		l.addOrigin(&originChange{"job", origin{n, uint32(n)}})
+		l.Producers["job"] = progress{Batch: n, Sums: make(trail, min(n, digests))}
+	}
+	if kept, oldest := len(l.Origins["job"]), l.originOf("job", 100-digests+1); kept > 2*(digests+2) || oldest != 100-digests+1 {
+		t.Errorf("%d origins are kept, and that of the oldest digest is %d", kept, oldest)
+	}
+}
+
+// An honest job moves among copies of a disk, with restarts and retries. It replays what each lacks.
+func TestNoHonestJobsOriginsAreDoubted(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 494))
+		disks := []*Store{mustOpen(t, testOptions(vfs.NewMem(), newClock()))}
+		var tips []lineage.Tip
+		for n, at := uint64(1), 0; n <= 20; n++ {
+			switch random.IntN(4) {
+			case 0:
+				disks = append(disks, copyOf(t, disks[at]))
+			case 1:
+				at = random.IntN(len(disks))
+				disks[at] = reopen(t, disks[at])
+			}
+			s := disks[at]
+			runJob(t, s, false, tipOf(s).Claims["job"].Batch+1, n-1)
+			runJob(t, s, random.IntN(3) > 0, n, n)
+			tips = append(tips, tipOf(s))
+			for _, tip := range tips {
+				if claim := tip.Claims["job"]; s.manifest.hasOtherOrigin("job", claim) {
+					t.Fatalf("seed %d: after batch %d, %+v is doubted", seed, n, claim)
+				}
+			}
+		}
+	}
 }
 
 // Both disks took batch 2 in one run, and the claim of an earlier build names no run.

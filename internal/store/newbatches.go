@@ -8,15 +8,14 @@ package store
 //
 // After a start it takes the other history's word as well. A batch is new only once, so if two runs have each taken a batch
 // of one number as new, those are two batches. The log therefore has each batch's origin, and a claim has that of its last.
+// A retry that follows a new batch in the same run has that origin too. Of two runs that each give a number an origin,
+// the later has then still taken a new batch under a number that was used before.
 
 import (
 	"slices"
 
 	"github.com/fernway/treetop/internal/lineage"
 )
-
-// maxOrigins is how many changes of origin are remembered for a producer.
-const maxOrigins = 16
 
 // An origin holds for a producer's batches from one number on. Run is as lineage.Claim's Origin.
 type origin struct {
@@ -39,23 +38,30 @@ func (l *manifest) originOf(producer string, number uint64) uint32 {
 	return 0
 }
 
+// addOrigin forgets the origins of batches that no longer have digests, since no claim of those is borne out.
 func (l *manifest) addOrigin(c *originChange) {
-	kept := l.Origins[c.Producer]
+	kept, last := l.Origins[c.Producer], l.Producers[c.Producer]
+	for len(kept) > 1 && kept[1].From+uint64(len(last.Sums)) <= last.Batch {
+		kept = kept[1:]
+	}
 	l.Origins = cloneMap(l.Origins)
-	l.Origins[c.Producer] = append(slices.Clip(kept[max(len(kept)+1-maxOrigins, 0):]), c.origin)
+	l.Origins[c.Producer] = append(slices.Clip(kept), c.origin)
 }
 
 // noteOrigin logs the origin of a batch that is about to be logged. If a crash comes between them, the next batch corrects it.
 func (g *group) noteOrigin(b *Batch) {
 	l := g.manifest
 	var run uint32
+	own, before := uint32(l.Runs.last()), l.originOf(b.producer, b.number-1)
 	switch {
 	case b.producer == "":
 		return
 	case b.Len() == 0:
-		run = l.originOf(b.producer, b.number-1)
+		run = before
 	case b.isNew:
-		run = uint32(l.Runs.last())
+		run = own
+	case before == own && !g.committer.skipped[b.producer]: // after a gap it may be a replay to a process that was reverted
+		run = own
 	}
 	if run != l.originOf(b.producer, b.number) {
 		g.addEvent(event{Origin: &originChange{b.producer, origin{b.number, run}}})
