@@ -14,7 +14,19 @@ A coordinator of an earlier build ignores the name, and a branch of one is still
 On the same link, after 100, 160 and 300 rotations, a branch now connected in 2 s. It followed one more rotation in 4 s, with at most 21% of the link, as in a fleet that has never rotated.
 
 **Still open** for a branch that has itself missed about 100 rotations, and while either end runs an earlier build. Such a branch needs every signature since its own authority, because the old keys are gone and can sign no shorter way.
-It could fetch them over several handshakes. It would then have to remember a successor that no finished handshake has vouched for, and know when to forget one that a thief has signed. We did not build that. A new invitation brings such a branch back.
+A new invitation brings such a branch back.
+
+**Tried: several handshakes.** The coordinator sent only the oldest 32 successors. The branch followed them, and named the last in its next hello. It remembered that one only for the one application, so no thief's successor could stay.
+On a simulated link of 128 Kb/s, with no loss and with 2%, a coordinator turned the renewal down and was then shown the stamp:
+
+| Rotations missed | Stamp heard after, as it is | With several handshakes | Their busiest 20 s |
+| --- | --- | --- | --- |
+| 100 | 19 s, or not in 90 s | 18 to 19 s | 73% of the link |
+| 160 | not in 90 s | 24 to 25 s | 85% |
+| 300 | not in 90 s | 39 to 42 s | 98% |
+
+So the branch gets through, but with the same bytes. It takes more of the link than the 64 to 68% of the failing handshakes, and from 160 rotations on the witness is still about as late as the 25 s allow, or later. Pacing would make it later still.
+A branch of an earlier build that names its authority could no longer connect after 33 missed rotations, unless hellos also said who can take a part of the chain. That is a new step in every renewal, join and showing of a stamp, and it was not kept.
 
 **Test.** `link.TestABranchConnectsOverASlowLinkAfterManyRotations` and `pki.TestAHandshakeCarriesOnlyTheAuthoritiesThatABranchLacks`. The marked `enrol.TestAHandshakeFitsASlowLinksQueueAfterManyRotations` shows what is left.
 
