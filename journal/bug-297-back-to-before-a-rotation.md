@@ -15,15 +15,26 @@ The coordinator follows those signatures from an authority that it knows, opens 
 
 The first case now gets 503, which names the lost version. A rolling rotation with coordinators and branches of both builds made no coordinator outdated. This fix caused [bug 500](bug-500-a-testimony-silenced-the-witness.md).
 
+**Fix, for more rotations.** A branch now keeps 15 earlier authorities, and adds to them at each renewal. It shows more than four only if the certificate in the failed dial names an authority that needs them,
+so a coordinator of an earlier build gets the request that it can read. A request may have 12 KB, and a stamp with its authorities 8 KB.
+
+We first sent all 16 with every renewal and join. After six rotations a stranger who raced the packets then spoiled 50 renewals of 50, and before that none ([bug 556](bug-556-a-long-chain-past-a-stranger.md)). So a join still brings only five.
+
+**Fix, for the relay.** If the testimony fails, the branch sends it once more, and takes envelopes from any address (`link.Testify`). It cannot begin so: a stranger then carried it to another coordinator, whose reply ended the attempt.
+
+With real processes, exact answers went on for the 40 s that we watched after 16 rotations, behind such a relay, and with both. Each case now gets 503.
+
 **Still open** in these cases.
 
-- The backup is from before six or more rotations. A coordinator reads at most 4 KB from a peer that it has not admitted, which holds a stamp and five authorities. Any larger limit would only move the number.
-- Either end runs an earlier build. A bundle that such a build wrote lacks the four authorities, so until its next renewal it serves for one rotation.
-- The witness is behind a relay that answers from another address, from which an application takes no envelope.
+- The backup is from before 17 or more rotations, or from six or more before the witness joined by an invitation. Any larger limit would only move the number.
+- Either end runs an earlier build. A bundle that such a build wrote has four earlier authorities or none. With none it serves for one rotation until its next renewal.
 
 **Test.** `coordinator.TestAWitnessFromAfterARotationShowsThatTheRosterIsOld`, `pki.TestASealOpensAtACoordinatorThatHasMissedRotations`, `pki.TestOnlyAnAuthoritysKeyCanLeadToALaterSeal` and `enrol.TestACoordinatorThatIsNotTrustedReplacesNoStamp`.
-`pki.TestASealOpensAtACoordinatorThatHasMissedSixRotations` is marked as open.
+`pki.TestATestimonyIsLongOnlyForACoordinatorThatNeedsIt`, and those of `link/testimony_test.go`.
+`pki.TestASealOpensAtACoordinatorThatHasMissedSixRotations` and `TestASealOpensAtACoordinatorThatHasMissedSeventeenRotations` are marked as open.
 
-**Cost.** A branch's bundle gains up to four blocks `TREETOP EARLIER AUTHORITY`, which earlier builds pass over, and the handshake of an application has up to 1.6 KB more.
+**Cost.** A branch's bundle gains up to 15 blocks `TREETOP EARLIER AUTHORITY`, which earlier builds pass over, and the handshake of an application has up to 1.6 KB more.
 While a coordinator lacks the new `coordinator.pem`, each renewed branch makes one more handshake a minute with it, outside the share. At 128 Kb/s the busiest 20 s of the way up then rose from 17% to 32%.
+The longest testimony takes 9 KB. A branch of an earlier build that is given a bundle with over four such blocks shows them all, which only a coordinator of this build reads.
+Behind such a relay each testimony comes 5 s late, after a handshake that fails, and one to a coordinator that has just gone takes 10 s to fail in place of 5.
 Anyone who has the fleet's hash secret, such as a revoked branch or the thief of any old `.pem`, and can lead a branch that has met a rotation to dial them, now learns its name and its stamp: the roster's version, the number of revocations, some digests and a time.

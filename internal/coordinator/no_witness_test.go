@@ -37,7 +37,7 @@ func TestARevocationThatNoBranchHasWitnessedOutlivesTheOnlyDisk(t *testing.T) {
 // The coordinator goes back to a copy from before a rotation, with its certificate. b1 has missed the rotation, and b2 was added after it.
 func TestAWitnessFromAfterARotationShowsThatTheRosterIsOld(t *testing.T) {
 	t.Parallel()
-	for _, rotations := range []int{1, 5} {
+	for _, rotations := range []int{1, 5, 16} {
 		t.Run(fmt.Sprint(rotations), func(t *testing.T) {
 			t.Parallel()
 			goBackToBeforeRotations(t, rotations)

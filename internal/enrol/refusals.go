@@ -2,6 +2,7 @@ package enrol
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
@@ -59,7 +60,10 @@ type dial struct {
 
 // NewRefusals returns the Refusals of a branch. Call Run.
 func NewRefusals(identity *pki.Identity, coordinators []string, witness Witness) *Refusals {
-	r := &Refusals{identity: identity, witness: witness, dials: map[string]chan dial{}, turnedDown: map[string]chan struct{}{}, began: time.Now(), sender: senderAfter, enveloped: inEnvelopes(identity)}
+	r := &Refusals{identity: identity, witness: witness, dials: map[string]chan dial{}, turnedDown: map[string]chan struct{}{}, began: time.Now(), sender: senderAfter}
+	r.enveloped = func(ctx context.Context, addr string, config *tls.Config, body []byte) ([]byte, error) {
+		return link.Testify(ctx, identity, addr, config, body)
+	}
 	for _, addr := range coordinators {
 		r.dials[addr], r.turnedDown[addr] = make(chan dial, 4), make(chan struct{}, 1)
 	}
@@ -111,7 +115,7 @@ func (r *Refusals) follow(ctx context.Context, addr string) {
 				if errors.Is(d.refusal, pki.ErrSuperseded) && r.awaitRenewal(ctx, addr, d.ours) {
 					continue
 				}
-				switch taken, outdated := r.show(ctx, addr, failures, stamp, trusted); {
+				switch taken, outdated := r.show(ctx, addr, failures, stamp, d.refusal); {
 				case !taken:
 					next, failures = time.Now().Add(showEvery/4), failures+1
 				case (outdated || refusal.Process == "") && len(r.dials) == 1:
@@ -150,11 +154,12 @@ func (r *Refusals) awaitRenewal(ctx context.Context, addr string, old *x509.Cert
 
 // show reports whether the coordinator has taken the stamp, and whether it says that it is outdated. One that is not trusted can replace no stamp,
 // and is shown it only in envelopes, so that nobody without the fleet's secret reads it.
-func (r *Refusals) show(ctx context.Context, addr string, failures int, stamp []byte, trusted bool) (taken, outdated bool) {
+func (r *Refusals) show(ctx context.Context, addr string, failures int, stamp []byte, refusal error) (taken, outdated bool) {
+	trusted := !errors.Is(refusal, pki.ErrMissedRotation)
 	send, shown, config := r.sender(failures, r.identity), stamp, r.identity.Renewal().TLS
 	if !trusted {
 		send = r.enveloped
-		shown, config = r.identity.Testimony(stamp)
+		shown, config = r.identity.Testimony(stamp, refusal)
 	}
 	body, _ := json.Marshal(request{Stamp: shown}) // bytes cannot fail
 	body, err := send(ctx, addr, config, body)

@@ -34,7 +34,7 @@ func TestACoordinatorThatIsNotTrustedReplacesNoStamp(t *testing.T) {
 	defer l.Close()
 	witness := &replacedStamp{}
 	r := NewRefusals(got(pki.Load(got(got(pki.Rotate(dir, true)).Issue("b0", time.Hour)))), nil, witness)
-	if taken, _ := r.show(t.Context(), l.Addr().String(), 0, witness.Stamp(), false); !taken || witness.replaced {
+	if taken, _ := r.show(t.Context(), l.Addr().String(), 0, witness.Stamp(), pki.ErrMissedRotation); !taken || witness.replaced {
 		t.Errorf("the stamp was taken: %t, and replaced: %t", taken, witness.replaced)
 	}
 }

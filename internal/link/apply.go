@@ -22,9 +22,9 @@ import (
 
 const (
 	applicationProtocol = "treetop-apply/1"
-	// maxApplication bounds a request, and a reply.
-	maxApplication     = 4 << 10
-	applicationTimeout = 20 * time.Second
+	// maxApplication bounds a reply. maxRequest has room for the longest pki Testimony.
+	maxApplication, maxRequest = 4 << 10, 12 << 10
+	applicationTimeout         = 20 * time.Second
 	// An application in envelopes asks so often for the replies that may have gone to a stranger.
 	remindEvery = 500 * time.Millisecond
 )
@@ -53,7 +53,7 @@ func offerApplications(identity *pki.Identity) func(*tls.ClientHelloInfo) (*tls.
 }
 
 func withApplicationStream(config *quic.Config) *quic.Config {
-	config.MaxIncomingStreams, config.InitialStreamReceiveWindow, config.MaxStreamReceiveWindow = 1, maxApplication, maxApplication
+	config.MaxIncomingStreams, config.InitialStreamReceiveWindow, config.MaxStreamReceiveWindow = 1, maxRequest, maxRequest
 	return config
 }
 
@@ -67,7 +67,7 @@ func (l *Listener) answerApplication(q *quic.Conn) {
 	if err != nil {
 		return
 	}
-	request, err := io.ReadAll(io.LimitReader(stream, maxApplication))
+	request, err := io.ReadAll(io.LimitReader(stream, maxRequest))
 	if err != nil {
 		return
 	}
@@ -89,18 +89,35 @@ func Apply(ctx context.Context, addr string, config *tls.Config, request []byte)
 // ApplyInEnvelopes is Apply for a branch that has the fleet's secret. A stranger who sees the packets cannot spoil it.
 // It fails at a coordinator of an earlier release, or behind a relay that answers from another address.
 func ApplyInEnvelopes(ctx context.Context, identity *pki.Identity, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
-	return applicant{openAnyPort, fleetKeys(identity)}.apply(ctx, addr, config, request)
+	return applicant{openSocket: openAnyPort, keys: fleetKeys(identity)}.apply(ctx, addr, config, request)
+}
+
+// Testify is ApplyInEnvelopes for a request that must never go without them. If that fails, it tries once more and takes answers from any address.
+// That try comes second since a stranger can carry it to another coordinator. No such stranger can make the first fail.
+func Testify(ctx context.Context, identity *pki.Identity, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
+	return applicant{openSocket: openAnyPort, keys: fleetKeys(identity)}.testify(ctx, addr, config, request)
 }
 
 // ApplyToJoin is ApplyInEnvelopes for a branch that has only an invitation, whose secret has that SHA-256. It also fails at a coordinator that does not know the invitation.
 func ApplyToJoin(ctx context.Context, invitation []byte, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
-	return applicant{openAnyPort, joinKeys(invitation)}.apply(ctx, addr, config, request)
+	return applicant{openSocket: openAnyPort, keys: joinKeys(invitation)}.apply(ctx, addr, config, request)
 }
 
 type applicant struct {
 	openSocket func() (net.PacketConn, error)
 	// keys, if set, seal the envelopes.
 	keys *envelopeKeys
+	// anyAddress has it take envelopes also from an address that it has not dialled.
+	anyAddress bool
+}
+
+func (a applicant) testify(ctx context.Context, addr string, config *tls.Config, request []byte) ([]byte, error) {
+	reply, err := a.apply(ctx, addr, config, request)
+	if err == nil || ctx.Err() != nil {
+		return reply, err
+	}
+	a.anyAddress = true
+	return a.apply(ctx, addr, config, request)
 }
 
 func (a applicant) apply(ctx context.Context, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
@@ -125,7 +142,11 @@ func (a applicant) dial(ctx context.Context, to netip.AddrPort, config *tls.Conf
 		return q, func() { socket.Close() }, err
 	}
 	m := newMux(plainSocket{socket}, newEnvelopes(a.keys, nil), branchQueue, time.Now(), func(int) bool { return true }, nil)
-	m.envelopes.begin(to, strictDial)
+	kind := strictDial
+	if a.anyAddress {
+		kind = envelopedDial
+	}
+	m.envelopes.begin(to, kind)
 	m.helloAt.Store(unsent)
 	transport := newTransport(m)
 	q, err = transport.Dial(ctx, route{remote: to}, config, quicConfig())

@@ -26,7 +26,7 @@ var ErrOtherFleet = errors.New("this machine is a branch of another fleet than t
 // An Application is a branch's side of one request for a certificate. Make the request under TLS, and give the reply to Accept.
 type Application struct {
 	TLS *tls.Config
-	// authority is the coordinator's, once the handshake has verified it. earlier are those that it has sent after that one.
+	// authority is the coordinator's, once the handshake has verified it. earlier are those that it has sent after that one, and then those that the branch had.
 	authority *x509.Certificate
 	earlier   []*x509.Certificate
 	own       bundle
@@ -41,10 +41,20 @@ func newApplication(own bundle, trustedPin string, trust func(chain []*x509.Cert
 		if err == nil {
 			a.authority, err = verifyCoordinator(chain, trusted)
 		}
-		a.earlier = chain[min(len(chain), 2):min(len(chain), 2+maxEarlier)]
+		a.earlier = newest(slices.Concat(chain[min(len(chain), 2):], own.earlier))
 		return err
 	})
 	return a
+}
+
+// newest returns the first maxEarlier authorities of a list, without repeats.
+func newest(authorities []*x509.Certificate) (kept []*x509.Certificate) {
+	for _, authority := range authorities {
+		if len(kept) < maxEarlier && !slices.ContainsFunc(kept, authority.Equal) {
+			kept = append(kept, authority)
+		}
+	}
+	return kept
 }
 
 // Renewal returns an application for a new certificate with the same name, serial number and key.

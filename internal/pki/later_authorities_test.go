@@ -32,9 +32,9 @@ func TestAHandshakeCarriesOnlyTheAuthoritiesThatABranchLacks(t *testing.T) {
 		want("another fleet", hq.ApplicationTLS(), branch(must(Init(t.TempDir())), "b0", time.Hour).ServerName(), 0)
 		for had, b := range branches {
 			want("a dial", must(hq.ServerTLS()), must(b.ClientTLS()).ServerName, rotations-had)
-			want("a renewal", hq.ApplicationTLS(), b.Renewal().TLS.ServerName, max(rotations-had, maxEarlier)+1)
+			want("a renewal", hq.ApplicationTLS(), b.Renewal().TLS.ServerName, max(rotations-had, usualEarlier)+1)
 			joining := must(Joining{Name: "b1", Path: filepath.Join(t.TempDir(), "b1.pem"), Pin: b.Pin(), Invitation: "1"}.Application())
-			want("a join", hq.ApplicationTLS(), joining.TLS.ServerName, max(rotations-had, maxEarlier)+1)
+			want("a join", hq.ApplicationTLS(), joining.TLS.ServerName, max(rotations-had, usualEarlier)+1)
 			must(handshake(hq.ApplicationTLS(), joining.TLS))
 			must(0, renew(b, hq, ""))
 			must(0, connect(b, hq))

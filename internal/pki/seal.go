@@ -1,9 +1,11 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"slices"
 )
 
@@ -68,14 +70,20 @@ func signedUnder(authority, cert *x509.Certificate, others []*x509.Certificate) 
 }
 
 // maxEarlier is how many authorities a branch keeps from before its own. With that one and a stamp they fit in an application.
-const maxEarlier = 4
+// It shows more than usualEarlier only to a coordinator that needs them, since one of an earlier build reads no more.
+// It is sent no more of them at a join either, since a longer handshake does not get past a stranger (bug 297).
+const maxEarlier, usualEarlier = 15, 4
 
 // Testimony returns what a branch needs to show a seal to a coordinator that has missed a rotation: the seal followed by the
 // branch's authorities, and a configuration that accepts any peer, since the branch no longer trusts that one. Believe nothing that it replies.
-func (id *Identity) Testimony(sealed []byte) ([]byte, *tls.Config) {
-	b := id.latest()
+// The error is that of the dial, and names the coordinator's authority.
+func (id *Identity) Testimony(sealed []byte, refusal error) ([]byte, *tls.Config) {
+	b, needed := id.latest(), 0
+	if unknown, _ := errors.AsType[x509.UnknownAuthorityError](refusal); unknown.Cert != nil {
+		needed = 1 + slices.IndexFunc(b.earlier, func(a *x509.Certificate) bool { return bytes.Equal(a.RawIssuer, unknown.Cert.RawIssuer) })
+	}
 	sealed = slices.Concat(sealed, b.authority.Raw)
-	for _, authority := range b.earlier {
+	for _, authority := range b.earlier[:min(max(needed, usualEarlier), len(b.earlier))] {
 		sealed = append(sealed, authority.Raw...)
 	}
 	return sealed, clientTLS(pin(b.authority), b.keyPair, func([]*x509.Certificate) error { return nil })

@@ -13,20 +13,27 @@ import (
 
 const witnessed = "message"
 
-// wantTestimonyHeard has a coordinator miss some rotations. Branches that were issued, joined and renewed since then show it a new seal.
-func wantTestimonyHeard(t *testing.T, rotations int) {
+// wantTestimonyHeard has a coordinator miss some rotations. Branches that were issued, renewed and perhaps joined since then show it a new seal.
+func wantTestimonyHeard(t *testing.T, rotations int, joined bool) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
 		authority := must(Init(dir))
 		old, renewed := copyOf(t, authority.Path(Coordinator)), copyOf(t, must(authority.Issue("b0", time.Hour)))
-		hq := must(Load(authority.Path(Coordinator)))
+		hq, away := must(Load(authority.Path(Coordinator))), copyOf(t, renewed.path)
 		for range rotations {
 			authority = must(Rotate(dir, false))
 			must(0, renew(renewed, hq, ""))
 		}
-		for _, b := range []*Identity{must(Load(renewed.path)), branch(authority, "b1", time.Hour), join(t, hq, "b2", "")} {
-			wantError(t, "a dial", connect(b, old), ErrMissedRotation.Error())
-			shown, config := b.Testimony(hq.Seal([]byte(witnessed)))
+		must(0, renew(away, hq, ""))
+		must(0, renew(away, hq, ""))
+		branches := []*Identity{must(Load(renewed.path)), away, branch(authority, "b1", time.Hour)}
+		if joined {
+			branches = append(branches, join(t, hq, "b2", ""))
+		}
+		for _, b := range branches {
+			refusal := connect(b, old)
+			wantError(t, "a dial", refusal, ErrMissedRotation.Error())
+			shown, config := b.Testimony(hq.Seal([]byte(witnessed)), refusal)
 			must(handshake(old.ApplicationTLS(), config))
 			if got, by, _ := old.Unseal(shown, len(witnessed)); string(got) != witnessed || by != (Sealer{Authority: old.Authority()}) {
 				t.Errorf("after %d rotations, the seal of %s opens as %q by %+v", rotations, b.Name(), got, by)
@@ -38,15 +45,44 @@ func wantTestimonyHeard(t *testing.T, rotations int) {
 // Bug 297.
 func TestASealOpensAtACoordinatorThatHasMissedRotations(t *testing.T) {
 	for rotations := 1; rotations <= 5; rotations++ {
-		wantTestimonyHeard(t, rotations)
+		wantTestimonyHeard(t, rotations, true)
 	}
+	wantTestimonyHeard(t, 6, false)
+	wantTestimonyHeard(t, 16, false)
 }
 
 func TestASealOpensAtACoordinatorThatHasMissedSixRotations(t *testing.T) {
 	if knownbug.Open(t, 297) {
 		return
 	}
-	wantTestimonyHeard(t, 6)
+	wantTestimonyHeard(t, 6, true)
+}
+
+func TestASealOpensAtACoordinatorThatHasMissedSeventeenRotations(t *testing.T) {
+	if knownbug.Open(t, 297) {
+		return
+	}
+	wantTestimonyHeard(t, 17, false)
+}
+
+// A coordinator of an earlier build reads a seal with at most five authorities.
+func TestATestimonyIsLongOnlyForACoordinatorThatNeedsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		authority := must(Init(dir))
+		var olds []*Identity
+		for range 20 {
+			olds = append(olds, copyOf(t, authority.Path(Coordinator)))
+			authority = must(Rotate(dir, false))
+		}
+		b := branch(authority, "b0", time.Hour)
+		for missed, want := range map[int]int{1: 5, 5: 5, 6: 6, 16: 16, 17: 5} {
+			shown, _ := b.Testimony(nil, connect(b, olds[len(olds)-missed]))
+			if got := len(must(x509.ParseCertificates(shown))); got != want {
+				t.Errorf("one that has missed %d rotations is shown %d authorities, want %d", missed, got, want)
+			}
+		}
+	})
 }
 
 func TestOnlyAnAuthoritysKeyCanLeadToALaterSeal(t *testing.T) {

@@ -100,7 +100,7 @@ func (b bundle) keyPairFor(hello *tls.ClientHelloInfo, applicant bool) *tls.Cert
 	}
 	if applicant {
 		// A branch that is joining has only a pin, so it needs that authority too. Every applicant keeps the last few.
-		count = min(max(count, maxEarlier)+1, len(authorities))
+		count = min(max(count, usualEarlier)+1, len(authorities))
 	}
 	for _, authority := range authorities[:count] {
 		pair.Certificate = append(pair.Certificate, authority.Raw)
