@@ -7,15 +7,22 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/pki"
 )
 
 // applyPast makes ten applications while a stranger sends copies of all their packets ahead, from so many ports. It returns how many got their reply.
 func applyPast(t *testing.T, bed *testbed, ports int, joins bool) (answered int) {
-	grant, invitation := noise(1, maxApplication), noise(2, 32)
+	return applyPastAs(t, bed, must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))), noise(1, maxApplication), ports, joins)
+}
+
+func applyPastAs(t *testing.T, bed *testbed, identity *pki.Identity, grant []byte, ports int, joins bool) (answered int) {
+	invitation := noise(2, 32)
 	coordinator, short := bed.open(1, nil), &line{shape: lan, random: rand.New(rand.NewPCG(4, 4))}
 	coordinator.line = func(to int) *line { return map[bool]*line{true: short, false: &bed.down}[to >= 2000] }
 	l := must(listen(plainSocket{coordinator}, ListenConfig{
@@ -31,7 +38,6 @@ func applyPast(t *testing.T, bed *testbed, ports int, joins bool) (answered int)
 	for i := range ports {
 		thieves = append(thieves, bed.open(2000+i, short))
 	}
-	identity := must(pki.Load(must(bed.authority.Issue("b0", time.Hour))))
 	for i := range 10 {
 		own := bed.open(branchPort+i, &bed.up)
 		own.watch(func(packet []byte) {
@@ -64,6 +70,35 @@ func TestAStrangerCannotSpoilEveryRenewal(t *testing.T) {
 			})
 		})
 	}
+}
+
+// wantRenewedPast has the fleet rotate, and a branch that has missed the last of those rotations apply past a stranger.
+func wantRenewedPast(t *testing.T, met, missed int) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		rotate := func(times int) {
+			for range times {
+				bed.authority = must(pki.Rotate(filepath.Dir(bed.authority.Path("b0")), false))
+			}
+		}
+		rotate(met)
+		own := filepath.Join(t.TempDir(), "b0.pem")
+		must(0, os.Link(must(bed.authority.Issue("b0", time.Hour)), own))
+		rotate(missed)
+		const usualGrant = 1400
+		if answered := applyPastAs(t, bed, must(pki.Load(own)), noise(1, usualGrant), 1, false); answered < 8 {
+			t.Errorf("the link is sound, and %d of 10 applications were answered", answered)
+		}
+	})
+}
+
+// Bug 297. The authorities that a branch is sent to keep must not make its handshake too long.
+func TestAStrangerCannotSpoilEveryRenewalOfAnOldFleet(t *testing.T) { wantRenewedPast(t, 20, 1) }
+
+func TestAStrangerCannotSpoilEveryRenewalAfterMissedRotations(t *testing.T) {
+	if knownbug.Open(t, 556) {
+		return
+	}
+	wantRenewedPast(t, 0, 6)
 }
 
 // A branch that joins has only its invitation to seal envelopes with.
