@@ -19,6 +19,7 @@ If the branch has another origin for that batch, the two are different batches, 
 If two runs each give one number an origin, the later of them has still taken a new batch under a number that was used. After a gap the batch may be a replay to a process that was reverted, and gets none.
 
 **Fix, for many restarts.** Only 16 changes of origin were kept. Now an origin is kept as long as the digests of its batches, and a claim that is older than those was always doubted.
+With real processes, the answers had been exact with 6 for 9 after a retry, and with 26 for 29 after 20 more restarts. Both branches now wait for `~reused`.
 
 **Still open.** An origin is missing or the same in these cases, and the digests then decide as before.
 
