@@ -156,7 +156,7 @@ func reloadOn(ctx context.Context, hangups <-chan os.Signal, inTerminal bool, no
 			case <-hangups:
 			}
 			// There is no version until the start has loaded one.
-			for began := time.Now(); node.RosterVersion() == 0 && time.Since(began) < time.Second; {
+			for began := time.Now(); node.RosterEdits() == 0 && time.Since(began) < time.Second; {
 				time.Sleep(5 * time.Millisecond)
 			}
 			// The latest signal takes the place of one that still waits.
@@ -164,7 +164,7 @@ func reloadOn(ctx context.Context, hangups <-chan os.Signal, inTerminal bool, no
 			case <-versions:
 			default:
 			}
-			versions <- node.RosterVersion()
+			versions <- node.RosterEdits()
 		}
 	}()
 	for {
@@ -184,7 +184,7 @@ func reloadOn(ctx context.Context, hangups <-chan os.Signal, inTerminal bool, no
 		if inTerminal {
 			log.Info("this coordinator was started in a terminal, so SIGHUP applies only an edit of the roster in force; 'treetop roster FILE' applies any")
 		}
-		if inTerminal || node.RosterVersion() != version {
+		if inTerminal || node.RosterEdits() != version {
 			reload = node.ReloadEditedRoster
 		}
 		if err := reload(ctx); err != nil {
@@ -195,7 +195,7 @@ func reloadOn(ctx context.Context, hangups <-chan os.Signal, inTerminal bool, no
 
 // A reloader is a coordinator.Node.
 type reloader interface {
-	RosterVersion() int64
+	RosterEdits() int64
 	ReloadRoster(context.Context) error
 	ReloadEditedRoster(context.Context) error
 }

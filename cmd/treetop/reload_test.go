@@ -14,7 +14,7 @@ import (
 
 type countedReloads struct{ version, forced, careful atomic.Int64 }
 
-func (c *countedReloads) RosterVersion() int64                     { return c.version.Load() }
+func (c *countedReloads) RosterEdits() int64                       { return c.version.Load() }
 func (c *countedReloads) ReloadRoster(context.Context) error       { c.forced.Add(1); return nil }
 func (c *countedReloads) ReloadEditedRoster(context.Context) error { c.careful.Add(1); return nil }
 

@@ -51,7 +51,12 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	_ = n.awaitCurrent(r.Context(), catchUpPatience) // if it stays outdated, the ledger takes only the roster that it lacks
+	n.putting.RLock()
 	change, err := n.ledger.SetRoster(r.Context(), next, edit)
+	if err == nil {
+		n.puts.Add(1)
+	}
+	n.putting.RUnlock()
 	switch {
 	case errors.Is(err, roster.ErrOutdated):
 		return outdated(cmp.Or(n.ledger.Outdated(), err))

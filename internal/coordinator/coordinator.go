@@ -88,6 +88,9 @@ type Node struct {
 	hadEtcd bool
 	// readingFile is held from reading the roster file until that is noted.
 	readingFile sync.Mutex
+	// puts counts the rosters that were taken over HTTP, changed or not. Each holds putting for reading until it is counted. A reload takes that after readingFile.
+	puts    atomic.Int64
+	putting sync.RWMutex
 	// caughtUp is set once the ledger holds all that was stored before this node started.
 	caughtUp atomic.Bool
 	// foundOpen means that the ledger had open invitations then.
@@ -331,7 +334,7 @@ func (n *Node) load(ctx context.Context) error {
 	if n.ledger.Roster().Version > 0 {
 		n.recallDoubts()
 	}
-	if err := n.applyRosterFile(ctx, 0); err != nil || n.ledger.Roster().Version == 0 {
+	if err := n.applyRosterFile(ctx, 0, n.puts.Load()); err != nil || n.ledger.Roster().Version == 0 {
 		return err
 	}
 	if len(n.doubts) > 0 {

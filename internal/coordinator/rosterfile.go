@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/roster"
 )
 
@@ -26,8 +27,10 @@ func (n *Node) ReloadRoster(ctx context.Context) error { return n.reloadRoster(c
 // ReloadEditedRoster applies the roster file only if a start would.
 func (n *Node) ReloadEditedRoster(ctx context.Context) error { return n.reloadRoster(ctx, false) }
 
-// RosterVersion returns the version of the roster in force.
-func (n *Node) RosterVersion() int64 { return n.ledger.Roster().Version }
+// RosterEdits is 0 until there is a roster. It rises with the version, and with each roster that is taken here over HTTP, changed or not.
+func (n *Node) RosterEdits() int64 { return n.ledger.Roster().Version + n.puts.Load() }
+
+var errPutMeanwhile = errors.New("a roster was sent over HTTP while the reload waited, and stays in force: send SIGHUP again to apply the file")
 
 func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 	switch {
@@ -37,16 +40,16 @@ func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 		return errors.New("the coordinator has not caught up with its store yet")
 	}
 	// The file must not undo a change that is made during this wait.
-	var askedAt int64
+	askedAt, puts := int64(0), n.puts.Load()
 	if asked {
-		askedAt = n.RosterVersion()
+		askedAt = n.ledger.Roster().Version
 	}
 	// Nobody sends a signal again, so this outlasts the longest wait for branches.
 	if err := n.awaitReady(ctx, time.Minute); err != nil {
 		return err
 	}
 	_ = n.awaitCurrent(ctx, catchUpPatience) // if it stays outdated, the ledger takes only the roster that it lacks
-	return n.applyRosterFile(ctx, askedAt)
+	return n.applyRosterFile(ctx, askedAt, puts)
 }
 
 // readRosterFile also returns the version that the file says it was edited from, or 0.
@@ -79,7 +82,7 @@ func (n *Node) loadRosterFile(ctx context.Context) (file roster.File, err error)
 	return file, err
 }
 
-func (n *Node) applyRosterFile(ctx context.Context, askedAt int64) error {
+func (n *Node) applyRosterFile(ctx context.Context, askedAt, puts int64) error {
 	if n.config.RosterFile == "" {
 		return nil
 	}
@@ -95,7 +98,7 @@ func (n *Node) applyRosterFile(ctx context.Context, askedAt int64) error {
 	if file.Last != 0 && n.shared == nil && n.ledger.Roster().Version == 0 {
 		return fmt.Errorf("%s was last used with etcd, by a build that kept no copy of the fleet's state: start once with --etcd", n.config.Dir)
 	}
-	change, err := n.ledger.ApplyFile(ctx, file)
+	change, err := n.applyUnlessPut(ctx, file, puts)
 	matched := int64(0)
 	if before.Digest() == file.Roster.Digest() {
 		matched = before.Version
@@ -109,6 +112,10 @@ func (n *Node) applyRosterFile(ctx context.Context, askedAt int64) error {
 		} else {
 			n.publish(ctx)
 		}
+	case errors.Is(err, errPutMeanwhile):
+		// Otherwise the next start would take the file for an edit of the version in force.
+		n.noteRosterFile(ctx, file.Roster, matched)
+		return err
 	case !asked && errors.Is(err, roster.ErrApart):
 		if stored.Digest() != file.Roster.Digest() {
 			n.log.Warn("the stored roster differs from the file and stays in force", "file", n.config.RosterFile, "roster_version", stored.Version, "why", err)
@@ -125,6 +132,16 @@ func (n *Node) applyRosterFile(ctx context.Context, askedAt int64) error {
 	}
 	n.noteRosterFile(ctx, file.Roster, matched)
 	return nil
+}
+
+// applyUnlessPut applies the file if n.puts is still puts. The version cannot show a roster that was sent and changed nothing.
+func (n *Node) applyUnlessPut(ctx context.Context, file roster.File, puts int64) (client.RosterChange, error) {
+	n.putting.Lock()
+	defer n.putting.Unlock()
+	if n.puts.Load() != puts {
+		return client.RosterChange{}, errPutMeanwhile
+	}
+	return n.ledger.ApplyFile(ctx, file)
 }
 
 // noteRosterFile reports no failure, as the ledger does that. An old note is what a kill would leave, and lets no start undo a change.

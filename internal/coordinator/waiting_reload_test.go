@@ -1,0 +1,78 @@
+package coordinator_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+// A heldContext stops the first caller of Done until it is released. A reload makes that call as it waits for the branches.
+type heldContext struct {
+	context.Context
+	once           sync.Once
+	held, released chan struct{}
+}
+
+func (c *heldContext) Done() <-chan struct{} {
+	c.once.Do(func() {
+		close(c.held)
+		<-c.released
+	})
+	return c.Context.Done()
+}
+
+// putDuringAReload leaves b2 out of the file, and sends the full roster to a coordinator while coordinator 0 waits to reload.
+func putDuringAReload(r *rig, to func(reloading node) node) {
+	running := r.openCoordinator(r.coordinatorConfig(0))
+	c := r.run(running.URL(), running.Run)
+	c.awaitLoaded()
+	r.writeRoster("b1")
+	ctx := &heldContext{Context: r.Context(), held: make(chan struct{}), released: make(chan struct{})}
+	release := sync.OnceFunc(func() { close(ctx.released) })
+	defer release()
+	reloaded := make(chan error, 1)
+	go func() { reloaded <- running.ReloadRoster(ctx) }()
+	<-ctx.held
+	editor := to(c)
+	r.branch("b1")
+	r.branch("b2")
+	editor.awaitReady()
+	before, full := running.RosterEdits(), string(rosterOf("b1", "b2"))
+	must(editor.api.SetRoster(r.Context(), []byte(full), client.RosterEdit{}))(r)
+	if running.RosterEdits() == before {
+		r.Error("a signal that waits for its turn would not see the edit")
+	}
+	release()
+	if <-reloaded == nil {
+		r.Error("the reload reported no failure")
+	}
+	c.wantReply("GET", "/v1/roster", "", 200, full)
+
+	// This is what a start does.
+	r.check(running.ReloadEditedRoster(r.Context()))
+	c.wantReply("GET", "/v1/roster", "", 200, full)
+	r.check(running.ReloadRoster(r.Context()))
+	c.awaitRoster("b1")
+}
+
+// Bug 574.
+func TestAWaitingReloadGivesWayToAnEditThatChangedNothing(t *testing.T) {
+	putDuringAReload(newRig(t, 1, "b1", "b2"), func(reloading node) node { return reloading })
+}
+
+func TestAWaitingReloadGivesWayToSuchAnEditAtAnotherCoordinator(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 574) {
+		return
+	}
+	r := newSerialRig(t, 2, "b1", "b2")
+	r.useEtcd()
+	putDuringAReload(r, func(node) node {
+		other := r.coordinator(1)
+		other.awaitLoaded()
+		return other
+	})
+}
