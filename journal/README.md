@@ -572,3 +572,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [568](bug-568-a-thief-raised-a-mark-before-any-witness.md) | A revoked machine raises its branch's mark before any witness has come (open) |
 | [573](bug-573-odd-protocols-and-dashes.md) | An odd protocol became part of a key, and a dash passed for a status |
 | [574](bug-574-a-reload-undid-an-edit-that-changed-nothing.md) | A waiting reload undoes an edit that changed nothing (open) |
+| [575](bug-575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd (open) |

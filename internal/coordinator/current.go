@@ -305,7 +305,10 @@ func vouched[A any](ctx context.Context, n *Node, q schedule.Question, ask func(
 		err = errOvertaken
 	}
 	cancel()
-	if <-overtaken && ctx.Err() == nil {
+	if failed := <-overtaken && ctx.Err() == nil; failed && n.shared != nil {
+		// etcd may be about to bring what a branch has shown. If it does not, the next question is told what to do.
+		return none, errOvertaken
+	} else if failed {
 		return none, cmp.Or[error](n.awaitCurrent(ctx, 0), errOvertaken)
 	} else if err != nil {
 		return none, err
