@@ -23,8 +23,9 @@ A server can make that file in two ways, and neither is doubted. Its late lines 
 
 `TestAPartOfTheLiveFileCanLookLikeNewLines` plays the first two, and finds the same names, bytes and times. `TestTheSameLinesInTwoFilesOfOneServerAreCounted` has the twins of the last two. A doubt there would stop a shipper whose log nobody has edited.
 In these cases a larger part is doubted only until the next rotation. If nobody has settled it by then it can count again, and the counters are marked as partly counted.
+A small part also counts again if it begins in the middle of a line, as after `tail -c 300 access.log > access.log.tmp`, since that piece is no line of the live file. Leaving the piece out of the comparison was not tried.
 
-**Tests.** `ship.TestAnEditOfTheLiveFileThroughARotatedNameIsDoubted` and `TestAFewLinesOfTheLiveFileUnderARotatedNameAreDoubted`. `TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted` and `TestTheDoubtOfALargerPartOutlastsTheNextRotation` are marked as open.
+**Tests.** `ship.TestAnEditOfTheLiveFileThroughARotatedNameIsDoubted` and `TestAFewLinesOfTheLiveFileUnderARotatedNameAreDoubted`. `TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted`, `TestAPartOfTheLiveFileThatBeginsInMidLineIsDoubted` and `TestTheDoubtOfALargerPartOutlastsTheNextRotation` are marked as open.
 
 **Cost.** The shipper searches the live file once for each rotated file that is new to it, as at its first start or after an outage, and twice if there was no rotation.
 The outbox has new fields, `LiveAlone` and `Picked`, which earlier builds ignore. An old file that a person puts back is doubted if its lines have no times and are all in the live file.

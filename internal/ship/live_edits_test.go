@@ -161,6 +161,21 @@ func TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted(t *testing.T) {
 	}
 }
 
+// tail -c begins in the middle of a line, so not every line of the part is one of the live file.
+func TestAPartOfTheLiveFileThatBeginsInMidLineIsDoubted(t *testing.T) {
+	if knownbug.Open(t, 475) {
+		return
+	}
+	w := newNginxWorld(t)
+	w.write(string(requests(0, 100, 1)))
+	w.want["/a"] = 100
+	w.expectAll()
+	w.put(".tmp", requests(98, 100, 1)[len(requests(98, 99, 1))-10:])
+	if err := w.poll(); !errors.As(err, new(*doubt)) {
+		w.expectCounted()
+	}
+}
+
 // The part is doubted for its times, which the next live file does not have.
 func TestTheDoubtOfALargerPartOutlastsTheNextRotation(t *testing.T) {
 	if knownbug.Open(t, 475) {
