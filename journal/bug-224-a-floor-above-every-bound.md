@@ -34,3 +34,7 @@ That is narrowed: a survey now also keeps those of the branches that left in the
 They may take a 32nd of the memory (`TestFormerBranchesListingsKeepToTheirPartOfTheMemory`), and the file's format is the same. A branch that is put back later, or for which there was no room, is still like a new one. Without those limits, former branches could fill the memory.
 
 `coordinator.TestAMissingBranchStaysBoundedAfterItsSavedRoofsAreDamaged`, `schedule.TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory` and `TestAMissingBranchStaysBoundedAfterALongSpellOffTheRoster` are marked as expected to fail. Ask another coordinator. The bounds return with the branch.
+
+**A slow disk will do too.** A lab run broke `stays-bounded` on a busy machine, and a second tester reproduced it with syncs of 0.4 s, 60 new questions at once, and a kill.
+Each view's file is synced in turn, and an answer waits only 20 s for all of them. The views are then voided as if the disk hung. A longer wait would take answers past their deadline, so no fix was tried.
+`engine.TestASlowDiskLeavesTheViewsThatItHasSaved` is expected to fail.
