@@ -574,3 +574,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [573](bug-573-odd-protocols-and-dashes.md) | An odd protocol became part of a key, and a dash passed for a status |
 | [574](bug-574-a-reload-undid-an-edit-that-changed-nothing.md) | A waiting reload undoes an edit that changed nothing (open) |
 | [575](bug-575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd (open) |
+| [576](bug-576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers (open) |
