@@ -550,27 +550,27 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [522](bug-522-a-renumbered-roster-forgave-all.md) | A roster that was renumbered forgave every revocation |
 | [523](bug-523-a-new-fleet-waited-for-witnesses.md) | A new fleet waited for witnesses if a branch dialled twice |
 | [530](bug-530-another-batch-under-a-used-number.md) | Another batch under a used number gets 200 and is dropped (open) |
+| [540](bug-540-a-rush-that-outlasts-two-minutes.md) | A rush of more than two minutes' work is refused for as long (open) |
+| [545](bug-545-a-recent-folder-on-an-empty-etcd.md) | A recent folder that had missed a change began an empty etcd without a wait |
+| [546](bug-546-an-old-etcd-was-believed.md) | An etcd from a snapshot was believed without a wait for witnesses (open) |
+| [547](bug-547-a-late-first-branch-began-no-wait.md) | A first branch that came late began no wait for witnesses |
 | [550](bug-550-writes-to-a-deleted-log.md) | Lines that are written to a deleted log can be lost unseen (open) |
 | [551](bug-551-a-file-deleted-while-the-shipper-waits.md) | A shipper that waited for its branch missed a deleted file |
 | [552](bug-552-a-torn-record-of-nginx-or-varnish.md) | A torn record of nginx or Varnish hid the next |
 | [553](bug-553-an-early-copy-hid-a-truncation.md) | An early copy of the log can hide a later truncation (open) |
 | [554](bug-554-a-bookmark-ahead-of-the-backlog.md) | A bookmark was ahead of the files that waited to be read |
-| [570](bug-570-batches-of-an-interim-disk.md) | The Go client dropped the batches of an interim disk |
-| [571](bug-571-another-disk-in-mid-replay.md) | A disk that came in mid-replay never saw the newest batch |
-| [572](bug-572-the-batch-that-showed-the-gap.md) | The batch that showed a gap was not waited for (open) |
 | [555](bug-555-killed-in-a-witnesss-dial.md) | A coordinator that was killed in a witness's dial was shown its stamp too late |
 | [556](bug-556-a-long-chain-past-a-stranger.md) | A stranger can keep a branch that has missed six rotations from renewing (open) |
 | [560](bug-560-a-renumbered-roster-was-no-news.md) | An answer named an old version of a roster that had been changed back |
 | [561](bug-561-trials-on-late-links.md) | The check took a busy machine for a hidden round |
 | [562](bug-562-last-was-counted-from-the-sending.md) | The check counted `last` from when a question was sent |
-| [545](bug-545-a-recent-folder-on-an-empty-etcd.md) | A recent folder that had missed a change began an empty etcd without a wait |
-| [546](bug-546-an-old-etcd-was-believed.md) | An etcd from a snapshot was believed without a wait for witnesses (open) |
-| [547](bug-547-a-late-first-branch-began-no-wait.md) | A first branch that came late began no wait for witnesses |
-| [540](bug-540-a-rush-that-outlasts-two-minutes.md) | A rush of more than two minutes' work is refused for as long (open) |
 | [565](bug-565-an-outdated-coordinator-confirmed-changes.md) | An outdated coordinator confirmed changes that its recovery undid |
 | [566](bug-566-a-revoked-machine-was-read.md) | What a revoked machine sent after its revocation was served |
 | [567](bug-567-an-early-snapshot-of-etcd.md) | An early snapshot of etcd passed for a new fleet |
 | [568](bug-568-a-thief-raised-a-mark-before-any-witness.md) | A revoked machine raises its branch's mark before any witness has come (open) |
+| [570](bug-570-batches-of-an-interim-disk.md) | The Go client dropped the batches of an interim disk |
+| [571](bug-571-another-disk-in-mid-replay.md) | A disk that came in mid-replay never saw the newest batch |
+| [572](bug-572-the-batch-that-showed-the-gap.md) | The batch that showed a gap was not waited for (open) |
 | [573](bug-573-odd-protocols-and-dashes.md) | An odd protocol became part of a key, and a dash passed for a status |
 | [574](bug-574-a-reload-undid-an-edit-that-changed-nothing.md) | A waiting reload undoes an edit that changed nothing (open) |
 | [575](bug-575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd (open) |
