@@ -565,7 +565,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [561](bug-561-trials-on-late-links.md) | The check took a busy machine for a hidden round |
 | [562](bug-562-last-was-counted-from-the-sending.md) | The check counted `last` from when a question was sent |
 | [565](bug-565-an-outdated-coordinator-confirmed-changes.md) | An outdated coordinator confirmed changes that its recovery undid |
-| [566](bug-566-a-revoked-machine-was-read.md) | What a revoked machine sent after its revocation was served |
+| [566](bug-566-a-revoked-machine-was-read.md) | What a revoked machine sent after its revocation was served (open) |
 | [567](bug-567-an-early-snapshot-of-etcd.md) | An early snapshot of etcd passed for a new fleet |
 | [568](bug-568-a-thief-raised-a-mark-before-any-witness.md) | A revoked machine raises its branch's mark before any witness has come (open) |
 | [570](bug-570-batches-of-an-interim-disk.md) | The Go client dropped the batches of an interim disk |

@@ -10,9 +10,11 @@ The newest `fleet.db` is put back, and exact answers leave n out for good. Joins
 **Fix.** An outdated coordinator takes no roster but the one that it lacks, makes no invitation, and tells a join to try again.
 A revocation is urgent, so it is still stored and in force at once. Without etcd the reply is 503, and says to send it again after the recovery. One that a stamp names gets 200, since the newer state has it too.
 With etcd it gets 200, since etcd keeps it whatever `fleet.db` is put back.
-A coordinator that waits for witnesses may yet prove to be outdated. So joins then wait too, and so does the reply to a revocation that no branch has witnessed.
+A coordinator that waits for witnesses may yet prove to be outdated. So joins and invitations then wait too, and so does the reply to a revocation that no branch has witnessed.
 
 **Tests.** `coordinator.TestAnOutdatedCoordinatorConfirmsNothingThatItsNewestFleetDBWouldUndo`, `TestAnOutdatedCoordinatorDoesNotConfirmItsOldRoster` and `TestARevocationOnAnOldDiskIsNotConfirmedBeforeTheWitnessesHaveCome`.
+A second tester found that invitations did not wait, which `TestAnInvitationOnAnOldDiskIsNotMadeBeforeTheWitnessesHaveCome` shows.
 With real processes the edit is now refused, over HTTP and by SIGHUP.
 
 **Cost.** Nobody can be invited or join while the coordinator is outdated. Storing the roster that it lacks takes 2 s longer. Those waits for witnesses take up to 25 s.
+An edit of the roster file that a start finds while the coordinator is outdated is only logged, and needs SIGHUP after the recovery.

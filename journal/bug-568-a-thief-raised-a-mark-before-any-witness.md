@@ -10,6 +10,9 @@ The real branch, or the machine that takes its place, is then `behind` until a p
 **Why it is open.** A coordinator could keep marks back while it waits for witnesses, or cannot read etcd. A kill would then lose them, and a branch that lost its disk too would be counted in exact answers.
 That is worse than a branch that needs a person.
 
+The fix of bug 566 adds a case, which its tester found. An old disk that drops a thief's reports starts a new generation of the mark, and a loss that only the newer `fleet.db` had accepted does not cover that.
+It must be accepted again. We kept the fix, since serving the thief's counts is worse. This case has no test of its own.
+
 **Test.** `coordinator.TestARevokedMachineThatDialsBeforeAnyWitnessLeavesNoDebt`, which is marked.
 
 **Meanwhile.** Check that the branch owes only the thief's batches, and accept the loss.

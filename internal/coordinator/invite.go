@@ -35,6 +35,11 @@ func (n *Node) invite(w http.ResponseWriter, r *http.Request) error {
 		return httpapi.Problemf(http.StatusConflict, "%v", err)
 	}
 	// A newer fleet.db would bring back the invitation that this one replaces.
+	if n.mayYetProveOld() {
+		if err := n.awaitReady(r.Context(), questionPatience); err != nil {
+			return err
+		}
+	}
 	if err := n.awaitCurrent(r.Context(), catchUpPatience); err != nil {
 		return err
 	}
@@ -71,11 +76,14 @@ func (n *Node) hasOpenInvitations() bool {
 
 // awaitWitnessesOfJoins holds a join after a start, if the store may be from before one of its invitations was used, or may have to give way to a newer one.
 func (n *Node) awaitWitnessesOfJoins(ctx context.Context) error {
-	if !n.foundOpen.Load() && (!n.fleet.AwaitsWitnesses() || len(n.ledger.Marks()) == 0) {
+	if !n.foundOpen.Load() && !n.mayYetProveOld() {
 		return nil
 	}
 	return n.awaitReady(ctx, joinPatience)
 }
+
+// mayYetProveOld reports whether a fleet that has had branches still waits for witnesses.
+func (n *Node) mayYetProveOld() bool { return n.fleet.AwaitsWitnesses() && len(n.ledger.Marks()) > 0 }
 
 func (n *Node) describeInvitation(branch string) client.Invitation {
 	stored := n.ledger.Invitation(branch)

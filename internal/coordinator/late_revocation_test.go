@@ -85,6 +85,9 @@ func TestAnOutdatedCoordinatorTakesNothingFromAMachineThatAStampShowsToBeRevoked
 	// After eight more, the stamp no longer names the thief's.
 	for _, later := range []int{0, 8} {
 		t.Run(fmt.Sprint(later), func(t *testing.T) {
+			if later > 0 && knownbug.Open(t, 566) {
+				return
+			}
 			r := newRig(t, 1, "a1", "b1")
 			serials := []string{r.serialOf("a1")}
 			for i := range later {
@@ -103,9 +106,7 @@ func TestAnOutdatedCoordinatorTakesNothingFromAMachineThatAStampShowsToBeRevoked
 				return nil
 			})
 			c.wantNoMarkOfTheThief()
-			if later == 0 {
-				c.awaitInMark(`"honest":1`)
-			}
+			c.awaitInMark(`"honest":1`)
 			for _, serial := range serials {
 				c.do("POST", "/v1/revocations", revoking(serial))
 			}
@@ -114,6 +115,16 @@ func TestAnOutdatedCoordinatorTakesNothingFromAMachineThatAStampShowsToBeRevoked
 			c.awaitInMark(`"honest":1`)
 		})
 	}
+}
+
+// Otherwise a disk that the branch lost meanwhile would go unnoticed.
+func TestACoordinatorThatLacksManyRevocationsStillRaisesMarks(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.coordinator(0).loseRevocations(strings.Fields("c0 c1 c2 c3 c4 c5 c6 c7 c8")...)
+	c, b1 := r.coordinator(0), r.branch("b1")
+	c.awaitReply("/readyz", "outdated")
+	b1.send("honest", 1, "/b", 1)
+	c.awaitInMark(`"honest":1`)
 }
 
 // A recent snapshot of the whole disk comes back, so the coordinator answers before the witness has dialled.

@@ -118,3 +118,24 @@ func TestARevocationOnAnOldDiskIsNotConfirmedBeforeTheWitnessesHaveCome(t *testi
 	r.branch("b1")
 	<-replied
 }
+
+func TestAnInvitationOnAnOldDiskIsNotMadeBeforeTheWitnessesHaveCome(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b1 := r.coordinator(0), r.branch("b1")
+	b1.send("p", 1, "/b", 1)
+	c.awaitTop("", "exact /b=1")
+	b1.stop()
+	c.loseRevocations("a1")
+	c = r.coordinator(0)
+	c.awaitLoaded()
+	replied := make(chan struct{})
+	go func() {
+		defer close(replied)
+		if status, text := c.do("POST", "/v1/invitations", `{"branch":"new"}`); status != 503 {
+			t.Errorf("got %d %s", status, text)
+		}
+	}()
+	time.Sleep(time.Second)
+	r.branch("b1")
+	<-replied
+}

@@ -5,32 +5,28 @@ package roster
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
 )
 
-// MayBeRevoked reports whether a certificate is revoked, or a stamp shows that it may be. A stamp names only its newest
-// revocations, so if the ledger may lack others too, that holds for every certificate.
+// MayBeRevoked reports whether a certificate is revoked, or a stamp names it among its newest revocations. It must not hold for
+// those that no stamp names: their branches would raise no marks, so a disk that was lost meanwhile would go unnoticed.
 func (l *Ledger) MayBeRevoked(serial string) bool {
 	id := digest([]byte(serial))
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for s := range l.doubts {
-		var lacking int64
-		for _, named := range s.Newest {
-			if named == id {
-				return true
-			} else if named != 0 && !l.revoked[named] {
-				lacking++
-			}
-		}
-		if s.Revocations > l.stamp.Revocations+lacking || lacking == int64(len(s.Newest)) && s.Revocations > lacking {
+		if !s.Stolen && slices.Contains(s.Newest[:], id) {
 			return true
 		}
 	}
 	return l.revoked[id]
 }
+
+// A revocation that arrives within promptly voids nothing. A busy branch is always heard while etcd stores one, and would be left without bounds.
+const promptly = 2 * time.Second
 
 // beforeStart stands in heldMark.raised for the certificates that the last process heard, which are not known.
 const beforeStart = ""
@@ -48,7 +44,7 @@ func (l *Ledger) voidLateReports(ctx context.Context, stored map[string]client.R
 	news, earliest := map[string]time.Time{}, map[string]time.Time{}
 	l.mu.RLock()
 	for serial, r := range stored {
-		if _, known := l.all.Revocations[serial]; !known {
+		if _, known := l.all.Revocations[serial]; !known && time.Since(r.At) > promptly {
 			news[serial] = r.At
 			if at, ok := earliest[r.Branch]; !ok || r.At.Before(at) {
 				earliest[r.Branch] = r.At

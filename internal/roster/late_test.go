@@ -2,6 +2,7 @@ package roster
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -15,11 +16,12 @@ func TestARevocationVoidsReportsOnlyIfItsMachineWasHeardAfterIt(t *testing.T) {
 		since    uint64
 	}{
 		"heard before":               {serial: "5", age: -time.Hour},
+		"it was told at once":        {serial: "5", age: time.Millisecond},
 		"another machine was heard":  {serial: "6", age: time.Hour},
 		"heard after":                {serial: "5", age: time.Hour, since: 1},
 		"its loss has been accepted": {serial: "5", age: time.Hour, accepted: true, since: 2},
 	} {
-		t.Run(name, func(t *testing.T) {
+		story := func(t *testing.T) {
 			shared := newMemoryStore()
 			near, far := withCopy(shared), withCopy(shared)
 			seen := Mark{}.Observe(1, Mark{Progress: Progress{"p": 7}})
@@ -35,6 +37,7 @@ func TestARevocationVoidsReportsOnlyIfItsMachineWasHeardAfterIt(t *testing.T) {
 			if got := far.Mark("b1"); got.Since != c.since || got.Generation != c.since || (got.Progress["p"] == 0) != c.accepted {
 				t.Errorf("the mark is %+v", got)
 			}
-		})
+		}
+		t.Run(name, func(t *testing.T) { synctest.Test(t, story) })
 	}
 }
