@@ -120,3 +120,24 @@ func TestEachReplayIsCompared(t *testing.T) {
 	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => 1", "p 1 [a 1] => unavailable", "p 1 [a 1] => ok", "p 2 [b 1] => ok",
 		"p 3 [c 1] => 2", "p 1 [a 1] => duplicate", "p 2 [b 1] => ok", "p 3 [c 1] => ok")
 }
+
+// The comparison before the replay fails, and the branch then restarts. The batches from 2 on are ours by then.
+func TestAComparisonStaysDueThroughARestart(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		for i, key := range []string{"a", "b", "c", "d"} {
+			flush(t, p, uint64(i+1), key)
+		}
+	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok", "p 3 [c 1] => ok", "p 4 [d 1] => gap to 2", "p 1 [a 1] => lost", "p 2 [b 1] => ok", "p 3 [c 1] => lost",
+		"p 4 [d 1] => 3", "p 1 [a 1] => another anew", "p.lost-3 2 [] => 1", "p 3 [c 1] => ok anew", "p 4 [d 1] => ok anew")
+}
+
+func TestNothingIsComparedAfterAFailedDelivery(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		flush(t, p, 1, "a")
+		flush(t, p, 2, "b")
+		_ = p.Add("c", 1)
+		if _, err := p.Flush(t.Context()); err == nil {
+			t.Error("a refused batch was flushed")
+		}
+	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok anew", "p 1 [a 1] => lost", "p 3 [c 1] => bad")
+}

@@ -151,7 +151,10 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 		replaying: func(next uint64, epoch string) {
 			// The branch compares only recent batches, so this cannot wait for the replay's end.
 			if !p.replaying || p.replayEpoch != epoch {
-				p.replaying, p.replayEpoch, p.due = true, epoch, nil
+				p.replaying, p.replayEpoch = true, epoch
+				if p.dueNumber >= next {
+					p.due = nil
+				}
 				p.suspect(next)
 				p.compare(ctx)
 			}

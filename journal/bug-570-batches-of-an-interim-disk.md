@@ -11,7 +11,8 @@ The real disk returned, with an earlier run's batches under those numbers, and t
 So it does if a branch of another epoch has gone further under its name, since the branch compares only recent batches.
 At first a failed comparison failed the `Flush`, and a tester stopped a producer for good with a short deadline. Now it holds up no batch, and a later `Flush` finishes it.
 A second tester found that its retry could pass for the producer's call at a restored disk, that it could use up every deadline, and that a disk which came in mid-replay was not compared.
-So it is retried at once only after a 429, rests for 30 times as long as a deadline gave it, and is made for each epoch that shows a gap. Behind a proxy that always refuses it with 503, it is never made.
+So it is retried at once only after a 429, rests for 30 times as long as a deadline gave it, and is made for each epoch that shows a gap. Behind a proxy that always refuses it with 503, it is never made, and every `Flush` tries it.
+A third tester found that a restart in mid-replay dropped a comparison that was still due. It now stays, unless the disk lacks that batch.
 
 **Tests.** `client.TestBatchesOfAnInterimDiskAreReportedAsLost` and `TestSuchALossIsReportedOnce`. Both of the tester's stories now end with the branch `behind`.
 
