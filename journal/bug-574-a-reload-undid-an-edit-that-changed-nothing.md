@@ -15,4 +15,6 @@ An edit in the quarter of a second after the signal can also still count as the 
 
 **Tests.** `coordinator.TestAWaitingReloadGivesWayToAnEditThatChangedNothing`. `TestAWaitingReloadGivesWayToSuchAnEditAtAnotherCoordinator` is marked as open.
 
+**Its tester** found that an unchanged roster which arrived before the signal cancelled the reload too, if it was stored after it. Rosters are now numbered as they arrive. `TestAnEarlierEditThatChangedNothingCancelsNoReload` shows that.
+
 **Cost.** Such a reload says that it applied nothing. Send the signal again. An edit over HTTP waits while a reload writes, and the other way round.

@@ -31,6 +31,7 @@ func (n *Node) serveRoster(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
+	ticket := n.tickets.Add(1)
 	edit, err := parseRosterEdit(r)
 	if err != nil {
 		return err
@@ -53,8 +54,8 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 	_ = n.awaitCurrent(r.Context(), catchUpPatience) // if it stays outdated, the ledger takes only the roster that it lacks
 	n.putting.RLock()
 	change, err := n.ledger.SetRoster(r.Context(), next, edit)
-	if err == nil {
-		n.puts.Add(1)
+	for last := n.lastPut.Load(); err == nil && last < ticket && !n.lastPut.CompareAndSwap(last, ticket); {
+		last = n.lastPut.Load()
 	}
 	n.putting.RUnlock()
 	switch {

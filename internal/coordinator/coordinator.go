@@ -88,9 +88,10 @@ type Node struct {
 	hadEtcd bool
 	// readingFile is held from reading the roster file until that is noted.
 	readingFile sync.Mutex
-	// puts counts the rosters that were taken over HTTP, changed or not. Each holds putting for reading until it is counted. A reload takes that after readingFile.
-	puts    atomic.Int64
-	putting sync.RWMutex
+	// tickets numbers the rosters that arrive over HTTP, and lastPut is the highest that was taken, changed or not.
+	// Each holds putting for reading until that is noted. A reload takes it after readingFile.
+	tickets, lastPut atomic.Int64
+	putting          sync.RWMutex
 	// caughtUp is set once the ledger holds all that was stored before this node started.
 	caughtUp atomic.Bool
 	// foundOpen means that the ledger had open invitations then.
@@ -334,7 +335,7 @@ func (n *Node) load(ctx context.Context) error {
 	if n.ledger.Roster().Version > 0 {
 		n.recallDoubts()
 	}
-	if err := n.applyRosterFile(ctx, 0, n.puts.Load()); err != nil || n.ledger.Roster().Version == 0 {
+	if err := n.applyRosterFile(ctx, 0, n.tickets.Load()); err != nil || n.ledger.Roster().Version == 0 {
 		return err
 	}
 	if len(n.doubts) > 0 {

@@ -28,7 +28,7 @@ func (n *Node) ReloadRoster(ctx context.Context) error { return n.reloadRoster(c
 func (n *Node) ReloadEditedRoster(ctx context.Context) error { return n.reloadRoster(ctx, false) }
 
 // RosterEdits is 0 until there is a roster. It rises with the version, and with each roster that is taken here over HTTP, changed or not.
-func (n *Node) RosterEdits() int64 { return n.ledger.Roster().Version + n.puts.Load() }
+func (n *Node) RosterEdits() int64 { return n.ledger.Roster().Version + n.lastPut.Load() }
 
 var errPutMeanwhile = errors.New("a roster was sent over HTTP while the reload waited, and stays in force: send SIGHUP again to apply the file")
 
@@ -40,7 +40,7 @@ func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 		return errors.New("the coordinator has not caught up with its store yet")
 	}
 	// The file must not undo a change that is made during this wait.
-	askedAt, puts := int64(0), n.puts.Load()
+	askedAt, puts := int64(0), n.tickets.Load()
 	if asked {
 		askedAt = n.ledger.Roster().Version
 	}
@@ -134,11 +134,11 @@ func (n *Node) applyRosterFile(ctx context.Context, askedAt, puts int64) error {
 	return nil
 }
 
-// applyUnlessPut applies the file if n.puts is still puts. The version cannot show a roster that was sent and changed nothing.
+// applyUnlessPut applies the file unless a roster was taken that arrived after the first puts. The version cannot show a roster that was sent and changed nothing.
 func (n *Node) applyUnlessPut(ctx context.Context, file roster.File, puts int64) (client.RosterChange, error) {
 	n.putting.Lock()
 	defer n.putting.Unlock()
-	if n.puts.Load() != puts {
+	if n.lastPut.Load() > puts {
 		return client.RosterChange{}, errPutMeanwhile
 	}
 	return n.ledger.ApplyFile(ctx, file)

@@ -2,8 +2,11 @@ package coordinator_test
 
 import (
 	"context"
+	"io"
+	"net/http"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/knownbug"
@@ -26,6 +29,7 @@ func (c *heldContext) Done() <-chan struct{} {
 
 // putDuringAReload leaves b2 out of the file, and sends the full roster to a coordinator while coordinator 0 waits to reload.
 func putDuringAReload(r *rig, to func(reloading node) node) {
+	r.ageCoordinatorsCertificate(2 * time.Hour) // so the wait for the branches lasts 25 s, and the reload is sure to begin in it
 	running := r.openCoordinator(r.coordinatorConfig(0))
 	c := r.run(running.URL(), running.Run)
 	c.awaitLoaded()
@@ -75,4 +79,43 @@ func TestAWaitingReloadGivesWayToSuchAnEditAtAnotherCoordinator(t *testing.T) {
 		other.awaitLoaded()
 		return other
 	})
+}
+
+// The roster arrives before the signal, and is stored while the reload waits.
+func TestAnEarlierEditThatChangedNothingCancelsNoReload(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.ageCoordinatorsCertificate(2 * time.Hour) // so the wait for the branches lasts 25 s, and the reload is sure to begin in it
+	running := r.openCoordinator(r.coordinatorConfig(0))
+	c := r.run(running.URL(), running.Run)
+	c.awaitLoaded()
+	body, sender := io.Pipe()
+	defer sender.Close()
+	put := must(http.NewRequestWithContext(t.Context(), "PUT", running.URL()+"/v1/roster", body))(t)
+	put.Header.Set("Expect", "100-continue")
+	status := make(chan int, 1)
+	go func() {
+		defer close(status)
+		if reply, err := (&http.Transport{ExpectContinueTimeout: time.Hour, DisableKeepAlives: true}).RoundTrip(put); err == nil {
+			reply.Body.Close()
+			status <- reply.StatusCode
+		}
+	}()
+	must(sender.Write(rosterOf("b1")))(t) // this returns once the coordinator has begun to read
+
+	r.writeRoster("b1", "b2")
+	ctx := &heldContext{Context: r.Context(), held: make(chan struct{}), released: make(chan struct{})}
+	release := sync.OnceFunc(func() { close(ctx.released) })
+	defer release()
+	reloaded := make(chan error, 1)
+	go func() { reloaded <- running.ReloadRoster(ctx) }()
+	<-ctx.held
+	r.branch("b1")
+	c.awaitReady()
+	sender.Close()
+	if got := <-status; got != 200 {
+		t.Errorf("the roster got %d", got)
+	}
+	release()
+	r.check(<-reloaded)
+	c.awaitRoster("b1", "b2")
 }
