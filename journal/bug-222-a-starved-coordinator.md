@@ -13,3 +13,5 @@ It also listed a working branch as `late` (`TestTimeSpentOnPlanningMakesNoWorkin
 Nothing can end a computation in time that gets no processor. `TestPromises` therefore excuses a question during which work waited over a second for a core. Its older limit of three minutes still holds for those.
 
 **Test.** `sim.TestAStarvedCoordinatorKeepsItsDeadlines`, marked as expected to fail.
+
+**Without starvation.** The tester of the eleventh check asked one question of a branch with 5 million keys, whose counts were nearly equal. It took 70.6, 70.3 and 67.2 s, since the work after the last round is given only a second. That case has no test of its own.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -64,5 +65,34 @@ func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
 	time.Sleep(4 * time.Second)
 	if late.Load() > 0 || soon.Load() == 0 {
 		t.Errorf("%d questions got 429 after waiting for etcd, and %d at once", late.Load(), soon.Load())
+	}
+}
+
+// Bug 577. The questions wait for the coordinator to catch up, and only then meet the full queue.
+func TestAQuestionThatHasWaitedForAcceptRosterIsNotRefused(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 577) {
+		return
+	}
+	r := newSerialRig(t, 1, "b1", "b2")
+	loseAnEdit(r)
+	c := r.coordinator(0)
+	c.awaitReply("/readyz", "outdated")
+	c.awaitReady()
+	var askers sync.WaitGroup
+	var late atomic.Int64
+	for i := range 400 {
+		askers.Go(func() {
+			sent := time.Now()
+			if status, _ := c.do("GET", fmt.Sprintf("/v1/top?k=10000&prefix=/%d/", i), ""); status == 429 && time.Since(sent) > time.Second {
+				late.Add(1)
+			}
+		})
+	}
+	time.Sleep(1500 * time.Millisecond)
+	c.wantReply("POST", "/v1/roster/accept", `{"reason":"the disk is gone"}`, 200, "")
+	askers.Wait()
+	if late.Load() > 0 {
+		t.Errorf("%d questions got 429 after over a second", late.Load())
 	}
 }
