@@ -15,6 +15,8 @@
 The last two came later, for `copytruncate`, `chmod`, a missing live file, and file systems without times of birth. A gap that was there at the last look no longer hides a new one, since it moves up with the last file that was read.
 Numbers that are days of the month have gaps too. They are told by a lower number on an older file, unless some file was moved up after a newer one was written.
 A tester found that at first one leftover file turned the alarm off, and that days which wrapped round raised it.
+Another found that such days still did if a file was compressed or changed later, and that a leftover number 0 still hid a gap where the last file that was read was the oldest.
+So a late change to that file is no sign of a move unless the numbers started at 0 or 1, and an old file with number 0 no longer shows that the numbers are days or hours.
 
 **What is left.** Each of these has a twin that loses nothing. `TestADeletedFileCanLeaveNoTrace` plays both, and finds the same names, the same bytes, and the same times of birth, writing and change. An alarm would take the hit ratios from the twin.
 
@@ -31,7 +33,8 @@ A leftover file with the deleted one's number hides the gap too, as after `compr
 
 The folder's own time shows that something was deleted, but not what, and the next rotation replaces it.
 
-**Tests.** `ship.TestANumberedFileThatIsDeletedOutOfTurnIsAdmittedIfUnread`, `TestAMissingNumberIsAdmittedHoweverTheLogIsRotated`, `TestALeftoverFileHidesNoOtherNumber`, `TestDaysThatWrapRoundRaiseNoAlarm`, `TestNumbersThatRotationLeavesOutRaiseNoAlarm` and `TestAGapThatLastsWithNoLossRaisesNoAlarm`. `TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted` and `TestAFirstCopyThatIsDeletedJustBeforeTheShipperReturnsIsAdmitted` are marked as open.
+**Tests.** `ship.TestANumberedFileThatIsDeletedOutOfTurnIsAdmittedIfUnread`, `TestAMissingNumberIsAdmittedHoweverTheLogIsRotated`, `TestALeftoverFileHidesNoOtherNumber`, `TestALeftoverZeroHidesNoNumberInAShortSeries`, `TestDaysThatWrapRoundRaiseNoAlarm`, `TestDaysThatWrapRoundAndChangeLaterRaiseNoAlarm`, `TestNumbersThatRotationLeavesOutRaiseNoAlarm` and `TestAGapThatLastsWithNoLossRaisesNoAlarm`. `TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted` and `TestAFirstCopyThatIsDeletedJustBeforeTheShipperReturnsIsAdmitted` are marked as open.
 
 **Cost.** The outbox has new fields, `Numbering` and `IdleAfterNumber`, which earlier builds ignore. The alarm is false if the deleted file was empty, or [a rotation was abandoned](bug-486-an-abandoned-rotation.md), which now holds for `copytruncate` too.
 So it is if the shipper comes back over a minute into the `prerotate` script of a log that was empty and has since gained lines. It is false once if logrotate's `start` is over 1, and the shipper was away for a renaming before it had noted any numbers.
+It is false too if the numbers are hours, the shipper was away when the first file after `.00` was renamed, and an hour between the two has no file. That is the price of passing over a leftover 0, and `TestASkippedHourAfterMidnightRaisesNoAlarm` is marked as open.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -56,6 +57,28 @@ func TestALeftoverFileHidesNoOtherNumber(t *testing.T) {
 	}
 }
 
+// Bug 474. The last file that was read is the oldest, so none above it shows that the files move up.
+func TestALeftoverZeroHidesNoNumberInAShortSeries(t *testing.T) {
+	t.Parallel()
+	for _, deleted := range []string{"", ".1"} {
+		w := newWorld(t)
+		w.put(".0.gz", pack(".gz", []byte(w.line("/old", 1, 0))))
+		time.Sleep(20 * time.Millisecond)
+		w.serve("/read")
+		w.expectAll()
+		w.stop()
+		for _, key := range []string{"/a", "/hot"} {
+			w.serve(key)
+			time.Sleep(20 * time.Millisecond)
+			w.logrotate("create", "rotate 2")
+		}
+		if deleted != "" {
+			w.remove(deleted)
+		}
+		w.later(w.expectTruth)
+	}
+}
+
 func TestALeftoverFileHidesNotEvenItsOwnNumber(t *testing.T) {
 	if knownbug.Open(t, 474) {
 		return
@@ -88,4 +111,45 @@ func TestDaysThatWrapRoundRaiseNoAlarm(t *testing.T) {
 		w.expectAll()
 		w.expectAdmitted(false)
 	})
+}
+
+// Bug 474. As after a late compression, the last file that was read has changed since newer ones were written.
+func TestDaysThatWrapRoundAndChangeLaterRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	for _, day := range []string{".29", ".30", ".31", ".01", ".02"} {
+		w.serve("/" + day)
+		if day == ".31" {
+			w.expectAll()
+			w.stop()
+		}
+		time.Sleep(20 * time.Millisecond)
+		w.rename("", day)
+		w.reopen()
+	}
+	w.must(os.Chmod(w.path(".31"), 0o640))
+	w.later(func() {
+		w.expectAll()
+		w.expectAdmitted(false)
+	})
+}
+
+// Hour 0 passes for a leftover, and no other file shows that the numbers are hours.
+func TestASkippedHourAfterMidnightRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 474) {
+		return
+	}
+	w := newWorld(t)
+	w.serve("/00")
+	w.rename("", ".00")
+	w.reopen()
+	time.Sleep(fileTimeTick + 100*time.Millisecond)
+	w.serve("/02")
+	w.expectAll()
+	w.stop()
+	time.Sleep(20 * time.Millisecond)
+	w.rename("", ".02")
+	w.reopen()
+	w.later(w.expectTruth)
 }

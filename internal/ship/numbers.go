@@ -94,8 +94,8 @@ func (s *shipper) growOlder(inventory *inventory, last int) bool {
 		case n > last:
 			movedUp = movedUp || f.version.Modified <= read.version.Modified && read.version.Modified < f.changed
 		case n < last && f.version.Modified >= read.version.Modified:
-			movedUp = movedUp || f.version.Modified < read.changed
-		case n < last:
+			movedUp = movedUp || s.outbox.Numbering != fromLowest && f.version.Modified < read.changed
+		case 0 < n && n < last:
 			disorder = disorder || !inventory.isBare(f)
 		}
 	}
