@@ -11,6 +11,6 @@ It is not empty, since a bookmark that does not fit also makes an outbox admit a
 
 That stop is a case of [bug 111](bug-111-restore-under-a-new-outbox.md). A bookmark of 128 bytes has no room for the place in each file.
 
-**Test.** `ship.TestABackupFromWithinABacklogSkipsNoFile`.
+**Tests.** `ship.TestABackupFromWithinABacklogSkipsNoFile` and `TestABatchThatIsSentAgainWithinABacklogNamesNoPlace`.
 
 **Cost.** Such a backup needs a person if the outbox is lost too. So does one that is taken while a rotated file is in doubt, or in the moment between the two files of a rotation.

@@ -67,3 +67,24 @@ func TestABackupFromWithinABacklogOrAReplayNeedsNoPerson(t *testing.T) {
 		})
 	}
 }
+
+// Bug 554. A batch that was recorded before a crash is sent before any file is opened.
+func TestABatchThatIsSentAgainWithinABacklogNamesNoPlace(t *testing.T) {
+	t.Parallel()
+	s := newShop(t)
+	s.serve(30)
+	before := len(s.backUp())
+	last := s.ship.outbox.Last
+	s.stop()
+	for range 2 {
+		s.serve(30)
+		s.logrotate("rotate 9", "create")
+	}
+	s.serve(30)
+	s.during = func() bool { return s.ship.outbox.Last > last }
+	s.must(s.poll())
+	s.during = func() bool { return false }
+	if got := s.backUp()[before].bookmark; got != noPlace {
+		t.Errorf("the live file's batch has the bookmark %q, while two older files are unread", got)
+	}
+}
