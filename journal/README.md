@@ -555,7 +555,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [546](bug-546-an-old-etcd-was-believed.md) | An etcd from a snapshot was believed without a wait for witnesses (open) |
 | [547](bug-547-a-late-first-branch-began-no-wait.md) | A first branch that came late began no wait for witnesses |
 | [550](bug-550-writes-to-a-deleted-log.md) | Lines that are written to a deleted log can be lost unseen (open) |
-| [551](bug-551-a-file-deleted-while-the-shipper-waits.md) | A shipper that waited for its branch missed a deleted file |
+| [551](bug-551-a-file-deleted-while-the-shipper-waits.md) | A shipper that waited for its branch missed a deleted file (open) |
 | [552](bug-552-a-torn-record-of-nginx-or-varnish.md) | A torn record of nginx or Varnish hid the next |
 | [553](bug-553-an-early-copy-hid-a-truncation.md) | An early copy of the log can hide a later truncation (open) |
 | [554](bug-554-a-bookmark-ahead-of-the-backlog.md) | A bookmark was ahead of the files that waited to be read |

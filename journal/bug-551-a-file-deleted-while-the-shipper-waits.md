@@ -1,4 +1,4 @@
-# Bug 551: A shipper that waited for its branch missed a deleted file
+# Bug 551: A shipper that waited for its branch missed a deleted file (open)
 
 **How it showed.** The branch was down, and the shipper ran. The log was rotated, and the next file was deleted with 500 requests in it. The exact answer lacked them.
 
@@ -7,9 +7,13 @@
 **Cause.** The shipper counts the files that take the live name, and looks for as many that have been written since. The file that was live at its last look had been written since too, and stood in for the deleted one.
 
 **Fix.** That file is left out, as is a copy of it. It is known by its inode, or by its first lines unless those may be only a header.
+A tester found that its compressed copy still passed for the deleted file if the wait began in its first batch, or if it was short and none of its lines counted.
+So the first lines are now those of the newest cursor that was live, and a compressed file is also known by the time of the deleted one that the shipper has open, which logrotate keeps.
+
+**What is left.** With `compress` and `shred`, the file that the shipper has open is wiped, which changes its lines and its time. If the shipper had read none of it, nothing that it holds tells that file's copy from the deleted one. No fix has been tried for this case.
 
 A stopped shipper cannot tell that a live file which it never saw was deleted. That has a twin, and is a case of [bug 474](bug-474-a-file-deleted-out-of-turn.md).
 
-**Test.** `ship.TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted`.
+**Tests.** `ship.TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted`, `TestAFileThatIsDeletedDuringTheFirstBatchOfTheOneBeforeIsAdmitted` and `TestAFileThatIsDeletedAfterOneWithNoRequestsIsAdmitted`. `TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted` is marked as open.
 
 **Cost.** The alarm is false if the deleted file was empty, or if the live file is both rotated and replaced by an edit between two looks.

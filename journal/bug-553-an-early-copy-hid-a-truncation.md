@@ -11,7 +11,10 @@ The live file must have been written or emptied at least a minute after the last
 
 **What is left.** A copy that the shipper has not seen in that state. The files are then as after `copytruncate` and a quiet spell, so an alarm would come after each night on which a shipper was down.
 
-**Tests.** `ship.TestAnEarlyCopyDoesNotExplainALaterTruncation` and `TestACopyThatHadJustBeenMadeExplainsATruncation`. `TestATruncationAfterACopyThatTheShipperNeverSawIsAdmitted` is marked as open.
+**Tests.** `ship.TestAnEarlyCopyDoesNotExplainALaterTruncation` and `TestACopyThatHadJustBeenMadeExplainsATruncation`. `TestATruncationAfterACopyThatTheShipperNeverSawIsAdmitted` and `TestACopyThatKeepsTheLogsTimeExplainsATruncation` are marked as open.
 
 **Cost.** A cursor has a new field, `Early`, which earlier builds ignore. The alarm is false if nothing was written since the last look, as with any truncation that has no copy.
 So it is if `copytruncate` takes over 2 s to sync its copy, and the shipper stops just then for over a minute.
+
+A tester found one more false alarm, which this fix brought. A script copies a log that has been quiet for a minute with `cp -p`, and empties it a moment later. The copy has the log's old time, so a look between the two steps takes it for an early one.
+The tester tried going by the copy's time of birth, but a copy that was compressed later then hid a loss again. Waiting until the copy's time of change is 2 s old has not been tried. The fix stays, since a silent loss is worse.

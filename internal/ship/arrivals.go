@@ -187,8 +187,11 @@ func (f *file) mayBeWrittenSince(t time.Time) bool {
 func (s *inventory) wasLiveBefore(f *file) bool {
 	startsWith := func(head []byte) bool { return bytes.HasPrefix(f.head, head) && !s.parser.mayBeHeader(head) }
 	return s.source.kept[f.id] != nil ||
-		slices.ContainsFunc(s.files, func(kept *file) bool { return kept.unlisted && startsWith(kept.head) }) ||
-		slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool { return c.finishedIn(f) || c.ID == s.outbox.Live && startsWith(c.Head) })
+		slices.ContainsFunc(s.files, func(kept *file) bool {
+			info := deleted(kept.disk)
+			return kept.unlisted && (startsWith(kept.head) || info != nil && f.compressed() && f.version.Modified == info.ModTime().UnixNano())
+		}) ||
+		slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool { return c.finishedIn(f) || c == s.outbox.lastLive() && startsWith(c.Head) })
 }
 
 // isLink reports whether path is a second name for a file.

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -155,6 +156,73 @@ func TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted(t *testing.T) {
 	}
 }
 
+// Bug 551. The branch fails at the live file's first batch. Meanwhile the next file comes, and is deleted.
+func TestAFileThatIsDeletedDuringTheFirstBatchOfTheOneBeforeIsAdmitted(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	options := []string{"rotate 9", "create", "compress"}
+	w.writeLines("/old", 20)
+	w.age(2 * time.Hour)
+	w.expectAll()
+	w.logrotate(options...)
+	w.expectAll()
+	w.writeLines("/a", 20)
+	w.age(time.Hour) // the wait is that long, so the shipper lets go of the file
+	last := w.ship.outbox.Last
+	w.during = func() bool {
+		if w.ship.outbox.Last > last {
+			w.during = func() bool { return false }
+			w.logrotate(options...)
+			w.ship.letGo()
+			w.writeLines("/hot", 20)
+			w.logrotate(options...)
+			w.remove(".1.gz")
+			w.writeLines("/c", 20)
+		}
+		return false
+	}
+	if err := w.poll(); !errors.Is(err, errRotating) {
+		t.Fatalf("the look during which the log was rotated gave %v", err)
+	}
+	w.ship.looked = w.ship.looked.Add(-time.Hour - time.Minute)
+	w.ship.arrivals.since = w.ship.looked
+	w.expectTruth()
+}
+
+// waitsAtAnEmptyLog has the shipper see an empty live file. While it waits, that gains text, and the next file comes and is deleted.
+func waitsAtAnEmptyLog(t *testing.T, write func(*world), options ...string) {
+	w := newWorld(t)
+	options = append(options, "rotate 9", "create", "compress")
+	w.writeLines("/old", 20)
+	w.age(2 * time.Hour)
+	w.expectAll()
+	w.logrotate(options...)
+	w.expectAll()
+	w.ship.looked = w.ship.looked.Add(-time.Hour)
+	write(w)
+	w.logrotate(options...)
+	w.writeLines("/hot", 20)
+	w.logrotate(options...)
+	w.remove(".1.gz")
+	w.writeLines("/c", 20)
+	w.expectTruth()
+}
+
+// Bug 551. No line of the earlier file counts, so only its time tells its compressed copy.
+func TestAFileThatIsDeletedAfterOneWithNoRequestsIsAdmitted(t *testing.T) {
+	t.Parallel()
+	waitsAtAnEmptyLog(t, func(w *world) { w.write(fileHeader) })
+}
+
+// The file that the shipper has open is wiped, so nothing tells its compressed copy from the deleted file.
+func TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 551) {
+		return
+	}
+	waitsAtAnEmptyLog(t, func(w *world) { w.writeLines("/a", 3) }, "shred")
+}
+
 // Bug 553. logrotate's copy leaves the live file as it is.
 func TestAnEarlyCopyDoesNotExplainALaterTruncation(t *testing.T) {
 	for name, next := range map[string]func(*world){
@@ -233,4 +301,75 @@ func TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted(t *testing.T) 
 	w.reopen()
 	w.writeLines("/c", 20)
 	w.expectTruth()
+}
+
+// A failed delivery closes the deleted file. That changes the sum of the open files, which excuses the write.
+func TestWritesToADeletedLogWhileTheBranchIsDownAreAdmitted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 550) {
+		return
+	}
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	w.age(time.Hour)
+	deletions["rm"](w)
+	w.staysQuiet()
+	w.ship.letGo()
+	w.writeLines("/hot", 20)
+	w.expectTruth()
+}
+
+func TestWritesToALogUnderAnUnknownNameAreAdmittedAfterARestart(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 550) {
+		return
+	}
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	w.rename("", ".old")
+	w.put("", nil)
+	w.expectAll()
+	w.stop()
+	w.staysQuiet()
+	w.writeLines("/hot", 20)
+	w.expectTruth()
+}
+
+// The kernel reports a write after it has changed the file, so a look can fall between the two.
+func TestAWriteThatIsReportedLateRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	w.writeLines("/a", 20)
+	// The look finds another queue, which is empty, and the next finds the report.
+	queue := w.ship.writes.fd
+	w.ship.writes.fd = -1
+	w.expectAll()
+	w.ship.writes.close()
+	w.ship.writes.fd = queue
+	w.expectAll()
+	w.expectAdmitted(false)
+}
+
+// cp -p gives a new copy the time of a log that has long been quiet.
+func TestACopyThatKeepsTheLogsTimeExplainsATruncation(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 553) {
+		return
+	}
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	then := time.Now().Add(-time.Hour)
+	w.must(os.Chtimes(w.path(""), time.Time{}, then))
+	w.expectAll()
+	w.put(".1", w.content(""))
+	w.must(os.Chtimes(w.path(".1"), time.Time{}, then))
+	w.expectAll()
+	w.must(w.writer.Truncate(0))
+	w.writeLines("/c", 20)
+	w.expectAll()
+	w.expectAdmitted(false)
 }
