@@ -540,7 +540,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [512](bug-512-a-clock-ended-the-seat-of-a-wiped-etcd.md) | A clock that is far ahead ends a seat of a wiped etcd (open) |
 | [513](bug-513-a-long-last-stopped-some-starts.md) | A standing `last` just over the retention stopped the start at some hours |
 | [514](bug-514-an-alert-missed-a-loss-at-a-start.md) | `TreetopLogLinesLost` missed a loss that was found at a start |
-| [515](bug-515-old-tips-piled-up.md) | Old tips piled up in a mark's records, and a restart found no room for them |
+| [515](bug-515-old-tips-piled-up.md) | Old tips piled up in a mark's records, and a restart found no room for them (open) |
 | [516](bug-516-an-earlier-write-off-covered-a-revocation.md) | An earlier write-off covered a later revocation |
 | [517](bug-517-a-move-to-a-blind-roster.md) | A move to a blind roster needed a person |
 | [518](bug-518-a-failed-check-made-a-batch-old.md) | A failed check took `Treetop-New-Batch` from a batch |

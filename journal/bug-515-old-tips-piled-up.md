@@ -1,4 +1,4 @@
-# Bug 515: old tips piled up in a mark's records, and a restart found no room for them
+# Bug 515: old tips piled up in a mark's records, and a restart found no room for them (open)
 
 **How it showed.** A branch's disk was restored, wiped or swapped 20 to 40 times, each time with a faithful replay and exact answers. After a plain restart of a coordinator, the branch owed `~untraced` until `accept-loss`. No answer was wrong.
 
@@ -20,3 +20,23 @@ A tip that another coordinator has just stored stays, and so do those of the rec
 With real processes, a branch of 14 producers owed `~untraced` after 45 disks and a restart before the fix, and owes nothing now.
 
 **Cost.** A few hundred bytes of memory for each branch. After a restart the branch is still asked about the tips that its mark last left behind. Tips that had piled up before the upgrade can still need one `accept-loss`.
+
+## With etcd they still piled up
+
+**How it showed.** A tester with two coordinators and 9 producers saw `~untraced` in 3 of 46 runs, after 18 to 37 disks, twice with no restart.
+
+**Cause.** With 9 producers a mark is small with two tips, so it seldom moves. Once it has, each new process of the branch changes the outline in the large record, and etcd's watch gives that record back with its old tips.
+The new disk is still empty and cannot confirm them. So the mark is large again, and is stored with those and its newest: one more for every two disks. One coordinator is enough.
+
+**Fix.** A read leaves out the tips that memory has already merged from that record, or written to it (`unmet` in `roster/moved.go`). It rests on the same rule as the first fix, takes nothing out of a store, and costs nothing.
+Memory, the record and what was met must all have one generation. After an accepted loss, memory may have forgiven a tip that another coordinator's mark still holds.
+
+**Tests.** `roster.TestTipsThatEtcdGivesBackDoNotPileUp` failed after 16 disks. `TestATipFromBeforeAnAcceptanceIsNotTakenAsMet` fails without any one of the checks of the generation, in a read or in a write.
+With real processes, and two replays cut short to make the mark move, the large record grew to 7 or 8 tips in each of six runs before the fix, and three of them owed `~untraced`. It now stays at 3 tips in all six.
+With real losses among the replays, no answer was exact while a batch was lost.
+
+## What is open
+
+A coordinator that starts has met no tips, so it merges those that the mark left behind. If it writes before the branch has confirmed them, they are stored with the newest. With etcd it always does.
+Each such start adds a tip, if the disk has been replaced at least twice since the last. Only emptying the record that was left would end that, and that is the fix that gave a wrong answer.
+`roster.TestRestartsBetweenReplacedDisksPileUpNoTips` is expected to fail. Real processes, with a restart after every third disk, showed it in one of two runs, after 22 disks.

@@ -253,7 +253,7 @@ func (l *Ledger) absorb(ctx context.Context, from *sink, key string, value []byt
 	}
 	for branch, mark := range stored.Marks {
 		l.withMark(branch, func(held *heldMark) {
-			held.mark, held.unsaved = held.mark.mergeStored(mark), held.unsaved|copyBit
+			held.mark, held.unsaved = held.mark.mergeStored(held.unmet(place{from, key}, mark)), held.unsaved|copyBit
 			held.noteRecord(key)
 			held.met[place{from, key}] = tipsOf(mark)
 		})

@@ -81,6 +81,15 @@ func (h *heldMark) metTips(store *sink, branch string) []lineage.Tip {
 	return met.tips
 }
 
+// unmet returns a stored mark without the tips that memory has already merged from that place, or written to it.
+// etcd gives a record back at each write of an outline. Its old tips would return while a new disk cannot confirm them, and be stored again.
+func (h *heldMark) unmet(at place, stored Mark) Mark {
+	if met := h.met[at]; met.generation == h.mark.Generation && met.generation == stored.Generation {
+		stored.Tips = slices.DeleteFunc(slices.Clone(stored.Tips), func(t lineage.Tip) bool { return slices.ContainsFunc(met.tips, t.Same) })
+	}
+	return stored
+}
+
 // dropMetTips prepares a stored record for its merge with a write.
 func (r *record) dropMetTips(write *record) {
 	for branch, mark := range write.Marks {

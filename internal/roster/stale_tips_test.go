@@ -107,6 +107,12 @@ func TestNoWriteOfAMovedMarkLosesATip(t *testing.T) {
 				seeTip(l, tip)
 			case 2:
 				check(t, l.load(t.Context(), l.shared))
+				mark := l.Mark("b1")
+				for _, disk := range saved[etcd] {
+					if mark.Progress[untraced] == 0 && !slices.ContainsFunc(mark.Tips, func(tip lineage.Tip) bool { return slices.Contains(holds[tip.Seq], disk) }) {
+						t.Fatalf("seed %d: in step %d, a read has missed the tip of disk %d", seed, step, disk)
+					}
+				}
 			case 3:
 				ledgers[i], unsaved[i] = started(t, folders[i], etcd), nil
 			case 4:
