@@ -51,3 +51,14 @@ The same commands, alternately and three times each. The host was busier than be
 | a core's share for 3,000 updates a second | 3.5 to 4.7% | **3.9 to 5.6%** |
 
 Those batches have 10,000 and 300 updates. One sender of tiny batches pays far more for the syncs: see [bug 20](bug-20-an-old-disk-counted-too-soon.md).
+
+## After the eleventh check
+
+The same commands, alternately and three times each. Only these rows of the output were kept, so the familiar question was not timed again.
+
+| Each run | `368bc46` | `e73dd08` |
+| --- | --- | --- |
+| the slower of two first-time questions that may use what upkeep has learned | 1.76, 1.77, 1.77 s | 0.64, 0.67, 0.72 s |
+| intake of TSV, in million updates a second | 1.07, 1.23, 1.30 | **0.97, 0.97, 0.99** |
+| intake of JSON | 0.55, 0.64, 0.73 | **0.47, 0.52, 0.55** |
+| a core's share for 3,000 updates a second | 2.8 to 4.5% | **3.8 to 5.4%** |

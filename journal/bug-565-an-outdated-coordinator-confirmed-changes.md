@@ -17,4 +17,5 @@ A second tester found that invitations did not wait, which `TestAnInvitationOnAn
 With real processes the edit is now refused, over HTTP and by SIGHUP.
 
 **Cost.** Nobody can be invited or join while the coordinator is outdated. Storing the roster that it lacks takes 2 s longer. Those waits for witnesses take up to 25 s.
+A third tester found that `invite`, `revoke` and `roster` gave up after 15 s of that. They now wait a minute, also for a server that hangs: `TestChangesOutlastAWaitForWitnesses` in `cmd/treetop`.
 An edit of the roster file that a start finds while the coordinator is outdated is only logged, and needs SIGHUP after the recovery.

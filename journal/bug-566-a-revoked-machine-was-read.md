@@ -26,5 +26,6 @@ And any revocation that came after the machine was last heard voided its reports
 **Cost.** A branch whose reports are dropped is unbounded at every coordinator until its next machine answers. That can follow an ordinary revocation, if etcd takes over 2 s to tell of it, or the clocks differ by as much.
 
 **Still open.** A lone coordinator on an old disk keeps what it read from the thief if eight more revocations followed, or if it restarted before a witness came. The case `8` of the second test is marked.
+One fix is left to try there: to drop the reports of every machine that was heard. That would spread the cost in bug 568 to every branch.
 So does one that is cut off from etcd for under 2 s. Two coordinators' clocks are compared, so one that is behind keeps what it read for that long after the revocation. After a restart during a cut, the revocation must name its branch, which one with `--force` may not.
 [Bug 568](bug-568-a-thief-raised-a-mark-before-any-witness.md) is what stays of the marks.

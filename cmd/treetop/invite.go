@@ -16,7 +16,7 @@ import (
 )
 
 func newInviteCommand() *cobra.Command {
-	var server serverFlags
+	server := serverFlags{patience: time.Minute}
 	var coordinators []string
 	var life time.Duration
 	cmd := &cobra.Command{

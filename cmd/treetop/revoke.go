@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +14,7 @@ import (
 )
 
 func newRevokeCommand() *cobra.Command {
-	var server serverFlags
+	server := serverFlags{patience: time.Minute}
 	var common client.RevocationRequest
 	var dir string
 	cmd := &cobra.Command{

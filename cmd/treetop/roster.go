@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +14,7 @@ import (
 )
 
 func newRosterCommand() *cobra.Command {
-	var server serverFlags
+	server := serverFlags{patience: time.Minute}
 	var edit client.RosterEdit
 	cmd := &cobra.Command{
 		Use:   "roster [FILE]",
