@@ -14,15 +14,16 @@ If there is such a report, and neither the folder nor any file of the log has ch
 Nor is there if something else changes in the folder or the log between the same two looks, or in the 2 s before, as when the server reopens its log while the shipper waits for its branch. Only the live file's folder is watched.
 Any later write that the shipper does see is admitted, but for its own moment.
 
-A tester found two more cases, with real programs. No fix has been tried for either.
+A tester found two more cases, with real programs.
 
-- After a quiet minute, a failed delivery makes the shipper close the deleted file. That file then leaves the sum by which the shipper sees changes, so a write to it before the next look is excused.
+- After a quiet minute, a failed delivery makes the shipper close the deleted file. That file then left the sum by which the shipper sees changes, so a write to it before the next look was excused.
+  Now the shipper takes the file out of the last look's sum too, and the write is admitted (`TestWritesToADeletedLogWhileTheBranchIsDownAreAdmitted`, `TestClosingADeletedLogRaisesNoAlarm`).
 - The log was renamed to a name that the shipper does not know, such as `access.log.old`, and the shipper restarts. It does not watch that name, so no write to it is ever admitted.
 
 The outbox could note that such a file is being kept for the server, and the shipper admit a loss when it has to close it. That alarm would be false whenever the server is stopped.
 
 **Tests.** `ship.TestADeletedLogIsFollowedThroughAQuietMinute`, `TestWritesToADeletedLogAreAdmittedAfterARestart`, `TestOtherWritesInTheFolderRaiseNoAlarm` and `TestAWriteThatIsReportedLateRaisesNoAlarm`.
-`TestWritesToADeletedLogWhileTheShipperIsDownAreAdmitted`, `TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted`, `TestWritesToADeletedLogWhileTheBranchIsDownAreAdmitted` and `TestWritesToALogUnderAnUnknownNameAreAdmittedAfterARestart` are marked as open.
+`TestWritesToADeletedLogWhileTheShipperIsDownAreAdmitted`, `TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted` and `TestWritesToALogUnderAnUnknownNameAreAdmittedAfterARestart` are marked as open.
 
 **Cost.** A second inotify instance for each shipper. If the server is stopped when rotation deletes its last file, that file's room is freed only when the server logs again, or when the branch refuses a batch.
 The alarm is false if somebody empties a deleted file through `/proc`.

@@ -75,16 +75,19 @@ func (src *source) mayBeWritten(base string) bool {
 
 // stateSum changes whenever one of the files is written, or a name comes or goes in the folder.
 func (s *series) stateSum(folder string) (sum int64) {
-	add := func(info os.FileInfo, err error) {
-		if err == nil {
-			sum += info.Size() + info.Sys().(*syscall.Stat_t).Ctim.Nano()
-		}
-	}
-	add(os.Stat(folder))
+	sum = stateOf(os.Stat(folder))
 	for _, f := range s.files {
-		add(f.disk.Stat())
+		sum += stateOf(f.disk.Stat())
 	}
 	return sum
+}
+
+// stateOf is one file's part of a stateSum.
+func stateOf(info os.FileInfo, err error) int64 {
+	if err != nil {
+		return 0
+	}
+	return info.Size() + info.Sys().(*syscall.Stat_t).Ctim.Nano()
 }
 
 // noteLostWrites admits the lines that the server has written to a deleted file which the shipper does not have open.

@@ -303,12 +303,9 @@ func TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted(t *testing.T) 
 	w.expectTruth()
 }
 
-// A failed delivery closes the deleted file. That changes the sum of the open files, which excuses the write.
+// Bug 550. A failed delivery closes the deleted file, which so leaves the sum of the open files.
 func TestWritesToADeletedLogWhileTheBranchIsDownAreAdmitted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 550) {
-		return
-	}
 	w := newWorld(t)
 	w.writeLines("/a", 20)
 	w.expectAll()
@@ -318,6 +315,22 @@ func TestWritesToADeletedLogWhileTheBranchIsDownAreAdmitted(t *testing.T) {
 	w.ship.letGo()
 	w.writeLines("/hot", 20)
 	w.expectTruth()
+}
+
+func TestClosingADeletedLogRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	w.age(time.Hour)
+	deletions["rm"](w)
+	w.staysQuiet()
+	w.ship.letGo()
+	w.expectAll()
+	w.reopen()
+	w.writeLines("/c", 20)
+	w.expectAll()
+	w.expectAdmitted(false)
 }
 
 func TestWritesToALogUnderAnUnknownNameAreAdmittedAfterARestart(t *testing.T) {

@@ -381,6 +381,7 @@ func (s *shipper) letGo() {
 	}
 	for id, k := range s.source.kept {
 		if f := (&file{name: name{id: id, live: true}, disk: k.disk}); s.isSpent(f) {
+			s.writes.state -= stateOf(k.disk.Stat()) // that it leaves the sum must not excuse a write to it
 			for _, same := range open {
 				if same.id == id {
 					same.close()
