@@ -18,12 +18,14 @@ A tester found two more cases, with real programs.
 
 - After a quiet minute, a failed delivery makes the shipper close the deleted file. That file then left the sum by which the shipper sees changes, so a write to it before the next look was excused.
   Now the shipper takes the file out of the last look's sum too, and the write is admitted (`TestWritesToADeletedLogWhileTheBranchIsDownAreAdmitted`, `TestClosingADeletedLogRaisesNoAlarm`).
-- The log was renamed to a name that the shipper does not know, such as `access.log.old`, and the shipper restarts. It does not watch that name, so no write to it is ever admitted.
+- The log was renamed to a name that the shipper does not know, such as `access.log.old`, and the shipper restarts. It did not watch that name, so no write to it was ever admitted.
+  Now a write under any name counts, if the file has the inode and the first lines of the newest stretch that was live, and no listed file holds that (`TestWritesToALogUnderAnUnknownNameAreAdmittedAfterARestart`, `TestOtherWritesBesideALogUnderAnUnknownNameRaiseNoAlarm`).
+  That has the same gaps as for a deleted file. It also misses a log that was empty when it was renamed, or was moved to another folder. An empty one has no stretch, and the new live file takes the place of its inode in the outbox.
 
 The outbox could note that such a file is being kept for the server, and the shipper admit a loss when it has to close it. That alarm would be false whenever the server is stopped.
 
 **Tests.** `ship.TestADeletedLogIsFollowedThroughAQuietMinute`, `TestWritesToADeletedLogAreAdmittedAfterARestart`, `TestOtherWritesInTheFolderRaiseNoAlarm` and `TestAWriteThatIsReportedLateRaisesNoAlarm`.
-`TestWritesToADeletedLogWhileTheShipperIsDownAreAdmitted`, `TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted` and `TestWritesToALogUnderAnUnknownNameAreAdmittedAfterARestart` are marked as open.
+`TestWritesToADeletedLogWhileTheShipperIsDownAreAdmitted`, `TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted` and `TestWritesToAnEmptyLogUnderAnUnknownNameAreAdmittedAfterARestart` are marked as open.
 
 **Cost.** A second inotify instance for each shipper. If the server is stopped when rotation deletes its last file, that file's room is freed only when the server logs again, or when the branch refuses a batch.
-The alarm is false if somebody empties a deleted file through `/proc`.
+The alarm is false if somebody empties a deleted file through `/proc`, or adds to the renamed one by hand. While the newest stretch is in no listed file, each reported write to another file in the folder costs an `lstat`.

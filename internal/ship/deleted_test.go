@@ -333,11 +333,47 @@ func TestClosingADeletedLogRaisesNoAlarm(t *testing.T) {
 	w.expectAdmitted(false)
 }
 
-func TestWritesToALogUnderAnUnknownNameAreAdmittedAfterARestart(t *testing.T) {
+// The second file has the inode of the log, but other lines.
+func TestOtherWritesBesideALogUnderAnUnknownNameRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	w.rename("", ".old")
+	w.put("", nil)
+	w.put("~", nil)
+	w.expectAll()
+	w.stop()
+	w.staysQuiet()
+	for _, ending := range []string{"~", ".old"} {
+		w.must(os.WriteFile(w.path(ending), []byte("an error\n"), 0o600))
+		w.expectAll()
+	}
+	w.expectAdmitted(false)
+}
+
+// Nothing has been read from the file, so the outbox has nothing to know it by.
+func TestWritesToAnEmptyLogUnderAnUnknownNameAreAdmittedAfterARestart(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, 550) {
 		return
 	}
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	renamesTo(".1")(w)
+	w.expectAll()
+	w.rename("", ".old")
+	w.put("", nil)
+	w.expectAll()
+	w.stop()
+	w.staysQuiet()
+	w.writeLines("/hot", 20)
+	w.expectTruth()
+}
+
+// Bug 550.
+func TestWritesToALogUnderAnUnknownNameAreAdmittedAfterARestart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.writeLines("/a", 20)
 	w.expectAll()
