@@ -10,10 +10,12 @@
 A tester found that its compressed copy still passed for the deleted file if the wait began in its first batch, or if it was short and none of its lines counted.
 So the first lines are now those of the newest cursor that was live, and a compressed file is also known by the time of the deleted one that the shipper has open, which logrotate keeps.
 
-**What is left.** With `compress` and `shred`, the file that the shipper has open is wiped, which changes its lines and its time. If the shipper had read none of it, nothing that it holds tells that file's copy from the deleted one. No fix has been tried for this case.
+With `compress` and `shred`, the file that the shipper has open is wiped, which changes its lines and its time. But logrotate wipes it after it has made the copy, and before it compresses any later file. So a compressed file that was born by the time of the wiping is left out too.
+
+**What is left.** That last case, on a file system without times of birth. The copy's other times do not serve: each renaming sets its time of change, and with `delaycompress` the next file is also last written before the wiping.
 
 A stopped shipper cannot tell that a live file which it never saw was deleted. That has a twin, and is a case of [bug 474](bug-474-a-file-deleted-out-of-turn.md).
 
-**Tests.** `ship.TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted`, `TestAFileThatIsDeletedDuringTheFirstBatchOfTheOneBeforeIsAdmitted` and `TestAFileThatIsDeletedAfterOneWithNoRequestsIsAdmitted`. `TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted` is marked as open.
+**Tests.** `ship.TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted`, `TestAFileThatIsDeletedDuringTheFirstBatchOfTheOneBeforeIsAdmitted` and `TestAFileThatIsDeletedAfterOneWithNoRequestsIsAdmitted`. For `shred`, `TestShreddingWhileTheShipperWaitsRaisesNoAlarm` and `TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted`, which is marked as open where there are no times of birth.
 
-**Cost.** The alarm is false if the deleted file was empty, or if the live file is both rotated and replaced by an edit between two looks.
+**Cost.** The alarm is false if the deleted file was empty, or if the live file is both rotated and replaced by an edit between two looks. So it is if the next file is compressed within the same tick of the clock as the wiping.

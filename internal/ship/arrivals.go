@@ -189,7 +189,13 @@ func (s *inventory) wasLiveBefore(f *file) bool {
 	return s.source.kept[f.id] != nil ||
 		slices.ContainsFunc(s.files, func(kept *file) bool {
 			info := deleted(kept.disk)
-			return kept.unlisted && (startsWith(kept.head) || info != nil && f.compressed() && f.version.Modified == info.ModTime().UnixNano())
+			if !kept.unlisted || info == nil || !f.compressed() {
+				return kept.unlisted && startsWith(kept.head)
+			}
+			// shred wipes a file once its copy has been made, and before any later file is compressed.
+			written := info.ModTime().UnixNano()
+			wiped := len(kept.head) == 0 && written != s.outbox.IdleModified
+			return startsWith(kept.head) || f.version.Modified == written || wiped && f.born() != 0 && f.born() <= written
 		}) ||
 		slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool { return c.finishedIn(f) || c == s.outbox.lastLive() && startsWith(c.Head) })
 }

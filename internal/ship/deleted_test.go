@@ -214,11 +214,35 @@ func TestAFileThatIsDeletedAfterOneWithNoRequestsIsAdmitted(t *testing.T) {
 	waitsAtAnEmptyLog(t, func(w *world) { w.write(fileHeader) })
 }
 
-// The file that the shipper has open is wiped, so nothing tells its compressed copy from the deleted file.
+func TestShreddingWhileTheShipperWaitsRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	for _, packing := range []string{"compress", "compress\ndelaycompress"} {
+		for _, lines := range []int{0, 3} {
+			w := newWorld(t)
+			options := []string{"rotate 9", "create", "shred", packing}
+			w.writeLines("/old", 20)
+			w.expectAll()
+			w.logrotate(options...)
+			w.age(2 * time.Hour)
+			w.expectAll()
+			w.ship.looked = w.ship.looked.Add(-time.Hour)
+			for _, n := range []int{lines, 20, 0} {
+				time.Sleep(20 * time.Millisecond) // so that each rotation has its own tick of the files' clock
+				w.writeLines("/a", n)
+				w.logrotate(options...)
+			}
+			w.expectAll()
+			w.expectAdmitted(false)
+			w.stop()
+		}
+	}
+}
+
+// Bug 551. The file that the shipper has open is wiped, so only the moment of that tells its compressed copy from the deleted file.
 func TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 551) {
-		return
+	if sight(t.TempDir()).born.Sec == 0 && knownbug.Open(t, 551) {
+		return // the bug is left where there are no times of birth
 	}
 	waitsAtAnEmptyLog(t, func(w *world) { w.writeLines("/a", 3) }, "shred")
 }
