@@ -14,6 +14,10 @@ With `compress` and `shred`, the file that the shipper has open is wiped, which 
 
 **What is left.** That last case, on a file system without times of birth. The copy's other times do not serve: each renaming sets its time of change, and with `delaycompress` the next file is also last written before the wiping.
 
+Knowing a copy by its time has a false alarm. With `shred` and `delaycompress`, logrotate makes the new live file in the tick in which it has wiped an old one. If that stays empty, and is compressed during the same wait, it passes for the wiped file's copy.
+With real programs that showed in 7 runs of 10 before the rule about times of birth, and in 8 of 10 after. `TestAnEmptyLogWithTheTimeOfAShreddedOneRaisesNoAlarm` is marked as open.
+A wiped file could go by the time of birth alone, but a file with no whole line passes for a wiped one, and its copy would hide a loss again. So the alarm stays.
+
 A stopped shipper cannot tell that a live file which it never saw was deleted. That has a twin, and is a case of [bug 474](bug-474-a-file-deleted-out-of-turn.md).
 
 **Tests.** `ship.TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted`, `TestAFileThatIsDeletedDuringTheFirstBatchOfTheOneBeforeIsAdmitted` and `TestAFileThatIsDeletedAfterOneWithNoRequestsIsAdmitted`. For `shred`, `TestShreddingWhileTheShipperWaitsRaisesNoAlarm` and `TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted`, which is marked as open where there are no times of birth.

@@ -446,3 +446,28 @@ func TestACopyThatKeepsTheLogsTimeExplainsATruncation(t *testing.T) {
 	w.expectAll()
 	w.expectAdmitted(false)
 }
+
+// With delaycompress, logrotate makes the new live file just after it has wiped an old one, so the two may have one time.
+func TestAnEmptyLogWithTheTimeOfAShreddedOneRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 551) {
+		return
+	}
+	w := newWorld(t)
+	rotate := func() {
+		time.Sleep(20 * time.Millisecond) // so that each rotation has its own tick of the files' clock
+		w.logrotate("rotate 9", "create", "shred", "compress", "delaycompress")
+	}
+	w.writeLines("/a", 20)
+	w.expectAll()
+	rotate()
+	w.writeLines("/a", 20)
+	rotate()
+	for _, k := range w.ship.source.kept {
+		w.must(os.Chtimes(w.path(""), time.Time{}, deleted(k.disk).ModTime()))
+	}
+	rotate()
+	rotate()
+	w.expectAll()
+	w.expectAdmitted(false)
+}
