@@ -214,11 +214,35 @@ func TestAFileThatIsDeletedAfterOneWithNoRequestsIsAdmitted(t *testing.T) {
 	waitsAtAnEmptyLog(t, func(w *world) { w.write(fileHeader) })
 }
 
-// The file that the shipper has open is wiped, so nothing tells its compressed copy from the deleted file.
+func TestShreddingWhileTheShipperWaitsRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	for _, packing := range []string{"compress", "compress\ndelaycompress"} {
+		for _, lines := range []int{0, 3} {
+			w := newWorld(t)
+			options := []string{"rotate 9", "create", "shred", packing}
+			w.writeLines("/old", 20)
+			w.expectAll()
+			w.logrotate(options...)
+			w.age(2 * time.Hour)
+			w.expectAll()
+			w.ship.looked = w.ship.looked.Add(-time.Hour)
+			for _, n := range []int{lines, 20, 0} {
+				time.Sleep(20 * time.Millisecond) // so that each rotation has its own tick of the files' clock
+				w.writeLines("/a", n)
+				w.logrotate(options...)
+			}
+			w.expectAll()
+			w.expectAdmitted(false)
+			w.stop()
+		}
+	}
+}
+
+// Bug 551. The file that the shipper has open is wiped, so only the moment of that tells its compressed copy from the deleted file.
 func TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 551) {
-		return
+	if sight(t.TempDir()).born.Sec == 0 && knownbug.Open(t, 551) {
+		return // the bug is left where there are no times of birth
 	}
 	waitsAtAnEmptyLog(t, func(w *world) { w.writeLines("/a", 3) }, "shred")
 }
@@ -303,12 +327,9 @@ func TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted(t *testing.T) 
 	w.expectTruth()
 }
 
-// A failed delivery closes the deleted file. That changes the sum of the open files, which excuses the write.
+// Bug 550. A failed delivery closes the deleted file, which so leaves the sum of the open files.
 func TestWritesToADeletedLogWhileTheBranchIsDownAreAdmitted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 550) {
-		return
-	}
 	w := newWorld(t)
 	w.writeLines("/a", 20)
 	w.expectAll()
@@ -320,11 +341,63 @@ func TestWritesToADeletedLogWhileTheBranchIsDownAreAdmitted(t *testing.T) {
 	w.expectTruth()
 }
 
-func TestWritesToALogUnderAnUnknownNameAreAdmittedAfterARestart(t *testing.T) {
+func TestClosingADeletedLogRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	w.age(time.Hour)
+	deletions["rm"](w)
+	w.staysQuiet()
+	w.ship.letGo()
+	w.expectAll()
+	w.reopen()
+	w.writeLines("/c", 20)
+	w.expectAll()
+	w.expectAdmitted(false)
+}
+
+// The second file has the inode of the log, but other lines.
+func TestOtherWritesBesideALogUnderAnUnknownNameRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.expectAll()
+	w.rename("", ".old")
+	w.put("", nil)
+	w.put("~", nil)
+	w.expectAll()
+	w.stop()
+	w.staysQuiet()
+	for _, ending := range []string{"~", ".old"} {
+		w.must(os.WriteFile(w.path(ending), []byte("an error\n"), 0o600))
+		w.expectAll()
+	}
+	w.expectAdmitted(false)
+}
+
+// Nothing has been read from the file, so the outbox has nothing to know it by.
+func TestWritesToAnEmptyLogUnderAnUnknownNameAreAdmittedAfterARestart(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, 550) {
 		return
 	}
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	renamesTo(".1")(w)
+	w.expectAll()
+	w.rename("", ".old")
+	w.put("", nil)
+	w.expectAll()
+	w.stop()
+	w.staysQuiet()
+	w.writeLines("/hot", 20)
+	w.expectTruth()
+}
+
+// Bug 550.
+func TestWritesToALogUnderAnUnknownNameAreAdmittedAfterARestart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.writeLines("/a", 20)
 	w.expectAll()
@@ -370,6 +443,31 @@ func TestACopyThatKeepsTheLogsTimeExplainsATruncation(t *testing.T) {
 	w.expectAll()
 	w.must(w.writer.Truncate(0))
 	w.writeLines("/c", 20)
+	w.expectAll()
+	w.expectAdmitted(false)
+}
+
+// With delaycompress, logrotate makes the new live file just after it has wiped an old one, so the two may have one time.
+func TestAnEmptyLogWithTheTimeOfAShreddedOneRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 551) {
+		return
+	}
+	w := newWorld(t)
+	rotate := func() {
+		time.Sleep(20 * time.Millisecond) // so that each rotation has its own tick of the files' clock
+		w.logrotate("rotate 9", "create", "shred", "compress", "delaycompress")
+	}
+	w.writeLines("/a", 20)
+	w.expectAll()
+	rotate()
+	w.writeLines("/a", 20)
+	rotate()
+	for _, k := range w.ship.source.kept {
+		w.must(os.Chtimes(w.path(""), time.Time{}, deleted(k.disk).ModTime()))
+	}
+	rotate()
+	rotate()
 	w.expectAll()
 	w.expectAdmitted(false)
 }
