@@ -62,3 +62,16 @@ The same commands, alternately and three times each. Only these rows of the outp
 | intake of TSV, in million updates a second | 1.07, 1.23, 1.30 | **0.97, 0.97, 0.99** |
 | intake of JSON | 0.55, 0.64, 0.73 | **0.47, 0.52, 0.55** |
 | a core's share for 3,000 updates a second | 2.8 to 4.5% | **3.8 to 5.4%** |
+
+Once more, with the other rows:
+
+| The range over the runs | `368bc46` | `48fa64b` |
+| --- | --- | --- |
+| a familiar question: median | 0.63 to 0.67 s | 0.64 s |
+| the same: worst | 0.70 s | **0.71 s** |
+| a first-time question that uses no memory: median | 2.1 to 2.6 s | 1.8 to 2.1 s |
+| the same: worst | 3.9 s | 2.1 s |
+| the same: rounds by `bytes_saved` | 2 | **3** |
+| intake of TSV, in million updates a second | 1.10, 1.16, 1.28 | **0.89, 1.02, 1.03** |
+| intake of JSON | 0.58, 0.67, 0.75 | **0.50, 0.54, 0.57** |
+| a core's share for 3,000 updates a second | 2.4 to 3.6% | **3.5 to 4.7%** |

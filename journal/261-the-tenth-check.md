@@ -150,6 +150,8 @@ Real power cuts and torn writes, reverts with memory, a rogue's share of memory 
 
 ## On the fixes that followed
 
+The builds `58290af`, `64a5d36`, `de71fcf` and `90f5c3e` were steps from `036f43a` to `0e3b8df`. They are not in the history, which has that work as three commits.
+
 The checker's author left a script that repeats a part of this with new seeds: nine random runs, the 15 scenarios, three runs of the lab, two upgrades, imitated power cuts, three members of etcd, and the memory case. One of the authors ran it twice.
 
 | Build | Faults | Answers | Runs that pass `-strict` | The others showed | Peak with `--memory 256` |

@@ -29,3 +29,5 @@ The outbox could note that such a file is being kept for the server, and the shi
 
 **Cost.** A second inotify instance for each shipper. If the server is stopped when rotation deletes its last file, that file's room is freed only when the server logs again, or when the branch refuses a batch.
 The alarm is false if somebody empties a deleted file through `/proc`, or adds to the renamed one by hand. While the newest stretch is in no listed file, each reported write to another file in the folder costs an `lstat`.
+
+**Its last tester** found two more false alarms, each after a restart of the shipper: a log that a person renames to an unknown name and later to a known one, and `touch -m` of such a file. The totals were right.

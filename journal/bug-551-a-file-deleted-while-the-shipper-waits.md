@@ -23,3 +23,5 @@ A stopped shipper cannot tell that a live file which it never saw was deleted. T
 **Tests.** `ship.TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted`, `TestAFileThatIsDeletedDuringTheFirstBatchOfTheOneBeforeIsAdmitted` and `TestAFileThatIsDeletedAfterOneWithNoRequestsIsAdmitted`. For `shred`, `TestShreddingWhileTheShipperWaitsRaisesNoAlarm` and `TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted`, which is marked as open where there are no times of birth.
 
 **Cost.** The alarm is false if the deleted file was empty, or if the live file is both rotated and replaced by an edit between two looks. So it is if the next file is compressed within the same tick of the clock as the wiping.
+
+**Its last tester** found that the fix for `shred` widens the false alarm with `delaycompress`. With the branch down over five rotations and one log empty, it came in 11 runs of 15, and before in none. We kept the fix, since it ends a silent loss.
