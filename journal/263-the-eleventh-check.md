@@ -17,6 +17,12 @@ No answer was false of the snapshots that it named. But exact answers did lack a
 Each also ran stories: upgrades from `368bc46` and `036f43a` with old folders, ledgers, outboxes and backups, imitated power cuts, full disks, damaged files and added counters. Nothing was lost.
 On `a6de41f` there were stories for P62, P63, P67, P68 and P71 to P73 too, and none broke its promise. The busiest 20 s took 46% of a link, and a branch of 5 million keys peaked at 354 MiB.
 
+## With 2,400 branches
+
+One of the authors ran [the eighth check's command](255-the-eighth-check.md#with-2400-branches) on `48fa64b`, with nothing else on the machine. All 878 answers were checked, and none was wrong. No link carried over 42.4%.
+In the first minute 24 of 225 questions were refused. With the faults and the killed coordinator none was, and the longest wait was 55 s. After the faults, one of six answers listed a branch as `late`, which we did not trace.
+The emulator did not keep time, so the run says nothing of speed.
+
 ## The checker
 
 It is a copy of the separate one. Two second readers compared them, and got the same verdicts on nine saved records.
