@@ -20,7 +20,7 @@ On `a6de41f` there were stories for P62, P63, P67, P68 and P71 to P73 too, and n
 ## With 2,400 branches
 
 One of the authors ran [the eighth check's command](255-the-eighth-check.md#with-2400-branches) on `48fa64b`, with nothing else on the machine. All 878 answers were checked, and none was wrong. No link carried over 42.4%.
-In the first minute 24 of 225 questions were refused. With the faults and the killed coordinator none was, and the longest wait was 55 s. After the faults, one of six answers listed a branch as `late`, which we did not trace.
+In the first minute 24 of 225 questions were refused. With the faults and the killed coordinator none was, and the longest wait was 55 s. Just after the faults, two of six answers were still incomplete, though they had every branch that the lab held to be healthy.
 The emulator did not keep time, so the run says nothing of speed.
 
 ## The checker
