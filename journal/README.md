@@ -468,7 +468,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [371](bug-371-a-repeated-batch-excused-a-gap.md) | After an accepted loss, a repeated batch hid a gap |
 | [372](bug-372-a-roster-that-grew.md) | A roster at the size limit was stored and could not be read |
 | [373](bug-373-a-clock-ended-seats.md) | A clock that was far ahead ended the other coordinators' seats |
-| [374](bug-374-an-old-branchs-overflow.md) | The overflow of a branch of `789d2df` became exact, and was a row (open) |
+| [374](bug-374-an-old-branchs-overflow.md) | The overflow of a branch of `789d2df` became exact, and was a row |
 | [375](bug-375-two-etcds.md) | Coordinators on two etcd clusters miss each other's changes (open) |
 | [376](bug-376-a-hundred-rotations.md) | A branch could not follow a hundred rotations |
 | [380](bug-380-a-monitor-looked-like-an-edit.md) | After an outage, a monitor's requests looked like an edited log |

@@ -1,4 +1,4 @@
-# Bug 374: the overflow of a branch of `789d2df` became exact, and was a row (open, in part)
+# Bug 374: the overflow of a branch of `789d2df` became exact, and was a row
 
 **How it showed.** A full branch of that build had counted 100 requests for a new key as `(other)`. An incomplete answer had a row `(other)` of at least 100.
 Once the branch had room, as a retention can give it with nobody's doing, the answer was `exact (other)=100 /a=2 /b=1`.
@@ -7,12 +7,13 @@ Once the branch had room, as a retention can give it with nobody's doing, the an
 
 **Cause.** That build does not tell what it has not named ([bug 60](bug-60-flood-of-urls.md)). A coordinator took its gaps for an overflow only while it was nearly full.
 
-**Fix.** A batch that overflows both names its counters and leaves them out. So a coordinator also doubts such a branch if some counter was left out in or after the first batch that named it. While it doubts one, a ranking has no row `(other)`.
+**Fix.** A batch that overflows leaves its counters out. So a coordinator doubts every gap of such a branch. While it doubts one, a ranking has no row `(other)`.
 
-**Test.** `coordinator.TestTheOverflowOfThatBuildIsNoRowAndIsNotExactOnceItHasRoom`.
+At first it doubted only a counter that was left out in or after the first batch that named it. But a batch that is partial in a counter does not name it, so a branch whose batches had all been partial was still exact.
+We had left that open for its cost. A second reader pointed out that a cost is no reason to keep a wrong answer.
+
+**Test.** `coordinator.TestTheOverflowOfThatBuildIsNoRowAndIsNotExactOnceItHasRoom`. The cases "always partial" and "named only later" fail with the first fix.
 
 **Cost.** Such an answer may have one row fewer than was asked for. Until it is upgraded, a doubted branch is listed as full wherever the window has a gap in a counter that is asked for.
-One whose shipper has missed lines is doubted too. The answer advises to upgrade it.
-
-**Still open.** A batch that is partial in a counter does not name it. If all batches up to the last overflow were partial in its counters, the branch looks like one whose log has no cache status, or which gained a counter.
-Its answers are exact once it has room, and say "partly counted". To doubt all of those would make a fleet's answers incomplete during every upgrade from that build. The test's case "always partial" is marked as expected to fail.
+That includes one whose shipper has missed lines, whose log has no cache status, or which gained a counter. Such answers were only partly counted anyway, and those about its other counters stay exact.
+The answer advises to upgrade it.

@@ -13,7 +13,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/rogue"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/ship"
@@ -226,10 +225,10 @@ func TestTheOverflowOfThatBuildIsNoRowAndIsNotExactOnceItHasRoom(t *testing.T) {
 		overflowOfThatBuild(t, &wire.Gap{Counters: 1, FirstLeftOut: 2, FirstNamed: 1, LastNamed: 1})
 	})
 	t.Run("always partial", func(t *testing.T) {
-		if knownbug.Open(t, 374) {
-			return
-		}
 		overflowOfThatBuild(t, &wire.Gap{Counters: 1, FirstLeftOut: 1})
+	})
+	t.Run("named only later", func(t *testing.T) {
+		overflowOfThatBuild(t, &wire.Gap{Counters: 1, FirstLeftOut: 1, AfterLeftOut: 1, FirstNamed: 2, LastNamed: 2})
 	})
 }
 

@@ -80,10 +80,9 @@ func (c *Coverage) Gap(counter int) Gap {
 	return Gap{}
 }
 
-// MayHoldOverflow reports whether a counter was left out in or after the first batch that named it. One that overflows a full branch does both.
-func (c *Coverage) MayHoldOverflow() bool {
-	return slices.ContainsFunc(c.Gaps, func(g Gap) bool { return g.Named[1] != 0 && g.LeftOut[1] >= g.Named[0] })
-}
+// MayHoldOverflow reports whether a batch has left a counter out, as one that overflows a full branch does.
+// Such a batch need not name the counter: it does not if it is also partial in it.
+func (c *Coverage) MayHoldOverflow() bool { return len(c.Gaps) > 0 }
 
 // Compare orders the coverages of one branch from old to new, with nil first. Of two at the same
 // seq, the one with the later times counts as the newer, since it claims less.
