@@ -11,6 +11,8 @@ import (
 //
 //   - An envelope is sealed under the fleet's secret, or an invitation's (envelope_keys.go). A stranger can copy it, but cannot see the ids that a packet of its own would need.
 //   - A coordinator keeps its replies, and repeats them to every address that a copy comes from. So no copy can take the branch's answer.
+//   - Each new envelope draws the next replies, so a branch gets several in a round trip. All copies of an envelope begin at the same reply,
+//     so a stranger's cannot make the branch skip one. When no reply is left, an envelope draws those that the branch still lacks.
 //
 // Other dials stay plain, so that a node of another version or another fleet can still say what is wrong.
 //
@@ -21,8 +23,10 @@ const (
 	typeEnvelope = typeUnknown + 1
 	// A copy draws at most amplification times its own bytes, as a hello does in QUIC. So a branch pads to leastEnveloped, which draws a full reply.
 	amplification, leastEnveloped = 3, 420
-	// A handshake keeps at most so many replies, and so many bytes of them. That is more than the longest chain of certificates that QUIC takes.
-	maxReplies, maxReplyBytes = 32, 20 << 10
+	// A handshake keeps at most so many replies, and so many bytes of them. That has room for a chain of 100 authorities, what QUIC sends again, and a grant.
+	maxReplies, maxReplyBytes = 128, 64 << 10
+	// maxDraws bounds the envelopes that a handshake remembers. A branch sends about one for each reply.
+	maxDraws = 2 * maxReplies
 	// unkept is the count of a reply that is not kept.
 	unkept = 255
 	// maxSeen bounds how many dials are remembered.
@@ -58,9 +62,9 @@ type envelopes struct {
 	to       netip.AddrPort
 	kind     dialKind
 	detoured bool
-	// It has had the replies whose bits are set.
+	// It has had these replies.
 	dial dialID
-	had  uint32
+	had  [maxReplies]bool
 }
 
 type dialKind int
@@ -76,6 +80,9 @@ type replies struct {
 	to    route
 	sent  [][]byte
 	bytes int
+	// drawn <= len(sent) is how many of them envelopes have drawn. starts has the first reply that each envelope draws, by its nonce.
+	drawn  int
+	starts map[[nonceBytes]byte]uint8
 }
 
 // newEnvelopes takes an end's own keys and, at a coordinator, any ListenConfig.Invitations.
@@ -117,10 +124,10 @@ func (e *envelopes) fromBranch(datagram []byte) []byte {
 		return datagram
 	}
 	if id := dialOf(datagram); id != e.dial && id != (dialID{}) {
-		e.dial, e.had = id, 0
+		e.dial, e.had = id, [maxReplies]bool{}
 	}
 	lacks := 0
-	for e.had>>lacks&1 != 0 {
+	for lacks < maxReplies && e.had[lacks] {
 		lacks++
 	}
 	return e.seal(lacks, datagram, leastEnveloped, nil)
@@ -149,7 +156,7 @@ func (e *envelopes) atBranch(packet []byte, from route) []byte {
 	}
 	count, datagram, genuine := e.open(packet, e.dial[:])
 	if genuine && count < maxReplies {
-		e.had |= 1 << count
+		e.had[count] = true
 	}
 	return datagram
 }
@@ -164,7 +171,7 @@ func (e *envelopes) isNew(dial dialID) bool {
 func (e *envelopes) keep(peer *meteredRoute) (forget func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	r := &replies{to: peer.route}
+	r := &replies{to: peer.route, starts: map[[nonceBytes]byte]uint8{}}
 	if len(e.seen) >= maxSeen {
 		clear(e.seen)
 	}
@@ -178,12 +185,16 @@ func (e *envelopes) keep(peer *meteredRoute) (forget func()) {
 	}
 }
 
-// fromCoordinator returns the envelope of a reply.
+// fromCoordinator returns the envelope of a reply, or nil if QUIC is probing another address than the handshake's first.
+// It must not move there: its replies would then name no dial, so they could be neither kept nor opened.
 func (e *envelopes) fromCoordinator(datagram []byte, peer *meteredRoute) []byte {
 	keys, dial := peer.keys, peer.dial
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	r := e.replies[dial]
+	if r != nil && r.to != peer.route {
+		return nil
+	}
 	if r == nil || len(r.sent) == maxReplies || r.bytes+len(datagram) > maxReplyBytes {
 		return keys.seal(unkept, datagram, 0, dial[:])
 	}
@@ -192,15 +203,32 @@ func (e *envelopes) fromCoordinator(datagram []byte, peer *meteredRoute) []byte 
 	return packet
 }
 
-// repeats returns the replies for an envelope of some size, if it has come from an address that QUIC does not answer.
-func (e *envelopes) repeats(dial dialID, from route, lacks, size int) (packets [][]byte) {
+// repeats returns the replies that an envelope draws, if it has come from an address that QUIC does not answer.
+func (e *envelopes) repeats(dial dialID, from route, lacks int, envelope []byte) (packets [][]byte) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	r, left := e.replies[dial], amplification*size
+	r := e.replies[dial]
 	if r == nil || r.to == from || dial == (dialID{}) {
 		return nil
 	}
-	for _, packet := range r.sent[min(lacks, len(r.sent)):] {
+	nonce := [nonceBytes]byte(envelope[1:])
+	start, copied := r.starts[nonce]
+	if copied || len(r.starts) == maxDraws {
+		return r.from(max(int(start), lacks), len(envelope))
+	}
+	next := max(r.drawn, lacks)
+	if next >= len(r.sent) {
+		next = min(lacks, len(r.sent))
+	}
+	packets = r.from(next, len(envelope))
+	r.starts[nonce], r.drawn = uint8(next), max(r.drawn, next+len(packets))
+	return packets
+}
+
+// from returns as many replies as an envelope of some size may draw, from a number on.
+func (r *replies) from(first, size int) (packets [][]byte) {
+	left := amplification * size
+	for _, packet := range r.sent[min(first, len(r.sent)):] {
 		left -= len(packet)
 		if left < 0 {
 			break

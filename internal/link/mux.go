@@ -100,7 +100,7 @@ func (m *mux) takeHandshake(packet []byte, from route) {
 	default:
 		var lacks int
 		lacks, d.data, d.keys = m.envelopes.atCoordinator(packet)
-		for _, reply := range m.envelopes.repeats(dialOf(d.data), from, lacks, len(packet)) {
+		for _, reply := range m.envelopes.repeats(dialOf(d.data), from, lacks, packet) {
 			m.socket.write(reply, from)
 		}
 	}
@@ -195,6 +195,9 @@ func (s handshakeSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 		return 0, errOverdrawn
 	case metered && peer.keys != nil:
 		packet = s.mux.envelopes.fromCoordinator(b, peer)
+		if packet == nil {
+			return len(b), nil
+		}
 	}
 	s.mux.socket.write(packet, unmetered(to))
 	return len(b), nil

@@ -4,15 +4,16 @@ import (
 	"bytes"
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -95,10 +96,55 @@ func wantRenewedPast(t *testing.T, met, missed int) {
 func TestAStrangerCannotSpoilEveryRenewalOfAnOldFleet(t *testing.T) { wantRenewedPast(t, 20, 1) }
 
 func TestAStrangerCannotSpoilEveryRenewalAfterMissedRotations(t *testing.T) {
-	if knownbug.Open(t, 556) {
-		return
-	}
 	wantRenewedPast(t, 0, 6)
+}
+
+// Bug 556. The chain takes many round trips if each envelope draws the same reply. From about 100 rotations on it is bug 407.
+func TestAStrangerCannotSpoilEveryRenewalAfterManyRotations(t *testing.T) {
+	wantRenewedPast(t, 0, 16)
+	wantRenewedPast(t, 0, 60)
+}
+
+// Bug 556. QUIC gets the later packets from the branch's own address, and must not move there.
+func TestAStrangerWhoCopiesOnlyTheHelloCannotSpoilARenewal(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		identity := missRotations(t, bed, 16)
+		bed.listenForTestimony(1)
+		own, thief := bed.open(branchPort, &bed.up), bed.victim()
+		var first sync.Once
+		own.watch(func(packet []byte) {
+			first.Do(func() { after(0, func() { must(thief.WriteTo(packet, &net.UDPAddr{Port: 1})) }) })
+		})
+		a := applicant{openSocket: fixed(own), keys: fleetKeys(identity)}
+		if reply, err := a.apply(t.Context(), "127.0.0.1:1", identity.Renewal().TLS, make([]byte, longestTestimony)); err != nil || len(reply) != 1 {
+			t.Errorf("the reply is %v, %v", reply, err)
+		}
+	})
+}
+
+// Bug 556. It is a dial that tells a branch to renew.
+func TestABranchLearnsOfManyRotationsPastAStranger(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		identity := missRotations(t, bed, 60)
+		l, own, thief := bed.listen(1), bed.open(branchPort, &bed.up), bed.victim()
+		own.watch(func(packet []byte) { after(0, func() { must(thief.WriteTo(packet, l.Addr())) }) })
+		defer own.watch(nil)
+		target := bed.newTarget(identity, own, supply)
+		target.spoilt = envelopeEvery - 1
+		if _, err := target.connect(t.Context(), nil); !errors.Is(err, pki.ErrSuperseded) {
+			t.Errorf("a dial in envelopes ends with: %v", err)
+		}
+	})
+}
+
+// missRotations returns a branch from before so many rotations.
+func missRotations(t *testing.T, bed *testbed, rotations int) *pki.Identity {
+	own := filepath.Join(t.TempDir(), "b0.pem")
+	must(0, os.Link(must(bed.authority.Issue("b0", time.Hour)), own))
+	for range rotations {
+		bed.authority = must(pki.Rotate(filepath.Dir(bed.authority.Path("b0")), false))
+	}
+	return must(pki.Load(own))
 }
 
 // A branch that joins has only its invitation to seal envelopes with.
