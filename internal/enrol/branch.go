@@ -77,9 +77,13 @@ func Join(ctx context.Context, in Invitation, coordinators []string, path string
 }
 
 // KeepRenewed renews a branch's certificate until ctx ends: when half of its life has passed, when it is dated in the future, and when the fleet has a new authority.
+// It also does so once, soon after it starts, if the bundle lacks authorities that a witness may need.
 // It tells turnedDown of each coordinator that has replied without renewing it.
 func KeepRenewed(ctx context.Context, identity *pki.Identity, coordinators []string, turnedDown func(addr string), log *slog.Logger) {
 	r := renewer{identity: identity, coordinators: coordinators, turnedDown: turnedDown, log: log, complaints: map[string]string{}}
+	if identity.LacksAuthorities() {
+		r.completeAt = time.Now().Add(lookEvery + rand.N(lookEvery))
+	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -101,6 +105,8 @@ type renewer struct {
 	log          *slog.Logger
 	// earliest is the time before which it does not try again. failing is when the present failures began, or zero.
 	earliest, failing time.Time
+	// completeAt, if set, is when a renewal is due for the authorities that it brings. It leaves the link to the first dials.
+	completeAt time.Time
 	// complaints holds the error that was last logged for each coordinator.
 	complaints map[string]string
 	// failures counts the attempts that have failed in a row.
@@ -112,7 +118,11 @@ func (r *renewer) untilDue() time.Duration {
 	if r.failing.IsZero() && r.premature() {
 		return 0
 	}
-	return max(r.lifeLeft()-r.identity.Lifetime()/2, time.Until(r.earliest))
+	due := r.lifeLeft() - r.identity.Lifetime()/2
+	if !r.completeAt.IsZero() {
+		due = min(due, time.Until(r.completeAt))
+	}
+	return max(due, time.Until(r.earliest))
 }
 
 // premature reports whether the certificate starts in the future, as one does that was signed while the fleet's clocks were fast.
@@ -156,7 +166,7 @@ func (r *renewer) try(ctx context.Context, rotated bool) {
 func (r *renewer) succeeded() {
 	// A branch whose clock is far ahead would find the new certificate due at once.
 	r.earliest, r.failing = time.Now().Add(min(r.identity.Lifetime()/4, maxIdlePause)), time.Time{}
-	r.failures = 0
+	r.failures, r.completeAt = 0, time.Time{}
 	clear(r.complaints)
 	// A dial that was under way may have asked for the renewal that has just been made.
 	select {
@@ -183,7 +193,8 @@ func inEnvelopes(identity *pki.Identity) sender {
 }
 
 func apply(ctx context.Context, addr string, send sender, application *pki.Application, asked request) (Settings, error) {
-	body, _ := json.Marshal(asked) // it holds only strings
+	asked.Earlier = application.LacksAuthorities
+	body, _ := json.Marshal(asked) // it holds only strings and a flag
 	body, err := send(ctx, addr, application.TLS, body)
 	var answer reply
 	if err == nil {

@@ -70,6 +70,9 @@ func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificat
 	}
 	switch {
 	case err == nil:
+		if !asked.Earlier {
+			grant.Earlier = nil
+		}
 		answer.Grant, answer.Settings = grant, d.Settings
 		sometimes, _ := d.granted.LoadOrStore(event+serial, &rate.Sometimes{Interval: repeatsWithin})
 		sometimes.(*rate.Sometimes).Do(func() {

@@ -48,10 +48,12 @@ type Settings struct {
 	Retention time.Duration `json:"retention_ns"`
 }
 
-// A request is empty for a renewal.
+// A request has no branch and no secret for a renewal.
 type request struct {
 	Branch string `json:"branch,omitempty"`
 	Secret string `json:"secret,omitempty"`
+	// Earlier asks for the grant's earlier authorities. An earlier build passes over it.
+	Earlier bool `json:"earlier,omitempty"`
 	// Stamp makes it no application: the branch has been refused, and shows what it has witnessed.
 	Stamp []byte `json:"stamp,omitempty"`
 }

@@ -22,8 +22,8 @@ import (
 
 const (
 	applicationProtocol = "treetop-apply/1"
-	// maxApplication bounds a reply. maxRequest has room for the longest pki Testimony.
-	maxApplication, maxRequest = 4 << 10, 12 << 10
+	// maxApplication bounds a reply, and has room for the longest pki Grant. maxRequest has room for the longest Testimony.
+	maxApplication, maxRequest = 12 << 10, 12 << 10
 	applicationTimeout         = 20 * time.Second
 	// An application in envelopes asks so often for the replies that may have gone to a stranger.
 	remindEvery = 500 * time.Millisecond

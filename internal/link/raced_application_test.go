@@ -19,7 +19,7 @@ import (
 
 // applyPast makes ten applications while a stranger sends copies of all their packets ahead, from so many ports. It returns how many got their reply.
 func applyPast(t *testing.T, bed *testbed, ports int, joins bool) (answered int) {
-	return applyPastAs(t, bed, must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))), noise(1, maxApplication), ports, joins)
+	return applyPastAs(t, bed, must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))), noise(1, 4<<10), ports, joins)
 }
 
 func applyPastAs(t *testing.T, bed *testbed, identity *pki.Identity, grant []byte, ports int, joins bool) (answered int) {
@@ -106,6 +106,7 @@ func TestAStrangerCannotSpoilEveryRenewalAfterManyRotations(t *testing.T) {
 }
 
 // Bug 556. QUIC gets the later packets from the branch's own address, and must not move there.
+// The link is long, since on synctest's clock QUIC loops for ever if it repeats a packet within a second of an unanswered probe.
 func TestAStrangerWhoCopiesOnlyTheHelloCannotSpoilARenewal(t *testing.T) {
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		identity := missRotations(t, bed, 16)
@@ -145,6 +146,15 @@ func missRotations(t *testing.T, bed *testbed, rotations int) *pki.Identity {
 		bed.authority = must(pki.Rotate(filepath.Dir(bed.authority.Path("b0")), false))
 	}
 	return must(pki.Load(own))
+}
+
+// Bug 297. The grant of a join may bring eleven authorities.
+func TestAStrangerCannotSpoilEveryJoinOfAnOldFleet(t *testing.T) {
+	simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
+		if answered := applyPastAs(t, bed, missRotations(t, bed, 4), noise(1, maxApplication), 1, true); answered < 8 {
+			t.Errorf("the link is sound, and %d of 10 applications were answered", answered)
+		}
+	})
 }
 
 // A branch that joins has only its invitation to seal envelopes with.

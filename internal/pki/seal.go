@@ -71,8 +71,19 @@ func signedUnder(authority, cert *x509.Certificate, others []*x509.Certificate) 
 
 // maxEarlier is how many authorities a branch keeps from before its own. With that one and a stamp they fit in an application.
 // It shows more than usualEarlier only to a coordinator that needs them, since one of an earlier build reads no more.
-// It is sent no more of them at a join either, since a longer handshake does not get past a stranger (bug 297).
+// The handshake of an application carries that many too, and a Grant has the rest.
 const maxEarlier, usualEarlier = 15, 4
+
+// LacksAuthorities reports whether a Grant could add to the earlier authorities that the branch keeps, as after an upgrade.
+func (id *Identity) LacksAuthorities() bool { return id.latest().lacksAuthorities() }
+
+func (b bundle) lacksAuthorities() bool {
+	oldest := b.authority
+	if len(b.earlier) > 0 {
+		oldest = b.earlier[len(b.earlier)-1]
+	}
+	return oldest == nil || len(b.earlier) < maxEarlier && !bytes.Equal(oldest.RawIssuer, oldest.RawSubject)
+}
 
 // Testimony returns what a branch needs to show a seal to a coordinator that has missed a rotation: the seal followed by the
 // branch's authorities, and a configuration that accepts any peer, since the branch no longer trusts that one. Believe nothing that it replies.

@@ -52,10 +52,8 @@ func TestASealOpensAtACoordinatorThatHasMissedRotations(t *testing.T) {
 }
 
 func TestASealOpensAtACoordinatorThatHasMissedSixRotations(t *testing.T) {
-	if knownbug.Open(t, 297) {
-		return
-	}
 	wantTestimonyHeard(t, 6, true)
+	wantTestimonyHeard(t, 16, true)
 }
 
 func TestASealOpensAtACoordinatorThatHasMissedSeventeenRotations(t *testing.T) {
