@@ -22,6 +22,10 @@ const showEvery = time.Minute
 // With a wait of dialledBy for the next dial, it must fit in the 25 s for which that start awaits witnesses.
 const outdatedEvery = 3 * time.Second
 
+// namelessEvery takes its place for a coordinator of an earlier build that is one of several addresses. It skips every second dial,
+// since a showing after each takes most of a slow link (bug 507), and it too must fit in those 25 s.
+const namelessEvery = 10 * time.Second
+
 // renewalPatience is how long the showing of a stamp waits for a renewal that is neither granted nor turned down.
 // With the pause before a dial, it must fit in the 25 s for which a coordinator on an old disk awaits witnesses.
 const renewalPatience = 10 * time.Second
@@ -120,6 +124,8 @@ func (r *Refusals) follow(ctx context.Context, addr string) {
 					next, failures = time.Now().Add(showEvery/4), failures+1
 				case (outdated || refusal.Process == "") && len(r.dials) == 1:
 					next, failures = time.Now().Add(outdatedEvery), 0
+				case refusal.Process == "":
+					next, failures = time.Now().Add(namelessEvery), 0
 				default:
 					next, failures = time.Now().Add(showEvery), 0
 				}

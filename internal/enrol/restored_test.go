@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/roster"
@@ -123,11 +122,16 @@ func TestACoordinatorThatIsPutBackBetweenTwoRefusalsIsShownTheStampInTime(t *tes
 	}
 }
 
-// To show it to each of them so often took more than the share (bug 507).
-func TestOneOfSeveralCoordinatorsOfAnEarlierBuildIsShownTheStampInTime(t *testing.T) {
-	if knownbug.Open(t, 504) {
-		return
+// Bug 507. To show it to each of them after every dial takes most of a slow link.
+func TestOneOfSeveralCoordinatorsOfAnEarlierBuildIsShownTheStampAfterEverySecondDial(t *testing.T) {
+	e := link.Refusal{Err: errNotListed}
+	if shown := showingsAmong(t, []string{"hq", "other"}, false, e, e, e, e, e); len(shown) != 3 || shown[1] || shown[3] {
+		t.Errorf("of five dials, the stamp was shown after %v", shown)
 	}
+}
+
+// Bug 504.
+func TestOneOfSeveralCoordinatorsOfAnEarlierBuildIsShownTheStampInTime(t *testing.T) {
 	e := link.Refusal{Err: errNotListed}
 	if shown := showingsAmong(t, []string{"hq", "other"}, false, e, e, e, e); len(shown) < 2 {
 		t.Error("the stamp was not shown again within the 25 s for which a coordinator awaits witnesses")

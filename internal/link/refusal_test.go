@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -47,4 +48,22 @@ func TestAFailedHandshakeTellsOneProcessFromTheNext(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A branch of an earlier build pauses for a minute unless the error of a dial has other words than the last.
+func TestABranchOfAnEarlierBuildTellsOneProcessFromTheNext(t *testing.T) {
+	if knownbug.Open(t, 504) {
+		return
+	}
+	simulate(t, lan, func(t *testing.T, bed *testbed) {
+		target := bed.newTarget(must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))), bed.open(branchPort, &bed.up), supply)
+		time.Sleep(3 * time.Hour)
+		l := bed.listen(1)
+		_, first := target.connect(t.Context(), nil)
+		l.Close()
+		bed.listen(1)
+		if _, next := target.connect(t.Context(), nil); first.Error() == next.Error() {
+			t.Errorf("both processes refuse an expired certificate with: %v", next)
+		}
+	})
 }
