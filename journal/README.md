@@ -561,7 +561,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [553](bug-553-an-early-copy-hid-a-truncation.md) | An early copy of the log can hide a later truncation (open) |
 | [554](bug-554-a-bookmark-ahead-of-the-backlog.md) | A bookmark was ahead of the files that waited to be read |
 | [555](bug-555-killed-in-a-witnesss-dial.md) | A coordinator that was killed in a witness's dial was shown its stamp too late |
-| [556](bug-556-a-long-chain-past-a-stranger.md) | A stranger can keep a branch that has missed six rotations from renewing (open) |
+| [556](bug-556-a-long-chain-past-a-stranger.md) | A stranger could keep a branch that had missed six rotations from renewing |
 | [560](bug-560-a-renumbered-roster-was-no-news.md) | An answer named an old version of a roster that had been changed back |
 | [561](bug-561-trials-on-late-links.md) | The check took a busy machine for a hidden round |
 | [562](bug-562-last-was-counted-from-the-sending.md) | The check counted `last` from when a question was sent |

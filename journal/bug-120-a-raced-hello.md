@@ -32,7 +32,7 @@ It could also answer a hello itself, or carry it to another of the fleet's coord
 
 The marked `TestAForgerCannotKeepABranchOut` shows the first two. The others have `TestAForgerWhoHastensSomePacketsDoesNotSlowALink` and `TestAHolderOfTheSecretCannotKeepABranchOut`, marked too.
 
-**Cost.** A coordinator may hold 64 more unproven handshakes, with up to 20 KB of replies each, and remembers 65,536 dials. Earlier builds ignore envelopes, so every third dial after an outage is lost on them.
+**Cost.** A coordinator may hold 64 more unproven handshakes, with up to 64 KB of replies each ([bug 556](bug-556-a-long-chain-past-a-stranger.md)), and remembers 65,536 dials. Earlier builds ignore envelopes, so every third dial after an outage is lost on them.
 Packets from a new address count only once it has answered a challenge. A stranger can make a coordinator send one branch's packets twice. If a relay changes the address that it answers from, the branch is deaf for up to 6 s.
 A join loses 5 s on each coordinator in every second round if that one is of an earlier build, or does not know the invitation. So an invitation of another fleet is reported that much later.
 A stranger can hold each plain attempt to join for 20 s, so a join past one may need a longer `--timeout`.

@@ -21,6 +21,17 @@ With three coordinators it now took at most 46%, and with two 44%. Keeping back 
 **Still open** with four coordinators across a rotation, and with more: a simulated link had 51 to 65% with five, and 72% with six. With a round trip of 600 ms it had up to 53% with two or three, and 55% with four.
 From four coordinators on, the dials are already 8 s apart. To space them further, or to make a showing wait, would turn a busy link into a wrong answer.
 
+**Tried: cheaper showings.** First a showing held back the early repeats of its hello, as a dial does. Then it also did without the post-quantum key, which fills a packet each way. On the simulated link with a round trip of 600 ms:
+
+| Coordinators | As it is | No early repeats | Nor that key |
+| --- | --- | --- | --- |
+| 2 or 3 | 48 to 54% | 42 to 49% | 35 to 47% |
+| 4 | 54% | 49 to 51% | 35 to 37% |
+| 6 | 71 to 74% | 68 to 73% | 51 to 63% |
+
+Neither was kept. The first gains little, and changes how every join and renewal is sent. The second weakens the encryption, and six still pass the share.
+Each coordinator needs a dial and a showing within the same 25 s, so any cheaper handshake only moves the number.
+
 **Test.** `link.TestABranchThatSeveralCoordinatorsRefuseKeepsToTheShare`, `TestDialsThatGiveWayStillBringTheStampInTime` and `TestANewCertificateEndsThePauseAfterARefusal`. `TestABranchThatIsRefusedOverALongLinkKeepsToTheShare` is marked as open.
 They measure a link, and replace `enrol.TestShowingsToSeveralCoordinatorsWaitForRoom`, which demanded that showings wait.
 

@@ -63,6 +63,28 @@ func TestASealOpensAtACoordinatorThatHasMissedSeventeenRotations(t *testing.T) {
 	wantTestimonyHeard(t, 17, false)
 }
 
+// A branch of an earlier build keeps four earlier authorities, and can show no more until it has been upgraded and has renewed.
+func TestASealOpensWithTheBundleOfAnEarlierBuild(t *testing.T) {
+	if knownbug.Open(t, 297) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		authority := must(Init(dir))
+		old := copyOf(t, authority.Path(Coordinator))
+		for range 6 {
+			authority = must(Rotate(dir, false))
+		}
+		written := branch(authority, "b0", time.Hour).latest()
+		written.earlier = written.earlier[:usualEarlier]
+		b := newIdentity("", written)
+		shown, _ := b.Testimony(must(Load(authority.Path(Coordinator))).Seal([]byte(witnessed)), connect(b, old))
+		if _, _, ok := old.Unseal(shown, len(witnessed)); !ok {
+			t.Error("the seal does not open")
+		}
+	})
+}
+
 // A coordinator of an earlier build reads a seal with at most five authorities.
 func TestATestimonyIsLongOnlyForACoordinatorThatNeedsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
