@@ -4,21 +4,22 @@ import (
 	"bytes"
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/pki"
 )
 
 // applyPast makes ten applications while a stranger sends copies of all their packets ahead, from so many ports. It returns how many got their reply.
 func applyPast(t *testing.T, bed *testbed, ports int, joins bool) (answered int) {
-	return applyPastAs(t, bed, must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))), noise(1, maxApplication), ports, joins)
+	return applyPastAs(t, bed, must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))), noise(1, 4<<10), ports, joins)
 }
 
 func applyPastAs(t *testing.T, bed *testbed, identity *pki.Identity, grant []byte, ports int, joins bool) (answered int) {
@@ -95,10 +96,65 @@ func wantRenewedPast(t *testing.T, met, missed int) {
 func TestAStrangerCannotSpoilEveryRenewalOfAnOldFleet(t *testing.T) { wantRenewedPast(t, 20, 1) }
 
 func TestAStrangerCannotSpoilEveryRenewalAfterMissedRotations(t *testing.T) {
-	if knownbug.Open(t, 556) {
-		return
-	}
 	wantRenewedPast(t, 0, 6)
+}
+
+// Bug 556. The chain takes many round trips if each envelope draws the same reply. From about 100 rotations on it is bug 407.
+func TestAStrangerCannotSpoilEveryRenewalAfterManyRotations(t *testing.T) {
+	wantRenewedPast(t, 0, 16)
+	wantRenewedPast(t, 0, 60)
+}
+
+// Bug 556. QUIC gets the later packets from the branch's own address, and must not move there.
+// The link is long, since on synctest's clock QUIC loops for ever if it repeats a packet within a second of an unanswered probe.
+func TestAStrangerWhoCopiesOnlyTheHelloCannotSpoilARenewal(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		identity := missRotations(t, bed, 16)
+		bed.listenForTestimony(1)
+		own, thief := bed.open(branchPort, &bed.up), bed.victim()
+		var first sync.Once
+		own.watch(func(packet []byte) {
+			first.Do(func() { after(0, func() { must(thief.WriteTo(packet, &net.UDPAddr{Port: 1})) }) })
+		})
+		a := applicant{openSocket: fixed(own), keys: fleetKeys(identity)}
+		if reply, err := a.apply(t.Context(), "127.0.0.1:1", identity.Renewal().TLS, make([]byte, longestTestimony)); err != nil || len(reply) != 1 {
+			t.Errorf("the reply is %v, %v", reply, err)
+		}
+	})
+}
+
+// Bug 556. It is a dial that tells a branch to renew.
+func TestABranchLearnsOfManyRotationsPastAStranger(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		identity := missRotations(t, bed, 60)
+		l, own, thief := bed.listen(1), bed.open(branchPort, &bed.up), bed.victim()
+		own.watch(func(packet []byte) { after(0, func() { must(thief.WriteTo(packet, l.Addr())) }) })
+		defer own.watch(nil)
+		target := bed.newTarget(identity, own, supply)
+		target.spoilt = envelopeEvery - 1
+		if _, err := target.connect(t.Context(), nil); !errors.Is(err, pki.ErrSuperseded) {
+			t.Errorf("a dial in envelopes ends with: %v", err)
+		}
+	})
+}
+
+// missRotations returns a branch from before so many rotations.
+func missRotations(t *testing.T, bed *testbed, rotations int) *pki.Identity {
+	own := filepath.Join(t.TempDir(), "b0.pem")
+	must(0, os.Link(must(bed.authority.Issue("b0", time.Hour)), own))
+	for range rotations {
+		bed.authority = must(pki.Rotate(filepath.Dir(bed.authority.Path("b0")), false))
+	}
+	return must(pki.Load(own))
+}
+
+// Bug 297. The grant of a join may bring eleven authorities.
+func TestAStrangerCannotSpoilEveryJoinOfAnOldFleet(t *testing.T) {
+	simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
+		if answered := applyPastAs(t, bed, missRotations(t, bed, 4), noise(1, maxApplication), 1, true); answered < 8 {
+			t.Errorf("the link is sound, and %d of 10 applications were answered", answered)
+		}
+	})
 }
 
 // A branch that joins has only its invitation to seal envelopes with.

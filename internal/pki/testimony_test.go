@@ -52,10 +52,8 @@ func TestASealOpensAtACoordinatorThatHasMissedRotations(t *testing.T) {
 }
 
 func TestASealOpensAtACoordinatorThatHasMissedSixRotations(t *testing.T) {
-	if knownbug.Open(t, 297) {
-		return
-	}
 	wantTestimonyHeard(t, 6, true)
+	wantTestimonyHeard(t, 16, true)
 }
 
 func TestASealOpensAtACoordinatorThatHasMissedSeventeenRotations(t *testing.T) {
@@ -63,6 +61,28 @@ func TestASealOpensAtACoordinatorThatHasMissedSeventeenRotations(t *testing.T) {
 		return
 	}
 	wantTestimonyHeard(t, 17, false)
+}
+
+// A branch of an earlier build keeps four earlier authorities, and can show no more until it has been upgraded and has renewed.
+func TestASealOpensWithTheBundleOfAnEarlierBuild(t *testing.T) {
+	if knownbug.Open(t, 297) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		authority := must(Init(dir))
+		old := copyOf(t, authority.Path(Coordinator))
+		for range 6 {
+			authority = must(Rotate(dir, false))
+		}
+		written := branch(authority, "b0", time.Hour).latest()
+		written.earlier = written.earlier[:usualEarlier]
+		b := newIdentity("", written)
+		shown, _ := b.Testimony(must(Load(authority.Path(Coordinator))).Seal([]byte(witnessed)), connect(b, old))
+		if _, _, ok := old.Unseal(shown, len(witnessed)); !ok {
+			t.Error("the seal does not open")
+		}
+	})
 }
 
 // A coordinator of an earlier build reads a seal with at most five authorities.
