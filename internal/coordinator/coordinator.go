@@ -113,6 +113,8 @@ type Node struct {
 	// accepting lets one saveAccepted run at a time, and accepted is the text that it last wrote.
 	accepting sync.Mutex
 	accepted  string
+	// heardSaved is the ledger's HeardChanges as of the last heardFile.
+	heardSaved int64
 }
 
 // Open locks the data folder and binds both addresses. It does not wait for etcd. Run must follow.
@@ -152,6 +154,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.openLedger(); err != nil {
 		return nil, err
 	}
+	n.recallHeard()
 	if err := config.Identity.KeepStolenIn(filepath.Join(config.Dir, "stolen-authorities")); err != nil {
 		return nil, err
 	}
@@ -374,6 +377,9 @@ func (n *Node) work(ctx context.Context) error {
 		// The branches connect meanwhile.
 		if err := n.dropVoidViews(); err != nil {
 			return err
+		}
+		if len(n.doubts) > 0 {
+			n.ledger.VoidRevoked(ctx)
 		}
 		group.Go(func() error {
 			n.followAccepted(saving)

@@ -455,13 +455,16 @@ func (n *Node) saveAccepted(ctx context.Context) error {
 	return nil
 }
 
-// followAccepted saves the acceptances that this coordinator hears of from etcd or a branch, each second and once more when ctx ends.
+// followAccepted saves the acceptances that this coordinator hears of from etcd or a branch, and whom it has heard, each second and once more when ctx ends.
 func (n *Node) followAccepted(ctx context.Context) {
 	for failing := false; ; {
 		stopping := ctx.Err() != nil
 		err := n.saveAccepted(context.WithoutCancel(ctx))
+		if err == nil {
+			err = n.saveHeard(context.WithoutCancel(ctx))
+		}
 		if err != nil && !failing {
-			n.log.Error("cannot save an accepted loss", "error", err)
+			n.log.Error("cannot save an accepted loss, or which certificates were heard", "error", err)
 		}
 		if stopping {
 			return

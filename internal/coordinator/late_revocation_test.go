@@ -82,10 +82,10 @@ func (n node) wantNoMarkOfTheThief() {
 
 func TestAnOutdatedCoordinatorTakesNothingFromAMachineThatAStampShowsToBeRevoked(t *testing.T) {
 	t.Parallel()
-	// After eight more, the stamp no longer names the thief's.
+	// After eight more, the stamp no longer names the thief's, so its batches go into the mark.
 	for _, later := range []int{0, 8} {
 		t.Run(fmt.Sprint(later), func(t *testing.T) {
-			if later > 0 && knownbug.Open(t, 566) {
+			if later > 0 && knownbug.Open(t, 568) {
 				return
 			}
 			r := newRig(t, 1, "a1", "b1")

@@ -417,6 +417,9 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	if v.detail == detailSuccessor {
 		return unreachable(detailSuccessor)
 	}
+	if b.fleet.ledger.LacksUnnamed() {
+		return unreachable(detailMayBeRevoked)
+	}
 	return nil
 }
 

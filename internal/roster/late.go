@@ -5,6 +5,7 @@ package roster
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,13 +29,16 @@ func (l *Ledger) MayBeRevoked(serial string) bool {
 // A revocation that arrives within promptly voids nothing. A busy branch is always heard while etcd stores one, and would be left without bounds.
 const promptly = 2 * time.Second
 
-// beforeStart stands in heldMark.raised for the certificates that the last process heard, which are not known.
+// beforeStart stands in heldMark.raised for the certificates that the last process heard, which an earlier build did not note.
 const beforeStart = ""
 
 // recallRaised notes when the last process may have heard each branch. Memory must hold only the coordinator's own store.
 func (l *Ledger) recallRaised() {
-	l.eachMark(func(_ string, held *heldMark) {
-		held.raised[beforeStart] = time.Unix(held.mark.Seen+1, 0)
+	heard := l.Heard()
+	l.eachMark(func(branch string, held *heldMark) {
+		for _, serial := range append(heard[branch], beforeStart) {
+			held.raised[serial] = time.Unix(held.mark.Seen+1, 0)
+		}
 	})
 }
 
@@ -55,50 +59,75 @@ func (l *Ledger) voidLateReports(ctx context.Context, stored map[string]client.R
 	if len(news) == 0 {
 		return
 	}
-	l.voidReports(ctx, func(branch, serial string, raised time.Time) bool {
-		at, revoked := news[serial]
-		if serial == beforeStart {
-			at, revoked = earliest[branch]
-		}
-		return revoked && raised.After(at)
-	})
-}
-
-// voidLostReports is for an outdated ledger that has just read its store. That has lost the revocations which
-// the stamps name, and with them their times. So it voids the reports of any such machine that this process has heard.
-func (l *Ledger) voidLostReports(ctx context.Context, shown []Evidence) {
-	lost := map[uint64]bool{}
-	l.mu.RLock()
-	for _, s := range shown {
-		for _, id := range s.Newest {
-			lost[id] = lost[id] || !s.Stolen && !l.revoked[id]
-		}
-	}
-	l.mu.RUnlock()
-	l.voidReports(ctx, func(_, serial string, _ time.Time) bool { return lost[digest([]byte(serial))] })
-}
-
-// voidReports gives each mark that was raised too late a new generation, which forgives nothing, and from which alone the branch's reports hold.
-func (l *Ledger) voidReports(ctx context.Context, isLate func(branch, serial string, raised time.Time) bool) {
-	late := map[string][]string{}
+	late := Heard{}
 	l.eachMark(func(branch string, held *heldMark) {
 		for serial, raised := range held.raised {
-			if isLate(branch, serial, raised) {
+			at, revoked := news[serial]
+			if serial == beforeStart {
+				at, revoked = earliest[branch]
+			}
+			if revoked && raised.After(at) {
 				late[branch] = append(late[branch], serial)
 			}
 		}
 	})
+	l.voidReports(ctx, late)
+}
+
+// voidLostReports is for an outdated ledger that has just read its store. That has lost the revocations which the stamps name, and
+// with them their times. So it voids the reports of any such machine that was heard here. If it may have lost others, that can be any machine.
+func (l *Ledger) voidLostReports(ctx context.Context, shown []Evidence) {
+	lost, all := map[uint64]bool{}, false
+	l.mu.Lock()
+	for _, s := range shown {
+		if _, stands := l.doubts[s]; !stands || s.Stolen {
+			continue
+		}
+		named := int64(0)
+		for _, id := range s.Newest {
+			if id != 0 && !l.revoked[id] {
+				lost[id] = true
+				named++
+			}
+		}
+		// Revocations that were made on the old disk can make up the number, but a disk loses the newest first.
+		if s.Revocations-named > l.stamp.Revocations || s.Revocations > int64(len(s.Newest)) && lost[s.Newest[len(s.Newest)-1]] {
+			all = !l.lacksUnnamed.Swap(true) || all
+		}
+	}
+	l.mu.Unlock()
+	if all || len(lost) > 0 {
+		l.voidReports(ctx, l.heardWhere(func(id uint64) bool { return lost[id] || all && !l.revoked[id] }))
+	}
+}
+
+// LacksUnnamed reports whether the ledger is outdated, and its store may have lost a revocation that no stamp names. Replies then raise marks, but must not be counted.
+func (l *Ledger) LacksUnnamed() bool { return l.lacksUnnamed.Load() }
+
+// voidReports voids all that the branches of some machines have reported so far. It forgets those machines until they are heard again.
+func (l *Ledger) voidReports(ctx context.Context, late Heard) {
+	if len(late) == 0 {
+		return
+	}
+	// The new generation must be above that of any report, and a loss that was accepted elsewhere may have raised those.
+	var keys []string
+	for branch := range late {
+		keys = append(keys, shardKey(branch), largeMarkKey+branch)
+	}
+	slices.Sort(keys)
+	_ = l.learnAll(ctx, slices.Compact(keys)...)
 	for branch, serials := range late {
-		// A loss that has been accepted meanwhile forgives only a lower generation. If this read fails, it must be accepted again.
-		_ = l.learnAll(ctx, shardKey(branch), largeMarkKey+branch)
+		l.withMark(branch, func(held *heldMark) { held.mark, held.unsaved = held.mark.voided(), sharedBit|copyBit })
+		l.mu.Lock()
+		l.heard[branch] = slices.DeleteFunc(l.heard[branch], func(serial string) bool { return slices.Contains(serials, serial) })
+		l.heardChanges++
+		l.mu.Unlock()
 		l.withMark(branch, func(held *heldMark) {
-			held.mark.Generation++
-			held.mark.Since, held.unsaved = held.mark.Generation, sharedBit|copyBit
 			for _, serial := range serials {
 				delete(held.raised, serial)
 			}
 		})
-		l.nudge()
-		go l.log.Warn("a branch was heard here after its certificate was revoked, so its reports are dropped", "branch", branch)
 	}
+	l.nudge()
+	go l.log.Warn("some branches may have been heard here after their certificates were revoked, so their reports are dropped", "branches", SomeNames(slices.Sorted(maps.Keys(late))))
 }

@@ -41,6 +41,7 @@ type Ledger struct {
 	cutOff       atomic.Bool
 	apart        atomic.Bool
 	copyLags     atomic.Bool
+	lacksUnnamed atomic.Bool
 	lastRead     atomic.Pointer[time.Time]
 
 	// marks has a *heldMark for each branch. Every call reads a mark and every reply raises one, so they share no lock.
@@ -65,6 +66,11 @@ type Ledger struct {
 	seat                    tenure
 	// notesCall is the call that DoubtNotes made, or 0.
 	notesCall int64
+	// heard is explained in heard.go, and heardChanges counts its changes.
+	heard        Heard
+	heardChanges int64
+	// revokedAtStart has those of heard that the coordinator's own store had as revoked when it was first read.
+	revokedAtStart Heard
 }
 
 // A heldMark is one branch's mark in memory. unsaved has the bit of each sink that it has not been copied for since it rose.
@@ -86,7 +92,7 @@ func NewLedger(store Store, log *slog.Logger) *Ledger {
 	return &Ledger{
 		shared: s, own: s, sinks: []*sink{s}, log: log,
 		wake: make(chan struct{}, 1), reread: make(chan struct{}, 1), news: make(chan struct{}),
-		roster: &Roster{}, revoked: map[uint64]bool{}, doubts: map[Evidence]string{},
+		roster: &Roster{}, revoked: map[uint64]bool{}, doubts: map[Evidence]string{}, heard: Heard{},
 		seat: tenure{id: rand.Text(), due: make(chan struct{}, 1)},
 	}
 }
@@ -106,6 +112,9 @@ func (l *Ledger) Load(ctx context.Context) error {
 	for _, s := range slices.Backward(l.sinks) {
 		if err := l.load(ctx, s); err != nil {
 			return err
+		}
+		if s == l.own && l.revokedAtStart == nil {
+			l.revokedAtStart = l.heardWhere(func(id uint64) bool { return l.revoked[id] })
 		}
 		if s != l.shared {
 			l.recallRaised()
@@ -367,6 +376,7 @@ func (l *Ledger) Raise(branch string, mark Mark) { l.RaiseBy(branch, beforeStart
 
 // RaiseBy is Raise on the word of the holder of a certificate.
 func (l *Ledger) RaiseBy(branch, serial string, mark Mark) {
+	isNew := false
 	l.withMark(branch, func(held *heldMark) {
 		old := held.mark
 		mark = old.Merge(mark)
@@ -377,10 +387,14 @@ func (l *Ledger) RaiseBy(branch, serial string, mark Mark) {
 		// A change of Seen alone is not worth a write. It is saved by the next mend.
 		if !old.Covers(mark) || old.Generation != mark.Generation || !slices.Equal(old.Epochs, mark.Epochs) || old.Coverage != mark.Coverage || old.Seen == 0 ||
 			!slices.EqualFunc(old.Tips, mark.Tips, lineage.Tip.Same) {
+			isNew = held.raised[serial].IsZero()
 			held.unsaved, held.raised[serial] = sharedBit|copyBit, time.Now()
 			l.nudge()
 		}
 	})
+	if isNew && serial != beforeStart {
+		l.noteHeard(branch, serial)
+	}
 }
 
 // ShareHints offers other coordinators, and this one after a restart, some opaque values.

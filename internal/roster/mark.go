@@ -35,6 +35,9 @@ const (
 type Mark struct {
 	// Generation rises whenever Forgiven changes, and is at least each of its values.
 	Generation uint64 `json:"generation,omitempty"`
+	// Unused counts the newest generations that were begun only to void reports, and in which no snapshot has been seen.
+	// They say nothing of when the progress was acknowledged, so they do not outdate an acceptance. Earlier builds drop it, and forgive less.
+	Unused uint64 `json:"unused,omitempty"`
 	// Forgiven[e] = g says that a loss was accepted after all that the process
 	// with epoch e had acknowledged in generations below g.
 	Forgiven map[uint64]uint64 `json:"forgiven,omitempty"`
@@ -74,8 +77,20 @@ func (m Mark) Bytes() int {
 // forgives reports whether m knows of a loss that was accepted after all of other's progress.
 // A mark from a build that stored no epochs is forgiven by any higher generation.
 func (m Mark) forgives(other Mark) bool {
-	binds := func(e Epoch) bool { return !e.Ended && m.Forgiven[e.ID] <= other.Generation }
-	return m.Generation > other.Generation && !slices.ContainsFunc(other.Epochs, binds)
+	used := other.Generation - other.Unused
+	binds := func(e Epoch) bool { return !e.Ended && m.Forgiven[e.ID] <= used }
+	return m.Generation > used && !slices.ContainsFunc(other.Epochs, binds)
+}
+
+// voided returns m in a new generation, which forgives nothing, and from which alone the branch's reports hold.
+func (m Mark) voided() Mark {
+	m.Generation++
+	m.Since = m.Generation
+	// Without an epoch to bind it, the mark would forgive itself.
+	if len(m.Epochs) > 0 {
+		m.Unused++
+	}
+	return m
 }
 
 // Lacks returns the entries of other's progress that m has neither got nor forgiven.
@@ -125,7 +140,10 @@ func (m Mark) Merge(other Mark) Mark {
 			m.Coverage = other.Coverage
 		}
 	}
-	m.Generation, m.Since = max(m.generationWith(forgiven), other.generationWith(forgiven)), since
+	ours, oursUsed := m.generationWith(forgiven)
+	theirs, theirsUsed := other.generationWith(forgiven)
+	m.Generation, m.Since = max(ours, theirs), since
+	m.Unused = m.Generation - max(oursUsed, theirsUsed)
 	m.Forgiven, m.Epochs, m.Seen = forgiven, mergeEpochs(m.Epochs, other.Epochs), max(m.Seen, other.Seen)
 	return m
 }
@@ -140,12 +158,12 @@ func (m Mark) mergeStored(stored Mark) Mark {
 	return merged
 }
 
-// generationWith returns the least generation that m can have once it knows of forgiven.
-func (m Mark) generationWith(forgiven map[uint64]uint64) uint64 {
+// generationWith returns the least generation that m can have once it knows of forgiven, and the newest that is not Unused.
+func (m Mark) generationWith(forgiven map[uint64]uint64) (generation, used uint64) {
 	if maps.Equal(m.Forgiven, forgiven) {
-		return m.Generation
+		return m.Generation, m.Generation - m.Unused
 	}
-	return m.Generation + 1
+	return m.Generation + 1, m.Generation + 1
 }
 
 // sinceAfter returns m's Since once it has met other, and knows of forgiven. An acceptance that names

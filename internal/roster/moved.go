@@ -17,7 +17,7 @@ import (
 
 // outline returns what m knows of processes and acceptances, without what it has seen of the branch.
 func (m Mark) outline() Mark {
-	return Mark{Generation: m.Generation, Forgiven: m.Forgiven, Since: m.Since, Epochs: m.Epochs}
+	return Mark{Generation: m.Generation, Unused: m.Unused, Forgiven: m.Forgiven, Since: m.Since, Epochs: m.Epochs}
 }
 
 // noteRecord notes that a store has, or is about to have, a copy of the mark under key.
@@ -81,10 +81,13 @@ func (h *heldMark) metTips(store *sink, branch string) []lineage.Tip {
 	return met.tips
 }
 
+// arePeers reports whether the generations of two marks show that neither forgives the other.
+func arePeers(a, b Mark) bool { return a.Generation == b.Generation && a.Unused == 0 && b.Unused == 0 }
+
 // unmet returns a stored mark without the tips that memory has already merged from that place, or written to it.
 // etcd gives a record back at each write of an outline. Its old tips would return while a new disk cannot confirm them, and be stored again.
 func (h *heldMark) unmet(at place, stored Mark) Mark {
-	if met := h.met[at]; met.generation == h.mark.Generation && met.generation == stored.Generation {
+	if met := h.met[at]; met.generation == h.mark.Generation && arePeers(h.mark, stored) {
 		stored.Tips = slices.DeleteFunc(slices.Clone(stored.Tips), func(t lineage.Tip) bool { return slices.ContainsFunc(met.tips, t.Same) })
 	}
 	return stored
@@ -94,7 +97,7 @@ func (h *heldMark) unmet(at place, stored Mark) Mark {
 func (r *record) dropMetTips(write *record) {
 	for branch, mark := range write.Marks {
 		stored, met := r.Marks[branch], write.met[branch]
-		if len(met) > 0 && len(mark.Tips) > 0 && len(stored.Tips) > 0 && stored.Generation == mark.Generation {
+		if len(met) > 0 && len(mark.Tips) > 0 && len(stored.Tips) > 0 && arePeers(stored, mark) {
 			stored.Tips = slices.DeleteFunc(stored.Tips, func(t lineage.Tip) bool { return slices.ContainsFunc(met, t.Same) })
 			r.Marks[branch] = stored
 		}

@@ -87,6 +87,9 @@ func (l *Ledger) restamp() {
 		}
 	}
 	maps.DeleteFunc(l.doubts, func(s Evidence, _ string) bool { return l.all.Void[s.Authority] || l.covers(s.Stamp) })
+	if len(l.doubts) == 0 {
+		l.lacksUnnamed.Store(false)
+	}
 }
 
 // covers reports whether the ledger has all that a stamp names, or has written it off. The caller holds mu.

@@ -1,0 +1,104 @@
+package coordinator_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+// readAThief has a coordinator lose the revocation of a1, and some later ones, to a recent snapshot of its disk. It then reads the thief,
+// who leaves before any witness has come. It returns the serial numbers, and the fleet.db that has them.
+func readAThief(r *rig, later int) (c node, serials []string, newest []byte) {
+	c, b1, path := r.coordinator(0), r.branch("b1"), r.path("coordinator0/fleet.db")
+	c.await("b1", client.StateUp)
+	c.awaitReady()
+	c.stop()
+	r.check(os.Link(path, r.path("snapshot")))
+	b1.stop()
+	serials = []string{r.serialOf("a1")}
+	for i := range later {
+		serials = append(serials, fmt.Sprint("c", i))
+	}
+	r.coordinator(0).revokeBefore("b1", serials...)
+	newest = must(os.ReadFile(path))(r)
+	r.check(os.Rename(r.path("snapshot"), path))
+	thief := r.startThief()
+	c = r.coordinator(0)
+	c.awaitTop("where=region=a", "exact /poison=1000 /a=1")
+	c.top("")
+	thief.stop()
+	return c, serials, newest
+}
+
+func (n node) revokeAgain(serials []string) {
+	for _, serial := range serials {
+		n.do("POST", "/v1/revocations", revoking(serial))
+	}
+}
+
+// Bug 566.
+func TestWhatAnOldDiskReadFromARevokedMachineIsDropped(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct {
+		later   int
+		restart bool
+	}{"eight more followed": {8, false}, "it restarted before a witness came": {0, true}, "both": {8, true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, "a1", "b1")
+			c, serials, _ := readAThief(r, story.later)
+			if story.restart {
+				c.stop()
+				c = r.coordinator(0)
+			}
+			r.branch("b1")
+			c.awaitInMark(`"since":1`)
+			c.revokeAgain(serials)
+			c.wantNoPoison()
+			c.stop()
+			c = r.coordinator(0)
+			c.wantNoPoison()
+			c.awaitTop("where=region=b", "exact")
+		})
+	}
+}
+
+// Bug 566. No witness ever shows the loss.
+func TestTheNewestFleetDBDropsWhatWasReadFromAMachineThatItHasRevoked(t *testing.T) {
+	r := newRig(t, 1, "a1", "b1")
+	c, _, newest := readAThief(r, 0)
+	c.stop()
+	r.check(os.WriteFile(r.path("coordinator0/fleet.db"), newest, 0o600))
+	r.coordinator(0).wantNoPoison()
+}
+
+func TestAnOrdinaryRevocationLeavesTheBoundsAfterARestore(t *testing.T) {
+	r := newRig(t, 1, "a1")
+	c, a1, path := r.coordinator(0), r.branch("a1"), r.path("coordinator0/fleet.db")
+	a1.send("p", 1, "/a", 1)
+	c.awaitTop("", "exact /a=1")
+	c.wantReply("POST", "/v1/revocations", revoking(r.serialOf("a1")), 200, "")
+	c.stop()
+	backup := must(os.ReadFile(path))(t)
+	r.check(os.WriteFile(path+".copy", backup, 0o600))
+	r.check(os.Rename(path+".copy", path))
+	if answer := r.coordinator(0).top(""); answer.Snapshots["a1"].Seq != 1 {
+		t.Errorf("got %+v at %+v", answer.Items, answer.Snapshots)
+	}
+}
+
+// The coordinator takes the second revocation for the first, and the witness's stamp has no time.
+func TestARevocationThatIsMadeAgainBeforeAnyWitnessDropsWhatWasRead(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 566) {
+		return
+	}
+	r := newSerialRig(t, 1, "a1", "b1")
+	c, serials, _ := readAThief(r, 0)
+	c.revokeAgain(serials)
+	r.branch("b1")
+	c.await("b1", client.StateUp)
+	c.wantNoPoison()
+}
