@@ -92,6 +92,8 @@ type Node struct {
 	// Each holds putting for reading until that is noted. A reload takes it after readingFile.
 	tickets, lastPut atomic.Int64
 	putting          sync.RWMutex
+	// signalled is from the latest NoteSignal, or nil.
+	signalled atomic.Pointer[puts]
 	// caughtUp is set once the ledger holds all that was stored before this node started.
 	caughtUp atomic.Bool
 	// foundOpen means that the ledger had open invitations then.
@@ -338,7 +340,7 @@ func (n *Node) load(ctx context.Context) error {
 	if n.ledger.Roster().Version > 0 {
 		n.recallDoubts()
 	}
-	if err := n.applyRosterFile(ctx, 0, n.tickets.Load()); err != nil || n.ledger.Roster().Version == 0 {
+	if err := n.applyRosterFile(ctx, 0, nil); err != nil || n.ledger.Roster().Version == 0 {
 		return err
 	}
 	if len(n.doubts) > 0 {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -27,10 +28,18 @@ func (n *Node) ReloadRoster(ctx context.Context) error { return n.reloadRoster(c
 // ReloadEditedRoster applies the roster file only if a start would.
 func (n *Node) ReloadEditedRoster(ctx context.Context) error { return n.reloadRoster(ctx, false) }
 
-// RosterEdits is 0 until there is a roster. It rises with the version, and with each roster that is taken here over HTTP, changed or not.
-func (n *Node) RosterEdits() int64 { return n.ledger.Roster().Version + n.lastPut.Load() }
+// RosterEdits is 0 until there is a roster. It rises with the version, and with each roster that is taken over HTTP, changed or not.
+func (n *Node) RosterEdits() int64 {
+	return n.ledger.Roster().Version + n.lastPut.Load() + n.ledger.ResentElsewhere()
+}
 
-var errPutMeanwhile = errors.New("a roster was sent over HTTP while the reload waited, and stays in force: send SIGHUP again to apply the file")
+// puts says how far the rosters that are sent over HTTP had got at some moment: those that had arrived here, and those that changed nothing elsewhere.
+type puts struct{ here, elsewhere int64 }
+
+func (n *Node) putsSoFar() *puts { return &puts{n.tickets.Load(), n.ledger.ResentElsewhere()} }
+
+// NoteSignal has the reloads that follow give way to any roster that is sent from now on, and not just from their own beginning.
+func (n *Node) NoteSignal() { n.signalled.Store(n.putsSoFar()) }
 
 func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 	switch {
@@ -40,7 +49,7 @@ func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 		return errors.New("the coordinator has not caught up with its store yet")
 	}
 	// The file must not undo a change that is made during this wait.
-	askedAt, puts := int64(0), n.tickets.Load()
+	askedAt, earlier := int64(0), cmp.Or(n.signalled.Load(), n.putsSoFar())
 	if asked {
 		askedAt = n.ledger.Roster().Version
 	}
@@ -49,7 +58,7 @@ func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 		return err
 	}
 	_ = n.awaitCurrent(ctx, catchUpPatience) // if it stays outdated, the ledger takes only the roster that it lacks
-	return n.applyRosterFile(ctx, askedAt, puts)
+	return n.applyRosterFile(ctx, askedAt, earlier)
 }
 
 // readRosterFile also returns the version that the file says it was edited from, or 0.
@@ -82,7 +91,8 @@ func (n *Node) loadRosterFile(ctx context.Context) (file roster.File, err error)
 	return file, err
 }
 
-func (n *Node) applyRosterFile(ctx context.Context, askedAt, puts int64) error {
+// applyRosterFile is given no earlier puts at a start.
+func (n *Node) applyRosterFile(ctx context.Context, askedAt int64, earlier *puts) error {
 	if n.config.RosterFile == "" {
 		return nil
 	}
@@ -98,7 +108,7 @@ func (n *Node) applyRosterFile(ctx context.Context, askedAt, puts int64) error {
 	if file.Last != 0 && n.shared == nil && n.ledger.Roster().Version == 0 {
 		return fmt.Errorf("%s was last used with etcd, by a build that kept no copy of the fleet's state: start once with --etcd", n.config.Dir)
 	}
-	change, err := n.applyUnlessPut(ctx, file, puts)
+	change, err := n.applyUnlessPut(ctx, file, earlier)
 	matched := int64(0)
 	if before.Digest() == file.Roster.Digest() {
 		matched = before.Version
@@ -112,7 +122,7 @@ func (n *Node) applyRosterFile(ctx context.Context, askedAt, puts int64) error {
 		} else {
 			n.publish(ctx)
 		}
-	case errors.Is(err, errPutMeanwhile):
+	case errors.Is(err, roster.ErrSentMeanwhile):
 		// Otherwise the next start would take the file for an edit of the version in force.
 		n.noteRosterFile(ctx, file.Roster, matched)
 		return err
@@ -134,12 +144,15 @@ func (n *Node) applyRosterFile(ctx context.Context, askedAt, puts int64) error {
 	return nil
 }
 
-// applyUnlessPut applies the file unless a roster was taken that arrived after the first puts. The version cannot show a roster that was sent and changed nothing.
-func (n *Node) applyUnlessPut(ctx context.Context, file roster.File, puts int64) (client.RosterChange, error) {
+// applyUnlessPut applies the file unless a roster was taken that is not among the earlier. The version cannot show a roster that was sent and changed nothing.
+func (n *Node) applyUnlessPut(ctx context.Context, file roster.File, earlier *puts) (client.RosterChange, error) {
 	n.putting.Lock()
 	defer n.putting.Unlock()
-	if n.lastPut.Load() > puts {
-		return client.RosterChange{}, errPutMeanwhile
+	if earlier != nil {
+		if n.lastPut.Load() > earlier.here {
+			return client.RosterChange{}, roster.ErrSentMeanwhile
+		}
+		file.Resent = &earlier.elsewhere
 	}
 	return n.ledger.ApplyFile(ctx, file)
 }

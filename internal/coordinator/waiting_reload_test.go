@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // A heldContext stops the first caller of Done until it is released. A reload makes that call as it waits for the branches.
@@ -68,11 +67,7 @@ func TestAWaitingReloadGivesWayToAnEditThatChangedNothing(t *testing.T) {
 }
 
 func TestAWaitingReloadGivesWayToSuchAnEditAtAnotherCoordinator(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, 574) {
-		return
-	}
-	r := newSerialRig(t, 2, "b1", "b2")
+	r := newRig(t, 2, "b1", "b2")
 	r.useEtcd()
 	putDuringAReload(r, func(node) node {
 		other := r.coordinator(1)
@@ -118,4 +113,25 @@ func TestAnEarlierEditThatChangedNothingCancelsNoReload(t *testing.T) {
 	release()
 	r.check(<-reloaded)
 	c.awaitRoster("b1", "b2")
+}
+
+// Bug 574. The reload begins a quarter of a second after its signal, and then does what a start would.
+func TestAReloadGivesWayToARosterThatWasSentJustAfterItsSignal(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	running := r.openCoordinator(r.coordinatorConfig(0))
+	c := r.run(running.URL(), running.Run)
+	r.branch("b1")
+	r.branch("b2")
+	c.awaitReady()
+	r.writeRoster("b1")
+	running.NoteSignal()
+	full := rosterOf("b1", "b2")
+	must(c.api.SetRoster(r.Context(), full, client.RosterEdit{}))(r)
+	if running.ReloadEditedRoster(r.Context()) == nil {
+		t.Error("the reload reported no failure")
+	}
+	c.wantReply("GET", "/v1/roster", "", 200, string(full))
+	running.NoteSignal()
+	r.check(running.ReloadRoster(r.Context()))
+	c.awaitRoster("b1")
 }

@@ -45,7 +45,11 @@ func CutVersion(text []byte) (csv []byte, version int64) {
 // which may lag behind another coordinator.
 func (l *Ledger) SetRoster(ctx context.Context, roster *Roster, edit client.RosterEdit) (change client.RosterChange, err error) {
 	_, err = l.commit(ctx, rosterKey, func(stored *record) (err error) {
+		before := stored.Roster
 		change, err = l.replace(stored, roster, edit)
+		if stored.Roster == before && l.own != l.shared {
+			stored.noteResent(l.seat.id)
+		}
 		return err
 	})
 	return change, err
@@ -64,6 +68,8 @@ type File struct {
 	Asked bool
 	// AskedAt is the version that was in force then, or 0. The request does not cover a later one.
 	AskedAt int64
+	// Resent, if set, is what ResentElsewhere was when the reload was asked for. If that has risen, nothing is applied.
+	Resent *int64
 }
 
 // NotNoted is File.Matched in a folder of an earlier build.
@@ -79,6 +85,9 @@ var (
 	ErrMayUndo   = errors.New("nothing shows that the file was edited from the roster in force, so it may undo a change")
 )
 
+// ErrSentMeanwhile means that a reload has given way.
+var ErrSentMeanwhile = errors.New("a roster was sent over HTTP while the reload waited, and stays in force: send SIGHUP again to apply the file")
+
 // ApplyFile makes a file the roster, whatever that was, if there is none, or the file was asked for, or is an edit of the version in force.
 func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.RosterChange, err error) {
 	id := file.Roster.Digest()
@@ -86,6 +95,9 @@ func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.Roster
 		edit := client.RosterEdit{Remove: true, Overwrite: true}
 		isFirst := stored.Roster == nil
 		if !isFirst {
+			if file.Resent != nil && stored.resentBesides(l.seat.id) > *file.Resent {
+				return ErrSentMeanwhile
+			}
 			if !file.Asked || file.AskedAt != 0 && stored.Roster.Version > file.AskedAt {
 				if err := file.follows(stored.Roster); err != nil {
 					return err

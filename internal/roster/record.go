@@ -86,6 +86,8 @@ type record struct {
 	Files map[uint64]int64 `json:"files,omitempty"`
 	// Rivals goes with Roster too. It has the version of each roster that was changed apart from it and gave way, by its Digest.
 	Rivals map[uint64]int64 `json:"rivals,omitempty"`
+	// Resent goes with Roster too, and is explained in resent.go.
+	Resent map[string]int64 `json:"resent,omitempty"`
 	// Void goes with Roster too. It names the stolen authorities whose stamps have been written off.
 	Void        map[string]bool              `json:"void,omitempty"`
 	Revocations map[string]client.Revocation `json:"revocations,omitempty"`
@@ -179,6 +181,7 @@ func (r *record) merge(other record) {
 		oldest := slices.Sorted(maps.Values(r.Files))[len(r.Files)-keptRosters]
 		maps.DeleteFunc(r.Files, func(_ uint64, version int64) bool { return version < oldest })
 	}
+	r.mergeResent(other.Resent)
 	r.Void = mergeMaps(r.Void, other.Void, func(a, b bool) bool { return a || b })
 	r.Rivals = mergeMaps(r.Rivals, other.Rivals, func(a, b int64) int64 { return max(a, b) })
 	maps.DeleteFunc(r.Rivals, func(_ uint64, version int64) bool { return r.Roster.writesOff(version) })

@@ -244,6 +244,7 @@ func (l *Ledger) recordsOf(keys ...string) map[string]*record {
 		switch {
 		case key == rosterKey:
 			r.Roster, r.Files, r.Rivals, r.Void = l.all.Roster, maps.Clone(l.all.Files), maps.Clone(l.all.Rivals), maps.Clone(l.all.Void)
+			r.Resent = maps.Clone(l.all.Resent)
 		case key == seatsKey:
 			r.Seats, r.Voters, r.Call = maps.Clone(l.all.Seats), maps.Clone(l.all.Voters), l.all.Call
 		case key == begunKey:
