@@ -159,6 +159,7 @@ func reloadOn(ctx context.Context, hangups <-chan os.Signal, inTerminal bool, no
 			for began := time.Now(); node.RosterEdits() == 0 && time.Since(began) < time.Second; {
 				time.Sleep(5 * time.Millisecond)
 			}
+			node.NoteSignal()
 			// The latest signal takes the place of one that still waits.
 			select {
 			case <-versions:
@@ -196,6 +197,7 @@ func reloadOn(ctx context.Context, hangups <-chan os.Signal, inTerminal bool, no
 // A reloader is a coordinator.Node.
 type reloader interface {
 	RosterEdits() int64
+	NoteSignal()
 	ReloadRoster(context.Context) error
 	ReloadEditedRoster(context.Context) error
 }

@@ -12,9 +12,10 @@ import (
 	"time"
 )
 
-type countedReloads struct{ version, forced, careful atomic.Int64 }
+type countedReloads struct{ version, signals, forced, careful atomic.Int64 }
 
 func (c *countedReloads) RosterEdits() int64                       { return c.version.Load() }
+func (c *countedReloads) NoteSignal()                              { c.signals.Add(1) }
 func (c *countedReloads) ReloadRoster(context.Context) error       { c.forced.Add(1); return nil }
 func (c *countedReloads) ReloadEditedRoster(context.Context) error { c.careful.Add(1); return nil }
 
@@ -47,6 +48,20 @@ func TestAReloadIsForcedOnlyIfNothingFollowsItsSignal(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug 574.
+func TestASignalIsNotedBeforeItsReloadBegins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hangups, node := make(chan os.Signal, 1), new(countedReloads)
+		node.version.Store(1)
+		go reloadOn(t.Context(), hangups, false, node, slog.New(slog.DiscardHandler))
+		hangups <- syscall.SIGHUP
+		synctest.Wait()
+		if node.signals.Load() != 1 || node.forced.Load() != 0 {
+			t.Errorf("%d signals are noted, and %d reloads have run", node.signals.Load(), node.forced.Load())
+		}
+	})
 }
 
 // As under systemd, where a reload must be able to force the file.
