@@ -189,8 +189,13 @@ func (n *Node) areAllBehind(missing []client.Missing) bool {
 
 // takeFooting fills in a footing once the ledger is not known to be outdated.
 func (n *Node) takeFooting(ctx context.Context, f *footing) error {
+	patience := catchUpPatience
+	if n.shared == nil {
+		// Only a person can end the wait, and after it a 429 would be late.
+		patience = 0
+	}
 	for f.news == nil || n.ledger.Outdated() != nil {
-		if err := n.awaitCurrent(ctx, catchUpPatience); err != nil {
+		if err := n.awaitCurrent(ctx, patience); err != nil {
 			return err
 		}
 		f.upToDate.Store(n.hasReadSince(f.arrived))

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -68,13 +67,9 @@ func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
 	}
 }
 
-// Bug 577. The questions wait for the coordinator to catch up, and only then meet the full queue.
+// Bug 577. Questions that waited for the coordinator to catch up would only then meet the full queue.
 func TestAQuestionThatHasWaitedForAcceptRosterIsNotRefused(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, 577) {
-		return
-	}
-	r := newSerialRig(t, 1, "b1", "b2")
+	r := newSerialRig(t, 1, "b1", "b2") // beside other tests, the questions may not have arrived by the acceptance
 	loseAnEdit(r)
 	c := r.coordinator(0)
 	c.awaitReply("/readyz", "outdated")

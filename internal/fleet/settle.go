@@ -164,7 +164,12 @@ func (f *Fleet) settle(ctx context.Context, started time.Time, away time.Duratio
 		// The only witness of a lost change may be off the old roster, so the roll cannot say when all have come. A new fleet has lost none.
 		awaitsWitness := f.config.MayBeOld() && away == protocol.Never && f.hasPast() && f.ledger.Outdated() == nil
 		if age := time.Since(started); now.settled(away, age, time.Since(arrived)) && (!awaitsWitness || age >= witnessPatience) {
-			f.begun.Store(true)
+			if !f.begun.Swap(true) {
+				// dueStamp may have kept it back until now.
+				for _, m := range f.Members().All {
+					m.branch.offerStamp()
+				}
+			}
 			f.countClocks()
 			f.mu.Lock()
 			defer f.mu.Unlock()

@@ -38,6 +38,9 @@ type Stamp struct {
 	LastClosed int64
 }
 
+// IsOnlyAFile reports whether the stamp names no change since a store was begun with a roster file.
+func (s Stamp) IsOnlyAFile() bool { return s.Version == 1 && s.Revocations == 0 && s.LastClosed == 0 }
+
 // Evidence is a stamp with the authority under which it was sealed, if it was.
 //
 // After a theft every stamp in the fleet is under a stolen authority, just when a disk is likely to be lost.
@@ -184,6 +187,8 @@ func (l *Ledger) Outdated() error {
 	s, caveat := l.newestDoubt(), ""
 	if s.Stolen {
 		caveat = " (by a stamp under a stolen authority, which the thief may have made up)"
+	} else if s.IsOnlyAFile() {
+		caveat = " (the fleet's first roster, or else only the file of a stray coordinator that the witness has met: then nothing is lost, and it is safe to accept)"
 	}
 	return fmt.Errorf("%w: it has roster version %d and %d revocations, and %s knows of a version %d and %d revocations that are not all among them%s",
 		ErrOutdated, l.stamp.Version, l.stamp.Revocations, l.doubts[s], s.Version, s.Revocations, caveat)

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/fernway/treetop/internal/knownbug"
@@ -17,4 +18,17 @@ func TestAStrayCoordinatorsFileStopsNoAnswers(t *testing.T) {
 	stamp, _ := stray.Stamp()
 	l.Witness(Evidence{Stamp: stamp}, "z")
 	check(t, l.Outdated())
+}
+
+func TestAStampThatMayBeAStrayCoordinatorsIsCalledSo(t *testing.T) {
+	for edited, rosters := range [][]string{{"z"}, {"z", "y z"}} {
+		stray, l := newMemoryStore().ledger(), newMemoryStore().ledger()
+		setRosters(t, stray, rosters...)
+		setRosters(t, l, "a", "a z")
+		stamp, _ := stray.Stamp()
+		l.Witness(Evidence{Stamp: stamp}, "z")
+		if err := l.Outdated(); err == nil || strings.Contains(err.Error(), "stray") != (edited == 0) {
+			t.Errorf("after %q: %v", rosters, err)
+		}
+	}
 }
