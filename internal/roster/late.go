@@ -74,9 +74,21 @@ func (l *Ledger) voidLateReports(ctx context.Context, stored map[string]client.R
 	l.voidReports(ctx, late)
 }
 
+// findLosses reads the shared store, and voids reports for the revocations that it has lost. It must precede whatever ends a doubt by other means.
+func (l *Ledger) findLosses(ctx context.Context) error {
+	shown := l.Doubts()
+	err := l.load(ctx, l.shared)
+	if err == nil {
+		l.voidLostReports(ctx, shown)
+	}
+	return err
+}
+
 // voidLostReports is for an outdated ledger that has just read its store. That has lost the revocations which the stamps name, and
 // with them their times. So it voids the reports of any such machine that was heard here. If it may have lost others, that can be any machine.
 func (l *Ledger) voidLostReports(ctx context.Context, shown []Evidence) {
+	l.voiding.Lock()
+	defer l.voiding.Unlock()
 	lost, all := map[uint64]bool{}, false
 	l.mu.Lock()
 	for _, s := range shown {

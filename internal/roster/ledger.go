@@ -44,6 +44,9 @@ type Ledger struct {
 	lacksUnnamed atomic.Bool
 	lastRead     atomic.Pointer[time.Time]
 
+	// voiding lets one voidLostReports run at a time, so none returns while another has yet to void. It is taken before every other lock.
+	voiding sync.Mutex
+
 	// marks has a *heldMark for each branch. Every call reads a mark and every reply raises one, so they share no lock.
 	marks sync.Map
 	// writing has the digest of each record that a commit is storing.
@@ -193,12 +196,7 @@ func (l *Ledger) catchUp(ctx context.Context) {
 		case <-l.reread:
 		}
 		for sleep(ctx, minRest); ctx.Err() == nil && l.Outdated() != nil; sleep(ctx, storeTimeout) {
-			shown := l.Doubts()
-			err := l.load(ctx, l.shared)
-			l.cutOff.Store(err != nil)
-			if err == nil {
-				l.voidLostReports(ctx, shown)
-			}
+			l.cutOff.Store(l.findLosses(ctx) != nil)
 		}
 		l.cutOff.Store(false)
 	}

@@ -40,6 +40,9 @@ func revocationShard(hash uint32) string {
 
 // Revoke bars a certificate, and returns the revocation in force: the first, if there were several.
 func (l *Ledger) Revoke(ctx context.Context, r client.Revocation) (client.Revocation, error) {
+	if l.Outdated() != nil && !l.CutOff() {
+		_ = l.findLosses(ctx) // a failure must not keep a thief in
+	}
 	l.mu.RLock()
 	key := l.revocationKey()(r.Serial)
 	l.mu.RUnlock()

@@ -260,7 +260,7 @@ func (l *Ledger) announce() {
 // one of the stolen authorities is among those written off, no stamp under them does again.
 func (l *Ledger) WriteOff(ctx context.Context, stolen ...string) (lost bool, err error) {
 	// What the store still has is not lost.
-	if err := l.load(ctx, l.shared); err != nil {
+	if err := l.findLosses(ctx); err != nil {
 		return false, err
 	}
 	l.mu.RLock()

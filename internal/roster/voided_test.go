@@ -104,6 +104,42 @@ func TestOnlyLostRevocationsThatNoStampNamesVoidEveryReport(t *testing.T) {
 	}
 }
 
+// Bug 566. The doubt ends before the ledger has come to read its store.
+func TestAQuickRecoveryKeepsNoReportOfARevokedMachine(t *testing.T) {
+	for _, writeOff := range []bool{false, true} {
+		newest, old := newMemoryStore().ledger(), newMemoryStore().ledger()
+		setRosters(t, newest, "a")
+		setRosters(t, old, "a")
+		_, err := newest.Revoke(t.Context(), client.Revocation{Serial: "5"})
+		check(t, err)
+		old.RaiseBy("a", "5", Mark{}.Observe(1, Mark{Progress: Progress{"p": 1}}))
+		stamp, _ := newest.Stamp()
+		old.Witness(Evidence{Stamp: stamp}, "b")
+		if writeOff {
+			_, err = old.WriteOff(t.Context())
+		} else {
+			_, err = old.Revoke(t.Context(), client.Revocation{Serial: "5"})
+		}
+		check(t, err)
+		if old.Outdated() != nil || old.Mark("a").Since != 1 {
+			t.Errorf("after a write-off (%t), the mark is %+v", writeOff, old.Mark("a"))
+		}
+	}
+}
+
+// The thief's process is one that the acceptance does not name, like an honest twin.
+func TestARevokedMachineThatDialsBeforeAnyWitnessUndoesNoAcceptance(t *testing.T) {
+	if knownbug.Open(t, 568) {
+		return
+	}
+	l, old := newMemoryStore().ledger(), Mark{}.Observe(1, Mark{Progress: Progress{"p": 7}})
+	l.RaiseBy("b1", "5", old.Observe(9, old))
+	l.voidReports(t.Context(), Heard{"b1": {"5"}})
+	if !old.Accept([]uint64{1, 2}).Covers(l.Mark("b1")) {
+		t.Errorf("%+v must be accepted again", l.Mark("b1"))
+	}
+}
+
 // readAfterARevocation has a coordinator hear a machine after another has revoked it by its number alone. skew is how far
 // the first one's clock is behind, and cut for how long it does not reach etcd. It reports whether the reports are void then.
 func readAfterARevocation(t *testing.T, skew, cut time.Duration, restart bool) (void bool) {
