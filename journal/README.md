@@ -573,7 +573,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [571](bug-571-another-disk-in-mid-replay.md) | A disk that came in mid-replay never saw the newest batch |
 | [572](bug-572-the-batch-that-showed-the-gap.md) | The batch that showed a gap was not waited for (open) |
 | [573](bug-573-odd-protocols-and-dashes.md) | An odd protocol became part of a key, and a dash passed for a status |
-| [574](bug-574-a-reload-undid-an-edit-that-changed-nothing.md) | A waiting reload undoes an edit that changed nothing (open) |
+| [574](bug-574-a-reload-undid-an-edit-that-changed-nothing.md) | A waiting reload undoes an edit that changed nothing |
 | [575](bug-575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd (open) |
 | [576](bug-576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers (open) |
-| [577](bug-577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait (open) |
+| [577](bug-577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait |

@@ -25,7 +25,31 @@ And any revocation that came after the machine was last heard voided its reports
 
 **Cost.** A branch whose reports are dropped is unbounded at every coordinator until its next machine answers. That can follow an ordinary revocation, if etcd takes over 2 s to tell of it, or the clocks differ by as much.
 
-**Still open.** A lone coordinator on an old disk keeps what it read from the thief if eight more revocations followed, or if it restarted before a witness came. The case `8` of the second test is marked.
-One fix is left to try there: to drop the reports of every machine that was heard. That would spread the cost in bug 568 to every branch.
-So does one that is cut off from etcd for under 2 s. Two coordinators' clocks are compared, so one that is behind keeps what it read for that long after the revocation. After a restart during a cut, the revocation must name its branch, which one with `--force` may not.
+## An old disk that could not tell whom it had read
+
+**How it showed.** A lone coordinator on an old disk kept what it read from the thief if eight more revocations followed, or if it restarted before a witness came. It also did if its newest `fleet.db` was put back before one came.
+
+**Fix** (`roster/heard.go`). The file `heard.json` has the serial numbers that have raised each mark here, less those that are known to be revoked. It stays with the saved views when `fleet.db` is replaced.
+A stamp that names a lost revocation is held against that list. So are the revocations in a `fleet.db` that may have been put in, and those from etcd that name no branch.
+
+If the store may have lost a revocation that no stamp names, the reports of every branch on the list are dropped, once. Until the coordinator is current again, replies raise marks but are not counted.
+Only a read of the store starts that, so a burst of revocations does not. Dropping reports [no longer undoes an accepted loss](bug-568-a-thief-raised-a-mark-before-any-witness.md).
+
+With real processes, a script then made the revocations again within 0.1 s of the witness, before the ledger had looked. `Revoke` and `WriteOff` now look first.
+
+**Tests.** `coordinator.TestWhatAnOldDiskReadFromARevokedMachineIsDropped` and `TestTheNewestFleetDBDropsWhatWasReadFromAMachineThatItHasRevoked`, and `roster.TestOnlyLostRevocationsThatNoStampNamesVoidEveryReport`,
+`TestARevocationThatNamesNoBranchVoidsWhatTheLastProcessRead` and `TestAQuickRecoveryKeepsNoReportOfARevokedMachine`. With real processes all three cases served the thief's key before the fix, and none does now.
+
+**Cost.** After a store has lost eight or more revocations, every branch can be unbounded until it next answers. A revoked branch can be so after any lost revocation, though its machine never came back.
+That can also follow a kill within a second of a revocation, if the next start takes over 3 minutes to come. `heard.json` has about 45 bytes for each branch, and is written when a certificate is new or revoked.
+
+## What is open
+
+A coordinator keeps what it read if it is cut off from etcd for under 2 s. Two coordinators' clocks are compared, so one that is behind keeps what it read for that long after the revocation.
+To void at every revocation would end both, but that is what left busy branches without bounds. `roster.TestAShortCutOrASlowClockKeepsNoReportOfARevokedMachine` is marked.
+
+An old disk keeps it if a person makes the revocation again before any witness has come. That looks like an ordinary revocation, and a stamp has no time to show otherwise.
+`coordinator.TestARevocationThatIsMadeAgainBeforeAnyWitnessDropsWhatWasRead` is marked.
+
+`heard.json` is written within a second of hearing a certificate for the first time, so a kill in that second can leave it out. An earlier build does not write it.
 [Bug 568](bug-568-a-thief-raised-a-mark-before-any-witness.md) is what stays of the marks.
