@@ -77,9 +77,9 @@ func (m Mark) Bytes() int {
 // forgives reports whether m knows of a loss that was accepted after all of other's progress.
 // A mark from a build that stored no epochs is forgiven by any higher generation.
 func (m Mark) forgives(other Mark) bool {
-	used := other.Generation - other.Unused
-	binds := func(e Epoch) bool { return !e.Ended && m.Forgiven[e.ID] <= used }
-	return m.Generation > used && !slices.ContainsFunc(other.Epochs, binds)
+	other.Generation -= other.Unused
+	binds := func(e Epoch) bool { return !e.Ended && m.Forgiven[e.ID] <= other.Generation }
+	return m.Generation > other.Generation && !slices.ContainsFunc(other.Epochs, binds)
 }
 
 // voided returns m in a new generation, which forgives nothing, and from which alone the branch's reports hold.
