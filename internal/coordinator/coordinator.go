@@ -92,6 +92,8 @@ type Node struct {
 	// Each holds putting for reading until that is noted. A reload takes it after readingFile.
 	tickets, lastPut atomic.Int64
 	putting          sync.RWMutex
+	// signalled is from the latest NoteSignal, or nil.
+	signalled atomic.Pointer[puts]
 	// caughtUp is set once the ledger holds all that was stored before this node started.
 	caughtUp atomic.Bool
 	// foundOpen means that the ledger had open invitations then.
@@ -113,6 +115,8 @@ type Node struct {
 	// accepting lets one saveAccepted run at a time, and accepted is the text that it last wrote.
 	accepting sync.Mutex
 	accepted  string
+	// heardSaved is the ledger's HeardChanges as of the last heardFile.
+	heardSaved int64
 }
 
 // Open locks the data folder and binds both addresses. It does not wait for etcd. Run must follow.
@@ -152,6 +156,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.openLedger(); err != nil {
 		return nil, err
 	}
+	n.recallHeard()
 	if err := config.Identity.KeepStolenIn(filepath.Join(config.Dir, "stolen-authorities")); err != nil {
 		return nil, err
 	}
@@ -335,7 +340,7 @@ func (n *Node) load(ctx context.Context) error {
 	if n.ledger.Roster().Version > 0 {
 		n.recallDoubts()
 	}
-	if err := n.applyRosterFile(ctx, 0, n.tickets.Load()); err != nil || n.ledger.Roster().Version == 0 {
+	if err := n.applyRosterFile(ctx, 0, nil); err != nil || n.ledger.Roster().Version == 0 {
 		return err
 	}
 	if len(n.doubts) > 0 {
@@ -374,6 +379,9 @@ func (n *Node) work(ctx context.Context) error {
 		// The branches connect meanwhile.
 		if err := n.dropVoidViews(); err != nil {
 			return err
+		}
+		if len(n.doubts) > 0 {
+			n.ledger.VoidRevoked(ctx)
 		}
 		group.Go(func() error {
 			n.followAccepted(saving)

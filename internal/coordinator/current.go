@@ -189,8 +189,13 @@ func (n *Node) areAllBehind(missing []client.Missing) bool {
 
 // takeFooting fills in a footing once the ledger is not known to be outdated.
 func (n *Node) takeFooting(ctx context.Context, f *footing) error {
+	patience := catchUpPatience
+	if n.shared == nil {
+		// Only a person can end the wait, and after it a 429 would be late.
+		patience = 0
+	}
 	for f.news == nil || n.ledger.Outdated() != nil {
-		if err := n.awaitCurrent(ctx, catchUpPatience); err != nil {
+		if err := n.awaitCurrent(ctx, patience); err != nil {
 			return err
 		}
 		f.upToDate.Store(n.hasReadSince(f.arrived))
@@ -455,13 +460,16 @@ func (n *Node) saveAccepted(ctx context.Context) error {
 	return nil
 }
 
-// followAccepted saves the acceptances that this coordinator hears of from etcd or a branch, each second and once more when ctx ends.
+// followAccepted saves the acceptances that this coordinator hears of from etcd or a branch, and whom it has heard, each second and once more when ctx ends.
 func (n *Node) followAccepted(ctx context.Context) {
 	for failing := false; ; {
 		stopping := ctx.Err() != nil
 		err := n.saveAccepted(context.WithoutCancel(ctx))
+		if err == nil {
+			err = n.saveHeard(context.WithoutCancel(ctx))
+		}
 		if err != nil && !failing {
-			n.log.Error("cannot save an accepted loss", "error", err)
+			n.log.Error("cannot save an accepted loss, or which certificates were heard", "error", err)
 		}
 		if stopping {
 			return

@@ -38,6 +38,9 @@ type Stamp struct {
 	LastClosed int64
 }
 
+// IsOnlyAFile reports whether the stamp names no change since a store was begun with a roster file.
+func (s Stamp) IsOnlyAFile() bool { return s.Version == 1 && s.Revocations == 0 && s.LastClosed == 0 }
+
 // Evidence is a stamp with the authority under which it was sealed, if it was.
 //
 // After a theft every stamp in the fleet is under a stolen authority, just when a disk is likely to be lost.
@@ -87,6 +90,9 @@ func (l *Ledger) restamp() {
 		}
 	}
 	maps.DeleteFunc(l.doubts, func(s Evidence, _ string) bool { return l.all.Void[s.Authority] || l.covers(s.Stamp) })
+	if len(l.doubts) == 0 {
+		l.lacksUnnamed.Store(false)
+	}
 }
 
 // covers reports whether the ledger has all that a stamp names, or has written it off. The caller holds mu.
@@ -181,6 +187,8 @@ func (l *Ledger) Outdated() error {
 	s, caveat := l.newestDoubt(), ""
 	if s.Stolen {
 		caveat = " (by a stamp under a stolen authority, which the thief may have made up)"
+	} else if s.IsOnlyAFile() {
+		caveat = " (the fleet's first roster, or else only the file of a stray coordinator that the witness has met: then nothing is lost, and it is safe to accept)"
 	}
 	return fmt.Errorf("%w: it has roster version %d and %d revocations, and %s knows of a version %d and %d revocations that are not all among them%s",
 		ErrOutdated, l.stamp.Version, l.stamp.Revocations, l.doubts[s], s.Version, s.Revocations, caveat)
@@ -252,7 +260,7 @@ func (l *Ledger) announce() {
 // one of the stolen authorities is among those written off, no stamp under them does again.
 func (l *Ledger) WriteOff(ctx context.Context, stolen ...string) (lost bool, err error) {
 	// What the store still has is not lost.
-	if err := l.load(ctx, l.shared); err != nil {
+	if err := l.findLosses(ctx); err != nil {
 		return false, err
 	}
 	l.mu.RLock()
