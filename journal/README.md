@@ -577,3 +577,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [575](bug-575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd (open) |
 | [576](bug-576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers (open) |
 | [577](bug-577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait |
+| [588](bug-588-no-start-on-a-full-disk.md) | A lone coordinator did not start on a full disk |

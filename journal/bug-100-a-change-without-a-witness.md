@@ -30,6 +30,8 @@
 Every disk and every message is then the same in both. To refuse in the first is to need a person after each restart.
 A witness that is cut off is as good as none until it arrives. So is one that has yet to dial, where the start looks like an ordinary one: the whole disk went back to a snapshot of the last 3 minutes,
 or it is empty, the certificate is new, and the branches that have come have no stamp. Only waiting 25 s after every restart, and at the first start of every trial, would end those, and a witness can be later than any wait.
+A second reader tried the wait after every restart. It passes the marked case of bug 546, but not that of a new certificate on an empty disk. Every plain restart then has no answers for 25 s,
+and all eight cases of `TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld` run out of time before their fault. It was not kept.
 
 **Test.** `coordinator/no_witness_test.go`, where the open case is marked, as are two cases of `TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld`, `coordinator.TestARefusedBranchShowsThatTheRosterIsOld` and `enrol.TestACertificateShowsThatItsJoinWasLost`.
 

@@ -18,6 +18,8 @@ Under four branches one is enough, and it need only restart on an old disk.
 
 **What was tried, and not kept.** The rule on restarts, for fleets of every size. `TestAMarkThatWasAnsweredOutlivesARestartWhileEtcdIsDown`, with one branch, and `TestTwoCoordinatorsAnswerWithoutEtcdWhileMostBranchesAreUp`, with three, then got 503.
 In so small a fleet the start of a single branch stops the answers until etcd is back.
+A second reader had a change wait for all voters under four, and `TestAFolderThatLacksAChangeStillHoldsItUp` and `TestWitnessesThatConfirmMeetEveryMajority` failed.
+To take only the other coordinator's own word would end the bug. But then no change could be confirmed while any coordinator is down, until a person wrote it off, which invites bug 418.
 
 **Why the rest stays.** Take two runs. In one, etcd and the other witnesses are down, and nothing has changed. In the other, the two rogues say just what they said in the first. The coordinator gets the same messages in both.
 A reverted machine says the same too. So does one that restarted on an old disk while [both of the coordinator's clocks stood still](bug-366-a-suspended-coordinator.md), until the wall clock is put right.

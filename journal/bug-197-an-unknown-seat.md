@@ -25,6 +25,10 @@ To be safe in those, every change would need half of the branches: a new fleet c
 The branches' stamps do not tell the first case from a move to etcd that starts the new coordinator first, and the clone has every byte that the original had when it last reached etcd.
 An earlier build asks for no majority and waits for no seat, whatever this one does. If it makes the change, it confirms it without a word to this one. If it is the one that is cut off, it has left no sign in etcd that it is still running.
 
+**What was tried, and not kept.** A coordinator that found no seat in etcd stored one for an unknown coordinator. The marked test passed and 20 others failed, since every new fleet then had a dead coordinator for 14 days.
+A second reader's narrower idea was not built: to store that seat only if a branch shows a stamp that this etcd did not give. It does nothing while all branches dial the other coordinator.
+And a move to etcd that starts the new coordinator first would then need `accept-roster --dead-coordinators`, or half of the branches for each change.
+
 **Test.** `roster.TestACoordinatorWhoseSeatIsUnknownHoldsUpAChange`, marked as expected to fail, has the first two cases. `TestAChangeByAnEarlierBuild` and `TestAnEarlierBuildThatIsCutOffHoldsUpAChange`, also marked, have the third in both directions. In them a ledger that takes and calls no seat stands for the earlier build.
 
 **Meanwhile.** Give each coordinator its own folder, and finish an upgrade before you change the roster.

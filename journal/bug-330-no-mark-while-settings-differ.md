@@ -12,6 +12,7 @@ raises its mark and is told its debts, but is still not counted. Its coverage st
 
 **Test.** `fleet.TestABranchWithOtherSettingsRaisesTheMarkAndIsToldItsDebt`. `TestABranchThatMayNotCountDoesNotRaiseTheMark` demanded the bug for another hour.
 It is now `TestABranchWithAnotherSecretOrProtocolDoesNotRaiseTheMark`. `TestTheCoverageOfABranchWithOtherSettingsStaysOutOfTheMark` is for the coverage.
+A second reader found the old test wrong and the new ones stricter. They caught all three mutations that were tried.
 
 **Cost.** A branch that took batches under mistyped settings, and is then emptied, is behind until they are replayed or the loss is accepted.
 If its `--counters` were in the wrong order, a replay is not enough: it shows `~reused` until `treetop accept-loss`. A digest goes by each counter's position, so the faithful replay looks like other batches.

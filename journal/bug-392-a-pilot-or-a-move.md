@@ -12,5 +12,7 @@ In the other direction, the two stores are those of a fleet that has outgrown it
 
 **What was tried, and not kept.** etcd's version 1 gave way only if it had heard no branch. The first marked test passed. But branches dial a new coordinator at once, so three ordinary moves in `TestWhichRosterAnUpgradeKeeps` then failed at the start, and needed a person.
 The other two marked tests still failed.
+A second try refused the start whenever one roster was a version 1, their names differed, and both stores had heard a branch. Two of the three marked tests passed.
+But ordinary moves then needed a person again, in `TestWhichRosterAnUpgradeKeeps` and `TestAMoveToAnEditedRosterThatHasHeardANewBranchNeedsNoPerson`.
 
 **Test.** `roster.TestAPilotsRosterDoesNotReplaceAFirstRosterThatIsRight`, `TestAStaleFileThatRanWithoutEtcdDoesNotReplaceAFirstRosterThatIsRight` and `TestAStaleFileWithARemovedBranchDoesNotReplaceTheFoldersRoster`, all marked as expected to fail.

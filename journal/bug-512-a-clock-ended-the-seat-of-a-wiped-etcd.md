@@ -13,9 +13,12 @@ To agree on the earliest beginning would trust the dates again.
 
 **Fix.** A coordinator that finds etcd's count behind its own adds the difference to each seat there that it did not know (`roster/recount.go`). Such a seat keeps the age that it had in etcd. Nothing new is stored, so an earlier build has nothing to drop.
 
-**What stays.** The other direction: the wiped etcd is then put back from a snapshot with a high count, and the coordinator with the wrong date has only the low one.
+A second reader found the other direction to be partly mendable too. There the wiped etcd is put back from a snapshot with a high count, and the coordinator with the wrong date has only the low one.
+A folder that was down for over 14 days looks similar, and must not bring dead seats back. But it finds renewals in etcd that are dated 14 days after its own. So a seat that etcd lacks gets credit if etcd has none from over 7 days after it.
+
+**What stays.** A coordinator with a date as wrong has renewed a seat in that snapshot, or since it was put back. Both the dates and the counts are then those of a folder that was down.
 Its seats look just like those of a folder that was down for over 14 days. To give them credit too would have every such folder bring dead seats back for 14 days.
 
-**Tests.** `roster.TestAClockThatIsAheadEndsNoSeatOfAWipedEtcd` and `TestADeadSeatOfAWipedEtcdStillEndsInTime`. `TestAClockThatIsAheadEndsNoSeatThatARestoredEtcdLacks` is marked as open.
+**Tests.** `roster.TestAClockThatIsAheadEndsNoSeatOfAWipedEtcd` and `TestADeadSeatOfAWipedEtcdStillEndsInTime`, and for the other direction `TestAClockThatIsAheadEndsNoSeatThatASnapshotOfTheRightDateLacks` and `TestAFolderThatWasDownForLongBringsNoDeadSeatBack`. `TestAClockThatIsAheadEndsNoSeatThatARestoredEtcdLacks` is marked as open.
 
 **Cost.** A snapshot of etcd that is over 14 days old brings back the seats of its time. They count as [dead coordinators](bug-199-a-dead-coordinators-seat.md) for up to 14 days.

@@ -26,7 +26,8 @@ func (l *Ledger) ResumeSeat(ctx context.Context) error {
 	if l.own != l.shared {
 		return nil
 	}
-	records, err := read(ctx, l.own.store, lastSeatKey, seatsKey, apartKey)
+	// A read would first repeat a write that has failed, so a full disk would stop the start.
+	records, err := l.own.store.Load(ctx)
 	if err != nil {
 		return err
 	}

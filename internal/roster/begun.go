@@ -6,7 +6,7 @@ import "context"
 // tells every coordinator so, until one of them has given the branches their chance to show a newer stamp.
 // It describes that one store, so it is never written to the copy, nor mended.
 
-// The values of record.Begun, which only rises.
+// The values of record.Begun. Only beginAgain lowers it.
 const (
 	justBegun = 1 + iota
 	witnessed
@@ -21,6 +21,14 @@ func (l *Ledger) Begin(ctx context.Context) error {
 	}
 	return update(ctx, l.shared.store, []string{begunKey}, func(_ string, stored *record) error {
 		stored.merge(record{Begun: justBegun})
+		return nil
+	})
+}
+
+// beginAgain puts the note on a shared store that has gone back to a snapshot. What that says of witnesses no longer holds.
+func (l *Ledger) beginAgain(ctx context.Context) error {
+	return update(ctx, l.shared.store, []string{begunKey}, func(_ string, stored *record) error {
+		stored.Begun, stored.Unstamped = justBegun, nil
 		return nil
 	})
 }

@@ -1,6 +1,9 @@
 package roster
 
-import "testing"
+import (
+	"maps"
+	"testing"
+)
 
 func TestEveryLedgerKnowsThatEtcdWasJustBegunUntilOneHasHeardTheWitnesses(t *testing.T) {
 	etcd, folder := newMemoryStore(), newMemoryStore()
@@ -23,5 +26,31 @@ func TestEveryLedgerKnowsThatEtcdWasJustBegunUntilOneHasHeardTheWitnesses(t *tes
 	clear(etcd.records)
 	if l := join(); !l.IsJustBegun() || l.CameUnstamped("a") {
 		t.Errorf("the folder has brought %s to an empty etcd", etcd.records[begunKey])
+	}
+}
+
+// Bug 546.
+func TestAnEtcdThatLacksTheFoldersLastRenewalIsJustBegun(t *testing.T) {
+	etcd, folder := newMemoryStore(), newMemoryStore()
+	check(t, etcd.ledger().Begin(t.Context()))
+	first := started(t, folder, etcd)
+	setRosters(t, first, "a b")
+	check(t, first.TakeSeat(t.Context()))
+	first.NoteWitnessed()
+	first.flush(t.Context())
+	snapshot := maps.Clone(etcd.records)
+	check(t, first.renewSeat(t.Context(), ""))
+	first.flush(t.Context())
+	if started(t, folder, etcd).IsJustBegun() {
+		t.Error("a plain restart awaits witnesses")
+	}
+	etcd.records = snapshot
+	for _, start := range []string{"the first start", "the next, after etcd was mended"} {
+		if !started(t, folder, etcd).IsJustBegun() {
+			t.Errorf("%s believes the snapshot", start)
+		}
+	}
+	if !started(t, newMemoryStore(), etcd).IsJustBegun() {
+		t.Error("another coordinator believes the snapshot")
 	}
 }

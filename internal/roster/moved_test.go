@@ -2,7 +2,10 @@ package roster
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
+	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -77,6 +80,20 @@ func TestAFolderWithACopyThatStoodStillHeals(t *testing.T) {
 	l := store.ledger()
 	loseAndAccept(l, [3]int{1, 200, 200}, func() { saveAsBefore(t, store, l.Mark("b1")) })
 	wantProgress(t, store.ledger(), producers("new", 200))
+}
+
+// Bug 588. The start's write that drops the copy fails.
+func TestAFolderWithACopyThatStoodStillStartsOnAFullDisk(t *testing.T) {
+	path := filepath.Join(t.TempDir(), BoltFile)
+	store, err := OpenBolt(path)
+	check(t, err)
+	defer store.Close()
+	l := newMemoryStore().ledger()
+	loseAndAccept(l, [3]int{1, 200, 200}, func() { saveAsBefore(t, store, l.Mark("b1")) })
+	check(t, os.MkdirAll(filepath.Join(path+temporarySuffix, "in the way"), 0o700))
+	l = NewLedger(store, slog.New(slog.DiscardHandler))
+	check(t, l.Load(t.Context()))
+	check(t, l.ResumeSeat(t.Context()))
 }
 
 // In etcd the copy may be all that is left of what another coordinator saw. It binds until a loss is accepted, and never again.

@@ -158,7 +158,7 @@ func lastSeatOf(records map[string][]byte) lastSeat {
 }
 
 // checkLastSeat keeps a clone of a whole disk from ending the seat of a process that went on after the clone was made, and may still be running.
-// It must come before the stores are merged.
+// It also notices a shared store that has gone back, since a renewal reaches that before the folder. It must come before the stores are merged.
 func (l *Ledger) checkLastSeat(ctx context.Context) error {
 	own, err := l.own.store.Load(ctx)
 	last := string(own[lastSeatKey])
@@ -171,8 +171,13 @@ func (l *Ledger) checkLastSeat(ctx context.Context) error {
 	}
 	ours, damaged := decodeRecord(seatsKey, own[seatsKey])
 	theirs, err := decodeRecord(seatsKey, shared[seatsKey])
-	if err := cmp.Or(damaged, err); err != nil || theirs.Seats[last].Saved <= ours.Seats[last].Renewed {
+	switch err := cmp.Or(damaged, err); {
+	case err != nil:
 		return err
+	case theirs.Seats[last].Renewed < ours.Seats[last].Renewed:
+		return l.beginAgain(ctx)
+	case theirs.Seats[last].Saved <= ours.Seats[last].Renewed:
+		return nil
 	}
 	return l.own.store.Update(ctx, []string{lastSeatKey}, func(string, []byte) ([]byte, error) { return []byte{}, nil })
 }

@@ -38,10 +38,20 @@ func TestAClockThatIsAheadEndsNoSeatOfAWipedEtcd(t *testing.T) {
 }
 
 // As above, but near is on a new folder too, and etcd then goes back to a snapshot from before the wipe.
+func TestAClockThatIsAheadEndsNoSeatThatASnapshotOfTheRightDateLacks(t *testing.T) {
+	wantASeatToOutlastASnapshot(t, seatLife+time.Hour)
+}
+
+// Here the snapshot's last renewal has the wrong date too.
 func TestAClockThatIsAheadEndsNoSeatThatARestoredEtcdLacks(t *testing.T) {
 	if knownbug.Open(t, 512) {
 		return
 	}
+	wantASeatToOutlastASnapshot(t, 0)
+}
+
+// age is how old the snapshot seems by near's clock.
+func wantASeatToOutlastASnapshot(t *testing.T, age time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newMemoryStore()
 		old := seated(t, store, "a")
@@ -49,7 +59,9 @@ func TestAClockThatIsAheadEndsNoSeatThatARestoredEtcdLacks(t *testing.T) {
 		check(t, old.renewSeat(t.Context(), ""))
 		stored, err := decodeRecord(seatsKey, store.records[seatsKey])
 		check(t, err)
-		stored.endSeat(old.seat.id)
+		last := stored.Seats[old.seat.id]
+		last.Left, last.Renewed = true, last.Renewed-int64(age)
+		stored.Seats[old.seat.id] = last
 		snapshot, err := json.Marshal(stored)
 		check(t, err)
 		clear(store.records)
@@ -86,6 +98,24 @@ func TestADeadSeatOfAWipedEtcdStillEndsInTime(t *testing.T) {
 				t.Fatalf("on day %d, that it binds is %t", day, binds)
 			}
 			time.Sleep(24 * time.Hour)
+		}
+	})
+}
+
+// The dead coordinator's seat has ended in etcd, and only the folder that was down still has it.
+func TestAFolderThatWasDownForLongBringsNoDeadSeatBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newMemoryStore()
+		dead, running, down := seated(t, store, "a"), seated(t, store, "a"), seated(t, store, "a")
+		for range 16 {
+			time.Sleep(24 * time.Hour)
+			check(t, running.renewSeat(t.Context(), ""))
+		}
+		check(t, down.renewSeat(t.Context(), ""))
+		stored, err := decodeRecord(seatsKey, store.records[seatsKey])
+		check(t, err)
+		if _, has := stored.Seats[dead.seat.id]; has {
+			t.Error("the dead seat is back")
 		}
 	})
 }
