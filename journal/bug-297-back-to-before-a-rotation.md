@@ -53,3 +53,4 @@ A request gains the field `earlier`, and the grant that answers it up to 7 KB. T
 The longest testimony takes 9 KB. A branch of an earlier build that is given a bundle with over four such blocks shows them all, which only a coordinator of this build reads.
 Behind such a relay each testimony comes 5 s late, after a handshake that fails, and one to a coordinator that has just gone takes 10 s to fail in place of 5.
 Anyone who has the fleet's hash secret, such as a revoked branch or the thief of any old `.pem`, and can lead a branch that has met a rotation to dial them, now learns its name and its stamp: the roster's version, the number of revocations, some digests and a time.
+A branch whose bundle lacks authorities, and whose identity cannot be written, logs an error after each start. It goes on serving.

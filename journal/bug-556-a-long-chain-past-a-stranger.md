@@ -14,6 +14,8 @@ That was so slow that QUIC sent the long handshake again and again. Those copies
 - A handshake keeps 64 KB, which holds a chain of 100 authorities. A branch counts 128 replies. One of an earlier build counts 32, and gets the later ones only once.
 - QUIC's probes of another address are not sent. A stranger who copied only the hello made QUIC move to the branch's own address, where its replies named no dial and could not be opened.
   That needed no rotation: it spoiled renewals in 87 of 96 simulated cases on a link of 2 Mb/s.
+- Copies that wait for their keys are not charged to such a handshake. The fix's tester found that 40 copies of one envelope used up its 40 KB, after a single missed rotation.
+  With real processes, 3 branches of 6 had not renewed after 300 s. Now 4 of 4 did at their first try in envelopes.
 
 These are renewals past a stranger at 128 Kb/s and a round trip of 600 ms, of ten each. The coordinator took 1 s to decide.
 
@@ -30,5 +32,6 @@ So the limit is now that of [bug 407](bug-407-rotations-outgrow-a-slow-link.md),
 **Tried first.** To drop the replies that the branch has had, and so keep room for the grant, moved the number from 6 to 16. Longer envelopes, which draw three replies each, moved it to 40, but nearly doubled the bytes.
 
 **Test.** In `link`: `TestAStrangerCannotSpoilEveryRenewalAfterMissedRotations`, `TestAStrangerCannotSpoilEveryRenewalAfterManyRotations`, `TestABranchLearnsOfManyRotationsPastAStranger` and `TestAStrangerWhoCopiesOnlyTheHelloCannotSpoilARenewal`.
+The tester added `TestAStrangerWhoRepeatsOneEnvelopeCannotSpoilARenewal` and those of `raced_ports_test.go`. With other links and delays, QUIC can loop for ever on the tests' fake clock, after a probe that gets no answer.
 
-**Cost.** The 64 handshakes whose replies are kept may take about 5 MB in all, in place of 1.3 MB. No format changes.
+**Cost.** The 64 handshakes whose replies are kept may take about 8 MB in all, in place of 1.3 MB. No format changes.

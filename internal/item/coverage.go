@@ -20,9 +20,9 @@ type Coverage struct {
 	Gaps []Gap `json:"gaps,omitempty"`
 	// KeptSince is a time, in Unix seconds, since which the branch keeps every batch. It is 0 if that is all of them.
 	KeptSince int64 `json:"kept_since,omitempty"`
-	// WithUnnamed means that a report's Unnamed can be relied on. A coordinator fills it in, unless the branch is of a build that
-	// does not tell that, and may have been full. Reports that such a build has saved lack it too.
-	WithUnnamed bool `json:"-"`
+	// UnnamedHolds means that a report's Unnamed can be relied on. A coordinator fills it in, unless the branch is of a build that
+	// does not tell that, and may have been full. Reports that an earlier build has saved lack it too, since its name there was another (bug 374).
+	UnnamedHolds bool `json:"-"`
 	// NotFed means that one of the branch's feeds had stopped, or was far behind. A coordinator fills it in for a report.
 	NotFed bool `json:"not_fed,omitempty"`
 }

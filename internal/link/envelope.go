@@ -175,7 +175,7 @@ func (e *envelopes) keep(peer *meteredRoute) (forget func()) {
 	if len(e.seen) >= maxSeen {
 		clear(e.seen)
 	}
-	e.replies[peer.dial], e.seen[peer.dial] = r, true
+	e.replies[peer.dial], e.seen[peer.dial], peer.kept = r, true, true
 	return func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()

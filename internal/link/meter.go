@@ -34,6 +34,8 @@ type meteredRoute struct {
 	keys  *envelopeKeys
 	dial  dialID
 	drawn atomic.Int64
+	// kept means that the handshake is one of the few whose replies are kept. It is set before QUIC tells of any packet.
+	kept bool
 	// conn is set when the handshake is complete. The peer may then move to an address whose writes would not fail.
 	conn atomic.Pointer[quic.Conn]
 }
@@ -59,7 +61,10 @@ func (*meteredRoute) Close() error                       { return nil }
 func (m *meteredRoute) RecordEvent(event qlogwriter.Event) {
 	switch event := event.(type) {
 	case qlog.PacketBuffered:
-		m.drawn.Add(maxReceived)
+		// Each of a stranger's copies of one envelope would count. QUIC itself holds no more than 32 such packets.
+		if !m.kept {
+			m.drawn.Add(maxReceived)
+		}
 	case qlog.PacketReceived:
 		for _, f := range event.Frames {
 			m.drawn.Add(frameCost + held(f))

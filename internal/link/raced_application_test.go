@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -163,5 +164,30 @@ func TestAStrangerCannotSpoilEveryJoin(t *testing.T) {
 		if answered := applyPast(t, bed, 1, true); answered < 8 {
 			t.Errorf("the link is sound, and %d of 10 applications were answered", answered)
 		}
+	})
+}
+
+// Copies that come before the handshake's end wait for their keys. They must not use up its budget.
+func TestAStrangerWhoRepeatsOneEnvelopeCannotSpoilARenewal(t *testing.T) {
+	simulate(t, slowest, func(t *testing.T, bed *testbed) {
+		identity := missRotations(t, bed, 1)
+		bed.listenForTestimony(1)
+		own, thief := bed.open(branchPort, &bed.up), bed.victim()
+		var sent atomic.Int64
+		own.watch(func(packet []byte) {
+			n := sent.Add(1)
+			after(20*time.Millisecond, func() {
+				for i := 0; i < 40 && sent.Load() == n; i++ {
+					must(thief.WriteTo(packet, &net.UDPAddr{Port: 1}))
+					time.Sleep(100 * time.Microsecond)
+				}
+			})
+		})
+		defer own.watch(nil)
+		a := applicant{openSocket: fixed(own), keys: fleetKeys(identity)}
+		if reply, err := a.apply(t.Context(), "127.0.0.1:1", identity.Renewal().TLS, make([]byte, longestTestimony)); err != nil || len(reply) != 1 {
+			t.Errorf("the reply is %v, %v", reply, err)
+		}
+		time.Sleep(time.Second)
 	})
 }

@@ -30,7 +30,7 @@ func (s *Source) unnamed(counter int) (most uint64, bounded bool) {
 // Where Unnamed was not told or not saved, any gap may be an overflow.
 func (s *Source) hidesUnnamed(counter int) bool {
 	c := s.Coverage
-	return c != nil && !c.WithUnnamed && c.Gap(counter).LeftOut.Overlaps(s.Snapshot.SinceSeq, s.Snapshot.Seq)
+	return c != nil && !c.UnnamedHolds && c.Gap(counter).LeftOut.Overlaps(s.Snapshot.SinceSeq, s.Snapshot.Seq)
 }
 
 // OnlyDoubted reports whether all that it lacks of the counters is gaps that may be an overflow, of which it has not told.

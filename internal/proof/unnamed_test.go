@@ -53,7 +53,7 @@ func TestAGapInAReportThatWasSavedWithoutUnnamedMayBeAnOverflow(t *testing.T) {
 		sinceSeq    uint64
 		want        bool
 	}{{false, 0b01, 0, true}, {true, 0b01, 0, false}, {false, 0b10, 0, false}, {false, 0b01, 4, false}} {
-		s := proof.Source{Snapshot: proof.Snapshot{SinceSeq: c.sinceSeq, Seq: 9}, Coverage: &item.Coverage{Seq: 9, Counters: 2, Gaps: gaps, WithUnnamed: c.withUnnamed}}
+		s := proof.Source{Snapshot: proof.Snapshot{SinceSeq: c.sinceSeq, Seq: 9}, Coverage: &item.Coverage{Seq: 9, Counters: 2, Gaps: gaps, UnnamedHolds: c.withUnnamed}}
 		if got := s.Lacks(c.counters); got != c.want {
 			t.Errorf("%+v: got %t", c, got)
 		}
