@@ -48,10 +48,9 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 		return httpapi.Problemf(http.StatusBadRequest, "the roster is not valid: %v", err)
 	}
 	// The branches may yet show a later roster, with which an edit that was confirmed meanwhile could not be merged.
-	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
+	if err := n.awaitEditable(r.Context(), questionPatience); err != nil {
 		return err
 	}
-	_ = n.awaitCurrent(r.Context(), catchUpPatience) // if it stays outdated, the ledger takes only the roster that it lacks
 	n.putting.RLock()
 	change, err := n.ledger.SetRoster(r.Context(), next, edit)
 	for last := n.lastPut.Load(); err == nil && last < ticket && !n.lastPut.CompareAndSwap(last, ticket); {

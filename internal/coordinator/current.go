@@ -51,6 +51,30 @@ func (n *Node) awaitCurrent(ctx context.Context, patience time.Duration) error {
 	}
 }
 
+// awaitWitnessed is awaitCurrent for a caller that has found the coordinator ready. It may have been so only because it was outdated.
+// What mends that may itself be old, so the witnesses then get the rest of their time.
+func (n *Node) awaitWitnessed(ctx context.Context, patience time.Duration) error {
+	for {
+		if err := n.awaitCurrent(ctx, patience); err != nil || !n.fleet.AwaitsLateWitnesses() {
+			return err
+		}
+		if err := n.awaitReady(ctx, questionPatience); err != nil {
+			return err
+		}
+	}
+}
+
+// awaitEditable returns nil once the ledger may be offered a roster. One that stays outdated takes only the roster that it lacks.
+func (n *Node) awaitEditable(ctx context.Context, patience time.Duration) error {
+	if err := n.awaitReady(ctx, patience); err != nil {
+		return err
+	}
+	if err := n.awaitWitnessed(ctx, catchUpPatience); err != nil && n.ledger.Outdated() == nil && n.fleet.AwaitsLateWitnesses() {
+		return err
+	}
+	return nil
+}
+
 func outdated(err error) error {
 	return httpapi.Laterf(http.StatusServiceUnavailable,
 		"%v. Ask another, and see that this one reaches etcd, or stop it, put back its newest fleet.db and start it. If the newer state is gone for good, run 'treetop accept-roster'", err)
@@ -195,7 +219,7 @@ func (n *Node) takeFooting(ctx context.Context, f *footing) error {
 		patience = 0
 	}
 	for f.news == nil || n.ledger.Outdated() != nil {
-		if err := n.awaitCurrent(ctx, patience); err != nil {
+		if err := n.awaitWitnessed(ctx, patience); err != nil {
 			return err
 		}
 		f.upToDate.Store(n.hasReadSince(f.arrived))

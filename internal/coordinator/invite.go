@@ -35,12 +35,12 @@ func (n *Node) invite(w http.ResponseWriter, r *http.Request) error {
 		return httpapi.Problemf(http.StatusConflict, "%v", err)
 	}
 	// A newer fleet.db would bring back the invitation that this one replaces.
-	if n.mayYetProveOld() {
+	if n.fleet.AwaitsWitnesses() {
 		if err := n.awaitReady(r.Context(), questionPatience); err != nil {
 			return err
 		}
 	}
-	if err := n.awaitCurrent(r.Context(), catchUpPatience); err != nil {
+	if err := n.awaitWitnessed(r.Context(), catchUpPatience); err != nil {
 		return err
 	}
 	withdraws := n.ledger.Invitation(request.Branch).Open()
@@ -76,14 +76,11 @@ func (n *Node) hasOpenInvitations() bool {
 
 // awaitWitnessesOfJoins holds a join after a start, if the store may be from before one of its invitations was used, or may have to give way to a newer one.
 func (n *Node) awaitWitnessesOfJoins(ctx context.Context) error {
-	if !n.foundOpen.Load() && !n.mayYetProveOld() {
+	if !n.foundOpen.Load() && !n.fleet.AwaitsWitnesses() {
 		return nil
 	}
 	return n.awaitReady(ctx, joinPatience)
 }
-
-// mayYetProveOld reports whether a fleet that has had branches still waits for witnesses.
-func (n *Node) mayYetProveOld() bool { return n.fleet.AwaitsWitnesses() && len(n.ledger.Marks()) > 0 }
 
 func (n *Node) describeInvitation(branch string) client.Invitation {
 	stored := n.ledger.Invitation(branch)

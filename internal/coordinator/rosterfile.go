@@ -54,10 +54,9 @@ func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 		askedAt = n.ledger.Roster().Version
 	}
 	// Nobody sends a signal again, so this outlasts the longest wait for branches.
-	if err := n.awaitReady(ctx, time.Minute); err != nil {
+	if err := n.awaitEditable(ctx, time.Minute); err != nil {
 		return err
 	}
-	_ = n.awaitCurrent(ctx, catchUpPatience) // if it stays outdated, the ledger takes only the roster that it lacks
 	return n.applyRosterFile(ctx, askedAt, earlier)
 }
 

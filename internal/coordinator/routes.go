@@ -109,7 +109,8 @@ func (n *Node) awaited() <-chan struct{} {
 			return done
 		}
 	}
-	if n.fleet.AwaitsLateWitnesses() {
+	// An outdated coordinator says so at once, and takes what mends it.
+	if n.fleet.AwaitsLateWitnesses() && n.ledger.Outdated() == nil {
 		soon := make(chan struct{})
 		time.AfterFunc(checkEvery, func() { close(soon) })
 		return soon

@@ -77,10 +77,9 @@ type Fleet struct {
 	aged atomic.Bool
 	// known has the names of the branches that had a mark at the start, or first came with a stamp.
 	known sync.Map
-	// started is when Run began. It is set before begun.
-	started time.Time
-	// begun is set once it has first settled.
-	begun atomic.Bool
+	vigil vigil
+	// begun is set once it has first settled. cutShort is set before it, if only an outdated ledger let it settle so soon.
+	begun, cutShort atomic.Bool
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
 	majorityTime atomic.Pointer[majority]
 	seals        seals
@@ -167,9 +166,10 @@ func (f *Fleet) Run(ctx context.Context) error {
 	defer f.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	f.started = time.Now()
+	started := time.Now()
 	close(f.running)
-	running.Go(func() { f.watch(ctx, f.started) })
+	running.Go(func() { f.vigil.keep(ctx) })
+	running.Go(func() { f.watch(ctx, started) })
 	running.Go(func() { f.sweep(ctx) })
 	for {
 		conn, err := f.listener.Accept(ctx)

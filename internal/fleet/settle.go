@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/internal/link/protocol"
@@ -21,7 +22,9 @@ const (
 	settlePatience = 10 * time.Second
 	// witnessPatience is how long a witness gets. One that has just restarted may first wait 20 s for room on its link.
 	witnessPatience = 25 * time.Second
-	// SettleLimit is the longest that branches are waited for.
+	// mostFreshStarts is how many stalls begin the wait after a start again. There is a limit so that a stream of them cannot make it endless.
+	mostFreshStarts = 3
+	// SettleLimit is the longest that branches are waited for, stalls aside.
 	SettleLimit = 30 * time.Second
 	// newFor is how long after its coordinator's certificate was signed an empty disk may pass for that of a new fleet.
 	newFor = time.Hour
@@ -44,13 +47,44 @@ func (f *Fleet) Settled() <-chan struct{} {
 // AwaitsWitnesses reports whether a process that took this one's place would have to wait for witnesses, as this one has yet to.
 // It would not once the first branches have shown that the fleet is new.
 func (f *Fleet) AwaitsWitnesses() bool {
-	return f.config.MayBeOld() && !f.begun.Load() && (!isClosed(f.running) || f.hasPast() || len(f.ledger.Marks()) == 0)
+	if f.begun.Load() {
+		return f.AwaitsLateWitnesses()
+	}
+	return f.config.MayBeOld() && (!isClosed(f.running) || f.hasPast() || len(f.ledger.Marks()) == 0)
 }
 
-// AwaitsLateWitnesses reports whether a fleet that has settled as a new one, on an etcd that was just begun, has since shown a past.
-// The witnesses then get the rest of their time.
+// AwaitsLateWitnesses reports whether the fleet has settled, but still owes the witnesses the rest of their time.
+// Either it settled early to say that it is outdated, or it settled as a new one, on an etcd that was just begun, and has since shown a past.
 func (f *Fleet) AwaitsLateWitnesses() bool {
-	return f.begun.Load() && time.Since(f.started) < witnessPatience && f.ledger.IsJustBegun() && f.config.MayBeOld() && f.hasPast() && f.ledger.Outdated() == nil
+	return f.begun.Load() && f.vigil.length() < witnessPatience && (f.cutShort.Load() || f.ledger.IsJustBegun() && f.config.MayBeOld() && f.hasPast())
+}
+
+// A vigil is the time since the start in which branches could reach this process. It is the clock of every wait after a start.
+type vigil struct {
+	listened atomic.Int64
+	// freshStarts belongs to the one caller of add.
+	freshStarts int
+}
+
+func (v *vigil) length() time.Duration { return time.Duration(v.listened.Load()) }
+
+// add counts one short sleep, which has taken turn. A stall breaks off dials and lengthens the pauses between them, so it begins the wait again.
+func (v *vigil) add(turn time.Duration) {
+	if turn > stallLimit && v.length() < witnessPatience && v.freshStarts < mostFreshStarts {
+		v.freshStarts++
+		v.listened.Store(0)
+		return
+	}
+	v.listened.Add(int64(min(turn, time.Second)))
+}
+
+// keep runs the vigil for as long as any wait needs it. It takes no lock, so that a large and busy fleet cannot pass for a stall.
+func (v *vigil) keep(ctx context.Context) {
+	for last := time.Now(); v.length() < SettleLimit && sleep(ctx, rollEvery); {
+		now := time.Now()
+		v.add(now.Sub(last))
+		last = now
+	}
 }
 
 // hasPast reports whether the fleet has run before. In a new fleet, a branch can have the stamp and mark
@@ -155,15 +189,22 @@ func (f *Fleet) settle(ctx context.Context, started time.Time, away time.Duratio
 	}
 	expectedSince := max(time.Unix(lastSeen, 0).Add(-expectedWithin).Unix(), 1)
 	fewest, arrivals := math.MaxInt, int64(0)
-	for arrived := started; sleep(ctx, rollEvery+time.Duration(len(f.Members().All))*rollPerBranch); {
-		now := f.callRoll(started, expectedSince)
+	for arrived := time.Duration(0); sleep(ctx, rollEvery+time.Duration(len(f.Members().All))*rollPerBranch); {
+		now, age := f.callRoll(started, expectedSince), time.Since(started)
+		if away == protocol.Never {
+			age = f.vigil.length()
+			arrived = min(arrived, age)
+		}
 		// A branch that comes and goes has arrived only once.
 		if n := f.arrivals.Load(); now.absent < fewest || n != arrivals {
-			fewest, arrivals, arrived = min(fewest, now.absent), n, time.Now()
+			fewest, arrivals, arrived = min(fewest, now.absent), n, age
 		}
 		// The only witness of a lost change may be off the old roster, so the roll cannot say when all have come. A new fleet has lost none.
-		awaitsWitness := f.config.MayBeOld() && away == protocol.Never && f.hasPast() && f.ledger.Outdated() == nil
-		if age := time.Since(started); now.settled(away, age, time.Since(arrived)) && (!awaitsWitness || age >= witnessPatience) {
+		awaitsWitness := f.config.MayBeOld() && away == protocol.Never && f.hasPast() && age < witnessPatience
+		if now.settled(away, age, age-arrived) && (!awaitsWitness || f.ledger.Outdated() != nil) {
+			if awaitsWitness {
+				f.cutShort.Store(true)
+			}
 			if !f.begun.Swap(true) {
 				// dueStamp may have kept it back until now.
 				for _, m := range f.Members().All {
