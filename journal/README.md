@@ -577,3 +577,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [575](bug-575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd (open) |
 | [576](bug-576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers (open) |
 | [577](bug-577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait |
+| [585](bug-585-a-pause-used-up-the-wait.md) | A pause used up the wait for witnesses |
+| [586](bug-586-an-older-stamp-ended-the-wait.md) | An older stamp ended the wait for witnesses for good |
+| [587](bug-587-an-empty-disk-invited-during-its-wait.md) | An empty disk confirmed invitations and joins during its wait for witnesses |

@@ -58,6 +58,18 @@ Take two runs. In one that branch has never run, and in the other it has lost it
 Other branches could show by their stamps that the fleet is older than this etcd, but not that this branch had run, and a fleet of one has no others. The same holds if the only coordinator has lost its disk as well.
 The guide now says to move the old coordinator first. `coordinator.TestANewCoordinatorThatBeginsEtcdDoesNotCountAnEmptiedBranch` shows the case.
 
+**Also open:** batches that one coordinator has counted are missed by another that it could not tell. An answer leaves once its marks are on the coordinator's own disk, and they reach the others through etcd.
+One coordinator was cut off from etcd, and counted three batches of a branch that reached only it. The branch went back to a snapshot, and reached only the other, which gave an exact answer without them.
+So it did while etcd was down, if it had been paused while the first counted the batches and was killed. **Found by** the tester of the core, with real processes.
+The second coordinator, etcd and all branches have the same bytes as in a run in which those batches were never sent, and the branch was only restarted. Two cures were tried in rough form.
+
+- A coordinator that cannot read etcd gave no answer while it had a branch whose process had begun since its last read. That stopped the wrong answer only until etcd was back, since the mark was still only on the stopped coordinator's disk.
+  It did nothing for the cut. And a plain restart of a branch then cost every exact answer of an outage: `TestAnswersGoOnWithoutEtcdWhileHalfOfTheBranchesHaveNotRestarted` failed.
+- A coordinator gave no answer unless it reached etcd, as it would have to if its marks were stored there first. `TestWhileEtcdIsDown` and five more tests of answers without etcd failed. The batches were still lost unnoticed, as unseen ones.
+
+Leaving the marks with most branches before an answer was not tried. It would take a fourth round trip, and a fleet of one has no other branch.
+`coordinator.TestABranchIsNotCountedWithoutBatchesThatAnotherCoordinatorHasCounted` shows the cut, the outage, and the time after it.
+
 **Test.** `coordinator/rollback_above_the_mark_test.go`, in which `TestADiskThatLostOnlyUnseenBatchesIsNotCounted` and `TestADiskThatIsKnownToBeOldIsNotCountedWithoutAnUnknownProducer` are the open parts; `coordinator.TestQuestionsWaitForTheShippersAfterAStart`.
 
 **Cost.** After a loss, a branch with a producer that has finished for good needs `accept-loss`. A producer that opens with a wrong number has that effect too.
