@@ -64,11 +64,13 @@ func TestAStreamOfStallsDoesNotMakeTheWaitEndless(t *testing.T) {
 func TestAStallBeginsTheWaitAgainUnlessItIsOver(t *testing.T) {
 	var v vigil
 	v.listened.Store(int64(witnessPatience - time.Second))
-	if v.add(time.Minute); v.length() != 0 {
+	v.add(time.Minute)
+	if v.length() != 0 {
 		t.Errorf("%v of the wait are used up", v.length())
 	}
 	v.listened.Store(int64(witnessPatience))
-	if v.add(time.Minute); v.length() < witnessPatience {
+	v.add(time.Minute)
+	if v.length() < witnessPatience {
 		t.Error("a wait that was over has begun again")
 	}
 }
