@@ -580,3 +580,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [585](bug-585-a-pause-used-up-the-wait.md) | A pause used up the wait for witnesses |
 | [586](bug-586-an-older-stamp-ended-the-wait.md) | An older stamp ended the wait for witnesses for good |
 | [587](bug-587-an-empty-disk-invited-during-its-wait.md) | An empty disk confirmed invitations and joins during its wait for witnesses |
+| [589](bug-589-an-outdated-list-of-invitations.md) | An outdated coordinator listed old serial numbers |

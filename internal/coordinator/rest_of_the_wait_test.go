@@ -115,3 +115,9 @@ func TestAnInvitationOnAnEmptyDiskIsNotMadeBeforeTheWitnessesHaveCome(t *testing
 	c.awaitLoaded()
 	c.refusedOnceB2Dials(func() {}, "POST", "/v1/invitations", `{"branch":"new"}`)
 }
+
+// Bug 589. The list has the serial number that an operator revokes after a theft.
+func TestAnOutdatedCoordinatorListsNoInvitations(t *testing.T) {
+	c := newRig(t, 1, "b1").wipedAfterChanges()
+	c.wantReply("GET", "/v1/invitations", "", 503, "out of date")
+}

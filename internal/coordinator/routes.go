@@ -46,7 +46,7 @@ func (n *Node) addRoutes() {
 	s.Handle("PUT /v1/roster", httpapi.Admin, httpapi.FewAtOnce(n.changeRoster))
 	s.Handle("POST /v1/roster/accept", httpapi.Admin, n.plain(n.acceptRoster))
 	s.Handle("POST /v1/branches/{name}/accept-loss", httpapi.Admin, n.plain(n.acceptLoss))
-	s.Handle("GET /v1/invitations", httpapi.Admin, n.plain(n.serveInvitations))
+	s.Handle("GET /v1/invitations", httpapi.Admin, n.current(n.serveInvitations))
 	s.Handle("POST /v1/invitations", httpapi.Admin, n.plain(n.invite))
 	s.Handle("GET /v1/revocations", httpapi.Admin, n.current(n.serveRevocations))
 	s.Handle("POST /v1/revocations", httpapi.Admin, n.plain(n.revoke))
