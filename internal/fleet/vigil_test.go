@@ -34,6 +34,8 @@ func TestAPauseDoesNotUseUpTheWaitForWitnesses(t *testing.T) {
 	t.Parallel()
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	child.Env = append(os.Environ(), role+"=1")
+	// A group that has a stopped member gets SIGHUP if it is orphaned, as the test's own may be.
+	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	in, out := must(child.StdinPipe()), bufio.NewReader(must(child.StdoutPipe()))
 	must(0, child.Start())
 	said := must(out.ReadString('\n'))
