@@ -169,14 +169,3 @@ func TestAVoidDeedOutlivesEtcdsDiskAndItsProcess(t *testing.T) {
 	clear(s.records)
 	s.wantViews(t, e, 0)
 }
-
-// Bug 224. The disk works, but the files of a crowd's views take longer than an answer waits.
-func TestASlowDiskLeavesTheViewsThatItHasSaved(t *testing.T) {
-	if knownbug.Open(t, 224) {
-		return
-	}
-	e, s := withEtcd(t)
-	defer e.hang()()
-	check(t, e.answerOnce(t))
-	s.wantViews(t, e, 1)
-}

@@ -77,6 +77,8 @@ type Engine struct {
 	callQueues
 	roofs  roofKeeper
 	outbox *outbox
+	// syncFile syncs a file in the folder of views. Tests make it slow.
+	syncFile func(*os.File) error
 
 	// mu guards the rest. Nothing slow is done under it.
 	mu        sync.Mutex
@@ -100,7 +102,7 @@ func New(config Config) (*Engine, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{
 		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), alarm: time.NewTimer(0), callQueues: newCallQueues(),
-		outbox: newOutbox(), askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
+		syncFile: (*os.File).Sync, outbox: newOutbox(), askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
 	}
 	e.roofs = roofKeeper{turn: make(chan struct{}, 1), patience: roofPatience}
 	e.scheduler = schedule.New(schedule.Config{
@@ -244,7 +246,7 @@ func (e *Engine) await(ctx context.Context, q *schedule.Question, answered <-cha
 	select {
 	case got := <-answered:
 		if q.Key == "" && got.Err == nil {
-			got.Err = e.saveRoofs(ctx)
+			got.Err = e.saveRoofs(ctx, q.Due().Add(-afterDisk))
 		}
 		return got.Outcome, got.Err
 	case <-ctx.Done():

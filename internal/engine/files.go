@@ -3,6 +3,7 @@ package engine
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -11,9 +12,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/internal/schedule"
@@ -44,27 +45,43 @@ func (e *Engine) saveFiles(stopping bool) {
 	}
 }
 
-// save writes or removes a file. Until the folder is synced, a power cut may undo that.
-func (e *Engine) save(f schedule.File) error {
-	path := filepath.Join(e.viewsDir(), f.Name)
-	if f.Write == nil {
-		_ = os.Remove(path) // one that stays is dropped at the next start
-		return nil
+// save writes or removes some files, in order. They are synced at once, which on most disks takes
+// little longer than to sync one. Until the folder is synced, a power cut may undo that.
+func (e *Engine) save(files ...schedule.File) error {
+	drafts, errs := make([]*os.File, len(files)), make([]error, len(files))
+	var syncs sync.WaitGroup
+	for i, f := range files {
+		if f.Write == nil {
+			continue
+		}
+		if drafts[i], errs[i] = os.CreateTemp(e.viewsDir(), "."+f.Name); errs[i] == nil {
+			defer os.Remove(drafts[i].Name())
+			err := e.write(drafts[i], f)
+			syncs.Go(func() { errs[i] = errors.Join(err, e.syncFile(drafts[i]), drafts[i].Close()) })
+		}
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(e.viewsDir()), renameio.WithPermissions(0o600))
-	if err != nil {
+	syncs.Wait()
+	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
-	defer file.Cleanup()
+	for i, f := range files {
+		path := filepath.Join(e.viewsDir(), f.Name)
+		if f.Write == nil {
+			_ = os.Remove(path) // one that stays is dropped at the next start
+		} else if err := os.Rename(drafts[i].Name(), path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Engine) write(w io.Writer, f schedule.File) error {
 	checksum := e.newChecksum(e.config.Counters)
-	buffered := bufio.NewWriter(file)
+	buffered := bufio.NewWriter(w)
 	if err := f.Write(io.MultiWriter(buffered, checksum)); err != nil {
 		return err
 	}
-	if err := errors.Join(binary.Write(buffered, binary.LittleEndian, checksum.Sum64()), buffered.Flush()); err != nil {
-		return err
-	}
-	return file.CloseAtomicallyReplace()
+	return errors.Join(binary.Write(buffered, binary.LittleEndian, checksum.Sum64()), buffered.Flush())
 }
 
 // Load reads what an earlier engine saved, and removes whatever else is in its folder.

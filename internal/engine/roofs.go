@@ -6,7 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/internal/schedule"
@@ -17,8 +19,11 @@ import (
 // If the disk does not take even that, the folder is disowned in etcd (deed.go).
 const (
 	disownedName = "disowned"
-	// roofPatience is the longest that an answer waits for the disk.
-	roofPatience = 20 * time.Second
+	// An answer waits roofPatience for the disk, and then for as long again after each time that some roofs are saved.
+	// That longer wait ends afterDisk before the answer is due, which leaves time to tell etcd and to word it.
+	roofPatience, afterDisk = 20 * time.Second, 2 * sharedPatience
+	// syncsAtOnce is how many files of roofs are synced together.
+	syncsAtOnce = 32
 	// resaveEvery is how often all roofs are tried again while the folder is disowned.
 	resaveEvery = 10 * time.Second
 )
@@ -34,32 +39,43 @@ type roofKeeper struct {
 	failed time.Time
 	// disowned means that the disk says so. forGood means that the folder has files, or lacks some, that no saving will put right.
 	disowned, forGood bool
-	// deed guards itself.
-	deed deed
+	// settled is the number of the last turn that made all the answers before it safe.
+	settled uint64
+
+	// These guard themselves. turns counts those that have begun, and moved is when one last saved some files.
+	deed  deed
+	turns atomic.Uint64
+	moved atomic.Pointer[time.Time]
 }
 
-// saveRoofs returns nil once no answer so far can be undone by a kill or a power cut.
-func (e *Engine) saveRoofs(ctx context.Context) error {
+// saveRoofs returns nil once no answer so far can be undone by a kill or a power cut. It waits until latest for a disk that is only slow.
+func (e *Engine) saveRoofs(ctx context.Context, latest time.Time) error {
 	if e.roofs.deed.isVoid() && e.voidDeed(ctx) == nil {
 		return nil
 	}
-	err := e.awaitDisk(ctx)
+	err := e.awaitSlowDisk(ctx, latest)
 	if errors.Is(err, ErrDisk) && e.voidDeed(ctx) == nil {
 		return nil
 	}
 	return err
 }
 
-// awaitDisk is saveRoofs on the coordinator's own disk alone.
-func (e *Engine) awaitDisk(ctx context.Context) error {
-	patience, turn, done := time.After(e.roofs.patience), e.roofs.turn, make(chan error, 1)
+// awaitDisk is awaitSlowDisk for a caller that has no time to spare.
+func (e *Engine) awaitDisk(ctx context.Context) error { return e.awaitSlowDisk(ctx, time.Time{}) }
+
+// awaitSlowDisk is saveRoofs on the coordinator's own disk alone.
+func (e *Engine) awaitSlowDisk(ctx context.Context, latest time.Time) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	k := &e.roofs
+	earlier, patience, turn, done := k.turns.Load(), k.tire(ctx, latest), k.turn, make(chan error, 1)
 	for {
 		select {
 		case turn <- struct{}{}:
 			turn = nil
 			go func() {
-				defer func() { <-e.roofs.turn }()
-				done <- e.writeRoofs(false)
+				defer func() { <-k.turn }()
+				done <- e.takeTurn(earlier)
 			}()
 		case err := <-done:
 			return err
@@ -71,6 +87,42 @@ func (e *Engine) awaitDisk(ctx context.Context) error {
 			return ErrStopping
 		}
 	}
+}
+
+// tire returns a channel that is closed when the patience of a wait that starts now is at an end.
+// It has its own goroutine, since a waiter that woke to look would lose its place in the queue for the turn.
+func (k *roofKeeper) tire(ctx context.Context, latest time.Time) <-chan struct{} {
+	patience, tired := k.patience, make(chan struct{})
+	go func() {
+		for left := patience; left > 0; {
+			select {
+			case <-time.After(left):
+			case <-ctx.Done():
+				return
+			}
+			left = 0
+			if moved := k.moved.Load(); moved != nil {
+				left = min(time.Until(moved.Add(patience)), time.Until(latest))
+			}
+		}
+		close(tired)
+	}()
+	return tired
+}
+
+// takeTurn is called with the turn, for a waiter that came when so many turns had begun. Any later one has had its roofs.
+// If it saved those of newer answers instead of leaving, a stream of them would make the queue grow without end.
+func (e *Engine) takeTurn(earlier uint64) error {
+	k := &e.roofs
+	if k.settled > earlier {
+		return nil
+	}
+	number := k.turns.Add(1)
+	err := e.writeRoofs(false)
+	if err == nil {
+		k.settled = number
+	}
+	return err
 }
 
 // writeRoofs is called with the turn.
@@ -93,9 +145,16 @@ func (e *Engine) writeRoofs(stopping bool) error {
 		files = e.scheduler.UnsavedRoofs()
 	})
 	var err error
-	for _, file := range files {
-		if err == nil || file.Write == nil && e.disown() == nil {
-			err = errors.Join(err, e.save(file))
+	for group := range slices.Chunk(files, syncsAtOnce) {
+		if err == nil && e.save(group...) == nil {
+			k.moved.Store(new(time.Now()))
+			continue
+		}
+		// The disk may have room for one at a time.
+		for _, file := range group {
+			if err == nil || file.Write == nil && e.disown() == nil {
+				err = errors.Join(err, e.save(file))
+			}
 		}
 	}
 	if err == nil && len(files) > 0 {

@@ -30,7 +30,7 @@ func started(t *testing.T, dir string) *Engine {
 
 func (e *Engine) answerOnce(t *testing.T) error {
 	answerFromNothing(e.scheduler, time.Now(), &schedule.Question{K: 1}, "a")
-	return e.saveRoofs(t.Context())
+	return e.saveRoofs(t.Context(), time.Time{})
 }
 
 // withSavedRoofs returns an engine that has saved a view, and the file of that view's roofs.

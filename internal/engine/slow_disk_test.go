@@ -1,0 +1,126 @@
+package engine
+
+import (
+	"fmt"
+	"os"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/schedule"
+)
+
+const slowSync = 400 * time.Millisecond
+
+// withSlowDisk returns an engine whose disk works on so many syncs at a time.
+func withSlowDisk(t *testing.T, atOnce int) (*Engine, *store) {
+	s, busy := &store{records: map[string][]byte{}}, make(chan struct{}, atOnce)
+	e := s.start(t, t.TempDir())
+	e.syncFile = func(*os.File) error {
+		busy <- struct{}{}
+		time.Sleep(slowSync)
+		<-busy
+		return nil
+	}
+	t.Cleanup(func() { e.roofs.turn <- struct{}{} })
+	return e, s
+}
+
+// crowd answers so many questions like q at once, each with a view of its own. It returns how long the last took to leave.
+func (e *Engine) crowd(t *testing.T, size int, q schedule.Question) time.Duration {
+	start, questions := time.Now(), make([]schedule.Question, size)
+	e.locked(func(now time.Time) {
+		for i := range questions {
+			questions[i] = q
+			questions[i].K, questions[i].Selection = 1, item.Selection{Prefix: fmt.Sprint("/", i, "/")}
+			answerFromNothing(e.scheduler, now, &questions[i], "a")
+		}
+	})
+	var askers sync.WaitGroup
+	for i := range questions {
+		askers.Go(func() {
+			answered := make(chan schedule.Answer, 1)
+			answered <- schedule.Answer{}
+			if _, err := e.await(t.Context(), &questions[i], answered); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	askers.Wait()
+	return time.Since(start)
+}
+
+// Bug 224. The disk works, but one after another the files of a crowd's views take longer than the patience.
+func TestASlowDiskLeavesTheViewsThatItHasSaved(t *testing.T) {
+	for name, c := range map[string]struct{ atOnce, views int }{"syncs overlap": {1000, 200}, "syncs take turns": {1, 100}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				e, s := withSlowDisk(t, c.atOnce)
+				e.crowd(t, c.views, schedule.Question{})
+				s.wantViews(t, e, c.views)
+			})
+		})
+	}
+}
+
+func TestAStreamOfAnswersDoesNotQueueUpForASlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, _ := withSlowDisk(t, 1)
+		var askers sync.WaitGroup
+		for range 100 {
+			askers.Go(func() {
+				if took := e.crowd(t, 1, schedule.Question{}); took > 2*slowSync {
+					t.Errorf("an answer waited %v", took)
+				}
+			})
+			time.Sleep(slowSync / 3)
+		}
+		askers.Wait()
+	})
+}
+
+func TestASlowDiskTakesNoAnswerPastItsDeadline(t *testing.T) {
+	for _, c := range []struct{ wait, waited, most time.Duration }{
+		{0, 0, 70 * time.Second}, {0, 30 * time.Second, 40 * time.Second}, {10 * time.Second, 0, 30 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			e, s := withSlowDisk(t, 1)
+			if took := e.crowd(t, 200, schedule.Question{Wait: c.wait, Waited: c.waited}); took > c.most-sharedPatience {
+				t.Errorf("with a wait of %v, after %v elsewhere, the last answer took %v", c.wait, c.waited, took)
+			}
+			s.wantViews(t, e, 0)
+		})
+	}
+}
+
+func TestADiskThatHangsInACrowdIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, s := withSlowDisk(t, 1000)
+		start, slow := time.Now(), e.syncFile
+		e.syncFile = func(f *os.File) error {
+			if time.Since(start) > 0 {
+				<-t.Context().Done()
+			}
+			return slow(f)
+		}
+		if took := e.crowd(t, 2*syncsAtOnce, schedule.Question{}); took > slowSync+roofPatience {
+			t.Errorf("the last answer took %v", took)
+		}
+		s.wantViews(t, e, 0)
+	})
+}
+
+// Bug 224. The files take longer than the questions may.
+func TestADiskThatIsAMinuteBehindLeavesTheViewsThatItHasSaved(t *testing.T) {
+	if knownbug.Open(t, 224) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		e, s := withSlowDisk(t, 1)
+		e.crowd(t, 200, schedule.Question{})
+		s.wantViews(t, e, 200)
+	})
+}
