@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sort"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -93,14 +94,12 @@ func (q *Query) near() uint64 {
 }
 
 // peaksAbove returns the unopened peaks whose excess is at least cut, the highest first, and whether those are all.
+// They can take megabytes, so the caller may get the query's own, and must not change them.
 func (q *Query) peaksAbove(cut uint64) (found []proof.Peak, all bool) {
-	for _, peak := range q.nearPeaks() {
-		if peak.Excess < max(1, cut) {
-			break
-		}
-		if q.list == nil || !q.list.Opened(peak.Fingerprint) {
-			found = append(found, peak)
-		}
+	found = q.nearPeaks()
+	found = found[:sort.Search(len(found), func(i int) bool { return found[i].Excess < max(1, cut) })]
+	if q.list != nil {
+		found = slices.DeleteFunc(slices.Clone(found), func(p proof.Peak) bool { return q.list.Opened(p.Fingerprint) })
 	}
 	return found, q.below < cut
 }
@@ -119,7 +118,10 @@ func (q *Query) nearPeaks() []proof.Peak {
 		}
 	}
 	slices.SortStableFunc(peaks, func(a, b proof.Peak) int { return cmp.Compare(b.Excess, a.Excess) })
-	q.peaks, q.below = append([]proof.Peak{}, peaks...), below
+	if peaks == nil {
+		peaks = []proof.Peak{}
+	}
+	q.peaks, q.below = peaks, below
 	return q.peaks
 }
 
@@ -146,7 +148,7 @@ func (q *Query) likelyTau() uint64 {
 // each peak for one item, which is nearly always so, but proves nothing.
 func (q *Query) tauAfterOpening(value func(threshold, ceiling uint64) float64) uint64 {
 	peaks, _ := q.peaksAbove(q.slack(q.tau))
-	peaks = peaks[:min(len(peaks), 2*q.k)]
+	peaks = slices.Clone(peaks[:min(len(peaks), 2*q.k)])
 	slices.SortFunc(peaks, byFingerprint)
 	totals := make([]float64, len(peaks))
 	for _, b := range q.present() {

@@ -165,6 +165,7 @@ func (q *Query) askToOpen(peaks []proof.Peak, entries []float64) *Round {
 		}
 		opening := proof.NewOpening(fps)
 		q.list.Open(q.present(), opening)
+		q.opened += len(fps)
 		list := report.NewListAsk(opening)
 		q.listing = true
 		q.notePromises(peaks)

@@ -52,6 +52,8 @@ type Round struct {
 	overran []int
 	// Alpha is the sum of the thresholds as a fraction of τ, or 0.
 	Alpha float64
+	// State estimates the bytes that the job holds during the round, beside the reads and their replies.
+	State int
 }
 
 // Overran says that a branch is about to be lost only because the round asks too much. It is not for one that has failed.

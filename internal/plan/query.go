@@ -55,6 +55,8 @@ type Query struct {
 	rounds
 	Options
 	question *proof.Question
+	// given is the guess that the query started with, whose memory is its view's.
+	given *Guess
 	// mayHave says whether a key can be in the selection.
 	mayHave  func(key string) bool
 	k, depth int
@@ -69,6 +71,8 @@ type Query struct {
 
 	assessment
 	list *proof.List
+	// opened counts the fingerprints that the list has been asked for.
+	opened int
 	// listing means that the present round has lists, and listedAll that they have had every item.
 	listing, listedAll bool
 
@@ -77,7 +81,7 @@ type Query struct {
 
 // NewQuery returns a job that finds the top k.
 func NewQuery(fleet Fleet, k int, branches []Branch, options Options) *Query {
-	q := &Query{rounds: newRounds(fleet, branches), Options: options, k: k, depth: max(k, options.Depth), names: proof.NoNames}
+	q := &Query{rounds: newRounds(fleet, branches), Options: options, given: options.Guess, k: k, depth: max(k, options.Depth), names: proof.NoNames}
 	q.also, q.mayHave = options.Also, options.Selection.Sieve()
 	q.question = q.newQuestion(options.Selection, options.Start)
 	return q
@@ -91,10 +95,8 @@ func (q *Query) Next() *Round {
 		return nil
 	}
 	q.spend(round)
-	// The scheduler counts on each new report to take the memory of the old one. The next assessment makes the sum anew.
-	if slices.ContainsFunc(round.Reads, func(r *Read) bool { return r != nil && r.Ask.Report != nil }) {
-		q.reports, q.sum = nil, nil
-	}
+	q.shed(round)
+	round.State = q.stateBytes()
 	return round
 }
 

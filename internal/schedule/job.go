@@ -90,6 +90,8 @@ type job struct {
 	rounds []client.Round
 	// bytes is the memory that is held for its replies, and held has each member's part of that. Its planned round will need more.
 	bytes, need int
+	// state is the memory that its plan holds beside that.
+	state int
 	// crowds means that with that round some branch would hold half of what one may.
 	crowds bool
 	// replaces means that the round frees its view's reports as it brings new ones: no other job is using them.

@@ -108,7 +108,23 @@ func (s *Scheduler) hold(j *job, member, bytes int) bool {
 	return true
 }
 
+// holdState charges a job for what its plan holds. That is already in use, so it cannot be refused. Views give way to it, and new
+// plans wait. It holds up no round and costs no branch its place, since a job gives it back only by ending.
+func (s *Scheduler) holdState(j *job, bytes int) {
+	s.stateBytes, j.state = s.stateBytes+bytes-j.state, bytes
+}
+
+// mayMakePlan reports whether a job that holds nothing yet may make its plan. Until its last turn it waits if the others fill the memory.
+func (s *Scheduler) mayMakePlan(now time.Time, j *job) bool {
+	if s.jobBytes+s.stateBytes <= s.jobLimit() || !now.Before(j.lastTurn()) {
+		return true
+	}
+	s.wakeBy(j.lastTurn())
+	return false
+}
+
 func (s *Scheduler) release(j *job) {
+	s.holdState(j, 0)
 	for member, bytes := range j.held {
 		j.members[member].held -= bytes
 	}
@@ -165,7 +181,7 @@ const guessesPart = 16
 // lose half of their reports at a time, so that each keeps a part in proportion to its worth. A view's size does not count:
 // one that takes twice the memory also spares the links twice as much. Guesses go last.
 func (s *Scheduler) makeRoom(now time.Time, more int) {
-	excess := s.cacheBytes() + s.jobBytes + more - s.memory()
+	excess := s.cacheBytes() + s.jobBytes + s.stateBytes + more - s.memory()
 	if excess <= 0 {
 		return
 	}

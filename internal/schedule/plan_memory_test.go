@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/plan"
 )
 
 func liveHeap() int {
@@ -21,9 +21,6 @@ func liveHeap() int {
 // The counts are flat, so a great many fingerprints are near the cut, and the last round lists everything.
 // What a job holds is what its withdrawal frees.
 func TestAJobHoldsNoMoreMemoryThanItIsCharged(t *testing.T) {
-	if knownbug.Open(t, 505) {
-		return
-	}
 	w, dice := newWorld(Config{NoUpkeep: true, Memory: LeastMemory}), rand.New(rand.NewPCG(1, 1))
 	for b := range 6 {
 		w.add(200*time.Millisecond, 1000, "west", 0)
@@ -41,6 +38,57 @@ func TestAJobHoldsNoMoreMemoryThanItIsCharged(t *testing.T) {
 		t.Errorf("it held %d KB, and was charged %d KB", held>>10, charged>>10)
 	}
 	runtime.KeepAlive(w)
+}
+
+// With a large k, a job gains more in names, keys and subtotals after its first round than in replies.
+func TestAPlansStateIsCharged(t *testing.T) {
+	w, dice := newWorld(Config{NoUpkeep: true, Memory: LeastMemory}), rand.New(rand.NewPCG(1, 1))
+	for b := range 3 {
+		w.add(200*time.Millisecond, 100_000, "west", 0)
+		for i := range 30_000 {
+			w.sites[b].counts[fmt.Sprint("/", i)] = 1 + dice.Uint64N(1_000_000)
+		}
+	}
+	w.sites[0].delay = 100 * time.Millisecond
+	heldIn := func(round int) (held, state int) {
+		q := w.put(Question{K: 10_000, Cold: true})
+		for (len(q.job.rounds) < round || q.job.rounds[round-1].Answered == 0) && !q.job.over {
+			w.run(time.Millisecond)
+		}
+		state, before := q.job.state, liveHeap()
+		w.Withdraw(w.now, q)
+		return before - liveHeap(), state
+	}
+	first, _ := heldIn(1)
+	if last, state := heldIn(3); last-first > state || state > 2*last {
+		t.Errorf("it held %d KB and then %d KB, and its state was charged %d KB", first>>10, last>>10, state>>10)
+	}
+	runtime.KeepAlive(w)
+}
+
+func TestNewPlansWaitWhileTheStateOfOthersFillsTheMemory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true, Memory: LeastMemory})
+	w.add(100*time.Millisecond, 100_000, "west", 100)
+	all, each, most := w.record(), w.memory()/4, 0
+	w.planned = func(r *plan.Round) { r.State = each }
+	w.sent = func([]*Call) { most = max(most, w.Usage().JobBytes) }
+	for i := range 30 {
+		w.put(Question{K: 3, Cold: true, Asker: fmt.Sprint(i)})
+	}
+	w.run(10 * time.Second)
+	// The plans that are on a core have not been measured yet.
+	if limit := w.memory() + w.width(Ordinary)*each; most < w.memory() || most > limit {
+		t.Errorf("jobs were charged up to %d MB, with %d MB of memory", most>>20, w.memory()>>20)
+	}
+	for _, g := range all {
+		if !g.exact() {
+			t.Error(g)
+		}
+	}
+	if len(all) != 30 || w.Usage().JobBytes != 0 {
+		t.Errorf("%d questions were answered, and %d bytes are still held", len(all), w.Usage().JobBytes)
+	}
 }
 
 func TestManyCoresPlanFewJobsAtOnceInASmallMemory(t *testing.T) {

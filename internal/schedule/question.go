@@ -164,6 +164,7 @@ func (s *Scheduler) guessLater(now time.Time, answered *job, from *plan.Guess, n
 	p := &guessing{Job: answered.plan, next: next}
 	j := newJob(now, answered.asker, answered.priority, nil, upkeepBudget)
 	j.bytes, answered.bytes = answered.bytes, 0
+	j.state, answered.state = answered.state, 0
 	j.started = true
 	j.plan = p
 	j.pin = answered.pin

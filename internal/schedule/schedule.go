@@ -127,8 +127,8 @@ type Scheduler struct {
 	lastPin uint64
 	// prices has the usual cost of each kind of question.
 	prices map[kind]price
-	// jobBytes is the memory that jobs hold.
-	jobBytes int
+	// jobBytes is the memory that jobs hold for their replies, and stateBytes what their plans hold beside that.
+	jobBytes, stateBytes int
 	// computing counts the tasks under way for each priority.
 	computing [priorities]int
 	// portFree is when the pause after the last call ends.
@@ -229,7 +229,7 @@ type Usage struct {
 
 // Usage returns the present figures.
 func (s *Scheduler) Usage() Usage {
-	usage := Usage{Views: len(s.all), CacheBytes: s.cacheBytes(), JobBytes: s.jobBytes, UpkeepRounds: s.upkeepRounds}
+	usage := Usage{Views: len(s.all), CacheBytes: s.cacheBytes(), JobBytes: s.jobBytes + s.stateBytes, UpkeepRounds: s.upkeepRounds}
 	for _, j := range s.jobs {
 		usage.JobBytes += int(unsafe.Sizeof(*j))
 		if usage.OldestJob.IsZero() || j.arrived.Before(usage.OldestJob) {

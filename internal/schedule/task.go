@@ -55,7 +55,7 @@ func (s *Scheduler) planRounds(now time.Time) {
 		quick := j.plan == nil && (j.isLight() || j.brief)
 		t := together[j.priority]
 		if t == nil || !quick {
-			if !quick && s.computing[j.priority] >= s.width(j.priority) {
+			if !quick && (s.computing[j.priority] >= s.width(j.priority) || j.plan == nil && !s.mayMakePlan(now, j)) {
 				continue
 			}
 			t = &Task{start: now, priority: j.priority}
@@ -98,6 +98,7 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 		}
 		j.planning, j.planned = false, t.rounds[i]
 		if j.planned != nil {
+			s.holdState(j, j.planned.State)
 			s.measureRound(j)
 			s.priceRound(j)
 			continue

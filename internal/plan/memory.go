@@ -1,0 +1,53 @@
+package plan
+
+import "slices"
+
+// Where counts are flat, what a query makes of its replies is several times their size. Many
+// queries can be between two plans at once, so each keeps only what it must, and says how much that is.
+
+// A sum keeps the peaks that it has found. Up to keptPeaks of them cost less to keep than to find again.
+const keptPeaks = 4096
+
+// Sizes in memory in bytes, for estimates. An entry of a map counts with its part of the empty slots.
+const (
+	peakBytes     = 16
+	nameBytes     = 48
+	openedBytes   = 48
+	subtotalBytes = 200
+	keyEntryBytes = 80
+	promiseBytes  = 16
+)
+
+// shed drops what the next assessment makes anew, once a round has been planned.
+func (q *Query) shed(round *Round) {
+	// The scheduler counts on each new report to take the memory of the old one.
+	renews := slices.ContainsFunc(round.Reads, func(r *Read) bool { return r != nil && r.Ask.Report != nil })
+	if renews || len(q.peaks) > keptPeaks {
+		q.reports, q.sum = nil, nil
+	}
+	q.known = nil
+	// A trial keeps its sum.
+	if !round.Trial {
+		q.peaks = nil
+	}
+}
+
+// stateBytes returns the State of the round that has just been planned.
+func (q *Query) stateBytes() int {
+	size := nameBytes*q.names.Len() + 2*peakBytes*len(q.peaks) + openedBytes*q.opened
+	if q.Guess != nil && q.Guess != q.given {
+		size += q.Guess.Bytes()
+	}
+	for _, key := range q.keys {
+		size += keyEntryBytes + len(key)
+	}
+	for b := range q.members {
+		size += promiseBytes * len(q.members[b].promised)
+	}
+	// A list keeps its best subtotals, while its pages come and go.
+	subtotals := max(len(q.subtotals), min(q.opened, maxNames(q.depth)))
+	if q.listedAll {
+		subtotals = max(subtotals, maxNames(q.depth))
+	}
+	return size + (subtotalBytes+keyBytes)*subtotals
+}
