@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/plan"
 )
 
@@ -88,6 +89,32 @@ func TestNewPlansWaitWhileTheStateOfOthersFillsTheMemory(t *testing.T) {
 	}
 	if len(all) != 30 || w.Usage().JobBytes != 0 {
 		t.Errorf("%d questions were answered, and %d bytes are still held", len(all), w.Usage().JobBytes)
+	}
+}
+
+// Where all counts are equal, a plan is small until it opens every fingerprint. By then all the others have been made.
+func TestPlansThatGrowLateKeepToTheMemory(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 505) {
+		return
+	}
+	w, most := newWorld(Config{NoUpkeep: true, Memory: LeastMemory}), 0
+	for range 2 {
+		w.add(100*time.Millisecond, 100_000, "west", 100)
+	}
+	each := w.memory() / 8
+	w.planned = func(r *plan.Round) {
+		if r.Purpose != "leaders" {
+			r.State = each
+		}
+	}
+	w.sent = func([]*Call) { most = max(most, w.Usage().JobBytes) }
+	for i := range 30 {
+		w.put(Question{K: 100, Cold: true, Asker: fmt.Sprint(i)})
+	}
+	w.run(10 * time.Second)
+	if most > w.memory()+w.width(Ordinary)*each {
+		t.Errorf("jobs held up to %d MB, with %d MB of memory", most>>20, w.memory()>>20)
 	}
 }
 
