@@ -35,6 +35,8 @@ const (
 	laggingAfter = 2.0 / 3
 	// A job has at most mostRounds. A question takes up to answerTime to reach the scheduler, and its answer to leave.
 	mostRounds, answerTime = 3, time.Second
+	// listVerdictTime is over twice what the verdict on a list of millions of items has taken.
+	listVerdictTime = 4 * time.Second
 	// leastLeft is what remains of two leastRounds after the longest wait for a coordinator that is starting.
 	leastLeft = 7 * time.Second
 	// reviewEvery is how often the open calls are looked at.
@@ -50,7 +52,7 @@ func (j *job) leastRound() time.Duration { return min(j.budget, defaultBudget) }
 // roundDeadline returns when a round that starts now must end. A job that has stood in the queue
 // until its deadline still has only two leastRounds after that, less answerTime, and its rounds divide them.
 func (j *job) roundDeadline(now time.Time) time.Time {
-	left := j.lastMoment().Sub(now) / time.Duration(max(mostRounds-len(j.rounds), 1))
+	left := j.lastEnd().Sub(now) / time.Duration(max(mostRounds-len(j.rounds), 1))
 	return later(j.deadline, now.Add(min(j.leastRound(), left)))
 }
 
@@ -62,6 +64,15 @@ func (j *job) lastMoment() time.Time {
 		waited = max(waited, q.Waited)
 	}
 	return j.lastTurn().Add(2*j.leastRound() - answerTime - min(waited, max(j.leastRound()/4, 2*j.leastRound()-leastLeft)))
+}
+
+// lastEnd is lastMoment for the round that is under way. The verdict on a long list takes seconds, so a paged round leaves it a tenth of the time, up to listVerdictTime.
+func (j *job) lastEnd() time.Time {
+	last := j.lastMoment()
+	if j.round == nil || !j.round.paged {
+		return last
+	}
+	return last.Add(-min(last.Sub(j.round.start)/10, listVerdictTime))
 }
 
 // Due returns when a question that has been asked is promised its answer: at its deadline and two more rounds.
@@ -97,7 +108,7 @@ func (s *Scheduler) latestEnd(now time.Time, r *round) time.Time {
 	} else if !heldUp {
 		return r.deadline
 	}
-	return later(r.deadline, j.lastMoment().Add(-each*time.Duration(max(mostRounds-len(j.rounds), 0))))
+	return later(r.deadline, j.lastEnd().Add(-each*time.Duration(max(mostRounds-len(j.rounds), 0))))
 }
 
 // endRounds ends the rounds that have nothing left to wait for.

@@ -90,12 +90,13 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	r := &round{
 		job: j, paged: planned.Paged, selection: wire.NewSelection(j.selection),
 		reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n),
-		start: now, heard: now, merging: now, settled: now, deadline: j.roundDeadline(now),
+		start: now, heard: now, merging: now, settled: now,
 	}
 	if planned.Trial {
 		r.trial = planned
 	}
 	j.planned, j.round = nil, r
+	r.deadline = j.roundDeadline(now)
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
 
 	expected, takes, mayForget := cost{}, make([]float64, n), s.mayForget(j)
