@@ -14,4 +14,6 @@ Nothing can end a computation in time that gets no processor. `TestPromises` the
 
 **Test.** `sim.TestAStarvedCoordinatorKeepsItsDeadlines`, marked as expected to fail.
 
-**Without starvation.** The tester of the eleventh check asked one question of a branch with 5 million keys, whose counts were nearly equal. It took 70.6, 70.3 and 67.2 s, since the work after the last round is given only a second. That case has no test of its own.
+**Without starvation.** The tester of the eleventh check asked one question of a branch with 5 million keys, whose counts were nearly equal. It took 70.6, 70.3 and 67.2 s, since the work after the last round was given only a second.
+A paged round now leaves a tenth of its time for that work, up to 4 s (`schedule.TestAListThatUsesUpTheTimeLeavesSomeForItsVerdict`). The work does not grow without end, since a query keeps a bounded number of peaks and subtotals.
+After a list from 5 million keys it took 1.4 s on a busy machine. The cost is that a list which would have ended in those last seconds is cut off, and its answer is incomplete.

@@ -36,5 +36,18 @@ They may take a 32nd of the memory (`TestFormerBranchesListingsKeepToTheirPartOf
 `coordinator.TestAMissingBranchStaysBoundedAfterItsSavedRoofsAreDamaged`, `schedule.TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory` and `TestAMissingBranchStaysBoundedAfterALongSpellOffTheRoster` are marked as expected to fail. Ask another coordinator. The bounds return with the branch.
 
 **A slow disk will do too.** A lab run broke `stays-bounded` on a busy machine, and a second tester reproduced it with syncs of 0.4 s, 60 new questions at once, and a kill.
-Each view's file is synced in turn, and an answer waits only 20 s for all of them. The views are then voided as if the disk hung. A longer wait would take answers past their deadline, so no fix was tried.
-`engine.TestASlowDiskLeavesTheViewsThatItHasSaved` is expected to fail.
+Each view's file was synced in turn, and an answer waited only 20 s for all of them. The views were then voided as if the disk hung.
+Each answer also took a turn of its own at the disk, in which it saved the roofs of newer ones. So a steady stream made the queue grow too.
+
+That is narrowed in three ways.
+
+- Up to 32 files are synced at once, and then renamed in their order. If that fails, they are tried one at a time, since the disk may have room for no more.
+- An answer leaves once any turn that began after it has ended. So it waits for two at most.
+- The 20 s start again whenever some files have been saved. That longer wait ends 10 s before the question is due, which leaves time to tell etcd.
+
+With real processes and the same syncs, the 60 answers took 20 s before, and after the kill all 60 were unbounded. Now they take 2 s, and none is. The tests are in `engine/slow_disk_test.go`.
+`TestASlowDiskLeavesTheViewsThatItHasSaved` used to hang the disk altogether, and so contradicted `TestACoordinatorWhoseDiskHangsStillRanks`. Its disk is now slow.
+
+The cost is that an answer can wait up to a minute for a disk that crawls, where it left after 20 s or got 503. An answer that is ready with under 20 s of its time left still waits 20 s for a disk that hangs, as before.
+A disk that takes one sync at a time can still need longer than the question has, as for 200 new views at 0.4 s each. The answer must then be late or leave unsaved.
+`engine.TestADiskThatIsAMinuteBehindLeavesTheViewsThatItHasSaved` is expected to fail. One file for all of a turn's roofs would mend that, but it is a new format, and was not tried.

@@ -24,11 +24,27 @@ These are the peaks in MiB with `--memory 256`, 32 cores, and six branches of 12
 | 16, and a flood of handshakes from 40 addresses | 394 | 261 | 260 |
 | 48 askers | 397, 401 | 335, 475 | 327, 357 |
 
-**Still open.** A job is charged by the size of its replies. Where counts are flat, what its plan makes of them is larger: peaks, subtotals and rivals. A profile had 140 MB in use while jobs and views were charged 60.
-Raising the charge was not tried. It would list branches as `over_budget` in questions that are exact today, so each plan would have to measure itself.
+**A plan's own state.** A job was charged only by the size of its replies. Where counts are flat, what its plan makes of them is larger. A profile had 140 MB in use while jobs and views were charged 60. Most of it was peaks.
+
+- A query no longer copies its peaks for each use, and drops them once a round is planned. If they are over 4,096 it drops its sum too, which has them as well.
+- It estimates what it keeps: names, a new guess, keys, opened fingerprints and subtotals. That is charged, and shows in `treetop_question_bytes`. Views give way to it. While jobs fill the memory, a new job makes no plan before its deadline, unless that is a quick one.
+
+Charging it like a reply was tried first. No job can give its state back but by ending, so all waited for their deadlines, and 31 of 41 answers were `over_budget`. So it holds up no round.
+
+These runs had the same fleet and 48 askers, on a busy machine. The live heap is meant to stay under 140 MiB.
+
+| | Live heap before | After | Peak before | After | Exact before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| From one address | 185, 173 | 94, 96 | 248, 244 | 243, 243 | 110 of 119, 74 of 83 | all 191, all 199 |
+| From 48, with `wait=60s` | 218 | 144 | 280 | 244 | 2 of 48 | 17 of 48 |
+| From 48, all counts equal | 439 | 381 | 529 | 472 | none | none |
+
+**Still open.** Where all counts are equal, a plan is small until it opens every fingerprint, and by then all the others have been made. Holding back those later plans too was tried. At their deadline all went on together, and the peak was 438 MiB, so it was not kept.
+Listing their branches as `over_budget` at that point was not tried. Nor are the subtotals that tie with the k-th charged before their list has ended.
 
 **Test.** `proof.TestAFilterCostsAVerdictNoMemoryForEachRow`, `coordinator.TestTheCollectorsLimitLeavesRoomForTheProgram`, `coordinator.TestASmallMemoryAllowsFewerHandshakes`,
-`link.TestHandshakesKeepToTheirPartOfASmallMemory` and `schedule.TestManyCoresPlanFewJobsAtOnceInASmallMemory`. `schedule.TestAJobHoldsNoMoreMemoryThanItIsCharged` is marked as open.
+`link.TestHandshakesKeepToTheirPartOfASmallMemory` and `schedule.TestManyCoresPlanFewJobsAtOnceInASmallMemory`. Those of the state are in `schedule/plan_memory_test.go`, where `TestPlansThatGrowLateKeepToTheMemory` is marked as open.
 
 **Cost.** Views and jobs have 20 MiB less: 76 instead of 96 at the least `--memory`, where a large question is therefore sooner `over_budget`. There, at most four ordinary plans run at once.
 Under about 3 GiB of `--memory` there are fewer slots for handshakes, 344 at the least. So a large fleet reconnects more slowly, and fewer sources together can take them all. The default keeps all 4,096.
+A query with over 4,096 peaks adds up its reports once more in each round.

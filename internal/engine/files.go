@@ -54,7 +54,8 @@ func (e *Engine) save(files ...schedule.File) error {
 		if f.Write == nil {
 			continue
 		}
-		if drafts[i], errs[i] = os.CreateTemp(e.viewsDir(), "."+f.Name); errs[i] == nil {
+		drafts[i], errs[i] = os.CreateTemp(e.viewsDir(), "."+f.Name)
+		if errs[i] == nil {
 			defer os.Remove(drafts[i].Name())
 			err := e.write(drafts[i], f)
 			syncs.Go(func() { errs[i] = errors.Join(err, e.syncFile(drafts[i]), drafts[i].Close()) })

@@ -40,7 +40,7 @@ func newMetrics(r prometheus.Registerer, usage func() schedule.Usage) metrics {
 		func() float64 { return float64(usage().Views) })
 	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "treetop_view_bytes", Help: "The memory that those views and the catalogues hold."},
 		func() float64 { return float64(usage().CacheBytes) })
-	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "treetop_question_bytes", Help: "The memory that is set aside for the replies to questions and upkeep under way."},
+	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "treetop_question_bytes", Help: "The memory that is set aside for the plans and replies of questions and upkeep under way."},
 		func() float64 { return float64(usage().JobBytes) })
 	f.NewCounterFunc(prometheus.CounterOpts{Name: "treetop_upkeep_rounds_total", Help: "Rounds spent keeping views and catalogues ready, with nobody waiting."},
 		func() float64 { return float64(usage().UpkeepRounds) })
