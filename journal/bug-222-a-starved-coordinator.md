@@ -17,3 +17,4 @@ Nothing can end a computation in time that gets no processor. `TestPromises` the
 **Without starvation.** The tester of the eleventh check asked one question of a branch with 5 million keys, whose counts were nearly equal. It took 70.6, 70.3 and 67.2 s, since the work after the last round was given only a second.
 A paged round now leaves a tenth of its time for that work, up to 4 s (`schedule.TestAListThatUsesUpTheTimeLeavesSomeForItsVerdict`). The work does not grow without end, since a query keeps a bounded number of peaks and subtotals.
 After a list from 5 million keys it took 1.4 s on a busy machine. The cost is that a list which would have ended in those last seconds is cut off, and its answer is incomplete.
+With real processes and 5 million keys, a list under `wait=25s` ended after 50 s, and before that change after 54 s. Those runs did not reach the tester's 70 s with either build, since their list was not the last round.
