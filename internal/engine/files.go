@@ -58,7 +58,13 @@ func (e *Engine) save(files ...schedule.File) error {
 		if errs[i] == nil {
 			defer os.Remove(drafts[i].Name())
 			err := e.write(drafts[i], f)
-			syncs.Go(func() { errs[i] = errors.Join(err, e.syncFile(drafts[i]), drafts[i].Close()) })
+			syncs.Go(func() {
+				errs[i] = errors.Join(err, e.syncFile(drafts[i]), drafts[i].Close())
+				// A disk that takes one sync at a time can need longer than the patience for a whole group.
+				if errs[i] == nil && schedule.HasRoofs(f.Name) {
+					e.roofs.moved.Store(new(time.Now()))
+				}
+			})
 		}
 	}
 	syncs.Wait()

@@ -42,7 +42,7 @@ type roofKeeper struct {
 	// settled is the number of the last turn that made all the answers before it safe.
 	settled uint64
 
-	// These guard themselves. turns counts those that have begun, and moved is when one last saved some files.
+	// These guard themselves. turns counts those that have begun, and moved is when one last synced a file.
 	deed  deed
 	turns atomic.Uint64
 	moved atomic.Pointer[time.Time]
@@ -147,7 +147,6 @@ func (e *Engine) writeRoofs(stopping bool) error {
 	var err error
 	for group := range slices.Chunk(files, syncsAtOnce) {
 		if err == nil && e.save(group...) == nil {
-			k.moved.Store(new(time.Now()))
 			continue
 		}
 		// The disk may have room for one at a time.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -64,6 +65,17 @@ func TestASlowDiskLeavesTheViewsThatItHasSaved(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug 224. The disk never stands still, but one group of files takes it longer than the patience.
+func TestADiskThatIsSlowOverOneGroupIsWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, s := withSlowDisk(t, 1)
+		slow := e.syncFile
+		e.syncFile = func(f *os.File) error { return errors.Join(slow(f), slow(f)) }
+		e.crowd(t, syncsAtOnce, schedule.Question{})
+		s.wantViews(t, e, syncsAtOnce)
+	})
 }
 
 func TestAStreamOfAnswersDoesNotQueueUpForASlowDisk(t *testing.T) {

@@ -115,8 +115,10 @@ func (s *Scheduler) holdState(j *job, bytes int) {
 }
 
 // mayMakePlan reports whether a job that holds nothing yet may make its plan. Until its last turn it waits if the others fill the memory.
+// A small question does not: its first rounds take next to nothing, and a job with a wait may keep its part for minutes.
 func (s *Scheduler) mayMakePlan(now time.Time, j *job) bool {
-	if s.jobBytes+s.stateBytes <= s.jobLimit() || !now.Before(j.lastTurn()) {
+	small := !j.isUpkeep() && tierOf(j.k) == 0
+	if small || s.jobBytes+s.stateBytes <= s.jobLimit() || !now.Before(j.lastTurn()) {
 		return true
 	}
 	s.wakeBy(j.lastTurn())
@@ -151,10 +153,11 @@ func (s *Scheduler) measureRound(j *job) {
 //   - its asker would hold more than it leaves free, and has an earlier job.
 func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 	total, own, limit := s.jobBytes+j.need, j.bytes+j.need, s.jobLimit()
-	largest, underWay, earlier := own, false, false
+	largest, underWay, earlier, first := own, false, false, j.bytes > 0
 	for _, other := range s.jobs {
 		if other != j && other.bytes > 0 {
 			largest, underWay = max(largest, other.bytes), underWay || other.planned == nil
+			first = first && other.bytes <= j.bytes
 			earlier = earlier || other.asker == j.asker && other.priority == j.priority && other.bytes >= j.bytes && (other.bytes > j.bytes || other.pin < j.pin)
 		}
 	}
@@ -163,7 +166,8 @@ func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 	if !j.waitUntil.IsZero() {
 		modest, room = false, room/2
 	}
-	crowded := total-largest > s.memory()/2 && own >= (limit-total)/8
+	// If all who hold memory are waiting, the one with most goes, since nothing else would give any back.
+	crowded := total-largest > s.memory()/2 && own >= (limit-total)/8 && (underWay || !first)
 	greedy := earlier && (j.crowds || j.asker.bytes+j.need-largest > room-(total-largest))
 	waits := total > limit && own <= limit && (underWay || own < largest) || !modest && (crowded || greedy)
 	if waits && now.Before(j.lastTurn()) {

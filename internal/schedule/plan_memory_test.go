@@ -75,7 +75,7 @@ func TestNewPlansWaitWhileTheStateOfOthersFillsTheMemory(t *testing.T) {
 	w.planned = func(r *plan.Round) { r.State = each }
 	w.sent = func([]*Call) { most = max(most, w.Usage().JobBytes) }
 	for i := range 30 {
-		w.put(Question{K: 3, Cold: true, Asker: fmt.Sprint(i)})
+		w.put(Question{K: 200, Cold: true, Asker: fmt.Sprint(i)})
 	}
 	w.run(10 * time.Second)
 	// The plans that are on a core have not been measured yet.
@@ -89,6 +89,21 @@ func TestNewPlansWaitWhileTheStateOfOthersFillsTheMemory(t *testing.T) {
 	}
 	if len(all) != 30 || w.Usage().JobBytes != 0 {
 		t.Errorf("%d questions were answered, and %d bytes are still held", len(all), w.Usage().JobBytes)
+	}
+}
+
+func TestASmallQuestionDoesNotWaitForTheStateOfALongJob(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true, Memory: LeastMemory})
+	w.add(100*time.Millisecond, 100_000, "west", 100)
+	w.sites[0].delay = time.Minute
+	w.planned = func(r *plan.Round) { r.State = 2 * w.memory() }
+	w.put(Question{K: 200, Cold: true, Wait: 10 * time.Minute, Asker: "long"})
+	w.run(time.Second)
+	q := w.put(Question{K: 3, Cold: true, Asker: "small"})
+	w.run(time.Second)
+	if len(q.job.rounds) == 0 {
+		t.Error("its first round has not started")
 	}
 }
 
@@ -131,5 +146,23 @@ func TestManyCoresPlanFewJobsAtOnceInASmallMemory(t *testing.T) {
 		if got := w.computing[Ordinary]; got != want {
 			t.Errorf("with a limit of %d MiB, %d plans run at once, and not %d", memory>>20, got, want)
 		}
+	}
+}
+
+// Each job holds the replies of its earlier rounds, and all but one of them hold over half of the memory.
+func TestJobsThatAllWaitForMemoryDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true, Memory: LeastMemory})
+	for range 16 {
+		j := newJob(w.now, &asker{}, Ordinary, nil, time.Minute)
+		j.bytes, j.need, j.planned = w.memory()/26, w.memory()/8, &plan.Round{}
+		w.jobs, w.jobBytes = append(w.jobs, j), w.jobBytes+j.bytes
+	}
+	if !w.hasMemory(w.now, w.jobs[0]) {
+		t.Error("the first job waits, though none is under way")
+	}
+	w.jobs[0].planned = nil
+	if w.hasMemory(w.now, w.jobs[1]) {
+		t.Error("the second job goes on beside the first")
 	}
 }
