@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/plan"
 )
 
 func liveHeap() int {
@@ -21,9 +22,6 @@ func liveHeap() int {
 // The counts are flat, so a great many fingerprints are near the cut, and the last round lists everything.
 // What a job holds is what its withdrawal frees.
 func TestAJobHoldsNoMoreMemoryThanItIsCharged(t *testing.T) {
-	if knownbug.Open(t, 505) {
-		return
-	}
 	w, dice := newWorld(Config{NoUpkeep: true, Memory: LeastMemory}), rand.New(rand.NewPCG(1, 1))
 	for b := range 6 {
 		w.add(200*time.Millisecond, 1000, "west", 0)
@@ -43,6 +41,98 @@ func TestAJobHoldsNoMoreMemoryThanItIsCharged(t *testing.T) {
 	runtime.KeepAlive(w)
 }
 
+// With a large k, a job gains more in names, keys and subtotals after its first round than in replies.
+func TestAPlansStateIsCharged(t *testing.T) {
+	w, dice := newWorld(Config{NoUpkeep: true, Memory: LeastMemory}), rand.New(rand.NewPCG(1, 1))
+	for b := range 3 {
+		w.add(200*time.Millisecond, 100_000, "west", 0)
+		for i := range 30_000 {
+			w.sites[b].counts[fmt.Sprint("/", i)] = 1 + dice.Uint64N(1_000_000)
+		}
+	}
+	w.sites[0].delay = 100 * time.Millisecond
+	heldIn := func(round int) (held, state int) {
+		q := w.put(Question{K: 10_000, Cold: true})
+		for (len(q.job.rounds) < round || q.job.rounds[round-1].Answered == 0) && !q.job.over {
+			w.run(time.Millisecond)
+		}
+		state, before := q.job.state, liveHeap()
+		w.Withdraw(w.now, q)
+		return before - liveHeap(), state
+	}
+	first, _ := heldIn(1)
+	if last, state := heldIn(3); last-first > state || state > 2*last {
+		t.Errorf("it held %d KB and then %d KB, and its state was charged %d KB", first>>10, last>>10, state>>10)
+	}
+	runtime.KeepAlive(w)
+}
+
+func TestNewPlansWaitWhileTheStateOfOthersFillsTheMemory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true, Memory: LeastMemory})
+	w.add(100*time.Millisecond, 100_000, "west", 100)
+	all, each, most := w.record(), w.memory()/4, 0
+	w.planned = func(r *plan.Round) { r.State = each }
+	w.sent = func([]*Call) { most = max(most, w.Usage().JobBytes) }
+	for i := range 30 {
+		w.put(Question{K: 200, Cold: true, Asker: fmt.Sprint(i)})
+	}
+	w.run(10 * time.Second)
+	// The plans that are on a core have not been measured yet.
+	if limit := w.memory() + w.width(Ordinary)*each; most < w.memory() || most > limit {
+		t.Errorf("jobs were charged up to %d MB, with %d MB of memory", most>>20, w.memory()>>20)
+	}
+	for _, g := range all {
+		if !g.exact() {
+			t.Error(g)
+		}
+	}
+	if len(all) != 30 || w.Usage().JobBytes != 0 {
+		t.Errorf("%d questions were answered, and %d bytes are still held", len(all), w.Usage().JobBytes)
+	}
+}
+
+func TestASmallQuestionDoesNotWaitForTheStateOfALongJob(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true, Memory: LeastMemory})
+	w.add(100*time.Millisecond, 100_000, "west", 100)
+	w.sites[0].delay = time.Minute
+	w.planned = func(r *plan.Round) { r.State = 2 * w.memory() }
+	w.put(Question{K: 200, Cold: true, Wait: 10 * time.Minute, Asker: "long"})
+	w.run(time.Second)
+	q := w.put(Question{K: 3, Cold: true, Asker: "small"})
+	w.run(time.Second)
+	if len(q.job.rounds) == 0 {
+		t.Error("its first round has not started")
+	}
+}
+
+// Where all counts are equal, a plan is small until it opens every fingerprint. By then all the others have been made.
+func TestPlansThatGrowLateKeepToTheMemory(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 505) {
+		return
+	}
+	w, most := newWorld(Config{NoUpkeep: true, Memory: LeastMemory}), 0
+	for range 2 {
+		w.add(100*time.Millisecond, 100_000, "west", 100)
+	}
+	each := w.memory() / 8
+	w.planned = func(r *plan.Round) {
+		if r.Purpose != "leaders" {
+			r.State = each
+		}
+	}
+	w.sent = func([]*Call) { most = max(most, w.Usage().JobBytes) }
+	for i := range 30 {
+		w.put(Question{K: 100, Cold: true, Asker: fmt.Sprint(i)})
+	}
+	w.run(10 * time.Second)
+	if most > w.memory()+w.width(Ordinary)*each {
+		t.Errorf("jobs held up to %d MB, with %d MB of memory", most>>20, w.memory()>>20)
+	}
+}
+
 func TestManyCoresPlanFewJobsAtOnceInASmallMemory(t *testing.T) {
 	t.Parallel()
 	for memory, want := range map[int]int{LeastMemory: 4, 0: 16} {
@@ -56,5 +146,23 @@ func TestManyCoresPlanFewJobsAtOnceInASmallMemory(t *testing.T) {
 		if got := w.computing[Ordinary]; got != want {
 			t.Errorf("with a limit of %d MiB, %d plans run at once, and not %d", memory>>20, got, want)
 		}
+	}
+}
+
+// Each job holds the replies of its earlier rounds, and all but one of them hold over half of the memory.
+func TestJobsThatAllWaitForMemoryDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true, Memory: LeastMemory})
+	for range 16 {
+		j := newJob(w.now, &asker{}, Ordinary, nil, time.Minute)
+		j.bytes, j.need, j.planned = w.memory()/26, w.memory()/8, &plan.Round{}
+		w.jobs, w.jobBytes = append(w.jobs, j), w.jobBytes+j.bytes
+	}
+	if !w.hasMemory(w.now, w.jobs[0]) {
+		t.Error("the first job waits, though none is under way")
+	}
+	w.jobs[0].planned = nil
+	if w.hasMemory(w.now, w.jobs[1]) {
+		t.Error("the second job goes on beside the first")
 	}
 }
