@@ -53,6 +53,10 @@ func (p *Producer) compare(ctx context.Context) {
 	if p.lost == 0 && began.Before(p.notBefore) {
 		return
 	}
+	epoch := p.epoch
+	if p.replaying {
+		epoch = p.replayEpoch
+	}
 	for retry := (backoff{}); ctx.Err() == nil && (p.lost != 0 || p.due != nil); {
 		var err error
 		if p.lost != 0 {
@@ -62,7 +66,7 @@ func (p *Producer) compare(ctx context.Context) {
 			}
 		} else {
 			var receipt Receipt
-			receipt, err = p.client.post(ctx, p.name, p.dueNumber, p.due, false, NumberRemembered, "", "")
+			receipt, err = p.client.post(ctx, p.name, p.dueNumber, p.due, false, NumberRemembered, "", "", epoch)
 			if err == nil {
 				p.due = nil
 			}

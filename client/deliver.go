@@ -32,6 +32,10 @@ const (
 	NumberAsked = "asked"
 )
 
+// EpochHeader is on a batch that is not its producer's newest. It has the epoch in which the branch last saw the newest.
+// In any other the branch may have another disk, so it applies nothing, and replies with a Problem that says Overtaken.
+const EpochHeader = "Treetop-Replay-Epoch"
+
 // PartialHeader lists, with commas between, the counters that a batch has for only part of its traffic.
 const PartialHeader = "Treetop-Partial-Counters"
 
@@ -153,7 +157,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		}
 		offered := err == nil
 		if offered {
-			receipt, err = c.offerBatch(ctx, &d, number, batch, isNew)
+			receipt, err = c.offerBatch(ctx, &d, number, batch, isNew, epoch)
 		}
 		if errors.Is(err, ErrGone) {
 			err = nil
@@ -163,7 +167,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 			if err == nil {
 				standIn := NewBatch(d.Batch.counters...)
 				standIn.reportedLoss = confessed
-				receipt, err = c.post(ctx, d.Producer, number, standIn, false, NumberRemembered, "", "")
+				receipt, err = c.post(ctx, d.Producer, number, standIn, false, NumberRemembered, "", "", d.onlyIn(number, epoch))
 			}
 		}
 		answered := err == nil // if so, a failure below must lead to the same receipt again
@@ -214,8 +218,16 @@ func (d Delivery) batch(number uint64) (*Batch, error) {
 	return d.Earlier(number)
 }
 
+// onlyIn returns the EpochHeader for a batch. Any disk may see the newest.
+func (d Delivery) onlyIn(number uint64, epoch string) string {
+	if number == d.Number {
+		return ""
+	}
+	return epoch
+}
+
 // offerBatch posts a batch, and gets past the refusals that the same request would meet for ever.
-func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, batch *Batch, isNew bool) (Receipt, error) {
+func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, batch *Batch, isNew bool, epoch string) (Receipt, error) {
 	numbering := NumberRemembered
 	if d.Asked && number == d.Number {
 		numbering = NumberAsked
@@ -229,7 +241,7 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 		if d.Seen != nil {
 			seen = d.Seen()
 		}
-		receipt, err := c.post(ctx, d.Producer, number, batch, isNew, numbering, bookmark, seen)
+		receipt, err := c.post(ctx, d.Producer, number, batch, isNew, numbering, bookmark, seen, d.onlyIn(number, epoch))
 		p, refused := errors.AsType[*Problem](err)
 		switch {
 		case !refused || p.Overtaken:
@@ -257,7 +269,7 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 
 // confess makes the branch owe a batch that will never come.
 func (c *Client) confess(ctx context.Context, d Delivery, lost uint64) error {
-	_, err := c.post(ctx, LossReport(d.Producer, lost), 2, NewBatch(d.Batch.counters...), false, NumberRemembered, "", "")
+	_, err := c.post(ctx, LossReport(d.Producer, lost), 2, NewBatch(d.Batch.counters...), false, NumberRemembered, "", "", "")
 	if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusConflict {
 		return nil
 	}
@@ -277,7 +289,7 @@ func (c *Client) ExpectedBatch(ctx context.Context, producer string) (uint64, er
 	return reply.Expected, err
 }
 
-func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch, isNew bool, numbering, bookmark, seen string) (receipt Receipt, err error) {
+func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch, isNew bool, numbering, bookmark, seen, epoch string) (receipt Receipt, err error) {
 	query := url.Values{"producer": {producer}, "batch": {strconv.FormatUint(number, 10)}}
 	header := http.Header{"Content-Type": {"text/tab-separated-values"}, NumberingHeader: {numbering}}
 	if isNew {
@@ -288,6 +300,9 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	}
 	if seen != "" {
 		header.Set(NamesakesHeader, seen)
+	}
+	if epoch != "" {
+		header.Set(EpochHeader, epoch)
 	}
 	if batch.mayOverflow {
 		header.Set(OverflowHeader, "true")

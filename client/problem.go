@@ -22,7 +22,7 @@ type Problem struct {
 	Epoch string `json:"epoch,omitempty"`
 	// OwedBatch is the newest batch that the branch has lost, when Status is 412.
 	OwedBatch uint64 `json:"owed_batch,omitempty"`
-	// Overtaken means that NamesakesHeader is out of date, when that is why Status is 412.
+	// Overtaken means that NamesakesHeader or EpochHeader is out of date, when that is why Status is 412.
 	Overtaken bool `json:"overtaken,omitempty"`
 	// FullKey is a key that the batch would take to 2^50, when that is why Status is 400.
 	FullKey string `json:"full_key,omitempty"`

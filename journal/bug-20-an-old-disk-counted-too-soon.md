@@ -27,6 +27,10 @@ On a file system without times of birth, a copy can have every mark of the origi
 A copy under another path has the bytes and the times of a folder that was moved to another disk. To doubt it was tried, and `TestOnlyACopyInTheFoldersPlaceIsDoubted/moved` failed:
 each such move lost windows, and needed `accept-loss` if the branch had anonymous batches or a producer that had finished.
 
+**A disk that came in mid-replay** took the next replayed batch for its producer's call, and was counted until the client had read the receipt and sent its newest batch. **Found by** a second reader of [bug 571](bug-571-another-disk-in-mid-replay.md).
+Each batch but the newest now names the epoch that saw the newest, in `Treetop-Replay-Epoch`. So does the batch that the Go client repeats to compare disks. In another epoch the branch refuses it with 412 before the store hears of it.
+Test: `branch.TestADiskThatComesInMidReplayTakesNoOldBatchForACall`. It costs one header, and a short pause if the branch restarts in mid-replay. An earlier build at either end behaves as before.
+
 **Still open.** If no coordinator saw the lost batches and no producer has called yet, the disk has the same bytes as one that was never sent them.
 Waiting for every producer after every start would keep a branch out for one that has finished. A snapshot of the disk keeps its times of birth, an emptied folder has no birthmark and knows no producer, and a copy under another path looks like a folder that was moved.
 

@@ -11,4 +11,4 @@ A 409 now names the epoch, since a second tester replaced the disk just after it
 
 **Test.** `client.TestAnotherDiskSeesTheNewestBatchFirst`. The tester's story gives no wrong answer now. Two older tests list every request, and so gained the new ones: `TestProducerReplaysWhatItKept` and `TestALossIsConfessedBeforeItIsPaperedOver`.
 
-**Cost.** The newest batch is sent once more for each failure in a replay. A disk that is replaced between two requests, with none failing but for 429 or 503, can be counted for two requests: that is the rest of [bug 20](bug-20-an-old-disk-counted-too-soon.md).
+**Cost.** The newest batch is sent once more for each failure in a replay. A disk that is replaced between two requests, with none failing but for 429 or 503, could still be counted for two requests. [Bug 20](bug-20-an-old-disk-counted-too-soon.md) has the fix of that.

@@ -71,6 +71,12 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if err != nil {
 		return err
 	}
+	// This disk may be an old one that has yet to see the producer's newest batch, and would take an earlier one for its call.
+	if epoch := r.Header.Get(client.EpochHeader); epoch != "" && epoch != wire.FormatEpoch(n.store.Epoch()) {
+		problem := httpapi.Problemf(http.StatusPreconditionFailed, "the branch is in another epoch than this replay: send the newest batch first; nothing was applied")
+		problem.Overtaken = true
+		return problem
+	}
 	// A body of known length is admitted whole, or two large ones could each stop the other halfway.
 	if err := body.reserve(max(r.ContentLength, 0)); err != nil {
 		return err

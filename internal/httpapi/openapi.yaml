@@ -411,6 +411,7 @@ paths:
         - {name: batch, in: query, schema: {type: integer, format: int64, minimum: 1}}
         - {name: Treetop-New-Batch, in: header, schema: {type: boolean}, description: "The producer has never sent this number before, so the batch must not pass for one that the branch has, or has lost."}
         - {name: Treetop-Numbering, in: header, schema: {type: string, enum: [remembered, asked]}, description: "`remembered`: the branch has acknowledged every earlier number, so a gap is always a loss. `asked`: the producer has the number only from the branch, so it cannot tell a branch with an old disk what that lacks."}
+        - {name: Treetop-Replay-Epoch, in: header, schema: {type: string}, description: "For a batch that is not the producer's newest: the `epoch` of the reply to the newest. In any other epoch the batch is refused with 412 and `overtaken`, and the producer must send its newest again."}
         - {name: Treetop-Reported-Loss, in: header, schema: {type: integer, format: int64, minimum: 1}, description: "The batch must be empty and not new. It stands in for one that the producer cannot make again. The producer has reported that as a gap in the batches of `PRODUCER.lost-NUMBER`, with this number. The branch records that gap again before it applies the batch, in case its disk has gone back since."}
         - {name: Treetop-Allow-Overflow, in: header, schema: {type: boolean}, description: "A branch that is full may count the batch's new keys without their names, instead of refusing it with 507. Answers that hold such a batch are `incomplete`, and list the branch as `full`."}
         - {name: Treetop-Lacks-Keys, in: header, schema: {type: boolean}, description: "Some keys' increments were left out of the batch, because their counters are full. Answers that hold such a batch list the branch as `full`, and have no upper bounds."}
@@ -459,7 +460,7 @@ paths:
           description: The batch skips a number. Send again from `expected_batch`.
           content: {application/problem+json: {schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {required: [expected_batch]}]}}}
         "412":
-          description: The batch was sent as new, but the branch has lost this producer's batches up to `owed_batch`. Without that field, it has another batch under this number. With `overtaken`, it is `Treetop-Seen-Namesakes` that is out of date.
+          description: The batch was sent as new, but the branch has lost this producer's batches up to `owed_batch`. Without that field, it has another batch under this number. With `overtaken`, it is `Treetop-Seen-Namesakes` or `Treetop-Replay-Epoch` that is out of date.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
@@ -711,7 +712,7 @@ components:
         expected_batch: {type: integer, format: int64}
         epoch: {type: string, description: "With `expected_batch`, the branch's epoch. If a receipt of the replay has another, begin again with the newest batch."}
         owed_batch: {type: integer, format: int64}
-        overtaken: {type: boolean, description: "The batches of the shipper's namesakes have changed since it looked. It must look again before it sends the batch again."}
+        overtaken: {type: boolean, description: "The batches of the shipper's namesakes have changed since it looked. It must look again before it sends the batch again. Or the epoch of a replay is over."}
         full_key: {type: string, description: A key that the batch would take to 2^50. The batch can be sent again without it.}
 
     Answer:

@@ -369,6 +369,13 @@ func (s *Store) Seq() uint64 {
 	return s.manifest.Seq
 }
 
+// Epoch returns the epoch that a receipt would name now.
+func (s *Store) Epoch() uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.epoch
+}
+
 // Health returns the store's present condition.
 func (s *Store) Health() Health {
 	s.mu.RLock()
