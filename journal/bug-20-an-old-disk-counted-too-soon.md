@@ -22,17 +22,28 @@ The file also has the store's seq, since a copy may take the log before the last
 That costs two more syncs for each batch, which batches that come together share, and about 3 KB of writes, besides 57 KB in ext4's journal. On a busy machine one sender of tiny batches went from about 650 a second to 260, and sixteen from 2,400 to 1,500.
 Batches of 10,000 updates went from 717,000 updates a second to 647,000.
 
-**Four copies still pass.** One from before the upgrade has no birthmark, like any folder at its upgrade. The folder itself may be moved aside while a copy runs, and moved back: nothing in it has changed. `branch.TestAnOldFolderWithNoBirthmarkOrWithItsOwnIsDoubted` has those two.
+**Four copies pass the birthmark.** One from before the upgrade has no birthmark, like any folder at its upgrade. The folder itself may be moved aside while a copy runs, and moved back: nothing in it has changed.
 On a file system without times of birth, a copy can have every mark of the original but its inode and its time of change. A mount can renumber the one, and `chown` or a new label sets the other, so either would put a plain restart behind.
 A copy under another path has the bytes and the times of a folder that was moved to another disk. To doubt it was tried, and `TestOnlyACopyInTheFoldersPlaceIsDoubted/moved` failed:
 each such move lost windows, and needed `accept-loss` if the branch had anonymous batches or a producer that had finished.
+
+**A folder that goes back alone** now shows in all four cases, and so does one that is emptied. **Found by** a second reader: the argument below needs every byte to be the same, and that held only because a branch wrote nothing outside its folder.
+It now notes each producer's last batch in `FILE.progress`, beside its identity, after the log's sync and before the receipt. A start owes what the folder lacks of those. A moved folder lacks nothing, and so is not doubted.
+The note can only be too old, so it needs no sync, and no failure of it stops anything. It has the generation, so that a stale one cannot undo an accepted loss.
+Tests: `branch/progress_test.go`, and `launch.TestABranchThatIsKilledAndEmptiedIsBehindWithoutAMark` with real processes.
+It costs one write to the page cache for each group of batches. A fleet whose folders are all deleted, and which starts again with the same identities at the same paths, now needs `accept-loss`, unless the notes are deleted too.
+Two clones that share one identity file and one history each owe, at their next start, what the other has taken.
+The lab's `Wipe` and `RestoreData` stand for a whole disk, so they remove the note, and a twin has its own.
+
+The note shows nothing if it goes back with the folder, cannot be written, or lacks the batches: those of an earlier build, or the last 30 s or so before a power cut.
+An empty folder under another path ignores it, or a second fleet that is tried out with the same identities would need a person. `branch.TestAnOldFolderThatTheNoteDoesNotShowIsDoubted` has these cases.
 
 **A disk that came in mid-replay** took the next replayed batch for its producer's call, and was counted until the client had read the receipt and sent its newest batch. **Found by** a second reader of [bug 571](bug-571-another-disk-in-mid-replay.md).
 Each batch but the newest now names the epoch that saw the newest, in `Treetop-Replay-Epoch`. So does the batch that the Go client repeats to compare disks. In another epoch the branch refuses it with 412 before the store hears of it.
 Test: `branch.TestADiskThatComesInMidReplayTakesNoOldBatchForACall`. It costs one header, and a short pause if the branch restarts in mid-replay. An earlier build at either end behaves as before.
 
 **Still open.** If no coordinator saw the lost batches and no producer has called yet, the disk has the same bytes as one that was never sent them.
-Waiting for every producer after every start would keep a branch out for one that has finished. A snapshot of the disk keeps its times of birth, an emptied folder has no birthmark and knows no producer, and a copy under another path looks like a folder that was moved.
+Waiting for every producer after every start would keep a branch out for one that has finished. A snapshot of the whole disk keeps its times of birth, and takes the note back with it. A new disk has neither, and knows no producer.
 
 Waiting without limit for the shippers alone, who have promised to call, was tried. Three of the coordinator's eight tests about feeds then failed, among them `TestABranchThatKeepsRestartingStillMissesItsShipper`.
 A branch whose shipper had stopped was left out of every answer after a plain restart, until a person started or retired the shipper. It is promised to be counted, and listed as `not_fed`.

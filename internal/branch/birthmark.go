@@ -88,7 +88,11 @@ func (b *birthmark) renew() {
 // acceptLoss also renews a birthmark that a full disk has kept old, or the next start would find the same copy again.
 func (n *Node) acceptLoss(debt *wire.Debt) error {
 	defer n.birthmark.renew()
-	return n.losses.acceptLoss(debt)
+	if err := n.losses.acceptLoss(debt); err != nil {
+		return err
+	}
+	n.progress.writeOff()
+	return nil
 }
 
 func renewBirthmark(path, dir string, seq uint64) error {

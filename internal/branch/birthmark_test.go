@@ -171,25 +171,3 @@ func TestABirthmarkOfAnEarlierBuildIsUnderstood(t *testing.T) {
 		begin(t, dir).wantBehind(!own)
 	}
 }
-
-// Each leaves the very folder that a plain upgrade, or a plain restart, starts on.
-func TestAnOldFolderWithNoBirthmarkOrWithItsOwnIsDoubted(t *testing.T) {
-	if knownbug.Open(t, 20) {
-		return
-	}
-	for _, how := range []string{"it was copied before the upgrade", "it was moved aside"} {
-		t.Run(how, func(t *testing.T) {
-			dir, old := filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "old")
-			begin(t, dir).send().kill()
-			check(t, os.Rename(dir, old))
-			if how != "it was moved aside" {
-				check(t, os.Remove(filepath.Join(old, BirthmarkFile)))
-			}
-			check(t, os.CopyFS(dir, os.DirFS(old)))
-			begin(t, dir).send().kill()
-			check(t, os.RemoveAll(dir))
-			check(t, os.Rename(old, dir))
-			begin(t, dir).wantBehind(true)
-		})
-	}
-}

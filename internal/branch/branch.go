@@ -35,6 +35,8 @@ type Config struct {
 	Dir      string
 	Identity *pki.Identity
 	HTTP     httpapi.Config
+	// ProgressFile, if set, is a path outside Dir at which the branch notes how far each producer has got. See progress.go.
+	ProgressFile string
 	// Coordinators are UDP addresses, as HOST:PORT.
 	Coordinators []string
 	// Hour and Retention must be the same on every node of the fleet, and Counters but for any that are being added.
@@ -62,6 +64,7 @@ type Node struct {
 	store     *store.Store
 	losses    *losses
 	birthmark *birthmark
+	progress  *progressFile
 	feeds     *feeds
 	shippers  *shippers
 	refusals  refusals
@@ -128,6 +131,9 @@ func Open(config Config) (_ *Node, err error) {
 	n.losses, err = openLosses(config.Dir, n.store, n.log)
 	if err == nil {
 		n.birthmark, err = checkBirthmark(config.Dir, n.store, n.log)
+	}
+	if err == nil {
+		n.progress, err = checkProgress(config.ProgressFile, n.birthmark.dir, config.Identity, n.losses, n.log)
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
@@ -206,5 +212,6 @@ func (n *Node) Run(ctx context.Context) error {
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
 	err := group.Wait()
 	n.birthmark.renew() // the disk may have been failing when it was due
+	n.progress.close()
 	return errors.Join(err, n.store.Close())
 }

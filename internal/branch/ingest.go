@@ -127,6 +127,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	} else if err != nil {
 		return explain(err)
 	}
+	n.progress.renew()
 	n.birthmark.renew()
 	receipt := client.Receipt{
 		Epoch: wire.FormatEpoch(applied.Epoch), Seq: applied.Seq, Duplicate: applied.Duplicate, Differs: applied.Differs,

@@ -1,0 +1,256 @@
+package branch
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// A machine has a branch whose folder has batches 1 to 3 of p, and one of q. The folder old has only the first of p, and no birthmark.
+type machine struct {
+	*testing.T
+	Config
+	old string
+}
+
+func newMachine(t *testing.T) *machine {
+	t.Parallel()
+	m := &machine{T: t, Config: newConfig(t), old: filepath.Join(t.TempDir(), "old")}
+	m.ProgressFile = filepath.Join(t.TempDir(), "b1.pem"+ProgressSuffix)
+	m.send("p").stop()
+	m.copy(m.old, m.Dir)
+	b := m.send("p", "p", "q")
+	// The branch is killed just after its last receipt.
+	note := m.read()
+	b.stop()
+	m.write(note)
+	return m
+}
+
+// send starts the branch, and sends the next batch of each producer.
+func (m *machine) send(producers ...string) running {
+	b := run(m.T, m.Config)
+	for _, producer := range producers {
+		want(m.T, post(m, b.Node, fmt.Sprintf("?producer=%s&batch=%d", producer, b.store.NextBatch(producer)), oneUpdate), "200", "")
+	}
+	return b
+}
+
+func (m *machine) copy(to, from string) {
+	check(m, os.RemoveAll(to))
+	check(m, os.CopyFS(to, os.DirFS(from)))
+	check(m, os.RemoveAll(filepath.Join(to, BirthmarkFile)))
+}
+
+func (m *machine) read() []byte {
+	text, err := os.ReadFile(m.ProgressFile)
+	check(m, err)
+	return text
+}
+
+func (m *machine) write(text []byte) { check(m, os.WriteFile(m.ProgressFile, text, 0o600)) }
+
+func (m *machine) wantOwed(owed map[string]uint64) {
+	m.Helper()
+	b := m.send()
+	defer b.stop()
+	if health := b.store.Health(); !maps.Equal(health.Owed, owed) || health.Behind != (len(owed) > 0) {
+		m.Errorf("it should owe %v, but has %+v", owed, health)
+	}
+}
+
+// Bug 20. No coordinator has seen a batch, and no producer calls.
+func TestAFolderThatGoesBackAloneOwesWhatItLacks(t *testing.T) {
+	for name, goBack := range map[string]func(*machine){
+		"emptied":                   func(m *machine) { check(m, os.RemoveAll(m.Dir)) },
+		"a snapshot of its volume":  func(m *machine) { m.copy(m.Dir, m.old) },
+		"a copy under another path": func(m *machine) { m.Dir = m.old },
+		"emptied twice": func(m *machine) {
+			check(m, os.RemoveAll(m.Dir))
+			m.send("p").stop()
+			check(m, os.RemoveAll(m.Dir))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			goBack(m)
+			m.wantOwed(map[string]uint64{"p": 3, "q": 1})
+			b := m.send("q")
+			for number := b.store.NextBatch("p"); number <= 3; number++ {
+				if !b.store.Health().Behind {
+					t.Errorf("it is not behind without batch %d", number)
+				}
+				want(t, post(t, b.Node, fmt.Sprint("?producer=p&batch=", number), oneUpdate), "200", "")
+			}
+			b.stop()
+			m.wantOwed(nil)
+		})
+	}
+}
+
+func TestAFolderThatWasMovedAsideAndBackOwesWhatCameMeanwhile(t *testing.T) {
+	m := newMachine(t)
+	aside := filepath.Join(t.TempDir(), "aside")
+	check(t, os.Rename(m.Dir, aside))
+	m.copy(m.Dir, aside)
+	b := m.send("q")
+	want(t, post(t, b.Node, "", oneUpdate), "200", "")
+	b.stop()
+	check(t, os.RemoveAll(m.Dir))
+	check(t, os.Rename(aside, m.Dir))
+	m.wantOwed(map[string]uint64{"q": 2, "~": 1})
+}
+
+func TestTheNoteBesideTheIdentityNeedsNoPersonInOrdinaryLife(t *testing.T) {
+	acceptLoss := func(m *machine) (before []byte) {
+		m.copy(m.Dir, m.old)
+		b := m.send()
+		defer b.stop()
+		before = m.read()
+		check(m, b.acceptLoss(&wire.Debt{}))
+		return before
+	}
+	for name, happen := range map[string]func(*machine){
+		"a kill": func(*machine) {},
+		"a power cut, or a downgrade": func(m *machine) {
+			note := m.read()
+			m.send("p", "late").stop()
+			m.write(note)
+		},
+		"a torn write": func(m *machine) { m.write(bytes.Replace(m.read(), []byte(`"p":3`), []byte(`"p":9`), 1)) },
+		"an upgrade":   func(m *machine) { check(m, os.Remove(m.ProgressFile)) },
+		"a move": func(m *machine) {
+			m.copy(m.old, m.Dir)
+			m.Dir = m.old
+		},
+		"a start before the folder was mounted": func(m *machine) {
+			m.copy(m.old, m.Dir)
+			check(m, os.RemoveAll(m.Dir))
+			m.send("p").stop()
+			m.copy(m.Dir, m.old)
+		},
+		"an accepted loss":                      func(m *machine) { acceptLoss(m) },
+		"an accepted loss that the note missed": func(m *machine) { m.write(acceptLoss(m)) },
+		"an accepted loss, and a folder that has lost its generation": func(m *machine) {
+			acceptLoss(m)
+			check(m, os.Remove(filepath.Join(m.Dir, generationFile)))
+		},
+		"a restore with a replay": func(m *machine) {
+			var backup bytes.Buffer
+			b := m.send()
+			check(m, b.store.Backup(m.Context(), &backup))
+			b.stop()
+			m.send("p", "late").stop()
+			check(m, os.RemoveAll(m.Dir))
+			_, err := store.Restore(vfs.Default, m.Dir, &backup)
+			check(m, err)
+			b = m.send("p", "q", "late")
+			defer b.stop()
+			check(m, b.store.Vouch(nil))
+		},
+		"another fleet": func(m *machine) {
+			check(m, os.RemoveAll(m.Dir))
+			m.Identity = newConfig(m.T).Identity
+		},
+		"another folder with the same identity": func(m *machine) {
+			first := m.Dir
+			m.Dir = m.TempDir()
+			m.wantOwed(nil)
+			m.send("other").stop()
+			m.Dir = first
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			happen(m)
+			m.wantOwed(nil)
+			m.wantOwed(nil)
+		})
+	}
+}
+
+func TestANoteOfAnotherNameIsNotHeeded(t *testing.T) {
+	t.Parallel()
+	m := &machine{T: t, Config: newConfig(t)}
+	m.ProgressFile = filepath.Join(t.TempDir(), "branch.pem"+ProgressSuffix)
+	authority, err := pki.Init(t.TempDir())
+	check(t, err)
+	for _, name := range []string{"b1", "b2"} {
+		path, err := authority.Issue(name, pki.DefaultLifetime)
+		check(t, err)
+		m.Identity, err = pki.Load(path)
+		check(t, err)
+		m.wantOwed(nil)
+		m.send("p").stop()
+		check(t, os.RemoveAll(m.Dir))
+	}
+}
+
+func TestANoteThatCannotBeWrittenStopsNothing(t *testing.T) {
+	for name, spoil := range map[string]func(path, victim string) error{
+		"no folder": func(path, _ string) error { return os.Remove(filepath.Dir(path)) },
+		"a folder":  func(path, _ string) error { return os.Mkdir(path, 0o700) },
+		"a pipe":    func(path, _ string) error { return syscall.Mkfifo(path, 0o600) },
+		"a link":    func(path, victim string) error { return os.Symlink(victim, path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			victim := filepath.Join(t.TempDir(), "victim")
+			check(t, os.Remove(m.ProgressFile))
+			check(t, spoil(m.ProgressFile, victim))
+			m.send("p").stop()
+			m.wantOwed(nil)
+			if _, err := os.Stat(victim); err == nil {
+				t.Error("it has followed the link")
+			}
+		})
+	}
+	t.Run("each write fails", func(t *testing.T) {
+		m := newMachine(t)
+		b := m.send()
+		check(t, b.progress.file.Close())
+		want(t, post(t, b.Node, "?producer=p&batch=4", oneUpdate), "200", "")
+		b.stop()
+		m.wantOwed(nil)
+	})
+}
+
+// The folder has no birthmark either, as a copy from before the upgrade.
+func TestAnOldFolderThatTheNoteDoesNotShowIsDoubted(t *testing.T) {
+	if knownbug.Open(t, 20) {
+		return
+	}
+	for name, happen := range map[string]func(*machine){
+		"the note cannot be written": func(m *machine) {
+			m.ProgressFile = filepath.Join(m.TempDir(), "missing", "b1.pem"+ProgressSuffix)
+			m.copy(m.Dir, m.old)
+		},
+		"the note lacks the batches": func(m *machine) {
+			note := m.read()
+			m.copy(m.old, m.Dir)
+			m.send("p").stop()
+			m.write(note)
+			m.copy(m.Dir, m.old)
+		},
+		"an empty folder under another path": func(m *machine) { m.Dir = m.TempDir() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			happen(m)
+			if !m.send().store.Health().Behind {
+				t.Error("it is not behind")
+			}
+		})
+	}
+}
