@@ -1,7 +1,9 @@
 package launch
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -86,6 +88,12 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 	}
 	b.state = fault.State{Shape: shape}
 	b.URL, b.Dir, b.Identity = "http://"+addr, f.dataDir(processName), f.identity(b.Name)
+	if processName != b.Name { // a twin's machine has its own files beside the identity
+		b.Identity = f.identity(processName)
+		if err := os.Symlink(b.Name+".pem", b.Identity); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
 	args := []string{"treetop", "branch", "--data", b.Dir, "--identity", b.Identity, "--listen", addr}
 	for _, coordinator := range b.Link.Addrs() {
 		args = append(args, "--coordinator", coordinator)
@@ -94,7 +102,7 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 	// thousands of branches would then use up the machine's process ids.
 	cores := fmt.Sprint("GOMAXPROCS=", max(1, 2*runtime.NumCPU()/max(2, len(f.Branches))))
 	b.Process = f.addProcess(processName, f.Binary, append(args, f.spec.BranchArgs...), b.URL+"/readyz", cores)
-	b.parent = f.branchParent
+	b.parent, b.outside = f.branchParent, b.Identity+".progress"
 	// A question wakes all branches at once. A crowd of them would keep the links
 	// and the coordinator, which in the field have their own machines, from running.
 	b.meek = runtime.NumCPU() >= 4 && len(f.Branches) > 4*runtime.NumCPU()

@@ -28,6 +28,7 @@ const runMarker = "--- started: "
 type Process struct {
 	name, dir, log string
 	path           string
+	outside        string // a branch's file that is on the same disk, but not in dir
 	args, env      []string
 	readyURL       string
 	http           *http.Client
@@ -214,7 +215,7 @@ func UsageOf(pid int) (u Usage) {
 	return u
 }
 
-// Wipe removes the data folder, as a new disk would. The program must not be running.
+// Wipe removes the data folder, and a branch's note beside its identity, as a new disk would. The program must not be running.
 func (p *Process) Wipe() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -263,7 +264,7 @@ func (p *Process) wipe() error {
 	if p.alive() {
 		return fmt.Errorf("kill %s before replacing its data", p.name)
 	}
-	return os.RemoveAll(p.dir)
+	return errors.Join(os.RemoveAll(p.dir), os.RemoveAll(p.outside))
 }
 
 // alive reaps the program if it has died, and reports whether it still runs.
