@@ -49,7 +49,7 @@ so it needs no open port, and goes on counting while none can be reached.`,
 			}
 			collectSooner(branchGCPercent)
 			node, err := branch.Open(branch.Config{
-				Dir: f.dir, Identity: f.identity, HTTP: f.http, Coordinators: coordinators,
+				Dir: f.dir, Identity: f.identity, ProgressFile: f.identityFile + branch.ProgressSuffix, HTTP: f.http, Coordinators: coordinators,
 				Counters: f.counters, Hour: f.hour, Retention: f.retention, RetentionCopied: whenCopied(f.identityFile, f.retention), KeyLimit: keyLimit,
 				Build: buildVersion(), Now: f.now, Logger: f.log, Registry: f.registry,
 			})
