@@ -3,6 +3,9 @@ package store
 import (
 	"errors"
 	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/knownbug"
 )
 
 // To its memory, a machine that is reverted has only been paused. Here p has sent batches 2 and 3 in hour 1, to the history that is lost.
@@ -102,6 +105,83 @@ func TestARestartRevivesNoMistake(t *testing.T) {
 			m.pause(hour)
 			m.meet(0)
 			wantBehind(t, m.s, false)
+		})
+	}
+}
+
+// wantLeftOut checks the snapshot for a request without a correction, from a coordinator whose clock is off by so many seconds.
+func (m *machine) wantLeftOut(off int64, want bool) {
+	m.Helper()
+	m.hear(time.Unix(m.Load()+off, 0))
+	p := m.s.PinFor(m.heard)
+	defer p.Close()
+	if p.Behind() != want {
+		m.Errorf("that the snapshot is behind is %t", !want)
+	}
+}
+
+// Bug 105.
+func TestARevertedMachineIsNotCountedBetweenAGapAndItsCorrection(t *testing.T) {
+	m := revertedMachine(t)
+	m.wantLeftOut(0, false) // it may only have been paused
+	m.wantGap(4)
+	m.wantLeftOut(0, true)
+	m.restart()
+	mustSend(t, m.s, "p", 2, one("/a", 10))
+	m.wantLeftOut(0, true)
+	mustSend(t, m.s, "p", 3, one("/a", 10))
+	m.wantLeftOut(0, false)
+}
+
+func TestAFastCoordinatorMakesNoLossOfAMistake(t *testing.T) {
+	mistaken := func() *machine {
+		m := startMachine(t, 0)
+		m.meet(0)
+		mustSend(t, m.s, "p", 1)
+		m.Add(5)
+		m.wantGap(9)
+		m.wantLeftOut(-hour, false)
+		m.wantLeftOut(hour, true)
+		return m
+	}
+	m := mistaken()
+	m.Add(5)
+	m.wantLeftOut(0, false)
+	m.wantLeftOut(hour, false)
+	if losses := m.s.manifest.LossCount; losses != 0 {
+		t.Errorf("it has logged %d losses", losses)
+	}
+
+	// It is the only coordinator.
+	m = mistaken()
+	wantError(t, m.s.AcceptLoss(), nil)
+	m.wantLeftOut(hour, false)
+}
+
+func TestAPlainProducersGapShowsARevertThatNoStepFollows(t *testing.T) {
+	if knownbug.Open(t, 105) {
+		return
+	}
+	for name, test := range map[string]struct {
+		start  func(*testing.T, int64) *machine
+		age    int64
+		booted bool
+	}{
+		"the snapshot is young": {startMachine, 10, false},
+		"the machine boots":     {startMachine, 4 * hour, true},
+		"the hypervisor hides":  {startHardware, 4 * hour, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := test.start(t, 0)
+			m.meet(0)
+			mustSend(t, m.s, "p", 1)
+			m.pause(test.age)
+			m.wantGap(4)
+			if test.booted {
+				m.reboot(60)
+			}
+			m.meet(0)
+			m.wantLeftOut(0, true)
 		})
 	}
 }
