@@ -33,6 +33,8 @@ type Claim struct {
 	Later string `json:"later,omitempty"`
 	// Origin is the low half of the run that took the last of them that is not empty, if that came as new, or after a new one in that run, and this is known. Otherwise it is 0.
 	Origin uint32 `json:"origin,omitempty"`
+	// OriginFrom, if not 0, is an earlier batch from which on all have that origin.
+	OriginFrom uint64 `json:"origin_from,omitempty"`
 }
 
 // MaxLaterBytes is the most that a claim's Later stands for: a number and a sum for each of six counters.

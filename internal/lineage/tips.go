@@ -54,6 +54,9 @@ func (t Tip) originBytes() (n int) {
 		if c.Origin != 0 {
 			n += len(`,"origin":4294967295`)
 		}
+		if c.OriginFrom != 0 {
+			n += len(`,"origin_from":18446744073709551615`)
+		}
 	}
 	return n
 }
@@ -67,7 +70,7 @@ func (t *Tip) BoundLater() {
 	}
 	claims := make(map[string]Claim, len(t.Claims))
 	for producer, c := range t.Claims {
-		c.Origin = 0
+		c.Origin, c.OriginFrom = 0, 0
 		if c.Later != "" && later > item.MaxProducersBytes {
 			c.Later = LaterDropped
 		}

@@ -13,3 +13,10 @@ func TestAClaimKeepsItsOrigin(t *testing.T) {
 		t.Errorf("the claim arrived as %+v, want %+v", got, want)
 	}
 }
+
+func TestAClaimKeepsTheFirstBatchOfItsOrigin(t *testing.T) {
+	want := lineage.Claim{Batch: 5, Sum: 7, Origin: 9, OriginFrom: 3}
+	if got := NewTip(lineage.Tip{Claims: map[string]lineage.Claim{"job": want}}).Lineage().Claims["job"]; got != want {
+		t.Errorf("the claim arrived as %+v, want %+v", got, want)
+	}
+}

@@ -1096,6 +1096,7 @@ type Claim struct {
 	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
 	Later         []byte                 `protobuf:"bytes,4,opt,name=later,proto3" json:"later,omitempty"`
 	Origin        uint32                 `protobuf:"fixed32,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	OriginFrom    uint64                 `protobuf:"varint,6,opt,name=origin_from,json=originFrom,proto3" json:"origin_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,6 +1162,13 @@ func (x *Claim) GetLater() []byte {
 func (x *Claim) GetOrigin() uint32 {
 	if x != nil {
 		return x.Origin
+	}
+	return 0
+}
+
+func (x *Claim) GetOriginFrom() uint64 {
+	if x != nil {
+		return x.OriginFrom
 	}
 	return 0
 }
@@ -1973,13 +1981,15 @@ const file_session_proto_rawDesc = "" +
 	"\x05found\x18\x02 \x01(\x04R\x05found\"+\n" +
 	"\x05Point\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"s\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\x94\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05later\x18\x04 \x01(\fR\x05later\x12\x16\n" +
-	"\x06origin\x18\x05 \x01(\aR\x06origin\"1\n" +
+	"\x06origin\x18\x05 \x01(\aR\x06origin\x12\x1f\n" +
+	"\vorigin_from\x18\x06 \x01(\x04R\n" +
+	"originFrom\"1\n" +
 	"\x05Feeds\x12(\n" +
 	"\x05feeds\x18\x01 \x03(\v2\x12.treetop.wire.FeedR\x05feeds\"\x84\x01\n" +
 	"\x04Feed\x12\x12\n" +
