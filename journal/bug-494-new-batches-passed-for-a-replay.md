@@ -21,16 +21,19 @@ If two runs each give one number an origin, the later of them has still taken a 
 **Fix, for many restarts.** Only 16 changes of origin were kept. Now an origin is kept as long as the digests of its batches, and a claim that is older than those was always doubted.
 With real processes, the answers had been exact with 6 for 9 after a retry, and with 26 for 29 after 20 more restarts. Both branches now wait for `~reused`.
 
+**Fix, for a retry after a start.** Only the last lost number was compared, so one retry hid all the new batches before it. A claim now also has the first number of its origin, in `origin_from`, and any of those numbers with another origin is doubted.
+That is what the tips in between would have shown, had a coordinator kept them. It takes 2 to 5 more bytes in a reply for such a claim, and counts as 35 in a mark, so origins are dropped from about 750 producers on.
+
 **Still open.** An origin is missing or the same in these cases, and the digests then decide as before.
 
 - The producer sends no such header. Its new batches are then the very requests that a replay would be.
-- A process was reverted with its memory. It repeats its run, and cannot tell which of its batches came before the snapshot.
+- A process was reverted with its memory. It repeats its run, and cannot tell which of its batches came before the snapshot. A random tag for each new batch, in the log and in the claim, might tell. We did not try that.
 - The branch has restarted, and a node runs an earlier build.
-- The branch has restarted, and either disk took the last lost number in a retry, before any new batch of that run or after a gap in it.
+- The branch has restarted, and the lost disk took its last number in a retry, before any new batch of that run or after a gap in it. Or the old disk took in such retries all the numbers of the lost disk's last origin.
   Such a retry is just what a replay to an old disk looks like. To give it the origin of the run before failed `TestNewBatchesThatWereReplayedFaithfullyAreNotDoubted`.
-  A claim could name the numbers of its last new batches instead, in new fields of every reply and mark. That would not help if all the lost numbers came so, and we did not build it.
+  A claim could list its earlier origins too, at a cost in every reply. That would not help if all the lost numbers came so, and we did not build it.
 
-**Test.** `store/new_batches_test.go`, in which `TestNewBatchesWithoutTheHeaderDoNotPassForAReplay` and `TestARetryAfterARestartDoesNotLetNewBatchesPassForAReplay` are the open part. `wire.TestAClaimKeepsItsOrigin`.
+**Test.** `store/new_batches_test.go`, in which `TestNewBatchesWithoutTheHeaderDoNotPassForAReplay` and `TestNewBatchesWithNoOtherOriginDoNotPassForAReplay` are the open part. `wire.TestAClaimKeepsItsOrigin` and `TestAClaimKeepsTheFirstBatchOfItsOrigin`.
 
 **Cost.** A producer that goes back with the disk, and makes the very same batch again from its source, now needs `accept-loss`. It did already if the link was up first.
 So does a process that keeps running while its batches are replayed to an older copy of its folder.

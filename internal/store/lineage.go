@@ -266,7 +266,9 @@ func (p *Snapshot) Tip(afterSeq uint64) lineage.Tip {
 	t := lineage.Tip{Point: lineage.Point{Seq: l.Seq}, Digest: l.Digests.last(), Claims: map[string]lineage.Claim{}}
 	for producer, last := range l.Producers {
 		if last.Seq > afterSeq && len(last.Sums) > 0 {
-			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim(), Origin: l.originOf(producer, last.Batch)}
+			c := lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim()}
+			c.Origin, c.OriginFrom = l.originClaim(producer, last.Batch)
+			t.Claims[producer] = c
 		}
 	}
 	if n := len(l.FoundLate); n > 0 && l.FoundLate[n-1].Found >= afterSeq {

@@ -102,9 +102,6 @@ func TestAReplayAfterAGapIsNoRetry(t *testing.T) {
 }
 
 func TestARetryAfterARestartDoesNotLetNewBatchesPassForAReplay(t *testing.T) {
-	if knownbug.Open(t, 494) {
-		return
-	}
 	s, old := forkedJob(t)
 	runJob(t, old, true, 3, 4)
 	old = reopen(t, old)
@@ -197,6 +194,70 @@ func TestNewBatchesWithoutTheHeaderDoNotPassForAReplay(t *testing.T) {
 	wantError(t, old.Owe(nil, tipOf(s)), nil)
 	runJob(t, old, false, 6, 6)
 	wantBehind(t, old, true)
+}
+
+// The job says that its batches are new, where it can. Each case returns the old disk, and the tip that it has lost.
+func TestNewBatchesWithNoOtherOriginDoNotPassForAReplay(t *testing.T) {
+	if knownbug.Open(t, 494) {
+		return
+	}
+	for name, lose := range map[string]func(*testing.T) (*Store, lineage.Tip){
+		"the process was reverted with its memory": func(t *testing.T) (*Store, lineage.Tip) {
+			c := newClock()
+			s := mustOpen(t, testOptions(vfs.NewMem(), c))
+			runJob(t, s, true, 1, 2)
+			old := copyOf(t, s)
+			wantError(t, old.alone(func(g *group) {
+				g.committer.runs, g.committer.firstNew = []uint64{g.manifest.Runs.last()}, map[string]uint64{"job": 1}
+			}), nil)
+			runJob(t, s, true, 3, 5)
+			c.Add(60)
+			runJob(t, old, true, 3, 5)
+			return old, tipOf(s)
+		},
+		"an earlier build made the claim": func(t *testing.T) (*Store, lineage.Tip) {
+			s, old := forkedJob(t)
+			runJob(t, old, true, 3, 5)
+			tip := tipOf(s)
+			claim := tip.Claims["job"]
+			claim.Origin, claim.OriginFrom = 0, 0
+			tip.Claims["job"] = claim
+			return reopen(t, old), tip
+		},
+		"the lost disk ended with a retry after a start": func(t *testing.T) (*Store, lineage.Tip) {
+			s, old := forkedJob(t)
+			s = reopen(t, s)
+			runJob(t, s, false, 6, 6)
+			runJob(t, old, true, 3, 6)
+			return reopen(t, old), tipOf(s)
+		},
+		"the old disk took its last new batch before the lost disk's last start": func(t *testing.T) (*Store, lineage.Tip) {
+			s, old := forkedJob(t)
+			s = reopen(t, s)
+			runJob(t, s, true, 6, 6)
+			runJob(t, old, true, 3, 5)
+			old = reopen(t, old)
+			runJob(t, old, false, 6, 6)
+			return old, tipOf(s)
+		},
+		"the old disk took the only lost number in a retry after a gap": func(t *testing.T) (*Store, lineage.Tip) {
+			s, _ := forkedJob(t)
+			s = reopen(t, s)
+			runJob(t, s, true, 6, 6)
+			old := copyOf(t, s)
+			runJob(t, s, true, 7, 7)
+			wantGap(t, old, "job", 8, 7)
+			runJob(t, old, false, 7, 7)
+			return reopen(t, old), tipOf(s)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old, tip := lose(t)
+			wantError(t, old.Owe(nil, tip), nil)
+			runJob(t, old, true, old.NextBatch("job"), old.NextBatch("job"))
+			wantBehind(t, old, true)
+		})
+	}
 }
 
 func TestNewBatchesThatWereReplayedFaithfullyAreNotDoubted(t *testing.T) {

@@ -7,11 +7,13 @@ package store
 // A replay elsewhere comes only after this process has ended, so the record is kept in memory, and a start forgets it.
 //
 // After a start it takes the other history's word as well. A batch is new only once, so if two runs have each taken a batch
-// of one number as new, those are two batches. The log therefore has each batch's origin, and a claim has that of its last.
+// of one number as new, those are two batches. The log therefore has each batch's origin, and a claim has that of its last,
+// with the first number that has it.
 // A retry that follows a new batch in the same run has that origin too. Of two runs that each give a number an origin,
 // the later has then still taken a new batch under a number that was used before.
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fernway/treetop/internal/lineage"
@@ -30,12 +32,26 @@ type originChange struct {
 
 // originOf returns the origin of a batch that the store has, or 0.
 func (l *manifest) originOf(producer string, number uint64) uint32 {
+	return l.originAt(producer, number).Run
+}
+
+// originAt returns the entry that holds for a batch. Its From is 0 if there is none.
+func (l *manifest) originAt(producer string, number uint64) origin {
 	for _, o := range slices.Backward(l.Origins[producer]) {
 		if o.From <= number {
-			return o.Run
+			return o
 		}
 	}
-	return 0
+	return origin{}
+}
+
+// originClaim returns a claim's Origin and OriginFrom.
+func (l *manifest) originClaim(producer string, number uint64) (run uint32, from uint64) {
+	o := l.originAt(producer, number)
+	if o.Run == 0 || o.From == number {
+		return o.Run, 0
+	}
+	return o.Run, o.From
 }
 
 // addOrigin forgets the origins of batches that no longer have digests, since no claim of those is borne out.
@@ -68,10 +84,21 @@ func (g *group) noteOrigin(b *Batch) {
 	}
 }
 
-// hasOtherOrigin reports whether the store and a claim's history each took the claim's last batch as new.
+// hasOtherOrigin reports whether the store and a claim's history each took one of the claim's last batches as new.
 func (l *manifest) hasOtherOrigin(producer string, c lineage.Claim) bool {
-	own := l.originOf(producer, c.Batch)
-	return own != 0 && c.Origin != 0 && own != c.Origin
+	first, last := cmp.Or(c.OriginFrom, c.Batch), c.Batch
+	for _, o := range slices.Backward(l.Origins[producer]) {
+		if c.Origin == 0 || last < first {
+			break
+		}
+		if o.From <= last {
+			if o.Run != 0 && o.Run != c.Origin {
+				return true
+			}
+			last = o.From - 1
+		}
+	}
+	return false
 }
 
 // noteNew records a batch that is being applied. An empty one can hide only another that is empty.
