@@ -24,6 +24,8 @@ With real processes and an hour of 1 s, a folder was moved to a machine that had
 
 **Still open** after such a join: at once if nothing shows that the folder has moved, and otherwise after the 7 days. That build wrote the very settings that a person writes for a deliberate change, so no later one can tell the two apart.
 We tried taking every shorter retention for a copied one. The marked test passed, but no deliberate change freed a key any more, and three tests of that failed.
+We also tried taking the limit off the 7 days, for a restored or copied folder alone. Its marked test passed, but `TestABackupFromBeforeAChangeOfRetentionNeedsNoPerson` and `TestAFolderThatIsKnownForACopyForgetsNothingForAWeek` failed.
+A backup from before a deliberate shortening then never freed a key again, so its branch would fill up. With no note to delete, a person has no way to agree.
 A new folder also forgets by the retention that it joined with. It has no other to go by, and neither has the first branch of a new fleet.
 
 **Test.** `store.TestARestoredFolderForgetsNothingByAMistypedRetention` and `TestABackupFromBeforeAChangeOfRetentionNeedsNoPerson`. For a move, `TestAMovedFolderForgetsNothingByAMistypedRetention`, `TestAMistypedRetentionThatStandsForOverAWeekForgetsNothing`,

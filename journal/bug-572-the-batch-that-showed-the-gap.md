@@ -16,3 +16,8 @@ A full branch that refuses that batch with 507 stays behind until it has room, s
 
 **Still open** for a producer that does not state its numbering. Its gap may be a mistake, after which it has no batch of that number. We tried waiting for those too.
 Fourteen of the store's tests then failed, each with a branch that stayed behind after all that it had lost was back. `store.TestAPlainProducersNewestBatchIsWaitedFor` is expected to fail.
+
+A second reader tried a narrower rule: owe a plain producer's opening batch only if the branch was waiting for that producer, as after a restore. The marked test passed.
+Six of the store's tests failed, among them `TestRestoredStoreIsBehind`, each behind for that batch. One of them, `TestAReplayThatOpensWithTheNewestBatchIsCountedAtItsEnd`, expects the very state that the marked test forbids.
+
+A restore on the same machine now owes that batch too, if the note beside the identity has it ([bug 20](bug-20-an-old-disk-counted-too-soon.md)). So it does if a coordinator had seen it.
