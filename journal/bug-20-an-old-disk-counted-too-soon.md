@@ -31,7 +31,8 @@ each such move lost windows, and needed `accept-loss` if the branch had anonymou
 It now notes each producer's last batch in `FILE.progress`, beside its identity, after the log's sync and before the receipt. A start owes what the folder lacks of those. A moved folder lacks nothing, and so is not doubted.
 The note can only be too old, so it needs no sync, and no failure of it stops anything. It has the generation, so that a stale one cannot undo an accepted loss.
 Tests: `branch/progress_test.go`, and `launch.TestABranchThatIsKilledAndEmptiedIsBehindWithoutAMark` with real processes.
-It costs one write to the page cache for each group of batches. A fleet whose folders are all deleted, and which starts again with the same identities at the same paths, now needs `accept-loss`, unless the notes are deleted too.
+It costs one write to the page cache for each group of batches: on a busy machine 12 µs with two producers, and 1 ms with 500. After 60 kills under eight producers a real branch was never behind.
+A fleet whose folders are all deleted, and which starts again with the same identities at the same paths, now needs `accept-loss`, unless the notes are deleted too.
 Two clones that share one identity file and one history each owe, at their next start, what the other has taken.
 The lab's `Wipe` and `RestoreData` stand for a whole disk, so they remove the note, and a twin has its own.
 

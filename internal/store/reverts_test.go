@@ -148,9 +148,11 @@ func TestAFastCoordinatorMakesNoLossOfAMistake(t *testing.T) {
 	m.Add(5)
 	m.wantLeftOut(0, false)
 	m.wantLeftOut(hour, false)
-	if losses := m.s.manifest.LossCount; losses != 0 {
-		t.Errorf("it has logged %d losses", losses)
+	p := m.s.Pin()
+	if p.Losses() != 0 {
+		t.Errorf("it has logged %d losses", p.Losses())
 	}
+	p.Close()
 
 	// It is the only coordinator.
 	m = mistaken()
