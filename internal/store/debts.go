@@ -115,10 +115,6 @@ func (g *group) noteCopy() {
 // AcceptLoss gives up on all that is owed. Windows that overlap the loss stay lost.
 func (s *Store) AcceptLoss() error {
 	return s.alone(func(g *group) {
-		if !g.manifest.behind() && len(g.manifest.Excused) > 0 { // they are why it has seemed behind
-			g.oweExcusedGaps()
-			g.dropJudgedGaps()
-		}
 		if g.manifest.behind() {
 			// With a run of its own, no copy of the disk that knows nothing of the loss can pass for this one.
 			g.addEvent(event{Accept: true, Run: g.newRun()})

@@ -5,8 +5,7 @@ package store
 // Such a producer's gap passes for its mistake if this process has applied its last batch. But a machine that is reverted
 // loses the uptime since its snapshot, and the fleet then steps its timeline forward. So that step counts as a start does:
 // a producer's first request after it shows a loss if it leaves a gap. So does a gap that came just before the step was known.
-// Such gaps are logged too, since the branch may be restarted before the step. Until the step, a snapshot
-// is behind for a request whose time is ahead, as it is after a revert. That is logged as no loss, since the request may be wrong.
+// Such gaps are logged too, since the branch may be restarted before the step.
 
 import (
 	"maps"
@@ -48,23 +47,6 @@ func (g *group) dropJudgedGaps() {
 	}
 }
 
-// hasOpenExcuse reports whether a logged gap is still open, and no agreement has followed it. The caller holds s.mu.
-func (s *Store) hasOpenExcuse() bool {
-	for _, gap := range s.manifest.Excused {
-		if s.manifest.isOpen(gap) && !s.isCleared(gap) {
-			return true
-		}
-	}
-	return false
-}
-
-func (l *manifest) isOpen(gap excusedGap) bool { return l.Producers[gap.Producer].Batch < gap.Number-1 }
-
-// isCleared reports whether an agreement has shown that no revert came before a gap. The caller holds s.mu.
-func (s *Store) isCleared(gap excusedGap) bool {
-	return s.confirms(s.hearing.newest) && gap.UptimeMicros < s.hearing.newest.uptimeMicros
-}
-
 // woke reports whether the group has learned that the uptime of a machine that may be virtual stood still.
 func (g *group) woke() bool {
 	was, is := g.Store.manifest.Timeline, g.manifest.Timeline
@@ -73,28 +55,24 @@ func (g *group) woke() bool {
 
 // judgeExcusedGaps owes the excused gaps that are still open if the machine has stood still, and otherwise forgets those that an agreement has followed.
 func (g *group) judgeExcusedGaps() {
-	c := &g.committer
+	c, l := &g.committer, g.manifest
 	if !g.woke() {
 		if len(c.excused) > 0 {
 			g.mu.RLock()
 			defer g.mu.RUnlock()
-			maps.DeleteFunc(c.excused, func(_ string, gap excusedGap) bool { return g.isCleared(gap) })
+			agreed := g.hearing.newest
+			maps.DeleteFunc(c.excused, func(_ string, gap excusedGap) bool {
+				return g.confirms(agreed) && gap.UptimeMicros < agreed.uptimeMicros
+			})
 		}
 		return
 	}
-	g.oweExcusedGaps()
-	c.wokeSeq = g.manifest.Seq
-}
-
-// oweExcusedGaps takes those that are still open for losses.
-func (g *group) oweExcusedGaps() {
-	c, l := &g.committer, g.manifest
-	maps.DeleteFunc(c.excused, func(_ string, gap excusedGap) bool { return !l.isOpen(gap) })
+	maps.DeleteFunc(c.excused, func(producer string, gap excusedGap) bool { return l.Producers[producer].Batch >= gap.Number-1 })
 	if len(c.excused) > 0 {
 		g.beginEpoch(l.Seq)
 	}
 	for _, producer := range slices.Sorted(maps.Keys(c.excused)) {
 		g.oweGap(&Batch{producer: producer, number: c.excused[producer].Number})
 	}
-	c.excused = nil
+	c.wokeSeq, c.excused = l.Seq, nil
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/fernway/treetop/internal/knownbug"
 )
@@ -109,69 +108,20 @@ func TestARestartRevivesNoMistake(t *testing.T) {
 	}
 }
 
-// wantLeftOut checks the snapshot for a request without a correction, from a coordinator whose clock is off by so many seconds.
-func (m *machine) wantLeftOut(off int64, want bool) {
-	m.Helper()
-	m.hear(time.Unix(m.Load()+off, 0))
-	p := m.s.PinFor(m.heard)
-	defer p.Close()
-	if p.Behind() != want {
-		m.Errorf("that the snapshot is behind is %t", !want)
-	}
-}
-
-// Bug 105.
-func TestARevertedMachineIsNotCountedBetweenAGapAndItsCorrection(t *testing.T) {
-	m := revertedMachine(t)
-	m.wantLeftOut(0, false) // it may only have been paused
-	m.wantGap(4)
-	m.wantLeftOut(0, true)
-	m.restart()
-	mustSend(t, m.s, "p", 2, one("/a", 10))
-	m.wantLeftOut(0, true)
-	mustSend(t, m.s, "p", 3, one("/a", 10))
-	m.wantLeftOut(0, false)
-}
-
-func TestAFastCoordinatorMakesNoLossOfAMistake(t *testing.T) {
-	mistaken := func() *machine {
-		m := startMachine(t, 0)
-		m.meet(0)
-		mustSend(t, m.s, "p", 1)
-		m.Add(5)
-		m.wantGap(9)
-		m.wantLeftOut(-hour, false)
-		m.wantLeftOut(hour, true)
-		return m
-	}
-	m := mistaken()
-	m.Add(5)
-	m.wantLeftOut(0, false)
-	m.wantLeftOut(hour, false)
-	p := m.s.Pin()
-	if p.Losses() != 0 {
-		t.Errorf("it has logged %d losses", p.Losses())
-	}
-	p.Close()
-
-	// It is the only coordinator.
-	m = mistaken()
-	wantError(t, m.s.AcceptLoss(), nil)
-	m.wantLeftOut(hour, false)
-}
-
-func TestAPlainProducersGapShowsARevertThatNoStepFollows(t *testing.T) {
+func TestAPlainProducersGapShowsARevertWithoutAStep(t *testing.T) {
 	if knownbug.Open(t, 105) {
 		return
 	}
+	meet := func(m *machine) { m.meet(0) }
 	for name, test := range map[string]struct {
-		start  func(*testing.T, int64) *machine
-		age    int64
-		booted bool
+		start func(*testing.T, int64) *machine
+		age   int64
+		then  func(*machine)
 	}{
-		"the snapshot is young": {startMachine, 10, false},
-		"the machine boots":     {startMachine, 4 * hour, true},
-		"the hypervisor hides":  {startHardware, 4 * hour, false},
+		"the correction has yet to come": {startMachine, 4 * hour, func(m *machine) { m.hear(m.trueTime()) }},
+		"the snapshot is young":          {startMachine, 10, meet},
+		"the machine boots":              {startMachine, 4 * hour, func(m *machine) { m.reboot(60); m.meet(0) }},
+		"the hypervisor hides":           {startHardware, 4 * hour, meet},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := test.start(t, 0)
@@ -179,11 +129,12 @@ func TestAPlainProducersGapShowsARevertThatNoStepFollows(t *testing.T) {
 			mustSend(t, m.s, "p", 1)
 			m.pause(test.age)
 			m.wantGap(4)
-			if test.booted {
-				m.reboot(60)
+			test.then(m)
+			p := m.s.PinFor(m.heard)
+			defer p.Close()
+			if !p.Behind() {
+				t.Error("batches 2 and 3 are lost, but the snapshot is not behind")
 			}
-			m.meet(0)
-			m.wantLeftOut(0, true)
 		})
 	}
 }

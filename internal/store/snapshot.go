@@ -256,9 +256,6 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 	if ahead := max(s.opts.Now().Unix(), heard.sent.Unix()) - now.Unix(); !p.confirmed && ahead > s.tolerance() {
 		p.lag = ahead
 	}
-	if known && !p.confirmed && heard.sent.Unix()-now.Unix() > s.tolerance() && s.hasOpenExcuse() {
-		p.doubted = true
-	}
 	return p
 }
 
