@@ -18,6 +18,7 @@ import (
 	"syscall"
 
 	"github.com/fernway/treetop/internal/anonymous"
+	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/store"
 )
@@ -39,6 +40,8 @@ type progressNote struct {
 	// Generation is that of the accepted losses. A folder with a later one may have had these batches written off.
 	Generation uint64            `json:"generation"`
 	Batches    map[string]uint64 `json:"batches"`
+	// History keeps the windows from before a loss.
+	History lineage.Tip `json:"history"`
 }
 
 // A progressFile keeps the note up to date. Lock order: mu, then that of losses.
@@ -82,7 +85,7 @@ func checkProgress(path, dir string, identity *pki.Identity, l *losses, log *slo
 	}
 	if len(lacking) > 0 {
 		log.Warn("the data folder lacks batches that this branch has acknowledged; it is behind until their producers replay them", "last_batches", lacking, "file", path)
-		if err := l.store.Owe(lacking); err != nil && !errors.Is(err, store.ErrDisk) {
+		if err := l.store.OweLasting(lacking, note.History); err != nil && !errors.Is(err, store.ErrDisk) {
 			return nil, errors.Join(fmt.Errorf("note what %s lacks: %w", dir, err), file.Close())
 		}
 	}
@@ -148,7 +151,7 @@ func (p *progressFile) write() {
 	if !sure {
 		return
 	}
-	note := progressNote{Dir: p.dir, FirstRun: lasting.FirstRun, Generation: max(generation, p.found.Generation), Batches: map[string]uint64{}}
+	note := progressNote{Dir: p.dir, FirstRun: lasting.FirstRun, Generation: max(generation, p.found.Generation), Batches: map[string]uint64{}, History: lasting.History}
 	for producer, batch := range lasting.Batches {
 		if producer == anonymous.Producer || !anonymous.Is(producer) { // the store forgets the names that old formats made
 			note.Batches[producer] = batch

@@ -118,3 +118,37 @@ func TestOneAcceptanceEndsAMistakenGapAtEveryCoordinator(t *testing.T) {
 	r.coordinator(1).awaitTop("", "exact /a=1")
 	first.awaitTop("", "exact /a=1")
 }
+
+// The note beside the identity shows the loss before the gap does. The second disk has no note, and sees no gap.
+func TestAGapInADebtOfTheNoteSpoilsTheWindowsOfAnotherDisk(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	noted := func(config *branch.Config) { config.ProgressFile = r.path("b1" + branch.ProgressSuffix) }
+	cut := func(config *branch.Config) { config.Coordinators = []string{"127.0.0.1:1"} }
+	r.setHour(0)
+	c, b := r.coordinator(0), r.branch("b1", noted)
+	b.send("p", 1, "/a", 1)
+	c.awaitTop("", "exact /a=1")
+	b.stop()
+	c.await("b1", client.StateDown)
+	r.copyDir("old", "b1")
+	r.setHour(1)
+	b = r.branch("b1", noted, cut)
+	b.send("p", 2, "/b", 1000)
+	b.stop()
+
+	r.setHour(2)
+	r.copyDir("b1", "old")
+	b = r.branch("b1", noted, cut)
+	b.wantReply("POST", "/v1/updates?producer=p&batch=3", "key\trequests\n", 409, `"expected_batch":2`)
+	b.stop()
+	b = r.branch("b1", noted)
+	c.awaitInMark(`"p":2`)
+	goBackAgain(c, b)
+
+	b = r.branch("b1", cut)
+	b.send("p", 2, "/b", 1000)
+	b.stop()
+	r.branch("b1")
+	c.awaitTop("", "exact /b=1000 /a=1")
+	c.want(window(1, 2), "incomplete b1:behind")
+}

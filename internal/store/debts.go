@@ -220,7 +220,10 @@ func lostAfter(t lineage.Tip, shared uint64) uint64 {
 }
 
 // owe records the entries of progress that are neither applied nor owed already.
-func (g *group) owe(progress map[string]uint64) {
+func (g *group) owe(progress map[string]uint64) { g.oweAfter(progress, 0) }
+
+// oweAfter is owe for batches that are known to have come after a seq.
+func (g *group) oweAfter(progress map[string]uint64, after uint64) {
 	if lacking := g.manifest.lacks(progress); len(lacking) > 0 {
 		maps.Copy(g.owed, lacking)
 		shared := g.manifest.Seq
@@ -228,7 +231,7 @@ func (g *group) owe(progress map[string]uint64) {
 			shared = min(shared, g.manifest.Producers[producer].Seq)
 		}
 		doubted := g.doubtProducers(g.manifest.Seq, lacking)
-		g.addEvent(event{Owe: lacking, Doubt: append(doubted, g.manifest.doubtAskers(shared, lacking)...)})
+		g.addEvent(event{Owe: lacking, OweAfter: after, Doubt: append(doubted, g.manifest.doubtAskers(shared, lacking)...)})
 	}
 }
 
@@ -394,6 +397,10 @@ func (g *group) noteOtherBatch(b *Batch) {
 func (g *group) noteGap(b *Batch) {
 	l, lost := g.manifest, b.number-1
 	last := l.Producers[b.producer]
+	// A debt that came with no tip, as from the note beside the identity, needs a run as much as one from a gap. See oweGap.
+	if l.Owed[b.producer] > 0 && len(l.Due[b.producer]) == 0 && !slices.Contains(g.committer.runs, l.Runs.last()) {
+		g.addEvent(event{Run: g.newRun()})
+	}
 	// A gap that ends among the written-off numbers may be of batches that have taken them since.
 	// A repeated batch does not rule that out, since any copy of the disk has it too.
 	heard := g.committer.skipped[b.producer] || last.Seq > g.committer.epochSeq
@@ -513,7 +520,7 @@ func (l *manifest) dropWrittenOff(producer string) {
 	}
 }
 
-func (l *manifest) addDebts(progress map[string]uint64) {
+func (l *manifest) addDebts(progress map[string]uint64, after uint64) {
 	for producer, batch := range l.lacks(progress) {
 		l.Owed[producer] = batch
 		// What is lost came after the producer's last batch that is not.
@@ -521,7 +528,7 @@ func (l *manifest) addDebts(progress map[string]uint64) {
 		if i := strings.LastIndex(name, lostSuffix); i > 0 && l.Owed[name[:i]] > 0 {
 			name = name[:i]
 		}
-		l.findLoss(l.Producers[name].Seq)
+		l.findLoss(max(l.Producers[name].Seq, after))
 	}
 }
 

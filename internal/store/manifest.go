@@ -123,6 +123,9 @@ type event struct {
 	Bookmark   *bookmark         `json:"bookmark,omitempty"`
 	Origin     *originChange     `json:"origin,omitempty"`
 
+	// OweAfter is a seq that the batches of Owe are known to have come after.
+	OweAfter uint64 `json:"owe_after,omitempty"`
+
 	// Only format 3 has this one.
 	Unpairing *item.CounterSet `json:"unpairing,omitempty"`
 	event1
@@ -162,7 +165,7 @@ func (l *manifest) addBatch(h batchHeader) {
 func (l *manifest) addEvent(e *event) {
 	switch {
 	case e.Owe != nil:
-		l.addDebts(e.Owe)
+		l.addDebts(e.Owe, e.OweAfter)
 	case e.Adopt != nil:
 		l.addAdoption(e.Adopt)
 	case e.Replay && len(l.Losses) > 0:
