@@ -77,8 +77,12 @@ func (s *inventory) madeFrom(f *file, c *cursor) (*cursor, error) {
 		return whole, err
 	}
 	if s.live != nil && s.live.ID != 0 && !f.live {
-		if taken, err := isTakenFrom(f, s.series.live(), s.live.Offset); taken || err != nil {
-			return s.live, err
+		if taken, err := isTakenFrom(f, s.series.live(), s.live.Offset); err != nil {
+			return nil, err
+		} else if taken && f.unlisted {
+			return s.live, nil
+		} else if taken {
+			return s.notePicked(f)
 		}
 	}
 	last := s.outbox.lastLive()
@@ -181,7 +185,7 @@ func momentOf(line []byte) time.Time {
 	return at
 }
 
-// startsInside reports whether f starts with lines that another file has from some point on, as when a log is trimmed to its last lines.
+// startsInside reports whether f starts with lines that another file has from some point on, as when a log is trimmed to its last lines or bytes.
 // They must be from more than one moment, since within a second a server can write the same lines twice.
 func startsInside(f, other *file, near int64) (bool, error) {
 	if f == other || other.spent {
@@ -191,11 +195,11 @@ func startsInside(f, other *file, near int64) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	head := slices.Concat(newline, f.head)
 	for offset := max(0, near-trimmedBytes); ; offset += chunkBytes {
-		theirs, err := other.read(offset, chunkBytes+int64(len(head)))
-		if at := bytes.Index(theirs, head); err == nil && at >= 0 {
-			theirs, err = other.read(offset+int64(at)+1, int64(len(ours)))
+		theirs, err := other.read(offset, chunkBytes+int64(len(f.head))+1)
+		// The other file's own start, which may follow a hole, is no point inside it.
+		if at := bytes.Index(theirs[min(len(theirs), 1):], f.head) + 1; err == nil && at > 0 && theirs[at-1] != 0 {
+			theirs, err = other.read(offset+int64(at), int64(len(ours)))
 			return err == nil && bytes.HasPrefix(ours, theirs) && spansMoments(wholeLines(theirs)), nil
 		} else if err != nil || len(theirs) <= chunkBytes {
 			return false, nil // a file that cannot be read must not hold up the others
@@ -204,7 +208,7 @@ func startsInside(f, other *file, near int64) (bool, error) {
 }
 
 // pickedFrom returns the stretch that f's lines were picked from, if f has come without a rotation and has only lines of the live file.
-// That needs no times. Only this look can show it, so the stretch remembers f.
+// That needs no times.
 func (s *inventory) pickedFrom(f *file) (*cursor, error) {
 	if f.live || f.unlisted {
 		return nil, nil
@@ -221,16 +225,23 @@ func (s *inventory) pickedFrom(f *file) (*cursor, error) {
 	if s.source.numberOf(f.path) >= 0 && live.version.Modified <= f.version.Modified || !hasOnlyLinesOf(f, live) {
 		return nil, nil
 	}
-	if err := cmp.Or(live.checkHead(), s.source.checkStill(s.series)); err != nil {
+	return s.notePicked(f)
+}
+
+// notePicked has the live file's stretch remember that f is a part of it, since the next live file will not show that. It returns that stretch.
+func (s *inventory) notePicked(f *file) (*cursor, error) {
+	if err := cmp.Or(s.series.live().checkHead(), s.source.checkStill(s.series)); err != nil {
 		return nil, err
 	}
-	s.live.Picked = append(s.live.Picked, sum)
+	s.live.Picked = append(s.live.Picked, headSum{len(f.head), xxh3.Hash(f.head)})
 	return s.live, s.outbox.commit(nil, s.live)
 }
 
-// hasOnlyLinesOf reports whether other has each line of f's first chunk. A file that cannot be read shows nothing.
+// hasOnlyLinesOf reports whether other has each line of f's first chunk. The first may be only the end of a line, as tail -c leaves it.
+// A file that cannot be read shows nothing.
 func hasOnlyLinesOf(f, other *file) bool {
 	text, _ := f.read(f.begin, chunkBytes)
+	first := text[:bytes.IndexByte(text, '\n')+1]
 	wanted := map[string]bool{}
 	for line := range bytes.Lines(wholeLines(text)) {
 		wanted[string(line)] = true
@@ -244,6 +255,9 @@ func hasOnlyLinesOf(f, other *file) bool {
 		}
 		for line := range bytes.Lines(text) {
 			delete(wanted, string(line))
+			if bytes.HasSuffix(line, first) {
+				delete(wanted, string(first))
+			}
 			if len(wanted) == 0 {
 				return true
 			}

@@ -163,9 +163,6 @@ func TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted(t *testing.T) {
 
 // tail -c begins in the middle of a line, so not every line of the part is one of the live file.
 func TestAPartOfTheLiveFileThatBeginsInMidLineIsDoubted(t *testing.T) {
-	if knownbug.Open(t, 475) {
-		return
-	}
 	w := newNginxWorld(t)
 	w.write(string(requests(0, 100, 1)))
 	w.want["/a"] = 100
@@ -176,11 +173,25 @@ func TestAPartOfTheLiveFileThatBeginsInMidLineIsDoubted(t *testing.T) {
 	}
 }
 
+// Bug 475. The shipper sees only the outcome, so the part comes together with a rotation.
+func TestALogThatIsTrimmedInMidLineBesideItsCopyIsDoubted(t *testing.T) {
+	t.Parallel()
+	for _, torn := range []int{1, 10, len(requests(0, 1, 1)) - 1} {
+		w := newNginxWorld(t)
+		w.write(string(requests(0, 100, 1)))
+		w.want["/a"] = 100
+		w.expectAll()
+		w.put(".1", w.content(""))
+		w.put("", requests(50, 100, 1)[torn:])
+		if err := w.poll(); !errors.As(err, new(*doubt)) {
+			t.Errorf("without its first %d bytes, poll = %v", torn, err)
+		}
+		w.expectCounted()
+	}
+}
+
 // The part is doubted for its times, which the next live file does not have.
 func TestTheDoubtOfALargerPartOutlastsTheNextRotation(t *testing.T) {
-	if knownbug.Open(t, 475) {
-		return
-	}
 	w := newNginxWorld(t)
 	w.write(string(requests(0, 100, 1)))
 	w.want["/a"] = 100
