@@ -33,7 +33,7 @@ func (w *writes) close() {
 }
 
 // read reports whether a file of the log has been written since the last call.
-func (w *writes) read(src *source, last *cursor) (written bool) {
+func (w *writes) read(src *source) (written bool) {
 	if w.fd < 0 {
 		w.fd, _ = unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC) // look warns if there are none to be had
 	}
@@ -47,7 +47,7 @@ func (w *writes) read(src *source, last *cursor) (written bool) {
 		for events := buffer[:n]; len(events) > 0; {
 			end := unix.SizeofInotifyEvent + binary.NativeEndian.Uint32(events[12:])
 			base := string(bytes.TrimRight(events[unix.SizeofInotifyEvent:end], "\x00"))
-			written = written || src.mayBeWritten(base) || last.hasMovedTo(filepath.Join(filepath.Dir(src.live), base))
+			written = written || src.mayBeWritten(base)
 			events = events[end:]
 		}
 	}
@@ -74,23 +74,6 @@ func (src *source) mayBeWritten(base string) bool {
 	})
 }
 
-// hasMovedTo reports whether c's stretch is in no listed file, and path is the one that the server wrote it to. c may be nil.
-func (c *cursor) hasMovedTo(path string) bool {
-	if c == nil || c.MissedSince.IsZero() {
-		return false
-	}
-	info, err := os.Lstat(path)
-	if err != nil || !info.Mode().IsRegular() || idOf(info).inode != c.Inode {
-		return false
-	}
-	f, err := open(name{path: path, id: idOf(info)})
-	if err != nil {
-		return false
-	}
-	defer f.close()
-	return f.readHead() == nil && c.beginsLike(f) // another log may have been given the inode
-}
-
 // stateSum changes whenever one of the files is written, or a name comes or goes in the folder.
 func (s *series) stateSum(folder string) (sum int64) {
 	sum = stateOf(os.Stat(folder))
@@ -108,10 +91,10 @@ func stateOf(info os.FileInfo, err error) int64 {
 	return info.Size() + info.Sys().(*syscall.Stat_t).Ctim.Nano()
 }
 
-// noteLostWrites admits the lines that the server has written to a deleted or unlisted file which the shipper does not have open.
+// noteLostWrites admits the lines that the server has written to a deleted file which the shipper does not have open.
 func (s *shipper) noteLostWrites(inventory *inventory) error {
 	w, began := &s.writes, time.Now()
-	written, state := w.read(s.source, s.outbox.lastLive()), inventory.stateSum(filepath.Dir(s.Log))
+	written, state := w.read(s.source), inventory.stateSum(filepath.Dir(s.Log))
 	lost := written && w.still && state == w.state
 	if state != w.state {
 		w.state, w.since = state, time.Now()
@@ -121,7 +104,7 @@ func (s *shipper) noteLostWrites(inventory *inventory) error {
 		return nil
 	}
 	s.vanished.Inc()
-	s.warn("the server is writing to a deleted or renamed file, so those lines are uncounted; have it open its log again", "log", s.Log)
+	s.warn("the server is writing to a deleted file, so those lines are uncounted; have it open its log again", "log", s.Log)
 	s.outbox.Missed = true
 	return s.outbox.commit(nil)
 }

@@ -376,12 +376,9 @@ func TestOtherWritesBesideALogUnderAnUnknownNameRaiseNoAlarm(t *testing.T) {
 	w.expectAdmitted(false)
 }
 
-// Nothing has been read from the file, so the outbox has nothing to know it by.
+// Bug 550. Nothing has been read from the file, so no cursor stands for it.
 func TestWritesToAnEmptyLogUnderAnUnknownNameAreAdmittedAfterARestart(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 550) {
-		return
-	}
 	w := newWorld(t)
 	w.writeLines("/a", 20)
 	renamesTo(".1")(w)

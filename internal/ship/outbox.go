@@ -70,6 +70,8 @@ type header struct {
 	idleness
 	// Backlog has the rotated files that were new to the shipper, until it has read them to the end.
 	Backlog []headSum `json:",omitempty"`
+	// Moved has the files that were live, and that the server may still be writing to under a name that is not listed.
+	Moved []movedFile `json:",omitempty"`
 	// StatusAt is what the newest lines have shown of the log's format. Sampled means that it has been given a first value.
 	StatusAt places `json:",omitempty"`
 	Sampled  bool   `json:",omitempty"`

@@ -223,6 +223,9 @@ func (s *shipper) pollOnce(ctx context.Context) error {
 	defer s.source.keepOpen(inventory.series, func(id fileID) bool { return s.outbox.Idle && s.arrivals.isUnclosed(id) })
 	s.reading = inventory
 	defer func() { s.reading = nil }()
+	if err := s.noteMoved(inventory); err != nil {
+		return err
+	}
 	if err := s.noteMissingNumber(inventory); err != nil {
 		return err
 	}
@@ -262,6 +265,9 @@ func (s *shipper) pollOnce(ctx context.Context) error {
 		return err
 	}
 	if err := s.noteWhereabouts(inventory); err != nil {
+		return err
+	}
+	if err := s.noteLinesInMoved(inventory); err != nil {
 		return err
 	}
 	if err := s.noteLostWrites(inventory); err != nil {
