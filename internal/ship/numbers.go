@@ -95,11 +95,18 @@ func (s *shipper) growOlder(inventory *inventory, last int) bool {
 			movedUp = movedUp || f.version.Modified <= read.version.Modified && read.version.Modified < f.changed
 		case n < last && f.version.Modified >= read.version.Modified:
 			movedUp = movedUp || s.outbox.Numbering != fromLowest && f.version.Modified < read.changed
-		case 0 < n && n < last:
+		case 0 < n && n < last, n == 0 && n < last && s.source.isMidnightBefore(f, read, last):
 			disorder = disorder || !inventory.isBare(f)
 		}
 	}
 	return movedUp || !disorder && s.outbox.Numbering != fromLowest
+}
+
+// isMidnightBefore reports whether zero, which has number 0, is named and timed as the first hour of the day in which read is some later hour.
+// Rotation that counts its files does not pad their numbers.
+func (src *source) isMidnightBefore(zero, read *file, hour int) bool {
+	return src.numbered.FindStringSubmatch(filepath.Base(zero.path))[1] == "00" &&
+		time.Duration(read.version.Modified-zero.version.Modified) < time.Duration(hour+1)*time.Hour
 }
 
 // isBeingRotated is isOnItsWayOut, but not for a file that only shares its number with another, as after compression was turned on or off.
