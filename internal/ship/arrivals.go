@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -195,9 +196,28 @@ func (s *inventory) wasLiveBefore(f *file) bool {
 			// shred wipes a file once its copy has been made, and before any later file is compressed.
 			written := info.ModTime().UnixNano()
 			wiped := len(kept.head) == 0 && written != s.outbox.IdleModified
-			return startsWith(kept.head) || f.version.Modified == written || wiped && f.born() != 0 && f.born() <= written
+			copied := written
+			if wiped && info.Size() == 0 && info.Sys().(*syscall.Stat_t).Ctim.Nano()-written < int64(fileTimeTick) {
+				copied = s.timeBeforeWiping(kept, written)
+			}
+			return startsWith(kept.head) || f.version.Modified == copied || wiped && f.born() != 0 && f.born() <= written
 		}) ||
-		slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool { return c.finishedIn(f) || c == s.outbox.lastLive() && startsWith(c.Head) })
+		slices.ContainsFunc(s.outbox.cursors, func(c *cursor) bool { return c.finishedIn(f) || startsWith(c.Head) })
+}
+
+// timeBeforeWiping returns the time of the copy of a file that was emptied just as it was deleted. Of the compressed files that hold
+// no other file's stretch, that is the oldest to have been written since the shipper last saw the file live.
+func (s *inventory) timeBeforeWiping(kept *file, wiped int64) int64 {
+	oldest := wiped
+	for _, f := range s.files {
+		ofAnother := func(c *cursor) bool {
+			return c.Inode != kept.id.inode && (c.finishedIn(f) || c.beginsLike(f) && !s.parser.mayBeHeader(c.Head))
+		}
+		if f.compressed() && f.version.Modified >= s.source.kept[kept.id].modified && !slices.ContainsFunc(s.outbox.cursors, ofAnother) {
+			oldest = min(oldest, f.version.Modified)
+		}
+	}
+	return oldest
 }
 
 // isLink reports whether path is a second name for a file.

@@ -241,9 +241,6 @@ func TestShreddingWhileTheShipperWaitsRaisesNoAlarm(t *testing.T) {
 // Bug 551. The file that the shipper has open is wiped, so only the moment of that tells its compressed copy from the deleted file.
 func TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted(t *testing.T) {
 	t.Parallel()
-	if sight(t.TempDir()).born.Sec == 0 && knownbug.Open(t, 551) {
-		return // the bug is left where there are no times of birth
-	}
 	waitsAtAnEmptyLog(t, func(w *world) { w.writeLines("/a", 3) }, "shred")
 }
 
@@ -447,9 +444,6 @@ func TestACopyThatKeepsTheLogsTimeExplainsATruncation(t *testing.T) {
 // With delaycompress, logrotate makes the new live file just after it has wiped an old one, so the two may have one time.
 func TestAnEmptyLogWithTheTimeOfAShreddedOneRaisesNoAlarm(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 551) {
-		return
-	}
 	w := newWorld(t)
 	rotate := func() {
 		time.Sleep(20 * time.Millisecond) // so that each rotation has its own tick of the files' clock
@@ -467,4 +461,51 @@ func TestAnEmptyLogWithTheTimeOfAShreddedOneRaisesNoAlarm(t *testing.T) {
 	rotate()
 	w.expectAll()
 	w.expectAdmitted(false)
+}
+
+// Bug 551. The server goes on writing to a rotated file that the restarted shipper never had open, so that file is as new as the deleted one.
+func TestLateLinesInAnOlderFileHideNoDeletedOne(t *testing.T) {
+	t.Parallel()
+	for _, packing := range []string{"nocompress", "compress\ndelaycompress", "shred\ncompress\ndelaycompress"} {
+		for _, lines := range []int{20, 0} {
+			t.Run(fmt.Sprint(packing, ", ", lines), func(t *testing.T) {
+				if lines == 0 && knownbug.Open(t, 551) {
+					return // no stretch tells that file from a new one
+				}
+				w := newWorld(t)
+				w.writeLines("/old", lines)
+				w.expectAll()
+				w.rename("", ".1")
+				w.put("", []byte(w.line("/a", 1, 0)))
+				w.expectAll()
+				w.stop()
+				w.expectAll()
+				w.writeLines("/late", 5)
+				for _, key := range []string{"/hot", "/c"} {
+					time.Sleep(20 * time.Millisecond) // so that each rotation has its own tick of the files' clock
+					w.logrotate("rotate 9", "create", packing)
+					w.writeLines(key, 20)
+				}
+				w.remove(".1")
+				w.expectTruth()
+			})
+		}
+	}
+}
+
+// Bug 553. The files, and the kernel's reports, are as in TestACopyThatKeepsTheLogsTimeExplainsATruncation.
+func TestLinesBetweenACopyThatKeepsTheLogsTimeAndATruncationAreAdmitted(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	then := time.Now().Add(-time.Hour)
+	w.must(os.Chtimes(w.path(""), time.Time{}, then))
+	w.expectAll()
+	w.put(".1", w.content(""))
+	w.must(os.Chtimes(w.path(".1"), time.Time{}, then))
+	w.expectAll()
+	w.writeLines("/hot", 20)
+	w.must(w.writer.Truncate(0))
+	w.writeLines("/c", 20)
+	w.expectTruth()
 }

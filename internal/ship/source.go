@@ -52,6 +52,8 @@ type keptFile struct {
 	disk  *os.File
 	size  int64
 	until time.Time
+	// modified is its time at the last look that found it live.
+	modified int64
 }
 
 // A name is one file of a log, as a folder lists it.
@@ -299,7 +301,7 @@ func (src *source) keepOpen(s *series, mayBeInUse func(fileID) bool) {
 		if src.kept[live.id] == nil {
 			src.kept[live.id], live.borrowed = &keptFile{disk: live.disk}, true
 		}
-		src.kept[live.id].until = time.Now().Add(keptOpenFor)
+		src.kept[live.id].until, src.kept[live.id].modified = time.Now().Add(keptOpenFor), live.version.Modified
 	}
 	for id, k := range src.kept {
 		if info, err := k.disk.Stat(); err == nil && info.Size() != k.size {
