@@ -206,7 +206,7 @@ func (s *inventory) wasLiveBefore(f *file) bool {
 }
 
 // timeBeforeWiping returns the time of the copy of a file that was emptied just as it was deleted. Of the compressed files that hold
-// no other file's stretch, that is the oldest to have been written since the shipper last saw the file live.
+// no other file's stretch, that is the oldest to have been written since the shipper last saw the file in use.
 func (s *inventory) timeBeforeWiping(kept *file, wiped int64) int64 {
 	oldest := wiped
 	for _, f := range s.files {

@@ -469,9 +469,6 @@ func TestLateLinesInAnOlderFileHideNoDeletedOne(t *testing.T) {
 	for _, packing := range []string{"nocompress", "compress\ndelaycompress", "shred\ncompress\ndelaycompress"} {
 		for _, lines := range []int{20, 0} {
 			t.Run(fmt.Sprint(packing, ", ", lines), func(t *testing.T) {
-				if lines == 0 && knownbug.Open(t, 551) {
-					return // no stretch tells that file from a new one
-				}
 				w := newWorld(t)
 				w.writeLines("/old", lines)
 				w.expectAll()

@@ -220,7 +220,7 @@ func (s *shipper) pollOnce(ctx context.Context) error {
 		return err
 	}
 	defer inventory.close()
-	defer s.source.keepOpen(inventory.series, func(id fileID) bool { return s.outbox.Idle && s.arrivals.isUnclosed(id) })
+	defer s.source.keepOpen(inventory, func(id fileID) bool { return s.outbox.Idle && s.arrivals.isUnclosed(id) })
 	s.reading = inventory
 	defer func() { s.reading = nil }()
 	if err := s.noteMoved(inventory); err != nil {

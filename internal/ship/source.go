@@ -52,7 +52,7 @@ type keptFile struct {
 	disk  *os.File
 	size  int64
 	until time.Time
-	// modified is its time at the last look that found it live.
+	// modified is its time at the last look that renewed until.
 	modified int64
 }
 
@@ -294,14 +294,17 @@ func (src *source) checkStill(s *series) error {
 	return nil
 }
 
-// keepOpen takes over the live file of a series that has been read, and closes the kept files that have gone quiet.
+// keepOpen takes over the live file of an inventory that has been read, and an empty one that awaits late lines. It closes the kept files that have gone quiet.
 // One with lines stays open while the server may still be using it, as when it has not been told of a rotation.
-func (src *source) keepOpen(s *series, mayBeInUse func(fileID) bool) {
-	if live := s.live(); live != nil && !live.spent {
-		if src.kept[live.id] == nil {
-			src.kept[live.id], live.borrowed = &keptFile{disk: live.disk}, true
+func (src *source) keepOpen(s *inventory, mayBeInUse func(fileID) bool) {
+	for _, f := range s.files {
+		if f.spent || !f.live && (f.unlisted || f.version.Size > 0 || s.series.live() == nil || !s.awaitsLateLines(f)) {
+			continue
 		}
-		src.kept[live.id].until, src.kept[live.id].modified = time.Now().Add(keptOpenFor), live.version.Modified
+		if src.kept[f.id] == nil {
+			src.kept[f.id], f.borrowed = &keptFile{disk: f.disk}, true
+		}
+		src.kept[f.id].until, src.kept[f.id].modified = time.Now().Add(keptOpenFor), f.version.Modified
 	}
 	for id, k := range src.kept {
 		if info, err := k.disk.Stat(); err == nil && info.Size() != k.size {
