@@ -123,9 +123,50 @@ type gap struct {
 	older  []*file
 }
 
+// An openGap is a gap that the shipper found too soon to judge. Moved is as gap.moved, in Unix nanoseconds.
+type openGap struct {
+	Number int
+	Moved  int64
+}
+
+// gapAt returns the gap at number n of a numbering that starts at first.
+func (s *inventory) gapAt(n, first int) gap {
+	g := gap{number: n}
+	for _, f := range s.files {
+		if number := s.source.numberOf(f.path); f.live || f.unlisted || number < 0 {
+			continue
+		} else if number > n {
+			g.older = append(g.older, f)
+		} else if number == n-1 && n > first {
+			g.newer = f
+		}
+	}
+	return g
+}
+
+// admitGap ends what the outbox knows of the numbers, so that one gap is admitted once.
+func (s *shipper) admitGap(inventory *inventory) error {
+	if err := s.source.checkStill(inventory.series); err != nil {
+		return err
+	}
+	s.outbox.Numbering, s.outbox.Gap = uneven, openGap{}
+	return s.noteVanished("a numbered file is missing that was rotated while the shipper was away, so its lines are uncounted; delete only the oldest files")
+}
+
 // noteMissingNumber admits a numbered file that was rotated and deleted while the shipper was away. It must come before any file is read.
 func (s *shipper) noteMissingNumber(inventory *inventory) error {
 	l, numbers := s.outbox, s.source.numbers(inventory.series)
+	if open := l.Gap; open.Moved != 0 {
+		moved := inventory.gapAt(open.Number, open.Number).moved()
+		if slices.Contains(numbers, open.Number) || moved.UnixNano() != open.Moved {
+			l.Gap = openGap{}
+			if err := l.commit(nil); err != nil {
+				return err
+			}
+		} else if time.Since(moved) >= keptOpenFor {
+			return s.admitGap(inventory)
+		}
+	}
 	if inventory.watched || inventory.followed || l.Numbering == uneven || len(numbers) == 0 || slices.ContainsFunc(inventory.files, inventory.isBeingRotated) {
 		return nil
 	}
@@ -148,24 +189,16 @@ func (s *shipper) noteMissingNumber(inventory *inventory) error {
 		if slices.Contains(numbers, n) || n > first && !slices.Contains(numbers, n-1) {
 			continue
 		}
-		g := gap{number: n}
-		for _, f := range inventory.files {
-			if number := s.source.numberOf(f.path); f.live || f.unlisted || number < 0 {
-				continue
-			} else if number > n {
-				g.older = append(g.older, f)
-			} else if number == n-1 && n > first {
-				g.newer = f
+		switch g := inventory.gapAt(n, first); {
+		case inventory.isBridged(g):
+		case inventory.isBehindNewLive(g) || inventory.hasOutlastedRotation(g, time.Since(g.moved())):
+			return s.admitGap(inventory)
+		case l.Gap.Moved == 0 && inventory.hasOutlastedRotation(g, keptOpenFor):
+			l.Gap = openGap{n, g.moved().UnixNano()}
+			if err := l.commit(nil); err != nil {
+				return err
 			}
 		}
-		if inventory.isBridged(g) || !inventory.isBehindNewLive(g) && !inventory.hasOutlastedRotation(g) {
-			continue
-		}
-		if err := s.source.checkStill(inventory.series); err != nil {
-			return err
-		}
-		l.Numbering = uneven
-		return s.noteVanished("a numbered file is missing that was rotated while the shipper was away, so its lines are uncounted; delete only the oldest files")
 	}
 	return nil
 }
@@ -206,7 +239,8 @@ func (s *inventory) isBehindNewLive(g gap) bool {
 
 // hasOutlastedRotation shows the same without a time of birth, which copytruncate does not change. Rotation moves the files up in a moment, so
 // a gap between two of them does not last. The first number stays free while a script runs, but the live file then still has its old lines.
-func (s *inventory) hasOutlastedRotation(g gap) bool {
+// age is how long the gap has lasted.
+func (s *inventory) hasOutlastedRotation(g gap, age time.Duration) bool {
 	l, live, moved := s.outbox, s.series.live(), g.moved()
 	switch {
 	case len(g.older) == 0 || moved.UnixNano() <= l.IdleChanged:
@@ -216,9 +250,9 @@ func (s *inventory) hasOutlastedRotation(g gap) bool {
 	}):
 		return false // logrotate's copy leaves every line in the live file
 	case g.newer != nil:
-		return time.Since(moved) >= keptOpenFor || time.Since(moved) >= fileTimeTick && g.newer.changed >= moved.UnixNano()
+		return age >= keptOpenFor || age >= fileTimeTick && g.newer.changed >= moved.UnixNano()
 	}
-	return live != nil && l.Numbering != unnumbered && time.Since(moved) >= keptOpenFor && live.hasBegunSince(moved)
+	return live != nil && l.Numbering != unnumbered && age >= keptOpenFor && live.hasBegunSince(moved)
 }
 
 // hasBegunSince reports whether f has been emptied since t, or has only lines that are dated since.

@@ -296,15 +296,36 @@ func TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted(t *testing.T) {
 	}
 }
 
-// For its first minute, the gap is taken for that of a rotation under way. The shipper has moved on by then.
+// Bug 474. For its first minute, the gap may be that of a rotation under way. The shipper has read on by then.
 func TestAFirstCopyThatIsDeletedJustBeforeTheShipperReturnsIsAdmitted(t *testing.T) {
-	if knownbug.Open(t, 474) {
-		return
-	}
 	w := awayForThreeDays(t, false, nothing, "copytruncate")
 	w.serve("/today")
 	w.remove(".1")
 	w.must(w.poll())
 	w.stop()
 	w.later(w.expectTruth)
+}
+
+// The shipper returns while a prerotate script runs, and an empty log has just gained lines.
+func TestAGapThatRotationFillsRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.serve("/old")
+	w.logrotate("rotate 9", "copytruncate")
+	w.expectAll()
+	w.stop()
+	time.Sleep(20 * time.Millisecond)
+	w.rename(".1", ".2")
+	w.serve("/today")
+	w.expectAll()
+	if w.ship.outbox.Gap.Moved == 0 {
+		t.Fatal("the gap was not noted")
+	}
+	w.put(".1", w.content(""))
+	w.must(w.writer.Truncate(0))
+	w.stop()
+	w.later(func() {
+		w.expectAll()
+		w.expectAdmitted(false)
+	})
 }

@@ -68,6 +68,8 @@ type header struct {
 	// Doubted means that a file has been in doubt, and no person has settled that.
 	Doubted bool `json:",omitempty"`
 	idleness
+	// Gap is a missing number that will show a loss unless a rotation under way fills it.
+	Gap openGap `json:",omitzero"`
 	// Backlog has the rotated files that were new to the shipper, until it has read them to the end.
 	Backlog []headSum `json:",omitempty"`
 	// Moved has the files that were live, and that the server may still be writing to under a name that is not listed.
