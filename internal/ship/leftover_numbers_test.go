@@ -79,10 +79,8 @@ func TestALeftoverZeroHidesNoNumberInAShortSeries(t *testing.T) {
 	}
 }
 
+// Bug 474.
 func TestALeftoverFileHidesNotEvenItsOwnNumber(t *testing.T) {
-	if knownbug.Open(t, 474) {
-		return
-	}
 	awayBesideALeftover(t, ".2.gz", ".2")
 }
 
@@ -148,5 +146,26 @@ func TestASkippedHourAfterMidnightRaisesNoAlarm(t *testing.T) {
 	time.Sleep(20 * time.Millisecond)
 	w.rename("", ".02")
 	w.reopen()
+	w.later(w.expectTruth)
+}
+
+// The files are as on the third day of a month, if they have days for names and the newest is not yet compressed.
+func TestALeftoverHidesNotItsOwnNumberInAShortSeries(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 474) {
+		return
+	}
+	w := newWorld(t)
+	w.put(".1.gz", pack(".gz", []byte(w.line("/old", 1, 0))))
+	time.Sleep(20 * time.Millisecond)
+	w.serve("/read")
+	w.expectAll()
+	w.stop()
+	for _, key := range []string{"/a", "/hot"} {
+		w.serve(key)
+		time.Sleep(20 * time.Millisecond)
+		w.logrotate("create", "rotate 2")
+	}
+	w.remove(".1")
 	w.later(w.expectTruth)
 }

@@ -102,6 +102,30 @@ func (s *shipper) growOlder(inventory *inventory, last int) bool {
 	return movedUp || !disorder && s.outbox.Numbering != fromLowest
 }
 
+// leftoverBelow returns a number below last that only a leftover has, or -1. Such a file is compressed if file last is not, or the other
+// way round, and has not moved since that was written. If several numbers have only older files, they may be days or hours.
+func (s *inventory) leftoverBelow(last int) int {
+	numbered := func(n int) []*file {
+		return slices.DeleteFunc(slices.Clone(s.files), func(f *file) bool { return f.live || f.unlisted || s.source.numberOf(f.path) != n })
+	}
+	var read *file
+	for _, f := range numbered(last) {
+		if read == nil || f.version.Modified > read.version.Modified {
+			read = f
+		}
+	}
+	var stale []*file
+	for n := 1; n < last && read != nil; n++ {
+		if files := numbered(n); !slices.ContainsFunc(files, func(f *file) bool { return f.changed >= read.version.Modified }) {
+			stale = append(stale, files...)
+		}
+	}
+	if len(stale) != 1 || stale[0].compressed() == read.compressed() {
+		return -1
+	}
+	return s.source.numberOf(stale[0].path)
+}
+
 // isMidnightBefore reports whether zero, which has number 0, is named and timed as the first hour of the day in which read is some later hour.
 // Rotation that counts its files does not pad their numbers.
 func (src *source) isMidnightBefore(zero, read *file, hour int) bool {
@@ -178,6 +202,8 @@ func (s *shipper) noteMissingNumber(inventory *inventory) error {
 	if !s.growOlder(inventory, last) {
 		return nil
 	}
+	leftover := inventory.leftoverBelow(last)
+	numbers = slices.DeleteFunc(numbers, func(n int) bool { return n == leftover })
 	switch l.Numbering {
 	case fromZero:
 		first = 0
