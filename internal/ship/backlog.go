@@ -12,6 +12,8 @@ type headSum struct {
 	Sum  uint64
 }
 
+func sumOf(head []byte) headSum { return headSum{len(head), xxh3.Hash(head)} }
+
 func (h headSum) begins(f *file) bool {
 	return len(f.head) >= h.Size && xxh3.Hash(f.head[:h.Size]) == h.Sum
 }
@@ -32,7 +34,7 @@ func (s *shipper) noteBacklog(inventory *inventory) error {
 	}
 	known := len(l.Backlog)
 	for _, f := range inventory.files {
-		h := headSum{len(f.head), xxh3.Hash(f.head)}
+		h := sumOf(f.head)
 		if !f.live && l.isNew(f) && !slices.Contains(l.Backlog, h) {
 			l.Backlog = append(l.Backlog, h)
 		}

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"time"
-
-	"github.com/zeebo/xxh3"
 )
 
 // trimmedBytes is how much of the end of a log is looked for at the start of the next.
@@ -79,10 +77,8 @@ func (s *inventory) madeFrom(f *file, c *cursor) (*cursor, error) {
 	if s.live != nil && s.live.ID != 0 && !f.live {
 		if taken, err := isTakenFrom(f, s.series.live(), s.live.Offset); err != nil {
 			return nil, err
-		} else if taken && f.unlisted {
-			return s.live, nil
 		} else if taken {
-			return s.notePicked(f)
+			return s.notePicked(f, s.live)
 		}
 	}
 	last := s.outbox.lastLive()
@@ -91,6 +87,9 @@ func (s *inventory) madeFrom(f *file, c *cursor) (*cursor, error) {
 			continue // only a file that was lately live is trimmed into a new one
 		}
 		for _, rotated := range s.rotatedCopies(other) {
+			if !f.live && f != rotated && sharedMoments(f, rotated) == comparedMoments {
+				return s.notePicked(f, other)
+			}
 			if found, err := startsInside(f, rotated, other.Offset); found || err != nil {
 				return other, err
 			}
@@ -213,7 +212,7 @@ func (s *inventory) pickedFrom(f *file) (*cursor, error) {
 	if f.live || f.unlisted {
 		return nil, nil
 	}
-	sum := headSum{len(f.head), xxh3.Hash(f.head)}
+	sum := sumOf(f.head)
 	if i := slices.IndexFunc(s.outbox.cursors, func(c *cursor) bool { return slices.Contains(c.Picked, sum) }); i >= 0 {
 		return s.outbox.cursors[i], nil
 	}
@@ -225,16 +224,24 @@ func (s *inventory) pickedFrom(f *file) (*cursor, error) {
 	if s.source.numberOf(f.path) >= 0 && live.version.Modified <= f.version.Modified || !hasOnlyLinesOf(f, live) {
 		return nil, nil
 	}
-	return s.notePicked(f)
+	return s.notePicked(f, s.live)
 }
 
-// notePicked has the live file's stretch remember that f is a part of it, since the next live file will not show that. It returns that stretch.
-func (s *inventory) notePicked(f *file) (*cursor, error) {
-	if err := cmp.Or(s.series.live().checkHead(), s.source.checkStill(s.series)); err != nil {
+// notePicked has c remember that f is a part of its stretch, since later looks may not show that. It returns c.
+func (s *inventory) notePicked(f *file, c *cursor) (*cursor, error) {
+	if f.unlisted {
+		return c, nil
+	}
+	if live := s.series.live(); live != nil {
+		if err := live.checkHead(); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.source.checkStill(s.series); err != nil {
 		return nil, err
 	}
-	s.live.Picked = append(s.live.Picked, headSum{len(f.head), xxh3.Hash(f.head)})
-	return s.live, s.outbox.commit(nil, s.live)
+	c.Picked = append(c.Picked, sumOf(f.head))
+	return c, s.outbox.commit(nil, c)
 }
 
 // hasOnlyLinesOf reports whether other has each line of f's first chunk. The first may be only the end of a line, as tail -c leaves it.

@@ -205,6 +205,25 @@ func TestTheDoubtOfALargerPartOutlastsTheNextRotation(t *testing.T) {
 	w.expectCounted()
 }
 
+// Bug 475. The shipper first sees the part when the file that it was picked from has been rotated.
+func TestALargerPartThatComesWithARotationIsDoubted(t *testing.T) {
+	t.Parallel()
+	w := newNginxWorld(t)
+	w.write(string(requests(0, 100, 1)))
+	w.want["/a"] = 100
+	w.expectAll()
+	w.stop()
+	w.put(".tmp", slices.Concat(requests(20, 21, 1), requests(30, 31, 1), requests(40, 41, 1), requests(50, 80, 1)))
+	w.logrotate("rotate 9", "create", "compress")
+	w.write(string(requests(100, 110, 1)))
+	w.want["/a"] += 10
+	err := w.poll()
+	w.expectCounted()
+	if !errors.As(err, new(*doubt)) {
+		t.Fatalf("poll = %v", err)
+	}
+}
+
 // Bug 479. The log is rotated hourly, and has only a monitor's requests. The shipper meets either file first.
 func TestTheHourThatEndsSummerTimeIsNoEdit(t *testing.T) {
 	for _, between := range []bool{true, false} {

@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 )
 
 // A movedFile was live, and now has a name that the shipper does not list, so the server may still be writing to it.
@@ -155,8 +153,6 @@ func (m movedFile) openAt(path string) (*file, error) {
 	}
 	return f, nil
 }
-
-func sumOf(head []byte) headSum { return headSum{len(head), xxh3.Hash(head)} }
 
 func (s *series) lists(inode uint64) bool {
 	return slices.ContainsFunc(s.names, func(n name) bool { return n.id.inode == inode })
