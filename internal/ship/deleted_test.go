@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -467,25 +468,36 @@ func TestAnEmptyLogWithTheTimeOfAShreddedOneRaisesNoAlarm(t *testing.T) {
 func TestLateLinesInAnOlderFileHideNoDeletedOne(t *testing.T) {
 	t.Parallel()
 	for _, packing := range []string{"nocompress", "compress\ndelaycompress", "shred\ncompress\ndelaycompress"} {
-		for _, lines := range []int{20, 0} {
-			t.Run(fmt.Sprint(packing, ", ", lines), func(t *testing.T) {
-				w := newWorld(t)
-				w.writeLines("/old", lines)
-				w.expectAll()
-				w.rename("", ".1")
-				w.put("", []byte(w.line("/a", 1, 0)))
-				w.expectAll()
-				w.stop()
-				w.expectAll()
-				w.writeLines("/late", 5)
-				for _, key := range []string{"/hot", "/c"} {
-					time.Sleep(20 * time.Millisecond) // so that each rotation has its own tick of the files' clock
-					w.logrotate("rotate 9", "create", packing)
-					w.writeLines(key, 20)
-				}
-				w.remove(".1")
-				w.expectTruth()
-			})
+		for older, begin := range map[string]func(*world){"lines": func(w *world) { w.writeLines("/old", 20) }, "empty": nothing, "a header": logs(fileHeader)} {
+			for _, idle := range []bool{false, true} {
+				t.Run(fmt.Sprint(packing, ", ", older, ", ", idle), func(t *testing.T) {
+					if idle && older != "lines" && strings.HasPrefix(packing, "shred") && sight(t.TempDir()).born.Sec == 0 && knownbug.Open(t, 551) {
+						return // without times of birth, one copy passes for that of both wiped files
+					}
+					w := newWorld(t)
+					begin(w)
+					w.expectAll()
+					w.rename("", ".1")
+					w.put("", nil)
+					if !idle {
+						w.put("", []byte(w.line("/a", 1, 0)))
+					}
+					w.expectAll()
+					w.stop()
+					w.expectAll()
+					w.writeLines("/late", 5)
+					time.Sleep(20 * time.Millisecond)
+					w.reopen()
+					w.writeLines("/a", 5)
+					for _, key := range []string{"/hot", "/c"} {
+						time.Sleep(20 * time.Millisecond) // so that each rotation has its own tick of the files' clock
+						w.logrotate("rotate 9", "create", packing)
+						w.writeLines(key, 20)
+					}
+					w.remove(".1")
+					w.expectTruth()
+				})
+			}
 		}
 	}
 }

@@ -294,11 +294,16 @@ func (src *source) checkStill(s *series) error {
 	return nil
 }
 
-// keepOpen takes over the live file of an inventory that has been read, and an empty one that awaits late lines. It closes the kept files that have gone quiet.
+// keepOpen takes over the live file of an inventory that has been read, and the older ones that have no requests, since late ones would make those seem new.
+// It closes the kept files that have gone quiet.
 // One with lines stays open while the server may still be using it, as when it has not been told of a rotation.
 func (src *source) keepOpen(s *inventory, mayBeInUse func(fileID) bool) {
+	live := s.series.live()
+	awaitsRequests := func(f *file) bool {
+		return live != nil && !f.unlisted && !f.compressed() && f.version.Size < headBytes && f.born() <= live.born() && s.parser.mayBeHeader(f.head)
+	}
 	for _, f := range s.files {
-		if f.spent || !f.live && (f.unlisted || f.version.Size > 0 || s.series.live() == nil || !s.awaitsLateLines(f)) {
+		if f.spent || !f.live && !awaitsRequests(f) {
 			continue
 		}
 		if src.kept[f.id] == nil {
