@@ -13,6 +13,12 @@ The stretch remembers such a file, since the doubt used to end with the next rot
 A file with only a header is not doubted, since `shred` can bring one into sight late. `TestRealLogrotate` found that in one of 12,960 combinations (`TestAHeaderThatComesIntoSightIsNoPartOfTheLiveFile`).
 A server can make that file in two ways, and neither is doubted. Its late lines may go to a file that was rotated empty. And `rotatelogs -n` goes on in a numbered file, and leaves the live one as it is.
 
+Three more cases were closed later.
+
+- `tail -c 300 access.log > access.log.tmp` begins in the middle of a line, so 53 of 50 lines were counted. The first line may now be only the end of one. So may that of a live file which was trimmed beside its copy.
+- The doubt of a larger part ended with the next rotation. The stretch now remembers that file too.
+- A larger part that came together with a rotation was compared only with the new live file. It is now doubted if the file that was lately live has all four of its first moments.
+
 **What is left.** A part that lies within one second, was picked from up to three, or has no times that the shipper can find, still counts again in these cases. Each has a twin in which the server writes the same lines twice, as it can within a second, or at any time if the lines have no times.
 
 | The part | Its twin |
@@ -22,10 +28,9 @@ A server can make that file in two ways, and neither is doubted. Its late lines 
 | comes while the newest rotated file is empty | a worker is late to open the new file |
 
 `TestAPartOfTheLiveFileCanLookLikeNewLines` plays the first two, and finds the same names, bytes and times. `TestTheSameLinesInTwoFilesOfOneServerAreCounted` has the twins of the last two. A doubt there would stop a shipper whose log nobody has edited.
-In these cases a larger part is doubted only until the next rotation. If nobody has settled it by then it can count again, and the counters are marked as partly counted.
-A small part also counts again if it begins in the middle of a line, as after `tail -c 300 access.log > access.log.tmp`, since that piece is no line of the live file. Leaving the piece out of the comparison was not tried.
 
-**Tests.** `ship.TestAnEditOfTheLiveFileThroughARotatedNameIsDoubted` and `TestAFewLinesOfTheLiveFileUnderARotatedNameAreDoubted`. `TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted`, `TestAPartOfTheLiveFileThatBeginsInMidLineIsDoubted` and `TestTheDoubtOfALargerPartOutlastsTheNextRotation` are marked as open.
+**Tests.** `ship.TestAnEditOfTheLiveFileThroughARotatedNameIsDoubted`, `TestAFewLinesOfTheLiveFileUnderARotatedNameAreDoubted`, `TestAPartOfTheLiveFileThatBeginsInMidLineIsDoubted`, `TestALogThatIsTrimmedInMidLineBesideItsCopyIsDoubted`, `TestTheDoubtOfALargerPartOutlastsTheNextRotation` and `TestALargerPartThatComesWithARotationIsDoubted`.
+`TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted` is marked as open.
 
-**Cost.** The shipper searches the live file once for each rotated file that is new to it, as at its first start or after an outage, and twice if there was no rotation.
+**Cost.** The shipper searches the live file once for each rotated file that is new to it, as at its first start or after an outage, and twice if there was no rotation. After a rotation it searches the file that was live too.
 The outbox has new fields, `LiveAlone` and `Picked`, which earlier builds ignore. An old file that a person puts back is doubted if its lines have no times and are all in the live file.

@@ -19,15 +19,21 @@ A tester found two more cases, with real programs.
 - After a quiet minute, a failed delivery makes the shipper close the deleted file. That file then left the sum by which the shipper sees changes, so a write to it before the next look was excused.
   Now the shipper takes the file out of the last look's sum too, and the write is admitted (`TestWritesToADeletedLogWhileTheBranchIsDownAreAdmitted`, `TestClosingADeletedLogRaisesNoAlarm`).
 - The log was renamed to a name that the shipper does not know, such as `access.log.old`, and the shipper restarts. It did not watch that name, so no write to it was ever admitted.
-  Now a write under any name counts, if the file has the inode and the first lines of the newest stretch that was live, and no listed file holds that (`TestWritesToALogUnderAnUnknownNameAreAdmittedAfterARestart`, `TestOtherWritesBesideALogUnderAnUnknownNameRaiseNoAlarm`).
-  That has the same gaps as for a deleted file. It also misses a log that was empty when it was renamed, or was moved to another folder. An empty one has no stretch, and the new live file takes the place of its inode in the outbox.
+  The first fix watched the folder for writes to that inode. It missed a log that was empty when it was renamed or was moved to another folder, and `touch -m` raised its alarm.
+  Now the outbox records where such a file is (`ship/moved.go`). The kernel tells the name of one that the shipper has open. One that was renamed while it was down is sought beside the live file, by its inode and its time of birth or first lines.
+  Each look admits the whole lines that it has beyond its cursor, once, also if they came while the shipper was down. The record ends when the file is gone or listed, or has been quiet for a minute and the live file has lines.
+  The lines are not counted, since the file may have become another shipper's log, and they would count twice.
+
+A log that leaves the folder while the shipper is down cannot be found: only root may open a file by its inode, and a search of the disk has no bound. If it had lines, that look admits a loss, but no later one does.
+Nor is there a sign if the shipper may not read the file where it is now, or if it is emptied or deleted before the next look. An empty log that is renamed while the shipper is down needs a time of birth.
 
 The outbox could note that such a file is being kept for the server, and the shipper admit a loss when it has to close it. That alarm would be false whenever the server is stopped.
 
 **Tests.** `ship.TestADeletedLogIsFollowedThroughAQuietMinute`, `TestWritesToADeletedLogAreAdmittedAfterARestart`, `TestOtherWritesInTheFolderRaiseNoAlarm` and `TestAWriteThatIsReportedLateRaisesNoAlarm`.
-`TestWritesToADeletedLogWhileTheShipperIsDownAreAdmitted`, `TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted` and `TestWritesToAnEmptyLogUnderAnUnknownNameAreAdmittedAfterARestart` are marked as open.
+For a moved log, `TestEachWriteToAMovedLogIsAdmittedOnce`, `TestWritesToAnEmptyLogUnderAnUnknownNameAreAdmittedAfterARestart`, `TestWritesToALogThatWasRenamedWhileTheShipperWasDownAreAdmitted` and `TestAMovedLogThatLosesNothingRaisesNoAlarm`.
+`TestWritesToADeletedLogWhileTheShipperIsDownAreAdmitted`, `TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted` and `TestWritesToAnEmptyLogThatLeftTheFolderWhileTheShipperWasDownAreAdmitted` are marked as open.
 
 **Cost.** A second inotify instance for each shipper. If the server is stopped when rotation deletes its last file, that file's room is freed only when the server logs again, or when the branch refuses a batch.
-The alarm is false if somebody empties a deleted file through `/proc`, or adds to the renamed one by hand. While the newest stretch is in no listed file, each reported write to another file in the folder costs an `lstat`.
+The alarm is false if somebody empties a deleted file through `/proc`, or adds to the renamed one by hand. The outbox has a new field, `Moved`, which earlier builds ignore. While the last live file is nowhere to be found and no other has lines, each look costs an `lstat` or two for each file in the folder.
 
-**Its last tester** found two more false alarms, each after a restart of the shipper: a log that a person renames to an unknown name and later to a known one, and `touch -m` of such a file. The totals were right.
+A tester also met the alarm for a log that was renamed to an unknown name, was written, and later got a known one. Its lines then count, but the mark stays. It was true when it was made, and the shipper cannot know that the file will come back.

@@ -12,16 +12,19 @@ So the first lines are now those of the newest cursor that was live, and a compr
 
 With `compress` and `shred`, the file that the shipper has open is wiped, which changes its lines and its time. But logrotate wipes it after it has made the copy, and before it compresses any later file. So a compressed file that was born by the time of the wiping is left out too.
 
-**What is left.** That last case, on a file system without times of birth. The copy's other times do not serve: each renaming sets its time of change, and with `delaycompress` the next file is also last written before the wiping.
+Knowing a copy by the wiped file's time had a false alarm. With `shred` and `delaycompress`, logrotate makes the new live file in the tick in which it has wiped an old one. If that stayed empty, and was compressed during the same wait, it passed for the copy. A tester saw that in 11 runs of 15.
+Now the copy of a file that was emptied just as it was deleted is the oldest compressed one that has been written since the last look saw that file, and holds no other file's stretch (`timeBeforeWiping`). That needs no time of birth.
+To leave out at most one file for each deleted one would also have ended the alarm. But the rule about births can fit an older file too, and the true copy would then hide a loss.
 
-Knowing a copy by its time has a false alarm. With `shred` and `delaycompress`, logrotate makes the new live file in the tick in which it has wiped an old one. If that stays empty, and is compressed during the same wait, it passes for the wiped file's copy.
-With real programs that showed in 7 runs of 10 before the rule about times of birth, and in 8 of 10 after. `TestAnEmptyLogWithTheTimeOfAShreddedOneRaisesNoAlarm` is marked as open.
-A wiped file could go by the time of birth alone, but a file with no whole line passes for a wiped one, and its copy would hide a loss again. So the alarm stays.
+An older rotated file also stood in for the deleted one, if the server wrote late lines to it and the shipper did not have it open, as after a restart. Now a file that begins like any known stretch is left out, and the shipper keeps open the plain rotated files that have no requests yet.
+
+**What is left.** With no times of birth, two wiped files that had no requests at the last look can pick the same copy, and the other copy hides a loss.
+Giving each the next copy in turn was not tried. One wrong pick would move all later ones, and raise false alarms on every file system.
 
 A stopped shipper cannot tell that a live file which it never saw was deleted. That has a twin, and is a case of [bug 474](bug-474-a-file-deleted-out-of-turn.md).
 
-**Tests.** `ship.TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted`, `TestAFileThatIsDeletedDuringTheFirstBatchOfTheOneBeforeIsAdmitted` and `TestAFileThatIsDeletedAfterOneWithNoRequestsIsAdmitted`. For `shred`, `TestShreddingWhileTheShipperWaitsRaisesNoAlarm` and `TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted`, which is marked as open where there are no times of birth.
+**Tests.** `ship.TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted`, `TestAFileThatIsDeletedDuringTheFirstBatchOfTheOneBeforeIsAdmitted` and `TestAFileThatIsDeletedAfterOneWithNoRequestsIsAdmitted`. For `shred`, `TestShreddingWhileTheShipperWaitsRaisesNoAlarm`, `TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted` and `TestAnEmptyLogWithTheTimeOfAShreddedOneRaisesNoAlarm`.
+Two cases of `TestLateLinesInAnOlderFileHideNoDeletedOne` are marked as open where there are no times of birth. We ran these tests with a build that reads none, too.
 
 **Cost.** The alarm is false if the deleted file was empty, or if the live file is both rotated and replaced by an edit between two looks. So it is if the next file is compressed within the same tick of the clock as the wiping.
-
-**Its last tester** found that the fix for `shred` widens the false alarm with `delaycompress`. With the branch down over five rotations and one log empty, it came in 11 runs of 15, and before in none. We kept the fix, since it ends a silent loss.
+It is false too if a new file begins with all the first lines of any known stretch, which needs a log without times. Each rotated file that has no requests stays open, until a minute after it is deleted.

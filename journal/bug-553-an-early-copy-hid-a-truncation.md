@@ -17,4 +17,6 @@ The live file must have been written or emptied at least a minute after the last
 So it is if `copytruncate` takes over 2 s to sync its copy, and the shipper stops just then for over a minute.
 
 A tester found one more false alarm, which this fix brought. A script copies a log that has been quiet for a minute with `cp -p`, and empties it a moment later. The copy has the log's old time, so a look between the two steps takes it for an early one.
-The tester tried going by the copy's time of birth, but a copy that was compressed later then hid a loss again. Waiting until the copy's time of change is 2 s old has not been tried. The fix stays, since a silent loss is worse.
+The tester tried going by the copy's time of birth, but a copy that was compressed later then hid a loss again.
+Two more ways were tried: to wait until the copy's time of change is 2 s old, and to excuse a truncation within 2 s of that time. Each ended the alarm, and each failed `TestLinesBetweenACopyThatKeepsTheLogsTimeAndATruncationAreAdmitted`.
+That test is the twin: lines come between the copy and the truncation. It leaves the same files, and inotify merges the writes with the truncation. So the alarm stays, since a silent loss is worse.
