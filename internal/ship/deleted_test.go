@@ -502,6 +502,21 @@ func TestLateLinesInAnOlderFileHideNoDeletedOne(t *testing.T) {
 	}
 }
 
+// When rotation later shreds such a copy, the compressed files that are older than the wiping would all pass for its own.
+func TestACompressedCopyThatHasJustBeenBegunIsNotKeptOpen(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.rename("", ".1")
+	w.put(".1.packed", nil)
+	w.reopen()
+	w.config.Rotated = []string{"access.log.*"}
+	w.expectAll()
+	if n := len(w.ship.source.kept); n != 1 {
+		t.Errorf("%d files are kept open, want only the live one", n)
+	}
+}
+
 // Bug 553. The files, and the kernel's reports, are as in TestACopyThatKeepsTheLogsTimeExplainsATruncation.
 func TestLinesBetweenACopyThatKeepsTheLogsTimeAndATruncationAreAdmitted(t *testing.T) {
 	t.Parallel()

@@ -298,12 +298,8 @@ func (src *source) checkStill(s *series) error {
 // It closes the kept files that have gone quiet.
 // One with lines stays open while the server may still be using it, as when it has not been told of a rotation.
 func (src *source) keepOpen(s *inventory, mayBeInUse func(fileID) bool) {
-	live := s.series.live()
-	awaitsRequests := func(f *file) bool {
-		return live != nil && !f.unlisted && !f.compressed() && f.version.Size < headBytes && f.born() <= live.born() && s.parser.mayBeHeader(f.head)
-	}
 	for _, f := range s.files {
-		if f.spent || !f.live && !awaitsRequests(f) {
+		if f.spent || !f.live && !s.awaitsRequests(f) {
 			continue
 		}
 		if src.kept[f.id] == nil {
@@ -319,4 +315,15 @@ func (src *source) keepOpen(s *inventory, mayBeInUse func(fileID) bool) {
 			delete(src.kept, id)
 		}
 	}
+}
+
+// awaitsRequests reports whether f has no requests, and may have been live before the present file. A copy that has just been begun was not,
+// nor is a file that has just been wiped of any use.
+func (s *inventory) awaitsRequests(f *file) bool {
+	live := s.series.live()
+	if live == nil || f.unlisted || f.compressed() || f.version.Size >= headBytes || live.born() != 0 && f.version.Modified > live.born() {
+		return false
+	}
+	isOriginal := func(n name) bool { return !n.live && strings.HasPrefix(f.path, n.path+".") }
+	return !slices.ContainsFunc(s.names, isOriginal) && s.parser.mayBeHeader(f.head)
 }
