@@ -18,12 +18,13 @@ A tester found that at first one leftover file turned the alarm off, and that da
 Another found that such days still did if a file was compressed or changed later, and that a leftover number 0 still hid a gap where the last file that was read was the oldest.
 So a late change to that file is no sign of a move unless the numbers started at 0 or 1, and an old file with number 0 no longer shows that the numbers are days or hours.
 
-Three more cases were closed later.
+Two more cases were closed later.
 
 - A shipper that came back within a minute of the rotation took the gap for that of a rotation under way, and read on. It now notes the gap, and admits it if it is still there after that minute.
 - A leftover with the deleted file's number hid the gap. That number now counts as missing if it is the only one with just such a file: one that has not moved since the last file that was read was written, and is compressed if that is not, or the other way round.
-- An hour with no file after `.00` raised the alarm. A file named `.00` is now no leftover if the last file that was read was written no more hours after it than its own number, plus one.
-  A script that pads its counts, and has left a `.00` behind within those hours, has the same files. We know of no rotating program that does.
+
+**Tried and undone.** An hour with no file after `.00` raises the alarm, since `.00` passes for a leftover. We took it for hour 0 if the last file that was read was written no more hours after it than its own number, plus one.
+That ended the alarm. But a script that pads its counts, and has left a `.00` behind within those hours, has the same files, and its loss would go unseen. A false alarm is less bad.
 
 **What is left.** Each of these has a twin that loses nothing. `TestADeletedFileCanLeaveNoTrace` plays both, and finds the same names, the same bytes, and the same times of birth, writing and change. An alarm would take the hit ratios from the twin.
 
@@ -40,8 +41,8 @@ A leftover with the deleted file's number still hides the gap if it was changed 
 
 The folder's own time shows that something was deleted, but not what, and the next rotation replaces it.
 
-**Tests.** `ship.TestANumberedFileThatIsDeletedOutOfTurnIsAdmittedIfUnread`, `TestAMissingNumberIsAdmittedHoweverTheLogIsRotated`, `TestALeftoverFileHidesNoOtherNumber`, `TestALeftoverZeroHidesNoNumberInAShortSeries`, `TestDaysThatWrapRoundRaiseNoAlarm`, `TestDaysThatWrapRoundAndChangeLaterRaiseNoAlarm`, `TestNumbersThatRotationLeavesOutRaiseNoAlarm` and `TestAGapThatLastsWithNoLossRaisesNoAlarm`. For the last three, `TestAFirstCopyThatIsDeletedJustBeforeTheShipperReturnsIsAdmitted`, `TestAGapThatRotationFillsRaisesNoAlarm`, `TestALeftoverFileHidesNotEvenItsOwnNumber` and `TestASkippedHourAfterMidnightRaisesNoAlarm`.
-`TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted` and `TestALeftoverHidesNotItsOwnNumberInAShortSeries` are marked as open.
+**Tests.** `ship.TestANumberedFileThatIsDeletedOutOfTurnIsAdmittedIfUnread`, `TestAMissingNumberIsAdmittedHoweverTheLogIsRotated`, `TestALeftoverFileHidesNoOtherNumber`, `TestALeftoverZeroHidesNoNumberInAShortSeries`, `TestDaysThatWrapRoundRaiseNoAlarm`, `TestDaysThatWrapRoundAndChangeLaterRaiseNoAlarm`, `TestNumbersThatRotationLeavesOutRaiseNoAlarm` and `TestAGapThatLastsWithNoLossRaisesNoAlarm`. For the last two cases, `TestAFirstCopyThatIsDeletedJustBeforeTheShipperReturnsIsAdmitted`, `TestAGapThatRotationFillsRaisesNoAlarm` and `TestALeftoverFileHidesNotEvenItsOwnNumber`.
+`TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted`, `TestASkippedHourAfterMidnightRaisesNoAlarm` and `TestALeftoverHidesNotItsOwnNumberInAShortSeries` are marked as open.
 
 **Cost.** The outbox has new fields, `Numbering`, `IdleAfterNumber` and `Gap`, which earlier builds ignore. The alarm is false if the deleted file was empty, or [a rotation was abandoned](bug-486-an-abandoned-rotation.md), which now holds for `copytruncate` too.
 So it is if the shipper comes back during a `prerotate` script that runs for over a minute, of a log that was empty and has since gained lines. It is false once if logrotate's `start` is over 1, and the shipper was away for a renaming before it had noted any numbers.

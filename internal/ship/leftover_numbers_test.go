@@ -132,9 +132,12 @@ func TestDaysThatWrapRoundAndChangeLaterRaiseNoAlarm(t *testing.T) {
 	})
 }
 
-// Bug 474. Only the name and the time of hour 0 tell it from a leftover, and so show that the numbers are hours.
+// Hour 0 passes for a leftover, and no other file shows that the numbers are hours.
 func TestASkippedHourAfterMidnightRaisesNoAlarm(t *testing.T) {
 	t.Parallel()
+	if knownbug.Open(t, 474) {
+		return
+	}
 	w := newWorld(t)
 	w.serve("/00")
 	w.rename("", ".00")

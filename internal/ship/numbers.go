@@ -95,7 +95,7 @@ func (s *shipper) growOlder(inventory *inventory, last int) bool {
 			movedUp = movedUp || f.version.Modified <= read.version.Modified && read.version.Modified < f.changed
 		case n < last && f.version.Modified >= read.version.Modified:
 			movedUp = movedUp || s.outbox.Numbering != fromLowest && f.version.Modified < read.changed
-		case 0 < n && n < last, n == 0 && n < last && s.source.isMidnightBefore(f, read, last):
+		case 0 < n && n < last:
 			disorder = disorder || !inventory.isBare(f)
 		}
 	}
@@ -124,13 +124,6 @@ func (s *inventory) leftoverBelow(last int) int {
 		return -1
 	}
 	return s.source.numberOf(stale[0].path)
-}
-
-// isMidnightBefore reports whether zero, which has number 0, is named and timed as the first hour of the day in which read is some later hour.
-// Rotation that counts its files does not pad their numbers.
-func (src *source) isMidnightBefore(zero, read *file, hour int) bool {
-	return src.numbered.FindStringSubmatch(filepath.Base(zero.path))[1] == "00" &&
-		time.Duration(read.version.Modified-zero.version.Modified) < time.Duration(hour+1)*time.Hour
 }
 
 // isBeingRotated is isOnItsWayOut, but not for a file that only shares its number with another, as after compression was turned on or off.
