@@ -16,7 +16,7 @@ The last two came later, for `copytruncate`, `chmod`, a missing live file, and f
 Numbers that are days of the month have gaps too. They are told by a lower number on an older file, unless some file was moved up after a newer one was written.
 A tester found that at first one leftover file turned the alarm off, and that days which wrapped round raised it.
 Another found that such days still did if a file was compressed or changed later, and that a leftover number 0 still hid a gap where the last file that was read was the oldest.
-So a late change to that file is no sign of a move unless the numbers started at 0 or 1, and an old file with number 0 no longer shows that the numbers are days or hours.
+So an old file with number 0 no longer shows that the numbers are days or hours. The cure for the days hid a loss, and was undone ([bug 583](bug-583-a-gap-above-a-free-first-number.md)).
 
 Two more cases were closed later.
 
@@ -41,8 +41,8 @@ A leftover with the deleted file's number still hides the gap if it was changed 
 
 The folder's own time shows that something was deleted, but not what, and the next rotation replaces it.
 
-**Tests.** `ship.TestANumberedFileThatIsDeletedOutOfTurnIsAdmittedIfUnread`, `TestAMissingNumberIsAdmittedHoweverTheLogIsRotated`, `TestALeftoverFileHidesNoOtherNumber`, `TestALeftoverZeroHidesNoNumberInAShortSeries`, `TestDaysThatWrapRoundRaiseNoAlarm`, `TestDaysThatWrapRoundAndChangeLaterRaiseNoAlarm`, `TestNumbersThatRotationLeavesOutRaiseNoAlarm` and `TestAGapThatLastsWithNoLossRaisesNoAlarm`. For the last two cases, `TestAFirstCopyThatIsDeletedJustBeforeTheShipperReturnsIsAdmitted`, `TestAGapThatRotationFillsRaisesNoAlarm` and `TestALeftoverFileHidesNotEvenItsOwnNumber`.
-`TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted`, `TestASkippedHourAfterMidnightRaisesNoAlarm` and `TestALeftoverHidesNotItsOwnNumberInAShortSeries` are marked as open.
+**Tests.** `ship.TestANumberedFileThatIsDeletedOutOfTurnIsAdmittedIfUnread`, `TestAMissingNumberIsAdmittedHoweverTheLogIsRotated`, `TestALeftoverFileHidesNoOtherNumber`, `TestALeftoverZeroHidesNoNumberInAShortSeries`, `TestDaysThatWrapRoundRaiseNoAlarm`, `TestNumbersThatRotationLeavesOutRaiseNoAlarm` and `TestAGapThatLastsWithNoLossRaisesNoAlarm`. For the last two cases, `TestAFirstCopyThatIsDeletedJustBeforeTheShipperReturnsIsAdmitted`, `TestAGapThatRotationFillsRaisesNoAlarm` and `TestALeftoverFileHidesNotEvenItsOwnNumber`.
+`TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted`, `TestASkippedHourAfterMidnightRaisesNoAlarm`, `TestDaysThatWrapRoundAndChangeLaterRaiseNoAlarm` and `TestALeftoverHidesNotItsOwnNumberInAShortSeries` are marked as open.
 
 **Cost.** The outbox has new fields, `Numbering`, `IdleAfterNumber` and `Gap`, which earlier builds ignore. The alarm is false if the deleted file was empty, or [a rotation was abandoned](bug-486-an-abandoned-rotation.md), which now holds for `copytruncate` too.
 So it is if the shipper comes back during a `prerotate` script that runs for over a minute, of a log that was empty and has since gained lines. It is false once if logrotate's `start` is over 1, and the shipper was away for a renaming before it had noted any numbers.

@@ -111,9 +111,41 @@ func TestDaysThatWrapRoundRaiseNoAlarm(t *testing.T) {
 	})
 }
 
-// Bug 474. As after a late compression, the last file that was read has changed since newer ones were written.
+// Bug 583. The last file that was read is the oldest, and the numbers did not start at 0 or 1.
+func TestAGapIsAdmittedWhateverTheFirstNumber(t *testing.T) {
+	t.Parallel()
+	for _, start := range []int{1, 2} {
+		for _, deletes := range []bool{false, true} {
+			w := newWorld(t)
+			day := func(key string) {
+				time.Sleep(20 * time.Millisecond)
+				w.logrotate("create", "rotate 3", fmt.Sprint("start ", start))
+				w.serve(key)
+			}
+			w.serve("/a")
+			day("/b")
+			day("/read")
+			w.expectAll()
+			w.remove(".1")
+			w.expectAll()
+			w.stop()
+			day("/hot")
+			day("/c")
+			day("/d")
+			if deletes {
+				w.remove(fmt.Sprint(".", start+1))
+			}
+			w.later(w.expectTruth)
+		}
+	}
+}
+
+// As after a late compression, the last file that was read has changed since newer ones were written, so it seems to have moved up.
 func TestDaysThatWrapRoundAndChangeLaterRaiseNoAlarm(t *testing.T) {
 	t.Parallel()
+	if knownbug.Open(t, 474) {
+		return
+	}
 	w := newWorld(t)
 	for _, day := range []string{".29", ".30", ".31", ".01", ".02"} {
 		w.serve("/" + day)

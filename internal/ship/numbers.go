@@ -94,7 +94,7 @@ func (s *shipper) growOlder(inventory *inventory, last int) bool {
 		case n > last:
 			movedUp = movedUp || f.version.Modified <= read.version.Modified && read.version.Modified < f.changed
 		case n < last && f.version.Modified >= read.version.Modified:
-			movedUp = movedUp || s.outbox.Numbering != fromLowest && f.version.Modified < read.changed
+			movedUp = movedUp || f.version.Modified < read.changed
 		case 0 < n && n < last:
 			disorder = disorder || !inventory.isBare(f)
 		}
