@@ -31,7 +31,7 @@ The outbox could note that such a file is being kept for the server, and the shi
 
 **Tests.** `ship.TestADeletedLogIsFollowedThroughAQuietMinute`, `TestWritesToADeletedLogAreAdmittedAfterARestart`, `TestOtherWritesInTheFolderRaiseNoAlarm` and `TestAWriteThatIsReportedLateRaisesNoAlarm`.
 For a moved log, `TestEachWriteToAMovedLogIsAdmittedOnce`, `TestWritesToAnEmptyLogUnderAnUnknownNameAreAdmittedAfterARestart`, `TestWritesToALogThatWasRenamedWhileTheShipperWasDownAreAdmitted` and `TestAMovedLogThatLosesNothingRaisesNoAlarm`.
-`TestWritesToADeletedLogWhileTheShipperIsDownAreAdmitted`, `TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted` and `TestWritesToAnEmptyLogThatLeftTheFolderWhileTheShipperWasDownAreAdmitted` are marked as open.
+`TestWritesToADeletedLogWhileTheShipperIsDownAreAdmitted`, `TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted`, `TestWritesToAMovedLogThatTheShipperMayNotReadAreAdmitted` and `TestWritesToAnEmptyLogThatLeftTheFolderWhileTheShipperWasDownAreAdmitted` are marked as open.
 
 **Cost.** A second inotify instance for each shipper. If the server is stopped when rotation deletes its last file, that file's room is freed only when the server logs again, or when the branch refuses a batch.
 The alarm is false if somebody empties a deleted file through `/proc`, or adds to the renamed one by hand. The outbox has a new field, `Moved`, which earlier builds ignore. While the last live file is nowhere to be found and no other has lines, each look costs an `lstat` or two for each file in the folder.

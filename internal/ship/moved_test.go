@@ -122,6 +122,22 @@ func TestWritesToAnEmptyLogThatLeftTheFolderWhileTheShipperWasDownAreAdmitted(t 
 	w.expectTruth()
 }
 
+// The shipper knows where the file is, but cannot tell whether it has gained whole lines.
+func TestWritesToAMovedLogThatTheShipperMayNotReadAreAdmitted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 550) {
+		return
+	}
+	w := newRotatedWorld(t, 20)
+	path := w.moveAway("access.log.old")
+	w.expectAll()
+	w.stop()
+	w.must(os.Chmod(path, 0))
+	w.writeLines("/hot", 20)
+	w.must(withoutPrivileges(w.poll))
+	w.expectAdmitted(true)
+}
+
 // Bug 550.
 func TestAMovedLogThatLosesNothingRaisesNoAlarm(t *testing.T) {
 	t.Parallel()
