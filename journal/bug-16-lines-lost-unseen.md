@@ -43,3 +43,4 @@ That is a false alarm if the shop only opened, but each rotation of such a log r
 **Still open**, in `TestLossesThatLookLikeAnOrdinaryDayAreAdmitted`. A stopped shipper last saw an empty log, which it had not seen emptied with no copy. The log is written, truncated with no copy, and written again.
 `TestALossInAnEmptyLogCanLeaveNoTrace` shows that this leaves the same file with the same bytes as a log that was only written, and the last write sets its times in both. The shipper may not write to the log, so it can leave no mark there.
 To admit the first would mark every start after a quiet night.
+The same holds for a live file that rotation made while the shipper was stopped. A shipper that only waits for its branch sees the lines at its next try ([bug 582](bug-582-a-log-emptied-while-the-shipper-waits.md)), and until then knows as little.

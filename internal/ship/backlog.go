@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"os"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -28,7 +29,7 @@ func (s *shipper) noteBacklog(inventory *inventory) error {
 			return err
 		}
 		l.Backlog = slices.DeleteFunc(l.Backlog, isGone)
-		if err := s.noteVanished("a rotated file was deleted before it had been read, so its lines are uncounted; keep rotated files for longer"); err != nil {
+		if err := s.noteVanished("a file was deleted or emptied before it had been read, so its lines are uncounted; keep rotated files for longer"); err != nil {
 			return err
 		}
 	}
@@ -43,6 +44,28 @@ func (s *shipper) noteBacklog(inventory *inventory) error {
 		return nil
 	}
 	return l.commit(nil)
+}
+
+// noteWaitingLines puts a live file that has not been read at all on the backlog. It is for a shipper that waits for its branch and
+// does not look: the file may be emptied meanwhile, and nothing else would show that it had lines.
+func (s *shipper) noteWaitingLines() {
+	l := s.outbox
+	info, err := os.Stat(s.Log)
+	if err != nil || !info.Mode().IsRegular() || l.Producer == "" {
+		return
+	}
+	f, err := open(name{path: s.Log, id: idOf(info), live: true})
+	if err != nil {
+		return
+	}
+	defer f.close()
+	if f.readHead() != nil || f.binary || f.garbled || s.parser.mayBeHeader(f.head) ||
+		slices.ContainsFunc(l.Backlog, func(h headSum) bool { return h.begins(f) && !s.parser.mayBeHeader(f.head[:h.Size]) }) ||
+		slices.ContainsFunc(l.cursors, func(c *cursor) bool { return c.beginsLike(f) && !s.parser.mayBeHeader(c.Head) }) {
+		return
+	}
+	l.Backlog = append(l.Backlog, sumOf(f.head))
+	_ = l.commit(nil) // the disk may be full, and the next commit saves it too
 }
 
 // isNew reports whether f has lines, and begins like no known stretch.

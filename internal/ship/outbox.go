@@ -70,7 +70,7 @@ type header struct {
 	idleness
 	// Gap is a missing number that will show a loss unless a rotation under way fills it.
 	Gap openGap `json:",omitzero"`
-	// Backlog has the rotated files that were new to the shipper, until it has read them to the end.
+	// Backlog has the rotated files that were new to the shipper, and the live ones that it found while it waited, until it has read them to the end.
 	Backlog []headSum `json:",omitempty"`
 	// Moved has the files that were live, and that the server may still be writing to under a name that is not listed.
 	Moved []movedFile `json:",omitempty"`

@@ -332,6 +332,9 @@ func (s *shipper) failed(err error) {
 	s.failures.Inc()
 	s.feed.note(err)
 	s.letGo()
+	if !errors.As(err, new(*doubt)) {
+		s.noteWaitingLines()
+	}
 	s.warn("cannot ship everything; will keep trying", "error", err)
 }
 

@@ -82,6 +82,17 @@ func TestLossesThatLookLikeAnOrdinaryDayAreAdmitted(t *testing.T) {
 		w.writeLines("/a", 20)
 		w.expectTrueOrTold()
 	})
+	t.Run("so is a log that the shipper never saw", func(t *testing.T) {
+		w := newWorld(t)
+		w.writeLines("/a", 20)
+		w.expectAll()
+		w.stop()
+		w.logrotate("rotate 9", "create")
+		w.writeLines("/lost", 20)
+		w.must(w.writer.Truncate(0))
+		w.writeLines("/a", 20)
+		w.expectTrueOrTold()
+	})
 }
 
 func TestAShortSpellInAnotherFormatIsAdmitted(t *testing.T) {
