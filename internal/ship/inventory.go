@@ -27,7 +27,7 @@ import (
 //   - what seems new in it contains counted bytes of another stretch;
 //   - it seems new, but starts with the requests that start another stretch, or that end one.
 //
-// Timestamps keep real stretches from beginning alike. Where two do, see hasLeft.
+// Timestamps keep real stretches from beginning alike. Where two do, see hasLeft and twin.
 type inventory struct {
 	*series
 	source *source
@@ -108,7 +108,11 @@ func (s *inventory) cursorFor(f *file) (*cursor, error) {
 		switch {
 		case err != nil:
 			return nil, err
-		case f.live && s.hasLeft(c, f, reach), reach == differs && shareLittle(c, f):
+		case f.live && s.hasLeft(c, f, reach):
+			if s.isPutBack(c, f) {
+				rival = cmp.Or(rival, c)
+			}
+		case reach == differs && shareLittle(c, f), !f.live && s.isOlderThan(f, c):
 		case f.live && reach == whole && c.Inode == f.id.inode:
 			return c, nil
 		case s.contradicts(f, c, reach):
@@ -175,14 +179,22 @@ func (s *inventory) mayBeCopy(f *file, c *cursor) bool {
 }
 
 // hasLeft reports whether rotation has taken c's stretch out of the live file. If the live
-// file begins like it all the same, then the server has written the same lines again, and they are new.
-// It can do so only within one moment: a live file that has a copy's lines from several has been edited.
+// file begins like it all the same, then the server has written the same lines again, and they are new, unless isPutBack.
 func (s *inventory) hasLeft(c *cursor, live *file, reach reach) bool {
 	copies := s.rotatedCopies(c)
-	if reach == shorter {
-		return shareLittle(c, live) || len(copies) > 0 && !slices.ContainsFunc(copies, func(f *file) bool { return sharedMoments(live, f) > 1 })
+	switch {
+	case c.Inode != live.id.inode && s.isInTwin(c):
+		return true
+	case reach == shorter:
+		return shareLittle(c, live) || len(copies) > 0
 	}
 	return len(copies) > 0 && c.Rotated && c.Inode != 0 || reach == whole && slices.ContainsFunc(copies, c.writtenIn)
+}
+
+// isPutBack reports whether the live file, which c's stretch has left, has been made of a rotated one.
+// A server can write the same lines again only within one moment.
+func (s *inventory) isPutBack(c *cursor, live *file) bool {
+	return !s.parser.mayBeHeader(c.Head) && slices.ContainsFunc(s.rotatedCopies(c), func(f *file) bool { return sharedMoments(live, f) > 1 })
 }
 
 // holds reports whether f has c's stretch, or the start of it. A file that is the start of two different stretches is only their header.
