@@ -577,3 +577,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [575](bug-575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd (open) |
 | [576](bug-576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers (open) |
 | [577](bug-577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait (open) |
+| [580](bug-580-equal-requests-around-a-rotation.md) | Equal requests on both sides of a rotation were lost (open) |
+| [581](bug-581-a-rotated-log-put-back.md) | A rotated log that was put back under the live name counted twice |
+| [582](bug-582-a-log-emptied-while-the-shipper-waits.md) | A log that was emptied while the shipper waited was lost unseen |
+| [583](bug-583-a-gap-above-a-free-first-number.md) | A missing number was not admitted if the first one was free |

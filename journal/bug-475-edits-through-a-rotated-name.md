@@ -29,6 +29,8 @@ Three more cases were closed later.
 
 `TestAPartOfTheLiveFileCanLookLikeNewLines` plays the first two, and finds the same names, bytes and times. `TestTheSameLinesInTwoFilesOfOneServerAreCounted` has the twins of the last two. A doubt there would stop a shipper whose log nobody has edited.
 
+The other way round, a rotated file that is copied back to the live name counts again in the cases that [bug 581](bug-581-a-rotated-log-put-back.md) leaves. `TestALittleOfARotatedLogThatIsPutBackIsDoubted` is marked as open.
+
 **Tests.** `ship.TestAnEditOfTheLiveFileThroughARotatedNameIsDoubted`, `TestAFewLinesOfTheLiveFileUnderARotatedNameAreDoubted`, `TestAPartOfTheLiveFileThatBeginsInMidLineIsDoubted`, `TestALogThatIsTrimmedInMidLineBesideItsCopyIsDoubted`, `TestTheDoubtOfALargerPartOutlastsTheNextRotation` and `TestALargerPartThatComesWithARotationIsDoubted`.
 `TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted` is marked as open.
 

@@ -17,7 +17,8 @@ Now the copy of a file that was emptied just as it was deleted is the oldest com
 To leave out at most one file for each deleted one would also have ended the alarm. But the rule about births can fit an older file too, and the true copy would then hide a loss.
 
 An older rotated file also stood in for the deleted one, if the server wrote late lines to it and the shipper did not have it open, as after a restart. Now a file that begins like any known stretch is left out, and the shipper keeps open the plain rotated files that have no requests yet.
-At first that took in a compressed copy that had just been begun, whose shredding then raised the alarm. `TestRealLogrotate` found that in one of 12,960 combinations (`TestACompressedCopyThatHasJustBeenBegunIsNotKeptOpen`).
+A tester found the same hole with no late lines: the wait began within 2 s of a rotation, so the file before the last live one was as new as the deleted one (`TestAFileThatWasRotatedJustBeforeAWaitHidesNoDeletedOne`).
+At first the files that are kept open took in a compressed copy that had just been begun, whose shredding then raised the alarm. `TestRealLogrotate` found that in one of 12,960 combinations (`TestACompressedCopyThatHasJustBeenBegunIsNotKeptOpen`).
 
 **What is left.** With no times of birth, two wiped files that had no requests at the last look can pick the same copy, and the other copy hides a loss.
 Giving each the next copy in turn was not tried. One wrong pick would move all later ones, and raise false alarms on every file system.

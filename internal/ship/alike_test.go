@@ -1,0 +1,248 @@
+package ship
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/knownbug"
+)
+
+// newQuietWorld has an nginx whose log has been read and rotated, and is empty.
+func newQuietWorld(t *testing.T, options ...string) *world {
+	w := newNginxWorld(t)
+	if sight(w.path("")).born.Sec == 0 {
+		knownbug.Lacks(t, "this file system has no times of birth")
+	}
+	w.ask(0, 1)
+	w.expectAll()
+	w.rotateAfterATick(options...)
+	w.expectAll()
+	return w
+}
+
+// ask logs n equal requests in one second.
+func (w *world) ask(second, n int) {
+	w.write(string(bytes.Repeat(requests(second, second+1, 1), n)))
+	w.want["/a"] += uint64(n)
+}
+
+// rotateAfterATick gives the rotation its own tick of the files' clock.
+func (w *world) rotateAfterATick(options ...string) {
+	time.Sleep(20 * time.Millisecond)
+	w.logrotate(append(options, "rotate 9")...)
+}
+
+// Bug 580.
+func TestEqualRequestsOnBothSidesOfARotationAreCounted(t *testing.T) {
+	t.Parallel()
+	looks := (*world).expectAll
+	for _, packing := range []string{"compress\ndelaycompress", "compress"} {
+		for _, n := range [][2]int{{1, 1}, {2, 100}, {100, 150}, {150, 100}} {
+			for name, steps := range map[string][2]func(*world){
+				"no look": {nothing, nothing}, "a look before": {looks, nothing}, "a look after": {nothing, looks}, "stopped": {(*world).stop, nothing},
+			} {
+				t.Run(fmt.Sprint(packing, ", ", n, ", ", name), func(t *testing.T) {
+					t.Parallel()
+					w := newQuietWorld(t, "create", packing)
+					w.ask(60, n[0])
+					steps[0](w)
+					w.rotateAfterATick("create", packing)
+					steps[1](w)
+					w.ask(60, n[1])
+					w.expectAll()
+					for second := 61; second < 64; second++ {
+						w.stop()
+						w.expectAll()
+						w.ask(second, 20)
+						w.expectAll()
+						w.rotateAfterATick("create", packing)
+					}
+					w.restore(0)
+					w.expectAll()
+					w.expectAdmitted(false)
+				})
+			}
+		}
+	}
+}
+
+// Bug 580. The server has not yet opened the new file, or one of its workers has not.
+func TestLateEqualRequestsInARotatedFileAreCounted(t *testing.T) {
+	t.Parallel()
+	w := newQuietWorld(t, "create")
+	w.rename("", ".0")
+	w.put("", bytes.Repeat(requests(60, 61, 1), 100))
+	w.want["/a"] += 100
+	for range 3 {
+		w.expectAll()
+		w.ask(60, 10)
+	}
+	w.expectAll()
+}
+
+func TestACopyOfOneSecondsRequestsIsNoTwin(t *testing.T) {
+	t.Parallel()
+	for _, packing := range []string{"nocompress", "compress"} {
+		w := newQuietWorld(t, "create", packing)
+		w.ask(60, 100)
+		w.rotateAfterATick("copy", packing)
+		w.ask(60, 50)
+		w.expectAll()
+		w.expectAll()
+	}
+}
+
+// The files are as after logrotate's copy, which leaves the lines in the live file.
+func TestEqualRequestsAroundCopytruncateOrBeforeASecondRotationAreCounted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 580) {
+		return
+	}
+	for way, rotations := range map[string]int{"copytruncate": 1, "create": 2} {
+		t.Run(way, func(t *testing.T) {
+			w := newQuietWorld(t, way)
+			w.ask(60, 100)
+			w.rotateAfterATick(way)
+			w.ask(60, 150)
+			if rotations > 1 {
+				w.rotateAfterATick(way)
+			}
+			w.expectTruth()
+		})
+	}
+}
+
+// Bug 581.
+func TestARotatedLogThatIsPutBackIsDoubted(t *testing.T) {
+	t.Parallel()
+	for name, putBack := range map[string]func(*world){
+		"cp":   func(w *world) { w.put("", w.content(".1")) },
+		"cat":  func(w *world) { w.put("~", append(w.content(".1"), w.content("")...)); w.rename("~", ""); w.reopen() },
+		"head": func(w *world) { w.put("", w.content(".1")[:len(w.content(".1"))/2]) },
+	} {
+		for _, way := range []string{"create", "copytruncate"} {
+			for _, lines := range []int{6, 60} {
+				if name == "head" && lines == 6 {
+					continue // a few lines are a case of bug 475
+				}
+				t.Run(fmt.Sprint(name, ", ", way, ", ", lines), func(t *testing.T) {
+					t.Parallel()
+					w := newNginxWorld(t)
+					w.write(string(requests(0, lines, 1)))
+					w.want["/a"] = uint64(lines)
+					w.expectAll()
+					w.logrotate("rotate 9", way)
+					w.expectAll()
+					putBack(w)
+					for range 2 {
+						if err := w.poll(); !errors.As(err, new(*doubt)) {
+							t.Fatalf("poll = %v, with %v counted", err, w.counted())
+						}
+						w.expectCounted()
+						w.stop()
+						w.write(string(requests(100, 200, 1)))
+					}
+					skipDoubtedFile(t, w)
+					w.expectAll()
+					w.ask(300, 5)
+					w.expectAll()
+					w.logrotate("rotate 9", way)
+					w.expectAll()
+				})
+			}
+		}
+	}
+}
+
+// The server could have written the lines of one second, or with no times, again. A few first lines are too little to know the file by.
+func TestALittleOfARotatedLogThatIsPutBackIsDoubted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 475) {
+		return
+	}
+	untimed := bytes.ReplaceAll(requests(0, 60, 1), []byte("[04/Jan/2027:09"), nil)
+	for name, c := range map[string]struct{ rotated, back []byte }{
+		"one second":  {requests(0, 60, 60), requests(0, 60, 60)},
+		"a few lines": {requests(0, 60, 1), requests(0, 3, 1)},
+		"no times":    {untimed, untimed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newNginxWorld(t)
+			w.config.Rules = Rules{Pattern: `GET (?P<key>\S+)`, Counters: []string{"requests"}}
+			w.write(string(c.rotated))
+			w.want["/a"] = 60
+			w.expectAll()
+			renamesTo(".1")(w)
+			w.expectAll()
+			w.put("", append(c.back, requests(100, 200, 1)...))
+			w.want["/a"] += 100
+			if err := w.poll(); !errors.As(err, new(*doubt)) {
+				w.expectCounted()
+			}
+		})
+	}
+}
+
+// Bug 582. The shipper does not look while it waits, but is told of each failure.
+func TestALogThatIsEmptiedWhileTheShipperWaitsIsAdmitted(t *testing.T) {
+	t.Parallel()
+	for name, next := range map[string]func(*world){
+		"nothing":      nothing,
+		"truncate":     func(w *world) { w.must(w.writer.Truncate(0)) },
+		"and restart":  func(w *world) { w.stop(); w.must(w.writer.Truncate(0)) },
+		"copytruncate": func(w *world) { w.logrotate("rotate 9", "copytruncate", "compress") },
+		"create":       func(w *world) { w.logrotate("rotate 9", "create", "compress") },
+	} {
+		for _, header := range []string{"", fileHeader} {
+			for _, idle := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, ", ", len(header), ", ", idle), func(t *testing.T) {
+					t.Parallel()
+					w := newWorld(t)
+					w.write(header)
+					w.writeLines("/a", 20)
+					w.expectAll()
+					w.logrotate("rotate 9", "create")
+					w.write(header)
+					if idle {
+						w.expectAll()
+					}
+					for range 3 {
+						w.ship.failed(io.ErrUnexpectedEOF)
+						w.writeLines("/hot", 10)
+					}
+					next(w)
+					w.write(header)
+					w.writeLines("/c", 20)
+					w.expectTruth()
+					if backlog := w.ship.outbox.Backlog; len(backlog) > 0 {
+						t.Errorf("the backlog still has %v", backlog)
+					}
+				})
+			}
+		}
+	}
+}
+
+// Bug 551. The wait begins just after a rotation, so the file before the last live one is as new as the deleted one.
+func TestAFileThatWasRotatedJustBeforeAWaitHidesNoDeletedOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	rotate := func(key string) {
+		w.rotateAfterATick("create", "compress", "delaycompress")
+		w.writeLines(key, 20)
+	}
+	w.writeLines("/a", 20)
+	w.expectAll()
+	rotate("/b")
+	w.expectAll()
+	rotate("/hot")
+	rotate("/c")
+	w.remove(".1")
+	w.later(w.ship.letGo)
+	w.ship.looked = w.ship.looked.Add(-time.Hour)
+	w.expectTruth()
+}
