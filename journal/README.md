@@ -581,3 +581,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [581](bug-581-a-rotated-log-put-back.md) | A rotated log that was put back under the live name counted twice |
 | [582](bug-582-a-log-emptied-while-the-shipper-waits.md) | A log that was emptied while the shipper waited was lost unseen |
 | [583](bug-583-a-gap-above-a-free-first-number.md) | A missing number was not admitted if the first one was free |
+| [584](bug-584-a-wait-with-no-count-of-files.md) | A waiting shipper missed a deleted file after a restart, or under `copytruncate` |

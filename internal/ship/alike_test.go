@@ -246,3 +246,28 @@ func TestAFileThatWasRotatedJustBeforeAWaitHidesNoDeletedOne(t *testing.T) {
 	w.ship.looked = w.ship.looked.Add(-time.Hour)
 	w.expectTruth()
 }
+
+// Bug 584. The shipper has no count of the files that came: it has started during the wait, or they are copies.
+func TestADatedFileThatIsDeletedDuringAnyWaitIsAdmitted(t *testing.T) {
+	t.Parallel()
+	for name, rotate := range map[string]func(string) func(*world){"a restart": renamesTo, "copytruncate": copiesTo} {
+		for _, deleted := range []string{"-20270102", ".none"} {
+			w := newWorld(t)
+			w.writeLines("/a", 20)
+			w.expectAll()
+			if name == "a restart" {
+				w.stop()
+				var err error
+				w.ship, err = newShipper(w.config)
+				w.must(err)
+			}
+			for _, day := range []string{"-20270101", "-20270102"} {
+				rotate(day)(w)
+				w.writeLines("/after"+day, 20)
+				w.ship.failed(io.ErrUnexpectedEOF)
+			}
+			w.remove(deleted)
+			w.expectTruth()
+		}
+	}
+}

@@ -82,7 +82,17 @@ func TestLossesThatLookLikeAnOrdinaryDayAreAdmitted(t *testing.T) {
 		w.writeLines("/a", 20)
 		w.expectTrueOrTold()
 	})
-	t.Run("so is a log that the shipper never saw", func(t *testing.T) {
+	t.Run("that happens between two tries of a shipper that waits", func(t *testing.T) {
+		w := newWorld(t)
+		w.expectAll()
+		w.ship.failed(errors.New("the branch is down"))
+		w.writeLines("/lost", 20)
+		w.must(w.writer.Truncate(0))
+		w.writeLines("/a", 20)
+		w.ship.failed(errors.New("the branch is down"))
+		w.expectTrueOrTold()
+	})
+	t.Run("the shipper never saw the log", func(t *testing.T) {
 		w := newWorld(t)
 		w.writeLines("/a", 20)
 		w.expectAll()
