@@ -582,3 +582,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [582](bug-582-a-log-emptied-while-the-shipper-waits.md) | A log that was emptied while the shipper waited was lost unseen |
 | [583](bug-583-a-gap-above-a-free-first-number.md) | A missing number was not admitted if the first one was free |
 | [584](bug-584-a-wait-with-no-count-of-files.md) | A waiting shipper missed a deleted file after a restart, or under `copytruncate` |
+| [605](bug-605-a-query-with-no-path-at-nginx.md) | A whole URL with no path and a slash in its query gets another key at nginx (open) |

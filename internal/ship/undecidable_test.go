@@ -183,6 +183,17 @@ func TestEditsThatLeaveNoTraceAreNoticed(t *testing.T) {
 	}
 }
 
+// nginx has the same line for the host shop.example?next= and the path /cart.
+func TestAQueryWithNoPathHasOneKeyAtNginx(t *testing.T) {
+	if knownbug.Open(t, 605) {
+		return
+	}
+	w := newNginxWorld(t)
+	w.write(`10.0.0.1 - - [06/Jan/2027:14:29:31 +0000] "GET http://shop.example?next=/cart HTTP/1.1" 200 100 "-" "-" cache=HIT` + "\n")
+	w.want["shop.example/?next=/cart"] = 1
+	w.expectAll()
+}
+
 // varnishncsa's own format has the same line for the host shop.example/img and the path /b.bin.
 func TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat(t *testing.T) {
 	if knownbug.Open(t, 34) {
