@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -241,9 +242,6 @@ func TestShreddingWhileTheShipperWaitsRaisesNoAlarm(t *testing.T) {
 // Bug 551. The file that the shipper has open is wiped, so only the moment of that tells its compressed copy from the deleted file.
 func TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted(t *testing.T) {
 	t.Parallel()
-	if sight(t.TempDir()).born.Sec == 0 && knownbug.Open(t, 551) {
-		return // the bug is left where there are no times of birth
-	}
 	waitsAtAnEmptyLog(t, func(w *world) { w.writeLines("/a", 3) }, "shred")
 }
 
@@ -376,12 +374,9 @@ func TestOtherWritesBesideALogUnderAnUnknownNameRaiseNoAlarm(t *testing.T) {
 	w.expectAdmitted(false)
 }
 
-// Nothing has been read from the file, so the outbox has nothing to know it by.
+// Bug 550. Nothing has been read from the file, so no cursor stands for it.
 func TestWritesToAnEmptyLogUnderAnUnknownNameAreAdmittedAfterARestart(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 550) {
-		return
-	}
 	w := newWorld(t)
 	w.writeLines("/a", 20)
 	renamesTo(".1")(w)
@@ -450,9 +445,6 @@ func TestACopyThatKeepsTheLogsTimeExplainsATruncation(t *testing.T) {
 // With delaycompress, logrotate makes the new live file just after it has wiped an old one, so the two may have one time.
 func TestAnEmptyLogWithTheTimeOfAShreddedOneRaisesNoAlarm(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 551) {
-		return
-	}
 	w := newWorld(t)
 	rotate := func() {
 		time.Sleep(20 * time.Millisecond) // so that each rotation has its own tick of the files' clock
@@ -470,4 +462,74 @@ func TestAnEmptyLogWithTheTimeOfAShreddedOneRaisesNoAlarm(t *testing.T) {
 	rotate()
 	w.expectAll()
 	w.expectAdmitted(false)
+}
+
+// Bug 551. The server goes on writing to a rotated file that the restarted shipper never had open, so that file is as new as the deleted one.
+func TestLateLinesInAnOlderFileHideNoDeletedOne(t *testing.T) {
+	t.Parallel()
+	for _, packing := range []string{"nocompress", "compress\ndelaycompress", "shred\ncompress\ndelaycompress"} {
+		for older, begin := range map[string]func(*world){"lines": func(w *world) { w.writeLines("/old", 20) }, "empty": nothing, "a header": logs(fileHeader)} {
+			for _, idle := range []bool{false, true} {
+				t.Run(fmt.Sprint(packing, ", ", older, ", ", idle), func(t *testing.T) {
+					if idle && older != "lines" && strings.HasPrefix(packing, "shred") && sight(t.TempDir()).born.Sec == 0 && knownbug.Open(t, 551) {
+						return // without times of birth, one copy passes for that of both wiped files
+					}
+					w := newWorld(t)
+					begin(w)
+					w.expectAll()
+					w.rename("", ".1")
+					w.put("", nil)
+					if !idle {
+						w.put("", []byte(w.line("/a", 1, 0)))
+					}
+					w.expectAll()
+					w.stop()
+					w.expectAll()
+					w.writeLines("/late", 5)
+					time.Sleep(20 * time.Millisecond)
+					w.reopen()
+					w.writeLines("/a", 5)
+					for _, key := range []string{"/hot", "/c"} {
+						time.Sleep(20 * time.Millisecond) // so that each rotation has its own tick of the files' clock
+						w.logrotate("rotate 9", "create", packing)
+						w.writeLines(key, 20)
+					}
+					w.remove(".1")
+					w.expectTruth()
+				})
+			}
+		}
+	}
+}
+
+// When rotation later shreds such a copy, the compressed files that are older than the wiping would all pass for its own.
+func TestACompressedCopyThatHasJustBeenBegunIsNotKeptOpen(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	w.rename("", ".1")
+	w.put(".1.packed", nil)
+	w.reopen()
+	w.config.Rotated = []string{"access.log.*"}
+	w.expectAll()
+	if n := len(w.ship.source.kept); n != 1 {
+		t.Errorf("%d files are kept open, want only the live one", n)
+	}
+}
+
+// Bug 553. The files, and the kernel's reports, are as in TestACopyThatKeepsTheLogsTimeExplainsATruncation.
+func TestLinesBetweenACopyThatKeepsTheLogsTimeAndATruncationAreAdmitted(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.writeLines("/a", 20)
+	then := time.Now().Add(-time.Hour)
+	w.must(os.Chtimes(w.path(""), time.Time{}, then))
+	w.expectAll()
+	w.put(".1", w.content(""))
+	w.must(os.Chtimes(w.path(".1"), time.Time{}, then))
+	w.expectAll()
+	w.writeLines("/hot", 20)
+	w.must(w.writer.Truncate(0))
+	w.writeLines("/c", 20)
+	w.expectTruth()
 }

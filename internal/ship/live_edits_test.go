@@ -163,9 +163,6 @@ func TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted(t *testing.T) {
 
 // tail -c begins in the middle of a line, so not every line of the part is one of the live file.
 func TestAPartOfTheLiveFileThatBeginsInMidLineIsDoubted(t *testing.T) {
-	if knownbug.Open(t, 475) {
-		return
-	}
 	w := newNginxWorld(t)
 	w.write(string(requests(0, 100, 1)))
 	w.want["/a"] = 100
@@ -176,11 +173,25 @@ func TestAPartOfTheLiveFileThatBeginsInMidLineIsDoubted(t *testing.T) {
 	}
 }
 
+// Bug 475. The shipper sees only the outcome, so the part comes together with a rotation.
+func TestALogThatIsTrimmedInMidLineBesideItsCopyIsDoubted(t *testing.T) {
+	t.Parallel()
+	for _, torn := range []int{1, 10, len(requests(0, 1, 1)) - 1} {
+		w := newNginxWorld(t)
+		w.write(string(requests(0, 100, 1)))
+		w.want["/a"] = 100
+		w.expectAll()
+		w.put(".1", w.content(""))
+		w.put("", requests(50, 100, 1)[torn:])
+		if err := w.poll(); !errors.As(err, new(*doubt)) {
+			t.Errorf("without its first %d bytes, poll = %v", torn, err)
+		}
+		w.expectCounted()
+	}
+}
+
 // The part is doubted for its times, which the next live file does not have.
 func TestTheDoubtOfALargerPartOutlastsTheNextRotation(t *testing.T) {
-	if knownbug.Open(t, 475) {
-		return
-	}
 	w := newNginxWorld(t)
 	w.write(string(requests(0, 100, 1)))
 	w.want["/a"] = 100
@@ -192,6 +203,25 @@ func TestTheDoubtOfALargerPartOutlastsTheNextRotation(t *testing.T) {
 	renamesTo("-20270107")(w)
 	_ = w.poll()
 	w.expectCounted()
+}
+
+// Bug 475. The shipper first sees the part when the file that it was picked from has been rotated.
+func TestALargerPartThatComesWithARotationIsDoubted(t *testing.T) {
+	t.Parallel()
+	w := newNginxWorld(t)
+	w.write(string(requests(0, 100, 1)))
+	w.want["/a"] = 100
+	w.expectAll()
+	w.stop()
+	w.put(".tmp", slices.Concat(requests(20, 21, 1), requests(30, 31, 1), requests(40, 41, 1), requests(50, 80, 1)))
+	w.logrotate("rotate 9", "create", "compress")
+	w.write(string(requests(100, 110, 1)))
+	w.want["/a"] += 10
+	err := w.poll()
+	w.expectCounted()
+	if !errors.As(err, new(*doubt)) {
+		t.Fatalf("poll = %v", err)
+	}
 }
 
 // Bug 479. The log is rotated hourly, and has only a monitor's requests. The shipper meets either file first.

@@ -94,12 +94,36 @@ func (s *shipper) growOlder(inventory *inventory, last int) bool {
 		case n > last:
 			movedUp = movedUp || f.version.Modified <= read.version.Modified && read.version.Modified < f.changed
 		case n < last && f.version.Modified >= read.version.Modified:
-			movedUp = movedUp || s.outbox.Numbering != fromLowest && f.version.Modified < read.changed
+			movedUp = movedUp || f.version.Modified < read.changed
 		case 0 < n && n < last:
 			disorder = disorder || !inventory.isBare(f)
 		}
 	}
 	return movedUp || !disorder && s.outbox.Numbering != fromLowest
+}
+
+// leftoverBelow returns a number below last that only a leftover has, or -1. Such a file is compressed if file last is not, or the other
+// way round, and has not moved since that was written. If several numbers have only older files, they may be days or hours.
+func (s *inventory) leftoverBelow(last int) int {
+	numbered := func(n int) []*file {
+		return slices.DeleteFunc(slices.Clone(s.files), func(f *file) bool { return f.live || f.unlisted || s.source.numberOf(f.path) != n })
+	}
+	var read *file
+	for _, f := range numbered(last) {
+		if read == nil || f.version.Modified > read.version.Modified {
+			read = f
+		}
+	}
+	var stale []*file
+	for n := 1; n < last && read != nil; n++ {
+		if files := numbered(n); !slices.ContainsFunc(files, func(f *file) bool { return f.changed >= read.version.Modified }) {
+			stale = append(stale, files...)
+		}
+	}
+	if len(stale) != 1 || stale[0].compressed() == read.compressed() {
+		return -1
+	}
+	return s.source.numberOf(stale[0].path)
 }
 
 // isBeingRotated is isOnItsWayOut, but not for a file that only shares its number with another, as after compression was turned on or off.
@@ -116,9 +140,50 @@ type gap struct {
 	older  []*file
 }
 
+// An openGap is a gap that the shipper found too soon to judge. Moved is as gap.moved, in Unix nanoseconds.
+type openGap struct {
+	Number int
+	Moved  int64
+}
+
+// gapAt returns the gap at number n of a numbering that starts at first.
+func (s *inventory) gapAt(n, first int) gap {
+	g := gap{number: n}
+	for _, f := range s.files {
+		if number := s.source.numberOf(f.path); f.live || f.unlisted || number < 0 {
+			continue
+		} else if number > n {
+			g.older = append(g.older, f)
+		} else if number == n-1 && n > first {
+			g.newer = f
+		}
+	}
+	return g
+}
+
+// admitGap ends what the outbox knows of the numbers, so that one gap is admitted once.
+func (s *shipper) admitGap(inventory *inventory) error {
+	if err := s.source.checkStill(inventory.series); err != nil {
+		return err
+	}
+	s.outbox.Numbering, s.outbox.Gap = uneven, openGap{}
+	return s.noteVanished("a numbered file is missing that was rotated while the shipper was away, so its lines are uncounted; delete only the oldest files")
+}
+
 // noteMissingNumber admits a numbered file that was rotated and deleted while the shipper was away. It must come before any file is read.
 func (s *shipper) noteMissingNumber(inventory *inventory) error {
 	l, numbers := s.outbox, s.source.numbers(inventory.series)
+	if open := l.Gap; open.Moved != 0 {
+		moved := inventory.gapAt(open.Number, open.Number).moved()
+		if slices.Contains(numbers, open.Number) || moved.UnixNano() != open.Moved {
+			l.Gap = openGap{}
+			if err := l.commit(nil); err != nil {
+				return err
+			}
+		} else if time.Since(moved) >= keptOpenFor {
+			return s.admitGap(inventory)
+		}
+	}
 	if inventory.watched || inventory.followed || l.Numbering == uneven || len(numbers) == 0 || slices.ContainsFunc(inventory.files, inventory.isBeingRotated) {
 		return nil
 	}
@@ -130,6 +195,8 @@ func (s *shipper) noteMissingNumber(inventory *inventory) error {
 	if !s.growOlder(inventory, last) {
 		return nil
 	}
+	leftover := inventory.leftoverBelow(last)
+	numbers = slices.DeleteFunc(numbers, func(n int) bool { return n == leftover })
 	switch l.Numbering {
 	case fromZero:
 		first = 0
@@ -141,24 +208,16 @@ func (s *shipper) noteMissingNumber(inventory *inventory) error {
 		if slices.Contains(numbers, n) || n > first && !slices.Contains(numbers, n-1) {
 			continue
 		}
-		g := gap{number: n}
-		for _, f := range inventory.files {
-			if number := s.source.numberOf(f.path); f.live || f.unlisted || number < 0 {
-				continue
-			} else if number > n {
-				g.older = append(g.older, f)
-			} else if number == n-1 && n > first {
-				g.newer = f
+		switch g := inventory.gapAt(n, first); {
+		case inventory.isBridged(g):
+		case inventory.isBehindNewLive(g) || inventory.hasOutlastedRotation(g, time.Since(g.moved())):
+			return s.admitGap(inventory)
+		case l.Gap.Moved == 0 && inventory.hasOutlastedRotation(g, keptOpenFor):
+			l.Gap = openGap{n, g.moved().UnixNano()}
+			if err := l.commit(nil); err != nil {
+				return err
 			}
 		}
-		if inventory.isBridged(g) || !inventory.isBehindNewLive(g) && !inventory.hasOutlastedRotation(g) {
-			continue
-		}
-		if err := s.source.checkStill(inventory.series); err != nil {
-			return err
-		}
-		l.Numbering = uneven
-		return s.noteVanished("a numbered file is missing that was rotated while the shipper was away, so its lines are uncounted; delete only the oldest files")
 	}
 	return nil
 }
@@ -199,7 +258,8 @@ func (s *inventory) isBehindNewLive(g gap) bool {
 
 // hasOutlastedRotation shows the same without a time of birth, which copytruncate does not change. Rotation moves the files up in a moment, so
 // a gap between two of them does not last. The first number stays free while a script runs, but the live file then still has its old lines.
-func (s *inventory) hasOutlastedRotation(g gap) bool {
+// age is how long the gap has lasted.
+func (s *inventory) hasOutlastedRotation(g gap, age time.Duration) bool {
 	l, live, moved := s.outbox, s.series.live(), g.moved()
 	switch {
 	case len(g.older) == 0 || moved.UnixNano() <= l.IdleChanged:
@@ -209,9 +269,9 @@ func (s *inventory) hasOutlastedRotation(g gap) bool {
 	}):
 		return false // logrotate's copy leaves every line in the live file
 	case g.newer != nil:
-		return time.Since(moved) >= keptOpenFor || time.Since(moved) >= fileTimeTick && g.newer.changed >= moved.UnixNano()
+		return age >= keptOpenFor || age >= fileTimeTick && g.newer.changed >= moved.UnixNano()
 	}
-	return live != nil && l.Numbering != unnumbered && time.Since(moved) >= keptOpenFor && live.hasBegunSince(moved)
+	return live != nil && l.Numbering != unnumbered && age >= keptOpenFor && live.hasBegunSince(moved)
 }
 
 // hasBegunSince reports whether f has been emptied since t, or has only lines that are dated since.

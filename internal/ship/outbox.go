@@ -68,8 +68,12 @@ type header struct {
 	// Doubted means that a file has been in doubt, and no person has settled that.
 	Doubted bool `json:",omitempty"`
 	idleness
-	// Backlog has the rotated files that were new to the shipper, until it has read them to the end.
+	// Gap is a missing number that will show a loss unless a rotation under way fills it.
+	Gap openGap `json:",omitzero"`
+	// Backlog has the rotated files that were new to the shipper, and the live ones that it found while it waited, until it has read them to the end.
 	Backlog []headSum `json:",omitempty"`
+	// Moved has the files that were live, and that the server may still be writing to under a name that is not listed.
+	Moved []movedFile `json:",omitempty"`
 	// StatusAt is what the newest lines have shown of the log's format. Sampled means that it has been given a first value.
 	StatusAt places `json:",omitempty"`
 	Sampled  bool   `json:",omitempty"`

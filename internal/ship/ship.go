@@ -220,9 +220,12 @@ func (s *shipper) pollOnce(ctx context.Context) error {
 		return err
 	}
 	defer inventory.close()
-	defer s.source.keepOpen(inventory.series, func(id fileID) bool { return s.outbox.Idle && s.arrivals.isUnclosed(id) })
+	defer s.source.keepOpen(inventory, func(id fileID) bool { return s.outbox.Idle && s.arrivals.isUnclosed(id) })
 	s.reading = inventory
 	defer func() { s.reading = nil }()
+	if err := s.noteMoved(inventory); err != nil {
+		return err
+	}
 	if err := s.noteMissingNumber(inventory); err != nil {
 		return err
 	}
@@ -262,6 +265,9 @@ func (s *shipper) pollOnce(ctx context.Context) error {
 		return err
 	}
 	if err := s.noteWhereabouts(inventory); err != nil {
+		return err
+	}
+	if err := s.noteLinesInMoved(inventory); err != nil {
 		return err
 	}
 	if err := s.noteLostWrites(inventory); err != nil {
@@ -326,6 +332,9 @@ func (s *shipper) failed(err error) {
 	s.failures.Inc()
 	s.feed.note(err)
 	s.letGo()
+	if !errors.As(err, new(*doubt)) {
+		s.noteWaitingLines()
+	}
 	s.warn("cannot ship everything; will keep trying", "error", err)
 }
 

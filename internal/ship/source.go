@@ -52,6 +52,8 @@ type keptFile struct {
 	disk  *os.File
 	size  int64
 	until time.Time
+	// modified is its time at the last look that renewed until.
+	modified int64
 }
 
 // A name is one file of a log, as a folder lists it.
@@ -292,14 +294,18 @@ func (src *source) checkStill(s *series) error {
 	return nil
 }
 
-// keepOpen takes over the live file of a series that has been read, and closes the kept files that have gone quiet.
+// keepOpen takes over the live file of an inventory that has been read, and the older ones that have no requests, since late ones would make those seem new.
+// It closes the kept files that have gone quiet.
 // One with lines stays open while the server may still be using it, as when it has not been told of a rotation.
-func (src *source) keepOpen(s *series, mayBeInUse func(fileID) bool) {
-	if live := s.live(); live != nil && !live.spent {
-		if src.kept[live.id] == nil {
-			src.kept[live.id], live.borrowed = &keptFile{disk: live.disk}, true
+func (src *source) keepOpen(s *inventory, mayBeInUse func(fileID) bool) {
+	for _, f := range s.files {
+		if f.spent || !f.live && !s.awaitsRequests(f) {
+			continue
 		}
-		src.kept[live.id].until = time.Now().Add(keptOpenFor)
+		if src.kept[f.id] == nil {
+			src.kept[f.id], f.borrowed = &keptFile{disk: f.disk}, true
+		}
+		src.kept[f.id].until, src.kept[f.id].modified = time.Now().Add(keptOpenFor), f.version.Modified
 	}
 	for id, k := range src.kept {
 		if info, err := k.disk.Stat(); err == nil && info.Size() != k.size {
@@ -309,4 +315,15 @@ func (src *source) keepOpen(s *series, mayBeInUse func(fileID) bool) {
 			delete(src.kept, id)
 		}
 	}
+}
+
+// awaitsRequests reports whether f has no requests, and may have been live before the present file. A copy that has just been begun was not,
+// nor is a file that has just been wiped of any use.
+func (s *inventory) awaitsRequests(f *file) bool {
+	live := s.series.live()
+	if live == nil || f.unlisted || f.compressed() || f.version.Size >= headBytes || live.born() != 0 && f.version.Modified > live.born() {
+		return false
+	}
+	isOriginal := func(n name) bool { return !n.live && strings.HasPrefix(f.path, n.path+".") }
+	return !slices.ContainsFunc(s.names, isOriginal) && s.parser.mayBeHeader(f.head)
 }

@@ -82,6 +82,27 @@ func TestLossesThatLookLikeAnOrdinaryDayAreAdmitted(t *testing.T) {
 		w.writeLines("/a", 20)
 		w.expectTrueOrTold()
 	})
+	t.Run("that happens between two tries of a shipper that waits", func(t *testing.T) {
+		w := newWorld(t)
+		w.expectAll()
+		w.ship.failed(errors.New("the branch is down"))
+		w.writeLines("/lost", 20)
+		w.must(w.writer.Truncate(0))
+		w.writeLines("/a", 20)
+		w.ship.failed(errors.New("the branch is down"))
+		w.expectTrueOrTold()
+	})
+	t.Run("the shipper never saw the log", func(t *testing.T) {
+		w := newWorld(t)
+		w.writeLines("/a", 20)
+		w.expectAll()
+		w.stop()
+		w.logrotate("rotate 9", "create")
+		w.writeLines("/lost", 20)
+		w.must(w.writer.Truncate(0))
+		w.writeLines("/a", 20)
+		w.expectTrueOrTold()
+	})
 }
 
 func TestAShortSpellInAnotherFormatIsAdmitted(t *testing.T) {
@@ -160,6 +181,17 @@ func TestEditsThatLeaveNoTraceAreNoticed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// nginx has the same line for the host shop.example?next= and the path /cart.
+func TestAQueryWithNoPathHasOneKeyAtNginx(t *testing.T) {
+	if knownbug.Open(t, 605) {
+		return
+	}
+	w := newNginxWorld(t)
+	w.write(`10.0.0.1 - - [06/Jan/2027:14:29:31 +0000] "GET http://shop.example?next=/cart HTTP/1.1" 200 100 "-" "-" cache=HIT` + "\n")
+	w.want["shop.example/?next=/cart"] = 1
+	w.expectAll()
 }
 
 // varnishncsa's own format has the same line for the host shop.example/img and the path /b.bin.
