@@ -576,16 +576,18 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [574](bug-574-a-reload-undid-an-edit-that-changed-nothing.md) | A waiting reload undoes an edit that changed nothing |
 | [575](bug-575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd (open) |
 | [576](bug-576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers (open) |
-| [577](bug-577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait |
-| [588](bug-588-no-start-on-a-full-disk.md) | A lone coordinator did not start on a full disk |
-| [585](bug-585-a-pause-used-up-the-wait.md) | A pause used up the wait for witnesses |
-| [586](bug-586-an-older-stamp-ended-the-wait.md) | An older stamp ended the wait for witnesses for good |
-| [587](bug-587-an-empty-disk-invited-during-its-wait.md) | An empty disk confirmed invitations and joins during its wait for witnesses |
-| [589](bug-589-an-outdated-list-of-invitations.md) | An outdated coordinator listed old serial numbers |
 | [577](bug-577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait (open) |
+| [577](bug-577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait |
 | [580](bug-580-equal-requests-around-a-rotation.md) | Equal requests on both sides of a rotation were lost (open) |
 | [581](bug-581-a-rotated-log-put-back.md) | A rotated log that was put back under the live name counted twice |
 | [582](bug-582-a-log-emptied-while-the-shipper-waits.md) | A log that was emptied while the shipper waited was lost unseen |
 | [583](bug-583-a-gap-above-a-free-first-number.md) | A missing number was not admitted if the first one was free |
 | [584](bug-584-a-wait-with-no-count-of-files.md) | A waiting shipper missed a deleted file after a restart, or under `copytruncate` |
+| [585](bug-585-a-pause-used-up-the-wait.md) | A pause used up the wait for witnesses |
+| [586](bug-586-an-older-stamp-ended-the-wait.md) | An older stamp ended the wait for witnesses for good |
+| [587](bug-587-an-empty-disk-invited-during-its-wait.md) | An empty disk confirmed invitations and joins during its wait for witnesses |
+| [588](bug-588-no-start-on-a-full-disk.md) | A lone coordinator did not start on a full disk |
+| [589](bug-589-an-outdated-list-of-invitations.md) | An outdated coordinator listed old serial numbers |
+| [595](bug-595-jobs-waited-for-each-other.md) | Jobs that waited for memory waited for each other |
+| [596](bug-596-accept-roster-gave-up.md) | `accept-roster` gave up during the wait for witnesses |
 | [605](bug-605-a-query-with-no-path-at-nginx.md) | A whole URL with no path and a slash in its query gets another key at nginx (open) |

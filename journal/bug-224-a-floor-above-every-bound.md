@@ -51,3 +51,9 @@ With real processes and the same syncs, the 60 answers took 20 s before, and aft
 The cost is that an answer can wait up to a minute for a disk that crawls, where it left after 20 s or got 503. An answer that is ready with under 20 s of its time left still waits 20 s for a disk that hangs, as before.
 A disk that takes one sync at a time can still need longer than the question has, as for 200 new views at 0.4 s each. The answer must then be late or leave unsaved.
 `engine.TestADiskThatIsAMinuteBehindLeavesTheViewsThatItHasSaved` is expected to fail. One file for all of a turn's roofs would mend that, but it is a new format, and was not tried.
+
+**What the tester of the slow disk's fix found.** Progress was noted only after a group of 32 files. A disk that took one sync at a time, in 0.7 s each, was still given up after 20 s, and 40 views of 40 were unbounded after a kill.
+It is now noted after each file, and none is.
+
+**A revoked branch.** The fix of [bug 566](bug-566-a-revoked-machine-was-read.md) drops all of a branch's reports if any coordinator heard it after its revocation, also those from before. The tester of the core showed that with a cut from etcd.
+To keep the earlier ones would trust that every report has a time which coordinators agree on. The tests of that bug demand the drop, so this case has no marked test.

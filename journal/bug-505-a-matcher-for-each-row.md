@@ -48,3 +48,6 @@ Listing their branches as `over_budget` at that point was not tried. Nor are the
 **Cost.** Views and jobs have 20 MiB less: 76 instead of 96 at the least `--memory`, where a large question is therefore sooner `over_budget`. There, at most four ordinary plans run at once.
 Under about 3 GiB of `--memory` there are fewer slots for handshakes, 344 at the least. So a large fleet reconnects more slowly, and fewer sources together can take them all. The default keeps all 4,096.
 A query with over 4,096 peaks adds up its reports once more in each round.
+
+**What the tester of the charged state found.** A first-time question with k = 3 then waited out its deadline behind jobs with a long `wait`. Now a question with k up to 150 makes its plan at once.
+For that, `TestNewPlansWaitWhileTheStateOfOthersFillsTheMemory` asks for 200 rows in place of 3. The tester also found [bug 595](bug-595-jobs-waited-for-each-other.md).

@@ -2,12 +2,13 @@ package main
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 )
 
 func newAcceptRosterCommand() *cobra.Command {
-	var server serverFlags
+	server := serverFlags{patience: time.Minute}
 	var reason string
 	var dead bool
 	cmd := &cobra.Command{

@@ -14,7 +14,7 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
-// Bug 565. A coordinator holds these requests for up to 25 s while it waits for witnesses.
+// Bugs 565 and 596. A coordinator holds these requests for up to 25 s while it waits for witnesses.
 func TestChangesOutlastAWaitForWitnesses(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -29,7 +29,7 @@ func TestChangesOutlastAWaitForWitnesses(t *testing.T) {
 		t.Fatal(err)
 	}
 	var all sync.WaitGroup
-	for _, args := range [][]string{{"invite", "a"}, {"revoke", "5e1a1", "--force"}, {"roster", file}} {
+	for _, args := range [][]string{{"invite", "a"}, {"revoke", "5e1a1", "--force"}, {"roster", file}, {"accept-roster", "--reason", "gone"}} {
 		all.Go(func() {
 			if _, stdout, stderr := runAsking(t.Context(), append(args, "--server", server.URL)...); !strings.Contains(stdout+stderr, "it has waited") {
 				t.Errorf("%v: %s%s", args, stdout, stderr)

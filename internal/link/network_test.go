@@ -299,7 +299,10 @@ func must[T any](v T, err error) T {
 
 // simulate runs a test on a link whose nominal rate is its true one, until the test says otherwise.
 func simulate(t *testing.T, s shape, test func(*testing.T, *testbed)) {
+	// QUIC counts time from the start of the process. On a clock before that, a probe of an address seems to be from the future, and QUIC spins.
+	tomorrow := time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)
 	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(tomorrow))
 		bed := &testbed{t: t, authority: must(pki.Init(t.TempDir())), sockets: make(map[int]*socket)}
 		bed.up.shape, bed.up.random = s, rand.New(rand.NewPCG(1, 1))
 		bed.down.shape, bed.down.random = s, rand.New(rand.NewPCG(2, 2))
