@@ -43,12 +43,20 @@ With real processes, a script then made the revocations again within 0.1 s of th
 **Cost.** After a store has lost eight or more revocations, every branch can be unbounded until it next answers. A revoked branch can be so after any lost revocation, though its machine never came back.
 That can also follow a kill within a second of a revocation, if the next start takes over 3 minutes to come. `heard.json` has about 45 bytes for each branch, and is written when a certificate is new or revoked.
 
+**What its tester found.** The thief's key outlasted the return of the newest state in three ways.
+
+- The newest `fleet.db` was moved away and back, so it was neither a copy nor old. A start now also looks if `heard.json` is newer than that file.
+- The thief claimed a high generation, which the file that was put back did not know. Such a start now drops all saved views, and not just that branch's reports. Any branch that is away is then unbounded.
+- etcd had the revocation, and `fleet.db` was deleted or from a backup. Such a folder now holds `heard.json` against etcd's revocations too.
+
+The tests are `coordinator.TestAFleetDBThatWasMovedAwayAndBackDropsWhatWasReadMeanwhile`, `TestAThiefCannotKeepItsReportsByClaimingAHighGeneration` and `roster.TestAFolderWithoutItsLedgerVoidsWhatEtcdHasRevoked`.
+
 ## What is open
 
 A coordinator keeps what it read if it is cut off from etcd for under 2 s. Two coordinators' clocks are compared, so one that is behind keeps what it read for that long after the revocation.
 To void at every revocation would end both, but that is what left busy branches without bounds. `roster.TestAShortCutOrASlowClockKeepsNoReportOfARevokedMachine` is marked.
 
-An old disk keeps it if a person makes the revocation again before any witness has come. That looks like an ordinary revocation, and a stamp has no time to show otherwise.
+An old disk keeps it if a person makes the revocation again before any witness has come. That looks like an ordinary revocation, and a stamp has no time to show otherwise. To give it one was not tried.
 `coordinator.TestARevocationThatIsMadeAgainBeforeAnyWitnessDropsWhatWasRead` is marked.
 
 `heard.json` is written within a second of hearing a certificate for the first time, so a kill in that second can leave it out. An earlier build does not write it.

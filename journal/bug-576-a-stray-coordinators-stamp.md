@@ -7,13 +7,11 @@ So it did after a lost disk, when a new branch dialled the empty coordinator fir
 
 **Cause.** The branch has the stamp of a version 1 that the fleet never had. That is also all that shows a lost first roster.
 
-**Narrowed.** A coordinator that waits for witnesses leaves no stamp of a bare version 1. It gives no answers meanwhile, and stamps its branches as the wait ends. That ends the second case, if a witness comes in those 25 s.
-The 503 now says that such a stamp may be only a stray coordinator's, and that nothing is lost then.
-`coordinator.TestAnEmptyDiskThatAwaitsWitnessesLeavesNoStampOfItsFile` and `roster.TestAStampThatMayBeAStrayCoordinatorsIsCalledSo` show these.
+**The advice.** The 503 now says that such a stamp may be only a stray coordinator's, and that nothing is lost then (`roster.TestAStampThatMayBeAStrayCoordinatorsIsCalledSo`).
 
-**Cost.** A new fleet whose coordinator's certificate is over an hour old has no stamps until it is ready. If its disk is lost before then, the next start takes its file unquestioned.
-`TestAFirstRosterIsStampedOnceTheWaitForWitnessesEnds` holds that the stamps do come.
+**Tried, and undone.** A coordinator that waited for witnesses left no stamp of a bare version 1. That ended the second case. But its tester had a new fleet lose its disk in those 25 s, and start again on a stale file.
+Answers were then exact without a branch, for good, where they had been 503.
 
-**Why the rest stays.** A stray coordinator that takes its fleet for a new one, or has become ready, must leave stamps as any other does. The ledger has the same bytes in both cases. Undoing the fix would bring back exact answers that lack a branch for good, which is worse.
+**Why it stays.** A stray coordinator must leave stamps as any other does. The ledger has the same bytes in both cases. Undoing the fix would bring back exact answers that lack a branch for good, which is worse.
 
-**Test.** `roster.TestAStrayCoordinatorsFileStopsNoAnswers`, which is expected to fail.
+**Test.** `roster.TestAStrayCoordinatorsFileStopsNoAnswers`, and `coordinator.TestAnEmptyDiskThatAwaitsWitnessesLeavesNoStampOfItsFile`, which are expected to fail.

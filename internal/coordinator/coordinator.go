@@ -117,6 +117,8 @@ type Node struct {
 	accepted  string
 	// heardSaved is the ledger's HeardChanges as of the last heardFile.
 	heardSaved int64
+	// heardLater means that heardFile was newer than fleet.db at the start, as when that was moved away and back.
+	heardLater bool
 }
 
 // Open locks the data folder and binds both addresses. It does not wait for etcd. Run must follow.
@@ -380,8 +382,8 @@ func (n *Node) work(ctx context.Context) error {
 		if err := n.dropVoidViews(); err != nil {
 			return err
 		}
-		if len(n.doubts) > 0 {
-			n.ledger.VoidRevoked(ctx)
+		if err := n.dropRevokedViews(ctx); err != nil {
+			return err
 		}
 		group.Go(func() error {
 			n.followAccepted(saving)

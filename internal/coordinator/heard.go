@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -25,6 +26,21 @@ func (n *Node) recallHeard() {
 		n.log.Warn("cannot read which certificates the saved views came from", "error", err)
 	}
 	n.ledger.RecallHeard(heard)
+	ours, err := os.Stat(filepath.Join(n.config.Dir, heardFile))
+	ledgers, other := os.Stat(filepath.Join(n.config.Dir, roster.BoltFile))
+	n.heardLater = err == nil && other == nil && ours.ModTime().After(ledgers.ModTime())
+}
+
+// dropRevokedViews removes the saved views if a fleet.db that may have been put in has revoked a machine that they were read from.
+// To void its reports is not enough: that file does not know which generation the machine has claimed for them.
+func (n *Node) dropRevokedViews(ctx context.Context) error {
+	if len(n.doubts) == 0 && !n.heardLater || !n.ledger.VoidRevoked(ctx) {
+		return nil
+	}
+	if err := n.engine.DropSaved(); err != nil {
+		return fmt.Errorf("drop saved views: %w", err)
+	}
+	return nil
 }
 
 // saveHeard is called only by followAccepted.

@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"fmt"
+	"hash/crc32"
 	"os"
 	"testing"
 
@@ -101,4 +102,41 @@ func TestARevocationThatIsMadeAgainBeforeAnyWitnessDropsWhatWasRead(t *testing.T
 	r.branch("b1")
 	c.await("b1", client.StateUp)
 	c.wantNoPoison()
+}
+
+// That file is recent and no copy, so nothing is doubted.
+func TestAFleetDBThatWasMovedAwayAndBackDropsWhatWasReadMeanwhile(t *testing.T) {
+	r := newRig(t, 1, "a1", "b1")
+	c, b1, path := r.coordinator(0), r.branch("b1"), r.path("coordinator0/fleet.db")
+	c.await("b1", client.StateUp)
+	c.awaitReady()
+	c.stop()
+	r.check(os.Link(path, r.path("snapshot")))
+	b1.stop()
+	r.coordinator(0).revokeBefore("b1", r.serialOf("a1"))
+	r.check(os.Rename(path, r.path("newest")))
+	r.check(os.Rename(r.path("snapshot"), path))
+	thief := r.startThief()
+	c = r.coordinator(0)
+	c.awaitTop("where=region=a", "exact /poison=1000 /a=1")
+	c.top("")
+	thief.stop()
+	c.stop()
+	r.check(os.Rename(r.path("newest"), path))
+	r.coordinator(0).wantNoPoison()
+}
+
+func TestAThiefCannotKeepItsReportsByClaimingAHighGeneration(t *testing.T) {
+	r := newRig(t, 1, "a1", "b1")
+	first, a1 := r.coordinator(0), r.branch("a1")
+	first.await("a1", client.StateUp)
+	a1.stop()
+	first.stop()
+	r.check(os.MkdirAll(r.path("thief"), 0o700))
+	line := "treetop-generation-v1 7 "
+	r.check(os.WriteFile(r.path("thief/generation"), fmt.Appendf(nil, "%s%08x\n", line, crc32.ChecksumIEEE([]byte(line))), 0o600))
+	c, _, newest := readAThief(r, 0)
+	c.stop()
+	r.check(os.WriteFile(r.path("coordinator0/fleet.db"), newest, 0o600))
+	r.coordinator(0).wantNoPoison()
 }

@@ -205,12 +205,7 @@ func (f *Fleet) settle(ctx context.Context, started time.Time, away time.Duratio
 			if awaitsWitness {
 				f.cutShort.Store(true)
 			}
-			if !f.begun.Swap(true) {
-				// dueStamp may have kept it back until now.
-				for _, m := range f.Members().All {
-					m.branch.offerStamp()
-				}
-			}
+			f.begun.Store(true)
 			f.countClocks()
 			f.mu.Lock()
 			defer f.mu.Unlock()

@@ -124,10 +124,6 @@ func (s *session) dueStamp() (_ roster.Stamp, due bool) {
 	if !current || s.stamp.id == 0 || held.Version == ours.Version && held.Roster == ours.Roster && held.Revocations == ours.Revocations && held.LastClosed >= ours.LastClosed {
 		return ours, false
 	}
-	// A first roster may be only the stale file of an empty disk. Its stamp would stop all answers once the true fleet.db is back.
-	if f := s.branch.fleet; ours.IsOnlyAFile() && !f.begun.Load() && f.config.MayBeOld() && f.hasPast() {
-		return ours, false
-	}
 	// The ledger has changed since the branch showed its stamp, perhaps to a roster that was made without knowing of that one.
 	s.witness()
 	return ledger.Stamp()

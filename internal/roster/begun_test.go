@@ -54,3 +54,29 @@ func TestAnEtcdThatLacksTheFoldersLastRenewalIsJustBegun(t *testing.T) {
 		t.Error("another coordinator believes the snapshot")
 	}
 }
+
+// The copy names no seat, and mends the renewal that the other folder would have missed.
+func TestAnEtcdThatLacksARenewalOfACopiedFolderIsJustBegun(t *testing.T) {
+	etcd, folder := newMemoryStore(), newMemoryStore()
+	first := started(t, folder, etcd)
+	setRosters(t, first, "a b")
+	check(t, first.TakeSeat(t.Context()))
+	first.flush(t.Context())
+	snapshot := maps.Clone(etcd.records)
+	check(t, first.renewSeat(t.Context(), ""))
+	first.flush(t.Context())
+	copied := func() *memoryStore {
+		backup := newMemoryStore()
+		backup.records = maps.Clone(folder.records)
+		disown(backup.records)
+		return backup
+	}
+	if started(t, copied(), etcd).IsJustBegun() {
+		t.Error("a copy makes a sound etcd await witnesses")
+	}
+	etcd.records = snapshot
+	started(t, copied(), etcd)
+	if !started(t, folder, etcd).IsJustBegun() {
+		t.Error("the snapshot is believed")
+	}
+}

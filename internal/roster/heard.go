@@ -60,7 +60,8 @@ func (l *Ledger) heardWhere(test func(id uint64) bool) Heard {
 }
 
 // VoidRevoked is for a start on a fleet.db that may have been put in. It voids the reports of the machines whose revocations
-// are in that file, and were not known to the last process.
-func (l *Ledger) VoidRevoked(ctx context.Context) {
+// are in that file, and were not known to the last process. It reports whether there were any.
+func (l *Ledger) VoidRevoked(ctx context.Context) bool {
 	l.voidReports(ctx, l.revokedAtStart)
+	return len(l.revokedAtStart) > 0
 }

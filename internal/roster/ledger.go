@@ -124,6 +124,10 @@ func (l *Ledger) Load(ctx context.Context) error {
 		}
 	}
 	if l.own != l.shared {
+		// A fleet.db that is new or a copy names no seat. Its marks cannot say when the last process heard a machine.
+		if own, err := l.own.store.Load(ctx); err == nil && len(own[lastSeatKey]) == 0 {
+			l.revokedAtStart = l.heardWhere(func(id uint64) bool { return l.revoked[id] })
+		}
 		l.mend()
 		l.flush(ctx)
 		// If this fails, the next start only checks again.

@@ -162,7 +162,7 @@ func lastSeatOf(records map[string][]byte) lastSeat {
 func (l *Ledger) checkLastSeat(ctx context.Context) error {
 	own, err := l.own.store.Load(ctx)
 	last := string(own[lastSeatKey])
-	if err != nil || last == "" {
+	if err != nil || own[seatsKey] == nil {
 		return err
 	}
 	shared, err := read(ctx, l.shared.store, seatsKey)
@@ -171,10 +171,12 @@ func (l *Ledger) checkLastSeat(ctx context.Context) error {
 	}
 	ours, damaged := decodeRecord(seatsKey, own[seatsKey])
 	theirs, err := decodeRecord(seatsKey, shared[seatsKey])
-	switch err := cmp.Or(damaged, err); {
+	isLost := func(id string) bool { return theirs.Seats[id].Renewed < ours.Seats[id].Renewed }
+	// A copy names no seat, and would otherwise mend those that another folder is about to look for.
+	switch err, newest := cmp.Or(damaged, err), ours.newestSeats(); {
 	case err != nil:
 		return err
-	case theirs.Seats[last].Renewed < ours.Seats[last].Renewed:
+	case isLost(last) || len(newest) > 0 && isLost(newest[0]):
 		return l.beginAgain(ctx)
 	case theirs.Seats[last].Saved <= ours.Seats[last].Renewed:
 		return nil
