@@ -576,7 +576,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [574](bug-574-a-reload-undid-an-edit-that-changed-nothing.md) | A waiting reload undoes an edit that changed nothing |
 | [575](bug-575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd (open) |
 | [576](bug-576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers (open) |
-| [577](bug-577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait (open) |
 | [577](bug-577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait |
 | [580](bug-580-equal-requests-around-a-rotation.md) | Equal requests on both sides of a rotation were lost (open) |
 | [581](bug-581-a-rotated-log-put-back.md) | A rotated log that was put back under the live name counted twice |
@@ -591,3 +590,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [595](bug-595-jobs-waited-for-each-other.md) | Jobs that waited for memory waited for each other |
 | [596](bug-596-accept-roster-gave-up.md) | `accept-roster` gave up during the wait for witnesses |
 | [605](bug-605-a-query-with-no-path-at-nginx.md) | A whole URL with no path and a slash in its query gets another key at nginx (open) |
+| [610](bug-610-a-lost-join-left-an-old-serial.md) | After a lost join is written off, the list has an old serial number (open) |

@@ -49,5 +49,8 @@ Listing their branches as `over_budget` at that point was not tried. Nor are the
 Under about 3 GiB of `--memory` there are fewer slots for handshakes, 344 at the least. So a large fleet reconnects more slowly, and fewer sources together can take them all. The default keeps all 4,096.
 A query with over 4,096 peaks adds up its reports once more in each round.
 
-**What the tester of the charged state found.** A first-time question with k = 3 then waited out its deadline behind jobs with a long `wait`. Now a question with k up to 150 makes its plan at once.
-For that, `TestNewPlansWaitWhileTheStateOfOthersFillsTheMemory` asks for 200 rows in place of 3. The tester also found [bug 595](bug-595-jobs-waited-for-each-other.md).
+**What the tester of the charged state found.** A first-time question with k = 3 then waited out its deadline behind jobs with a long `wait`. Now a question with k up to 150 waits only for others of that size.
+At first it did not wait at all, and `TestNewPlansWaitWhileTheStateOfOthersFillsTheMemory` asked for 200 rows in place of 3. A second reader found that less strict, and it now has both. The tester also found [bug 595](bug-595-jobs-waited-for-each-other.md).
+
+The second reader also had 48 askers want 150 rows of equal counts at once, on a very busy machine. The peak was 488 to 953 MiB before the small questions were let through, and 822 to 1,264 since.
+With arrivals spread out it was lower than before. So the runs are too few to rank the builds, but the bug is larger than the table shows.

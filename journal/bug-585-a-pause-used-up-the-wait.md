@@ -12,4 +12,5 @@ A stall of over 4 s may have broken off a dial, so it sets that clock back to ze
 **Tests.** `fleet.TestAPauseDoesNotUseUpTheWaitForWitnesses`, `TestAStallBeginsTheWaitAgainUnlessItIsOver` and `TestAStreamOfStallsDoesNotMakeTheWaitEndless`. The tester's three cases now give no answer on the old roster.
 
 **Cost.** A coordinator that is stalled before it is ready takes up to 25 s more, so a question that it holds may get 503.
-After the third stall, witnesses get 25 s of running time in all, and not in one piece.
+After the third stall, each further one counts as a second of the wait. So its tester used the wait up with 24 pauses, while it held the witness back, and got answers on the old roster. That is a late witness, as in [bug 100](bug-100-a-change-without-a-witness.md).
+A pause during a start with a branch down makes that start take 10 s in place of 2.

@@ -115,15 +115,24 @@ func (s *Scheduler) holdState(j *job, bytes int) {
 }
 
 // mayMakePlan reports whether a job that holds nothing yet may make its plan. Until its last turn it waits if the others fill the memory.
-// A small question does not: its first rounds take next to nothing, and a job with a wait may keep its part for minutes.
+// A small question waits only for other small ones, since a large job with a wait may keep its part for minutes.
 func (s *Scheduler) mayMakePlan(now time.Time, j *job) bool {
-	small := !j.isUpkeep() && tierOf(j.k) == 0
-	if small || s.jobBytes+s.stateBytes <= s.jobLimit() || !now.Before(j.lastTurn()) {
+	held := s.jobBytes + s.stateBytes
+	if held > s.jobLimit() && j.isSmall() {
+		for _, other := range s.jobs {
+			if !other.isSmall() {
+				held -= other.bytes + other.state
+			}
+		}
+	}
+	if held <= s.jobLimit() || !now.Before(j.lastTurn()) {
 		return true
 	}
 	s.wakeBy(j.lastTurn())
 	return false
 }
+
+func (j *job) isSmall() bool { return !j.isUpkeep() && tierOf(j.k) == 0 }
 
 func (s *Scheduler) release(j *job) {
 	s.holdState(j, 0)

@@ -69,13 +69,19 @@ func TestAPlansStateIsCharged(t *testing.T) {
 
 func TestNewPlansWaitWhileTheStateOfOthersFillsTheMemory(t *testing.T) {
 	t.Parallel()
+	for _, k := range []int{3, 200} {
+		t.Run(fmt.Sprint(k), func(t *testing.T) { wantNewPlansToWait(t, k) })
+	}
+}
+
+func wantNewPlansToWait(t *testing.T, k int) {
 	w := newWorld(Config{NoUpkeep: true, Memory: LeastMemory})
 	w.add(100*time.Millisecond, 100_000, "west", 100)
 	all, each, most := w.record(), w.memory()/4, 0
 	w.planned = func(r *plan.Round) { r.State = each }
 	w.sent = func([]*Call) { most = max(most, w.Usage().JobBytes) }
 	for i := range 30 {
-		w.put(Question{K: 200, Cold: true, Asker: fmt.Sprint(i)})
+		w.put(Question{K: k, Cold: true, Asker: fmt.Sprint(i)})
 	}
 	w.run(10 * time.Second)
 	// The plans that are on a core have not been measured yet.
