@@ -6,6 +6,12 @@
 
 **Cause.** The format in `deploy/caches` joins the host and the target. nginx lets `?` through in a `Host` header, so a request for `/cart` with the header `shop.example?next=` has the same line. The shipper takes it for that, since otherwise a header could choose a key (bug 34).
 
-**What is left.** No reader of that format can tell the two apart. A format with the host in a field of its own could. That was not tried, since every nginx would need the new setting.
+**Fix.** `deploy/caches/nginx.conf` has a `map` that puts a slash before a target that starts with `?`. The first slash of the URL then always ends the host.
+The shipper is unchanged, so old logs and replays count as they did, and an earlier build reads the new lines rightly.
+A field of its own for the host would do the same, but needs a new rule in the outbox, and an earlier build would replay such a line under another key.
 
-**Test.** `ship.TestAQueryWithNoPathHasOneKeyAtNginx` is marked as open.
+**What is left.** A log in the earlier format, or in the short one of `treetop ship --help`. The two requests have one line there, so no reader can tell them apart.
+
+**Tests.** `ship.TestNginxPartsAQueryWithNoPathFromAForgedHost` sends both through a real nginx. `TestAQueryWithNoPathHasOneKeyAtNginx` has the earlier format, and is marked as open.
+
+**Cost.** Operators must copy the file again. nginx refuses a `map_hash_bucket_size` that comes after any `map`, so a site that sets it later must move that line up. `nginx -t` shows it.
