@@ -23,17 +23,19 @@ A tester found two more cases, with real programs.
   Now the outbox records where such a file is (`ship/moved.go`). The kernel tells the name of one that the shipper has open. One that was renamed while it was down is sought beside the live file, by its inode and its time of birth or first lines.
   Each look admits the whole lines that it has beyond its cursor, once, also if they came while the shipper was down. The record ends when the file is gone or listed, or has been quiet for a minute and the live file has lines.
   The lines are not counted, since the file may have become another shipper's log, and they would count twice.
+  If the shipper may not read the file, it goes by the size, which needs no such right. Any byte beyond the cursor is then admitted, once.
 
 A log that leaves the folder while the shipper is down cannot be found: only root may open a file by its inode, and a search of the disk has no bound. If it had lines, that look admits a loss, but no later one does.
-Nor is there a sign if the shipper may not read the file where it is now, or if it is emptied or deleted before the next look. An empty log that is renamed while the shipper is down needs a time of birth.
+Nor is there a sign if the shipper may not enter the folder where the file is now, or if the file is emptied or deleted before the next look. An empty log that is renamed while the shipper is down needs a time of birth.
 
 The outbox could note that such a file is being kept for the server, and the shipper admit a loss when it has to close it. That alarm would be false whenever the server is stopped.
 
 **Tests.** `ship.TestADeletedLogIsFollowedThroughAQuietMinute`, `TestWritesToADeletedLogAreAdmittedAfterARestart`, `TestOtherWritesInTheFolderRaiseNoAlarm` and `TestAWriteThatIsReportedLateRaisesNoAlarm`.
 For a moved log, `TestEachWriteToAMovedLogIsAdmittedOnce`, `TestWritesToAnEmptyLogUnderAnUnknownNameAreAdmittedAfterARestart`, `TestWritesToALogThatWasRenamedWhileTheShipperWasDownAreAdmitted` and `TestAMovedLogThatLosesNothingRaisesNoAlarm`.
-`TestWritesToADeletedLogWhileTheShipperIsDownAreAdmitted`, `TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted`, `TestWritesToAMovedLogThatTheShipperMayNotReadAreAdmitted` and `TestWritesToAnEmptyLogThatLeftTheFolderWhileTheShipperWasDownAreAdmitted` are marked as open.
+For an unreadable one, `TestWritesToAMovedLogThatTheShipperMayNotReadAreAdmitted` and `TestAnUnreadableMovedLogRaisesTheAlarmOnlyWhenItGrows`.
+`TestWritesToADeletedLogWhileTheShipperIsDownAreAdmitted`, `TestWritesToADeletedLogJustBeforeTheServerReopensAreAdmitted`, `TestWritesToALogInAFolderThatTheShipperMayNotEnterAreAdmitted` and `TestWritesToAnEmptyLogThatLeftTheFolderWhileTheShipperWasDownAreAdmitted` are marked as open.
 
 **Cost.** A second inotify instance for each shipper. If the server is stopped when rotation deletes its last file, that file's room is freed only when the server logs again, or when the branch refuses a batch.
-The alarm is false if somebody empties a deleted file through `/proc`, or adds to the renamed one by hand. The outbox has a new field, `Moved`, which earlier builds ignore. While the last live file is nowhere to be found and no other has lines, each look costs an `lstat` or two for each file in the folder.
+The alarm is false if somebody empties a deleted file through `/proc`, or adds to the renamed one by hand. For an unreadable file, half a line raises it too. So does another unreadable file with its name and inode, if there are no times of birth. The outbox has a new field, `Moved`, which earlier builds ignore. While the last live file is nowhere to be found and no other has lines, each look costs an `lstat` or two for each file in the folder.
 
 A tester also met the alarm for a log that was renamed to an unknown name, was written, and later got a known one. Its lines then count, but the mark stays. It was true when it was made, and the shipper cannot know that the file will come back.

@@ -20,13 +20,18 @@ An older rotated file also stood in for the deleted one, if the server wrote lat
 A tester found the same hole with no late lines: the wait began within 2 s of a rotation, so the file before the last live one was as new as the deleted one (`TestAFileThatWasRotatedJustBeforeAWaitHidesNoDeletedOne`).
 At first the files that are kept open took in a compressed copy that had just been begun, whose shredding then raised the alarm. `TestRealLogrotate` found that in one of 12,960 combinations (`TestACompressedCopyThatHasJustBeenBegunIsNotKeptOpen`).
 
-**What is left.** With no times of birth, two wiped files that had no requests at the last look can pick the same copy, and the other copy hides a loss.
-Giving each the next copy in turn was not tried. One wrong pick would move all later ones, and raise false alarms on every file system.
+With no times of birth, two wiped files that had no requests at the last look picked the same copy, and the other copy hid a loss.
+We tried giving each the next copy in turn. That found every loss, but raised a false alarm in ordinary rotation: once the first file's copy had aged out, each file took that of the next (`TestAWipedFileWhoseCopyHasAgedOutRaisesNoAlarm`, with `rotate 3` and `rotate 4`).
+So the next copy is left out only if it too was last written before the first wiping. `delaycompress` wipes that file before it makes the new live one, so no arrival is that old.
+
+**What is left.** With no times of birth, the second wiped file's copy still hides a loss if the server wrote to that file after its rotation.
+The oldest compressed file is then from before the first wiping and the next from after it, just as when a copy has aged out and nothing is lost.
 
 A stopped shipper cannot tell that a live file which it never saw was deleted. That has a twin, and is a case of [bug 474](bug-474-a-file-deleted-out-of-turn.md).
 
 **Tests.** `ship.TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted`, `TestAFileThatIsDeletedDuringTheFirstBatchOfTheOneBeforeIsAdmitted` and `TestAFileThatIsDeletedAfterOneWithNoRequestsIsAdmitted`. For `shred`, `TestShreddingWhileTheShipperWaitsRaisesNoAlarm`, `TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted` and `TestAnEmptyLogWithTheTimeOfAShreddedOneRaisesNoAlarm`.
-Two cases of `TestLateLinesInAnOlderFileHideNoDeletedOne` are marked as open where there are no times of birth. We ran these tests with a build that reads none, too.
+`TestLateLinesInAnOlderFileHideNoDeletedOne` is for late lines. `TestTwoWipedFilesWithNoTimesOfBirthHideNoDeletedOne` hides the times of birth from the shipper.
+`TestAWipedFileWithLinesFromAfterItsRotationHidesNoDeletedOne` is marked as open.
 
 **Cost.** The alarm is false if the deleted file was empty, or if the live file is both rotated and replaced by an edit between two looks. So it is if the next file is compressed within the same tick of the clock as the wiping.
 It is false too if a new file begins with all the first lines of any known stretch, which needs a log without times. Each rotated file that has no requests stays open, until a minute after it is deleted.

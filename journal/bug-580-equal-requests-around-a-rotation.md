@@ -9,13 +9,22 @@
 **Fix.** A copy is younger than its original (`ship/twin.go`). A rotated file is the live one's twin if both begin with the same requests of one moment, and it was live at the last look, or is older and was written until the live file came.
 A twin does not share the live file's cursor, nor the live file a twin's, whichever the shipper meets first.
 
-**What is left.**
+If the shipper is away until the next rotation, both files are rotated. They are then compared with each other (`rotatedTwins`). They are twins if the younger is plain, older than the live file and longer than the other, and no third file begins like them.
+That rule alone counted lines twice after `copy` and then `renamecopy`, which leaves two copies of one file. So the older must also have been live at the last look, or the younger must have been written for 2 s.
+The younger's cursor records its inode, so that a kill between the two files changes nothing.
 
-- With `copytruncate` the rotated file is a copy. The files are then as after logrotate's `copy`, or as between the two steps of `copytruncate`, where counting both would count twice.
-- With no times of birth nothing shows which file is older.
-- If the shipper is away until the next rotation, both files are rotated, and it takes one for a copy of the other. Comparing two rotated files was not tried. A compressed one has no birth of its own, and a spare copy would count twice.
+**What is left.** In each case a day with no repeated line leaves the same files. A shipper that counted both would count twice on that day, and one that admitted a loss would raise a false alarm.
 
-**Tests.** `ship.TestEqualRequestsOnBothSidesOfARotationAreCounted`, `TestLateEqualRequestsInARotatedFileAreCounted` and `TestACopyOfOneSecondsRequestsIsNoTwin`.
-`TestEqualRequestsAroundCopytruncateOrBeforeASecondRotationAreCounted` is marked as open.
+- `copytruncate`. One day has 100 equal lines, a copy, a truncation and 150 more. Another has 100, logrotate's `copy` and 50 more. Both leave a copy of 100 lines, and a live file of 150 with its old inode and birth. The times of writing can be the same too.
+  inotify reports a truncation as a write, and merges writes in a row. Only a look between the truncation and the 100th new line, at a file whose lines the shipper knows, sees a difference.
+- No times of birth. A stopped shipper finds the same two texts after a renaming as after `copy`. The inodes differ: after a renaming the rotated file has the one that was live.
+  But so has a copy that is made after that file was deleted, since ext4 gives a freed inode to the next file. So an inode with no birth is no proof. We did not build a rule on it.
+- Two rotated files, of which the younger is no longer than the older. It is then just what a whole or half-made copy of the older is, as `renamecopy` makes.
+- Two rotated files, of which the younger is compressed. It has lost its birth, and the two are as after `copy` and a later rotation. So they are if the older is compressed, and the younger was written for under 2 s.
+  A compressed file also cannot show that it is the older if the server wrote to it after the next one was made.
+
+**Tests.** `ship.TestEqualRequestsOnBothSidesOfARotationAreCounted`, `TestLateEqualRequestsInARotatedFileAreCounted`, `TestEqualRequestsInTwoRotatedFilesAreCounted`, `TestACopyOfOneSecondsRequestsIsNoTwin` and `TestRotatedCopiesOfOneSecondsRequestsAreNoTwins`.
+`TestEqualRequestsInAShorterOrCompressedRotatedFileAreCounted`, `TestEqualRequestsAroundARotationAreCountedWithNoTimesOfBirth` and one case of `TestEqualRequestsAroundCopytruncateOrBeforeASecondRotationAreCounted` are marked as open.
 
 **Cost.** Lines of one second count twice if a person renames the unread live file that has only those, and copies it back. While the live file has a twin, each look compares the two.
+Each look compares the first lines of the rotated files with each other, and reads those of a compressed one whose time fits. A cursor has a new field, `Twin`, which earlier builds ignore.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,14 +98,120 @@ func TestACopyOfOneSecondsRequestsIsNoTwin(t *testing.T) {
 	}
 }
 
-// The files are as after logrotate's copy, which leaves the lines in the live file.
-func TestEqualRequestsAroundCopytruncateOrBeforeASecondRotationAreCounted(t *testing.T) {
+// Bug 580. The shipper is away until both files have been rotated, and is killed at each of its calls in turn.
+func TestEqualRequestsInTwoRotatedFilesAreCounted(t *testing.T) {
+	t.Parallel()
+	for _, packing := range []string{"nocompress", "compress\ndelaycompress"} {
+		for _, n := range [][2]int{{1, 1}, {2, 100}, {100, 150}} {
+			for name, before := range map[string]func(*world){"no look": nothing, "a look before": (*world).expectAll} {
+				for _, olderFirst := range []bool{false, true} {
+					t.Run(fmt.Sprint(packing, ", ", n, ", ", name, ", ", olderFirst), func(t *testing.T) {
+						t.Parallel()
+						w := newQuietWorld(t, "create", packing)
+						if olderFirst {
+							w.config.Rotated = []string{"access.log.2*", "access.log.*"}
+						}
+						w.stop()
+						w.ask(60, n[0])
+						before(w)
+						w.stop()
+						w.rotateAfterATick("create", packing)
+						w.ask(60, n[1])
+						w.ask(61, 20)
+						if packing != "nocompress" {
+							w.must(os.Chtimes(w.path(""), time.Time{}, time.Now().Add(fileTimeTick)))
+						}
+						w.rotateAfterATick("create", packing)
+						for kill := range 12 {
+							w.during = func() bool { kill--; return kill == -1 }
+							w.must(w.poll())
+						}
+						w.during = func() bool { return false }
+						for second := 62; second < 65; second++ {
+							w.expectAll()
+							w.stop()
+							w.ask(second, 20)
+							w.expectAll()
+							w.rotateAfterATick("create", packing)
+						}
+						w.restore(0)
+						w.expectAll()
+						w.expectAdmitted(false)
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestRotatedCopiesOfOneSecondsRequestsAreNoTwins(t *testing.T) {
+	t.Parallel()
+	for _, ways := range []string{"copy copy", "copy copytruncate", "copy create", "copy copy create", "copy renamecopy", "copy create create", "create spare create"} {
+		for _, packing := range []string{"nocompress", "compress\ndelaycompress"} {
+			t.Run(ways+", "+packing, func(t *testing.T) {
+				t.Parallel()
+				w := newQuietWorld(t, "create", packing)
+				w.stop()
+				second := 60
+				for way := range strings.FieldsSeq(ways) {
+					if way == "spare" {
+						w.put("-20270101", w.content(".1"))
+						continue
+					}
+					w.ask(second, 30)
+					w.rotateAfterATick(way, packing)
+					if way == "create" {
+						second++
+					}
+				}
+				w.expectAll()
+				w.expectAll()
+			})
+		}
+	}
+}
+
+// A file that is no longer than the one before it may be a copy of that, and a compressed one has no birth of its own.
+func TestEqualRequestsInAShorterOrCompressedRotatedFileAreCounted(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, 580) {
 		return
 	}
+	for packing, n := range map[string]int{"nocompress": 100, "compress": 150} {
+		t.Run(packing, func(t *testing.T) {
+			w := newQuietWorld(t, "create", packing)
+			w.stop()
+			for _, n := range []int{100, n} {
+				w.ask(60, n)
+				w.rotateAfterATick("create", packing)
+			}
+			w.expectTruth()
+		})
+	}
+}
+
+func TestEqualRequestsAroundARotationAreCountedWithNoTimesOfBirth(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 580) {
+		return
+	}
+	w := newQuietWorld(t, "create")
+	hideBirths(t)
+	w.expectAll()
+	w.ask(60, 100)
+	w.rotateAfterATick("create")
+	w.ask(60, 150)
+	w.expectTruth()
+}
+
+// The files are as after logrotate's copy, which leaves the lines in the live file.
+func TestEqualRequestsAroundCopytruncateOrBeforeASecondRotationAreCounted(t *testing.T) {
+	t.Parallel()
 	for way, rotations := range map[string]int{"copytruncate": 1, "create": 2} {
 		t.Run(way, func(t *testing.T) {
+			if way == "copytruncate" && knownbug.Open(t, 580) {
+				return
+			}
 			w := newQuietWorld(t, way)
 			w.ask(60, 100)
 			w.rotateAfterATick(way)

@@ -198,7 +198,11 @@ func (s *inventory) wasLiveBefore(f *file) bool {
 			wiped := len(kept.head) == 0 && written != s.outbox.IdleModified
 			copied := written
 			if wiped && info.Size() == 0 && info.Sys().(*syscall.Stat_t).Ctim.Nano()-written < int64(fileTimeTick) {
-				copied = s.timeBeforeWiping(kept, written)
+				copied = s.timeBeforeWiping(kept, written, s.source.kept[kept.id].modified)
+				// With no times of birth, two wiped files can pick one copy. The other is the next, if that too is older than the first wiping.
+				if kept.born() == 0 && f.version.Modified < written && s.isWipedAfter(written) && f.version.Modified == s.timeBeforeWiping(kept, written, copied+1) {
+					return true
+				}
 			}
 			return startsWith(kept.head) || f.version.Modified == copied || wiped && f.born() != 0 && f.born() <= written
 		}) ||
@@ -206,18 +210,26 @@ func (s *inventory) wasLiveBefore(f *file) bool {
 }
 
 // timeBeforeWiping returns the time of the copy of a file that was emptied just as it was deleted. Of the compressed files that hold
-// no other file's stretch, that is the oldest to have been written since the shipper last saw the file in use.
-func (s *inventory) timeBeforeWiping(kept *file, wiped int64) int64 {
+// no other file's stretch, that is the oldest to have been written since from, when the shipper last saw the file in use.
+func (s *inventory) timeBeforeWiping(kept *file, wiped, from int64) int64 {
 	oldest := wiped
 	for _, f := range s.files {
 		ofAnother := func(c *cursor) bool {
 			return c.Inode != kept.id.inode && (c.finishedIn(f) || c.beginsLike(f) && !s.parser.mayBeHeader(c.Head))
 		}
-		if f.compressed() && f.version.Modified >= s.source.kept[kept.id].modified && !slices.ContainsFunc(s.outbox.cursors, ofAnother) {
+		if f.compressed() && f.version.Modified >= from && !slices.ContainsFunc(s.outbox.cursors, ofAnother) {
 			oldest = min(oldest, f.version.Modified)
 		}
 	}
 	return oldest
+}
+
+// isWipedAfter reports whether the file that was live at the last look has been deleted and wiped after t.
+func (s *inventory) isWipedAfter(t int64) bool {
+	return slices.ContainsFunc(s.files, func(f *file) bool {
+		info := deleted(f.disk)
+		return f.unlisted && f.id.inode == s.outbox.IdleInode && len(f.head) == 0 && info != nil && info.ModTime().UnixNano() > t
+	})
 }
 
 // isLink reports whether path is a second name for a file.

@@ -29,6 +29,8 @@ type cursor struct {
 	Head   []byte // headOf the text before Offset
 	Tail   []byte // tailOf the text before Offset
 	Inode  uint64 // of the live file in which it was written, or 0 if that was never seen
+	// Twin is the inode of the file in which it was written, if that was first seen as the younger of two rotated twins.
+	Twin uint64 `json:",omitempty"`
 	// Rotated means that it has been seen in a rotated file while the live file did not hold it.
 	Rotated bool
 	// Held means that the server had not closed that file at the last look, so it may have gained more lines.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -471,9 +470,6 @@ func TestLateLinesInAnOlderFileHideNoDeletedOne(t *testing.T) {
 		for older, begin := range map[string]func(*world){"lines": func(w *world) { w.writeLines("/old", 20) }, "empty": nothing, "a header": logs(fileHeader)} {
 			for _, idle := range []bool{false, true} {
 				t.Run(fmt.Sprint(packing, ", ", older, ", ", idle), func(t *testing.T) {
-					if idle && older != "lines" && strings.HasPrefix(packing, "shred") && sight(t.TempDir()).born.Sec == 0 && knownbug.Open(t, 551) {
-						return // without times of birth, one copy passes for that of both wiped files
-					}
 					w := newWorld(t)
 					begin(w)
 					w.expectAll()

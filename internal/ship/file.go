@@ -93,7 +93,7 @@ func open(n name) (*file, error) {
 	return f, nil
 }
 
-func (f *file) inspect() error {
+func (f *file) stat() error {
 	info, err := f.disk.Stat()
 	if err != nil {
 		return err
@@ -102,6 +102,13 @@ func (f *file) inspect() error {
 	}
 	f.version = version{f.id.inode, info.Size(), info.ModTime().UnixNano()}
 	f.changed = info.Sys().(*syscall.Stat_t).Ctim.Nano()
+	return nil
+}
+
+func (f *file) inspect() error {
+	if err := f.stat(); err != nil {
+		return err
+	}
 	// A web client may choose how a log starts, so a magic number alone does not make a file compressed.
 	if f.live && !compressedName.MatchString(f.path) {
 		return nil

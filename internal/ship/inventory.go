@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,6 +43,8 @@ type inventory struct {
 	// copyGone means that since the last look the live file, which had no line, has been copied more often than there are copies left.
 	copyGone bool
 	parser   *parser
+	// twins is nil until rotatedTwins has found them.
+	twins map[*file]*file
 }
 
 // A doubt is a file of which the shipper cannot tell what it has counted.
@@ -112,7 +115,7 @@ func (s *inventory) cursorFor(f *file) (*cursor, error) {
 			if s.isPutBack(c, f) {
 				rival = cmp.Or(rival, c)
 			}
-		case reach == differs && shareLittle(c, f), !f.live && s.isOlderThan(f, c):
+		case reach == differs && shareLittle(c, f), !f.live && (s.isOlderThan(f, c) || s.isOfRotatedTwin(c, f)):
 		case f.live && reach == whole && c.Inode == f.id.inode:
 			return c, nil
 		case s.contradicts(f, c, reach):
@@ -131,6 +134,9 @@ func (s *inventory) cursorFor(f *file) (*cursor, error) {
 		return nil, err
 	}
 	c := cmp.Or(best, newCursor(f))
+	if c.ID == 0 && slices.Contains(slices.Collect(maps.Values(s.rotatedTwins())), f) {
+		c.Twin = f.id.inode
+	}
 	if other, err := s.countedIn(f, c); err != nil {
 		return nil, err
 	} else if other != nil {

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A movedFile was live, and now has a name that the shipper does not list, so the server may still be writing to it.
@@ -80,8 +82,11 @@ func (s *shipper) noteLinesInMoved(inventory *inventory) error {
 		}
 		f, err := m.find()
 		if f != nil {
-			m.Path, m.Head = f.path, sumOf(f.head)
-			if l.hasLinesBeyond(f, m.Admitted) {
+			m.Path = f.path
+			if f.hasHead {
+				m.Head = sumOf(f.head)
+			}
+			if l.hasLinesBeyond(f, m) {
 				m.Admitted, lost = f.version.Size, true
 				s.vanished.Inc()
 				s.warn("the server has written to a log that was moved away, so those lines are uncounted; have it open its log again, or give --rotated", "file", f.path)
@@ -107,12 +112,16 @@ func (l *outbox) setMoved(moved []movedFile) error {
 	return l.commit(nil)
 }
 
-// hasLinesBeyond reports whether an uncounted line of f ends after offset.
-func (l *outbox) hasLinesBeyond(f *file, offset int64) bool {
+// hasLinesBeyond reports whether an uncounted line of f ends after what m has admitted. If f may not be read, any byte is taken for a line.
+func (l *outbox) hasLinesBeyond(f *file, m movedFile) bool {
+	offset := m.Admitted
 	for _, c := range l.cursors {
-		if c.beginsLike(f) {
+		if c.beginsLike(f) || !f.hasHead && (c.writtenIn(f) && !c.Rotated || m.Head.Size > 0 && m.Head.begins(&file{head: c.Head})) {
 			offset = max(offset, c.Offset)
 		}
+	}
+	if !f.hasHead {
+		return f.version.Size > offset
 	}
 	text, _ := f.read(max(offset, f.begin), chunkBytes) // the next look tries again
 	return bytes.Contains(text, newline)
@@ -144,10 +153,26 @@ func (m movedFile) openAt(path string) (*file, error) {
 		return nil, err
 	}
 	f, err := open(name{path: path, id: idOf(info)})
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) && (m.Born != 0 || path == m.Path) {
+		return m.openUnreadable(name{path: path, id: idOf(info)})
+	} else if err != nil {
 		return nil, err
 	}
 	if err := f.readHead(); err != nil || f.compressed() || m.Born != 0 && f.born() != m.Born || m.Head.Size > 0 && !m.Head.begins(f) {
+		f.close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// openUnreadable returns a file that has a size and times, but no head.
+func (m movedFile) openUnreadable(n name) (*file, error) {
+	disk, err := os.OpenFile(n.path, unix.O_PATH, 0)
+	if err != nil {
+		return nil, err
+	}
+	f := &file{name: n, disk: disk}
+	if err := f.stat(); err != nil || m.Born != 0 && f.born() != m.Born {
 		f.close()
 		return nil, err
 	}

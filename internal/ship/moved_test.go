@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/internal/knownbug"
 )
@@ -122,12 +125,60 @@ func TestWritesToAnEmptyLogThatLeftTheFolderWhileTheShipperWasDownAreAdmitted(t 
 	w.expectTruth()
 }
 
-// The shipper knows where the file is, but cannot tell whether it has gained whole lines.
-func TestWritesToAMovedLogThatTheShipperMayNotReadAreAdmitted(t *testing.T) {
+// Bug 550.
+func TestAnUnreadableMovedLogRaisesTheAlarmOnlyWhenItGrows(t *testing.T) {
+	t.Parallel()
+	for name, seen := range map[string]func(*world){
+		"seen":       (*world).expectAll,
+		"late lines": func(w *world) { w.writeLines("/late", 3); w.expectAll() },
+		"unseen":     nothing,
+	} {
+		for _, lines := range []int{0, 3, 200} {
+			t.Run(fmt.Sprint(name, ", ", lines), func(t *testing.T) {
+				w := newRotatedWorld(t, lines)
+				if name == "unseen" && sight(w.path("")).born.Sec == 0 {
+					knownbug.Lacks(t, "this file system has no times of birth")
+				}
+				path := w.moveAway("access.log.old")
+				seen(w)
+				w.stop()
+				w.must(os.Chmod(path, 0))
+				runtime.LockOSThread() // the thread ends with the test
+				w.must(unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0]))
+				if name == "unseen" {
+					w.expectAlarms(1) // the file has vanished from the log, as a readable one would have
+				}
+				for range 2 {
+					w.expectAlarms(0)
+					w.writeLines("/hot", 1)
+					w.expectAlarms(1)
+					w.stop()
+				}
+			})
+		}
+	}
+}
+
+// The shipper cannot even see the file's size.
+func TestWritesToALogInAFolderThatTheShipperMayNotEnterAreAdmitted(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, 550) {
 		return
 	}
+	w := newRotatedWorld(t, 20)
+	dir := filepath.Dir(w.moveAway("elsewhere/access.log"))
+	w.expectAll()
+	w.stop()
+	w.must(os.Chmod(dir, 0))
+	defer func() { w.must(os.Chmod(dir, 0o700)) }()
+	w.writeLines("/hot", 20)
+	w.must(withoutPrivileges(w.poll))
+	w.expectAdmitted(true)
+}
+
+// Bug 550.
+func TestWritesToAMovedLogThatTheShipperMayNotReadAreAdmitted(t *testing.T) {
+	t.Parallel()
 	w := newRotatedWorld(t, 20)
 	path := w.moveAway("access.log.old")
 	w.expectAll()

@@ -15,16 +15,75 @@ func (s *inventory) twin() *file {
 		return nil
 	}
 	for _, f := range s.files {
-		if f.live || f.spent || !s.cameBefore(f, live) || f.readHead() != nil || f.begin != live.begin || !agree(f.head, live.head) {
-			continue
-		}
-		common := f.head[:min(len(f.head), len(live.head))]
-		last := common[bytes.LastIndexByte(bytes.TrimSpace(common), '\n')+1:]
-		if !s.parser.mayBeHeader(common) && (timeOf(last) != "" || !spansMoments(common)) && sharedMoments(live, f) <= 1 {
+		if !f.live && !f.spent && s.cameBefore(f, live) && s.shareOneMoment(f, live) {
 			return f
 		}
 	}
 	return nil
+}
+
+// shareOneMoment reports whether two files begin with the same requests, which are all of one moment.
+func (s *inventory) shareOneMoment(f, younger *file) bool {
+	if f.readHead() != nil || f.begin != younger.begin || !agree(f.head, younger.head) {
+		return false
+	}
+	common := f.head[:min(len(f.head), len(younger.head))]
+	last := common[bytes.LastIndexByte(bytes.TrimSpace(common), '\n')+1:]
+	return !s.parser.mayBeHeader(common) && (timeOf(last) != "" || !spansMoments(common)) && sharedMoments(younger, f) <= 1
+}
+
+// rotatedTwins returns the twins of which both have been rotated, as the younger for each older.
+//
+// A copy of the older would be younger too, but not longer. The later of two copies of one file may be both. So there must be no third
+// file like them, and either the older was live at the last look, or the younger was written for longer than a copy takes.
+func (s *inventory) rotatedTwins() map[*file]*file {
+	live := s.series.live()
+	if s.twins != nil || live == nil {
+		return s.twins
+	}
+	s.twins = map[*file]*file{}
+	for _, younger := range s.files {
+		if younger.live || younger.unlisted || younger.compressed() || len(younger.head) == 0 {
+			continue
+		}
+		born := younger.born()
+		if born == 0 || born >= live.born() {
+			continue
+		}
+		var alike []*file
+		for _, f := range s.files {
+			// A finished file has no head until it is read, which is worth it only if its time fits.
+			if f != younger && !f.unlisted && (f.hasHead || f.version.Modified > born-int64(fileTimeTick) && f.readHead() == nil) && agree(f.head, younger.head) {
+				alike = append(alike, f)
+			}
+		}
+		if len(alike) != 1 || !s.cameBefore(alike[0], younger) || !s.shareOneMoment(alike[0], younger) || s.outbox.mayBeInBackup(alike[0], live) {
+			continue
+		}
+		older := alike[0]
+		wasLive := older.id.inode == s.outbox.IdleInode && older.born() == s.outbox.IdleBorn
+		if !wasLive && younger.version.Modified < born+int64(fileTimeTick) {
+			continue
+		}
+		if more, err := older.read(younger.version.Size-1, 1); err == nil && len(more) == 0 {
+			s.twins[older] = younger
+		}
+	}
+	return s.twins
+}
+
+// isOfRotatedTwin reports whether c, which f begins like, is the stretch of f's twin.
+func (s *inventory) isOfRotatedTwin(c *cursor, f *file) bool {
+	for older, younger := range s.rotatedTwins() {
+		ofYounger := c.writtenIn(younger) || c.Twin == younger.id.inode
+		if f == older {
+			return ofYounger
+		} else if f == younger && !ofYounger {
+			reach, _ := c.reachOf(older) // a file that cannot be read shows nothing
+			return reach == whole
+		}
+	}
+	return false
 }
 
 // cameBefore reports whether rotation has put the live file in the place of f. Either f was live at the last look, or it
