@@ -13,18 +13,20 @@ If the shipper is away until the next rotation, both files are rotated. They are
 That rule alone counted lines twice after `copy` and then `renamecopy`, which leaves two copies of one file. So the older must also have been live at the last look, or the younger must have been written for 2 s.
 The younger's cursor records its inode, so that a kill between the two files changes nothing.
 
+With no times of birth, a running shipper goes by the file that it has kept open since it was live. No other file can have that inode. A compressed copy of it is known by its time.
+
 **What is left.** In each case a day with no repeated line leaves the same files. A shipper that counted both would count twice on that day, and one that admitted a loss would raise a false alarm.
 
 - `copytruncate`. One day has 100 equal lines, a copy, a truncation and 150 more. Another has 100, logrotate's `copy` and 50 more. Both leave a copy of 100 lines, and a live file of 150 with its old inode and birth. The times of writing can be the same too.
   inotify reports a truncation as a write, and merges writes in a row. Only a look between the truncation and the 100th new line, at a file whose lines the shipper knows, sees a difference.
-- No times of birth. A stopped shipper finds the same two texts after a renaming as after `copy`. The inodes differ: after a renaming the rotated file has the one that was live.
-  But so has a copy that is made after that file was deleted, since ext4 gives a freed inode to the next file. So an inode with no birth is no proof. We did not build a rule on it.
+- No times of birth, and a shipper that was stopped or is away until the next rotation. It finds the same two texts after a renaming as after `copy`. The inodes differ: after a renaming the rotated file has the one that was live.
+  But so has a copy that is made after that file was deleted, since ext4 gives a freed inode to the next file. So an inode with no birth is no proof, unless the file has stayed open.
 - Two rotated files, of which the younger is no longer than the older. It is then just what a whole or half-made copy of the older is, as `renamecopy` makes.
 - Two rotated files, of which the younger is compressed. It has lost its birth, and the two are as after `copy` and a later rotation. So they are if the older is compressed, and the younger was written for under 2 s.
   A compressed file also cannot show that it is the older if the server wrote to it after the next one was made.
 
-**Tests.** `ship.TestEqualRequestsOnBothSidesOfARotationAreCounted`, `TestLateEqualRequestsInARotatedFileAreCounted`, `TestEqualRequestsInTwoRotatedFilesAreCounted`, `TestACopyOfOneSecondsRequestsIsNoTwin` and `TestRotatedCopiesOfOneSecondsRequestsAreNoTwins`.
-`TestEqualRequestsInAShorterOrCompressedRotatedFileAreCounted`, `TestEqualRequestsAroundARotationAreCountedWithNoTimesOfBirth` and one case of `TestEqualRequestsAroundCopytruncateOrBeforeASecondRotationAreCounted` are marked as open.
+**Tests.** `ship.TestEqualRequestsOnBothSidesOfARotationAreCounted`, `TestLateEqualRequestsInARotatedFileAreCounted`, `TestEqualRequestsInTwoRotatedFilesAreCounted`, `TestARunningShipperCountsEqualRequestsWithNoTimesOfBirth`, `TestACopyOfOneSecondsRequestsIsNoTwin` and `TestRotatedCopiesOfOneSecondsRequestsAreNoTwins`.
+`TestEqualRequestsInAShorterOrCompressedRotatedFileAreCounted`, `TestAStoppedShipperCountsEqualRequestsWithNoTimesOfBirth` and one case of `TestEqualRequestsAroundCopytruncateOrBeforeASecondRotationAreCounted` are marked as open.
 
 **Cost.** Lines of one second count twice if a person renames the unread live file that has only those, and copies it back. While the live file has a twin, each look compares the two.
 Each look compares the first lines of the rotated files with each other, and reads those of a compressed one whose time fits. A cursor has a new field, `Twin`, which earlier builds ignore.

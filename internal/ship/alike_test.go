@@ -190,7 +190,7 @@ func TestEqualRequestsInAShorterOrCompressedRotatedFileAreCounted(t *testing.T) 
 	}
 }
 
-func TestEqualRequestsAroundARotationAreCountedWithNoTimesOfBirth(t *testing.T) {
+func TestAStoppedShipperCountsEqualRequestsWithNoTimesOfBirth(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, 580) {
 		return
@@ -198,6 +198,7 @@ func TestEqualRequestsAroundARotationAreCountedWithNoTimesOfBirth(t *testing.T) 
 	w := newQuietWorld(t, "create")
 	hideBirths(t)
 	w.expectAll()
+	w.stop()
 	w.ask(60, 100)
 	w.rotateAfterATick("create")
 	w.ask(60, 150)

@@ -120,3 +120,42 @@ func TestAWipedFileWithLinesFromAfterItsRotationHidesNoDeletedOne(t *testing.T) 
 	w.remove(".1")
 	w.expectTruth()
 }
+
+// Bug 580.
+func TestARunningShipperCountsEqualRequestsWithNoTimesOfBirth(t *testing.T) {
+	t.Parallel()
+	looks := (*world).expectAll
+	for _, way := range []string{"create", "copy"} {
+		for _, packing := range []string{"compress\ndelaycompress", "compress"} {
+			for _, n := range [][2]int{{1, 1}, {2, 100}, {100, 150}, {150, 100}} {
+				for name, steps := range map[string][2]func(*world){"no look": {nothing, nothing}, "a look before": {looks, nothing}, "a look after": {nothing, looks}} {
+					t.Run(fmt.Sprint(way, ", ", packing, ", ", n, ", ", name), func(t *testing.T) {
+						t.Parallel()
+						hideBirths(t)
+						w := newNginxWorld(t)
+						w.ask(0, 1)
+						w.expectAll()
+						w.rotateAfterATick("create", packing)
+						w.expectAll()
+						w.ask(60, n[0])
+						steps[0](w)
+						w.rotateAfterATick(way, packing)
+						steps[1](w)
+						w.ask(60, n[1])
+						w.expectAll()
+						for second := 61; second < 64; second++ {
+							w.stop()
+							w.expectAll()
+							w.ask(second, 20)
+							w.expectAll()
+							w.rotateAfterATick("create", packing)
+						}
+						w.restore(0)
+						w.expectAll()
+						w.expectAdmitted(false)
+					})
+				}
+			}
+		}
+	}
+}

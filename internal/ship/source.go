@@ -54,6 +54,7 @@ type keptFile struct {
 	until time.Time
 	// modified is its time at the last look that renewed until.
 	modified int64
+	wasLive  bool
 }
 
 // A name is one file of a log, as a folder lists it.
@@ -303,7 +304,7 @@ func (src *source) keepOpen(s *inventory, mayBeInUse func(fileID) bool) {
 			continue
 		}
 		if src.kept[f.id] == nil {
-			src.kept[f.id], f.borrowed = &keptFile{disk: f.disk}, true
+			src.kept[f.id], f.borrowed = &keptFile{disk: f.disk, wasLive: f.live}, true
 		}
 		src.kept[f.id].until, src.kept[f.id].modified = time.Now().Add(keptOpenFor), f.version.Modified
 	}

@@ -11,7 +11,7 @@ import (
 // twin returns the file that the server wrote to before the live one, if the two begin with the same requests of one moment. Otherwise it returns nil.
 func (s *inventory) twin() *file {
 	live := s.series.live()
-	if live == nil || live.born() == 0 {
+	if live == nil {
 		return nil
 	}
 	for _, f := range s.files {
@@ -92,6 +92,15 @@ func (s *inventory) cameBefore(f, live *file) bool {
 	written := f.version.Modified
 	// An edit also leaves a deleted file that is older than the live one, but no compressed copy of it.
 	if f.unlisted && !slices.ContainsFunc(s.files, func(other *file) bool { return other.compressed() && other.version.Modified == written }) {
+		return false
+	}
+	if live.born() == 0 {
+		// An inode shows nothing unless the shipper has kept the file open, since a copy may get that of a deleted file.
+		for id, k := range s.source.kept {
+			if info := deleted(k.disk); k.wasLive && (id == f.id || f.compressed() && info != nil && info.ModTime().UnixNano() == written) {
+				return true
+			}
+		}
 		return false
 	}
 	born := f.born()
