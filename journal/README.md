@@ -589,3 +589,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [583](bug-583-a-gap-above-a-free-first-number.md) | A missing number was not admitted if the first one was free |
 | [584](bug-584-a-wait-with-no-count-of-files.md) | A waiting shipper missed a deleted file after a restart, or under `copytruncate` |
 | [605](bug-605-a-query-with-no-path-at-nginx.md) | A whole URL with no path and a slash in its query gets another key at nginx (open) |
+| [606](bug-606-a-copied-folder-with-twins.md) | A log with a twin counted twice after its folder was copied |
+| [607](bug-607-every-empty-file-was-kept-open.md) | The shipper kept every empty rotated file open |
+| [608](bug-608-a-bookmark-that-fits-both-twins.md) | Twins counted twice after a restore under a new outbox |
+| [609](bug-609-a-gap-that-moved-up-was-forgotten.md) | A missing number was forgotten if a rotation came within a minute |

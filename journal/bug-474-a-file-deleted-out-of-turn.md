@@ -20,7 +20,7 @@ So an old file with number 0 no longer shows that the numbers are days or hours.
 
 Two more cases were closed later.
 
-- A shipper that came back within a minute of the rotation took the gap for that of a rotation under way, and read on. It now notes the gap, and admits it if it is still there after that minute.
+- A shipper that came back within a minute of the rotation took the gap for that of a rotation under way, and read on. It now notes the gap, and admits it if it is still there after that minute, or has moved up ([bug 609](bug-609-a-gap-that-moved-up-was-forgotten.md)).
 - A leftover with the deleted file's number hid the gap. That number now counts as missing if it is the only one with just such a file: one that has not moved since the last file that was read was written, and is compressed if that is not, or the other way round.
 
 **Tried and undone.** An hour with no file after `.00` raises the alarm, since `.00` passes for a leftover. We took it for hour 0 if the last file that was read was written no more hours after it than its own number, plus one.
@@ -45,4 +45,4 @@ The folder's own time shows that something was deleted, but not what, and the ne
 `TestTheOtherFilesThatAreDeletedOutOfTurnAreAdmitted`, `TestASkippedHourAfterMidnightRaisesNoAlarm`, `TestDaysThatWrapRoundAndChangeLaterRaiseNoAlarm` and `TestALeftoverHidesNotItsOwnNumberInAShortSeries` are marked as open.
 
 **Cost.** The outbox has new fields, `Numbering`, `IdleAfterNumber` and `Gap`, which earlier builds ignore. The alarm is false if the deleted file was empty, or [a rotation was abandoned](bug-486-an-abandoned-rotation.md), which now holds for `copytruncate` too.
-So it is if the shipper comes back during a `prerotate` script that runs for over a minute, of a log that was empty and has since gained lines. It is false once if logrotate's `start` is over 1, and the shipper was away for a renaming before it had noted any numbers.
+So it is if the shipper comes back during a `prerotate` script that runs for over a minute, of a log that was empty and has since gained lines (`TestAStartDuringALongPrerotateScriptRaisesNoAlarm`, marked as bug 486). It is false once if logrotate's `start` is over 1, and the shipper was away for a renaming before it had noted any numbers.

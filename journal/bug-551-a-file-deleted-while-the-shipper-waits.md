@@ -35,4 +35,4 @@ A stopped shipper cannot tell that a live file which it never saw was deleted. T
 With a build that reads no times of birth, we ran 648 combinations of `TestRealLogrotate` that rename, compress and shred. None raised this alarm. About one in 200 raised another, of [bug 110](bug-110-false-alarm-of-missed-lines.md)'s kind, with this change and without it.
 
 **Cost.** The alarm is false if the deleted file was empty, or if the live file is both rotated and replaced by an edit between two looks. So it is if the next file is compressed within the same tick of the clock as the wiping.
-It is false too if a new file begins with all the first lines of any known stretch, which needs a log without times. Each rotated file that has no requests stays open, until a minute after it is deleted.
+It is false too if a new file begins with all the first lines of any known stretch, which needs a log without times. The 16 newest rotated files that have no requests stay open, until a minute after they are deleted ([bug 607](bug-607-every-empty-file-was-kept-open.md)).

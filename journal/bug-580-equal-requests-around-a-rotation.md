@@ -19,6 +19,8 @@ With no times of birth, a running shipper goes by the file that it has kept open
 
 - `copytruncate`. One day has 100 equal lines, a copy, a truncation and 150 more. Another has 100, logrotate's `copy` and 50 more. Both leave a copy of 100 lines, and a live file of 150 with its old inode and birth. The times of writing can be the same too.
   inotify reports a truncation as a write, and merges writes in a row. Only a look between the truncation and the 100th new line, at a file whose lines the shipper knows, sees a difference.
+- `renamecopy`, `rotate 0`, or an `olddir` that is not given in `--rotated`. A tester found these. The file that was live is then deleted or out of sight, and the live one begins like it.
+  An edit that saves a new file leaves the same, as `sed -i` does. With `renamecopy` there is a copy too, which is younger than the live file, as after that edit and a `copy`.
 - No times of birth, and a shipper that was stopped or is away until the next rotation. It finds the same two texts after a renaming as after `copy`. The inodes differ: after a renaming the rotated file has the one that was live.
   But so has a copy that is made after that file was deleted, since ext4 gives a freed inode to the next file. So an inode with no birth is no proof, unless the file has stayed open.
 - Two rotated files, of which the younger is no longer than the older. It is then just what a whole or half-made copy of the older is, as `renamecopy` makes.
@@ -26,7 +28,9 @@ With no times of birth, a running shipper goes by the file that it has kept open
   A compressed file also cannot show that it is the older if the server wrote to it after the next one was made.
 
 **Tests.** `ship.TestEqualRequestsOnBothSidesOfARotationAreCounted`, `TestLateEqualRequestsInARotatedFileAreCounted`, `TestEqualRequestsInTwoRotatedFilesAreCounted`, `TestARunningShipperCountsEqualRequestsWithNoTimesOfBirth`, `TestACopyOfOneSecondsRequestsIsNoTwin` and `TestRotatedCopiesOfOneSecondsRequestsAreNoTwins`.
-`TestEqualRequestsInAShorterOrCompressedRotatedFileAreCounted`, `TestAStoppedShipperCountsEqualRequestsWithNoTimesOfBirth` and one case of `TestEqualRequestsAroundCopytruncateOrBeforeASecondRotationAreCounted` are marked as open.
+`TestEqualRequestsAroundARotationThatLeavesNoOriginalAreCounted`, `TestEqualRequestsInAShorterOrCompressedRotatedFileAreCounted`, `TestAStoppedShipperCountsEqualRequestsWithNoTimesOfBirth` and one case of `TestEqualRequestsAroundCopytruncateOrBeforeASecondRotationAreCounted` are marked as open.
+
+The fix caused [bug 606](bug-606-a-copied-folder-with-twins.md). [Bug 608](bug-608-a-bookmark-that-fits-both-twins.md) is about twins too.
 
 **Cost.** Lines of one second count twice if a person renames the unread live file that has only those, and copies it back. While the live file has a twin, each look compares the two.
 Each look compares the first lines of the rotated files with each other, and reads those of a compressed one whose time fits. A cursor has a new field, `Twin`, which earlier builds ignore.

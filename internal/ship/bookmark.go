@@ -216,7 +216,9 @@ func (s *shipper) resume(text string) error {
 			placed[i] = c
 		}
 	}
-	if marked == nil || !slices.Contains(placed, marked) {
+	inventory.parser = s.parser
+	// A place that is in the live file's twin may be in either of the two.
+	if marked == nil || !slices.Contains(placed, marked) || inventory.isInTwin(marked) {
 		return errNoBookmark
 	} else if err := s.source.checkStill(inventory.series); err != nil {
 		return err

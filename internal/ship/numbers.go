@@ -177,6 +177,11 @@ func (s *shipper) noteMissingNumber(inventory *inventory) error {
 		moved := inventory.gapAt(open.Number, open.Number).moved()
 		if slices.Contains(numbers, open.Number) || moved.UnixNano() != open.Moved {
 			l.Gap = openGap{}
+			// A rotation moves the gap up with the files.
+			g := inventory.gapAt(open.Number+1, open.Number)
+			if moved.UnixNano() != open.Moved && !slices.Contains(numbers, g.number) && len(g.older) > 0 && !inventory.isBridged(g) {
+				l.Gap = openGap{g.number, g.moved().UnixNano()}
+			}
 			if err := l.commit(nil); err != nil {
 				return err
 			}

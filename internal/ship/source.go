@@ -17,6 +17,9 @@ import (
 // keptOpenFor is how long a file that was once live stays open after it has stopped growing.
 const keptOpenFor = time.Minute
 
+// mostKeptEmpty is how many of the rotated files that have no requests stay open.
+const mostKeptEmpty = 16
+
 const (
 	compressedEnding = `\.(?:gz|zst|bz2|xz|lz4)`
 	countOrDate      = `[._-]\d[\d._:T-]*`
@@ -299,9 +302,13 @@ func (src *source) checkStill(s *series) error {
 // It closes the kept files that have gone quiet.
 // One with lines stays open while the server may still be using it, as when it has not been told of a rotation.
 func (src *source) keepOpen(s *inventory, mayBeInUse func(fileID) bool) {
-	for _, f := range s.files {
-		if f.spent || !f.live && !s.awaitsRequests(f) {
+	newest, room := slices.Clone(s.files), mostKeptEmpty
+	slices.SortFunc(newest, func(a, b *file) int { return cmp.Compare(b.version.Modified, a.version.Modified) })
+	for _, f := range newest {
+		if f.spent || !f.live && (room == 0 || !s.awaitsRequests(f)) {
 			continue
+		} else if !f.live {
+			room--
 		}
 		if src.kept[f.id] == nil {
 			src.kept[f.id], f.borrowed = &keptFile{disk: f.disk, wasLive: f.live}, true

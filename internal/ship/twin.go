@@ -113,11 +113,17 @@ func (s *inventory) cameBefore(f, live *file) bool {
 // isInTwin reports whether all of c's stretch is in the live file's twin.
 func (s *inventory) isInTwin(c *cursor) bool {
 	twin := s.twin()
-	if twin == nil || !c.beginsLike(twin) {
+	has := func(c *cursor) bool {
+		reach, _ := c.reachOf(twin) // a file that cannot be read shows nothing
+		return c.beginsLike(twin) && reach == whole
+	}
+	if twin == nil || !has(c) {
 		return false
 	}
-	reach, _ := c.reachOf(twin) // a file that cannot be read shows nothing
-	return reach == whole
+	// If the twin has a stretch of its own, the one that was live has only been given another inode, as by a copy of the folder.
+	return c != s.outbox.lastLive() || c.writtenIn(twin) || !slices.ContainsFunc(s.outbox.cursors, func(other *cursor) bool {
+		return other != c && other.Rotated && other.beginsLike(twin) && !s.parser.mayBeHeader(other.Head) && has(other)
+	})
 }
 
 // isOlderThan reports whether c is the live file's stretch, and f, which begins like it, is its twin or a copy of that.

@@ -1,0 +1,13 @@
+# Bug 608: Twins counted twice after a restore under a new outbox
+
+**How it showed.** 20 equal requests, a rotation, and 12 more in that second. A backup was taken, and the branch and the outbox were lost. After the restore the shipper went on from the bookmark, and 33 requests counted as 53.
+
+**Found by** a tester, with real programs.
+
+**Cause.** The bookmark fitted both files, and the shipper gave them one cursor. What the two had beyond it, or instead of it, then seemed new.
+
+**Fix.** A bookmark whose place is also in the live file's twin is not used.
+
+**Test.** `ship.TestABookmarkThatFitsBothTwinsCountsNothingTwice`.
+
+**Cost.** The shipper then stops until a person decides. That is a case of [bug 111](bug-111-restore-under-a-new-outbox.md), and the test's last step is marked so.
