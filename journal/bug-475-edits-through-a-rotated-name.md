@@ -18,6 +18,8 @@ Three more cases were closed later.
 - `tail -c 300 access.log > access.log.tmp` begins in the middle of a line, so 53 of 50 lines were counted. The first line may now be only the end of one. So may that of a live file which was trimmed beside its copy.
 - The doubt of a larger part ended with the next rotation. The stretch now remembers that file too.
 - A larger part that came together with a rotation was compared only with the new live file. It is now doubted if the file that was lately live has all four of its first moments.
+  A tester found that this doubted a real log after a rotation by reload, when the old workers' slow requests equalled the first of four seconds in the new file.
+  So the file that was live must have each line of its first megabyte too (`TestARotationByReloadIsNotDoubted`). A part that comes with a rotation, and has other lines as well, is therefore not doubted.
 
 **What is left.** A part that lies within one second, was picked from up to three, or has no times that the shipper can find, still counts again in these cases. Each has a twin in which the server writes the same lines twice, as it can within a second, or at any time if the lines have no times.
 

@@ -87,7 +87,7 @@ func (s *inventory) madeFrom(f *file, c *cursor) (*cursor, error) {
 			continue // only a file that was lately live is trimmed into a new one
 		}
 		for _, rotated := range s.rotatedCopies(other) {
-			if !f.live && f != rotated && sharedMoments(f, rotated) == comparedMoments {
+			if !f.live && f != rotated && sharedMoments(f, rotated) == comparedMoments && hasOnlyLinesOf(f, rotated) {
 				return s.notePicked(f, other)
 			}
 			if found, err := startsInside(f, rotated, other.Offset); found || err != nil {

@@ -131,3 +131,40 @@ func TestAStartDuringALongPrerotateScriptRaisesNoAlarm(t *testing.T) {
 	w.must(w.poll())
 	w.later(w.expectTruth)
 }
+
+// Bug 475. After a reload the old workers end their requests in the old file, and some equal the first of each second in the new one.
+func TestARotationByReloadIsNotDoubted(t *testing.T) {
+	t.Parallel()
+	w := newNginxWorld(t)
+	w.write(string(requests(0, 20, 1)))
+	w.want["/a"] = 20
+	w.expectAll()
+	w.stop()
+	w.write(string(requests(20, 25, 1)))
+	w.logrotate("rotate 9", "create")
+	w.write(string(requests(20, 70, 1)))
+	w.logrotate("rotate 9", "create")
+	w.want["/a"] += 55
+	w.expectAll()
+}
+
+// The files are as in TestARotationByReloadIsNotDoubted.
+func TestAPartWithOtherLinesThatComesWithARotationIsDoubted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 475) {
+		return
+	}
+	w := newNginxWorld(t)
+	w.write(string(requests(0, 20, 1)))
+	w.want["/a"] = 20
+	w.expectAll()
+	w.stop()
+	w.write(string(requests(20, 25, 1)))
+	w.logrotate("rotate 9", "create")
+	w.rename(".1", ".2")
+	w.put(".1", requests(20, 70, 1))
+	w.want["/a"] += 50
+	if err := w.poll(); !errors.As(err, new(*doubt)) {
+		w.expectCounted()
+	}
+}
