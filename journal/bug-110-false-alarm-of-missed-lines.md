@@ -26,3 +26,5 @@ The time of access does not help, though `touch` sets it and a truncation does n
 **The cost.** Until a retention passes, a hit ratio needs a window that starts after the alarm.
 
 The alarms that the model forbade have led to bugs [360](bug-360-noise-as-a-witness.md), [400](bug-400-an-empty-copy-was-no-copy.md) and [401](bug-401-a-live-file-was-being-shredded.md).
+
+**A rare case.** One run of all 12,960 combinations of `TestRealLogrotate` raised this alarm once, in the middle of a rotation with `nocreate`, `compress` and `shred`. It did not come again in 15 runs of that combination, and its cause was not found.
