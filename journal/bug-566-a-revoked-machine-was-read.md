@@ -51,6 +51,9 @@ That can also follow a kill within a second of a revocation, if the next start t
 
 The tests are `coordinator.TestAFleetDBThatWasMovedAwayAndBackDropsWhatWasReadMeanwhile`, `TestAThiefCannotKeepItsReportsByClaimingAHighGeneration` and `roster.TestAFolderWithoutItsLedgerVoidsWhatEtcdHasRevoked`.
 
+The next tester found that a plain kill within a second of a revocation, and a start over 3 minutes later, then dropped all views too. Now only a `fleet.db` that is new, a copy or older than `heard.json` does
+(`coordinator.TestAKillJustAfterARevocationLeavesOtherBranchesBounded`). That tester also added `fleet.TestNoReplyCountsWhileTheLedgerMayLackARevocationThatNoStampNames`.
+
 ## What is open
 
 A coordinator keeps what it read if it is cut off from etcd for under 2 s. Two coordinators' clocks are compared, so one that is behind keeps what it read for that long after the revocation.

@@ -117,8 +117,8 @@ type Node struct {
 	accepted  string
 	// heardSaved is the ledger's HeardChanges as of the last heardFile.
 	heardSaved int64
-	// heardLater means that heardFile was newer than fleet.db at the start, as when that was moved away and back.
-	heardLater bool
+	// putIn means that fleet.db was new or a copy at the start, or older than heardFile, as when it was moved away and back.
+	putIn bool
 }
 
 // Open locks the data folder and binds both addresses. It does not wait for etcd. Run must follow.

@@ -28,13 +28,14 @@ func (n *Node) recallHeard() {
 	n.ledger.RecallHeard(heard)
 	ours, err := os.Stat(filepath.Join(n.config.Dir, heardFile))
 	ledgers, other := os.Stat(filepath.Join(n.config.Dir, roster.BoltFile))
-	n.heardLater = err == nil && other == nil && ours.ModTime().After(ledgers.ModTime())
+	n.putIn = !roster.IsOriginal(n.local) || err == nil && other == nil && ours.ModTime().After(ledgers.ModTime())
 }
 
 // dropRevokedViews removes the saved views if a fleet.db that may have been put in has revoked a machine that they were read from.
 // To void its reports is not enough: that file does not know which generation the machine has claimed for them.
+// It is enough if the file is only old, since a kill just after a revocation leaves the same.
 func (n *Node) dropRevokedViews(ctx context.Context) error {
-	if len(n.doubts) == 0 && !n.heardLater || !n.ledger.VoidRevoked(ctx) {
+	if len(n.doubts) == 0 && !n.putIn || !n.ledger.VoidRevoked(ctx) || !n.putIn {
 		return nil
 	}
 	if err := n.engine.DropSaved(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/knownbug"
@@ -139,4 +140,28 @@ func TestAThiefCannotKeepItsReportsByClaimingAHighGeneration(t *testing.T) {
 	c.stop()
 	r.check(os.WriteFile(r.path("coordinator0/fleet.db"), newest, 0o600))
 	r.coordinator(0).wantNoPoison()
+}
+
+// The kill comes before heard.json has followed the revocation, and the next start is minutes later.
+func TestAKillJustAfterARevocationLeavesOtherBranchesBounded(t *testing.T) {
+	r := newRig(t, 1, "a1", "b1")
+	c, a1, b1 := r.coordinator(0), r.branch("a1"), r.branch("b1")
+	a1.send("p", 1, "/a", 1)
+	b1.send("p", 1, "/b", 2)
+	c.awaitTop("", "exact /b=2 /a=1")
+	a1.stop()
+	b1.stop()
+	c.stop()
+	heardPath := r.path("coordinator0/heard.json")
+	heard := must(os.ReadFile(heardPath))(t)
+	c = r.coordinator(0)
+	c.awaitReady()
+	c.wantReply("POST", "/v1/revocations", revoking(r.serialOf("a1")), 200, "")
+	c.stop()
+	r.check(os.WriteFile(heardPath, heard, 0o600))
+	r.check(os.Chtimes(heardPath, time.Time{}, time.Now().Add(-11*time.Minute)))
+	r.check(os.Chtimes(r.path("coordinator0/fleet.db"), time.Time{}, time.Now().Add(-10*time.Minute)))
+	if answer := r.coordinator(0).top(""); answer.Snapshots["b1"].Seq != 1 {
+		t.Errorf("b1 is not bounded: %+v", answer.Snapshots)
+	}
 }

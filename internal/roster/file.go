@@ -49,6 +49,8 @@ type fileStore struct {
 	path string
 	// folder holds the lock, which the file cannot since it is replaced.
 	folder *os.File
+	// original means that the file named itself when it was opened.
+	original bool
 
 	mu sync.Mutex
 	// records is what the file holds. It is replaced, never changed.
@@ -65,6 +67,12 @@ func LogTo(s Store, log *slog.Logger) {
 	if file, ok := s.(*fileStore); ok {
 		file.log = log
 	}
+}
+
+// IsOriginal reports whether OpenBolt found a file that was neither new nor a copy.
+func IsOriginal(s Store) bool {
+	file, ok := s.(*fileStore)
+	return ok && file.original
 }
 
 func isRecent(path string) bool {
@@ -155,12 +163,12 @@ func (s *fileStore) read() (err error) {
 			break
 		}
 		// A snapshot of a whole disk passes for the original.
-		original := namesItself(s.path, s.records)
+		s.original = namesItself(s.path, s.records)
 		delete(s.records, ownFileKey)
-		if !original {
+		if !s.original {
 			disown(s.records)
 		}
-		if !original || !isRecent(s.path) {
+		if !s.original || !isRecent(s.path) {
 			s.records = doubted(s.records)
 		}
 	default:
