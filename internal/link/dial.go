@@ -50,6 +50,7 @@ type DialConfig struct {
 	// TrafficFile, if set, is the path of a small file in which the branch notes what its link has lately carried, so that restarts keep to the share.
 	TrafficFile string
 	// Dialled, if set, is told after each dial of the coordinator's Refusal, or nil if there was none. It must not block.
+	// It is told pki.ErrLongChain, which is no Refusal, if the handshake was too long to arrive.
 	Dialled    func(addr string, refusal error)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -170,6 +171,8 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 		s, err := t.connect(ctx, current)
 		if tell := d.config.Dialled; tell != nil && isRefusal(err) {
 			tell(addr, err)
+		} else if e, ok := errors.AsType[*quic.TransportError](err); tell != nil && ok && !e.Remote && e.ErrorCode == quic.CryptoBufferExceeded {
+			tell(addr, pki.ErrLongChain)
 		} else if tell != nil {
 			tell(addr, nil)
 		}

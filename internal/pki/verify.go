@@ -17,6 +17,12 @@ var ErrSuperseded = errors.New("the fleet has a new authority, and this branch i
 // ErrMissedRotation ends a branch's handshake with a coordinator that may be under an earlier authority. Any stranger can cause it.
 var ErrMissedRotation = errors.New("it may be from before a rotation")
 
+// ErrLongChain means that a coordinator's handshake has more authorities than a slow link carries in time. Any stranger can cause it.
+var ErrLongChain = errors.New("it may have missed many rotations")
+
+// longChain is how many certificates take about a second of the slowest link.
+const longChain = 32
+
 // ServerTLS returns a coordinator's configuration, which accepts only the branches of the fleet's present authority.
 func (id *Identity) ServerTLS() (*tls.Config, error) {
 	if !id.IsCoordinator() {
@@ -55,8 +61,17 @@ func (id *Identity) ClientTLS() (*tls.Config, error) {
 		case id.superseded <- struct{}{}:
 		default:
 		}
+		if len(chain) > longChain {
+			return fmt.Errorf("%w; %w", ErrSuperseded, ErrLongChain)
+		}
 		return ErrSuperseded
 	}), nil
+}
+
+// UnchainedTLS returns a configuration whose hello names no known authority, so that a coordinator sends no chain.
+// It therefore accepts any peer. Believe nothing that it replies.
+func (id *Identity) UnchainedTLS() *tls.Config {
+	return clientTLS("none", id.keyPair, func([]*x509.Certificate) error { return nil })
 }
 
 // ServerName returns the server name for a branch's next hello. A configuration from ClientTLS keeps the one that it was made with.
