@@ -50,8 +50,10 @@ type Refusals struct {
 	dials map[string]chan dial
 	// turnedDown has a signal for each coordinator that has turned a renewal down.
 	turnedDown map[string]chan struct{}
-	began      time.Time
-	sender     func(failures int, identity *pki.Identity) sender
+	// longChain has one for each whose handshake was too long.
+	longChain map[string]chan struct{}
+	began     time.Time
+	sender    func(failures int, identity *pki.Identity) sender
 	// enveloped is the sender for a coordinator that is not trusted.
 	enveloped sender
 }
@@ -65,17 +67,28 @@ type dial struct {
 // NewRefusals returns the Refusals of a branch. Call Run.
 func NewRefusals(identity *pki.Identity, coordinators []string, witness Witness) *Refusals {
 	r := &Refusals{identity: identity, witness: witness, dials: map[string]chan dial{}, turnedDown: map[string]chan struct{}{}, began: time.Now(), sender: senderAfter}
+	r.longChain = map[string]chan struct{}{}
 	r.enveloped = func(ctx context.Context, addr string, config *tls.Config, body []byte) ([]byte, error) {
 		return link.Testify(ctx, identity, addr, config, body)
 	}
 	for _, addr := range coordinators {
 		r.dials[addr], r.turnedDown[addr] = make(chan dial, 4), make(chan struct{}, 1)
+		r.longChain[addr] = make(chan struct{}, 1)
 	}
 	return r
 }
 
 // Dialled is link.DialConfig's.
 func (r *Refusals) Dialled(addr string, refusal error) {
+	if errors.Is(refusal, pki.ErrLongChain) {
+		select {
+		case r.longChain[addr] <- struct{}{}:
+		default:
+		}
+		if !errors.Is(refusal, pki.ErrSuperseded) {
+			refusal = nil // no handshake with a chain would arrive
+		}
+	}
 	select {
 	case r.dials[addr] <- dial{refusal, r.identity.Certificate()}:
 	default:
@@ -96,6 +109,27 @@ func (r *Refusals) Run(ctx context.Context) {
 	defer following.Wait()
 	for addr := range r.dials {
 		following.Go(func() { r.follow(ctx, addr) })
+		following.Go(func() { r.showUnchained(ctx, addr) })
+	}
+}
+
+// showUnchained shows the stamp to a coordinator that is many rotations ahead, with a handshake that has no chain.
+// The coordinator keeps its former authorities, so it can open the seal. It is not verified, so the stamp goes in envelopes and the reply is ignored.
+func (r *Refusals) showUnchained(ctx context.Context, addr string) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.longChain[addr]:
+		}
+		if stamp := r.witness.Stamp(); len(stamp) > 0 {
+			body, _ := json.Marshal(request{Stamp: stamp})                 // bytes cannot fail
+			_, _ = r.enveloped(ctx, addr, r.identity.UnchainedTLS(), body) // the next dial brings another try
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(namelessEvery):
+		}
 	}
 }
 
