@@ -35,6 +35,8 @@ type Claim struct {
 	Origin uint32 `json:"origin,omitempty"`
 	// OriginFrom, if not 0, is an earlier batch from which on all have that origin.
 	OriginFrom uint64 `json:"origin_from,omitempty"`
+	// Tag is the random number that the last of them that is not empty got, if it came as new to the process that made the claim. Otherwise it is 0.
+	Tag uint32 `json:"tag,omitempty"`
 }
 
 // MaxLaterBytes is the most that a claim's Later stands for: a number and a sum for each of six counters.

@@ -246,6 +246,7 @@ func (s *Store) write(g *group) error {
 			panic(fmt.Sprintf("store: an entry that was planned does not apply: %v", err))
 		}
 	}
+	g.publishTags()
 	mustSpill := s.shedHistory()
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted, s.unsure = c.log.end, nil, false, false
@@ -359,7 +360,9 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	entry := g.encode(h, b)
 	g.noteNaming(b)
 	g.cutBeforeBatch(max(slots, g.rows.slots()))
+	tags := g.manifest.Producers[b.producer].tags
 	g.manifest.addBatch(h)
+	g.noteTag(b, tags)
 	g.entries, g.batches = append(g.entries, entry), append(g.batches, b)
 	g.noteBookmark(b)
 	g.updates += b.Len()

@@ -82,6 +82,8 @@ type progress struct {
 	Later []laterSums `json:"later,omitempty"`
 	// Bookmark is that of the last batch (bookmark.go).
 	Bookmark string `json:"bookmark,omitempty"`
+	// tags has one for each of the newest batches that this process took (newbatches.go). It is not saved.
+	tags series[uint32]
 }
 
 // A loss spans the times at which lost batches may first have arrived, and the

@@ -202,15 +202,17 @@ func TestNewBatchesWithNoOtherOriginDoNotPassForAReplay(t *testing.T) {
 		return
 	}
 	for name, lose := range map[string]func(*testing.T) (*Store, lineage.Tip){
-		"the process was reverted with its memory": func(t *testing.T) (*Store, lineage.Tip) {
-			c := newClock()
-			s := mustOpen(t, testOptions(vfs.NewMem(), c))
-			runJob(t, s, true, 1, 2)
-			old := copyOf(t, s)
-			wantError(t, old.alone(func(g *group) {
-				g.committer.runs, g.committer.firstNew = []uint64{g.manifest.Runs.last()}, map[string]uint64{"job": 1}
-			}), nil)
+		"the process was reverted with its memory, and then restarted": func(t *testing.T) (*Store, lineage.Tip) {
+			s, old, c := revertedJob(t)
 			runJob(t, s, true, 3, 5)
+			c.Add(60)
+			runJob(t, old, true, 3, 5)
+			return reopen(t, old), tipOf(s)
+		},
+		"the process was reverted with its memory, and the last lost number came in a retry": func(t *testing.T) (*Store, lineage.Tip) {
+			s, old, c := revertedJob(t)
+			runJob(t, s, true, 3, 4)
+			runJob(t, s, false, 5, 5)
 			c.Add(60)
 			runJob(t, old, true, 3, 5)
 			return old, tipOf(s)

@@ -11,6 +11,9 @@ package store
 // with the first number that has it.
 // A retry that follows a new batch in the same run has that origin too. Of two runs that each give a number an origin,
 // the later has then still taken a new batch under a number that was used before.
+//
+// A process that is reverted with its memory repeats its run. So each new batch also gets a random tag, and a claim has that of its last.
+// Two tags for one number are two batches. Tags are kept only in memory, and so decide only what an event then logs.
 
 import (
 	"cmp"
@@ -113,11 +116,50 @@ func (g *group) noteNew(b *Batch) {
 	c.firstNew[b.producer] = b.number
 }
 
+// noteTag gives a tag to a batch that has just been added, given the producer's tags from before it.
+func (g *group) noteTag(b *Batch, tags series[uint32]) {
+	var tag uint32
+	switch {
+	case b.producer == "":
+		return
+	case b.Len() == 0:
+		tag = tags.last()
+	case b.isNew:
+		tag = uint32(randomID())
+	}
+	if p := g.manifest.Producers[b.producer]; tag != 0 || len(tags) > 0 {
+		p.tags = tags.add(tag, len(p.Sums))
+		g.manifest.Producers[b.producer] = p
+	}
+}
+
+// publishTags copies the group's tags to the store's manifest, which has just taken its entries and is unpublished.
+func (g *group) publishTags() {
+	for _, b := range g.batches {
+		if tags := g.manifest.Producers[b.producer].tags; len(tags) > 0 {
+			p := g.Store.manifest.Producers[b.producer]
+			p.tags = tags
+			g.Store.manifest.Producers[b.producer] = p
+		}
+	}
+}
+
+// hasOtherTag reports whether this process and a claim's each took the claim's last batch as new.
+func (p progress) hasOtherTag(c lineage.Claim) bool {
+	tag, _ := p.tags.back(p.Batch - c.Batch)
+	return c.Batch <= p.Batch && tag != 0 && c.Tag != 0 && tag != c.Tag
+}
+
 // reusedNumbersOf reports whether this process has taken a new batch under a number that another history has used.
-// It cannot tell if that history has one of the process's runs, since the two may then share the batch.
+// Only tags can tell if that history has one of the process's runs, since the two may then share the batch.
 func (g *group) reusedNumbersOf(t lineage.Tip) bool {
 	own := func(p lineage.Point) bool { return slices.Contains(g.committer.runs, p.Run) }
 	if own(t.Point) || slices.ContainsFunc(t.Past, own) {
+		for producer, claim := range t.Claims {
+			if g.manifest.Producers[producer].hasOtherTag(claim) {
+				return true
+			}
+		}
 		return false
 	}
 	for producer, first := range g.committer.firstNew {

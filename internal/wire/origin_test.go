@@ -20,3 +20,10 @@ func TestAClaimKeepsTheFirstBatchOfItsOrigin(t *testing.T) {
 		t.Errorf("the claim arrived as %+v, want %+v", got, want)
 	}
 }
+
+func TestAClaimKeepsItsTag(t *testing.T) {
+	want := lineage.Claim{Batch: 5, Sum: 7, Tag: 11}
+	if got := NewTip(lineage.Tip{Claims: map[string]lineage.Claim{"job": want}}).Lineage().Claims["job"]; got != want {
+		t.Errorf("the claim arrived as %+v, want %+v", got, want)
+	}
+}

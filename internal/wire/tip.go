@@ -17,7 +17,7 @@ func NewTip(t lineage.Tip) *Tip {
 	}
 	for producer, c := range t.Claims {
 		later, _ := base64.RawStdEncoding.DecodeString(c.Later) // what is malformed claims nothing
-		m.Claims[producer] = &Claim{Batch: c.Batch, After: c.After, Sum: c.Sum, Later: later, Origin: c.Origin, OriginFrom: c.OriginFrom}
+		m.Claims[producer] = &Claim{Batch: c.Batch, After: c.After, Sum: c.Sum, Later: later, Origin: c.Origin, OriginFrom: c.OriginFrom, Tag: c.Tag}
 	}
 	return m
 }
@@ -36,7 +36,7 @@ func (m *Tip) Lineage() lineage.Tip {
 	}
 	for producer, c := range m.GetClaims() {
 		later := c.GetLater()[:min(len(c.GetLater()), lineage.MaxLaterBytes)]
-		t.Claims[producer] = lineage.Claim{Batch: c.GetBatch(), After: c.GetAfter(), Sum: c.GetSum(), Later: base64.RawStdEncoding.EncodeToString(later), Origin: c.GetOrigin(), OriginFrom: c.GetOriginFrom()}
+		t.Claims[producer] = lineage.Claim{Batch: c.GetBatch(), After: c.GetAfter(), Sum: c.GetSum(), Later: base64.RawStdEncoding.EncodeToString(later), Origin: c.GetOrigin(), OriginFrom: c.GetOriginFrom(), Tag: c.GetTag()}
 	}
 	return t
 }
