@@ -39,3 +39,15 @@ func TestOriginsGiveWayToLaterDigests(t *testing.T) {
 		}
 	}
 }
+
+// Bug 494. They take no room from what claims had before.
+func TestTagsAndEarlierOriginsAreDroppedBeforeOrigins(t *testing.T) {
+	tip := Tip{Claims: map[string]Claim{}}
+	for i := range 2000 {
+		tip.Claims[string(rune('a'+i))] = Claim{Origin: 1, OriginFrom: 1, Tag: 1, Earlier: "AQQJAAAA"}
+	}
+	tip.BoundLater()
+	if got, want := tip.Claims["a"], (Claim{Origin: 1, OriginFrom: 1}); got != want {
+		t.Errorf("the claim is %+v, want %+v", got, want)
+	}
+}

@@ -37,7 +37,12 @@ type Claim struct {
 	OriginFrom uint64 `json:"origin_from,omitempty"`
 	// Tag is the random number that the last of them that is not empty got, if it came as new to the process that made the claim. Otherwise it is 0.
 	Tag uint32 `json:"tag,omitempty"`
+	// Earlier has the origins before Origin, in base64 without padding. Only a store reads them.
+	Earlier string `json:"earlier,omitempty"`
 }
+
+// MaxEarlierBytes is the most that a claim's Earlier stands for. That is usually four origins.
+const MaxEarlierBytes = 32
 
 // MaxLaterBytes is the most that a claim's Later stands for: a number and a sum for each of six counters.
 const MaxLaterBytes = 6 * (10 + 4)

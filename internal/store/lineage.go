@@ -268,6 +268,7 @@ func (p *Snapshot) Tip(afterSeq uint64) lineage.Tip {
 		if last.Seq > afterSeq && len(last.Sums) > 0 {
 			c := lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim(), Tag: last.tags.last()}
 			c.Origin, c.OriginFrom = l.originClaim(producer, last.Batch)
+			c.Earlier = l.earlierClaim(producer, last.Batch)
 			t.Claims[producer] = c
 		}
 	}

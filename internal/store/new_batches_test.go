@@ -226,6 +226,47 @@ func TestNewBatchesWithNoOtherOriginDoNotPassForAReplay(t *testing.T) {
 			tip.Claims["job"] = claim
 			return reopen(t, old), tip
 		},
+		"the lost disk took the only lost number in a retry after a start": func(t *testing.T) (*Store, lineage.Tip) {
+			s, _ := forkedJob(t)
+			s = reopen(t, s)
+			old := copyOf(t, s)
+			runJob(t, s, false, 6, 6)
+			runJob(t, old, true, 6, 6)
+			return reopen(t, old), tipOf(s)
+		},
+		"the lost disk has had many starts since the old disk's last new batch": func(t *testing.T) (*Store, lineage.Tip) {
+			s, old := forkedJob(t)
+			runJob(t, old, true, 3, 5)
+			for n := uint64(6); n <= 12; n++ {
+				s, old = reopen(t, s), reopen(t, old)
+				runJob(t, s, true, n, n)
+				runJob(t, old, false, n, n)
+			}
+			return old, tipOf(s)
+		},
+		"the old disk took the only lost number in a retry after a gap": func(t *testing.T) (*Store, lineage.Tip) {
+			s, _ := forkedJob(t)
+			s = reopen(t, s)
+			runJob(t, s, true, 6, 6)
+			old := copyOf(t, s)
+			runJob(t, s, true, 7, 7)
+			wantGap(t, old, "job", 8, 7)
+			runJob(t, old, false, 7, 7)
+			return reopen(t, old), tipOf(s)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old, tip := lose(t)
+			wantError(t, old.Owe(nil, tip), nil)
+			runJob(t, old, true, old.NextBatch("job"), old.NextBatch("job"))
+			wantBehind(t, old, true)
+		})
+	}
+}
+
+// Only an origin from before the claim's last shows the other batches.
+func TestAnEarlierOriginDoesNotLetNewBatchesPassForAReplay(t *testing.T) {
+	for name, lose := range map[string]func(*testing.T) (*Store, lineage.Tip){
 		"the lost disk ended with a retry after a start": func(t *testing.T) (*Store, lineage.Tip) {
 			s, old := forkedJob(t)
 			s = reopen(t, s)
@@ -241,16 +282,6 @@ func TestNewBatchesWithNoOtherOriginDoNotPassForAReplay(t *testing.T) {
 			old = reopen(t, old)
 			runJob(t, old, false, 6, 6)
 			return old, tipOf(s)
-		},
-		"the old disk took the only lost number in a retry after a gap": func(t *testing.T) (*Store, lineage.Tip) {
-			s, _ := forkedJob(t)
-			s = reopen(t, s)
-			runJob(t, s, true, 6, 6)
-			old := copyOf(t, s)
-			runJob(t, s, true, 7, 7)
-			wantGap(t, old, "job", 8, 7)
-			runJob(t, old, false, 7, 7)
-			return reopen(t, old), tipOf(s)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -8,7 +8,7 @@ package store
 //
 // After a start it takes the other history's word as well. A batch is new only once, so if two runs have each taken a batch
 // of one number as new, those are two batches. The log therefore has each batch's origin, and a claim has that of its last,
-// with the first number that has it.
+// with the first number that has it, and a few origins before that.
 // A retry that follows a new batch in the same run has that origin too. Of two runs that each give a number an origin,
 // the later has then still taken a new batch under a number that was used before.
 //
@@ -17,6 +17,8 @@ package store
 
 import (
 	"cmp"
+	"encoding/base64"
+	"encoding/binary"
 	"slices"
 
 	"github.com/fernway/treetop/internal/lineage"
@@ -57,6 +59,27 @@ func (l *manifest) originClaim(producer string, number uint64) (run uint32, from
 	return o.Run, o.From
 }
 
+// earlierClaim returns a claim's Earlier. For each origin but the last batch's, newest first and as far as there is room,
+// that is two uvarints, for how far its last batch and its first are before the claim's, and the run in 4 bytes.
+func (l *manifest) earlierClaim(producer string, number uint64) string {
+	var raw []byte
+	last := number
+	for _, o := range slices.Backward(l.Origins[producer]) {
+		if o.From > last {
+			continue
+		}
+		if last < number && o.Run != 0 {
+			more := binary.AppendUvarint(binary.AppendUvarint(raw, number-last), number-o.From)
+			if more = binary.LittleEndian.AppendUint32(more, o.Run); len(more) > lineage.MaxEarlierBytes {
+				break
+			}
+			raw = more
+		}
+		last = o.From - 1
+	}
+	return base64.RawStdEncoding.EncodeToString(raw)
+}
+
 // addOrigin forgets the origins of batches that no longer have digests, since no claim of those is borne out.
 func (l *manifest) addOrigin(c *originChange) {
 	kept, last := l.Origins[c.Producer], l.Producers[c.Producer]
@@ -89,13 +112,28 @@ func (g *group) noteOrigin(b *Batch) {
 
 // hasOtherOrigin reports whether the store and a claim's history each took one of the claim's last batches as new.
 func (l *manifest) hasOtherOrigin(producer string, c lineage.Claim) bool {
-	first, last := cmp.Or(c.OriginFrom, c.Batch), c.Batch
+	raw, _ := base64.RawStdEncoding.DecodeString(c.Earlier) // what is malformed claims nothing
+	for d := (decoder{rest: raw}); len(d.rest) > 0; {
+		toLast, toFirst := d.uvarint(), d.uvarint()
+		if len(d.rest) < 4 || max(toLast, toFirst) >= c.Batch {
+			break
+		}
+		if l.hasOriginBut(binary.LittleEndian.Uint32(d.rest), producer, c.Batch-toFirst, c.Batch-toLast) {
+			return true
+		}
+		d.rest = d.rest[4:]
+	}
+	return l.hasOriginBut(c.Origin, producer, cmp.Or(c.OriginFrom, c.Batch), c.Batch)
+}
+
+// hasOriginBut reports whether one of the batches from first to last has a known origin that is not run.
+func (l *manifest) hasOriginBut(run uint32, producer string, first, last uint64) bool {
 	for _, o := range slices.Backward(l.Origins[producer]) {
-		if c.Origin == 0 || last < first {
+		if run == 0 || last < first {
 			break
 		}
 		if o.From <= last {
-			if o.Run != 0 && o.Run != c.Origin {
+			if o.Run != 0 && o.Run != run {
 				return true
 			}
 			last = o.From - 1

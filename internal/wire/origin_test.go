@@ -21,8 +21,8 @@ func TestAClaimKeepsTheFirstBatchOfItsOrigin(t *testing.T) {
 	}
 }
 
-func TestAClaimKeepsItsTag(t *testing.T) {
-	want := lineage.Claim{Batch: 5, Sum: 7, Tag: 11}
+func TestAClaimKeepsItsTagAndEarlierOrigins(t *testing.T) {
+	want := lineage.Claim{Batch: 5, Sum: 7, Tag: 11, Earlier: "AQQJAAAA"}
 	if got := NewTip(lineage.Tip{Claims: map[string]lineage.Claim{"job": want}}).Lineage().Claims["job"]; got != want {
 		t.Errorf("the claim arrived as %+v, want %+v", got, want)
 	}

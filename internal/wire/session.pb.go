@@ -1098,6 +1098,7 @@ type Claim struct {
 	Origin        uint32                 `protobuf:"fixed32,5,opt,name=origin,proto3" json:"origin,omitempty"`
 	OriginFrom    uint64                 `protobuf:"varint,6,opt,name=origin_from,json=originFrom,proto3" json:"origin_from,omitempty"`
 	Tag           uint32                 `protobuf:"fixed32,7,opt,name=tag,proto3" json:"tag,omitempty"`
+	Earlier       []byte                 `protobuf:"bytes,8,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1179,6 +1180,13 @@ func (x *Claim) GetTag() uint32 {
 		return x.Tag
 	}
 	return 0
+}
+
+func (x *Claim) GetEarlier() []byte {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // Feeds are all the producers that have promised to stay in touch with the branch.
@@ -1989,7 +1997,7 @@ const file_session_proto_rawDesc = "" +
 	"\x05found\x18\x02 \x01(\x04R\x05found\"+\n" +
 	"\x05Point\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xa6\x01\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xc0\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x10\n" +
@@ -1998,7 +2006,8 @@ const file_session_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\aR\x06origin\x12\x1f\n" +
 	"\vorigin_from\x18\x06 \x01(\x04R\n" +
 	"originFrom\x12\x10\n" +
-	"\x03tag\x18\a \x01(\aR\x03tag\"1\n" +
+	"\x03tag\x18\a \x01(\aR\x03tag\x12\x18\n" +
+	"\aearlier\x18\b \x01(\fR\aearlier\"1\n" +
 	"\x05Feeds\x12(\n" +
 	"\x05feeds\x18\x01 \x03(\v2\x12.treetop.wire.FeedR\x05feeds\"\x84\x01\n" +
 	"\x04Feed\x12\x12\n" +
