@@ -33,8 +33,17 @@ The note can only be too old, so it needs no sync, and no failure of it stops an
 Tests: `branch/progress_test.go`, and `launch.TestABranchThatIsKilledAndEmptiedIsBehindWithoutAMark` with real processes.
 It costs one write to the page cache for each group of batches: on a busy machine 12 µs with two producers, and 1 ms with 500. After 60 kills under eight producers a real branch was never behind.
 A fleet whose folders are all deleted, and which starts again with the same identities at the same paths, now needs `accept-loss`, unless the notes are deleted too.
+So does the README's example if only `data` is deleted, which cannot be told from a lost disk. The README now says to delete `pki` too.
+A restore that is rehearsed under another path with the same identity file, and is sent an update, leaves the real folder owing that batch until `accept-loss`. The guide now says to rehearse with a copy of the file.
 Two clones that share one identity file and one history each owe, at their next start, what the other has taken.
 The lab's `Wipe` and `RestoreData` stand for a whole disk, so they remove the note, and a twin has its own.
+
+**The note first caused two bugs.** **Found by** the tester of that fix, with real processes.
+
+- Its debts came with no tip, so a loss was dated from the producer's last batch on the old disk, or from the beginning if that did not know the producer. A restore then lost windows from long before the backup, for good.
+  The note now has the `history`, and the event that owes has `owe_after`, the seq at which the two parted. An earlier build ignores that, and loses more windows. Test: `coordinator.TestTheNoteSpoilsNoWindowFromBeforeTheLoss`.
+- A gap logged no run if the note had made its debt already. If the whole machine then went back and took the replay, no tip told it of the loss, and the batch's first window was exact and empty.
+  A gap in a debt that has no claim now logs a run, once in a process. Test: `coordinator.TestAGapInADebtOfTheNoteSpoilsTheWindowsOfAnotherDisk`.
 
 The note shows nothing if it goes back with the folder, cannot be written, or lacks the batches: those of an earlier build, or the last 30 s or so before a power cut.
 An empty folder under another path ignores it, or a second fleet that is tried out with the same identities would need a person. `branch.TestAnOldFolderThatTheNoteDoesNotShowIsDoubted` has these cases.

@@ -96,7 +96,7 @@ type loss struct {
 	Ongoing bool   `json:"ongoing,omitempty"`
 }
 
-// An event is any entry of the log but a batch. It has At and at most one other field, besides Doubt and Run.
+// An event is any entry of the log but a batch. It has At and at most one other field, besides Doubt, Run and OweAfter.
 type event struct {
 	At         int64             `json:"at"`
 	Owe        map[string]uint64 `json:"owe,omitempty"`
