@@ -13,8 +13,14 @@ A coordinator on an empty disk waits 25 s for a witness that is off its roster. 
 A coordinator of an earlier build ignores the name, and a branch of one is still sent every authority.
 On the same link, after 100, 160 and 300 rotations, a branch now connected in 2 s. It followed one more rotation in 4 s, with at most 21% of the link, as in a fleet that has never rotated.
 
+**Fix, for the witness.** A stamp needs no chain: the coordinator keeps its former authorities, and so can open the seal. **Found by** a second reader.
+If a handshake has over 32 certificates, or overruns QUIC's buffer, the branch also shows its stamp with a hello that names no known authority, at most every 10 s (`showUnchained` in `enrol/refusals.go`).
+It cannot verify that coordinator, so the stamp goes in envelopes and the reply is ignored.
+On a simulated link of 128 Kb/s, with no loss and with 2%, a rough form was heard after 5 to 6 s in all 12 runs with 100, 160 and 300 missed rotations. Without it that took 31 to 83 s with 100, and over 90 s with more.
+
 **Still open** for a branch that has itself missed about 100 rotations, and while either end runs an earlier build. Such a branch needs every signature since its own authority, because the old keys are gone and can sign no shorter way.
 A new invitation brings such a branch back.
+Its stamp can still be late while either end runs an earlier build. A coordinator from before the first fix sends the chain whatever the hello names.
 
 **Tried: several handshakes.** The coordinator sent only the oldest 32 successors. The branch followed them, and named the last in its next hello. It remembered that one only for the one application, so no thief's successor could stay.
 On a simulated link of 128 Kb/s, with no loss and with 2%, a coordinator turned the renewal down and was then shown the stamp:
@@ -28,6 +34,7 @@ On a simulated link of 128 Kb/s, with no loss and with 2%, a coordinator turned 
 So the branch gets through, but with the same bytes. It takes more of the link than the 64 to 68% of the failing handshakes, and from 160 rotations on the witness is still about as late as the 25 s allow, or later. Pacing would make it later still.
 A branch of an earlier build that names its authority could no longer connect after 33 missed rotations, unless hellos also said who can take a part of the chain. That is a new step in every renewal, join and showing of a stamp, and it was not kept.
 
-**Test.** `link.TestABranchConnectsOverASlowLinkAfterManyRotations` and `pki.TestAHandshakeCarriesOnlyTheAuthoritiesThatABranchLacks`. The marked `enrol.TestAHandshakeFitsASlowLinksQueueAfterManyRotations` shows what is left.
+**Test.** `link.TestABranchConnectsOverASlowLinkAfterManyRotations` and `pki.TestAHandshakeCarriesOnlyTheAuthoritiesThatABranchLacks`. For the witness, `link.TestAWitnessThatHasMissedManyRotationsIsHeardInTime` and `enrol/long_chain_test.go`. The marked `enrol.TestAHandshakeFitsASlowLinksQueueAfterManyRotations` shows what is left.
 
 **Cost.** A hello has 53 more bytes, which fit in its padding. Whoever sees it can tell which authority the branch has. The pin is no secret: a coordinator shows that certificate to anyone who applies.
+A branch that has missed over 30 rotations makes one more short handshake, at most every 10 s, until it is renewed. Such a branch can be led to show its stamp to whoever has the fleet's hash secret, even if it has met no rotation.
