@@ -24,16 +24,23 @@ With real processes, the answers had been exact with 6 for 9 after a retry, and 
 **Fix, for a retry after a start.** Only the last lost number was compared, so one retry hid all the new batches before it. A claim now also has the first number of its origin, in `origin_from`, and any of those numbers with another origin is doubted.
 That is what the tips in between would have shown, had a coordinator kept them. It takes 2 to 5 more bytes in a reply for such a claim, and counts as 35 in a mark, so origins are dropped from about 750 producers on.
 
+**Fix, for earlier origins.** A claim now also lists the origins before its last, in `earlier`, as far as 32 bytes go, which is usually four. Any of their numbers with another origin is doubted too.
+
+**Fix, for a revert with memory.** Such a process repeats its run, so its origins agree with the lost ones. Each new batch now also gets a random *tag*, and a claim has that of its last batch that is not empty.
+If the process has another tag for that number, it waits for `~reused`. Tags are kept in memory, which is just what such a revert keeps. To log them would take an entry for each batch.
+
+Neither is compared unless the branch is told of a history that is not its own, so a plain restart, cut or upgrade meets neither.
+
 **Still open.** An origin is missing or the same in these cases, and the digests then decide as before.
 
 - The producer sends no such header. Its new batches are then the very requests that a replay would be.
-- A process was reverted with its memory. It repeats its run, and cannot tell which of its batches came before the snapshot. A random tag for each new batch, in the log and in the claim, might tell. We did not try that.
+- A process was reverted with its memory, and a tag is missing: the last lost number came to either side in a retry, or either has restarted since, before it met a coordinator.
 - The branch has restarted, and a node runs an earlier build.
-- The branch has restarted, and the lost disk took its last number in a retry, before any new batch of that run or after a gap in it. Or the old disk took in such retries all the numbers of the lost disk's last origin.
+- The branch has restarted, and each lost number came to one of the disks in a retry, before any new batch of that run or after a gap in it. Numbers from before the origins that the claim lists do not count.
   Such a retry is just what a replay to an old disk looks like. To give it the origin of the run before failed `TestNewBatchesThatWereReplayedFaithfullyAreNotDoubted`.
-  A claim could list its earlier origins too, at a cost in every reply. That would not help if all the lost numbers came so, and we did not build it.
+  A longer list would cost bytes in every reply, and would not help if all the lost numbers came so.
 
-**Test.** `store/new_batches_test.go`, in which `TestNewBatchesWithoutTheHeaderDoNotPassForAReplay` and `TestNewBatchesWithNoOtherOriginDoNotPassForAReplay` are the open part. `wire.TestAClaimKeepsItsOrigin` and `TestAClaimKeepsTheFirstBatchOfItsOrigin`.
+**Test.** `store/new_batches_test.go`, in which `TestNewBatchesWithoutTheHeaderDoNotPassForAReplay` and `TestNewBatchesWithNoOtherOriginDoNotPassForAReplay` are the open part. `store/tags_test.go`, `wire/origin_test.go` and `lineage.TestTagsAndEarlierOriginsAreDroppedBeforeOrigins`.
 
 **Cost.** A producer that goes back with the disk, and makes the very same batch again from its source, now needs `accept-loss`. It did already if the link was up first.
 So does a process that keeps running while its batches are replayed to an older copy of its folder.
@@ -42,3 +49,6 @@ A producer that keeps `Treetop-New-Batch` on a retry to an old disk, against the
 A claim with an origin takes 5 more bytes in a reply and up to 20 in a mark. Those count towards the mark's limit, so a branch with hundreds of such producers has room for fewer tips.
 Origins share the 128 KiB of the later counters' digests and are dropped first, which needs over 900 producers. The largest tip is thus no larger than before.
 The log gains an event for a producer's first new batch in each run, and one if a retry comes before that. `state` gains `origins`, with about 35 bytes for each such event among the batches that still have digests.
+A process that is reverted with its memory needs `accept-loss` also if the last lost batch was on its way at the snapshot, and so is taken as new twice.
+A tag takes 5 more bytes in a reply and 17 in a mark, and 4 bytes of memory for each batch that has a digest. Earlier origins take up to 34 in a reply and 56 in a mark.
+Both count towards the mark's limit, and are dropped before any origin is. An earlier build ignores both.
