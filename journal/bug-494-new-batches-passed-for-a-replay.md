@@ -35,6 +35,7 @@ Neither is compared unless the branch is told of a history that is not its own, 
 
 - The producer sends no such header. Its new batches are then the very requests that a replay would be.
 - A process was reverted with its memory, and a tag is missing: the last lost number came to either side in a retry, or either has restarted since, before it met a coordinator.
+- The branch has over 256 producers, and the case needs a tag or an earlier origin. Its claims have neither, since those of thousands would pass the limit on a reply.
 - The branch has restarted, and a node runs an earlier build.
 - The branch has restarted, and each lost number came to one of the disks in a retry, before any new batch of that run or after a gap in it. Numbers from before the origins that the claim lists do not count.
   Such a retry is just what a replay to an old disk looks like. To give it the origin of the run before failed `TestNewBatchesThatWereReplayedFaithfullyAreNotDoubted`.

@@ -266,9 +266,11 @@ func (p *Snapshot) Tip(afterSeq uint64) lineage.Tip {
 	t := lineage.Tip{Point: lineage.Point{Seq: l.Seq}, Digest: l.Digests.last(), Claims: map[string]lineage.Claim{}}
 	for producer, last := range l.Producers {
 		if last.Seq > afterSeq && len(last.Sums) > 0 {
-			c := lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim(), Tag: last.tags.last()}
+			c := lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim()}
 			c.Origin, c.OriginFrom = l.originClaim(producer, last.Batch)
-			c.Earlier = l.earlierClaim(producer, last.Batch)
+			if len(l.Producers) <= mostTagged {
+				c.Tag, c.Earlier = last.tags.last(), l.earlierClaim(producer, last.Batch)
+			}
 			t.Claims[producer] = c
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -215,6 +216,17 @@ func TestNewBatchesWithNoOtherOriginDoNotPassForAReplay(t *testing.T) {
 			runJob(t, s, false, 5, 5)
 			c.Add(60)
 			runJob(t, old, true, 3, 5)
+			return old, tipOf(s)
+		},
+		"the process was reverted with its memory, and has many producers": func(t *testing.T) (*Store, lineage.Tip) {
+			s, old, c := revertedJob(t)
+			for _, disk := range []*Store{s, old} {
+				runJob(t, disk, true, 3, 5)
+				for i := range mostTagged {
+					mustSend(t, disk, strconv.Itoa(i), 1, one("/a", 1))
+				}
+				c.Add(60)
+			}
 			return old, tipOf(s)
 		},
 		"an earlier build made the claim": func(t *testing.T) (*Store, lineage.Tip) {

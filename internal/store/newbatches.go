@@ -24,6 +24,10 @@ import (
 	"github.com/fernway/treetop/internal/lineage"
 )
 
+// mostTagged is how many producers a store may have if its claims are to have tags and earlier origins.
+// Those of thousands would make a reply longer than a coordinator takes.
+const mostTagged = 256
+
 // An origin holds for a producer's batches from one number on. Run is as lineage.Claim's Origin.
 type origin struct {
 	From uint64 `json:"from"`

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -64,5 +65,21 @@ func TestASharedOrMissingTagIsNotDoubted(t *testing.T) {
 		runJob(t, old, true, last+2, last+2)
 		mustSend(t, old, "other", 2, one("/a", 1))
 		wantBehind(t, old, false)
+	}
+}
+
+// A coordinator's limit on a reply has no room for them.
+func TestTheClaimsOfManyProducersHaveNoTagsOrEarlierOrigins(t *testing.T) {
+	s, _ := forkedJob(t)
+	s = reopen(t, s)
+	runJob(t, s, true, 6, 6)
+	for i := range mostTagged {
+		if c := tipOf(s).Claims["job"]; c.Tag == 0 || c.Earlier == "" {
+			t.Fatalf("among %d producers the claim is %+v", i+1, c)
+		}
+		mustSend(t, s, strconv.Itoa(i), 1, one("/a", 1))
+	}
+	if c := tipOf(s).Claims["job"]; c.Tag != 0 || c.Earlier != "" || c.Origin == 0 {
+		t.Errorf("the claim is %+v", c)
 	}
 }
