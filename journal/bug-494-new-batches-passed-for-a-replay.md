@@ -25,6 +25,7 @@ With real processes, the answers had been exact with 6 for 9 after a retry, and 
 That is what the tips in between would have shown, had a coordinator kept them. It takes 2 to 5 more bytes in a reply for such a claim, and counts as 35 in a mark, so origins are dropped from about 750 producers on.
 
 **Fix, for earlier origins.** A claim now also lists the origins before its last, in `earlier`, as far as 32 bytes go, which is usually four. Any of their numbers with another origin is doubted too.
+With real processes, where the lost disk ended with a retry after a start, the answer had been exact with 6 for 10. The branch now waits for `~reused`, and a true replay is still exact, also with an earlier build at either end.
 
 **Fix, for a revert with memory.** Such a process repeats its run, so its origins agree with the lost ones. Each new batch now also gets a random *tag*, and a claim has that of its last batch that is not empty.
 If the process has another tag for that number, it waits for `~reused`. Tags are kept in memory, which is just what such a revert keeps. To log them would take an entry for each batch.

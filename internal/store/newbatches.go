@@ -74,7 +74,8 @@ func (l *manifest) earlierClaim(producer string, number uint64) string {
 		}
 		if last < number && o.Run != 0 {
 			more := binary.AppendUvarint(binary.AppendUvarint(raw, number-last), number-o.From)
-			if more = binary.LittleEndian.AppendUint32(more, o.Run); len(more) > lineage.MaxEarlierBytes {
+			more = binary.LittleEndian.AppendUint32(more, o.Run)
+			if len(more) > lineage.MaxEarlierBytes {
 				break
 			}
 			raw = more
