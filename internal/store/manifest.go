@@ -82,6 +82,8 @@ type progress struct {
 	Later []laterSums `json:"later,omitempty"`
 	// Bookmark is that of the last batch (bookmark.go).
 	Bookmark string `json:"bookmark,omitempty"`
+	// tags has one for each of the newest batches that this process took (newbatches.go). It is not saved.
+	tags series[uint32]
 }
 
 // A loss spans the times at which lost batches may first have arrived, and the
@@ -94,7 +96,7 @@ type loss struct {
 	Ongoing bool   `json:"ongoing,omitempty"`
 }
 
-// An event is any entry of the log but a batch. It has At and at most one other field, besides Doubt and Run.
+// An event is any entry of the log but a batch. It has At and at most one other field, besides Doubt, Run and OweAfter.
 type event struct {
 	At         int64             `json:"at"`
 	Owe        map[string]uint64 `json:"owe,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -202,17 +203,30 @@ func TestNewBatchesWithNoOtherOriginDoNotPassForAReplay(t *testing.T) {
 		return
 	}
 	for name, lose := range map[string]func(*testing.T) (*Store, lineage.Tip){
-		"the process was reverted with its memory": func(t *testing.T) (*Store, lineage.Tip) {
-			c := newClock()
-			s := mustOpen(t, testOptions(vfs.NewMem(), c))
-			runJob(t, s, true, 1, 2)
-			old := copyOf(t, s)
-			wantError(t, old.alone(func(g *group) {
-				g.committer.runs, g.committer.firstNew = []uint64{g.manifest.Runs.last()}, map[string]uint64{"job": 1}
-			}), nil)
+		"the process was reverted with its memory, and then restarted": func(t *testing.T) (*Store, lineage.Tip) {
+			s, old, c := revertedJob(t)
 			runJob(t, s, true, 3, 5)
 			c.Add(60)
 			runJob(t, old, true, 3, 5)
+			return reopen(t, old), tipOf(s)
+		},
+		"the process was reverted with its memory, and the last lost number came in a retry": func(t *testing.T) (*Store, lineage.Tip) {
+			s, old, c := revertedJob(t)
+			runJob(t, s, true, 3, 4)
+			runJob(t, s, false, 5, 5)
+			c.Add(60)
+			runJob(t, old, true, 3, 5)
+			return old, tipOf(s)
+		},
+		"the process was reverted with its memory, and has many producers": func(t *testing.T) (*Store, lineage.Tip) {
+			s, old, c := revertedJob(t)
+			for _, disk := range []*Store{s, old} {
+				runJob(t, disk, true, 3, 5)
+				for i := range mostTagged {
+					mustSend(t, disk, strconv.Itoa(i), 1, one("/a", 1))
+				}
+				c.Add(60)
+			}
 			return old, tipOf(s)
 		},
 		"an earlier build made the claim": func(t *testing.T) (*Store, lineage.Tip) {
@@ -224,6 +238,47 @@ func TestNewBatchesWithNoOtherOriginDoNotPassForAReplay(t *testing.T) {
 			tip.Claims["job"] = claim
 			return reopen(t, old), tip
 		},
+		"the lost disk took the only lost number in a retry after a start": func(t *testing.T) (*Store, lineage.Tip) {
+			s, _ := forkedJob(t)
+			s = reopen(t, s)
+			old := copyOf(t, s)
+			runJob(t, s, false, 6, 6)
+			runJob(t, old, true, 6, 6)
+			return reopen(t, old), tipOf(s)
+		},
+		"the lost disk has had many starts since the old disk's last new batch": func(t *testing.T) (*Store, lineage.Tip) {
+			s, old := forkedJob(t)
+			runJob(t, old, true, 3, 5)
+			for n := uint64(6); n <= 12; n++ {
+				s, old = reopen(t, s), reopen(t, old)
+				runJob(t, s, true, n, n)
+				runJob(t, old, false, n, n)
+			}
+			return old, tipOf(s)
+		},
+		"the old disk took the only lost number in a retry after a gap": func(t *testing.T) (*Store, lineage.Tip) {
+			s, _ := forkedJob(t)
+			s = reopen(t, s)
+			runJob(t, s, true, 6, 6)
+			old := copyOf(t, s)
+			runJob(t, s, true, 7, 7)
+			wantGap(t, old, "job", 8, 7)
+			runJob(t, old, false, 7, 7)
+			return reopen(t, old), tipOf(s)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old, tip := lose(t)
+			wantError(t, old.Owe(nil, tip), nil)
+			runJob(t, old, true, old.NextBatch("job"), old.NextBatch("job"))
+			wantBehind(t, old, true)
+		})
+	}
+}
+
+// Only an origin from before the claim's last shows the other batches.
+func TestAnEarlierOriginDoesNotLetNewBatchesPassForAReplay(t *testing.T) {
+	for name, lose := range map[string]func(*testing.T) (*Store, lineage.Tip){
 		"the lost disk ended with a retry after a start": func(t *testing.T) (*Store, lineage.Tip) {
 			s, old := forkedJob(t)
 			s = reopen(t, s)
@@ -239,16 +294,6 @@ func TestNewBatchesWithNoOtherOriginDoNotPassForAReplay(t *testing.T) {
 			old = reopen(t, old)
 			runJob(t, old, false, 6, 6)
 			return old, tipOf(s)
-		},
-		"the old disk took the only lost number in a retry after a gap": func(t *testing.T) (*Store, lineage.Tip) {
-			s, _ := forkedJob(t)
-			s = reopen(t, s)
-			runJob(t, s, true, 6, 6)
-			old := copyOf(t, s)
-			runJob(t, s, true, 7, 7)
-			wantGap(t, old, "job", 8, 7)
-			runJob(t, old, false, 7, 7)
-			return reopen(t, old), tipOf(s)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -8,16 +8,25 @@ package store
 //
 // After a start it takes the other history's word as well. A batch is new only once, so if two runs have each taken a batch
 // of one number as new, those are two batches. The log therefore has each batch's origin, and a claim has that of its last,
-// with the first number that has it.
+// with the first number that has it, and a few origins before that.
 // A retry that follows a new batch in the same run has that origin too. Of two runs that each give a number an origin,
 // the later has then still taken a new batch under a number that was used before.
+//
+// A process that is reverted with its memory repeats its run. So each new batch also gets a random tag, and a claim has that of its last.
+// Two tags for one number are two batches. Tags are kept only in memory, and so decide only what an event then logs.
 
 import (
 	"cmp"
+	"encoding/base64"
+	"encoding/binary"
 	"slices"
 
 	"github.com/fernway/treetop/internal/lineage"
 )
+
+// mostTagged is how many producers a store may have if its claims are to have tags and earlier origins.
+// Those of thousands would make a reply longer than a coordinator takes.
+const mostTagged = 256
 
 // An origin holds for a producer's batches from one number on. Run is as lineage.Claim's Origin.
 type origin struct {
@@ -54,6 +63,28 @@ func (l *manifest) originClaim(producer string, number uint64) (run uint32, from
 	return o.Run, o.From
 }
 
+// earlierClaim returns a claim's Earlier. For each origin but the last batch's, newest first and as far as there is room,
+// that is two uvarints, for how far its last batch and its first are before the claim's, and the run in 4 bytes.
+func (l *manifest) earlierClaim(producer string, number uint64) string {
+	var raw []byte
+	last := number
+	for _, o := range slices.Backward(l.Origins[producer]) {
+		if o.From > last {
+			continue
+		}
+		if last < number && o.Run != 0 {
+			more := binary.AppendUvarint(binary.AppendUvarint(raw, number-last), number-o.From)
+			more = binary.LittleEndian.AppendUint32(more, o.Run)
+			if len(more) > lineage.MaxEarlierBytes {
+				break
+			}
+			raw = more
+		}
+		last = o.From - 1
+	}
+	return base64.RawStdEncoding.EncodeToString(raw)
+}
+
 // addOrigin forgets the origins of batches that no longer have digests, since no claim of those is borne out.
 func (l *manifest) addOrigin(c *originChange) {
 	kept, last := l.Origins[c.Producer], l.Producers[c.Producer]
@@ -86,13 +117,28 @@ func (g *group) noteOrigin(b *Batch) {
 
 // hasOtherOrigin reports whether the store and a claim's history each took one of the claim's last batches as new.
 func (l *manifest) hasOtherOrigin(producer string, c lineage.Claim) bool {
-	first, last := cmp.Or(c.OriginFrom, c.Batch), c.Batch
+	raw, _ := base64.RawStdEncoding.DecodeString(c.Earlier) // what is malformed claims nothing
+	for d := (decoder{rest: raw}); len(d.rest) > 0; {
+		toLast, toFirst := d.uvarint(), d.uvarint()
+		if len(d.rest) < 4 || max(toLast, toFirst) >= c.Batch {
+			break
+		}
+		if l.hasOriginBut(binary.LittleEndian.Uint32(d.rest), producer, c.Batch-toFirst, c.Batch-toLast) {
+			return true
+		}
+		d.rest = d.rest[4:]
+	}
+	return l.hasOriginBut(c.Origin, producer, cmp.Or(c.OriginFrom, c.Batch), c.Batch)
+}
+
+// hasOriginBut reports whether one of the batches from first to last has a known origin that is not run.
+func (l *manifest) hasOriginBut(run uint32, producer string, first, last uint64) bool {
 	for _, o := range slices.Backward(l.Origins[producer]) {
-		if c.Origin == 0 || last < first {
+		if run == 0 || last < first {
 			break
 		}
 		if o.From <= last {
-			if o.Run != 0 && o.Run != c.Origin {
+			if o.Run != 0 && o.Run != run {
 				return true
 			}
 			last = o.From - 1
@@ -113,11 +159,50 @@ func (g *group) noteNew(b *Batch) {
 	c.firstNew[b.producer] = b.number
 }
 
+// noteTag gives a tag to a batch that has just been added, given the producer's tags from before it.
+func (g *group) noteTag(b *Batch, tags series[uint32]) {
+	var tag uint32
+	switch {
+	case b.producer == "":
+		return
+	case b.Len() == 0:
+		tag = tags.last()
+	case b.isNew:
+		tag = uint32(randomID())
+	}
+	if p := g.manifest.Producers[b.producer]; tag != 0 || len(tags) > 0 {
+		p.tags = tags.add(tag, len(p.Sums))
+		g.manifest.Producers[b.producer] = p
+	}
+}
+
+// publishTags copies the group's tags to the store's manifest, which has just taken its entries and is unpublished.
+func (g *group) publishTags() {
+	for _, b := range g.batches {
+		if tags := g.manifest.Producers[b.producer].tags; len(tags) > 0 {
+			p := g.Store.manifest.Producers[b.producer]
+			p.tags = tags
+			g.Store.manifest.Producers[b.producer] = p
+		}
+	}
+}
+
+// hasOtherTag reports whether this process and a claim's each took the claim's last batch as new.
+func (p progress) hasOtherTag(c lineage.Claim) bool {
+	tag, _ := p.tags.back(p.Batch - c.Batch)
+	return c.Batch <= p.Batch && tag != 0 && c.Tag != 0 && tag != c.Tag
+}
+
 // reusedNumbersOf reports whether this process has taken a new batch under a number that another history has used.
-// It cannot tell if that history has one of the process's runs, since the two may then share the batch.
+// Only tags can tell if that history has one of the process's runs, since the two may then share the batch.
 func (g *group) reusedNumbersOf(t lineage.Tip) bool {
 	own := func(p lineage.Point) bool { return slices.Contains(g.committer.runs, p.Run) }
 	if own(t.Point) || slices.ContainsFunc(t.Past, own) {
+		for producer, claim := range t.Claims {
+			if g.manifest.Producers[producer].hasOtherTag(claim) {
+				return true
+			}
+		}
 		return false
 	}
 	for producer, first := range g.committer.firstNew {
