@@ -45,6 +45,13 @@ The lab's `Wipe` and `RestoreData` stand for a whole disk, so they remove the no
 - A gap logged no run if the note had made its debt already. If the whole machine then went back and took the replay, no tip told it of the loss, and the batch's first window was exact and empty.
   A gap in a debt that has no claim now logs a run, once in a process. Test: `coordinator.TestAGapInADebtOfTheNoteSpoilsTheWindowsOfAnotherDisk`.
 
+**A later tester found two more,** with real processes. Neither gave a wrong answer.
+
+- A start on an empty or older folder, as comes before a restore, replaced the note's history, so the restore lost old windows. Such a start now leaves the note until it takes a batch. If it does take one, those windows are still lost.
+  Test: `coordinator.TestStartsOnWorseFoldersBeforeARestoreSpoilNoWindow`.
+- A backup has no generation. So a stale note on a former machine undid an accepted loss after a restore there. The manifest and the note now name the run that began with the last acceptance.
+  Test: a case of `branch.TestTheNoteBesideTheIdentityNeedsNoPersonInOrdinaryLife`.
+
 The note shows nothing if it goes back with the folder, cannot be written, or lacks the batches: those of an earlier build, or the last 30 s or so before a power cut.
 An empty folder under another path ignores it, or a second fleet that is tried out with the same identities would need a person. `branch.TestAnOldFolderThatTheNoteDoesNotShowIsDoubted` has these cases.
 

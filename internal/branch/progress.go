@@ -8,6 +8,7 @@ package branch
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/store"
 )
 
@@ -40,6 +42,8 @@ type progressNote struct {
 	// Generation is that of the accepted losses. A folder with a later one may have had these batches written off.
 	Generation uint64            `json:"generation"`
 	Batches    map[string]uint64 `json:"batches"`
+	// AcceptedRun shows the same to a restored folder, which has no generation.
+	AcceptedRun uint64 `json:"accepted_run,omitempty"`
 	// History keeps the windows from before a loss.
 	History lineage.Tip `json:"history"`
 }
@@ -74,7 +78,7 @@ func checkProgress(path, dir string, identity *pki.Identity, l *losses, log *slo
 	}
 	text, _ := io.ReadAll(io.LimitReader(file, maxProgressBytes))
 	note, ok := p.parse(text)
-	if ok && note.Generation >= l.accepted.Generation && (note.Dir == dir || l.store.HasRun(note.FirstRun)) {
+	if ok && note.Generation >= l.accepted.Generation && !l.store.AcceptedSince(note.AcceptedRun) && (note.Dir == dir || l.store.HasRun(note.FirstRun)) {
 		p.found = note
 	}
 	lacking, debts := map[string]uint64{}, l.store.Debts()
@@ -90,8 +94,18 @@ func checkProgress(path, dir string, identity *pki.Identity, l *losses, log *slo
 		}
 	}
 	p.file = file
-	p.write()
+	// The note's history dates its batches. An empty or older folder leaves it until it takes one, since a better folder may come first.
+	if lasting, _ := l.store.Lasting(); ok && (lasting.Seq == 0 || note.Dir == dir && p.found.isAheadOf(lasting)) {
+		p.seq = lasting.Seq
+	} else {
+		p.write()
+	}
 	return p, nil
+}
+
+// isAheadOf reports whether the note has all the batches of a folder, and more.
+func (n progressNote) isAheadOf(lasting store.Lasting) bool {
+	return roster.Progress(n.Batches).Covers(lasting.Batches) && !roster.Progress(lasting.Batches).Covers(n.Batches)
 }
 
 // openRegular follows no link and waits for no pipe, since others may write to the identity's folder.
@@ -152,6 +166,10 @@ func (p *progressFile) write() {
 		return
 	}
 	note := progressNote{Dir: p.dir, FirstRun: lasting.FirstRun, Generation: max(generation, p.found.Generation), Batches: map[string]uint64{}, History: lasting.History}
+	note.AcceptedRun = lasting.AcceptedRun
+	if !p.losses.store.HasRun(p.found.AcceptedRun) { // the folder has gone back past it
+		note.AcceptedRun = cmp.Or(p.found.AcceptedRun, lasting.AcceptedRun)
+	}
 	for producer, batch := range lasting.Batches {
 		if producer == anonymous.Producer || !anonymous.Is(producer) { // the store forgets the names that old formats made
 			note.Batches[producer] = batch

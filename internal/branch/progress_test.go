@@ -76,6 +76,13 @@ func TestAFolderThatGoesBackAloneOwesWhatItLacks(t *testing.T) {
 		"emptied":                   func(m *machine) { check(m, os.RemoveAll(m.Dir)) },
 		"a snapshot of its volume":  func(m *machine) { m.copy(m.Dir, m.old) },
 		"a copy under another path": func(m *machine) { m.Dir = m.old },
+		"emptied after a start on another, empty folder": func(m *machine) {
+			first := m.Dir
+			m.Dir = m.TempDir()
+			m.wantOwed(nil)
+			m.Dir = first
+			check(m, os.RemoveAll(m.Dir))
+		},
 		"emptied twice": func(m *machine) {
 			check(m, os.RemoveAll(m.Dir))
 			m.send("p").stop()
@@ -144,6 +151,10 @@ func TestTheNoteBesideTheIdentityNeedsNoPersonInOrdinaryLife(t *testing.T) {
 		"an accepted loss that the note missed": func(m *machine) { m.write(acceptLoss(m)) },
 		"an accepted loss, and a folder that has lost its generation": func(m *machine) {
 			acceptLoss(m)
+			check(m, os.Remove(filepath.Join(m.Dir, generationFile)))
+		},
+		"an accepted loss that the note missed, and a folder without its generation": func(m *machine) {
+			m.write(acceptLoss(m))
 			check(m, os.Remove(filepath.Join(m.Dir, generationFile)))
 		},
 		"a restore with a replay": func(m *machine) {
@@ -252,5 +263,21 @@ func TestAnOldFolderThatTheNoteDoesNotShowIsDoubted(t *testing.T) {
 				t.Error("it is not behind")
 			}
 		})
+	}
+}
+
+func TestANoteFromAfterAnAcceptedLossIsHeededByABackupFromEitherSideOfIt(t *testing.T) {
+	m := newMachine(t)
+	m.copy(m.Dir, m.old)
+	b := m.send()
+	check(t, b.acceptLoss(&wire.Debt{}))
+	b.stop()
+	after := filepath.Join(t.TempDir(), "after")
+	m.copy(after, m.Dir)
+	check(t, os.Remove(filepath.Join(after, generationFile)))
+	m.send("p").stop()
+	for _, backup := range []string{after, m.old, after} {
+		m.copy(m.Dir, backup)
+		m.wantOwed(map[string]uint64{"p": 2})
 	}
 }
