@@ -21,6 +21,9 @@ On a simulated link of 128 Kb/s, with no loss and with 2%, a rough form was hear
 **Still open** for a branch that has itself missed about 100 rotations, and while either end runs an earlier build. Such a branch needs every signature since its own authority, because the old keys are gone and can sign no shorter way.
 A new invitation brings such a branch back.
 Its stamp can still be late while either end runs an earlier build. A coordinator from before the first fix sends the chain whatever the hello names.
+The fix's tester showed, with real processes, that it is also late if the branch restarts as the coordinator goes back. Its handshakes have used up the share, so it waits up to 20 s before it dials, and is heard after 25 to 29 s.
+With 100 to 170 missed rotations, exact answers left it out in 1 run of 40 with one address, and in 12 of 29 with three. With 30 and three addresses they did in 5 of 10. Before the fix they did in every run with 130.
+To dial sooner would break the share, and to wait longer only moves the number. This case has no test of its own.
 
 **Tried: several handshakes.** The coordinator sent only the oldest 32 successors. The branch followed them, and named the last in its next hello. It remembered that one only for the one application, so no thief's successor could stay.
 On a simulated link of 128 Kb/s, with no loss and with 2%, a coordinator turned the renewal down and was then shown the stamp:
@@ -38,3 +41,4 @@ A branch of an earlier build that names its authority could no longer connect af
 
 **Cost.** A hello has 53 more bytes, which fit in its padding. Whoever sees it can tell which authority the branch has. The pin is no secret: a coordinator shows that certificate to anyone who applies.
 A branch that has missed over 30 rotations makes one more short handshake, at most every 10 s, until it is renewed. Such a branch can be led to show its stamp to whoever has the fleet's hash secret, even if it has met no rotation.
+That handshake takes about 8 points of a link of 128 Kb/s for each address, so the share is passed sooner: 56 to 60% in place of 48% after 50 rotations, with two.
