@@ -152,9 +152,10 @@ func (c *cursor) next(f *file) (chunk, error) {
 		} else if reach != whole {
 			return chunk{}, errRotating
 		}
-		if err := f.checkHead(); err != nil {
-			return chunk{}, err
-		}
+	}
+	// A file that has just been wiped may have no line, and must not pass for one that has been read to its end.
+	if err := f.checkHead(); err != nil {
+		return chunk{}, err
 	}
 	midLine := len(c.Tail) > 0 && c.Tail[len(c.Tail)-1] != '\n' && c.Tail[len(c.Tail)-1] != 0
 	return chunk{data: data, midLine: midLine, last: last}, nil
