@@ -595,3 +595,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [607](bug-607-every-empty-file-was-kept-open.md) | The shipper kept every empty rotated file open |
 | [608](bug-608-a-bookmark-that-fits-both-twins.md) | Twins counted twice after a restore under a new outbox |
 | [609](bug-609-a-gap-that-moved-up-was-forgotten.md) | A missing number was forgotten if a rotation came within a minute |
+| [611](bug-611-a-file-wiped-during-a-look.md) | A file that was wiped during a look passed for read |

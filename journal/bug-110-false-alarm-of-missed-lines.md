@@ -27,4 +27,4 @@ The time of access does not help, though `touch` sets it and a truncation does n
 
 The alarms that the model forbade have led to bugs [360](bug-360-noise-as-a-witness.md), [400](bug-400-an-empty-copy-was-no-copy.md) and [401](bug-401-a-live-file-was-being-shredded.md).
 
-**A rare case.** One run of all 12,960 combinations of `TestRealLogrotate` raised this alarm once, in the middle of a rotation with `nocreate`, `compress` and `shred`. It did not come again in 15 runs of that combination, and its cause was not found.
+**A rare case** with `nocreate`, `compress` and `shred` had another cause, and is mended as [bug 611](bug-611-a-file-wiped-during-a-look.md).
