@@ -590,9 +590,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [595](bug-595-jobs-waited-for-each-other.md) | Jobs that waited for memory waited for each other |
 | [596](bug-596-accept-roster-gave-up.md) | `accept-roster` gave up during the wait for witnesses |
 | [605](bug-605-a-query-with-no-path-at-nginx.md) | A whole URL with no path and a slash in its query gets another key at nginx (open) |
-| [610](bug-610-a-lost-join-left-an-old-serial.md) | After a lost join is written off, the list has an old serial number (open) |
 | [606](bug-606-a-copied-folder-with-twins.md) | A log with a twin counted twice after its folder was copied |
 | [607](bug-607-every-empty-file-was-kept-open.md) | The shipper kept every empty rotated file open |
 | [608](bug-608-a-bookmark-that-fits-both-twins.md) | Twins counted twice after a restore under a new outbox |
 | [609](bug-609-a-gap-that-moved-up-was-forgotten.md) | A missing number was forgotten if a rotation came within a minute |
+| [610](bug-610-a-lost-join-left-an-old-serial.md) | After a lost join is written off, the list has an old serial number (open) |
 | [611](bug-611-a-file-wiped-during-a-look.md) | A file that was wiped during a look passed for read |

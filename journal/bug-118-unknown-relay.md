@@ -24,3 +24,5 @@ The user, the process, its sockets and the request are the same in both. To refu
 
 **Cost.** A producer of your own needs a token at a new packaged branch. Branches that are already installed get tokens only by hand, since an upgrade must not shut out their producers.
 Other users need `sudo` or a token for a backup. Reaching a node by `ssh -L`, or calling it with `socat`, needs tokens. So does a program that hides its sockets, if it runs as the node's user while that user is logged in by SSH.
+
+The twelfth check saw the other side of this: a node without tokens that is out of files cannot look its caller up, and gives 503. That fails closed, and has no marked test.

@@ -14,4 +14,4 @@ A field of its own for the host would do the same, but needs a new rule in the o
 
 **Tests.** `ship.TestNginxPartsAQueryWithNoPathFromAForgedHost` sends both through a real nginx. `TestAQueryWithNoPathHasOneKeyAtNginx` has the earlier format, and is marked as open.
 
-**Cost.** Operators must copy the file again. nginx refuses a `map_hash_bucket_size` that comes after any `map`, so a site that sets it later must move that line up. `nginx -t` shows it.
+**Cost.** Operators must copy the file again. nginx refuses a `map_hash_bucket_size` or `map_hash_max_size` that comes after any `map`, so a site that sets it later must move that line up. `nginx -t` shows it.

@@ -11,3 +11,6 @@
 **Test.** `ship.TestACopiedFolderWithTwinsDoesNotCountTwice`.
 
 **Cost.** The shipper doubts the copied live file, as it did before that fix.
+
+**What the next tester found.** If the log was also rotated before the shipper came back, the comparison of two rotated twins did the same, with 77 of 65. It now has the same rule (`TestACopiedFolderWithTwinsThatIsRotatedDoesNotCountTwice`).
+That comparison also unpacked the start of every newer archive at each look, if one old file was not compressed: up to 83% of a core with bzip2. It now reads only those whose stretch fits. That has no test.

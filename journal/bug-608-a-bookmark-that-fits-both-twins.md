@@ -11,3 +11,6 @@
 **Test.** `ship.TestABookmarkThatFitsBothTwinsCountsNothingTwice`.
 
 **Cost.** The shipper then stops until a person decides. That is a case of [bug 111](bug-111-restore-under-a-new-outbox.md), and the test's last step is marked so.
+
+**What the next tester found.** They still counted twice if a rotation came before the restore, or with no times of birth. Now no bookmark is used that fits two files and lies in their first moment (`TestABookmarkThatFitsTwoRotatedTwinsCountsNothingTwice`).
+The shipper then stops too, also in one case that it had got right.

@@ -205,6 +205,8 @@ func (s *shipper) resume(text string) error {
 			return err
 		case isMarked && marked != nil && (b.tailBytes < tailBytes || !marked.beginsLike(f)):
 			return errNoBookmark
+		case isMarked && marked != nil && c.latest() == f.firstMoment().UnixMilli():
+			return errNoBookmark // two files that are alike for just one moment may be twins
 		case isMarked && marked == nil:
 			marked = c
 		}

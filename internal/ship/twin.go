@@ -50,10 +50,12 @@ func (s *inventory) rotatedTwins() map[*file]*file {
 		if born == 0 || born >= live.born() {
 			continue
 		}
+		like := slices.DeleteFunc(slices.Clone(s.outbox.cursors), func(c *cursor) bool { return !c.beginsLike(younger) })
 		var alike []*file
 		for _, f := range s.files {
-			// A finished file has no head until it is read, which is worth it only if its time fits.
-			if f != younger && !f.unlisted && (f.hasHead || f.version.Modified > born-int64(fileTimeTick) && f.readHead() == nil) && agree(f.head, younger.head) {
+			// A finished file has no head until it is read, which is worth it only if its time and its stretch fit.
+			fits := func(c *cursor) bool { return c.finishedIn(f) }
+			if f != younger && !f.unlisted && (f.hasHead || f.version.Modified > born-int64(fileTimeTick) && slices.ContainsFunc(like, fits) && f.readHead() == nil) && agree(f.head, younger.head) {
 				alike = append(alike, f)
 			}
 		}
@@ -79,8 +81,14 @@ func (s *inventory) isOfRotatedTwin(c *cursor, f *file) bool {
 		if f == older {
 			return ofYounger
 		} else if f == younger && !ofYounger {
-			reach, _ := c.reachOf(older) // a file that cannot be read shows nothing
-			return reach == whole
+			has := func(c *cursor) bool {
+				reach, _ := c.reachOf(older) // a file that cannot be read shows nothing
+				return reach == whole
+			}
+			// If the older has a stretch of its own, c's file has only been given another inode, as by a copy of the folder.
+			return has(c) && (c.writtenIn(older) || !slices.ContainsFunc(s.outbox.cursors, func(other *cursor) bool {
+				return other != c && other.Offset >= c.Offset && other.Rotated && other.beginsLike(older) && !s.parser.mayBeHeader(other.Head) && has(other)
+			}))
 		}
 	}
 	return false
