@@ -75,3 +75,14 @@ Once more, with the other rows:
 | intake of TSV, in million updates a second | 1.10, 1.16, 1.28 | **0.89, 1.02, 1.03** |
 | intake of JSON | 0.58, 0.67, 0.75 | **0.50, 0.54, 0.57** |
 | a core's share for 3,000 updates a second | 2.4 to 3.6% | **3.5 to 4.7%** |
+
+## After the twelfth check
+
+The same commands, alternately and three times each. Only these rows of the output were kept, so the familiar question was not timed again. This benchmark of intake keeps no note beside the identity: [bug 20](bug-20-an-old-disk-counted-too-soon.md) has that cost.
+
+| Each run | `368bc46` | `1541950` |
+| --- | --- | --- |
+| the slower of two first-time questions that may use what upkeep has learned | 1.72, 1.76, 1.79 s | 0.65, 0.68, 0.70 s |
+| intake of TSV, in million updates a second | 0.88, 1.04, 1.28 | **0.83, 0.92, 0.96** |
+| intake of JSON | 0.52, 0.55, 0.59 | 0.52, 0.58, 0.60 |
+| a core's share for 3,000 updates a second | 2.8 to 4.6% | **4.1 to 4.7%** |

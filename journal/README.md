@@ -105,8 +105,6 @@ The last column marks an entry whose design or figures a later one replaced, in 
 | [101](101-what-a-step-writes.md) | What a step writes: increases, until they have cost as much as a whole copy. | |
 | [102](102-windows-without-memory.md) | Windows read from their files, and tallies from a log of changes. What that costs a read. | |
 | [103](103-filters-and-groups-at-a-branch.md) | Filters in one pass over a key, and one tree for all groups. | |
-| [165](bug-165-a-late-refusal.md) | A question that has waited for etcd is refused late (open) |
-| [166](bug-166-the-version-of-an-accepted-roster.md) | `accept-roster` could name another edit's version |
 | [173](173-first-reads-again.md) | One pass for a filter and a depth, and why a million groups still take over a second. | |
 | [104](104-intake-and-the-old-limit.md) | Why intake fell, and which savings of memory could go. | |
 | [170](170-a-full-branch.md) | A flood of URLs goes to one key, and answers say so. The limit also bounds the disk. | |
@@ -596,3 +594,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [609](bug-609-a-gap-that-moved-up-was-forgotten.md) | A missing number was forgotten if a rotation came within a minute |
 | [610](bug-610-a-lost-join-left-an-old-serial.md) | After a lost join is written off, the list has an old serial number (open) |
 | [611](bug-611-a-file-wiped-during-a-look.md) | A file that was wiped during a look passed for read |
+| [612](bug-612-a-stale-note-on-a-former-machine.md) | A stale note on a former machine undoes an accepted loss (open) |

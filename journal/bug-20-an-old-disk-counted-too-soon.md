@@ -29,7 +29,7 @@ each such move lost windows, and needed `accept-loss` if the branch had anonymou
 
 **A folder that goes back alone** now shows in all four cases, and so does one that is emptied. **Found by** a second reader: the argument below needs every byte to be the same, and that held only because a branch wrote nothing outside its folder.
 It now notes each producer's last batch in `FILE.progress`, beside its identity, after the log's sync and before the receipt. A start owes what the folder lacks of those. A moved folder lacks nothing, and so is not doubted.
-The note can only be too old, so it needs no sync, and no failure of it stops anything. It has the generation, so that a stale one cannot undo an accepted loss.
+The note can only be too old, so it needs no sync, and no failure of it stops anything. It has the generation, so that a stale one cannot undo an accepted loss, except in [bug 612](bug-612-a-stale-note-on-a-former-machine.md).
 Tests: `branch/progress_test.go`, and `launch.TestABranchThatIsKilledAndEmptiedIsBehindWithoutAMark` with real processes.
 It costs one write to the page cache for each group of batches: on a busy machine 12 µs with two producers, and 1 ms with 500. After 60 kills under eight producers a real branch was never behind.
 A fleet whose folders are all deleted, and which starts again with the same identities at the same paths, now needs `accept-loss`, unless the notes are deleted too.
@@ -49,8 +49,7 @@ The lab's `Wipe` and `RestoreData` stand for a whole disk, so they remove the no
 
 - A start on an empty or older folder, as comes before a restore, replaced the note's history, so the restore lost old windows. Such a start now leaves the note until it takes a batch. If it does take one, those windows are still lost.
   Test: `coordinator.TestStartsOnWorseFoldersBeforeARestoreSpoilNoWindow`.
-- A backup has no generation. So a stale note on a former machine undid an accepted loss after a restore there. The manifest and the note now name the run that began with the last acceptance.
-  Test: a case of `branch.TestTheNoteBesideTheIdentityNeedsNoPersonInOrdinaryLife`.
+- A backup has no generation, which is [bug 612](bug-612-a-stale-note-on-a-former-machine.md).
 
 The note shows nothing if it goes back with the folder, cannot be written, or lacks the batches: those of an earlier build, or the last 30 s or so before a power cut.
 An empty folder under another path ignores it, or a second fleet that is tried out with the same identities would need a person. `branch.TestAnOldFolderThatTheNoteDoesNotShowIsDoubted` has these cases.

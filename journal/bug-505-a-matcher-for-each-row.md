@@ -54,3 +54,5 @@ At first it did not wait at all, and `TestNewPlansWaitWhileTheStateOfOthersFills
 
 The second reader also had 48 askers want 150 rows of equal counts at once, on a very busy machine. The peak was 488 to 953 MiB before the small questions were let through, and 822 to 1,264 since.
 With arrivals spread out it was lower than before. So the runs are too few to rank the builds, but the bug is larger than the table shows.
+
+A small first-time question can wait out its deadline behind other small ones with a long `wait`, if those fill the memory: 30 to 60 s in one run with 16 of them.

@@ -53,6 +53,8 @@ The tests are `coordinator.TestAFleetDBThatWasMovedAwayAndBackDropsWhatWasReadMe
 
 The next tester found that a plain kill within a second of a revocation, and a start over 3 minutes later, then dropped all views too. Now only a `fleet.db` that is new, a copy or older than `heard.json` does
 (`coordinator.TestAKillJustAfterARevocationLeavesOtherBranchesBounded`). That tester also added `fleet.TestNoReplyCountsWhileTheLedgerMayLackARevocationThatNoStampNames`.
+A third found that a start which never reached etcd made a new `fleet.db` pass for the original. One that has never been merged with etcd now counts as put in (`coordinator.TestAThiefsReportsGoWithALostFleetDBThoughTheFirstStartMissedEtcd`).
+By reading, a kill between the first write of such a file and the drop may still keep the reports of a thief that claimed a high generation.
 
 ## What is open
 

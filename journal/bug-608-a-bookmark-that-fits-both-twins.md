@@ -14,3 +14,4 @@
 
 **What the next tester found.** They still counted twice if a rotation came before the restore, or with no times of birth. Now no bookmark is used that fits two files and lies in their first moment (`TestABookmarkThatFitsTwoRotatedTwinsCountsNothingTwice`).
 The shipper then stops too, also in one case that it had got right.
+That also stopped it at an ordinary log with a plain copy beside it, as a further tester found. Now the two files must part after that moment (`TestABookmarkInTheFirstMomentOfACopiedLogIsUsed`).

@@ -8,7 +8,6 @@ package branch
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -42,8 +41,6 @@ type progressNote struct {
 	// Generation is that of the accepted losses. A folder with a later one may have had these batches written off.
 	Generation uint64            `json:"generation"`
 	Batches    map[string]uint64 `json:"batches"`
-	// AcceptedRun shows the same to a restored folder, which has no generation.
-	AcceptedRun uint64 `json:"accepted_run,omitempty"`
 	// History keeps the windows from before a loss.
 	History lineage.Tip `json:"history"`
 }
@@ -78,7 +75,7 @@ func checkProgress(path, dir string, identity *pki.Identity, l *losses, log *slo
 	}
 	text, _ := io.ReadAll(io.LimitReader(file, maxProgressBytes))
 	note, ok := p.parse(text)
-	if ok && note.Generation >= l.accepted.Generation && !l.store.AcceptedSince(note.AcceptedRun) && (note.Dir == dir || l.store.HasRun(note.FirstRun)) {
+	if ok && note.Generation >= l.accepted.Generation && (note.Dir == dir || l.store.HasRun(note.FirstRun)) {
 		p.found = note
 	}
 	lacking, debts := map[string]uint64{}, l.store.Debts()
@@ -166,10 +163,6 @@ func (p *progressFile) write() {
 		return
 	}
 	note := progressNote{Dir: p.dir, FirstRun: lasting.FirstRun, Generation: max(generation, p.found.Generation), Batches: map[string]uint64{}, History: lasting.History}
-	note.AcceptedRun = lasting.AcceptedRun
-	if !p.losses.store.HasRun(p.found.AcceptedRun) { // the folder has gone back past it
-		note.AcceptedRun = cmp.Or(p.found.AcceptedRun, lasting.AcceptedRun)
-	}
 	for producer, batch := range lasting.Batches {
 		if producer == anonymous.Producer || !anonymous.Is(producer) { // the store forgets the names that old formats made
 			note.Batches[producer] = batch

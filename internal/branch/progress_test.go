@@ -153,10 +153,6 @@ func TestTheNoteBesideTheIdentityNeedsNoPersonInOrdinaryLife(t *testing.T) {
 			acceptLoss(m)
 			check(m, os.Remove(filepath.Join(m.Dir, generationFile)))
 		},
-		"an accepted loss that the note missed, and a folder without its generation": func(m *machine) {
-			m.write(acceptLoss(m))
-			check(m, os.Remove(filepath.Join(m.Dir, generationFile)))
-		},
 		"a restore with a replay": func(m *machine) {
 			var backup bytes.Buffer
 			b := m.send()
@@ -280,4 +276,20 @@ func TestANoteFromAfterAnAcceptedLossIsHeededByABackupFromEitherSideOfIt(t *test
 		m.copy(m.Dir, backup)
 		m.wantOwed(map[string]uint64{"p": 2})
 	}
+}
+
+// The note is on a former machine, and a backup has no generation.
+func TestAStaleNoteUndoesNoAcceptedLossAfterARestore(t *testing.T) {
+	if knownbug.Open(t, 612) {
+		return
+	}
+	m := newMachine(t)
+	stale := m.read()
+	m.copy(m.Dir, m.old)
+	b := m.send()
+	check(t, b.acceptLoss(&wire.Debt{}))
+	b.stop()
+	m.write(stale)
+	check(t, os.Remove(filepath.Join(m.Dir, generationFile)))
+	m.wantOwed(nil)
 }

@@ -28,7 +28,9 @@ func (n *Node) recallHeard() {
 	n.ledger.RecallHeard(heard)
 	ours, err := os.Stat(filepath.Join(n.config.Dir, heardFile))
 	ledgers, other := os.Stat(filepath.Join(n.config.Dir, roster.BoltFile))
-	n.putIn = !roster.IsOriginal(n.local) || err == nil && other == nil && ours.ModTime().After(ledgers.ModTime())
+	// A start that never reached etcd may have made the file.
+	unmerged := n.shared != nil && !n.hadEtcd
+	n.putIn = unmerged || !roster.IsOriginal(n.local) || err == nil && other == nil && ours.ModTime().After(ledgers.ModTime())
 }
 
 // dropRevokedViews removes the saved views if a fleet.db that may have been put in has revoked a machine that they were read from.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/knownbug"
 )
 
@@ -164,4 +165,29 @@ func TestAKillJustAfterARevocationLeavesOtherBranchesBounded(t *testing.T) {
 	if answer := r.coordinator(0).top(""); answer.Snapshots["b1"].Seq != 1 {
 		t.Errorf("b1 is not bounded: %+v", answer.Snapshots)
 	}
+}
+
+// The first start makes a new fleet.db, which the second takes for its own.
+func TestAThiefsReportsGoWithALostFleetDBThoughTheFirstStartMissedEtcd(t *testing.T) {
+	r := newRig(t, 2, "a1", "b1")
+	r.check(os.MkdirAll(r.path("thief"), 0o700))
+	line := "treetop-generation-v1 7 "
+	r.check(os.WriteFile(r.path("thief/generation"), fmt.Appendf(nil, "%s%08x\n", line, crc32.ChecksumIEEE([]byte(line))), 0o600))
+	alone := func(config *coordinator.Config) { config.Etcd = nil }
+	r.useEtcd()
+	other, c, a1 := r.coordinator(0), r.coordinator(1, alone), r.branch("a1")
+	other.await("a1", client.StateUp)
+	c.await("a1", client.StateUp)
+	other.awaitReady()
+	a1.stop()
+	other.wantReply("POST", "/v1/revocations", revoking(r.serialOf("a1")), 200, "")
+	other.stop()
+	thief := r.startThief()
+	c.awaitTop("where=region=a", "exact /poison=1000 /a=1")
+	c.top("")
+	thief.stop()
+	c.stop()
+	r.check(os.Remove(r.path("coordinator1/fleet.db")))
+	r.coordinator(1, func(config *coordinator.Config) { config.Etcd = []string{"http://127.0.0.1:1"} }).stop()
+	r.coordinator(1).wantNoPoison()
 }

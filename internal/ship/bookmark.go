@@ -193,6 +193,7 @@ func (s *shipper) resume(text string) error {
 	}
 	var placed []*cursor
 	var marked *cursor
+	var markedIn *file
 	for _, f := range inventory.files {
 		if err := s.outbox.readHead(f); err != nil {
 			return err
@@ -205,10 +206,10 @@ func (s *shipper) resume(text string) error {
 			return err
 		case isMarked && marked != nil && (b.tailBytes < tailBytes || !marked.beginsLike(f)):
 			return errNoBookmark
-		case isMarked && marked != nil && c.latest() == f.firstMoment().UnixMilli():
+		case isMarked && marked != nil && c.latest() == f.firstMoment().UnixMilli() && sharedMoments(f, markedIn) <= 1:
 			return errNoBookmark // two files that are alike for just one moment may be twins
 		case isMarked && marked == nil:
-			marked = c
+			marked, markedIn = c, f
 		}
 		if c == nil {
 			continue

@@ -42,3 +42,22 @@ func TestABookmarkThatFitsTwoRotatedTwinsCountsNothingTwice(t *testing.T) {
 	_ = w.poll() // it may stop until a person decides
 	w.expectCounted()
 }
+
+// Bug 608. Two files that go on alike after the bookmark's moment are no twins.
+func TestABookmarkInTheFirstMomentOfACopiedLogIsUsed(t *testing.T) {
+	t.Parallel()
+	w := newQuietWorld(t, "create")
+	w.bookmarks = true
+	w.ask(60, 20)
+	w.expectAll()
+	backup := slices.Clone(w.applied)
+	w.stop()
+	w.must(os.RemoveAll(w.config.Dir))
+	w.ask(90, 2)
+	w.put(".9", w.content(""))
+	w.ask(120, 2)
+	w.restore(0)
+	w.must(w.poll())
+	w.applied, w.epoch = backup, w.epoch+1
+	w.expectAll()
+}

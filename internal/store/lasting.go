@@ -12,8 +12,6 @@ type Lasting struct {
 	Seq uint64
 	// FirstRun is the oldest run that the store remembers, or 0. Copies and backups of the folder have it too.
 	FirstRun uint64
-	// AcceptedRun began with the last accepted loss, or is 0.
-	AcceptedRun uint64
 	// Batches has each producer's last batch.
 	Batches map[string]uint64
 	// History has no claims. It shows where another folder's parted from it.
@@ -25,7 +23,7 @@ func (s *Store) Lasting() (_ Lasting, sure bool) {
 	s.mu.RLock()
 	l, sure := s.manifest, !s.unsure
 	s.mu.RUnlock()
-	lasting := Lasting{Seq: l.Seq, AcceptedRun: l.AcceptedRun, Batches: maps.Collect(l.progress)}
+	lasting := Lasting{Seq: l.Seq, Batches: maps.Collect(l.progress)}
 	if len(l.Runs) > 0 {
 		lasting.FirstRun = l.Runs[0]
 		lasting.History = lineage.Tip{Point: lineage.Point{Run: l.Runs.last(), Seq: l.Seq}, Digest: l.Digests.last(), Past: l.past(), Losses: l.FoundLate}
@@ -56,12 +54,4 @@ func (s *Store) HasRun(id uint64) bool {
 	defer s.mu.RUnlock()
 	_, _, found := s.manifest.findRun(id)
 	return found
-}
-
-// AcceptedSince reports whether the store has accepted a loss after the one that an earlier Lasting names, if any.
-func (s *Store) AcceptedSince(acceptedRun uint64) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	l := s.manifest
-	return l.AcceptedRun != 0 && l.AcceptedRun != acceptedRun && (acceptedRun == 0 || slices.Contains(l.Runs, acceptedRun))
 }

@@ -32,8 +32,6 @@ type manifest struct {
 	Due map[string][]lineage.Claim `json:"due,omitempty"`
 	// WrittenOff has what was owed when a loss was accepted, until the producer is past it.
 	WrittenOff map[string]uint64 `json:"written_off,omitempty"`
-	// AcceptedRun is the run that began with the last acceptance, or 0 if that is not known.
-	AcceptedRun uint64 `json:"accepted_run,omitempty"`
 	// Refused has the batch with which a producer last showed the gap that is owed or written off.
 	Refused map[string]refusedBatch `json:"refused,omitempty"`
 	// OnlyRepeated holds those in WrittenOff that have ended the store's wait for them with a repeated batch, since it last accepted a loss.
@@ -206,7 +204,6 @@ func (l *manifest) addEvent(e *event) {
 		l.Unpairing = *e.Unpairing
 	case e.Accept:
 		l.writeOff()
-		l.AcceptedRun = e.Run
 	case e.Restored:
 		l.addRestore()
 	case e.Copied:
