@@ -10,11 +10,13 @@ The file also left the backlog, so with no copy its lines were lost in silence.
 
 With no times of birth there was a second cause. The oldest file seemed new while it was being shredded. It no longer seemed compressed, so its name did not continue the others, and they passed for forgotten.
 
-**Fix.** The first lines are checked after every read. A file that ends like a compressed one has that ending taken off when the two names are compared.
+**Fix.** The first lines are checked after every read.
 
-**Tests.** `TestAFileThatIsWipedDuringALookHasNotBeenRead` and `TestAnOldFileThatIsBeingShreddedRaisesNoAlarm`.
+**Tried, and undone.** For the second cause, a file that ended like a compressed one had that ending taken off when two names were compared. Its tester found that a deleted live log then went unseen, where it had been admitted.
+
+**Tests.** `TestAFileThatIsWipedDuringALookHasNotBeenRead`. `TestAnOldFileThatIsBeingShreddedRaisesNoAlarm` has the second cause, and is marked as bug 110.
 With random pauses in logrotate and the shipper, the first two days of that combination failed 14 times in about 1,450 runs before the fix, and never in 1,500 after it.
 
 **Cost.** One more small read of each plain file at each look.
 
-**What is left.** With no times of birth, a new live file can get the inode of an empty one that was compressed while the shipper was down. That still raises the alarm, and belongs to bug 110.
+**What is left.** The second cause. And with no times of birth, a new live file can get the inode of an empty one that was compressed while the shipper was down. That still raises the alarm, and belongs to bug 110.

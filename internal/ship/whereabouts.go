@@ -167,8 +167,8 @@ func continuesName(newer, older *file) bool {
 	if strings.HasPrefix(newer.path, older.path+".") || strings.HasPrefix(older.path, newer.path+".") {
 		return true // one is being compressed into the other
 	}
-	shape, ours := nameParts(newer, older)
-	otherShape, theirs := nameParts(older, newer)
+	shape, ours := nameParts(newer)
+	otherShape, theirs := nameParts(older)
 	if shape != otherShape {
 		return false
 	}
@@ -182,10 +182,9 @@ func continuesName(newer, older *file) bool {
 }
 
 // nameParts splits a file's path into its numbers and the rest, without any ending that compression has added.
-// A compressed file that is being shredded shows that only by ending like the other.
-func nameParts(f, other *file) (shape string, numbers []int) {
+func nameParts(f *file) (shape string, numbers []int) {
 	path := f.path
-	if f.compressed() || other.compressed() && filepath.Ext(path) == filepath.Ext(other.path) {
+	if f.compressed() {
 		path = strings.TrimSuffix(path, filepath.Ext(path))
 	}
 	return digits.ReplaceAllStringFunc(path, func(text string) string {
