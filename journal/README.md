@@ -225,7 +225,8 @@ The last column marks an entry whose design or figures a later one replaced, in 
 | [260](260-sequences-in-the-check.md) | Five sequences with which the lab's check finds lost rosters, marks and batches, and what it still lacks. | |
 | [261](261-the-tenth-check.md) | The tenth check, and what its testers found. | |
 | [262](262-one-batch-too-many.md) | A batch that no recorded client had sent, and where it probably came from. | |
-| [263](263-the-eleventh-check.md) | The last check, and what its testers found. | |
+| [263](263-the-eleventh-check.md) | The eleventh check, and what its testers found. | |
+| [264](264-the-twelfth-check.md) | The last check, and the ideas that are left. | |
 | [16](16-whole-lives.md) | A thousand simulated branch-years, and what they found. | |
 | [34](34-a-rogue-branch.md) | A branch that lies at random, and what it takes to make it find anything. | |
 | [80](80-from-outside.md) | What broke when the program was driven through its public names only. | |

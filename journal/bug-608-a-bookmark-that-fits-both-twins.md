@@ -15,3 +15,4 @@
 **What the next tester found.** They still counted twice if a rotation came before the restore, or with no times of birth. Now no bookmark is used that fits two files and lies in their first moment (`TestABookmarkThatFitsTwoRotatedTwinsCountsNothingTwice`).
 The shipper then stops too, also in one case that it had got right.
 That also stopped it at an ordinary log with a plain copy beside it, as a further tester found. Now the two files must part after that moment (`TestABookmarkInTheFirstMomentOfACopiedLogIsUsed`).
+A copy that has only the log's first second still passes for a twin, and stops the shipper where it used to go on. That case has no test of its own.
