@@ -2,10 +2,9 @@
 
 FUZZTIME ?= 30s
 ARCHES := amd64 arm64
-FROZEN := go.mod go.sum client cmd/treetop internal ':!*_test.go' ':!*/testdata/*'
 NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
-.PHONY: build demo test lint fuzz generate freeze dist clean
+.PHONY: build demo test lint fuzz generate dist clean
 
 build:
 	go build -o bin/treetop ./cmd/treetop
@@ -38,12 +37,6 @@ fuzz:
 # Needs protoc (Debian: protobuf-compiler). What it makes is checked in.
 generate:
 	go generate ./...
-
-# At each release, last of all: keep the committed source of treetop as the release whose branches all later
-# coordinators must serve. deploy/release_test.go builds it, so that test needs neither tags nor history.
-freeze:
-	git diff --quiet HEAD -- $(FROZEN) || { echo "commit your changes first"; exit 1; }
-	git archive -9 -o deploy/testdata/release.tar.gz HEAD $(FROZEN)
 
 # Static Linux binaries, Debian packages, the notices of the code that they contain, and checksums.
 # The commit is part of the version, and apt upgrades only to a higher one, so it is stamped whatever GOFLAGS says.
