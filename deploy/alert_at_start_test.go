@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // A shipper finds a loss as it starts, so the first sample already has it.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // None of the askers has been seen before, so the outbox learns which of them reads only by giving each its turn.

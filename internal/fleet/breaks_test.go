@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fernway/treetop/internal/mutation"
+	"github.com/fernway/treetop/internal/testkit/mutation"
 )
 
 var mutateSkip = flag.String("mutate-skip", "", "with -mutate, the tests to leave out, as for -skip")

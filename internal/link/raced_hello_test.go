@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // raceHello has a stranger send copies of all a branch's packets ahead of them, from its hello on, and pass on what comes back.

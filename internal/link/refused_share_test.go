@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // refusedByAll has so many coordinators refuse a branch for a minute. As package enrol does, the branch shows a stamp to each

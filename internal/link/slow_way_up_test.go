@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // mostSilence is what the scheduler allows on these links: two round trips and 1.5 s.

@@ -19,7 +19,7 @@ const module = "github.com/fernway/treetop/"
 // layers lists every package. One may import only those on later lines, so the
 // product never imports the lab. Tests may import anything.
 var layers = [][]string{
-	{"cmd/treetop", "cmd/treetop-plot"},
+	{"cmd/treetop", "cmd/treetop-plot", "test/e2e"},
 	{"internal/lab/targets"},
 	{"internal/lab/bench", "internal/lab/check", "internal/lab/compare", "internal/lab/launch/launchtest"},
 	{"internal/lab/sim"},
@@ -35,7 +35,8 @@ var layers = [][]string{
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
 	{"internal/lineage"},
-	{"internal/anonymous", "internal/item", "internal/knownbug", "internal/mutation", "internal/peeraddr", "internal/testlog", "internal/uptime", "internal/window"},
+	{"internal/anonymous", "internal/item", "internal/testkit/knownbug", "internal/testkit/mutation", "internal/peeraddr", "internal/testkit/testlog", "internal/uptime", "internal/window"},
+	{"internal/testkit/tier"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.

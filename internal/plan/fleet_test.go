@@ -13,11 +13,11 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/mutation"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/proof/prooftest"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
+	"github.com/fernway/treetop/internal/testkit/mutation"
 	"github.com/fernway/treetop/internal/wire"
 )
 

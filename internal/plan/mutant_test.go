@@ -5,7 +5,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/fernway/treetop/internal/mutation"
+	"github.com/fernway/treetop/internal/testkit/mutation"
 )
 
 func TestNoMutantGivesAWrongAnswer(t *testing.T) { mutation.CheckRandom(t, "TestAsAMutant", "plan") }

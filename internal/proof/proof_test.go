@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/mutation"
 	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/testkit/mutation"
 )
 
 func TestEachMutationIsCaught(t *testing.T) { mutation.CheckTable(t, "") }

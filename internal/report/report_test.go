@@ -15,9 +15,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/mutation"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report/reporttest"
+	"github.com/fernway/treetop/internal/testkit/mutation"
 	"github.com/fernway/treetop/internal/wire"
 )
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // wipeDisks gives a branch 40 disks in turn. Each is seen empty, then in its replay, and then whole.

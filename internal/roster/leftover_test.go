@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // storeOf368bc46 has a roster with no history, and marks of some branches that were last seen at a given second.

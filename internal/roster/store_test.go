@@ -15,7 +15,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/roster/etcdtest"
-	"github.com/fernway/treetop/internal/testlog"
+	"github.com/fernway/treetop/internal/testkit/testlog"
 )
 
 // forEachStore runs a contract against both stores. Each call of open gives the same data again.

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // Bug 576. The branch z was tried out with a coordinator whose folder is gone. The ledger sees just what it does in bug 511.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // Bug 568.

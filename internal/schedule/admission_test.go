@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // Planning uses up most of the wait, as on busy cores. The only branch then lists its items without a pause, for longer than is left.

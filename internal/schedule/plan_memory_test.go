@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func liveHeap() int {

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // newQuietWorld has an nginx whose log has been read and rotated, and is empty.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // An oldShipper stands before a real branch. While old is set, it takes from each batch what earlier builds did not say.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // afterABacklog has a shipper come back to two rotated files, and read the live one first. It returns what the branch had at the start, and at the end.

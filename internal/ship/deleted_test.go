@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // deletions leave the server writing to a deleted file, beside a new and empty one.

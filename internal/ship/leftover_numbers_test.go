@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // awayBesideALeftover has logrotate pass over a compressed file, since it is not told to compress. The shipper misses files 1 and 2.

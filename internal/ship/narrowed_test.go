@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestOneLineThatMayBeARequestIsAdmitted(t *testing.T) {

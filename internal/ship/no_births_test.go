@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // hideBirths makes statx fail for the rest of the test, so that no file has a time of birth.

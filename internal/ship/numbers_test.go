@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // awayForTwoDays has the shipper read three rotated files and stop, with or without lines in the live one. Two rotations follow.

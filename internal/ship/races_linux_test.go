@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // copytruncate copies an empty log. Lines come, the shipper reads them, and the truncation drops them.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // Bug 611. The shipper has a rotated file's first lines, and shred wipes it before the rest is read.

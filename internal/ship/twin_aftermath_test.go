@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // newTwinWorld has read a live file, and its twin, which is longer.

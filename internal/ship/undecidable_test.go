@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // expectTrueOrTold demands that every line has counted once, unless the shipper doubts a file or has told the branch.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // A request is on its way when the machine is paused. It is served after a batch, when both clocks are still those of

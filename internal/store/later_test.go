@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // A story is one producer's batches. Each is a word with a digit for each of the folder's counters, or "-" for one that it does not name.

@@ -3,7 +3,7 @@ package store
 import (
 	"testing"
 
-	"github.com/fernway/treetop/internal/mutation"
+	"github.com/fernway/treetop/internal/testkit/mutation"
 )
 
 // TestKill is skipped, since it builds the program anew, without the break.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // runJob sends batches that are all alike.

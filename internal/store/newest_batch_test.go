@@ -3,7 +3,7 @@ package store
 import (
 	"testing"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // replayUpTo shows a gap with batch 5 of the job, and replays 3 and 4.

@@ -3,7 +3,7 @@ package store
 import (
 	"testing"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // sendOther sends another batch than runJob does, and wants it to be dropped.

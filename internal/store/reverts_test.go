@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // To its memory, a machine that is reverted has only been paused. Here p has sent batches 2 and 3 in hour 1, to the history that is lost.

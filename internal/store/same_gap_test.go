@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // beforeTheNumberWasUsedAgain returns a copy that lacks a batch 2, which came after the loss of another batch 2 was accepted.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/knownbug"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // TestTrialsTellQueueingFromRounds times stand-ins for a coordinator, which all own to two rounds.

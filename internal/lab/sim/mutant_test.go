@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/mutation"
+	"github.com/fernway/treetop/internal/testkit/mutation"
 )
 
 func TestNoMutantGivesAWrongAnswer(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/knownbug"
 	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // The site's other traffic shares the router's queue, so not even a branch's first test should overflow it.

@@ -16,6 +16,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.uber.org/zap"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // A Server is a one-member etcd on loopback, which ends with its test.
@@ -37,6 +39,7 @@ func Start(t testing.TB) *Server { return start(t, false) }
 func StartSecure(t testing.TB) *Server { return start(t, true) }
 
 func start(t testing.TB, secure bool) *Server {
+	tier.Slow(t)
 	t.Helper()
 	if _, err := exec.LookPath("etcd"); err != nil {
 		if os.Getenv("TREETOP_TEST_ALL") == "1" {

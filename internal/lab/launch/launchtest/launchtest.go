@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // Start starts a fleet that lasts until the test ends, and fails the test if
@@ -39,6 +40,7 @@ func Start(t testing.TB, spec launch.Spec) *launch.Fleet {
 // test is skipped or, under `make test`, which installs them all, fails.
 func Need(t testing.TB, program string) string {
 	t.Helper()
+	tier.Slow(t)
 	path, err := exec.LookPath(program)
 	if err != nil {
 		// Debian keeps servers where an ordinary user's PATH does not look.
@@ -57,6 +59,7 @@ func Need(t testing.TB, program string) string {
 // Binary returns the path of the treetop program, which is built on first use.
 func Binary(t testing.TB) string {
 	t.Helper()
+	tier.Slow(t)
 	file, err := build()
 	if err != nil {
 		t.Fatal(err)

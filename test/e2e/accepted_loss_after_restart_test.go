@@ -1,0 +1,99 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+)
+
+// "Once accept-loss has returned, no report from before the loss bounds the branch."
+// The coordinator's saved views must keep that promise even if its store has not heard of the acceptance.
+func TestASavedReportFromBeforeAnAcceptedLossDoesNotReturnAfterARestart(t *testing.T) {
+	t.Parallel()
+	// The guide says that accept-loss still works while etcd is down.
+	t.Run("accepted while etcd was down", func(t *testing.T) {
+		r := newRig(t, 1, "a", "b")
+		etcd := r.useEtcd()
+		c, b := loseADiskWhoseReportIsSaved(r, func() {})
+		etcd.Kill()
+		if _, err := c.api.AcceptLoss(t.Context(), "b", "the disk died"); err != nil {
+			t.Log("refusing is one way to keep the promise:", err)
+			return
+		}
+		b.stop()
+		c.await("b", client.StateDown)
+		c.stop()
+		etcd.Restart()
+		wantNoSavedReportOfTheLostDisk(r)
+	})
+	// The guide says to back up fleet.db.
+	t.Run("fleet.db restored from its backup", func(t *testing.T) {
+		r := newRig(t, 1, "a", "b")
+		var backup []byte
+		c, b := loseADiskWhoseReportIsSaved(r, func() { backup = must(os.ReadFile(r.path("coordinator0/fleet.db")))(t) })
+		must(c.api.AcceptLoss(t.Context(), "b", "the disk died"))(t)
+		b.stop()
+		c.stop()
+		r.check(os.WriteFile(r.path("coordinator0/fleet.db"), backup, 0o600))
+		wantNoSavedReportOfTheLostDisk(r)
+	})
+}
+
+// loseADiskWhoseReportIsSaved has b report a large key, which the coordinator saves, and then come back empty.
+func loseADiskWhoseReportIsSaved(r *rig, meanwhile func()) (c, b node) {
+	c, a, b := r.coordinator(0), r.branch("a"), r.branch("b")
+	a.send("p", 1, "/v/kept", 10)
+	b.send("p", 1, "/v/lost", 1_000_000)
+	c.await("a", client.StateUp)
+	c.await("b", client.StateUp)
+	c.want("k=1", "exact /v/lost=1000000")
+	b.stop()
+	c.stop()
+	meanwhile()
+	r.wipe("b")
+	c, b = r.coordinator(0), r.branch("b")
+	c.await("a", client.StateUp)
+	c.await("b", client.StateBehind, "behind")
+	return c, b
+}
+
+func wantNoSavedReportOfTheLostDisk(r *rig) {
+	r.Helper()
+	c := r.coordinator(0)
+	c.await("a", client.StateUp)
+	answer := c.want("k=1", "incomplete b:unreachable")
+	if top := answer.Items[0]; top.Key != "/v/kept" {
+		r.Errorf("accept-loss had returned, yet b is counted at seq %d of the disk that died: %s has at least %d, and is certain=%v",
+			answer.Snapshots["b"].Seq, top.Key, top.Lower, top.Certain)
+	}
+}
+
+// A coordinator that has only heard of the acceptance keeps the promise too, when both of its stores go back.
+func TestASavedReportDoesNotReturnAtACoordinatorThatOnlyHeardOfTheAcceptance(t *testing.T) {
+	r := newRig(t, 2, "a", "b")
+	etcd := r.useEtcd()
+	var backup []byte
+	c, b := loseADiskWhoseReportIsSaved(r, func() { backup = must(os.ReadFile(r.path("coordinator0/fleet.db")))(t) })
+	other := r.coordinator(1)
+	other.await("b", client.StateBehind, "behind")
+	must(other.api.AcceptLoss(t.Context(), "b", "the disk died"))(t)
+	b.stop()
+	other.stop()
+	r.eventually(func() error {
+		if _, marks := c.do("GET", "/debug/marks", ""); !strings.Contains(marks, `"forgiven"`) {
+			return errors.New("the coordinator has not heard of the acceptance")
+		}
+		return nil
+	})
+	c.stop()
+	etcd.Kill()
+	etcd.Wipe()
+	etcd.Restart()
+	r.check(os.WriteFile(r.path("coordinator0/fleet.db"), backup, 0o600))
+	wantNoSavedReportOfTheLostDisk(r)
+}

@@ -1,0 +1,35 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"encoding/binary"
+	"os"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/roster"
+)
+
+// The coordinator's machine is stolen, so its disk is lost and every stamp is under a stolen authority.
+func TestAnEmptyDiskIsNoticedAfterATheft(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	r.check(os.WriteFile(r.path("stolen.pem"), must(os.ReadFile(r.authority.Path(pki.Coordinator)))(t), 0o600))
+	b1 := loseAnEdit(r)
+	must(pki.Rotate(r.path("pki"), true))(t)
+	c := r.coordinator(0)
+	c.await("b1", client.StateUp)
+	c.wantReply("GET", "/v1/top", "", 503, "accept-roster")
+	must(c.api.AcceptRoster(t.Context(), "the machine was stolen"))(t)
+	c.awaitTop("", "exact /a=1")
+
+	// The thief cannot stop the answers a second time.
+	b1.stop()
+	c.await("b1", client.StateDown)
+	forged := must(binary.Append(nil, binary.LittleEndian, roster.Stamp{Version: 99, Roster: 1}))(t)
+	r.check(os.WriteFile(r.path("b1/stamp"), must(pki.Load(r.path("stolen.pem")))(t).Seal(forged), 0o600))
+	r.branch("b1")
+	c.await("b1", client.StateUp)
+	c.want("", "exact /a=1")
+}

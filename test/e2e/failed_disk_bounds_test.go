@@ -1,0 +1,31 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
+)
+
+// The damaged file may have had a newer snapshot than all the others, so the coordinator uses none of them.
+func TestAMissingBranchStaysBoundedAfterItsSavedRoofsAreDamaged(t *testing.T) {
+	if knownbug.Open(t, 224) {
+		return
+	}
+	r := newRig(t, 1, "a", "b")
+	c, _, b := r.coordinator(0), r.branch("a"), r.branch("b")
+	b.send("p", 1, "/b", 1000)
+	c.await("a", client.StateUp)
+	c.await("b", client.StateUp)
+	c.want("", "exact /b=1000")
+	b.stop()
+	c.stop()
+	r.check(os.WriteFile(must(filepath.Glob(filepath.Join(r.coordinatorConfig(0).Dir, "views", "*-roofs")))(t)[0], []byte("damaged"), 0o600))
+	c = r.coordinator(0)
+	c.await("a", client.StateUp)
+	wantBounded(t, "", c.top(""), "b", 1, "/b", 1000)
+}

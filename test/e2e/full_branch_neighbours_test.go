@@ -1,0 +1,82 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/ship"
+)
+
+// The keys are referrers, which a visitor chooses. One line has no cache status, so the branch has a gap in bytes_saved.
+func TestOneVisitorCannotMakeABranchThatHasRoomPassForFull(t *testing.T) {
+	s := newWatchedShop(t)
+	s.check(os.WriteFile(s.log, []byte("shop.example 100 HIT\nshop.example 100\n"+client.OtherKey+" 7 HIT\n"), 0o600))
+	config := s.shipper(true, false)
+	config.Rules.Pattern = `^(?P<key>\S+) (?P<bytes>\d+)(?: (?P<cache>\w+))?$`
+	s.check(ship.Run(t.Context(), config))
+	s.c.await("b1", client.StateUp)
+	s.c.wantBounds("by=bytes_saved", "exact shop.example=100 (other)=7")
+}
+
+// Unless the counters are partly counted, tables show the branch's own sums and ratios as if they were whole.
+func TestABatchThatLacksKeysHasCountedNoCounterInFull(t *testing.T) {
+	t.Parallel()
+	for name, lines := range map[string]string{"some keys are left": "/a\t1\t1\t1\t1\n", "none is left": ""} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, "b1")
+			c, b := r.coordinator(0), r.branch("b1")
+			b.post(allCounters + "/full\t2\t2\t1\t1\n")
+			header := http.Header{"Content-Type": {"text/tab-separated-values"}, client.LacksKeysHeader: {"true"}}
+			if !b.postAnonymousWithHeader(header, allCounters+lines) {
+				t.Fatal("the batch was refused")
+			}
+			c.await("b1", client.StateUp)
+			a := must(c.api.Item(t.Context(), "/full", client.Question{}))(t)
+			if a.Status != client.Incomplete || len(a.PartlyCounted) != len(a.Lower) || a.HitRatio != nil {
+				t.Errorf("the answer is %s, has a hit ratio: %t, and has as partly counted %v", a.Status, a.HitRatio != nil, a.PartlyCounted)
+			}
+		})
+	}
+}
+
+// The shipper of 368bc46 sends a refused batch again without the key, and says nothing of that.
+func TestLinesThatAnOlderShipperLeftOutAreNotMissingFromAnExactAnswer(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0), r.branch("b1")
+	b.send("old.aaaaaaaa", 1, "/full", item.MaxValue)
+	if status, _ := b.do("POST", "/v1/updates?producer=old.aaaaaaaa&batch=2", "key\trequests\tbytes_saved\n/full\t1000\t1\n/a\t1\t1\n"); status == http.StatusOK {
+		t.Fatal("the counter had room")
+	}
+	b.send("old.aaaaaaaa", 2, "/a", 1)
+	c.await("b1", client.StateUp)
+	if a := c.top("by=requests"); a.Status == client.Exact {
+		t.Errorf("/full has had 1,001 requests, and the answer is %q", summary(a))
+	}
+}
+
+// An upgraded shipper cannot say which of its earlier batches lacked keys.
+func TestKeysThatEarlierBatchesLackedAreMissingFromNoExactWindow(t *testing.T) {
+	s := newWatchedShop(t)
+	s.b.post(allCounters + "/a\t1\t1\t1\t1\n")
+	s.setHour(1)
+	s.b.post(allCounters + "/a\t2\t1\t1\t1\n")
+	s.c.awaitLoaded()
+	s.c.awaitBounds("by=requests&"+window(0, 1), "exact /a=1")
+	if !s.b.postAnonymousWithHeader(http.Header{"Content-Type": {"text/tab-separated-values"}, client.LackedKeysHeader: {"true"}}, allCounters) {
+		t.Fatal("the batch was refused")
+	}
+	s.c.wantBounds("by=requests&"+window(0, 1), "incomplete b1:full /a=1..∞ rest=∞")
+	s.b.stop()
+	s.setHour(2)
+	s.b = s.branch("b1")
+	s.b.post(allCounters + "/a\t4\t1\t1\t1\n")
+	s.c.awaitBounds("by=requests&"+window(2, 3), "exact /a=4")
+	if a := s.c.wantBounds("by=requests&"+window(0, 1), "incomplete b1:full /a=1..∞ rest=∞"); len(a.PartlyCounted) == 0 {
+		t.Error("no counter is partly counted")
+	}
+}

@@ -1,0 +1,230 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/report/reporttest"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// The largest fleets do not fit one machine as real processes. Here a real coordinator has
+// stand-ins on the reference links: the real link and reports, over a few counts and no store.
+
+var (
+	fleetSize  = flag.Int("fleet", 0, "measure a coordinator with so many `branches`, such as 10000; each takes two ephemeral ports")
+	profileDir = flag.String("profiles", "", "save the logs and the coordinator's profiles from -fleet in this `folder`")
+)
+
+// standInsPerProcess need two sockets each.
+const standInsPerProcess = 4096
+
+func largeFleet() launch.Spec {
+	return launch.Spec{Branches: *fleetSize, Seed: 1, Loss: launch.ReferenceLoss}
+}
+
+// A standIn takes one batch a second, which changes no count.
+type standIn struct {
+	hello    *wire.Hello
+	epoch    uint64
+	table    reporttest.Table
+	reporter *report.Reporter
+	pinned   sync.Map
+}
+
+func (*standIn) Close() {}
+
+func (s *standIn) Serve(_ context.Context, body []byte, send func([]byte) error) error {
+	request, now := &wire.Request{}, time.Now()
+	if err := proto.Unmarshal(body, request); err != nil {
+		return err
+	}
+	snapshot := &wire.Snapshot{Seq: uint64(now.Unix()) % 1e8, TakenAtMillis: now.UnixMilli()}
+	reply := &wire.Reply{Snapshot: snapshot, Standing: &wire.Standing{Progress: map[string]uint64{"nginx.k3v9x2ab": snapshot.Seq}}}
+	if request.GetHello() != nil {
+		snapshot.Epoch, reply.Hello = s.epoch, s.hello
+	}
+	for _, read := range request.GetReads().GetReads() {
+		if pinned, _ := s.pinned.LoadOrStore(read.Pin, snapshot); !request.GetReads().Take {
+			reply.Snapshot, reply.Standing = pinned.(*wire.Snapshot), nil
+		}
+		if err := s.reporter.Answer(s.table, read.Ask, func(tell *wire.Tell) error {
+			reply.Parts = append(reply.Parts, &wire.Part{Tell: tell})
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	body, err := proto.Marshal(reply)
+	if err != nil {
+		return err
+	}
+	return send(body)
+}
+
+// TestStandIns is a child process of TestALargeFleet. It ends with its standard input.
+func TestStandIns(t *testing.T) {
+	if flag.NArg() != 3 {
+		t.Skip("TestALargeFleet runs it")
+	}
+	runtime.MemProfileRate = 0
+	authority, addr, first := must(pki.Open(flag.Arg(0)))(t), flag.Arg(1), must(strconv.Atoi(flag.Arg(2)))(t)
+	secret := must(pki.Load(authority.Path(pki.Coordinator)))(t).Secret()
+	counts := map[string]uint64{}
+	for i := range 150 {
+		counts[fmt.Sprintf("/video/%d.mp4", i)] = uint64(1e9 / (i + 1))
+	}
+	log := slog.New(slog.DiscardHandler)
+	if *profileDir != "" {
+		log = slog.New(slog.NewTextHandler(must(os.Create(filepath.Join(*profileDir, fmt.Sprint("stand-ins-", first))))(t), nil))
+	}
+	reporttest.Secret = secret
+	links, table, hello := emulator.New(uint64(first)), reporttest.NewTable(counts), wire.NewHello("test", secret, item.DefaultCounters(), time.Hour, 0)
+	for _, site := range must(largeFleet().Sites())(t)[first:min(first+standInsPerProcess, *fleetSize)] {
+		epoch, reporter := rand.Uint64(), report.NewReporter(secret, report.PageBytes)
+		go link.Dial(t.Context(), link.DialConfig{
+			Identity:     must(pki.Load(must(authority.Issue(site.Name, pki.DefaultLifetime))(t)))(t),
+			Coordinators: must(links.Add(site.Shape, []string{addr}))(t).Addrs(),
+			Logger:       log,
+			NewHandler:   func() link.Handler { return &standIn{hello: hello, epoch: epoch, table: table, reporter: reporter} },
+		})
+	}
+	_, _ = io.Copy(io.Discard, os.Stdin)
+}
+
+type largeRig struct {
+	*testing.T
+	node *launch.Coordinator
+	api  *client.Client
+}
+
+func TestALargeFleet(t *testing.T) {
+	if *fleetSize == 0 {
+		t.Skip("it needs -fleet")
+	}
+	spec := largeFleet()
+	spec.PKI, spec.Run, spec.NoWait = t.TempDir(), []string{"coordinator:0"}, true
+	spec.CoordinatorsAt = []string{fmt.Sprintf("127.%d.%d.2:7070", 1+rand.N(250), rand.N(250))}
+	spec.Env = []string{"GOMAXPROCS=8"}
+	must(pki.Init(spec.PKI))(t)
+	fleet := launchtest.Start(t, spec)
+	r := largeRig{t, fleet.Coordinators[0], must(fleet.Client())(t)}
+	for first := 0; first < spec.Branches; first += standInsPerProcess {
+		child := exec.Command(os.Args[0], "-test.run=^TestStandIns$", fmt.Sprint("-fleet=", spec.Branches), "-profiles="+*profileDir, spec.PKI, r.node.Addr, fmt.Sprint(first))
+		child.Env, child.Stdout, child.Stderr = append(os.Environ(), "GOMAXPROCS=4"), os.Stdout, os.Stderr
+		input := must(child.StdinPipe())(t)
+		must(0, child.Start())(t)
+		t.Cleanup(func() { _, _ = input.Close(), child.Wait() })
+	}
+	if *profileDir != "" {
+		t.Cleanup(func() { _ = os.WriteFile(filepath.Join(*profileDir, "log"), must(os.ReadFile(r.node.Log()))(t), 0o644) })
+	}
+	r.awaitExact("the first start")
+	time.Sleep(20 * time.Second)
+	r.weigh("idle", func() { r.profile("idle", 20) })
+	r.weigh("a familiar question a second", func() {
+		var all sync.WaitGroup
+		defer all.Wait()
+		all.Go(func() { r.profile("asking", 20) })
+		for range 20 {
+			all.Go(func() { r.awaitExact("asking") })
+			time.Sleep(time.Second)
+		}
+	})
+	for _, path := range []string{"/v1/branches", "/metrics", "/v1/fleet", "/v1/roster"} {
+		began := time.Now()
+		t.Logf("%s: %d KB in %v", path, len(r.get(path))>>10, time.Since(began).Round(time.Millisecond))
+	}
+	t.Run("Restarts", func(t *testing.T) { largeRig{t, r.node, r.api}.restart() })
+}
+
+func (r largeRig) restart() {
+	for _, outage := range []time.Duration{0, time.Minute} {
+		r.node.Kill()
+		time.Sleep(outage)
+		must(0, r.node.Start())(r)
+		time.AfterFunc(time.Second, func() { r.profile(fmt.Sprint("start-", outage), 10) })
+		r.weigh("starting", func() { r.awaitExact(fmt.Sprint("a start after being killed for ", outage)) })
+		r.Logf("%s", regexp.MustCompile(`(?m)^treetop_link_(handshakes_|.*failures|port).*`).FindAll(r.get("/metrics"), -1))
+		time.Sleep(10 * time.Second)
+	}
+	r.node.Pause()
+	time.Sleep(8 * time.Second)
+	r.node.Resume()
+	r.weigh("waking", func() { r.awaitExact("a pause of 8 s") })
+}
+
+// get returns nil if the coordinator is not listening.
+func (r largeRig) get(path string) []byte {
+	reply, err := http.Get(r.node.URL + path)
+	if err != nil {
+		return nil
+	}
+	defer reply.Body.Close()
+	return must(io.ReadAll(reply.Body))(r)
+}
+
+func (r largeRig) profile(name string, seconds int) {
+	if profile := r.get(fmt.Sprint("/debug/pprof/profile?seconds=", seconds)); *profileDir != "" {
+		must(0, os.WriteFile(filepath.Join(*profileDir, name+".prof"), profile, 0o644))(r)
+	}
+}
+
+// weigh tells what the coordinator takes during f.
+func (r largeRig) weigh(what string, f func()) {
+	began, before := time.Now(), r.node.Usage()
+	f()
+	after := r.node.Usage()
+	r.Logf("%s: %.2f cores for %.0f s, at most %d MB", what, float64(after.CPU-before.CPU)/float64(time.Since(began)), time.Since(began).Seconds(), after.PeakRSS>>20)
+}
+
+// awaitExact asks until an answer is exact, and tells how long that took.
+func (r largeRig) awaitExact(after string) {
+	began := time.Now()
+	var story []string
+	for time.Since(began) < 5*time.Minute {
+		answer, err := r.api.Top(r.Context(), client.Question{Explain: true})
+		if err != nil {
+			time.Sleep(200 * time.Millisecond)
+			continue
+		}
+		text := fmt.Sprintf("%.1f s: %d missing; the job took %.1f s", time.Since(began).Seconds(), len(answer.Missing), answer.Explain.Seconds)
+		for _, round := range answer.Explain.Rounds {
+			text += fmt.Sprintf("; %s %.1f s, %d MB (%s)", round.Purpose, round.Seconds, (round.BytesSent+round.BytesReceived)>>20, round.WaitedFor)
+		}
+		story = append(story, text)
+		if answer.Status == client.Exact {
+			r.Logf("exact %.2f s after %s %q", time.Since(began).Seconds(), after, slices.Delete(story, min(3, len(story)-1), len(story)-1))
+			return
+		}
+		time.Sleep(time.Second)
+	}
+	r.Fatalf("no answer was exact after %s: %q", after, story)
+}
