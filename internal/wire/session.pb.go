@@ -150,7 +150,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{20, 0}
+	return file_session_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // A Request with no body is a poll: it asks only for a fresh Snapshot and its Standing.
@@ -1189,268 +1189,6 @@ func (x *Claim) GetEarlier() []byte {
 	return nil
 }
 
-// Feeds are all the producers that have promised to stay in touch with the branch.
-type Feeds struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Feeds         []*Feed                `protobuf:"bytes,1,rep,name=feeds,proto3" json:"feeds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Feeds) Reset() {
-	*x = Feeds{}
-	mi := &file_session_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Feeds) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Feeds) ProtoMessage() {}
-
-func (x *Feeds) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Feeds.ProtoReflect.Descriptor instead.
-func (*Feeds) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Feeds) GetFeeds() []*Feed {
-	if x != nil {
-		return x.Feeds
-	}
-	return nil
-}
-
-// Feed is client.Feed.
-type Feed struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	SilentSeconds  uint32                 `protobuf:"varint,2,opt,name=silent_seconds,json=silentSeconds,proto3" json:"silent_seconds,omitempty"`
-	BacklogSeconds uint32                 `protobuf:"varint,3,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
-	Problem        string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Feed) Reset() {
-	*x = Feed{}
-	mi := &file_session_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Feed) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Feed) ProtoMessage() {}
-
-func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Feed.ProtoReflect.Descriptor instead.
-func (*Feed) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Feed) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Feed) GetSilentSeconds() uint32 {
-	if x != nil {
-		return x.SilentSeconds
-	}
-	return 0
-}
-
-func (x *Feed) GetBacklogSeconds() uint32 {
-	if x != nil {
-		return x.BacklogSeconds
-	}
-	return 0
-}
-
-func (x *Feed) GetProblem() string {
-	if x != nil {
-		return x.Problem
-	}
-	return ""
-}
-
-// Coverage is item.Coverage at the reply's snapshot: what its batches have really counted.
-type Coverage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counters      uint32                 `protobuf:"varint,1,opt,name=counters,proto3" json:"counters,omitempty"`
-	Gaps          []*Gap                 `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	KeptSince     int64                  `protobuf:"varint,3,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Coverage) Reset() {
-	*x = Coverage{}
-	mi := &file_session_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Coverage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Coverage) ProtoMessage() {}
-
-func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
-func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *Coverage) GetCounters() uint32 {
-	if x != nil {
-		return x.Counters
-	}
-	return 0
-}
-
-func (x *Coverage) GetGaps() []*Gap {
-	if x != nil {
-		return x.Gaps
-	}
-	return nil
-}
-
-func (x *Coverage) GetKeptSince() int64 {
-	if x != nil {
-		return x.KeptSince
-	}
-	return 0
-}
-
-// Gap is item.Gap.
-type Gap struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A bit for each counter.
-	Counters     uint32 `protobuf:"varint,1,opt,name=counters,proto3" json:"counters,omitempty"`
-	FirstLeftOut uint64 `protobuf:"varint,2,opt,name=first_left_out,json=firstLeftOut,proto3" json:"first_left_out,omitempty"`
-	// How many batches have come since the last that left them out.
-	AfterLeftOut  uint64 `protobuf:"varint,3,opt,name=after_left_out,json=afterLeftOut,proto3" json:"after_left_out,omitempty"`
-	FirstNamed    uint64 `protobuf:"varint,4,opt,name=first_named,json=firstNamed,proto3" json:"first_named,omitempty"`
-	LastNamed     uint64 `protobuf:"varint,5,opt,name=last_named,json=lastNamed,proto3" json:"last_named,omitempty"`
-	Since         int64  `protobuf:"varint,6,opt,name=since,proto3" json:"since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Gap) Reset() {
-	*x = Gap{}
-	mi := &file_session_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Gap) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Gap) ProtoMessage() {}
-
-func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
-func (*Gap) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *Gap) GetCounters() uint32 {
-	if x != nil {
-		return x.Counters
-	}
-	return 0
-}
-
-func (x *Gap) GetFirstLeftOut() uint64 {
-	if x != nil {
-		return x.FirstLeftOut
-	}
-	return 0
-}
-
-func (x *Gap) GetAfterLeftOut() uint64 {
-	if x != nil {
-		return x.AfterLeftOut
-	}
-	return 0
-}
-
-func (x *Gap) GetFirstNamed() uint64 {
-	if x != nil {
-		return x.FirstNamed
-	}
-	return 0
-}
-
-func (x *Gap) GetLastNamed() uint64 {
-	if x != nil {
-		return x.LastNamed
-	}
-	return 0
-}
-
-func (x *Gap) GetSince() int64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
 // Debt is what a branch lacks of its mark, and what the mark knows of accepted losses.
 type Debt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1471,7 +1209,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_session_proto_msgTypes[15]
+	mi := &file_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1221,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[15]
+	mi := &file_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1234,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{15}
+	return file_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Debt) GetGeneration() uint64 {
@@ -1557,7 +1295,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_session_proto_msgTypes[16]
+	mi := &file_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1307,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[16]
+	mi := &file_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1320,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{16}
+	return file_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reads) GetReads() []*Read {
@@ -1628,7 +1366,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_session_proto_msgTypes[17]
+	mi := &file_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1378,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[17]
+	mi := &file_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1391,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{17}
+	return file_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Read) GetPin() uint64 {
@@ -1702,7 +1440,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_session_proto_msgTypes[18]
+	mi := &file_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1452,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[18]
+	mi := &file_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1465,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{18}
+	return file_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Selection) GetCounter() uint32 {
@@ -1799,7 +1537,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_session_proto_msgTypes[19]
+	mi := &file_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1549,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[19]
+	mi := &file_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1562,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{19}
+	return file_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Snapshot) GetEpoch() uint64 {
@@ -1858,7 +1596,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_session_proto_msgTypes[20]
+	mi := &file_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1608,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[20]
+	mi := &file_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1621,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{20}
+	return file_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1904,7 +1642,7 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\"\xf7\x03\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\xf7\x03\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12)\n" +
 	"\x10known_generation\x18\b \x01(\x04R\x0fknownGeneration\x12%\n" +
@@ -2007,28 +1745,7 @@ const file_session_proto_rawDesc = "" +
 	"\vorigin_from\x18\x06 \x01(\x04R\n" +
 	"originFrom\x12\x10\n" +
 	"\x03tag\x18\a \x01(\aR\x03tag\x12\x18\n" +
-	"\aearlier\x18\b \x01(\fR\aearlier\"1\n" +
-	"\x05Feeds\x12(\n" +
-	"\x05feeds\x18\x01 \x03(\v2\x12.treetop.wire.FeedR\x05feeds\"\x84\x01\n" +
-	"\x04Feed\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
-	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12'\n" +
-	"\x0fbacklog_seconds\x18\x03 \x01(\rR\x0ebacklogSeconds\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"r\n" +
-	"\bCoverage\x12\x1a\n" +
-	"\bcounters\x18\x01 \x01(\rR\bcounters\x12%\n" +
-	"\x04gaps\x18\x02 \x03(\v2\x11.treetop.wire.GapR\x04gaps\x12\x1d\n" +
-	"\n" +
-	"kept_since\x18\x03 \x01(\x03R\tkeptSinceJ\x04\b\x04\x10\x05\"\xc3\x01\n" +
-	"\x03Gap\x12\x1a\n" +
-	"\bcounters\x18\x01 \x01(\rR\bcounters\x12$\n" +
-	"\x0efirst_left_out\x18\x02 \x01(\x04R\ffirstLeftOut\x12$\n" +
-	"\x0eafter_left_out\x18\x03 \x01(\x04R\fafterLeftOut\x12\x1f\n" +
-	"\vfirst_named\x18\x04 \x01(\x04R\n" +
-	"firstNamed\x12\x1d\n" +
-	"\n" +
-	"last_named\x18\x05 \x01(\x04R\tlastNamed\x12\x14\n" +
-	"\x05since\x18\x06 \x01(\x03R\x05since\"\xf5\x02\n" +
+	"\aearlier\x18\b \x01(\fR\aearlier\"\xf5\x02\n" +
 	"\x04Debt\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2102,7 +1819,7 @@ func file_session_proto_rawDescGZIP() []byte {
 }
 
 var file_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_session_proto_goTypes = []any{
 	(Trouble)(0),      // 0: treetop.wire.Trouble
 	(Refusal_Code)(0), // 1: treetop.wire.Refusal.Code
@@ -2117,65 +1834,61 @@ var file_session_proto_goTypes = []any{
 	(*Loss)(nil),      // 10: treetop.wire.Loss
 	(*Point)(nil),     // 11: treetop.wire.Point
 	(*Claim)(nil),     // 12: treetop.wire.Claim
-	(*Feeds)(nil),     // 13: treetop.wire.Feeds
-	(*Feed)(nil),      // 14: treetop.wire.Feed
-	(*Coverage)(nil),  // 15: treetop.wire.Coverage
-	(*Gap)(nil),       // 16: treetop.wire.Gap
-	(*Debt)(nil),      // 17: treetop.wire.Debt
-	(*Reads)(nil),     // 18: treetop.wire.Reads
-	(*Read)(nil),      // 19: treetop.wire.Read
-	(*Selection)(nil), // 20: treetop.wire.Selection
-	(*Snapshot)(nil),  // 21: treetop.wire.Snapshot
-	(*Refusal)(nil),   // 22: treetop.wire.Refusal
-	nil,               // 23: treetop.wire.Standing.ProgressEntry
-	nil,               // 24: treetop.wire.Standing.ForgivenEntry
-	nil,               // 25: treetop.wire.Owed.ProgressEntry
-	nil,               // 26: treetop.wire.Tip.ClaimsEntry
-	nil,               // 27: treetop.wire.Debt.ProgressEntry
-	nil,               // 28: treetop.wire.Debt.ForgivenEntry
-	(*Tell)(nil),      // 29: treetop.wire.Tell
-	(*Ask)(nil),       // 30: treetop.wire.Ask
+	(*Debt)(nil),      // 13: treetop.wire.Debt
+	(*Reads)(nil),     // 14: treetop.wire.Reads
+	(*Read)(nil),      // 15: treetop.wire.Read
+	(*Selection)(nil), // 16: treetop.wire.Selection
+	(*Snapshot)(nil),  // 17: treetop.wire.Snapshot
+	(*Refusal)(nil),   // 18: treetop.wire.Refusal
+	nil,               // 19: treetop.wire.Standing.ProgressEntry
+	nil,               // 20: treetop.wire.Standing.ForgivenEntry
+	nil,               // 21: treetop.wire.Owed.ProgressEntry
+	nil,               // 22: treetop.wire.Tip.ClaimsEntry
+	nil,               // 23: treetop.wire.Debt.ProgressEntry
+	nil,               // 24: treetop.wire.Debt.ForgivenEntry
+	(*Tell)(nil),      // 25: treetop.wire.Tell
+	(*Coverage)(nil),  // 26: treetop.wire.Coverage
+	(*Feeds)(nil),     // 27: treetop.wire.Feeds
+	(*Ask)(nil),       // 28: treetop.wire.Ask
 }
 var file_session_proto_depIdxs = []int32{
 	9,  // 0: treetop.wire.Request.tips:type_name -> treetop.wire.Tip
-	18, // 1: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
+	14, // 1: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
 	6,  // 2: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
-	17, // 3: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
-	17, // 4: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
+	13, // 3: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
+	13, // 4: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
 	3,  // 5: treetop.wire.Request.correction:type_name -> treetop.wire.Clocks
-	21, // 6: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
-	22, // 7: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
+	17, // 6: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
+	18, // 7: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
 	6,  // 8: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
 	7,  // 9: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
 	5,  // 10: treetop.wire.Reply.parts:type_name -> treetop.wire.Part
-	22, // 11: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
-	29, // 12: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
-	23, // 13: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
-	24, // 14: treetop.wire.Standing.forgiven:type_name -> treetop.wire.Standing.ForgivenEntry
+	18, // 11: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
+	25, // 12: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
+	19, // 13: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
+	20, // 14: treetop.wire.Standing.forgiven:type_name -> treetop.wire.Standing.ForgivenEntry
 	3,  // 15: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
-	15, // 16: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
+	26, // 16: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
 	9,  // 17: treetop.wire.Standing.tip:type_name -> treetop.wire.Tip
-	13, // 18: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
+	27, // 18: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
 	8,  // 19: treetop.wire.Standing.owed:type_name -> treetop.wire.Owed
-	25, // 20: treetop.wire.Owed.progress:type_name -> treetop.wire.Owed.ProgressEntry
+	21, // 20: treetop.wire.Owed.progress:type_name -> treetop.wire.Owed.ProgressEntry
 	11, // 21: treetop.wire.Tip.past:type_name -> treetop.wire.Point
-	26, // 22: treetop.wire.Tip.claims:type_name -> treetop.wire.Tip.ClaimsEntry
+	22, // 22: treetop.wire.Tip.claims:type_name -> treetop.wire.Tip.ClaimsEntry
 	10, // 23: treetop.wire.Tip.losses:type_name -> treetop.wire.Loss
-	14, // 24: treetop.wire.Feeds.feeds:type_name -> treetop.wire.Feed
-	16, // 25: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
-	27, // 26: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
-	28, // 27: treetop.wire.Debt.forgiven:type_name -> treetop.wire.Debt.ForgivenEntry
-	9,  // 28: treetop.wire.Debt.tips:type_name -> treetop.wire.Tip
-	19, // 29: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
-	20, // 30: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
-	30, // 31: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
-	1,  // 32: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
-	12, // 33: treetop.wire.Tip.ClaimsEntry.value:type_name -> treetop.wire.Claim
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	23, // 24: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
+	24, // 25: treetop.wire.Debt.forgiven:type_name -> treetop.wire.Debt.ForgivenEntry
+	9,  // 26: treetop.wire.Debt.tips:type_name -> treetop.wire.Tip
+	15, // 27: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
+	16, // 28: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
+	28, // 29: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
+	1,  // 30: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
+	12, // 31: treetop.wire.Tip.ClaimsEntry.value:type_name -> treetop.wire.Claim
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -2184,6 +1897,7 @@ func file_session_proto_init() {
 		return
 	}
 	file_ask_proto_init()
+	file_coverage_proto_init()
 	file_session_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Reads)(nil),
 		(*Request_Hello)(nil),
@@ -2197,7 +1911,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
