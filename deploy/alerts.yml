@@ -12,7 +12,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Coordinator {{ $labels.instance }} does not answer."
-          runbook: docs/operating.md#a-coordinator-is-down
+          runbook: docs/runbook-headquarters.md#a-coordinator-is-down
 
       - alert: TreetopStateNotSaved
         expr: treetop_ledger_up == 0
@@ -20,7 +20,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Coordinator {{ $labels.instance }} cannot write to etcd, or to its data folder."
-          runbook: docs/operating.md#etcd-is-down
+          runbook: docs/runbook-headquarters.md#etcd-is-down
 
       # About 1% of a large fleet is always out.
       - alert: TreetopManyBranchesDown
@@ -29,7 +29,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} branches cannot reach {{ $labels.instance }}."
-          runbook: docs/operating.md#a-branch-is-down
+          runbook: docs/runbook-branches.md#a-branch-is-down
 
       - alert: TreetopBranchBehind
         expr: max(treetop_branches{state="behind"}) > 0
@@ -37,7 +37,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} branches have lost data that nobody has replayed."
-          runbook: docs/operating.md#a-branch-is-behind
+          runbook: docs/runbook-branches.md#a-branch-is-behind
 
       # The warning itself waits a minute, which covers a restart.
       - alert: TreetopBranchNotFed
@@ -45,7 +45,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} branches have a shipper that has stopped or is far behind, so their counts are old."
-          runbook: docs/operating.md#a-branch-is-not-fed
+          runbook: docs/shipping.md#a-branch-is-not-fed
 
       - alert: TreetopBranchRefusingUpdates
         expr: max by (code) (treetop_branch_warnings{code=~"disk|nearly_full"}) > 0
@@ -53,7 +53,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} branches cannot take all updates or new keys, or soon will not ({{ $labels.code }})."
-          runbook: docs/operating.md#a-branch-refuses-updates
+          runbook: docs/runbook-branches.md#a-branch-refuses-updates
 
       - alert: TreetopBranchMisconfigured
         expr: max by (code) (treetop_branch_warnings{code=~"duplicate|protocol_violation|settings_differ|certificate_refused|certificate_expiring|clock_skew|many_producers"}) > 0
@@ -61,7 +61,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} branches have the warning {{ $labels.code }}."
-          runbook: docs/operating.md#a-branch-has-a-warning
+          runbook: docs/runbook-branches.md#a-branch-has-a-warning
 
       - alert: TreetopCertificateExpiring
         expr: treetop_certificate_expiry_timestamp_seconds - time() < 21 * 86400
@@ -76,7 +76,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The slowest 1% of familiar questions wait over {{ $value | humanizeDuration }}."
-          runbook: docs/operating.md#questions-are-slow-or-refused
+          runbook: docs/runbook-headquarters.md#questions-are-slow-or-refused
 
       - alert: TreetopQuestionsRefused
         expr: sum(rate(treetop_questions_total{outcome="refused"}[10m])) > 0.01 * sum(rate(treetop_questions_total[10m]))
@@ -84,7 +84,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Coordinators are too busy for over 1% of questions."
-          runbook: docs/operating.md#questions-are-slow-or-refused
+          runbook: docs/runbook-headquarters.md#questions-are-slow-or-refused
 
   - name: treetop-branch
     rules:
@@ -93,7 +93,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The data folder of {{ $labels.instance }} is damaged."
-          runbook: docs/operating.md#a-data-folder-is-damaged
+          runbook: docs/runbook-branches.md#a-data-folder-is-damaged
 
   - name: treetop-ship
     rules:
@@ -103,7 +103,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot read its log or reach its branch."
-          runbook: docs/operating.md#the-shipper-complains
+          runbook: docs/shipping.md#the-shipper-complains
 
       - alert: TreetopBadLogLines
         expr: rate(treetop_ship_bad_lines_total[15m]) > 0.01 * rate(treetop_ship_lines_total[15m])
@@ -111,7 +111,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot understand over 1% of its log."
-          runbook: docs/operating.md#the-shipper-complains
+          runbook: docs/shipping.md#the-shipper-complains
 
       - alert: TreetopDoubtfulLogFile
         expr: treetop_ship_doubtful_files > 0
@@ -119,7 +119,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has stopped reading a file that seems to have been edited."
-          runbook: docs/operating.md#the-shipper-doubts-a-file
+          runbook: docs/shipping.md#the-shipper-doubts-a-file
 
       - alert: TreetopLogLinesLost
         # A loss that is found at a start is in the first sample. increase() misses it if no sample came before, or the last process had the same count.
@@ -136,4 +136,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} needed log files that are gone, or had lines refused."
-          runbook: docs/operating.md#the-shipper-complains
+          runbook: docs/shipping.md#the-shipper-complains

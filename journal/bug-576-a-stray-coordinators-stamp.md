@@ -1,17 +1,0 @@
-# Bug 576: a stray coordinator's stamp stops all answers (open)
-
-**How it showed.** A branch was tried out with a coordinator of the fleet's authority, whose folder was then thrown away. Once the real fleet added that branch, every question got 503 until `accept-roster`.
-So it did after a lost disk, when a new branch dialled the empty coordinator first and `fleet.db` was then put back. No answer was wrong.
-
-**Found by** the tester of the fix of [bug 511](bug-511-an-early-edit-buried-version-1.md), on real processes. That fix causes it.
-
-**Cause.** The branch has the stamp of a version 1 that the fleet never had. That is also all that shows a lost first roster.
-
-**The advice.** The 503 now says that such a stamp may be only a stray coordinator's, and that nothing is lost then (`roster.TestAStampThatMayBeAStrayCoordinatorsIsCalledSo`).
-
-**Tried, and undone.** A coordinator that waited for witnesses left no stamp of a bare version 1. That ended the second case. But its tester had a new fleet lose its disk in those 25 s, and start again on a stale file.
-Answers were then exact without a branch, for good, where they had been 503.
-
-**Why it stays.** A stray coordinator must leave stamps as any other does. The ledger has the same bytes in both cases. Undoing the fix would bring back exact answers that lack a branch for good, which is worse.
-
-**Test.** `roster.TestAStrayCoordinatorsFileStopsNoAnswers`, and `coordinator.TestAnEmptyDiskThatAwaitsWitnessesLeavesNoStampOfItsFile`, which are expected to fail.

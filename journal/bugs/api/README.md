@@ -1,0 +1,18 @@
+# Questions, answers and the console: bugs
+
+| Bug | Subject |
+| --- | --- |
+| [38](038-overview-hit-ratio.md) | The overview showed a hit ratio that was never true |
+| [39](039-shares-of-unknown-traffic.md) | Shares of traffic that was not known |
+| [41](041-frozen-coordinator.md) | The Fleet page passed for fresh while its coordinator hung |
+| [53](053-mapped-loopback.md) | Another site could ask at [::ffff:127.0.0.1] |
+| [57](057-aged-standing-question.md) | An aged standing question stopped the next start |
+| [76](076-flush-behind-another.md) | `Flush` ignored its deadline behind another |
+| [117](117-unsynced-bundles.md) | The pki commands did not sync what they wrote |
+| [140](140-regions-of-an-incomplete-item.md) | An item's regions looked whole while a branch was missing |
+| [141](141-not-fed-left-out.md) | The overview and CSV left out branches that are not fed |
+| [143](143-short-patience.md) | A Go client with little patience never tried its next server |
+| [358](358-flush-named-one-key.md) | Flush named only the last key that it left out |
+| [480](480-a-standing-answer-outlived-a-revocation.md) | A standing answer outlived a revocation |
+| [506](506-asked-too-soon-after-a-rotation.md) | A rotation emptied the standing answers for a whole turn |
+| [513](513-a-long-last-stopped-some-starts.md) | A standing `last` just over the retention stopped the start at some hours |

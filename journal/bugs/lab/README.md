@@ -1,0 +1,10 @@
+# The lab: bugs
+
+| Bug | Subject |
+| --- | --- |
+| [88](088-a-record-cut-after-a-restart.md) | The benchmark's judge called a right answer wrong |
+| [144](144-a-phase-before-its-faults.md) | A benchmark's phase could begin before its faults |
+| [145](145-a-run-ended-during-a-restart.md) | A benchmark did not wait for a host that was starting again |
+| [291](291-an-edit-that-changed-nothing.md) | The lab's judge took an edit that changed nothing for the maker of its version |
+| [561](561-trials-on-late-links.md) | The check took a busy machine for a hidden round |
+| [562](562-last-was-counted-from-the-sending.md) | The check counted `last` from when a question was sent |

@@ -1,0 +1,33 @@
+# Links: bugs
+
+| Bug | Subject |
+| --- | --- |
+| [46](046-splintered-handshake.md) | A stranger's handshake could hold 1.6 MB |
+| [47](047-thief-without-a-beat.md) | A rotation did not drop a thief who sent no beat |
+| [56](056-stranger-with-two-addresses.md) | A stranger with two addresses kept a connection |
+| [59](059-no-way-back-from-a-throttle.md) | A link never recovered from a throttle |
+| [73](073-starved-by-small-questions.md) | Small questions starved `accept-loss` |
+| [74](074-reserve-address.md) | An address in reserve was never dialled again |
+| [75](075-overtaken-report.md) | One late packet left a link slowed for good |
+| [84](084-share-in-a-rush.md) | A rush went beyond the share as coordinators came and went |
+| [85](085-long-outage.md) | A branch returned up to 16 s after its coordinator |
+| [120](120-a-raced-hello.md) | A stranger who raced a hello could withhold calls (open) |
+| [122](122-quick-restarts.md) | Quick restarts of a branch went beyond the share |
+| [123](123-a-busy-link-is-not-retested.md) | A busy link kept a low rate from a spoilt test |
+| [124](124-the-first-test-drops-packets.md) | A link's first test overflows it (open) |
+| [125](125-loss-learned-apart.md) | A branch's connections learned of loss apart |
+| [126](126-three-names-congest.md) | Three names could make the port seem congested |
+| [221](221-a-full-way-up.md) | A branch that fills its own way up seemed silent (open) |
+| [225](225-a-test-showed-too-much.md) | A small call made a link's test show too high a rate |
+| [226](226-hastened-copies.md) | A stranger's copies made a link seem slow |
+| [227](227-a-flood-kept-a-connection.md) | A flood let a stranger keep a connection |
+| [228](228-knocks-beyond-the-share.md) | Knocks could fill a link |
+| [290](290-a-stall-during-the-test.md) | A stall during a link's test let it be used beyond the share |
+| [305](305-busy-before-its-part.md) | Connections that did not know their parts went beyond the share |
+| [306](306-a-restart-with-the-coordinator.md) | A branch that restarted with its coordinator tested its link in a full window |
+| [307](307-a-crash-loop-under-a-wrong-roster.md) | A crash loop took all of a link that the roster overrated |
+| [308](308-the-rest-of-an-older-note.md) | After a downgrade, old traffic was read as new |
+| [407](407-rotations-outgrow-a-slow-link.md) | After about 100 rotations, handshakes outgrew a slow link (open) |
+| [508](508-showings-are-outside-the-share.md) | Showings of a stamp are outside the share (open) |
+| [555](555-killed-in-a-witnesss-dial.md) | A coordinator that was killed in a witness's dial was shown its stamp too late |
+| [556](556-a-long-chain-past-a-stranger.md) | A stranger could keep a branch that had missed six rotations from renewing |

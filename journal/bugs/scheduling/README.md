@@ -1,0 +1,46 @@
+# Scheduling, and the coordinator at scale: bugs
+
+| Bug | Subject |
+| --- | --- |
+| [37](037-coverage-of-another-disk.md) | A snapshot was held against another disk's coverage |
+| [40](040-kept-answer-age.md) | A kept answer from an outage had the age 0 |
+| [42](042-report-from-before-an-accepted-loss.md) | A saved report outlived an accepted loss |
+| [43](043-the-newest-snapshot.md) | A missing branch was counted at an older snapshot than its newest |
+| [51](051-long-questions-and-unread-answers.md) | One asker took a coordinator past its memory (open) |
+| [55](055-a-branch-that-ignores-a-filter.md) | A branch that ignored a filter got an honest one listed as missing |
+| [58](058-saved-views-at-a-start.md) | A start loaded every saved view |
+| [60](060-flood-of-urls.md) | A flood of URLs |
+| [67](067-a-view-outgrows-its-names.md) | A view gathered more names than a branch accepts |
+| [68](068-a-deadline-put-off.md) | Later polls put off a deadline |
+| [69](069-reads-that-nobody-wants.md) | A branch finished reads whose asker had gone |
+| [70](070-pins-run-out.md) | Pins ran out |
+| [71](071-refused-for-minutes.md) | A question was refused for minutes on end |
+| [72](072-tput-behind-tput.md) | A small TPUT question waited for minutes |
+| [77](077-healthy-branches-late-in-a-burst.md) | A burst made healthy branches late |
+| [78](078-a-forgotten-base.md) | A panel whose branch had forgotten its report fetched nearly every key |
+| [80](080-over-budget-on-an-estimate.md) | A healthy branch was listed as over budget on an estimate |
+| [82](082-no-bound-by-misses.md) | A missing branch had no upper bound by `misses` or `bytes_missed` |
+| [102](102-a-question-that-started-again.md) | A question that started again took more than three round trips |
+| [103](103-nowhere-to-write.md) | A coordinator that can write nowhere fails questions (open) |
+| [104](104-ready-but-outdated.md) | `/readyz` is 200 at a coordinator that refuses questions (open) |
+| [127](127-late-on-busy-cores.md) | A working branch was late on busy cores |
+| [128](128-a-claim-of-a-slow-link.md) | A rogue that claimed a slow link had questions refused |
+| [129](129-costs-that-are-too-low.md) | An overload was admitted because costs were too low |
+| [130](130-a-first-burst-that-is-far-dearer.md) | A first burst that is far dearer than it seems makes healthy branches late (open) |
+| [131](131-replies-bunch-at-the-port.md) | Replies bunched at the port |
+| [135](135-gone-before-its-survey.md) | A branch that went away before its first survey was bounded only by what had been asked |
+| [136](136-an-older-report-after-a-kill.md) | A coordinator that has lost a report goes back to an older one |
+| [165](165-a-late-refusal.md) | A question that had waited for etcd was refused late |
+| [177](177-silent-by-the-coordinators-own-backlog.md) | A coordinator's own backlog made branches silent |
+| [213](213-unread-lists.md) | Unread lists of branches took a coordinator past its memory |
+| [220](220-a-disk-that-takes-no-change.md) | A coordinator whose disk took no change ranked nothing, even with etcd |
+| [222](222-a-starved-coordinator.md) | A starved coordinator misses its deadlines (open) |
+| [223](223-a-rogue-that-dawdles.md) | A rogue that dawdled got questions on other branches refused |
+| [224](224-a-floor-above-every-bound.md) | A missing branch that was counted before can be unbounded (open) |
+| [285](285-tput-lists-every-branch.md) | With TPUT, one branch's tied keys get every branch listed |
+| [320](320-a-question-gave-up-too-soon.md) | A question gave up before the wait for witnesses was over |
+| [370](370-a-stand-in-in-the-wrong-remnant.md) | An evicted stand-in took a question back to an older snapshot |
+| [505](505-a-matcher-for-each-row.md) | A filtered question built its matcher once for each row (open) |
+| [520](520-trials-queued-behind-each-other.md) | The check's timed questions queued behind each other (open) |
+| [540](540-a-rush-that-outlasts-two-minutes.md) | A rush of more than two minutes' work is refused for as long (open) |
+| [595](595-jobs-waited-for-each-other.md) | Jobs that waited for memory waited for each other |

@@ -1,0 +1,7 @@
+# Windows and time: bugs
+
+| Bug | Subject |
+| --- | --- |
+| [142](142-ages-across-a-suspension.md) | Answers did not age while the host was suspended |
+| [292](292-joining-again-copied-a-typo.md) | Joining again copied a mistyped retention |
+| [356](356-an-old-midnight-moved-inwards.md) | An old local midnight was moved inwards |

@@ -1,0 +1,53 @@
+# Results, checks of the promises, and reviews
+
+| | Subject | Superseded |
+| --- | --- | --- |
+| [73](073-the-full-fleet.md) | The full fleet of 12 billion counters: all up, with 1% failing, and three disasters. | |
+| [75](075-comparing.md) | Comparing fairly with ClickHouse and the one-round method. | |
+| [230](230-results-of-the-first-design.md) | The first design at full size, and against TPUT, ClickHouse and the one-round method. | |
+| [82](082-the-baseline.md) | The first design on every kind of traffic and fault, and the five worst cases. | by [144](144-old-against-new-on-unkind-links.md) |
+| [83](083-old-against-new.md) | The first design against the second, in turn, and where the second is worse. Real counts. | by [144](144-old-against-new-on-unkind-links.md) |
+| [144](144-old-against-new-on-unkind-links.md) | Old against new, three times each: the same medians and longer worst waits on fixed links; 96.9 to 99.87% exact on unkind ones, from under a third. | by [203](203-old-against-new-again.md) |
+| [203](203-old-against-new-again.md) | Old against new again: plain questions are no slower, and a rush still loses some. | |
+| [204](204-what-real-hosts-still-miss.md) | What real hosts still miss, what is known of each miss, and what to try next. | |
+| [60](060-checking-from-outside.md) | Checking the promises from receipts and answers alone. | |
+| [61](061-counting-rounds-from-outside.md) | Counting rounds without asking the coordinator. | |
+| [62](062-planted-bugs.md) | Planted bugs, to show that the check can fail. | |
+| [63](063-what-the-check-found.md) | The check's runs, and every bug that it found. | |
+| [68](068-checking-the-new-design.md) | Checking the new planner, scheduler and links under crowds: three checks, the defects that they found, and the tests that had been loosened. | |
+| [150](150-checking-the-new-questions.md) | Checking filters, groups, histories, sources and standing questions, and two planted bugs that were missed at first. | |
+| [151](151-the-fourth-check.md) | The fourth check: every run, six defects, four mistakes of the check and the lab, and what is open. | |
+| [152](152-auditing-the-tests.md) | The fifth check: an audit of the tests, and what the check did not see. | |
+| [251](251-the-sixth-check.md) | The check once more: no wrong answer, late refusals on starved cores, and one planted bug that never struck. | |
+| [252](252-the-seventh-check.md) | The check of the fixes to the known bugs, mostly by the separate checker, and an upgrade from `368bc46`. | |
+| [253](253-reading-the-replaced-tests.md) | A second reading of the tests that those fixes replaced. | |
+| [254](254-what-the-fixes-cost.md) | What those fixes cost in speed. | |
+| [255](255-the-eighth-check.md) | The check of the fixes to what was left, with splits from etcd, full branches and the shipper. | |
+| [256](256-a-second-reading-of-the-store-tests.md) | A second reading of the store's tests that those fixes changed. | |
+| [257](257-a-second-reading-of-the-coordinator-tests.md) | The same for the coordinator's. | |
+| [258](258-the-suspicions.md) | What became of each thing that was suspected at `368bc46`. | |
+| [259](259-the-ninth-check.md) | The check of the fixes to what testers found. | |
+| [260](260-sequences-in-the-check.md) | Five sequences with which the lab's check finds lost rosters, marks and batches, and what it still lacks. | |
+| [261](261-the-tenth-check.md) | The tenth check, and what its testers found. | |
+| [262](262-one-batch-too-many.md) | A batch that no recorded client had sent, and where it probably came from. | |
+| [263](263-the-eleventh-check.md) | The eleventh check, and what its testers found. | |
+| [264](264-the-twelfth-check.md) | The last check, and the ideas that are left. | |
+| [16](016-whole-lives.md) | A thousand simulated branch-years, and what they found. | |
+| [34](034-a-rogue-branch.md) | A branch that lies at random, and what it takes to make it find anything. | |
+| [80](080-from-outside.md) | What broke when the program was driven through its public names only. | |
+| [17](017-breaking-the-store.md) | Breaking the store on purpose, to see what its tests miss. | |
+| [64](064-reviewing-the-store.md) | A review of the store, outlines that held up reads, and windows that do not fit in memory. | |
+| [65](065-breaking-the-marks.md) | Breaking the marks and the border in 90 small ways, and the tests that this called for. | |
+| [66](066-reviewing-time-and-the-border.md) | A review of time, counting and the border: seven defects, and the tests that had been loosened. | |
+| [69](069-reviewing-the-links-own-packets.md) | Reviewing the link's own packets: slow links taken for a full port, floods that one branch could draw, and three tests that failed now and then. | |
+| [108](108-breaking-the-new-questions.md) | Breaking the new questions: an accepted loss that came back, zeros from before the counting, and ratios that one absent branch took away. | |
+| [128](128-breaking-the-roll-out.md) | Following the guide under systemd, and reviewing joining, rotating and signing in: what broke, and what held. | |
+| [155](155-the-44-known-defects.md) | The 44 tests that failed at `4c62676`, and where each is now. | |
+| [156](156-tests-that-were-loosened.md) | Every test that changed in the rewriting: what was put back, and the four defects that this found. | |
+| [157](157-breaking-the-scheduler.md) | Breaking the new scheduler: what a fresh reading found, and what is left. | |
+| [160](160-breaking-the-store.md) | A fresh reading of format 4: seven defects, none of them a lost update or a wrong count, and what held. | |
+| [161](161-breaking-the-links.md) | Strangers, renewals, one certificate and IPv6 alone against the new links: twelve defects, and what held. | |
+| [162](162-breaking-the-last-changes.md) | A fresh reading of names, followers, windows read ahead and the full branch: a wrong exact answer, eleven lesser defects, and two that are left. | |
+| [235](235-breaking-the-mend-of-losses.md) | A fresh reading of accepted losses and the full branch: a wrong exact answer, and lesser defects. | |
+| [245](245-breaking-the-packed-reports.md) | A fresh reading of the proof, the packed reports and the scheduler: no wrong answer, and four other defects. | |
+| [246](246-breaking-the-edges.md) | A fresh reading of logs, listeners, etcd and the console: false hit ratios, a lost roster and a security hole. | |

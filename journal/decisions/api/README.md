@@ -1,0 +1,11 @@
+# Questions, answers and the console
+
+| | Subject | Superseded |
+| --- | --- | --- |
+| [36](036-honest-commands.md) | Commands that claimed what they had not done. | |
+| [50](050-failing-over.md) | When a client should give up on a coordinator. | |
+| [51](051-showing-doubt.md) | Showing an answer that is not exact. | |
+| [52](052-console.md) | A console with no build step. | |
+| [105](105-what-a-branch-has-counted.md) | One record of what each branch has really counted, in place of three guesses. `last` under a wrong clock. | |
+| [106](106-history-sources-and-standing-questions.md) | History, sources, standing questions and the overview, each made of the questions that there were. | |
+| [109](109-what-the-overview-and-a-history-cost.md) | The overview's hit ratio, what a history costs, and what screenshots showed. | |

@@ -1,0 +1,12 @@
+# The roster, marks and etcd
+
+| | Subject | Superseded |
+| --- | --- | --- |
+| [30](030-marks.md) | Noticing that a branch has lost data. | its way to forget a loss, by [205](205-what-an-acceptance-forgives.md) |
+| [205](205-what-an-acceptance-forgives.md) | A wrong exact answer after an accepted loss, and what an acceptance may forgive. | |
+| [243](243-who-vouches-for-a-restore.md) | A restored branch stays behind until a mark vouches for it. | |
+| [31](031-fleet-state.md) | Keeping the fleet's state in records that merge. | |
+| [32](032-ingest.md) | Reading updates cheaply, and refusing too many. | |
+| [33](033-one-border.md) | One border for all that a branch says. | |
+| [79](079-a-new-coordinator.md) | A coordinator that has just started, and the loss of one of two. | |
+| [127](127-a-branch-that-is-not-fed.md) | Telling a dead shipper from a closed shop, and a doctor that does no harm. | |

@@ -1,0 +1,21 @@
+# The lab
+
+| | Subject | Superseded |
+| --- | --- | --- |
+| [40](040-link-emulator.md) | A link emulator that says when not to believe it. | |
+| [41](041-fleet-launcher.md) | 2,400 processes on one machine. | |
+| [42](042-the-coordinators-port.md) | A port for the coordinator, so that one machine can collapse too. | |
+| [43](043-faults.md) | More faults, drawn from one schedule, and a disk that hangs. | |
+| [45](045-workload.md) | Traffic that can be made again instead of kept. | |
+| [46](046-oracle.md) | Checking every answer in full. | |
+| [47](047-measuring.md) | Keeping the benchmark honest. | |
+| [48](048-traffic-as-parameters.md) | Traffic as a few parameters, ordinary and hard. | |
+| [49](049-the-operators-mix.md) | The operators' mix, with no warm-up. | |
+| [70](070-emulator-against-real-links.md) | The emulator against real shaping. | |
+| [81](081-searching-for-bad-cases.md) | Searching for bad cases, and running on real logs. | |
+| [90](090-simulating-the-fleet.md) | Simulating the whole fleet: its memory, its model of the cores, how well it agrees, and what a million answers found. | |
+| [120](120-unkind-links.md) | Links that differ: token buckets, slower ways up and wrong rates. The emulated bucket against Linux's own. | |
+| [121](121-dashboards-rushes-and-the-targets.md) | Dashboards and rushes in the mix, one command for the targets, and what `4c62676` makes of them. | |
+| [220](220-a-thousand-hosts.md) | Preparing a run on a thousand hosts. | |
+| [202](202-a-rehearsal-at-full-size.md) | A rehearsal at full size, what it showed, and a rule that did not pay. | |
+| [221](221-a-smaller-lab.md) | The parts of the lab that were deleted, and why. | |

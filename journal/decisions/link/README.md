@@ -1,0 +1,25 @@
+# Links
+
+| | Subject | Superseded |
+| --- | --- | --- |
+| [20](020-loss.md) | Parity, so that a round does not wait for a retransmission. | its transport, by [29](029-packets-of-our-own.md) and [115](115-one-protocol-without-io.md) |
+| [21](021-congestion-window.md) | Why QUIC's congestion window had to go. | by [29](029-packets-of-our-own.md) |
+| [22](022-learning-links.md) | Learning a link's rate, and keeping to a share of it. | by [115](115-one-protocol-without-io.md) and [116](116-the-share-and-the-first-test.md) |
+| [23](023-one-socket.md) | Why a wave took 100 ms to leave the coordinator. | |
+| [24](024-bunched-acknowledgements.md) | Why a fall in a link's rate was sometimes learned late, or unlearned. | by [115](115-one-protocol-without-io.md) |
+| [25](025-fewer-packets.md) | What a small call costs in packets, and why not less. | by [29](029-packets-of-our-own.md) |
+| [26](026-sixteen-thousand-links.md) | The coordinator's CPU for each link, and 16,000 of them on an untuned host. | its transport, by [29](029-packets-of-our-own.md) |
+| [27](027-measuring-the-port.md) | Telling loss at the coordinator's port from loss on a link, and measuring the port. | by [115](115-one-protocol-without-io.md) |
+| [28](028-the-share-as-coordinators-come-and-go.md) | Keeping the share while coordinators come and go. | its accounting, by [116](116-the-share-and-the-first-test.md) |
+| [29](029-packets-of-our-own.md) | Packets of our own, with QUIC only for the handshake: a quarter of the work for each call. | |
+| [76](076-timing-a-link-at-the-receiver.md) | Timing a link at the receiver, so that a slow uplink is known before the first question. | by [115](115-one-protocol-without-io.md) |
+| [77](077-a-budget-for-signals.md) | A budget for signals, which could starve calls and overrun the share. | its accounting, by [116](116-the-share-and-the-first-test.md) |
+| [115](115-one-protocol-without-io.md) | One protocol without I/O, which the simulation runs too. | |
+| [116](116-the-share-and-the-first-test.md) | An account of the share's windows in place of a token bucket, and when to test a roster. | its first test, by [182](182-a-test-of-half-a-second.md) |
+| [117](117-what-each-rule-of-the-link-is-worth.md) | What each rule of the link is worth: thirty switched off in turn, and three plainer designs. | |
+| [182](182-a-test-of-half-a-second.md) | A link's test is one burst of half a second. Real traffic as the test, short trains and testing fewer links lost. | |
+| [183](183-faults-on-the-slowest-links.md) | The seeds that failed on the slowest links, and why questions were refused there for minutes. | |
+| [210](210-silence-needs-a-tested-rate.md) | A link whose rate is not yet known must not be judged silent. | |
+| [211](211-the-share-across-restarts.md) | Keeping to the share when a branch restarts: the coordinator remembers. | |
+| [212](212-what-else-could-leave-the-link.md) | Eight more rules of the link switched off in turn. | |
+| [240](240-the-share-follows-the-questions.md) | A second coordinator halved the first one's share. Now the share follows the questions. | |

@@ -1,0 +1,19 @@
+# Starting points, and guessing the winners
+
+| | Subject | Superseded |
+| --- | --- | --- |
+| [01](001-literature.md) | What is already known about exact top k, and how much of it we could read. | |
+| [02](002-baseline.md) | The baseline: classic TPUT on 2,400 branches. | |
+| [03](003-first-time.md) | The plan for a question that nobody has asked before. | by [08](008-the-catalogue.md) and [85](085-crowds-and-first-rounds.md) |
+| [04](004-scouts.md) | Fast branches guess the winners, which saves a round. | by [179](179-no-scouts.md) |
+| [08](008-the-catalogue.md) | A catalogue, short names and newcomers: what is learned serves every question. | |
+| [85](085-crowds-and-first-rounds.md) | Crowds at the cut, borrowing from a wider view, and names by risk. Every kind of traffic, before and after. | its deadlines, by [140](../scheduling/140-one-queue-and-evidence.md) |
+| [91](091-familiar-questions-that-miss.md) | Why familiar questions still missed: scouts, short names, and a branch that returns. Every kind of traffic against the targets. | its scouts, by [179](179-no-scouts.md) |
+| [92](092-first-questions-while-branches-fail.md) | First-time questions while branches fail, and on the hardest traffic: timing the last branches, and opening candidates instead of naming them. | its deadlines, by [140](../scheduling/140-one-queue-and-evidence.md) |
+| [107](107-filters-and-groups-at-the-coordinator.md) | Filters and groups at the coordinator: what such a question may borrow, and what it costs. | |
+| [112](112-hard-traffic.md) | Hard traffic at 2,400 branches: what it must cost, the same time for every link, and targets that are still missed. | |
+| [113](113-what-each-rule-of-the-plan-is-worth.md) | What each rule of the plan is worth. | its scouts, by [179](179-no-scouts.md) |
+| [114](114-a-guess-that-names-no-winner.md) | A guess that names no winner, one that is too deep, a missing branch's closest report, and filters. | its choice of report, by [175](../proof/175-the-newest-report.md) |
+| [177](177-bytes-on-the-slowest-links.md) | Shorter names, fewer ceilings, and a first survey that waits for the links' tests. | |
+| [178](178-what-hard-traffic-costs.md) | The arithmetic by which hard traffic misses its row, and two designs that did not mend it. | |
+| [179](179-no-scouts.md) | Why fast branches no longer guess the winners for the rest. | |

@@ -1,0 +1,12 @@
+# The proof, and missing branches
+
+| | Subject | Superseded |
+| --- | --- | --- |
+| [05](005-familiar.md) | A familiar question takes one round: differences, and a proof made afresh. | |
+| [07](007-no-skew.md) | Staying exact, in bounded memory, on data without skew. | |
+| [110](110-the-proof-takes-nobodys-word.md) | The proof takes nobody's word, and what breaking the plan and the scheduler at random shows. | |
+| [67](067-breaking-the-proof.md) | Breaking the proof and the reports in 163 small ways, and what their tests found. | |
+| [78](078-bounding-a-missing-branch.md) | Bounding a missing branch under any prefix: outlines, and counting and weighing rivals. | |
+| [175](175-the-newest-report.md) | A missing branch counts at its newest report on the same keys. The newest on any keys lost. | by [bug 43](../../bugs/scheduling/043-the-newest-snapshot.md) |
+| [176](176-rows-in-doubt.md) | Why rows were in doubt: ceilings that could stand for many items, and outlines of half their size. | |
+| [86](086-questions-that-do-not-fit.md) | Questions that do not fit their budget: opening the likeliest survivors, the wait that is quoted, and views that failed for good. | |

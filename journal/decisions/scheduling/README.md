@@ -1,0 +1,29 @@
+# Scheduling, and the coordinator at scale
+
+| | Subject | Superseded |
+| --- | --- | --- |
+| [06](006-deadlines.md) | When to give up on a branch. | by [140](140-one-queue-and-evidence.md) |
+| [09](009-one-scheduler.md) | One scheduler: deadlines, admission and sharing from the size of each read. | by [140](140-one-queue-and-evidence.md) |
+| [44](044-a-minute-of-long-waits.md) | A minute of long waits: more slow branches than "a few". | by [140](140-one-queue-and-evidence.md) |
+| [89](089-overload-on-real-hosts.md) | Overload on real hosts: refusing, the share, the garbage collector, and a port that delays. | its admission, by [140](140-one-queue-and-evidence.md) |
+| [93](093-waking-less-and-booking-the-port.md) | Waking fewer threads, and why familiar questions waited at the port with 16,000 branches. | its bookings, by [140](140-one-queue-and-evidence.md) |
+| [140](140-one-queue-and-evidence.md) | One queue for all questions, and a branch is left out only on evidence. | |
+| [111](111-wrong-estimates.md) | Making every estimate wrong: three tests, two of which could not fail at first. | |
+| [141](141-a-sliding-window-is-one-view.md) | A window is named by the age of its edges. Making the next step ready lost. | its verdict on reading ahead, by [145](145-upkeep-that-never-ran.md) |
+| [142](142-what-each-rule-of-the-scheduler-is-worth.md) | Each rule of the scheduler switched off in turn: those that stayed, and those that went. | |
+| [143](143-the-first-minute.md) | The first minute of a new fleet, which still loses questions, and three designs that did not help. | by [145](145-upkeep-that-never-ran.md) |
+| [145](145-upkeep-that-never-ran.md) | Why upkeep stopped for ten minutes after a survey, and two ideas that won once that was mended. | |
+| [146](146-a-rush-is-a-burst.md) | What fills a slow link in a rush, and four ways in which the queue made it worse. | |
+| [241](241-two-minutes-without-an-answer.md) | A question that waited two minutes on slow links with three coordinators, and why that is only eased. | |
+| [200](200-surveys-and-untested-links.md) | Why a survey still waits for the links' tests. | |
+| [201](201-cores-and-short-waits.md) | Two holes in admission: a flood of slow plans, and a short `wait`. | |
+| [71](071-the-coordinators-own-link.md) | The coordinator's own link, at full size. | |
+| [72](072-headroom.md) | Headroom: from 600 to 10,000 branches, and what gives way first. | by [190](190-ten-thousand-branches.md) |
+| [84](084-the-coordinators-work.md) | The coordinator's work for each question: summing by bucket, and four other designs. | |
+| [87](087-work-for-each-branch.md) | Work that is done for each of 16,384 branches: the look at the fleet, an answer's JSON, the benchmark and the console. | |
+| [88](088-the-store-and-a-restart-at-full-size.md) | etcd's memory, and where the seconds of a restart go. | |
+| [188](188-where-a-coordinator-spends-its-time.md) | Profiles from real hosts: a slow poll is bytes, not CPU, and the coordinator's cost is flat. | |
+| [250](250-a-poll-and-its-garbage.md) | A slow dashboard was the branches' processors after all, and half of that was garbage. | |
+| [189](189-what-views-keep.md) | Five rules for what views keep when memory is short, and a reservation that flushed them all. | |
+| [190](190-ten-thousand-branches.md) | 10,000 branches on real hosts: one lock for all marks, a buffer that overflowed, and a slow restart. | |
+| [215](215-packed-reports.md) | Reports are kept packed, to save the coordinator's memory. | |

@@ -1,0 +1,11 @@
+# Access logs
+
+| | Subject | Superseded |
+| --- | --- | --- |
+| [53](053-knowing-a-file.md) | One rule for which bytes of a log have been counted, and stopping at a doubt. | |
+| [54](054-real-rotators.md) | The shipper under real logrotate in 4,320 combinations, cronolog and rotatelogs. | |
+| [55](055-each-line-once.md) | Counting each log line once, through crashes and rotation. | its rules for files, by [53](053-knowing-a-file.md) |
+| [56](056-replay-without-the-logs.md) | What to send when a batch cannot be replayed. | |
+| [58](058-one-key.md) | One key for one object, whichever cache logged it. | |
+| [59](059-refused-batches.md) | A batch that is refused, and one that must not pass for a lost one. | |
+| [125](125-what-a-client-can-write.md) | What a web client can write in a log, a doubt that outlasts rotation, and lines that say nothing of the cache. | |

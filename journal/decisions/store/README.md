@@ -1,0 +1,18 @@
+# A branch's store and its producers
+
+| | Subject | Superseded |
+| --- | --- | --- |
+| [10](010-store.md) | Rows in memory against Pebble, both built and measured. | |
+| [11](011-log.md) | A log that can tell a torn write from damage. | |
+| [12](012-largest-values.md) | Reading the largest values again and again without a scan. | |
+| [18](018-a-branch-at-full-size.md) | A branch at full size: one budget of memory, and the time of each kind of read. | its budget of memory, by [102](102-windows-without-memory.md) |
+| [19](019-first-reads-and-one-core.md) | First reads of windows, hundreds of prefixes, and long work that yields its core. | its windows in memory, by [101](101-what-a-step-writes.md) and [102](102-windows-without-memory.md) |
+| [74](074-a-new-prefix-and-a-slow-check.md) | A new prefix, and a slow check: two costs that showed only at full size. | |
+| [101](101-what-a-step-writes.md) | What a step writes: increases, until they have cost as much as a whole copy. | |
+| [102](102-windows-without-memory.md) | Windows read from their files, and tallies from a log of changes. What that costs a read. | |
+| [103](103-filters-and-groups-at-a-branch.md) | Filters in one pass over a key, and one tree for all groups. | |
+| [173](173-first-reads-again.md) | One pass for a filter and a depth, and why a million groups still take over a second. | |
+| [104](104-intake-and-the-old-limit.md) | Why intake fell, and which savings of memory could go. | |
+| [170](170-a-full-branch.md) | A flood of URLs goes to one key, and answers say so. The limit also bounds the disk. | |
+| [171](171-starting-on-a-full-disk.md) | Starting on a full disk: serve the log's last entries, and acknowledge nothing until they have moved. | |
+| [172](172-one-leader.md) | A benchmark of the store failed because a branch that had forgotten its base was allowed one leader. | |
