@@ -18,9 +18,16 @@ demo: build
 # TREETOP_TEST_ALL=1 fails a test that would be skipped. It is off elsewhere, so that
 # `go test` needs only Go; set it wherever a skip must not pass unseen. There is no
 # gain to measure, and no journal entry covers it.
-test: lint
+test: lint bin/test/etcd
 	scripts/install-test-packages
-	TREETOP_TEST_ALL=1 go test -tags e2e -race -count=1 -timeout 30m ./...
+	PATH="$(CURDIR)/bin/test:$$PATH" TREETOP_TEST_ALL=1 go test -tags e2e -race -count=1 -timeout 80m ./...
+
+# The etcd server of the same release as our client. Debian's is older than that client supports.
+# It is built in a module of its own, to keep the server's dependencies out of go.mod.
+bin/test/etcd: go.mod
+	rm -rf $(@D) && mkdir -p $(@D)
+	version=$$(go list -m -f '{{.Version}}' go.etcd.io/etcd/client/v3) && cd $(@D) && go mod init etcd && \
+		go get go.etcd.io/etcd/server/v3@$$version && go build -o etcd go.etcd.io/etcd/server/v3
 
 lint:
 	@files=$$(gofmt -l client cmd deploy internal test) && test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
