@@ -54,16 +54,18 @@ func CheckTable(t *testing.T, skip string) {
 	}
 }
 
-// Check tries the tests of each package in turn, but for those that match skip. Without -mutate it skips t.
+// Check tries the tests of each package in turn, but for those that match skip.
+// Without -mutate it checks only that the mutation still fits the source.
 func (m Mutation) Check(t *testing.T, skip string, packages ...string) {
-	if !*mutate {
-		t.Skip("run with -mutate")
-	}
 	t.Run(m.Name, func(t *testing.T) {
+		broken := m.apply(t)
+		if !*mutate {
+			return
+		}
 		t.Parallel()
-		overlay := m.overlay(t)
+		overlay := writeOverlay(t, map[string][]byte{m.File: broken})
 		for _, pkg := range packages {
-			output, err := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-failfast", "-timeout=10m", "-skip", skip, pkg).CombinedOutput()
+			output, err := exec.Command("go", "test", "-tags=e2e", "-overlay", overlay, "-vet=off", "-count=1", "-failfast", "-timeout=10m", "-skip", skip, pkg).CombinedOutput()
 			if failure := firstFailure.Find(output); err != nil && failure != nil {
 				t.Logf("caught in %s: %s", pkg, failure)
 				return
@@ -75,8 +77,8 @@ func (m Mutation) Check(t *testing.T, skip string, packages ...string) {
 	})
 }
 
-// overlay writes the broken file, and returns the path to give to go test's -overlay.
-func (m Mutation) overlay(t *testing.T) string {
+// apply returns the text of the broken file.
+func (m Mutation) apply(t *testing.T) []byte {
 	source, err := os.ReadFile(m.File)
 	check(t, err)
 	text := string(source)
@@ -87,7 +89,7 @@ func (m Mutation) overlay(t *testing.T) string {
 	if path := strconv.Quote(m.Import); m.Import != "" && !strings.Contains(text, path) {
 		text = strings.Replace(text, "import (", "import ("+path, 1)
 	}
-	return writeOverlay(t, map[string][]byte{m.File: []byte(text)})
+	return []byte(text)
 }
 
 // writeOverlay takes the new text of some files.
