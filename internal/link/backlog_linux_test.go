@@ -4,9 +4,12 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func TestAPortSaysHowLongItsPacketsWait(t *testing.T) {
+	tier.Slow(t)
 	s, err := openSockets("127.0.0.1:0", 1<<20, growBuffer)
 	if err != nil {
 		t.Fatal(err)

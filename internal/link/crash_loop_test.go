@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // crashLoop returns the most of either way that was used in a window, handshakes included. The branch is killed after each life, while questions fill its link.
@@ -97,6 +98,8 @@ func TestACrashLoopKeepsToTheShareOfALinkThatTheRosterOverrates(t *testing.T) {
 
 // The link is full when the crashes begin.
 func TestTheFirstCrashesKeepToTheShare(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	replies, requests := order(80, 1, 3000), order(3000, 1, 80)
 	for name, test := range map[string]struct {
 		coordinators int
@@ -123,6 +126,7 @@ func TestTheFirstCrashesKeepToTheShare(t *testing.T) {
 
 // Five handshakes fill the link, so beats and reports are late, and each connection is busy before it knows its part. Nothing crashes.
 func TestAFirstStartWithFiveCoordinatorsKeepsToTheShare(t *testing.T) {
+	t.Parallel()
 	for name, body := range map[string][]byte{"replies": order(80, 1, 3000), "requests": order(3000, 1, 80)} {
 		for range 8 {
 			if used := crashLoop(t, 5, 0, 45*time.Second, body); used > DefaultShare {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // until returns how long it took for a condition to hold.
@@ -243,6 +244,7 @@ func TestVersions(t *testing.T) {
 }
 
 func TestOverRealSockets(t *testing.T) {
+	t.Parallel()
 	authority := must(pki.Init(t.TempDir()))
 	coordinator := must(pki.Load(authority.Path(pki.Coordinator)))
 	branch := must(pki.Load(must(authority.Issue("b0", time.Hour))))
@@ -299,6 +301,7 @@ func dialsThrough(t *testing.T, addr string, patience time.Duration, way func(co
 // After its outer address has changed, a NAT may keep a mapping that leads nowhere for as long as packets
 // keep using it. So may a router that spreads flows over a broken path. Any other port gets through.
 func TestABranchThatCannotConnectTriesAnotherPort(t *testing.T) {
+	tier.Slow(t)
 	var dropped atomic.Int32
 	if !dialsThrough(t, "127.0.0.1:0", 45*time.Second, func(coordinator *net.UDPAddr) string {
 		nat := must(net.ListenUDP("udp", &net.UDPAddr{IP: coordinator.IP}))
@@ -357,6 +360,7 @@ var dualStackResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context
 
 // The coordinator's name has an address of each family, and only IPv6 leads to it, as from a site without IPv4.
 func TestABranchTriesEachAddressOfACoordinatorsName(t *testing.T) {
+	tier.Slow(t)
 	usual := net.DefaultResolver
 	defer func() { net.DefaultResolver = usual }()
 	net.DefaultResolver = dualStackResolver
@@ -429,6 +433,7 @@ func TestAConnectionDoesNotOutlastTheCoordinatorsCertificate(t *testing.T) {
 
 // A branch that could link but not apply would be cut off when its certificate expires.
 func TestAnApplicantTriesEachAddressOfACoordinatorsName(t *testing.T) {
+	tier.Slow(t)
 	usual := net.DefaultResolver
 	defer func() { net.DefaultResolver = usual }()
 	net.DefaultResolver = dualStackResolver

@@ -15,6 +15,7 @@ import (
 
 // Bug 407. As package enrol does, the branch testifies without a chain while it goes on dialling.
 func TestAWitnessThatHasMissedManyRotationsIsHeardInTime(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		identity := must(pki.Load(must(bed.authority.Issue("b0", time.Hour))))
 		for range 160 {

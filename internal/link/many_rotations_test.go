@@ -10,6 +10,7 @@ import (
 
 // Bug 407. The branch began under the first authority, so its hello must name the one that it has now.
 func TestABranchConnectsOverASlowLinkAfterManyRotations(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		identity := must(pki.Load(must(bed.authority.Issue("b0", time.Hour))))
 		target := bed.newTarget(identity, bed.open(branchPort, &bed.up), supply)

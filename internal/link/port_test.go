@@ -11,6 +11,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // bookedWave calls every link, spreading the calls as the scheduler does so that their replies fit the port.
@@ -32,6 +33,8 @@ func bookedWave(t *testing.T, links []waveLink, requestSize, replySize int) {
 
 // The links lose nothing, so whatever they come to believe of loss is the port's doing.
 func TestAFullPortGetsNoMoreCopiesAndSlowsNoLink(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	const kbps = 20_000
 	for name, size := range map[string]struct{ request, reply int }{"out": {15_000, 100}, "in": {100, 15_000}} {
 		t.Run(name, func(t *testing.T) {
@@ -86,6 +89,8 @@ func TestAFullPortGetsNoMoreCopiesAndSlowsNoLink(t *testing.T) {
 
 // This port loses nothing. Its queue grows to seconds, and spaces out every link's packets.
 func TestAPortWithALongQueueSlowsNoLink(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	const kbps = 8_000
 	for name, size := range map[string]struct{ request, reply int }{"out": {20_000, 100}, "in": {100, 20_000}} {
 		t.Run(name, func(t *testing.T) {
@@ -114,6 +119,7 @@ func TestAPortWithALongQueueSlowsNoLink(t *testing.T) {
 
 // Every link queues, and at the same moment, though the port is all but idle.
 func TestManySlowLinksAreNotTakenForAFullPort(t *testing.T) {
+	t.Parallel()
 	const nominal, slow = 512, 128
 	for _, way := range []string{"up", "down"} {
 		for _, when := range []string{"from the start", "later"} {
@@ -168,6 +174,8 @@ func checkPort(t *testing.T, l *Listener) {
 
 // One branch holds eight connections and answers with every other piece, and one provider's links are cut for 2 s in every 20.
 func TestAFewBadLinksDoNotHoldUpTheRest(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	const cut, rogues = 20, 8
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		links, quiet := make([]waveLink, 200+rogues), shape{kbps: 2000, delay: 100 * time.Millisecond}

@@ -102,6 +102,7 @@ func TestAStrangerCannotSpoilEveryRenewalAfterMissedRotations(t *testing.T) {
 
 // Bug 556. The chain takes many round trips if each envelope draws the same reply. From about 100 rotations on it is bug 407.
 func TestAStrangerCannotSpoilEveryRenewalAfterManyRotations(t *testing.T) {
+	t.Parallel()
 	wantRenewedPast(t, 0, 16)
 	wantRenewedPast(t, 0, 60)
 }

@@ -46,6 +46,7 @@ func TestTheShareHoldsOverAnyWindow(t *testing.T) {
 
 // Each coordinator takes all that it can, from the moment that it can.
 func TestTheShareHoldsAsCoordinatorsComeAndGo(t *testing.T) {
+	t.Parallel()
 	for _, change := range []string{"joins", "stops", "dies", "restarts"} {
 		for _, after := range []time.Duration{2 * time.Second, 9 * time.Second, 17 * time.Second} {
 			simulate(t, slowest, func(t *testing.T, bed *testbed) {

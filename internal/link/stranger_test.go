@@ -111,6 +111,7 @@ func TestAReplayedPacketDoesNotHoldAConnectionAtAnOldAddress(t *testing.T) {
 
 // During a cut, a stranger says that the coordinator has forgotten the connection. The branch's dial may be the first to get through afterwards.
 func TestAStrangerCannotEndCallsThatWouldOutlastACut(t *testing.T) {
+	t.Parallel()
 	for cut := 4 * time.Second; cut < 8*time.Second; cut += 130 * time.Millisecond {
 		simulate(t, lan, func(t *testing.T, bed *testbed) {
 			c, stranger := bed.connect(supply), bed.victim()

@@ -257,6 +257,7 @@ func TestManyNewNamesTravelShortThoughTheBaseHasWholeIDs(t *testing.T) {
 }
 
 func TestLargeQueriesOnASlowWayDownAgreeWithBruteForce(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3 * len(valueLaws)) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		w := &world{rand: r, keys: pick(r, 0, 40, 300), private: 1500, value: valueLaws[seed/3]}

@@ -32,6 +32,7 @@ func TestASavedGuessWithMoreNamesThanABranchAcceptsIsDropped(t *testing.T) {
 
 // Branch 1 has only a little of the winners, so the last round must ask it for all of them.
 func TestTPUTAsksForTheValuesOfMoreLongKeysThanFitAMessage(t *testing.T) {
+	t.Parallel()
 	const k = report.MaxKeyedLeaders + 1
 	sites := tabulate(2, k+10, "/%05d"+strings.Repeat("x", 1200), func(i, b int) uint64 { return []uint64{1e6 + uint64(i), 3}[b] })
 	d := newDesk(sites, plainLink)

@@ -18,6 +18,7 @@ import (
 
 // The wait that an answer asks for must be enough, whatever the first try left behind.
 func TestTheWaitThatIsQuotedSuffices(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		w := drawWorld(t)
 		if rapid.Bool().Draw(t, "flat") {
@@ -68,6 +69,7 @@ func TestFlatDataCostsLittleMoreThanItsList(t *testing.T) {
 
 // Without skew no cheap proof exists. The query says so, and says what would be enough.
 func TestFlatDataIsOverBudgetUntilGivenTheTimeThatItAsksFor(t *testing.T) {
+	t.Parallel()
 	for name, value := range map[string]func(i, b int) uint64{
 		"noisy": func(i, b int) uint64 { return uint64(1000 + (i*i+b*i)%37) },
 		"tied":  func(int, int) uint64 { return 1 },
@@ -430,6 +432,7 @@ func TestTPUTIsOverBudgetIfItsLastRoundWouldNotFitInMemory(t *testing.T) {
 // A question whose proof takes a quarter of its budget must stay exact when the links, and the
 // catalogue's counts of items, are thought to be up to ten times what they are, or a tenth.
 func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
+	t.Parallel()
 	const budget = 20
 	tried, slow := 0, 0
 	// With that seed, a low estimate of the links meets listings that are far too small.

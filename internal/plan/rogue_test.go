@@ -503,6 +503,7 @@ func TestAFloodOfTiesCostsNoOtherBranch(t *testing.T) {
 // The rogue keeps several sets of books, and takes each part of each reply from any of them. So most of its lies are well formed.
 // Whatever it has left in the caches, a query ends exact unless some branch is listed, and no other branch is refused.
 func TestARogueWithSeveralSetsOfBooksIsListedOrBelieved(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		w := drawWorld(t)
 		r := w.rand

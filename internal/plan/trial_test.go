@@ -42,6 +42,7 @@ func wantOnlyTheOutlierMissing(t *testing.T, r *run, q *Query) {
 }
 
 func TestATrialThatListsEverythingAndFailsStillGivesRows(t *testing.T) {
+	t.Parallel()
 	r, q := trialOf(t, 4000, 100_000, 1000)
 	if r.toEnd(t).rounds[2].Purpose != "everything" {
 		t.Fatal(r.story())

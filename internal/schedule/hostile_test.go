@@ -8,6 +8,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/window"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -173,6 +174,7 @@ func TestOneAskerCannotFillAHealthyBranchsMemory(t *testing.T) {
 
 // Each question fits alone, so all can be exact, one after another.
 func TestAskersWhoMeetBetweenRoundsLoseNoBranchToMemory(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, n := range []int{1, 2, 3, 4, 6} {
 		for _, k := range []int{100, 200, 300, 600} {
@@ -217,6 +219,7 @@ func TestQuestionsOnFastLinksAreNotPricedBySlowOnes(t *testing.T) {
 
 // Planning has a fixed part. Divided by one branch and multiplied by the fleet, it would become seconds.
 func TestNarrowQuestionsDoNotRaiseThePriceOfWideOnes(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, narrow := range []int{0, 20} {
 		w := newWorld(Config{NoUpkeep: true})
@@ -428,6 +431,7 @@ func TestAQuestionThatGetsNoPinIsRefusedOrAnsweredInTime(t *testing.T) {
 }
 
 func TestATinyWaitJumpsNoQueue(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, wait := range []time.Duration{0, time.Millisecond} {
 		w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 2500)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func liveHeap() int {
@@ -22,6 +23,7 @@ func liveHeap() int {
 // The counts are flat, so a great many fingerprints are near the cut, and the last round lists everything.
 // What a job holds is what its withdrawal frees.
 func TestAJobHoldsNoMoreMemoryThanItIsCharged(t *testing.T) {
+	tier.Slow(t)
 	w, dice := newWorld(Config{NoUpkeep: true, Memory: LeastMemory}), rand.New(rand.NewPCG(1, 1))
 	for b := range 6 {
 		w.add(200*time.Millisecond, 1000, "west", 0)

@@ -9,6 +9,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // A new connection has a sixty-fourth of the share, until its branch has said how many coordinators it has.
@@ -222,6 +223,7 @@ func TestUpkeepsMemoryGetsNoQuestionRefused(t *testing.T) {
 // One asker may not take all of the pins, the cores or the links. It must not take all of the memory either.
 // Here it polls with a wait, while one branch says that it is working and never answers, as with a hung disk.
 func TestOneAskersWaitsLeaveMemoryForOthers(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const branches = 20
 	// The scheduler has as much for each branch as it has by default in a fleet of 2,400.

@@ -26,6 +26,7 @@ import (
 //	stall D                the coordinator stands still
 //	run D [calls]          prints what happens, with the time since the run began
 func TestTranscripts(t *testing.T) {
+	t.Parallel()
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var s script
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -213,6 +214,7 @@ func TestUpkeepGoesOnAfterABranchLeavesTheRosterInMidJob(t *testing.T) {
 
 // The fleet has four branches throughout, but each is replaced in turn by one with a new name.
 func TestBranchesThatHaveLeftTheRosterAreForgotten(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := newWorld(Config{})
 	for range 4 {

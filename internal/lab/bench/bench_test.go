@@ -13,6 +13,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/sim"
 	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func smallSetup(t *testing.T) Setup {
@@ -131,6 +132,8 @@ func TestPanelsOnRealProcesses(t *testing.T) {
 }
 
 func TestALongSimulationIsReportedByTheHour(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	report, err := Simulate(t.Context(), Config{Out: t.Output(), Phases: mustParse(t, "load,operators=2,incidents=0s,rushes=1h,panels=4,poll=2m,for=2h"), Setup: Setup{
 		Fleet:   launch.Spec{Branches: 3, Seed: 2, Links: "2000kbps/200ms"},
 		Traffic: workload.Spec{Shape: "drifting", Counters: 300, Age: time.Hour, Rate: 2, Interval: 5 * time.Second},

@@ -4,6 +4,8 @@ import (
 	"io"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // hubOfOne returns a hub whose only host is ready, and that host's bulletin.
@@ -15,6 +17,7 @@ func hubOfOne() (*hub, bulletin) {
 }
 
 func TestAPhaseWaitsForAHostThatIsLateWithItsFaults(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const late = notice + notice/4
 	h, b := hubOfOne()

@@ -139,6 +139,7 @@ func plainScore(w *workload.Workload, live uint64, view View, k int) Score {
 }
 
 func TestOneRoundAgainstPlainSums(t *testing.T) {
+	t.Parallel()
 	const live = 3
 	var all []Score
 	for i, shape := range []string{"shared", "mixed", "buried", "disjoint", "lopsided", "drifting", "flat"} {

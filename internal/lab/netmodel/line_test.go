@@ -90,6 +90,7 @@ func TestOverloadDeliversTheRate(t *testing.T) {
 }
 
 func TestLossAndBursts(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ loss, burst, wantBurst float64 }{
 		{0.001, 0, 1.001}, {0.2, 0, 1.25}, {0.01, 1, 1}, {0.01, 5, 5}, {0.3, 20, 20},
 	} {

@@ -87,6 +87,7 @@ func loosen(a *client.Answer) {
 // Each random question is answered rightly, and then with a random row left out
 // and the rest made to look consistent. Only replaying can tell the two apart.
 func TestAgreesWithBruteForce(t *testing.T) {
+	t.Parallel()
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
 	r := rand.New(rand.NewPCG(seed, 0))

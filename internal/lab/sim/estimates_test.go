@@ -18,6 +18,7 @@ var estimateTrials = flag.Uint64("estimate-trials", 3, "how many fleets to run w
 // Here calls really queue on their links, behind one another and behind the share. The scheduler
 // is told rates, round trips and credits that are up to ten times too hopeful, or too gloomy, or each wrong in its own way.
 func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
+	t.Parallel()
 	asked, refused := 0, 0
 	for seed := range *estimateTrials {
 		dice := rand.New(rand.NewPCG(seed, 2))

@@ -16,6 +16,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/sim"
 	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func smallConfig(out io.Writer) Config {
@@ -55,6 +56,8 @@ func TestVerdicts(t *testing.T) {
 }
 
 func TestEveryFigureIsMeasured(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	var out bytes.Buffer
 	c := smallConfig(&out)
 	c.Length, c.Simulation = 0.5, &bench.Simulation{Cores: 8, Costs: sim.DefaultCosts, Workers: 2}

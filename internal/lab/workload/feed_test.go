@@ -46,6 +46,7 @@ func (b *fickleBranch) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func TestFeedRetriesReplaysAndResumes(t *testing.T) {
+	t.Parallel()
 	spec := smallSpec("mixed")
 	spec.Interval = time.Millisecond
 	w := mustNew(t, spec)

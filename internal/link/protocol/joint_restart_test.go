@@ -22,6 +22,7 @@ func (r *rig) restartBoth(change func(*Legacy)) {
 
 // A new coordinator has no history with which to put the test off (bug 306).
 func TestARestartTogetherWithTheCoordinatorKeepsToTheShare(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*Legacy){"with": func(*Legacy) {}, "without": func(l *Legacy) { l.Tested = TestResult{} }} {
 		for _, rate := range []struct{ real, roster int }{{128, 256}, {192, 192}, {256, 256}} {
 			for life := 2 * time.Second; life < 40*time.Second; life += 4 * time.Second {

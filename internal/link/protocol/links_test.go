@@ -11,6 +11,7 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // eachLink runs a test on healthy links of every kind, with the rate that the roster gives each.
@@ -36,6 +37,8 @@ func eachLink(t *testing.T, wrongRates bool, test func(t *testing.T, shape netmo
 
 // The load comes and goes at random, and at times is far more than the share.
 func TestAHealthyLinkKeepsItsShareAndGivesNoEvidenceAgainstItsBranch(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	eachLink(t, true, func(t *testing.T, shape netmodel.Shape, roster int) {
 		shape.Loss = 0.001
 		for coordinators := 1; coordinators <= 2; coordinators++ {
@@ -295,6 +298,7 @@ func TestBackgroundMessagesTakeTurns(t *testing.T) {
 
 // Questions wait for a branch until there is evidence against it, so a failing link must give some before it holds a small call up for long.
 func TestAFailingLinkHoldsNoSmallCallUpWithoutEvidence(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []fault.Kind{fault.Slow, fault.Throttle, fault.Lossy, fault.Congest} {
 		worst := time.Duration(0)
 		for _, kbps := range []int{128, 256, 512, 2000} {
@@ -404,6 +408,8 @@ func (r *rig) saturate(size int, d time.Duration) {
 
 // One restart keeps to the share. Very quick ones may go beyond it, as docs/link.md says.
 func TestARestartedBranchGetsNoNewAllowance(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	eachLink(t, true, func(t *testing.T, shape netmodel.Shape, roster int) {
 		if shape.Kbps > 300 {
 			return // faster links only take longer to simulate
@@ -453,6 +459,7 @@ func TestARestartedBranchIsNotToldARateThatItHasLost(t *testing.T) {
 
 // The test of a raised rate does not wait for room in the share.
 func TestAWronglyRaisedRosterCostsOneTest(t *testing.T) {
+	t.Parallel()
 	eachLink(t, false, func(t *testing.T, shape netmodel.Shape, roster int) {
 		r := newRig(t, shape, roster, 1)
 		r.saturate(30e3, 30*time.Second)

@@ -22,6 +22,7 @@ func (r *rig) keepBusy(c *Caller, priority Priority, size int) {
 
 // Every few seconds one coordinator falls idle, takes all that it can of some kind of message, or stands still. At last one dies.
 func TestTheShareHoldsWhereverTheLoadMoves(t *testing.T) {
+	t.Parallel()
 	type load struct {
 		priority Priority
 		size     int

@@ -26,6 +26,7 @@ func restartAgainAndAgain(t *testing.T, life time.Duration, most float64) {
 }
 
 func TestRestartsEveryEightSecondsKeepToTheShare(t *testing.T) {
+	t.Parallel()
 	restartAgainAndAgain(t, 8*time.Second, 0.5)
 }
 

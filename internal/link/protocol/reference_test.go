@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 var (
@@ -18,6 +19,8 @@ var (
 // Each link is asked for far more than its share, from some moment soon after connecting,
 // when its roster may not have been tested yet. The calls are all small, all large, or mixed.
 func TestEveryReferenceLinkKeepsItsShareFromTheStart(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	spec := launch.Spec{Branches: *referenceLinks, Coordinators: 1, Seed: *referenceSeed, Loss: launch.ReferenceLoss}
 	most := 0.0
 	for i, site := range must(spec.Sites()) {

@@ -10,6 +10,7 @@ import (
 
 // Both hosts stand still for a moment, as on a busy machine, and the policer's bucket fills meanwhile.
 func TestTheShareHoldsAfterAStallDuringTheTest(t *testing.T) {
+	t.Parallel()
 	for _, calm := range []time.Duration{0, 8 * time.Second} {
 		most, rated := 0.0, 0.0
 		for at := 300 * time.Millisecond; at < 900*time.Millisecond; at += 8 * time.Millisecond {
