@@ -51,6 +51,7 @@ type Answer struct {
 	UnlistedUpper *Count              `json:"unlisted_upper"`
 	Snapshots     map[string]Snapshot `json:"snapshots"`
 	Missing       []Missing           `json:"missing"`
+	Unverified    *Unverified         `json:"unverified,omitempty"`
 
 	// Since and Until are the window really used. Nil is an open end.
 	Since *time.Time `json:"since,omitempty"`
@@ -77,6 +78,16 @@ type Answer struct {
 	Explain *Explanation `json:"explain,omitempty"`
 }
 
+// Unverified marks an answer from a coordinator that cannot confirm its roster, or cannot save
+// what it has counted. The answer is then Incomplete even if no branch is missing, and no item is
+// Certain: a branch may have been added or revoked, or have lost batches, without its knowing.
+type Unverified struct {
+	// Since is when the coordinator's trouble began.
+	Since time.Time `json:"since"`
+	// Reason is for people, and may change between versions.
+	Reason string `json:"reason"`
+}
+
 // A Coverage says what the batches of an answer have really counted. An exact answer has the true
 // sums of those batches, but a batch adds 0 to a counter that it leaves out.
 type Coverage struct {
@@ -92,6 +103,18 @@ type Coverage struct {
 	KeptSince *time.Time `json:"kept_since,omitempty"`
 	// NotFed names the branches with a Feed that has stopped or is far behind. Their counts are true, but old.
 	NotFed []string `json:"not_fed,omitempty"`
+	// BytesServed is set if the question has a counter of bytes, and some branches' logs say only
+	// what was served, and not what was fetched.
+	BytesServed *BytesServed `json:"bytes_served,omitempty"`
+}
+
+// BytesServed tells of the branches whose logs do not say what their caches fetched. There,
+// bytes_saved is what was served as a hit, and bytes_missed what was served as a miss. Both leave
+// out background fetches, and the rest of an object that was fetched to serve a range of it.
+type BytesServed struct {
+	Branches int `json:"branches"`
+	// Examples names the first few.
+	Examples []string `json:"examples"`
 }
 
 // A PartialCount tells of the branches that have not counted all of one counter in an answer's window.
@@ -194,6 +217,9 @@ type Missing struct {
 	// Full is set, with the reason OverBudget, if the branch answered but had no room to count some of the window's traffic by name.
 	// What it did count is in the lower bounds, and the rest in every upper bound. Neither a wait nor another coordinator helps.
 	Full bool `json:"full,omitempty"`
+	// Gap is set, with the reason Behind, if the branch answered but lacks lines of its log that
+	// could change the answer. What it does have is in the lower bounds.
+	Gap bool `json:"gap,omitempty"`
 	// Detail is for people, and may change between versions.
 	Detail string `json:"detail,omitempty"`
 	// LastContact is nil if this coordinator has never heard from the branch.
@@ -202,9 +228,12 @@ type Missing struct {
 	SnapshotAgeSeconds *float64 `json:"snapshot_age_seconds,omitempty"`
 }
 
-// Why returns "full" for a branch that is Full, and the Reason of any other.
+// Why returns "full" or "gap" for a branch that is marked so, and the Reason of any other.
 func (m Missing) Why() string {
-	if m.Full {
+	switch {
+	case m.Gap:
+		return "gap"
+	case m.Full:
 		return "full"
 	}
 	return string(m.Reason)
@@ -261,11 +290,12 @@ type ItemAnswer struct {
 	HitRatio     *float64 `json:"hit_ratio,omitempty"`
 	ByteHitRatio *float64 `json:"byte_hit_ratio,omitempty"`
 	// Holders lists the branches at which some counter is above 0, by name.
-	Holders   []Holder            `json:"holders"`
-	Snapshots map[string]Snapshot `json:"snapshots"`
-	Missing   []Missing           `json:"missing"`
-	Since     *time.Time          `json:"since,omitempty"`
-	Until     *time.Time          `json:"until,omitempty"`
+	Holders    []Holder            `json:"holders"`
+	Snapshots  map[string]Snapshot `json:"snapshots"`
+	Missing    []Missing           `json:"missing"`
+	Unverified *Unverified         `json:"unverified,omitempty"`
+	Since      *time.Time          `json:"since,omitempty"`
+	Until      *time.Time          `json:"until,omitempty"`
 	Coverage
 }
 
