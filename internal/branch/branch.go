@@ -183,11 +183,6 @@ func (n *Node) URL() string { return n.http.URL() }
 func (n *Node) Run(ctx context.Context) error {
 	n.log.Info("the branch is ready", "branch", n.config.Identity.Name(), "url", n.URL(), "version", n.config.Build)
 	group, ctx := errgroup.WithContext(ctx)
-	refusals := enrol.NewRefusals(n.config.Identity, n.config.Coordinators, n.witness)
-	group.Go(func() error {
-		refusals.Run(ctx)
-		return nil
-	})
 	linked, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
 		defer hangUp()
@@ -198,11 +193,11 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return link.Dial(linked, link.DialConfig{
 			Identity: n.config.Identity, Coordinators: n.config.Coordinators, TrafficFile: filepath.Join(n.config.Dir, "traffic"),
-			NewHandler: n.newSession, Dialled: refusals.Dialled, Logger: n.log, Registerer: n.config.Registry,
+			NewHandler: n.newSession, Witness: n.witness, Logger: n.log, Registerer: n.config.Registry,
 		})
 	})
 	group.Go(func() error {
-		enrol.KeepRenewed(ctx, n.config.Identity, n.config.Coordinators, refusals.TurnedDown, n.log)
+		enrol.KeepRenewed(ctx, n.config.Identity, n.config.Coordinators, n.log)
 		return nil
 	})
 	group.Go(func() error {

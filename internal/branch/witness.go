@@ -59,14 +59,14 @@ func (w *witness) replace(id uint32, stamp []byte) {
 	}
 }
 
-// Stamp implements enrol.Witness.
+// Stamp implements link.Witness.
 func (w *witness) Stamp() []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.stamp
 }
 
-// Replace implements enrol.Witness.
+// Replace implements link.Witness.
 func (w *witness) Replace(old, newer []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

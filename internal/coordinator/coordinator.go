@@ -168,7 +168,6 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.desk = &enrol.Desk{
 		Identity: config.Identity, Ledger: n.ledger, Ready: n.caughtUp.Load, Audit: n.http,
-		Witness:        func(stamp []byte, by string) []byte { return n.fleet.Witness(stamp, by) },
 		AwaitWitnesses: n.awaitWitnessesOfJoins,
 		Lifetime:       cmp.Or(config.CertificateLifetime, pki.RenewedLifetime),
 		Settings:       enrol.Settings{Counters: config.Counters, Hour: config.Hour, Retention: config.Retention},

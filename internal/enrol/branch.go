@@ -77,13 +77,8 @@ func Join(ctx context.Context, in Invitation, coordinators []string, path string
 }
 
 // KeepRenewed renews a branch's certificate until ctx ends: when half of its life has passed, when it is dated in the future, and when the fleet has a new authority.
-// It also does so once, soon after it starts, if the bundle lacks authorities that a witness may need.
-// It tells turnedDown of each coordinator that has replied without renewing it.
-func KeepRenewed(ctx context.Context, identity *pki.Identity, coordinators []string, turnedDown func(addr string), log *slog.Logger) {
-	r := renewer{identity: identity, coordinators: coordinators, turnedDown: turnedDown, log: log, complaints: map[string]string{}}
-	if identity.LacksAuthorities() {
-		r.completeAt = time.Now().Add(lookEvery + rand.N(lookEvery))
-	}
+func KeepRenewed(ctx context.Context, identity *pki.Identity, coordinators []string, log *slog.Logger) {
+	r := renewer{identity: identity, coordinators: coordinators, log: log, complaints: map[string]string{}}
 	for {
 		select {
 		case <-ctx.Done():
@@ -101,12 +96,9 @@ func KeepRenewed(ctx context.Context, identity *pki.Identity, coordinators []str
 type renewer struct {
 	identity     *pki.Identity
 	coordinators []string
-	turnedDown   func(addr string)
 	log          *slog.Logger
 	// earliest is the time before which it does not try again. failing is when the present failures began, or zero.
 	earliest, failing time.Time
-	// completeAt, if set, is when a renewal is due for the authorities that it brings. It leaves the link to the first dials.
-	completeAt time.Time
 	// complaints holds the error that was last logged for each coordinator.
 	complaints map[string]string
 	// failures counts the attempts that have failed in a row.
@@ -118,11 +110,7 @@ func (r *renewer) untilDue() time.Duration {
 	if r.failing.IsZero() && r.premature() {
 		return 0
 	}
-	due := r.lifeLeft() - r.identity.Lifetime()/2
-	if !r.completeAt.IsZero() {
-		due = min(due, time.Until(r.completeAt))
-	}
-	return max(due, time.Until(r.earliest))
+	return max(r.lifeLeft()-r.identity.Lifetime()/2, time.Until(r.earliest))
 }
 
 // premature reports whether the certificate starts in the future, as one does that was signed while the fleet's clocks were fast.
@@ -143,9 +131,6 @@ func (r *renewer) try(ctx context.Context, rotated bool) {
 	for _, i := range rand.Perm(len(r.coordinators)) {
 		addr := r.coordinators[i]
 		_, err := apply(ctx, addr, send, r.identity.Renewal(), request{})
-		if errors.As(err, new(refusal)) || errors.As(err, new(postponement)) {
-			r.turnedDown(addr)
-		}
 		if err != nil {
 			if ctx.Err() == nil && r.complaints[addr] != err.Error() {
 				r.log.Warn("cannot renew the certificate; will keep trying", "expires", old.NotAfter, "error", err)
@@ -166,7 +151,7 @@ func (r *renewer) try(ctx context.Context, rotated bool) {
 func (r *renewer) succeeded() {
 	// A branch whose clock is far ahead would find the new certificate due at once.
 	r.earliest, r.failing = time.Now().Add(min(r.identity.Lifetime()/4, maxIdlePause)), time.Time{}
-	r.failures, r.completeAt = 0, time.Time{}
+	r.failures = 0
 	clear(r.complaints)
 	// A dial that was under way may have asked for the renewal that has just been made.
 	select {
@@ -193,8 +178,7 @@ func inEnvelopes(identity *pki.Identity) sender {
 }
 
 func apply(ctx context.Context, addr string, send sender, application *pki.Application, asked request) (Settings, error) {
-	asked.Earlier = application.LacksAuthorities
-	body, _ := json.Marshal(asked) // it holds only strings and a flag
+	body, _ := json.Marshal(asked) // it holds only strings
 	body, err := send(ctx, addr, application.TLS, body)
 	var answer reply
 	if err == nil {
@@ -205,7 +189,7 @@ func apply(ctx context.Context, addr string, send sender, application *pki.Appli
 	case answer.Refused != "":
 		return Settings{}, refusal{fmt.Errorf("%s refuses the branch: %s. It needs a new invitation from 'treetop invite'", addr, answer.Refused)}
 	case answer.Later != "":
-		err = postponement{errors.New(answer.Later)}
+		err = errors.New(answer.Later)
 	default:
 		err = application.Accept(answer.Grant)
 	}

@@ -30,9 +30,7 @@ type Desk struct {
 	Ready func() bool
 	// AwaitWitnesses returns nil once the branches have had their chance to show that the ledger has lost a join.
 	AwaitWitnesses func(context.Context) error
-	// Witness holds a sealed stamp against the ledger, and returns any that should replace it.
-	Witness func(stamp []byte, by string) (newer []byte)
-	Audit   Auditor
+	Audit          Auditor
 	// Lifetime is that of the certificates that it signs.
 	Lifetime time.Duration
 	Settings Settings
@@ -55,9 +53,6 @@ func (d *Desk) Invite(ctx context.Context, branch string, expires time.Time) (In
 func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificate, body []byte) (_ []byte, granted bool) {
 	var asked request
 	_ = json.Unmarshal(body, &asked) // a malformed request is taken for a renewal, which rests on the chain alone
-	if asked.Stamp != nil {
-		return d.hear(from, chain[0], asked.Stamp), false
-	}
 	event, name, serial := "renewal", chain[0].Subject.CommonName, pki.Serial(chain[0])
 	if asked.Secret != "" {
 		event, name, serial = "join", asked.Branch, pki.KeySerial(chain[0])
@@ -70,9 +65,6 @@ func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificat
 	}
 	switch {
 	case err == nil:
-		if !asked.Earlier {
-			grant.Earlier = nil
-		}
 		answer.Grant, answer.Settings = grant, d.Settings
 		sometimes, _ := d.granted.LoadOrStore(event+serial, &rate.Sometimes{Interval: repeatsWithin})
 		sometimes.(*rate.Sometimes).Do(func() {
@@ -90,23 +82,6 @@ func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificat
 }
 
 var errNotReady = errors.New("the coordinator has not caught up with its store")
-
-// hear takes a stamp from anyone, since only its seal counts.
-func (d *Desk) hear(from string, holder *x509.Certificate, stamp []byte) []byte {
-	var answer reply
-	if d.Ready() {
-		answer.Stamp = d.Witness(stamp, "a refused branch at "+from)
-		answer.Outdated = d.Ledger.Outdated() != nil
-		// A branch from before a rotation reaches only coordinators that have missed the rotation, and those cannot open a newer seal.
-		if d.Identity.Superseded(holder) {
-			answer.Stamp = nil
-		}
-	} else {
-		answer.Later = errNotReady.Error()
-	}
-	encoded, _ := json.Marshal(answer) // it holds only strings, bytes and numbers
-	return encoded
-}
 
 // Recognise is shown the verified certificate of each branch that dials. It may be the only trace of a join.
 func (d *Desk) Recognise(name string, cert *x509.Certificate) {

@@ -52,10 +52,6 @@ type Settings struct {
 type request struct {
 	Branch string `json:"branch,omitempty"`
 	Secret string `json:"secret,omitempty"`
-	// Earlier asks for the grant's earlier authorities. An earlier build passes over it.
-	Earlier bool `json:"earlier,omitempty"`
-	// Stamp makes it no application: the branch has been refused, and shows what it has witnessed.
-	Stamp []byte `json:"stamp,omitempty"`
 }
 
 // A reply has a grant, or a refusal, or says why the branch should try again later.
@@ -64,14 +60,7 @@ type reply struct {
 	Settings Settings  `json:"settings,omitzero"`
 	Refused  string    `json:"refused,omitempty"`
 	Later    string    `json:"later,omitempty"`
-	// Stamp replaces the one that a request has shown.
-	Stamp []byte `json:"stamp,omitempty"`
-	// Outdated tells one who has shown a stamp that the coordinator lacks a change. An earlier build never says so.
-	Outdated bool `json:"outdated,omitempty"`
 }
 
 // A refusal is an error that trying again will not mend.
 type refusal struct{ error }
-
-// A postponement is a coordinator's reply that the branch should try again later.
-type postponement struct{ error }

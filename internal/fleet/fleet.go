@@ -124,7 +124,7 @@ func New(config Config) (*Fleet, error) {
 		Identity: config.Identity, Admit: f.admitOnceRunning, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
 		PortPackets: config.PortPackets, PortKbps: config.PortKbps, Memory: config.Memory,
 		Outdated:     func(name string, why error) { f.branch(name).turnAway(warnSettings, why) },
-		Applications: config.Applications,
+		Applications: config.Applications, Witness: f.Witness,
 		Invitations: func() (hashes [][]byte) {
 			for _, invitation := range config.Ledger.Invitations() {
 				hashes = append(hashes, invitation.Hash)

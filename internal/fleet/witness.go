@@ -65,7 +65,7 @@ func (f *Fleet) unseal(sealed []byte) sealedStamp {
 	if bytes.Equal(f.seals.opened.sealed, sealed) {
 		return f.seals.opened
 	}
-	if message, by, ok := f.config.Identity.Unseal(sealed, binary.Size(got.Stamp)); ok {
+	if message, by, ok := f.config.Identity.Unseal(sealed); ok {
 		_, _ = binary.Decode(message, binary.LittleEndian, &got.evidence.Stamp) // its length is right
 		got.evidence.Authority, got.evidence.Stolen = by.Authority, by.Stolen
 		if !by.Stolen {

@@ -22,8 +22,8 @@ import (
 
 const (
 	applicationProtocol = "treetop-apply/1"
-	// maxApplication bounds a reply, and has room for the longest pki Grant. maxRequest has room for the longest Testimony.
-	maxApplication, maxRequest = 12 << 10, 12 << 10
+	// maxApplication bounds a reply, which takes under 2 KB. A request takes under 200 bytes.
+	maxApplication, maxRequest = 12 << 10, 4 << 10
 	applicationTimeout         = 20 * time.Second
 	// An application in envelopes asks so often for the replies that may have gone to a stranger.
 	remindEvery = 500 * time.Millisecond
@@ -33,8 +33,8 @@ const (
 // Nothing else about chain has been verified. It reports whether the request was granted.
 type ApplicationHandler func(ctx context.Context, from string, chain []*x509.Certificate, request []byte) (reply []byte, granted bool)
 
-// offerApplications returns a GetConfigForClient that lets an applicant in, for that protocol alone.
-func offerApplications(identity *pki.Identity) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+// applicationTLS returns a configuration that lets an applicant in, for that protocol alone.
+func applicationTLS(identity *pki.Identity) *tls.Config {
 	config := identity.ApplicationTLS()
 	config.NextProtos = []string{applicationProtocol}
 	// An applicant's certificates are kept though nobody vouches for them, and a URI of two bytes takes 150 once it is parsed.
@@ -44,12 +44,7 @@ func offerApplications(identity *pki.Identity) func(*tls.ClientHelloInfo) (*tls.
 		}
 		return nil
 	}
-	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if slices.Contains(hello.SupportedProtos, applicationProtocol) {
-			return config, nil
-		}
-		return nil, nil
-	}
+	return config
 }
 
 func withApplicationStream(config *quic.Config) *quic.Config {
@@ -87,15 +82,9 @@ func Apply(ctx context.Context, addr string, config *tls.Config, request []byte)
 }
 
 // ApplyInEnvelopes is Apply for a branch that has the fleet's secret. A stranger who sees the packets cannot spoil it.
-// It fails at a coordinator of an earlier release, or behind a relay that answers from another address.
+// It fails behind a relay that answers from another address.
 func ApplyInEnvelopes(ctx context.Context, identity *pki.Identity, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
 	return applicant{openSocket: openAnyPort, keys: fleetKeys(identity)}.apply(ctx, addr, config, request)
-}
-
-// Testify is ApplyInEnvelopes for a request that must never go without them. If that fails, it tries once more and takes answers from any address.
-// That try comes second since a stranger can carry it to another coordinator. No such stranger can make the first fail.
-func Testify(ctx context.Context, identity *pki.Identity, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
-	return applicant{openSocket: openAnyPort, keys: fleetKeys(identity)}.testify(ctx, addr, config, request)
 }
 
 // ApplyToJoin is ApplyInEnvelopes for a branch that has only an invitation, whose secret has that SHA-256. It also fails at a coordinator that does not know the invitation.
@@ -107,17 +96,6 @@ type applicant struct {
 	openSocket func() (net.PacketConn, error)
 	// keys, if set, seal the envelopes.
 	keys *envelopeKeys
-	// anyAddress has it take envelopes also from an address that it has not dialled.
-	anyAddress bool
-}
-
-func (a applicant) testify(ctx context.Context, addr string, config *tls.Config, request []byte) ([]byte, error) {
-	reply, err := a.apply(ctx, addr, config, request)
-	if err == nil || ctx.Err() != nil {
-		return reply, err
-	}
-	a.anyAddress = true
-	return a.apply(ctx, addr, config, request)
 }
 
 func (a applicant) apply(ctx context.Context, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
@@ -142,11 +120,7 @@ func (a applicant) dial(ctx context.Context, to netip.AddrPort, config *tls.Conf
 		return q, func() { socket.Close() }, err
 	}
 	m := newMux(plainSocket{socket}, newEnvelopes(a.keys, nil), branchQueue, time.Now(), func(int) bool { return true }, nil)
-	kind := strictDial
-	if a.anyAddress {
-		kind = envelopedDial
-	}
-	m.envelopes.begin(to, kind)
+	m.envelopes.begin(to, strictDial)
 	m.helloAt.Store(unsent)
 	transport := newTransport(m)
 	q, err = transport.Dial(ctx, route{remote: to}, config, quicConfig())
@@ -173,10 +147,7 @@ func (a applicant) applyAt(ctx context.Context, to netip.AddrPort, config *tls.C
 	config.NextProtos = []string{applicationProtocol}
 	q, closeSocket, err := a.dial(ctx, to, config)
 	defer closeSocket()
-	refusal, refused := errors.AsType[*quic.TransportError](err)
-	if refused && refusal.ErrorCode == alertNoProtocol {
-		return nil, errors.New("the coordinator is too old to sign certificates: upgrade it")
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	defer q.CloseWithError(protocol.CodeClosed, "")

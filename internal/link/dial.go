@@ -34,8 +34,8 @@ const (
 	// times in the life that is left to its certificates if that is more often.
 	renewalEvery, renewalLooks = time.Minute, 16
 
-	// These are TLS's bad_certificate and no_application_protocol, as QUIC errors.
-	alertBadCertificate, alertNoProtocol = 0x100 + 42, 0x100 + 120
+	// alertNoProtocol is TLS's no_application_protocol, as a QUIC error.
+	alertNoProtocol = 0x100 + 120
 	// connectionRefused is QUIC's CONNECTION_REFUSED.
 	connectionRefused = 2
 )
@@ -49,9 +49,8 @@ type DialConfig struct {
 	NewHandler func() Handler
 	// TrafficFile, if set, is the path of a small file in which the branch notes what its link has lately carried, so that restarts keep to the share.
 	TrafficFile string
-	// Dialled, if set, is told after each dial of the coordinator's Refusal, or nil if there was none. It must not block.
-	// It is told pki.ErrLongChain, which is no Refusal, if the handshake was too long to arrive.
-	Dialled    func(addr string, refusal error)
+	// Witness, if set, has the stamp that every dial shows.
+	Witness    Witness
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -158,24 +157,13 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			complaint = text
 			log.Warn("not connected; will keep dialling", "error", err)
 		}
-		latest := time.Now().Add(maxBackoff)
 		select {
 		case <-time.After(backoff(time.Since(outage), err)):
 		case <-ctx.Done():
 		}
-		if refusal, refused := errors.AsType[Refusal](err); refused {
-			d.leaveRoomForStamps(ctx, refusal, latest)
-		}
 	}
 	for ctx.Err() == nil {
 		s, err := t.connect(ctx, current)
-		if tell := d.config.Dialled; tell != nil && isRefusal(err) {
-			tell(addr, err)
-		} else if e, ok := errors.AsType[*quic.TransportError](err); tell != nil && ok && !e.Remote && e.ErrorCode == quic.CryptoBufferExceeded {
-			tell(addr, pki.ErrLongChain)
-		} else if tell != nil {
-			tell(addr, nil)
-		}
 		switch {
 		case err != nil:
 			d.metrics.failures.Inc()
@@ -223,17 +211,6 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 		}
 		pause(ended)
 	}
-}
-
-// isRefusal reports whether a dial has reached a coordinator that will not have the branch as it is.
-// A certificate that has expired or is from before a rotation ends the handshake itself, and an old roster may prevent its renewal.
-// A coordinator that has gone back to before a rotation cannot verify the branch at all, though it is the branch that ends that handshake.
-func isRefusal(err error) bool {
-	if e, ok := errors.AsType[*quic.ApplicationError](err); ok {
-		return e.Remote && e.ErrorCode == protocol.CodeRefused
-	}
-	e, ok := errors.AsType[*quic.TransportError](err)
-	return ok && e.Remote && e.ErrorCode == alertBadCertificate || errors.Is(err, pki.ErrSuperseded) || errors.Is(err, pki.ErrMissedRotation)
 }
 
 // retire closes a connection that has been replaced: soon if the coordinator is quiet on it, and otherwise
@@ -343,12 +320,8 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 	}
 	config, ours, began := t.tls.Clone(), t.config.Identity.Certificate(), time.Now()
 	config.ServerName = t.config.Identity.ServerName()
-	process := hearProcess(config)
-	defer func() {
-		if isRefusal(err) {
-			err = Refusal{err, process(), ours}
-		}
-	}()
+	shown := t.showStamp(config)
+	defer func() { err = t.takeStamp(shown, err) }()
 	if old != nil && old.quiet() {
 		config = unlessRevived(config, old)
 	}
@@ -362,7 +335,7 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 		t.shookHands()
 	}
 	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == alertNoProtocol {
-		return nil, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", config.NextProtos)
+		return nil, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", protocols)
 	} else if err != nil {
 		return nil, err
 	}

@@ -113,11 +113,14 @@ type handshakeSlot struct {
 	peer  net.Addr
 	// free is for a connection that has been admitted.
 	free func()
+	// newerStamp is for the branch if it is refused. It is set while its hello is read.
+	newerStamp []byte
 }
 
 type slotKey struct{}
 
-func slotOf(q *quic.Conn) handshakeSlot { return q.Context().Value(slotKey{}).(handshakeSlot) }
+func slotIn(ctx context.Context) *handshakeSlot { return ctx.Value(slotKey{}).(*handshakeSlot) }
+func slotOf(q *quic.Conn) *handshakeSlot        { return slotIn(q.Context()) }
 
 // begin is QUIC's ConnContext. It runs before the connection is given any memory.
 func (h *handshakeLimit) begin(ctx context.Context, peer *quic.ClientInfo) (context.Context, error) {
@@ -152,7 +155,8 @@ func (h *handshakeLimit) begin(ctx context.Context, peer *quic.ClientInfo) (cont
 		}
 	})
 	spare := context.AfterFunc(ctx, func() { time.AfterFunc(failurePenalty, release) })
-	return context.WithValue(ctx, slotKey{}, handshakeSlot{time.Now(), peer.RemoteAddr, func() { spare(); release() }}), nil
+	slot := &handshakeSlot{taken: time.Now(), peer: peer.RemoteAddr, free: func() { spare(); release() }}
+	return context.WithValue(ctx, slotKey{}, slot), nil
 }
 
 // refuses decides on a new handshake. The caller holds mu.

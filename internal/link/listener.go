@@ -3,11 +3,13 @@ package link
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +28,9 @@ type ListenConfig struct {
 	// gives its link's nominal rate. The branch is told the error. Calls of
 	// Admit may be concurrent.
 	Admit func(name string, cert *x509.Certificate) (kbps int, err error)
+	// Witness, if set, is shown the stamp in each dial, and the address that it came from. It
+	// returns any that should replace it if the branch is refused. It must not block.
+	Witness func(stamp []byte, from string) (newer []byte)
 	// Share is the part of each link that all coordinators together may take
 	// over any 20 s, each way; 0 means DefaultShare.
 	Share float64
@@ -53,8 +58,6 @@ type Listener struct {
 	metrics    *metrics
 	handshakes *handshakeLimit
 	fleet      *protocol.Fleet
-	// began is in each handshake and refusal, so that a branch can tell that another process is refusing it, which has not seen its stamp.
-	began string
 	// dropped is the socket's count, as last seen.
 	dropped atomic.Int64
 	serial  atomic.Uint64
@@ -84,18 +87,21 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 	if !(config.Share >= 0.01 && config.Share <= 1) {
 		return nil, fmt.Errorf("the share of a link must be from 0.01 to 1, not %v", config.Share)
 	}
-	tls, err := config.Identity.ServerTLS()
+	server, err := config.Identity.ServerTLS()
 	if err != nil {
 		return nil, err
 	}
-	tls.NextProtos = protocols
-	if config.Applications != nil {
-		tls.GetConfigForClient = offerApplications(config.Identity)
-	}
+	server.NextProtos = protocols
 
 	l := &Listener{config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn)}
-	l.began = time.Now().UTC().Format(time.RFC3339Nano)
-	nameProcess(tls, l.began)
+	applications := applicationTLS(config.Identity)
+	server.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if config.Applications != nil && slices.Contains(hello.SupportedProtos, applicationProtocol) {
+			return applications, nil
+		}
+		l.hearStamp(hello)
+		return nil, nil
+	}
 	slots := mostHandshakes(config.Memory)
 	l.mux = newMux(socket, newEnvelopes(fleetKeys(config.Identity), config.Invitations), handshakeQueue*slots, time.Now(), nil, nil)
 	l.fleet = protocol.NewFleet(config.Share, config.PortPackets, config.PortKbps)
@@ -106,7 +112,7 @@ func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
 	l.transport.VerifySourceAddress, l.transport.ConnContext = l.handshakes.needsProof, l.handshakes.begin
 	metered := withApplicationStream(quicConfig())
 	metered.Tracer = meterOf
-	l.quic, err = l.transport.Listen(tls, metered)
+	l.quic, err = l.transport.Listen(server, metered)
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +152,7 @@ func (l *Listener) admit(q *quic.Conn) {
 	if err != nil {
 		l.metrics.failures.Inc()
 		l.config.Logger.Debug("refused a branch", "branch", cert.Subject.CommonName, "address", q.RemoteAddr(), "error", err)
-		q.CloseWithError(protocol.CodeRefused, fmt.Sprintf("%v (the coordinator has run since %s)", err, l.began))
+		refuse(q, err)
 		return
 	}
 	slotOf(q).free()

@@ -26,37 +26,23 @@ var ErrOtherFleet = errors.New("this machine is a branch of another fleet than t
 // An Application is a branch's side of one request for a certificate. Make the request under TLS, and give the reply to Accept.
 type Application struct {
 	TLS *tls.Config
-	// LacksAuthorities means that the request should ask for a Grant's Earlier.
-	LacksAuthorities bool
-	// authority is the coordinator's, once the handshake has verified it. earlier are those that it has sent after that one, and then those that the branch had.
+	// authority is the coordinator's, once the handshake has verified it.
 	authority *x509.Certificate
-	earlier   []*x509.Certificate
 	own       bundle
 	keep      func(bundle) error
 }
 
 // newApplication presents own's certificate, and verifies the coordinator under the authority that trust picks, which has that pin.
 func newApplication(own bundle, trustedPin string, trust func(chain []*x509.Certificate) (*x509.Certificate, error), keep func(bundle) error) *Application {
-	a := &Application{LacksAuthorities: own.lacksAuthorities(), own: own, keep: keep}
+	a := &Application{own: own, keep: keep}
 	a.TLS = clientTLS(trustedPin, own.keyPair, func(chain []*x509.Certificate) error {
 		trusted, err := trust(chain)
 		if err == nil {
 			a.authority, err = verifyCoordinator(chain, trusted)
 		}
-		a.earlier = newest(slices.Concat(chain[min(len(chain), 2):], own.earlier))
 		return err
 	})
 	return a
-}
-
-// newest returns the first maxEarlier authorities of a list, without repeats.
-func newest(authorities []*x509.Certificate) (kept []*x509.Certificate) {
-	for _, authority := range authorities {
-		if len(kept) < maxEarlier && !slices.ContainsFunc(kept, authority.Equal) {
-			kept = append(kept, authority)
-		}
-	}
-	return kept
 }
 
 // Renewal returns an application for a new certificate with the same name, serial number and key.
@@ -151,11 +137,10 @@ func keepKey(path string) (ed25519.PrivateKey, error) {
 func (a *Application) Accept(grant Grant) error {
 	cert, certErr := x509.ParseCertificate(grant.Certificate)
 	issuer, issuerErr := x509.ParseCertificate(grant.Issuer)
-	rest, restErr := x509.ParseCertificates(slices.Concat(grant.Earlier...))
-	if certErr != nil || issuerErr != nil || restErr != nil || len(grant.Secret) != len(item.Secret{}) {
+	if certErr != nil || issuerErr != nil || len(grant.Secret) != len(item.Secret{}) {
 		return errors.New("the coordinator's reply is malformed")
 	}
-	b := bundle{cert: cert, issuer: issuer, authority: a.authority, earlier: newest(slices.Concat(a.earlier, rest)), key: a.own.key, invitation: a.own.invitation, secret: item.Secret(grant.Secret)}
+	b := bundle{cert: cert, issuer: issuer, authority: a.authority, key: a.own.key, invitation: a.own.invitation, secret: item.Secret(grant.Secret)}
 	if err := errors.Join(b.check(), verifyBranch([]*x509.Certificate{cert, issuer}, a.authority, time.Now())); err != nil {
 		return fmt.Errorf("the new certificate is not valid: %w", err)
 	}

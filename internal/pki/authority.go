@@ -185,6 +185,7 @@ func Rotate(dir string, stolen bool) (*Authority, error) {
 		return nil, err
 	}
 	a := &Authority{dir, bundle{secret: old.secret, former: old.authorities(), vouched: old.vouched}}
+	a.formerKeys = append([]ed25519.PrivateKey{old.key}, old.formerKeys...)
 	a.cert, a.key, err = old.certify(authorityTemplate())
 	if err != nil {
 		return nil, err
@@ -217,11 +218,7 @@ func (a *Authority) Issue(name string, lifetime time.Duration) (string, error) {
 	if err := CheckName(name); err != nil {
 		return "", err
 	}
-	var b bundle
-	for _, former := range a.former[:min(len(a.former), maxEarlier)] {
-		b.earlier = append(b.earlier, former.Certificate)
-	}
-	return a.unlessRotated(func() (string, error) { return a.issue(branchTemplate(name, lifetime), b) })
+	return a.unlessRotated(func() (string, error) { return a.issue(branchTemplate(name, lifetime), bundle{}) })
 }
 
 // Sync makes the named nodes' bundles, and the record of them, survive a power cut.
@@ -260,6 +257,10 @@ func (a *Authority) issueCoordinator(lifetime time.Duration) (path string, err e
 	if err != nil {
 		return "", err
 	}
+	b.shortcuts, err = a.signShortcuts()
+	if err != nil {
+		return "", err
+	}
 	template := newTemplate(Coordinator, lifetime)
 	template.ExtKeyUsage, template.DNSNames = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}, []string{serverName}
 	return a.issue(template, b)
@@ -277,6 +278,9 @@ func (a *Authority) issue(template *x509.Certificate, b bundle) (path string, er
 	b.cert, b.key, err = a.certify(template)
 	if err != nil {
 		return "", err
+	}
+	if b.isCoordinator() {
+		b.endorsement = a.endorse(b.cert)
 	}
 	path = a.Path(template.Subject.CommonName)
 	_, absent := os.Lstat(path)

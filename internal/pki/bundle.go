@@ -28,8 +28,11 @@ type bundle struct {
 	issuerKey ed25519.PrivateKey
 	// former are the fleet's earlier authorities, newest first. Each has signed the one before it in the list.
 	former []formerAuthority
-	// earlier are the last few of those in a branch's bundle. The branch does not trust them, and only shows them in a Testimony.
-	earlier []*x509.Certificate
+	// formerKeys, in the authority's file, are the keys of the first so many of those.
+	formerKeys []ed25519.PrivateKey
+	// A coordinator's bundle has a shortcut from each of them, and an endorsement for its seals.
+	shortcuts   []*x509.Certificate
+	endorsement [ed25519.SignatureSize]byte
 	// vouched holds the fingerprints of the branches' bundles that had been issued by hand when a key was last declared stolen.
 	vouched []byte
 	// invitation names the one that a branch joined with. It is no secret.
@@ -52,7 +55,9 @@ const (
 	issuerKeyBlock   = "TREETOP ISSUER KEY"
 	formerBlock      = "TREETOP FORMER AUTHORITY"
 	stolenBlock      = "TREETOP STOLEN AUTHORITY"
-	earlierBlock     = "TREETOP EARLIER AUTHORITY"
+	formerKeyBlock   = "TREETOP FORMER KEY"
+	shortcutBlock    = "TREETOP SHORTCUT"
+	endorsementBlock = "TREETOP ENDORSEMENT"
 	vouchedBlock     = "TREETOP VOUCHED BRANCHES"
 	invitationBlock  = "TREETOP INVITATION"
 	checksumBlock    = "TREETOP ID SECRET CHECKSUM"
@@ -106,7 +111,7 @@ func parseBundle(text []byte) (b bundle, err error) {
 	return b, b.check()
 }
 
-// addOptional passes over a block that it does not know, which may be a newer version's.
+// addOptional passes over a block that it does not know, which may be another version's.
 func (b *bundle) addOptional(block *pem.Block) (err error) {
 	switch block.Type {
 	case issuerBlock:
@@ -117,10 +122,16 @@ func (b *bundle) addOptional(block *pem.Block) (err error) {
 		former := formerAuthority{stolen: block.Type == stolenBlock}
 		former.Certificate, err = x509.ParseCertificate(block.Bytes)
 		b.former = append(b.former, former)
-	case earlierBlock:
-		var earlier *x509.Certificate
-		earlier, err = x509.ParseCertificate(block.Bytes)
-		b.earlier = append(b.earlier, earlier)
+	case formerKeyBlock:
+		var key ed25519.PrivateKey
+		key, err = parseKey(block.Bytes)
+		b.formerKeys = append(b.formerKeys, key)
+	case shortcutBlock:
+		var shortcut *x509.Certificate
+		shortcut, err = x509.ParseCertificate(block.Bytes)
+		b.shortcuts = append(b.shortcuts, shortcut)
+	case endorsementBlock:
+		copy(b.endorsement[:], block.Bytes)
 	case vouchedBlock:
 		b.vouched = block.Bytes
 	case invitationBlock:
@@ -140,6 +151,8 @@ func (b bundle) check() error {
 		return errors.New("the key does not belong to the certificate")
 	case b.issuerKey != nil && (b.issuer == nil || !owns(b.issuerKey, b.issuer)):
 		return errors.New("the issuer's key does not belong to its certificate")
+	case len(b.formerKeys) > len(b.former):
+		return errors.New("a former key has no certificate")
 	case b.cert.Equal(b.authority):
 		return nil
 	case b.issuer != nil && !b.isCoordinator():
@@ -196,8 +209,14 @@ func (b bundle) encode() (text []byte) {
 			add(formerBlock, former.Raw)
 		}
 	}
-	for _, earlier := range b.earlier {
-		add(earlierBlock, earlier.Raw)
+	for _, key := range b.formerKeys {
+		add(formerKeyBlock, marshalKey(key))
+	}
+	for _, shortcut := range b.shortcuts {
+		add(shortcutBlock, shortcut.Raw)
+	}
+	if b.shortcuts != nil {
+		add(endorsementBlock, b.endorsement[:])
 	}
 	if b.vouched != nil {
 		add(vouchedBlock, b.vouched)

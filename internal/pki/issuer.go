@@ -30,9 +30,6 @@ type Grant struct {
 	Certificate []byte `json:"certificate"`
 	Issuer      []byte `json:"issuer"`
 	Secret      []byte `json:"secret"`
-	// Earlier are the former authorities that a branch should keep and that not every handshake carries, newest first.
-	// Send them only to an applicant that LacksAuthorities, since one of an earlier build cannot read so long a reply.
-	Earlier [][]byte `json:"earlier,omitempty"`
 }
 
 // ApplicationTLS returns a coordinator's configuration for applications. It takes any
@@ -80,11 +77,7 @@ func (id *Identity) Certify(applicant *x509.Certificate, name, serial string, li
 	if err != nil {
 		return Grant{}, err
 	}
-	grant := Grant{Certificate: cert.Raw, Issuer: b.issuer.Raw, Secret: b.secret[:]}
-	for _, former := range b.former[min(len(b.former), usualEarlier):min(len(b.former), maxEarlier)] {
-		grant.Earlier = append(grant.Earlier, former.Raw)
-	}
-	return grant, nil
+	return Grant{Certificate: cert.Raw, Issuer: b.issuer.Raw, Secret: b.secret[:]}, nil
 }
 
 // CheckRenewal says why a branch's chain cannot be renewed, or returns nil. It may have expired,

@@ -1,22 +1,30 @@
 package pki
 
 import (
-	"bytes"
 	"crypto/ed25519"
-	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"slices"
 )
 
-// sealContext keeps a seal from passing for any other signature by the same key.
-const sealContext = "treetop seal 1\x00"
+// A seal lets a branch keep a coordinator's message and show it later, but not forge one. Every
+// coordinator of the fleet must be able to open it, even one whose bundle was put back from before
+// any number of rotations. So a seal has these parts:
+//
+//	1 byte    the length of the message
+//	          the message
+//	64 bytes  the coordinator's signature of the message
+//	64 bytes  the endorsement, or zeros before the first rotation
+//	the rest  the coordinator's certificate
+//
+// The endorsement is a signature of that certificate by the oldest key that the authority has kept.
+const (
+	// The contexts keep each kind of signature from passing for another by the same key.
+	sealContext        = "treetop seal 2\x00"
+	endorsementContext = "treetop endorsement 1\x00"
 
-// Seal returns a message followed by a coordinator's signature and certificate, so that a branch can keep it but not forge it.
-func (id *Identity) Seal(message []byte) []byte {
-	b := id.latest()
-	return slices.Concat(message, ed25519.Sign(b.key, slices.Concat([]byte(sealContext), message)), b.cert.Raw)
-}
+	// A seal of format 1 has neither a length nor an endorsement. Branches may have one on disk.
+	sealContext1, messageBytes1 = "treetop seal 1\x00", 96
+)
 
 // A Sealer is the authority under which a seal was made.
 type Sealer struct {
@@ -35,67 +43,72 @@ func (id *Identity) StolenAuthorities() (names []string) {
 	return names
 }
 
-// Unseal returns the message, of the given length, if a coordinator of this fleet has sealed it.
-// A seal outlasts its certificate and a rotation. One from after a rotation that this coordinator has missed opens if the authorities since then follow it,
-// as from Testimony. It counts as made under the known authority whose key has begun them, since that key can make any seal.
-func (id *Identity) Unseal(sealed []byte, length int) (message []byte, by Sealer, ok bool) {
-	if len(sealed) < length+ed25519.SignatureSize {
-		return nil, by, false
-	}
-	message, signature := sealed[:length], sealed[length:][:ed25519.SignatureSize]
-	certs, err := x509.ParseCertificates(sealed[length+ed25519.SignatureSize:])
-	if err != nil || len(certs) == 0 || len(certs) > 2+maxEarlier || !(bundle{cert: certs[0]}).isCoordinator() {
-		return nil, by, false
-	}
-	cert := certs[0]
-	key, ok := cert.PublicKey.(ed25519.PublicKey)
-	if !ok || !ed25519.Verify(key, slices.Concat([]byte(sealContext), message), signature) {
-		return nil, by, false
-	}
-	for _, authority := range id.latest().authorities() {
-		if signedUnder(authority.Certificate, cert, certs[1:]) {
-			return message, Sealer{authority.Subject.CommonName, authority.stolen}, true
+// Seal returns the seal of a message of at most 255 bytes.
+func (id *Identity) Seal(message []byte) []byte {
+	b := id.latest()
+	signature := ed25519.Sign(b.key, inContext(sealContext, message))
+	return slices.Concat([]byte{byte(len(message))}, message, signature, b.endorsement[:], b.cert.Raw)
+}
+
+// Unseal returns the message if a coordinator of this fleet has sealed it. A seal outlasts its
+// certificate. One from after a rotation that this coordinator has missed counts as made under the
+// authority that has endorsed it.
+func (id *Identity) Unseal(sealed []byte) (message []byte, by Sealer, ok bool) {
+	for _, s := range readSeal(sealed) {
+		if by, ok := s.verify(id.latest().authorities()); ok {
+			return s.message, by, true
 		}
 	}
-	return nil, by, false
+	return nil, Sealer{}, false
 }
 
-// signedUnder reports whether cert is signed by the authority, or by a successor of it among others, which are newest first.
-func signedUnder(authority, cert *x509.Certificate, others []*x509.Certificate) bool {
-	if cert.CheckSignatureFrom(authority) == nil {
-		return true
-	}
-	i := slices.IndexFunc(others, func(next *x509.Certificate) bool { return succeeds(next, authority) })
-	return i >= 0 && signedUnder(others[i], cert, others[:i])
+type seal struct {
+	context                                      string
+	message, signature, endorsement, certificate []byte
 }
 
-// maxEarlier is how many authorities a branch keeps from before its own. With that one and a stamp they fit in an application.
-// It shows more than usualEarlier only to a coordinator that needs them, since one of an earlier build reads no more.
-// The handshake of an application carries that many too, and a Grant has the rest.
-const maxEarlier, usualEarlier = 15, 4
-
-// LacksAuthorities reports whether a Grant could add to the earlier authorities that the branch keeps, as after an upgrade.
-func (id *Identity) LacksAuthorities() bool { return id.latest().lacksAuthorities() }
-
-func (b bundle) lacksAuthorities() bool {
-	oldest := b.authority
-	if len(b.earlier) > 0 {
-		oldest = b.earlier[len(b.earlier)-1]
+// readSeal cuts a seal up by each format that it is long enough for. No byte names the format, so
+// only the signature can tell which is right.
+func readSeal(sealed []byte) (readings []seal) {
+	const size = ed25519.SignatureSize
+	if len(sealed) > 0 && len(sealed) > 1+int(sealed[0])+2*size {
+		end := 1 + int(sealed[0])
+		rest := sealed[end:]
+		readings = []seal{{sealContext, sealed[1:end], rest[:size], rest[size : 2*size], rest[2*size:]}}
 	}
-	return oldest == nil || len(b.earlier) < maxEarlier && !bytes.Equal(oldest.RawIssuer, oldest.RawSubject)
+	if len(sealed) > messageBytes1+size {
+		message, rest := sealed[:messageBytes1], sealed[messageBytes1:]
+		readings = append(readings, seal{sealContext1, message, rest[:size], nil, rest[size:]})
+	}
+	return readings
 }
 
-// Testimony returns what a branch needs to show a seal to a coordinator that has missed a rotation: the seal followed by the
-// branch's authorities, and a configuration that accepts any peer, since the branch no longer trusts that one. Believe nothing that it replies.
-// The error is that of the dial, and names the coordinator's authority.
-func (id *Identity) Testimony(sealed []byte, refusal error) ([]byte, *tls.Config) {
-	b, needed := id.latest(), 0
-	if unknown, _ := errors.AsType[x509.UnknownAuthorityError](refusal); unknown.Cert != nil {
-		needed = 1 + slices.IndexFunc(b.earlier, func(a *x509.Certificate) bool { return bytes.Equal(a.RawIssuer, unknown.Cert.RawIssuer) })
+func (s seal) verify(authorities []formerAuthority) (_ Sealer, ok bool) {
+	cert, err := x509.ParseCertificate(s.certificate)
+	if err != nil || !(bundle{cert: cert}).isCoordinator() ||
+		!hasSigned(cert, inContext(s.context, s.message), s.signature) {
+		return Sealer{}, false
 	}
-	sealed = slices.Concat(sealed, b.authority.Raw)
-	for _, authority := range b.earlier[:min(max(needed, usualEarlier), len(b.earlier))] {
-		sealed = append(sealed, authority.Raw...)
+	// The newest come first, so the certificate's own authority is found before its endorser.
+	for _, a := range authorities {
+		if cert.CheckSignatureFrom(a.Certificate) == nil ||
+			hasSigned(a.Certificate, inContext(endorsementContext, cert.Raw), s.endorsement) {
+			return Sealer{a.Subject.CommonName, a.stolen}, true
+		}
 	}
-	return sealed, clientTLS(pin(b.authority), b.keyPair, func([]*x509.Certificate) error { return nil })
+	return Sealer{}, false
+}
+
+// endorse returns the endorsement of a coordinator's certificate.
+func (a *Authority) endorse(cert *x509.Certificate) (endorsement [ed25519.SignatureSize]byte) {
+	if n := len(a.formerKeys); n > 0 {
+		copy(endorsement[:], ed25519.Sign(a.formerKeys[n-1], inContext(endorsementContext, cert.Raw)))
+	}
+	return endorsement
+}
+
+func inContext(context string, message []byte) []byte { return append([]byte(context), message...) }
+
+func hasSigned(signer *x509.Certificate, message, signature []byte) bool {
+	return signer.CheckSignature(x509.PureEd25519, message, signature) == nil
 }

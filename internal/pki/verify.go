@@ -14,15 +14,6 @@ import (
 // ErrSuperseded ends a branch's handshake with a coordinator that has a newer authority.
 var ErrSuperseded = errors.New("the fleet has a new authority, and this branch is renewing its certificate under it")
 
-// ErrMissedRotation ends a branch's handshake with a coordinator that may be under an earlier authority. Any stranger can cause it.
-var ErrMissedRotation = errors.New("it may be from before a rotation")
-
-// ErrLongChain means that a coordinator's handshake has more authorities than a slow link carries in time. Any stranger can cause it.
-var ErrLongChain = errors.New("it may have missed many rotations")
-
-// longChain is how many certificates take about a second of the slowest link.
-const longChain = 32
-
 // ServerTLS returns a coordinator's configuration, which accepts only the branches of the fleet's present authority.
 func (id *Identity) ServerTLS() (*tls.Config, error) {
 	if !id.IsCoordinator() {
@@ -52,7 +43,7 @@ func (id *Identity) ClientTLS() (*tls.Config, error) {
 		ours := id.latest().authority
 		theirs, err := verifyCoordinator(chain, ours)
 		if errors.As(err, new(x509.UnknownAuthorityError)) && !bytes.Equal(ours.RawIssuer, ours.RawSubject) {
-			return fmt.Errorf("%w; %w", err, ErrMissedRotation)
+			return fmt.Errorf("%w; it may be from before a rotation", err)
 		}
 		if err != nil || theirs.Equal(ours) {
 			return err
@@ -61,17 +52,8 @@ func (id *Identity) ClientTLS() (*tls.Config, error) {
 		case id.superseded <- struct{}{}:
 		default:
 		}
-		if len(chain) > longChain {
-			return fmt.Errorf("%w; %w", ErrSuperseded, ErrLongChain)
-		}
 		return ErrSuperseded
 	}), nil
-}
-
-// UnchainedTLS returns a configuration whose hello names no known authority, so that a coordinator sends no chain.
-// It therefore accepts any peer. Believe nothing that it replies.
-func (id *Identity) UnchainedTLS() *tls.Config {
-	return clientTLS("none", id.keyPair, func([]*x509.Certificate) error { return nil })
 }
 
 // ServerName returns the server name for a branch's next hello. A configuration from ClientTLS keeps the one that it was made with.
@@ -102,23 +84,20 @@ func (b bundle) keyPair() *tls.Certificate {
 	return pair
 }
 
-// keyPairFor returns what a coordinator presents. It adds the authorities that are later than the one in the hello,
-// so that the branch can follow their signatures to the present one. The hello of an earlier build names none, which counts as the first.
+// keyPairFor returns what a coordinator presents. It adds the successors of the authority that the
+// hello names, so that the branch can follow their signatures to the present one.
 // No chain would help a branch whose authority is unknown.
 func (b bundle) keyPairFor(hello *tls.ClientHelloInfo, applicant bool) *tls.Certificate {
-	pair, authorities, count := b.keyPair(), b.authorities(), len(b.former)
-	if theirs, named := strings.CutSuffix(hello.ServerName, pinSuffix); named {
-		count = slices.IndexFunc(authorities, func(a formerAuthority) bool { return pin(a.Certificate) == theirs })
-	}
-	if count < 0 {
+	pair, authorities := b.keyPair(), b.authorities()
+	named := func(a formerAuthority) bool { return pin(a.Certificate)+pinSuffix == hello.ServerName }
+	missed := slices.IndexFunc(authorities, named)
+	if missed < 0 {
 		return pair
 	}
+	pair.Certificate = append(pair.Certificate, b.successors(missed)...)
 	if applicant {
-		// A branch that is joining has only a pin, so it needs that authority too. Every applicant keeps the last few.
-		count = min(max(count, usualEarlier)+1, len(authorities))
-	}
-	for _, authority := range authorities[:count] {
-		pair.Certificate = append(pair.Certificate, authority.Raw)
+		// A branch that is joining has only a pin, so it needs that authority too.
+		pair.Certificate = append(pair.Certificate, authorities[missed].Raw)
 	}
 	return pair
 }
@@ -140,7 +119,7 @@ func verifyCoordinator(chain []*x509.Certificate, trusted *x509.Certificate) (*x
 	if err != nil {
 		return nil, fmt.Errorf("the coordinator's certificate is not valid under this branch's authority: %w", err)
 	}
-	return path[1], nil
+	return followShortcut(path[1], chain)
 }
 
 const longestChain = 64
