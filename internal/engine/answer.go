@@ -17,7 +17,10 @@ import (
 type Answer struct {
 	*client.Answer
 	// Roster is the one that chose its branches.
-	Roster    *answer.Roster
+	Roster *answer.Roster
+	// Unsaved is ErrDisk if nothing durable shows what the answer has counted, and otherwise nil.
+	// Such an answer must leave as unverified: after a kill, the next may name older snapshots.
+	Unsaved   error
 	snapshots answer.Snapshots
 }
 

@@ -15,10 +15,8 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// A SharedStore keeps records off the coordinator's own disk. See roster.Store.
-type SharedStore interface {
-	Update(ctx context.Context, keys []string, change func(key string, old []byte) ([]byte, error)) error
-}
+// A SharedStore replaces one record that is kept off the coordinator's own disk. See roster.Update.
+type SharedStore func(ctx context.Context, key string, change func(old []byte) ([]byte, error)) error
 
 const (
 	deedName = "views-deed"
@@ -36,7 +34,8 @@ type deed struct {
 	mu sync.Mutex
 	// id is empty if the disk may have no deed.
 	id string
-	// The disk has a number from saved to drawn. Etcd has one from void to doubted.
+	// A failed write may still have landed, so each number is known only as a range: the one on
+	// disk is in [saved, drawn], and the one in etcd in [void, doubted].
 	saved, drawn, void, doubted uint64
 }
 
@@ -109,7 +108,7 @@ func (e *Engine) repeatVoid(ctx context.Context) {
 func (e *Engine) raiseVoid(ctx context.Context, id string, least uint64) (void uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, sharedPatience)
 	defer cancel()
-	err = e.config.Shared.Update(ctx, []string{voidKey + id}, func(_ string, old []byte) ([]byte, error) {
+	err = e.config.Shared(ctx, voidKey+id, func(old []byte) ([]byte, error) {
 		void, _ = strconv.ParseUint(string(old), 10, 64) // it is 0 if there is none
 		if void >= least {
 			return old, nil

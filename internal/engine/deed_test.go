@@ -20,10 +20,10 @@ type store struct {
 	down    bool
 }
 
-func (s *store) Update(_ context.Context, keys []string, change func(string, []byte) ([]byte, error)) (err error) {
+func (s *store) Update(_ context.Context, key string, change func([]byte) ([]byte, error)) (err error) {
 	s.Lock()
 	defer s.Unlock()
-	s.records[keys[0]], err = change(keys[0], s.records[keys[0]])
+	s.records[key], err = change(s.records[key])
 	if s.down {
 		return errors.New("etcd is down")
 	}
@@ -32,7 +32,7 @@ func (s *store) Update(_ context.Context, keys []string, change func(string, []b
 
 func (s *store) start(t *testing.T, dir string) *Engine {
 	t.Helper()
-	e, err := New(Config{Dir: dir, Shared: s, Secret: item.Secret{1}, Plan: TPUT, Counters: []string{"requests"}})
+	e, err := New(Config{Dir: dir, Shared: s.Update, Secret: item.Secret{1}, Plan: TPUT, Counters: []string{"requests"}})
 	check(t, err)
 	check(t, e.Load())
 	return e

@@ -274,6 +274,10 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 	}
 	terms := q.Terms(arrived)
 	outcome, err := e.ask(ctx, q)
+	var unsaved error
+	if errors.Is(err, ErrDisk) {
+		unsaved, err = err, nil
+	}
 	if err == nil {
 		err = reserveRanking(ctx, q, outcome)
 	}
@@ -290,7 +294,7 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 		a.Explain.CoordinatorSeconds = wait.Seconds()
 	}
 	e.metrics.answered(q.Class(outcome), a.Answer, wait)
-	return &Answer{a.Answer, outcome.Roster, a.Snapshots}, nil
+	return &Answer{Answer: a.Answer, Roster: outcome.Roster, Unsaved: unsaved, snapshots: a.Snapshots}, nil
 }
 
 // Item returns every counter of the question's Key, in one round.

@@ -83,7 +83,7 @@ func (e *Engine) observeMembers(members *fleet.Members) {
 	for place := range members.All {
 		o.rows[place] = row(&members.All[place])
 	}
-	f := schedule.Fleet{Roster: o.roster, Branches: o.rows}
+	f := schedule.Fleet{Roster: o.roster, Branches: o.rows, Revoked: members.Revoked}
 	f.Port.Packets, f.Port.Bytes = e.config.Fleet.Port()
 	e.locked(func(time.Time) {
 		e.members = members.All

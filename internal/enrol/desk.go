@@ -83,26 +83,21 @@ func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificat
 
 var errNotReady = errors.New("the coordinator has not caught up with its store")
 
-// Recognise is shown the verified certificate of each branch that dials. It may be the only trace of a join.
-func (d *Desk) Recognise(name string, cert *x509.Certificate) {
-	if serial := pki.Serial(cert); serial == pki.KeySerial(cert) && !d.Identity.Superseded(cert) {
-		d.Ledger.WitnessJoin(context.Background(), name, serial, pki.SignedAt(cert))
-	}
-}
-
 func (d *Desk) check(ctx context.Context, chain []*x509.Certificate, asked request, name, serial string) error {
 	switch {
 	case !d.Ready():
 		return errNotReady
 	case d.Ledger.Revoked(serial):
 		return refusal{errors.New("its certificate is revoked")}
-	case d.Ledger.MayBeRevoked(serial):
-		return roster.ErrOutdated
 	case asked.Secret != "":
 		return d.redeem(ctx, name, asked.Secret, serial)
 	}
-	if err := d.Identity.CheckRenewal(chain, d.Ledger.Invitation(name).Serial); err != nil {
+	joined := d.Ledger.Invitation(name).Serial
+	if err := d.Identity.CheckRenewal(chain, joined); err != nil {
 		return refusal{err}
+	}
+	if pki.IsOtherJoin(chain[0], joined) {
+		return refusal{errors.New("another machine's join is on record for it")}
 	}
 	if _, listed := d.Ledger.Roster().Find(name); !listed {
 		return fmt.Errorf("%s is not on the roster: add it with 'treetop roster'", name)
@@ -124,8 +119,6 @@ func (d *Desk) redeem(ctx context.Context, name, secret, serial string) error {
 		return nil
 	case errors.Is(err, roster.ErrNotInvited), errors.Is(err, roster.ErrInvitationUsed), errors.Is(err, roster.ErrInvitationExpired):
 		return refusal{err}
-	case errors.Is(err, roster.ErrApart):
-		return err
 	}
 	// The store's own error is not for strangers.
 	return errors.New("the coordinator cannot write to its store: mend etcd or its disk")

@@ -28,7 +28,7 @@ const (
 	detailDuplicate    = "two processes are using its identity: stop one of them"
 	detailSuccessor    = "another process was using its identity, and has yet to answer or to fall silent"
 	detailNewEpoch     = "it has begun a new epoch, and must connect again"
-	detailMayBeRevoked = "its certificate is revoked, or may be among the revocations that this coordinator lacks"
+	detailRevoked      = "its certificate is revoked"
 	detailBehind       = "it lacks batches that it once acknowledged: have its producers replay them, or run 'treetop accept-loss'"
 )
 
@@ -51,16 +51,11 @@ type branch struct {
 	greeting []*session
 	// retired holds those that their process has replaced, which are finishing their calls.
 	retired []*session
-	// shown is the stamp that it has last shown, and forgot when it last came with an older one, or with a disk that proved to be old.
-	shown  roster.Stamp
-	forgot time.Time
 	// arrived is when arrive last reported a first connection.
 	arrived time.Time
 	// last is the newest session that has ended, and lastHeard its last sign of life.
 	last      *facts
 	lastHeard time.Time
-	// hasSaidStamp means that it has told this process which stamp it keeps, if any.
-	hasSaidStamp bool
 	// turnedAway says why the latest handshake was refused, and badHello what was wrong with
 	// the latest hello. Each lasts until a connection is put to use.
 	turnedAway *client.Warning

@@ -39,14 +39,13 @@ type Config struct {
 	Identity *pki.Identity
 	// Ledger must be loaded before Run.
 	Ledger *roster.Ledger
-	// MayBeOld reports whether all that the ledger has is from a store that is new, a copy or not recent, and so may lack changes. It may be nil.
+	// MayBeOld reports whether the ledger's store may have gone back in time. The fleet then settles
+	// only after 25 s, or once a branch has shown that it has. It may be nil.
 	MayBeOld func() bool
 	// Hello holds the settings that every branch must share.
 	Hello *wire.Hello
 	// Applications answers the requests of branches for certificates. It may be nil.
 	Applications link.ApplicationHandler
-	// Dialled, if set, is shown the certificate of each branch that dials, before it is admitted or refused.
-	Dialled func(name string, cert *x509.Certificate)
 	// Share is the part of each link to take; 0 means link.DefaultShare.
 	Share float64
 	// PortPackets, PortKbps and Memory are as in link.ListenConfig.
@@ -73,13 +72,7 @@ type Fleet struct {
 	changes   atomic.Uint64
 	// arrivals counts first connections, as soon as their handshakes end. On a long link the hello comes a second later.
 	arrivals atomic.Int64
-	// aged means that the fleet was older than newFor at the start.
-	aged atomic.Bool
-	// known has the names of the branches that had a mark at the start, or first came with a stamp.
-	known sync.Map
-	vigil vigil
-	// begun is set once it has first settled. cutShort is set before it, if only an outdated ledger let it settle so soon.
-	begun, cutShort atomic.Bool
+	vigil    vigil
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
 	majorityTime atomic.Pointer[majority]
 	seals        seals
@@ -90,8 +83,10 @@ type Fleet struct {
 	branches map[string]*branch
 	// all has the same branches, and is only appended to.
 	all []*branch
-	// members are those of roster.
-	roster  *roster.Roster
+	// earlyStamps has the stamps that were shown before Run, with their holders. It is nil after.
+	earlyStamps map[shownStamp]string
+	// members are those under rules.
+	rules   roster.Rules
 	members *Members
 	// settled is replaced after a stall. resumed is when that was noticed, and ticked when watch last ran.
 	settled         chan struct{}
@@ -118,13 +113,15 @@ func New(config Config) (*Fleet, error) {
 		closed:   make(chan struct{}),
 		settled:  make(chan struct{}),
 		branches: map[string]*branch{},
+
+		earlyStamps: map[shownStamp]string{},
 	}
 	var err error
 	f.listener, err = link.Listen(config.Addr, link.ListenConfig{
 		Identity: config.Identity, Admit: f.admitOnceRunning, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
 		PortPackets: config.PortPackets, PortKbps: config.PortKbps, Memory: config.Memory,
 		Outdated:     func(name string, why error) { f.branch(name).turnAway(warnSettings, why) },
-		Applications: config.Applications, Witness: f.Witness,
+		Applications: config.Applications, Witness: f.hearDial,
 		Invitations: func() (hashes [][]byte) {
 			for _, invitation := range config.Ledger.Invitations() {
 				hashes = append(hashes, invitation.Hash)
@@ -157,10 +154,7 @@ func (f *Fleet) Close() {
 
 // Run serves branches until ctx ends, and then closes every connection.
 func (f *Fleet) Run(ctx context.Context) error {
-	f.aged.Store(!mayBeNew(f.config.Identity))
-	for name := range f.ledger.Marks() {
-		f.known.Store(name, true)
-	}
+	f.hearEarlyDials()
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer f.Close()
@@ -187,8 +181,8 @@ func (f *Fleet) Run(ctx context.Context) error {
 	}
 }
 
-// mayBeNew reports whether a coordinator's certificate is young enough to be that of a new fleet.
-func mayBeNew(coordinator *pki.Identity) bool {
+// MayBeNew reports whether a coordinator's certificate is young enough to be that of a new fleet.
+func MayBeNew(coordinator *pki.Identity) bool {
 	return time.Since(pki.SignedAt(coordinator.Certificate())) <= newFor
 }
 
@@ -202,12 +196,18 @@ func (f *Fleet) SharedViews() map[string][]byte { return f.ledger.Hints() }
 // loadPatience is how long a branch is kept waiting while the coordinator reads its files and its store.
 const loadPatience = 10 * time.Second
 
+// refreshPatience is how long it is kept waiting for a fresh read of that store.
+const refreshPatience = time.Second
+
 // admitOnceRunning waits for the ledger. A branch that was refused instead would dial again only after its back-off.
 func (f *Fleet) admitOnceRunning(name string, cert *x509.Certificate) (kbps int, err error) {
 	select {
 	case <-f.running:
-		if f.config.Dialled != nil {
-			f.config.Dialled(name, cert)
+		if f.joinedAnother(name, cert) {
+			// It may have joined a moment ago, at another coordinator.
+			ctx, cancel := context.WithTimeout(context.Background(), refreshPatience)
+			defer cancel()
+			_ = f.ledger.Refresh(ctx) // if that fails, the branch is refused and dials again
 		}
 		kbps, err = f.admit(name, cert)
 		if err == nil && !f.branch(name).connections.Allow() {
@@ -227,6 +227,8 @@ func (f *Fleet) admit(name string, cert *x509.Certificate) (kbps int, err error)
 		return 0, fmt.Errorf("%s is not on the roster: add it with 'treetop roster'", name)
 	case f.ledger.Revoked(pki.Serial(cert)):
 		err = errors.New("the branch's certificate is revoked: let it join again with 'treetop invite'")
+	case f.joinedAnother(name, cert):
+		err = errors.New("another machine's join is on record for this branch: let it join again with 'treetop invite'")
 	case time.Now().After(cert.NotAfter):
 		err = errors.New("the branch's certificate has expired: if it does not renew itself, its log says why")
 	case f.config.Identity.Superseded(cert):
@@ -236,6 +238,11 @@ func (f *Fleet) admit(name string, cert *x509.Certificate) (kbps int, err error)
 	}
 	f.branch(name).turnAway(warnRefused, err)
 	return 0, err
+}
+
+// joinedAnother keeps the serial number on record the only one that needs revoking after a theft.
+func (f *Fleet) joinedAnother(name string, cert *x509.Certificate) bool {
+	return pki.IsOtherJoin(cert, f.ledger.Invitation(name).Serial)
 }
 
 // Enforce cuts off every branch that the ledger would no longer admit, and announces those that have gone

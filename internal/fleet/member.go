@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"strings"
 	"time"
 	"unicode"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
@@ -24,6 +27,8 @@ type Members struct {
 	Labels  []string
 	// All is sorted by name.
 	All []Member
+	// Revoked has the senders whose reports no longer stand.
+	Revoked proof.Senders
 }
 
 // A Member is a branch with its entry on the roster.
@@ -47,18 +52,34 @@ type Status struct {
 	Stats link.Stats
 }
 
-// Members returns the branches on the roster. The pointer is the same until the roster changes.
+// Members returns the branches on the roster. The pointer is the same until the roster or the revocations change.
 func (f *Fleet) Members() *Members {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if r := f.ledger.Roster(); r != f.roster {
-		f.roster, f.members = r, &Members{r.Version, r.Labels, make([]Member, len(r.Entries))}
+	// The rules are read first, so a change that comes in between is seen again by the next call.
+	if rules := f.ledger.Rules(""); rules != f.rules || f.members == nil {
+		r := f.ledger.Roster()
+		f.rules, f.members = rules, &Members{r.Version, r.Labels, make([]Member, len(r.Entries)), f.revokedSenders()}
 		for i, entry := range r.Entries {
 			f.members.All[i] = Member{entry, f.branchLocked(entry.Name)}
 		}
 		f.changes.Add(1)
 	}
 	return f.members
+}
+
+func senderOf(serial string) proof.Sender {
+	sum := sha256.Sum256([]byte(serial))
+	return proof.Sender(binary.LittleEndian.Uint64(sum[:]) | 1)
+}
+
+func (f *Fleet) revokedSenders() proof.Senders {
+	revoked := proof.Senders{}
+	for _, r := range f.ledger.Revocations() {
+		// A report that was saved without its sender has 0, and may be from any of them.
+		revoked[senderOf(r.Serial)], revoked[0] = true, true
+	}
+	return revoked
 }
 
 // Changes counts the changes to the roster, to the Absence, Epoch or Setbacks of any member, and the losses accepted here. The
@@ -208,7 +229,7 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 		return nil, bad
 	}
 	if reply.Snapshot != nil {
-		c.snapshot, c.next.Branch = reply.Snapshot, s.branch.name
+		c.snapshot, c.next.Branch, c.next.Sender = reply.Snapshot, s.branch.name, s.sender
 		if c.reads.Take {
 			c.next.Asked, c.next.Generation = c.before.at, max(c.before.mark.Generation, reply.Standing.GetGeneration())
 			c.next.Coverage = reply.Standing.GetCoverage().Item(s.epoch, reply.Snapshot.Seq)

@@ -13,6 +13,7 @@ import (
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -64,20 +65,19 @@ type facts struct {
 	clock    clockSample
 }
 
-// A session is one connection of one process. Its branch's mu guards all but branch, conn, serial and wake.
+// A session is one connection of one process. Its branch's mu guards all but branch, conn, serial, sender and wake.
 type session struct {
 	branch *branch
 	conn   *link.Conn
 	// serial is that of its certificate.
 	serial string
+	sender proof.Sender
 	// wake asks for a poll now.
 	wake chan struct{}
 
 	facts
 	// greeted is when the hello arrived.
 	greeted time.Time
-	// started is the latest time at which the process can have started, or zero if its build does not say.
-	started time.Time
 	// answered is when the newest request that the process has replied to was sent.
 	answered time.Time
 	// polled is when the last poll began.
@@ -92,10 +92,8 @@ type session struct {
 	// rules are those under which its certificate was last admitted.
 	rules roster.Rules
 	// stamp is the one that the branch has last shown, and offered the last that it was polled for.
-	stamp   sealedStamp
-	offered roster.Stamp
-	// canvassed is the latest time since which a question needs an answer from it.
-	canvassed time.Time
+	stamp   shownStamp
+	offered string
 }
 
 // A basis is what was known before a request was sent. The reply is checked against that, and not against what is known when it arrives.
@@ -116,7 +114,11 @@ type basis struct {
 func newSession(b *branch, conn *link.Conn) *session {
 	// If the branch names no stretch, the connection is one.
 	tip := lineage.Tip{Stretch: rand.Uint32() | 1}
-	return &session{branch: b, conn: conn, serial: pki.Serial(conn.Certificate()), wake: make(chan struct{}, 1), facts: facts{certificate: conn.Certificate(), tip: tip}}
+	serial := pki.Serial(conn.Certificate())
+	return &session{
+		branch: b, conn: conn, serial: serial, sender: senderOf(serial), wake: make(chan struct{}, 1),
+		facts: facts{certificate: conn.Certificate(), tip: tip},
+	}
 }
 
 // run greets the branch, and then polls it whenever questions have not.
@@ -214,14 +216,9 @@ func (s *session) greet(ctx context.Context) error {
 	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
 	s.disagreement, s.place = wire.Disagreement(ours, reply.GetHello()), reply.GetHello().Place
 	s.foreign, s.tellsUnnamed = wire.Foreign(ours, reply.GetHello()) != nil, reply.GetHello().KnowsUnnamed
-	// An earlier build does not say how long it has run, but it is as old as its connection.
-	s.started = s.greeted
-	if running := reply.GetHello().RunningMillis; running > 0 {
-		s.started = s.greeted.Add(-time.Duration(min(running-1, 1<<40)) * time.Millisecond)
-	}
 	b.add(s)
 	s.observe(reply, before)
-	if _, due := s.dueStamp(); due {
+	if s.dueStamp() != nil {
 		signal(s.wake)
 	}
 	return nil
@@ -269,8 +266,8 @@ func (s *session) confirm(debt *wire.Debt) {
 func (s *session) exchange(ctx context.Context, request *wire.Request, priority link.Priority) (*wire.Reply, basis, error) {
 	s.branch.mu.Lock()
 	before := s.basis(time.Now(), s.branch.fleet.ledger.Mark(s.branch.name))
-	if s.tellStamp(request).Stamp != nil || s.canvassed.After(s.answered) {
-		priority = link.Urgent // a confirmation or an answer may be waiting for it
+	if s.tellStamp(request).Stamp != nil {
+		priority = link.Urgent // a confirmation may be waiting for it
 	}
 	request.KnownOwed = s.knownOwed
 	s.branch.mu.Unlock()
@@ -377,9 +374,6 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 			signal(s.wake)
 		}
 		s.noteSetback(tip, unheld, standing.GetLosses(), behind)
-		if behind && s.greeted.After(b.forgot) {
-			b.forgot = s.greeted
-		}
 		s.behind, s.whole = behind, len(unheld) == 0
 		s.measureClock(reply, instant{before.at, before.wall})
 	}
@@ -387,9 +381,9 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	if s.foreign {
 		return unreachable(s.disagreement.Error())
 	}
-	// The connection stays until the ledger is sure, since the branch may be a witness.
-	if b.fleet.ledger.MayBeRevoked(s.serial) {
-		return unreachable(detailMayBeRevoked)
+	// Enforce may have yet to end the connection.
+	if b.fleet.ledger.Revoked(s.serial) {
+		return unreachable(detailRevoked)
 	}
 	// What a branch with other settings has acknowledged must not be missed either, nor what a twin has, whichever of the two is stopped.
 	mark := before.mark.Observe(s.epoch, got)
@@ -416,9 +410,6 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	}
 	if v.detail == detailSuccessor {
 		return unreachable(detailSuccessor)
-	}
-	if b.fleet.ledger.LacksUnnamed() {
-		return unreachable(detailMayBeRevoked)
 	}
 	return nil
 }

@@ -44,19 +44,10 @@ func (f *Fleet) Settled() <-chan struct{} {
 	return f.settledLocked()
 }
 
-// AwaitsWitnesses reports whether a process that took this one's place would have to wait for witnesses, as this one has yet to.
-// It would not once the first branches have shown that the fleet is new.
+// AwaitsWitnesses reports whether the ledger may be old, and the branches have not yet had their
+// time to show that. A process that took this one's place would then have to wait for them too.
 func (f *Fleet) AwaitsWitnesses() bool {
-	if f.begun.Load() {
-		return f.AwaitsLateWitnesses()
-	}
-	return f.config.MayBeOld() && (!isClosed(f.running) || f.hasPast() || len(f.ledger.Marks()) == 0)
-}
-
-// AwaitsLateWitnesses reports whether the fleet has settled, but still owes the witnesses the rest of their time.
-// Either it settled early to say that it is outdated, or it settled as a new one, on an etcd that was just begun, and has since shown a past.
-func (f *Fleet) AwaitsLateWitnesses() bool {
-	return f.begun.Load() && f.vigil.length() < witnessPatience && (f.cutShort.Load() || f.ledger.IsJustBegun() && f.config.MayBeOld() && f.hasPast())
+	return f.config.MayBeOld() && f.vigil.length() < witnessPatience
 }
 
 // A vigil is the time since the start in which branches could reach this process. It is the clock of every wait after a start.
@@ -84,26 +75,6 @@ func (v *vigil) keep(ctx context.Context) {
 		now := time.Now()
 		v.add(now.Sub(last))
 		last = now
-	}
-}
-
-// hasPast reports whether the fleet has run before. In a new fleet, a branch can have the stamp and mark
-// of a coordinator that has started beside this one. That one then notes in etcd that it came without.
-func (f *Fleet) hasPast() bool {
-	for name := range f.known.Range {
-		if !f.ledger.CameUnstamped(name.(string)) {
-			return true
-		}
-	}
-	return f.aged.Load()
-}
-
-// noteFirstStamp takes the first thing that a branch tells this process about its stamp.
-func (f *Fleet) noteFirstStamp(name string, hasOne bool) {
-	if hasOne {
-		f.known.Store(name, true)
-	} else if _, known := f.known.Load(name); !known {
-		f.ledger.NoteUnstamped(name)
 	}
 }
 
@@ -148,17 +119,9 @@ func (r roll) settled(away, age, quiet time.Duration) bool {
 
 // sweep checks every second for what no message announces: silent links, expired certificates, and other coordinators' changes to the roster.
 func (f *Fleet) sweep(ctx context.Context) {
-	// listened is for how long witnesses could have reached a store that was just begun. It counts sweeps, so a stall adds nothing.
-	var listened time.Duration
 	for sleep(ctx, sweepEvery) {
 		f.Enforce()
 		f.countClocks()
-		listened += sweepEvery
-		if !f.ledger.IsJustBegun() || f.arrivals.Load() == 0 || f.ledger.Outdated() != nil {
-			listened = 0
-		} else if listened > witnessPatience {
-			f.ledger.NoteWitnessed()
-		}
 	}
 }
 
@@ -199,13 +162,10 @@ func (f *Fleet) settle(ctx context.Context, started time.Time, away time.Duratio
 		if n := f.arrivals.Load(); now.absent < fewest || n != arrivals {
 			fewest, arrivals, arrived = min(fewest, now.absent), n, age
 		}
-		// The only witness of a lost change may be off the old roster, so the roll cannot say when all have come. A new fleet has lost none.
-		awaitsWitness := f.config.MayBeOld() && away == protocol.Never && f.hasPast() && age < witnessPatience
-		if now.settled(away, age, age-arrived) && (!awaitsWitness || f.ledger.Outdated() != nil) {
-			if awaitsWitness {
-				f.cutShort.Store(true)
-			}
-			f.begun.Store(true)
+		// The only witness of a lost change may be off the old roster, so the roll cannot say when all
+		// have come. Once one has, questions need not wait for their refusal.
+		awaited := f.AwaitsWitnesses() && f.ledger.Outdated() == nil
+		if now.settled(away, age, age-arrived) && !awaited {
 			f.countClocks()
 			f.mu.Lock()
 			defer f.mu.Unlock()

@@ -130,5 +130,12 @@ func KeySerial(cert *x509.Certificate) string {
 	return new(big.Int).SetBytes(sum[:digestBytes]).Text(16)
 }
 
+// IsOtherJoin reports whether a certificate has come from a join, and not from the one that is on
+// record for its name. That one's serial number is empty if there is none.
+func IsOtherJoin(cert *x509.Certificate, joined string) bool {
+	serial := Serial(cert)
+	return joined != "" && serial != joined && serial == KeySerial(cert)
+}
+
 // SignedAt returns the second in which a certificate was signed or last renewed.
 func SignedAt(cert *x509.Certificate) time.Time { return cert.NotBefore.Add(backdating) }

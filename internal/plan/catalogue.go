@@ -2,6 +2,7 @@ package plan
 
 import (
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 )
 
@@ -32,10 +33,12 @@ func (c *Catalogue) Surveyed(number int) (snapshot report.Snapshot, total float6
 	return snapshot, 0, false
 }
 
-// Bounds reports whether a branch has a listing from after so many of its losses were accepted.
-func (c *Catalogue) Bounds(number int, generation uint64) bool {
-	l := c.listing(number)
-	return l != nil && l.Generation() >= generation
+// Source returns what a branch's listing speaks for, or nil if it has none.
+func (c *Catalogue) Source(number int) *proof.Source {
+	if l := c.listing(number); l != nil {
+		return l.Source()
+	}
+	return nil
 }
 
 // Bytes is roughly the memory that c holds.

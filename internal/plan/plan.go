@@ -72,7 +72,9 @@ func newRead(ask *wire.Ask, down, up float64) *Read {
 
 // A Fleet is what all jobs have in common.
 type Fleet struct {
-	Secret item.Secret
+	// Revoked has the senders whose reports bound nothing.
+	Revoked proof.Senders
+	Secret  item.Secret
 	// Port is how many bytes a second the coordinator can take from all links together. 0 means no limit.
 	Port float64
 	// Replies is how many bytes of one round's replies the coordinator has memory for. 0 means no limit.
@@ -181,7 +183,7 @@ func newRounds(fleet Fleet, branches []Branch) rounds {
 
 // newQuestion returns what the job's proof is about.
 func (r *rounds) newQuestion(selection item.Selection, start time.Time) *proof.Question {
-	q := &proof.Question{Selection: selection, Also: r.also, Start: start, Secret: r.Secret, Bits: r.bits()}
+	q := &proof.Question{Selection: selection, Also: r.also, Start: start, Secret: r.Secret, Bits: r.bits(), Revoked: r.Revoked}
 	for _, m := range r.members {
 		q.Branches, q.Generations = append(q.Branches, m.Name), append(q.Generations, m.Generation)
 	}

@@ -15,6 +15,8 @@ type Question struct {
 	Branches []string
 	// Generations, if not nil, has for each branch how many of its losses have been accepted. What it said before the last no longer holds.
 	Generations []uint64
+	// Revoked has the senders whose reports bound nothing.
+	Revoked Senders
 	// Start is when the question began. A branch is missing unless its snapshot was asked for since then.
 	Start  time.Time
 	Secret item.Secret
@@ -28,12 +30,19 @@ type Snapshot struct {
 	TakenAtMillis        int64
 }
 
+// A Sender is a digest of the serial number of the certificate under which a reply came.
+type Sender uint64
+
+// Senders is a set, which never changes once it is shared.
+type Senders map[Sender]bool
+
 // A Source says what a reply speaks for. It is noted where the reply arrives, from
 // the connection and from the request that was really sent, and stays with all that is made of the reply.
 type Source struct {
 	Branch    string
 	Selection item.Selection
 	Snapshot  Snapshot
+	Sender    Sender
 	// Asked is when the coordinator asked for the snapshot, by its own clock. It is zero if that is not known.
 	Asked time.Time
 	// Generation is how many of the branch's losses had been accepted by then.
@@ -45,10 +54,13 @@ type Source struct {
 }
 
 // Admits reports whether some bounds, which may be nil, hold for the question at the branch with place b.
-// They must be that branch's, from after its last accepted loss, and on the same
-// counter and window. They may be on more keys.
+// They must be that branch's, from after its last accepted loss, from a sender that is not revoked,
+// and on the same counter and window. They may be on more keys.
 func (q *Question) Admits(b int, bounds *Bounds) bool {
 	if bounds == nil || bounds.Branch != q.Branches[b] || bounds.Bits != q.Bits || q.Generations != nil && bounds.Generation < q.Generations[b] {
+		return false
+	}
+	if q.Revoked[bounds.Sender] {
 		return false
 	}
 	return bounds.Selection.Includes(q.Selection)

@@ -122,8 +122,8 @@ func (l *Listing) In(d *Dictionary) *Listing {
 // Snapshot returns the snapshot that the listing is of.
 func (l *Listing) Snapshot() Snapshot { return l.source.Snapshot }
 
-// Generation returns how many of the branch's losses had been accepted by then.
-func (l *Listing) Generation() uint64 { return l.source.Generation }
+// Source returns what the listing speaks for. The caller must not change it.
+func (l *Listing) Source() *proof.Source { return &l.source }
 
 // Len returns how many items have their keys and values.
 func (l *Listing) Len() int { return len(l.items) }

@@ -116,6 +116,7 @@ type Page struct {
 	Branch   string
 	Read     *wire.Read
 	Snapshot Snapshot
+	Sender   proof.Sender
 	// Asked is when the read was sent, and Generation the branch's. Both are zero unless the read had it pin a new snapshot.
 	Asked      time.Time
 	Generation uint64
@@ -240,7 +241,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 		return nil, errMalformed
 	}
 	source := proof.Source{Branch: page.Branch, Selection: page.Read.Selection.Item(), Snapshot: page.Snapshot, Asked: page.Asked, Generation: page.Generation}
-	source.Coverage = page.Coverage
+	source.Sender, source.Coverage = page.Sender, page.Coverage
 	unnamed, err := readUnnamed(tell.Unnamed)
 	if err != nil {
 		return nil, err

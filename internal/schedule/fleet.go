@@ -8,14 +8,16 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 )
 
 // A Fleet is the roster and the state of its links at one moment. The Scheduler copies its Branches.
 type Fleet struct {
-	// Roster is a new pointer whenever it has changed. Branches has a row for each of its entries.
+	// Roster is a new pointer whenever it or Revoked has changed. Branches has a row for each of its entries.
 	Roster   *answer.Roster
 	Branches []Branch
+	Revoked  proof.Senders
 	Port     Port
 }
 
@@ -100,6 +102,12 @@ type fleet struct {
 	burst float64
 }
 
+// stands reports whether something that a branch has said, if not nil, can still bound it: no loss
+// has been accepted since, and the certificate under which it came is not revoked.
+func (f *fleet) stands(b *branch, said *proof.Source) bool {
+	return said != nil && said.Generation >= b.Generation && !f.Revoked[said.Sender]
+}
+
 var offRoster = &Absence{Reason: client.Unreachable, Detail: "it has been taken off the roster"}
 
 // Outdate keeps every job that has started by now from serving a later question, whatever its MaxAge.
@@ -117,7 +125,7 @@ func (s *Scheduler) Observe(f Fleet) {
 			s.roster[place] = s.branchNamed(f.Branches[place].Name)
 		}
 	}
-	s.Fleet = Fleet{Roster: f.Roster, Port: f.Port}
+	s.Fleet = Fleet{Roster: f.Roster, Revoked: f.Revoked, Port: f.Port}
 	var shares float64
 	var byteSeconds, debts []float64
 	s.doubtSlowest(f.Branches)

@@ -263,14 +263,14 @@ func (s *Scheduler) isNeeded(number int, roof *report.Report) bool {
 // would put those out of use, and the branch might go away with nothing to bound it, whatever is asked.
 func (s *Scheduler) isAboveAllBounds(number int, roof *report.Report) bool {
 	b, c := s.branches[number], &s.counters[roof.Selection.Counter]
-	if !sharesFloorsWithAllKeys(roof.Selection) || roof.Generation < b.Generation || s.Roster != nil && b.Absence == offRoster {
+	if !sharesFloorsWithAllKeys(roof.Selection) || !s.stands(b, &roof.Source) || s.Roster != nil && b.Absence == offRoster {
 		return false
 	}
-	if own := b.roofs.Report(roof.Selection.Counter); own != nil && !floorOf(roof).outdates(own) {
+	if own := b.roofs.Report(roof.Selection.Counter); own != nil && s.stands(b, &own.Source) && !floorOf(roof).outdates(own) {
 		return false
 	}
-	listed, _, _ := c.catalogue.Surveyed(number)
-	return !c.catalogue.Bounds(number, roof.Generation) || listed.Seq < roof.Snapshot.Seq
+	listed := c.catalogue.Source(number)
+	return !s.stands(b, listed) || listed.Generation < roof.Generation || listed.Snapshot.Seq < roof.Snapshot.Seq
 }
 
 // limitRemnants folds the oldest until the rest fit. The roofs that are above all bounds go last, and only if branches have failed to send their own.

@@ -31,11 +31,11 @@ type roofs struct {
 
 // lacksRoofs reports whether some counter might have nothing to bound the branch with.
 func (s *Scheduler) lacksRoofs(b *branch) bool {
-	if r := b.roofs; r != nil && r.Source.Generation >= b.Generation && len(r.Levels) >= len(s.counters) {
+	if r := b.roofs; r != nil && s.stands(b, &r.Source) && len(r.Levels) >= len(s.counters) {
 		return false
 	}
 	for i := range s.counters {
-		if !s.counters[i].catalogue.Bounds(b.number, b.Generation) {
+		if !s.stands(b, s.counters[i].catalogue.Source(b.number)) {
 			return true
 		}
 	}

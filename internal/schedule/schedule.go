@@ -240,7 +240,10 @@ func (s *Scheduler) Usage() Usage {
 }
 
 func (s *Scheduler) planFleet() plan.Fleet {
-	return plan.Fleet{Secret: s.config.Secret, Port: min(s.Port.Packets*packetBytes*2/3, s.Port.Bytes), Replies: float64(s.memory() / 2 / unpacked)}
+	return plan.Fleet{
+		Secret: s.config.Secret, Revoked: s.Revoked,
+		Port: min(s.Port.Packets*packetBytes*2/3, s.Port.Bytes), Replies: float64(s.memory() / 2 / unpacked),
+	}
 }
 
 func seconds(s float64) time.Duration { return time.Duration(min(s, 1e6) * float64(time.Second)) }

@@ -258,17 +258,17 @@ func (s *Scheduler) hasLastWord(v *view, branches []*branch) bool {
 	standing, c := s.all[viewKey{Keys: item.Selection{Counter: v.selection.Counter}}], s.counters[v.selection.Counter].catalogue
 	return slices.ContainsFunc(branches, func(b *branch) bool {
 		r := v.report(b.number)
-		if r == nil || r.Generation < b.Generation {
+		if r == nil || !s.stands(b, &r.Source) {
 			return false
 		}
-		if listed, _, ok := c.Surveyed(b.number); ok && c.Bounds(b.number, b.Generation) && listed.Seq >= r.Snapshot.Seq {
+		if listed := c.Source(b.number); s.stands(b, listed) && listed.Snapshot.Seq >= r.Snapshot.Seq {
 			return false
 		}
 		if standing == nil || standing == v {
 			return true
 		}
 		other := standing.report(b.number)
-		return other == nil || other.Generation < b.Generation || other.Snapshot.Seq < r.Snapshot.Seq
+		return other == nil || !s.stands(b, &other.Source) || other.Snapshot.Seq < r.Snapshot.Seq
 	})
 }
 
@@ -292,7 +292,7 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 			b.Total = c.totals[b.Number]
 		}
 		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
-		b.Other, lacking = newestBound(bounding, j.selection, b.Number, b.Generation), lacking || b.Last == nil
+		b.Other, lacking = s.newestBound(bounding, j.selection, b.Number), lacking || b.Last == nil
 		if roof := s.branches[b.Number].roofs.Report(j.selection.Counter); roof != nil && roof.Selection.Includes(j.selection) {
 			b.Roof = roof
 		}
@@ -348,11 +348,11 @@ func (s *Scheduler) holders(wanted func(item.Selection) bool) (views []*view) {
 	return slices.DeleteFunc(views, func(v *view) bool { return v == nil || v.reports == nil })
 }
 
-// newestBound returns a branch's newest report that includes a selection, or nil. One from before an accepted loss bounds nothing.
-func newestBound(views []*view, selection item.Selection, number int, generation uint64) (best *report.Report) {
+// newestBound returns a branch's newest report that stands and includes a selection, or nil.
+func (s *Scheduler) newestBound(views []*view, selection item.Selection, number int) (best *report.Report) {
 	for _, v := range views {
 		r := v.report(number)
-		if r != nil && r.Generation >= generation && r.Supersedes(best) && r.Selection.Includes(selection) {
+		if r != nil && s.stands(s.branches[number], &r.Source) && r.Supersedes(best) && r.Selection.Includes(selection) {
 			best = r
 		}
 	}

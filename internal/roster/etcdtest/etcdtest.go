@@ -20,25 +20,38 @@ import (
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
-// A Server is a one-member etcd on loopback, which ends with its test.
+// A Server is one etcd process on loopback, which ends with its test.
 type Server struct {
 	URL string
 	// CertFile and KeyFile are set for a secure etcd. The one certificate is its authority's, its own and its clients'.
 	CertFile, KeyFile string
 
-	client    *http.Client
-	t         testing.TB
-	peer, dir string
-	process   *exec.Cmd
+	client          *http.Client
+	t               testing.TB
+	name, peer, dir string
+	// members is the value of --initial-cluster.
+	members string
+	flags   []string
+	process *exec.Cmd
 }
 
 // Start runs etcd. If none is installed it skips the test, or fails it under TREETOP_TEST_ALL=1.
-func Start(t testing.TB) *Server { return start(t, false) }
+func Start(t testing.TB, flags ...string) *Server { return start(t, false, flags) }
 
 // StartSecure is Start for an etcd that speaks only TLS, and only to clients that show the server's CertFile.
-func StartSecure(t testing.TB) *Server { return start(t, true) }
+func StartSecure(t testing.TB) *Server { return start(t, true, nil) }
 
-func start(t testing.TB, secure bool) *Server {
+func start(t testing.TB, secure bool, flags []string) *Server {
+	t.Helper()
+	s := newServer(t, "test", append([]string{"--heartbeat-interval=20", "--election-timeout=200"}, flags...))
+	if secure {
+		s.secure()
+	}
+	s.Restart()
+	return s
+}
+
+func newServer(t testing.TB, name string, flags []string) *Server {
 	tier.Slow(t)
 	t.Helper()
 	if _, err := exec.LookPath("etcd"); err != nil {
@@ -47,12 +60,9 @@ func start(t testing.TB, secure bool) *Server {
 		}
 		t.Skip("etcd is not installed; 'make test' installs it")
 	}
-	s := &Server{t: t, URL: freeURL(t), peer: freeURL(t), dir: t.TempDir(), client: http.DefaultClient}
-	if secure {
-		s.secure()
-	}
+	s := &Server{t: t, name: name, flags: flags, URL: freeURL(t), peer: freeURL(t), dir: t.TempDir()}
+	s.client, s.members = http.DefaultClient, name+"="+s.peer
 	t.Cleanup(s.Kill)
-	s.Restart()
 	return s
 }
 
@@ -104,15 +114,21 @@ func (s *Server) Wipe() {
 // Restart runs etcd again at the same address, and waits until it is healthy.
 func (s *Server) Restart() {
 	s.t.Helper()
+	s.launch()
+	s.awaitHealth()
+}
+
+func (s *Server) launch() {
+	s.t.Helper()
 	log, err := os.Create(filepath.Join(s.dir, "log"))
 	if err != nil {
 		s.t.Fatal(err)
 	}
 	defer log.Close()
-	process := exec.Command("etcd", "--name", "test", "--data-dir", filepath.Join(s.dir, "data"),
+	process := exec.Command("etcd", "--name", s.name, "--data-dir", filepath.Join(s.dir, "data"),
 		"--listen-client-urls", s.URL, "--advertise-client-urls", s.URL,
-		"--listen-peer-urls", s.peer, "--initial-advertise-peer-urls", s.peer, "--initial-cluster", "test="+s.peer,
-		"--heartbeat-interval", "20", "--election-timeout", "200")
+		"--listen-peer-urls", s.peer, "--initial-advertise-peer-urls", s.peer, "--initial-cluster", s.members)
+	process.Args = append(process.Args, s.flags...)
 	if s.CertFile != "" {
 		process.Args = append(process.Args, "--cert-file", s.CertFile, "--key-file", s.KeyFile, "--trusted-ca-file", s.CertFile, "--client-cert-auth")
 	}
@@ -121,6 +137,10 @@ func (s *Server) Restart() {
 		s.t.Fatal(err)
 	}
 	s.process = process
+}
+
+func (s *Server) awaitHealth() {
+	s.t.Helper()
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		if reply, err := s.client.Get(s.URL + "/health"); err == nil {
 			reply.Body.Close()
@@ -129,6 +149,6 @@ func (s *Server) Restart() {
 			}
 		}
 	}
-	text, _ := os.ReadFile(log.Name())
+	text, _ := os.ReadFile(filepath.Join(s.dir, "log"))
 	s.t.Fatalf("etcd did not start:\n%s", text)
 }
