@@ -157,10 +157,7 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			complaint = text
 			log.Warn("not connected; will keep dialling", "error", err)
 		}
-		select {
-		case <-time.After(backoff(time.Since(outage), err)):
-		case <-ctx.Done():
-		}
+		d.rest(ctx, backoff(time.Since(outage), err))
 	}
 	for ctx.Err() == nil {
 		s, err := t.connect(ctx, current)
@@ -438,6 +435,27 @@ func (d *dialer) awaitRoom(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// rest pauses after a failure, and then for as long as handshakes have drawn too much. It ends by
+// maxBackoff at the latest, or the stamp would be late for a coordinator that has restarted.
+func (d *dialer) rest(ctx context.Context, pause time.Duration) {
+	for latest := time.Now().Add(maxBackoff); pause > 0; pause = min(minBackoff, time.Until(latest)) {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+		if !d.overdrawn() {
+			return
+		}
+	}
+}
+
+func (d *dialer) overdrawn() bool {
+	d.siteMu.Lock()
+	defer d.siteMu.Unlock()
+	return d.site.Overdrawn(time.Since(d.origin))
 }
 
 func (d *dialer) room() int {

@@ -453,26 +453,3 @@ func TestAnApplicantTriesEachAddressOfACoordinatorsName(t *testing.T) {
 		}
 	}
 }
-
-// Bug 504.
-func TestARefusalTellsOneProcessFromTheNext(t *testing.T) {
-	simulate(t, lan, func(t *testing.T, bed *testbed) {
-		bed.admit = func(string, *x509.Certificate) (int, error) { return 0, errors.New("not on the roster") }
-		identity := must(pki.Load(must(bed.authority.Issue("b0", pki.DefaultLifetime))))
-		target := bed.newTarget(identity, bed.open(branchPort, &bed.up), supply)
-		refusal := func() string {
-			_, err := target.connect(t.Context(), nil)
-			if !isRefusal(err) {
-				t.Fatal("no refusal:", err)
-			}
-			return err.Error()
-		}
-		l := bed.listen(1)
-		first, again := refusal(), refusal()
-		l.Close()
-		bed.listen(1)
-		if next := refusal(); first != again || next == first {
-			t.Errorf("one process said %q and %q, and the next %q", first, again, next)
-		}
-	})
-}

@@ -141,7 +141,7 @@ func TestTheRestOfARefusedHelloTakesNoSlot(t *testing.T) {
 		for range maxHandshakes {
 			_, _ = begin(2)
 		}
-		first.Value(slotKey{}).(handshakeSlot).free()
+		slotIn(first).free()
 		if _, err := begin(2); err == nil {
 			t.Error("a peer that has just been refused got the slot that came free")
 		}

@@ -52,7 +52,7 @@ func (m *meteredRoute) overdrawn() bool { return m.drawn.Load() > handshakeBudge
 
 // meterOf is QUIC's Tracer.
 func meterOf(ctx context.Context, _ bool, _ qlogwriter.ConnectionID) qlogwriter.Trace {
-	return ctx.Value(slotKey{}).(handshakeSlot).peer.(*meteredRoute)
+	return slotIn(ctx).peer.(*meteredRoute)
 }
 
 func (m *meteredRoute) AddProducer() qlogwriter.Recorder { return m }

@@ -112,14 +112,14 @@ func TestAStrangerCannotSpoilEveryRenewalAfterManyRotations(t *testing.T) {
 func TestAStrangerWhoCopiesOnlyTheHelloCannotSpoilARenewal(t *testing.T) {
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		identity := missRotations(t, bed, 16)
-		bed.listenForTestimony(1)
+		bed.listenForApplications(1)
 		own, thief := bed.open(branchPort, &bed.up), bed.victim()
 		var first sync.Once
 		own.watch(func(packet []byte) {
 			first.Do(func() { after(0, func() { must(thief.WriteTo(packet, &net.UDPAddr{Port: 1})) }) })
 		})
 		a := applicant{openSocket: fixed(own), keys: fleetKeys(identity)}
-		if reply, err := a.apply(t.Context(), "127.0.0.1:1", identity.Renewal().TLS, make([]byte, longestTestimony)); err != nil || len(reply) != 1 {
+		if reply, err := a.apply(t.Context(), "127.0.0.1:1", identity.Renewal().TLS, make([]byte, maxRequest)); err != nil || len(reply) != 1 {
 			t.Errorf("the reply is %v, %v", reply, err)
 		}
 	})
@@ -172,7 +172,7 @@ func TestAStrangerCannotSpoilEveryJoin(t *testing.T) {
 func TestAStrangerWhoRepeatsOneEnvelopeCannotSpoilARenewal(t *testing.T) {
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		identity := missRotations(t, bed, 1)
-		bed.listenForTestimony(1)
+		bed.listenForApplications(1)
 		own, thief := bed.open(branchPort, &bed.up), bed.victim()
 		var sent atomic.Int64
 		own.watch(func(packet []byte) {
@@ -186,9 +186,23 @@ func TestAStrangerWhoRepeatsOneEnvelopeCannotSpoilARenewal(t *testing.T) {
 		})
 		defer own.watch(nil)
 		a := applicant{openSocket: fixed(own), keys: fleetKeys(identity)}
-		if reply, err := a.apply(t.Context(), "127.0.0.1:1", identity.Renewal().TLS, make([]byte, longestTestimony)); err != nil || len(reply) != 1 {
+		if reply, err := a.apply(t.Context(), "127.0.0.1:1", identity.Renewal().TLS, make([]byte, maxRequest)); err != nil || len(reply) != 1 {
 			t.Errorf("the reply is %v, %v", reply, err)
 		}
 		time.Sleep(time.Second)
 	})
+}
+
+// listenForApplications starts a coordinator that replies with its port to a whole request.
+func (bed *testbed) listenForApplications(port int) {
+	l := must(listen(plainSocket{bed.open(port, &bed.down)}, ListenConfig{
+		Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit,
+		Applications: func(_ context.Context, _ string, _ []*x509.Certificate, request []byte) ([]byte, bool) {
+			if len(request) != maxRequest {
+				return nil, false
+			}
+			return []byte{byte(port)}, false
+		},
+	}))
+	bed.t.Cleanup(func() { l.Close() })
 }

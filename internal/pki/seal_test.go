@@ -1,7 +1,11 @@
 package pki
 
 import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
 	"testing"
+	"time"
 )
 
 func TestOnlyACoordinatorsSealOpens(t *testing.T) {
@@ -27,7 +31,7 @@ func TestOnlyACoordinatorsSealOpens(t *testing.T) {
 	const message = "message"
 	want := func(what string, id *Identity, sealed []byte, opens, stolen bool) {
 		t.Helper()
-		if got, by, ok := id.Unseal(sealed, len(message)); ok != opens || by.Stolen != stolen || ok && string(got) != message {
+		if got, by, ok := id.Unseal(sealed); ok != opens || by.Stolen != stolen || ok && string(got) != message {
 			t.Errorf("%s: got %q, %t, %+v", what, got, ok, by)
 		}
 	}
@@ -35,11 +39,64 @@ func TestOnlyACoordinatorsSealOpens(t *testing.T) {
 	first := coordinator(authority, err)
 	sealed := first.Seal([]byte(message))
 	want("its own", first, sealed, true, false)
-	want("changed", first, append([]byte("M"), sealed[1:]...), false, false)
+	want("changed", first, bytes.Replace(sealed, []byte(message), []byte("Message"), 1), false, false)
+	held := first.latest()
+	signature := ed25519.Sign(held.key, slices.Concat([]byte("treetop seal 1\x00"), make([]byte, 96)))
+	if got, _, ok := first.Unseal(slices.Concat(make([]byte, 96), signature, held.cert.Raw)); !ok || len(got) != 96 {
+		t.Errorf("format 1: got %q, %t", got, ok)
+	}
+	for n := range len(sealed) {
+		want("a beginning", first, sealed[:n], false, false)
+	}
 	want("cut", first, sealed[:20], false, false)
 	want("a branch's", first, load(authority.Issue("b1", DefaultLifetime)).Seal([]byte(message)), false, false)
 	want("another fleet's", first, coordinator(Init(otherDir)).Seal([]byte(message)), false, false)
 	want("after a renewal", load(authority.IssueCoordinator(DefaultLifetime)), sealed, true, false)
 	want("after a rotation", coordinator(Rotate(dir, false)), sealed, true, false)
 	want("after a theft", coordinator(Rotate(dir, true)), sealed, true, true)
+}
+
+func TestASealOpensAtACoordinatorThatHasMissedAnyNumberOfRotations(t *testing.T) {
+	dir := t.TempDir()
+	authority := must(Init(dir))
+	var olds []*Identity
+	for range 20 {
+		olds = append(olds, copyOf(t, authority.Path(Coordinator)))
+		authority = must(Rotate(dir, false))
+	}
+	sealed := must(Load(authority.Path(Coordinator))).Seal([]byte("message"))
+	for i, old := range olds {
+		if got, by, _ := old.Unseal(sealed); string(got) != "message" || by != (Sealer{Authority: olds[0].Authority()}) {
+			t.Errorf("after %d rotations, the seal opens as %q by %+v", len(olds)-i, got, by)
+		}
+	}
+	if len(sealed) > 600 {
+		t.Errorf("the seal takes %d bytes", len(sealed))
+	}
+}
+
+func TestOnlyAnAuthoritysKeyCanLeadToALaterSeal(t *testing.T) {
+	dir := t.TempDir()
+	first := must(Init(dir))
+	hq := must(Load(first.Path(Coordinator)))
+	// forge makes a seal under another authority, and endorses that with a key.
+	forge := func(key ed25519.PrivateKey) []byte {
+		b := must(Load(must(Init(t.TempDir())).Path(Coordinator))).latest()
+		b.endorsement = (&Authority{bundle: bundle{formerKeys: []ed25519.PrivateKey{key}}}).endorse(b.cert)
+		return newIdentity("", b).Seal([]byte("message"))
+	}
+	for whose, key := range map[string]ed25519.PrivateKey{
+		"the issuer's":      hq.latest().issuerKey,
+		"the coordinators'": hq.latest().key,
+		"a branch's":        branch(first, "b0", time.Hour).latest().key,
+	} {
+		if _, _, ok := hq.Unseal(forge(key)); ok {
+			t.Errorf("%s key has endorsed a seal", whose)
+		}
+	}
+	must(Rotate(dir, false))
+	hq = must(Load(must(Rotate(dir, true)).Path(Coordinator)))
+	if _, by, ok := hq.Unseal(forge(first.key)); !ok || by != (Sealer{first.cert.Subject.CommonName, true}) {
+		t.Errorf("a seal that a stolen former key has endorsed passes for %+v, %t", by, ok)
+	}
 }

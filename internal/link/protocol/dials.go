@@ -34,13 +34,23 @@ func (s *Site) DialRoom(now time.Duration) int {
 	if now < s.firstDialAt {
 		return 0
 	}
-	allowance := cmp.Or(s.share, assumedShare) * cmp.Or(s.up.rate, slowestRate) * ShareWindow.Seconds()
+	allowance := s.allowance()
 	dials := s.dials.fullest(now, 0)
 	room := dialLimit*allowance - s.up.ledger.fullest(now, dialKeep*allowance/ShareWindow.Seconds())
 	if len(s.up.ends) > 0 {
 		room = min(room, dialPart*allowance-dials)
 	}
 	return int(max(room, leastDials-dials))
+}
+
+func (s *Site) allowance() float64 {
+	return cmp.Or(s.share, assumedShare) * cmp.Or(s.up.rate, slowestRate) * ShareWindow.Seconds()
+}
+
+// Overdrawn reports whether handshakes have taken their part of the way down. DialRoom counts only
+// what they send, and one that is refused can draw half as much again.
+func (s *Site) Overdrawn(now time.Duration) bool {
+	return s.drawn.fullest(now, 0) > dialPart*s.allowance()
 }
 
 // Dialled counts wire bytes that a handshake has sent. It is taken to draw as many, and the site's connections pay for both.
