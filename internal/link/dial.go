@@ -437,10 +437,12 @@ func (d *dialer) awaitRoom(ctx context.Context) error {
 	return nil
 }
 
-// rest pauses after a failure, and then for as long as handshakes have drawn too much. It ends by
-// maxBackoff at the latest, or the stamp would be late for a coordinator that has restarted.
+// longestRest leaves time to reach a coordinator within the 25 s for which it may await witnesses.
+const longestRest = 2 * maxBackoff
+
+// rest pauses after a failure, and then for as long as handshakes have drawn too much.
 func (d *dialer) rest(ctx context.Context, pause time.Duration) {
-	for latest := time.Now().Add(maxBackoff); pause > 0; pause = min(minBackoff, time.Until(latest)) {
+	for latest := time.Now().Add(longestRest); pause > 0; pause = min(minBackoff, time.Until(latest)) {
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():
