@@ -2,16 +2,20 @@ package roster
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/fleetstate"
 )
 
 // The reasons for which an edit of the roster is refused.
@@ -44,16 +48,18 @@ func CutVersion(text []byte) (csv []byte, version int64) {
 // against the store, in the same atomic step as the write, and not against memory,
 // which may lag behind another coordinator.
 func (l *Ledger) SetRoster(ctx context.Context, roster *Roster, edit client.RosterEdit) (change client.RosterChange, err error) {
-	_, err = l.commit(ctx, rosterKey, func(stored *record) (err error) {
-		before := stored.Roster
-		change, err = l.replace(stored, roster, edit)
-		if stored.Roster == before && l.own != l.shared {
-			stored.noteResent(l.seat.id)
+	err = l.change(ctx, func(v *view) (next *fleetstate.State, err error) {
+		next, change, err = v.replaceRoster(roster, edit)
+		if next == v.state && l.copy != nil {
+			next = next.NoteResent(l.process)
 		}
-		return err
+		return next, err
 	})
 	return change, err
 }
+
+// ResentElsewhere rises whenever another coordinator has taken a roster that changed nothing.
+func (l *Ledger) ResentElsewhere() int64 { return l.state().ResentBesides(l.process) }
 
 // A File is a coordinator's roster file.
 type File struct {
@@ -62,7 +68,7 @@ type File struct {
 	From int64
 	// Last is the Digest of the file as this coordinator read it before, or 0 if it never did.
 	Last uint64
-	// Matched is the latest version that had the text of Last while the file still did. It is 0 if none is known to have, or else NotNoted.
+	// Matched is the latest version that had the text of Last while the file still did. It is 0 if none is known to have.
 	Matched int64
 	// Asked means that a person has asked for the file to be applied now.
 	Asked bool
@@ -72,11 +78,8 @@ type File struct {
 	Resent *int64
 }
 
-// NotNoted is File.Matched in a folder of an earlier build.
-const NotNoted = -1
-
 // FileNoteKey, in a coordinator's own store, holds the SHA-256 of the roster file as that coordinator last read it, which starts with File.Last.
-// Eight bytes with File.Matched follow it, unless an earlier build wrote it.
+// Eight bytes with File.Matched follow it.
 const FileNoteKey = "roster-file"
 
 // The reasons for which a start leaves its roster file alone.
@@ -90,99 +93,101 @@ var ErrSentMeanwhile = errors.New("a roster was sent over HTTP while the reload 
 
 // ApplyFile makes a file the roster, whatever that was, if there is none, or the file was asked for, or is an edit of the version in force.
 func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.RosterChange, err error) {
-	id := file.Roster.Digest()
-	_, err = l.commit(ctx, rosterKey, func(stored *record) (err error) {
+	err = l.change(ctx, func(v *view) (next *fleetstate.State, err error) {
 		edit := client.RosterEdit{Remove: true, Overwrite: true}
-		isFirst := stored.Roster == nil
-		if !isFirst {
-			if file.Resent != nil && stored.resentBesides(l.seat.id) > *file.Resent {
-				return ErrSentMeanwhile
+		if version := v.roster.Version; version != 0 {
+			if file.Resent != nil && v.state.ResentBesides(l.process) > *file.Resent {
+				return nil, ErrSentMeanwhile
 			}
-			if !file.Asked || file.AskedAt != 0 && stored.Roster.Version > file.AskedAt {
-				if err := file.follows(stored.Roster); err != nil {
-					return err
+			if !file.Asked || file.AskedAt != 0 && version > file.AskedAt {
+				if err := file.follows(v.roster); err != nil {
+					return nil, err
 				}
 			}
 			// The line need not be kept up to date while this file alone changes the roster.
-			if stored.Files[file.Last] != stored.Roster.Version {
+			if v.state.Files[file.Last] != version {
 				edit.IfVersion = file.From
 			}
 		}
-		change, err = l.replace(stored, file.Roster, edit)
-		// Only the file that began the store has version 1, which checkFirstMerge relies on.
-		if isFirst || change.Version > 1 {
-			stored.merge(record{Files: map[uint64]int64{id: change.Version}})
+		next, change, err = v.replaceRoster(file.Roster, edit)
+		if err != nil {
+			return nil, err
 		}
-		return err
+		return next.NoteFile(file.Roster.Digest()), nil
 	})
 	return change, err
 }
 
 // follows returns nil if the file was edited from the stored roster, and after that was stored. It can then undo no change but by intent.
 // The text alone does not show that: the edit may have been stored by other means, and taken back.
-func (f File) follows(stored *storedRoster) error {
-	id := f.Roster.Digest()
-	if f.Last == 0 || f.Last == id {
+func (f File) follows(stored *Roster) error {
+	switch {
+	case f.Last == 0 || f.Last == f.Roster.Digest():
 		return ErrNotEdited
-	} else if f.From == stored.Version {
+	case f.From == stored.Version, f.Matched == stored.Version && stored.Digest() == f.Last:
 		return nil
 	}
-	current, err := stored.unpack()
-	if err != nil {
-		return fmt.Errorf("the stored roster is damaged: %w", err)
-	}
-	unchanged := f.Matched == stored.Version
-	if f.Matched == NotNoted {
-		// Only a history that goes back to version 1 can show that the roster never had this edit.
-		unchanged = !stored.writesOff(1) && !slices.Contains(stored.Earlier, 0) && !slices.Contains(stored.Earlier, id)
-	}
-	if !unchanged || current.Digest() != f.Last {
-		return ErrMayUndo
-	}
-	return nil
+	return ErrMayUndo
 }
 
 // FromFile reports whether a stored roster was put in force by some coordinator's file.
-func (l *Ledger) FromFile(r *Roster) bool {
-	id := r.Digest()
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.all.Files[id] == r.Version
-}
+func (l *Ledger) FromFile(r *Roster) bool { return l.state().Files[r.Digest()] == r.Version }
 
-func (l *Ledger) replace(stored *record, roster *Roster, edit client.RosterEdit) (change client.RosterChange, err error) {
-	old, earlier := &Roster{}, []uint64(nil)
-	if stored.Roster != nil {
-		old, err = stored.Roster.unpack()
-		if err != nil {
-			return change, fmt.Errorf("the stored roster is damaged: %w", err)
-		}
-		earlier = append([]uint64{old.Digest()}, stored.Roster.Earlier...)
-	}
-	change = old.compare(roster)
-	change.Version = old.Version
-	isChange := !bytes.Equal(old.CSV(), roster.CSV())
-	if l.forks(roster, isChange) {
-		return change, ErrOutdated
-	}
+// Digest identifies what a roster says, whatever its version.
+func (r *Roster) Digest() uint64 { return fleetstate.Digest(r.CSV()) }
+
+// replaceRoster returns the view's own state if the roster says the same as the one in force.
+func (v *view) replaceRoster(roster *Roster, edit client.RosterEdit) (*fleetstate.State, client.RosterChange, error) {
+	change, text := v.roster.compare(roster), roster.CSV()
+	change.Version = v.roster.Version
 	// An edit that changes nothing needs no permission, so a request whose reply was lost may be sent again.
-	if !isChange {
-		return change, nil
+	if bytes.Equal(v.roster.CSV(), text) {
+		return v.state, change, nil
 	}
-	if n := len(roster.CSV()); n > MaxBytes {
-		return change, fmt.Errorf("%w: as it is written out, it takes %d bytes, and may take %d", ErrTooLarge, n, MaxBytes)
+	if len(text) > MaxBytes {
+		return nil, change, fmt.Errorf("%w: as it is written out, it takes %d bytes, and may take %d", ErrTooLarge, len(text), MaxBytes)
 	}
 	change.Version++
-	before := stored.Roster
-	stored.Roster = packRoster(roster, change.Version)
-	if before != nil {
-		stored.Roster.Unforgiven = before.Unforgiven
+	packed := compress(text)
+	if len(packed) > maxPackedRoster {
+		return nil, change, fmt.Errorf("%w: compressed, it takes %d KiB, and may take %d", ErrTooLarge, len(packed)>>10, maxPackedRoster>>10)
 	}
-	stored.Roster.Earlier = earlier[:min(len(earlier), keptRosters)]
-	if n := len(stored.Roster.CSV); n > maxPackedRoster {
-		return change, fmt.Errorf("%w: compressed, it takes %d KiB, and may take %d", ErrTooLarge, n>>10, maxPackedRoster>>10)
+	return v.state.SetRoster(packed, rand.Uint64), change, permit(edit, v.roster.Version, change)
+}
+
+// maxPackedRoster, in base64, is just within what etcd takes in one write.
+const maxPackedRoster = 1 << 20
+
+func compress(text []byte) []byte {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	_, _ = w.Write(text) // a Buffer cannot fail
+	_ = w.Close()
+	return packed.Bytes()
+}
+
+func decompress(packed []byte) ([]byte, error) {
+	reader, err := gzip.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
 	}
-	return change, permit(edit, old.Version, change)
+	return io.ReadAll(reader)
+}
+
+// unpackRoster has no limit on size, since format 1 could store a roster that had grown past MaxBytes as it was written out.
+func unpackRoster(stored fleetstate.Roster) (roster *Roster, err error) {
+	if stored.Version == 0 {
+		return &Roster{}, nil
+	}
+	text, err := decompress(stored.CSV)
+	if err == nil {
+		roster, err = parse(text)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the stored roster is damaged: %w", err)
+	}
+	roster.Version = stored.Version
+	return roster, nil
 }
 
 // compare says what replacing r with next would do.

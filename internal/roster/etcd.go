@@ -1,28 +1,27 @@
 package roster
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
-	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
+
+	"github.com/fernway/treetop/internal/fleetstate"
 )
 
-// etcdHistory is the least history that compaction leaves to etcd's other users.
-const etcdHistory = 5 * time.Minute
+// etcdTimeout is how long one call waits for an etcd that is down.
+const etcdTimeout = 5 * time.Second
 
 // A call rests for leaderRest each time that leaderTries members have had no leader, as during an election.
 const (
@@ -33,16 +32,12 @@ const (
 type etcdStore struct {
 	client *etcd.Client
 	prefix string
-
-	mu sync.Mutex
-	// stale is etcd's revision at the time noted. It is compacted once etcdHistory has passed.
-	stale int64
-	noted time.Time
+	compactor *compactor
 }
 
 // OpenEtcd returns the store that several coordinators share, under a prefix of
 // etcd's keys. It does not wait for etcd. security may be nil.
-func OpenEtcd(endpoints []string, prefix string, security *tls.Config) (Store, error) {
+func OpenEtcd(endpoints []string, prefix string, security *tls.Config, log *slog.Logger) (Store, error) {
 	// gRPC would otherwise wait up to two minutes to notice that etcd is back.
 	retry := backoff.DefaultConfig
 	retry.BaseDelay, retry.MaxDelay = 100*time.Millisecond, 2*time.Second
@@ -57,7 +52,7 @@ func OpenEtcd(endpoints []string, prefix string, security *tls.Config) (Store, e
 	if err != nil {
 		return nil, fmt.Errorf("etcd: %w", err)
 	}
-	return &etcdStore{client: client, prefix: prefix}, nil
+	return &etcdStore{client: client, prefix: prefix, compactor: newCompactor(client, prefix+fleetstate.HeadKey, log)}, nil
 }
 
 // keepCause keeps gRPC's reason for a call that timed out, such as a certificate that it does not trust.
@@ -66,8 +61,6 @@ func keepCause(ctx context.Context, method string, request, reply any, conn *grp
 	err := call(ctx, method, request, reply, conn, options...)
 	if status.Code(err) == codes.DeadlineExceeded {
 		return errors.New(status.Convert(err).Message())
-	} else if status.Code(err) == codes.Canceled && errors.Is(context.Cause(ctx), errStoreSilent) {
-		return fmt.Errorf("%w: %s", errStoreSilent, status.Convert(err).Message())
 	}
 	return err
 }
@@ -86,99 +79,71 @@ func seekLeader(ctx context.Context, method string, request, reply any, conn *gr
 	}
 }
 
-func (s *etcdStore) Load(ctx context.Context) (map[string][]byte, error) {
-	records := map[string][]byte{}
-	_, err := s.list(ctx, func(key string, value []byte) { records[key] = value })
-	return records, err
-}
-
-func (s *etcdStore) list(ctx context.Context, seen func(string, []byte)) (revision int64, err error) {
-	got, err := s.client.Get(ctx, s.prefix, etcd.WithPrefix())
-	if err != nil {
-		return 0, fmt.Errorf("read from etcd: %w", err)
-	}
-	for _, kv := range got.Kvs {
-		seen(strings.TrimPrefix(string(kv.Key), s.prefix), kv.Value)
-	}
-	return got.Header.Revision, nil
-}
-
-func (s *etcdStore) Update(ctx context.Context, keys []string, change func(string, []byte) ([]byte, error)) error {
-	// Writing side by side lets etcd share its syncs.
-	var group errgroup.Group
-	group.SetLimit(16)
-	for _, key := range keys {
-		group.Go(func() error { return s.update(ctx, key, change) })
-	}
-	return group.Wait()
-}
-
-func (s *etcdStore) update(ctx context.Context, key string, change func(string, []byte) ([]byte, error)) error {
-	path := s.prefix + key
-	for {
-		got, err := s.client.Get(ctx, path)
-		if err != nil {
-			return fmt.Errorf("read from etcd: %w", err)
-		}
-		var old []byte
-		var revision int64
-		if len(got.Kvs) > 0 {
-			old, revision = got.Kvs[0].Value, got.Kvs[0].ModRevision
-		}
-		value, err := change(key, old)
-		if err != nil || bytes.Equal(value, old) {
-			return err
-		}
-		put, err := s.client.Txn(ctx).If(etcd.Compare(etcd.ModRevision(path), "=", revision)).Then(etcd.OpPut(path, string(value))).Commit()
-		if err != nil {
-			return fmt.Errorf("write to etcd: %w", err)
-		}
-		if put.Succeeded {
-			s.compact(ctx, put.Header.Revision)
-			return nil
-		}
-	}
-}
-
-// compact drops old revisions. By default etcd keeps them all, and marks alone
-// would fill its 2 GB in a day.
-func (s *etcdStore) compact(ctx context.Context, revision int64) {
-	s.mu.Lock()
-	stale, due := s.stale, time.Since(s.noted) >= etcdHistory
-	if due {
-		s.stale, s.noted = revision, time.Now()
-	}
-	s.mu.Unlock()
-	if due && stale > 0 {
-		// This fails if another coordinator got there first; any other failure is made good next time.
-		_, _ = s.client.Compact(ctx, stale)
-	}
-}
-
-func (s *etcdStore) Follow(ctx context.Context, seen func(string, []byte)) error {
-	ctx, cancel := context.WithCancel(etcd.WithRequireLeader(ctx))
+func (s *etcdStore) Read(ctx context.Context, prefixes ...string) (records, error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
-	revision, err := s.list(ctx, seen)
+	var gets []etcd.Op
+	for _, prefix := range prefixes {
+		gets = append(gets, etcd.OpGet(s.prefix+prefix, etcd.WithPrefix()))
+	}
+	got, err := s.client.Txn(ctx).Then(gets...).Commit()
+	// The client does not repeat a transaction whose member or leader has gone, but this one only reads.
+	for isTransient(err) && sleep(ctx, leaderRest) {
+		got, err = s.client.Txn(ctx).Then(gets...).Commit()
+	}
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("read from etcd: %w", err)
 	}
-	// An etcd that has restarted may have an older disk. The client would resume the watch, and hear nothing.
-	go func() {
-		s.client.ActiveConnection().WaitForStateChange(ctx, connectivity.Ready)
-		cancel()
-	}()
-	for changes := range s.client.Watch(ctx, s.prefix, etcd.WithPrefix(), etcd.WithRev(revision+1), etcd.WithFilterDelete()) {
-		if err := changes.Err(); err != nil {
-			return fmt.Errorf("watch etcd: %w", err)
-		}
-		for _, event := range changes.Events {
-			seen(strings.TrimPrefix(string(event.Kv.Key), s.prefix), event.Kv.Value)
+	found := records{}
+	for _, response := range got.Responses {
+		for _, kv := range response.GetResponseRange().GetKvs() {
+			found[strings.TrimPrefix(string(kv.Key), s.prefix)] = append([]byte{}, kv.Value...)
 		}
 	}
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	return errors.New("etcd ended the watch")
+	return found, nil
 }
 
-func (s *etcdStore) Close() error { return s.client.Close() }
+func isTransient(err error) bool {
+	known, _ := errors.AsType[rpctypes.EtcdError](err)
+	return status.Code(err) == codes.Unavailable || known.Code() == codes.Unavailable
+}
+
+// Commit compares values and not revisions, since an etcd that was restored uses its revisions again.
+func (s *etcdStore) Commit(ctx context.Context, txn fleetstate.Txn) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	var conditions []etcd.Cmp
+	for key, value := range txn.If {
+		if value == nil {
+			conditions = append(conditions, etcd.Compare(etcd.CreateRevision(s.prefix+key), "=", 0))
+		} else {
+			conditions = append(conditions, etcd.Compare(etcd.Value(s.prefix+key), "=", string(value)))
+		}
+	}
+	var writes []etcd.Op
+	size := 0
+	for key, value := range txn.Put {
+		size += len(key) + len(value)
+		if value == nil {
+			writes = append(writes, etcd.OpDelete(s.prefix+key))
+		} else {
+			writes = append(writes, etcd.OpPut(s.prefix+key, string(value)))
+		}
+	}
+	done, err := s.client.Txn(ctx).If(conditions...).Then(writes...).Commit()
+	if err != nil || done.Succeeded {
+		s.compactor.wrote(size, err)
+	}
+	if err != nil {
+		return false, fmt.Errorf("write to etcd: %w", err)
+	}
+	return done.Succeeded, nil
+}
+
+// Trouble says why etcd's history is not being compacted, or is nil.
+func (s *etcdStore) Trouble() error { return s.compactor.Trouble() }
+
+func (s *etcdStore) Close() error {
+	s.compactor.stop()
+	return s.client.Close()
+}

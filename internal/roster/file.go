@@ -15,24 +15,41 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fernway/treetop/internal/fleetstate"
 )
 
-// BoltFile is the name of the store in a coordinator's data folder.
-const BoltFile = "fleet.db"
+// FileName is the name of the store in a coordinator's data folder.
+const FileName = "fleet.db"
 
 // The file is fileTag, then each key and its value with a 4-byte length before either, then the CRC-32 of
 // all that. It is only ever replaced whole, by renaming. So no crash leaves part of a write, and a file
 // that fails its checksum is damaged: there is no older state in it to fall back on unnoticed.
-const fileTag = "treetop-fleet-v1\n"
+// Format 1 has the same frame around other records.
+const (
+	anyFileTag = "treetop-fleet-v"
+	fileTag    = anyFileTag + "2\n"
+	v1FileTag  = anyFileTag + "1\n"
+)
+
+func hasFileTag(data []byte) bool {
+	return bytes.HasPrefix(data, []byte(fileTag)) || bytes.HasPrefix(data, []byte(v1FileTag))
+}
+
+func hasChecksum(data []byte) bool {
+	end := len(data) - crc32.Size
+	return end >= len(fileTag) && crc32.ChecksumIEEE(data[:end]) == binary.LittleEndian.Uint32(data[end:])
+}
 
 // ownFileKey is where the file names itself. Each write makes a new file, so a backup that is put back names another, even if it is written over the old one.
 const ownFileKey = "own-file"
 
-// DoubtsKey, in a coordinator's own store, is not empty while that coordinator waits for witnesses or is outdated.
+// DoubtsKey, in a coordinator's own store, is not empty while that coordinator waits for witnesses.
 // A file that may be old gains it as it is opened, so no write can make the file look sound without storing the doubt.
 const DoubtsKey = "doubts"
 
@@ -49,30 +66,17 @@ type fileStore struct {
 	path string
 	// folder holds the lock, which the file cannot since it is replaced.
 	folder *os.File
-	// original means that the file named itself when it was opened.
-	original bool
 
-	mu sync.Mutex
 	// records is what the file holds. It is replaced, never changed.
-	records map[string][]byte
+	records atomic.Pointer[records]
+
+	// mu lets one write run at a time.
+	mu sync.Mutex
 	// doubtful means that the last write failed, so the file may hold either state.
 	doubtful, closed bool
 	// seal is that of the file which the store last read or wrote.
 	seal seal
 	log  *slog.Logger
-}
-
-// LogTo gives a store that OpenBolt has returned its log.
-func LogTo(s Store, log *slog.Logger) {
-	if file, ok := s.(*fileStore); ok {
-		file.log = log
-	}
-}
-
-// IsOriginal reports whether OpenBolt found a file that was neither new nor a copy.
-func IsOriginal(s Store) bool {
-	file, ok := s.(*fileStore)
-	return ok && file.original
 }
 
 func isRecent(path string) bool {
@@ -101,19 +105,17 @@ func birth(path string) string {
 	return fmt.Sprintf("%016x%08x", stat.Btime.Sec, stat.Btime.Nsec)
 }
 
-// namesItself reports whether the records of a file were written to that very file. Earlier builds did not name its folder.
+// namesItself reports whether the records of a file were written to that very file.
 func namesItself(path string, records map[string][]byte) bool {
-	name := identify(path)
-	withoutFolder, _, _ := bytes.Cut(name, []byte(" "))
-	return bytes.Equal(records[ownFileKey], name) || bytes.Equal(records[ownFileKey], withoutFolder)
+	return bytes.Equal(records[ownFileKey], identify(path))
 }
 
-// OpenBolt opens or creates a coordinator's own store, and locks its folder. It converts a file in bbolt's format.
-func OpenBolt(path string) (_ Store, err error) {
+// OpenFile opens or creates a coordinator's own store, and locks its folder. It converts a file in bbolt's format.
+func OpenFile(path string, log *slog.Logger) (_ Store, err error) {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	s := &fileStore{path: path, log: slog.Default()}
+	s := &fileStore{path: path, log: log}
 	s.folder, err = os.Open(filepath.Dir(path))
 	if err != nil {
 		return nil, err
@@ -157,20 +159,23 @@ func (s *fileStore) read() (err error) {
 		return err
 	case len(data) == 0:
 		err = errors.New("it is empty")
-	case bytes.HasPrefix(data, []byte(fileTag)):
-		s.records, err = decodeFile(data)
+	case hasFileTag(data):
+		records, err = decodeFile(data)
 		if err != nil {
 			break
 		}
 		// A snapshot of a whole disk passes for the original.
-		s.original = namesItself(s.path, s.records)
-		delete(s.records, ownFileKey)
-		if !s.original {
-			disown(s.records)
+		original := namesItself(s.path, records)
+		delete(records, ownFileKey)
+		if !original {
+			disown(records)
 		}
-		if !s.original || !isRecent(s.path) {
-			s.records = doubted(s.records)
+		if !original || !isRecent(s.path) {
+			records = doubted(records)
 		}
+		s.records.Store(&records)
+	case bytes.HasPrefix(data, []byte(anyFileTag)) && hasChecksum(data):
+		return fmt.Errorf("%s was written by a later release of Treetop: upgrade this coordinator", s.path)
 	default:
 		records, err = readBolt(s.path)
 		if err == nil {
@@ -213,12 +218,11 @@ func syncParents(dir string) {
 }
 
 func decodeFile(data []byte) (map[string][]byte, error) {
-	end := len(data) - crc32.Size
-	if end < len(fileTag) || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+	if !hasChecksum(data) {
 		return nil, errors.New("its checksum is wrong")
 	}
 	records := map[string][]byte{}
-	for rest := data[len(fileTag):end]; len(rest) > 0; {
+	for rest := data[len(fileTag) : len(data)-crc32.Size]; len(rest) > 0; {
 		var pair [2][]byte
 		for i := range pair {
 			if len(rest) < 4 || uint64(binary.LittleEndian.Uint32(rest)) > uint64(len(rest)-4) {
@@ -255,7 +259,8 @@ func (s *fileStore) write(records map[string][]byte) error {
 	if err != nil {
 		return err
 	}
-	s.records, s.doubtful = records, false
+	s.records.Store(&records)
+	s.doubtful = false
 	return nil
 }
 
@@ -288,38 +293,24 @@ func replaceFile(path string, contents func(temporary string) []byte, install fu
 	return errors.Join(folder.Sync(), folder.Close())
 }
 
-func (s *fileStore) Load(context.Context) (map[string][]byte, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return maps.Clone(s.records), nil
+// Read does not wait for a write, so a disk that hangs holds up only those who need it.
+func (s *fileStore) Read(_ context.Context, prefixes ...string) (records, error) {
+	return fleetstate.Under(*s.records.Load(), prefixes...), nil
 }
 
-func (s *fileStore) Update(_ context.Context, keys []string, change func(string, []byte) ([]byte, error)) error {
+func (s *fileStore) Commit(_ context.Context, txn fleetstate.Txn) (bool, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
-		return fs.ErrClosed
+		return false, fs.ErrClosed
 	}
-	records, changed := maps.Clone(s.records), s.doubtful
-	for _, key := range keys {
-		value, err := change(key, bytes.Clone(records[key]))
-		if err != nil {
-			return err
-		}
-		if !bytes.Equal(value, records[key]) {
-			records[key], changed = value, true
-		}
+	old := *s.records.Load()
+	next, applied := txn.Apply(old)
+	if !applied || !s.doubtful && maps.EqualFunc(old, next, bytes.Equal) {
+		return applied, nil
 	}
-	if !changed {
-		return nil
-	}
-	return s.write(records)
-}
-
-// Follow only waits: the folder's lock keeps other writers out.
-func (s *fileStore) Follow(ctx context.Context, _ func(string, []byte)) error {
-	<-ctx.Done()
-	return ctx.Err()
+	err := s.write(next)
+	return err == nil, err
 }
 
 func (s *fileStore) Close() error {

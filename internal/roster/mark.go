@@ -82,17 +82,6 @@ func (m Mark) forgives(other Mark) bool {
 	return m.Generation > other.Generation && !slices.ContainsFunc(other.Epochs, binds)
 }
 
-// voided returns m in a new generation, which forgives nothing, and from which alone the branch's reports hold.
-func (m Mark) voided() Mark {
-	m.Generation++
-	m.Since = m.Generation
-	// Without an epoch to bind it, the mark would forgive itself.
-	if len(m.Epochs) > 0 {
-		m.Unused++
-	}
-	return m
-}
-
 // Lacks returns the entries of other's progress that m has neither got nor forgiven.
 func (m Mark) Lacks(other Mark) Progress {
 	if m.forgives(other) || m.Progress.Covers(other.Progress) {

@@ -1,7 +1,7 @@
 // Package roster holds what coordinators must remember: which branches there
 // are, how far each had got, which certificates are revoked, and hints about the
-// views in use. A Ledger keeps all of it in memory, and in a file on the
-// coordinator's disk. Several coordinators also share it through etcd.
+// views in use. All of it is in one store: fleet.db for a lone coordinator, or
+// etcd for several. A Ledger reads and writes that by the rules of package fleetstate.
 package roster
 
 import (

@@ -1,17 +1,51 @@
 package roster
 
-import "context"
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
 
-// A Store keeps a Ledger's records durably, and shows it those of other coordinators.
+	"github.com/fernway/treetop/internal/fleetstate"
+)
+
+// A Store keeps records durably. It is fleet.db or etcd. Nobody changes a value that it is given or returns.
 type Store interface {
-	// Load returns every record, including all changes finished before the call.
-	Load(ctx context.Context) (map[string][]byte, error)
-	// Update replaces each record with change(key, old), where old is nil if
-	// there is none. Each record changes atomically, but not all together.
-	// change may be called again after a conflict, and concurrently for different keys.
-	Update(ctx context.Context, keys []string, change func(key string, old []byte) ([]byte, error)) error
-	// Follow calls seen, one call at a time, for what other coordinators have
-	// written and then for what they write, until ctx ends or the store fails.
-	Follow(ctx context.Context, seen func(key string, value []byte)) error
+	// Read returns the records whose keys start with any of the prefixes.
+	// It is linearizable: it shows them all as they were at one moment during the call.
+	Read(ctx context.Context, prefixes ...string) (fleetstate.Records, error)
+	// Commit reports whether a transaction's conditions held. After an error it may have been applied, or may yet be.
+	Commit(ctx context.Context, txn fleetstate.Txn) (applied bool, err error)
 	Close() error
+}
+
+type records = fleetstate.Records
+
+// Update replaces one record with change(old), where nil stands for no record.
+// change is called again if another writer came between.
+func Update(ctx context.Context, s Store, key string, change func(old []byte) ([]byte, error)) error {
+	for {
+		found, err := s.Read(ctx, key)
+		if err != nil {
+			return err
+		}
+		value, err := change(bytes.Clone(found[key]))
+		if err != nil || bytes.Equal(value, found[key]) {
+			return err
+		}
+		applied, err := s.Commit(ctx, fleetstate.Txn{If: records{key: found[key]}, Put: records{key: value}})
+		if err != nil || applied {
+			return err
+		}
+	}
+}
+
+// putAll writes any number of records, on no condition and not atomically.
+func putAll(ctx context.Context, s Store, values records) error {
+	for _, batch := range fleetstate.Batches(values, slices.Sorted(maps.Keys(values))) {
+		if _, err := s.Commit(ctx, fleetstate.Txn{Put: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

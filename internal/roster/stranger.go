@@ -4,7 +4,6 @@ package roster
 // of a newer state, and memory may hold the only copy of another. So the store keeps both.
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -69,7 +68,7 @@ func (s *fileStore) install(temporary, path string) error {
 	if err == nil {
 		s.seal = next
 	} else if errors.Is(err, unix.EBUSY) {
-		err = fmt.Errorf("%w: each write replaces %s, so it cannot be a mount point: put it in a folder, and mount that", err, BoltFile)
+		err = fmt.Errorf("%w: each write replaces %s, so it cannot be a mount point: put it in a folder, and mount that", err, FileName)
 	}
 	return err
 }
@@ -87,7 +86,7 @@ func (s *fileStore) rescue() error {
 		return err
 	}
 	records, err := decodeFile(data)
-	if len(data) > 0 && !bytes.HasPrefix(data, []byte(fileTag)) {
+	if len(data) > 0 && !hasFileTag(data) {
 		records, err = readBolt(temporary)
 	}
 	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) {

@@ -1,0 +1,133 @@
+// Package fleetstate has the rules by which a fleet's roster, revocations and invitations change.
+// It does no I/O and reads no clock: package roster carries out the transactions that it returns.
+//
+// The state has one store, fleet.db or etcd. A change is one transaction, on the condition that a
+// small record, the head, is still as it was read. Every transaction changes the head, so to read
+// that one record is to learn whether anything has changed.
+//
+// A store can be lost, or put back from a backup, and nothing in it shows that. So each change
+// that a person relies on also appends a random id to the store's history. A Stamp names the newest
+// id. Branches and coordinators keep the last stamp that they saw. If the store does not know one,
+// it has gone back: that is recorded in the head as a Veto, and nothing is answered or changed
+// until a person has called for a Recovery. Nobody votes, and no two states are merged otherwise.
+package fleetstate
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// A Stamp names one state of the fleet. The zero Stamp is that of an empty store.
+type Stamp struct {
+	// History is drawn at random by an empty store, and again at each recovery.
+	History uint64 `json:"history"`
+	// Number counts the changes, and ID is the random id of the last.
+	Number uint64 `json:"number"`
+	ID     uint64 `json:"id"`
+	// Version is the roster's. It keeps a recovery from using a version twice.
+	Version int64 `json:"version"`
+}
+
+// Bytes returns the stamp as a coordinator signs it.
+func (s Stamp) Bytes() []byte {
+	message, _ := binary.Append(nil, binary.LittleEndian, s) // its size is fixed
+	return message
+}
+
+// Evidence is a stamp that a coordinator of the fleet has made.
+type Evidence struct {
+	Stamp
+	// V1 is set if the stamp is of format 1. Stamp then places it in v1History.
+	V1 V1Stamp `json:"v1,omitzero"`
+	// Authority is the certificate authority under which it was signed, or "" for a coordinator's own copy.
+	Authority string `json:"authority,omitempty"`
+	// Stolen means that a thief may have made it up. It still vetoes, since a theft often takes the store too.
+	Stolen bool `json:"stolen,omitempty"`
+}
+
+// ParseEvidence reads a stamp whose signature has been checked.
+func ParseEvidence(message []byte, authority string, stolen bool) (e Evidence, ok bool) {
+	switch len(message) {
+	case binary.Size(e.Stamp):
+		_, _ = binary.Decode(message, binary.LittleEndian, &e.Stamp) // its length is right
+	case binary.Size(e.V1):
+		_, _ = binary.Decode(message, binary.LittleEndian, &e.V1)
+		e = e.V1.Evidence()
+	default:
+		return e, false
+	}
+	e.Authority, e.Stolen = authority, stolen
+	return e, true
+}
+
+// Evidence returns what a copy of s shows about a store.
+func (s *State) Evidence() Evidence {
+	if s.past.V1 != nil && s.Stamp == s.past.V1.first() {
+		return s.past.V1.Last.Evidence()
+	}
+	return Evidence{Stamp: s.Stamp}
+}
+
+// Knows reports whether s descends from the state that e names, or a person has written that off.
+func (s *State) Knows(e Evidence) bool {
+	return s.descendsFrom(e) || e.Number <= s.past.Former[e.History].WrittenOff || s.past.Void[e.Authority]
+}
+
+func (s *State) descendsFrom(e Evidence) bool {
+	switch {
+	case e.Number <= s.past.Former[e.History].Kept:
+		return true
+	case e.History == v1History:
+		return s.past.V1.covers(e.V1, s.Revocations)
+	}
+	return e.History == s.Stamp.History && e.Number <= s.Stamp.Number && s.ids[e.Number-1] == e.ID
+}
+
+// A Veto is evidence that a store did not know when it was read afresh.
+type Veto struct {
+	Evidence
+	// By says who showed it, as in "the branch b0417".
+	By string `json:"by"`
+}
+
+func (v Veto) String() string {
+	text := fmt.Sprintf("%s has seen a state, with roster version %d, that the fleet's store does not have", v.By, v.Version)
+	if v.Stolen {
+		text += " (by a stamp under a stolen authority, which the thief may have made up)"
+	}
+	return text
+}
+
+// MaxVetoes keeps the head small. One veto stops the answers, and those left out are shown again.
+const MaxVetoes = 64
+
+// Veto returns s with v on record, or s itself if that would add nothing.
+// s must have been read after v was shown, or v may only be of a later change.
+func (s *State) Veto(v Veto) *State {
+	i := slices.IndexFunc(s.Vetoes, func(has Veto) bool { return has.History == v.History && has.Authority == v.Authority })
+	if s.Knows(v.Evidence) || i >= 0 && s.Vetoes[i].Number >= v.Number || i < 0 && len(s.Vetoes) >= MaxVetoes {
+		return s
+	}
+	next := *s
+	next.Vetoes = slices.Clone(s.Vetoes)
+	if i < 0 {
+		next.Vetoes = append(next.Vetoes, v)
+	} else {
+		next.Vetoes[i] = v
+	}
+	return &next
+}
+
+// Random draws the ids of histories, changes and transactions.
+type Random func() uint64
+
+// stamped returns s with one more change in its history.
+func (s State) stamped(random Random) *State {
+	for s.Stamp.History <= v1History {
+		s.Stamp.History = random()
+	}
+	s.Stamp.Number, s.Stamp.ID, s.Stamp.Version = s.Stamp.Number+1, random(), s.Roster.Version
+	s.ids = append(slices.Clip(s.ids), s.Stamp.ID)
+	return &s
+}

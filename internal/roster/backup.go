@@ -1,0 +1,61 @@
+package roster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fernway/treetop/internal/fleetstate"
+)
+
+// FleetKey, in a fleet.db, names the fleet that it belongs to.
+const FleetKey = "fleet"
+
+// Backup returns a fleet.db with every change that was confirmed before the call, and the marks of every exact answer.
+func (l *Ledger) Backup(ctx context.Context, fleet string) ([]byte, error) {
+	if err := cmp.Or(l.Refresh(ctx), l.Outdated()); err != nil {
+		return nil, err
+	}
+	all := l.snapshot()
+	all[FleetKey] = []byte(fleet)
+	return encodeFile(all), nil
+}
+
+// A Backup is a fleet.db that has been read and found sound.
+type Backup struct {
+	Roster             *Roster
+	Revocations, Marks int
+
+	fleet string
+	state *fleetstate.State
+}
+
+// ReadBackup checks every record of a fleet.db.
+func ReadBackup(data []byte) (*Backup, error) {
+	if !hasFileTag(data) {
+		return nil, fmt.Errorf("it is not a %s", FileName)
+	}
+	all, err := decodeFile(data)
+	if err != nil {
+		return nil, err
+	}
+	state, err := fleetstate.Decode(all, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	var stored marks
+	b := &Backup{Revocations: len(state.Revocations), fleet: string(all[FleetKey]), state: state}
+	b.Roster, err = unpackRoster(state.Roster)
+	if err = errors.Join(err, stored.absorb(nil, all), stored.absorbV1(nil, all)); err != nil {
+		return nil, err
+	}
+	stored.each(func(*markShard, *heldMark) { b.Marks++ })
+	return b, nil
+}
+
+// Replaces reports whether b has every change that an older backup has, but for any that a person has written off.
+func (b *Backup) Replaces(older *Backup) bool {
+	return b.fleet == older.fleet && b.state.Knows(older.state.Evidence())
+}

@@ -1,0 +1,69 @@
+package roster
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/fleetstate"
+)
+
+// change replaces the store's state with what edit makes of a fresh read, and calls it again if
+// another coordinator came between. After an error of the store, the change may or may not be stored.
+func (l *Ledger) change(ctx context.Context, edit func(*view) (*fleetstate.State, error)) error {
+	waiting, cancel := context.WithTimeoutCause(ctx, 2*storePatience, errStoreSilent)
+	defer cancel()
+	err := l.inTurn(waiting, func() error {
+		for {
+			if err := cmp.Or(l.sync(ctx), l.Outdated()); err != nil {
+				return err
+			}
+			next, err := edit(l.view.Load())
+			if err != nil || next == l.state() {
+				return err
+			} else if err := l.frozen(); err != nil {
+				return err
+			}
+			// What a machine has shown until its revocation must not be retracted with it.
+			if before := l.stored; len(next.Revocations) > len(before.Revocations) {
+				if _, err := l.writeMarks(ctx); err != nil {
+					return err
+				} else if l.stored != before {
+					continue
+				}
+			}
+			if applied, err := l.replace(ctx, next); err != nil {
+				return err
+			} else if applied {
+				return l.adopt(l.stored)
+			}
+		}
+	})
+	if err == nil {
+		l.awaitCopy(ctx)
+	}
+	return err
+}
+
+// Revoke bars a certificate, and returns the revocation in force: the first, if there were several.
+func (l *Ledger) Revoke(ctx context.Context, r client.Revocation) (client.Revocation, error) {
+	err := l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.Revoke(r, rand.Uint64), nil })
+	return l.state().Revocations[r.Serial], err
+}
+
+// Invite stores a branch's invitation, in place of any earlier one.
+func (l *Ledger) Invite(ctx context.Context, branch string, hash []byte, expires time.Time) error {
+	return l.change(ctx, func(v *view) (*fleetstate.State, error) {
+		return v.state.Invite(branch, hash, time.Now(), expires, rand.Uint64), nil
+	})
+}
+
+// Redeem uses up an invitation for the identity with a serial number, and revokes any that joined under that name before.
+// Only one identity can succeed, whichever coordinators are asked. That one may repeat it, in case it missed the reply.
+func (l *Ledger) Redeem(ctx context.Context, branch string, hash []byte, serial string) error {
+	return l.change(ctx, func(v *view) (*fleetstate.State, error) {
+		return v.state.Redeem(branch, hash, serial, time.Now(), rand.Uint64)
+	})
+}

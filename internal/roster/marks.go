@@ -1,0 +1,321 @@
+package roster
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fernway/treetop/internal/fleetstate"
+	"github.com/fernway/treetop/internal/lineage"
+)
+
+// The keys of the marks. stillKey and movingKey are followed by a shard's number, and largeKey by a branch's name.
+const (
+	packedKey = "packed/"
+	stillKey  = packedKey + "still/"
+	movingKey = packedKey + "moving/"
+	largeKey  = packedKey + "large/"
+)
+
+// A mark that packs to over largeMarkBytes has a record to itself. With 16,384 branches
+// a shard then fits in one write to etcd, whatever the branches claim.
+const largeMarkBytes = 3 << 10
+
+func shardKeys(n int) (still, moving string) {
+	return fmt.Sprintf("%s%02d", stillKey, n), fmt.Sprintf("%s%02d", movingKey, n)
+}
+
+// marks has every branch's mark in memory: all that this process has read, merged with all that it has been told.
+type marks struct {
+	shards [fleetstate.Shards]markShard
+	// changes counts the changes that the store should get. It rises under the lock of the shard that changed.
+	changes atomic.Uint64
+}
+
+type markShard struct {
+	mu     sync.Mutex
+	byName map[string]*heldMark
+	sorted []*heldMark
+	// changed is marks.changes as of the shard's last change.
+	changed uint64
+}
+
+type heldMark struct {
+	branch string
+	mark   Mark
+	// by has the serial numbers of the certificates that have raised mark since it was last stored.
+	// If there are any, before is the mark without their word.
+	by     []string
+	before Mark
+	// raised is marks.changes as of the last raise.
+	raised uint64
+	// met is the hash of the stored mark that was last read or written. It is not merged
+	// again, since newer tips may no longer say that they include its tips.
+	met uint64
+}
+
+// A packedMark is a mark with the hash of its packed form.
+type packedMark struct {
+	branch string
+	mark   Mark
+	hash   uint64
+}
+
+var stillSeed, movingSeed = maphash.MakeSeed(), maphash.MakeSeed()
+
+func hashParts(still, moving []byte) uint64 {
+	return maphash.Bytes(stillSeed, still) ^ maphash.Bytes(movingSeed, moving)
+}
+
+func (m *marks) get(branch string) Mark {
+	s := &m.shards[fleetstate.Shard(branch)]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if held := s.byName[branch]; held != nil {
+		return held.mark
+	}
+	return Mark{}
+}
+
+// with calls f under the lock of a branch's mark, which it adds if there is none.
+func (m *marks) with(branch string, f func(*markShard, *heldMark)) {
+	s := &m.shards[fleetstate.Shard(branch)]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byName == nil {
+		s.byName = map[string]*heldMark{}
+	}
+	if s.byName[branch] == nil {
+		s.byName[branch] = &heldMark{branch: branch}
+		i, _ := slices.BinarySearchFunc(s.sorted, branch, func(h *heldMark, name string) int { return strings.Compare(h.branch, name) })
+		s.sorted = slices.Insert(s.sorted, i, s.byName[branch])
+	}
+	f(s, s.byName[branch])
+}
+
+// each is with for every branch that has a mark.
+func (m *marks) each(f func(*markShard, *heldMark)) {
+	for n := range m.shards {
+		s := &m.shards[n]
+		s.mu.Lock()
+		for _, held := range s.sorted {
+			f(s, held)
+		}
+		s.mu.Unlock()
+	}
+}
+
+// touch has a shard written again. The caller holds its lock.
+func (m *marks) touch(s *markShard) { s.changed = m.changes.Add(1) }
+
+func (m *marks) touchAll() { m.each(func(s *markShard, _ *heldMark) { m.touch(s) }) }
+
+// addsTo reports whether m, which has been merged with old, is worth a write. A change of Seen alone is not.
+func (m Mark) addsTo(old Mark) bool {
+	return !old.Covers(m) || old.Generation != m.Generation || old.Since != m.Since || !slices.Equal(old.Epochs, m.Epochs) ||
+		m.Coverage.Compare(old.Coverage) != 0 || old.Seen == 0 && m.Seen != 0 || !slices.EqualFunc(old.Tips, m.Tips, lineage.Tip.Same)
+}
+
+// raise merges what the holder of a certificate has shown into a mark, and reports whether that
+// adds anything. If it does and the certificate is revoked, the mark stays as it is.
+func (m *marks) raise(branch, serial string, mark Mark, revoked func(serial string) bool) (adds, refused bool) {
+	m.with(branch, func(s *markShard, held *heldMark) {
+		old := held.mark
+		mark = old.Merge(mark)
+		if !mark.forgives(old) && len(mark.Progress) > len(old.Progress) && mark.Progress.Bytes() > MaxProgressBytes {
+			mark.Progress = old.Progress.Join(Progress{untraced: 1})
+		}
+		if adds = mark.addsTo(old); adds {
+			// This is under the lock, so a later revocation finds the raise in retract.
+			if refused = revoked(serial); refused {
+				return
+			}
+			if len(held.by) == 0 {
+				held.before = old
+			}
+			if !slices.Contains(held.by, serial) {
+				held.by = append(held.by, serial)
+			}
+			m.touch(s)
+			held.raised = s.changed
+		}
+		held.mark = mark
+	})
+	return adds, refused
+}
+
+// retract takes back the raises that are not stored yet of each mark that a revoked certificate has raised.
+func (m *marks) retract(revoked func(serial string) bool, retracting func()) {
+	m.each(func(_ *markShard, held *heldMark) {
+		if slices.ContainsFunc(held.by, revoked) {
+			retracting()
+			held.mark, held.by, held.before = held.before, nil, Mark{}
+		}
+	})
+}
+
+// absorb merges the marks of a store, which last had old and now has found. If memory has more
+// than the store, as after that has gone back, those shards are written again.
+func (m *marks) absorb(old, found records) error {
+	var changed [fleetstate.Shards]bool
+	var large [fleetstate.Shards][]string
+	for key, value := range fleetstate.Under(found, largeKey) {
+		n := fleetstate.Shard(key[len(largeKey):])
+		large[n], changed[n] = append(large[n], key), changed[n] || !bytes.Equal(value, old[key])
+	}
+	for key := range fleetstate.Under(old, largeKey) {
+		if found[key] == nil {
+			changed[fleetstate.Shard(key[len(largeKey):])] = true
+		}
+	}
+	for n := range m.shards {
+		still, moving := shardKeys(n)
+		if !changed[n] && bytes.Equal(old[still], found[still]) && bytes.Equal(old[moving], found[moving]) {
+			continue
+		}
+		stored, err := unpackShard(moving, found[still], found[moving])
+		for i := 0; i < len(large[n]) && err == nil; i++ {
+			var one []packedMark
+			one, err = unpackLarge(large[n][i], found[large[n][i]])
+			stored = append(stored, one...)
+		}
+		if err != nil {
+			return err
+		}
+		for _, p := range stored {
+			m.meet(p)
+		}
+		s := &m.shards[n]
+		s.mu.Lock()
+		// The store lacks a mark, or has one in both of its places.
+		if len(stored) != len(s.sorted) {
+			m.touch(s)
+		}
+		s.mu.Unlock()
+	}
+	return nil
+}
+
+// meet merges one stored mark. One with no hash is not from the packed records, so those get it.
+func (m *marks) meet(stored packedMark) {
+	m.with(stored.branch, func(s *markShard, held *heldMark) {
+		if stored.hash != 0 {
+			if held.met == stored.hash {
+				return
+			}
+			held.met = stored.hash
+		}
+		held.mark = held.mark.mergeStored(stored.mark)
+		if len(held.by) > 0 {
+			held.before = held.before.mergeStored(stored.mark)
+		}
+		if stored.hash == 0 || held.mark.addsTo(stored.mark) {
+			m.touch(s)
+		}
+	})
+}
+
+func unpackShard(key string, still, moving []byte) (all []packedMark, _ error) {
+	p := unpacker(still, moving)
+	for p.more() {
+		var one packedMark
+		still, moving = p.still.bytes, p.moving.bytes
+		p.mark(&one.branch, &one.mark)
+		one.hash = hashParts(still[:len(still)-len(p.still.bytes)], moving[:len(moving)-len(p.moving.bytes)])
+		all = append(all, one)
+	}
+	if err := p.end(); err != nil {
+		return nil, fmt.Errorf("the stored record %q is damaged: %w", key, err)
+	}
+	return all, nil
+}
+
+// unpackLarge reads the length of the still part, that part, and the moving one.
+func unpackLarge(key string, value []byte) ([]packedMark, error) {
+	var still string
+	both := part{bytes: value, unpacking: true}
+	if both.text(&still); both.failed {
+		return nil, fmt.Errorf("the stored record %q is damaged: it is cut short", key)
+	}
+	return unpackShard(key, []byte(still), both.bytes)
+}
+
+// pack returns the records of the shards that have changed since m.changes had some value, and the
+// marks in them. With onlyStored, it leaves out the raises that no store has had.
+func (m *marks) pack(since uint64, onlyStored bool) (packed records, all []packedMark) {
+	return m.packWhere(func(s *markShard) bool { return s.changed > since }, onlyStored)
+}
+
+// packAll returns the records of all shards.
+func (m *marks) packAll() records {
+	packed, _ := m.packWhere(func(*markShard) bool { return true }, false)
+	return packed
+}
+
+func (m *marks) packWhere(wanted func(*markShard) bool, onlyStored bool) (packed records, all []packedMark) {
+	packed = records{}
+	var p packer
+	for n := range m.shards {
+		s := &m.shards[n]
+		s.mu.Lock()
+		if wanted(s) {
+			p.still.bytes, p.moving.bytes = p.still.bytes[:0], p.moving.bytes[:0]
+			for _, held := range s.sorted {
+				one := packedMark{branch: held.branch, mark: held.mark}
+				if onlyStored && len(held.by) > 0 {
+					one.mark = held.before
+				}
+				one.hash = p.add(one, packed)
+				all = append(all, one)
+			}
+			still, moving := shardKeys(n)
+			packed[still], packed[moving] = append([]byte(nil), p.still.bytes...), append([]byte(nil), p.moving.bytes...)
+		}
+		s.mu.Unlock()
+	}
+	return packed, all
+}
+
+// add packs a mark into p's shard, or into a record of its own if it is large, and returns its hash.
+func (p *packer) add(one packedMark, large records) uint64 {
+	i, j := len(p.still.bytes), len(p.moving.bytes)
+	p.mark(&one.branch, &one.mark)
+	still, moving := p.still.bytes[i:], p.moving.bytes[j:]
+	if len(still)+len(moving) > largeMarkBytes {
+		large[largeKey+one.branch] = slices.Concat(binary.AppendUvarint(nil, uint64(len(still))), still, moving)
+		p.still.bytes, p.moving.bytes = p.still.bytes[:i], p.moving.bytes[:j]
+	}
+	return hashParts(still, moving)
+}
+
+// noteStored notes that the store has some marks, with every raise until m.changes was through.
+func (m *marks) noteStored(all []packedMark, through uint64) {
+	for _, stored := range all {
+		m.with(stored.branch, func(_ *markShard, held *heldMark) {
+			held.met, held.before = stored.hash, stored.mark
+			if held.raised <= through {
+				held.by, held.before = held.by[:0], Mark{}
+			}
+		})
+	}
+}
+
+// writeOrder returns the keys in which packed differs from what a store has. It adds to packed the
+// deletion of the records that marks have left. A mark reaches its new record before it leaves the old.
+func writeOrder(packed, has records) (keys []string) {
+	keys = slices.DeleteFunc(slices.Collect(maps.Keys(packed)), func(key string) bool { return bytes.Equal(packed[key], has[key]) })
+	slices.Sort(keys) // largeKey comes first
+	for key := range fleetstate.Under(has, largeKey) {
+		still, _ := shardKeys(fleetstate.Shard(key[len(largeKey):]))
+		if _, repacked := packed[still]; repacked && packed[key] == nil {
+			packed[key], keys = nil, append(keys, key)
+		}
+	}
+	return keys
+}

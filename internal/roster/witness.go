@@ -1,0 +1,82 @@
+package roster
+
+import (
+	"fmt"
+
+	"github.com/fernway/treetop/internal/fleetstate"
+)
+
+// A showing is evidence that the view did not know. That is usual just after another coordinator's
+// change, so it counts against the ledger only once it is checked: a read has been tried since.
+type showing struct {
+	by      string
+	checked bool
+}
+
+// Stamp returns the stamp to leave with branches, and false if none may be left.
+func (l *Ledger) Stamp() (message []byte, current bool) {
+	v := l.view.Load()
+	return v.state.Stamp.Bytes(), v.outdated == nil && v.state.Stamp.Number > 0 && !v.state.IsV1()
+}
+
+// Witness holds a stamp that a coordinator has signed, under some authority, against the ledger. by says who has it.
+// It reports whether the ledger knows the stamp. If not, it has the store read, and that either brings the change or gets a veto.
+func (l *Ledger) Witness(message []byte, authority string, stolen bool, by string) (known bool) {
+	e, ok := fleetstate.ParseEvidence(message, authority, stolen)
+	return ok && l.witness(e, by)
+}
+
+func (l *Ledger) witness(e fleetstate.Evidence, by string) (known bool) {
+	if l.state().Knows(e) {
+		return true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	// A thief can make any number of stamps.
+	if l.shown[e] == nil && (!e.Stolen || len(l.shown) < fleetstate.MaxVetoes) {
+		// Nobody else writes to a lone coordinator's store, so the view is a fresh read.
+		l.shown[e] = &showing{by: by, checked: l.copy == nil}
+		signal(l.readDue)
+	}
+	return false
+}
+
+// shownSoFar returns the evidence that the view still does not know.
+func (l *Ledger) shownSoFar() (shown []fleetstate.Veto) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for e, s := range l.shown {
+		if l.state().Knows(e) {
+			delete(l.shown, e)
+		} else {
+			shown = append(shown, fleetstate.Veto{Evidence: e, By: s.by})
+		}
+	}
+	return shown
+}
+
+func (l *Ledger) noteChecked(shown []fleetstate.Veto) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, v := range shown {
+		if s := l.shown[v.Evidence]; s != nil {
+			s.checked = true
+		}
+	}
+}
+
+// Outdated returns nil, or ErrOutdated with the evidence.
+func (l *Ledger) Outdated() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	v := l.view.Load()
+	if v.outdated != nil {
+		return v.outdated
+	}
+	for e, s := range l.shown {
+		if s.checked && !v.state.Knows(e) {
+			return fmt.Errorf("%w: %s has seen a state, with roster version %d, that this coordinator has not", ErrOutdated, s.by, e.Version)
+		}
+	}
+	return nil
+}
