@@ -30,9 +30,7 @@ type Desk struct {
 	Ready func() bool
 	// AwaitWitnesses returns nil once the branches have had their chance to show that the ledger has lost a join.
 	AwaitWitnesses func(context.Context) error
-	// Witness holds a sealed stamp against the ledger, and returns any that should replace it.
-	Witness func(stamp []byte, by string) (newer []byte)
-	Audit   Auditor
+	Audit          Auditor
 	// Lifetime is that of the certificates that it signs.
 	Lifetime time.Duration
 	Settings Settings
@@ -55,9 +53,6 @@ func (d *Desk) Invite(ctx context.Context, branch string, expires time.Time) (In
 func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificate, body []byte) (_ []byte, granted bool) {
 	var asked request
 	_ = json.Unmarshal(body, &asked) // a malformed request is taken for a renewal, which rests on the chain alone
-	if asked.Stamp != nil {
-		return d.hear(from, chain[0], asked.Stamp), false
-	}
 	event, name, serial := "renewal", chain[0].Subject.CommonName, pki.Serial(chain[0])
 	if asked.Secret != "" {
 		event, name, serial = "join", asked.Branch, pki.KeySerial(chain[0])
@@ -70,9 +65,6 @@ func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificat
 	}
 	switch {
 	case err == nil:
-		if !asked.Earlier {
-			grant.Earlier = nil
-		}
 		answer.Grant, answer.Settings = grant, d.Settings
 		sometimes, _ := d.granted.LoadOrStore(event+serial, &rate.Sometimes{Interval: repeatsWithin})
 		sometimes.(*rate.Sometimes).Do(func() {
@@ -91,43 +83,21 @@ func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificat
 
 var errNotReady = errors.New("the coordinator has not caught up with its store")
 
-// hear takes a stamp from anyone, since only its seal counts.
-func (d *Desk) hear(from string, holder *x509.Certificate, stamp []byte) []byte {
-	var answer reply
-	if d.Ready() {
-		answer.Stamp = d.Witness(stamp, "a refused branch at "+from)
-		answer.Outdated = d.Ledger.Outdated() != nil
-		// A branch from before a rotation reaches only coordinators that have missed the rotation, and those cannot open a newer seal.
-		if d.Identity.Superseded(holder) {
-			answer.Stamp = nil
-		}
-	} else {
-		answer.Later = errNotReady.Error()
-	}
-	encoded, _ := json.Marshal(answer) // it holds only strings, bytes and numbers
-	return encoded
-}
-
-// Recognise is shown the verified certificate of each branch that dials. It may be the only trace of a join.
-func (d *Desk) Recognise(name string, cert *x509.Certificate) {
-	if serial := pki.Serial(cert); serial == pki.KeySerial(cert) && !d.Identity.Superseded(cert) {
-		d.Ledger.WitnessJoin(context.Background(), name, serial, pki.SignedAt(cert))
-	}
-}
-
 func (d *Desk) check(ctx context.Context, chain []*x509.Certificate, asked request, name, serial string) error {
 	switch {
 	case !d.Ready():
 		return errNotReady
 	case d.Ledger.Revoked(serial):
 		return refusal{errors.New("its certificate is revoked")}
-	case d.Ledger.MayBeRevoked(serial):
-		return roster.ErrOutdated
 	case asked.Secret != "":
 		return d.redeem(ctx, name, asked.Secret, serial)
 	}
-	if err := d.Identity.CheckRenewal(chain, d.Ledger.Invitation(name).Serial); err != nil {
+	joined := d.Ledger.Invitation(name).Serial
+	if err := d.Identity.CheckRenewal(chain, joined); err != nil {
 		return refusal{err}
+	}
+	if pki.IsOtherJoin(chain[0], joined) {
+		return refusal{errors.New("another machine's join is on record for it")}
 	}
 	if _, listed := d.Ledger.Roster().Find(name); !listed {
 		return fmt.Errorf("%s is not on the roster: add it with 'treetop roster'", name)
@@ -149,8 +119,6 @@ func (d *Desk) redeem(ctx context.Context, name, secret, serial string) error {
 		return nil
 	case errors.Is(err, roster.ErrNotInvited), errors.Is(err, roster.ErrInvitationUsed), errors.Is(err, roster.ErrInvitationExpired):
 		return refusal{err}
-	case errors.Is(err, roster.ErrApart):
-		return err
 	}
 	// The store's own error is not for strangers.
 	return errors.New("the coordinator cannot write to its store: mend etcd or its disk")
