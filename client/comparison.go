@@ -24,17 +24,17 @@ type comparison struct {
 	replayEpoch string
 }
 
-// noteReceipt takes the receipt of the newest batch.
-func (p *Producer) noteReceipt(receipt Receipt) {
+// noteEpoch takes the epoch of the reply to the newest batch, and whether the branch has batches that are not ours.
+func (p *Producer) noteEpoch(epoch string, hasOthers bool) {
 	switch {
-	case receipt.Epoch == p.epoch || p.counted <= p.reported:
-	case receipt.Differs || receipt.LastBatch > p.last:
+	case epoch == p.epoch || p.counted <= p.reported:
+	case hasOthers:
 		// The disk has got further than we have, so ours may be too old for it to compare.
 		p.lost = p.counted
 	default:
 		p.suspect(p.last)
 	}
-	p.epoch, p.replaying = receipt.Epoch, false
+	p.epoch, p.replaying = epoch, false
 }
 
 // suspect chooses the newest acknowledged batch before next that has increments, unless one is due already.
@@ -65,13 +65,13 @@ func (p *Producer) compare(ctx context.Context) {
 				p.reported, p.lost, p.due = p.lost, 0, nil
 			}
 		} else {
-			var receipt Receipt
-			receipt, err = p.client.post(ctx, p.name, p.dueNumber, p.due, false, NumberRemembered, "", "", epoch)
-			if err == nil {
-				p.due = nil
-			}
-			if err == nil && receipt.Differs {
+			_, err = p.client.post(ctx, p.name, p.dueNumber, p.due, false, NumberRemembered, "", "", epoch)
+			taken, isTaken := errors.AsType[*TakenError](err)
+			if isTaken && !taken.TooOld {
 				p.lost = p.counted
+			}
+			if err == nil || isTaken {
+				p.due, err = nil, nil
 			}
 		}
 		// After any other failure the branch may have another disk, which must see the newest batch first.

@@ -18,7 +18,7 @@ import (
 const updateTimeout = time.Minute
 
 // NewBatchHeader, set to "true", says that no batch of this number has been sent before.
-// A branch that has lost one of that number, or has one with other contents, refuses it with 412.
+// A branch that has lost one of that number refuses it with 412.
 const NewBatchHeader = "Treetop-New-Batch"
 
 // NumberingHeader says how the producer came by the batch's number.
@@ -26,6 +26,7 @@ const NumberingHeader = "Treetop-Numbering"
 
 const (
 	// NumberRemembered means that the branch has acknowledged every earlier number. A gap is then always a loss.
+	// Without EpochHeader it also means that the producer has sent no later number.
 	NumberRemembered = "remembered"
 	// NumberAsked means that the producer has only the branch's word for it. A branch that is
 	// waiting to hear how far the producer had got then stays behind until the loss is accepted.
@@ -70,15 +71,38 @@ type Receipt struct {
 	Epoch string `json:"epoch"`
 	// Seq counts the batches that the branch has applied, from all producers.
 	Seq uint64 `json:"seq"`
-	// Duplicate means that the branch already had a batch of this number, and ignored this one.
+	// Duplicate means that the branch already had these very contents under this number.
 	Duplicate bool `json:"duplicate"`
-	// Differs means that the batch that the branch has under a duplicate's number has other contents.
-	// A branch knows that only of a producer's recent batches, but always of its last.
-	Differs bool `json:"differs,omitempty"`
 	// LastBatch, if not 0, is a later batch of this producer that the branch has. Only a duplicate gets it.
 	LastBatch uint64 `json:"last_batch,omitempty"`
 	// OwedBatch, if not 0, is a later batch of this producer that the branch once had and has lost.
 	OwedBatch uint64 `json:"owed_batch,omitempty"`
+}
+
+// A TakenError says that a batch was not applied, because the branch has a batch under its number
+// and does not know that for the same one.
+type TakenError struct {
+	// Last is the producer's last batch at the branch, and Epoch is as in a Receipt.
+	Last  uint64
+	Epoch string
+	// TooOld means that the branch cannot compare the two. Otherwise they differ.
+	TooOld bool
+
+	problem *Problem
+}
+
+func (e *TakenError) Error() string { return e.problem.Error() }
+func (e *TakenError) Unwrap() error { return e.problem }
+
+// asTaken turns the refusal of a batch of this number into a *TakenError, if it is one.
+func asTaken(err error, number uint64) error {
+	switch p, refused := errors.AsType[*Problem](err); {
+	case refused && p.Status == http.StatusPreconditionFailed && p.LastBatch >= number:
+		return &TakenError{Last: p.LastBatch, Epoch: p.Epoch, problem: p}
+	case refused && p.Status == http.StatusConflict && p.ExpectedBatch > number:
+		return &TakenError{Last: p.ExpectedBatch - 1, Epoch: p.Epoch, TooOld: true, problem: p}
+	}
+	return err
 }
 
 // ErrGone is what a Delivery's Earlier returns for a batch that can never be made again.
@@ -91,8 +115,8 @@ type Delivery struct {
 	Producer string
 	Number   uint64
 	Batch    *Batch
-	// Bookmark, if set, is sent with Batch: see BookmarkHeader.
-	Bookmark string
+	// Bookmark, if set, returns the BookmarkHeader of a batch, or "".
+	Bookmark func(number uint64) string
 	// New means that the producer has never sent a batch of this number, as far as it knows.
 	New bool
 	// Asked means that Number comes from ExpectedBatch, and not from the producer's own record.
@@ -105,10 +129,8 @@ type Delivery struct {
 	// Refused, if set, is asked about a batch whose content the branch will never take. It returns
 	// a batch with fewer keys to send in its place, or ErrGone, or an error that ends the delivery.
 	Refused func(batch *Batch, why *Problem) (*Batch, error)
-	// Before, if set, is called before each attempt at Batch. Its error counts as that attempt's, or ends the delivery if it is final.
-	Before func() (final bool, _ error)
 	// Seen, if set, returns the NamesakesHeader for an attempt at any batch. A refusal for it is a failure
-	// like any other, so Before and Earlier must bring it up to date after one.
+	// like any other, so it must be brought up to date after one.
 	Seen func() string
 	// Retrying, if set, is told of each failure after which Deliver will try again.
 	Retrying func(error)
@@ -125,7 +147,8 @@ type Delivery struct {
 //
 // It bears with a branch that is down, busy or full until ctx ends. After an
 // error the batch may or may not have been applied: deliver it again.
-// The receipt is a Duplicate only if the number was taken before this call, or by another batch.
+// The receipt is a Duplicate only if the branch had the batch before this call.
+// If it has another under Number, the error is a *TakenError.
 //
 // A batch that is gone is replaced by an empty one, so that later ones can
 // follow. That alone would hide the loss. So the branch is first shown a gap in
@@ -148,13 +171,6 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		if err != nil && !errors.Is(err, ErrGone) {
 			return Receipt{}, fmt.Errorf("making batch %d again: %w", number, err)
 		}
-		if number == d.Number && d.Before != nil {
-			var final bool
-			final, err = d.Before()
-			if final {
-				return Receipt{}, err
-			}
-		}
 		offered := err == nil
 		if offered {
 			receipt, err = c.offerBatch(ctx, &d, number, batch, isNew, epoch)
@@ -170,11 +186,17 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 				receipt, err = c.post(ctx, d.Producer, number, standIn, false, NumberRemembered, "", "", d.onlyIn(number, epoch))
 			}
 		}
+		taken, isTaken := errors.AsType[*TakenError](err)
+		if isTaken {
+			receipt, err = Receipt{Epoch: taken.Epoch, Duplicate: true, OwedBatch: taken.problem.OwedBatch}, nil
+			// Only a last batch from before store format 5 has no digest. It is this one, if that was sent before.
+			isTaken = !taken.TooOld || taken.Last > number || d.New && d.Batch.Len() > 0
+		}
 		answered := err == nil // if so, a failure below must lead to the same receipt again
 		if err == nil && receipt.OwedBatch > d.Number {
 			err = c.confess(ctx, d, receipt.OwedBatch)
 		}
-		if err == nil && receipt.Differs && (d.Final || number < d.Number) {
+		if err == nil && isTaken && (d.Final || number < d.Number) {
 			err = c.confess(ctx, d, number)
 		}
 		p, refused := errors.AsType[*Problem](err)
@@ -187,8 +209,10 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 			if d.replaying != nil {
 				d.replaying(number, epoch)
 			}
+		case err == nil && number == d.Number && isTaken:
+			return Receipt{}, taken
 		case err == nil && number == d.Number:
-			receipt.Duplicate = receipt.Duplicate && (!sent || receipt.Differs)
+			receipt.Duplicate = receipt.Duplicate && !sent
 			return receipt, nil
 		case err == nil && (receipt.Duplicate || epoch != "" && epoch != receipt.Epoch):
 			number = d.Number
@@ -233,8 +257,8 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 		numbering = NumberAsked
 	}
 	var bookmark string
-	if number == d.Number {
-		bookmark = d.Bookmark
+	if d.Bookmark != nil {
+		bookmark = d.Bookmark(number)
 	}
 	for {
 		var seen string
@@ -244,10 +268,8 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 		receipt, err := c.post(ctx, d.Producer, number, batch, isNew, numbering, bookmark, seen, d.onlyIn(number, epoch))
 		p, refused := errors.AsType[*Problem](err)
 		switch {
-		case !refused || p.Overtaken:
+		case !refused || p.Overtaken || errors.As(err, new(*TakenError)):
 			return receipt, err
-		case isNew && p.Status == http.StatusPreconditionFailed && p.OwedBatch == 0:
-			err, isNew = nil, false // the receipt will say that another batch has the number
 		case isNew && p.Status == http.StatusPreconditionFailed:
 			// The loss is recorded first, so that no answer sees the new batch in place of the lost one.
 			err, isNew = c.confess(ctx, *d, p.OwedBatch), false
@@ -323,7 +345,7 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	if err == nil && receipt.Epoch == "" {
 		err = errNotBranch
 	}
-	return receipt, err
+	return receipt, asTaken(err, number)
 }
 
 var (

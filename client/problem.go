@@ -17,9 +17,13 @@ type Problem struct {
 	// Detail says what to change.
 	Detail string `json:"detail,omitempty"`
 	// ExpectedBatch is the number from which a producer must send again, when Status is 409.
+	// It is above the batch's own number if that is too old for the branch to compare.
 	ExpectedBatch uint64 `json:"expected_batch,omitempty"`
-	// Epoch is then the branch's, as in a Receipt. A branch of an earlier build leaves it out.
+	// Epoch is the branch's, as in a Receipt, when the batch's number is why Status is 409 or 412.
 	Epoch string `json:"epoch,omitempty"`
+	// LastBatch is the producer's last batch at the branch, when Status is 412. If that is not
+	// below the batch's own number, the branch has other contents under it.
+	LastBatch uint64 `json:"last_batch,omitempty"`
 	// OwedBatch is the newest batch that the branch has lost, when Status is 412.
 	OwedBatch uint64 `json:"owed_batch,omitempty"`
 	// Overtaken means that NamesakesHeader or EpochHeader is out of date, when that is why Status is 412.

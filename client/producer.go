@@ -160,13 +160,17 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 			}
 		},
 	})
-	p.doubtful = err != nil
-	if err != nil {
+	taken, isTaken := errors.AsType[*TakenError](err)
+	p.doubtful = err != nil && !isTaken
+	if isTaken {
+		p.noteEpoch(taken.Epoch, true)
+		return p.giveWay()
+	} else if err != nil {
 		return err
 	}
-	p.noteReceipt(receipt)
-	// A batch that has later ones after it is not ours, even if it is too old for the branch to compare.
-	if receipt.Differs || receipt.LastBatch > p.last && p.last != p.confirmed {
+	p.noteEpoch(receipt.Epoch, receipt.LastBatch > p.last)
+	// A batch that has later ones after it is not ours, even if it has the same increments.
+	if receipt.LastBatch > p.last && p.last != p.confirmed {
 		return p.giveWay()
 	}
 	p.confirmed, p.asked = p.last, false

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,7 @@ func newBranchCommand() *cobra.Command {
 	var f nodeFlags
 	var coordinators []string
 	var keyLimit int
+	var shortenTo time.Duration
 	cmd := &cobra.Command{
 		Use:   "branch",
 		Short: "Run a branch: count a cache's updates, and answer coordinators",
@@ -50,7 +52,7 @@ so it needs no open port, and goes on counting while none can be reached.`,
 			collectSooner(branchGCPercent)
 			node, err := branch.Open(branch.Config{
 				Dir: f.dir, Identity: f.identity, ProgressFile: f.identityFile + branch.ProgressSuffix, HTTP: f.http, Coordinators: coordinators,
-				Counters: f.counters, Hour: f.hour, Retention: f.retention, RetentionCopied: whenCopied(f.identityFile, f.retention), KeyLimit: keyLimit,
+				Counters: f.counters, Hour: f.hour, Retention: f.retention, Shorten: shortenTo != 0 && shortenTo == f.retention, KeyLimit: keyLimit,
 				Build: buildVersion(), Now: f.now, Logger: f.log, Registry: f.registry,
 			})
 			if err != nil {
@@ -61,6 +63,10 @@ so it needs no open port, and goes on counting while none can be reached.`,
 	}
 	cmd.Flags().StringSliceVar(&coordinators, "coordinator", nil, "the `HOST:PORT` of a coordinator's --listen-branches; name each one (required)")
 	cmd.Flags().IntVar(&keyLimit, "key-limit", store.DefaultKeyLimit, "how many keys make the branch full; each takes about 65 bytes of memory")
+	// This frees the memory and the disk that a longer retention took. It is off because forgetting
+	// cannot be undone, and --retention may be a typo that 'treetop join' copied. Give it when you
+	// shorten the fleet's retention on purpose (journal decision 322).
+	cmd.Flags().DurationVar(&shortenTo, "shorten-retention-to", 0, "let a data folder that has kept more forget by --retention, if that is this `DURATION`")
 	f.register(cmd, "127.0.0.1:7071")
 	cobra.CheckErr(cmd.MarkFlagRequired("coordinator"))
 	return cmd

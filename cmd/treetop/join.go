@@ -51,7 +51,7 @@ it keeps the counters, the hour and the retention that it has, and says if the c
 Run as root where the package is installed, it also writes the fleet's settings to
 ` + packagedBranch.settings + ` and starts the services. A new branch then needs tokens, even on loopback:
 its shippers have one, and so have root's commands. With --identity it writes only that file,
-and beside it the settings, in FILE.joined and FILE.copied.`,
+and beside it the settings, in FILE.joined.`,
 		Example: "  treetop join --coordinator hq.example:7070 --ship nginx leeds:SECRET:PIN\n  treetop join --coordinator hq.example:7070 --identity leeds.pem leeds:SECRET:PIN",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -122,7 +122,7 @@ func join(ctx context.Context, invitation enrol.Invitation, coordinators []strin
 		return nil, nil, err
 	}
 	if !setUp {
-		return old, settings, noteCopied(identity, settings["TREETOP_RETENTION"])
+		return old, settings, nil
 	}
 	for _, name := range []string{"TREETOP_COUNTERS", "TREETOP_HOUR", "TREETOP_RETENTION"} {
 		if own, theirs := setting(old, name), settings[name]; !sameSetting(own, theirs) && notes != nil {
@@ -131,27 +131,6 @@ func join(ctx context.Context, invitation enrol.Invitation, coordinators []strin
 		delete(settings, name)
 	}
 	return old, settings, nil
-}
-
-// copiedSuffix is added to an identity's path for the note of which retention a join copied, and when. A data folder that
-// is moved to the machine then knows that this retention is only a coordinator's word.
-const copiedSuffix = ".copied"
-
-func noteCopied(identity, retention string) error {
-	text := fmt.Sprintf("%s %d\n", cmp.Or(retention, "0s"), time.Now().Unix())
-	// The branch may run as another user.
-	return renameio.WriteFile(identity+copiedSuffix, []byte(text), 0o644, renameio.WithStaticPermissions(0o644))
-}
-
-// whenCopied returns when a join copied this retention, or the zero time.
-func whenCopied(identity string, retention time.Duration) time.Time {
-	text, _ := os.ReadFile(identity + copiedSuffix) // a machine that was set up otherwise has none
-	var copied string
-	var at int64
-	if _, err := fmt.Sscan(string(text), &copied, &at); err != nil || !sameSetting(copied, retention.String()) {
-		return time.Time{}
-	}
-	return time.Unix(at, 0)
 }
 
 // sameSetting allows for the ways to spell a duration.

@@ -66,12 +66,6 @@ func TestJoiningAgainDoesNotCopyAMistypedRetention(t *testing.T) {
 				t.Errorf("after joining a coordinator at %s with %s, the settings are:\n%s", hq, settings, got)
 			}
 		}
-		// Bug 490.
-		for _, identity := range []string{"york.pem", service.identity} {
-			if time.Since(whenCopied(identity, 840*time.Hour)) > time.Hour || !whenCopied(identity, 84*time.Hour).IsZero() {
-				t.Errorf("with %s, %s has no note that just 840h was copied", settings, identity)
-			}
-		}
 		stop()
 		<-stopped
 	}

@@ -67,7 +67,7 @@ func TestJoiningSetsUpTheServices(t *testing.T) {
 	check(err)
 	info, err := os.Stat(service.identity)
 	check(err)
-	if len(files) != 2 || files[1].Name() != "branch.pem"+copiedSuffix || info.Mode() != 0o600 {
+	if len(files) != 1 || info.Mode() != 0o600 {
 		t.Errorf("the folder holds %v, and the identity has mode %v", files, info.Mode())
 	}
 	if _, list, _ := runAsking(ctx, "invite", "--server", "http://"+hq); !strings.Contains(list, "leeds  used") {

@@ -35,7 +35,7 @@ type Config struct {
 	Dir      string
 	Identity *pki.Identity
 	HTTP     httpapi.Config
-	// ProgressFile, if set, is a path outside Dir at which the branch notes how far each producer has got. See progress.go.
+	// ProgressFile, if set, is a path outside Dir at which the branch notes how far each producer has got. See note.go.
 	ProgressFile string
 	// Coordinators are UDP addresses, as HOST:PORT.
 	Coordinators []string
@@ -43,8 +43,8 @@ type Config struct {
 	// Their zero values mean the default counters, an hour, and forget nothing.
 	Counters        []string
 	Hour, Retention time.Duration
-	// RetentionCopied is when 'treetop join' copied Retention from a coordinator, if it did.
-	RetentionCopied time.Time
+	// Shorten lets the folder forget by Retention, even if it has kept more so far.
+	Shorten bool
 	// KeyLimit is how many keys make the branch full. Zero means store.DefaultKeyLimit.
 	KeyLimit int
 	// Build is the version of the binary.
@@ -57,20 +57,18 @@ type Config struct {
 
 // A Node is a running branch.
 type Node struct {
-	config    Config
-	log       *slog.Logger
-	hello     *wire.Hello
-	opened    time.Time
-	store     *store.Store
-	losses    *losses
-	birthmark *birthmark
-	progress  *progressFile
-	feeds     *feeds
-	shippers  *shippers
-	refusals  refusals
-	witness   *witness
-	reporter  *report.Reporter
-	http      *httpapi.Server
+	config   Config
+	log      *slog.Logger
+	hello    *wire.Hello
+	opened   time.Time
+	store    *store.Store
+	losses   *losses
+	note     *noteFile
+	feeds    *feeds
+	shippers *shippers
+	witness  *witness
+	reporter *report.Reporter
+	http     *httpapi.Server
 	// intake is the bytes of the bodies in progress.
 	intake             atomic.Int64
 	certificateChecked atomic.Int64
@@ -122,7 +120,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.store, err = store.Open(store.Options{
 		Dir: config.Dir, Branch: config.Identity.Name(), Secret: secret, Counters: config.Counters,
-		Hour: config.Hour, Retention: config.Retention, RetentionCopied: config.RetentionCopied, AwaitFleet: true, KeyLimit: config.KeyLimit,
+		Hour: config.Hour, Retention: config.Retention, Shorten: config.Shorten, AwaitFleet: true, KeyLimit: config.KeyLimit,
 		Now: config.Now, Uptime: config.Uptime, Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {
@@ -130,10 +128,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.losses, err = openLosses(config.Dir, n.store, n.log)
 	if err == nil {
-		n.birthmark, err = checkBirthmark(config.Dir, n.store, n.log)
-	}
-	if err == nil {
-		n.progress, err = checkProgress(config.ProgressFile, n.birthmark.dir, config.Identity, n.losses, n.log)
+		n.note, err = keepNote(n.store, config.ProgressFile, config.Dir, config.Identity, n.log)
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
@@ -211,7 +206,6 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
 	err := group.Wait()
-	n.birthmark.renew() // the disk may have been failing when it was due
-	n.progress.close()
+	defer n.note.close()
 	return errors.Join(err, n.store.Close())
 }

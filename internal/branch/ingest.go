@@ -14,6 +14,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/repair"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -32,7 +33,7 @@ const (
 	typeJSON = "application/json"
 )
 
-var numberings = map[string]store.Numbering{"": store.Unstated, client.NumberRemembered: store.Remembered, client.NumberAsked: store.Asked}
+var numberings = map[string]repair.Numbering{"": repair.Unstated, client.NumberRemembered: repair.Newest, client.NumberAsked: repair.Asked}
 
 func (n *Node) serveUpdates(w http.ResponseWriter, r *http.Request) error {
 	body := &meteredBody{source: r.Body, intake: &n.intake}
@@ -71,8 +72,10 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if err != nil {
 		return err
 	}
-	// This disk may be an old one that has yet to see the producer's newest batch, and would take an earlier one for its call.
-	if epoch := r.Header.Get(client.EpochHeader); epoch != "" && epoch != wire.FormatEpoch(n.store.Epoch()) {
+	// A disk must see the producer's newest batch before a replay, or it would not know what it lacks.
+	if epoch := r.Header.Get(client.EpochHeader); epoch == wire.FormatEpoch(n.store.Epoch()) {
+		numbering = repair.Replayed
+	} else if epoch != "" {
 		problem := httpapi.Problemf(http.StatusPreconditionFailed, "the branch is in another epoch than this replay: send the newest batch first; nothing was applied")
 		problem.Overtaken = true
 		return problem
@@ -105,7 +108,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if r.Header.Get(client.OverflowHeader) == "true" {
 		batch.AllowOverflow()
 	}
-	if r.Header.Get(client.LacksKeysHeader) == "true" || n.refusals.has(producer, number) {
+	if r.Header.Get(client.LacksKeysHeader) == "true" {
 		batch.LacksKeys()
 	}
 	if r.Header.Get(client.LackedKeysHeader) == "true" {
@@ -113,7 +116,6 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	}
 	// A sender that has closed its half of the connection counts as gone, but still waits to hear whether the batch applied.
 	applied, err := n.store.Apply(context.WithoutCancel(r.Context()), batch)
-	n.refusals.note(producer, number, err)
 	if err == nil || errors.As(err, new(*store.GapError)) {
 		n.shippers.hear(producer)
 	}
@@ -121,16 +123,18 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		n.knocker.knock()
 	}
 	if gap, ok := errors.AsType[*store.GapError](err); ok {
-		problem := httpapi.Problemf(http.StatusConflict, "this batch skips a number: send again from batch %d", gap.Expected)
+		problem := httpapi.Problemf(http.StatusConflict, "%v", gap)
 		problem.ExpectedBatch, problem.Epoch = gap.Expected, wire.FormatEpoch(applied.Epoch)
+		return problem
+	} else if taken, ok := errors.AsType[*store.TakenError](err); ok {
+		problem := httpapi.Problemf(http.StatusPreconditionFailed, "%v", taken)
+		problem.LastBatch, problem.OwedBatch, problem.Epoch = taken.Last, taken.Owed, wire.FormatEpoch(applied.Epoch)
 		return problem
 	} else if err != nil {
 		return explain(err)
 	}
-	n.progress.renew()
-	n.birthmark.renew()
 	receipt := client.Receipt{
-		Epoch: wire.FormatEpoch(applied.Epoch), Seq: applied.Seq, Duplicate: applied.Duplicate, Differs: applied.Differs,
+		Epoch: wire.FormatEpoch(applied.Epoch), Seq: applied.Seq, Duplicate: applied.Duplicate,
 		OwedBatch: n.store.Health().Owed[producer],
 	}
 	if applied.Duplicate {
@@ -174,11 +178,6 @@ func chooseDecoder(header http.Header) (decoder, error) {
 
 // explain turns the store's refusals into problems.
 func explain(err error) error {
-	if notNew, ok := errors.AsType[*store.NotNewError](err); ok {
-		problem := httpapi.Problemf(http.StatusPreconditionFailed, "%v", err)
-		problem.OwedBatch = notNew.Owed
-		return problem
-	}
 	if full, ok := errors.AsType[*store.OverflowError](err); ok {
 		problem := httpapi.Problemf(http.StatusBadRequest, "%q: %v; nothing was applied", full.Key, err)
 		problem.FullKey = full.Key

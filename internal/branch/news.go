@@ -122,7 +122,8 @@ func (n *Node) dateLastBatch() {
 func (n *Node) isNews(producer string, number uint64, applied store.Receipt, err error) bool {
 	switch {
 	case err != nil:
-		return (errors.As(err, new(*store.GapError)) || errors.Is(err, store.ErrDisk)) && n.store.Health().Behind
+		numbered := errors.As(err, new(*store.GapError)) || errors.As(err, new(*store.TakenError))
+		return (numbered || errors.Is(err, store.ErrDisk)) && n.store.Health().Behind
 	case producer == "":
 		return !n.knocker.anonymous.Swap(true)
 	}

@@ -258,7 +258,7 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 	case *wire.Request_Owe:
 		err = n.losses.owe(body.Owe)
 	case *wire.Request_AcceptLoss:
-		err = n.acceptLoss(body.AcceptLoss)
+		err = n.losses.acceptLoss(body.AcceptLoss)
 	case nil:
 		if len(request.ProtoReflect().GetUnknown()) > 0 {
 			err = errors.New("it does not know this request: upgrade the branch")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/repair"
 	"github.com/fernway/treetop/internal/store"
 )
 
@@ -29,7 +30,7 @@ func (n *Node) noteReportedLoss(r *http.Request, producer string, number uint64,
 		return nil // a duplicate changes nothing
 	}
 	gap := n.store.NewBatch(name, 2)
-	gap.Numbered(numberings[client.NumberRemembered], false)
+	gap.Numbered(repair.Newest, false)
 	if _, err := n.store.Apply(context.WithoutCancel(r.Context()), gap); err != nil && !errors.As(err, new(*store.GapError)) {
 		return explain(err)
 	}

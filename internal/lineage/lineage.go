@@ -31,23 +31,12 @@ type Claim struct {
 	Sum   uint64 `json:"sum"`
 	// Later has digests of the counters that Sum leaves out, in base64 without padding. Only a store reads them.
 	Later string `json:"later,omitempty"`
-	// Origin is the low half of the run that took the last of them that is not empty, if that came as new, or after a new one in that run, and this is known. Otherwise it is 0.
-	Origin uint32 `json:"origin,omitempty"`
-	// OriginFrom, if not 0, is an earlier batch from which on all have that origin.
-	OriginFrom uint64 `json:"origin_from,omitempty"`
-	// Tag is the random number that the last of them that is not empty got, if it came as new to the process that made the claim. Otherwise it is 0.
-	Tag uint32 `json:"tag,omitempty"`
-	// Earlier has the origins before Origin, in base64 without padding. Only a store reads them.
-	Earlier string `json:"earlier,omitempty"`
 }
-
-// MaxEarlierBytes is the most that a claim's Earlier stands for. That is usually four origins.
-const MaxEarlierBytes = 32
 
 // MaxLaterBytes is the most that a claim's Later stands for: a number and a sum for each of six counters.
 const MaxLaterBytes = 6 * (10 + 4)
 
-// LaterDropped stands for a Later that a mark had no room for, so that no replay bears the claim out. Earlier builds read it as a digest that is cut short, and ignore it.
+// LaterDropped stands for a Later that a mark had no room for, so that no replay bears the claim out.
 const LaterDropped = "AQ"
 
 // A Loss is one that a history found late: after batch Found it learned that it had lacked batches since batch From.

@@ -37,7 +37,7 @@ func (t Tip) Same(other Tip) bool {
 // Bytes returns about the most that t takes in JSON.
 func (t Tip) Bytes() int {
 	const point, claim = len(`{"run":18446744073709551615,"seq":1234567890},`), len(`{"batch":,"sum":18446744073709551615}`)
-	return item.ProducersBytes(t.Claims) + t.laterBytes() + t.originBytes() + t.extraBytes() + claim*len(t.Claims) + point*(2+len(t.Past)+len(t.Losses)+len(t.Held)+len(t.Follows))
+	return item.ProducersBytes(t.Claims) + t.laterBytes() + claim*len(t.Claims) + point*(2+len(t.Past)+len(t.Losses)+len(t.Held)+len(t.Follows))
 }
 
 func (t Tip) laterBytes() (n int) {
@@ -49,45 +49,14 @@ func (t Tip) laterBytes() (n int) {
 	return n
 }
 
-func (t Tip) originBytes() (n int) {
-	for _, c := range t.Claims {
-		if c.Origin != 0 {
-			n += len(`,"origin":4294967295`)
-		}
-		if c.OriginFrom != 0 {
-			n += len(`,"origin_from":18446744073709551615`)
-		}
-	}
-	return n
-}
-
-// extraBytes is what the claims' Tag and Earlier take.
-func (t Tip) extraBytes() (n int) {
-	for _, c := range t.Claims {
-		if c.Tag != 0 {
-			n += len(`,"tag":4294967295`)
-		}
-		if c.Earlier != "" {
-			n += len(`,"earlier":""`) + len(c.Earlier)
-		}
-	}
-	return n
-}
-
 // BoundLater drops the claims' Later if those take more room than the producers may, so that no branch can swell its mark with them.
-// Their origins share that room, and are dropped before them. Tags and earlier origins are dropped first of all.
 func (t *Tip) BoundLater() {
-	later, origins := t.laterBytes(), t.originBytes()
-	if later+origins+t.extraBytes() <= item.MaxProducersBytes {
+	if t.laterBytes() <= item.MaxProducersBytes {
 		return
 	}
 	claims := make(map[string]Claim, len(t.Claims))
 	for producer, c := range t.Claims {
-		c.Tag, c.Earlier = 0, ""
-		if later+origins > item.MaxProducersBytes {
-			c.Origin, c.OriginFrom = 0, 0
-		}
-		if c.Later != "" && later > item.MaxProducersBytes {
+		if c.Later != "" {
 			c.Later = LaterDropped
 		}
 		claims[producer] = c

@@ -34,6 +34,7 @@ var layers = [][]string{
 	{"internal/answer", "internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
+	{"internal/repair"},
 	{"internal/lineage"},
 	{"internal/anonymous", "internal/item", "internal/testkit/knownbug", "internal/testkit/mutation", "internal/peeraddr", "internal/testkit/testlog", "internal/uptime", "internal/window"},
 	{"internal/testkit/tier"},

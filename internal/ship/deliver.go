@@ -143,18 +143,11 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 		}
 		return nil, err
 	}
-	// Another outbox may have taken this one's place while the branch was out of reach, and counted the same lines.
-	before := func() (final bool, err error) {
-		if time.Since(s.alone) >= heartbeatEvery {
-			err = s.checkAlone(ctx)
-		}
-		return errors.Is(err, errRestored) || errors.As(err, new(refusal)) || errors.As(err, new(outboxError)), err
-	}
 	receipt, err := client.Receipt{}, errAmended
 	for ; errors.Is(err, errAmended); isNew = false {
 		receipt, err = s.Client.Deliver(ctx, client.Delivery{
-			Producer: s.outbox.Producer, Number: s.outbox.Last, Batch: batch, Bookmark: s.bookmark(), New: isNew, Final: !isNew, Earlier: earlier, Refused: refused,
-			Before: before, Seen: func() string { return s.seen }, Retrying: func(err error) { s.failed(err); r.letGo(); s.alone = time.Time{} },
+			Producer: s.outbox.Producer, Number: s.outbox.Last, Batch: batch, Bookmark: func(uint64) string { return s.bookmark() }, New: isNew, Final: !isNew, Earlier: earlier, Refused: refused,
+			Seen: func() string { return s.seen }, Retrying: func(err error) { s.failed(err); r.letGo(); s.alone = time.Time{} },
 		})
 	}
 	if errors.Is(err, errGivenUp) {
@@ -166,7 +159,7 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 	} else if replayed > 0 && err == nil {
 		s.Logger.Info("the branch has caught up", "replayed", replayed)
 	}
-	if receipt.Differs {
+	if errors.As(err, new(*client.TakenError)) {
 		s.warn("the branch has other lines under the number of the newest batch", "batch", s.outbox.Last)
 	}
 	if receipt.OwedBatch > s.outbox.Last {
@@ -177,7 +170,7 @@ func (s *shipper) deliver(ctx context.Context, batch *client.Batch, isNew bool) 
 		err = s.announce(ctx)
 	}
 	if err == nil {
-		s.settled, s.idle, s.delivered = true, batch.Len() == 0 && !receipt.Differs, time.Now()
+		s.settled, s.idle, s.delivered = true, batch.Len() == 0, time.Now()
 		s.acknowledged.SetToCurrentTime()
 	}
 	return receipt, err

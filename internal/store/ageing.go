@@ -1,13 +1,14 @@
 package store
 
 // Ageing. Forgetting cannot be undone, so it is never done on one party's word. The retention
-// must be one that a coordinator has too, and the time must really have passed.
+// must be one that a coordinator has too, only a person shortens a folder's, and the time must really have passed.
 //
 // Only uptime shows that. Whenever the timeline moves on without it, as over a boot or by a correction, that
 // is a leap, and may be the work of a bad time server or a thief. Keys age by the timeline less its leaps. A leap
 // is believed once it has stood, by uptime, for as long as it is itself and at least a day, and the wall clock bears it out.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -83,13 +84,13 @@ func (l *leaping) addLeap(seconds, now, hour int64) {
 
 // believeLeaps logs the leaps that have stood for long enough. After a whole retention even a false one
 // can do no harm, since all that came before it is then that old.
-func (g *group) believeLeaps() {
+func (g *group) believeLeaps(retention int64) {
 	l, own := g.manifest, g.ownPolicy()
 	day, wallAgrees := hoursPerDay*own.Hour, g.agree(g.readClocks().wallOffset(), l.Timeline.OffsetMicros)
 	var believed []leap
 	for _, leap := range l.Leaps {
 		stood := l.lived(g.now) - leap.Lived - own.Hour // it includes those of the next hour
-		if stood >= max(day, leap.Seconds) && wallAgrees || own.Retention > 0 && stood >= own.Retention+day {
+		if stood >= max(day, leap.Seconds) && wallAgrees || retention > 0 && stood >= retention+day {
 			believed = append(believed, leap)
 		}
 	}
@@ -125,43 +126,42 @@ func (s *Store) MatchFleet() { s.matched.Store(true) }
 // policyMatches reports whether the store's own settings may be acted on.
 func (g *group) policyMatches() bool { return !g.opts.AwaitFleet || g.manifest.Policy == g.ownPolicy() }
 
-// restoredDays is how long after the end of its loss a restored folder forgets nothing by other settings than its backup's.
-const restoredDays = 7
-
-// keepsAllOf reports whether p forgets nothing that other keeps. To wait with such a policy would only leave the other in force.
-func (p policy) keepsAllOf(other policy) bool {
-	return p.Hour == other.Hour && (p.Retention == 0 || other.Retention != 0 && p.Retention >= other.Retention)
-}
-
-// keepsRestoredPolicy reports whether it is too soon to replace the policy that came with a backup or a copy. A new machine has its
-// settings from the coordinator that it joined by, so their match is only one party's word. The wait lets a person mend it.
-func (g *group) keepsRestoredPolicy() bool {
+// shortens reports whether the store's own retention would forget more than the folder has so far.
+func (g *group) shortens() bool {
 	l, own := g.manifest, g.ownPolicy()
-	if !l.PolicyRestored || own.keepsAllOf(l.Policy) || len(l.Losses) == 0 {
+	switch had := cmp.Or(l.Policy, l.FirstPolicy); {
+	case own.Retention == 0 || l.Seq == 0:
 		return false
+	case had == policy{}:
+		// The folder has recorded no retention, but shows how far back it kept batches when it took
+		// its last. Midnights date those to within a day, and it aged by them a day late.
+		return l.lastBefore(l.LastBatch.unix-own.Retention-2*hoursPerDay*own.Hour, false) > l.Horizon
+	default:
+		return had.Retention == 0 || own.Retention < had.Retention
 	}
-	last := l.Losses[len(l.Losses)-1]
-	wait := restoredDays * hoursPerDay * max(own.Hour, l.Policy.Hour)
-	return last.Ongoing || last.To.provisional || !l.Timeline.Known || g.now-l.unproven() < last.To.unix+wait
 }
 
-// keepsMovedPolicy reports whether the folder kept more before it came to a machine that has its retention only from a coordinator.
-// No wait makes that two parties' word, so it lasts until a person has changed the retention or vouched for it.
-func (g *group) keepsMovedPolicy() (keeps bool) {
-	l, own, copied := g.manifest, g.ownPolicy(), g.opts.RetentionCopied
-	switch {
-	case copied.IsZero() || own.Retention == 0:
-	case l.Policy == policy{}:
-		// An earlier build recorded none. A day is allowed for the clock that dated the join, and midnights date the batches to within another.
-		keeps = l.lastBefore(copied.Unix()-hoursPerDay*own.Hour, false) > 0
-	default:
-		keeps = l.Policy.Retention != own.Retention && !own.keepsAllOf(l.Policy)
+// adoptPolicy makes the store's settings the folder's, once a coordinator has the same. A machine
+// has its settings from the coordinator that it joined by, so a shorter retention needs a person too.
+func (g *group) adoptPolicy() {
+	switch own := g.ownPolicy(); {
+	case !g.matched.Load() || g.manifest.Policy == own:
+	case g.opts.Shorten || !g.shortens():
+		g.addEvent(event{Policy: &own})
+	case !g.toldOfRetention.Swap(true):
+		g.opts.Logger.Warn("the data folder has kept more than --retention, and goes on doing so; "+
+			"to have it forget the rest, start the branch with --shorten-retention-to", "retention", g.opts.Retention)
 	}
-	if keeps && !g.toldOfCopied.Swap(true) {
-		g.opts.Logger.Warn("the branch forgets nothing, since its folder kept more than the retention that 'treetop join' copied from a coordinator; "+
-			"if that retention is right, delete the file whose name is the identity's with .copied added, and restart the branch", "retention", g.opts.Retention)
+}
+
+// retention returns the seconds after which the folder forgets, or 0, and whether it may age at all.
+func (g *group) retention() (seconds int64, ages bool) {
+	own, folders := g.ownPolicy(), g.manifest.Policy
+	if g.policyMatches() {
+		return own.Retention, true
 	}
-	return keeps
+	// The fleet wants less than the folder keeps, so it has no use for more than that.
+	return folders.Retention, g.matched.Load() && folders.Hour == own.Hour
 }
 
 // keptDays returns the hour by which baselines are kept, and for how many days.
@@ -180,14 +180,13 @@ func (g *group) keptDays() (hour, days int64) {
 // needs no batch, so a branch that is closed, or full, ages too.
 func (g *group) age() {
 	l, hour := g.manifest, g.hourSeconds()
-	if own := g.ownPolicy(); g.matched.Load() && (l.Policy != own || l.PolicyRestored) && !g.keepsMovedPolicy() && !g.keepsRestoredPolicy() {
-		g.addEvent(event{Policy: &own})
-	}
-	if !g.policyMatches() || !l.Timeline.Known {
+	g.adoptPolicy()
+	retention, ages := g.retention()
+	if !ages || !l.Timeline.Known {
 		return
 	}
-	g.believeLeaps()
-	if g.opts.Retention == 0 {
+	g.believeLeaps(retention)
+	if retention == 0 {
 		return
 	}
 	now := g.now - l.unproven()
@@ -195,7 +194,7 @@ func (g *group) age() {
 		now = min(now, l.Timeline.Contradicted)
 	}
 	// An hour is spared for a coordinator whose clock is slower.
-	horizon := l.lastBefore(oldestKept(now-hour, hour, int64(g.opts.Retention/time.Second)), true)
+	horizon := l.lastBefore(oldestKept(now-hour, hour, retention), true)
 	if horizon == l.Horizon {
 		return
 	}

@@ -14,12 +14,12 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/repair"
 )
 
 // sumRecord is the field of the state's tar header that has the checksum of the files before it.
@@ -135,11 +135,11 @@ func (a *Archive) Lacks(older *Archive) error {
 	}
 	// A restore can replay only the numbers that are free in its backup.
 	for _, producer := range slices.Sorted(maps.Keys(has.Owed)) {
-		if strings.Contains(producer, lostSuffix) && had.Owed[producer] == 0 {
+		if _, reported := repair.Reporter(producer); reported && had.Owed[producer] == 0 {
 			return fmt.Errorf("the branch has empty batches in place of lost ones (%s), %s", producer, stillMendable)
 		}
 	}
-	if has.Unheard[anyReused] && !had.Unheard[anyReused] {
+	if has.Unheard[repair.Reused] && !had.Unheard[repair.Reused] {
 		return errors.New("the branch has other batches in place of lost ones, " + stillMendable)
 	}
 	for _, f := range a.fillers {

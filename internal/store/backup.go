@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/anonymous"
+	"github.com/fernway/treetop/internal/repair"
 )
 
 // Backup writes a tar archive of the store, with every batch acknowledged before the call. Updates and checkpoints
@@ -211,17 +212,17 @@ func (f folder) verifyBlocks(name string) error {
 	return file.copyTo(io.Discard)
 }
 
-// Restore unpacks a backup into a folder that holds no store, and verifies it. It is for a person who knows that no
-// producer has begun since the backup. The store is behind until a mark has vouched for it, and each producer has
-// called again and replayed what came after, or until the loss is accepted.
+// Restore unpacks a backup into a folder that holds no store, and verifies it. Beside its note, the
+// store then owes just what came after the backup. Otherwise it is behind until a mark has vouched
+// for it and each producer has shown how far it had got, so no producer may have begun since the backup.
 func Restore(fs vfs.FS, dir string, backup io.Reader) (*Report, error) {
-	return restore(fs, dir, backup, event{Restored: true})
+	return restore(fs, dir, backup, event{Change: repair.Change{Restored: true}})
 }
 
 // RestoreUnconfirmed is Restore without that knowledge. A producer may have begun that neither the backup
-// nor any mark knows of, so the store is behind until the loss is accepted.
+// nor any mark knows of, so without its note the store is behind until the loss is accepted.
 func RestoreUnconfirmed(fs vfs.FS, dir string, backup io.Reader) (*Report, error) {
-	return restore(fs, dir, backup, event{Restored: true, Doubt: []string{anyLater}})
+	return restore(fs, dir, backup, event{Change: repair.Change{Restored: true, Doubt: []string{repair.Unconfirmed}}})
 }
 
 func restore(fs vfs.FS, dir string, backup io.Reader, restored event) (_ *Report, err error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/repair"
 )
 
 // maxProducerBytes bounds a producer's name.
@@ -31,7 +32,7 @@ type Batch struct {
 	counters  int
 	producer  string
 	number    uint64
-	numbering Numbering
+	numbering repair.Numbering
 	isNew     bool
 	bookmark  string
 	condition func(progress iter.Seq2[string, uint64]) bool
@@ -69,8 +70,6 @@ type update struct {
 type Receipt struct {
 	Epoch, Seq uint64
 	Duplicate  bool
-	// Differs means that the batch that has a duplicate's number is known to have other contents.
-	Differs bool
 }
 
 // NewBatch returns an empty batch. A producer numbers its batches from 1. The

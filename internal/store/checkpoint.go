@@ -175,7 +175,7 @@ func (s *Store) beginCheckpoint() error {
 func (s *Store) newCheckpoint() (*checkpoint, error) {
 	c := &s.committer
 	if err := c.log.rotate(); err != nil {
-		return nil, s.logFailed(c.doubts, err)
+		return nil, s.logFailed(nil, err)
 	}
 	s.mu.Lock()
 	cp := &checkpoint{Store: s, pin: s.pinLocked(s.opts.Now(), true)}

@@ -5,7 +5,7 @@ package store
 //
 //  1. plans: decides each request against the state that those before it will
 //     leave, and encodes the accepted ones as entries of the log;
-//  2. writes the entries and syncs them, and then the witness (log.go);
+//  2. writes the entries and syncs them, then the witness (log.go), and then the note (note.go);
 //  3. applies them, by decoding them as recovery would;
 //  4. replies.
 //
@@ -14,6 +14,7 @@ package store
 // for the sync too, since "duplicate" may rest on a batch of the same group.
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -25,6 +26,7 @@ import (
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/repair"
 )
 
 // requestBytes is charged to the queue for each request, so that empty ones
@@ -52,24 +54,15 @@ type queue struct {
 
 // committer is the state that only the committing goroutine touches.
 type committer struct {
-	log *logWriter
-	// epochSeq batches came before this epoch, and runs has the ids of the process's runs. The last is for the next batch.
-	epochSeq uint64
-	runs     []uint64
-	// heard holds the producers that have shown in this epoch how far they had got, or have Asked.
-	heard map[string]Numbering
-	// skipped holds the producers that have left a gap in this epoch.
-	skipped map[string]bool
-	// firstNew has each producer's first batch that came to this process as new. See newbatches.go.
-	firstNew map[string]uint64
-	// wokeSeq batches came before the machine was last found to have stood still, and excused has
-	// the gaps that have passed for mistakes since the time was last confirmed. See reverts.go.
-	wokeSeq uint64
+	log     *logWriter
+	process *repair.Process
+	noting
+	// runs has the ids of the process's runs. The last is for the next batch.
+	runs []uint64
+	// excused has the gaps that have passed for mistakes since the time was last confirmed (reverts.go).
 	excused map[string]excusedGap
-	// doubts is evidence of loss that a failed write kept out of the log.
+	// doubts has the debts that a failed write kept out of the log.
 	doubts map[string]uint64
-	// copyDoubts is whom the store waits for because it is a copy, until that is in the log.
-	copyDoubts []string
 	// Since the last checkpoint began: the log's bytes, and the changes that wait
 	// for the next, which are new baselines, keys to forget and segments to remove.
 	logged  int64
@@ -85,7 +78,7 @@ type committer struct {
 
 // Apply adds a batch to the counters. It returns once the batch is synced and
 // Pin sees it. If ctx ends first the batch may still apply, and whatever happens it
-// cannot be used again. It refuses with *GapError, *NotNewError, ErrInvalid, *OverflowError,
+// cannot be used again. It refuses with *GapError, *TakenError, ErrInvalid, *OverflowError,
 // ErrOverloaded, ErrDisk, ErrFull or ErrCondition.
 func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
 	if err := b.check(); err != nil {
@@ -221,20 +214,33 @@ func (s *Store) write(g *group) error {
 	c := &s.committer
 	// Even "duplicate" is an acknowledgement, and may rest on an entry that only the next segment can vouch for.
 	if len(g.entries) == 0 && len(c.log.stranded) == 0 && !(g.duplicates && c.log.resumed) {
+		// A crash may have come between the log and the note, so a start saves it in any case.
+		if c.found != nil && !s.unsure {
+			if err := c.saveNote(g.manifest); err != nil {
+				return s.logFailed(nil, err)
+			}
+			c.found = nil
+		}
 		return nil
 	}
 	began := time.Now()
-	written, err := c.log.append(g.entries)
+	written, err := c.log.append(g.entries, func() error { return c.saveNote(g.manifest) })
 	if errors.Is(err, fs.ErrNotExist) { // only memory has what was in that segment
 		c.changes++
 	}
 	if err != nil {
-		return s.logFailed(g.owed, err)
+		return s.logFailed(g.manifest, err)
 	}
 	s.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 	s.metrics.updates.Add(float64(g.updates))
 	c.logged += written
-	c.doubts, c.copyDoubts = nil, nil
+	c.doubts, c.found = nil, nil
+	if g.accepted != nil {
+		c.process.Accepted(g.accepted)
+	}
+	for _, o := range g.offers {
+		c.process.Applied(o)
+	}
 
 	if !s.rows.hasRoom(newKeys) {
 		s.growIndex(newKeys)
@@ -246,7 +252,6 @@ func (s *Store) write(g *group) error {
 			panic(fmt.Sprintf("store: an entry that was planned does not apply: %v", err))
 		}
 	}
-	g.publishTags()
 	mustSpill := s.shedHistory()
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted, s.unsure = c.log.end, nil, false, false
@@ -277,12 +282,18 @@ func (s *Store) growIndex(more int) {
 	s.rows.index = index
 }
 
-func (s *Store) logFailed(doubts map[string]uint64, cause error) error {
+// logFailed keeps what a failed write had planned to log of a loss, if planned is not nil.
+func (s *Store) logFailed(planned *manifest, cause error) error {
 	err := fmt.Errorf("%w: %w", ErrDisk, cause)
+	planned = cmp.Or(planned, s.manifest)
+	doubts := s.manifest.Lacks(s.manifest, planned.Owed)
+	for producer, batch := range s.committer.doubts { // the group may have planned to pay them
+		doubts[producer] = max(doubts[producer], batch)
+	}
 	s.committer.doubts = doubts
 	s.mu.Lock()
 	first := s.logErr == nil
-	s.logErr, s.doubted = err, len(doubts)+len(s.committer.copyDoubts) > 0
+	s.logErr, s.doubted = err, s.doubted || planned.behind()
 	s.unlogged = doubts
 	s.mu.Unlock()
 	if first {
@@ -304,7 +315,10 @@ type group struct {
 	// largeEntry is the one of them that is scratch, if any.
 	largeEntry []byte
 
-	owed       map[string]uint64
+	// Once they are logged, the process is told of the numbered batches, and of what an acceptance wrote off.
+	offers   []repair.Offer
+	accepted map[string]uint64
+
 	usedBefore int // of the key limit
 	bound      boundKeys
 	nextSlot   uint32 // ≤ the slot of the next new key
@@ -315,11 +329,13 @@ type group struct {
 }
 
 func (s *Store) newGroup(refusal error) *group {
-	g := &group{Store: s, refusal: refusal, manifest: s.manifest.clone(), owed: map[string]uint64{}, usedBefore: s.used()}
+	g := &group{Store: s, refusal: refusal, manifest: s.manifest.clone(), usedBefore: s.used()}
 	g.keepTime()
 	g.age()
-	g.noteCopy()
-	g.owe(s.committer.doubts)
+	g.heed()
+	if doubts := s.committer.doubts; len(doubts) > 0 {
+		g.owe(doubts, nil, 0)
+	}
 	g.judgeExcusedGaps()
 	g.dropJudgedGaps()
 	return g
@@ -333,13 +349,16 @@ func (g *group) addEvent(e event) {
 
 func (g *group) addBatch(b *Batch) (Receipt, error) {
 	h := batchHeader{seq: g.manifest.Seq + 1, at: g.now, producer: b.producer, number: b.number, digests: b.digests, digested: true}
+	offer := g.manifest.offer(b)
 	if b.producer == "" {
 		h.producer, h.number = anonymous.Producer, g.manifest.Producers[anonymous.Producer].Batch+1
 		// No other batch may pass for this one, even with the same contents.
 		h.digests = digests{leading: mix(b.digests.leading+b.digests.rest+uint64(g.now), g.epoch)}
-	} else if receipt, err := g.checkNumber(b); receipt.Duplicate || err != nil {
+	} else if receipt, err := g.checkNumber(offer); receipt.Duplicate || err != nil {
 		g.duplicates = g.duplicates || receipt.Duplicate
 		return receipt, err
+	} else if b.condition != nil && !b.condition(g.manifest.Batches()) {
+		return Receipt{}, ErrCondition
 	} else {
 		h.laterCounters = max(b.counters-leadingCounters, 0)
 	}
@@ -353,17 +372,14 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 		return Receipt{}, err
 	}
 	g.enterRun()
-	g.noteReplay(b)
-	g.noteNew(b)
-	g.noteOrigin(b)
+	g.noteReplay(offer)
 	slots := g.nextSlot
 	entry := g.encode(h, b)
 	g.noteNaming(b)
 	g.cutBeforeBatch(max(slots, g.rows.slots()))
-	tags := g.manifest.Producers[b.producer].tags
 	g.manifest.addBatch(h)
-	g.noteTag(b, tags)
 	g.entries, g.batches = append(g.entries, entry), append(g.batches, b)
+	g.offers = append(g.offers, offer)
 	g.noteBookmark(b)
 	g.updates += b.Len()
 	g.sum = min(g.sum+b.sum, item.MaxValue+1)

@@ -126,7 +126,7 @@ func (d *decoder) batchHeader(kind byte) batchHeader {
 
 // apply makes one entry of the log take effect on the rows and on s.manifest,
 // which must be unpublished. It is the only way in which either changes, in
-// recovery as in service, but for the tags of new batches. It consumes the entry. The caller holds s.mu.
+// recovery as in service. It consumes the entry. The caller holds s.mu.
 func (s *Store) apply(entry []byte) error {
 	if len(entry) == 0 {
 		return errMalformed

@@ -27,24 +27,33 @@ var (
 	ErrClosed        = errors.New("the store is closed")
 )
 
-// A GapError refuses a batch whose predecessors have not been applied. The receipt that comes with it has the epoch.
-type GapError struct{ Expected uint64 }
+// A GapError refuses a batch whose predecessors have not been applied, or one that is TooOld to
+// be compared with the batch under its number. The receipt that comes with it has the epoch.
+type GapError struct {
+	Expected uint64
+	TooOld   bool
+}
 
 func (e *GapError) Error() string {
-	return fmt.Sprintf("earlier batches are missing; send again from batch %d", e.Expected)
-}
-
-// A NotNewError refuses a batch that its producer calls new, although another has had its number.
-type NotNewError struct {
-	// Owed is the producer's last batch if the store has lost the other, and 0 if the store has it.
-	Owed uint64
-}
-
-func (e *NotNewError) Error() string {
-	if e.Owed == 0 {
-		return "this batch is not new: the branch has another one of this producer under its number"
+	if e.TooOld {
+		return fmt.Sprintf("the branch has a batch of this number, but it is too old to be compared with this one: go on from batch %d", e.Expected)
 	}
-	return fmt.Sprintf("this batch is not new: the branch once had this producer's batches up to %d, and has lost them", e.Owed)
+	return fmt.Sprintf("this batch skips a number: send again from batch %d", e.Expected)
+}
+
+// A TakenError refuses a batch because another has its number.
+type TakenError struct {
+	// Last is the producer's last batch in the store, and Owed the last that it has lost, or 0.
+	Last, Owed uint64
+	// Lost means that the other batch is one of those that are lost, and this one was called new.
+	Lost bool
+}
+
+func (e *TakenError) Error() string {
+	if e.Lost {
+		return fmt.Sprintf("this batch is not new: the branch once had this producer's batches up to %d, and has lost them", e.Owed)
+	}
+	return fmt.Sprintf("the branch has other contents under this number, and nothing was applied: send what is new as batch %d", max(e.Last, e.Owed)+1)
 }
 
 // An OverflowError is an ErrOverflow that names the first key at fault.

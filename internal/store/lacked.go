@@ -7,13 +7,6 @@ import "github.com/fernway/treetop/internal/item"
 // LackedKeys says that this batch, and any before it, may lack keys whose counters were full.
 func (b *Batch) LackedKeys() { b.lacksKeys, b.lackedKeys = true, true }
 
-// Room returns how much any counter could still gain. Counters only rise, so no smaller increment has ever been refused.
-func (s *Store) Room() uint64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return item.MaxValue - s.rows.largest
-}
-
 // lackKeysFromTheStart extends the record of the last batch, which lacks keys, over all before it.
 func (l *manifest) lackKeysFromTheStart() {
 	all := item.Span{1, l.Seq}

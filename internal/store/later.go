@@ -15,6 +15,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/repair"
 )
 
 // laterSums is one producer's record of one such counter.
@@ -80,15 +81,21 @@ func (p progress) laterBetween(i int, after, last uint64) (_ uint32, known bool)
 	return sum - before, keptBefore && kept
 }
 
-// laterDiffers reports whether the producer's batch of b's number had other values in a counter that both name.
-func (p progress) laterDiffers(b *Batch) bool {
-	for i, sums := range p.Later {
-		term, known := p.laterBetween(i, b.number-1, b.number)
-		if known && b.number > sums.After && !b.unnamed.Has(leadingCounters+i) && term != laterTerm(b.number, b.digests.later[i]) {
-			return true
+// matchLater compares a batch in these counters with the producer's batch of the same number.
+// A counter that the folder did not have then was 0.
+func (p progress) matchLater(number uint64, d digests) repair.Match {
+	for i, digest := range d.later {
+		term, known := uint32(0), true
+		if i < len(p.Later) {
+			term, known = p.laterBetween(i, number-1, number)
+		}
+		if !known {
+			return repair.Unknown
+		} else if term != laterTerm(number, digest) {
+			return repair.Different
 		}
 	}
-	return false
+	return repair.Same
 }
 
 // laterClaim returns a claim's Later. For each counter that is the uvarint 0 if it was never named, or else After+1 and the sum.

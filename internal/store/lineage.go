@@ -11,6 +11,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/repair"
 )
 
 const (
@@ -18,8 +19,8 @@ const (
 	longestTrail = 1 << 14
 	// trailsShared is divided among the producers' trails if there are many.
 	trailsShared = 4 * longestTrail
-	// maxAdopted is how many tips of other histories are remembered. One that is forgotten is told again.
-	maxAdopted = 64
+	// Comparable is how many of its last batches each producer has the digests of, at the least.
+	Comparable = 1024
 )
 
 // A series keeps its newest values. Clones of a manifest share its array. That is safe because only
@@ -76,20 +77,15 @@ type descent struct {
 	Digests trail `json:"digests,omitempty"`
 	// Adopted has tips of other histories. The store has their batches, or owes them, or has had their loss accepted.
 	Adopted []adopted `json:"adopted,omitempty"`
-	// FirstBehind is the seq that was next when the last loss was found, or 0.
-	FirstBehind uint64 `json:"first_behind,omitempty"`
+	// ForgivenRuns is what RunCount was when a loss was last accepted.
+	ForgivenRuns uint64 `json:"forgiven_runs,omitempty"`
 	// FoundLate is for the tip. It is replaced and never changed.
 	FoundLate []lineage.Loss `json:"found_late,omitempty"`
 }
 
 // findLoss records that the batches after fromSeq may be lost, also for the copies of the disk that were made since.
 func (l *manifest) findLoss(fromSeq uint64) {
-	known := l.LossCount
-	l.OnlyCopied = false
 	l.lose(fromSeq)
-	if l.LossCount > known {
-		l.FirstBehind = l.Seq + 1
-	}
 	if fromSeq >= l.Seq {
 		return
 	}
@@ -167,27 +163,26 @@ func (p progress) after() uint64 {
 	return p.After
 }
 
-// differs reports whether the producer's batch of this number is known to have had other digests.
-func (p progress) differs(number uint64, d digests) bool {
+// match compares a batch with the producer's batch of the same number.
+func (p progress) match(number uint64, d digests) repair.Match {
 	sum, kept := p.sumAt(number)
 	before, keptBefore := p.sumAt(number - 1)
-	return kept && keptBefore && (sum-before != mix(number, d.lasting()) || number == p.Batch && d.rest != p.Rest)
+	switch {
+	case number > p.Batch || !kept || !keptBefore:
+		return repair.Unknown
+	case sum-before != mix(number, d.lasting()) || number == p.Batch && d.rest != p.Rest:
+		return repair.Different
+	}
+	return p.matchLater(number, d)
 }
 
-// sumDiffers is differs without the counters that a replay may have gained or lost.
-func (p progress) sumDiffers(number uint64, d digests) bool {
-	sum, kept := p.sumAt(number)
-	before, keptBefore := p.sumAt(number - 1)
-	return kept && keptBefore && sum-before != mix(number, d.lasting())
-}
-
-// bearsOut reports whether the producer's batches include those of a claim, whose number they must have reached.
+// BearsOut reports whether the producer's batches include those of a claim, whose number they must have reached.
 // A claim that cannot be compared fails, as when this disk took some of those batches before its upgrade.
-func (l *manifest) bearsOut(producer string, c lineage.Claim) bool {
+func (l *manifest) BearsOut(producer string, c lineage.Claim) bool {
 	p := l.Producers[producer]
 	before, keptBefore := p.sumAt(c.After)
 	sum, kept := p.sumAt(c.Batch)
-	return keptBefore && kept && sum-before == c.Sum && !l.laterFails(p, c) && !l.hasOtherOrigin(producer, c)
+	return keptBefore && kept && sum-before == c.Sum && !l.laterFails(p, c)
 }
 
 // addDigest records the digest of a batch that is being applied, and returns its producer's new progress.
@@ -198,7 +193,7 @@ func (l *manifest) addDigest(h batchHeader) progress {
 	}
 	last := l.Producers[h.producer]
 	next.After, next.Rest, next.Start = last.after(), h.digests.rest, last.Start
-	most := min(longestTrail, 2+trailsShared/(1+len(l.Producers)))
+	most := min(longestTrail, max(Comparable+1, trailsShared/(1+len(l.Producers))))
 	next.Sums = last.Sums.add(last.Sums.last()+mix(h.number, h.digests.lasting()), most)
 	if l.Naming != nil {
 		next.Later = last.nextLater(h, l.Naming.Named, most)
@@ -245,11 +240,6 @@ func (l *manifest) leadsThrough(t lineage.Tip) bool {
 	return found && t.Seq <= end && !l.contradicts(t)
 }
 
-// hasAdopted reports whether the store has been told of this very tip.
-func (l *manifest) hasAdopted(t lineage.Tip) bool {
-	return slices.ContainsFunc(l.Adopted, func(a adopted) bool { return a.Point == t.Point && a.Digest == t.Digest })
-}
-
 // Holds reports whether the snapshot has all the batches of a tip that were not written off, and knows which windows they are in.
 // It needs only the tip's point and digest. If it does not hold a tip, tell that to Owe.
 func (p *Snapshot) Holds(t lineage.Tip) bool {
@@ -261,17 +251,13 @@ func (p *Snapshot) Losses() uint64 { return p.manifest.LossCount }
 
 // Tip returns the end of the snapshot's history, without what was the same at afterSeq: it has the claims of
 // the producers that have moved since, and its run, past and losses only if those may have changed.
-func (p *Snapshot) Tip(afterSeq uint64) lineage.Tip {
-	l := p.manifest
+func (p *Snapshot) Tip(afterSeq uint64) lineage.Tip { return p.manifest.tip(afterSeq) }
+
+func (l *manifest) tip(afterSeq uint64) lineage.Tip {
 	t := lineage.Tip{Point: lineage.Point{Seq: l.Seq}, Digest: l.Digests.last(), Claims: map[string]lineage.Claim{}}
 	for producer, last := range l.Producers {
 		if last.Seq > afterSeq && len(last.Sums) > 0 {
-			c := lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim()}
-			c.Origin, c.OriginFrom = l.originClaim(producer, last.Batch)
-			if len(l.Producers) <= mostTagged {
-				c.Tag, c.Earlier = last.tags.last(), l.earlierClaim(producer, last.Batch)
-			}
-			t.Claims[producer] = c
+			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim()}
 		}
 	}
 	if n := len(l.FoundLate); n > 0 && l.FoundLate[n-1].Found >= afterSeq {

@@ -143,8 +143,9 @@ func (f folder) noteInHead(name string, at, value int64) error {
 	return errors.Join(err, file.SyncData(), file.Close())
 }
 
-// append makes entries durable, and returns how many bytes they took.
-func (w *logWriter) append(entries [][]byte) (int64, error) {
+// append makes entries durable, calls then, and returns how many bytes they took.
+// If then fails, they are disowned like those of any failed write.
+func (w *logWriter) append(entries [][]byte, then func() error) (int64, error) {
 	if w.file == nil {
 		if err := w.rotate(); err != nil {
 			return 0, err
@@ -159,6 +160,9 @@ func (w *logWriter) append(entries [][]byte) (int64, error) {
 	}
 	if err == nil { // a file that has been deleted, or moved away with its folder, takes writes all the same
 		_, err = w.folder.fs.Stat(w.folder.path(fileName(logKind, w.end.segment)))
+	}
+	if err == nil {
+		err = then()
 	}
 	if err != nil {
 		w.close()

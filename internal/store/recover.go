@@ -26,7 +26,7 @@ func (s *Store) open() (err error) {
 	}
 	check := s.opts.Secret.ID([]byte("\x00whose folder"))
 	s.owner = owner{s.opts.Branch, fmt.Sprintf("%016x", check.Hi), s.opts.Counters}
-	if err := s.folder.initialize(s.owner); err != nil {
+	if err := s.folder.initialize(s.owner, s.ownPolicy()); err != nil {
 		return err
 	}
 	s.saved, err = s.folder.readState()
@@ -95,7 +95,7 @@ func (s *Store) open() (err error) {
 }
 
 // initialize starts a store in a folder that has never held a batch.
-func (f folder) initialize(o owner) error {
+func (f folder) initialize(o owner, first policy) error {
 	names, err := f.fs.List(f.dir)
 	if err != nil || slices.Contains(names, stateName) {
 		return err
@@ -117,13 +117,14 @@ func (f folder) initialize(o owner) error {
 	if err := log.rotate(); err != nil {
 		return err
 	}
-	return f.writeState(&state{owner: o, Segment: 1, Manifest: &manifest{}})
+	return f.writeState(&state{owner: o, Segment: 1, Manifest: &manifest{FirstPolicy: first}})
 }
 
 // recover loads the checkpoint s.saved and replays the log. It writes nothing,
 // and returns the newest segment, closed.
 func (s *Store) recover() (*segment, error) {
 	s.manifest, s.loggedCounters = s.saved.Manifest.clone(), len(s.saved.Counters)
+	s.manifest.upgrade5()
 	s.savedCounters = s.saved.Counters
 	s.rows = newRows(len(s.opts.Counters))
 	s.history.width = 2 + len(s.opts.Counters)

@@ -10,6 +10,8 @@ package store
 import (
 	"maps"
 	"slices"
+
+	"github.com/fernway/treetop/internal/repair"
 )
 
 // An excusedGap is a request for a batch of some number, at some uptime, that was taken for its producer's mistake.
@@ -17,15 +19,17 @@ type excusedGap struct {
 	Producer     string `json:"producer"`
 	Number       uint64 `json:"batch"`
 	UptimeMicros int64  `json:"uptime_micros"`
+	// Repeat means that the batch itself may have been acknowledged before.
+	Repeat bool `json:"repeat,omitempty"`
 }
 
-func (g *group) excuseGap(b *Batch) {
+func (g *group) excuseGap(o repair.Offer) {
 	if g.committer.excused == nil {
 		g.committer.excused = map[string]excusedGap{}
 	}
-	gap := excusedGap{b.producer, b.number, g.readClocks().uptimeMicros()}
-	g.committer.excused[b.producer] = gap
-	if g.manifest.Timeline.Pausable && g.logErr == nil && g.manifest.Excused[b.producer].Number != b.number {
+	gap := excusedGap{o.Producer, o.Number, g.readClocks().uptimeMicros(), !o.New && !o.Empty}
+	g.committer.excused[o.Producer] = gap
+	if g.manifest.Timeline.Pausable && g.logErr == nil && g.manifest.Excused[o.Producer].Number != o.Number {
 		g.addEvent(event{Excused: &gap})
 	}
 }
@@ -68,11 +72,14 @@ func (g *group) judgeExcusedGaps() {
 		return
 	}
 	maps.DeleteFunc(c.excused, func(producer string, gap excusedGap) bool { return l.Producers[producer].Batch >= gap.Number-1 })
+	c.process.Wake(l)
 	if len(c.excused) > 0 {
-		g.beginEpoch(l.Seq)
+		g.beginEpoch()
+		c.process.Revert(l)
 	}
 	for _, producer := range slices.Sorted(maps.Keys(c.excused)) {
-		g.oweGap(&Batch{producer: producer, number: c.excused[producer].Number})
+		gap := c.excused[producer]
+		_, _ = g.checkNumber(repair.Offer{Producer: producer, Number: gap.Number, New: !gap.Repeat}) // its producer has had the reply
 	}
-	c.wokeSeq, c.excused = l.Seq, nil
+	c.excused = nil
 }

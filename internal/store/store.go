@@ -21,7 +21,8 @@
 // (filter.go), or from one pass over the keys (sieve.go), as are their groups (tree.go).
 // Long work lets short reads pass (pace.go). The number of keys has a limit (full.go).
 //
-// The store knows which history it holds (lineage.go), and what it lacks of others (debts.go).
+// The store knows which history it holds (lineage.go), and what it lacks of others (debts.go,
+// adoption.go). It keeps a note of how far it has got outside its folder (note.go).
 //
 // Times come from the machine's uptime, and count only once two clocks have agreed
 // on what it stands for (timeline.go, clock.go). Keys age only by time that has surely passed (ageing.go).
@@ -38,7 +39,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +48,7 @@ import (
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/repair"
 	"github.com/fernway/treetop/internal/uptime"
 )
 
@@ -71,8 +72,8 @@ type Options struct {
 	Retention time.Duration
 	// AwaitFleet means that Hour and Retention may be mistyped. Nothing is then forgotten by them until MatchFleet.
 	AwaitFleet bool
-	// RetentionCopied is when Retention was copied from a coordinator, if it was.
-	RetentionCopied time.Time
+	// Shorten is a person's word that the folder may forget by Retention, though it has kept more.
+	Shorten bool
 	// KeyLimit is how many keys make the store full (full.go). Zero means DefaultKeyLimit.
 	KeyLimit int
 
@@ -186,8 +187,8 @@ type Store struct {
 
 	// matched is set once a coordinator has shown the same hour and retention.
 	matched atomic.Bool
-	// toldOfCopied is set once the log says why a copied retention is not acted on.
-	toldOfCopied atomic.Bool
+	// toldOfRetention is set once the log says why a shorter retention is not acted on.
+	toldOfRetention atomic.Bool
 	// resave asks for a checkpoint, since the last may rest on a damaged file.
 	resave atomic.Bool
 	// spoiled names the damaged baselines that mend last found.
@@ -246,7 +247,8 @@ func Open(opts Options) (*Store, error) {
 			return nil, errors.Join(err, s.release())
 		}
 	}
-	s.beginEpoch(s.manifest.Seq)
+	s.committer.process = repair.Start(s.manifest)
+	s.beginEpoch()
 	s.recallExcusedGaps()
 	s.warm()
 	if s.addingCounters() {
@@ -342,10 +344,10 @@ type Health struct {
 }
 
 // Unvouched reports whether the store was restored, and waits for Vouch.
-func (h Health) Unvouched() bool { return slices.Contains(h.Unheard, anyMark) }
+func (h Health) Unvouched() bool { return slices.Contains(h.Unheard, repair.Unvouched) }
 
 // Unconfirmed reports whether the store was restored, and only a person can say that it lacks no producer.
-func (h Health) Unconfirmed() bool { return slices.Contains(h.Unheard, anyLater) }
+func (h Health) Unconfirmed() bool { return slices.Contains(h.Unheard, repair.Unconfirmed) }
 
 // AwaitsProducers reports whether some producer has yet to call.
 func (h Health) AwaitsProducers() bool {
@@ -355,7 +357,7 @@ func (h Health) AwaitsProducers() bool {
 // BeyondReplay reports whether the store lacks batches that no replay can give it.
 func (h Health) BeyondReplay() bool {
 	return slices.ContainsFunc(slices.AppendSeq(slices.Clip(h.Unheard), maps.Keys(h.Owed)), func(name string) bool {
-		return anonymous.Is(name) && name != anyMark && name != anyLater || h.Owed[name] > 0 && strings.Contains(name, lostSuffix)
+		return !repair.Replayable(name) && name != repair.Unvouched && name != repair.Unconfirmed
 	})
 }
 

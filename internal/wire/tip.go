@@ -17,8 +17,7 @@ func NewTip(t lineage.Tip) *Tip {
 	}
 	for producer, c := range t.Claims {
 		later, _ := base64.RawStdEncoding.DecodeString(c.Later) // what is malformed claims nothing
-		earlier, _ := base64.RawStdEncoding.DecodeString(c.Earlier)
-		m.Claims[producer] = &Claim{Batch: c.Batch, After: c.After, Sum: c.Sum, Later: later, Origin: c.Origin, OriginFrom: c.OriginFrom, Tag: c.Tag, Earlier: earlier}
+		m.Claims[producer] = &Claim{Batch: c.Batch, After: c.After, Sum: c.Sum, Later: later}
 	}
 	return m
 }
@@ -37,10 +36,8 @@ func (m *Tip) Lineage() lineage.Tip {
 	}
 	for producer, c := range m.GetClaims() {
 		later := c.GetLater()[:min(len(c.GetLater()), lineage.MaxLaterBytes)]
-		earlier := c.GetEarlier()[:min(len(c.GetEarlier()), lineage.MaxEarlierBytes)]
 		t.Claims[producer] = lineage.Claim{
 			Batch: c.GetBatch(), After: c.GetAfter(), Sum: c.GetSum(), Later: base64.RawStdEncoding.EncodeToString(later),
-			Origin: c.GetOrigin(), OriginFrom: c.GetOriginFrom(), Tag: c.GetTag(), Earlier: base64.RawStdEncoding.EncodeToString(earlier),
 		}
 	}
 	return t

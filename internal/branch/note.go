@@ -1,0 +1,198 @@
+package branch
+
+// The file that holds the store's note (store/note.go), beside the identity.
+//
+// Each note is one line with a serial number and a checksum. It is written in place, which takes
+// one sync and as a rule no room, but never over the line before it. So a power cut can tear only
+// a note that nothing has been acknowledged by. A line starts at 0, or at notePage times a power of two.
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+	"syscall"
+
+	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/store"
+)
+
+// ProgressSuffix is added to an identity's path for Config.ProgressFile.
+const ProgressSuffix = ".progress"
+
+const (
+	noteTag  = "treetop-progress-v2"
+	notePage = 4096
+	// maxNoteBytes is far more than the producers of any store take.
+	maxNoteBytes = 64 << 20
+)
+
+// A noteLine is what one line of the file says.
+type noteLine struct {
+	// Serial is 0 in a file of version 1, which was never synced.
+	Serial uint64 `json:"serial"`
+	Dir    string `json:"dir"`
+	store.Note
+}
+
+// A noteFile keeps the note and the birthmarks up to date. Only the store's committer calls save.
+type noteFile struct {
+	dir      string
+	identity *pki.Identity
+	log      *slog.Logger
+
+	file *os.File // nil if there can be none
+	// last is the newest line, which is in the file from start to end.
+	last       noteLine
+	start, end int
+	// saved means that this process has written last, and has tried no other since.
+	saved bool
+	// ofFolder is the data folder's birthmark. ofNote is beside the file, or else is ofFolder.
+	ofFolder, ofNote birthmark
+	warned           bool
+}
+
+// keepNote tells a store what the file at path and the birthmarks show, and has it keep them.
+func keepNote(st *store.Store, path, dir string, identity *pki.Identity, log *slog.Logger) (*noteFile, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	n := &noteFile{dir: dir, identity: identity, log: log, ofFolder: birthmark(filepath.Join(dir, BirthmarkFile))}
+	n.ofNote = n.ofFolder
+	// A file that cannot be written is not heeded either, since nothing could ever put it right.
+	if err := n.open(path); err != nil {
+		log.Warn("cannot keep a note beside the identity, so an old data folder may show only when its producers call", "error", err)
+	}
+	_, folderCopied, seq := n.ofFolder.check()
+	original, noteCopied, _ := n.ofNote.check()
+	found := store.Finding{
+		Note: n.last.Note, Original: original && n.last.Serial > 0, Elsewhere: n.end > 0 && n.last.Dir != dir,
+		// A copy of a running branch may have taken the log before a batch, and the birthmark after it.
+		Copied: folderCopied || noteCopied || seq > st.Seq(),
+	}
+	wasBehind := st.Health().Behind
+	if err := st.KeepNote(found, n.save); err != nil && !errors.Is(err, store.ErrDisk) {
+		n.close()
+		return nil, fmt.Errorf("note what %s lacks: %w", dir, err)
+	}
+	switch debts := st.Debts(); {
+	case wasBehind || !st.Health().Behind:
+	case len(debts) > 0:
+		log.Warn("the data folder lacks batches that this branch has acknowledged; it is behind until their producers replay them", "last_batches", debts, "file", path)
+	default:
+		log.Warn("the data folder has been replaced by a copy, which may be old; the branch is behind until its producers have called")
+	}
+	return n, nil
+}
+
+// open follows no link and waits for no pipe, since others may write to the identity's folder.
+func (n *noteFile) open(path string) (err error) {
+	if path == "" {
+		return nil
+	}
+	if path, err = filepath.Abs(path); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW|syscall.O_NONBLOCK|syscall.O_DSYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			file.Close()
+		}
+	}()
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		return fmt.Errorf("another branch with this identity is using %s", path)
+	}
+	text, err := io.ReadAll(io.LimitReader(file, maxNoteBytes))
+	if err != nil {
+		return err
+	}
+	_ = syncPath(filepath.Dir(path)) // a folder that may not be listed cannot be synced, and a lost file only shows less
+	for start := 0; start < len(text); start = max(notePage, 2*start) {
+		raw, _, _ := bytes.Cut(text[start:], []byte("\n"))
+		if line, ok := n.parse(raw); ok && line.Serial >= n.last.Serial {
+			n.last, n.start, n.end = line, start, start+len(raw)+1
+		}
+	}
+	n.file, n.ofNote = file, birthmark(path+"."+BirthmarkFile)
+	return nil
+}
+
+// sum is keyed by the fleet's secret and the branch's name, so the note of another branch fails it.
+func (n *noteFile) sum(text []byte) string {
+	return fmt.Sprintf("%016x", n.identity.Secret().ID(fmt.Appendf(nil, "\x00progress %s %s", n.identity.Name(), text)).Hi)
+}
+
+func (n *noteFile) parse(raw []byte) (line noteLine, ok bool) {
+	words := bytes.SplitN(raw, []byte(" "), 3)
+	ok = len(words) == 3 && string(words[1]) == n.sum(words[2]) && json.Unmarshal(words[2], &line) == nil
+	return line, ok
+}
+
+// save makes a note durable, and then renews the birthmarks. By then the store has logged what
+// the old ones showed.
+func (n *noteFile) save(note store.Note) error {
+	if n.saved && reflect.DeepEqual(note, n.last.Note) {
+		return nil
+	}
+	first, line := !n.saved, noteLine{n.last.Serial + 1, n.dir, note}
+	n.saved = false
+	if err := n.write(line); err != nil {
+		return err
+	}
+	n.last, n.saved = line, true
+
+	var seq uint64
+	if len(note.Tips) > 0 && n.file == nil {
+		seq = note.Tips[0].Seq
+	}
+	err := n.ofNote.renew(seq)
+	if first && n.ofNote != n.ofFolder { // from now on the note shows an older folder
+		err = errors.Join(err, n.ofFolder.renew(0))
+	}
+	if err != nil && !n.warned {
+		n.log.Warn("could not renew a birthmark, so a copy of the data folder may go unnoticed", "error", err)
+	}
+	n.warned = err != nil
+	return nil
+}
+
+// write returns once the line is on the disk, since the file was opened with O_DSYNC.
+func (n *noteFile) write(line noteLine) error {
+	if n.file == nil {
+		return nil
+	}
+	text, err := json.Marshal(line)
+	if err != nil {
+		return err
+	}
+	text = fmt.Appendf(nil, "%s %s %s\n", noteTag, n.sum(text), text)
+	start := 0
+	for len(text) > n.start && start < n.end {
+		start = max(notePage, 2*start)
+	}
+	if _, err := n.file.WriteAt(text, int64(start)); err != nil {
+		return err
+	}
+	n.start, n.end = start, start+len(text)
+	return nil
+}
+
+// close must follow the store's Close.
+func (n *noteFile) close() {
+	if n.file != nil {
+		_ = syscall.Flock(int(n.file.Fd()), syscall.LOCK_UN) // a child that is being started may share the descriptor
+		_ = n.file.Close()                                   // every write was synced
+	}
+}

@@ -1,0 +1,172 @@
+package store
+
+// The note. A folder that has gone back cannot show what it has lost, so the branch writes down
+// outside the folder how far the store has got. The committer saves the note after the log, and
+// before anything is acknowledged or shown. A note that cannot be saved fails the write.
+//
+// This file says what goes into the note, and what a store makes of one at its start.
+// Package branch keeps the file.
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/fernway/treetop/internal/anonymous"
+	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/repair"
+)
+
+// notedRuns is how many runs a note has. A mark of an older one makes a repair wait for producers.
+const notedRuns = 64
+
+// A Note is what a store keeps outside its folder.
+type Note struct {
+	repair.Note
+	// Tips are the ends of the histories in which the batches were acknowledged.
+	Tips []lineage.Tip `json:"tips,omitempty"`
+	// History1 is what a note of version 1 has in place of Tips and Runs. It has no claims.
+	History1 lineage.Tip `json:"history,omitzero"`
+}
+
+// A Finding is what a branch finds outside its store at a start.
+type Finding struct {
+	// Note is empty if there is none. Original and Copied are as in repair.Finding.
+	Note             Note
+	Original, Copied bool
+	// Elsewhere means that the note was written for a folder with another path.
+	Elsewhere bool
+}
+
+// noting is the committer's state for the note.
+type noting struct {
+	save func(Note) error
+	// found is heeded by every group, until one has been written.
+	found *Finding
+	// aside is a note that may be of another fleet with the same identities. It binds only once a
+	// coordinator shows one of its runs.
+	aside *Finding
+	// lostTips are those of the note that was heeded.
+	lostTips []lineage.Tip
+}
+
+// KeepNote has a store that has just been opened owe what it lacks of the last note, and pass each
+// later one to save. After ErrDisk that holds all the same, and the next write that succeeds logs it.
+func (s *Store) KeepNote(f Finding, save func(Note) error) error {
+	return s.alone(func(g *group) {
+		c := &g.committer
+		c.save, c.found = save, &f
+		if f.Elsewhere && !g.manifest.sharesRun(f.Note) {
+			c.found, c.aside = &Finding{Copied: f.Copied}, &f
+		}
+		g.heed()
+	})
+}
+
+// saveNote saves the note of a manifest whose entries are durable.
+func (n *noting) saveNote(l *manifest) error {
+	if n.save == nil || n.aside != nil && l.RunCount == 0 { // an unused folder displaces no note
+		return nil
+	}
+	note := Note{Note: l.Note(l, l.knownRuns())}
+	if own := l.tip(0); own.Run != 0 {
+		note.Tips = append(note.Tips, own)
+	}
+	// Until the repair is over, only the lost histories say what the owed batches held.
+	for _, t := range n.lostTips {
+		if l.behind() && l.hasAdopted(t) && !l.hasForgiven(t) && !l.hasAllOf(t) && len(note.Tips) < lineage.MaxTips {
+			note.Tips = append(note.Tips, t)
+		}
+	}
+	return n.save(note)
+}
+
+// knownRuns returns the newest runs whose batches the store has, owes or has written off.
+func (l *manifest) knownRuns() (runs []uint64) {
+	add := func(run uint64, most int) {
+		if len(runs) < most && !slices.Contains(runs, run) {
+			runs = append(runs, run)
+		}
+	}
+	for _, a := range slices.Backward(l.Adopted) {
+		add(a.Run, lineage.MaxTips)
+	}
+	for _, run := range slices.Backward(l.Runs[max(len(l.Runs)-notedRuns, 0):]) {
+		add(run, notedRuns)
+	}
+	for i := 0; l.Noted != nil && i < len(l.Noted.Runs); i++ {
+		add(l.Noted.Runs[i], notedRuns)
+	}
+	if _, end, _ := l.findRun(lineage.Root); end > 0 {
+		add(lineage.Root, notedRuns)
+	}
+	return runs
+}
+
+// hasRun reports whether a note names a run. Every history has the root, so that does not count.
+func (n Note) hasRun(run uint64) bool {
+	has := func(t lineage.Tip) bool { return t.LeadsThrough(lineage.Point{Run: run}) }
+	return run > lineage.Root && (slices.Contains(n.Runs, run) || slices.ContainsFunc(n.Tips, has) || has(n.History1))
+}
+
+func (l *manifest) sharesRun(note Note) bool { return slices.ContainsFunc(l.Runs, note.hasRun) }
+
+// recallNote heeds the note that was set aside, if a mark's tips show that it is this fleet's.
+func (g *group) recallNote(tips []lineage.Tip) {
+	c := &g.committer
+	if c.aside != nil && slices.ContainsFunc(tips, func(t lineage.Tip) bool { return c.aside.Note.hasRun(t.Run) }) {
+		c.found, c.aside = c.aside, nil
+		g.heed()
+	}
+}
+
+// heed logs what the committer's finding shows, if it has one.
+func (g *group) heed() {
+	l, c := g.manifest, &g.committer
+	if c.found == nil {
+		return
+	}
+	f := *c.found
+	binds := func(t lineage.Tip) bool { return !l.hasForgiven(t) }
+	if l.hasForgiven(f.Note.History1) || len(f.Note.Tips) > 0 && !slices.ContainsFunc(f.Note.Tips, binds) {
+		f = Finding{Copied: f.Copied}
+	}
+	// Formats before 5 made an anonymous name at each start, and the store forgets the older ones.
+	note, newest := f.Note, anonymous.Newest(l.Producers)
+	note.Batches = maps.Clone(note.Batches)
+	maps.DeleteFunc(note.Batches, func(name string, _ uint64) bool { return anonymous.Expired(name, newest) })
+	change := c.process.Heed(&l.State, l, repair.Finding{
+		Note: note.Note, Original: f.Original, Copied: f.Copied, Related: l.sharesRun(note),
+		News: slices.ContainsFunc(note.Tips, func(t lineage.Tip) bool { return !l.knows(t) }),
+	})
+	g.change(change, 0)
+	// The note is later than the folder. So if both have a batch, it reached the folder first, and
+	// its window is right.
+	c.lostTips = slices.DeleteFunc(slices.Clone(note.Tips), l.hasAllOf)
+	shared := l.sharedWith(note.History1)
+	if len(note.Tips) > 0 {
+		shared = l.sharedWith(note.Tips[0])
+	}
+	g.owe(note.Batches, c.lostTips, shared)
+}
+
+// hasAllOf reports whether the store is proven to have every batch that a tip claims.
+func (l *manifest) hasAllOf(t lineage.Tip) bool {
+	for producer, claim := range t.Claims {
+		if l.Producers[producer].Batch < claim.Batch || !l.BearsOut(producer, claim) {
+			return false
+		}
+	}
+	return true
+}
+
+// sharedWith returns a seq that the batches lost from another history came after.
+func (l *manifest) sharedWith(t lineage.Tip) uint64 {
+	for _, p := range slices.Concat([]lineage.Point{t.Point}, t.Past) {
+		if start, end, found := l.findRun(p.Run); found && p == t.Point && l.contradicts(t) {
+			return lostAfter(t, start)
+		} else if found {
+			return lostAfter(t, min(p.Seq, end))
+		}
+	}
+	return 0
+}
