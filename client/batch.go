@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // maxBatchBytes is the largest body that a branch takes.
@@ -28,6 +29,11 @@ type Batch struct {
 	rows     map[string]int // keys[rows[k]] == k
 	values   []uint64       // len(counters) for each key
 	size     int            // ≥ len(encode())
+
+	// ofLog means that the batch was made from a log, which lines describes. hour is the fleet's in seconds, or 0.
+	ofLog bool
+	lines window.Lines
+	hour  int64
 
 	mayOverflow, lacksKeys, lackedKeys bool
 	reportedLoss                       uint64 // see LossHeader
@@ -78,6 +84,7 @@ func (b *Batch) Add(key string, values ...uint64) error {
 func (b *Batch) empty(counters []string) *Batch {
 	e := NewBatch(counters...)
 	e.partial, e.mayOverflow, e.lacksKeys, e.lackedKeys = slices.Clone(b.partial), b.mayOverflow, b.lacksKeys, b.lackedKeys
+	e.ofLog, e.lines, e.hour = b.ofLog, b.lines, b.hour
 	return e
 }
 

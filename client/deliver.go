@@ -316,6 +316,9 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	if batch.lackedKeys {
 		header.Set(LackedKeysHeader, "true")
 	}
+	if batch.ofLog {
+		header.Set(LinesHeader, batch.lines.String())
+	}
 	if len(batch.partial) > 0 {
 		header.Set(PartialHeader, strings.Join(batch.partial, ","))
 	}

@@ -57,14 +57,36 @@ func (c *Client) ReportFeed(ctx context.Context, name string, caughtUp bool, pro
 
 // ReportFeedAs is ReportFeed for a program that may have been given the name of another. The branch expects each sender of a name.
 func (c *Client) ReportFeedAs(ctx context.Context, name, sender string, caughtUp bool, problem string) error {
-	query := url.Values{"caught_up": {strconv.FormatBool(caughtUp)}}
+	_, err := c.reportFeed(ctx, url.Values{}, name, sender, caughtUp, problem)
+	return err
+}
+
+// A FeedReply is what a branch tells a feed.
+type FeedReply struct {
+	// HourSeconds is the length of the fleet's hour.
+	HourSeconds int64 `json:"hour_seconds"`
+}
+
+// Hour returns the fleet's hour, for NewLogBatch.
+func (r FeedReply) Hour() time.Duration { return time.Duration(r.HourSeconds) * time.Second }
+
+// ReportLogFeed is ReportFeedAs for a feed whose batches come from NewLogBatch. Once it has not caught up for FeedPatience,
+// and until it first has, the branch is listed in every window with an edge that it has yet to pass. So report at once on
+// catching up. Lines that are older than such a report by over a minute count as late.
+func (c *Client) ReportLogFeed(ctx context.Context, name, sender string, caughtUp bool, problem string) (FeedReply, error) {
+	return c.reportFeed(ctx, url.Values{"log": {"true"}}, name, sender, caughtUp, problem)
+}
+
+func (c *Client) reportFeed(ctx context.Context, query url.Values, name, sender string, caughtUp bool, problem string) (reply FeedReply, err error) {
+	query.Set("caught_up", strconv.FormatBool(caughtUp))
 	if sender != "" {
 		query.Set("sender", sender)
 	}
 	if problem != "" {
 		query.Set("problem", problem[:min(len(problem), MaxFeedText)])
 	}
-	return c.callBranch(ctx, http.MethodPut, "/v1/feeds/"+url.PathEscape(name)+"?"+query.Encode(), http.Header{}, nil, new(struct{}))
+	err = c.callBranch(ctx, http.MethodPut, "/v1/feeds/"+url.PathEscape(name)+"?"+query.Encode(), http.Header{}, nil, &reply)
+	return reply, err
 }
 
 // RetireFeed has a branch stop expecting a feed. Its counts stay.

@@ -252,6 +252,7 @@ func (t *feedTeller) tell(f *feeds, question bool) *wire.Feeds {
 func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	query, name := httpapi.ParseQuery(r), r.PathValue("name")
 	caughtUp, problem, sender := query.Bool("caught_up"), query.Text("problem"), query.Text("sender")
+	_ = query.Bool("log")
 	if err := cmp.Or(checkFeedName(name), checkFeedName(cmp.Or(sender, name))); err != nil {
 		query.Failf("%v", err)
 	}
@@ -262,7 +263,7 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	if err := n.feeds.report(feedID{name, sender}, caughtUp, problem); err != nil {
 		return err
 	}
-	return httpapi.WriteJSON(w, struct{}{})
+	return httpapi.WriteJSON(w, client.FeedReply{HourSeconds: int64(n.config.Hour / time.Second)})
 }
 
 func (n *Node) serveRetireFeed(w http.ResponseWriter, r *http.Request) error {

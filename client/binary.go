@@ -1,0 +1,83 @@
+package client
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/fernway/treetop/internal/window"
+)
+
+// storedVersion is the first byte of a stored batch. A storedHead follows, as a line of JSON.
+// Then each key has its length, its bytes, and a value for each counter. Numbers are uvarints.
+const storedVersion = 1
+
+type storedHead struct {
+	Counters    []string      `json:"counters"`
+	Keys        int           `json:"keys"`
+	Partial     []string      `json:"partial,omitempty"`
+	MayOverflow bool          `json:"may_overflow,omitempty"`
+	LacksKeys   bool          `json:"lacks_keys,omitempty"`
+	LackedKeys  bool          `json:"lacked_keys,omitempty"`
+	Lines       *window.Lines `json:"lines,omitempty"`
+}
+
+var errNotBatch = errors.New("the bytes are not a stored batch, or are one of a newer release")
+
+// MarshalBinary returns the batch and all that has been said of it, in a form that every later release reads.
+// It never fails. The form has no checksum, and is not compressed.
+func (b *Batch) MarshalBinary() ([]byte, error) {
+	head := storedHead{b.counters, len(b.keys), b.partial, b.mayOverflow, b.lacksKeys, b.lackedKeys, nil}
+	if b.ofLog {
+		head.Lines = &b.lines
+	}
+	text, err := json.Marshal(head)
+	out := append(make([]byte, 0, len(text)+b.size/2), storedVersion)
+	out = append(append(out, text...), '\n')
+	n := len(b.counters)
+	for row, key := range b.keys {
+		out = append(binary.AppendUvarint(out, uint64(len(key))), key...)
+		for _, value := range b.values[row*n : (row+1)*n] {
+			out = binary.AppendUvarint(out, value)
+		}
+	}
+	return out, err
+}
+
+// UnmarshalBinary replaces b with the batch that MarshalBinary stored. A branch cannot tell the two apart.
+func (b *Batch) UnmarshalBinary(data []byte) error {
+	var head storedHead
+	text, rest, found := bytes.Cut(data, []byte{'\n'})
+	if !found || data[0] != storedVersion || json.Unmarshal(text[1:], &head) != nil {
+		return errNotBatch
+	}
+	read := NewBatch(head.Counters...)
+	read.partial, read.mayOverflow, read.lacksKeys, read.lackedKeys = head.Partial, head.MayOverflow, head.LacksKeys, head.LackedKeys
+	if head.Lines != nil {
+		read.ofLog, read.lines = true, *head.Lines
+	}
+	rows, values := bytes.NewBuffer(rest), make([]uint64, len(head.Counters))
+	for rows.Len() > 0 {
+		length, err := binary.ReadUvarint(rows)
+		if err != nil || length > uint64(rows.Len()) {
+			return errNotBatch
+		}
+		key := string(rows.Next(int(length)))
+		for i := range values {
+			values[i], err = binary.ReadUvarint(rows)
+			if err != nil {
+				return errNotBatch
+			}
+		}
+		if err := read.Add(key, values...); err != nil {
+			return fmt.Errorf("%w: %w", errNotBatch, err)
+		}
+	}
+	if read.Len() != head.Keys {
+		return errNotBatch
+	}
+	*b = *read
+	return nil
+}

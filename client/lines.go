@@ -1,0 +1,78 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/internal/window"
+)
+
+// LinesHeader is on a batch that was made from a log. It is a JSON object with the times of the lines, and any gaps.
+const LinesHeader = "Treetop-Lines"
+
+var errLaterStep = fmt.Errorf("a window can start between the batch's lines and this one: %w", ErrBatchFull)
+
+// NewLogBatch returns an empty batch for the lines of a log. A branch counts them in the windows in which their requests
+// ended, and not in that of the batch's arrival. hour is the fleet's, from a FeedReply; 0 means a real hour.
+// A wrong one can make windows incomplete, but never wrong.
+func NewLogBatch(hour time.Duration, counters ...string) *Batch {
+	b := NewBatch(counters...)
+	b.ofLog, b.hour = true, int64(max(hour, 0)/time.Second)
+	return b
+}
+
+// AddLine is Add for a request that ended at a time, which is zero if its line does not say. Add lines in the order of their log.
+// The error wraps ErrBatchFull if a window can start between the batch's lines and this one. It then belongs in the next batch.
+func (b *Batch) AddLine(ended time.Time, key string, values ...uint64) error {
+	lines := b.lines
+	if at := max(ended.Unix(), 1); !ended.IsZero() && at != lines.Ended[1] {
+		now, newest, line := time.Now(), lines.Ended[1], window.Period{at, at}
+		future := now.Unix() + window.Grace
+		switch {
+		case newest == 0 || newest > future:
+			lines.Ended = line
+		case at > future: // that time is wrong, so the line counts with its neighbours
+		case at <= newest-window.Grace:
+			lines.Strays = lines.Strays.Join(line)
+		case window.At(now, cmp.Or(b.hour, int64(time.Hour/time.Second))).Floor(ended) > newest:
+			return errLaterStep
+		default:
+			lines.Ended = lines.Ended.Join(line)
+		}
+	}
+	err := b.Add(key, values...)
+	if err == nil {
+		b.ofLog, b.lines = true, lines
+	}
+	return err
+}
+
+// AddGap says that the log may have had lines, of requests that ended from since to until, which no batch will ever hold.
+// A zero since means that the start is not known, and a zero until that the gap lasts until the batch arrives.
+// The branch saves the gap with the batch, which may be empty. Answers that it could change are incomplete: see Missing.Gap.
+func (b *Batch) AddGap(since, until time.Time, reason string) {
+	if !until.IsZero() && until.Before(since) { // the clock was set back, so neither end can be trusted to be the later
+		since, until = until, time.Time{}
+	}
+	gap := window.Gap{Since: max(since.Unix(), 0), Until: max(until.Unix(), 0), Reason: window.Reason(reason)}
+	gaps := slices.Clone(b.lines.Gaps) // copies of the batch share them
+	if len(gaps) < window.MaxGaps {
+		gaps = append(gaps, gap)
+	} else {
+		last := &gaps[len(gaps)-1]
+		last.Since = min(last.Since, gap.Since)
+		if gap.Until == 0 || last.Until != 0 && gap.Until > last.Until {
+			last.Until = gap.Until
+		}
+	}
+	b.ofLog, b.lines.Gaps = true, gaps
+}
+
+// HasGap reports whether AddGap has been called, so that the batch must be sent even if it has no keys.
+func (b *Batch) HasGap() bool { return len(b.lines.Gaps) > 0 }
+
+// MarkBytesServed says that some of the batch's lines gave only the bytes that were served, and not those that were fetched.
+// Answers that hold the batch say so: see BytesServed.
+func (b *Batch) MarkBytesServed() { b.ofLog, b.lines.BytesServed = true, true }
