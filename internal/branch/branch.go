@@ -60,7 +60,6 @@ type Node struct {
 	config   Config
 	log      *slog.Logger
 	hello    *wire.Hello
-	opened   time.Time
 	store    *store.Store
 	losses   *losses
 	note     *noteFile
@@ -106,7 +105,6 @@ func Open(config Config) (_ *Node, err error) {
 		config:   config,
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		hello:    wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
-		opened:   time.Now(),
 		reporter: report.NewReporter(secret, report.PageBytes),
 	}
 	n.feeds, err = openFeeds(config.Dir, config.Now, config.Uptime)

@@ -280,7 +280,6 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 		}
 		s.epoch.Store(snap.Epoch())
 		r.snapshot.Epoch, reply.Hello = snap.Epoch(), proto.CloneOf(n.hello)
-		reply.Hello.RunningMillis = uint64(time.Since(n.opened).Milliseconds()) + 1
 	}
 	if err != nil {
 		return err

@@ -566,9 +566,7 @@ type Hello struct {
 	// From a branch: stands for its data folder and its machine's boot, or is 0. The folder is locked, so an earlier process with the same place has ended.
 	Place uint64 `protobuf:"fixed64,14,opt,name=place,proto3" json:"place,omitempty"`
 	// The sender knows of Tell.unnamed. Only for such a coordinator does a branch leave out the item (other).
-	KnowsUnnamed bool `protobuf:"varint,20,opt,name=knows_unnamed,json=knowsUnnamed,proto3" json:"knows_unnamed,omitempty"`
-	// From a branch: how long its process has been running, and at least 1. Its stamp cannot have gone back in that time.
-	RunningMillis uint64 `protobuf:"varint,32,opt,name=running_millis,json=runningMillis,proto3" json:"running_millis,omitempty"`
+	KnowsUnnamed  bool `protobuf:"varint,20,opt,name=knows_unnamed,json=knowsUnnamed,proto3" json:"knows_unnamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,13 +669,6 @@ func (x *Hello) GetKnowsUnnamed() bool {
 		return x.KnowsUnnamed
 	}
 	return false
-}
-
-func (x *Hello) GetRunningMillis() uint64 {
-	if x != nil {
-		return x.RunningMillis
-	}
-	return 0
 }
 
 // Standing says how far the branch had got when it took the reply's snapshot.
@@ -1095,10 +1086,6 @@ type Claim struct {
 	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
 	Later         []byte                 `protobuf:"bytes,4,opt,name=later,proto3" json:"later,omitempty"`
-	Origin        uint32                 `protobuf:"fixed32,5,opt,name=origin,proto3" json:"origin,omitempty"`
-	OriginFrom    uint64                 `protobuf:"varint,6,opt,name=origin_from,json=originFrom,proto3" json:"origin_from,omitempty"`
-	Tag           uint32                 `protobuf:"fixed32,7,opt,name=tag,proto3" json:"tag,omitempty"`
-	Earlier       []byte                 `protobuf:"bytes,8,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1157,34 +1144,6 @@ func (x *Claim) GetSum() uint64 {
 func (x *Claim) GetLater() []byte {
 	if x != nil {
 		return x.Later
-	}
-	return nil
-}
-
-func (x *Claim) GetOrigin() uint32 {
-	if x != nil {
-		return x.Origin
-	}
-	return 0
-}
-
-func (x *Claim) GetOriginFrom() uint64 {
-	if x != nil {
-		return x.OriginFrom
-	}
-	return 0
-}
-
-func (x *Claim) GetTag() uint32 {
-	if x != nil {
-		return x.Tag
-	}
-	return 0
-}
-
-func (x *Claim) GetEarlier() []byte {
-	if x != nil {
-		return x.Earlier
 	}
 	return nil
 }
@@ -1676,7 +1635,7 @@ const file_session_proto_rawDesc = "" +
 	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\x04R\x05ahead\x12/\n" +
 	"\arefusal\x18\x03 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12&\n" +
-	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\x80\x03\n" +
+	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\xdf\x02\n" +
 	"\x05Hello\x12'\n" +
 	"\x0foldest_protocol\x18\x01 \x01(\rR\x0eoldestProtocol\x12'\n" +
 	"\x0fnewest_protocol\x18\x02 \x01(\rR\x0enewestProtocol\x12\x14\n" +
@@ -1687,8 +1646,7 @@ const file_session_proto_rawDesc = "" +
 	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12\x18\n" +
 	"\aprocess\x18\r \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05place\x18\x0e \x01(\x06R\x05place\x12#\n" +
-	"\rknows_unnamed\x18\x14 \x01(\bR\fknowsUnnamed\x12%\n" +
-	"\x0erunning_millis\x18  \x01(\x04R\rrunningMillisJ\x04\b\f\x10\r\"\xa7\x05\n" +
+	"\rknows_unnamed\x18\x14 \x01(\bR\fknowsUnnamedJ\x04\b\f\x10\rJ\x04\b \x10!\"\xa7\x05\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
@@ -1735,17 +1693,12 @@ const file_session_proto_rawDesc = "" +
 	"\x05found\x18\x02 \x01(\x04R\x05found\"+\n" +
 	"\x05Point\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xc0\x01\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"a\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x14\n" +
-	"\x05later\x18\x04 \x01(\fR\x05later\x12\x16\n" +
-	"\x06origin\x18\x05 \x01(\aR\x06origin\x12\x1f\n" +
-	"\vorigin_from\x18\x06 \x01(\x04R\n" +
-	"originFrom\x12\x10\n" +
-	"\x03tag\x18\a \x01(\aR\x03tag\x12\x18\n" +
-	"\aearlier\x18\b \x01(\fR\aearlier\"\xf5\x02\n" +
+	"\x05later\x18\x04 \x01(\fR\x05laterJ\x04\b\x05\x10\t\"\xf5\x02\n" +
 	"\x04Debt\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

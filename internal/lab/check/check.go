@@ -43,7 +43,7 @@ type Config struct {
 	Faults, Answers int
 	// Kinds are the faults to draw from. Nil means all but the sequences.
 	Kinds []Kind
-	// Sequences adds those to the faults. A run that has any is judged strictly.
+	// Sequences adds those to the faults.
 	Sequences bool
 	// Hour is the length of the fleet's hour. 0: ShortHour.
 	Hour time.Duration
@@ -184,7 +184,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 			r.traffic.added[b.Index] = Progress{1, 1, 1}
 		}
 	}
-	r.record.Added, r.record.Strict = r.traffic.added, slices.ContainsFunc(sequences, r.draws)
+	r.record.Added = r.traffic.added
 	for i, c := range fleet.Coordinators {
 		r.coordinators = append(r.coordinators, &server{run: r, node: node{coordinatorPart, i}, Process: c.Process, dir: c.Dir})
 	}
@@ -379,8 +379,8 @@ func (r *run) random(role string, index int) *rand.Rand {
 	return rand.New(rand.NewChaCha8(seed))
 }
 
-// call makes one HTTP request. The status is 0 if no whole reply came.
-func (r *run) call(ctx context.Context, method, url, contentType, body string) (status int, reply []byte) {
+// call makes one HTTP request. Headers are names and values in turn. The status is 0 if no whole reply came.
+func (r *run) call(ctx context.Context, method, url, contentType, body string, headers ...string) (status int, reply []byte) {
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	if err != nil {
 		r.abort(err)
@@ -388,6 +388,9 @@ func (r *run) call(ctx context.Context, method, url, contentType, body string) (
 	}
 	if contentType != "" {
 		request.Header.Set("Content-Type", contentType)
+	}
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
 	}
 	if r.Full {
 		request.Header.Set(overflowHeader, "true")

@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -317,7 +318,8 @@ func (s *server) start(ctx context.Context, after Kind, args ...string) {
 		args = append(args, counterFlag(counters[firstCounters:]))
 	}
 	s.must(s.Start(args...))
-	if err := s.WaitReady(ctx); err != nil {
+	// The administrator sees to a coordinator that is outdated.
+	if err := s.WaitReady(ctx); err != nil && !errors.Is(err, launch.ErrOutdated) {
 		s.stuck(ctx, fmt.Errorf("after a fault (%s): %w", after, err))
 	}
 }
@@ -481,7 +483,7 @@ func (r *run) putRoster(ctx context.Context, coordinator, shift int, kbps func(u
 	}
 	edit.Received, edit.Version = now(), change.Version
 	edit.Unchanged = status == http.StatusOK && len(change.Added)+len(change.Removed)+len(change.Changed) == 0
-	edit.Witnessed = status == http.StatusOK && !edit.Unchanged && r.etcd == nil && !change.Unwitnessed
+	edit.Witnessed = status == http.StatusOK && !edit.Unchanged && !change.Unwitnessed
 	r.write(func(record *Record) { record.Edits = append(record.Edits, edit) })
 }
 

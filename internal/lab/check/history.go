@@ -66,7 +66,7 @@ func newHistory(life *Life, parent *history) *history {
 			if !ok {
 				h.unanswered++
 			}
-		case !post.Skips && post.Status != http.StatusConflict:
+		case !post.Skips && !post.Changed && post.Status != http.StatusConflict:
 			h.tried[p] = max(h.tried[p], post.Number)
 		}
 		if ok && post.Number > acked[p] {
@@ -149,7 +149,7 @@ func (t *timetable) add(life *Life) {
 		}
 	}
 	for _, post := range life.Posts {
-		if p := post.Producer; p < named && !post.Skips {
+		if p := post.Producer; p < named && !post.Skips && !post.Changed {
 			note(&t.sent[p], post.Number, post.Sent)
 			if post.Status == http.StatusOK {
 				note(&t.acked[p], post.Number, post.Received)

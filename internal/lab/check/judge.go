@@ -30,6 +30,7 @@ const (
 	AcceptedLoss  Promise = "accepted-loss"  // and never from before an accepted loss
 	MissingListed Promise = "missing-listed" // who was left out is listed
 	Rosters       Promise = "roster"         // a confirmed roster is the one in force
+	Unverified    Promise = "unverified"     // only a coordinator without its store says so, and claims nothing
 	Fresh         Promise = "fresh"          // snapshots are no older than asked
 	Behind        Promise = "behind"         // a branch known to have lost batches is left out
 	Windows       Promise = "windows"        // a window holds the batches that arrived in it
@@ -45,7 +46,7 @@ const (
 
 var promises = []Promise{
 	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Also, Counted, StaysBounded, NewestReport, AcceptedLoss,
-	MissingListed, Rosters, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Deadline, Recovers,
+	MissingListed, Rosters, Unverified, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Deadline, Recovers,
 }
 
 // A Violation is evidence that a promise was broken.

@@ -34,6 +34,7 @@ func (j *judge) exchange(i int) []*reading {
 		j.scrape(i)
 	}
 	missing := j.attendance(i)
+	j.verification(i)
 	j.rosterUsed(i)
 	_, snapshots, _ := x.scope()
 	_, tainted := snapshots[j.Rogue]
@@ -87,7 +88,7 @@ const quick = 2 * time.Second
 func (j *judge) attendance(i int) map[string]bool {
 	x := j.Exchanges[i]
 	status, _, list := x.scope()
-	j.ofExchange(i, MissingListed, (status == client.Exact) == (len(list) == 0), "it is %s with %d branches missing", status, len(list))
+	j.ofExchange(i, MissingListed, (status == client.Exact) == (len(list) == 0 && !x.unverified()), "it is %s with %d branches missing", status, len(list))
 
 	reasons := []client.Reason{client.Unreachable, client.Late, client.Restarted, client.Behind, client.OverBudget}
 	missing, listed := map[string]bool{}, map[string]bool{}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/fernway/treetop/client"
 )
 
 // rosterUsed checks that an answer goes by the roster whose version it names, and by none older than one that was confirmed.
@@ -25,59 +27,78 @@ func (j *judge) rosterUsed(i int) {
 	j.ofExchange(i, Rosters, explained, "it accounts for %v, which version %d of the roster does not select", got, version)
 
 	for _, e := range j.Edits {
-		if e.Version > version && (j.knowsOf(e, x) || j.mustKnowOf(e, x)) {
+		if e.Version > version && j.knowsOf(e, x) {
 			j.ofExchange(i, Rosters, false, "it goes by version %d of the roster, %v after version %d was confirmed", version, x.Sent.Sub(e.Received), e.Version)
 			return
 		}
 	}
 }
 
-// outdated reports whether a question was rightly refused because its coordinator could not learn of an edit:
-// the store has lately lost its disk, or etcd was out of reach. With half of the branches away too, it cannot know that there was none.
+// reconnect is how long a coordinator may take to use etcd again once either is back.
+const reconnect = 10 * time.Second
+
+// withoutStore reports whether a question's coordinator may have been unable to use etcd.
+// A pause of its own lets a call that was under way time out.
+func (j *judge) withoutStore(x *Exchange) bool {
+	from := x.Sent.Add(-reconnect)
+	return j.Coordinators > 1 && slices.ContainsFunc(j.Faults, func(f *Fault) bool {
+		paused := f.Part == coordinatorPart && f.Kind == pause && f.Index == x.Coordinator
+		return (f.Part == etcdPart || paused) && f.overlaps(from, x.Received)
+	})
+}
+
+// verification checks that an answer is unverified only for a reason, and then has no certain row.
+func (j *judge) verification(i int) {
+	x := j.Exchanges[i]
+	j.ofExchange(i, Unverified, !x.unverified() || j.withoutStore(x), "it is unverified, though nothing had been done to the store")
+	if x.unverified() && x.Answer != nil {
+		certain := slices.ContainsFunc(x.Answer.Items, func(it client.Item) bool { return it.Certain })
+		j.ofExchange(i, Unverified, !certain, "it is unverified, and has a certain row")
+	}
+}
+
+// outdated reports whether a question was rightly refused because a stamp spoke against its coordinator.
 func (j *judge) outdated(x *Exchange) bool {
-	const writeBack, reconnect = 70 * time.Second, 10 * time.Second
-	if strings.Contains(x.Failure, "neither etcd nor most of the branches") {
-		from, away := x.Sent.Add(-reconnect), 0
-		for i := range j.Branches {
-			if j.troubled(node{branchPart, i}, from, x.Received) {
-				away++
-			}
-		}
-		return (2*away >= len(j.Branches) || j.mostRestarted(x, from, reconnect)) && j.troubled(node{etcdPart, 0}, from, x.Received)
+	// The administrator accepts the roster within so long.
+	const repair = 70 * time.Second
+	if !strings.Contains(x.Failure, outdatedText) {
+		return false
 	}
-	return strings.Contains(x.Failure, outdatedText) && slices.ContainsFunc(j.Edits, func(e *Edit) bool { return e.Sent.Before(x.Received) }) &&
-		(j.storeLost(x.Sent.Add(-writeBack), x.Received) || j.troubled(node{etcdPart, 0}, x.Sent.Add(-reconnect), x.Received))
-}
-
-// mostRestarted reports whether enough branches to confirm an edit were away after from, or had restarted since the coordinator could last read etcd.
-func (j *judge) mostRestarted(x *Exchange, from time.Time, reconnect time.Duration) bool {
-	read, faults := from, slices.Concat(j.faults[node{etcdPart, 0}], j.faults[node{coordinatorPart, x.Coordinator}])
-	slices.SortFunc(faults, func(a, b *Fault) int { return b.Began.Compare(a.Began) })
-	for _, f := range faults {
-		if before := f.Began.Add(-reconnect); f.Ended.After(read) && before.Before(read) {
-			read = before
-		}
-	}
-	// A coordinator reads etcd as it starts. A slow hello makes a branch seem younger than it is, so that bound has the margin too.
-	for _, f := range j.faults[node{coordinatorPart, x.Coordinator}] {
-		if before := f.Began.Add(-reconnect); slices.Contains([]Kind{kill, wipe, rollBack, wrongClock}, f.Kind) && f.Ended.Before(x.Sent) && before.After(read) {
-			read = before
-		}
-	}
-	// A twin is no restart, but its old disk takes the branch's vote just the same.
-	n, doubtful := len(j.Branches), 0
-	for i := range n {
-		if b := (node{branchPart, i}); j.troubled(b, from, x.Received) || j.troubled(b, read, x.Received, kill, wipe, rollBack, restore, twin, wrongClock) {
-			doubtful++
-		}
-	}
-	return n >= 4 && doubtful > (n+1)/2
-}
-
-// knowsOf reports whether a question's coordinator had to know of an edit. Unlike a mark, it is stored before it is confirmed.
-func (j *judge) knowsOf(e *Edit, x *Exchange) bool {
-	if e.Coordinator == x.Coordinator && e.Received.Before(x.oldest()) && !j.storeLost(e.Sent, x.Received) {
+	// An old disk of any node can bring a stamp that was not there to be written off.
+	oldStamp := slices.ContainsFunc(j.Faults, func(f *Fault) bool {
+		return (f.Kind == rollBack || f.Kind == twin) && f.overlaps(x.Sent.Add(-repair), x.Received)
+	})
+	if j.storeLost(x.Sent.Add(-repair), x.Received) || oldStamp && j.storeLost(time.Time{}, x.Received) {
 		return true
 	}
-	return j.remembers(&Exchange{Coordinator: e.Coordinator, Sent: e.Sent, Received: e.Received}, x)
+	// A branch may have shown it another coordinator's change, which it cannot read.
+	return j.withoutStore(x) && slices.ContainsFunc(j.Edits, func(e *Edit) bool { return e.Sent.Before(x.Received) })
+}
+
+// knowsOf reports whether an answer had to go by a confirmed edit, or by a later one.
+func (j *judge) knowsOf(e *Edit, x *Exchange) bool {
+	if !e.Received.Before(x.oldest()) {
+		return false
+	}
+	// The coordinator that confirmed the edit has it on its own disk too.
+	own := e.Coordinator == x.Coordinator && !j.troubled(node{coordinatorPart, x.Coordinator}, e.Sent, x.Received, wipe, rollBack)
+	return own || !x.unverified() && !j.storeLost(e.Sent, x.Received) || j.heardWitness(e, x)
+}
+
+// heardWitness reports whether an answer surely counts a branch that has heard of an edit: some branch had,
+// none has had another disk since, and the answer counts them all. A rogue may deny what it has heard.
+func (j *judge) heardWitness(e *Edit, x *Exchange) bool {
+	if !e.Witnessed || j.Rogue != "" || !x.allAnswered() || len(x.branches()) < len(j.Branches) {
+		return false
+	}
+	return !slices.ContainsFunc(j.Faults, func(f *Fault) bool {
+		return f.Part == branchPart && slices.Contains([]Kind{wipe, rollBack, restore, twin}, f.Kind) && f.overlaps(e.Sent, x.Received)
+	})
+}
+
+// droppedViews reports whether a coordinator may have dropped its saved views between two answers,
+// as it does at its first start after a roster was accepted.
+func (j *judge) droppedViews(earlier, later *Exchange) bool {
+	restarted := j.troubled(node{coordinatorPart, later.Coordinator}, earlier.Sent, later.Received, kill, wrongClock)
+	return restarted && slices.ContainsFunc(j.Edits, func(e *Edit) bool { return e.Accepted && e.Sent.Before(later.Received) })
 }

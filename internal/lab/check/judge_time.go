@@ -40,8 +40,7 @@ func (j *judge) dates(branch int, readings []*reading) {
 // pinTime is how long a branch may take from reading its clock to pinning a snapshot.
 const pinTime = time.Second
 
-// markDelay is how long a coordinator may take to save how far a branch had
-// got, and how long another may take to learn of it.
+// markDelay is how long a coordinator may take to save what no answer waits for.
 const markDelay = 5 * time.Second
 
 // rollbacks checks that a branch is not counted with less than it is known to
@@ -73,7 +72,7 @@ func (j *judge) rollbacks(branch int, readings []*reading) {
 				continue
 			}
 			for _, w := range witnesses {
-				if mark := least(w.ends); !has.covers(mark) && !forgiven(w.oldest(), r) && (j.remembers(w.Exchange, r.Exchange) || j.savedMark(w.Exchange, r.Exchange)) {
+				if mark := least(w.ends); !has.covers(mark) && !forgiven(w.oldest(), r) && j.remembers(w.Exchange, r.Exchange) {
 					j.ofReading(r, Behind, false, "it is counted with batches %v, though exchange %d showed %v, %v earlier", has, w.exchange, mark, r.Sent.Sub(w.Received))
 					break
 				}
@@ -93,8 +92,8 @@ type debt struct {
 func (j *judge) debts(branch int) map[*history][]debt {
 	debts := map[*history][]debt{}
 	for _, h := range j.lives[branch] {
-		if h.Origin == fromBackup {
-			// A restored branch waits to hear from every producer.
+		if h.Origin == fromBackup || h.KeptNote {
+			// A restored branch waits to hear from every producer, and a note lists them all.
 			debts[h.disk] = append(debts[h.disk], debt{h, h.Started, j.times[branch].ackedBefore(h.Started)})
 		}
 		if h.Origin == fromCopiedFolder {
@@ -136,23 +135,8 @@ func (j *judge) remembers(earlier, later *Exchange) bool {
 	if saw == asked && saw.index != anyCoordinator && !j.troubled(saw, earlier.Sent, later.Received, kill, wipe, rollBack, wrongClock) {
 		return true
 	}
-	// calm reports whether a coordinator and etcd were left alone for a while.
-	calm := func(n node, from, to time.Time) bool {
-		for c := range j.Coordinators {
-			if (n.index == c || n.index == anyCoordinator) && j.troubled(node{coordinatorPart, c}, from, to) {
-				return false
-			}
-		}
-		return !j.troubled(node{etcdPart, 0}, from, to)
-	}
-	saved := earlier.Received.Add(markDelay)
-	if !saved.Before(later.oldest()) || !calm(saw, earlier.Sent.Add(-markDelay), saved) || j.storeLost(earlier.Sent, later.Received) {
-		return false
-	}
-	// It has either been listening all along, or started since and had to catch up first.
-	return calm(asked, earlier.Sent.Add(-markDelay), saved) || slices.ContainsFunc(j.faults[asked], func(f *Fault) bool {
-		return f.Kind != pause && f.Lifted.After(saved) && f.Struck.Before(later.Sent)
-	})
+	// A verified answer has read the store before its first round, and written to it before it left.
+	return !earlier.unverified() && !later.unverified() && !j.storeLost(earlier.oldest(), later.Received)
 }
 
 // storeLost reports whether the disk that keeps the marks and the roster was lost at some time from from to to.
@@ -186,8 +170,8 @@ func (j *judge) memory(branch int, readings []*reading) {
 		}
 		for _, w := range slices.Backward(witnesses) {
 			if w.Coordinator == x.Coordinator && w.Question.By == x.Question.By && w.Received.Add(2*markDelay).Before(x.oldest()) {
-				// An accepted loss voids the branch's earlier reports.
-				void := j.troubled(node{branchPart, branch}, w.oldest(), x.Received, acceptLoss)
+				// An accepted loss voids the branch's earlier reports, and an accepted roster all that were saved.
+				void := j.troubled(node{branchPart, branch}, w.oldest(), x.Received, acceptLoss) || j.droppedViews(w.Exchange, x)
 				if _, bounded := x.Answer.Snapshots[name]; !void && !j.troubled(node{coordinatorPart, x.Coordinator}, w.Sent, x.Received, wipe, rollBack) {
 					j.ofExchange(i, StaysBounded, bounded, "%s has no snapshot, though exchange %d counted it %v earlier", name, w.exchange, x.Sent.Sub(w.Received))
 				}

@@ -35,6 +35,9 @@ func (j *judge) inheritance(h *history, shown uint64) {
 		"it started at seq %d with batches %v, which its disk never held", h.BaseSeq, h.Base)
 }
 
+// comparedBatches is how many of a producer's last batches a branch can always compare.
+const comparedBatches = 1024
+
 // receipts checks the replies of one process. Each producer's posts are in the
 // order sent, and it moves to a new number only when the last is settled.
 func (j *judge) receipts(h *history) {
@@ -45,8 +48,15 @@ func (j *judge) receipts(h *history) {
 		holds := func(promise Promise, kept bool, what string) {
 			j.ofLife(h, promise, kept, "batch %d of producer %d %s: %+v", n, p, what, post)
 		}
-		switch post.Status {
-		case http.StatusOK:
+		temporary := slices.Contains([]int{0, http.StatusTooManyRequests, http.StatusServiceUnavailable}, post.Status)
+		switch {
+		case post.Changed:
+			holds(Durable, temporary || post.Status == http.StatusPreconditionFailed, "has other contents than are saved, but got no 412")
+			continue
+		case post.Status == http.StatusConflict && post.Expected > n+comparedBatches:
+			holds(Once, acked[p] < post.Expected && post.Expected <= tried[p]+1, "is too old to compare, and was told the wrong next number")
+			continue
+		case post.Status == http.StatusOK:
 			// The rogue's lies come back to its store as batches that it has lost, and it then begins a new epoch.
 			holds(OneSnapshot, post.Epoch == h.Epoch || j.Branches[h.Branch] == j.Rogue, "was acknowledged in another epoch")
 			holds(Once, p == anonymous || n <= acked[p]+1, "was taken across a gap")
@@ -61,14 +71,13 @@ func (j *judge) receipts(h *history) {
 			holds(Once, len(h.at(post.Seq)) > 0, "got a seq that does not count the batches applied")
 			holds(Once, post.Duplicate || post.Seq > h.ackedBefore(post.Sent).seq(), "was put before a batch that was acknowledged earlier")
 			acked[p] = max(acked[p], n)
-		case http.StatusConflict:
+		case post.Status == http.StatusConflict:
 			holds(Once, post.Expected < n, "was in order, but was refused as a gap")
 			holds(Durable, post.Expected > acked[p], "was told to send again what had been acknowledged")
 			holds(Once, post.Expected <= tried[p]+1, "was told to go on from a batch never sent")
 			continue
 		default:
-			// No reply, or a temporary refusal.
-			holds(Available, post.Status == 0 || post.Status == http.StatusTooManyRequests || post.Status == http.StatusServiceUnavailable, "was refused")
+			holds(Available, temporary, "was refused")
 		}
 		if n <= acked[p]+1 {
 			tried[p] = max(tried[p], n)

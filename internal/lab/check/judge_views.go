@@ -32,6 +32,7 @@ func unfold(recorded []*Exchange) []*Exchange {
 			point.History, point.Question.Since, point.Question.Until = nil, p.Since, p.Until
 			point.Item = &client.ItemAnswer{
 				Status: p.Status, Lower: p.Lower, Totals: p.Totals, Snapshots: p.Snapshots, Missing: p.Missing, Since: &p.Since, Until: &p.Until, Coverage: p.Coverage,
+				Unverified: p.Unverified,
 			}
 			all = append(all, &point)
 		}

@@ -24,7 +24,7 @@ func (r *run) acceptRoster(ctx context.Context, c int) {
 		text, version, err = r.clients[c].Roster(ctx)
 	}
 	for shift := range 2 {
-		edit := &Edit{Coordinator: c, Shift: shift, Sent: sent, Received: now()}
+		edit := &Edit{Coordinator: c, Shift: shift, Sent: sent, Received: now(), Accepted: true}
 		if err == nil && version == accepted.Version {
 			edit.Version = version
 			if !r.hasShift(text, shift) {
@@ -35,8 +35,8 @@ func (r *run) acceptRoster(ctx context.Context, c int) {
 	}
 }
 
-// beyondRecall reports whether the store has lost its disk, and every coordinator knows that it lacks an edit.
-// Until then one of them may still write the edit back, and an acceptance would hide that none does.
+// beyondRecall reports whether the store has lost its disk, and every coordinator knows that.
+// Each has then offered its copy, so the acceptance must lose nothing that any of them has.
 func (r *run) beyondRecall(ctx context.Context) bool {
 	var lost bool
 	r.write(func(record *Record) {
@@ -46,7 +46,7 @@ func (r *run) beyondRecall(ctx context.Context) bool {
 	})
 	return lost && !slices.ContainsFunc(r.fleet.CoordinatorURLs, func(url string) bool {
 		_, reply := r.call(ctx, http.MethodGet, url+"/readyz", "", "")
-		return !bytes.Contains(reply, []byte(`"outdated"`))
+		return !bytes.Contains(reply, []byte(outdatedText))
 	})
 }
 

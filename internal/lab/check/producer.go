@@ -71,7 +71,7 @@ func (p *producer) send(ctx context.Context, rush uint64) {
 	highest := &p.acked[p.index]
 	first, skip := highest.Load()+1, uint64(0)
 	for next, caughtUp := first, false; ctx.Err() == nil; {
-		post := p.attempt(ctx, next)
+		post := p.attempt(ctx, Post{Producer: p.index, Number: next, Newest: next > highest.Load()})
 		switch {
 		case post.Status == http.StatusConflict && post.Expected > 0 && post.Expected < next:
 			next = post.Expected
@@ -94,6 +94,8 @@ func (p *producer) send(ctx context.Context, rush uint64) {
 			p.record(ctx, Post{Number: 1 + p.rng.Uint64N(next-1)})
 		case 2:
 			skip = 1 + p.rng.Uint64N(3)
+		case 3:
+			p.record(ctx, Post{Number: next - 1, Newest: true, Changed: true})
 		}
 		// A gap is a loss unless this process has applied one of the producer's batches, so a skip waits for that.
 		if skip > 0 && !post.Duplicate {
@@ -106,18 +108,18 @@ func (p *producer) send(ctx context.Context, rush uint64) {
 
 // attempt sends a batch: mostly just once, but at times twice at once, or once
 // more after hanging up on the first try. It returns the most telling reply.
-func (p *producer) attempt(ctx context.Context, number uint64) Post {
+func (p *producer) attempt(ctx context.Context, batch Post) Post {
 	switch p.rng.IntN(20) {
 	case 0:
 		hasty, cancel := context.WithTimeout(ctx, upTo(p.rng, 2*time.Millisecond))
 		defer cancel()
-		if post := p.record(hasty, Post{Number: number}); post.Status != 0 {
+		if post := p.record(hasty, batch); post.Status != 0 {
 			return post
 		}
 	case 1:
-		post, other := Post{Producer: p.index, Number: number}, make(chan Post)
-		go func() { other <- p.post(ctx, p.URL, post) }()
-		a, b := p.post(ctx, p.URL, post), <-other
+		other := make(chan Post)
+		go func() { other <- p.post(ctx, p.URL, batch) }()
+		a, b := p.post(ctx, p.URL, batch), <-other
 		if a.Duplicate {
 			a, b = b, a // the record shows a batch before its duplicate
 		}
@@ -127,7 +129,7 @@ func (p *producer) attempt(ctx context.Context, number uint64) Post {
 		}
 		return b
 	}
-	return p.record(ctx, Post{Number: number})
+	return p.record(ctx, batch)
 }
 
 func (p *producer) sendAnonymously(ctx context.Context) {
@@ -161,8 +163,15 @@ func (s *site) post(ctx context.Context, url string, post Post) Post {
 		url += fmt.Sprintf("?producer=%s&batch=%d", producerName(post.Producer), post.Number)
 	}
 	contentType, body := s.traffic.encode(s.Index, post.Producer, post.Number)
+	if post.Changed {
+		contentType, body = "text/tab-separated-values", "key\t"+counters[0]+"\n/changed\t1\n"
+	}
+	var headers []string
+	if post.Newest {
+		headers = []string{"Treetop-Numbering", "remembered"}
+	}
 	post.Sent = now()
-	status, reply := s.call(ctx, http.MethodPost, url, contentType, body)
+	status, reply := s.call(ctx, http.MethodPost, url, contentType, body, headers...)
 	post.Status, post.Received = status, now()
 	var receipt struct {
 		Epoch     string

@@ -28,8 +28,7 @@ type Record struct {
 	Rogue string `json:",omitempty"`
 	// Added has, by branch, each producer's first batch that may name the added counters. It is 0 if the branch never got them.
 	Added []Progress
-	// Strict takes from the judge the allowances that judge_strict.go names. Sequences lists those that were played.
-	Strict    bool   `json:",omitempty"`
+	// Sequences lists those that were played.
 	Sequences []Kind `json:",omitempty"`
 
 	// Lives are in order of starting, so a parent comes before its children.
@@ -63,6 +62,8 @@ type Life struct {
 	// fromNothing. The disk holds all that the parent acknowledged before CopiedAt.
 	Parent   int
 	CopiedAt time.Time
+	// KeptNote means that only the data folder was lost, and not the note beside the identity.
+	KeptNote bool `json:",omitempty"`
 	// Skew is how far the process's clock is ahead.
 	Skew           time.Duration
 	Started, Ended time.Time
@@ -81,8 +82,10 @@ type Life struct {
 type Post struct {
 	Producer int
 	Number   uint64
-	// Skips marks a number that is too high on purpose.
-	Skips          bool `json:",omitempty"`
+	// Newest marks a batch that says that its producer has sent none after it.
+	Newest bool `json:",omitempty"`
+	// Skips marks a number that is too high on purpose, and Changed other contents under an old one.
+	Skips, Changed bool `json:",omitempty"`
 	Sent, Received time.Time
 	// Status is 0 if no reply came, and then the batch may or may not have been applied.
 	Status    int
@@ -141,6 +144,11 @@ func (x *Exchange) scope() (client.Status, map[string]client.Snapshot, []client.
 	return x.Answer.Status, x.Answer.Snapshots, x.Answer.Missing
 }
 
+// unverified reports whether there is an answer that its coordinator could not verify.
+func (x *Exchange) unverified() bool {
+	return x.Answer != nil && x.Answer.Unverified != nil || x.Item != nil && x.Item.Unverified != nil
+}
+
 // branches lists those that the answer counts or lists as missing, sorted.
 func (x *Exchange) branches() []string {
 	_, snapshots, missing := x.scope()
@@ -154,7 +162,7 @@ func (x *Exchange) branches() []string {
 
 // allAnswered reports whether there is an answer, and it is exact but for full branches.
 func (x *Exchange) allAnswered() bool {
-	return x.Answer != nil && !slices.ContainsFunc(x.Answer.Missing, func(m client.Missing) bool { return !m.Full })
+	return x.Answer != nil && !x.unverified() && !slices.ContainsFunc(x.Answer.Missing, func(m client.Missing) bool { return !m.Full })
 }
 
 // lacks reports whether the answer lists a branch as missing, and not just as full.
@@ -220,7 +228,9 @@ type Edit struct {
 	Version int64
 	// Unchanged means that it found its roster in force already, so an earlier edit has made that version.
 	Unchanged bool `json:",omitempty"`
-	// Witnessed means that a lone coordinator has made the change, and said that some branch has heard of it.
+	// Accepted means that it stands for an acceptance of the roster, after the store was lost.
+	Accepted bool `json:",omitempty"`
+	// Witnessed means that the coordinator has said that some branch has heard of the change.
 	Witnessed bool `json:",omitempty"`
 }
 

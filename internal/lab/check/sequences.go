@@ -27,9 +27,11 @@ const (
 	lostMark Kind = "lost-mark"
 	// A branch takes batches while it is cut off, and its folder is then replaced by a copy from before them.
 	copyBack Kind = "copy-back"
+	// A branch takes batches while it is cut off, and then its folder is rolled back, but not its note.
+	lostFolder Kind = "lost-folder"
 )
 
-var sequences = []Kind{lostChange, oldRosterFile, missedChange, lostMark, copyBack}
+var sequences = []Kind{lostChange, oldRosterFile, missedChange, lostMark, copyBack, lostFolder}
 
 // sequencesFor lists the sequences that can be done to a fleet. A branch can tell a copy of its folder only by a file's time of birth.
 func sequencesFor(coordinators int, timesOfBirth bool) []Kind {
@@ -54,7 +56,7 @@ func (r *run) playSequence(ctx context.Context, rng *rand.Rand, kind Kind) {
 		c.startOnOldRosterFile(ctx)
 	case missedChange:
 		c.missChange(ctx)
-	case lostMark, copyBack:
+	case lostMark, copyBack, lostFolder:
 		// A loss of anonymous batches would have to be accepted, and an acceptance excuses every answer.
 		s := oneOf(rng, slices.DeleteFunc(slices.Clone(r.sites), func(s *site) bool { return takesAnonymous(s.Index) || s == r.rogue })...)
 		s.busy.Lock()
@@ -66,7 +68,7 @@ func (r *run) playSequence(ctx context.Context, rng *rand.Rand, kind Kind) {
 		if kind == lostMark {
 			s.loseMark(ctx, c)
 		} else {
-			s.copyBack(ctx, c)
+			s.copyBack(ctx, c, kind == lostFolder)
 		}
 	}
 }
@@ -152,19 +154,24 @@ func (s *site) loseMark(ctx context.Context, c *server) {
 }
 
 // copyBack asks about the branch before its producers return, and no mark has the lost batches. So only the branch can tell that it is on a copy.
-func (s *site) copyBack(ctx context.Context, c *server) {
+func (s *site) copyBack(ctx context.Context, c *server, keepNote bool) {
 	s.inflict(ctx, node{branchPart, s.Index}, rollBack, 0, func() {
 		s.Link.Cut(true, true)
 		s.takeCopy()
 		s.awaitNewBatches(ctx)
 		s.kill(ctx)
 	}, func() {
-		// RestoreData stands for a snapshot of the whole disk, and so leaves out the file by which a branch tells a copy.
-		s.must(s.Wipe())
-		s.must(os.Mkdir(s.Dir, 0o700))
-		s.must(os.CopyFS(s.Dir, os.DirFS(s.saved("copy"))))
 		copied := s.copy
-		copied.Origin = fromCopiedFolder
+		if keepNote {
+			copied.KeptNote = true
+			s.must(s.RestoreFolder(s.saved("copy")))
+		} else {
+			// RestoreData stands for a snapshot of the whole disk, and so leaves out the file by which a branch tells a copy.
+			copied.Origin = fromCopiedFolder
+			s.must(s.Wipe())
+			s.must(os.Mkdir(s.Dir, 0o700))
+			s.must(os.CopyFS(s.Dir, os.DirFS(s.saved("copy"))))
+		}
 		s.Link.Cut(false, false)
 		life := s.launch(copied)
 		c.askUntil(ctx, s, (*Exchange).reachedAll)

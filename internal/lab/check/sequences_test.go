@@ -73,8 +73,7 @@ func TestSequencesAreDrawnOnlyOnRequestAndMoveNoOtherFault(t *testing.T) {
 	}
 }
 
-// The plain judge lets each of these stories pass.
-func TestStrictJudge(t *testing.T) {
+func TestTheJudgeOfRostersAndMarks(t *testing.T) {
 	none, first := Progress{}, Progress{1, 1}
 	strike := func(s story, part Part, index int, kind Kind) {
 		s.Faults = append(s.Faults, &Fault{Part: part, Index: index, Kind: kind, Began: at(5), Ended: at(6)})
@@ -91,6 +90,18 @@ func TestStrictJudge(t *testing.T) {
 		strike(s, coordinatorPart, 0, wipe)
 		return stale(s, 1, 0)
 	}
+	unverified := func(x *Exchange) *Exchange {
+		x.Answer.Status, x.Answer.Unverified = client.Incomplete, &client.Unverified{}
+		for i := range x.Answer.Items {
+			x.Answer.Items[i].Total, x.Answer.Items[i].Certain = nil, false
+		}
+		return x
+	}
+	cutOff := func(s story) *Exchange {
+		strike(s, etcdPart, 0, kill)
+		return unverified(stale(s, 2, 1))
+	}
+	refuse := func(x *Exchange, why string) { x.Answer, x.Failure = nil, why }
 	// setBack has b0 counted at 12 with a batch that its disk lacks at 25. The coordinator restarts in between.
 	setBack := func(s story, how Kind) {
 		s.Lives[2] = &Life{Origin: fromCopy, CopiedAt: at(5), Epoch: "c", Started: at(20), Ended: at(40), Base: first, BaseSeq: 2}
@@ -121,15 +132,20 @@ func TestStrictJudge(t *testing.T) {
 			strike(s, etcdPart, 0, wipe)
 			strike(s, coordinatorPart, 0, rollBack)
 		}},
+		{"without etcd it says that it is unverified", "", func(s story) { cutOff(s) }},
+		{"it says so for no reason", Unverified, func(s story) { unverified(stale(s, 2, 1)) }},
+		{"it says so, and is exact", MissingListed, func(s story) { cutOff(s).Answer.Status = client.Exact }},
+		{"it says so, and has a certain row", Unverified, func(s story) { cutOff(s).Answer.Items[0].Certain = true }},
+		{"it says so, and has a wrong bound", Bounds, func(s story) { cutOff(s).Answer.Items[0].Lower++ }},
+		{"it says so, and forgets its own change", Rosters, func(s story) { cutOff(s).Coordinator = 0 }},
+		{"without etcd it refuses", Available, func(s story) { refuse(cutOff(s), "neither etcd nor most of the branches") }},
+		{"a lost store refuses", "", func(s story) { refuse(stale(s, 2, 1), outdatedText); strike(s, etcdPart, 0, wipe) }},
+		{"a sound store refuses", Available, func(s story) { refuse(stale(s, 2, 1), outdatedText); strike(s, branchPart, 0, twin) }},
 		{"a kill loses the mark of an answer", Behind, func(s story) { setBack(s, kill) }},
 		{"a wipe loses it", "", func(s story) { setBack(s, wipe) }},
 	} {
 		s := newStory()
 		test.tell(s)
-		if v := Judge(s.Record); len(v.Violations) > 0 {
-			t.Errorf("%s: the plain judge finds\n%s", test.lie, report(v))
-		}
-		s.Strict = true
 		if v := Judge(s.Record); test.breaks == "" && len(v.Violations) > 0 || test.breaks != "" && v.Broken()[test.breaks] == 0 {
 			t.Errorf("%s: want %q broken, got\n%s", test.lie, test.breaks, report(v))
 		}
@@ -152,6 +168,18 @@ func TestACopiedFolderIsCountedOnlyAfterItsReplay(t *testing.T) {
 		s.Exchanges, s.Trials = []*Exchange{answered(25, "c", none, test.counted, "b", none, first)}, nil
 		if v := Judge(s.Record); len(v.Violations) != test.broken || v.Broken()[Behind] != test.broken {
 			t.Errorf("want %+v, got\n%s", test, report(v))
+		}
+	}
+}
+
+func TestOtherContentsUnderAnOldNumberMustBeRefused(t *testing.T) {
+	for status, broken := range map[int]int{http.StatusPreconditionFailed: 0, 0: 0, http.StatusOK: 1, http.StatusConflict: 1} {
+		s := newStory()
+		s.Lives[1].Posts = append(s.Lives[1].Posts, Post{
+			Number: 1, Changed: true, Status: status, Epoch: "b", Seq: 2, Duplicate: true, Sent: at(4), Received: at(4.1),
+		})
+		if v := Judge(s.Record); len(v.Violations) != broken {
+			t.Errorf("status %d: got\n%s", status, report(v))
 		}
 	}
 }

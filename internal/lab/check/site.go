@@ -98,7 +98,7 @@ func (s *site) greet(ctx context.Context, process *launch.Branch, life *Life) (i
 		}
 		life.Base[p] = progress.Expected - 1
 	}
-	greeting := s.post(limited, process.URL, Post{Producer: greeter, Number: 1})
+	greeting := s.post(limited, process.URL, Post{Producer: greeter, Number: 1, Newest: true})
 	if greeting.Status != http.StatusOK {
 		s.stuck(ctx, fmt.Errorf("%s is ready but takes no batch: %+v", s.Name, greeting))
 		return 0, false

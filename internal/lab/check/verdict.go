@@ -56,6 +56,9 @@ func newVerdict(record *Record) *Verdict {
 		if x.Answer != nil {
 			v.Seen["selections"][x.selection()]++
 		}
+		if x.unverified() {
+			status = "unverified"
+		}
 		v.Seen["answers"][string(status)]++
 		if x.InCrowd && x.Question.Wait == 0 && x.Question.Plan != "tput" {
 			v.Seen["waits"][x.punctuality()]++
@@ -129,6 +132,8 @@ func (p Post) outcome() string {
 	switch {
 	case p.Status == 0:
 		return "unanswered"
+	case p.Changed:
+		return "changed"
 	case p.Expected > 0:
 		return "gaps"
 	case p.Epoch == "":

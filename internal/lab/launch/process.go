@@ -1,9 +1,11 @@
 package launch
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -64,6 +66,9 @@ func (p *Process) Start(extraArgs ...string) error {
 // WaitReady returns once the program serves requests, or has died.
 func (p *Process) WaitReady(ctx context.Context) error { return p.await(ctx, p.readyURL) }
 
+// ErrOutdated means that a coordinator has started, but will not be ready before 'treetop accept-roster'.
+var ErrOutdated = errors.New("has found that the fleet's store has gone back")
+
 // await returns once a GET of url succeeds, or the program has died.
 func (p *Process) await(ctx context.Context, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -73,8 +78,8 @@ func (p *Process) await(ctx context.Context, url string) error {
 		if !p.Running() {
 			return errors.Join(fmt.Errorf("%s is not running", p.name), p.Err())
 		}
-		if why == nil {
-			return nil
+		if why == nil || errors.Is(why, ErrOutdated) {
+			return why
 		}
 		if err := sleep(ctx, pause); err != nil {
 			return fmt.Errorf("%s is not ready (%v): %w\n%s", p.name, why, err, p.logTail())
@@ -93,6 +98,10 @@ func (p *Process) probe(ctx context.Context, url string) error {
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
+		problem, _ := io.ReadAll(resp.Body) // what came of it is only quoted
+		if bytes.Contains(problem, []byte(`"outdated: `)) {
+			return fmt.Errorf("%s %w: %s", p.name, ErrOutdated, problem)
+		}
 		return errors.New(resp.Status)
 	}
 	return nil
@@ -239,9 +248,20 @@ func (p *Process) SaveData(dir string) error {
 // RestoreData replaces the data folder with a copy of dir, as a disk that is
 // rolled back would. The program must not be running.
 func (p *Process) RestoreData(dir string) error {
+	if err := p.Wipe(); err != nil {
+		return err
+	}
+	return p.RestoreFolder(dir)
+}
+
+// RestoreFolder is RestoreData for a branch whose note is on another disk, and so survives.
+func (p *Process) RestoreFolder(dir string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err := p.wipe(); err != nil {
+	if p.alive() {
+		return fmt.Errorf("kill %s before replacing its data", p.name)
+	}
+	if err := os.RemoveAll(p.dir); err != nil {
 		return err
 	}
 	if err := copyFolder(p.dir, dir); err != nil {
