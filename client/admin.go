@@ -106,25 +106,6 @@ func (c *Client) AcceptLoss(ctx context.Context, branch, reason string) (*Accept
 	return decode[AcceptedLoss](c.postJSON(ctx, "/v1/branches/"+url.PathEscape(branch)+"/accept-loss", map[string]string{"reason": reason}))
 }
 
-// An AcceptedRoster is what is in force after AcceptRoster.
-type AcceptedRoster struct {
-	Version     int64 `json:"roster_version"`
-	Branches    int   `json:"branches"`
-	Revocations int   `json:"revocations"`
-}
-
-// AcceptRoster writes off a newer roster or revocations that a coordinator knows itself to lack,
-// so that it answers again with those that it has. It needs the right to administer.
-func (c *Client) AcceptRoster(ctx context.Context, reason string) (*AcceptedRoster, error) {
-	return decode[AcceptedRoster](c.postJSON(ctx, "/v1/roster/accept", map[string]string{"reason": reason}))
-}
-
-// AcceptDeadCoordinators declares dead every coordinator that does not reach etcd, so that no change waits for it.
-// One that is only cut off may then answer without later changes. It needs the right to administer.
-func (c *Client) AcceptDeadCoordinators(ctx context.Context, reason string) (*AcceptedRoster, error) {
-	return decode[AcceptedRoster](c.postJSON(ctx, "/v1/roster/accept", map[string]any{"reason": reason, "dead_coordinators": true}))
-}
-
 // Revoke bars a branch's certificate. It needs the right to administer.
 func (c *Client) Revoke(ctx context.Context, request RevocationRequest) (*Revocation, error) {
 	return decode[Revocation](c.postJSON(ctx, "/v1/revocations", request))

@@ -45,13 +45,14 @@ type History struct {
 
 // A Point is an ItemAnswer for one period, without its holders. It has snapshots of its own.
 type Point struct {
-	Status    Status              `json:"status"`
-	Since     time.Time           `json:"since"`
-	Until     time.Time           `json:"until"`
-	Lower     map[string]Count    `json:"lower"`
-	Totals    map[string]Count    `json:"totals,omitempty"`
-	Missing   []Missing           `json:"missing"`
-	Snapshots map[string]Snapshot `json:"snapshots,omitempty"`
+	Status     Status              `json:"status"`
+	Since      time.Time           `json:"since"`
+	Until      time.Time           `json:"until"`
+	Lower      map[string]Count    `json:"lower"`
+	Totals     map[string]Count    `json:"totals,omitempty"`
+	Missing    []Missing           `json:"missing"`
+	Unverified *Unverified         `json:"unverified,omitempty"`
+	Snapshots  map[string]Snapshot `json:"snapshots,omitempty"`
 	Coverage
 }
 

@@ -1,61 +1,112 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/roster"
 )
 
 func newAcceptRosterCommand() *cobra.Command {
 	server := serverFlags{patience: time.Minute}
 	var reason string
-	var dead bool
+	var dead, dryRun bool
 	cmd := &cobra.Command{
 		Use:   "accept-roster",
-		Short: "Write off a newer roster or revocations that are gone for good",
-		Long: `Write off a newer roster or revocations that are gone for good.
+		Short: "Go on after the fleet's store was lost or has gone back",
+		Long: `Go on after the fleet's store, fleet.db or etcd, was lost or has gone back.
 
-Branches remember the last roster and revocations that a coordinator showed them. A coordinator
-that lacks those, because its disk is old or empty, answers no question. The cure is to let it
-reach etcd, or to stop it, put back its newest fleet.db and start it.
+Branches and coordinators remember the last change that they saw. While the store lacks one,
+no question is answered. If you have a newer store or backup, put that back instead.
 
-If no copy is left, this command makes the roster and revocations that it has the fleet's.
-Then make the lost changes again: until you do, branches that were added are left out of
-exact answers, and certificates that were revoked are admitted.
+This command takes the newest roster, and all revocations and joins, that the store or any running
+coordinator has. So start every coordinator first. It says what is lost all the same, asks if it
+is run in a terminal, and writes that off. Then make the lost changes again: until you do, branches
+that were added are left out of exact answers, and certificates that were revoked are admitted.
 
-With --dead-coordinators it writes off coordinators instead: all that do not reach etcd now. One
-that was killed and will not come back on its folder otherwise keeps changes from being confirmed
-for 14 days, while too few branches are up. One that is only cut off could then miss a change.
-At a coordinator that has left etcd for good, it writes off all of the others.`,
-		Example: `  treetop accept-roster --reason "the disk died, and there is no backup"`,
-		Args:    cobra.NoArgs,
+It is also the last step in leaving etcd, or in moving to another etcd.`,
+		Example: `  treetop accept-roster --dry-run
+  treetop accept-roster --reason "the disk died, and there is no backup"`,
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c, err := server.connect()
 			if err != nil {
 				return err
 			}
 			defer c.Close()
-			if dead {
-				if _, err := c.AcceptDeadCoordinators(cmd.Context(), reason); err != nil {
-					return err
-				}
-				_, err = fmt.Fprintln(cmd.OutOrStdout(), "Changes no longer wait for the coordinators that gave no sign of life.")
+			if !dead {
+				return acceptRoster(cmd, c, reason, dryRun)
+			}
+			if _, err := c.AcceptDeadCoordinators(cmd.Context(), reason); err != nil {
 				return err
 			}
-			now, err := c.AcceptRoster(cmd.Context(), reason)
-			if err != nil {
-				return err
-			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Roster version %d is in force, with %d branches and %d revocations. Make the lost changes again.\n", now.Version, now.Branches, now.Revocations)
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), "The upgrade no longer waits for the coordinators that gave no sign of life.")
 			return err
 		},
 	}
 	cmd.Flags().StringVar(&reason, "reason", "", "`TEXT` for the log: why the newer state cannot be put back")
-	// This lets changes be confirmed without waiting 14 days for a dead coordinator's seat. It is off because a coordinator that is only cut off
-	// looks the same, and would go on answering without them. Give it when you know that it is gone for good. Nothing was measured (journal
-	// bug-199).
-	cmd.Flags().BoolVar(&dead, "dead-coordinators", false, "write off the coordinators that do not reach etcd, and no roster")
+	// This shows what would be lost, so that a person can look for a newer copy first. It is off because a terminal is asked anyway. Give it in a script (journal 301).
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only say what would be kept and written off")
+	// This lets an upgrade end without a coordinator of the last release that was killed. It is off because one that is only cut off
+	// looks the same, and would go on answering without later changes. Give it when you know that it is gone for good (journal 303).
+	cmd.Flags().BoolVar(&dead, "dead-coordinators", false, "in an upgrade, write off the coordinators of the last release that do not reach etcd")
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "dead-coordinators")
 	server.register(cmd, defaultCoordinator)
 	return cmd
+}
+
+func acceptRoster(cmd *cobra.Command, c *client.Client, reason string, dryRun bool) error {
+	plan, err := c.PreviewAcceptRoster(cmd.Context())
+	if err != nil {
+		return err
+	}
+	out, planned := cmd.OutOrStdout(), describeRecovery(plan)
+	if _, err := fmt.Fprint(out, planned); err != nil || dryRun {
+		return err
+	}
+	if in, ok := cmd.InOrStdin().(*os.File); ok && len(plan.WrittenOff) > 0 && term.IsTerminal(int(in.Fd())) {
+		var reply string
+		cmd.PrintErr("Write that off? [y/N] ")
+		if _, _ = fmt.Fscanln(in, &reply); !strings.HasPrefix(strings.ToLower(reply), "y") {
+			return errors.New("nothing was changed")
+		}
+	}
+	done, err := c.AcceptRoster(cmd.Context(), reason)
+	if err != nil {
+		return err
+	}
+	text := fmt.Sprintf("Roster version %d is in force.\n", done.Version)
+	if now := describeRecovery(done); now != planned {
+		text = "More came to light meanwhile.\n" + now + text
+	}
+	if len(done.WrittenOff) > 0 {
+		text += "Make the lost changes again: the audit log lists them.\n"
+	}
+	_, err = fmt.Fprint(out, text)
+	return err
+}
+
+func describeRecovery(r *client.AcceptedRoster) string {
+	source := "the fleet's store"
+	if r.FromCopy {
+		source = "a coordinator's copy"
+	}
+	lines := []string{fmt.Sprintf("Keep:      the roster from %s, with %d branches, and %d revocations", source, r.Branches, r.Revocations)}
+	for _, loss := range r.WrittenOff {
+		lines = append(lines, "Write off: "+loss)
+	}
+	if len(r.WrittenOff) == 0 {
+		lines = append(lines, "Write off: nothing that a connected branch or a running coordinator has seen")
+	}
+	if len(r.EndedInvitations) > 0 {
+		lines = append(lines, "End:       the open invitations of "+roster.SomeNames(r.EndedInvitations))
+	}
+	return strings.Join(lines, "\n") + "\n"
 }

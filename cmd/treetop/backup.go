@@ -71,45 +71,56 @@ So it does while other batches stand in for lost ones, until 'treetop accept-los
 }
 
 // saveBackup leaves a file as it was unless the new one is on disk, is sound, and has all that the old one has.
-func saveBackup(path string, write func(io.Writer) error) (*store.Archive, error) {
+func saveBackup(path string, write func(io.Writer) error) (fresh *store.Archive, err error) {
+	err = replaceChecked(path, write, func(folder *os.Root, tempName, name string) (err error) {
+		path := filepath.Join(folder.Name(), name)
+		if fresh, err = readBackup(folder, tempName); err != nil {
+			return fmt.Errorf("the new backup does not read back, so %s is unchanged: %w", path, err)
+		}
+		if err := mayReplace(folder, name, fresh); err != nil {
+			return fmt.Errorf("nothing was saved, in order to keep %s: %w; move it aside, or name another file", path, err)
+		}
+		return nil
+	})
+	return fresh, err
+}
+
+// replaceChecked writes and syncs a file under a temporary name, and gives it its own only if check agrees.
+func replaceChecked(path string, write func(io.Writer) error, check func(folder *os.Root, tempName, name string) error) error {
 	path, err := followLinks(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	folder, err := os.OpenRoot(filepath.Dir(path))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer folder.Close()
 	dir, err := folder.Open(".")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer dir.Close()
 	if !isAt(dir, folder.Name()) {
-		return nil, fmt.Errorf("%s has just been swapped for a link, so nothing was saved", folder.Name())
+		return fmt.Errorf("%s has just been swapped for a link, so nothing was saved", folder.Name())
 	}
 	name := filepath.Base(path)
 	tempName := name + "." + rand.Text()[:10] + ".tmp"
 	temp, err := folder.OpenFile(tempName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", folder.Name(), err)
+		return fmt.Errorf("%s: %w", folder.Name(), err)
 	}
 	defer folder.Remove(tempName)
 	if err := errors.Join(write(temp), temp.Sync(), temp.Close()); err != nil {
-		return nil, err
+		return err
 	}
-	fresh, err := readBackup(folder, tempName)
-	if err != nil {
-		return nil, fmt.Errorf("the new backup does not read back, so %s is unchanged: %w", path, err)
-	}
-	if err := mayReplace(folder, name, fresh); err != nil {
-		return nil, fmt.Errorf("nothing was saved, in order to keep %s: %w; move it aside, or name another file", path, err)
+	if err := check(folder, tempName, name); err != nil {
+		return err
 	}
 	if err := folder.Rename(tempName, name); err != nil {
-		return nil, err
+		return err
 	}
-	return fresh, dir.Sync()
+	return dir.Sync()
 }
 
 // followLinks returns the path, without links, of the file that a path leads to. That need not exist yet.

@@ -97,7 +97,7 @@ it over HTTP.`,
 	flags.StringVar(&config.StandingFile, "standing", "", "a `FILE` of questions to keep asking for Prometheus, one on each line, as in: hot by=requests&last=15m&k=10")
 	flags.DurationVar(&config.StandingEvery, "standing-every", coordinator.DefaultStandingEvery, "how often to ask each of them")
 	// With etcd several coordinators share the fleet's state, so questions go on while one is down. It is off because it is one more service to
-	// run. Turn it on for a second coordinator, or if the first may lose its disk. The gain in uptime was not measured (journal 31 and bug-100).
+	// run. Turn it on for a second coordinator, or if the first may lose its disk. The gain in uptime was not measured (journal 300).
 	flags.StringSliceVar(&config.Etcd, "etcd", nil, "the `URLS` of the etcd that several coordinators share")
 	flags.StringVar(&etcdFiles.TrustedCAFile, "etcd-ca", "", "the PEM `FILE` of the authority that vouches for etcd")
 	flags.StringVar(&etcdFiles.CertFile, "etcd-cert", "", "the PEM `FILE` of the certificate to show etcd")
@@ -123,6 +123,7 @@ it over HTTP.`,
 	flags.StringVar(&signIn.RedirectURL, "oidc-redirect-url", "", "the `URL` of /auth/callback as browsers see it, if a proxy stands between")
 	cmd.MarkFlagsRequiredTogether("oidc-issuer", "oidc-client-id", "oidc-allow")
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
+	cmd.AddCommand(newCoordinatorBackupCommand())
 	return cmd
 }
 

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,8 +46,8 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "the roster is not valid: %v", err)
 	}
-	// The branches may yet show a later roster, with which an edit that was confirmed meanwhile could not be merged.
-	if err := n.awaitEditable(r.Context(), questionPatience); err != nil {
+	// The branches may yet show a later roster, and putting that back would undo this edit.
+	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
 		return err
 	}
 	n.putting.RLock()
@@ -58,8 +57,6 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 	}
 	n.putting.RUnlock()
 	switch {
-	case errors.Is(err, roster.ErrOutdated):
-		return outdated(cmp.Or(n.ledger.Outdated(), err))
 	case errors.Is(err, roster.ErrStale):
 		return httpapi.Problemf(http.StatusPreconditionFailed, "%v; nothing was stored: take a new copy with 'treetop roster', and make the edit again", err)
 	case errors.Is(err, roster.ErrRemoves):
@@ -73,10 +70,7 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 		return n.unsaved(err)
 	}
 	n.recordRoster(change, n.http.Caller(r))
-	change.Unwitnessed, err = n.confirm(r.Context())
-	if err != nil {
-		return err
-	}
+	change.Unwitnessed = n.publish(r.Context())
 	return httpapi.WriteJSON(w, change)
 }
 
@@ -100,16 +94,6 @@ func (n *Node) recordRoster(change client.RosterChange, source string) {
 		"added", len(change.Added), "changed", len(change.Changed), "removed", change.Removed)
 }
 
-// unsaved explains a change that the store did not confirm. A write that timed out may still have happened.
-func (n *Node) unsaved(err error) error {
-	if errors.Is(err, roster.ErrApart) {
-		return httpapi.Laterf(http.StatusServiceUnavailable, "%v: send it to another, or %s", err, adviceApart)
-	}
-	n.log.Error("cannot store a change", "error", err)
-	return httpapi.Laterf(http.StatusServiceUnavailable,
-		"the fleet's store refused the change or did not confirm it in time, so it may or may not be stored: mend etcd or this coordinator's disk, and send it again")
-}
-
 func (n *Node) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 	var request struct {
 		Reason string `json:"reason"`
@@ -130,7 +114,11 @@ func (n *Node) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 		return httpapi.Problemf(http.StatusBadGateway, "%v; the branch may have acted all the same: see 'treetop branches'", err)
 	}
 	n.log.Warn("a loss of data is accepted", "branch", name, "by", n.http.Caller(r), "reason", request.Reason, "last_batches_lost", lost)
-	if err := n.saveAccepted(r.Context()); err != nil {
+	// The branch itself records the acceptance, so a store that fails only learns of it later.
+	if n.ledger.Unverified() == nil {
+		_ = n.ledger.Save(r.Context())
+	}
+	if err := n.saveAccepted(); err != nil {
 		n.log.Error("cannot save an accepted loss", "error", err)
 		return httpapi.Problemf(http.StatusInternalServerError,
 			"%s has accepted the loss, but this coordinator cannot save that: mend its disk, and if it restarts first, empty its folder views", name)
@@ -160,6 +148,10 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request) (err error) {
 	if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "%v", err)
 	}
+	// The certificate may have just joined at another coordinator.
+	if err := n.ledger.Refresh(r.Context()); err != nil {
+		return n.unsaved(err)
+	}
 	holder, err := n.holder(request)
 	switch {
 	case err != nil:
@@ -176,29 +168,16 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request) (err error) {
 		return n.unsaved(err)
 	}
 	n.log.Warn("a certificate is revoked", "serial", request.Serial, "branch", holder, "by", n.http.Caller(r), "reason", request.Reason)
-	revocation.Unwitnessed, err = n.confirmRevocation(r.Context(), request.Serial)
-	if err != nil {
-		return err
+	revocation.Unwitnessed = n.publish(r.Context())
+	// It is in force at once. But the branches may yet show a later state, and putting that back would lift it.
+	if revocation.Unwitnessed && n.fleet.AwaitsWitnesses() {
+		if _, err := n.confirm(r.Context()); err != nil {
+			return err
+		}
+		revocation.Unwitnessed = n.publish(r.Context())
 	}
 	revocation.Branch = cmp.Or(revocation.Branch, holder)
 	return httpapi.WriteJSON(w, revocation)
-}
-
-// confirmRevocation is confirm for a revocation, which is put in force even while the ledger is outdated, or may yet prove to be.
-// Such a ledger leaves no stamp. So without etcd, putting back a newer fleet.db would lift the revocation unnoticed.
-func (n *Node) confirmRevocation(ctx context.Context, serial string) (unwitnessed bool, err error) {
-	unwitnessed, err = n.confirm(ctx)
-	if unwitnessed && n.fleet.AwaitsWitnesses() {
-		if n.awaitReady(ctx, questionPatience) != nil {
-			return false, unconfirmed("this coordinator has only just started")
-		}
-		unwitnessed, err = n.confirm(ctx)
-	}
-	if unwitnessed && n.ledger.MayLose(serial) {
-		return false, httpapi.Laterf(http.StatusServiceUnavailable, "the certificate is barred here from now on, but that is not confirmed, since %v, and a newer fleet.db would lift it. "+
-			"Send it again once you have put that back, or run 'treetop accept-roster'", roster.ErrOutdated)
-	}
-	return unwitnessed && n.ledger.Outdated() == nil, err
 }
 
 // holder returns the name in the certificate that a request is about, or "" if that is not known.

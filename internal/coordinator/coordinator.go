@@ -82,10 +82,9 @@ type Node struct {
 	standing      []*standingQuestion
 	desk          *enrol.Desk
 	suspensions   suspensions
-	// doubts is the record of that name as it was at the start.
-	doubts []byte
-	// hadEtcd means that the folder has been used with etcd, where others may have stored changes since.
-	hadEtcd bool
+	// doubted means that fleet.db was new, a copy or stale at the start, in a fleet that is not new. recovered means that a person has since accepted the state.
+	doubted   bool
+	recovered atomic.Bool
 	// readingFile is held from reading the roster file until that is noted.
 	readingFile sync.Mutex
 	// tickets numbers the rosters that arrive over HTTP, and lastPut is the highest that was taken, changed or not.
@@ -104,21 +103,12 @@ type Node struct {
 	held atomic.Int64
 	// asking counts those that are past that.
 	asking atomic.Int64
-	// enforcing guards enforced, which has the rules as of the last enforceNews.
+	// enforcing guards enforced, which has the rules as of the last enforce.
 	enforcing sync.Mutex
 	enforced  roster.Rules
-	// reading lets one readSince run at a time, and lastRead is the last that succeeded.
-	reading  chan struct{}
-	lastRead atomic.Pointer[reading]
-	// readsFail means that a readFirst has failed, and retryReads has not succeeded since.
-	readsFail atomic.Bool
 	// accepting lets one saveAccepted run at a time, and accepted is the text that it last wrote.
 	accepting sync.Mutex
 	accepted  string
-	// heardSaved is the ledger's HeardChanges as of the last heardFile.
-	heardSaved int64
-	// putIn means that fleet.db was new or a copy at the start, or older than heardFile, as when it was moved away and back.
-	putIn bool
 }
 
 // Open locks the data folder and binds both addresses. It does not wait for etcd. Run must follow.
@@ -138,7 +128,7 @@ func Open(config Config) (_ *Node, err error) {
 	config.Hour = cmp.Or(config.Hour, time.Hour)
 	config.StandingEvery = cmp.Or(config.StandingEvery, DefaultStandingEvery)
 	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
-	n := &Node{config: config, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), loaded: make(chan struct{}), reading: make(chan struct{}, 1)}
+	n := &Node{config: config, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), loaded: make(chan struct{})}
 	defer func() {
 		if err != nil {
 			n.close()
@@ -158,7 +148,6 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.openLedger(); err != nil {
 		return nil, err
 	}
-	n.recallHeard()
 	if err := config.Identity.KeepStolenIn(filepath.Join(config.Dir, "stolen-authorities")); err != nil {
 		return nil, err
 	}
@@ -174,7 +163,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
-		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.answerApplication, Dialled: n.desk.Recognise, Share: config.LinkShare,
+		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.answerApplication, Share: config.LinkShare,
 		PortPackets: config.PortPackets, PortKbps: config.PortKbps, Memory: config.Memory, MayBeOld: n.mayBeOld,
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
@@ -183,7 +172,7 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.engine, err = engine.New(engine.Config{
-		Fleet: n.fleet, Dir: config.Dir, Shared: n.shared, Secret: secret, Counters: config.Counters, Hour: config.Hour, Plan: config.Plan, Alpha: config.Alpha,
+		Fleet: n.fleet, Dir: config.Dir, Shared: n.updateShared(), Secret: secret, Counters: config.Counters, Hour: config.Hour, Plan: config.Plan, Alpha: config.Alpha,
 		Memory: config.Memory, LimitMemory: config.LimitMemory, Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {
@@ -201,20 +190,18 @@ func (n *Node) openLedger() (err error) {
 	if err := os.MkdirAll(n.config.Dir, 0o700); err != nil {
 		return fmt.Errorf("--data: %w", err)
 	}
-	n.local, err = roster.OpenBolt(filepath.Join(n.config.Dir, roster.BoltFile))
+	n.local, err = roster.OpenFile(filepath.Join(n.config.Dir, roster.FileName), n.log)
 	if err != nil {
 		return err
 	}
-	roster.LogTo(n.local, n.log)
-	records, err := n.local.Load(context.Background())
+	records, err := n.local.Read(context.Background(), roster.DoubtsKey, roster.FleetKey)
 	if err != nil {
 		return err
 	}
-	n.doubts = records[roster.DoubtsKey]
-	n.hadEtcd = records[roster.MergedKey] != nil
+	n.doubted = len(records[roster.DoubtsKey]) > 0 && (records[roster.FleetKey] != nil || !fleet.MayBeNew(n.config.Identity))
 	// Another fleet's marks would put every branch of the same name in debt.
-	fleetID := fmt.Sprintf("%016x", n.config.Identity.Secret().ID([]byte("\x00fleet")).Hi)
-	err = n.local.Update(context.Background(), []string{"fleet"}, func(_ string, old []byte) ([]byte, error) {
+	fleetID := n.fleetID()
+	err = roster.Update(context.Background(), n.local, roster.FleetKey, func(old []byte) ([]byte, error) {
 		if old != nil && string(old) != fleetID {
 			return nil, fmt.Errorf("%s belongs to another fleet: give this coordinator its own --data", n.config.Dir)
 		}
@@ -227,25 +214,44 @@ func (n *Node) openLedger() (err error) {
 		n.ledger = roster.NewLedger(n.local, n.log)
 		return nil
 	}
-	n.shared, err = roster.OpenEtcd(n.config.Etcd, "treetop/"+fleetID+"/", n.config.EtcdTLS)
+	n.shared, err = roster.OpenEtcd(n.config.Etcd, "treetop/"+fleetID+"/", n.config.EtcdTLS, n.log)
 	if err != nil {
 		return err
 	}
 	n.ledger = roster.NewLedger(n.shared, n.log)
-	n.ledger.KeepCopy(n.local)
+	n.ledger.KeepCopy(n.local, n.setRosterAside)
 	return nil
+}
+
+func (n *Node) fleetID() string {
+	return fmt.Sprintf("%016x", n.config.Identity.Secret().ID([]byte("\x00fleet")).Hi)
+}
+
+// updateShared returns the engine's access to etcd, or nil.
+func (n *Node) updateShared() func(context.Context, string, func([]byte) ([]byte, error)) error {
+	if n.shared == nil {
+		return nil
+	}
+	return func(ctx context.Context, key string, change func([]byte) ([]byte, error)) error {
+		return roster.Update(ctx, n.shared, key, change)
+	}
 }
 
 func (n *Node) registerMetrics() {
 	httpapi.ExportExpiry(n.config.Registry, "link", n.config.Identity.NotAfter)
 	promauto.With(n.config.Registry).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "treetop_ledger_up", Help: "1 if the last writes of the fleet's state, to etcd and the data folder, succeeded, and that state is not known to be out of date.",
+		Name: "treetop_ledger_up", Help: "1 if the last reads and writes of the fleet's state, in etcd and the data folder, succeeded, and that state is not known to be out of date.",
 	}, func() float64 {
-		if n.caughtUp.Load() && n.ledger.Trouble() == nil && n.ledger.Outdated() == nil && !n.ledger.IsApart() {
+		if n.caughtUp.Load() && n.ledger.Trouble() == nil && n.ledger.Outdated() == nil {
 			return 1
 		}
 		return 0
 	})
+	if etcd, ok := n.shared.(interface{ Trouble() error }); ok {
+		promauto.With(n.config.Registry).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "treetop_etcd_compacted", Help: "1 unless etcd's history is growing because nothing compacts it.",
+		}, func() float64 { return oneIf(etcd.Trouble() == nil) })
+	}
 }
 
 // close frees all that Open has acquired, also if Open failed halfway.
@@ -301,19 +307,15 @@ func (n *Node) catchUp(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case err == nil && n.ledger.Roster().Version == 0:
+		case err == nil && n.ledger.Roster().Version == 0 && n.ledger.Outdated() == nil:
 			return errors.New("no roster is stored yet: give one with --roster")
 		case err == nil:
-			if n.ledger.IsApart() {
-				n.log.Warn("other coordinators may be running, so this one answers only while most branches vouch for its roster: " + adviceApart)
-			}
-			n.recallDoubts()
 			n.foundOpen.Store(n.hasOpenInvitations())
 			n.caughtUp.Store(true)
 			return nil
-		case errors.Is(err, roster.ErrChangedApart):
-			return fmt.Errorf("%w. To keep etcd's, move %s away. To keep its own, start without --etcd, take a copy with 'treetop roster' "+
-				"(or, if that is refused, take its --roster file), store that at a coordinator that has etcd, and start again", err, filepath.Join(n.config.Dir, roster.BoltFile))
+		case errors.Is(err, roster.ErrOtherHistory):
+			return fmt.Errorf("%w. To keep etcd's, move %s away. To keep the folder's, stop the other coordinators, empty their folders, "+
+				"run 'etcdctl del --prefix treetop/%s/', and start this one first", err, filepath.Join(n.config.Dir, roster.FileName), n.fleetID())
 		case n.shared == nil:
 			return err
 		}
@@ -326,30 +328,10 @@ func (n *Node) catchUp(ctx context.Context) error {
 }
 
 func (n *Node) load(ctx context.Context) error {
-	if n.shared != nil && (len(n.doubts) > 0 || n.hadEtcd) {
-		if err := n.ledger.Begin(ctx); err != nil {
-			return err
-		}
-	}
 	if err := n.ledger.Load(ctx); err != nil {
 		return err
 	}
-	if err := n.ledger.ResumeSeat(ctx); err != nil {
-		return err
-	}
-	// An outdated roster must not be edited. A first one is stored all the same, and catchUp holds the doubts against that.
-	if n.ledger.Roster().Version > 0 {
-		n.recallDoubts()
-	}
-	if err := n.applyRosterFile(ctx, 0, nil); err != nil || n.ledger.Roster().Version == 0 {
-		return err
-	}
-	if len(n.doubts) > 0 {
-		if err := n.ledger.DoubtNotes(ctx); err != nil {
-			return err
-		}
-	}
-	return n.ledger.TakeSeat(ctx)
+	return n.applyRosterFile(ctx, 0, nil)
 }
 
 func (n *Node) work(ctx context.Context) error {
@@ -361,15 +343,11 @@ func (n *Node) work(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error {
-		n.followDoubts(saving)
+		n.clearDoubts(ctx)
 		return nil
 	})
 	group.Go(func() error {
 		n.followRosterFile(saving)
-		return nil
-	})
-	group.Go(func() error {
-		n.retryReads(ctx)
 		return nil
 	})
 	group.Go(func() error {
@@ -379,9 +357,6 @@ func (n *Node) work(ctx context.Context) error {
 	group.Go(func() error {
 		// The branches connect meanwhile.
 		if err := n.dropVoidViews(); err != nil {
-			return err
-		}
-		if err := n.dropRevokedViews(ctx); err != nil {
 			return err
 		}
 		group.Go(func() error {

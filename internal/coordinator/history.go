@@ -46,7 +46,7 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 
 	history := client.History{Status: client.Exact, Key: q.Key, Period: name, Points: make([]client.Point, count)}
 	err := n.itemInPeriods(r.Context(), q, period.hours*n.hourSeconds(), int64(count), func(i int64, a *client.ItemAnswer) {
-		history.Points[i] = client.Point{Status: a.Status, Since: *a.Since, Until: *a.Until, Lower: a.Lower, Totals: a.Totals, Missing: a.Missing, Coverage: a.Coverage}
+		history.Points[i] = client.Point{Status: a.Status, Since: *a.Since, Until: *a.Until, Lower: a.Lower, Totals: a.Totals, Missing: a.Missing, Unverified: a.Unverified, Coverage: a.Coverage}
 		if withSnapshots {
 			history.Points[i].Snapshots = a.Snapshots
 		}

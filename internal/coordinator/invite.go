@@ -40,15 +40,12 @@ func (n *Node) invite(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	if err := n.awaitWitnessed(r.Context(), catchUpPatience); err != nil {
-		return err
-	}
-	withdraws := n.ledger.Invitation(request.Branch).Open()
+	before := n.rules()
 	invitation, err := n.desk.Invite(r.Context(), request.Branch, time.Now().Add(life).UTC())
 	if err != nil {
 		return n.unsaved(err)
 	}
-	if withdraws {
+	if n.rules() != before {
 		n.publish(r.Context())
 	}
 	made := n.describeInvitation(request.Branch)
@@ -67,7 +64,7 @@ func (n *Node) serveInvitations(w http.ResponseWriter, _ *http.Request) error {
 
 func (n *Node) hasOpenInvitations() bool {
 	for _, in := range n.ledger.Invitations() {
-		if in.Open() {
+		if in.OpenAt(time.Now()) {
 			return true
 		}
 	}

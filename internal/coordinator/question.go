@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"iter"
 	"net/http"
 	"slices"
 	"strings"
@@ -114,9 +115,9 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 		return nil, err
 	}
 	n.suspensions.look(n.config.Uptime, n.engine.Outdate)
-	answer, err := vouched(ctx, n, q.Question, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
+	answer, doubt, err := verified(ctx, n, q.Question, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
 		return n.engine.Top(ctx, sent, q.plan)
-	}, func(a *engine.Answer) bool { return n.areAllBehind(a.Missing) })
+	}, func(a *engine.Answer) iter.Seq[string] { return notMissing(a.Snapshots(), a.Missing) })
 	if err != nil {
 		return nil, explain(q.afterHolding(err))
 	}
@@ -130,6 +131,10 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
 	answer.Coverage = n.coverage(q.Selection, q.Also.With(q.Selection.Counter), covered)
 	addRatios(answer.Answer)
+	if answer.Unsaved != nil && doubt == nil {
+		doubt = &client.Unverified{Since: asked.UTC(), Reason: "this coordinator cannot save what it has counted"}
+	}
+	markUnverified(answer.Answer, doubt)
 	answer.Sources = map[string][]client.Source{}
 	for _, label := range q.sources {
 		answer.Sources[label] = sources(answer.Roster, label, covered, absent(answer.Missing))
@@ -165,7 +170,7 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
 		return nil, err
 	}
-	found, err := vouched(ctx, n, q.Question, n.engine.Item, func(a answer.Lookup) bool { return n.areAllBehind(a.Missing) })
+	found, doubt, err := verified(ctx, n, q.Question, n.engine.Item, func(a answer.Lookup) iter.Seq[string] { return notMissing(a.Named, a.Missing) })
 	if err != nil {
 		return nil, q.afterHolding(err)
 	}
@@ -178,6 +183,9 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
 	answer.Coverage = n.coverage(q.Selection, everyCounter, covered)
 	answer.HitRatio, answer.ByteHitRatio = ratios(answer.Lower, answer.Coverage)
+	if doubt != nil {
+		answer.Status, answer.Unverified, answer.Totals = client.Incomplete, doubt, nil
+	}
 	return answer, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -54,7 +55,7 @@ func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 		askedAt = n.ledger.Roster().Version
 	}
 	// Nobody sends a signal again, so this outlasts the longest wait for branches.
-	if err := n.awaitEditable(ctx, time.Minute); err != nil {
+	if err := n.awaitReady(ctx, time.Minute); err != nil {
 		return err
 	}
 	return n.applyRosterFile(ctx, askedAt, earlier)
@@ -76,14 +77,11 @@ func (n *Node) readRosterFile() (_ *roster.Roster, from int64, _ error) {
 
 // loadRosterFile returns the file with what was last noted of it.
 func (n *Node) loadRosterFile(ctx context.Context) (file roster.File, err error) {
-	records, err := n.local.Load(ctx)
+	records, err := n.local.Read(ctx, roster.FileNoteKey)
 	if err != nil {
 		return file, err
 	}
-	switch last := records[roster.FileNoteKey]; len(last) {
-	case sha256.Size:
-		file.Last, file.Matched = binary.LittleEndian.Uint64(last), roster.NotNoted
-	case sha256.Size + 8:
+	if last := records[roster.FileNoteKey]; len(last) == sha256.Size+8 {
 		file.Last, file.Matched = binary.LittleEndian.Uint64(last), int64(binary.LittleEndian.Uint64(last[sha256.Size:]))
 	}
 	file.Roster, file.From, err = n.readRosterFile()
@@ -104,9 +102,6 @@ func (n *Node) applyRosterFile(ctx context.Context, askedAt int64, earlier *puts
 	}
 	asked := askedAt != 0
 	file.Asked, file.AskedAt = asked, askedAt
-	if file.Last != 0 && n.shared == nil && n.ledger.Roster().Version == 0 {
-		return fmt.Errorf("%s was last used with etcd, by a build that kept no copy of the fleet's state: start once with --etcd", n.config.Dir)
-	}
 	change, err := n.applyUnlessPut(ctx, file, earlier)
 	matched := int64(0)
 	if before.Digest() == file.Roster.Digest() {
@@ -116,16 +111,13 @@ func (n *Node) applyRosterFile(ctx context.Context, askedAt int64, earlier *puts
 	case err == nil:
 		matched = change.Version
 		n.recordRoster(change, n.config.RosterFile)
-		if asked {
-			_, _ = n.confirm(ctx) // it logs a failure, and a signal has no other reply
-		} else {
-			n.publish(ctx)
-		}
+		n.fleet.Enforce()
+		n.fleet.Publish(ctx)
 	case errors.Is(err, roster.ErrSentMeanwhile):
 		// Otherwise the next start would take the file for an edit of the version in force.
 		n.noteRosterFile(ctx, file.Roster, matched)
 		return err
-	case !asked && errors.Is(err, roster.ErrApart):
+	case !asked && (errors.Is(err, roster.ErrOutdated) || errors.Is(err, roster.ErrUpgrading)):
 		if stored.Digest() != file.Roster.Digest() {
 			n.log.Warn("the stored roster differs from the file and stays in force", "file", n.config.RosterFile, "roster_version", stored.Version, "why", err)
 		}
@@ -133,7 +125,7 @@ func (n *Node) applyRosterFile(ctx context.Context, askedAt int64, earlier *puts
 		return nil
 	case asked && errors.Is(err, roster.ErrStale):
 		return fmt.Errorf("%w: take a new copy with 'treetop roster', or delete the file's version line to apply it as it stands", err)
-	case asked || !errors.Is(err, roster.ErrNotEdited) && !errors.Is(err, roster.ErrMayUndo) && !errors.Is(err, roster.ErrStale) && !errors.Is(err, roster.ErrOutdated):
+	case asked || !errors.Is(err, roster.ErrNotEdited) && !errors.Is(err, roster.ErrMayUndo) && !errors.Is(err, roster.ErrStale):
 		return err
 	case stored.Digest() != file.Roster.Digest():
 		n.log.Warn("the stored roster differs from the file and stays in force; send SIGHUP to apply the file",
@@ -160,7 +152,7 @@ func (n *Node) applyUnlessPut(ctx context.Context, file roster.File, earlier *pu
 func (n *Node) noteRosterFile(ctx context.Context, file *roster.Roster, matched int64) {
 	hash := sha256.Sum256(file.CSV())
 	note := binary.LittleEndian.AppendUint64(hash[:], uint64(matched))
-	_ = n.local.Update(ctx, []string{roster.FileNoteKey}, func(string, []byte) ([]byte, error) { return note, nil })
+	_ = roster.Update(ctx, n.local, roster.FileNoteKey, func([]byte) ([]byte, error) { return note, nil })
 }
 
 // followRosterFile notes each new version that the file matches, as when another coordinator has applied the same
@@ -191,4 +183,11 @@ func (n *Node) matchRosterFile(ctx context.Context, stored *roster.Roster) {
 	if err == nil && file.Roster.Digest() == id && file.Matched < stored.Version && (file.Last == id || n.ledger.FromFile(stored)) {
 		n.noteRosterFile(ctx, file.Roster, stored.Version)
 	}
+}
+
+// setRosterAside saves a roster that only this coordinator's copy has, since 'treetop accept-roster' was run without it.
+func (n *Node) setRosterAside(lost *roster.Roster) {
+	path := filepath.Join(n.config.Dir, fmt.Sprintf("roster-written-off-%d.csv", lost.Version))
+	err := roster.ReplaceFile(path, lost.CSV())
+	n.log.Warn("this coordinator's copy has a roster that was written off while it was away; 'treetop roster FILE' puts it in force again", "file", path, "error", err)
 }

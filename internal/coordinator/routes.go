@@ -36,7 +36,7 @@ func (n *Node) addRoutes() {
 	s.Handle("GET /v1/item", httpapi.Ask, n.attended(n.serveItem))
 	s.Handle("GET /v1/history", httpapi.Ask, n.attended(n.serveHistory))
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
-	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.current(n.serveStandingAnswer)))
+	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.plain(n.serveStandingAnswer)))
 	s.Handle("GET /metrics/standing", httpapi.Ask, n.attended(n.standingMetrics()))
 	s.Handle("GET /v1/fleet", httpapi.Ask, n.plain(n.listing(n.serveFleet)))
 	s.Handle("GET /v1/branches", httpapi.Ask, n.plain(n.listing(n.serveBranches)))
@@ -44,6 +44,8 @@ func (n *Node) addRoutes() {
 	s.Handle("GET /v1/roster", httpapi.Ask, n.current(n.listing(n.serveRoster)))
 
 	s.Handle("PUT /v1/roster", httpapi.Admin, httpapi.FewAtOnce(n.changeRoster))
+	s.Handle("GET /v1/fleet/backup", httpapi.Admin, n.current(n.serveBackup))
+	s.Handle("GET /v1/roster/accept", httpapi.Admin, n.plain(n.acceptRoster))
 	s.Handle("POST /v1/roster/accept", httpapi.Admin, n.plain(n.acceptRoster))
 	s.Handle("POST /v1/branches/{name}/accept-loss", httpapi.Admin, n.plain(n.acceptLoss))
 	s.Handle("GET /v1/invitations", httpapi.Admin, n.current(n.serveInvitations))
@@ -109,12 +111,6 @@ func (n *Node) awaited() <-chan struct{} {
 			return done
 		}
 	}
-	// An outdated coordinator says so at once, and takes what mends it.
-	if n.fleet.AwaitsLateWitnesses() && n.ledger.Outdated() == nil {
-		soon := make(chan struct{})
-		time.AfterFunc(checkEvery, func() { close(soon) })
-		return soon
-	}
 	return nil
 }
 
@@ -139,12 +135,12 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 	if err := n.awaitReady(r.Context(), probePatience); err != nil {
 		return err
 	}
-	// If the store lacks the newer state too, the cure is to start the coordinator that has it, or to tell this
-	// one that it is gone. A failing probe would hold up the first in a rolling restart, and hide this one from the second.
-	if err := n.ledger.Outdated(); err != nil && n.ledger.CutOff() {
+	if err := n.ledger.Outdated(); err != nil {
 		return outdated(err)
-	} else if err != nil {
-		return httpapi.WriteJSON(w, map[string]string{"status": "outdated"})
+	}
+	// It still takes questions. If etcd is down for all coordinators, a failing probe would hide every one of them.
+	if doubt := n.ledger.Unverified(); doubt != nil {
+		return httpapi.WriteJSON(w, map[string]any{"status": "unverified", "unverified": doubt})
 	}
 	return httpapi.WriteJSON(w, map[string]string{"status": "ready"})
 }

@@ -218,6 +218,10 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 	if i < 0 {
 		return httpapi.Problemf(http.StatusNotFound, "this coordinator has no standing question %q: add it to the file that --standing names", name)
 	}
+	doubt, err := n.confirm(r.Context())
+	if err != nil {
+		return err
+	}
 	state := n.stateOf(n.standing[i])
 	switch {
 	case state.answer == nil && state.failure != nil:
@@ -231,5 +235,6 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 	aged := *state.answer
 	aged.Answer = new(*state.answer.Answer)
 	aged.AgeSeconds = n.ageSeconds(state)
+	markUnverified(aged.Answer, doubt)
 	return httpapi.AppendJSON(w, aged.AppendJSON)
 }

@@ -133,7 +133,9 @@ func (s *State) takeJoinsAndRevocations(other *State, now time.Time) (changed bo
 }
 
 // WroteOff reports whether a recovery has written off changes that a copy has, as when its coordinator was down.
-func (s *State) WroteOff(c *State) bool { return s.Knows(c.Evidence()) && !s.descendsFrom(c.Evidence()) }
+func (s *State) WroteOff(c *State) bool {
+	return s.Knows(c.Evidence()) && !s.descendsFrom(c.Evidence())
+}
 
 // Salvage returns s with the revocations and joins of a copy that it has written off, or s itself if it has them all.
 // The roster stays, since a person has accepted it.

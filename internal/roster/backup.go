@@ -1,8 +1,6 @@
 package roster
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -13,14 +11,11 @@ import (
 // FleetKey, in a fleet.db, names the fleet that it belongs to.
 const FleetKey = "fleet"
 
-// Backup returns a fleet.db with every change that was confirmed before the call, and the marks of every exact answer.
-func (l *Ledger) Backup(ctx context.Context, fleet string) ([]byte, error) {
-	if err := cmp.Or(l.Refresh(ctx), l.Outdated()); err != nil {
-		return nil, err
-	}
+// Backup returns a fleet.db with all that the ledger has.
+func (l *Ledger) Backup(fleet string) []byte {
 	all := l.snapshot()
 	all[FleetKey] = []byte(fleet)
-	return encodeFile(all), nil
+	return encodeFile(all)
 }
 
 // A Backup is a fleet.db that has been read and found sound.

@@ -8,7 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"iter"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -62,7 +62,13 @@ func (l *Ledger) startRead() *reading {
 }
 
 // Refresh returns nil once the ledger has all that the store had at the call.
-func (l *Ledger) Refresh(ctx context.Context) error { return l.startRead().wait(ctx) }
+func (l *Ledger) Refresh(ctx context.Context) error {
+	// Nobody else writes to a lone coordinator's store.
+	if l.copy == nil {
+		return nil
+	}
+	return l.startRead().wait(ctx)
+}
 
 func (r *reading) wait(ctx context.Context) error {
 	select {
@@ -98,9 +104,6 @@ func (l *Ledger) Begin(ctx context.Context) *Footing {
 	return f
 }
 
-// WentAhead reports whether the question began before the store had been read. Its snapshots may then have been held against older marks than the store's.
-func (f *Footing) WentAhead() bool { return f.late != nil }
-
 // Confirm returns nil if the roster and revocations that the question began with had every change
 // that was confirmed before it arrived. Otherwise it says why that is not known. The error is ErrOutdated.
 func (f *Footing) Confirm(ctx context.Context) (*client.Unverified, error) {
@@ -132,11 +135,21 @@ func (l *Ledger) awaitRead(ctx context.Context, r *reading) *client.Unverified {
 }
 
 // Verify is Confirm for a question whose rounds have ended. It also has the marks that they raised stored.
-func (f *Footing) Verify(ctx context.Context) (*client.Unverified, error) {
+// counted yields the branches whose fresh snapshots are in the answer.
+func (f *Footing) Verify(ctx context.Context, counted iter.Seq[string]) (*client.Unverified, error) {
 	l := f.ledger
 	doubt, err := f.Confirm(ctx)
 	if doubt != nil || err != nil {
 		return doubt, err
+	}
+	// The snapshots of a question that went ahead were held against older marks than the store's.
+	// Both are merged by now, and a mark that is left with one tip has met no other history.
+	if f.late != nil {
+		for branch := range counted {
+			if len(l.Mark(branch).Tips) > 1 {
+				return &client.Unverified{Since: f.arrived.UTC(), Reason: "this coordinator read too late how far " + branch + " had got: ask again"}, nil
+			}
+		}
 	}
 	if l.marks.changes.Load() != l.saved.Load() {
 		doubt = l.writes.await(ctx, l.Save)
@@ -148,7 +161,9 @@ func (f *Footing) Verify(ctx context.Context) (*client.Unverified, error) {
 }
 
 // Unverified says why an answer that was given now would be unverified, or is nil.
-func (l *Ledger) Unverified() *client.Unverified { return cmp.Or(l.reads.trouble(), l.writes.trouble()) }
+func (l *Ledger) Unverified() *client.Unverified {
+	return cmp.Or(l.reads.trouble(), l.writes.trouble())
+}
 
 // Trouble returns nil if the last reads and writes of the store and the copy have succeeded.
 func (l *Ledger) Trouble() error {

@@ -30,8 +30,8 @@ const (
 )
 
 type etcdStore struct {
-	client *etcd.Client
-	prefix string
+	client    *etcd.Client
+	prefix    string
 	compactor *compactor
 }
 

@@ -115,7 +115,7 @@ func (l *Ledger) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() {
 		for await(ctx, l.readDue, readEvery) {
-			_ = l.Refresh(ctx) // l.reads has the failure
+			_ = l.startRead().wait(ctx) // l.reads has the failure
 		}
 	})
 	running.Go(func() { l.hints.exchange(ctx, l.store) })
@@ -192,7 +192,9 @@ func (l *Ledger) Revocations() []client.Revocation {
 }
 
 // Invitation returns a branch's latest invitation, or the zero value if it never had one.
-func (l *Ledger) Invitation(branch string) fleetstate.Invitation { return l.state().Invitations[branch] }
+func (l *Ledger) Invitation(branch string) fleetstate.Invitation {
+	return l.state().Invitations[branch]
+}
 
 // Invitations returns each branch's latest invitation. The caller must not change the map.
 func (l *Ledger) Invitations() map[string]fleetstate.Invitation { return l.state().Invitations }

@@ -1,0 +1,70 @@
+package coordinator
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/roster"
+)
+
+func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
+	var request struct {
+		Reason           string `json:"reason"`
+		DeadCoordinators bool   `json:"dead_coordinators"`
+	}
+	if err := readJSON(r, &request); err != nil {
+		return err
+	}
+	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
+		return err
+	}
+	dryRun := r.Method != http.MethodPost
+	if request.DeadCoordinators && !dryRun {
+		return n.acceptDeaths(w, r, request.Reason)
+	}
+	report, err := n.ledger.Recover(r.Context(), n.config.Identity.StolenAuthorities(), dryRun)
+	if err != nil {
+		return n.unsaved(err)
+	}
+	if !dryRun {
+		n.log.Warn("an administrator has accepted the fleet's state as it is", "by", n.http.Caller(r), "reason", request.Reason,
+			"roster_version", report.Version, "written_off", report.WrittenOff, "ended_invitations", report.EndedInvitations)
+		n.recovered.Store(true)
+		n.publish(r.Context())
+	}
+	return httpapi.WriteJSON(w, report)
+}
+
+// acceptDeaths ends an upgrade that is waiting for coordinators which give no sign of life.
+func (n *Node) acceptDeaths(w http.ResponseWriter, r *http.Request, reason string) error {
+	ended, err := n.ledger.EndSeats(r.Context())
+	if err != nil {
+		return n.unsaved(err)
+	}
+	n.log.Warn("an administrator has declared the silent coordinators dead", "by", n.http.Caller(r), "reason", reason, "seats", ended)
+	now := n.ledger.Roster()
+	return httpapi.WriteJSON(w, client.AcceptedRoster{Version: now.Version, Branches: len(now.Entries), Revocations: len(n.ledger.Revocations())})
+}
+
+// unsaved explains why the ledger has not confirmed a change. A write that timed out may still have happened.
+func (n *Node) unsaved(err error) error {
+	switch {
+	case errors.Is(err, roster.ErrOutdated):
+		return outdated(err)
+	case errors.Is(err, roster.ErrUpgrading):
+		return httpapi.Laterf(http.StatusServiceUnavailable, "%v", err)
+	case errors.Is(err, roster.ErrNothingToAccept):
+		return httpapi.Problemf(http.StatusConflict, "%v", err)
+	}
+	n.log.Error("cannot store a change", "error", err)
+	return httpapi.Laterf(http.StatusServiceUnavailable,
+		"the fleet's store refused the change or did not confirm it in time, so it may or may not be stored: mend etcd or this coordinator's disk, and send it again")
+}
+
+func (n *Node) serveBackup(w http.ResponseWriter, _ *http.Request) error {
+	w.Header().Set("Content-Type", "application/octet-stream")
+	_, err := w.Write(n.ledger.Backup(n.fleetID()))
+	return err
+}
