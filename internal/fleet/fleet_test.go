@@ -58,7 +58,7 @@ func newRig(t testing.TB, branches int) *rig {
 // openRig has no roster yet, and does not run.
 func openRig(t testing.TB) *rig {
 	authority, log := must(pki.Init(t.TempDir())), slog.New(slog.DiscardHandler)
-	identity, store := must(pki.Load(authority.Path(pki.Coordinator))), must(roster.OpenBolt(filepath.Join(t.TempDir(), "db")))
+	identity, store := must(pki.Load(authority.Path(pki.Coordinator))), must(roster.OpenFile(filepath.Join(t.TempDir(), "db"), log))
 	t.Cleanup(func() { must(0, store.Close()) })
 	hello := wire.NewHello("", identity.Secret(), item.DefaultCounters(), time.Hour, 0)
 	return &rig{must(New(Config{Addr: "127.0.0.1:0", Identity: identity, Ledger: roster.NewLedger(store, log), Hello: hello, Logger: log})), t, authority}
@@ -69,6 +69,7 @@ func (r *rig) run(branches int) {
 	for i := range branches {
 		text += fmt.Sprintf("b%04d,100000,r%02d\n", i, i%48)
 	}
+	must(0, r.ledger.Load(r.t.Context()))
 	must(r.ledger.SetRoster(r.t.Context(), must(roster.Parse([]byte(text))), client.RosterEdit{}))
 	done := make(chan error)
 	go func() { done <- r.Run(r.t.Context()) }()

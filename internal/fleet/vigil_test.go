@@ -11,15 +11,16 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
-// Bug 585. The test runs itself as a second process, and pauses that for longer than the wait.
+// The test runs itself as a second process, and pauses that for longer than the wait.
 func TestAPauseDoesNotUseUpTheWaitForWitnesses(t *testing.T) {
 	const role = "TREETOP_TEST_PAUSED"
 	if os.Getenv(role) != "" {
 		r := openRig(t)
 		r.config.MayBeOld = func() bool { return true }
-		r.known.Store(first, true)
 		r.run(1)
 		r.connect(first, 1, r.config.Hello)
 		fmt.Println("waiting")
@@ -31,6 +32,7 @@ func TestAPauseDoesNotUseUpTheWaitForWitnesses(t *testing.T) {
 		}
 		return
 	}
+	tier.Slow(t)
 	t.Parallel()
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	child.Env = append(os.Environ(), role+"=1")

@@ -95,10 +95,3 @@ func (j *judge) heardWitness(e *Edit, x *Exchange) bool {
 		return f.Part == branchPart && slices.Contains([]Kind{wipe, rollBack, restore, twin}, f.Kind) && f.overlaps(e.Sent, x.Received)
 	})
 }
-
-// droppedViews reports whether a coordinator may have dropped its saved views between two answers,
-// as it does at its first start after a roster was accepted.
-func (j *judge) droppedViews(earlier, later *Exchange) bool {
-	restarted := j.troubled(node{coordinatorPart, later.Coordinator}, earlier.Sent, later.Received, kill, wrongClock)
-	return restarted && slices.ContainsFunc(j.Edits, func(e *Edit) bool { return e.Accepted && e.Sent.Before(later.Received) })
-}

@@ -170,8 +170,8 @@ func (j *judge) memory(branch int, readings []*reading) {
 		}
 		for _, w := range slices.Backward(witnesses) {
 			if w.Coordinator == x.Coordinator && w.Question.By == x.Question.By && w.Received.Add(2*markDelay).Before(x.oldest()) {
-				// An accepted loss voids the branch's earlier reports, and an accepted roster all that were saved.
-				void := j.troubled(node{branchPart, branch}, w.oldest(), x.Received, acceptLoss) || j.droppedViews(w.Exchange, x)
+				// An accepted loss voids the branch's earlier reports.
+				void := j.troubled(node{branchPart, branch}, w.oldest(), x.Received, acceptLoss)
 				if _, bounded := x.Answer.Snapshots[name]; !void && !j.troubled(node{coordinatorPart, x.Coordinator}, w.Sent, x.Received, wipe, rollBack) {
 					j.ofExchange(i, StaysBounded, bounded, "%s has no snapshot, though exchange %d counted it %v earlier", name, w.exchange, x.Sent.Sub(w.Received))
 				}

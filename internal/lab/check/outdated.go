@@ -24,7 +24,7 @@ func (r *run) acceptRoster(ctx context.Context, c int) {
 		text, version, err = r.clients[c].Roster(ctx)
 	}
 	for shift := range 2 {
-		edit := &Edit{Coordinator: c, Shift: shift, Sent: sent, Received: now(), Accepted: true}
+		edit := &Edit{Coordinator: c, Shift: shift, Sent: sent, Received: now()}
 		if err == nil && version == accepted.Version {
 			edit.Version = version
 			if !r.hasShift(text, shift) {

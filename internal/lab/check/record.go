@@ -228,8 +228,6 @@ type Edit struct {
 	Version int64
 	// Unchanged means that it found its roster in force already, so an earlier edit has made that version.
 	Unchanged bool `json:",omitempty"`
-	// Accepted means that it stands for an acceptance of the roster, after the store was lost.
-	Accepted bool `json:",omitempty"`
 	// Witnessed means that the coordinator has said that some branch has heard of the change.
 	Witnessed bool `json:",omitempty"`
 }

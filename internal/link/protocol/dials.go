@@ -48,9 +48,10 @@ func (s *Site) allowance() float64 {
 }
 
 // Overdrawn reports whether handshakes have taken their part of the way down. DialRoom counts only
-// what they send, and one that is refused can draw half as much again.
+// what they send, and one that is refused can draw twice that. Those under way are allowed for.
 func (s *Site) Overdrawn(now time.Duration) bool {
-	return s.drawn.fullest(now, 0) > dialPart*s.allowance()
+	drawn := s.drawn.fullest(now, 0)
+	return drawn+min(s.dialling(now), drawn) > dialPart*s.allowance()
 }
 
 // Dialled counts wire bytes that a handshake has sent. It is taken to draw as many, and the site's connections pay for both.
