@@ -90,7 +90,7 @@ func Open(config Config) (_ *Node, err error) {
 	if config.Identity.IsCoordinator() {
 		return nil, errors.New("--identity is a coordinator's: give the branch its own, from 'treetop pki issue'")
 	}
-	if _, err := os.Stat(filepath.Join(config.Dir, roster.BoltFile)); err == nil {
+	if _, err := os.Stat(filepath.Join(config.Dir, roster.FileName)); err == nil {
 		return nil, fmt.Errorf("%s belongs to a coordinator: give this branch its own --data", config.Dir)
 	}
 	if len(config.Counters) == 0 {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/roster"
 )
@@ -117,7 +118,7 @@ func (d *Desk) redeem(ctx context.Context, name, secret, serial string) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, roster.ErrNotInvited), errors.Is(err, roster.ErrInvitationUsed), errors.Is(err, roster.ErrInvitationExpired):
+	case errors.Is(err, fleetstate.ErrNotInvited), errors.Is(err, fleetstate.ErrInvitationUsed), errors.Is(err, fleetstate.ErrInvitationExpired):
 		return refusal{err}
 	}
 	// The store's own error is not for strangers.

@@ -201,10 +201,6 @@ func (p *packer) tip(t *lineage.Tip) {
 		number(still, &c.After)
 		moving.id(&c.Sum)
 		moving.text(&c.Later)
-		number(still, &c.Origin)
-		number(moving, &c.OriginFrom)
-		number(moving, &c.Tag)
-		moving.text(&c.Earlier)
 		return c
 	})
 }

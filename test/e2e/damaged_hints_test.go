@@ -19,7 +19,7 @@ func TestACoordinatorStartsAlthoughItsHintsAreDamaged(t *testing.T) {
 	r.branch("a")
 	c.await("a", client.StateUp)
 	c.stop()
-	db := must(roster.OpenBolt(r.path("coordinator0/" + roster.BoltFile)))(t)
+	db := must(roster.OpenBolt(r.path("coordinator0/" + roster.FileName)))(t)
 	// A colon with one bit flipped.
 	r.check(db.Update(t.Context(), []string{"hints"}, func(string, []byte) ([]byte, error) { return []byte(`{"hints";{}}`), nil }))
 	r.check(db.Close())

@@ -78,7 +78,7 @@ func TestALoneCoordinatorThatCannotWriteFailsNoQuestion(t *testing.T) {
 	c, b := r.coordinator(0), r.branch("b1")
 	c.awaitTop("", "exact")
 	// Nothing can be written under the name of a folder that is not empty.
-	r.eventually(func() error { return os.MkdirAll(r.path("coordinator0/"+roster.BoltFile+".new/full"), 0o700) })
+	r.eventually(func() error { return os.MkdirAll(r.path("coordinator0/"+roster.FileName+".new/full"), 0o700) })
 	b.send("p", 1, "/a", 1)
 	c.wantReply("GET", "/v1/top?wait=1m", "", 200, "/a")
 }

@@ -42,7 +42,7 @@ func TestABackupOfFleetDBDoesNotMakeAStaleRosterFilePassForAnEdit(t *testing.T) 
 }
 
 func (r *rig) rewriteFleetDB(dir, key string, change func([]byte) []byte) {
-	store := must(roster.OpenBolt(r.path(dir + "/" + roster.BoltFile)))(r)
+	store := must(roster.OpenBolt(r.path(dir + "/" + roster.FileName)))(r)
 	defer store.Close()
 	r.check(store.Update(r.Context(), []string{key}, func(_ string, old []byte) ([]byte, error) { return change(old), nil }))
 }

@@ -73,7 +73,7 @@ func (n node) awaitLoaded() {
 
 // dropHistory leaves a stopped coordinator's roster as builds before 0.1.0 stored it, with no earlier versions.
 func (r *rig) dropHistory(dir string) {
-	store := must(roster.OpenBolt(r.path(dir + "/" + roster.BoltFile)))(r)
+	store := must(roster.OpenBolt(r.path(dir + "/" + roster.FileName)))(r)
 	defer store.Close()
 	r.check(store.Update(r.Context(), []string{"roster"}, func(_ string, old []byte) ([]byte, error) {
 		var record struct {

@@ -45,7 +45,7 @@ func TestAMarkThatWasAnsweredOutlivesAKill(t *testing.T) {
 		})
 		r.wipe(to + "/" + branch.BirthmarkFile)
 	}
-	saved := func(dir string) []byte { return must(os.ReadFile(r.path(dir + "/" + roster.BoltFile)))(t) }
+	saved := func(dir string) []byte { return must(os.ReadFile(r.path(dir + "/" + roster.FileName)))(t) }
 	// The kill comes just after an answer: the first for which nothing was saved, or else the last.
 	var answered string
 	for batch := 1; batch <= 100; batch++ {
