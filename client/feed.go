@@ -30,6 +30,26 @@ type Feed struct {
 	Problem string `json:"problem,omitempty"`
 }
 
+// MaxGapsListed is how many of its newest gaps a branch describes.
+const MaxGapsListed = 3
+
+// A Gap is a time in which a branch's log may have had lines that were never counted.
+type Gap struct {
+	// Since is zero if the start is not known.
+	Since  time.Time `json:"since,omitzero"`
+	Until  time.Time `json:"until"`
+	Reason string    `json:"reason"`
+}
+
+// String describes the gap for people.
+func (g Gap) String() string {
+	when := "until " + g.Until.Format(time.RFC3339)
+	if !g.Since.IsZero() {
+		when = "from " + g.Since.Format(time.RFC3339) + " " + when
+	}
+	return when + " (" + g.Reason + ")"
+}
+
 // InTrouble reports whether the feed leaves its branch not fed.
 func (f Feed) InTrouble() bool {
 	return time.Duration(max(f.SilentSeconds, f.BacklogSeconds))*time.Second >= FeedPatience
@@ -65,6 +85,8 @@ func (c *Client) ReportFeedAs(ctx context.Context, name, sender string, caughtUp
 type FeedReply struct {
 	// HourSeconds is the length of the fleet's hour.
 	HourSeconds int64 `json:"hour_seconds"`
+	// CountedUntil is the time of the newest counts, in Unix seconds, or 0. Older lines can no longer be placed at their own times.
+	CountedUntil int64 `json:"counted_until"`
 }
 
 // Hour returns the fleet's hour, for NewLogBatch.
@@ -87,6 +109,11 @@ func (c *Client) reportFeed(ctx context.Context, query url.Values, name, sender 
 	}
 	err = c.callBranch(ctx, http.MethodPut, "/v1/feeds/"+url.PathEscape(name)+"?"+query.Encode(), http.Header{}, nil, &reply)
 	return reply, err
+}
+
+// AcceptGaps is AcceptLoss for only the gaps in a branch's logs. It never writes off a batch that the branch has lost.
+func (c *Client) AcceptGaps(ctx context.Context, branch, reason string) (*AcceptedLoss, error) {
+	return decode[AcceptedLoss](c.postJSON(ctx, "/v1/branches/"+url.PathEscape(branch)+"/accept-loss", map[string]any{"reason": reason, "only_gaps": true}))
 }
 
 // RetireFeed has a branch stop expecting a feed. Its counts stay.

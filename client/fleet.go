@@ -50,6 +50,9 @@ type Branch struct {
 	Warnings []Warning `json:"warnings,omitempty"`
 	// Feeds are as the branch last told of them, which it does about every 15 seconds.
 	Feeds []Feed `json:"feeds,omitempty"`
+	// Gaps counts the gaps in its logs that have not been accepted, and NewestGaps describes the last few.
+	Gaps       int   `json:"gaps,omitempty"`
+	NewestGaps []Gap `json:"newest_gaps,omitempty"`
 }
 
 // A Warning is something about a branch that a person should look at.

@@ -105,7 +105,7 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	if len(a.Missing) == 0 {
 		a.Status = client.Exact
 	}
-	full := slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Full })
+	full := slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Full || m.Gap })
 	verdict = verdict.WithUnnamed()
 	rest, bounded := verdict.Rest()
 	a.UnlistedUpper = countIf(bounded, rest)
@@ -206,8 +206,15 @@ const (
 	detailCounterFull = "a key's counter had reached 2^50, so its lines were left out: the shipper's log names the key"
 )
 
+// logFaults has the detail of each way in which a branch's batches may not be the lines of its logs.
+var logFaults = map[item.Level]string{
+	item.LinesLost:      "its log has a gap, so it may lack some requests: 'treetop branches' says why, and 'treetop accept-loss' ends that for questions without a window",
+	item.LinesMisplaced: "some lines of its log came late, and count at a later time than their own: this window may lack those, or have some from before it",
+	item.LinesAwaited:   "its shipper has stopped or is far behind, and has not sent all of the log that this window needs: run 'treetop doctor' there",
+}
+
 // missing lists the missing branches, with their reasons and the ages of their snapshots.
-// One that answered is among them if it was too full to count all of some counter that was asked for by name.
+// One that answered is among them if it lacks lines of its log, or was too full to count all of some counter that was asked for by name.
 func (o *Outcome) missing(names []string, parts []proof.Part, asked item.CounterSet) []client.Missing {
 	all := []client.Missing{}
 	for b, p := range parts {
@@ -215,6 +222,8 @@ func (o *Outcome) missing(names []string, parts []proof.Part, asked item.Counter
 		switch {
 		case p.Missing:
 			m = o.Reasons[names[b]]
+		case logFaults[p.Source.Unnamed[0]] != "":
+			m = client.Missing{Reason: client.Behind, Gap: true, Detail: logFaults[p.Source.Unnamed[0]]}
 		case p.Source.Lacks(asked):
 			m = client.Missing{Reason: client.OverBudget, Full: true, Detail: detailFull}
 			if slices.Contains(p.Source.Unnamed[:], item.Unbounded) {

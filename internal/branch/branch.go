@@ -111,6 +111,7 @@ func Open(config Config) (_ *Node, err error) {
 		opened:   time.Now(),
 		reporter: report.NewReporter(secret, report.PageBytes),
 	}
+	n.hello.OldestProtocol = wire.OldestForBranch
 	n.feeds, err = openFeeds(config.Dir, config.Now, config.Uptime)
 	if err != nil {
 		return nil, err
@@ -139,6 +140,7 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
 	}
 	n.feeds.presume(n.store)
+	n.feeds.pass(n.store)
 	n.witness = openWitness(config.Dir, n.log)
 	n.hello.Place = placeOf(config.Dir, secret)
 	n.shippers = awaitShippers(n.feeds.list())

@@ -14,19 +14,22 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/window"
 	"github.com/fernway/treetop/internal/wire"
 )
 
 const (
 	// feedsFile has a line for each feed, so that the branch misses one that does not come back after a reboot.
-	// The line has the feed's name and, if it gave one, a tab and its sender.
+	// The line has the feed's name and, if it gave one, a tab and its sender. That of a log's feed ends in ofLog.
 	feedsFile = "feeds"
+	ofLog     = "\t\tlog"
 	// heardFile says when each was last heard, so that a restart of the branch gives a dead one no more time.
 	// It is not synced: a feed for which it is old or damaged counts as silent until its next report.
 	heardFile = "feeds-heard"
@@ -38,6 +41,8 @@ type feeds struct {
 	dir    string
 	now    func() time.Time
 	uptime func() uptime.Reading
+	// toldOfGap means that coordinators know of a gap that is not accepted, so another is no news.
+	toldOfGap atomic.Bool
 
 	mu      sync.Mutex
 	byID    map[feedID]feed
@@ -54,12 +59,17 @@ func (id feedID) String() string { return strings.TrimSuffix(id.name+"\t"+id.sen
 type feed struct {
 	heard, caughtUp time.Duration
 	problem         string
+	// If it ships a log, it has sent every line from before passed, which is in Unix seconds by the store's time.
+	// It last reported at heardAt.
+	log             bool
+	passed, heardAt int64
 }
 
 // A savedFeed is a feed in heardFile.
 type savedFeed struct {
 	Heard, CaughtUp time.Time
 	Problem         string
+	Passed, HeardAt int64
 }
 
 func openFeeds(dir string, now func() time.Time, clock func() uptime.Reading) (*feeds, error) {
@@ -80,10 +90,11 @@ func openFeeds(dir string, now func() time.Time, clock func() uptime.Reading) (*
 	for line := range strings.Lines(string(text)) {
 		// A damaged line is no reason to stop counting. Its feed will report again.
 		var id feedID
-		id.name, id.sender, _ = strings.Cut(strings.TrimSuffix(line, "\n"), "\t")
+		line, log := strings.CutSuffix(strings.TrimSuffix(line, "\n"), ofLog)
+		id.name, id.sender, _ = strings.Cut(line, "\t")
 		if checkFeedName(id.name) == nil && len(f.byID) < client.MaxFeeds {
 			was := saved[id.String()]
-			f.byID[id] = feed{f.uptimeAt(was.Heard), f.uptimeAt(was.CaughtUp), was.Problem}
+			f.byID[id] = feed{f.uptimeAt(was.Heard), f.uptimeAt(was.CaughtUp), was.Problem, log, was.Passed, was.HeardAt}
 		}
 	}
 	return f, nil
@@ -137,11 +148,18 @@ func checkFeedName(name string) error {
 	return store.CheckProducer(name)
 }
 
-func (f *feeds) report(id feedID, caughtUp bool, problem string) error {
+// A feedReport is what a feed said at a time, which is the store's.
+type feedReport struct {
+	at            time.Time
+	log, caughtUp bool
+	problem       string
+}
+
+func (f *feeds) report(id feedID, r feedReport) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	was, known := f.byID[id]
-	f.unsaved = f.unsaved || !known
+	f.unsaved = f.unsaved || !known || was.log != r.log
 	if unnamed := (feedID{name: id.name}); !known {
 		// The first sender of a name takes the place of a feed that gave none.
 		was, known = f.byID[unnamed]
@@ -151,11 +169,28 @@ func (f *feeds) report(id feedID, caughtUp bool, problem string) error {
 		return httpapi.Problemf(http.StatusInsufficientStorage, "the branch has %d feeds, and can take no more: use 'treetop retire-feed' on those that are gone", client.MaxFeeds)
 	}
 	now := f.uptime().Elapsed
-	if caughtUp || !known {
+	if r.caughtUp {
+		// It caught up at some time since its last report, which may have been just before a long pause.
+		was.passed = cmp.Or(was.heardAt, r.at.Unix())
+	}
+	if r.caughtUp || !known {
 		was.caughtUp = now
 	}
-	f.byID[id] = feed{now, was.caughtUp, problem}
+	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed, r.at.Unix()}
 	return f.save()
+}
+
+// pass tells a store how far all the logs have been shipped. Call it whenever a feed has changed.
+func (f *feeds) pass(st *store.Store) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var passed *int64
+	for _, one := range f.byID {
+		if one.log && (passed == nil || one.passed < *passed) {
+			passed = &one.passed
+		}
+	}
+	st.PassLogs(passed)
 }
 
 func (f *feeds) retire(name string) error {
@@ -179,8 +214,12 @@ func (f *feeds) save() error {
 	saved, boot := map[string]savedFeed{}, f.now().Add(-f.uptime().Elapsed)
 	for _, id := range f.ids() {
 		one := f.byID[id]
-		saved[id.String()] = savedFeed{boot.Add(one.heard), boot.Add(one.caughtUp), one.problem}
-		fmt.Fprintln(&names, id)
+		saved[id.String()] = savedFeed{boot.Add(one.heard), boot.Add(one.caughtUp), one.problem, one.passed, one.heardAt}
+		names.WriteString(id.String())
+		if one.log {
+			names.WriteString(ofLog)
+		}
+		names.WriteByte('\n')
 	}
 	if raw, err := json.Marshal(saved); err == nil {
 		_ = os.WriteFile(filepath.Join(f.dir, heardFile), raw, 0o600) // see heardFile
@@ -229,20 +268,26 @@ type feedTeller struct {
 	mu     sync.Mutex
 	next   time.Duration // an uptime
 	notFed bool          // as last told
+	gapped bool
 }
 
-// tell returns the feeds if they are due, or if the branch has become fed or not fed. Otherwise it returns nil.
+// tell returns the feeds if they are due, or if the branch has become fed or not fed, or has its first gap or none. Otherwise it returns nil.
 // Replies overtake one another, so each question is told for itself that its snapshot is not fed.
-func (t *feedTeller) tell(f *feeds, question bool) *wire.Feeds {
+func (t *feedTeller) tell(f *feeds, gaps []window.Gap, question bool) *wire.Feeds {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	list, now := f.list(), f.uptime().Elapsed
 	notFed := slices.ContainsFunc(list, client.Feed.InTrouble)
-	if now < t.next && notFed == t.notFed && !(notFed && question) {
+	gapped := len(gaps) > 0
+	f.toldOfGap.Store(gapped)
+	if now < t.next && notFed == t.notFed && gapped == t.gapped && !(notFed && question) {
 		return nil
 	}
-	t.next, t.notFed = now+tellFeedsEvery, notFed
+	t.next, t.notFed, t.gapped = now+tellFeedsEvery, notFed, gapped
 	told := &wire.Feeds{}
+	for _, gap := range gaps[max(len(gaps)-client.MaxGapsListed, 0):] {
+		told.Gaps = append(told.Gaps, &wire.LogGap{Since: gap.Since, Until: gap.Until, Reason: gap.Reason})
+	}
 	for _, one := range list {
 		told.Feeds = append(told.Feeds, &wire.Feed{Name: one.Name, SilentSeconds: one.SilentSeconds, BacklogSeconds: one.BacklogSeconds, Problem: one.Problem})
 	}
@@ -252,7 +297,7 @@ func (t *feedTeller) tell(f *feeds, question bool) *wire.Feeds {
 func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	query, name := httpapi.ParseQuery(r), r.PathValue("name")
 	caughtUp, problem, sender := query.Bool("caught_up"), query.Text("problem"), query.Text("sender")
-	_ = query.Bool("log")
+	log := query.Bool("log")
 	if err := cmp.Or(checkFeedName(name), checkFeedName(cmp.Or(sender, name))); err != nil {
 		query.Failf("%v", err)
 	}
@@ -260,10 +305,11 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	problem = strings.ToValidUTF8(problem[:min(len(problem), client.MaxFeedText)], "")
-	if err := n.feeds.report(feedID{name, sender}, caughtUp, problem); err != nil {
+	if err := n.feeds.report(feedID{name, sender}, feedReport{n.store.Now(), log, caughtUp, problem}); err != nil {
 		return err
 	}
-	return httpapi.WriteJSON(w, client.FeedReply{HourSeconds: int64(n.config.Hour / time.Second)})
+	n.feeds.pass(n.store)
+	return httpapi.WriteJSON(w, client.FeedReply{HourSeconds: int64(n.config.Hour / time.Second), CountedUntil: n.store.LastPlaced()})
 }
 
 func (n *Node) serveRetireFeed(w http.ResponseWriter, r *http.Request) error {
@@ -274,6 +320,7 @@ func (n *Node) serveRetireFeed(w http.ResponseWriter, r *http.Request) error {
 	if err := n.feeds.retire(name); err != nil {
 		return err
 	}
+	n.feeds.pass(n.store)
 	n.log.Warn("a feed was retired", "feed", name, "by", n.http.Caller(r))
 	return httpapi.WriteJSON(w, struct{}{})
 }

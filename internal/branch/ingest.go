@@ -77,6 +77,10 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		problem.Overtaken = true
 		return problem
 	}
+	lines, err := readLines(r.Header)
+	if err != nil {
+		return err
+	}
 	// A body of known length is admitted whole, or two large ones could each stop the other halfway.
 	if err := body.reserve(max(r.ContentLength, 0)); err != nil {
 		return err
@@ -98,6 +102,9 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	batch.Numbered(numbering, r.Header.Get(client.NewBatchHeader) == "true")
 	onlyIfSeen(batch, producer, r.Header.Get(client.NamesakesHeader))
 	batch.Names(told.named)
+	if lines != nil {
+		batch.OfLog(lines)
+	}
 	if text := r.Header.Get(client.BookmarkHeader); len(text) <= client.MaxBookmarkBytes {
 		batch.Bookmark(text)
 	}
@@ -117,7 +124,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if err == nil || errors.As(err, new(*store.GapError)) {
 		n.shippers.hear(producer)
 	}
-	if n.isNews(producer, number, applied, err) {
+	if n.isNews(producer, number, applied, err) || err == nil && lines != nil && len(lines.Gaps) > 0 && !n.feeds.toldOfGap.Swap(true) {
 		n.knocker.knock()
 	}
 	if gap, ok := errors.AsType[*store.GapError](err); ok {

@@ -171,6 +171,9 @@ func (l *losses) acceptLoss(debt *wire.Debt) error {
 	if err := l.store.AcceptLoss(); err != nil {
 		return err
 	}
+	if err := l.store.AcceptGaps(); err != nil {
+		return err
+	}
 	l.log.Warn("an administrator has accepted this branch's loss of data", "generation", l.accepted.Generation)
 	return nil
 }

@@ -105,7 +105,7 @@ func TestEachQuestionIsToldThatABranchIsNotFed(t *testing.T) {
 	n := start(t)
 	s := n.newSession()
 	defer s.Close()
-	check(t, n.feeds.report(feedID{"nginx", ""}, true, ""))
+	check(t, n.feeds.report(feedID{"nginx", ""}, feedReport{caughtUp: true}))
 	later := uptime.Now()
 	later.Elapsed += time.Hour
 	n.feeds.now, n.feeds.uptime = func() time.Time { return time.Now().Add(time.Hour) }, func() uptime.Reading { return later }

@@ -18,6 +18,7 @@ import (
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/window"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -259,6 +260,8 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 		err = n.losses.owe(body.Owe)
 	case *wire.Request_AcceptLoss:
 		err = n.acceptLoss(body.AcceptLoss)
+	case *wire.Request_AcceptGaps:
+		err = n.acceptGaps()
 	case nil:
 		if len(request.ProtoReflect().GetUnknown()) > 0 {
 			err = errors.New("it does not know this request: upgrade the branch")
@@ -320,6 +323,7 @@ type replier struct {
 	transmit func([]byte) error
 	snapshot *wire.Snapshot
 	standing *wire.Standing
+	gaps     []window.Gap
 	// broken means that the call can carry nothing more.
 	broken bool
 }
@@ -330,6 +334,8 @@ func (r *replier) describe(snap snapshot) {
 		Progress: snap.Progress(r.request.KnownSeq), Generation: snap.accepted.Generation, Behind: snap.Behind(), Troubles: r.node.troubles(), Clocks: r.clocks,
 		Coverage: wire.NewCoverage(snap.Coverage()),
 	}
+	r.gaps = snap.Gaps()
+	r.standing.Coverage.LogGaps = uint32(len(r.gaps))
 	r.standing.Stamp = r.node.witness.hear(r.request)
 	if r.epoch != 0 && snap.Epoch() != r.epoch {
 		r.snapshot.Epoch = snap.Epoch()
@@ -355,7 +361,7 @@ func (r *replier) describe(snap snapshot) {
 func (r *replier) send(reply *wire.Reply) error {
 	if r.standing != nil {
 		r.node.feeds.presume(r.node.store)
-		r.standing.Feeds = r.feeds.tell(r.node.feeds, r.request.GetReads() != nil)
+		r.standing.Feeds = r.feeds.tell(r.node.feeds, r.gaps, r.request.GetReads() != nil)
 	}
 	reply.Snapshot, reply.Standing, r.snapshot, r.standing = r.snapshot, r.standing, nil, nil
 	body, err := proto.Marshal(reply)

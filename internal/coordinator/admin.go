@@ -112,7 +112,8 @@ func (n *Node) unsaved(err error) error {
 
 func (n *Node) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 	var request struct {
-		Reason string `json:"reason"`
+		Reason   string `json:"reason"`
+		OnlyGaps bool   `json:"only_gaps"`
 	}
 	if err := readJSON(r, &request); err != nil {
 		return err
@@ -120,7 +121,11 @@ func (n *Node) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 	name := r.PathValue("name")
 	// The branch may act on the request even if its reply is lost, so the log must not wait for that.
 	n.log.Warn("an administrator asks to accept a loss of data", "branch", name, "by", n.http.Caller(r), "reason", request.Reason)
-	lost, err := n.fleet.AcceptLoss(r.Context(), name)
+	accept := n.fleet.AcceptLoss
+	if request.OnlyGaps {
+		accept = n.fleet.AcceptGaps
+	}
+	lost, err := accept(r.Context(), name)
 	switch {
 	case errors.Is(err, fleet.ErrUnknownBranch):
 		return httpapi.Problemf(http.StatusNotFound, "%v", err)

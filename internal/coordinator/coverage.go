@@ -13,7 +13,7 @@ import (
 
 const (
 	everyCounter = item.CounterSet(math.MaxUint8)
-	// maxExamples is how many branches a client.PartialCount or a client.LateStart names.
+	// maxExamples is how many branches each part of a client.Coverage names.
 	maxExamples = 5
 )
 
@@ -42,7 +42,7 @@ func partsOf(snapshots answer.Snapshots, missing []client.Missing) (parts []part
 
 // absent returns the missing branches that did not answer.
 func absent(missing []client.Missing) []client.Missing {
-	return slices.DeleteFunc(slices.Clone(missing), func(m client.Missing) bool { return m.Full })
+	return slices.DeleteFunc(slices.Clone(missing), func(m client.Missing) bool { return m.Full || m.Gap })
 }
 
 func namesOf(missing []client.Missing) map[string]bool {
@@ -57,6 +57,12 @@ func namesOf(missing []client.Missing) map[string]bool {
 func (n *Node) coverage(selection item.Selection, counters item.CounterSet, parts []part) client.Coverage {
 	var sums [item.MaxCounters]gapSum
 	coverage := client.Coverage{LateStart: lateStart(selection, parts)}
+	for counter, name := range n.config.Counters {
+		if counters.Has(counter) && (name == "bytes_saved" || name == "bytes_missed") {
+			coverage.BytesServed = bytesServed(parts)
+			break
+		}
+	}
 	keptSince := n.oldestKept()
 	for _, p := range parts {
 		if n.fleet.NotFed(p.branch) || p.counted != nil && p.counted.NotFed {
@@ -145,6 +151,24 @@ func lateStart(selection item.Selection, parts []part) *client.LateStart {
 	}
 	late.NothingCounted = late.Never == len(parts)
 	return &late
+}
+
+// bytesServed describes the parts with a batch whose log did not say what was fetched, or returns nil if there are none.
+func bytesServed(parts []part) *client.BytesServed {
+	var served client.BytesServed
+	for _, p := range parts {
+		if p.counted == nil || !p.counted.BytesServed.Overlaps(p.sinceSeq, p.seq) {
+			continue
+		}
+		served.Branches++
+		if len(served.Examples) < maxExamples {
+			served.Examples = append(served.Examples, p.branch)
+		}
+	}
+	if served.Branches == 0 {
+		return nil
+	}
+	return &served
 }
 
 // addRatios gives each item the ratios of its exact counters, and those over the branches that answered.

@@ -1,8 +1,10 @@
 package fleet
 
 import (
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/wire"
@@ -14,6 +16,43 @@ func readFeeds(told *wire.Feeds) (feeds []client.Feed) {
 		feeds = append(feeds, client.Feed{Name: printable(f.Name), SilentSeconds: f.SilentSeconds, BacklogSeconds: f.BacklogSeconds, Problem: printable(f.Problem)})
 	}
 	return feeds
+}
+
+// logGaps is what a branch has said of the gaps in its logs that have not been accepted.
+type logGaps struct {
+	count  int
+	newest []client.Gap
+}
+
+// hear takes the standing of the newest reply. Each has the count, and only some describe the gaps.
+func (g *logGaps) hear(standing *wire.Standing) {
+	g.count = int(standing.GetCoverage().GetLogGaps())
+	if standing.GetFeeds() == nil {
+		return
+	}
+	at := func(unix int64) (t time.Time) {
+		if unix > 0 {
+			t = time.Unix(unix, 0).UTC()
+		}
+		return t
+	}
+	told := standing.Feeds.Gaps
+	g.newest = nil
+	for _, gap := range told[:min(len(told), client.MaxGapsListed)] {
+		g.newest = append(g.newest, client.Gap{Since: at(gap.Since), Until: at(gap.Until), Reason: printable(gap.Reason)})
+	}
+}
+
+// advice is that of the warning gap.
+func (g logGaps) advice() string {
+	text := "its log has a gap"
+	if g.count > 1 {
+		text = fmt.Sprintf("its log has %d gaps", g.count)
+	}
+	for _, gap := range slices.Backward(g.newest) {
+		text += "; " + gap.String()
+	}
+	return text + ": mend the cause, and then run 'treetop accept-loss'"
 }
 
 // notFedAdvice returns the advice of a branch's warning not_fed, or "" if it is fed.

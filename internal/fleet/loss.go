@@ -24,6 +24,15 @@ var (
 // say so. A copy of the mark, at a coordinator that has not heard yet or on an old
 // disk, then yields to the branch's word.
 func (f *Fleet) AcceptLoss(ctx context.Context, name string) (lost map[string]uint64, err error) {
+	return f.accept(ctx, name, false)
+}
+
+// AcceptGaps accepts the gaps in a connected branch's logs, as AcceptLoss does, but writes off no batch.
+func (f *Fleet) AcceptGaps(ctx context.Context, name string) (lost map[string]uint64, err error) {
+	return f.accept(ctx, name, true)
+}
+
+func (f *Fleet) accept(ctx context.Context, name string, onlyGaps bool) (lost map[string]uint64, err error) {
 	if _, ok := f.ledger.Roster().Find(name); !ok {
 		return nil, fmt.Errorf("%w: %q", ErrUnknownBranch, name)
 	}
@@ -40,14 +49,20 @@ func (f *Fleet) AcceptLoss(ctx context.Context, name string) (lost map[string]ui
 		return nil, fmt.Errorf("ask %s: %w", name, err)
 	}
 	b.mu.Lock()
-	before, behind := s.basis(time.Now(), f.ledger.Mark(name)), s.behind
+	before, behind, gapped := s.basis(time.Now(), f.ledger.Mark(name)), s.behind, s.gaps.count > 0
 	b.mu.Unlock()
-	if !behind {
+	if onlyGaps && !gapped {
+		return nil, fmt.Errorf("%w: the logs of %s have no gap", ErrNotBehind, name)
+	} else if !behind && !gapped {
 		return nil, fmt.Errorf("%w: %s is %s", ErrNotBehind, name, client.StateUp)
 	}
 	mark, lost := before.mark, before.lostBatches()
 	debt := &wire.Debt{Generation: mark.Generation, Forgiven: mark.Forgiven, Epochs: mark.EpochIDs(), Progress: before.progress.Lacks(mark.Progress), Tips: wireTips(mark.Tips)}
-	reply, before, err := s.exchange(ctx, &wire.Request{Body: &wire.Request_AcceptLoss{AcceptLoss: debt}}, link.Urgent)
+	request := &wire.Request{Body: &wire.Request_AcceptLoss{AcceptLoss: debt}}
+	if onlyGaps || !behind {
+		request.Body, lost = &wire.Request_AcceptGaps{AcceptGaps: true}, map[string]uint64{}
+	}
+	reply, before, err := s.exchange(ctx, request, link.Urgent)
 	if err == nil && reply.Refusal != nil {
 		err = errors.New(printable(reply.Refusal.Detail))
 	}

@@ -61,6 +61,7 @@ type facts struct {
 	behind   bool
 	troubles uint32
 	feeds    []client.Feed
+	gaps     logGaps
 	clock    clockSample
 }
 
@@ -373,6 +374,7 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	}
 	if newest {
 		s.answered, s.troubles = before.at, standing.GetTroubles()
+		s.gaps.hear(standing)
 		if behind && !s.behind {
 			signal(s.wake)
 		}

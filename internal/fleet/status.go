@@ -29,12 +29,13 @@ const (
 	warnFull        = "nearly_full"
 	warnProducers   = "many_producers"
 	warnNotFed      = "not_fed"
+	warnGap         = "gap"
 )
 
 // manyProducers is a tenth of what roster.MaxProgressBytes holds, with names of the usual length.
 const manyProducers = 256
 
-var warningCodes = []string{warnBehind, warnUnvouched, warnDuplicate, warnViolation, warnSettings, warnRefused, warnCertificate, warnClock, warnDisk, warnFull, warnProducers, warnNotFed}
+var warningCodes = []string{warnBehind, warnUnvouched, warnDuplicate, warnViolation, warnSettings, warnRefused, warnCertificate, warnClock, warnDisk, warnFull, warnProducers, warnNotFed, warnGap}
 
 // Branches describes every branch on the roster, in order of name.
 func (f *Fleet) Branches() client.Branches {
@@ -91,6 +92,14 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 			warn(warnUnvouched, "it was restored, and may lack a producer that began after the backup: let all its producers replay and then run 'treetop accept-loss'")
 		case isUnvouched(known.troubles) && !mark.VouchesFor(known.accepted):
 			warn(warnUnvouched, "it was restored, and this coordinator does not know which producers it had: start any coordinator that does, or let all its producers replay and then run 'treetop accept-loss'")
+		}
+	}
+	// It is asked like any branch that is up, and answers list it as behind.
+	if known.gaps.count > 0 {
+		d.Gaps, d.NewestGaps = known.gaps.count, known.gaps.newest
+		warn(warnGap, known.gaps.advice())
+		if d.State == client.StateUp {
+			d.State = client.StateBehind
 		}
 	}
 	d.Feeds = known.feeds

@@ -20,6 +20,8 @@ type Coverage struct {
 	Gaps []Gap `json:"gaps,omitempty"`
 	// KeptSince is a time, in Unix seconds, since which the branch keeps every batch. It is 0 if that is all of them.
 	KeptSince int64 `json:"kept_since,omitempty"`
+	// BytesServed spans the batches whose logs gave only the bytes that were served, and not those that were fetched.
+	BytesServed Span `json:"bytes_served,omitzero"`
 	// UnnamedHolds means that a report's Unnamed can be relied on. A coordinator fills it in, unless the branch is of a build that
 	// does not tell that, and may have been full. Reports that an earlier build has saved lack it too, since its name there was another (bug 374).
 	UnnamedHolds bool `json:"-"`

@@ -7,7 +7,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// TellUnnamed returns u as it travels, which is in no bytes unless the branch has been full.
+// TellUnnamed returns u as it travels, which is in no bytes if the branch has counted everything.
 func TellUnnamed(u item.Unnamed) []byte {
 	told := make([]byte, len(u))
 	for counter, level := range u {
@@ -18,7 +18,7 @@ func TellUnnamed(u item.Unnamed) []byte {
 
 func readUnnamed(told []byte) (u item.Unnamed, err error) {
 	for counter, level := range told {
-		if counter >= len(u) || level >= item.Levels && item.Level(level) != item.Unbounded {
+		if counter >= len(u) || level >= item.Levels && item.Level(level) < item.LinesAwaited {
 			return u, errMalformed
 		}
 		u[counter] = item.Level(level)

@@ -200,7 +200,7 @@ func (g *group) age() {
 		return
 	}
 	if horizon == l.Seq {
-		g.cut(g.rows.slots())
+		g.cut(g.rows.slots(), 0)
 	}
 	g.retire(horizon)
 }

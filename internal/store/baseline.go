@@ -9,6 +9,7 @@ package store
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/fernway/treetop/internal/window"
 )
@@ -28,6 +29,9 @@ type baseline struct {
 	Seq     uint64 `json:"seq"`
 	After   moment `json:"after"`
 	Through moment `json:"through"`
+	// Those two batches were placed so many seconds before they arrived (placing.go), and windows go by that. Blank batches are passed over.
+	AfterLate   int64 `json:"after_late,omitempty"`
+	ThroughLate int64 `json:"through_late,omitempty"`
 	// Step is the seconds at whose multiples the batches after it were cut. It is 0 if only hours were.
 	Step int64 `json:"step,omitempty"`
 	// The file has so many slots and counters.
@@ -37,8 +41,12 @@ type baseline struct {
 	Base uint64 `json:"base,omitempty"`
 }
 
+// The baseline stands for each time t with after < t ≤ through.
+func (b baseline) after() moment   { return b.After.earlier(b.AfterLate) }
+func (b baseline) through() moment { return b.Through.earlier(b.ThroughLate) }
+
 // covers reports whether the baseline stands for a multiple of step.
-func (b baseline) covers(step int64) bool { return b.Through.unix/step*step > b.After.unix }
+func (b baseline) covers(step int64) bool { return b.through().unix/step*step > b.after().unix }
 
 // spansBoot reports whether a baseline starts at a final time and ends at a provisional one. The end may yet move
 // by any amount, so the baseline could turn out to be the edge of any window.
@@ -69,22 +77,29 @@ func (l *manifest) newestBaseline() baseline {
 }
 
 // cutBeforeBatch makes a baseline if the next batch may be of another step than the last.
-func (g *group) cutBeforeBatch(slots uint32) {
-	l, step := g.manifest, g.stepSeconds()
+func (g *group) cutBeforeBatch(slots uint32, p *placement) {
+	l, next := g.manifest, cmp.Or(p, &placement{})
+	if l.Seq > 0 && next.Blank {
+		return
+	}
+	edge := window.At(time.Unix(g.now, 0), g.hourSeconds()).Floor(time.Unix(g.now-next.StartLate, 0))
 	// Until a boot's time is known, its wall clock may hide any number of hours since the last.
-	if l.Seq == 0 || g.now/step*step > l.LastBatch.unix || !l.Timeline.Known && l.Seq == l.Timeline.BootSeq {
-		g.cut(slots)
+	if l.Seq == 0 || edge > l.lastPlaced().unix || !l.Timeline.Known && l.Seq-l.Blank <= l.Timeline.BootSeq {
+		g.cut(slots, next.StartLate)
 		g.retire(l.Horizon)
 	}
 }
 
-// cut makes a baseline of the present counters, unless there is one.
-func (g *group) cut(slots uint32) {
+// cut makes a baseline of the present counters, unless there is one. The next batch's place starts so many seconds before now.
+func (g *group) cut(slots uint32, late int64) {
 	l := g.manifest
-	if _, found := l.baselineAt(l.Seq); found {
+	if l.unendedBaseline() != nil {
 		return
 	}
-	b := baseline{Seq: l.Seq, After: l.LastBatch, Through: l.stamp(g.now), Step: g.stepSeconds(), Slots: slots, Counters: g.loggedCounters}
+	b := baseline{
+		Seq: l.Seq, After: l.lastArrival(), AfterLate: l.Late, Through: l.stamp(g.now), ThroughLate: late,
+		Step: g.stepSeconds(), Slots: slots, Counters: g.loggedCounters,
+	}
 	// Midnights are kept for months, and are whole so that they keep no other file.
 	if g.allowance.Load() > 0 && !b.covers(hoursPerDay*g.hourSeconds()) {
 		newest := l.newestBaseline()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // maxProducerBytes bounds a producer's name.
@@ -34,6 +35,7 @@ type Batch struct {
 	numbering Numbering
 	isNew     bool
 	bookmark  string
+	lines     *window.Lines // nil unless it is of a log
 	condition func(progress iter.Seq2[string, uint64]) bool
 
 	batchBuffers

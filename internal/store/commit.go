@@ -357,9 +357,10 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	g.noteNew(b)
 	g.noteOrigin(b)
 	slots := g.nextSlot
+	h.placement = g.place(b)
 	entry := g.encode(h, b)
 	g.noteNaming(b)
-	g.cutBeforeBatch(max(slots, g.rows.slots()))
+	g.cutBeforeBatch(max(slots, g.rows.slots()), h.placement)
 	tags := g.manifest.Producers[b.producer].tags
 	g.manifest.addBatch(h)
 	g.noteTag(b, tags)
@@ -416,14 +417,15 @@ func (g *group) find(id item.ID) (uint32, bool) {
 // encode finds or assigns a slot for each update.
 func (g *group) encode(h batchHeader, b *Batch) []byte {
 	var entry []byte
+	header := h.append(nil)
 	if isLarge[byte](len(b.packed)) {
 		// Room for every key to be new costs nothing until it is written, and growing would leave copies.
-		g.largeEntry = scratch[byte](128 + len(h.producer) + len(b.packed) + b.Len()*(binary.MaxVarintLen32+item.IDBytes) + item.MaxKeyBytes + updateRoom)
+		g.largeEntry = scratch[byte](len(header) + len(b.packed) + b.Len()*(binary.MaxVarintLen32+item.IDBytes) + item.MaxKeyBytes + updateRoom)
 		entry = g.largeEntry[:0]
 	} else {
-		entry = make([]byte, 0, 128+len(h.producer)+b.Len()*(4+3*b.counters))
+		entry = make([]byte, 0, len(header)+b.Len()*(4+3*b.counters))
 	}
-	entry = h.append(entry)
+	entry = append(entry, header...)
 	last := len(g.bound.entries)
 	g.bound.entries = append(g.bound.entries, entry)
 	for run := range b.lastRuns {

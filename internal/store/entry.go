@@ -14,7 +14,8 @@ const (
 	plainBatchEntry = 1 // without a digest, as before format 5
 	eventEntry      = 2
 	batchEntry      = 3
-	wideBatchEntry  = 4 // with a digest for each counter after the leading ones
+	wideBatchEntry  = 4  // with a digest for each counter after the leading ones
+	placedEntry     = 16 // a placement, and then a batch's entry
 )
 
 type batchHeader struct {
@@ -26,6 +27,8 @@ type batchHeader struct {
 	digested bool
 	// laterCounters is how many of digests.later it has.
 	laterCounters int
+	// placement is nil unless the batch is of a log.
+	placement *placement
 }
 
 func (h batchHeader) append(b []byte) []byte {
@@ -33,7 +36,7 @@ func (h batchHeader) append(b []byte) []byte {
 	if h.laterCounters > 0 {
 		kind = wideBatchEntry
 	}
-	b = binary.AppendUvarint(append(b, kind), h.seq)
+	b = binary.AppendUvarint(append(h.placement.append(b), kind), h.seq)
 	b = binary.AppendUvarint(b, uint64(h.at))
 	b = appendBytes(b, []byte(h.producer))
 	b = binary.AppendUvarint(b, h.number)
@@ -131,9 +134,11 @@ func (s *Store) apply(entry []byte) error {
 	if len(entry) == 0 {
 		return errMalformed
 	}
-	switch d := (decoder{rest: entry[1:]}); entry[0] {
+	d := decoder{rest: entry[1:]}
+	switch placement, kind := d.placement(entry[0]); kind {
 	case batchEntry, wideBatchEntry, plainBatchEntry:
-		h := d.batchHeader(entry[0])
+		h := d.batchHeader(kind)
+		h.placement = placement
 		if h.seq != s.manifest.Seq+1 {
 			return fmt.Errorf("batch %d follows batch %d", h.seq, s.manifest.Seq)
 		}

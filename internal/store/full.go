@@ -25,14 +25,18 @@ func (b *Batch) LacksKeys() { b.lacksKeys = true }
 
 // Unnamed bounds the traffic in a selection's window that is not counted by name. That is what item.OtherKey has gained
 // there, unless no batch of the window can have overflowed: any producer may use that text as a key of its own.
+// Nothing bounds it if the batches may not be the lines that the logs had in the window (gaps.go).
 func (p *Snapshot) Unnamed(sel item.Selection) (u item.Unnamed, _ error) {
 	l := p.manifest
 	since, until, err := p.window(sel)
 	if err != nil {
 		return u, err
 	}
+	fault := p.logFault(sel, since, until)
 	for counter := range p.store.opts.Counters {
-		if l.LackedKeys.Overlaps(since, until) {
+		if fault != 0 {
+			u[counter] = fault
+		} else if l.LackedKeys.Overlaps(since, until) {
 			u[counter] = item.Unbounded
 		} else if l.OverflowAllowed && l.Counted[counter].LeftOut.Overlaps(since, until) {
 			t, err := p.table(item.Selection{Counter: counter, Since: sel.Since, Until: sel.Until})

@@ -61,6 +61,8 @@ type manifest struct {
 	leaping
 	descent
 	counting
+	placing
+	logRecords
 	manifest1
 }
 
@@ -122,6 +124,7 @@ type event struct {
 	Outrun     bool              `json:"outrun,omitempty"`
 	Policy     *policy           `json:"policy,omitempty"`
 	Naming     *naming           `json:"naming,omitempty"`
+	AcceptGaps bool              `json:"accept_gaps,omitempty"`
 	Bookmark   *bookmark         `json:"bookmark,omitempty"`
 	Origin     *originChange     `json:"origin,omitempty"`
 
@@ -150,10 +153,7 @@ func cloneMap[V any](m map[string]V) map[string]V {
 }
 
 func (l *manifest) addBatch(h batchHeader) {
-	// The baseline may be much older than its batch, as when a crash came between them.
-	if n := len(l.Baselines); n > 0 && l.Baselines[n-1].Seq == l.Seq {
-		l.Baselines[n-1].Through = l.stamp(h.at)
-	}
+	l.placeBatch(h)
 	l.Seq, l.LastBatch = h.seq, l.stamp(h.at)
 	l.countLastBatch()
 	l.Producers[h.producer] = l.addDigest(h)
@@ -209,7 +209,9 @@ func (l *manifest) addEvent(e *event) {
 	case e.Copied:
 		l.addCopy()
 	case e.Clock != nil:
-		l.changeClock(e.Clock, e.At)
+		l.changeClockUnderPlaces(e.Clock, e.At)
+	case e.AcceptGaps:
+		l.acceptGaps()
 	}
 	for _, producer := range e.Doubt {
 		l.Unheard[producer] = true

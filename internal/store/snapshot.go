@@ -221,6 +221,9 @@ type Snapshot struct {
 	position   uint64                   // of the first undo entry made after it
 	changed    [item.MaxCounters]uint64 // where each counter's log of changes ended
 	internal   bool                     // a checkpoint or a baseline depends on it
+	// If the branch is shipped to, its shippers had sent every line from before passed.
+	shipped bool
+	passed  int64
 
 	// Guarded by store.mu.
 	closed bool
@@ -252,6 +255,7 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 		s.mu.Lock()
 	}
 	p := s.pinLocked(now, false)
+	p.passed, p.shipped = s.passedAt(now.Unix())
 	p.known, p.confirmed = known, known && s.confirms(heard.agreed)
 	if ahead := max(s.opts.Now().Unix(), heard.sent.Unix()) - now.Unix(); !p.confirmed && ahead > s.tolerance() {
 		p.lag = ahead

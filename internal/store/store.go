@@ -213,6 +213,9 @@ type Store struct {
 	changes  [item.MaxCounters]changeLog
 	hearing  hearing
 	boundary boundary
+	// passed is from PassLogs. answered is the newest end of a window that a snapshot has given as whole, and needs no lock.
+	passed   *int64
+	answered atomic.Int64
 	tallies  tallies
 	unsaved  map[uint64]*Snapshot // baselines that have no file yet, by seq
 	// doubted is set while evidence of a loss could not be written down, and unlogged has that evidence.

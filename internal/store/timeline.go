@@ -103,6 +103,12 @@ func (l *manifest) moments() iter.Seq2[*moment, bool] {
 		for i := range l.Baselines {
 			more = more && yield(&l.Baselines[i].After, true) && yield(&l.Baselines[i].Through, false)
 		}
+		if l.placing != (placing{}) {
+			more = more && yield(&l.Arrived, true)
+		}
+		for i := range l.LogGaps {
+			more = more && yield(&l.LogGaps[i].Until, true)
+		}
 		for i := range l.Losses {
 			more = more && yield(&l.Losses[i].To, true)
 		}

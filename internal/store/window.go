@@ -75,7 +75,7 @@ func (p *Snapshot) keptSince() uint64 {
 // batches from before a time. It is never before the horizon.
 func (l *manifest) lastBefore(t int64, trustProvisional bool) uint64 {
 	before := func(m moment) bool { return m.unix < t && (trustProvisional || !m.provisional) }
-	if before(l.LastBatch) {
+	if before(l.lastArrival()) && (l.Blank == 0 || l.unendedBaseline() == nil) {
 		return l.Seq
 	}
 	for _, b := range slices.Backward(l.Baselines) {
@@ -86,16 +86,16 @@ func (l *manifest) lastBefore(t int64, trustProvisional bool) uint64 {
 	return l.Horizon
 }
 
-// seqAt returns how many batches had arrived before a time.
+// seqAt returns how many batches are placed before a time.
 func (p *Snapshot) seqAt(t int64) (uint64, error) {
 	l, step := p.manifest, p.store.stepSeconds()
 	trusted := func(m moment) bool { return p.confirmed || !m.provisional }
 	if t%step == 0 {
-		if t > l.LastBatch.unix && trusted(l.LastBatch) {
+		if last := l.lastPlaced(); t > last.unix && trusted(last) {
 			return l.Seq, nil
 		}
 		for _, b := range l.Baselines {
-			if b.Seq >= l.Horizon && b.After.unix < t && t <= b.Through.unix && trusted(b.After) && trusted(b.Through) {
+			if b.Seq >= l.Horizon && b.after().unix < t && t <= b.through().unix && trusted(b.After) && trusted(b.Through) {
 				return b.Seq, nil
 			}
 		}

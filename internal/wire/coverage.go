@@ -5,6 +5,9 @@ import "github.com/fernway/treetop/internal/item"
 // NewCoverage returns a coverage as it travels. Its seq is that of the reply's snapshot.
 func NewCoverage(c *item.Coverage) *Coverage {
 	told := &Coverage{Counters: uint32(c.Counters), KeptSince: c.KeptSince}
+	if served := c.BytesServed; served[0] > 0 {
+		told.FirstBytesServed, told.AfterBytesServed = served[0], c.Seq-served[1]
+	}
 	for _, gap := range c.Gaps {
 		told.Gaps = append(told.Gaps, &Gap{
 			Counters: uint32(gap.Counters), Since: gap.Since,
@@ -20,6 +23,9 @@ func (c *Coverage) Item(epoch, seq uint64) *item.Coverage {
 		return nil
 	}
 	coverage := &item.Coverage{Seq: seq, Epoch: epoch, Counters: int(c.Counters), KeptSince: c.KeptSince}
+	if c.FirstBytesServed > 0 {
+		coverage.BytesServed = item.Span{c.FirstBytesServed, seq - min(c.AfterBytesServed, seq)}
+	}
 	for _, gap := range c.Gaps {
 		coverage.Gaps = append(coverage.Gaps, item.Gap{
 			Counters: item.CounterSet(gap.Counters), Since: gap.Since,

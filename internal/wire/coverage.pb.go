@@ -25,8 +25,10 @@ const (
 
 // Feeds are all the producers that have promised to stay in touch with the branch.
 type Feeds struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Feeds         []*Feed                `protobuf:"bytes,1,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Feeds []*Feed                `protobuf:"bytes,1,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	// The newest of the gaps in their logs that have not been accepted, oldest first.
+	Gaps          []*LogGap `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,6 +70,74 @@ func (x *Feeds) GetFeeds() []*Feed {
 	return nil
 }
 
+func (x *Feeds) GetGaps() []*LogGap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+// LogGap is client.Gap, in Unix seconds.
+type LogGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogGap) Reset() {
+	*x = LogGap{}
+	mi := &file_coverage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogGap) ProtoMessage() {}
+
+func (x *LogGap) ProtoReflect() protoreflect.Message {
+	mi := &file_coverage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogGap.ProtoReflect.Descriptor instead.
+func (*LogGap) Descriptor() ([]byte, []int) {
+	return file_coverage_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogGap) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *LogGap) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *LogGap) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Feed is client.Feed.
 type Feed struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -81,7 +151,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_coverage_proto_msgTypes[1]
+	mi := &file_coverage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -93,7 +163,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_coverage_proto_msgTypes[1]
+	mi := &file_coverage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -106,7 +176,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_coverage_proto_rawDescGZIP(), []int{1}
+	return file_coverage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Feed) GetName() string {
@@ -139,17 +209,22 @@ func (x *Feed) GetProblem() string {
 
 // Coverage is item.Coverage at the reply's snapshot: what its batches have really counted.
 type Coverage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counters      uint32                 `protobuf:"varint,1,opt,name=counters,proto3" json:"counters,omitempty"`
-	Gaps          []*Gap                 `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	KeptSince     int64                  `protobuf:"varint,3,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Counters  uint32                 `protobuf:"varint,1,opt,name=counters,proto3" json:"counters,omitempty"`
+	Gaps      []*Gap                 `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	KeptSince int64                  `protobuf:"varint,3,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
+	// The first batch whose bytes were those served, or 0, and how many batches have come since the last.
+	FirstBytesServed uint64 `protobuf:"varint,5,opt,name=first_bytes_served,json=firstBytesServed,proto3" json:"first_bytes_served,omitempty"`
+	AfterBytesServed uint64 `protobuf:"varint,6,opt,name=after_bytes_served,json=afterBytesServed,proto3" json:"after_bytes_served,omitempty"`
+	// How many gaps in its logs have not been accepted.
+	LogGaps       uint32 `protobuf:"varint,7,opt,name=log_gaps,json=logGaps,proto3" json:"log_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_coverage_proto_msgTypes[2]
+	mi := &file_coverage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +236,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_coverage_proto_msgTypes[2]
+	mi := &file_coverage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +249,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_coverage_proto_rawDescGZIP(), []int{2}
+	return file_coverage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Coverage) GetCounters() uint32 {
@@ -198,6 +273,27 @@ func (x *Coverage) GetKeptSince() int64 {
 	return 0
 }
 
+func (x *Coverage) GetFirstBytesServed() uint64 {
+	if x != nil {
+		return x.FirstBytesServed
+	}
+	return 0
+}
+
+func (x *Coverage) GetAfterBytesServed() uint64 {
+	if x != nil {
+		return x.AfterBytesServed
+	}
+	return 0
+}
+
+func (x *Coverage) GetLogGaps() uint32 {
+	if x != nil {
+		return x.LogGaps
+	}
+	return 0
+}
+
 // Gap is item.Gap.
 type Gap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -215,7 +311,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_coverage_proto_msgTypes[3]
+	mi := &file_coverage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +323,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_coverage_proto_msgTypes[3]
+	mi := &file_coverage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +336,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_coverage_proto_rawDescGZIP(), []int{3}
+	return file_coverage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Gap) GetCounters() uint32 {
@@ -289,19 +385,27 @@ var File_coverage_proto protoreflect.FileDescriptor
 
 const file_coverage_proto_rawDesc = "" +
 	"\n" +
-	"\x0ecoverage.proto\x12\ftreetop.wire\"1\n" +
+	"\x0ecoverage.proto\x12\ftreetop.wire\"[\n" +
 	"\x05Feeds\x12(\n" +
-	"\x05feeds\x18\x01 \x03(\v2\x12.treetop.wire.FeedR\x05feeds\"\x84\x01\n" +
+	"\x05feeds\x18\x01 \x03(\v2\x12.treetop.wire.FeedR\x05feeds\x12(\n" +
+	"\x04gaps\x18\x02 \x03(\v2\x14.treetop.wire.LogGapR\x04gaps\"L\n" +
+	"\x06LogGap\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x84\x01\n" +
 	"\x04Feed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12'\n" +
 	"\x0fbacklog_seconds\x18\x03 \x01(\rR\x0ebacklogSeconds\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"r\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xe9\x01\n" +
 	"\bCoverage\x12\x1a\n" +
 	"\bcounters\x18\x01 \x01(\rR\bcounters\x12%\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x11.treetop.wire.GapR\x04gaps\x12\x1d\n" +
 	"\n" +
-	"kept_since\x18\x03 \x01(\x03R\tkeptSinceJ\x04\b\x04\x10\x05\"\xc3\x01\n" +
+	"kept_since\x18\x03 \x01(\x03R\tkeptSince\x12,\n" +
+	"\x12first_bytes_served\x18\x05 \x01(\x04R\x10firstBytesServed\x12,\n" +
+	"\x12after_bytes_served\x18\x06 \x01(\x04R\x10afterBytesServed\x12\x19\n" +
+	"\blog_gaps\x18\a \x01(\rR\alogGapsJ\x04\b\x04\x10\x05\"\xc3\x01\n" +
 	"\x03Gap\x12\x1a\n" +
 	"\bcounters\x18\x01 \x01(\rR\bcounters\x12$\n" +
 	"\x0efirst_left_out\x18\x02 \x01(\x04R\ffirstLeftOut\x12$\n" +
@@ -324,21 +428,23 @@ func file_coverage_proto_rawDescGZIP() []byte {
 	return file_coverage_proto_rawDescData
 }
 
-var file_coverage_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_coverage_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_coverage_proto_goTypes = []any{
 	(*Feeds)(nil),    // 0: treetop.wire.Feeds
-	(*Feed)(nil),     // 1: treetop.wire.Feed
-	(*Coverage)(nil), // 2: treetop.wire.Coverage
-	(*Gap)(nil),      // 3: treetop.wire.Gap
+	(*LogGap)(nil),   // 1: treetop.wire.LogGap
+	(*Feed)(nil),     // 2: treetop.wire.Feed
+	(*Coverage)(nil), // 3: treetop.wire.Coverage
+	(*Gap)(nil),      // 4: treetop.wire.Gap
 }
 var file_coverage_proto_depIdxs = []int32{
-	1, // 0: treetop.wire.Feeds.feeds:type_name -> treetop.wire.Feed
-	3, // 1: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: treetop.wire.Feeds.feeds:type_name -> treetop.wire.Feed
+	1, // 1: treetop.wire.Feeds.gaps:type_name -> treetop.wire.LogGap
+	4, // 2: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_coverage_proto_init() }
@@ -352,7 +458,7 @@ func file_coverage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_coverage_proto_rawDesc), len(file_coverage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,9 @@ import (
 // may ignore needs no new version; changing what a field means does.
 const (
 	OldestProtocol = 4
-	NewestProtocol = 4
+	NewestProtocol = 5
+	// OldestForBranch is what a branch needs of a coordinator. An older one would take its word of a gap for a violation.
+	OldestForBranch = 5
 )
 
 // NewHello describes a new process of this build with the given settings.

@@ -168,6 +168,7 @@ type Request struct {
 	//	*Request_Hello
 	//	*Request_Owe
 	//	*Request_AcceptLoss
+	//	*Request_AcceptGaps
 	Body isRequest_Body `protobuf_oneof:"body"`
 	// When the request was sent, by the coordinator's clock.
 	SentAtMillis int64 `protobuf:"varint,20,opt,name=sent_at_millis,json=sentAtMillis,proto3" json:"sent_at_millis,omitempty"`
@@ -278,6 +279,15 @@ func (x *Request) GetAcceptLoss() *Debt {
 	return nil
 }
 
+func (x *Request) GetAcceptGaps() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Request_AcceptGaps); ok {
+			return x.AcceptGaps
+		}
+	}
+	return false
+}
+
 func (x *Request) GetSentAtMillis() int64 {
 	if x != nil {
 		return x.SentAtMillis
@@ -336,6 +346,11 @@ type Request_AcceptLoss struct {
 	AcceptLoss *Debt `protobuf:"bytes,6,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
 }
 
+type Request_AcceptGaps struct {
+	// An administrator has accepted the gaps in its logs, and nothing else.
+	AcceptGaps bool `protobuf:"varint,22,opt,name=accept_gaps,json=acceptGaps,proto3,oneof"`
+}
+
 func (*Request_Reads) isRequest_Body() {}
 
 func (*Request_Hello) isRequest_Body() {}
@@ -343,6 +358,8 @@ func (*Request_Hello) isRequest_Body() {}
 func (*Request_Owe) isRequest_Body() {}
 
 func (*Request_AcceptLoss) isRequest_Body() {}
+
+func (*Request_AcceptGaps) isRequest_Body() {}
 
 // Clocks is a branch's uptime, and the time of day at the same instant.
 type Clocks struct {
@@ -1642,7 +1659,7 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\xf7\x03\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\x9a\x04\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12)\n" +
 	"\x10known_generation\x18\b \x01(\x04R\x0fknownGeneration\x12%\n" +
@@ -1651,7 +1668,9 @@ const file_session_proto_rawDesc = "" +
 	"\x05hello\x18\x04 \x01(\v2\x13.treetop.wire.HelloH\x00R\x05hello\x12&\n" +
 	"\x03owe\x18\x05 \x01(\v2\x12.treetop.wire.DebtH\x00R\x03owe\x125\n" +
 	"\vaccept_loss\x18\x06 \x01(\v2\x12.treetop.wire.DebtH\x00R\n" +
-	"acceptLoss\x12$\n" +
+	"acceptLoss\x12!\n" +
+	"\vaccept_gaps\x18\x16 \x01(\bH\x00R\n" +
+	"acceptGaps\x12$\n" +
 	"\x0esent_at_millis\x18\x14 \x01(\x03R\fsentAtMillis\x124\n" +
 	"\n" +
 	"correction\x18\x15 \x01(\v2\x14.treetop.wire.ClocksR\n" +
@@ -1903,6 +1922,7 @@ func file_session_proto_init() {
 		(*Request_Hello)(nil),
 		(*Request_Owe)(nil),
 		(*Request_AcceptLoss)(nil),
+		(*Request_AcceptGaps)(nil),
 	}
 	file_session_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
