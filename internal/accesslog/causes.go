@@ -1,0 +1,39 @@
+package accesslog
+
+import "errors"
+
+// ErrTorn is the cause for a line of a spool that was not written to its end.
+var ErrTorn = errors.New("a line of the spool is torn, as by a full disk or a crash")
+
+// The causes for which a line is unreadable. They reach answers, so none quotes the line.
+var (
+	errUnfit       = errors.New("a line fits no known --format: describe it with --pattern")
+	errUnmatched   = errors.New("a line does not match --pattern")
+	errNotText     = errors.New("a line is not text: the log is damaged, or its compression or encoding is unknown")
+	errJoined      = errors.New("a line is torn, and a second record starts within it")
+	errSuppressed  = errors.New("syslog or journald has left out lines: turn off its rate limit and its reduction of repeats")
+	errBadJSON     = errors.New("a line is not valid JSON: give nginx's log_format escape=json")
+	errNoURL       = errors.New("a line of JSON has no URL: name that field url, request_uri or key")
+	errNoScheme    = errors.New("a URL does not start with a slash, http:// or https://")
+	errBadKey      = errors.New("a key is empty, is not UTF-8, or has a control character")
+	errBadStatus   = errors.New("a status is not an HTTP status code")
+	errBadNumber   = errors.New("a size or an increment is not a whole number up to 2^40")
+	errWhichHost   = errors.New("it is unclear which field is the host: label it host=, or give --host or --pattern")
+	errWhichStatus = errors.New("it is unclear which numbers are the status and the size: give --pattern")
+	errCutQuery    = errors.New("a URL has lost its query: give Squid 'strip_query_terms off'")
+	errCutURL      = errors.New("the cache has cut a URL, as Squid does near 8 KB, and Varnish at 254 bytes unless vsl_reclen is raised")
+	errChangedHost = errors.New("a URL does not show where its host ends: give varnishncsa the settings that come with Treetop")
+	errUnfinished  = errors.New("varnishncsa gave up on a transaction before its end")
+)
+
+// The causes for which a line that is counted says nothing of some counters.
+var (
+	errNoCache    = errors.New("a line has no known cache status: add one labelled cache=, or give --pattern")
+	errWhichCache = errors.New("a line has cache statuses that disagree: label this cache's own cache=, or give --pattern")
+	errNoSize     = errors.New("a line has no size: add one labelled bytes=, or give --pattern")
+	errWhichSize  = errors.New("it is unclear which number is the size: label it bytes=, or give --pattern")
+	errNoField    = errors.New("a line lacks the field of a counter")
+)
+
+// errNoTraffic is not a cause: the line was understood, and adds nothing.
+var errNoTraffic = errors.New("no traffic")

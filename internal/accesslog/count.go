@@ -1,0 +1,212 @@
+package accesslog
+
+import (
+	"cmp"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// The indexes of Measures.
+const (
+	requests = iota
+	hits
+	misses
+	bytesServed
+	bytesSaved
+	bytesMissed
+)
+
+// maxValue refuses a size that only a damaged line could have, before it fills a counter for good.
+const maxValue = 1 << 40
+
+// An optional is a field that a line may lack. One that is given may be empty.
+type optional struct {
+	text  string
+	given bool
+}
+
+func some(text string) optional { return optional{text, true} }
+
+// An entry holds the fields of a line, whatever its format.
+type entry struct {
+	key, url, host, method string
+	// escaped means that a backslash in url or host starts an escape.
+	escaped      bool
+	status, size optional
+	outcome      outcome
+	own          [item.MaxCounters]optional // the fields of counters that are not Measures
+	ended        time.Time
+	times        uint64 // how many requests the line stands for
+
+	// badKey, whyNoSize and whyNoOutcome are the causes for which those fields cannot be trusted.
+	badKey, whyNoSize, whyNoOutcome error
+
+	// measured means that the line says what was fetched and saved.
+	measured       bool
+	fetched, saved uint64
+	// part means that the line is of work done for a request that has a line of its own.
+	part bool
+}
+
+// count turns p.entry into a key and its increments.
+func (p *Parser) count(r *Record) error {
+	e := &p.entry
+	served := !e.part && asksForObject(e.method)
+	if e.status.given && !e.part {
+		var ok bool
+		r.Status, ok = statusCode(e.status.text)
+		if !ok {
+			return errBadStatus
+		}
+		served = served && isSuccess(r.Status)
+	}
+	if !served && !e.part {
+		e.saved = 0
+	}
+	if !served && e.fetched+e.saved == 0 {
+		return errNoTraffic
+	}
+	key, err := p.key()
+	if err != nil && e.measured {
+		if e.fetched == 0 {
+			return errNoTraffic
+		}
+		key, err, served, e.saved = noURLKey, nil, false, 0
+	}
+	if served {
+		err = cmp.Or(err, e.badKey)
+	}
+	if err != nil {
+		return err
+	}
+
+	amounts := [...]uint64{bytesSaved: e.saved, bytesMissed: e.fetched}
+	var doubts [len(amounts)]error
+	if served {
+		size, ok := number(e.size.text)
+		if !ok {
+			return errBadNumber
+		}
+		amounts[requests], amounts[bytesServed] = 1, size
+		switch e.outcome {
+		case hit:
+			amounts[hits] = 1
+		case miss:
+			amounts[misses] = 1
+		case unknown:
+			doubts[hits] = cmp.Or(e.whyNoOutcome, errNoCache)
+			doubts[misses] = doubts[hits]
+		}
+		if !e.size.given {
+			doubts[bytesServed] = cmp.Or(e.whyNoSize, errNoSize)
+		}
+		if !e.measured {
+			amounts[bytesSaved], amounts[bytesMissed] = amounts[hits]*size, amounts[misses]*size
+			doubts[bytesSaved] = cmp.Or(doubts[bytesServed], doubts[hits])
+			doubts[bytesMissed] = doubts[bytesSaved]
+		}
+	}
+
+	p.unknown = p.unknown[:0]
+	for i, measure := range p.measures {
+		var doubt error
+		if measure >= 0 {
+			p.values[i], doubt = amounts[measure], doubts[measure]
+			r.BytesServed = r.BytesServed || measure >= bytesSaved && !e.measured && doubt == nil
+		} else if n, ok := number(e.own[i].text); !ok {
+			return errBadNumber
+		} else if p.values[i] = n; !e.own[i].given {
+			doubt = errNoField
+		}
+		p.values[i] *= e.times
+		if doubt != nil {
+			p.unknown = append(p.unknown, p.rules.Counters[i])
+			r.Unknown, r.Cause = p.unknown, cmp.Or(r.Cause, doubt)
+		}
+	}
+	r.Key, r.Values = key, p.values
+	return nil
+}
+
+// asksForObject is false for a tunnel, and for the methods by which sites empty their caches.
+func asksForObject(method string) bool {
+	method = strings.ToUpper(method)
+	return method != "CONNECT" && !strings.Contains(method, "PURGE") && !strings.Contains(method, "BAN")
+}
+
+func isSuccess(status int) bool { return 200 <= status && status < 400 }
+
+// statusCode reads a status such as 404, 404.0 or "404 Not Found". A dash is 0: no reply was sent.
+func statusCode(text string) (int, bool) {
+	text, _, _ = strings.Cut(strings.TrimSpace(text), " ")
+	n, ok := number(text)
+	return int(n), ok && text != "" && (n == 0 || 100 <= n && n <= 999)
+}
+
+// number reads a whole number, however JSON may spell it. An empty field is 0.
+func number(text string) (uint64, bool) {
+	if isEmpty(text) {
+		return 0, true
+	}
+	if n, err := strconv.ParseUint(text, 10, 64); err == nil {
+		return n, n <= maxValue
+	}
+	f, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+	if err != nil || f < 0 || f > maxValue || f != math.Trunc(f) {
+		return 0, false
+	}
+	return uint64(f), true
+}
+
+// An outcome says where the body of a reply came from.
+type outcome int
+
+const (
+	unknown outcome = iota
+	hit
+	miss
+	local // the server made the reply itself, which only a spool shows
+)
+
+// outcomeOf reads a cache status: a word of nginx, Varnish or Squid, an X-Cache header such as
+// "HIT from gate", or a Cache-Status header (RFC 9211). A list is of several caches, and unknown.
+func outcomeOf(status string) outcome {
+	status = strings.ToUpper(strings.TrimSpace(status))
+	switch status {
+	case "HIT", "STALE", "UPDATING", "REVALIDATED": // of a revalidated object only headers are fetched
+		return hit
+	case "", "-", "MISS", "EXPIRED", "BYPASS", "PASS", "PIPE", "SYNTH", "HITMISS", "HITPASS", "NONE":
+		return miss
+	}
+	if strings.Contains(status, ",") {
+		return unknown
+	}
+	if word, _, ok := strings.Cut(status, " FROM "); ok {
+		return outcomeOf(word)
+	}
+	result := unknown
+	if _, parameters, ok := strings.Cut(status, ";"); ok {
+		for parameter := range strings.SplitSeq(parameters, ";") {
+			if parameter = strings.TrimSpace(parameter); parameter == "HIT" {
+				return hit
+			} else if strings.HasPrefix(parameter, "FWD=") {
+				return miss
+			}
+		}
+	} else if strings.Contains(status, "_") {
+		status, _, _ = strings.Cut(status, ":") // Squid's peer follows
+		for word := range strings.SplitSeq(status, "_") {
+			// These two are of Squid's TCP_REFRESH_UNMODIFIED and TCP_REFRESH_FAIL_OLD.
+			if o := outcomeOf(word); o == hit || word == "UNMODIFIED" || word == "OLD" {
+				return hit
+			} else if o == miss && word != "" || word == "TCP" {
+				result = miss
+			}
+		}
+	}
+	return result
+}

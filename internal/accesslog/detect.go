@@ -1,0 +1,95 @@
+package accesslog
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+const (
+	isoStamp  = `\d{4}-\d\d-\d\d[T ]\d\d:\d\d:\d\d\S*`
+	bsdStamp  = `(?:\d{4} |[A-Z][a-z]{2} )?[A-Z][a-z]{2} +\d\d? (?:\d{4} )?\d\d:\d\d:\d\d\S*(?: \d{4})?`
+	syslogTag = `[^\s"]+:(?:\s+|$)`
+)
+
+var (
+	// carrierPrefix is what a program that carries lines puts before them.
+	carrierPrefix = regexp.MustCompile(`^(?:` + strings.Join([]string{
+		// RFC 5424, perhaps with the length that frames it over TCP.
+		`(?:\d+ )?<\d+>1 (?:\S+ ){5}(?:-|(?:\[(?:[^\]\\]|\\.)*\])+) `,
+		// Kubernetes.
+		isoStamp + ` std(?:out|err) F `,
+		// RFC 3164, rsyslog, BusyBox and journalctl: a time, a machine, perhaps a level, and a tag.
+		`(?:<\d+>)?(?:` + bsdStamp + `|` + isoStamp + `)\s+(?:[\w<][^\s"]*\s+){0,2}?` + syslogTag,
+		`(?:<\d+>)?` + bsdStamp + `\s+[\w.-]+\s+`,
+	}, "|") + `)`)
+	repeated   = regexp.MustCompile(`^message repeated (\d{1,3}) times: \[ ?(.*)\]$`)
+	suppressed = regexp.MustCompile(`^[^"]*(?:message repeated \d+ times|Suppressed \d+ messages|due to rate-limiting)`)
+	// serverMessage starts a remark, or a message of nginx, Squid, Varnish or a container's script.
+	serverMessage = regexp.MustCompile(`^(?:#|-- |\d{4}/\d\d/\d\d \d\d:\d\d:\d\d(?: \[[a-z]+\] |[.\d]*(?: kid\d+)?\| )|(?:nginx|Debug|Info|Warning|Error|[\w./-]+\.(?:env)?sh): )`)
+	laterSquid    = regexp.MustCompile(`^[^"]*?[\s:](\d{9,10}\.\d+\s+-?\d+\s+\S+\s+\w+/\d+\s)`)
+)
+
+// detect reads a line in whichever format it has.
+//
+// A client can write what looks like a record into its user name or its headers. So a record that
+// starts the line, or follows a known prefix, is preferred to one that starts anywhere later.
+func (p *Parser) detect(line string) error {
+	line = p.stripPrefix(strings.TrimLeft(line, blanks))
+	if strings.HasPrefix(line, "{") {
+		return p.readJSON(line)
+	}
+	if len(line) > 4 && (line[0] == '#' || line[4] == '/') && serverMessage.MatchString(line) {
+		return errNoTraffic // nginx's messages quote requests
+	}
+	if err := p.readSquid(line); err != errUnfit {
+		return err
+	}
+	err := p.readCombined(line)
+	if err != errUnfit && err != errJoined {
+		return err
+	}
+	if quote := strings.IndexByte(line, '"'); quote > 0 {
+		if before := strings.TrimRight(line[:quote], blanks); strings.HasSuffix(before, "{") {
+			return p.readJSON(line[len(before)-1:])
+		}
+	}
+	if at := laterSquid.FindStringSubmatchIndex(line); at != nil && !startsWithSeconds(line) {
+		return p.readSquid(line[at[2]:])
+	}
+	return unfit(line, err)
+}
+
+// stripPrefix returns a line without the prefix of syslog or the like.
+func (p *Parser) stripPrefix(line string) string {
+	// Most lines have none, and are spared the regular expression.
+	if len(line) < 5 || line[0] != '<' && line[2] != ' ' && line[3] != ' ' && line[4] != ' ' && line[4] != '-' {
+		return line
+	}
+	prefix := carrierPrefix.FindString(line)
+	line = strings.TrimLeft(strings.TrimPrefix(line[len(prefix):], byteOrderMark), blanks)
+	if m := repeated.FindStringSubmatch(line); m != nil {
+		p.entry.times, _ = strconv.ParseUint(m[1], 10, 64)
+		return m[2]
+	}
+	return line
+}
+
+// unfit returns the cause for a line that no format fits, or errNoTraffic if it cannot have been a
+// request. Every URL has a slash.
+func unfit(line string, cause error) error {
+	switch {
+	case strings.ContainsFunc(line, isBinary):
+		return errNotText
+	case serverMessage.MatchString(line):
+		return errNoTraffic
+	case suppressed.MatchString(line):
+		return errSuppressed
+	case !strings.Contains(line, "/") && !startsWithSeconds(line):
+		return errNoTraffic
+	}
+	return cause
+}
+
+// isBinary reports whether r is a control character that text has no use for.
+func isBinary(r rune) bool { return r < '\t' || '\r' < r && r < 0x1a }

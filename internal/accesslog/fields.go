@@ -1,0 +1,93 @@
+package accesslog
+
+import "strings"
+
+const blanks = " \t"
+
+// A field is a run of text between blanks. Blanks within quotation marks do not end it.
+type field struct {
+	// text is the field without its label and its quotation marks. Escapes are left as they are.
+	text   string
+	label  string // what stands before an equals sign, as in cache=HIT
+	quoted bool
+	start  int // its offset in the line
+}
+
+func (f field) bare() bool { return !f.quoted && f.label == "" }
+
+// split parts a line into fields. closed is false if the line ends within quotation marks.
+func (p *Parser) split(line string) (fields []field, closed bool) {
+	fields, closed = p.fields[:0], true
+	for i := 0; i < len(line); i++ {
+		if isBlank(line[i]) {
+			continue
+		}
+		f, from, quotes := field{start: i}, i, 0
+		for ; i < len(line) && !isBlank(line[i]); i++ {
+			if line[i] == '=' && quotes == 0 && f.label == "" {
+				f.label, from = line[f.start:i], i+1
+			} else if line[i] == '"' {
+				quotes++
+				if i = closingQuote(line, i); i < 0 {
+					i, closed = len(line)-1, false
+				}
+			}
+		}
+		f.text = line[from:i]
+		if closed && quotes == 1 && f.text[0] == '"' && f.text[len(f.text)-1] == '"' {
+			f.text, f.quoted = f.text[1:len(f.text)-1], true
+		}
+		fields = append(fields, f)
+	}
+	p.fields = fields
+	return fields, closed
+}
+
+// closingQuote returns the offset of the quotation mark that closes the one at open, or -1.
+func closingQuote(line string, open int) int {
+	for at := open; ; {
+		n := strings.IndexByte(line[at+1:], '"')
+		if n < 0 {
+			return -1
+		}
+		at += 1 + n
+		if backslashes := at - len(strings.TrimRight(line[:at], `\`)); backslashes%2 == 0 {
+			return at
+		}
+	}
+}
+
+// cutWords fills words from the start of text, with no regard to quotation marks, and returns
+// what follows the last one. Words that are lacking are empty.
+func cutWords(text string, words []string) (rest string) {
+	at := 0
+	for i := range words {
+		for at < len(text) && isBlank(text[at]) {
+			at++
+		}
+		from := at
+		for at < len(text) && !isBlank(text[at]) {
+			at++
+		}
+		words[i] = text[from:at]
+	}
+	return text[at:]
+}
+
+func isBlank(b byte) bool { return b == ' ' || b == '\t' }
+
+func isDigit(b byte) bool { return '0' <= b && b <= '9' }
+
+func isLetter(b byte) bool { return 'a' <= b|0x20 && b|0x20 <= 'z' }
+
+func isDigits(text string) bool {
+	for i := range len(text) {
+		if !isDigit(text[i]) {
+			return false
+		}
+	}
+	return text != ""
+}
+
+// isEmpty reports whether a field has no value, for which servers write a dash.
+func isEmpty(text string) bool { return text == "" || text == "-" }

@@ -1,0 +1,243 @@
+package accesslog
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// maxDepth is how deep in nested objects fields are looked for.
+const maxDepth = 6
+
+// A jsonReader collects the fields of one object.
+type jsonReader struct {
+	text    string
+	input   bytes.Buffer
+	decoder jsontext.Decoder
+	path    []byte // the folded names that lead to the present value
+	found   [roles]candidate
+}
+
+// readJSON reads a line that is one JSON object.
+func (p *Parser) readJSON(line string) error {
+	j, e := &p.json, &p.entry
+	j.text, j.path, j.found = mendJSON(strings.TrimRight(line, ", \t")), j.path[:0], [roles]candidate{}
+	j.input.Reset()
+	j.input.WriteString(j.text)
+	j.decoder.Reset(&j.input, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	if _, err := p.readValue(0); err != nil {
+		return errBadJSON
+	} else if _, err := j.decoder.ReadToken(); err != io.EOF {
+		return errBadJSON
+	}
+	found := &j.found
+	e.ended = cmp.Or(j.ended(), e.ended)
+	e.key = found[keyRole].text
+	e.method, e.url = j.request()
+	if e.key == "" && e.url == "" {
+		return p.readWithoutURL()
+	}
+	e.host, e.status, e.size = found[hostRole].text, found[statusRole].optional, found[sizeRole].optional
+	// Collectors put the name or the address of the machine in "host".
+	if server := found[serverRole].text; isDomain(server) && (!isDomain(e.host) && found[hostRole].rank >= meanings["host"].rank || isEmpty(e.host)) {
+		e.host = server
+	}
+	if cache := cmp.Or(found[cacheRole].optional, found[headerRole].optional); cache.given {
+		e.outcome = outcomeOf(cache.text)
+	}
+	return nil
+}
+
+// readWithoutURL reads an object that names no object: a wrapped line, a server's own message, or
+// a request that was refused.
+func (p *Parser) readWithoutURL() error {
+	found := p.json.found
+	status, hasStatus := statusCode(found[statusRole].text)
+	switch {
+	case hasStatus && !isSuccess(status):
+		return errNoTraffic
+	case !found[messageRole].given:
+		return errNoURL
+	}
+	message := strings.TrimRight(found[messageRole].text, "\r\n")
+	err := p.detect(message)
+	switch {
+	case err == nil && strings.Contains(message, "\n"):
+		return errJoined
+	case err != errUnfit && err != errNoTraffic:
+		return err
+	case hasStatus || err == errUnfit && !found[levelRole].given:
+		return errNoURL
+	}
+	return errNoTraffic
+}
+
+// readValue reads the next value, and offers each text or number in it under the name of its path.
+// It returns the value as text.
+func (p *Parser) readValue(depth int) (string, error) {
+	j := &p.json
+	if j.decoder.PeekKind() != '{' || depth == maxDepth {
+		raw, err := j.decoder.ReadValue()
+		if err != nil {
+			return "", err
+		}
+		end := int(j.decoder.InputOffset())
+		text := j.text[end-len(raw) : end]
+		j.offer(text)
+		return text, nil
+	}
+	if _, err := j.decoder.ReadToken(); err != nil {
+		return "", err
+	}
+	if isEnvelope[string(j.path)] {
+		j.path = j.path[:0]
+	}
+	for parent := len(j.path); j.decoder.PeekKind() != '}'; {
+		name, err := j.decoder.ReadValue()
+		if err != nil {
+			return "", err
+		}
+		j.path = appendFolded(j.path[:parent], []byte(name))
+		own := -1
+		for i, measure := range p.measures {
+			if measure < 0 && depth == 0 && p.rules.Counters[i] == string(name[1:len(name)-1]) {
+				own, j.path = i, append(j.path, '.') // a counter's field has no other role
+			}
+		}
+		text, err := p.readValue(depth + 1)
+		if err != nil {
+			return "", err
+		} else if own >= 0 {
+			p.entry.own[own] = some(plain(text))
+		}
+	}
+	_, err := j.decoder.ReadToken()
+	return "{}", err
+}
+
+// isEnvelope holds the names of objects in which collectors put a line's own fields.
+var isEnvelope = map[string]bool{
+	"fields": true, "attributes": true, "json": true, "jsonpayload": true, "data": true, "record": true,
+	"nginx": true, "access": true, "varnish": true, "message": true, "parsed": true, "payload": true,
+}
+
+// offer makes a value a candidate for the role that its path names.
+func (j *jsonReader) offer(raw string) {
+	m, known := meanings[string(j.path)]
+	saysStatus := bytes.Contains(j.path, []byte("status"))
+	if !known && !saysStatus && !bytes.HasSuffix(j.path, []byte("code")) {
+		return
+	}
+	text := plain(raw)
+	if !known || m.role == statusRole && !saysStatus {
+		// A name such as "result" or "reply_code" is the status only if its value looks like one.
+		if status, _ := statusCode(text); (status < 100 || status > 599) && !(known && text == "0" && m.rank < meanings["code"].rank) {
+			return
+		}
+	}
+	if !known {
+		m = meaning{statusRole, len(meanings) - 2}
+		if bytes.Contains(j.path, []byte("upstream")) || bytes.Contains(j.path, []byte("origin")) {
+			m.rank++
+		}
+	}
+	j.found[m.role].offer(m, text)
+}
+
+// plain returns the text of a JSON value. Null is empty, and a list of one text is that text, which
+// is how Caddy logs a header.
+func plain(raw string) string {
+	text := raw
+	if raw[0] == '[' {
+		text = strings.TrimSpace(raw[1 : len(raw)-1])
+	}
+	switch {
+	case raw == "null":
+		return ""
+	case !strings.HasPrefix(text, `"`) || closingQuote(text, 0) != len(text)-1:
+		return raw
+	case !strings.Contains(text, `\`):
+		return text[1 : len(text)-1]
+	}
+	unquoted, _ := jsontext.AppendUnquote(nil, text) // half a surrogate pair becomes U+FFFD
+	return string(unquoted)
+}
+
+// request returns the method and the target, with its query.
+func (j *jsonReader) request() (method, target string) {
+	text := func(r role) string {
+		if isEmpty(j.found[r].text) {
+			return ""
+		}
+		return j.found[r].text
+	}
+	requested := text(requestRole)
+	if !strings.HasPrefix(requested, "/") && !strings.HasPrefix(requested, "http") {
+		method, requested = splitRequest(requested)
+	}
+	method = cmp.Or(text(methodRole), method)
+	target = cmp.Or(text(targetRole), text(urlRole), requested, text(pathRole))
+	if target == "" || strings.Contains(target, "?") || strings.Contains(j.text, `"request_uri"`) && text(targetRole) != "" {
+		return method, target // beside $request_uri, $args may be from a rewrite
+	}
+	_, query, _ := strings.Cut(cmp.Or(requested, text(urlRole)), "?")
+	if query = cmp.Or(query, strings.TrimPrefix(text(queryRole), "?")); query != "" {
+		target += "?" + query
+	}
+	return method, target
+}
+
+// ended returns when the request ended, or zero.
+func (j *jsonReader) ended() time.Time {
+	if t := parseTime(j.found[endRole].text); !t.IsZero() {
+		return t
+	}
+	start := j.found[startRole]
+	t, unit := parseTime(start.text), time.Nanosecond // Traefik's
+	if start.rank == meanings["starttime"].rank {
+		unit = time.Millisecond // Envoy's
+	}
+	if n, err := strconv.ParseInt(j.found[durationRole].text, 10, 64); err == nil && !t.IsZero() {
+		return t.Add(time.Duration(n) * unit)
+	}
+	return t
+}
+
+// mendJSON makes JSON of what nginx writes. Without escape=json it writes \xE9, which JSON does
+// not have. With it, it leaves bytes that are not UTF-8 as they came. Those are percent-encoded,
+// since a decoder would make them all alike.
+func mendJSON(line string) string {
+	if !strings.Contains(line, `\x`) && utf8.ValidString(line) {
+		return line
+	}
+	var unescaped, out []byte
+	for i := 0; i < len(line); i++ {
+		switch rest := line[i+1:]; {
+		case line[i] != '\\' || rest == "":
+			unescaped = append(unescaped, line[i])
+		case rest[0] != 'x' || !isHex(rest[1:]):
+			unescaped, i = append(unescaped, '\\', rest[0]), i+1
+		case unhex(rest[1:]) < utf8.RuneSelf:
+			unescaped, i = append(unescaped, `\u00`+rest[1:3]...), i+3
+		default:
+			unescaped, i = append(unescaped, unhex(rest[1:])), i+3
+		}
+	}
+	for len(unescaped) > 0 {
+		r, size := utf8.DecodeRune(unescaped)
+		if r == utf8.RuneError && size == 1 {
+			out = fmt.Appendf(out, "%%%02X", unescaped[0])
+		} else {
+			out = append(out, unescaped[:size]...)
+		}
+		unescaped = unescaped[size:]
+	}
+	return string(out)
+}

@@ -1,0 +1,84 @@
+package accesslog
+
+import (
+	"bufio"
+	"bytes"
+	"compress/bzip2"
+	"errors"
+	"io"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
+	"golang.org/x/text/encoding/unicode"
+)
+
+// headBytes is how much of a file shows its encoding.
+const headBytes = 512
+
+type decoder func(io.Reader) (io.Reader, error)
+
+// decoders are chosen by a file's first bytes, since a file may have any name.
+var decoders = map[string]decoder{
+	"\x1f\x8b":         func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) },
+	"BZh":              func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil },
+	"\xfd7zXZ":         func(r io.Reader) (io.Reader, error) { return xz.NewReader(r) },
+	"\x28\xb5\x2f\xfd": fromZstd,
+	"\x50\x2a\x4d\x18": fromZstd, // pzstd starts with a frame to skip
+	"\xff\xfe":         fromUTF16,
+	"\xfe\xff":         fromUTF16,
+	"\x04\x22\x4d\x18": unsupported("lz4"),
+	"PK\x03\x04":       unsupported("zip"),
+	"\x1f\x9d":         unsupported("compress"),
+	"LZIP":             unsupported("lzip"),
+	"\x89LZO":          unsupported("lzop"),
+}
+
+// fromZstd decodes with no goroutines, so its reader needs no closing.
+func fromZstd(r io.Reader) (io.Reader, error) {
+	return zstd.NewReader(r, zstd.WithDecoderConcurrency(1))
+}
+
+func fromUTF16(r io.Reader) (io.Reader, error) {
+	return unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(r), nil
+}
+
+func unsupported(name string) decoder {
+	return func(io.Reader) (io.Reader, error) {
+		return nil, errors.New("the log is compressed with " + name + ": unpack it, or use gzip, zstd, bzip2 or xz")
+	}
+}
+
+// decoderFor returns nil for plain text. A client may choose how a log starts, but cannot write
+// control characters, so a magic number counts only together with one.
+func decoderFor(head []byte) decoder {
+	head = head[:min(len(head), headBytes)]
+	for magic, decode := range decoders {
+		if bytes.HasPrefix(head, []byte(magic)) && bytes.ContainsFunc(head, isBinary) {
+			return decode
+		}
+	}
+	return nil
+}
+
+// Encoded reports whether Open would change a file that starts with head, its first 512 bytes.
+func Encoded(head []byte) bool { return decoderFor(head) != nil }
+
+// Open returns the text of a log that is plain, in UTF-16, or in gzip, zstd, bzip2 or xz.
+// Closing the result does not close r.
+func Open(r io.Reader) (io.ReadCloser, error) {
+	buffered := bufio.NewReader(r)
+	head, err := buffered.Peek(headBytes)
+	if err != nil && err != io.EOF {
+		return nil, err
+	}
+	decode := decoderFor(head)
+	if decode == nil {
+		return io.NopCloser(buffered), nil
+	}
+	text, err := decode(buffered)
+	if err != nil {
+		return nil, err
+	}
+	return io.NopCloser(text), nil
+}

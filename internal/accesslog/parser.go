@@ -1,0 +1,154 @@
+package accesslog
+
+import (
+	"bytes"
+	"iter"
+	"regexp"
+	"strings"
+	"time"
+)
+
+// A Kind says what became of a line.
+type Kind int
+
+const (
+	// Traffic adds to a key's counters. It need not add a request: a background fetch does not.
+	Traffic Kind = iota + 1
+	// NoTraffic was understood and adds nothing, as a server's own message or a refused request.
+	NoTraffic
+	// Unreadable may have been traffic, and cannot be counted.
+	Unreadable
+)
+
+// A Record is what one line says. Its slices are valid until the next record.
+type Record struct {
+	Kind Kind
+	// Key and Values are set for Traffic. Values has an increment for each of the rules' counters.
+	Key    string
+	Values []uint64
+	// Unknown lists the counters that a line of Traffic says nothing of. Their increments are 0.
+	Unknown []string
+	// Ended is when the request ended. It is zero if the line does not say.
+	Ended time.Time
+	// Status is the HTTP status of the reply to the client, or 0.
+	Status int
+	// BytesServed means that the line does not say what the cache fetched, so that bytes_missed
+	// and bytes_saved are the bytes served under a miss and under a hit.
+	BytesServed bool
+	// Cause says why the line is Unreadable, or why some counters are Unknown, and what to change.
+	// It is one of a small, fixed set.
+	Cause error
+	// Line is the text of the record, and End the offset in the data after it.
+	Line []byte
+	End  int
+}
+
+// A Parser reads the lines of one log, in order. It is not safe for concurrent use.
+type Parser struct {
+	// Layout is what the lines so far have shown of the log's format. Whoever resumes a log with a
+	// new parser should carry it over. Without it, a few more lines are reported as unclear.
+	Layout uint64
+
+	rules    Rules
+	pattern  *regexp.Regexp
+	measures []int // for each counter, its index in Measures, or -1
+
+	// unsure means that the reading of the last line may change with what later lines show.
+	unsure  bool
+	varnish varnishMemory
+
+	// The rest is reused from line to line.
+	entry   entry
+	fields  []field
+	json    jsonReader
+	values  []uint64
+	unknown []string
+}
+
+// Records returns the record of each line that is not blank. The last line needs no newline.
+func (p *Parser) Records(data []byte) iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		lookedAhead := false
+		for end, line := range p.lines(data) {
+			r := p.parse(line)
+			if p.unsure && !lookedAhead {
+				lookedAhead = true
+				p.learn(data[end:])
+				r = p.parse(line)
+			}
+			r.Line, r.End = line, end
+			if !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// learn reads lines only for what they show of the layout.
+func (p *Parser) learn(data []byte) {
+	scout := Parser{Layout: p.Layout, rules: p.rules, pattern: p.pattern}
+	for _, line := range p.lines(data) {
+		scout.parse(line)
+	}
+	p.Layout = scout.Layout
+}
+
+// lines returns each record with the offset after it. It parts records that share a line.
+func (p *Parser) lines(data []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		end := 0
+		for rest := range bytes.Lines(data) {
+			end += len(rest)
+			for len(rest) > 0 {
+				// A writer that does not append leaves zeros after a truncation.
+				rest = bytes.TrimPrefix(bytes.TrimLeft(rest, "\x00"), []byte(byteOrderMark))
+				n := len(rest)
+				if n > 0 && rest[0] == spoolMark[0] {
+					n = endOfSpoolRecord(rest)
+				} else if p.pattern == nil {
+					n = endOfSquidRecord(rest)
+				}
+				line := bytes.TrimRight(rest[:n], "\r\n\x00")
+				rest = rest[n:]
+				if len(line) > 0 && !yield(end-len(rest), line) {
+					return
+				}
+			}
+		}
+	}
+}
+
+const byteOrderMark = "\uFEFF"
+
+func (p *Parser) parse(line []byte) Record {
+	p.entry, p.unsure = entry{times: 1}, false
+	var r Record
+	err := p.read(string(line))
+	if err == nil {
+		err = p.count(&r)
+	}
+	r.Ended = p.entry.ended
+	switch err {
+	case nil:
+		r.Kind = Traffic
+		return r
+	case errNoTraffic:
+		return Record{Kind: NoTraffic, Ended: r.Ended, Status: r.Status}
+	}
+	return Record{Kind: Unreadable, Ended: r.Ended, Cause: err}
+}
+
+// read fills p.entry from a line.
+func (p *Parser) read(line string) error {
+	switch {
+	case strings.HasPrefix(line, spoolMark):
+		return p.readSpool(line[len(spoolMark):])
+	case strings.HasPrefix(spoolMark, line) && (len(line) > 1 || p.shows(isSpool)):
+		return ErrTorn
+	case strings.Trim(line, blanks) == "":
+		return errNoTraffic
+	case p.pattern != nil:
+		return p.readPattern(line)
+	}
+	return p.detect(line)
+}

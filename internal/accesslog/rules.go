@@ -1,0 +1,104 @@
+// Package accesslog turns the lines of a cache's access log into increments of counters.
+//
+// A line passes through three steps. A reader for its format finds its fields (spool.go,
+// varnish.go, combined.go, squid.go, json.go, pattern.go). key.go gives its URL the spelling that
+// all caches share. count.go works out the increments.
+//
+// Nothing is dropped in silence: a line that may have been traffic is either counted or reported
+// as unreadable, with the cause. The package touches no file and no clock.
+package accesslog
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// Rules say how lines become increments.
+type Rules struct {
+	// Format is one of Formats, or empty for "auto". Each line's layout is detected in any case.
+	// The format adds what a line cannot show, such as that Varnish may have cut its URL.
+	Format string
+	// Pattern, if set, replaces detection. It is a regular expression with the named groups url or
+	// key, and perhaps host, method, status, bytes, cache and time.
+	Pattern string
+	// Counters are the fleet's counters to add to. One that is not in Measures takes its increment
+	// from the group or JSON field of its own name.
+	Counters []string
+	// DropQuery cuts each key at its first question mark.
+	DropQuery bool
+	// Host is the host of each URL that the log gives none for.
+	Host string `json:",omitempty"`
+}
+
+// Formats are the log formats known by name.
+var Formats = []string{"auto", "nginx", "varnish", "squid", "json"}
+
+// Measures are the counters whose increments follow from a line's sizes and cache status.
+var Measures = []string{"requests", "hits", "misses", "bytes", "bytes_saved", "bytes_missed"}
+
+// Help describes the formats, for a command's help.
+const Help = `An object's key is HOST/PATH?QUERY, with no scheme and no port, or /PATH?QUERY if the log has no
+host. Errors (status 400 and above), CONNECT, PURGE and BAN are no requests. A line with no cache
+status counts as neither a hit nor a miss, and answers say so.
+
+The format is detected, also behind the prefixes of syslog, journald and container runtimes:
+  spool    what Treetop's settings for nginx, Varnish and Squid write. Only this format says what
+           the cache fetched. With the others, bytes are those served, and answers say so.
+  nginx    the common or combined format. Add cache=$upstream_cache_status and host=$host.
+  varnish  varnishncsa's format, with %{Varnish:handling}x. Name this format if varnishd has its
+           default vsl_reclen, so that URLs which it has cut are noticed.
+  squid    Squid's native, common or combined format, with 'strip_query_terms off'
+  json     an object on each line, with url, host, method, status, bytes, cache and time, or the
+           names that nginx, Caddy, Traefik, Envoy or ECS give them. With key in place of url,
+           that is the key as it is.
+
+Counters: requests, hits, misses, bytes, bytes_saved, bytes_missed. Any other takes its
+increment from the JSON field, or the pattern's group, of its own name.`
+
+// Check says what is wrong with the rules, or returns nil.
+func (r Rules) Check() error {
+	_, err := NewParser(r)
+	return err
+}
+
+// NewParser returns a parser for one log, or says what is wrong with the rules.
+func NewParser(r Rules) (*Parser, error) {
+	if n := len(r.Counters); n == 0 || n > item.MaxCounters {
+		return nil, fmt.Errorf("name 1 to %d counters, not %d", item.MaxCounters, n)
+	}
+	p := &Parser{rules: r, values: make([]uint64, len(r.Counters))}
+	switch {
+	case r.Pattern != "":
+		var err error
+		p.pattern, err = regexp.Compile(r.Pattern)
+		if err != nil {
+			return nil, err
+		}
+		if !p.hasGroup("key") && !p.hasGroup("url") {
+			return nil, errors.New("the pattern needs a group (?P<url>...), or (?P<key>...) for keys that are not URLs")
+		}
+	case r.Format != "" && !slices.Contains(Formats, r.Format):
+		return nil, fmt.Errorf("the format must be one of %s, not %q", strings.Join(Formats, ", "), r.Format)
+	}
+	mayBeJSON := p.pattern == nil && slices.Contains([]string{"", "auto", "json"}, r.Format)
+	for _, counter := range r.Counters {
+		measure, lacking := slices.Index(Measures, counter), ""
+		p.measures = append(p.measures, measure)
+		switch {
+		case measure < 0 && !mayBeJSON && !p.hasGroup(counter):
+			lacking = counter
+		case measure >= bytesServed && p.pattern != nil && !p.hasGroup("bytes"):
+			lacking = "bytes"
+		default:
+			continue
+		}
+		return nil, fmt.Errorf("nothing in a line gives %q: give a pattern with a group (?P<%[1]s>...), or count only %s",
+			lacking, strings.Join(Measures, ", "))
+	}
+	return p, nil
+}

@@ -1,0 +1,134 @@
+package accesslog
+
+import (
+	"bytes"
+	"strconv"
+	"strings"
+)
+
+// The settings in deploy/caches write lines that start with spoolMark and the name of their format,
+// and end with spoolEnd. The caches escape a client's tabs, so the mark starts nothing else.
+const spoolMark, spoolEnd = "\ttreetop ", " ."
+
+// These lengths are set in deploy/caches. A field that has its full length was cut.
+const nginxPartsBytes, squidURLBytes = 2000, 7900
+
+// endOfSpoolRecord returns where a second record starts in a line, or else the line's length.
+func endOfSpoolRecord(line []byte) int {
+	if n := bytes.Index(line[1:], []byte(spoolMark)); n >= 0 {
+		return 1 + n
+	}
+	return len(line)
+}
+
+// readSpool reads what follows the mark.
+func (p *Parser) readSpool(line string) error {
+	p.setTrait(isSpool, 1)
+	p.entry.measured = true
+	line, whole := strings.CutSuffix(line, spoolEnd)
+	format, line, _ := strings.Cut(line, " ")
+	switch {
+	case !whole:
+		return ErrTorn
+	case format == "nginx1":
+		return p.readNginxSpool(line)
+	case format == "varnish1":
+		return p.readVarnishSpool(line)
+	case format == "squid1":
+		return p.readSquidSpool(line)
+	}
+	return errUnfit
+}
+
+// scan stores the fields of a line, and reports whether it has just so many.
+func (p *Parser) scan(line string, into ...*string) bool {
+	fields, closed := p.split(line)
+	if !closed || len(fields) != len(into) {
+		return false
+	}
+	for i, f := range fields {
+		*into[i] = f.text
+	}
+	return true
+}
+
+// readNginxSpool reads the line of a request or of a subrequest. Each counts what it fetched
+// itself. A request's line also lists what its subrequests fetched, which it has not saved.
+func (p *Parser) readNginxSpool(line string) error {
+	e := &p.entry
+	var ended, isRequest, status, size, cache, bodies, received, parts, partHit string
+	if !p.scan(line, &ended, &isRequest, &e.method, &e.host, &e.url, &status, &size, &cache, &bodies, &received, &parts, &partHit) {
+		return ErrTorn
+	}
+	e.ended, e.part, e.status, e.size, e.escaped = parseTime(ended), isRequest == "0", some(status), some(size), true
+	e.outcome = outcomeOf(cache)
+	if isEmpty(cache) && isEmpty(bodies) {
+		e.outcome = local
+	}
+	if status == "101" {
+		bodies = received // what follows an upgrade is not a body to nginx
+	}
+	sent, ok1 := number(size)
+	fetched, ok2 := sum(bodies)
+	fetchedByParts, ok3 := sum(parts)
+	if !ok1 || !ok2 || !ok3 {
+		return errBadNumber
+	}
+	e.fetched = fetched
+	if (e.outcome == hit || !isEmpty(partHit)) && len(parts) < nginxPartsBytes {
+		e.saved = less(sent, fetched+fetchedByParts)
+	}
+	return nil
+}
+
+// sum adds up one of nginx's lists, which has a number for each server that it tried.
+func sum(list string) (total uint64, ok bool) {
+	for text := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ' ' || r == ',' || r == ':' }) {
+		n, ok := number(text)
+		if !ok {
+			return 0, false
+		}
+		total += n
+	}
+	return total, total <= maxValue
+}
+
+// less returns a - b, or 0 if b is larger.
+func less(a, b uint64) uint64 { return a - min(a, b) }
+
+// readSquidSpool reads a line of Squid. Its URL comes last, since Squid escapes nothing in it.
+func (p *Parser) readSquidSpool(line string) error {
+	e := &p.entry
+	var ended, status, originStatus, cache, total, headers, body, contentRange string
+	line, e.url, _ = strings.Cut(line, " url=")
+	if e.url == "" || !p.scan(line, &ended, &e.method, &status, &originStatus, &cache, &total, &headers, &body, &contentRange) {
+		return ErrTorn
+	}
+	e.ended, e.status, e.outcome = parseTime(ended), some(status), outcomeOf(cache)
+	sentInAll, ok1 := number(total)
+	sentHeaders, ok2 := number(headers)
+	fetched, ok3 := number(body)
+	if !ok1 || !ok2 || !ok3 {
+		return errBadNumber
+	} else if e.method == "CONNECT" {
+		return errNoTraffic
+	}
+	// With range_offset_limit Squid fetches a whole object for a range, and logs the request as
+	// soon as the range is sent. The rest of the fetch is in no log, so it is taken to complete.
+	if status == "206" && originStatus == "200" {
+		if whole, ok := number(contentRange[strings.LastIndexByte(contentRange, '/')+1:]); ok {
+			fetched = max(fetched, whole)
+		}
+	}
+	sent := less(sentInAll, sentHeaders)
+	e.size, e.fetched = some(strconv.FormatUint(sent, 10)), fetched
+	if e.outcome == hit {
+		e.saved = less(sent, fetched)
+	} else if isEmpty(originStatus) && !strings.Contains(cache, "MISS") {
+		e.outcome = local
+	}
+	if len(e.url) >= squidURLBytes {
+		p.noteCutURL()
+	}
+	return nil
+}

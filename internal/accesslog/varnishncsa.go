@@ -1,0 +1,90 @@
+package accesslog
+
+import (
+	"regexp"
+	"strings"
+	"time"
+)
+
+// varnishncsa's own format joins the Host header and the target into one URL, whatever they hold.
+// A line can add the header, and the operator's word that URLs are logged whole, before its
+// cache status: as_sent host="..." vsl_reclen=8192 hit.
+
+// stockVarnishURL is the length at which Varnish cuts a URL in its log, unless vsl_reclen is raised.
+const stockVarnishURL = 254
+
+var (
+	// forgedHost is a Host header before a path that would pass for another host or for a query.
+	forgedHost    = regexp.MustCompile(`^https?://([^/?@]*[?@][^/]*)(/.*)$`)
+	varnishEscape = regexp.MustCompile(`\\(?:x[[:xdigit:]]{2}|.)`)
+	// afterHost is what VCL usually takes from the end of a Host header, and the start of a target.
+	afterHost = regexp.MustCompile(`^(\.?(?::\d*)?)(?:/|(?i:https?://))`)
+)
+
+// splitJoinedURL parts the Host header from the target, where a line has joined them.
+func (p *Parser) splitJoinedURL(c *combinedLine) error {
+	e, last := &p.entry, len(c.fields)-1
+	if last-3 > c.status && c.fields[last-1].label == "vsl_reclen" && c.fields[last-2].label == "host" {
+		p.estimateEnd()
+		return p.splitAtHost(c.fields[last-2].text, c.fields[last-3].text == "as_sent" && c.fields[last-3].bare())
+	}
+	_, rest, _ := strings.Cut(e.url, "://")
+	if e.url[0] == '/' {
+		rest = e.url
+	}
+	slash := max(0, strings.IndexByte(rest, '/'))
+	if strings.ContainsAny(rest[:slash], "?@") {
+		if m := forgedHost.FindStringSubmatch(e.url); m != nil {
+			e.host, e.url = m[1], m[2]
+		}
+	}
+	// Only Varnish writes its cache status in lower case.
+	word := c.fields[last]
+	detected := word.bare() && isCacheWord(word.text) && word.text[0] >= 'a'
+	if p.rules.Format == "varnish" || detected && p.rules.Format != "nginx" {
+		p.estimateEnd()
+		if target := rest[slash:]; len(target) >= stockVarnishURL && len(varnishEscape.ReplaceAllString(target, "x")) == stockVarnishURL {
+			p.noteCutURL()
+		}
+	}
+	return nil
+}
+
+// estimateEnd mends the time of a line, which varnishncsa gives as that of the request's start.
+// Lines are written as requests end, so this one ended no sooner than any before it began. A step
+// back of over an hour is taken for a change of the clock or of the file.
+func (p *Parser) estimateEnd() {
+	if behind := p.varnish.latest.Sub(p.entry.ended); 0 < behind && behind < time.Hour {
+		p.entry.ended = p.varnish.latest
+	}
+	p.varnish.latest = p.entry.ended
+}
+
+// splitAtHost parts a URL that starts with the Host header as it came. host is that header too if
+// asSent. Otherwise it is what VCL has made of it.
+func (p *Parser) splitAtHost(host string, asSent bool) error {
+	e := &p.entry
+	for _, prefix := range []string{"http://" + host, host} {
+		if len(e.url) < len(prefix) || !strings.EqualFold(e.url[:len(prefix)], prefix) || !strings.HasPrefix(strings.ToLower(prefix), "http://") {
+			continue
+		}
+		rest := e.url[len(prefix):]
+		if m := afterHost.FindStringSubmatch(rest); m != nil && (!asSent || m[1] == "") {
+			e.host, e.url = host, rest[len(m[1]):]
+			return nil
+		}
+		if asSent || !strings.Contains(rest, "/") || otherTarget.MatchString(rest) {
+			return errNoTraffic
+		}
+		e.badKey = errChangedHost // VCL has shortened the host, or the target starts with no slash
+		return nil
+	}
+	// VCL has changed the host in some other way. It is taken to have kept a client's slashes.
+	slashes := strings.Count(host, "/")
+	parts := strings.SplitN(strings.TrimPrefix(e.url, "http://"), "/", slashes+2)
+	if len(parts) < slashes+2 {
+		return errNoTraffic
+	}
+	e.host, e.url = strings.Join(parts[:slashes+1], "/"), "/"+parts[slashes+1]
+	return nil
+}
