@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"internal/doctor"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/console", "internal/display", "internal/engine"},
-	{"internal/enrol", "internal/fleet", "internal/schedule"},
+	{"internal/accesslog", "internal/enrol", "internal/fleet", "internal/schedule"},
 	{"internal/answer", "internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
