@@ -58,6 +58,7 @@ func (p *Parser) readCombined(line string) error {
 		return err
 	}
 	if e.url[0] == '/' || e.url[0] == '?' {
+		p.setTrait(logsPaths, 1)
 		p.findHost(&c)
 	}
 	return nil

@@ -131,6 +131,8 @@ func respell(url string) string {
 			b, encoded, i = unhex(rest), true, i+2
 		case b == '\\' && strings.HasPrefix(rest, "x") && isHex(rest[1:]):
 			b, i = unhex(rest[1:]), i+3
+		case b == '\\' && strings.HasPrefix(rest, "t"):
+			b, i = '\t', i+1
 		case b == '\\' && (strings.HasPrefix(rest, `"`) || strings.HasPrefix(rest, `\`)):
 			b, i = rest[0], i+1
 		}

@@ -14,6 +14,7 @@ const (
 	cachePlace                // the place of the last unlabelled cache status
 	hostPlace                 // the place in which most recent lines have a domain name
 	hostVotes                 // by how many lines hostPlace leads
+	logsPaths                 // 1 once a request has had a bare path, so that the format adds no host to it
 )
 
 func (p *Parser) trait(t trait) int8 { return int8(p.Layout >> (8 * t)) }

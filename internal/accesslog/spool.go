@@ -75,7 +75,7 @@ func (p *Parser) readNginxSpool(line string) error {
 		return errBadNumber
 	}
 	e.fetched = fetched
-	if (e.outcome == hit || !isEmpty(partHit)) && len(parts) < nginxPartsBytes {
+	if !e.part && (e.outcome == hit || !isEmpty(partHit)) && len(parts) < nginxPartsBytes {
 		e.saved = less(sent, fetched+fetchedByParts)
 	}
 	return nil

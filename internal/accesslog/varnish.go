@@ -10,16 +10,17 @@ import (
 // A fetch counts what it received. A request or a part that was a hit and started no other
 // transaction counts what it sent as saved. None of that needs a memory of other lines.
 //
-// Two savings show only in several lines together: a body that a fetch confirmed with a 304, and
-// the text of an ESI page around its parts. The parser remembers recent transactions for those. If
-// it has forgotten one, as after a restart, the saving is not counted, which is the safe side.
+// Three savings show only in several lines together: a body that a fetch confirmed with a 304, a
+// stale body beside a smaller fetch, and the text of an ESI page around its parts. The parser
+// remembers recent transactions for those. If it has forgotten one, as after a restart, the saving
+// is not counted, which is the safe side.
 
 // A transaction is what is remembered of one line, or of the ESI parts of one page.
 type transaction struct {
-	began     time.Time
-	sent      uint64
-	firstPart uint64 // the id of the first part that was seen
-	confirmed bool   // it is a fetch that got a 304
+	began         time.Time
+	sent, fetched uint64
+	firstPart     uint64 // the id of the first part that was seen
+	cached        bool   // the body came from the cache: a request was a hit, or a fetch got a 304
 }
 
 // A varnishMemory holds between one and two times rememberedTransactions, by their ids.
@@ -67,11 +68,13 @@ func parseRelation(text string) relation {
 }
 
 func (p *Parser) readVarnishSpool(line string) error {
-	e, memory := &p.entry, &p.varnish
-	var vxid, begin, link, start, status, originStatus, handling, sentText, received, piped, originHost, originURL string
+	e := &p.entry
+	var vxid, begin, link, start, status, originStatus, handling, sentText, received, piped string
+	var originHost, originURL, askedHost, askedURL string
 	var ends [4]string
 	if !p.scan(line, &vxid, &begin, &link, &start, &ends[0], &ends[1], &ends[2], &ends[3], &e.method,
-		&e.host, &e.url, &originHost, &originURL, &status, &originStatus, &handling, &sentText, &received, &piped) {
+		&e.host, &e.url, &originHost, &originURL, &askedHost, &askedURL,
+		&status, &originStatus, &handling, &sentText, &received, &piped) {
 		return ErrTorn
 	}
 	began := parseTime(start)
@@ -85,10 +88,12 @@ func (p *Parser) readVarnishSpool(line string) error {
 	parent, child := parseRelation(begin), parseRelation(link)
 	e.status, e.size, e.outcome, e.fetched, e.escaped = some(status), some(sentText), outcomeOf(handling), fetched, true
 	e.part = parent.side == "bereq" || parent.reason == "esi"
-	if parent.side == "bereq" {
+	if !isEmpty(askedURL) {
+		e.host, e.url = askedHost, askedURL // from treetop.vcl
+	} else if parent.side == "bereq" {
 		e.host, e.url = originHost, originURL
 	}
-	if e.host == "-" {
+	if isEmpty(e.host) {
 		e.host = "localhost" // as in varnishncsa's own format
 	}
 	if handling == "synth" && child.side == "" {
@@ -101,45 +106,55 @@ func (p *Parser) readVarnishSpool(line string) error {
 		return errUnfinished
 	}
 
-	// Ids start again when Varnish does, so lines belong together only if their times fit too.
-	memory.makeRoom(e.ended)
-	code, _ := statusCode(status)
+	if code, _ := statusCode(status); !isSuccess(code) {
+		e.outcome, child = miss, relation{} // an error saves nothing
+	}
+	p.varnish.makeRoom(e.ended)
+	e.saved = p.varnish.saved(id, parent, child, transaction{
+		began: began, sent: sent, fetched: fetched, cached: e.outcome == hit || originStatus == "304",
+	})
+	return nil
+}
+
+// saved returns the saving that a transaction shows, alone or with those that are remembered.
+// Ids start again when Varnish does, so two belong together only if their times fit too.
+func (m *varnishMemory) saved(id uint64, parent, child relation, t transaction) uint64 {
+	if parent.reason == "esi" {
+		parts := cmp.Or(m.take(parent.id), transaction{began: t.began, firstPart: id})
+		parts.sent += t.sent
+		m.put(parent.id, parts)
+	}
 	switch {
 	case parent.side == "bereq":
-		request := memory.take(id)
-		if originStatus != "304" {
-			break
-		} else if request.sent > 0 && began.Sub(request.began).Abs() < time.Minute {
-			e.saved = request.sent
-		} else {
-			memory.put(id, transaction{began: began, confirmed: true})
-		}
-	case !isSuccess(code):
+		return m.pair(id, t)
+	case parent.reason == "restart":
+		// varnishncsa leaves out the earlier attempts, which may have fetched this very body.
 	case child.side == "bereq":
 		// It may be a page, whose parts count for themselves. All of those are remembered only if
 		// it began after the oldest line that is.
-		if began.Before(memory.since) {
-			break
+		if !t.began.Before(m.since) {
+			t.sent = less(t.sent, m.take(id).sent)
+			return m.pair(child.id, t)
 		}
-		own := less(sent, memory.take(id).sent)
-		if fetch := memory.take(child.id); fetch.confirmed && !fetch.began.Before(began) {
-			e.saved = own
-		} else {
-			memory.put(child.id, transaction{began: began, sent: own})
-		}
-	case e.outcome != hit:
+	case !t.cached:
 	case child.side == "":
-		e.saved = sent
+		return t.sent
 	default:
 		// Parts are logged in order, before their page. Whoever saw the first has seen them all.
-		if parts := memory.take(id); parts.firstPart == child.id && !parts.began.Before(began) {
-			e.saved = less(sent, parts.sent)
+		if parts := m.take(id); parts.firstPart == child.id && !parts.began.Before(t.began) {
+			return less(t.sent, parts.sent)
 		}
 	}
-	if parent.reason == "esi" {
-		parts := cmp.Or(memory.take(parent.id), transaction{began: began, firstPart: id})
-		parts.sent += sent
-		memory.put(parent.id, parts)
+	return 0
+}
+
+// pair takes a fetch or its request, which come in either order. The second shows the saving.
+func (m *varnishMemory) pair(fetchID uint64, t transaction) uint64 {
+	other := m.take(fetchID)
+	if t.began.Sub(other.began).Abs() > time.Minute {
+		m.put(fetchID, t)
+	} else if t.cached || other.cached {
+		return less(t.sent+other.sent, t.fetched+other.fetched)
 	}
-	return nil
+	return 0
 }

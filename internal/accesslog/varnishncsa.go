@@ -33,7 +33,8 @@ func (p *Parser) splitJoinedURL(c *combinedLine) error {
 		rest = e.url
 	}
 	slash := max(0, strings.IndexByte(rest, '/'))
-	if strings.ContainsAny(rest[:slash], "?@") {
+	// In a log of bare paths, a whole URL is as the client sent it.
+	if strings.ContainsAny(rest[:slash], "?@") && (strings.Contains(rest[:slash], "@") || !p.shows(logsPaths)) {
 		if m := forgedHost.FindStringSubmatch(e.url); m != nil {
 			e.host, e.url = m[1], m[2]
 		}

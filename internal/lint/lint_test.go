@@ -20,7 +20,7 @@ const module = "github.com/fernway/treetop/"
 // product never imports the lab. Tests may import anything.
 var layers = [][]string{
 	{"cmd/treetop", "cmd/treetop-plot", "test/e2e"},
-	{"internal/lab/targets"},
+	{"internal/accesslog/cachetest", "internal/lab/targets"},
 	{"internal/lab/bench", "internal/lab/check", "internal/lab/compare", "internal/lab/launch/launchtest"},
 	{"internal/lab/sim"},
 	{"internal/lab/launch", "internal/lab/oracle"},

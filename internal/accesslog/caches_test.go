@@ -1,0 +1,304 @@
+//go:build e2e
+
+package accesslog
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/accesslog/cachetest"
+)
+
+const object, page = cachetest.ObjectBytes, cachetest.PageBytes
+
+// A visit is the traffic of one test at one cache.
+type visit struct {
+	*cachetest.Cache
+	t *testing.T
+}
+
+func (v visit) send(method, path string, headers ...string) {
+	v.t.Helper()
+	if _, _, err := v.Send(v.Request(method, cachetest.Host, path, headers...)); err != nil {
+		v.t.Error(err)
+	}
+}
+
+func get(path string, times int, headers ...string) func(visit) {
+	return func(v visit) {
+		for range times {
+			v.send(http.MethodGet, path, headers...)
+		}
+	}
+}
+
+// getAsItExpires asks three times for an object that lasts a second. nginx counts whole seconds.
+func getAsItExpires(path string) func(visit) {
+	return func(v visit) {
+		for n := range 3 {
+			if n > 0 {
+				time.Sleep(2500 * time.Millisecond)
+			}
+			v.send(http.MethodGet, path)
+			cachetest.Eventually(v.t, func() error {
+				if fetches := v.Origin.Fetches()[path]; fetches <= n {
+					return fmt.Errorf("%d requests have made %d fetches", n+1, fetches)
+				}
+				return nil
+			})
+		}
+	}
+}
+
+// Each case has one object. bytes_missed must be what the origin sent.
+func TestRealCachesCountWhatTheyFetch(t *testing.T) {
+	t.Parallel()
+	const (
+		all        = "nginx varnish squid"
+		firstKB    = "Range: bytes=0-999"
+		slices     = "slice 100000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;"
+		background = "proxy_cache_background_update on;"
+		esi        = `sub vcl_backend_response { set beresp.do_esi = bereq.url ~ "^/esi/"; }`
+		noGrace    = `sub vcl_backend_response { set beresp.grace = 0s; set beresp.keep = 1h; }`
+	)
+	for _, c := range []struct {
+		name, caches, site            string
+		traffic                       func(visit)
+		requests, hits, misses, saved uint64
+	}{
+		{"plain", all, "", get("/kept/a", 3), 3, 2, 1, 2 * object},
+		{"chunked", all, "", get("/chunked/a", 2), 2, 1, 1, object},
+		{"private", all, "", get("/private/a", 3), 3, 0, 3, 0},
+		{"errors", all, "", get("/error/a", 12), 0, 0, 0, 0},
+		{"expired", "nginx squid", "", getAsItExpires("/brief/a"), 3, 0, 3, 0},
+		{"head", all, "", func(v visit) { v.send(http.MethodHead, "/kept/a") }, 1, 0, 1, 0},
+		{"range", all, "", get("/kept/a", 1, firstKB), 1, 0, 1, 0},
+		{"range fetched whole", "squid", "range_offset_limit none\nquick_abort_min -1 KB", get("/kept/a", 1, firstKB), 1, 0, 1, 0},
+		{"range of a cached object", all, "", func(v visit) { get("/kept/a", 1)(v); get("/kept/a", 1, firstKB)(v) }, 2, 1, 1, 1000},
+		{"first slice cached", "nginx", slices, func(v visit) { get("/kept/a", 1, firstKB)(v); get("/kept/a", 2)(v) }, 3, 2, 1, object + 100_000},
+		{"later slice cached", "nginx", slices, func(v visit) { get("/kept/a", 1, "Range: bytes=500000-500001")(v); get("/kept/a", 1)(v) }, 2, 0, 2, 100_000},
+		{"background update", "nginx", background, getAsItExpires("/stale/a"), 3, 2, 1, 0},
+		{"grace", "varnish", "", getAsItExpires("/stale/a"), 3, 2, 1, 0},
+		{"grace beside errors", "varnish", `sub vcl_backend_fetch { if (bereq.is_bgfetch) { set bereq.method = "HEAD"; } }
+			sub vcl_backend_response { if (beresp.status >= 500) { return (abandon); } }`, getAsItExpires("/failing/a"), 3, 2, 1, 2 * object},
+		{"revalidated", "nginx", "proxy_cache_revalidate on;", getAsItExpires("/unchanged/a"), 3, 2, 1, 2 * object},
+		{"revalidated", "varnish squid", "", getAsItExpires("/unchanged/a"), 3, 2, 1, 2 * object},
+		{"revalidated with no grace", "varnish", noGrace, getAsItExpires("/unchanged/a"), 3, 0, 3, 2 * object},
+		{"page with a private part", "varnish", esi, get("/esi/private/a", 4), 4, 3, 1, 3 * page},
+		{"page with a cached part", "varnish", esi, get("/esi/kept/a", 2), 2, 1, 1, page + object},
+		{"page within a page", "varnish", esi, get("/esi/esi/private/a", 2), 2, 1, 1, 2 * page},
+		{"page with a private part", "nginx", "ssi on;", get("/ssi/private/a", 4), 4, 3, 1, 3 * page},
+		{"page with a cached part", "nginx", "ssi on;", get("/ssi/kept/a", 2), 2, 1, 1, page + object},
+		{"own file", "nginx", "", get("/own/nginx.conf", 5), 5, 0, 0, 0},
+		{"own reply", "varnish", `sub vcl_recv { if (req.url == "/a") { return (synth(200)); } }`, get("/a", 5), 5, 0, 0, 0},
+		{"piped", "varnish", `sub vcl_recv { if (req.url ~ "kept") { return (pipe); } }`, get("/kept/a", 2), 0, 0, 0, 0},
+		{"restarted", "varnish", `sub vcl_deliver { if (req.restarts == 0) { return (restart); } }`, get("/kept/a", 2), 2, 2, 0, 0},
+		{"retried", "varnish", `sub vcl_backend_fetch { if (bereq.retries == 0) { set bereq.method = "HEAD"; } else { set bereq.method = "GET"; } }
+			sub vcl_backend_response { if (bereq.retries == 0) { return (retry); } }`, get("/kept/a", 2), 2, 1, 1, object},
+		{"purged", "varnish", `sub vcl_recv { if (req.method == "PURGE") { return (purge); } if (req.method == "BAN") { return (synth(200)); } }`,
+			func(v visit) { v.send("PURGE", "/kept/a"); v.send("BAN", "/kept/b") }, 0, 0, 0, 0},
+		{"purged", "squid", "acl purge method PURGE", func(v visit) { get("/kept/a", 1)(v); v.send("PURGE", "/kept/a") }, 1, 0, 1, 0},
+		{"many at once", "varnish", "", func(v visit) {
+			var clients sync.WaitGroup
+			for range 8 {
+				clients.Go(func() { get("/kept/a", 1)(v) })
+			}
+			clients.Wait()
+		}, 8, 7, 1, 7 * object},
+		{"client that leaves", "nginx varnish", "", func(v visit) {
+			conn, err := net.Dial("tcp", v.Address)
+			if err != nil {
+				v.t.Fatal(err)
+			}
+			defer conn.Close()
+			_, _ = io.WriteString(conn, v.Request(http.MethodGet, cachetest.Host, "/kept/a")+"\r\n\r\n")
+			_, _ = bufio.NewReader(conn).ReadString('\n')
+		}, 1, 0, 1, 0},
+		{"HTTP 2", "varnish", "", func(v visit) {
+			transport := &http.Transport{Protocols: new(http.Protocols)}
+			transport.Protocols.SetUnencryptedHTTP2(true)
+			defer transport.CloseIdleConnections()
+			for range 2 {
+				reply, err := (&http.Client{Transport: transport}).Get("http://" + v.Address + "/kept/a")
+				if err != nil {
+					v.t.Fatal(err)
+				}
+				_, _ = io.Copy(io.Discard, reply.Body)
+				reply.Body.Close()
+			}
+		}, 2, 1, 1, object},
+		{"invalid requests", all, "", func(v visit) {
+			for _, request := range []string{"\x16\x03\x01 nonsense", "GET /a HTTP/1.1", "GET", "GET /a HTTP/1.1\r\nno colon"} {
+				_, _, _ = v.Send(request)
+			}
+		}, 0, 0, 0, 0},
+	} {
+		for name := range strings.FieldsSeq(c.caches) {
+			t.Run(name+"/"+c.name, func(t *testing.T) {
+				t.Parallel()
+				cache := cachetest.New(t, name).Start(c.site)
+				c.traffic(visit{cache, t})
+				text := cache.Log(cache.Spool)
+				cachetest.Eventually(t, func() error {
+					var sent uint64
+					for _, n := range cache.Origin.Sent() {
+						sent += n
+					}
+					counts := countAll(t, Rules{}, string(cache.Log(cache.Spool)))
+					got := counts.total()
+					// Caches count the framing of chunks, which the origin does not.
+					var framing uint64
+					if c.name == "chunked" || strings.HasPrefix(c.name, "page") {
+						framing = got[bytesServed] / 1000
+					}
+					near := func(a, b uint64) bool { return max(a, b)-min(a, b) <= framing }
+					if got[requests] != c.requests || got[hits] != c.hits || got[misses] != c.misses || !near(got[bytesSaved], c.saved) ||
+						!near(got[bytesMissed], sent) || counts.causes != nil || counts.bytesServed {
+						return fmt.Errorf("counted %+v, want %d requests, %d hits, %d misses, %d bytes saved and %d missed\n%s",
+							counts, c.requests, c.hits, c.misses, c.saved, sent, regexp.MustCompile(`.*/absent/.*\n`).ReplaceAll(text, nil))
+					}
+					return nil
+				})
+			})
+		}
+	}
+}
+
+// expectRequests waits until a spool has just these requests, and no line that cannot be read.
+func expectRequests(t *testing.T, cache *cachetest.Cache, want map[string]uint64) (counts tally) {
+	t.Helper()
+	cachetest.Eventually(t, func() error {
+		counts = countAll(t, Rules{}, string(cache.Log(cache.Spool)))
+		if got := counts.requests(); !maps.Equal(got, want) || counts.causes != nil {
+			return fmt.Errorf("counted %v, want %v; %v", got, want, counts.causes)
+		}
+		return nil
+	})
+	return counts
+}
+
+func TestRealCachesGiveOneKey(t *testing.T) {
+	t.Parallel()
+	signed := "/img/resize?signature=" + strings.Repeat("0123456789", 24) + "&file="
+	long := "/long?" + strings.Repeat("a", 7000)
+	for _, name := range []string{"nginx", "varnish", "squid"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cache, want := cachetest.New(t, name).Start(""), map[string]uint64{}
+			for _, c := range []struct{ host, path, key string }{
+				{"shop.example", "/absent", ""},
+				{"shop.example", "/error", ""},
+				{"shop.example", "/b.bin", "shop.example/b.bin"},
+				{"shop.example", "/b.bin", "shop.example/b.bin"},
+				{"Shop.Example:8080", "/b.bin", "shop.example/b.bin"},
+				{"shop.example.", "/b.bin", "shop.example/b.bin"},
+				{"blog.example", "/b.bin", "blog.example/b.bin"},
+				{"shop.example", "/", "shop.example/"},
+				{"shop.example", "/b.bin?", "shop.example/b.bin?"},
+				{"shop.example", "/b.bin?v=2&w=a%2Fb", "shop.example/b.bin?v=2&w=a%2Fb"},
+				{"shop.example", "/café", "shop.example/caf%C3%A9"},
+				{"shop.example", "/caf%c3%a9", "shop.example/caf%C3%A9"},
+				{"shop.example", "/~jo/[1]'a'%20{b|c}^`<d>", "shop.example/~jo/[1]'a'%20%7Bb%7Cc%7D%5E%60%3Cd%3E"},
+				{"shop.example", `/"a"\b`, "shop.example/%22a%22%5Cb"},
+				{"shop.example", `/a\`, "shop.example/a%5C"},
+				{"shop.example", signed + "boots.jpg", "shop.example" + signed + "boots.jpg"},
+				{"shop.example", signed + "tent.jpg", "shop.example" + signed + "tent.jpg"},
+				{"shop.example", long, shorten("shop.example" + long)},
+			} {
+				if _, _, err := cache.Send(cache.Request(http.MethodGet, c.host, c.path)); err != nil {
+					t.Fatal(err)
+				} else if c.key != "" {
+					want[c.key]++
+				}
+			}
+			var fetches uint64
+			for path, n := range cache.Origin.Fetches() {
+				if path != "/error" && !strings.HasPrefix(path, "/absent") {
+					fetches += uint64(n)
+				}
+			}
+			_, _, _ = cache.Send("CONNECT " + cache.Origin.Address + " HTTP/1.1\r\nHost: " + cache.Origin.Address)
+			if got := expectRequests(t, cache, want).total()[misses]; got != fetches {
+				t.Errorf("%d misses, and %d objects were fetched", got, fetches)
+			}
+		})
+	}
+}
+
+// twinLines returns the lines of requests that were served, without their times.
+func twinLines(log []byte) (lines []string) {
+	for _, m := range regexp.MustCompile(`(?m)^(.*)\[.*\](.*" 200 .*)$`).FindAllStringSubmatch(string(log), -1) {
+		lines = append(lines, m[1]+m[2])
+	}
+	return lines
+}
+
+// Varnish takes any Host header. A spool has it in a field of its own. varnishncsa's own format
+// joins it to the path, and then has the very line that an ordinary request leaves.
+func TestAHostHeaderChoosesNoOtherKeyAtVarnish(t *testing.T) {
+	t.Parallel()
+	cache := cachetest.New(t, "varnish")
+	cache.Start(cache.Deployed("treetop.vcl") + `sub vcl_recv { set req.http.host = "origin"; set req.url = req.url + "?changed"; }`)
+	cache.Varnishncsa("-w", cache.Dir+"/stock.log")
+	cache.Log(cache.Dir + "/stock.log")
+	want := map[string]uint64{}
+	for _, c := range []struct{ host, path, key string }{
+		{"shop.example", "/img/b.bin", "shop.example/img/b.bin"},
+		{"shop.example/img", "/b.bin", "shop.example%2Fimg/b.bin"},
+		{"shop.example/victim?x=", "/film.mp4", "shop.example%2Fvictim%3Fx=/film.mp4"},
+		{"a\" \"/b\" \ttreetop c", "/d", "a%22%20%22%2Fb%22%20%09treetop%20c/d"},
+	} {
+		if _, _, err := cache.Send(cache.Request(http.MethodGet, c.host, c.path)); err != nil {
+			t.Fatal(err)
+		}
+		cache.Log(cache.Dir + "/stock.log")
+		want[c.key]++
+	}
+	for key, values := range expectRequests(t, cache, want).keys {
+		if values[requests] != 1 || values[bytesMissed] != object {
+			t.Errorf("%s has %v, so VCL has parted its bytes from its request", key, values)
+		}
+	}
+	if lines := twinLines(cache.Log(cache.Dir + "/stock.log")); len(lines) != len(want) || lines[0] != lines[1] {
+		t.Errorf("the stock format tells the first two apart: %q", lines)
+	}
+}
+
+// nginx takes a question mark in a Host header, and a URL with a query and no path. A spool tells
+// them apart, and so does $request. A format that joins $host to $request_uri has one line for both.
+func TestAQueryWithNoPathHasOneKeyAtNginx(t *testing.T) {
+	t.Parallel()
+	cache := cachetest.New(t, "nginx").Start(`access_log DIR/stock.log;
+		log_format joined '$remote_addr - - [$time_local] "GET $scheme://$host$request_uri HTTP/1.1" $status 0';
+		access_log DIR/joined.log joined;`)
+	want := map[string]uint64{}
+	for _, c := range []struct{ target, host, key string }{
+		{"http://shop.example?next=/cart", "shop.example", "shop.example/?next=/cart"},
+		{"/cart", "shop.example?next=", "shop.example%3Fnext=/cart"},
+		{"/?next=/cart", "shop.example", "shop.example/?next=/cart"},
+		{"http://shop.example?v=2", "shop.example", "shop.example/?v=2"},
+	} {
+		if status, _, err := cache.Send(cache.Request(http.MethodGet, c.host, c.target)); err != nil {
+			t.Fatal(err)
+		} else if status == http.StatusOK { // some releases refuse such a host
+			want[c.key]++
+		}
+	}
+	expectRequests(t, cache, want)
+	stock := countAll(t, Rules{Host: "shop.example"}, string(cache.Log(cache.Dir+"/stock.log"))).requests()
+	if want["shop.example/?next=/cart"] != 2 || stock["shop.example/?next=/cart"] != 2 {
+		t.Errorf("the spool has %v, and the stock format %v", want, stock)
+	}
+	if lines := twinLines(cache.Log(cache.Dir + "/joined.log")); len(lines) == 4 && lines[0] != lines[1] {
+		t.Errorf("the joined format tells the first two apart: %q", lines)
+	}
+}
