@@ -7,16 +7,17 @@ var ErrTorn = errors.New("a line of the spool is torn, as by a full disk or a cr
 
 // The causes for which a line is unreadable. They reach answers, so none quotes the line.
 var (
-	errUnfit       = errors.New("a line fits no known --format: describe it with --pattern")
+	errUnfit       = errors.New("a line fits no known --format (combined, native Squid or JSON, plain or through syslog): show its URL and size with --pattern")
 	errUnmatched   = errors.New("a line does not match --pattern")
-	errNotText     = errors.New("a line is not text: the log is damaged, or its compression or encoding is unknown")
+	errNotText     = errors.New("a line is not text: the log is damaged, is compressed in an unknown way, or is in UTF-16 or another encoding than UTF-8")
 	errJoined      = errors.New("a line is torn, and a second record starts within it")
 	errSuppressed  = errors.New("syslog or journald has left out lines: turn off its rate limit and its reduction of repeats")
-	errBadJSON     = errors.New("a line is not valid JSON: give nginx's log_format escape=json")
+	errBadJSON     = errors.New("a line is not valid JSON: give nginx's log_format escape=json, and quote each value")
 	errNoURL       = errors.New("a line of JSON has no URL: name that field url, request_uri or key")
 	errNoScheme    = errors.New("a URL does not start with a slash, http:// or https://")
 	errBadKey      = errors.New("a key is empty, is not UTF-8, or has a control character")
 	errBadStatus   = errors.New("a status is not an HTTP status code")
+	errStatusName  = errors.New("a line of JSON may have its HTTP status under an unknown name: name that field status")
 	errBadNumber   = errors.New("a size or an increment is not a whole number up to 2^40")
 	errWhichHost   = errors.New("it is unclear which field is the host: label it host=, or give --host or --pattern")
 	errWhichStatus = errors.New("it is unclear which numbers are the status and the size: give --pattern")

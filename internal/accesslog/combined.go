@@ -1,6 +1,7 @@
 package accesslog
 
 import (
+	"net/http"
 	"regexp"
 	"strings"
 	"time"
@@ -53,6 +54,7 @@ func (p *Parser) readCombined(line string) error {
 			c.agent = i
 		}
 	}
+	c.joinLabels()
 	p.findOutcome(&c)
 	if err := p.splitJoinedURL(&c); err != nil || e.host != "" {
 		return err
@@ -62,6 +64,21 @@ func (p *Parser) readCombined(line string) error {
 		p.findHost(&c)
 	}
 	return nil
+}
+
+// joinLabels reads the other spellings of a label after the status: "cache:HIT", "cache: HIT" and
+// "cache= HIT".
+func (c *combinedLine) joinLabels() {
+	for i := c.status + 1; i < len(c.fields); i++ {
+		f := &c.fields[i]
+		if name, text, ok := strings.Cut(f.text, ":"); ok && f.bare() && (meaningOf(name).role != noRole || otherCache.MatchString(name) && !isDomain(name)) {
+			f.label, f.text = name, text
+		}
+		if next := i + 1; f.text == "" && !f.quoted && next < len(c.fields) && c.fields[next].label == "" &&
+			(isCacheWord(c.fields[next].text) || isDomain(c.fields[next].text) && meaningOf(f.label).role == hostRole) {
+			c.fields[next].label, f.label = f.label, ""
+		}
+	}
 }
 
 // findRequest finds the first quoted field after the time that a status follows. If there is none,
@@ -102,6 +119,11 @@ func (c *combinedLine) statusAfter(request int) int {
 
 func isStatus(text string) bool { return len(text) == 3 && isDigits(text) }
 
+func isKnownStatus(text string) bool {
+	code, _ := statusCode(text)
+	return http.StatusText(code) != ""
+}
+
 // isTime reports whether a field starts a time, by its shape alone.
 func isTime(f field) bool {
 	t := strings.TrimPrefix(f.text, "[")
@@ -111,20 +133,18 @@ func isTime(f field) bool {
 
 // time returns the time before the request, or else the first in another field.
 func (c *combinedLine) time() time.Time {
-	at := func(f field) time.Time {
-		if f.bare() && strings.HasPrefix(f.text, "[") {
-			f.text, _, _ = strings.Cut(c.text[f.start:], "]")
-			if strings.Contains(f.text, "  ") || strings.Contains(f.text, "\t") {
-				f.text = strings.Join(strings.Fields(f.text), " ")
-			}
+	front := c.text[:c.fields[c.request].start]
+	if open := strings.LastIndexByte(front[:min(len(front), c.fields[c.clock].start+1)], '['); open >= 0 {
+		bracketed, _, _ := strings.Cut(front[open+1:], "]")
+		if t := parseTime(strings.Trim(bracketed, blanks)); !t.IsZero() {
+			return t
 		}
-		return parseTime(f.text)
-	}
-	if c.clock < c.request {
-		return at(c.fields[c.clock])
 	}
 	for i, f := range c.fields {
-		if t := at(f); c.isExtra(i) && !isDigits(f.text) && !t.IsZero() {
+		if f.bare() && strings.HasPrefix(f.text, "[") {
+			f.text, _, _ = strings.Cut(c.text[f.start:min(len(c.text), f.start+longestTime)], "]")
+		}
+		if t := parseTime(f.text); c.isExtra(i) && !isDigits(f.text) && !t.IsZero() {
 			return t
 		}
 	}
@@ -165,8 +185,8 @@ func (p *Parser) findSize(c *combinedLine) (end int, err error) {
 	e, candidates := &p.entry, 0
 	for end = c.status + 1; end < len(c.fields); end++ {
 		f := c.fields[end]
-		if f.quoted && !(end == c.status+1 && c.fields[c.status].quoted && isDigits(f.text)) ||
-			candidates > 0 && isCacheWord(f.text) {
+		if f.quoted && !(c.fields[c.status].quoted && isDigits(strings.Replace(f.text, ".", "", 1))) ||
+			candidates > 0 && isCacheWord(f.text) && !strings.Contains(c.text[f.start:], `"`) {
 			break
 		}
 		if f.text == "-" && (candidates > 0 && e.size.text != "-" || c.place(end) == p.trait(cachePlace)) {
@@ -175,6 +195,9 @@ func (p *Parser) findSize(c *combinedLine) (end int, err error) {
 		if f.label == "" && (f.text == "-" || isDigits(f.text)) {
 			candidates++
 			e.size = some(f.text)
+			if candidates == 1 && e.status.text < "400" && isKnownStatus(f.text) && !isKnownStatus(e.status.text) && e.status.text != "000" {
+				err = errWhichStatus
+			}
 			// An error is dropped, so it must be certain that its status is no other number.
 			if candidates == 2 && e.status.text >= "400" && isStatus(c.fields[end-1].text) && c.fields[end-1].text[:2] == "20" {
 				err = errWhichStatus
@@ -219,23 +242,26 @@ const (
 	ofOtherCache
 	unlabelled
 	labelledAsOwn
+	labelledCache
 )
 
 // otherCache is in the label of a status that another cache has reported.
-var otherCache = regexp.MustCompile(`(?i)cdn|^cf|^x[-_]?cache|http_|edge|origin|parent|backend|cloud|fastly|akamai`)
+var otherCache = regexp.MustCompile(`(?i)cdn|^cf|^x[-_]?cache|http_|edge|origin|upstream|shield|parent|backend|cloud|fastly|akamai`)
 
 // findOutcome finds the cache status. If the best candidates disagree, the outcome is unknown.
 func (p *Parser) findOutcome(c *combinedLine) {
 	e, best, bestAt, disagree, hasDash := &p.entry, 0, 0, false, false
 	forwarded := c.agent + 1 // where nginx's stock format has X-Forwarded-For
-	if c.agent == 0 || forwarded >= len(c.fields)-1 || !c.fields[forwarded].quoted || c.fields[forwarded].label != "" {
+	if c.agent == 0 || forwarded >= len(c.fields)-1 || c.fields[forwarded].label != "" {
 		forwarded = -1
 	}
 	for i, f := range c.fields {
-		text, rank := strings.Trim(f.text, "[](),;"), unlabelled
+		text, rank := strings.Trim(f.text, "[](),; "), unlabelled
 		switch {
 		case !c.isExtra(i):
 			continue
+		case f.label == "cache":
+			rank = labelledCache
 		case f.label != "" && isOwnCacheLabel(f.label):
 			rank = labelledAsOwn
 		case text == "-" && !f.quoted:
@@ -260,6 +286,9 @@ func (p *Parser) findOutcome(c *combinedLine) {
 		} else if rank == best && o != e.outcome && text != "-" {
 			disagree = true
 		}
+	}
+	if best > inUserName && strings.HasPrefix(c.fields[bestAt].text, "TCP_") {
+		p.checkSquidQuery()
 	}
 	switch {
 	case disagree:

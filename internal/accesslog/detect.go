@@ -21,6 +21,7 @@ var (
 		isoStamp + ` std(?:out|err) F `,
 		// RFC 3164, rsyslog, BusyBox and journalctl: a time, a machine, perhaps a level, and a tag.
 		`(?:<\d+>)?(?:` + bsdStamp + `|` + isoStamp + `)\s+(?:[\w<][^\s"]*\s+){0,2}?` + syslogTag,
+		`\d{10}\.\d{6} \S+ ` + syslogTag,
 		`(?:<\d+>)?` + bsdStamp + `\s+[\w.-]+\s+`,
 	}, "|") + `)`)
 	repeated   = regexp.MustCompile(`^message repeated (\d{1,3}) times: \[ ?(.*)\]$`)
@@ -63,7 +64,9 @@ func (p *Parser) detect(line string) error {
 // stripPrefix returns a line without the prefix of syslog or the like.
 func (p *Parser) stripPrefix(line string) string {
 	// Most lines have none, and are spared the regular expression.
-	if len(line) < 5 || line[0] != '<' && line[2] != ' ' && line[3] != ' ' && line[4] != ' ' && line[4] != '-' {
+	const microseconds = len("1799388000.123456")
+	if len(line) <= microseconds || line[0] != '<' && !strings.Contains(line[2:5], " ") && line[4] != '-' &&
+		!(startsWithSeconds(line) && isDigits(line[secondsDigits+1:microseconds])) {
 		return line
 	}
 	prefix := carrierPrefix.FindString(line)

@@ -4,7 +4,7 @@ import "strings"
 
 const blanks = " \t"
 
-// A field is a run of text between blanks. Blanks within quotation marks do not end it.
+// A field is a run of text between blanks or between quotation marks.
 type field struct {
 	// text is the field without its label and its quotation marks. Escapes are left as they are.
 	text   string
@@ -17,30 +17,30 @@ func (f field) bare() bool { return !f.quoted && f.label == "" }
 
 // split parts a line into fields. closed is false if the line ends within quotation marks.
 func (p *Parser) split(line string) (fields []field, closed bool) {
-	fields, closed = p.fields[:0], true
-	for i := 0; i < len(line); i++ {
+	fields = p.fields[:0]
+	for i := 0; i < len(line); {
 		if isBlank(line[i]) {
+			i++
 			continue
 		}
-		f, from, quotes := field{start: i}, i, 0
-		for ; i < len(line) && !isBlank(line[i]); i++ {
-			if line[i] == '=' && quotes == 0 && f.label == "" {
+		f, from := field{start: i}, i
+		for ; i < len(line) && !isBlank(line[i]) && (line[i] != '"' || i > from && line[i-1] == '\\'); i++ {
+			if line[i] == '=' && f.label == "" {
 				f.label, from = line[f.start:i], i+1
-			} else if line[i] == '"' {
-				quotes++
-				if i = closingQuote(line, i); i < 0 {
-					i, closed = len(line)-1, false
-				}
 			}
 		}
 		f.text = line[from:i]
-		if closed && quotes == 1 && f.text[0] == '"' && f.text[len(f.text)-1] == '"' {
-			f.text, f.quoted = f.text[1:len(f.text)-1], true
+		if i == from && i < len(line) && line[i] == '"' {
+			end := closingQuote(line, i)
+			if end < 0 {
+				return fields, false
+			}
+			f.text, f.quoted, i = line[i+1:end], true, end+1
 		}
 		fields = append(fields, f)
 	}
 	p.fields = fields
-	return fields, closed
+	return fields, true
 }
 
 // closingQuote returns the offset of the quotation mark that closes the one at open, or -1.

@@ -24,14 +24,14 @@ func (p *Parser) findHost(c *combinedLine) {
 	}
 	first := 0 // the first field after any prefix that ends in a tag, as "web-1 |" or "gate nginx:"
 	for i, f := range c.fields[:user] {
-		if f.bare() && (f.text == "|" || strings.HasSuffix(f.text, ":") && !isAddress(f.text)) {
+		if f.bare() && (f.text == "|" || strings.HasSuffix(f.text, ":") && !isAddress(f.text) && !isDomain(hostIn(f))) {
 			first = i + 1
 		}
 	}
 	at, sure, several := c.request, false, false
 	for i := first; i < len(c.fields); i++ {
 		f := c.fields[i]
-		if !c.isExtra(i) || f.label != "" || i == user && i < c.clock || !isDomain(strings.Trim(f.text, "[]")) {
+		if !c.isExtra(i) || f.label != "" || i == user && i < c.clock || !isDomain(hostIn(f)) {
 			continue
 		}
 		inFront := i < user || c.clock < i && i < c.status
@@ -50,7 +50,7 @@ func (p *Parser) findHost(c *combinedLine) {
 	if at != c.request {
 		p.unsure = p.unsure || !sure && p.trait(hostVotes) < 2
 		if sure || at == usual && p.rules.Host == "" {
-			e.host = strings.Trim(c.fields[at].text, "[]")
+			e.host = hostIn(c.fields[at])
 			if several {
 				e.badKey = errWhichHost
 			}
@@ -75,6 +75,15 @@ func (p *Parser) findHost(c *combinedLine) {
 	case isLetter(name[0]) && len(name) < 32 && p.rules.Host == "": // a request's id is longer
 		e.badKey, p.unsure = errWhichHost, true // it may as well be the name of the machine
 	}
+}
+
+// hostIn returns a field without what a format may put around a host.
+func hostIn(f field) string {
+	text := strings.Trim(f.text, "[],:")
+	if scheme, host, ok := strings.Cut(text, "://"); ok && !f.quoted && strings.HasPrefix(scheme, "http") {
+		return host
+	}
+	return text
 }
 
 func isAddress(text string) bool {

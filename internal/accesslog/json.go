@@ -16,6 +16,8 @@ import (
 // maxDepth is how deep in nested objects fields are looked for.
 const maxDepth = 6
 
+var rankOfHost, rankOfSite = meanings["host"].rank, meanings["site"].rank
+
 // A jsonReader collects the fields of one object.
 type jsonReader struct {
 	text    string
@@ -23,12 +25,16 @@ type jsonReader struct {
 	decoder jsontext.Decoder
 	path    []byte // the folded names that lead to the present value
 	found   [roles]candidate
+	// numbers counts the whole numbers with unknown names. The sets have a bit for each of the first 8.
+	numbers                 int
+	errorCodes, notStatuses int8
 }
 
 // readJSON reads a line that is one JSON object.
 func (p *Parser) readJSON(line string) error {
 	j, e := &p.json, &p.entry
 	j.text, j.path, j.found = mendJSON(strings.TrimRight(line, ", \t")), j.path[:0], [roles]candidate{}
+	j.numbers, j.errorCodes, j.notStatuses = 0, 0, 0
 	j.input.Reset()
 	j.input.WriteString(j.text)
 	j.decoder.Reset(&j.input, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
@@ -41,13 +47,24 @@ func (p *Parser) readJSON(line string) error {
 	e.ended = cmp.Or(j.ended(), e.ended)
 	e.key = found[keyRole].text
 	e.method, e.url = j.request()
-	if e.key == "" && e.url == "" {
+	// Beside a wrapped line, a path is that of the file which a collector took it from.
+	wrapped := found[messageRole].given && !found[statusRole].given && e.url == found[pathRole].text
+	if e.key == "" && (e.url == "" || wrapped) {
 		return p.readWithoutURL()
 	}
 	e.host, e.status, e.size = found[hostRole].text, found[statusRole].optional, found[sizeRole].optional
 	// Collectors put the name or the address of the machine in "host".
-	if server := found[serverRole].text; isDomain(server) && (!isDomain(e.host) && found[hostRole].rank >= meanings["host"].rank || isEmpty(e.host)) {
-		e.host = server
+	server, mayBeMachine := found[serverRole], found[hostRole].rank >= rankOfHost
+	if isDomain(server.text) && (isEmpty(e.host) || mayBeMachine && (!isDomain(e.host) || server.rank <= rankOfSite)) {
+		e.host = server.text
+	}
+	// A number that was a status code in every line may be the status, under a name that is unknown.
+	if !e.status.given && e.key == "" {
+		p.setTrait(notStatuses, p.trait(notStatuses)|j.notStatuses)
+		if j.errorCodes&^p.trait(notStatuses) != 0 {
+			p.unsure = true
+			return errStatusName
+		}
 	}
 	if cache := cmp.Or(found[cacheRole].optional, found[headerRole].optional); cache.given {
 		e.outcome = outcomeOf(cache.text)
@@ -133,6 +150,14 @@ func (j *jsonReader) offer(raw string) {
 	m, known := meanings[string(j.path)]
 	saysStatus := bytes.Contains(j.path, []byte("status"))
 	if !known && !saysStatus && !bytes.HasSuffix(j.path, []byte("code")) {
+		if text := strings.Trim(raw, `"`); isDigits(text) && !bytes.HasSuffix(j.path, []byte(".")) {
+			if !isKnownStatus(text) {
+				j.notStatuses |= 1 << j.numbers
+			} else if text >= "400" {
+				j.errorCodes |= 1 << j.numbers
+			}
+			j.numbers++
+		}
 		return
 	}
 	text := plain(raw)
@@ -182,10 +207,15 @@ func (j *jsonReader) request() (method, target string) {
 	if !strings.HasPrefix(requested, "/") && !strings.HasPrefix(requested, "http") {
 		method, requested = splitRequest(requested)
 	}
+	url := text(urlRole)
+	if method != "" && strings.HasPrefix(url, "/") {
+		url = cmp.Or(requested, url) // nginx's $uri may be from a rewrite
+	}
 	method = cmp.Or(text(methodRole), method)
-	target = cmp.Or(text(targetRole), text(urlRole), requested, text(pathRole))
-	if target == "" || strings.Contains(target, "?") || strings.Contains(j.text, `"request_uri"`) && text(targetRole) != "" {
-		return method, target // beside $request_uri, $args may be from a rewrite
+	target = cmp.Or(text(targetRole), url, requested, text(pathRole))
+	asSent := text(targetRole) != "" && j.found[targetRole].rank == 0 || target == requested && requested != text(requestRole)
+	if target == "" || strings.Contains(target, "?") || asSent {
+		return method, target // beside $request_uri or $request, $args may be from a rewrite
 	}
 	_, query, _ := strings.Cut(cmp.Or(requested, text(urlRole)), "?")
 	if query = cmp.Or(query, strings.TrimPrefix(text(queryRole), "?")); query != "" {

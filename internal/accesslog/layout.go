@@ -15,6 +15,7 @@ const (
 	hostPlace                 // the place in which most recent lines have a domain name
 	hostVotes                 // by how many lines hostPlace leads
 	logsPaths                 // 1 once a request has had a bare path, so that the format adds no host to it
+	notStatuses               // which unknown numbers of JSON lines have been something other than a status code
 )
 
 func (p *Parser) trait(t trait) int8 { return int8(p.Layout >> (8 * t)) }

@@ -49,7 +49,7 @@ var names = [roles]string{
 	statusRole: `status status_code response_status response_code response_status_code http.status
 		http.status_code http.response.status_code http.response.status http_code downstream_status
 		edge_response_status http_request.status sc_status res.status_code res.status resp.status
-		resp_code code response sc rc st result`,
+		resp_code code response resp res reply sc rc st s result`,
 	sizeRole: `bytes body_bytes_sent bytes_sent size http.response.body.bytes http.response.body.size
 		downstream_content_size body_bytes response_bytes response_size response_body_size response_body_bytes
 		response_length resp_bytes resp_size resp_body_size http.response.bytes http_request.response_size

@@ -67,18 +67,23 @@ func Encoded(head []byte) bool { return decoderFor(head) != nil }
 // Open returns the text of a log that is plain, in UTF-16, or in gzip, zstd, bzip2 or xz.
 // Closing the result does not close r.
 func Open(r io.Reader) (io.ReadCloser, error) {
-	buffered := bufio.NewReader(r)
-	head, err := buffered.Peek(headBytes)
-	if err != nil && err != io.EOF {
-		return nil, err
+	const mostLayers = 3 // logrotate compresses a log even if the cache has
+	for range mostLayers {
+		head, err := io.ReadAll(io.LimitReader(r, headBytes))
+		if err != nil {
+			r = failedReader{err} // the text before the damage is still good
+		}
+		r = bufio.NewReader(io.MultiReader(bytes.NewReader(head), r))
+		decode := decoderFor(head)
+		if decode == nil {
+			break
+		} else if r, err = decode(r); err != nil {
+			return nil, err
+		}
 	}
-	decode := decoderFor(head)
-	if decode == nil {
-		return io.NopCloser(buffered), nil
-	}
-	text, err := decode(buffered)
-	if err != nil {
-		return nil, err
-	}
-	return io.NopCloser(text), nil
+	return io.NopCloser(r), nil
 }
+
+type failedReader struct{ err error }
+
+func (r failedReader) Read([]byte) (int, error) { return 0, r.err }

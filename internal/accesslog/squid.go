@@ -55,13 +55,22 @@ func (p *Parser) readSquid(line string) error {
 	if err := read(line); err != nil {
 		return err
 	}
-	// Squid's default is to log a query as a bare question mark. A client may send that too.
-	if _, query, has := strings.Cut(p.entry.url, "?"); query != "" {
+	p.checkSquidQuery()
+	return nil
+}
+
+// checkSquidQuery notices Squid's default, which is to log a query as a bare question mark. A client
+// may send that too, so it counts if the log has whole queries. Those of errors show nothing, since
+// Squid does not cut a URL that it could not parse.
+func (p *Parser) checkSquidQuery() {
+	_, query, has := strings.Cut(p.entry.url, "?")
+	if status, _ := statusCode(p.entry.status.text); !has || !isSuccess(status) {
+		return
+	} else if query != "" {
 		p.setTrait(keepsQueries, 1)
-	} else if has && !p.rules.DropQuery && !p.shows(keepsQueries) {
+	} else if !p.rules.DropQuery && !p.shows(keepsQueries) {
 		p.entry.badKey = errCutQuery
 	}
-	return nil
 }
 
 func (p *Parser) readSquidNative(line string) error {

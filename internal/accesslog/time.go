@@ -16,13 +16,15 @@ var (
 	}
 )
 
+const longestTime = 64
+
 // parseTime reads a time as logs write it, or returns zero. One with no zone is in this machine's.
 func parseTime(text string) time.Time {
 	text = strings.Trim(text, "[]")
 	if whole, fraction, _ := strings.Cut(text, "."); isDigits(whole) {
 		return sinceEpoch(whole, fraction)
 	}
-	if len(text) < len(time.DateTime) {
+	if len(text) < len(time.DateTime) || len(text) > longestTime {
 		return time.Time{}
 	}
 	layouts := otherLayouts

@@ -1,0 +1,79 @@
+package accesslog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const (
+	nginxHit = "\ttreetop nginx1 1799067602.123 1 \"GET\" \"shop\" \"/a.png\" 200 512 \"HIT\" \"-\" \"-\" \"\" \"\" .\n"
+	squidHit = "\ttreetop squid1 1799067602.123 GET 200 - TCP_MEM_HIT 779 267 - - url=http://shop/a.png .\n"
+)
+
+func varnishRequest(id int, begin, link, handling string, sent int) string {
+	return fmt.Sprintf("\ttreetop varnish1 id=%d %q %q 1799067601.000000 1799067602.123000 - - - "+
+		`"GET" "shop" "/a.png" "-" "-" "" "" 200 - %q %d - - .`+"\n", id, begin, link, handling, sent)
+}
+
+func varnishFetch(id int, begin string, status, fetched int) string {
+	return fmt.Sprintf("\ttreetop varnish1 id=%d %q \"-\" 1799067601.000100 - - 1799067602.000000 - "+
+		`"GET" "-" "-" "shop" "/a.png" "" "" 200 %d "-" - %d - .`+"\n", id, begin, status, fetched)
+}
+
+func TestALineOfASpoolThatIsTornAnywhereCostsOnlyItself(t *testing.T) {
+	for _, line := range []string{nginxHit, squidHit, varnishRequest(2, "req 1 rxreq", "-", "hit", 512)} {
+		for tear := 1; tear < len(line)-1; tear++ {
+			got := countAll(t, Rules{}, line[:tear]+line)
+			if got.keys["shop/a.png"] != [...]uint64{1, 1, 0, 512, 512, 0} || !slices.Equal(got.causes, []error{ErrTorn}) || got.bytesServed {
+				t.Errorf("after %q: %+v", line[:tear], got)
+			}
+		}
+	}
+}
+
+// A shipper may restart between any two lines. It then counts the same fetches, and saves no more.
+func TestVarnishsSavingsThatTakeSeveralLines(t *testing.T) {
+	earlier := strings.ReplaceAll(varnishFetch(1, "bereq 0 fetch", 200, 0), "17990676", "17990675")
+	for name, c := range map[string]struct {
+		lines          []string
+		saved, fetched uint64
+	}{
+		"grace":             {[]string{varnishRequest(2, "req 1 rxreq", "bereq 3 bgfetch", "hit", 900), varnishFetch(3, "bereq 2 bgfetch", 200, 900)}, 0, 900},
+		"grace and failure": {[]string{varnishRequest(2, "req 1 rxreq", "bereq 3 bgfetch", "hit", 900), varnishFetch(3, "bereq 2 bgfetch", 503, 100)}, 800, 100},
+		"revalidation":      {[]string{varnishFetch(3, "bereq 2 fetch", 304, 0), varnishRequest(2, "req 1 rxreq", "bereq 3 fetch", "miss", 900)}, 900, 0},
+		"unpacked miss":     {[]string{varnishFetch(3, "bereq 2 fetch", 200, 100), varnishRequest(2, "req 1 rxreq", "bereq 3 fetch", "miss", 900)}, 0, 100},
+		"page": {[]string{
+			varnishFetch(4, "bereq 3 pass", 200, 500), varnishRequest(3, "req 2 esi 1", "bereq 4 pass", "pass", 500),
+			varnishRequest(5, "req 2 esi 1", "-", "hit", 30), varnishRequest(2, "req 1 rxreq", "req 3 esi 1", "hit", 900),
+		}, 400, 500},
+	} {
+		for restart := 1; restart <= len(c.lines); restart++ {
+			a := countAll(t, Rules{}, earlier+strings.Join(c.lines[:restart], "")).total()
+			b := countAll(t, Rules{}, strings.Join(c.lines[restart:], "")).total()
+			saved := a[bytesSaved] + b[bytesSaved]
+			if a[requests]+b[requests] != 1 || a[bytesMissed]+b[bytesMissed] != c.fetched || saved > c.saved || restart == len(c.lines) && saved != c.saved {
+				t.Errorf("%s, with a restart after line %d: %v and %v", name, restart, a, b)
+			}
+		}
+	}
+}
+
+func TestTheMemoryOfVarnishsTransactionsIsBounded(t *testing.T) {
+	p := newParser(t, Rules{})
+	for id := range 3 * rememberedTransactions {
+		for range p.Records([]byte(varnishFetch(id, "bereq 1 fetch", 200, 1))) {
+		}
+	}
+	if n := len(p.varnish.recent) + len(p.varnish.older); n > 2*rememberedTransactions {
+		t.Errorf("%d are remembered", n)
+	}
+}
+
+func TestNginxSavesNothingWhereItsListOfFetchesIsCut(t *testing.T) {
+	line := strings.Replace(nginxHit, `"" ""`, `"`+strings.Repeat(" 0", nginxPartsBytes/2)+`" ""`, 1)
+	if got := parse(t, Rules{}, line); got != "shop/a.png [1 1 0 512 0 0]" {
+		t.Error(got)
+	}
+}
