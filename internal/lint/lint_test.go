@@ -20,7 +20,7 @@ const module = "github.com/fernway/treetop/"
 // product never imports the lab. Tests may import anything.
 var layers = [][]string{
 	{"cmd/treetop", "cmd/treetop-plot", "test/e2e"},
-	{"internal/lab/targets"},
+	{"internal/accesslog/cachetest", "internal/lab/targets"},
 	{"internal/lab/bench", "internal/lab/check", "internal/lab/compare", "internal/lab/launch/launchtest"},
 	{"internal/lab/sim"},
 	{"internal/lab/launch", "internal/lab/oracle"},
@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"internal/doctor"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/console", "internal/display", "internal/engine"},
-	{"internal/enrol", "internal/fleet", "internal/schedule"},
+	{"internal/accesslog", "internal/enrol", "internal/fleet", "internal/schedule"},
 	{"internal/answer", "internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
