@@ -259,7 +259,7 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 	case *wire.Request_Owe:
 		err = n.losses.owe(body.Owe)
 	case *wire.Request_AcceptLoss:
-		err = n.acceptLoss(body.AcceptLoss)
+		err = n.losses.acceptLoss(body.AcceptLoss)
 	case *wire.Request_AcceptGaps:
 		err = n.acceptGaps()
 	case nil:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/repair"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -32,7 +33,7 @@ type Batch struct {
 	counters  int
 	producer  string
 	number    uint64
-	numbering Numbering
+	numbering repair.Numbering
 	isNew     bool
 	bookmark  string
 	lines     *window.Lines // nil unless it is of a log
@@ -71,8 +72,6 @@ type update struct {
 type Receipt struct {
 	Epoch, Seq uint64
 	Duplicate  bool
-	// Differs means that the batch that has a duplicate's number is known to have other contents.
-	Differs bool
 }
 
 // NewBatch returns an empty batch. A producer numbers its batches from 1. The
