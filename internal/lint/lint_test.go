@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"internal/lab/emulator", "internal/lab/operators", "internal/lab/rogue", "internal/lab/workload"},
 	{"internal/lab/fault"},
 	{"internal/lab/netmodel"},
-	{"internal/doctor"},
+	{"internal/doctor", "internal/oldlogs"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/console", "internal/display", "internal/engine"},
 	{"internal/accesslog", "internal/enrol", "internal/fleet", "internal/schedule"},

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/oldlogs"
+)
+
+func newImportCommand() *cobra.Command {
+	var (
+		config oldlogs.Config
+		server serverFlags
+	)
+	cmd := &cobra.Command{
+		Use:   "import LOG...",
+		Short: "Load old access logs into a new branch, at their own times",
+		Long: `Load old access logs into a new branch, so that each line counts in the window in which its
+request ended. Run it before the branch's shipper first starts: it refuses a branch that has counted
+anything newer than the first line.
+
+The files may be compressed, may overlap in time, and may be named in any order. If the import is cut
+short, run it again with the same files: no line counts twice. A line that cannot be read becomes a gap.
+
+` + accesslog.Help,
+		Example: `  treetop import /var/log/nginx/access.log.*
+  treetop import --host shop.example --drop-query archive/2026-12-*.gz`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			checked := config.Rules
+			if checked.Counters == nil {
+				checked.Counters = item.DefaultCounters()
+			}
+			if err := checked.Check(); err != nil {
+				return usageError{err}
+			}
+			if len(server.servers) != 1 {
+				return usagef("a log belongs to one branch: give one --server")
+			}
+			config.Paths = args
+			config.Client, err = server.connect()
+			if err != nil {
+				return err
+			}
+			defer config.Client.Close()
+			return runImport(cmd, config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&config.Rules.Format, "format", "auto", "the logs' `FORMAT`: "+strings.Join(accesslog.Formats, ", "))
+	flags.StringVar(&config.Rules.Pattern, "pattern", "", "a `REGEXP` with named groups, as for 'treetop ship'; it needs one called time")
+	flags.StringSliceVar(&config.Rules.Counters, "counters", nil, "the `NAMES` of the fleet's counters to add to (default: those of the branch that a log can give)")
+	// See the same flag of ship. Both must be given alike, or an object would have two keys.
+	flags.BoolVar(&config.Rules.DropQuery, "drop-query", false, "cut each key at its first question mark; give it if the shipper has it")
+	flags.StringVar(&config.Rules.Host, "host", "", "the `HOST` of each URL that a log gives none for")
+	server.register(cmd, defaultBranch)
+	flags.Lookup("server").Usage = "the branch's `URL`"
+	cmd.MarkFlagsMutuallyExclusive("format", "pattern")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(accesslog.Formats, cobra.ShellCompDirectiveNoFileComp)))
+	return cmd
+}
+
+func runImport(cmd *cobra.Command, config oldlogs.Config) error {
+	stamp := func(t time.Time) string { return t.UTC().Format(time.RFC3339) }
+	config.Progress = func(p oldlogs.Progress) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%3d%%  %d lines, up to %s\n", 100*p.Read/max(p.Bytes, p.Read, 1), p.Lines, stamp(p.Last))
+	}
+	config.Retrying = func(err error) { fmt.Fprintf(cmd.ErrOrStderr(), "waiting for the branch: %v\n", err) }
+	done, err := oldlogs.Import(cmd.Context(), config)
+	if err != nil {
+		return err
+	}
+	verb := "Imported"
+	if done.Sent == 0 {
+		verb = "The branch already had these"
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %d lines, from %s to %s.\n", verb, done.Lines, stamp(done.First), stamp(done.Last))
+	if done.Unreadable > 0 {
+		err = errors.Join(err, fmt.Errorf("%d more could not be read, so the branch has gaps: see 'treetop accept-loss'. The first was in %w", done.Unreadable, done.Cause))
+	}
+	return err
+}

@@ -1,0 +1,256 @@
+package oldlogs
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/window"
+)
+
+const (
+	// chunkBytes of text are parsed at a time. A longer line is no request, and is read in pieces.
+	chunkBytes = 256 << 10
+	// A file is refused unless a line with a time is among its first surveyChunks.
+	surveyChunks = 64
+)
+
+// A file is one log.
+type file struct {
+	path string
+	size int64
+	// first is the time of its first line that has one, and head a digest of its first chunk.
+	first int64
+	head  [sha256.Size]byte
+	// written is when it was last changed, and so the latest that its last line can be from.
+	written int64
+}
+
+// A line is a request that ended at a time. With a cause, it stands for so many unreadable lines, from between two times.
+type line struct {
+	at          int64
+	key         string
+	values      [item.MaxCounters]uint64
+	unknown     []string
+	bytesServed bool
+
+	cause        error
+	unreadable   int64
+	since, until int64
+}
+
+// chunks calls each with the file's text, some whole lines at a time, and with how many more of its stored bytes have been read.
+func (f *file) chunks(ctx context.Context, each func(text []byte, read int64) error) error {
+	stored, err := os.Open(f.path)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	text, err := accesslog.Open(stored)
+	if err != nil {
+		return fmt.Errorf("%s: %w", f.path, err)
+	}
+	defer text.Close()
+	var before int64
+	for reader := bufio.NewReaderSize(text, chunkBytes); ctx.Err() == nil; {
+		chunk, err := reader.Peek(chunkBytes)
+		if err != nil && err != io.EOF {
+			return fmt.Errorf("%s: %w", f.path, err)
+		}
+		if end := bytes.LastIndexByte(chunk, '\n'); err == nil && end >= 0 {
+			chunk = chunk[:end+1]
+		}
+		offset, _ := stored.Seek(0, io.SeekCurrent) // it only shows progress
+		if failure := each(chunk, offset-before); failure != nil || err == io.EOF {
+			return failure
+		}
+		_, _ = reader.Discard(len(chunk)) // it is in the buffer
+		before = offset
+	}
+	return ctx.Err()
+}
+
+// survey returns the files that have lines, in the order in which they start. It reads only their beginnings.
+func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files []*file, _ error) {
+	byHead := map[[sha256.Size]byte]string{}
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		} else if !info.Mode().IsRegular() {
+			return nil, fmt.Errorf("%s is not a file: name each log, as in access.log.*", path)
+		}
+		f := &file{path: path, size: info.Size(), written: info.ModTime().Unix()}
+		if err := f.findStart(ctx, rules); err != nil {
+			return nil, err
+		} else if f.first == 0 {
+			continue
+		}
+		if twin, found := byHead[f.head]; found {
+			return nil, fmt.Errorf("%s starts with the same lines as %s, so they would count twice: leave one out", path, twin)
+		}
+		byHead[f.head], files = path, append(files, f)
+	}
+	if len(files) == 0 {
+		return nil, errors.New("the logs have no requests")
+	}
+	slices.SortFunc(files, func(a, b *file) int {
+		return cmp.Or(cmp.Compare(a.first, b.first), bytes.Compare(a.head[:], b.head[:]))
+	})
+	return files, nil
+}
+
+// findStart sets head, and first unless the file has no request.
+func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
+	parser, err := accesslog.NewParser(rules)
+	if err != nil {
+		return err
+	}
+	var cause error
+	chunks, enough := 0, errors.New("enough has been read")
+	err = f.chunks(ctx, func(text []byte, _ int64) error {
+		if chunks++; chunks == 1 {
+			f.head = sha256.Sum256(text)
+		}
+		for r := range parser.Records(text) {
+			switch {
+			case r.Kind == accesslog.Unreadable:
+				cause = cmp.Or(cause, r.Cause)
+			case r.Kind != accesslog.Traffic:
+			case timeOf(r, time.Now()) == 0:
+				cause = errors.New("its lines have no time, or one in the future; 'treetop ship --once' counts those on arrival")
+			default:
+				f.first, cause = timeOf(r, time.Now()), nil
+				return enough
+			}
+		}
+		if chunks >= surveyChunks && cause != nil {
+			return enough
+		}
+		return nil
+	})
+	if err != nil && err != enough {
+		return err
+	} else if cause != nil {
+		return fmt.Errorf("%s: %w", f.path, cause)
+	}
+	return nil
+}
+
+// timeOf returns when a request ended, or 0 if its line has no time that can be right.
+func timeOf(r accesslog.Record, now time.Time) int64 {
+	if r.Ended.IsZero() || r.Ended.Unix() > now.Unix()+window.Grace {
+		return 0
+	}
+	return max(r.Ended.Unix(), 1)
+}
+
+// A parsed is the lines of one chunk, or the error that has ended a file.
+type parsed struct {
+	lines []line
+	read  int64
+	err   error
+}
+
+// parse calls send with the file's lines, in order. A line without a time has that of the one before.
+// Unreadable lines are from between their neighbours' times. Those at its start may be from any time before.
+func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parsed)) {
+	parser, _ := accesslog.NewParser(rules) // the survey has made one
+	var unread line
+	var newest int64
+	now := time.Now()
+	endGap := func(lines []line, until int64) []line {
+		if unread.cause != nil {
+			unread.at, unread.since, unread.until = max(newest, f.first), min(newest, until), max(newest, until)
+			lines, unread = append(lines, unread), line{}
+		}
+		return lines
+	}
+	err := f.chunks(ctx, func(text []byte, read int64) error {
+		lines := make([]line, 0, len(text)/100)
+		for r := range parser.Records(text) {
+			switch r.Kind {
+			case accesslog.Unreadable:
+				unread.cause, unread.unreadable = cmp.Or(unread.cause, r.Cause), unread.unreadable+1
+			case accesslog.Traffic:
+				l := line{at: timeOf(r, now), key: r.Key, unknown: slices.Clone(r.Unknown), bytesServed: r.BytesServed}
+				if l.at != 0 {
+					lines = endGap(lines, l.at)
+				}
+				l.at = cmp.Or(l.at, newest, f.first)
+				copy(l.values[:], r.Values)
+				lines, newest = append(lines, l), max(newest, l.at)
+			}
+		}
+		send(parsed{lines: lines, read: read})
+		return nil
+	})
+	send(parsed{lines: endGap(nil, f.written), err: err})
+}
+
+// A cursor is a file that is being merged. Another goroutine parses ahead of it.
+type cursor struct {
+	*file
+	lines  []line
+	chunks chan parsed
+}
+
+// merge calls each with the lines of all the files, the oldest first but each file's in its own order,
+// and advance after each chunk. It has open only the files whose times overlap.
+func merge(ctx context.Context, files []*file, rules accesslog.Rules, each func(*file, *line) error, advance func(read int64)) error {
+	var parsers sync.WaitGroup
+	defer parsers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	start := func(f *file) *cursor {
+		c := &cursor{file: f, chunks: make(chan parsed, 4)}
+		parsers.Go(func() {
+			defer close(c.chunks)
+			f.parse(ctx, rules, func(p parsed) {
+				select {
+				case c.chunks <- p:
+				case <-ctx.Done():
+				}
+			})
+		})
+		return c
+	}
+	var open []*cursor // each has a line
+	for len(files) > 0 || len(open) > 0 {
+		var c *cursor
+		if len(open) > 0 {
+			c = slices.MinFunc(open, func(a, b *cursor) int { return cmp.Compare(a.lines[0].at, b.lines[0].at) })
+		}
+		if len(files) > 0 && (c == nil || files[0].first < c.lines[0].at) {
+			c, files = start(files[0]), files[1:]
+			open = append(open, c)
+		} else if err := each(c.file, &c.lines[0]); err != nil {
+			return err
+		} else {
+			c.lines = c.lines[1:]
+		}
+		for len(c.lines) == 0 {
+			p, more := <-c.chunks
+			if err := cmp.Or(ctx.Err(), p.err); err != nil {
+				return err
+			} else if !more {
+				open = slices.DeleteFunc(open, func(other *cursor) bool { return other == c })
+				break
+			}
+			c.lines = p.lines
+			advance(p.read)
+		}
+	}
+	return nil
+}

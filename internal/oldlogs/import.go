@@ -1,0 +1,227 @@
+// Package oldlogs loads finished access logs into a branch, each line at its own time.
+//
+// A branch can place lines only in the order of their times. So the files are merged by time,
+// and the branch must have counted nothing newer than their first line. The same files always give
+// the same numbered batches, so an import that was cut short goes on when it is run again.
+package oldlogs
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/window"
+)
+
+const (
+	// batchKeys bounds the memory of a batch at both ends.
+	batchKeys = 100_000
+	// tellEvery is how often Config.Progress is called.
+	tellEvery = time.Second
+)
+
+// A Config says what to import, and where.
+type Config struct {
+	Client *client.Client
+	// Paths name the logs, in any order.
+	Paths []string
+	// Rules say how to read them. With no counters, they have those of the branch's that a log can give.
+	Rules accesslog.Rules
+	// Progress is called about every second, and Retrying after each failure that will be tried again. Either may be nil.
+	Progress func(Progress)
+	Retrying func(error)
+}
+
+// Progress says how far an import has got.
+type Progress struct {
+	// Read is how many of the files' Bytes have been read. Both are as stored.
+	Read, Bytes int64
+	// Lines have been counted, whose requests ended from First to Last.
+	Lines       int64
+	First, Last time.Time
+	// Sent is how many batches the branch did not have yet.
+	Sent int
+	// Unreadable lines have become gaps. Cause says where the first was, and what was wrong with it.
+	Unreadable int64
+	Cause      error
+}
+
+// ErrNotNew is wrapped by the error of an import into a branch that has newer counts.
+var ErrNotNew = errors.New("old lines can be placed only before any newer ones: import before the branch's shipper first runs")
+
+var errGoneBack = errors.New("the branch has lost batches of this import: run it again")
+
+// Import returns once the branch has saved every line of the logs.
+func Import(ctx context.Context, config Config) (Progress, error) {
+	if config.Rules.Counters == nil {
+		branch, err := config.Client.Namesakes(ctx, "import")
+		if err != nil {
+			return Progress{}, err
+		}
+		config.Rules.Counters = slices.DeleteFunc(branch.Counters, func(name string) bool { return !slices.Contains(accesslog.Measures, name) })
+	}
+	files, err := survey(ctx, config.Paths, config.Rules)
+	if err != nil {
+		return Progress{}, err
+	}
+	im := &importer{Config: config}
+	name := sha256.New()
+	for _, f := range files {
+		name.Write(f.head[:])
+		im.progress.Bytes += f.size
+	}
+	im.name = fmt.Sprintf("import-%x", name.Sum(nil)[:6])
+	if err := im.begin(ctx, files); err != nil {
+		return im.progress, err
+	}
+	if err := im.run(ctx, files); err != nil {
+		return im.progress, fmt.Errorf("%w; the import is unfinished, so windows list the branch until it is run again, or 'treetop retire-feed %s' is", err, im.name)
+	}
+	return im.progress, nil
+}
+
+type importer struct {
+	Config
+	progress Progress
+	// name is that of the producer and of the feed.
+	name string
+	hour time.Duration
+	// grid has every edge that a window of these lines can have. It does not depend on when the import runs.
+	grid window.Grid
+	// The branch had so many of the batches at the start, and so many have been made since.
+	had, made uint64
+
+	batch *client.Batch
+	// newest is the time of its newest line, or 0, and partial has the counters that it has been marked for.
+	newest  int64
+	partial []string
+	gaps    int
+
+	reported, told time.Time
+}
+
+// begin makes the import a feed, so that no window passes for whole before it has ended.
+func (im *importer) begin(ctx context.Context, files []*file) error {
+	expected, err := im.Client.ExpectedBatch(ctx, im.name)
+	if err != nil {
+		return err
+	}
+	branch, err := im.Client.ReportLogFeed(ctx, im.name, "", false, "")
+	if err != nil {
+		return err
+	}
+	if first := files[0].first; expected == 1 && first < branch.CountedUntil {
+		return errors.Join(fmt.Errorf("nothing was imported: the branch has counts up to %s, and %s starts at %s; %w",
+			formatTime(branch.CountedUntil), files[0].path, formatTime(first), ErrNotNew), im.Client.RetireFeed(ctx, im.name))
+	}
+	im.had, im.hour, im.reported, im.told = expected-1, branch.Hour(), time.Now(), time.Now()
+	im.grid = window.At(time.Unix(files[len(files)-1].first, 0), branch.HourSeconds)
+	im.open()
+	return nil
+}
+
+func formatTime(unix int64) string { return time.Unix(unix, 0).UTC().Format(time.RFC3339) }
+
+func (im *importer) run(ctx context.Context, files []*file) error {
+	err := merge(ctx, files, im.Rules, func(f *file, l *line) error { return im.add(ctx, f, l) }, func(read int64) { im.advance(ctx, read) })
+	if err == nil {
+		err = im.send(ctx)
+	}
+	if err == nil && im.made < im.had {
+		err = errChanged
+	}
+	if err != nil {
+		return err
+	}
+	return im.Client.RetireFeed(ctx, im.name)
+}
+
+var errChanged = errors.New("an import of these files has been made with other contents or other flags")
+
+func (im *importer) open() {
+	im.batch, im.newest, im.partial, im.gaps = client.NewLogBatch(im.hour, im.Rules.Counters...), 0, nil, 0
+	im.batch.AllowOverflow()
+}
+
+func (im *importer) add(ctx context.Context, f *file, l *line) error {
+	p, at := &im.progress, time.Unix(l.at, 0)
+	if l.cause != nil {
+		if p.Unreadable == 0 {
+			p.Cause = fmt.Errorf("%s: %w", f.path, l.cause)
+		}
+		p.Unreadable += l.unreadable
+		im.batch.AddGap(time.Unix(l.since, 0), time.Unix(l.until, 0), "import: "+l.cause.Error())
+		// Gaps share a batch only so far, and would then be joined across the time between them.
+		if im.gaps++; im.gaps < window.MaxGaps {
+			return nil
+		}
+		return im.send(ctx)
+	}
+	err := client.ErrBatchFull
+	if im.batch.Len() < batchKeys && (l.at <= im.newest || im.newest == 0 || im.grid.Floor(at) <= im.newest) {
+		err = im.batch.AddLine(at, l.key, l.values[:len(im.Rules.Counters)]...)
+	}
+	if errors.Is(err, client.ErrBatchFull) {
+		if err := im.send(ctx); err != nil {
+			return err
+		}
+		err = im.batch.AddLine(at, l.key, l.values[:len(im.Rules.Counters)]...)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", f.path, err)
+	}
+	for _, counter := range l.unknown {
+		if !slices.Contains(im.partial, counter) {
+			im.partial = append(im.partial, counter)
+			im.batch.MarkPartial(counter)
+		}
+	}
+	if l.bytesServed {
+		im.batch.MarkBytesServed()
+	}
+	im.newest = max(im.newest, l.at)
+	if p.Lines++; p.Lines == 1 || at.Before(p.First) {
+		p.First = at
+	}
+	if at.After(p.Last) {
+		p.Last = at
+	}
+	return nil
+}
+
+// send ends the open batch. Of those that the branch had, only the last is sent again, for the branch to compare.
+func (im *importer) send(ctx context.Context) error {
+	defer im.open()
+	if im.made++; im.made < im.had {
+		return nil
+	}
+	receipt, err := im.Client.Deliver(ctx, client.Delivery{
+		Producer: im.name, Number: im.made, Batch: im.batch, Asked: im.made <= im.had+1, Retrying: im.Retrying,
+		Earlier: func(uint64) (*client.Batch, error) { return nil, errGoneBack },
+	})
+	if errors.As(err, new(*client.TakenError)) {
+		return errChanged
+	}
+	if err == nil && !receipt.Duplicate {
+		im.progress.Sent++
+	}
+	return err
+}
+
+// advance notes that more bytes have been read, and tells whoever is due to hear.
+func (im *importer) advance(ctx context.Context, read int64) {
+	im.progress.Read += read
+	if im.Progress != nil && time.Since(im.told) >= tellEvery {
+		im.told = time.Now()
+		im.Progress(im.progress)
+	}
+	if time.Since(im.reported) >= client.FeedEvery {
+		im.reported = time.Now()
+		_, _ = im.Client.ReportLogFeed(ctx, im.name, "", false, "it is importing old logs") // the next batch meets any lasting failure
+	}
+}
