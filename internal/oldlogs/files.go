@@ -33,8 +33,8 @@ type file struct {
 	// first is the time of its first line that has one, and head a digest of its first chunk.
 	first int64
 	head  [sha256.Size]byte
-	// written is when it was last changed, and so the latest that its last line can be from.
-	written int64
+	// Its lines are from after the start of the file before, which is 0 if there is none, and from before it was last written.
+	after, written int64
 }
 
 // A line is a request that ended at a time. With a cause, it stands for so many unreadable lines, from between two times.
@@ -108,6 +108,9 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 	slices.SortFunc(files, func(a, b *file) int {
 		return cmp.Or(cmp.Compare(a.first, b.first), bytes.Compare(a.head[:], b.head[:]))
 	})
+	for i, f := range files[1:] {
+		f.after = files[i].first
+	}
 	return files, nil
 }
 
@@ -164,12 +167,11 @@ type parsed struct {
 }
 
 // parse calls send with the file's lines, in order. A line without a time has that of the one before.
-// Unreadable lines are from between their neighbours' times. Those at its start may be from any time before.
+// Unreadable lines are from between their neighbours' times.
 func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parsed)) {
 	parser, _ := accesslog.NewParser(rules) // the survey has made one
 	var unread line
-	var newest int64
-	now := time.Now()
+	newest, now := f.after, time.Now()
 	endGap := func(lines []line, until int64) []line {
 		if unread.cause != nil {
 			unread.at, unread.since, unread.until = max(newest, f.first), min(newest, until), max(newest, until)
@@ -188,7 +190,7 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 				if l.at != 0 {
 					lines = endGap(lines, l.at)
 				}
-				l.at = cmp.Or(l.at, newest, f.first)
+				l.at = cmp.Or(l.at, max(newest, f.first))
 				copy(l.values[:], r.Values)
 				lines, newest = append(lines, l), max(newest, l.at)
 			}
