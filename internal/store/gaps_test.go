@@ -51,7 +51,7 @@ func TestAGapIsInABackup(t *testing.T) {
 	var archive bytes.Buffer
 	wantError(t, m.s.Backup(t.Context(), &archive), nil)
 	m.opts.FS = vfs.NewMem()
-	_, err := Restore(t.Context(), m.opts.FS, m.opts.Dir, &archive)
+	_, err := Restore(m.opts.FS, m.opts.Dir, &archive)
 	wantError(t, err, nil)
 	m.restart()
 	m.wantLines(0, 0, 1, item.LinesLost)

@@ -1,0 +1,217 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator"
+)
+
+// pastNoon is so many minutes after a noon that the real clock has passed, since a producer goes by that.
+func pastNoon(minutes int) time.Time { return time.Date(2025, 1, 6, 12, minutes, 0, 0, time.UTC) }
+
+func (r *rig) setMinute(minutes int) { r.clock.Store(pastNoon(minutes).Unix()) }
+
+func between(since, until time.Time) string {
+	return "since=" + since.Format(time.RFC3339) + "&until=" + until.Format(time.RFC3339)
+}
+
+func inMinutes(since, until int) string { return between(pastNoon(since), pastNoon(until)) }
+
+// logBatch returns a batch with one line.
+func (r *rig) logBatch(minute int, key string, value uint64) *client.Batch {
+	b := client.NewLogBatch(0, "requests", "bytes_saved")
+	r.check(b.AddLine(pastNoon(minute), key, 1, value))
+	return b
+}
+
+func (n node) deliver(number uint64, b *client.Batch) {
+	n.Helper()
+	must(n.api.Deliver(n.Context(), client.Delivery{Producer: "nginx.abcdefgh", Number: number, Batch: b}))(n)
+}
+
+// catchUp reports as a shipper does that has sent all of its log.
+func (n node) catchUp() {
+	for _, caughtUp := range []bool{false, true} {
+		must(n.api.ReportLogFeed(n.Context(), "nginx", "", caughtUp, ""))(n)
+	}
+}
+
+// wantGap checks that an answer lists just b1, for a gap, with these lower bounds and no upper ones.
+func (n node) wantGap(query string, lower ...string) {
+	n.Helper()
+	answer := n.want(query, "incomplete b1:behind")
+	var got []string
+	for _, item := range answer.Items {
+		got = append(got, fmt.Sprintf("%s=%d", item.Key, item.Lower))
+		if item.Upper != nil || item.Certain {
+			n.Errorf("%q: %s is bounded, or certain", query, item.Key)
+		}
+	}
+	if _, named := answer.Snapshots["b1"]; !answer.Missing[0].Gap || !named || answer.UnlistedUpper != nil || !slices.Equal(got, lower) {
+		n.Fatalf("%q: got %q in %+v, want %q", query, got, answer, lower)
+	}
+}
+
+func TestAShippersOutageEndsExact(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	first := r.logBatch(1, "/a", 76)
+	b.deliver(1, first)
+	b.catchUp()
+
+	r.setMinute(12)
+	c.wantGap(inMinutes(0, 5), "/a=76")
+	b.stop()
+	b = r.branch("b1")
+	b.deliver(1, first)
+	c.await("b1", client.StateUp, "not_fed")
+	c.wantGap(inMinutes(0, 5), "/a=76")
+	c.wantGap("last=5m")
+	c.want(inMinutes(-5, 0), "exact")
+	c.awaitNotFed("", "b1")
+
+	b.deliver(2, r.logBatch(4, "/hot", 2689))
+	b.deliver(3, r.logBatch(6, "/a", 264))
+	b.catchUp()
+	c.want(inMinutes(0, 5), "exact /hot=2689 /a=76")
+	c.want(inMinutes(5, 10), "exact /a=264")
+	c.want("last=5m", "exact /a=264")
+
+	r.setMinute(30)
+	c.wantGap("last=5m")
+	r.check(b.api.RetireFeed(t.Context(), "nginx"))
+	c.want("last=5m", "exact")
+}
+
+func TestAStoppedShipperHoldsUpNoOtherProducer(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	b.catchUp()
+	r.setMinute(12)
+	b.send("job", 1, "/job", 3)
+	c.wantGap(inMinutes(10, 15), "/job=3")
+
+	b.deliver(1, r.logBatch(4, "/hot", 500))
+	r.setMinute(17)
+	b.send("job", 2, "/job", 4)
+	b.catchUp()
+	c.wantGap(inMinutes(0, 5))
+	c.wantGap(inMinutes(10, 15), "/hot=500", "/job=3")
+	c.want(inMinutes(5, 10), "exact")
+	c.want(inMinutes(15, 20), "exact /job=4")
+	c.want(inMinutes(0, 15), "exact /hot=500 /job=3")
+	c.want("", "exact /hot=500 /job=7")
+	c.await("b1", client.StateUp)
+}
+
+func TestAGapShowsInEveryKindOfQuestionUntilItIsAccepted(t *testing.T) {
+	r := newRig(t, 2, "b1", "b2")
+	r.setMinute(-30)
+	r.check(os.WriteFile(r.path("standing"), []byte("all k=5\n"), 0o600))
+	c := r.coordinator(0, func(c *coordinator.Config) { c.StandingFile, c.StandingEvery = r.path("standing"), time.Second })
+	other, b := r.coordinator(1), r.branch("b1")
+	r.branch("b2").send("job", 1, "/a", 1)
+	for _, c := range []node{c, other} {
+		c.await("b1", client.StateUp)
+		c.await("b2", client.StateUp)
+	}
+	b.deliver(1, r.logBatch(-30, "/a", 20))
+	c.want("", "exact /a=21")
+
+	r.setMinute(12)
+	gapped := r.logBatch(12, "/a", 5)
+	gapped.AddGap(pastNoon(1), pastNoon(4), "the log was truncated")
+	b.deliver(2, gapped)
+	for _, query := range []string{"", "max_age=1h", "prefix=/a", "also=requests", "plan=tput"} {
+		c.wantGap(query, "/a=26")
+	}
+	c.wantGap("prefix=/none")
+	c.wantGap(inMinutes(0, 5))
+	c.want(inMinutes(5, 15), "exact /a=5")
+	c.want("where=name=b2", "exact /a=1")
+	c.wantReply("GET", "/v1/item?wait=1m&key=/a", "", 200, `"gap":true`)
+	var history client.History
+	_, text := c.do("GET", "/v1/history?wait=1m&key=/a&points=2", "")
+	r.check(json.Unmarshal([]byte(text), &history))
+	if p := history.Points; p[0].Status != client.Exact || p[1].Status == client.Exact || p[1].Lower["bytes_saved"] != 5 || !p[1].Missing[0].Gap {
+		t.Errorf("the history is %s", text)
+	}
+	r.eventually(func() error {
+		if _, text := c.do("GET", "/v1/standing/all", ""); !strings.Contains(text, `"gap":true`) {
+			return errors.New(text)
+		}
+		return nil
+	})
+	want := []client.Gap{{Since: pastNoon(1), Until: pastNoon(4), Reason: "the log was truncated"}}
+	if got := other.await("b1", client.StateBehind, "gap"); got.Gaps != 1 || !slices.Equal(got.NewestGaps, want) {
+		t.Errorf("the branch is described as %+v", got)
+	}
+	if _, err := b.api.Deliver(t.Context(), client.Delivery{Producer: "nginx.abcdefgh", Number: 2, Batch: r.logBatch(12, "/a", 5)}); !errors.As(err, new(*client.TakenError)) {
+		t.Errorf("the same batch without its gap got %v", err)
+	}
+
+	if accepted := must(c.api.AcceptLoss(t.Context(), "b1", "the rotation is mended"))(t); accepted.State != client.StateUp {
+		t.Errorf("after the acceptance the branch is %s", accepted.State)
+	}
+	b.deliver(2, gapped)
+	for _, c := range []node{c, other} {
+		c.await("b1", client.StateUp)
+		c.want("", "exact /a=26")
+		c.wantGap(inMinutes(0, 5))
+	}
+}
+
+func TestAcceptingGapsWritesOffNoBatch(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0), r.branch("b1")
+	b.send("job", 1, "/a", 1)
+	c.await("b1", client.StateUp)
+	c.want("", "exact /a=1")
+	b.stop()
+	r.wipe("b1")
+	b = r.branch("b1")
+	gap := client.NewLogBatch(0, "requests")
+	gap.AddGap(time.Time{}, time.Time{}, "the outbox is new")
+	b.deliver(1, gap)
+	c.await("b1", client.StateBehind, "behind", "gap")
+	must(c.api.AcceptGaps(t.Context(), "b1", "expected"))(t)
+	c.await("b1", client.StateBehind, "behind")
+	if _, err := c.api.AcceptGaps(t.Context(), "b1", "again"); err == nil {
+		t.Error("gaps that are not there were accepted")
+	}
+}
+
+func TestAnswersSayWhoseBytesAreThoseServed(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	r.branch("b2").deliver(1, r.logBatch(1, "/a", 1))
+	c.await("b1", client.StateUp)
+	c.await("b2", client.StateUp)
+	served := r.logBatch(1, "/a", 1)
+	served.MarkBytesServed()
+	b.deliver(1, served)
+	r.setMinute(6)
+	b.deliver(2, r.logBatch(6, "/a", 1))
+	for query, want := range map[string]bool{"": true, "by=requests": false, "by=requests&also=bytes_missed": true, inMinutes(0, 5): true, inMinutes(5, 10): false} {
+		got := c.top(query)
+		if said := got.BytesServed; got.Status != client.Exact || (said != nil) != want || want && (said.Branches != 1 || said.Examples[0] != "b1") {
+			t.Errorf("%q is %s, with %+v", query, got.Status, said)
+		}
+	}
+	c.wantReply("GET", "/v1/item?wait=1m&key=/a", "", 200, `"bytes_served":{"branches":1`)
+}
