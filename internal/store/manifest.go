@@ -43,6 +43,8 @@ type manifest struct {
 	leaping
 	descent
 	counting
+	placing
+	logRecords
 	manifest1
 	manifest5
 }
@@ -96,6 +98,8 @@ type event struct {
 	Naming   *naming      `json:"naming,omitempty"`
 	Bookmark *bookmark    `json:"bookmark,omitempty"`
 
+	AcceptGaps bool `json:"accept_gaps,omitempty"`
+
 	repair.Change
 	// LostAfter is a seq after which batches were lost that cannot be owed.
 	LostAfter *uint64 `json:"lost_after,omitempty"`
@@ -123,10 +127,7 @@ func cloneMap[V any](m map[string]V) map[string]V {
 }
 
 func (l *manifest) addBatch(h batchHeader) {
-	// The baseline may be much older than its batch, as when a crash came between them.
-	if n := len(l.Baselines); n > 0 && l.Baselines[n-1].Seq == l.Seq {
-		l.Baselines[n-1].Through = l.stamp(h.at)
-	}
+	l.placeBatch(h)
 	l.Seq, l.LastBatch = h.seq, l.stamp(h.at)
 	l.countLastBatch()
 	l.Producers[h.producer] = l.addDigest(h)
@@ -164,7 +165,9 @@ func (l *manifest) addEvent(e *event) {
 	case e.Unpairing != nil:
 		l.Unpairing = *e.Unpairing
 	case e.Clock != nil:
-		l.changeClock(e.Clock, e.At)
+		l.changeClockUnderPlaces(e.Clock, e.At)
+	case e.AcceptGaps:
+		l.acceptGaps()
 	}
 	if e.Run != 0 {
 		l.startRun(e.Run)
