@@ -37,7 +37,7 @@ func fleetAnswer(branches int) (*Answer, *client.Answer) {
 		}
 		whole.Snapshots[names[i]] = named
 	}
-	return &Answer{&rest, nil, func(yield func(string, answer.Snapshot) bool) {
+	return &Answer{Answer: &rest, snapshots: func(yield func(string, answer.Snapshot) bool) {
 		for i := 0; i < branches && yield(names[i], snapshots[i]); i++ {
 		}
 	}}, whole

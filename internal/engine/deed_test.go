@@ -3,6 +3,8 @@ package engine
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -10,7 +12,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // A store is etcd. While it is down, it loses its replies.
@@ -158,14 +159,28 @@ func TestAnEtcdThatHasLostTheVoidDeedIsToldAgainWithoutAnAnswer(t *testing.T) {
 	s.wantViews(t, e, 0)
 }
 
-// Etcd loses its disk after the last answer, and the coordinator is killed before it is back.
-func TestAVoidDeedOutlivesEtcdsDiskAndItsProcess(t *testing.T) {
-	if knownbug.Open(t, 103) {
-		return
-	}
+// Etcd goes back after the last answer, and the coordinator is killed before it can tell etcd again.
+// Its twin never gave that answer. All that survives of the two is the same, so no start can know.
+func TestAVoidDeedThatEtcdHasLostLeavesTheSameBytesAsNoAnswer(t *testing.T) {
 	e, s := withEtcd(t)
+	survivors := func() map[string]string {
+		all := map[string]string{}
+		check(t, filepath.WalkDir(e.config.Dir, func(path string, _ fs.DirEntry, err error) error {
+			text, _ := os.ReadFile(path) // a folder has none
+			all[path] = string(text)
+			return err
+		}))
+		for key, value := range s.records {
+			all[key] = string(value)
+		}
+		return all
+	}
+	twin, backup := survivors(), maps.Clone(s.records)
 	e.hang()
 	check(t, e.answerOnce(t))
-	clear(s.records)
 	s.wantViews(t, e, 0)
+	s.records = backup
+	if !maps.Equal(survivors(), twin) {
+		t.Error("something shows the answer, so the next process should drop its views")
+	}
 }

@@ -52,7 +52,11 @@ func (b *bed) check(err error) {
 
 func newBed(t *testing.T, lifetime time.Duration, branches ...string) *bed {
 	t.Parallel()
-	b := &bed{T: t, etcd: etcdtest.StartSecure(t), dir: t.TempDir(), binary: launchtest.Binary(t)}
+	return newBedOf(t, launchtest.Binary(t), lifetime, branches...)
+}
+
+func newBedOf(t *testing.T, binary string, lifetime time.Duration, branches ...string) *bed {
+	b := &bed{T: t, etcd: etcdtest.StartSecure(t), dir: t.TempDir(), binary: binary}
 	b.run("pki init --dir pki")
 	b.check(os.WriteFile(b.path("roster.csv"), []byte("name,kbps\n"+strings.Join(branches, ",100000\n")+",100000\n"), 0o600))
 	for i := range 2 {

@@ -30,6 +30,11 @@ func pastStranger(t *testing.T, within time.Duration, apply func(ctx context.Con
 		l := must(link.Listen("127.0.0.1:0", link.ListenConfig{
 			Identity:    must(pki.Load(authority.Path(pki.Coordinator))),
 			Invitations: func() [][]byte { hash := sha256.Sum256([]byte(invited)); return [][]byte{hash[:]} },
+			Admit:       func(string, *x509.Certificate) (int, error) { return 0, errors.New("refused") },
+			Witness: func([]byte, string) []byte {
+				reached()
+				return nil
+			},
 			Applications: func(context.Context, string, []*x509.Certificate, []byte) ([]byte, bool) {
 				reached()
 				return nil, false
@@ -85,15 +90,9 @@ type fixedStamp struct{}
 func (fixedStamp) Stamp() []byte       { return []byte("stamp") }
 func (fixedStamp) Replace(_, _ []byte) {}
 
-// Attempts are 15 s apart, and the third goes in envelopes.
 func TestAStampGetsPastAStrangerWhoSpoilsPlainOnes(t *testing.T) {
-	pastStranger(t, 3*time.Minute, func(ctx context.Context, authority *pki.Authority, addr string) {
-		refusals := enrol.NewRefusals(must(pki.Load(must(authority.Issue("b0", time.Hour)))), []string{addr}, fixedStamp{})
-		var running sync.WaitGroup
-		defer running.Wait()
-		running.Go(func() { refusals.Run(ctx) })
-		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-			refusals.Dialled(addr, errors.New("refused"))
-		}
+	pastStranger(t, 25*time.Second, func(ctx context.Context, authority *pki.Authority, addr string) {
+		identity := must(pki.Load(must(authority.Issue("b0", time.Hour))))
+		must(0, link.Dial(ctx, link.DialConfig{Identity: identity, Coordinators: []string{addr}, Witness: fixedStamp{}}))
 	})
 }

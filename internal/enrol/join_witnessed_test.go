@@ -20,7 +20,11 @@ func newLoneBed(t *testing.T) (*bed, *node) {
 
 func newEmptyLoneBed(t *testing.T) (*bed, *node) {
 	t.Parallel()
-	b := &bed{T: t, dir: t.TempDir(), binary: launchtest.Binary(t)}
+	return newLoneBedOf(t, launchtest.Binary(t))
+}
+
+func newLoneBedOf(t *testing.T, binary string) (*bed, *node) {
+	b := &bed{T: t, dir: t.TempDir(), binary: binary}
 	b.run("pki init --dir pki")
 	b.check(os.WriteFile(b.path("roster.csv"), []byte("name,kbps\nleeds,100000\ntruro,100000\n"), 0o600))
 	b.copy("hq.pem", "pki/coordinator.pem")

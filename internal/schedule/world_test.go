@@ -25,6 +25,7 @@ type world struct {
 	sites       []*site
 	published   *answer.Roster
 	port        Port
+	revoked     proof.Senders
 	planning    time.Duration
 	events      []event
 	// open has the calls that have been sent and have not ended, each with when it or its last page was asked for.
@@ -52,6 +53,7 @@ type site struct {
 	// clockMillis is when it says that its snapshots were taken.
 	clockMillis int64
 	Branch
+	sender   proof.Sender
 	region   string
 	counts   map[string]uint64
 	reporter *report.Reporter
@@ -112,7 +114,7 @@ func (w *world) add(rtt time.Duration, kbps int, region string, keys int) {
 }
 
 func (w *world) observe() {
-	f, entries := Fleet{Port: w.port}, []answer.Entry{}
+	f, entries := Fleet{Port: w.port, Revoked: w.revoked}, []answer.Entry{}
 	for _, s := range w.sites {
 		f.Branches, entries = append(f.Branches, s.Branch), append(entries, answer.Entry{Name: s.Name, Labels: map[string]string{"region": s.region}})
 	}
@@ -210,7 +212,7 @@ func (w *world) send(c *Call, s *site) {
 				tell.Roofs = slices.Repeat([]byte{byte(report.RoofLevel(reporttest.NewTable(s.counts)))}, int(read.Ask.Roofs))
 			}
 			size := proto.Size(tell)
-			page := report.Page{Branch: s.Name, Read: read, Snapshot: report.Snapshot{Epoch: s.Epoch, Seq: 1 + s.batches, TakenAtMillis: s.clockMillis}, Asked: w.now, Number: len(parts) - i, Tell: tell}
+			page := report.Page{Branch: s.Name, Sender: s.sender, Read: read, Snapshot: report.Snapshot{Epoch: s.Epoch, Seq: 1 + s.batches, TakenAtMillis: s.clockMillis}, Asked: w.now, Number: len(parts) - i, Tell: tell}
 			parts, bytes = append(parts, c.Read(i, page, size)), bytes+size
 			return nil
 		})
