@@ -19,9 +19,9 @@ func TestACoordinatorStartsAlthoughItsHintsAreDamaged(t *testing.T) {
 	r.branch("a")
 	c.await("a", client.StateUp)
 	c.stop()
-	db := must(roster.OpenBolt(r.path("coordinator0/" + roster.FileName)))(t)
+	db := must(roster.OpenFile(r.path("coordinator0/" + roster.FileName), r.logger("test")))(t)
 	// A colon with one bit flipped.
-	r.check(db.Update(t.Context(), []string{"hints"}, func(string, []byte) ([]byte, error) { return []byte(`{"hints";{}}`), nil }))
+	r.check(roster.Update(t.Context(), db, "hints", func([]byte) ([]byte, error) { return []byte(`{"hints";{}}`), nil }))
 	r.check(db.Close())
 
 	restarted, ended := r.openCoordinator(r.coordinatorConfig(0)), make(chan error, 1)

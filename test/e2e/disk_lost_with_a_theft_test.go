@@ -3,13 +3,12 @@
 package e2e
 
 import (
-	"encoding/binary"
 	"os"
 	"testing"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/roster"
 )
 
 // The coordinator's machine is stolen, so its disk is lost and every stamp is under a stolen authority.
@@ -27,7 +26,7 @@ func TestAnEmptyDiskIsNoticedAfterATheft(t *testing.T) {
 	// The thief cannot stop the answers a second time.
 	b1.stop()
 	c.await("b1", client.StateDown)
-	forged := must(binary.Append(nil, binary.LittleEndian, roster.Stamp{Version: 99, Roster: 1}))(t)
+	forged := fleetstate.Stamp{History: 99, Number: 99, Version: 99}.Bytes()
 	r.check(os.WriteFile(r.path("b1/stamp"), must(pki.Load(r.path("stolen.pem")))(t).Seal(forged), 0o600))
 	r.branch("b1")
 	c.await("b1", client.StateUp)

@@ -150,10 +150,10 @@ func TestANewFleetOfTwoCoordinatorsAwaitsNoWitness(t *testing.T) {
 
 // awaitWitnessed returns once etcd no longer says that it has just been begun.
 func (r *rig) awaitWitnessed() {
-	store := must(roster.OpenEtcd(r.etcd, "treetop/", nil))(r)
+	store := must(roster.OpenEtcd(r.etcd, "treetop/", nil, r.logger("test")))(r)
 	defer store.Close()
 	r.eventually(func() error {
-		records, err := store.Load(r.Context())
+		records, err := store.Read(r.Context(), "")
 		for key, value := range records {
 			if strings.HasSuffix(key, "/begun") && string(value) == `{"begun":2}` {
 				return nil

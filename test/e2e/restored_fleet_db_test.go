@@ -42,9 +42,9 @@ func TestABackupOfFleetDBDoesNotMakeAStaleRosterFilePassForAnEdit(t *testing.T) 
 }
 
 func (r *rig) rewriteFleetDB(dir, key string, change func([]byte) []byte) {
-	store := must(roster.OpenBolt(r.path(dir + "/" + roster.FileName)))(r)
+	store := must(roster.OpenFile(r.path(dir + "/" + roster.FileName), r.logger("test")))(r)
 	defer store.Close()
-	r.check(store.Update(r.Context(), []string{key}, func(_ string, old []byte) ([]byte, error) { return change(old), nil }))
+	r.check(roster.Update(r.Context(), store, key, func(old []byte) ([]byte, error) { return change(old), nil }))
 }
 
 // Under 368bc46 the roster went to the file's edit and back, and the folder has no trace of that.

@@ -73,9 +73,9 @@ func (n node) awaitLoaded() {
 
 // dropHistory leaves a stopped coordinator's roster as builds before 0.1.0 stored it, with no earlier versions.
 func (r *rig) dropHistory(dir string) {
-	store := must(roster.OpenBolt(r.path(dir + "/" + roster.FileName)))(r)
+	store := must(roster.OpenFile(r.path(dir + "/" + roster.FileName), r.logger("test")))(r)
 	defer store.Close()
-	r.check(store.Update(r.Context(), []string{"roster"}, func(_ string, old []byte) ([]byte, error) {
+	r.check(roster.Update(r.Context(), store, "roster", func(old []byte) ([]byte, error) {
 		var record struct {
 			Roster struct {
 				Version int64  `json:"version"`

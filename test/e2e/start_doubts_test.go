@@ -53,7 +53,7 @@ func TestAKillJustAfterTheStoreIsMadeDoesNotEndTheWaitForWitnesses(t *testing.T)
 		return func() {
 			r.wipe("coordinator0")
 			r.check(os.Mkdir(r.path("coordinator0"), 0o700))
-			r.check(must(roster.OpenBolt(r.path("coordinator0/fleet.db")))(r).Close())
+			r.check(must(roster.OpenFile(r.path("coordinator0/fleet.db"), r.logger("test")))(r).Close())
 		}
 	}, time.Second)
 }

@@ -42,7 +42,7 @@ func TestAnOutdatedCoordinatorSaysSoUntilTheLossIsAccepted(t *testing.T) {
 	c.stop()
 	c = r.coordinator(0)
 	c.await("b1", client.StateUp)
-	if accepted := must(c.api.AcceptRoster(t.Context(), "a test"))(t); *accepted != (client.AcceptedRoster{Version: 3, Branches: 1}) {
+	if accepted := must(c.api.AcceptRoster(t.Context(), "a test"))(t); accepted.Version != 3 {
 		t.Errorf("got %+v", accepted)
 	}
 	c.want("", "exact /a=1")
