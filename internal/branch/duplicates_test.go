@@ -11,6 +11,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/store"
 )
 
 type transport func(*http.Request) (*http.Response, error)
@@ -50,7 +51,7 @@ func TestFlushTakesNoAncientBatchForItsOwn(t *testing.T) {
 		others.Go(func() { apply(fmt.Sprint(i), 1) })
 	}
 	others.Wait()
-	for number := range uint64(80) {
+	for number := range uint64(store.Comparable + 2) {
 		apply("p", number+1)
 	}
 	requests := 0

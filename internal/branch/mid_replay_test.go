@@ -11,6 +11,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/store"
 )
 
 // newConfig sets up the branch b1 of a new fleet, with no coordinator.
@@ -77,7 +78,7 @@ func TestADiskThatComesInMidReplayTakesNoOldBatchForACall(t *testing.T) {
 			}
 			copied.stop()
 			copied = run(t, copied.config)
-			check(t, copied.store.Copied())
+			check(t, copied.store.KeepNote(store.Finding{Copied: true}, nil))
 			disk := start(t)
 			c, err := client.New(client.Config{Servers: []string{"http://127.0.0.1:1"}, Transport: switchboard(func(number int) *Node {
 				if disk == first && number == test.at {

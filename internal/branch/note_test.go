@@ -6,6 +6,8 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -13,7 +15,6 @@ import (
 
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -125,7 +126,7 @@ func TestTheNoteBesideTheIdentityNeedsNoPersonInOrdinaryLife(t *testing.T) {
 		b := m.send()
 		defer b.stop()
 		before = m.read()
-		check(m, b.acceptLoss(&wire.Debt{}))
+		check(m, b.losses.acceptLoss(&wire.Debt{}))
 		return before
 	}
 	for name, happen := range map[string]func(*machine){
@@ -204,7 +205,7 @@ func TestANoteOfAnotherNameIsNotHeeded(t *testing.T) {
 	}
 }
 
-func TestANoteThatCannotBeWrittenStopsNothing(t *testing.T) {
+func TestANoteThatCannotBeOpenedStopsNothing(t *testing.T) {
 	for name, spoil := range map[string]func(path, victim string) error{
 		"no folder": func(path, _ string) error { return os.Remove(filepath.Dir(path)) },
 		"a folder":  func(path, _ string) error { return os.Mkdir(path, 0o700) },
@@ -223,42 +224,147 @@ func TestANoteThatCannotBeWrittenStopsNothing(t *testing.T) {
 			}
 		})
 	}
-	t.Run("each write fails", func(t *testing.T) {
-		m := newMachine(t)
-		b := m.send()
-		check(t, b.progress.file.Close())
-		want(t, post(t, b.Node, "?producer=p&batch=4", oneUpdate), "200", "")
-		b.stop()
-		m.wantOwed(nil)
-	})
 }
 
-// The folder has no birthmark either, as a copy from before the upgrade.
-func TestAnOldFolderThatTheNoteDoesNotShowIsDoubted(t *testing.T) {
-	if knownbug.Open(t, 20) {
-		return
+func TestNothingIsAcknowledgedOrShownWhileTheNoteCannotBeWritten(t *testing.T) {
+	m := newMachine(t)
+	b := m.send()
+	fd := int(b.note.file.Fd())
+	sound, err := syscall.Dup(fd)
+	check(t, err)
+	defer syscall.Close(sound)
+	readOnly, err := os.Open(m.ProgressFile)
+	check(t, err)
+	defer readOnly.Close()
+	check(t, syscall.Dup3(int(readOnly.Fd()), fd, 0))
+	for _, query := range []string{"", "?producer=p&batch=4", ""} {
+		want(t, post(t, b.Node, query, oneUpdate), "503", ProgressSuffix)
 	}
-	for name, happen := range map[string]func(*machine){
-		"the note cannot be written": func(m *machine) {
-			m.ProgressFile = filepath.Join(m.TempDir(), "missing", "b1.pem"+ProgressSuffix)
-			m.copy(m.Dir, m.old)
-		},
-		"the note lacks the batches": func(m *machine) {
-			note := m.read()
-			m.copy(m.old, m.Dir)
-			m.send("p").stop()
-			m.write(note)
-			m.copy(m.Dir, m.old)
-		},
-		"an empty folder under another path": func(m *machine) { m.Dir = m.TempDir() },
-	} {
+	check(t, syscall.Dup3(sound, fd, 0))
+	want(t, post(t, b.Node, "?producer=p&batch=4", oneUpdate), "200", `"seq":5,"duplicate":false`)
+	b.stop()
+	m.wantOwed(nil)
+	check(t, os.RemoveAll(m.Dir))
+	m.wantOwed(map[string]uint64{"p": 4, "q": 1})
+}
+
+// A power cut may leave any part of a write undone, or spoil each sector that it touched.
+func TestATornNoteLeavesTheOneBeforeIt(t *testing.T) {
+	t.Parallel()
+	config, path := newConfig(t), filepath.Join(t.TempDir(), "note")
+	open := func(path string) *noteFile {
+		n := &noteFile{identity: config.Identity}
+		check(t, n.open(path))
+		return n
+	}
+	for i, size := range []int{10, 10, 10, 5000, 5000, 10, 20_000, 9000, 70_000, 10, 10} {
+		n := open(path)
+		check(t, n.write(noteLine{Serial: uint64(i + 1), Dir: strings.Repeat("x", size)}))
+		n.close()
+		text, err := os.ReadFile(path)
+		check(t, err)
+		clear(text[n.start:min(len(text), (n.end+notePage-1)/notePage*notePage)])
+		check(t, os.WriteFile(path+".torn", text, 0o600))
+		for file, serial := range map[string]int{path: i + 1, path + ".torn": i} {
+			found := open(file)
+			if found.close(); found.last.Serial != uint64(serial) {
+				t.Fatalf("after note %d, %s has note %d", i+1, file, found.last.Serial)
+			}
+		}
+	}
+}
+
+// The folder has no birthmark, as in a snapshot of its volume. It stays, or goes back past a batch.
+func TestAnOldFolderThatNoNoteShowsIsTheTwinOfARestart(t *testing.T) {
+	for name, hasNote := range map[string]bool{"there can be no note": false, "the note goes back too": true} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t)
-			happen(m)
-			if !m.send().store.Health().Behind {
-				t.Error("it is not behind")
+			note := m.read()
+			if !hasNote {
+				m.ProgressFile = filepath.Join(t.TempDir(), "missing", "b1.pem"+ProgressSuffix)
+			}
+			survivors := func() map[string]string {
+				files := map[string]string{}
+				paths, _ := filepath.Glob(filepath.Join(m.Dir, "*"))
+				for _, path := range append(paths, m.ProgressFile) {
+					text, _ := os.ReadFile(path)
+					files[path] = string(text)
+				}
+				return files
+			}
+			m.copy(m.old, m.Dir)
+			m.copy(m.Dir, m.old)
+			harmless := survivors()
+			m.send("p").stop()
+			if m.copy(m.Dir, m.old); hasNote {
+				m.write(note)
+			}
+			if !maps.Equal(survivors(), harmless) {
+				t.Error("something shows the lost batch, so the loss must be noticed")
 			}
 		})
+	}
+}
+
+// An empty folder under another path may be the start of another fleet with the same identities.
+func TestTheNoteOfAnotherPathBindsOnceACoordinatorKnowsItsHistory(t *testing.T) {
+	m := newMachine(t)
+	old, err := store.Open(store.Options{Dir: m.old, Branch: "b1", Secret: m.Identity.Secret()})
+	check(t, err)
+	snap := old.Pin()
+	seen := snap.Tip(0)
+	snap.Close()
+	check(t, old.Close())
+
+	m.Dir = t.TempDir()
+	m.wantOwed(nil)
+	b := m.send()
+	check(t, b.store.Owe(map[string]uint64{"p": 1}, seen))
+	b.stop()
+	m.wantOwed(map[string]uint64{"p": 3, "q": 1})
+	m.send("p", "p", "p", "q").stop()
+	m.wantOwed(nil)
+}
+
+// q has finished for good, and no coordinator is met.
+func TestARestoreBesideItsNoteNeedsOnlyTheReplay(t *testing.T) {
+	m := newMachine(t)
+	var backup bytes.Buffer
+	b := m.send()
+	check(t, b.store.Backup(t.Context(), &backup))
+	b.stop()
+	m.send("p", "late").stop()
+	check(t, os.RemoveAll(m.Dir))
+	_, err := store.RestoreUnconfirmed(vfs.Default, m.Dir, &backup)
+	check(t, err)
+	m.send("p").stop()
+	m.wantOwed(map[string]uint64{"late": 1})
+	m.send("late").stop()
+	m.wantOwed(nil)
+}
+
+func TestOnlyTheSameBatchesPayForThoseOfTheNote(t *testing.T) {
+	m := newMachine(t)
+	for range 2 {
+		check(t, os.RemoveAll(m.Dir))
+		m.send("p", "q").stop()
+	}
+	b := m.send("p")
+	want(t, post(t, b.Node, "?producer=p&batch=3", "key\trequests\n/other\t1\n"), "200", "")
+	if health := b.store.Health(); !health.BeyondReplay() {
+		t.Errorf("another batch has taken a lost one's number, but it is %+v", health)
+	}
+}
+
+// It was never synced, so it may lack batches, and each producer must show how far it had got.
+func TestANoteOfVersion1IsOwedButEndsNoRepair(t *testing.T) {
+	m := newMachine(t)
+	text := fmt.Appendf(nil, `{"dir":%q,"first_run":7,"generation":0,"batches":{"p":3,"q":1},"history":{"run":7,"seq":4}}`, m.Dir)
+	m.write(fmt.Appendf(nil, "treetop-progress-v1 %s %s\n", (&noteFile{identity: m.Identity}).sum(text), text))
+	check(t, os.RemoveAll(m.Dir))
+	m.wantOwed(map[string]uint64{"p": 3, "q": 1})
+	if health := m.send("p", "p", "p", "q").store.Health(); !slices.Equal(health.Unheard, []string{"p", "q"}) {
+		t.Errorf("it is %+v", health)
 	}
 }
 
@@ -266,7 +372,7 @@ func TestANoteFromAfterAnAcceptedLossIsHeededByABackupFromEitherSideOfIt(t *test
 	m := newMachine(t)
 	m.copy(m.Dir, m.old)
 	b := m.send()
-	check(t, b.acceptLoss(&wire.Debt{}))
+	check(t, b.losses.acceptLoss(&wire.Debt{}))
 	b.stop()
 	after := filepath.Join(t.TempDir(), "after")
 	m.copy(after, m.Dir)
@@ -280,14 +386,11 @@ func TestANoteFromAfterAnAcceptedLossIsHeededByABackupFromEitherSideOfIt(t *test
 
 // The note is on a former machine, and a backup has no generation.
 func TestAStaleNoteUndoesNoAcceptedLossAfterARestore(t *testing.T) {
-	if knownbug.Open(t, 612) {
-		return
-	}
 	m := newMachine(t)
 	stale := m.read()
 	m.copy(m.Dir, m.old)
 	b := m.send()
-	check(t, b.acceptLoss(&wire.Debt{}))
+	check(t, b.losses.acceptLoss(&wire.Debt{}))
 	b.stop()
 	m.write(stale)
 	check(t, os.Remove(filepath.Join(m.Dir, generationFile)))

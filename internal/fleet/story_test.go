@@ -18,6 +18,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/repair"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/uptime"
@@ -143,7 +144,7 @@ func (s *story) restart(between func()) {
 func (s *story) apply(p *storyProducer, number int, b *storyBatch, isNew bool) (store.Receipt, error) {
 	batch := s.store.NewBatch(p.name, uint64(number))
 	must(0, batch.Add([]byte(b.key), []uint64{1, 0, 0, 0}))
-	batch.Numbered(store.Unstated, isNew)
+	batch.Numbered(repair.Unstated, isNew)
 	receipt, err := s.store.Apply(context.Background(), batch)
 	s.say("  %q sends %d (%s): %+v, %v", p.name, number, b.key, receipt.Seq, err)
 	return receipt, err

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/repair"
 )
 
 // A coordinator that was cut off comes back with an older mark. That is no new loss, whenever it comes.
@@ -87,7 +88,7 @@ func TestACopyThatOwesAllOfAMarkWaitsForItsProducersAgain(t *testing.T) {
 func TestACopyThatWasMadeWhileBehindDoubtsThoseWhoCannotCall(t *testing.T) {
 	for name, send := range map[string]func(*testing.T, *Store){
 		"anonymous": func(t *testing.T, s *Store) { mustSend(t, s, "", 0, one("/a", 1)) },
-		"asked":     func(t *testing.T, s *Store) { must(sendNumbered(t, s, Asked, true, "new", 1, 1)) },
+		"asked":     func(t *testing.T, s *Store) { must(sendNumbered(t, s, repair.Asked, true, "new", 1, 1)) },
 	} {
 		for when, needsPerson := range map[string]bool{"before a backup": false, "while behind": true} {
 			t.Run(name+" "+when, func(t *testing.T) {

@@ -164,7 +164,7 @@ func TestAStepBackIntoAnIdleGap(t *testing.T) {
 		m.meet(0)
 	}
 	m.wallError.Store(at(24) - m.Load())
-	mustSend(t, m.s, "p", 1) // a shipper's heartbeat
+	mustSend(t, m.s, "p", 1, one("/a", 1)) // a shipper's heartbeat
 	m.wallError.Store(0)
 	m.add(24*19, 1)
 	m.want(24*10, 24*11, 100)
@@ -467,7 +467,7 @@ func TestAnAgreementFromBeforeUptimeWentBackDatesNothing(t *testing.T) {
 		mustSend(t, s, "p", uint64(d-2), one("/a", 100))
 	}
 	c.Store(at(24))
-	mustSend(t, s, "p", 17) // a shipper's heartbeat
+	mustSend(t, s, "p", 17, one("/a", 100)) // a shipper's heartbeat
 	c.Store(at(24*19) + 610)
 	mustSend(t, s, "p", 18, one("/b", 1))
 	wantValue(t, s, "/a", at(24*10), at(24*11), 100)

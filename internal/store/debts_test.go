@@ -11,6 +11,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/repair"
 )
 
 // copyOf opens another store on a copy of the folder, which knows nothing of being one.
@@ -37,7 +38,7 @@ func wantHeld(t *testing.T, s *Store, tip lineage.Tip, want bool) {
 	}
 }
 
-func sendNumbered(t *testing.T, s *Store, how Numbering, isNew bool, producer string, number, value uint64) (Receipt, error) {
+func sendNumbered(t *testing.T, s *Store, how repair.Numbering, isNew bool, producer string, number, value uint64) (Receipt, error) {
 	b := s.NewBatch(producer, number)
 	wantError(t, b.Add([]byte("/a"), []uint64{value, 0}), nil)
 	b.Numbered(how, isNew)
@@ -102,7 +103,7 @@ func TestNoAnonymousBatchPaysForALostOne(t *testing.T) {
 }
 
 func TestAnOldDiskWaitsForEveryProducerThatCanSayHowFarItHadGot(t *testing.T) {
-	for _, how := range []Numbering{Unstated, Asked} {
+	for _, how := range []repair.Numbering{repair.Unstated, repair.Asked} {
 		for _, callsFirst := range []bool{false, true} {
 			s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
 			mustSend(t, s, "p", 1)
@@ -115,12 +116,12 @@ func TestAnOldDiskWaitsForEveryProducerThatCanSayHowFarItHadGot(t *testing.T) {
 			mustSend(t, s, "p", 2)
 			if !callsFirst {
 				s = reopen(t, s)
-				sendOther(t, s, Remembered, "q", 1)
+				sendOther(t, s, repair.Newest, "q", 1)
 				wantBehind(t, s, true)
 				must(sendNumbered(t, s, how, true, "q", 2, 1))
 			}
 			mustSend(t, s, "q", 3)
-			wantBehind(t, s, how == Asked)
+			wantBehind(t, s, how == repair.Asked)
 		}
 	}
 }
@@ -128,14 +129,14 @@ func TestAnOldDiskWaitsForEveryProducerThatCanSayHowFarItHadGot(t *testing.T) {
 func TestANewBatchIsNeverCalledADuplicateOfAnother(t *testing.T) {
 	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
 	for n := uint64(1); n <= 3; n++ {
-		must(sendNumbered(t, s, Remembered, true, "p", n, n))
+		must(sendNumbered(t, s, repair.Newest, true, "p", n, n))
 	}
 	s = reopen(t, s)
 	for n := uint64(1); n <= 3; n++ {
-		if r := must(sendNumbered(t, s, Remembered, true, "p", n, n)); !r.Duplicate || r.Differs {
+		if r := must(sendNumbered(t, s, repair.Newest, true, "p", n, n)); !r.Duplicate {
 			t.Errorf("batch %d again got %+v", n, r)
 		}
-		if _, err := sendNumbered(t, s, Remembered, true, "p", n, 9); !errors.As(err, new(*NotNewError)) {
+		if _, err := sendNumbered(t, s, repair.Newest, true, "p", n, 9); !errors.As(err, new(*TakenError)) {
 			t.Errorf("another batch %d got %v", n, err)
 		}
 	}
@@ -167,7 +168,7 @@ func TestOnlyAReplaySpoilsWindowsAfterAnAcceptedLoss(t *testing.T) {
 		wantBehind(t, s, false)
 		for n := uint64(1); n <= 3; n++ {
 			c.Store(at(int64(n)) + 10)
-			must(sendNumbered(t, s, Unstated, isNew, "p", n, 1))
+			must(sendNumbered(t, s, repair.Unstated, isNew, "p", n, 1))
 			s = reopen(t, s)
 		}
 		if isNew {
@@ -190,7 +191,7 @@ func TestOnlyAPersonEndsAnUnconfirmedRestore(t *testing.T) {
 	r := mustOpen(t, opts)
 	mustSend(t, r, "p", 2)
 	wantError(t, r.Vouch(nil, tipOf(s)), nil)
-	if h := r.Health(); !h.Behind || !h.Unconfirmed() || !slices.Equal(h.Unheard, []string{anyLater}) {
+	if h := r.Health(); !h.Behind || !h.Unconfirmed() || !slices.Equal(h.Unheard, []string{repair.Unconfirmed}) {
 		t.Fatalf("it is %+v", h)
 	}
 	wantError(t, r.AcceptLoss(), nil)

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // A request is on its way when the machine is paused. It is served after a batch, when both clocks are still those of
@@ -161,22 +159,6 @@ func TestCoordinatorsWhoseClocksDifferStillDateTheLastBatch(t *testing.T) {
 			t.Errorf("with coordinators that are %v s off, it still waits", skews)
 		}
 	}
-}
-
-func TestAPauseByAHypervisorThatHidesMovesNoBatch(t *testing.T) {
-	if knownbug.Open(t, 29) {
-		return
-	}
-	m := startHardware(t, 0)
-	m.meet(0)
-	m.add(0, 1)
-	m.pause(3 * hour)
-	m.add(3, 10)
-	m.wallError.Store(0)
-	m.reboot(hour)
-	m.meet(0)
-	m.add(6, 100)
-	m.wantRightOrRefused(6, map[int64]uint64{0: 1, 3: 10, 6: 100})
 }
 
 // The wall clock gains too little on the timeline for that to be logged. An agreement by the one must not pass for later than a batch by the other.

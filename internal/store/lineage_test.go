@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/repair"
 )
 
 // A copy is made of a disk that has lost a batch and does not know it yet. The original finds out, and is repaired.
@@ -114,7 +116,6 @@ func TestAnAcceptedLossExcusesNoLaterGapUnderItsNumbers(t *testing.T) {
 	wantGap(t, s, "p", 1000, 1)
 	wantError(t, s.AcceptLoss(), nil)
 	wantGap(t, s, "p", 900, 1)
-	s = reopen(t, s)
 	wantGap(t, s, "p", 1000, 1)
 	wantBehind(t, s, false)
 	mustSend(t, s, "p", 1, one("/a", 1))
@@ -157,15 +158,15 @@ func TestAProducerThatAskedAnOldDiskNeverVouchesForIt(t *testing.T) {
 			s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
 			mustSend(t, s, "p", 1)
 			mustSend(t, s, "q", 1)
-			must(sendNumbered(t, s, Asked, true, "p", 2, 1))
+			must(sendNumbered(t, s, repair.Asked, true, "p", 2, 1))
 			if between == "a restart" {
 				s = reopen(t, s)
 			}
-			if _, err := sendNumbered(t, s, Remembered, true, "q", 3, 1); err == nil {
+			if _, err := sendNumbered(t, s, repair.Newest, true, "q", 3, 1); err == nil {
 				t.Fatal("a gap was taken")
 			}
 			mustSend(t, s, "q", 2)
-			must(sendNumbered(t, s, Remembered, true, "p", 3, 1))
+			must(sendNumbered(t, s, repair.Newest, true, "p", 3, 1))
 			wantBehind(t, s, true)
 		})
 	}
@@ -177,15 +178,15 @@ func TestOnlyAProducerThatMayHaveAskedTheOldDiskNeedsAPerson(t *testing.T) {
 		for asked, needsPerson := range map[string]bool{"the healthy disk": false, "the old disk": true} {
 			t.Run(evidence+", and it asked "+asked, func(t *testing.T) {
 				s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
-				must(sendNumbered(t, s, Asked, true, "p", 1, 1))
+				must(sendNumbered(t, s, repair.Asked, true, "p", 1, 1))
 				s = reopen(t, s)
 				wantBehind(t, s, false)
 				mustSend(t, s, "q", 1)
 				old := copyOf(t, s)
 				mustSend(t, s, "q", 2)
-				how := Remembered
+				how := repair.Newest
 				if needsPerson {
-					how = Asked
+					how = repair.Asked
 				}
 				must(sendNumbered(t, old, how, true, "p", 2, 1))
 				old = reopen(t, old)

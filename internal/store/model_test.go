@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/repair"
 	"github.com/fernway/treetop/internal/uptime"
 )
 
@@ -75,8 +76,14 @@ type line struct {
 	values [2]uint64
 }
 
+// send sends a batch as a producer that says nothing of its number.
 func send(s *Store, producer string, number uint64, lines ...line) (Receipt, error) {
+	return sendAs(s, repair.Unstated, producer, number, lines...)
+}
+
+func sendAs(s *Store, how repair.Numbering, producer string, number uint64, lines ...line) (Receipt, error) {
 	b := s.NewBatch(producer, number)
+	b.Numbered(how, false)
 	for _, l := range lines {
 		if err := b.Add([]byte(l.key), l.values[:]); err != nil {
 			return Receipt{}, err
@@ -85,9 +92,10 @@ func send(s *Store, producer string, number uint64, lines ...line) (Receipt, err
 	return s.Apply(context.Background(), b)
 }
 
+// mustSend sends a batch as its producer's newest.
 func mustSend(t testing.TB, s *Store, producer string, number uint64, lines ...line) Receipt {
 	t.Helper()
-	r, err := send(s, producer, number, lines...)
+	r, err := sendAs(s, repair.Newest, producer, number, lines...)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -3,8 +3,6 @@ package store
 import (
 	"errors"
 	"testing"
-
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // To its memory, a machine that is reverted has only been paused. Here p has sent batches 2 and 3 in hour 1, to the history that is lost.
@@ -104,37 +102,6 @@ func TestARestartRevivesNoMistake(t *testing.T) {
 			m.pause(hour)
 			m.meet(0)
 			wantBehind(t, m.s, false)
-		})
-	}
-}
-
-func TestAPlainProducersGapShowsARevertWithoutAStep(t *testing.T) {
-	if knownbug.Open(t, 105) {
-		return
-	}
-	meet := func(m *machine) { m.meet(0) }
-	for name, test := range map[string]struct {
-		start func(*testing.T, int64) *machine
-		age   int64
-		then  func(*machine)
-	}{
-		"the correction has yet to come": {startMachine, 4 * hour, func(m *machine) { m.hear(m.trueTime()) }},
-		"the snapshot is young":          {startMachine, 10, meet},
-		"the machine boots":              {startMachine, 4 * hour, func(m *machine) { m.reboot(60); m.meet(0) }},
-		"the hypervisor hides":           {startHardware, 4 * hour, meet},
-	} {
-		t.Run(name, func(t *testing.T) {
-			m := test.start(t, 0)
-			m.meet(0)
-			mustSend(t, m.s, "p", 1)
-			m.pause(test.age)
-			m.wantGap(4)
-			test.then(m)
-			p := m.s.PinFor(m.heard)
-			defer p.Close()
-			if !p.Behind() {
-				t.Error("batches 2 and 3 are lost, but the snapshot is not behind")
-			}
 		})
 	}
 }

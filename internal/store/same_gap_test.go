@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/repair"
 )
 
 // beforeTheNumberWasUsedAgain returns a copy that lacks a batch 2, which came after the loss of another batch 2 was accepted.
@@ -25,7 +25,7 @@ func beforeTheNumberWasUsedAgain(t *testing.T) *Store {
 func TestAnAcceptedLossExcusesNoGapAtADiskThatMayBeOld(t *testing.T) {
 	for _, repeats := range []bool{false, true} {
 		old := beforeTheNumberWasUsedAgain(t)
-		wantError(t, old.Copied(), nil)
+		wantError(t, markCopied(old), nil)
 		if repeats {
 			mustSend(t, old, "p", 1, one("/a", 1))
 		}
@@ -41,9 +41,6 @@ func TestAnAcceptedLossExcusesNoGapAtADiskThatMayBeOld(t *testing.T) {
 }
 
 func TestAnAcceptedLossExcusesNoGapAtASnapshotOfTheDisk(t *testing.T) {
-	if knownbug.Open(t, 296) {
-		return
-	}
 	old := beforeTheNumberWasUsedAgain(t)
 	wantGap(t, old, "p", 3, 2)
 	wantBehind(t, old, true)
@@ -51,58 +48,44 @@ func TestAnAcceptedLossExcusesNoGapAtASnapshotOfTheDisk(t *testing.T) {
 
 func TestARestartAfterARepeatedBatchExcusesNoGap(t *testing.T) {
 	old := beforeTheNumberWasUsedAgain(t)
-	wantError(t, old.Copied(), nil)
+	wantError(t, markCopied(old), nil)
 	mustSend(t, old, "p", 1, one("/a", 1))
 	old = reopen(t, old)
 	wantBehind(t, old, false)
 	wantGap(t, old, "p", 3, 2)
 	wantBehind(t, old, true)
 	wantError(t, old.AcceptLoss(), nil)
-	old = reopen(t, old)
 	wantGap(t, old, "p", 3, 2)
 	wantBehind(t, old, false)
 }
 
-// The producer sends its refused batch again as number 2, and its next as number 3.
-func TestAnAcceptedLossExcusesNoGapOfAnotherBatch(t *testing.T) {
-	for _, gapFirst := range []bool{false, true} {
+// The folder of a later process may be a copy from before the numbers were used again.
+func TestAnAcceptanceExcusesAGapOnlyUntilTheProcessEnds(t *testing.T) {
+	for _, how := range []repair.Numbering{repair.Unstated, repair.Newest} {
 		s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
 		mustSend(t, s, "p", 1, one("/a", 1))
-		s = reopen(t, s)
-		if gapFirst {
-			wantGap(t, s, "p", 3, 2)
+		for range 2 {
+			s = reopen(t, s)
+			leaveGap(t, s, how, 7)
+			wantBehind(t, s, true)
+			wantError(t, s.AcceptLoss(), nil)
+			leaveGap(t, s, how, 7)
+			wantBehind(t, s, false)
 		}
-		wantError(t, s.Owe(map[string]uint64{"p": 2}), nil)
-		wantError(t, s.AcceptLoss(), nil)
-		if !gapFirst {
-			wantGap(t, s, "p", 3, 2)
-		}
-		// A plain restart undoes no acceptance.
-		s = reopen(t, s)
-		wantGap(t, s, "p", 3, 2)
-		wantBehind(t, s, false)
-
-		old := copyOf(t, s)
-		mustSend(t, s, "p", 2, one("/gap", 1))
-		leaveGap(t, old, Unstated, 7)
-		wantBehind(t, old, true)
-		replayed := copyOf(t, old)
-		mustSend(t, replayed, "p", 2, one("/gap", 1))
-		wantBehind(t, replayed, false)
-
-		wantError(t, old.AcceptLoss(), nil)
-		old = reopen(t, old)
-		leaveGap(t, old, Unstated, 7)
-		wantBehind(t, old, false)
-		// A producer may add to a batch that is refused, unless it says that it remembers its numbers.
-		leaveGap(t, old, Unstated, 8)
-		wantBehind(t, old, false)
-		leaveGap(t, old, Remembered, 9)
-		wantBehind(t, old, true)
 	}
 }
 
-func leaveGap(t *testing.T, s *Store, how Numbering, value uint64) {
+// The producer has used number 1 again, and says that number 2 was acknowledged after that.
+func TestAnAcceptanceExcusesNoGapAfterItsNumbersWereUsedAgain(t *testing.T) {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	wantGap(t, s, "p", 9, 1)
+	wantError(t, s.AcceptLoss(), nil)
+	must(sendNumbered(t, s, repair.Newest, true, "p", 1, 1))
+	leaveGap(t, s, repair.Newest, 7)
+	wantBehind(t, s, true)
+}
+
+func leaveGap(t *testing.T, s *Store, how repair.Numbering, value uint64) {
 	t.Helper()
 	if _, err := sendNumbered(t, s, how, false, "p", 3, value); !errors.As(err, new(*GapError)) {
 		t.Fatalf("got %v, want a gap", err)

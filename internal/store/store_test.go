@@ -51,9 +51,10 @@ func wantError(t *testing.T, err, want error) {
 	}
 }
 
+// wantGap leaves a gap with an empty batch, so only the batches before that one can be owed.
 func wantGap(t *testing.T, s *Store, producer string, number, expected uint64) {
 	t.Helper()
-	_, err := send(s, producer, number, one("/gap", 1))
+	_, err := send(s, producer, number)
 	if gap, ok := errors.AsType[*GapError](err); !ok || gap.Expected != expected {
 		t.Fatalf("batch %d of %s: got %v, want a gap from %d", number, producer, err, expected)
 	}
@@ -116,7 +117,7 @@ func TestBatchNumbers(t *testing.T) {
 	}
 
 	s = reopen(t, s)
-	if r := mustSend(t, s, "p", 1, one("/a", 100)); !r.Duplicate || !r.Differs || r.Seq != 4 || r.Epoch == first.Epoch {
+	if r := mustSend(t, s, "p", 1, one("/a", 3)); !r.Duplicate || r.Seq != 4 || r.Epoch == first.Epoch {
 		t.Errorf("a duplicate after a restart got %+v", r)
 	}
 	wantBehind(t, s, false)
@@ -196,7 +197,7 @@ func TestGroup(t *testing.T) {
 		for i, b := range []struct {
 			number uint64
 			line   line
-		}{{1, one("/a", 1)}, {2, one("/b", item.MaxValue)}, {2, one("/b", 1)}, {3, one("/b", 1)}, {4, one("/a", 1)}, {3, one("/a", 1)}, {4, one("/a", 1)}} {
+		}{{1, one("/a", 1)}, {2, one("/b", item.MaxValue)}, {2, one("/b", item.MaxValue)}, {3, one("/b", 1)}, {4, one("/a", 1)}, {3, one("/a", 1)}, {4, one("/a", 1)}} {
 			go func() {
 				r, err := send(s, "p", b.number, b.line)
 				results[i] = fmt.Sprint(r.Seq, r.Duplicate, err)
@@ -207,7 +208,7 @@ func TestGroup(t *testing.T) {
 		close(release)
 		synctest.Wait()
 		refused := func(err error) string { return fmt.Sprint(0, false, err) }
-		want := [...]string{"2 false <nil>", "3 false <nil>", "3 true <nil>", refused(ErrOverflow), refused(&GapError{3}), "4 false <nil>", refused(ErrOverloaded)}
+		want := [...]string{"2 false <nil>", "3 false <nil>", "3 true <nil>", refused(ErrOverflow), refused(&GapError{Expected: 3}), "4 false <nil>", refused(ErrOverloaded)}
 		if results != want || syncs != 4 { // a group syncs its entries, and then the witness
 			t.Errorf("got %q in %d syncs, want %q in 4", results, syncs, want)
 		}

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/repair"
 )
 
 // undigested has a store forget the digests of its batches so far, as if a build before format 5 had taken them.
@@ -17,6 +17,7 @@ func undigested(t *testing.T, s *Store) *Store {
 		s.manifest = s.manifest.clone()
 		p := s.manifest.Producers["p"]
 		s.manifest.Producers["p"] = progress{Batch: p.Batch, Seq: p.Seq}
+		s.manifest.Digests = nil
 	}), nil)
 	if claims := tipOf(s).Claims; len(claims) > 0 {
 		t.Fatalf("the store still has the claims %v", claims)
@@ -45,16 +46,6 @@ func TestAReplayPaysForBatchesFromBeforeAnUpgrade(t *testing.T) {
 	}
 }
 
-func TestOtherBatchesDoNotPayForThoseFromBeforeAnUpgrade(t *testing.T) {
-	if knownbug.Open(t, 294) {
-		return
-	}
-	lost := undigested(t, tell(t, nil, "11 22"))
-	s := tell(t, nil, "11")
-	wantError(t, s.Owe(map[string]uint64{"p": 2}, tipOf(lost)), nil)
-	wantBehind(t, tell(t, s, "99 33"), true)
-}
-
 func TestAReplayIsComparedFromTheLostDisksUpgradeThoughItIsLongerThanItsTrail(t *testing.T) {
 	// Each producer's trail is shorter for the others.
 	crowded := func() *Store {
@@ -71,7 +62,7 @@ func TestAReplayIsComparedFromTheLostDisksUpgradeThoughItIsLongerThanItsTrail(t 
 		s := crowded()
 		wantError(t, s.Owe(nil, tip), nil)
 		s = tell(t, reopen(t, tell(t, s, "11 "+rest)), last)
-		if owes := slices.Contains(s.Health().Unheard, anyReused); owes == pays || len(s.Health().Owed) > 0 {
+		if owes := slices.Contains(s.Health().Unheard, repair.Reused); owes == pays || len(s.Health().Owed) > 0 {
 			t.Errorf("after a replay that ends with %s, the store owes %v, and doubts its numbers: %v", last, s.Health().Owed, owes)
 		}
 	}

@@ -215,32 +215,36 @@ func (r *rig) openCoordinator(config coordinator.Config) (c *coordinator.Node) {
 }
 
 // do makes one request, with no retries.
-func (n node) do(method, path, body string) (int, string) {
+func (n node) do(method, path, body string, header ...string) (int, string) {
 	n.Helper()
 	request := must(http.NewRequest(method, n.url+path, strings.NewReader(body)))(n)
 	request.Header.Set("Content-Type", "text/tab-separated-values")
 	request.Header.Set("Authorization", "Bearer "+n.token)
+	for i := 0; i < len(header); i += 2 {
+		request.Header.Set(header[i], header[i+1])
+	}
 	request.Close = true
 	reply := must(http.DefaultClient.Do(request))(n)
 	defer reply.Body.Close()
 	return reply.StatusCode, string(must(io.ReadAll(reply.Body))(n))
 }
 
-func (n node) wantReply(method, path, body string, status int, part string) {
+func (n node) wantReply(method, path, body string, status int, part string, header ...string) {
 	n.Helper()
-	if got, text := n.do(method, path, body); got != status || !strings.Contains(text, part) {
+	if got, text := n.do(method, path, body, header...); got != status || !strings.Contains(text, part) {
 		n.Fatalf("%s %s: got %d %s, want %d with %q", method, path, got, text, status, part)
 	}
 }
 
-// send adds to one key's bytes_saved. The producer "" is anonymous.
+// send adds to one key's bytes_saved, in a batch that its producer calls its newest. The producer "" is anonymous.
 func (n node) send(producer string, batch int, key string, value uint64) {
 	n.Helper()
 	path := "/v1/updates"
 	if producer != "" {
 		path += fmt.Sprintf("?producer=%s&batch=%d", producer, batch)
 	}
-	n.wantReply("POST", path, fmt.Sprintf("key\trequests\tbytes_saved\n%s\t1\t%d\n", key, value), 200, `"duplicate":false`)
+	n.wantReply("POST", path, fmt.Sprintf("key\trequests\tbytes_saved\n%s\t1\t%d\n", key, value), 200, `"duplicate":false`,
+		client.NumberingHeader, client.NumberRemembered)
 }
 
 func (n node) awaitReady() {
