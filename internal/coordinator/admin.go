@@ -169,7 +169,10 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request) (err error) {
 			"nothing was revoked: this coordinator knows of no branch with the certificate %s. Check the number, or give the authority's folder as --dir (over HTTP, the certificate)", request.Serial)
 	}
 	revocation, err := n.ledger.Revoke(r.Context(), client.Revocation{Serial: request.Serial, Branch: holder, Reason: request.Reason, At: n.config.Now().UTC()})
-	if err != nil {
+	if errors.Is(err, roster.ErrOutdated) && n.ledger.Revoked(request.Serial) {
+		n.enforce()
+		return outdated(fmt.Errorf("the certificate is barred from now on, but that is not confirmed, so send it again once this is mended: %w", err))
+	} else if err != nil {
 		return n.unsaved(err)
 	}
 	n.log.Warn("a certificate is revoked", "serial", request.Serial, "branch", holder, "by", n.http.Caller(r), "reason", request.Reason)

@@ -82,9 +82,8 @@ type Node struct {
 	standing      []*standingQuestion
 	desk          *enrol.Desk
 	suspensions   suspensions
-	// doubted means that fleet.db was new, a copy or stale at the start, in a fleet that is not new. recovered means that a person has since accepted the state.
-	doubted   bool
-	recovered atomic.Bool
+	// doubted means that fleet.db was new, a copy or stale at the start, in a fleet that is not new.
+	doubted bool
 	// readingFile is held from reading the roster file until that is noted.
 	readingFile sync.Mutex
 	// tickets numbers the rosters that arrive over HTTP, and lastPut is the highest that was taken, changed or not.

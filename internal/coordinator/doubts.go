@@ -11,7 +11,7 @@ import (
 const clearDoubtsEvery = 250 * time.Millisecond
 
 // mayBeOld reports whether to wait for witnesses after the start. The wait only makes it likelier that a lost change is noticed.
-func (n *Node) mayBeOld() bool { return n.doubted && !n.recovered.Load() }
+func (n *Node) mayBeOld() bool { return n.doubted }
 
 // clearDoubts notes in the folder when the next start need not wait for witnesses. Until then, a restart begins the wait again.
 func (n *Node) clearDoubts(ctx context.Context) {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
@@ -24,6 +25,10 @@ func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 	if request.DeadCoordinators && !dryRun {
 		return n.acceptDeaths(w, r, request.Reason)
 	}
+	// Otherwise a slower branch could show a later change, and the command would be needed again.
+	for n.fleet.AwaitsWitnesses() && r.Context().Err() == nil {
+		time.Sleep(checkEvery)
+	}
 	report, err := n.ledger.Recover(r.Context(), n.config.Identity.StolenAuthorities(), dryRun)
 	if err != nil {
 		return n.unsaved(err)
@@ -31,7 +36,6 @@ func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 	if !dryRun {
 		n.log.Warn("an administrator has accepted the fleet's state as it is", "by", n.http.Caller(r), "reason", request.Reason,
 			"roster_version", report.Version, "written_off", report.WrittenOff, "ended_invitations", report.EndedInvitations)
-		n.recovered.Store(true)
 		n.publish(r.Context())
 	}
 	return httpapi.WriteJSON(w, report)

@@ -31,13 +31,27 @@ func (n *Node) ReloadEditedRoster(ctx context.Context) error { return n.reloadRo
 
 // RosterEdits is 0 until there is a roster. It rises with the version, and with each roster that is taken over HTTP, changed or not.
 func (n *Node) RosterEdits() int64 {
+	n.readBriefly()
 	return n.ledger.Roster().Version + n.lastPut.Load() + n.ledger.ResentElsewhere()
 }
 
 // puts says how far the rosters that are sent over HTTP had got at some moment: those that had arrived here, and those that changed nothing elsewhere.
 type puts struct{ here, elsewhere int64 }
 
-func (n *Node) putsSoFar() *puts { return &puts{n.tickets.Load(), n.ledger.ResentElsewhere()} }
+func (n *Node) putsSoFar() *puts {
+	here := n.tickets.Load()
+	n.readBriefly()
+	return &puts{here, n.ledger.ResentElsewhere()}
+}
+
+// readBriefly has the ledger see what other coordinators have confirmed. If that fails, a reload only gives way to more than it need.
+func (n *Node) readBriefly() {
+	ctx, cancel := context.WithTimeout(context.Background(), readPatience)
+	defer cancel()
+	if n.caughtUp.Load() {
+		_ = n.ledger.Refresh(ctx)
+	}
+}
 
 // NoteSignal has the reloads that follow give way to any roster that is sent from now on, and not just from their own beginning.
 func (n *Node) NoteSignal() { n.signalled.Store(n.putsSoFar()) }

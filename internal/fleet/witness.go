@@ -93,7 +93,8 @@ func (f *Fleet) replacement(shown shownStamp, holder string) []byte {
 		// The ledger may have caught up with the branch's stamp only just now.
 		ours, current = f.ledger.Stamp()
 	}
-	if !current || shown.is(ours) {
+	// A store that may be old or a stray leaves no stamp yet, since that would veto the true one.
+	if !current || shown.is(ours) || f.AwaitsWitnesses() {
 		return nil
 	}
 	return ours

@@ -44,13 +44,17 @@ func (s *State) NoteFile(digest uint64) *State {
 	return &next
 }
 
-// Revoke returns s with a certificate barred, or s itself if it already is.
+// Revoke returns s with a certificate barred, or s itself if it already is. It is the one change that a
+// vetoed store takes, so that a thief need not wait for the recovery, which then stamps it.
 func (s *State) Revoke(r client.Revocation, random Random) *State {
 	if s.Revoked(r.Serial) {
 		return s
 	}
 	next := *s
 	next.Revocations = with(s.Revocations, r.Serial, r)
+	if len(s.Vetoes) > 0 {
+		return &next
+	}
 	return next.stamped(random)
 }
 

@@ -137,10 +137,10 @@ func (s *State) WroteOff(c *State) bool {
 	return s.Knows(c.Evidence()) && !s.descendsFrom(c.Evidence())
 }
 
-// Salvage returns s with the revocations and joins of a copy that it has written off, or s itself if it has them all.
-// The roster stays, since a person has accepted it.
+// Salvage returns s with the revocations and joins of a copy from a former history, or s itself if it has them all.
+// That copy's coordinator may have been down during the recovery. The roster stays, since a person has accepted it.
 func (s *State) Salvage(c *State, now time.Time, random Random) *State {
-	if next := *s; next.takeJoinsAndRevocations(c, now) {
+	if next := *s; c.Stamp.History != s.Stamp.History && next.takeJoinsAndRevocations(c, now) {
 		return next.stamped(random)
 	}
 	return s

@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -48,8 +49,19 @@ func (l *Ledger) change(ctx context.Context, edit func(*view) (*fleetstate.State
 }
 
 // Revoke bars a certificate, and returns the revocation in force: the first, if there were several.
+// With ErrOutdated it may be stored all the same, but putting back a newer store would lift it.
 func (l *Ledger) Revoke(ctx context.Context, r client.Revocation) (client.Revocation, error) {
 	err := l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.Revoke(r, rand.Uint64), nil })
+	if errors.Is(err, ErrOutdated) {
+		_ = l.inTurn(ctx, func() (err error) {
+			for err == nil && len(l.stored.Vetoes) > 0 && !l.stored.Revoked(r.Serial) && l.frozen() == nil {
+				if _, err = l.replace(ctx, l.stored.Revoke(r, rand.Uint64)); err == nil {
+					err = l.sync(ctx)
+				}
+			}
+			return err
+		})
+	}
 	return l.state().Revocations[r.Serial], err
 }
 

@@ -100,6 +100,9 @@ func (l *Ledger) Load(ctx context.Context) error {
 
 // inTurn calls f with the turn.
 func (l *Ledger) inTurn(ctx context.Context, f func() error) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
 	select {
 	case l.turn <- struct{}{}:
 		defer func() { <-l.turn }()

@@ -47,7 +47,7 @@ func (l *Ledger) sync(ctx context.Context) error {
 // judge returns the state that the store should have, given the view and some evidence from before the last read.
 func (l *Ledger) judge(shown []fleetstate.Veto) *fleetstate.State {
 	next := l.vetoed(l.stored, shown)
-	if len(next.Vetoes) == 0 && next.WroteOff(l.state()) {
+	if len(next.Vetoes) == 0 {
 		next = next.Salvage(l.state(), time.Now(), rand.Uint64)
 	}
 	return next
@@ -64,7 +64,7 @@ func (l *Ledger) vetoed(state *fleetstate.State, shown []fleetstate.Veto) *fleet
 // lacksView reports whether a state that was read must not replace the view, which may be the only one to have some change.
 func (l *Ledger) lacksView(state *fleetstate.State) bool {
 	ours := l.state()
-	return !state.Knows(ours.Evidence()) || state.WroteOff(ours) && state.Salvage(ours, time.Now(), rand.Uint64) != state
+	return !state.Knows(ours.Evidence()) || state.Salvage(ours, time.Now(), rand.Uint64) != state
 }
 
 // adopt makes a state of the store the view, unless that would lose anything. The caller has the turn.
