@@ -121,12 +121,14 @@ func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
 		return err
 	}
 	var cause error
+	var hasText, hasStatus bool
 	chunks, enough := 0, errors.New("enough has been read")
 	err = f.chunks(ctx, func(text []byte, _ int64) error {
 		if chunks++; chunks == 1 {
 			f.head = sha256.Sum256(text)
 		}
 		for r := range parser.Records(text) {
+			hasText, hasStatus = true, hasStatus || r.Status != 0
 			switch {
 			case r.Kind == accesslog.Unreadable:
 				cause = cmp.Or(cause, r.Cause)
@@ -147,6 +149,8 @@ func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
 		return err
 	} else if cause != nil {
 		return fmt.Errorf("%s: %w", f.path, cause)
+	} else if f.first == 0 && hasText && !hasStatus {
+		return fmt.Errorf("%s is no access log, since none of its lines is a request: leave it out", f.path)
 	}
 	return nil
 }
