@@ -1,0 +1,113 @@
+package spool
+
+import (
+	"bytes"
+	"encoding/json"
+	"hash/crc32"
+	"time"
+)
+
+// tailSize is how many of the bytes before a Position it has the checksum of.
+const tailSize = 256
+
+// A Position is how far a reader has come, and which Breaks it has been told of. The reader stores
+// it whole, in the same commit as what it made of the lines. The zero Position is a new reader's.
+type Position struct {
+	ID     string `json:"id"`
+	Inode  uint64 `json:"inode"`
+	Offset int64  `json:"offset"`
+	// Tail is the checksum of the bytes just before Offset.
+	Tail uint32 `json:"tail"`
+	// Losses is how many of the header's losses have been reported.
+	Losses int64 `json:"losses,omitzero"`
+	// CaughtUp is a Unix time at which the spool had no whole line beyond Offset, or 0.
+	CaughtUp int64 `json:"caught_up,omitzero"`
+	// Unfed is the Unix time of the last Break, while the cache may still write to an earlier file.
+	// That ends once the spool has grown beyond the offset FedBeyond.
+	Unfed     int64 `json:"unfed,omitzero"`
+	FedBeyond int64 `json:"fed_beyond,omitzero"`
+	// Logged says that a Logger writes the spool, and not the cache itself.
+	Logged bool `json:"logged,omitzero"`
+	// Unmarked says that the last line did not begin with LineStart.
+	Unmarked bool `json:"unmarked,omitzero"`
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (p Position) MarshalBinary() ([]byte, error) { return json.Marshal(p) }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (p *Position) UnmarshalBinary(b []byte) error {
+	*p = Position{}
+	return json.Unmarshal(b, p)
+}
+
+// A Break says that lines may be missing which would have reached the spool between two times.
+// A zero Since is unknown. A Logger can lag, so their requests may be as old as the last line read.
+type Break struct {
+	Since, Until time.Time
+	Reason       string
+}
+
+// A Cause is why lines may not have reached the spool.
+type Cause string
+
+// The causes that a header can name.
+const (
+	ReserveUsedUp Cause = "reserve"
+	LoggerAbsent  Cause = "absent"
+	LoggerOverrun Cause = "overrun"
+)
+
+func (c Cause) String() string {
+	switch c {
+	case ReserveUsedUp:
+		return "the spool's reserve was used up, so a full disk may have refused lines"
+	case LoggerAbsent:
+		return "Varnish was restarted while its logger was not reading"
+	case LoggerOverrun:
+		return "Varnish overwrote its log before its logger had read it"
+	}
+	return string(c)
+}
+
+// A Chunk is what one Read found. If Next differs from the Position that was given, the reader
+// commits Lines, Breaks and Next together.
+type Chunk struct {
+	// Lines are whole and synced. Each ends in a newline.
+	Lines  []byte
+	Next   Position
+	Breaks []Break
+	// Unread is how many bytes follow Next. A line that is still being written is not counted.
+	Unread int64
+	// Stalled, if not empty, says why new lines may not be reaching the spool. They will arrive
+	// later, or be reported as a Break.
+	Stalled string
+
+	start Position // before Lines
+	text  []byte   // tailSize bytes, and then Lines
+}
+
+// After returns the Position after the first n bytes of Lines, which must be whole lines.
+// Whoever commits it must commit Breaks too.
+func (c Chunk) After(n int) Position {
+	if n == len(c.Lines) {
+		return c.Next
+	}
+	return c.start.over(c.text[:tailSize+n])
+}
+
+// over moves p over whole lines. They follow p's own tail in text.
+func (p Position) over(text []byte) Position {
+	if lines := text[tailSize:]; len(lines) > 0 {
+		last := lines[bytes.LastIndexByte(lines[:len(lines)-1], '\n')+1:]
+		p.Unmarked = !bytes.HasPrefix(last, []byte(LineStart))
+	}
+	return p.skip(text)
+}
+
+// skip moves p over any bytes. They follow p's own tail in text.
+func (p Position) skip(text []byte) Position {
+	p.Offset += int64(len(text) - tailSize)
+	p.Tail = crc32.ChecksumIEEE(text[len(text)-tailSize:])
+	return p
+}

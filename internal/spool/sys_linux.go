@@ -1,0 +1,63 @@
+package spool
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func allocate(f *os.File, from, n int64) error {
+	return fallocate(f, unix.FALLOC_FL_KEEP_SIZE, from, n)
+}
+
+func punch(f *os.File, from, n int64) error {
+	return fallocate(f, unix.FALLOC_FL_KEEP_SIZE|unix.FALLOC_FL_PUNCH_HOLE, from, n)
+}
+
+// collapse cuts n bytes from the start of a file.
+func collapse(f *os.File, n int64) error { return fallocate(f, unix.FALLOC_FL_COLLAPSE_RANGE, 0, n) }
+
+func fallocate(f *os.File, mode uint32, from, n int64) error {
+	for {
+		if err := unix.Fallocate(int(f.Fd()), mode, from, n); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("fallocate", err)
+		}
+	}
+}
+
+// collapses reports whether a file is on ext4, whose files end at 16 TiB. XFS has no such need,
+// and moves each extent in a transaction of its own, which a power cut could leave half done.
+func collapses(f *os.File) bool {
+	var disk unix.Statfs_t
+	return unix.Fstatfs(int(f.Fd()), &disk) == nil && disk.Type == unix.EXT4_SUPER_MAGIC
+}
+
+// diskRoom returns how many bytes of a file's disk any user may still take, and its size.
+func diskRoom(f *os.File) (free, size int64, _ error) {
+	var disk unix.Statfs_t
+	err := os.NewSyscallError("fstatfs", unix.Fstatfs(int(f.Fd()), &disk))
+	block := uint64(disk.Bsize)
+	return int64(disk.Bavail * block), int64(disk.Blocks * block), err
+}
+
+// firstData returns the length of the hole that a file starts with, if data follows it.
+func firstData(f *os.File) int64 {
+	place, _ := f.Seek(0, unix.SEEK_DATA) // 0 if there is no data
+	return place
+}
+
+// tryLock sets or clears the lock on one byte. The lock belongs to the open file, not the process.
+func tryLock(f *os.File, lock int64, kind int16) (bool, error) {
+	err := unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: lock, Len: 1})
+	if errors.Is(err, unix.EAGAIN) {
+		return false, nil
+	}
+	return err == nil, os.NewSyscallError("fcntl", err)
+}
+
+// isLocked reports whether another open file has a lock.
+func isLocked(f *os.File, lock int64) bool {
+	probe := unix.Flock_t{Type: unix.F_RDLCK, Start: lock, Len: 1}
+	return unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &probe) == nil && probe.Type != unix.F_UNLCK
+}
