@@ -25,6 +25,7 @@ import (
 	"github.com/fernway/treetop/internal/enrol"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/spool/setup"
 )
 
 // packagedBranch is where the package's units look for things.
@@ -80,7 +81,7 @@ and beside it the settings, in FILE.joined and FILE.copied.`,
 	flags.StringSliceVar(&coordinators, "coordinator", nil, "the `HOST:PORT` of a coordinator's --listen-branches; name each one (required)")
 	// This saves starting the shipper by hand. It is off because only the site knows its cache, and some feed their branch by other means. Give it
 	// if that cache runs here. The gain was not measured, and no journal entry covers it.
-	flags.StringSliceVar(&shippers, "ship", nil, "also start the shipper for this `CACHE`: nginx, varnish or squid")
+	flags.StringSliceVar(&shippers, "ship", nil, "also give this `CACHE` a spool, reload it, and start its shipper: nginx, varnish or squid")
 	flags.StringVar(&identity, "identity", "", "write the identity to this `FILE`, and start nothing")
 	flags.DurationVar(&timeout, "timeout", time.Minute, "how long to keep trying")
 	cmd.MarkFlagsMutuallyExclusive("identity", "ship")
@@ -240,7 +241,7 @@ func (s branchService) join(ctx context.Context, invitation enrol.Invitation, co
 	if err != nil {
 		return err
 	}
-	return startUnits(shippers)
+	return s.start(ctx, shippers)
 }
 
 func (s branchService) beside(name string) string {
@@ -322,16 +323,19 @@ func giveTo(owner *user.User, path string) error {
 	return os.Lchown(path, uid, gid)
 }
 
-func startUnits(shippers []string) error {
-	units := []string{"treetop-branch"}
+// start starts the branch and its shippers. Those of the packaged caches get a spool.
+func (s branchService) start(ctx context.Context, shippers []string) error {
+	machine := setup.Machine{Notes: s.notes}
+	err := machine.Start(ctx, "treetop-branch")
 	for _, name := range shippers {
-		units = append(units, "treetop-ship@"+name)
-	}
-	for _, verb := range []string{"enable", "restart"} {
-		out, err := exec.Command("systemctl", append([]string{verb}, units...)...).CombinedOutput()
-		if err != nil {
-			return fmt.Errorf("systemctl %s: %w; mend that, and run this again\n%s", verb, err, out)
+		if err == nil && slices.Contains(setup.Caches, name) {
+			err = machine.Setup(ctx, name)
+		} else if err == nil {
+			err = machine.Start(ctx, "treetop-ship@"+name)
 		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nmend that, and run this again", err)
 	}
 	return nil
 }

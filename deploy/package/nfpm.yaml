@@ -21,9 +21,13 @@ contents:
   - {src: deploy/package/tmpfiles.conf, dst: /usr/lib/tmpfiles.d/treetop.conf}
   - {src: deploy/package/sysctl.conf, dst: /usr/lib/sysctl.d/30-treetop.conf}
   - {src: deploy/package/logrotate.conf, dst: /etc/logrotate.d/treetop, type: config}
-  - {src: deploy/caches, dst: /usr/share/treetop/caches, type: tree}
+  - {src: deploy/package/varnishncsa, dst: /usr/lib/treetop/varnishncsa}
+  - {src: deploy/caches/varnishncsa.conf, dst: /usr/lib/systemd/system/treetop-varnishncsa.service.d/command.conf}
+  - {src: deploy/caches/nginx.conf, dst: /usr/share/treetop/spool/nginx.conf}
+  - {src: deploy/caches/squid.conf, dst: /usr/share/treetop/spool/squid.conf}
+  - {src: deploy/caches/varnish.conf, dst: /usr/share/treetop/spool/varnish.conf}
   - {src: deploy/alerts.yml, dst: /usr/share/treetop/alerts.yml}
-  - {src: docs/operating.md, dst: /usr/share/doc/treetop/operating.md}
+  - {src: "docs/*.md", dst: /usr/share/doc/treetop/}
   - {src: dist/changelog.gz, dst: /usr/share/doc/treetop/changelog.gz}
   - {src: dist/NOTICES, dst: /usr/share/doc/treetop/copyright}
 scripts:

@@ -28,6 +28,8 @@ var layers = [][]string{
 	{"internal/lab/fault"},
 	{"internal/lab/netmodel"},
 	{"internal/doctor"},
+	{"internal/spool/setup"},
+	{"internal/spool/varnish"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/console", "internal/display", "internal/engine"},
 	{"internal/enrol", "internal/fleet", "internal/schedule"},
@@ -37,6 +39,7 @@ var layers = [][]string{
 	{"internal/lineage"},
 	{"internal/anonymous", "internal/item", "internal/testkit/knownbug", "internal/testkit/mutation", "internal/peeraddr", "internal/testkit/testlog", "internal/uptime", "internal/window"},
 	{"internal/testkit/tier"},
+	{"internal/spool"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.

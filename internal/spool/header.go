@@ -42,7 +42,8 @@ type header struct {
 	Cause  Cause `json:"cause,omitzero"`
 	LostAt int64 `json:"lost_at,omitzero"`
 
-	Logger *Note `json:"logger,omitzero"`
+	Logger *Note   `json:"logger,omitzero"`
+	Intent *intent `json:"intent,omitzero"`
 }
 
 func (h header) encode() ([]byte, error) {
@@ -76,10 +77,12 @@ func (f *file) headerAt(place int64) (h header, _ error) {
 }
 
 func (f *file) load() (err error) {
-	if f.header, err = f.headerAt(0); err != nil {
+	f.header, err = f.headerAt(0)
+	if err != nil {
 		return err
 	}
-	if err = f.measure(); err == nil && f.end < f.header.Freed {
+	err = f.measure()
+	if err == nil && f.end < f.header.Freed {
 		return errNoHeader
 	}
 	return err
@@ -97,14 +100,18 @@ func (f *file) measure() error {
 func (f *file) save() error { return f.writeHeader(f.header, 0) }
 
 func (f *file) writeHeader(h header, place int64) error {
+	if err := f.putHeader(h, place); err != nil {
+		return err
+	}
+	return f.fd.Sync()
+}
+
+func (f *file) putHeader(h header, place int64) error {
 	block, err := h.encode()
 	if err == nil {
 		_, err = f.fd.WriteAt(block, place)
 	}
-	if err != nil {
-		return err
-	}
-	return f.fd.Sync()
+	return err
 }
 
 // repair gives a header to a file that is new, truncated or damaged, or whose collapse was cut short.

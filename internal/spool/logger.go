@@ -2,23 +2,35 @@ package spool
 
 import (
 	"errors"
+	"hash/crc32"
 	"os"
 )
 
 // ErrReplaced says that the spool is no longer the one that was opened.
 var ErrReplaced = errors.New("the spool was emptied or replaced")
 
-// A Note is what a Logger leaves in the header, so that the next can tell what it has missed.
+// A Note is what a Logger leaves in the header, so that the next can go on from the same place.
 type Note struct {
 	// Source names the log that it copies, and Boot the start of the machine.
-	Source uint64 `json:"source,omitzero"`
-	Boot   uint64 `json:"boot,omitzero"`
-	// After names the line that the spool's first line follows. 0 is the start of Source.
-	After uint64 `json:"after,omitzero"`
-	// Ended says that Source has ended, and that all of it is in the spool.
+	Source string `json:"source,omitzero"`
+	Boot   string `json:"boot,omitzero"`
+	// Place is how much of Source is in the spool.
+	Place int64 `json:"place,omitzero"`
+	// Ended says that Source has ended, and that nothing more is to be taken from it.
 	Ended bool `json:"ended,omitzero"`
-	// Absent says that the machine has since run with no Logger.
+	// Absent says that the cache may since have run with no Logger.
 	Absent bool `json:"absent,omitzero"`
+}
+
+// An intent goes in the header before a Logger appends. The spool's end then shows how much of the
+// append was done. It needs no sync, since a power cut ends the Source too.
+type intent struct {
+	// The lines go between the offsets From and To, and have the checksum Sum.
+	From int64  `json:"from"`
+	To   int64  `json:"to"`
+	Sum  uint32 `json:"sum"`
+	// Place is the Note's once they are all there.
+	Place int64 `json:"place"`
 }
 
 // A Logger appends to a spool for a cache that writes no file itself. Unlike a cache it can miss
@@ -45,30 +57,50 @@ func OpenLogger(path string) (*Logger, error) {
 // Close tells the reader that the Logger is absent.
 func (l *Logger) Close() error { return errors.Join(l.out.Close(), l.file.fd.Close()) }
 
-// Write appends lines.
-func (l *Logger) Write(lines []byte) (int, error) { return l.out.Write(lines) }
-
-// Last returns the last Note and the last whole line. Either is nil if there is none.
-func (l *Logger) Last() (note *Note, line []byte, _ error) {
+// Note returns the last Note, moved past each Append that was completed. It is nil if there is none.
+func (l *Logger) Note() (note *Note, _ error) {
 	err := l.locked(func() error {
-		lines, err := l.file.lastLines()
-		if len(lines) > 0 {
-			line = lines[len(lines)-1]
-		}
 		note = l.file.header.Logger
-		return err
+		return nil
 	})
-	return note, line, err
+	return note, err
 }
 
-// Save makes durable the lines that have been written, and then a Note.
+// Save makes durable the lines that have been appended, and then a Note.
 func (l *Logger) Save(note Note) error {
 	return l.locked(func() error {
 		if err := l.out.Sync(); err != nil {
 			return err
 		}
-		l.file.header.Logger = &note
+		h := &l.file.header
+		if h.Logger != nil && (h.Logger.Source != note.Source || h.Logger.Place != note.Place) {
+			h.Intent = nil
+		}
+		h.Logger = &note
 		return l.file.save()
+	})
+}
+
+// Append adds the lines from the Note's Place up to another. If the last Append was cut short, by
+// a kill or a full disk, these lines start with the same ones, and only the rest are written.
+func (l *Logger) Append(lines []byte, place int64) error {
+	f := l.file
+	return l.locked(func() error {
+		from := f.end
+		if torn := f.header.Intent; torn != nil && torn.From < f.end {
+			if n := torn.To - torn.From; n > int64(len(lines)) || crc32.ChecksumIEEE(lines[:n]) != torn.Sum {
+				// The format has changed, so nothing shows which of them are here.
+				f.header.Intent, f.header.Logger.Place = nil, place
+				return f.recordLoss(LoggerLostPlace)
+			}
+			from = torn.From
+		}
+		f.header.Intent = &intent{from, from + int64(len(lines)), crc32.ChecksumIEEE(lines), place}
+		if err := f.putHeader(f.header, 0); err != nil {
+			return err
+		}
+		_, err := l.out.Write(lines[f.end-from:])
+		return err
 	})
 }
 
@@ -87,6 +119,9 @@ func (l *Logger) locked(work func() error) error {
 	return l.file.locked(func() error {
 		if l.file.header.ID != l.id {
 			return ErrReplaced
+		}
+		if h := &l.file.header; h.Intent != nil && h.Intent.To <= l.file.end {
+			h.Logger.Place, h.Intent = h.Intent.Place, nil
 		}
 		return work()
 	})

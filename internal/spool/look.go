@@ -12,6 +12,8 @@ type State struct {
 	Held int64
 	// Reserve is what can be appended even if the disk is full.
 	Reserve int64
+	// Taken says that a shipper may have counted some of the lines.
+	Taken bool
 	// HasReader says that a shipper has the spool open.
 	HasReader bool
 	// HasLogger says that a Logger has begun to write it, and LoggerAbsent that it is not running.
@@ -31,7 +33,7 @@ func Look(path string) (s State, _ error) {
 			return err
 		}
 		s.Held, s.Reserve = f.end-f.header.Freed, max(f.header.Reserved-f.end, 0)
-		s.HasReader = isLocked(f.fd, readerLock)
+		s.Taken, s.HasReader = f.header.Taken, isLocked(f.fd, readerLock)
 		s.HasLogger, s.LoggerAbsent = f.header.Logger != nil, f.loggerIsAbsent()
 		s.Last, err = f.lastLines()
 		return err

@@ -53,9 +53,12 @@ type Cause string
 
 // The causes that a header can name.
 const (
-	ReserveUsedUp Cause = "reserve"
-	LoggerAbsent  Cause = "absent"
-	LoggerOverrun Cause = "overrun"
+	ReserveUsedUp   Cause = "reserve"
+	LoggerAbsent    Cause = "absent"
+	LoggerOverrun   Cause = "overrun"
+	LoggerLostPlace Cause = "place"
+	Removed         Cause = "removed"
+	MoveCutShort    Cause = "move"
 )
 
 func (c Cause) String() string {
@@ -66,6 +69,12 @@ func (c Cause) String() string {
 		return "Varnish was restarted while its logger was not reading"
 	case LoggerOverrun:
 		return "Varnish overwrote its log before its logger had read it"
+	case LoggerLostPlace:
+		return "Varnish's logger could not tell which requests had been logged already"
+	case MoveCutShort:
+		return "the move to the spool was cut short, and the cache may have logged elsewhere meanwhile"
+	case Removed:
+		return "the spool was taken out of the cache's settings"
 	}
 	return string(c)
 }

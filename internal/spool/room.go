@@ -16,7 +16,7 @@ const (
 
 // steps are the sizes in which a spool is freed.
 type steps struct {
-	// kept is how much stays before the reader's Position: its tail, and a Logger's last line.
+	// kept is how much stays before the reader's Position: its tail, and some lines to Look at.
 	kept int64
 	// punch is the least that is freed at once.
 	punch int64
@@ -121,6 +121,15 @@ func (f *file) recordLoss(cause Cause) error {
 	return f.save()
 }
 
+// RecordLoss has the reader of a spool report a Break, whenever it next reads.
+func RecordLoss(path string, cause Cause) error {
+	f, err := openFile(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.locked(func() error { return f.recordLoss(cause) }), f.fd.Close())
+}
+
 // Keep looks after a spool whether or not its reader runs, and creates it if it is missing.
 // It renews the reserve, so that a long outage of the reader is no Break.
 //
@@ -136,7 +145,8 @@ func Keep(path string, reserve int64) (dropped int64, _ error) {
 		if err != nil {
 			return err
 		}
-		if dropped, err = f.drop(min(size/20, diskFloor)-free, reserve); err != nil {
+		dropped, err = f.drop(min(size/20, diskFloor)-free, reserve)
+		if err != nil {
 			return err
 		}
 		if f.loggerIsAbsent() && !f.header.Logger.Absent {

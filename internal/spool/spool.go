@@ -75,7 +75,8 @@ func openFile(path string) (*file, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return f, err
 	}
-	if f, err = openExisting(path, os.O_RDWR|os.O_CREATE); err != nil {
+	f, err = openExisting(path, os.O_RDWR|os.O_CREATE)
+	if err != nil {
 		return nil, fmt.Errorf("the spool is missing ('treetop spool setup' makes it): %w", err)
 	}
 	folder, err := os.Open(filepath.Dir(path))

@@ -56,6 +56,22 @@ func tryLock(f *os.File, lock int64, kind int16) (bool, error) {
 	return err == nil, os.NewSyscallError("fcntl", err)
 }
 
+// HasWriter reports whether any process has a file open for writing. Only root, or the file's
+// owner, may ask.
+func HasWriter(path string) (bool, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	// The kernel refuses a read lease just then. Closing the file ends the lease.
+	_, err = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	if errors.Is(err, unix.EAGAIN) {
+		return true, nil
+	}
+	return false, os.NewSyscallError("fcntl", err)
+}
+
 // isLocked reports whether another open file has a lock.
 func isLocked(f *os.File, lock int64) bool {
 	probe := unix.Flock_t{Type: unix.F_RDLCK, Start: lock, Len: 1}

@@ -17,3 +17,6 @@ func diskRoom(*os.File) (free, size int64, _ error) { return 0, 0, errNotLinux }
 func firstData(*os.File) int64                      { return 0 }
 func tryLock(*os.File, int64, int16) (bool, error)  { return false, errNotLinux }
 func isLocked(*os.File, int64) bool                 { return false }
+
+// HasWriter reports whether any process has a file open for writing.
+func HasWriter(string) (bool, error) { return false, errNotLinux }

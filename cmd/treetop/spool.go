@@ -1,0 +1,145 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/spool/setup"
+	"github.com/fernway/treetop/internal/spool/varnish"
+)
+
+func newSpoolCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "spool",
+		Short: "Give a cache a log that only its shipper frees",
+		Long: `Give a cache a log that only its shipper frees.
+
+A spool is never rotated, so no line can slip past the shipper, and the cache never waits for it.
+'treetop join --ship CACHE' sets one up. The cache's own log stays as it is.`,
+		Example: "  sudo treetop spool setup nginx",
+	}
+	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand())
+	return cmd
+}
+
+// forEachCache makes a command do work for each cache that it is given.
+func forEachCache(cmd *cobra.Command, work func(setup.Machine, context.Context, string) error, done string) *cobra.Command {
+	cmd.ValidArgs, cmd.Args = setup.Caches, cobra.MatchAll(cobra.MinimumNArgs(1), cobra.OnlyValidArgs)
+	cmd.RunE = func(cmd *cobra.Command, names []string) (failures error) {
+		for _, name := range names {
+			err := work(setup.Machine{Notes: cmd.ErrOrStderr()}, cmd.Context(), name)
+			if err == nil {
+				_, err = fmt.Fprintln(cmd.OutOrStdout(), name, done)
+			}
+			failures = errors.Join(failures, err)
+		}
+		return failures
+	}
+	return cmd
+}
+
+func newSpoolSetupCommand() *cobra.Command {
+	return forEachCache(&cobra.Command{
+		Use:   "setup CACHE...",
+		Short: "Have nginx, varnish or squid write to a spool, and start its shipper",
+		Long: `Have nginx, varnish or squid write to a spool, and start its shipper.
+
+It needs root and the package. It reloads the cache, and does not restart it. A shipper that has
+followed the cache's own log moves to the spool, and each request still counts once.
+If it fails or is cut short, run it again.`,
+		Example: "  sudo treetop spool setup nginx",
+	}, setup.Machine.Setup, "has a spool, and its shipper is started. 'treetop doctor' checks them.")
+}
+
+func newSpoolRemoveCommand() *cobra.Command {
+	return forEachCache(&cobra.Command{
+		Use:   "remove CACHE...",
+		Short: "Stop a cache writing to its spool, and stop its shipper",
+		Long: `Stop a cache writing to its spool, and stop its shipper.
+
+Removing the package does this too. The file stays, with any lines that were not yet shipped.`,
+		Example: "  sudo treetop spool remove nginx",
+	}, setup.Machine.Remove, "writes to no spool.")
+}
+
+func newSpoolKeepCommand() *cobra.Command {
+	var every time.Duration
+	cmd := &cobra.Command{
+		Use:   "keep SPOOL",
+		Short: "Make a spool, and look after its room while its shipper is stopped",
+		Long: `Make a spool, and look after its room while its shipper is stopped.
+
+It reserves room beyond the spool's end, so that a full disk refuses no line. If the disk is nearly
+full, it drops the oldest unread lines, and answers then say so. The package runs it as a service.`,
+		Example: "  treetop spool keep /var/spool/treetop/nginx.spool\n  treetop spool keep --every 10s /var/spool/treetop/nginx.spool",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			for {
+				select { // waiting first gives Varnish's logger time to start at a boot
+				case <-cmd.Context().Done():
+					return nil
+				case <-time.After(every):
+				}
+				dropped, err := spool.Keep(args[0], spool.DefaultReserve)
+				if dropped > 0 {
+					logger.Error("dropped unread lines, as the disk is nearly full: start the shipper", "bytes", dropped)
+				}
+				if err != nil || every <= 0 {
+					return err
+				}
+			}
+		},
+	}
+	cmd.Flags().DurationVar(&every, "every", 0, "go on, with this long before each look (default: look once)")
+	return cmd
+}
+
+func newSpoolVarnishCommand() *cobra.Command {
+	var config varnish.Config
+	var format string
+	cmd := &cobra.Command{
+		Use:   "varnishncsa",
+		Short: "Copy Varnish's log to a spool, from where the last run stopped",
+		Long: `Copy Varnish's log to a spool, from where the last run stopped.
+
+It takes the place of varnishncsa, which it runs to make the lines, and has the same flags. Unlike
+varnishncsa it also copies what was served while it was stopped. If Varnish no longer has that,
+answers say so.`,
+		Example: `  treetop spool varnishncsa -w /var/spool/treetop/varnish.spool -b -c -E -F "$FORMAT"`,
+		Args:    cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.StringVarP(&config.Spool, "spool", "w", "", "the spool's `FILE` (required)")
+	flags.StringVarP(&config.Name, "workdir", "n", "", "varnishd's -n `DIR`, if it has one")
+	flags.StringVarP(&format, "line", "F", "", "the `FORMAT` of a line (required)")
+	flags.BoolP("append", "a", true, "a spool is always appended to")
+	chosen := map[string]*bool{
+		"-b": flags.BoolP("fetches", "b", false, "log fetches"),
+		"-c": flags.BoolP("requests", "c", false, "log clients' requests"),
+		"-E": flags.BoolP("parts", "E", false, "log the parts of ESI pages"),
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !spool.Is(config.Spool) {
+			return usagef("the name of a spool ends in %s", spool.Suffix)
+		}
+		config.Format = []string{"-F", format}
+		for flag, on := range chosen {
+			if *on {
+				config.Format = append(config.Format, flag)
+			}
+		}
+		slices.Sort(config.Format[2:])
+		config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+		return varnish.Run(cmd.Context(), config)
+	}
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("spool"), cmd.MarkFlagRequired("line")))
+	return cmd
+}

@@ -1,0 +1,92 @@
+package setup
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	crossplane "github.com/nginxinc/nginx-go-crossplane"
+)
+
+// A Bypass is a block of nginx's settings whose requests do not all reach a log.
+type Bypass struct {
+	// Block is "server", "location" or "if", and Name what tells it from others.
+	Block, Name string
+	File        string
+	Line        int
+	// Logs are those that it does write to.
+	Logs []string
+	// Fetches says that the block passes requests on, so that they may be cached.
+	Fetches bool
+}
+
+func (b Bypass) String() string {
+	block := fmt.Sprintf("the block %q at %s:%d", strings.TrimSpace(b.Block+" "+b.Name), b.File, b.Line)
+	if len(b.Logs) == 0 {
+		return block + " has no log of all its requests"
+	}
+	return block + " logs only to " + strings.Join(b.Logs, ", ")
+}
+
+// Bypasses reads nginx's settings, and all that they include. It returns the outermost blocks that
+// do not write each request to log. A block inherits its logs only if it names none itself.
+func Bypasses(settings, log string) ([]Bypass, error) {
+	parsed, err := crossplane.Parse(settings, &crossplane.ParseOptions{
+		CombineConfigs: true, StopParsingOnError: true,
+		SkipDirectiveContextCheck: true, SkipDirectiveArgsCheck: true,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", settings, err)
+	}
+	var found []Bypass
+	var walk func(block *crossplane.Directive, logs []string)
+	walk = func(block *crossplane.Directive, logs []string) {
+		logs = logsOf(block, logs)
+		if block.Directive != "http" && !slices.Contains(logs, filepath.Clean(log)) {
+			found = append(found, Bypass{block.Directive, nameOf(block), block.File, block.Line, logs, fetches(block)})
+			return
+		}
+		for _, d := range block.Block {
+			if slices.Contains([]string{"server", "location", "if", "limit_except"}, d.Directive) {
+				walk(d, logs)
+			}
+		}
+	}
+	for _, d := range parsed.Config[0].Parsed {
+		if d.Directive == "http" {
+			walk(d, nil)
+		}
+	}
+	return found, nil
+}
+
+// logsOf returns the logs that get every request of a block.
+func logsOf(block *crossplane.Directive, inherited []string) (logs []string) {
+	for _, d := range block.Block {
+		if d.Directive != "access_log" || len(d.Args) == 0 {
+			continue
+		}
+		if d.Args[0] == "off" {
+			return nil
+		}
+		inherited = nil
+		if !slices.ContainsFunc(d.Args, func(arg string) bool { return strings.HasPrefix(arg, "if=") }) {
+			logs = append(logs, filepath.Clean(d.Args[0]))
+		}
+	}
+	return append(logs, inherited...)
+}
+
+func nameOf(block *crossplane.Directive) string {
+	for _, d := range block.Block {
+		if d.Directive == "server_name" {
+			return strings.Join(d.Args, " ")
+		}
+	}
+	return strings.Join(block.Args, " ")
+}
+
+func fetches(d *crossplane.Directive) bool {
+	return strings.HasSuffix(d.Directive, "_pass") || slices.ContainsFunc(d.Block, fetches)
+}

@@ -1,0 +1,158 @@
+package setup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"time"
+
+	"github.com/fernway/treetop/internal/spool"
+)
+
+// A cache with a spool writes each request twice: there, and to its own log. A shipper that moves
+// from one to the other needs a cut that both agree on. So the log is renamed just before the
+// reload that brings in the spool. What runs with the old settings then writes only to the renamed
+// file, and all else to the spool. The shipper finishes that file, and never reads the log again.
+
+var (
+	logSetting = regexp.MustCompile(`(?m)^[ \t]*(?:Environment=)?LOG=["']?([^"'\n]+)`)
+	// followerSetting matches the settings that describe a followed log.
+	followerSetting = regexp.MustCompile(`(?m)^[ \t]*(LOG|TREETOP_(FORMAT|PATTERN|ROTATED|FROM_END))=`)
+)
+
+// followFile is the drop-in by which an upgraded shipper goes on following. postinst writes it.
+func (s site) followFile() string {
+	return s.Root + "/etc/systemd/system/treetop-ship@" + s.name + ".service.d/follow.conf"
+}
+
+func (s site) settingsFile() string { return s.Root + "/etc/treetop/ship-" + s.name + ".env" }
+
+// followedLog returns the log that the shipper follows, or "" if it reads the spool.
+func (s site) followedLog() (log string) {
+	for _, path := range []string{s.followFile(), s.settingsFile()} {
+		text, _ := os.ReadFile(path) // either may be missing
+		for _, match := range logSetting.FindAllSubmatch(text, -1) {
+			log = string(match[1])
+		}
+	}
+	if spool.Is(log) {
+		return ""
+	}
+	return log
+}
+
+func (s site) move(ctx context.Context, log string) error {
+	moved, path := log+spool.MovedSuffix, s.spool(s.name)
+	if !exists(moved) {
+		if err := s.cut(ctx, log); err != nil {
+			return err
+		}
+	} else if err := s.resume(ctx, log); err != nil {
+		return err
+	}
+	if err := s.reload(ctx); err != nil {
+		return err
+	}
+	if err := errors.Join(write(s.reloadedFile(), ""), s.awaitClosed(ctx, moved)); err != nil {
+		return err
+	}
+	if err := s.afterCut(moved); err != nil {
+		return err
+	}
+	if err := remove(s.followFile()); err != nil {
+		return err
+	}
+	if text, err := os.ReadFile(s.settingsFile()); err == nil {
+		if err := write(s.settingsFile(), followerSetting.ReplaceAllString(string(text), "#$0")); err != nil {
+			return err
+		}
+	}
+	s.note("The shipper finishes %s, and goes on in %s. Delete the first once it has caught up.", moved, path)
+	return remove(s.reloadedFile())
+}
+
+// cut installs the settings and renames the log.
+func (s site) cut(ctx context.Context, log string) error {
+	info, err := os.Lstat(log)
+	if err != nil || !info.Mode().IsRegular() {
+		return fmt.Errorf("the shipper follows %s, which is not a file that can be renamed", log)
+	}
+	if err := inTurn(ctx, s.undoEarlierTry, s.makeSpool, s.install); err != nil {
+		return err
+	}
+	if err := s.beforeCut(log); err != nil {
+		return errors.Join(err, s.uninstall(ctx))
+	}
+	// Not even a reboot may start it before the move is done, or it would follow the new log too.
+	if err := s.stop(ctx, "treetop-ship@"+s.name); err != nil {
+		return err
+	}
+	if err := os.Rename(log, log+spool.MovedSuffix); err != nil {
+		return err
+	}
+	// The cache would make a new log by itself, but one that anybody can read.
+	fresh, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	return errors.Join(fresh.Chown(int(owner.Uid), int(owner.Gid)), fresh.Chmod(info.Mode().Perm()),
+		fresh.Close(), syncFolder(filepath.Dir(log)))
+}
+
+// undoEarlierTry deletes the spool of a move that stopped before the renaming. The cache may have
+// been reloaded since, and the shipper counts the same requests from the log.
+func (s site) undoEarlierTry(ctx context.Context) error {
+	path := s.spool(s.name)
+	if !exists(path) {
+		return nil
+	}
+	if err := errors.Join(s.stop(ctx, s.units[:len(s.units)-1]...), inTurn(ctx, s.uninstall, s.reload)); err != nil {
+		return err
+	}
+	if err := s.awaitClosed(ctx, path); err != nil {
+		return err
+	}
+	return remove(path)
+}
+
+// resume goes on with a move that stopped after the renaming. If the cache has since opened its
+// log again without being reloaded, some requests are in neither the renamed file nor the spool.
+func (s site) resume(ctx context.Context, log string) error {
+	if err := errors.Join(s.stop(ctx, "treetop-ship@"+s.name), inTurn(ctx, s.makeSpool, s.install)); err != nil {
+		return err
+	}
+	state, err := spool.Look(s.spool(s.name))
+	if err != nil || state.HasLogger { // a logger reads them from Varnish
+		return err
+	}
+	unmoved, err := spool.HasWriter(log + spool.MovedSuffix)
+	if err != nil || unmoved || exists(s.reloadedFile()) {
+		return err
+	}
+	return spool.RecordLoss(s.spool(s.name), spool.MoveCutShort)
+}
+
+// reloadedFile is there from a move's reload until its end.
+func (s site) reloadedFile() string { return s.spool(s.name) + ".reloaded" }
+
+func (s site) awaitClosed(ctx context.Context, path string) error {
+	const every = 50 * time.Millisecond
+	for waited := time.Duration(0); ; waited += every {
+		if open, err := spool.HasWriter(path); err != nil || !open {
+			return err
+		}
+		if waited == 5*time.Second {
+			s.note("Waiting for %s to finish its older requests, and close %s. It is safe to stop this and run it again.", s.name, path)
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%s still has %s open, so the move is not finished: run this again", s.name, path)
+		case <-time.After(every):
+		}
+	}
+}

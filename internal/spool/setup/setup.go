@@ -1,0 +1,147 @@
+package setup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/fernway/treetop/internal/spool"
+)
+
+// Caches names the caches that the package has settings for.
+var Caches = []string{"nginx", "varnish", "squid"}
+
+// A cache is what differs between them.
+type cache interface {
+	// install has the cache write to the spool from its next reload. If it fails, the cache's
+	// settings are as they were.
+	install(context.Context) error
+	// uninstall undoes that, and leaves settings that need nothing from the package.
+	uninstall(context.Context) error
+	// reload also has the cache open its own log again. It starts nothing that was stopped.
+	reload(context.Context) error
+	// beforeCut and afterCut come on either side of a move's renaming and reload.
+	beforeCut(log string) error
+	afterCut(moved string) error
+}
+
+// A site is one cache on one machine.
+type site struct {
+	Machine
+	cache
+	name string
+	// user must own the spool. It is "-" for a cache that does not open the spool as itself.
+	user string
+	// units are those that the spool needs. The shipper is last.
+	units []string
+}
+
+func (m Machine) site(name string) (site, error) {
+	s := site{Machine: m, name: name, user: "-"}
+	switch name {
+	case "nginx":
+		s.cache = nginx{m}
+	case "squid":
+		s.cache, s.user = squid{m}, "proxy"
+	case "varnish":
+		s.cache, s.units = varnishd{m}, []string{"treetop-varnishncsa"}
+	default:
+		return s, fmt.Errorf("the package has settings for %s, and not for %q", strings.Join(Caches, ", "), name)
+	}
+	s.units = append(s.units, "treetop-spool@"+name, "treetop-ship@"+name)
+	return s, nil
+}
+
+func (m Machine) spool(name string) string {
+	return m.Root + "/var/spool/treetop/" + name + spool.Suffix
+}
+
+// packaged returns one of the package's files of settings.
+func (m Machine) packaged(name string) (string, error) {
+	text, err := os.ReadFile(m.Root + "/usr/share/treetop/spool/" + name + ".conf")
+	return string(text), err
+}
+
+// tmpfile has systemd make the spool at each boot, if somebody has deleted it.
+func (s site) tmpfile() string { return s.Root + "/etc/tmpfiles.d/treetop-spool-" + s.name + ".conf" }
+
+// Setup gives a cache a spool, and starts its shipper. If that has followed the cache's own log
+// until now, Setup moves it over, and each request counts once.
+func (m Machine) Setup(ctx context.Context, name string) error {
+	s, err := m.site(name)
+	if err != nil {
+		return err
+	}
+	if log := s.followedLog(); log != "" {
+		err = s.move(ctx, log)
+	} else {
+		err = inTurn(ctx, s.makeSpool, s.install, s.reload)
+	}
+	if err == nil {
+		err = s.systemctl(ctx, "daemon-reload")
+	}
+	if err != nil {
+		return err
+	}
+	return s.Start(ctx, s.units...)
+}
+
+func inTurn(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s site) makeSpool(ctx context.Context) error {
+	path := s.spool(s.name)
+	err := write(s.tmpfile(), fmt.Sprintf("f %s 0660 %s treetop-spool\n", path, s.user))
+	if err == nil {
+		_, err = s.run(ctx, "systemd-tmpfiles", "--create", s.tmpfile())
+	}
+	if err != nil {
+		return fmt.Errorf("%w: install the package, and run this as root", err)
+	}
+	_, err = spool.Keep(path, spool.DefaultReserve)
+	return err
+}
+
+// Remove stops a cache writing to its spool, if it has one, and stops its shipper. The spool stays,
+// since it may have unread lines, and reports a loss if it is ever set up again.
+func (m Machine) Remove(ctx context.Context, name string) error {
+	s, err := m.site(name)
+	if err != nil || !exists(s.tmpfile()) {
+		return err
+	}
+	// Nothing would free the spool, so no failure may keep the cache's settings from being changed.
+	err = errors.Join(s.uninstall(ctx), s.reload(ctx))
+	if s.followedLog() == "" {
+		err = errors.Join(err, s.stop(ctx, s.units...), spool.RecordLoss(s.spool(name), spool.Removed))
+	}
+	if err != nil {
+		return err
+	}
+	return remove(s.tmpfile())
+}
+
+// try writes files of settings, and puts back what was there unless check then passes.
+func try(files map[string]string, check func() error) (err error) {
+	for path, text := range files {
+		old, missing := os.ReadFile(path)
+		defer func() {
+			if err != nil && missing != nil {
+				err = errors.Join(err, remove(path))
+			} else if err != nil {
+				err = errors.Join(err, write(path, string(old)))
+			}
+		}()
+		if err := write(path, text); err != nil {
+			return err
+		}
+	}
+	return check()
+}

@@ -1,0 +1,49 @@
+package setup
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// squidsOwnLog is what Debian's Squid writes if its settings name no log at all.
+const squidsOwnLog = `# Squid writes its usual log only while no other is named, so this names it.
+access_log daemon:/var/log/squid/access.log squid
+`
+
+var squidLogs = regexp.MustCompile(`Processing: (?:cache_)?access_log\s.*`)
+
+type squid struct{ Machine }
+
+func (s squid) conf() string { return s.Root + "/etc/squid/conf.d/treetop-spool.conf" }
+
+func (s squid) install(ctx context.Context) error {
+	text, err := s.packaged("squid")
+	if err != nil {
+		return err
+	}
+	return try(map[string]string{s.conf(): text}, func() error {
+		parsed, err := s.run(ctx, "squid", "-k", "parse")
+		if err != nil {
+			return err
+		}
+		logs := squidLogs.FindAllString(parsed, -1)
+		if n := strings.Count(strings.Join(logs, "\n"), s.spool("squid")); n != 1 {
+			return fmt.Errorf("squid.conf must include %s, and name the spool nowhere else: it would be written %d times", s.conf(), n)
+		}
+		if len(logs) == 1 {
+			return write(s.conf(), text+strings.Replace(squidsOwnLog, "/var/", s.Root+"/var/", 1))
+		}
+		return nil
+	})
+}
+
+func (s squid) uninstall(context.Context) error { return remove(s.conf()) }
+
+func (s squid) reload(ctx context.Context) error {
+	return s.systemctl(ctx, "try-reload-or-restart", "squid")
+}
+
+func (squid) beforeCut(string) error { return nil }
+func (squid) afterCut(string) error  { return nil }

@@ -1,0 +1,128 @@
+package setup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/spool/varnish"
+)
+
+var (
+	packagedCommand = regexp.MustCompile(`(?m)^ExecStart=(.+)`)
+	shownCommand    = regexp.MustCompile(`argv\[\]=(.*?) ;`)
+	parameter       = regexp.MustCompile(` -p (\w+)=(\S+)`)
+	// lastID matches the end of a line of the format that shippers followed. A client cannot
+	// write a bare quote.
+	lastID = regexp.MustCompile(`" id=(\d+) (as_sent )?host="[^\n]*\n$`)
+)
+
+// varnishd is Varnish. It never opens the spool: treetop-varnishncsa writes that.
+type varnishd struct{ Machine }
+
+func (v varnishd) logger() varnish.Config {
+	config := varnish.Config{Spool: v.spool("varnish")}
+	if v.Root != "" {
+		config.Name = v.Root + "/var/lib/varnish/varnishd"
+	}
+	return config
+}
+
+// install gives Varnish the parameters that keep long URLs whole, now and at each start.
+func (v varnishd) install(ctx context.Context) error {
+	text, err := v.packaged("varnish")
+	if err != nil {
+		return err
+	}
+	shown, err := v.run(ctx, "systemctl", "show", "--property=ExecStart", "varnish")
+	if err != nil {
+		return err
+	}
+	ours, theirs := words(packagedCommand, strings.ReplaceAll(text, "\\\n", "")), words(shownCommand, shown)
+	switch {
+	case theirs == "":
+		return errors.New("systemd has no service named varnish")
+	case strings.Contains(theirs, " -n"):
+		return errors.New("varnishd has an -n, so its logger must be set up by hand: see docs/spool.md")
+	case parameter.ReplaceAllString(theirs, "") == parameter.ReplaceAllString(ours, "") && hasParameters(ours, theirs):
+		err = write(v.Root+"/etc/systemd/system/varnish.service.d/treetop.conf", text)
+	case !strings.Contains(theirs, "vsl_reclen=8192"):
+		missing := strings.Join(parameter.FindAllString(ours, -1), "")
+		return fmt.Errorf("varnishd has a command of your own: add%s to it, and run 'systemctl daemon-reload' and this again", missing)
+	}
+	if err != nil || v.systemctl(ctx, "is-active", "varnish") != nil {
+		return err
+	}
+	// A restart would empty the cache. The log's buffer comes out of the workspaces, so those grow first.
+	for _, workspaces := range []bool{true, false} {
+		for _, p := range parameter.FindAllStringSubmatch(ours, -1) {
+			own := strings.Contains(theirs, p[1]+"=") && !strings.Contains(theirs, p[0])
+			if strings.HasPrefix(p[1], "workspace") == workspaces && !own && err == nil {
+				_, err = v.run(ctx, "varnishadm", "param.set", p[1], p[2])
+			}
+		}
+	}
+	return err
+}
+
+// words returns what a pattern's group matches, with one space between words.
+func words(pattern *regexp.Regexp, text string) string {
+	if match := pattern.FindStringSubmatch(text); match != nil {
+		return strings.Join(strings.Fields(match[1]), " ")
+	}
+	return ""
+}
+
+// hasParameters reports whether a command has each -p of another.
+func hasParameters(command, other string) bool {
+	for _, p := range parameter.FindAllString(other, -1) {
+		if !strings.Contains(command+" ", p+" ") {
+			return false
+		}
+	}
+	return true
+}
+
+// uninstall leaves the parameters, which do no harm.
+func (varnishd) uninstall(context.Context) error { return nil }
+
+func (v varnishd) reload(ctx context.Context) error {
+	return v.systemctl(ctx, "try-reload-or-restart", "varnishncsa")
+}
+
+// beforeCut notes where the logger starts if the renamed file ends with no later request.
+func (v varnishd) beforeCut(string) error {
+	err := varnish.StartNow(v.logger())
+	time.Sleep(time.Second) // the old varnishncsa reads up to that place within 10 ms
+	return err
+}
+
+// afterCut has the logger start after the renamed file's last request.
+func (v varnishd) afterCut(moved string) error {
+	file, err := os.Open(moved)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	end := make([]byte, min(info.Size(), 256<<10))
+	if _, err := file.ReadAt(end, info.Size()-int64(len(end))); err != nil {
+		return err
+	}
+	line := end[bytes.LastIndexByte(end[:len(end)-1], '\n')+1:]
+	id, err := strconv.ParseUint(words(lastID, string(line)), 10, 64)
+	if err != nil {
+		return errors.Join(varnish.StartNow(v.logger()), spool.RecordLoss(v.spool("varnish"), spool.LoggerLostPlace))
+	}
+	return varnish.StartAfter(v.logger(), id, info.ModTime())
+}

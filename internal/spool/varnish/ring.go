@@ -1,0 +1,173 @@
+package varnish
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+)
+
+// The layout of Varnish's shared log on a 64-bit machine. Places in the file are in bytes, and
+// those in the ring in words of four.
+const (
+	ringPrefix = "_.Log."
+
+	segmentSizeAt = 8
+	segmentNowAt  = 16 // counts from -segments
+	firstWordsAt  = 24 // of each segment's first record, or -1
+	wordsAt       = firstWordsAt + 8*segments
+	segments      = 8
+	// safeLag is how many segments a reader may be behind, by the rule of Varnish's own tools.
+	safeLag = segments - 3
+
+	endWord  = 0xfe454545 // nothing has been written here yet
+	wrapWord = 0xfe575757 // the next record is at the ring's start
+
+	tagBegin = 76
+	tagEnd   = 77
+	tagBatch = 255
+)
+
+// A dialect is what differs between versions of Varnish.
+type dialect struct {
+	// headSize is the size of a record's tag, length and transaction id.
+	headSize int
+	// fileStart begins a file of records.
+	fileStart string
+}
+
+var dialects = map[string]dialect{"VSLHEAD1": {8, "VSL\x00"}, "VSLHEAD2": {12, "VSL2"}}
+
+// A ring is the log of one run of Varnish's worker. It stays readable after Varnish has deleted it.
+//
+// A place counts words from the run's start, so it names a record for good.
+type ring struct {
+	dialect
+	path, name  string
+	memory      []byte
+	segmentSize int64
+}
+
+// openRing returns the ring in a working folder, or nil if there is none yet.
+func openRing(dir string) (*ring, error) {
+	dir = filepath.Join(dir, "_.vsm_child")
+	files, err := os.ReadDir(dir)
+	var r *ring
+	for _, file := range files {
+		if name, ok := strings.CutPrefix(file.Name(), ringPrefix); ok {
+			r, err = mapRing(filepath.Join(dir, file.Name()), name)
+			break
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return r, err
+}
+
+func mapRing(path, name string) (*ring, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() <= wordsAt {
+		return nil, err
+	}
+	r := &ring{path: path, name: name}
+	r.memory, err = syscall.Mmap(int(file.Fd()), 0, int(info.Size()), syscall.PROT_READ, syscall.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("mapping %s: %w", path, err)
+	}
+	if r.load(0) == 0 || r.load(4) == 0 { // Varnish writes the marker last
+		return nil, r.close()
+	}
+	r.dialect, r.segmentSize = dialects[string(r.memory[:8])], int64(r.load(segmentSizeAt))
+	if r.headSize == 0 || r.segmentSize == 0 || wordsAt+4*r.size() > info.Size() {
+		return nil, errors.Join(fmt.Errorf("%s is the log of a Varnish that this build does not know", path), r.close())
+	}
+	return r, nil
+}
+
+func (r *ring) close() error { return syscall.Munmap(r.memory) }
+
+func (r *ring) size() int64 { return segments * r.segmentSize }
+
+// load reads a word that Varnish may be writing. What it wrote before that word is then visible.
+func (r *ring) load(at int64) uint32 {
+	return atomic.LoadUint32((*uint32)(unsafe.Pointer(&r.memory[at])))
+}
+
+// deleted reports whether the run has ended, and Varnish has cleared it away.
+func (r *ring) deleted() bool {
+	_, err := os.Stat(r.path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// worker returns when the run began, and whether it may still be going on.
+func (r *ring) worker() (began time.Time, alive bool) {
+	index, _ := os.ReadFile(filepath.Join(filepath.Dir(r.path), "_.index"))
+	var pid int
+	var at int64
+	if _, err := fmt.Sscanf(string(index), "# %d %d", &pid, &at); err != nil {
+		return time.Time{}, true
+	}
+	return time.Unix(at, 0), !errors.Is(syscall.Kill(pid, 0), syscall.ESRCH)
+}
+
+// newestSegment counts the segments that Varnish has filled.
+func (r *ring) newestSegment() int64 {
+	if int32(r.load(firstWordsAt+8)) < 0 {
+		return 0
+	}
+	return int64(r.load(segmentNowAt) + segments)
+}
+
+// has reports whether Varnish is not yet close to overwriting a place.
+func (r *ring) has(place int64) bool { return r.newestSegment()-place/r.segmentSize <= safeLag }
+
+// oldest returns the first place that the ring has.
+func (r *ring) oldest() int64 {
+	segment := max(r.newestSegment()-safeLag, 0)
+	return segment/segments*r.size() + int64(r.load(firstWordsAt+8*(segment%segments)))
+}
+
+var errOverrun = errors.New("the ring has been overwritten")
+
+// next returns the place after the entry at a place, which is the same at the ring's end. If the
+// entry is a batch, it appends the records to buffer. Requests and fetches log only in batches.
+func (r *ring) next(place int64, buffer []byte) (batch []byte, after int64, err error) {
+	offset := place % r.size()
+	at := wordsAt + 4*offset
+	switch first := r.load(at); first {
+	case endWord:
+		after = place
+	case wrapWord:
+		after = place - offset + r.size()
+	default:
+		body, length := at+int64(r.headSize), int64(first&0xffff)
+		end := wordsAt + 4*r.size()
+		if first>>24 == tagBatch && body <= end {
+			length = int64(binary.NativeEndian.Uint32(r.memory[at+4:]))
+		}
+		if body+length > end || first == 0 {
+			err = fmt.Errorf("%s is damaged at byte %d", r.path, at)
+		} else if first>>24 == tagBatch {
+			buffer = append(buffer, r.memory[body:body+length]...)
+		}
+		after = place + (int64(r.headSize)+length+3)/4
+	}
+	// Only a check after the copy shows that the copy is sound.
+	if !r.has(place) {
+		err = errOverrun
+	}
+	return buffer, after, err
+}

@@ -1,0 +1,314 @@
+// Package varnish copies Varnish's log to a spool.
+//
+// Varnish writes no file, only a ring in shared memory. varnishncsa starts reading at the ring's
+// end, so it misses whatever is served before it starts, and nothing shows that. This logger reads
+// the ring itself, and keeps its place in the spool's header. A restart of the logger therefore
+// loses nothing while the ring has that place, and is reported as a loss if it has not.
+//
+// It knows only where records begin and end. The real varnishncsa makes the lines, from a file of
+// whole transactions.
+package varnish
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/internal/spool"
+)
+
+const (
+	// pollEvery is well below the shortest run of a Varnish.
+	pollEvery  = 250 * time.Millisecond
+	retryEvery = time.Second
+	// chunkSize bounds the records that one varnishncsa is given.
+	chunkSize = 4 << 20
+	// stateDir has the working folders of Debian's Varnish.
+	stateDir = "/var/lib/varnish"
+)
+
+// A Config says what to copy where.
+type Config struct {
+	Spool string
+	// Name is varnishd's -n. It is empty for the default.
+	Name string
+	// Format has varnishncsa's arguments that choose and format transactions.
+	Format []string
+	Logger *slog.Logger
+}
+
+func (c Config) openRing() (*ring, error) {
+	if filepath.IsAbs(c.Name) {
+		return openRing(c.Name)
+	}
+	r, err := openRing(filepath.Join(stateDir, cmp.Or(c.Name, "varnishd")))
+	if r != nil || err != nil || c.Name != "" {
+		return r, err
+	}
+	host, err := os.Hostname() // the default before Varnish 7
+	if err != nil {
+		return nil, err
+	}
+	return openRing(filepath.Join(stateDir, host))
+}
+
+// A copier is a running logger.
+type copier struct {
+	Config
+	boot string
+	// ring outlasts a failure of the spool, since Varnish may delete it meanwhile.
+	ring *ring
+
+	out    *spool.Logger
+	note   spool.Note
+	cursor *cursor // nil until the note is of the ring
+}
+
+// Run copies until ctx ends, and then copies what is left. It outlasts Varnish, and any failure.
+func Run(ctx context.Context, config Config) error {
+	c := copier{Config: config, boot: bootID()}
+	defer c.dropRing()
+	for said := ""; ; time.Sleep(retryEvery) {
+		last := ctx.Err() != nil
+		err := c.run(ctx)
+		if err == nil || last {
+			return err
+		}
+		if err.Error() != said {
+			said = err.Error()
+			c.Logger.Warn("cannot copy Varnish's log, and will keep trying", "error", err)
+		}
+	}
+}
+
+func bootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, a power cut is a loss
+	first, _, _ := strings.Cut(string(id), "-")
+	return first
+}
+
+func (c *copier) dropRing() {
+	if c.ring != nil {
+		_ = c.ring.close() // it fails only for memory that is not mapped
+	}
+	c.ring, c.cursor = nil, nil
+}
+
+func (c *copier) run(ctx context.Context) (err error) {
+	c.out, err = spool.OpenLogger(c.Spool)
+	if err != nil {
+		return err
+	}
+	defer c.out.Close()
+	if err := c.loadNote(); err != nil {
+		return err
+	}
+	for last := false; !last; {
+		last = ctx.Err() != nil
+		if err := c.step(); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pollEvery):
+		}
+	}
+	if c.ring != nil {
+		_, c.note.Absent = c.ring.worker()
+	}
+	return c.out.Save(c.note)
+}
+
+// loadNote starts a new spool at the ring's end, since an earlier spool may have had the rest.
+func (c *copier) loadNote() error {
+	c.cursor = nil
+	note, err := c.out.Note()
+	if err != nil {
+		return err
+	}
+	if note != nil {
+		c.note = *note
+		return nil
+	}
+	return c.moveAfter(0)
+}
+
+// moveAfter saves the place after a transaction, if the ring has it. Id 0 stands for the newest.
+func (c *copier) moveAfter(id uint64) error {
+	if err := c.findRing(); err != nil {
+		return err
+	}
+	note, found := spool.Note{Ended: true}, false
+	if c.ring != nil {
+		scan := newCursor(c.ring, 0)
+		for more := true; more && !found; {
+			got, records, err := scan.next()
+			if err != nil {
+				return err
+			}
+			more, found = records != nil, got == id
+		}
+		note = spool.Note{Source: c.ring.name, Place: scan.place}
+	}
+	if id != 0 && !found {
+		return nil
+	}
+	return c.save(note)
+}
+
+func (c *copier) findRing() (err error) {
+	if c.ring == nil {
+		c.ring, err = c.openRing()
+	}
+	return err
+}
+
+func (c *copier) save(note spool.Note) error {
+	note.Boot = c.boot
+	c.note = note
+	return c.out.Save(note)
+}
+
+// step copies all that is new, from one run of Varnish and then from the next.
+func (c *copier) step() error {
+	if err := c.out.Check(); err != nil {
+		return err
+	}
+	for {
+		if err := c.attach(); err != nil || c.cursor == nil {
+			return err
+		}
+		ended := c.ring.deleted()
+		if err := c.copy(); err != nil || !ended {
+			return err
+		}
+		if err := c.save(spool.Note{Source: c.note.Source, Ended: true}); err != nil {
+			return err
+		}
+		c.dropRing()
+	}
+}
+
+// attach gives the copier a cursor, unless there is no ring to read.
+func (c *copier) attach() error {
+	if c.cursor != nil {
+		return nil
+	}
+	if err := c.findRing(); err != nil {
+		return err
+	}
+	next, sameBoot := c.note, c.note.Boot == c.boot
+	if c.ring != nil && c.ring.name == next.Source && (next.Ended || !sameBoot) {
+		c.dropRing() // a power cut has left its file, and the place in it may not have been synced
+	}
+	if c.ring == nil || c.ring.name != next.Source {
+		// A power cut under a running logger takes only what was not yet synced.
+		if next.Absent || !next.Ended && sameBoot {
+			if err := c.lose(spool.LoggerAbsent); err != nil {
+				return err
+			}
+		}
+		next = spool.Note{Source: next.Source, Ended: true}
+		if c.ring != nil {
+			next = spool.Note{Source: c.ring.name}
+		}
+	}
+	next.Boot, next.Absent = c.boot, false
+	if next != c.note {
+		if err := c.save(next); err != nil {
+			return err
+		}
+	}
+	if c.ring != nil {
+		c.cursor = newCursor(c.ring, next.Place)
+	}
+	return nil
+}
+
+func (c *copier) lose(cause spool.Cause) error {
+	c.Logger.Warn("requests may be missing from the spool", "reason", cause.String())
+	return c.out.Lost(cause)
+}
+
+// copy appends the lines of the transactions that have ended.
+func (c *copier) copy() error {
+	for more := true; more; {
+		var chunk []byte
+		for more && len(chunk) < chunkSize {
+			_, records, err := c.cursor.next()
+			if err != nil {
+				return err
+			}
+			chunk, more = append(chunk, records...), records != nil
+		}
+		if c.cursor.lost {
+			if err := c.lose(spool.LoggerOverrun); err != nil {
+				return err
+			}
+		} else if len(chunk) == 0 && c.cursor.place-c.note.Place < c.ring.segmentSize {
+			return nil // an idle Varnish fills the ring too, but slowly
+		}
+		lines, err := c.format(chunk)
+		if err == nil {
+			err = c.out.Append(lines, c.cursor.place)
+		}
+		if err != nil {
+			return err
+		}
+		c.cursor.lost, c.note.Place = false, c.cursor.place
+	}
+	return nil
+}
+
+// format runs varnishncsa once for each chunk, as it flushes lines from a file only at the end.
+func (c *copier) format(chunk []byte) ([]byte, error) {
+	if len(chunk) == 0 {
+		return nil, nil
+	}
+	var complaint bytes.Buffer
+	// On a signal it would stop short, and yet exit with 0.
+	cmd := exec.Command("env", append([]string{"--block-signal", "varnishncsa", "-r", "-"}, c.Format...)...)
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(append([]byte(c.ring.fileStart), chunk...)), &complaint
+	lines, err := cmd.Output()
+	if err != nil {
+		return nil, fmt.Errorf("varnishncsa: %w: %s", err, bytes.TrimSpace(complaint.Bytes()))
+	}
+	return lines, nil
+}
+
+// StartNow has a spool's logger, which must not be running, start with the next request.
+func StartNow(config Config) error {
+	return offline(config, func(c *copier) error { return c.moveAfter(0) })
+}
+
+// StartAfter has it start after a request that another logger wrote at a given time. It changes
+// nothing if that request is older than all that Varnish's log has.
+func StartAfter(config Config, id uint64, written time.Time) error {
+	return offline(config, func(c *copier) error {
+		if err := c.findRing(); err != nil || c.ring == nil {
+			return err
+		}
+		if began, _ := c.ring.worker(); written.Before(began) { // each run uses the same ids
+			return nil
+		}
+		return c.moveAfter(id)
+	})
+}
+
+func offline(config Config, work func(*copier) error) (err error) {
+	c := &copier{Config: config, boot: bootID()}
+	c.out, err = spool.OpenLogger(c.Spool)
+	if err != nil {
+		return err
+	}
+	defer c.dropRing()
+	return errors.Join(work(c), c.out.Close())
+}
