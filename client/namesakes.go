@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -22,7 +21,7 @@ func ShipperOf(producer string) (name string, ok bool) {
 	return "", false
 }
 
-// Namesakes says who has used a shipper's name at a branch. A branch of an earlier build leaves it all empty.
+// Namesakes says who has used a shipper's name at a branch.
 type Namesakes struct {
 	// Producers are those called NAME.RANDOM of which the branch has more than a first batch.
 	Producers []string `json:"namesakes,omitempty"`
@@ -33,8 +32,8 @@ type Namesakes struct {
 	Senders []string `json:"senders,omitempty"`
 	// Counters are the branch's.
 	Counters []string `json:"counters,omitempty"`
-	// Room is how much any counter of any key could still gain. It is nil from a branch that does not know LackedKeysHeader.
-	Room *uint64 `json:"room,omitempty"`
+	// HourSeconds is the length of the fleet's hour.
+	HourSeconds int64 `json:"hour_seconds,omitempty"`
 }
 
 // NamesakesHeader has what Seen returned when a shipper last found that it may go on. If the namesakes' batches
@@ -55,8 +54,8 @@ func (n Namesakes) Seen(own string) string {
 // Namesakes asks a branch about a name. It makes one attempt.
 func (c *Client) Namesakes(ctx context.Context, name string) (found Namesakes, _ error) {
 	err := c.callBranch(ctx, http.MethodGet, "/v1/shippers/"+url.PathEscape(name), http.Header{}, nil, &found)
-	if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusNotFound {
-		return Namesakes{}, nil
+	if err == nil && len(found.Counters) == 0 {
+		err = errNotBranch
 	}
 	return found, err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/ship"
@@ -72,7 +73,7 @@ func scrapeEverything(t *testing.T) string {
 	dir, registry := t.TempDir(), prometheus.NewRegistry()
 	must(os.WriteFile(dir+"/access.log", nil, 0o600))
 	must(ship.Run(t.Context(), ship.Config{
-		Log: dir + "/access.log", Dir: dir, Name: "test", Rules: ship.Rules{Format: "nginx", Counters: []string{"requests"}}, Once: true,
+		Log: dir + "/access.log", Dir: dir, Name: "test", Rules: accesslog.Rules{Format: "nginx", Counters: []string{"requests"}}, Once: true,
 		Client: branch, Logger: slog.New(slog.DiscardHandler), Registerer: registry,
 	}))
 	families, err := registry.Gather()

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/display"
 	"github.com/fernway/treetop/internal/doctor"
 	"github.com/fernway/treetop/internal/ship"
@@ -111,7 +112,7 @@ func checkCommand(ctx context.Context, args []string, getenv func(string) string
 		defer branch.Close()
 		return doctor.Shipper(ctx, ship.Config{
 			Log: flags.Arg(0), Rotated: list("rotated"), Dir: text("data"), Name: cmp.Or(text("name"), filepath.Base(flags.Arg(0))), Client: branch,
-			Rules: ship.Rules{Format: text("format"), Pattern: text("pattern"), Counters: list("counters"), Host: text("host")},
+			Rules: accesslog.Rules{Format: text("format"), Pattern: text("pattern"), Counters: list("counters"), Host: text("host")},
 		}), nil
 	}
 	node := doctor.Node{Dir: text("data"), Identity: text("identity"), Listen: text("listen"), TLSCert: text("tls-cert"), Tokens: text("tokens")}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/ship"
@@ -22,36 +23,26 @@ var shipName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 func newShipCommand() *cobra.Command {
 	var (
-		config ship.Config
-		server serverFlags
-		listen httpapi.Config
+		config    ship.Config
+		server    serverFlags
+		listen    httpapi.Config
+		outboxMiB int64
 	)
 	cmd := &cobra.Command{
 		Use:   "ship LOG",
 		Short: "Follow a cache's access log and send its counts to a branch",
 		Long: `Follow a cache's access log and send its counts to a branch.
 
-Each line counts once, whichever of the two crashes, and through rotation. Rotated files are found
-beside LOG, as access.log.1, access.log-20270104.gz, access.1.log and the like, or by --rotated.
-A branch that was restored is sent what it lacks from them. The first run counts them all, unless
---from-end is given. A file that seems to have been edited is not read until you say what to do.
+Each line counts once, whichever of the two crashes. Batches wait in the outbox while the branch is
+down, and a branch that was restored is sent what it lacks from there. Where the shipper cannot
+prove that it has every line it reports a gap, and the answers that this could change are incomplete.
 
-An object's key is HOST/PATH?QUERY, with no scheme and no port, or /PATH?QUERY if the log has no
-host. Errors (status 400 and above), CONNECT and invalid requests are not counted. A line with no
-cache status counts as neither a hit nor a miss, and answers say so.
+LOG is a spool (NAME.spool), or a file that somebody else rotates. Renaming that under a running
+shipper is no gap. Truncating it is one, and so is rotating it while the shipper is stopped. The
+first run counts the rotated files too, unless --from-end is given. They are found beside LOG, as
+access.log.1, access.log-20270104.gz, access.1.log and the like, or by --rotated.
 
-Formats:
-  nginx    the combined format, with cache=$upstream_cache_status as the last field, and for the host
-           "$request_method $scheme://$host$request_uri $server_protocol" in place of "$request".
-  varnish  varnishncsa's format, ending in id=%{Varnish:vxid}x as_sent host="%{VSL:ReqHeader:Host}x" vsl_reclen=8192
-           %{Varnish:handling}x, from a varnishd that has -p vsl_reclen=8192
-  squid    Squid's native format, with 'strip_query_terms off'
-  json     an object on each line, with url (or request_uri, uri), host (or http_host), status,
-           method (or request_method), bytes (or body_bytes_sent, bytes_sent) and cache (or
-           upstream_cache_status, cache_status). With key in place of url, that is the key as it is.
-
-Counters: ` + strings.Join(ship.Measures, ", ") + `. Any other takes its
-increment from the JSON field, or the pattern's group, of its own name.`,
+` + accesslog.Help,
 		Example: `  treetop ship --data /var/lib/treetop-ship/nginx /var/log/nginx/access.log
   treetop ship --data outbox --rotated 'old/access.log*' /var/log/nginx/access.log
   treetop ship --data outbox --format squid --drop-query --counters requests,bytes_saved access.log
@@ -65,6 +56,10 @@ increment from the JSON field, or the pattern's group, of its own name.`,
 			if !shipName.MatchString(config.Name) {
 				return usagef("give a --name of 1 to 64 letters, digits, dots, dashes and underscores, in place of %q", config.Name)
 			}
+			if outboxMiB < 1 || outboxMiB > 1<<30 {
+				return usagef("--outbox-size is in MiB, and must be at least 1, not %d", outboxMiB)
+			}
+			config.OutboxBytes = outboxMiB << 20
 			config.Optional = !cmd.Flags().Changed("counters")
 			if err := config.Rules.Check(); err != nil {
 				return usageError{err}
@@ -88,9 +83,10 @@ increment from the JSON field, or the pattern's group, of its own name.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&config.Dir, "data", "", "the `DIR` for the record of what has been sent; one for each log (required)")
+	flags.StringVar(&config.Dir, "data", "", "the `DIR` of the outbox; one for each log (required)")
+	flags.Int64Var(&outboxMiB, "outbox-size", ship.DefaultOutboxBytes>>20, "the `MiB` of batches to keep for a branch that is down or is restored")
 	flags.StringVar(&config.Name, "name", "", "the `NAME` that tells this log from others at the branch (default: the file's name)")
-	flags.StringVar(&config.Rules.Format, "format", "nginx", "the log's `FORMAT`: "+strings.Join(ship.Formats, ", "))
+	flags.StringVar(&config.Rules.Format, "format", "auto", "the log's `FORMAT`: "+strings.Join(accesslog.Formats, ", "))
 	flags.StringVar(&config.Rules.Pattern, "pattern", "", "a `REGEXP` whose groups are named like the JSON fields (url or key, host, status, method, bytes, cache), in place of --format")
 	flags.StringSliceVar(&config.Rules.Counters, "counters", item.DefaultCounters(), "the `NAMES` of the fleet's counters to add to; of the default ones, those that the branch has")
 	// This counts an object once, whatever its query, so a branch has fewer keys. It is off because a query may name the object, and what is cut
@@ -99,14 +95,13 @@ increment from the JSON field, or the pattern's group, of its own name.`,
 	flags.BoolVar(&config.Rules.DropQuery, "drop-query", false, "cut each key at its first question mark")
 	flags.StringVar(&config.Rules.Host, "host", "", "the `HOST` of each URL that the log gives none for")
 	flags.StringSliceVar(&config.Rotated, "rotated", nil, "`GLOBS` that match every rotated file and no other log, relative to LOG's folder (default: the usual names beside it)")
-	flags.StringSliceVar(&config.SkipFiles, "skip-file", nil, "go on from the end of the doubtful files with these `IDS`")
-	flags.StringSliceVar(&config.CountFiles, "count-file", nil, "count the doubtful files with these `IDS` from their start")
-	// This lets a shipper start again after it has lost its --data, without counting lines twice. It is off because the lines that it skips are
-	// never counted. Give it once, when the shipper asks for it or old lines are not wanted. There is no gain to measure (journal 56 and bug-31).
-	flags.BoolVar(&config.FromEnd, "from-end", false, "skip what the files hold now, if --data is new or the branch has lines that it does not know of")
+	flags.StringVar(&config.MovedFrom, "moved-from", "", "the `LOG` that an earlier release followed with this --data, if LOG is now a spool")
+	// This saves a first run from reading old lines. It is off because the lines that it skips are never counted.
+	// Give it when they are not wanted. There is no gain to measure (journal 56).
+	flags.BoolVar(&config.FromEnd, "from-end", false, "skip what the files hold now, if --data is new and LOG is no spool")
 	// This lets a script load a finished log. It is off because a live log must be followed, and the branch does not notice if such a run never
 	// comes again. Give it for old logs. There is no gain to measure (journal bug-86).
-	flags.BoolVar(&config.Once, "once", false, "stop at the end of the log")
+	flags.BoolVar(&config.Once, "once", false, "stop at the end of the log, and fail if no line could be counted")
 	// Metrics show the shipper's lag and its bad lines. They are off because each log's shipper needs a port of its own. Turn them on wherever
 	// Prometheus can reach them. The gain was not measured; journal bug-16 has losses that answers do not show.
 	flags.StringVar(&listen.Addr, "listen", "", "serve /metrics at this `HOST:PORT`; off loopback it needs the next three")
@@ -117,7 +112,7 @@ increment from the JSON field, or the pattern's group, of its own name.`,
 	flags.Lookup("server").Usage = "the branch's `URL`"
 	cmd.MarkFlagsMutuallyExclusive("format", "pattern")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("data"), cmd.MarkFlagDirname("data"),
-		cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(ship.Formats, cobra.ShellCompDirectiveNoFileComp))))
+		cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(accesslog.Formats, cobra.ShellCompDirectiveNoFileComp))))
 	return cmd
 }
 

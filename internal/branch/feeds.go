@@ -287,7 +287,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	if err := query.Err(); err != nil {
 		return err
 	}
-	found := client.Namesakes{Senders: n.feeds.senders(name), Counters: n.config.Counters, Room: new(n.store.Room())}
+	found := client.Namesakes{Senders: n.feeds.senders(name), Counters: n.config.Counters, HourSeconds: int64(n.config.Hour / time.Second)}
 	snap := n.store.Pin()
 	defer snap.Close()
 	found.Batches = namesakes(name, maps.All(snap.Progress(0)))

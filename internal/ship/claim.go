@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -8,31 +9,30 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// claim shows the other shippers of this machine that this one reads the log under its name, and reports whether it must give way:
-// one that takes up the log anew to any other, and any to such a one.
-// The branch would tell them too, but only when both had counted some lines.
-//
-// The sign is a shared lock on a byte of the log's folder, and on the next too for one that is new. It needs no right to write there, and ends with the process.
-// Where it cannot be had, the shipper goes on without it.
-func (s *shipper) claim(anew bool) (taken bool) {
-	if s.claimed == nil {
-		s.claimed, _ = os.Open(filepath.Dir(s.Log))
+// A claim shows the other shippers of a machine that this one reads a log under a name. It is a
+// shared lock on a byte of the log's folder, so it needs no right to write there.
+type claim struct{ folder *os.File }
+
+// claimLog fails if another shipper has the claim. Where no lock can be had, it returns nil.
+func claimLog(log, name string) (*claim, error) {
+	folder, err := os.Open(filepath.Dir(log))
+	if err != nil {
+		return nil, nil
 	}
-	lock := unix.Flock_t{Type: unix.F_RDLCK, Start: int64(xxh3.HashString(s.Name+"/"+filepath.Base(s.Log)) >> 2), Len: 1}
-	rival := unix.Flock_t{Type: unix.F_WRLCK, Start: lock.Start + 1, Len: 1}
-	if anew {
-		lock.Len, rival.Start = 2, lock.Start
+	c, at := &claim{folder}, int64(xxh3.HashString(name+"/"+filepath.Base(log))>>2)
+	rival := unix.Flock_t{Type: unix.F_WRLCK, Start: at, Len: 1}
+	if unix.FcntlFlock(folder.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: at, Len: 1}) == nil &&
+		unix.FcntlFlock(folder.Fd(), unix.F_OFD_GETLK, &rival) == nil && rival.Type != unix.F_UNLCK {
+		c.release()
+		return nil, fmt.Errorf("another shipper is reading %s as %q, so its lines would count twice: stop that one first", log, name)
 	}
-	if s.claimed == nil || unix.FcntlFlock(s.claimed.Fd(), unix.F_OFD_SETLK, &lock) != nil {
-		return false
-	}
-	return unix.FcntlFlock(s.claimed.Fd(), unix.F_OFD_GETLK, &rival) == nil && rival.Type != unix.F_UNLCK
+	return c, nil
 }
 
-// unclaim unlocks first, since a child process that is being started shares the open folder for a moment.
-func (s *shipper) unclaim() {
-	if s.claimed != nil {
-		_ = unix.FcntlFlock(s.claimed.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK})
-		s.claimed.Close()
+// release unlocks first, since a child process that is being started shares the folder for a moment.
+func (c *claim) release() {
+	if c != nil {
+		_ = unix.FcntlFlock(c.folder.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK})
+		c.folder.Close()
 	}
 }

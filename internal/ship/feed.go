@@ -8,58 +8,72 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
-// A feed is what the shipper will next tell its branch of itself, so that headquarters can tell a shipper
-// that has stopped or is stuck from a shop that is closed. It reports from its own goroutine, since a poll can take hours.
+// A feed is what the shipper will next tell its branch of itself, so that headquarters can tell a
+// shipper that has stopped or is stuck from a shop that is closed.
 type feed struct {
+	urgent chan struct{}
+
 	mu       sync.Mutex
-	caughtUp bool // a poll has shipped everything since the last report
+	caughtUp bool // the branch has had every line at some time since the last report
+	told     bool // the last report said so, and nothing has failed since
 	problem  string
 }
 
-// note records how a poll ended, or a failure within one.
-func (f *feed) note(err error) {
+// catchUp notes that the branch has every line. Its windows wait for the first such report.
+func (f *feed) catchUp() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if err == nil {
-		f.caughtUp, f.problem = true, ""
-	} else {
-		f.problem = err.Error()
+	f.caughtUp, f.problem = true, ""
+	if !f.told {
+		nudge(f.urgent)
 	}
 }
 
-// report tells the branch once. It needs no retry: the next report is soon, and a branch that is down stops the batches too.
-func (s *shipper) report(ctx context.Context) error {
-	s.feed.mu.Lock()
-	caughtUp, problem := s.feed.caughtUp, s.feed.problem
-	s.feed.caughtUp = false
-	s.feed.mu.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, client.FeedEvery)
-	defer cancel()
-	return s.Client.ReportFeedAs(ctx, s.Name, s.outbox.Sender, caughtUp, problem)
+// hinder notes why the branch may lack some lines.
+func (f *feed) hinder(problem string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.caughtUp, f.told, f.problem = false, false, problem
 }
 
-// keepReporting reports until stop is called. If the shipper is stopping for an error, stop reports that too.
+// report tells the branch once. It needs no retry, since the next report is soon.
+func (s *shipper) report(ctx context.Context) {
+	f := &s.feed
+	f.mu.Lock()
+	caughtUp, problem := f.caughtUp, f.problem
+	f.caughtUp, f.told = false, caughtUp
+	f.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, client.FeedEvery)
+	defer cancel()
+	_, err := s.Client.ReportLogFeed(ctx, s.Name, s.outbox.current().Sender, caughtUp, problem)
+	if client.Permanent(err) {
+		s.warn("the branch refuses the shipper's reports, so headquarters will not notice if it stops", "error", err)
+	} else if err != nil {
+		f.hinder(problem)
+	}
+}
+
+// keepReporting reports until stop is called. If the shipper is stopping for an error, stop reports that.
 func (s *shipper) keepReporting(ctx context.Context) (stop func(error)) {
 	running, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
-		for warned := false; running.Err() == nil; {
-			if err := s.report(running); client.Permanent(err) && !warned {
-				warned = true
-				s.Logger.Warn("the branch refuses the shipper's reports, so headquarters will not notice if it stops", "error", err)
-			}
+		for {
 			select {
 			case <-time.After(client.FeedEvery):
+			case <-s.feed.urgent:
 			case <-running.Done():
+				return
 			}
+			s.report(running)
 		}
 	})
 	return func(why error) {
 		cancel()
 		group.Wait()
 		if why != nil {
-			s.feed.note(why)
-			_ = s.report(ctx)
+			s.feed.hinder(why.Error())
+			s.report(ctx)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/item"
@@ -196,7 +197,7 @@ func TestAShipperFollowsItsBranchsCounters(t *testing.T) {
 	}
 	restart(2)
 	config := ship.Config{
-		Log: log.Name(), Dir: r.path("ledger"), Name: "nginx", Rules: ship.Rules{Format: "nginx", Counters: item.DefaultCounters()}, Optional: true,
+		Log: log.Name(), Dir: r.path("ledger"), Name: "nginx", Rules: accesslog.Rules{Format: "nginx", Counters: item.DefaultCounters()}, Optional: true,
 		Client: must(client.New(client.Config{Servers: []string{a.url}}))(t), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	defer r.run(a.url, func(ctx context.Context) error { return ship.Run(ctx, config) }).stop()

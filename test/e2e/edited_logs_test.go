@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/ship"
 )
@@ -30,7 +31,7 @@ func shipAroundAnEdit(t *testing.T, truth string, edit func(log string) error) {
 	r := newRig(t, 1, "b1")
 	c, b := r.coordinator(0), r.branch("b1")
 	config := ship.Config{
-		Log: r.path("access.log"), Dir: r.path("ledger"), Name: "nginx", Rules: ship.Rules{Format: "nginx", Counters: item.DefaultCounters()},
+		Log: r.path("access.log"), Dir: r.path("ledger"), Name: "nginx", Rules: accesslog.Rules{Format: "nginx", Counters: item.DefaultCounters()},
 		Once: true, Client: b.api, Logger: r.logger("shipper"),
 	}
 	r.check(os.WriteFile(config.Log, editedLogLines("/a", 0, 100), 0o600))

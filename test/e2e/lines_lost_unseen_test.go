@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/ship"
 )
@@ -51,7 +52,7 @@ func (s *watchedShop) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func (s *watchedShop) shipper(once, fromEnd bool) ship.Config {
 	return ship.Config{
-		Log: s.log, Dir: s.path("ledger"), Name: "nginx", Rules: ship.Rules{Format: "nginx", Counters: item.DefaultCounters()}, Once: once, FromEnd: fromEnd,
+		Log: s.log, Dir: s.path("ledger"), Name: "nginx", Rules: accesslog.Rules{Format: "nginx", Counters: item.DefaultCounters()}, Once: once, FromEnd: fromEnd,
 		Client: must(client.New(client.Config{Servers: []string{s.b.url}, Transport: s}))(s), Logger: s.logger("shipper"),
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/item"
@@ -50,7 +51,7 @@ func (r *rig) shipTo(url string) *os.File {
 	log := must(os.Create(r.path("access.log")))(r)
 	r.Cleanup(func() { log.Close() })
 	config := ship.Config{
-		Log: log.Name(), Dir: r.path("ledger"), Name: "nginx", Rules: ship.Rules{Format: "nginx", Counters: item.DefaultCounters()}, Optional: true,
+		Log: log.Name(), Dir: r.path("ledger"), Name: "nginx", Rules: accesslog.Rules{Format: "nginx", Counters: item.DefaultCounters()}, Optional: true,
 		Client: must(client.New(client.Config{Servers: []string{url}}))(r), Logger: slog.New(slog.NewTextHandler(r.Output(), nil)),
 	}
 	r.run(url, func(ctx context.Context) error { return ship.Run(ctx, config) })
@@ -154,7 +155,7 @@ func TestHitsArePartlyCountedOnceALogLosesItsCacheStatus(t *testing.T) {
 			c := r.coordinator(0, func(config *coordinator.Config) { config.Counters = counters })
 			b := r.branch("b1", func(config *branch.Config) { config.Counters = counters })
 			config := ship.Config{
-				Log: r.path("access.log"), Dir: r.path("outbox"), Name: "nginx", Rules: ship.Rules{Format: "nginx", Counters: counters}, Once: true,
+				Log: r.path("access.log"), Dir: r.path("outbox"), Name: "nginx", Rules: accesslog.Rules{Format: "nginx", Counters: counters}, Once: true,
 				Client: b.api, Logger: r.logger("shipper"),
 			}
 			var log string
@@ -179,7 +180,7 @@ func TestAReplayWithMoreRoomDoesNotVouchForAnEarlierSnapshot(t *testing.T) {
 		log += fmt.Sprintf("::1 - - [%d] \"GET %s HTTP/1.1\" 200 10 HIT\n", len(log), url)
 		r.check(os.WriteFile(r.path("access.log"), []byte(log), 0o600))
 		r.check(ship.Run(t.Context(), ship.Config{
-			Log: r.path("access.log"), Dir: r.path("outbox"), Name: "nginx", Rules: ship.Rules{Format: "nginx", Counters: item.DefaultCounters()}, Once: true,
+			Log: r.path("access.log"), Dir: r.path("outbox"), Name: "nginx", Rules: accesslog.Rules{Format: "nginx", Counters: item.DefaultCounters()}, Once: true,
 			Client: b.api, Logger: r.logger("shipper"),
 		}))
 	}

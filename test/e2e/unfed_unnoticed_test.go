@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/ship"
@@ -25,7 +26,7 @@ func (n node) shipOneLineAs(name, folder, key string, fromEnd bool) (shipper nod
 	n.check(os.WriteFile(n.path(folder+"/access.log"), fmt.Appendf(nil, "::1 - - [1] \"GET %s HTTP/1.1\" 200 10 HIT\n", key), 0o600))
 	config := ship.Config{
 		Log: n.path(folder + "/access.log"), Dir: n.path(folder + "/ledger"), Name: name, FromEnd: fromEnd,
-		Rules:  ship.Rules{Format: "nginx", Counters: item.DefaultCounters()},
+		Rules:  accesslog.Rules{Format: "nginx", Counters: item.DefaultCounters()},
 		Client: must(client.New(client.Config{Servers: []string{n.url}}))(n), Logger: slog.New(slog.NewTextHandler(n.Output(), nil)),
 	}
 	failed = make(chan error, 1)

@@ -1,0 +1,128 @@
+package ship
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
+)
+
+const sampleBytes = 300
+
+// A Tally says what became of some lines.
+type Tally struct {
+	Counted, Ignored, Bad int
+	// FirstBad is the start of the first line that could not be counted, and WhyBad the cause.
+	FirstBad string
+	WhyBad   error
+	// Uncounted are the counters that some counted line says nothing of, and WhyUncounted a cause.
+	Uncounted    []string
+	WhyUncounted error
+	// Hostless means that the key of the last counted line is only a path.
+	Hostless bool
+}
+
+// A cutter turns lines into batches. It starts a new one wherever a window can start.
+type cutter struct {
+	Tally
+	counters []string
+	newBatch func() *client.Batch
+	// untimed makes batches as an outbox of version 4 did, which said nothing of their lines.
+	untimed bool
+	// lastLine is the Unix time of the last line that had one.
+	lastLine int64
+	// The bad lines are of requests that ended between these Unix times. 0 is unknown.
+	badSince, badUntil int64
+
+	sealed []storedBatch
+	open   storedBatch
+	lines  int            // in open
+	silent map[string]int // for each counter, the lines in open that say nothing of it
+}
+
+func (c *cutter) add(r accesslog.Record) {
+	at := unixOf(r)
+	c.lastLine = cmp.Or(at, c.lastLine)
+	if c.Bad > 0 && c.badUntil == 0 {
+		c.badUntil = at
+	}
+	switch r.Kind {
+	case accesslog.NoTraffic:
+		c.Ignored++
+	case accesslog.Unreadable:
+		c.reject(r, r.Cause)
+	default:
+		c.count(r, at)
+	}
+}
+
+func (c *cutter) count(r accesslog.Record, at int64) {
+	if c.open.Batch == nil {
+		c.open, c.lines, c.silent = storedBatch{c.newBatch(), label{Earliest: noLines}}, 0, map[string]int{}
+	}
+	var err error
+	if c.untimed {
+		err = c.open.Add(r.Key, r.Values...)
+	} else {
+		err = c.open.AddLine(r.Ended, r.Key, r.Values...)
+	}
+	if err != nil {
+		if c.lines > 0 && (errors.Is(err, client.ErrBatchFull) || errors.Is(err, client.ErrSumTooLarge)) {
+			c.seal()
+			c.count(r, at)
+		} else {
+			c.reject(r, err)
+		}
+		return
+	}
+	c.Counted, c.lines, c.Hostless = c.Counted+1, c.lines+1, strings.HasPrefix(r.Key, "/")
+	c.open.Earliest, c.open.Latest = min(c.open.Earliest, at), max(c.open.Latest, at)
+	if r.BytesServed && !c.untimed {
+		c.open.MarkBytesServed()
+	}
+	for _, counter := range r.Unknown {
+		c.silent[counter]++
+		if !slices.Contains(c.Uncounted, counter) {
+			c.Uncounted, c.WhyUncounted = append(c.Uncounted, counter), r.Cause
+		}
+	}
+}
+
+func (c *cutter) reject(r accesslog.Record, cause error) {
+	if c.Bad++; c.Bad == 1 {
+		c.FirstBad, c.WhyBad, c.badSince = string(r.Line[:min(len(r.Line), sampleBytes)]), cause, c.lastLine
+	}
+	c.badSince, c.badUntil = min(c.badSince, c.lastLine), max(c.badUntil, c.lastLine)
+	if r.Ended.IsZero() {
+		c.badUntil = 0 // until a later line bounds it
+	}
+}
+
+// seal finishes the open batch. It names only the counters that its lines say something of. If
+// only some lines do, the counter is marked as partial.
+func (c *cutter) seal() {
+	if c.lines == 0 {
+		return
+	}
+	var told []string
+	for _, counter := range c.counters {
+		if c.silent[counter] > 0 {
+			c.open.MarkPartial(counter)
+		}
+		if c.silent[counter] < c.lines {
+			told = append(told, counter)
+		}
+	}
+	c.open.AllowOverflow() // web clients choose the keys, and must not be able to hold up the log
+	// A batch needs a column, so one that tells nothing keeps its zeros.
+	if 0 < len(told) && len(told) < len(c.counters) {
+		c.open.Batch = c.open.Only(told...)
+	}
+	c.sealed, c.open, c.lines = append(c.sealed, c.open), storedBatch{}, 0
+}
+
+// unixOf returns the Unix time of a line, or 0.
+func unixOf(r accesslog.Record) int64 { return max(r.Ended.Unix(), 0) }

@@ -1,0 +1,275 @@
+package ship
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/internal/accesslog"
+)
+
+const (
+	// tailBytes is more than a web client can choose of a line, so it holds a time that the cache wrote.
+	tailBytes = 32 << 10
+	// quietFor is how long a file must not have grown before a guess that it is finished is acted on.
+	quietFor = time.Minute
+	// A follower keeps this many closed files open, in case of a second writer, and the marks of
+	// this many that it has let go.
+	keptOpen, keptMarks = 4, 16
+)
+
+// A mark is how far the follower has got in one file.
+type mark struct {
+	identity
+	version // as last seen
+	// Offset is where the unread text starts. Tail is the XXH3 of the TailBytes before it. While
+	// Offset is 0, they are the file's first bytes on disk instead.
+	Offset    int64  `json:"offset"`
+	Tail      uint64 `json:"tail,omitzero"`
+	TailBytes int64  `json:"tail_bytes,omitzero"`
+	// Live means that no later file has had the live name.
+	Live bool `json:"live,omitzero"`
+	// Closed means that it was read to its end after its writer had closed it.
+	Closed bool `json:"closed,omitzero"`
+	// Done means that the follower has let go of the file, and keeps the mark only to know its copies.
+	Done bool `json:"done,omitzero"`
+	// Fed means that it has had new lines of its own, so the cache has turned to it.
+	Fed bool `json:"fed,omitzero"`
+	contents
+}
+
+// A part is one file of a followed log. file is nil once the mark is Done.
+type part struct {
+	mark
+	*file
+	watch int32
+	grew  time.Time
+	// drained is the version at which the file had no more lines, and rested means that it has been
+	// read to its end in this pass.
+	drained version
+	rested  bool
+}
+
+// fits reports whether a file has the bytes that the mark ends with.
+func (m mark) fits(f *file) (bool, error) {
+	if m.Offset == 0 {
+		opening, err := readUpTo(f.disk, 0, m.TailBytes)
+		return m.ends(opening), err
+	}
+	tail, err := f.text(m.Offset-m.TailBytes, m.TailBytes)
+	if errors.As(err, new(undecodable)) {
+		err = nil
+	}
+	return m.ends(tail), err
+}
+
+// ends reports whether text starts with the mark's tail.
+func (m mark) ends(text []byte) bool {
+	return m.TailBytes == 0 || int64(len(text)) >= m.TailBytes && xxh3.Hash(text[:m.TailBytes]) == m.Tail
+}
+
+// moveTo sets the offset at which some text ends.
+func (m *mark) moveTo(offset int64, text []byte) {
+	tail := text[max(0, len(text)-tailBytes):]
+	m.Offset, m.Tail, m.TailBytes = offset, xxh3.Hash(tail), int64(len(tail))
+}
+
+// measure notices a file that has shrunk, or was written and is still empty.
+func (f *follower) measure(p *part) error {
+	if err := p.refresh(); err != nil {
+		return err
+	}
+	if p.now.Size < p.Size || p.now.Size == 0 && p.now.Modified != p.Modified {
+		f.rewritten(p)
+	}
+	if p.file == nil {
+		return nil
+	} else if p.now.Size != p.Size {
+		p.grew = time.Now()
+	}
+	if p.version = p.now.version; p.TailBytes > 0 || p.Size == 0 {
+		return nil
+	}
+	opening, err := readUpTo(p.disk, 0, min(p.Size, tailBytes))
+	if err == nil {
+		p.moveTo(0, opening)
+		err = p.sync()
+	}
+	return err
+}
+
+// rewritten deals with a file that no longer has what it had. That loses nothing only if it was closed.
+func (f *follower) rewritten(p *part) {
+	if p.Closed {
+		f.release(p)
+		return
+	}
+	f.report("the log was truncated or rewritten, as by copytruncate")
+	was := p.mark
+	was.Done, was.Live, was.identity = true, false, identity{}
+	f.parts = slices.Insert(f.parts, slices.Index(f.parts, p), &part{mark: was})
+	p.mark = mark{identity: p.identity, version: p.now.version, Live: p.Live, contents: contents{Origin: byReplacing}}
+	p.stream, p.drained = nil, version{}
+}
+
+func (f *follower) release(p *part) {
+	f.watcher.forgetFile(p.watch)
+	p.disk.Close()
+	p.version, p.file, p.Done = p.now.version, nil, true
+}
+
+// isClosed reports whether the cache has stopped writing to a file. Where the kernel will not say,
+// it has if it was seen to close the file, or has turned to a later one.
+func (f *follower) isClosed(p *part, later []*part) bool {
+	if p.Live {
+		return false
+	} else if p.Closed && p.drained == p.now.version {
+		return true
+	} else if has, known := f.hasWriter(p.file); known {
+		return !has
+	}
+	return p.Closed || p.encoded && f.HadLive || f.watcher.closed[p.watch] || slices.ContainsFunc(later, func(q *part) bool { return q.Fed })
+}
+
+// readPart returns the next lines of a file, and whether it may have more already.
+func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ error) {
+	if p.rested {
+		return nil, false, nil
+	}
+	closed := f.isClosed(p, later) // first, so that the size is final
+	if err := f.measure(p); err != nil || p.file == nil || p.drained == p.version && closed == p.Closed {
+		return nil, false, err
+	}
+	known := min(p.TailBytes, p.Offset)
+	text, err := p.text(p.Offset-known, known+chunkBytes)
+	broken, isBroken := errors.AsType[undecodable](err)
+	fits := p.ends(text)
+	if isBroken {
+		err = nil
+	}
+	if err == nil && p.Offset == 0 {
+		fits, err = p.fits(p.file)
+	}
+	if err != nil {
+		return nil, false, err
+	} else if !fits {
+		f.rewritten(p)
+		return nil, true, nil
+	}
+
+	body := text[known:]
+	more = len(body) == chunkBytes
+	lines = body[:bytes.LastIndexByte(body, '\n')+1]
+	switch {
+	case more && len(lines) == 0 && bytes.IndexByte(body, 0) >= 0:
+		lines = body[:bytes.LastIndexByte(body, 0)+1] // the hole that a truncation leaves if the writer does not append
+	case more && len(lines) == 0:
+		f.report("the log has a line of over 1 MiB")
+		p.moveTo(p.Offset+chunkBytes, text)
+		return nil, true, p.sync()
+	case !more && !isBroken && len(lines) < len(body) && (closed || f.once && f.endsWhole(p, text)):
+		lines = body
+	}
+	if len(lines) > 0 {
+		if p.Origin != "" {
+			if moved, err := f.place(p, lines); moved || err != nil {
+				return nil, err == nil, err
+			}
+		}
+		// Lines that a power cut could still take from the log must not be in the outbox.
+		if err := p.sync(); err != nil {
+			return nil, false, err
+		}
+		p.moveTo(p.Offset+int64(len(lines)), text[:known+int64(len(lines))])
+		lines = f.newLines(p, text[:known], lines)
+	}
+	if !more {
+		f.reachEnd(p, closed, broken.error)
+	}
+	return lines, more, nil
+}
+
+// newLines returns those of some lines that have not been counted. They follow the text before.
+func (f *follower) newLines(p *part, before, lines []byte) []byte {
+	p.Last = max(p.Last, lastTime(f.scout, lines))
+	if n := len(before); n > 0 && before[n-1] != '\n' && before[n-1] != 0 {
+		var rest []byte
+		if rest, lines, _ = bytes.Cut(lines, []byte{'\n'}); len(bytes.TrimSpace(rest)) > 0 {
+			f.report("a line was read before its end had been written")
+		}
+	}
+	if p.Skip != 0 {
+		lines = linesAfter(f.scout, lines, p.Skip)
+	}
+	if len(lines) > 0 {
+		if p.Skip, p.Fed = 0, true; f.Astray && (p.Live || !f.HadLive) {
+			f.Astray = false
+			f.report(wasAstray)
+		}
+	}
+	return lines
+}
+
+// reachEnd notes that a file has no more lines for now. broken says why its text ends early.
+func (f *follower) reachEnd(p *part, closed bool, broken error) {
+	// A compressed file that is being written ends early too.
+	if broken != nil && !f.once && (p.Live || time.Since(time.Unix(0, p.Modified)).Abs() < quietFor) && errors.Is(broken, io.ErrUnexpectedEOF) || p.isBehind() {
+		return
+	} else if broken != nil {
+		f.report(fmt.Sprintf("%s cannot be read to its end: %v", filepath.Base(p.disk.Name()), broken))
+	}
+	if p.drained, p.Closed = p.version, closed; p.Skip == skipAll {
+		p.Skip = 0
+	}
+}
+
+// endsWhole reports whether a last line with no newline is finished: nobody is known to be
+// writing it, and it says as much as the line before.
+func (f *follower) endsWhole(p *part, text []byte) bool {
+	var kind accesslog.Kind
+	var unknown, unknownBefore int
+	for r := range f.scout.Records(lastLines(text)) {
+		if kind = r.Kind; kind == accesslog.Traffic {
+			unknown, unknownBefore = len(r.Unknown), unknown
+		}
+	}
+	if has, _ := f.hasWriter(p.file); has {
+		return false
+	}
+	whole := kind == accesslog.Traffic && unknown <= unknownBefore || time.Since(time.Unix(0, p.Modified)) >= quietFor
+	if !whole {
+		f.logger.Warn("the last line is unfinished, and is left until it has its newline", "file", p.disk.Name())
+	}
+	return whole
+}
+
+// tidy lets go of the closed files that can get no more lines, and forgets the oldest marks.
+func (f *follower) tidy() {
+	var open, done int
+	for i, p := range slices.Backward(slices.Clone(f.parts)) {
+		if p.rested = false; p.file != nil && p.Closed {
+			var isCertain bool
+			if p.now.deleted {
+				_, isCertain = f.hasWriter(p.file)
+			}
+			if open++; p.encoded || open > keptOpen || p.now.deleted && (isCertain || time.Since(p.grew) >= quietFor) {
+				open--
+				f.release(p)
+			}
+		}
+		if !p.Done || f.Search != "" {
+			continue
+		}
+		if p.Head == 0 && p.identity == (identity{}) {
+			f.parts = slices.Delete(f.parts, i, i+1)
+		} else if done++; done > keptMarks {
+			f.parts, f.Forgotten = slices.Delete(f.parts, i, i+1), max(f.Forgotten, min(p.Modified, time.Now().UnixNano()))
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package ship
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/internal/accesslog"
+)
+
+// A file that is new to the follower may be a copy of lines that it has counted: one that was
+// compressed, copied or edited. To place it is to find where its new lines start. That is after the
+// offset of a mark whose last bytes it has, or failing that after the last time of a mark whose
+// lines it seems to repeat. The second is a guess, and so a gap.
+
+// An origin says how a file came to the follower, and so how readily it is taken for a copy.
+type origin string
+
+const (
+	atFirstRun origin = "first run"
+	// byRenaming took the live name from a file that was kept, and byReplacing from one that was
+	// deleted or emptied.
+	byRenaming  origin = "renaming"
+	byReplacing origin = "replacing"
+	afterGap    origin = "gap"
+)
+
+// contents is what a mark knows of its file's lines.
+type contents struct {
+	// Origin is "" once the file has been placed, which needs its first request.
+	Origin origin `json:"origin,omitzero"`
+	// Head is the XXH3 of that line. First is its Unix time, and Last the latest since; or 0.
+	Head  uint64 `json:"head,omitzero"`
+	First int64  `json:"first,omitzero"`
+	Last  int64  `json:"last,omitzero"`
+	// Skip, if not 0, passes over the lines before the first that is later than this Unix time.
+	Skip int64 `json:"skip,omitzero"`
+}
+
+const (
+	// skipAll is the Skip that lasts until the file's present end.
+	skipAll = math.MaxInt64
+	// disorder is the seconds by which a cache's lines may be out of order around a rotation.
+	disorder = 60
+)
+
+func unplaced(o origin) mark { return mark{contents: contents{Origin: o}} }
+
+// seemsToRepeat reports whether a new file, of which only the first request is known, seems to
+// start within an earlier one. A busy cache can write the same line twice, but only within a second.
+func (p *part) seemsToRepeat(earlier *part) bool {
+	sameLine, sameTime := p.Head == earlier.Head, p.First == earlier.First && earlier.First != 0 && earlier.Last > earlier.First+1
+	within := func(slack int64) bool {
+		return earlier.First != 0 && earlier.First <= p.First && p.First < earlier.Last-slack
+	}
+	switch p.Origin {
+	case atFirstRun:
+		return sameLine && sameTime
+	case byRenaming:
+		return sameTime
+	case byReplacing:
+		return sameLine && earlier.Done || within(0)
+	}
+	return sameLine && (earlier.Done || earlier.now.deleted) || sameTime || within(disorder)
+}
+
+// place places a file if its next lines have a request, and reports whether it must then be read anew.
+func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
+	if p.Head, p.First = firstRequest(f.scout, lines); p.Head == 0 {
+		return false, nil
+	}
+	repeated := slices.DeleteFunc(slices.Clone(f.parts), func(q *part) bool { return q == p || q.Origin != "" || !p.seemsToRepeat(q) })
+	slices.SortStableFunc(repeated, func(a, b *part) int { return cmp.Compare(b.Offset, a.Offset) })
+	for _, q := range repeated {
+		if fits, err := q.fits(p.file); err != nil {
+			return false, err
+		} else if fits {
+			f.succeed(q, p)
+			return true, nil
+		}
+	}
+	for _, q := range repeated {
+		p.Skip = max(p.Skip, cmp.Or(q.Last, skipAll))
+		f.report(repeatsLines)
+	}
+	p.Origin = ""
+	return false, nil
+}
+
+const repeatsLines = "a log file repeats lines that were counted, as after an edit"
+
+// succeed goes on in a copy from where the original was read to. Only one of the two stays open,
+// unless the cache may write to both.
+func (f *follower) succeed(original, copied *part) {
+	if copied.Origin == byRenaming || copied.Origin == byReplacing {
+		f.report(repeatsLines)
+	}
+	copied.Offset, copied.Tail, copied.TailBytes, copied.contents = original.Offset, original.Tail, original.TailBytes, original.contents
+	switch {
+	case original.Done:
+		f.parts = slices.DeleteFunc(f.parts, func(p *part) bool { return p == original })
+		f.Astray = f.Astray && (copied.Live || original.Closed) // rotation took the lost file, and will have told the cache
+	case original.Closed:
+		f.release(original)
+	case !copied.Live:
+		f.release(copied)
+	}
+}
+
+// isBeingMade reports whether a compressed file is of a plain one that is still there, which alone is whole.
+func isBeingMade(packed *file, files []listed) bool {
+	name := compressedName.FindStringSubmatch(packed.disk.Name())
+	if name == nil || !slices.ContainsFunc(files, func(l listed) bool { return l.path == name[1] }) {
+		return false
+	}
+	plain, err := openFile(name[1])
+	if err != nil {
+		return true // it has just been finished, and the search has either opened the plain one or failed
+	}
+	defer plain.disk.Close()
+	whole, _ := plain.text(0, tailBytes)
+	begun, _ := packed.text(0, tailBytes)
+	return bytes.HasPrefix(whole, begun)
+}
+
+// skipToEnd places a file after its last whole line.
+func (f *follower) skipToEnd(p *part) error {
+	if p.encoded && !p.Live {
+		f.release(p)
+		return nil
+	}
+	opening, err := p.text(0, chunkBytes)
+	if p.Head, p.First = firstRequest(f.scout, opening); p.Head != 0 {
+		p.Origin = ""
+	}
+	if p.encoded {
+		p.Skip = skipAll
+		return nil
+	} else if err != nil {
+		return err
+	}
+	from := max(0, p.Size-chunkBytes)
+	text, err := p.text(from, chunkBytes)
+	text = text[:bytes.LastIndexByte(text, '\n')+1]
+	p.moveTo(from+int64(len(text)), text)
+	p.Last, p.Fed = lastTime(f.scout, text), len(text) > 0
+	return cmp.Or(err, p.sync())
+}
+
+// firstRequest returns the XXH3 and the Unix time of the first line that may be a request, or zeros.
+func firstRequest(p *accesslog.Parser, lines []byte) (sum uint64, at int64) {
+	for r := range p.Records(lines) {
+		if r.Kind != accesslog.NoTraffic {
+			return xxh3.Hash(r.Line), unixOf(r)
+		}
+	}
+	return 0, 0
+}
+
+// lastLines returns the last few lines.
+func lastLines(text []byte) []byte {
+	start := len(text)
+	for range 4 {
+		start = bytes.LastIndexByte(text[:max(start-1, 0)], '\n') + 1
+	}
+	return text[start:]
+}
+
+// lastTime returns the latest Unix time of the last few lines, or 0.
+func lastTime(p *accesslog.Parser, lines []byte) (at int64) {
+	for r := range p.Records(lastLines(lines)) {
+		at = max(at, unixOf(r))
+	}
+	return at
+}
+
+// linesAfter returns the lines from the first that is later than a Unix time.
+func linesAfter(p *accesslog.Parser, lines []byte, at int64) []byte {
+	start := 0
+	for r := range p.Records(lines) {
+		if unixOf(r) > at {
+			return lines[start:]
+		}
+		start = r.End
+	}
+	return nil
+}

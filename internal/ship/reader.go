@@ -1,0 +1,310 @@
+package ship
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/spool"
+)
+
+const (
+	// chunkBytes bounds the lines of one commit, and so a line.
+	chunkBytes = 1 << 20
+	// lookEvery is how often a reader that waits opens the files that have become live.
+	lookEvery = 50 * time.Millisecond
+)
+
+// A gap says that lines may be missing that were logged from a time until now. The zero time is unknown.
+type gap struct {
+	since  time.Time
+	reason string
+}
+
+// A chunk is what one reading of the log has found.
+type chunk struct {
+	lines []byte
+	gaps  []gap
+	// more means that the log may have further lines already.
+	more bool
+	// stalled, if not nil, says why the cache's new lines may not be reaching the shipper.
+	stalled error
+}
+
+// A reader moves lines from the log into the outbox. It never calls the branch.
+type reader struct {
+	*shipper
+	// reachedEnd is when the last reading began that got all the cache's lines, or nil.
+	reachedEnd atomic.Pointer[time.Time]
+
+	mu       sync.Mutex
+	parser   *accesslog.Parser // nil until the log is open
+	follower *follower
+	spool    *spool.Spool
+	// at is where the lines of the committed batches and of those that are pending end.
+	at      position
+	pending []storedBatch
+	total   Tally
+	// badInARow counts the bad lines since the last good one.
+	badInARow int
+}
+
+// After mostBadInARow bad lines with none counted between, the shipper no longer reports that it has caught up.
+const mostBadInARow = 100
+
+func newReader(s *shipper) *reader { return &reader{shipper: s, at: s.outbox.current().Position} }
+
+func (r *reader) close() {
+	if r.follower != nil {
+		r.follower.close()
+	}
+	if r.spool != nil {
+		r.spool.Close()
+	}
+}
+
+// run reads until ctx ends, and once more, so that a restart has the least to prove.
+func (r *reader) run(ctx context.Context) error {
+	for {
+		stopping := ctx.Err() != nil
+		if err := r.catchUp(ctx); isFinal(err) || stopping {
+			return err
+		} else if err != nil && ctx.Err() == nil {
+			r.failed(err)
+		}
+		r.wait(ctx, pollEvery)
+	}
+}
+
+// once reads to the end of the log, and fails if it could count nothing.
+func (r *reader) once(ctx context.Context) error {
+	isFirst := r.outbox.current().Latest == 0
+	err := r.catchUp(ctx)
+	for ; errors.Is(err, errFull) && ctx.Err() == nil; err = r.catchUp(ctx) {
+		r.wait(ctx, lookEvery)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch t := r.total; {
+	case err != nil || t.Counted > 0:
+		return err
+	case t.Bad > 0:
+		// The gaps are sent, but the lines stay unread, for a run with better settings.
+		return errors.Join(fmt.Errorf("no line of %s could be counted: %w", r.Log, t.WhyBad), r.outbox.commit(nil, r.pending...))
+	case t.Ignored > 0 && isFirst:
+		return errors.Join(fmt.Errorf("no line of %s could be counted: none is of a request that was served", r.Log), r.outbox.commit(nil, r.pending...))
+	}
+	return r.commit()
+}
+
+// wait lets time pass, during which no live file goes unseen.
+func (r *reader) wait(ctx context.Context, d time.Duration) {
+	for end := time.Now().Add(d); ctx.Err() == nil && time.Now().Before(end); {
+		pause := time.Until(end)
+		r.mu.Lock()
+		if r.follower != nil {
+			_ = r.follower.look() // the next reading looks again, and reports what fails
+			pause = min(pause, lookEvery)
+		}
+		r.mu.Unlock()
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// catchUp commits all that the log holds now. After an error it may be called again.
+func (r *reader) catchUp(ctx context.Context) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reachedEnd.Store(nil)
+	for {
+		began := time.Now()
+		c, err := r.step()
+		switch {
+		case err != nil:
+			return err
+		case c.more && ctx.Err() != nil:
+			return ctx.Err()
+		case c.more:
+			continue
+		case r.badInARow >= mostBadInARow:
+			r.feed.hinder(fmt.Sprintf("its last %d lines could not be understood: %v", r.badInARow, r.total.WhyBad))
+		case c.stalled != nil:
+			r.feed.hinder(c.stalled.Error())
+		default:
+			r.reachedEnd.Store(&began)
+			nudge(r.outbox.added)
+		}
+		return nil
+	}
+}
+
+// step reads and commits one chunk. It reads nothing until the one before is committed.
+func (r *reader) step() (c chunk, err error) {
+	// With Once, nothing is committed until some line has counted.
+	holdsBack := func() bool { return r.Once && r.total.Counted == 0 && r.total.Bad+r.total.Ignored > 0 }
+	if err = r.outbox.makeRoom(); err == nil && !holdsBack() {
+		err = r.commit()
+	}
+	if err == nil && r.parser == nil {
+		err = r.open()
+	}
+	if err != nil {
+		return c, err
+	}
+	if r.follower != nil {
+		c, err = r.follow()
+	} else {
+		c, err = r.readSpool()
+	}
+	if !holdsBack() {
+		err = cmp.Or(r.commit(), err)
+	}
+	return c, err
+}
+
+func (r *reader) commit() error {
+	if len(r.pending) == 0 && reflect.DeepEqual(r.at, r.outbox.current().Position) {
+		return nil
+	}
+	if err := r.outbox.commit(&r.at, r.pending...); err != nil {
+		return err
+	}
+	if r.pending = nil; r.spool != nil {
+		return r.spool.Free(r.at.Spool)
+	}
+	return nil
+}
+
+// open opens the spool or the followed log. A followed log is finished before the spool that takes over from it.
+func (r *reader) open() (err error) {
+	rules := r.Rules
+	switch known := r.at.Followed; {
+	case !spool.Is(r.Log):
+		leavesSpool := r.at.Spool != spool.Position{}
+		if r.follower, err = newFollower(r.Config, known, r.FromEnd || leavesSpool); err == nil && leavesSpool {
+			r.at.Spool = spool.Position{}
+			r.follower.gaps = append(r.follower.gaps, gap{timeOf(r.at.LastLine), "the shipper has left its spool for another log"})
+		}
+	case known != nil:
+		r.follower, err = newMovedFollower(r.Config, known)
+		rules = known.Rules
+	default:
+		r.spool, err = spool.Open(r.Log)
+	}
+	if err != nil {
+		return err
+	}
+	if r.parser, err = accesslog.NewParser(rules); err == nil {
+		r.parser.Layout = r.at.Layout
+	}
+	return err
+}
+
+func (r *reader) follow() (chunk, error) {
+	f := r.follower
+	c, err := f.read()
+	r.at.Followed = f.position()
+	r.cut(c, f.Rules.Counters)
+	if err == nil && !c.more && spool.Is(r.Log) {
+		if f.live() == nil {
+			r.at.Skip = r.at.LastLine // the cache may have written to both
+		}
+		f.close()
+		r.follower, r.parser, r.at.Followed, r.at.Layout, c.more = nil, nil, nil, 0, true
+		r.Logger.Info("finished the log that the spool takes over from", "log", f.Log)
+	}
+	return c, err
+}
+
+func (r *reader) readSpool() (chunk, error) {
+	read, err := r.spool.Read(r.at.Spool, chunkBytes)
+	if err != nil {
+		return chunk{}, err
+	}
+	c := chunk{lines: read.Lines, more: read.Unread > 0}
+	for _, b := range read.Breaks {
+		c.gaps = append(c.gaps, gap{b.Since, b.Reason})
+	}
+	if read.Stalled != "" {
+		c.stalled = errors.New(read.Stalled)
+	}
+	if r.at.Skip != 0 {
+		if c.lines = linesAfter(r.parser, c.lines, r.at.Skip); len(c.lines) > 0 {
+			r.at.Skip = 0
+		}
+	}
+	r.at.Spool = read.Next
+	r.cut(c, r.Rules.Counters)
+	return c, nil
+}
+
+// cut makes a chunk's batches pending. Gaps go first, so that no answer has what follows one without it.
+func (r *reader) cut(c chunk, counters []string) {
+	hour := time.Duration(r.outbox.current().HourSeconds) * time.Second
+	lines := cutter{counters: counters, lastLine: r.at.LastLine, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...) }}
+	for record := range r.parser.Records(c.lines) {
+		// A line of the spool that was never whole was never promised.
+		if r.spool == nil || !errors.Is(record.Cause, accesslog.ErrTorn) {
+			lines.add(record)
+		}
+	}
+	lines.seal()
+
+	gaps := lines.newBatch()
+	for _, g := range c.gaps {
+		// A cache may hold lines back, so the missing requests can be as old as the last line read.
+		if last := timeOf(r.at.LastLine); !last.IsZero() && last.Before(g.since) {
+			g.since = last
+		}
+		gaps.AddGap(g.since, time.Now(), g.reason)
+		r.gapsFound.Inc()
+		r.Logger.Warn("lines may be missing, so the answers that they could change are incomplete", "why", g.reason, "since", g.since)
+	}
+	if lines.Bad > 0 {
+		gaps.AddGap(timeOf(lines.badSince), timeOf(cmp.Or(lines.badUntil, time.Now().Unix())), "lines could not be understood: "+lines.WhyBad.Error())
+		r.gapsFound.Inc()
+	}
+	if gaps.HasGap() {
+		r.pending = append(r.pending, storedBatch{gaps, label{Earliest: noLines}})
+	}
+	r.pending, r.at.LastLine, r.at.Layout = append(r.pending, lines.sealed...), lines.lastLine, r.parser.Layout
+	r.note(lines.Tally)
+}
+
+// note counts a chunk's lines, and logs what an operator should know of them.
+func (r *reader) note(t Tally) {
+	r.lines.Add(float64(t.Counted))
+	r.badLines.Add(float64(t.Bad))
+	r.ignoredLines.Add(float64(t.Ignored))
+	r.total.Counted, r.total.Ignored, r.total.Bad = r.total.Counted+t.Counted, r.total.Ignored+t.Ignored, r.total.Bad+t.Bad
+	if r.badInARow += t.Bad; t.Counted > 0 {
+		r.badInARow = 0
+	}
+	if t.Bad > 0 {
+		r.total.WhyBad = t.WhyBad
+		r.warn("skipped lines that could not be understood", "bad_lines", r.total.Bad, "good_lines", r.total.Counted, "why", t.WhyBad, "sample", t.FirstBad)
+	}
+	if len(t.Uncounted) > len(r.total.Uncounted) {
+		r.total.Uncounted = t.Uncounted
+		r.Logger.Warn("some lines say nothing of these counters, so answers will say that they are not counted; see 'treetop ship --help'",
+			"counters", t.Uncounted, "why", t.WhyUncounted)
+	}
+}
+
+// timeOf returns the zero time for 0.
+func timeOf(unix int64) time.Time {
+	if unix == 0 {
+		return time.Time{}
+	}
+	return time.Unix(unix, 0)
+}

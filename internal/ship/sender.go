@@ -1,0 +1,203 @@
+package ship
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+const (
+	// An idle shipper still calls this often, or it would never learn that the branch was restored.
+	heartbeatEvery = 5 * time.Second
+	retryEvery     = 500 * time.Millisecond
+)
+
+// A sender delivers the outbox's batches to the branch, in order. It never parses a line.
+type sender struct {
+	*shipper
+	// branch is what the branch said when it was last found to have no batch that the outbox does
+	// not know of, at the time checked.
+	branch  client.Namesakes
+	checked time.Time
+	epoch   string // of the last receipt
+	// settled means that the branch has been heard to hold the batch Offered, and nothing has failed since.
+	settled   bool
+	delivered time.Time
+	// idle is the index of an empty batch of this process, which is cheap to repeat.
+	idle uint64
+	// refusedOnce is the number of the last batch that the branch refused whole.
+	refusedOnce uint64
+}
+
+// run sends until ctx ends, or until all is sent that was committed before read was closed.
+func (s *sender) run(ctx context.Context, read <-chan struct{}) error {
+	for finished := false; ; {
+		reachedEnd := s.reader.reachedEnd.Load()
+		err := s.flush(ctx)
+		added, pause := s.outbox.added, pollEvery
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case isFinal(err), err == nil && finished:
+			return err
+		case err != nil:
+			s.failed(err)
+			added, pause = nil, retryEvery
+		case reachedEnd != nil && time.Since(*reachedEnd) < heartbeatEvery:
+			s.feed.catchUp()
+		}
+		select {
+		case <-added:
+		case <-read:
+			finished, read = true, nil
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// flush returns once the branch holds every batch. After an error it may be called again.
+func (s *sender) flush(ctx context.Context) error {
+	for {
+		st := s.outbox.current()
+		if s.settled && st.Offered == st.Last && time.Since(s.delivered) < heartbeatEvery {
+			s.acknowledged.Set(float64(s.delivered.UnixMilli()) / 1000)
+			return nil
+		}
+		if err := s.sendNext(ctx); err != nil {
+			s.settled, s.checked, s.delivered = false, time.Time{}, time.Time{}
+			return err
+		}
+	}
+}
+
+// sendNext delivers the oldest batch that the branch is not known to hold, or else an empty one.
+func (s *sender) sendNext(ctx context.Context) error {
+	// A branch that lacks some counters may have gained them by a restart since the last batch.
+	if time.Since(s.checked) >= heartbeatEvery || len(lacking(s.branch.Counters, s.Rules.Counters)) > 0 {
+		if err := s.check(ctx); err != nil {
+			return err
+		}
+	}
+	st := s.outbox.current()
+	if !s.settled {
+		// A batch that the branch has needs no repeating. One that is gone is asked for by the next.
+		if _, err := s.batch(st, st.Offered-st.Base); s.branch.Batches[st.Producer] != st.Offered-st.Base && !errors.Is(err, client.ErrGone) {
+			return s.deliver(ctx, false)
+		}
+	} else if st.Offered == st.Last && st.Offered == s.idle {
+		return s.deliver(ctx, false)
+	}
+	if st.Offered == st.Last {
+		if err := s.outbox.commit(nil, storedBatch{client.NewLogBatch(0, s.Rules.Counters...), label{Earliest: noLines}}); err != nil {
+			return s.deliver(ctx, false) // a full disk must not keep a restored branch from being mended
+		}
+	}
+	err := s.outbox.update(func(next *sending) {
+		next.Offered++
+		if n := len(next.Counters); n == 0 || !slices.Equal(next.Counters[n-1].Names, s.branch.Counters) {
+			next.Counters = append(slices.Clip(next.Counters), countersFrom{next.Offered, s.branch.Counters})
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return s.deliver(ctx, true)
+}
+
+// ask returns what the branch has under the shipper's name, unless it does not suit the settings.
+func (s *sender) ask(ctx context.Context) (client.Namesakes, error) {
+	branch, err := s.Client.Namesakes(ctx, s.Name)
+	if err != nil {
+		return branch, err
+	}
+	if unknown := lacking(branch.Counters, s.Rules.Counters); len(unknown) == len(s.Rules.Counters) || len(unknown) > 0 && !s.Optional {
+		return branch, refusal{fmt.Errorf("the branch has no counter %q: give --counters from among %s", unknown[0], strings.Join(branch.Counters, ", "))}
+	}
+	if branch.HourSeconds != s.outbox.current().HourSeconds {
+		err = s.outbox.update(func(next *sending) { next.HourSeconds = branch.HourSeconds })
+	}
+	return branch, err
+}
+
+func lacking(have, wanted []string) []string {
+	return slices.DeleteFunc(slices.Clone(wanted), func(counter string) bool { return slices.Contains(have, counter) })
+}
+
+// batch returns one of the producer's batches as it is sent: with the counters that the branch had
+// at first, less those that it has dropped since.
+func (s *sender) batch(st state, number uint64) (storedBatch, error) {
+	if number == 1 {
+		return storedBatch{Batch: st.firstBatch(s.branch.Counters[0])}, nil
+	}
+	b, err := s.outbox.get(st.Base + number)
+	if err != nil {
+		return b, err
+	}
+	counters := s.branch.Counters
+	for _, then := range slices.Backward(st.Counters) {
+		if then.Index <= st.Base+number {
+			counters = lacking(lacking(counters, then.Names), then.Names)
+			break
+		}
+	}
+	b.Batch = b.Only(counters...)
+	return b, nil
+}
+
+// deliver sends the batch Offered, after any others that the branch turns out to lack.
+func (s *sender) deliver(ctx context.Context, isNew bool) error {
+	st := s.outbox.current()
+	number := st.Offered - st.Base
+	newest, err := s.batch(st, number)
+	if err != nil {
+		return err
+	}
+	// After a failure the branch may have another disk, so the next attempt begins with a check.
+	attempt, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	r := replay{sender: s, state: st, numbers: map[*client.Batch]uint64{newest.Batch: number}}
+	receipt, err := s.Client.Deliver(attempt, client.Delivery{
+		Producer: st.Producer, Number: number, Batch: newest.Batch, Bookmark: st.bookmark(newest.label), New: isNew, Final: !isNew,
+		Earlier: r.earlier, Refused: r.leaveOut,
+		Seen: func() string { return s.branch.Seen(st.Producer) },
+		Retrying: func(err error) {
+			if p, ok := errors.AsType[*client.Problem](err); !ok || p.Status != http.StatusTooManyRequests {
+				giveUp(err)
+			}
+		},
+	})
+	r.conclude(err)
+	if err != nil && attempt.Err() != nil {
+		return context.Cause(attempt)
+	} else if err != nil {
+		return err
+	}
+	if receipt.Differs || receipt.LastBatch > number || isNew && receipt.Duplicate {
+		return s.takeOver(ctx)
+	}
+	if receipt.Epoch != s.epoch {
+		if err := s.announce(ctx); err != nil {
+			return err
+		}
+	}
+	s.settled, s.delivered, s.epoch = true, time.Now(), receipt.Epoch
+	if newest.Len() == 0 && !newest.HasGap() {
+		s.idle = st.Offered
+	}
+	return nil
+}
+
+// announce sends an empty batch under the bare name. A restored branch that waits for it knows
+// that the name is a shipper's, and expects its feed.
+func (s *sender) announce(ctx context.Context) error {
+	s.feed.hinder("") // a new process must hear at once when the shipper has caught up
+	_, err := s.Client.Deliver(ctx, client.Delivery{Producer: s.Name, Number: 1, Batch: client.NewLogBatch(0, s.branch.Counters[0]), Retrying: s.failed})
+	return err
+}

@@ -1,0 +1,129 @@
+package ship
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"github.com/fernway/treetop/internal/spool"
+)
+
+const outboxVersion = 5
+
+// stateFiles each hold the whole state. They are overwritten in this order, so the first that is
+// whole is never older than a commit that has returned. One torn write or flipped bit costs nothing.
+var stateFiles = []string{"state.1", "state.2"}
+
+// A state is all that the outbox has besides its batches. Its maps and slices are never changed in place.
+//
+// Each stored batch has an index, which never repeats. The producer calls it Index - Base.
+// Base < Offered ≤ Last.
+type state struct {
+	Version int `json:"version"`
+	// Sender tells this log's reports from those of another that is given the same name.
+	Sender string `json:"sender"`
+	sending
+	// Last is the newest batch, and SegmentBytes how much of its segment is committed.
+	Last         uint64 `json:"last"`
+	SegmentBytes int64  `json:"segment_bytes"`
+	// Latest is the latest Unix time of a line in any batch so far.
+	Latest int64 `json:"latest"`
+	// Position is where the lines of those batches end.
+	Position position `json:"position"`
+}
+
+// sending is the sender's part of the state.
+type sending struct {
+	Producer string `json:"producer"`
+	Base     uint64 `json:"base"`
+	// Offered is the newest batch that may have been sent. All before it have been acknowledged.
+	Offered uint64 `json:"offered"`
+	// Others has the last batch of each other producer of this name, as the branch had them when
+	// this one began. None of their lines are in this one's batches. It is nil until the branch has
+	// been reached.
+	Others map[string]uint64 `json:"others"`
+	// TookOver is the Unix time at which this producer began beside those, or 0. OthersLatest is
+	// their Latest.
+	TookOver     int64 `json:"took_over,omitzero"`
+	OthersLatest int64 `json:"others_latest,omitzero"`
+	// Counters says which counters the branch had when each batch was first sent, oldest first.
+	Counters []countersFrom `json:"counters,omitzero"`
+	// HourSeconds is the fleet's hour, as last heard.
+	HourSeconds int64 `json:"hour_seconds,omitzero"`
+}
+
+type countersFrom struct {
+	Index uint64   `json:"index"`
+	Names []string `json:"names"`
+}
+
+// A position is the reader's part of the state.
+type position struct {
+	Spool    spool.Position `json:"spool,omitzero"`
+	Followed *followed      `json:"followed,omitzero"`
+	// Layout is the parser's.
+	Layout uint64 `json:"layout,omitzero"`
+	// LastLine is the Unix time of the last line that had one.
+	LastLine int64 `json:"last_line,omitzero"`
+	// Skip, if not 0, is the Unix time up to which the spool may repeat the followed log.
+	Skip int64 `json:"skip,omitzero"`
+}
+
+var errDamaged = errors.New("it is damaged")
+
+// saveState writes a checksum, a space, the state as JSON and a newline. What follows in a file
+// means nothing. A file never shrinks, so a full disk still takes the sender's changes.
+func saveState(dir string, st state) error {
+	text, err := json.Marshal(st)
+	if err != nil {
+		return err
+	}
+	line := fmt.Appendf(nil, "%016x %s\n", xxh3.Hash(text), text)
+	for _, name := range stateFiles {
+		if err := writeAt(filepath.Join(dir, name), line, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadState returns fs.ErrNotExist if no state was ever saved, and errDamaged if none is whole.
+func loadState(dir string) (st state, err error) {
+	for _, name := range stateFiles {
+		var data []byte
+		if data, err = os.ReadFile(filepath.Join(dir, name)); err != nil {
+			continue
+		}
+		line, _, _ := bytes.Cut(data, []byte{'\n'})
+		sum, text, _ := bytes.Cut(line, []byte{' '})
+		if err = errDamaged; string(sum) != fmt.Sprintf("%016x", xxh3.Hash(text)) {
+			continue
+		}
+		if err = json.Unmarshal(text, &st); st.Version != outboxVersion {
+			err = fmt.Errorf("it has version %d, and this treetop reads only 1 to %d", st.Version, outboxVersion)
+		}
+		break
+	}
+	return st, err
+}
+
+// writeAt writes to a file, which it may create, and syncs its data.
+func writeAt(path string, data []byte, offset int64) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(data, offset); err == nil {
+		err = syncData(f)
+	}
+	return errors.Join(err, f.Close())
+}
+
+// syncData is a variable so that tests whose crashes keep the page cache need not wait for a disk.
+var syncData = func(f *os.File) error { return os.NewSyscallError("fdatasync", unix.Fdatasync(int(f.Fd()))) }

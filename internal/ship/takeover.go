@@ -1,0 +1,162 @@
+package ship
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// An outbox can be lost or go back, and a branch can be restored from the time of another outbox.
+// The branch then has batches that this outbox does not know, and they may hold the same lines as
+// its own. So each outbox sends as a producer of its own, NAME.RANDOM, and only while the branch has
+// exactly the other batches of that name that it had when the producer began. The branch checks
+// that with each batch.
+//
+// Otherwise the outbox takes over as a new producer, whose first batch is a gap. It keeps only the
+// batches whose lines are all later than any that the branch has. The branch knows that time from
+// the bookmark of its newest batch.
+
+const bookmarkFormat = "2 %d %x"
+
+// bookmark returns "" for a batch that was not made by this version of the outbox.
+func (st sending) bookmark(l label) string {
+	if l.Tag == 0 {
+		return ""
+	}
+	return fmt.Sprintf(bookmarkFormat, max(l.Latest, st.OthersLatest), l.Tag)
+}
+
+func parseBookmark(text string) (l label, ok bool) {
+	_, err := fmt.Sscanf(text, bookmarkFormat, &l.Latest, &l.Tag)
+	return l, err == nil
+}
+
+// firstBatch has no lines, so any branch may be sent it.
+func (st sending) firstBatch(counter string) *client.Batch {
+	b := client.NewLogBatch(0, counter)
+	if st.TookOver != 0 {
+		b.AddGap(time.Time{}, timeOf(st.TookOver), "the shipper's outbox was lost, or does not match the branch")
+	}
+	return b
+}
+
+// check makes sure that the branch has no batch of this name that the outbox does not know of.
+func (s *sender) check(ctx context.Context) error {
+	branch, err := s.ask(ctx)
+	if err != nil {
+		return err
+	}
+	if !slices.Equal(branch.Counters, s.branch.Counters) {
+		s.idle = 0
+	}
+	st := s.outbox.current()
+	others := othersThan(st.Producer, branch)
+	if !st.allowsFor(others, branch) || !s.knowsOwn(st, branch) {
+		return s.takeOver(ctx)
+	}
+	if st.Others == nil || !maps.Equal(st.Others, others) {
+		if err := s.outbox.update(func(next *sending) { next.Others = others }); err != nil {
+			return err
+		}
+	}
+	if s.checked.IsZero() && !s.Once {
+		s.report(ctx) // a backlog may follow
+	}
+	s.branch, s.checked = branch, time.Now()
+	return nil
+}
+
+func othersThan(producer string, branch client.Namesakes) map[string]uint64 {
+	others := map[string]uint64{}
+	maps.Copy(others, branch.Batches)
+	delete(others, producer)
+	return others
+}
+
+// allowsFor reports whether the other producers' batches are those that this one began beside.
+func (st sending) allowsFor(others map[string]uint64, branch client.Namesakes) bool {
+	if st.Others == nil {
+		return len(others) == 0 || branch.Batches[st.Producer] > 0
+	}
+	return maps.Equal(st.Others, others)
+}
+
+// knowsOwn reports whether the branch's last batch of this producer is the outbox's, as far as can be told.
+func (s *sender) knowsOwn(st state, branch client.Namesakes) bool {
+	last := branch.Batches[st.Producer]
+	if last > st.Offered-st.Base {
+		return false
+	}
+	theirs, marked := parseBookmark(branch.Bookmark)
+	if last == 0 || !marked {
+		return true
+	}
+	ours, err := s.outbox.get(st.Base + last)
+	return err != nil || ours.Tag == theirs.Tag
+}
+
+// takeOver makes the outbox a new producer that has sent nothing.
+func (s *sender) takeOver(ctx context.Context) error {
+	branch, err := s.ask(ctx)
+	if err != nil {
+		return err
+	}
+	if err := s.mayTakeOver(branch); err != nil {
+		return err
+	}
+	// The branch's batches can hold only lines that are in the log by now.
+	s.outbox.setForfeit(true)
+	defer s.outbox.setForfeit(false)
+	if err := s.reader.catchUp(ctx); err != nil {
+		return err
+	}
+	st := s.outbox.current()
+	theirs, marked := parseBookmark(branch.Bookmark)
+	if len(branch.Batches) == 0 {
+		theirs.Latest, marked = -1, true
+	} else if !marked {
+		theirs.Latest = max(st.Latest, time.Now().Unix())
+	}
+	dropped := st.Last
+	for ; marked && dropped > 1; dropped-- {
+		if b, err := s.outbox.get(dropped); errors.Is(err, client.ErrGone) || err == nil && b.Earliest <= theirs.Latest {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	err = s.outbox.update(func(next *sending) {
+		*next = sending{
+			Producer: newProducer(s.Name), Base: dropped - 1, Offered: dropped, HourSeconds: next.HourSeconds,
+			Others: othersThan("", branch), OthersLatest: theirs.Latest, TookOver: time.Now().Unix(),
+		}
+	})
+	if err != nil {
+		return err
+	}
+	s.branch, s.checked, s.settled, s.idle = branch, time.Now(), false, 0
+	s.gapsFound.Inc()
+	s.Logger.Warn("the branch has counted lines that the outbox does not know of; going on after them, with a gap",
+		"producer", s.outbox.current().Producer, "kept_batches", st.Last-dropped)
+	return nil
+}
+
+// mayTakeOver refuses where the unknown batches are more likely those of a mistake than of a loss.
+func (s *sender) mayTakeOver(branch client.Namesakes) error {
+	st := s.outbox.current()
+	switch own := branch.Batches[st.Producer]; {
+	case slices.ContainsFunc(branch.Senders, func(sender string) bool { return sender != st.Sender }):
+		return refusal{fmt.Errorf("a shipper of another log is running as %q: give this one another --name", s.Name)}
+	case s.epoch != "" && own > 0 && !st.allowsFor(othersThan(st.Producer, branch), branch):
+		return refusal{fmt.Errorf("another shipper has taken over as %q: stop one of the two, or give it another --name", s.Name)}
+	case s.Once && !s.FromEnd:
+		return refusal{fmt.Errorf("the branch has counted lines of %q that the outbox in %s does not know of. If this is another log, give it another --name "+
+			"and --data. If the outbox was lost or rolled back, give --from-end to go on without counting those lines twice", s.Name, s.Dir)}
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package ship
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A watcher learns from inotify of every file that takes the live name, however briefly, and
+// follows its renamings until the follower has opened it. Without inotify it learns nothing.
+type watcher struct {
+	fd      int
+	lives   []string
+	folders map[int32]string
+	// arrived has the present path of each such file, oldest first.
+	arrived []arrival
+	// missed means that one may have gone before it was opened.
+	missed bool
+	// closed has the watches of the files that a writer has closed.
+	closed map[int32]bool
+	events []byte
+}
+
+type arrival struct {
+	path string
+	// cookie is that of a renaming whose second half has not been seen, or 0.
+	cookie uint32
+}
+
+// newWatcher returns a watcher even with an error.
+func newWatcher(live string, n names) (*watcher, error) {
+	w := &watcher{lives: livePaths(live), folders: map[int32]string{}, closed: map[int32]bool{}, events: make([]byte, 16<<10)}
+	var err error
+	if w.fd, err = unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC); err != nil {
+		return w, err
+	}
+	var folders []string
+	for _, path := range w.lives {
+		folders = append(folders, filepath.Dir(path))
+	}
+	for _, glob := range n.globs() {
+		matches, _ := expand(filepath.Dir(glob)) // a file that is moved out of sight counts as missed
+		folders = append(folders, matches...)
+	}
+	for _, folder := range folders {
+		id, err := unix.InotifyAddWatch(w.fd, folder, unix.IN_CREATE|unix.IN_MOVE|unix.IN_DELETE)
+		if err != nil {
+			return w, err
+		}
+		if w.folders[int32(id)] == "" {
+			w.folders[int32(id)] = folder
+		}
+	}
+	return w, nil
+}
+
+func (w *watcher) close() {
+	if w.fd >= 0 {
+		unix.Close(w.fd)
+	}
+}
+
+// watchFile returns the file's key in closed, or -1.
+func (w *watcher) watchFile(f *file) int32 {
+	id, _ := unix.InotifyAddWatch(w.fd, fmt.Sprint("/proc/self/fd/", f.disk.Fd()), unix.IN_CLOSE_WRITE)
+	return int32(id)
+}
+
+func (w *watcher) forgetFile(id int32) {
+	_, _ = unix.InotifyRmWatch(w.fd, uint32(id)) // there may have been no watch
+	delete(w.closed, id)
+}
+
+// settle waits for a change to a folder that is under way. One is visible before it is reported.
+func (w *watcher) settle() {
+	for _, path := range w.folders {
+		if folder, err := os.Open(path); err == nil {
+			_, _ = folder.Readdirnames(1)
+			folder.Close()
+		}
+	}
+}
+
+// drain takes the events so far, and reports whether any was about a file that is or was just live.
+func (w *watcher) drain() (changed bool) {
+	for {
+		n, err := unix.Read(w.fd, w.events)
+		if err != nil {
+			return changed
+		}
+		for rest := w.events[:n]; len(rest) > 0; {
+			var e unix.InotifyEvent
+			_, _ = binary.Decode(rest, binary.NativeEndian, &e) // the kernel gives whole events
+			name := bytes.TrimRight(rest[unix.SizeofInotifyEvent:][:e.Len], "\x00")
+			rest = rest[unix.SizeofInotifyEvent+e.Len:]
+			changed = w.take(e, filepath.Join(w.folders[e.Wd], string(name))) || changed
+		}
+	}
+}
+
+func (w *watcher) take(e unix.InotifyEvent, path string) (changed bool) {
+	isLive := slices.Contains(w.lives, path)
+	here := slices.Index(w.arrived, arrival{path: path})
+	switch {
+	case e.Mask&unix.IN_Q_OVERFLOW != 0:
+		w.arrived, w.missed = nil, true
+		return true
+	case e.Mask&unix.IN_CLOSE_WRITE != 0:
+		w.closed[e.Wd] = true
+		return false
+	case here >= 0 && e.Mask&unix.IN_MOVED_FROM != 0:
+		w.arrived[here] = arrival{cookie: e.Cookie}
+		return true
+	case here >= 0: // it was deleted or replaced
+		w.arrived, w.missed = slices.Delete(w.arrived, here, here+1), true
+	}
+	if moved := slices.Index(w.arrived, arrival{cookie: e.Cookie}); moved >= 0 && e.Mask&unix.IN_MOVED_TO != 0 {
+		w.arrived[moved] = arrival{path: path}
+		return true
+	}
+	if isLive && e.Mask&(unix.IN_CREATE|unix.IN_MOVED_TO) != 0 {
+		w.arrived = append(w.arrived, arrival{path: path})
+	}
+	return isLive || here >= 0
+}
