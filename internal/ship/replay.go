@@ -13,11 +13,10 @@ import (
 type replay struct {
 	*sender
 	state state
-	// numbers has the number of each batch that the delivery may still be sending.
-	numbers        map[*client.Batch]uint64
-	previous       *client.Batch
-	last           uint64
-	again, missing int
+	// newest is the batch Offered. previous is the one last asked for, whose number is last.
+	newest, previous storedBatch
+	last             uint64
+	again, missing   int
 }
 
 func (r *replay) earlier(number uint64) (*client.Batch, error) {
@@ -32,16 +31,25 @@ func (r *replay) earlier(number uint64) (*client.Batch, error) {
 		r.missing++
 		r.lost.Inc()
 	}
-	delete(r.numbers, r.previous)
-	r.last, r.previous, r.numbers[b.Batch] = number, b.Batch, number
+	r.last, r.previous = number, b
 	return b.Batch, err
+}
+
+func (r *replay) bookmark(number uint64) string {
+	if number == r.last {
+		return r.state.bookmark(r.previous.label)
+	}
+	return r.state.bookmark(r.newest.label)
 }
 
 // leaveOut stores and returns what can be sent of a batch that the branch will never take, so that
 // later ones can follow.
 func (r *replay) leaveOut(batch *client.Batch, why *client.Problem) (*client.Batch, error) {
 	var rest *client.Batch
-	number := r.numbers[batch]
+	refused, number := &r.previous, r.last
+	if batch == r.newest.Batch {
+		refused, number = &r.newest, r.state.Offered-r.state.Base
+	}
 	switch {
 	case why.FullKey != "":
 		r.warn("a key's counter is full, so its lines are left out", "key", why.FullKey)
@@ -61,7 +69,7 @@ func (r *replay) leaveOut(batch *client.Batch, why *client.Problem) (*client.Bat
 		return nil, why // the fault is not in the lines
 	}
 	r.refused.Inc()
-	r.numbers[rest] = number
+	refused.Batch = rest
 	return rest, r.outbox.replace(r.state.Base+number, rest)
 }
 

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -162,10 +163,10 @@ func (s *sender) deliver(ctx context.Context, isNew bool) error {
 	// After a failure the branch may have another disk, so the next attempt begins with a check.
 	attempt, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	r := replay{sender: s, state: st, numbers: map[*client.Batch]uint64{newest.Batch: number}}
+	r := replay{sender: s, state: st, newest: newest}
 	receipt, err := s.Client.Deliver(attempt, client.Delivery{
-		Producer: st.Producer, Number: number, Batch: newest.Batch, Bookmark: st.bookmark(newest.label), New: isNew, Final: !isNew,
-		Earlier: r.earlier, Refused: r.leaveOut,
+		Producer: st.Producer, Number: number, Batch: newest.Batch, New: isNew, Final: !isNew,
+		Earlier: r.earlier, Bookmark: r.bookmark, Refused: r.leaveOut,
 		Seen: func() string { return s.branch.Seen(st.Producer) },
 		Retrying: func(err error) {
 			if p, ok := errors.AsType[*client.Problem](err); !ok || p.Status != http.StatusTooManyRequests {
@@ -174,13 +175,11 @@ func (s *sender) deliver(ctx context.Context, isNew bool) error {
 		},
 	})
 	r.conclude(err)
-	if err != nil && attempt.Err() != nil {
-		return context.Cause(attempt)
-	} else if err != nil {
-		return err
-	}
-	if receipt.Differs || receipt.LastBatch > number || isNew && receipt.Duplicate {
+	switch {
+	case errors.As(err, new(*client.TakenError)) || receipt.LastBatch > number:
 		return s.takeOver(ctx)
+	case err != nil:
+		return cmp.Or(context.Cause(attempt), err)
 	}
 	if receipt.Epoch != s.epoch {
 		if err := s.announce(ctx); err != nil {
