@@ -114,7 +114,7 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 			}
 			clients.Wait()
 		}, 8, 7, 1, 7 * object},
-		{"client that leaves", "nginx varnish", "", func(v visit) {
+		{"client that leaves", all, "", func(v visit) {
 			conn, err := net.Dial("tcp", v.Address)
 			if err != nil {
 				v.t.Fatal(err)
@@ -155,10 +155,10 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 					}
 					counts := countAll(t, Rules{}, string(cache.Log(cache.Spool)))
 					got := counts.total()
-					// Caches count the framing of chunks, which the origin does not.
+					// Caches count the framing of chunks and the headers in a pipe. The origin does not.
 					var framing uint64
-					if c.name == "chunked" || strings.HasPrefix(c.name, "page") {
-						framing = got[bytesServed] / 1000
+					if c.name == "chunked" || c.name == "piped" || strings.HasPrefix(c.name, "page") {
+						framing = max(got[bytesServed], sent) / 1000
 					}
 					near := func(a, b uint64) bool { return max(a, b)-min(a, b) <= framing }
 					if got[requests] != c.requests || got[hits] != c.hits || got[misses] != c.misses || !near(got[bytesSaved], c.saved) ||
@@ -170,6 +170,25 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// A cache that hangs up on a reply logs what it has read, and cannot know what was on its way.
+func TestRealCachesCountNoMoreThanTheyRead(t *testing.T) {
+	t.Parallel()
+	for name, site := range map[string]string{
+		"nginx":   "proxy_cache_use_stale http_503;",
+		"varnish": `sub vcl_backend_response { if (beresp.status >= 500) { return (abandon); } }`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cache := cachetest.New(t, name).Start(site)
+			getAsItExpires("/failing/a")(visit{cache, t})
+			got := expectRequests(t, cache, map[string]uint64{"shop.example/failing/a": 3}).total()
+			if got[bytesMissed] < object || got[bytesMissed] > cache.Origin.Sent()["/failing/a"] || got[bytesSaved]+got[bytesMissed] > 3*object {
+				t.Errorf("counted %v", got)
+			}
+		})
 	}
 }
 

@@ -78,7 +78,11 @@ func (p *Parser) readVarnishSpool(line string) error {
 		return ErrTorn
 	}
 	began := parseTime(start)
-	e.ended = cmp.Or(parseTime(max(ends[0], ends[1], ends[2], ends[3])), began)
+	if e.ended = parseTime(max(ends[0], ends[1], ends[2], ends[3])); e.ended.IsZero() {
+		e.ended = began
+		p.estimateEnd() // a fetch that VCL abandons has no time at its end
+	}
+	p.varnish.latest = e.ended
 	id, err := strconv.ParseUint(vxid, 10, 64)
 	sent, ok1 := number(sentText)
 	fetched, ok2 := number(max(received, piped)) // at least one is a dash
