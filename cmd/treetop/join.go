@@ -25,6 +25,7 @@ import (
 	"github.com/fernway/treetop/internal/enrol"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/spool/setup"
 )
 
 // packagedBranch is where the package's units look for things.
@@ -51,7 +52,7 @@ it keeps the counters, the hour and the retention that it has, and says if the c
 Run as root where the package is installed, it also writes the fleet's settings to
 ` + packagedBranch.settings + ` and starts the services. A new branch then needs tokens, even on loopback:
 its shippers have one, and so have root's commands. With --identity it writes only that file,
-and beside it the settings, in FILE.joined and FILE.copied.`,
+and beside it the settings, in FILE.joined.`,
 		Example: "  treetop join --coordinator hq.example:7070 --ship nginx leeds:SECRET:PIN\n  treetop join --coordinator hq.example:7070 --identity leeds.pem leeds:SECRET:PIN",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -80,7 +81,7 @@ and beside it the settings, in FILE.joined and FILE.copied.`,
 	flags.StringSliceVar(&coordinators, "coordinator", nil, "the `HOST:PORT` of a coordinator's --listen-branches; name each one (required)")
 	// This saves starting the shipper by hand. It is off because only the site knows its cache, and some feed their branch by other means. Give it
 	// if that cache runs here. The gain was not measured, and no journal entry covers it.
-	flags.StringSliceVar(&shippers, "ship", nil, "also start the shipper for this `CACHE`: nginx, varnish or squid")
+	flags.StringSliceVar(&shippers, "ship", nil, "also give this `CACHE` a spool, reload it, and start its shipper: nginx, varnish or squid")
 	flags.StringVar(&identity, "identity", "", "write the identity to this `FILE`, and start nothing")
 	flags.DurationVar(&timeout, "timeout", time.Minute, "how long to keep trying")
 	cmd.MarkFlagsMutuallyExclusive("identity", "ship")
@@ -122,7 +123,7 @@ func join(ctx context.Context, invitation enrol.Invitation, coordinators []strin
 		return nil, nil, err
 	}
 	if !setUp {
-		return old, settings, noteCopied(identity, settings["TREETOP_RETENTION"])
+		return old, settings, nil
 	}
 	for _, name := range []string{"TREETOP_COUNTERS", "TREETOP_HOUR", "TREETOP_RETENTION"} {
 		if own, theirs := setting(old, name), settings[name]; !sameSetting(own, theirs) && notes != nil {
@@ -131,27 +132,6 @@ func join(ctx context.Context, invitation enrol.Invitation, coordinators []strin
 		delete(settings, name)
 	}
 	return old, settings, nil
-}
-
-// copiedSuffix is added to an identity's path for the note of which retention a join copied, and when. A data folder that
-// is moved to the machine then knows that this retention is only a coordinator's word.
-const copiedSuffix = ".copied"
-
-func noteCopied(identity, retention string) error {
-	text := fmt.Sprintf("%s %d\n", cmp.Or(retention, "0s"), time.Now().Unix())
-	// The branch may run as another user.
-	return renameio.WriteFile(identity+copiedSuffix, []byte(text), 0o644, renameio.WithStaticPermissions(0o644))
-}
-
-// whenCopied returns when a join copied this retention, or the zero time.
-func whenCopied(identity string, retention time.Duration) time.Time {
-	text, _ := os.ReadFile(identity + copiedSuffix) // a machine that was set up otherwise has none
-	var copied string
-	var at int64
-	if _, err := fmt.Sscan(string(text), &copied, &at); err != nil || !sameSetting(copied, retention.String()) {
-		return time.Time{}
-	}
-	return time.Unix(at, 0)
 }
 
 // sameSetting allows for the ways to spell a duration.
@@ -240,7 +220,7 @@ func (s branchService) join(ctx context.Context, invitation enrol.Invitation, co
 	if err != nil {
 		return err
 	}
-	return startUnits(shippers)
+	return s.start(ctx, shippers)
 }
 
 func (s branchService) beside(name string) string {
@@ -322,16 +302,19 @@ func giveTo(owner *user.User, path string) error {
 	return os.Lchown(path, uid, gid)
 }
 
-func startUnits(shippers []string) error {
-	units := []string{"treetop-branch"}
+// start starts the branch and its shippers. Those of the packaged caches get a spool.
+func (s branchService) start(ctx context.Context, shippers []string) error {
+	machine := setup.Machine{Notes: s.notes}
+	err := machine.Start(ctx, "treetop-branch")
 	for _, name := range shippers {
-		units = append(units, "treetop-ship@"+name)
-	}
-	for _, verb := range []string{"enable", "restart"} {
-		out, err := exec.Command("systemctl", append([]string{verb}, units...)...).CombinedOutput()
-		if err != nil {
-			return fmt.Errorf("systemctl %s: %w; mend that, and run this again\n%s", verb, err, out)
+		if err == nil && slices.Contains(setup.Caches, name) {
+			err = machine.Setup(ctx, name)
+		} else if err == nil {
+			err = machine.Start(ctx, "treetop-ship@"+name)
 		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nmend that, and run this again", err)
 	}
 	return nil
 }
