@@ -134,7 +134,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.feeds.presume(n.store)
 	n.feeds.pass(n.store)
-	n.witness = openWitness(config.Dir, n.log)
+	n.witness = openWitness(config.Dir, config.Identity.JoinStamp(), n.log)
 	n.hello.Place = placeOf(config.Dir, secret)
 	n.shippers = awaitShippers(n.feeds.list())
 	n.registerMetrics()

@@ -25,8 +25,9 @@ type witness struct {
 	failing bool
 }
 
-func openWitness(dir string, log *slog.Logger) *witness {
-	w := &witness{path: filepath.Join(dir, stampFile), log: log, stamp: []byte{}}
+// openWitness starts with the folder's stamp or, if that has none, with that of the branch's join.
+func openWitness(dir string, joined []byte, log *slog.Logger) *witness {
+	w := &witness{path: filepath.Join(dir, stampFile), log: log, stamp: append([]byte{}, joined...)}
 	if stamp, err := os.ReadFile(w.path); err == nil && len(stamp) <= wire.MaxStampBytes {
 		w.stamp = stamp
 	}

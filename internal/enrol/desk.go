@@ -66,6 +66,9 @@ func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificat
 	}
 	switch {
 	case err == nil:
+		if stamp, current := d.Ledger.Stamp(); current && asked.Secret != "" {
+			grant.Stamp = d.Identity.Seal(stamp)
+		}
 		answer.Grant, answer.Settings = grant, d.Settings
 		sometimes, _ := d.granted.LoadOrStore(event+serial, &rate.Sometimes{Interval: repeatsWithin})
 		sometimes.(*rate.Sometimes).Do(func() {

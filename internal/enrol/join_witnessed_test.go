@@ -36,6 +36,8 @@ func newLoneBedOf(t *testing.T, binary string) (*bed, *node) {
 	return b, hq
 }
 
+func (b *bed) acceptRoster() { b.run("accept-roster --reason lost --server http://" + b.hq[0].addr) }
+
 func TestTheRevocationThatAJoinMakesIsWitnessedBeforeTheJoinEnds(t *testing.T) {
 	b, _ := newLoneBed(t)
 	b.join("truro")
@@ -58,6 +60,7 @@ func TestAUsedInvitationStaysUsedWhenALoneCoordinatorsDiskGoesBack(t *testing.T)
 	if b.try(join+" --identity thief.pem --timeout 5s") == nil {
 		t.Error("a second machine has joined with one invitation")
 	}
+	b.acceptRoster()
 	b.wantFailure(join+" --identity thief.pem", "expired")
 	b.run(b.invite("truro") + " --identity replacement.pem")
 }
@@ -71,11 +74,13 @@ func TestAWithdrawnInvitationStaysWithdrawnWhenALoneCoordinatorsDiskGoesBack(t *
 	b.check(os.WriteFile(b.path("hq/fleet.db"), []byte(backup), 0o600))
 	hq.start()
 	b.awaitState(hq, "leeds", client.StateUp)
+	b.wantFailure(leaked+" --identity thief.pem --timeout 15s", "out of date")
+	b.acceptRoster()
 	b.wantFailure(leaked+" --identity thief.pem", "expired")
 }
 
-// No branch is connected during the second join, so its certificate is the only trace of it.
-func TestACertificateShowsThatItsJoinWasLost(t *testing.T) {
+// No branch is connected during the second join, so the new identity is the only trace of it.
+func TestAnIdentityShowsThatItsJoinWasLost(t *testing.T) {
 	b, hq := newEmptyLoneBed(t)
 	b.run(b.invite("truro") + " --identity stolen.pem")
 	join := b.invite("truro")
@@ -84,8 +89,12 @@ func TestACertificateShowsThatItsJoinWasLost(t *testing.T) {
 	hq.kill()
 	b.check(os.WriteFile(b.path("hq/fleet.db"), []byte(backup), 0o600))
 	hq.start()
-	b.branch("truro")
-	b.awaitState(hq, "truro", client.StateUp)
+	truro := b.branch("truro")
+	b.awaitOutdated()
+	b.acceptRoster()
+	truro.awaitLog("let it join again")
 	b.wantFailure(join+" --identity thief.pem", "expired")
+	b.run(b.invite("truro") + " --identity truro.pem")
+	b.awaitState(hq, "truro", client.StateUp)
 	b.branch("stolen").awaitLog("certificate is revoked")
 }

@@ -22,7 +22,7 @@ import (
 
 const (
 	applicationProtocol = "treetop-apply/1"
-	// maxApplication bounds a reply, which takes under 2 KB. A request takes under 200 bytes.
+	// maxApplication bounds a reply, which takes under 3 KB. A request takes under 200 bytes.
 	maxApplication, maxRequest = 12 << 10, 4 << 10
 	applicationTimeout         = 20 * time.Second
 	// An application in envelopes asks so often for the replies that may have gone to a stranger.

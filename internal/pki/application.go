@@ -141,6 +141,7 @@ func (a *Application) Accept(grant Grant) error {
 		return errors.New("the coordinator's reply is malformed")
 	}
 	b := bundle{cert: cert, issuer: issuer, authority: a.authority, key: a.own.key, invitation: a.own.invitation, secret: item.Secret(grant.Secret)}
+	b.stamp = grant.Stamp
 	if err := errors.Join(b.check(), verifyBranch([]*x509.Certificate{cert, issuer}, a.authority, time.Now())); err != nil {
 		return fmt.Errorf("the new certificate is not valid: %w", err)
 	}

@@ -37,6 +37,8 @@ type bundle struct {
 	vouched []byte
 	// invitation names the one that a branch joined with. It is no secret.
 	invitation string
+	// stamp is the sealed stamp of that join. The first renewal drops it.
+	stamp []byte
 	// checksum is that of the secret, which no signature covers. The bundles of early releases have none.
 	checksum []byte
 }
@@ -60,6 +62,7 @@ const (
 	endorsementBlock = "TREETOP ENDORSEMENT"
 	vouchedBlock     = "TREETOP VOUCHED BRANCHES"
 	invitationBlock  = "TREETOP INVITATION"
+	stampBlock       = "TREETOP STAMP"
 	checksumBlock    = "TREETOP ID SECRET CHECKSUM"
 )
 
@@ -136,6 +139,8 @@ func (b *bundle) addOptional(block *pem.Block) (err error) {
 		b.vouched = block.Bytes
 	case invitationBlock:
 		b.invitation = string(block.Bytes)
+	case stampBlock:
+		b.stamp = block.Bytes
 	case checksumBlock:
 		b.checksum = block.Bytes
 	}
@@ -217,6 +222,9 @@ func (b bundle) encode() (text []byte) {
 	}
 	if b.shortcuts != nil {
 		add(endorsementBlock, b.endorsement[:])
+	}
+	if b.stamp != nil {
+		add(stampBlock, b.stamp)
 	}
 	if b.vouched != nil {
 		add(vouchedBlock, b.vouched)

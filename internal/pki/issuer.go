@@ -30,6 +30,8 @@ type Grant struct {
 	Certificate []byte `json:"certificate"`
 	Issuer      []byte `json:"issuer"`
 	Secret      []byte `json:"secret"`
+	// Stamp comes with a join, and makes the new branch a witness of it.
+	Stamp []byte `json:"stamp,omitempty"`
 }
 
 // ApplicationTLS returns a coordinator's configuration for applications. It takes any

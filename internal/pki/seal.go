@@ -43,6 +43,9 @@ func (id *Identity) StolenAuthorities() (names []string) {
 	return names
 }
 
+// JoinStamp returns the sealed stamp that came with a branch's join, if its bundle has one.
+func (id *Identity) JoinStamp() []byte { return id.latest().stamp }
+
 // Seal returns the seal of a message of at most 255 bytes.
 func (id *Identity) Seal(message []byte) []byte {
 	b := id.latest()

@@ -229,6 +229,9 @@ func (r *run) timeRounds(ctx context.Context) {
 	}
 	// Treetop keeps to its share of the roster's rate, however fast a link has become.
 	r.putRoster(ctx, 0, 0, func(int) int { return trialLink.Kbps })
+	// A coordinator queues questions by what they have lately cost, which was on the old links.
+	// No clock can tell that queue from a hidden round, so the trials get a new process.
+	r.coordinators[0].restart(ctx, kill, func() {})
 	if !r.awaitExact(ctx, 0, func() *Exchange { return topTen(client.Question{Where: r.honest(), Wait: patience / 2}) }) {
 		return
 	}
@@ -257,7 +260,6 @@ func (r *run) timeRounds(ctx context.Context) {
 }
 
 // runTrials asks all the questions at once, and each again until its wait fits its rounds.
-// They may queue behind each other at every asking, and then fail though no round was hidden (bug 520).
 func runTrials(questions []client.Question, ask func(*Exchange) int) []*Trial {
 	trials := make([]*Trial, len(questions))
 	var together sync.WaitGroup

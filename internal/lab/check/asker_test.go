@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
-// TestTrialsTellQueueingFromRounds times stand-ins for a coordinator, which all own to two rounds.
-func TestTrialsTellQueueingFromRounds(t *testing.T) {
+// TestTrialsCountEveryWaitAsRounds times stand-ins for a coordinator, which all own to two rounds.
+func TestTrialsCountEveryWaitAsRounds(t *testing.T) {
 	for _, test := range []struct {
 		name string
 		// It runs so many questions at once. It hides round trips before a question starts, after that, or only beside other questions.
@@ -21,16 +21,13 @@ func TestTrialsTellQueueingFromRounds(t *testing.T) {
 		broken                        int
 	}{
 		{name: "honest", atOnce: 3},
-		{name: "honest, with a queue", atOnce: 1},
+		{name: "a queue, which links so fast do not explain", atOnce: 1, broken: 2},
 		{name: "a round hidden", atOnce: 3, after: 1, broken: 3},
 		{name: "a round hidden, with a queue", atOnce: 1, after: 1, broken: 3},
 		{name: "a round passed off as queueing", atOnce: 3, before: 1, broken: 3},
 		{name: "a round hidden only beside other questions", atOnce: 3, beside: 1, broken: 3},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			if test.atOnce == 1 && test.broken == 0 && knownbug.Open(t, 520) {
-				return
-			}
 			synctest.Test(t, func(t *testing.T) {
 				var record Record
 				var mu sync.Mutex
@@ -164,4 +161,11 @@ func TestATrialDoesNotCountAskingsOnLateLinks(t *testing.T) {
 			t.Errorf("%s: it was asked %d times, and fitted: %v", test.name, len(asked), fits)
 		}
 	}
+}
+
+// A coordinator that has learned its costs on such links lets the timed questions take turns.
+func TestTrialsDoNotQueueAfterARunOnSlowLinks(t *testing.T) {
+	config := Config{Fleet: QuickFleet(*seed), Kinds: []Kind{slow}, Faults: 1, Answers: 20, Hour: 12 * time.Second}
+	config.Fleet.Binary, config.Fleet.Branches, config.Fleet.Links = launchtest.Binary(t), 4, "64kbps/600ms"
+	mustKeepPromises(t, config, quietDisk())
 }

@@ -33,7 +33,7 @@ var plantedBugs = []struct {
 		{"store/recover.go", "current.replay(current.synced, current.size,", "current.replay(current.synced, current.synced,"},
 	}},
 	{"applies a resent batch again", Once, []Kind{kill}, []edit{
-		{"store/debts.go", "case b.number <= last.Batch:", "case b.number < last.Batch:"},
+		{"repair/offer.go", "case o.Number <= last:", "case o.Number < last:"},
 	}},
 	{"names an old epoch after a restart", OneSnapshot, []Kind{kill}, []edit{
 		{"fleet/member.go", "\tparts := make([]Part, len(reply.Parts))\n", "\tparts := make([]Part, len(reply.Parts))\ns.branch.mu.Lock()\nif len(s.branch.sessions) > 0 {\ns = s.branch.sessions[0]\n}\ns.branch.mu.Unlock()\n"},
@@ -97,7 +97,7 @@ var plantedBugs = []struct {
 		{"coordinator/rosterfile.go", "file.Asked, file.AskedAt = asked, askedAt", "file.Asked, file.AskedAt = true, askedAt"},
 	}},
 	{"leaves a question in its queue for 71 s", Deadline, []Kind{cutBoth}, []edit{
-		{"engine/engine.go", "\te.observeChanges()\n\tanswered :=", "if q.K == 5 && time.Now().UnixMicro()%20 == 0 {\ntime.Sleep(71 * time.Second)\n}\ne.observeChanges()\nanswered :="},
+		{"engine/engine.go", "\tanswered := make", "if q.K == 5 && time.Now().UnixMicro()%20 == 0 {\ntime.Sleep(71 * time.Second)\n}\nanswered := make"},
 	}},
 	{"lets a recent answer serve without max_age", Fresh, []Kind{pause}, []edit{
 		{"schedule/answer.go", "q.MaxAge > 0 && q.arrived.Sub(o.Start) <= q.MaxAge", "q.arrived.Sub(o.Start) <= q.MaxAge+300*time.Millisecond"},
@@ -106,7 +106,7 @@ var plantedBugs = []struct {
 	{"keeps marks by seq alone", Behind, []Kind{rollBack}, []edit{
 		// Either of these would hide it: tips, and an old disk's wait for its other producers.
 		{"fleet/tips.go", "if got.Run == 0 || ", "if true || "},
-		{"store/debts.go", "case !heard && ", "case !heard && false && "},
+		{"repair/process.go", "case !heard || number > max(last, call.newest):", "case !heard && last < 0:"},
 		{"roster/mark.go", "m.Progress.Covers(other.Progress)", "m.Progress.seq() >= other.Progress.seq()"},
 		{"roster/mark.go", "		m.Progress = m.Progress.Join(other.Progress)\n", "		if other.Progress.seq() > m.Progress.seq() {\nm.Progress = other.Progress\n}\n"},
 		{"roster/progress.go", "// Join returns", "func (p Progress) seq() (n uint64) {\n	for _, batch := range p {\n		n += batch\n	}\n	return n\n}\n\n// Join returns"},
@@ -121,8 +121,8 @@ var plantedBugs = []struct {
 		{"roster/mark.go", "m.Coverage.Seq > 0 && ", "false && "},
 	}},
 	{"forgets that a gap shows a loss", Behind, []Kind{rollBack, wipe, restore}, []edit{
-		{"store/debts.go", "return len(l.Owed) > 0 || len(l.Unheard) > 0", "return len(l.Owed) > 0"},
-		{"store/debts.go", "if last.Seq > g.committer.epochSeq {", "if !l.Unheard[b.producer] {"},
+		{"repair/state.go", "return len(s.Owed) > 0 || len(s.Unheard) > 0", "return len(s.Owed) > 0"},
+		{"repair/offer.go", "return p.judgeGap(s, d, o)", "_, c := p.judgeGap(s, d, o)\nreturn KnownGap, Change{Heard: c.Heard}"},
 	}},
 	{"serves a window that overlaps a replay", Windows, []Kind{rollBack, wipe}, []edit{
 		{"store/window.go", "			return 0, 0, ErrWindowLost\n", ""},
@@ -182,7 +182,7 @@ var plantedBugs = []struct {
 	{"greets a branch before a job, but only beside other questions", ThreeRounds, []Kind{pause}, []edit{
 		greeting,
 		{"engine/engine.go", "// ask waits for", "var underWay = make(chan bool, 1<<16)\n\n// ask waits for"},
-		{"engine/engine.go", "\te.observeChanges()\n\tanswered :=", "underWay <- true\ndefer func() { <-underWay }()\nif len(underWay) > 1 {\ne.config.Fleet.Members().All[0].Greet()\n}\ne.observeChanges()\nanswered :="},
+		{"engine/engine.go", "\tanswered := make", "underWay <- true\ndefer func() { <-underWay }()\nif len(underWay) > 1 {\ne.config.Fleet.Members().All[0].Greet()\n}\nanswered := make"},
 	}},
 	{"fails a question that loses a branch", Available, []Kind{kill, pause}, []edit{
 		{"schedule/answer.go", "\t\texplain.OwnSeconds -= r.Seconds\n", "if r.Answered < r.Asked {\nreturn nil, answer.ErrDefect\n}\n"},
@@ -203,7 +203,7 @@ var plantedBugs = []struct {
 		{"store/full.go", "g.full() && g.hasNewKey(b)", "g.full()"},
 	}},
 	{"takes no notice of a witness", Rosters, []Kind{lostChange}, []edit{
-		{"roster/stamp.go", "l.doubts[s] = by", ""},
+		{"roster/witness.go", "return ok && l.witness(e, by)", "return ok || l.witness(e, by)"},
 	}},
 	{"takes any roster file that has changed for an edit", Rosters, []Kind{oldRosterFile}, []edit{
 		{"roster/edit.go", "return ErrMayUndo", "return nil"},
@@ -215,7 +215,21 @@ var plantedBugs = []struct {
 		{"branch/birthmark.go", "born != written", "false"},
 	}},
 	{"never clears a debt", Recovers, []Kind{rollBack}, []edit{
-		{"store/debts.go", "		delete(l.Owed, h.producer)\n", ""},
+		{"repair/state.go", "delete(s.Owed, producer)", ""},
+	}},
+	{"takes other contents for a duplicate", Durable, []Kind{kill}, []edit{
+		{"repair/offer.go", "return Differs, p.judgeOther", "return Duplicate, p.judgeOther"},
+	}},
+	{"notes no batches beside its identity", Behind, []Kind{lostFolder}, []edit{
+		{"branch/branch.go", "(_ *Node, err error) {", "(_ *Node, err error) {\nconfig.ProgressFile = \"\""},
+	}},
+	{"asks its branches before it has read the store, with etcd", Rosters, []Kind{missedChange}, []edit{
+		{"roster/barrier.go", "f.late = l.startRead()\n\t\tif l.reads", "if false && l.reads"},
+		{"roster/barrier.go", "len(l.shownSoFar()) > 0", "false"},
+		{"roster/ledger.go", "await(ctx, l.readDue, readEvery)", "sleep(ctx, 5*time.Second)"},
+	}},
+	{"keeps its rows certain while it is unverified, with etcd", Unverified, []Kind{withoutEtcd}, []edit{
+		{"coordinator/current.go", "a.Items[i].Total, a.Items[i].Certain = nil, false", "a.Items[i].Total = nil"},
 	}},
 }
 
@@ -227,6 +241,9 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			config := Config{Fleet: QuickFleet(*seed), Faults: 40, Answers: 1000, Kinds: bug.faults, Full: strings.HasSuffix(bug.name, "in a full fleet")}
+			if strings.HasSuffix(bug.name, "with etcd") {
+				config.Fleet.Coordinators = 2
+			}
 			if bug.breaks == RefusesSoon {
 				config.Crowds, config.Answers = true, 4000
 			}

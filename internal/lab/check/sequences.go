@@ -29,14 +29,16 @@ const (
 	copyBack Kind = "copy-back"
 	// A branch takes batches while it is cut off, and then its folder is rolled back, but not its note.
 	lostFolder Kind = "lost-folder"
+	// etcd stays down until a coordinator has answered without it. It needs several coordinators.
+	withoutEtcd Kind = "without-etcd"
 )
 
-var sequences = []Kind{lostChange, oldRosterFile, missedChange, lostMark, copyBack, lostFolder}
+var sequences = []Kind{lostChange, oldRosterFile, missedChange, lostMark, copyBack, lostFolder, withoutEtcd}
 
 // sequencesFor lists the sequences that can be done to a fleet. A branch can tell a copy of its folder only by a file's time of birth.
 func sequencesFor(coordinators int, timesOfBirth bool) []Kind {
 	return slices.DeleteFunc(slices.Clone(sequences), func(k Kind) bool {
-		return k == missedChange && coordinators < 2 || k == copyBack && !timesOfBirth
+		return (k == missedChange || k == withoutEtcd) && coordinators < 2 || k == copyBack && !timesOfBirth
 	})
 }
 
@@ -56,6 +58,10 @@ func (r *run) playSequence(ctx context.Context, rng *rand.Rand, kind Kind) {
 		c.startOnOldRosterFile(ctx)
 	case missedChange:
 		c.missChange(ctx)
+	case withoutEtcd:
+		r.etcdBusy.Lock()
+		defer r.etcdBusy.Unlock()
+		r.etcd.restart(ctx, kill, func() { c.askUntil(ctx, nil, (*Exchange).unverified) })
 	case lostMark, copyBack, lostFolder:
 		// A loss of anonymous batches would have to be accepted, and an acceptance excuses every answer.
 		s := oneOf(rng, slices.DeleteFunc(slices.Clone(r.sites), func(s *site) bool { return takesAnonymous(s.Index) || s == r.rogue })...)
