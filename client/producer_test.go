@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -28,15 +29,14 @@ var scriptReplies = map[string]struct {
 }{
 	"ok":        {200, `{"epoch":"e","seq":1}`},
 	"duplicate": {200, `{"epoch":"e","seq":1,"duplicate":true}`},
-	"another":   {200, `{"epoch":"e","seq":1,"duplicate":true,"differs":true}`},
+	"another":   {412, `{"epoch":"e","last_batch":9}`},
 	// These come after a restart.
 	"ok anew":        {200, `{"epoch":"f","seq":1}`},
 	"duplicate anew": {200, `{"epoch":"f","seq":1,"duplicate":true}`},
-	"another anew":   {200, `{"epoch":"f","seq":1,"duplicate":true,"differs":true}`},
+	"another anew":   {412, `{"epoch":"f","last_batch":9}`},
 	"further anew":   {200, `{"epoch":"f","seq":900,"duplicate":true,"last_batch":900}`},
 
 	"gap to 2":    {409, `{"expected_batch":2,"epoch":"e"}`},
-	"taken":       {412, `{}`},
 	"owed 9":      {200, `{"epoch":"e","seq":1,"owed_batch":9}`},
 	"not new":     {412, `{"owed_batch":4}`},
 	"a is full":   {400, `{"full_key":"a"}`},
@@ -163,14 +163,14 @@ func TestALossIsConfessedBeforeANewBatchTakesItsNumber(t *testing.T) {
 }
 
 func TestABatchWhoseNumberIsTakenGetsAnother(t *testing.T) {
-	for _, first := range []string{"lost", "taken"} {
+	for _, first := range [][]string{{"p 1 [a 1] => lost", "p 1 [a 1] => another"}, {"p 1 [a 1] => another"}, {"p 1 [a 1] => 3"}, {"p 1 [a 1] => 2"}} {
 		scripted(t, 0, func(t *testing.T, p *Producer) {
 			_ = p.Add("a", 1)
 			if _, err := p.Flush(t.Context()); err == nil {
 				t.Error("Flush succeeded for a batch that was dropped")
 			}
 			flush(t, p, 4, "b")
-		}, "p? => 1", "p 1 [a 1] => "+first, "p 1 [a 1] => another", "p? => 3", "p 3 [a 1] => ok", "p 4 [b 1] => ok")
+		}, slices.Concat([]string{"p? => 1"}, first, []string{"p? => 3", "p 3 [a 1] => ok", "p 4 [b 1] => ok"})...)
 	}
 }
 
@@ -204,7 +204,7 @@ func TestFlushNamesEachKeyThatWasLeftOut(t *testing.T) {
 }
 
 func TestFailuresThatRetryingCannotCure(t *testing.T) {
-	for reply, want := range map[string]string{"bad": "no such counter", "duplicate": "its own name", "stranger": "not from a Treetop branch", "9": "409"} {
+	for reply, want := range map[string]string{"bad": "no such counter", "duplicate": "its own name", "stranger": "not from a Treetop branch", "1": "409"} {
 		scripted(t, 0, func(t *testing.T, p *Producer) {
 			if _, err := p.Flush(t.Context()); err == nil || !strings.Contains(err.Error(), want) {
 				t.Errorf("after %s, Flush = %v; want %q", reply, err, want)

@@ -19,12 +19,13 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Make a branch's data folder from a backup, and verify it. "-" is standard input.
 
 DIR must hold no branch's data. Started on it, the branch is behind, and no answer that covers it
-is exact, until you run 'treetop accept-loss'. Do that once all its producers have replayed.
-Only you can know that, since one may have begun that neither the backup nor a coordinator knows of.
+is exact, until its producers have replayed what came after the backup. The note beside its
+identity, IDENTITY.progress, says what that is, and the branch then counts again by itself.
 
-With --no-new-producers you say now that none has. The branch then counts again by itself, once
-each producer has called and replayed what came after the backup, and it has met a coordinator
-that knew it before.
+On a new machine there is no note, and a producer may have begun that neither the backup nor a
+coordinator knows of. So run 'treetop accept-loss' once all the producers have replayed. With
+--no-new-producers you say now that none has begun. The branch then counts again by itself, once
+each producer has shown how far it had got, and it has met a coordinator that knew it before.
 
 ` + strings.TrimSpace(replayText),
 		Example: `  treetop restore b0417.tar --data /var/lib/treetop
@@ -49,7 +50,7 @@ that knew it before.
 		},
 	}
 	folder.register(cmd)
-	// This saves the 'treetop accept-loss' that a restored branch otherwise waits for. It is off because no disk can know it, and if it is untrue,
+	// This saves the 'treetop accept-loss' that a branch otherwise waits for if it is restored without its note. It is off because no disk can know it, and if it is untrue,
 	// exact answers lack batches. Give it only if you know every producer. The time saved was not measured (journal bug-23).
 	cmd.Flags().BoolVar(&noNewProducers, "no-new-producers", false, "no producer began, and no anonymous batch was sent, after the backup was made")
 	return cmd

@@ -78,9 +78,9 @@ func (f *folderFlags) run(cmd *cobra.Command, outcome string, work func() (*stor
 	return err
 }
 
-// replayText is for producers of a site's own. The branch takes its next batch, or its last, for a sign that the producer has no later one.
-const replayText = `Each producer must send its NEWEST batch first, and then go on from the number in the 409.
-If it starts with an older one, the branch can count before the replay is over.
+// replayText is for producers of a site's own.
+const replayText = `If the branch has lost the note beside its identity too, each producer must send its NEWEST
+batch first, with "Treetop-Numbering: remembered", and then go on from the number in any 409.
 The shipper and the Go client do this by themselves.
 `
 

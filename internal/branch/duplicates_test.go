@@ -85,3 +85,24 @@ func TestABatchThatAProxyRepeatsCountsOnce(t *testing.T) {
 		t.Errorf("Flush succeeded, and its increment has counted %d times", got)
 	}
 }
+
+func TestOnlyTheSameContentsGet200UnderAnOldNumber(t *testing.T) {
+	n := start(t)
+	// Many producers leave each the shortest trail.
+	for i := range 100 {
+		want(t, post(t, n, fmt.Sprint("?batch=1&producer=", i), oneUpdate), "200", "")
+	}
+	for number := 1; number <= store.Comparable+2; number++ {
+		want(t, post(t, n, fmt.Sprint("?producer=p&batch=", number), oneUpdate), "200", "")
+	}
+	for _, query := range []string{"?producer=p&batch=3", "?producer=p&batch=1026"} {
+		want(t, post(t, n, query, "key\tmisses\trequests\n/a\t0\t1\n"), "200", `"duplicate":true`)
+		for _, other := range []string{"key\trequests\n/a\t2\n", "key\trequests\n/b\t1\n", "key\trequests\n", "key\trequests\tmisses\n/a\t1\t1\n"} {
+			want(t, post(t, n, query, other), "412", `"last_batch":1026`)
+		}
+	}
+	want(t, post(t, n, "?producer=p&batch=2", oneUpdate), "409", `"expected_batch":1027`)
+	if health := n.store.Health(); health.Behind || n.store.Seq() != 1126 {
+		t.Errorf("it has %d batches, and is %+v", n.store.Seq(), health)
+	}
+}

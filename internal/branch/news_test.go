@@ -65,7 +65,7 @@ func TestEachDebtIsToldUntilItIsConfirmed(t *testing.T) {
 
 	// An acceptance takes them out of the mark, so a like debt is news again.
 	ask(t, s, &wire.Request{Body: &wire.Request_AcceptLoss{AcceptLoss: &wire.Debt{}}})
-	want(t, post(t, n, "?producer=producer-9&batch=3", oneUpdate), "409", "")
+	check(t, n.store.Owe(map[string]uint64{"producer-9": 2}))
 	if owed := ask(t, s, request).Standing.Owed.GetProgress(); !maps.Equal(owed, map[string]uint64{"producer-9": 2}) {
 		t.Errorf("it tells %v", owed)
 	}
@@ -95,7 +95,7 @@ func TestABranchShowsItsDebtsBeforeItStops(t *testing.T) {
 		}
 	})
 	n.showLastBatch()
-	if heard["p"] != 2 {
+	if heard["p"] != 3 {
 		t.Errorf("the coordinator has heard of %v", heard)
 	}
 }

@@ -207,7 +207,7 @@ func TestANoteOfAnotherNameIsNotHeeded(t *testing.T) {
 
 func TestANoteThatCannotBeOpenedStopsNothing(t *testing.T) {
 	for name, spoil := range map[string]func(path, victim string) error{
-		"no folder": func(path, _ string) error { return os.Remove(filepath.Dir(path)) },
+		"no folder": func(path, _ string) error { return os.RemoveAll(filepath.Dir(path)) },
 		"a folder":  func(path, _ string) error { return os.Mkdir(path, 0o700) },
 		"a pipe":    func(path, _ string) error { return syscall.Mkfifo(path, 0o600) },
 		"a link":    func(path, victim string) error { return os.Symlink(victim, path) },

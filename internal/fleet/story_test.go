@@ -57,7 +57,7 @@ type storyKind int
 const (
 	// ordinary has crashes, cuts, late replies and coordinators with old disks. The branch must always count.
 	ordinary storyKind = iota
-	// replayed adds old and empty disks, and producers that can replay everything. The branch must recover by itself.
+	// replayed adds old and empty disks, and producers that can replay everything and say which batch is their newest. The branch must recover by itself.
 	replayed
 	// lossy adds anonymous batches, producers that reuse numbers, and acceptances.
 	lossy
@@ -144,7 +144,14 @@ func (s *story) restart(between func()) {
 func (s *story) apply(p *storyProducer, number int, b *storyBatch, isNew bool) (store.Receipt, error) {
 	batch := s.store.NewBatch(p.name, uint64(number))
 	must(0, batch.Add([]byte(b.key), []uint64{1, 0, 0, 0}))
-	batch.Numbered(repair.Unstated, isNew)
+	switch {
+	case s.kind != replayed:
+		batch.Numbered(repair.Unstated, isNew)
+	case number > len(p.sent):
+		batch.Numbered(repair.Newest, isNew)
+	default:
+		batch.Numbered(repair.Replayed, isNew)
+	}
 	receipt, err := s.store.Apply(context.Background(), batch)
 	s.say("  %q sends %d (%s): %+v, %v", p.name, number, b.key, receipt.Seq, err)
 	return receipt, err

@@ -331,7 +331,7 @@ func (w *world) wrong() string {
 	switch s := end.Folder.State; {
 	case len(end.lacking()) > 0 || len(s.Owed) > 0:
 		return fmt.Sprintf("after the replay it lacks %v, and owes %v", end.lacking(), s.Owed)
-	case w.NoteLost && s.Unheard[Unconfirmed]:
+	case w.NoteLost && s.Unheard[Nameless]: // the backup has no producer that could speak for it
 	case s.Behind() && (careful && !s.Unheard[Unconfirmed] || !w.NoteLost && !w.Accepted):
 		return fmt.Sprintf("after the replay it still waits for %v", s.Unheard)
 	}

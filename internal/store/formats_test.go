@@ -1,18 +1,21 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
 )
 
-// These folders were written by dc36fe0 and 4c62676, with a retention of two hours. Each took 18 batches,
+// These folders were written by dc36fe0, 4c62676, 368bc46 and bae4d86b, with a retention of two hours. Each took 18 batches,
 // and has freed slots and given them to new keys. They go on here until all of their files have expired.
 func TestFoldersThatHaveForgottenKeysOpen(t *testing.T) {
-	for _, dir := range []string{"testdata/format1-retention", "testdata/format3"} {
+	for _, dir := range []string{"testdata/format1-retention", "testdata/format3", "testdata/format4", "testdata/format5"} {
 		rng, c, m := rand.New(rand.NewPCG(1, 2)), newClock(), new(model)
 		batch := func(n int) (lines []line) {
 			for i := range 20 {
@@ -76,5 +79,36 @@ func TestWhatAnOlderReleaseKnewOfItsCountersIsKept(t *testing.T) {
 		sendNaming(t, s, 0b11111, "/a", 1, 1, 1, 1, 1)
 		settle(s)
 		s = reopen(t, s)
+	}
+}
+
+// 368bc46 and bae4d86b wrote these folders. Each was restored with one batch of p, q and r. Since then
+// q has called, and p has replayed batch 2 of 4. Format 5 has a claim of p's batch 3, and was shown
+// the gap by batch 4. It has all that in its log, or in its state.
+func TestAnUpgradeLeavesABranchAsFarBehind(t *testing.T) {
+	for dir, hasClaim := range map[string]bool{"format4-behind": false, "format5-behind": true, "format5-behind-saved": true} {
+		for _, third := range []uint64{1, 9} {
+			c := newClock()
+			c.Add(hour)
+			s := mustOpen(t, testOptions(newDisk(readImage("testdata/"+dir)), c))
+			wantError(t, s.Vouch(nil), nil)
+			if h := s.Health(); !maps.Equal(h.Owed, map[string]uint64{"p": 4}) || !slices.Equal(h.Unheard, []string{"r"}) {
+				t.Fatalf("%s is %+v", dir, h)
+			}
+			mustSend(t, s, "r", 2)
+			mustSend(t, s, "p", 3, one("/a", third))
+			s = reopen(t, s)
+			wantBehind(t, s, true)
+			mustSend(t, s, "p", 4, one("/a", 1))
+			wantBehind(t, s, hasClaim && third != 1)
+		}
+	}
+}
+
+func TestABatchFromBeforeFormat5IsTooOldToCompare(t *testing.T) {
+	s := mustOpen(t, testOptions(newDisk(readImage("testdata/format4-behind")), newClock()))
+	_, err := send(s, "q", 2, one("/a", 1))
+	if gap, ok := errors.AsType[*GapError](err); !ok || *gap != (GapError{Expected: 3, TooOld: true}) {
+		t.Errorf("got %v", err)
 	}
 }
