@@ -20,17 +20,19 @@ const module = "github.com/fernway/treetop/"
 // product never imports the lab. Tests may import anything.
 var layers = [][]string{
 	{"cmd/treetop", "cmd/treetop-plot", "test/e2e"},
-	{"internal/lab/targets"},
+	{"internal/accesslog/cachetest", "internal/lab/targets"},
 	{"internal/lab/bench", "internal/lab/check", "internal/lab/compare", "internal/lab/launch/launchtest"},
 	{"internal/lab/sim"},
 	{"internal/lab/launch", "internal/lab/oracle"},
 	{"internal/lab/emulator", "internal/lab/operators", "internal/lab/rogue", "internal/lab/workload"},
 	{"internal/lab/fault"},
 	{"internal/lab/netmodel"},
-	{"internal/doctor"},
+	{"internal/doctor", "internal/oldlogs"},
+	{"internal/spool/setup"},
+	{"internal/spool/varnish"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/console", "internal/display", "internal/engine"},
-	{"internal/enrol", "internal/fleet", "internal/schedule"},
+	{"internal/accesslog", "internal/enrol", "internal/fleet", "internal/schedule"},
 	{"internal/answer", "internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
@@ -38,6 +40,7 @@ var layers = [][]string{
 	{"internal/lineage"},
 	{"internal/anonymous", "internal/item", "internal/testkit/knownbug", "internal/testkit/mutation", "internal/peeraddr", "internal/testkit/testlog", "internal/uptime", "internal/window"},
 	{"internal/testkit/tier"},
+	{"internal/spool"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.

@@ -9,6 +9,7 @@ import (
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/repair"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // maxProducerBytes bounds a producer's name.
@@ -35,6 +36,7 @@ type Batch struct {
 	numbering repair.Numbering
 	isNew     bool
 	bookmark  string
+	lines     *window.Lines // nil unless it is of a log
 	condition func(progress iter.Seq2[string, uint64]) bool
 
 	batchBuffers

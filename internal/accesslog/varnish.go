@@ -1,0 +1,164 @@
+package accesslog
+
+import (
+	"cmp"
+	"strconv"
+	"time"
+)
+
+// Varnish logs each transaction by itself: a client's request, each ESI part of it, and each fetch.
+// A fetch counts what it received. A request or a part that was a hit and started no other
+// transaction counts what it sent as saved. None of that needs a memory of other lines.
+//
+// Three savings show only in several lines together: a body that a fetch confirmed with a 304, a
+// stale body beside a smaller fetch, and the text of an ESI page around its parts. The parser
+// remembers recent transactions for those. If it has forgotten one, as after a restart, the saving
+// is not counted, which is the safe side.
+
+// A transaction is what is remembered of one line, or of the ESI parts of one page.
+type transaction struct {
+	began         time.Time
+	sent, fetched uint64
+	firstPart     uint64 // the id of the first part that was seen
+	cached        bool   // the body came from the cache: a request was a hit, or a fetch got a 304
+}
+
+// A varnishMemory holds between one and two times rememberedTransactions, by their ids.
+type varnishMemory struct {
+	recent, older map[uint64]transaction
+	// Nothing that ended after since is forgotten. recent was started at recentSince.
+	since, recentSince time.Time
+	// latest is the latest time in a log of varnishncsa's own format.
+	latest time.Time
+}
+
+const rememberedTransactions = 1 << 14
+
+// makeRoom forgets the older transactions if there are enough recent ones.
+func (m *varnishMemory) makeRoom(now time.Time) {
+	if m.recent == nil || len(m.recent) >= rememberedTransactions {
+		m.recent, m.older = map[uint64]transaction{}, m.recent
+		m.since, m.recentSince = cmp.Or(m.recentSince, now), now
+	}
+}
+
+func (m *varnishMemory) put(id uint64, t transaction) { m.recent[id] = t }
+
+func (m *varnishMemory) take(id uint64) transaction {
+	t := cmp.Or(m.recent[id], m.older[id])
+	delete(m.recent, id)
+	delete(m.older, id)
+	return t
+}
+
+// A relation is a Begin or a Link record: "bereq 7 bgfetch", or "req 8 esi".
+type relation struct {
+	side, reason string
+	id           uint64
+}
+
+func parseRelation(text string) relation {
+	var words [3]string
+	cutWords(text, words[:])
+	if words[1] == "" {
+		return relation{}
+	}
+	id, _ := strconv.ParseUint(words[1], 10, 64)
+	return relation{words[0], words[2], id}
+}
+
+func (p *Parser) readVarnishSpool(line string) error {
+	e := &p.entry
+	var vxid, begin, link, start, status, originStatus, handling, sentText, received, piped string
+	var originHost, originURL, askedHost, askedURL string
+	var ends [4]string
+	if !p.scan(line, &vxid, &begin, &link, &start, &ends[0], &ends[1], &ends[2], &ends[3], &e.method,
+		&e.host, &e.url, &originHost, &originURL, &askedHost, &askedURL,
+		&status, &originStatus, &handling, &sentText, &received, &piped) {
+		return ErrTorn
+	}
+	began := parseTime(start)
+	if e.ended = parseTime(max(ends[0], ends[1], ends[2], ends[3])); e.ended.IsZero() {
+		e.ended = began
+		p.estimateEnd() // a fetch that VCL abandons has no time at its end
+	}
+	p.varnish.latest = e.ended
+	id, err := strconv.ParseUint(vxid, 10, 64)
+	sent, ok1 := number(sentText)
+	fetched, ok2 := number(max(received, piped)) // at least one is a dash
+	if err != nil || !ok1 || !ok2 {
+		return errBadNumber
+	}
+	parent, child := parseRelation(begin), parseRelation(link)
+	e.status, e.size, e.outcome, e.fetched, e.escaped = some(status), some(sentText), outcomeOf(handling), fetched, true
+	e.part = parent.side == "bereq" || parent.reason == "esi"
+	if !isEmpty(askedURL) {
+		e.host, e.url = askedHost, askedURL // from treetop.vcl
+	} else if parent.side == "bereq" {
+		e.host, e.url = originHost, originURL
+	}
+	if isEmpty(e.host) {
+		e.host = "localhost" // as in varnishncsa's own format
+	}
+	if handling == "synth" && child.side == "" {
+		e.outcome = local
+	}
+	if isEmpty(sentText) && isEmpty(received) && isEmpty(piped) {
+		if child.reason == "retry" || child.reason == "restart" {
+			return errNoTraffic // the next attempt has the accounts
+		}
+		return errUnfinished
+	}
+
+	if code, _ := statusCode(status); !isSuccess(code) {
+		e.outcome, child = miss, relation{} // an error saves nothing
+	}
+	p.varnish.makeRoom(e.ended)
+	e.saved = p.varnish.saved(id, parent, child, transaction{
+		began: began, sent: sent, fetched: fetched, cached: e.outcome == hit || originStatus == "304",
+	})
+	return nil
+}
+
+// saved returns the saving that a transaction shows, alone or with those that are remembered.
+// Ids start again when Varnish does, so two belong together only if their times fit too.
+func (m *varnishMemory) saved(id uint64, parent, child relation, t transaction) uint64 {
+	if parent.reason == "esi" {
+		parts := cmp.Or(m.take(parent.id), transaction{began: t.began, firstPart: id})
+		parts.sent += t.sent
+		m.put(parent.id, parts)
+	}
+	switch {
+	case parent.side == "bereq":
+		return m.pair(id, t)
+	case parent.reason == "restart":
+		// varnishncsa leaves out the earlier attempts, which may have fetched this very body.
+	case child.side == "bereq":
+		// It may be a page, whose parts count for themselves. All of those are remembered only if
+		// it began after the oldest line that is.
+		if !t.began.Before(m.since) {
+			t.sent = less(t.sent, m.take(id).sent)
+			return m.pair(child.id, t)
+		}
+	case !t.cached:
+	case child.side == "":
+		return t.sent
+	default:
+		// Parts are logged in order, before their page. Whoever saw the first has seen them all.
+		if parts := m.take(id); parts.firstPart == child.id && !parts.began.Before(t.began) {
+			return less(t.sent, parts.sent)
+		}
+	}
+	return 0
+}
+
+// pair takes a fetch or its request, which come in either order. The second shows the saving.
+func (m *varnishMemory) pair(fetchID uint64, t transaction) uint64 {
+	other := m.take(fetchID)
+	if t.began.Sub(other.began).Abs() > time.Minute {
+		m.put(fetchID, t)
+	} else if t.cached || other.cached {
+		return less(t.sent+other.sent, t.fetched+other.fetched)
+	}
+	return 0
+}
