@@ -11,11 +11,12 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"net/netip"
 	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/fernway/treetop/internal/adminsocket"
 )
 
 // DefaultPatience is the Patience of a Config that sets none.
@@ -26,7 +27,8 @@ type Config struct {
 	// Servers are base URLs, such as "https://treetop.example:7070". Questions
 	// go to the first that answers, and stay with it until it fails.
 	Servers []string
-	// Token is sent as a bearer token. A server on loopback needs none.
+	// Token is sent as a bearer token. A server on loopback needs none: an administrator's
+	// calls then go to its Unix socket, which serves root and the node's own user.
 	Token string
 	// RootCAs vouch for the servers' certificates. Nil means the system's.
 	RootCAs *x509.CertPool
@@ -59,7 +61,7 @@ func New(config Config) (*Client, error) {
 		if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || u.RawQuery != "" || u.Fragment != "" {
 			return nil, fmt.Errorf("server %q must be a URL such as http://127.0.0.1:7070", server)
 		}
-		if config.Token != "" && u.Scheme == "http" && !isLoopback(u.Hostname()) {
+		if config.Token != "" && u.Scheme == "http" && !adminsocket.IsLoopback(u.Hostname()) {
 			return nil, fmt.Errorf("server %q would be sent the token unencrypted: use https", server)
 		}
 		c.servers = append(c.servers, strings.TrimRight(u.String(), "/"))
@@ -73,6 +75,7 @@ func New(config Config) (*Client, error) {
 			IdleConnTimeout:     time.Minute,
 		}
 	}
+	c.http.Transport = adminsocket.Follow(c.http.Transport)
 	return c, nil
 }
 
@@ -87,11 +90,6 @@ func checkRedirect(next *http.Request, via []*http.Request) error {
 
 // Close drops the Client's idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
-
-func isLoopback(host string) bool {
-	addr, err := netip.ParseAddr(host)
-	return host == "localhost" || err == nil && addr.IsLoopback()
-}
 
 // send makes one request to one server and returns the body of a successful
 // reply. Any other reply is a *Problem.

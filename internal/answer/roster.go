@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/fernway/treetop/internal/textfile"
 )
 
 // A Roster is the branches that there are, at one time. It never changes.
@@ -26,30 +28,82 @@ type Entry struct {
 // ErrWhere is wrapped by the error of a question whose Where is the asker's to mend.
 var ErrWhere = errors.New("where")
 
+// Label returns the roster's spelling of a label, which a question may give in any case.
+func (r *Roster) Label(asked string) (string, bool) {
+	known := append([]string{"name"}, r.Labels...)
+	if slices.Contains(known, asked) {
+		return asked, true
+	}
+	i := slices.IndexFunc(known, func(label string) bool { return textfile.Fold(label) == textfile.Fold(asked) })
+	if i < 0 {
+		return "", false
+	}
+	return known[i], true
+}
+
 // Select returns the places of the branches that have, for every label in where, one of its values.
+// A value that no branch has is refused: it may be a misspelling, and the answer would silently
+// lack the branches that were meant.
 func (r *Roster) Select(where map[string][]string) ([]int, error) {
 	places := make([]int, len(r.Entries))
 	for place := range places {
 		places[place] = place
 	}
 	labels := slices.Sorted(maps.Keys(where))
-	for _, label := range labels {
-		if label != "name" && !slices.Contains(r.Labels, label) {
-			return nil, fmt.Errorf("%w: the roster has no label %q; it has %s", ErrWhere, label, strings.Join(append([]string{"name"}, r.Labels...), ", "))
+	for _, asked := range labels {
+		label, ok := r.Label(asked)
+		if !ok {
+			return nil, fmt.Errorf("%w: the roster has no label %q; it has %s", ErrWhere, asked, strings.Join(append([]string{"name"}, r.Labels...), ", "))
 		}
-		wanted := map[string]bool{}
-		for _, value := range where[label] {
-			wanted[value] = true
+		has, err := r.having(label, where[asked])
+		if err != nil {
+			return nil, err
 		}
-		places = slices.DeleteFunc(places, func(place int) bool {
-			if label == "name" {
-				return !wanted[r.Entries[place].Name]
-			}
-			return !wanted[r.Entries[place].Labels[label]]
-		})
+		places = slices.DeleteFunc(places, func(place int) bool { return !has[place] })
 	}
 	if len(places) == 0 {
 		return nil, fmt.Errorf("%w: no branch on the roster has such a %s; 'treetop branches' lists them", ErrWhere, strings.Join(labels, " and "))
 	}
 	return places, nil
+}
+
+// having says for each place whether its label has one of the values, in any case.
+// Names that differ only in case are different branches, so a name that is spelt exactly means just one.
+func (r *Roster) having(label string, values []string) ([]bool, error) {
+	has, found := make([]bool, len(r.Entries)), map[string]bool{}
+	for _, value := range values {
+		place, exact := slices.BinarySearchFunc(r.Entries, value, func(e Entry, name string) int { return strings.Compare(e.Name, name) })
+		if label == "name" && exact {
+			has[place] = true
+		} else {
+			found[textfile.Fold(value)] = false
+		}
+	}
+	if len(found) == 0 {
+		return has, nil
+	}
+	// Few spellings are shared by many branches, and each is folded once.
+	wanted := map[string]bool{}
+	for place, entry := range r.Entries {
+		value := entry.Name
+		if label != "name" {
+			value = entry.Labels[label]
+		}
+		matches, seen := wanted[value]
+		if !seen {
+			folded := textfile.Fold(value)
+			_, matches = found[folded]
+			wanted[value] = matches
+			if matches {
+				found[folded] = true
+			}
+		}
+		has[place] = has[place] || matches
+	}
+	for _, value := range values {
+		if matched, folded := found[textfile.Fold(value)]; folded && !matched {
+			return nil, fmt.Errorf("%w: no branch on the roster has such a %s as %q; 'treetop branches' lists them", ErrWhere, label, value)
+		}
+	}
+	return has, nil
 }

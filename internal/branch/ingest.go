@@ -15,6 +15,7 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/textfile"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -82,7 +83,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		return err
 	}
 	batch := n.store.NewBatch(producer, number)
-	told, err := decode(body, n.config.Counters, batch.Add)
+	told, err := decode(textfile.NewReader(body), n.config.Counters, batch.Add)
 	if body.err != nil || err != nil {
 		batch.Discard()
 	}
@@ -240,6 +241,9 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 	n, err := b.source.Read(p)
 	b.read += int64(n)
 	b.err = b.reserve(b.read)
+	if b.read == int64(n) && n >= 2 && (p[0] == 0) != (p[1] == 0) {
+		b.err = httpapi.Problemf(http.StatusBadRequest, "the body seems to be UTF-16 with no byte-order mark: send UTF-8; nothing was applied")
+	}
 	if b.err == nil && err != nil && err != io.EOF {
 		b.err = httpapi.Problemf(http.StatusRequestTimeout, "the body was cut short (%v); nothing was applied, so send it again", err)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/adminsocket"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/pki"
@@ -56,7 +57,7 @@ func call(t testing.TB, n *Node, method, path, mediaType string, body io.Reader)
 	request, err := http.NewRequest(method, n.URL()+path, body)
 	check(t, err)
 	request.Header.Set("Content-Type", mediaType)
-	reply, err := http.DefaultClient.Do(request)
+	reply, err := adminsocket.Follow(http.DefaultTransport).RoundTrip(request)
 	check(t, err)
 	defer reply.Body.Close()
 	text, err := io.ReadAll(reply.Body)

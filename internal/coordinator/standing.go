@@ -20,6 +20,7 @@ import (
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/textfile"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -71,7 +72,7 @@ func (n *Node) readStandingFile() (questions []*standingQuestion, _ error) {
 		return nil, fmt.Errorf("--standing: %w", err)
 	}
 	series := 0
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range strings.Split(string(textfile.Decode(text)), "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue

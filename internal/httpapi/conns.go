@@ -57,8 +57,6 @@ type listener struct {
 	// cores limits how many TLS handshakes compute at once. It is nil without TLS.
 	cores   chan struct{}
 	evicted prometheus.Counter
-	// programs is used only without tokens.
-	programs programs
 
 	// mu also guards the accounts in each conn and source.
 	mu        sync.Mutex
@@ -162,8 +160,8 @@ type conn struct {
 	// secured is set once the server has read a request, and so the handshake is over.
 	secured                     atomic.Bool
 	heard, hasCore, hasDeadline atomic.Bool
-	// direct is set once the other end is known not to be a proxy's.
-	direct atomic.Pointer[owner]
+	// user is the one at the other end, once that is known not to be a proxy's.
+	user atomic.Pointer[uint32]
 
 	cost   int // 0 unless it is open and anonymous
 	source *source

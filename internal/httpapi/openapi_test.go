@@ -19,6 +19,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
+	"github.com/fernway/treetop/internal/adminsocket"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
@@ -121,7 +122,7 @@ func (a *auditor) call(node, method, target, contentType, body string, want int)
 		}
 		a.succeeded = append(a.succeeded, method+" "+route.Path+" at "+node)
 	}
-	reply, err := http.DefaultClient.Do(request)
+	reply, err := adminsocket.Follow(http.DefaultTransport).RoundTrip(request)
 	if err != nil {
 		a.Fatal(err)
 	}

@@ -1,34 +1,15 @@
 package httpapi
 
 import (
-	"bufio"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"net/netip"
-	"os"
-	"strconv"
-	"strings"
 	"syscall"
 )
 
-// socketOwner looks up the TCP socket that is at one address and connected to another.
-// With no second address it looks up a listening socket.
-func socketOwner(at, to netip.AddrPort) (owner, error) {
-	o, err := askOwner(at, to)
-	if err != nil {
-		// A sandbox may forbid netlink, and a kernel without sock_diag finds nothing.
-		o, err = readOwner(at, to)
-	}
-	if err == nil && o.inode == 0 {
-		// The kernel reports a socket that has been closed as root's.
-		err = errNoOwner
-	}
-	return o, err
-}
-
-// askOwner uses sock_diag(7), which takes the same time however many sockets a busy cache has.
-func askOwner(at, to netip.AddrPort) (owner, error) {
+// socketOwner returns the user who made the TCP socket that is at one address and connected to
+// another. With no second address it looks up a listening socket. It uses sock_diag(7), which takes
+// the same time however many sockets a busy cache has.
+func socketOwner(at, to netip.AddrPort) (uid uint32, _ error) {
 	const (
 		sockDiagByFamily = 20
 		header           = syscall.NLMSG_HDRLEN
@@ -37,7 +18,7 @@ func askOwner(at, to netip.AddrPort) (owner, error) {
 	)
 	fd, err := syscall.Socket(syscall.AF_NETLINK, syscall.SOCK_DGRAM|syscall.SOCK_CLOEXEC, syscall.NETLINK_INET_DIAG)
 	if err != nil {
-		return owner{}, err
+		return 0, err
 	}
 	defer syscall.Close(fd)
 	native := binary.NativeEndian
@@ -57,67 +38,22 @@ func askOwner(at, to netip.AddrPort) (owner, error) {
 	copy(request[28:], to.Addr().AsSlice())
 	native.PutUint64(request[48:], ^uint64(0)) // with any cookie
 	if err := syscall.Sendto(fd, message, 0, &syscall.SockaddrNetlink{Family: syscall.AF_NETLINK}); err != nil {
-		return owner{}, err
+		return 0, err
 	}
 	// The kernel has replied by the time that sending returns.
 	message = make([]byte, 1024)
 	n, _, err := syscall.Recvfrom(fd, message, syscall.MSG_DONTWAIT)
 	if err != nil {
-		return owner{}, err
+		return 0, err
 	}
 	reply := message[header:]
 	// For a connection that is gone, the kernel offers any socket that listens at its port.
 	if n < header+replySize || native.Uint16(message[4:]) != sockDiagByFamily || binary.BigEndian.Uint16(reply[6:]) != to.Port() {
-		return owner{}, errNoOwner
+		return 0, errNoOwner
 	}
-	return owner{uid: native.Uint32(reply[64:]), inode: native.Uint32(reply[68:])}, nil
-}
-
-// readOwner searches the kernel's tables of all sockets. An IPv4 connection may be that of an IPv6 socket.
-func readOwner(at, to netip.AddrPort) (owner, error) {
-	// A table that changes while it is read can leave a line out.
-	for range 3 {
-		for _, table := range []struct {
-			name string
-			size int
-		}{{"tcp", 4}, {"tcp6", 16}} {
-			if table.size == 4 && !at.Addr().Is4() {
-				continue
-			}
-			o, err := searchTable("/proc/self/net/"+table.name, " "+tableForm(at, table.size)+" "+tableForm(to, table.size)+" ")
-			// A kernel without IPv6 has no table for it.
-			if !errors.Is(err, errNoOwner) && (table.size == 4 || !errors.Is(err, os.ErrNotExist)) {
-				return o, err
-			}
-		}
+	// A socket that has been closed has no inode, and is reported as root's.
+	if native.Uint32(reply[68:]) == 0 {
+		return 0, errNoOwner
 	}
-	return owner{}, errNoOwner
-}
-
-func searchTable(path, addresses string) (owner, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return owner{}, err
-	}
-	defer file.Close()
-	for lines := bufio.NewScanner(file); lines.Scan(); {
-		if !strings.Contains(lines.Text(), addresses) {
-			continue
-		}
-		if fields := strings.Fields(lines.Text()); len(fields) > 9 {
-			uid, uidErr := strconv.ParseUint(fields[7], 10, 32)
-			inode, inodeErr := strconv.ParseUint(fields[9], 10, 32)
-			return owner{uint32(uid), uint32(inode)}, errors.Join(uidErr, inodeErr)
-		}
-	}
-	return owner{}, errNoOwner
-}
-
-// tableForm spells an address as the tables do: the last size bytes of its IPv6 form, as words in the machine's order.
-func tableForm(addr netip.AddrPort, size int) (text string) {
-	bytes := addr.Addr().As16()
-	for i := len(bytes) - size; i < len(bytes); i += 4 {
-		text += fmt.Sprintf("%08X", binary.NativeEndian.Uint32(bytes[i:]))
-	}
-	return fmt.Sprintf("%s:%04X", text, addr.Port())
+	return native.Uint32(reply[64:]), nil
 }

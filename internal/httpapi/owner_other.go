@@ -7,4 +7,4 @@ import (
 	"net/netip"
 )
 
-func socketOwner(_, _ netip.AddrPort) (owner, error) { return owner{}, errors.ErrUnsupported }
+func socketOwner(_, _ netip.AddrPort) (uint32, error) { return 0, errors.ErrUnsupported }

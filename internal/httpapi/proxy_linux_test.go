@@ -1,14 +1,23 @@
 package httpapi
 
 import (
+	"bufio"
 	"errors"
+	"fmt"
+	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"os"
 	"os/user"
+	"path/filepath"
 	"strconv"
+	"strings"
+	"syscall"
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 func TestARequestThatShowsAProxyGetsNoRight(t *testing.T) {
@@ -41,10 +50,8 @@ func TestOnlyAnOpenSocketHasAnOwner(t *testing.T) {
 	at, to := addrPort(near.LocalAddr()), addrPort(near.RemoteAddr())
 	// A program such as nc closes its half, and waits for the reply.
 	check(t, near.(*net.TCPConn).CloseWrite())
-	for name, lookUp := range map[string]func(at, to netip.AddrPort) (owner, error){"socketOwner": socketOwner, "readOwner": readOwner} {
-		if o, err := lookUp(at, to); err != nil || int(o.uid) != os.Geteuid() || o.inode == 0 {
-			t.Errorf("%s: got %+v, %v", name, o, err)
-		}
+	if uid, err := socketOwner(at, to); err != nil || int(uid) != os.Geteuid() {
+		t.Errorf("got %d, %v", uid, err)
 	}
 	check(t, near.Close())
 	if o, err := socketOwner(at, to); !errors.Is(err, errNoOwner) {
@@ -56,16 +63,60 @@ func TestOnlyAnOpenSocketHasAnOwner(t *testing.T) {
 }
 
 func TestTheUsersOfCachesAreRefusedAndOthersAreNot(t *testing.T) {
-	for name, refused := range map[string]bool{"proxy": true, "www-data": true, "vcache": true, "root": false, "daemon": false, "prometheus": false} {
+	for name, refused := range map[string]bool{"proxy": true, "www-data": true, "vcache": true, "nobody": true, "root": false, "daemon": false, "prometheus": false} {
 		account, err := user.Lookup(name)
 		if err != nil {
 			continue
 		}
 		uid, _ := strconv.Atoi(account.Uid)
-		if err := (owner{uid: uint32(uid)}).checkAccount(); uid != os.Geteuid() && (err != nil) != refused {
+		if err := checkAccount(uint32(uid)); uid != os.Geteuid() && (err != nil) != refused {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
 	// The shipper's user is one that systemd makes up.
-	check(t, owner{uid: 61234}.checkAccount())
+	check(t, checkAccount(61234))
+}
+
+// A client takes 403 as final, and a producer might drop its batch.
+func TestACallerThatCannotBeCheckedIsToldToTryAgain(t *testing.T) {
+	s := serve(t, t.Context(), Config{}, nil)
+	near, err := net.Dial("tcp", s.listener.Addr().String())
+	check(t, err)
+	defer near.Close()
+	replies := bufio.NewReader(near)
+	get := func(path string) int {
+		fmt.Fprintf(near, "GET %s HTTP/1.1\r\nHost: localhost\r\n\r\n", path)
+		reply, err := http.ReadResponse(replies, nil)
+		if err != nil {
+			return 0
+		}
+		_, _ = io.Copy(io.Discard, reply.Body)
+		return reply.StatusCode
+	}
+	get("/healthz")
+	var files syscall.Rlimit
+	check(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files))
+	check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: files.Max}))
+	without := get("/rightingest")
+	check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &files))
+	if with := get("/rightingest"); without != http.StatusServiceUnavailable || with != http.StatusOK {
+		t.Errorf("got %d while the node had no files, and then %d", without, with)
+	}
+}
+
+func TestASenderThatHangsUpIsNotRefusedInSilence(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	check(t, err)
+	defer file.Close()
+	s, err := Listen(Config{Addr: "127.0.0.1:0"}, slog.New(slog.NewTextHandler(file, nil)), prometheus.NewRegistry())
+	check(t, err)
+	conn, err := net.Dial("tcp", s.listener.Addr().String())
+	check(t, err)
+	fmt.Fprint(conn, "GET /metrics HTTP/1.0\r\n\r\n")
+	check(t, conn.Close())
+	go s.Run(t.Context())
+	eventually(t, "the log tells of it", func() bool {
+		text, _ := os.ReadFile(file.Name())
+		return strings.Contains(string(text), "hung up")
+	})
 }

@@ -145,6 +145,9 @@ func (s *Server) fail(w *replyWriter, r *http.Request, right Right, err error) {
 		s.log.Error("a request failed", "route", r.Pattern, "error", err)
 		problem = Problemf(http.StatusInternalServerError, "the node failed: its log says why")
 	}
+	if problem.Status == http.StatusForbidden {
+		s.offerSocket(w, r)
+	}
 	w.why = problem.Detail
 	writeProblem(w, problem)
 }

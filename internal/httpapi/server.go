@@ -19,6 +19,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/fernway/treetop/internal/adminsocket"
 )
 
 const (
@@ -61,6 +63,8 @@ type Server struct {
 	signIn      *signIn
 	audit       *auditLog
 
+	// socket is the administrators' Unix socket, or nil if there are tokens.
+	socket net.Listener
 	// knowsOwners means that the kernel tells who has the other end of a connection.
 	knowsOwners    bool
 	warnedOfHangUp atomic.Pointer[time.Time]
@@ -117,7 +121,11 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 		// A system that cannot tell must still serve its own programs. Where it can, any later failure refuses the request.
 		s.knowsOwners = err == nil
 		if err != nil {
-			log.Warn("this system does not tell which program is calling, so a proxy that adds no header passes for a local program: if one runs here, give --tokens", "error", err)
+			log.Warn("this system does not tell which user is calling, so a proxy that adds no header passes for a local program: if one runs here, give --tokens", "error", err)
+		}
+		s.socket, err = adminsocket.Listen()
+		if err != nil {
+			log.Warn("there is no Unix socket for administrators, so their calls need --tokens", "error", err)
 		}
 	}
 	s.listener = newListener(tcp, s.certificate != nil, config.Memory, registry)
@@ -258,19 +266,21 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	// The listener's limits count on one request at a time on each connection.
 	server.Protocols.SetHTTP1(true)
-	failed := make(chan error, 1)
-	go func() {
-		if s.certificate == nil {
-			failed <- server.Serve(s.listener)
-			return
-		}
+	port := net.Listener(s.listener)
+	if s.certificate != nil {
 		go WarnOfExpiry(ctx, s.log, "https", func() time.Time { return s.certificate.get().Leaf.NotAfter })
-		server.TLSConfig = &tls.Config{
+		port = tls.NewListener(port, &tls.Config{
 			MinVersion:     tls.VersionTLS12,
+			NextProtos:     []string{"http/1.1"},
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.get(), nil },
-		}
-		failed <- server.ServeTLS(s.listener, "", "")
-	}()
+		})
+	}
+	if s.socket != nil {
+		defer s.socket.Close()
+		go server.Serve(socketListener{s.socket, newListener(nil, false, 0, nil)})
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(port) }()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("serve HTTP: %w", err)
@@ -289,4 +299,9 @@ func (s *Server) Run(ctx context.Context) error {
 }
 
 // Close frees the address of a server that will not be run.
-func (s *Server) Close() error { return s.listener.Close() }
+func (s *Server) Close() error {
+	if s.socket != nil {
+		_ = s.socket.Close()
+	}
+	return s.listener.Close()
+}

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/adminsocket"
 )
 
 func check(t *testing.T, err error) {
@@ -57,6 +58,9 @@ func serve(t *testing.T, ctx context.Context, config Config, routes map[string]H
 	t.Cleanup(func() { check(t, <-done) })
 	return s
 }
+
+// localAdmin is the client of an administrator on the node's machine.
+var localAdmin = &http.Client{Transport: adminsocket.Follow(http.DefaultTransport)}
 
 // call returns a reply's status and problem. Headers come in pairs.
 func call(t *testing.T, c *http.Client, method, url string, headers ...string) (int, client.Problem) {
@@ -112,7 +116,7 @@ func TestEveryErrorIsAProblem(t *testing.T) {
 		"GET /metrics":          "",
 	} {
 		method, path, _ := strings.Cut(target, " ")
-		if status, problem := call(t, http.DefaultClient, method, s.URL()+path); !strings.Contains(problem.Detail, want) || (status == 200) != (want == "") {
+		if status, problem := call(t, localAdmin, method, s.URL()+path); !strings.Contains(problem.Detail, want) || (status == 200) != (want == "") {
 			t.Errorf("%s: got %d %q, want %q", target, status, problem.Detail, want)
 		}
 	}
@@ -143,7 +147,7 @@ func TestWebPagesCannotReachLoopback(t *testing.T) {
 		{"DNS rebinding", "/rightask", []string{"Host", "evil.example:7070", "Sec-Fetch-Site", "same-origin"}, 403},
 		{"a lookalike", "/right", []string{"Host", "127.0.0.1.evil.example"}, 403},
 	} {
-		if got, _ := call(t, http.DefaultClient, "GET", s.URL()+c.path, c.headers...); got != c.want {
+		if got, _ := call(t, localAdmin, "GET", s.URL()+c.path, c.headers...); got != c.want {
 			t.Errorf("%s: got %d, want %d", c.what, got, c.want)
 		}
 	}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -13,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/fernway/treetop/internal/textfile"
 )
 
 const tokensHeader = "# NAME RIGHTS SHA-256 [EXPIRY]. Delete a line to withdraw its token; nodes notice within a second.\n"
@@ -34,7 +37,7 @@ type tokenSet map[[sha256.Size]byte]Token
 // parseTokens returns the tokens of all lines that parse, and the error of the first that does not.
 func parseTokens(files [][]byte) (tokens tokenSet, first error) {
 	tokens = tokenSet{}
-	for i, line := range strings.Split(string(files[0]), "\n") {
+	for i, line := range strings.Split(string(textfile.Decode(files[0])), "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
@@ -103,6 +106,9 @@ func AddToken(path string, token Token) (secret string, err error) {
 	old, err := io.ReadAll(file)
 	if err != nil {
 		return "", err
+	}
+	if bytes.IndexByte(old, 0) >= 0 {
+		return "", fmt.Errorf("%s is not UTF-8, so no line can be added: save it as UTF-8", path)
 	}
 	tokens, err := parseTokens([][]byte{old})
 	if err != nil {

@@ -37,6 +37,7 @@ var layers = [][]string{
 	{"internal/lineage"},
 	{"internal/anonymous", "internal/item", "internal/testkit/knownbug", "internal/testkit/mutation", "internal/peeraddr", "internal/testkit/testlog", "internal/uptime", "internal/window"},
 	{"internal/testkit/tier"},
+	{"internal/adminsocket", "internal/textfile"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.

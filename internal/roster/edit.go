@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/fernway/treetop/client"
@@ -21,23 +19,6 @@ var (
 	ErrOverwrites = errors.New("this roster changes branches, and does not say which version it was made from")
 	ErrTooLarge   = errors.New("this roster is too large to store")
 )
-
-// versionLine matches what WithVersion adds, also after a spreadsheet has padded it with commas.
-var versionLine = regexp.MustCompile(`(?m)^# edited from roster version ([0-9]{1,18}),*\r?$`)
-
-// WithVersion adds a line to a roster's CSV that says which version it is, so
-// that an edited copy can be stored on the condition that it is still current.
-func WithVersion(text []byte, version int64) []byte {
-	return fmt.Appendf(text, "# edited from roster version %d\n", version)
-}
-
-// CutVersion blanks that line out, and returns its version or 0.
-func CutVersion(text []byte) (csv []byte, version int64) {
-	if match := versionLine.FindSubmatch(text); match != nil {
-		version, _ = strconv.ParseInt(string(match[1]), 10, 64) // 18 digits fit
-	}
-	return versionLine.ReplaceAll(text, nil), version
-}
 
 // SetRoster stores a roster, and returns how it differs from the one that it replaced.
 // The version is new unless nothing changed. The edit's conditions are checked

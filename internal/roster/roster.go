@@ -7,15 +7,9 @@ package roster
 import (
 	"bytes"
 	"encoding/csv"
-	"errors"
-	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/pki"
 )
 
 // MaxBytes bounds a roster's text.
@@ -39,102 +33,6 @@ type Entry struct {
 	// Kbps is the link's nominal rate.
 	Kbps   int
 	Labels map[string]string
-}
-
-// Parse reads a roster: CSV with a header row of name, kbps and any labels.
-func Parse(text []byte) (*Roster, error) {
-	if len(text) > MaxBytes {
-		return nil, fmt.Errorf("a roster is at most %d bytes", MaxBytes)
-	}
-	return parse(text)
-}
-
-func parse(text []byte) (*Roster, error) {
-	text, _ = CutVersion(text)
-	reader := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff"))))
-	header, err := reader.Read()
-	if err != nil && err != io.EOF {
-		return nil, err
-	}
-	roster := &Roster{}
-	roster.Labels, err = parseHeader(header)
-	if err != nil {
-		return nil, err
-	}
-	lines := map[string]int{}
-	for {
-		row, err := reader.Read()
-		if err == io.EOF {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		line, _ := reader.FieldPos(0)
-		entry, err := parseEntry(header, row)
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		}
-		if first, ok := lines[entry.Name]; ok {
-			return nil, fmt.Errorf("line %d: %q is already on line %d", line, entry.Name, first)
-		}
-		lines[entry.Name] = line
-		roster.Entries = append(roster.Entries, entry)
-	}
-	if n := len(roster.Entries); n == 0 || n > item.MaxBranches {
-		return nil, fmt.Errorf("a roster must list 1 to %d branches, not %d", item.MaxBranches, n)
-	}
-	slices.SortFunc(roster.Entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
-	return roster, nil
-}
-
-// parseHeader trims the header's cells in place and returns the labels among them.
-func parseHeader(header []string) (labels []string, err error) {
-	for i := range header {
-		column := strings.TrimSpace(header[i])
-		if slices.Contains(header[:i], column) {
-			return nil, fmt.Errorf("the header names the column %q twice", column)
-		}
-		header[i] = column
-		if column != "name" && column != "kbps" {
-			labels = append(labels, column)
-		}
-	}
-	if len(header)-len(labels) != 2 {
-		return nil, errors.New("the first row must be a header with the columns name and kbps, such as: name,kbps,region")
-	}
-	for _, label := range labels {
-		if len(label) > 64 || item.CheckKey([]byte(label)) != nil || strings.Contains(label, "=") {
-			return nil, fmt.Errorf("%q cannot name a label: use 1 to 64 bytes of text without =", label)
-		}
-	}
-	return labels, nil
-}
-
-func parseEntry(header, row []string) (Entry, error) {
-	entry := Entry{Labels: make(map[string]string, len(header)-2)}
-	for i, column := range header {
-		cell := strings.TrimSpace(row[i])
-		// Labels reach terminals and pages, so they obey the rule for keys.
-		if cell != "" && item.CheckKey([]byte(cell)) != nil {
-			return entry, fmt.Errorf("%s must be UTF-8 of up to %d bytes with no control characters", column, item.MaxKeyBytes)
-		}
-		switch column {
-		case "name":
-			if err := pki.CheckName(cell); err != nil {
-				return entry, err
-			}
-			entry.Name = cell
-		case "kbps":
-			kbps, err := strconv.Atoi(cell)
-			if err != nil || kbps < 1 || kbps > maxKbps {
-				return entry, fmt.Errorf("kbps must be a whole number from 1 to %d, not %q", maxKbps, cell)
-			}
-			entry.Kbps = kbps
-		default:
-			entry.Labels[column] = cell
-		}
-	}
-	return entry, nil
 }
 
 // Find returns the entry of the named branch.

@@ -2,8 +2,6 @@ package roster
 
 import (
 	"maps"
-	"reflect"
-	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -18,41 +16,6 @@ func mustParse(t testing.TB, text string) *Roster {
 		t.Fatal(err)
 	}
 	return r
-}
-
-func TestParseReadsWhatSpreadsheetsWrite(t *testing.T) {
-	r := mustParse(t, "\ufeffregion, name,kbps\r\n\"north, far\",b2,128\r\n\r\n,b1, 2000\r\n")
-	want := &Roster{Labels: []string{"region"}, Entries: []Entry{
-		{"b1", 2000, map[string]string{"region": ""}},
-		{"b2", 128, map[string]string{"region": "north, far"}},
-	}}
-	if !reflect.DeepEqual(r, want) {
-		t.Fatalf("got %+v, want %+v", r, want)
-	}
-	if again := mustParse(t, string(r.CSV())); !reflect.DeepEqual(again, r) {
-		t.Errorf("CSV reads back as %+v", again)
-	}
-}
-
-func TestParseSaysWhatIsWrong(t *testing.T) {
-	for text, want := range map[string]string{
-		"":                                   "header",
-		"b1,128\n":                           "header",
-		"name,kbps\n":                        "1 to 16384 branches",
-		"name,kbps,kbps\nb1,1,1\n":           "twice",
-		"name,kbps,a=b\nb1,1,x\n":            "cannot name a label",
-		"name,kbps\nb1,128\nb1,256\n":        `line 3: "b1" is already on line 2`,
-		"name,kbps\nb1,fast\n":               "line 2: kbps",
-		"name,kbps\nb1,0\n":                  "line 2: kbps",
-		"name,kbps\nb1\n":                    "wrong number of fields",
-		"name,kbps\n../b1,128\n":             "line 2",
-		"name,kbps\ncoordinator,128\n":       "line 2",
-		"name,kbps,region\nb1,128,\x1b[2J\n": "control characters",
-	} {
-		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("%q: got %v, want an error with %q", text, err, want)
-		}
-	}
 }
 
 func TestMarksMergeInAnyOrder(t *testing.T) {

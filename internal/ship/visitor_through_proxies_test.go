@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/fernway/treetop/internal/adminsocket"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
@@ -108,13 +109,13 @@ func TestACacheThatHidesItselfStillGetsNoRightAtTheNode(t *testing.T) {
 				}
 				return err
 			})
-			if got, err := visit(cache, target, "/debug/", c.tunnel); !strings.HasPrefix(got, "403") || !strings.Contains(got, "it comes from") {
+			if got, err := visit(cache, target, "/debug/", c.tunnel); !strings.HasPrefix(got, "403") {
 				t.Errorf("a visitor got %q, %v", got, err)
 			}
 			if got, err := visit(target, target, "/healthz", false); err != nil || !strings.HasPrefix(got, "200") {
 				t.Errorf("a health check got %q, %v", got, err)
 			}
-			reply, err := http.Get(node.URL() + "/debug/")
+			reply, err := (&http.Client{Transport: adminsocket.Follow(http.DefaultTransport)}).Get(node.URL() + "/debug/")
 			if err != nil || reply.Body.Close() != nil || reply.StatusCode != http.StatusOK {
 				t.Errorf("a program beside the cache got %v, %v", reply, err)
 			}

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/adminsocket"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/httpapi"
@@ -214,6 +215,9 @@ func (r *rig) openCoordinator(config coordinator.Config) (c *coordinator.Node) {
 	return c
 }
 
+// localAdmin is the HTTP client of an administrator on the nodes' machine.
+var localAdmin = &http.Client{Transport: adminsocket.Follow(http.DefaultTransport)}
+
 // do makes one request, with no retries.
 func (n node) do(method, path, body string) (int, string) {
 	n.Helper()
@@ -221,7 +225,7 @@ func (n node) do(method, path, body string) (int, string) {
 	request.Header.Set("Content-Type", "text/tab-separated-values")
 	request.Header.Set("Authorization", "Bearer "+n.token)
 	request.Close = true
-	reply := must(http.DefaultClient.Do(request))(n)
+	reply := must(localAdmin.Do(request))(n)
 	defer reply.Body.Close()
 	return reply.StatusCode, string(must(io.ReadAll(reply.Body))(n))
 }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -183,7 +182,7 @@ func (r largeRig) restart() {
 
 // get returns nil if the coordinator is not listening.
 func (r largeRig) get(path string) []byte {
-	reply, err := http.Get(r.node.URL + path)
+	reply, err := localAdmin.Get(r.node.URL + path)
 	if err != nil {
 		return nil
 	}

@@ -28,6 +28,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/adminsocket"
 	"github.com/fernway/treetop/internal/lab/launch"
 )
 
@@ -153,7 +154,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	defer abort(nil)
 	r := &run{
 		Config: config, calendar: calendar, fleet: fleet, traffic: newTraffic(spec.Seed, len(fleet.Branches)), abort: abort,
-		http:    &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}},
+		http:    &http.Client{Transport: adminsocket.Follow(&http.Transport{MaxIdleConnsPerHost: 32})},
 		clients: map[int]*client.Client{}, crowdClients: map[int]*client.Client{},
 		record: &Record{Seed: spec.Seed, Calendar: calendar, Forgetful: config.Forgetful, Full: config.Full, Coordinators: len(fleet.Coordinators)},
 	}

@@ -1,0 +1,31 @@
+package answer
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+)
+
+func TestSelectIgnoresCaseAndRefusesUnknownValues(t *testing.T) {
+	r := &Roster{Labels: []string{"Region"}}
+	for _, row := range [][2]string{{"Hull", "North"}, {"bath", "süd"}, {"hull", "north"}, {"york", ""}} {
+		r.Entries = append(r.Entries, Entry{Name: row[0], Labels: map[string]string{"Region": row[1]}})
+	}
+	for query, want := range map[string]string{
+		"region=north":              "[0 2]",
+		"Region=NORTH&Region=SÜD":   "[0 1 2]",
+		"region=":                   "[3]",
+		"name=hull":                 "[2]",
+		"Name=York&Name=bath":       "[1 3]",
+		"region=north&region=nroth": `such a Region as "nroth"`,
+		"name=york&name=leeds":      `such a name as "leeds"`,
+		"name=york&region=north":    "such a name and region",
+		"town=york":                 `no label "town"`,
+	} {
+		where, _ := url.ParseQuery(query)
+		if got := fmt.Sprint(r.Select(where)); !strings.Contains(got, want) {
+			t.Errorf("%s: got %s, want %s", query, got, want)
+		}
+	}
+}

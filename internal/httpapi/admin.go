@@ -1,0 +1,86 @@
+package httpapi
+
+// Who may administer a node that has no tokens.
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+
+	"github.com/fernway/treetop/internal/adminsocket"
+)
+
+// scripted are the routes that a coordinator's own user may also call on its port, since the
+// public interface promises scripts that loopback needs no token. None hands out a backup or a
+// credential. Under the package, that user runs nothing but Treetop.
+var scripted = []string{
+	"PUT /v1/roster", "POST /v1/roster/accept", "POST /v1/branches/{name}/accept-loss",
+	"GET /v1/revocations", "POST /v1/revocations", "GET /v1/top",
+}
+
+// checkAdmin says why a request that the user uid has made may not use the right admin.
+func (s *Server) checkAdmin(r *http.Request, uid uint32) error {
+	if connOf(r).onSocket() {
+		if isRootOrSelf(uid) {
+			return nil
+		}
+		return Problemf(http.StatusForbidden, "without --tokens only root and the node's own user have the right admin: use sudo, or give the node --tokens and show one")
+	}
+	if uid == uint32(os.Geteuid()) && slices.Contains(scripted, r.Pattern) {
+		return nil
+	}
+	if s.socket == nil {
+		return Problemf(http.StatusForbidden, "on this system an administrator's call needs a token: give the node --tokens, and show one")
+	}
+	return Problemf(http.StatusForbidden, "an administrator's call needs a token or the node's Unix socket: on its machine, use the treetop command or add --abstract-unix-socket %s to curl; or give the node --tokens, and show one",
+		s.socket.Addr().String()[1:])
+}
+
+// offerSocket tells a caller who was refused where an administrator may try again.
+func (s *Server) offerSocket(w http.ResponseWriter, r *http.Request) {
+	if s.socket != nil && !connOf(r).onSocket() {
+		w.Header().Set(adminsocket.Header, s.socket.Addr().String())
+	}
+}
+
+// A socketListener bounds the Unix socket's connections as the port's are, with accounts of its
+// own. They count as one source, and have no TLS.
+type socketListener struct {
+	net.Listener
+	accounts *listener
+}
+
+func (l socketListener) Accept() (net.Conn, error) {
+	for {
+		inner, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		uid, err := adminsocket.User(inner.(*net.UnixConn))
+		if err != nil {
+			_ = inner.Close()
+			continue
+		}
+		c := l.accounts.newConn(socketConn{inner, uid})
+		c.user.Store(&uid)
+		c.setAnonymous()
+		return c, nil
+	}
+}
+
+// A socketConn gives its caller's user as its address, for the logs.
+type socketConn struct {
+	net.Conn
+	uid uint32
+}
+
+func (c socketConn) RemoteAddr() net.Addr {
+	return &net.UnixAddr{Net: "unix", Name: fmt.Sprint("uid:", c.uid)}
+}
+
+func (c *conn) onSocket() bool {
+	_, ok := c.Conn.(socketConn)
+	return ok
+}
