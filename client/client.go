@@ -25,7 +25,8 @@ const DefaultPatience = 15 * time.Second
 // A Config says where a Client sends its requests, and as whom.
 type Config struct {
 	// Servers are base URLs, such as "https://treetop.example:7070". Questions
-	// go to the first that answers, and stay with it until it fails.
+	// go to the first that answers, and stay with it until it fails or an earlier
+	// one is well again. An answer is unverified only if no other server could do better.
 	Servers []string
 	// Token is sent as a bearer token. A server on loopback needs none: an administrator's
 	// calls then go to its Unix socket, which serves root and the node's own user.
@@ -48,6 +49,8 @@ type Client struct {
 	http     *http.Client
 	// preferred is the index of the server that the next question tries first.
 	preferred atomic.Int32
+	// lookedBack is when the first server was last used, or asked whether it is well.
+	lookedBack atomic.Pointer[time.Time]
 }
 
 // New checks the configuration and returns a Client. It does not connect.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -24,15 +25,24 @@ const (
 	// A question waits out a busy server for busyPatience, or half of its patience, before it tries the next. All servers
 	// share the same links, so the next would only take capacity from the questions that the first has admitted.
 	busyPatience = 10 * time.Second
+	// returnEvery is how often a client that has left its first server looks whether it can go back.
+	returnEvery = 10 * time.Second
 )
 
 var errSilent = errors.New("no sign of life")
 
 // get fetches and decodes one resource from whichever server can give it.
 func get[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
+	result, _, err := getFrom[T](ctx, c, path, query)
+	return result, err
+}
+
+// getFrom is get that also returns the index of the server that gave it.
+func getFrom[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, int32, error) {
 	if len(query) > 0 {
 		path += "?" + query.Encode()
 	}
+	c.lookBack(ctx)
 	var giveUp time.Time
 	start := time.Now()
 	for backoff := firstPause; ; backoff = min(2*backoff, longestPause) {
@@ -41,13 +51,13 @@ func get[T any](ctx context.Context, c *Client, path string, query url.Values) (
 		stay := func(busy *Problem) bool {
 			return began.Sub(start) < min(busyPatience, c.patience/2) && max(busy.RetryAfter, backoff) < c.patience-time.Since(start)
 		}
-		body, failures := c.tryEach(ctx, path, stay)
+		body, server, failures := c.tryEach(ctx, path, stay)
 		if failures == nil {
 			result := new(T)
 			if err := unmarshal(body, result); err != nil {
-				return nil, fmt.Errorf("the reply is not from a Treetop coordinator: %w", err)
+				return nil, 0, fmt.Errorf("the reply is not from a Treetop coordinator: %w", err)
 			}
-			return result, nil
+			return result, server, nil
 		}
 		if giveUp.IsZero() {
 			giveUp = time.Now().Add(c.patience)
@@ -58,60 +68,113 @@ func get[T any](ctx context.Context, c *Client, path string, query url.Values) (
 			pause, hopeful = backoff, true
 		}
 		if !hopeful || pause > time.Until(giveUp) {
-			return nil, errors.Join(failures...)
+			return nil, 0, errors.Join(failures...)
 		}
 		select {
 		case <-time.After(pause + rand.N(pause/4)):
 		case <-ctx.Done():
-			return nil, errors.Join(append(failures, ctx.Err())...)
+			return nil, 0, errors.Join(append(failures, ctx.Err())...)
 		}
 	}
 }
 
-// A verdict is an answer that can say how many branches it could not reach, out of how many.
-type verdict interface{ unreached() (n, of int) }
+// lookBack has later questions go to the first server that is well. Each coordinator keeps its own
+// views and all share the same links, so questions are fastest if all clients use the same one.
+// No question waits for this.
+func (c *Client) lookBack(ctx context.Context) {
+	current, last, now := c.preferred.Load(), c.lookedBack.Load(), time.Now()
+	if current == 0 {
+		c.lookedBack.Store(&now)
+		return
+	}
+	if last != nil && now.Sub(*last) < returnEvery || !c.lookedBack.CompareAndSwap(last, &now) {
+		return
+	}
+	go func() {
+		for server := range current {
+			if c.isWell(context.WithoutCancel(ctx), c.servers[server]) {
+				c.preferred.CompareAndSwap(current, server)
+				return
+			}
+		}
+	}()
+}
 
-// getBest is get for answers. A coordinator that has lost its side of the
-// network answers at once, truthfully and uselessly. So if most branches were
-// unreachable, every other coordinator is asked too, and the fullest answer wins.
+// isWell reports whether a server says promptly that it is ready, and has no trouble to tell of.
+func (c *Client) isWell(ctx context.Context, server string) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeEvery+probeTimeout)
+	defer cancel()
+	body, err := c.send(ctx, http.MethodGet, server+"/readyz", "", nil)
+	var reply struct{ Status string }
+	return err == nil && json.Unmarshal(body, &reply) == nil && reply.Status == "ready"
+}
+
+// The flaws of an answer are those that another coordinator's may not have.
+type flaws struct {
+	unreached, of int
+	unverified    bool
+}
+
+// A verdict is an answer that can tell its flaws.
+type verdict interface{ flaws() flaws }
+
+func flawsOf(missing []Missing, branches int, unverified *Unverified) flaws {
+	f := flaws{of: branches, unverified: unverified != nil}
+	for _, m := range missing {
+		if m.Reason == Unreachable {
+			f.unreached++
+		}
+	}
+	return f
+}
+
+func (a Answer) flaws() flaws { return flawsOf(a.Missing, a.Branches, a.Unverified) }
+
+func (a ItemAnswer) flaws() flaws { return flawsOf(a.Missing, a.Branches(), a.Unverified) }
+
+// cutOff means that most branches were unreachable.
+func (f flaws) cutOff() bool { return 2*f.unreached > f.of }
+
+// fewerThan prefers an answer with most of the branches, and then a verified one.
+func (f flaws) fewerThan(other flaws) bool {
+	if f.unreached != other.unreached && (f.cutOff() || other.cutOff() || f.unverified == other.unverified) {
+		return f.unreached < other.unreached
+	}
+	return !f.unverified && other.unverified
+}
+
+// getBest is get for answers. A coordinator that has lost its side of the network, or the fleet's
+// store, answers at once, truthfully and to little use. So if most branches were unreachable, or
+// the answer is unverified, the other coordinators are asked too, and the best answer wins.
 func getBest[T verdict](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
-	best, err := get[T](ctx, c, path, query)
+	best, first, err := getFrom[T](ctx, c, path, query)
 	if err != nil {
 		return nil, err
 	}
-	n, first := int32(len(c.servers)), c.preferred.Load()
+	n := int32(len(c.servers))
 	for i := int32(1); i < n; i++ {
-		fewest, of := (*best).unreached()
-		if 2*fewest <= of {
+		server, fewest := (first+i)%n, (*best).flaws()
+		if !fewest.cutOff() && !fewest.unverified {
 			break
+		}
+		// While etcd is down, no coordinator can do better, and each asking would load the links again.
+		if !fewest.cutOff() && !c.isWell(ctx, c.servers[server]) {
+			continue
 		}
 		// There is an answer in hand, so a server in doubt is not worth waiting for.
 		attempt, cancel := context.WithCancel(ctx)
-		body, err := c.fetch(attempt, c.servers[(first+i)%n], path+"?"+query.Encode(), cancel)
+		body, err := c.fetch(attempt, c.servers[server], path+"?"+query.Encode(), cancel)
 		cancel()
 		other := new(T)
 		if err != nil || unmarshal(body, other) != nil {
 			continue
 		}
-		if unreached, of := (*other).unreached(); unreached < fewest && of > 0 {
+		if f := (*other).flaws(); f.of > 0 && f.fewerThan(fewest) {
 			best = other
-			c.preferred.Store((first + i) % n)
+			c.preferred.Store(server)
 		}
 	}
 	return best, nil
-}
-
-func (a Answer) unreached() (n, of int) { return countUnreachable(a.Missing), a.Branches }
-
-func (a ItemAnswer) unreached() (n, of int) { return countUnreachable(a.Missing), a.Branches() }
-
-func countUnreachable(missing []Missing) (n int) {
-	for _, m := range missing {
-		if m.Reason == Unreachable {
-			n++
-		}
-	}
-	return n
 }
 
 // retryAfter says when the first server that was busy or not ready is worth
@@ -132,7 +195,7 @@ func retryAfter(failures []error, backoff time.Duration) (pause time.Duration, h
 // tryEach gives every server one chance, in turn, and returns the first answer
 // or else what went wrong. A refusal of the request itself ends it at once.
 // No server is tried after one that is busy, if stay says so.
-func (c *Client) tryEach(ctx context.Context, path string, stay func(busy *Problem) bool) (body []byte, failures []error) {
+func (c *Client) tryEach(ctx context.Context, path string, stay func(busy *Problem) bool) (body []byte, from int32, failures []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -151,7 +214,9 @@ func (c *Client) tryEach(ctx context.Context, path string, stay func(busy *Probl
 			outcomes <- outcome{server, body, err}
 		}()
 	}
+	moved := false
 	moveOnFrom := func(server int32) {
+		moved = true
 		c.preferred.CompareAndSwap(server, (server+1)%n)
 		if started < n && server == (first+started-1)%n {
 			start()
@@ -165,12 +230,15 @@ func (c *Client) tryEach(ctx context.Context, path string, stay func(busy *Probl
 			p, refused := errors.AsType[*Problem](o.err)
 			switch {
 			case o.err == nil:
-				c.preferred.Store(o.server)
-				return o.body, nil
+				// A long question must not undo a return to an earlier server.
+				if moved {
+					c.preferred.Store(o.server)
+				}
+				return o.body, o.server, nil
 			case ctx.Err() != nil:
-				return nil, []error{ctx.Err()}
+				return nil, 0, []error{ctx.Err()}
 			case refused && !p.Temporary():
-				return nil, []error{o.err}
+				return nil, 0, []error{o.err}
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", c.servers[o.server], o.err))
 			if !(refused && p.Status == http.StatusTooManyRequests && stay(p)) {
@@ -178,7 +246,7 @@ func (c *Client) tryEach(ctx context.Context, path string, stay func(busy *Probl
 			}
 		}
 	}
-	return nil, failures
+	return nil, 0, failures
 }
 
 // fetch asks one server and watches over it meanwhile. It calls doubt, at most

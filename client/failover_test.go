@@ -45,6 +45,9 @@ func (s *stage) RoundTrip(r *http.Request) (*http.Response, error) {
 		return &http.Response{StatusCode: status, Header: header, Body: io.NopCloser(strings.NewReader(body))}, nil
 	}
 	answer := fmt.Sprintf(`{"status": "exact", "branches": 3, "by": %q}`, r.URL.Host)
+	if probe {
+		answer = `{"status": "ready"}`
+	}
 	early := time.Since(s.start) < 3*time.Second
 	switch host := r.URL.Host; {
 	case host == "crashing" && !probe:
@@ -68,7 +71,11 @@ func (s *stage) RoundTrip(r *http.Request) (*http.Response, error) {
 		return reply(0, 503, `{"detail": "catching up"}`)
 	case host == "swamped", host == "busy" && early:
 		return reply(0, 429, `{"detail": "too many questions"}`)
-	case strings.HasPrefix(host, "missing"):
+	case probe && (strings.HasPrefix(host, "unverified") || host == "mending" && time.Since(s.start) < time.Minute):
+		return reply(0, 200, `{"status": "unverified"}`)
+	case strings.HasPrefix(host, "unverified"), host == "mending" && time.Since(s.start) < time.Minute:
+		return reply(0, 200, fmt.Sprintf(`{"status": "incomplete", "branches": 3, "by": %q, "unverified": {"reason": "no etcd"}}`, host))
+	case strings.HasPrefix(host, "missing") && !probe:
 		missing := slices.Repeat([]string{`{"reason": "unreachable"}`}, int(host[len(host)-1]-'0'))
 		return reply(0, 200, fmt.Sprintf(`{"status": "incomplete", "branches": 3, "by": %q, "missing": [%s]}`, host, strings.Join(missing, ",")))
 	case host == "proxy":
@@ -115,6 +122,11 @@ func TestFailOver(t *testing.T) {
 		{"missing1 good", "missing1", "missing1", 0, 0},
 		{"missing3 dead good missing1", "good", "missing3 dead good", 0, 0},
 		{"missing2 hung missing3 stranger", "missing2", "missing2 hung missing3 stranger", 2 * time.Second, 2 * time.Second},
+		{"unverified dead hung good", "good", "unverified good", 2 * time.Second, 2 * time.Second},
+		{"unverified unverified2 unready", "unverified", "unverified", 0, 0},
+		{"unverified missing1 good", "missing1", "unverified missing1", 0, 0},
+		{"unverified missing2", "unverified", "unverified missing2", 0, 0},
+		{"missing3 unverified", "unverified", "missing3 unverified", 0, 0},
 		{"strict good", "error: no such counter (HTTP 400)", "strict", 0, 0},
 		{"dead proxy", "error: http://dead: connection refused\nhttp://proxy: Bad Gateway (HTTP 502)", "dead proxy", 0, 0},
 		{"swamped", "error: http://swamped: too many questions (HTTP 429)", "swamped swamped swamped swamped", 12 * time.Second, 15 * time.Second},
@@ -156,6 +168,32 @@ func TestAHungServerCostsOnlyTheFirstQuestion(t *testing.T) {
 			t.Errorf("asked %q", asked)
 		}
 	})
+}
+
+func TestFailOverReturnsToTheFirstServerOnceItIsWell(t *testing.T) {
+	for servers, want := range map[string]string{
+		"rebooting good":      "rebooting good, good, rebooting, rebooting, rebooting, rebooting",
+		"dead rebooting good": "dead rebooting good, good, rebooting, rebooting, rebooting, rebooting",
+		"mending good":        "mending good, good, good, good, mending, mending",
+		"hung good":           "hung good, good, good, good, good, good",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, s := onStage(t, servers)
+			var asked []string
+			for i := range 6 {
+				began := time.Now()
+				if a, err := c.Top(t.Context(), Question{}); err != nil || a.Status != Exact || i > 0 && time.Since(began) > 0 {
+					t.Fatalf("%s: got %v, %v after %v", servers, a, err, time.Since(began))
+				}
+				time.Sleep(20 * time.Second)
+				synctest.Wait()
+				asked, s.asked = append(asked, strings.Join(s.asked, " ")), nil
+			}
+			if got := strings.Join(asked, ", "); got != want {
+				t.Errorf("%s: asked %s", servers, got)
+			}
+		})
+	}
 }
 
 func TestTheContextEndsAQuestion(t *testing.T) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"time"
@@ -65,9 +66,12 @@ func (c *Client) History(ctx context.Context, q HistoryQuestion) (*History, erro
 	return getBest[History](ctx, c, "/v1/history", v)
 }
 
-func (h History) unreached() (n, of int) {
-	if len(h.Points) == 0 {
-		return 0, h.Branches
+func (h History) flaws() flaws {
+	f := flaws{of: h.Branches}
+	var unverified *Unverified
+	for _, point := range h.Points {
+		unverified = cmp.Or(unverified, point.Unverified)
+		f = flawsOf(point.Missing, h.Branches, unverified)
 	}
-	return countUnreachable(h.Points[len(h.Points)-1].Missing), h.Branches
+	return f
 }

@@ -30,5 +30,5 @@ func (c *Client) StandingQuestions(ctx context.Context) ([]StandingQuestion, err
 
 // StandingAnswer returns the newest answer to a standing question, with its AgeSeconds. No branch is asked anything.
 func (c *Client) StandingAnswer(ctx context.Context, name string) (*Answer, error) {
-	return get[Answer](ctx, c, "/v1/standing/"+url.PathEscape(name), nil)
+	return getBest[Answer](ctx, c, "/v1/standing/"+url.PathEscape(name), nil)
 }

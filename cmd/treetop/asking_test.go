@@ -108,7 +108,7 @@ func TestAskingCommands(t *testing.T) {
 		{"branches --state down", 0, "2 branches: 0 up, 2 down", ""},
 		{"branches --where region=north --where name=b1 --where name=b2", 0, "1 branch: 0 up, 1 down", ""},
 		{"branches --state behind", 0, "No branch is behind, of 3.", ""},
-		{"branches --where region=west", exitUsage, "", "no branch matches"},
+		{"branches --where region=west", exitUsage, "", `no branch on the roster has the region "west"`},
 		{"__complete top --by=", 0, "bytes_saved\nrequests\n:", "Completion ended"},
 		{"__complete item --where=", 0, "region=north\n:", "Completion ended"},
 	} {

@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/display"
 )
 
@@ -54,9 +57,9 @@ func (b *branchesCommand) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	list.Branches = slices.DeleteFunc(list.Branches, b.outOfScope)
-	if len(list.Branches) == 0 && len(b.where) > 0 {
-		return usagef("no branch matches --where %s", strings.Join(b.where, " --where "))
+	list.Branches, err = selectBranches(list.Branches, b.where)
+	if err != nil {
+		return err
 	}
 	inScope := len(list.Branches)
 	list.Branches = slices.DeleteFunc(list.Branches, func(branch client.Branch) bool {
@@ -78,15 +81,26 @@ func (b *branchesCommand) run(cmd *cobra.Command) error {
 	}
 }
 
-// outOfScope reads --where as a question does: values of one label are
-// alternatives, different labels must all match, and the name is a label too.
-func (b *branchesCommand) outOfScope(branch client.Branch) bool {
-	return slices.ContainsFunc(b.where, func(where string) bool {
-		label, _, _ := strings.Cut(where, "=")
-		value := branch.Labels[label]
-		if label == "name" {
-			value = branch.Name
-		}
-		return !slices.Contains(b.where, label+"="+value)
-	})
+// selectBranches reads --where as a coordinator does for a question.
+func selectBranches(all []client.Branch, terms []string) (chosen []client.Branch, _ error) {
+	if len(terms) == 0 || len(all) == 0 {
+		return all, nil
+	}
+	where := map[string][]string{}
+	for _, term := range terms {
+		label, value, _ := strings.Cut(term, "=")
+		where[label] = append(where[label], value)
+	}
+	roster := answer.Roster{Labels: slices.Sorted(maps.Keys(all[0].Labels))}
+	for _, branch := range all {
+		roster.Entries = append(roster.Entries, answer.Entry{Name: branch.Name, Labels: branch.Labels})
+	}
+	places, err := roster.Select(where)
+	if err := cmp.Or(roster.CheckValues(where), err); err != nil {
+		return nil, usagef("--%v", err)
+	}
+	for _, place := range places {
+		chosen = append(chosen, all[place])
+	}
+	return chosen, nil
 }

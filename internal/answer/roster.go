@@ -42,8 +42,6 @@ func (r *Roster) Label(asked string) (string, bool) {
 }
 
 // Select returns the places of the branches that have, for every label in where, one of its values.
-// A value that no branch has is refused: it may be a misspelling, and the answer would silently
-// lack the branches that were meant.
 func (r *Roster) Select(where map[string][]string) ([]int, error) {
 	places := make([]int, len(r.Entries))
 	for place := range places {
@@ -55,10 +53,7 @@ func (r *Roster) Select(where map[string][]string) ([]int, error) {
 		if !ok {
 			return nil, fmt.Errorf("%w: the roster has no label %q; it has %s", ErrWhere, asked, strings.Join(append([]string{"name"}, r.Labels...), ", "))
 		}
-		has, err := r.having(label, where[asked])
-		if err != nil {
-			return nil, err
-		}
+		has, _ := r.having(label, where[asked])
 		places = slices.DeleteFunc(places, func(place int) bool { return !has[place] })
 	}
 	if len(places) == 0 {
@@ -67,9 +62,25 @@ func (r *Roster) Select(where map[string][]string) ([]int, error) {
 	return places, nil
 }
 
-// having says for each place whether its label has one of the values, in any case.
+// CheckValues refuses a new question's value that no branch has. It may be a misspelling, and the
+// answer would silently lack the branches that were meant. Select takes such a value, since a view
+// outlives changes to the roster.
+func (r *Roster) CheckValues(where map[string][]string) error {
+	for _, asked := range slices.Sorted(maps.Keys(where)) {
+		label, ok := r.Label(asked)
+		if !ok {
+			continue
+		}
+		if _, unknown := r.having(label, where[asked]); unknown != nil {
+			return fmt.Errorf("%w: no branch on the roster has the %s %.80q; 'treetop branches' lists them", ErrWhere, label, unknown[0])
+		}
+	}
+	return nil
+}
+
+// having says for each place whether its label has one of the values, in any case, and which values no place has.
 // Names that differ only in case are different branches, so a name that is spelt exactly means just one.
-func (r *Roster) having(label string, values []string) ([]bool, error) {
+func (r *Roster) having(label string, values []string) (has []bool, unknown []string) {
 	has, found := make([]bool, len(r.Entries)), map[string]bool{}
 	for _, value := range values {
 		place, exact := slices.BinarySearchFunc(r.Entries, value, func(e Entry, name string) int { return strings.Compare(e.Name, name) })
@@ -102,8 +113,8 @@ func (r *Roster) having(label string, values []string) ([]bool, error) {
 	}
 	for _, value := range values {
 		if matched, folded := found[textfile.Fold(value)]; folded && !matched {
-			return nil, fmt.Errorf("%w: no branch on the roster has such a %s as %q; 'treetop branches' lists them", ErrWhere, label, value)
+			unknown = append(unknown, value)
 		}
 	}
-	return has, nil
+	return has, unknown
 }

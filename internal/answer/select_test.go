@@ -1,6 +1,7 @@
 package answer
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"strings"
@@ -18,13 +19,14 @@ func TestSelectIgnoresCaseAndRefusesUnknownValues(t *testing.T) {
 		"region=":                   "[3]",
 		"name=hull":                 "[2]",
 		"Name=York&Name=bath":       "[1 3]",
-		"region=north&region=nroth": `such a Region as "nroth"`,
-		"name=york&name=leeds":      `such a name as "leeds"`,
+		"region=north&region=nroth": `the Region "nroth"`,
+		"name=york&name=leeds":      `the name "leeds"`,
 		"name=york&region=north":    "such a name and region",
 		"town=york":                 `no label "town"`,
 	} {
 		where, _ := url.ParseQuery(query)
-		if got := fmt.Sprint(r.Select(where)); !strings.Contains(got, want) {
+		places, err := r.Select(where)
+		if got := fmt.Sprint(cmp.Or[any](r.CheckValues(where), err, fmt.Sprint(places))); !strings.Contains(got, want) {
 			t.Errorf("%s: got %s, want %s", query, got, want)
 		}
 	}

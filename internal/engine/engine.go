@@ -229,6 +229,9 @@ func (e *Engine) advance(now time.Time) {
 // ask waits for a question's outcome.
 func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*answer.Outcome, error) {
 	e.observeChanges()
+	if err := e.checkWhere(q.Where); err != nil {
+		return nil, err
+	}
 	answered := make(chan schedule.Answer, 1)
 	e.event(func(now time.Time) {
 		e.askers[q] = answered

@@ -66,6 +66,17 @@ func (e *Engine) observeChanges() {
 	})
 }
 
+// checkWhere holds a new question's branches against the roster that the scheduler has.
+func (e *Engine) checkWhere(where map[string][]string) error {
+	if len(where) == 0 {
+		return nil
+	}
+	e.observer.mu.Lock()
+	roster := cmp.Or(e.observer.roster, &answer.Roster{})
+	e.observer.mu.Unlock()
+	return roster.CheckValues(where)
+}
+
 // observeMembers is called under the observer's lock.
 func (e *Engine) observeMembers(members *fleet.Members) {
 	o := &e.observer

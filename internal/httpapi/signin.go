@@ -218,6 +218,16 @@ func (in *signIn) redeem(provider *oidc.Provider, r *http.Request, a attempt) (p
 	if id.Nonce != a.Nonce {
 		return person, errors.New("its ID token is for another sign-in")
 	}
+	// The library asks only that the audience includes this client. A token that names others
+	// too may be theirs, so azp must then say that it was issued to this one.
+	var claims map[string]any
+	if err := id.Claims(&claims); err != nil {
+		return person, err
+	}
+	party, named := claims["azp"]
+	if named && party != in.ClientID || !named && len(slices.Compact(id.Audience)) > 1 {
+		return person, errors.New("its ID token may have been issued to another client")
+	}
 	person.subject = id.Subject
 	if err := id.Claims(&person); err != nil {
 		return person, err
@@ -227,8 +237,12 @@ func (in *signIn) redeem(provider *oidc.Provider, r *http.Request, a attempt) (p
 	}
 	// The standard lets a provider leave these claims out of the ID token.
 	info, err := provider.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
-	if err != nil {
-		return person, err
+	if err != nil && slices.ContainsFunc(in.Allow, person.matches) {
+		// More claims could only add to who is allowed, and some providers refuse this call.
+		in.server.log.Debug("the provider gave no user info", "error", err)
+		return person, nil
+	} else if err != nil {
+		return person, fmt.Errorf("its ID token has no group or verified address that is allowed, and its user info cannot be read: %w", err)
 	}
 	if info.Subject != id.Subject {
 		return person, errors.New("it describes another person than its ID token")

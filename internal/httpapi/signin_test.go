@@ -18,6 +18,8 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 )
 
+const infoFails = "401"
+
 // startProvider runs a provider that signs everyone in at once, with these claims in its ID token and its user info.
 // The console's tests have a real provider. This one can be made to bend the standard, as some do.
 func startProvider(t *testing.T, inToken, inInfo string) (issuer string) {
@@ -42,30 +44,43 @@ func startProvider(t *testing.T, inToken, inInfo string) (issuer string) {
 		text, _ := json.Marshal(merged)
 		_ = WriteJSON(w, map[string]string{"access_token": "a", "id_token": oidctest.SignIDToken(private, "k", oidc.EdDSA, string(text))})
 	})
-	mux.HandleFunc("/info", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"sub":"u1"%s}`, inInfo) })
+	mux.HandleFunc("/info", func(w http.ResponseWriter, _ *http.Request) {
+		if inInfo == infoFails {
+			w.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		fmt.Fprintf(w, `{"sub":"u1"%s}`, inInfo)
+	})
 	return server.URL
 }
 
 func TestWhoMaySignIn(t *testing.T) {
 	const maria, verified, operator = `,"email":"maria@example.com"`, `,"email_verified":true`, `,"groups":["operators"]`
 	for name, c := range map[string]struct{ inToken, inInfo, want string }{
-		"a verified address":              {maria + verified, "", `"maria@example.com"`},
-		"a group in the user info":        {maria + verified, operator, `"maria@example.com"`},
-		"a group and no address":          {operator, "", `"u1"`},
-		"one group that is not in a list": {`,"groups":"operators"`, "", `"u1"`},
-		"verified, as a string":           {"", maria + `,"email_verified":"true"`, `"maria@example.com"`},
-		"verified only in the user info":  {maria + `,"groups":[]`, maria + verified, `"maria@example.com"`},
-		"an address with capitals":        {`,"email":"Maria@Example.com"` + verified, "", `"maria@example.com"`},
+		"a verified address":                  {maria + verified, "", `"maria@example.com"`},
+		"a group in the user info":            {maria + verified, operator, `"maria@example.com"`},
+		"a group, and the user info fails":    {operator, infoFails, `"u1"`},
+		"an address, and the user info fails": {maria + verified, infoFails, `"maria@example.com"`},
+		"issued to it, and for another too":   {operator + `,"aud":["other","treetop"],"azp":"treetop"`, "", `"u1"`},
+		"a group and no address":              {operator, "", `"u1"`},
+		"one group that is not in a list":     {`,"groups":"operators"`, "", `"u1"`},
+		"verified, as a string":               {"", maria + `,"email_verified":"true"`, `"maria@example.com"`},
+		"verified only in the user info":      {maria + `,"groups":[]`, maria + verified, `"maria@example.com"`},
+		"an address with capitals":            {`,"email":"Maria@Example.com"` + verified, "", `"maria@example.com"`},
 
-		"an address that is not verified": {maria, maria + `,"email_verified":"false"`, "u1 may not use"},
-		"another address is verified":     {`,"email":"eve@example.com"` + verified, maria, "eve@example.com may not use"},
-		"an address that looks alike":     {`,"email":"\u212aim@example.com"` + verified, "", "may not use"},
-		"a group named like an address":   {`,"groups":["maria@example.com"]`, "", "u1 may not use"},
-		"a token for another client":      {operator + `,"aud":"other"`, "", "audience"},
-		"a token from another issuer":     {operator + `,"iss":"https://other.example"`, "", "different provider"},
-		"a token that has expired":        {operator + `,"exp":1`, "", "expired"},
-		"a token for another sign-in":     {operator + `,"nonce":"old"`, "", "another sign-in"},
-		"user info of another person":     {`,"sub":"u2"`, operator, "another person"},
+		"an address that is not verified":    {maria, maria + `,"email_verified":"false"`, "u1 may not use"},
+		"another address is verified":        {`,"email":"eve@example.com"` + verified, maria, "eve@example.com may not use"},
+		"an address that looks alike":        {`,"email":"\u212aim@example.com"` + verified, "", "may not use"},
+		"a group named like an address":      {`,"groups":["maria@example.com"]`, "", "u1 may not use"},
+		"a token for another client":         {operator + `,"aud":"other"`, "", "audience"},
+		"issued to another client":           {operator + `,"aud":["other","treetop"],"azp":"other"`, "", "another client"},
+		"for it, but issued to another":      {operator + `,"azp":"other"`, "", "another client"},
+		"issued to either client":            {operator + `,"aud":["other","treetop"]`, "", "another client"},
+		"no claims, and the user info fails": {"", infoFails, "user info cannot be read"},
+		"a token from another issuer":        {operator + `,"iss":"https://other.example"`, "", "different provider"},
+		"a token that has expired":           {operator + `,"exp":1`, "", "expired"},
+		"a token for another sign-in":        {operator + `,"nonce":"old"`, "", "another sign-in"},
+		"user info of another person":        {`,"sub":"u2"`, operator, "another person"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := Config{Tokens: filepath.Join(t.TempDir(), "tokens"), SignIn: SignInConfig{

@@ -108,8 +108,7 @@ func TestAFloodOfLargeQuestionsLeavesRoomForAModestAsker(t *testing.T) {
 			}
 			served := w.served()
 			for i := range 200 {
-				flood := Question{K: 2000, Cold: !c.pairs, Asker: "greedy"}
-				flood.Selection.Filter.Exclude = fmt.Sprint("in no key ", i)
+				flood := Question{K: 2000, Cold: !c.pairs, Asker: "greedy", Where: map[string][]string{"name": {"b00", fmt.Sprint(i)}}}
 				w.Ask(w.now, new(flood))
 				if c.pairs {
 					w.run(0)
