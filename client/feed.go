@@ -30,6 +30,26 @@ type Feed struct {
 	Problem string `json:"problem,omitempty"`
 }
 
+// MaxGapsListed is how many of its newest gaps a branch describes.
+const MaxGapsListed = 3
+
+// A Gap is a time in which a branch's log may have had lines that were never counted.
+type Gap struct {
+	// Since is zero if the start is not known.
+	Since  time.Time `json:"since,omitzero"`
+	Until  time.Time `json:"until"`
+	Reason string    `json:"reason"`
+}
+
+// String describes the gap for people.
+func (g Gap) String() string {
+	when := "until " + g.Until.Format(time.RFC3339)
+	if !g.Since.IsZero() {
+		when = "from " + g.Since.Format(time.RFC3339) + " " + when
+	}
+	return when + " (" + g.Reason + ")"
+}
+
 // InTrouble reports whether the feed leaves its branch not fed.
 func (f Feed) InTrouble() bool {
 	return time.Duration(max(f.SilentSeconds, f.BacklogSeconds))*time.Second >= FeedPatience
@@ -57,14 +77,43 @@ func (c *Client) ReportFeed(ctx context.Context, name string, caughtUp bool, pro
 
 // ReportFeedAs is ReportFeed for a program that may have been given the name of another. The branch expects each sender of a name.
 func (c *Client) ReportFeedAs(ctx context.Context, name, sender string, caughtUp bool, problem string) error {
-	query := url.Values{"caught_up": {strconv.FormatBool(caughtUp)}}
+	_, err := c.reportFeed(ctx, url.Values{}, name, sender, caughtUp, problem)
+	return err
+}
+
+// A FeedReply is what a branch tells a feed.
+type FeedReply struct {
+	// HourSeconds is the length of the fleet's hour.
+	HourSeconds int64 `json:"hour_seconds"`
+	// CountedUntil is the time of the newest counts, in Unix seconds, or 0. Older lines can no longer be placed at their own times.
+	CountedUntil int64 `json:"counted_until"`
+}
+
+// Hour returns the fleet's hour, for NewLogBatch.
+func (r FeedReply) Hour() time.Duration { return time.Duration(r.HourSeconds) * time.Second }
+
+// ReportLogFeed is ReportFeedAs for a feed whose batches come from NewLogBatch. Once it has not caught up for FeedPatience,
+// and until it first has, the branch is listed in every window with an edge that it has yet to pass. So report at once on
+// catching up. Lines that are older than such a report by over a minute count as late.
+func (c *Client) ReportLogFeed(ctx context.Context, name, sender string, caughtUp bool, problem string) (FeedReply, error) {
+	return c.reportFeed(ctx, url.Values{"log": {"true"}}, name, sender, caughtUp, problem)
+}
+
+func (c *Client) reportFeed(ctx context.Context, query url.Values, name, sender string, caughtUp bool, problem string) (reply FeedReply, err error) {
+	query.Set("caught_up", strconv.FormatBool(caughtUp))
 	if sender != "" {
 		query.Set("sender", sender)
 	}
 	if problem != "" {
 		query.Set("problem", problem[:min(len(problem), MaxFeedText)])
 	}
-	return c.callBranch(ctx, http.MethodPut, "/v1/feeds/"+url.PathEscape(name)+"?"+query.Encode(), http.Header{}, nil, new(struct{}))
+	err = c.callBranch(ctx, http.MethodPut, "/v1/feeds/"+url.PathEscape(name)+"?"+query.Encode(), http.Header{}, nil, &reply)
+	return reply, err
+}
+
+// AcceptGaps is AcceptLoss for only the gaps in a branch's logs. It never writes off a batch that the branch has lost.
+func (c *Client) AcceptGaps(ctx context.Context, branch, reason string) (*AcceptedLoss, error) {
+	return decode[AcceptedLoss](c.postJSON(ctx, "/v1/branches/"+url.PathEscape(branch)+"/accept-loss", map[string]any{"reason": reason, "only_gaps": true}))
 }
 
 // RetireFeed has a branch stop expecting a feed. Its counts stay.

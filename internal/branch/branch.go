@@ -35,7 +35,7 @@ type Config struct {
 	Dir      string
 	Identity *pki.Identity
 	HTTP     httpapi.Config
-	// ProgressFile, if set, is a path outside Dir at which the branch notes how far each producer has got. See progress.go.
+	// ProgressFile, if set, is a path outside Dir at which the branch notes how far each producer has got. See note.go.
 	ProgressFile string
 	// Coordinators are UDP addresses, as HOST:PORT.
 	Coordinators []string
@@ -43,8 +43,8 @@ type Config struct {
 	// Their zero values mean the default counters, an hour, and forget nothing.
 	Counters        []string
 	Hour, Retention time.Duration
-	// RetentionCopied is when 'treetop join' copied Retention from a coordinator, if it did.
-	RetentionCopied time.Time
+	// Shorten lets the folder forget by Retention, even if it has kept more so far.
+	Shorten bool
 	// KeyLimit is how many keys make the branch full. Zero means store.DefaultKeyLimit.
 	KeyLimit int
 	// Build is the version of the binary.
@@ -57,20 +57,17 @@ type Config struct {
 
 // A Node is a running branch.
 type Node struct {
-	config    Config
-	log       *slog.Logger
-	hello     *wire.Hello
-	opened    time.Time
-	store     *store.Store
-	losses    *losses
-	birthmark *birthmark
-	progress  *progressFile
-	feeds     *feeds
-	shippers  *shippers
-	refusals  refusals
-	witness   *witness
-	reporter  *report.Reporter
-	http      *httpapi.Server
+	config   Config
+	log      *slog.Logger
+	hello    *wire.Hello
+	store    *store.Store
+	losses   *losses
+	note     *noteFile
+	feeds    *feeds
+	shippers *shippers
+	witness  *witness
+	reporter *report.Reporter
+	http     *httpapi.Server
 	// intake is the bytes of the bodies in progress.
 	intake             atomic.Int64
 	certificateChecked atomic.Int64
@@ -92,7 +89,7 @@ func Open(config Config) (_ *Node, err error) {
 	if config.Identity.IsCoordinator() {
 		return nil, errors.New("--identity is a coordinator's: give the branch its own, from 'treetop pki issue'")
 	}
-	if _, err := os.Stat(filepath.Join(config.Dir, roster.BoltFile)); err == nil {
+	if _, err := os.Stat(filepath.Join(config.Dir, roster.FileName)); err == nil {
 		return nil, fmt.Errorf("%s belongs to a coordinator: give this branch its own --data", config.Dir)
 	}
 	if len(config.Counters) == 0 {
@@ -108,9 +105,9 @@ func Open(config Config) (_ *Node, err error) {
 		config:   config,
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		hello:    wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
-		opened:   time.Now(),
 		reporter: report.NewReporter(secret, report.PageBytes),
 	}
+	n.hello.OldestProtocol = wire.OldestForBranch
 	n.feeds, err = openFeeds(config.Dir, config.Now, config.Uptime)
 	if err != nil {
 		return nil, err
@@ -122,7 +119,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.store, err = store.Open(store.Options{
 		Dir: config.Dir, Branch: config.Identity.Name(), Secret: secret, Counters: config.Counters,
-		Hour: config.Hour, Retention: config.Retention, RetentionCopied: config.RetentionCopied, AwaitFleet: true, KeyLimit: config.KeyLimit,
+		Hour: config.Hour, Retention: config.Retention, Shorten: config.Shorten, AwaitFleet: true, KeyLimit: config.KeyLimit,
 		Now: config.Now, Uptime: config.Uptime, Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {
@@ -130,15 +127,13 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.losses, err = openLosses(config.Dir, n.store, n.log)
 	if err == nil {
-		n.birthmark, err = checkBirthmark(config.Dir, n.store, n.log)
-	}
-	if err == nil {
-		n.progress, err = checkProgress(config.ProgressFile, n.birthmark.dir, config.Identity, n.losses, n.log)
+		n.note, err = keepNote(n.store, config.ProgressFile, config.Dir, config.Identity, n.log)
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
 	}
 	n.feeds.presume(n.store)
+	n.feeds.pass(n.store)
 	n.witness = openWitness(config.Dir, n.log)
 	n.hello.Place = placeOf(config.Dir, secret)
 	n.shippers = awaitShippers(n.feeds.list())
@@ -183,11 +178,6 @@ func (n *Node) URL() string { return n.http.URL() }
 func (n *Node) Run(ctx context.Context) error {
 	n.log.Info("the branch is ready", "branch", n.config.Identity.Name(), "url", n.URL(), "version", n.config.Build)
 	group, ctx := errgroup.WithContext(ctx)
-	refusals := enrol.NewRefusals(n.config.Identity, n.config.Coordinators, n.witness)
-	group.Go(func() error {
-		refusals.Run(ctx)
-		return nil
-	})
 	linked, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
 		defer hangUp()
@@ -198,11 +188,11 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return link.Dial(linked, link.DialConfig{
 			Identity: n.config.Identity, Coordinators: n.config.Coordinators, TrafficFile: filepath.Join(n.config.Dir, "traffic"),
-			NewHandler: n.newSession, Dialled: refusals.Dialled, Logger: n.log, Registerer: n.config.Registry,
+			NewHandler: n.newSession, Witness: n.witness, Logger: n.log, Registerer: n.config.Registry,
 		})
 	})
 	group.Go(func() error {
-		enrol.KeepRenewed(ctx, n.config.Identity, n.config.Coordinators, refusals.TurnedDown, n.log)
+		enrol.KeepRenewed(ctx, n.config.Identity, n.config.Coordinators, n.log)
 		return nil
 	})
 	group.Go(func() error {
@@ -211,7 +201,6 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
 	err := group.Wait()
-	n.birthmark.renew() // the disk may have been failing when it was due
-	n.progress.close()
+	defer n.note.close()
 	return errors.Join(err, n.store.Close())
 }

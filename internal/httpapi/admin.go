@@ -16,7 +16,7 @@ import (
 // public interface promises scripts that loopback needs no token. None hands out a backup or a
 // credential. Under the package, that user runs nothing but Treetop.
 var scripted = []string{
-	"PUT /v1/roster", "POST /v1/roster/accept", "POST /v1/branches/{name}/accept-loss",
+	"PUT /v1/roster", "GET /v1/roster/accept", "POST /v1/roster/accept", "POST /v1/branches/{name}/accept-loss",
 	"GET /v1/revocations", "POST /v1/revocations", "GET /v1/top",
 }
 
