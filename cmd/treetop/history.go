@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -73,7 +74,7 @@ func (h *historyCommand) run(cmd *cobra.Command, key string) error {
 		return err
 	}
 	if h.output != outputTable {
-		cmd.PrintErrln(display.Safe(display.HistoryVerdict(history)))
+		cmd.PrintErrln(display.Safe(display.HistoryVerdict(history, time.Now())))
 	}
 	return errIncomplete
 }

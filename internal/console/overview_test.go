@@ -118,9 +118,11 @@ func TestAClickOnADirectoryGoesOneLevelDown(t *testing.T) {
 	b.see("#ranking-scope", "Keys under / ·")
 }
 
-func TestTheOverviewsHitRatioNeedsTheSameBatchesInBothAnswers(t *testing.T) {
+func TestOverviewHitRatioClaimsNoMoreThanItsAnswerKnows(t *testing.T) {
 	p, b := startPretend(t, ""), openTab(t)
-	for mood, want := range map[string]string{"": "90.0%", "drifted": "unknown", "apart": "unknown", "replaced": "unknown", "one drifted": "≈ 90.0% at 2,399 of 2,400 branches"} {
+	for mood, want := range map[string]string{
+		"": "90.0% Branches", "scattered": "72.0% to 92.0%", "unverified": "≈ 90.0% Branches", "gap": "≈ 90.0% Branches", "bounded": "≈ 90.0% at 2,338 of 2,400 branches",
+	} {
 		p.mood.Store(mood)
 		b.open(p.url)
 		b.see("#summary", "Hit ratio "+want)

@@ -142,19 +142,7 @@ func (p *pretend) top(r *http.Request) any {
 	}
 	a.Snapshots = map[string]client.Snapshot{}
 	for _, b := range p.branches {
-		// In these moods the misses are from a moment after the requests, and from long after.
-		later := map[string]uint64{"drifted": 1, "apart": 100}[mood]
-		if mood == "one drifted" && b.Name == "b0005" {
-			later = 1
-		}
-		snapshot := client.Snapshot{Epoch: "first", Seq: 1000}
-		if a.By == "misses" {
-			snapshot.Seq += later
-			if mood == "replaced" {
-				snapshot.Epoch = "second"
-			}
-		}
-		a.Snapshots[b.Name] = snapshot
+		a.Snapshots[b.Name] = client.Snapshot{Epoch: "first", Seq: 1000}
 	}
 	switch mood {
 	case "unfed":
@@ -176,6 +164,11 @@ func (p *pretend) top(r *http.Request) any {
 		if a.By == "misses" {
 			k, a.AllTraffic = 0, 0
 		}
+	case "unverified":
+		a.Status, a.Unverified = client.Incomplete, &client.Unverified{Since: time.Now().Add(-5 * time.Minute), Reason: "this coordinator cannot reach etcd"}
+	case "gap":
+		a.Status, a.Missing = client.Incomplete, []client.Missing{{Branch: "b0003", Reason: client.Behind, Gap: true, Detail: "its log has a gap"}}
+		a.BytesServed = &client.BytesServed{Branches: 1, Examples: []string{"b0004"}}
 	case "refused":
 		return client.Problem{Status: http.StatusBadRequest, Detail: "no branch matches <b>that</b>"}
 	case "busy":
@@ -196,7 +189,7 @@ func (p *pretend) top(r *http.Request) any {
 		}
 	}
 	upper := func(n client.Count) *client.Count {
-		if mood == "unbounded" {
+		if mood == "unbounded" || mood == "gap" {
 			return nil
 		}
 		return new(n + gap)
@@ -232,7 +225,16 @@ func (p *pretend) top(r *http.Request) any {
 		}
 		a.Items = append(a.Items, item)
 	}
-	for _, m := range a.Missing {
+	// All the traffic is of one host, unless it is scattered over more than the answer lists.
+	if q.Get("depth") == "1" && a.By == "requests" {
+		n := client.Count(a.AllTraffic)
+		if mood == "scattered" {
+			n = n / 5 * 4
+		}
+		a.Items = []client.Item{{Rank: 1, Key: "/", Lower: n, Also: map[string]client.Bounds{"misses": {Lower: n / 10}},
+			Answered: &client.Answered{Values: map[string]client.Count{"requests": n, "misses": n / 10}}}}
+	}
+	for _, m := range slices.DeleteFunc(slices.Clone(a.Missing), func(m client.Missing) bool { return m.Gap }) {
 		a.Sources["name"][slices.IndexFunc(a.Sources["name"], func(s client.Source) bool { return s.Value == m.Branch })].Missing = 1
 	}
 	return a
@@ -246,6 +248,9 @@ func (p *pretend) item(r *http.Request) any {
 		a.Holders = append(a.Holders, client.Holder{Branch: b.Name, Labels: b.Labels, Values: map[string]client.Count{"requests": n, "bytes_saved": 3e6 * n}})
 		a.Lower["requests"] += n
 		a.Lower["bytes_saved"] += 3e6 * n
+	}
+	if p.mood.Load() == "unverified" {
+		a.Status, a.Unverified = client.Incomplete, &client.Unverified{Since: time.Now(), Reason: "this coordinator cannot reach etcd"}
 	}
 	if p.mood.Load() == "bounded" {
 		a.Status, a.Missing = client.Incomplete, []client.Missing{{Branch: "away", Reason: client.Behind}}

@@ -90,12 +90,25 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 			a.Items = append(a.Items, client.Item{Rank: i + 1, Key: keys[random.IntN(len(keys))], Lower: lower, Upper: new(lower + 1), Certain: random.IntN(8) > 0})
 			lower -= min(lower, client.Count(random.IntN(4)))
 		}
-		for i := range 1 + random.IntN(6) {
+		a.Missing = []client.Missing{}
+		for i := range random.IntN(7) {
 			m := client.Missing{Branch: fmt.Sprint("b", i), Reason: reasons[random.IntN(len(reasons))], SnapshotAgeSeconds: new(1000 * random.Float64())}
 			if random.IntN(4) > 0 {
 				m.LastContact = new(now.Add(-time.Second << random.IntN(20)))
 			}
+			switch random.IntN(5) {
+			case 0:
+				m.Reason, m.Full, m.Detail = client.OverBudget, true, "no room"
+			case 1, 2:
+				m.Reason, m.Gap, m.Detail = client.Behind, true, fmt.Sprint("kind ", random.IntN(4))
+			}
 			a.Missing = append(a.Missing, m)
+		}
+		if len(a.Missing) == 0 || random.IntN(4) == 0 {
+			a.Unverified = &client.Unverified{Since: now.Add(-time.Second << random.IntN(20)), Reason: "no etcd, again"}
+		}
+		if random.IntN(2) == 0 {
+			a.BytesServed = &client.BytesServed{Branches: 1 + random.IntN(2), Examples: []string{"b3"}}
 		}
 		a.PartlyCounted, a.CountedSince = map[string]client.PartialCount{}, map[string]time.Time{}
 		for _, counter := range []string{"bytes_missed", "bytes_saved", "misses"}[random.IntN(4):] {

@@ -183,10 +183,17 @@ func (n *Node) refresh(ctx context.Context, s *standingQuestion, rules roster.Ru
 }
 
 // stateOf returns a question's state, without an answer that is from before a revocation or a rotation, and so may have a thief's counts.
+// While the coordinator would not hear of one, the answer is unverified.
 func (n *Node) stateOf(s *standingQuestion) *standingState {
 	state := s.state.Load()
 	if !state.rules.TrustAlike(n.rules()) {
 		return &standingState{failure: state.failure}
+	}
+	if doubt := n.ledger.Unverified(); doubt != nil && state.answer != nil {
+		state = new(*state)
+		state.answer = new(*state.answer)
+		state.answer.Answer = new(*state.answer.Answer)
+		markUnverified(state.answer.Answer, doubt)
 	}
 	return state
 }

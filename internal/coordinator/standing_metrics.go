@@ -23,6 +23,9 @@ var (
 	ageDesc      = standingDesc("age_seconds", "How long ago the answer's snapshots were asked for.")
 	exactDesc    = standingDesc("exact", "1 if the answer is exact, and 0 if it is incomplete.")
 	missingDesc  = standingDesc("missing_branches", "Branches that are missing from the answer.")
+	doubtDesc    = standingDesc("unverified", "1 if the coordinator cannot confirm its roster, or save what it has counted. The answer is then incomplete.")
+	gapDesc      = standingDesc("gap_branches", "Those of the missing branches that answered, but lack lines of their logs.")
+	servedDesc   = standingDesc("bytes_served_branches", "Branches whose logs give the bytes that were served, and not those that were fetched.")
 	notFedDesc   = standingDesc("not_fed_branches", "Branches whose shipper has stopped or is far behind, so that their counts are old.")
 	unlistedDesc = standingDesc("unlisted_upper", "The most that a key which is not listed can have. +Inf means unbounded.")
 	trafficDesc  = standingDesc("traffic", "The sum over every selected key, to about seven digits. Unless the answer is exact, it may lack that of missing branches.")
@@ -40,7 +43,7 @@ var (
 
 // mostSeries returns how many series a question can have in one scrape.
 func mostSeries(q *question) int {
-	const ofQuestion, ofKey = 9, 4
+	const ofQuestion, ofKey = 12, 4
 	counters := q.Also.With(q.Selection.Counter).Len()
 	return ofQuestion + counters + q.K*(ofKey+2*counters)
 }
@@ -90,6 +93,13 @@ func (n *Node) collectStanding(s *standingQuestion, metrics chan<- prometheus.Me
 	gauge(ageDesc, n.ageSeconds(state))
 	gauge(exactDesc, oneIf(a.Status == client.Exact))
 	gauge(missingDesc, float64(len(a.Missing)))
+	gauge(doubtDesc, oneIf(a.Unverified != nil))
+	gaps := 0.0
+	for _, m := range a.Missing {
+		gaps += oneIf(m.Gap)
+	}
+	gauge(gapDesc, gaps)
+	gauge(servedDesc, float64(cmp.Or(a.BytesServed, &client.BytesServed{}).Branches))
 	gauge(notFedDesc, float64(len(a.NotFed)))
 	gauge(unlistedDesc, atMost(a.UnlistedUpper))
 	gauge(trafficDesc, a.AllTraffic)
@@ -108,7 +118,7 @@ func (n *Node) collectStanding(s *standingQuestion, metrics chan<- prometheus.Me
 		gauge(rankDesc, float64(it.Rank), it.Key)
 		gauge(certainDesc, oneIf(it.Certain), it.Key)
 		ratios := cmp.Or(it.Answered, &client.Answered{})
-		if a.Status == client.Exact {
+		if len(a.Missing) == 0 {
 			ratios = &client.Answered{HitRatio: it.HitRatio, ByteHitRatio: it.ByteHitRatio}
 		}
 		if ratios.HitRatio != nil {

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -94,6 +95,9 @@ func CoverageNotes(coverage client.Coverage, of int, now time.Time) (notes []str
 	if n := len(coverage.NotFed); n > 0 {
 		notes = append(notes, fmt.Sprintf("A shipper has stopped or is far behind at %s, so the counts from there are old.", who(n, coverage.NotFed[:min(n, namedMissing)])))
 	}
+	if served := coverage.BytesServed; served != nil {
+		notes = append(notes, fmt.Sprintf("Bytes are those served, and not those fetched, at %s, whose logs do not say what was fetched.", who(served.Branches, served.Examples)))
+	}
 	return notes
 }
 
@@ -115,6 +119,29 @@ func coverageCells(coverage client.Coverage) []string {
 	return []string{strings.Join(slices.Sorted(maps.Keys(coverage.PartlyCounted)), " "), strconv.Itoa(len(coverage.NotFed))}
 }
 
+// caveatHeader names the last columns of every answer's CSV.
+var caveatHeader = []string{"unverified", "gaps", "bytes_served"}
+
+// caveatCells returns why an answer is unverified, how many of its branches have a gap, and at how many its bytes are those served.
+func caveatCells(unverified *client.Unverified, missing []client.Missing, coverage client.Coverage) []string {
+	gaps := 0
+	for _, m := range missing {
+		if m.Gap {
+			gaps++
+		}
+	}
+	return []string{cmp.Or(unverified, &client.Unverified{}).Reason, strconv.Itoa(gaps), strconv.Itoa(cmp.Or(coverage.BytesServed, &client.BytesServed{}).Branches)}
+}
+
+// withCaveats adds the same cells to each row under the header.
+func withCaveats(rows [][]string, cells []string) [][]string {
+	rows[0] = append(rows[0], caveatHeader...)
+	for i := 1; i < len(rows); i++ {
+		rows[i] = append(rows[i], cells...)
+	}
+	return rows
+}
+
 // WhyEmpty says why an answer lists no keys, and what to try.
 func WhyEmpty(q client.Question, a *client.Answer) string {
 	switch missing := absent(a.Missing); {
@@ -124,6 +151,9 @@ func WhyEmpty(q client.Question, a *client.Answer) string {
 		return "No keys are listed, because no branch answered."
 	case len(missing) > 0:
 		return "At the branches that answered, " + whyNoKeys(q, a)
+	}
+	if len(a.Missing) > 0 || a.Unverified != nil {
+		return "As far as is known, " + whyNoKeys(q, a)
 	}
 	why := whyNoKeys(q, a)
 	return strings.ToUpper(why[:1]) + why[1:]

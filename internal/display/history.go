@@ -1,6 +1,7 @@
 package display
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -55,15 +56,19 @@ func (p Page) History(where []string, by string, h *client.History) string {
 	if !seen {
 		s += p.paragraph(plain, noSuchKey)
 	}
-	return s + p.paragraph(style, HistoryVerdict(h))
+	return s + p.paragraph(style, HistoryVerdict(h, p.Now))
 }
 
 // HistoryVerdict says how far a history can be trusted.
-func HistoryVerdict(h *client.History) string {
+func HistoryVerdict(h *client.History, now time.Time) string {
 	var incomplete, late int
 	partly := map[string]bool{}
+	var unverified *client.Unverified
+	var lasting client.Coverage
 	for _, point := range h.Points {
-		if point.Status != client.Exact {
+		unverified = cmp.Or(unverified, point.Unverified)
+		lasting.NotFed, lasting.BytesServed = point.NotFed, cmp.Or(point.BytesServed, lasting.BytesServed)
+		if len(point.Missing) > 0 {
 			incomplete++
 		}
 		if point.LateStart != nil {
@@ -75,18 +80,20 @@ func HistoryVerdict(h *client.History) string {
 	}
 	s := fmt.Sprintf("EXACT: summed over %s.", counted(h.Branches, "branch", "branches"))
 	if h.Status != client.Exact {
-		s = fmt.Sprintf("INCOMPLETE: Branches are missing from %d of %d %ss, whose true totals may be higher.", incomplete, len(h.Points), h.Period)
+		s = "INCOMPLETE:"
 	}
+	if incomplete > 0 {
+		s += fmt.Sprintf(" Branches are missing from %d of %d %ss, whose true totals may be higher.", incomplete, len(h.Points), h.Period)
+	}
+	s += unverifiedNote(unverified, now)
 	if len(partly) > 0 {
 		s += fmt.Sprintf(" Not counted in full in some %ss: %s.", h.Period, strings.Join(slices.Sorted(maps.Keys(partly)), ", "))
 	}
 	if late > 0 {
 		s += fmt.Sprintf(" Some branches were not counting yet in %d of %d %ss.", late, len(h.Points), h.Period)
 	}
-	if last := len(h.Points) - 1; last >= 0 {
-		for _, note := range CoverageNotes(client.Coverage{NotFed: h.Points[last].NotFed}, h.Branches, time.Time{}) {
-			s += " " + note
-		}
+	for _, note := range CoverageNotes(lasting, h.Branches, now) {
+		s += " " + note
 	}
 	return s + fmt.Sprintf(" The last %s is still under way.", h.Period)
 }
@@ -94,7 +101,7 @@ func HistoryVerdict(h *client.History) string {
 // HistoryRows returns a history for CSV, header first. The counts of an incomplete row are lower bounds, and those from before any counting are empty.
 func HistoryRows(h *client.History) [][]string {
 	counters := HistoryCounters(h)
-	rows := [][]string{slices.Concat([]string{"since", "until"}, counters, []string{"status", "missing"}, coverageHeader)}
+	rows := [][]string{slices.Concat([]string{"since", "until"}, counters, []string{"status", "missing"}, coverageHeader, caveatHeader)}
 	for _, point := range h.Points {
 		row := []string{stamp(&point.Since), stamp(&point.Until)}
 		for _, counter := range counters {
@@ -104,7 +111,8 @@ func HistoryRows(h *client.History) [][]string {
 			}
 			row = append(row, cell)
 		}
-		rows = append(rows, slices.Concat(row, []string{string(point.Status), strconv.Itoa(len(point.Missing))}, coverageCells(point.Coverage)))
+		rows = append(rows, slices.Concat(row, []string{string(point.Status), strconv.Itoa(len(point.Missing))},
+			coverageCells(point.Coverage), caveatCells(point.Unverified, point.Missing, point.Coverage)))
 	}
 	return rows
 }

@@ -18,11 +18,15 @@ func ItemVerdict(a *client.ItemAnswer, now time.Time) string {
 	if a.Status == client.Exact {
 		return fmt.Sprintf("EXACT: summed over %s.", counted(len(a.Snapshots), "branch", "branches"))
 	}
+	s := whyIncomplete(a.Missing, nil, a.Branches(), now)
+	if len(a.Missing) == 0 {
+		return s + unverifiedNote(a.Unverified, now)
+	}
 	lack := " Their counts are left out"
 	if len(absent(a.Missing)) < len(a.Missing) {
 		lack = " Some of their counts are left out"
 	}
-	return whoIsMissing(a.Missing, a.Branches(), now) + lack + ", so the true totals may be higher." + fullNote(a.Missing)
+	return s + lack + ", so the true totals may be higher." + lackNotes(a.Missing) + unverifiedNote(a.Unverified, now)
 }
 
 // A source is a branch, or all the branches with one value of a label.
@@ -118,7 +122,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 }
 
 // ItemRows returns an item for CSV, header first: a row for each branch that
-// holds the key, and a row without values for each that is missing.
+// holds the key, and a row without values for each that is missing. An incomplete answer has at least one row.
 func ItemRows(a *client.ItemAnswer) [][]string {
 	counters := slices.Sorted(maps.Keys(a.Lower))
 	labels := labelNames(a.Holders, func(h client.Holder) map[string]string { return h.Labels })
@@ -133,5 +137,8 @@ func ItemRows(a *client.ItemAnswer) [][]string {
 	for _, m := range a.Missing {
 		rows = append(rows, slices.Concat([]string{m.Branch}, make([]string, len(labels)+len(counters)), []string{string(a.Status), m.Why()}, coverageCells(a.Coverage)))
 	}
-	return rows
+	if len(rows) == 1 && a.Status != client.Exact {
+		rows = append(rows, slices.Concat(make([]string, 1+len(counters)), []string{string(a.Status), ""}, coverageCells(a.Coverage)))
+	}
+	return withCaveats(rows, caveatCells(a.Unverified, a.Missing, a.Coverage))
 }

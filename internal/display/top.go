@@ -128,7 +128,7 @@ func (p Page) Progress(q client.Progress) string {
 
 // TopRows returns an answer for CSV, header first. Every row carries the
 // status, so that it survives sorting and pasting, and an incomplete answer
-// without items is one row of nothing else. The counters of also come last, and then the ratios.
+// without items is one row of nothing else. The counters of also follow, then the ratios, and then the caveats.
 // An answer that max_age or a standing question has kept is dated by when it was first asked.
 func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 	askedAt = askedAt.Add(-time.Duration(a.AgeSeconds * float64(time.Second)))
@@ -141,5 +141,5 @@ func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 	if len(a.Items) == 0 && a.Status != client.Exact {
 		rows = append(rows, append(make([]string, 6), common...))
 	}
-	return withAlso(rows, a.Items, also)
+	return withCaveats(withAlso(rows, a.Items, also), caveatCells(a.Unverified, a.Missing, a.Coverage))
 }

@@ -23,7 +23,7 @@ func Verdict(a *client.Answer, now time.Time) string {
 		}
 		return s
 	}
-	s := whoIsMissing(a.Missing, a.Branches, now) + " " + outlook(a) + fullNote(a.Missing)
+	s := whyIncomplete(a.Missing, a.Unverified, a.Branches, now) + " " + outlook(a) + lackNotes(a.Missing)
 	if a.UncountedEstimate != nil && *a.UncountedEstimate > 0 {
 		s += fmt.Sprintf(" An estimated %s of traffic is uncounted.", share(*a.UncountedEstimate, 1))
 	}
@@ -36,6 +36,23 @@ func Verdict(a *client.Answer, now time.Time) string {
 		s += fmt.Sprintf(" The proof may need %s: ask again with --wait %.0fs.", age(a.WaitNeededSeconds), wait)
 	}
 	return s
+}
+
+// whyIncomplete says who is missing, if any branch is, and whether the answer is unverified.
+func whyIncomplete(missing []client.Missing, unverified *client.Unverified, of int, now time.Time) string {
+	s := "INCOMPLETE:"
+	if len(missing) > 0 {
+		s += " " + whoIsMissing(missing, of, now)
+	}
+	return s + unverifiedNote(unverified, now)
+}
+
+// unverifiedNote starts with a space, or is empty.
+func unverifiedNote(u *client.Unverified, now time.Time) string {
+	if u == nil {
+		return ""
+	}
+	return fmt.Sprintf(" Unverified for %s: %s. A branch may have been added or revoked, or have lost data, unnoticed.", age(now.Sub(u.Since).Seconds()), u.Reason)
 }
 
 // whoIsMissing names the branches that have been silent for longest, and counts the rest by reason.
@@ -69,7 +86,7 @@ func whoIsMissing(missing []client.Missing, of int, now time.Time) string {
 	if len(missing) == 1 {
 		verb = "is"
 	}
-	s := fmt.Sprintf("INCOMPLETE: %s of %s %s missing: %s", grouped(len(missing)), counted(of, "branch", "branches"), verb, strings.Join(names, ", "))
+	s := fmt.Sprintf("%s of %s %s missing: %s", grouped(len(missing)), counted(of, "branch", "branches"), verb, strings.Join(names, ", "))
 	if len(others) > 0 {
 		s += fmt.Sprintf(" and %s more (%s)", grouped(len(missing)-namedMissing), strings.Join(others, ", "))
 	}
@@ -80,17 +97,25 @@ func words(why string) string { return strings.ReplaceAll(why, "_", " ") }
 
 // absent returns the missing branches that did not answer.
 func absent(missing []client.Missing) []client.Missing {
-	return slices.DeleteFunc(slices.Clone(missing), func(m client.Missing) bool { return m.Full })
+	return slices.DeleteFunc(slices.Clone(missing), func(m client.Missing) bool { return m.Full || m.Gap })
 }
 
-// fullNote says what to do about the first branch that is full, if any is. It starts with a space.
-func fullNote(missing []client.Missing) string {
+// lackNotes explains the missing branches that did answer: the first that is full, and the first
+// with each kind of gap. It starts with a space, or is empty.
+func lackNotes(missing []client.Missing) (s string) {
+	if i := slices.IndexFunc(missing, func(m client.Missing) bool { return m.Full }); i >= 0 {
+		s = fmt.Sprintf(" Asking again will not help with a full branch (%s: %s).", missing[i].Branch, missing[i].Detail)
+	}
+	var kinds, examples []string
 	for _, m := range missing {
-		if m.Full {
-			return fmt.Sprintf(" Asking again will not help with a full branch (%s: %s).", m.Branch, m.Detail)
+		if m.Gap && len(kinds) < namedMissing && !slices.Contains(kinds, m.Detail) {
+			kinds, examples = append(kinds, m.Detail), append(examples, m.Branch+": "+m.Detail)
 		}
 	}
-	return ""
+	if len(examples) > 0 {
+		s += fmt.Sprintf(" A branch with a gap counts with what it has (%s).", strings.Join(examples, "; "))
+	}
+	return s
 }
 
 // absence says why one branch is missing. Only an unreachable one has a "since": the others are connected.
@@ -109,6 +134,9 @@ func absence(m client.Missing, now time.Time) string {
 func outlook(a *client.Answer) string {
 	if a.UnlistedUpper == nil {
 		return "There is no upper bound on what is missing, so the ranking could change."
+	}
+	if a.Unverified != nil {
+		return "No row is certain."
 	}
 	var oldest float64
 	for _, m := range a.Missing {

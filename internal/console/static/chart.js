@@ -37,7 +37,8 @@ function chart({ points, period }, by) {
     const value = figure(by, { lower: p.lower[by], upper: p.status === "exact" ? p.lower[by] : null }, p);
     const missing = p.missing.length > 0 ? `; ${counted(p.missing.length, "branch", "branches")} missing` : "";
     const late = p.late_start && !before(p) ? `; ${counted(p.late_start.branches, "branch", "branches")} began counting late` : "";
-    return `From ${moment(p.since)}: ${value}${p === points.at(-1) ? " so far" : ""}${missing}${late}`;
+    const doubts = `${p.unverified ? "; unverified" : ""}${p.bytes_served && by.includes("bytes") ? "; bytes as served" : ""}`;
+    return `From ${moment(p.since)}: ${value}${p === points.at(-1) ? " so far" : ""}${missing}${late}${doubts}`;
   };
   const reading = el("p.reading", describe(points.at(-1)));
   const column = (p) => {
@@ -53,7 +54,7 @@ function chart({ points, period }, by) {
     largest > 0n ? `The tallest is ${points.every(whole) ? amount(by, largest) : `≥ ${amount(by, largest, "down")}`}.` : points.every(whole) ? "Nothing was counted." : "Nothing is known to have been counted.",
     period === "day" && "Days start at midnight UTC.",
     points.some(before) && "Grey marks the time before any branch was counting.",
-    !points.every(whole) && "Hatching marks where branches are missing or did not count it all, so there may be more.",
+    !points.every(whole) && "Hatching marks where branches are missing or did not count it all, or the answer is unverified, so there may be more.",
   ];
   return [reading, columns, el("p.note.axis", el("span", moment(points[0].since)), el("span", "now")), el("p.note", notes.filter(Boolean).join(" "))];
 }

@@ -2,6 +2,7 @@
 import { poll } from "./api.js";
 import { arrowKeys, byId, el, fill, option, paged, set, styled, tally } from "./dom.js";
 import { ageOf, counted, grouped, rate, safe } from "./format.js";
+import { splitWhere } from "./terms.js";
 
 const refreshMillis = 10_000;
 const rowsPerPage = 50;
@@ -25,9 +26,11 @@ const group = byId("fleet-group");
 const colour = byId("fleet-colour");
 const filter = byId("fleet-filter");
 let branches = [];
+let knownLabels = {};
 
 export async function showFleet(fleet, signal) {
   document.title = "Fleet · Treetop";
+  knownLabels = fleet.labels;
   if (group.length === 0) {
     const labels = Object.keys(fleet.labels).filter((label) => label !== "name");
     fill(group, labels.map((label) => option(label)), option("", "Nothing"));
@@ -120,15 +123,22 @@ function markChosenGroup() {
   for (const button of byId("map").children) button.ariaPressed = String(button.value !== "" && button.value === filter.value);
 }
 
-function matches(b, text) {
-  const labels = Object.entries(b.labels ?? {}).map(([label, value]) => `${label}=${value}`);
-  if (text.includes("=")) return labels.includes(text) || text === `name=${b.name}`;
-  const terms = [b.name, b.state, b.version ?? "", ...labels, ...(b.warnings ?? []).map((w) => w.code)];
-  return terms.some((term) => term.toLowerCase().includes(text.toLowerCase()));
+// matcher reads the filter. Labels go as in a question, and of other words with commas between, any one will do.
+function matcher(text) {
+  const labelsOf = (b) => Object.entries({ ...b.labels, name: b.name }).map(([label, value]) => `${label}=${value}`.toLowerCase());
+  if (text.includes("=")) {
+    const wanted = [...Map.groupBy(splitWhere(text.toLowerCase(), knownLabels), (term) => term.split("=")[0]).values()];
+    return (b) => wanted.every((terms) => labelsOf(b).some((label) => terms.includes(label)));
+  }
+  const typed = text.toLowerCase().split(/\s*,\s*/).filter(Boolean);
+  return (b) => {
+    const terms = [b.state, b.version?.toLowerCase() ?? "", ...labelsOf(b).map((label) => label.replace(/^name=/, "")), ...(b.warnings ?? []).map((w) => w.code)];
+    return typed.length === 0 || typed.some((word) => terms.some((term) => term.includes(word)));
+  };
 }
 
 function drawList(shown = 0) {
-  const found = branches.filter((b) => matches(b, filter.value.trim()))
+  const found = branches.filter(matcher(filter.value.trim()))
     .sort((a, b) => conditions.indexOf(condition(a)) - conditions.indexOf(condition(b)));
   const row = (b) => el("tr",
     el("td", b.name),

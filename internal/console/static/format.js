@@ -100,7 +100,9 @@ export function csv(answer, also, askedAt) {
   const rows = answer.items.map((item) => [item.rank, item.key, item.total, item.lower, item.upper, item.certain, ...about,
     ...also.flatMap((counter) => [item.also[counter].lower, item.also[counter].upper]), ...fields.map((field) => item[field])]);
   if (rows.length === 0 && answer.status !== "exact") rows.push([...Array(6).fill(""), ...about, ...more.map(() => "")]);
-  rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted", "not_fed", ...more]);
+  const caveats = [answer.unverified?.reason, answer.missing?.filter((m) => m.gap).length ?? 0, answer.bytes_served?.branches ?? 0];
+  for (const row of rows) row.push(...caveats);
+  rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted", "not_fed", ...more, "unverified", "gaps", "bytes_served"]);
   const cell = (value) => {
     const text = safe(value ?? "").replace(/(^|;)([ "]*[=+\-@＝＋－＠])/g, "$1'$2");
     return /^ |[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;

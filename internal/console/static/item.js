@@ -5,7 +5,7 @@ import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, paged, shareFigure, tally } from "./dom.js";
 import { counted, figure, ratios, sentence, share, windowUsed, words } from "./format.js";
 import { bar } from "./ranking.js";
-import { coverageNotes, fullNote, whoIsMissing } from "./verdict.js";
+import { coverageNotes, hasAnswered, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
 
 const dialog = byId("item");
 const rowsPerPage = 8;
@@ -38,7 +38,9 @@ function describe(answer, question, { counters }, signal) {
     el("p.note", `Counted at ${exact ? "" : "≥ "}${counted(holders.length, "branch", "branches")} · ${windowUsed(answer, question)}`),
     exact
       ? banner("exact", "Exact", `Summed over ${counted(covered, "branch", "branches")}, at fresh snapshots.`)
-      : banner("incomplete", "Incomplete", `${whoIsMissing(missing, covered)} ${missing.some((m) => m.full) ? "Some of their" : "Their"} counts are left out, so the true totals may be higher.${fullNote(missing)}`),
+      : banner("incomplete", "Incomplete",
+        missing.length > 0 && `${whoIsMissing(missing, covered)} ${missing.some(hasAnswered) ? "Some of their" : "Their"} counts are left out, so the true totals may be higher.`,
+        lackNotes(missing), unverifiedNote(answer.unverified)),
     caveat(coverageNotes(answer, covered)),
     el("div.tallies",
       counters.map((counter) => tally(sentence(words(counter)), figure(counter, { lower: lower[counter], upper: exact ? lower[counter] : null }, answer))),

@@ -5,7 +5,7 @@ import { byId, fill } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { showOverview } from "./overview.js";
 import { offerSignIn } from "./session.js";
-import { showTop } from "./top.js";
+import { leaveTop, showTop } from "./top.js";
 
 function setTheme(theme) {
   if (theme) document.documentElement.dataset.theme = theme;
@@ -26,6 +26,7 @@ async function show() {
   const { signal } = (leave = new AbortController());
   const state = address.read();
   const view = address.viewOf(state);
+  if (view !== "top") leaveTop();
   byId("problem").hidden = true;
   for (const name of ["overview", "top", "fleet"]) {
     byId(`${name}-view`).hidden = name !== view || !fleet;
@@ -47,6 +48,12 @@ async function show() {
 for (const view of ["overview", "top", "fleet"]) byId(`to-${view}`).onclick = (event) => address.follow(event, { view, key: "" });
 byId("token-open").onclick = async () => (await askForToken()) && show();
 addEventListener("popstate", show);
+// The Back button may bring a page out of the browser's memory, just as it was left.
+addEventListener("pageshow", ({ persisted }) => {
+  if (!persisted) return;
+  leaveTop();
+  show();
+});
 addEventListener("keydown", (event) => {
   if (event.key !== "/" || event.target.matches("input, select") || document.querySelector("dialog[open]")) return;
   event.preventDefault();

@@ -5,7 +5,7 @@ import { banner, byId, caveat, el, fill, set, tally } from "./dom.js";
 import { age, counted, grouped, isPartly, sentence, trafficFigure, windowUsed, words } from "./format.js";
 import { rankingTable, ratioNote } from "./ranking.js";
 import { answered, groupLabel, sourceTable } from "./sources.js";
-import { coverageNotes, fullNote, whoIsMissing } from "./verdict.js";
+import { coverageNotes, hasAnswered, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
 
 const rows = "8";
 const refreshMillis = 30_000;
@@ -21,6 +21,10 @@ const standardPanels = [
   // A key starts with its host or with a slash, so the second slash ends a top directory.
   { title: "Top directories", by: "bytes_saved", also: ["requests", "misses"], depth: "2", otherwise: "requests" },
 ];
+
+// The hit ratio needs both its counters at the same snapshots, and so from one answer. At depth 1 the
+// keys fall into one group for each host, so a few rows hold all of the traffic.
+const ratioQuestion = { by: "requests", also: ["misses"], depth: "1", k: "100" };
 
 // choosePanels leaves out what a fleet does not count. One with counters of its own gets the first two.
 function choosePanels({ counters }) {
@@ -49,11 +53,12 @@ export function showOverview(fleet, state, signal) {
   const last = period.value === "all" ? "" : period.value;
   const panels = choosePanels(fleet).map(({ title, otherwise, ...question }) => ({ title, otherwise, question: { ...question, k: rows, last, where: [] }, card: el("section.card") }));
   const page = { label, panels, sources: el("section.card"), standing: set(el("section.card"), { hidden: true }) };
+  if (["requests", "misses"].every((counter) => fleet.counters.includes(counter))) page.ratio = { question: { ...ratioQuestion, last } };
   fill(byId("panels"), panels.map((panel) => panel.card), page.sources, page.standing);
   panels.forEach(drawPanel);
   drawSummary(page);
   // The questions leave together, so they share their calls to each branch, and mostly their snapshots.
-  keepFresh(signal, (first) => Promise.all(panels.map(async (panel) => {
+  keepFresh(signal, (first) => Promise.all(panels.concat(page.ratio ?? []).map(async (panel) => {
     await ask(panel, page, first ? recent : shared, signal);
     if (panel.updating) await ask(panel, page, "", signal);
   })));
@@ -83,9 +88,8 @@ async function askOfFleet(page, signal) {
 async function ask(panel, page, max_age, signal) {
   const { question, otherwise } = panel;
   const askedAt = Date.now();
-  const sources = !question.depth && ["requests", "misses"].includes(question.by) ? [page.label, "name"] : page.label;
   try {
-    const answer = await get("top", { ...question, sources, max_age }, signal);
+    const answer = await get("top", { ...question, sources: page.label, max_age }, signal);
     // A log without a cache status still has directories.
     if (answer.items.length === 0 && isPartly(question.by, answer) && question.also.includes(otherwise)) {
       set(panel, { otherwise: null, question: { ...question, by: otherwise } });
@@ -96,7 +100,7 @@ async function ask(panel, page, max_age, signal) {
     set(panel, { error, updating: false });
   }
   if (signal.aborted) return;
-  drawPanel(panel);
+  if (panel.card) drawPanel(panel);
   drawSummary(page);
 }
 
@@ -126,28 +130,23 @@ function traffic({ answer, error }) {
   return trafficFigure(answer.all_traffic, answer.status === "exact", answer);
 }
 
-// hitRatio divides the totals of two answers, each at its own snapshots. One batch may hold any amount, so it takes only the
-// branches at which both have just the same batches. Those must have most of the traffic, and it says so if they are not all.
-function hitRatio(requests, misses) {
+// hitRatio is over the branches that answered. Requests in no row may have been hits or misses, and if they are many it is a range.
+function hitRatio({ answer, error }) {
   const card = (figure) => tally("Hit ratio", figure);
-  if (!requests.answer || !misses.answer) return card(requests.error || misses.error ? "unknown" : "…");
-  const [a, b] = [requests.answer, misses.answer];
-  const missedAt = new Map(b.sources.name.filter((source) => source.missing === 0).map((source) => [source.value, source.traffic]));
-  const isSame = (x, y) => x.epoch === y.epoch && x.since_seq === y.since_seq && x.seq === y.seq;
-  let [all, missed, same] = [0, 0, 0];
-  for (const { value: branch, missing, traffic } of a.sources.name) {
-    if (missing > 0 || !missedAt.has(branch) || !isSame(a.snapshots[branch], b.snapshots[branch])) continue;
-    [all, missed, same] = [all + traffic, missed + missedAt.get(branch), same + 1];
-  }
-  // Each miss is a request too, so either answer may show that the other branches have had more.
-  const elsewhere = Math.max(answered(a.sources.name) - all, answered(b.sources.name) - missed);
-  if (isPartly("requests", a) || isPartly("misses", b) || missed > all || all <= elsewhere) return card(requests.updating || misses.updating ? "…" : "unknown");
-  const ratio = `${(100 * (1 - missed / all)).toFixed(1)}%`;
-  const of = Math.max(a.branches, b.branches);
-  if (same === of) return card(ratio);
-  const partial = card(`≈ ${ratio}`);
-  partial.append(el("span.note", `at ${grouped(same)} of ${counted(of, "branch", "branches")}`));
-  return partial;
+  if (!answer) return card(error ? "unknown" : "…");
+  const absent = answer.missing.filter((m) => !hasAnswered(m)).length;
+  // While a branch is absent, a row's lower bounds may hold its earlier counts.
+  const rows = answer.items.map((item) => (absent > 0 ? item.answered?.values : { requests: item.lower, misses: item.also.misses.lower })).filter(Boolean);
+  const [listed, missed] = ["requests", "misses"].map((counter) => rows.reduce((sum, row) => sum + Number(row[counter]), 0));
+  const all = Math.max(listed, answered(Object.values(answer.sources)[0]));
+  if (isPartly("requests", answer) || isPartly("misses", answer) || missed > listed || 2 * listed <= all) return card("unknown");
+  const [least, most] = [(listed - missed) / all, 1 - missed / all].map((ratio) => 1000 * ratio);
+  const percent = (tenths) => `${(tenths / 10).toFixed(1)}%`;
+  const ratio = most - least < 0.5 ? percent(least) : `${percent(Math.floor(least))} to ${percent(Math.ceil(most))}`;
+  const figure = card(answer.status === "exact" ? ratio : `≈ ${ratio}`);
+  if (absent > 0) figure.append(el("span.note", `at ${grouped(answer.branches - absent)} of ${counted(answer.branches, "branch", "branches")}`));
+  if (error) figure.append(el("span.note", "from an earlier answer"));
+  return figure;
 }
 
 function health(branches, outdated) {
@@ -164,7 +163,7 @@ function health(branches, outdated) {
 // have the same counter, on which one sentence is enough: that of the answer with the most branches concerned.
 function leastCounted(answers) {
   const most = (of) => answers.filter(of).sort((a, b) => of(b).branches - of(a).branches)[0];
-  const coverage = { partly_counted: {}, counted_since: {}, late_start: most((a) => a.late_start)?.late_start };
+  const coverage = { partly_counted: {}, counted_since: {}, late_start: most((a) => a.late_start)?.late_start, bytes_served: most((a) => a.bytes_served)?.bytes_served };
   for (const counter of new Set(answers.flatMap((a) => Object.keys(a.partly_counted ?? {})))) {
     const { partly_counted, counted_since = {} } = most((a) => isPartly(counter, a) && a.partly_counted[counter]);
     coverage.partly_counted[counter] = partly_counted[counter];
@@ -173,12 +172,12 @@ function leastCounted(answers) {
   return { ...coverage, not_fed: [...new Set(answers.flatMap((a) => a.not_fed ?? []))].sort() };
 }
 
-function drawSummary({ panels, label, sources, branches, outdated }) {
+function drawSummary({ panels, ratio, label, sources, branches, outdated }) {
   const byCounter = new Map(panels.filter((panel) => !panel.question.depth).map((panel) => [panel.question.by, panel]));
-  const [requests, misses] = [byCounter.get("requests"), byCounter.get("misses")];
+  const requests = byCounter.get("requests");
   fill(byId("summary"),
     [...byCounter].sort(([a], [b]) => (b === "requests") - (a === "requests")).map(([by, panel]) => tally(sentence(words(by)), traffic(panel))),
-    requests && misses && hitRatio(requests, misses),
+    ratio && hitRatio(ratio),
     health(branches, outdated));
 
   const answers = panels.map((panel) => panel.answer).filter(Boolean);
@@ -187,7 +186,9 @@ function drawSummary({ panels, label, sources, branches, outdated }) {
   const notes = coverageNotes(leastCounted(answers), answers[0]?.branches);
   fill(byId("overview-notes"),
     outdated && banner("problem", "Out of date", `${outdated.message} What is shown may be out of date.`),
-    worst && banner("incomplete", "Incomplete", whoIsMissing(worst.missing, worst.branches, new Date()), " The true figures may be higher, and their order may differ.", fullNote(worst.missing), ratioNote(...answers)),
+    worst && banner("incomplete", "Incomplete", whoIsMissing(worst.missing, worst.branches, new Date()),
+      worst.missing.length > 0 && " The true figures may be higher, and their order may differ.", lackNotes(worst.missing),
+      unverifiedNote(answers.find((a) => a.unverified)?.unverified), ratioNote(...answers)),
     caveat(notes));
   fill(byId("overview-window"), answers[0] && sentence(windowUsed(answers[0], panels[0].question)));
 

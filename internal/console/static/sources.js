@@ -3,6 +3,7 @@ import * as address from "./address.js";
 import { el, fill, paged, set, shareFigure } from "./dom.js";
 import { grouped, trafficFigure } from "./format.js";
 import { bar } from "./ranking.js";
+import { hasAnswered } from "./verdict.js";
 
 const rowsAtFirst = 8;
 const rowsPerPage = 50;
@@ -19,6 +20,8 @@ export const answered = (sources) => sources.reduce((sum, source) => sum + sourc
 export function sourceTable(question, answer, label) {
   const sources = answer.sources[label];
   const whole = answered(sources);
+  // The answer does not have the labels of a branch that answered with a lack, so it may be in any source.
+  const lacks = (value) => answer.missing.some((m) => hasAnswered(m) && (label !== "name" || m.branch === value));
   const row = ({ value, missing, traffic }) => {
     const changes = { ...question, view: "top", key: "", where: [...question.where.filter((w) => !w.startsWith(`${label}=`)), `${label}=${value}`] };
     const sum = BigInt(Math.round(traffic));
@@ -26,7 +29,7 @@ export function sourceTable(question, answer, label) {
     return el("tr",
       el("td", name, missing > 0 && [" ", el("span.tag", label === "name" ? "missing" : `${grouped(missing)} missing`)]),
       el("td.plot", bar(sum, sum, sources[0].traffic)),
-      el("td.number", trafficFigure(traffic, missing === 0, answer)),
+      el("td.number", trafficFigure(traffic, missing === 0 && !lacks(value), answer)),
       el("td.number", shareFigure(traffic, whole, answer.by, answer)));
   };
   const more = el("footer", el("button.quiet"));

@@ -7,6 +7,7 @@ import { showItem } from "./item.js";
 import { ratioNote, showRanking } from "./ranking.js";
 import { showMissing, showRounds } from "./rounds.js";
 import { groupLabel, showSources } from "./sources.js";
+import { joinTexts, splitTexts, splitWhere } from "./terms.js";
 import { coverageNotes, doubts } from "./verdict.js";
 import { resolve } from "./window.js";
 
@@ -14,8 +15,17 @@ const form = byId("question");
 const fields = ["k", "by", "prefix", "depth", "last", "since", "until", "wait"];
 const filters = ["contains", "exclude", "suffix"];
 
-// The question last put, kept so that opening a row or the fleet does not ask it again.
+// The question last put, kept so that opening a row does not ask it again.
 let current;
+let labels = {};
+
+// leaveTop forgets the answer. On a return it would pass for the present state of the fleet.
+export function leaveTop() {
+  current?.cancel.abort();
+  current = undefined;
+  byId("answer").hidden = true;
+  fill(byId("verdict"));
+}
 
 export function showTop(fleet, state, signal) {
   const { view, period, key, ...question } = state;
@@ -38,6 +48,7 @@ export function showTop(fleet, state, signal) {
 }
 
 function fillForm(fleet, question) {
+  ({ labels } = fleet);
   fill(form.elements.by, fleet.counters.map((counter) => option(counter, words(counter))));
   fill(byId("labels"), Object.entries(fleet.labels).flatMap(([label, values]) => values.slice(0, 200).map((value) => option(`${label}=${value}`))));
   const choices = new Map([["", "Nothing"], [fleet.counters.join(), "Every counter"], ...fleet.counters.map((counter) => [counter, words(counter)])]);
@@ -45,7 +56,7 @@ function fillForm(fleet, question) {
   fill(form.elements.also, [...choices].map(([value, text]) => option(value, text)));
   form.elements.also.value = question.also.join();
   for (const name of fields) form.elements[name].value = question[name];
-  for (const name of filters) form.elements[name].value = question[name].join(" ");
+  for (const name of filters) form.elements[name].value = joinTexts(question[name]);
   form.elements.where.value = question.where.join(", ");
 }
 
@@ -60,12 +71,11 @@ function submit(changes) {
 form.onsubmit = (event) => {
   event.preventDefault();
   const text = (name) => (name === "prefix" ? form.elements[name].value : form.elements[name].value.trim());
-  // Spaces part a filter's texts. One that came in a link may hold a space, and stays whole until it is edited.
+  // A text that came in a link may hold anything, and stays whole until it is edited.
   const given = address.read();
-  const texts = (name) => (form.elements[name].value === given[name].join(" ") ? given[name] : text(name).split(" "));
+  const texts = (name) => (form.elements[name].value === joinTexts(given[name]) ? given[name] : splitTexts(text(name)));
   const values = [...fields.map((name) => [name, text(name)]), ...filters.map((name) => [name, texts(name)])];
-  // A comma ends a value only if another label follows, so a value may hold one.
-  submit({ ...Object.fromEntries(values), also: text("also").split(","), where: text("where").split(/\s*,\s*(?=[^,]*=|$)/) });
+  submit({ ...Object.fromEntries(values), also: text("also").split(","), where: splitWhere(text("where"), labels) });
 };
 
 // A window starts either since a time or so long ago, so writing one clears the other.
@@ -81,6 +91,7 @@ async function ask(fleet, question, asking) {
   const answered = new AbortController();
   fill(byId("verdict"), banner("waiting", "Asking", "Waiting for the branches…"));
   byId("answer").ariaBusy = "true";
+  byId("export").disabled = true;
   followProgress(tag, AbortSignal.any([signal, answered.signal]));
   try {
     asking.scope = { where: question.where, wait: question.wait, last: question.last, widen: "true", ...resolve(question.since, question.until, askedAt, fleet) };
@@ -127,6 +138,7 @@ function showAnswer(question, answer, askedAt) {
   showRounds(answer);
   showMissing(answer);
   byId("answer").hidden = false;
+  byId("export").disabled = false;
   byId("export").onclick = () => {
     // Without the byte order mark, some spreadsheets misread UTF-8.
     const href = URL.createObjectURL(new Blob(["\ufeff", csv(answer, question.also, askedAt)], { type: "text/csv" }));

@@ -3,7 +3,10 @@ import { age, ageOf, counted, grouped, moment, share, words } from "./format.js"
 
 const namedMissing = 3;
 
-const whyMissing = (m) => (m.full ? "full" : m.reason);
+const whyMissing = (m) => (m.gap ? "gap" : m.full ? "full" : m.reason);
+
+// hasAnswered reports whether a missing branch counts with what it has.
+export const hasAnswered = (m) => m.full || m.gap;
 
 export function absence(missing, now) {
   if (missing.reason !== "unreachable") return words(whyMissing(missing));
@@ -13,6 +16,7 @@ export function absence(missing, now) {
 export const longestSilentFirst = (missing) => missing.toSorted((a, b) => new Date(a.last_contact ?? 0) - new Date(b.last_contact ?? 0));
 
 export function whoIsMissing(missing, of, now) {
+  if (missing.length === 0) return "";
   const sorted = longestSilentFirst(missing);
   const names = sorted.slice(0, namedMissing).map((m) => `${m.branch} (${absence(m, now)})`);
   const rest = sorted.slice(namedMissing);
@@ -22,8 +26,13 @@ export function whoIsMissing(missing, of, now) {
   return `${grouped(missing.length)} of ${counted(of, "branch", "branches")} ${missing.length === 1 ? "is" : "are"} missing: ${names.join(", ")}${more}.`;
 }
 
-export function outlook({ items, missing, k, unlisted_upper }) {
+// unverifiedNote starts with a space, or is empty.
+export const unverifiedNote = (unverified, now) => (unverified
+  ? ` Unverified for ${ageOf(unverified.since, now)}: ${unverified.reason}. A branch may have been added or revoked, or have lost data, unnoticed.` : "");
+
+export function outlook({ items, missing, k, unlisted_upper, unverified }) {
   if (unlisted_upper === null) return "There is no upper bound on what is missing, so the ranking could change.";
+  if (unverified) return "No row is certain.";
   const start = `Going by snapshots up to ${age(Math.max(0, ...missing.map((m) => m.snapshot_age_seconds ?? 0)))} old, `;
   const certain = items.filter((item) => item.certain).length;
   if (certain < items.length) return `${start}the ranking could change, with ${grouped(certain)} of ${counted(items.length, "row", "rows")} certain to stay in it.`;
@@ -34,20 +43,23 @@ export function outlook({ items, missing, k, unlisted_upper }) {
   return `${start}the ranking is proven; only traffic since then could change it.`;
 }
 
-// fullNote says what to do about the first branch that is full, if any is. It starts with a space.
-export function fullNote(missing) {
-  const m = missing.find(({ full }) => full);
-  return m ? ` Asking again will not help with a full branch (${m.branch}: ${m.detail}).` : "";
+// lackNotes explains the missing branches that did answer: the first that is full, and the first
+// with each kind of gap. It starts with a space, or is empty.
+export function lackNotes(missing) {
+  const full = missing.find((m) => m.full);
+  const gaps = [...Map.groupBy(missing.filter((m) => m.gap), (m) => m.detail ?? "")].slice(0, namedMissing).map(([detail, [m]]) => `${m.branch}: ${detail}`);
+  return (full ? ` Asking again will not help with a full branch (${full.branch}: ${full.detail}).` : "")
+    + (gaps.length > 0 ? ` A branch with a gap counts with what it has (${gaps.join("; ")}).` : "");
 }
 
 // doubts is all that must be said of an incomplete answer.
 export function doubts(answer, now) {
   const estimate = answer.uncounted_share_estimate > 0 ? ` An estimated ${share(answer.uncounted_share_estimate, 1)} of traffic is uncounted.` : "";
-  return `${whoIsMissing(answer.missing, answer.branches, now)} ${outlook(answer)}${fullNote(answer.missing)}${estimate}`;
+  return `${whoIsMissing(answer.missing, answer.branches, now)}${unverifiedNote(answer.unverified, now)} ${outlook(answer)}${lackNotes(answer.missing)}${estimate}`.trim();
 }
 
 // coverageNotes has some sentences on what was not counted. Counters of which the same is to be said share one.
-export function coverageNotes({ partly_counted = {}, counted_since = {}, late_start: late, not_fed = [] }, of) {
+export function coverageNotes({ partly_counted = {}, counted_since = {}, late_start: late, not_fed = [], bytes_served: served }, of) {
   const who = (n, examples) => `${grouped(n)} of ${counted(of, "branch", "branches")} (${examples.join(", ")}${n > examples.length ? ", …" : ""})`;
   const how = (counter, { branches, never, unknown }) => {
     if (unknown === branches) return "not known to be counted";
@@ -59,6 +71,7 @@ export function coverageNotes({ partly_counted = {}, counted_since = {}, late_st
     (counters.length > 1 ? `${counters.slice(0, -1).join(", ")} and ${counters.at(-1)} were ${ending}` : `${counters[0]} was ${ending}`));
   if (late) notes.push(`Counting ${late.never === late.branches ? "had not begun" : "began only after the window's start"} at ${who(late.branches, late.examples)}.`);
   if (not_fed.length > 0) notes.push(`A shipper has stopped or is far behind at ${who(not_fed.length, not_fed.slice(0, namedMissing))}, so the counts from there are old.`);
+  if (served) notes.push(`Bytes are those served, and not those fetched, at ${who(served.branches, served.examples)}, whose logs do not say what was fetched.`);
   return notes;
 }
 
@@ -66,10 +79,11 @@ const cacheCounters = ["bytes_saved", "misses", "bytes_missed"];
 
 // whyEmpty says why an answer lists no keys, and what to try.
 export function whyEmpty(question, answer) {
-  const [missing, branches] = [answer.missing.filter((m) => !m.full), answer.branches];
+  const [missing, branches] = [answer.missing.filter((m) => !hasAnswered(m)), answer.branches];
   if (missing.length === branches) return `No keys are listed, because no branch answered${missing[0]?.detail ? ` (${missing[0].branch}: ${missing[0].detail})` : ""}.`;
   const why = whyNoKeys(question, answer);
-  return missing.length > 0 ? `At the branches that answered, ${why}` : why[0].toUpperCase() + why.slice(1);
+  if (missing.length > 0) return `At the branches that answered, ${why}`;
+  return answer.missing.length > 0 || answer.unverified ? `As far as is known, ${why}` : why[0].toUpperCase() + why.slice(1);
 }
 
 // whyNoKeys speaks only of the branches that answered. It starts in lower case.
