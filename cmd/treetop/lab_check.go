@@ -73,9 +73,9 @@ Give --dir to keep the nodes' logs.`,
 	flags.Lookup("seed").DefValue = "a new one"
 	flags.IntVar(&config.Faults, "faults", 60, "go on until there have been this many faults")
 	flags.IntVar(&config.Answers, "answers", 1000, "and this many answers")
-	flags.StringSliceVar(&kinds, "only", nil, fmt.Sprint("the kinds of fault to draw from, of ", check.Kinds(), " (default: all but the last five, which are the sequences)"))
+	flags.StringSliceVar(&kinds, "only", nil, fmt.Sprint("the kinds of fault to draw from, of ", check.Kinds(), " (default: all but the sequences, which begin at lost-change)"))
 	// This is off so that a seed keeps its faults. Turn it on after a change to the ledger, to marks or to the roster file. Journal 260 has the bugs that it finds.
-	flags.BoolVar(&config.Sequences, "sequences", false, "also lose a disk or restart a node just after a roster change or an answer, and judge with fewer allowances")
+	flags.BoolVar(&config.Sequences, "sequences", false, "also lose a disk or restart a node just after a roster change or an answer")
 	flags.DurationVar(&config.Hour, "hour", check.ShortHour, "the length of the fleet's hour; 12s has twelve steps, as a real one does")
 	// Each of the next four adds a hard case to the check. They are off because the plain run stands for a fleet with default settings, honest
 	// branches and ordinary load. Turn on --full after a change to the key limit (journal 162), --forgetful to time or retention (66), --rogue to

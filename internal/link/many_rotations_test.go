@@ -8,7 +8,7 @@ import (
 	"github.com/fernway/treetop/internal/pki"
 )
 
-// Bug 407. The branch began under the first authority, so its hello must name the one that it has now.
+// The branch began under the first authority, so its hello must name the one that it has now.
 func TestABranchConnectsOverASlowLinkAfterManyRotations(t *testing.T) {
 	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {

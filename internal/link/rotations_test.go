@@ -10,7 +10,6 @@ import (
 	"github.com/fernway/treetop/internal/pki"
 )
 
-// A coordinator shows every authority that the fleet has had, so each rotation makes its side of the handshake longer.
 func TestABranchConnectsAfterManyRotations(t *testing.T) {
 	for _, rotations := range []int{1, 60} {
 		t.Run(fmt.Sprint(rotations), func(t *testing.T) {

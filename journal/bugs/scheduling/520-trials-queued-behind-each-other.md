@@ -1,4 +1,4 @@
-# Bug 520: the check's timed questions queued behind each other (open)
+# Bug 520: the check's timed questions queued behind each other
 
 **How it showed.** `treetop lab check --rogue --forgetful --branches 8 --hour 12s --seed 593690` broke `three-rounds` twice. Two cold questions had two rounds each, and took 3.2 s at best on round trips of 800 ms.
 
@@ -19,3 +19,5 @@ The check's clock cannot tell that from the queue, so the check stays as it was.
 
 **Tried again, and undone.** Such a question was asked again behind others like it that had half a round trip left. That passed every honest stand-in, and found all 60 cheats of `TestTrialsFindARoundThatOnlyACrowdBringsOut`.
 But its second reader planted a round that a cold question takes only beside a different one. On real processes the old check found that in 2 runs of 2, and the new one in none of 4.
+
+**Fixed** by giving the trials a new coordinator: see [313](../../decisions/lab/313-the-check-under-one-authority.md).

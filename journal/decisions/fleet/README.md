@@ -10,3 +10,6 @@
 | [33](033-one-border.md) | One border for all that a branch says. | |
 | [79](079-a-new-coordinator.md) | A coordinator that has just started, and the loss of one of two. | |
 | [127](127-a-branch-that-is-not-fed.md) | Telling a dead shipper from a closed shop, and a doctor that does no harm. | |
+| [310](310-the-stamp-goes-in-the-dial.md) | A refused branch shows its stamp in the TLS hello, and needs no second handshake. | |
+| [311](311-a-report-names-its-sender.md) | A report stands only while its sender is not revoked. | |
+| [312](312-compacting-etcd.md) | Compacting etcd by bytes written, and when it is full. | |

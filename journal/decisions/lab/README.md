@@ -19,3 +19,4 @@
 | [220](220-a-thousand-hosts.md) | Preparing a run on a thousand hosts. | |
 | [202](202-a-rehearsal-at-full-size.md) | A rehearsal at full size, what it showed, and a rule that did not pay. | |
 | [221](221-a-smaller-lab.md) | The parts of the lab that were deleted, and why. | |
+| [313](313-the-check-under-one-authority.md) | One strict judge, and why timed questions queued. | |
