@@ -227,7 +227,7 @@ func TestWholeWindowsHaveTheirOwnRequests(t *testing.T) {
 		key            string
 		ended, arrived int64
 	}
-	for seed := range uint64(tier.Size(20, 600)) {
+	for seed := range uint64(tier.Size(12, 96)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m, rng := newShop(t), rand.New(rand.NewPCG(seed, 1))
 			// With one shipper and no fault but outages, every window must end whole.

@@ -16,3 +16,4 @@
 | [170](170-a-full-branch.md) | A flood of URLs goes to one key, and answers say so. The limit also bounds the disk. | |
 | [171](171-starting-on-a-full-disk.md) | Starting on a full disk: serve the log's last entries, and acknowledge nothing until they have moved. | |
 | [172](172-one-leader.md) | A benchmark of the store failed because a branch that had forgotten its base was allowed one leader. | |
+| [330](330-lines-at-their-own-times.md) | A log's lines are placed at their own times, and what cannot be placed or was lost is marked. | |
