@@ -42,6 +42,10 @@ func (s *shipper) report(ctx context.Context) {
 	f.mu.Lock()
 	caughtUp, problem := f.caughtUp, f.problem
 	f.caughtUp, f.told = false, caughtUp
+	select {
+	case <-f.urgent:
+	default:
+	}
 	f.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, client.FeedEvery)
 	defer cancel()

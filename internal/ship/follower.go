@@ -21,10 +21,10 @@ import (
 //
 // A running follower holds files by descriptor, so no renaming, compressing or deleting breaks the
 // rule. A stopped one holds them by inode, so it must find the same file under the live name. A file
-// that was empty has no bytes to show, and must be untouched.
+// that was empty has no bytes to show, so it must be untouched, or begin at the time of the last look.
 //
-// Anything else is a gap. Only then, and on the first run, does the follower open rotated names, to
-// count what they have that it has not counted (place.go). No guess there can hide the gap.
+// Anything else is a gap. Only then, and on the first run, does the follower count files that it finds
+// under rotated names, less what it has counted (place.go). No guess there can hide the gap.
 type follower struct {
 	followed
 	// path is the live name. Once a spool has taken over, it is that of the log's last file.
@@ -38,6 +38,7 @@ type follower struct {
 	gaps    []gap
 	// looked is when the last look began, and reported when the last gap was found.
 	looked, reported time.Time
+	searched         time.Time
 	// absent means that the last look found no file under the live name.
 	absent bool
 	// hasWriter is a field so that a test can be a shipper that may take no lease.
@@ -51,6 +52,8 @@ type followed struct {
 	Marks []mark          `json:"marks"`
 	// CaughtUp is a Unix time by which every line had been read or was in a gap, or 0.
 	CaughtUp int64 `json:"caught_up,omitzero"`
+	// Looked is when the last look began, in Unix milliseconds.
+	Looked int64 `json:"looked,omitzero"`
 	// Search is the origin of the rotated files that have yet to be listed, or "".
 	Search origin `json:"search,omitzero"`
 	// Forgotten is the newest Modified of the files whose marks were dropped. No file as old is read.
@@ -64,6 +67,8 @@ type followed struct {
 const (
 	// Where no watcher reports a new live file, looks this close together have missed no other.
 	closeLooks = 2 * time.Second
+	// searchEvery is how often a continuous log's rotated names are checked for lines that are no copies.
+	searchEvery = 10 * time.Second
 	// astrayEvery is how often a gap is reported again while the follower is astray.
 	astrayEvery = time.Minute
 	// caughtUpEvery is how often an idle follower's CaughtUp moves, which costs a commit.
@@ -141,7 +146,7 @@ func (f *follower) close() {
 
 func (f *follower) position() *followed {
 	at := f.followed
-	at.Marks = make([]mark, len(f.parts))
+	at.Marks, at.Looked = make([]mark, len(f.parts)), f.looked.UnixMilli()
 	for i, p := range f.parts {
 		at.Marks[i] = p.mark
 	}
@@ -162,6 +167,11 @@ func (f *follower) report(reason string) {
 		f.gaps = append(f.gaps, gap{timeOf(f.CaughtUp), reason})
 	}
 	f.Search, f.reported = cmp.Or(f.Search, afterGap), time.Now()
+	for _, p := range f.parts {
+		if p.Origin == unbidden {
+			p.Origin = afterGap
+		}
+	}
 }
 
 // begin takes up a log for the first time.
@@ -221,7 +231,9 @@ const rotatedUnseen = "the log was rotated while the shipper was not watching"
 func (f *follower) find(m mark, nearby []listed) error {
 	if i := slices.IndexFunc(nearby, func(l listed) bool { return m.is(l.identity) }); i >= 0 && !m.Done {
 		found, err := openFile(nearby[i].path)
-		if err != nil {
+		if errors.Is(err, fs.ErrPermission) {
+			return f.find(m, nil)
+		} else if err != nil {
 			return err
 		}
 		// With no time of birth, only the contents show that the inode has not gone to another file.
@@ -234,7 +246,7 @@ func (f *follower) find(m mark, nearby []listed) error {
 			err = errRotating
 		}
 		if same && err == nil {
-			if m.TailBytes == 0 && found.now.version != m.version {
+			if m.TailBytes == 0 && found.now.version != m.version && !f.beganAtOnce(found) {
 				f.report("the log was empty when the shipper stopped, so it cannot show that it was not emptied since")
 			}
 			f.hold(found, m)
@@ -253,6 +265,15 @@ func (f *follower) find(m mark, nearby []listed) error {
 	}
 	f.parts = append(f.parts, &part{mark: m})
 	return nil
+}
+
+// beganAtOnce reports whether a file that was empty at the last look got its first line so soon
+// after that a running follower would have seen no more of it.
+func (f *follower) beganAtOnce(grown *file) bool {
+	opening, _ := grown.text(0, tailBytes)
+	_, first := firstRequest(f.scout, opening)
+	wait := time.Unix(first, 0).Sub(time.UnixMilli(f.Looked))
+	return -closeLooks < wait && wait <= 3*lookEvery
 }
 
 // hold makes an open file the newest part, unless it is a part already.
@@ -274,6 +295,9 @@ func (f *follower) makeLive(p *part) {
 		was.Live = false
 	}
 	p.Live, p.Closed, f.HadLive = true, false, true
+	if p.Origin == unbidden {
+		p.Origin = byRenaming
+	}
 }
 
 // look opens every file that has taken the live name since the last look, and notices a file that has shrunk.
@@ -358,8 +382,8 @@ func (f *follower) openArrivals() (arrived []*file, current *file, _ error) {
 	return nil, nil, errRotating
 }
 
-// search opens the rotated files that no mark accounts for, and puts them before the live one.
-// It stays due until it has opened them all.
+// search opens the rotated files that no mark accounts for, and puts those that are due before
+// the live one. They stay due until it has opened them all.
 func (f *follower) search() error {
 	files, failures := f.rotated()
 	live := f.live()
@@ -371,7 +395,7 @@ func (f *follower) search() error {
 		}
 		opened, err := openFile(l.path)
 		if err == nil && opened.now.identity == l.identity && !isBeingMade(opened, files) {
-			f.hold(opened, unplaced(f.Search))
+			f.hold(opened, unplaced(cmp.Or(f.Search, unbidden)))
 		} else if err == nil {
 			if opened.disk.Close(); opened.now.identity != l.identity {
 				err = errRotating
@@ -379,7 +403,7 @@ func (f *follower) search() error {
 		}
 		failures = errors.Join(failures, err)
 	}
-	if live != nil {
+	if f.searched = time.Now(); live != nil && f.Search != "" {
 		f.parts = append(slices.DeleteFunc(f.parts, func(p *part) bool { return p == live }), live)
 	}
 	if failures == nil {
@@ -397,6 +421,8 @@ func (f *follower) read() (c chunk, failures error) {
 	}
 	if f.Search != "" {
 		failures = errors.Join(failures, f.search())
+	} else if time.Since(f.searched) >= searchEvery && !slices.ContainsFunc(f.parts, func(p *part) bool { return p.rested }) {
+		_ = f.search() // a continuous log needs none of those files
 	}
 	parts, gaps := slices.Clone(f.parts), len(f.gaps)
 	for i, p := range parts {

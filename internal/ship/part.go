@@ -38,6 +38,7 @@ type mark struct {
 	// Closed means that it was read to its end after its writer had closed it.
 	Closed bool `json:"closed,omitzero"`
 	// Done means that the follower has let go of the file, and keeps the mark only to know its copies.
+	// The identity is zero if the file was lost or truncated.
 	Done bool `json:"done,omitzero"`
 	// Fed means that it has had new lines of its own, so the cache has turned to it.
 	Fed bool `json:"fed,omitzero"`
@@ -187,7 +188,10 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 			return nil, false, err
 		}
 		p.moveTo(p.Offset+int64(len(lines)), text[:known+int64(len(lines))])
-		lines = f.newLines(p, text[:known], lines)
+		wasFed := p.Fed
+		if lines = f.newLines(p, text[:known], lines); p.Fed != wasFed {
+			return lines, true, nil // the older files are closed now
+		}
 	}
 	if !more {
 		f.reachEnd(p, closed, broken.error)
@@ -253,7 +257,7 @@ func (f *follower) endsWhole(p *part, text []byte) bool {
 func (f *follower) tidy() {
 	var open, done int
 	for i, p := range slices.Backward(slices.Clone(f.parts)) {
-		if p.rested = false; p.file != nil && p.Closed {
+		if p.rested = false; p.file != nil && p.Closed && p.refresh() == nil && p.now.version == p.drained {
 			var isCertain bool
 			if p.now.deleted {
 				_, isCertain = f.hasWriter(p.file)

@@ -26,6 +26,8 @@ const (
 	byRenaming  origin = "renaming"
 	byReplacing origin = "replacing"
 	afterGap    origin = "gap"
+	// unbidden took a rotated name while the log was continuous, so it should be a copy.
+	unbidden origin = "unbidden"
 )
 
 // contents is what a mark knows of its file's lines.
@@ -62,7 +64,7 @@ func (p *part) seemsToRepeat(earlier *part) bool {
 	case byRenaming:
 		return sameTime
 	case byReplacing:
-		return sameLine && earlier.Done || within(0)
+		return sameLine && earlier.identity == (identity{}) || within(0)
 	}
 	return sameLine && (earlier.Done || earlier.now.deleted) || sameTime || within(disorder)
 }
@@ -71,6 +73,14 @@ func (p *part) seemsToRepeat(earlier *part) bool {
 func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 	if p.Head, p.First = firstRequest(f.scout, lines); p.Head == 0 {
 		return false, nil
+	}
+	if p.Origin == unbidden {
+		last := lastTime(f.scout, lines)
+		if last == 0 || slices.ContainsFunc(f.parts, func(q *part) bool { return q.Origin == "" && (q.Head == p.Head || last <= q.Last) }) {
+			f.release(p)
+			return true, nil
+		}
+		f.report("a file that never had the live name has later lines than the log")
 	}
 	repeated := slices.DeleteFunc(slices.Clone(f.parts), func(q *part) bool { return q == p || q.Origin != "" || !p.seemsToRepeat(q) })
 	slices.SortStableFunc(repeated, func(a, b *part) int { return cmp.Compare(b.Offset, a.Offset) })

@@ -43,6 +43,7 @@ type reader struct {
 	*shipper
 	// reachedEnd is when the last reading began that got all the cache's lines, or nil.
 	reachedEnd atomic.Pointer[time.Time]
+	stopping   atomic.Bool
 
 	mu       sync.Mutex
 	parser   *accesslog.Parser // nil until the log is open
@@ -73,8 +74,8 @@ func (r *reader) close() {
 // run reads until ctx ends, and once more, so that a restart has the least to prove.
 func (r *reader) run(ctx context.Context) error {
 	for {
-		stopping := ctx.Err() != nil
-		if err := r.catchUp(ctx); isFinal(err) || stopping {
+		r.stopping.Store(ctx.Err() != nil)
+		if err := r.catchUp(ctx); isFinal(err) || r.stopping.Load() {
 			return err
 		} else if err != nil && ctx.Err() == nil {
 			r.failed(err)
@@ -111,6 +112,7 @@ func (r *reader) wait(ctx context.Context, d time.Duration) {
 		r.mu.Lock()
 		if r.follower != nil {
 			_ = r.follower.look() // the next reading looks again, and reports what fails
+			r.follower.tidy()     // a full disk may be waiting for the room of a deleted file
 			pause = min(pause, lookEvery)
 		}
 		r.mu.Unlock()
@@ -173,7 +175,13 @@ func (r *reader) step() (c chunk, err error) {
 }
 
 func (r *reader) commit() error {
-	if len(r.pending) == 0 && reflect.DeepEqual(r.at, r.outbox.current().Position) {
+	// A look that has found nothing is worth a commit only if it is the last.
+	saved := r.outbox.current().Position
+	if saved.Followed != nil && r.at.Followed != nil && !r.Once && !r.stopping.Load() {
+		saved.Followed = new(*saved.Followed)
+		saved.Followed.Looked = r.at.Followed.Looked
+	}
+	if len(r.pending) == 0 && reflect.DeepEqual(r.at, saved) {
 		return nil
 	}
 	if err := r.outbox.commit(&r.at, r.pending...); err != nil {

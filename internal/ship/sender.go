@@ -106,10 +106,13 @@ func (s *sender) sendNext(ctx context.Context) error {
 			next.Counters = append(slices.Clip(next.Counters), countersFrom{next.Offered, s.branch.Counters})
 		}
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.deliver(ctx, true)
 	}
-	return s.deliver(ctx, true)
+	if errors.Is(err, client.ErrGone) && st.Offered < st.Last {
+		s.settled, err = false, nil
+	}
+	return err
 }
 
 // ask returns what the branch has under the shipper's name, unless it does not suit the settings.

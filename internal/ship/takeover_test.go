@@ -1,0 +1,137 @@
+package ship
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAnOutboxThatDoesNotMatchTheBranchTakesOverWithAGap(t *testing.T) {
+	// later starts a new batch, so that none has both counted lines and new ones.
+	later := func(w *world) { w.clock = w.clock.Add(time.Hour) }
+	stories := map[string]func(w *world){
+		"the outbox is lost": func(w *world) {
+			w.loseOutbox()
+			later(w)
+			w.serve("/since", 5)
+		},
+		"the outbox goes back": func(w *world) {
+			putBack := w.saveOutbox()
+			w.serve("/b", 5)
+			w.expectExact()
+			putBack()
+		},
+		"a backup is restored under a new outbox": func(w *world) {
+			backup := w.backup()
+			w.loseOutbox()
+			w.restore(nil)
+			later(w)
+			w.serve("/since", 5)
+			w.expectExact()
+			w.restore(backup)
+		},
+		"a backup is restored under a new outbox, and the old log is gone": func(w *world) {
+			backup := w.backup()
+			w.loseOutbox()
+			w.restore(nil)
+			w.remove("")
+			w.reopen()
+			w.serve("/since", 5)
+			w.must(w.poll())
+			w.restore(backup)
+		},
+		"an old outbox is put back after a new one": func(w *world) {
+			putBack := w.saveOutbox()
+			w.loseOutbox()
+			w.must(w.poll())
+			w.serve("/b", 5)
+			w.must(w.poll())
+			putBack()
+		},
+		"a backup from before a takeover is restored": func(w *world) {
+			backup := w.backup()
+			later(w)
+			w.serve("/b", 5)
+			w.expectExact()
+			w.loseOutbox()
+			w.must(w.poll())
+			w.serve("/c", 5)
+			w.must(w.poll())
+			w.restore(backup)
+		},
+		"a backup has other lines under the outbox's numbers": func(w *world) {
+			early, putBack := w.backup(), w.saveOutbox()
+			w.tick = 0
+			for _, key := range []string{"/b", "/c"} {
+				w.serve(key, 1)
+				w.expectExact()
+			}
+			backup := w.backup()
+			putBack()
+			w.restore(early)
+			for _, key := range []string{"/d", "/e"} {
+				later(w)
+				w.serve(key, 1)
+				w.expectExact()
+			}
+			w.restore(backup)
+		},
+		"a backup has no bookmark": func(w *world) {
+			w.loseOutbox()
+			for i := range w.applied {
+				w.applied[i].bookmark = ""
+			}
+		},
+	}
+	for name, story := range stories {
+		stories[name] = func(w *world) {
+			story(w)
+			w.expectGap("outbox was lost")
+			w.serve("/after", 5)
+			w.kill()
+			w.must(w.poll())
+			w.expectCounted()
+		}
+	}
+	play(t, stories)
+}
+
+func TestABackupThatIsRestoredBetweenACheckAndABatchCountsNothingTwice(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 20)
+	w.expectExact()
+	backup := w.backup()
+	w.loseOutbox()
+	w.restore(nil)
+	w.expectExact()
+	w.restore(backup)
+	w.serve("/b", 5)
+	w.must(w.read())
+	w.ship.sender.checked = time.Now().Add(time.Hour)
+	if err := w.ship.sender.flush(t.Context()); err == nil || isFinal(err) {
+		t.Fatalf("the delivery ended with %v", err)
+	}
+	w.expectGap("outbox was lost")
+	w.expectCounted()
+}
+
+func TestALikelyMistakeIsRefusedAndNotTakenOver(t *testing.T) {
+	play(t, map[string]func(w *world){
+		"another log is being shipped under the name": func(w *world) {
+			w.loseOutbox()
+			w.senders = []string{"another"}
+			w.expectError(w.poll(), "a shipper of another log")
+		},
+		"another shipper takes over from a running one": func(w *world) {
+			other := applied{producer: "test.aaaaaaaa", body: "key\trequests\n"}
+			w.applied = append(w.applied, other, other)
+			w.expectError(w.poll(), "another shipper has taken over")
+		},
+		"a run with --once has a new outbox": func(w *world) {
+			w.loseOutbox()
+			w.expectError(w.once(), "give --from-end")
+			w.config.FromEnd = true
+			w.must(w.once())
+			w.expectGap("outbox was lost")
+		},
+	})
+}
