@@ -172,7 +172,7 @@ func (m *migration) run() error {
 		b := client.NewLogBatch(0, m.Rules.Counters...)
 		b.AddGap(time.Time{}, time.Now(), "lines were left out before the shipper's upgrade")
 		st.Last++
-		err = m.outbox.append(st.Last, appendFrame(nil, st.Last, storedBatch{b, label{Earliest: noLines}}))
+		err = m.outbox.append(st.Last, m.outbox.appendFrame(nil, st.Last, storedBatch{b, label{Earliest: noLines}}))
 	}
 	if n := len(m.outbox.segments); n > 0 {
 		st.SegmentBytes = m.outbox.segments[n-1].size
@@ -266,6 +266,10 @@ func (m *migration) marks(scout *accesslog.Parser) (marks []mark) {
 		k := unplaced(byRenaming)
 		k.identity, k.version, k.Live = identity{h.IdleInode, h.IdleBorn}, version{Modified: h.IdleModified}, true
 		marks = append(marks, k)
+	} else if s, err := statPath(m.livePath()); err == nil && s.Size == 0 {
+		k := unplaced(byRenaming) // version 3 and less did not note an empty file
+		k.identity, k.version, k.Live = s.identity, s.version, true
+		marks = append(marks, k)
 	}
 	return marks
 }
@@ -286,7 +290,7 @@ func (m *migration) storeBatches() error {
 			continue
 		}
 		if b := m.amend(key, m.batch(decodeExtent(raw))); b != nil {
-			first, frames = cmp.Or(first, number), appendFrame(frames, number, storedBatch{Batch: b})
+			first, frames = cmp.Or(first, number), m.outbox.appendFrame(frames, number, storedBatch{Batch: b})
 		}
 		if len(frames) >= chunkBytes {
 			if err := m.outbox.append(first, frames); err != nil {

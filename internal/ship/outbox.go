@@ -35,6 +35,7 @@ const (
 // A commit appends the batches to a segment, and then saves the state. Frames beyond what the state
 // names were never sent, and are dropped. It is safe for concurrent use.
 type outbox struct {
+	codec
 	dir    string
 	limit  int64
 	folder *os.File      // locked
@@ -58,7 +59,7 @@ func openOutbox(config Config) (*outbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &outbox{dir: config.Dir, limit: cmp.Or(config.OutboxBytes, DefaultOutboxBytes), folder: folder, added: make(chan struct{}, 1)}
+	o := &outbox{codec: newCodec(), dir: config.Dir, limit: cmp.Or(config.OutboxBytes, DefaultOutboxBytes), folder: folder, added: make(chan struct{}, 1)}
 	if err = o.lock(); err == nil {
 		err = o.load(config)
 	}
@@ -184,7 +185,7 @@ func (o *outbox) commit(at *position, batches ...storedBatch) error {
 	for _, b := range batches {
 		next.Last, next.Latest = next.Last+1, max(next.Latest, b.Latest)
 		b.Latest, b.Tag = next.Latest, mathrand.Uint64()
-		frames = appendFrame(frames, next.Last, b)
+		frames = o.appendFrame(frames, next.Last, b)
 	}
 	if err := o.append(o.state.Last+1, frames); err != nil {
 		return fmt.Errorf("writing the outbox: %w", err)
@@ -268,7 +269,7 @@ func (o *outbox) read(index uint64) (storedBatch, error) {
 	if !found {
 		return storedBatch{}, client.ErrGone
 	}
-	return readFrame(s.path(o.dir), e)
+	return o.readFrame(s.path(o.dir), e)
 }
 
 // replace stores other contents for a batch that the branch has refused, and so does not have.
@@ -277,7 +278,7 @@ func (o *outbox) replace(index uint64, batch *client.Batch) error {
 	defer o.mu.Unlock()
 	old, err := o.read(index)
 	if err == nil {
-		err = o.extend(o.segmentOf(index), appendFrame(nil, index, storedBatch{batch, old.label}))
+		err = o.extend(o.segmentOf(index), o.appendFrame(nil, index, storedBatch{batch, old.label}))
 	}
 	if err != nil {
 		return err

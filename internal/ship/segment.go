@@ -55,19 +55,26 @@ type storedBatch struct {
 	label
 }
 
-// These options cannot fail.
-var (
-	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false))
-	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
-)
+// A codec packs batches into frames, and unpacks them.
+type codec struct {
+	packer   *zstd.Encoder
+	unpacker *zstd.Decoder
+}
+
+func newCodec() (c codec) {
+	// These options cannot fail.
+	c.packer, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(128<<10), zstd.WithEncoderCRC(false))
+	c.unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+	return c
+}
 
 var frameHeadBytes = binary.Size(frameHead{})
 
 const sumBytes = 8
 
-func appendFrame(frames []byte, index uint64, b storedBatch) []byte {
+func (c codec) appendFrame(frames []byte, index uint64, b storedBatch) []byte {
 	plain, _ := b.MarshalBinary() // it never fails
-	packed, start := packer.EncodeAll(plain, nil), len(frames)
+	packed, start := c.packer.EncodeAll(plain, nil), len(frames)
 	frames, _ = binary.Append(frames, binary.BigEndian, frameHead{frameMagic, uint32(len(packed)), index, b.label}) // its size is fixed
 	frames = append(frames, packed...)
 	return binary.BigEndian.AppendUint64(frames, xxh3.Hash(frames[start:]))
@@ -107,7 +114,7 @@ func indexFrames(index map[uint64]extent, data []byte, offset int64) {
 	}
 }
 
-func readFrame(path string, e extent) (storedBatch, error) {
+func (c codec) readFrame(path string, e extent) (storedBatch, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return storedBatch{}, err
@@ -119,7 +126,7 @@ func readFrame(path string, e extent) (storedBatch, error) {
 		return storedBatch{}, errors.Join(err, errDamaged)
 	}
 	b := storedBatch{new(client.Batch), head.label}
-	plain, err := unpacker.DecodeAll(data[frameHeadBytes:length-sumBytes], nil)
+	plain, err := c.unpacker.DecodeAll(data[frameHeadBytes:length-sumBytes], nil)
 	if err != nil {
 		return storedBatch{}, err
 	}

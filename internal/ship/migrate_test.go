@@ -1,0 +1,128 @@
+package ship
+
+import (
+	"archive/tar"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/testkit/tier"
+)
+
+// oldWorld has what the release that wrote a version of the outbox left: the outbox, the log's
+// three files, and in sent.json the batches that its branch took.
+func oldWorld(t *testing.T, version int) *world {
+	w := newWorld(t)
+	packed, err := os.Open(fmt.Sprintf("testdata/outbox-%d.tar.gz", version))
+	w.must(err)
+	defer packed.Close()
+	plain, err := gzip.NewReader(packed)
+	w.must(err)
+	dir := filepath.Dir(w.config.Log)
+	w.must(os.Mkdir(w.config.Dir, 0o700))
+	for files := tar.NewReader(plain); ; {
+		file, err := files.Next()
+		if err == io.EOF {
+			break
+		}
+		if w.must(err); file.Typeflag == tar.TypeReg {
+			data, err := io.ReadAll(files)
+			w.must(errors.Join(err, os.WriteFile(filepath.Join(dir, file.Name), data, 0o600)))
+		}
+	}
+	var sent [][4]string
+	data, err := os.ReadFile(filepath.Join(dir, "sent.json"))
+	w.must(errors.Join(err, json.Unmarshal(data, &sent)))
+	for _, s := range sent {
+		w.applied = append(w.applied, applied{producer: s[0], body: s[1], lines: s[2], bookmark: s[3]})
+	}
+	w.want, w.clock = w.counted(), time.Date(2027, 1, 1, 9, 1, 0, 0, time.UTC)
+	return w
+}
+
+func TestALedgerIsMigratedWithNoGap(t *testing.T) {
+	t.Parallel()
+	for version := 1; version <= 4; version++ {
+		for name, before := range map[string]func(w *world){
+			"in place":                func(*world) {},
+			"its last batch not sent": func(w *world) { w.restore(w.applied[:len(w.applied)-1]) },
+			"on the way to a spool": func(w *world) {
+				old := w.config.Log
+				w.rename("", spool.MovedSuffix)
+				w.useSpool()
+				w.expectError(w.poll(), "--moved-from")
+				w.config.MovedFrom = old
+			},
+		} {
+			t.Run(fmt.Sprintf("version %d %s", version, name), func(t *testing.T) {
+				w := oldWorld(t, version)
+				w.serve("/unread", 5)
+				before(w)
+				w.serve("/new", 5)
+				w.expectExact()
+				if _, err := os.Stat(filepath.Join(w.config.Dir, ledgerFile)); !errors.Is(err, fs.ErrNotExist) || len(w.namesakes().Batches) != 1 {
+					t.Errorf("the ledger: %v; the producers: %v", err, w.namesakes().Batches)
+				}
+				w.kill()
+				w.restore(nil)
+				delete(w.want, "/missing") // only version 1 counted errors
+				w.expectExact()
+			})
+		}
+	}
+}
+
+func TestALedgerWhoseLogWasRotatedIsMigratedWithAGap(t *testing.T) {
+	w := oldWorld(t, 4)
+	w.serve("/unread", 5)
+	w.rotate(".0")
+	w.compress(".0")
+	w.serve("/new", 5)
+	w.expectGap("rotated while")
+	w.expectCounted()
+}
+
+func TestAFlippedBitInALedgerCountsNothingTwice(t *testing.T) {
+	t.Parallel()
+	w := oldWorld(t, 4)
+	w.serve("/new", 5)
+	path, backup := filepath.Join(w.config.Dir, ledgerFile), w.backup()
+	data, err := os.ReadFile(path)
+	w.must(err)
+	for at := range data {
+		if data[at] == 0 || at%tier.Size(61, 3) != 0 && at%4096 > 16 {
+			continue
+		}
+		w.loseOutbox()
+		w.restore(backup)
+		w.confessed = false
+		w.said.Reset()
+		data[at] ^= 1 << (at % 8)
+		w.must(errors.Join(os.Mkdir(w.config.Dir, 0o700), os.WriteFile(path, data, 0o600)))
+		data[at] ^= 1 << (at % 8)
+		fmt.Fprintln(&w.said, "a flip in byte", at)
+		err := w.poll()
+		if w.expectNoneTwice(); err == nil && len(w.gaps()) == 0 && !w.confessed {
+			w.expectCounted()
+		}
+	}
+}
+
+// The fixture's log is a copy, with other inodes, and so a gap.
+func TestAnOutboxOfVersion5GoesOn(t *testing.T) {
+	w := oldWorld(t, 5)
+	w.restore(nil)
+	w.serve("/new", 5)
+	w.must(w.poll())
+	if w.expectCounted(); w.confessed {
+		t.Error("a stored batch could not be read")
+	}
+}
