@@ -42,10 +42,10 @@ func TestBatchesOfAnInterimDiskAreReportedAsLost(t *testing.T) {
 		"it has fewer": {false, []string{"p 3 [c 1] => 2", "p 1 [a 1] => busy", "p 1 [a 1] => another anew", "p.lost-2 2 [] => 1",
 			"p 2 [b 1] => ok anew", "p 3 [c 1] => ok anew"}},
 		"it has as many":     {false, []string{"p 3 [c 1] => ok anew", "p 2 [b 1] => another anew", "p.lost-3 2 [] => lost", "p.lost-3 2 [] => 1"}},
-		"it has more":        {true, []string{"p 3 [c 1] => taken", "p 3 [c 1] => another anew", "p.lost-2 2 [] => 1"}},
+		"it has more":        {true, []string{"p 3 [c 1] => another anew", "p.lost-2 2 [] => 1"}},
 		"it has many more":   {true, []string{"p 3 [c 1] => further anew", "p.lost-2 2 [] => 1"}},
 		"it only restarted":  {false, []string{"p 3 [c 1] => ok anew", "p 2 [b 1] => duplicate anew"}},
-		"the name is shared": {true, []string{"p 3 [c 1] => taken", "p 3 [c 1] => another"}},
+		"the name is shared": {true, []string{"p 3 [c 1] => another"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			scripted(t, 0, func(t *testing.T, p *Producer) {

@@ -253,7 +253,7 @@ func (w *world) accept() {
 	if w.poll(); w.Folder.State.Behind() {
 		w.process.Accepted(w.Folder.State.Owed)
 		w.log(Change{Accept: true})
-		w.Accepted = true
+		w.Accepted, w.Folder.Told, w.Mark = true, nil, nil
 		for _, batch := range w.lacking() {
 			delete(w.Acked, batch)
 		}
