@@ -27,11 +27,14 @@ type witness struct {
 
 // openWitness starts with the folder's stamp or, if that has none, with that of the branch's join.
 func openWitness(dir string, joined []byte, log *slog.Logger) *witness {
-	w := &witness{path: filepath.Join(dir, stampFile), log: log, stamp: append([]byte{}, joined...)}
+	w := &witness{path: filepath.Join(dir, stampFile), log: log, stamp: []byte{}}
 	if stamp, err := os.ReadFile(w.path); err == nil && len(stamp) <= wire.MaxStampBytes {
 		w.stamp = stamp
 	}
 	w.id = wire.StampID(w.stamp)
+	if len(w.stamp) == 0 {
+		w.Replace(w.stamp, joined)
+	}
 	return w
 }
 

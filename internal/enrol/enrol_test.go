@@ -2,6 +2,7 @@ package enrol_test
 
 import (
 	"context"
+	"encoding/pem"
 	"errors"
 	"flag"
 	"fmt"
@@ -74,6 +75,8 @@ func TestAnInvitationWorksOnce(t *testing.T) {
 	b.wantFailure(join+" --identity x.pem --timeout 1s", "no coordinator has decided")
 	b.etcd.Wipe()
 	b.etcd.Restart()
+	b.wantFailure(join+" --identity x.pem --timeout 3s", "no coordinator has decided")
+	b.acceptRoster()
 	b.wantFailure(join+" --identity x.pem", "used by another machine")
 
 	audit := b.read("audit.log")
@@ -308,6 +311,16 @@ func (b *bed) forge(thief *node, name, file string) {
 		}
 		return b.try(strings.TrimPrefix(string(out), "treetop ") + " --identity " + file + ".pem")
 	})
+	// To be counted, it must show neither the thief's stamp nor the serial number of a join.
+	grant := must(b.identity(thief.name).Certify(b.identity(file).Certificate(), name, "f00", pki.RenewedLifetime))
+	text := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: grant.Certificate})
+	_, rest := pem.Decode([]byte(b.read(file + ".pem")))
+	for block, rest := pem.Decode(rest); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "TREETOP STAMP" {
+			text = append(text, pem.EncodeToMemory(block)...)
+		}
+	}
+	b.check(os.WriteFile(b.path(file+".pem"), text, 0o600))
 }
 
 func (b *bed) awaitState(at *node, name string, want client.State) {

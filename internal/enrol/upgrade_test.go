@@ -75,10 +75,12 @@ func TestABranchThatIsUpgradedFirstLosesNothingAndBothEndsSayWhatToDo(t *testing
 	l.awaitExact()
 	leeds.upgrade()
 	leeds.awaitLog("upgrade the coordinator")
-	hq.awaitLog("upgrade the coordinator")
-	if l.ask(b.api[0]) == nil {
-		t.Error("an answer is exact")
-	}
+	b.eventually(func() error {
+		if err := l.ask(b.api[0]); err == nil || !strings.Contains(err.Error(), "upgrade the coordinator") {
+			return errors.Join(errors.New("the answer does not say what to do"), err)
+		}
+		return nil
+	})
 	hq.upgrade()
 	l.finish()
 }

@@ -217,6 +217,9 @@ func (s *session) greet(ctx context.Context) error {
 	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
 	s.disagreement, s.place = wire.Disagreement(ours, reply.GetHello()), reply.GetHello().Place
 	s.foreign, s.tellsUnnamed = wire.Foreign(ours, reply.GetHello()) != nil, reply.GetHello().KnowsUnnamed
+	if s.disagreement != nil {
+		b.fleet.log.Warn("a branch has connected, but cannot be counted", "branch", b.name, "why", s.disagreement)
+	}
 	b.add(s)
 	s.observe(reply, before)
 	if s.dueStamp() != nil {

@@ -167,5 +167,14 @@ func TestATrialDoesNotCountAskingsOnLateLinks(t *testing.T) {
 func TestTrialsDoNotQueueAfterARunOnSlowLinks(t *testing.T) {
 	config := Config{Fleet: QuickFleet(*seed), Kinds: []Kind{slow}, Faults: 1, Answers: 20, Hour: 12 * time.Second}
 	config.Fleet.Binary, config.Fleet.Branches, config.Fleet.Links = launchtest.Binary(t), 4, "64kbps/600ms"
-	mustKeepPromises(t, config, quietDisk())
+	record, _, _ := mustKeepPromises(t, config, quietDisk())
+	for _, trial := range record.Trials {
+		x := record.Exchanges[trial.Exchanges[0]]
+		if !x.allAnswered() || x.LinksLate {
+			continue
+		}
+		if queued := seconds(x.Answer.Explain.CoordinatorSeconds - x.Answer.Explain.Seconds); queued >= 2*trial.RoundTrip {
+			t.Errorf("%s waited %v for its turn", x, queued)
+		}
+	}
 }

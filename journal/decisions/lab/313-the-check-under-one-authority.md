@@ -12,4 +12,4 @@
 
 One allowance is wider. A lost store excuses a 503 even if no roster was edited, since an empty store now always needs `accept-roster`. So does an old disk that returns later with a stamp that was not written off.
 
-**The false alarm of `three-rounds` (bug 520).** Two earlier cures taught the judge to excuse queueing, and both let a hidden round through. We left the judge alone and looked at why eight small questions queue on links of 100 Mb/s. The coordinator prices a question by what its kind has lately cost, and had learned that on the slow links of the run. With `--rogue --forgetful --branches 8 --hour 12s --faults 30 --answers 150 --only slow,throttle,congest,kill --seed 593690`, two trials queued for 1.6 to 5.0 s at each of four askings. The trials now get a new process.
+**The false alarm of `three-rounds` (bug 520).** Two earlier cures taught the judge to excuse queueing, and both let a hidden round through. We left the judge alone and looked at why eight small questions queue on links of 100 Mb/s. The coordinator prices a question by what its kind has lately cost, and had learned that on the slow links of the run. With `--rogue --forgetful --branches 8 --hour 12s --faults 30 --answers 150 --only slow,throttle,congest,kill --seed 593690`, two trials queued for 1.6 to 5.0 s at each of four askings. The trials now get a new process, and with that command none queued for over 0.02 s.
