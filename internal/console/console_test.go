@@ -19,6 +19,7 @@ import (
 )
 
 func TestHandlerServesOnlyItsFiles(t *testing.T) {
+	t.Parallel()
 	for path, want := range map[string]int{"/": 200, "/static/main.js": 200, "/static": 404, "/static/../console.go": 404, "/v1/top": 404} {
 		reply := httptest.NewRecorder()
 		Handler().ServeHTTP(reply, httptest.NewRequest("GET", path, nil))
@@ -29,6 +30,7 @@ func TestHandlerServesOnlyItsFiles(t *testing.T) {
 }
 
 func TestAskingByKeyboard(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	b.open(p.url + "?view=top")
 	b.see("#verdict", "Exact Proven over 2,400 branches in 2 rounds")
@@ -68,6 +70,7 @@ func TestAskingByKeyboard(t *testing.T) {
 }
 
 func TestAnIncompleteAnswerCannotPassForExact(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	b.prefer("dark")
 	b.open(p.url + "?k=14&prefix=bounded")
@@ -108,6 +111,7 @@ func TestAnIncompleteAnswerCannotPassForExact(t *testing.T) {
 }
 
 func TestHostileTextStaysText(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	b.open(p.url + "?k=10000")
 	b.see("#ranking-more", "Show 200 more of 9,800")
@@ -118,6 +122,7 @@ func TestHostileTextStaysText(t *testing.T) {
 }
 
 func TestProgressOfALongQuestion(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	b.open(p.url + "?prefix=slow")
 	b.see("#verdict", "Round 2 1,800 of 2,400 branches have answered")
@@ -127,12 +132,14 @@ func TestProgressOfALongQuestion(t *testing.T) {
 }
 
 func TestABusyCoordinatorIsAskedAgain(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	b.open(p.url + "?prefix=busy")
 	b.see("#verdict", "Exact")
 }
 
 func TestFleetView(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	b.open(p.url + "?view=fleet")
 	b.see("#tallies", "Branches 2,400 Up 2,337 Down 62 Behind 1 With warnings 3")
@@ -159,6 +166,7 @@ func TestFleetView(t *testing.T) {
 
 // With an element for each branch, the map would fill five screens and take half a second to draw.
 func TestTheLargestFleetWithThousandsMissing(t *testing.T) {
+	t.Parallel()
 	p, b := startPretendOf(t, "", item.MaxBranches, func(i int) bool { return i%48 < 12 || i%211 == 7 }), openTab(t)
 	const painted = `await new Promise((done) => requestAnimationFrame(() => setTimeout(() => done(Math.round(performance.now() - began)))))`
 	small := func(view string) {
@@ -183,6 +191,7 @@ func TestTheLargestFleetWithThousandsMissing(t *testing.T) {
 }
 
 func TestToken(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, "sesame"), openTab(t)
 	b.open(p.url + "?view=top")
 	b.see("#token", "Access token")
@@ -214,6 +223,7 @@ func (b tab) arriveFromElsewhere(p *pretend, path, selector string) {
 }
 
 func TestAnotherSiteCannotMakeTheBrowserAsk(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	b.arriveFromElsewhere(p, "/?k=7&wait=1h", "#verdict")
 	b.click("#question button.primary")

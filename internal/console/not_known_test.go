@@ -9,6 +9,7 @@ import (
 )
 
 func TestAnItemsRegionsAreLowerBoundsWhileABranchIsMissing(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	p.mood.Store("bounded")
 	b.open(p.url + "?k=3&by=requests&key=/a")
@@ -18,6 +19,7 @@ func TestAnItemsRegionsAreLowerBoundsWhileABranchIsMissing(t *testing.T) {
 }
 
 func TestTheOverviewHasNotFedFromEveryPanel(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	p.mood.Store("unfed")
 	b.open(p.url)
@@ -25,6 +27,7 @@ func TestTheOverviewHasNotFedFromEveryPanel(t *testing.T) {
 }
 
 func TestTheOverviewSaysThatItsCoordinatorHangs(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	p.mood.Store("frozen")
 	b.open(p.url)
@@ -33,6 +36,7 @@ func TestTheOverviewSaysThatItsCoordinatorHangs(t *testing.T) {
 }
 
 func TestTheExportSaysHowManyBranchesAreNotFed(t *testing.T) {
+	t.Parallel()
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=top")
 	a := client.Answer{Status: client.Exact, By: "requests", Items: []client.Item{{Rank: 1, Key: "/a"}}}

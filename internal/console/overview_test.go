@@ -9,6 +9,7 @@ import (
 )
 
 func TestTheOverviewShowsARecentAnswerUntilTheFreshOneArrives(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	p.mood.Store("slow")
 	b.open(p.url + "?view=overview&contains=earlier")
@@ -34,6 +35,7 @@ func TestTheOverviewShowsARecentAnswerUntilTheFreshOneArrives(t *testing.T) {
 }
 
 func TestTheOverviewClaimsNoMoreThanIsKnown(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	p.mood.Store("uncounted")
 	b.open(p.url + "?period=all")
@@ -65,6 +67,7 @@ func TestTheOverviewClaimsNoMoreThanIsKnown(t *testing.T) {
 }
 
 func TestAnotherSiteCannotOpenTheOverview(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	b.arriveFromElsewhere(p, "/", "#overview-notes")
 	b.click("#overview-notes button")
@@ -72,6 +75,7 @@ func TestAnotherSiteCannotOpenTheOverview(t *testing.T) {
 }
 
 func TestOtherCountersSourcesAndHistory(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	b.open(p.url + "?k=12&also=requests&also=misses&last=15m&prefix=uncounted")
 	b.see("#verdict", "Not all counted misses was not counted at 3 of 2,400 branches")
@@ -98,6 +102,7 @@ func TestOtherCountersSourcesAndHistory(t *testing.T) {
 }
 
 func TestAClickOnADirectoryGoesOneLevelDown(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	b.open(p.url + "?k=9&depth=2&contains=a+b")
 	b.see("#ranking tbody tr", "/d0/")
@@ -119,6 +124,7 @@ func TestAClickOnADirectoryGoesOneLevelDown(t *testing.T) {
 }
 
 func TestOverviewHitRatioClaimsNoMoreThanItsAnswerKnows(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	for mood, want := range map[string]string{
 		"": "90.0% Branches", "scattered": "72.0% to 92.0%", "unverified": "≈ 90.0% Branches", "gap": "≈ 90.0% Branches", "bounded": "≈ 90.0% at 2,338 of 2,400 branches",
@@ -132,6 +138,7 @@ func TestOverviewHitRatioClaimsNoMoreThanItsAnswerKnows(t *testing.T) {
 }
 
 func TestTheOverviewOfALogWithoutACacheStatus(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	p.mood.Store("statusless")
 	b.open(p.url)
@@ -141,6 +148,7 @@ func TestTheOverviewOfALogWithoutACacheStatus(t *testing.T) {
 }
 
 func TestAnUnboundedAnswerIsStillOfUse(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	p.mood.Store("unbounded")
 	b.open(p.url)
@@ -158,6 +166,7 @@ func TestAnUnboundedAnswerIsStillOfUse(t *testing.T) {
 }
 
 func TestOnAPhoneTheAnswerStartsOnTheFirstScreen(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	b.do(chromedp.EmulateViewport(390, 700))
 	b.open(p.url + "?k=5&suffix=.mp4&last=1h")

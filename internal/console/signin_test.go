@@ -88,6 +88,7 @@ func (b tab) wantStatus(path string, want int) {
 }
 
 func TestSigningInThroughARealProvider(t *testing.T) {
+	t.Parallel()
 	launchtest.Need(t, "chromium")
 	addr := fmt.Sprintf("127.%d.%d.%d:7170", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 	url, dir := "http://"+addr, t.TempDir()

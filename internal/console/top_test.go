@@ -16,6 +16,7 @@ func (b tab) ask(field, text string) {
 }
 
 func TestTopKeysOfARealFleet(t *testing.T) {
+	t.Parallel()
 	b := openTab(t)
 	fleet := launchtest.Start(t, launch.Spec{Branches: 2, Links: launch.NoLinks})
 	post(t, fleet.Branches[0].URL, "key\tbytes_saved\n/a.mp4\t3\n/b.ts\t2\n/c.js\t1\n")
@@ -43,6 +44,7 @@ func TestTopKeysOfARealFleet(t *testing.T) {
 }
 
 func TestTopKeysReadsListsAsPeopleTypeThem(t *testing.T) {
+	t.Parallel()
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=fleet")
 	const labels = `{region: ["north", "south", "far, far"], size: ["big"]}`
@@ -65,6 +67,7 @@ func TestTopKeysReadsListsAsPeopleTypeThem(t *testing.T) {
 }
 
 func TestTopKeysExportsNothingWhileAQuestionIsPending(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	b.open(p.url + "?view=top")
 	b.see("#verdict", "Exact")
@@ -82,6 +85,7 @@ func TestTopKeysExportsNothingWhileAQuestionIsPending(t *testing.T) {
 }
 
 func TestEveryViewShowsUnverifiedAnswersAndGaps(t *testing.T) {
+	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	p.mood.Store("unverified")
 	const doubt = "Incomplete Unverified for 5 min: this coordinator cannot reach etcd."

@@ -28,6 +28,7 @@ func (b tab) call(module, function string, now time.Time, args ...any) string {
 }
 
 func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
+	t.Parallel()
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=top")
 	texts := []string{"", "now", "today", "yesterday", "3h", "2h", "15m", "90m", "1h30m", "1.5h", "2d", "9:10", "23:59", "2027-03-27", "2027-03-28 09:10", "2027-03-28T09:10:05",
@@ -56,6 +57,7 @@ func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
 }
 
 func TestNothingBoundsAPartlyCountedCounterFromAbove(t *testing.T) {
+	t.Parallel()
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=top")
 	a := client.Answer{By: "misses", K: 1, Branches: 2, UnlistedUpper: new(client.Count(60))}
@@ -70,6 +72,7 @@ func TestNothingBoundsAPartlyCountedCounterFromAbove(t *testing.T) {
 }
 
 func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
+	t.Parallel()
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=top")
 	if _, err := chromedp.Call(b.ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: "UTC"}); err != nil {

@@ -8,6 +8,9 @@ info:
     A node on a loopback address needs no token, unless the request comes through a proxy. Any other needs TLS and a bearer token with the right that the
     operation names: `ask`, `ingest` or `admin`. None implies another.
 
+    A node without tokens gives `admin` on its Unix socket, which a 403 names in the header `Treetop-Admin-Socket`, to root and its own user.
+    A coordinator's own user may also use the port, for all but backups and invitations.
+
     An unknown parameter is an error. Replies may gain fields, and a long one is in gzip if the caller accepts that and is on another machine.
     Keys are chosen by outsiders: escape them before showing them.
 tags:
@@ -234,7 +237,11 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {reason: {type: string, description: For the log.}}}
+            schema:
+              type: object
+              properties:
+                reason: {type: string, description: For the log.}
+                only_gaps: {type: boolean, description: "Accept the gaps in its logs, and write off no lost batch."}
       responses:
         "200":
           description: The loss is accepted.
@@ -247,15 +254,33 @@ paths:
                   branch: {type: string}
                   state: {type: string, description: "The branch's afterwards: up, down or behind."}
                   last_batches: {$ref: "#/components/schemas/BatchNumbers"}
-        "409": {description: The branch is not behind., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
+        "409": {description: "The branch is down, or has no such loss.", content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/fleet/backup:
+    get:
+      tags: [coordinator]
+      operationId: backupFleet
+      summary: A copy of the roster, revocations, invitations and marks, as a `fleet.db`
+      description: Needs `admin`.
+      responses:
+        "200": {description: The backup., content: {application/octet-stream: {schema: {type: string, format: binary}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/roster/accept:
+    get:
+      tags: [coordinator]
+      operationId: previewAcceptRoster
+      summary: What accepting would put in force, and write off
+      description: Needs `admin`. It changes nothing.
+      responses:
+        "200": {description: What would be in force., content: {application/json: {schema: {$ref: "#/components/schemas/AcceptedRoster"}}}}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       tags: [coordinator]
       operationId: acceptRoster
       summary: Accept that a newer roster or revocations are gone for good
-      description: Needs `admin`, and is logged. A coordinator that knows itself to be out of date then answers again, with the roster and revocations that it has.
+      description: Needs `admin`, and is logged. A fleet's store that was lost or has gone back is then in force again, with all that it or a running coordinator still has.
       requestBody:
         content:
           application/json:
@@ -263,19 +288,13 @@ paths:
               type: object
               properties:
                 reason: {type: string, description: For the log.}
-                dead_coordinators: {type: boolean, description: "Write off no roster, but every coordinator that does not reach etcd, so that changes are confirmed without it. At a coordinator that has left etcd, that is all of the others."}
+                dead_coordinators: {type: boolean, description: "Write off no roster, but end an upgrade that waits for coordinators of the last release which do not reach etcd."}
       responses:
         "200":
           description: What is now in force.
           content:
             application/json:
-              schema:
-                type: object
-                required: [roster_version, branches, revocations]
-                properties:
-                  roster_version: {type: integer}
-                  branches: {type: integer}
-                  revocations: {type: integer}
+              schema: {$ref: "#/components/schemas/AcceptedRoster"}
         "409": {description: There is nothing to write off., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -316,7 +335,7 @@ paths:
                   added: {type: array, items: {type: string}}
                   removed: {type: array, items: {type: string}}
                   changed: {type: array, items: {type: string}}
-                  unwitnessed: {type: boolean, description: "Only the coordinator's disk knows of it so far, so back up `fleet.db`."}
+                  unwitnessed: {type: boolean, description: "No branch has heard of it yet, so it would be lost unnoticed with the fleet's store."}
         "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -403,6 +422,7 @@ paths:
       summary: Add to counters
       description: |
         Needs `ingest`. A batch applies whole or not at all, and a key may repeat in it. A body is at most 32 MiB.
+        It is UTF-8, or starts with the byte-order mark of UTF-8 or UTF-16.
 
         A producer numbers its batches 1, 2, 3… and may send one again safely. Without `producer` and `batch`,
         a request is applied each time that it arrives.
@@ -418,6 +438,15 @@ paths:
         - {name: Treetop-Bookmark, in: header, schema: {type: string, maxLength: 128}, description: "How far in its source the batch reaches, in the producer's own words. The branch keeps that of each producer's last batch, also in backups."}
         - {name: Treetop-Seen-Namesakes, in: header, schema: {type: string}, description: "A shipper's digest of the `batches` that it last read from `/v1/shippers/{name}`, without its own. If those have changed, the batch is refused with 412 and `overtaken`."}
         - {name: Treetop-Lacked-Keys, in: header, schema: {type: boolean}, description: "The same may be true of this batch and of any before it. A shipper says so of what an earlier build of it left out."}
+        - name: Treetop-Lines
+          in: header
+          description: |
+            For a batch that was made from a log, a JSON object with times in Unix seconds. Each field is optional.
+            * `ended`: the first and last times at which its requests ended. The batch counts then, and not on arrival.
+            * `strays`: the same for lines that stood after ones that were over a minute newer.
+            * `gaps`: up to 8 times (`since`, `until`, `reason`) in which the log may have had lines that will never be counted.
+            * `bytes_served`: the log does not say what the cache fetched.
+          schema: {type: string, example: '{"ended":[1799020800,1799020859]}'}
         - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out. So they do a counter that only some updates of a JSON batch name. An unknown name is 400."}
       requestBody:
         required: true
@@ -451,16 +480,15 @@ paths:
                 properties:
                   epoch: {$ref: "#/components/schemas/Epoch"}
                   seq: {$ref: "#/components/schemas/Seq"}
-                  duplicate: {type: boolean, description: The batch had been applied before. `seq` is then the branch's present one.}
-                  differs: {type: boolean, description: "The batch that the branch has under a duplicate's number has other contents, so this one was never applied."}
-                  last_batch: {type: integer, format: int64, description: "With a duplicate, the producer's last batch, if that is a later one. Old batches are not compared, so a producer that has sent no later one must take this for `differs`."}
+                  duplicate: {type: boolean, description: These very contents had been applied under this number. `seq` is then the branch's present one.}
+                  last_batch: {type: integer, format: int64, description: "With a duplicate, the producer's last batch, if that is a later one."}
                   owed_batch: {type: integer, format: int64, description: A later batch of this producer that the branch once had and has lost. It is behind until that is sent again.}
         "408": {$ref: "#/components/responses/Problem"}
         "409":
-          description: The batch skips a number. Send again from `expected_batch`.
+          description: The batch skips a number, so send again from `expected_batch`. Or its number is below that and too old to compare, which none of a producer's last 1,024 is.
           content: {application/problem+json: {schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {required: [expected_batch]}]}}}
         "412":
-          description: The batch was sent as new, but the branch has lost this producer's batches up to `owed_batch`. Without that field, it has another batch under this number. With `overtaken`, it is `Treetop-Seen-Namesakes` or `Treetop-Replay-Epoch` that is out of date.
+          description: With `last_batch`, the branch has other contents under this number. With `owed_batch`, the batch was sent as new, but the branch has lost this producer's batches up to that one. With `overtaken`, it is `Treetop-Seen-Namesakes` or `Treetop-Replay-Epoch` that is out of date.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
@@ -507,7 +535,7 @@ paths:
                   bookmark: {type: string, description: "The Treetop-Bookmark of the newest of those batches."}
                   senders: {type: array, items: {type: string}, description: "Those that report as the feed NAME, and keep up."}
                   counters: {type: array, items: {type: string}, description: "The branch's counters."}
-                  room: {type: integer, description: "How much any counter of any key could still gain."}
+                  hour_seconds: {type: integer, description: "The length of the fleet's hour."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/feeds/{name}:
@@ -522,10 +550,19 @@ paths:
         While one has been silent or behind for a minute, its branch is `not_fed`. A branch may have 16 feeds.
       parameters:
         - {name: caught_up, in: query, schema: {type: boolean}, description: "At some time since its last report, the branch had acknowledged all that it had to send."}
+        - {name: log, in: query, schema: {type: boolean}, description: "Its batches have `Treetop-Lines`. While it is behind, windows that it has yet to pass list the branch."}
         - {name: sender, in: query, schema: {type: string}, description: "Tells apart programs that have been given one name. The branch expects each."}
         - {name: problem, in: query, schema: {type: string}, description: "What is holding it up, for people. The first 200 bytes are kept."}
       responses:
-        "200": {description: It is noted., content: {application/json: {schema: {type: object}}}}
+        "200":
+          description: It is noted.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  hour_seconds: {type: integer, description: The length of the fleet's hour.}
+                  counted_until: {type: integer, format: int64, description: "The Unix time of the newest counts, or 0. Older lines can no longer count at their own times."}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       tags: [branch]
@@ -565,13 +602,14 @@ paths:
       security: []
       responses:
         "200":
-          description: It can. A branch that is behind is ready, since only updates can mend that. A coordinator whose store lacks a newer roster or revocations has the status `outdated`, and takes no questions.
+          description: It can. A branch that is behind is ready, since only updates can mend that. A coordinator has the status `ready`, or `unverified` while its answers would be so.
           content:
             application/json:
               schema:
                 type: object
                 properties:
                   status: {type: string}
+                  unverified: {$ref: "#/components/schemas/Unverified"}
                   behind: {type: boolean}
                   owed: {$ref: "#/components/schemas/BatchNumbers"}
                   feeds: {$ref: "#/components/schemas/Feeds"}
@@ -606,17 +644,17 @@ components:
     where:
       name: where
       in: query
-      description: Only branches with this LABEL=VALUE. Values of one label are alternatives, different labels must all match, and `name` is a label too.
+      description: Only branches with this LABEL=VALUE. Values of one label are alternatives, different labels must all match, and `name` is a label too. Case is ignored, and a value that no branch has is 400.
       schema: {type: array, items: {type: string, example: region=r07}}
     since:
       name: since
       in: query
-      description: Count updates that arrived from this time on. It must be on a whole hour of the fleet or, within the last two hours, on any five minutes.
+      description: Count from this time on, by the times of a log's lines and the arrival of other updates. It must be on a whole hour of the fleet or, within the last two hours, on any five minutes.
       schema: {type: string, format: date-time}
     until:
       name: until
       in: query
-      description: Count updates that arrived before this time. It must be on a whole hour of the fleet or, within the last two hours, on any five minutes.
+      description: Count until this time. It must be on a whole hour of the fleet or, within the last two hours, on any five minutes.
       schema: {type: string, format: date-time}
     last:
       name: last
@@ -698,7 +736,25 @@ components:
     BatchNumbers: {type: object, description: By producer., additionalProperties: {type: integer, format: int64}}
     Labels: {type: object, additionalProperties: {type: string}}
     Roster: {type: string, description: "A header of name, kbps and any labels; then a line for each branch.", example: "name,kbps,region\nb0000,512,r00\n"}
-    Status: {type: string, enum: [exact, incomplete], description: "`exact` only if no branch is missing."}
+    Status: {type: string, enum: [exact, incomplete], description: "`exact` only if no branch is missing, and the answer is not `unverified`."}
+    Unverified:
+      type: object
+      description: |
+        The coordinator cannot confirm its roster, or cannot save what it has counted. The answer is then `incomplete`
+        even if no branch is missing, and no item is `certain`. Another coordinator may do better.
+      required: [since, reason]
+      properties:
+        since: {type: string, format: date-time}
+        reason: {type: string, description: For people.}
+    BytesServed:
+      type: object
+      description: |
+        The branches whose logs do not say what their caches fetched. There `bytes_saved` is what was served as a hit,
+        and `bytes_missed` what was served as a miss. `status` is unaffected.
+      required: [branches, examples]
+      properties:
+        branches: {type: integer}
+        examples: {type: array, items: {type: string}, description: The first few of them.}
 
     Problem:
       type: object
@@ -710,7 +766,8 @@ components:
         status: {type: integer}
         detail: {type: string, description: What to change.}
         expected_batch: {type: integer, format: int64}
-        epoch: {type: string, description: "With `expected_batch`, the branch's epoch. If a receipt of the replay has another, begin again with the newest batch."}
+        epoch: {type: string, description: "With `expected_batch` or `last_batch`, the branch's epoch. If a receipt of the replay has another, begin again with the newest batch."}
+        last_batch: {type: integer, format: int64, description: The producer's last batch at the branch.}
         owed_batch: {type: integer, format: int64}
         overtaken: {type: boolean, description: "The batches of the shipper's namesakes have changed since it looked. It must look again before it sends the batch again. Or the epoch of a replay is over."}
         full_key: {type: string, description: A key that the batch would take to 2^50. The batch can be sent again without it.}
@@ -750,7 +807,7 @@ components:
               byte_hit_ratio: {type: number, minimum: 0, maximum: 1, description: "bytes_saved / (bytes_saved + bytes_missed), on the same terms."}
               answered:
                 type: object
-                description: In an incomplete answer with `also`, the item's exact counters over just the branches that are not missing, if all are known, and their ratios.
+                description: In an incomplete answer with `also`, the item's exact counters over just the branches that answered, those with a `gap` included, if all are known, and their ratios.
                 required: [values]
                 properties:
                   values: {$ref: "#/components/schemas/Counts"}
@@ -766,6 +823,8 @@ components:
         counted_since: {$ref: "#/components/schemas/CountedSince"}
         late_start: {$ref: "#/components/schemas/LateStart"}
         not_fed: {$ref: "#/components/schemas/NotFed"}
+        bytes_served: {$ref: "#/components/schemas/BytesServed"}
+        unverified: {$ref: "#/components/schemas/Unverified"}
         branches: {type: integer, description: How many branches the question covers.}
         roster_version: {type: integer, format: int64}
         age_seconds: {type: number, description: 0 unless `max_age` let an earlier answer serve.}
@@ -816,6 +875,8 @@ components:
         counted_since: {$ref: "#/components/schemas/CountedSince"}
         late_start: {$ref: "#/components/schemas/LateStart"}
         not_fed: {$ref: "#/components/schemas/NotFed"}
+        bytes_served: {$ref: "#/components/schemas/BytesServed"}
+        unverified: {$ref: "#/components/schemas/Unverified"}
 
     History:
       type: object
@@ -843,6 +904,8 @@ components:
               counted_since: {$ref: "#/components/schemas/CountedSince"}
               late_start: {$ref: "#/components/schemas/LateStart"}
               not_fed: {$ref: "#/components/schemas/NotFed"}
+              bytes_served: {$ref: "#/components/schemas/BytesServed"}
+              unverified: {$ref: "#/components/schemas/Unverified"}
 
     Snapshots:
       type: object
@@ -872,13 +935,18 @@ components:
               * `late`: connected, but past its deadline.
               * `restarted`: it lost the pinned snapshot.
               * `behind`: it came back with less than it once had. Or the question's window overlaps a past
-                loss, or has an edge at which the branch's clock was in doubt; `detail` says which.
+                loss, or has an edge at which the branch's clock was in doubt, or it has a `gap`; `detail` says which.
               * `over_budget`: the proof needs more of its link than the question may use, or the branch is `full`.
           full:
             type: boolean
             description: |
               Present, with the reason `over_budget`, if the branch answered but had no room to count some of the window's traffic by name.
               What it did count is in the lower bounds, and the rest in every upper bound. Neither a `wait` nor another coordinator helps.
+          gap:
+            type: boolean
+            description: |
+              Present, with the reason `behind`, if the branch answered but lacks lines of its log that could change the answer, or had them late.
+              What it does have is in the lower bounds.
           violation:
             type: string
             description: |
@@ -942,6 +1010,16 @@ components:
         epoch: {$ref: "#/components/schemas/Epoch"}
         seq: {$ref: "#/components/schemas/Seq"}
         certificate_serial: {type: string}
+        gaps: {type: integer, description: How many gaps in its logs have not been accepted.}
+        newest_gaps:
+          type: array
+          items:
+            type: object
+            required: [until, reason]
+            properties:
+              since: {type: string, format: date-time, description: Absent if it is not known.}
+              until: {type: string, format: date-time}
+              reason: {type: string}
         feeds: {$ref: "#/components/schemas/Feeds"}
         warnings:
           type: array
@@ -951,6 +1029,17 @@ components:
             properties:
               code: {type: string, description: Stable across versions.}
               advice: {type: string}
+
+    AcceptedRoster:
+      type: object
+      required: [roster_version, branches, revocations]
+      properties:
+        roster_version: {type: integer}
+        branches: {type: integer}
+        revocations: {type: integer}
+        from_copy: {type: boolean, description: "The roster is from a coordinator's copy, which was newer than the fleet's store."}
+        written_off: {type: array, items: {type: string}, description: "Each change that is known to be lost, for people."}
+        ended_invitations: {type: array, items: {type: string}, description: "The branches whose open invitations end, since a lost change may have used them."}
 
     Invitation:
       type: object
@@ -972,4 +1061,4 @@ components:
         branch: {type: string, description: Whose certificate it is. Absent if the revocation was forced.}
         reason: {type: string}
         revoked_at: {type: string, format: date-time, readOnly: true}
-        unwitnessed: {type: boolean, readOnly: true, description: "Only the coordinator's disk knows of it so far, so back up `fleet.db`."}
+        unwitnessed: {type: boolean, readOnly: true, description: "No branch has heard of it yet, so it would be lost unnoticed with the fleet's store."}

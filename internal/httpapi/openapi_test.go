@@ -19,6 +19,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/adminsocket"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
@@ -181,6 +182,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	const batch = "key\trequests\tbytes_saved\n/a\t3\t18432\n"
 	a.call("branch", "POST", "/v1/updates?producer=p&batch=1", tsv, batch, 200)
 	a.call("branch", "POST", "/v1/updates?producer=p&batch=1", tsv, batch, 200)
+	a.call("branch", "POST", "/v1/updates?producer=p&batch=1", tsv, batch+"/b\t1\t1\n", 412)
 	a.call("branch", "POST", "/v1/updates?producer=p&batch=3", tsv, batch, 409)
 	a.call("branch", "POST", "/v1/updates", "application/json", `{"updates": [{"key": "/b", "requests": 1, "bytes_saved": 7}]}`, 200)
 	a.call("branch", "POST", "/v1/updates", "text/plain", batch, 415)
@@ -228,6 +230,22 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("coordinator", "/metrics/standing", 200)
 	a.get("coordinator", "/v1/fleet", 200)
 
+	// A log has a gap, and gives only the bytes served.
+	producer, _ := client.New(client.Config{Servers: []string{branch.URL}})
+	lines := client.NewLogBatch(0, "requests", "bytes_saved")
+	lines.AddGap(time.Now(), time.Time{}, "truncated")
+	lines.MarkBytesServed()
+	if err := lines.AddLine(time.Now(), "/a", 1, 1); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := producer.Deliver(t.Context(), client.Delivery{Producer: "log", Number: 1, Batch: lines}); err != nil {
+		t.Fatal(err)
+	}
+	a.await("/v1/top", `"gap":true`)
+	a.await("/v1/history?key=/a", `"bytes_served"`)
+	a.await("/v1/branches", `"newest_gaps"`)
+	a.call("coordinator", "POST", "/v1/branches/"+branch.Name+"/accept-loss", "application/json", `{"only_gaps": true}`, 200)
+
 	// A paused branch keeps a question under way.
 	branch.Pause()
 	asking := make(chan struct{})
@@ -269,6 +287,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("coordinator", "/v1/fleet", 200)
 	a.call("coordinator", "POST", "/v1/invitations", "application/json", `{"branch": "stranger", "expires_in": "1h"}`, 200)
 	a.get("coordinator", "/v1/invitations", 200)
+	a.get("coordinator", "/v1/fleet/backup", 200)
 	a.get("coordinator", "/v1/revocations", 200)
 	a.call("coordinator", "POST", "/v1/revocations", "application/json", `{"serial": "abc123"}`, 404)
 	a.call("coordinator", "POST", "/v1/revocations", "application/json", `{"serial": "abc123", "reason": "a test", "force": true}`, 200)
@@ -290,6 +309,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 			}
 		}
 	}
+	a.get("coordinator", "/v1/roster/accept", 200)
 	a.call("coordinator", "POST", "/v1/roster/accept", "application/json", `{"reason": "a test"}`, 200)
 
 	for _, operation := range operations(document) {
