@@ -113,6 +113,7 @@ func TestOrdinaryLifeIsNoGap(t *testing.T) {
 			w.put(".1", text)
 			w.put(".2", text[len(text)/2:])
 			w.put(".3", text[:len(text)/20])
+			w.put(".4.lz4", "\x04\x22\x4d\x18\x01")
 			w.kill()
 		},
 		"a line that is written in two parts": func(w *world) {

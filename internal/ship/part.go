@@ -116,7 +116,9 @@ func (f *follower) rewritten(p *part) {
 	was.Done, was.Live, was.identity = true, false, identity{}
 	f.parts = slices.Insert(f.parts, slices.Index(f.parts, p), &part{mark: was})
 	p.mark = mark{identity: p.identity, version: p.now.version, Live: p.Live, contents: contents{Origin: byReplacing}}
-	p.stream, p.drained = nil, version{}
+	if p.stream, p.drained = nil, (version{}); !p.Live {
+		p.Skip = max(was.Last, was.Skip) // it may be half shredded
+	}
 }
 
 func (f *follower) release(p *part) {
@@ -167,6 +169,13 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 	body := text[known:]
 	more = len(body) == chunkBytes
 	lines = body[:bytes.LastIndexByte(body, '\n')+1]
+	if p.Origin == unbidden {
+		if !f.areLater(lines) {
+			f.release(p)
+			return nil, false, nil
+		}
+		f.report("a file that never had the live name has later lines than the log")
+	}
 	switch {
 	case more && len(lines) == 0 && bytes.IndexByte(body, 0) >= 0:
 		lines = body[:bytes.LastIndexByte(body, 0)+1] // the hole that a truncation leaves if the writer does not append

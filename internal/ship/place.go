@@ -69,18 +69,17 @@ func (p *part) seemsToRepeat(earlier *part) bool {
 	return sameLine && (earlier.Done || earlier.now.deleted) || sameTime || within(disorder)
 }
 
+// areLater reports whether some lines end later than every file that has been read, and so are no copy.
+func (f *follower) areLater(lines []byte) bool {
+	head, _ := firstRequest(f.scout, lines)
+	last := lastTime(f.scout, lines)
+	return head != 0 && last != 0 && !slices.ContainsFunc(f.parts, func(p *part) bool { return p.Head == head || last <= p.Last })
+}
+
 // place places a file if its next lines have a request, and reports whether it must then be read anew.
 func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 	if p.Head, p.First = firstRequest(f.scout, lines); p.Head == 0 {
 		return false, nil
-	}
-	if p.Origin == unbidden {
-		last := lastTime(f.scout, lines)
-		if last == 0 || slices.ContainsFunc(f.parts, func(q *part) bool { return q.Origin == "" && (q.Head == p.Head || last <= q.Last) }) {
-			f.release(p)
-			return true, nil
-		}
-		f.report("a file that never had the live name has later lines than the log")
 	}
 	repeated := slices.DeleteFunc(slices.Clone(f.parts), func(q *part) bool { return q == p || q.Origin != "" || !p.seemsToRepeat(q) })
 	slices.SortStableFunc(repeated, func(a, b *part) int { return cmp.Compare(b.Offset, a.Offset) })
@@ -160,10 +159,10 @@ func (f *follower) skipToEnd(p *part) error {
 	return cmp.Or(err, p.sync())
 }
 
-// firstRequest returns the XXH3 and the Unix time of the first line that may be a request, or zeros.
+// firstRequest returns the XXH3 and the Unix time of the first line that counts, or zeros.
 func firstRequest(p *accesslog.Parser, lines []byte) (sum uint64, at int64) {
 	for r := range p.Records(lines) {
-		if r.Kind != accesslog.NoTraffic {
+		if r.Kind == accesslog.Traffic {
 			return xxh3.Hash(r.Line), unixOf(r)
 		}
 	}

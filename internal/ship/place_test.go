@@ -113,10 +113,11 @@ func TestALiveFileMayBeCompressed(t *testing.T) {
 func TestAnEditIsAGapAndCountsNothingTwice(t *testing.T) {
 	stories := map[string]func(w *world){}
 	for what, edit := range map[string]func(string) string{
-		"masked":      func(text string) string { return strings.ReplaceAll(text, "10.0.0.17", "10.0.0.0") },
-		"trimmed":     func(text string) string { return text[len(text)/2:] },
-		"cut":         func(text string) string { return text[:len(text)/2] },
-		"picked from": func(text string) string { return text[len(text)/4 : len(text)/2] },
+		"masked":            func(text string) string { return strings.ReplaceAll(text, "10.0.0.17", "10.0.0.0") },
+		"trimmed":           func(text string) string { return text[len(text)/2:] },
+		"trimmed in a line": func(text string) string { return text[len(text)/2+50:] },
+		"cut":               func(text string) string { return text[:len(text)/2] },
+		"picked from":       func(text string) string { return text[len(text)/4 : len(text)/2] },
 	} {
 		for how, save := range map[string]func(w *world, text string){
 			"in place":    func(w *world, text string) { w.put("", text) },
