@@ -59,6 +59,16 @@ func getAsItExpires(path string) func(visit) {
 	}
 }
 
+func leaveEarly(v visit) {
+	conn, err := net.Dial("tcp", v.Address)
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	defer conn.Close()
+	_, _ = io.WriteString(conn, v.Request(http.MethodGet, cachetest.Host, "/kept/a")+"\r\n\r\n")
+	_, _ = bufio.NewReader(conn).ReadString('\n')
+}
+
 // Each case has one object. bytes_missed must be what the origin sent.
 func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 	t.Parallel()
@@ -114,15 +124,7 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 			}
 			clients.Wait()
 		}, 8, 7, 1, 7 * object},
-		{"client that leaves", all, "", func(v visit) {
-			conn, err := net.Dial("tcp", v.Address)
-			if err != nil {
-				v.t.Fatal(err)
-			}
-			defer conn.Close()
-			_, _ = io.WriteString(conn, v.Request(http.MethodGet, cachetest.Host, "/kept/a")+"\r\n\r\n")
-			_, _ = bufio.NewReader(conn).ReadString('\n')
-		}, 1, 0, 1, 0},
+		{"client that leaves", "nginx varnish", "", leaveEarly, 1, 0, 1, 0},
 		{"HTTP 2", "varnish", "", func(v visit) {
 			transport := &http.Transport{Protocols: new(http.Protocols)}
 			transport.Protocols.SetUnencryptedHTTP2(true)
@@ -173,19 +175,63 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 	}
 }
 
+// A line that cannot be read makes answers incomplete, so no client may bring one about.
+func TestOddClientsLeaveReadableLines(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"nginx", "varnish", "squid"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cache := cachetest.New(t, name).Start("")
+			request := func(method, path string, headers ...string) string {
+				return cache.Request(method, cachetest.Host, path, headers...) + "\r\n\r\n"
+			}
+			const http2 = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+			const getRoot, cancel = "\x00\x00\x06\x01\x05\x00\x00\x00\x01\x82\x86\x84\x01\x01a", "\x00\x00\x04\x03\x00\x00\x00\x00\x01\x00\x00\x00\x08"
+			for _, text := range []string{
+				"", "GET /a\r\n", "GET /a HTTP/1.0\r\n\r\n", "GET /a HTT", "OPTIONS * HTTP/1.1\r\nHost: shop.example\r\n\r\n",
+				"GET a HTTP/1.1\r\nHost:\r\n\r\n", http2, http2 + getRoot, http2 + getRoot + cancel,
+				request("GET", "/a"), request("GET", "/a") + request("GET", "/b"), request(`G"T`, "/a"), request("GET", "/a b"),
+				request("GET", "/a\tb ."), request("GET", "/a#b"), request("POST", "/a", "Content-Length: 9"),
+				request("POST", "/a", "Content-Length: 9", "Expect: nothing"), request("POST", "/a", "Transfer-Encoding: chunked") + "zz",
+				request("GET", "/a", "Range: bytes=0-1,5-6"), request("GET", "/a", "Range: bytes=9999999-"),
+				request("GET", "/a", "Upgrade: websocket", "Connection: Upgrade"), request("GET", "/a", "X: "+strings.Repeat("x", 100_000)),
+			} {
+				conn, err := net.Dial("tcp", cache.Address)
+				if err != nil {
+					t.Fatal(err)
+				}
+				_, _ = io.WriteString(conn, text)
+				_ = conn.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
+				_, _ = conn.Read(make([]byte, 1))
+				conn.Close()
+			}
+			for r := range newParser(t, Rules{}).Records(cache.Log(cache.Spool)) {
+				if r.Cause != nil || r.Kind == Traffic && time.Since(r.Ended).Abs() > 2*time.Minute {
+					t.Errorf("%.300q ended at %v: %v", r.Line, r.Ended, r.Cause)
+				}
+			}
+		})
+	}
+}
+
 // A cache that hangs up on a reply logs what it has read, and cannot know what was on its way.
 func TestRealCachesCountNoMoreThanTheyRead(t *testing.T) {
 	t.Parallel()
 	for name, site := range map[string]string{
+		"squid":   "",
 		"nginx":   "proxy_cache_use_stale http_503;",
 		"varnish": `sub vcl_backend_response { if (beresp.status >= 500) { return (abandon); } }`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cache := cachetest.New(t, name).Start(site)
-			getAsItExpires("/failing/a")(visit{cache, t})
-			got := expectRequests(t, cache, map[string]uint64{"shop.example/failing/a": 3}).total()
-			if got[bytesMissed] < object || got[bytesMissed] > cache.Origin.Sent()["/failing/a"] || got[bytesSaved]+got[bytesMissed] > 3*object {
+			path, traffic, asked, least := "/failing/a", getAsItExpires("/failing/a"), uint64(3), uint64(object)
+			if name == "squid" {
+				path, traffic, asked, least = "/kept/a", leaveEarly, 1, 0
+			}
+			traffic(visit{cache, t})
+			got := expectRequests(t, cache, map[string]uint64{cachetest.Host + path: asked}).total()
+			if got[bytesMissed] < least || got[bytesMissed] > cache.Origin.Sent()[path] || got[bytesSaved]+got[bytesMissed] > asked*object {
 				t.Errorf("counted %v", got)
 			}
 		})

@@ -77,7 +77,7 @@ func (p *Parser) count(r *Record) error {
 		}
 		key, err, served, e.saved = noURLKey, nil, false, 0
 	}
-	if served {
+	if served && !e.measured {
 		err = cmp.Or(err, e.badKey)
 	}
 	if err != nil {
@@ -123,7 +123,8 @@ func (p *Parser) count(r *Record) error {
 			doubt = errNoField
 		}
 		p.values[i] *= e.times
-		if doubt != nil {
+		// A spool keeps far more of a URL than a key does, so one that it has cut still counts.
+		if doubt = cmp.Or(doubt, e.badKey); doubt != nil {
 			p.unknown = append(p.unknown, p.rules.Counters[i])
 			r.Unknown, r.Cause = p.unknown, cmp.Or(r.Cause, doubt)
 		}
@@ -144,7 +145,7 @@ func isSuccess(status int) bool { return 200 <= status && status < 400 }
 func statusCode(text string) (int, bool) {
 	text, _, _ = strings.Cut(strings.TrimSpace(text), " ")
 	n, ok := number(text)
-	return int(n), ok && text != "" && (n == 0 || 100 <= n && n <= 999)
+	return int(n), ok && text != "" && (n == 0 || isStatus(text) || 100 <= n && n <= 999)
 }
 
 // number reads a whole number, however JSON may spell it. An empty field is 0.

@@ -26,7 +26,8 @@ type Record struct {
 	// Key and Values are set for Traffic. Values has an increment for each of the rules' counters.
 	Key    string
 	Values []uint64
-	// Unknown lists the counters that a line of Traffic says nothing of. Their increments are 0.
+	// Unknown lists the counters that a line of Traffic leaves partly counted, mostly by saying
+	// nothing of them.
 	Unknown []string
 	// Ended is when the request ended. It is zero if the line does not say.
 	Ended time.Time

@@ -165,6 +165,7 @@ func TestFormats(t *testing.T) {
 		{"json", `{"key":"/a.png?v=1","cache":"HIT"}`, unknown},
 		{"json", `{"url":"/a","bytes":1,"status":"502"}`, "ignored"},
 		{"nginx", strings.Replace(combined, " 200 ", " 404 ", 1), "ignored"},
+		{"nginx", strings.Replace(combined, " 200 ", " 009 ", 1), "ignored"},
 		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "OPTIONS * HTTP/1.1" 200 0 "-" "-" -`, "ignored"},
 		{"squid", `1799067602.123 9 192.0.2.1 TCP_TUNNEL/200 512 CONNECT shop.example:443 - HIER_DIRECT/192.0.2.2 -`, "ignored"},
 		{"squid", `1799067602.123 0 192.0.2.1 NONE_NONE/000 0 - error:transaction-end-before-headers - HIER_NONE/- -`, "ignored"},

@@ -11,7 +11,7 @@ import (
 const spoolMark, spoolEnd = "\ttreetop ", " ."
 
 // These lengths are set in deploy/caches. A field that has its full length was cut.
-const nginxPartsBytes, squidURLBytes = 2000, 7900
+const nginxPartsBytes, squidURLBytes, varnishURLBytes = 2000, 7900, 8191
 
 // endOfSpoolRecord returns where a second record starts in a line, or else the line's length.
 func endOfSpoolRecord(line []byte) int {

@@ -77,3 +77,12 @@ func TestNginxSavesNothingWhereItsListOfFetchesIsCut(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAURLThatASpoolHasCutIsPartlyCounted(t *testing.T) {
+	for line, length := range map[string]int{squidHit: squidURLBytes, varnishRequest(2, "req 1 rxreq", "-", "hit", 512): varnishURLBytes} {
+		got := countAll(t, Rules{}, strings.Replace(line, "a.png", strings.Repeat("a", length), 1))
+		if got.total()[bytesSaved] != 512 || got.unreadable > 0 || !slices.Equal(got.causes, []error{errCutURL}) {
+			t.Errorf("counted %v, with the causes %v", got.total(), got.causes)
+		}
+	}
+}

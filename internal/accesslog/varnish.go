@@ -100,6 +100,9 @@ func (p *Parser) readVarnishSpool(line string) error {
 	if isEmpty(e.host) {
 		e.host = "localhost" // as in varnishncsa's own format
 	}
+	if len(e.url) >= varnishURLBytes {
+		p.noteCutURL()
+	}
 	if handling == "synth" && child.side == "" {
 		e.outcome = local
 	}

@@ -77,13 +77,18 @@ func (c *Cache) startNginx(site string) {
 	c.Run("nginx", "-p", c.Dir, "-e", "stderr", "-c", c.Write("nginx.conf", conf))
 }
 
-func (c *Cache) startVarnish(site string) {
+// RunVarnish starts Varnish with no logger, and does not wait for it.
+func (c *Cache) RunVarnish(vcl string) {
 	args := []string{"-F", "-j", "none", "-n", c.Dir + "/n", "-a", c.Address, "-T", "none", "-s", "malloc,64m", "-p", "vsl_space=8m",
-		"-p", "thread_pool_min=10", "-p", "feature=+http2", "-f", c.Write("site.vcl", `vcl 4.1; backend origin { .host = "ORIGIN"; } `+site)}
+		"-p", "thread_pool_min=10", "-p", "feature=+http2", "-f", c.Write("site.vcl", vcl)}
 	for _, m := range regexp.MustCompile(`-p (\S+)`).FindAllStringSubmatch(c.Deployed("varnish.conf"), -1) {
 		args = append(args, "-p", m[1])
 	}
 	c.Run("varnishd", args...)
+}
+
+func (c *Cache) startVarnish(site string) {
+	c.RunVarnish(`vcl 4.1; backend origin { .host = "ORIGIN"; } ` + site)
 	m := regexp.MustCompile(`(?s)varnishncsa (-.*) -F '(.*)'`).FindStringSubmatch(c.Deployed("varnishncsa.conf"))
 	c.Varnishncsa(append(strings.Fields(m[1]), "-F", strings.ReplaceAll(m[2], "%%", "%"))...)
 }
