@@ -9,3 +9,5 @@
 | [58](058-one-key.md) | One key for one object, whichever cache logged it. | |
 | [59](059-refused-batches.md) | A batch that is refused, and one that must not pass for a lost one. | |
 | [125](125-what-a-client-can-write.md) | What a web client can write in a log, a doubt that outlasts rotation, and lines that say nothing of the cache. | |
+| [360](360-what-the-cache-fetched.md) | Counting what the cache fetched, and what no cache can log. | |
+| [361](361-fields-not-patterns.md) | Reading a log by its fields, and detecting its format. | |
