@@ -20,6 +20,7 @@ import (
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/textfile"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -71,7 +72,7 @@ func (n *Node) readStandingFile() (questions []*standingQuestion, _ error) {
 		return nil, fmt.Errorf("--standing: %w", err)
 	}
 	series := 0
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range strings.Split(string(textfile.Decode(text)), "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
@@ -218,6 +219,10 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 	if i < 0 {
 		return httpapi.Problemf(http.StatusNotFound, "this coordinator has no standing question %q: add it to the file that --standing names", name)
 	}
+	doubt, err := n.confirm(r.Context())
+	if err != nil {
+		return err
+	}
 	state := n.stateOf(n.standing[i])
 	switch {
 	case state.answer == nil && state.failure != nil:
@@ -231,5 +236,6 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 	aged := *state.answer
 	aged.Answer = new(*state.answer.Answer)
 	aged.AgeSeconds = n.ageSeconds(state)
+	markUnverified(aged.Answer, doubt)
 	return httpapi.AppendJSON(w, aged.AppendJSON)
 }
