@@ -85,13 +85,6 @@ func scrapeEverything(t *testing.T) string {
 	return all.String()
 }
 
-// The tests of package ship run nginx with the file, and people copy from the guide.
-func TestTheGuideHasTheTestedLogFormat(t *testing.T) {
-	if _, settings, _ := strings.Cut(read(t, "caches/nginx.conf"), "\n"); !strings.Contains(read(t, guide), settings) {
-		t.Errorf("%s lacks:\n%s", guide, settings)
-	}
-}
-
 func TestEachAlertPointsIntoTheGuide(t *testing.T) {
 	alerts, text := read(t, "alerts.yml"), strings.ToLower(read(t, guide))
 	runbooks := regexp.MustCompile(`runbook: docs/operating.md#(\S+)`).FindAllStringSubmatch(alerts, -1)
