@@ -266,7 +266,8 @@ func (p *Parser) findOutcome(c *combinedLine) {
 			rank = labelledAsOwn
 		case text == "-" && !f.quoted:
 			// nginx writes a dash for any variable that has no value.
-			if hasDash = true; c.place(i) != p.trait(cachePlace) || i == c.clock-1 && i == 2 {
+			hasDash = true
+			if c.place(i) != p.trait(cachePlace) || i == c.clock-1 && i == 2 {
 				continue
 			}
 		case !isCacheWord(text):

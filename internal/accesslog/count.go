@@ -119,12 +119,15 @@ func (p *Parser) count(r *Record) error {
 			r.BytesServed = r.BytesServed || measure >= bytesSaved && !e.measured && doubt == nil
 		} else if n, ok := number(e.own[i].text); !ok {
 			return errBadNumber
-		} else if p.values[i] = n; !e.own[i].given {
-			doubt = errNoField
+		} else if e.own[i].given {
+			p.values[i] = n
+		} else {
+			p.values[i], doubt = 0, errNoField
 		}
 		p.values[i] *= e.times
 		// A spool keeps far more of a URL than a key does, so one that it has cut still counts.
-		if doubt = cmp.Or(doubt, e.badKey); doubt != nil {
+		doubt = cmp.Or(doubt, e.badKey)
+		if doubt != nil {
 			p.unknown = append(p.unknown, p.rules.Counters[i])
 			r.Unknown, r.Cause = p.unknown, cmp.Or(r.Cause, doubt)
 		}
@@ -192,7 +195,8 @@ func outcomeOf(status string) outcome {
 	result := unknown
 	if _, parameters, ok := strings.Cut(status, ";"); ok {
 		for parameter := range strings.SplitSeq(parameters, ";") {
-			if parameter = strings.TrimSpace(parameter); parameter == "HIT" {
+			parameter = strings.TrimSpace(parameter)
+			if parameter == "HIT" {
 				return hit
 			} else if strings.HasPrefix(parameter, "FWD=") {
 				return miss

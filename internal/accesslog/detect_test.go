@@ -113,7 +113,9 @@ func TestLayoutsThatAreUnclearNameTheCause(t *testing.T) {
 			if r.Cause != nil && !strings.Contains(r.Cause.Error(), advice) {
 				t.Errorf("%s\nhas the cause %q", layout, r.Cause)
 				break
-			} else if marked = append(marked, r.Unknown...); r.Kind == Unreadable {
+			}
+			marked = append(marked, r.Unknown...)
+			if r.Kind == Unreadable {
 				marked = append(marked, Measures...)
 			}
 		}

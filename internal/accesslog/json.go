@@ -218,7 +218,8 @@ func (j *jsonReader) request() (method, target string) {
 		return method, target // beside $request_uri or $request, $args may be from a rewrite
 	}
 	_, query, _ := strings.Cut(cmp.Or(requested, text(urlRole)), "?")
-	if query = cmp.Or(query, strings.TrimPrefix(text(queryRole), "?")); query != "" {
+	query = cmp.Or(query, strings.TrimPrefix(text(queryRole), "?"))
+	if query != "" {
 		target += "?" + query
 	}
 	return method, target

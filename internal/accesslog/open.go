@@ -77,7 +77,9 @@ func Open(r io.Reader) (io.ReadCloser, error) {
 		decode := decoderFor(head)
 		if decode == nil {
 			break
-		} else if r, err = decode(r); err != nil {
+		}
+		r, err = decode(r)
+		if err != nil {
 			return nil, err
 		}
 	}

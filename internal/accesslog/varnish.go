@@ -78,7 +78,8 @@ func (p *Parser) readVarnishSpool(line string) error {
 		return ErrTorn
 	}
 	began := parseTime(start)
-	if e.ended = parseTime(max(ends[0], ends[1], ends[2], ends[3])); e.ended.IsZero() {
+	e.ended = parseTime(max(ends[0], ends[1], ends[2], ends[3]))
+	if e.ended.IsZero() {
 		e.ended = began
 		p.estimateEnd() // a fetch that VCL abandons has no time at its end
 	}

@@ -150,7 +150,8 @@ func (c *Cache) Run(program string, args ...string) {
 	}
 	c.must(cmd.Start())
 	c.t.Cleanup(func() {
-		if _ = cmd.Wait(); c.t.Failed() {
+		_ = cmd.Wait()
+		if c.t.Failed() {
 			c.t.Logf("%s said:\n%s", program, &output)
 		}
 	})
@@ -192,7 +193,8 @@ func (c *Cache) Log(path string) (text []byte) {
 	probe := fmt.Sprintf("/absent/%d/", c.probes)
 	Eventually(c.t, func() error {
 		_, _, err := c.Send(c.Request(http.MethodGet, Host, probe))
-		if text, _ = os.ReadFile(path); !bytes.Contains(text, []byte(probe)) {
+		text, _ = os.ReadFile(path)
+		if !bytes.Contains(text, []byte(probe)) {
 			return fmt.Errorf("%s has logged only %q (%v)", c.Name, text, err)
 		}
 		return nil
