@@ -1,3 +1,5 @@
+//go:build e2e
+
 package deploy
 
 import (
@@ -137,18 +139,20 @@ func (u *upgrade) serve(shop, binary, key string) {
 	}
 }
 
-func (u *upgrade) eventually(check func() error) {
-	u.Helper()
+func eventually(t *testing.T, check func() error) {
+	t.Helper()
 	err := check()
 	for deadline := time.Now().Add(time.Minute); err != nil && time.Now().Before(deadline); err = check() {
 		time.Sleep(50 * time.Millisecond)
 	}
-	u.must(err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func (u *upgrade) expectLogged(name, text string) {
 	u.Helper()
-	u.eventually(func() error {
+	eventually(u.T, func() error {
 		if !strings.Contains(read(u.T, filepath.Join(u.dir, name+".out")), text) {
 			return fmt.Errorf("%s does not say %q", name, text)
 		}
@@ -159,7 +163,7 @@ func (u *upgrade) expectLogged(name, text string) {
 // expectAnswer waits for an answer that lacks just one branch, or none. Every exact answer on the way must have every line.
 func (u *upgrade) expectAnswer(missing ...string) {
 	u.Helper()
-	u.eventually(func() error {
+	eventually(u.T, func() error {
 		answer, err := u.hq.Top(u.Context(), client.Question{By: "requests"})
 		if err != nil {
 			return err
@@ -212,7 +216,7 @@ func TestAnUpgradeLosesNothing(t *testing.T) {
 	t.Log("The coordinator is upgraded. The old branch goes on counting, also for a new shipper.")
 	u.coordinator(present)
 	u.expectLogged("york", "upgrade the branch")
-	u.eventually(func() error {
+	eventually(u.T, func() error {
 		list, err := u.hq.Branches(t.Context())
 		if err == nil && !strings.Contains(fmt.Sprint(list.Branches[1].Warnings), "upgrade the branch") {
 			err = fmt.Errorf("york has the warnings %v", list.Branches[1].Warnings)

@@ -328,10 +328,8 @@ func (s branchService) start(ctx context.Context, shippers []string) error {
 	machine := setup.Machine{Notes: s.notes}
 	err := machine.Start(ctx, "treetop-branch")
 	for _, name := range shippers {
-		if err == nil && slices.Contains(setup.Caches, name) {
-			err = machine.Setup(ctx, name)
-		} else if err == nil {
-			err = machine.Start(ctx, "treetop-ship@"+name)
+		if err == nil {
+			err = machine.Ship(ctx, name)
 		}
 	}
 	if err != nil {

@@ -88,6 +88,15 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 	return s.Start(ctx, s.units...)
 }
 
+// Ship starts a shipper. It sets up a spool for a packaged cache, unless its shipper has been given
+// a log to follow.
+func (m Machine) Ship(ctx context.Context, name string) error {
+	if s, err := m.site(name); err == nil && s.followedLog() == "" {
+		return m.Setup(ctx, name)
+	}
+	return m.Start(ctx, "treetop-ship@"+name)
+}
+
 func inTurn(ctx context.Context, steps ...func(context.Context) error) error {
 	for _, step := range steps {
 		if err := step(ctx); err != nil {

@@ -1,0 +1,127 @@
+//go:build e2e
+
+package deploy
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/spool"
+)
+
+// following returns a shop that has just been upgraded. Its shipper follows the cache's own log,
+// in the format that the release before recommended.
+func following(t *testing.T, cache string) *shop {
+	s := newShop(t, cache)
+	s.write("/etc/nginx/conf.d/treetop.conf", `log_format treetop '$remote_addr - $remote_user [$time_local] '
+		'"$request_method $scheme://$host$request_uri $server_protocol" $status $body_bytes_sent '
+		'"$http_referer" "$http_user_agent" cache=$upstream_cache_status';
+		access_log /var/log/nginx/access.log treetop;`)
+	s.ownFormat = `%h %l %u %t "%r" %s %b "%{Referer}i" "%{User-agent}i" id=%{Varnish:vxid}x as_sent ` +
+		`host="%{VSL:ReqHeader:Host}x" vsl_reclen=8192 %{Varnish:handling}x`
+	log := "/var/log/" + cache + "/access.log"
+	s.start("hq", branch, cache)
+	if cache == "varnish" {
+		log = "/var/log/varnish/varnishncsa.log"
+		s.start("varnishncsa")
+	}
+	eventually(t, func() error {
+		s.serve("probe", 1)
+		if text, _ := os.ReadFile(s.root + log); len(text) == 0 {
+			return errors.New("nothing is logged")
+		}
+		return nil
+	})
+	s.write(s.followFile(), "[Service]\nEnvironment=LOG="+log+"\n")
+	s.start(s.shipper)
+	s.expectCounted(s.serve("first", 100))
+	return s
+}
+
+func TestAMoveCountsEachRequestOnce(t *testing.T) {
+	eachCache(t, func(t *testing.T, cache string) {
+		for name, failing := range map[string]string{
+			"at once":                       "",
+			"cut short before the renaming": "systemctl disable treetop-ship@",
+			"cut short before the reload":   "systemctl try-reload-or-restart",
+			"cut short at its end":          "systemctl daemon-reload",
+		} {
+			t.Run(name, func(t *testing.T) {
+				s := following(t, cache)
+				v := s.visit("during", 0)
+				time.Sleep(300 * time.Millisecond)
+				if m := s.machine(); failing != "" {
+					m.Run = func(ctx context.Context, command ...string) (string, error) {
+						if strings.HasPrefix(strings.Join(command, " "), failing) {
+							return "", errors.New("killed")
+						}
+						return s.run(ctx, command...)
+					}
+					if err := m.Setup(t.Context(), cache); err == nil || !strings.Contains(err.Error(), "killed") {
+						t.Fatalf("the first try ended with %v", err)
+					}
+					if cache != "varnish" {
+						s.signal(cache, syscall.SIGHUP) // as somebody may, who knows nothing of this
+					}
+					time.Sleep(500 * time.Millisecond)
+				}
+				s.must(s.machine().Setup(t.Context(), cache))
+				time.Sleep(500 * time.Millisecond)
+				v.end()
+				s.expectCounted(v, s.serve("after", 100))
+				if !s.look().HasReader {
+					t.Error("the shipper does not read the spool")
+				}
+			})
+		}
+	})
+}
+
+func TestAMoveRefusesToLeaveAServerBehind(t *testing.T) {
+	t.Parallel()
+	s := following(t, "nginx")
+	server := "server { listen " + s.address() + "; server_name blog.example; access_log /var/log/nginx/access.log treetop; "
+	s.write("/etc/nginx/conf.d/z.conf", server+"}")
+	if err := s.machine().Setup(t.Context(), "nginx"); err == nil || !strings.Contains(err.Error(), "blog.example") {
+		t.Fatalf("the move ended with %v", err)
+	}
+	refused := s.serve("refused", 100)
+	s.expectCounted(refused)
+	s.write("/etc/nginx/conf.d/z.conf", server+"include treetop/*.conf; }")
+	s.must(s.machine().Setup(t.Context(), "nginx"))
+	s.expectCounted(refused, s.serve("moved", 100))
+}
+
+func TestACacheOutlivesThePackage(t *testing.T) {
+	eachCache(t, func(t *testing.T, cache string) {
+		s := newShop(t, cache)
+		s.open()
+		s.expectCounted(s.serve("before", 100))
+		s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.address()+
+			"; server_name blog.example; access_log /var/log/nginx/blog.log combined if=$treetop_is_request; include treetop/*.conf; }")
+		s.must(s.machine().Remove(t.Context(), cache))
+		eventually(t, func() error {
+			if open, err := spool.HasWriter(s.spool); open || err != nil {
+				return errors.Join(err, errors.New("the spool is still written"))
+			}
+			return nil
+		})
+		s.stop(branch)
+		s.must(s.shell("mv var/spool gone"))
+		s.start(cache)
+		s.serve("uncounted", 100)
+
+		t.Log("If it is installed again, answers say that requests are missing.")
+		s.stop(cache)
+		s.must(s.shell("mv gone var/spool"))
+		s.open()
+		later := s.serve("later", 100)
+		eventually(t, func() error { return s.compare(later, client.Incomplete) })
+	})
+}

@@ -1,0 +1,131 @@
+//go:build e2e
+
+package deploy
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func TestVarnishsLoggerCopiesAllOrSaysSo(t *testing.T) {
+	t.Parallel()
+	restartWorker := func(s *shop) {
+		for _, verb := range []string{"stop", "start"} {
+			_, err := s.run(s.Context(), "varnishadm", verb)
+			s.must(err)
+		}
+	}
+	for name, c := range map[string]struct {
+		// meanwhile returns how many requests it has made. They need not count if there is a loss.
+		meanwhile func(s *shop, await func(int)) int
+		loss      string
+	}{
+		"killed while Varnish serves": {meanwhile: func(s *shop, _ func(int)) int {
+			s.kill(logger)
+			s.serve("b", 100)
+			s.start(logger)
+			return 100
+		}},
+		"the ring wraps": {meanwhile: func(s *shop, await func(int)) int {
+			for i := range 12 {
+				s.serve("b", 200)
+				s.start(logger)
+				await(200 * (i + 1))
+			}
+			return 2400
+		}},
+		"the worker is restarted": {meanwhile: func(s *shop, _ func(int)) int {
+			s.serve("b", 100)
+			restartWorker(s)
+			return 100
+		}},
+		"paused while Varnish is restarted": {meanwhile: func(s *shop, _ func(int)) int {
+			s.signal(logger, syscall.SIGSTOP)
+			s.serve("b", 100)
+			s.start("varnish")
+			s.serve("c", 100)
+			s.signal(logger, syscall.SIGCONT)
+			return 200
+		}},
+		"Varnish is killed": {meanwhile: func(s *shop, _ func(int)) int {
+			s.kill("varnish")
+			s.start("varnish")
+			return 0
+		}},
+		"killed during a request that has begun to log": {meanwhile: func(s *shop, await func(int)) int {
+			arrived, release := make(chan bool), make(chan bool)
+			origin := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { arrived <- true; <-release }))
+			defer origin.Close()
+			defer close(release)
+			s.write("/slow.vcl", fmt.Sprintf(`vcl 4.1; backend a { .host = "%s"; } backend b { .host = "%s"; }
+				sub vcl_recv { if (req.url == "/slow") { set req.backend_hint = b; } }`, s.origin, origin.Listener.Addr()))
+			s.must(s.shell(strings.Join(s.commandOf("varnishadm"), " ") + " vcl.load slow " + s.root + "/slow.vcl"))
+			s.must(s.shell(strings.Join(s.commandOf("varnishadm"), " ") + " vcl.use slow"))
+			conn, err := net.Dial("tcp", s.address())
+			s.must(err)
+			s.Cleanup(func() { conn.Close() })
+			fmt.Fprintf(conn, "GET /slow HTTP/1.1\r\nHost: a\r\n%s\r\n", strings.Repeat("X: "+strings.Repeat("x", 5000)+"\r\n", 4))
+			<-arrived
+			s.serve("b", 100)
+			await(100)
+			s.kill(logger)
+			s.start(logger)
+			return 101
+		}},
+		"overrun while stopped": {loss: "overwrote", meanwhile: func(s *shop, _ func(int)) int {
+			s.stop(logger)
+			s.serve("b", 3000)
+			s.start(logger)
+			return 3000
+		}},
+		"overrun while paused": {loss: "overwrote", meanwhile: func(s *shop, _ func(int)) int {
+			s.signal(logger, syscall.SIGSTOP)
+			s.serve("b", 3000)
+			s.signal(logger, syscall.SIGCONT)
+			return 3000
+		}},
+		"stopped while Varnish is restarted": {loss: "restarted", meanwhile: func(s *shop, _ func(int)) int {
+			s.stop(logger)
+			s.serve("b", 100)
+			s.start("varnish", logger)
+			return 100
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newShop(t, "varnish")
+			s.varnishFlags = " -p vsl_space=1m -p thread_pool_min=20"
+			r := s.read()
+			await := func(more int) {
+				eventually(t, func() error {
+					r.drain()
+					if r.requests < 100+more {
+						return fmt.Errorf("the spool has %d requests, want %d, with the breaks %v", r.requests, 100+more, r.breaks)
+					}
+					return nil
+				})
+			}
+			s.start(logger)
+			s.awaitLogger()
+			s.start("varnish")
+			s.serve("a", 100)
+			await(0)
+			n := c.meanwhile(s, await)
+			s.serve("z", 100)
+			await(100)
+			if c.loss == "" {
+				await(n + 100)
+			}
+			s.stop(logger)
+			r.drain()
+			if r.requests > n+200 || (len(r.breaks) == 0) != (c.loss == "") || !strings.Contains(fmt.Sprint(r.breaks), c.loss) {
+				t.Errorf("the spool has %d of %d requests, with the breaks %v", r.requests, n+200, r.breaks)
+			}
+		})
+	}
+}
