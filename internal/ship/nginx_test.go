@@ -1,3 +1,5 @@
+//go:build e2e
+
 package ship_test
 
 import (
@@ -33,7 +35,9 @@ worker_processes 2;
 pid DIR/nginx.pid;
 events {}
 http {
-	LOGGING
+	log_format cached '$remote_addr - $remote_user [$time_local] "$request" $status $body_bytes_sent '
+		'"$http_referer" "$http_user_agent" host=$host cache=$upstream_cache_status';
+	access_log DIR/access.log cached;
 	client_body_temp_path DIR/body;
 	proxy_temp_path DIR/proxy;
 	fastcgi_temp_path DIR/fastcgi;
@@ -54,7 +58,7 @@ http {
 `
 
 func nginxConfig(t *testing.T) string {
-	conf := strings.Replace(nginxConf, "LOGGING", strings.ReplaceAll(deployed(t, "nginx.conf"), "/var/log/nginx", "DIR"), 1)
+	conf := nginxConf
 	if os.Getuid() == 0 {
 		conf = "user root;" + conf // nobody else may enter DIR
 	}
@@ -76,6 +80,7 @@ DIR/access.log {
 // TestRealNginx holds a coordinator's answers against what the cache's own
 // clients saw, while every process on the way is killed and the log is rotated.
 func TestRealNginx(t *testing.T) {
+	t.Parallel()
 	nginx, logrotate := launchtest.Need(t, "nginx"), launchtest.Need(t, "logrotate")
 	counters := []string{"requests", "bytes_saved", "bytes_missed"}
 	countersFlag := "--counters=" + strings.Join(counters, ",")
@@ -164,13 +169,18 @@ func TestRealNginx(t *testing.T) {
 	branch.Resume()
 	for round := range 6 {
 		browse()
+		eventually(t, agrees) // the shipper has started, so it sees the rotation
+		browse()
 		rotate()
 		if round%3 == 1 {
 			branch.Kill()
 			must(branch.Start())
 		}
 		browse()
+		eventually(t, agrees)
+		browse()
 		killShipper()
+		browse()
 		killShipper = startShipper()
 	}
 	eventually(t, agrees)
@@ -178,17 +188,20 @@ func TestRealNginx(t *testing.T) {
 		t.Fatal("nginx never served from its cache")
 	}
 
-	// Most of what the old disk lacks is by now in compressed files.
+	// The outbox mends an old disk, and needs no rotated file for that.
+	must(os.Remove(filepath.Join(dir, "access.log.3.gz")))
 	branch.Kill()
 	must(branch.RestoreData(filepath.Join(dir, "old-disk")))
 	must(branch.Start())
 	eventually(t, agrees)
 
-	// Without those files nothing can make it whole, and it must not pretend to be.
-	// The shipper goes too: in the middle of a replay it has the files open, and could still read a deleted one.
+	// Without the stored batches nothing can make it whole, and it must not pretend to be.
 	killShipper()
 	branch.Kill()
-	must(os.Remove(filepath.Join(dir, "access.log.3.gz")))
+	segments, _ := filepath.Glob(filepath.Join(dir, "outbox", "*.batches"))
+	for _, segment := range segments {
+		must(os.Remove(segment))
+	}
 	killShipper = startShipper()
 	must(branch.RestoreData(filepath.Join(dir, "old-disk")))
 	must(branch.Start())

@@ -3,283 +3,259 @@ package ship
 import (
 	"bytes"
 	"compress/gzip"
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
-	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-	"github.com/ulikunitz/xz"
-
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/window"
 )
 
-// A world is a log's folder, a shipper that can be crashed, and a model of a
-// branch that can be rolled back.
+func init() { syncData = func(*os.File) error { return nil } }
+
+// A world is a cache that writes a log, a shipper that can be killed, and a model of its branch.
 type world struct {
-	t      *testing.T
+	*modelBranch
+	t      testing.TB
 	config Config
-	log    bytes.Buffer // the shipper's own
+	said   bytes.Buffer // the shipper's own log
 	ship   *shipper     // nil while it is down
-	writer *os.File
-	lines  int
-	// before and after are what a web client has put around each line.
-	before, after string
-	want          map[string]uint64 // bytes written for each key
-
-	applied   []applied
-	epoch     int
-	confessed bool
-	oldBuild  bool   // the branch does not tell of namesakes
-	bookmarks bool   // the branch keeps them
-	refuse    string // if set, a batch with this text gets 400
-	// during runs before and after the branch applies a request. If it returns
-	// true, the shipper crashes there.
-	during func() bool
-	crash  context.CancelFunc
-
-	full    atomic.Bool // every batch gets 507
-	mu      sync.Mutex
-	reports []url.Values // of the shipper as a feed
+	// noLease makes the shipper one that neither owns the log nor is root.
+	noLease bool
+	writer  *os.File
+	// clock is the time of the last line. Each line moves it by tick.
+	clock time.Time
+	tick  time.Duration
+	want  map[string]uint64 // the requests for each key
 }
 
-type applied struct{ producer, body, partial, bookmark string }
-
-func newWorld(t *testing.T) *world {
+func newWorld(t testing.TB) *world {
 	dir := t.TempDir()
-	w := &world{t: t, want: map[string]uint64{}, during: func() bool { return false }}
-	c, err := client.New(client.Config{Servers: []string{"http://branch"}, Transport: w})
+	w := &world{
+		modelBranch: &modelBranch{counters: []string{"requests", "bytes_saved"}}, t: t,
+		want: map[string]uint64{}, clock: time.Now().Add(-24 * time.Hour), tick: time.Second,
+	}
+	c, err := client.New(client.Config{Servers: []string{"http://branch"}, Transport: w.modelBranch})
 	w.must(err)
 	w.config = Config{
 		Log: filepath.Join(dir, "access.log"), Dir: filepath.Join(dir, "outbox"), Name: "test", Client: c,
-		Rules:  Rules{Pattern: `^\d+ (?P<key>\S+) (?P<bytes>\d+)`, Counters: []string{"bytes"}},
-		Logger: slog.New(slog.NewTextHandler(&w.log, nil)),
+		Rules: accesslog.Rules{Counters: w.counters}, Logger: slog.New(slog.NewTextHandler(&w.said, nil)),
 	}
 	w.reopen()
-	t.Cleanup(func() { w.stop(); w.writer.Close() })
+	t.Cleanup(func() { w.kill(); w.writer.Close() })
 	return w
 }
 
 func (w *world) must(err error) {
 	w.t.Helper()
 	if err != nil {
-		w.t.Fatalf("%v\n%s", err, &w.log)
+		w.t.Fatalf("%v\n%s", err, &w.said)
 	}
 }
 
-func (w *world) takeReports() (reports []url.Values) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	reports, w.reports = w.reports, nil
-	return reports
-}
-
-func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.Method == http.MethodPut {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.reports = append(w.reports, r.URL.Query())
-		return &http.Response{StatusCode: 200, Body: io.NopCloser(strings.NewReader("{}"))}, nil
-	}
-	reply := func(status int, format string, args ...any) (*http.Response, error) {
-		if w.during() {
-			w.crash()
-			return nil, io.ErrUnexpectedEOF
-		}
-		return &http.Response{StatusCode: status, Body: io.NopCloser(strings.NewReader(fmt.Sprintf(format, args...)))}, nil
-	}
-	if w.during() {
-		w.crash()
-		return nil, io.ErrUnexpectedEOF
-	}
-	producer, expected := r.URL.Query().Get("producer"), 1
-	if r.Method == http.MethodGet {
-		producer = filepath.Base(r.URL.Path)
-	}
-	for _, a := range w.applied {
-		if a.producer == producer {
-			expected++
-		}
-	}
-	number, _ := strconv.Atoi(r.URL.Query().Get("batch"))
-	switch {
-	case w.oldBuild && strings.HasPrefix(r.URL.Path, "/v1/shippers/"):
-		return reply(404, `{}`)
-	case r.Method == http.MethodGet:
-		batches, namesakes := map[string]int{}, []string{}
-		var bookmark string
-		for _, a := range w.applied {
-			batches[a.producer]++
-			if batches[a.producer] >= 2 && strings.HasPrefix(a.producer, producer+".") {
-				bookmark = a.bookmark
-			}
-			if batches[a.producer] == 2 && strings.HasPrefix(a.producer, producer+".") {
-				namesakes = append(namesakes, strconv.Quote(a.producer))
-			}
-		}
-		maps.DeleteFunc(batches, func(p string, _ int) bool { return !slices.Contains(namesakes, strconv.Quote(p)) })
-		numbers, _ := json.Marshal(batches)
-		return reply(200, `{"expected_batch":%d,"namesakes":[%s],"batches":%s,"bookmark":%q}`, expected, strings.Join(namesakes, ","), numbers, bookmark)
-	case w.full.Load():
-		return reply(507, `{"detail":"no room"}`)
-	case number > expected:
-		w.confessed = w.confessed || strings.Contains(producer, ".lost-")
-		return reply(409, `{"expected_batch":%d}`, expected)
-	case number == expected && w.isOvertaken(producer, r.Header.Get(client.NamesakesHeader)):
-		return reply(412, `{"overtaken":true}`)
-	case number == expected:
-		body, _ := io.ReadAll(r.Body)
-		if w.refuse != "" && strings.Contains(string(body), w.refuse) {
-			return reply(400, `{}`)
-		}
-		if !w.bookmarks {
-			r.Header.Del(client.BookmarkHeader)
-		}
-		w.applied = append(w.applied, applied{producer, string(body), r.Header.Get(client.PartialHeader), r.Header.Get(client.BookmarkHeader)})
-	}
-	return reply(200, `{"epoch":"%d","duplicate":%t}`, w.epoch, number < expected)
-}
-
-func (w *world) isOvertaken(producer, seen string) bool {
-	name, _ := client.ShipperOf(producer)
-	batches := map[string]uint64{}
-	for _, a := range w.applied {
-		if strings.HasPrefix(a.producer, name+".") {
-			batches[a.producer]++
-		}
-	}
-	maps.DeleteFunc(batches, func(_ string, last uint64) bool { return last < 2 })
-	return !w.oldBuild && seen != "" && seen != client.Namesakes{Batches: batches}.Seen(producer)
-}
-
-// restore rolls the branch back to its first n batches.
-func (w *world) restore(n int) { w.applied, w.epoch = w.applied[:n], w.epoch+1 }
-
-func (w *world) counted() map[string]uint64 {
-	sums := map[string]uint64{}
-	for _, a := range w.applied {
-		words := strings.Fields(a.body)
-		for i := 2; i < len(words); i += 2 {
-			n, _ := strconv.ParseUint(words[i+1], 10, 64)
-			sums[words[i]] += n
-		}
-	}
-	return sums
-}
-
-// poll starts the shipper if it is down, and lets it run once with its heartbeat due.
-func (w *world) poll() (err error) {
+// read starts the shipper if it is down, and has it commit what the log holds.
+func (w *world) read() (err error) {
 	if w.ship == nil {
-		w.ship, err = newShipper(w.config)
-		w.must(err)
-		w.ship.outbox.db.NoSync = true // these crashes keep the page cache
+		if w.ship, err = newShipper(w.config); err != nil {
+			return err
+		}
 	}
-	ctx, crash := context.WithCancel(w.t.Context())
-	defer crash()
-	w.crash, w.ship.delivered = crash, time.Time{}
-	err = w.ship.poll(ctx)
-	if ctx.Err() != nil {
-		w.stop()
-		return nil
+	if r := w.ship.reader; w.noLease && r.parser == nil {
+		if err := r.open(); err != nil {
+			return err
+		}
+		r.follower.hasWriter = func(*file) (bool, bool) { return false, false }
 	}
-	return err
+	return w.ship.reader.catchUp(w.t.Context())
 }
 
-func (w *world) stop() {
+// poll also sends, with the heartbeat due.
+func (w *world) poll() error {
+	err := w.read()
+	if w.ship == nil {
+		return err
+	}
+	w.ship.sender.delivered, w.ship.sender.checked = time.Time{}, time.Time{}
+	return errors.Join(err, w.ship.sender.flush(w.t.Context()))
+}
+
+func (w *world) kill() {
 	if w.ship != nil {
-		w.must(w.ship.close())
+		w.ship.close()
 		w.ship = nil
 	}
 }
 
-// expectAll ships, and demands that every line has counted once.
-func (w *world) expectAll() {
+func (w *world) once() error {
+	w.kill()
+	config := w.config
+	config.Once = true
+	return Run(w.t.Context(), config)
+}
+
+// expectExact ships, and demands that every line has counted once, with no gap.
+func (w *world) expectExact() {
 	w.t.Helper()
 	w.must(w.poll())
 	w.expectCounted()
+	if gaps := w.gaps(); len(gaps) > 0 || w.confessed {
+		w.t.Fatalf("nothing was lost, but the branch has the gaps %v; a lost batch was reported: %t\n%s", gaps, w.confessed, &w.said)
+	}
 }
 
 func (w *world) expectCounted() {
 	w.t.Helper()
-	if got := w.counted(); !maps.Equal(got, w.want) || w.confessed {
-		w.t.Fatalf("counted %v, want %v; a loss was reported: %t\n%s", got, w.want, w.confessed, &w.log)
+	if got := w.counted(); !maps.Equal(got, w.want) {
+		want := maps.Clone(w.want)
+		maps.DeleteFunc(want, func(key string, n uint64) bool { return got[key] == n })
+		maps.DeleteFunc(got, func(key string, n uint64) bool { return w.want[key] == n })
+		w.t.Fatalf("counted %v in place of %v; gaps %v\n%s", got, want, w.gaps(), &w.said)
 	}
 }
 
-func (w *world) expectLogged(text string) {
+func (w *world) expectNoneTwice() {
 	w.t.Helper()
-	if !strings.Contains(w.log.String(), text) {
-		w.t.Fatalf("the shipper did not say %q:\n%s", text, &w.log)
+	for key, n := range w.counted() {
+		if n > w.want[key] {
+			w.t.Fatalf("%s has counted %d, of %d written\n%s", key, n, w.want[key], &w.said)
+		}
 	}
 }
 
-// line returns a new line that counts size for key.
-func (w *world) line(key string, size uint64, padding int) string {
-	w.lines++
-	w.want[key] += size
-	return fmt.Sprintf("%s%d %s %d %s%s\n", w.before, w.lines, key, size, strings.Repeat("x", padding), w.after)
+// expectGap ships, and demands a gap whose reason has some text, and that no line has counted twice.
+func (w *world) expectGap(reason string) {
+	w.t.Helper()
+	w.must(w.poll())
+	w.expectNoneTwice()
+	if !slices.ContainsFunc(w.gaps(), func(g window.Gap) bool { return strings.Contains(g.Reason, reason) }) {
+		w.t.Fatalf("no gap says %q: %v; counted %v of %v\n%s", reason, w.gaps(), w.counted(), w.want, &w.said)
+	}
 }
+
+func (w *world) expectError(err error, text string) {
+	w.t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		w.t.Fatalf("the error is %v, and should say %q\n%s", err, text, &w.said)
+	}
+}
+
+const lineTime = "02/Jan/2006:15:04:05 -0700"
+
+// lines returns the lines of some new requests.
+func (w *world) lines(key string, n int) string {
+	var text strings.Builder
+	for range n {
+		w.clock, w.want[key] = w.clock.Add(w.tick), w.want[key]+1
+		fmt.Fprintf(&text, "10.0.0.17 - - [%s] \"GET %s HTTP/1.1\" 200 100 \"-\" \"curl\" cache=HIT\n", w.clock.UTC().Format(lineTime), key)
+	}
+	return text.String()
+}
+
+func (w *world) serve(key string, n int) { w.write(w.lines(key, n)) }
 
 func (w *world) write(text string) {
 	_, err := w.writer.WriteString(text)
 	w.must(err)
 }
 
-// closeWriter returns once the kernel has closed the file, and told its watchers. A process that another test is starting
-// shares the file until some time after exec, as a server's child would. The kernel drops the lock last of all.
-func (w *world) closeWriter() error {
-	other, err := os.Open(fmt.Sprint("/proc/self/fd/", w.writer.Fd()))
-	if err != nil {
-		return w.writer.Close()
+// closeWriter returns once the kernel has closed the file. A process that another test is starting
+// shares the file until some time after exec. The kernel drops the lock last of all.
+func (w *world) closeWriter() {
+	if other, err := os.Open(fmt.Sprint("/proc/self/fd/", w.writer.Fd())); err == nil {
+		defer other.Close()
+		w.must(errors.Join(syscall.Flock(int(w.writer.Fd()), syscall.LOCK_EX), w.writer.Close(), syscall.Flock(int(other.Fd()), syscall.LOCK_SH)))
 	}
-	defer other.Close()
-	return errors.Join(syscall.Flock(int(w.writer.Fd()), syscall.LOCK_EX), w.writer.Close(), syscall.Flock(int(other.Fd()), syscall.LOCK_SH))
 }
 
-func (w *world) reopen() {
-	_ = w.closeWriter() // at first there is none
-	var err error
-	w.writer, err = os.OpenFile(w.config.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+func (w *world) reopen() { w.writeTo(w.config.Log, os.O_APPEND) }
+
+func (w *world) writeTo(path string, flags int) {
+	next, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flags, 0o600)
 	w.must(err)
+	w.closeWriter()
+	w.writer = next
 }
 
 func (w *world) path(suffix string) string { return w.config.Log + suffix }
 
 func (w *world) rename(from, to string) { w.must(os.Rename(w.path(from), w.path(to))) }
 
-func (w *world) content(suffix string) []byte {
-	data, err := os.ReadFile(w.path(suffix))
-	w.must(err)
-	return data
+func (w *world) remove(suffix string) { w.must(os.Remove(w.path(suffix))) }
+
+func (w *world) rotate(suffix string) { w.rename("", suffix); w.reopen() }
+
+// truncate empties the log. A file's time is coarse, so it also makes sure that the time moves.
+func (w *world) truncate() {
+	w.must(errors.Join(os.Truncate(w.config.Log, 0), os.Chtimes(w.config.Log, time.Time{}, time.Now())))
 }
 
-func (w *world) put(suffix string, data []byte) { w.must(os.WriteFile(w.path(suffix), data, 0o600)) }
+func (w *world) content(suffix string) string {
+	data, err := os.ReadFile(w.path(suffix))
+	w.must(err)
+	return string(data)
+}
 
-func pack(ending string, data []byte) []byte {
-	var out bytes.Buffer
-	var packer io.WriteCloser = gzip.NewWriter(&out)
-	if ending == ".zst" {
-		packer, _ = zstd.NewWriter(&out, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<16), zstd.WithEncoderLevel(zstd.SpeedFastest))
-	}
-	if ending == ".xz" {
-		packer, _ = xz.NewWriter(&out)
-	}
-	_, _ = packer.Write(data)
+func (w *world) put(suffix, text string) { w.must(os.WriteFile(w.path(suffix), []byte(text), 0o600)) }
+
+// compress keeps the file's time, as gzip does.
+func (w *world) compress(suffix string) {
+	info, err := os.Stat(w.path(suffix))
+	w.must(err)
+	w.put(suffix+".gz", pack(w.content(suffix)))
+	w.must(os.Chtimes(w.path(suffix+".gz"), time.Time{}, info.ModTime()))
+	w.remove(suffix)
+}
+
+func pack(text string) string {
+	var out strings.Builder
+	packer, _ := gzip.NewWriterLevel(&out, gzip.HuffmanOnly)
+	_, _ = packer.Write([]byte(text))
 	packer.Close()
-	return out.Bytes()
+	return out.String()
+}
+
+// saveOutbox copies the outbox, and returns the function that puts the copy back.
+func (w *world) saveOutbox() (putBack func()) {
+	saved := w.t.TempDir()
+	w.must(os.CopyFS(saved, os.DirFS(w.config.Dir)))
+	return func() {
+		w.loseOutbox()
+		w.must(os.CopyFS(w.config.Dir, os.DirFS(saved)))
+	}
+}
+
+func (w *world) loseOutbox() {
+	w.kill()
+	w.must(os.RemoveAll(w.config.Dir))
+}
+
+// play runs each story after twenty counted lines, with a shipper that may take leases and one that may not.
+func play(t *testing.T, stories map[string]func(w *world)) {
+	t.Parallel()
+	for name, story := range stories {
+		for _, noLease := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/noLease=%t", name, noLease), func(t *testing.T) {
+				w := newWorld(t)
+				w.noLease = noLease
+				w.serve("/a", 20)
+				w.expectExact()
+				story(w)
+			})
+		}
+	}
+}
+
+// inBubble runs a test on a clock that stands still while anything works.
+func inBubble(test func(*testing.T)) func(*testing.T) {
+	return func(t *testing.T) { synctest.Test(t, test) }
 }
