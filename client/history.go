@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"time"
@@ -45,13 +46,14 @@ type History struct {
 
 // A Point is an ItemAnswer for one period, without its holders. It has snapshots of its own.
 type Point struct {
-	Status    Status              `json:"status"`
-	Since     time.Time           `json:"since"`
-	Until     time.Time           `json:"until"`
-	Lower     map[string]Count    `json:"lower"`
-	Totals    map[string]Count    `json:"totals,omitempty"`
-	Missing   []Missing           `json:"missing"`
-	Snapshots map[string]Snapshot `json:"snapshots,omitempty"`
+	Status     Status              `json:"status"`
+	Since      time.Time           `json:"since"`
+	Until      time.Time           `json:"until"`
+	Lower      map[string]Count    `json:"lower"`
+	Totals     map[string]Count    `json:"totals,omitempty"`
+	Missing    []Missing           `json:"missing"`
+	Unverified *Unverified         `json:"unverified,omitempty"`
+	Snapshots  map[string]Snapshot `json:"snapshots,omitempty"`
 	Coverage
 }
 
@@ -65,9 +67,12 @@ func (c *Client) History(ctx context.Context, q HistoryQuestion) (*History, erro
 	return getBest[History](ctx, c, "/v1/history", v)
 }
 
-func (h History) unreached() (n, of int) {
-	if len(h.Points) == 0 {
-		return 0, h.Branches
+func (h History) flaws() flaws {
+	f := flaws{of: h.Branches}
+	var unverified *Unverified
+	for _, point := range h.Points {
+		unverified = cmp.Or(unverified, point.Unverified)
+		f = flawsOf(point.Missing, h.Branches, unverified)
 	}
-	return countUnreachable(h.Points[len(h.Points)-1].Missing), h.Branches
+	return f
 }
