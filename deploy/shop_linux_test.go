@@ -200,7 +200,7 @@ func (s *shop) start(units ...string) {
 		said, err := os.OpenFile(s.root+"/"+unit+".out", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 		s.must(err)
 		cmd := s.command(s.commandOf(unit))
-		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = said, said, &syscall.SysProcAttr{Setpgid: true}
+		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = said, said, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 		s.must(errors.Join(cmd.Start(), said.Close()))
 		p := &process{cmd.Process.Pid, make(chan struct{})}
 		go func() { _ = cmd.Wait(); close(p.ended) }()
@@ -241,9 +241,23 @@ func (s *shop) kill(units ...string) {
 		if p := s.running[unit]; p != nil {
 			_ = syscall.Kill(-p.pid, syscall.SIGKILL)
 			s.signal(unit, syscall.SIGKILL)
-			defer func() { <-p.ended }()
+			defer s.awaitEnd(unit, p)
 			delete(s.running, unit)
 		}
+	}
+}
+
+// awaitEnd also waits for a cache's workers, which hold its port.
+func (s *shop) awaitEnd(unit string, p *process) {
+	<-p.ended
+	if unit == s.cache {
+		eventually(s.T, func() error {
+			port, err := net.Listen("tcp", s.address())
+			if err != nil {
+				return err
+			}
+			return port.Close()
+		})
 	}
 }
 

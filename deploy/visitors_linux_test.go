@@ -51,7 +51,11 @@ func (s *shop) visit(name string, limit int64) *visit {
 			var conn net.Conn
 			for n := sent.Add(1); ctx.Err() == nil && (limit == 0 || n <= limit); n = sent.Add(1) {
 				time.Sleep(time.Until(began.Add(time.Duration(n) * time.Second / requestRate)))
-				for conn == nil && ctx.Err() == nil {
+				for refused := time.Now(); conn == nil && ctx.Err() == nil; {
+					if time.Since(refused) > 30*time.Second {
+						s.Errorf("%s has stopped listening", s.cache)
+						cancel()
+					}
 					conn, _ = net.Dial("tcp", s.address()) // Squid does not listen while it reloads
 					time.Sleep(time.Millisecond)
 				}

@@ -26,14 +26,15 @@ type checkup struct {
 }
 
 func newDoctorCommand() *cobra.Command {
-	var output string
+	var output, nginxConf string
 	cmd := &cobra.Command{
 		Use:   "doctor [branch|coordinator|ship ARGUMENTS]",
 		Short: "Check this machine's nodes and shippers, and say what to do",
 		Long: `Check this machine's nodes and shippers, and say what to do.
 
 It checks certificates, the disk, the clock, UDP to each coordinator, a coordinator's socket buffers,
-and whether each log's last lines are understood. It changes nothing.
+each spool, whether each log's last lines are understood, and whether any block of nginx's settings
+bypasses the log. It changes nothing.
 
 Alone, it checks each of Treetop's systemd services, and needs root. For a process that is started
 in another way, put 'doctor' before its command line. It exits with 1 if it finds a problem.`,
@@ -44,7 +45,7 @@ in another way, put 'doctor' before its command line. It exits with 1 if it find
 			if output != "table" && output != "json" {
 				return usagef("--output must be table or json, not %q", output)
 			}
-			checkups, err := checkMachine(cmd.Context(), args)
+			checkups, err := checkMachine(cmd.Context(), args, nginxConf)
 			if err != nil {
 				return err
 			}
@@ -58,13 +59,14 @@ in another way, put 'doctor' before its command line. It exits with 1 if it find
 	}
 	cmd.Flags().SetInterspersed(false)
 	cmd.Flags().StringVarP(&output, "output", "o", "table", "the `FORMAT`: table or json")
+	cmd.Flags().StringVar(&nginxConf, "nginx-conf", "", "the `FILE` that the nginx which writes the log starts from (default: "+setup.NginxSettings+", for nginx's usual logs)")
 	return cmd
 }
 
 // checkMachine checks one command line or, if there is none, each systemd service.
-func checkMachine(ctx context.Context, args []string) (checkups []checkup, _ error) {
+func checkMachine(ctx context.Context, args []string, nginxConf string) (checkups []checkup, _ error) {
 	if len(args) > 0 {
-		findings, err := checkCommand(ctx, args, os.Getenv)
+		findings, err := checkCommand(ctx, args, nginxConf, os.Getenv)
 		if err != nil {
 			return nil, usageError{err}
 		}
@@ -79,7 +81,7 @@ func checkMachine(ctx context.Context, args []string) (checkups []checkup, _ err
 			checkups = append(checkups, checkup{unit.Name, []doctor.Finding{*unit.Trouble}})
 			continue
 		}
-		findings, err := checkCommand(ctx, unit.Args, func(name string) string { return unit.Env[name] })
+		findings, err := checkCommand(ctx, unit.Args, nginxConf, func(name string) string { return unit.Env[name] })
 		if err != nil {
 			findings = []doctor.Finding{{Check: "settings", Level: doctor.Problem, Found: err.Error(), Advice: "Mend them in /etc/treetop, and restart it."}}
 		}
@@ -89,7 +91,7 @@ func checkMachine(ctx context.Context, args []string) (checkups []checkup, _ err
 }
 
 // checkCommand reads a command line with that command's own flags, and checks what it would run.
-func checkCommand(ctx context.Context, args []string, getenv func(string) string) ([]doctor.Finding, error) {
+func checkCommand(ctx context.Context, args []string, nginxConf string, getenv func(string) string) ([]doctor.Finding, error) {
 	cmd, args, err := newRootCommand().Find(args)
 	if err != nil || cmd.Name() != "branch" && cmd.Name() != "coordinator" && cmd.Name() != "ship" || cmd.Parent() != cmd.Root() {
 		return nil, errors.New("the doctor checks a branch, a coordinator or ship")
@@ -110,10 +112,15 @@ func checkCommand(ctx context.Context, args []string, getenv func(string) string
 			return nil, err
 		}
 		defer branch.Close()
-		return doctor.Shipper(ctx, ship.Config{
+		findings := doctor.Shipper(ctx, ship.Config{
 			Log: flags.Arg(0), Rotated: list("rotated"), Dir: text("data"), Name: cmp.Or(text("name"), filepath.Base(flags.Arg(0))), Client: branch,
 			Rules: accesslog.Rules{Format: text("format"), Pattern: text("pattern"), Counters: list("counters"), Host: text("host")},
-		}), nil
+		})
+		log, err := filepath.Abs(flags.Arg(0))
+		if nginxConf != "" || log == "/var/spool/treetop/nginx.spool" || log == "/var/log/nginx/access.log" {
+			findings = append(findings, doctor.Nginx(cmp.Or(nginxConf, setup.NginxSettings), log)...)
+		}
+		return findings, err
 	}
 	node := doctor.Node{Dir: text("data"), Identity: text("identity"), Listen: text("listen"), TLSCert: text("tls-cert"), Tokens: text("tokens")}
 	if cmd.Name() == "branch" {

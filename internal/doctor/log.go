@@ -24,13 +24,14 @@ func checkLog(config ship.Config) (findings []Finding) {
 	const log, format = check("log"), check("format")
 	const recipe = "See 'treetop ship --help' for the formats."
 	sample, err := ship.Look(config)
-	if err != nil {
-		return []Finding{log.fail(err.Error(), "Check the log's path, and that the cache writes it and the shipper may read it.")}
+	if spool.Is(config.Log) {
+		findings = checkSpool(config.Log)
 	}
-	if sample.Files == 1 {
-		findings = append(findings, log.warn("it has no rotated files", "That is normal until its first rotation. After that, keep them, and give --rotated if they are not beside it."))
-	} else {
-		findings = append(findings, log.ok("%s has %d files", config.Log, sample.Files))
+	if err != nil {
+		return append(findings, log.fail(err.Error(), "Check the log's path, and that the cache writes it and the shipper may read it."))
+	}
+	if !spool.Is(config.Log) {
+		findings = append(findings, log.ok("%s has %d files; with a spool, a rotation could never cause a gap", config.Log, sample.Files))
 	}
 
 	lines := sample.Counted + sample.Ignored + sample.Bad

@@ -24,7 +24,7 @@ type Bypass struct {
 func (b Bypass) String() string {
 	block := fmt.Sprintf("the block %q at %s:%d", strings.TrimSpace(b.Block+" "+b.Name), b.File, b.Line)
 	if len(b.Logs) == 0 {
-		return block + " has no log of all its requests"
+		return block + " has no unconditional log"
 	}
 	return block + " logs only to " + strings.Join(b.Logs, ", ")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -63,16 +64,27 @@ func (s site) move(ctx context.Context, log string) error {
 	if err := s.afterCut(moved); err != nil {
 		return err
 	}
-	if err := remove(s.followFile()); err != nil {
+	if err := s.stopFollowing(log); err != nil {
 		return err
-	}
-	if text, err := os.ReadFile(s.settingsFile()); err == nil {
-		if err := write(s.settingsFile(), followerSetting.ReplaceAllString(string(text), "#$0")); err != nil {
-			return err
-		}
 	}
 	s.note("The shipper finishes %s, and goes on in %s. Delete the first once it has caught up.", moved, path)
 	return remove(s.reloadedFile())
+}
+
+// stopFollowing changes the shipper's settings. Until its last step, followedLog stays the same.
+func (s site) stopFollowing(log string) error {
+	old, err := os.ReadFile(s.settingsFile())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	text := fmt.Sprintf("TREETOP_MOVED_FROM=%s\n%s", log, old)
+	if err := write(s.settingsFile(), text); err != nil {
+		return err
+	}
+	if err := remove(s.followFile()); err != nil {
+		return err
+	}
+	return write(s.settingsFile(), followerSetting.ReplaceAllString(text, "#$0"))
 }
 
 // cut installs the settings and renames the log.

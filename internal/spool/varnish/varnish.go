@@ -19,6 +19,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -76,6 +77,10 @@ type copier struct {
 func Run(ctx context.Context, config Config) error {
 	c := copier{Config: config, boot: bootID()}
 	defer c.dropRing()
+	// Before Varnish 6.4, varnishncsa cannot log the parts of ESI pages.
+	if flags, err := exec.Command("varnishncsa", "--optstring").Output(); err == nil && !bytes.ContainsRune(flags, 'E') {
+		c.Format = slices.DeleteFunc(slices.Clone(c.Format), func(arg string) bool { return arg == "-E" })
+	}
 	for said := ""; ; time.Sleep(retryEvery) {
 		last := ctx.Err() != nil
 		err := c.run(ctx)
