@@ -77,7 +77,7 @@ func (p *Parser) count(r *Record) error {
 		}
 		key, err, served, e.saved = noURLKey, nil, false, 0
 	}
-	if served {
+	if served && !e.measured {
 		err = cmp.Or(err, e.badKey)
 	}
 	if err != nil {
@@ -119,10 +119,14 @@ func (p *Parser) count(r *Record) error {
 			r.BytesServed = r.BytesServed || measure >= bytesSaved && !e.measured && doubt == nil
 		} else if n, ok := number(e.own[i].text); !ok {
 			return errBadNumber
-		} else if p.values[i] = n; !e.own[i].given {
-			doubt = errNoField
+		} else if e.own[i].given {
+			p.values[i] = n
+		} else {
+			p.values[i], doubt = 0, errNoField
 		}
 		p.values[i] *= e.times
+		// A spool keeps far more of a URL than a key does, so one that it has cut still counts.
+		doubt = cmp.Or(doubt, e.badKey)
 		if doubt != nil {
 			p.unknown = append(p.unknown, p.rules.Counters[i])
 			r.Unknown, r.Cause = p.unknown, cmp.Or(r.Cause, doubt)
@@ -144,7 +148,7 @@ func isSuccess(status int) bool { return 200 <= status && status < 400 }
 func statusCode(text string) (int, bool) {
 	text, _, _ = strings.Cut(strings.TrimSpace(text), " ")
 	n, ok := number(text)
-	return int(n), ok && text != "" && (n == 0 || 100 <= n && n <= 999)
+	return int(n), ok && text != "" && (n == 0 || isStatus(text) || 100 <= n && n <= 999)
 }
 
 // number reads a whole number, however JSON may spell it. An empty field is 0.
@@ -191,7 +195,8 @@ func outcomeOf(status string) outcome {
 	result := unknown
 	if _, parameters, ok := strings.Cut(status, ";"); ok {
 		for parameter := range strings.SplitSeq(parameters, ";") {
-			if parameter = strings.TrimSpace(parameter); parameter == "HIT" {
+			parameter = strings.TrimSpace(parameter)
+			if parameter == "HIT" {
 				return hit
 			} else if strings.HasPrefix(parameter, "FWD=") {
 				return miss
