@@ -301,7 +301,7 @@ func (s *shop) systemctl(verb string, units []string) (string, error) {
 			return "", errors.New("inactive")
 		case verb == "show":
 			return "ExecStart={ argv[]=/usr/sbin/varnishd -j unix,user=vcache -F -a :6081 -T localhost:6082 " +
-				"-f /etc/varnish/default.vcl -S /etc/varnish/secret -s malloc,256m ; }", nil
+				s.rooted("-f /etc/varnish/default.vcl -S /etc/varnish/secret -s malloc,256m ; }"), nil
 		}
 	}
 	return "", nil

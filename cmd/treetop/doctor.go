@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/display"
 	"github.com/fernway/treetop/internal/doctor"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/spool/setup"
 )
 
 // A checkup is what the doctor found of one service or command line.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/spool"
 )
 
 // Shipper checks a shipper: its disk, its branch, and the last lines of its log.
