@@ -1,4 +1,4 @@
-# Example Prometheus rules for Treetop. docs/operating.md says what to do about each.
+# Example Prometheus rules for Treetop. Each names the page that says what to do.
 #
 # The first group needs only the coordinators to be scraped, since they know the
 # state of every branch. Scraping a branch costs its link more than Treetop does,
@@ -36,7 +36,7 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} branches have lost data that nobody has replayed."
+          summary: "{{ $value }} branches lack data that nobody has replayed, or have a gap that nobody has accepted."
           runbook: docs/runbook-branches.md#a-branch-is-behind
 
       # The warning itself waits a minute, which covers a restart.
@@ -113,20 +113,12 @@ groups:
           summary: "{{ $labels.instance }} cannot understand over 1% of its log."
           runbook: docs/shipping.md#the-shipper-complains
 
-      - alert: TreetopDoubtfulLogFile
-        expr: treetop_ship_doubtful_files > 0
-        for: 5m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.instance }} has stopped reading a file that seems to have been edited."
-          runbook: docs/shipping.md#the-shipper-doubts-a-file
-
       - alert: TreetopLogLinesLost
         # A loss that is found at a start is in the first sample. increase() misses it if no sample came before, or the last process had the same count.
         expr: >-
-          increase(treetop_ship_vanished_logs_total[1h]) > 0
-          or (treetop_ship_vanished_logs_total > 0 unless treetop_ship_vanished_logs_total offset 1h)
-          or (treetop_ship_vanished_logs_total > 0 and resets(treetop_ship_lines_total[1h]) > 0)
+          increase(treetop_ship_gaps_total[1h]) > 0
+          or (treetop_ship_gaps_total > 0 unless treetop_ship_gaps_total offset 1h)
+          or (treetop_ship_gaps_total > 0 and resets(treetop_ship_lines_total[1h]) > 0)
           or increase(treetop_ship_lost_batches_total[1h]) > 0
           or (treetop_ship_lost_batches_total > 0 unless treetop_ship_lost_batches_total offset 1h)
           or (treetop_ship_lost_batches_total > 0 and resets(treetop_ship_lines_total[1h]) > 0)
@@ -135,5 +127,5 @@ groups:
           or (treetop_ship_refusals_total > 0 and resets(treetop_ship_lines_total[1h]) > 0)
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} needed log files that are gone, or had lines refused."
+          summary: "{{ $labels.instance }} has found a gap in its log, lacks batches to send again, or had lines refused."
           runbook: docs/shipping.md#the-shipper-complains

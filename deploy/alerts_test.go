@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -19,8 +21,6 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/ship"
 )
-
-const guide = "../docs/operating.md"
 
 func read(t *testing.T, path string) string {
 	text, err := os.ReadFile(path)
@@ -85,15 +85,46 @@ func scrapeEverything(t *testing.T) string {
 	return all.String()
 }
 
-func TestEachAlertPointsIntoTheGuide(t *testing.T) {
-	alerts, text := read(t, "alerts.yml"), strings.ToLower(read(t, guide))
-	runbooks := regexp.MustCompile(`runbook: docs/operating.md#(\S+)`).FindAllStringSubmatch(alerts, -1)
+func TestEachAlertHasARunbook(t *testing.T) {
+	alerts := read(t, "alerts.yml")
+	runbooks := regexp.MustCompile(`runbook: (docs/\S+)#(\S+)`).FindAllStringSubmatch(alerts, -1)
 	if n := strings.Count(alerts, "- alert:"); n != len(runbooks) {
 		t.Errorf("%d alerts have %d runbooks", n, len(runbooks))
 	}
 	for _, runbook := range runbooks {
-		if !strings.Contains(text, "# "+strings.ReplaceAll(runbook[1], "-", " ")+"\n") {
-			t.Errorf("%s has no section %s", guide, runbook[1])
+		page := strings.ToLower(read(t, "../"+runbook[1]))
+		if !strings.Contains(page, "# "+strings.ReplaceAll(runbook[2], "-", " ")+"\n") {
+			t.Errorf("%s has no section %s", runbook[1], runbook[2])
 		}
+	}
+}
+
+// A shipper finds a loss as it starts, so the first sample already has it.
+func TestALossThatIsFoundAtAStartRaisesTheAlert(t *testing.T) {
+	launchtest.Need(t, "promtool")
+	dir := t.TempDir()
+	for name, text := range map[string]string{"alerts.yml": read(t, "alerts.yml"), "test.yml": `
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'treetop_ship_gaps_total{instance="a"}', values: '0x10 _x120 1x120'}
+      - {series: 'treetop_ship_lost_batches_total{instance="b"}', values: '0x10 _x120 1x120'}
+      - {series: 'treetop_ship_refusals_total{instance="c"}', values: '0x10 _x120 1x120'}
+      - {series: 'treetop_ship_gaps_total{instance="sound"}', values: '0x10 _x120 0x120'}
+      - {series: 'treetop_ship_gaps_total{instance="again"}', values: '1x128 _x3 1x120'}
+      - {series: 'treetop_ship_lines_total{instance="again"}', values: '900x128 _x3 5x120'}
+      - {series: 'treetop_ship_gaps_total{instance="long ago"}', values: '1x250'}
+      - {series: 'treetop_ship_lines_total{instance="long ago"}', values: '1+1x250'}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TreetopLogLinesLost"})', eval_time: 140m, exp_samples: [{labels: '{}', value: 4}]}
+      - {expr: 'count(ALERTS{alertname="TreetopLogLinesLost"})', eval_time: 240m, exp_samples: []}
+`} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if out, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", filepath.Join(dir, "test.yml")).CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
 	}
 }

@@ -3,13 +3,18 @@ package deploy
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // A new dependency with no licence fails here, and not on the day of a release.
 func TestEveryDependencyHasANotice(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	notices := exec.Command("package/notices")
 	notices.Stderr = t.Output()
 	out, err := notices.Output()
@@ -19,13 +24,13 @@ func TestEveryDependencyHasANotice(t *testing.T) {
 }
 
 func TestThePackagesFilesExist(t *testing.T) {
-	paths := regexp.MustCompile(`\b(?:deploy|docs)/[\w./-]+`).FindAllString(read(t, "package/nfpm.yaml"), -1)
+	paths := regexp.MustCompile(`\b(?:deploy|docs)/[\w./*-]+`).FindAllString(read(t, "package/nfpm.yaml"), -1)
 	if len(paths) == 0 {
 		t.Fatal("the package names no files")
 	}
 	for _, path := range paths {
-		if _, err := os.Stat("../" + path); err != nil {
-			t.Error(err)
+		if found, _ := filepath.Glob("../" + path); len(found) == 0 {
+			t.Errorf("there is no %s", path)
 		}
 	}
 }
@@ -41,5 +46,27 @@ func TestTheUnitsRestartWhateverTheStatus(t *testing.T) {
 func TestTheShippersReadTheTokenThatJoiningMakes(t *testing.T) {
 	if unit := read(t, "systemd/treetop-ship@.service"); !strings.Contains(unit, "\nEnvironmentFile=-/etc/treetop/ship.env\n") {
 		t.Errorf("the unit is:\n%s", unit)
+	}
+}
+
+func TestAnUpgradeLeavesEachShipperOnItsLog(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	root := t.TempDir()
+	// nginx's shipper follows a log, Squid's has a spool, and Varnish has none.
+	for _, dir := range []string{"lib/private/treetop-ship/nginx", "lib/private/treetop-ship/squid", "spool/treetop/squid.spool"} {
+		if err := os.MkdirAll(root+"/var/"+dir, 0o700); err != nil {
+			t.Fatal(err)
+		}
+	}
+	script := strings.NewReplacer("/etc/", root+"/etc/", "/var/", root+"/var/", "/run/", root+"/run/", "\nsystemd-", "\n: ").
+		Replace(read(t, "package/postinst"))
+	if out, err := exec.Command("sh", "-c", script, "postinst", "configure").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	written, _ := filepath.Glob(root + "/etc/systemd/system/*/*")
+	want := root + "/etc/systemd/system/treetop-ship@nginx.service.d/follow.conf"
+	if len(written) != 1 || !strings.Contains(read(t, want), "\nEnvironment=LOG="+root+"/var/log/nginx/access.log\n") {
+		t.Errorf("it wrote %q, with:\n%s", written, read(t, want))
 	}
 }

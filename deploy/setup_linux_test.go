@@ -86,7 +86,7 @@ func TestAMoveCountsEachRequestOnce(t *testing.T) {
 func TestAMoveRefusesToLeaveAServerBehind(t *testing.T) {
 	t.Parallel()
 	s := following(t, "nginx")
-	server := "server { listen " + s.address() + "; server_name blog.example; access_log /var/log/nginx/access.log treetop; "
+	server := "server { listen " + s.host + ":7173; server_name blog.example; access_log /var/log/nginx/access.log treetop; "
 	s.write("/etc/nginx/conf.d/z.conf", server+"}")
 	if err := s.machine().Setup(t.Context(), "nginx"); err == nil || !strings.Contains(err.Error(), "blog.example") {
 		t.Fatalf("the move ended with %v", err)
@@ -103,8 +103,8 @@ func TestACacheOutlivesThePackage(t *testing.T) {
 		s := newShop(t, cache)
 		s.open()
 		s.expectCounted(s.serve("before", 100))
-		s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.address()+
-			"; server_name blog.example; access_log /var/log/nginx/blog.log combined if=$treetop_is_request; include treetop/*.conf; }")
+		s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.host+
+			":7173; server_name blog.example; access_log /var/log/nginx/blog.log combined if=$treetop_is_request; include treetop/*.conf; }")
 		s.must(s.machine().Remove(t.Context(), cache))
 		eventually(t, func() error {
 			if open, err := spool.HasWriter(s.spool); open || err != nil {

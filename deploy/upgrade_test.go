@@ -21,8 +21,8 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
-// oldCommit is the oldest build that the guide says how to upgrade from.
-const oldCommit = "dc36fe0"
+// oldCommit is the release that the changelog says how to upgrade from.
+const oldCommit = "bae4d86b"
 
 // buildOld builds treetop as it was at oldCommit.
 func buildOld(t *testing.T) string {
@@ -57,7 +57,6 @@ type upgrade struct {
 	hq    *client.Client
 	// flags are for every node.
 	flags string
-	lines int
 	want  map[string]uint64 // the requests for each key
 }
 
@@ -122,16 +121,16 @@ func (u *upgrade) branchLine(shop string) string {
 	return fmt.Sprintf("branch --data %s --identity pki/%[1]s.pem --listen %s --coordinator %s %s", shop, u.addrs[shop], u.addrs["hq"], u.flags)
 }
 
-// serve logs some requests at a shop, which a shipper of the given binary ships. They must count under key.
-func (u *upgrade) serve(shop, binary, key string) {
+// serve logs some requests at a shop, which a shipper of the given binary ships.
+func (u *upgrade) serve(shop, binary string) {
 	u.Helper()
 	log, err := os.OpenFile(filepath.Join(u.dir, shop+".log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	u.must(err)
 	defer log.Close()
 	for range 20 + rand.N(20) {
-		u.lines++
-		u.want[key]++
-		_, err := fmt.Fprintf(log, `::1 - - [%d] "GET http://shop.example/%s HTTP/1.1" 200 10 "-" "curl" HIT`+"\n", u.lines, shop)
+		u.want["shop.example/"+shop]++
+		_, err := fmt.Fprintf(log, `::1 - - [%s] "GET http://shop.example/%s HTTP/1.1" 200 10 "-" "curl" cache=HIT`+"\n",
+			time.Now().Format("02/Jan/2006:15:04:05 -0700"), shop)
 		u.must(err)
 	}
 	if out, err := u.command(binary, fmt.Sprintf("ship --once --data %s.ledger --server http://%s %[1]s.log", shop, u.addrs[shop])).CombinedOutput(); err != nil {
@@ -191,8 +190,6 @@ func TestAnUpgradeLosesNothing(t *testing.T) {
 		u.start(shop, binary, u.branchLine(shop))
 		u.expectLogged(shop, "the branch is ready")
 	}
-	// The old shipper's keys are as the log spells them.
-	const oldLeeds, oldYork, newLeeds, newYork = "http://shop.example/leeds", "http://shop.example/york", "shop.example/leeds", "shop.example/york"
 
 	t.Log("All is old.")
 	u.must(os.WriteFile(filepath.Join(u.dir, "roster.csv"), []byte("name,kbps\nleeds,100000\nyork,100000\n"), 0o600))
@@ -201,35 +198,38 @@ func TestAnUpgradeLosesNothing(t *testing.T) {
 	u.coordinator(old)
 	startBranch("leeds", old)
 	startBranch("york", old)
-	u.serve("leeds", old, oldLeeds)
-	u.serve("york", old, oldYork)
+	u.serve("leeds", old)
+	u.serve("york", old)
 	u.expectAnswer()
 
 	t.Log("One branch is upgraded too soon, and goes on counting for an old shipper and then a new one.")
 	startBranch("leeds", present)
 	u.expectLogged("leeds", "upgrade the coordinator")
 	u.expectLogged("hq", "upgrade the coordinator")
-	u.serve("leeds", old, oldLeeds)
-	u.serve("leeds", present, newLeeds)
+	u.serve("leeds", old)
+	u.serve("leeds", present)
 	u.expectAnswer("leeds")
 
-	t.Log("The coordinator is upgraded. The old branch goes on counting, also for a new shipper.")
+	t.Log("The coordinator is upgraded, and still knows how far each branch had got.")
+	u.stop("york")
 	u.coordinator(present)
-	u.expectLogged("york", "upgrade the branch")
-	eventually(u.T, func() error {
-		list, err := u.hq.Branches(t.Context())
-		if err == nil && !strings.Contains(fmt.Sprint(list.Branches[1].Warnings), "upgrade the branch") {
-			err = fmt.Errorf("york has the warnings %v", list.Branches[1].Warnings)
-		}
-		return err
-	})
-	u.serve("york", old, oldYork)
-	u.serve("york", present, newYork)
+	u.must(os.RemoveAll(filepath.Join(u.dir, "york")))
+	notes, err := filepath.Glob(filepath.Join(u.dir, "pki/york.pem.*"))
+	u.must(err)
+	for _, note := range notes {
+		u.must(os.Remove(note))
+	}
+	startBranch("york", old)
+	u.expectLogged("york", "connected")
 	u.expectAnswer("york")
+
+	t.Log("It serves the old branch, and answers are exact while the two releases are mixed.")
+	u.serve("york", old)
+	u.expectAnswer()
 
 	t.Log("The last branch is upgraded.")
 	startBranch("york", present)
-	u.serve("york", present, newYork)
+	u.serve("york", present)
 	u.expectAnswer()
 
 	t.Log("The old build refuses the upgraded folder, and does it no harm.")
@@ -238,11 +238,11 @@ func TestAnUpgradeLosesNothing(t *testing.T) {
 	startBranch("york", present)
 	u.expectAnswer()
 
-	t.Log("A disk is replaced, and the old shipper's batches are sent again with their own keys.")
+	t.Log("A disk is replaced, and the old shipper's batches are sent again.")
 	u.stop("leeds")
 	u.must(os.RemoveAll(filepath.Join(u.dir, "leeds")))
 	startBranch("leeds", present)
 	u.expectAnswer("leeds")
-	u.serve("leeds", present, newLeeds)
+	u.serve("leeds", present)
 	u.expectAnswer()
 }

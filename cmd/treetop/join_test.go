@@ -51,12 +51,12 @@ func TestJoiningSetsUpTheServices(t *testing.T) {
 	check(err)
 
 	service := branchService{user: me.Username, identity: filepath.Join(dir, "state/identity/branch.pem"), settings: "branch.env"}
-	if err := service.join(ctx, invitation, []string{hq}, []string{"nginx"}); err == nil || !strings.Contains(err.Error(), "run this again") {
+	if err := service.join(ctx, invitation, []string{hq}, []string{"haproxy"}); err == nil || !strings.Contains(err.Error(), "run this again") {
 		t.Fatalf("with a failing systemctl: %v", err)
 	}
-	check(service.join(ctx, invitation, []string{hq}, []string{"nginx"}))
+	check(service.join(ctx, invitation, []string{hq}, []string{"haproxy"}))
 	for name, want := range map[string]string{
-		"asked":      "enable treetop-branch treetop-ship@nginx\nrestart treetop-branch treetop-ship@nginx\n",
+		"asked":      "enable treetop-branch\nrestart treetop-branch\nenable treetop-ship@haproxy\nrestart treetop-ship@haproxy\n",
 		"branch.env": "TREETOP_LOG_LEVEL=warn\nTREETOP_COORDINATOR=" + hq + "\nTREETOP_COUNTERS=hits\nTREETOP_IDENTITY=" + service.identity + "\nTREETOP_RETENTION=48h0m0s\n",
 	} {
 		if got, _ := os.ReadFile(name); string(got) != want {
