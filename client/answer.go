@@ -172,7 +172,8 @@ type Item struct {
 	Answered *Answered `json:"answered,omitempty"`
 }
 
-// Answered has an item's exact counters over just the branches that are not missing, and the ratios that those give.
+// Answered has an item's exact counters over just the branches that answered, and the ratios that those give.
+// A branch with a Missing.Gap counts with what it has.
 type Answered struct {
 	Values       map[string]Count `json:"values"`
 	HitRatio     *float64         `json:"hit_ratio,omitempty"`

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/textfile"
 )
 
 // defaultCoordinator and defaultBranch are where commands look for a node when --server is left out.
@@ -46,7 +47,7 @@ func (f *serverFlags) config() (client.Config, error) {
 		return config, fmt.Errorf("--ca: %w", err)
 	}
 	config.RootCAs = x509.NewCertPool()
-	if !config.RootCAs.AppendCertsFromPEM(pem) {
+	if !config.RootCAs.AppendCertsFromPEM(textfile.Decode(pem)) {
 		return config, fmt.Errorf("--ca: %s holds no PEM certificate", f.caFile)
 	}
 	return config, nil

@@ -105,7 +105,7 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	if len(a.Missing) == 0 {
 		a.Status = client.Exact
 	}
-	full := slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Full || m.Gap })
+	full := slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Full })
 	verdict = verdict.WithUnnamed()
 	rest, bounded := verdict.Rest()
 	a.UnlistedUpper = countIf(bounded, rest)
@@ -128,8 +128,16 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 			}
 			it.Also[counters[counter]] = bounds
 		}
-		if q.Also != 0 && !full {
+		switch {
+		case q.Also == 0 || full:
+		case absent:
 			it.Answered = answered(&verdict, i, asked, counters)
+		case len(a.Missing) > 0:
+			// Every branch answered, some with a gap. One shop's gap must not take away every ratio of the fleet.
+			it.Answered = &client.Answered{Values: map[string]client.Count{a.By: it.Lower}}
+			for counter, bounds := range it.Also {
+				it.Answered.Values[counter] = bounds.Lower
+			}
 		}
 		a.Items = append(a.Items, it)
 	}

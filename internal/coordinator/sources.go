@@ -19,9 +19,13 @@ func (n *Node) readSources(query *httpapi.Query) []string {
 	labels := query.All("sources")
 	current := n.ledger.Roster()
 	known := append([]string{nameLabel}, current.Labels...)
-	for _, label := range labels {
+	for i, label := range labels {
+		if spelt, ok := (&answer.Roster{Labels: current.Labels}).Label(label); ok {
+			labels[i] = spelt
+			continue
+		}
 		// Before the roster is read, the question is refused for that.
-		if !slices.Contains(known, label) && current.Version > 0 {
+		if current.Version > 0 {
 			query.Failf("sources must be one of the roster's labels (%s), not %q", strings.Join(known, ", "), label)
 		}
 	}

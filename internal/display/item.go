@@ -59,6 +59,11 @@ func sources(holders []client.Holder, by string, name func(client.Holder) string
 // values of the label group, and the first limit branches, ranked by q.By.
 func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit int) string {
 	counters := slices.Sorted(maps.Keys(a.Lower))
+	for _, label := range labelNames(a.Holders, func(h client.Holder) map[string]string { return h.Labels }) {
+		if _, exact := a.Holders[0].Labels[group]; !exact && strings.EqualFold(label, group) {
+			group = label
+		}
+	}
 	title, heading, style := a.Key+p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until), "TOTAL", good
 	if a.Status != client.Exact {
 		title, heading, style = "INCOMPLETE: "+title, "AT LEAST", warning

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/fernway/treetop/internal/adminsocket"
+	"github.com/fernway/treetop/internal/textfile"
 )
 
 const (
@@ -186,7 +187,7 @@ func (h *heldReply) Write(p []byte) (int, error) {
 }
 
 func loadCertificate(files [][]byte) (*tls.Certificate, error) {
-	certificate, err := tls.X509KeyPair(files[0], files[1])
+	certificate, err := tls.X509KeyPair(textfile.Decode(files[0]), textfile.Decode(files[1]))
 	return &certificate, err
 }
 

@@ -1,7 +1,7 @@
 // The fleet: every branch in a cell, grouped by a label, above a list that puts trouble first.
 import { poll } from "./api.js";
 import { arrowKeys, byId, el, fill, option, paged, set, styled, tally } from "./dom.js";
-import { ageOf, counted, grouped, rate, safe } from "./format.js";
+import { ageOf, counted, grouped, rate, safe, regionAmong } from "./format.js";
 import { splitWhere } from "./terms.js";
 
 const refreshMillis = 10_000;
@@ -34,7 +34,7 @@ export async function showFleet(fleet, signal) {
   if (group.length === 0) {
     const labels = Object.keys(fleet.labels).filter((label) => label !== "name");
     fill(group, labels.map((label) => option(label)), option("", "Nothing"));
-    if (labels.includes("region")) group.value = "region";
+    group.value = regionAmong(labels) ?? group.value;
   }
   while (!signal.aborted) {
     try {

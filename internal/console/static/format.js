@@ -10,6 +10,9 @@ export const grouped = (n) => BigInt(n).toLocaleString("en-US");
 
 export const counted = (n, one, many) => `${grouped(n)} ${n === 1 ? one : many}`;
 
+// regionAmong returns a roster's spelling of the label region, if it has one.
+export const regionAmong = (labels) => labels.find((label) => label.toLowerCase() === "region");
+
 export const words = (name) => name.replaceAll("_", " ");
 
 export const sentence = (text) => text.replace(/^./, (first) => first.toUpperCase());

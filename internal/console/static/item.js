@@ -3,7 +3,7 @@ import * as address from "./address.js";
 import { get } from "./api.js";
 import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, paged, shareFigure, tally } from "./dom.js";
-import { counted, figure, ratios, sentence, share, windowUsed, words } from "./format.js";
+import { counted, figure, ratios, regionAmong, sentence, share, windowUsed, words } from "./format.js";
 import { bar } from "./ranking.js";
 import { coverageNotes, hasAnswered, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
 
@@ -32,7 +32,7 @@ function describe(answer, question, { counters }, signal) {
   const exact = answer.status === "exact";
   const covered = new Set([...Object.keys(answer.snapshots), ...missing.map((m) => m.branch)]).size;
   const labels = [...new Set(holders.flatMap((h) => Object.keys(h.labels ?? {})))].filter((label) => label !== "name").sort();
-  const group = labels.includes("region") ? "region" : labels[0];
+  const group = regionAmong(labels) ?? labels[0];
   const groupOf = (h) => h.labels?.[group] || "(none)";
   return [
     el("p.note", `Counted at ${exact ? "" : "≥ "}${counted(holders.length, "branch", "branches")} · ${windowUsed(answer, question)}`),

@@ -1,7 +1,7 @@
 // Which regions and branches carry the most of a selection.
 import * as address from "./address.js";
 import { el, fill, paged, set, shareFigure } from "./dom.js";
-import { grouped, trafficFigure } from "./format.js";
+import { grouped, regionAmong, trafficFigure } from "./format.js";
 import { bar } from "./ranking.js";
 import { hasAnswered } from "./verdict.js";
 
@@ -10,7 +10,7 @@ const rowsPerPage = 50;
 
 // groupLabel returns the label by which a fleet's branches are grouped: their region, any other, or else their name.
 export function groupLabel({ labels }) {
-  return Object.hasOwn(labels, "region") ? "region" : Object.keys(labels).sort()[0] ?? "name";
+  return regionAmong(Object.keys(labels)) ?? Object.keys(labels).sort()[0] ?? "name";
 }
 
 // answered is the traffic of the branches that answered, from the sources of any one label.
