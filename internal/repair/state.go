@@ -230,7 +230,9 @@ func (s *State) Pay(d Disk, producer string) {
 // known returns the last batch of each producer that the disk has or owes. A note lists these.
 func (s *State) known(d Disk) map[string]uint64 {
 	known := maps.Collect(d.Batches())
-	maps.Copy(known, s.Owed)
+	for producer, number := range s.Owed {
+		known[producer] = max(known[producer], number)
+	}
 	return known
 }
 
