@@ -78,7 +78,8 @@ func (p *Parser) readVarnishSpool(line string) error {
 		return ErrTorn
 	}
 	began := parseTime(start)
-	if e.ended = parseTime(max(ends[0], ends[1], ends[2], ends[3])); e.ended.IsZero() {
+	e.ended = parseTime(max(ends[0], ends[1], ends[2], ends[3]))
+	if e.ended.IsZero() {
 		e.ended = began
 		p.estimateEnd() // a fetch that VCL abandons has no time at its end
 	}
@@ -99,6 +100,9 @@ func (p *Parser) readVarnishSpool(line string) error {
 	}
 	if isEmpty(e.host) {
 		e.host = "localhost" // as in varnishncsa's own format
+	}
+	if len(e.url) >= varnishURLBytes {
+		p.noteCutURL()
 	}
 	if handling == "synth" && child.side == "" {
 		e.outcome = local

@@ -20,6 +20,7 @@ import (
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/textfile"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -71,7 +72,7 @@ func (n *Node) readStandingFile() (questions []*standingQuestion, _ error) {
 		return nil, fmt.Errorf("--standing: %w", err)
 	}
 	series := 0
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range strings.Split(string(textfile.Decode(text)), "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
@@ -182,10 +183,17 @@ func (n *Node) refresh(ctx context.Context, s *standingQuestion, rules roster.Ru
 }
 
 // stateOf returns a question's state, without an answer that is from before a revocation or a rotation, and so may have a thief's counts.
+// While the coordinator would not hear of one, the answer is unverified.
 func (n *Node) stateOf(s *standingQuestion) *standingState {
 	state := s.state.Load()
 	if !state.rules.TrustAlike(n.rules()) {
 		return &standingState{failure: state.failure}
+	}
+	if doubt := n.ledger.Unverified(); doubt != nil && state.answer != nil {
+		state = new(*state)
+		state.answer = new(*state.answer)
+		state.answer.Answer = new(*state.answer.Answer)
+		markUnverified(state.answer.Answer, doubt)
 	}
 	return state
 }
@@ -218,6 +226,10 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 	if i < 0 {
 		return httpapi.Problemf(http.StatusNotFound, "this coordinator has no standing question %q: add it to the file that --standing names", name)
 	}
+	doubt, err := n.confirm(r.Context())
+	if err != nil {
+		return err
+	}
 	state := n.stateOf(n.standing[i])
 	switch {
 	case state.answer == nil && state.failure != nil:
@@ -231,5 +243,6 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 	aged := *state.answer
 	aged.Answer = new(*state.answer.Answer)
 	aged.AgeSeconds = n.ageSeconds(state)
+	markUnverified(aged.Answer, doubt)
 	return httpapi.AppendJSON(w, aged.AppendJSON)
 }
