@@ -612,6 +612,7 @@ paths:
                   unverified: {$ref: "#/components/schemas/Unverified"}
                   behind: {type: boolean}
                   owed: {$ref: "#/components/schemas/BatchNumbers"}
+                  unheard: {type: array, items: {type: string}, description: The producers that have yet to show how far they had got.}
                   feeds: {$ref: "#/components/schemas/Feeds"}
                   coordinators: {type: integer, description: How many connections to coordinators the branch has.}
                   clock_offset_seconds: {type: number, description: Its clock less the time in a coordinator's last request.}
