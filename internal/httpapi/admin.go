@@ -34,16 +34,14 @@ func (s *Server) checkAdmin(r *http.Request, uid uint32) error {
 	if s.socket == nil {
 		return Problemf(http.StatusForbidden, "on this system an administrator's call needs a token: give the node --tokens, and show one")
 	}
-	return Problemf(http.StatusForbidden, "an administrator's call needs a token or the node's Unix socket: on its machine, use the treetop command or add --abstract-unix-socket %s to curl; or give the node --tokens, and show one",
-		s.socket.Addr().String()[1:])
+	return referral{Problemf(http.StatusForbidden, "an administrator's call needs a token or the node's Unix socket: on its machine, use the treetop command or add --abstract-unix-socket %s to curl; or give the node --tokens, and show one",
+		s.socket.Addr().String()[1:])}
 }
 
-// offerSocket tells a caller who was refused where an administrator may try again.
-func (s *Server) offerSocket(w http.ResponseWriter, r *http.Request) {
-	if s.socket != nil && !connOf(r).onSocket() {
-		w.Header().Set(adminsocket.Header, s.socket.Addr().String())
-	}
-}
+// A referral is a refusal that names the socket, where the caller may try again.
+type referral struct{ error }
+
+func (r referral) Unwrap() error { return r.error }
 
 // A socketListener bounds the Unix socket's connections as the port's are, with accounts of its
 // own. They count as one source, and have no TLS.

@@ -17,7 +17,8 @@ import (
 
 // The relay copies bytes and runs as the node's own user, so the node sees just what a local program would send.
 func TestAdminIsNotGivenThroughARelay(t *testing.T) {
-	s := serve(t, t.Context(), Config{}, nil)
+	config := Config{AuditLog: filepath.Join(t.TempDir(), "audit")}
+	s := serve(t, t.Context(), config, nil)
 	relay, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	defer relay.Close()
@@ -33,6 +34,9 @@ func TestAdminIsNotGivenThroughARelay(t *testing.T) {
 	}()
 	if status, _ := call(t, http.DefaultClient, "GET", "http://"+relay.Addr().String()+"/rightadmin"); status != http.StatusForbidden {
 		t.Errorf("whoever can reach the relay gets %d", status)
+	}
+	if audit, _ := os.ReadFile(config.AuditLog); !bytes.Contains(audit, []byte(`"event":"referral"`)) {
+		t.Errorf("the audit log has %s", audit)
 	}
 }
 

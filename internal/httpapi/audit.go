@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/fernway/treetop/internal/adminsocket"
 )
 
 const (
@@ -82,10 +84,14 @@ func (s *Server) Audit(event string, details ...any) {
 
 // AuditStranger records the refusal of someone who has not proved who they are, unless there have been too many.
 func (s *Server) AuditStranger(from, request, why string) {
+	s.auditStranger("refusal", from, request, why)
+}
+
+func (s *Server) auditStranger(event, from, request, why string) {
 	switch {
 	case s.audit == nil:
 	case s.audit.strangers.Allow():
-		s.Audit("refusal", "from", from, "request", clip(request, maxStrangerText), "why", clip(why, maxStrangerText), "omitted_before", s.audit.omitted.Swap(0))
+		s.Audit(event, "from", from, "request", clip(request, maxStrangerText), "why", clip(why, maxStrangerText), "omitted_before", s.audit.omitted.Swap(0))
 	default:
 		s.audit.omitted.Add(1)
 	}
@@ -111,6 +117,10 @@ func (s *Server) auditReply(r *http.Request, right Right, reply *replyWriter, to
 	var event string
 	switch {
 	case s.audit == nil:
+		return
+	case reply.Header().Get(adminsocket.Header) != "":
+		// Every honest command begins so, and must not look like an attack.
+		s.auditStranger("referral", r.RemoteAddr, r.Method+" "+r.URL.Path, "it needs the Unix socket")
 		return
 	case status == http.StatusUnauthorized || status == http.StatusForbidden:
 		if who.name == "" {

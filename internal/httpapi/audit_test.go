@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 type auditEntry struct {
@@ -34,6 +36,7 @@ func readAudit(t *testing.T, path string) (entries []auditEntry) {
 }
 
 func TestTheAuditLogHasRefusalsQuestionsAndActs(t *testing.T) {
+	tier.Slow(t)
 	dir := t.TempDir()
 	config := Config{Addr: "127.0.0.1:0", Tokens: filepath.Join(dir, "tokens"), AuditLog: filepath.Join(dir, "audit")}
 	secrets := map[string]string{"stranger": "treetop_guess"}

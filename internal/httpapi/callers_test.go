@@ -6,10 +6,13 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // The test measures the heap, so it runs alone.
 func TestTheConnectionsOfOneTokenTakeBoundedMemory(t *testing.T) {
+	tier.Slow(t)
 	var bloated strings.Builder
 	for i := 0; bloated.Len() < 60<<10; i++ {
 		fmt.Fprintf(&bloated, "%x:\n", i)

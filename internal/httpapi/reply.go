@@ -19,6 +19,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/adminsocket"
 )
 
 const problemType = "application/problem+json"
@@ -145,8 +146,8 @@ func (s *Server) fail(w *replyWriter, r *http.Request, right Right, err error) {
 		s.log.Error("a request failed", "route", r.Pattern, "error", err)
 		problem = Problemf(http.StatusInternalServerError, "the node failed: its log says why")
 	}
-	if problem.Status == http.StatusForbidden {
-		s.offerSocket(w, r)
+	if errors.As(err, new(referral)) {
+		w.Header().Set(adminsocket.Header, s.socket.Addr().String())
 	}
 	w.why = problem.Detail
 	writeProblem(w, problem)

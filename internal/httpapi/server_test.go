@@ -24,6 +24,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/adminsocket"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func check(t *testing.T, err error) {
@@ -171,6 +172,7 @@ func writeCertificate(t *testing.T, config Config) *http.Client {
 }
 
 func TestRightsAreSeparateAndFilesAreReread(t *testing.T) {
+	tier.Slow(t)
 	dir := t.TempDir()
 	config := Config{TLSCert: filepath.Join(dir, "cert"), TLSKey: filepath.Join(dir, "key"), Tokens: filepath.Join(dir, "tokens")}
 	c, tokens := writeCertificate(t, config), map[Right]string{}

@@ -8,9 +8,12 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func TestABadLineOrAShortAbsenceCostsNoOtherToken(t *testing.T) {
+	tier.Slow(t)
 	config := Config{Addr: "127.0.0.1:0", Tokens: filepath.Join(t.TempDir(), "tokens")}
 	secret, err := AddToken(config.Tokens, Token{Name: "maria", Rights: []Right{Ask}})
 	check(t, err)

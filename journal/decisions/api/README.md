@@ -9,3 +9,6 @@
 | [105](105-what-a-branch-has-counted.md) | One record of what each branch has really counted, in place of three guesses. `last` under a wrong clock. | |
 | [106](106-history-sources-and-standing-questions.md) | History, sources, standing questions and the overview, each made of the questions that there were. | |
 | [109](109-what-the-overview-and-a-history-cost.md) | The overview's hit ratio, what a history costs, and what screenshots showed. | |
+| [371](371-a-hit-ratio-from-one-answer.md) | The overview's hit ratio comes from one question at depth 1. | |
+| [372](372-what-people-type-and-save.md) | Rosters from spreadsheets, labels in any case, unknown values, and many gaps at once. | |
+| [373](373-going-back-to-the-first-coordinator.md) | Clients leave an unverified coordinator, and return when it is well. | |
