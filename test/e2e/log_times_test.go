@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +14,10 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/coordinator"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/ship"
 )
 
 // pastNoon is so many minutes after a noon that the real clock has passed, since a producer goes by that.
@@ -93,6 +97,46 @@ func TestAShippersOutageEndsExact(t *testing.T) {
 	c.wantGap("last=5m")
 	r.check(b.api.RetireFeed(t.Context(), "nginx"))
 	c.want("last=5m", "exact")
+}
+
+func TestARealShippersFirstRunOutageAndLoss(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	// The shipper cuts its batches by the real clock, so the fleet's is within the last two hours.
+	start := time.Now().UTC().Truncate(5 * time.Minute).Add(-30 * time.Minute)
+	at := func(minutes time.Duration) time.Time { return start.Add(minutes * time.Minute) }
+	r.clock.Store(at(1).Unix())
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	log := must(os.OpenFile(r.path("access.log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))(t)
+	defer log.Close()
+	startShipper := func() node {
+		config := ship.Config{Log: log.Name(), Dir: r.path("outbox"), Name: "nginx", Rules: accesslog.Rules{Counters: item.DefaultCounters()}, Client: b.api, Logger: r.logger("shipper")}
+		return r.run(b.url, func(ctx context.Context) error { return ship.Run(ctx, config) })
+	}
+
+	r.check(os.WriteFile(r.path("access.log.2.gz"), gzipped(oldLog("/old", start.AddDate(0, 0, -31), start.AddDate(0, 0, -30))), 0o600))
+	r.check(os.WriteFile(r.path("access.log.1"), oldLog("/old", start.AddDate(0, 0, -30), start.AddDate(0, 0, -29)), 0o600))
+	must(log.Write(oldLog("/a", at(0), at(2))))(t)
+	shipper := startShipper()
+	c.awaitSummary("last=5m", "exact /a=2")
+	c.want("", "exact /old=2880 /a=2")
+
+	shipper.stop()
+	must(log.Write(oldLog("/hot", at(2), at(12))))(t)
+	r.clock.Store(at(12).Unix())
+	c.wantGap(between(at(0), at(5)), "/a=2")
+	shipper = startShipper()
+	c.awaitSummary(between(at(5), at(10)), "exact /hot=5")
+	c.want(between(at(0), at(5)), "exact /hot=3 /a=2")
+	c.want(between(at(10), at(15)), "exact /hot=2")
+
+	shipper.stop()
+	must(log.Write(oldLog("/lost", at(12), at(20))))(t)
+	r.check(log.Truncate(0))
+	r.clock.Store(time.Now().Unix())
+	startShipper()
+	c.await("b1", client.StateBehind, "gap")
+	c.wantGap("", "/old=2880", "/hot=10", "/a=2")
 }
 
 func TestAStoppedShipperHoldsUpNoOtherProducer(t *testing.T) {
