@@ -279,10 +279,13 @@ func (f *follower) beganAtOnce(grown *file) bool {
 // hold makes an open file the newest part, unless it is a part already.
 func (f *follower) hold(opened *file, m mark) *part {
 	for _, p := range f.parts {
-		if p.file != nil && p.identity == opened.now.identity {
+		if p.file == nil || p.identity != opened.now.identity {
+			continue
+		} else if fits, _ := p.fits(opened); fits || !p.Closed {
 			opened.disk.Close()
 			return p
 		}
+		f.release(p) // a ring of files has come round
 	}
 	m.identity, m.version = opened.now.identity, opened.now.version
 	p := &part{mark: m, file: opened, watch: f.watcher.watchFile(opened), grew: time.Now()}
@@ -422,7 +425,8 @@ func (f *follower) read() (c chunk, failures error) {
 	if f.Search != "" {
 		failures = errors.Join(failures, f.search())
 	} else if time.Since(f.searched) >= searchEvery && !slices.ContainsFunc(f.parts, func(p *part) bool { return p.rested }) {
-		_ = f.search() // a continuous log needs none of those files
+		_ = f.search()      // a continuous log needs none of those files
+		failures = f.look() // one of them may have been live since the last look
 	}
 	parts, gaps := slices.Clone(f.parts), len(f.gaps)
 	for i, p := range parts {

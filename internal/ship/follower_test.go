@@ -123,6 +123,13 @@ func TestOrdinaryLifeIsNoGap(t *testing.T) {
 			w.kill()
 			w.write(line[60:])
 		},
+		"a long request that a client repeats around a rotation": func(w *world) {
+			for n := range 3 {
+				w.write(strings.Replace(w.lines("/b", 1), "curl", strings.Repeat("BZh[04/Jan/2027:09:00:00 +0000]", 250), 1))
+				w.expectExact()
+				w.rotate(fmt.Sprint(".", n))
+			}
+		},
 		"a slow request that starts the next file": func(w *world) {
 			w.serve("/b", 600)
 			w.expectExact()
@@ -321,6 +328,16 @@ func TestWhatIsNotProvenContinuousIsAGap(t *testing.T) {
 			packed := pack(w.lines("/b", 50))
 			w.put(".1.gz", packed[:len(packed)-8]+"checksum")
 			w.expectGap("cannot be read to its end")
+		},
+		"a rotated file ends in a torn line, which is reported once": func(w *world) {
+			w.write(w.lines("/torn", 1)[:60])
+			w.rotate(".1")
+			w.expectGap("could not be understood")
+			w.compress(".1")
+			w.kill()
+			if w.must(w.poll()); len(w.gaps()) != 1 {
+				w.t.Errorf("the gaps are %v", w.gaps())
+			}
 		},
 		"a line is too long": func(w *world) {
 			w.write(strings.Repeat("x", 2*chunkBytes+5) + "\n")

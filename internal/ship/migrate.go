@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
@@ -66,6 +67,12 @@ type ledgerCursor struct {
 	}
 }
 
+func (c ledgerCursor) mark() mark {
+	k := mark{Fed: true}
+	k.moveTo(c.Offset, c.Tail)
+	return k
+}
+
 // A ledgerExtent of version 3 or less ends after MidLine. One with no Size is an empty batch.
 type ledgerExtent struct {
 	Cursor      uint64
@@ -87,6 +94,9 @@ type migration struct {
 	// files are the log's, newest first, and holders those that may hold each cursor's text.
 	files   []*file
 	holders map[uint64][]*file
+	// begun has the cursors that some file begins like.
+	begun   map[uint64]bool
+	written time.Time // the ledger's last change
 	parsers map[uint32]*accesslog.Parser
 }
 
@@ -94,7 +104,8 @@ type migration struct {
 func (o *outbox) migrate(config Config) (err error) {
 	path := filepath.Join(o.dir, ledgerFile)
 	const firstPages = 4 * 4096 // a shorter file was never finished
-	if info, err := os.Stat(path); err != nil || info.Size() < firstPages {
+	info, err := os.Stat(path)
+	if err != nil || info.Size() < firstPages {
 		return unlessAbsent(err)
 	}
 	// bbolt has no checksums on its pages, and panics or faults on a damaged one.
@@ -114,7 +125,8 @@ func (o *outbox) migrate(config Config) (err error) {
 	}
 	defer db.Close()
 	return db.View(func(tx *bolt.Tx) error {
-		m := migration{Config: config, outbox: o, tx: tx, holders: map[uint64][]*file{}, parsers: map[uint32]*accesslog.Parser{}}
+		m := migration{Config: config, outbox: o, tx: tx, written: info.ModTime()}
+		m.holders, m.begun, m.parsers = map[uint64][]*file{}, map[uint64]bool{}, map[uint32]*accesslog.Parser{}
 		defer func() {
 			for _, f := range m.files {
 				f.disk.Close()
@@ -217,8 +229,16 @@ func (m *migration) openFiles(scout *accesslog.Parser) error {
 		m.files = append(m.files, f)
 		opening, _ := f.text(0, chunkBytes)
 		head, _ := firstRequest(scout, opening)
-		for _, c := range m.cursors {
-			if sum, _ := firstRequest(scout, c.Head); sum == head || !f.encoded {
+		begins := func(c ledgerCursor) bool { sum, _ := firstRequest(scout, c.Head); return sum == head }
+		isKnown := slices.ContainsFunc(m.cursors, begins)
+		for i, c := range m.cursors {
+			// A cursor's Head may have no request, or be damaged. Its Tail then tells the file.
+			if !isKnown {
+				if fits, _ := c.mark().fits(f); fits && c.Offset > 0 {
+					m.cursors[i].Head = bytes.Clone(opening[:min(int64(len(opening)), c.Offset)])
+				}
+			}
+			if m.begun[c.ID] = m.begun[c.ID] || begins(m.cursors[i]); begins(m.cursors[i]) || !f.encoded {
 				m.holders[c.ID] = append(m.holders[c.ID], f)
 			}
 		}
@@ -243,12 +263,22 @@ func (m *migration) marks(scout *accesslog.Parser) (marks []mark) {
 		}
 	}
 	for i, c := range m.cursors {
-		k := mark{Live: i == live, Done: i != live && !c.Held, Closed: i != live && !c.Held, Fed: true}
-		k.moveTo(c.Offset, c.Tail)
+		k := c.mark()
+		k.Live, k.Done, k.Closed = i == live, i != live && !c.Held, i != live && !c.Held
 		k.Head, k.First = firstRequest(scout, c.Head)
 		k.Last = max(k.First, lastTime(scout, c.Tail))
 		if n := len(c.Finished); n > 0 && k.Done {
 			k.Inode, k.version = c.Finished[n-1].Inode, version{c.Finished[n-1].Size, c.Finished[n-1].Modified}
+		}
+		isIn := func(f *file) bool {
+			if k.is(f.now.identity) && k.version == f.now.version {
+				return true
+			}
+			fits, _ := k.fits(f)
+			return fits
+		}
+		if m.begun[c.ID] && !slices.ContainsFunc(m.holders[c.ID], isIn) {
+			k.Last = max(k.Last, m.written.Unix()) // its Tail may be damaged, and so hide its latest time
 		}
 		for _, f := range slices.Backward(m.holders[c.ID]) {
 			if f.encoded || slices.ContainsFunc(marks, func(other mark) bool { return other.identity == f.now.identity }) {

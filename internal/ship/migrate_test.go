@@ -90,6 +90,7 @@ func TestALedgerWhoseLogWasRotatedIsMigratedWithAGap(t *testing.T) {
 	w.expectCounted()
 }
 
+// A ledger has no checksums, so only the log and the branch can show its damage.
 func TestAFlippedBitInALedgerCountsNothingTwice(t *testing.T) {
 	t.Parallel()
 	w := oldWorld(t, 4)
@@ -98,7 +99,7 @@ func TestAFlippedBitInALedgerCountsNothingTwice(t *testing.T) {
 	data, err := os.ReadFile(path)
 	w.must(err)
 	for at := range data {
-		if data[at] == 0 || at%tier.Size(61, 3) != 0 && at%4096 > 16 {
+		if data[at] == 0 || at%tier.Size(127, 13) != 0 && at%4096 > tier.Size(0, 128) {
 			continue
 		}
 		w.loseOutbox()

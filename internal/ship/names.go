@@ -19,8 +19,6 @@ const (
 	date = `[._-](?:\d{6}[\d._:T-]*|20[0-6]\d[._-]\d{2,4}(?:[._:T-][\d._:T-]*)?)`
 )
 
-var compressedName = regexp.MustCompile(`^(.*)` + compressedEnding + `$`)
-
 // names says where the files of another's log are.
 type names struct {
 	Log     string   `json:"log"`

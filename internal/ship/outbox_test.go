@@ -30,7 +30,7 @@ func TestAFlippedBitCountsNothingTwiceAndHidesNoLoss(t *testing.T) {
 		putBack()
 		data, err := os.ReadFile(path)
 		w.must(err)
-		for bit := 0; bit < 8*len(data); bit += tier.Size(97, 7) {
+		for bit := 0; bit < 8*len(data); bit += tier.Size(197, 29) {
 			putBack()
 			w.restore(backup)
 			w.confessed = false

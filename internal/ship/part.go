@@ -116,8 +116,9 @@ func (f *follower) rewritten(p *part) {
 	was.Done, was.Live, was.identity = true, false, identity{}
 	f.parts = slices.Insert(f.parts, slices.Index(f.parts, p), &part{mark: was})
 	p.mark = mark{identity: p.identity, version: p.now.version, Live: p.Live, contents: contents{Origin: byReplacing}}
-	if p.stream, p.drained = nil, (version{}); !p.Live {
-		p.Skip = max(was.Last, was.Skip) // it may be half shredded
+	p.stream, p.drained = nil, version{}
+	if live, err := statPath(f.path); err != nil || live.identity != p.identity {
+		p.Live, p.Origin = false, afterGap
 	}
 }
 
@@ -175,6 +176,12 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 			return nil, false, nil
 		}
 		f.report("a file that never had the live name has later lines than the log")
+	}
+	// What is left of a half-shredded file cannot be told from new lines.
+	if p.Origin == afterGap && !p.Live && f.HadLive && startsBadly(f.scout, body) {
+		f.report(filepath.Base(p.disk.Name()) + " does not start as a log does")
+		f.release(p)
+		return nil, false, nil
 	}
 	switch {
 	case more && len(lines) == 0 && bytes.IndexByte(body, 0) >= 0:
@@ -247,7 +254,7 @@ func (f *follower) reachEnd(p *part, closed bool, broken error) {
 func (f *follower) endsWhole(p *part, text []byte) bool {
 	var kind accesslog.Kind
 	var unknown, unknownBefore int
-	for r := range f.scout.Records(lastLines(text)) {
+	for r := range f.scout.Records(text) {
 		if kind = r.Kind; kind == accesslog.Traffic {
 			unknown, unknownBefore = len(r.Unknown), unknown
 		}

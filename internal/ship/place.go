@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -95,6 +97,11 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 		p.Skip = max(p.Skip, cmp.Or(q.Last, skipAll))
 		f.report(repeatsLines)
 	}
+	// A part of a file that is still being read will have nothing that the file lacks.
+	if !p.Live && slices.ContainsFunc(repeated, func(q *part) bool { return q.Head == p.Head && !q.Done && !q.Closed }) {
+		f.release(p)
+		return true, nil
+	}
 	p.Origin = ""
 	return false, nil
 }
@@ -121,11 +128,11 @@ func (f *follower) succeed(original, copied *part) {
 
 // isBeingMade reports whether a compressed file is of a plain one that is still there, which alone is whole.
 func isBeingMade(packed *file, files []listed) bool {
-	name := compressedName.FindStringSubmatch(packed.disk.Name())
-	if name == nil || !slices.ContainsFunc(files, func(l listed) bool { return l.path == name[1] }) {
+	name := strings.TrimSuffix(packed.disk.Name(), filepath.Ext(packed.disk.Name()))
+	if !packed.encoded && packed.now.Size > 0 || !slices.ContainsFunc(files, func(l listed) bool { return l.path == name && l.identity != packed.now.identity }) {
 		return false
 	}
-	plain, err := openFile(name[1])
+	plain, err := openFile(name)
 	if err != nil {
 		return true // it has just been finished, and the search has either opened the plain one or failed
 	}
@@ -169,21 +176,27 @@ func firstRequest(p *accesslog.Parser, lines []byte) (sum uint64, at int64) {
 	return 0, 0
 }
 
-// lastLines returns the last few lines.
-func lastLines(text []byte) []byte {
-	start := len(text)
-	for range 4 {
-		start = bytes.LastIndexByte(text[:max(start-1, 0)], '\n') + 1
+func startsBadly(p *accesslog.Parser, text []byte) bool {
+	for r := range p.Records(text) {
+		if r.Kind != accesslog.NoTraffic {
+			return r.Kind == accesslog.Unreadable
+		}
 	}
-	return text[start:]
+	return false
 }
 
-// lastTime returns the latest Unix time of the last few lines, or 0.
-func lastTime(p *accesslog.Parser, lines []byte) (at int64) {
-	for r := range p.Records(lastLines(lines)) {
-		at = max(at, unixOf(r))
+// lastTime returns the latest Unix time of the last few lines that have one, or 0.
+func lastTime(p *accesslog.Parser, lines []byte) (latest int64) {
+	for found := 0; found < 4 && len(lines) > 0; {
+		start := bytes.LastIndexByte(lines[:len(lines)-1], '\n') + 1
+		for r := range p.Records(lines[start:]) {
+			if at := unixOf(r); at != 0 || r.Kind == accesslog.Traffic {
+				found, latest = found+1, max(latest, at)
+			}
+		}
+		lines = lines[:start]
 	}
-	return at
+	return latest
 }
 
 // linesAfter returns the lines from the first that is later than a Unix time.
