@@ -56,17 +56,9 @@ func TestAMoveCountsEachRequestOnce(t *testing.T) {
 				s := following(t, cache)
 				v := s.visit("during", 0)
 				time.Sleep(300 * time.Millisecond)
-				if m := s.machine(); failing != "" {
-					m.Run = func(ctx context.Context, command ...string) (string, error) {
-						if strings.HasPrefix(strings.Join(command, " "), failing) {
-							return "", errors.New("killed")
-						}
-						return s.run(ctx, command...)
-					}
-					if err := m.Setup(t.Context(), cache); err == nil || !strings.Contains(err.Error(), "killed") {
-						t.Fatalf("the first try ended with %v", err)
-					}
-					if cache != "varnish" {
+				if failing != "" {
+					s.cutMoveShort(failing)
+					if cache != "varnish" && !strings.Contains(name, "reload") {
 						s.signal(cache, syscall.SIGHUP) // as somebody may, who knows nothing of this
 					}
 					time.Sleep(500 * time.Millisecond)
@@ -80,6 +72,42 @@ func TestAMoveCountsEachRequestOnce(t *testing.T) {
 				}
 			})
 		}
+	})
+}
+
+func TestARotationInsideAMoveIsAGap(t *testing.T) {
+	t.Parallel()
+	s := following(t, "nginx")
+	s.cutMoveShort("systemctl try-reload-or-restart")
+	s.signal("nginx", syscall.SIGUSR1)
+	s.awaitClosed(s.root + "/var/log/nginx/access.log" + spool.MovedSuffix)
+	s.serve("lost", 100)
+	s.must(s.machine().Setup(t.Context(), "nginx"))
+	s.start("nginx")
+	later := s.serve("later", 100)
+	eventually(t, func() error { return s.compare(later, client.Incomplete) })
+}
+
+// cutMoveShort runs a move as far as the first command that starts with some words.
+func (s *shop) cutMoveShort(failing string) {
+	m := s.machine()
+	m.Run = func(ctx context.Context, command ...string) (string, error) {
+		if strings.HasPrefix(strings.Join(command, " "), failing) {
+			return "", errors.New("killed")
+		}
+		return s.run(ctx, command...)
+	}
+	if err := m.Setup(s.Context(), s.cache); err == nil || !strings.Contains(err.Error(), "killed") {
+		s.Fatalf("the first try ended with %v", err)
+	}
+}
+
+func (s *shop) awaitClosed(path string) {
+	eventually(s.T, func() error {
+		if open, err := spool.HasWriter(path); open || err != nil {
+			return errors.Join(err, errors.New(path+" is still written"))
+		}
+		return nil
 	})
 }
 
@@ -106,12 +134,7 @@ func TestACacheOutlivesThePackage(t *testing.T) {
 		s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.host+
 			":7173; server_name blog.example; access_log /var/log/nginx/blog.log combined if=$treetop_is_request; include treetop/*.conf; }")
 		s.must(s.machine().Remove(t.Context(), cache))
-		eventually(t, func() error {
-			if open, err := spool.HasWriter(s.spool); open || err != nil {
-				return errors.Join(err, errors.New("the spool is still written"))
-			}
-			return nil
-		})
+		s.awaitClosed(s.spool)
 		s.stop(branch)
 		s.must(s.shell("mv var/spool gone"))
 		s.start(cache)

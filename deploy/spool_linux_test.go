@@ -73,7 +73,8 @@ func TestFaultsLoseAndDoubleNoSyncedLine(t *testing.T) {
 			s.cutPower()
 			v.excuseUnsynced(read(t, s.spool))
 			visits = append(visits, v)
-			s.boot()
+			s.start(cache) // before its logger, which is the harder order
+			s.startTreetop()
 		}
 		t.Log(done)
 		s.expectCounted(append(visits, s.serve("last", 500))...)
@@ -86,9 +87,8 @@ func TestFaultsLoseAndDoubleNoSyncedLine(t *testing.T) {
 	})
 }
 
-// boot starts the cache before its logger, which is the harder order.
-func (s *shop) boot() {
-	s.start(s.cache, branch, s.shipper)
+func (s *shop) startTreetop() {
+	s.start(branch, s.shipper)
 	if s.cache == "varnish" {
 		s.start(logger)
 		s.awaitLogger()
@@ -128,9 +128,14 @@ func TestARebootIsNoGap(t *testing.T) {
 		}
 		s.start(cache)
 		early := s.serve("early", 500)
-		s.start(branch)
-		s.must(s.machine().Setup(t.Context(), cache)) // which also shows that it can be repeated
+		s.startTreetop()
 		s.expectCounted(before, early)
+
+		t.Log("Nor is setting the spool up again, which restarts its units as an upgrade does.")
+		during := s.visit("during", 1000)
+		s.must(s.machine().Setup(t.Context(), cache))
+		during.end()
+		s.expectCounted(before, early, during)
 	})
 }
 

@@ -51,9 +51,9 @@ func TestABranchThatJoinsByTheGuideGivesARelayNoRight(t *testing.T) {
 	me, err := user.Current()
 	check(err)
 	service := branchService{user: me.Username, identity: filepath.Join(dir, "identity/branch.pem"), settings: filepath.Join(dir, "branch.env")}
-	check(service.join(t.Context(), invitation, []string{hq}, []string{"nginx"}))
+	check(service.join(t.Context(), invitation, []string{hq}, []string{"haproxy"}))
 	shippers := read("ship.env")
-	check(service.join(t.Context(), invitation, []string{hq}, []string{"nginx"}))
+	check(service.join(t.Context(), invitation, []string{hq}, []string{"haproxy"}))
 
 	spawn(t, binary, "branch --data leeds --listen "+shop, read("branch.env")...)
 	until("backup --server http://" + shop + " --token " + service.tokenFor(defaultBranch) + " leeds.tar")
