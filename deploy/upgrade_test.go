@@ -205,7 +205,13 @@ func TestAnUpgradeLosesNothing(t *testing.T) {
 	t.Log("One branch is upgraded too soon, and goes on counting for an old shipper and then a new one.")
 	startBranch("leeds", present)
 	u.expectLogged("leeds", "upgrade the coordinator")
-	u.expectLogged("hq", "upgrade the coordinator")
+	eventually(t, func() error {
+		list, err := u.hq.Branches(t.Context())
+		if err == nil && !strings.Contains(fmt.Sprint(list.Branches[0].Warnings), "upgrade the coordinator") {
+			err = fmt.Errorf("leeds has the warnings %v", list.Branches[0].Warnings)
+		}
+		return err
+	})
 	u.serve("leeds", old)
 	u.serve("leeds", present)
 	u.expectAnswer("leeds")
