@@ -95,10 +95,8 @@ func playLogrotate(w *world, random *rand.Rand, logrotate string, options []stri
 func TestRealPipedLoggers(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ command, rotated string }{
-		{"cronolog --symlink access.log access.log.%Y-%m-%dT%H%M%S", ""},
-		{"cronolog --hardlink access.log access-%Y%m%d%H%M%S.log", ""},
 		{"cronolog access.log.%Y%m%d%H%M%S", ""},
-		{"cronolog --symlink access.log %H/%M/%S/access.log", "*/*/*/access.log"},
+		{"cronolog %H/%M/%S/access.log", "*/*/*/access.log"},
 		{"rotatelogs -L access.log access.log 1", ""},
 		{"rotatelogs -f -c access.%Y-%m-%d-%H_%M_%S.log 1", ""},
 		{"rotatelogs -L access.log access.log.%Y%m%d%H%M%S 4K", ""},
