@@ -60,7 +60,6 @@ type Node struct {
 	config   Config
 	log      *slog.Logger
 	hello    *wire.Hello
-	opened   time.Time
 	store    *store.Store
 	losses   *losses
 	note     *noteFile
@@ -90,7 +89,7 @@ func Open(config Config) (_ *Node, err error) {
 	if config.Identity.IsCoordinator() {
 		return nil, errors.New("--identity is a coordinator's: give the branch its own, from 'treetop pki issue'")
 	}
-	if _, err := os.Stat(filepath.Join(config.Dir, roster.BoltFile)); err == nil {
+	if _, err := os.Stat(filepath.Join(config.Dir, roster.FileName)); err == nil {
 		return nil, fmt.Errorf("%s belongs to a coordinator: give this branch its own --data", config.Dir)
 	}
 	if len(config.Counters) == 0 {
@@ -106,7 +105,6 @@ func Open(config Config) (_ *Node, err error) {
 		config:   config,
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		hello:    wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
-		opened:   time.Now(),
 		reporter: report.NewReporter(secret, report.PageBytes),
 	}
 	n.hello.OldestProtocol = wire.OldestForBranch
@@ -136,7 +134,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.feeds.presume(n.store)
 	n.feeds.pass(n.store)
-	n.witness = openWitness(config.Dir, n.log)
+	n.witness = openWitness(config.Dir, config.Identity.JoinStamp(), n.log)
 	n.hello.Place = placeOf(config.Dir, secret)
 	n.shippers = awaitShippers(n.feeds.list())
 	n.registerMetrics()
@@ -180,11 +178,6 @@ func (n *Node) URL() string { return n.http.URL() }
 func (n *Node) Run(ctx context.Context) error {
 	n.log.Info("the branch is ready", "branch", n.config.Identity.Name(), "url", n.URL(), "version", n.config.Build)
 	group, ctx := errgroup.WithContext(ctx)
-	refusals := enrol.NewRefusals(n.config.Identity, n.config.Coordinators, n.witness)
-	group.Go(func() error {
-		refusals.Run(ctx)
-		return nil
-	})
 	linked, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
 		defer hangUp()
@@ -195,11 +188,11 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return link.Dial(linked, link.DialConfig{
 			Identity: n.config.Identity, Coordinators: n.config.Coordinators, TrafficFile: filepath.Join(n.config.Dir, "traffic"),
-			NewHandler: n.newSession, Dialled: refusals.Dialled, Logger: n.log, Registerer: n.config.Registry,
+			NewHandler: n.newSession, Witness: n.witness, Logger: n.log, Registerer: n.config.Registry,
 		})
 	})
 	group.Go(func() error {
-		enrol.KeepRenewed(ctx, n.config.Identity, n.config.Coordinators, refusals.TurnedDown, n.log)
+		enrol.KeepRenewed(ctx, n.config.Identity, n.config.Coordinators, n.log)
 		return nil
 	})
 	group.Go(func() error {

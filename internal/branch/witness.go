@@ -25,12 +25,16 @@ type witness struct {
 	failing bool
 }
 
-func openWitness(dir string, log *slog.Logger) *witness {
+// openWitness starts with the folder's stamp or, if that has none, with that of the branch's join.
+func openWitness(dir string, joined []byte, log *slog.Logger) *witness {
 	w := &witness{path: filepath.Join(dir, stampFile), log: log, stamp: []byte{}}
 	if stamp, err := os.ReadFile(w.path); err == nil && len(stamp) <= wire.MaxStampBytes {
 		w.stamp = stamp
 	}
 	w.id = wire.StampID(w.stamp)
+	if len(w.stamp) == 0 {
+		w.Replace(w.stamp, joined)
+	}
 	return w
 }
 
@@ -59,14 +63,14 @@ func (w *witness) replace(id uint32, stamp []byte) {
 	}
 }
 
-// Stamp implements enrol.Witness.
+// Stamp implements link.Witness.
 func (w *witness) Stamp() []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.stamp
 }
 
-// Replace implements enrol.Witness.
+// Replace implements link.Witness.
 func (w *witness) Replace(old, newer []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

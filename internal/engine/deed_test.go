@@ -3,6 +3,8 @@ package engine
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -10,7 +12,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // A store is etcd. While it is down, it loses its replies.
@@ -20,10 +21,10 @@ type store struct {
 	down    bool
 }
 
-func (s *store) Update(_ context.Context, keys []string, change func(string, []byte) ([]byte, error)) (err error) {
+func (s *store) Update(_ context.Context, key string, change func([]byte) ([]byte, error)) (err error) {
 	s.Lock()
 	defer s.Unlock()
-	s.records[keys[0]], err = change(keys[0], s.records[keys[0]])
+	s.records[key], err = change(s.records[key])
 	if s.down {
 		return errors.New("etcd is down")
 	}
@@ -32,7 +33,7 @@ func (s *store) Update(_ context.Context, keys []string, change func(string, []b
 
 func (s *store) start(t *testing.T, dir string) *Engine {
 	t.Helper()
-	e, err := New(Config{Dir: dir, Shared: s, Secret: item.Secret{1}, Plan: TPUT, Counters: []string{"requests"}})
+	e, err := New(Config{Dir: dir, Shared: s.Update, Secret: item.Secret{1}, Plan: TPUT, Counters: []string{"requests"}})
 	check(t, err)
 	check(t, e.Load())
 	return e
@@ -158,14 +159,28 @@ func TestAnEtcdThatHasLostTheVoidDeedIsToldAgainWithoutAnAnswer(t *testing.T) {
 	s.wantViews(t, e, 0)
 }
 
-// Etcd loses its disk after the last answer, and the coordinator is killed before it is back.
-func TestAVoidDeedOutlivesEtcdsDiskAndItsProcess(t *testing.T) {
-	if knownbug.Open(t, 103) {
-		return
-	}
+// Etcd goes back after the last answer, and the coordinator is killed before it can tell etcd again.
+// Its twin never gave that answer. All that survives of the two is the same, so no start can know.
+func TestAVoidDeedThatEtcdHasLostLeavesTheSameBytesAsNoAnswer(t *testing.T) {
 	e, s := withEtcd(t)
+	survivors := func() map[string]string {
+		all := map[string]string{}
+		check(t, filepath.WalkDir(e.config.Dir, func(path string, _ fs.DirEntry, err error) error {
+			text, _ := os.ReadFile(path) // a folder has none
+			all[path] = string(text)
+			return err
+		}))
+		for key, value := range s.records {
+			all[key] = string(value)
+		}
+		return all
+	}
+	twin, backup := survivors(), maps.Clone(s.records)
 	e.hang()
 	check(t, e.answerOnce(t))
-	clear(s.records)
 	s.wantViews(t, e, 0)
+	s.records = backup
+	if !maps.Equal(survivors(), twin) {
+		t.Error("something shows the answer, so the next process should drop its views")
+	}
 }

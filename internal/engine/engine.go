@@ -229,6 +229,9 @@ func (e *Engine) advance(now time.Time) {
 // ask waits for a question's outcome.
 func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*answer.Outcome, error) {
 	e.observeChanges()
+	if err := e.checkWhere(q.Where); err != nil {
+		return nil, err
+	}
 	answered := make(chan schedule.Answer, 1)
 	e.event(func(now time.Time) {
 		e.askers[q] = answered
@@ -274,6 +277,10 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 	}
 	terms := q.Terms(arrived)
 	outcome, err := e.ask(ctx, q)
+	var unsaved error
+	if errors.Is(err, ErrDisk) {
+		unsaved, err = err, nil
+	}
 	if err == nil {
 		err = reserveRanking(ctx, q, outcome)
 	}
@@ -290,7 +297,7 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 		a.Explain.CoordinatorSeconds = wait.Seconds()
 	}
 	e.metrics.answered(q.Class(outcome), a.Answer, wait)
-	return &Answer{a.Answer, outcome.Roster, a.Snapshots}, nil
+	return &Answer{Answer: a.Answer, Roster: outcome.Roster, Unsaved: unsaved, snapshots: a.Snapshots}, nil
 }
 
 // Item returns every counter of the question's Key, in one round.

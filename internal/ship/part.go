@@ -117,6 +117,9 @@ func (f *follower) rewritten(p *part) {
 	f.parts = slices.Insert(f.parts, slices.Index(f.parts, p), &part{mark: was})
 	p.mark = mark{identity: p.identity, version: p.now.version, Live: p.Live, contents: contents{Origin: byReplacing}}
 	p.stream, p.drained = nil, version{}
+	if live, err := statPath(f.path); err != nil || live.identity != p.identity {
+		p.Live, p.Origin = false, afterGap
+	}
 }
 
 func (f *follower) release(p *part) {
@@ -167,6 +170,19 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 	body := text[known:]
 	more = len(body) == chunkBytes
 	lines = body[:bytes.LastIndexByte(body, '\n')+1]
+	if p.Origin == unbidden {
+		if !f.areLater(lines) {
+			f.release(p)
+			return nil, false, nil
+		}
+		f.report("a file that never had the live name has later lines than the log")
+	}
+	// What is left of a half-shredded file cannot be told from new lines.
+	if p.Origin == afterGap && !p.Live && f.HadLive && startsBadly(f.scout, body) {
+		f.report(filepath.Base(p.disk.Name()) + " does not start as a log does")
+		f.release(p)
+		return nil, false, nil
+	}
 	switch {
 	case more && len(lines) == 0 && bytes.IndexByte(body, 0) >= 0:
 		lines = body[:bytes.LastIndexByte(body, 0)+1] // the hole that a truncation leaves if the writer does not append
@@ -238,7 +254,7 @@ func (f *follower) reachEnd(p *part, closed bool, broken error) {
 func (f *follower) endsWhole(p *part, text []byte) bool {
 	var kind accesslog.Kind
 	var unknown, unknownBefore int
-	for r := range f.scout.Records(lastLines(text)) {
+	for r := range f.scout.Records(text) {
 		if kind = r.Kind; kind == accesslog.Traffic {
 			unknown, unknownBefore = len(r.Unknown), unknown
 		}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -69,18 +71,17 @@ func (p *part) seemsToRepeat(earlier *part) bool {
 	return sameLine && (earlier.Done || earlier.now.deleted) || sameTime || within(disorder)
 }
 
+// areLater reports whether some lines end later than every file that has been read, and so are no copy.
+func (f *follower) areLater(lines []byte) bool {
+	head, _ := firstRequest(f.scout, lines)
+	last := lastTime(f.scout, lines)
+	return head != 0 && last != 0 && !slices.ContainsFunc(f.parts, func(p *part) bool { return p.Head == head || last <= p.Last })
+}
+
 // place places a file if its next lines have a request, and reports whether it must then be read anew.
 func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 	if p.Head, p.First = firstRequest(f.scout, lines); p.Head == 0 {
 		return false, nil
-	}
-	if p.Origin == unbidden {
-		last := lastTime(f.scout, lines)
-		if last == 0 || slices.ContainsFunc(f.parts, func(q *part) bool { return q.Origin == "" && (q.Head == p.Head || last <= q.Last) }) {
-			f.release(p)
-			return true, nil
-		}
-		f.report("a file that never had the live name has later lines than the log")
 	}
 	repeated := slices.DeleteFunc(slices.Clone(f.parts), func(q *part) bool { return q == p || q.Origin != "" || !p.seemsToRepeat(q) })
 	slices.SortStableFunc(repeated, func(a, b *part) int { return cmp.Compare(b.Offset, a.Offset) })
@@ -95,6 +96,11 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 	for _, q := range repeated {
 		p.Skip = max(p.Skip, cmp.Or(q.Last, skipAll))
 		f.report(repeatsLines)
+	}
+	// A part of a file that is still being read will have nothing that the file lacks.
+	if !p.Live && slices.ContainsFunc(repeated, func(q *part) bool { return q.Head == p.Head && !q.Done && !q.Closed }) {
+		f.release(p)
+		return true, nil
 	}
 	p.Origin = ""
 	return false, nil
@@ -122,11 +128,11 @@ func (f *follower) succeed(original, copied *part) {
 
 // isBeingMade reports whether a compressed file is of a plain one that is still there, which alone is whole.
 func isBeingMade(packed *file, files []listed) bool {
-	name := compressedName.FindStringSubmatch(packed.disk.Name())
-	if name == nil || !slices.ContainsFunc(files, func(l listed) bool { return l.path == name[1] }) {
+	name := strings.TrimSuffix(packed.disk.Name(), filepath.Ext(packed.disk.Name()))
+	if !packed.encoded && packed.now.Size > 0 || !slices.ContainsFunc(files, func(l listed) bool { return l.path == name && l.identity != packed.now.identity }) {
 		return false
 	}
-	plain, err := openFile(name[1])
+	plain, err := openFile(name)
 	if err != nil {
 		return true // it has just been finished, and the search has either opened the plain one or failed
 	}
@@ -160,31 +166,37 @@ func (f *follower) skipToEnd(p *part) error {
 	return cmp.Or(err, p.sync())
 }
 
-// firstRequest returns the XXH3 and the Unix time of the first line that may be a request, or zeros.
+// firstRequest returns the XXH3 and the Unix time of the first line that counts, or zeros.
 func firstRequest(p *accesslog.Parser, lines []byte) (sum uint64, at int64) {
 	for r := range p.Records(lines) {
-		if r.Kind != accesslog.NoTraffic {
+		if r.Kind == accesslog.Traffic {
 			return xxh3.Hash(r.Line), unixOf(r)
 		}
 	}
 	return 0, 0
 }
 
-// lastLines returns the last few lines.
-func lastLines(text []byte) []byte {
-	start := len(text)
-	for range 4 {
-		start = bytes.LastIndexByte(text[:max(start-1, 0)], '\n') + 1
+func startsBadly(p *accesslog.Parser, text []byte) bool {
+	for r := range p.Records(text) {
+		if r.Kind != accesslog.NoTraffic {
+			return r.Kind == accesslog.Unreadable
+		}
 	}
-	return text[start:]
+	return false
 }
 
-// lastTime returns the latest Unix time of the last few lines, or 0.
-func lastTime(p *accesslog.Parser, lines []byte) (at int64) {
-	for r := range p.Records(lastLines(lines)) {
-		at = max(at, unixOf(r))
+// lastTime returns the latest Unix time of the last few lines that have one, or 0.
+func lastTime(p *accesslog.Parser, lines []byte) (latest int64) {
+	for found := 0; found < 4 && len(lines) > 0; {
+		start := bytes.LastIndexByte(lines[:len(lines)-1], '\n') + 1
+		for r := range p.Records(lines[start:]) {
+			if at := unixOf(r); at != 0 || r.Kind == accesslog.Traffic {
+				found, latest = found+1, max(latest, at)
+			}
+		}
+		lines = lines[:start]
 	}
-	return at
+	return latest
 }
 
 // linesAfter returns the lines from the first that is later than a Unix time.
