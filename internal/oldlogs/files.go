@@ -124,7 +124,8 @@ func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
 	var hasText, hasStatus bool
 	chunks, enough := 0, errors.New("enough has been read")
 	err = f.chunks(ctx, func(text []byte, _ int64) error {
-		if chunks++; chunks == 1 {
+		chunks++
+		if chunks == 1 {
 			f.head = sha256.Sum256(text)
 		}
 		for r := range parser.Records(text) {

@@ -157,7 +157,8 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 		p.Unreadable += l.unreadable
 		im.batch.AddGap(time.Unix(l.since, 0), time.Unix(l.until, 0), "import: "+l.cause.Error())
 		// Gaps share a batch only so far, and would then be joined across the time between them.
-		if im.gaps++; im.gaps < window.MaxGaps {
+		im.gaps++
+		if im.gaps < window.MaxGaps {
 			return nil
 		}
 		return im.send(ctx)
@@ -185,7 +186,8 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 		im.batch.MarkBytesServed()
 	}
 	im.newest = max(im.newest, l.at)
-	if p.Lines++; p.Lines == 1 || at.Before(p.First) {
+	p.Lines++
+	if p.Lines == 1 || at.Before(p.First) {
 		p.First = at
 	}
 	if at.After(p.Last) {
@@ -197,7 +199,8 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 // send ends the open batch. Of those that the branch had, only the last is sent again, for the branch to compare.
 func (im *importer) send(ctx context.Context) error {
 	defer im.open()
-	if im.made++; im.made < im.had {
+	im.made++
+	if im.made < im.had {
 		return nil
 	}
 	receipt, err := im.Client.Deliver(ctx, client.Delivery{

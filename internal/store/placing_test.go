@@ -285,7 +285,8 @@ func TestWholeWindowsHaveTheirOwnRequests(t *testing.T) {
 					if rng.IntN(15) == 0 {
 						s.stalls = rng.Int64N(30)
 					}
-					if s.stalls--; s.stalls < 0 || turn == turns-1 {
+					s.stalls--
+					if s.stalls < 0 || turn == turns-1 {
 						m.ship(window.Lines{})
 						for _, r := range s.unsent {
 							r.arrived = m.Load()

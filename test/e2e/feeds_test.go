@@ -88,7 +88,7 @@ func TestAShipperThatCannotReadItsLogTellsHeadquartersWhy(t *testing.T) {
 	r.eventually(func() error {
 		r.clock.Add(60)
 		c.top("")
-		if warnings := must(c.api.Branches(t.Context()))(t).Branches[0].Warnings; !strings.Contains(fmt.Sprint(warnings), "access.log.1 is neither text") {
+		if warnings := must(c.api.Branches(t.Context()))(t).Branches[0].Warnings; !strings.Contains(fmt.Sprint(warnings), "access.log.1 cannot be read to its end: the log is compressed with lz4") {
 			return fmt.Errorf("the warnings are %v", warnings)
 		}
 		return nil
