@@ -138,8 +138,9 @@ func (g *group) checkNumber(o repair.Offer) (Receipt, error) {
 		// A coordinator that sees the new run will have any other disk told of the loss.
 		e.OweAfter, e.Run = 0, g.newRun()
 	case repair.KnownGap:
-		if owed > 0 && len(l.Due[o.Producer]) == 0 && !slices.Contains(g.committer.runs, l.Runs.last()) {
-			e.Run = g.newRun() // a debt that came with no tip needs one for the same reason
+		unmarked := len(l.Due[o.Producer]) == 0 || len(g.committer.lostTips) > 0
+		if owed > 0 && unmarked && !slices.Contains(g.committer.runs, l.Runs.last()) {
+			e.Run = g.newRun() // a debt that no mark has a tip of needs one for the same reason
 		}
 	case repair.Early:
 		g.excuseGap(o)
