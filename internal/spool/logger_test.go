@@ -1,0 +1,86 @@
+//go:build linux
+
+package spool
+
+import (
+	"math"
+	"os"
+	"strings"
+	"testing"
+)
+
+func (s *shop) startLogger(old *Logger) *Logger {
+	if old != nil {
+		s.check(old.Close())
+	}
+	l, err := OpenLogger(s.path)
+	s.check(err)
+	s.Cleanup(func() { l.Close() })
+	if old == nil {
+		s.check(l.Save(Note{Source: "ring", Place: 1}))
+	}
+	return l
+}
+
+// appendPart leaves what a Logger does that is killed after n bytes.
+func (s *shop) appendPart(l *Logger, text string, n int) {
+	s.check(l.Append([]byte(text), 2))
+	s.check(os.Truncate(s.path, int64(headerSize+n)))
+}
+
+func TestAppendFinishesWhatWasCutShort(t *testing.T) {
+	t.Parallel()
+	first, second := lines("first", 3), lines("second", 3)
+	for _, n := range []int{0, 1, len(lines("first", 1)), len(first) - 1, len(first)} {
+		s := newShop(t, t.TempDir())
+		l := s.startLogger(nil)
+		s.appendPart(l, first, n)
+		s.drain()
+		l = s.startLogger(l)
+		note, err := l.Note()
+		s.check(err)
+		s.check(l.Save(*note))
+		s.check(l.Append([]byte(map[int64]string{1: first + second, 2: second}[note.Place]), 3))
+		s.expect(first + second)
+	}
+}
+
+func TestAppendReportsLinesThatDifferFromThoseCutShort(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, t.TempDir())
+	l := s.startLogger(nil)
+	s.appendPart(l, lines("old", 3), len(lines("old", 1))+12)
+	l = s.startLogger(l)
+	s.check(l.Append([]byte(lines("new", 3)), 2))
+	s.check(l.Append([]byte(lines("later", 3)), 3))
+	s.expect(lines("old", 1)+lines("later", 3), "could not tell")
+}
+
+func TestAnAbsentLoggerIsNoticed(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, t.TempDir())
+	l := s.startLogger(nil)
+	for _, absent := range []bool{false, true} {
+		_, err := Keep(s.path, testReserve)
+		s.check(err)
+		c, err := s.spool.Read(s.at, 1)
+		s.check(err)
+		if note := s.spool.file.header.Logger; note.Absent != absent || (c.Stalled != "") != absent {
+			t.Errorf("absent is %v, but the note is %+v, and the reader says %q", absent, note, c.Stalled)
+		}
+		l.Close()
+	}
+}
+
+func TestTheLargestHeaderFitsASector(t *testing.T) {
+	t.Parallel()
+	const century = 1e16 - 1 // bytes, at 3 MB a second
+	name := strings.Repeat("x", 16)
+	_, err := header{
+		name, century, century, true, true, century, 1e9, ReserveUsedUp, math.MaxUint32,
+		&Note{name, name[:8], century, true, true}, &intent{century, century, math.MaxUint32, century},
+	}.encode()
+	if err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,47 @@
+//go:build linux
+
+package spool
+
+import (
+	"syscall"
+	"testing"
+)
+
+func TestFreeKeepsTheFileSmall(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, t.TempDir())
+	s.spool.Reserve = 1 << 19
+	for range 20 {
+		s.expect(s.write(lines("a", 1000)))
+	}
+	var file syscall.Stat_t
+	s.check(syscall.Stat(s.path, &file))
+	if file.Blocks*512 > 1<<20 || collapses(s.cache) && file.Size > 1<<16 {
+		t.Errorf("it is %d bytes long, and takes %d", file.Size, file.Blocks*512)
+	}
+}
+
+func TestOutrunningTheReserveIsABreakUnlessItIsKept(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, t.TempDir())
+	half := lines("a", testReserve/2/90)
+	s.write(half)
+	_, err := Keep(s.path, testReserve)
+	s.check(err)
+	s.spool.steps = defaultSteps
+	s.expect(half + s.write(half))
+	s.expect(s.write(half+half), "reserve")
+}
+
+func BenchmarkReadAndFree(b *testing.B) {
+	s := newShop(b, b.TempDir())
+	s.spool.Reserve, s.spool.steps = DefaultReserve, defaultSteps
+	second := lines("a", 3000)
+	for b.Loop() {
+		s.write(second)
+		c, err := s.spool.Read(s.at, 1<<20)
+		s.check(err)
+		s.at = c.Next
+		s.check(s.spool.Free(s.at))
+	}
+}
