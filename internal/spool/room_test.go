@@ -10,13 +10,12 @@ import (
 func TestFreeKeepsTheFileSmall(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, t.TempDir())
-	s.spool.Reserve = 1 << 19
 	for range 20 {
 		s.expect(s.write(lines("a", 1000)))
 	}
 	var file syscall.Stat_t
 	s.check(syscall.Stat(s.path, &file))
-	if file.Blocks*512 > 1<<20 || collapses(s.cache) && file.Size > 1<<16 {
+	if file.Blocks*512 > testReserve+1<<17 || collapses(s.cache) && file.Size > 1<<16 {
 		t.Errorf("it is %d bytes long, and takes %d", file.Size, file.Blocks*512)
 	}
 }
