@@ -43,14 +43,14 @@ func (s *State) Recover(copies []*State, stolen []string, now time.Time, random 
 	}
 	r, next := Recovery{FromCopy: newest != s}, *s
 	next.Roster, next.Files, next.Vetoes = newest.Roster, newest.Files, nil
-	next.past = past{Former: map[uint64]former{}, Void: map[string]bool{}, V1: newest.past.V1}
+	next.past = past{WrittenOff: map[uint64]uint64{}, Void: map[string]bool{}, V1: newest.past.V1}
 	for _, c := range states {
 		next.takeJoinsAndRevocations(c, now)
 		maps.Copy(next.past.Void, c.past.Void)
-		for history, f := range c.past.Former {
-			next.past.note(history, f)
+		for history, number := range c.past.WrittenOff {
+			next.past.writeOff(history, number)
 		}
-		next.past.note(c.Stamp.History, former{c.Stamp.Number, c.Stamp.Number})
+		next.ids = union(next.ids, c.ids)
 		if !newest.Knows(c.Evidence()) && !bytes.Equal(c.Roster.CSV, newest.Roster.CSV) {
 			r.Displaced = append(r.Displaced, c.Roster)
 			next.Roster.Version = max(next.Roster.Version, c.Roster.Version+1)
@@ -58,17 +58,17 @@ func (s *State) Recover(copies []*State, stolen []string, now time.Time, random 
 	}
 	for _, v := range s.Vetoes {
 		if !slices.ContainsFunc(states, func(c *State) bool { return c.Knows(v.Evidence) }) {
-			r.Lost = append(r.Lost, Loss{v, v.Number - min(next.past.kept(v.History), v.Number-1)})
+			r.Lost = append(r.Lost, Loss{v, next.changesLost(v.Evidence)})
 			if v.Version < newest.Roster.Version+maxVersionLeap {
 				next.Roster.Version = max(next.Roster.Version, newest.Roster.Version+1, v.Version+1)
 			}
 		}
-		if !slices.Contains(stolen, v.Authority) {
-			next.past.note(v.History, former{WrittenOff: v.Number})
-			continue
-		}
-		for _, authority := range stolen {
-			next.past.Void[authority] = true
+		if slices.Contains(stolen, v.Authority) {
+			for _, authority := range stolen {
+				next.past.Void[authority] = true
+			}
+		} else if !next.descendsFrom(v.Evidence) {
+			next.past.writeOff(v.History, v.Number)
 		}
 	}
 	next.Invitations = maps.Clone(next.Invitations)
@@ -93,17 +93,25 @@ func (s *State) isNewerThan(other *State) bool {
 	return s.Knows(other.Evidence()) || cmp.Or(cmp.Compare(s.Roster.Version, other.Roster.Version), cmp.Compare(s.Stamp.Number, other.Stamp.Number)) >= 0
 }
 
-func (p past) note(history uint64, f former) {
-	if has := p.Former[history]; f.WrittenOff > 0 {
-		p.Former[history] = former{max(has.Kept, f.Kept), max(has.WrittenOff, f.WrittenOff)}
-	}
+func (p past) writeOff(history, number uint64) {
+	p.WrittenOff[history] = max(p.WrittenOff[history], number)
 }
 
-func (p past) kept(history uint64) uint64 {
-	if history == v1History && p.V1 != nil {
-		return p.V1.Last.Evidence().Number
+// union returns a followed by the ids that only b has.
+func union(a, b []uint64) []uint64 {
+	has := make(map[uint64]bool, len(a))
+	for _, id := range a {
+		has[id] = true
 	}
-	return p.Former[history].Kept
+	return slices.Concat(a, slices.DeleteFunc(slices.Clone(b), func(id uint64) bool { return has[id] }))
+}
+
+// changesLost returns the least number of changes that e counts and s lacks.
+func (s *State) changesLost(e Evidence) uint64 {
+	if e.History == v1History {
+		return 1
+	}
+	return e.Number - min(uint64(len(s.ids)), e.Number-1)
 }
 
 // takeJoinsAndRevocations adds those of other to a state that is being made, and reports whether any was new. It opens no invitation.

@@ -71,17 +71,17 @@ func (s *State) Evidence() Evidence {
 
 // Knows reports whether s descends from the state that e names, or a person has written that off.
 func (s *State) Knows(e Evidence) bool {
-	return s.descendsFrom(e) || e.Number <= s.past.Former[e.History].WrittenOff || s.past.Void[e.Authority]
+	return s.descendsFrom(e) || e.Number <= s.past.WrittenOff[e.History] || s.past.Void[e.Authority]
 }
 
 func (s *State) descendsFrom(e Evidence) bool {
 	switch {
-	case e.Number <= s.past.Former[e.History].Kept:
+	case e.Number == 0 || e.Stamp == s.Stamp:
 		return true
 	case e.History == v1History:
 		return s.past.V1.covers(e.V1, s.Revocations)
 	}
-	return e.History == s.Stamp.History && e.Number <= s.Stamp.Number && s.ids[e.Number-1] == e.ID
+	return slices.Contains(s.ids, e.ID)
 }
 
 // A Veto is evidence that a store did not know when it was read afresh.

@@ -52,7 +52,7 @@ type State struct {
 	Revocations map[string]client.Revocation
 	Invitations map[string]Invitation
 
-	// ids has the id of each change: len(ids) = Stamp.Number.
+	// ids has the id of each change, also of those that a recovery has kept: len(ids) = Stamp.Number.
 	ids  []uint64
 	past past
 	// head and seats are those records as they were read, or nil.
@@ -77,16 +77,11 @@ type Roster struct {
 
 // past is what a state knows of the histories before its own.
 type past struct {
-	Former map[uint64]former `json:"former,omitempty"`
+	// WrittenOff has, for a history, the highest number of a stamp that no longer vetoes.
+	WrittenOff map[uint64]uint64 `json:"written_off,omitempty"`
 	// Void names the stolen authorities whose stamps have all been written off.
 	Void map[string]bool `json:"void,omitempty"`
 	V1   *v1Past         `json:"v1,omitempty"`
-}
-
-// former says how many changes of a history were kept by a recovery, and how many no longer veto: Kept <= WrittenOff.
-type former struct {
-	Kept       uint64 `json:"kept"`
-	WrittenOff uint64 `json:"written_off"`
 }
 
 // A record is the JSON of the roster, or of a shard of revocations or invitations.

@@ -13,21 +13,32 @@ type Txn struct {
 	Put Records
 }
 
-// By default etcd takes 128 operations and 1.5 MiB in a transaction. These leave room for the head and the history.
+// By default etcd takes 128 operations and 1.5 MiB in a transaction. These leave room for the head.
 const (
 	maxPuts     = 100
 	maxPutBytes = 1400 << 10
 )
 
-// Batches divides some of the records, in the order of keys, into groups that each fit one transaction.
-func Batches(records Records, keys []string) (batches []Records) {
+// Batches divides records into batches that each fit one transaction, in order of key.
+func Batches(records Records) []Records {
+	return BatchGroups(records, slices.Collect(slices.Chunk(slices.Sorted(maps.Keys(records)), 1)))
+}
+
+// BatchGroups is Batches for some groups of keys, in their order. It divides no group.
+func BatchGroups(records Records, groups [][]string) (batches []Records) {
 	room := 0
-	for _, key := range keys {
-		size := len(key) + len(records[key])
-		if size > room || len(batches[len(batches)-1]) == maxPuts {
+	for _, keys := range groups {
+		size := 0
+		for _, key := range keys {
+			size += len(key) + len(records[key])
+		}
+		if size > room || len(batches[len(batches)-1])+len(keys) > maxPuts {
 			batches, room = append(batches, Records{}), maxPutBytes
 		}
-		batches[len(batches)-1][key], room = records[key], room-size
+		room -= size
+		for _, key := range keys {
+			batches[len(batches)-1][key] = records[key]
+		}
 	}
 	return batches
 }
@@ -39,13 +50,11 @@ func Batches(records Records, keys []string) (batches []Records) {
 // the new head. Until then the store stays vetoed or filling, so nobody uses what is half written.
 func (s *State) Replace(next *State, random Random) (txns []Txn, stored *State) {
 	records, last := next.since(s), Records{}
-	for key, value := range records {
-		if strings.HasPrefix(key, historyKey) {
-			last[key] = value
-			delete(records, key)
-		}
+	if value, changed := records[pastKey]; changed {
+		last[pastKey] = value
+		delete(records, pastKey)
 	}
-	batches := Batches(records, slices.Sorted(maps.Keys(records)))
+	batches := Batches(records)
 	if len(batches) == 0 {
 		batches = []Records{{}}
 	}

@@ -33,6 +33,7 @@ var layers = [][]string{
 	{"internal/accesslog", "internal/enrol", "internal/fleet", "internal/schedule"},
 	{"internal/answer", "internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
+	{"internal/fleetstate"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
 	{"internal/repair"},
 	{"internal/lineage"},
@@ -48,10 +49,10 @@ var bans = []struct {
 	why:  "a judge shares no code with what it judges",
 	from: []string{"internal/lab/oracle", "internal/lab/check", "internal/lab/workload"},
 	banned: []string{"internal/coordinator", "internal/branch", "internal/engine", "internal/fleet", "internal/link",
-		"internal/roster", "internal/store", "internal/schedule", "internal/plan", "internal/report", "internal/proof", "internal/wire", "internal/item"},
+		"internal/roster", "internal/fleetstate", "internal/store", "internal/schedule", "internal/plan", "internal/report", "internal/proof", "internal/wire", "internal/item"},
 }, {
 	why:    "what decides and what proves touches no socket or disk",
-	from:   []string{"internal/schedule", "internal/answer", "internal/plan", "internal/report", "internal/proof", "internal/item", "internal/link/protocol"},
+	from:   []string{"internal/schedule", "internal/answer", "internal/plan", "internal/report", "internal/proof", "internal/item", "internal/link/protocol", "internal/fleetstate"},
 	banned: []string{"net", "os", "syscall"},
 }, {
 	why:    "the models must also run on a virtual clock",

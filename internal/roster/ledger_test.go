@@ -10,38 +10,84 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/lineage"
 )
 
-// A memoryStore lets a test say when writes fail, and see what is stored. It is for one goroutine.
+// A memoryStore lets a test say when calls fail or hang, and see what is stored.
 type memoryStore struct {
-	records map[string][]byte
-	err     error
+	mu      sync.Mutex
+	records records
+	// err fails writes, and with down reads too. Each call first waits for hold, if that is set.
+	err  error
+	down bool
+	hold chan struct{}
 }
 
-func (s *memoryStore) Load(context.Context) (map[string][]byte, error) { return s.records, nil }
-func (s *memoryStore) Close() error                                    { return nil }
+var errDown = errors.New("it is down")
 
-func (s *memoryStore) Follow(ctx context.Context, _ func(string, []byte)) error {
-	<-ctx.Done()
-	return ctx.Err()
-}
+func (s *memoryStore) Close() error { return nil }
 
-func (s *memoryStore) Update(_ context.Context, keys []string, change func(string, []byte) ([]byte, error)) (err error) {
-	for i := 0; i < len(keys) && s.err == nil && err == nil; i++ {
-		var value []byte
-		value, err = change(keys[i], s.records[keys[i]])
-		if err == nil {
-			s.records[keys[i]] = value
-		}
+func (s *memoryStore) enter() {
+	s.mu.Lock()
+	if hold := s.hold; hold != nil {
+		s.mu.Unlock()
+		<-hold
+		s.mu.Lock()
 	}
-	return errors.Join(s.err, err)
 }
 
-func newMemoryStore() *memoryStore { return &memoryStore{records: map[string][]byte{}} }
+func (s *memoryStore) Read(_ context.Context, prefixes ...string) (records, error) {
+	s.enter()
+	defer s.mu.Unlock()
+	if s.down {
+		return nil, s.err
+	}
+	return fleetstate.Under(s.records, prefixes...), nil
+}
+
+func (s *memoryStore) Commit(_ context.Context, txn fleetstate.Txn) (applied bool, _ error) {
+	s.enter()
+	defer s.mu.Unlock()
+	if s.err == nil {
+		s.records, applied = txn.Apply(s.records)
+	}
+	return applied, s.err
+}
+
+func (s *memoryStore) set(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+}
+
+func newMemoryStore() *memoryStore { return &memoryStore{records: records{}} }
+
+func (s *memoryStore) clone() *memoryStore { return &memoryStore{records: maps.Clone(s.records)} }
+
+// started returns the loaded ledger of a coordinator with etcd.
+func started(t *testing.T, folder, etcd Store) *Ledger {
+	t.Helper()
+	l := NewLedger(etcd, quiet)
+	l.KeepCopy(folder, func(*Roster) {})
+	check(t, l.Load(t.Context()))
+	return l
+}
+
+// save writes the marks to the store and to any copy.
+func save(t testing.TB, l *Ledger) (rest time.Duration) {
+	t.Helper()
+	rest, err := l.flush(t.Context(), l.marks.changes.Load())
+	check(t, err)
+	if l.copy != nil {
+		l.writeCopy(t.Context())
+	}
+	return rest
+}
 
 func (s *memoryStore) ledger() *Ledger { return NewLedger(s, slog.New(slog.DiscardHandler)) }
 
@@ -96,7 +142,7 @@ func TestEveryRiseOfAMarkIsSaved(t *testing.T) {
 		{"a restart", Mark{Generation: 1, Epochs: []Epoch{{ID: 7}}}, Mark{Generation: 1, Epochs: []Epoch{{ID: 7}}, Seen: 1}},
 	} {
 		l.Raise("b1", step.raise)
-		l.flush(t.Context())
+		save(t, l)
 		store.wantStored(t, "after "+step.what, "b1", step.now)
 	}
 }
@@ -105,29 +151,27 @@ func TestSavingAMarkLosesNothing(t *testing.T) {
 	store := newMemoryStore()
 	one, other := store.ledger(), store.ledger()
 	one.Raise("b1", Mark{Progress: Progress{"p": 1}})
-	one.flush(t.Context())
+	save(t, one)
 
-	store.err = errors.New("it is down")
+	store.err = errDown
 	other.Raise("b1", Mark{Progress: Progress{"q": 1}})
-	other.flush(t.Context())
-	if other.Trouble() == nil {
+	if other.Save(t.Context()) == nil || other.Trouble() == nil {
 		t.Error("a failed write is not reported")
 	}
 	store.err = nil
-	other.flush(t.Context())
+	save(t, other)
 	both := Mark{Progress: Progress{"p": 1, "q": 1}}
 	store.wantStored(t, "after a retry by a coordinator that had not heard", "b1", both)
 
 	elsewhere := newMemoryStore()
-	l := elsewhere.ledger()
-	l.KeepCopy(store)
-	check(t, l.Load(t.Context()))
+	l := started(t, store.clone(), elsewhere)
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
 	l.Run(stopped)
 	elsewhere.wantStored(t, "after an import and a stop", "b1", both)
 
-	store.records[markKey("b1", both)] = []byte(`{"marks": {"b1"`)
+	_, moving := shardKeys(fleetstate.Shard("b1"))
+	store.records[moving] = store.records[moving][1:]
 	if err := store.ledger().Load(t.Context()); err == nil {
 		t.Error("a damaged record was taken for an empty one")
 	}
@@ -144,13 +188,14 @@ func TestTheLargestFleetsMarksAreSavedInTime(t *testing.T) {
 	for i := range 16384 {
 		l.Raise(fmt.Sprintf("b%05d", i), Mark{Progress: Progress{"nginx": 1, "nginx.k3v9x2ab": 1e8}, Tips: tips, Seen: 1.8e9})
 	}
-	if rest := l.flush(t.Context()); rest > 4*time.Second {
+	save(t, l)
+	for i := range 16384 {
+		l.Raise(fmt.Sprintf("b%05d", i), Mark{Progress: Progress{"nginx": 2}})
+	}
+	if rest := save(t, l); rest > 4*time.Second {
 		t.Errorf("the ledger rests for %v", rest)
 	}
-	if n := len(store.records[shardKeys[0]]); n > plainMarksBytes {
-		t.Errorf("a record takes %d bytes", n)
-	}
-	store.wantStored(t, "compressed", "b16383", l.Mark("b16383"))
+	store.wantStored(t, "packed", "b16383", l.Mark("b16383"))
 }
 
 // longest returns progress that takes about so many bytes of JSON, of which the names are a sixth.
@@ -169,38 +214,43 @@ func longest(prefix string, bytes int) Progress {
 func TestNoBranchCanMakeARecordTooLargeForEtcd(t *testing.T) {
 	const etcdLimit = 1536 << 10
 	store := newMemoryStore()
-	l, small := store.ledger(), longest("p", largeMarkBytes)
+	l, small := store.ledger(), longest("p", largeMarkBytes*9/2)
 	// The fullest record of the largest fleet, with every mark as large as it can be there, and then some that are larger.
 	var neighbours []string
 	for i := range 16384 {
-		if name := fmt.Sprintf("a-branch-with-a-long-name-%05d", i); markKey(name, Mark{}) == shardKeys[0] {
+		if name := fmt.Sprintf("a-branch-with-a-long-name-%05d", i); fleetstate.Shard(name) == 0 {
 			neighbours = append(neighbours, name)
 			l.Raise(name, Mark{Generation: math.MaxInt64, Progress: small, Seen: math.MaxInt32})
 		}
 	}
-	l.flush(t.Context())
+	save(t, l)
 	for _, name := range neighbours[:12] {
 		for _, prefix := range []string{"q", "r", "s"} {
-			l.Raise(name, Mark{Generation: math.MaxInt64, Progress: longest(prefix, MaxProgressBytes-largeMarkBytes)})
+			l.Raise(name, Mark{Generation: math.MaxInt64, Progress: longest(prefix, MaxProgressBytes-small.Bytes())})
 		}
 		if text, _ := json.Marshal(l.Mark(name).Progress); len(text) > MaxProgressBytes || len(text) < MaxProgressBytes*9/10 {
 			t.Fatalf("a mark takes %d bytes", len(text))
 		}
 	}
-	if rest := l.flush(t.Context()); rest < 11*MaxProgressBytes*restPerByte {
-		t.Errorf("the large marks earn a rest of only %v", rest)
+	if len(fleetstate.Under(store.records, largeKey)) > 0 || len(store.records[stillKey+"00"])+len(store.records[movingKey+"00"]) < len(neighbours)*largeMarkBytes*8/10 {
+		t.Error("the marks do not fill their shard")
 	}
-	for key, value := range store.records {
-		// These marks compress well, and others might not.
-		if text, _ := decompress(value, maxRecordBytes); max(len(text), len(value)) > etcdLimit/2 {
-			t.Errorf("%s takes %d bytes", key, max(len(text), len(value)))
+	for _, step := range []func(){func() {}, func() {
+		if rest := save(t, l); rest < 11*MaxProgressBytes/6*restPerByte {
+			t.Errorf("the large marks earn a rest of only %v", rest)
+		}
+	}} {
+		step()
+		for key, value := range store.records {
+			if len(value) > etcdLimit/2 {
+				t.Errorf("%s takes %d bytes", key, len(value))
+			}
 		}
 	}
-	t.Logf("%d marks in %d bytes", len(neighbours), len(store.records[shardKeys[0]]))
 	store.wantStored(t, "with a large mark", neighbours[0], l.Mark(neighbours[0]))
 
 	clear(store.records)
-	l.mend()
-	l.flush(t.Context())
-	store.wantStored(t, "after mending", neighbours[0], l.Mark(neighbours[0]))
+	check(t, l.startRead().wait(t.Context()))
+	save(t, l)
+	store.wantStored(t, "after it was emptied", neighbours[0], l.Mark(neighbours[0]))
 }

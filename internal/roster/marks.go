@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -306,16 +305,26 @@ func (m *marks) noteStored(all []packedMark, through uint64) {
 	}
 }
 
-// writeOrder returns the keys in which packed differs from what a store has. It adds to packed the
-// deletion of the records that marks have left. A mark reaches its new record before it leaves the old.
-func writeOrder(packed, has records) (keys []string) {
-	keys = slices.DeleteFunc(slices.Collect(maps.Keys(packed)), func(key string) bool { return bytes.Equal(packed[key], has[key]) })
-	slices.Sort(keys) // largeKey comes first
-	for key := range fleetstate.Under(has, largeKey) {
-		still, _ := shardKeys(fleetstate.Shard(key[len(largeKey):]))
-		if _, repacked := packed[still]; repacked && packed[key] == nil {
-			packed[key], keys = nil, append(keys, key)
+// writeOrder returns the keys in which packed differs from what a store has, in groups that must be
+// written together. A key that packed lacks is to be deleted. A mark reaches its new record before it leaves the old.
+func writeOrder(packed, has records) (groups [][]string) {
+	differs := func(key string) bool { return !bytes.Equal(packed[key], has[key]) }
+	for key := range fleetstate.Under(packed, largeKey) {
+		if differs(key) {
+			groups = append(groups, []string{key})
 		}
 	}
-	return keys
+	var repacked [fleetstate.Shards]bool
+	for n := range repacked {
+		still, moving := shardKeys(n)
+		if _, repacked[n] = packed[still]; repacked[n] && (differs(still) || differs(moving)) {
+			groups = append(groups, slices.DeleteFunc([]string{still, moving}, func(key string) bool { return !differs(key) }))
+		}
+	}
+	for key := range fleetstate.Under(has, largeKey) {
+		if repacked[fleetstate.Shard(key[len(largeKey):])] && packed[key] == nil {
+			groups = append(groups, []string{key})
+		}
+	}
+	return groups
 }

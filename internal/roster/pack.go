@@ -226,6 +226,8 @@ func (p *packer) coverage(c *item.Coverage) {
 		number(moving, &gap.Named[1])
 		number(moving, &gap.Since)
 	}
+	number(still, &c.BytesServed[0])
+	number(moving, &c.BytesServed[1])
 	number(still, &c.KeptSince)
 	still.flag(&c.NotFed)
 }

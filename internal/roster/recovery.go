@@ -123,6 +123,7 @@ func (l *Ledger) tryRecovery(ctx context.Context, stolen []string, dryRun bool) 
 		l.isCopy = false
 	}
 	defer l.dropOffers(ctx, offers)
+	defer l.shownSoFar() // which forgets what is now known
 	return report, true, l.adopt(l.stored)
 }
 

@@ -78,13 +78,13 @@ func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, _ error) {
 
 // putMarks writes those of some records that the store lacks, and returns their size. The caller has the turn.
 func (l *Ledger) putMarks(ctx context.Context, packed records) (size int, applied bool, err error) {
-	keys := writeOrder(packed, l.storedMarks)
+	groups := writeOrder(packed, l.storedMarks)
 	if !l.stored.IsV1() {
 		for key := range fleetstate.Under(l.storedMarks, v1MarksKey) {
-			keys = append(keys, key) // packed has no value for it, so it is deleted
+			groups = append(groups, []string{key}) // packed has no value for it, so it is deleted
 		}
 	}
-	for _, put := range fleetstate.Batches(packed, keys) {
+	for _, put := range fleetstate.BatchGroups(packed, groups) {
 		txn, last := fleetstate.Txn{If: l.stored.Condition(), Put: put}, l.storedMarks[marksTxnKey]
 		still := slices.Clip(stillTxn(last))
 		if len(still) == 0 || len(fleetstate.Under(put, stillKey, v1MarksKey)) > 0 {

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/roster/etcdtest"
@@ -28,23 +30,26 @@ var soak = flag.Duration("soak", 0, "have the largest fleet write its marks for 
 // A meteredStore counts the bytes that pass, and notes its slowest update.
 type meteredStore struct {
 	Store
-	written, watched, slowest atomic.Int64
+	written, read, slowest atomic.Int64
 }
 
-func (s *meteredStore) Update(ctx context.Context, keys []string, change func(string, []byte) ([]byte, error)) error {
+func (s *meteredStore) Commit(ctx context.Context, txn fleetstate.Txn) (bool, error) {
 	defer func(began time.Time) { s.slowest.Store(max(s.slowest.Load(), int64(time.Since(began)))) }(time.Now())
-	return s.Store.Update(ctx, keys, func(key string, old []byte) ([]byte, error) {
-		value, err := change(key, old)
-		s.written.Add(int64(len(value)))
-		return value, err
-	})
+	s.written.Add(bytesOf(txn.Put))
+	return s.Store.Commit(ctx, txn)
 }
 
-func (s *meteredStore) Follow(ctx context.Context, seen func(string, []byte)) error {
-	return s.Store.Follow(ctx, func(key string, value []byte) {
-		s.watched.Add(int64(len(value)))
-		seen(key, value)
-	})
+func (s *meteredStore) Read(ctx context.Context, prefixes ...string) (records, error) {
+	found, err := s.Store.Read(ctx, prefixes...)
+	s.read.Add(bytesOf(found))
+	return found, err
+}
+
+func bytesOf(all records) (n int64) {
+	for _, value := range all {
+		n += int64(len(value))
+	}
+	return n
 }
 
 // largestRoster has a region, and a host name and a street that compress badly, for each branch.
@@ -80,8 +85,8 @@ func TestTheLargestRoster(t *testing.T) {
 		}
 		_, err := l.SetRoster(t.Context(), fits, client.RosterEdit{})
 		check(t, err)
-		if len(l.all.Roster.CSV) < maxPackedRoster*95/100 {
-			t.Errorf("%d bytes do not test the limit", len(l.all.Roster.CSV))
+		if len(l.state().Roster.CSV) < maxPackedRoster*95/100 {
+			t.Errorf("%d bytes do not test the limit", len(l.state().Roster.CSV))
 		}
 	})
 }
@@ -96,34 +101,33 @@ func TestARosterThatGrowsPastTheLimitIsNotStored(t *testing.T) {
 	check(t, err)
 	store := newMemoryStore()
 	l := store.ledger()
-	setNames(t, l, "a")
+	setRosters(t, l, "a")
 	if _, err := l.SetRoster(t.Context(), largest, client.RosterEdit{Remove: true}); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("got %v", err)
 	}
 	check(t, store.ledger().Load(t.Context()))
 
-	// An earlier build may have stored it.
-	check(t, update(t.Context(), store, []string{rosterKey}, func(_ string, stored *record) error {
-		stored.Roster = packRoster(largest, 2)
-		return nil
+	// Format 1 may have stored it.
+	check(t, l.change(t.Context(), func(v *view) (*fleetstate.State, error) {
+		return v.state.SetRoster(compress(largest.CSV()), rand.Uint64), nil
 	}))
 	l = store.ledger()
 	check(t, l.Load(t.Context()))
-	setNames(t, l, "a")
+	setRosters(t, l, "a")
 }
 
 func TestTheLargestFleetsMarks(t *testing.T) {
 	if *soak == 0 {
 		t.Skip("it needs -soak")
 	}
-	t.Run("bolt", func(t *testing.T) {
+	t.Run("file", func(t *testing.T) {
 		t.Parallel()
-		path := filepath.Join(t.TempDir(), BoltFile)
+		path := filepath.Join(t.TempDir(), FileName)
 		soakStores(t, func() string {
 			file, err := os.Stat(path)
 			check(t, err)
 			return fmt.Sprintf("the file has %d MB", file.Size()>>20)
-		}, opened(t)(OpenBolt(path)))
+		}, opened(t)(OpenFile(path, quiet)))
 	})
 	t.Run("etcd", func(t *testing.T) {
 		t.Parallel()
@@ -179,8 +183,44 @@ func soakStores(t *testing.T, describe func() string, stores ...Store) {
 			_, err := ledgers[0].SetRoster(t.Context(), next, client.RosterEdit{Overwrite: true})
 			check(t, err)
 			m := meters[0]
-			t.Logf("after %v one coordinator has written %d MB and watched %d MB, and the slowest write took %v; an edit took %v; %s", time.Since(began).Round(time.Minute),
-				m.written.Load()>>20, m.watched.Load()>>20, time.Duration(m.slowest.Swap(0)).Round(time.Millisecond), time.Since(editing).Round(time.Millisecond), describe())
+			t.Logf("after %v one coordinator has written %d MB and read %d MB, and the slowest write took %v; an edit took %v; %s", time.Since(began).Round(time.Minute),
+				m.written.Load()>>20, m.read.Load()>>20, time.Duration(m.slowest.Swap(0)).Round(time.Millisecond), time.Since(editing).Round(time.Millisecond), describe())
+		}
+	}
+}
+
+// Each time that a branch joins again, its earlier identity is revoked, for good. A fleet of 2,400 that has replaced its
+// machines four times, or one of 16,384 that has replaced half, must still be able to bar a thief.
+func TestAFleetWithManyRevocationsCanRevokeMore(t *testing.T) {
+	store, err := OpenEtcd([]string{etcdtest.Start(t).URL}, "treetop/fleet/", nil, quiet)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	revocation := func(i int) client.Revocation {
+		return client.Revocation{Serial: fmt.Sprintf("f%031x", i), Branch: fmt.Sprintf("b%04d", i%2400), Reason: "the branch joined again", At: time.Unix(1_800_000_000, 123456789).UTC()}
+	}
+	// To save time, the earlier ones are stored at once, in the one record of format 1.
+	earlier := map[string]client.Revocation{}
+	for size := 0; size < 3<<19-8<<10; {
+		r := revocation(len(earlier))
+		text, _ := json.Marshal(map[string]client.Revocation{r.Serial: r})
+		earlier[r.Serial], size = r, size+len(text)-1
+	}
+	err = Update(t.Context(), store, "revocations", func([]byte) ([]byte, error) {
+		return json.Marshal(map[string]any{"revocations": earlier})
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	ledger := NewLedger(store, slog.New(slog.DiscardHandler))
+	if err := ledger.Load(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for i := len(earlier); i < len(earlier)+60; i++ {
+		if _, err := ledger.Revoke(t.Context(), revocation(i)); err != nil {
+			t.Fatalf("revocation %d: %v", i+1, err)
 		}
 	}
 }

@@ -3,8 +3,6 @@ package roster
 import (
 	"bytes"
 	"context"
-	"maps"
-	"slices"
 
 	"github.com/fernway/treetop/internal/fleetstate"
 )
@@ -42,7 +40,7 @@ func Update(ctx context.Context, s Store, key string, change func(old []byte) ([
 
 // putAll writes any number of records, on no condition and not atomically.
 func putAll(ctx context.Context, s Store, values records) error {
-	for _, batch := range fleetstate.Batches(values, slices.Sorted(maps.Keys(values))) {
+	for _, batch := range fleetstate.Batches(values) {
 		if _, err := s.Commit(ctx, fleetstate.Txn{Put: batch}); err != nil {
 			return err
 		}

@@ -8,22 +8,21 @@ import (
 	"maps"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/roster/etcdtest"
-	"github.com/fernway/treetop/internal/testkit/testlog"
 )
 
 // forEachStore runs a contract against both stores. Each call of open gives the same data again.
 func forEachStore(t *testing.T, contract func(t *testing.T, open func() Store)) {
 	t.Parallel()
-	t.Run("bolt", func(t *testing.T) {
+	t.Run("file", func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "fleet.db")
-		contract(t, func() Store { return opened(t)(OpenBolt(path)) })
+		contract(t, func() Store { return opened(t)(OpenFile(path, quiet)) })
 	})
 	t.Run("etcd", func(t *testing.T) {
 		server := etcdtest.Start(t)
@@ -32,8 +31,10 @@ func forEachStore(t *testing.T, contract func(t *testing.T, open func() Store)) 
 }
 
 func openEtcd(t *testing.T, server *etcdtest.Server) Store {
-	return opened(t)(OpenEtcd([]string{server.URL}, "test/", nil))
+	return opened(t)(OpenEtcd([]string{server.URL}, "test/", nil, quiet))
 }
+
+var quiet = slog.New(slog.DiscardHandler)
 
 func opened(t testing.TB) func(Store, error) Store {
 	return func(s Store, err error) Store {
@@ -61,7 +62,10 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 // run loads a ledger and runs it until stop is called or the test ends.
 func run(t *testing.T, store Store) (_ *Ledger, stop func()) {
-	l := NewLedger(store, testlog.New(t))
+	l := NewLedger(store, quiet)
+	if _, shared := store.(*etcdStore); shared {
+		l.KeepCopy(newMemoryStore(), nil)
+	}
 	check(t, l.Load(t.Context()))
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -77,7 +81,7 @@ func TestUpdatesAreAtomicAndDurable(t *testing.T) {
 		for range 4 {
 			writers.Go(func() {
 				for range 10 {
-					if err := s.Update(t.Context(), []string{"a", "b"}, func(_ string, old []byte) ([]byte, error) {
+					if err := Update(t.Context(), s, "a", func(old []byte) ([]byte, error) {
 						n, _ := strconv.Atoi(string(old))
 						return []byte(strconv.Itoa(n + 1)), nil
 					}); err != nil {
@@ -88,13 +92,13 @@ func TestUpdatesAreAtomicAndDurable(t *testing.T) {
 		}
 		writers.Wait()
 		refusal := errors.New("no")
-		if err := s.Update(t.Context(), []string{"a"}, func(string, []byte) ([]byte, error) { return []byte("0"), refusal }); !errors.Is(err, refusal) {
+		if err := Update(t.Context(), s, "a", func([]byte) ([]byte, error) { return []byte("0"), refusal }); !errors.Is(err, refusal) {
 			t.Errorf("a failed change gave %v", err)
 		}
 		check(t, s.Close())
-		records, err := open().Load(t.Context())
+		records, err := open().Read(t.Context(), "")
 		delete(records, DoubtsKey) // a new file begins with it
-		if got := fmt.Sprintf("%s", records); err != nil || got != "map[a:40 b:40]" {
+		if got := fmt.Sprintf("%s", records); err != nil || got != "map[a:40]" {
 			t.Errorf("got %s, %v", got, err)
 		}
 	})
@@ -176,16 +180,7 @@ func TestALedgerSurvivesARestart(t *testing.T) {
 	})
 }
 
-func TestASecondCoordinatorCannotOpenTheSameFile(t *testing.T) {
-	t.Parallel()
-	path := filepath.Join(t.TempDir(), "fleet.db")
-	opened(t)(OpenBolt(path))
-	if _, err := OpenBolt(path); err == nil || !strings.Contains(err.Error(), "in use") {
-		t.Fatalf("got %v", err)
-	}
-}
-
-func TestLedgersConvergeAndMendAWipedEtcd(t *testing.T) {
+func TestLedgersConvergeAndRecoverAWipedEtcd(t *testing.T) {
 	t.Parallel()
 	server := etcdtest.Start(t)
 	a, _ := run(t, openEtcd(t, server))
@@ -211,101 +206,49 @@ func TestLedgersConvergeAndMendAWipedEtcd(t *testing.T) {
 
 	server.Wipe()
 	server.Restart()
-	a.mend()
+	eventually(t, "it is recovered", func() bool {
+		_, err := a.Recover(t.Context(), nil, false)
+		return err == nil
+	})
 	fresh := NewLedger(openEtcd(t, server), slog.New(slog.DiscardHandler))
 	eventually(t, "etcd holds everything again", func() bool { return fresh.Load(t.Context()) == nil && complete(fresh) })
-}
-
-func TestAWriteJustAfterTheListingIsFollowed(t *testing.T) {
-	t.Parallel()
-	store := openEtcd(t, etcdtest.Start(t))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	put := func(key string) {
-		check(t, store.Update(ctx, []string{key}, func(string, []byte) ([]byte, error) { return []byte("{}"), nil }))
-	}
-	put("listed")
-	var seen []string
-	_ = store.Follow(ctx, func(key string, _ []byte) {
-		seen = append(seen, key)
-		if key == "listed" {
-			put("next")
-			put("last")
-		} else if key == "last" {
-			cancel()
-		}
-	})
-	if got := strings.Join(seen, " "); got != "listed next last" {
-		t.Errorf("it saw %q", got)
-	}
-}
-
-// The watch would otherwise wait in silence for a revision that the emptied etcd is far from reaching.
-func TestFollowingEndsWhenEtcdRestarts(t *testing.T) {
-	t.Parallel()
-	server := etcdtest.Start(t)
-	store := openEtcd(t, server)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	put := func(key string) {
-		check(t, store.Update(ctx, []string{key}, func(string, []byte) ([]byte, error) { return []byte("{}"), nil }))
-	}
-	put("listed")
-	_ = store.Follow(ctx, func(key string, _ []byte) {
-		if key == "listed" {
-			put("watched")
-			return
-		}
-		server.Kill()
-		server.Wipe()
-		server.Restart()
-	})
-	if ctx.Err() != nil {
-		t.Error("it went on following an etcd that had gone back in time")
-	}
 }
 
 func TestHintsAreBoundedInAgeAndSize(t *testing.T) {
 	now := time.Now()
 	big := make([]byte, maxHintBytes/2+1)
-	hints := map[string]hint{
+	all := map[string]hint{
 		"stale": {nil, now.Add(-2 * hintLife).Unix()},
 		"older": {big, now.Unix() - 2},
 		"newer": {big, now.Unix() - 1},
 		"small": {[]byte{1}, now.Unix() - 3},
 	}
-	pruneHints(hints, now)
-	if len(hints) != 2 || hints["newer"].Value == nil || hints["small"].Value == nil {
-		t.Errorf("%d hints are left", len(hints))
+	(&hints{all: all}).prune()
+	if len(all) != 2 || all["newer"].Value == nil || all["small"].Value == nil {
+		t.Errorf("%d hints are left", len(all))
 	}
 }
 
-// BenchmarkSaveMarks saves the marks of 2,400 branches that have all moved, or of just one.
-func BenchmarkSaveMarks(b *testing.B) {
-	stores := map[string]func(*testing.B) (Store, error){
-		"bolt": func(b *testing.B) (Store, error) { return OpenBolt(filepath.Join(b.TempDir(), "fleet.db")) },
-		"etcd": func(b *testing.B) (Store, error) { return OpenEtcd([]string{etcdtest.Start(b).URL}, "test/", nil) },
-	}
-	for name, open := range stores {
-		for _, branches := range []int{1, 2400, 16384} {
-			b.Run(fmt.Sprint(name, "/", branches), func(b *testing.B) {
-				store := opened(b)(open(b))
-				l, batch := NewLedger(store, slog.New(slog.DiscardHandler)), uint64(1e8)
-				for b.Loop() {
-					batch++
-					for i := range branches {
-						l.Raise(fmt.Sprintf("b%04d", i), Mark{Progress: Progress{"nginx-1": batch}, Seen: time.Now().Unix()})
-					}
-					l.flush(b.Context())
-				}
-				records, err := store.Load(b.Context())
-				check(b, errors.Join(err, l.Trouble()))
-				size := 0
-				for _, value := range records {
-					size += len(value)
-				}
-				b.ReportMetric(float64(size), "bytes/save")
-			})
+func TestATransactionIsAppliedWholeAndOnlyOnItsConditions(t *testing.T) {
+	forEachStore(t, func(t *testing.T, open func() Store) {
+		s, one, two := open(), []byte("1"), []byte("2")
+		for i, step := range []struct {
+			when, put records
+			applied   bool
+			want      string
+		}{
+			{records{"k/a": one}, records{"k/a": two}, false, "map[]"},
+			{records{"k/a": nil}, records{"k/a": one, "k/b": one, "other": one}, true, "map[k/a:1 k/b:1]"},
+			{records{"k/a": one, "k/b": nil}, records{"k/a": two}, false, "map[k/a:1 k/b:1]"},
+			{records{"k/a": two}, records{"k/b": nil}, false, "map[k/a:1 k/b:1]"},
+			{records{"k/a": one, "k/b": one}, records{"k/a": two, "k/b": nil}, true, "map[k/a:2]"},
+		} {
+			applied, err := s.Commit(t.Context(), fleetstate.Txn{If: step.when, Put: step.put})
+			check(t, err)
+			found, err := s.Read(t.Context(), "k/")
+			if got := fmt.Sprintf("%s", found); err != nil || applied != step.applied || got != step.want {
+				t.Errorf("step %d: applied=%t, and the store has %s, %v", i, applied, got, err)
+			}
 		}
-	}
+	})
 }

@@ -32,13 +32,13 @@ func TestOneMemberOfEtcdWithoutALeaderStopsNoChange(t *testing.T) {
 	check(t, err)
 	go cutOff.Serve(listener)
 	defer cutOff.Stop()
-	store, err := OpenEtcd([]string{healthy.URL, "http://" + listener.Addr().String()}, "test/", nil)
+	store, err := OpenEtcd([]string{healthy.URL, "http://" + listener.Addr().String()}, "test/", nil, quiet)
 	check(t, err)
 	defer store.Close()
 
 	for i := 0; i < 10 || refusedWrites.Load() == 0; i++ {
-		ctx, cancel := context.WithTimeout(t.Context(), 6*storeTimeout)
-		err := store.Update(ctx, []string{"key"}, func(string, []byte) ([]byte, error) { return []byte(strconv.Itoa(i)), nil })
+		ctx, cancel := context.WithTimeout(t.Context(), 6*etcdTimeout)
+		err := Update(ctx, store, "key", func([]byte) ([]byte, error) { return []byte(strconv.Itoa(i)), nil })
 		cancel()
 		if err != nil {
 			t.Fatalf("change %d: %v", i, err)

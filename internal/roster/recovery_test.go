@@ -1,0 +1,235 @@
+package roster
+
+import (
+	"errors"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/fleetstate"
+)
+
+// show has a branch bring the stamp of one ledger to another.
+func show(to, from *Ledger) (known bool) {
+	stamp, _ := from.Stamp()
+	return to.Witness(stamp, "first", false, "a branch")
+}
+
+func accept(t *testing.T, l *Ledger, stolen ...string) client.AcceptedRoster {
+	t.Helper()
+	planned, err := l.Recover(t.Context(), stolen, true)
+	if check(t, err); l.Outdated() == nil {
+		t.Error("a dry run has ended the refusal")
+	}
+	done, err := l.Recover(t.Context(), stolen, false)
+	if check(t, errors.Join(err, l.Outdated())); !reflect.DeepEqual(planned, done) {
+		t.Errorf("it planned %+v, and did %+v", planned, done)
+	}
+	return done
+}
+
+// live returns a lone ledger that has gone on from a store. A story has rosters, and serial numbers after an exclamation mark.
+func live(t *testing.T, from *memoryStore, story string) *Ledger {
+	l := from.clone().ledger()
+	check(t, l.Load(t.Context()))
+	for _, step := range strings.Fields(story) {
+		if serial, ok := strings.CutPrefix(step, "!"); ok {
+			revoke(t, l, serial)
+		} else {
+			setRosters(t, l, step)
+		}
+	}
+	return l
+}
+
+func TestAStoreKnowsOnlyTheStampsOfItsOwnPast(t *testing.T) {
+	for _, c := range []struct {
+		shared, theirs, ours string
+		known                bool
+	}{
+		{"a b", "", "", true},
+		{"a !1", "", "!2 b", true},
+		{"", "a", "a", false},
+		{"", "z", "a b", false},
+		{"a", "b", "", false},
+		{"a", "b", "b", false},
+		{"a", "b", "c d", false},
+		{"a b", "a", "", false},
+		{"a", "!1", "", false},
+		{"a", "!1", "!2 !3 b", false},
+	} {
+		shared := live(t, newMemoryStore(), c.shared).store.(*memoryStore)
+		theirs, l := live(t, shared, c.theirs), live(t, shared, c.ours)
+		if known := show(l, theirs); known != c.known || known != (l.Outdated() == nil) {
+			t.Fatalf("%+v: known=%t, and %v", c, known, l.Outdated())
+		} else if known {
+			if _, err := l.Recover(t.Context(), nil, false); !errors.Is(err, ErrNothingToAccept) {
+				t.Errorf("%+v: a recovery gave %v", c, err)
+			}
+			continue
+		}
+		if _, err := l.SetRoster(t.Context(), rosterOf(t, "e"), anyEdit); !errors.Is(err, ErrOutdated) {
+			t.Errorf("%+v: an edit gave %v", c, err)
+		}
+		l = live(t, l.store.(*memoryStore), "")
+		if _, current := l.Stamp(); current {
+			t.Errorf("%+v: a restart has forgotten the veto", c)
+		}
+		before := l.Roster().Version
+		if got := accept(t, l); len(got.WrittenOff) != 1 || got.Version <= max(before, theirs.Roster().Version) || !show(l, theirs) {
+			t.Errorf("%+v: the recovery gave %+v", c, got)
+		}
+		if revoke(t, theirs, "later"); show(l, theirs) {
+			t.Errorf("%+v: a change that nobody had shown is written off too", c)
+		}
+	}
+}
+
+func TestAStampIsKnownHoweverManyChangesHaveFollowed(t *testing.T) {
+	start := live(t, newMemoryStore(), "a").store.(*memoryStore)
+	l := live(t, start, strings.Repeat("b c ", 600))
+	if l = live(t, l.store.(*memoryStore), "d"); !show(l, live(t, start, "")) || show(l, live(t, start, "b")) {
+		t.Error("it does not tell its first stamp from that of a lost change")
+	}
+}
+
+func TestARecoveryLosesNothingThatAnyCopyHas(t *testing.T) {
+	for _, fault := range []string{"empty", "old", "begun again with a file"} {
+		synctest.Test(t, func(t *testing.T) {
+			near, far, way := nearAndFar(t)
+			etcd := way.etcd.(*memoryStore)
+			old := etcd.clone()
+			revoke(t, far, "a1")
+			setRosters(t, near, "b1 b2")
+			tomorrow := time.Now().Add(24 * time.Hour)
+			check(t, errors.Join(near.Invite(t.Context(), "b2", []byte("2"), tomorrow), near.Redeem(t.Context(), "b2", []byte("2"), "c2")))
+			check(t, near.Invite(t.Context(), "b3", []byte("3"), tomorrow))
+			revoke(t, near, "a2")
+			wantAnswer(t, "at first", ask(t, near, "p", 7), "exact")
+			near.writeCopy(t.Context())
+
+			if etcd.records = nil; fault == "old" {
+				etcd.records = old.records
+			} else if fault != "empty" {
+				setRosters(t, started(t, newMemoryStore(), etcd), "b1")
+			}
+			near = started(t, near.copy.store, etcd)
+			// The veto is in etcd, so it also stops a coordinator that knows of nothing.
+			for _, l := range []*Ledger{near, far, started(t, newMemoryStore(), etcd)} {
+				wantAnswer(t, "when etcd is "+fault, ask(t, l, "p", 1), "refused")
+				_ = l.Save(t.Context()) // as Run does
+			}
+			got := accept(t, far)
+			if !got.FromCopy || got.Branches != 2 || got.Version != 2 || got.Revocations != 2 || !slices.Equal(got.EndedInvitations, []string{"b3"}) ||
+				len(got.WrittenOff) > 0 != (fault == "begun again with a file") {
+				t.Errorf("etcd is %s: the recovery gave %+v", fault, got)
+			}
+			for _, l := range []*Ledger{started(t, newMemoryStore(), etcd), near, far} {
+				wantAnswer(t, "after the recovery", ask(t, l, "p", 1), "exact")
+				if l.Invitation("b2").Serial != "c2" || l.Mark("b1").Progress["p"] != 7 || l.Redeem(t.Context(), "b3", []byte("3"), "c3") == nil {
+					t.Errorf("etcd is %s: there are %+v and %+v", fault, l.Invitations(), l.Mark("b1"))
+				}
+			}
+			if left := fleetstate.Under(etcd.records, offersKey); len(left) > 0 {
+				t.Errorf("%d records of offers are left", len(left))
+			}
+		})
+	}
+}
+
+func TestACopyThatMissedTheRecoveryBringsBackItsRevocationsAndSetsItsRosterAside(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far, way := nearAndFar(t)
+		setRosters(t, near, "b1 b2")
+		revoke(t, near, "ab")
+		way.etcd.(*memoryStore).records = nil
+		show(far, near)
+		if got := accept(t, far); len(got.WrittenOff) != 1 || !strings.HasPrefix(got.WrittenOff[0], "2 or more") || got.Version != 3 {
+			t.Errorf("the recovery gave %+v", got)
+		}
+		var aside *Roster
+		back := NewLedger(way.etcd, quiet)
+		back.KeepCopy(near.copy.store, func(r *Roster) { aside = r })
+		check(t, back.Load(t.Context()))
+		for _, l := range []*Ledger{back, far} {
+			if ask(t, l, "p", 1) != "exact" || !l.Revoked("ab") || l.Roster().Version != 3 || aside == nil || len(aside.Entries) != 2 {
+				t.Errorf("there are %v, roster %d and %v, and %v is set aside", l.Revocations(), l.Roster().Version, l.Outdated(), aside)
+			}
+		}
+	})
+}
+
+func TestAnOutdatedStoreTakesARevocationButNoNewMark(t *testing.T) {
+	start := live(t, newMemoryStore(), "b1").store.(*memoryStore)
+	l := live(t, start, "")
+	show(l, live(t, start, "!thief"))
+	check(t, l.startRead().wait(t.Context()))
+	l.RaiseBy("b1", "thief", Mark{Progress: Progress{"p": 1}})
+	l.RaiseBy("b2", "honest", Mark{Progress: Progress{"p": 1}})
+	unsaved := l.Save(t.Context())
+	if _, err := l.Revoke(t.Context(), client.Revocation{Serial: "thief"}); !errors.Is(unsaved, ErrOutdated) || !errors.Is(err, ErrOutdated) || !l.Revoked("thief") {
+		t.Fatalf("saving gave %v, and the revocation %v", unsaved, err)
+	}
+	accept(t, l)
+	save(t, l)
+	if l = live(t, l.store.(*memoryStore), ""); !l.Revoked("thief") || len(l.Mark("b1").Progress) > 0 || len(l.Mark("b2").Progress) == 0 {
+		t.Errorf("the store has %v and %+v", l.Revocations(), l.Marks())
+	}
+}
+
+func TestALostJoinOrWithdrawalOpensNoInvitationAgain(t *testing.T) {
+	tomorrow := time.Now().Add(24 * time.Hour)
+	for name, closeIt := range map[string]func(*Ledger) error{
+		"join":       func(l *Ledger) error { return l.Redeem(t.Context(), "b1", []byte("leaked"), "shop") },
+		"withdrawal": func(l *Ledger) error { return l.Invite(t.Context(), "b1", []byte("other"), tomorrow) },
+	} {
+		first := live(t, newMemoryStore(), "b1")
+		check(t, first.Invite(t.Context(), "b1", []byte("leaked"), tomorrow))
+		l := live(t, first.store.(*memoryStore), "")
+		check(t, closeIt(first))
+		show(l, first)
+		before := l.Redeem(t.Context(), "b1", []byte("leaked"), "thief")
+		accept(t, l)
+		if after := l.Redeem(t.Context(), "b1", []byte("leaked"), "thief"); !errors.Is(before, ErrOutdated) || !errors.Is(after, fleetstate.ErrInvitationExpired) {
+			t.Errorf("after a lost %s, joining gave %v and then %v", name, before, after)
+		}
+		check(t, errors.Join(l.Invite(t.Context(), "b1", []byte("new"), tomorrow), l.Redeem(t.Context(), "b1", []byte("new"), "shop")))
+	}
+}
+
+func forge(l *Ledger, n uint64, authority string, stolen bool) {
+	l.Witness(fleetstate.Stamp{History: 2 + n, Number: n + 1, Version: math.MaxInt64}.Bytes(), authority, stolen, "a branch")
+}
+
+func TestOneRecoveryEndsAllThatAThiefsStampsCanDo(t *testing.T) {
+	l := live(t, newMemoryStore(), "a")
+	forge(l, 5000, "first", false) // before the rotation
+	for n := range uint64(1000) {
+		forge(l, n, "first", true)
+	}
+	if got := accept(t, l, "first", "second"); got.Version > 2 || len(got.WrittenOff) > fleetstate.MaxVetoes {
+		t.Errorf("the recovery gave %+v", got)
+	}
+	for _, l := range []*Ledger{l, live(t, l.store.(*memoryStore), "")} {
+		forge(l, 9000, "first", true)
+		forge(l, 9000, "second", true)
+		check(t, l.Outdated())
+	}
+	if forge(l, 9000, "third", true); l.Outdated() == nil {
+		t.Error("the stamps from before a later theft are ignored")
+	}
+}
+
+func TestARecoveryThatNoStolenStampCalledForVoidsNone(t *testing.T) {
+	l := live(t, newMemoryStore(), "a")
+	forge(l, 2, "second", false)
+	accept(t, l, "first")
+	if forge(l, 9, "first", true); l.Outdated() == nil {
+		t.Error("a later roster from before the theft goes unnoticed")
+	}
+}
