@@ -127,7 +127,7 @@ func (s State) stamped(random Random) *State {
 	for s.Stamp.History <= v1History {
 		s.Stamp.History = random()
 	}
-	s.Stamp.Number, s.Stamp.ID, s.Stamp.Version = s.Stamp.Number+1, random(), s.Roster.Version
+	s.Stamp.Number, s.Stamp.ID, s.Stamp.Version = uint64(len(s.ids))+1, random(), s.Roster.Version
 	s.ids = append(slices.Clip(s.ids), s.Stamp.ID)
 	return &s
 }

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/fernway/treetop/internal/fleetstate"
@@ -37,13 +36,16 @@ type folderCopy struct {
 	due      chan struct{}
 	writes   health
 	// writing lets one write run at a time.
-	writing sync.Mutex
+	writing chan struct{}
 }
 
 // KeepCopy says that the ledger's store is shared, and has it keep a copy in the coordinator's own. Call it before Load.
 // If a recovery has written off the copy's roster, as when this coordinator was down, that roster goes to setAside.
 func (l *Ledger) KeepCopy(own Store, setAside func(*Roster)) {
-	l.copy = &folderCopy{store: own, setAside: setAside, due: make(chan struct{}, 1), writes: health{what: "save its copy of the fleet's state", log: l.log}}
+	l.copy = &folderCopy{
+		store: own, setAside: setAside, due: make(chan struct{}, 1), writing: make(chan struct{}, 1),
+		writes: health{what: "save its copy of the fleet's state", log: l.log},
+	}
 }
 
 // loadFolder takes what the coordinator's own store has, before the first sync. The caller has the turn.
@@ -161,8 +163,8 @@ func (l *Ledger) snapshot() records {
 // writeCopy replaces all of the fleet's records in the copy. The file is written only if one differs.
 func (l *Ledger) writeCopy(ctx context.Context) {
 	c := l.copy
-	c.writing.Lock()
-	defer c.writing.Unlock()
+	c.writing <- struct{}{}
+	defer func() { <-c.writing }()
 	put, err := c.store.Read(ctx, slices.Concat(fleetstate.Prefixes, marksPrefixes, v1FolderKeys)...)
 	if err == nil {
 		delete(put, FileNoteKey)
