@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // The branch began under the first authority, so its hello must name the one that it has now.
 func TestABranchConnectsOverASlowLinkAfterManyRotations(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		identity := must(pki.Load(must(bed.authority.Issue("b0", time.Hour))))

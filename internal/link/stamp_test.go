@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // These are as long as real stamps.
@@ -106,7 +107,7 @@ func TestEveryProcessIsShownTheStampHoweverItsHandshakesEnd(t *testing.T) {
 		"the branch is off the roster":         {func(*testbed) {}, newStamp},
 		"the certificate has expired":          {func(*testbed) { time.Sleep(3 * time.Hour) }, oldStamp},
 		"the branch has missed a rotation":     {func(bed *testbed) { bed.rotate(1) }, oldStamp},
-		"the branch has missed many rotations": {func(bed *testbed) { bed.rotate(160) }, oldStamp},
+		"the branch has missed many rotations": {func(bed *testbed) { bed.rotate(tier.Size(10, 160)) }, oldStamp},
 		"the coordinator has missed a rotation": {func(bed *testbed) {
 			path := bed.authority.Path(pki.Coordinator)
 			old := must(os.ReadFile(path))
@@ -135,6 +136,7 @@ func TestEveryProcessIsShownTheStampHoweverItsHandshakesEnd(t *testing.T) {
 }
 
 func TestABranchThatSeveralCoordinatorsRefuseKeepsToTheShareAndIsHeardInTime(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, s := range []shape{{kbps: 128, delay: 10 * time.Millisecond}, slowest} {
 		for _, coordinators := range []int{2, 3, 4, 6} {
@@ -247,6 +249,7 @@ func TestABranchThatWasRefusedConnectsSoonWithANewCertificate(t *testing.T) {
 }
 
 func TestABranchThatHasMissedManyRotationsRenewsOverASlowLink(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		identity := bed.newBranch()
