@@ -28,6 +28,7 @@ func (b tab) call(module, function string, now time.Time, args ...any) string {
 }
 
 func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
+	t.Parallel()
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=top")
 	texts := []string{"", "now", "today", "yesterday", "3h", "2h", "15m", "90m", "1h30m", "1.5h", "2d", "9:10", "23:59", "2027-03-27", "2027-03-28 09:10", "2027-03-28T09:10:05",
@@ -56,6 +57,7 @@ func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
 }
 
 func TestNothingBoundsAPartlyCountedCounterFromAbove(t *testing.T) {
+	t.Parallel()
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=top")
 	a := client.Answer{By: "misses", K: 1, Branches: 2, UnlistedUpper: new(client.Count(60))}
@@ -70,6 +72,7 @@ func TestNothingBoundsAPartlyCountedCounterFromAbove(t *testing.T) {
 }
 
 func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
+	t.Parallel()
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=top")
 	if _, err := chromedp.Call(b.ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: "UTC"}); err != nil {
@@ -90,12 +93,25 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 			a.Items = append(a.Items, client.Item{Rank: i + 1, Key: keys[random.IntN(len(keys))], Lower: lower, Upper: new(lower + 1), Certain: random.IntN(8) > 0})
 			lower -= min(lower, client.Count(random.IntN(4)))
 		}
-		for i := range 1 + random.IntN(6) {
+		a.Missing = []client.Missing{}
+		for i := range random.IntN(7) {
 			m := client.Missing{Branch: fmt.Sprint("b", i), Reason: reasons[random.IntN(len(reasons))], SnapshotAgeSeconds: new(1000 * random.Float64())}
 			if random.IntN(4) > 0 {
 				m.LastContact = new(now.Add(-time.Second << random.IntN(20)))
 			}
+			switch random.IntN(5) {
+			case 0:
+				m.Reason, m.Full, m.Detail = client.OverBudget, true, "no room"
+			case 1, 2:
+				m.Reason, m.Gap, m.Detail = client.Behind, true, fmt.Sprint("kind ", random.IntN(4))
+			}
 			a.Missing = append(a.Missing, m)
+		}
+		if len(a.Missing) == 0 || random.IntN(4) == 0 {
+			a.Unverified = &client.Unverified{Since: now.Add(-time.Second << random.IntN(20)), Reason: "no etcd, again"}
+		}
+		if random.IntN(2) == 0 {
+			a.BytesServed = &client.BytesServed{Branches: 1 + random.IntN(2), Examples: []string{"b3"}}
 		}
 		a.PartlyCounted, a.CountedSince = map[string]client.PartialCount{}, map[string]time.Time{}
 		for _, counter := range []string{"bytes_missed", "bytes_saved", "misses"}[random.IntN(4):] {

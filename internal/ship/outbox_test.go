@@ -1,107 +1,190 @@
 package ship
 
 import (
-	"encoding/binary"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
-	"strings"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/zeebo/xxh3"
-	bolt "go.etcd.io/bbolt"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
-// A shipper that is restarted every few days, or run with --once, must forget deleted logs too.
-func TestTheOutboxForgetsAcrossRestarts(t *testing.T) {
+// The outbox has an acknowledged batch, and one that waits for the branch.
+func TestAFlippedBitCountsNothingTwiceAndHidesNoLoss(t *testing.T) {
 	t.Parallel()
-	for name, restarts := range map[string]bool{"never restarted": false, "restarted every 6 days": true} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				w := newWorld(t)
-				for day := range 120 {
-					if restarts && day%6 == 0 {
-						w.stop()
-					}
-					for range 5 {
-						w.write(w.line("/a", 1, 0))
-						w.expectAll()
-					}
-					_ = os.Remove(w.path(".1"))
-					w.rename("", ".1")
-					w.reopen()
-					w.expectAll()
-					time.Sleep(24 * time.Hour)
-				}
-				var extents int
-				w.must(w.ship.outbox.db.View(func(tx *bolt.Tx) error {
-					extents = tx.Bucket(extentBucket).Stats().KeyN
-					return nil
-				}))
-				t.Logf("%d of %d extents are kept", extents, w.ship.outbox.Last)
-				if extents > int(w.ship.outbox.Last)/4 {
-					t.Error("the outbox keeps the batches of logs that were deleted months ago")
-				}
-			})
-		})
-	}
-}
-
-// Version 1 counted errors, kept URLs as they were spelt, and took a hole for the head of a file.
-func TestAnOutboxOfVersion1GoesOn(t *testing.T) {
-	for _, hole := range []int{0, 100, 5000} {
-		w := newWorld(t)
-		line := `::1 - - [04/Jan/2027:13:00:0%d +0000] "GET http://Shop/a HTTP/1.1" %d 7` + "\n"
-		old := []byte(strings.Repeat("\x00", hole) + fmt.Sprintf(line, 0, 200) + fmt.Sprintf(line, 1, 404))
-		w.write(string(old) + fmt.Sprintf(line, 2, 200) + fmt.Sprintf(line, 3, 404))
-		info, err := w.writer.Stat()
+	w := newWorld(t)
+	w.serve("/sent", 20)
+	w.expectExact()
+	w.serve("/unsent", 20)
+	w.must(w.read())
+	w.kill()
+	w.serve("/unread", 20)
+	backup, putBack := w.backup(), w.saveOutbox()
+	files, _ := filepath.Glob(w.config.Dir + "/*")
+	var losses int
+	for _, path := range files {
+		putBack()
+		data, err := os.ReadFile(path)
 		w.must(err)
-		l, err := openOutbox(w.config.Dir)
-		w.must(err)
-		w.must(l.db.Update(func(tx *bolt.Tx) error {
-			w.must(tx.Bucket(headerBucket).Put(headerBucket,
-				[]byte(`{"Version":1,"Producer":"test.old","Last":1,"Cursors":1,"Rules":[{"Format":"nginx","Pattern":"","Counters":["bytes"],"DropQuery":false}]}`)))
-			w.must(putJSON(tx.Bucket(cursorBucket), numberKey(1), map[string]any{
-				"ID": 1, "Offset": len(old), "Head": old[:min(len(old), 1024)], "Tail": old[max(0, len(old)-256):], "Inode": idOf(info).inode, "Sealed": false,
-			}))
-			raw, err := binary.Append(nil, binary.BigEndian, extent{Cursor: 1, Size: int64(len(old)), Sum: xxh3.Hash(old)})
-			w.must(err)
-			return tx.Bucket(extentBucket).Put(numberKey(1), raw)
-		}))
-		w.must(l.db.Close())
-
-		w.config.Rules = Rules{Format: "nginx", Counters: []string{"bytes"}}
-		w.want = map[string]uint64{"http://Shop/a": 14, "shop/a": 7}
-		for range 2 {
-			w.expectAll()
-			w.stop()
-			w.restore(0)
+		for bit := 0; bit < 8*len(data); bit += tier.Size(197, 29) {
+			putBack()
+			w.restore(backup)
+			w.confessed = false
+			data[bit/8] ^= 1 << (bit % 8)
+			w.must(os.WriteFile(path, data, 0o600))
+			data[bit/8] ^= 1 << (bit % 8)
+			if filepath.Ext(path) != segmentSuffix {
+				w.expectExact()
+				continue
+			}
+			w.must(w.poll())
+			want := maps.Clone(w.want)
+			if w.confessed {
+				losses++
+				delete(want, "/unsent")
+			}
+			if w.expectNoneTwice(); w.counted()["/sent"]+w.counted()["/unread"] != 40 || !w.confessed && !maps.Equal(w.counted(), want) {
+				t.Fatalf("after a flip of bit %d the branch has %v; a loss was reported: %t", bit, w.counted(), w.confessed)
+			}
 		}
 	}
+	if losses == 0 {
+		t.Error("no flip met the batch that was not sent")
+	}
 }
 
-// Version 2 cut heads and tails within a line. Such a tail must still fit its file, and must not be sought in others.
-func TestAnOutboxOfVersion2GoesOn(t *testing.T) {
+func TestAnOutboxWithNoWholeStateIsReplacedWithAGap(t *testing.T) {
 	w := newWorld(t)
-	w.beHostile("", strings.Repeat("a", 3*headBytes))
-	w.writeLines("/old", 3)
-	w.expectAll()
-	w.rename("", ".1")
-	w.reopen()
-	w.writeLines("/a", 3)
-	w.expectAll()
-	l := w.ship.outbox
-	l.Version = 2
-	for _, c := range l.cursors {
-		c.Head, c.Tail = c.Head[:headBytes], c.Tail[len(c.Tail)-tailBytes:]
+	w.serve("/a", 20)
+	w.expectExact()
+	w.kill()
+	for _, name := range stateFiles {
+		w.must(os.WriteFile(filepath.Join(w.config.Dir, name), []byte("noise"), 0o600))
 	}
-	w.must(l.commit(nil, l.cursors...))
-	w.stop()
+	w.expectGap("outbox was lost")
+	w.serve("/b", 5)
+	w.must(w.poll())
+	w.expectCounted()
+}
 
-	w.writeLines("/a", 3)
-	w.rename("", ".1")
-	w.reopen()
-	w.writeLines("/new", 3)
-	w.expectAll()
+// A power cut can leave each write of a commit undone, torn or done, in their order.
+func TestACommitIsWholeOrAbsentAfterAPowerCut(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 20)
+	w.expectExact()
+	backup, putBack := w.backup(), w.saveOutbox()
+	w.serve("/b", 20)
+	w.must(w.read())
+	paths, _ := filepath.Glob(w.config.Dir + "/*") // the segments sort first
+	var after [][]byte
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		w.must(err)
+		after = append(after, data)
+	}
+	w.serve("/c", 20)
+	for step := range 2 * len(paths) {
+		putBack()
+		w.restore(backup)
+		for i, data := range after[:step/2+1] {
+			if i == step/2 && step%2 == 0 {
+				data = data[:len(data)-60]
+			}
+			w.must(writeAt(paths[i], data, 0))
+		}
+		w.expectExact()
+		w.restore(nil)
+		w.expectExact()
+	}
+}
+
+func TestAFirstStartThatWasCutShortIsNoGap(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 5)
+	w.must(errors.Join(os.Mkdir(w.config.Dir, 0o700), os.WriteFile(filepath.Join(w.config.Dir, stateFiles[0]), nil, 0o600)))
+	w.expectExact()
+}
+
+func TestAFullDiskLosesNothing(t *testing.T) {
+	w := newWorld(t)
+	w.config.OutboxBytes = 16 << 10
+	w.serve("/a", 5)
+	w.must(w.read())
+	segment := w.ship.outbox.segments[0].path(w.config.Dir)
+	w.must(errors.Join(os.Rename(segment, segment+"~"), os.Mkdir(segment, 0o700)))
+	for range 2 {
+		w.serve("/b", 5)
+		w.expectError(w.read(), "writing the outbox")
+	}
+	w.must(errors.Join(os.Remove(segment), os.Rename(segment+"~", segment)))
+	w.expectExact()
+}
+
+func TestTheOutboxKeepsWithinItsSize(t *testing.T) {
+	w := newWorld(t)
+	w.config.OutboxBytes = 8 << 10
+	const slack = 1 << 10 // one commit
+	for n := range 100 {
+		w.serve(fmt.Sprint("/", n), 1)
+		if w.expectExact(); w.ship.outbox.size() > w.config.OutboxBytes+slack {
+			t.Fatalf("the outbox has %d bytes", w.ship.outbox.size())
+		}
+	}
+	w.restore(w.backup()[:len(w.applied)-10])
+	w.expectExact()
+
+	var err error
+	for n := 0; err == nil && n < 100; n++ {
+		w.serve("/waiting", 1)
+		err = w.read()
+	}
+	if !errors.Is(err, errFull) || w.ship.outbox.size() > w.config.OutboxBytes+slack {
+		t.Fatalf("with %d bytes unsent, the reader says %v", w.ship.outbox.size(), err)
+	}
+	w.expectError(w.poll(), "full")
+	w.expectExact()
+
+	w.restore(nil)
+	if w.must(w.poll()); !w.confessed {
+		t.Error("batches that the outbox had dropped were not reported as lost")
+	}
+}
+
+func TestOldBatchesAreDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		for range 40 {
+			w.serve("/a", 1)
+			w.expectExact()
+			time.Sleep(24 * time.Hour)
+		}
+		if n := len(w.ship.outbox.segments); n != 30 {
+			t.Errorf("the outbox has the batches of %d days", n)
+		}
+	})
+}
+
+func TestAnOutboxHasOneShipperAndOneName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.expectExact()
+		second := w.config
+		w.expectError(Run(t.Context(), second), "in use by another shipper")
+		second.Dir = t.TempDir()
+		w.expectError(Run(t.Context(), second), "another shipper is reading")
+		w.config.Name = "other"
+		w.expectError(w.once(), `of the log named "test"`)
+	})
+}
+
+func TestAnOutboxOfALaterReleaseIsRefused(t *testing.T) {
+	w := newWorld(t)
+	w.expectExact()
+	w.kill()
+	w.must(saveState(w.config.Dir, state{Version: outboxVersion + 1}))
+	w.expectError(w.once(), "reads only 1 to 5")
 }

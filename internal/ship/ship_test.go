@@ -1,225 +1,177 @@
 package ship
 
 import (
-	"errors"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
-func (w *world) expectRefusal(text string) {
-	w.t.Helper()
-	if err := w.poll(); !errors.As(err, new(refusal)) || !strings.Contains(err.Error(), text) {
-		w.t.Fatalf("poll = %v, want a refusal that says %q", err, text)
-	}
-	w.stop()
+// start runs a whole shipper until stop is called.
+func (w *world) start() (stop func()) {
+	ctx, cancel := context.WithCancel(w.t.Context())
+	done, config := make(chan error, 1), w.config
+	go func() { done <- Run(ctx, config) }()
+	return func() { cancel(); w.must(<-done) }
 }
 
-func TestBadLinesAreSkippedAndSampled(t *testing.T) {
-	w := newWorld(t)
-	w.write(w.line("/a", 1, 0) + "\x1b[2Jnonsense\n\n7 /huge 9999999999999999\n8 /\xff 1\n")
-	// What follows the cut in a line that is too long must not pass for a line.
-	w.write(strings.Repeat("y", chunkBytes) + "9 /forged 1\n")
-	w.write(strings.Repeat("\x00", chunkBytes+5) + w.line("/after-a-hole", 1, 0))
-	w.expectAll()
-	if w.ship.total.bad != 4 || w.ship.total.counted != 2 {
-		t.Errorf("%d good lines and %d bad, want 2 and 4", w.ship.total.counted, w.ship.total.bad)
+// Each seed mixes requests, kills, lost replies, restores and rotations. With only what the
+// follower's rule allows, every line must count and there must be no gap. With anything, no line
+// may count twice, and none may be lost without a gap.
+func TestEveryLineCountsOnceOrIsInAGap(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(tier.Size(40, 400)) {
+		t.Run(fmt.Sprint("seed=", seed), inBubble(func(t *testing.T) {
+			playAtRandom(newWorld(t), rand.New(rand.NewPCG(seed, 0)), seed%2 == 0)
+		}))
 	}
-	w.expectLogged(`sample="\x1b[2Jnonsense"`)
-	w.restore(0)
-	w.expectAll()
 }
 
-func TestLongCompressedLogsAreReadFromTheMiddle(t *testing.T) {
-	for _, ending := range []string{".gz", ".zst", ".xz"} {
-		w := newWorld(t)
-		for i := range 300 {
-			w.write(w.line("/a", uint64(i), 10_000))
-			if i == 150 {
-				w.expectAll()
+func playAtRandom(w *world, random *rand.Rand, ordinary bool) {
+	w.noLease, w.fails = random.IntN(2) == 0, func() bool { return random.IntN(12) == 0 }
+	var plain []string
+	var made int
+	serve := func() { made++; w.serve(fmt.Sprint("/", made), 1+random.IntN(5)) }
+	rotatedName := func() string { made++; plain = append(plain, fmt.Sprint(".", made)); return plain[len(plain)-1] }
+	takePlain := func(do func(string)) func() {
+		return func() {
+			if len(plain) > 0 {
+				i := random.IntN(len(plain))
+				do(plain[i])
+				plain = slices.Delete(plain, i, i+1)
 			}
 		}
-		w.put(".1"+ending, pack(ending, w.content("")))
-		w.must(w.writer.Truncate(0))
-		w.expectAll()
-		w.restore(3)
-		w.expectAll()
+	}
+	look := func() { w.must(w.ship.reader.follower.look()) }
+	steps := []func(){
+		serve, serve, serve,
+		func() { _ = w.poll() },
+		func() { w.restore(w.backup()[:random.IntN(len(w.applied)+1)]) },
+		func() { w.rename("", rotatedName()); serve(); w.reopen() },
+		func() { serve(); w.must(w.read()); w.kill(); serve(); w.must(w.read()) },
+	}
+	if ordinary {
+		steps = append(steps, takePlain(func(name string) { look(); w.compress(name) }), takePlain(func(name string) { look(); w.remove(name) }))
+	} else {
+		// A running shipper must look once while an empty log has lines: see the twins.
+		truncate := func() {
+			if w.ship != nil {
+				look()
+			}
+			w.truncate()
+		}
+		steps = append(steps, w.kill, takePlain(w.compress), takePlain(w.remove), truncate,
+			func() { w.put(rotatedName(), w.content("")); serve(); truncate() },
+			func() {
+				w.remove("")
+				w.put("", "")
+				_ = w.poll()
+				w.kill()
+				serve()
+				w.reopen()
+			})
+	}
+	serve()
+	w.must(w.read())
+	for range 1 + random.IntN(40) {
+		steps[random.IntN(len(steps))]()
+		w.expectNoneTwice()
+	}
+	w.fails = nil
+	w.must(w.poll())
+	if w.expectNoneTwice(); ordinary || len(w.gaps()) == 0 {
+		w.expectExact()
 	}
 }
 
-func TestFilesWithTheSameContentAreToldApart(t *testing.T) {
+func TestRenamingRacesARunningShipper(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	w := newWorld(t)
-	for _, suffix := range []string{"-20270101", "-20270102", "-20270103"} {
-		w.write("1 /same 1\n")
-		w.want["/same"]++
-		w.expectAll()
-		w.rename("", suffix)
+	w.serve("/first", 1)
+	await := func() {
+		for end := time.Now().Add(time.Minute); !maps.Equal(w.counted(), w.want) && time.Now().Before(end); {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	stop := w.start()
+	await()
+	for n := range 300 {
+		for older := n; older > 0; older-- {
+			w.rename(fmt.Sprint(".", older), fmt.Sprint(".", older+1))
+		}
+		w.rename("", ".1")
+		w.serve(fmt.Sprint("/late", n), n%3)
 		w.reopen()
+		w.serve(fmt.Sprint("/", n), n%5)
+		time.Sleep(time.Duration(n%40) * time.Millisecond)
 	}
+	await()
+	stop()
+	w.expectExact()
 }
 
-func TestLinesReadBetweenTheCopyAndTheTruncation(t *testing.T) {
-	w := newWorld(t)
-	w.write(w.line("/copied", 1, 0))
-	w.expectAll()
-	w.put(".1", w.content(""))
-	w.write(w.line("/only-in-memory", 1, 0))
-	w.expectAll()
-	w.must(w.writer.Truncate(0))
-	w.write(w.line("/new", 1, 0))
-	w.expectAll()
-
-	w.restore(0)
-	w.must(w.poll())
-	if got := w.counted(); !w.confessed || len(got) != 2 {
-		t.Errorf("counted %v; a loss was reported: %t", got, w.confessed)
-	}
-	w.expectLogged("accept-loss")
-}
-
-func TestAnUnreadableFileIsNotTakenForALostOne(t *testing.T) {
-	w := newWorld(t)
-	w.write(w.line("/old", 1, 0))
-	w.expectAll()
-	old := w.content("")
-	w.put(".1.lz4", []byte("\x04\x22\x4d\x18packed"))
-	w.must(w.writer.Truncate(0))
-	w.write(w.line("/new", 1, 0))
-	w.stop()
-	if err := w.poll(); err == nil || w.counted()["/new"] != 1 {
-		t.Fatalf("poll = %v with %v counted; want an error that holds nothing up", err, w.counted())
-	}
-	w.restore(0)
-	if err := w.poll(); err == nil || !strings.Contains(err.Error(), "access.log.1.lz4") || w.confessed {
-		t.Fatalf("poll = %v; a loss was reported: %t", err, w.confessed)
-	}
-	w.put(".1", old)
-	w.expectAll()
-}
-
-func TestReplayKeepsTheRulesOfItsTime(t *testing.T) {
-	w := newWorld(t)
-	w.write(w.line("/a?x", 1, 0))
-	w.expectAll()
-	w.stop()
-	w.config.Rules.DropQuery = true
-	w.write("2 /a?x 1\n")
-	w.want["/a"] = 1
-	w.restore(0)
-	w.expectAll()
-}
-
-func TestAnOutboxThatIsLostOrOldIsNotTrusted(t *testing.T) {
-	w := newWorld(t)
-	w.write(w.line("/a", 1, 0))
-	w.expectAll()
-	w.stop()
-	path := filepath.Join(w.config.Dir, outboxFile)
-	old, err := os.ReadFile(path)
-	w.must(err)
-	for _, damage := range []func() error{
-		func() error { return os.WriteFile(path, old, 0o600) },
-		func() error { return os.Remove(path) },
-	} {
-		w.write(w.line("/a", 1, 0))
-		w.expectAll()
-		w.stop()
-		w.must(damage())
-		w.config.FromEnd = false
-		w.expectRefusal("--from-end")
-		w.config.FromEnd = true
-		w.expectAll()
-		// With an outbox that is in order, the flag skips nothing.
-		w.stop()
-		w.write(w.line("/a", 1, 0))
-		w.expectAll()
-	}
-	w.stop()
-	w.config.Name = "other"
-	w.expectRefusal("a folder of its own")
-}
-
-func TestTwoShippersOfOneOutboxAreNoticed(t *testing.T) {
-	w := newWorld(t)
-	w.expectAll()
-	if _, err := newShipper(w.config); err == nil || !strings.Contains(err.Error(), "in use") {
-		t.Errorf("opening the outbox twice: %v", err)
-	}
-	w.applied = append(w.applied, applied{producer: w.ship.outbox.Producer})
-	w.write(w.line("/a", 1, 0))
-	w.expectRefusal("another shipper")
-}
-
-func TestAVanishedFileIsReportedAndInTimeForgotten(t *testing.T) {
-	w := newWorld(t)
-	w.write(w.line("/a", 1, 0))
-	w.expectAll()
-	w.rename("", ".elsewhere")
-	w.reopen()
-	w.write(w.line("/b", 1, 0))
-	w.expectAll()
-	w.expectLogged("vanished")
-	w.rename(".elsewhere", ".1")
-	w.expectAll()
-	w.rename(".1", ".elsewhere")
-	w.expectAll()
-	w.ship.outbox.cursors[0].MissedSince = time.Now().Add(-2 * forgetAfter)
-	w.expectAll()
-	w.stop()
-	w.expectAll()
-	if _, found, _ := w.ship.outbox.lookUp(2); found {
-		t.Error("the outbox still has the file's batch")
-	}
-	w.rename(".elsewhere", ".1")
-	w.expectAll()
-	w.must(os.Remove(w.path(".1")))
-	w.ship.outbox.Cursors += keptCursors
-	w.expectAll()
-	w.expectAll()
-	if n := len(w.ship.outbox.cursors); n != 1 {
-		t.Errorf("the outbox has %d cursors for one file", n)
-	}
-	w.restore(2)
-	w.must(w.poll())
-	if got := w.counted(); !w.confessed || got["/b"] != 1 {
-		t.Errorf("counted %v; a loss was reported: %t", got, w.confessed)
-	}
-}
-
-func TestTruncationBetweenTwoChunks(t *testing.T) {
-	w := newWorld(t)
-	fill := func(key string) {
-		for range 200 {
-			w.write(w.line(key, 1, 10_000))
+func TestAShipperReportsWhetherItKeepsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		expect := func(after time.Duration, caughtUp, problem string) {
+			t.Helper()
+			time.Sleep(after)
+			synctest.Wait()
+			w.with(func() {
+				if last := w.reports[len(w.reports)-1]; last.Get("caught_up") != caughtUp || !strings.Contains(last.Get("problem"), problem) {
+					t.Errorf("the last report is %v, want %s and %q", last, caughtUp, problem)
+				}
+				w.reports = nil
+			})
 		}
-	}
-	w.expectAll()
-	fill("/before")
-	w.during = func() bool {
-		if w.counted()["/before"] > 0 && w.want["/after"] == 0 {
-			w.put(".1", w.content(""))
-			w.must(w.writer.Truncate(0))
-			fill("/after")
-		}
-		return false
-	}
-	if err := w.poll(); !errors.Is(err, errRotating) {
-		t.Errorf("poll = %v, want it to notice the rotation", err)
-	}
-	w.expectAll()
+		w.serve("/a", 1)
+		defer w.start()()
+		expect(lookEvery, "true", "")
+		expect(time.Minute, "true", "")
+
+		w.write(strings.Repeat("GET /in/another/format\n", mostBadInARow))
+		expect(time.Minute, "false", "could not be understood")
+		w.serve("/a", 1)
+		expect(2*pollEvery, "true", "")
+
+		w.rename("", ".1")
+		expect(time.Minute, "false", "is gone")
+		w.reopen()
+		expect(2*pollEvery, "true", "")
+
+		w.with(func() { w.down = true })
+		w.serve("/a", 1)
+		time.Sleep(time.Minute)
+		w.with(func() { w.down = false })
+		expect(2*pollEvery, "true", "")
+		w.expectCounted()
+	})
 }
 
-func TestAMistypedPathBindsNothing(t *testing.T) {
-	w := newWorld(t)
-	right := w.config
-	w.config.Log, w.config.Name = right.Log+"x", "mistake"
-	if err := w.poll(); err == nil || len(w.applied) > 0 {
-		t.Fatalf("poll = %v, after sending %v", err, w.applied)
-	}
-	w.stop()
-	w.config = right
-	w.write(w.line("/a", 1, 0))
-	w.expectAll()
+func TestAShipperWaitsForItsLogAndItsBranch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.must(os.Remove(w.config.Log))
+		w.expectError(w.once(), "there is no file")
+		w.down = true
+		w.expectError(w.once(), "down")
+		stop := w.start()
+		time.Sleep(time.Minute)
+		w.reopen()
+		w.serve("/a", 5)
+		time.Sleep(time.Minute)
+		w.with(func() { w.down = false })
+		time.Sleep(pollEvery)
+		stop()
+		w.expectCounted()
+	})
 }
