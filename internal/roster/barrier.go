@@ -10,6 +10,7 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -183,6 +184,8 @@ type health struct {
 	what    string
 	log     *slog.Logger
 	failing atomic.Pointer[client.Unverified]
+	// waiting has the cancel function of each call of await, by its context.
+	waiting sync.Map
 }
 
 func (h *health) trouble() *client.Unverified { return h.failing.Load() }
@@ -198,17 +201,22 @@ func (h *health) note(err error) error {
 		go h.log.Info("this coordinator can again " + h.what)
 	} else if err != nil && h.failing.CompareAndSwap(nil, h.describe()) {
 		go h.log.Error("this coordinator cannot "+h.what, "error", err)
+		for _, cancel := range h.waiting.Range {
+			cancel.(context.CancelFunc)()
+		}
 	}
 	return err
 }
 
-// await returns nil once an operation has succeeded. While those are failing it does not try, and leaves that to Run.
+// await returns nil once an operation has succeeded. It gives up as soon as any of its kind has failed, and leaves the next try to Run.
 func (h *health) await(ctx context.Context, operation func(context.Context) error) *client.Unverified {
+	ctx, cancel := context.WithTimeoutCause(ctx, storePatience, errStoreSilent)
+	defer cancel()
+	h.waiting.Store(ctx, cancel)
+	defer h.waiting.Delete(ctx)
 	if trouble := h.trouble(); trouble != nil {
 		return trouble
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, storePatience, errStoreSilent)
-	defer cancel()
 	switch err := operation(ctx); {
 	case err == nil:
 		return nil

@@ -97,7 +97,7 @@ func TestACoordinatorThatIsCutOffCallsNothingExactAndHoldsUpNoChange(t *testing.
 	})
 }
 
-func TestACoordinatorThatIsCutOffRefusesOnceItIsShownALaterStamp(t *testing.T) {
+func TestALaterStampVetoesNothingWhileEtcdCannotBeRead(t *testing.T) {
 	near, far, way := nearAndFar(t)
 	revoke(t, near, "ab")
 	show(far, near)
@@ -105,7 +105,7 @@ func TestACoordinatorThatIsCutOffRefusesOnceItIsShownALaterStamp(t *testing.T) {
 		t.Error("it is outdated before it has tried to read")
 	}
 	way.cut()
-	wantAnswer(t, "without etcd", ask(t, far, "p", 1), "refused")
+	wantAnswer(t, "without etcd", ask(t, far, "p", 1), "unverified")
 	way.mend()
 	check(t, far.Refresh(t.Context()))
 	wantAnswer(t, "with etcd again", ask(t, far, "p", 1), "exact")

@@ -35,8 +35,15 @@ type folderCopy struct {
 	setAside func(*Roster)
 	due      chan struct{}
 	writes   health
-	// writing lets one write run at a time.
+	// writing lets one write run at a time. It guards has, which is as of the last that succeeded.
 	writing chan struct{}
+	has     edition
+}
+
+// An edition changes whenever a copy would.
+type edition struct {
+	state                    *fleetstate.State
+	changes, saved, absorbed uint64
 }
 
 // KeepCopy says that the ledger's store is shared, and has it keep a copy in the coordinator's own. Call it before Load.
@@ -165,6 +172,10 @@ func (l *Ledger) writeCopy(ctx context.Context) {
 	c := l.copy
 	c.writing <- struct{}{}
 	defer func() { <-c.writing }()
+	now := edition{l.state(), l.marks.changes.Load(), l.saved.Load(), l.absorbed.Load()}
+	if now == c.has {
+		return
+	}
 	put, err := c.store.Read(ctx, slices.Concat(fleetstate.Prefixes, marksPrefixes, v1FolderKeys)...)
 	if err == nil {
 		delete(put, FileNoteKey)
@@ -174,7 +185,9 @@ func (l *Ledger) writeCopy(ctx context.Context) {
 		maps.Copy(put, l.snapshot())
 		_, err = c.store.Commit(ctx, fleetstate.Txn{Put: put})
 	}
-	_ = c.writes.note(err)
+	if c.writes.note(err) == nil {
+		c.has = now
+	}
 }
 
 // keepCopy keeps the copy up to date, and does so once more when ctx ends.

@@ -45,6 +45,8 @@ type Ledger struct {
 	saved atomic.Uint64
 	// retractions counts the raises that will never be stored, because their certificates were revoked.
 	retractions atomic.Uint64
+	// absorbed counts the reads that have brought marks.
+	absorbed atomic.Uint64
 	// readDue and saveDue wake Run.
 	readDue, saveDue chan struct{}
 	reads, writes    health
@@ -59,8 +61,8 @@ type Ledger struct {
 	isCopy bool
 
 	mu sync.Mutex
-	// shown has the evidence that the view did not know when it was shown.
-	shown map[fleetstate.Evidence]*showing
+	// shown has the evidence that the view did not know when it was shown, and who showed it.
+	shown map[fleetstate.Evidence]string
 	// nextRead is a reading that has not begun, or nil.
 	nextRead *reading
 }
@@ -82,7 +84,7 @@ func NewLedger(store Store, log *slog.Logger) *Ledger {
 		reads:  health{what: "read the fleet's store", log: log},
 		writes: health{what: "save how far its branches have got", log: log},
 		hints:  hints{due: make(chan struct{}, 1), all: map[string]hint{}},
-		stored: &fleetstate.State{}, shown: map[fleetstate.Evidence]*showing{},
+		stored: &fleetstate.State{}, shown: map[fleetstate.Evidence]string{},
 	}
 	l.view.Store(&view{state: l.stored, roster: &Roster{}})
 	return l

@@ -26,9 +26,14 @@ const (
 // a shard then fits in one write to etcd, whatever the branches claim.
 const largeMarkBytes = 3 << 10
 
-func shardKeys(n int) (still, moving string) {
-	return fmt.Sprintf("%s%02d", stillKey, n), fmt.Sprintf("%s%02d", movingKey, n)
-}
+var shardKeyTable = func() (keys [fleetstate.Shards][2]string) {
+	for n := range keys {
+		keys[n] = [2]string{fmt.Sprintf("%s%02d", stillKey, n), fmt.Sprintf("%s%02d", movingKey, n)}
+	}
+	return keys
+}()
+
+func shardKeys(n int) (still, moving string) { return shardKeyTable[n][0], shardKeyTable[n][1] }
 
 // marks has every branch's mark in memory: all that this process has read, merged with all that it has been told.
 type marks struct {

@@ -112,5 +112,6 @@ func (l *Ledger) absorbMarks(found records) error {
 		return err
 	}
 	l.storedMarks = found
+	l.absorbed.Add(1)
 	return nil
 }

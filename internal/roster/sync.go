@@ -13,7 +13,7 @@ import (
 	"github.com/fernway/treetop/internal/fleetstate"
 )
 
-// ErrOutdated means that the fleet has confirmed a change which the store, as far as this coordinator can read it, lacks.
+// ErrOutdated means that the fleet has confirmed a change which the store lacks.
 var ErrOutdated = errors.New("this coordinator's roster or revocations are out of date")
 
 // ErrOnlyACopy is the reason for ErrOutdated in a folder that was last used with etcd, and is now used without.
@@ -25,7 +25,6 @@ var errFilling = errors.New("a coordinator has begun to move its fleet.db into t
 // there what follows from that. It fails only if it cannot read. The caller has the turn.
 func (l *Ledger) sync(ctx context.Context) error {
 	shown := l.shownSoFar()
-	defer l.noteChecked(shown)
 	for {
 		if err := l.read(ctx); err != nil {
 			return err

@@ -6,13 +6,6 @@ import (
 	"github.com/fernway/treetop/internal/fleetstate"
 )
 
-// A showing is evidence that the view did not know. That is usual just after another coordinator's
-// change, so it counts against the ledger only once it is checked: a read has been tried since.
-type showing struct {
-	by      string
-	checked bool
-}
-
 // Stamp returns the stamp to leave with branches, and false if none may be left.
 func (l *Ledger) Stamp() (message []byte, current bool) {
 	v := l.view.Load()
@@ -33,9 +26,8 @@ func (l *Ledger) witness(e fleetstate.Evidence, by string) (known bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// A thief can make any number of stamps.
-	if l.shown[e] == nil && (!e.Stolen || len(l.shown) < fleetstate.MaxVetoes) {
-		// Nobody else writes to a lone coordinator's store, so the view is a fresh read.
-		l.shown[e] = &showing{by: by, checked: l.copy == nil}
+	if l.shown[e] == "" && (!e.Stolen || len(l.shown) < fleetstate.MaxVetoes) {
+		l.shown[e] = by
 		signal(l.readDue)
 	}
 	return false
@@ -45,37 +37,28 @@ func (l *Ledger) witness(e fleetstate.Evidence, by string) (known bool) {
 func (l *Ledger) shownSoFar() (shown []fleetstate.Veto) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for e, s := range l.shown {
+	for e, by := range l.shown {
 		if l.state().Knows(e) {
 			delete(l.shown, e)
 		} else {
-			shown = append(shown, fleetstate.Veto{Evidence: e, By: s.by})
+			shown = append(shown, fleetstate.Veto{Evidence: e, By: by})
 		}
 	}
 	return shown
 }
 
-func (l *Ledger) noteChecked(shown []fleetstate.Veto) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, v := range shown {
-		if s := l.shown[v.Evidence]; s != nil {
-			s.checked = true
-		}
-	}
-}
-
-// Outdated returns nil, or ErrOutdated with the evidence.
+// Outdated returns nil, or ErrOutdated with the evidence. A stamp that the view lacks is usual just after
+// another coordinator's change, so with a shared store it counts only once a later read has lacked it too.
 func (l *Ledger) Outdated() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	v := l.view.Load()
-	if v.outdated != nil {
+	if v.outdated != nil || l.copy != nil {
 		return v.outdated
 	}
-	for e, s := range l.shown {
-		if s.checked && !v.state.Knows(e) {
-			return fmt.Errorf("%w: %s has seen a state, with roster version %d, that this coordinator has not", ErrOutdated, s.by, e.Version)
+	for e, by := range l.shown {
+		if !v.state.Knows(e) {
+			return fmt.Errorf("%w: %v", ErrOutdated, fleetstate.Veto{Evidence: e, By: by})
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"runtime/debug"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
+	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -128,7 +130,7 @@ func TestALossIsNoticedInSpiteOfAFlippedBitInFleetDB(t *testing.T) {
 	r.copyDir("b", "old")
 	r.branch("b")
 
-	c, started := startOnDamagedFleetDB(r, flipFleetDBBit(r, `"progress":{"p":`, 2))
+	c, started := startOnDamagedFleetDB(r, flipFleetDBBit(r, fmt.Sprintf("packed/moving/%02d", fleetstate.Shard("b")), 2))
 	if !started {
 		return
 	}

@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -57,9 +56,9 @@ func TestWhileEtcdIsDown(t *testing.T) {
 	etcd.Kill()
 	late := r.coordinator(1)
 	b.send("p", 1, "/a", 1)
-	running.want("", "exact /a=1")
+	running.wantUnverified("")
 	running.wantReply("PUT", "/v1/roster", string(rosterOf("b2")), 503, "refused")
-	running.want("", "exact /a=1")
+	running.want("", "incomplete")
 	late.wantReply("GET", "/healthz", "", 200, "ok")
 	late.wantReply("GET", "/readyz", "", 503, "etcd")
 	late.wantReply("GET", "/v1/top", "", 503, "etcd")
@@ -97,31 +96,4 @@ func TestMovingToEtcdKeepsMarksAndRevocations(t *testing.T) {
 	r.branch("b1")
 	c.await("b1", client.StateBehind, "behind")
 	c.wantReply("GET", "/v1/revocations", "", 200, `"abc"`)
-}
-
-func TestMovingToEtcdKeepsTheRosterWhicheverCoordinatorStartsFirst(t *testing.T) {
-	t.Parallel()
-	for _, newcomerFirst := range []bool{false, true} {
-		t.Run(fmt.Sprint("newcomer first: ", newcomerFirst), func(t *testing.T) {
-			r := newRig(t, 2, "b1", "b2")
-			r.writeRoster("b1")
-			c := r.coordinator(0)
-			c.awaitRoster("b1")
-			must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
-			must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: "abc", Force: true}))(t)
-			c.stop()
-
-			r.useEtcd()
-			if newcomerFirst {
-				r.coordinator(1).awaitRoster("b1")
-			}
-			c = r.coordinator(0)
-			r.branch("b1").send("", 0, "/a", 1)
-			r.branch("b2").send("", 0, "/a", 2)
-			c.await("b1", client.StateUp)
-			c.wantReply("GET", "/v1/revocations", "", 200, `"abc"`)
-			c.wantReply("GET", "/v1/roster", "", 200, "b2")
-			c.awaitTop("", "exact /a=3")
-		})
-	}
 }

@@ -130,7 +130,7 @@ func TestAQuestionThatOutlastsACutGoesByTheRosterThatWasConfirmedBeforeIt(t *tes
 	}
 }
 
-// Bug 560. The roster ends as it began, so the branch's stamp brings far up to date, and etcd then has no news for it.
+// The roster ends as it began, but under a later version.
 func TestAQuestionNamesNoOldVersionOfARosterThatWasChangedBack(t *testing.T) {
 	r := newRig(t, 2, "b1", "b2")
 	var stalled, cut atomic.Bool
@@ -149,7 +149,7 @@ func TestAQuestionNamesNoOldVersionOfARosterThatWasChangedBack(t *testing.T) {
 		defer ended.Store(true)
 		status, reply := far.do("GET", "/v1/top?wait=1m", "")
 		var answer client.Answer
-		if status != 503 && (json.Unmarshal([]byte(reply), &answer) != nil || answer.RosterVersion != confirmed) {
+		if status != 503 && (json.Unmarshal([]byte(reply), &answer) != nil || answer.RosterVersion != confirmed && answer.Unverified == nil) {
 			t.Errorf("version %d was confirmed before the question, but it got %d %s", confirmed, status, reply)
 		}
 	})
@@ -162,6 +162,7 @@ func TestAQuestionNamesNoOldVersionOfARosterThatWasChangedBack(t *testing.T) {
 		return nil
 	})
 	cut.Store(false)
+	stalled.Store(false)
 	far.eventually(func() error {
 		if _, text := far.do("GET", "/metrics", ""); !strings.Contains(text, fmt.Sprintf("treetop_roster_version %d\n", confirmed)) {
 			return errors.New("far has not heard of the version")

@@ -75,7 +75,6 @@ func TestAQuestionThatHasWaitedForAcceptRosterIsNotRefused(t *testing.T) {
 	loseAnEdit(r)
 	c := r.coordinator(0)
 	c.awaitReply("/readyz", "outdated")
-	c.awaitReady()
 	var askers sync.WaitGroup
 	var late atomic.Int64
 	for i := range 400 {

@@ -13,7 +13,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // wantNoPoison fails if an answer rests on the batch in which a thief has added 1000 to /poison.
@@ -27,7 +26,7 @@ func (n node) wantNoPoison() {
 	}
 }
 
-// far is cut off with the thief, so no stamp tells it of the revocation. It reads the thief for a question that it then refuses.
+// far is cut off with the thief, so no stamp tells it of the revocation. It reads the thief for an unverified answer.
 func TestWhatWasReadFromAMachineAfterItsRevocationIsNeverServed(t *testing.T) {
 	t.Parallel()
 	for _, restart := range []bool{false, true} {
@@ -50,7 +49,7 @@ func TestWhatWasReadFromAMachineAfterItsRevocationIsNeverServed(t *testing.T) {
 				return err
 			})
 			thief.send("p", 2, "/poison", 1000)
-			far.wantReply("GET", "/v1/top", "", 503, "neither etcd nor most")
+			far.wantReply("GET", "/v1/top", "", 200, `"unverified"`)
 			far.awaitInMark(`"p":2`)
 			thief.stop()
 			far.await("a1", client.StateDown)
@@ -61,6 +60,7 @@ func TestWhatWasReadFromAMachineAfterItsRevocationIsNeverServed(t *testing.T) {
 			stalled.Store(false)
 			far.awaitReply("/v1/revocations", serial)
 			far.wantNoPoison()
+			far.wantReply("GET", "/debug/marks", "", 200, `"p":1`)
 			far.stop()
 			r.coordinator(1).wantNoPoison()
 		})
@@ -82,14 +82,10 @@ func (n node) wantNoMarkOfTheThief() {
 	}
 }
 
-func TestAnOutdatedCoordinatorTakesNothingFromAMachineThatAStampShowsToBeRevoked(t *testing.T) {
+func TestAnOutdatedCoordinatorKeepsNothingOfAMachineThatIsRevokedAgainBeforeTheRecovery(t *testing.T) {
 	t.Parallel()
-	// After eight more, the stamp no longer names the thief's, so its batches go into the mark.
 	for _, later := range []int{0, 8} {
 		t.Run(fmt.Sprint(later), func(t *testing.T) {
-			if later > 0 && knownbug.Open(t, 568) {
-				return
-			}
 			r := newRig(t, 1, "a1", "b1")
 			serials := []string{r.serialOf("a1")}
 			for i := range later {
@@ -107,11 +103,11 @@ func TestAnOutdatedCoordinatorTakesNothingFromAMachineThatAStampShowsToBeRevoked
 				}
 				return nil
 			})
-			c.wantNoMarkOfTheThief()
 			c.awaitInMark(`"honest":1`)
 			for _, serial := range serials {
 				c.do("POST", "/v1/revocations", revoking(serial))
 			}
+			c.accept()
 			c.wantNoPoison()
 			c.wantNoMarkOfTheThief()
 			c.awaitInMark(`"honest":1`)
@@ -147,25 +143,34 @@ func TestWhatWasReadFromARevokedMachineBeforeAnyWitnessDoesNotOutlastTheRecovery
 	c.top("")
 	r.branch("b1")
 	c.awaitReply("/readyz", "outdated")
-	c.awaitInMark(`"since":1`)
 	thief.stop()
 	c.stop()
 	r.check(os.WriteFile(path, newest, 0o600))
 	r.coordinator(0).wantNoPoison()
 }
 
-func TestARevokedMachineThatDialsBeforeAnyWitnessLeavesNoDebt(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, 568) {
-		return
-	}
-	r := newSerialRig(t, 1, "a1", "b1")
+
+// Until a witness has come, the restored coordinator has the very bytes of one that never revoked the machine.
+// So it stores the thief's batches as it would an honest machine's, and the next machine owes them.
+func TestARevokedMachineThatDialsBeforeAnyWitnessLeavesADebtThatAcceptLossEnds(t *testing.T) {
+	r := newRig(t, 1, "a1", "b1")
 	r.coordinator(0).loseRevocations(r.serialOf("a1"))
-	r.startThief()
-	c := r.coordinator(0)
-	c.await("a1", client.StateUp)
+	thief, c := r.startThief(), r.coordinator(0)
+	r.eventually(func() error {
+		if !bytes.Contains(must(os.ReadFile(r.path("coordinator0/fleet.db")))(t), []byte("thief")) {
+			return errors.New("the thief's mark is not stored")
+		}
+		return nil
+	})
 	r.branch("b1")
-	c.awaitReply("/readyz", "outdated")
+	c.accept()
 	c.wantReply("POST", "/v1/revocations", revoking(r.serialOf("a1")), 200, "")
+	thief.stop()
+	must(r.authority.Issue("a1", pki.DefaultLifetime))(t)
+	r.branch("a1")
+	c.awaitTop("", "incomplete a1:behind")
+	c.wantNoPoison()
+	must(c.api.AcceptLoss(t.Context(), "a1", "they were a thief's"))(t)
+	c.want("", "exact")
 	c.wantNoMarkOfTheThief()
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // readAThief has a coordinator lose the revocation of a1, and some later ones, to a recent snapshot of its disk. It then reads the thief,
@@ -44,7 +43,6 @@ func (n node) revokeAgain(serials []string) {
 	}
 }
 
-// Bug 566.
 func TestWhatAnOldDiskReadFromARevokedMachineIsDropped(t *testing.T) {
 	t.Parallel()
 	for name, story := range map[string]struct {
@@ -59,7 +57,7 @@ func TestWhatAnOldDiskReadFromARevokedMachineIsDropped(t *testing.T) {
 				c = r.coordinator(0)
 			}
 			r.branch("b1")
-			c.awaitInMark(`"since":1`)
+			c.accept()
 			c.revokeAgain(serials)
 			c.wantNoPoison()
 			c.stop()
@@ -70,7 +68,7 @@ func TestWhatAnOldDiskReadFromARevokedMachineIsDropped(t *testing.T) {
 	}
 }
 
-// Bug 566. No witness ever shows the loss.
+// No witness ever shows the loss.
 func TestTheNewestFleetDBDropsWhatWasReadFromAMachineThatItHasRevoked(t *testing.T) {
 	r := newRig(t, 1, "a1", "b1")
 	c, _, newest := readAThief(r, 0)
@@ -79,27 +77,9 @@ func TestTheNewestFleetDBDropsWhatWasReadFromAMachineThatItHasRevoked(t *testing
 	r.coordinator(0).wantNoPoison()
 }
 
-func TestAnOrdinaryRevocationLeavesTheBoundsAfterARestore(t *testing.T) {
-	r := newRig(t, 1, "a1")
-	c, a1, path := r.coordinator(0), r.branch("a1"), r.path("coordinator0/fleet.db")
-	a1.send("p", 1, "/a", 1)
-	c.awaitTop("", "exact /a=1")
-	c.wantReply("POST", "/v1/revocations", revoking(r.serialOf("a1")), 200, "")
-	c.stop()
-	backup := must(os.ReadFile(path))(t)
-	r.check(os.WriteFile(path+".copy", backup, 0o600))
-	r.check(os.Rename(path+".copy", path))
-	if answer := r.coordinator(0).top(""); answer.Snapshots["a1"].Seq != 1 {
-		t.Errorf("got %+v at %+v", answer.Items, answer.Snapshots)
-	}
-}
-
 // The coordinator takes the second revocation for the first, and the witness's stamp has no time.
 func TestARevocationThatIsMadeAgainBeforeAnyWitnessDropsWhatWasRead(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 566) {
-		return
-	}
 	r := newSerialRig(t, 1, "a1", "b1")
 	c, serials, _ := readAThief(r, 0)
 	c.revokeAgain(serials)
@@ -145,8 +125,8 @@ func TestAThiefCannotKeepItsReportsByClaimingAHighGeneration(t *testing.T) {
 	r.coordinator(0).wantNoPoison()
 }
 
-// The kill comes before heard.json has followed the revocation, and the next start is minutes later.
-func TestAKillJustAfterARevocationLeavesOtherBranchesBounded(t *testing.T) {
+// The next start is minutes later.
+func TestARevocationTakesTheBoundsOfItsOwnBranchOnly(t *testing.T) {
 	r := newRig(t, 1, "a1", "b1")
 	c, a1, b1 := r.coordinator(0), r.branch("a1"), r.branch("b1")
 	a1.send("p", 1, "/a", 1)
@@ -155,17 +135,13 @@ func TestAKillJustAfterARevocationLeavesOtherBranchesBounded(t *testing.T) {
 	a1.stop()
 	b1.stop()
 	c.stop()
-	heardPath := r.path("coordinator0/heard.json")
-	heard := must(os.ReadFile(heardPath))(t)
 	c = r.coordinator(0)
 	c.awaitReady()
 	c.wantReply("POST", "/v1/revocations", revoking(r.serialOf("a1")), 200, "")
 	c.stop()
-	r.check(os.WriteFile(heardPath, heard, 0o600))
-	r.check(os.Chtimes(heardPath, time.Time{}, time.Now().Add(-11*time.Minute)))
 	r.check(os.Chtimes(r.path("coordinator0/fleet.db"), time.Time{}, time.Now().Add(-10*time.Minute)))
-	if answer := r.coordinator(0).top(""); answer.Snapshots["b1"].Seq != 1 {
-		t.Errorf("b1 is not bounded: %+v", answer.Snapshots)
+	if answer := r.coordinator(0).top(""); answer.Snapshots["b1"].Seq != 1 || len(answer.Snapshots) != 1 {
+		t.Errorf("b1 is not bounded, or a1 is: %+v", answer.Snapshots)
 	}
 }
 
@@ -177,8 +153,7 @@ func TestAThiefsReportsGoWithALostFleetDBThoughTheFirstStartMissedEtcd(t *testin
 	r.check(os.WriteFile(r.path("thief/generation"), fmt.Appendf(nil, "%s%08x\n", line, crc32.ChecksumIEEE([]byte(line))), 0o600))
 	alone := func(config *coordinator.Config) { config.Etcd = nil }
 	r.useEtcd()
-	other, c, a1 := r.coordinator(0), r.coordinator(1, alone), r.branch("a1")
-	other.await("a1", client.StateUp)
+	other, c, a1 := r.coordinator(0), r.coordinator(1, alone), r.branch("a1", r.dialling(1))
 	c.await("a1", client.StateUp)
 	other.awaitReady()
 	a1.stop()

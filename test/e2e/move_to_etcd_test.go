@@ -4,7 +4,7 @@ package e2e
 
 import (
 	"context"
-	"os"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -33,56 +33,78 @@ func TestMovingToEtcdKeepsABranchThatWasAddedOverHTTP(t *testing.T) {
 	}
 }
 
-// The second coordinator is started first, so that the fleet is never without one.
-func TestMovingToEtcdAfterANewCoordinatorKeepsWhatTheOldOneKnows(t *testing.T) {
+// The second coordinator is started first, with a stale file.
+func TestAMoveToAnEtcdThatAnotherHasBegunIsRefusedWithAdviceThatLosesNothing(t *testing.T) {
 	r := newRig(t, 2, "b1", "b2")
 	r.writeRoster("b1")
 	old := r.coordinator(0)
 	rollBack(old, "p")
 	must(old.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
-	must(old.api.Revoke(t.Context(), client.RevocationRequest{Serial: "abc", Force: true}))(t)
+	old.wantReply("POST", "/v1/revocations", revoking("abc"), 200, "")
+	old.stop()
 
 	r.useEtcd()
-	r.coordinator(1).awaitRoster("b1")
-	old.stop()
-	old = r.coordinator(0)
+	newcomer := r.coordinator(1)
 	r.branch("b1")
-	old.awaitConnected("b1")
-	if _, text := old.do("GET", "/v1/roster", ""); !strings.Contains(text, "b2") {
-		t.Errorf("b2 was confirmed, but the roster is %q", text)
+	newcomer.awaitReply("/readyz", "outdated")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := r.openCoordinator(r.coordinatorConfig(0)).Run(ctx); err == nil || !strings.Contains(err.Error(), "etcdctl del") {
+		t.Fatalf("the start gave %v", err)
 	}
-	if _, text := old.do("GET", "/v1/revocations", ""); !strings.Contains(text, `"abc"`) {
-		t.Errorf("the revocation of abc was confirmed, but the list is %s", text)
-	}
-	if answer := old.top("where=name=b1"); answer.Status == client.Exact {
-		t.Errorf("this coordinator has answered /a=11, and now says %q", summary(answer))
+
+	newcomer.stop()
+	r.wipe("coordinator1")
+	r.restoreEtcd(nil)
+	for i := range 2 {
+		c := r.coordinator(i)
+		c.awaitRoster("b1", "b2")
+		c.awaitConnected("b1")
+		c.wantReply("GET", "/v1/revocations", "", 200, `"abc"`)
+		c.want("", "incomplete b1:behind b2:unreachable")
 	}
 }
 
-// The lone coordinator's roster is right, but b1 has the stamp of a new coordinator's stale file, and has shown it.
-func TestTheAdviceForRostersThatWereChangedApartCanBeFollowed(t *testing.T) {
-	r := newRig(t, 2, "b1", "b2")
-	withoutEtcd := func(c *coordinator.Config) { c.Etcd = nil }
+// The old coordinator is down and the branch's machine is new. In the twin history the fleet is new.
+func TestANewCoordinatorOnAnEmptyEtcdWithAnEmptiedBranchLooksLikeANewFleet(t *testing.T) {
+	r := newRig(t, 2, "b1")
 	r.useEtcd()
-	r.check(os.WriteFile(r.path("stale.csv"), rosterOf("b1"), 0o600))
-	other := r.coordinator(1, func(c *coordinator.Config) { c.RosterFile = r.path("stale.csv") })
-	b1 := r.branch("b1", r.dialling(1))
-	r.awaitStamp("b1")
-	b1.stop()
-	lone := r.coordinator(0, withoutEtcd)
-	r.branch("b2").send("p", 1, "/b", 1)
-	r.branch("b1")
-	lone.awaitConnected("b1")
-	lone.awaitConnected("b2")
-	lone.awaitReply("/readyz", "outdated")
-	lone.wantReply("GET", "/v1/roster", "", 503, "out of date")
-	lone.stop()
-
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if err := r.openCoordinator(r.coordinatorConfig(0)).Run(ctx); err == nil || !strings.Contains(err.Error(), "if that is refused, take its --roster file") {
-		t.Fatalf("the start gave %v", err)
+	twin := r.survivors()
+	old, b := r.coordinator(1, func(c *coordinator.Config) { c.Etcd = nil }), r.branch("b1")
+	b.send("p", 1, "/a", 10)
+	old.awaitTop("", "exact /a=10")
+	old.stop()
+	b.stop()
+	if r.wipe("b1"); !reflect.DeepEqual(r.survivors(), twin) {
+		t.Fatal("something has survived that tells the two histories apart")
 	}
-	must(other.api.SetRoster(t.Context(), must(os.ReadFile(r.path("roster.csv")))(t), client.RosterEdit{}))(t)
-	r.coordinator(0).awaitTop("", "exact /b=1")
+	// In the order that the manual gives, the loss is noticed.
+	r.coordinator(1).awaitLoaded()
+	r.branch("b1")
+	r.coordinator(0).awaitTop("", "incomplete b1:behind")
+}
+
+func TestLeavingEtcdTakesOneCommandAndForgetsNothing(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	r.useEtcd()
+	c, other := r.coordinator(0), r.coordinator(1)
+	rollBack(c, "p")
+	c.wantReply("POST", "/v1/revocations", revoking("abc"), 200, "")
+	c.stop()
+
+	r.etcd = nil
+	r.writeRoster("b1", "b3") // which the start must not store
+	c = r.coordinator(0)
+	r.branch("b1")
+	c.awaitReply("/readyz", "only a copy")
+	c.wantReply("GET", "/v1/top", "", 503, "--etcd")
+	c.wantReply("POST", "/v1/revocations", revoking("abd"), 503, "--etcd")
+	c.wantReply("GET", "/metrics", "", 200, "treetop_ledger_up 0")
+	if got := c.accept(); len(got.WrittenOff) > 0 || got.Revocations != 1 {
+		t.Errorf("accept-roster gave %+v", got)
+	}
+	c.awaitConnected("b1")
+	c.want("", "incomplete b1:behind")
+	// The operator should have stopped this one.
+	other.awaitReply("/readyz", "outdated")
 }

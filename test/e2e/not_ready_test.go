@@ -15,7 +15,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/roster"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // wipedAfterChanges starts a lone coordinator that has lost a revocation and b2. The witness b1 dials a moment later.
@@ -61,9 +60,6 @@ func TestAFirstStartWithNoBranchTakesAnEditAndAnInvitation(t *testing.T) {
 
 func TestACoordinatorThatRefusesQuestionsIsNotReady(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 104) {
-		return
-	}
 	c := newSerialRig(t, 1, "b1").wipedAfterChanges()
 	c.wantReply("GET", "/v1/top", "", 503, "out of date")
 	c.wantReply("GET", "/readyz", "", 503, "")
@@ -71,9 +67,6 @@ func TestACoordinatorThatRefusesQuestionsIsNotReady(t *testing.T) {
 
 func TestALoneCoordinatorThatCannotWriteFailsNoQuestion(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 103) {
-		return
-	}
 	r := newSerialRig(t, 1, "b1")
 	c, b := r.coordinator(0), r.branch("b1")
 	c.awaitTop("", "exact")
@@ -81,6 +74,9 @@ func TestALoneCoordinatorThatCannotWriteFailsNoQuestion(t *testing.T) {
 	r.eventually(func() error { return os.MkdirAll(r.path("coordinator0/"+roster.FileName+".new/full"), 0o700) })
 	b.send("p", 1, "/a", 1)
 	c.wantReply("GET", "/v1/top?wait=1m", "", 200, "/a")
+	c.wantUnverified("")
+	r.wipe("coordinator0/" + roster.FileName + ".new")
+	c.awaitTop("", "exact /a=1")
 }
 
 // An answer on the later roster would have been started again, after a round that it does not count.
@@ -102,7 +98,7 @@ func TestAnEditElsewhereDoesNotStartAQuestionAgain(t *testing.T) {
 	}
 }
 
-func TestAQuestionThatACutHasLeftOnAnOldRosterIsRefusedRatherThanStartedAgain(t *testing.T) {
+func TestAQuestionThatACutHasLeftOnAnOldRosterIsUnverifiedRatherThanStartedAgain(t *testing.T) {
 	r := newRig(t, 2, "b1", "b2")
 	var stalled, cut atomic.Bool
 	near, far := r.twoWithOneFarFromEtcd(&stalled)
@@ -110,7 +106,7 @@ func TestAQuestionThatACutHasLeftOnAnOldRosterIsRefusedRatherThanStartedAgain(t 
 	near.awaitReady()
 	far.awaitTop("", "exact /a=1")
 	stalled.Store(true)
-	near.wantReply("PUT", "/v1/roster", string(rosterOf("b1", "b2")), 503, "not confirmed")
+	near.wantReply("PUT", "/v1/roster", string(rosterOf("b1", "b2")), 200, "b2")
 	cut.Store(true)
 	var ending sync.WaitGroup
 	defer ending.Wait()
@@ -121,7 +117,7 @@ func TestAQuestionThatACutHasLeftOnAnOldRosterIsRefusedRatherThanStartedAgain(t 
 		stalled.Store(false)
 	})
 	defer stalled.Store(false)
-	far.wantReply("GET", "/v1/top?wait=1m", "", 503, "out of date")
+	far.wantReply("GET", "/v1/top?wait=1m", "", 200, `"unverified"`)
 }
 
 func TestEditsAtBothCoordinatorsAndRestartsFailNoQuestionAndNeedNobody(t *testing.T) {
@@ -155,4 +151,24 @@ func TestEditsAtBothCoordinatorsAndRestartsFailNoQuestionAndNeedNobody(t *testin
 		editors[1].stop()
 	}
 	asked.want("", "exact /a=1")
+}
+
+func TestACoordinatorWithEtcdStartsAndAnswersOnADiskThatTakesNoWrite(t *testing.T) {
+	t.Parallel()
+	for name, age := range map[string]time.Duration{"lately": 0, "for ten minutes": 10 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, "b1")
+			r.useEtcd()
+			c, b1 := r.coordinator(0), r.branch("b1")
+			b1.send("p", 1, "/a", 1)
+			c.awaitTop("", "exact /a=1")
+			// Nothing can be written under the name of a folder that is not empty.
+			r.eventually(func() error { return os.MkdirAll(r.path("coordinator0/fleet.db.new/full"), 0o700) })
+			b1.send("p", 2, "/a", 1)
+			c.want("", "exact /a=2")
+			c.stop()
+			r.check(os.Chtimes(r.path("coordinator0/fleet.db"), time.Time{}, time.Now().Add(-age)))
+			r.coordinator(0).awaitTop("", "exact /a=2")
+		})
+	}
 }

@@ -83,15 +83,16 @@ func TestAnOutdatedCoordinatorConfirmsNothingThatItsNewestFleetDBWouldUndo(t *te
 
 	// A revocation is urgent, so it is in force all the same.
 	r.branch("stolen")
-	refused("a revocation", "POST", "/v1/revocations", revoking(c.await("stolen", client.StateUp).Serial), "barred here")
+	refused("a revocation", "POST", "/v1/revocations", revoking(c.await("stolen", client.StateUp).Serial), "barred")
 	c.await("stolen", client.StateDown, "certificate_refused")
 
-	// The newest fleet.db has these two, so nothing undoes them.
+	c.accept()
 	for _, serial := range []string{"a1", "a2"} {
 		c.wantReply("POST", "/v1/revocations", revoking(serial), 200, serial)
 	}
 	c.wantReply("POST", "/v1/revocations", revoking(r.serialOf("stolen")), 200, "")
 	c.wantReply("PUT", "/v1/roster", string(rosterOf("b1", "stolen", "new", "other")), 200, "")
+	invitation = must(enrol.ParseInvitation(must(c.api.Invite(t.Context(), "new", time.Hour))(t).Text))(t)
 	r.check(join(time.Minute))
 }
 

@@ -3,11 +3,19 @@
 package e2e
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/enrol"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -34,15 +42,14 @@ func TestAnOutdatedCoordinatorSaysSoUntilTheLossIsAccepted(t *testing.T) {
 	for _, path := range []string{"/v1/top", "/v1/item?key=/a", "/v1/history?key=/a", "/v1/roster"} {
 		c.wantReply("GET", path, "", 503, "accept-roster")
 	}
-	c.awaitReady()
-	c.wantReply("GET", "/readyz", "", 200, "outdated")
+	c.wantReply("GET", "/readyz", "", 503, "outdated")
 	c.wantReply("PUT", "/v1/roster", string(rosterOf("b1", "b3")), 503, "out of date")
 
 	// A restart does not make it forget, since it has left the branch's stamp alone.
 	c.stop()
 	c = r.coordinator(0)
 	c.await("b1", client.StateUp)
-	if accepted := must(c.api.AcceptRoster(t.Context(), "a test"))(t); accepted.Version != 3 {
+	if accepted := must(c.api.AcceptRoster(t.Context(), "a test"))(t); accepted.Version != 3 || accepted.Branches != 1 || accepted.Revocations != 0 || len(accepted.WrittenOff) != 1 {
 		t.Errorf("got %+v", accepted)
 	}
 	c.want("", "exact /a=1")
@@ -53,34 +60,12 @@ func TestAnOutdatedCoordinatorSaysSoUntilTheLossIsAccepted(t *testing.T) {
 	c.want("", "incomplete b3:unreachable")
 }
 
-func TestACoordinatorThatIsGivenTheLostRosterNeedsNoAcceptance(t *testing.T) {
-	t.Parallel()
-	for _, how := range []string{"in its file", "over HTTP"} {
-		t.Run(how, func(t *testing.T) {
-			r := newRig(t, 1, "b1", "b2")
-			loseAnEdit(r)
-			if how == "in its file" {
-				r.writeRoster("b1", "b2")
-			}
-			c := r.coordinator(0)
-			c.await("b1", client.StateUp)
-			if how == "over HTTP" {
-				must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
-			}
-			c.await("b2", client.StateUp)
-			if got := c.want("", "exact /b=1000 /a=1").RosterVersion; got != 2 {
-				t.Errorf("the answer is of version %d", got)
-			}
-		})
-	}
-}
-
 func TestABranchCannotStopAnswersWithAStampOfItsOwn(t *testing.T) {
 	r := newRig(t, 1, "changed", "signed")
 	c := r.coordinator(0)
 	forge := map[string]func(stamp []byte) []byte{
 		"changed": func(stamp []byte) []byte { return stamp },
-		"signed":  func(stamp []byte) []byte { return must(pki.Load(r.authority.Path("signed")))(t).Seal(stamp[:88]) },
+		"signed":  func(stamp []byte) []byte { return must(pki.Load(r.authority.Path("signed")))(t).Seal(stamp[1:33]) },
 	}
 	for name, forge := range forge {
 		b, path := r.branch(name), r.path(name+"/stamp")
@@ -91,16 +76,234 @@ func TestABranchCannotStopAnswersWithAStampOfItsOwn(t *testing.T) {
 		})
 		b.stop()
 		c.await(name, client.StateDown)
-		stamp[0] += 5 // the roster's version
-		stamp[8]++    // its digest
+		genuine := bytes.Clone(stamp)
+		stamp[9] += 5 // the number
+		stamp[17]++   // the id
 		r.check(os.WriteFile(path, forge(stamp), 0o600))
 		r.branch(name).send("p", 1, "/a", 1)
 		r.eventually(func() error {
-			if must(os.ReadFile(path))(t)[0] != 1 {
+			if !bytes.Equal(must(os.ReadFile(path))(t), genuine) {
 				return errors.New("the forged stamp has not been replaced")
 			}
 			return nil
 		})
 	}
 	c.awaitTop("", "exact /a=2")
+}
+
+// The only witness has shown its stamp, and is then switched off.
+func TestARestartDoesNotMakeACoordinatorForgetThatItIsOutdated(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b1 := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	c.want("", "incomplete b2:unreachable")
+	c.stop()
+	r.wipe("coordinator0")
+	c = r.coordinator(0)
+	c.awaitReply("/readyz", "outdated")
+	b1.stop()
+	c.stop()
+
+	c = r.coordinator(0)
+	c.awaitLoaded()
+	c.wantReply("GET", "/v1/roster", "", 503, "out of date")
+	must(c.api.AcceptRoster(t.Context(), "a test"))(t)
+	c.stop()
+	c = r.coordinator(0)
+	c.awaitLoaded()
+	c.wantReply("GET", "/v1/roster", "", 200, "b1")
+}
+
+// The roster that the coordinator falls back to does not admit the only witness.
+func TestARefusedBranchShowsThatTheRosterIsOld(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	r.writeRoster("b1")
+	c := r.coordinator(0)
+	c.awaitLoaded()
+	if change := must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t); !change.Unwitnessed {
+		t.Error("no branch is connected, but the change passes for witnessed")
+	}
+	r.branch("b2").send("p", 1, "/b", 1000)
+	c.await("b2", client.StateUp)
+	r.eventually(func() error {
+		if must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t).Unwitnessed {
+			return errors.New("b2 is connected, but the change passes for unwitnessed")
+		}
+		return nil
+	})
+	c.stop()
+	r.wipe("coordinator0")
+	c = r.coordinator(0)
+	c.awaitReply("/v1/roster", "out of date")
+	r.branch("b1").send("p", 1, "/a", 1)
+	c.await("b1", client.StateUp)
+	c.wantReply("GET", "/v1/top", "", 503, "out of date")
+	c.accept()
+	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	c.awaitTop("", "exact /b=1000 /a=1")
+}
+
+// b1 falls silent, so accept-roster waits for it, and an edit is stored meanwhile.
+func TestAcceptRosterNamesItsOwnVersionThoughAnEditFollows(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	var cut atomic.Bool
+	c := r.coordinator(0)
+	r.branch("b1", func(c *branch.Config) { c.Coordinators = []string{r.cuttableLink(0, &cut)} })
+	c.await("b1", client.StateUp)
+	lost := must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	r.eventually(func() error {
+		if must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t).Unwitnessed {
+			return errors.New("b1 lacks the stamp")
+		}
+		return nil
+	})
+	c.stop()
+	r.wipe("coordinator0")
+	c = r.coordinator(0)
+	c.awaitReply("/v1/roster", "out of date")
+	cut.Store(true)
+	var editing sync.WaitGroup
+	defer editing.Wait()
+	editing.Go(func() {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for ctx.Err() == nil {
+			if _, err := c.api.SetRoster(ctx, rosterOf("b1", "b3", "b4"), client.RosterEdit{}); err == nil {
+				return
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	if got := must(c.api.AcceptRoster(t.Context(), "a test"))(t); got.Version != lost.Version+1 || got.Branches != 1 {
+		t.Errorf("version %d was written off, and accept-roster says that it has made %+v", lost.Version, got)
+	}
+}
+
+// The only witness is off the old roster, so its certificate is not renewed, and its handshakes never end.
+func TestABranchWhoseCertificateNoLongerServesShowsThatTheRosterIsOld(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*rig){
+		"a rotation": func(r *rig) { must(pki.Rotate(r.path("pki"), false))(r) },
+		"a theft":    func(r *rig) { must(pki.Rotate(r.path("pki"), true))(r) },
+		"it has expired": func(r *rig) {
+			then := time.Now().Add(-2 * time.Minute)
+			synctest.Test(r.T, func(t *testing.T) {
+				time.Sleep(time.Until(then))
+				must(r.authority.Issue("b2", time.Minute))(t)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, "b1", "b2")
+			r.writeRoster("b1")
+			c := r.coordinator(0)
+			c.awaitLoaded()
+			must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+			b2 := r.branch("b2")
+			r.awaitStamp("b2")
+			b2.stop()
+			c.stop()
+			r.wipe("coordinator0")
+			spoil(r)
+			c = r.coordinator(0)
+			r.branch("b2")
+			c.awaitReply("/v1/roster", "with roster version 2")
+		})
+	}
+}
+
+// The edit would make a second version 2, and the lost one could then not simply be stored again.
+func TestAnOutdatedCoordinatorDoesNotApplyItsRosterFileAtAStart(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b1 := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	c.want("", "incomplete b2:unreachable")
+	c.stop()
+	r.wipe("coordinator0")
+	c = r.coordinator(0)
+	c.awaitReply("/readyz", "outdated")
+	b1.stop()
+	c.stop()
+
+	r.writeRoster("b1", "b3")
+	c = r.coordinator(0)
+	c.awaitLoaded()
+	c.wantReply("GET", "/v1/roster", "", 503, "out of date")
+	c.wantReply("GET", "/metrics", "", 200, "treetop_roster_version 1\n")
+}
+
+// The list has the serial number that an operator revokes after a theft.
+func TestAnOutdatedCoordinatorListsNoInvitations(t *testing.T) {
+	c := newRig(t, 1, "b1").wipedAfterChanges()
+	c.wantReply("GET", "/v1/invitations", "", 503, "out of date")
+}
+
+// The lost roster was never edited, and the only branch that is heard before the edit has lost its disk too.
+func TestAnEditOnAnEmptyDiskDoesNotBuryTheFleetsFirstRoster(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	c, b2 := r.coordinator(0), r.branch("b2")
+	r.awaitStamp("b2")
+	b2.stop()
+	c.stop()
+	r.wipe("coordinator0")
+	r.writeRoster("b1")
+	c = r.coordinator(0)
+	r.branch("b1")
+	c.awaitTop("", "exact")
+	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b3"), client.RosterEdit{}))(t)
+
+	r.branch("b2")
+	c.awaitReply("/readyz", "outdated")
+	c.wantReply("GET", "/v1/top", "", 503, "out of date")
+	c.accept()
+	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{Remove: true}))(t)
+	c.awaitTop("", "exact")
+}
+
+// The list has the serial number that an operator revokes after a theft, so no other may be admitted.
+func TestAMachineWhoseJoinWasWrittenOffIsRefused(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, path := r.coordinator(0), r.path("coordinator0/fleet.db")
+	c.awaitReady()
+	var older []byte
+	for range 2 {
+		older = must(os.ReadFile(path))(t)
+		r.check(os.Remove(r.authority.Path("b1")))
+		invitation := must(enrol.ParseInvitation(must(c.api.Invite(t.Context(), "b1", time.Hour))(t).Text))(t)
+		must(enrol.Join(t.Context(), invitation, r.addrs, r.authority.Path("b1")))(t)
+	}
+	r.branch("b1")
+	r.awaitStamp("b1")
+	c.stop()
+	r.check(os.WriteFile(path, older, 0o600))
+	c = r.coordinator(0)
+	c.awaitReply("/readyz", "outdated")
+	must(c.api.AcceptRoster(t.Context(), "no backup"))(t)
+	c.await("b1", client.StateDown, "certificate_refused")
+	c.want("", "incomplete b1:unreachable")
+}
+
+// accept runs accept-roster once the coordinator is outdated.
+func (n node) accept() *client.AcceptedRoster {
+	n.Helper()
+	n.awaitReply("/readyz", "outdated")
+	return must(n.api.AcceptRoster(n.Context(), "a test"))(n)
+}
+
+func TestABackupOfALoneCoordinatorGoesOnWithNobodysHelp(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	c.awaitLoaded()
+	c.wantReply("POST", "/v1/revocations", revoking("abc"), 200, "")
+	rollBack(c, "p")
+	backup := must(c.api.BackupFleet(t.Context()))(t)
+	c.stop()
+	r.wipe("coordinator0")
+	r.check(errors.Join(os.Mkdir(r.path("coordinator0"), 0o700), os.WriteFile(r.path("coordinator0/fleet.db"), backup, 0o600)))
+	c = r.coordinator(0)
+	r.branch("b1")
+	c.want("", "incomplete b1:behind")
+	c.wantReply("GET", "/v1/revocations", "", 200, `"abc"`)
 }

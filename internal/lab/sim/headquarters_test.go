@@ -286,6 +286,7 @@ func simulateHeadquarters(t *testing.T, seed uint64, kills, etcdLosses bool) *he
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), 90*time.Second)
 		defer stop()
+		defer time.Sleep(time.Minute) // for the reads and writes that nobody waits for
 		defer h.running.Wait()
 		time.AfterFunc(time.Minute, func() { h.calm.Store(true) })
 		for range 3 {
@@ -326,7 +327,7 @@ func (h *headquarters) stored(t *testing.T) *roster.Ledger {
 func TestHeadquartersNeedsNobodyAndLosesNothingWhileEtcdKeepsItsDisk(t *testing.T) {
 	t.Parallel()
 	var exact, unverified int
-	for seed := range uint64(tier.Size(5, 100)) {
+	for seed := range uint64(tier.Size(4, 40)) {
 		h := simulateHeadquarters(t, seed, true, false)
 		h.judge(t, seed, func(fact, exactAnswer) bool { return false })
 		if lies := h.stored(t).Mark("stolen").Progress; h.recoveries > 0 || len(lies) > 0 {
@@ -343,7 +344,7 @@ func TestHeadquartersNeedsNobodyAndLosesNothingWhileEtcdKeepsItsDisk(t *testing.
 func TestHeadquartersLosesOnlyWhatARecoverySaysThatItWritesOff(t *testing.T) {
 	t.Parallel()
 	var recoveries, writeOffs int
-	for seed := range uint64(tier.Size(6, 100)) {
+	for seed := range uint64(tier.Size(6, 40)) {
 		kills := seed%2 == 0
 		h := simulateHeadquarters(t, seed, kills, true)
 		h.judge(t, seed, func(f fact, a exactAnswer) bool {

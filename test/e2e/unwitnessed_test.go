@@ -6,35 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
-
-// The only coordinator loses its disk, and no branch, not even the thief, was there to hear of the revocation.
-func TestARevocationThatNoBranchHasWitnessedOutlivesTheOnlyDisk(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, 100) {
-		return
-	}
-	r := newSerialRig(t, 1, "b1")
-	c := r.coordinator(0)
-	thief := r.branch("b1")
-	thief.send("", 0, "/forged", 1000)
-	serial := c.await("b1", client.StateUp).Serial
-	thief.stop()
-	must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: serial, Reason: "stolen"}))(t)
-	c.stop()
-	r.wipe("coordinator0")
-	r.branch("b1")
-	c = r.coordinator(0)
-	if got := c.exactFromAnOldDisk(); got == string(client.Exact)+" /forged=1000" {
-		t.Errorf("b1 is revoked, but the answer is %q", got)
-	}
-}
 
 // The coordinator goes back to a copy from before a rotation, with its certificate. b1 has missed the rotation, and b2 was added after it.
 func TestAWitnessFromAfterARotationShowsThatTheRosterIsOld(t *testing.T) {
@@ -101,4 +80,67 @@ func TestARevokedBranchWitnessesItsOwnRevocation(t *testing.T) {
 	c = r.coordinator(0)
 	c.await("b1", client.StateUp)
 	c.wantReply("GET", "/v1/top", "", 503, "out of date")
+}
+
+// survivors returns what the coordinator and the branch b1 can know of the fleet's state.
+func (r *rig) survivors() (all []any) {
+	for _, path := range []string{"coordinator0/fleet.db", "b1/stamp", "roster.csv"} {
+		data, _ := os.ReadFile(r.path(path))
+		all = append(all, data)
+	}
+	if r.etcd != nil {
+		all = append(all, r.etcdRecords())
+	}
+	return all
+}
+
+// This is the limit of stamps. The store goes back, and the only witness is away. In the twin
+// history the change was never made, so the answer is right, and all that is left is the same.
+func TestALostChangeThatNobodyShowsLooksLikeNoChange(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []string{"a new fleet's disk", "a new fleet's etcd", "a moment of the disk", "a moment of etcd"} {
+		t.Run(lost, func(t *testing.T) {
+			r := newRig(t, 2, "b1", "b2")
+			r.writeRoster("b1")
+			editor, path := 0, r.path("coordinator0/fleet.db")
+			lose := func() { r.wipe("coordinator0") }
+			if strings.HasSuffix(lost, "etcd") {
+				r.useEtcd()
+			}
+			if strings.HasPrefix(lost, "a moment") {
+				c, b1 := r.coordinator(0), r.branch("b1")
+				r.awaitStamp("b1")
+				b1.stop()
+				c.stop()
+				r.check(os.Link(path, r.path("snapshot")))
+				lose = func() { r.check(os.Rename(r.path("snapshot"), path)) }
+			}
+			if r.etcd != nil {
+				snapshot := r.etcdRecords()
+				editor, lose = 1, func() { r.restoreEtcd(snapshot) }
+			}
+			twin := r.survivors()
+
+			c := r.coordinator(editor)
+			c.awaitLoaded()
+			must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+			if !must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: r.serialOf("b1"), Force: true}))(t).Unwitnessed {
+				t.Error("the reply does not say that no branch knows of the revocation")
+			}
+			b2 := r.branch("b2")
+			r.awaitStamp("b2")
+			b2.stop()
+			c.stop()
+			if lose(); !reflect.DeepEqual(r.survivors(), twin) {
+				t.Fatal("something has survived that tells the two histories apart")
+			}
+
+			c = r.coordinator(0)
+			r.branch("b1")
+			c.awaitTop("", "exact")
+			r.branch("b2")
+			c.awaitReply("/readyz", "outdated")
+			c.wantReply("GET", "/v1/top", "", 503, "out of date")
+		})
+	}
 }
