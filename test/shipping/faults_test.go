@@ -4,6 +4,7 @@ package shipping
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -67,7 +68,8 @@ func (f *fleet) restore(s *site, backup string, newMachine bool) {
 	f.stop(s.branch, syscall.SIGKILL)
 	f.check(os.RemoveAll(f.path(s.name)))
 	if newMachine {
-		f.check(os.RemoveAll(f.path("pki", s.name+".pem.progress")))
+		note := f.path("pki", s.name+".pem.progress")
+		f.check(errors.Join(os.RemoveAll(note), os.RemoveAll(note+".birthmark")))
 	}
 	f.run("restore", backup, "--data", f.path(s.name), fmt.Sprint("--no-new-producers=", newMachine))
 	f.start(s.branch)

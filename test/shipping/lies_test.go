@@ -11,7 +11,7 @@ import (
 
 func TestTheJudgeTellsTruthFromLies(t *testing.T) {
 	at := func(minutes int) time.Time { return time.Unix(1799020800, 0).Add(time.Duration(minutes) * time.Minute) }
-	// Lines 1 to 9 come five minutes apart, and the questions just after the last.
+	// Lines 1 to 9 come five minutes apart, and the question two minutes after the last.
 	var writes []event
 	for n := 1; n <= 9; n++ {
 		writes = append(writes, event{Kind: "write", Branch: "b", Subject: "log", Keys: []int{n % 2}, Began: at(5 * n), Dated: at(5 * n)})
@@ -60,7 +60,7 @@ func TestTheJudgeTellsTruthFromLies(t *testing.T) {
 		"an upper bound too low":      {answer: incomplete(4, 4)},
 		"a gap that is not reported":  {answer: all(), lost: true},
 	} {
-		events := append(slices.Clone(writes), event{Kind: "ask", Began: at(46), Ended: at(46), Answer: c.answer})
+		events := append(slices.Clone(writes), event{Kind: "ask", Began: at(47), Ended: at(47), Answer: c.answer})
 		if c.lost {
 			events = slices.Insert(events, 4, event{Kind: "lose", Subject: "log", Dated: at(22)})
 		}
