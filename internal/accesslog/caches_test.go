@@ -59,6 +59,16 @@ func getAsItExpires(path string) func(visit) {
 	}
 }
 
+func getAtOnce(path string) func(visit) {
+	return func(v visit) {
+		var clients sync.WaitGroup
+		for range 8 {
+			clients.Go(func() { get(path, 1)(v) })
+		}
+		clients.Wait()
+	}
+}
+
 func leaveEarly(v visit) {
 	conn, err := net.Dial("tcp", v.Address)
 	if err != nil {
@@ -78,7 +88,9 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 		slices     = "slice 100000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;"
 		background = "proxy_cache_background_update on;"
 		esi        = `sub vcl_backend_response { set beresp.do_esi = bereq.url ~ "^/esi/"; }`
-		noGrace    = `sub vcl_backend_response { set beresp.grace = 0s; set beresp.keep = 1h; }`
+		checked    = `server { listen ADDRESS; server_name shop.example; proxy_cache all;
+			location / { proxy_pass http://ORIGIN; } location /own/ { auth_request /kept/check; alias DIR/; } }`
+		noGrace = `sub vcl_backend_response { set beresp.grace = 0s; set beresp.keep = 1h; }`
 	)
 	for _, c := range []struct {
 		name, caches, site            string
@@ -117,13 +129,12 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 		{"purged", "varnish", `sub vcl_recv { if (req.method == "PURGE") { return (purge); } if (req.method == "BAN") { return (synth(200)); } }`,
 			func(v visit) { v.send("PURGE", "/kept/a"); v.send("BAN", "/kept/b") }, 0, 0, 0, 0},
 		{"purged", "squid", "acl purge method PURGE", func(v visit) { get("/kept/a", 1)(v); v.send("PURGE", "/kept/a") }, 1, 0, 1, 0},
-		{"many at once", "varnish", "", func(v visit) {
-			var clients sync.WaitGroup
-			for range 8 {
-				clients.Go(func() { get("/kept/a", 1)(v) })
-			}
-			clients.Wait()
-		}, 8, 7, 1, 7 * object},
+		{"many at once", "varnish", "", getAtOnce("/kept/a"), 8, 7, 1, 7 * object},
+		{"many at once", "nginx", "proxy_cache_lock on; proxy_cache_lock_age 1m; proxy_cache_lock_timeout 1m;", getAtOnce("/kept/a.slow"), 8, 7, 1, 7 * object},
+		{"many at once", "squid", "collapsed_forwarding on", getAtOnce("/kept/a.slow"), 8, 7, 1, 7 * object},
+		{"grace, unpacked", "varnish", "", getAsItExpires("/stale/a.gz"), 3, 2, 1, 0},
+		{"own file after a cached check", "nginx", checked, get("/own/nginx.conf", 3), 3, 0, 0, 0},
+		{"page that is new, with a cached part", "nginx", "ssi on;", func(v visit) { get("/ssi/kept/a", 1)(v); get("/ssi/kept/a?2", 1)(v) }, 2, 0, 2, object},
 		{"client that leaves", "nginx varnish", "", leaveEarly, 1, 0, 1, 0},
 		{"HTTP 2", "varnish", "", func(v visit) {
 			transport := &http.Transport{Protocols: new(http.Protocols)}
@@ -172,6 +183,18 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// Varnish logs the size of a page after it has unpacked it, and that of its parts before.
+func TestAnUnpackedPageSavesNothingOfItsFetchedPart(t *testing.T) {
+	t.Parallel()
+	const path = "/esi/private/a.gz"
+	cache := cachetest.New(t, "varnish").Start(`sub vcl_backend_response { set beresp.do_esi = bereq.url ~ "^/esi/"; }`)
+	get(path, 3)(visit{cache, t})
+	got := expectRequests(t, cache, map[string]uint64{cachetest.Host + path: 3}).total()
+	if got[bytesServed] != 3*(page+object) || got[bytesSaved] == 0 || got[bytesSaved] > 2*page {
+		t.Errorf("counted %v", got)
 	}
 }
 

@@ -14,7 +14,7 @@ var (
 	errSuppressed  = errors.New("syslog or journald has left out lines: turn off its rate limit and its reduction of repeats")
 	errBadJSON     = errors.New("a line is not valid JSON: give nginx's log_format escape=json, and quote each value")
 	errNoURL       = errors.New("a line of JSON has no URL: name that field url, request_uri or key")
-	errNoScheme    = errors.New("a URL does not start with a slash, http:// or https://")
+	errNoScheme    = errors.New("a URL does not start with a slash, http:// or https://: log $request_uri, and the host in a field of its own")
 	errBadKey      = errors.New("a key is empty, is not UTF-8, or has a control character")
 	errBadStatus   = errors.New("a status is not an HTTP status code")
 	errStatusName  = errors.New("a line of JSON may have its HTTP status under an unknown name: name that field status")

@@ -54,6 +54,9 @@ func (p *Parser) readCombined(line string) error {
 			c.agent = i
 		}
 	}
+	if c.hasHostBeforeReferrer() {
+		c.agent++
+	}
 	c.joinLabels()
 	p.findOutcome(&c)
 	if err := p.splitJoinedURL(&c); err != nil || e.host != "" {
@@ -64,6 +67,17 @@ func (p *Parser) readCombined(line string) error {
 		p.findHost(&c)
 	}
 	return nil
+}
+
+// hasHostBeforeReferrer reports whether what was taken for the referrer and the agent is a domain
+// name and a referrer, which an agent such as curl/8 follows.
+func (c *combinedLine) hasHostBeforeReferrer() bool {
+	if c.agent == 0 || c.agent+1 == len(c.fields) {
+		return false
+	}
+	host, referrer, agent := c.fields[c.agent-1], c.fields[c.agent], c.fields[c.agent+1]
+	return agent.quoted && agent.label == "" && strings.Contains(agent.text, "/") &&
+		(isEmpty(referrer.text) || strings.HasPrefix(referrer.text, "http")) && isDomain(host.text)
 }
 
 // joinLabels reads the other spellings of a label after the status: "cache:HIT", "cache: HIT" and
@@ -267,7 +281,7 @@ func (p *Parser) findOutcome(c *combinedLine) {
 		case text == "-" && !f.quoted:
 			// nginx writes a dash for any variable that has no value.
 			hasDash = true
-			if c.place(i) != p.trait(cachePlace) || i == c.clock-1 && i == 2 {
+			if user := c.userStart(); c.place(i) != p.trait(cachePlace) || user == c.clock-1 && (i == user || i == user-1) {
 				continue
 			}
 		case !isCacheWord(text):

@@ -82,3 +82,21 @@ func TestAVisitorChoosesNeitherHostNorCacheStatus(t *testing.T) {
 		t.Errorf("a header that is not quoted gave %s", got)
 	}
 }
+
+func TestAUserCalledHITMakesNoOtherRequestAMiss(t *testing.T) {
+	for _, user := range []string{"HIT", "HIT a", "HIT a b"} {
+		log := "shop.example " + strings.Replace(combined, "jo ann", user, 1) + "\nshop.example " + strings.Replace(combined, "jo ann", "-", 1)
+		if got := parse(t, Rules{Counters: []string{"misses"}}, log); got != "shop.example/a.png?v=1 [?]" {
+			t.Errorf("after the user %q, a line with no cache status gave %s", user, got)
+		}
+	}
+}
+
+func TestAnOddProtocolLeavesEveryCounterWhole(t *testing.T) {
+	for format, protocol := range map[string]string{"nginx": "HTTP/1.1 ", "varnish": "http/1.1"} {
+		line := strings.Replace(record(format, 200, "/a", "-"), "HTTP/1.1", protocol, 1)
+		if got := parse(t, Rules{Format: format}, line); got != "shop/a [1 1 0 10 10 0]" {
+			t.Errorf("%q gave %s", line, got)
+		}
+	}
+}

@@ -55,7 +55,7 @@ type entry struct {
 // count turns p.entry into a key and its increments.
 func (p *Parser) count(r *Record) error {
 	e := &p.entry
-	served := !e.part && asksForObject(e.method)
+	served := !e.part && e.asksForObject()
 	if e.status.given && !e.part {
 		var ok bool
 		r.Status, ok = statusCode(e.status.text)
@@ -137,9 +137,13 @@ func (p *Parser) count(r *Record) error {
 }
 
 // asksForObject is false for a tunnel, and for the methods by which sites empty their caches.
-func asksForObject(method string) bool {
-	method = strings.ToUpper(method)
-	return method != "CONNECT" && !strings.Contains(method, "PURGE") && !strings.Contains(method, "BAN")
+// Those have many variants, as SOFTPURGE and BANALL, but beside a key a method may be any word.
+func (e *entry) asksForObject() bool {
+	method, is := strings.ToUpper(e.method), strings.Contains
+	if e.key != "" {
+		is = strings.EqualFold
+	}
+	return method != "CONNECT" && !is(method, "PURGE") && !is(method, "BAN")
 }
 
 func isSuccess(status int) bool { return 200 <= status && status < 400 }
@@ -203,7 +207,9 @@ func outcomeOf(status string) outcome {
 			}
 		}
 	} else if strings.Contains(status, "_") {
-		status, _, _ = strings.Cut(status, ":") // Squid's peer follows
+		if end := strings.IndexAny(status, ":/"); end >= 0 {
+			status = status[:end] // Squid's peer or the HTTP status follows
+		}
 		for word := range strings.SplitSeq(status, "_") {
 			// These two are of Squid's TCP_REFRESH_UNMODIFIED and TCP_REFRESH_FAIL_OLD.
 			if o := outcomeOf(word); o == hit || word == "UNMODIFIED" || word == "OLD" {

@@ -8,8 +8,8 @@ import (
 // findHost looks for the host among the fields of a line whose request has only a path.
 //
 // A labelled field is the host. So is a domain name before the request, outside the user's name.
-// A domain name elsewhere may be from any header. It is the host only if most lines have one in
-// that place, and the rules name no host.
+// A domain name elsewhere is the host only if the rules name none. If its place may be a header's,
+// most of the log's first lines must also have had one there.
 func (p *Parser) findHost(c *combinedLine) {
 	e, user := &p.entry, c.userStart()
 	for i := user; i < c.clock; i++ {
@@ -45,36 +45,72 @@ func (p *Parser) findHost(c *combinedLine) {
 		at, sure, several = c.request, false, false // the name of the client, in place of its address
 	}
 	sure = sure && (at > c.clock || !c.fields[at].quoted)
-	p.voteForHost(c.place(at))
+	p.noteHeaders(c)
 	usual := c.request + int(p.trait(hostPlace))
+	hasUsual := usual >= first && usual < len(c.fields) && c.isExtra(usual) && c.fields[usual].label == ""
+	if hasUsual && !sure && isDomain(hostIn(c.fields[usual])) {
+		at, several = usual, false
+	}
 	if at != c.request {
+		// The host has moved if its place holds something else, as when nginx lists two upstreams.
+		moved := usual != c.request && at > c.status && !(hasUsual && (isEmpty(c.fields[usual].text) || isOtherHost(c.fields[usual])))
+		trusted := sure || moved || !p.mayBeHeader(c, at)
+		if !several {
+			p.voteForHost(c.place(at), trusted)
+		}
 		p.unsure = p.unsure || !sure && p.trait(hostVotes) < 2
-		if sure || at == usual && p.rules.Host == "" {
+		if sure || p.rules.Host == "" && (trusted || c.place(at) == p.trait(hostPlace)) {
 			e.host = hostIn(c.fields[at])
 			if several {
 				e.badKey = errWhichHost
 			}
-		}
-		return
-	}
-
-	// A host such as "intranet" or 10.0.0.7 is known only by its place, or by its port.
-	if usual >= first && usual < len(c.fields) && c.isExtra(usual) {
-		if f := c.fields[usual]; isHostName(f.text) && !(f.quoted && isAddress(f.text)) && !isCacheWord(f.text) {
-			e.host = f.text
 			return
 		}
 	}
+
+	// A host such as "intranet" or 10.0.0.7 is known only by its place, or by its port.
+	if hasUsual && p.trait(hostCameLate) == 0 && isOtherHost(c.fields[usual]) {
+		e.host = c.fields[usual].text
+		return
+	} else if at != c.request {
+		return
+	}
+	p.voteForHost(0, false)
 	if first+1 >= user || !c.fields[first].bare() || !isAddress(c.fields[first+1].text) {
 		return
 	}
 	switch name := c.fields[first].text; {
 	case !isHostName(name) || isCacheWord(name) || name == "unknown":
-	case strings.Contains(name, ":"):
+	case strings.Contains(name, ":"), usual == first && isLetter(name[0]):
 		e.host = name
 	case isLetter(name[0]) && len(name) < 32 && p.rules.Host == "": // a request's id is longer
 		e.badKey, p.unsure = errWhichHost, true // it may as well be the name of the machine
 	}
+}
+
+// noteHeaders notes the places that hold a dash, as for a header that was not sent, or the
+// addresses of X-Forwarded-For.
+func (p *Parser) noteHeaders(c *combinedLine) {
+	for i := c.status + 2; i < len(c.fields); i++ {
+		f := c.fields[i]
+		if c.isExtra(i) && f.label == "" && (isEmpty(f.text) || f.quoted && isAddress(f.text[strings.LastIndexAny(f.text, ", ")+1:])) {
+			p.setTrait(headerPlaces, p.trait(headerPlaces)|1<<(c.place(i)%8))
+		}
+	}
+}
+
+// mayBeHeader reports whether a client may have chosen a field by something other than its Host.
+func (p *Parser) mayBeHeader(c *combinedLine, i int) bool {
+	return i < max(c.status, c.agent) || p.trait(headerPlaces)&(1<<(c.place(i)%8)) != 0
+}
+
+// isOtherHost reports whether a field can be a host that is no domain name.
+func isOtherHost(f field) bool {
+	name, _, _ := strings.Cut(f.text, ":")
+	if strings.Trim(name, "0123456789.") == "" {
+		return (!f.quoted || name != f.text) && isAddress(name) && isHostName(f.text)
+	}
+	return isHostName(f.text) && !isCacheWord(f.text)
 }
 
 // hostIn returns a field without what a format may put around a host.

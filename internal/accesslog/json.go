@@ -52,6 +52,15 @@ func (p *Parser) readJSON(line string) error {
 	if e.key == "" && (e.url == "" || wrapped) {
 		return p.readWithoutURL()
 	}
+	// A line with a key need not be of HTTP, and its "code" or "size" may be those of a shoe.
+	if e.key != "" {
+		if found[statusRole].rank%len(meanings) >= meanings["code"].rank {
+			found[statusRole] = candidate{}
+		}
+		if _, ok := number(found[sizeRole].text); !ok && found[sizeRole].rank%len(meanings) >= meanings["size"].rank {
+			found[sizeRole] = candidate{}
+		}
+	}
 	e.host, e.status, e.size = found[hostRole].text, found[statusRole].optional, found[sizeRole].optional
 	// Collectors put the name or the address of the machine in "host".
 	server, mayBeMachine := found[serverRole], found[hostRole].rank >= rankOfHost

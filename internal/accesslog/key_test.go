@@ -109,13 +109,14 @@ func TestALongURLCountsUnderItsStart(t *testing.T) {
 	long, fits := "/video/b.bin?"+strings.Repeat("é", item.MaxKeyBytes), "/"+strings.Repeat("a", item.MaxKeyBytes-1)
 	for _, group := range []string{"key", "url"} {
 		rules := Rules{Pattern: "(?P<" + group + ">.+)", Counters: []string{"requests"}}
-		counted, sum := countAll(t, rules, long+"1\n"+long+"2\n"+long+"2\n"+fits).requests(), uint64(0)
+		all := countAll(t, rules, long+"1\n"+long+"2\n"+long+"2\n"+fits)
+		counted, sum := all.requests(), uint64(0)
 		for key, n := range counted {
 			if item.CheckKey([]byte(key)) == nil && strings.HasPrefix(key, "/video/b.bin?") {
 				sum += n
 			}
 		}
-		if sum != 3 || len(counted) != 3 || counted[fits] != 1 {
+		if sum != 3 || len(counted) != 3 || counted[fits] != 1 || all.causes != nil {
 			t.Errorf("the long URLs have counted %d of 3, among %d keys of 3", sum, len(counted))
 		}
 	}

@@ -122,6 +122,9 @@ func (p *Parser) readSquidSpool(line string) error {
 	}
 	sent := less(sentInAll, sentHeaders)
 	e.size, e.fetched = some(strconv.FormatUint(sent, 10)), fetched
+	if strings.HasPrefix(cache, "TCP_CF_") && isEmpty(originStatus) {
+		e.outcome = hit // it was collapsed into another request's fetch, which other caches call a hit
+	}
 	if e.outcome == hit {
 		e.saved = less(sent, fetched)
 	} else if isEmpty(originStatus) && !strings.Contains(cache, "MISS") {

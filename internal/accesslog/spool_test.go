@@ -14,12 +14,12 @@ const (
 
 func varnishRequest(id int, begin, link, handling string, sent int) string {
 	return fmt.Sprintf("\ttreetop varnish1 id=%d %q %q 1799067601.000000 1799067602.123000 - - - "+
-		`"GET" "shop" "/a.png" "-" "-" "" "" 200 - %q %d - - .`+"\n", id, begin, link, handling, sent)
+		`"GET" "shop" "/a.png" "-" "-" "" "" 200 - %q %d - - - .`+"\n", id, begin, link, handling, sent)
 }
 
 func varnishFetch(id int, begin string, status, fetched int) string {
 	return fmt.Sprintf("\ttreetop varnish1 id=%d %q \"-\" 1799067601.000100 - - 1799067602.000000 - "+
-		`"GET" "-" "-" "shop" "/a.png" "" "" 200 %d "-" - %d - .`+"\n", id, begin, status, fetched)
+		`"GET" "-" "-" "shop" "/a.png" "" "" 200 %d "-" - %d - - .`+"\n", id, begin, status, fetched)
 }
 
 func TestALineOfASpoolThatIsTornAnywhereCostsOnlyItself(t *testing.T) {

@@ -90,3 +90,8 @@ func TestABareQuestionMarkCountsWhereSquidKeepsQueries(t *testing.T) {
 		t.Errorf("with queries dropped it gave %s", got)
 	}
 }
+
+func TestARecordForgedInHeadersThatDoNotEndIsNotCounted(t *testing.T) {
+	line := fmt.Sprintf("%-8191s", strings.TrimSpace(squidRecord(1, 200, "/a"))+" [X:") + squidRecord(2, 200, "/forged")
+	expect(t, "squid", line, nil, true)
+}

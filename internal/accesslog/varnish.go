@@ -19,6 +19,7 @@ import (
 type transaction struct {
 	began         time.Time
 	sent, fetched uint64
+	packed        uint64 // the size of what was sent before Varnish unpacked it, or 0
 	firstPart     uint64 // the id of the first part that was seen
 	cached        bool   // the body came from the cache: a request was a hit, or a fetch got a 304
 }
@@ -70,11 +71,11 @@ func parseRelation(text string) relation {
 func (p *Parser) readVarnishSpool(line string) error {
 	e := &p.entry
 	var vxid, begin, link, start, status, originStatus, handling, sentText, received, piped string
-	var originHost, originURL, askedHost, askedURL string
+	var originHost, originURL, askedHost, askedURL, packedText string
 	var ends [4]string
 	if !p.scan(line, &vxid, &begin, &link, &start, &ends[0], &ends[1], &ends[2], &ends[3], &e.method,
 		&e.host, &e.url, &originHost, &originURL, &askedHost, &askedURL,
-		&status, &originStatus, &handling, &sentText, &received, &piped) {
+		&status, &originStatus, &handling, &sentText, &received, &piped, &packedText) {
 		return ErrTorn
 	}
 	began := parseTime(start)
@@ -87,7 +88,8 @@ func (p *Parser) readVarnishSpool(line string) error {
 	id, err := strconv.ParseUint(vxid, 10, 64)
 	sent, ok1 := number(sentText)
 	fetched, ok2 := number(max(received, piped)) // at least one is a dash
-	if err != nil || !ok1 || !ok2 {
+	packed, ok3 := number(packedText)
+	if err != nil || !ok1 || !ok2 || !ok3 {
 		return errBadNumber
 	}
 	parent, child := parseRelation(begin), parseRelation(link)
@@ -119,7 +121,7 @@ func (p *Parser) readVarnishSpool(line string) error {
 	}
 	p.varnish.makeRoom(e.ended)
 	e.saved = p.varnish.saved(id, parent, child, transaction{
-		began: began, sent: sent, fetched: fetched, cached: e.outcome == hit || originStatus == "304",
+		began: began, sent: sent, packed: packed, fetched: fetched, cached: e.outcome == hit || originStatus == "304",
 	})
 	return nil
 }
@@ -131,6 +133,9 @@ func (m *varnishMemory) saved(id uint64, parent, child relation, t transaction) 
 		parts := cmp.Or(m.take(parent.id), transaction{began: t.began, firstPart: id})
 		parts.sent += t.sent
 		m.put(parent.id, parts)
+	}
+	if child.side != "" && t.packed > 0 {
+		t.sent = min(t.sent, t.packed) // its fetch or its parts are measured while they are packed
 	}
 	switch {
 	case parent.side == "bereq":

@@ -2,6 +2,7 @@ package cachetest
 
 import (
 	"bytes"
+	"compress/gzip"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -31,6 +32,8 @@ const (
 //	error               a 503
 //	absent              a 404 with no body
 //	esi/PATH, ssi/PATH  a page that may be cached, and that includes /PATH
+//
+// A path that ends in .gz is sent as gzip, and one that ends in .slow only after a second.
 type Origin struct {
 	Address string
 
@@ -63,6 +66,9 @@ func (o *Origin) Fetches() map[string]int {
 }
 
 func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if strings.HasSuffix(r.URL.Path, ".slow") {
+		time.Sleep(time.Second)
+	}
 	reply := httptest.NewRecorder()
 	o.mu.Lock()
 	serve(reply, r, o.fetches[r.URL.Path] == 0)
@@ -94,6 +100,14 @@ func serve(w http.ResponseWriter, r *http.Request, first bool) {
 		body = append(filler(PageBytes), `<esi:include src="/`+rest+`"/>`...)
 	case "ssi":
 		body = append(filler(PageBytes), `<!--# include virtual="/`+rest+`" -->`...)
+	}
+	if strings.HasSuffix(rest, ".gz") {
+		var packed bytes.Buffer
+		packer := gzip.NewWriter(&packed)
+		_, _ = packer.Write(body)
+		_ = packer.Close()
+		body = packed.Bytes()
+		w.Header().Set("Content-Encoding", "gzip")
 	}
 	switch {
 	case kind == "error", kind == "failing" && !first:

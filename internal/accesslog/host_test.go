@@ -1,0 +1,64 @@
+package accesslog
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+)
+
+// A run is some lines with the same text in the fields that vary, and the key that each must have.
+type run struct {
+	lines     int
+	text, key string
+}
+
+// Each line gets a new parser with the layout of the last, as from a shipper that keeps restarting.
+func TestNoRunOfRequestsMovesTheHost(t *testing.T) {
+	const served = recordTime + ` "GET /a HTTP/1.1" 200 10 `
+	const usual = `10.0.0.1 - - ` + served + `"-" "curl" `
+	for name, c := range map[string]struct {
+		format string
+		runs   []run
+	}{
+		"a night of health checks": {usual + `%s HIT`, []run{
+			{3, "shop.example", "shop.example/a"}, {300, "localhost", "localhost/a"}, {300, "10.0.0.7", "10.0.0.7/a"}, {3, "shop.example", "shop.example/a"}}},
+		"requests with no host": {usual + `"%s" HIT`, []run{
+			{30, "shop.example", "shop.example/a"}, {300, "-", "/a"}, {3, "shop.example", "shop.example/a"}}},
+		"a log that starts with health checks": {usual + `%s HIT`, []run{
+			{300, "10.0.0.7", "/a"}, {3, "shop.example", "shop.example/a"}}},
+		"a forwarded name": {usual + `"%s" HIT`, []run{
+			{30, "-", "/a"}, {300, "other.example", "/a"}, {3, "unknown", "/a"}}},
+		"a forwarded name behind a proxy": {usual + `"%s" HIT`, []run{
+			{30, "192.0.2.1, 10.0.0.2", "/a"}, {300, "other.example", "/a"}}},
+		"a forwarded name that is not quoted": {usual + `%s HIT`, []run{
+			{30, "- https", "/a"}, {1, "a other.example https", "other.example/a"}, {3, "- https", "/a"}}},
+		"a forwarded name beside the host": {usual + `"%s" shop.example HIT`, []run{
+			{3, "-", "shop.example/a"}, {300, "other.example", "shop.example/a"}, {3, "-", "shop.example/a"}}},
+		"a user's name": {`10.0.0.1 - %s ` + served + `"-" "curl" HIT`, []run{
+			{30, "-", "/a"}, {300, "a other.example", "/a"}, {3, "jo", "/a"}}},
+		"a user's name beside the host": {`10.0.0.1 - %s ` + served + `"-" "curl" shop.example HIT`, []run{
+			{3, "-", "shop.example/a"}, {300, "a other.example", "shop.example/a"}, {3, "-", "shop.example/a"}}},
+		"a referrer": {`10.0.0.1 - - ` + served + `%s HIT`, []run{
+			{30, `"-" "curl" "-"`, "/a"}, {300, `"other.example" "-" "curl/8"`, "/a"}}},
+		"a second upstream": {usual + `%s shop.example HIT`, []run{
+			{30, "10.0.0.8:80", "shop.example/a"}, {3, "10.0.0.8:80, 10.0.0.9:80", "shop.example/a"}, {3, "-", "shop.example/a"}}},
+		"a host added to the format, and moved": {usual + `"-" %s`, []run{
+			{300, "HIT", "/a"}, {300, "shop.example HIT", "shop.example/a"}, {3, "HIT 0.1 shop.example", "shop.example/a"}, {3, "0.003 HIT", "/a"}}},
+	} {
+		var layout uint64
+		for _, run := range c.runs {
+			got := map[string]int{}
+			for range run.lines {
+				p := newParser(t, Rules{})
+				p.Layout = layout
+				for r := range p.Records(fmt.Appendf(nil, c.format, run.text)) {
+					got[r.Key]++
+				}
+				layout = p.Layout
+			}
+			if !maps.Equal(got, map[string]int{run.key: run.lines}) {
+				t.Errorf("%s: %+v gave %v", name, run, got)
+			}
+		}
+	}
+}
