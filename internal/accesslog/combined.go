@@ -54,7 +54,7 @@ func (p *Parser) readCombined(line string) error {
 			c.agent = i
 		}
 	}
-	if c.hasHostBeforeReferrer() {
+	if p.hasHostBeforeReferrer(&c) {
 		c.agent++
 	}
 	c.joinLabels()
@@ -70,14 +70,17 @@ func (p *Parser) readCombined(line string) error {
 }
 
 // hasHostBeforeReferrer reports whether what was taken for the referrer and the agent is a domain
-// name and a referrer, which an agent such as curl/8 follows.
-func (c *combinedLine) hasHostBeforeReferrer() bool {
+// name and a referrer, which the agent follows.
+func (p *Parser) hasHostBeforeReferrer(c *combinedLine) bool {
 	if c.agent == 0 || c.agent+1 == len(c.fields) {
 		return false
 	}
 	host, referrer, agent := c.fields[c.agent-1], c.fields[c.agent], c.fields[c.agent+1]
-	return agent.quoted && agent.label == "" && strings.Contains(agent.text, "/") &&
-		(isEmpty(referrer.text) || strings.HasPrefix(referrer.text, "http")) && isDomain(host.text)
+	if !agent.quoted || agent.label != "" || !isDomain(host.text) {
+		return false
+	}
+	isAgent := agent.text != "" && isLetter(agent.text[0]) && !isCacheWord(agent.text) && !isDomain(agent.text)
+	return c.place(c.agent-1) == p.trait(hostPlace) || isAgent && (isEmpty(referrer.text) || strings.HasPrefix(referrer.text, "http"))
 }
 
 // joinLabels reads the other spellings of a label after the status: "cache:HIT", "cache: HIT" and

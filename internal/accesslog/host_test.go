@@ -40,6 +40,8 @@ func TestNoRunOfRequestsMovesTheHost(t *testing.T) {
 			{3, "-", "shop.example/a"}, {300, "a other.example", "shop.example/a"}, {3, "-", "shop.example/a"}}},
 		"a referrer": {`10.0.0.1 - - ` + served + `%s HIT`, []run{
 			{30, `"-" "curl" "-"`, "/a"}, {300, `"other.example" "-" "curl/8"`, "/a"}}},
+		"a host before the referrer": {`10.0.0.1 - - ` + served + `"shop.example" %s HIT`, []run{
+			{3, `"-" "curl"`, "shop.example/a"}, {300, `"app://x" "-"`, "shop.example/a"}}},
 		"a second upstream": {usual + `%s shop.example HIT`, []run{
 			{30, "10.0.0.8:80", "shop.example/a"}, {3, "10.0.0.8:80, 10.0.0.9:80", "shop.example/a"}, {3, "-", "shop.example/a"}}},
 		"a host added to the format, and moved": {usual + `"-" %s`, []run{

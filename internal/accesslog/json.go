@@ -52,9 +52,9 @@ func (p *Parser) readJSON(line string) error {
 	if e.key == "" && (e.url == "" || wrapped) {
 		return p.readWithoutURL()
 	}
-	// A line with a key need not be of HTTP, and its "code" or "size" may be those of a shoe.
+	// A line with a key need not be of HTTP, and its "status", "code" or "size" may be an order's.
 	if e.key != "" {
-		if found[statusRole].rank%len(meanings) >= meanings["code"].rank {
+		if found[statusRole].rank >= meanings["code"].rank {
 			found[statusRole] = candidate{}
 		}
 		if _, ok := number(found[sizeRole].text); !ok && found[sizeRole].rank%len(meanings) >= meanings["size"].rank {
@@ -99,7 +99,7 @@ func (p *Parser) readWithoutURL() error {
 		return errJoined
 	case err != errUnfit && err != errNoTraffic:
 		return err
-	case hasStatus || err == errUnfit && !found[levelRole].given:
+	case hasStatus || found[cacheRole].given && found[sizeRole].given || err == errUnfit && !found[levelRole].given:
 		return errNoURL
 	}
 	return errNoTraffic
