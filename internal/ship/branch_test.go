@@ -111,7 +111,8 @@ func (a applied) same(other applied) bool {
 func (b *modelBranch) namesakes() client.Namesakes {
 	found := client.Namesakes{Batches: map[string]uint64{}, Counters: b.counters, Senders: b.senders, HourSeconds: 3600}
 	for _, a := range b.applied {
-		if found.Batches[a.producer]++; found.Batches[a.producer] > 1 {
+		found.Batches[a.producer]++
+		if found.Batches[a.producer] > 1 {
 			found.Bookmark = a.bookmark
 		}
 	}

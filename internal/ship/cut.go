@@ -92,7 +92,8 @@ func (c *cutter) count(r accesslog.Record, at int64) {
 }
 
 func (c *cutter) reject(r accesslog.Record, cause error) {
-	if c.Bad++; c.Bad == 1 {
+	c.Bad++
+	if c.Bad == 1 {
 		c.FirstBad, c.WhyBad, c.badSince = string(r.Line[:min(len(r.Line), sampleBytes)]), cause, c.lastLine
 	}
 	c.badSince, c.badUntil = min(c.badSince, c.lastLine), max(c.badUntil, c.lastLine)

@@ -83,7 +83,8 @@ func openFile(path string) (*file, error) {
 		return nil, err
 	}
 	f := &file{disk: disk}
-	if err = f.refresh(); err == nil && !f.now.regular {
+	err = f.refresh()
+	if err == nil && !f.now.regular {
 		err = fmt.Errorf("%s is not a regular file", path)
 	}
 	if err != nil {
@@ -104,7 +105,8 @@ func (f *file) refresh() (err error) {
 	if err != nil {
 		return err
 	}
-	if f.now = s; s.Size != before && (before < openingBytes || s.Size < before) {
+	f.now = s
+	if s.Size != before && (before < openingBytes || s.Size < before) {
 		opening, err := readUpTo(f.disk, 0, openingBytes)
 		f.encoded, f.stream = accesslog.Encoded(opening), nil
 		return err

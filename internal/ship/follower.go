@@ -113,10 +113,11 @@ func newMovedFollower(config Config, known *followed) (*follower, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err = statPath(f.path); errors.Is(err, fs.ErrNotExist) {
+	_, err = statPath(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
 		f.report("the log that the spool took over from was not left as " + filepath.Base(f.path))
 		f.Search, f.HadLive = "", true
-	} else if err = f.resume(); err != nil {
+	} else if err := f.resume(); err != nil {
 		f.close()
 		return nil, err
 	}
@@ -129,7 +130,8 @@ func startFollower(config Config, at followed, path string) (*follower, error) {
 		return nil, err
 	}
 	f := &follower{followed: at, path: path, scout: scout, logger: config.Logger, once: config.Once, looked: time.Now(), hasWriter: (*file).hasWriter}
-	if f.watcher, err = newWatcher(path, at.names); unlessAbsent(err) != nil {
+	f.watcher, err = newWatcher(path, at.names)
+	if unlessAbsent(err) != nil {
 		config.Logger.Warn("cannot watch the log's folder, so a rotation while the shipper is paused will be a gap", "error", err)
 	}
 	return f, nil
@@ -213,7 +215,8 @@ func (f *follower) resume() error {
 	}
 	if current == nil {
 		known := len(f.parts)
-		if f.Search = cmp.Or(f.Search, afterGap); f.Search == afterGap && (f.search() != nil || len(f.parts) > known) {
+		f.Search = cmp.Or(f.Search, afterGap)
+		if f.Search == afterGap && (f.search() != nil || len(f.parts) > known) {
 			f.report(rotatedUnseen)
 		}
 	} else if live := f.live(); live != nil && live.identity == current.now.identity {
@@ -252,7 +255,8 @@ func (f *follower) find(m mark, nearby []listed) error {
 			f.hold(found, m)
 			return nil
 		}
-		if found.disk.Close(); err != nil {
+		found.disk.Close()
+		if err != nil {
 			return err
 		}
 	}
@@ -321,7 +325,8 @@ func (f *follower) look() error {
 		known := len(f.parts)
 		f.makeLive(f.hold(current, unplaced(f.originOfArrival())))
 		if len(f.parts) > known { // the watcher did not report it
-			if f.Search = cmp.Or(f.Search, afterGap); time.Since(f.looked) > closeLooks {
+			f.Search = cmp.Or(f.Search, afterGap)
+			if time.Since(f.looked) > closeLooks {
 				f.report(rotatedUnseen)
 			}
 		}
@@ -378,7 +383,8 @@ func (f *follower) openArrivals() (arrived []*file, current *file, _ error) {
 				opened.disk.Close()
 			}
 		}
-		if arrived, current = nil, nil; !changed {
+		arrived, current = nil, nil
+		if !changed {
 			return nil, nil, failure
 		}
 	}
@@ -400,13 +406,15 @@ func (f *follower) search() error {
 		if err == nil && opened.now.identity == l.identity && !isBeingMade(opened, files) {
 			f.hold(opened, unplaced(cmp.Or(f.Search, unbidden)))
 		} else if err == nil {
-			if opened.disk.Close(); opened.now.identity != l.identity {
+			opened.disk.Close()
+			if opened.now.identity != l.identity {
 				err = errRotating
 			}
 		}
 		failures = errors.Join(failures, err)
 	}
-	if f.searched = time.Now(); live != nil && f.Search != "" {
+	f.searched = time.Now()
+	if live != nil && f.Search != "" {
 		f.parts = append(slices.DeleteFunc(f.parts, func(p *part) bool { return p == live }), live)
 	}
 	if failures == nil {
@@ -419,7 +427,8 @@ func (f *follower) search() error {
 // a file that cannot be read must not hold up the others.
 func (f *follower) read() (c chunk, failures error) {
 	began := time.Now()
-	if failures = f.look(); !f.HadLive {
+	failures = f.look()
+	if !f.HadLive {
 		f.Search = cmp.Or(f.Search, afterGap)
 	}
 	if f.Search != "" {
@@ -435,7 +444,8 @@ func (f *follower) read() (c chunk, failures error) {
 		}
 		var err error
 		c.lines, c.more, err = f.readPart(p, parts[i+1:])
-		if failures = errors.Join(failures, err); c.more || len(c.lines) > 0 || len(f.gaps) > gaps {
+		failures = errors.Join(failures, err)
+		if c.more || len(c.lines) > 0 || len(f.gaps) > gaps {
 			// An old file that is always written to must not starve the later ones.
 			p.rested = !c.more && i < len(parts)-1
 			c.more = c.more || p.rested || len(f.gaps) > gaps

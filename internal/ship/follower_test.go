@@ -335,7 +335,8 @@ func TestWhatIsNotProvenContinuousIsAGap(t *testing.T) {
 			w.expectGap("could not be understood")
 			w.compress(".1")
 			w.kill()
-			if w.must(w.poll()); len(w.gaps()) != 1 {
+			w.must(w.poll())
+			if len(w.gaps()) != 1 {
 				w.t.Errorf("the gaps are %v", w.gaps())
 			}
 		},
@@ -358,7 +359,8 @@ func TestRotatedFilesAreCountedAfterAnOutage(t *testing.T) {
 				for range days {
 					w.serve(fmt.Sprint("/", day), 30)
 					w.rotate(fmt.Sprint("-2027", day))
-					if day++; day > 101 {
+					day++
+					if day > 101 {
 						w.compress(fmt.Sprint("-2027", day-2))
 					}
 				}
@@ -400,7 +402,8 @@ func TestAGapGoesOnUntilALostCacheIsHeardAgain(t *testing.T) {
 		got := []bool{grows(), grows()}
 		w.reopen()
 		w.serve("/b", 1)
-		if got = append(got, grows(), grows()); fmt.Sprint(got) != "[true true true false]" {
+		got = append(got, grows(), grows())
+		if fmt.Sprint(got) != "[true true true false]" {
 			t.Errorf("a gap came in these minutes: %v", got)
 		}
 	})
@@ -420,7 +423,8 @@ func TestTheLiveNameMayBeALinkOrMissing(t *testing.T) {
 					w.expectExact()
 					w.kill()
 				}
-				if w.expectExact(); day > 20270101 {
+				w.expectExact()
+				if day > 20270101 {
 					w.compress(fmt.Sprint("-", day-1))
 				}
 			}

@@ -23,19 +23,19 @@ import (
 	"github.com/fernway/treetop/internal/spool"
 )
 
-// An outbox of versions 1 to 4 is a ledger: one bbolt file that says which bytes of the log each
+// An outbox of versions 1 to 4 is one bbolt file that says which bytes of the log each
 // batch was made of. Numbers in its keys are 8 bytes, big-endian.
 //
-//	header      "header"      -> a ledgerHeader, as JSON
-//	cursors     cursor's id   -> a ledgerCursor, as JSON
-//	extents     batch number  -> a ledgerExtent, its fields big-endian in order
+//	header      "header"      -> a oldHeader, as JSON
+//	cursors     cursor's id   -> a oldCursor, as JSON
+//	extents     batch number  -> a oldExtent, its fields big-endian in order
 //	amendments  batch number  -> what the branch refused of it, as JSON
 //
 // A migration keeps the producer and its numbers, turns each cursor into a mark, and makes the
-// newest batches again from the log. The ledger is deleted once the new state is saved.
-const ledgerFile = "ledger.db"
+// newest batches again from the log. The old outbox is deleted once the new state is saved.
+const oldFile = "ledger.db"
 
-type ledgerHeader struct {
+type oldHeader struct {
 	Version          int
 	Producer, Sender string
 	Last             uint64
@@ -52,8 +52,8 @@ type ledgerHeader struct {
 	IdleBorn, IdleModified int64
 }
 
-// A ledgerCursor is how far the shipper had got in the text of one file, and of its copies.
-type ledgerCursor struct {
+// A oldCursor is how far the shipper had got in the text of one file, and of its copies.
+type oldCursor struct {
 	ID         uint64
 	Offset     int64
 	Head, Tail []byte // its first lines, and those just before Offset
@@ -67,14 +67,14 @@ type ledgerCursor struct {
 	}
 }
 
-func (c ledgerCursor) mark() mark {
+func (c oldCursor) mark() mark {
 	k := mark{Fed: true}
 	k.moveTo(c.Offset, c.Tail)
 	return k
 }
 
-// A ledgerExtent of version 3 or less ends after MidLine. One with no Size is an empty batch.
-type ledgerExtent struct {
+// A oldExtent of version 3 or less ends after MidLine. One with no Size is an empty batch.
+type oldExtent struct {
 	Cursor      uint64
 	Start, Size int64
 	Sum         uint64 // XXH3 of the bytes
@@ -88,21 +88,21 @@ type migration struct {
 	Config
 	outbox  *outbox
 	tx      *bolt.Tx
-	header  ledgerHeader
-	cursors []ledgerCursor
+	header  oldHeader
+	cursors []oldCursor
 	names   names
 	// files are the log's, newest first, and holders those that may hold each cursor's text.
 	files   []*file
 	holders map[uint64][]*file
 	// begun has the cursors that some file begins like.
 	begun   map[uint64]bool
-	written time.Time // the ledger's last change
+	written time.Time // the old outbox's last change
 	parsers map[uint32]*accesslog.Parser
 }
 
-// migrate fills a new outbox from the ledger in its folder, if there is one.
+// migrate fills a new outbox from the old outbox in its folder, if there is one.
 func (o *outbox) migrate(config Config) (err error) {
-	path := filepath.Join(o.dir, ledgerFile)
+	path := filepath.Join(o.dir, oldFile)
 	const firstPages = 4 * 4096 // a shorter file was never finished
 	info, err := os.Stat(path)
 	if err != nil || info.Size() < firstPages {
@@ -137,16 +137,18 @@ func (o *outbox) migrate(config Config) (err error) {
 }
 
 func (m *migration) run() error {
-	if err := m.readLedger(); err != nil || m.header.Producer == "" {
+	if err := m.readOld(); err != nil || m.header.Producer == "" {
 		return err
 	}
 	h, st := m.header, &m.outbox.state
-	if st.Producer = h.Producer; nameOf(h.Producer) != m.Name {
+	st.Producer = h.Producer
+	if nameOf(h.Producer) != m.Name {
 		return nil // the caller refuses it
 	}
 	log, rules := m.Log, m.Rules
 	if spool.Is(log) {
-		if log, rules = m.MovedFrom, h.Rules[len(h.Rules)-1]; log == "" {
+		log, rules = m.MovedFrom, h.Rules[len(h.Rules)-1]
+		if log == "" {
 			return errors.New("it has followed another log than this spool: give that log's path as --moved-from")
 		}
 	}
@@ -186,19 +188,16 @@ func (m *migration) run() error {
 		st.Last++
 		err = m.outbox.append(st.Last, m.outbox.appendFrame(nil, st.Last, storedBatch{b, label{Earliest: noLines}}))
 	}
-	if n := len(m.outbox.segments); n > 0 {
-		st.SegmentBytes = m.outbox.segments[n-1].size
-	}
 	return err
 }
 
-func (m *migration) readLedger() error {
+func (m *migration) readOld() error {
 	bucket := m.tx.Bucket([]byte("header"))
 	if bucket == nil || bucket.Get([]byte("header")) == nil {
 		return nil
 	}
 	err := errors.Join(json.Unmarshal(bucket.Get([]byte("header")), &m.header), m.tx.Bucket([]byte("cursors")).ForEach(func(_, raw []byte) error {
-		m.cursors = append(m.cursors, ledgerCursor{})
+		m.cursors = append(m.cursors, oldCursor{})
 		c := &m.cursors[len(m.cursors)-1]
 		if err := json.Unmarshal(raw, c); err != nil || int64(len(c.Tail)) > c.Offset || len(c.Tail) == 0 && c.Offset != 0 {
 			return errDamaged
@@ -229,7 +228,7 @@ func (m *migration) openFiles(scout *accesslog.Parser) error {
 		m.files = append(m.files, f)
 		opening, _ := f.text(0, chunkBytes)
 		head, _ := firstRequest(scout, opening)
-		begins := func(c ledgerCursor) bool { sum, _ := firstRequest(scout, c.Head); return sum == head }
+		begins := func(c oldCursor) bool { sum, _ := firstRequest(scout, c.Head); return sum == head }
 		isKnown := slices.ContainsFunc(m.cursors, begins)
 		for i, c := range m.cursors {
 			// A cursor's Head may have no request, or be damaged. Its Tail then tells the file.
@@ -238,7 +237,8 @@ func (m *migration) openFiles(scout *accesslog.Parser) error {
 					m.cursors[i].Head = bytes.Clone(opening[:min(int64(len(opening)), c.Offset)])
 				}
 			}
-			if m.begun[c.ID] = m.begun[c.ID] || begins(m.cursors[i]); begins(m.cursors[i]) || !f.encoded {
+			m.begun[c.ID] = m.begun[c.ID] || begins(m.cursors[i])
+			if begins(m.cursors[i]) || !f.encoded {
 				m.holders[c.ID] = append(m.holders[c.ID], f)
 			}
 		}
@@ -253,7 +253,7 @@ func (m *migration) livePath() string {
 	return m.names.Log
 }
 
-// marks converts the cursors. A ledger knew a file by its contents, so an open cursor goes to the
+// marks converts the cursors. An old outbox knew a file by its contents, so an open cursor goes to the
 // newest plain file that has its last lines, unless the file of its inode does.
 func (m *migration) marks(scout *accesslog.Parser) (marks []mark) {
 	live := -1
@@ -332,13 +332,13 @@ func (m *migration) storeBatches() error {
 	return m.outbox.append(first, frames)
 }
 
-func decodeExtent(raw []byte) (e ledgerExtent) {
+func decodeExtent(raw []byte) (e oldExtent) {
 	_, _ = binary.Decode(slices.Concat(raw, make([]byte, binary.Size(e))), binary.BigEndian, &e) // there are bytes enough
 	return e
 }
 
 // batch returns what an extent counted, which was no errors and no times, or nil if its lines are gone.
-func (m *migration) batch(e ledgerExtent) *client.Batch {
+func (m *migration) batch(e oldExtent) *client.Batch {
 	rules := m.header.Rules[e.Rules]
 	c := cutter{counters: rules.Counters, newBatch: func() *client.Batch { return client.NewBatch(rules.Counters...) }, untimed: true}
 	if m.parsers[e.Rules] == nil {
@@ -356,7 +356,8 @@ func (m *migration) batch(e ledgerExtent) *client.Batch {
 			break
 		}
 	}
-	if c.seal(); !found || len(c.sealed) > 1 {
+	c.seal()
+	if !found || len(c.sealed) > 1 {
 		return nil
 	}
 	b := c.newBatch()

@@ -33,7 +33,8 @@ func oldWorld(t *testing.T, version int) *world {
 		if err == io.EOF {
 			break
 		}
-		if w.must(err); file.Typeflag == tar.TypeReg {
+		w.must(err)
+		if file.Typeflag == tar.TypeReg {
 			data, err := io.ReadAll(files)
 			w.must(errors.Join(err, os.WriteFile(filepath.Join(dir, file.Name), data, 0o600)))
 		}
@@ -48,7 +49,7 @@ func oldWorld(t *testing.T, version int) *world {
 	return w
 }
 
-func TestALedgerIsMigratedWithNoGap(t *testing.T) {
+func TestAnOldOutboxIsMigratedWithNoGap(t *testing.T) {
 	t.Parallel()
 	for version := 1; version <= 4; version++ {
 		for name, before := range map[string]func(w *world){
@@ -68,8 +69,8 @@ func TestALedgerIsMigratedWithNoGap(t *testing.T) {
 				before(w)
 				w.serve("/new", 5)
 				w.expectExact()
-				if _, err := os.Stat(filepath.Join(w.config.Dir, ledgerFile)); !errors.Is(err, fs.ErrNotExist) || len(w.namesakes().Batches) != 1 {
-					t.Errorf("the ledger: %v; the producers: %v", err, w.namesakes().Batches)
+				if _, err := os.Stat(filepath.Join(w.config.Dir, oldFile)); !errors.Is(err, fs.ErrNotExist) || len(w.namesakes().Batches) != 1 {
+					t.Errorf("the old outbox: %v; the producers: %v", err, w.namesakes().Batches)
 				}
 				w.kill()
 				w.restore(nil)
@@ -80,7 +81,7 @@ func TestALedgerIsMigratedWithNoGap(t *testing.T) {
 	}
 }
 
-func TestALedgerWhoseLogWasRotatedIsMigratedWithAGap(t *testing.T) {
+func TestAnOldOutboxWhoseLogWasRotatedIsMigratedWithAGap(t *testing.T) {
 	w := oldWorld(t, 4)
 	w.serve("/unread", 5)
 	w.rotate(".0")
@@ -90,12 +91,12 @@ func TestALedgerWhoseLogWasRotatedIsMigratedWithAGap(t *testing.T) {
 	w.expectCounted()
 }
 
-// A ledger has no checksums, so only the log and the branch can show its damage.
-func TestAFlippedBitInALedgerCountsNothingTwice(t *testing.T) {
+// An old outbox has no checksums, so only the log and the branch can show its damage.
+func TestAFlippedBitInAnOldOutboxCountsNothingTwice(t *testing.T) {
 	t.Parallel()
 	w := oldWorld(t, 4)
 	w.serve("/new", 5)
-	path, backup := filepath.Join(w.config.Dir, ledgerFile), w.backup()
+	path, backup := filepath.Join(w.config.Dir, oldFile), w.backup()
 	data, err := os.ReadFile(path)
 	w.must(err)
 	for at := range data {
@@ -111,7 +112,8 @@ func TestAFlippedBitInALedgerCountsNothingTwice(t *testing.T) {
 		data[at] ^= 1 << (at % 8)
 		fmt.Fprintln(&w.said, "a flip in byte", at)
 		err := w.poll()
-		if w.expectNoneTwice(); err == nil && len(w.gaps()) == 0 && !w.confessed {
+		w.expectNoneTwice()
+		if err == nil && len(w.gaps()) == 0 && !w.confessed {
 			w.expectCounted()
 		}
 	}
@@ -123,7 +125,8 @@ func TestAnOutboxOfVersion5GoesOn(t *testing.T) {
 	w.restore(nil)
 	w.serve("/new", 5)
 	w.must(w.poll())
-	if w.expectCounted(); w.confessed {
+	w.expectCounted()
+	if w.confessed {
 		t.Error("a stored batch could not be read")
 	}
 }

@@ -60,7 +60,8 @@ func openOutbox(config Config) (*outbox, error) {
 		return nil, err
 	}
 	o := &outbox{codec: newCodec(), dir: config.Dir, limit: cmp.Or(config.OutboxBytes, DefaultOutboxBytes), folder: folder, added: make(chan struct{}, 1)}
-	if err = o.lock(); err == nil {
+	err = o.lock()
+	if err == nil {
 		err = o.load(config)
 	}
 	if err != nil {
@@ -103,7 +104,8 @@ func (o *outbox) load(config Config) (err error) {
 	o.state, err = loadState(o.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		o.state = newState(config)
-		if err = o.dropUncommitted(); err == nil {
+		err = o.dropUncommitted()
+		if err == nil {
 			err = o.migrate(config)
 		}
 	}
@@ -121,13 +123,13 @@ func (o *outbox) load(config Config) (err error) {
 		return err
 	}
 	// The two copies of the state must agree before anything is sent.
-	if err := errors.Join(saveState(o.dir, o.state), syncData(o.folder)); err != nil {
+	if err := errors.Join(o.save(o.state), syncData(o.folder)); err != nil {
 		return err
 	}
 	if parent, err := os.Open(filepath.Join(o.dir, "..")); err == nil {
 		_ = errors.Join(syncData(parent), parent.Close()) // it need not be ours to sync
 	}
-	return os.RemoveAll(filepath.Join(o.dir, ledgerFile))
+	return os.RemoveAll(filepath.Join(o.dir, oldFile))
 }
 
 // dropUncommitted lists the segments, and cuts off what the state does not name.
@@ -136,7 +138,7 @@ func (o *outbox) dropUncommitted() (err error) {
 	for err == nil && len(o.segments) > 0 {
 		last := &o.segments[len(o.segments)-1]
 		if last.first <= o.state.Last {
-			if last.size > o.state.SegmentBytes {
+			if last.first == o.state.Segment && last.size > o.state.SegmentBytes {
 				last.size, err = o.state.SegmentBytes, os.Truncate(last.path(o.dir), o.state.SegmentBytes)
 			}
 			break
@@ -163,7 +165,7 @@ func (o *outbox) update(change func(*sending)) error {
 
 func (o *outbox) save(next state) error {
 	if n := len(o.segments); n > 0 {
-		next.SegmentBytes = o.segments[n-1].size
+		next.Segment, next.SegmentBytes = o.segments[n-1].first, o.segments[n-1].size
 	}
 	if err := saveState(o.dir, next); err != nil {
 		return fmt.Errorf("writing the outbox: %w", err)

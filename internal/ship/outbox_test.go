@@ -47,7 +47,8 @@ func TestAFlippedBitCountsNothingTwiceAndHidesNoLoss(t *testing.T) {
 				losses++
 				delete(want, "/unsent")
 			}
-			if w.expectNoneTwice(); w.counted()["/sent"]+w.counted()["/unread"] != 40 || !w.confessed && !maps.Equal(w.counted(), want) {
+			w.expectNoneTwice()
+			if w.counted()["/sent"]+w.counted()["/unread"] != 40 || !w.confessed && !maps.Equal(w.counted(), want) {
 				t.Fatalf("after a flip of bit %d the branch has %v; a loss was reported: %t", bit, w.counted(), w.confessed)
 			}
 		}
@@ -130,7 +131,8 @@ func TestTheOutboxKeepsWithinItsSize(t *testing.T) {
 	const slack = 1 << 10 // one commit
 	for n := range 100 {
 		w.serve(fmt.Sprint("/", n), 1)
-		if w.expectExact(); w.ship.outbox.size() > w.config.OutboxBytes+slack {
+		w.expectExact()
+		if w.ship.outbox.size() > w.config.OutboxBytes+slack {
 			t.Fatalf("the outbox has %d bytes", w.ship.outbox.size())
 		}
 	}
@@ -149,7 +151,8 @@ func TestTheOutboxKeepsWithinItsSize(t *testing.T) {
 	w.expectExact()
 
 	w.restore(nil)
-	if w.must(w.poll()); !w.confessed {
+	w.must(w.poll())
+	if !w.confessed {
 		t.Error("batches that the outbox had dropped were not reported as lost")
 	}
 }

@@ -94,7 +94,8 @@ func (f *follower) measure(p *part) error {
 	} else if p.now.Size != p.Size {
 		p.grew = time.Now()
 	}
-	if p.version = p.now.version; p.TailBytes > 0 || p.Size == 0 {
+	p.version = p.now.version
+	if p.TailBytes > 0 || p.Size == 0 {
 		return nil
 	}
 	opening, err := readUpTo(p.disk, 0, min(p.Size, tailBytes))
@@ -205,7 +206,8 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 		}
 		p.moveTo(p.Offset+int64(len(lines)), text[:known+int64(len(lines))])
 		wasFed := p.Fed
-		if lines = f.newLines(p, text[:known], lines); p.Fed != wasFed {
+		lines = f.newLines(p, text[:known], lines)
+		if p.Fed != wasFed {
 			return lines, true, nil // the older files are closed now
 		}
 	}
@@ -220,7 +222,8 @@ func (f *follower) newLines(p *part, before, lines []byte) []byte {
 	p.Last = max(p.Last, lastTime(f.scout, lines))
 	if n := len(before); n > 0 && before[n-1] != '\n' && before[n-1] != 0 {
 		var rest []byte
-		if rest, lines, _ = bytes.Cut(lines, []byte{'\n'}); len(bytes.TrimSpace(rest)) > 0 {
+		rest, lines, _ = bytes.Cut(lines, []byte{'\n'})
+		if len(bytes.TrimSpace(rest)) > 0 {
 			f.report("a line was read before its end had been written")
 		}
 	}
@@ -228,7 +231,8 @@ func (f *follower) newLines(p *part, before, lines []byte) []byte {
 		lines = linesAfter(f.scout, lines, p.Skip)
 	}
 	if len(lines) > 0 {
-		if p.Skip, p.Fed = 0, true; f.Astray && (p.Live || !f.HadLive) {
+		p.Skip, p.Fed = 0, true
+		if f.Astray && (p.Live || !f.HadLive) {
 			f.Astray = false
 			f.report(wasAstray)
 		}
@@ -244,7 +248,8 @@ func (f *follower) reachEnd(p *part, closed bool, broken error) {
 	} else if broken != nil {
 		f.report(fmt.Sprintf("%s cannot be read to its end: %v", filepath.Base(p.disk.Name()), broken))
 	}
-	if p.drained, p.Closed = p.version, closed; p.Skip == skipAll {
+	p.drained, p.Closed = p.version, closed
+	if p.Skip == skipAll {
 		p.Skip = 0
 	}
 }
@@ -255,7 +260,8 @@ func (f *follower) endsWhole(p *part, text []byte) bool {
 	var kind accesslog.Kind
 	var unknown, unknownBefore int
 	for r := range f.scout.Records(text) {
-		if kind = r.Kind; kind == accesslog.Traffic {
+		kind = r.Kind
+		if kind == accesslog.Traffic {
 			unknown, unknownBefore = len(r.Unknown), unknown
 		}
 	}
@@ -273,12 +279,14 @@ func (f *follower) endsWhole(p *part, text []byte) bool {
 func (f *follower) tidy() {
 	var open, done int
 	for i, p := range slices.Backward(slices.Clone(f.parts)) {
-		if p.rested = false; p.file != nil && p.Closed && p.refresh() == nil && p.now.version == p.drained {
+		p.rested = false
+		if p.file != nil && p.Closed && p.refresh() == nil && p.now.version == p.drained {
 			var isCertain bool
 			if p.now.deleted {
 				_, isCertain = f.hasWriter(p.file)
 			}
-			if open++; p.encoded || open > keptOpen || p.now.deleted && (isCertain || time.Since(p.grew) >= quietFor) {
+			open++
+			if p.encoded || open > keptOpen || p.now.deleted && (isCertain || time.Since(p.grew) >= quietFor) {
 				open--
 				f.release(p)
 			}
@@ -288,7 +296,10 @@ func (f *follower) tidy() {
 		}
 		if p.Head == 0 && p.identity == (identity{}) {
 			f.parts = slices.Delete(f.parts, i, i+1)
-		} else if done++; done > keptMarks {
+			continue
+		}
+		done++
+		if done > keptMarks {
 			f.parts, f.Forgotten = slices.Delete(f.parts, i, i+1), max(f.Forgotten, min(p.Modified, time.Now().UnixNano()))
 		}
 	}

@@ -80,7 +80,8 @@ func (f *follower) areLater(lines []byte) bool {
 
 // place places a file if its next lines have a request, and reports whether it must then be read anew.
 func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
-	if p.Head, p.First = firstRequest(f.scout, lines); p.Head == 0 {
+	p.Head, p.First = firstRequest(f.scout, lines)
+	if p.Head == 0 {
 		return false, nil
 	}
 	repeated := slices.DeleteFunc(slices.Clone(f.parts), func(q *part) bool { return q == p || q.Origin != "" || !p.seemsToRepeat(q) })
@@ -149,7 +150,8 @@ func (f *follower) skipToEnd(p *part) error {
 		return nil
 	}
 	opening, err := p.text(0, chunkBytes)
-	if p.Head, p.First = firstRequest(f.scout, opening); p.Head != 0 {
+	p.Head, p.First = firstRequest(f.scout, opening)
+	if p.Head != 0 {
 		p.Origin = ""
 	}
 	if p.encoded {

@@ -13,7 +13,8 @@ func TestAFirstRunCountsEveryFileOnce(t *testing.T) {
 		"plain and compressed files": func(w *world) {
 			for n := 3 * keptMarks; n > 0; n-- {
 				w.serve(fmt.Sprint("/", n), 30)
-				if w.rotate(fmt.Sprint(".", n)); n%3 > 0 {
+				w.rotate(fmt.Sprint(".", n))
+				if n%3 > 0 {
 					w.compress(fmt.Sprint(".", n))
 				}
 			}

@@ -154,7 +154,8 @@ func (r *reader) catchUp(ctx context.Context) error {
 func (r *reader) step() (c chunk, err error) {
 	// With Once, nothing is committed until some line has counted.
 	holdsBack := func() bool { return r.Once && r.total.Counted == 0 && r.total.Bad+r.total.Ignored > 0 }
-	if err = r.outbox.makeRoom(); err == nil && !holdsBack() {
+	err = r.outbox.makeRoom()
+	if err == nil && !holdsBack() {
 		err = r.commit()
 	}
 	if err == nil && r.parser == nil {
@@ -187,7 +188,8 @@ func (r *reader) commit() error {
 	if err := r.outbox.commit(&r.at, r.pending...); err != nil {
 		return err
 	}
-	if r.pending = nil; r.spool != nil {
+	r.pending = nil
+	if r.spool != nil {
 		return r.spool.Free(r.at.Spool)
 	}
 	return nil
@@ -199,7 +201,8 @@ func (r *reader) open() (err error) {
 	switch known := r.at.Followed; {
 	case !spool.Is(r.Log):
 		leavesSpool := r.at.Spool != spool.Position{}
-		if r.follower, err = newFollower(r.Config, known, r.FromEnd || leavesSpool); err == nil && leavesSpool {
+		r.follower, err = newFollower(r.Config, known, r.FromEnd || leavesSpool)
+		if err == nil && leavesSpool {
 			r.at.Spool = spool.Position{}
 			r.follower.gaps = append(r.follower.gaps, gap{timeOf(r.at.LastLine), "the shipper has left its spool for another log"})
 		}
@@ -212,7 +215,8 @@ func (r *reader) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if r.parser, err = accesslog.NewParser(rules); err == nil {
+	r.parser, err = accesslog.NewParser(rules)
+	if err == nil {
 		r.parser.Layout = r.at.Layout
 	}
 	return err
@@ -247,7 +251,8 @@ func (r *reader) readSpool() (chunk, error) {
 		c.stalled = errors.New(read.Stalled)
 	}
 	if r.at.Skip != 0 {
-		if c.lines = linesAfter(r.parser, c.lines, r.at.Skip); len(c.lines) > 0 {
+		c.lines = linesAfter(r.parser, c.lines, r.at.Skip)
+		if len(c.lines) > 0 {
 			r.at.Skip = 0
 		}
 	}
@@ -295,7 +300,8 @@ func (r *reader) note(t Tally) {
 	r.badLines.Add(float64(t.Bad))
 	r.ignoredLines.Add(float64(t.Ignored))
 	r.total.Counted, r.total.Ignored, r.total.Bad = r.total.Counted+t.Counted, r.total.Ignored+t.Ignored, r.total.Bad+t.Bad
-	if r.badInARow += t.Bad; t.Counted > 0 {
+	r.badInARow += t.Bad
+	if t.Counted > 0 {
 		r.badInARow = 0
 	}
 	if t.Bad > 0 {

@@ -35,7 +35,8 @@ func TestALineThatCannotBeUnderstoodIsAGapBetweenItsNeighbours(t *testing.T) {
 	w.write("GET /in/another/format 200\n")
 	w.serve("/a", 5)
 	w.expectGap("could not be understood")
-	if w.expectCounted(); w.gaps()[0].Since != before || w.gaps()[0].Until != before+1 {
+	w.expectCounted()
+	if w.gaps()[0].Since != before || w.gaps()[0].Until != before+1 {
 		t.Errorf("the gap is %+v, after a line at %d", w.gaps(), before)
 	}
 }
@@ -79,7 +80,8 @@ func TestOnceTakesALastLineWithNoNewlineOnlyIfItIsWhole(t *testing.T) {
 		text := w.lines("/a", 3)
 		w.write(text[:len(text)-unwritten])
 		w.closeWriter()
-		if w.must(w.once()); (w.counted()["/a"] == 3) != (unwritten == 1) {
+		w.must(w.once())
+		if (w.counted()["/a"] == 3) != (unwritten == 1) {
 			t.Errorf("with %d bytes unwritten, it counted %v", unwritten, w.counted())
 		}
 		w.reopen()
@@ -123,7 +125,8 @@ func TestAFollowerMovesToASpool(t *testing.T) {
 		w.serve("/read", 20)
 		w.expectExact()
 		w.kill()
-		if old = w.config.Log; rename {
+		old = w.config.Log
+		if rename {
 			w.serve("/unread", 20)
 			w.rename("", spool.MovedSuffix)
 		}

@@ -54,7 +54,8 @@ func playLogrotate(w *world, random *rand.Rand, logrotate string, options []stri
 	dir := filepath.Dir(w.config.Log)
 	conf := filepath.Join(dir, "logrotate.conf")
 	w.must(os.WriteFile(conf, fmt.Appendf(nil, "%s {\n%s\n}\n", w.config.Log, strings.Join(options, "\n")), 0o600))
-	if w.noLease = random.IntN(2) == 0; has("olddir old") {
+	w.noLease = random.IntN(2) == 0
+	if has("olddir old") {
 		w.config.Rotated = []string{"old/*", "access.log.tmp"}
 	} else if has("addextension .old") || has("compressext .packed") {
 		w.config.Rotated = []string{"access*"}
@@ -86,7 +87,8 @@ func playLogrotate(w *world, random *rand.Rand, logrotate string, options []stri
 		step()
 	}
 	w.must(w.poll())
-	if w.expectNoneTwice(); len(w.gaps()) == 0 || has("# the shipper runs") && !has("copytruncate") && !has("shred") {
+	w.expectNoneTwice()
+	if len(w.gaps()) == 0 || has("# the shipper runs") && !has("copytruncate") && !has("shred") {
 		w.expectExact()
 	}
 }

@@ -36,7 +36,8 @@ func TestABacklogIsSentInOrder(t *testing.T) {
 		w.must(w.read())
 	}
 	w.kill()
-	if w.expectExact(); strings.Contains(w.said.String(), "lacks earlier batches") {
+	w.expectExact()
+	if strings.Contains(w.said.String(), "lacks earlier batches") {
 		t.Errorf("the branch was shown a gap:\n%s", &w.said)
 	}
 }
@@ -47,7 +48,8 @@ func TestAnIdleShipperAddsNoBatches(t *testing.T) {
 	w.expectExact()
 	w.expectExact()
 	before := len(w.applied)
-	if w.expectExact(); len(w.applied) != before {
+	w.expectExact()
+	if len(w.applied) != before {
 		t.Errorf("a heartbeat added %d batches", len(w.applied)-before)
 	}
 }
@@ -63,7 +65,8 @@ func TestAFullCounterStopsOnlyItsKey(t *testing.T) {
 	w.fullKey = ""
 	w.kill()
 	w.restore(nil)
-	if w.expectExact(); !slices.ContainsFunc(w.applied, func(a applied) bool { return a.lacksKeys == "true" }) {
+	w.expectExact()
+	if !slices.ContainsFunc(w.applied, func(a applied) bool { return a.lacksKeys == "true" }) {
 		t.Error("no batch says that it lacks a key")
 	}
 }
@@ -100,7 +103,8 @@ func TestABatchKeepsTheCountersWithWhichItWasFirstSent(t *testing.T) {
 		w.counters = step.counters
 		w.restore(nil)
 		w.serve("/a", 1)
-		if w.expectExact(); !slices.Equal(columns(), step.want) {
+		w.expectExact()
+		if !slices.Equal(columns(), step.want) {
 			t.Errorf("with %v the batches have %v counters, want %v", step.counters, columns(), step.want)
 		}
 	}

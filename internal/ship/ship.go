@@ -116,12 +116,14 @@ func newShipper(config Config) (*shipper, error) {
 	}
 	s := &shipper{Config: config, metrics: newMetrics(config.Registerer), feed: feed{urgent: make(chan struct{}, 1)}}
 	var err error
-	if s.outbox, err = openOutbox(config); err != nil {
+	s.outbox, err = openOutbox(config)
+	if err != nil {
 		return nil, err
 	}
 	registerOutbox(config.Registerer, s.outbox)
 	s.reader, s.sender = newReader(s), &sender{shipper: s}
-	if s.claim, err = claimLog(s.Log, s.Name); err != nil {
+	s.claim, err = claimLog(s.Log, s.Name)
+	if err != nil {
 		s.close()
 		return nil, err
 	}

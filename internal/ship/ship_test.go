@@ -87,7 +87,8 @@ func playAtRandom(w *world, random *rand.Rand, ordinary bool) {
 	}
 	w.fails = nil
 	w.must(w.poll())
-	if w.expectNoneTwice(); ordinary || len(w.gaps()) == 0 {
+	w.expectNoneTwice()
+	if ordinary || len(w.gaps()) == 0 {
 		w.expectExact()
 	}
 }

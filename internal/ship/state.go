@@ -29,8 +29,9 @@ type state struct {
 	// Sender tells this log's reports from those of another that is given the same name.
 	Sender string `json:"sender"`
 	sending
-	// Last is the newest batch, and SegmentBytes how much of its segment is committed.
+	// Last is the newest batch. Segment names its segment, of which SegmentBytes are committed.
 	Last         uint64 `json:"last"`
+	Segment      uint64 `json:"segment"`
 	SegmentBytes int64  `json:"segment_bytes"`
 	// Latest is the latest Unix time of a line in any batch so far.
 	Latest int64 `json:"latest"`
@@ -97,15 +98,18 @@ func saveState(dir string, st state) error {
 func loadState(dir string) (st state, err error) {
 	for _, name := range stateFiles {
 		var data []byte
-		if data, err = os.ReadFile(filepath.Join(dir, name)); err != nil {
+		data, err = os.ReadFile(filepath.Join(dir, name))
+		if err != nil {
 			continue
 		}
 		line, _, _ := bytes.Cut(data, []byte{'\n'})
 		sum, text, _ := bytes.Cut(line, []byte{' '})
-		if err = errDamaged; string(sum) != fmt.Sprintf("%016x", xxh3.Hash(text)) {
+		err = errDamaged
+		if string(sum) != fmt.Sprintf("%016x", xxh3.Hash(text)) {
 			continue
 		}
-		if err = json.Unmarshal(text, &st); st.Version != outboxVersion {
+		err = json.Unmarshal(text, &st)
+		if st.Version != outboxVersion {
 			err = fmt.Errorf("it has version %d, and this treetop reads only 1 to %d", st.Version, outboxVersion)
 		}
 		break
@@ -119,7 +123,8 @@ func writeAt(path string, data []byte, offset int64) error {
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(data, offset); err == nil {
+	_, err = f.WriteAt(data, offset)
+	if err == nil {
 		err = syncData(f)
 	}
 	return errors.Join(err, f.Close())

@@ -36,7 +36,8 @@ type arrival struct {
 func newWatcher(live string, n names) (*watcher, error) {
 	w := &watcher{lives: livePaths(live), folders: map[int32]string{}, closed: map[int32]bool{}, events: make([]byte, 16<<10)}
 	var err error
-	if w.fd, err = unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC); err != nil {
+	w.fd, err = unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	if err != nil {
 		return w, err
 	}
 	var folders []string

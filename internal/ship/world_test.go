@@ -66,7 +66,8 @@ func (w *world) must(err error) {
 // read starts the shipper if it is down, and has it commit what the log holds.
 func (w *world) read() (err error) {
 	if w.ship == nil {
-		if w.ship, err = newShipper(w.config); err != nil {
+		w.ship, err = newShipper(w.config)
+		if err != nil {
 			return err
 		}
 	}

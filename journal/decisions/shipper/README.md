@@ -2,12 +2,14 @@
 
 | | Subject | Superseded |
 | --- | --- | --- |
-| [53](053-knowing-a-file.md) | One rule for which bytes of a log have been counted, and stopping at a doubt. | |
+| [53](053-knowing-a-file.md) | One rule for which bytes of a log have been counted, and stopping at a doubt. | by [341](341-one-rule-for-following.md) |
 | [54](054-real-rotators.md) | The shipper under real logrotate in 4,320 combinations, cronolog and rotatelogs. | |
 | [55](055-each-line-once.md) | Counting each log line once, through crashes and rotation. | its rules for files, by [53](053-knowing-a-file.md) |
-| [56](056-replay-without-the-logs.md) | What to send when a batch cannot be replayed. | |
+| [56](056-replay-without-the-logs.md) | What to send when a batch cannot be replayed. | replay from the logs, by [340](340-an-outbox-of-batches.md) |
 | [58](058-one-key.md) | One key for one object, whichever cache logged it. | |
 | [59](059-refused-batches.md) | A batch that is refused, and one that must not pass for a lost one. | |
 | [125](125-what-a-client-can-write.md) | What a web client can write in a log, a doubt that outlasts rotation, and lines that say nothing of the cache. | |
+| [340](340-an-outbox-of-batches.md) | An outbox of finished, checksummed batches, and what to do beside those of another. | |
+| [341](341-one-rule-for-following.md) | One rule for following a log, and a gap for all else. | |
 | [360](360-what-the-cache-fetched.md) | Counting what the cache fetched, and what no cache can log. | |
 | [361](361-fields-not-patterns.md) | Reading a log by its fields, and detecting its format. | |
