@@ -35,8 +35,8 @@ type Batch struct {
 	lines window.Lines
 	hour  int64
 
-	mayOverflow, lacksKeys, lackedKeys bool
-	reportedLoss                       uint64 // see LossHeader
+	mayOverflow, lacksKeys bool
+	reportedLoss           uint64 // see LossHeader
 }
 
 // NewBatch returns an empty batch for some or all of the fleet's counters.
@@ -83,7 +83,7 @@ func (b *Batch) Add(key string, values ...uint64) error {
 // empty returns a batch with no keys, and with all else that has been said of b.
 func (b *Batch) empty(counters []string) *Batch {
 	e := NewBatch(counters...)
-	e.partial, e.mayOverflow, e.lacksKeys, e.lackedKeys = slices.Clone(b.partial), b.mayOverflow, b.lacksKeys, b.lackedKeys
+	e.partial, e.mayOverflow, e.lacksKeys = slices.Clone(b.partial), b.mayOverflow, b.lacksKeys
 	e.ofLog, e.lines, e.hour = b.ofLog, b.lines, b.hour
 	return e
 }
@@ -132,10 +132,6 @@ func (b *Batch) AllowOverflow() { b.mayOverflow = true }
 // MarkKeysLeftOut says that some keys' increments were left out of the batch because their counters are full.
 // Answers that hold such a batch are incomplete, and have no upper bounds.
 func (b *Batch) MarkKeysLeftOut() { b.lacksKeys = true }
-
-// MarkKeysLeftOutEarlier says that any earlier batch may have lacked keys too, and not have said so.
-// Answers about any time up to this batch are then incomplete.
-func (b *Batch) MarkKeysLeftOutEarlier() { b.lacksKeys, b.lackedKeys = true, true }
 
 // Len returns the number of distinct keys.
 func (b *Batch) Len() int { return len(b.keys) }

@@ -20,7 +20,6 @@ type storedHead struct {
 	Partial     []string      `json:"partial,omitempty"`
 	MayOverflow bool          `json:"may_overflow,omitempty"`
 	LacksKeys   bool          `json:"lacks_keys,omitempty"`
-	LackedKeys  bool          `json:"lacked_keys,omitempty"`
 	Lines       *window.Lines `json:"lines,omitempty"`
 }
 
@@ -29,7 +28,7 @@ var errNotBatch = errors.New("the bytes are not a stored batch, or are one of a 
 // MarshalBinary returns the batch and all that has been said of it, in a form that every later release reads.
 // It never fails. The form has no checksum, and is not compressed.
 func (b *Batch) MarshalBinary() ([]byte, error) {
-	head := storedHead{b.counters, len(b.keys), b.partial, b.mayOverflow, b.lacksKeys, b.lackedKeys, nil}
+	head := storedHead{b.counters, len(b.keys), b.partial, b.mayOverflow, b.lacksKeys, nil}
 	if b.ofLog {
 		head.Lines = &b.lines
 	}
@@ -54,7 +53,7 @@ func (b *Batch) UnmarshalBinary(data []byte) error {
 		return errNotBatch
 	}
 	read := NewBatch(head.Counters...)
-	read.partial, read.mayOverflow, read.lacksKeys, read.lackedKeys = head.Partial, head.MayOverflow, head.LacksKeys, head.LackedKeys
+	read.partial, read.mayOverflow, read.lacksKeys = head.Partial, head.MayOverflow, head.LacksKeys
 	if head.Lines != nil {
 		read.ofLog, read.lines = true, *head.Lines
 	}

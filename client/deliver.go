@@ -55,9 +55,6 @@ const OverflowHeader = "Treetop-Allow-Overflow"
 // LacksKeysHeader, set to "true", says that keys were taken out of the batch because their counters are full.
 const LacksKeysHeader = "Treetop-Lacks-Keys"
 
-// LackedKeysHeader, set to "true", says the same of this batch and of any before it.
-const LackedKeysHeader = "Treetop-Lacked-Keys"
-
 // BookmarkHeader says, in the producer's own words, how far in its source the batch reaches. The branch keeps
 // that of a producer's last batch, also in backups, unless it has more than MaxBookmarkBytes.
 const (
@@ -334,12 +331,6 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	}
 	if batch.lacksKeys {
 		header.Set(LacksKeysHeader, "true")
-	}
-	if batch.lackedKeys {
-		header.Set(LackedKeysHeader, "true")
-	}
-	if batch.ofLog {
-		header.Set(LinesHeader, batch.lines.String())
 	}
 	if len(batch.partial) > 0 {
 		header.Set(PartialHeader, strings.Join(batch.partial, ","))

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Bug 571. The backup is restored in mid-replay. Its last batch must not pass for the producer's newest.
+// The backup is restored in mid-replay. Its last batch must not pass for the producer's newest.
 func TestAnotherDiskSeesTheNewestBatchFirst(t *testing.T) {
 	for name, lines := range map[string][]string{
 		"after a failure":   {"p 2 [b 1] => lost", "p 4 [d 1] => 3"},
@@ -33,7 +33,7 @@ func TestAFailedReportOfAnotherBatchIsMadeAgain(t *testing.T) {
 		"p 1 [a 1] => another", "p.lost-1 2 [] => 1", "p 2 [b 1] => ok")
 }
 
-// Bug 570. The program started while the branch ran on an empty folder. Then the real disk returns, with an earlier run's batches.
+// The program started while the branch ran on an empty folder. Then the real disk returns, with an earlier run's batches.
 func TestBatchesOfAnInterimDiskAreReportedAsLost(t *testing.T) {
 	for name, test := range map[string]struct {
 		givesWay bool
@@ -69,7 +69,7 @@ func TestSuchALossIsReportedOnce(t *testing.T) {
 	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [] => ok anew", "p 1 [a 1] => another anew", "p.lost-1 2 [] => 1", "p 2 [] => duplicate")
 }
 
-// Bug 571. The disk is replaced between the gap and the first replayed batch.
+// The disk is replaced between the gap and the first replayed batch.
 func TestAReplayIsForTheProcessThatSawTheGap(t *testing.T) {
 	scripted(t, 0, func(t *testing.T, p *Producer) {
 		flush(t, p, 1)

@@ -119,9 +119,6 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if r.Header.Get(client.LacksKeysHeader) == "true" {
 		batch.LacksKeys()
 	}
-	if r.Header.Get(client.LackedKeysHeader) == "true" {
-		batch.LackedKeys()
-	}
 	// A sender that has closed its half of the connection counts as gone, but still waits to hear whether the batch applied.
 	applied, err := n.store.Apply(context.WithoutCancel(r.Context()), batch)
 	if err == nil || errors.As(err, new(*store.GapError)) {

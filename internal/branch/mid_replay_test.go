@@ -61,7 +61,7 @@ func (s switchboard) RoundTrip(r *http.Request) (*http.Response, error) {
 	return http.DefaultTransport.RoundTrip(r)
 }
 
-// Bug 20. The producer's batches 1 to 3 are lost. The disk that is shown the gap gives way to a copy, which waits for its call.
+// The producer's batches 1 to 3 are lost. The disk that is shown the gap gives way to a copy, which waits for its call.
 func TestADiskThatComesInMidReplayTakesNoOldBatchForACall(t *testing.T) {
 	for name, test := range map[string]struct{ firstHas, copyHas, at int }{
 		"the batch is its last":        {0, 2, 2},

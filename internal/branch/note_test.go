@@ -71,7 +71,7 @@ func (m *machine) wantOwed(owed map[string]uint64) {
 	}
 }
 
-// Bug 20. No coordinator has seen a batch, and no producer calls.
+// No coordinator has seen a batch, and no producer calls.
 func TestAFolderThatGoesBackAloneOwesWhatItLacks(t *testing.T) {
 	for name, goBack := range map[string]func(*machine){
 		"emptied":                   func(m *machine) { check(m, os.RemoveAll(m.Dir)) },

@@ -437,7 +437,6 @@ paths:
         - {name: Treetop-Lacks-Keys, in: header, schema: {type: boolean}, description: "Some keys' increments were left out of the batch, because their counters are full. Answers that hold such a batch list the branch as `full`, and have no upper bounds."}
         - {name: Treetop-Bookmark, in: header, schema: {type: string, maxLength: 128}, description: "How far in its source the batch reaches, in the producer's own words. The branch keeps that of each producer's last batch, also in backups."}
         - {name: Treetop-Seen-Namesakes, in: header, schema: {type: string}, description: "A shipper's digest of the `batches` that it last read from `/v1/shippers/{name}`, without its own. If those have changed, the batch is refused with 412 and `overtaken`."}
-        - {name: Treetop-Lacked-Keys, in: header, schema: {type: boolean}, description: "The same may be true of this batch and of any before it. A shipper says so of what an earlier build of it left out."}
         - name: Treetop-Lines
           in: header
           description: |

@@ -48,7 +48,7 @@ type Batch struct {
 	partial item.CounterSet
 	// overflows is set by the committer if the store has no room for the batch's new keys.
 	mayOverflow, overflows bool
-	lacksKeys, lackedKeys  bool
+	lacksKeys              bool
 	spent                  bool
 }
 

@@ -28,7 +28,7 @@ type naming struct {
 	MayOverflow bool `json:"may_overflow,omitempty"`
 	// LacksKeys means that its producer took keys out of it, because their counters were full.
 	LacksKeys bool `json:"lacks_keys,omitempty"`
-	// LackedKeys means that any batch before it may have lacked keys too.
+	// LackedKeys means that any batch before it may have lacked keys too. Only format 5 has it.
 	LackedKeys bool `json:"lacked_keys,omitempty"`
 }
 
@@ -68,7 +68,7 @@ func (b *Batch) Partial(partial item.CounterSet) { b.partial = partial }
 // noteNaming logs the naming of the group's next batch, unless it is that of the last.
 func (g *group) noteNaming(b *Batch) {
 	// A batch that adds nothing may still stand for traffic that it could not count.
-	next := naming{LeftOut: b.partial, MayOverflow: b.overflows, LacksKeys: b.lacksKeys, LackedKeys: b.lackedKeys}
+	next := naming{LeftOut: b.partial, MayOverflow: b.overflows, LacksKeys: b.lacksKeys}
 	if b.lacksKeys {
 		next.LeftOut = 1<<len(g.opts.Counters) - 1
 	}

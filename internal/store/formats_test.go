@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -111,4 +112,37 @@ func TestABatchFromBeforeFormat5IsTooOldToCompare(t *testing.T) {
 	if gap, ok := errors.AsType[*GapError](err); !ok || *gap != (GapError{Expected: 3, TooOld: true}) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestKeysThatFormat5SaysEarlierBatchesLackedAreInNoExactWindow(t *testing.T) {
+	m := newShop(t)
+	m.wait(1)
+	mustSend(t, m.s, "p", 1, one("/a", 1))
+	m.wait(6)
+	wantError(t, m.s.alone(func(g *group) {
+		var e event
+		wantError(t, json.Unmarshal([]byte(`{"naming":{"left_out":3,"lacks_keys":true,"lacked_keys":true}}`), &e), nil)
+		g.addEvent(e)
+		g.cutBeforeBatch(g.rows.slots())
+		g.entries = append(g.entries, batchHeader{seq: 2, at: g.now, producer: "p", number: 2}.append(nil))
+	}), nil)
+	m.restart()
+	m.wait(11)
+	mustSend(t, m.s, "p", 3, one("/a", 4))
+	m.wantLines(minutes(0), minutes(5), 1, item.Unbounded)
+	m.wantLines(minutes(10), 0, 4, 0)
+}
+
+// It was restored beside its note, which has p's batches up to 3. A log's batch came ten minutes late, with a gap.
+func TestAFolderOfFormat6Opens(t *testing.T) {
+	m := newShop(t)
+	m.Store(minutes(12))
+	m.opts.FS = newDisk(readImage("testdata/format6"))
+	m.restart()
+	if h := m.s.Health(); !maps.Equal(h.Owed, map[string]uint64{"p": 3}) || len(h.Unheard) > 0 {
+		t.Fatalf("it is %+v", h)
+	}
+	must(send(m.s, "p", 3, one("/a", 1)))
+	wantBehind(t, m.s, false)
+	m.wantLines(0, 0, 13, item.LinesLost)
 }

@@ -1,11 +1,8 @@
 package store
 
-// Keys that a producer left out of earlier batches without saying so, as earlier shippers did.
+// A log of format 5 may say that a shipper had left keys out of earlier batches without saying so.
 
 import "github.com/fernway/treetop/internal/item"
-
-// LackedKeys says that this batch, and any before it, may lack keys whose counters were full.
-func (b *Batch) LackedKeys() { b.lacksKeys, b.lackedKeys = true, true }
 
 // lackKeysFromTheStart extends the record of the last batch, which lacks keys, over all before it.
 func (l *manifest) lackKeysFromTheStart() {

@@ -15,7 +15,7 @@ func backupOf(t *testing.T, s *Store) []byte {
 	return backup.Bytes()
 }
 
-// Bug 491. Batch 2 is lost, and another takes its number. Only the older backup leaves room for the real one.
+// Batch 2 is lost, and another takes its number. Only the older backup leaves room for the real one.
 func TestABackupWithStandInsReplacesNoneWithoutThem(t *testing.T) {
 	for _, reported := range []bool{true, false} {
 		s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))

@@ -25,7 +25,6 @@ func undigested(t *testing.T, s *Store) *Store {
 	return s
 }
 
-// Bug 294.
 func TestADiskWithBatchesFromBeforeItsUpgradeDoesNotPassForItsSuccessor(t *testing.T) {
 	for _, successor := range []string{"99 99", "99 99 99 99"} {
 		old := tell(t, undigested(t, tell(t, nil, "11 11 11")), "11")

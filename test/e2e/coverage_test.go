@@ -163,7 +163,7 @@ func TestCountedSinceOutlivesADisk(t *testing.T) {
 	r.setHour(0)
 	c, b := r.coordinator(0), r.branch("b1", withTwoCounters)
 	batch := func(number int, body string) {
-		b.wantReply("POST", fmt.Sprint("/v1/updates?producer=p&batch=", number), body, 200, `"duplicate":false`)
+		b.wantReply("POST", fmt.Sprint("/v1/updates?producer=p&batch=", number), body, 200, `"duplicate":false`, client.NumberingHeader, client.NumberRemembered)
 	}
 	const before, after = "key\trequests\tbytes_saved\n/a\t1000\t0\n", allCounters + "/a\t1\t0\t1\t10\n"
 	batch(1, before)
@@ -193,7 +193,7 @@ func TestAReplayDoesNotMakeAnEarlierSnapshotWhole(t *testing.T) {
 	r.setHour(0)
 	c, b := r.coordinator(0), r.branch("b1")
 	whole := func() {
-		b.wantReply("POST", "/v1/updates?producer=q&batch=1", allCounters+"/a\t1\t0\t1\t10\n", 200, "")
+		b.wantReply("POST", "/v1/updates?producer=q&batch=1", allCounters+"/a\t1\t0\t1\t10\n", 200, "", client.NumberingHeader, client.NumberRemembered)
 	}
 	whole()
 	r.setHour(1)

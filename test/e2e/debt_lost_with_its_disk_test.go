@@ -80,6 +80,8 @@ func TestAReplayIntoAnotherOldDiskDoesNotHideTheLoss(t *testing.T) {
 	r.eventually(b.knowsItIsBehind)
 	c.want("", "incomplete b1:behind")
 	b.send("q", 2, "/b", 1000)
+	c.want("", "incomplete b1:behind") // this process has not heard that p's replay had ended
+	b.wantReply("POST", "/v1/updates?producer=p&batch=4", emptyBatchAboveTheMark, 200, "", client.NewBatchHeader, "true")
 	c.awaitTop("", "exact /b=1001 /a=21")
 }
 

@@ -58,25 +58,3 @@ func TestLinesThatAnOlderShipperLeftOutAreNotMissingFromAnExactAnswer(t *testing
 		t.Errorf("/full has had 1,001 requests, and the answer is %q", summary(a))
 	}
 }
-
-// An upgraded shipper cannot say which of its earlier batches lacked keys.
-func TestKeysThatEarlierBatchesLackedAreMissingFromNoExactWindow(t *testing.T) {
-	s := newWatchedShop(t)
-	s.b.post(allCounters + "/a\t1\t1\t1\t1\n")
-	s.setHour(1)
-	s.b.post(allCounters + "/a\t2\t1\t1\t1\n")
-	s.c.awaitLoaded()
-	s.c.awaitBounds("by=requests&"+window(0, 1), "exact /a=1")
-	if !s.b.postAnonymousWithHeader(http.Header{"Content-Type": {"text/tab-separated-values"}, client.LackedKeysHeader: {"true"}}, allCounters) {
-		t.Fatal("the batch was refused")
-	}
-	s.c.wantBounds("by=requests&"+window(0, 1), "incomplete b1:full /a=1..∞ rest=∞")
-	s.b.stop()
-	s.setHour(2)
-	s.b = s.branch("b1")
-	s.b.post(allCounters + "/a\t4\t1\t1\t1\n")
-	s.c.awaitBounds("by=requests&"+window(2, 3), "exact /a=4")
-	if a := s.c.wantBounds("by=requests&"+window(0, 1), "incomplete b1:full /a=1..∞ rest=∞"); len(a.PartlyCounted) == 0 {
-		t.Error("no counter is partly counted")
-	}
-}

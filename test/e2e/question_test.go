@@ -34,7 +34,7 @@ func TestQuestionsOverAFleet(t *testing.T) {
 	c.want("where=name=n1&where=name=s1&where=region=n", "exact /img/a=5")
 	c.want("plan=tput&alpha=0.8", "exact /css/b=39 /img/a=11")
 	snapshot := answer.Snapshots["n2"]
-	branches["n2"].wantReply("POST", "/v1/updates?producer=p&batch=1", "key\trequests\n", 200, fmt.Sprintf(`{"epoch":%q,"seq":%d,`, snapshot.Epoch, snapshot.Seq))
+	branches["n2"].wantReply("POST", "/v1/updates?producer=p&batch=1", "key\trequests\tbytes_saved\n/img/a\t1\t6\n", 200, fmt.Sprintf(`{"epoch":%q,"seq":%d,`, snapshot.Epoch, snapshot.Seq))
 
 	item := must(c.api.Item(t.Context(), "/css/b", client.Question{Wait: time.Minute}))(t)
 	if item.Totals["bytes_saved"] != 39 || item.Totals["requests"] != 2 || len(item.Holders) != 2 {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // runningImage returns b1 as a virtual machine's snapshot has it, memory and all: running, with one batch
@@ -92,18 +91,15 @@ func TestAfterARevertWithMemoryASnapshotHasAnotherEpoch(t *testing.T) {
 	}
 }
 
-// No coordinator saw the lost batch, and its producer does not say that it remembers its numbers. So its gap passes for a mistake.
-func TestAfterARevertWithMemoryAPlainProducersGapShowsALoss(t *testing.T) {
-	if knownbug.Open(t, 105) {
-		return
-	}
+// No coordinator saw the lost batch, but its producer says that it remembers its numbers.
+func TestAfterARevertWithMemoryAGapShowsALoss(t *testing.T) {
 	r := newSerialRig(t, 1, "b1")
 	b := runningImage(r, "p")
 	b.send("p", 2, "/lost", 1000)
 	b.stop()
 
 	b = runningImage(r, "p")
-	b.wantReply("POST", "/v1/updates?producer=p&batch=3", "key\trequests\n", 409, `"expected_batch":2`)
+	b.wantReply("POST", "/v1/updates?producer=p&batch=3", "key\trequests\n", 409, `"expected_batch":2`, client.NumberingHeader, client.NumberRemembered)
 	if err := b.knowsItIsBehind(); err != nil {
 		t.Error(err)
 	}

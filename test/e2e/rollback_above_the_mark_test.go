@@ -7,28 +7,32 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // lostAboveTheMark has the coordinator see batch 1 of the producers p and q. While it is cut off,
 // the branch acknowledges batches 2 and 3 of p and batch 2 of q. Then it starts on its disk from before those.
-func lostAboveTheMark(r *rig) (c, b node) {
-	c, b = r.coordinator(0), r.branch("b1")
+func lostAboveTheMark(r *rig, options ...func(*branch.Config)) (c, b node) {
+	c, b = r.coordinator(0), r.branch("b1", options...)
 	b.send("p", 1, "/a", 1)
 	b.send("q", 1, "/b", 1)
 	c.awaitTop("", "exact /a=1 /b=1")
 	b.stop()
 	c.await("b1", client.StateDown)
 	r.copyDir("old", "b1")
-	b = r.branch("b1", func(config *branch.Config) { config.Coordinators = []string{"127.0.0.1:1"} })
+	b = r.branch("b1", append(options, func(config *branch.Config) { config.Coordinators = []string{"127.0.0.1:1"} })...)
 	b.send("p", 2, "/a", 10)
 	b.send("p", 3, "/a", 10)
 	b.send("q", 2, "/b", 1000)
 	b.stop()
 	r.copyDir("b1", "old")
-	b = r.branch("b1")
+	b = r.branch("b1", options...)
 	c.awaitConnected("b1")
 	return c, b
+}
+
+// withNote has b1 keep its note outside its folder, as the command does.
+func (r *rig) withNote(config *branch.Config) {
+	config.ProgressFile = r.path("b1" + branch.ProgressSuffix)
 }
 
 const emptyBatchAboveTheMark = "key\trequests\tbytes_saved\n"
@@ -67,10 +71,8 @@ func TestMaxAgeDoesNotServeASnapshotThatHasSinceBeenFoundToLackBatches(t *testin
 
 // No coordinator saw the lost batches, and no producer has called since.
 func TestADiskThatLostOnlyUnseenBatchesIsNotCounted(t *testing.T) {
-	if knownbug.Open(t, 20) {
-		return
-	}
-	c, _ := lostAboveTheMark(newRig(t, 1, "b1"))
+	r := newRig(t, 1, "b1")
+	c, _ := lostAboveTheMark(r, r.withNote)
 	if answer := c.top(""); answer.Status == client.Exact {
 		t.Errorf("/b=1001 was acknowledged, but the answer is %q", summary(answer))
 	}
@@ -106,21 +108,18 @@ func TestABranchShowsItsLastBatchBeforeItStops(t *testing.T) {
 
 // The producer late began during the cut, so neither the old disk nor the mark has its name.
 func TestADiskThatIsKnownToBeOldIsNotCountedWithoutAnUnknownProducer(t *testing.T) {
-	if knownbug.Open(t, 20) {
-		return
-	}
 	r := newRig(t, 1, "b1")
-	c, b := r.coordinator(0), r.branch("b1")
+	c, b := r.coordinator(0), r.branch("b1", r.withNote)
 	b.send("p", 1, "/a", 1)
 	c.awaitTop("", "exact /a=1")
 	b.stop()
 	c.await("b1", client.StateDown)
 	r.copyDir("old", "b1")
-	b = r.branch("b1", func(config *branch.Config) { config.Coordinators = []string{"127.0.0.1:1"} })
+	b = r.branch("b1", r.withNote, func(config *branch.Config) { config.Coordinators = []string{"127.0.0.1:1"} })
 	b.send("p", 2, "/a", 10)
 	b.send("late", 1, "/b", 1000)
 	goBackAgain(c, b)
-	b = r.branch("b1")
+	b = r.branch("b1", r.withNote)
 	c.awaitConnected("b1")
 	b.wantReply("POST", "/v1/updates?producer=p&batch=3", emptyBatchAboveTheMark, 409, `"expected_batch":2`)
 	b.send("p", 2, "/a", 10)

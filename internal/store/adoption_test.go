@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -117,5 +118,101 @@ func TestACopyThatWasMadeWhileBehindDoubtsThoseWhoCannotCall(t *testing.T) {
 				wantBehind(t, old, needsPerson)
 			})
 		}
+	}
+}
+
+// A machine loses batch 2 by a revert with its memory, and takes another batch 2, and batch 3. Then it loses its disk, and those two are replayed.
+func TestAReplayOfOneTipOfARunIsNoneOfAnother(t *testing.T) {
+	for _, told := range []string{"together", "apart", "after the replay"} {
+		t.Run(told, func(t *testing.T) {
+			live := func(keys ...string) lineage.Tip {
+				s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+				for i, key := range keys {
+					mustSend(t, s, "p", uint64(1+i), one(key, 1))
+				}
+				return tipOf(s)
+			}
+			lost, later := live("/a", "/lost"), live("/a", "/b", "/c")
+			lost.Run = later.Run
+
+			s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+			if told != "together" {
+				wantError(t, s.Owe(nil, later), nil)
+			}
+			if told != "after the replay" {
+				wantError(t, s.Owe(nil, later, lost), nil)
+			}
+			for i, key := range []string{"/a", "/b", "/c"} {
+				mustSend(t, s, "p", uint64(1+i), one(key, 1))
+			}
+			wantHeld(t, s, lost, false)
+			if told == "after the replay" {
+				s = reopen(t, s)
+				wantHeld(t, s, later, true)
+				wantError(t, s.Owe(nil, lost), nil)
+			}
+			wantBehind(t, s, true)
+		})
+	}
+}
+
+// Coordinators come with marks of any age, in any order, while a lost disk is replayed and restarted. They have more tips than it remembers.
+func TestNoOrderOfOldMarksKeepsAReplayedDiskBehind(t *testing.T) {
+	const batches = 2 * maxAdopted
+	for seed := range uint64(8) {
+		rng, c := rand.New(rand.NewPCG(seed, 0)), newClock()
+		lost := mustOpen(t, testOptions(vfs.NewMem(), c))
+		s := mustOpen(t, testOptions(vfs.NewMem(), c))
+		give := func(s *Store, i int) { mustSend(t, s, "pq"[i%2:][:1], uint64(1+i/2), one("/a", uint64(1+i))) }
+		call := func(sent int) {
+			for i := max(sent-2, 0); i < sent; i++ {
+				give(s, i)
+			}
+		}
+		var tips []lineage.Tip
+		for i := range batches {
+			give(lost, i)
+			tips = append(tips, tipOf(lost))
+			if i == 5 && seed%2 == 0 {
+				s = copyOf(t, lost)
+			} else if rng.IntN(40) == 0 {
+				lost = reopen(t, lost)
+			}
+		}
+		tell := func(tips ...lineage.Tip) { wantError(t, s.Owe(nil, tips...), nil) }
+		c.Store(at(2))
+		for i := range batches {
+			tell(tips[rng.IntN(batches)])
+			give(s, i)
+			if rng.IntN(30) == 0 {
+				// An older release recorded only the point of each tip.
+				wantError(t, s.alone(func(g *group) {
+					g.manifest.Adopted = append([]adopted(nil), g.manifest.Adopted...)
+					for i, a := range g.manifest.Adopted {
+						g.manifest.Adopted[i] = adopted{Point: a.Point}
+					}
+					g.addEvent(event{Run: g.newRun()})
+				}), nil)
+			} else if rng.IntN(30) == 0 {
+				s = reopen(t, s)
+			}
+		}
+		for range 12 {
+			var mark []lineage.Tip
+			for range lineage.MaxTips {
+				mark = append(mark, tips[rng.IntN(batches)])
+			}
+			s = reopen(t, s)
+			// Telling one tip may push out another that was remembered, which is then told again.
+			for range lineage.MaxTips {
+				tell(mark...)
+			}
+			call(batches)
+			wantBehind(t, s, false)
+			for _, tip := range mark {
+				wantHeld(t, s, tip, true)
+			}
+		}
+		wantValue(t, s, "/a", 0, 0, batches*(batches+1)/2)
 	}
 }
