@@ -332,6 +332,9 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	if batch.lacksKeys {
 		header.Set(LacksKeysHeader, "true")
 	}
+	if batch.ofLog {
+		header.Set(LinesHeader, batch.lines.String())
+	}
 	if len(batch.partial) > 0 {
 		header.Set(PartialHeader, strings.Join(batch.partial, ","))
 	}

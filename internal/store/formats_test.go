@@ -123,7 +123,7 @@ func TestKeysThatFormat5SaysEarlierBatchesLackedAreInNoExactWindow(t *testing.T)
 		var e event
 		wantError(t, json.Unmarshal([]byte(`{"naming":{"left_out":3,"lacks_keys":true,"lacked_keys":true}}`), &e), nil)
 		g.addEvent(e)
-		g.cutBeforeBatch(g.rows.slots())
+		g.cutBeforeBatch(g.rows.slots(), nil)
 		g.entries = append(g.entries, batchHeader{seq: 2, at: g.now, producer: "p", number: 2}.append(nil))
 	}), nil)
 	m.restart()
