@@ -82,6 +82,10 @@ func checkMachine(ctx context.Context, args []string, nginxConf string) (checkup
 			checkups = append(checkups, checkup{unit.Name, []doctor.Finding{*unit.Trouble}})
 			continue
 		}
+		if len(unit.Args) > 0 && unit.Args[0] == "spool" { // its work is checked with its shipper's
+			checkups = append(checkups, checkup{unit.Name, []doctor.Finding{{Check: "running", Level: doctor.OK, Found: "it is running"}}})
+			continue
+		}
 		findings, err := checkCommand(ctx, unit.Args, nginxConf, func(name string) string { return unit.Env[name] })
 		if err != nil {
 			findings = []doctor.Finding{{Check: "settings", Level: doctor.Problem, Found: err.Error(), Advice: "Mend them in /etc/treetop, and restart it."}}

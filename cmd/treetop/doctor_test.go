@@ -103,13 +103,24 @@ func TestTheDoctor(t *testing.T) {
 	spawn(t, binary, shipper)
 	expectDoctor(t, "--output json "+branch, 0, `"the shipper access.log reported`)
 
+	// One of nginx's sites has a log of its own, and so bypasses the spool.
+	here, _ := filepath.Abs(".")
+	runAsking(t.Context(), "spool", "keep", "nginx.spool")
+	keeper, _ := spawn(t, binary, "spool keep --every 1s nginx.spool")
+	spooled := "--nginx-conf nginx.conf ship --data spooled --server http://" + shop + " nginx.spool"
+	sites := "http { access_log " + here + "/nginx.spool; server {}\nserver { server_name blog; %s } }"
+	write("nginx.conf", fmt.Sprintf(sites, "access_log /blog.log;"))
+	expectDoctor(t, spooled, exitFailure, `PROBLEM nginx the block "server blog" at .*nginx.conf:2 logs only to /blog.log`, "include treetop/")
+	write("nginx.conf", fmt.Sprintf(sites, ""))
+	expectDoctor(t, spooled, 0, "ok nginx", "WARNING spool .* grows until a shipper frees it")
+
 	// Alone, it takes the branch's settings from its process, and leaves out a unit that is only referred to.
 	write("systemctl", fmt.Sprintf(`#!/bin/sh
 printf 'MainPID=%d\nId=treetop-branch.service\nActiveState=active\nUnitFileState=enabled\n\n'
+printf 'MainPID=%d\nId=treetop-spool@nginx.service\nActiveState=active\nUnitFileState=enabled\n\n'
 printf 'MainPID=0\nId=treetop-ship@squid.service\nActiveState=activating\nUnitFileState=enabled\n\n'
-printf 'MainPID=0\nId=treetop-coordinator.service\nActiveState=inactive\nUnitFileState=disabled\n'`, pid))
+printf 'MainPID=0\nId=treetop-coordinator.service\nActiveState=inactive\nUnitFileState=disabled\n'`, pid, keeper))
 	write("journalctl", "#!/bin/sh\nprintf 'Started.\\ntreetop: the outbox is lost\\nFailed.\\n'")
-	here, _ := filepath.Abs(".")
 	t.Setenv("PATH", here)
-	expectDoctor(t, "", exitFailure, "^treetop-branch.service\n", "ok connected", `squid.service\n.* last said: the outbox is lost\n.*\ntreetop: the doctor`)
+	expectDoctor(t, "", exitFailure, "^treetop-branch.service\n", "ok connected", "spool@nginx.service\n ok running", `squid.service\n.* last said: the outbox is lost\n.*\ntreetop: the doctor`)
 }

@@ -1,10 +1,6 @@
 package varnish
 
-import (
-	"encoding/binary"
-	"errors"
-	"fmt"
-)
+import "errors"
 
 // A cursor reads a ring's requests and fetches, each whole, in the order in which they ended.
 type cursor struct {
@@ -65,27 +61,4 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 		}
 		c.lost = c.lost || after > c.from
 	}
-}
-
-// describe returns which transaction a batch is of, and whether it has its first and last record.
-func (d dialect) describe(batch []byte) (id uint64, begins, ends bool, _ error) {
-	for len(batch) > 0 {
-		var first uint32
-		if len(batch) >= d.headSize {
-			first = binary.NativeEndian.Uint32(batch)
-		}
-		size := d.headSize + (int(first&0xffff)+3)&^3
-		if size > len(batch) {
-			return 0, false, false, fmt.Errorf("a record of %d bytes overruns its batch", size)
-		}
-		// The top two bits of an id tell a request from a fetch.
-		if d.headSize == 8 {
-			id = uint64(binary.NativeEndian.Uint32(batch[4:]) << 2 >> 2)
-		} else {
-			id = binary.NativeEndian.Uint64(batch[4:]) << 2 >> 2
-		}
-		begins, ends = begins || first>>24 == tagBegin, ends || first>>24 == tagEnd
-		batch = batch[size:]
-	}
-	return id, begins, ends, nil
 }

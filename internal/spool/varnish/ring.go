@@ -30,20 +30,8 @@ const (
 	endWord  = 0xfe454545 // nothing has been written here yet
 	wrapWord = 0xfe575757 // the next record is at the ring's start
 
-	tagBegin = 76
-	tagEnd   = 77
 	tagBatch = 255
 )
-
-// A dialect is what differs between versions of Varnish.
-type dialect struct {
-	// headSize is the size of a record's tag, length and transaction id.
-	headSize int
-	// fileStart begins a file of records.
-	fileStart string
-}
-
-var dialects = map[string]dialect{"VSLHEAD1": {8, "VSL\x00"}, "VSLHEAD2": {12, "VSL2"}}
 
 // A ring is the log of one run of Varnish's worker. It stays readable after Varnish has deleted it.
 //
@@ -93,6 +81,9 @@ func mapRing(path, name string) (*ring, error) {
 	r.dialect, r.segmentSize = dialects[string(r.memory[:8])], int64(r.load(segmentSizeAt))
 	if r.headSize == 0 || r.segmentSize == 0 || wordsAt+4*r.size() > info.Size() {
 		return nil, errors.Join(fmt.Errorf("%s is the log of a Varnish that this build does not know", path), r.close())
+	}
+	if err := r.learnTags(); err != nil {
+		return nil, errors.Join(err, r.close())
 	}
 	return r, nil
 }

@@ -1,0 +1,73 @@
+package varnish
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os/exec"
+)
+
+// A dialect is what differs between versions of Varnish.
+type dialect struct {
+	// headSize is the size of a record's tag, length and transaction id.
+	headSize int
+	// version is among the bits of each record's first word.
+	version uint32
+	// fileStart begins a file of records.
+	fileStart string
+	// These are the tags of a transaction's first and last record.
+	tagBegin, tagEnd uint32
+}
+
+// dialects has one for each marker that a ring may start with.
+var dialects = map[string]dialect{
+	"VSLHEAD1": {headSize: 8, fileStart: "VSL\x00"},
+	"VSLHEAD2": {headSize: 12, version: 1 << 16, fileStart: "VSL2"},
+}
+
+// learnTags asks varnishlog, since releases renumber their tags. It is given a record with each
+// tag, whose id is that tag too, and shows the one that has the name.
+func (d *dialect) learnTags() error {
+	file := []byte(d.fileStart)
+	for tag := uint32(1); tag < endWord>>24; tag++ {
+		record := make([]byte, d.headSize+4)
+		binary.NativeEndian.PutUint32(record, tag<<24|d.version|1)
+		binary.NativeEndian.PutUint32(record[4:], tag)
+		file = append(file, record...)
+	}
+	for name, tag := range map[string]*uint32{"Begin": &d.tagBegin, "End": &d.tagEnd} {
+		cmd := exec.Command("varnishlog", "-r", "-", "-g", "raw", "-i", name)
+		cmd.Stdin = bytes.NewReader(file)
+		shown, err := cmd.Output()
+		if err == nil {
+			_, err = fmt.Sscan(string(shown), tag)
+		}
+		if err != nil {
+			return fmt.Errorf("asking varnishlog for the tag %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// describe returns which transaction a batch is of, and whether it has its first and last record.
+func (d dialect) describe(batch []byte) (id uint64, begins, ends bool, _ error) {
+	for len(batch) > 0 {
+		var first uint32
+		if len(batch) >= d.headSize {
+			first = binary.NativeEndian.Uint32(batch)
+		}
+		size := d.headSize + (int(first&0xffff)+3)&^3
+		if size > len(batch) {
+			return 0, false, false, fmt.Errorf("a record of %d bytes overruns its batch", size)
+		}
+		// The top two bits of an id tell a request from a fetch.
+		if d.headSize == 8 {
+			id = uint64(binary.NativeEndian.Uint32(batch[4:]) << 2 >> 2)
+		} else {
+			id = binary.NativeEndian.Uint64(batch[4:]) << 2 >> 2
+		}
+		begins, ends = begins || first>>24 == d.tagBegin, ends || first>>24 == d.tagEnd
+		batch = batch[size:]
+	}
+	return id, begins, ends, nil
+}
