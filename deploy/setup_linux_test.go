@@ -5,6 +5,7 @@ package deploy
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
@@ -17,8 +18,9 @@ import (
 
 // following returns a shop that has just been upgraded. Its shipper follows the cache's own log,
 // in the format that the release before recommended.
-func following(t *testing.T, cache string) *shop {
+func following(t *testing.T, cache, squidsModule string) *shop {
 	s := newShop(t, cache)
+	s.write("/etc/squid/conf.d/treetop.conf", "strip_query_terms off\naccess_log "+squidsModule+":/var/log/squid/access.log squid\n")
 	s.write("/etc/nginx/conf.d/treetop.conf", `log_format treetop '$remote_addr - $remote_user [$time_local] '
 		'"$request_method $scheme://$host$request_uri $server_protocol" $status $body_bytes_sent '
 		'"$http_referer" "$http_user_agent" cache=$upstream_cache_status';
@@ -53,7 +55,8 @@ func TestAMoveCountsEachRequestOnce(t *testing.T) {
 			"cut short at its end":          "systemctl daemon-reload",
 		} {
 			t.Run(name, func(t *testing.T) {
-				s := following(t, cache)
+				// Squid's log daemon loses lines at any reload but a move's.
+				s := following(t, cache, map[bool]string{true: "stdio", false: "daemon"}[strings.Contains(name, "renaming")])
 				v := s.visit("during", 0)
 				time.Sleep(300 * time.Millisecond)
 				if failing != "" {
@@ -77,7 +80,7 @@ func TestAMoveCountsEachRequestOnce(t *testing.T) {
 
 func TestARotationInsideAMoveIsAGap(t *testing.T) {
 	t.Parallel()
-	s := following(t, "nginx")
+	s := following(t, "nginx", "")
 	s.cutMoveShort("systemctl try-reload-or-restart")
 	s.signal("nginx", syscall.SIGUSR1)
 	s.awaitClosed(s.root + "/var/log/nginx/access.log" + spool.MovedSuffix)
@@ -113,7 +116,7 @@ func (s *shop) awaitClosed(path string) {
 
 func TestAMoveRefusesToLeaveAServerBehind(t *testing.T) {
 	t.Parallel()
-	s := following(t, "nginx")
+	s := following(t, "nginx", "")
 	server := "server { listen " + s.host + ":7173; server_name blog.example; access_log /var/log/nginx/access.log treetop; "
 	s.write("/etc/nginx/conf.d/z.conf", server+"}")
 	if err := s.machine().Setup(t.Context(), "nginx"); err == nil || !strings.Contains(err.Error(), "blog.example") {
@@ -147,4 +150,23 @@ func TestACacheOutlivesThePackage(t *testing.T) {
 		later := s.serve("later", 100)
 		eventually(t, func() error { return s.compare(later, client.Incomplete) })
 	})
+}
+
+func TestAMoveKeepsWhatSquidsLogDaemonHasNotWritten(t *testing.T) {
+	t.Parallel()
+	s := following(t, "squid", "daemon")
+	var daemon int
+	_, err := fmt.Sscan(read(t, fmt.Sprintf("/proc/%d/task/%[1]d/children", s.running["squid"].pid)), &daemon)
+	s.must(err)
+	s.must(syscall.Kill(daemon, syscall.SIGSTOP))
+	unwritten := s.serve("unwritten", 50)
+	m := s.machine()
+	m.Run = func(ctx context.Context, command ...string) (string, error) {
+		if command[1] == "try-reload-or-restart" {
+			time.AfterFunc(time.Second, func() { _ = syscall.Kill(daemon, syscall.SIGCONT) })
+		}
+		return s.run(ctx, command...)
+	}
+	s.must(m.Setup(t.Context(), "squid"))
+	s.expectCounted(unwritten)
 }

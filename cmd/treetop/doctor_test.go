@@ -97,9 +97,9 @@ func TestTheDoctor(t *testing.T) {
 	expectDoctor(t, shipper, 0, "WARNING format the log has no lines")
 	write("access.log.1", fmt.Sprintf(request, "", ""))
 	expectDoctor(t, shipper, 0, "WARNING format .* nothing of bytes_saved, misses", "WARNING format its keys have no host")
-	write("access.log", strings.Repeat(fmt.Sprintf(request, "http://shop", " HIT"), 5000)+"a port scan\n")
+	write("access.log", strings.Repeat(fmt.Sprintf(request, "http://shop", " HIT"), 5000)+`::1 - - [04/Jan/2027:13:00:02 +0000] "GET /cut HTTP/1.1" 2`+"\n")
 	expectDoctor(t, shipper, 0, "ok log", `ok format 99 of the last 100 lines are understood\n$`)
-	expectDoctor(t, shipper+" --format squid", exitFailure, "PROBLEM format 100 of the last 100")
+	expectDoctor(t, shipper+" --pattern ^other(?P<url>.*) --counters requests", exitFailure, "PROBLEM format 100 of the last 100")
 	spawn(t, binary, shipper)
 	expectDoctor(t, "--output json "+branch, 0, `"the shipper access.log reported`)
 

@@ -58,7 +58,7 @@ const (
 	LoggerOverrun   Cause = "overrun"
 	LoggerLostPlace Cause = "place"
 	Removed         Cause = "removed"
-	MoveCutShort    Cause = "move"
+	MoveUnproven    Cause = "move"
 )
 
 func (c Cause) String() string {
@@ -71,8 +71,8 @@ func (c Cause) String() string {
 		return "Varnish overwrote its log before its logger had read it"
 	case LoggerLostPlace:
 		return "Varnish's logger could not tell which requests had been logged already"
-	case MoveCutShort:
-		return "the move to the spool was cut short, and the cache may have logged elsewhere meanwhile"
+	case MoveUnproven:
+		return "at the move to the spool, some requests may have reached neither it nor the old log"
 	case Removed:
 		return "the spool was taken out of the cache's settings"
 	}

@@ -146,7 +146,7 @@ func (s site) resume(ctx context.Context, log string) error {
 	if err != nil || unmoved || exists(s.reloadedFile()) {
 		return err
 	}
-	return spool.RecordLoss(s.spool(s.name), spool.MoveCutShort)
+	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
 }
 
 // reloadedFile is there from a move's reload until its end.

@@ -44,7 +44,7 @@ func (m Machine) site(name string) (site, error) {
 	case "nginx":
 		s.cache = nginx{m}
 	case "squid":
-		s.cache, s.user = squid{m}, "proxy"
+		s.cache, s.user = squid{m, s.followedLog()}, "proxy"
 	case "varnish":
 		s.cache, s.units = varnishd{m}, []string{"treetop-varnishncsa"}
 	default:

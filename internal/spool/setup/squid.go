@@ -2,9 +2,12 @@ package setup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/fernway/treetop/internal/spool"
 )
 
 // squidsOwnLog is what Debian's Squid writes if its settings name no log at all.
@@ -14,7 +17,13 @@ access_log daemon:/var/log/squid/access.log squid
 
 var squidLogs = regexp.MustCompile(`Processing: (?:cache_)?access_log\s.*`)
 
-type squid struct{ Machine }
+var errCannotSpare = errors.New("cannot keep Squid's log daemon from being killed")
+
+type squid struct {
+	Machine
+	// followed is the log that the shipper follows, if any.
+	followed string
+}
 
 func (s squid) conf() string { return s.Root + "/etc/squid/conf.d/treetop-spool.conf" }
 
@@ -42,7 +51,16 @@ func (s squid) install(ctx context.Context) error {
 func (s squid) uninstall(context.Context) error { return remove(s.conf()) }
 
 func (s squid) reload(ctx context.Context) error {
-	return s.systemctl(ctx, "try-reload-or-restart", "squid")
+	reload := func() error { return s.systemctl(ctx, "try-reload-or-restart", "squid") }
+	if s.followed == "" {
+		return reload()
+	}
+	err := sparingLogDaemons(ctx, s.followed, reload)
+	if !errors.Is(err, errCannotSpare) {
+		return err
+	}
+	s.note("The move is a gap, since this %v.", err)
+	return errors.Join(spool.RecordLoss(s.spool("squid"), spool.MoveUnproven), reload())
 }
 
 func (squid) beforeCut(string) error { return nil }
