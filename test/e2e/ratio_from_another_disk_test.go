@@ -29,7 +29,7 @@ func TestASnapshotIsNotHeldAgainstTheCoverageOfAnotherDisk(t *testing.T) {
 		if replay {
 			c.eventually(b.knowsItIsBehind)
 		}
-		b.wantReply("POST", "/v1/updates?producer=p&batch=1", d.batch, 200, `"duplicate":false`)
+		b.wantReply("POST", "/v1/updates?producer=p&batch=1", d.batch, 200, `"duplicate":false`, client.NumberingHeader, client.NumberRemembered)
 		c.await("b1", client.StateUp)
 		c.awaitSeq("b1", 1)
 		return b

@@ -53,7 +53,9 @@ func TestAReplayThatShowsNoGapMovesNoBatchToAnotherWindow(t *testing.T) {
 			}
 			b.stop()
 
-			r.branch("b1")
+			b = r.branch("b1")
+			c.await("b1", client.StateBehind, "behind") // nothing has shown this process that the replay is over
+			b.wantReply("POST", "/v1/updates?producer=p&batch=4", "key\trequests\n", 200, "", client.NewBatchHeader, "true")
 			c.await("b1", client.StateUp)
 			c.want("", "exact /first=1 /second=1 /third=1")
 			for query, truth := range map[string]string{window(2, 3): "exact /third=1", window(6, 7): "exact"} {
