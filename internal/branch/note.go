@@ -96,7 +96,8 @@ func (n *noteFile) open(path string) (err error) {
 	if path == "" {
 		return nil
 	}
-	if path, err = filepath.Abs(path); err != nil {
+	path, err = filepath.Abs(path)
+	if err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW|syscall.O_NONBLOCK|syscall.O_DSYNC, 0o600)

@@ -267,7 +267,8 @@ func TestATornNoteLeavesTheOneBeforeIt(t *testing.T) {
 		check(t, os.WriteFile(path+".torn", text, 0o600))
 		for file, serial := range map[string]int{path: i + 1, path + ".torn": i} {
 			found := open(file)
-			if found.close(); found.last.Serial != uint64(serial) {
+			found.close()
+			if found.last.Serial != uint64(serial) {
 				t.Fatalf("after note %d, %s has note %d", i+1, file, found.last.Serial)
 			}
 		}
@@ -296,7 +297,8 @@ func TestAnOldFolderThatNoNoteShowsIsTheTwinOfARestart(t *testing.T) {
 			m.copy(m.Dir, m.old)
 			harmless := survivors()
 			m.send("p").stop()
-			if m.copy(m.Dir, m.old); hasNote {
+			m.copy(m.Dir, m.old)
+			if hasNote {
 				m.write(note)
 			}
 			if !maps.Equal(survivors(), harmless) {

@@ -250,7 +250,8 @@ func (w *world) poll() {
 }
 
 func (w *world) accept() {
-	if w.poll(); w.Folder.State.Behind() {
+	w.poll()
+	if w.Folder.State.Behind() {
 		w.process.Accepted(w.Folder.State.Owed)
 		w.log(Change{Accept: true})
 		w.Accepted, w.Folder.Told, w.Mark = true, nil, nil
@@ -379,7 +380,8 @@ func walk(t *testing.T, first *world, depth int) {
 				} else if why := w.wrong(); why != "" {
 					t.Fatalf("%s%s\n%+v", w.story, why, w.Folder)
 				}
-				if seen[key] = true; left > 1 {
+				seen[key] = true
+				if left > 1 {
 					next = append(next, w)
 				}
 			}

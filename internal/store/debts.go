@@ -146,7 +146,8 @@ func (g *group) checkNumber(o repair.Offer) (Receipt, error) {
 		g.excuseGap(o)
 	case repair.Differs:
 		// The producer used the number for this disk's batch first, so the lost one came after that.
-		if e.LostAfter = new(uint64); o.Number == last.Batch {
+		e.LostAfter = new(uint64)
+		if o.Number == last.Batch {
 			*e.LostAfter = last.Seq
 		}
 	}

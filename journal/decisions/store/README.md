@@ -17,3 +17,6 @@
 | [171](171-starting-on-a-full-disk.md) | Starting on a full disk: serve the log's last entries, and acknowledge nothing until they have moved. | |
 | [172](172-one-leader.md) | A benchmark of the store failed because a branch that had forgotten its base was allowed one leader. | |
 | [330](330-lines-at-their-own-times.md) | A log's lines are placed at their own times, and what cannot be placed or was lost is marked. | |
+| [320](320-repairs-by-evidence.md) | A repair ends only on evidence: a synced note, or each producer's word. | |
+| [321](321-three-syncs.md) | A synced note, and yet one sync fewer for a batch. | |
+| [322](322-retention-belongs-to-the-folder.md) | Only a person shortens a folder's retention. | |
