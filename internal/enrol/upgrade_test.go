@@ -27,7 +27,8 @@ func (n *node) upgrade() {
 func (n *node) awaitOtherStamp(old string) (stamp string) {
 	n.bed.Helper()
 	n.bed.eventually(func() error {
-		if stamp = n.bed.read(n.name + "/stamp"); stamp == old {
+		stamp = n.bed.read(n.name + "/stamp")
+		if stamp == old {
 			return errors.New(n.name + " has no new stamp")
 		}
 		return nil
