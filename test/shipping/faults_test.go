@@ -120,6 +120,8 @@ func (f *fleet) troubleShipper(ctx context.Context, l *accessLog) {
 			f.rotate(l)
 		case x < 4 && mayRotate:
 			f.pause(l.shipper, func() { f.rotate(l); wait() })
+		case x == 4 && mayRotate:
+			f.pause(l.shipper, func() { wait(); f.rotate(l); time.Sleep(5 * writeEvery) })
 		case x == 4 || !l.isSpool() && !mayRotate:
 			f.pause(l.shipper, wait)
 		case x < 7 && l.site.careless:
