@@ -94,7 +94,8 @@ func (f *fleet) troubleCoordinator(ctx context.Context) {
 func (f *fleet) troubleBranch(ctx context.Context, s *site) {
 	rng := random(s.name)
 	for n := 0; ; n++ {
-		if sleep(ctx, time.Second+upTo(rng, 8*time.Second)); ctx.Err() != nil {
+		sleep(ctx, time.Second+upTo(rng, 8*time.Second))
+		if ctx.Err() != nil {
 			return
 		}
 		switch {

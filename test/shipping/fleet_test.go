@@ -141,7 +141,8 @@ func (f *fleet) start(p *process) {
 	cmd := exec.Command(f.binary, p.args...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=2")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if f.check(cmd.Start()); cmd.Process != nil {
+	f.check(cmd.Start())
+	if cmd.Process != nil {
 		p.cmd = cmd
 	}
 }
@@ -172,7 +173,8 @@ func (f *fleet) get(url string) (status int, body []byte, err error) {
 		return 0, nil, err
 	}
 	defer reply.Body.Close()
-	if body, err = io.ReadAll(reply.Body); err == nil && reply.StatusCode != http.StatusOK {
+	body, err = io.ReadAll(reply.Body)
+	if err == nil && reply.StatusCode != http.StatusOK {
 		err = errors.New(string(body))
 	}
 	return reply.StatusCode, body, err
@@ -199,7 +201,8 @@ func (f *fleet) awaitReady(p *process) {
 func (f *fleet) ask(query string) event {
 	e := event{Kind: "ask", Began: time.Now(), Subject: query}
 	status, body, err := f.get(f.coordinator.url + "/v1/top?by=requests&also=bytes_saved&" + query)
-	if e.Status = status; err != nil {
+	e.Status = status
+	if err != nil {
 		e.Error = err.Error()
 		return f.record.add(e)
 	}

@@ -85,7 +85,8 @@ func (f *fleet) rotate(l *accessLog) {
 	for n := l.rotations; n >= 2; n-- {
 		f.check(os.Rename(fmt.Sprint(l.path, ".", n, ".gz"), fmt.Sprint(l.path, ".", n+1, ".gz")))
 	}
-	if l.rotations++; l.rotations > 1 {
+	l.rotations++
+	if l.rotations > 1 {
 		text, err := os.ReadFile(l.path + ".1")
 		f.check(err)
 		var packed bytes.Buffer

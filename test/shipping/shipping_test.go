@@ -47,7 +47,8 @@ func TestEveryLineCountsOnceThroughFaults(t *testing.T) {
 		{name: "careless", files: []string{"access.log"}, careless: true},
 	})
 	began := time.Now()
-	if f.startAll(); !t.Failed() {
+	f.startAll()
+	if !t.Failed() {
 		f.shake(began)
 	}
 
@@ -77,7 +78,8 @@ func (f *fleet) startAll() {
 				}
 				f.start(l.shipper)
 			}
-			if f.awaitEveryLine(s); s.restored {
+			f.awaitEveryLine(s)
+			if s.restored {
 				f.backUp(s)
 			}
 		})
@@ -169,7 +171,8 @@ func (f *fleet) awaitRecovery(s *site, began time.Time) {
 	if s.careless {
 		var e event
 		f.eventually("the lines that are left at "+s.name, func() error {
-			if e = f.ask(query); e.Answer == nil || !e.Answer.counts(s.name) && !e.Answer.hasGap(s.name) {
+			e = f.ask(query)
+			if e.Answer == nil || !e.Answer.counts(s.name) && !e.Answer.hasGap(s.name) {
 				return fmt.Errorf("event %d does not reach it", e.Number)
 			}
 			return s.hasEveryLine(e.Answer)
