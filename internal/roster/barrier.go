@@ -86,7 +86,7 @@ type Footing struct {
 	arrived time.Time
 	// late is the read that the question has gone ahead of, or nil.
 	late        *reading
-	stamp       fleetstate.Stamp
+	began       *view
 	retractions uint64
 }
 
@@ -101,7 +101,7 @@ func (l *Ledger) Begin(ctx context.Context) *Footing {
 			f.late = nil
 		}
 	}
-	f.stamp, f.retractions = l.state().Stamp, l.retractions.Load()
+	f.began, f.retractions = l.view.Load(), l.retractions.Load()
 	return f
 }
 
@@ -120,11 +120,27 @@ func (f *Footing) Confirm(ctx context.Context) (*client.Unverified, error) {
 		if f.late.isDone() && f.late.err != nil {
 			f.late = l.startRead() // the store may be back
 		}
-		if doubt = l.awaitRead(ctx, f.late); doubt == nil && f.late.stamp != f.stamp {
-			doubt = &client.Unverified{Since: f.arrived.UTC(), Reason: "the roster or revocations changed while this coordinator was waiting for the fleet's store: ask again"}
+		if doubt = l.awaitRead(ctx, f.late); doubt == nil && f.late.stamp != f.began.state.Stamp {
+			doubt = f.askAgain("the roster or revocations changed while this coordinator was waiting for the fleet's store")
 		}
 	}
-	return doubt, l.Outdated()
+	return f.conclude(doubt)
+}
+
+// conclude has the last word. A store that has been recovered since the question began may have gone back by then.
+func (f *Footing) conclude(doubt *client.Unverified) (*client.Unverified, error) {
+	if err := f.ledger.Outdated(); err != nil || doubt != nil {
+		return doubt, err
+	}
+	now := f.ledger.view.Load()
+	if f.began.outdated != nil || !now.outdatedSince.Equal(f.began.outdatedSince) || now.state.Stamp.History != f.began.state.Stamp.History {
+		return f.askAgain("the fleet's store was recovered during the question"), nil
+	}
+	return nil, nil
+}
+
+func (f *Footing) askAgain(why string) *client.Unverified {
+	return &client.Unverified{Since: f.arrived.UTC(), Reason: why + ": ask again"}
 }
 
 // awaitRead returns nil once a read has succeeded. It does not wait while reads are failing.
@@ -148,7 +164,7 @@ func (f *Footing) Verify(ctx context.Context, counted iter.Seq[string]) (*client
 	if f.late != nil {
 		for branch := range counted {
 			if len(l.Mark(branch).Tips) > 1 {
-				return &client.Unverified{Since: f.arrived.UTC(), Reason: "this coordinator read too late how far " + branch + " had got: ask again"}, nil
+				return f.askAgain("this coordinator read too late how far " + branch + " had got"), nil
 			}
 		}
 	}
@@ -156,9 +172,9 @@ func (f *Footing) Verify(ctx context.Context, counted iter.Seq[string]) (*client
 		doubt = l.writes.await(ctx, l.Save)
 	}
 	if doubt == nil && l.retractions.Load() != f.retractions {
-		doubt = &client.Unverified{Since: f.arrived.UTC(), Reason: "a certificate was revoked while its branch was being read: ask again"}
+		doubt = f.askAgain("a certificate was revoked while its branch was being read")
 	}
-	return doubt, l.Outdated()
+	return f.conclude(doubt)
 }
 
 // Unverified says why an answer that was given now would be unverified, or is nil.

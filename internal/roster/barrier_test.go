@@ -197,3 +197,16 @@ func TestWhatAMachineHasShownBeforeItsRevocationIsKept(t *testing.T) {
 	revoke(t, l, "ab")
 	store.wantStored(t, "after the revocation", "b1", mark)
 }
+
+func TestAQuestionThatBeganOnAStoreThatHadGoneBackIsNotExactAfterTheRecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far, way := nearAndFar(t)
+		etcd := way.etcd.(*memoryStore)
+		old := etcd.clone()
+		revoke(t, near, "ab")
+		etcd.records = old.records
+		f := far.Begin(t.Context())
+		accept(t, near)
+		wantAnswer(t, "without the revocation", finish(t, far, f, "p", 1), "unverified")
+	})
+}

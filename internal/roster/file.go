@@ -237,7 +237,11 @@ func decodeFile(data []byte) (map[string][]byte, error) {
 }
 
 func encodeFile(records map[string][]byte) []byte {
-	data := []byte(fileTag)
+	size := len(fileTag) + crc32.Size
+	for key, value := range records {
+		size += 8 + len(key) + len(value)
+	}
+	data := append(make([]byte, 0, size), fileTag...)
 	for _, key := range slices.Sorted(maps.Keys(records)) {
 		for _, field := range [][]byte{[]byte(key), records[key]} {
 			data = append(binary.LittleEndian.AppendUint32(data, uint32(len(field))), field...)

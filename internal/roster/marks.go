@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/lineage"
 )
@@ -48,11 +50,15 @@ type markShard struct {
 	sorted []*heldMark
 	// changed is marks.changes as of the shard's last change.
 	changed uint64
+	// inFlight means that the last call of pack took the shard.
+	inFlight bool
 }
 
 type heldMark struct {
 	branch string
 	mark   Mark
+	// packed has mark. Packing it at each change, while it is in the processor's cache, leaves a save only the bytes to copy.
+	packed packer
 	// by has the serial numbers of the certificates that have raised mark since it was last stored.
 	// If there are any, before is the mark without their word.
 	by     []string
@@ -62,6 +68,14 @@ type heldMark struct {
 	// met is the hash of the stored mark that was last read or written. It is not merged
 	// again, since newer tips may no longer say that they include its tips.
 	met uint64
+	// sent is what pack last took.
+	sent packedMark
+}
+
+func (h *heldMark) set(mark Mark) {
+	h.mark = mark
+	h.packed.reset()
+	h.packed.mark(&h.branch, &h.mark)
 }
 
 // A packedMark is a mark with the hash of its packed form.
@@ -97,6 +111,7 @@ func (m *marks) with(branch string, f func(*markShard, *heldMark)) {
 	}
 	if s.byName[branch] == nil {
 		s.byName[branch] = &heldMark{branch: branch}
+		s.byName[branch].set(Mark{})
 		i, _ := slices.BinarySearchFunc(s.sorted, branch, func(h *heldMark, name string) int { return strings.Compare(h.branch, name) })
 		s.sorted = slices.Insert(s.sorted, i, s.byName[branch])
 	}
@@ -149,7 +164,7 @@ func (m *marks) raise(branch, serial string, mark Mark, revoked func(serial stri
 			m.touch(s)
 			held.raised = s.changed
 		}
-		held.mark = mark
+		held.set(mark)
 	})
 	return adds, refused
 }
@@ -159,7 +174,8 @@ func (m *marks) retract(revoked func(serial string) bool, retracting func()) {
 	m.each(func(_ *markShard, held *heldMark) {
 		if slices.ContainsFunc(held.by, revoked) {
 			retracting()
-			held.mark, held.by, held.before = held.before, nil, Mark{}
+			held.set(held.before)
+			held.by, held.before = nil, Mark{}
 		}
 	})
 }
@@ -178,30 +194,36 @@ func (m *marks) absorb(old, found records) error {
 			changed[fleetstate.Shard(key[len(largeKey):])] = true
 		}
 	}
+	// A question waits for this whenever another coordinator has just answered.
+	var merging errgroup.Group
 	for n := range m.shards {
-		still, moving := shardKeys(n)
-		if !changed[n] && bytes.Equal(old[still], found[still]) && bytes.Equal(old[moving], found[moving]) {
-			continue
+		if still, moving := shardKeys(n); changed[n] || !bytes.Equal(old[still], found[still]) || !bytes.Equal(old[moving], found[moving]) {
+			merging.Go(func() error { return m.absorbShard(n, found, large[n]) })
 		}
-		stored, err := unpackShard(moving, found[still], found[moving])
-		for i := 0; i < len(large[n]) && err == nil; i++ {
-			var one []packedMark
-			one, err = unpackLarge(large[n][i], found[large[n][i]])
-			stored = append(stored, one...)
-		}
-		if err != nil {
-			return err
-		}
-		for _, p := range stored {
-			m.meet(p)
-		}
-		s := &m.shards[n]
-		s.mu.Lock()
-		// The store lacks a mark, or has one in both of its places.
-		if len(stored) != len(s.sorted) {
-			m.touch(s)
-		}
-		s.mu.Unlock()
+	}
+	return merging.Wait()
+}
+
+func (m *marks) absorbShard(n int, found records, largeKeys []string) error {
+	still, moving := shardKeys(n)
+	stored, err := unpackShard(moving, found[still], found[moving])
+	for i := 0; i < len(largeKeys) && err == nil; i++ {
+		var one []packedMark
+		one, err = unpackLarge(largeKeys[i], found[largeKeys[i]])
+		stored = append(stored, one...)
+	}
+	if err != nil {
+		return err
+	}
+	for _, p := range stored {
+		m.meet(p)
+	}
+	s := &m.shards[n]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// The store lacks a mark, or has one in both of its places.
+	if len(stored) != len(s.sorted) {
+		m.touch(s)
 	}
 	return nil
 }
@@ -215,7 +237,7 @@ func (m *marks) meet(stored packedMark) {
 			}
 			held.met = stored.hash
 		}
-		held.mark = held.mark.mergeStored(stored.mark)
+		held.set(held.mark.mergeStored(stored.mark))
 		if len(held.by) > 0 {
 			held.before = held.before.mergeStored(stored.mark)
 		}
@@ -250,64 +272,70 @@ func unpackLarge(key string, value []byte) ([]packedMark, error) {
 	return unpackShard(key, []byte(still), both.bytes)
 }
 
-// pack returns the records of the shards that have changed since m.changes had some value, and the
-// marks in them. With onlyStored, it leaves out the raises that no store has had.
-func (m *marks) pack(since uint64, onlyStored bool) (packed records, all []packedMark) {
-	return m.packWhere(func(s *markShard) bool { return s.changed > since }, onlyStored)
+// pack returns the records of the shards that have changed since m.changes had some value, and how many
+// marks are in them. With onlyStored, it leaves out the raises that no store has had. It is for one caller at a time.
+func (m *marks) pack(since uint64, onlyStored bool) (packed records, count int) {
+	packed = m.packWhere(func(s *markShard) bool {
+		s.inFlight = s.changed > since
+		return s.inFlight
+	}, func(p *packer, held *heldMark, large records) {
+		one := &held.packed
+		if held.sent.mark = held.mark; onlyStored && len(held.by) > 0 {
+			one, held.sent.mark = &packer{}, held.before
+			one.mark(&held.branch, &held.before)
+		}
+		p.add(held.branch, one, large)
+		held.sent.hash = hashParts(one.still.bytes, one.moving.bytes)
+		count++
+	})
+	return packed, count
 }
 
 // packAll returns the records of all shards.
 func (m *marks) packAll() records {
-	packed, _ := m.packWhere(func(*markShard) bool { return true }, false)
-	return packed
+	return m.packWhere(func(*markShard) bool { return true }, func(p *packer, held *heldMark, large records) { p.add(held.branch, &held.packed, large) })
 }
 
-func (m *marks) packWhere(wanted func(*markShard) bool, onlyStored bool) (packed records, all []packedMark) {
-	packed = records{}
+func (m *marks) packWhere(wanted func(*markShard) bool, add func(*packer, *heldMark, records)) records {
+	packed := make(records, 2*len(m.shards))
 	var p packer
 	for n := range m.shards {
 		s := &m.shards[n]
 		s.mu.Lock()
 		if wanted(s) {
-			p.still.bytes, p.moving.bytes = p.still.bytes[:0], p.moving.bytes[:0]
+			p.reset()
 			for _, held := range s.sorted {
-				one := packedMark{branch: held.branch, mark: held.mark}
-				if onlyStored && len(held.by) > 0 {
-					one.mark = held.before
-				}
-				one.hash = p.add(one, packed)
-				all = append(all, one)
+				add(&p, held, packed)
 			}
 			still, moving := shardKeys(n)
 			packed[still], packed[moving] = append([]byte(nil), p.still.bytes...), append([]byte(nil), p.moving.bytes...)
 		}
 		s.mu.Unlock()
 	}
-	return packed, all
+	return packed
 }
 
-// add packs a mark into p's shard, or into a record of its own if it is large, and returns its hash.
-func (p *packer) add(one packedMark, large records) uint64 {
-	i, j := len(p.still.bytes), len(p.moving.bytes)
-	p.mark(&one.branch, &one.mark)
-	still, moving := p.still.bytes[i:], p.moving.bytes[j:]
+// add puts one packed mark in p's shard, or in a record of its own if it is large.
+func (p *packer) add(branch string, one *packer, large records) {
+	still, moving := one.still.bytes, one.moving.bytes
 	if len(still)+len(moving) > largeMarkBytes {
-		large[largeKey+one.branch] = slices.Concat(binary.AppendUvarint(nil, uint64(len(still))), still, moving)
-		p.still.bytes, p.moving.bytes = p.still.bytes[:i], p.moving.bytes[:j]
+		large[largeKey+branch] = slices.Concat(binary.AppendUvarint(nil, uint64(len(still))), still, moving)
+	} else {
+		p.still.bytes, p.moving.bytes = append(p.still.bytes, still...), append(p.moving.bytes, moving...)
 	}
-	return hashParts(still, moving)
 }
 
-// noteStored notes that the store has some marks, with every raise until m.changes was through.
-func (m *marks) noteStored(all []packedMark, through uint64) {
-	for _, stored := range all {
-		m.with(stored.branch, func(_ *markShard, held *heldMark) {
-			held.met, held.before = stored.hash, stored.mark
-			if held.raised <= through {
-				held.by, held.before = held.by[:0], Mark{}
-			}
-		})
-	}
+// noteStored notes that the store has what pack last returned, with every raise until m.changes was through.
+func (m *marks) noteStored(through uint64) {
+	m.each(func(s *markShard, held *heldMark) {
+		if !s.inFlight {
+			return
+		}
+		held.met, held.before, held.sent = held.sent.hash, held.sent.mark, packedMark{}
+		if held.raised <= through {
+			held.by, held.before = held.by[:0], Mark{}
+		}
+	})
 }
 
 // writeOrder returns the keys in which packed differs from what a store has, in groups that must be

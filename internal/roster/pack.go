@@ -24,6 +24,8 @@ type part struct {
 
 type packer struct{ still, moving part }
 
+func (p *packer) reset() { p.still.bytes, p.moving.bytes = p.still.bytes[:0], p.moving.bytes[:0] }
+
 func unpacker(still, moving []byte) *packer {
 	return &packer{part{bytes: still, unpacking: true}, part{bytes: moving, unpacking: true}}
 }

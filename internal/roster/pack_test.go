@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -184,6 +185,7 @@ func BenchmarkSaveMarks(b *testing.B) {
 					}
 					raiseAll(l, after(batches))
 					meter.written.Store(0)
+					runtime.GC() // of what making the marks has left
 					b.StartTimer()
 					began := time.Now()
 					check(b, l.Save(b.Context()))

@@ -59,16 +59,16 @@ func (l *Ledger) flush(ctx context.Context, changes uint64) (rest time.Duration,
 func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, _ error) {
 	for {
 		changes, outdated := l.marks.changes.Load(), l.view.Load().outdated != nil
-		packed, all := l.marks.pack(l.saved.Load(), outdated)
+		packed, count := l.marks.pack(l.saved.Load(), outdated)
 		size, applied, err := l.putMarks(ctx, packed)
 		if err != nil {
 			return 0, err
 		} else if applied {
 			if !outdated {
-				l.marks.noteStored(all, changes)
+				l.marks.noteStored(changes)
 				l.saved.Store(changes)
 			}
-			return max(min(time.Duration(len(all))*restPerMark, maxRest), time.Duration(size)*restPerByte), nil
+			return max(min(time.Duration(count)*restPerMark, maxRest), time.Duration(size)*restPerByte), nil
 		}
 		if err := l.sync(ctx); err != nil {
 			return 0, err

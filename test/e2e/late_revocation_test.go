@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -148,7 +149,6 @@ func TestWhatWasReadFromARevokedMachineBeforeAnyWitnessDoesNotOutlastTheRecovery
 	r.check(os.WriteFile(path, newest, 0o600))
 	r.coordinator(0).wantNoPoison()
 }
-
 
 // Until a witness has come, the restored coordinator has the very bytes of one that never revoked the machine.
 // So it stores the thief's batches as it would an honest machine's, and the next machine owes them.
