@@ -1,0 +1,91 @@
+package main
+
+import (
+	"bytes"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/roster"
+)
+
+// against runs a command against a coordinator that a handler stands for.
+func against(t *testing.T, handler http.HandlerFunc, cmd *cobra.Command, args ...string) (string, error) {
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	var out strings.Builder
+	cmd.SetOut(&out)
+	cmd.SetIn(strings.NewReader(""))
+	cmd.SetArgs(append(args, "--server", server.URL))
+	cmd.SilenceErrors, cmd.SilenceUsage = true, true
+	err := cmd.ExecuteContext(t.Context())
+	return out.String(), err
+}
+
+func TestACoordinatorsBackupReplacesOnlyABackupThatItDescendsFrom(t *testing.T) {
+	t.Parallel()
+	quiet := slog.New(slog.DiscardHandler)
+	store, err := roster.OpenFile(filepath.Join(t.TempDir(), roster.FileName), quiet)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	ledger := roster.NewLedger(store, quiet)
+	after := func(serial string) []byte {
+		if _, err := ledger.Revoke(t.Context(), client.Revocation{Serial: serial}); err != nil {
+			t.Fatal(err)
+		}
+		return ledger.Backup("ours")
+	}
+	older, newer := after("a1"), after("a2")
+	for name, c := range map[string]struct {
+		has, gets []byte
+		replaced  bool
+	}{
+		"no file":           {nil, newer, true},
+		"an older backup":   {older, newer, true},
+		"a newer backup":    {newer, older, false},
+		"another fleet's":   {ledger.Backup("theirs"), newer, false},
+		"some other file":   {[]byte("notes"), newer, false},
+		"a reply cut short": {older, newer[:len(newer)-1], false},
+	} {
+		path, want := filepath.Join(t.TempDir(), "backup"), c.has
+		if c.has != nil && os.WriteFile(path, c.has, 0o600) != nil {
+			t.Fatal("cannot write", path)
+		}
+		if c.replaced {
+			want = c.gets
+		}
+		out, err := against(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(c.gets) }, newCoordinatorBackupCommand(), path)
+		if got, _ := os.ReadFile(path); !bytes.Equal(got, want) || c.replaced != (err == nil) || c.replaced != strings.Contains(out, "2 revocations") {
+			t.Errorf("%s: it said %q and %v, and left %d bytes of %d", name, out, err, len(got), len(want))
+		}
+	}
+}
+
+func TestAcceptRosterSaysWhatItWritesOffBeforeItDoes(t *testing.T) {
+	t.Parallel()
+	for flag, want := range map[string]string{"--dry-run": "GET ", "--reason=lost": "GET POST "} {
+		methods := make(chan string, 2)
+		out, err := against(t, func(w http.ResponseWriter, r *http.Request) {
+			methods <- r.Method + " "
+			_, _ = w.Write([]byte(`{"roster_version":7,"branches":3,"from_copy":true,"written_off":["2 changes"],"ended_invitations":["b9"]}`))
+		}, newAcceptRosterCommand(), flag)
+		got := ""
+		for len(methods) > 0 {
+			got += <-methods
+		}
+		for _, part := range []string{"a coordinator's copy, with 3 branches", "Write off: 2 changes", "invitations of b9"} {
+			if err != nil || got != want || !strings.Contains(out, part) || strings.Contains(out, "version 7 is in force") == (flag == "--dry-run") {
+				t.Fatalf("%s sent %s, and said %q and %v", flag, got, out, err)
+			}
+		}
+	}
+}
