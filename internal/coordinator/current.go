@@ -21,12 +21,10 @@ import (
 )
 
 const (
-	// A question waits up to readPatience for etcd to be read, and then goes ahead.
-	readPatience = 2 * time.Second
-	// A 429 must come within a second, so a question waits beyond refusalPatience only while there are at most mostPatient in all.
-	// A crowd of over mostHeld needs more of that second to be admitted, and waits a quarter as long.
-	refusalPatience, mostPatient = 400 * time.Millisecond, 4
-	checkEvery                   = 50 * time.Millisecond
+	// A 429 must come within a second, so a question waits only readPatience for etcd to be read, and then goes
+	// ahead. A crowd of over mostHeld needs more of that second to be admitted, and waits a quarter as long.
+	readPatience = 400 * time.Millisecond
+	checkEvery   = 50 * time.Millisecond
 )
 
 // outdated explains roster.ErrOutdated, and returns nil for nil.
@@ -42,19 +40,13 @@ func outdated(err error) error {
 
 // begin has the store read for a request that has just arrived, and puts its rules in force, also for the answers that were kept.
 func (n *Node) begin(ctx context.Context) (*roster.Footing, error) {
-	arrived := time.Now()
 	ctx, goAhead := context.WithTimeout(ctx, readPatience)
 	defer goAhead()
-	var check func()
-	check = func() {
-		asking, waited := n.asking.Load(), time.Since(arrived)
-		if asking > mostPatient && waited >= refusalPatience || asking > mostHeld && waited >= refusalPatience/4 {
+	defer time.AfterFunc(readPatience/4, func() {
+		if n.asking.Load() > mostHeld {
 			goAhead()
-		} else if ctx.Err() == nil {
-			time.AfterFunc(checkEvery, check)
 		}
-	}
-	defer time.AfterFunc(checkEvery, check).Stop()
+	}).Stop()
 	footing := n.ledger.Begin(ctx)
 	n.enforce()
 	return footing, outdated(n.ledger.Outdated())

@@ -46,7 +46,7 @@ func (n *Node) putsSoFar() *puts {
 
 // readBriefly has the ledger see what other coordinators have confirmed. If that fails, a reload only gives way to more than it need.
 func (n *Node) readBriefly() {
-	ctx, cancel := context.WithTimeout(context.Background(), readPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	if n.caughtUp.Load() {
 		_ = n.ledger.Refresh(ctx)

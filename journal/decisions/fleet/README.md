@@ -10,6 +10,10 @@
 | [33](033-one-border.md) | One border for all that a branch says. | |
 | [79](079-a-new-coordinator.md) | A coordinator that has just started, and the loss of one of two. | |
 | [127](127-a-branch-that-is-not-fed.md) | Telling a dead shipper from a closed shop, and a doctor that does no harm. | |
+| [300](300-one-store.md) | The fleet's state has one store, and branches do not vote. | |
+| [301](301-one-command-after-a-lost-store.md) | One command after a lost store, which keeps all that any copy has. | |
+| [302](302-packed-marks.md) | Marks are packed in a still and a moving part. | |
+| [303](303-upgrading-the-store.md) | Upgrading the store to format 2. | |
 | [310](310-the-stamp-goes-in-the-dial.md) | A refused branch shows its stamp in the TLS hello, and needs no second handshake. | |
 | [311](311-a-report-names-its-sender.md) | A report stands only while its sender is not revoked. | |
 | [312](312-compacting-etcd.md) | Compacting etcd by bytes written, and when it is full. | |
