@@ -118,9 +118,13 @@ func (c *Client) postJSON(ctx context.Context, path string, request any) ([]byte
 
 // offer sends a request that is safe to repeat to one server after another.
 func (c *Client) offer(ctx context.Context, method, path string, header http.Header, body []byte) ([]byte, http.Header, error) {
+	return c.offerWithin(ctx, c.patience, method, path, header, body)
+}
+
+func (c *Client) offerWithin(ctx context.Context, patience time.Duration, method, path string, header http.Header, body []byte) ([]byte, http.Header, error) {
 	var failures []error
 	for _, server := range c.servers {
-		attempt, cancel := context.WithTimeout(ctx, c.patience)
+		attempt, cancel := context.WithTimeout(ctx, patience)
 		var content []byte
 		reply, err := c.open(attempt, method, server+path, header, body)
 		if err == nil {

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
+	"time"
 )
 
 // An AcceptedRoster is what is in force after AcceptRoster, and what that has given up.
@@ -21,12 +23,18 @@ type AcceptedRoster struct {
 // AcceptRoster puts a fleet's store that was lost or has gone back in force again, with all that it
 // or a running coordinator still has. It writes off the rest. It needs the right to administer.
 func (c *Client) AcceptRoster(ctx context.Context, reason string) (*AcceptedRoster, error) {
-	return decode[AcceptedRoster](c.postJSON(ctx, "/v1/roster/accept", map[string]string{"reason": reason}))
+	body, _ := json.Marshal(map[string]string{"reason": reason}) // strings cannot fail
+	return c.acceptRoster(ctx, http.MethodPost, body)
+}
+
+// acceptRoster outlasts the time that a coordinator which has just started gives its branches to show what is lost.
+func (c *Client) acceptRoster(ctx context.Context, method string, body []byte) (*AcceptedRoster, error) {
+	return decode[AcceptedRoster](c.offerWithin(ctx, max(c.patience, time.Minute), method, "/v1/roster/accept", http.Header{"Content-Type": {"application/json"}}, body))
 }
 
 // PreviewAcceptRoster returns what AcceptRoster would return now, and changes nothing.
 func (c *Client) PreviewAcceptRoster(ctx context.Context) (*AcceptedRoster, error) {
-	return decode[AcceptedRoster](c.offer(ctx, http.MethodGet, "/v1/roster/accept", nil, nil))
+	return c.acceptRoster(ctx, http.MethodGet, nil)
 }
 
 // AcceptDeadCoordinators ends an upgrade that is waiting for coordinators of the last release which do not reach etcd.

@@ -95,5 +95,8 @@ func TestASavedReportDoesNotReturnAtACoordinatorThatOnlyHeardOfTheAcceptance(t *
 	etcd.Wipe()
 	etcd.Restart()
 	r.check(os.WriteFile(r.path("coordinator0/fleet.db"), backup, 0o600))
+	c = r.coordinator(0)
+	c.accept()
+	c.stop()
 	wantNoSavedReportOfTheLostDisk(r)
 }

@@ -19,7 +19,7 @@ func TestACoordinatorStartsAlthoughItsHintsAreDamaged(t *testing.T) {
 	r.branch("a")
 	c.await("a", client.StateUp)
 	c.stop()
-	db := must(roster.OpenFile(r.path("coordinator0/" + roster.FileName), r.logger("test")))(t)
+	db := must(roster.OpenFile(r.path("coordinator0/"+roster.FileName), r.logger("test")))(t)
 	// A colon with one bit flipped.
 	r.check(roster.Update(t.Context(), db, "hints", func([]byte) ([]byte, error) { return []byte(`{"hints";{}}`), nil }))
 	r.check(db.Close())

@@ -112,7 +112,7 @@ func TestOneCommandAfterEtcdIsLostKeepsAllThatAnyCopyHas(t *testing.T) {
 	for _, fault := range []string{"old", "empty", "empty, and all restart", "empty, and begun by a new folder"} {
 		t.Run(fault, func(t *testing.T) {
 			r := newRig(t, 2, "b1", "b2", "stolen")
-			r.writeRoster("b1", "stolen")
+			r.writeRoster("b1")
 			etcd := r.useEtcd()
 			c, other := r.coordinator(0), r.coordinator(1)
 			other.awaitLoaded()

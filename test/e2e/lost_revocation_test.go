@@ -77,14 +77,14 @@ func TestTheNewestFleetDBDropsWhatWasReadFromAMachineThatItHasRevoked(t *testing
 	r.coordinator(0).wantNoPoison()
 }
 
-// The coordinator takes the second revocation for the first, and the witness's stamp has no time.
 func TestARevocationThatIsMadeAgainBeforeAnyWitnessDropsWhatWasRead(t *testing.T) {
 	t.Parallel()
 	r := newSerialRig(t, 1, "a1", "b1")
 	c, serials, _ := readAThief(r, 0)
 	c.revokeAgain(serials)
+	c.wantNoPoison()
 	r.branch("b1")
-	c.await("b1", client.StateUp)
+	c.accept()
 	c.wantNoPoison()
 }
 
