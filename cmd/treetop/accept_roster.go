@@ -74,7 +74,8 @@ func acceptRoster(cmd *cobra.Command, c *client.Client, reason string, dryRun bo
 	if in, ok := cmd.InOrStdin().(*os.File); ok && len(plan.WrittenOff) > 0 && term.IsTerminal(int(in.Fd())) {
 		var reply string
 		cmd.PrintErr("Write that off? [y/N] ")
-		if _, _ = fmt.Fscanln(in, &reply); !strings.HasPrefix(strings.ToLower(reply), "y") {
+		_, _ = fmt.Fscanln(in, &reply)
+		if !strings.HasPrefix(strings.ToLower(reply), "y") {
 			return errors.New("nothing was changed")
 		}
 	}

@@ -74,7 +74,8 @@ So it does while other batches stand in for lost ones, until 'treetop accept-los
 func saveBackup(path string, write func(io.Writer) error) (fresh *store.Archive, err error) {
 	err = replaceChecked(path, write, func(folder *os.Root, tempName, name string) (err error) {
 		path := filepath.Join(folder.Name(), name)
-		if fresh, err = readBackup(folder, tempName); err != nil {
+		fresh, err = readBackup(folder, tempName)
+		if err != nil {
 			return fmt.Errorf("the new backup does not read back, so %s is unchanged: %w", path, err)
 		}
 		if err := mayReplace(folder, name, fresh); err != nil {

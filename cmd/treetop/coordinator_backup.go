@@ -80,7 +80,8 @@ func checkFleetBackup(folder *os.Root, tempName, name string) error {
 	case err == nil && !info.Mode().IsRegular():
 		err = errors.New("it is not a plain file")
 	case err == nil:
-		if old, err = read(name); err == nil && !fresh.Replaces(old) {
+		old, err = read(name)
+		if err == nil && !fresh.Replaces(old) {
 			err = errors.New("it has changes that the coordinator lacks, or is another fleet's")
 		}
 	}

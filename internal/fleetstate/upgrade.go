@@ -104,7 +104,8 @@ func (s *State) fromV1(rosterRecord []byte, now time.Time) (*State, error) {
 	if err == nil {
 		text, err = io.ReadAll(reader)
 	}
-	if err = cmp.Or(err, json.Unmarshal(rosterRecord, &old)); err != nil {
+	err = cmp.Or(err, json.Unmarshal(rosterRecord, &old))
+	if err != nil {
 		return nil, damaged(rosterKey, err)
 	}
 	p := &old.Roster

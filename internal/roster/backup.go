@@ -43,7 +43,8 @@ func ReadBackup(data []byte) (*Backup, error) {
 	var stored marks
 	b := &Backup{Revocations: len(state.Revocations), fleet: string(all[FleetKey]), state: state}
 	b.Roster, err = unpackRoster(state.Roster)
-	if err = errors.Join(err, stored.absorb(nil, all), stored.absorbV1(nil, all)); err != nil {
+	err = errors.Join(err, stored.absorb(nil, all), stored.absorbV1(nil, all))
+	if err != nil {
 		return nil, err
 	}
 	stored.each(func(*markShard, *heldMark) { b.Marks++ })

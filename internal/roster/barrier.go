@@ -120,7 +120,8 @@ func (f *Footing) Confirm(ctx context.Context) (*client.Unverified, error) {
 		if f.late.isDone() && f.late.err != nil {
 			f.late = l.startRead() // the store may be back
 		}
-		if doubt = l.awaitRead(ctx, f.late); doubt == nil && f.late.stamp != f.began.state.Stamp {
+		doubt = l.awaitRead(ctx, f.late)
+		if doubt == nil && f.late.stamp != f.began.state.Stamp {
 			doubt = f.askAgain("the roster or revocations changed while this coordinator was waiting for the fleet's store")
 		}
 	}

@@ -150,7 +150,8 @@ func TestAnAnswerIsExactOnlyOnceItsMarksAreStored(t *testing.T) {
 			wantAnswer(t, "at first", ask(t, l, "p", 1), "exact")
 			store.wantStored(t, "after an exact answer", "b1", Mark{Progress: Progress{"p": 1}})
 			store.set(func() {
-				if store.err = errDown; fault == "hangs" {
+				store.err = errDown
+				if fault == "hangs" {
 					store.err, store.hold = nil, hold
 				}
 			})
@@ -180,7 +181,8 @@ func TestWhatAMachineShowsAfterItsRevocationIsNeverStored(t *testing.T) {
 		}
 		wantAnswer(t, learns, finish(t, far, f, "thief", 2), "unverified")
 		far.writeCopy(t.Context())
-		if way.mend(); learns == "after a restart" {
+		way.mend()
+		if learns == "after a restart" {
 			far = started(t, far.copy.store, way)
 		}
 		check(t, errors.Join(far.Refresh(t.Context()), far.Save(t.Context()), near.Refresh(t.Context())))

@@ -55,7 +55,8 @@ func (l *Ledger) Revoke(ctx context.Context, r client.Revocation) (client.Revoca
 	if errors.Is(err, ErrOutdated) {
 		_ = l.inTurn(ctx, func() (err error) {
 			for err == nil && len(l.stored.Vetoes) > 0 && !l.stored.Revoked(r.Serial) && l.frozen() == nil {
-				if _, err = l.replace(ctx, l.stored.Revoke(r, rand.Uint64)); err == nil {
+				_, err = l.replace(ctx, l.stored.Revoke(r, rand.Uint64))
+				if err == nil {
 					err = l.sync(ctx)
 				}
 			}

@@ -42,7 +42,8 @@ func TestAHandOverToEtcdSurvivesAKillAfterAnyWrite(t *testing.T) {
 	for writes := 1; writes <= 3; writes++ {
 		folder, etcd, left := lone.store.(*memoryStore).clone(), newMemoryStore(), writes
 		l := NewLedger(&checkedStore{etcd, func() {
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				etcd.err, folder.err = errDown, errDown
 			}
 		}}, quiet)

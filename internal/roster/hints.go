@@ -99,7 +99,8 @@ func (h *hints) swap(ctx context.Context, store Store) {
 			}
 		}
 		h.prune()
-		if h.met, write, h.unsaved = old, write || h.unsaved, false; !write {
+		h.met, write, h.unsaved = old, write || h.unsaved, false
+		if !write {
 			return old, nil
 		}
 		return json.Marshal(hintsRecord{h.all})

@@ -150,9 +150,11 @@ func (m *marks) raise(branch, serial string, mark Mark, revoked func(serial stri
 		if !mark.forgives(old) && len(mark.Progress) > len(old.Progress) && mark.Progress.Bytes() > MaxProgressBytes {
 			mark.Progress = old.Progress.Join(Progress{untraced: 1})
 		}
-		if adds = mark.addsTo(old); adds {
+		adds = mark.addsTo(old)
+		if adds {
 			// This is under the lock, so a later revocation finds the raise in retract.
-			if refused = revoked(serial); refused {
+			refused = revoked(serial)
+			if refused {
 				return
 			}
 			if len(held.by) == 0 {
@@ -266,7 +268,8 @@ func unpackShard(key string, still, moving []byte) (all []packedMark, _ error) {
 func unpackLarge(key string, value []byte) ([]packedMark, error) {
 	var still string
 	both := part{bytes: value, unpacking: true}
-	if both.text(&still); both.failed {
+	both.text(&still)
+	if both.failed {
 		return nil, fmt.Errorf("the stored record %q is damaged: it is cut short", key)
 	}
 	return unpackShard(key, []byte(still), both.bytes)
@@ -280,7 +283,8 @@ func (m *marks) pack(since uint64, onlyStored bool) (packed records, count int) 
 		return s.inFlight
 	}, func(p *packer, held *heldMark, large records) {
 		one := &held.packed
-		if held.sent.mark = held.mark; onlyStored && len(held.by) > 0 {
+		held.sent.mark = held.mark
+		if onlyStored && len(held.by) > 0 {
 			one, held.sent.mark = &packer{}, held.before
 			one.mark(&held.branch, &held.before)
 		}
@@ -350,7 +354,8 @@ func writeOrder(packed, has records) (groups [][]string) {
 	var repacked [fleetstate.Shards]bool
 	for n := range repacked {
 		still, moving := shardKeys(n)
-		if _, repacked[n] = packed[still]; repacked[n] && (differs(still) || differs(moving)) {
+		_, repacked[n] = packed[still]
+		if repacked[n] && (differs(still) || differs(moving)) {
 			groups = append(groups, slices.DeleteFunc([]string{still, moving}, func(key string) bool { return !differs(key) }))
 		}
 	}

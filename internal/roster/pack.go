@@ -79,14 +79,16 @@ func (p *part) flag(b *bool) {
 	if *b {
 		n = 1
 	}
-	if number(p, &n); p.unpacking {
+	number(p, &n)
+	if p.unpacking {
 		*b = n != 0
 	}
 }
 
 func (p *part) text(s *string) {
 	n := uint64(len(*s))
-	if number(p, &n); p.unpacking {
+	number(p, &n)
+	if p.unpacking {
 		*s = string(p.take(n))
 	} else {
 		p.bytes = append(p.bytes, *s...)
@@ -157,7 +159,8 @@ func (p *packer) mark(branch *string, m *Mark) {
 	}
 	number(moving, &m.Seen)
 	covered := m.Coverage != nil
-	if still.flag(&covered); covered {
+	still.flag(&covered)
+	if covered {
 		if still.unpacking {
 			m.Coverage = &item.Coverage{}
 		}
@@ -176,7 +179,8 @@ func (p *packer) forgiven(m *map[uint64]uint64) {
 	}
 	for _, pair := range pairs {
 		p.still.id(&pair[0])
-		if number(&p.still, &pair[1]); p.still.unpacking {
+		number(&p.still, &pair[1])
+		if p.still.unpacking {
 			(*m)[pair[0]] = pair[1]
 		}
 	}

@@ -179,7 +179,8 @@ func BenchmarkSaveMarks(b *testing.B) {
 				var took []time.Duration
 				for b.Loop() {
 					b.StopTimer()
-					if batches += 2; name == "etcd+rival" {
+					batches += 2
+					if name == "etcd+rival" {
 						raiseAll(rival, after(batches-1))
 						save(b, rival)
 					}

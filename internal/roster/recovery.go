@@ -110,7 +110,8 @@ func (l *Ledger) tryRecovery(ctx context.Context, stolen []string, dryRun bool) 
 		return report, false, err
 	}
 	recovery := l.vetoed(l.stored, l.shownSoFar()).Recover(append(copies, l.state()), stolen, time.Now(), rand.Uint64)
-	if report, err = describe(recovery); err != nil || dryRun {
+	report, err = describe(recovery)
+	if err != nil || dryRun {
 		return report, true, err
 	}
 	if applied, err := l.replace(ctx, recovery.Next); !applied {

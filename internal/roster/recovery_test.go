@@ -23,11 +23,13 @@ func show(to, from *Ledger) (known bool) {
 func accept(t *testing.T, l *Ledger, stolen ...string) client.AcceptedRoster {
 	t.Helper()
 	planned, err := l.Recover(t.Context(), stolen, true)
-	if check(t, err); l.Outdated() == nil {
+	check(t, err)
+	if l.Outdated() == nil {
 		t.Error("a dry run has ended the refusal")
 	}
 	done, err := l.Recover(t.Context(), stolen, false)
-	if check(t, errors.Join(err, l.Outdated())); !reflect.DeepEqual(planned, done) {
+	check(t, errors.Join(err, l.Outdated()))
+	if !reflect.DeepEqual(planned, done) {
 		t.Errorf("it planned %+v, and did %+v", planned, done)
 	}
 	return done
@@ -84,7 +86,8 @@ func TestAStoreKnowsOnlyTheStampsOfItsOwnPast(t *testing.T) {
 		if got := accept(t, l); len(got.WrittenOff) != 1 || got.Version <= max(before, theirs.Roster().Version) || !show(l, theirs) {
 			t.Errorf("%+v: the recovery gave %+v", c, got)
 		}
-		if revoke(t, theirs, "later"); show(l, theirs) {
+		revoke(t, theirs, "later")
+		if show(l, theirs) {
 			t.Errorf("%+v: a change that nobody had shown is written off too", c)
 		}
 	}
@@ -93,7 +96,8 @@ func TestAStoreKnowsOnlyTheStampsOfItsOwnPast(t *testing.T) {
 func TestAStampIsKnownHoweverManyChangesHaveFollowed(t *testing.T) {
 	start := live(t, newMemoryStore(), "a").store.(*memoryStore)
 	l := live(t, start, strings.Repeat("b c ", 600))
-	if l = live(t, l.store.(*memoryStore), "d"); !show(l, live(t, start, "")) || show(l, live(t, start, "b")) {
+	l = live(t, l.store.(*memoryStore), "d")
+	if !show(l, live(t, start, "")) || show(l, live(t, start, "b")) {
 		t.Error("it does not tell its first stamp from that of a lost change")
 	}
 }
@@ -113,7 +117,8 @@ func TestARecoveryLosesNothingThatAnyCopyHas(t *testing.T) {
 			wantAnswer(t, "at first", ask(t, near, "p", 7), "exact")
 			near.writeCopy(t.Context())
 
-			if etcd.records = nil; fault == "old" {
+			etcd.records = nil
+			if fault == "old" {
 				etcd.records = old.records
 			} else if fault != "empty" {
 				setRosters(t, started(t, newMemoryStore(), etcd), "b1")
@@ -177,7 +182,8 @@ func TestAnOutdatedStoreTakesARevocationButNoNewMark(t *testing.T) {
 	}
 	accept(t, l)
 	save(t, l)
-	if l = live(t, l.store.(*memoryStore), ""); !l.Revoked("thief") || len(l.Mark("b1").Progress) > 0 || len(l.Mark("b2").Progress) == 0 {
+	l = live(t, l.store.(*memoryStore), "")
+	if !l.Revoked("thief") || len(l.Mark("b1").Progress) > 0 || len(l.Mark("b2").Progress) == 0 {
 		t.Errorf("the store has %v and %+v", l.Revocations(), l.Marks())
 	}
 }
@@ -220,7 +226,8 @@ func TestOneRecoveryEndsAllThatAThiefsStampsCanDo(t *testing.T) {
 		forge(l, 9000, "second", true)
 		check(t, l.Outdated())
 	}
-	if forge(l, 9000, "third", true); l.Outdated() == nil {
+	forge(l, 9000, "third", true)
+	if l.Outdated() == nil {
 		t.Error("the stamps from before a later theft are ignored")
 	}
 }
@@ -229,7 +236,8 @@ func TestARecoveryThatNoStolenStampCalledForVoidsNone(t *testing.T) {
 	l := live(t, newMemoryStore(), "a")
 	forge(l, 2, "second", false)
 	accept(t, l, "first")
-	if forge(l, 9, "first", true); l.Outdated() == nil {
+	forge(l, 9, "first", true)
+	if l.Outdated() == nil {
 		t.Error("a later roster from before the theft goes unnoticed")
 	}
 }

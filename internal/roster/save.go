@@ -44,7 +44,8 @@ func (l *Ledger) flush(ctx context.Context, changes uint64) (rest time.Duration,
 			}
 			return nil
 		}
-		if rest, err = l.writeMarks(context.WithoutCancel(ctx)); l.writes.note(err) != nil {
+		rest, err = l.writeMarks(context.WithoutCancel(ctx))
+		if l.writes.note(err) != nil {
 			signal(l.saveDue)
 			return err
 		}
@@ -91,7 +92,8 @@ func (l *Ledger) putMarks(ctx context.Context, packed records) (size int, applie
 			still = binary.LittleEndian.AppendUint64(nil, rand.Uint64())
 		}
 		txn.If[marksTxnKey], put[marksTxnKey] = last, binary.LittleEndian.AppendUint64(still, rand.Uint64())
-		if applied, err = l.store.Commit(ctx, txn); !applied {
+		applied, err = l.store.Commit(ctx, txn)
+		if !applied {
 			return size, false, err
 		}
 		l.storedMarks, _ = fleetstate.Txn{Put: put}.Apply(l.storedMarks)

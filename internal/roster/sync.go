@@ -87,7 +87,8 @@ func (l *Ledger) adopt(state *fleetstate.State) (err error) {
 	if !lacks {
 		next.state = state
 		if state.Roster.Version != old.roster.Version || !bytes.Equal(state.Roster.CSV, old.state.Roster.CSV) {
-			if next.roster, err = unpackRoster(state.Roster); err != nil {
+			next.roster, err = unpackRoster(state.Roster)
+			if err != nil {
 				return err
 			}
 			if l.copy != nil && state.WroteOff(old.state) && next.roster.Digest() != old.roster.Digest() {
@@ -142,7 +143,8 @@ func (l *Ledger) read(ctx context.Context) error {
 func (l *Ledger) replace(ctx context.Context, next *fleetstate.State) (applied bool, err error) {
 	txns, stored := l.stored.Replace(next, rand.Uint64)
 	for _, txn := range txns {
-		if applied, err = l.store.Commit(ctx, txn); !applied {
+		applied, err = l.store.Commit(ctx, txn)
+		if !applied {
 			return false, err
 		}
 	}

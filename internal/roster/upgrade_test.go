@@ -101,7 +101,8 @@ func TestWhichStampsOfFormat1AnUpgradedStoreKnows(t *testing.T) {
 		} else if known {
 			continue
 		}
-		if accept(t, l); !l.witness(e.V1.Evidence(), "a branch") {
+		accept(t, l)
+		if !l.witness(e.V1.Evidence(), "a branch") {
 			t.Errorf("%s is not written off", name)
 		}
 		refusing := &memoryStore{records: maps.Clone(old)}
@@ -124,7 +125,8 @@ func TestEtcdIsUpgradedOnceNoCoordinatorOfFormat1HasASeat(t *testing.T) {
 		}
 		// The other coordinator confirms a change, and is then killed for good.
 		etcd.records["revocations"] = bytes.Replace(etcd.records["revocations"], []byte(`{"abc"`), []byte(`{"abd":{"serial":"abd"},"abc"`), 1)
-		if wantAnswer(t, "during the upgrade", ask(t, l, "q", 1), "exact"); !l.Revoked("abd") {
+		wantAnswer(t, "during the upgrade", ask(t, l, "q", 1), "exact")
+		if !l.Revoked("abd") {
 			t.Error("it has missed the other's change")
 		}
 		if ended, err := l.EndSeats(t.Context()); ended != 1 || err != nil {
@@ -135,7 +137,8 @@ func TestEtcdIsUpgradedOnceNoCoordinatorOfFormat1HasASeat(t *testing.T) {
 		_, late := fixtureEtcd(t)
 		for _, folder := range []Store{late, newMemoryStore()} {
 			l = started(t, folder, etcd)
-			if wantWholeFixture(t, l); !l.Witness(fixture(t, "v1-etcd/stamp"), "", false, "b1") || len(l.Revocations()) != 3 {
+			wantWholeFixture(t, l)
+			if !l.Witness(fixture(t, "v1-etcd/stamp"), "", false, "b1") || len(l.Revocations()) != 3 {
 				t.Errorf("it has %v, or does not know the branch's stamp", l.Revocations())
 			}
 		}

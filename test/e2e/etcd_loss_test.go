@@ -138,7 +138,8 @@ func TestOneCommandAfterEtcdIsLostKeepsAllThatAnyCopyHas(t *testing.T) {
 				r.wipe("coordinator1")
 			}
 			other = r.coordinator(1)
-			if other.awaitLoaded(); restarts {
+			other.awaitLoaded()
+			if restarts {
 				c = r.coordinator(0)
 			}
 			for _, n := range []node{c, other} {
@@ -174,7 +175,8 @@ func TestACoordinatorWithAnOldOrEmptyFolderCatchesUpFromEtcdByItself(t *testing.
 			rollBack(c, "p")
 			must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
 			c.stop()
-			if r.wipe("coordinator0"); folder == "old" {
+			r.wipe("coordinator0")
+			if folder == "old" {
 				r.copyDir("coordinator0", "backup")
 			}
 			c = r.coordinator(0)

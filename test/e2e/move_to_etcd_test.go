@@ -75,7 +75,8 @@ func TestANewCoordinatorOnAnEmptyEtcdWithAnEmptiedBranchLooksLikeANewFleet(t *te
 	old.awaitTop("", "exact /a=10")
 	old.stop()
 	b.stop()
-	if r.wipe("b1"); !reflect.DeepEqual(r.survivors(), twin) {
+	r.wipe("b1")
+	if !reflect.DeepEqual(r.survivors(), twin) {
 		t.Fatal("something has survived that tells the two histories apart")
 	}
 	// In the order that the manual gives, the loss is noticed.

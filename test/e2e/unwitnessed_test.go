@@ -131,7 +131,8 @@ func TestALostChangeThatNobodyShowsLooksLikeNoChange(t *testing.T) {
 			r.awaitStamp("b2")
 			b2.stop()
 			c.stop()
-			if lose(); !reflect.DeepEqual(r.survivors(), twin) {
+			lose()
+			if !reflect.DeepEqual(r.survivors(), twin) {
 				t.Fatal("something has survived that tells the two histories apart")
 			}
 

@@ -216,7 +216,8 @@ func (h *headquarters) administer(ctx context.Context, l *roster.Ledger) {
 	case l.Outdated() != nil:
 		done, err := l.Recover(ctx, nil, false)
 		h.note(func() {
-			if f.confirmed = time.Now(); err == nil {
+			f.confirmed = time.Now()
+			if err == nil {
 				h.recoveries++
 			}
 			if len(done.WrittenOff) > 0 {
@@ -335,7 +336,8 @@ func TestHeadquartersNeedsNobodyAndLosesNothingWhileEtcdKeepsItsDisk(t *testing.
 		}
 		exact, unverified = exact+len(h.answers), unverified+h.unverified
 	}
-	if t.Logf("%d exact answers and %d unverified", exact, unverified); unverified == 0 {
+	t.Logf("%d exact answers and %d unverified", exact, unverified)
+	if unverified == 0 {
 		t.Error("the faults did nothing")
 	}
 }
@@ -358,7 +360,8 @@ func TestHeadquartersLosesOnlyWhatARecoverySaysThatItWritesOff(t *testing.T) {
 		}
 		recoveries, writeOffs = recoveries+h.recoveries, writeOffs+len(h.writeOffs)
 	}
-	if t.Logf("%d recoveries, and %d write-offs", recoveries, writeOffs); recoveries <= writeOffs {
+	t.Logf("%d recoveries, and %d write-offs", recoveries, writeOffs)
+	if recoveries <= writeOffs {
 		t.Error("no recovery kept everything")
 	}
 }
