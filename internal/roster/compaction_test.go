@@ -78,7 +78,7 @@ func TestAFullEtcdTakesWritesAgainByItself(t *testing.T) {
 			f := newFiller(t, etcd.Config{Endpoints: cluster.URLs()})
 			for range 2 {
 				f.await("etcd is full", func() bool { return errors.Is(f.write(), rpctypes.ErrNoSpace) })
-				f.await("it takes writes", func() bool { return f.write() == nil && f.write() == nil })
+				f.await("it takes writes", func() bool { return errors.Join(f.write(), f.write()) == nil })
 			}
 			f.await("the trouble is over", func() bool { return f.store.Trouble() == nil })
 		})
