@@ -21,10 +21,12 @@ import (
 )
 
 const (
-	// A 429 must come within a second, so a question waits only readPatience for etcd to be read, and then goes
-	// ahead. A crowd of over mostHeld needs more of that second to be admitted, and waits a quarter as long.
-	readPatience = 400 * time.Millisecond
-	checkEvery   = 50 * time.Millisecond
+	// A question waits up to readPatience for etcd to be read, and then goes ahead.
+	readPatience = 2 * time.Second
+	// A 429 must come within a second, so a question waits beyond refusalPatience only if there are at most mostPatient in all,
+	// which are too few to fill the queue. A crowd of over mostHeld needs more of that second to be admitted, and waits a quarter as long.
+	refusalPatience, mostPatient = 400 * time.Millisecond, 4
+	checkEvery                   = 50 * time.Millisecond
 )
 
 // outdated explains roster.ErrOutdated, and returns nil for nil.
@@ -42,11 +44,15 @@ func outdated(err error) error {
 func (n *Node) begin(ctx context.Context) (*roster.Footing, error) {
 	ctx, goAhead := context.WithTimeout(ctx, readPatience)
 	defer goAhead()
-	defer time.AfterFunc(readPatience/4, func() {
-		if n.asking.Load() > mostHeld {
-			goAhead()
+	amongOver := func(most int64) func() {
+		return func() {
+			if n.asking.Load() > most {
+				goAhead()
+			}
 		}
-	}).Stop()
+	}
+	defer time.AfterFunc(refusalPatience/4, amongOver(mostHeld)).Stop()
+	defer time.AfterFunc(refusalPatience, amongOver(mostPatient)).Stop()
 	footing := n.ledger.Begin(ctx)
 	n.enforce()
 	return footing, outdated(n.ledger.Outdated())

@@ -85,9 +85,9 @@ type Footing struct {
 	ledger  *Ledger
 	arrived time.Time
 	// late is the read that the question has gone ahead of, or nil.
-	late        *reading
-	began       *view
-	retractions uint64
+	late               *reading
+	began              *view
+	retractions, reads uint64
 }
 
 // Begin is for a question that has just arrived. It has the store read, and returns once that is done
@@ -101,7 +101,7 @@ func (l *Ledger) Begin(ctx context.Context) *Footing {
 			f.late = nil
 		}
 	}
-	f.began, f.retractions = l.view.Load(), l.retractions.Load()
+	f.reads, f.began, f.retractions = l.marks.reads.Load(), l.view.Load(), l.retractions.Load()
 	return f
 }
 
@@ -161,10 +161,9 @@ func (f *Footing) Verify(ctx context.Context, counted iter.Seq[string]) (*client
 		return doubt, err
 	}
 	// The snapshots of a question that went ahead were held against older marks than the store's.
-	// Both are merged by now, and a mark that is left with one tip has met no other history.
 	if f.late != nil {
 		for branch := range counted {
-			if len(l.Mark(branch).Tips) > 1 {
+			if l.marks.mayHaveLost(branch, f.reads) {
 				return f.askAgain("this coordinator read too late how far " + branch + " had got"), nil
 			}
 		}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/fleetstate"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
 )
 
 // ask goes through a question that raises the mark of b1, and returns "exact", "unverified" or "refused".
@@ -211,4 +213,39 @@ func TestAQuestionThatBeganOnAStoreThatHadGoneBackIsNotExactAfterTheRecovery(t *
 		accept(t, near)
 		wantAnswer(t, "without the revocation", finish(t, far, f, "p", 1), "unverified")
 	})
+}
+
+// Each coordinator sees a branch in a stretch of its own, so their tips do not merge by themselves.
+func TestWhichLateMarksSpoilAQuestionThatWentAhead(t *testing.T) {
+	see := func(l *Ledger, stretch uint32, epoch, seq uint64) {
+		tip := lineage.Tip{Point: lineage.Point{Run: 9, Seq: seq}, Stretch: stretch}
+		l.Raise("b1", Mark{Tips: []lineage.Tip{tip}, Coverage: &item.Coverage{Seq: seq, Epoch: epoch}})
+	}
+	// The other coordinator has counted the process of epoch 1 at batch 7.
+	for name, c := range map[string]struct {
+		stretch, epoch [2]uint64 // before this one's last reads, and in its question
+		seq            uint64
+		want           string
+	}{
+		"the same process, later":         {[2]uint64{1, 1}, [2]uint64{1, 1}, 8, "exact"},
+		"the same process, earlier":       {[2]uint64{1, 1}, [2]uint64{1, 1}, 6, "exact"},
+		"it may be reverted with memory":  {[2]uint64{1, 3}, [2]uint64{1, 1}, 8, "unverified"},
+		"a new process on an old disk":    {[2]uint64{1, 3}, [2]uint64{1, 2}, 6, "unverified"},
+		"the same, and the save was late": {[2]uint64{3, 3}, [2]uint64{2, 2}, 6, "unverified"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			near, far, way := nearAndFar(t)
+			see(far, uint32(c.stretch[0]), c.epoch[0], 5)
+			check(t, errors.Join(far.Refresh(t.Context()), far.Refresh(t.Context())))
+			see(near, 2, 1, 7)
+			save(t, near)
+			way.hold = make(chan struct{})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			f := far.Begin(ctx)
+			see(far, uint32(c.stretch[1]), c.epoch[1], c.seq)
+			close(way.hold)
+			wantAnswer(t, name, finish(t, far, f, "p", 1), c.want)
+		})
+	}
 }

@@ -37,7 +37,9 @@ func TestMovingToEtcdKeepsABranchThatWasAddedOverHTTP(t *testing.T) {
 func TestAMoveToAnEtcdThatAnotherHasBegunIsRefusedWithAdviceThatLosesNothing(t *testing.T) {
 	r := newRig(t, 2, "b1", "b2")
 	r.writeRoster("b1")
-	old := r.coordinator(0)
+	old, b1 := r.coordinator(0), r.branch("b1")
+	r.awaitStamp("b1")
+	b1.stop()
 	rollBack(old, "p")
 	must(old.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
 	old.wantReply("POST", "/v1/revocations", revoking("abc"), 200, "")
