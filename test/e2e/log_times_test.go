@@ -164,6 +164,7 @@ func TestAStoppedShipperHoldsUpNoOtherProducer(t *testing.T) {
 
 func TestAGapShowsInEveryKindOfQuestionUntilItIsAccepted(t *testing.T) {
 	r := newRig(t, 2, "b1", "b2")
+	r.useEtcd()
 	r.setMinute(-30)
 	r.check(os.WriteFile(r.path("standing"), []byte("all k=5\n"), 0o600))
 	c := r.coordinator(0, func(c *coordinator.Config) { c.StandingFile, c.StandingEvery = r.path("standing"), time.Second })
