@@ -10,6 +10,7 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -85,7 +86,7 @@ type Footing struct {
 	arrived time.Time
 	// late is the read that the question has gone ahead of, or nil.
 	late        *reading
-	stamp       fleetstate.Stamp
+	began       *view
 	retractions uint64
 }
 
@@ -100,7 +101,7 @@ func (l *Ledger) Begin(ctx context.Context) *Footing {
 			f.late = nil
 		}
 	}
-	f.stamp, f.retractions = l.state().Stamp, l.retractions.Load()
+	f.began, f.retractions = l.view.Load(), l.retractions.Load()
 	return f
 }
 
@@ -119,11 +120,27 @@ func (f *Footing) Confirm(ctx context.Context) (*client.Unverified, error) {
 		if f.late.isDone() && f.late.err != nil {
 			f.late = l.startRead() // the store may be back
 		}
-		if doubt = l.awaitRead(ctx, f.late); doubt == nil && f.late.stamp != f.stamp {
-			doubt = &client.Unverified{Since: f.arrived.UTC(), Reason: "the roster or revocations changed while this coordinator was waiting for the fleet's store: ask again"}
+		if doubt = l.awaitRead(ctx, f.late); doubt == nil && f.late.stamp != f.began.state.Stamp {
+			doubt = f.askAgain("the roster or revocations changed while this coordinator was waiting for the fleet's store")
 		}
 	}
-	return doubt, l.Outdated()
+	return f.conclude(doubt)
+}
+
+// conclude has the last word. A store that has been recovered since the question began may have gone back by then.
+func (f *Footing) conclude(doubt *client.Unverified) (*client.Unverified, error) {
+	if err := f.ledger.Outdated(); err != nil || doubt != nil {
+		return doubt, err
+	}
+	now := f.ledger.view.Load()
+	if f.began.outdated != nil || !now.outdatedSince.Equal(f.began.outdatedSince) || now.state.Stamp.History != f.began.state.Stamp.History {
+		return f.askAgain("the fleet's store was recovered during the question"), nil
+	}
+	return nil, nil
+}
+
+func (f *Footing) askAgain(why string) *client.Unverified {
+	return &client.Unverified{Since: f.arrived.UTC(), Reason: why + ": ask again"}
 }
 
 // awaitRead returns nil once a read has succeeded. It does not wait while reads are failing.
@@ -147,7 +164,7 @@ func (f *Footing) Verify(ctx context.Context, counted iter.Seq[string]) (*client
 	if f.late != nil {
 		for branch := range counted {
 			if len(l.Mark(branch).Tips) > 1 {
-				return &client.Unverified{Since: f.arrived.UTC(), Reason: "this coordinator read too late how far " + branch + " had got: ask again"}, nil
+				return f.askAgain("this coordinator read too late how far " + branch + " had got"), nil
 			}
 		}
 	}
@@ -155,9 +172,9 @@ func (f *Footing) Verify(ctx context.Context, counted iter.Seq[string]) (*client
 		doubt = l.writes.await(ctx, l.Save)
 	}
 	if doubt == nil && l.retractions.Load() != f.retractions {
-		doubt = &client.Unverified{Since: f.arrived.UTC(), Reason: "a certificate was revoked while its branch was being read: ask again"}
+		doubt = f.askAgain("a certificate was revoked while its branch was being read")
 	}
-	return doubt, l.Outdated()
+	return f.conclude(doubt)
 }
 
 // Unverified says why an answer that was given now would be unverified, or is nil.
@@ -183,6 +200,8 @@ type health struct {
 	what    string
 	log     *slog.Logger
 	failing atomic.Pointer[client.Unverified]
+	// waiting has the cancel function of each call of await, by its context.
+	waiting sync.Map
 }
 
 func (h *health) trouble() *client.Unverified { return h.failing.Load() }
@@ -198,17 +217,22 @@ func (h *health) note(err error) error {
 		go h.log.Info("this coordinator can again " + h.what)
 	} else if err != nil && h.failing.CompareAndSwap(nil, h.describe()) {
 		go h.log.Error("this coordinator cannot "+h.what, "error", err)
+		for _, cancel := range h.waiting.Range {
+			cancel.(context.CancelFunc)()
+		}
 	}
 	return err
 }
 
-// await returns nil once an operation has succeeded. While those are failing it does not try, and leaves that to Run.
+// await returns nil once an operation has succeeded. It gives up as soon as any of its kind has failed, and leaves the next try to Run.
 func (h *health) await(ctx context.Context, operation func(context.Context) error) *client.Unverified {
+	ctx, cancel := context.WithTimeoutCause(ctx, storePatience, errStoreSilent)
+	defer cancel()
+	h.waiting.Store(ctx, cancel)
+	defer h.waiting.Delete(ctx)
 	if trouble := h.trouble(); trouble != nil {
 		return trouble
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, storePatience, errStoreSilent)
-	defer cancel()
 	switch err := operation(ctx); {
 	case err == nil:
 		return nil

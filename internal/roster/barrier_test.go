@@ -97,7 +97,7 @@ func TestACoordinatorThatIsCutOffCallsNothingExactAndHoldsUpNoChange(t *testing.
 	})
 }
 
-func TestACoordinatorThatIsCutOffRefusesOnceItIsShownALaterStamp(t *testing.T) {
+func TestALaterStampVetoesNothingWhileEtcdCannotBeRead(t *testing.T) {
 	near, far, way := nearAndFar(t)
 	revoke(t, near, "ab")
 	show(far, near)
@@ -105,7 +105,7 @@ func TestACoordinatorThatIsCutOffRefusesOnceItIsShownALaterStamp(t *testing.T) {
 		t.Error("it is outdated before it has tried to read")
 	}
 	way.cut()
-	wantAnswer(t, "without etcd", ask(t, far, "p", 1), "refused")
+	wantAnswer(t, "without etcd", ask(t, far, "p", 1), "unverified")
 	way.mend()
 	check(t, far.Refresh(t.Context()))
 	wantAnswer(t, "with etcd again", ask(t, far, "p", 1), "exact")
@@ -196,4 +196,17 @@ func TestWhatAMachineHasShownBeforeItsRevocationIsKept(t *testing.T) {
 	l.RaiseBy("b1", "ab", mark)
 	revoke(t, l, "ab")
 	store.wantStored(t, "after the revocation", "b1", mark)
+}
+
+func TestAQuestionThatBeganOnAStoreThatHadGoneBackIsNotExactAfterTheRecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far, way := nearAndFar(t)
+		etcd := way.etcd.(*memoryStore)
+		old := etcd.clone()
+		revoke(t, near, "ab")
+		etcd.records = old.records
+		f := far.Begin(t.Context())
+		accept(t, near)
+		wantAnswer(t, "without the revocation", finish(t, far, f, "p", 1), "unverified")
+	})
 }
