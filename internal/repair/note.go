@@ -14,11 +14,14 @@ type Note struct {
 	Runs []uint64 `json:"runs,omitempty"`
 	// Unheard is that of the disk's State: the reasons why there may be more.
 	Unheard []string `json:"unheard,omitempty"`
+	// WrittenOff is that of the disk's State. Without it, an older folder would take the replay of
+	// those batches for new traffic.
+	WrittenOff map[string]uint64 `json:"written_off,omitempty"`
 }
 
 // A Finding is what a process learns outside the folder at its start.
 type Finding struct {
-	// Note is empty if there is none, or if its batches have been written off since.
+	// Note is empty if there is none. If its batches have been written off since, it has only WrittenOff.
 	Note Note
 	// Original means that the note's file is the one that the branch wrote, and no copy.
 	Original bool
@@ -32,12 +35,17 @@ type Finding struct {
 
 // Note returns the note of a disk.
 func (s *State) Note(d Disk, runs []uint64) Note {
-	return Note{Batches: s.known(d), Runs: runs, Unheard: slices.Sorted(maps.Keys(s.Unheard))}
+	return Note{Batches: s.known(d), Runs: runs, Unheard: slices.Sorted(maps.Keys(s.Unheard)), WrittenOff: s.WrittenOff}
 }
 
 // Heed returns the change that a finding calls for, but for the note's batches. Once the change
 // has been applied, tell those to Learn like any other evidence.
 func (p *Process) Heed(s *State, d Disk, f Finding) (c Change) {
+	c.WrittenOff = maps.Clone(f.Note.WrittenOff)
+	maps.DeleteFunc(c.WrittenOff, func(producer string, number uint64) bool {
+		last, _ := d.Last(producer)
+		return number <= max(last, s.WrittenOff[producer])
+	})
 	explains := s.OnlyRestored && f.Related
 	mayBeOld := f.Copied || explains || len(s.Lacks(d, f.Note.Batches)) > 0
 	switch bounds := f.Original && f.Note.has(maps.Collect(d.Batches())); {

@@ -90,6 +90,8 @@ type Change struct {
 	Doubt []string `json:"doubt,omitempty"`
 	// Asked says that a producer has sent an Asked number.
 	Asked bool `json:"asked,omitempty"`
+	// WrittenOff has batches that the disk lacks, and whose loss was accepted on another.
+	WrittenOff map[string]uint64 `json:"written_off,omitempty"`
 	// Renumbered is a producer that sends new batches under the numbers that were written off.
 	Renumbered string `json:"renumbered,omitempty"`
 	// Accept gives up all that is owed, and ends every wait and doubt.
@@ -101,7 +103,7 @@ func (c Change) ShowsLoss() bool { return len(c.Owe)+len(c.Due)+len(c.Doubt) > 0
 
 // Empty reports whether the change does nothing.
 func (c Change) Empty() bool {
-	return !c.ShowsLoss() && c.Noted == nil && c.Heard+c.Renumbered == "" &&
+	return !c.ShowsLoss() && c.Noted == nil && len(c.WrittenOff) == 0 && c.Heard+c.Renumbered == "" &&
 		!c.Restored && !c.Explained && !c.Asked && !c.Accept
 }
 
@@ -161,6 +163,7 @@ func (s *State) Apply(d Disk, c Change) {
 		}
 		s.Due[producer] = slices.Insert(slices.Clip(due), i, claim)
 	}
+	maps.Copy(s.WrittenOff, c.WrittenOff)
 	delete(s.WrittenOff, c.Renumbered)
 	delete(s.Unheard, c.Heard)
 	for _, name := range c.Doubt {

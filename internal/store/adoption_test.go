@@ -51,6 +51,7 @@ func TestAnEarlierTipOfAnAdoptedRunCostsNothing(t *testing.T) {
 
 // With many producers, each keeps the digests of few batches.
 func TestAnEarlierTipThatIsTooOldToCompareNeedsNoPerson(t *testing.T) {
+	t.Parallel()
 	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
 	mustSend(t, s, "p", 1, one("/a", 1))
 	earlier := tipOf(s)
@@ -158,6 +159,7 @@ func TestAReplayOfOneTipOfARunIsNoneOfAnother(t *testing.T) {
 
 // Coordinators come with marks of any age, in any order, while a lost disk is replayed and restarted. They have more tips than it remembers.
 func TestNoOrderOfOldMarksKeepsAReplayedDiskBehind(t *testing.T) {
+	t.Parallel()
 	const batches = 2 * maxAdopted
 	for seed := range uint64(8) {
 		rng, c := rand.New(rand.NewPCG(seed, 0)), newClock()

@@ -132,6 +132,7 @@ func TestRestoredStoreIsBehind(t *testing.T) {
 // TestDamage harms each file in many ways. Verify must name the file and a
 // place at or before the harm, and a store must refuse or answer rightly.
 func TestDamage(t *testing.T) {
+	t.Parallel()
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
 	rng, d := rand.New(rand.NewPCG(seed, 0)), newDisk(nil)

@@ -540,6 +540,7 @@ func readImage(dir string) image {
 // testdata/format2 was written by the last release of format 2, and has a chain of six baselines.
 // It goes on for some hours, so that files of the present format build on its own.
 func TestAFolderOfFormat2Opens(t *testing.T) {
+	t.Parallel()
 	rng, c, m := rand.New(rand.NewPCG(1, 2)), newClock(), new(model)
 	for h := range 8 {
 		m.add(at(int64(h))+10, format2Lines(h))

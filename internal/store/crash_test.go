@@ -24,6 +24,7 @@ var (
 // and checks what recovery makes of each. Runs differ in whether keys are
 // forgotten, checkpoints overlap batches, and operations fail.
 func TestPowerLoss(t *testing.T) {
+	t.Parallel()
 	seed := *crashSeed
 	if seed == 0 {
 		seed = rand.Uint64() >> 1 &^ 7
@@ -227,6 +228,7 @@ func (r *crashRun) check(loss powerLoss, again bool) error {
 // either alone or with all that follow, as when the process is killed. What is
 // then only in the page cache must be synced before anything comes to rest on it.
 func TestFailureThenPowerLoss(t *testing.T) {
+	t.Parallel()
 	seed := rand.Uint64() &^ 1
 	t.Logf("seed %d", seed)
 	for fatal, met := 0, true; met; fatal++ {

@@ -203,6 +203,9 @@ func (l *manifest) addRepair(e *event) {
 		}
 		l.findLoss(max(l.Producers[producer].Seq, e.OweAfter))
 	}
+	for producer := range e.WrittenOff {
+		l.findLoss(max(l.Producers[producer].Seq, e.OweAfter))
+	}
 	switch {
 	case e.Adopt != nil:
 		l.addAdoption(e.Adopt)

@@ -25,6 +25,7 @@ func nestedKey(rng *rand.Rand, n int) string {
 // There are far more prefixes than codes, and they come and go in any order while
 // keys move from memory to files, are forgotten, and pass their slots on.
 func TestNestedPrefixesShareTheirCodes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
 		opts := testOptions(vfs.NewMem(), c)

@@ -16,6 +16,7 @@ import (
 // These folders were written by dc36fe0, 4c62676, 368bc46 and bae4d86b, with a retention of two hours. Each took 18 batches,
 // and has freed slots and given them to new keys. They go on here until all of their files have expired.
 func TestFoldersThatHaveForgottenKeysOpen(t *testing.T) {
+	t.Parallel()
 	for _, dir := range []string{"testdata/format1-retention", "testdata/format3", "testdata/format4", "testdata/format5"} {
 		rng, c, m := rand.New(rand.NewPCG(1, 2)), newClock(), new(model)
 		batch := func(n int) (lines []line) {

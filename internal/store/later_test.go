@@ -111,7 +111,7 @@ func TestALaterCounterIsComparedWhereTheDisksBeganItApart(t *testing.T) {
 
 // The lost disk gained its counters at batch 3, and the replay has them from the start.
 func TestALaterCounterIsComparedOverAReplayThatIsLongerThanItsTrail(t *testing.T) {
-	// With so many producers each keeps about 260 sums.
+	// With so many producers each keeps the fewest sums.
 	crowded := func() *Store {
 		s := tell(t, nil, "1155")
 		for i := range 250 {
@@ -119,7 +119,7 @@ func TestALaterCounterIsComparedOverAReplayThatIsLongerThanItsTrail(t *testing.T
 		}
 		return s
 	}
-	long := strings.Repeat("1111 ", 300)
+	long := strings.Repeat("1111 ", Comparable+10)
 	lost := tell(t, nil, "11 11 1111 "+long)
 	earlier := tipOf(lost)
 	tip := tipOf(tell(t, lost, "1111"))

@@ -297,6 +297,7 @@ func randomSelection(rng *rand.Rand, p *Snapshot, hours int64) item.Selection {
 // TestAgainstModel reads old and new snapshots while batches, hours,
 // checkpoints and restarts go by, with and without forgetting.
 func TestAgainstModel(t *testing.T) {
+	t.Parallel()
 	for run := range 16 {
 		seed := rand.Uint64()
 		t.Run(fmt.Sprint(run), func(t *testing.T) {

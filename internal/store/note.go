@@ -128,7 +128,7 @@ func (g *group) heed() {
 	f := *c.found
 	binds := func(t lineage.Tip) bool { return !l.hasForgiven(t) }
 	if l.hasForgiven(f.Note.History1) || len(f.Note.Tips) > 0 && !slices.ContainsFunc(f.Note.Tips, binds) {
-		f = Finding{Copied: f.Copied}
+		f = Finding{Note: Note{Note: repair.Note{WrittenOff: f.Note.WrittenOff}}, Copied: f.Copied}
 	}
 	// Formats before 5 made an anonymous name at each start, and the store forgets the older ones.
 	note, newest := f.Note, anonymous.Newest(l.Producers)
@@ -138,7 +138,6 @@ func (g *group) heed() {
 		Note: note.Note, Original: f.Original, Copied: f.Copied, Related: l.sharesRun(note),
 		News: slices.ContainsFunc(note.Tips, func(t lineage.Tip) bool { return !l.knows(t) }),
 	})
-	g.change(change, 0)
 	// The note is later than the folder. So if both have a batch, it reached the folder first, and
 	// its window is right.
 	c.lostTips = slices.DeleteFunc(slices.Clone(note.Tips), l.hasAllOf)
@@ -146,6 +145,7 @@ func (g *group) heed() {
 	if len(note.Tips) > 0 {
 		shared = l.sharedWith(note.Tips[0])
 	}
+	g.change(change, shared)
 	g.owe(note.Batches, c.lostTips, shared)
 }
 

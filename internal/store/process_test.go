@@ -92,6 +92,7 @@ func checkFolder(t *testing.T, b *launch.Branch, dir string, producers []*produc
 // TestKill sends SIGKILL to a real branch while it takes batches and writes
 // baselines and checkpoints. It ends with a backup, a restore and some damage.
 func TestKill(t *testing.T) {
+	t.Parallel()
 	second := []string{"--hour", "1s"}
 	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Links: launch.NoLinks, BranchArgs: second, CoordinatorArgs: second})
 	b := fleet.Branches[0]

@@ -157,6 +157,7 @@ func TestAQuietHourWritesNextToNothing(t *testing.T) {
 
 // With a twentieth of the keys changed in each step, an increase since the first hour would soon be as large as a whole copy.
 func TestIncreasesDoNotGrowWithoutEnd(t *testing.T) {
+	t.Parallel()
 	const steps = 48
 	copies := writtenIn(t, steps, func() (lines []line) {
 		for range 5000 {

@@ -52,6 +52,7 @@ func wantCounts(t *testing.T, s *Store, lines []line) (unnamed int) {
 
 // Each set of these blocks goes bad in turn: two of text, that of slots, both of bindings, and the last.
 func TestABackupHasEveryCountWhicheverBlocksOfAKeyFileAreBad(t *testing.T) {
+	t.Parallel()
 	for set := 1; set < 1<<6; set++ {
 		t.Run(fmt.Sprintf("%06b", set), func(t *testing.T) {
 			x := toSpoil(t)

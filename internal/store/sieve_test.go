@@ -27,6 +27,7 @@ func someText(rng *rand.Rand, most int) string {
 // A few selections are asked about again and again, at new snapshots and old ones,
 // while keys move from memory to files, are forgotten, and pass their slots on.
 func TestFiltersAndDepthsAgainstModel(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
 		opts := testOptions(vfs.NewMem(), c)

@@ -338,6 +338,7 @@ func TestSnapshotOutlivesStamps(t *testing.T) {
 // TestConcurrentReaders has readers build tallies and heads in the midst of
 // updates, baselines, checkpoints and forgetting.
 func TestConcurrentReaders(t *testing.T) {
+	t.Parallel()
 	for _, retention := range []time.Duration{0, 3 * time.Hour} {
 		seed := rand.Uint64()
 		t.Logf("seed %d", seed)

@@ -46,6 +46,7 @@ func TestAReplayPaysForBatchesFromBeforeAnUpgrade(t *testing.T) {
 }
 
 func TestAReplayIsComparedFromTheLostDisksUpgradeThoughItIsLongerThanItsTrail(t *testing.T) {
+	t.Parallel()
 	// Each producer's trail is shorter for the others.
 	crowded := func() *Store {
 		s := tell(t, nil, "11")
@@ -55,7 +56,7 @@ func TestAReplayIsComparedFromTheLostDisksUpgradeThoughItIsLongerThanItsTrail(t 
 		}
 		return s
 	}
-	rest := strings.Repeat("22 ", 100)
+	rest := strings.Repeat("22 ", Comparable+10)
 	tip := tipOf(tell(t, undigested(t, tell(t, nil, "11 11")), rest+"33"))
 	for last, pays := range map[string]bool{"33": true, "34": false} {
 		s := crowded()

@@ -23,6 +23,7 @@ func wantRefusal(t *testing.T, s *Store, since, until int64, want error) {
 }
 
 func TestBaselinesKept(t *testing.T) {
+	t.Parallel()
 	c, d := newClock(), newDisk(nil)
 	s := mustOpen(t, testOptions(d, c))
 	const now = 40*24 + 5
@@ -194,6 +195,7 @@ func TestABackupMayLackBatchesWithoutKnowingIt(t *testing.T) {
 }
 
 func TestABranchThatIsIdleAtNightForgets(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ retentionDays, hoursOpen int64 }{{7, 24}, {7, 16}, {7, 12}, {35, 24}, {35, 22}, {35, 12}} {
 		t.Run(fmt.Sprintf("%d days, open %d hours", test.retentionDays, test.hoursOpen), func(t *testing.T) {
 			c := newClock()

@@ -32,3 +32,4 @@ It has no clock and no windows. The stories in `internal/fleet` cover those with
 - It also only said whether it was complete. A second loss of the folder then forgot which producers had been heard. It now carries the waits.
 - Once the note had claims, a gap in its debt no longer started a run, and another disk kept a window that it should have lost. An existing test of the fleet caught that.
 - We meant the note to bind a folder under any path. But fleets that are started afresh with the same identities would then begin behind. It binds such a folder once a mark shows one of its runs.
+- The note at first left out the numbers that were written off. A folder that went back after an acceptance then took their replay for new traffic, in the wrong window. A random fault check found that, and the model could not, having no windows.
