@@ -37,7 +37,9 @@ func TestMovingToEtcdKeepsABranchThatWasAddedOverHTTP(t *testing.T) {
 func TestAMoveToAnEtcdThatAnotherHasBegunIsRefusedWithAdviceThatLosesNothing(t *testing.T) {
 	r := newRig(t, 2, "b1", "b2")
 	r.writeRoster("b1")
-	old := r.coordinator(0)
+	old, b1 := r.coordinator(0), r.branch("b1")
+	r.awaitStamp("b1")
+	b1.stop()
 	rollBack(old, "p")
 	must(old.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
 	old.wantReply("POST", "/v1/revocations", revoking("abc"), 200, "")
@@ -75,7 +77,8 @@ func TestANewCoordinatorOnAnEmptyEtcdWithAnEmptiedBranchLooksLikeANewFleet(t *te
 	old.awaitTop("", "exact /a=10")
 	old.stop()
 	b.stop()
-	if r.wipe("b1"); !reflect.DeepEqual(r.survivors(), twin) {
+	r.wipe("b1")
+	if !reflect.DeepEqual(r.survivors(), twin) {
 		t.Fatal("something has survived that tells the two histories apart")
 	}
 	// In the order that the manual gives, the loss is noticed.
