@@ -87,7 +87,7 @@ func TestMarksRiseWithoutQuestions(t *testing.T) {
 	c.await("b1", client.StateBehind, "behind")
 }
 
-func TestABranchTellsACoordinatorWithAnEmptyDisk(t *testing.T) {
+func TestABranchTellsACoordinatorThatHasNoMarks(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	c := r.coordinator(0)
 	rollBack(c, "p")
@@ -95,7 +95,7 @@ func TestABranchTellsACoordinatorWithAnEmptyDisk(t *testing.T) {
 	r.eventually(b.knowsItIsBehind)
 	b.stop()
 	c.stop()
-	r.wipe("coordinator0")
+	r.keepOnlyTheState("coordinator0")
 	c = r.coordinator(0)
 	r.branch("b1")
 	c.await("b1", client.StateBehind, "behind")

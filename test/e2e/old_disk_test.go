@@ -28,7 +28,7 @@ func TestAnAcceptedLossForgivesNoLaterOne(t *testing.T) {
 			c.stop()
 			r.copyDir("accepted", "b1")
 
-			r.wipe("coordinator0")
+			r.keepOnlyTheState("coordinator0")
 			r.wipe("b1")
 			switch fate {
 			case "restored":

@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/roster"
 )
 
@@ -41,4 +42,20 @@ func (r *rig) rewriteFleetDB(dir, key string, change func([]byte) []byte) {
 	store := must(roster.OpenFile(r.path(dir+"/"+roster.FileName), r.logger("test")))(r)
 	defer store.Close()
 	r.check(roster.Update(r.Context(), store, key, func(old []byte) ([]byte, error) { return change(old), nil }))
+}
+
+// keepOnlyTheState leaves a stopped coordinator its roster, revocations and history, but no marks and no other file.
+func (r *rig) keepOnlyTheState(dir string) {
+	for _, entry := range must(os.ReadDir(r.path(dir)))(r) {
+		if entry.Name() != roster.FileName {
+			r.wipe(dir + "/" + entry.Name())
+		}
+	}
+	store := must(roster.OpenFile(r.path(dir+"/"+roster.FileName), r.logger("test")))(r)
+	defer store.Close()
+	marks := must(store.Read(r.Context(), "packed/"))(r)
+	for key := range marks {
+		marks[key] = nil
+	}
+	must(store.Commit(r.Context(), fleetstate.Txn{Put: marks}))(r)
 }

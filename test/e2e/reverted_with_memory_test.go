@@ -108,12 +108,18 @@ func TestAfterARevertWithMemoryAGapShowsALoss(t *testing.T) {
 // Each coordinator has seen one history of the same run. The marks meet before the branch is asked about either.
 func TestMarksThatMergeKeepTheEvidenceOfARevertWithMemory(t *testing.T) {
 	r := newSerialRig(t, 2, "b1")
-	b := runningImage(r, "p")
+	r.useEtcd()
 	c := r.coordinator(0)
+	c.awaitLoaded()
+	withoutMarks := r.etcdRecords()
+	c.stop()
+	b := runningImage(r, "p")
+	c = r.coordinator(0)
 	b.send("p", 2, "/lost", 1000)
 	c.awaitTop("", "exact /lost=1000 /a=1")
 	b.stop()
 	c.stop()
+	r.restoreEtcd(withoutMarks)
 
 	b = runningImage(r, "p")
 	b.send("p", 2, "/new", 2)
@@ -122,7 +128,6 @@ func TestMarksThatMergeKeepTheEvidenceOfARevertWithMemory(t *testing.T) {
 	c.awaitTop("", "exact /new=4 /a=1") // it cannot know yet
 	c.stop()
 
-	r.useEtcd()
 	r.coordinator(1).awaitTop("", "exact /new=4 /a=1")
 	c = r.coordinator(0)
 	c.awaitConnected("b1")

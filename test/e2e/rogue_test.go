@@ -327,6 +327,7 @@ func TestALossCanBeAcceptedWhateverGenerationABranchClaimed(t *testing.T) {
 	c.stop()
 	r.wipe("coordinator0")
 	c = r.coordinator(0)
+	c.accept()
 	c.await("b1", client.StateUp)
 	c.want("", "exact /a=1")
 }

@@ -31,6 +31,7 @@ func TestALoweredRateInTheRosterIsKeptTo(t *testing.T) {
 	// The branch has a connection to one of them at all times.
 	t.Run("once both coordinators have been restarted with it, one after the other", func(t *testing.T) {
 		r := newRig(t, 2, "a")
+		r.useEtcd()
 		cs, a := []node{r.coordinator(0), r.coordinator(1)}, r.branch("a")
 		for _, c := range cs {
 			c.await("a", client.StateUp)
