@@ -109,9 +109,11 @@ func TestAForgetfulProducerOutlivesTheDisk(t *testing.T) {
 // One coordinator is down while the loss is accepted, and comes back with the debt in its mark.
 func TestOneAcceptanceEndsAMistakenGapAtEveryCoordinator(t *testing.T) {
 	r := newRig(t, 2, "b1")
+	r.useEtcd()
 	first, second, b := r.coordinator(0), r.coordinator(1), r.branch("b1")
 	b.send("p", 1, "/a", 1)
 	b.wantReply("POST", "/v1/updates?producer=typo&batch=100", emptyBatchAboveTheMark, 409, `"expected_batch":1`)
+	first.await("b1", client.StateBehind, "behind")
 	first.awaitInMark(`"typo":99`)
 	second.awaitInMark(`"typo":99`)
 	second.stop()

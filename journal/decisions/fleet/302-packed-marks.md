@@ -14,7 +14,7 @@ With a rival, another coordinator has just saved its marks: the write fails, and
 | Packed, and the still record written only if it has changed | 22 | 26 | 63 |
 | No allocation for each mark | 13 | 13 | 52 |
 | Each mark packed as it changes; shards merged side by side | 7.6 | 9.4 | 31 |
-QUIET
+| The same, run again at a load of 56 | 7.5 | 7.7 | 26 |
 
 Packing at the save was bound by cache misses: each mark's maps had long left the processor's cache.
 
