@@ -137,7 +137,7 @@ func TestOrdinaryLifeIsNoGap(t *testing.T) {
 			w.clock = w.clock.Add(-5 * time.Minute)
 		},
 		"a year of rotations": func(w *world) {
-			for day := range 3 * keptMarks {
+			for day := range keptMarks + keptOpen + 2 {
 				w.rotate(fmt.Sprint(".", day))
 				w.serve("/b", 3)
 				w.expectExact()
@@ -351,7 +351,7 @@ func TestWhatIsNotProvenContinuousIsAGap(t *testing.T) {
 
 func TestRotatedFilesAreCountedAfterAnOutage(t *testing.T) {
 	stories := map[string]func(w *world){}
-	for _, days := range []int{1, 2, 3 * keptMarks} {
+	for _, days := range []int{1, 2, keptMarks + keptOpen + 2} {
 		stories[fmt.Sprint(days, " days")] = func(w *world) {
 			day := 100
 			for range 3 {

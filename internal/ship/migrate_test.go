@@ -94,12 +94,20 @@ func TestAnOldOutboxWhoseLogWasRotatedIsMigratedWithAGap(t *testing.T) {
 // An old outbox has no checksums, so only the log and the branch can show its damage.
 func TestAFlippedBitInAnOldOutboxCountsNothingTwice(t *testing.T) {
 	t.Parallel()
-	w := oldWorld(t, 4)
+	for bit := range 8 {
+		t.Run(fmt.Sprint("bit ", bit), func(t *testing.T) {
+			t.Parallel()
+			flipInOldOutbox(oldWorld(t, 4), bit)
+		})
+	}
+}
+
+func flipInOldOutbox(w *world, bit int) {
 	w.serve("/new", 5)
 	path, backup := filepath.Join(w.config.Dir, oldFile), w.backup()
 	data, err := os.ReadFile(path)
 	w.must(err)
-	for at := range data {
+	for at := bit; at < len(data); at += 8 {
 		if data[at] == 0 || at%tier.Size(127, 13) != 0 && at%4096 > tier.Size(0, 128) {
 			continue
 		}
@@ -107,9 +115,9 @@ func TestAFlippedBitInAnOldOutboxCountsNothingTwice(t *testing.T) {
 		w.restore(backup)
 		w.confessed = false
 		w.said.Reset()
-		data[at] ^= 1 << (at % 8)
+		data[at] ^= 1 << bit
 		w.must(errors.Join(os.Mkdir(w.config.Dir, 0o700), os.WriteFile(path, data, 0o600)))
-		data[at] ^= 1 << (at % 8)
+		data[at] ^= 1 << bit
 		fmt.Fprintln(&w.said, "a flip in byte", at)
 		err := w.poll()
 		w.expectNoneTwice()

@@ -41,6 +41,7 @@ func TestRealLogrotate(t *testing.T) {
 			options = append(options, row[random.IntN(len(row))])
 		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
 			t.Logf("%q", options)
 			playLogrotate(newWorld(t), random, logrotate, options)
 		})

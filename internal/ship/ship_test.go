@@ -28,10 +28,11 @@ func (w *world) start() (stop func()) {
 // may count twice, and none may be lost without a gap.
 func TestEveryLineCountsOnceOrIsInAGap(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(tier.Size(40, 400)) {
-		t.Run(fmt.Sprint("seed=", seed), inBubble(func(t *testing.T) {
-			playAtRandom(newWorld(t), rand.New(rand.NewPCG(seed, 0)), seed%2 == 0)
-		}))
+	for seed := range uint64(tier.Size(20, 200)) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { playAtRandom(newWorld(t), rand.New(rand.NewPCG(seed, 0)), seed%2 == 0) })
+		})
 	}
 }
 

@@ -154,9 +154,9 @@ func (s *sender) mayTakeOver(branch client.Namesakes) error {
 		return refusal{fmt.Errorf("a shipper of another log is running as %q: give this one another --name", s.Name)}
 	case s.epoch != "" && own > 0 && !st.allowsFor(othersThan(st.Producer, branch), branch):
 		return refusal{fmt.Errorf("another shipper has taken over as %q: stop one of the two, or give it another --name", s.Name)}
-	case s.Once && !s.FromEnd:
+	case s.Once && !s.FromEnd && st.Others == nil && st.TookOver == 0:
 		return refusal{fmt.Errorf("the branch has counted lines of %q that the outbox in %s does not know of. If this is another log, give it another --name "+
-			"and --data. If the outbox was lost or rolled back, give --from-end to go on without counting those lines twice", s.Name, s.Dir)}
+			"and --data. If the outbox was lost, give --from-end to go on without counting those lines twice", s.Name, s.Dir)}
 	}
 	return nil
 }

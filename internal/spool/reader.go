@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"hash/crc32"
+	"syscall"
 	"time"
 )
 
@@ -33,7 +34,11 @@ func Open(path string) (*Spool, error) {
 }
 
 // Close lets another reader open the spool.
-func (s *Spool) Close() error { return s.file.fd.Close() }
+// It unlocks first, since a child process that is being started shares the file for a moment.
+func (s *Spool) Close() error {
+	_, err := tryLock(s.file.fd, readerLock, syscall.F_UNLCK)
+	return errors.Join(err, s.file.fd.Close())
+}
 
 // Read returns the lines that follow a committed Position: at most limit bytes, or else one line.
 // It never waits for more, and may stop short, so call it again at once while Unread is not 0.

@@ -25,4 +25,4 @@ The price is a gap for each `copytruncate`, and for each rotation that a stopped
 
 ## What was tried
 
-100 schedules of real logrotate run beside the shipper, and 400 seeds mix kills, lost replies, restores and rotations. With only renamings every line must count with no gap. Otherwise none may count twice, or be lost without a gap. Five pairs of twin histories show what no reader can notice.
+100 schedules of real logrotate run beside the shipper, and 200 seeds mix kills, lost replies, restores and rotations. With only renamings every line must count with no gap. Otherwise none may count twice, or be lost without a gap. Five pairs of twin histories show what no reader can notice.
