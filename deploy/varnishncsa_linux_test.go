@@ -3,6 +3,7 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -10,6 +11,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/spool"
 )
 
 func TestVarnishsLoggerCopiesAllOrSaysSo(t *testing.T) {
@@ -88,6 +92,27 @@ func TestVarnishsLoggerCopiesAllOrSaysSo(t *testing.T) {
 			s.serve("b", 3000)
 			s.signal(logger, syscall.SIGCONT)
 			return 3000
+		}},
+		"paused for a whole run of Varnish": {loss: "restarted", meanwhile: func(s *shop, _ func(int)) int {
+			s.signal(logger, syscall.SIGSTOP)
+			s.start("varnish")
+			s.serve("b", 100)
+			time.Sleep(10 * time.Second)
+			s.start("varnish")
+			s.signal(logger, syscall.SIGCONT)
+			return 100
+		}},
+		"stopped before a reboot": {loss: "restarted", meanwhile: func(s *shop, _ func(int)) int {
+			s.stop(logger)
+			s.serve("b", 100)
+			header, err := spool.OpenLogger(s.spool)
+			s.must(err)
+			note, err := header.Note()
+			s.must(err)
+			note.Boot = "earlier"
+			s.must(errors.Join(header.Save(*note), header.Close()))
+			s.start("varnish", logger)
+			return 100
 		}},
 		"stopped while Varnish is restarted": {loss: "restarted", meanwhile: func(s *shop, _ func(int)) int {
 			s.stop(logger)

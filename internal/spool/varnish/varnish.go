@@ -30,6 +30,9 @@ const (
 	// pollEvery is well below the shortest run of a Varnish.
 	pollEvery  = 250 * time.Millisecond
 	retryEvery = time.Second
+	// longestUnwatched is how long the logger may look away between two runs of Varnish. After that
+	// it must assume that there was a third.
+	longestUnwatched = 10 * time.Second
 	// chunkSize bounds the records that one varnishncsa is given.
 	chunkSize = 4 << 20
 	// stateDir has the working folders of Debian's Varnish.
@@ -67,6 +70,8 @@ type copier struct {
 	boot string
 	// ring outlasts a failure of the spool, since Varnish may delete it meanwhile.
 	ring *ring
+	// watched is when the logger last knew which Varnish was running, if any.
+	watched time.Time
 
 	out    *spool.Logger
 	note   spool.Note
@@ -75,7 +80,7 @@ type copier struct {
 
 // Run copies until ctx ends, and then copies what is left. It outlasts Varnish, and any failure.
 func Run(ctx context.Context, config Config) error {
-	c := copier{Config: config, boot: bootID()}
+	c := copier{Config: config, boot: bootID(), watched: time.Now()}
 	defer c.dropRing()
 	// Before Varnish 6.4, varnishncsa cannot log the parts of ESI pages.
 	if flags, err := exec.Command("varnishncsa", "--optstring").Output(); err == nil && !bytes.ContainsRune(flags, 'E') {
@@ -191,7 +196,10 @@ func (c *copier) step() error {
 		if err := c.attach(); err != nil || c.cursor == nil {
 			return err
 		}
-		ended := c.ring.deleted()
+		now, ended := time.Now(), c.ring.deleted()
+		if !ended {
+			c.watched = now
+		}
 		if err := c.copy(); err != nil || !ended {
 			return err
 		}
@@ -216,12 +224,13 @@ func (c *copier) attach() error {
 	}
 	if c.ring == nil || c.ring.name != next.Source {
 		// A power cut under a running logger takes only what was not yet synced.
-		if next.Absent || !next.Ended && sameBoot {
+		now := time.Now()
+		if next.Absent || !next.Ended && sameBoot || now.Sub(c.watched) > longestUnwatched {
 			if err := c.lose(spool.LoggerAbsent); err != nil {
 				return err
 			}
 		}
-		next = spool.Note{Source: next.Source, Ended: true}
+		next, c.watched = spool.Note{Source: next.Source, Ended: true}, now
 		if c.ring != nil {
 			next = spool.Note{Source: c.ring.name}
 		}
