@@ -5,6 +5,7 @@ package deploy
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,7 +33,7 @@ func withOwnMounts(t *testing.T) bool {
 		t.Fatal(err)
 	}
 	cmd := exec.Command("unshare", "--mount", self, "-test.v", "-test.timeout=1h", "-faults-for", faultsFor.String(),
-		"-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
+		"-fault-seed", fmt.Sprint(*faultSeed), "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
 	cmd.Env, cmd.WaitDelay = append(os.Environ(), variable+"=1"), time.Second
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)

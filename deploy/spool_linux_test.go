@@ -18,7 +18,10 @@ import (
 	"github.com/fernway/treetop/internal/spool"
 )
 
-var faultsFor = flag.Duration("faults-for", 15*time.Second, "how long each cache is put through faults")
+var (
+	faultsFor = flag.Duration("faults-for", 15*time.Second, "how long each cache is put through faults")
+	faultSeed = flag.Uint64("fault-seed", rand.Uint64(), "the seed of the faults")
+)
 
 // Every answer must be exact, so none of these faults may be a gap.
 func TestFaultsLoseAndDoubleNoSyncedLine(t *testing.T) {
@@ -29,7 +32,7 @@ func TestFaultsLoseAndDoubleNoSyncedLine(t *testing.T) {
 		s := newShop(t, cache)
 		s.addDisk("1G")
 		s.open()
-		seed := rand.Uint64()
+		seed := *faultSeed
 		t.Log("seed", seed)
 		random := rand.New(rand.NewPCG(seed, 0))
 		while := func() time.Duration { return time.Duration(random.IntN(700)) * time.Millisecond }

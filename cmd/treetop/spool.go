@@ -82,23 +82,24 @@ full, it drops the oldest unread lines, and answers then say so. The package run
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			keeper := spool.Keeper{Path: args[0], Reserve: spool.DefaultReserve}
 			for {
-				select { // waiting first gives Varnish's logger time to start at a boot
-				case <-cmd.Context().Done():
-					return nil
-				case <-time.After(every):
-				}
-				dropped, err := spool.Keep(args[0], spool.DefaultReserve)
+				dropped, err := keeper.Keep()
 				if dropped > 0 {
 					logger.Error("dropped unread lines, as the disk is nearly full: start the shipper", "bytes", dropped)
 				}
 				if err != nil || every <= 0 {
 					return err
 				}
+				select {
+				case <-cmd.Context().Done():
+					return nil
+				case <-time.After(every):
+				}
 			}
 		},
 	}
-	cmd.Flags().DurationVar(&every, "every", 0, "go on, with this long before each look (default: look once)")
+	cmd.Flags().DurationVar(&every, "every", 0, "go on, with this long between looks (default: look once)")
 	return cmd
 }
 

@@ -60,13 +60,14 @@ func TestAnAbsentLoggerIsNoticed(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, t.TempDir())
 	l := s.startLogger(nil)
-	for _, absent := range []bool{false, true} {
-		_, err := Keep(s.path, testReserve)
+	keeper := Keeper{Path: s.path, Reserve: testReserve}
+	for missed := range 3 {
+		_, err := keeper.Keep()
 		s.check(err)
 		c, err := s.spool.Read(s.at, 1)
 		s.check(err)
-		if note := s.spool.file.header.Logger; note.Absent != absent || (c.Stalled != "") != absent {
-			t.Errorf("absent is %v, but the note is %+v, and the reader says %q", absent, note, c.Stalled)
+		if note := s.spool.file.header.Logger; note.Absent != (missed == 2) || (c.Stalled != "") != (missed > 0) {
+			t.Errorf("after %d looks the note is %+v, and the reader says %q", missed, note, c.Stalled)
 		}
 		l.Close()
 	}

@@ -130,13 +130,26 @@ func RecordLoss(path string, cause Cause) error {
 	return errors.Join(f.locked(func() error { return f.recordLoss(cause) }), f.fd.Close())
 }
 
-// Keep looks after a spool whether or not its reader runs, and creates it if it is missing.
+// A Keeper looks after a spool whether or not its reader runs.
+type Keeper struct {
+	Path    string
+	Reserve int64
+
+	loggerWasAbsent bool
+}
+
+// Keep is one look of a new Keeper.
+func Keep(path string, reserve int64) (dropped int64, _ error) {
+	return (&Keeper{Path: path, Reserve: reserve}).Keep()
+}
+
+// Keep creates the spool if it is missing.
 // It renews the reserve, so that a long outage of the reader is no Break.
 //
 // If the disk is nearly full, it drops the oldest lines beyond one reserve's worth, since the
 // cache and the branch need the disk too. It returns how many bytes. The reader reports a Break.
-func Keep(path string, reserve int64) (dropped int64, _ error) {
-	f, err := openFile(path)
+func (k *Keeper) Keep() (dropped int64, _ error) {
+	f, err := openFile(k.Path)
 	if err != nil {
 		return 0, err
 	}
@@ -145,17 +158,20 @@ func Keep(path string, reserve int64) (dropped int64, _ error) {
 		if err != nil {
 			return err
 		}
-		dropped, err = f.drop(min(size/20, diskFloor)-free, reserve)
+		dropped, err = f.drop(min(size/20, diskFloor)-free, k.Reserve)
 		if err != nil {
 			return err
 		}
-		if f.loggerIsAbsent() && !f.header.Logger.Absent {
+		// One look may fall in the moment of a restart.
+		was := k.loggerWasAbsent
+		k.loggerWasAbsent = f.loggerIsAbsent()
+		if was && k.loggerWasAbsent && !f.header.Logger.Absent {
 			f.header.Logger.Absent = true
 			if err := f.save(); err != nil {
 				return err
 			}
 		}
-		return f.renewReserve(reserve)
+		return f.renewReserve(k.Reserve)
 	})
 	return dropped, errors.Join(err, f.fd.Close())
 }
