@@ -11,5 +11,8 @@
 | [125](125-what-a-client-can-write.md) | What a web client can write in a log, a doubt that outlasts rotation, and lines that say nothing of the cache. | |
 | [340](340-an-outbox-of-batches.md) | An outbox of finished, checksummed batches, and what to do beside those of another. | |
 | [341](341-one-rule-for-following.md) | One rule for following a log, and a gap for all else. | |
+| [350](350-the-spool.md) | The spool, who looks after its room, and its runs through power cuts. | |
+| [351](351-varnishs-logger.md) | Reading Varnish's ring from a saved place. | |
+| [352](352-moving-to-the-spool.md) | Moving a shipper to the spool, and Squid's log daemon. | |
 | [360](360-what-the-cache-fetched.md) | Counting what the cache fetched, and what no cache can log. | |
 | [361](361-fields-not-patterns.md) | Reading a log by its fields, and detecting its format. | |
