@@ -99,6 +99,10 @@ func (s site) cut(ctx context.Context, log string) error {
 	if err := s.beforeCut(log); err != nil {
 		return errors.Join(err, s.uninstall(ctx))
 	}
+	// The cache may take hours to close its log, which is longer than one reserve lasts.
+	if err := s.Start(ctx, "treetop-spool@"+s.name); err != nil {
+		return err
+	}
 	// Not even a reboot may start it before the move is done, or it would follow the new log too.
 	if err := s.stop(ctx, "treetop-ship@"+s.name); err != nil {
 		return err

@@ -128,7 +128,9 @@ func (m Machine) Remove(ctx context.Context, name string) error {
 	}
 	// Nothing would free the spool, so no failure may keep the cache's settings from being changed.
 	err = errors.Join(s.uninstall(ctx), s.reload(ctx))
-	if s.followedLog() == "" {
+	if s.followedLog() != "" {
+		err = errors.Join(err, s.stop(ctx, "treetop-spool@"+name))
+	} else {
 		err = errors.Join(err, s.stop(ctx, s.units...), spool.RecordLoss(s.spool(name), spool.Removed))
 	}
 	if err != nil {

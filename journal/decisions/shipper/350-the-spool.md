@@ -20,7 +20,7 @@ A power cut kills the processes, and goes on from a copy of the loop device's fi
 | Squid | 527 | 139 | 270 | 78 | 1,210,850 | 111,230 |
 VARNISHROW
 
-The final answers were exact. Each key has 50 requests, so a loss and a double within one key would cancel.
+The final answers were exact. Each key has 50 requests, so a loss and a double within one key would cancel. With the reader's sync taken out, the test fails within five cuts.
 Writing, syncing, reading and freeing 3,000 lines takes 3.3 ms (`BenchmarkReadAndFree`). The machine had a load of about 100 on 32 cores, so the runs say nothing useful about the caches' latency.
 
 **What failed.** Varnish's first long run ended with a gap: 5 of its 66 cuts were taken for losses. The keeper noted an absent logger on a single look, and could look in the moment after the logger had died.
