@@ -54,6 +54,9 @@ func (p *Parser) readCombined(line string) error {
 			c.agent = i
 		}
 	}
+	if p.hasHostBeforeReferrer(&c) {
+		c.agent++
+	}
 	c.joinLabels()
 	p.findOutcome(&c)
 	if err := p.splitJoinedURL(&c); err != nil || e.host != "" {
@@ -64,6 +67,20 @@ func (p *Parser) readCombined(line string) error {
 		p.findHost(&c)
 	}
 	return nil
+}
+
+// hasHostBeforeReferrer reports whether what was taken for the referrer and the agent is a domain
+// name and a referrer, which the agent follows.
+func (p *Parser) hasHostBeforeReferrer(c *combinedLine) bool {
+	if c.agent == 0 || c.agent+1 == len(c.fields) {
+		return false
+	}
+	host, referrer, agent := c.fields[c.agent-1], c.fields[c.agent], c.fields[c.agent+1]
+	if !agent.quoted || agent.label != "" || !isDomain(host.text) {
+		return false
+	}
+	isAgent := agent.text != "" && isLetter(agent.text[0]) && !isCacheWord(agent.text) && !isDomain(agent.text)
+	return c.place(c.agent-1) == p.trait(hostPlace) || isAgent && (isEmpty(referrer.text) || strings.HasPrefix(referrer.text, "http"))
 }
 
 // joinLabels reads the other spellings of a label after the status: "cache:HIT", "cache: HIT" and
@@ -267,7 +284,7 @@ func (p *Parser) findOutcome(c *combinedLine) {
 		case text == "-" && !f.quoted:
 			// nginx writes a dash for any variable that has no value.
 			hasDash = true
-			if c.place(i) != p.trait(cachePlace) || i == c.clock-1 && i == 2 {
+			if user := c.userStart(); c.place(i) != p.trait(cachePlace) || user == c.clock-1 && (i == user || i == user-1) {
 				continue
 			}
 		case !isCacheWord(text):
