@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fernway/treetop/internal/spool"
@@ -164,5 +165,42 @@ func TestAFollowerMovesToASpool(t *testing.T) {
 		w.serve("/after", 5)
 		w.expectGap("was not left as")
 		w.expectCounted()
+	})
+}
+
+// Otherwise a power cut could leave the outbox beyond the end of the log.
+func TestLinesAreSyncedBeforeTheyAreCommitted(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 1)
+	w.expectExact()
+	var synced []string
+	defer func(was func(*os.File) error) { syncData = was }(syncData)
+	syncData = func(f *os.File) error {
+		if ending := filepath.Ext(f.Name()); ending != "" {
+			synced = append(synced, ending)
+		}
+		return nil
+	}
+	w.serve("/a", 1)
+	w.must(w.read())
+	if got := strings.Join(synced, " "); got != ".log .batches .1 .2" {
+		t.Errorf("the files were synced in the order %s", got)
+	}
+}
+
+func TestADeletedFileIsFreedWhileTheReaderWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.serve("/a", 1)
+		w.expectExact()
+		old := w.ship.reader.follower.live()
+		w.rotate(".1")
+		w.expectExact()
+		w.remove(".1")
+		wasOpen := old.file != nil
+		w.ship.reader.wait(t.Context(), pollEvery)
+		if !wasOpen || old.file != nil {
+			t.Errorf("the file was open before the wait: %t; and after it: %t", wasOpen, old.file != nil)
+		}
 	})
 }
