@@ -433,7 +433,7 @@ func (f *follower) read() (c chunk, failures error) {
 	}
 	if f.Search != "" {
 		failures = errors.Join(failures, f.search())
-	} else if time.Since(f.searched) >= searchEvery && !slices.ContainsFunc(f.parts, func(p *part) bool { return p.rested }) {
+	} else if time.Since(f.searched) >= searchEvery {
 		_ = f.search()      // a continuous log needs none of those files
 		failures = f.look() // one of them may have been live since the last look
 	}
@@ -442,13 +442,14 @@ func (f *follower) read() (c chunk, failures error) {
 		if p.file == nil {
 			continue
 		}
-		var err error
-		c.lines, c.more, err = f.readPart(p, parts[i+1:])
-		failures = errors.Join(failures, err)
-		if c.more || len(c.lines) > 0 || len(f.gaps) > gaps {
-			// An old file that is always written to must not starve the later ones.
-			p.rested = !c.more && i < len(parts)-1
-			c.more = c.more || p.rested || len(f.gaps) > gaps
+		lines, more, err := f.readPart(p, parts[i+1:])
+		if len(c.lines) == 0 {
+			c.lines = lines
+		} else if len(lines) > 0 {
+			c.lines = slices.Concat(c.lines, []byte{'\n'}, lines) // a closed file need not end in a newline
+		}
+		failures, c.more = errors.Join(failures, err), more || len(c.lines) >= chunkBytes || len(f.gaps) > gaps
+		if c.more {
 			break
 		}
 	}

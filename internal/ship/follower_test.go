@@ -516,3 +516,20 @@ func TestAHarmlessHistoryIsAGapIfALossLeavesTheSameBytes(t *testing.T) {
 		})
 	}
 }
+
+// A shipper can be paused between any two readings.
+func TestAnOldFileIsReadToItsEndBeforeTheNext(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 5)
+	w.expectExact()
+	w.put(".2", w.content(""))
+	w.kill()
+	w.expectExact()
+	w.serve("/a", 5)
+	_, err := w.ship.reader.step()
+	w.must(err)
+	w.serve("/old", 5)
+	w.rotate(".1")
+	w.serve("/new", 5)
+	w.expectExact()
+}

@@ -51,10 +51,8 @@ type part struct {
 	*file
 	watch int32
 	grew  time.Time
-	// drained is the version at which the file had no more lines, and rested means that it has been
-	// read to its end in this pass.
+	// drained is the version at which the file had no more lines.
 	drained version
-	rested  bool
 }
 
 // fits reports whether a file has the bytes that the mark ends with.
@@ -144,9 +142,6 @@ func (f *follower) isClosed(p *part, later []*part) bool {
 
 // readPart returns the next lines of a file, and whether it may have more already.
 func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ error) {
-	if p.rested {
-		return nil, false, nil
-	}
 	closed := f.isClosed(p, later) // first, so that the size is final
 	if err := f.measure(p); err != nil || p.file == nil || p.drained == p.version && closed == p.Closed {
 		return nil, false, err
@@ -279,7 +274,6 @@ func (f *follower) endsWhole(p *part, text []byte) bool {
 func (f *follower) tidy() {
 	var open, done int
 	for i, p := range slices.Backward(slices.Clone(f.parts)) {
-		p.rested = false
 		if p.file != nil && p.Closed && p.refresh() == nil && p.now.version == p.drained {
 			var isCertain bool
 			if p.now.deleted {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// chunkBytes bounds the lines of one commit, and so a line.
+	// chunkBytes bounds what is read from a file for one commit, and so a line.
 	chunkBytes = 1 << 20
 	// lookEvery is how often a reader that waits opens the files that have become live.
 	lookEvery = 50 * time.Millisecond

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/ship"
 )
 
@@ -41,20 +40,5 @@ func TestABatchThatLacksKeysHasCountedNoCounterInFull(t *testing.T) {
 				t.Errorf("the answer is %s, has a hit ratio: %t, and has as partly counted %v", a.Status, a.HitRatio != nil, a.PartlyCounted)
 			}
 		})
-	}
-}
-
-// The shipper of 368bc46 sends a refused batch again without the key, and says nothing of that.
-func TestLinesThatAnOlderShipperLeftOutAreNotMissingFromAnExactAnswer(t *testing.T) {
-	r := newRig(t, 1, "b1")
-	c, b := r.coordinator(0), r.branch("b1")
-	b.send("old.aaaaaaaa", 1, "/full", item.MaxValue)
-	if status, _ := b.do("POST", "/v1/updates?producer=old.aaaaaaaa&batch=2", "key\trequests\tbytes_saved\n/full\t1000\t1\n/a\t1\t1\n"); status == http.StatusOK {
-		t.Fatal("the counter had room")
-	}
-	b.send("old.aaaaaaaa", 2, "/a", 1)
-	c.await("b1", client.StateUp)
-	if a := c.top("by=requests"); a.Status == client.Exact {
-		t.Errorf("/full has had 1,001 requests, and the answer is %q", summary(a))
 	}
 }

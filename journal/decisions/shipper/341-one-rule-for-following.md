@@ -21,6 +21,7 @@ The price is a gap for each `copytruncate`, and for each rotation that a stopped
 - **An empty log that has grown is always a gap.** A busy cache's log is empty for milliseconds after each rotation, and a kill then gave a gap. Its first line now proves as much as a running shipper could have seen, if it is of the second of the last look. Reserving a block beyond the file's end would witness every truncation, but writes to another's file, and was not built.
 - **Rotated names can be ignored while the log is continuous.** A logger can turn to one of them. Debian's cronolog did so in a test, and never moved its link. They are now checked every ten seconds for lines later than any counted, which count beside a gap.
 - **A file is known by its first line.** Under real logrotate with `shred`, 5 of 100 schedules counted lines twice: a half-shredded file starts with noise. A found file that starts so is now left, with a gap.
+- **A file that has been read to its end can wait for the next pass.** A shipper that was paused over a renaming then sent the new file's lines a second before 540 of the old one's. Each reading now starts at the oldest file.
 - **Equal first lines mean a copy.** A busy cache repeats a line within a second. Only a file that spans more than that is distinctive.
 
 ## What was tried
