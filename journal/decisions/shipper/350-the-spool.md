@@ -18,7 +18,7 @@ A power cut kills the processes, and goes on from a copy of the loop device's fi
 | --- | --- | --- | --- | --- | --- | --- |
 | nginx | 573 | 128 | 235 | 78 | 1,189,129 | 105,894 |
 | Squid | 527 | 139 | 270 | 78 | 1,210,850 | 111,230 |
-VARNISHROW
+| Varnish | 495, and 94 restarts of the logger | 80 | 75 | 62 | 1,038,398 | 139,053 |
 
 The final answers were exact. Each key has 50 requests, so a loss and a double within one key would cancel. With the reader's sync taken out, the test fails within five cuts.
 Writing, syncing, reading and freeing 3,000 lines takes 3.3 ms (`BenchmarkReadAndFree`). The machine had a load of about 100 on 32 cores, so the runs say nothing useful about the caches' latency.
@@ -26,4 +26,4 @@ Writing, syncing, reading and freeing 3,000 lines takes 3.3 ms (`BenchmarkReadAn
 **What failed.** Varnish's first long run ended with a gap: 5 of its 66 cuts were taken for losses. The keeper noted an absent logger on a single look, and could look in the moment after the logger had died.
 It now needs two looks in a row. The row above is the same seed after that.
 
-The package was also run under systemd, in a virtual machine. That showed the doctor calling the two new units misconfigured, which the tests with a stand-in for systemd had not.
+The package was also run under systemd, in a virtual machine: an upgrade and a move, and then a new install through logrotate, a reinstall, a reboot and a reset, with every answer exact, and a purge. That showed the doctor calling the two new units misconfigured, which the tests with a stand-in for systemd had not.
