@@ -152,7 +152,8 @@ func TestAGapInADebtOfTheNoteSpoilsTheWindowsOfAnotherDisk(t *testing.T) {
 	b = r.branch("b1", cut)
 	b.send("p", 2, "/b", 1000)
 	b.stop()
-	r.branch("b1")
+	b = r.branch("b1")
+	b.wantReply("POST", "/v1/updates?producer=p&batch=3", "key\trequests\n", 200, "", client.NewBatchHeader, "true")
 	c.awaitTop("", "exact /b=1000 /a=1")
 	c.want(window(1, 2), "incomplete b1:behind")
 }
