@@ -62,7 +62,7 @@ func TestNoAnswerWaitsForRoomBeyondAMinuteAfterItsRequest(t *testing.T) {
 
 func TestNewAskersAreAnsweredAmongAHundredWhoDoNotRead(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 51) {
+	if knownbug.Open(t, 51, "readers got no answer") {
 		return
 	}
 	if failed := askAmongStrangers(t, 125); failed > 0 {

@@ -127,7 +127,7 @@ func TestADiskThatHangsInACrowdIsGivenUp(t *testing.T) {
 
 // Bug 224. The files take longer than the questions may.
 func TestADiskThatIsAMinuteBehindLeavesTheViewsThatItHasSaved(t *testing.T) {
-	if knownbug.Open(t, 224) {
+	if knownbug.Open(t, 224, "the next process has 0 views") {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {

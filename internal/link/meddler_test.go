@@ -270,7 +270,7 @@ func TestAForgerCannotKeepABranchOut(t *testing.T) {
 		"passing on short packets, from many ports":    {to: 1, ports: 3, copies: always, passes: shortOnes, forges: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Open(t, 120) {
+			if knownbug.Open(t, 120, "the branch serves no calls") {
 				return
 			}
 			simulate(t, fastest, func(t *testing.T, bed *testbed) {

@@ -119,7 +119,7 @@ func TestAStrangerWhoRacesAHelloCannotWithholdCalls(t *testing.T) {
 
 // A revoked branch still has the fleet's secret. It opens each envelope, and sends the content ahead.
 func TestAHolderOfTheSecretCannotKeepABranchOut(t *testing.T) {
-	if knownbug.Open(t, 120) {
+	if knownbug.Open(t, 120, "ten dials have failed") {
 		return
 	}
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
@@ -143,7 +143,7 @@ func TestAHolderOfTheSecretCannotKeepABranchOut(t *testing.T) {
 
 // A copy in the branch's own name overtakes other packets, which then seem lost.
 func TestAForgerWhoHastensSomePacketsDoesNotSlowALink(t *testing.T) {
-	if knownbug.Open(t, 120) {
+	if knownbug.Open(t, 120, "a reply of 0.8 s of the link took") {
 		return
 	}
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {

@@ -62,7 +62,7 @@ func TestHandshakesThatFillTheWayUpAreNotSilence(t *testing.T) {
 
 // The test alone fills the queue, and the reply then overflows it.
 func TestAWayUpOfAFifthOfTheSlowestIsNotSilence(t *testing.T) {
-	if knownbug.Open(t, 221) {
+	if knownbug.Open(t, 221, "a healthy call was silent for") {
 		return
 	}
 	for _, reply := range []int{3000, 30_000} {

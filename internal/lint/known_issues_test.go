@@ -9,14 +9,14 @@ import (
 )
 
 func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	_, section, _ := strings.Cut(string(page), "\n## Open bugs\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	tested := map[string]bool{}
-	for _, m := range regexp.MustCompile(`(?m)^- \*\*(\d+)\.\*\*`).FindAllStringSubmatch(section, -1) {
+	for _, m := range regexp.MustCompile(`(?m)^\| \[(\d+)\]`).FindAllStringSubmatch(section, -1) {
 		tested[m[1]] = false
 	}
 	for _, file := range sources(t) {
@@ -25,21 +25,21 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 			if _, listed := tested[bug]; listed {
 				tested[bug] = true
 			} else if bug != "" {
-				t.Errorf("%s: describe bug %s among the README's known issues", file.fileSet.Position(node.Pos()), bug)
+				t.Errorf("%s: describe bug %s in docs/known-issues.md", file.fileSet.Position(node.Pos()), bug)
 			}
 		}
 	}
 	for bug, hasTest := range tested {
 		if !hasTest {
-			t.Errorf("the README lists bug %s, but no test is marked with it", bug)
+			t.Errorf("docs/known-issues.md lists bug %s, but no test is marked with it", bug)
 		}
 	}
 }
 
-// markedBug returns N if the node is a call knownbug.Open(t, N), and otherwise "".
+// markedBug returns N if the node is a call knownbug.Open(t, N, failure) or Sometimes, and otherwise "".
 func markedBug(node ast.Node) string {
 	call, ok := node.(*ast.CallExpr)
-	if !ok || len(call.Args) != 2 {
+	if !ok || len(call.Args) != 3 {
 		return ""
 	}
 	function, isSelector := call.Fun.(*ast.SelectorExpr)
@@ -47,7 +47,7 @@ func markedBug(node ast.Node) string {
 	if !isSelector || !isLiteral {
 		return ""
 	}
-	if pkg, ok := function.X.(*ast.Ident); !ok || pkg.Name != "knownbug" || function.Sel.Name != "Open" {
+	if pkg, ok := function.X.(*ast.Ident); !ok || pkg.Name != "knownbug" {
 		return ""
 	}
 	return bug.Value

@@ -92,7 +92,7 @@ func TestAnOverloadOfTheBranchesProcessorsMakesNoneLate(t *testing.T) {
 // The same, but the questions come all at once, before any has shown how slow the branches are.
 func TestAFirstBurstOnSlowProcessorsMakesNoBranchLate(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 130) {
+	if knownbug.Open(t, 130, "incomplete after.*:late") {
 		return
 	}
 	w := slowProcessors()

@@ -266,7 +266,7 @@ func TestAnEvictedStandInStillBoundsTheQuestionsThatUsedIt(t *testing.T) {
 // There was room for every report, so none came with the branch's own roofs. The next process has no room for them.
 func TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 224) {
+	if knownbug.Open(t, 224, "it is unbounded") {
 		return
 	}
 	w, away := twoRegions(Config{})
@@ -300,7 +300,7 @@ func TestAMissingBranchStaysBoundedAfterASpellOffTheRoster(t *testing.T) {
 
 func TestAMissingBranchStaysBoundedAfterALongSpellOffTheRoster(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 224) {
+	if knownbug.Open(t, 224, "it is unbounded") {
 		return
 	}
 	if !isBoundedAfterASpell(t, true, 2*viewLife) {

@@ -118,7 +118,7 @@ func TestASmallQuestionDoesNotWaitForTheStateOfALongJob(t *testing.T) {
 // Where all counts are equal, a plan is small until it opens every fingerprint. By then all the others have been made.
 func TestPlansThatGrowLateKeepToTheMemory(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 505) {
+	if knownbug.Open(t, 505, "jobs held up to") {
 		return
 	}
 	w, most := newWorld(Config{NoUpkeep: true, Memory: LeastMemory}), 0

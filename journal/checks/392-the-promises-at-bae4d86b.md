@@ -56,7 +56,7 @@ Each name below is one that the check prints. The README's five promises are `du
 
 | Promise | What it says | How it is checked |
 | --- | --- | --- |
-| `available` | No question fails while one coordinator lives. A running coordinator goes on answering while etcd is down, unless it [knows itself to be out of date](../../docs/fleet-state.md#witnesses), [hears from too few branches to tell](../../docs/fleet-state.md#seats), or can save its marks nowhere. A branch that is behind still takes updates. | A coordinator that was left alone may not fail or say "not ready". A client that has all of them may not fail at all. Only a window older than the baselines may be refused, or `last` where a branch has had a wrong clock, or any question as out of date just after the store was lost or out of reach. |
+| `available` | No question fails while one coordinator lives. A running coordinator goes on answering while etcd is down, unless it [knows itself to be out of date](../../docs/fleet-state.md#witnesses), [hears from too few branches to tell](../../docs/fleet-state.md), or can save its marks nowhere. A branch that is behind still takes updates. | A coordinator that was left alone may not fail or say "not ready". A client that has all of them may not fail at all. Only a window older than the baselines may be refused, or `last` where a branch has had a wrong clock, or any question as out of date just after the store was lost or out of reach. |
 | `refuses-soon` | A coordinator that is too busy for a question says so within a second, with 429 and `Retry-After`. | With `--crowds`, up to 400 questions come at once, and are not asked again. Crowds also make questions share rounds and messages, and return to views that have lost their reports. |
 | `deadline` | A question that is admitted ends by [its deadline](../../docs/scheduling.md#when-a-round-ends) and two more rounds: within 70 s, unless its `wait` is over 30 s. | Dashboards and crowds are timed, less the time that their coordinator was paused or not yet ready. The check also prints how many were answered after their budget of 20 s. |
 | `recovers` | Once the faults end, answers are exact again, with no help but `accept-loss` for batches that nobody can replay, or for a restore that no coordinator can vouch for, and `accept-roster` once every copy of a change is lost. No node dies of itself or fails to start. | Within two minutes every coordinator must answer exactly, by both plans, for groups, for a new window, for `last` and to a standing question. The warning `unvouched` is followed as an operator would, and may come only from a coordinator that may have forgotten the branch. |

@@ -13,7 +13,7 @@ import (
 
 // The damaged file may have had a newer snapshot than all the others, so the coordinator uses none of them.
 func TestAMissingBranchStaysBoundedAfterItsSavedRoofsAreDamaged(t *testing.T) {
-	if knownbug.Open(t, 224) {
+	if knownbug.Open(t, 224, "want seq 1 and room for 1000") {
 		return
 	}
 	r := newRig(t, 1, "a", "b")

@@ -53,7 +53,7 @@ func TestARushIsRefusedNoLongerThanItsWorkTakes(t *testing.T) {
 // Each branch sends 86 KB for a question, at a share of 8 KB a second. Twenty cannot all begin in two minutes and end 70 s later.
 func TestNoQuestionOfALargeRushIsRefusedForMinutes(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 540) {
+	if knownbug.Open(t, 540, "a question was refused for") {
 		return
 	}
 	if longest := longestRefusal(t, 20); longest > 2*time.Minute {

@@ -19,7 +19,7 @@ func TestABranchThatFillsItsOwnWayUpIsNotSilent(t *testing.T) {
 // The coordinator needs a second of its one core for each branch in an answer.
 func TestAStarvedCoordinatorKeepsItsDeadlines(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 222) {
+	if knownbug.Open(t, 222, "the last answer took") {
 		return
 	}
 	costs := DefaultCosts

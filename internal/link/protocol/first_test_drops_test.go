@@ -10,7 +10,7 @@ import (
 
 // The site's other traffic shares the router's queue, so not even a branch's first test should overflow it.
 func TestALinkWithARightRosterDropsNothing(t *testing.T) {
-	if knownbug.Open(t, 124) {
+	if knownbug.Open(t, 124, "packets were dropped") {
 		return
 	}
 	eachLink(t, false, func(t *testing.T, shape netmodel.Shape, roster int) {

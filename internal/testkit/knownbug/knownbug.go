@@ -5,59 +5,72 @@
 package knownbug
 
 import (
-	"bytes"
 	"errors"
+	"fmt"
 	"os"
-	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
-const (
-	// With strict set to 1, the tests of open bugs fail. It is off so that CI passes while bugs are open. Set it to see a bug, or to try a fix.
-	// There is no gain to measure, and no journal entry covers it.
-	strict  = "TREETOP_TEST_STRICT"
-	timeout = 10 * time.Minute
-)
+// With strict set to 1, the tests of open bugs fail. It is off so that CI passes while bugs are open. Set it to see a bug, or to try a fix.
+// There is no gain to measure, and no journal entry covers it.
+const strict = "TREETOP_TEST_STRICT"
 
-// Open says that t is expected to fail because of the given bug, which the README lists under "Known issues".
+// Open says that t fails because of a bug that docs/known-issues.md lists, with a message that matches the
+// regular expression failure. Any other end fails t: another message, a panic, a data race, or a pass.
 // It reports whether it has run the test, in which case the caller must return:
 //
-//	if knownbug.Open(t, 59) {
+//	if knownbug.Open(t, 59, "the answer took") {
 //		return
 //	}
 //
-// If only one subtest shows the bug, mark that subtest. A marked test that passes is logged and does not fail,
-// since some bugs show only in most runs. One that has a data race does fail.
-func Open(t testing.TB, bug int) bool {
+// If only one subtest shows the bug, mark that subtest.
+func Open(t *testing.T, bug int, failure string) bool {
+	t.Helper()
+	return run(t, bug, failure, false)
+}
+
+// Sometimes is Open for a bug that depends on real time, and so does not show in every run. Its test may pass.
+func Sometimes(t *testing.T, bug int, failure string) bool {
+	t.Helper()
+	return run(t, bug, failure, true)
+}
+
+func run(t *testing.T, bug int, failure string, mayPass bool) bool {
 	t.Helper()
 	tier.Slow(t)
 	if os.Getenv(strict) == "1" {
 		return false
 	}
-	self, err := os.Executable()
-	if err != nil {
-		t.Fatal(err)
-	}
-	cmd := exec.Command(self, "-test.v", "-test.run="+only(t.Name()), "-test.timeout="+timeout.String())
-	cmd.Env = append(os.Environ(), strict+"=1")
-	cmd.WaitDelay = time.Second // a program that the test has left behind may hold the output open
-	output, err := cmd.CombinedOutput()
-	switch {
-	case !bytes.Contains(output, []byte("=== RUN   "+t.Name()+"\n")):
-		t.Errorf("the test of bug %d did not start: %v\n%s", bug, err, output)
-	case bytes.Contains(output, []byte("WARNING: DATA RACE")):
-		t.Errorf("the test of bug %d has a data race:\n%s", bug, output)
-	case err == nil || errors.Is(err, exec.ErrWaitDelay):
-		t.Logf("bug %d did not show in this run. If it is fixed, take the mark away.\n%s", bug, output)
-	default:
+	output, passed := tier.Rerun(t, strict+"=1")
+	if passed && mayPass {
+		t.Logf("bug %d did not show in this run", bug)
+	} else if err := judge(output, passed, regexp.MustCompile(failure)); err != nil {
+		t.Errorf("the test of bug %d %v:\n%s", bug, err, output)
+	} else {
 		t.Logf("failed as expected, because of bug %d:\n%s", bug, output)
 	}
 	return true
+}
+
+var crash = regexp.MustCompile(`(?m)^(panic|fatal error): `)
+
+// judge returns nil if a test's output shows the expected failure.
+func judge(output string, passed bool, failure *regexp.Regexp) error {
+	switch {
+	case passed:
+		return errors.New("passes, so take the mark away")
+	case strings.Contains(output, "WARNING: DATA RACE"):
+		return errors.New("has a data race")
+	case crash.MatchString(output):
+		return errors.New("has crashed")
+	case !failure.MatchString(output):
+		return fmt.Errorf("fails, but not with %q", failure)
+	}
+	return nil
 }
 
 // Lacks skips t because this machine lacks something that it needs. Under TREETOP_TEST_ALL=1 it fails t instead,
@@ -68,13 +81,4 @@ func Lacks(t testing.TB, what any) {
 		t.Fatal(what)
 	}
 	t.Skip(what)
-}
-
-// only gives the value of -test.run that picks the named test or subtest, and no other.
-func only(name string) string {
-	parts := strings.Split(name, "/")
-	for i, part := range parts {
-		parts[i] = "^" + regexp.QuoteMeta(part) + "$"
-	}
-	return strings.Join(parts, "/")
 }

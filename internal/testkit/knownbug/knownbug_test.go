@@ -1,53 +1,25 @@
 package knownbug
 
 import (
-	"os"
-	"os/exec"
-	"strings"
+	"regexp"
 	"testing"
 )
 
-const stage = "TREETOP_TEST_STAGE"
-
-// TestStaged is what the test below runs. By itself it does nothing.
-func TestStaged(t *testing.T) {
-	if os.Getenv(stage) == "" {
-		return
-	}
-	t.Run("fails (marked)", func(t *testing.T) {
-		if !Open(t, 0) {
-			t.Error("the wrong answer")
-		}
-	})
-	t.Run("panics", func(t *testing.T) {
-		if !Open(t, 0) {
-			panic("the crash")
-		}
-	})
-	t.Run("passes", func(t *testing.T) { Open(t, 0) })
-	t.Run("fails", func(t *testing.T) { t.Error("another bug") })
-}
-
-func TestAMarkExcusesOnlyItsOwnTest(t *testing.T) {
-	for _, test := range []struct {
-		run, strict string
-		fails       bool
-		want        []string
+func TestOnlyTheNamedFailureIsExpected(t *testing.T) {
+	const named = "    slow_test.go:9: the answer took 80s\n"
+	for name, c := range map[string]struct {
+		output           string
+		passed, expected bool
 	}{
-		{"marked|panics|passes", "", false, []string{"the wrong answer", "the crash", "did not show"}},
-		{".", "", true, []string{"the crash", "another bug"}},
-		{"marked", "1", true, []string{"the wrong answer"}},
+		"the named failure": {output: named, expected: true},
+		"an empty test":     {passed: true},
+		"a pass that logs":  {output: named, passed: true},
+		"another failure":   {output: "    slow_test.go:5: the total is 3, want 4\n"},
+		"a panic after it":  {output: named + "panic: assignment to entry in nil map\n"},
+		"a race beside it":  {output: "WARNING: DATA RACE\n" + named},
 	} {
-		cmd := exec.Command(os.Args[0], "-test.v", "-test.run=^TestStaged$/("+test.run+")")
-		cmd.Env = append(os.Environ(), stage+"=1", strict+"="+test.strict)
-		output, err := cmd.CombinedOutput()
-		if (err != nil) != test.fails {
-			t.Errorf("%+v ended with %v:\n%s", test, err, output)
-		}
-		for _, want := range test.want {
-			if !strings.Contains(string(output), want) {
-				t.Errorf("%+v does not say %q:\n%s", test, want, output)
-			}
+		if err := judge(c.output, c.passed, regexp.MustCompile("the answer took")); (err == nil) != c.expected {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }
