@@ -85,9 +85,9 @@ type Footing struct {
 	ledger  *Ledger
 	arrived time.Time
 	// late is the read that the question has gone ahead of, or nil.
-	late        *reading
-	stamp       fleetstate.Stamp
-	retractions uint64
+	late               *reading
+	began              *view
+	retractions, reads uint64
 }
 
 // Begin is for a question that has just arrived. It has the store read, and returns once that is done
@@ -101,7 +101,7 @@ func (l *Ledger) Begin(ctx context.Context) *Footing {
 			f.late = nil
 		}
 	}
-	f.stamp, f.retractions = l.state().Stamp, l.retractions.Load()
+	f.reads, f.began, f.retractions = l.marks.reads.Load(), l.view.Load(), l.retractions.Load()
 	return f
 }
 
@@ -120,11 +120,28 @@ func (f *Footing) Confirm(ctx context.Context) (*client.Unverified, error) {
 		if f.late.isDone() && f.late.err != nil {
 			f.late = l.startRead() // the store may be back
 		}
-		if doubt = l.awaitRead(ctx, f.late); doubt == nil && f.late.stamp != f.stamp {
-			doubt = &client.Unverified{Since: f.arrived.UTC(), Reason: "the roster or revocations changed while this coordinator was waiting for the fleet's store: ask again"}
+		doubt = l.awaitRead(ctx, f.late)
+		if doubt == nil && f.late.stamp != f.began.state.Stamp {
+			doubt = f.askAgain("the roster or revocations changed while this coordinator was waiting for the fleet's store")
 		}
 	}
-	return doubt, l.Outdated()
+	return f.conclude(doubt)
+}
+
+// conclude has the last word. A store that has been recovered since the question began may have gone back by then.
+func (f *Footing) conclude(doubt *client.Unverified) (*client.Unverified, error) {
+	if err := f.ledger.Outdated(); err != nil || doubt != nil {
+		return doubt, err
+	}
+	now := f.ledger.view.Load()
+	if f.began.outdated != nil || !now.outdatedSince.Equal(f.began.outdatedSince) || now.state.Stamp.History != f.began.state.Stamp.History {
+		return f.askAgain("the fleet's store was recovered during the question"), nil
+	}
+	return nil, nil
+}
+
+func (f *Footing) askAgain(why string) *client.Unverified {
+	return &client.Unverified{Since: f.arrived.UTC(), Reason: why + ": ask again"}
 }
 
 // awaitRead returns nil once a read has succeeded. It does not wait while reads are failing.
@@ -144,11 +161,10 @@ func (f *Footing) Verify(ctx context.Context, counted iter.Seq[string]) (*client
 		return doubt, err
 	}
 	// The snapshots of a question that went ahead were held against older marks than the store's.
-	// Both are merged by now, and a mark that is left with one tip has met no other history.
 	if f.late != nil {
 		for branch := range counted {
-			if len(l.Mark(branch).Tips) > 1 {
-				return &client.Unverified{Since: f.arrived.UTC(), Reason: "this coordinator read too late how far " + branch + " had got: ask again"}, nil
+			if l.marks.mayHaveLost(branch, f.reads) {
+				return f.askAgain("this coordinator read too late how far " + branch + " had got"), nil
 			}
 		}
 	}
@@ -156,9 +172,9 @@ func (f *Footing) Verify(ctx context.Context, counted iter.Seq[string]) (*client
 		doubt = l.writes.await(ctx, l.Save)
 	}
 	if doubt == nil && l.retractions.Load() != f.retractions {
-		doubt = &client.Unverified{Since: f.arrived.UTC(), Reason: "a certificate was revoked while its branch was being read: ask again"}
+		doubt = f.askAgain("a certificate was revoked while its branch was being read")
 	}
-	return doubt, l.Outdated()
+	return f.conclude(doubt)
 }
 
 // Unverified says why an answer that was given now would be unverified, or is nil.

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/lineage"
 )
@@ -40,6 +42,8 @@ type marks struct {
 	shards [fleetstate.Shards]markShard
 	// changes counts the changes that the store should get. It rises under the lock of the shard that changed.
 	changes atomic.Uint64
+	// reads counts the reads of the store that have succeeded.
+	reads atomic.Uint64
 }
 
 type markShard struct {
@@ -48,11 +52,15 @@ type markShard struct {
 	sorted []*heldMark
 	// changed is marks.changes as of the shard's last change.
 	changed uint64
+	// inFlight means that the last call of pack took the shard.
+	inFlight bool
 }
 
 type heldMark struct {
 	branch string
 	mark   Mark
+	// packed has mark. Packing it at each change, while it is in the processor's cache, leaves a save only the bytes to copy.
+	packed packer
 	// by has the serial numbers of the certificates that have raised mark since it was last stored.
 	// If there are any, before is the mark without their word.
 	by     []string
@@ -62,6 +70,18 @@ type heldMark struct {
 	// met is the hash of the stored mark that was last read or written. It is not merged
 	// again, since newer tips may no longer say that they include its tips.
 	met uint64
+	// own is the tip of the last snapshot that this process has seen whole, and epoch that snapshot's.
+	// connected is marks.reads as of the first such snapshot on the same connection.
+	own              lineage.Tip
+	epoch, connected uint64
+	// sent is what pack last took.
+	sent packedMark
+}
+
+func (h *heldMark) set(mark Mark) {
+	h.mark = mark
+	h.packed.reset()
+	h.packed.mark(&h.branch, &h.mark)
 }
 
 // A packedMark is a mark with the hash of its packed form.
@@ -97,6 +117,7 @@ func (m *marks) with(branch string, f func(*markShard, *heldMark)) {
 	}
 	if s.byName[branch] == nil {
 		s.byName[branch] = &heldMark{branch: branch}
+		s.byName[branch].set(Mark{})
 		i, _ := slices.BinarySearchFunc(s.sorted, branch, func(h *heldMark, name string) int { return strings.Compare(h.branch, name) })
 		s.sorted = slices.Insert(s.sorted, i, s.byName[branch])
 	}
@@ -130,14 +151,22 @@ func (m Mark) addsTo(old Mark) bool {
 // adds anything. If it does and the certificate is revoked, the mark stays as it is.
 func (m *marks) raise(branch, serial string, mark Mark, revoked func(serial string) bool) (adds, refused bool) {
 	m.with(branch, func(s *markShard, held *heldMark) {
+		if len(mark.Tips) == 1 && mark.Coverage != nil {
+			if mark.Tips[0].Stretch != held.own.Stretch || mark.Coverage.Epoch != held.epoch {
+				held.connected = m.reads.Load()
+			}
+			held.own, held.epoch = mark.Tips[0], mark.Coverage.Epoch
+		}
 		old := held.mark
 		mark = old.Merge(mark)
 		if !mark.forgives(old) && len(mark.Progress) > len(old.Progress) && mark.Progress.Bytes() > MaxProgressBytes {
 			mark.Progress = old.Progress.Join(Progress{untraced: 1})
 		}
-		if adds = mark.addsTo(old); adds {
+		adds = mark.addsTo(old)
+		if adds {
 			// This is under the lock, so a later revocation finds the raise in retract.
-			if refused = revoked(serial); refused {
+			refused = revoked(serial)
+			if refused {
 				return
 			}
 			if len(held.by) == 0 {
@@ -149,9 +178,26 @@ func (m *marks) raise(branch, serial string, mark Mark, revoked func(serial stri
 			m.touch(s)
 			held.raised = s.changed
 		}
-		held.mark = mark
+		held.set(mark)
 	})
 	return adds, refused
+}
+
+// mayHaveLost reports whether a snapshot that covered a branch's mark as of so many reads may lack what a later read has brought.
+// It does not if the two have merged into one tip. Nor does it if the branch has kept its connection since before
+// the last of those reads, and every other tip is either in its history or from that same process.
+func (m *marks) mayHaveLost(branch string, reads uint64) (may bool) {
+	m.with(branch, func(_ *markShard, held *heldMark) {
+		own, newest := held.own, held.mark.Coverage
+		foreign := func(t lineage.Tip) bool {
+			holds := own.LeadsThrough(t.Point) || slices.ContainsFunc(own.Held, func(p lineage.Point) bool { return p.Reaches(t.Point) })
+			return !holds && (t.Run != own.Run || newest == nil || newest.Epoch != held.epoch || newest.Seq < t.Seq)
+		}
+		// The read that was under way at the first snapshot may have begun before it.
+		steady := held.epoch != 0 && held.connected+1 < reads
+		may = len(held.mark.Tips) > 1 && (!steady || slices.ContainsFunc(held.mark.Tips, foreign))
+	})
+	return may
 }
 
 // retract takes back the raises that are not stored yet of each mark that a revoked certificate has raised.
@@ -159,7 +205,8 @@ func (m *marks) retract(revoked func(serial string) bool, retracting func()) {
 	m.each(func(_ *markShard, held *heldMark) {
 		if slices.ContainsFunc(held.by, revoked) {
 			retracting()
-			held.mark, held.by, held.before = held.before, nil, Mark{}
+			held.set(held.before)
+			held.by, held.before = nil, Mark{}
 		}
 	})
 }
@@ -178,30 +225,36 @@ func (m *marks) absorb(old, found records) error {
 			changed[fleetstate.Shard(key[len(largeKey):])] = true
 		}
 	}
+	// A question waits for this whenever another coordinator has just answered.
+	var merging errgroup.Group
 	for n := range m.shards {
-		still, moving := shardKeys(n)
-		if !changed[n] && bytes.Equal(old[still], found[still]) && bytes.Equal(old[moving], found[moving]) {
-			continue
+		if still, moving := shardKeys(n); changed[n] || !bytes.Equal(old[still], found[still]) || !bytes.Equal(old[moving], found[moving]) {
+			merging.Go(func() error { return m.absorbShard(n, found, large[n]) })
 		}
-		stored, err := unpackShard(moving, found[still], found[moving])
-		for i := 0; i < len(large[n]) && err == nil; i++ {
-			var one []packedMark
-			one, err = unpackLarge(large[n][i], found[large[n][i]])
-			stored = append(stored, one...)
-		}
-		if err != nil {
-			return err
-		}
-		for _, p := range stored {
-			m.meet(p)
-		}
-		s := &m.shards[n]
-		s.mu.Lock()
-		// The store lacks a mark, or has one in both of its places.
-		if len(stored) != len(s.sorted) {
-			m.touch(s)
-		}
-		s.mu.Unlock()
+	}
+	return merging.Wait()
+}
+
+func (m *marks) absorbShard(n int, found records, largeKeys []string) error {
+	still, moving := shardKeys(n)
+	stored, err := unpackShard(moving, found[still], found[moving])
+	for i := 0; i < len(largeKeys) && err == nil; i++ {
+		var one []packedMark
+		one, err = unpackLarge(largeKeys[i], found[largeKeys[i]])
+		stored = append(stored, one...)
+	}
+	if err != nil {
+		return err
+	}
+	for _, p := range stored {
+		m.meet(p)
+	}
+	s := &m.shards[n]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// The store lacks a mark, or has one in both of its places.
+	if len(stored) != len(s.sorted) {
+		m.touch(s)
 	}
 	return nil
 }
@@ -215,7 +268,7 @@ func (m *marks) meet(stored packedMark) {
 			}
 			held.met = stored.hash
 		}
-		held.mark = held.mark.mergeStored(stored.mark)
+		held.set(held.mark.mergeStored(stored.mark))
 		if len(held.by) > 0 {
 			held.before = held.before.mergeStored(stored.mark)
 		}
@@ -244,70 +297,78 @@ func unpackShard(key string, still, moving []byte) (all []packedMark, _ error) {
 func unpackLarge(key string, value []byte) ([]packedMark, error) {
 	var still string
 	both := part{bytes: value, unpacking: true}
-	if both.text(&still); both.failed {
+	both.text(&still)
+	if both.failed {
 		return nil, fmt.Errorf("the stored record %q is damaged: it is cut short", key)
 	}
 	return unpackShard(key, []byte(still), both.bytes)
 }
 
-// pack returns the records of the shards that have changed since m.changes had some value, and the
-// marks in them. With onlyStored, it leaves out the raises that no store has had.
-func (m *marks) pack(since uint64, onlyStored bool) (packed records, all []packedMark) {
-	return m.packWhere(func(s *markShard) bool { return s.changed > since }, onlyStored)
+// pack returns the records of the shards that have changed since m.changes had some value, and how many
+// marks are in them. With onlyStored, it leaves out the raises that no store has had. It is for one caller at a time.
+func (m *marks) pack(since uint64, onlyStored bool) (packed records, count int) {
+	packed = m.packWhere(func(s *markShard) bool {
+		s.inFlight = s.changed > since
+		return s.inFlight
+	}, func(p *packer, held *heldMark, large records) {
+		one := &held.packed
+		held.sent.mark = held.mark
+		if onlyStored && len(held.by) > 0 {
+			one, held.sent.mark = &packer{}, held.before
+			one.mark(&held.branch, &held.before)
+		}
+		p.add(held.branch, one, large)
+		held.sent.hash = hashParts(one.still.bytes, one.moving.bytes)
+		count++
+	})
+	return packed, count
 }
 
 // packAll returns the records of all shards.
 func (m *marks) packAll() records {
-	packed, _ := m.packWhere(func(*markShard) bool { return true }, false)
-	return packed
+	return m.packWhere(func(*markShard) bool { return true }, func(p *packer, held *heldMark, large records) { p.add(held.branch, &held.packed, large) })
 }
 
-func (m *marks) packWhere(wanted func(*markShard) bool, onlyStored bool) (packed records, all []packedMark) {
-	packed = records{}
+func (m *marks) packWhere(wanted func(*markShard) bool, add func(*packer, *heldMark, records)) records {
+	packed := make(records, 2*len(m.shards))
 	var p packer
 	for n := range m.shards {
 		s := &m.shards[n]
 		s.mu.Lock()
 		if wanted(s) {
-			p.still.bytes, p.moving.bytes = p.still.bytes[:0], p.moving.bytes[:0]
+			p.reset()
 			for _, held := range s.sorted {
-				one := packedMark{branch: held.branch, mark: held.mark}
-				if onlyStored && len(held.by) > 0 {
-					one.mark = held.before
-				}
-				one.hash = p.add(one, packed)
-				all = append(all, one)
+				add(&p, held, packed)
 			}
 			still, moving := shardKeys(n)
 			packed[still], packed[moving] = append([]byte(nil), p.still.bytes...), append([]byte(nil), p.moving.bytes...)
 		}
 		s.mu.Unlock()
 	}
-	return packed, all
+	return packed
 }
 
-// add packs a mark into p's shard, or into a record of its own if it is large, and returns its hash.
-func (p *packer) add(one packedMark, large records) uint64 {
-	i, j := len(p.still.bytes), len(p.moving.bytes)
-	p.mark(&one.branch, &one.mark)
-	still, moving := p.still.bytes[i:], p.moving.bytes[j:]
+// add puts one packed mark in p's shard, or in a record of its own if it is large.
+func (p *packer) add(branch string, one *packer, large records) {
+	still, moving := one.still.bytes, one.moving.bytes
 	if len(still)+len(moving) > largeMarkBytes {
-		large[largeKey+one.branch] = slices.Concat(binary.AppendUvarint(nil, uint64(len(still))), still, moving)
-		p.still.bytes, p.moving.bytes = p.still.bytes[:i], p.moving.bytes[:j]
+		large[largeKey+branch] = slices.Concat(binary.AppendUvarint(nil, uint64(len(still))), still, moving)
+	} else {
+		p.still.bytes, p.moving.bytes = append(p.still.bytes, still...), append(p.moving.bytes, moving...)
 	}
-	return hashParts(still, moving)
 }
 
-// noteStored notes that the store has some marks, with every raise until m.changes was through.
-func (m *marks) noteStored(all []packedMark, through uint64) {
-	for _, stored := range all {
-		m.with(stored.branch, func(_ *markShard, held *heldMark) {
-			held.met, held.before = stored.hash, stored.mark
-			if held.raised <= through {
-				held.by, held.before = held.by[:0], Mark{}
-			}
-		})
-	}
+// noteStored notes that the store has what pack last returned, with every raise until m.changes was through.
+func (m *marks) noteStored(through uint64) {
+	m.each(func(s *markShard, held *heldMark) {
+		if !s.inFlight {
+			return
+		}
+		held.met, held.before, held.sent = held.sent.hash, held.sent.mark, packedMark{}
+		if held.raised <= through {
+			held.by, held.before = held.by[:0], Mark{}
+		}
+	})
 }
 
 // writeOrder returns the keys in which packed differs from what a store has, in groups that must be
@@ -322,7 +383,8 @@ func writeOrder(packed, has records) (groups [][]string) {
 	var repacked [fleetstate.Shards]bool
 	for n := range repacked {
 		still, moving := shardKeys(n)
-		if _, repacked[n] = packed[still]; repacked[n] && (differs(still) || differs(moving)) {
+		_, repacked[n] = packed[still]
+		if repacked[n] && (differs(still) || differs(moving)) {
 			groups = append(groups, slices.DeleteFunc([]string{still, moving}, func(key string) bool { return !differs(key) }))
 		}
 	}

@@ -24,6 +24,8 @@ type part struct {
 
 type packer struct{ still, moving part }
 
+func (p *packer) reset() { p.still.bytes, p.moving.bytes = p.still.bytes[:0], p.moving.bytes[:0] }
+
 func unpacker(still, moving []byte) *packer {
 	return &packer{part{bytes: still, unpacking: true}, part{bytes: moving, unpacking: true}}
 }
@@ -77,14 +79,16 @@ func (p *part) flag(b *bool) {
 	if *b {
 		n = 1
 	}
-	if number(p, &n); p.unpacking {
+	number(p, &n)
+	if p.unpacking {
 		*b = n != 0
 	}
 }
 
 func (p *part) text(s *string) {
 	n := uint64(len(*s))
-	if number(p, &n); p.unpacking {
+	number(p, &n)
+	if p.unpacking {
 		*s = string(p.take(n))
 	} else {
 		p.bytes = append(p.bytes, *s...)
@@ -155,7 +159,8 @@ func (p *packer) mark(branch *string, m *Mark) {
 	}
 	number(moving, &m.Seen)
 	covered := m.Coverage != nil
-	if still.flag(&covered); covered {
+	still.flag(&covered)
+	if covered {
 		if still.unpacking {
 			m.Coverage = &item.Coverage{}
 		}
@@ -174,7 +179,8 @@ func (p *packer) forgiven(m *map[uint64]uint64) {
 	}
 	for _, pair := range pairs {
 		p.still.id(&pair[0])
-		if number(&p.still, &pair[1]); p.still.unpacking {
+		number(&p.still, &pair[1])
+		if p.still.unpacking {
 			(*m)[pair[0]] = pair[1]
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -178,12 +179,14 @@ func BenchmarkSaveMarks(b *testing.B) {
 				var took []time.Duration
 				for b.Loop() {
 					b.StopTimer()
-					if batches += 2; name == "etcd+rival" {
+					batches += 2
+					if name == "etcd+rival" {
 						raiseAll(rival, after(batches-1))
 						save(b, rival)
 					}
 					raiseAll(l, after(batches))
 					meter.written.Store(0)
+					runtime.GC() // of what making the marks has left
 					b.StartTimer()
 					began := time.Now()
 					check(b, l.Save(b.Context()))

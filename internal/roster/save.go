@@ -44,7 +44,8 @@ func (l *Ledger) flush(ctx context.Context, changes uint64) (rest time.Duration,
 			}
 			return nil
 		}
-		if rest, err = l.writeMarks(context.WithoutCancel(ctx)); l.writes.note(err) != nil {
+		rest, err = l.writeMarks(context.WithoutCancel(ctx))
+		if l.writes.note(err) != nil {
 			signal(l.saveDue)
 			return err
 		}
@@ -59,16 +60,16 @@ func (l *Ledger) flush(ctx context.Context, changes uint64) (rest time.Duration,
 func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, _ error) {
 	for {
 		changes, outdated := l.marks.changes.Load(), l.view.Load().outdated != nil
-		packed, all := l.marks.pack(l.saved.Load(), outdated)
+		packed, count := l.marks.pack(l.saved.Load(), outdated)
 		size, applied, err := l.putMarks(ctx, packed)
 		if err != nil {
 			return 0, err
 		} else if applied {
 			if !outdated {
-				l.marks.noteStored(all, changes)
+				l.marks.noteStored(changes)
 				l.saved.Store(changes)
 			}
-			return max(min(time.Duration(len(all))*restPerMark, maxRest), time.Duration(size)*restPerByte), nil
+			return max(min(time.Duration(count)*restPerMark, maxRest), time.Duration(size)*restPerByte), nil
 		}
 		if err := l.sync(ctx); err != nil {
 			return 0, err
@@ -91,7 +92,8 @@ func (l *Ledger) putMarks(ctx context.Context, packed records) (size int, applie
 			still = binary.LittleEndian.AppendUint64(nil, rand.Uint64())
 		}
 		txn.If[marksTxnKey], put[marksTxnKey] = last, binary.LittleEndian.AppendUint64(still, rand.Uint64())
-		if applied, err = l.store.Commit(ctx, txn); !applied {
+		applied, err = l.store.Commit(ctx, txn)
+		if !applied {
 			return size, false, err
 		}
 		l.storedMarks, _ = fleetstate.Txn{Put: put}.Apply(l.storedMarks)

@@ -137,7 +137,7 @@ func TestOrdinaryLifeIsNoGap(t *testing.T) {
 			w.clock = w.clock.Add(-5 * time.Minute)
 		},
 		"a year of rotations": func(w *world) {
-			for day := range 3 * keptMarks {
+			for day := range keptMarks + keptOpen + 2 {
 				w.rotate(fmt.Sprint(".", day))
 				w.serve("/b", 3)
 				w.expectExact()
@@ -351,7 +351,7 @@ func TestWhatIsNotProvenContinuousIsAGap(t *testing.T) {
 
 func TestRotatedFilesAreCountedAfterAnOutage(t *testing.T) {
 	stories := map[string]func(w *world){}
-	for _, days := range []int{1, 2, 3 * keptMarks} {
+	for _, days := range []int{1, 2, keptMarks + keptOpen + 2} {
 		stories[fmt.Sprint(days, " days")] = func(w *world) {
 			day := 100
 			for range 3 {
@@ -515,4 +515,21 @@ func TestAHarmlessHistoryIsAGapIfALossLeavesTheSameBytes(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A shipper can be paused between any two readings.
+func TestAnOldFileIsReadToItsEndBeforeTheNext(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 5)
+	w.expectExact()
+	w.put(".2", w.content(""))
+	w.kill()
+	w.expectExact()
+	w.serve("/a", 5)
+	_, err := w.ship.reader.step()
+	w.must(err)
+	w.serve("/old", 5)
+	w.rotate(".1")
+	w.serve("/new", 5)
+	w.expectExact()
 }
