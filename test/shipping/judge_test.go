@@ -209,7 +209,10 @@ func (j *judge) limits(e *event, l *truth) (from, to [2]int) {
 		} else {
 			end = end.Add(grace - fedWithin)
 		}
-		to[0] = l.datedBefore(end.Add(-grace - edgeSlack))
+		// Lines from before the window are not its concern, however late they are.
+		if due := l.datedBefore(end.Add(-grace - edgeSlack)); due > l.datedBefore(a.Since) {
+			to[0] = due
+		}
 	case counted && !slices.Contains(a.NotFed, l.branch):
 		to[0] = l.writtenBefore(e.Began.Add(-fedWithin))
 	}
