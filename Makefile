@@ -53,11 +53,12 @@ dist:
 	rm -rf dist && mkdir dist
 	deploy/package/notices > dist/NOTICES
 	gzip -9nc CHANGELOG.md > dist/changelog.gz
+	deploy/package/manual dist/manual
 	for arch in $(ARCHES); do \
 		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -buildvcs=true -trimpath -ldflags '-s -w' -o dist/treetop-linux-$$arch ./cmd/treetop && \
 		ARCH=$$arch VERSION=$$(bin/treetop --version | cut -d' ' -f3) $(NFPM) package -f deploy/package/nfpm.yaml -p deb -t dist || exit 1; \
 	done
-	rm dist/changelog.gz
+	rm -r dist/changelog.gz dist/manual
 	cd dist && sha256sum treetop* NOTICES > SHA256SUMS
 
 clean:

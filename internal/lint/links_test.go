@@ -3,10 +3,13 @@ package lint
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 var (
@@ -78,5 +81,30 @@ func TestJournalIndexesListEveryEntry(t *testing.T) {
 		if strings.HasPrefix(dir, "journal/") && name != "README.md" && !strings.Contains(all[dir+"README.md"], "]("+name+")") {
 			t.Errorf("list %s in %sREADME.md", name, dir)
 		}
+	}
+}
+
+func TestThePackagedManualLinksOnlyToItself(t *testing.T) {
+	tier.Slow(t)
+	dir := t.TempDir()
+	if output, err := exec.Command("../../deploy/package/manual", dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	names, _ := fs.Glob(os.DirFS(dir), "*.md")
+	links := 0
+	for _, name := range names {
+		text, err := os.ReadFile(path.Join(dir, name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, to := range linksOf(name, codeBlock.ReplaceAllString(string(text), "")) {
+			links++
+			if _, err := fs.Stat(os.DirFS(dir), to.file); err != nil {
+				t.Errorf("%s links to %s, which is not packaged", name, to.file)
+			}
+		}
+	}
+	if links == 0 {
+		t.Error("the manual has no links")
 	}
 }

@@ -104,7 +104,7 @@ One script, for an older snapshot after a flood of questions, missed its race te
 No node died of itself, in over 150 pauses of branches among other faults, so we cannot say why one did before. The checker's `Pdeathsig` is unlikely: it fires when a thread ends, the checker locks none, and we saw none end in 200 s.
 Two other ways would leave no word. A branch does not catch SIGHUP. And the checker itself kills a node that is not ready within a minute, and records that as a death.
 
-[The page on the promises](../../docs/promises.md#each-promise) has the result for each.
+[The page on the promises](../../docs/promises.md) has the result for each.
 
 ## Not checked
 

@@ -133,7 +133,7 @@ A death during the fault `writes-fail` could be silent too, since the limit on f
 
 ## The promises
 
-One verdict differs from [the table](../../docs/promises.md#each-promise), so that 48 are kept and 26 are broken in some case. Four more have new evidence.
+One verdict differs from [the table](../../docs/promises.md), so that 48 are kept and 26 are broken in some case. Four more have new evidence.
 
 | No. | Result | Checked by |
 | --- | --- | --- |

@@ -251,3 +251,115 @@ These are the latest results for [the list](../../docs/promise-list.md): 46 are 
 That the check can fail is tested twice. `TestJudge` tells it one lie at a time about a record written by hand.
 `go test ./internal/lab/check -run Planted -planted -timeout 1h` builds the nodes with one real bug after another, at least one for each promise, and
 demands that a run finds each. It tries a short run first, and a longer one if that shows nothing. It last found 52 of 53: [the run for `refuses-soon` drew no refusal](251-the-sixth-check.md#planted-bugs-mutants-and-the-rest).
+
+## What Treetop promises at 368bc46
+
+Taken from the customer's brief and the system's own documents, without reading its code. The list is the standard, and is not reworded.
+The last column names the rule that tests the promise in a separate checker, which was written from the documents alone. [How the promises are checked](../../docs/promises.md) has the results.
+"Interface" is the customer's list of fixed names, "API" is
+`internal/httpapi/openapi.yaml`, and other file names are in `docs/`.
+
+| No. | Promise | Source | Checked by |
+| --- | --- | --- | --- |
+| | **Updates** | | |
+| P1 | An acknowledged batch survives a crash and restart of its branch. | Brief, Promises 1; README, The promises | `durable` |
+| P2 | It also survives a power cut: the reply comes only after a sync, and a torn write is not damage. | Interface, Updates; format.md, Recovery | not by this checker |
+| P3 | No answer shows a batch that a crash could still undo. | promises.md, Updates | `durable` |
+| P4 | A batch applies whole or not at all, and a key may repeat in it. | Interface, Updates | `exact`, `bounds` |
+| P5 | A numbered batch applies once and in order: an old number changes nothing and is called a duplicate, and a gap gets 409 with the number expected. | Interface, Updates | `once` |
+| P6 | A batch without a number is applied each time that it arrives. | Interface, Updates | `once` |
+| P7 | `seq` counts applied batches across restarts, and every start has a new `epoch`. | Interface, Updates | `once`, `one-snapshot` |
+| P8 | A request that is refused with a status below 500 changes nothing. | API, responses | `once` |
+| P9 | A branch takes updates while it is cut off or behind. | operating.md, A branch is down, A branch is behind | `available` |
+| P10 | A full or failing disk never causes a false acknowledgement, and the branch recovers without a restart. | operating.md, A branch refuses updates | `durable`, `available` (writes are made to fail; the disk is not really full) |
+| P11 | Damage to a data folder is reported, never skipped or answered from. | format.md, Recovery | not by this checker |
+| P12 | A backup of a running branch is consistent, can be restored, and holds all that was acknowledged before it began. | operating.md, Backup and restore; `backup --help` | `backup` |
+| P13 | Upgrading, adding a counter and converting an older folder lose nothing. | CHANGELOG, Before you upgrade; operating.md, Adding a counter | not by this checker |
+| | **Answers** | | |
+| P14 | A question reads each branch at one pinned snapshot in all rounds, and the answer names it. | Brief, Promises 2 | `one-snapshot`, `exact`, `bounds` |
+| P15 | An exact answer is the true top k at those snapshots, with right totals, ordered by total and then key bytes, without zeros. | Brief, Promises 3; Interface, Questions | `exact` |
+| P16 | That holds with `prefix`, `contains`, `exclude`, `suffix`, `depth` and `where`. | Interface, Questions; asking.md, Filters | `exact`, `missing-listed` |
+| P17 | Every branch asked about is counted, or listed as missing with one of five reasons. | Brief, Promises 4; Interface, Questions | `missing-listed` |
+| P18 | An answer is exact just when no branch is missing; an incomplete one has no `total`, and falls by `lower`. | Brief, Promises 4; Interface, Questions | `shape` |
+| P19 | Each row's true total lies between `lower` and `upper`, and `unlisted_upper` bounds every other key. | Brief, Promises 4; Interface, Questions | `bounds` |
+| P20 | If a missing branch has no snapshot, it adds 0 to `lower`, and every upper bound is null. | Interface, Questions | `bounds` |
+| P21 | A row marked `certain` is in the top k. | Interface, Questions | `certain` |
+| P22 | Each `also` counter is bounded at the same snapshots and is exact in an exact answer; `answered` is exact over the branches that are not missing. | asking.md, Other counters | `also` |
+| P23 | A hit ratio is right, and is given only of exact counters that every batch in the window counted. | asking.md, Other counters | `ratio` |
+| P24 | A counter that some batch in the window left out is in `partly_counted`. | asking.md, What was not counted | `counted` |
+| P25 | `counted_since` and `late_start` never claim more than was counted. | promises.md, Answers | not by this checker |
+| P26 | `all_traffic` and `sources` are never too large, and are right in an exact answer. | promises.md, Answers | `traffic` |
+| P27 | One key's totals and holders, and each point of its history, are true at their snapshots. | asking.md, One key; API | `item` |
+| P28 | A branch that answers is read with all that it acknowledged before the question arrived, less `max_age`. | Interface, Questions | `fresh` |
+| P29 | With all branches reachable, a question takes at most three round trips. | Brief, Promises 5 | `rounds` (the answer's own count) |
+| P30 | A missing branch that the coordinator has counted before has finite bounds, without a window or a depth, until a loss is accepted. | promises.md, Answers | `stays-bounded` (within one run of a coordinator) |
+| P31 | A missing branch is bounded by its newest usable report. | Interface, Questions; promises.md, Answers | not by this checker |
+| P32 | A standing question's series say what its answer says. | dashboards.md, Standing questions | not by this checker |
+| P33 | `treetop top` exits with 0, 3, 2 or 1, and tables, CSV and the console never show an incomplete answer as exact. | Interface, Starting nodes; asking.md | not by this checker |
+| | **Windows** | | |
+| P34 | A window holds just the batches that arrived in it, which are `since_seq` + 1 to `seq`. | Interface, Questions; time.md | `windows` |
+| P35 | The answer gives the window really used: `last` and `widen` move it only outwards, to the next edge. | Interface, Questions | `windows` |
+| P36 | A window that overlaps a loss or its replay lists that branch as missing, for good. | operating.md, Windows and retention | `window-loss` |
+| P37 | A wrong clock makes no window wrong, and a window that is no longer kept is refused, never shortened. | time.md; operating.md, Windows and retention | not by this checker |
+| P38 | With a retention, every batch since `kept_since` is counted. | operating.md, Windows and retention | not by this checker |
+| | **Branches that have lost data** | | |
+| P39 | A branch that has lost acknowledged batches is not counted as whole until they are replayed or the loss is accepted. | Brief, Promises 1 and 3; fleet-state.md, first line | `whole` |
+| P40 | A snapshot counts only if it covers the coordinator's mark, even if new batches carry `seq` past it, and anonymous batches included. | fleet-state.md, Marks | `whole` |
+| P41 | A branch that has seen a gap, or been told what it owes, stays behind at every coordinator and across restarts. | fleet-state.md, Marks; promises.md, Answers | `whole` |
+| P42 | Marks outlive a coordinator's restart, reach the other coordinators, and move with a lone coordinator to an empty etcd. | fleet-state.md, What is stored | `whole` |
+| P43 | A restored branch is behind until each of its producers has called and replayed what came after the backup. | `restore --help` | `restored` |
+| P44 | `accept-loss` forgives only that loss; a later one makes the branch behind again. | fleet-state.md, Marks; `accept-loss --help` | `whole` |
+| P45 | Once `accept-loss` has returned, no report from before the loss bounds the branch. | promises.md, Answers | `accepted-loss` |
+| P46 | A branch counts again once its producers have replayed, or the loss is accepted, also while etcd is down. | fleet-state.md, Marks; operating.md, etcd is down | `recovers` |
+| P47 | Two processes with one identity are never both counted. | fleet-state.md, Two processes | not by this checker |
+| | **The roster and revocations** | | |
+| P48 | The roster version that an answer names defines its branches; one that never connected is missing. | Interface, Starting nodes; fleet-state.md, The roster | `missing-listed` |
+| P49 | A confirmed roster change is stored, reaches every coordinator, and is undone by no restart and no new coordinator with a stale file. | fleet-state.md, The roster | `roster` |
+| P50 | An edit made from an outdated version is refused, so none overwrites another. | fleet-state.md, The roster | `roster` |
+| P51 | A confirmed revocation lasts for good and reaches every coordinator. | security.md, Revoking a branch | `revocation` |
+| P52 | A coordinator that finds etcd empty brings along what its own folder holds. | fleet-state.md, What is stored | `roster`, `revocation`, `whole` |
+| P53 | If etcd comes back old or empty, the running coordinators write back all that they know within a minute. | operating.md, etcd is down | `roster`, `revocation`, `whole` |
+| | **Staying up** | | |
+| P54 | No node dies of itself, or fails to start after a crash. | promises.md, The fleet | `no-crash` |
+| P55 | A running coordinator fails no question, also while etcd is down. | promises.md, The fleet | `available` |
+| P56 | A question is answered in the end: asking again as `Retry-After` says is not refused for minutes. | Brief ("an answer in seconds"); promises.md, The fleet; scheduling.md, The queue | `not-starved` |
+| P57 | A coordinator that is too busy says so within a second, with 429 and `Retry-After`. | Interface, Questions | `refuses-soon` |
+| P58 | No slow branch stalls a question: it ends within 70 s, or its `wait` and two more rounds. | Brief, Failures 3; scheduling.md, When a round ends | `no-hang` |
+| P59 | A coordinator is ready within 30 s of starting, if its store is up. | fleet-state.md, Starting, and waking | `no-hang` |
+| P60 | Within two minutes of the last fault every coordinator answers exactly again, with no help but `accept-loss` for what nobody can replay. | promises.md, The fleet | `recovers` |
+| P61 | An honest branch is never given a `violation`. | promises.md, The faults | `no-blame` |
+| P62 | Treetop takes at most half of a link over any 20 s. | link.md, The share | not by this checker |
+| P63 | A coordinator keeps to `--memory`, and a branch of 5 million keys to about 400 MB. | operating.md, Sizing; scheduling.md, Memory | not by this checker |
+| P64 | Errors are `application/problem+json`. | Interface, Starting nodes | `shape` |
+| | **The shipper** | | |
+| P65 | Each log line counts once, through any crash and rotation. | operating.md, Access logs | not by this checker |
+| P66 | The shipper replays what a branch has lost, and says so if it cannot or if it doubts a file. | operating.md, A branch is behind, The shipper doubts a file | not by this checker |
+| P67 | Nothing that a web client sends stops the shipper, and one object has one key at every cache. | CHANGELOG, Fixed; operating.md, Access logs | not by this checker |
+| P68 | A branch whose shipper has stopped is listed as `not_fed`. | operating.md, A branch is not fed | not by this checker |
+| | **Security** | | |
+| P69 | Only a branch on the roster with a valid, unrevoked certificate is admitted, and it cannot speak for another. | security.md, Links | not by this checker |
+| P70 | A rogue branch can spoil only its own counts, and its share of memory and of etcd is bounded. | fleet-state.md, The border | not by this checker |
+| P71 | Off loopback a node needs TLS and a token, no right implies another, and a web page cannot use a loopback listener. | security.md, HTTP | not by this checker |
+| P72 | An invitation admits one machine; renewal and rotation lose no counts. | security.md, Joining, renewing and rotating | not by this checker |
+| P73 | A flood without credentials costs a bounded amount, and honest peers still get in. | security.md, Floods | not by this checker |
+| P74 | Hostile keys come back unchanged in JSON, and escaped everywhere else. | security.md, Keys are hostile | `exact` (JSON only) |
+
+### Where the documents weaken the brief
+
+The checker counts such cases apart, under the name in the last column. They do not fail a run unless it has `-strict`.
+
+| No. | Weakens | What the documents allow | Source | Reported as |
+| --- | --- | --- | --- | --- |
+| W1 | P1, P39 | A disk that is rolled back or wiped from outside is counted as whole if it lost only batches above the last mark, until that producer next sends. | promises.md, Where the promises stop; fleet-state.md, Limits | `above-the-mark` |
+| W2 | P1, P39, P43 | Anonymous batches leave no gap, so those above the mark are lost unnoticed for good. | fleet-state.md, Limits | `anonymous` |
+| W3 | P40, P42 | Marks are saved in the background, so another coordinator, or a restarted one, may lack the last seconds of them. | promises.md, Where the promises stop | `mark-not-shared` |
+| W4 | P42, P49, P51 | If etcd or a lone coordinator loses its disk, marks, roster changes and revocations that no running coordinator holds are gone. | fleet-state.md, Limits; operating.md, A coordinator is down | `store-lost` |
+| W5 | P39, P44 | Marks hold numbers, not contents: new data under a lost number hides the loss, as does a disk from before an accepted loss whose numbers were used again. | fleet-state.md, Limits | `numbers-reused` |
+| W6 | P36 | A backup of a disk that had lost batches unnoticed for over a day gives older windows that lack them. | fleet-state.md, Limits | not by this checker |
+| W7 | P1 | What a twin acknowledges after it is noticed is on its own disk only. Damage to the last group of batches, with a power cut, looks like an older folder. | fleet-state.md, Limits; format.md, Recovery | not by this checker |
+| W8 | P19 | Bounds hold for a missing branch's last known snapshot, not for now, and are null if there is none. | Interface, Questions | counted as "unbounded answers" |
+| W9 | P29, P56 | A reachable branch may be left out as `late` or `over_budget`, and a question may be refused with 429; on slow links with faults that has lasted two minutes. | promises.md, What this check does not see, The latest results | counted; `not-starved` still fails |
+| W10 | P34 | A window's edge rests on two clocks agreeing, and may be off by up to a minute. | time.md, What is assumed | not by this checker |
+| W11 | P55 | A coordinator that starts while etcd is down answers nothing until it is back. | operating.md, etcd is down | allowed by `available` |
+| W12 | P15 | A branch that lies consistently can put any key at the top. | fleet-state.md, Limits | not by this checker |
+| W13 | P65, P67 | `copytruncate`, edited logs and 20 million distinct URLs can lose, double or hold up lines. | operating.md, Access logs, Windows and retention | not by this checker |
