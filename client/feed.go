@@ -16,6 +16,8 @@ const (
 	FeedPatience = time.Minute
 	// MaxFeeds is how many feeds a branch may have, and MaxFeedText the bytes of a name or a problem.
 	MaxFeeds, MaxFeedText = 16, 200
+	// ImportPrefix starts the name of an import, which is a feed until it has ended.
+	ImportPrefix = "import-"
 )
 
 // A Feed is a producer that has promised to stay in touch with its branch, as a shipper does.
@@ -86,6 +88,7 @@ type FeedReply struct {
 	// HourSeconds is the length of the fleet's hour.
 	HourSeconds int64 `json:"hour_seconds"`
 	// CountedUntil is the time of the newest counts, in Unix seconds, or 0. Older lines can no longer be placed at their own times.
+	// It is 0 for a feed whose own batches the branch has lost, since those are wanted however late.
 	CountedUntil int64 `json:"counted_until"`
 }
 

@@ -70,6 +70,14 @@ func (b *Batch) AddGap(since, until time.Time, reason string) {
 	b.ofLog, b.lines.Gaps = true, gaps
 }
 
+// An ImportedFile says how much of a log file 'treetop import' has counted.
+type ImportedFile = window.ImportedFile
+
+// MarkImported says how far the batch reaches in up to 256 files. The branch saves that with it, and tells shippers: see Namesakes.
+func (b *Batch) MarkImported(files ...ImportedFile) {
+	b.ofLog, b.lines.Imported = true, window.WithImported(b.lines.Imported, files...)
+}
+
 // HasGap reports whether AddGap has been called, so that the batch must be sent even if it has no keys.
 func (b *Batch) HasGap() bool { return len(b.lines.Gaps) > 0 }
 

@@ -34,6 +34,9 @@ type Namesakes struct {
 	Counters []string `json:"counters,omitempty"`
 	// HourSeconds is the length of the fleet's hour.
 	HourSeconds int64 `json:"hour_seconds,omitempty"`
+	// Imported has what imports have counted. Importing means that one is unfinished, and that the name has no Producers yet.
+	Imported  []ImportedFile `json:"imported,omitempty"`
+	Importing bool           `json:"importing,omitempty"`
 }
 
 // NamesakesHeader has what Seen returned when a shipper last found that it may go on. If the namesakes' batches

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -309,7 +310,11 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	n.feeds.pass(n.store)
-	return httpapi.WriteJSON(w, client.FeedReply{HourSeconds: int64(n.config.Hour / time.Second), CountedUntil: n.store.LastPlaced()})
+	reply := client.FeedReply{HourSeconds: int64(n.config.Hour / time.Second)}
+	if _, owed := n.store.Health().Owed[name]; !owed {
+		reply.CountedUntil = n.store.LastPlaced()
+	}
+	return httpapi.WriteJSON(w, reply)
 }
 
 func (n *Node) serveRetireFeed(w http.ResponseWriter, r *http.Request) error {
@@ -325,6 +330,8 @@ func (n *Node) serveRetireFeed(w http.ResponseWriter, r *http.Request) error {
 	return httpapi.WriteJSON(w, struct{}{})
 }
 
+var importName = regexp.MustCompile("^" + client.ImportPrefix + "[0-9a-f]{12}$")
+
 // serveNamesakes tells a shipper who else has used its name, and so may have counted its lines.
 func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	query, name := httpapi.ParseQuery(r), r.PathValue("name")
@@ -335,10 +342,13 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	found := client.Namesakes{Senders: n.feeds.senders(name), Counters: n.config.Counters, HourSeconds: int64(n.config.Hour / time.Second)}
+	// This comes first, so that the snapshot has all of an import that has ended.
+	importing := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return importName.MatchString(f.Name) })
 	snap := n.store.Pin()
 	defer snap.Close()
 	found.Batches = namesakes(name, maps.All(snap.Progress(0)))
 	found.Producers = slices.Sorted(maps.Keys(found.Batches))
+	found.Imported, found.Importing = snap.Imported(), importing && len(found.Producers) == 0
 	var newest uint64
 	for _, producer := range found.Producers {
 		if text, seq := snap.Bookmark(producer); seq > newest {

@@ -445,6 +445,7 @@ paths:
             * `strays`: the same for lines that stood after ones that were over a minute newer.
             * `gaps`: up to 8 times (`since`, `until`, `reason`) in which the log may have had lines that will never be counted.
             * `bytes_served`: the log does not say what the cache fetched.
+            * `imported`: for `treetop import`, how far the batch reaches in each file.
           schema: {type: string, example: '{"ended":[1799020800,1799020859]}'}
         - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out. So they do a counter that only some updates of a JSON batch name. An unknown name is 400."}
       requestBody:
@@ -535,6 +536,8 @@ paths:
                   senders: {type: array, items: {type: string}, description: "Those that report as the feed NAME, and keep up."}
                   counters: {type: array, items: {type: string}, description: "The branch's counters."}
                   hour_seconds: {type: integer, description: "The length of the fleet's hour."}
+                  imported: {type: array, items: {type: object}, description: "How far imports have counted each file."}
+                  importing: {type: boolean, description: "An import is unfinished, and the name has no namesakes yet."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/feeds/{name}:

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/item"
@@ -33,9 +36,17 @@ type file struct {
 	// first is the time of its first line that has one, and head a digest of its first chunk.
 	first int64
 	head  [sha256.Size]byte
+	// firstSum is the XXH3 of its first request, by which a shipper knows it.
+	firstSum uint64
 	// Its lines are from after the start of the file before, which is 0 if there is none, and from before it was last written.
 	after, written int64
+	// newest is the time of the newest of them that is in a batch.
+	newest int64
 }
+
+func (f *file) id() uint64 { return binary.BigEndian.Uint64(f.head[:]) }
+
+func (f *file) is(imported window.ImportedFile) bool { return imported.ID == f.id() }
 
 // A line is a request that ended at a time. With a cause, it stands for so many unreadable lines, from between two times.
 type line struct {
@@ -44,6 +55,9 @@ type line struct {
 	values      [item.MaxCounters]uint64
 	unknown     []string
 	bytesServed bool
+	// Its text has so many bytes and this XXH3, and ends at an offset.
+	length, end int64
+	sum         uint64
 
 	cause        error
 	unreadable   int64
@@ -130,6 +144,9 @@ func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
 		}
 		for r := range parser.Records(text) {
 			hasText, hasStatus = true, hasStatus || r.Status != 0
+			if f.firstSum == 0 && r.Kind == accesslog.Traffic {
+				f.firstSum = xxh3.Hash(r.Line)
+			}
 			switch {
 			case r.Kind == accesslog.Unreadable:
 				cause = cmp.Or(cause, r.Cause)
@@ -176,6 +193,7 @@ type parsed struct {
 func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parsed)) {
 	parser, _ := accesslog.NewParser(rules) // the survey has made one
 	var unread line
+	var offset int64
 	newest, now := f.after, time.Now()
 	endGap := func(lines []line, until int64) []line {
 		if unread.cause != nil {
@@ -186,12 +204,16 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 	}
 	err := f.chunks(ctx, func(text []byte, read int64) error {
 		lines := make([]line, 0, len(text)/100)
+		start := 0
 		for r := range parser.Records(text) {
+			whole := text[start:r.End]
+			start = r.End
 			switch r.Kind {
 			case accesslog.Unreadable:
 				unread.cause, unread.unreadable = cmp.Or(unread.cause, r.Cause), unread.unreadable+1
 			case accesslog.Traffic:
 				l := line{at: timeOf(r, now), key: r.Key, unknown: slices.Clone(r.Unknown), bytesServed: r.BytesServed}
+				l.length, l.end, l.sum = int64(len(whole)), offset+int64(r.End), xxh3.Hash(whole)
 				if l.at != 0 {
 					lines = endGap(lines, l.at)
 				}
@@ -200,6 +222,7 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 				lines, newest = append(lines, l), max(newest, l.at)
 			}
 		}
+		offset += int64(len(text))
 		send(parsed{lines: lines, read: read})
 		return nil
 	})

@@ -58,11 +58,11 @@ var errGoneBack = errors.New("the branch has lost batches of this import: run it
 
 // Import returns once the branch has saved every line of the logs.
 func Import(ctx context.Context, config Config) (Progress, error) {
+	branch, err := config.Client.Namesakes(ctx, "import")
+	if err != nil {
+		return Progress{}, err
+	}
 	if config.Rules.Counters == nil {
-		branch, err := config.Client.Namesakes(ctx, "import")
-		if err != nil {
-			return Progress{}, err
-		}
 		config.Rules.Counters = slices.DeleteFunc(branch.Counters, func(name string) bool { return !slices.Contains(accesslog.Measures, name) })
 	}
 	files, err := survey(ctx, config.Paths, config.Rules)
@@ -70,12 +70,18 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 		return Progress{}, err
 	}
 	im := &importer{Config: config}
-	name := sha256.New()
+	name, remembered := sha256.New(), len(branch.Imported)
 	for _, f := range files {
 		name.Write(f.head[:])
 		im.progress.Bytes += f.size
+		if !slices.ContainsFunc(branch.Imported, f.is) {
+			remembered++
+		}
 	}
-	im.name = fmt.Sprintf("import-%x", name.Sum(nil)[:6])
+	if remembered > window.MaxImported {
+		return Progress{}, fmt.Errorf("a branch can import %d files, and not %d: leave out the oldest", window.MaxImported, remembered)
+	}
+	im.name = fmt.Sprintf("%s%x", client.ImportPrefix, name.Sum(nil)[:6])
 	if err := im.begin(ctx, files); err != nil {
 		return im.progress, err
 	}
@@ -95,12 +101,16 @@ type importer struct {
 	grid window.Grid
 	// The branch had so many of the batches at the start, and so many have been made since.
 	had, made uint64
+	// countedUntil is the time of the branch's newest counts at the start.
+	countedUntil int64
 
 	batch *client.Batch
 	// newest is the time of its newest line, or 0, and partial has the counters that it has been marked for.
 	newest  int64
 	partial []string
 	gaps    int
+	// reached is how far the batch goes in each file that it has lines of.
+	reached []client.ImportedFile
 
 	reported, told time.Time
 }
@@ -120,7 +130,7 @@ func (im *importer) begin(ctx context.Context, files []*file) error {
 			formatTime(branch.CountedUntil), files[0].path, formatTime(first), ErrNotNew), im.Client.RetireFeed(ctx, im.name))
 	}
 	im.had, im.hour, im.reported, im.told = expected-1, branch.Hour(), time.Now(), time.Now()
-	im.grid = window.At(time.Unix(files[len(files)-1].first, 0), branch.HourSeconds)
+	im.grid, im.countedUntil = window.At(time.Unix(files[len(files)-1].first, 0), branch.HourSeconds), branch.CountedUntil
 	im.open()
 	return nil
 }
@@ -146,6 +156,7 @@ var errChanged = errors.New("an import of these files has been made with other c
 func (im *importer) open() {
 	im.batch, im.newest, im.partial, im.gaps = client.NewLogBatch(im.hour, im.Rules.Counters...), 0, nil, 0
 	im.batch.AllowOverflow()
+	im.reached = nil
 }
 
 func (im *importer) add(ctx context.Context, f *file, l *line) error {
@@ -164,7 +175,7 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 		return im.send(ctx)
 	}
 	err := client.ErrBatchFull
-	if im.batch.Len() < batchKeys && (l.at <= im.newest || im.newest == 0 || im.grid.Floor(at) <= im.newest) {
+	if im.batch.Len() < batchKeys && len(im.reached) < window.MaxImportedInBatch && (l.at <= im.newest || im.newest == 0 || im.grid.Floor(at) <= im.newest) {
 		err = im.batch.AddLine(at, l.key, l.values[:len(im.Rules.Counters)]...)
 	}
 	if errors.Is(err, client.ErrBatchFull) {
@@ -186,6 +197,7 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 		im.batch.MarkBytesServed()
 	}
 	im.newest = max(im.newest, l.at)
+	im.reach(f, l)
 	p.Lines++
 	if p.Lines == 1 || at.Before(p.First) {
 		p.First = at
@@ -196,6 +208,17 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 	return nil
 }
 
+// reach notes that the open batch has a file's lines up to this one.
+func (im *importer) reach(f *file, l *line) {
+	i := slices.IndexFunc(im.reached, f.is)
+	if i < 0 {
+		i, im.reached = len(im.reached), append(im.reached, client.ImportedFile{ID: f.id(), Head: f.firstSum})
+	}
+	f.newest = max(f.newest, f.first, l.at)
+	r := &im.reached[i]
+	r.Offset, r.Tail, r.TailBytes, r.Ended = l.end, l.sum, l.length, window.Period{f.first, f.newest}
+}
+
 // send ends the open batch. Of those that the branch had, only the last is sent again, for the branch to compare.
 func (im *importer) send(ctx context.Context) error {
 	defer im.open()
@@ -203,6 +226,11 @@ func (im *importer) send(ctx context.Context) error {
 	if im.made < im.had {
 		return nil
 	}
+	// A shipper that has run since the import was cut short may have counted the rest.
+	if im.made > im.had && im.countedUntil > max(im.progress.Last.Unix(), 0)+window.Grace && im.had > 0 {
+		return ErrNotNew
+	}
+	im.batch.MarkImported(im.reached...)
 	receipt, err := im.Client.Deliver(ctx, client.Delivery{
 		Producer: im.name, Number: im.made, Batch: im.batch, Asked: im.made <= im.had+1, Retrying: im.Retrying,
 		Earlier: func(uint64) (*client.Batch, error) { return nil, errGoneBack },

@@ -8,8 +8,10 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/spool"
 )
@@ -41,6 +43,8 @@ type follower struct {
 	searched         time.Time
 	// absent means that the last look found no file under the live name.
 	absent bool
+	// told has what the branch last said, if it has been reached.
+	told *atomic.Pointer[client.Namesakes]
 	// hasWriter is a field so that a test can be a shipper that may take no lease.
 	hasWriter func(*file) (has, known bool)
 }
@@ -62,6 +66,8 @@ type followed struct {
 	HadLive bool `json:"had_live,omitzero"`
 	// Astray means that the cache may be writing to a file that the follower has lost.
 	Astray bool `json:"astray,omitzero"`
+	// AfterImport means that one of the log's files was imported (imported.go).
+	AfterImport bool `json:"after_import,omitzero"`
 }
 
 const (

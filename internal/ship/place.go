@@ -103,6 +103,9 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 		f.release(p)
 		return true, nil
 	}
+	if moved, err := f.skipImported(p); moved || err != nil {
+		return moved, err
+	}
 	p.Origin = ""
 	return false, nil
 }

@@ -215,6 +215,9 @@ func (r *reader) open() (err error) {
 	if err != nil {
 		return err
 	}
+	if r.follower != nil {
+		r.follower.told = &r.told
+	}
 	r.parser, err = accesslog.NewParser(rules)
 	if err == nil {
 		r.parser.Layout = r.at.Layout

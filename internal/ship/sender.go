@@ -34,6 +34,8 @@ type sender struct {
 	idle uint64
 	// refusedOnce is the number of the last batch that the branch refused whole.
 	refusedOnce uint64
+	// overlapsImport means that some batch has been left out for an import (imported.go).
+	overlapsImport bool
 }
 
 // run sends until ctx ends, or until all is sent that was committed before read was closed.
@@ -100,6 +102,9 @@ func (s *sender) sendNext(ctx context.Context) error {
 			return s.deliver(ctx, false) // a full disk must not keep a restored branch from being mended
 		}
 	}
+	if err := s.leaveOutImported(s.outbox.current()); err != nil {
+		return err
+	}
 	err := s.outbox.update(func(next *sending) {
 		next.Offered++
 		if n := len(next.Counters); n == 0 || !slices.Equal(next.Counters[n-1].Names, s.branch.Counters) {
@@ -123,6 +128,10 @@ func (s *sender) ask(ctx context.Context) (client.Namesakes, error) {
 	}
 	if unknown := lacking(branch.Counters, s.Rules.Counters); len(unknown) == len(s.Rules.Counters) || len(unknown) > 0 && !s.Optional {
 		return branch, refusal{fmt.Errorf("the branch has no counter %q: give --counters from among %s", unknown[0], strings.Join(branch.Counters, ", "))}
+	}
+	s.told.Store(&branch)
+	if branch.Importing {
+		return branch, errImporting
 	}
 	if branch.HourSeconds != s.outbox.current().HourSeconds {
 		err = s.outbox.update(func(next *sending) { next.HourSeconds = branch.HourSeconds })

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -78,6 +79,8 @@ type shipper struct {
 	sender *sender
 	feed   feed
 	warned sync.Map // when each message was last logged
+	// told is the branch's last reply to the sender, or nil.
+	told atomic.Pointer[client.Namesakes]
 }
 
 // Run ships the log until ctx ends. It waits out a branch that is down, a log that cannot be read

@@ -20,6 +20,8 @@ type logRecords struct {
 	Misplaced []misplaced `json:"misplaced,omitempty"`
 	// BytesServed spans the batches whose logs did not say what the cache had fetched.
 	BytesServed item.Span `json:"bytes_served,omitzero"`
+	// Imported is kept for shippers, which must not count those lines again.
+	Imported []window.ImportedFile `json:"imported,omitempty"`
 }
 
 // A logGap lasted from the second Since to the second Until, at the most.
@@ -62,6 +64,10 @@ func (r *logRecords) addLogBatch(seq uint64, p *placement) {
 	batch := item.Span{seq, seq}
 	if p.BytesServed {
 		r.BytesServed = r.BytesServed.Join(batch)
+	}
+	if len(p.Imported) > 0 {
+		all := window.WithImported(r.Imported, p.Imported...)
+		r.Imported = all[max(len(all)-window.MaxImported, 0):]
 	}
 	for _, gap := range p.Gaps {
 		gap.Seq = seq
@@ -172,6 +178,9 @@ func (p *Snapshot) Gaps() (gaps []window.Gap) {
 	}
 	return gaps
 }
+
+// Imported returns how much imports have counted of each file. The caller must not change it.
+func (p *Snapshot) Imported() []window.ImportedFile { return p.manifest.Imported }
 
 // AcceptGaps has questions without a window pass over the gaps that there are now. Windows that touch them stay incomplete.
 func (s *Store) AcceptGaps() error {

@@ -43,6 +43,8 @@ type placement struct {
 	Misplaced   []window.Period `json:"misplaced,omitempty"`
 	Gaps        []logGap        `json:"gaps,omitempty"`
 	BytesServed bool            `json:"bytes_served,omitempty"`
+
+	Imported []window.ImportedFile `json:"imported,omitempty"`
 }
 
 // OfLog says that the batch was made from a log. What it says of that is part of its contents, which a replay must match.
@@ -94,7 +96,7 @@ func (g *group) place(b *Batch) *placement {
 	if ahead := g.opts.Now().Unix() - g.now; abs(ahead) > g.tolerance() {
 		wallAhead = ahead
 	}
-	p := &placement{Blank: b.Len() == 0, Gaps: g.dateGaps(b.lines.Gaps, wallAhead), BytesServed: b.lines.BytesServed}
+	p := &placement{Blank: b.Len() == 0, Gaps: g.dateGaps(b.lines.Gaps, wallAhead), BytesServed: b.lines.BytesServed, Imported: b.lines.Imported}
 	ended, strays := b.lines.Ended, b.lines.Strays
 	if p.Blank || ended.IsZero() {
 		return p
@@ -129,9 +131,10 @@ func (g *group) place(b *Batch) *placement {
 		earliest = max(earliest, passed)
 	}
 	end := max(earliest, min(ended[1], g.now))
-	edge := grid.Floor(time.Unix(end, 0))
-	start := min(max(earliest, edge, ended.Join(strays)[0]), end)
+	start := min(max(earliest, grid.Floor(time.Unix(end, 0)), ended.Join(strays)[0]), end)
 	p.StartLate, p.Late = g.now-start, g.now-end
+	// A quiet branch answers for edges that the grid no longer has, so every step counts as one.
+	edge := start - start%g.stepSeconds()
 	// A log is in order only to within seconds, so the first lines of a step's batch may be from just before it.
 	if !prompt && (ended[1] < edge || ended[0] <= edge-window.Grace) {
 		p.Misplaced = append(p.Misplaced, ended)

@@ -24,6 +24,8 @@ type Lines struct {
 	Gaps   []Gap  `json:"gaps,omitempty"`
 	// BytesServed means that the log did not say what the cache had fetched.
 	BytesServed bool `json:"bytes_served,omitempty"`
+	// Imported has the files from which an import has taken the batch's lines.
+	Imported []ImportedFile `json:"imported,omitempty"`
 }
 
 // A Period is the first and the last of some seconds, which are after 0. The zero Period has none.
@@ -91,6 +93,11 @@ func ParseLines(text string) (*Lines, error) {
 	}
 	if len(l.Gaps) > MaxGaps {
 		return nil, fmt.Errorf("a batch has at most %d gaps", MaxGaps)
+	}
+	for i, file := range l.Imported {
+		if i == MaxImportedInBatch || !file.isValid() {
+			return nil, fmt.Errorf("a batch has at most %d imported files, each with a tail that ends at its offset", MaxImportedInBatch)
+		}
 	}
 	for i, gap := range l.Gaps {
 		if gap.Since < 0 || gap.Until != 0 && gap.Until < gap.Since {

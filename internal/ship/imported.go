@@ -1,0 +1,79 @@
+package ship
+
+import (
+	"errors"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/window"
+)
+
+// 'treetop import' may have counted some of the shipper's lines already. The branch says how far it
+// got in each file, and the follower goes on from there in any of those that it finds.
+//
+// A log with no such file may still have the same requests: it is a spool, or a joined copy of it was
+// imported, or it was read while the branch was down. A gap takes the place of its batches from the
+// time of the import.
+
+var errImporting = errors.New("an import is unfinished: let it end, run it again, or use 'treetop retire-feed'")
+
+// skipImported moves a file, whose first request is known, past its imported lines. It reports whether it had any.
+func (f *follower) skipImported(p *part) (bool, error) {
+	var branch *client.Namesakes
+	if f.told != nil {
+		branch = f.told.Load()
+	}
+	switch first := p.Origin == atFirstRun; {
+	case first && branch == nil && f.AfterImport:
+		return false, errors.New("the branch has yet to say which files were imported")
+	case first && branch != nil && branch.Importing:
+		return false, errImporting
+	case branch == nil:
+		return false, nil
+	}
+	for _, imported := range branch.Imported {
+		if imported.Head != p.Head {
+			continue
+		}
+		m := mark{Offset: imported.Offset, Tail: imported.Tail, TailBytes: imported.TailBytes}
+		if fits, err := m.fits(p.file); err != nil {
+			return false, err
+		} else if fits {
+			p.Offset, p.Tail, p.TailBytes, p.Last, p.Origin = m.Offset, m.Tail, m.TailBytes, imported.Ended[1], ""
+			f.AfterImport = true
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// leaveOutImported puts a gap in place of the batch after Offered, if an import may have counted some of its lines.
+func (s *sender) leaveOutImported(st state) error {
+	followed := st.Position.Followed
+	if len(s.branch.Imported) == 0 || followed != nil && followed.AfterImport {
+		return nil
+	}
+	b, err := s.outbox.get(st.Offered + 1)
+	if errors.Is(err, client.ErrGone) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var imported window.Period
+	for _, f := range s.branch.Imported {
+		imported = imported.Join(f.Ended)
+	}
+	if followed != nil && !s.overlapsImport {
+		imported[1] -= disorder // it may be the file that came after the imported ones
+	}
+	if b.Earliest > imported[1] || b.Latest < imported[0] {
+		return nil
+	}
+	const reason = "the log has lines from the time of an import, which may have counted them"
+	gap := client.NewLogBatch(0, s.Rules.Counters...)
+	gap.AddGap(timeOf(b.Earliest), time.Unix(b.Latest, 0), reason)
+	s.overlapsImport = true
+	s.gapsFound.Inc()
+	s.warn("lines may be missing, so the answers that they could change are incomplete", "why", reason)
+	return s.outbox.replace(st.Offered+1, gap)
+}
