@@ -98,8 +98,14 @@ func (r FeedReply) Hour() time.Duration { return time.Duration(r.HourSeconds) * 
 // ReportLogFeed is ReportFeedAs for a feed whose batches come from NewLogBatch. Once it has not caught up for FeedPatience,
 // and until it first has, the branch is listed in every window with an edge that it has yet to pass. So report at once on
 // catching up. Lines that are older than such a report by over a minute count as late.
-func (c *Client) ReportLogFeed(ctx context.Context, name, sender string, caughtUp bool, problem string) (FeedReply, error) {
-	return c.reportFeed(ctx, url.Values{"log": {"true"}}, name, sender, caughtUp, problem)
+//
+// The branch has acknowledged every line that the log had at the time caughtUp. That is zero if the feed has not caught up since its last report.
+func (c *Client) ReportLogFeed(ctx context.Context, name, sender string, caughtUp time.Time, problem string) (FeedReply, error) {
+	query := url.Values{"log": {"true"}}
+	if !caughtUp.IsZero() {
+		query.Set("as_of", caughtUp.UTC().Format(time.RFC3339))
+	}
+	return c.reportFeed(ctx, query, name, sender, !caughtUp.IsZero(), problem)
 }
 
 func (c *Client) reportFeed(ctx context.Context, query url.Values, name, sender string, caughtUp bool, problem string) (reply FeedReply, err error) {

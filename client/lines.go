@@ -49,6 +49,14 @@ func (b *Batch) AddLine(ended time.Time, key string, values ...uint64) error {
 	return err
 }
 
+// Follow says, once the batch has its lines, that they stood in the log after a request that ended at newest. A log is in order
+// only to within seconds. Lines that are under a minute older then count with that request, as they would in its own batch.
+func (b *Batch) Follow(newest time.Time) {
+	if ended := &b.lines.Ended; !ended.IsZero() && newest.Unix() < ended[0]+window.Grace {
+		ended[1] = max(ended[1], newest.Unix())
+	}
+}
+
 // AddGap says that the log may have had lines, of requests that ended from since to until, which no batch will ever hold.
 // A zero since means that the start is not known, and a zero until that the gap lasts until the batch arrives.
 // The branch saves the gap with the batch, which may be empty. Answers that it could change are incomplete: see Missing.Gap.

@@ -61,16 +61,15 @@ type feed struct {
 	heard, caughtUp time.Duration
 	problem         string
 	// If it ships a log, it has sent every line from before passed, which is in Unix seconds by the store's time.
-	// It last reported at heardAt.
-	log             bool
-	passed, heardAt int64
+	log    bool
+	passed int64
 }
 
 // A savedFeed is a feed in heardFile.
 type savedFeed struct {
 	Heard, CaughtUp time.Time
 	Problem         string
-	Passed, HeardAt int64
+	Passed          int64
 }
 
 func openFeeds(dir string, now func() time.Time, clock func() uptime.Reading) (*feeds, error) {
@@ -95,7 +94,7 @@ func openFeeds(dir string, now func() time.Time, clock func() uptime.Reading) (*
 		id.name, id.sender, _ = strings.Cut(line, "\t")
 		if checkFeedName(id.name) == nil && len(f.byID) < client.MaxFeeds {
 			was := saved[id.String()]
-			f.byID[id] = feed{f.uptimeAt(was.Heard), f.uptimeAt(was.CaughtUp), was.Problem, log, was.Passed, was.HeardAt}
+			f.byID[id] = feed{f.uptimeAt(was.Heard), f.uptimeAt(was.CaughtUp), was.Problem, log, was.Passed}
 		}
 	}
 	return f, nil
@@ -154,6 +153,8 @@ type feedReport struct {
 	at            time.Time
 	log, caughtUp bool
 	problem       string
+	// ago is how long before then it had caught up. A report can wait out a pause of either program.
+	ago time.Duration
 }
 
 func (f *feeds) report(id feedID, r feedReport) error {
@@ -170,14 +171,16 @@ func (f *feeds) report(id feedID, r feedReport) error {
 		return httpapi.Problemf(http.StatusInsufficientStorage, "the branch has %d feeds, and can take no more: use 'treetop retire-feed' on those that are gone", client.MaxFeeds)
 	}
 	now := f.uptime().Elapsed
-	if r.caughtUp {
-		// It caught up at some time since its last report, which may have been just before a long pause.
-		was.passed = cmp.Or(was.heardAt, r.at.Unix())
-	}
-	if r.caughtUp || !known {
+	if !known {
 		was.caughtUp = now
 	}
-	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed, r.at.Unix()}
+	if r.caughtUp {
+		if was.passed > r.at.Unix() { // the store's time has been put back
+			was.passed = 0
+		}
+		was.passed, was.caughtUp = max(was.passed, r.at.Add(-r.ago).Unix()), max(was.caughtUp, now-r.ago)
+	}
+	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed}
 	return f.save()
 }
 
@@ -215,7 +218,7 @@ func (f *feeds) save() error {
 	saved, boot := map[string]savedFeed{}, f.now().Add(-f.uptime().Elapsed)
 	for _, id := range f.ids() {
 		one := f.byID[id]
-		saved[id.String()] = savedFeed{boot.Add(one.heard), boot.Add(one.caughtUp), one.problem, one.passed, one.heardAt}
+		saved[id.String()] = savedFeed{boot.Add(one.heard), boot.Add(one.caughtUp), one.problem, one.passed}
 		names.WriteString(id.String())
 		if one.log {
 			names.WriteString(ofLog)
@@ -298,7 +301,10 @@ func (t *feedTeller) tell(f *feeds, gaps []window.Gap, question bool) *wire.Feed
 func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	query, name := httpapi.ParseQuery(r), r.PathValue("name")
 	caughtUp, problem, sender := query.Bool("caught_up"), query.Text("problem"), query.Text("sender")
-	log := query.Bool("log")
+	log, ago := query.Bool("log"), time.Duration(0)
+	if asOf := query.Time("as_of"); !asOf.IsZero() {
+		ago = max(n.feeds.now().Sub(asOf), 0) // both are by the wall clock, which may be wrong
+	}
 	if err := cmp.Or(checkFeedName(name), checkFeedName(cmp.Or(sender, name))); err != nil {
 		query.Failf("%v", err)
 	}
@@ -306,7 +312,7 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	problem = strings.ToValidUTF8(problem[:min(len(problem), client.MaxFeedText)], "")
-	if err := n.feeds.report(feedID{name, sender}, feedReport{n.store.Now(), log, caughtUp, problem}); err != nil {
+	if err := n.feeds.report(feedID{name, sender}, feedReport{n.store.Now(), log, caughtUp, problem, ago}); err != nil {
 		return err
 	}
 	n.feeds.pass(n.store)

@@ -40,7 +40,9 @@ func (f *Fleet) accept(ctx context.Context, name string, onlyGaps bool) (lost ma
 	b.mu.Lock()
 	v := b.judge()
 	b.mu.Unlock()
-	if !v.usable {
+	if !v.usable && onlyGaps {
+		return nil, fmt.Errorf("%w while %s is down (%s): accept its gaps once it is back", ErrNotBehind, name, v.detail)
+	} else if !v.usable {
 		return nil, fmt.Errorf("%w while %s is down (%s): start it, on an empty folder if need be", ErrNotBehind, name, v.detail)
 	}
 	s := v.session

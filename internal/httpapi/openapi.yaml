@@ -552,6 +552,7 @@ paths:
         While one has been silent or behind for a minute, its branch is `not_fed`. A branch may have 16 feeds.
       parameters:
         - {name: caught_up, in: query, schema: {type: boolean}, description: "At some time since its last report, the branch had acknowledged all that it had to send."}
+        - {name: as_of, in: query, schema: {type: string, format: date-time}, description: "That time, by the clock of the branch's machine. The default is the report's arrival."}
         - {name: log, in: query, schema: {type: boolean}, description: "Its batches have `Treetop-Lines`. While it is behind, windows that it has yet to pass list the branch."}
         - {name: sender, in: query, schema: {type: string}, description: "Tells apart programs that have been given one name. The branch expects each."}
         - {name: problem, in: query, schema: {type: string}, description: "What is holding it up, for people. The first 200 bytes are kept."}

@@ -121,7 +121,7 @@ func (im *importer) begin(ctx context.Context, files []*file) error {
 	if err != nil {
 		return err
 	}
-	branch, err := im.Client.ReportLogFeed(ctx, im.name, "", false, "")
+	branch, err := im.Client.ReportLogFeed(ctx, im.name, "", time.Time{}, "")
 	if err != nil {
 		return err
 	}
@@ -253,6 +253,6 @@ func (im *importer) advance(ctx context.Context, read int64) {
 	}
 	if time.Since(im.reported) >= client.FeedEvery {
 		im.reported = time.Now()
-		_, _ = im.Client.ReportLogFeed(ctx, im.name, "", false, "it is importing old logs") // the next batch meets any lasting failure
+		_, _ = im.Client.ReportLogFeed(ctx, im.name, "", time.Time{}, "it is importing old logs") // the next batch meets any lasting failure
 	}
 }

@@ -34,6 +34,8 @@ type cutter struct {
 	untimed bool
 	// lastLine is the Unix time of the last line that had one.
 	lastLine int64
+	// newest is that of the newest counted line since the log's times last went back by a minute.
+	newest int64
 	// The bad lines are of requests that ended between these Unix times. 0 is unknown.
 	badSince, badUntil int64
 
@@ -80,6 +82,9 @@ func (c *cutter) count(r accesslog.Record, at int64) {
 	}
 	c.Counted, c.lines, c.Hostless = c.Counted+1, c.lines+1, strings.HasPrefix(r.Key, "/")
 	c.open.Earliest, c.open.Latest = min(c.open.Earliest, at), max(c.open.Latest, at)
+	if at > c.newest || at <= c.newest-disorder {
+		c.newest = at
+	}
 	if r.BytesServed && !c.untimed {
 		c.open.MarkBytesServed()
 	}
@@ -117,6 +122,7 @@ func (c *cutter) seal() {
 			told = append(told, counter)
 		}
 	}
+	c.open.Follow(timeOf(c.newest))
 	c.open.AllowOverflow() // web clients choose the keys, and must not be able to hold up the log
 	// A batch needs a column, so one that tells nothing keeps its zeros.
 	if 0 < len(told) && len(told) < len(c.counters) {

@@ -14,16 +14,16 @@ type feed struct {
 	urgent chan struct{}
 
 	mu       sync.Mutex
-	caughtUp bool // the branch has had every line at some time since the last report
-	told     bool // the last report said so, and nothing has failed since
+	caughtUp time.Time // the branch has every line that the log had then; each report clears it
+	told     bool      // the last report said so, and nothing has failed since
 	problem  string
 }
 
-// catchUp notes that the branch has every line. Its windows wait for the first such report.
-func (f *feed) catchUp() {
+// catchUp notes that the branch has every line that the log had at a time. Its windows wait for the first such report.
+func (f *feed) catchUp(at time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.caughtUp, f.problem = true, ""
+	f.caughtUp, f.problem = at, ""
 	if !f.told {
 		nudge(f.urgent)
 	}
@@ -33,7 +33,7 @@ func (f *feed) catchUp() {
 func (f *feed) hinder(problem string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.caughtUp, f.told, f.problem = false, false, problem
+	f.caughtUp, f.told, f.problem = time.Time{}, false, problem
 }
 
 // report tells the branch once. It needs no retry, since the next report is soon.
@@ -41,7 +41,7 @@ func (s *shipper) report(ctx context.Context) {
 	f := &s.feed
 	f.mu.Lock()
 	caughtUp, problem := f.caughtUp, f.problem
-	f.caughtUp, f.told = false, caughtUp
+	f.caughtUp, f.told = time.Time{}, !caughtUp.IsZero()
 	select {
 	case <-f.urgent:
 	default:

@@ -55,6 +55,8 @@ type reader struct {
 	total   Tally
 	// badInARow counts the bad lines since the last good one.
 	badInARow int
+	// newest is carried from one cutter to the next.
+	newest int64
 }
 
 // After mostBadInARow bad lines with none counted between, the shipper no longer reports that it has caught up.
@@ -267,7 +269,7 @@ func (r *reader) readSpool() (chunk, error) {
 // cut makes a chunk's batches pending. Gaps go first, so that no answer has what follows one without it.
 func (r *reader) cut(c chunk, counters []string) {
 	hour := time.Duration(r.outbox.current().HourSeconds) * time.Second
-	lines := cutter{counters: counters, lastLine: r.at.LastLine, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...) }}
+	lines := cutter{counters: counters, lastLine: r.at.LastLine, newest: r.newest, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...) }}
 	for record := range r.parser.Records(c.lines) {
 		// A line of the spool that was never whole was never promised.
 		if r.spool == nil || !errors.Is(record.Cause, accesslog.ErrTorn) {
@@ -275,6 +277,7 @@ func (r *reader) cut(c chunk, counters []string) {
 		}
 	}
 	lines.seal()
+	r.newest = lines.newest
 
 	gaps := lines.newBatch()
 	for _, g := range c.gaps {

@@ -53,7 +53,7 @@ func (s *sender) run(ctx context.Context, read <-chan struct{}) error {
 			s.failed(err)
 			added, pause = nil, retryEvery
 		case reachedEnd != nil && time.Since(*reachedEnd) < heartbeatEvery:
-			s.feed.catchUp()
+			s.feed.catchUp(*reachedEnd)
 		}
 		select {
 		case <-added:

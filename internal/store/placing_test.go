@@ -314,3 +314,12 @@ func TestWholeWindowsHaveTheirOwnRequests(t *testing.T) {
 		})
 	}
 }
+
+func TestLateLinesMarkTheOldHoursThatAQuietBranchKeeps(t *testing.T) {
+	m, day := newShop(t), int64(midnight-4*24*hour)
+	m.ship(endedAt(day+15*hour), one("/a", 1))
+	m.ship(endedAt(day+3*hour), one("/a", 20))
+	m.wantLines(day+3*hour, day+4*hour, 0, item.LinesMisplaced)
+	m.wantLines(day+15*hour, day+16*hour, 21, item.LinesMisplaced)
+	m.wantLines(day, day+24*hour, 21, 0)
+}

@@ -8,12 +8,16 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/oldlogs"
+	"github.com/fernway/treetop/internal/ship"
 )
 
 // daysAgo is the midnight so many days before pastNoon.
@@ -111,4 +115,84 @@ func TestAnImportLosesNoLineInSilence(t *testing.T) {
 	c.wantGap(inMinutes(-35, -30), "/a=5")
 	c.want(inMinutes(-60, -35), "exact /a=25")
 	c.want(inMinutes(-30, 0), "exact /a=30")
+}
+
+// shipOnce ships a.log, which gets this text, and the rotated files beside it.
+func (n node) shipOnce(text []byte) error {
+	n.check(os.WriteFile(n.path("a.log"), text, 0o600))
+	return ship.Run(n.Context(), ship.Config{
+		Log: n.path("a.log"), Dir: n.path("outbox"), Name: "nginx", Once: true,
+		Rules: accesslog.Rules{Counters: item.DefaultCounters()}, Client: n.api, Logger: n.logger("shipper"),
+	})
+}
+
+func TestAShipperCountsNoImportedLineAgain(t *testing.T) {
+	older, old, live := oldLog("/a", daysAgo(9), daysAgo(4)), oldLog("/a", daysAgo(4), daysAgo(1)), oldLog("/a", daysAgo(1), daysAgo(0))
+	start := func(t *testing.T) (c, b node) {
+		r := newRig(t, 1, "b1")
+		r.setMinute(1)
+		c, b = r.coordinator(0), r.branch("b1")
+		c.await("b1", client.StateUp)
+		return c, b
+	}
+	wantAll := func(c node) {
+		c.Helper()
+		c.want("", "exact /a=12960")
+		c.want(between(daysAgo(2), daysAgo(0)), "exact /a=2880")
+	}
+	for name, files := range map[string]map[string][]byte{
+		"its rotated files":      {"a.log.2.gz": gzipped(older), "a.log.1": old},
+		"half of the live file":  {"a.log.2.gz": gzipped(older), "a.log.1": old, "a.log": live[:len(live)/2]},
+		"files that it does not": {"archive.2": older, "archive.1": old},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, b := start(t)
+			must(b.importLogs(files))(t)
+			b.check(b.shipOnce(live))
+			wantAll(c)
+		})
+	}
+	t.Run("a joined copy", func(t *testing.T) {
+		c, b := start(t)
+		b.check(os.WriteFile(b.path("a.log.1"), old, 0o600))
+		must(b.importLogs(map[string][]byte{"all": bytes.Join([][]byte{older, old}, nil)}))(t)
+		b.check(b.shipOnce(live))
+		c.wantGap("", "/a=12960")
+		c.want(between(daysAgo(1), daysAgo(0)), "exact /a=1440")
+	})
+	t.Run("an unfinished import", func(t *testing.T) {
+		c, b := start(t)
+		whole := gzipped(bytes.Join([][]byte{older, old}, nil))
+		if done, err := b.importLogs(map[string][]byte{"a.log.1.gz": whole[:len(whole)*3/4]}); err == nil || done.Sent == 0 {
+			t.Fatalf("with a file cut short: %+v, %v", done, err)
+		}
+		b.check(os.WriteFile(b.path("a.log.1.gz"), whole, 0o600))
+		if err := b.shipOnce(live); err == nil || !strings.Contains(err.Error(), "an import is unfinished") {
+			t.Fatalf("the shipper ended with %v", err)
+		}
+		b.check(b.api.RetireFeed(t.Context(), regexp.MustCompile(`import-\w+`).FindString(b.api.RetireFeed(t.Context(), "none").Error())))
+		b.check(b.shipOnce(live))
+		if _, err := b.importLogs(map[string][]byte{"a.log.1.gz": whole}); !errors.Is(err, oldlogs.ErrNotNew) {
+			t.Errorf("the import went on after the shipper: %v", err)
+		}
+		c.want("", "exact /a=12960")
+	})
+}
+
+func TestAnImportMendsABranchThatHasLostIt(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	files := map[string][]byte{"a.log.1": oldLog("/a", daysAgo(3), daysAgo(1))}
+	must(b.importLogs(files))(t)
+	b.send("job", 1, "/live", 20)
+	c.want("", "exact /a=2880 /live=20")
+	b.stop()
+	r.wipe("b1")
+	b = r.branch("b1")
+	b.send("job", 1, "/live", 20)
+	c.await("b1", client.StateBehind, "behind")
+	must(b.importLogs(files))(t)
+	c.awaitSummary("", "exact /a=2880 /live=20")
 }

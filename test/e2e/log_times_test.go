@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -45,7 +46,7 @@ func (n node) deliver(number uint64, b *client.Batch) {
 
 // catchUp reports as a shipper does that has sent all of its log.
 func (n node) catchUp() {
-	for _, caughtUp := range []bool{false, true} {
+	for _, caughtUp := range []time.Time{{}, n.now()} {
 		must(n.api.ReportLogFeed(n.Context(), "nginx", "", caughtUp, ""))(n)
 	}
 }
@@ -259,4 +260,34 @@ func TestAnswersSayWhoseBytesAreThoseServed(t *testing.T) {
 		}
 	}
 	c.wantReply("GET", "/v1/item?wait=1m&key=/a", "", 200, `"bytes_served":{"branches":1`)
+}
+
+func TestReportsThatWaitedOutAPausePassNoLaterTime(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	b.deliver(1, r.logBatch(1, "/a", 1))
+	b.catchUp()
+	r.setMinute(12)
+	for _, caughtUp := range []time.Time{{}, pastNoon(2), {}} {
+		must(b.api.ReportLogFeed(t.Context(), "nginx", "", caughtUp, ""))(t)
+	}
+	c.wantGap(inMinutes(5, 10))
+	c.awaitNotFed("", "b1")
+	b.deliver(2, r.logBatch(6, "/a", 264))
+	b.catchUp()
+	c.want(inMinutes(5, 10), "exact /a=264")
+}
+
+func TestLinesThatASecondWorkerFlushesAfterAnEdgeSpoilNoWindow(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	lineAt := func(key string, at time.Time) []byte { return oldLog(key, at, at.Add(time.Second)) }
+	// They are more than the shipper reads at a time, so a batch has only those.
+	flushed := bytes.Repeat(lineAt("/b", daysAgo(1).Add(-time.Second)), 20_000)
+	r.check(b.shipOnce(append(lineAt("/a", daysAgo(1)), flushed...)))
+	c.want(between(daysAgo(1), daysAgo(0)), "exact /b=20000 /a=1")
 }
