@@ -120,6 +120,8 @@ type Delivery struct {
 	Asked bool
 	// Final means that the batch can have no other number. If the branch has another under this one, it is reported as lost.
 	Final bool
+	// Rerun means that the producer makes the same batches in every run, so any later ones that the branch is owed will follow.
+	Rerun bool
 	// Earlier returns a batch that the branch once had and has lost, or ErrGone.
 	// It is called with rising numbers. Nil means that all are gone.
 	Earlier func(number uint64) (*Batch, error)
@@ -190,7 +192,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 			isTaken = !taken.TooOld || taken.Last > number || d.New && d.Batch.Len() > 0
 		}
 		answered := err == nil // if so, a failure below must lead to the same receipt again
-		if err == nil && receipt.OwedBatch > d.Number {
+		if err == nil && receipt.OwedBatch > d.Number && !d.Rerun {
 			err = c.confess(ctx, d, receipt.OwedBatch)
 		}
 		if err == nil && isTaken && (d.Final || number < d.Number) {

@@ -232,7 +232,7 @@ func (im *importer) send(ctx context.Context) error {
 	}
 	im.batch.MarkImported(im.reached...)
 	receipt, err := im.Client.Deliver(ctx, client.Delivery{
-		Producer: im.name, Number: im.made, Batch: im.batch, Asked: im.made <= im.had+1, Retrying: im.Retrying,
+		Producer: im.name, Number: im.made, Batch: im.batch, Asked: im.made <= im.had+1, Rerun: true, Retrying: im.Retrying,
 		Earlier: func(uint64) (*client.Batch, error) { return nil, errGoneBack },
 	})
 	if errors.As(err, new(*client.TakenError)) {

@@ -184,15 +184,15 @@ func TestAnImportMendsABranchThatHasLostIt(t *testing.T) {
 	r.setMinute(1)
 	c, b := r.coordinator(0), r.branch("b1")
 	c.await("b1", client.StateUp)
-	files := map[string][]byte{"a.log.1": oldLog("/a", daysAgo(3), daysAgo(1))}
+	files := map[string][]byte{"a.log.1": oldLog("/a", pastNoon(-120), pastNoon(-60))}
 	must(b.importLogs(files))(t)
 	b.send("job", 1, "/live", 20)
-	c.want("", "exact /a=2880 /live=20")
+	c.want("", "exact /a=60 /live=20")
 	b.stop()
 	r.wipe("b1")
 	b = r.branch("b1")
 	b.send("job", 1, "/live", 20)
 	c.await("b1", client.StateBehind, "behind")
 	must(b.importLogs(files))(t)
-	c.awaitSummary("", "exact /a=2880 /live=20")
+	c.awaitSummary("", "exact /a=60 /live=20")
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -109,6 +110,12 @@ func TestACacheThatHidesItselfStillGetsNoRightAtTheNode(t *testing.T) {
 			})
 			if got, err := visitThrough(cache, target, "/debug/", c.tunnel); !strings.HasPrefix(got, "403") {
 				t.Errorf("a visitor got %q, %v", got, err)
+			}
+			// Nobody gets /debug/ on the port. Under root, these caches have users of their own, by which the node knows them.
+			if os.Geteuid() == 0 && name != "Varnish" {
+				if got, err := visitThrough(cache, target, "/metrics", c.tunnel); !strings.HasPrefix(got, "403") || !strings.Contains(got, "it comes from") {
+					t.Errorf("a visitor of a cache with its own user got %q, %v", got, err)
+				}
 			}
 			if got, err := visitThrough(target, target, "/healthz", false); err != nil || !strings.HasPrefix(got, "200") {
 				t.Errorf("a health check got %q, %v", got, err)
