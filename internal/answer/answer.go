@@ -228,7 +228,7 @@ func (o *Outcome) missing(names []string, parts []proof.Part, asked item.Counter
 	for b, p := range parts {
 		var m client.Missing
 		switch {
-		case p.Missing:
+		case p.Missing && (p.Source == nil || p.Source.Unnamed[0] != item.LinesMisplaced):
 			m = o.Reasons[names[b]]
 		case logFaults[p.Source.Unnamed[0]] != "":
 			m = client.Missing{Reason: client.Behind, Gap: true, Detail: logFaults[p.Source.Unnamed[0]]}

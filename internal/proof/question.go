@@ -63,6 +63,10 @@ func (q *Question) Admits(b int, bounds *Bounds) bool {
 	if q.Revoked[bounds.Sender] {
 		return false
 	}
+	// Late lines can put a window's counts above the truth. Only a branch that answers is listed with that warning.
+	if bounds.Unnamed[0] == item.LinesMisplaced && bounds.Asked.Before(q.Start) {
+		return false
+	}
 	return bounds.Selection.Includes(q.Selection)
 }
 

@@ -137,6 +137,10 @@ func (p *Snapshot) logFault(sel item.Selection, since, until uint64) item.Level 
 		}
 		return 0
 	}
+	// This fault comes first, since it alone can make a window have too much.
+	if slices.ContainsFunc(p.manifest.Misplaced, func(m misplaced) bool { return m.changes(sel, since, until) }) {
+		return item.LinesMisplaced
+	}
 	for _, gap := range p.manifest.LogGaps {
 		lasted := gap.period()
 		if gap.Until.provisional && !p.confirmed {
@@ -145,9 +149,6 @@ func (p *Snapshot) logFault(sel item.Selection, since, until uint64) item.Level 
 		if lasted.Touches(sel.Since, sel.Until) {
 			return item.LinesLost
 		}
-	}
-	if slices.ContainsFunc(p.manifest.Misplaced, func(m misplaced) bool { return m.changes(sel, since, until) }) {
-		return item.LinesMisplaced
 	}
 	// A window that is still open has only its start to pass. Its counts are then true, but old.
 	now, edge := p.takenAt.Unix(), sel.Since

@@ -189,7 +189,7 @@ func TestAnImportMendsABranchThatHasLostIt(t *testing.T) {
 	b.send("job", 1, "/live", 20)
 	c.want("", "exact /a=60 /live=20")
 	b.stop()
-	r.wipe("b1")
+	r.check(os.RemoveAll(r.path("b1"))) // without the note too, only an acceptance could end the repair
 	b = r.branch("b1")
 	b.send("job", 1, "/live", 20)
 	c.await("b1", client.StateBehind, "behind")

@@ -291,3 +291,24 @@ func TestLinesThatASecondWorkerFlushesAfterAnEdgeSpoilNoWindow(t *testing.T) {
 	r.check(b.shipOnce(append(lineAt("/a", daysAgo(1)), flushed...)))
 	c.want(between(daysAgo(1), daysAgo(0)), "exact /b=20000 /a=1")
 }
+
+func TestLateLinesAreInNoBoundOfABranchThatIsAway(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	r.setMinute(12)
+	c, b := r.coordinator(0), r.branch("b1")
+	r.branch("b2").send("job", 1, "/job", 1)
+	c.await("b1", client.StateUp)
+	c.await("b2", client.StateUp)
+	b.send("job", 1, "/job", 3)
+	late := r.logBatch(4, "/job", 500)
+	late.AddGap(pastNoon(11), pastNoon(11), "a gap must not hide them")
+	b.deliver(1, late)
+	for range 2 {
+		c.wantGap(inMinutes(10, 15), "/job=504")
+	}
+	b.stop()
+	c.await("b1", client.StateDown, "gap")
+	if got := c.want(inMinutes(10, 15), "incomplete b1:unreachable"); got.Items[0].Lower > 4 || got.UnlistedUpper != nil {
+		t.Errorf("the window had 4, and the answer is %+v", got)
+	}
+}
