@@ -246,6 +246,9 @@ func (f *feeds) list() (list []client.Feed) {
 	seconds := func(since time.Duration) uint32 { return uint32(max(0, now-since) / time.Second) }
 	for _, id := range f.ids() {
 		one := f.byID[id]
+		if one.log && one.passed == 0 { // it has never caught up with this folder, so it may be behind by any time
+			one.caughtUp = min(one.caughtUp, now-client.FeedPatience)
+		}
 		list = append(list, client.Feed{Name: id.name, SilentSeconds: seconds(one.heard), BacklogSeconds: seconds(one.caughtUp), Problem: one.problem})
 	}
 	return list

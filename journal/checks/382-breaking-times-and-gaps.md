@@ -16,6 +16,7 @@ an open window and all time were asked about once a second, on a machine with a 
 | A second log's earlier hours of an old day | Two hours were exact and wrong | Late lines are judged against every step, and not only the edges of their age. |
 | A wiped branch, and its import again | Refused, so the lines were lost | A branch takes an import that it is owed. |
 | A branch with late lines goes away (found by the check of the promises) | Lower bounds above the truth, unmarked | Such a report bounds no later question. |
+| The first minute of an import, a first run or a restored branch | A large backlog, and no `not_fed` | A log's feed is behind until it has first caught up. |
 | `accept-loss --gaps` with a branch down | It advised an empty folder | It says to wait for the branch. |
 
 For the first, a rule by time alone was rejected: it would have left a gap over the whole imported month.
@@ -36,7 +37,6 @@ For the first, a rule by time alone was rejected: it would have left a gap over 
 - So does a faithful replay, back to the backup, although its lines now have their own times.
 - Times with no zone, read as a backlog across the end of summer time, put two hours in one: exact 0 and 720, for 360 and 360. The cause is in the parser.
 - While a shipper of `bae4d86b` is stopped, windows are exact and `not_fed`, as they were then.
-- In the first minute of an import or a first run, a question without a window is exact for the lines so far, without `not_fed`.
 - Not tried on real processes: a boot, a wrong clock, and the recipe for a dead machine beyond its invitation.
 
 ## The replaced tests

@@ -312,3 +312,14 @@ func TestLateLinesAreInNoBoundOfABranchThatIsAway(t *testing.T) {
 		t.Errorf("the window had 4, and the answer is %+v", got)
 	}
 }
+
+func TestABranchIsNotFedUntilItsShipperHasFirstCaughtUp(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	must(b.api.ReportLogFeed(t.Context(), "nginx", "", time.Time{}, ""))(t)
+	c.awaitNotFed("", "b1")
+	b.catchUp()
+	c.awaitNotFed("")
+}
