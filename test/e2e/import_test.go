@@ -15,6 +15,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/oldlogs"
 	"github.com/fernway/treetop/internal/ship"
@@ -182,7 +183,8 @@ func TestAShipperCountsNoImportedLineAgain(t *testing.T) {
 func TestAnImportMendsABranchThatHasLostIt(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	r.setMinute(1)
-	c, b := r.coordinator(0), r.branch("b1")
+	noted := func(config *branch.Config) { config.ProgressFile = r.path("b1" + branch.ProgressSuffix) }
+	c, b := r.coordinator(0), r.branch("b1", noted)
 	c.await("b1", client.StateUp)
 	files := map[string][]byte{"a.log.1": oldLog("/a", pastNoon(-120), pastNoon(-60))}
 	must(b.importLogs(files))(t)
@@ -190,7 +192,7 @@ func TestAnImportMendsABranchThatHasLostIt(t *testing.T) {
 	c.want("", "exact /a=60 /live=20")
 	b.stop()
 	r.check(os.RemoveAll(r.path("b1"))) // without the note too, only an acceptance could end the repair
-	b = r.branch("b1")
+	b = r.branch("b1", noted)
 	b.send("job", 1, "/live", 20)
 	c.await("b1", client.StateBehind, "behind")
 	must(b.importLogs(files))(t)
