@@ -49,6 +49,14 @@ func (b *Batch) AddLine(ended time.Time, key string, values ...uint64) error {
 	return err
 }
 
+// Follow says, once the batch has its lines, that they stood in the log after a request that ended at newest. A log is in order
+// only to within seconds. Lines that are under a minute older then count with that request, as they would in its own batch.
+func (b *Batch) Follow(newest time.Time) {
+	if ended := &b.lines.Ended; !ended.IsZero() && newest.Unix() < ended[0]+window.Grace {
+		ended[1] = max(ended[1], newest.Unix())
+	}
+}
+
 // AddGap says that the log may have had lines, of requests that ended from since to until, which no batch will ever hold.
 // A zero since means that the start is not known, and a zero until that the gap lasts until the batch arrives.
 // The branch saves the gap with the batch, which may be empty. Answers that it could change are incomplete: see Missing.Gap.
@@ -68,6 +76,14 @@ func (b *Batch) AddGap(since, until time.Time, reason string) {
 		}
 	}
 	b.ofLog, b.lines.Gaps = true, gaps
+}
+
+// An ImportedFile says how much of a log file 'treetop import' has counted.
+type ImportedFile = window.ImportedFile
+
+// MarkImported says how far the batch reaches in up to 256 files. The branch saves that with it, and tells shippers: see Namesakes.
+func (b *Batch) MarkImported(files ...ImportedFile) {
+	b.ofLog, b.lines.Imported = true, window.WithImported(b.lines.Imported, files...)
 }
 
 // HasGap reports whether AddGap has been called, so that the batch must be sent even if it has no keys.

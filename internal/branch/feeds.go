@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -60,16 +61,15 @@ type feed struct {
 	heard, caughtUp time.Duration
 	problem         string
 	// If it ships a log, it has sent every line from before passed, which is in Unix seconds by the store's time.
-	// It last reported at heardAt.
-	log             bool
-	passed, heardAt int64
+	log    bool
+	passed int64
 }
 
 // A savedFeed is a feed in heardFile.
 type savedFeed struct {
 	Heard, CaughtUp time.Time
 	Problem         string
-	Passed, HeardAt int64
+	Passed          int64
 }
 
 func openFeeds(dir string, now func() time.Time, clock func() uptime.Reading) (*feeds, error) {
@@ -94,7 +94,7 @@ func openFeeds(dir string, now func() time.Time, clock func() uptime.Reading) (*
 		id.name, id.sender, _ = strings.Cut(line, "\t")
 		if checkFeedName(id.name) == nil && len(f.byID) < client.MaxFeeds {
 			was := saved[id.String()]
-			f.byID[id] = feed{f.uptimeAt(was.Heard), f.uptimeAt(was.CaughtUp), was.Problem, log, was.Passed, was.HeardAt}
+			f.byID[id] = feed{f.uptimeAt(was.Heard), f.uptimeAt(was.CaughtUp), was.Problem, log, was.Passed}
 		}
 	}
 	return f, nil
@@ -153,6 +153,8 @@ type feedReport struct {
 	at            time.Time
 	log, caughtUp bool
 	problem       string
+	// ago is how long before then it had caught up. A report can wait out a pause of either program.
+	ago time.Duration
 }
 
 func (f *feeds) report(id feedID, r feedReport) error {
@@ -169,14 +171,16 @@ func (f *feeds) report(id feedID, r feedReport) error {
 		return httpapi.Problemf(http.StatusInsufficientStorage, "the branch has %d feeds, and can take no more: use 'treetop retire-feed' on those that are gone", client.MaxFeeds)
 	}
 	now := f.uptime().Elapsed
-	if r.caughtUp {
-		// It caught up at some time since its last report, which may have been just before a long pause.
-		was.passed = cmp.Or(was.heardAt, r.at.Unix())
-	}
-	if r.caughtUp || !known {
+	if !known {
 		was.caughtUp = now
 	}
-	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed, r.at.Unix()}
+	if r.caughtUp {
+		if was.passed > r.at.Unix() { // the store's time has been put back
+			was.passed = 0
+		}
+		was.passed, was.caughtUp = max(was.passed, r.at.Add(-r.ago).Unix()), max(was.caughtUp, now-r.ago)
+	}
+	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed}
 	return f.save()
 }
 
@@ -214,7 +218,7 @@ func (f *feeds) save() error {
 	saved, boot := map[string]savedFeed{}, f.now().Add(-f.uptime().Elapsed)
 	for _, id := range f.ids() {
 		one := f.byID[id]
-		saved[id.String()] = savedFeed{boot.Add(one.heard), boot.Add(one.caughtUp), one.problem, one.passed, one.heardAt}
+		saved[id.String()] = savedFeed{boot.Add(one.heard), boot.Add(one.caughtUp), one.problem, one.passed}
 		names.WriteString(id.String())
 		if one.log {
 			names.WriteString(ofLog)
@@ -242,6 +246,9 @@ func (f *feeds) list() (list []client.Feed) {
 	seconds := func(since time.Duration) uint32 { return uint32(max(0, now-since) / time.Second) }
 	for _, id := range f.ids() {
 		one := f.byID[id]
+		if one.log && one.passed == 0 { // it has never caught up with this folder, so it may be behind by any time
+			one.caughtUp = min(one.caughtUp, now-client.FeedPatience)
+		}
 		list = append(list, client.Feed{Name: id.name, SilentSeconds: seconds(one.heard), BacklogSeconds: seconds(one.caughtUp), Problem: one.problem})
 	}
 	return list
@@ -297,7 +304,10 @@ func (t *feedTeller) tell(f *feeds, gaps []window.Gap, question bool) *wire.Feed
 func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	query, name := httpapi.ParseQuery(r), r.PathValue("name")
 	caughtUp, problem, sender := query.Bool("caught_up"), query.Text("problem"), query.Text("sender")
-	log := query.Bool("log")
+	log, ago := query.Bool("log"), time.Duration(0)
+	if asOf := query.Time("as_of"); !asOf.IsZero() {
+		ago = max(n.feeds.now().Sub(asOf), 0) // both are by the wall clock, which may be wrong
+	}
 	if err := cmp.Or(checkFeedName(name), checkFeedName(cmp.Or(sender, name))); err != nil {
 		query.Failf("%v", err)
 	}
@@ -305,11 +315,15 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	problem = strings.ToValidUTF8(problem[:min(len(problem), client.MaxFeedText)], "")
-	if err := n.feeds.report(feedID{name, sender}, feedReport{n.store.Now(), log, caughtUp, problem}); err != nil {
+	if err := n.feeds.report(feedID{name, sender}, feedReport{n.store.Now(), log, caughtUp, problem, ago}); err != nil {
 		return err
 	}
 	n.feeds.pass(n.store)
-	return httpapi.WriteJSON(w, client.FeedReply{HourSeconds: int64(n.config.Hour / time.Second), CountedUntil: n.store.LastPlaced()})
+	reply := client.FeedReply{HourSeconds: int64(n.config.Hour / time.Second)}
+	if _, owed := n.store.Health().Owed[name]; !owed {
+		reply.CountedUntil = n.store.LastPlaced()
+	}
+	return httpapi.WriteJSON(w, reply)
 }
 
 func (n *Node) serveRetireFeed(w http.ResponseWriter, r *http.Request) error {
@@ -325,6 +339,8 @@ func (n *Node) serveRetireFeed(w http.ResponseWriter, r *http.Request) error {
 	return httpapi.WriteJSON(w, struct{}{})
 }
 
+var importName = regexp.MustCompile("^" + client.ImportPrefix + "[0-9a-f]{12}$")
+
 // serveNamesakes tells a shipper who else has used its name, and so may have counted its lines.
 func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	query, name := httpapi.ParseQuery(r), r.PathValue("name")
@@ -335,10 +351,13 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	found := client.Namesakes{Senders: n.feeds.senders(name), Counters: n.config.Counters, HourSeconds: int64(n.config.Hour / time.Second)}
+	// This comes first, so that the snapshot has all of an import that has ended.
+	importing := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return importName.MatchString(f.Name) })
 	snap := n.store.Pin()
 	defer snap.Close()
 	found.Batches = namesakes(name, maps.All(snap.Progress(0)))
 	found.Producers = slices.Sorted(maps.Keys(found.Batches))
+	found.Imported, found.Importing = snap.Imported(), importing && len(found.Producers) == 0
 	var newest uint64
 	for _, producer := range found.Producers {
 		if text, seq := snap.Bookmark(producer); seq > newest {

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -45,7 +46,7 @@ func (n node) deliver(number uint64, b *client.Batch) {
 
 // catchUp reports as a shipper does that has sent all of its log.
 func (n node) catchUp() {
-	for _, caughtUp := range []bool{false, true} {
+	for _, caughtUp := range []time.Time{{}, n.now()} {
 		must(n.api.ReportLogFeed(n.Context(), "nginx", "", caughtUp, ""))(n)
 	}
 }
@@ -259,4 +260,66 @@ func TestAnswersSayWhoseBytesAreThoseServed(t *testing.T) {
 		}
 	}
 	c.wantReply("GET", "/v1/item?wait=1m&key=/a", "", 200, `"bytes_served":{"branches":1`)
+}
+
+func TestReportsThatWaitedOutAPausePassNoLaterTime(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	b.deliver(1, r.logBatch(1, "/a", 1))
+	b.catchUp()
+	r.setMinute(12)
+	for _, caughtUp := range []time.Time{{}, pastNoon(2), {}} {
+		must(b.api.ReportLogFeed(t.Context(), "nginx", "", caughtUp, ""))(t)
+	}
+	c.wantGap(inMinutes(5, 10))
+	c.awaitNotFed("", "b1")
+	b.deliver(2, r.logBatch(6, "/a", 264))
+	b.catchUp()
+	c.want(inMinutes(5, 10), "exact /a=264")
+}
+
+func TestLinesThatASecondWorkerFlushesAfterAnEdgeSpoilNoWindow(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	lineAt := func(key string, at time.Time) []byte { return oldLog(key, at, at.Add(time.Second)) }
+	// They are more than the shipper reads at a time, so a batch has only those.
+	flushed := bytes.Repeat(lineAt("/b", daysAgo(1).Add(-time.Second)), 20_000)
+	r.check(b.shipOnce(append(lineAt("/a", daysAgo(1)), flushed...)))
+	c.want(between(daysAgo(1), daysAgo(0)), "exact /b=20000 /a=1")
+}
+
+func TestLateLinesAreInNoBoundOfABranchThatIsAway(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	r.setMinute(12)
+	c, b := r.coordinator(0), r.branch("b1")
+	r.branch("b2").send("job", 1, "/job", 1)
+	c.await("b1", client.StateUp)
+	c.await("b2", client.StateUp)
+	b.send("job", 1, "/job", 3)
+	late := r.logBatch(4, "/job", 500)
+	late.AddGap(pastNoon(11), pastNoon(11), "a gap must not hide them")
+	b.deliver(1, late)
+	for range 2 {
+		c.wantGap(inMinutes(10, 15), "/job=504")
+	}
+	b.stop()
+	c.await("b1", client.StateDown, "gap")
+	if got := c.want(inMinutes(10, 15), "incomplete b1:unreachable"); got.Items[0].Lower > 4 || got.UnlistedUpper != nil {
+		t.Errorf("the window had 4, and the answer is %+v", got)
+	}
+}
+
+func TestABranchIsNotFedUntilItsShipperHasFirstCaughtUp(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	must(b.api.ReportLogFeed(t.Context(), "nginx", "", time.Time{}, ""))(t)
+	c.awaitNotFed("", "b1")
+	b.catchUp()
+	c.awaitNotFed("")
 }
