@@ -17,9 +17,13 @@ func (l *Ledger) change(ctx context.Context, edit func(*view) (*fleetstate.State
 	waiting, cancel := context.WithTimeoutCause(ctx, 2*storePatience, errStoreSilent)
 	defer cancel()
 	err := l.inTurn(waiting, func() error {
+		// sent is a change of the history that may have been applied although Commit did not say so.
+		var sent *fleetstate.State
 		for {
 			if err := cmp.Or(l.sync(ctx), l.Outdated()); err != nil {
 				return err
+			} else if sent != nil && l.state().Knows(sent.Evidence()) && !l.state().WroteOff(sent) {
+				return nil
 			}
 			next, err := edit(l.view.Load())
 			if err != nil || next == l.state() {
@@ -39,6 +43,8 @@ func (l *Ledger) change(ctx context.Context, edit func(*view) (*fleetstate.State
 				return err
 			} else if applied {
 				return l.adopt(l.stored)
+			} else if next.Stamp != l.stored.Stamp {
+				sent = next
 			}
 		}
 	})

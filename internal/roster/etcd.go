@@ -29,6 +29,14 @@ const (
 	leaderRest  = 50 * time.Millisecond
 )
 
+// A call goes to another member too if it has no reply after memberPatience, and patiencePerByte for what it writes.
+const (
+	memberPatience  = 100 * time.Millisecond
+	patiencePerByte = 200 * time.Nanosecond
+	// mostPatience leaves time for several more calls after an election.
+	mostPatience = 600 * time.Millisecond
+)
+
 type etcdStore struct {
 	client    *etcd.Client
 	prefix    string
@@ -86,11 +94,9 @@ func (s *etcdStore) Read(ctx context.Context, prefixes ...string) (records, erro
 	for _, prefix := range prefixes {
 		gets = append(gets, etcd.OpGet(s.prefix+prefix, etcd.WithPrefix()))
 	}
-	got, err := s.client.Txn(ctx).Then(gets...).Commit()
-	// The client does not repeat a transaction whose member or leader has gone, but this one only reads.
-	for isTransient(err) && sleep(ctx, leaderRest) {
-		got, err = s.client.Txn(ctx).Then(gets...).Commit()
-	}
+	got, err := atAnyMember(ctx, memberPatience, func(ctx context.Context) (*etcd.TxnResponse, error) {
+		return s.client.Txn(ctx).Then(gets...).Commit()
+	})
 	if err != nil {
 		return nil, fmt.Errorf("read from etcd: %w", err)
 	}
@@ -101,6 +107,48 @@ func (s *etcdStore) Read(ctx context.Context, prefixes ...string) (records, erro
 		}
 	}
 	return found, nil
+}
+
+// atAnyMember returns the first reply to a transaction that is safe to repeat. gRPC sends calls to the
+// members in turn, and takes 15 s to drop one that has gone silent. So while there is no reply, the
+// transaction is sent again, at growing intervals. In case etcd is only slow, the first
+// call is never given up, and only one other runs beside it.
+func atAnyMember(ctx context.Context, patience time.Duration, send func(context.Context) (*etcd.TxnResponse, error)) (*etcd.TxnResponse, error) {
+	type outcome struct {
+		reply *etcd.TxnResponse
+		err   error
+	}
+	// Only the first outcome is read, so any others are dropped.
+	first := make(chan outcome, 1)
+	start := func() context.CancelFunc {
+		call, giveUp := context.WithCancel(ctx)
+		go func() {
+			reply, err := send(call)
+			// The client does not repeat a transaction whose member or leader has gone.
+			for isTransient(err) && sleep(call, leaderRest) {
+				reply, err = send(call)
+			}
+			if givenUp := call.Err() != nil && ctx.Err() == nil; !givenUp {
+				select {
+				case first <- outcome{reply, err}:
+				default:
+				}
+			}
+		}()
+		return giveUp
+	}
+	endFirst, endOther := start(), func() {}
+	defer endFirst()
+	for ; ; patience = min(2*patience, mostPatience) {
+		select {
+		case got := <-first:
+			endOther()
+			return got.reply, got.err
+		case <-time.After(patience):
+			endOther()
+			endOther = start()
+		}
+	}
 }
 
 func isTransient(err error) bool {
@@ -130,14 +178,31 @@ func (s *etcdStore) Commit(ctx context.Context, txn fleetstate.Txn) (bool, error
 			writes = append(writes, etcd.OpPut(s.prefix+key, string(value)))
 		}
 	}
-	done, err := s.client.Txn(ctx).If(conditions...).Then(writes...).Commit()
-	if err != nil || done.Succeeded {
+	applied, err := s.commit(ctx, txn, size, conditions, writes)
+	if err != nil || applied {
 		s.compactor.wrote(size, err)
 	}
 	if err != nil {
 		return false, fmt.Errorf("write to etcd: %w", err)
 	}
-	return done.Succeeded, nil
+	return applied, nil
+}
+
+// commit repeats a transaction that compares a record and gives it a random value. Only one of the
+// calls can apply it, and the others find that value, unless another writer has come since.
+func (s *etcdStore) commit(ctx context.Context, txn fleetstate.Txn, size int, conditions []etcd.Cmp, writes []etcd.Op) (applied bool, _ error) {
+	for _, key := range []string{fleetstate.HeadKey, marksTxnKey} {
+		if _, compared := txn.If[key]; !compared || txn.Put[key] == nil {
+			continue
+		}
+		isApplied := etcd.OpTxn([]etcd.Cmp{etcd.Compare(etcd.Value(s.prefix+key), "=", string(txn.Put[key]))}, nil, nil)
+		done, err := atAnyMember(ctx, memberPatience+time.Duration(size)*patiencePerByte, func(ctx context.Context) (*etcd.TxnResponse, error) {
+			return s.client.Txn(ctx).If(conditions...).Then(writes...).Else(isApplied).Commit()
+		})
+		return err == nil && (done.Succeeded || done.Responses[0].GetResponseTxn().GetSucceeded()), err
+	}
+	done, err := s.client.Txn(ctx).If(conditions...).Then(writes...).Commit()
+	return err == nil && done.Succeeded, err
 }
 
 // Trouble says why etcd's history is not being compacted, or is nil.

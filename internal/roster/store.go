@@ -13,6 +13,7 @@ type Store interface {
 	// It is linearizable: it shows them all as they were at one moment during the call.
 	Read(ctx context.Context, prefixes ...string) (fleetstate.Records, error)
 	// Commit reports whether a transaction's conditions held. After an error it may have been applied, or may yet be.
+	// One on the head or the marks may also be reported as failed if it was applied, and at once followed by another.
 	Commit(ctx context.Context, txn fleetstate.Txn) (applied bool, err error)
 	Close() error
 }
