@@ -93,8 +93,10 @@ func TestAnIdentityShowsThatItsJoinWasLost(t *testing.T) {
 	b.awaitOutdated()
 	b.acceptRoster()
 	truro.awaitLog("let it join again")
+	stolen := b.branch("stolen")
+	stolen.awaitLog("replaced this identity")
 	b.wantFailure(join+" --identity thief.pem", "expired")
 	b.run(b.invite("truro") + " --identity truro.pem")
 	b.awaitState(hq, "truro", client.StateUp)
-	b.branch("stolen").awaitLog("certificate is revoked")
+	stolen.awaitLog("certificate is revoked")
 }

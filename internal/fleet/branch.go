@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"crypto/x509"
 	"errors"
 	"slices"
 	"sync"
@@ -40,6 +41,8 @@ type branch struct {
 	connections *rate.Limiter
 	// changed is set when absence or epoch changes, and cleared when Member.Status reads them.
 	changed atomic.Bool
+	// lostJoin is the last certificate that has shown a join which the store lacks, or nil.
+	lostJoin atomic.Pointer[x509.Certificate]
 
 	// mu also guards what changes in the branch's sessions. The ledger's lock comes after it.
 	mu sync.Mutex
@@ -166,7 +169,7 @@ func (b *branch) announce(v judgement) {
 }
 
 // review logs any change of state, and returns the sessions that the caller must admit again:
-// those that were admitted under other rules, and those whose certificates have expired.
+// those that were admitted under other rules, and those whose certificates have expired or may have been replaced.
 func (b *branch) review(rules roster.Rules, now time.Time) (doubtful []*session) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -178,7 +181,7 @@ func (b *branch) review(rules roster.Rules, now time.Time) (doubtful []*session)
 	}
 	for _, sessions := range [...][]*session{b.sessions, b.greeting, b.retired} {
 		for _, s := range sessions {
-			if s.rules != rules || now.After(s.certificate.NotAfter) {
+			if s.rules != rules || now.After(s.certificate.NotAfter) || b.lostJoin.Load() != nil {
 				s.rules, doubtful = rules, append(doubtful, s)
 			}
 		}

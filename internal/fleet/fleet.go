@@ -208,6 +208,7 @@ func (f *Fleet) admitOnceRunning(name string, cert *x509.Certificate) (kbps int,
 			ctx, cancel := context.WithTimeout(context.Background(), refreshPatience)
 			defer cancel()
 			_ = f.ledger.Refresh(ctx) // if that fails, the branch is refused and dials again
+			f.noteLostJoin(name, cert)
 		}
 		kbps, err = f.admit(name, cert)
 		if err == nil && !f.branch(name).connections.Allow() {
@@ -229,6 +230,8 @@ func (f *Fleet) admit(name string, cert *x509.Certificate) (kbps int, err error)
 		err = errors.New("the branch's certificate is revoked: let it join again with 'treetop invite'")
 	case f.joinedAnother(name, cert):
 		err = errors.New("another machine's join is on record for this branch: let it join again with 'treetop invite'")
+	case f.isReplaced(name, cert):
+		err = errors.New("a later join, which the fleet's store has lost, replaced this identity: let the right machine join again with 'treetop invite'")
 	case time.Now().After(cert.NotAfter):
 		err = errors.New("the branch's certificate has expired: if it does not renew itself, its log says why")
 	case f.config.Identity.Superseded(cert):
@@ -238,11 +241,6 @@ func (f *Fleet) admit(name string, cert *x509.Certificate) (kbps int, err error)
 	}
 	f.branch(name).turnAway(warnRefused, err)
 	return 0, err
-}
-
-// joinedAnother keeps the serial number on record the only one that needs revoking after a theft.
-func (f *Fleet) joinedAnother(name string, cert *x509.Certificate) bool {
-	return pki.IsOtherJoin(cert, f.ledger.Invitation(name).Serial)
 }
 
 // Enforce cuts off every branch that the ledger would no longer admit, and announces those that have gone

@@ -3,9 +3,13 @@ package pki
 import (
 	"bytes"
 	"crypto/ed25519"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func TestOnlyACoordinatorsSealOpens(t *testing.T) {
@@ -98,5 +102,53 @@ func TestOnlyAnAuthoritysKeyCanLeadToALaterSeal(t *testing.T) {
 	hq = must(Load(must(Rotate(dir, true)).Path(Coordinator)))
 	if _, by, ok := hq.Unseal(forge(first.key)); !ok || by != (Sealer{first.cert.Subject.CommonName, true}) {
 		t.Errorf("a seal that a stolen former key has endorsed passes for %+v, %t", by, ok)
+	}
+}
+
+// rotateKeepingNoKey rotates as the last release did.
+func rotateKeepingNoKey(dir string) *Authority {
+	a := must(Rotate(dir, false))
+	a.formerKeys = nil
+	must(0, save(filepath.Join(dir, AuthorityFile), a.encode(), os.Rename, false))
+	must(a.IssueCoordinator(DefaultLifetime))
+	return a
+}
+
+// This is a limit of stamps. The coordinator's bundle is from before a rotation that kept no key, so
+// nothing that it trusts can sign a later seal. In the twin history the new key is that of a stranger's
+// own authority, whose stamps must stop no answer. Both send the coordinator the same bytes.
+func TestASealFromAfterARotationThatKeptNoKeyLooksLikeAStrangers(t *testing.T) {
+	dir := t.TempDir()
+	restored := copyOf(t, must(Init(dir)).Path(Coordinator))
+	rotated := rotateKeepingNoKey(dir)
+	hq := must(Load(rotated.Path(Coordinator)))
+	sealed := hq.Seal([]byte("message"))
+
+	root := must(sign(rotated.cert, rotated.cert, rotated.key.Public().(ed25519.PublicKey), rotated.key))
+	key := hq.latest().key
+	cert := must(sign(hq.latest().cert, root, key.Public().(ed25519.PublicKey), rotated.key))
+	stranger := newIdentity("", bundle{cert: cert, key: key, authority: root})
+	if !bytes.Equal(sealed, stranger.Seal([]byte("message"))) {
+		t.Error("the seal has something that a stranger's lacks")
+	}
+	if _, _, ok := restored.Unseal(sealed); ok {
+		t.Error("a stranger's seal opens")
+	}
+}
+
+// A seal goes in the first packets of a dial, so it is heard even if the chain is too long for the link.
+func TestASealFromBeforeRotationsThatKeptNoKeyOpensWithoutAChain(t *testing.T) {
+	dir := t.TempDir()
+	sealed := must(Load(must(Init(dir)).Path(Coordinator))).Seal([]byte("message"))
+	for range tier.Size(10, 100) {
+		rotateKeepingNoKey(dir)
+	}
+	last := copyOf(t, must(Open(dir)).Path(Coordinator))
+	hq := must(Load(must(Rotate(dir, false)).Path(Coordinator)))
+	if _, _, ok := hq.Unseal(sealed); !ok {
+		t.Error("the first seal does not open")
+	}
+	if _, _, ok := last.Unseal(hq.Seal([]byte("message"))); !ok {
+		t.Error("the last bundle from before the upgrade does not open a later seal")
 	}
 }

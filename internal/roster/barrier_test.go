@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -248,4 +249,37 @@ func TestWhichLateMarksSpoilAQuestionThatWentAhead(t *testing.T) {
 			wantAnswer(t, name, finish(t, far, f, "p", 1), c.want)
 		})
 	}
+}
+
+// The log may be on the disk that fails.
+func TestALogThatHangsHoldsUpNoAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		released := make(chan struct{})
+		defer close(released)
+		hung := slog.New(hungHandler{slog.DiscardHandler, released})
+		_, l, way := nearAndFar(t)
+		l.log, l.reads.log, l.writes.log = hung, hung, hung
+		for i, fail := range []func(){way.cut, func() { way.set(func() { way.err = errDown }) }} {
+			fail()
+			wantAnswer(t, "while etcd fails", ask(t, l, "p", uint64(i+1)), "unverified")
+			way.mend()
+			check(t, errors.Join(l.Refresh(t.Context()), l.Save(t.Context())))
+			wantAnswer(t, "once it is back", ask(t, l, "p", uint64(i+1)), "exact")
+		}
+		show(l, live(t, newMemoryStore(), "other"))
+		wantAnswer(t, "after a veto", ask(t, l, "p", 3), "refused")
+	})
+}
+
+// A hungHandler takes no record until its channel is closed.
+type hungHandler struct {
+	slog.Handler
+	released chan struct{}
+}
+
+func (hungHandler) Enabled(context.Context, slog.Level) bool { return true }
+
+func (h hungHandler) Handle(context.Context, slog.Record) error {
+	<-h.released
+	return nil
 }

@@ -241,3 +241,18 @@ func TestARecoveryThatNoStolenStampCalledForVoidsNone(t *testing.T) {
 		t.Error("a later roster from before the theft goes unnoticed")
 	}
 }
+
+func TestAnInvitationMadeAfterTheStoreWasLostReplacesTheEarlierOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, _, way := nearAndFar(t)
+		etcd, tomorrow := way.etcd.(*memoryStore), time.Now().Add(24*time.Hour)
+		old := etcd.clone()
+		check(t, near.Invite(t.Context(), "b1", []byte("leaked"), tomorrow))
+		etcd.records = old.records
+		check(t, started(t, newMemoryStore(), etcd).Invite(t.Context(), "b1", []byte("new"), tomorrow))
+		if err := near.Redeem(t.Context(), "b1", []byte("leaked"), "thief"); !errors.Is(err, fleetstate.ErrNotInvited) {
+			t.Errorf("the invitation that was replaced gave %v", err)
+		}
+		check(t, near.Redeem(t.Context(), "b1", []byte("new"), "shop"))
+	})
+}

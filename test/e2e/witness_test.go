@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -283,6 +284,42 @@ func TestAMachineWhoseJoinWasWrittenOffIsRefused(t *testing.T) {
 	must(c.api.AcceptRoster(t.Context(), "no backup"))(t)
 	c.await("b1", client.StateDown, "certificate_refused")
 	c.want("", "incomplete b1:unreachable")
+}
+
+// Both machines dial. The one on record lacks all that the other has acknowledged.
+func TestAReplacedMachineIsNotCountedAfterTheLaterJoinWasWrittenOff(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, path := r.coordinator(0), r.path("coordinator0/fleet.db")
+	c.awaitReady()
+	join := func(machine string) node {
+		invitation := must(enrol.ParseInvitation(must(c.api.Invite(t.Context(), "b1", time.Hour))(t).Text))(t)
+		must(enrol.Join(t.Context(), invitation, r.addrs, r.authority.Path(machine)))(t)
+		return r.branch(machine)
+	}
+	join("replaced").send("p", 1, "/a", 1)
+	c.awaitTop("", "exact /a=1")
+	backup := must(os.ReadFile(path))(t)
+	join("later").send("p", 1, "/a", 1)
+	r.awaitStamp("later")
+	c.stop()
+	r.check(os.WriteFile(path, backup, 0o600))
+	c = r.coordinator(0)
+	c.accept()
+	c.await("b1", client.StateDown, "certificate_refused")
+	if got := summary(c.top("")); !strings.HasPrefix(got, "incomplete") {
+		t.Errorf("the answer is %q", got)
+	}
+	join("last").send("p", 1, "/a", 1)
+	c.awaitConnected("b1")
+}
+
+func TestARosterFileThatIsEditedJustAfterAcceptRosterAppliesAtTheNextStart(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.wipedAfterChanges()
+	c.accept()
+	r.writeRoster("b1", "new")
+	c.stop()
+	r.coordinator(0).awaitRoster("b1", "new")
 }
 
 // accept runs accept-roster once the coordinator is outdated.

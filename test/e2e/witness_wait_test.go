@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"context"
 	"os"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/roster"
 )
@@ -333,4 +335,66 @@ func TestAcceptRosterWaitsForALaterWitness(t *testing.T) {
 	r.branch("b2")
 	accepting.Wait()
 	c.want("", "exact")
+}
+
+// b2 is added while coordinator 0 and b1 are down, and then etcd loses that.
+func TestACoordinatorThatMissedALostChangeCallsNothingExactBeforeItsWitnessDials(t *testing.T) {
+	t.Parallel()
+	for _, left := range []string{"an empty etcd and a recent folder", "an old etcd and a new folder"} {
+		t.Run(left, func(t *testing.T) {
+			r := newRig(t, 2, "b1", "b2")
+			r.writeRoster("b1")
+			r.useEtcd()
+			c, b1 := r.coordinator(0), r.branch("b1")
+			r.awaitStamp("b1")
+			b1.stop()
+			c.stop()
+			snapshot, other := r.etcdRecords(), r.coordinator(1)
+			other.awaitReady()
+			must(other.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+			b2 := r.branch("b2")
+			r.awaitStamp("b2")
+			b2.stop()
+			other.stop()
+			if strings.Contains(left, "empty") {
+				snapshot = nil
+			} else {
+				r.wipe("coordinator0")
+				r.ageCoordinatorsCertificate(2 * time.Hour)
+			}
+			r.restoreEtcd(snapshot)
+
+			r.branch("b1")
+			c = r.coordinator(0)
+			c.awaitLoaded()
+			c.awaitConnected("b1")
+			answer := make(chan string, 1)
+			go func() { answer <- c.exactWhileCutOff() }()
+			time.Sleep(time.Second)
+			r.branch("b2")
+			if got := <-answer; got != "" {
+				t.Errorf("b2 was confirmed, and has had no time to dial, but the answer is %q", got)
+			}
+		})
+	}
+}
+
+func TestAnEditAtANewCoordinatorWaitsForWhatTheBranchesKnow(t *testing.T) {
+	r := newRig(t, 2, "b1", "b2")
+	r.writeRoster("b1")
+	lone, b1 := r.coordinator(0), r.branch("b1")
+	lone.await("b1", client.StateUp)
+	must(lone.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	lone.stop()
+	b1.stop()
+
+	r.useEtcd()
+	opened := must(branch.Open(r.branchConfig("b1")))(t)
+	newcomer := r.coordinator(1)
+	newcomer.awaitLoaded()
+	r.run(opened.URL(), func(ctx context.Context) error {
+		time.Sleep(200 * time.Millisecond)
+		return opened.Run(ctx)
+	})
+	newcomer.wantReply("PUT", "/v1/roster", string(rosterOf("b1", "b3")), 503, "out of date")
 }
