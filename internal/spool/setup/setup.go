@@ -44,7 +44,7 @@ func (m Machine) site(name string) (site, error) {
 	case "nginx":
 		s.cache = nginx{m}
 	case "squid":
-		s.cache, s.user = squid{m}, "proxy"
+		s.cache, s.user = squid{m, s.followedLog()}, "proxy"
 	case "varnish":
 		s.cache, s.units = varnishd{m}, []string{"treetop-varnishncsa"}
 	default:
@@ -128,7 +128,9 @@ func (m Machine) Remove(ctx context.Context, name string) error {
 	}
 	// Nothing would free the spool, so no failure may keep the cache's settings from being changed.
 	err = errors.Join(s.uninstall(ctx), s.reload(ctx))
-	if s.followedLog() == "" {
+	if s.followedLog() != "" {
+		err = errors.Join(err, s.stop(ctx, "treetop-spool@"+name))
+	} else {
 		err = errors.Join(err, s.stop(ctx, s.units...), spool.RecordLoss(s.spool(name), spool.Removed))
 	}
 	if err != nil {
