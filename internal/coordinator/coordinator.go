@@ -100,8 +100,6 @@ type Node struct {
 	loaded chan struct{}
 	// held counts the questions that are waiting for the node to be ready.
 	held atomic.Int64
-	// asking counts those that are past that.
-	asking atomic.Int64
 	// enforcing guards enforced, which has the rules as of the last enforce.
 	enforcing sync.Mutex
 	enforced  roster.Rules

@@ -8,25 +8,21 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
-	"iter"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/schedule"
 )
 
 const (
-	// A question waits up to readPatience for etcd to be read, and then goes ahead.
-	readPatience = 2 * time.Second
-	// A 429 must come within a second, so a question waits beyond refusalPatience only if there are at most mostPatient in all,
-	// which are too few to fill the queue. A crowd of over mostHeld needs more of that second to be admitted, and waits a quarter as long.
-	refusalPatience, mostPatient = 400 * time.Millisecond, 4
-	checkEvery                   = 50 * time.Millisecond
+	// A 429 must come within a second, so a question waits only holdAfter for the store to be read before it is
+	// admitted or refused. It then waits in the queue.
+	holdAfter  = 100 * time.Millisecond
+	checkEvery = 50 * time.Millisecond
 )
 
 // outdated explains roster.ErrOutdated, and returns nil for nil.
@@ -42,17 +38,6 @@ func outdated(err error) error {
 
 // begin has the store read for a request that has just arrived, and puts its rules in force, also for the answers that were kept.
 func (n *Node) begin(ctx context.Context) (*roster.Footing, error) {
-	ctx, goAhead := context.WithTimeout(ctx, readPatience)
-	defer goAhead()
-	amongOver := func(most int64) func() {
-		return func() {
-			if n.asking.Load() > most {
-				goAhead()
-			}
-		}
-	}
-	defer time.AfterFunc(refusalPatience/4, amongOver(mostHeld)).Stop()
-	defer time.AfterFunc(refusalPatience, amongOver(mostPatient)).Stop()
 	footing := n.ledger.Begin(ctx)
 	n.enforce()
 	return footing, outdated(n.ledger.Outdated())
@@ -71,41 +56,41 @@ func (n *Node) enforce() {
 }
 
 // verified returns what ask answers, and why that must leave as unverified, or nil.
-// counted gives the branches whose fresh snapshots are in an answer.
-func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error), counted func(A) iter.Seq[string]) (none A, _ *client.Unverified, _ error) {
-	n.asking.Add(1)
-	defer n.asking.Add(-1)
-	arrived := time.Now()
-	footing, err := n.begin(ctx)
-	if err != nil {
-		return none, nil, err
+func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (none A, _ *client.Unverified, _ error) {
+	asking, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
+	var footing *roster.Footing
+	arrived, begun := time.Now(), make(chan struct{})
+	go func() {
+		var err error
+		footing, err = n.begin(asking)
+		if err != nil {
+			refuse(err)
+			return
+		}
+		close(begun)
+	}()
+	select {
+	case <-begun:
+	case <-time.After(holdAfter):
+		q.Hold = begun
+	case <-asking.Done():
+		return none, nil, context.Cause(asking)
 	}
-	// However long that took, the question still has to be admitted. One that is let in for
-	// having waited can only be refused much later, and crowds out the others meanwhile.
 	if n.shared != nil {
 		q.Waited += time.Since(arrived)
 	}
-	got, err := ask(ctx, &q)
+	got, err := ask(asking, &q)
+	if q.Admitted && errors.Is(err, schedule.ErrBusy) {
+		// It has waited, and a 429 comes at once.
+		err = httpapi.Laterf(http.StatusServiceUnavailable,
+			"more questions waited for this coordinator to start, or for etcd, than it can answer: ask another, or again in a moment")
+	}
 	if err != nil {
-		return none, nil, err
+		return none, nil, cmp.Or(context.Cause(asking), err)
 	}
-	doubt, err := footing.Verify(ctx, counted(got))
+	doubt, err := footing.Verify(ctx)
 	return got, doubt, cmp.Or(outdated(err), ctx.Err())
-}
-
-// notMissing yields the branches of the snapshots, but for those that are missing.
-func notMissing(snapshots answer.Snapshots, missing []client.Missing) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		isMissing := map[string]bool{}
-		for _, m := range missing {
-			isMissing[m.Branch] = true
-		}
-		for branch := range snapshots {
-			if !isMissing[branch] && !yield(branch) {
-				return
-			}
-		}
-	}
 }
 
 // markUnverified takes from an answer all that says exact or certain, unless doubt is nil. Its items may be shared, so they are copied.

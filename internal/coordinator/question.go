@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"iter"
 	"net/http"
 	"slices"
 	"strings"
@@ -117,9 +116,9 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	n.suspensions.look(n.config.Uptime, n.engine.Outdate)
 	answer, doubt, err := verified(ctx, n, q.Question, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
 		return n.engine.Top(ctx, sent, q.plan)
-	}, func(a *engine.Answer) iter.Seq[string] { return notMissing(a.Snapshots(), a.Missing) })
+	})
 	if err != nil {
-		return nil, explain(q.afterHolding(err))
+		return nil, explain(err)
 	}
 	covered := partsOf(answer.Snapshots(), absent(answer.Missing))
 	if q.fromNow {
@@ -170,9 +169,9 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
 		return nil, err
 	}
-	found, doubt, err := verified(ctx, n, q.Question, n.engine.Item, func(a answer.Lookup) iter.Seq[string] { return notMissing(a.Named, a.Missing) })
+	found, doubt, err := verified(ctx, n, q.Question, n.engine.Item)
 	if err != nil {
-		return nil, q.afterHolding(err)
+		return nil, err
 	}
 	answer, covered := found.ItemAnswer, partsOf(found.Named, absent(found.Missing))
 	if q.fromNow {
@@ -187,14 +186,6 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 		answer.Status, answer.Unverified, answer.Totals = client.Incomplete, doubt, nil
 	}
 	return answer, nil
-}
-
-// afterHolding turns the refusal of a question that has waited for the coordinator to be ready into 503, since a 429 comes at once.
-func (q *question) afterHolding(err error) error {
-	if q.Admitted && errors.Is(err, schedule.ErrBusy) {
-		return httpapi.Laterf(http.StatusServiceUnavailable, "more questions waited for this coordinator to start than it can answer: ask another, or again in a moment")
-	}
-	return err
 }
 
 // explain turns an engine error that the asker can act on into an HTTP problem.

@@ -229,7 +229,7 @@ func (e *Engine) advance(now time.Time) {
 // ask waits for a question's outcome.
 func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*answer.Outcome, error) {
 	e.observeChanges()
-	if err := e.checkWhere(q.Where); err != nil {
+	if err := e.checkWhere(q.Where); err != nil && q.Hold == nil {
 		return nil, err
 	}
 	answered := make(chan schedule.Answer, 1)
@@ -237,11 +237,35 @@ func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*answer.Outcome
 		e.askers[q] = answered
 		e.scheduler.Ask(now, q)
 	})
-	defer e.event(func(now time.Time) {
+	withdraw := func(now time.Time) {
 		delete(e.askers, q)
 		e.scheduler.Withdraw(now, q)
-	})
+	}
+	defer e.event(withdraw)
+	if q.Hold != nil {
+		if waiting, err := e.awaitHold(ctx, q); err != nil {
+			return nil, err
+		} else if !waiting {
+			e.event(withdraw)
+			q.Admitted = true
+			return e.ask(ctx, q.Anew(time.Now()))
+		}
+	}
 	return e.await(ctx, q, answered)
+}
+
+// awaitHold releases a question once its hold ends, and reports whether its place in the queue still serves it.
+func (e *Engine) awaitHold(ctx context.Context, q *schedule.Question) (waiting bool, _ error) {
+	select {
+	case <-q.Hold:
+		e.observeChanges()
+		e.event(func(time.Time) { waiting = e.scheduler.Release(q) })
+		return waiting, e.checkWhere(q.Where)
+	case <-ctx.Done():
+		return false, ctx.Err()
+	case <-e.stopped:
+		return false, ErrStopping
+	}
 }
 
 // await passes on what comes of a question. Only a ranking waits for the disk.

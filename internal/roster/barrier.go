@@ -1,43 +1,34 @@
 package roster
 
 // An answer is exact only if two things hold. A read of the store that began after its question
-// arrived has shown the roster, revocations and marks that it used. And the marks that it raised
+// arrived has ended before its first round. And the marks that it raised
 // are in the store. A Footing follows one question through both.
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/fleetstate"
 )
 
 // storePatience is how long an answer waits for the store. It outlasts a call to etcd that is under way, and the next.
 const storePatience = 2 * etcdTimeout
+
+// failingPatience is how long it waits while reads are failing. The store may be back, or this process may only have been paused.
+const failingPatience = 200 * time.Millisecond
 
 var errStoreSilent = errors.New("the store has not replied in time")
 
 // A reading is one read of the store, which all who asked for it before it began share.
 type reading struct {
 	done chan struct{}
-	// The rest is set before done is closed. stamp is the view's after the read.
-	err   error
-	stamp fleetstate.Stamp
-}
-
-func (r *reading) isDone() bool {
-	select {
-	case <-r.done:
-		return true
-	default:
-		return false
-	}
+	// err is set before done is closed.
+	err error
 }
 
 // startRead returns a read of the store that begins after the call.
@@ -56,7 +47,6 @@ func (l *Ledger) startRead() *reading {
 		l.nextRead = nil
 		l.mu.Unlock()
 		r.err = l.reads.note(l.sync(context.Background()))
-		r.stamp = l.state().Stamp
 		close(r.done)
 	}()
 	return r
@@ -84,48 +74,32 @@ func (r *reading) wait(ctx context.Context) error {
 type Footing struct {
 	ledger  *Ledger
 	arrived time.Time
-	// late is the read that the question has gone ahead of, or nil.
-	late               *reading
-	began              *view
-	retractions, reads uint64
+	// unread is nil if the store was read for it.
+	unread      *client.Unverified
+	began       *view
+	retractions uint64
 }
 
 // Begin is for a question that has just arrived. It has the store read, and returns once that is done
-// or ctx ends. It does not wait while reads are failing. Use the ledger for the question only after it.
+// or has failed. Use the ledger for the question only after it.
 func (l *Ledger) Begin(ctx context.Context) *Footing {
 	f := &Footing{ledger: l, arrived: time.Now()}
 	// Nobody else writes to a lone coordinator's store.
 	if l.copy != nil {
-		f.late = l.startRead()
-		if l.reads.trouble() == nil && f.late.wait(ctx) == nil {
-			f.late = nil
-		}
+		f.unread = l.readAfresh(ctx)
 	}
-	f.reads, f.began, f.retractions = l.marks.reads.Load(), l.view.Load(), l.retractions.Load()
+	f.began, f.retractions = l.view.Load(), l.retractions.Load()
 	return f
 }
 
 // Confirm returns nil if the roster and revocations that the question began with had every change
 // that was confirmed before it arrived. Otherwise it says why that is not known. The error is ErrOutdated.
 func (f *Footing) Confirm(ctx context.Context) (*client.Unverified, error) {
-	l := f.ledger
 	// A stamp that was shown meanwhile may be of a change that the store has lost.
-	if l.copy != nil && len(l.shownSoFar()) > 0 {
-		if doubt := l.awaitRead(ctx, l.startRead()); doubt != nil {
-			return doubt, l.Outdated()
-		}
+	if l := f.ledger; f.unread == nil && l.copy != nil && len(l.shownSoFar()) > 0 {
+		return f.conclude(l.readAfresh(ctx))
 	}
-	var doubt *client.Unverified
-	if f.late != nil {
-		if f.late.isDone() && f.late.err != nil {
-			f.late = l.startRead() // the store may be back
-		}
-		doubt = l.awaitRead(ctx, f.late)
-		if doubt == nil && f.late.stamp != f.began.state.Stamp {
-			doubt = f.askAgain("the roster or revocations changed while this coordinator was waiting for the fleet's store")
-		}
-	}
-	return f.conclude(doubt)
+	return f.conclude(f.unread)
 }
 
 // conclude has the last word. A store that has been recovered since the question began may have gone back by then.
@@ -144,29 +118,26 @@ func (f *Footing) askAgain(why string) *client.Unverified {
 	return &client.Unverified{Since: f.arrived.UTC(), Reason: why + ": ask again"}
 }
 
-// awaitRead returns nil once a read has succeeded. It does not wait while reads are failing.
-func (l *Ledger) awaitRead(ctx context.Context, r *reading) *client.Unverified {
-	if r.isDone() && r.err == nil {
+// readAfresh returns nil once a read that began after the call has succeeded.
+func (l *Ledger) readAfresh(ctx context.Context) *client.Unverified {
+	doubt := l.reads.await(ctx, l.startRead().wait)
+	if doubt == nil {
 		return nil
 	}
-	return l.reads.await(ctx, r.wait)
+	ctx, cancel := context.WithTimeout(ctx, failingPatience)
+	defer cancel()
+	if l.startRead().wait(ctx) == nil {
+		return nil
+	}
+	return doubt
 }
 
 // Verify is Confirm for a question whose rounds have ended. It also has the marks that they raised stored.
-// counted yields the branches whose fresh snapshots are in the answer.
-func (f *Footing) Verify(ctx context.Context, counted iter.Seq[string]) (*client.Unverified, error) {
+func (f *Footing) Verify(ctx context.Context) (*client.Unverified, error) {
 	l := f.ledger
 	doubt, err := f.Confirm(ctx)
 	if doubt != nil || err != nil {
 		return doubt, err
-	}
-	// The snapshots of a question that went ahead were held against older marks than the store's.
-	if f.late != nil {
-		for branch := range counted {
-			if l.marks.mayHaveLost(branch, f.reads) {
-				return f.askAgain("this coordinator read too late how far " + branch + " had got"), nil
-			}
-		}
 	}
 	if l.marks.changes.Load() != l.saved.Load() {
 		doubt = l.writes.await(ctx, l.Save)

@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/fernway/treetop/internal/fleetstate"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/lineage"
 )
 
 // ask goes through a question that raises the mark of b1, and returns "exact", "unverified" or "refused".
@@ -22,7 +19,7 @@ func ask(t *testing.T, l *Ledger, serial string, batch uint64) string {
 
 func finish(t *testing.T, l *Ledger, f *Footing, serial string, batch uint64) string {
 	l.RaiseBy("b1", serial, Mark{Progress: Progress{serial: batch}})
-	switch doubt, err := f.Verify(t.Context(), slices.Values([]string{"b1"})); {
+	switch doubt, err := f.Verify(t.Context()); {
 	case err != nil:
 		return "refused"
 	case doubt != nil:
@@ -114,32 +111,20 @@ func TestALaterStampVetoesNothingWhileEtcdCannotBeRead(t *testing.T) {
 	wantAnswer(t, "with etcd again", ask(t, far, "p", 1), "exact")
 }
 
-func TestAQuestionThatGoesAheadIsExactOnlyIfTheLateReadAgrees(t *testing.T) {
-	for name, c := range map[string]struct {
-		before func(t *testing.T, near *Ledger)
-		want   string
-	}{
-		"nothing has changed":    {func(*testing.T, *Ledger) {}, "exact"},
-		"the roster has changed": {func(t *testing.T, near *Ledger) { setRosters(t, near, "b1 b2") }, "unverified"},
-		"the same disk was counted": {func(t *testing.T, near *Ledger) {
-			seeTip(near, tipOfDisk(2, false))
-			save(t, near)
-		}, "exact"},
-		"another disk was counted": {func(t *testing.T, near *Ledger) {
-			seeTip(near, tipOfDisk(1, false))
-			save(t, near)
-		}, "unverified"},
-	} {
+func TestAQuestionBeginsWithAllThatASlowReadBrings(t *testing.T) {
+	for takes, want := range map[time.Duration]string{4 * time.Second: "exact", time.Minute: "unverified"} {
 		synctest.Test(t, func(t *testing.T) {
 			near, far, way := nearAndFar(t)
-			c.before(t, near)
+			setRosters(t, near, "b1 b2")
+			wantAnswer(t, "at one coordinator", ask(t, near, "p", 7), "exact")
 			way.hold = make(chan struct{})
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			f := far.Begin(ctx)
-			seeTip(far, tipOfDisk(2, false))
-			time.AfterFunc(time.Second, func() { close(way.hold) })
-			wantAnswer(t, name, finish(t, far, f, "p", 1), c.want)
+			time.AfterFunc(takes, func() { close(way.hold) })
+			f := far.Begin(t.Context())
+			if want == "exact" && (far.Roster().Version != 2 || far.Mark("b1").Progress["p"] != 7) {
+				t.Errorf("it begins with roster %d and %+v", far.Roster().Version, far.Mark("b1"))
+			}
+			time.Sleep(2 * takes)
+			wantAnswer(t, "after a read of "+takes.String(), finish(t, far, f, "p", 8), want)
 		})
 	}
 }
@@ -217,40 +202,6 @@ func TestAQuestionThatBeganOnAStoreThatHadGoneBackIsNotExactAfterTheRecovery(t *
 }
 
 // Each coordinator sees a branch in a stretch of its own, so their tips do not merge by themselves.
-func TestWhichLateMarksSpoilAQuestionThatWentAhead(t *testing.T) {
-	see := func(l *Ledger, stretch uint32, epoch, seq uint64) {
-		tip := lineage.Tip{Point: lineage.Point{Run: 9, Seq: seq}, Stretch: stretch}
-		l.Raise("b1", Mark{Tips: []lineage.Tip{tip}, Coverage: &item.Coverage{Seq: seq, Epoch: epoch}})
-	}
-	// The other coordinator has counted the process of epoch 1 at batch 7.
-	for name, c := range map[string]struct {
-		stretch, epoch [2]uint64 // before this one's last reads, and in its question
-		seq            uint64
-		want           string
-	}{
-		"the same process, later":         {[2]uint64{1, 1}, [2]uint64{1, 1}, 8, "exact"},
-		"the same process, earlier":       {[2]uint64{1, 1}, [2]uint64{1, 1}, 6, "exact"},
-		"it may be reverted with memory":  {[2]uint64{1, 3}, [2]uint64{1, 1}, 8, "unverified"},
-		"a new process on an old disk":    {[2]uint64{1, 3}, [2]uint64{1, 2}, 6, "unverified"},
-		"the same, and the save was late": {[2]uint64{3, 3}, [2]uint64{2, 2}, 6, "unverified"},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			near, far, way := nearAndFar(t)
-			see(far, uint32(c.stretch[0]), c.epoch[0], 5)
-			check(t, errors.Join(far.Refresh(t.Context()), far.Refresh(t.Context())))
-			see(near, 2, 1, 7)
-			save(t, near)
-			way.hold = make(chan struct{})
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			f := far.Begin(ctx)
-			see(far, uint32(c.stretch[1]), c.epoch[1], c.seq)
-			close(way.hold)
-			wantAnswer(t, name, finish(t, far, f, "p", 1), c.want)
-		})
-	}
-}
-
 // The log may be on the disk that fails.
 func TestALogThatHangsHoldsUpNoAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -42,8 +42,6 @@ type marks struct {
 	shards [fleetstate.Shards]markShard
 	// changes counts the changes that the store should get. It rises under the lock of the shard that changed.
 	changes atomic.Uint64
-	// reads counts the reads of the store that have succeeded.
-	reads atomic.Uint64
 }
 
 type markShard struct {
@@ -70,10 +68,6 @@ type heldMark struct {
 	// met is the hash of the stored mark that was last read or written. It is not merged
 	// again, since newer tips may no longer say that they include its tips.
 	met uint64
-	// own is the tip of the last snapshot that this process has seen whole, and epoch that snapshot's.
-	// connected is marks.reads as of the first such snapshot on the same connection.
-	own              lineage.Tip
-	epoch, connected uint64
 	// sent is what pack last took.
 	sent packedMark
 }
@@ -151,12 +145,6 @@ func (m Mark) addsTo(old Mark) bool {
 // adds anything. If it does and the certificate is revoked, the mark stays as it is.
 func (m *marks) raise(branch, serial string, mark Mark, revoked func(serial string) bool) (adds, refused bool) {
 	m.with(branch, func(s *markShard, held *heldMark) {
-		if len(mark.Tips) == 1 && mark.Coverage != nil {
-			if mark.Tips[0].Stretch != held.own.Stretch || mark.Coverage.Epoch != held.epoch {
-				held.connected = m.reads.Load()
-			}
-			held.own, held.epoch = mark.Tips[0], mark.Coverage.Epoch
-		}
 		old := held.mark
 		mark = old.Merge(mark)
 		if !mark.forgives(old) && len(mark.Progress) > len(old.Progress) && mark.Progress.Bytes() > MaxProgressBytes {
@@ -181,23 +169,6 @@ func (m *marks) raise(branch, serial string, mark Mark, revoked func(serial stri
 		held.set(mark)
 	})
 	return adds, refused
-}
-
-// mayHaveLost reports whether a snapshot that covered a branch's mark as of so many reads may lack what a later read has brought.
-// It does not if the two have merged into one tip. Nor does it if the branch has kept its connection since before
-// the last of those reads, and every other tip is either in its history or from that same process.
-func (m *marks) mayHaveLost(branch string, reads uint64) (may bool) {
-	m.with(branch, func(_ *markShard, held *heldMark) {
-		own, newest := held.own, held.mark.Coverage
-		foreign := func(t lineage.Tip) bool {
-			holds := own.LeadsThrough(t.Point) || slices.ContainsFunc(own.Held, func(p lineage.Point) bool { return p.Reaches(t.Point) })
-			return !holds && (t.Run != own.Run || newest == nil || newest.Epoch != held.epoch || newest.Seq < t.Seq)
-		}
-		// The read that was under way at the first snapshot may have begun before it.
-		steady := held.epoch != 0 && held.connected+1 < reads
-		may = len(held.mark.Tips) > 1 && (!steady || slices.ContainsFunc(held.mark.Tips, foreign))
-	})
-	return may
 }
 
 // retract takes back the raises that are not stored yet of each mark that a revoked certificate has raised.

@@ -31,7 +31,6 @@ func (l *Ledger) sync(ctx context.Context) error {
 		} else if l.stored.Filling {
 			return errFilling
 		}
-		l.marks.reads.Add(1)
 		next := l.judge(shown)
 		if next == l.stored && !next.IsV1() || l.frozen() != nil {
 			defer l.offerCopy(ctx)

@@ -103,6 +103,11 @@ func (j *job) isUpkeep() bool { return len(j.questions) == 0 }
 
 func (j *job) follows() bool { return j.forerunner != nil }
 
+// isHeld reports whether none of the job's questions may start yet.
+func (j *job) isHeld() bool {
+	return !slices.ContainsFunc(j.questions, func(q *Question) bool { return q.Hold == nil })
+}
+
 // isLight reports whether the job is a lookup or a small familiar question.
 func (j *job) isLight() bool { return !j.isUpkeep() && j.familiar && tierOf(j.k) == 0 }
 

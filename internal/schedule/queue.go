@@ -101,6 +101,7 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 			s.gather(now, gatherFirst, len(members))
 		}
 	} else {
+		q.Hold = nil
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: ErrBusy})
 	}
 }
@@ -108,6 +109,7 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 // merge has j answer the question of a new job too. If j has not started, it takes the earlier place of the two and the later wait.
 func (s *Scheduler) merge(j, new *job) {
 	if !j.started {
+		s.reordered = s.reordered || j.isHeld()
 		j.onApproval = j.onApproval && new.questions[0].Admitted
 		if !j.waitUntil.IsZero() {
 			j.waitUntil, j.deadline = new.waitUntil, new.deadline
@@ -123,6 +125,13 @@ func (s *Scheduler) merge(j, new *job) {
 	j.questions = append(j.questions, q)
 	j.k = max(j.k, q.K)
 	q.job = j
+}
+
+// Release lets a question with a Hold start. It reports false if that question was answered, or its job
+// was started for another, during the hold. That was too early to serve it: withdraw it, and ask anew.
+func (s *Scheduler) Release(q *Question) (waiting bool) {
+	q.Hold, s.reordered = nil, true
+	return q.job != nil && !q.job.started && !q.job.over
 }
 
 // Withdraw drops a question that nobody waits for any more.
@@ -282,7 +291,7 @@ func (s *Scheduler) startJobs(now time.Time) {
 	for _, j := range slices.Clone(s.jobs) {
 		near := ahead.of(j) < startBacklog && !j.follows()
 		switch {
-		case j.started || gathering && j.isLight():
+		case j.started || j.isHeld() || gathering && j.isLight():
 		case !near && now.Before(j.lastStart()):
 			s.nextLastStart = earlier(cmp.Or(s.nextLastStart, j.lastStart()), j.lastStart())
 		case !near && j.onApproval:

@@ -83,10 +83,20 @@ type Question struct {
 	Admitted bool
 	// Waited is how long it has waited for etcd or for the coordinator to be ready, which must not put off its end.
 	Waited time.Duration
+	// Hold, if set, keeps it from starting. The caller calls Release once Hold is closed.
+	// It is admitted or refused at once all the same, and a refusal sets Hold to nil.
+	Hold <-chan struct{}
 
 	arrived time.Time
 	// job is nil if the question was answered or refused as it arrived.
 	job *job
+}
+
+// Anew returns a question to ask in place of one that was withdrawn.
+func (q *Question) Anew(now time.Time) *Question {
+	again := *q
+	again.Waited, again.job = q.Waited+now.Sub(q.arrived), nil
+	return &again
 }
 
 // An Answer is what came of a Question: an Outcome or an error.

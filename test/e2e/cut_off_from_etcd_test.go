@@ -194,7 +194,7 @@ func TestAQuestionThatArrivesJustBeforeEtcdIsBackNeedsNoBranches(t *testing.T) {
 	stalled.Store(false)
 }
 
-// editBesideACrowd returns the replies to five questions that went ahead of a slow read of etcd, and then met another
+// editBesideACrowd returns the replies to five questions that waited for a slow read of etcd, and then met another
 // coordinator's edit. They hear of it from etcd, or else from the branch while the read is still under way.
 func editBesideACrowd(t *testing.T, fromEtcd bool) []string {
 	r := newSerialRig(t, 2, "b1")
@@ -349,4 +349,28 @@ func TestABranchIsNotCountedWithoutBatchesThatAnotherCoordinatorHasCounted(t *te
 		}
 		return nil
 	})
+}
+
+// Some of the questions are alike, one could have a kept answer, and one names the new branch.
+func TestAnEditBeforeASlowReadLeavesEveryQuestionExact(t *testing.T) {
+	r := newRig(t, 2, "b1", "b2")
+	var stalled atomic.Bool
+	near, far := r.twoWithOneFarFromEtcd(&stalled)
+	r.branch("b1", r.dialling(1)).send("p", 1, "/a", 1)
+	near.awaitReady()
+	far.awaitTop("", "exact /a=1")
+	stalled.Store(true)
+	must(near.api.SetRoster(t.Context(), []byte("name,kbps,region\nb1,100000,new\n"), client.RosterEdit{Overwrite: true}))(t)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, path := range []string{"top?k=1", "top?k=1", "top?k=1", "top?prefix=/", "top?max_age=1h", "top?where=region=new", "item?key=/a"} {
+		asking.Go(func() {
+			status, text := far.do("GET", "/v1/"+path, "")
+			if status != 200 || strings.Contains(text, "unverified") || !strings.Contains(text, `"roster_version":2`) {
+				t.Errorf("%s got %d %s", path, status, text)
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	stalled.Store(false)
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // There are more questions than a branch has pins, and etcd stalls. After waiting for that, it would be too late for a 429.
-func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
+func TestARefusalComesWithinASecondWhileEtcdStalls(t *testing.T) {
 	r := newRig(t, 2, "b1", "b2")
 	var stalled atomic.Bool
 	_, far := r.twoWithOneFarFromEtcd(&stalled)
@@ -40,7 +40,7 @@ func TestAQuestionThatHasWaitedForEtcdIsNotRefused(t *testing.T) {
 			sent := time.Now()
 			if status, _ := far.do("GET", fmt.Sprintf("/v1/top?wait=2m&prefix=/%d/", asked.Add(1)), ""); status == 429 {
 				refused.Add(1)
-				if timed && time.Since(sent) > 1900*time.Millisecond {
+				if timed && time.Since(sent) > time.Second {
 					late.Add(1)
 				} else if timed {
 					soon.Add(1)

@@ -98,7 +98,7 @@ func TestAnEditElsewhereDoesNotStartAQuestionAgain(t *testing.T) {
 	}
 }
 
-func TestAQuestionThatACutHasLeftOnAnOldRosterIsUnverifiedRatherThanStartedAgain(t *testing.T) {
+func TestAQuestionThatWaitsOutAShortCutGoesByTheNewRoster(t *testing.T) {
 	r := newRig(t, 2, "b1", "b2")
 	var stalled, cut atomic.Bool
 	near, far := r.twoWithOneFarFromEtcd(&stalled)
@@ -117,7 +117,9 @@ func TestAQuestionThatACutHasLeftOnAnOldRosterIsUnverifiedRatherThanStartedAgain
 		stalled.Store(false)
 	})
 	defer stalled.Store(false)
-	far.wantReply("GET", "/v1/top?wait=1m", "", 200, `"unverified"`)
+	if got := far.top("wait=5s"); got.Unverified != nil || got.RosterVersion != 2 {
+		t.Errorf("the answer is of roster version %d, and unverified=%v", got.RosterVersion, got.Unverified)
+	}
 }
 
 func TestEditsAtBothCoordinatorsAndRestartsFailNoQuestionAndNeedNobody(t *testing.T) {

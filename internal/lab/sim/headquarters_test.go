@@ -174,9 +174,7 @@ func factsOf(l *roster.Ledger, mark roster.Mark) map[string]bool {
 // ask finds b on a new disk that has just what the coordinator's mark demands, and one new batch.
 func (h *headquarters) ask(ctx context.Context, l *roster.Ledger) {
 	arrived, n := time.Now(), h.numbers.Add(1)
-	waiting, goAhead := context.WithTimeout(ctx, 100*time.Millisecond)
-	defer goAhead()
-	footing, mark := l.Begin(waiting), l.Mark("b")
+	footing, mark := l.Begin(ctx), l.Mark("b")
 	has, tip := factsOf(l, mark), lineage.Tip{Point: lineage.Point{Run: 1 + n, Seq: n}, Stretch: uint32(n)}
 	for _, held := range mark.Tips {
 		tip = tip.Holding(held.Point).Following(held)
@@ -184,7 +182,7 @@ func (h *headquarters) ask(ctx context.Context, l *roster.Ledger) {
 	time.Sleep(h.upTo(300 * time.Millisecond))
 	h.meetBranch(l)
 	l.RaiseBy("b", "honest", roster.Mark{Progress: roster.Progress{fmt.Sprint(n): 1}, Tips: []lineage.Tip{tip}})
-	doubt, err := footing.Verify(ctx, slices.Values([]string{"b"}))
+	doubt, err := footing.Verify(ctx)
 	h.note(func() {
 		if doubt != nil {
 			h.unverified++
