@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// offersKey is followed by a stamp in hexadecimal, a slash, and the key of a record of that state.
+	// offersKey is followed by the name that offerPrefix gives a state, and the key of one of its records.
 	// A coordinator whose view etcd lacks puts it there, so that a recovery at any coordinator can take it.
 	offersKey = "offers/"
 	// offerPatience is how long a recovery gives the other coordinators to reach an etcd that has just come back.
@@ -30,24 +30,29 @@ func (l *Ledger) offerCopy(ctx context.Context) {
 	if l.copy == nil || len(l.stored.Vetoes) == 0 || !l.lacksView(l.stored) {
 		return
 	}
-	prefix := fmt.Sprintf("%s%x/", offersKey, l.state().Stamp.Bytes())
-	headKey := prefix + fleetstate.HeadKey
-	if found, err := l.store.Read(ctx, headKey); err != nil || len(found) > 0 {
+	ours := l.state().Records()
+	prefix := offerPrefix(l.state().Stamp, ours)
+	found, err := l.store.Read(ctx, prefix)
+	if err != nil {
 		return
 	}
-	offer := records{}
-	for key, value := range l.state().Records() {
-		offer[prefix+key] = value
+	lacking := records{}
+	for key, value := range ours {
+		if found[prefix+key] == nil {
+			lacking[prefix+key] = value
+		}
 	}
-	// An offer counts once it has its head.
-	head := records{headKey: offer[headKey]}
-	delete(offer, headKey)
-	if putAll(ctx, l.store, offer) == nil {
-		_ = putAll(ctx, l.store, head)
-	}
+	_ = putAll(ctx, l.store, lacking)
 }
 
-func decodeOffers(offers records) (states []*fleetstate.State, _ error) {
+// offerPrefix names an offer by its stamp and a digest of its records. Offers are written and deleted
+// in parts, by several coordinators at once, so only the digest shows that one is whole.
+func offerPrefix(stamp fleetstate.Stamp, all records) string {
+	return fmt.Sprintf("%s%x-%x/", offersKey, stamp.Bytes(), fleetstate.Digest(encodeFile(all)))
+}
+
+// wholeOffers returns the states of the offers that lack no record.
+func wholeOffers(offers records) (states []*fleetstate.State) {
 	for _, key := range slices.Sorted(maps.Keys(offers)) {
 		prefix, isHead := strings.CutSuffix(key, fleetstate.HeadKey)
 		if !isHead {
@@ -57,13 +62,11 @@ func decodeOffers(offers records) (states []*fleetstate.State, _ error) {
 		for key, value := range fleetstate.Under(offers, prefix) {
 			one[key[len(prefix):]] = value
 		}
-		state, err := fleetstate.Decode(one, time.Now())
-		if err != nil {
-			return nil, err
+		if state, err := fleetstate.Decode(one, time.Now()); err == nil && offerPrefix(state.Stamp, one) == prefix {
+			states = append(states, state)
 		}
-		states = append(states, state)
 	}
-	return states, nil
+	return states
 }
 
 // Recover puts an outdated store in force again, with all that it or any coordinator that has reached it has.
@@ -105,11 +108,7 @@ func (l *Ledger) tryRecovery(ctx context.Context, stolen []string, dryRun bool) 
 	if err != nil {
 		return report, false, err
 	}
-	copies, err := decodeOffers(offers)
-	if err != nil {
-		return report, false, err
-	}
-	recovery := l.vetoed(l.stored, l.shownSoFar()).Recover(append(copies, l.state()), stolen, time.Now(), rand.Uint64)
+	recovery := l.vetoed(l.stored, l.shownSoFar()).Recover(append(wholeOffers(offers), l.state()), stolen, time.Now(), rand.Uint64)
 	report, err = describe(recovery)
 	if err != nil || dryRun {
 		return report, true, err
@@ -128,19 +127,13 @@ func (l *Ledger) tryRecovery(ctx context.Context, stolen []string, dryRun bool) 
 	return report, true, l.adopt(l.stored)
 }
 
-// dropOffers deletes the heads first, so that no part of an offer counts. Any that stay do no harm, since the store descends from them.
+// dropOffers may fail. Offers that stay do no harm, since the store descends from them.
 func (l *Ledger) dropOffers(ctx context.Context, offers records) {
-	heads, rest := records{}, records{}
+	deletions := records{}
 	for key := range offers {
-		if strings.HasSuffix(key, fleetstate.HeadKey) {
-			heads[key] = nil
-		} else {
-			rest[key] = nil
-		}
+		deletions[key] = nil
 	}
-	if putAll(ctx, l.store, heads) == nil {
-		_ = putAll(ctx, l.store, rest)
-	}
+	_ = putAll(ctx, l.store, deletions)
 }
 
 func describe(r fleetstate.Recovery) (report client.AcceptedRoster, _ error) {

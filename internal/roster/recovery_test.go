@@ -256,3 +256,29 @@ func TestAnInvitationMadeAfterTheStoreWasLostReplacesTheEarlierOne(t *testing.T)
 		check(t, near.Redeem(t.Context(), "b1", []byte("new"), "shop"))
 	})
 }
+
+// A recovery can delete the first part of an offer whose last part is still on its way.
+func TestAnOfferThatLacksARecordStopsNoRecoveryAndIsMadeWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far, way := nearAndFar(t)
+		etcd := way.etcd.(*memoryStore)
+		revoke(t, near, "ab")
+		etcd.records = nil
+		check(t, near.Refresh(t.Context()))
+		offer := fleetstate.Under(etcd.records, offersKey)
+		if len(offer) == 0 {
+			t.Fatal("nothing is offered")
+		}
+		for key := range offer {
+			delete(etcd.records, key)
+			got, err := far.Recover(t.Context(), nil, true)
+			if err != nil || len(got.WrittenOff) == 0 {
+				t.Errorf("without %s, the plan is %+v, %v", key, got, err)
+			}
+			check(t, near.Refresh(t.Context()))
+		}
+		if got := accept(t, far); got.Revocations != 1 || len(got.WrittenOff) > 0 {
+			t.Errorf("the recovery gave %+v", got)
+		}
+	})
+}

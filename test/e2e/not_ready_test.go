@@ -117,7 +117,7 @@ func TestAQuestionThatWaitsOutAShortCutGoesByTheNewRoster(t *testing.T) {
 		stalled.Store(false)
 	})
 	defer stalled.Store(false)
-	if got := far.top("wait=5s"); got.Unverified != nil || got.RosterVersion != 2 {
+	if got := must(far.api.Top(t.Context(), client.Question{Wait: 5 * time.Second}))(t); got.Unverified != nil || got.RosterVersion != 2 {
 		t.Errorf("the answer is of roster version %d, and unverified=%v", got.RosterVersion, got.Unverified)
 	}
 }
