@@ -24,6 +24,20 @@ const failingPatience = 200 * time.Millisecond
 
 var errStoreSilent = errors.New("the store has not replied in time")
 
+// withPatience ends ctx with errStoreSilent once this process has run for so long. It counts in
+// short steps, so a pause of the process takes up only one of them, and is not blamed on the store.
+func withPatience(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
+	const step = 500 * time.Millisecond
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for patience > 0 && sleep(ctx, step) {
+			patience -= step
+		}
+		cancel(errStoreSilent)
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
 // A reading is one read of the store, which all who asked for it before it began share.
 type reading struct {
 	done chan struct{}
@@ -197,7 +211,7 @@ func (h *health) note(err error) error {
 
 // await returns nil once an operation has succeeded. It gives up as soon as any of its kind has failed, and leaves the next try to Run.
 func (h *health) await(ctx context.Context, operation func(context.Context) error) *client.Unverified {
-	ctx, cancel := context.WithTimeoutCause(ctx, storePatience, errStoreSilent)
+	ctx, cancel := withPatience(ctx, storePatience)
 	defer cancel()
 	h.waiting.Store(ctx, cancel)
 	defer h.waiting.Delete(ctx)

@@ -14,7 +14,7 @@ import (
 // change replaces the store's state with what edit makes of a fresh read, and calls it again if
 // another coordinator came between. After an error of the store, the change may or may not be stored.
 func (l *Ledger) change(ctx context.Context, edit func(*view) (*fleetstate.State, error)) error {
-	waiting, cancel := context.WithTimeoutCause(ctx, 2*storePatience, errStoreSilent)
+	waiting, cancel := withPatience(ctx, 2*storePatience)
 	defer cancel()
 	err := l.inTurn(waiting, func() error {
 		// sent is a change of the history that may have been applied although Commit did not say so.

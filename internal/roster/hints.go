@@ -72,13 +72,16 @@ func (l *Ledger) Hints() map[string][]byte {
 	return values
 }
 
+// lastSwapPatience outlasts a busy etcd, and is all that one which is down adds to a stop.
+const lastSwapPatience = 2 * time.Second
+
 // exchange keeps swapping hints with the store, and does so once more when ctx ends.
 func (h *hints) exchange(ctx context.Context, store Store) {
 	for await(ctx, h.due, hintsEvery) {
 		h.swap(ctx, store)
 		sleep(ctx, max(minRest, time.Duration(len(h.met))*restPerByte))
 	}
-	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), minRest)
+	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastSwapPatience)
 	defer cancel()
 	h.swap(last, store)
 }
