@@ -98,7 +98,10 @@ func (r *rig) survivors() (all []any) {
 // history the change was never made, so the answer is right, and all that is left is the same.
 func TestALostChangeThatNobodyShowsLooksLikeNoChange(t *testing.T) {
 	t.Parallel()
-	for _, lost := range []string{"a new fleet's disk", "a new fleet's etcd", "a moment of the disk", "a moment of etcd"} {
+	for _, lost := range []string{
+		"a new fleet's disk", "a new fleet's etcd", "a moment of the disk", "a moment of etcd",
+		"a moment of a new folder's etcd", "a moment of the disk, before a move",
+	} {
 		t.Run(lost, func(t *testing.T) {
 			r := newRig(t, 2, "b1", "b2")
 			r.writeRoster("b1")
@@ -119,6 +122,9 @@ func TestALostChangeThatNobodyShowsLooksLikeNoChange(t *testing.T) {
 				snapshot := r.etcdRecords()
 				editor, lose = 1, func() { r.restoreEtcd(snapshot) }
 			}
+			if strings.Contains(lost, "new folder") {
+				r.wipe("coordinator0")
+			}
 			twin := r.survivors()
 
 			c := r.coordinator(editor)
@@ -136,7 +142,13 @@ func TestALostChangeThatNobodyShowsLooksLikeNoChange(t *testing.T) {
 				t.Fatal("something has survived that tells the two histories apart")
 			}
 
-			c = r.coordinator(0)
+			asked := 0
+			if strings.HasSuffix(lost, "move") {
+				r.useEtcd()
+				r.coordinator(0).awaitLoaded()
+				asked = 1
+			}
+			c = r.coordinator(asked)
 			r.branch("b1")
 			c.awaitTop("", "exact")
 			r.branch("b2")

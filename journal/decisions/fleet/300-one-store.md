@@ -23,7 +23,7 @@ Twelve open bugs could give a wrong exact answer (196, 197, 512, 334, 418, 392, 
 
 - A coordinator that could not read etcd first gave 503 when a branch showed it a later stamp. In a five-minute run with three coordinators and 30 edits, that failed 46 questions. It now answers as unverified, and only a fresh read can make it outdated.
 - The simulation (`lab/sim/headquarters_test.go`) found, on its first seed, a question that began on an etcd that had gone back, outlived the recovery, and left as exact. Such a question is now unverified.
-- A question that went ahead of its read was first unverified whenever a mark then had two tips. With three coordinators that is usual, and at a load of 150 it spoiled 22 answers of 3,700. Now only a tip from another process, or a new connection, does.
+- A question that went ahead of its read was first unverified whenever a mark then had two tips. With three coordinators that is usual, and at a load of 150 it spoiled 22 answers of 3,700. A finer rule for tips still left every such question unverified after an edit (`34a49ddc`). Now [no question goes ahead](../../checks/383-breaking-headquarters.md).
 - A question that had waited 0.8 s for etcd used to skip admission, so that it would get no late 429. After a pause of 1 s in a rush, 31 got one after 49 s. Now every question is admitted or refused at once.
 
 **What is left.** A store that goes back while nobody who reaches it has a later stamp. `TestALostChangeThatNobodyShowsLooksLikeNoChange` is its twin test.
