@@ -36,6 +36,11 @@ func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 	if !dryRun {
 		n.log.Warn("an administrator has accepted the fleet's state as it is", "by", n.http.Caller(r), "reason", request.Reason,
 			"roster_version", report.Version, "written_off", report.WrittenOff, "ended_invitations", report.EndedInvitations)
+		if report.Branches == 0 {
+			if err := n.ReloadEditedRoster(r.Context()); err != nil {
+				n.log.Error("no roster is left: give one with 'treetop roster'", "error", err)
+			}
+		}
 		// Whoever makes the lost changes again may edit the roster file at once.
 		n.matchRosterFile(r.Context(), n.ledger.Roster())
 		n.publish(r.Context())

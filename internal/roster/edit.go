@@ -75,7 +75,7 @@ var ErrSentMeanwhile = errors.New("a roster was sent over HTTP while the reload 
 func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.RosterChange, err error) {
 	err = l.change(ctx, func(v *view) (next *fleetstate.State, err error) {
 		edit := client.RosterEdit{Remove: true, Overwrite: true}
-		if version := v.roster.Version; version != 0 {
+		if version := v.roster.Version; len(v.roster.Entries) > 0 {
 			if file.Resent != nil && v.state.ResentBesides(l.process) > *file.Resent {
 				return nil, ErrSentMeanwhile
 			}
@@ -156,8 +156,9 @@ func decompress(packed []byte) ([]byte, error) {
 
 // unpackRoster has no limit on size, since format 1 could store a roster that had grown past MaxBytes as it was written out.
 func unpackRoster(stored fleetstate.Roster) (roster *Roster, err error) {
-	if stored.Version == 0 {
-		return &Roster{}, nil
+	// A recovery that finds no roster keeps only the version.
+	if len(stored.CSV) == 0 {
+		return &Roster{Version: stored.Version}, nil
 	}
 	text, err := decompress(stored.CSV)
 	if err == nil {

@@ -282,3 +282,15 @@ func TestAnOfferThatLacksARecordStopsNoRecoveryAndIsMadeWhole(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryThatFindsNoRosterLetsTheFileBecomeTheNext(t *testing.T) {
+	l := live(t, newMemoryStore(), "")
+	show(l, live(t, newMemoryStore(), "a b"))
+	if got := accept(t, l); got.Branches != 0 || len(got.WrittenOff) != 1 {
+		t.Errorf("the recovery gave %+v", got)
+	}
+	l = live(t, l.store.(*memoryStore), "")
+	if got, err := l.ApplyFile(t.Context(), File{Roster: rosterOf(t, "a")}); err != nil || got.Branches != 1 || got.Version <= 2 {
+		t.Errorf("the file gave %+v, %v", got, err)
+	}
+}

@@ -11,6 +11,7 @@ was held against the acknowledged batches and the confirmed roster. Most figures
 | One member of etcd is paused, even a follower | gRPC sent it every third call for 15 s, and each waited 5 s. All coordinators were unverified: 136 of 852 answers, with two pauses and a kill. | A read, or a write on the head or the marks, also goes to the next member after 0.1 s. The same story: 0 of 891. |
 | A branch joins again, the backup from before is put back, and `accept-roster` is run | The replaced machine was counted in exact answers. The true one was refused, and `treetop branches` gave no warning. | Once the later machine has dialled, neither is counted, and the warning says to invite again. |
 | A recovery deletes an offer that is half written | Its head landed later, and every `accept-roster` then failed on it: 6 of about 500 simulated runs. | An offer is named by a digest, counts only if whole, and is made whole again. |
+| An empty etcd is vetoed, and no copy with a roster is left | The file was refused, and `accept-roster` failed for good: 1 of 600 simulated runs. | The recovery keeps only the version, and the file then applies. |
 | An edit lands during a slow read of etcd | Questions that had gone ahead were unverified with no fault: 170 in five runs of the outside checker. | A question is admitted or refused after 0.1 s, and held in the queue until its read ends. The rule for late marks is gone. |
 | A lone coordinator is paused over 10 s during a save | It blamed the store, and answered as unverified. | Its patience counts only the time that it runs. |
 | The roster file is edited within 0.25 s of `accept-roster` | The next start ignored the edit. | The recovery notes the file before it replies. |
@@ -32,6 +33,7 @@ Holding has a cost: a slow read and the rounds no longer overlap, and while etcd
 | Upgrades from `bae4d86b` | lone, killed five times; back to the old build and forward; with a rotation and a write-off in its past; rolling with kills and edits; with dead coordinators |
 | 429 | 200 first-time questions with etcd cut for 2 s, or a member paused: the latest came after 0.1 s |
 | Random faults | 200 s each, lone and with three: no wrong exact answer, and nobody was needed |
+| The outside checker, after the mends | Three runs of 4 minutes on new seeds, two with three coordinators: 352 faults, 5,868 answers, nothing broken |
 | First steps | the README's fleet, with the install guide's HTTPS, tokens and invitation. The package and systemd were not tried. |
 
 ## Left as it is
