@@ -1,6 +1,8 @@
 # Plain `go build ./cmd/treetop` and `go test ./...` need nothing but Go.
 
 FUZZTIME ?= 30s
+# The packages whose tests take longest start first.
+LONGEST := ./test/e2e ./deploy ./internal/lab/check ./internal/lab/targets ./internal/store ./internal/schedule
 ARCHES := amd64 arm64
 NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
@@ -20,7 +22,9 @@ demo: build
 # gain to measure, and no journal entry covers it.
 test: lint bin/test/etcd
 	scripts/install-test-packages
-	PATH="$(CURDIR)/bin/test:$$PATH" TREETOP_TEST_ALL=1 go test -tags e2e -race -count=1 -timeout 80m ./...
+	go build -buildvcs=false -o bin/test/treetop ./cmd/treetop
+	PATH="$(CURDIR)/bin/test:$$PATH" TREETOP_TEST_ALL=1 TREETOP_TEST_BINARY="$(CURDIR)/bin/test/treetop" \
+		go test -tags e2e -race -vet=off -count=1 -timeout 80m -exec "'$(CURDIR)/scripts/run-test'" $(TESTFLAGS) $(LONGEST) ./...
 
 # The etcd server of the same release as our client. Debian's is older than that client supports.
 # It is built in a module of its own, to keep the server's dependencies out of go.mod.

@@ -32,6 +32,7 @@ func read(t *testing.T, path string) string {
 
 // An alert on a series that nothing exports never fires, and nobody notices.
 func TestAlertsNameRealSeries(t *testing.T) {
+	t.Parallel()
 	exported := scrapeEverything(t)
 	selectors := regexp.MustCompile(`\b(treetop_\w+)(?:\{(\w+)=~?"([^"]*)"\})?`).FindAllStringSubmatch(read(t, "alerts.yml"), -1)
 	if len(selectors) == 0 {
@@ -101,6 +102,7 @@ func TestEachAlertHasARunbook(t *testing.T) {
 
 // A shipper finds a loss as it starts, so the first sample already has it.
 func TestALossThatIsFoundAtAStartRaisesTheAlert(t *testing.T) {
+	t.Parallel()
 	launchtest.Need(t, "promtool")
 	dir := t.TempDir()
 	for name, text := range map[string]string{"alerts.yml": read(t, "alerts.yml"), "test.yml": `

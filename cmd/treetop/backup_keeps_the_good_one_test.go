@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // A backupSite is a fleet of one branch that has counted two batches, in the working folder.
@@ -21,6 +23,7 @@ type backupSite struct {
 }
 
 func newBackupSite(t *testing.T) *backupSite {
+	tier.Slow(t)
 	t.Chdir(t.TempDir())
 	t.Setenv("GOMAXPROCS", "keep")
 	s := &backupSite{T: t, hq: unusedAddress(t), shop: unusedAddress(t)}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // expectDoctor repeats the doctor until it exits with code and has a line that matches each of wants.
@@ -47,6 +48,9 @@ func spawn(t *testing.T, binary, line string, env ...string) (pid int, stop func
 }
 
 func TestTheDoctor(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	binary := launchtest.Binary(t)
 	t.Chdir(t.TempDir())
 	write := func(name, text string) {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestEveryCommandHasExamplesWithRealFlags(t *testing.T) {
+	t.Parallel()
 	root := newRootCommand()
 	var check func(*cobra.Command)
 	check = func(cmd *cobra.Command) {

@@ -11,10 +11,12 @@ import (
 
 	"github.com/fernway/treetop/internal/enrol"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // Bug 292. A branch forgets by any retention that it shares with a coordinator.
 func TestJoiningAgainDoesNotCopyAMistypedRetention(t *testing.T) {
+	tier.Slow(t)
 	dir := t.TempDir()
 	t.Chdir(dir)
 	check := func(err error) {

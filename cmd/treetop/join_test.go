@@ -11,9 +11,11 @@ import (
 
 	"github.com/fernway/treetop/internal/enrol"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func TestJoiningSetsUpTheServices(t *testing.T) {
+	tier.Slow(t)
 	dir := t.TempDir()
 	t.Chdir(dir)
 	check := func(err error) {

@@ -14,10 +14,13 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // TestAFleetFromTheCommandLine does what an operator would, from an empty folder.
 func TestAFleetFromTheCommandLine(t *testing.T) {
+	tier.Slow(t)
 	t.Chdir(t.TempDir())
 	// Branches set GOMAXPROCS unless this is set, and here they share the process.
 	t.Setenv("GOMAXPROCS", "keep")

@@ -9,6 +9,7 @@ import (
 )
 
 func TestPKICommands(t *testing.T) {
+	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "pki")
 	for _, step := range []struct {
 		args string

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 type countedReloads struct{ version, signals, forced, careful atomic.Int64 }
@@ -66,6 +68,7 @@ func TestASignalIsNotedBeforeItsReloadBegins(t *testing.T) {
 
 // As under systemd, where a reload must be able to force the file.
 func TestAProcessInASessionOfItsOwnHasNoTerminal(t *testing.T) {
+	tier.Slow(t)
 	if os.Getenv("TREETOP_TEST_ALONE") != "" {
 		if hasTerminal() {
 			t.Error("it has one")

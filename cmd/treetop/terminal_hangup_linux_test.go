@@ -18,6 +18,7 @@ import (
 
 // Bug 293.
 func TestClosingItsTerminalDoesNotApplyACoordinatorsRosterFile(t *testing.T) {
+	t.Parallel()
 	binary, dir, hq := launchtest.Binary(t), t.TempDir(), unusedAddress(t)
 	check := func(err error) {
 		t.Helper()

@@ -12,6 +12,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 type transport func(*http.Request) (*http.Response, error)
@@ -39,6 +40,8 @@ func flushAll(t *testing.T, n *Node, line transport) (applied uint64) {
 // The branch is started on an empty folder, as when its volume is not mounted, and tells a producer to begin at 1.
 // It is restarted on its own folder, where batch 1 is so old that it has no digest any more.
 func TestFlushTakesNoAncientBatchForItsOwn(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	n := start(t)
 	apply := func(producer string, number uint64) {
 		if _, err := n.store.Apply(t.Context(), n.store.NewBatch(producer, number)); err != nil {
@@ -87,6 +90,7 @@ func TestABatchThatAProxyRepeatsCountsOnce(t *testing.T) {
 }
 
 func TestOnlyTheSameContentsGet200UnderAnOldNumber(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	// Many producers leave each the shortest trail.
 	for i := range 100 {

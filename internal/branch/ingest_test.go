@@ -23,6 +23,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func check(t testing.TB, err error) {
@@ -98,6 +99,7 @@ func TestNumberedBatchesApplyOnce(t *testing.T) {
 }
 
 func TestABadBatchChangesNothing(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	want(t, post(t, n, "", "key\trequests\n/full\t1125899906842623\n"), "200", `"seq":1`)
 	const numbered = "?producer=p&batch=1"
@@ -118,6 +120,8 @@ func TestABadBatchChangesNothing(t *testing.T) {
 }
 
 func TestOverloadIsRefusedUntilItPasses(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	n := start(t)
 	awaitIntake := func(holds func(int64) bool) {
 		for deadline := time.Now().Add(time.Minute); !holds(n.intake.Load()); time.Sleep(time.Millisecond) {

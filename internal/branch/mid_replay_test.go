@@ -63,6 +63,7 @@ func (s switchboard) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // The producer's batches 1 to 3 are lost. The disk that is shown the gap gives way to a copy, which waits for its call.
 func TestADiskThatComesInMidReplayTakesNoOldBatchForACall(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ firstHas, copyHas, at int }{
 		"the batch is its last":        {0, 2, 2},
 		"the batch is its next":        {0, 1, 2},

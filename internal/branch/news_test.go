@@ -13,6 +13,7 @@ import (
 )
 
 func TestABranchKnocksForALossOrANewProducer(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	s := n.newSession().(*session)
 	var knocks atomic.Int64
@@ -42,6 +43,7 @@ func TestABranchKnocksForALossOrANewProducer(t *testing.T) {
 }
 
 func TestEachDebtIsToldUntilItIsConfirmed(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	s := n.newSession()
 	defer s.Close()
@@ -72,6 +74,7 @@ func TestEachDebtIsToldUntilItIsConfirmed(t *testing.T) {
 }
 
 func TestConnectionsShareTheStretchOfTheLastHello(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	first, second, hello := n.newSession(), n.newSession(), &wire.Request{Body: &wire.Request_Hello{Hello: n.hello}}
 	defer first.Close()
@@ -84,6 +87,7 @@ func TestConnectionsShareTheStretchOfTheLastHello(t *testing.T) {
 
 // A gap adds no batch, so the coordinator has seen the last one already.
 func TestABranchShowsItsDebtsBeforeItStops(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	s := n.newSession().(*session)
 	defer s.Close()
@@ -102,6 +106,7 @@ func TestABranchShowsItsDebtsBeforeItStops(t *testing.T) {
 
 // A question's reply may overtake the poll's that told of it first.
 func TestEachQuestionIsToldThatABranchIsNotFed(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	s := n.newSession()
 	defer s.Close()

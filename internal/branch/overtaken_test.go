@@ -28,6 +28,7 @@ func offer(t *testing.T, c *client.Client, producer string, number uint64, seen 
 
 // Bug 482.
 func TestABatchIsRefusedIfItsSenderHasNotSeenItsNamesakes(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	c, err := client.New(client.Config{Servers: []string{n.URL()}})
 	check(t, err)
@@ -64,6 +65,7 @@ func TestABatchIsRefusedIfItsSenderHasNotSeenItsNamesakes(t *testing.T) {
 
 // Batches that share a sync must see one another.
 func TestOnlyOneOfSeveralNewOutboxesGetsItsLinesIn(t *testing.T) {
+	t.Parallel()
 	c, err := client.New(client.Config{Servers: []string{start(t).URL()}})
 	check(t, err)
 	var all sync.WaitGroup

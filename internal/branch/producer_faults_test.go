@@ -131,6 +131,7 @@ func (l *faultyLine) count(key string) uint64 {
 // A program saves what Flush returns, and is killed now and then. Whenever Flush succeeds, the branch has
 // everything that was ever confirmed, or knows that it is behind. Nothing counts twice.
 func TestFlushConfirmsOnlyWhatCounts(t *testing.T) {
+	t.Parallel()
 	authority, err := pki.Init(t.TempDir())
 	check(t, err)
 	path, err := authority.Issue("b1", pki.DefaultLifetime)
@@ -181,6 +182,7 @@ func TestFlushConfirmsOnlyWhatCounts(t *testing.T) {
 
 // The disk goes back a second time, between the report of a batch that is gone and the empty one that stands in for it.
 func TestAnEmptyStandInHidesNoLoss(t *testing.T) {
+	t.Parallel()
 	first, second := start(t), start(t)
 	c, err := client.New(client.Config{Servers: []string{first.URL()}, Transport: transport(func(r *http.Request) (*http.Response, error) {
 		if r.Method == http.MethodPost && r.URL.Query().Get("producer") == "p" && len(first.store.Health().Owed) > 1 {

@@ -74,6 +74,7 @@ func refusalOf(reply *wire.Reply) *wire.Refusal {
 func lost(reply *wire.Reply) bool { return refusalOf(reply).GetCode() == wire.Refusal_PIN_LOST }
 
 func TestAQuestionReadsOneSnapshotOrNone(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	s := n.newSession()
 	post(t, n, "", oneUpdate)
@@ -116,6 +117,7 @@ func valueOfA(pin uint64) *wire.Read {
 }
 
 func TestReadsThatTravelTogetherShareOneSnapshot(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	s := n.newSession().(*session)
 	defer s.Close()
@@ -147,6 +149,7 @@ func TestReadsThatTravelTogetherShareOneSnapshot(t *testing.T) {
 }
 
 func TestOneReadIsRefusedWithoutTheOthers(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	s := n.newSession()
 	defer s.Close()
@@ -163,6 +166,7 @@ func TestOneReadIsRefusedWithoutTheOthers(t *testing.T) {
 }
 
 func TestAPinIsALease(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	synctest.Test(t, func(t *testing.T) {
 		s := n.newSession()
@@ -183,6 +187,7 @@ func TestAPinIsALease(t *testing.T) {
 }
 
 func TestAPinFreedWhileItIsReadStaysWhole(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	post(t, n, "", oneUpdate)
 	pins, reads := n.newSession().(*session).pins, taking(&wire.Read{Pin: 1}).GetReads()
@@ -199,6 +204,7 @@ func TestAPinFreedWhileItIsReadStaysWhole(t *testing.T) {
 }
 
 func TestASnapshotLostWhileItIsReadIsNotReported(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	batch := n.store.NewBatch("", 0)
 	for i := range 4 * report.PageBytes / report.EntryBytes {
@@ -238,6 +244,7 @@ func TestATableThatFailedIsNotReported(t *testing.T) {
 }
 
 func TestAStaleDebtCannotUndoAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	s := n.newSession()
 	defer s.Close()
@@ -267,6 +274,7 @@ func TestAStaleDebtCannotUndoAnAcceptedLoss(t *testing.T) {
 
 // A branch whose batches leave out some counters must also say which, and since when.
 func TestAPollIsAFewDozenBytes(t *testing.T) {
+	t.Parallel()
 	const everyCounter = "key\trequests\tbytes_saved\tmisses\tbytes_missed\n/a\t1\t0\t0\t0\n"
 	for update, most := range map[string]int{everyCounter: 79, oneUpdate: 73} {
 		n := start(t)
@@ -307,6 +315,7 @@ func debtOf(generation, batch uint64) *wire.Debt {
 }
 
 func TestAnAcceptedLossSpoilsTheWindowsThatItOverlaps(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	s := n.newSession()
 	defer s.Close()
@@ -344,6 +353,7 @@ func TestWhatCannotBeSavedIsNotConfirmed(t *testing.T) {
 }
 
 func TestAQuestionGoesOnWhenItsConnectionIsRenewed(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	connect := func(process uint64) link.Handler {
 		s, hello := n.newSession(), proto.CloneOf(n.hello)
@@ -371,6 +381,7 @@ func TestAQuestionGoesOnWhenItsConnectionIsRenewed(t *testing.T) {
 }
 
 func TestABranchRemembersWhichEpochsAreForgiven(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	s := n.newSession()
 	defer s.Close()

@@ -9,6 +9,7 @@ import (
 )
 
 func TestARefusedStandInRecordsNoLoss(t *testing.T) {
+	t.Parallel()
 	n := start(t)
 	want(t, post(t, n, "", "key\trequests\n/full\t1125899906842623\n"), "200", `"seq":1`)
 	for _, c := range []struct {

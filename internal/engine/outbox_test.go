@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func TestUnreadAnswersHoldUpOnlyTheirOwnAsker(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const limit = 10 << 20
 	e := &Engine{outbox: newOutbox()}

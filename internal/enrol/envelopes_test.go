@@ -15,6 +15,7 @@ import (
 	"github.com/fernway/treetop/internal/enrol"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 const invited = "AAAAAAAAAAAAAAAAAAAAAAAAAA"
@@ -72,12 +73,14 @@ func pastStranger(t *testing.T, within time.Duration, apply func(ctx context.Con
 }
 
 func TestARenewalGetsPastAStrangerWhoSpoilsPlainOnes(t *testing.T) {
+	tier.Slow(t)
 	pastStranger(t, time.Minute, func(ctx context.Context, authority *pki.Authority, addr string) {
 		enrol.KeepRenewed(ctx, must(pki.Load(must(authority.Issue("b0", brief)))), []string{addr}, slog.New(slog.DiscardHandler))
 	})
 }
 
 func TestAJoinGetsPastAStrangerWhoSpoilsPlainOnes(t *testing.T) {
+	tier.Slow(t)
 	pastStranger(t, time.Minute, func(ctx context.Context, authority *pki.Authority, addr string) {
 		in := enrol.Invitation{Branch: "b0", Secret: invited, Pin: must(pki.Load(authority.Path(pki.Coordinator))).Pin()}
 		_, err := enrol.Join(ctx, in, []string{addr}, filepath.Join(t.TempDir(), "branch.pem"))

@@ -20,6 +20,7 @@ import (
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -57,6 +58,7 @@ func newRig(t testing.TB, branches int) *rig {
 
 // openRig has no roster yet, and does not run.
 func openRig(t testing.TB) *rig {
+	tier.Slow(t)
 	authority, log := must(pki.Init(t.TempDir())), slog.New(slog.DiscardHandler)
 	identity, store := must(pki.Load(authority.Path(pki.Coordinator))), must(roster.OpenFile(filepath.Join(t.TempDir(), "db"), log))
 	t.Cleanup(func() { must(0, store.Close()) })
@@ -238,6 +240,7 @@ func TestAnOvertakenReplyIsNoLoss(t *testing.T) {
 }
 
 func TestAnotherCoordinatorsMarkBindsOnlyLaterQuestions(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	p := r.connect("b0000", 1, r.config.Hello)
 	_, earlier := p.read(t, r.member())
@@ -257,6 +260,7 @@ func TestAnotherCoordinatorsMarkBindsOnlyLaterQuestions(t *testing.T) {
 }
 
 func TestRepliesThatCannotCount(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	p := r.connect("b0000", 5, r.config.Hello)
 	refusal := func(code wire.Refusal_Code) *wire.Reply {
@@ -319,6 +323,7 @@ func TestVersionsNeedOnlyOverlap(t *testing.T) {
 }
 
 func TestANewRateInTheRosterReachesAnOpenConnection(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	r.connect("b0000", 1, r.config.Hello)
 	conn := r.judgement().session.conn
@@ -328,6 +333,7 @@ func TestANewRateInTheRosterReachesAnOpenConnection(t *testing.T) {
 }
 
 func TestRemovalFromTheRosterEndsTheConnection(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	p := r.connect("b0000", 1, r.config.Hello)
 	call, _ := p.read(t, r.member())
@@ -354,6 +360,7 @@ func TestARevocationReachesABranchThatHasYetToSayHello(t *testing.T) {
 
 // A question looks only at the members that have Changed, and only if the count has risen.
 func TestEveryChangeOfAMemberIsCounted(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2)
 	m, other := r.member(), &r.Members().All[1]
 	seen, _, count := m.Status(), other.Status(), r.Changes()
@@ -440,6 +447,7 @@ func TestWhenANewCoordinatorHasSettled(t *testing.T) {
 }
 
 func TestAStalledCoordinatorSettlesAgain(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	p := r.connect("b0000", 1, r.config.Hello)
 	<-r.Settled()
@@ -459,6 +467,7 @@ func TestAStalledCoordinatorSettlesAgain(t *testing.T) {
 
 // In a large and busy fleet a sweep can take seconds. If that passed for a stall, every branch would be polled on top of the load.
 func TestASlowSweepIsNoStall(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	r.connect(first, 1, r.config.Hello)
 	<-r.Settled()

@@ -10,6 +10,7 @@ import (
 
 // A process renews its connection, and the older one's hello finishes last. The branch is about to close that one.
 func TestALateHelloDoesNotRetireANewerConnection(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	asked, release := make(chan struct{}), make(chan struct{})
 	older := &puppet{hello: r.config.Hello, seq: 1}

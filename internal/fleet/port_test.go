@@ -78,6 +78,7 @@ func (h hoarder) Serve(ctx context.Context, body []byte, send func([]byte) error
 
 // One certificate makes as many connections as a name may hold, and each loses part of one reply.
 func TestOneIdentityCannotLowerThePortsCapacity(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	identity, release := must(pki.Load(must(r.authority.Issue(first, pki.DefaultLifetime)))), make(chan struct{})
 	var (

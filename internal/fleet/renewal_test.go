@@ -49,12 +49,14 @@ func countOpen(conns []*link.Conn) (open int) {
 
 // Each connection takes memory, and has a say in whether the port is thought to be congested.
 func TestANameCannotGatherReplacedConnections(t *testing.T) {
+	t.Parallel()
 	if open := countOpen(newRig(t, 1).hoard(3 * maxSessions)); open != 1+maxSessions {
 		t.Errorf("%d connections are open", open)
 	}
 }
 
 func TestARevocationReachesAReplacedConnection(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	conns := r.hoard(2)
 	must(r.ledger.Revoke(t.Context(), client.Revocation{Serial: pki.Serial(conns[0].Certificate())}))

@@ -59,6 +59,7 @@ func TestAStampThatTheLedgerDoesNotKnowIsAVetoAndIsKept(t *testing.T) {
 }
 
 func TestADialGetsANewerStampOnlyForOneThatTheLedgerKnows(t *testing.T) {
+	t.Parallel()
 	r, stranger := newRig(t, 1), newRig(t, 1)
 	older := r.sealOf(r)
 	must(r.ledger.Revoke(t.Context(), client.Revocation{Serial: "c1"}))

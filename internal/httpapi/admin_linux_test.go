@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/adminsocket"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // The relay copies bytes and runs as the node's own user, so the node sees just what a local program would send.
@@ -41,6 +42,8 @@ func TestAdminIsNotGivenThroughARelay(t *testing.T) {
 }
 
 func TestAdminSocketIsFoundByALocalClient(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	secure := Config{TLSCert: filepath.Join(t.TempDir(), "crt"), TLSKey: filepath.Join(t.TempDir(), "key")}
 	for name, c := range map[string]struct {
 		config    Config

@@ -36,6 +36,7 @@ func readAudit(t *testing.T, path string) (entries []auditEntry) {
 }
 
 func TestTheAuditLogHasRefusalsQuestionsAndActs(t *testing.T) {
+	t.Parallel()
 	tier.Slow(t)
 	dir := t.TempDir()
 	config := Config{Addr: "127.0.0.1:0", Tokens: filepath.Join(dir, "tokens"), AuditLog: filepath.Join(dir, "audit")}

@@ -12,7 +12,9 @@ import (
 
 // The test measures the heap, so it runs alone.
 func TestTheConnectionsOfOneTokenTakeBoundedMemory(t *testing.T) {
-	tier.Slow(t)
+	if tier.Alone(t) {
+		return
+	}
 	var bloated strings.Builder
 	for i := 0; bloated.Len() < 60<<10; i++ {
 		fmt.Fprintf(&bloated, "%x:\n", i)
@@ -77,6 +79,7 @@ func TestACallerThatHasSpentItsPartLeavesRoomForOthers(t *testing.T) {
 
 // Its token has been shown, and whoever reads a body bounds it.
 func TestACallerThatHasSpentItsPartCanStillSendALargeBody(t *testing.T) {
+	t.Parallel()
 	simulate(t, false, func(t *testing.T, n *pipeNet) {
 		crowd := n.listener.newConn(n.dial(1))
 		crowd.setKnown("honest", knownLimit/2)

@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // A pipeNet is a server on an in-memory network and a simulated clock.
@@ -142,6 +144,7 @@ func liveMegabytes() int {
 }
 
 func TestStrangersThatStallAreDropped(t *testing.T) {
+	t.Parallel()
 	const start = " HTTP/1.1\r\nHost: x\r\n"
 	for name, c := range map[string]struct {
 		text   string
@@ -177,6 +180,7 @@ func TestStrangersThatStallAreDropped(t *testing.T) {
 }
 
 func TestACallerWithATokenMayBeSlow(t *testing.T) {
+	t.Parallel()
 	simulate(t, false, func(t *testing.T, n *pipeNet) {
 		c := n.dial(1)
 		send(c, n.request("GET /slow")+"\r\n")
@@ -196,6 +200,9 @@ func TestACallerWithATokenMayBeSlow(t *testing.T) {
 }
 
 func TestAFloodOfConnectionsKeepsNobodyOut(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	var bloated strings.Builder
 	for i := 0; bloated.Len() < 60<<10; i++ {
 		fmt.Fprintf(&bloated, "%x:\n", i)
@@ -232,6 +239,7 @@ func TestAFloodOfConnectionsKeepsNobodyOut(t *testing.T) {
 }
 
 func TestStrangersFillNeitherLogNorMetrics(t *testing.T) {
+	t.Parallel()
 	simulate(t, true, func(t *testing.T, n *pipeNet) {
 		secure := func() *tls.Conn {
 			return tls.Client(n.dial(1), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2", "http/1.1"}})

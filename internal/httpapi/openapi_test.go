@@ -160,6 +160,7 @@ func (a *auditor) await(target, want string) {
 }
 
 func TestTheNodesKeepToTheDocument(t *testing.T) {
+	t.Parallel()
 	openapi3filter.RegisterBodyDecoder(tsv, openapi3filter.PlainBodyDecoder)
 	document := loadDocument(t)
 	router, err := legacy.NewRouter(document)

@@ -172,6 +172,7 @@ func writeCertificate(t *testing.T, config Config) *http.Client {
 }
 
 func TestRightsAreSeparateAndFilesAreReread(t *testing.T) {
+	t.Parallel()
 	tier.Slow(t)
 	dir := t.TempDir()
 	config := Config{TLSCert: filepath.Join(dir, "cert"), TLSKey: filepath.Join(dir, "key"), Tokens: filepath.Join(dir, "tokens")}

@@ -55,6 +55,7 @@ func startProvider(t *testing.T, inToken, inInfo string) (issuer string) {
 }
 
 func TestWhoMaySignIn(t *testing.T) {
+	t.Parallel()
 	const maria, verified, operator = `,"email":"maria@example.com"`, `,"email_verified":true`, `,"groups":["operators"]`
 	for name, c := range map[string]struct{ inToken, inInfo, want string }{
 		"a verified address":                  {maria + verified, "", `"maria@example.com"`},

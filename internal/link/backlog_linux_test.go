@@ -9,6 +9,7 @@ import (
 )
 
 func TestAPortSaysHowLongItsPacketsWait(t *testing.T) {
+	t.Parallel()
 	tier.Slow(t)
 	s, err := openSockets("127.0.0.1:0", 1<<20, growBuffer)
 	if err != nil {

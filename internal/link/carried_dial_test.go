@@ -22,6 +22,7 @@ func (bed *testbed) listenBehindRelay(port int) *Listener {
 
 // Whichever dial first finds the coordinator must succeed, though it be in envelopes.
 func TestABranchIsBackSoonThroughARelayThatAnswersFromAnotherAddress(t *testing.T) {
+	t.Parallel()
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		bed.dial(1, func() Handler { return serveFunc(supply) })
 		for i := range 20 {
@@ -49,6 +50,7 @@ func TestAStrangerCannotCarryOffEveryHandshake(t *testing.T) {
 
 // The coordinator at port 2 is dead. A stranger who forges nothing carries its dials to the live one, which keeps only the newest connection.
 func TestTheDialsOfADeadCoordinatorCannotKeepABranchFromALiveOne(t *testing.T) {
+	t.Parallel()
 	for name, passes := range map[string]func([]byte) bool{"passing on short packets": shortOnes, "passing on only handshakes": isHandshake} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, fastest, func(t *testing.T, bed *testbed) {

@@ -72,6 +72,7 @@ func crashLoopUnder(t *testing.T, roster, coordinators int, healthy, life time.D
 
 // A new process must dial before anyone can tell it what its link has carried.
 func TestTheHandshakesOfACrashLoopKeepToTheShare(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		coordinators int
 		life         time.Duration
@@ -86,6 +87,7 @@ func TestTheHandshakesOfACrashLoopKeepToTheShare(t *testing.T) {
 
 // No process lives to correct the roster's rate (bug 307).
 func TestACrashLoopKeepsToTheShareOfALinkThatTheRosterOverrates(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		roster, coordinators int
 		life                 time.Duration
@@ -138,6 +140,7 @@ func TestAFirstStartWithFiveCoordinatorsKeepsToTheShare(t *testing.T) {
 
 // An ordinary restart waits for nothing, and no file can cost more than a window.
 func TestWhatTheTrafficFileCosts(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		l, path := bed.listen(1), filepath.Join(t.TempDir(), "traffic")
 		config := DialConfig{

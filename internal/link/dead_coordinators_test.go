@@ -9,6 +9,7 @@ import (
 
 // One coordinator fills the link, and the branch keeps dialling two that have died.
 func TestTheShareHoldsBesideTwoDeadCoordinators(t *testing.T) {
+	t.Parallel()
 	for _, after := range []time.Duration{2 * time.Second, 9 * time.Second, 17 * time.Second, 25 * time.Second} {
 		simulate(t, slowest, func(t *testing.T, bed *testbed) {
 			c, start := bed.connectAll(3, supply)[0], time.Now()
@@ -36,6 +37,7 @@ func TestTheShareHoldsBesideTwoDeadCoordinators(t *testing.T) {
 
 // With no connection at all, dials are the link's only traffic.
 func TestDialsAloneKeepToTheShare(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		start := time.Now()
 		bed.dial(6, func() Handler { return serveFunc(supply) })
@@ -48,6 +50,7 @@ func TestDialsAloneKeepToTheShare(t *testing.T) {
 
 // Neither the questions nor the dials to four dead coordinators may keep the branch from a fifth that comes back.
 func TestACoordinatorIsFoundBesideDeadOnesOnAFullLink(t *testing.T) {
+	t.Parallel()
 	for _, dead := range []int{0, 1, 4} {
 		simulate(t, slowest, func(t *testing.T, bed *testbed) {
 			l, start := bed.listen(1), time.Now()

@@ -56,6 +56,7 @@ func TestACutEitherWayIsSilence(t *testing.T) {
 }
 
 func TestLossIsNotSilence(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest.losing(0.1), func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
 		for range time.Hour / (100 * time.Millisecond) {
@@ -71,6 +72,7 @@ func TestLossIsNotSilence(t *testing.T) {
 }
 
 func TestMeasuredFiguresAreNotGuesses(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		l := bed.listen(1)
 		bed.dial(1, func() Handler { return serveFunc(supply) })
@@ -98,6 +100,7 @@ type countingHandler struct {
 func (h countingHandler) Close() { h.open.Add(-1) }
 
 func TestALongCutEndsTheConnection(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		var open atomic.Int32
 		l := bed.listen(1)
@@ -150,6 +153,7 @@ func TestANATMayMoveTheBranch(t *testing.T) {
 }
 
 func TestARefusedBranchBacksOffAndTriesAgain(t *testing.T) {
+	t.Parallel()
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		var tries atomic.Int32
 		start := time.Now()
@@ -186,6 +190,7 @@ func TestASecondAddressOfOneCoordinatorIsKeptInReserve(t *testing.T) {
 }
 
 func TestRenewalNeedsNoRestart(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		l := bed.listen(1)
 		bed.dial(1, func() Handler { return serveFunc(supply) })
@@ -301,6 +306,7 @@ func dialsThrough(t *testing.T, addr string, patience time.Duration, way func(co
 // After its outer address has changed, a NAT may keep a mapping that leads nowhere for as long as packets
 // keep using it. So may a router that spreads flows over a broken path. Any other port gets through.
 func TestABranchThatCannotConnectTriesAnotherPort(t *testing.T) {
+	t.Parallel()
 	tier.Slow(t)
 	var dropped atomic.Int32
 	if !dialsThrough(t, "127.0.0.1:0", 45*time.Second, func(coordinator *net.UDPAddr) string {
@@ -379,6 +385,7 @@ func TestABranchTriesEachAddressOfACoordinatorsName(t *testing.T) {
 
 // The old connection is sound, and a question is under way on it.
 func TestRenewalLetsOpenCallsFinish(t *testing.T) {
+	t.Parallel()
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		l := bed.listen(1)
 		bed.dial(1, func() Handler {
@@ -397,6 +404,7 @@ func TestRenewalLetsOpenCallsFinish(t *testing.T) {
 }
 
 func TestARetiredConnectionEndsWithItsLastCall(t *testing.T) {
+	t.Parallel()
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
 		time.AfterFunc(100*time.Millisecond, c.Retire)
@@ -409,6 +417,7 @@ func TestARetiredConnectionEndsWithItsLastCall(t *testing.T) {
 }
 
 func TestAConnectionDoesNotOutlastTheCoordinatorsCertificate(t *testing.T) {
+	t.Parallel()
 	for _, renewed := range []bool{false, true} {
 		simulate(t, lan, func(t *testing.T, bed *testbed) {
 			must(bed.authority.IssueCoordinator(time.Minute))

@@ -11,6 +11,7 @@ import (
 )
 
 func TestHandshakesKeepToTheirPartOfASmallMemory(t *testing.T) {
+	t.Parallel()
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		const memory = 256 << 20
 		l := must(listen(plainSocket{bed.open(1, &bed.down)}, ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit, Memory: memory}))

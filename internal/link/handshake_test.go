@@ -18,6 +18,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 var (
@@ -51,6 +52,9 @@ func (r *recorder) WriteTo(b []byte, _ net.Addr) (int, error) {
 
 // The flood reads no reply, so its address could be forged.
 func TestAFloodOfHandshakes(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		l, recorded := bed.listen(1), &recorder{socket: bed.open(2000, &bed.up)}
 		transport := &quic.Transport{Conn: recorded}
@@ -105,6 +109,7 @@ func TestOnlyAdmissionFreesASlotAtOnce(t *testing.T) {
 }
 
 func TestSourcesThatFloodLeaveSlotsForOthers(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		h := newHandshakeLimit(nil)
 		take := func(ip string) bool {

@@ -11,6 +11,7 @@ import (
 // Bug 555. The branch has been refused for a while, so its pauses are long. The coordinator is killed after a handshake and before its verdict,
 // and the next process awaits witnesses for 25 s. Of those, 2 s are needed to show the stamp.
 func TestADialThatACoordinatorDiedInIsRepeatedAtOnce(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		began, killed, dialled := time.Now(), make(chan struct{}), make(chan struct{}, 10)
 		var dying atomic.Bool

@@ -22,6 +22,7 @@ func (bed *testbed) connectKnocker() (c *Conn, knock func()) {
 
 // A branch knocks for each new producer, and for each batch that it refuses while it is behind.
 func TestKnocksKeepToTheShare(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		c, knock := bed.connectKnocker()
 		start := time.Now()

@@ -63,6 +63,7 @@ func fetch(t *testing.T, c *Conn, request Request) time.Duration {
 func familiar() Request { return Request{Body: order(80, 1, 500)} }
 
 func TestMessagesOfEverySize(t *testing.T) {
+	t.Parallel()
 	simulate(t, lan.losing(0.01), func(t *testing.T, bed *testbed) {
 		c := bed.connect(echo)
 		for _, size := range []int{0, 1, 128, 257, maxShard, maxShard + 1, 64 * maxShard, 64*maxShard + 1, 2 << 20, MaxMessage} {
@@ -82,6 +83,7 @@ func TestMessagesOfEverySize(t *testing.T) {
 }
 
 func TestServeRunsAtMostOnceOnAHostileLink(t *testing.T) {
+	t.Parallel()
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		var runs [600]atomic.Int32
 		c := bed.connect(func(ctx context.Context, request []byte, send func([]byte) error) error {
@@ -120,6 +122,7 @@ func TestServeRunsAtMostOnceOnAHostileLink(t *testing.T) {
 }
 
 func TestLossCostsNoRoundTrip(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
 		for range 500 {
@@ -144,6 +147,7 @@ func TestLossCostsNoRoundTrip(t *testing.T) {
 }
 
 func TestDeliverGetsTheOutcomeOnce(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
 		c := bed.connect(echo)
 		for _, end := range []string{"reply", "cancel", "close", "closed"} {
@@ -172,6 +176,7 @@ func TestDeliverGetsTheOutcomeOnce(t *testing.T) {
 }
 
 func TestNothingFollowsAPageUntilResume(t *testing.T) {
+	t.Parallel()
 	simulate(t, fastest.losing(0.05), func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
 		for _, want := range []error{io.EOF, context.Canceled} {
@@ -205,6 +210,7 @@ func TestNothingFollowsAPageUntilResume(t *testing.T) {
 }
 
 func TestALostGrantIsSentAgain(t *testing.T) {
+	t.Parallel()
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
 		call := c.Call(t.Context(), Request{Body: order(8, 100, 10e3), Paged: true})
@@ -228,6 +234,7 @@ func TestALostGrantIsSentAgain(t *testing.T) {
 }
 
 func TestRepair(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		request, reply int
 		down           bool
@@ -258,6 +265,7 @@ func TestRepair(t *testing.T) {
 }
 
 func TestCancellingReachesTheHandler(t *testing.T) {
+	t.Parallel()
 	for _, paged := range []bool{false, true} {
 		simulate(t, slowest, func(t *testing.T, bed *testbed) {
 			stopped := make(chan struct{})
@@ -326,6 +334,7 @@ func TestFailuresReachTheCaller(t *testing.T) {
 }
 
 func TestAnUnreadPagedCallHoldsUpOnlyItself(t *testing.T) {
+	t.Parallel()
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		var sent atomic.Int64
 		c := bed.connect(func(ctx context.Context, request []byte, send func([]byte) error) error {
@@ -345,6 +354,7 @@ func TestAnUnreadPagedCallHoldsUpOnlyItself(t *testing.T) {
 }
 
 func TestTheBranchForgetsFinishedCalls(t *testing.T) {
+	t.Parallel()
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
 		for range 8 * MaxCalls {
@@ -356,6 +366,7 @@ func TestTheBranchForgetsFinishedCalls(t *testing.T) {
 }
 
 func TestTooManyCalls(t *testing.T) {
+	t.Parallel()
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		c := bed.connect(func(ctx context.Context, _ []byte, _ func([]byte) error) error { <-ctx.Done(); return nil })
 		for range MaxCalls {
@@ -369,6 +380,7 @@ func TestTooManyCalls(t *testing.T) {
 }
 
 func TestWhatASmallCallCosts(t *testing.T) {
+	t.Parallel()
 	simulate(t, shape{kbps: 512, delay: 100 * time.Millisecond}, func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
 		for priority, want := range map[Priority]int64{Urgent: 4, Background: 2} {

@@ -106,6 +106,7 @@ func isHandshake(packet []byte) bool {
 func shortOnes(packet []byte) bool { return isHandshake(packet) || len(packet) < 200 }
 
 func TestAMeddlerCannotKeepABranchOut(t *testing.T) {
+	t.Parallel()
 	trickle := func() func([]byte) bool {
 		var mu sync.Mutex
 		var last time.Time
@@ -141,6 +142,7 @@ func TestAMeddlerCannotKeepABranchOut(t *testing.T) {
 
 // The packets of a plain handshake are open to anyone, so a stranger can answer each with a refusal or with nonsense.
 func TestAStrangerCannotEndEveryHandshake(t *testing.T) {
+	t.Parallel()
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		// This one has no coordinator's certificate, and the branch hears it first.
 		l, other, _ := bed.dialPast(meddler{to: 2, ports: 1, copies: always, passes: always, forges: true})
@@ -170,6 +172,7 @@ func TestARacedHelloGetsThroughAFloodOfOthers(t *testing.T) {
 
 // Rubbish uses up the coordinator's limit on answers, while a stranger has the connection and the branch's own packets all come second.
 func TestAFloodOfRubbishDoesNotLeaveAStrangerTheConnection(t *testing.T) {
+	t.Parallel()
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		l, _, _ := bed.dialPast(meddler{to: 1, ports: 1, copies: always, passes: shortOnes})
 		l.mux.disowns.SetLimit(rate.Every(time.Hour)) // what the flood leaves
@@ -183,6 +186,7 @@ func TestAFloodOfRubbishDoesNotLeaveAStrangerTheConnection(t *testing.T) {
 
 // Envelopes can be recorded, and sent again from any address.
 func TestRecordedEnvelopesCostLittle(t *testing.T) {
+	t.Parallel()
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		own, recorded := bed.open(branchPort, &bed.up), make(chan []byte, 10_000)
 		own.watch(func(packet []byte) { recorded <- packet })
@@ -245,6 +249,7 @@ func TestAnOldAddressThatStillWorksDoublesNothing(t *testing.T) {
 
 // Some packets take the stranger's short way, and all those that they overtake would seem lost.
 func TestAStrangerWhoHastensSomePacketsDoesNotSlowALink(t *testing.T) {
+	t.Parallel()
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		c, thief, n := bed.connect(supply), bed.victim(), 0
 		bed.branch.watch(func(packet []byte) {
@@ -265,6 +270,7 @@ func TestAStrangerWhoHastensSomePacketsDoesNotSlowALink(t *testing.T) {
 
 // To the branch, the way of a stranger who forges the coordinator's address is the true one.
 func TestAForgerCannotKeepABranchOut(t *testing.T) {
+	t.Parallel()
 	for name, m := range map[string]meddler{
 		"carrying every dial to the other coordinator": {to: 2, ports: 1, copies: always, passes: always, forges: true},
 		"passing on short packets, from many ports":    {to: 1, ports: 3, copies: always, passes: shortOnes, forges: true},

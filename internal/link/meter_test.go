@@ -19,6 +19,7 @@ import (
 
 // Anyone can finish an applicant's handshake, so a coordinator must bound what comes after the hello too.
 func TestAnApplicantCannotMakeACoordinatorHoldMuch(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		cert     x509.Certificate
 		splinter bool
@@ -58,6 +59,7 @@ func TestAnApplicantCannotMakeACoordinatorHoldMuch(t *testing.T) {
 
 // Packets that are sent again count too, and a long, lossy link draws the most.
 func TestABranchsHandshakeKeepsWithinItsBudget(t *testing.T) {
+	t.Parallel()
 	simulate(t, shape{kbps: 128, delay: time.Second, loss: 0.2, twice: 0.2}, func(t *testing.T, bed *testbed) {
 		transport := &quic.Transport{Conn: bed.open(branchPort, &bed.up)}
 		defer transport.Close()

@@ -26,6 +26,7 @@ func TestAFloodOfRubbishDoesNotStopAMove(t *testing.T) {
 
 // The NAT picks another port every few seconds, or goes back to one that it had, on a link that repeats packets.
 func TestANATMayMoveTheBranchAgainAndAgain(t *testing.T) {
+	t.Parallel()
 	simulate(t, shape{kbps: 512, delay: 300 * time.Millisecond, twice: 0.1}, func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
 		for i := range 60 {

@@ -33,6 +33,7 @@ func (s *socket) bytesReceived() (n int) {
 
 // Someone who sees the branch's packets sends copies from a victim's address, ahead of them or behind.
 func TestCopiedPacketsDoNotMoveAConnection(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, time.Second} {
 		simulate(t, fastest, func(t *testing.T, bed *testbed) {
 			c, victim := bed.connect(supply), bed.victim()
@@ -172,6 +173,7 @@ func TestAStrangerWhoPassesAChallengeOnDoesNotTakeTheConnection(t *testing.T) {
 
 // A stranger has seen one packet of a connection, and so knows its id. It can send all that any coordinator would.
 func TestAStrangerCannotEndAConnection(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest.losing(0.02), func(t *testing.T, bed *testbed) {
 		c, other, stranger := bed.connect(supply), bed.listen(2), bed.victim()
 		// ask sends a packet, and returns what that draws.
@@ -226,6 +228,7 @@ func narrow(mtu int) shape {
 
 // 1,280 bytes are the least that IPv6 allows, and what several VPNs give. QUIC needs only 1,228.
 func TestABranchWorksThroughATunnelOf1280Bytes(t *testing.T) {
+	t.Parallel()
 	// IPv6's header is 20 bytes longer than the one that the testbed counts.
 	for name, mtu := range map[string]int{"IPv4": 1280, "IPv6": 1280 - 20} {
 		t.Run(name, func(t *testing.T) {

@@ -26,6 +26,7 @@ func follow(t *testing.T, c *Conn, call *Call) (took time.Duration, most Progres
 }
 
 func TestWorkIsToldFromAWaitForTheShare(t *testing.T) {
+	t.Parallel()
 	for _, paged := range []bool{false, true} {
 		simulate(t, slowest, func(t *testing.T, bed *testbed) {
 			// The reply is more than the bucket holds, so it also waits for the share.
@@ -42,6 +43,7 @@ func TestWorkIsToldFromAWaitForTheShare(t *testing.T) {
 }
 
 func TestAWaitForTheShareIsNeitherSilenceNorWork(t *testing.T) {
+	t.Parallel()
 	for way, long := range map[string][]byte{"down": order(50e3, 1, 10), "up": order(10, 1, 50e3)} {
 		for _, priority := range []Priority{Urgent, Ordinary, Background} {
 			simulate(t, slowest, func(t *testing.T, bed *testbed) {
@@ -58,6 +60,7 @@ func TestAWaitForTheShareIsNeitherSilenceNorWork(t *testing.T) {
 }
 
 func TestAWaitBehindManyShortCallsIsNeitherSilenceNorWork(t *testing.T) {
+	t.Parallel()
 	for way, request := range map[string][]byte{"down": order(3500, 1, 8), "up": order(8, 1, 3500)} {
 		simulate(t, slowest, func(t *testing.T, bed *testbed) {
 			c := bed.connect(supply)
@@ -73,6 +76,7 @@ func TestAWaitBehindManyShortCallsIsNeitherSilenceNorWork(t *testing.T) {
 }
 
 func TestASlowLinkDoesNotPassForWork(t *testing.T) {
+	t.Parallel()
 	for way, request := range map[string][]byte{"down": order(3500, 1, 8), "up": order(8, 1, 3500)} {
 		simulate(t, slowest, func(t *testing.T, bed *testbed) {
 			c := bed.connect(supply)
@@ -87,6 +91,7 @@ func TestASlowLinkDoesNotPassForWork(t *testing.T) {
 }
 
 func TestAQueueOfOurOwnMakingIsNotSilence(t *testing.T) {
+	t.Parallel()
 	bloated := slowest
 	bloated.queue = 10 * time.Second
 	for name, connect := range map[string]func(*testbed) *Conn{
@@ -115,6 +120,7 @@ func TestAQueueOfOurOwnMakingIsNotSilence(t *testing.T) {
 }
 
 func TestACutEitherWayIsSilenceOfEveryCall(t *testing.T) {
+	t.Parallel()
 	for way := range 2 {
 		simulate(t, slowest, func(t *testing.T, bed *testbed) {
 			c := bed.connect(supply)

@@ -63,6 +63,7 @@ func applyPastAs(t *testing.T, bed *testbed, identity *pki.Identity, grant []byt
 }
 
 func TestAStrangerCannotSpoilEveryRenewal(t *testing.T) {
+	t.Parallel()
 	for _, ports := range []int{0, 1, 10} {
 		t.Run(fmt.Sprint(ports, " ports"), func(t *testing.T) {
 			simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
@@ -94,9 +95,13 @@ func wantRenewedPast(t *testing.T, met, missed int) {
 }
 
 // Bug 297. The authorities that a branch is sent to keep must not make its handshake too long.
-func TestAStrangerCannotSpoilEveryRenewalOfAnOldFleet(t *testing.T) { wantRenewedPast(t, 20, 1) }
+func TestAStrangerCannotSpoilEveryRenewalOfAnOldFleet(t *testing.T) {
+	t.Parallel()
+	wantRenewedPast(t, 20, 1)
+}
 
 func TestAStrangerCannotSpoilEveryRenewalAfterMissedRotations(t *testing.T) {
+	t.Parallel()
 	wantRenewedPast(t, 0, 6)
 }
 
@@ -110,6 +115,7 @@ func TestAStrangerCannotSpoilEveryRenewalAfterManyRotations(t *testing.T) {
 // Bug 556. QUIC gets the later packets from the branch's own address, and must not move there.
 // The link is long, since on synctest's clock QUIC loops for ever if it repeats a packet within a second of an unanswered probe.
 func TestAStrangerWhoCopiesOnlyTheHelloCannotSpoilARenewal(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		identity := missRotations(t, bed, 16)
 		bed.listenForApplications(1)
@@ -127,6 +133,7 @@ func TestAStrangerWhoCopiesOnlyTheHelloCannotSpoilARenewal(t *testing.T) {
 
 // Bug 556. It is a dial that tells a branch to renew.
 func TestABranchLearnsOfManyRotationsPastAStranger(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		identity := missRotations(t, bed, 60)
 		l, own, thief := bed.listen(1), bed.open(branchPort, &bed.up), bed.victim()
@@ -152,6 +159,7 @@ func missRotations(t *testing.T, bed *testbed, rotations int) *pki.Identity {
 
 // Bug 297. The grant of a join may bring eleven authorities.
 func TestAStrangerCannotSpoilEveryJoinOfAnOldFleet(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
 		if answered := applyPastAs(t, bed, missRotations(t, bed, 4), noise(1, maxApplication), 1, true); answered < 8 {
 			t.Errorf("the link is sound, and %d of 10 applications were answered", answered)
@@ -161,6 +169,7 @@ func TestAStrangerCannotSpoilEveryJoinOfAnOldFleet(t *testing.T) {
 
 // A branch that joins has only its invitation to seal envelopes with.
 func TestAStrangerCannotSpoilEveryJoin(t *testing.T) {
+	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		if answered := applyPast(t, bed, 1, true); answered < 8 {
 			t.Errorf("the link is sound, and %d of 10 applications were answered", answered)

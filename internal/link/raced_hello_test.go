@@ -99,6 +99,7 @@ func TestAStrangerWhoRacesEveryHelloCannotKeepABranchOut(t *testing.T) {
 }
 
 func TestAStrangerWhoRacesAHelloCannotWithholdCalls(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		forges bool
 		decoys int

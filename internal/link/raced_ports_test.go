@@ -46,6 +46,7 @@ func renewPast(t *testing.T, link shape, rotations int, from func(packet int) (p
 
 // Bug 556. A copy from a second port must not use up the replies that the branch's own envelope would draw.
 func TestAStrangerWithManyPortsCannotMakeABranchSkipReplies(t *testing.T) {
+	t.Parallel()
 	renewPast(t, slowest, 16, func(packet int) int { return 2000 + packet%30 })
 }
 

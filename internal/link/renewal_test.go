@@ -11,6 +11,7 @@ import (
 // A branch has two coordinators and renews its connection to one, which keeps the older of the two connections.
 // That must not pass for two addresses of one coordinator.
 func TestABranchWhoseRenewalIsPushedOutDialsAgainAtOnce(t *testing.T) {
+	t.Parallel()
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		first, second := bed.listen(1), bed.listen(2)
 		bed.dial(2, func() Handler { return serveFunc(supply) })

@@ -11,6 +11,7 @@ import (
 )
 
 func TestABranchConnectsAfterManyRotations(t *testing.T) {
+	t.Parallel()
 	for _, rotations := range []int{1, 60} {
 		t.Run(fmt.Sprint(rotations), func(t *testing.T) {
 			simulate(t, slowest, func(t *testing.T, bed *testbed) {

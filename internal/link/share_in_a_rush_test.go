@@ -13,6 +13,7 @@ import (
 // Familiar questions take all that they can of a link, while a connection is replaced or a second one comes or goes.
 // All coordinators together must still keep to half of it in every 20 s.
 func TestTheShareHoldsInARushOfFamiliarQuestionsAsConnectionsChange(t *testing.T) {
+	t.Parallel()
 	const (
 		restarts = "the only coordinator restarts"
 		joins    = "a second coordinator joins"

@@ -15,6 +15,7 @@ import (
 )
 
 func TestTheShareHoldsOverAnyWindow(t *testing.T) {
+	t.Parallel()
 	for _, coordinators := range []int{1, 2} {
 		simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
 			var wg sync.WaitGroup
@@ -112,6 +113,7 @@ func TestTheShareHoldsAsCoordinatorsComeAndGo(t *testing.T) {
 }
 
 func TestEachPriorityLeavesCreditForThoseAboveIt(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		hog, probe Request
 		within     time.Duration
@@ -161,6 +163,7 @@ func TestAQuestionMayBurstAtTheFullRate(t *testing.T) {
 }
 
 func TestExemptPagesFillTheLinkButNotItsQueue(t *testing.T) {
+	t.Parallel()
 	for _, s := range []shape{slowest, fastest, fastest.losing(0.001), fastest.losing(0.01)} {
 		simulate(t, s, func(t *testing.T, bed *testbed) {
 			c := bed.connect(supply)
@@ -191,6 +194,7 @@ func TestUrgentGoesBeforeBackground(t *testing.T) {
 
 // It may wait for one packet each way, which takes 80 ms, but for no queue in the link's router.
 func TestASmallCallPassesLargeMessagesBothWays(t *testing.T) {
+	t.Parallel()
 	var worst time.Duration
 	for after := time.Duration(0); after < 3*time.Second; after += 130 * time.Millisecond {
 		simulate(t, slowest, func(t *testing.T, bed *testbed) {
@@ -219,6 +223,7 @@ func checkRates(t *testing.T, c *Conn, upKbps, downKbps int) {
 }
 
 func TestWrongNominalRatesAreLearnedWithoutACall(t *testing.T) {
+	t.Parallel()
 	// The roster's rate is never exceeded, and the way down is taken to be no faster than the way up.
 	for _, test := range []struct{ nominal, up, down, want int }{{128, 128, 128, 128}, {2000, 128, 128, 128}, {32, 2000, 2000, 128}, {512, 256, 1024, 256}, {2000, 1300, 3000, 1300}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
@@ -238,6 +243,7 @@ func TestWrongNominalRatesAreLearnedWithoutACall(t *testing.T) {
 }
 
 func TestASlowUplinkIsKnownSoonAndKeepsItsShare(t *testing.T) {
+	t.Parallel()
 	for _, kbps := range []int{128, 512, 2000} {
 		for _, wait := range []time.Duration{0, 4 * time.Second} {
 			simulate(t, shape{kbps: kbps, delay: 300 * time.Millisecond}, func(t *testing.T, bed *testbed) {
@@ -273,6 +279,7 @@ func TestTheFirstRoundTripIsNeverQUICsGuess(t *testing.T) {
 
 // Far more is asked than the share allows, so that signs of life, needs and their answers abound.
 func TestSignalsNeitherStarveCallsNorOverrunTheShare(t *testing.T) {
+	t.Parallel()
 	for _, upKbps := range []int{32, 128} {
 		simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {
 			bed.up.set(shape{kbps: upKbps, delay: 100 * time.Millisecond, loss: 0.01})
@@ -297,6 +304,7 @@ func TestSignalsNeitherStarveCallsNorOverrunTheShare(t *testing.T) {
 }
 
 func TestTheShareHoldsWhenALinkSlows(t *testing.T) {
+	t.Parallel()
 	for _, kbps := range []int{128, 500} {
 		for _, after := range []time.Duration{0, 3 * time.Second, 15 * time.Second} {
 			simulate(t, fastest, func(t *testing.T, bed *testbed) {
@@ -423,6 +431,7 @@ func policed(kbps, bucket int, passed *line) shape {
 
 // The roster is right. A train fits the bucket, so it arrives at the speed of the wire.
 func TestAPolicedLinkIsNotOverrated(t *testing.T) {
+	t.Parallel()
 	for _, link := range []struct{ kbps, bucket int }{{128, 16 << 10}, {512, 16 << 10}, {2000, 64 << 10}} {
 		for _, paged := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%d Kb/s, paged %v", link.kbps, paged), func(t *testing.T) {
@@ -473,6 +482,7 @@ func TestAPolicedLinkIsNotOverrated(t *testing.T) {
 
 // The share is promised whenever the load begins.
 func TestASlowUplinkKeepsItsShareWheneverItIsFirstAsked(t *testing.T) {
+	t.Parallel()
 	for _, kbps := range []int{128, 512, 2000} {
 		for wait := time.Duration(0); wait <= 6*time.Second; wait += time.Second {
 			simulate(t, shape{kbps: kbps, delay: 300 * time.Millisecond}, func(t *testing.T, bed *testbed) {

@@ -44,6 +44,7 @@ func longestSilence(t *testing.T, upKbps, reply int, lasting time.Duration) (lon
 
 // One coordinator sees the test or the reply that fills the queue. The other must not take the wait for silence.
 func TestAFullWayUpIsSilenceToNeitherCoordinator(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ upKbps, reply int }{{48, 50}, {64, 50}, {64, 30_000}, {48, 30_000}, {40, 30_000}} {
 		t.Run(fmt.Sprintf("%d Kb/s, replies of %d bytes", test.upKbps, test.reply), func(t *testing.T) {
 			if silence := longestSilence(t, test.upKbps, test.reply, 2*time.Minute); silence > mostSilence {
@@ -62,6 +63,7 @@ func TestHandshakesThatFillTheWayUpAreNotSilence(t *testing.T) {
 
 // The test alone fills the queue, and the reply then overflows it.
 func TestAWayUpOfAFifthOfTheSlowestIsNotSilence(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, 221, "a healthy call was silent for") {
 		return
 	}

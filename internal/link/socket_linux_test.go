@@ -134,6 +134,7 @@ func TestAStrangersBurstDoesNotLowerThePortsCapacity(t *testing.T) {
 
 // The test runs itself again in a network namespace that has no IPv4, and whose packets have at most 1,280 bytes.
 func TestLinksWorkOnAMachineWithIPv6Alone(t *testing.T) {
+	t.Parallel()
 	const inside = "TREETOP_TEST_IPV6_ALONE"
 	if os.Getenv(inside) == "" {
 		const setUp = "ip link set lo up mtu 1280 && ip address del 127.0.0.1/8 dev lo && ip -6 route get ::1"

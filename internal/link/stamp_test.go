@@ -191,6 +191,7 @@ func TestAStrangerCannotCarryOffAStamp(t *testing.T) {
 }
 
 func TestAStampFromAnotherFleetIsNotLookedAt(t *testing.T) {
+	t.Parallel()
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		r := bed.refuseAt(1)
 		bed.authority = must(pki.Init(t.TempDir()))
@@ -227,6 +228,7 @@ func TestAStampCostsADialNoPacketAndStaysOutOfItsError(t *testing.T) {
 
 // A rotation has every coordinator refuse every branch once, and must not cost a pause.
 func TestABranchThatWasRefusedConnectsSoonWithANewCertificate(t *testing.T) {
+	t.Parallel()
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		var refused atomic.Pointer[x509.Certificate]
 		bed.admit = func(_ string, cert *x509.Certificate) (int, error) {

@@ -53,6 +53,7 @@ func (bed *testbed) newThief(c *Conn, holds time.Duration) *thief {
 
 // When a packet is lost, only the thief's copy arrives. It can then hold the challenge back until the branch seems to have left.
 func TestALostPacketDoesNotGiveAStrangerTheConnection(t *testing.T) {
+	t.Parallel()
 	for _, holds := range []time.Duration{0, 500 * time.Millisecond, time.Second} {
 		simulate(t, fastest, func(t *testing.T, bed *testbed) {
 			c := bed.connect(supply)

@@ -162,6 +162,7 @@ func initEarlyRelease(dir string) *Authority {
 }
 
 func TestRotation(t *testing.T) {
+	t.Parallel()
 	for name, rotations := range map[string][]bool{"routine": {false}, "stolen": {true}, "stolen, then routine": {true, false}, "routine, then stolen": {false, true}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -210,6 +211,7 @@ func TestRotation(t *testing.T) {
 }
 
 func TestABranchFollowsHundredsOfRotations(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	authority := must(Init(dir))
 	b := branch(authority, "b0", day)

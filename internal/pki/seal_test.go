@@ -57,6 +57,7 @@ func TestOnlyACoordinatorsSealOpens(t *testing.T) {
 }
 
 func TestASealOpensAtACoordinatorThatHasMissedAnyNumberOfRotations(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	authority := must(Init(dir))
 	var olds []*Identity

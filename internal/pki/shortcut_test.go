@@ -7,9 +7,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func TestAHandshakeCarriesOnlyTheAuthoritiesThatABranchLacks(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const rotations = 7
 		dir := t.TempDir()
@@ -41,6 +44,8 @@ func TestAHandshakeCarriesOnlyTheAuthoritiesThatABranchLacks(t *testing.T) {
 }
 
 func TestAHandshakeFitsASlowLinksQueueAfterAnyNumberOfRotations(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const rotations, queue = 100, 128_000 / 8 / 2
 		dir := t.TempDir()

@@ -10,6 +10,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -47,6 +48,7 @@ func (d *desk) settle(t *testing.T, v int) {
 }
 
 func TestAViewNamesAWholeCrowdAndLendsIt(t *testing.T) {
+	t.Parallel()
 	const crowd = 1500
 	d := tiedDesk(12, crowd, .05, slowLink)
 	d.survey(t, 1)
@@ -71,6 +73,7 @@ func TestAViewNamesAWholeCrowdAndLendsIt(t *testing.T) {
 
 // Each branch's leaders are its own, so the τ that they prove lets the whole crowd survive. Only its first 20 can win.
 func TestAQueryThatCannotOpenACrowdOpensItsLikeliestMembers(t *testing.T) {
+	t.Parallel()
 	const level = 1 << 20
 	for name, c := range map[string]struct {
 		others func(b int) uint64
@@ -107,6 +110,7 @@ func TestAQueryThatCannotOpenACrowdOpensItsLikeliestMembers(t *testing.T) {
 }
 
 func TestAQueryThatIsOverBudgetLeavesItsWorkToTheNext(t *testing.T) {
+	t.Parallel()
 	d := tiedDesk(40, 1500, .5, Link{RTT: .6, Up: 4e3, Down: 4e3, Share: 1})
 	const budget = 4
 	if result, run := d.ask(t, 0, 300, budget); result.Exact() || result.Guess == nil {
@@ -120,6 +124,7 @@ func TestAQueryThatIsOverBudgetLeavesItsWorkToTheNext(t *testing.T) {
 
 // Thresholds sum to less than τ, so here nearly all are 0, and a step up to 1 at each branch would leave no slack.
 func TestAViewWhoseTauIsBelowItsBranchesStaysWithinBudgetAsItGrows(t *testing.T) {
+	t.Parallel()
 	const branches, keys = 40, 1000
 	w := rand.New(rand.NewPCG(1, 2))
 	hits := func(b, n int) map[string]uint64 {
@@ -159,6 +164,7 @@ func TestNewKeysUnderANarrowPrefixTakeOneRound(t *testing.T) {
 }
 
 func TestAFirstQuestionOnAWindowTakesOneRound(t *testing.T) {
+	t.Parallel()
 	d := skewedDesk()
 	d.survey(t, 1)
 	for _, s := range d.sites {
@@ -193,6 +199,7 @@ func TestAQueryExpectsNoMoreCeilingsThanThereAreItems(t *testing.T) {
 
 // Each branch keeps to a few ceilings, so the thresholds sum to far more than τ. Only a histogram shows that lower ones are cheap.
 func TestAViewWhoseThresholdsAreFarTooHighRecovers(t *testing.T) {
+	t.Parallel()
 	var sites []*site
 	for b := range 400 {
 		sites = append(sites, tabulate(1, 40, fmt.Sprint("/", b, "/%d"), func(i, _ int) uint64 { return uint64(1e6 + 1e7/(i+1) + b) })...)
@@ -219,6 +226,7 @@ func TestAViewWhoseThresholdsAreFarTooHighRecovers(t *testing.T) {
 
 // Each branch has its own crowd, so a survivor's key must come from its one holder, however slow.
 func TestOnlyTheWinnersKeysAreFetchedIfThereIsARoundToSpare(t *testing.T) {
+	t.Parallel()
 	var sites []*site
 	for b := range 4 {
 		sites = append(sites, tabulate(1, 1000, fmt.Sprint("/", b, "/%0100d"), func(i, _ int) uint64 { return uint64(1e6 + i) })...)
@@ -257,6 +265,7 @@ func TestManyNewNamesTravelShortThoughTheBaseHasWholeIDs(t *testing.T) {
 }
 
 func TestLargeQueriesOnASlowWayDownAgreeWithBruteForce(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for seed := range uint64(3 * len(valueLaws)) {
 		r := rand.New(rand.NewPCG(seed, 1))
@@ -272,6 +281,7 @@ func TestLargeQueriesOnASlowWayDownAgreeWithBruteForce(t *testing.T) {
 
 // Each survivor is held by one branch, so no branch has much to list, however many another has.
 func TestSurvivorsThatOneBranchHoldsCostTheOthersNoEntries(t *testing.T) {
+	t.Parallel()
 	sites := tabulate(8, 20_000, "/k/%d", func(i, b int) uint64 {
 		switch {
 		case b == 0 && i < 3000:
@@ -290,6 +300,7 @@ func TestSurvivorsThatOneBranchHoldsCostTheOthersNoEntries(t *testing.T) {
 
 // The window loses half of its length, and every count about half of its value.
 func TestAWindowThatMovesStaysFamiliar(t *testing.T) {
+	t.Parallel()
 	d := skewedDesk()
 	d.since = d.now.Unix() - 600
 	d.ask(t, 1, 10, 20)
@@ -316,6 +327,7 @@ func TestAWindowThatMovesStaysFamiliar(t *testing.T) {
 
 // The branch can make no report, so its leaders are all that the second round has to choose names from.
 func TestAWindowThatMovesAfterItsBaseWasForgottenIsNoWorseThanANewOne(t *testing.T) {
+	t.Parallel()
 	d := newDesk(tabulate(1, 60_000, "/0/%d", func(i, _ int) uint64 { return uint64(1e7 / (i + 1)) }), slowLink)
 	d.since = d.now.Unix() - 600
 	d.ask(t, 1, 100, 20)
@@ -328,6 +340,7 @@ func TestAWindowThatMovesAfterItsBaseWasForgottenIsNoWorseThanANewOne(t *testing
 }
 
 func TestAQuestionThatAddsCountersOrLowersKStartsFromItsView(t *testing.T) {
+	t.Parallel()
 	d := skewedDesk()
 	d.ask(t, 0, 100, 20)
 	d.settle(t, 0)
@@ -341,6 +354,7 @@ func TestAQuestionThatAddsCountersOrLowersKStartsFromItsView(t *testing.T) {
 
 // The guess for the top 1,000 has outlived its reports.
 func TestASmallQuestionIsNotSentTheNamesOfALargeGuess(t *testing.T) {
+	t.Parallel()
 	d := skewedDesk()
 	d.survey(t, 1)
 	large, _ := d.ask(t, 0, 1000, 20)
@@ -352,6 +366,7 @@ func TestASmallQuestionIsNotSentTheNamesOfALargeGuess(t *testing.T) {
 
 // None of the winners of all time has been asked for in the window, so the guess proves no τ at all.
 func TestAGuessThatNamesNoWinnerIsMendedFromTheCeilings(t *testing.T) {
+	t.Parallel()
 	d := newDesk(tabulate(1, 60_000, "/0/old/%d", func(i, _ int) uint64 { return uint64(1e9 / (i + 1)) }), slowLink)
 	d.survey(t, 1)
 	window := tabulate(1, 60_000, "/0/new/%d", func(i, _ int) uint64 { return uint64(1e7 / (i + 1)) })[0].history[0]
@@ -388,6 +403,7 @@ func TestABranchIsNotRefusedForCeilingsThatADifferenceLeftLoose(t *testing.T) {
 
 // One slow branch has all the keys under /0/, and has listed far fewer than k of them in the catalogue.
 func TestTheOnlyHolderOfAPrefixListsEnoughLeaders(t *testing.T) {
+	t.Parallel()
 	const k = 500
 	sites := tabulate(20, 100, "/1/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) })
 	own := map[string]uint64{}

@@ -50,6 +50,7 @@ func bend(r *rand.Rand, page *wire.Tell) {
 // Branch 0 answers from any of its books and bends what it sends, by both plans and with other counters. It can add to any
 // total. But it cannot hide what the others have counted, leave a proof open with nobody listed, or, given time, get one of them listed.
 func TestALiarHidesNothingThatTheOthersHaveCounted(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		w := drawWorld(t)
 		w.keys, w.private = min(w.keys, 300), min(w.private, 60)

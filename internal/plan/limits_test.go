@@ -48,6 +48,7 @@ func TestTPUTAsksForTheValuesOfMoreLongKeysThanFitAMessage(t *testing.T) {
 
 // At so large a k the leaders come without keys, and count only when they are listed again, or given in the last round.
 func TestTPUTRefusesABranchThatTakesBackItsLeaders(t *testing.T) {
+	t.Parallel()
 	const k = report.MaxKeyedLeaders + 1
 	for name, value := range map[string]uint64{"in its list": 1e9, "in the last round": 3} {
 		d := newDesk(tabulate(2, k+10, "/%05d", func(i, b int) uint64 { return []uint64{value, 1e6 + uint64(i)}[b] }), plainLink)
@@ -69,6 +70,7 @@ func TestTPUTRefusesABranchThatTakesBackItsLeaders(t *testing.T) {
 
 // The other links really are too slow for the outlier's survivors, which only trying can show.
 func TestBranchesThatAnOutliersSurvivorsMakeLateAreNotMissing(t *testing.T) {
+	t.Parallel()
 	sites := tabulate(3, 300, "/k/%d", func(i, _ int) uint64 { return 1 + 50/uint64(1+i) })
 	for i := range uint64(30_000) {
 		sites[0].history[0][fmt.Sprint("/own/", i)] = 100_000 + i%300
@@ -96,6 +98,7 @@ func TestBranchesThatAnOutliersSurvivorsMakeLateAreNotMissing(t *testing.T) {
 
 // Every round looks far too long and is not. One branch is away from the start, or is lost after some round.
 func TestNoBranchThatAnswersIsListedBecauseAnotherIsAway(t *testing.T) {
+	t.Parallel()
 	for lostAfter := range 3 {
 		d := skewedDesk()
 		d.real, d.link = plainLink, func() Link { return Link{RTT: .3, Up: 100, Down: 100, Share: 1} }

@@ -14,10 +14,12 @@ import (
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // The wait that an answer asks for must be enough, whatever the first try left behind.
 func TestTheWaitThatIsQuotedSuffices(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		w := drawWorld(t)
@@ -56,6 +58,7 @@ func askTwice(t failer, w *world, branches int, rate float64, k int, catalogue b
 // Ceilings prove nothing here, so every fingerprint survives to the last round,
 // and needs its key. That must not cost several times what listing the ids would have.
 func TestFlatDataCostsLittleMoreThanItsList(t *testing.T) {
+	t.Parallel()
 	const items, rate = 10_000, 6000
 	for _, branches := range []int{4, 12} {
 		r := rand.New(rand.NewPCG(1, 2))
@@ -89,6 +92,7 @@ func TestFlatDataIsOverBudgetUntilGivenTheTimeThatItAsksFor(t *testing.T) {
 
 // More items tie than a list keeps, and some that are named lie under the fingerprints that are opened.
 func TestAVastTieIsDecidedByKey(t *testing.T) {
+	t.Parallel()
 	var sites []*site
 	for b := range 2 {
 		sites = append(sites, tabulate(1, maxNames(5), fmt.Sprint("/", b, "/%d"), func(int, int) uint64 { return 7 })...)
@@ -152,6 +156,7 @@ func (d *desk) wantOneRound(t *testing.T, v, k int) (Result, *Round) {
 }
 
 func TestAQuestionAskedAgainTakesOneRound(t *testing.T) {
+	t.Parallel()
 	d := skewedDesk()
 	d.ask(t, 0, 10, 20)
 	d.wantOneRound(t, 0, 10)
@@ -162,6 +167,7 @@ func TestAQuestionAskedAgainTakesOneRound(t *testing.T) {
 
 // The view hears that the branch has grown, but only in a query that fails and leaves no guess.
 func TestAGuessFromAnEmptyFleetDoesNotLast(t *testing.T) {
+	t.Parallel()
 	d := newDesk([]*site{newSite("a", map[string]uint64{})}, plainLink)
 	d.ask(t, 0, 10, 1)
 	counts := map[string]uint64{}
@@ -192,6 +198,7 @@ func TestAViewThatWasEmptyBoundsAMissingBranchFromBelow(t *testing.T) {
 }
 
 func TestAFreshCatalogueMakesAFirstQuestionTakeOneRound(t *testing.T) {
+	t.Parallel()
 	d := skewedDesk()
 	d.survey(t, 1)
 	for v := range 3 {
@@ -200,6 +207,7 @@ func TestAFreshCatalogueMakesAFirstQuestionTakeOneRound(t *testing.T) {
 }
 
 func TestAWatchedFlashCrowdTakesOneRound(t *testing.T) {
+	t.Parallel()
 	d := skewedDesk()
 	d.ask(t, 1, 10, 20)
 	d.watch(t, 1e5)
@@ -232,6 +240,7 @@ func TestALargeGuessIsNarrowedForASmallQuestion(t *testing.T) {
 
 // The view has lost its reports, and the catalogue is from before the winner rose.
 func TestALargeGuessIsNarrowedWithoutItsReports(t *testing.T) {
+	t.Parallel()
 	d := skewedDesk()
 	d.survey(t, 1)
 	for _, s := range d.sites {
@@ -257,6 +266,7 @@ func TestAFullGuessStillTakesASurvivor(t *testing.T) {
 
 // The missing branch's largest item is outside the prefix, and must not widen the bounds.
 func TestTheCatalogueBoundsAMissingBranchUnderAnyPrefix(t *testing.T) {
+	t.Parallel()
 	d := skewedDesk()
 	d.survey(t, 1)
 	d.reload(t)
@@ -274,6 +284,7 @@ func TestTheCatalogueBoundsAMissingBranchUnderAnyPrefix(t *testing.T) {
 
 // The keys under /0/1/ are far smaller than any that the slow branch 3 has room to list among all keys.
 func TestAnOutlineBoundsAMissingBranchUnderANarrowPrefix(t *testing.T) {
+	t.Parallel()
 	sites := tabulate(4, 3000, "/0/0/%d", func(i, _ int) uint64 { return uint64(1e9 / (i + 1)) })
 	for b, s := range sites {
 		for i := range 12 {
@@ -299,6 +310,7 @@ func TestAnOutlineBoundsAMissingBranchUnderANarrowPrefix(t *testing.T) {
 
 // The branch has a listing, a report on the question's keys and one on all keys, in every order of age.
 func TestAMissingBranchCountsAtItsNewestReportOnTheSameKeysOrMore(t *testing.T) {
+	t.Parallel()
 	for _, order := range []string{"low", "lwo", "olw", "owl", "wlo", "wol"} {
 		d, want := skewedDesk(), 0
 		for _, kind := range order {
@@ -323,6 +335,7 @@ func TestAMissingBranchCountsAtItsNewestReportOnTheSameKeysOrMore(t *testing.T) 
 }
 
 func TestAWiderReportReplacesAListingThatTheBranchHasOutgrown(t *testing.T) {
+	t.Parallel()
 	d := skewedDesk()
 	d.survey(t, 1)
 	d.sites[3].add(map[string]uint64{"/0/late": 1e14})
@@ -476,4 +489,4 @@ func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
 	}
 }
 
-var estimateTrials = flag.Int("estimate-trials", 64, "how many questions to ask with wrong estimates")
+var estimateTrials = flag.Int("estimate-trials", tier.Size(16, 64), "how many questions to ask with wrong estimates")

@@ -294,7 +294,10 @@ func (d *desk) disturb(t failer, w *world, v int, pinned bool) {
 
 // TestQueriesAgreeWithBruteForce asks many questions in a row, and overlapping ones,
 // while counts rise and fall, branches are lost, and every cache is stale, partial, wrong or gone.
-func TestQueriesAgreeWithBruteForce(t *testing.T) { rapid.Check(t, askAtRandom) }
+func TestQueriesAgreeWithBruteForce(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, askAtRandom)
+}
 
 func askAtRandom(t *rapid.T) {
 	w := drawWorld(t)
@@ -367,7 +370,10 @@ func askAtRandom(t *rapid.T) {
 	}
 }
 
-func TestTPUTAgreesWithBruteForce(t *testing.T) { rapid.Check(t, askByTPUT) }
+func TestTPUTAgreesWithBruteForce(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, askByTPUT)
+}
 
 func askByTPUT(t *rapid.T) {
 	w := drawWorld(t)

@@ -170,6 +170,7 @@ func crowdedDesk() *desk {
 
 // Each lie is well formed, and makes the proof too dear. Only the liar may be listed for that.
 func TestOneBranchCannotPutTheOthersOverBudget(t *testing.T) {
+	t.Parallel()
 	plateau := func(n int, value uint64) reporttest.Table {
 		counts := map[string]uint64{}
 		for i := range n {
@@ -339,6 +340,7 @@ func ownCounts(n int, value uint64) map[string]uint64 {
 
 // A branch that is sent all the names has no excuse for sending leaders in place of its report.
 func TestASecondRoundCannotBeAnsweredWithLeaders(t *testing.T) {
+	t.Parallel()
 	for _, rest := range []uint64{0, 1} {
 		d := crowdedDesk()
 		d.sites[0].add(ownCounts(20, 1e9))
@@ -363,6 +365,7 @@ func TestLeadersCannotTakeBackTheReportBesideThem(t *testing.T) {
 
 // The view names only the rogue's items, and has thresholds to match. Then they are gone.
 func TestABranchThatTakesBackTheWinnersCostsNoOtherBranch(t *testing.T) {
+	t.Parallel()
 	const k = 100
 	honest := func(*wire.Ask, *wire.Tell) {}
 	for _, surveyed := range []bool{false, true} {
@@ -451,6 +454,7 @@ func TestCeilingsThatADifferenceLeftLooseAreNoLie(t *testing.T) {
 
 // The rogue's items lead in a survey, or in a wider view, and are gone when a question comes.
 func TestAFalseCatalogueOrLenderCostsNoOtherBranch(t *testing.T) {
+	t.Parallel()
 	for _, lent := range []bool{false, true} {
 		d := newDesk(tabulate(12, 12_000, "/%d", func(i, b int) uint64 { return uint64(10_000_000/(i+1) + (i*7+b*13)%50) }), plainLink)
 		rogue := d.sites[0]
@@ -477,6 +481,7 @@ func TestAFalseCatalogueOrLenderCostsNoOtherBranch(t *testing.T) {
 
 // The rogue has thousands of survivors, whose keys are left for the last round. It lists four tied items under each.
 func TestAFloodOfTiesCostsNoOtherBranch(t *testing.T) {
+	t.Parallel()
 	sites := tabulate(4, 5000, "/%01000d", func(i, _ int) uint64 { return uint64(1_000_000 / (i + 1)) })
 	d := newDesk(sites, Link{RTT: .3, Up: 2e5, Down: 1e6, Share: 1})
 	d.survey(t, 1)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestARoofBoundsEveryItemAndLosesToItsReport(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		d := newDesk(drawWorld(t).sites(3), plainLink)
 		branches := d.branches(0)

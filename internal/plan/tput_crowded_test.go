@@ -8,9 +8,11 @@ import (
 
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func TestOneBranchsTiedKeysGetNoOtherListedByTPUT(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	sites := tabulate(3, 300, "/k/%d", func(i, _ int) uint64 { return 1 + 50/uint64(1+i) })
 	for i := range maxSurvivorBytes/longKey + 100 {

@@ -52,11 +52,13 @@ func TestATrialThatListsEverythingAndFailsStillGivesRows(t *testing.T) {
 
 // Its link is thought to be faster than it is, so its part of the round seemed to fit.
 func TestAnOutlierGetsNoBranchListedThatWasNotExpectedToBeLate(t *testing.T) {
+	t.Parallel()
 	r, q := trialOf(t, 300, 30_000, 16e3)
 	wantOnlyTheOutlierMissing(t, r.toEnd(t), q)
 }
 
 func TestBranchesThatDieInATrialAreListedAndTheOutlierIsNot(t *testing.T) {
+	t.Parallel()
 	r, q := trialOf(t, 300, 30_000, 1000)
 	r.links, r.dead = nil, []int{1, 2}
 	result := r.finish(t, 10)

@@ -39,6 +39,7 @@ func TestPackedValuesAgreeWithAPlainList(t *testing.T) {
 }
 
 func TestPackedCeilingsAgreeWithAPlainList(t *testing.T) {
+	t.Parallel()
 	const end = 1 << item.FingerprintBits
 	for seed := range uint64(2000) {
 		r := rand.New(rand.NewPCG(seed, 1))

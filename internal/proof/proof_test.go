@@ -72,6 +72,7 @@ func firstFingerprints(n item.Fingerprint, level item.Level) (ceilings []proof.C
 // There are enough ceilings for several goroutines, and more peaks than are kept.
 // With so many, each bucket is one fingerprint, and so the bound on the others is exact.
 func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
+	t.Parallel()
 	r, want := rand.New(rand.NewPCG(1, 1)), make([]uint64, 1<<19)
 	var branches []*proof.Bounds
 	for threshold := range item.Level(2) {
@@ -112,6 +113,7 @@ func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
 
 // The ceilings are few or many for their buckets, and lie close together or far apart.
 func TestPeaksAreFoundInBucketsOfAnySize(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(200) {
 		r, want := rand.New(rand.NewPCG(seed, 1)), map[item.Fingerprint]uint64{}
 		bits, branches := pick(r, 1, 9, 17, 24), make([]*proof.Bounds, 1+r.IntN(4))
@@ -150,6 +152,7 @@ func TestPeaksAreFoundInBucketsOfAnySize(t *testing.T) {
 
 // Every fingerprint has a ceiling, so some are on either side of each border between tables and between workers.
 func TestNoCeilingIsLostOrCountedTwiceAtABorder(t *testing.T) {
+	t.Parallel()
 	b := &proof.Bounds{Names: proof.NoNames, Bits: 17, Cover: proof.Cover{Ceilings: packed(firstFingerprints(1<<17, 1)...)}}
 	for _, n := range []int{1, 16} {
 		peaks, below := add(proof.NoNames, slices.Repeat([]*proof.Bounds{b}, n), 17).Peaks(uint64(n))
@@ -189,6 +192,7 @@ func TestTheSumOfABucketDoesNotWrapAround(t *testing.T) {
 
 // The peaks that were opened must stay ruled out when the verdict looks for more peaks than can be kept.
 func TestManySmallPeaksDoNotSpoilAVerdict(t *testing.T) {
+	t.Parallel()
 	id, b := idOf("a"), &proof.Bounds{Names: proof.NoNames, Bits: 19}
 	ceilings := firstFingerprints(1<<19, 1)
 	last := ceilings[len(ceilings)-1].Fingerprint()
@@ -207,6 +211,7 @@ func TestManySmallPeaksDoNotSpoilAVerdict(t *testing.T) {
 
 // All the peaks that can be kept are open and hide nothing, but one more was left out.
 func TestAPeakThatIsLeftOutIsStillARival(t *testing.T) {
+	t.Parallel()
 	b := &proof.Bounds{Names: proof.NoNames, Bits: 19, Cover: proof.Cover{Ceilings: packed(firstFingerprints(proof.MaxPeaks+1, 5)...)}}
 	fps := make([]item.Fingerprint, proof.MaxPeaks)
 	for i := range fps {
@@ -262,6 +267,7 @@ func TestABadPageIsRefusedWhole(t *testing.T) {
 }
 
 func TestAListThatGetsNowhereIsCutOff(t *testing.T) {
+	t.Parallel()
 	// An honest list of any length moves through the ids.
 	for step, honest := range map[uint64]bool{1 << 40: true, 0: false} {
 		l := newLister(1, 0, 24, nil, proof.Everything, dropAll)

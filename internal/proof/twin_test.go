@@ -13,9 +13,10 @@ import (
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/proof/prooftest"
 	"github.com/fernway/treetop/internal/report/reporttest"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
-var trials = flag.Uint64("trials", 6000, "how many random trials each twin test makes")
+var trials = flag.Uint64("trials", tier.Size[uint64](1500, 6000), "how many random trials each twin test makes")
 
 var secret = reporttest.Secret
 
@@ -267,6 +268,7 @@ func (t *trial) totals() map[string]uint64 {
 }
 
 func TestNoChoiceMakesAVerdictWrong(t *testing.T) {
+	t.Parallel()
 	exact := uint64(0)
 	for seed := range *trials {
 		tr := newTrial(seed, false)
@@ -339,6 +341,7 @@ func (t *trial) twinUnnamed(fp item.Fingerprint) (upper uint64) {
 
 // A verdict that claimed nothing would never be wrong. So its bounds must also be those of the twin.
 func TestAVerdictIsAsTightAsItsTwin(t *testing.T) {
+	t.Parallel()
 	for seed := range *trials {
 		tr := newTrial(seed, true)
 		if slices.Contains(tr.bounds, nil) {
@@ -377,6 +380,7 @@ func TestAVerdictIsAsTightAsItsTwin(t *testing.T) {
 
 // Only an incomplete verdict counts its rivals.
 func TestCountingRivalsMakesNoWrongRowCertain(t *testing.T) {
+	t.Parallel()
 	counted := uint64(0)
 	for seed := range *trials {
 		tr := newTrial(seed, seed%2 == 0)

@@ -10,6 +10,7 @@ import (
 
 // Full branches have had traffic beyond their counts: for keys that others know, and for new ones that sort first or last.
 func TestNoUnnamedTrafficMakesAVerdictWrong(t *testing.T) {
+	t.Parallel()
 	certain := uint64(0)
 	for seed := range *trials {
 		tr := newTrial(seed, false)

@@ -340,6 +340,7 @@ func (w *world) wrong() string {
 }
 
 func TestEveryShortHistoryAgainstTheModel(t *testing.T) {
+	t.Parallel()
 	for _, careful := range []bool{false, true} {
 		// In the second, q is a producer that neither the snapshot nor the mark knows.
 		for _, known := range []int{2, 1} {

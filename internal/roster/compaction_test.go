@@ -68,6 +68,7 @@ func TestCompactionKeepsUpWithWritesThatWouldFillEtcd(t *testing.T) {
 }
 
 func TestAFullEtcdTakesWritesAgainByItself(t *testing.T) {
+	t.Parallel()
 	for _, down := range []int{0, 1} {
 		t.Run(fmt.Sprint(down, " of 3 down"), func(t *testing.T) {
 			t.Parallel()

@@ -56,6 +56,7 @@ func TestWhenARosterFileIsApplied(t *testing.T) {
 
 // In each case the file was "a" when it was last read, and is now "a b".
 func TestAStartAppliesOnlyAnEditOfTheVersionInForce(t *testing.T) {
+	t.Parallel()
 	long := []string{"a", "a b"}
 	for i := range 257 {
 		long = append(long, fmt.Sprintf("a b c%d", i))

@@ -18,6 +18,7 @@ import (
 )
 
 func TestAnyDamageToTheFileIsRefused(t *testing.T) {
+	t.Parallel()
 	path := filepath.Join(t.TempDir(), FileName)
 	store := opened(t)(OpenFile(path, quiet))
 	check(t, Update(t.Context(), store, "a", func([]byte) ([]byte, error) { return []byte("value"), nil }))
@@ -41,6 +42,8 @@ func TestAnyDamageToTheFileIsRefused(t *testing.T) {
 }
 
 func TestAFileOfAnEarlierBuildIsConverted(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	path := filepath.Join(t.TempDir(), FileName)
 	db, err := bolt.Open(path, 0o600, nil)
 	check(t, err)
@@ -71,6 +74,7 @@ func TestAFileOfAnEarlierBuildIsConverted(t *testing.T) {
 }
 
 func TestASecondCoordinatorCannotOpenTheSameFile(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "fleet.db")
 	opened(t)(OpenFile(path, quiet))

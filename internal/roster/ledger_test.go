@@ -179,6 +179,7 @@ func TestSavingAMarkLosesNothing(t *testing.T) {
 
 // docs/promises.md gives a mark five seconds to be saved, and the write itself needs one of them.
 func TestTheLargestFleetsMarksAreSavedInTime(t *testing.T) {
+	t.Parallel()
 	store := newMemoryStore()
 	l := store.ledger()
 	tips := []lineage.Tip{{
@@ -212,6 +213,7 @@ func longest(prefix string, bytes int) Progress {
 }
 
 func TestNoBranchCanMakeARecordTooLargeForEtcd(t *testing.T) {
+	t.Parallel()
 	const etcdLimit = 1536 << 10
 	store := newMemoryStore()
 	l, small := store.ledger(), longest("p", largeMarkBytes*9/2)

@@ -124,6 +124,7 @@ func TestNewBatchesRewriteOnlyTheMovingPartOfTheMarks(t *testing.T) {
 
 // A save of more than one transaction can stop after any of them.
 func TestASaveThatIsCutShortLeavesEveryMarkReadable(t *testing.T) {
+	t.Parallel()
 	store := &checkedStore{memoryStore: newMemoryStore()}
 	l, writes := NewLedger(store, quiet), 0
 	for round := range uint64(3) {

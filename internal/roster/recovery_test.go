@@ -94,6 +94,7 @@ func TestAStoreKnowsOnlyTheStampsOfItsOwnPast(t *testing.T) {
 }
 
 func TestAStampIsKnownHoweverManyChangesHaveFollowed(t *testing.T) {
+	t.Parallel()
 	start := live(t, newMemoryStore(), "a").store.(*memoryStore)
 	l := live(t, start, strings.Repeat("b c ", 600))
 	l = live(t, l.store.(*memoryStore), "d")

@@ -93,6 +93,7 @@ func TestTheLargestRoster(t *testing.T) {
 
 // The stored text has a final newline, so it is longer than the one that was given.
 func TestARosterThatGrowsPastTheLimitIsNotStored(t *testing.T) {
+	t.Parallel()
 	text := []byte("name,kbps,note")
 	for i := 0; len(text) < MaxBytes; i++ {
 		text = fmt.Appendf(text, "\nb%04d,1,%02000d", i, 0)
@@ -192,6 +193,7 @@ func soakStores(t *testing.T, describe func() string, stores ...Store) {
 // Each time that a branch joins again, its earlier identity is revoked, for good. A fleet of 2,400 that has replaced its
 // machines four times, or one of 16,384 that has replaced half, must still be able to bar a thief.
 func TestAFleetWithManyRevocationsCanRevokeMore(t *testing.T) {
+	t.Parallel()
 	store, err := OpenEtcd([]string{etcdtest.Start(t).URL}, "treetop/fleet/", nil, quiet)
 	if err != nil {
 		t.Fatal(err)

@@ -15,6 +15,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/roster/etcdtest"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // forEachStore runs a contract against both stores. Each call of open gives the same data again.
@@ -146,6 +147,7 @@ func TestConcurrentEditsOfTheRosterAreAllKept(t *testing.T) {
 }
 
 func TestALedgerSurvivesARestart(t *testing.T) {
+	tier.Slow(t)
 	forEachStore(t, func(t *testing.T, open func() Store) {
 		store := open()
 		l, stop := run(t, store)

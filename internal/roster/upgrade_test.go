@@ -45,6 +45,7 @@ func wantWholeFixture(t *testing.T, l *Ledger) {
 }
 
 func TestEachFormatOfFleetDBOpensWhole(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"bbolt", "v1-lone", "v2"} {
 		t.Run(name, func(t *testing.T) {
 			path := fixtureFolder(t, name)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // Planning uses up most of the wait, as on busy cores. The only branch then lists its items without a pause, for longer than is left.
@@ -110,6 +111,7 @@ func TestAFirstBurstOnSlowProcessorsMakesNoBranchLate(t *testing.T) {
 
 // Small questions come faster than they can be served, and take each place in the queue as it frees.
 func TestALargeQuestionThatIsAskedAgainIsAdmittedInAFlood(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		askers int

@@ -11,9 +11,10 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
-var estimateTrials = flag.Uint64("estimate-trials", 9, "how many fleets to run with wrong estimates")
+var estimateTrials = flag.Uint64("estimate-trials", tier.Size[uint64](3, 9), "how many fleets to run with wrong estimates")
 
 // An estimate may order work, but only evidence may drop a branch. So with all branches up every answer stays exact
 // when each figure that the scheduler and its plans go by is up to ten times too high or too low: each link's round trip, rates,

@@ -23,7 +23,9 @@ func liveHeap() int {
 // The counts are flat, so a great many fingerprints are near the cut, and the last round lists everything.
 // What a job holds is what its withdrawal frees.
 func TestAJobHoldsNoMoreMemoryThanItIsCharged(t *testing.T) {
-	tier.Slow(t)
+	if tier.Alone(t) {
+		return
+	}
 	w, dice := newWorld(Config{NoUpkeep: true, Memory: LeastMemory}), rand.New(rand.NewPCG(1, 1))
 	for b := range 6 {
 		w.add(200*time.Millisecond, 1000, "west", 0)
@@ -45,6 +47,9 @@ func TestAJobHoldsNoMoreMemoryThanItIsCharged(t *testing.T) {
 
 // With a large k, a job gains more in names, keys and subtotals after its first round than in replies.
 func TestAPlansStateIsCharged(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	w, dice := newWorld(Config{NoUpkeep: true, Memory: LeastMemory}), rand.New(rand.NewPCG(1, 1))
 	for b := range 3 {
 		w.add(200*time.Millisecond, 100_000, "west", 0)

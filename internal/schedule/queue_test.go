@@ -46,6 +46,7 @@ func (w *world) served() map[string]int {
 }
 
 func TestAFloodOfFamiliarQuestionsLeavesRoomForOtherAskers(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		branches int
@@ -489,6 +490,7 @@ func TestAQuestionThatSeemsTooLargeIsNotRefusedForAShortQueue(t *testing.T) {
 
 // One asker keeps the queue full. Its questions with a short wait must not all be refused while its others are served.
 func TestAShortWaitGetsItsTurnInAFullQueue(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	w := slowWorld()
 	all := w.record()

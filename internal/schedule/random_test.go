@@ -11,9 +11,10 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
-var seeds = flag.Uint64("seeds", 6, "how many random histories to play")
+var seeds = flag.Uint64("seeds", tier.Size[uint64](2, 6), "how many random histories to play")
 
 // Whatever happens, each question that is not withdrawn gets one answer in time, and all that the jobs held is given back.
 func TestEveryQuestionEndsAndLeavesNothingBehind(t *testing.T) {

@@ -184,6 +184,7 @@ func TestAFamiliarAnswerDoesNotWaitForTheNextGuess(t *testing.T) {
 // A job keeps its members when the roster changes, so its next round may have a read for a branch
 // that has left. That branch has no rates any more, and the round must not be charged by them.
 func TestUpkeepGoesOnAfterABranchLeavesTheRosterInMidJob(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, leaves := range []bool{false, true} {
 		t.Run(fmt.Sprint("leaves=", leaves), func(t *testing.T) {

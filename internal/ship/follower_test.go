@@ -410,6 +410,7 @@ func TestAGapGoesOnUntilALostCacheIsHeardAgain(t *testing.T) {
 }
 
 func TestTheLiveNameMayBeALinkOrMissing(t *testing.T) {
+	t.Parallel()
 	for name, link := range map[string]func(from, to string) error{"symbolic": os.Symlink, "hard": os.Link, "none": func(_, _ string) error { return nil }} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -436,6 +437,7 @@ func TestTheLiveNameMayBeALinkOrMissing(t *testing.T) {
 // Each pair of histories leaves the same bytes in the same files at each of the shipper's looks. The
 // first is honest traffic and must be exact, so nothing can notice the second.
 func TestSomeChangesLeaveTheBytesOfHonestTraffic(t *testing.T) {
+	t.Parallel()
 	for name, twins := range map[string][2]func(w *world){
 		"an empty log is written, truncated and written between two looks": {
 			func(w *world) { w.serve("/b", 5) },

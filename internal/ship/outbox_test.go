@@ -126,6 +126,7 @@ func TestAFullDiskLosesNothing(t *testing.T) {
 }
 
 func TestTheOutboxKeepsWithinItsSize(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.config.OutboxBytes = 8 << 10
 	const slack = 1 << 10 // one commit
@@ -158,6 +159,7 @@ func TestTheOutboxKeepsWithinItsSize(t *testing.T) {
 }
 
 func TestOldBatchesAreDropped(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		for range 40 {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAFirstRunCountsEveryFileOnce(t *testing.T) {
+	t.Parallel()
 	for name, before := range map[string]func(w *world){
 		"plain and compressed files": func(w *world) {
 			for n := 3 * keptMarks; n > 0; n-- {
@@ -63,6 +64,7 @@ func TestAFirstRunCountsEveryFileOnce(t *testing.T) {
 }
 
 func TestAFirstRunGoesOnAfterAKill(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.put(".2.gz", pack(w.lines("/a", 30000)))
 	w.put(".1", w.lines("/b", 15000))

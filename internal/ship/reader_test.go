@@ -103,6 +103,7 @@ func (w *world) useSpool() {
 }
 
 func TestASpoolIsReadAndFreed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.useSpool()
 	w.expectExact()
@@ -121,6 +122,7 @@ func TestASpoolIsReadAndFreed(t *testing.T) {
 }
 
 func TestAFollowerMovesToASpool(t *testing.T) {
+	t.Parallel()
 	move := func(t *testing.T, rename bool) (w *world, old string) {
 		w = newWorld(t)
 		w.serve("/read", 20)

@@ -122,6 +122,7 @@ func TestRenamingRacesARunningShipper(t *testing.T) {
 }
 
 func TestAShipperReportsWhetherItKeepsUp(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		expect := func(after time.Duration, caughtUp, problem string) {
@@ -160,6 +161,7 @@ func TestAShipperReportsWhetherItKeepsUp(t *testing.T) {
 }
 
 func TestAShipperWaitsForItsLogAndItsBranch(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.must(os.Remove(w.config.Log))

@@ -55,6 +55,7 @@ func (m *machine) wantKeys(want int) {
 
 // A new machine has its retention from the coordinator that it joined by, so the two are one party.
 func TestAFolderForgetsNothingByAMistypedRetention(t *testing.T) {
+	t.Parallel()
 	for name, arrive := range map[string]func(*machine){
 		"moved":    func(m *machine) { m.reboot(0) },
 		"restored": (*machine).restoreElsewhere,
@@ -81,6 +82,7 @@ func TestAFolderForgetsNothingByAMistypedRetention(t *testing.T) {
 }
 
 func TestAPersonShortensAFoldersRetentionOnce(t *testing.T) {
+	t.Parallel()
 	for _, former := range []time.Duration{rightRetention, 0} {
 		m := withHistory(t, former)
 		m.opts.Shorten = true
@@ -94,6 +96,7 @@ func TestAPersonShortensAFoldersRetentionOnce(t *testing.T) {
 }
 
 func TestAFolderGoesOnForgettingByItsOwnRetention(t *testing.T) {
+	t.Parallel()
 	m := withHistory(t, 4*24*time.Hour)
 	m.shareRetention(shortRetention)
 	m.live(48, 4*24)
@@ -103,6 +106,7 @@ func TestAFolderGoesOnForgettingByItsOwnRetention(t *testing.T) {
 }
 
 func TestANewFolderForgetsByTheRetentionThatItIsGiven(t *testing.T) {
+	t.Parallel()
 	for _, meets := range []int64{0, 48} {
 		m := newMachine(t)
 		m.opts.Retention, m.opts.AwaitFleet = shortRetention, true
@@ -116,6 +120,7 @@ func TestANewFolderForgetsByTheRetentionThatItIsGiven(t *testing.T) {
 }
 
 func TestAFolderThatHasMetNoCoordinatorForgetsNothingByAShorterRetention(t *testing.T) {
+	t.Parallel()
 	m := newMachine(t)
 	m.opts.Retention, m.opts.AwaitFleet = rightRetention, true
 	m.reboot(0)
@@ -129,6 +134,7 @@ func TestAFolderThatHasMetNoCoordinatorForgetsNothingByAShorterRetention(t *test
 
 // A folder of an earlier format has recorded no retention.
 func TestAnUpgradedFolderTakesOnlyARetentionThatItsBatchesBearOut(t *testing.T) {
+	t.Parallel()
 	for had, takes := range map[time.Duration]bool{shortRetention: true, rightRetention: false, 0: false} {
 		m := withHistory(t, had)
 		m.live(48, 96)
@@ -143,6 +149,7 @@ func TestAnUpgradedFolderTakesOnlyARetentionThatItsBatchesBearOut(t *testing.T) 
 
 // A folder that waited would still have the short retention for the fleet's, and so trust one stale flag.
 func TestALongerRetentionIsTakenAtOnce(t *testing.T) {
+	t.Parallel()
 	for _, restored := range []bool{false, true} {
 		m := withHistory(t, shortRetention)
 		if restored {

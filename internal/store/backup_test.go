@@ -34,6 +34,7 @@ func busyStore(t *testing.T, rng *rand.Rand, fs vfs.FS) (*Store, *clock, *model)
 }
 
 func TestBackupUnderLoad(t *testing.T) {
+	t.Parallel()
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
 	rng := rand.New(rand.NewPCG(seed, 0))

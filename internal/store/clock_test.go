@@ -129,6 +129,7 @@ func startHardware(t *testing.T, wallError int64) *machine {
 const year = 365 * day
 
 func TestBootsWithoutBatchesLeaveFewFiles(t *testing.T) {
+	t.Parallel()
 	m := newMachine(t)
 	m.opts.limits = defaultLimits
 	for range 30 {
@@ -278,6 +279,7 @@ func TestAPauseThatStopsUptimeCostsItsOwnHours(t *testing.T) {
 
 // A virtual machine is paused for a minute now and then, as by a nightly backup.
 func TestASecondPauseCostsOnlyItsOwnEdges(t *testing.T) {
+	t.Parallel()
 	for _, apart := range []int64{6, 24} {
 		m := startMachine(t, 0)
 		m.meet(0)
@@ -562,6 +564,7 @@ func TestAFolderOfFormat2Opens(t *testing.T) {
 }
 
 func TestOldBaselinesStayWhileOthersBuildOnThemButStartNoWindowBeforeTheHorizon(t *testing.T) {
+	t.Parallel()
 	for _, retention := range []time.Duration{0, 3 * time.Hour} {
 		c := newClock()
 		c.Store(at(8))

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // sendNaming sends one update of a store with the default counters, from a producer that gave only some of them.
@@ -23,6 +24,7 @@ func sendNaming(t *testing.T, s *Store, named item.CounterSet, key string, value
 // TestAddingCountersSurvivesAnyFailure opens an old folder with more counters. It cuts the power before each
 // operation of that, and also fails each in turn. What is left must have all that the folder had, and take the new counters.
 func TestAddingCountersSurvivesAnyFailure(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	rng := rand.New(rand.NewPCG(1, 2))
 	format2, present := new(model), new(model)

@@ -13,10 +13,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 var (
-	crashes   = flag.Int("crashes", 600, "how many power losses TestPowerLoss checks, at least")
+	crashes   = flag.Int("crashes", tier.Size(60, 600), "how many power losses TestPowerLoss checks, at least")
 	crashSeed = flag.Uint64("seed", 0, "the seed of TestPowerLoss's first run; 0 draws one")
 )
 

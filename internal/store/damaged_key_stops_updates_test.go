@@ -78,6 +78,7 @@ func TestADamagedKeyStopsNoBackups(t *testing.T) {
 
 // Each block of a key file in turn goes bad under a running branch.
 func TestABackupOfADamagedKeyFileHasEveryCountAndSaysWhatItLacks(t *testing.T) {
+	t.Parallel()
 	const keys = 300
 	lines := everyKey(keys)
 	read := func(archive []byte) *Archive {
@@ -207,6 +208,7 @@ func TestDamageToTwoRunsOfAKeyFileStopsNoBackups(t *testing.T) {
 
 // The restored branch goes on taking keys, and merging its files. Each read is right, or fails.
 func TestABranchThatWasRestoredWithoutSomeTextGivesNoWrongKey(t *testing.T) {
+	t.Parallel()
 	for block := range 5 {
 		x := toSpoil(t)
 		x.flip(x.k.offsets[block])
@@ -257,6 +259,7 @@ func TestABranchThatWasRestoredWithoutSomeTextGivesNoWrongKey(t *testing.T) {
 
 // What a retention has left out is known only from that baseline.
 func TestDamageToTheHorizonsBaselineStopsNoBackups(t *testing.T) {
+	t.Parallel()
 	m := newMachine(t)
 	m.opts.Retention = 3 * time.Hour
 	m.reboot(0)

@@ -46,6 +46,7 @@ func sendNumbered(t *testing.T, s *Store, how repair.Numbering, isNew bool, prod
 }
 
 func TestAStoreHoldsEveryTipThatItHasHad(t *testing.T) {
+	t.Parallel()
 	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
 	var tips []lineage.Tip
 	for range 100 {

@@ -25,6 +25,7 @@ func lockedOnDisk(t *testing.T) (s *Store, c *clock, otherPath string) {
 // Told that the folder cannot be locked, somebody deletes what looks like a stale lock.
 // The second branch may be refused, or either may refuse batches. What they acknowledge must last.
 func TestDeletingTheLockLosesNoBatch(t *testing.T) {
+	t.Parallel()
 	first, _, otherPath := lockedOnDisk(t)
 	_ = os.Remove(filepath.Join(otherPath, "lock"))
 	opts := first.opts
@@ -50,6 +51,7 @@ func TestDeletingTheLockLosesNoBatch(t *testing.T) {
 // The guide's steps for a restore, but the branch has not stopped. It may refuse batches from then on.
 // What it acknowledges must be in one of the two folders, and neither may be spoilt.
 func TestMovingARunningBranchsFolderSpoilsNothing(t *testing.T) {
+	t.Parallel()
 	s, c, otherPath := lockedOnDisk(t)
 	var backup bytes.Buffer
 	wantError(t, s.Backup(t.Context(), &backup), nil)
@@ -84,6 +86,7 @@ func TestMovingARunningBranchsFolderSpoilsNothing(t *testing.T) {
 
 // The branch has all its counts in memory, so it saves them again.
 func TestDeletingTheLogOfARunningBranchLosesNoBatch(t *testing.T) {
+	t.Parallel()
 	s, _, _ := lockedOnDisk(t)
 	mustSend(t, s, "p", 2, one("/a", 1))
 	for _, name := range must(filepath.Glob(filepath.Join(s.opts.Dir, "log-*"))) {

@@ -50,6 +50,7 @@ func TestFoldersThatHaveForgottenKeysOpen(t *testing.T) {
 
 // 4c62676 wrote this folder. With two chunks, the order of a file's blocks matters.
 func TestAFolderOfFormat3WithTwoChunksOpens(t *testing.T) {
+	t.Parallel()
 	rng, c, m := rand.New(rand.NewPCG(1, 2)), newClock(), new(model)
 	for n := range 3 {
 		var lines []line

@@ -26,6 +26,7 @@ func overflow(s *Store, lines ...line) error {
 }
 
 func TestAFullStoreCountsNewKeysAsOne(t *testing.T) {
+	t.Parallel()
 	opts := testOptions(vfs.NewMem(), newClock())
 	opts.KeyLimit = 2
 	s := mustOpen(t, opts)
@@ -52,6 +53,7 @@ func TestAFullStoreCountsNewKeysAsOne(t *testing.T) {
 }
 
 func TestLongKeysFillAStoreSoonerUntilTheyAreForgotten(t *testing.T) {
+	t.Parallel()
 	c := newClock()
 	opts := testOptions(vfs.NewMem(), c)
 	opts.KeyLimit, opts.Retention = 400, time.Hour

@@ -81,6 +81,7 @@ func TestAGapEndsWithTheRetention(t *testing.T) {
 }
 
 func TestManyGapsAreJoinedAndNoneIsLost(t *testing.T) {
+	t.Parallel()
 	var r logRecords
 	const gaps = 3 * maxLogRecords
 	for n := range int64(gaps) {

@@ -10,6 +10,7 @@ import (
 // A request is on its way when the machine is paused. It is served after a batch, when both clocks are still those of
 // before the pause, so they agree with it.
 func TestARequestThatAPauseHeldUpDatesNoLaterBatch(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []int64{-20, 0, 20} { // of the coordinator's clock
 		for _, wait := range []int64{1, 2, 8} {
 			for _, boots := range []bool{false, true} {

@@ -47,6 +47,7 @@ func batchOf(t *testing.T, s *Store, number uint64, word string) *Batch {
 }
 
 func TestAReplayIsComparedInTheCountersThatBothDisksHad(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		lost, replay string
 		pays         bool
@@ -111,6 +112,7 @@ func TestALaterCounterIsComparedWhereTheDisksBeganItApart(t *testing.T) {
 
 // The lost disk gained its counters at batch 3, and the replay has them from the start.
 func TestALaterCounterIsComparedOverAReplayThatIsLongerThanItsTrail(t *testing.T) {
+	t.Parallel()
 	// With so many producers each keeps the fewest sums.
 	crowded := func() *Store {
 		s := tell(t, nil, "1155")

@@ -13,10 +13,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // Each short pin makes the undo log save the same rows again. That must not add up against a long one.
 func TestALongPinOutlivesManyShortOnes(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	rng, c, m := rand.New(rand.NewPCG(1, 2)), newClock(), new(model)
 	opts := testOptions(vfs.NewMem(), c)
 	opts.limits.undoEntries, opts.limits.keptUndo = 700, 1<<20
@@ -54,6 +57,7 @@ func TestAPinOutlivesAChangeToEveryRowOfALargeStore(t *testing.T) {
 }
 
 func TestPinsReadRightFromASpilledUndoLog(t *testing.T) {
+	t.Parallel()
 	rng, c, m := rand.New(rand.NewPCG(3, 4)), newClock(), new(model)
 	opts := testOptions(roomyFS{vfs.Default, 1 << 40}, c)
 	opts.Dir, opts.limits = t.TempDir(), defaultLimits
@@ -125,6 +129,8 @@ func TestOverlappingPinsCostASmallStoreNoSnapshot(t *testing.T) {
 
 // Readers open, read and close pins while the log is compacted and spilled to a disk that is full now and then.
 func TestPinsReadRightOrAreLostWhileTheUndoLogSpills(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	const keys, batches = 3000, 150
 	fs := &fillingFS{FS: vfs.Default}
 	opts := testOptions(fs, newClock())

@@ -23,6 +23,7 @@ func longLines(keys int) (lines []line) {
 }
 
 func TestALargeBatchIsConsumedOnlyAfterItIsRead(t *testing.T) {
+	t.Parallel()
 	const keys = 3 * largeBytes / 1000
 	opts := testOptions(vfs.NewMem(), newClock())
 	opts.limits, opts.KeyLimit = defaultLimits, keys

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/repair"
+	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/uptime"
 )
 
@@ -298,9 +299,10 @@ func randomSelection(rng *rand.Rand, p *Snapshot, hours int64) item.Selection {
 // checkpoints and restarts go by, with and without forgetting.
 func TestAgainstModel(t *testing.T) {
 	t.Parallel()
-	for run := range 16 {
+	for run := range tier.Size(4, 16) {
 		seed := rand.Uint64()
 		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			t.Parallel()
 			t.Logf("seed %d", seed)
 			rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
 			opts := testOptions(vfs.NewMem(), c)

@@ -87,6 +87,7 @@ func everyKey(keys int) []line {
 // Something else fills the disk of a quiet branch for a night, so that no checkpoint fits. In the
 // morning the branch has the room that it had the day before, which was enough and to spare.
 func TestABranchRecoversFromANightWithAFullDisk(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c, fs := newClock(), newSmallFS()
 		opts := testOptions(fs, c)
@@ -150,6 +151,7 @@ func writtenIn(t *testing.T, steps int, batch func() []line) float64 {
 }
 
 func TestAQuietHourWritesNextToNothing(t *testing.T) {
+	t.Parallel()
 	if copies := writtenIn(t, 12, func() []line { return nil }); copies > 0.2 {
 		t.Errorf("twelve updates of one key wrote %.1f copies of every counter", copies)
 	}
@@ -254,6 +256,7 @@ func (fs *smallFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // A branch that has filled its disk by itself has some room left, which each try of a checkpoint fills and gives back.
 func TestAFullDiskIsNotWornOutByTries(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c, fs := newClock(), newSmallFS()
 		fs.tellsRoom = true

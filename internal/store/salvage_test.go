@@ -114,6 +114,7 @@ func TestBindingsAreMadeAgainAfterKeysWereForgotten(t *testing.T) {
 
 // Each part of the horizon's baseline goes bad in turn. A branch that has been quiet has no later one, so its checkpoint builds on that.
 func TestABackupOfADamagedHorizonHasEveryCountAndSaysWhatItLacks(t *testing.T) {
+	t.Parallel()
 	for _, quiet := range []bool{false, true} {
 		for _, part := range []string{"header", "column", "base", "trailer"} {
 			t.Run(fmt.Sprint(part, ", ", quiet), func(t *testing.T) {

@@ -66,6 +66,7 @@ func (s *scanned) checkAll() {
 }
 
 func TestOneScanServesAQuestionAndItsRepeatsWhileValuesOutgrowTheirHead(t *testing.T) {
+	t.Parallel()
 	s := newScanned(t)
 	for range 6 {
 		s.rise(3000)
@@ -84,6 +85,7 @@ func TestOneScanServesAQuestionAndItsRepeatsWhileValuesOutgrowTheirHead(t *testi
 }
 
 func TestHeadsStaySmallWhileValuesGrow(t *testing.T) {
+	t.Parallel()
 	s := newScanned(t)
 	s.rise(3000)
 	tally := must(s.Pin().Select(item.Selection{})).tally
@@ -127,6 +129,7 @@ func TestLongWorkLetsTheNetworkThroughOnOneCore(t *testing.T) {
 
 // The walk brings on checkpoints, so keys move from memory to files, and files are merged.
 func TestCheckpointsAndOtherReadsGoOnDuringAWalkByDirectory(t *testing.T) {
+	t.Parallel()
 	for _, every := range []int{1, 40, 700} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newScanned(t)

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // someText is made of so few letters that keys have any number of slashes, end in one, and are each other's groups.
@@ -28,7 +29,7 @@ func someText(rng *rand.Rand, most int) string {
 // while keys move from memory to files, are forgotten, and pass their slots on.
 func TestFiltersAndDepthsAgainstModel(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range tier.Size[uint64](2, 6) {
 		rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
 		opts := testOptions(vfs.NewMem(), c)
 		opts.Retention, opts.limits.tallies = time.Duration(seed%2)*2*time.Hour, 40
@@ -67,6 +68,7 @@ func TestFiltersAndDepthsAgainstModel(t *testing.T) {
 }
 
 func TestGroupsMayOutnumberTwoBytes(t *testing.T) {
+	t.Parallel()
 	opts := testOptions(vfs.NewMem(), newClock())
 	opts.limits = defaultLimits
 	s := &scanned{T: t, Store: mustOpen(t, opts)}
@@ -169,6 +171,7 @@ func TestSelectionsWithADepthShareOneTree(t *testing.T) {
 }
 
 func TestAnOvergrownTreePushesOutNothingAndIsNotKept(t *testing.T) {
+	t.Parallel()
 	c := newClock()
 	s, _ := manyDirectories(t, c, 50_000)
 	s.askInTurn(1, item.Selection{})
@@ -232,6 +235,7 @@ func (s *scanned) reopenWith(change func(*limits)) {
 }
 
 func TestOnlyItsOwnGroupsGetASelectionRefused(t *testing.T) {
+	t.Parallel()
 	s, _ := manyDirectories(t, newClock(), 1<<20)
 	s.reopenWith(func(l *limits) { l.groups = 2500 })
 	p, rng := s.Pin(), rand.New(rand.NewPCG(1, 2))
@@ -248,6 +252,7 @@ func TestOnlyItsOwnGroupsGetASelectionRefused(t *testing.T) {
 
 // A tally has room for the sum of every directory up to its last, however few are its own.
 func TestTheTalliesOfAnOvergrownTreeHaveALimitToo(t *testing.T) {
+	t.Parallel()
 	s, _ := manyDirectories(t, newClock(), 50_000)
 	s.reopenWith(func(l *limits) { l.groups, l.tallies, l.codes = 12_000, 1000, 255 })
 	s.askInTurn(1, item.Selection{Depth: 3})

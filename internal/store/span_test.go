@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -104,6 +105,7 @@ func (w *windowed) ask(sel item.Selection) {
 func (s *scanned) scans() int { return int(testutil.ToFloat64(s.metrics.scans)) }
 
 func TestEachWindowIsScannedOnlyOnce(t *testing.T) {
+	t.Parallel()
 	w := newWindowed(t)
 	windows := []item.Selection{{Since: at(2)}, {Since: at(3)}, {Since: at(3), Prefix: "/1"}, {Since: at(2), Until: at(4)}, {Since: at(3), Counter: 1}}
 	for range 6 {
@@ -161,6 +163,7 @@ func TestTheSelectionsOfAWindowShareOnePassOverItsBaseline(t *testing.T) {
 }
 
 func TestAWindowIsKeptUpToDateUntilItIsIdle(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w, sel := newWindowed(t), item.Selection{Since: at(3)}
 		flow := func() {
@@ -191,6 +194,7 @@ func TestAWindowIsKeptUpToDateUntilItIsIdle(t *testing.T) {
 }
 
 func TestAWindowThatFallsOutOfTheLogOfChangesIsScannedAgain(t *testing.T) {
+	t.Parallel()
 	w, sel := newWindowed(t), item.Selection{Since: at(3)}
 	w.ask(sel)
 	w.update(2 * tinyLimits.changes)
@@ -218,6 +222,7 @@ func TestASnapshotThatIsOlderThanTheLogOfChangesIsScanned(t *testing.T) {
 
 // A dashboard asks for the last quarter of an hour and the last three hours, by each counter.
 func TestASlidingWindowIsScannedBeforeItMoves(t *testing.T) {
+	t.Parallel()
 	w := newWindowed(t)
 	poll := func() (scans int) {
 		before, grid := w.scans(), window.At(w.clock.now(), hour)
@@ -246,6 +251,8 @@ func TestASlidingWindowIsScannedBeforeItMoves(t *testing.T) {
 
 // Old and new snapshots are read while keys come and are forgotten.
 func TestWindowsUnderLoad(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	for _, retention := range []time.Duration{0, 3 * time.Hour} {
 		seed := rand.Uint64()
 		t.Logf("seed %d", seed)
@@ -280,6 +287,7 @@ func TestAWindowWhoseValuesOutgrowItsHeads(t *testing.T) {
 }
 
 func TestAWindowThatHasEndedListsMoreThanItsHeadsHave(t *testing.T) {
+	t.Parallel()
 	w, sel := newWindowed(t), item.Selection{Since: at(2), Until: at(4)}
 	w.ask(sel)
 	wantError(t, w.checkFamiliar(w.Pin(), sel, 550), nil)

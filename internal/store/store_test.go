@@ -18,6 +18,7 @@ import (
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func one(key string, v uint64) line { return line{key, [2]uint64{v, v}} }
@@ -216,6 +217,7 @@ func TestGroup(t *testing.T) {
 }
 
 func TestALongBatchOfTinyUpdatesStaysSmallAndAppliesWhole(t *testing.T) {
+	t.Parallel()
 	s := mustOpen(t, testOptions(newDisk(nil), newClock()))
 	const updates = 16*hashedAhead + 1
 	fill := func(last uint64) *Batch {
@@ -321,6 +323,7 @@ func TestLostSnapshotSaysSo(t *testing.T) {
 
 // A row's stamp has only 14 bits.
 func TestSnapshotOutlivesStamps(t *testing.T) {
+	t.Parallel()
 	opts := testOptions(vfs.NewMem(), newClock())
 	opts.limits = defaultLimits
 	s := mustOpen(t, opts)
@@ -338,6 +341,7 @@ func TestSnapshotOutlivesStamps(t *testing.T) {
 // TestConcurrentReaders has readers build tallies and heads in the midst of
 // updates, baselines, checkpoints and forgetting.
 func TestConcurrentReaders(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, retention := range []time.Duration{0, 3 * time.Hour} {
 		seed := rand.Uint64()

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 var (
@@ -24,6 +25,8 @@ var (
 // TestEverythingAtOnce has readers, upkeep and backups race with batches and checkpoints on a disk that
 // often fails. Keys are forgotten, limits are tiny, and each life ends in a power loss.
 func TestEverythingAtOnce(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	for seed := *stormSeed; seed < *stormSeed+*storms; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -86,6 +86,7 @@ func TestNoWrongTimeAgesKeys(t *testing.T) {
 
 // It is up for eight hours a day, so each night is believed four days later.
 func TestAMachineThatIsOffEveryNightStillForgets(t *testing.T) {
+	t.Parallel()
 	m := newMachine(t)
 	m.opts.Retention = 7 * 24 * time.Hour
 	for range 60 {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/repair"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // undigested has a store forget the digests of its batches so far, as if a build before format 5 had taken them.
@@ -46,6 +47,7 @@ func TestAReplayPaysForBatchesFromBeforeAnUpgrade(t *testing.T) {
 }
 
 func TestAReplayIsComparedFromTheLostDisksUpgradeThoughItIsLongerThanItsTrail(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	// Each producer's trail is shorter for the others.
 	crowded := func() *Store {

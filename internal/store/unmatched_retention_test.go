@@ -7,6 +7,7 @@ import (
 
 // A mistyped setting costs neither keys nor the midnights of windows. One that was matched holds through a restart.
 func TestOnlySettingsThatTheFleetSharesForgetAnything(t *testing.T) {
+	t.Parallel()
 	for name, mistype := range map[string]func(*Options){
 		"retention": func(o *Options) { o.Retention = 35 * time.Hour },
 		"hour":      func(o *Options) { o.Hour = time.Second },

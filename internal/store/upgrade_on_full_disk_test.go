@@ -13,6 +13,7 @@ import (
 
 // The disk fills at each operation in turn of a start that adds counters. Only removals go on working.
 func TestADiskThatFillsWhileCountersAreAddedIsNotDamaged(t *testing.T) {
+	t.Parallel()
 	for fatal, met := int64(1), true; met; fatal++ {
 		synctest.Test(t, func(t *testing.T) {
 			d, c := newDisk(nil), newClock()

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // at returns the time so many hours after the tests' first midnight.
@@ -195,6 +196,7 @@ func TestABackupMayLackBatchesWithoutKnowingIt(t *testing.T) {
 }
 
 func TestABranchThatIsIdleAtNightForgets(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, test := range []struct{ retentionDays, hoursOpen int64 }{{7, 24}, {7, 16}, {7, 12}, {35, 24}, {35, 22}, {35, 12}} {
 		t.Run(fmt.Sprintf("%d days, open %d hours", test.retentionDays, test.hoursOpen), func(t *testing.T) {
@@ -219,6 +221,7 @@ func TestABranchThatIsIdleAtNightForgets(t *testing.T) {
 
 // A producer sends its batches in order, so one that is refused is all that a full branch ever hears.
 func TestAFullBranchRecoversByItsRetention(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name      string
 		retention time.Duration
@@ -264,6 +267,7 @@ func TestAFullBranchRecoversByItsRetention(t *testing.T) {
 }
 
 func TestRetentionKeepsTheSize(t *testing.T) {
+	t.Parallel()
 	c, d := newClock(), newDisk(nil)
 	opts := testOptions(d, c)
 	opts.Retention, opts.KeyLimit = 3*time.Hour, 800

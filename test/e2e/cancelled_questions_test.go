@@ -13,11 +13,15 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // An impatient asker hangs up on each of its questions after a moment. The coordinator
 // takes them out of its queue. The branch must drop them too, or everyone else waits for work that nobody wants.
 func TestQuestionsThatWereHungUpOnHoldUpNobody(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	const abandoned = 700
 	r := newSerialRig(t, 1, "a")
 	c, a := r.coordinator(0), r.branch("a")

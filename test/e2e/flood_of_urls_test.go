@@ -23,6 +23,7 @@ import (
 // A client has been served /?1, /?2 and so on, as many as a branch keeps. That takes the branch 1.2 GB.
 // The requests of the shop's real customers, for an object that the branch already has, must still be counted.
 func TestAFloodOfDistinctURLsDoesNotStopAllCounting(t *testing.T) {
+	t.Parallel()
 	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Coordinators: 1, Links: launch.NoLinks, Env: []string{"GOMAXPROCS=2"}})
 	shop := fleet.Branches[0]
 	post := func(body []byte) {

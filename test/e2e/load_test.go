@@ -18,6 +18,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
+	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -225,6 +226,9 @@ func weighViews(t *testing.T, memory int) (counted, grown int) {
 func init() { runtime.MemProfileRate = 16 << 10 }
 
 func TestViewsAreCountedInFullAndKeepToTheLimitOnMemory(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	// The limited run is first, since a stopped engine may stay in the heap for a moment.
 	limit := *viewScale * 2 << 20
 	t.Run("limited", func(t *testing.T) {

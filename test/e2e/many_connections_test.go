@@ -10,10 +10,14 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // Each of these addresses is a caller of its own. Their requests have long headers, and bodies that never come. The test measures the heap, so it runs alone.
 func TestTheConnectionsOfManyCallersStayWithinTheLeastMemory(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	r := newSerialRig(t, 1, "a")
 	c := r.coordinator(0, withLeastMemory)
 	r.branch("a")

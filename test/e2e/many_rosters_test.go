@@ -12,10 +12,14 @@ import (
 
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // Each roster lacks its last byte. The test measures the heap, so it runs alone.
 func TestRostersThatNeverEndStayWithinTheLeastMemory(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	r := newSerialRig(t, 1, "a")
 	c := r.coordinator(0, withLeastMemory)
 	r.branch("a")

@@ -13,6 +13,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // liveHeapNow is what the garbage collector cannot give back, however hard it is pressed.
@@ -29,6 +30,9 @@ func withLeastMemory(config *coordinator.Config) { config.Memory = schedule.Leas
 // One asker puts questions one after another. Each selects the same branch, and also names one that does not exist.
 // The coordinator may refuse them or answer them, but must keep to --memory.
 func TestQuestionsWithALongWhereStayWithinTheMemoryLimit(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	r := newSerialRig(t, 1, "a")
 	c, a := r.coordinator(0, withLeastMemory), r.branch("a")
 	a.send("", 0, "/a", 1)
@@ -46,6 +50,9 @@ func TestQuestionsWithALongWhereStayWithinTheMemoryLimit(t *testing.T) {
 
 // One asker opens some connections, asks on each for an answer that the coordinator has at hand, and is slow to read it.
 func TestAnswersThatAreReadSlowlyStayWithinTheMemoryLimit(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	r := newSerialRig(t, 1, "a")
 	c, a := r.coordinator(0, withLeastMemory), r.branch("a")
 	for batch := range 10 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // runningImage returns b1 as a virtual machine's snapshot has it, memory and all: running, with one batch
@@ -25,6 +26,9 @@ func runningImage(r *rig, producer string) node {
 
 // "No later batch can stand in for" a lost anonymous one. The coordinator has seen the loss, and has told the branch.
 func TestAfterARevertWithMemoryNoAnonymousBatchStandsInForALostOne(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	r := newSerialRig(t, 1, "b1")
 	b := runningImage(r, "")
 	c := r.coordinator(0)
@@ -45,6 +49,9 @@ func TestAfterARevertWithMemoryNoAnonymousBatchStandsInForALostOne(t *testing.T)
 
 // The producer runs on another machine. It finds the gap and sends its lost batch again, which must not pass for new traffic.
 func TestAfterARevertWithMemoryAReplayIsNotNewTraffic(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	r := newSerialRig(t, 1, "b1")
 	b := runningImage(r, "p")
 	api := must(client.New(client.Config{Servers: []string{b.url}}))(t)
@@ -70,6 +77,9 @@ func TestAfterARevertWithMemoryAReplayIsNotNewTraffic(t *testing.T) {
 
 // It is back at the seq that the coordinator saw before its link is up.
 func TestAfterARevertWithMemoryASnapshotHasAnotherEpoch(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	r := newSerialRig(t, 1, "b1")
 	b := runningImage(r, "p")
 	c := r.coordinator(0)
@@ -93,6 +103,9 @@ func TestAfterARevertWithMemoryASnapshotHasAnotherEpoch(t *testing.T) {
 
 // No coordinator saw the lost batch, but its producer says that it remembers its numbers.
 func TestAfterARevertWithMemoryAGapShowsALoss(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	r := newSerialRig(t, 1, "b1")
 	b := runningImage(r, "p")
 	b.send("p", 2, "/lost", 1000)
@@ -107,6 +120,9 @@ func TestAfterARevertWithMemoryAGapShowsALoss(t *testing.T) {
 
 // Each coordinator has seen one history of the same run. The marks meet before the branch is asked about either.
 func TestMarksThatMergeKeepTheEvidenceOfARevertWithMemory(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	r := newSerialRig(t, 2, "b1")
 	r.useEtcd()
 	c := r.coordinator(0)

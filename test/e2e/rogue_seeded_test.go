@@ -19,6 +19,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/rogue"
 	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -58,6 +59,9 @@ func (s *shop) feed(rng *rand.Rand, updates int) {
 // counted in full in every answer, their marks must be right, and the heap must not grow.
 // A branch cannot be stopped from adding to an item, but must not take from the others' counts.
 func TestSeededRoguesSpoilOnlyTheirOwnCounts(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	honestNames, rogueNames := []string{"h1", "h2", "h3"}, []string{"x1", "x2", "x3"}
 	r := newSerialRig(t, 1, slices.Concat(honestNames, rogueNames)...)
 	rng, mutator := rand.New(rand.NewPCG(*rogueSeed, 1)), rogue.NewMutator(*rogueSeed, 0.15)

@@ -28,6 +28,7 @@ import (
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/lab/rogue"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -345,6 +346,9 @@ func liveBytes() int {
 
 // Each of these connections sends most of a 16 MiB hello, or a little of one that is within the limit, and never the rest.
 func TestConnectionsThatNeverSayHelloAreLimited(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	const connections = 60
 	r := newSerialRig(t, 1, "b1")
 	c := r.coordinator(0)
@@ -406,6 +410,9 @@ func sealer(t *testing.T, conn *quic.Conn) func(frame []byte) []byte {
 
 // A reply of 8 MiB holds four million empty keys.
 func TestAReplyCostsMemoryInProportionToItsSize(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	r := newSerialRig(t, 1, "b1")
 	c := r.coordinator(0)
 	padding := []byte(strings.Repeat("\x3a\x00", 4<<20)) // Tell.keys

@@ -14,6 +14,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // splinteredHello returns the first packets of a QUIC handshake (RFC 9001, section 5). They need no
@@ -51,6 +53,9 @@ func splinteredHello(t *testing.T) (packets [][]byte) {
 // docs/security.md bounds what people without credentials can make a coordinator spend on handshakes: 4,096 of
 // about 55 KB each. This stranger opens only 250, for which it need not even have a real address.
 func TestStrangersHandshakesKeepToTheirMemoryHoweverTheyAreCutUp(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	const handshakes, allowed = 250, 4096 * 55 << 10
 	r := newSerialRig(t, 1, "b1")
 	r.coordinator(0).awaitRoster("b1")

@@ -12,11 +12,15 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // The list of branches is as long as the roster. JSON spells each of these labels' characters with six, so that it
 // does not fit in a socket's buffers. The test measures the heap, so it runs alone.
 func TestListsOfBranchesThatAreNotReadStayWithinTheMemoryLimit(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	r := newSerialRig(t, 1)
 	roster := "name,kbps,note\n"
 	for i := range 1000 {
@@ -35,6 +39,9 @@ func TestListsOfBranchesThatAreNotReadStayWithinTheMemoryLimit(t *testing.T) {
 }
 
 func TestScrapesThatAreNotReadStayWithinTheMemoryLimit(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	r := newSerialRig(t, 1, "a")
 	c, a := r.coordinator(0, withLeastMemory, r.standing("hot k=1500&wait=1m")), r.branch("a")
 	body := []string{"key\tbytes_saved\n"}

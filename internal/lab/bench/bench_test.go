@@ -41,6 +41,7 @@ func mustRun(t *testing.T, config Config) Report {
 }
 
 func TestOneHost(t *testing.T) {
+	t.Parallel()
 	setup := smallSetup(t)
 	setup.Hour, setup.Traffic.Today = 2*time.Second, time.Minute
 	report := mustRun(t, Config{Setup: setup, Phases: mustParse(t,
@@ -68,6 +69,7 @@ func TestOneHost(t *testing.T) {
 }
 
 func TestStandingFaultsKeepTheirShareAndMend(t *testing.T) {
+	t.Parallel()
 	setup := smallSetup(t)
 	host, err := StartHost(t.Context(), setup, io.Discard)
 	if err != nil {
@@ -93,6 +95,7 @@ func TestStandingFaultsKeepTheirShareAndMend(t *testing.T) {
 }
 
 func TestASimulatedFleet(t *testing.T) {
+	t.Parallel()
 	report, err := Simulate(t.Context(), Config{Out: t.Output(), Phases: mustParse(t,
 		"idle,for=10s",
 		"familiar,by=requests,times=2,window=today",
@@ -123,6 +126,7 @@ func TestASimulatedFleet(t *testing.T) {
 }
 
 func TestPanelsOnRealProcesses(t *testing.T) {
+	t.Parallel()
 	setup := smallSetup(t)
 	setup.Hour = 12 * time.Second
 	r := mustRun(t, Config{Setup: setup, Phases: mustParse(t, "load,operators=1,incidents=0s,panels=4,poll=1s,for=4s,wait=1m")}).Phases[0]
@@ -155,6 +159,7 @@ func TestALongSimulationIsReportedByTheHour(t *testing.T) {
 }
 
 func TestAnalystsAreAnsweredAndChecked(t *testing.T) {
+	t.Parallel()
 	phases := mustParse(t, "load,operators=1,analysts=40,first=0.5,speed=100,incidents=0s,rushes=0s,dashboards=0,questions=120,wait=1m")
 	setup := smallSetup(t)
 	setup.Hour = 12 * time.Second

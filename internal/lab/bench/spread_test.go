@@ -20,6 +20,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // testHosts is a fleet on four hosts in this process. Host 0 has the coordinator, and each of the others two branches.
@@ -97,6 +98,9 @@ func (h *testHosts) startAll() (func() error, func()) {
 const briskLoad = "load,speed=30,incidents=0s,rushes=0s,dashboards=1,panels=4,poll=2s,for="
 
 func TestARecordIsCheckedAfterAPowerLoss(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	h := newTestHosts(t, briskLoad+"12s", briskLoad+"3s,cut=r03", briskLoad+"3s,wait=1m")
 	wait, kill := h.startAll()
 	began := time.Now()
@@ -198,6 +202,9 @@ func TestARecordIsCheckedAfterAPowerLoss(t *testing.T) {
 
 // A figure for first-time questions is false if the coordinator knows them from an earlier run, and one for familiar questions if it does not know them.
 func TestManyHosts(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	const narrow, all = "familiar,by=requests,scope=prefix,times=1,gap=1s,wait=1m", "familiar,by=requests,scope=all,times=1,gap=1s,wait=1m"
 	h := newTestHosts(t, narrow, "idle,for=10m")
 	familiar := func(r Result) (each []bool) {
@@ -260,6 +267,9 @@ func TestManyHosts(t *testing.T) {
 }
 
 func TestTheHubFindsALostBatch(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	h := newTestHosts(t, briskLoad+"10s")
 	wait, kill := h.startAll()
 	time.Sleep(2 * time.Second)
@@ -276,6 +286,9 @@ func TestTheHubFindsALostBatch(t *testing.T) {
 }
 
 func TestARunOutlivesHostsThatNeverStartOrVanish(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
 	h := newTestHosts(t, briskLoad+"15s,wait=1s")
 	h.config.Patience = 10 * time.Second
 	wait, _ := h.start(0)

@@ -165,6 +165,7 @@ func TestATrialDoesNotCountAskingsOnLateLinks(t *testing.T) {
 
 // A coordinator that has learned its costs on such links lets the timed questions take turns.
 func TestTrialsDoNotQueueAfterARunOnSlowLinks(t *testing.T) {
+	t.Parallel()
 	config := Config{Fleet: QuickFleet(*seed), Kinds: []Kind{slow}, Faults: 1, Answers: 20, Hour: 12 * time.Second}
 	config.Fleet.Binary, config.Fleet.Branches, config.Fleet.Links = launchtest.Binary(t), 4, "64kbps/600ms"
 	record, _, _ := mustKeepPromises(t, config, quietDisk())

@@ -17,6 +17,7 @@ var seed = flag.Uint64("seed", rand.Uint64N(1e9), "the seed of the traffic and t
 
 // TestFleetKeepsItsPromises is the short run.
 func TestFleetKeepsItsPromises(t *testing.T) {
+	t.Parallel()
 	config := Config{Fleet: QuickFleet(*seed), Faults: 42, Answers: 300}
 	config.Fleet.Binary = launchtest.Binary(t)
 	if _, err := exec.LookPath("etcd"); err == nil || os.Getenv("TREETOP_TEST_ALL") == "1" {

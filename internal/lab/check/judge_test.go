@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // A story is a small, honest record written by hand. Time moves in seconds from an hour's edge.
@@ -108,6 +109,8 @@ func without(branch string, reason client.Reason, x *Exchange) *Exchange {
 
 // TestJudge tells the story with one lie at a time.
 func TestJudge(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	if v := Judge(newStory().Record); len(v.Violations) > 0 {
 		t.Fatalf("the honest story is condemned:\n%s", report(v))
 	}

@@ -28,6 +28,7 @@ func quietDisk() string {
 
 // The two fleets run in turn, since this process carries their links, and one's judge would make the other's late.
 func TestFleetKeepsItsPromisesInEachSequence(t *testing.T) {
+	t.Parallel()
 	for coordinators := 1; coordinators <= 2; coordinators++ {
 		t.Run(fmt.Sprint(coordinators), func(t *testing.T) {
 			if coordinators > 1 {
@@ -74,6 +75,7 @@ func TestSequencesAreDrawnOnlyOnRequestAndMoveNoOtherFault(t *testing.T) {
 }
 
 func TestTheJudgeOfRostersAndMarks(t *testing.T) {
+	t.Parallel()
 	none, first := Progress{}, Progress{1, 1}
 	strike := func(s story, part Part, index int, kind Kind) {
 		s.Faults = append(s.Faults, &Fault{Part: part, Index: index, Kind: kind, Began: at(5), Ended: at(6)})
@@ -154,6 +156,7 @@ func TestTheJudgeOfRostersAndMarks(t *testing.T) {
 
 // No answer has shown the lost batch, and no producer has shown a gap.
 func TestACopiedFolderIsCountedOnlyAfterItsReplay(t *testing.T) {
+	t.Parallel()
 	none, first := Progress{}, Progress{1, 1}
 	for _, test := range []struct {
 		origin  Origin
@@ -173,6 +176,7 @@ func TestACopiedFolderIsCountedOnlyAfterItsReplay(t *testing.T) {
 }
 
 func TestOtherContentsUnderAnOldNumberMustBeRefused(t *testing.T) {
+	t.Parallel()
 	for status, broken := range map[int]int{http.StatusPreconditionFailed: 0, 0: 0, http.StatusOK: 1, http.StatusConflict: 1} {
 		s := newStory()
 		s.Lives[1].Posts = append(s.Lives[1].Posts, Post{

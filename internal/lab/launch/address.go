@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 )
 
 // Ports are handed out from below 32768, where Linux's ephemeral ports begin,
@@ -53,6 +54,9 @@ func (b *addressBook) next() (string, error) {
 }
 
 func checkFree(addr string) error {
+	// A child that was forked meanwhile would keep these sockets, and so the address, until it runs its program.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	tcp, err := net.Listen("tcp4", addr)
 	if err != nil {
 		return err

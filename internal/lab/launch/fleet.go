@@ -363,6 +363,7 @@ func (f *Fleet) Stop() {
 			os.RemoveAll(f.Dir)
 		}
 		if f.lock != nil {
+			_ = syscall.Flock(int(f.lock.Fd()), syscall.LOCK_UN) // a child that is being started may share the descriptor
 			f.lock.Close()
 		}
 	})

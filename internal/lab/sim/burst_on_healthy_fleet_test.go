@@ -15,6 +15,7 @@ import (
 // Sixty-four operators each ask a first-time question at one moment, and nothing fails. Each question would be exact alone.
 // A question may be refused, or answered late. But only evidence may drop a branch, however long our own traffic holds it up.
 func TestABurstOfQuestionsMakesNoHealthyBranchLate(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name, shape string
 		held        bool

@@ -43,9 +43,13 @@ func burst(t *testing.T, coordinators, cheap int) {
 	}
 }
 
-func TestCheapQuestionsLetInNoBurstOfDearOnes(t *testing.T) { burst(t, 1, 40) }
+func TestCheapQuestionsLetInNoBurstOfDearOnes(t *testing.T) {
+	t.Parallel()
+	burst(t, 1, 40)
+}
 
 // Each coordinator prices the links by the share that it has while the others are idle.
 func TestBurstsAtAllCoordinatorsAtOnceMakeNoHealthyBranchLate(t *testing.T) {
+	t.Parallel()
 	burst(t, 3, 0)
 }

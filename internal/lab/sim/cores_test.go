@@ -40,6 +40,7 @@ func newSites(t *testing.T, branches int, links string) []launch.Site {
 }
 
 func TestWorkWaitsForACore(t *testing.T) {
+	t.Parallel()
 	const branches, cost = 20, 50 * time.Millisecond
 	wait := func(cores int, costs Costs) (took time.Duration) {
 		// On a slow link, a background reply that came between the rounds would add to the wait.
@@ -61,6 +62,7 @@ func TestWorkWaitsForACore(t *testing.T) {
 }
 
 func TestQuestionsDoNotGoToACoordinatorThatIsNotReady(t *testing.T) {
+	t.Parallel()
 	for coordinators := 1; coordinators <= 2; coordinators++ {
 		f := newFleet(t, 20, 100, Config{Coordinators: coordinators, Cores: 1})
 		f.Kill(0, false)

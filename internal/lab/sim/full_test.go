@@ -9,10 +9,12 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // Every other branch lacks one of its largest keys. The oracle still judges by all the traffic, through outages, evictions and kills.
 func TestFullBranchesMakeNoAnswerWrong(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	full, away := 0, 0
 	for seed := *firstSeed; seed < *firstSeed+*leastFleets/4; seed++ {

@@ -23,13 +23,14 @@ import (
 	"github.com/fernway/treetop/internal/lab/oracle"
 	"github.com/fernway/treetop/internal/lab/workload"
 	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 var (
 	leastAnswers = flag.Int("answers", 0, "go on drawing fleets until so many answers have been checked")
 	leastFaults  = flag.Int("faults", 0, "and until so many faults have been inflicted")
 	firstSeed    = flag.Uint64("seed", 1, "the seed of the first fleet")
-	leastFleets  = flag.Uint64("fleets", 12, "how many fleets to draw at least")
+	leastFleets  = flag.Uint64("fleets", tier.Size[uint64](4, 12), "how many fleets to draw at least")
 	// This lets a long search for wrong answers go on past a fleet that is only slow to recover. It is off because it drops the promise of
 	// recovery. Turn it on only for such a search. The gain was not measured, and no journal entry covers it.
 	lenient      = flag.Bool("last-may-be-incomplete", false, "let a fleet's last answer be incomplete, though every fault is mended")
@@ -43,6 +44,8 @@ func TestPromises(t *testing.T) {
 	if *leastAnswers > 0 {
 		defer debug.SetGCPercent(debug.SetGCPercent(-1))
 		defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+4) << 28))
+	} else {
+		t.Parallel()
 	}
 	var mu sync.Mutex
 	total, next, failed := map[string]int{}, *firstSeed, 0
@@ -79,6 +82,7 @@ func TestPromises(t *testing.T) {
 }
 
 func TestASeedRepeatsItsRun(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2) {
 		alone, helped := runTrial(t, seed, Config{OwnBases: true}), runTrial(t, seed, Config{Workers: 3})
 		for i, line := range alone.transcript {

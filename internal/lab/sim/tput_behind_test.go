@@ -13,6 +13,7 @@ import (
 
 // Short jobs pass long ones, and an asker with many jobs waits mostly for its own. A TPUT question for one item takes 1.3 s alone.
 func TestASmallTPUTQuestionPassesAnotherAskersLargeOnes(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ large, k, ordinary int }{{1, 10_000, 0}, {12, 1000, 8}} {
 		t.Run(fmt.Sprintf("%d of k=%d, and %d ordinary questions", test.large, test.k, test.ordinary), func(t *testing.T) {
 			w, badTraffic := workload.New(workload.Spec{Shape: "mixed", Seed: 1, Branches: 3, Counters: 10_000, Rate: 1, Interval: time.Second})

@@ -72,6 +72,7 @@ func TestEveryFigureIsMeasured(t *testing.T) {
 }
 
 func TestHostsDivideEachFleet(t *testing.T) {
+	t.Parallel()
 	c := smallConfig(io.Discard)
 	c.Fleet.Branches, c.Large, c.Fleet.PKI, c.Port, c.Rows = 10, 31, "pki", 7070, []string{"large", "full"}
 	c.Hosts, c.Headquarters = 6, []string{"a", "b", "c"}

@@ -40,6 +40,7 @@ func requests(w *Workload, branch int, from, to uint64) map[Item]float64 {
 }
 
 func TestBatchesArePureAndStayOnTheirShelves(t *testing.T) {
+	t.Parallel()
 	for _, shape := range Shapes() {
 		spec := smallSpec(shape)
 		w, twin := mustNew(t, spec), mustNew(t, spec)
@@ -123,6 +124,7 @@ func totals(w *Workload, live uint64) map[Item]float64 {
 }
 
 func TestLoadIsZipf(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []float64{.5, .8, 1} {
 		spec := smallSpec(fmt.Sprint("shared,skew=", skew))
 		var near, far, all float64
@@ -144,6 +146,7 @@ func TestLoadIsZipf(t *testing.T) {
 }
 
 func TestLiveTrafficFollowsTheLoad(t *testing.T) {
+	t.Parallel()
 	for _, shape := range []string{"mixed", "steep", "mixed,skew=0.6", "mixed,crowd=40"} {
 		w := mustNew(t, smallSpec(shape))
 		const seconds = 3000
@@ -169,6 +172,7 @@ func top(sums map[Item]float64, k int) []Item {
 }
 
 func TestChurnReplacesTheLeaders(t *testing.T) {
+	t.Parallel()
 	for shape, want := range map[string][2]int{"mixed": {0, 2}, "drifting": {6, 30}, "churning": {50, 100}, "disjoint,churn=30": {50, 100}} {
 		spec := smallSpec(shape)
 		spec.Branches, spec.Counters, spec.Age = 4, 3000, 0
@@ -182,6 +186,7 @@ func TestChurnReplacesTheLeaders(t *testing.T) {
 }
 
 func TestACrowdIsCloseAtTheCut(t *testing.T) {
+	t.Parallel()
 	within := func(shape string) (n int) {
 		sums := totals(mustNew(t, smallSpec(shape)), 0)
 		cut := sums[top(sums, 100)[99]]

@@ -10,6 +10,7 @@ import (
 
 // The site's other traffic shares the router's queue, so not even a branch's first test should overflow it.
 func TestALinkWithARightRosterDropsNothing(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, 124, "packets were dropped") {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 
 // A bucket hides that a link is a little slower than its roster from a few seconds at the roster's rate, and small calls never show it.
 func TestTheShareHoldsWhereABucketHidesAWrongRoster(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []struct{ real, roster int }{{360, 512}, {400, 512}, {700, 1000}} {
 		r := newRig(t, netmodel.Shape{Kbps: rate.real, RTT: 400 * time.Millisecond, Bucket: largestBucket}, rate.roster, 1)
 		r.run(30 * time.Second)
@@ -28,6 +29,7 @@ func TestTheShareHoldsWhereABucketHidesAWrongRoster(t *testing.T) {
 
 // Small packets pass a policer between a test's long ones.
 func TestSmallCallsDoNotMakeATestShowTooMuch(t *testing.T) {
+	t.Parallel()
 	for _, kbps := range []int{128, 200} {
 		for at := 100 * time.Millisecond; at < 600*time.Millisecond; at += 2 * time.Millisecond {
 			r := newRig(t, netmodel.Shape{Kbps: kbps, RTT: 200 * time.Millisecond, Bucket: largestBucket, Policed: true}, 512, 1)

@@ -42,6 +42,7 @@ func lie(random *rand.Rand, c *Caller) frame {
 
 // The branch lies in every frame and acknowledgement, but keeps its connection.
 func TestNoLieBreaksACallerOrHasItSendBeyondTheRoster(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*hostileSeeds) {
 		random, sent, now := rand.New(rand.NewPCG(seed, 1)), 0, time.Duration(0)
 		kbps, fleet := pick(random, 128, 2000, 64_000), NewFleet(0.5, 0, 0)
@@ -83,6 +84,7 @@ func TestNoLieBreaksACallerOrHasItSendBeyondTheRoster(t *testing.T) {
 
 // Three coordinators make all kinds of calls, and cancel some. The link loses, repeats, reorders and replays packets, and is cut now and then.
 func TestEveryCallEndsWithItsOwnReplyOnAHostileLink(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*hostileSeeds) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		kbps := pick(random, 128, 2000)

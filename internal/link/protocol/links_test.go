@@ -76,6 +76,7 @@ func TestAHealthyLinkKeepsItsShareAndGivesNoEvidenceAgainstItsBranch(t *testing.
 }
 
 func TestTheSlowerWaysRateIsKnownSoonAfterConnecting(t *testing.T) {
+	t.Parallel()
 	eachLink(t, true, func(t *testing.T, shape netmodel.Shape, roster int) {
 		r := newRig(t, shape, roster, 1)
 		r.run(15 * time.Second)
@@ -93,6 +94,7 @@ func TestTheSlowerWaysRateIsKnownSoonAfterConnecting(t *testing.T) {
 
 // The scheduler refuses questions by these figures.
 func TestStatsSayWhatALongTransferGets(t *testing.T) {
+	t.Parallel()
 	for coordinators := 1; coordinators <= 3; coordinators++ {
 		r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, coordinators)
 		r.run(30 * time.Second)
@@ -106,6 +108,7 @@ func TestStatsSayWhatALongTransferGets(t *testing.T) {
 
 // What a test takes of the share is then missing for 20 s. No test can show a rate for less than the link's bucket.
 func TestATestCostsLittleMoreThanTheBucket(t *testing.T) {
+	t.Parallel()
 	eachLink(t, true, func(t *testing.T, shape netmodel.Shape, roster int) {
 		r := newRig(t, shape, roster, 1)
 		r.run(time.Minute)
@@ -149,6 +152,7 @@ func TestALinkThatWasBadAtItsFirstTestIsTestedAgain(t *testing.T) {
 }
 
 func TestALinkWithARightRosterDropsNothingOnceTested(t *testing.T) {
+	t.Parallel()
 	eachLink(t, false, func(t *testing.T, shape netmodel.Shape, roster int) {
 		r, size := newRig(t, shape, roster, 1), 2*roster*BytesPerKbit
 		r.run(5 * time.Second)
@@ -182,6 +186,7 @@ func TestAFastLinkIsNotSlowedForFallingShortOfItsRoster(t *testing.T) {
 
 // The link carries two small calls a second, and in some cases a reply of 0.4 s now and then. Its queue takes some seconds to drain.
 func TestALinkThatFailsIsSlowedUntilItRecovers(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		kind   fault.Kind
 		kbps   int
@@ -375,6 +380,7 @@ func TestAFastLinkWithALowRosterIsNotHeldUpByItsTest(t *testing.T) {
 
 // A queue of a few packets is seconds long on such a link, and a coordinator cannot see what is queued for another.
 func TestAVerySlowLinkIsNeverSilent(t *testing.T) {
+	t.Parallel()
 	for _, rates := range []struct{ down, up, roster int }{{32, 32, 32}, {32, 8, 32}, {32, 8, 256}, {32, 8, 8}, {128, 32, 128}, {128, 32, 1000}, {16, 16, 512}} {
 		for second := time.Duration(0); second < 12*time.Second; second += 700 * time.Millisecond {
 			t.Run(fmt.Sprint(rates, second), func(t *testing.T) {

@@ -58,6 +58,7 @@ func TestAnyLossWithinParityIsMadeUpAndAnyOtherRepaired(t *testing.T) {
 }
 
 func TestTheLargestMessage(t *testing.T) {
+	t.Parallel()
 	body, in := noise(1, MaxMessage), incoming{}
 	for _, p := range pieces(newOutgoing(header{}, body, minLoss)) {
 		if got, complete, err := in.add(p); err != nil || complete {

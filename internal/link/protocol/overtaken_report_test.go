@@ -11,6 +11,7 @@ import (
 // A link fails over to a thin backup line for a few seconds, and comes back. One of the branch's packets stays behind in
 // the backup line's queue, so later ones overtake it. Whichever that is, the link must not count as slowed for good.
 func TestAPacketThatIsOvertakenLeavesNoLinkSlowed(t *testing.T) {
+	t.Parallel()
 	const lateBy = 5 * time.Second
 	healthy := netmodel.Shape{Kbps: 2000, RTT: 200 * time.Millisecond}
 	for late, sent := 1, 1; late <= sent; late++ {

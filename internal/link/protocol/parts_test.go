@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // keepBusy tops a connection's calls up to ten, with long requests and long replies in turn.
@@ -22,6 +23,7 @@ func (r *rig) keepBusy(c *Caller, priority Priority, size int) {
 
 // Every few seconds one coordinator falls idle, takes all that it can of some kind of message, or stands still. At last one dies.
 func TestTheShareHoldsWhereverTheLoadMoves(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	type load struct {
 		priority Priority
@@ -71,6 +73,7 @@ func TestTheShareHoldsWhereverTheLoadMoves(t *testing.T) {
 }
 
 func TestIdleCoordinatorsLeaveABusyOneMostOfTheLink(t *testing.T) {
+	t.Parallel()
 	for _, size := range []struct{ request, reply int }{{40e3, 10}, {10, 40e3}, {400e3, 10}, {10, 400e3}} {
 		var took [4]time.Duration
 		for n := 1; n <= 3; n++ {

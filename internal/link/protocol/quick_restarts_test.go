@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // restartAgainAndAgain has a branch crash after each life, while questions fill its link. It may take at most some part of the link.
@@ -26,17 +27,20 @@ func restartAgainAndAgain(t *testing.T, life time.Duration, most float64) {
 }
 
 func TestRestartsEveryEightSecondsKeepToTheShare(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	restartAgainAndAgain(t, 8*time.Second, 0.5)
 }
 
 // No coordinator remembers what was on its way when a branch crashed, or what a new process sends before it is told.
 func TestRestartsEverySecondKeepToTheShare(t *testing.T) {
+	t.Parallel()
 	restartAgainAndAgain(t, time.Second, 0.5)
 }
 
 // A process may not live to report, or to end its first test.
 func TestACrashLoopKeepsToTheShare(t *testing.T) {
+	t.Parallel()
 	for _, shape := range []netmodel.Shape{
 		{Kbps: 128, RTT: 400 * time.Millisecond, Bucket: largestBucket}, {Kbps: 128, RTT: 200 * time.Millisecond, Bucket: 32 << 10}, {Kbps: 128, RTT: 600 * time.Millisecond},
 	} {

@@ -96,6 +96,7 @@ func TestOnlyALinksOwnLossBringsItMoreParity(t *testing.T) {
 }
 
 func TestUnfinishedRepliesHoldBoundedMemory(t *testing.T) {
+	t.Parallel()
 	c, shard, failed := unconnected(nil), make([]byte, minShard), 0
 	for range 100 {
 		call := c.Call(0, Request{Deliver: func([]byte, error) {}})

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // Both hosts stand still for a moment, as on a busy machine, and the policer's bucket fills meanwhile.
 func TestTheShareHoldsAfterAStallDuringTheTest(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, calm := range []time.Duration{0, 8 * time.Second} {
 		most, rated := 0.0, 0.0
@@ -33,6 +35,7 @@ func TestTheShareHoldsAfterAStallDuringTheTest(t *testing.T) {
 
 // Either host, or both, stands still again and again until the test is over.
 func TestNoStallMakesATestShowTooMuch(t *testing.T) {
+	t.Parallel()
 	for _, most := range []struct{ stall, calm time.Duration }{{100, 10}, {100, 100}, {400, 10}, {1000, 100}} {
 		for _, rate := range []struct{ real, roster int }{{128, 294}, {200, 512}, {256, 512}} {
 			for _, bucket := range []int{-11795, -32 << 10, -64 << 10, 64 << 10} {

@@ -10,6 +10,7 @@ import (
 
 // Small questions take all of the share. A poll, or any other call of a few packets, must still end before it is given up, at 30 s.
 func TestSmallQuestionsStarveNoOtherCall(t *testing.T) {
+	t.Parallel()
 	for _, priority := range []Priority{Urgent, Ordinary, Background} {
 		for _, reply := range []int{100, 5000} {
 			t.Run(fmt.Sprintf("%d bytes at priority %d", reply, priority), func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -82,6 +83,9 @@ func (s *Server) secure() {
 }
 
 func freeURL(t testing.TB) string {
+	// A child that another test forked meanwhile would keep the socket until it runs its program.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	// With an address of its own, and a port that the kernel never hands out, no
 	// other test's socket can take its place while etcd is down.
 	l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:7179", 1+rand.N(250), rand.N(250), 1+rand.N(250)))

@@ -3,6 +3,7 @@ package tier
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"os"
 	"os/exec"
 	"regexp"
@@ -31,11 +32,13 @@ func Alone(t *testing.T) bool {
 		t.Errorf("in a process of its own:\n%s", output)
 	} else if strings.Contains(output, "--- SKIP: "+t.Name()+" ") {
 		t.Skip(output)
+	} else {
+		t.Log(output)
 	}
 	return true
 }
 
-// Rerun runs just t in a new process, with some more environment variables.
+// Rerun runs just t in a new process, with the same seeds and sizes, and some more environment variables.
 func Rerun(t *testing.T, env ...string) (output string, passed bool) {
 	t.Helper()
 	Slow(t)
@@ -44,6 +47,11 @@ func Rerun(t *testing.T, env ...string) (output string, passed bool) {
 		t.Fatal(err)
 	}
 	cmd := exec.Command(self, "-test.v", "-test.run="+only(t.Name()), "-test.timeout=20m")
+	flag.Visit(func(f *flag.Flag) {
+		if !strings.HasPrefix(f.Name, "test.") {
+			cmd.Args = append(cmd.Args, "-"+f.Name+"="+f.Value.String())
+		}
+	})
 	cmd.Env = append(append(os.Environ(), aloneVariable+"=1"), env...)
 	cmd.WaitDelay = time.Second // a program that the test has left behind may hold the output open
 	text, err := cmd.CombinedOutput()

@@ -57,6 +57,7 @@ func Need(t testing.TB, program string) string {
 }
 
 // Binary returns the path of the treetop program, which is built on first use.
+// `make test` builds it once for all packages, and names it in TREETOP_TEST_BINARY.
 func Binary(t testing.TB) string {
 	t.Helper()
 	tier.Slow(t)
@@ -70,6 +71,9 @@ func Binary(t testing.TB) string {
 // build keeps the program as an open file with no name, so that it vanishes
 // with the test's process, however that ends.
 var build = sync.OnceValues(func() (*os.File, error) {
+	if built := os.Getenv("TREETOP_TEST_BINARY"); built != "" {
+		return os.Open(built)
+	}
 	dir, err := os.MkdirTemp("", "treetop-build-")
 	if err != nil {
 		return nil, err
