@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // Bugs 565 and 596. A coordinator holds these requests for up to 25 s while it waits for witnesses.
 func TestChangesOutlastAWaitForWitnesses(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)

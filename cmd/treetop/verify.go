@@ -79,9 +79,9 @@ func (f *folderFlags) run(cmd *cobra.Command, outcome string, work func() (*stor
 }
 
 // replayText is for producers of a site's own.
-const replayText = `If the branch has lost the note beside its identity too, each producer must send its NEWEST
-batch first, with "Treetop-Numbering: remembered", and then go on from the number in any 409.
-The shipper and the Go client do this by themselves.
+const replayText = `If the branch has lost the note beside its identity too, each producer must send
+its NEWEST batch first, with "Treetop-Numbering: remembered", and then go on from the number
+in any 409. The shipper and the Go client do this by themselves.
 `
 
 const lostBaselineText = "Part of a baseline was lost to damage. Every count is kept, but the branch is missing from answers that start or end at that baseline.\n"

@@ -18,6 +18,8 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func TestARequestThatShowsAProxyGetsNoRight(t *testing.T) {
@@ -105,6 +107,7 @@ func TestACallerThatCannotBeCheckedIsToldToTryAgain(t *testing.T) {
 }
 
 func TestASenderThatHangsUpIsNotRefusedInSilence(t *testing.T) {
+	tier.Slow(t)
 	file, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	check(t, err)
 	defer file.Close()

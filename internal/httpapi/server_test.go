@@ -227,6 +227,7 @@ func TestOffLoopbackNeedsTLSAndTokens(t *testing.T) {
 }
 
 func TestStoppingLetsRequestsFinish(t *testing.T) {
+	tier.Slow(t)
 	ctx, stop := context.WithCancel(t.Context())
 	s := serve(t, ctx, Config{}, map[string]Handler{"GET /slow": func(w http.ResponseWriter, r *http.Request) error {
 		stop()

@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // untuned grants a buffer as a host with the default net.core.rmem_max does, to a process without privileges.
@@ -134,6 +135,7 @@ func TestAStrangersBurstDoesNotLowerThePortsCapacity(t *testing.T) {
 
 // The test runs itself again in a network namespace that has no IPv4, and whose packets have at most 1,280 bytes.
 func TestLinksWorkOnAMachineWithIPv6Alone(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const inside = "TREETOP_TEST_IPV6_ALONE"
 	if os.Getenv(inside) == "" {

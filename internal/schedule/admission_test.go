@@ -120,6 +120,7 @@ func TestALargeQuestionThatIsAskedAgainIsAdmittedInAFlood(t *testing.T) {
 		"of its own asker": {1, time.Second}, "of many askers": {30, time.Second}, "asked by a panel": {1, 30 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w, n := slowWorld(), 0
 			all := w.record()
 			flood := func(d time.Duration) {

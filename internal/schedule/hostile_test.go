@@ -178,17 +178,20 @@ func TestAskersWhoMeetBetweenRoundsLoseNoBranchToMemory(t *testing.T) {
 	t.Parallel()
 	for _, n := range []int{1, 2, 3, 4, 6} {
 		for _, k := range []int{100, 200, 300, 600} {
-			w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 2500)
-			all := w.record()
-			for i := range n {
-				w.put(Question{K: k, Cold: true, Asker: fmt.Sprint(i)})
-			}
-			w.run(2 * time.Minute)
-			for _, g := range all {
-				if g.err == nil && !g.exact() {
-					t.Errorf("%d askers, k=%d: %v", n, k, g)
+			t.Run(fmt.Sprintf("%d askers, k=%d", n, k), func(t *testing.T) {
+				t.Parallel()
+				w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 2500)
+				all := w.record()
+				for i := range n {
+					w.put(Question{K: k, Cold: true, Asker: fmt.Sprint(i)})
 				}
-			}
+				w.run(2 * time.Minute)
+				for _, g := range all {
+					if g.err == nil && !g.exact() {
+						t.Errorf("%d askers, k=%d: %v", n, k, g)
+					}
+				}
+			})
 		}
 	}
 }
@@ -434,24 +437,27 @@ func TestATinyWaitJumpsNoQueue(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	for _, wait := range []time.Duration{0, time.Millisecond} {
-		w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 2500)
-		w.planning = 5 * time.Millisecond
-		all := w.record()
-		for range 20 {
-			w.put(Question{K: 600, Cold: true, Asker: "greedy", Wait: wait})
-		}
-		w.run(100 * time.Millisecond)
-		q := w.put(Question{K: 100, Cold: true, Asker: "modest"})
-		w.run(2 * time.Minute)
-		inexact := 0
-		for _, g := range all {
-			if g.err == nil && !g.exact() {
-				inexact++
+		t.Run(wait.String(), func(t *testing.T) {
+			t.Parallel()
+			w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 2500)
+			w.planning = 5 * time.Millisecond
+			all := w.record()
+			for range 20 {
+				w.put(Question{K: 600, Cold: true, Asker: "greedy", Wait: wait})
 			}
-		}
-		if inexact > 0 {
-			t.Errorf("wait=%v: %d answers lack healthy branches; the modest asker's is %v", wait, inexact, all[q])
-		}
+			w.run(100 * time.Millisecond)
+			q := w.put(Question{K: 100, Cold: true, Asker: "modest"})
+			w.run(2 * time.Minute)
+			inexact := 0
+			for _, g := range all {
+				if g.err == nil && !g.exact() {
+					inexact++
+				}
+			}
+			if inexact > 0 {
+				t.Errorf("wait=%v: %d answers lack healthy branches; the modest asker's is %v", wait, inexact, all[q])
+			}
+		})
 	}
 }
 

@@ -30,40 +30,43 @@ func someText(rng *rand.Rand, most int) string {
 func TestFiltersAndDepthsAgainstModel(t *testing.T) {
 	t.Parallel()
 	for seed := range tier.Size[uint64](2, 6) {
-		rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
-		opts := testOptions(vfs.NewMem(), c)
-		opts.Retention, opts.limits.tallies = time.Duration(seed%2)*2*time.Hour, 40
-		s := mustOpen(t, opts)
-		texts := func() (texts []string) {
-			for range rng.IntN(5) / 2 * rng.IntN(2) {
-				texts = append(texts, someText(rng, 3))
-			}
-			return texts
-		}
-		var selections [4]item.Selection
-		old := s.Pin()
-		for step := range 80 {
-			var lines []line
-			for range 25 {
-				lines = append(lines, one(someText(rng, 9), 1+rng.Uint64N(100)))
-			}
-			c.Add(rng.Int64N(hour / 4))
-			mustSend(t, s, "", 0, lines...)
-			m.add(c.Load(), lines)
-			if step%8 == 0 {
-				selections[step/8%4] = item.Selection{Prefix: pick(rng, "", "", "/", "a", "/b/"), Filter: must(item.NewFilter(texts(), texts(), texts())), Depth: rng.IntN(4)}
-			}
-			p := s.Pin()
-			for _, sel := range selections {
-				if rng.IntN(2) == 0 {
-					sel.Since = c.Load() / hour * hour
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
+			opts := testOptions(vfs.NewMem(), c)
+			opts.Retention, opts.limits.tallies = time.Duration(seed%2)*2*time.Hour, 40
+			s := mustOpen(t, opts)
+			texts := func() (texts []string) {
+				for range rng.IntN(5) / 2 * rng.IntN(2) {
+					texts = append(texts, someText(rng, 3))
 				}
-				wantError(t, m.check(rng, p, sel), nil)
-				wantError(t, m.check(rng, old, sel), nil)
+				return texts
 			}
-			old.Close()
-			old = p
-		}
+			var selections [4]item.Selection
+			old := s.Pin()
+			for step := range 80 {
+				var lines []line
+				for range 25 {
+					lines = append(lines, one(someText(rng, 9), 1+rng.Uint64N(100)))
+				}
+				c.Add(rng.Int64N(hour / 4))
+				mustSend(t, s, "", 0, lines...)
+				m.add(c.Load(), lines)
+				if step%8 == 0 {
+					selections[step/8%4] = item.Selection{Prefix: pick(rng, "", "", "/", "a", "/b/"), Filter: must(item.NewFilter(texts(), texts(), texts())), Depth: rng.IntN(4)}
+				}
+				p := s.Pin()
+				for _, sel := range selections {
+					if rng.IntN(2) == 0 {
+						sel.Since = c.Load() / hour * hour
+					}
+					wantError(t, m.check(rng, p, sel), nil)
+					wantError(t, m.check(rng, old, sel), nil)
+				}
+				old.Close()
+				old = p
+			}
+		})
 	}
 }
 

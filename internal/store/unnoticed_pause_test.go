@@ -3,6 +3,8 @@ package store
 import (
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // The machine is paused for three hours, which stops both of its clocks. It takes a batch, and boots before anything corrects them.
@@ -70,6 +72,7 @@ func TestAPauseHidesNoPartOfAStepBack(t *testing.T) {
 
 // The machine is switched off for the night, moments after a batch.
 func TestOnePollAfterTheLastBatchSavesTheEdgesOfTheNight(t *testing.T) {
+	tier.Slow(t)
 	m := startMachine(t, 0)
 	m.Store(at(20) + 595)
 	m.meet(0)

@@ -31,6 +31,7 @@ func TestFleetKeepsItsPromisesInEachSequence(t *testing.T) {
 	t.Parallel()
 	for coordinators := 1; coordinators <= 2; coordinators++ {
 		t.Run(fmt.Sprint(coordinators), func(t *testing.T) {
+			t.Parallel()
 			if coordinators > 1 {
 				launchtest.Need(t, "etcd")
 			}

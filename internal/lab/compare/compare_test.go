@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // This tests the comparison against the real thing. It is off because 'make test' does not install ClickHouse. Turn it on after a change to
@@ -71,6 +72,7 @@ func TestWireArithmetic(t *testing.T) {
 }
 
 func TestRelayCarriesAllAndThenCloses(t *testing.T) {
+	tier.Slow(t)
 	target, err := net.Listen("tcp4", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -58,16 +58,22 @@ func TestVerdicts(t *testing.T) {
 func TestEveryFigureIsMeasured(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	var out bytes.Buffer
-	c := smallConfig(&out)
-	c.Length, c.Simulation = 0.5, &bench.Simulation{Cores: 8, Costs: sim.DefaultCosts, Workers: 2}
-	c.Rows = []string{"ordinary", "rush", "panels", "faults", "overload", "scattered", "large", "full", "full-faults"}
-	if err := Run(t.Context(), c); err != nil {
-		t.Fatal(err)
-	}
-	_, table, _ := strings.Cut(out.String(), "==== The targets")
-	if rows := regexp.MustCompile(`(?m)^\S+ +3 branches`).FindAllString(table, -1); len(rows) != len(c.Rows) || strings.Contains(table, "NOT MEASURED") || strings.Contains(table, "FAILED") {
-		t.Errorf("the table is:%s", table)
+	// Each group of rows shares a fleet.
+	for _, rows := range [][]string{{"ordinary", "rush", "panels", "faults", "overload"}, {"scattered", "large"}, {"full", "full-faults"}} {
+		t.Run(rows[0], func(t *testing.T) {
+			t.Parallel()
+			var out bytes.Buffer
+			c := smallConfig(&out)
+			c.Length, c.Simulation = 0.5, &bench.Simulation{Cores: 8, Costs: sim.DefaultCosts, Workers: 2}
+			c.Rows = rows
+			if err := Run(t.Context(), c); err != nil {
+				t.Fatal(err)
+			}
+			_, table, _ := strings.Cut(out.String(), "==== The targets")
+			if found := regexp.MustCompile(`(?m)^\S+ +3 branches`).FindAllString(table, -1); len(found) != len(rows) || strings.Contains(table, "NOT MEASURED") || strings.Contains(table, "FAILED") {
+				t.Errorf("the table is:%s", table)
+			}
+		})
 	}
 }
 

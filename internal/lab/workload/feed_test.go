@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // A fickleBranch numbers batches as a branch does, but fails every third
@@ -46,6 +48,7 @@ func (b *fickleBranch) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func TestFeedRetriesReplaysAndResumes(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	spec := smallSpec("mixed")
 	spec.Interval = time.Millisecond

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -22,27 +23,31 @@ func TestEveryReferenceLinkKeepsItsShareFromTheStart(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	spec := launch.Spec{Branches: *referenceLinks, Coordinators: 1, Seed: *referenceSeed, Loss: launch.ReferenceLoss}
-	most := 0.0
-	for i, site := range must(spec.Sites()) {
-		random := rand.New(rand.NewPCG(*referenceSeed, uint64(i)))
-		r := newRig(t, site.Shape, site.NominalKbps, 1+bit(i%4 == 0))
-		r.run(time.Duration(random.IntN(2) * random.IntN(int(10*time.Second))))
-		sizes := [][]int{{900}, {30e3}, {100, 900, 3000, 30e3}}[random.IntN(3)]
-		var open []*Call
-		for r.now < 50*time.Second {
-			open = slices.DeleteFunc(open, func(call *Call) bool { return call.err != nil })
-			for len(open) < 20 {
-				c, size := r.callers[random.IntN(len(r.callers))], sizes[random.IntN(len(sizes))]
-				priority, up := Priority(bit(size > 1000)), random.IntN(2)
-				open = append(open, r.call(c, priority, 80+size*(1-up), 80+size*up))
+	sites := must(spec.Sites())
+	shares := make([]float64, len(sites))
+	t.Cleanup(func() { t.Logf("the busiest link carried %.1f%%", 100*slices.Max(shares)) })
+	for i, site := range sites {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(*referenceSeed, uint64(i)))
+			r := newRig(t, site.Shape, site.NominalKbps, 1+bit(i%4 == 0))
+			r.run(time.Duration(random.IntN(2) * random.IntN(int(10*time.Second))))
+			sizes := [][]int{{900}, {30e3}, {100, 900, 3000, 30e3}}[random.IntN(3)]
+			var open []*Call
+			for r.now < 50*time.Second {
+				open = slices.DeleteFunc(open, func(call *Call) bool { return call.err != nil })
+				for len(open) < 20 {
+					c, size := r.callers[random.IntN(len(r.callers))], sizes[random.IntN(len(sizes))]
+					priority, up := Priority(bit(size > 1000)), random.IntN(2)
+					open = append(open, r.call(c, priority, 80+size*(1-up), 80+size*up))
+				}
+				r.run(100 * time.Millisecond)
 			}
-			r.run(100 * time.Millisecond)
-		}
-		used := r.busiest()
-		most = max(most, used)
-		if used > 0.5 {
-			t.Errorf("%d coordinators took %.1f%% of %s, with %d Kb/s in the roster and calls of %v bytes", len(r.callers), 100*used, site.Shape.Describe(), site.NominalKbps, sizes)
-		}
+			used := r.busiest()
+			shares[i] = used
+			if used > 0.5 {
+				t.Errorf("%d coordinators took %.1f%% of %s, with %d Kb/s in the roster and calls of %v bytes", len(r.callers), 100*used, site.Shape.Describe(), site.NominalKbps, sizes)
+			}
+		})
 	}
-	t.Logf("the busiest link carried %.1f%%", 100*most)
 }
