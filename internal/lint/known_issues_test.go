@@ -36,7 +36,7 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	}
 }
 
-// markedBug returns N if the node is a call knownbug.Open(t, N, failure) or Sometimes, and otherwise "".
+// markedBug returns N if the node is a call knownbug.Open(t, N, failure), and otherwise "".
 func markedBug(node ast.Node) string {
 	call, ok := node.(*ast.CallExpr)
 	if !ok || len(call.Args) != 3 {

@@ -344,17 +344,20 @@ func TestConcurrentReaders(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	for _, retention := range []time.Duration{0, 3 * time.Hour} {
-		seed := rand.Uint64()
-		t.Logf("seed %d", seed)
-		rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
-		for i := range 400 {
-			m.add(midnight+int64(i)*150, randomLines(rng, 150, i*25, 12_000))
-		}
-		opts := testOptions(vfs.NewMem(), c)
-		opts.Retention, opts.limits.headSlots = retention, 3000
-		opts.limits.minLogBytes, opts.limits.maxLogBytes, opts.limits.freshBytes = 32<<10, 32<<10, 32<<10
-		m.replayBesideReaders(t, mustOpen(t, opts), c, seed, 4, func(rng *rand.Rand, p *Snapshot) error {
-			return m.check(rng, p, randomSelection(rng, p, 3))
+		t.Run(retention.String(), func(t *testing.T) {
+			t.Parallel()
+			seed := rand.Uint64()
+			t.Logf("seed %d", seed)
+			rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
+			for i := range 400 {
+				m.add(midnight+int64(i)*150, randomLines(rng, 150, i*25, 12_000))
+			}
+			opts := testOptions(vfs.NewMem(), c)
+			opts.Retention, opts.limits.headSlots = retention, 3000
+			opts.limits.minLogBytes, opts.limits.maxLogBytes, opts.limits.freshBytes = 32<<10, 32<<10, 32<<10
+			m.replayBesideReaders(t, mustOpen(t, opts), c, seed, 4, func(rng *rand.Rand, p *Snapshot) error {
+				return m.check(rng, p, randomSelection(rng, p, 3))
+			})
 		})
 	}
 }

@@ -200,6 +200,7 @@ func TestABranchThatIsIdleAtNightForgets(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ retentionDays, hoursOpen int64 }{{7, 24}, {7, 16}, {7, 12}, {35, 24}, {35, 22}, {35, 12}} {
 		t.Run(fmt.Sprintf("%d days, open %d hours", test.retentionDays, test.hoursOpen), func(t *testing.T) {
+			t.Parallel()
 			c := newClock()
 			opts := testOptions(vfs.NewMem(), c)
 			opts.Retention = time.Duration(test.retentionDays) * 24 * time.Hour

@@ -133,6 +133,7 @@ func TestTheFleetCorrectsABranchWhoseClockStaysWrong(t *testing.T) {
 
 func TestACoordinatorWithAWrongClockMisleadsNobody(t *testing.T) {
 	r := newRig(t, 2, "b1", "b2")
+	r.useEtcd()
 	r.setHour(0)
 	wall, config := r.wallClock(0), r.coordinatorConfig(1)
 	config.Now = wall.now
@@ -243,6 +244,7 @@ func TestLastDoesNotRestOnOneWrongClock(t *testing.T) {
 	for _, fast := range []time.Duration{10 * time.Minute, time.Hour} {
 		t.Run(fast.String(), func(t *testing.T) {
 			r := newRig(t, 2, "b1", "b2")
+			r.useEtcd()
 			r.clock.Store(noon.Unix())
 			config := r.coordinatorConfig(1)
 			config.Now = r.wallClock(fast).now

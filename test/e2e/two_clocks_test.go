@@ -15,6 +15,7 @@ import (
 // That must hold while both are being asked.
 func TestAWrongCoordinatorCostsARightOneNoWindow(t *testing.T) {
 	r := newRig(t, 2, "b1", "b2")
+	r.useEtcd()
 	r.setHour(0)
 	config := r.coordinatorConfig(1)
 	config.Now = r.wallClock(10 * time.Minute).now

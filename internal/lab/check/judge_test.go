@@ -378,11 +378,14 @@ func TestJudge(t *testing.T) {
 		{"a new roster's version with the old one's labels", Rosters, func(s story) { edited(s, 2, 1) }},
 		{"never exact again", Recovers, func(s story) { s.Stuck = []string{"b1 is still behind"} }},
 	} {
-		s := newStory()
-		test.tell(s)
-		if v := Judge(s.Record); test.breaks == "" && len(v.Violations) > 0 || test.breaks != "" && v.Broken()[test.breaks] == 0 {
-			t.Errorf("%s: want %q broken, got\n%s", test.lie, test.breaks, report(v))
-		}
+		t.Run(test.lie, func(t *testing.T) {
+			t.Parallel()
+			s := newStory()
+			test.tell(s)
+			if v := Judge(s.Record); test.breaks == "" && len(v.Violations) > 0 || test.breaks != "" && v.Broken()[test.breaks] == 0 {
+				t.Errorf("%s: want %q broken, got\n%s", test.lie, test.breaks, report(v))
+			}
+		})
 	}
 }
 

@@ -326,14 +326,17 @@ func (h *headquarters) stored(t *testing.T) *roster.Ledger {
 func TestHeadquartersNeedsNobodyAndLosesNothingWhileEtcdKeepsItsDisk(t *testing.T) {
 	t.Parallel()
 	var exact, unverified int
-	for seed := range uint64(tier.Size(4, 40)) {
+	var mu sync.Mutex
+	eachSeed(t, tier.Size[uint64](4, 40), func(t *testing.T, seed uint64) {
 		h := simulateHeadquarters(t, seed, true, false)
 		h.judge(t, seed, func(fact, exactAnswer) bool { return false })
 		if lies := h.stored(t).Mark("stolen").Progress; h.recoveries > 0 || len(lies) > 0 {
 			t.Errorf("seed %d: %d recoveries were needed, and etcd has the batches of %v", seed, h.recoveries, slices.Collect(maps.Keys(lies)))
 		}
+		mu.Lock()
+		defer mu.Unlock()
 		exact, unverified = exact+len(h.answers), unverified+h.unverified
-	}
+	})
 	t.Logf("%d exact answers and %d unverified", exact, unverified)
 	if unverified == 0 {
 		t.Error("the faults did nothing")
@@ -344,7 +347,8 @@ func TestHeadquartersNeedsNobodyAndLosesNothingWhileEtcdKeepsItsDisk(t *testing.
 func TestHeadquartersLosesOnlyWhatARecoverySaysThatItWritesOff(t *testing.T) {
 	t.Parallel()
 	var recoveries, writeOffs int
-	for seed := range uint64(tier.Size(6, 40)) {
+	var mu sync.Mutex
+	eachSeed(t, tier.Size[uint64](6, 40), func(t *testing.T, seed uint64) {
 		kills := seed%2 == 0
 		h := simulateHeadquarters(t, seed, kills, true)
 		h.judge(t, seed, func(f fact, a exactAnswer) bool {
@@ -356,10 +360,24 @@ func TestHeadquartersLosesOnlyWhatARecoverySaysThatItWritesOff(t *testing.T) {
 				t.Errorf("seed %d: %s is lost, though its coordinator ran throughout", seed, f.text)
 			}
 		}
+		mu.Lock()
+		defer mu.Unlock()
 		recoveries, writeOffs = recoveries+h.recoveries, writeOffs+len(h.writeOffs)
-	}
+	})
 	t.Logf("%d recoveries, and %d write-offs", recoveries, writeOffs)
 	if recoveries <= writeOffs {
 		t.Error("no recovery kept everything")
 	}
+}
+
+// eachSeed tries the first n seeds in parallel, and returns when all have ended.
+func eachSeed(t *testing.T, n uint64, try func(t *testing.T, seed uint64)) {
+	t.Run("seed", func(t *testing.T) {
+		for seed := range n {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				try(t, seed)
+			})
+		}
+	})
 }

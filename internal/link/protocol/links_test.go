@@ -30,7 +30,10 @@ func eachLink(t *testing.T, wrongRates bool, test func(t *testing.T, shape netmo
 			shape := netmodel.Shape{
 				Kbps: rate.down, UpKbps: rate.up, RTT: time.Duration(600-200*((i+j)%3)) * time.Millisecond, Bucket: max(bucket, -bucket), Policed: bucket < 0,
 			}
-			t.Run(fmt.Sprintf("%s; %d in the roster", shape.Describe(), rate.roster), func(t *testing.T) { test(t, shape, rate.roster) })
+			t.Run(fmt.Sprintf("%s; %d in the roster", shape.Describe(), rate.roster), func(t *testing.T) {
+				t.Parallel()
+				test(t, shape, rate.roster)
+			})
 		}
 	}
 }

@@ -30,25 +30,12 @@ const strict = "TREETOP_TEST_STRICT"
 // If only one subtest shows the bug, mark that subtest.
 func Open(t *testing.T, bug int, failure string) bool {
 	t.Helper()
-	return run(t, bug, failure, false)
-}
-
-// Sometimes is Open for a bug that depends on real time, and so does not show in every run. Its test may pass.
-func Sometimes(t *testing.T, bug int, failure string) bool {
-	t.Helper()
-	return run(t, bug, failure, true)
-}
-
-func run(t *testing.T, bug int, failure string, mayPass bool) bool {
-	t.Helper()
 	tier.Slow(t)
 	if os.Getenv(strict) == "1" {
 		return false
 	}
 	output, passed := tier.Rerun(t, strict+"=1")
-	if passed && mayPass {
-		t.Logf("bug %d did not show in this run", bug)
-	} else if err := judge(output, passed, regexp.MustCompile(failure)); err != nil {
+	if err := judge(output, passed, regexp.MustCompile(failure)); err != nil {
 		t.Errorf("the test of bug %d %v:\n%s", bug, err, output)
 	} else {
 		t.Logf("failed as expected, because of bug %d:\n%s", bug, output)
