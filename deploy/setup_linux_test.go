@@ -170,3 +170,62 @@ func TestAMoveKeepsWhatSquidsLogDaemonHasNotWritten(t *testing.T) {
 	s.must(m.Setup(t.Context(), "squid"))
 	s.expectCounted(unwritten)
 }
+
+// interruptSetup runs a set-up that cannot end, and stops it as a person would.
+func (s *shop) interruptSetup() {
+	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Second)
+	defer cancel()
+	if err := s.machine().Setup(ctx, s.cache); err == nil {
+		s.Fatal("the set-up claims to be done")
+	}
+}
+
+// spoilReloads moves nginx's cache. Its test allows that, and only a running nginx refuses it.
+func (s *shop) spoilReloads() {
+	path := s.root + "/etc/nginx/nginx.conf"
+	s.must(os.WriteFile(path, []byte(strings.Replace(read(s.T, path), "/run/cache", "/run/moved", 1)), 0o644))
+}
+
+func TestASetUpFailsIfTheCacheRefusesItsReload(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "nginx")
+	s.start("hq", branch, "nginx")
+	s.spoilReloads()
+	s.interruptSetup()
+	s.interruptSetup()
+	s.start("nginx")
+	early := s.serve("early", 100)
+	s.must(s.machine().Setup(t.Context(), "nginx"))
+	s.expectCounted(early)
+}
+
+func TestAMoveIsAGapIfTheCacheWroteToNeitherFile(t *testing.T) {
+	t.Parallel()
+	for name, halfWay := range map[string]func(s *shop){
+		"a refused reload, and then a rotation": func(s *shop) {
+			s.spoilReloads()
+			s.interruptSetup()
+			s.signal("nginx", syscall.SIGUSR1)
+		},
+		"a wait for an old worker, and then a removal": func(s *shop) {
+			worker, err := os.OpenFile(s.root+"/var/log/nginx/access.log", os.O_WRONLY, 0)
+			s.must(err)
+			s.interruptSetup()
+			s.must(errors.Join(worker.Close(), s.machine().Remove(s.Context(), "nginx")))
+			s.awaitClosed(s.spool)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := following(t, "nginx", "")
+			halfWay(s)
+			s.awaitClosed(s.root + "/var/log/nginx/access.log" + spool.MovedSuffix)
+			s.serve("lost", 100)
+			s.start("nginx")
+			s.must(s.machine().Setup(t.Context(), "nginx"))
+			s.start("nginx")
+			later := s.serve("later", 100)
+			eventually(t, func() error { return s.compare(later, client.Incomplete) })
+		})
+	}
+}

@@ -55,10 +55,10 @@ func (s site) move(ctx context.Context, log string) error {
 	} else if err := s.resume(ctx, log); err != nil {
 		return err
 	}
-	if err := s.reload(ctx); err != nil {
+	if err := s.takeUp(ctx, moved); err != nil {
 		return err
 	}
-	if err := errors.Join(write(s.reloadedFile(), ""), s.awaitClosed(ctx, moved)); err != nil {
+	if err := s.awaitClosed(ctx, moved); err != nil {
 		return err
 	}
 	if err := s.afterCut(moved); err != nil {
@@ -153,7 +153,7 @@ func (s site) resume(ctx context.Context, log string) error {
 	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
 }
 
-// reloadedFile is there from a move's reload until its end.
+// reloadedFile is there from when the cache is known to have the new settings, until the move's end.
 func (s site) reloadedFile() string { return s.spool(s.name) + ".reloaded" }
 
 func (s site) awaitClosed(ctx context.Context, path string) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/fernway/treetop/internal/spool"
 )
@@ -77,7 +78,7 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 	if log := s.followedLog(); log != "" {
 		err = s.move(ctx, log)
 	} else {
-		err = inTurn(ctx, s.makeSpool, s.install, s.reload)
+		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") })
 	}
 	if err == nil {
 		err = s.systemctl(ctx, "daemon-reload")
@@ -86,6 +87,37 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 		return err
 	}
 	return s.Start(ctx, s.units...)
+}
+
+// takeUp reloads the cache, and makes sure that it has opened the spool. A reload reports no failure,
+// and nginx refuses some settings that pass its test. moved is a move's renamed log, or "".
+func (s site) takeUp(ctx context.Context, moved string) (err error) {
+	// The keeper would pass for the cache. It must run even after a failure, since a later reload may work.
+	keeper := "treetop-spool@" + s.name
+	defer func() { err = errors.Join(err, s.Start(context.WithoutCancel(ctx), keeper)) }()
+	if err := errors.Join(s.systemctl(ctx, "stop", keeper), s.reload(ctx)); err != nil {
+		return err
+	}
+	// Varnish never opens the spool, and a cache that is stopped opens it as it starts.
+	writesMoved, _ := spool.HasWriter(moved)
+	if s.name != "varnish" && (writesMoved || s.systemctl(ctx, "is-active", s.name) == nil) {
+		err = s.awaitOpened(ctx)
+	}
+	if err != nil || moved == "" {
+		return err
+	}
+	return write(s.reloadedFile(), "")
+}
+
+func (s site) awaitOpened(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+		if open, err := spool.HasWriter(s.spool(s.name)); open || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%s has not opened the spool, so its reload may have failed: see its error log, reload or restart it, and run this again", s.name)
 }
 
 // Ship starts a shipper. It sets up a spool for a packaged cache, unless its shipper has been given
@@ -129,10 +161,9 @@ func (m Machine) Remove(ctx context.Context, name string) error {
 	// Nothing would free the spool, so no failure may keep the cache's settings from being changed.
 	err = errors.Join(s.uninstall(ctx), s.reload(ctx))
 	if s.followedLog() != "" {
-		err = errors.Join(err, s.stop(ctx, "treetop-spool@"+name))
-	} else {
-		err = errors.Join(err, s.stop(ctx, s.units...), spool.RecordLoss(s.spool(name), spool.Removed))
+		s.units = []string{"treetop-spool@" + name}
 	}
+	err = errors.Join(err, s.stop(ctx, s.units...), spool.RecordLoss(s.spool(name), spool.Removed))
 	if err != nil {
 		return err
 	}
