@@ -70,3 +70,9 @@ func TestAnUpgradeLeavesEachShipperOnItsLog(t *testing.T) {
 		t.Errorf("it wrote %q, with:\n%s", written, read(t, want))
 	}
 }
+
+func TestADeletedSpoolIsMadeAgainBeforeARotation(t *testing.T) {
+	if !strings.Contains(read(t, "systemd/logrotate.service.d/treetop.conf"), "\nExecStartPre=-systemd-tmpfiles --create --prefix=/var/spool/treetop\n") {
+		t.Error("logrotate's unit does not make the spools, or fails if it cannot")
+	}
+}

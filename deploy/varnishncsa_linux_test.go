@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -151,6 +153,46 @@ func TestVarnishsLoggerCopiesAllOrSaysSo(t *testing.T) {
 			if r.requests > n+200 || (len(r.breaks) == 0) != (c.loss == "") || !strings.Contains(fmt.Sprint(r.breaks), c.loss) {
 				t.Errorf("the spool has %d of %d requests, with the breaks %v", r.requests, n+200, r.breaks)
 			}
+		})
+	}
+}
+
+// Each run of Varnish erases the log of the run before. If the logger is stopped throughout, one
+// that served leaves the same as one that was idle, which must be no gap.
+func TestARunOfVarnishThatNobodySawLeavesNoTrace(t *testing.T) {
+	t.Parallel()
+	for _, requests := range []int64{0, 100} {
+		s := newShop(t, "varnish")
+		s.varnishFlags = " -p vsl_space=1m -p thread_pool_min=20"
+		r := s.read()
+		s.start(logger)
+		s.awaitLogger()
+		s.stop(logger)
+		before := read(t, s.spool)
+		s.start("varnish")
+		if requests > 0 {
+			s.serve("unseen", requests)
+		}
+		s.start("varnish")
+		if read(t, s.spool) != before {
+			t.Errorf("a run with %d requests changed the spool", requests)
+		}
+		s.must(filepath.WalkDir(s.root+"/var", func(path string, _ os.DirEntry, _ error) error {
+			if text, _ := os.ReadFile(path); strings.Contains(string(text), "unseen") {
+				t.Errorf("%s has a trace of the requests", path)
+			}
+			return nil
+		}))
+		if requests > 0 {
+			continue
+		}
+		s.start(logger)
+		s.serve("seen", 100)
+		eventually(t, func() error {
+			if r.drain(); r.requests != 100 || len(r.breaks) > 0 {
+				return fmt.Errorf("the spool has %d requests, with the breaks %v", r.requests, r.breaks)
+			}
+			return nil
 		})
 	}
 }

@@ -72,6 +72,7 @@ access.log.1, access.log-20270104.gz, access.1.log and the like, or by --rotated
 			if len(server.servers) != 1 {
 				return usagef("a log belongs to one branch: give one --server")
 			}
+			config.Branch = server.servers[0]
 			config.Client, err = server.connect()
 			if err != nil {
 				return err

@@ -83,14 +83,17 @@ full, it drops the oldest unread lines, and answers then say so. The package run
 		RunE: func(cmd *cobra.Command, args []string) error {
 			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			keeper := spool.Keeper{Path: args[0], Reserve: spool.DefaultReserve}
-			for {
+			for said := ""; ; {
 				dropped, err := keeper.Keep()
 				if dropped > 0 {
 					logger.Error("dropped unread lines, as the disk is nearly full: start the shipper", "bytes", dropped)
 				}
-				if err != nil || every <= 0 {
+				if every <= 0 || !spool.Is(keeper.Path) {
 					return err
+				} else if err != nil && err.Error() != said {
+					logger.Error("cannot look after the spool, and will keep trying", "error", err)
 				}
+				said = fmt.Sprint(err)
 				select {
 				case <-cmd.Context().Done():
 					return nil

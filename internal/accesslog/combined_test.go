@@ -92,6 +92,24 @@ func TestAUserCalledHITMakesNoOtherRequestAMiss(t *testing.T) {
 	}
 }
 
+// Formats put a user, a cache status or a host in one place. Each pair below writes the same line,
+// and the first is honest traffic in a common format, so the second must count alike.
+func TestTheUsersPlaceHasTwins(t *testing.T) {
+	const rest = ` [$time_local] "GET /a HTTP/1.1" 200 10 "-" "curl"`
+	line := func(field, user, host, cache string) string {
+		return strings.NewReplacer("$remote_user", user, "$host", host, "$upstream_cache_status", cache, "[$time_local]", recordTime).
+			Replace("10.0.0.1 - " + field + rest)
+	}
+	for want, twins := range map[string][2]string{
+		"/a [1 10]": {line("$upstream_cache_status", "-", "shop.example", "HIT"), line("$remote_user", "HIT", "shop.example", "MISS")},
+		"/a [1 ?]":  {line("$remote_user", "jo.example", "shop.example", "HIT"), line("$host", "-", "jo.example", "HIT")},
+	} {
+		if got := parse(t, Rules{Counters: []string{"requests", "bytes_saved"}}, twins[0]); got != want || twins[0] != twins[1] {
+			t.Errorf("%q gave %s, want %s", twins, got, want)
+		}
+	}
+}
+
 func TestAnOddProtocolLeavesEveryCounterWhole(t *testing.T) {
 	for format, protocol := range map[string]string{"nginx": "HTTP/1.1 ", "varnish": "http/1.1"} {
 		line := strings.Replace(record(format, 200, "/a", "-"), "HTTP/1.1", protocol, 1)

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/spool"
 )
@@ -292,7 +294,7 @@ func (f *follower) hold(opened *file, m mark) *part {
 		f.release(p) // a ring of files has come round
 	}
 	m.identity, m.version = opened.now.identity, opened.now.version
-	p := &part{mark: m, file: opened, watch: f.watcher.watchFile(opened), grew: time.Now()}
+	p := &part{mark: m, file: opened, watch: f.watcher.watchFile(opened, unix.IN_CLOSE_WRITE), grew: time.Now()}
 	f.parts = append(f.parts, p)
 	return p
 }
@@ -317,7 +319,10 @@ func (f *follower) look() error {
 	if w.missed {
 		f.report("a log file came and went before the shipper could open it")
 	}
-	w.arrived, w.missed = nil, false
+	if w.strayed {
+		f.report(wasAstray)
+	}
+	w.arrived, w.missed, w.strayed = nil, false, false
 	for _, opened := range arrived {
 		f.makeLive(f.hold(opened, unplaced(f.originOfArrival())))
 	}
@@ -331,13 +336,14 @@ func (f *follower) look() error {
 			}
 		}
 	}
-	if live := f.live(); live != nil && !f.absent {
-		delete(w.closed, live.watch) // the next writer opens the same file
-	}
 	for _, p := range slices.Clone(f.parts) {
 		if p.file != nil && !p.Closed {
 			err = cmp.Or(err, f.measure(p))
 		}
+	}
+	if live := f.live(); live != nil && !f.absent && w.closed[live.watch] {
+		live.written = false
+		delete(w.closed, live.watch) // the next writer opens the same file
 	}
 	f.looked = began
 	return err

@@ -102,7 +102,7 @@ func newState(config Config) state {
 
 func (o *outbox) load(config Config) (err error) {
 	o.state, err = loadState(o.dir)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && o.state.isBlank() {
 		o.state = newState(config)
 		err = o.dropUncommitted()
 		if err == nil {
@@ -168,10 +168,19 @@ func (o *outbox) save(next state) error {
 		next.Segment, next.SegmentBytes = o.segments[n-1].first, o.segments[n-1].size
 	}
 	if err := saveState(o.dir, next); err != nil {
-		return fmt.Errorf("writing the outbox: %w", err)
+		return o.unwritten(err)
 	}
 	o.state = next
 	return nil
+}
+
+// unwritten explains a failed write. A folder that was deleted does not come back, so it stops the
+// shipper, whose next start makes a new outbox.
+func (o *outbox) unwritten(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return refusal{fmt.Errorf("the outbox in %s has been deleted: start the shipper again", o.dir)}
+	}
+	return fmt.Errorf("writing the outbox: %w", err)
 }
 
 // commit stores batches together with the position after their lines, which is nil if they have
@@ -190,7 +199,7 @@ func (o *outbox) commit(at *position, batches ...storedBatch) error {
 		frames = o.appendFrame(frames, next.Last, b)
 	}
 	if err := o.append(o.state.Last+1, frames); err != nil {
-		return fmt.Errorf("writing the outbox: %w", err)
+		return o.unwritten(err)
 	}
 	if err := o.save(next); err != nil {
 		// The first copy may name the new frames, so they stay unless it is put back.

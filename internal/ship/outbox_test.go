@@ -179,6 +179,8 @@ func TestAnOutboxHasOneShipperAndOneName(t *testing.T) {
 		w.expectError(Run(t.Context(), second), "in use by another shipper")
 		second.Dir = t.TempDir()
 		w.expectError(Run(t.Context(), second), "another shipper is reading")
+		second.Name, second.Dir, second.Once = "second", t.TempDir(), true
+		w.expectError(Run(t.Context(), second), "another shipper is reading")
 		w.config.Name = "other"
 		w.expectError(w.once(), `of the log named "test"`)
 	})
@@ -190,4 +192,30 @@ func TestAnOutboxOfALaterReleaseIsRefused(t *testing.T) {
 	w.kill()
 	w.must(saveState(w.config.Dir, state{Version: outboxVersion + 1}))
 	w.expectError(w.once(), "reads only 1 to 5")
+}
+
+func TestAShipperStopsIfItsOutboxIsDeleted(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 5)
+	w.expectExact()
+	w.must(os.RemoveAll(w.config.Dir))
+	w.serve("/b", 5)
+	if err := w.read(); !isFinal(err) {
+		t.Fatalf("it would try for ever after %v", err)
+	}
+	w.kill()
+	w.expectGap("outbox was lost")
+}
+
+func TestAMistypedPathBindsNothing(t *testing.T) {
+	w := newWorld(t)
+	right := w.config
+	w.config.Log, w.config.Name = right.Log+"x", "mistake"
+	if err := w.poll(); err == nil || len(w.applied) > 0 {
+		t.Fatalf("poll = %v, after sending %v", err, w.applied)
+	}
+	w.kill()
+	w.config = right
+	w.serve("/a", 1)
+	w.expectExact()
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/internal/accesslog"
 )
@@ -51,6 +52,8 @@ type part struct {
 	*file
 	watch int32
 	grew  time.Time
+	// written means that it has grown since the watcher last saw a writer close it.
+	written bool
 	// drained is the version at which the file had no more lines.
 	drained version
 }
@@ -81,6 +84,7 @@ func (m *mark) moveTo(offset int64, text []byte) {
 
 // measure notices a file that has shrunk, or was written and is still empty.
 func (f *follower) measure(p *part) error {
+	before := p.now.Size
 	if err := p.refresh(); err != nil {
 		return err
 	}
@@ -90,7 +94,7 @@ func (f *follower) measure(p *part) error {
 	if p.file == nil {
 		return nil
 	} else if p.now.Size != p.Size {
-		p.grew = time.Now()
+		p.grew, p.written = time.Now(), p.written || p.watch >= 0 && p.now.Size != before
 	}
 	p.version = p.now.version
 	if p.TailBytes > 0 || p.Size == 0 {
@@ -128,7 +132,8 @@ func (f *follower) release(p *part) {
 }
 
 // isClosed reports whether the cache has stopped writing to a file. Where the kernel will not say,
-// it has if it was seen to close the file, or has turned to a later one.
+// it has if it was seen to close the file, or has turned to a later one. A writer that was seen to
+// write and not to close gets one more rotation. It may be on another machine, and never be seen to.
 func (f *follower) isClosed(p *part, later []*part) bool {
 	if p.Live {
 		return false
@@ -137,7 +142,8 @@ func (f *follower) isClosed(p *part, later []*part) bool {
 	} else if has, known := f.hasWriter(p.file); known {
 		return !has
 	}
-	return p.Closed || p.encoded && f.HadLive || f.watcher.closed[p.watch] || slices.ContainsFunc(later, func(q *part) bool { return q.Fed })
+	turns := len(slices.DeleteFunc(slices.Clone(later), func(q *part) bool { return !q.Fed }))
+	return p.Closed || p.encoded && f.HadLive || f.watcher.closed[p.watch] || turns > 1 || turns > 0 && !p.written
 }
 
 // readPart returns the next lines of a file, and whether it may have more already.
@@ -166,7 +172,9 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 	body := text[known:]
 	more = len(body) == chunkBytes
 	lines = body[:bytes.LastIndexByte(body, '\n')+1]
-	if p.Origin == unbidden {
+	if p.Origin == unbidden && f.hasGrownSinceRelease(p) {
+		f.report("a log file was written long after its rotation")
+	} else if p.Origin == unbidden {
 		if !f.areLater(lines) {
 			f.release(p)
 			return nil, false, nil
@@ -282,6 +290,10 @@ func (f *follower) tidy() {
 			open++
 			if p.encoded || open > keptOpen || p.now.deleted && (isCertain || time.Since(p.grew) >= quietFor) {
 				open--
+				if p.now.deleted && !isCertain {
+					f.watcher.watchFile(p.file, unix.IN_MODIFY)
+					p.watch = -1 // the kernel ends the watch when the file's last holder closes it
+				}
 				f.release(p)
 			}
 		}

@@ -78,6 +78,17 @@ func (f *follower) areLater(lines []byte) bool {
 	return head != 0 && last != 0 && !slices.ContainsFunc(f.parts, func(p *part) bool { return p.Head == head || last <= p.Last })
 }
 
+// hasGrownSinceRelease reports whether a file is one that was taken for closed, with more lines.
+func (f *follower) hasGrownSinceRelease(p *part) bool {
+	return slices.ContainsFunc(f.parts, func(q *part) bool {
+		if !q.Done || !q.Closed || q.Offset == 0 || !q.is(p.identity) || p.encoded || p.Size <= q.Size {
+			return false
+		}
+		fits, _ := q.fits(p.file)
+		return fits
+	})
+}
+
 // place places a file if its next lines have a request, and reports whether it must then be read anew.
 func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 	p.Head, p.First = firstRequest(f.scout, lines)

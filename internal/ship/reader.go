@@ -195,7 +195,7 @@ func (r *reader) commit() error {
 	return nil
 }
 
-// open opens the spool or the followed log. A followed log is finished before the spool that takes over from it.
+// open makes the parser, and opens any followed log. That is finished before the spool that takes over from it.
 func (r *reader) open() (err error) {
 	rules := r.Rules
 	switch known := r.at.Followed; {
@@ -209,8 +209,6 @@ func (r *reader) open() (err error) {
 	case known != nil:
 		r.follower, err = newMovedFollower(r.Config, known)
 		rules = known.Rules
-	default:
-		r.spool, err = spool.Open(r.Log)
 	}
 	if err != nil {
 		return err
@@ -238,8 +236,17 @@ func (r *reader) follow() (chunk, error) {
 	return c, err
 }
 
+func (r *reader) nextOfSpool() (_ spool.Chunk, err error) {
+	if r.spool == nil {
+		if r.spool, err = spool.Open(r.Log); err != nil {
+			return spool.Unopened(r.Log, r.at.Spool, err)
+		}
+	}
+	return r.spool.Read(r.at.Spool, chunkBytes)
+}
+
 func (r *reader) readSpool() (chunk, error) {
-	read, err := r.spool.Read(r.at.Spool, chunkBytes)
+	read, err := r.nextOfSpool()
 	if err != nil {
 		return chunk{}, err
 	}

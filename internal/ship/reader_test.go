@@ -204,3 +204,34 @@ func TestADeletedFileIsFreedWhileTheReaderWaits(t *testing.T) {
 		}
 	})
 }
+
+func TestASpoolThatStaysGoneIsAGap(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.config.Log = filepath.Join(t.TempDir(), "log")
+			w.useSpool()
+			w.serve("/a", 5)
+			w.expectExact()
+			if restarts {
+				w.kill()
+			}
+			w.must(os.RemoveAll(filepath.Dir(w.config.Log)))
+			for minutes := range 3 {
+				_, _ = w.poll(), w.poll()
+				if len(w.gaps()) != minutes+1 {
+					t.Fatalf("after %d minutes the gaps are %v", minutes, w.gaps())
+				}
+				time.Sleep(time.Minute)
+			}
+		})
+	}
+}
+
+func TestAServersMessagesAmongItsRequestsAreNoGap(t *testing.T) {
+	w := newWorld(t)
+	for range 2 * mostBadInARow {
+		w.write("2027/01/04 09:00:00 [error] 7#7: *1 open() failed\n" + w.lines("/a", 1))
+	}
+	w.expectExact()
+}

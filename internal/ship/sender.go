@@ -67,7 +67,9 @@ func (s *sender) run(ctx context.Context, read <-chan struct{}) error {
 func (s *sender) flush(ctx context.Context) error {
 	for {
 		st := s.outbox.current()
-		if s.settled && st.Offered == st.Last && time.Since(s.delivered) < heartbeatEvery {
+		if st.isBlank() {
+			return nil
+		} else if s.settled && st.Offered == st.Last && time.Since(s.delivered) < heartbeatEvery {
 			s.acknowledged.Set(float64(s.delivered.UnixMilli()) / 1000)
 			return nil
 		}

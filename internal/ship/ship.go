@@ -58,6 +58,8 @@ type Config struct {
 	// Once stops at the end of the log. Such a run is not a feed, so its branch does not expect it again.
 	Once bool
 
+	// Branch is the URL that Client calls.
+	Branch     string
 	Client     *client.Client
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -122,7 +124,7 @@ func newShipper(config Config) (*shipper, error) {
 	}
 	registerOutbox(config.Registerer, s.outbox)
 	s.reader, s.sender = newReader(s), &sender{shipper: s}
-	s.claim, err = claimLog(s.Log, s.Name)
+	s.claim, err = claimLog(config)
 	if err != nil {
 		s.close()
 		return nil, err

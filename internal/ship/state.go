@@ -76,6 +76,12 @@ type position struct {
 	Skip int64 `json:"skip,omitzero"`
 }
 
+// isBlank reports whether the outbox has neither opened a log nor anything to say. It then sends
+// nothing and keeps no name, so a mistyped path binds nothing.
+func (st state) isBlank() bool {
+	return st.Position == position{} && st.Last == 1 && st.TookOver == 0
+}
+
 var errDamaged = errors.New("it is damaged")
 
 // saveState writes a checksum, a space, the state as JSON and a newline. What follows in a file

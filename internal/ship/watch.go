@@ -23,7 +23,9 @@ type watcher struct {
 	missed bool
 	// closed has the watches of the files that a writer has closed.
 	closed map[int32]bool
-	events []byte
+	// strayed means that a deleted file was written after the follower had let go of it.
+	strayed bool
+	events  []byte
 }
 
 type arrival struct {
@@ -66,9 +68,9 @@ func (w *watcher) close() {
 	}
 }
 
-// watchFile returns the file's key in closed, or -1.
-func (w *watcher) watchFile(f *file) int32 {
-	id, _ := unix.InotifyAddWatch(w.fd, fmt.Sprint("/proc/self/fd/", f.disk.Fd()), unix.IN_CLOSE_WRITE)
+// watchFile watches a file for just some events, and returns its key in closed, or -1.
+func (w *watcher) watchFile(f *file, events uint32) int32 {
+	id, _ := unix.InotifyAddWatch(w.fd, fmt.Sprint("/proc/self/fd/", f.disk.Fd()), events)
 	return int32(id)
 }
 
@@ -111,6 +113,9 @@ func (w *watcher) take(e unix.InotifyEvent, path string) (changed bool) {
 	case e.Mask&unix.IN_Q_OVERFLOW != 0:
 		w.arrived, w.missed = nil, true
 		return true
+	case e.Mask&unix.IN_MODIFY != 0:
+		w.strayed = true
+		return false
 	case e.Mask&unix.IN_CLOSE_WRITE != 0:
 		w.closed[e.Wd] = true
 		return false

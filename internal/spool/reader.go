@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"hash/crc32"
+	"io/fs"
+	"os"
 	"syscall"
 	"time"
 )
@@ -54,13 +56,29 @@ func (s *Spool) Read(at Position, limit int) (Chunk, error) {
 	// The old file has nothing more.
 	successor, openErr := openAs(s.file.path, readerLock, "shipper")
 	if openErr != nil {
-		c.Stalled = "the spool was deleted or replaced: " + openErr.Error()
-		return c, err
+		return Unopened(s.file.path, at, openErr)
 	}
 	old := s.file
 	s.file = successor
 	c, err = s.read(at, limit)
 	return c, errors.Join(err, old.fd.Close())
+}
+
+// Unopened stands in for Read where Open has failed, and returns that error unless the file of the
+// Position has left the path. The cache's lines may then reach no spool, which is a Break.
+func Unopened(path string, at Position, why error) (Chunk, error) {
+	r := reading{Chunk: Chunk{Next: at}, now: time.Now()}
+	info, err := os.Stat(path)
+	if gone := errors.Is(err, fs.ErrNotExist) || err == nil && inodeOf(info) != at.Inode; !gone || at.ID == "" {
+		return r.Chunk, why
+	}
+	const reason = "the spool was deleted or replaced"
+	r.Stalled = reason + ": " + why.Error()
+	if r.now.Sub(time.Unix(at.Gone, 0)).Abs() >= repeatEvery {
+		r.report(reason)
+		r.Next.Gone = r.now.Unix()
+	}
+	return r.Chunk, nil
 }
 
 func (s *Spool) read(at Position, limit int) (Chunk, error) {
