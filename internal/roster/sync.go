@@ -31,6 +31,7 @@ func (l *Ledger) sync(ctx context.Context) error {
 		} else if l.stored.Filling {
 			return errFilling
 		}
+		l.marks.reads.Add(1)
 		next := l.judge(shown)
 		if next == l.stored && !next.IsV1() || l.frozen() != nil {
 			defer l.offerCopy(ctx)
@@ -87,7 +88,8 @@ func (l *Ledger) adopt(state *fleetstate.State) (err error) {
 	if !lacks {
 		next.state = state
 		if state.Roster.Version != old.roster.Version || !bytes.Equal(state.Roster.CSV, old.state.Roster.CSV) {
-			if next.roster, err = unpackRoster(state.Roster); err != nil {
+			next.roster, err = unpackRoster(state.Roster)
+			if err != nil {
 				return err
 			}
 			if l.copy != nil && state.WroteOff(old.state) && next.roster.Digest() != old.roster.Digest() {
@@ -142,7 +144,8 @@ func (l *Ledger) read(ctx context.Context) error {
 func (l *Ledger) replace(ctx context.Context, next *fleetstate.State) (applied bool, err error) {
 	txns, stored := l.stored.Replace(next, rand.Uint64)
 	for _, txn := range txns {
-		if applied, err = l.store.Commit(ctx, txn); !applied {
+		applied, err = l.store.Commit(ctx, txn)
+		if !applied {
 			return false, err
 		}
 	}
