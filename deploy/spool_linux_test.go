@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -71,7 +72,8 @@ func TestFaultsLoseAndDoubleNoSyncedLine(t *testing.T) {
 				done[f.name]++
 			}
 			time.Sleep(2 * while())
-			s.kill(s.shipper, logger, cache, branch)
+			s.awaitLoggersReturn()
+			s.kill("treetop-spool@"+cache, s.shipper, logger, cache, branch)
 			v.end()
 			s.cutPower()
 			v.excuseUnsynced(read(t, s.spool))
@@ -87,6 +89,21 @@ func TestFaultsLoseAndDoubleNoSyncedLine(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// awaitLoggersReturn waits while the spool says that Varnish is serving with no logger. A power cut
+// then is rightly a gap: see "stopped before a reboot".
+func (s *shop) awaitLoggersReturn() {
+	file, err := os.Open(s.spool)
+	s.must(err)
+	defer file.Close()
+	eventually(s.T, func() error {
+		header := make([]byte, 512)
+		if _, err := file.ReadAt(header, 0); err != nil || strings.Contains(string(header), `"absent":true`) {
+			return errors.Join(err, errors.New("the logger has not come back"))
+		}
+		return nil
 	})
 }
 
