@@ -277,3 +277,41 @@ func TestOpenRefuses(t *testing.T) {
 		}
 	}
 }
+
+func TestAFlippedBitInTheHeaderLosesNothingUnseen(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, t.TempDir())
+	for at := int64(0); at < 160; at += 7 {
+		s.expect(s.write(lines("read", 3)))
+		unread := s.write(lines("unread", 3))
+		b := []byte{0}
+		_, err := s.spool.file.fd.ReadAt(b, at)
+		s.check(err)
+		_, err = s.spool.file.fd.WriteAt([]byte{b[0] ^ 1<<(at%8)}, at)
+		s.check(err)
+		s.drain()
+		if got := s.got.String(); got != unread && (got != "" || len(s.breaks) == 0) {
+			t.Fatalf("after a flip in byte %d it read %q, with the breaks %v", at, got, s.breaks)
+		}
+		s.got.Reset()
+		s.breaks = nil
+	}
+}
+
+// Zeros that a disk puts over synced lines are the very bytes that a power cut leaves of unsynced ones.
+func TestDamageCanLookLikeAPowerCut(t *testing.T) {
+	lost, after := lines("lost", 3), lines("after", 3)
+	cut, damaged := newShop(t, t.TempDir()), newShop(t, t.TempDir())
+	cut.write(strings.Repeat("\x00", len(lost)) + after)
+	damaged.write(lost + after)
+	_, err := damaged.spool.file.fd.WriteAt(make([]byte, len(lost)), headerSize)
+	damaged.check(err)
+	var left [2][]byte
+	for i, s := range []*shop{cut, damaged} {
+		left[i], err = os.ReadFile(s.path)
+		s.check(err)
+	}
+	if cut.expect(after); !bytes.Equal(left[0][headerSize:], left[1][headerSize:]) {
+		t.Error("the histories are no twins")
+	}
+}
