@@ -343,6 +343,14 @@ func TestWhatIsNotProvenContinuousIsAGap(t *testing.T) {
 			w.serve("/lost", 5)
 			w.expectGap("went while")
 		},
+		"the log moves to another disk": func(w *world) {
+			w.put(".moved", w.content(""))
+			w.rename(".moved", "")
+			w.reopen()
+			w.serve("/b", 1)
+			w.expectGap("repeats lines")
+			w.expectCounted()
+		},
 		"a file comes and goes between two looks": func(w *world) {
 			w.rotate(".2")
 			w.serve("/b", 5)

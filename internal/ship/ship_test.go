@@ -177,3 +177,17 @@ func TestAShipperWaitsForItsLogAndItsBranch(t *testing.T) {
 		w.expectCounted()
 	})
 }
+
+func TestAShippersLastReport(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 1)
+	if w.must(w.once()); len(w.reports) > 0 {
+		t.Errorf("a single run reported %v", w.reports)
+	}
+	w.loseOutbox()
+	w.senders = []string{"another"}
+	w.expectError(Run(t.Context(), w.config), "another log")
+	if last := w.reports[len(w.reports)-1]; last.Get("caught_up") != "false" || !strings.Contains(last.Get("problem"), "another log") {
+		t.Errorf("it reported %v", w.reports)
+	}
+}

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -134,4 +135,28 @@ func TestALikelyMistakeIsRefusedAndNotTakenOver(t *testing.T) {
 			w.expectGap("outbox was lost")
 		},
 	})
+}
+
+func TestAnyOrderOfRestoresCountsNothingTwice(t *testing.T) {
+	w := newWorld(t)
+	var disks [][]applied
+	for n := range 3 {
+		if n == 2 {
+			w.loseOutbox()
+			w.restore(nil)
+		}
+		w.serve(fmt.Sprint("/disk", n), 30)
+		w.expectExact()
+		disks = append(disks, w.backup())
+	}
+	// The older backup, the newer, and the new disk's own folder.
+	for n, i := range []int{0, 0, 1, 2, 0, 2} {
+		w.kill()
+		w.restore(disks[i])
+		w.serve(fmt.Sprint("/after", n), 3)
+		w.expectGap("outbox was lost")
+		if got := w.counted()[fmt.Sprint("/after", n)]; got != 3 {
+			t.Fatalf("after restore %d, %d of 3 new lines counted", n, got)
+		}
+	}
 }

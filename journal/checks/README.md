@@ -52,6 +52,7 @@
 | [245](245-breaking-the-packed-reports.md) | A fresh reading of the proof, the packed reports and the scheduler: no wrong answer, and four other defects. | |
 | [246](246-breaking-the-edges.md) | A fresh reading of logs, listeners, etcd and the console: false hit ratios, a lost roster and a security hole. | |
 | [380](380-breaking-the-parser.md) | Other forms of logs and of traffic: a host that clients could move, and fetched bytes among the savings. | |
+| [384](384-breaking-the-shipper.md) | Packages, rotations and damage on real caches: a refused reload, a move taken back, a deleted spool and late writers. | |
 | [391](391-the-changelog-to-bae4d86b.md) | Every change from `dc36fe0` to `bae4d86b`, with its upgrade step. | |
 | [392](392-the-promises-at-bae4d86b.md) | The twelve checks in one table, and the evidence for each promise. | |
 | [393](393-the-known-issues-at-bae4d86b.md) | The 62 bugs that were open then, in full. | |
