@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"syscall"
@@ -192,7 +193,15 @@ func TestASetUpFailsIfTheCacheRefusesItsReload(t *testing.T) {
 	s.start("hq", branch, "nginx")
 	s.spoilReloads()
 	s.interruptSetup()
+
+	t.Log("With a port that is taken, nginx holds the spool for seconds before it gives up.")
+	s.must(s.machine().Remove(t.Context(), "nginx"))
+	s.start("nginx")
+	taken, err := net.Listen("tcp", s.host+":7173")
+	s.must(errors.Join(err, os.Remove(s.spool)))
+	s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.host+":7173; }")
 	s.interruptSetup()
+	s.must(taken.Close())
 	s.start("nginx")
 	early := s.serve("early", 100)
 	s.must(s.machine().Setup(t.Context(), "nginx"))

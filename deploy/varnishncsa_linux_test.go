@@ -189,7 +189,8 @@ func TestARunOfVarnishThatNobodySawLeavesNoTrace(t *testing.T) {
 		s.start(logger)
 		s.serve("seen", 100)
 		eventually(t, func() error {
-			if r.drain(); r.requests != 100 || len(r.breaks) > 0 {
+			r.drain()
+			if r.requests != 100 || len(r.breaks) > 0 {
 				return fmt.Errorf("the spool has %d requests, with the breaks %v", r.requests, r.breaks)
 			}
 			return nil

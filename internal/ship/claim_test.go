@@ -14,7 +14,8 @@ func TestALogMayHaveShippersThatCountOtherThings(t *testing.T) {
 		second.Name = "second"
 		change(&second)
 		c, err := claimLog(second)
-		if c.release(); err != nil {
+		c.release()
+		if err != nil {
 			t.Errorf("with another %s: %v", name, err)
 		}
 	}

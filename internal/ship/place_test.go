@@ -165,7 +165,8 @@ func TestLinesWhoseTimesAreMovedForwardsLookNew(t *testing.T) {
 			w.expectCounted()
 		} else {
 			w.put("", strings.ReplaceAll(w.content(""), "1999:09", "1999:10"))
-			if w.must(w.poll()); len(w.gaps()) == 0 {
+			w.must(w.poll())
+			if len(w.gaps()) == 0 {
 				t.Error("the edit is no gap")
 			}
 		}

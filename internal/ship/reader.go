@@ -238,7 +238,8 @@ func (r *reader) follow() (chunk, error) {
 
 func (r *reader) nextOfSpool() (_ spool.Chunk, err error) {
 	if r.spool == nil {
-		if r.spool, err = spool.Open(r.Log); err != nil {
+		r.spool, err = spool.Open(r.Log)
+		if err != nil {
 			return spool.Unopened(r.Log, r.at.Spool, err)
 		}
 	}

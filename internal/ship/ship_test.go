@@ -181,7 +181,8 @@ func TestAShipperWaitsForItsLogAndItsBranch(t *testing.T) {
 func TestAShippersLastReport(t *testing.T) {
 	w := newWorld(t)
 	w.serve("/a", 1)
-	if w.must(w.once()); len(w.reports) > 0 {
+	w.must(w.once())
+	if len(w.reports) > 0 {
 		t.Errorf("a single run reported %v", w.reports)
 	}
 	w.loseOutbox()

@@ -311,7 +311,8 @@ func TestDamageCanLookLikeAPowerCut(t *testing.T) {
 		left[i], err = os.ReadFile(s.path)
 		s.check(err)
 	}
-	if cut.expect(after); !bytes.Equal(left[0][headerSize:], left[1][headerSize:]) {
+	cut.expect(after)
+	if !bytes.Equal(left[0][headerSize:], left[1][headerSize:]) {
 		t.Error("the histories are no twins")
 	}
 }

@@ -33,6 +33,8 @@ Each run had its own mounts, network and processes, with overlays on `/etc`, `/u
 | With no lease: an old worker writes to the rotated file, which is deleted while the shipper is down | Lost, exact | A file that grew and was not seen closed is open for one more rotation |
 | With no lease: a second writer, a minute after a deletion or five rotations late | Lost, exact | A gap |
 
+A first mend of the set-up took any writer of the spool for proof, and failed its own test in the second run. nginx's master opens the file even in a reload that it then refuses, for 2.5 s if a port is taken. Now a worker must have it.
+
 The last two were found by reading, and shown on real files with a model of the branch. The first of them was then run with real nginx.
 
 ## What cannot be noticed
@@ -56,8 +58,8 @@ An empty log counts as continuous over a stop if its first line is stamped from 
 
 ## The tests that were replaced
 
-About 250 names left `internal/ship`. Twenty-four of those tests were read beside what replaced them, and the rest were judged by name. Most demanded that no alarm be raised where the design now wants a gap.
+277 names left `internal/ship`. About twenty of those tests were read beside what replaced them, and the rest were judged by name. Most demanded that no alarm be raised where the design now wants a gap.
 
-Back again are: a mistyped path (which failed), a neighbour's files, unlistable folders, unreadable logs, any order of restores, the last report, summer time, empty rotations, a log on another disk, a server's messages among requests, a log that passes for binary, a repeated long request, slow requests at Varnish, and the fuzzer's three formats and its check of rows. Flips in an old outbox are at every third byte again.
+Back again are: a mistyped path (which failed), a neighbour's files, unlistable folders, unreadable logs, any order of restores, the last report, summer time, empty rotations, a log on another disk, a server's messages among requests, a log that passes for binary, a repeated long request, slow requests at Varnish, and the fuzzer's three formats and its check of rows. The flips in an old outbox had been thinned from every third byte to every thirteenth. Every third passed three more times, but took the package to 350 s under the race detector, so it stays thin.
 
 Still weaker than before: a batch that straddles a backup's bookmark is left to the gap, piped loggers are run without kills, and a power cut under a followed log is tested only by the order of syncs.

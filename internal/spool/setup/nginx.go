@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
+
+	"github.com/fernway/treetop/internal/spool"
 )
 
 // NginxInclude is the line that a block with its own access_log needs. It is a glob, so that nginx
@@ -64,6 +69,39 @@ func (n nginx) uninstall(ctx context.Context) error {
 
 func (n nginx) reload(ctx context.Context) error {
 	return n.systemctl(ctx, "try-reload-or-restart", "nginx")
+}
+
+// hasOpened looks for the spool in two of nginx's processes. The master opens it even during a reload
+// that it then refuses, so only a worker is proof. Where workers are hidden, any writer must do.
+func (n nginx) hasOpened() (bool, error) {
+	file, err := os.Stat(n.spool("nginx"))
+	if err != nil {
+		return false, err
+	}
+	var holders int
+	names, _ := filepath.Glob("/proc/[0-9]*/comm") // the pattern is valid
+	for _, path := range names {
+		if name, _ := os.ReadFile(path); !strings.HasPrefix(string(name), "nginx") {
+			continue
+		}
+		if holds, err := hasOpen(filepath.Dir(path), file); errors.Is(err, fs.ErrPermission) {
+			return spool.HasWriter(n.spool("nginx"))
+		} else if holds {
+			holders++
+		}
+	}
+	return holders > 1, nil
+}
+
+// hasOpen reports whether the process with a folder in /proc has a file open.
+func hasOpen(process string, file fs.FileInfo) (bool, error) {
+	descriptors, err := os.ReadDir(process + "/fd")
+	for _, d := range descriptors {
+		if open, err := os.Stat(process + "/fd/" + d.Name()); errors.Is(err, fs.ErrPermission) || err == nil && os.SameFile(open, file) {
+			return err == nil, err
+		}
+	}
+	return false, err
 }
 
 func (n nginx) beforeCut(log string) error {

@@ -23,6 +23,8 @@ type cache interface {
 	uninstall(context.Context) error
 	// reload also has the cache open its own log again. It starts nothing that was stopped.
 	reload(context.Context) error
+	// hasOpened reports whether the running cache has taken up the settings that name the spool.
+	hasOpened() (bool, error)
 	// beforeCut and afterCut come on either side of a move's renaming and reload.
 	beforeCut(log string) error
 	afterCut(moved string) error
@@ -98,9 +100,9 @@ func (s site) takeUp(ctx context.Context, moved string) (err error) {
 	if err := errors.Join(s.systemctl(ctx, "stop", keeper), s.reload(ctx)); err != nil {
 		return err
 	}
-	// Varnish never opens the spool, and a cache that is stopped opens it as it starts.
+	// A cache that is stopped opens the spool as it starts.
 	writesMoved, _ := spool.HasWriter(moved)
-	if s.name != "varnish" && (writesMoved || s.systemctl(ctx, "is-active", s.name) == nil) {
+	if writesMoved || s.systemctl(ctx, "is-active", s.name) == nil {
 		err = s.awaitOpened(ctx)
 	}
 	if err != nil || moved == "" {
@@ -113,7 +115,7 @@ func (s site) awaitOpened(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-		if open, err := spool.HasWriter(s.spool(s.name)); open || err != nil {
+		if open, err := s.hasOpened(); open || err != nil {
 			return err
 		}
 	}

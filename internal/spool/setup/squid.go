@@ -63,5 +63,7 @@ func (s squid) reload(ctx context.Context) error {
 	return errors.Join(spool.RecordLoss(s.spool("squid"), spool.MoveUnproven), reload())
 }
 
+func (s squid) hasOpened() (bool, error) { return spool.HasWriter(s.spool("squid")) }
+
 func (squid) beforeCut(string) error { return nil }
 func (squid) afterCut(string) error  { return nil }

@@ -97,6 +97,8 @@ func (v varnishd) reload(ctx context.Context) error {
 	return v.systemctl(ctx, "try-reload-or-restart", "varnishncsa")
 }
 
+func (varnishd) hasOpened() (bool, error) { return true, nil }
+
 // beforeCut notes where the logger starts if the renamed file ends with no later request.
 func (v varnishd) beforeCut(string) error {
 	err := varnish.StartNow(v.logger())
