@@ -11,7 +11,7 @@ Each run had its own mounts, network and processes, with overlays on `/etc`, `/u
 | The README's recipe under Debian's rotation of nginx and Squid; nginx also with `dateext`, `nodelaycompress`, `olddir`, `ifempty` and `nocreate`. Shipper running, paused, restarted, or beside an empty log | Exact |
 | The same with the shipper stopped, and `copytruncate` | A gap, and nothing twice. `copytruncate` lost 4 of 10,701 lines |
 | bae4d86b's guide, run as written for each cache; then under load the package's upgrade, rotations and the move; and restarts of the cache | Exact. That guide copies its files, so nothing names the folder that is gone |
-| The move, killed twelve times at 0.1 to 1.5 s, under load | Exact, for each cache. nginx closed 3 or 4 kept-alive connections at its reloads |
+| The move, killed twelve times at 0.1 to 1.5 s, under load | Exact, for each cache. Up to 8 requests to nginx and 1 to Squid got no reply, over all the reloads of a run |
 | Removal, installing again, and a purge | Each cache starts and serves. The time between is a gap |
 | The four old shippers with 3,100 lines unsent; then a lost branch disk | Exact |
 | The same with a rotation inside the backlog | Every line counts, beside a gap. The changelog says to let the old shipper catch up |
