@@ -14,12 +14,16 @@ import (
 // change replaces the store's state with what edit makes of a fresh read, and calls it again if
 // another coordinator came between. After an error of the store, the change may or may not be stored.
 func (l *Ledger) change(ctx context.Context, edit func(*view) (*fleetstate.State, error)) error {
-	waiting, cancel := context.WithTimeoutCause(ctx, 2*storePatience, errStoreSilent)
+	waiting, cancel := withPatience(ctx, 2*storePatience)
 	defer cancel()
 	err := l.inTurn(waiting, func() error {
+		// sent is a change of the history that may have been applied although Commit did not say so.
+		var sent *fleetstate.State
 		for {
 			if err := cmp.Or(l.sync(ctx), l.Outdated()); err != nil {
 				return err
+			} else if sent != nil && l.state().Knows(sent.Evidence()) && !l.state().WroteOff(sent) {
+				return nil
 			}
 			next, err := edit(l.view.Load())
 			if err != nil || next == l.state() {
@@ -39,6 +43,8 @@ func (l *Ledger) change(ctx context.Context, edit func(*view) (*fleetstate.State
 				return err
 			} else if applied {
 				return l.adopt(l.stored)
+			} else if next.Stamp != l.stored.Stamp {
+				sent = next
 			}
 		}
 	})
