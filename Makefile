@@ -2,7 +2,7 @@
 
 FUZZTIME ?= 30s
 # The packages whose tests take longest start first.
-LONGEST := ./test/e2e ./deploy ./internal/lab/check ./internal/lab/targets ./internal/store ./internal/schedule
+LONGEST := ./internal/lab/sim ./test/e2e ./deploy ./internal/lab/check ./internal/lab/targets ./internal/store ./internal/schedule
 ARCHES := amd64 arm64
 NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
