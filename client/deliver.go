@@ -112,8 +112,8 @@ type Delivery struct {
 	Producer string
 	Number   uint64
 	Batch    *Batch
-	// Bookmark, if set, returns the BookmarkHeader of a batch, or "".
-	Bookmark func(number uint64) string
+	// Bookmark, if set, is sent with Batch: see BookmarkHeader.
+	Bookmark string
 	// New means that the producer has never sent a batch of this number, as far as it knows.
 	New bool
 	// Asked means that Number comes from ExpectedBatch, and not from the producer's own record.
@@ -123,6 +123,11 @@ type Delivery struct {
 	// Earlier returns a batch that the branch once had and has lost, or ErrGone.
 	// It is called with rising numbers. Nil means that all are gone.
 	Earlier func(number uint64) (*Batch, error)
+	// EarlierBookmark, if set, returns the bookmark of the batch that Earlier has just made, or "".
+	EarlierBookmark func(number uint64) string
+	// Before, if set, is called before each attempt at Batch. Its error counts as that attempt's,
+	// or ends the delivery if it is final.
+	Before func() (final bool, _ error)
 	// Refused, if set, is asked about a batch whose content the branch will never take. It returns
 	// a batch with fewer keys to send in its place, or ErrGone, or an error that ends the delivery.
 	Refused func(batch *Batch, why *Problem) (*Batch, error)
@@ -167,6 +172,12 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		batch, err := d.batch(number)
 		if err != nil && !errors.Is(err, ErrGone) {
 			return Receipt{}, fmt.Errorf("making batch %d again: %w", number, err)
+		}
+		if number == d.Number && d.Before != nil {
+			var final bool
+			if final, err = d.Before(); final {
+				return Receipt{}, err
+			}
 		}
 		offered := err == nil
 		if offered {
@@ -254,8 +265,10 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 		numbering = NumberAsked
 	}
 	var bookmark string
-	if d.Bookmark != nil {
-		bookmark = d.Bookmark(number)
+	if number == d.Number {
+		bookmark = d.Bookmark
+	} else if d.EarlierBookmark != nil {
+		bookmark = d.EarlierBookmark(number)
 	}
 	for {
 		var seen string

@@ -111,6 +111,24 @@ func TestProducerResumesSumsAndIdles(t *testing.T) {
 	}, "p? => lost", "p? => 7", "p 7 [a 2 b 1] => ok", "p 8 [] => ok", "p 8 [] => duplicate")
 }
 
+func TestBeforeCanPutOffOrEndADelivery(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		calls, failure := 0, errors.New("not now")
+		_, err := p.client.Deliver(t.Context(), Delivery{
+			Producer: "p", Number: 1, Batch: NewBatch("requests"),
+			Before: func() (final bool, _ error) {
+				if calls++; calls == 2 {
+					return false, nil
+				}
+				return calls == 3, failure
+			},
+		})
+		if !errors.Is(err, failure) || calls != 3 {
+			t.Errorf("got %v after %d calls", err, calls)
+		}
+	}, "p 1 [] => lost")
+}
+
 func TestProducerRetriesUnderOneNumber(t *testing.T) {
 	scripted(t, 0, func(t *testing.T, p *Producer) {
 		start := time.Now()
