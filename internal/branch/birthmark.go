@@ -21,7 +21,7 @@ import (
 const BirthmarkFile = "birthmark"
 
 // A birthmark is the absolute path of a file with its own time of birth, a space, its folder's
-// path, a newline, and the store's seq.
+// path, a newline, and a count: the store's seq, or the note's serial number.
 type birthmark string
 
 // birthOf returns when a file was made, or "" if its file system does not say.
@@ -36,21 +36,21 @@ func birthOf(path string) string {
 
 // check reports whether the file is the one that renew made, and whether it is a copy in that one's
 // place. A copy under another path is neither, since that is how a folder moves between disks.
-// It also returns the seq that renew was given.
-func (b birthmark) check() (original, copied bool, seq uint64) {
+// It also returns the count that renew was given.
+func (b birthmark) check() (original, copied bool, count uint64) {
 	text, err := os.ReadFile(string(b))
 	line, rest, _ := strings.Cut(string(text), "\n")
 	written, place, _ := strings.Cut(line, " ")
 	born := birthOf(string(b))
 	other := born != "" && written != "" && born != written
 	if place == filepath.Dir(string(b)) {
-		seq, _ = strconv.ParseUint(rest, 10, 64)
+		count, _ = strconv.ParseUint(rest, 10, 64)
 		copied = other
 	}
-	return err == nil && !other, copied, seq
+	return err == nil && !other, copied, count
 }
 
-func (b birthmark) renew(seq uint64) error {
+func (b birthmark) renew(count uint64) error {
 	temporary := string(b) + temporarySuffix
 	_ = os.Remove(temporary) // a crash may have left one
 	file, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -58,7 +58,7 @@ func (b birthmark) renew(seq uint64) error {
 		return err
 	}
 	defer file.Close()
-	if _, err := fmt.Fprintf(file, "%s %s\n%d", birthOf(temporary), filepath.Dir(string(b)), seq); err != nil {
+	if _, err := fmt.Fprintf(file, "%s %s\n%d", birthOf(temporary), filepath.Dir(string(b)), count); err != nil {
 		return err
 	}
 	return os.Rename(temporary, string(b))

@@ -125,6 +125,39 @@ func TestACopyOfARunningBranchShowsIfItIsWrittenOverTheFiles(t *testing.T) {
 	}
 }
 
+func TestARestartUndoesNoAcceptanceOfACopyThatBeganOnAFullDisk(t *testing.T) {
+	m, _ := newTree(t, false)
+	path := filepath.Join(m.Dir, BirthmarkFile)
+	check(t, os.WriteFile(path, []byte("1.000000000 "+m.Dir+"\n1"), 0o600))
+	// As on a full disk, the start cannot renew the birthmark.
+	check(t, os.MkdirAll(filepath.Join(path+temporarySuffix, "in the way"), 0o700))
+	b := m.send()
+	if _, copied, _ := birthmark(path).check(); !copied || !b.store.Health().Behind {
+		t.Fatal("the folder does not pass for a copy")
+	}
+	check(t, os.RemoveAll(path+temporarySuffix))
+	check(t, b.losses.acceptLoss(&wire.Debt{}))
+	if _, copied, _ := birthmark(path).check(); copied {
+		t.Error("a kill would now undo the acceptance")
+	}
+	b.stop()
+	m.wantBehind(false)
+}
+
+// A container that is made anew has lost its note.
+func TestACopyOfARunningBranchShowsThoughTheNoteIsLost(t *testing.T) {
+	m, _ := newTree(t, true)
+	b := m.send("p")
+	m.overwrite(m.old, m.Dir)
+	want(t, post(t, b.Node, "?producer=p&batch=3", oneUpdate), "200", "")
+	m.tick()
+	want(t, post(t, b.Node, "?producer=p&batch=4", oneUpdate), "200", "")
+	b.stop()
+	m.overwrite(m.Dir, m.old)
+	m.ProgressFile = filepath.Join(t.TempDir(), "b1.pem"+ProgressSuffix)
+	m.wantBehind(true)
+}
+
 // The log was copied before the last batch, and the birthmark after it.
 func TestACopyThatWasMadeAcrossTheLastBatchShows(t *testing.T) {
 	m, _ := newTree(t, false)

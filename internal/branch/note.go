@@ -18,6 +18,8 @@ import (
 	"reflect"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/store"
 )
@@ -52,7 +54,7 @@ type noteFile struct {
 	start, end int
 	// saved means that this process has written last, and has tried no other since.
 	saved bool
-	// ofFolder is the data folder's birthmark. ofNote is beside the file, or else is ofFolder.
+	// ofFolder is the data folder's birthmark. ofNote is beside the file, if that is kept.
 	ofFolder, ofNote birthmark
 	warned           bool
 }
@@ -64,15 +66,16 @@ func keepNote(st *store.Store, path, dir string, identity *pki.Identity, log *sl
 		return nil, err
 	}
 	n := &noteFile{dir: dir, identity: identity, log: log, ofFolder: birthmark(filepath.Join(dir, BirthmarkFile))}
-	n.ofNote = n.ofFolder
-	// A file that cannot be written is not heeded either, since nothing could ever put it right.
+	// A file that can only be read still shows a loss. It is no original, since it may lack later batches.
 	if err := n.open(path); err != nil {
 		log.Warn("cannot keep a note beside the identity, so an old data folder may show only when its producers call", "error", err)
 	}
 	_, folderCopied, seq := n.ofFolder.check()
-	original, noteCopied, _ := n.ofNote.check()
+	original, noteCopied, serial := n.ofNote.check()
 	found := store.Finding{
-		Note: n.last.Note, Original: original && n.last.Serial > 0, Elsewhere: n.end > 0 && n.last.Dir != dir,
+		Note: n.last.Note, Elsewhere: n.end > 0 && n.last.Dir != dir,
+		// A note that is older than its birthmark has been put back, or has lost its newest line.
+		Original: original && n.last.Serial >= max(serial, 1),
 		// A copy of a running branch may have taken the log before a batch, and the birthmark after it.
 		Copied: folderCopied || noteCopied || seq > st.Seq(),
 	}
@@ -92,6 +95,7 @@ func keepNote(st *store.Store, path, dir string, identity *pki.Identity, log *sl
 }
 
 // open follows no link and waits for no pipe, since others may write to the identity's folder.
+// It reads the note even if it fails because it cannot write to it.
 func (n *noteFile) open(path string) (err error) {
 	if path == "" {
 		return nil
@@ -100,9 +104,12 @@ func (n *noteFile) open(path string) (err error) {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW|syscall.O_NONBLOCK|syscall.O_DSYNC, 0o600)
-	if err != nil {
-		return err
+	const guarded = syscall.O_NOFOLLOW | syscall.O_NONBLOCK
+	file, unwritable := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_DSYNC|guarded, 0o600)
+	if unwritable != nil {
+		if file, err = os.OpenFile(path, os.O_RDONLY|guarded, 0); err != nil {
+			return unwritable
+		}
 	}
 	defer func() {
 		if err != nil {
@@ -113,7 +120,7 @@ func (n *noteFile) open(path string) (err error) {
 		return fmt.Errorf("%s is not a regular file", path)
 	}
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
-		return fmt.Errorf("another branch with this identity is using %s", path)
+		unwritable = fmt.Errorf("another branch with this identity is using %s", path)
 	}
 	text, err := io.ReadAll(io.LimitReader(file, maxNoteBytes))
 	if err != nil {
@@ -125,6 +132,18 @@ func (n *noteFile) open(path string) (err error) {
 		if line, ok := n.parse(raw); ok && line.Serial >= n.last.Serial {
 			n.last, n.start, n.end = line, start, start+len(raw)+1
 		}
+	}
+	if unwritable == nil && n.last.Serial == 0 { // a note that has no room to begin would stop all updates
+		err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, 2*notePage)
+		if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+			unwritable = fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if unwritable != nil {
+		if len(n.last.Tips) == 0 && n.last.History1.Run == 0 {
+			n.last = noteLine{Dir: n.dir} // it names no history, so no acceptance could ever forgive it
+		}
+		return unwritable
 	}
 	n.file, n.ofNote = file, birthmark(path+"."+BirthmarkFile)
 	return nil
@@ -147,20 +166,17 @@ func (n *noteFile) save(note store.Note) error {
 	if n.saved && reflect.DeepEqual(note, n.last.Note) {
 		return nil
 	}
-	first, line := !n.saved, noteLine{n.last.Serial + 1, n.dir, note}
+	line := noteLine{n.last.Serial + 1, n.dir, note}
 	n.saved = false
 	if err := n.write(line); err != nil {
 		return err
 	}
 	n.last, n.saved = line, true
 
-	var seq uint64
-	if len(note.Tips) > 0 && n.file == nil {
-		seq = note.Tips[0].Seq
-	}
-	err := n.ofNote.renew(seq)
-	if first && n.ofNote != n.ofFolder { // from now on the note shows an older folder
-		err = errors.Join(err, n.ofFolder.renew(0))
+	// Each has its own, since either may outlive the other.
+	err := n.ofFolder.renew(note.Seq)
+	if n.file != nil {
+		err = errors.Join(err, n.ofNote.renew(line.Serial))
 	}
 	if err != nil && !n.warned {
 		n.log.Warn("could not renew a birthmark, so a copy of the data folder may go unnoticed", "error", err)

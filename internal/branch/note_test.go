@@ -277,30 +277,37 @@ func TestATornNoteLeavesTheOneBeforeIt(t *testing.T) {
 
 // The folder has no birthmark, as in a snapshot of its volume. It stays, or goes back past a batch.
 func TestAnOldFolderThatNoNoteShowsIsTheTwinOfARestart(t *testing.T) {
-	for name, hasNote := range map[string]bool{"there can be no note": false, "the note goes back too": true} {
+	for _, name := range []string{"there can be no note", "the note goes back too", "the note is read-only"} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t)
 			note := m.read()
-			if !hasNote {
+			goBack := func() {
+				m.copy(m.Dir, m.old)
+				if name == "the note goes back too" {
+					m.write(note)
+					check(t, os.RemoveAll(m.ProgressFile+"."+BirthmarkFile))
+				}
+			}
+			switch name {
+			case "there can be no note":
 				m.ProgressFile = filepath.Join(t.TempDir(), "missing", "b1.pem"+ProgressSuffix)
+			case "the note is read-only":
+				m.lockNote()
 			}
 			survivors := func() map[string]string {
 				files := map[string]string{}
 				paths, _ := filepath.Glob(filepath.Join(m.Dir, "*"))
-				for _, path := range append(paths, m.ProgressFile) {
+				for _, path := range append(paths, m.ProgressFile, m.ProgressFile+"."+BirthmarkFile) {
 					text, _ := os.ReadFile(path)
 					files[path] = string(text)
 				}
 				return files
 			}
 			m.copy(m.old, m.Dir)
-			m.copy(m.Dir, m.old)
+			goBack()
 			harmless := survivors()
 			m.send("p").stop()
-			m.copy(m.Dir, m.old)
-			if hasNote {
-				m.write(note)
-			}
+			goBack()
 			if !maps.Equal(survivors(), harmless) {
 				t.Error("something shows the lost batch, so the loss must be noticed")
 			}
@@ -343,6 +350,144 @@ func TestARestoreBesideItsNoteNeedsOnlyTheReplay(t *testing.T) {
 	m.wantOwed(map[string]uint64{"late": 1})
 	m.send("late").stop()
 	m.wantOwed(nil)
+}
+
+// backUp returns a function that restores a backup of the folder as it is now.
+func (m *machine) backUp() (restore func()) {
+	var backup bytes.Buffer
+	b := m.send()
+	check(m, b.store.Backup(m.Context(), &backup))
+	b.stop()
+	return func() {
+		check(m, os.RemoveAll(m.Dir))
+		_, err := store.RestoreUnconfirmed(vfs.Default, m.Dir, &backup)
+		check(m, err)
+	}
+}
+
+// loseDisk starts the branch with no folder and no note. The function tells a branch of the lost one's mark.
+func (m *machine) loseDisk() (_ running, meet func(running)) {
+	b := m.send()
+	snap := b.store.Pin()
+	seen := snap.Tip(0)
+	snap.Close()
+	b.stop()
+	check(m, os.RemoveAll(m.Dir))
+	m.ProgressFile = filepath.Join(m.TempDir(), "b1.pem"+ProgressSuffix)
+	return m.send(), func(b running) { check(m, b.store.Owe(map[string]uint64{"p": 3, "q": 1}, seen)) }
+}
+
+// skip has p and q send their next batches, with no header, to a branch that has lost the others.
+func (m *machine) skip(b running) {
+	want(m.T, post(m, b.Node, "?producer=p&batch=4", oneUpdate), "409", "")
+	want(m.T, post(m, b.Node, "?producer=q&batch=2", oneUpdate), "409", "")
+}
+
+func TestALostDiskCatchesUpThoughItRestartsBeforeItMeetsACoordinator(t *testing.T) {
+	m := newMachine(t)
+	b, meet := m.loseDisk()
+	m.skip(b)
+	b.stop()
+	m.send("p", "p", "p", "p", "q", "q").stop()
+	b = m.send()
+	meet(b)
+	b.stop()
+	m.wantOwed(nil)
+}
+
+func TestANoteThatKnowsAHistoryOnlyFromAMarkExplainsNoRestore(t *testing.T) {
+	m := newMachine(t)
+	restore := m.backUp()
+	b, meet := m.loseDisk()
+	meet(b)
+	b.stop()
+	restore()
+	if health := m.send().store.Health(); !health.Unconfirmed() {
+		t.Errorf("it is %+v", health)
+	}
+}
+
+func TestANoteExplainsABackupFromTheMiddleOfARepair(t *testing.T) {
+	m := newMachine(t)
+	b, meet := m.loseDisk()
+	meet(b)
+	b.stop()
+	m.send("p").stop()
+	restore := m.backUp()
+	b = m.send()
+	m.skip(b)
+	b.stop()
+	m.send("p", "p", "p", "q", "q").stop()
+	restore()
+	m.wantOwed(map[string]uint64{"p": 4, "q": 2})
+	m.send("p", "p", "p", "q", "q").stop()
+	m.wantOwed(nil)
+}
+
+func TestANoteThatIsOlderThanItsBirthmarkExplainsNoRestore(t *testing.T) {
+	for name, spoil := range map[string]func(earlier, newest []byte) []byte{
+		"put back": func(earlier, _ []byte) []byte { return earlier },
+		"damaged":  func(_, newest []byte) []byte { return bytes.ReplaceAll(newest, []byte("late"), []byte("mate")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			restore := m.backUp()
+			earlier := m.read()
+			m.send("late").stop()
+			m.write(spoil(earlier, m.read()))
+			restore()
+			m.wantBehind(true)
+		})
+	}
+}
+
+// lockNote keeps the branch from writing to its note. A read-only folder would not stop root.
+func (m *machine) lockNote() {
+	holder := &noteFile{identity: m.Identity}
+	check(m, holder.open(m.ProgressFile))
+	m.Cleanup(holder.close)
+}
+
+func TestANoteThatCanOnlyBeReadShowsALoss(t *testing.T) {
+	for name, mend := range map[string]func(*machine, running){
+		"accepted": func(m *machine, b running) {
+			check(m, b.losses.acceptLoss(&wire.Debt{}))
+			b.stop()
+		},
+		"replayed": func(m *machine, b running) {
+			m.skip(b)
+			b.stop()
+			m.send("p", "p", "p", "q", "q").stop()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			m.lockNote()
+			m.wantOwed(nil)
+			m.copy(m.Dir, m.old)
+			m.wantOwed(map[string]uint64{"p": 3, "q": 1})
+			mend(m, m.send())
+			m.wantOwed(nil)
+		})
+	}
+}
+
+func TestTheNoteOfAnotherPathOutlastsBatchesAndRestarts(t *testing.T) {
+	m := newMachine(t)
+	b := m.send()
+	snap := b.store.Pin()
+	seen := snap.Tip(0)
+	snap.Close()
+	b.stop()
+	m.send("late").stop()
+
+	m.Dir = t.TempDir()
+	m.send("other").stop()
+	m.send("other").stop()
+	b = m.send()
+	check(t, b.store.Owe(nil, seen))
+	b.stop()
+	m.wantOwed(map[string]uint64{"p": 3, "q": 1, "late": 1})
 }
 
 func TestOnlyTheSameBatchesPayForThoseOfTheNote(t *testing.T) {

@@ -25,7 +25,7 @@ type Finding struct {
 	Note Note
 	// Original means that the note's file is the one that the branch wrote, and no copy.
 	Original bool
-	// Related means that the note and the disk have a run in common.
+	// Related means that the note has been kept since the disk's history was whole.
 	Related bool
 	// News means that the note knows of a history that the disk does not.
 	News bool
@@ -46,7 +46,7 @@ func (p *Process) Heed(s *State, d Disk, f Finding) (c Change) {
 		last, _ := d.Last(producer)
 		return number <= max(last, s.WrittenOff[producer])
 	})
-	explains := s.OnlyRestored && f.Related
+	explains := s.Unheard[Unvouched] && f.Related
 	mayBeOld := f.Copied || explains || len(s.Lacks(d, f.Note.Batches)) > 0
 	switch bounds := f.Original && f.Note.has(maps.Collect(d.Batches())); {
 	case bounds && mayBeOld:

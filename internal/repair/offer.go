@@ -131,6 +131,9 @@ func (p *Process) judgeGap(s *State, d Disk, o Offer) (Verdict, Change) {
 	if o.Numbering != Replayed && o.Number >= s.Owed[o.Producer] {
 		c = p.hear(s, d, o)
 	}
+	if o.Numbering == Unstated && !o.New && s.Owed[o.Producer] == 0 { // no mark has told of this loss yet
+		c.Shown = map[string]Gap{o.Producer: {o.Number, d.Applied()}}
+	}
 	c.Owe = s.Lacks(d, map[string]uint64{o.Producer: o.needs()})
 	// An acceptance by this process has forgiven whatever else the disk lacks.
 	if verdict != KnownGap && p.accepted == nil {

@@ -94,6 +94,8 @@ func (p *Process) Learn(s *State, d Disk, e Evidence) Change {
 	}
 	if (e.Claims != nil || len(c.Owe) > 0) && !s.Noted.accountsFor(batches, e.Run) {
 		p.suspect(s, d, &c, shared)
+		shown := s.shownSince(batches, shared)
+		c.Doubt = slices.DeleteFunc(c.Doubt, func(name string) bool { return !e.Own && slices.Contains(shown, name) })
 	}
 	return c
 }

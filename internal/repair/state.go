@@ -65,13 +65,20 @@ type State struct {
 	WrittenOff map[string]uint64 `json:"written_off,omitempty"`
 	// Noted is the last note that listed all of a loss. It is replaced and never changed.
 	Noted *Note `json:"noted,omitempty"`
+	// Shown has the last gap by which each producer that states no numbering has shown how far it had
+	// got. It cannot do so again after its replay, and a mark of that loss may come after a restart.
+	Shown map[string]Gap `json:"shown,omitempty"`
 	// LastAsked is the seq that was next when a producer last sent an Asked number, or 0.
 	LastAsked uint64 `json:"last_asked,omitempty"`
-	// OnlyRestored means that a restore is the only reason for Unheard.
-	OnlyRestored bool `json:"only_restored,omitempty"`
 	// Backup is the seq of the backup, from a restore to the end of its repair. A person answers for
 	// anonymous batches after it, by accepting the loss or by saying beforehand that there were none.
 	Backup uint64 `json:"backup,omitempty"`
+}
+
+// A Gap is a batch that skipped a number, and how many batches the disk had applied by then.
+type Gap struct {
+	Number  uint64 `json:"batch"`
+	Applied uint64 `json:"applied"`
 }
 
 // A Change is one atomic step of a State. The zero Change does nothing.
@@ -88,6 +95,8 @@ type Change struct {
 	// Heard is taken out of Unheard, and Doubt is added to it.
 	Heard string   `json:"heard,omitempty"`
 	Doubt []string `json:"doubt,omitempty"`
+	// Shown is added to State.Shown.
+	Shown map[string]Gap `json:"shown,omitempty"`
 	// Asked says that a producer has sent an Asked number.
 	Asked bool `json:"asked,omitempty"`
 	// WrittenOff has batches that the disk lacks, and whose loss was accepted on another.
@@ -103,14 +112,14 @@ func (c Change) ShowsLoss() bool { return len(c.Owe)+len(c.Due)+len(c.Doubt) > 0
 
 // Empty reports whether the change does nothing.
 func (c Change) Empty() bool {
-	return !c.ShowsLoss() && c.Noted == nil && len(c.WrittenOff) == 0 && c.Heard+c.Renumbered == "" &&
+	return !c.ShowsLoss() && c.Noted == nil && len(c.WrittenOff)+len(c.Shown) == 0 && c.Heard+c.Renumbered == "" &&
 		!c.Restored && !c.Explained && !c.Asked && !c.Accept
 }
 
 // Clone returns a State that can be changed without changing s.
 func (s *State) Clone() State {
 	c := *s
-	c.Owed, c.Due = cloneMap(s.Owed), cloneMap(s.Due)
+	c.Owed, c.Due, c.Shown = cloneMap(s.Owed), cloneMap(s.Due), cloneMap(s.Shown)
 	c.Unheard, c.WrittenOff = cloneMap(s.Unheard), cloneMap(s.WrittenOff)
 	return c
 }
@@ -144,9 +153,7 @@ func (s *State) Apply(d Disk, c Change) {
 		s.accept()
 	case c.Explained:
 		clear(s.Unheard)
-		s.OnlyRestored, s.Backup = false, 0
-	case c.ShowsLoss():
-		s.OnlyRestored = false
+		s.Backup = 0
 	}
 	if c.Noted != nil {
 		s.Noted = c.Noted
@@ -163,6 +170,7 @@ func (s *State) Apply(d Disk, c Change) {
 		}
 		s.Due[producer] = slices.Insert(slices.Clip(due), i, claim)
 	}
+	maps.Copy(s.Shown, c.Shown)
 	maps.Copy(s.WrittenOff, c.WrittenOff)
 	delete(s.WrittenOff, c.Renumbered)
 	delete(s.Unheard, c.Heard)
@@ -175,12 +183,13 @@ func (s *State) Apply(d Disk, c Change) {
 // settle forgets a restore once its repair is over.
 func (s *State) settle() {
 	if !s.Behind() {
-		s.OnlyRestored, s.Backup = false, 0
+		s.Backup = 0
 	}
 }
 
 func (s *State) restore(d Disk) {
-	s.OnlyRestored, s.Backup, s.LastAsked, s.Noted = len(s.Unheard) == 0, d.Applied(), 0, nil
+	s.Backup, s.LastAsked, s.Noted = d.Applied(), 0, nil
+	clear(s.Shown)
 	for producer := range s.known(d) {
 		if !anonymous.Is(producer) {
 			s.Unheard[producer] = true
@@ -200,6 +209,7 @@ func (s *State) accept() {
 	}
 	clear(s.Owed)
 	clear(s.Due)
+	clear(s.Shown)
 	clear(s.Unheard)
 	s.LastAsked, s.Noted = 0, nil
 }
@@ -219,7 +229,7 @@ func (s *State) Pay(d Disk, producer string) {
 	due := s.Due[producer]
 	for ; len(due) > 0 && due[0].Batch <= number; due = due[1:] {
 		if !d.BearsOut(producer, due[0]) {
-			s.Unheard[Reused], s.OnlyRestored = true, false
+			s.Unheard[Reused] = true
 		}
 	}
 	if len(due) == 0 {
@@ -237,6 +247,21 @@ func (s *State) known(d Disk) map[string]uint64 {
 		known[producer] = max(known[producer], number)
 	}
 	return known
+}
+
+// shownSince returns the producers whose gaps have shown the loss of a history, which has these
+// batches and shares so many with the disk. A history that went on past a gap is another loss.
+func (s *State) shownSince(batches map[string]uint64, shared uint64) (producers []string) {
+	for producer, gap := range s.Shown {
+		switch {
+		case gap.Applied < shared:
+		case batches[producer] > gap.Number:
+			return nil
+		default:
+			producers = append(producers, producer)
+		}
+	}
+	return producers
 }
 
 // lostInfix is in the name under which a producer reports batches that it cannot replay.

@@ -26,6 +26,14 @@ type Note struct {
 	Tips []lineage.Tip `json:"tips,omitempty"`
 	// History1 is what a note of version 1 has in place of Tips and Runs. It has no claims.
 	History1 lineage.Tip `json:"history,omitzero"`
+	// Followed has the first run of each history that was whole beside this note. The note has listed
+	// every batch since then, so it can say what a backup of that history lacks. A note that knows
+	// a history only from a mark cannot.
+	Followed []uint64 `json:"followed,omitempty"`
+	// Aside is the note of a folder under another path, which this one has displaced.
+	Aside *Note `json:"aside,omitempty"`
+	// Seq is the store's, for the folder's birthmark.
+	Seq uint64 `json:"-"`
 }
 
 // A Finding is what a branch finds outside its store at a start.
@@ -47,6 +55,8 @@ type noting struct {
 	aside *Finding
 	// lostTips are those of the note that was heeded.
 	lostTips []lineage.Tip
+	// followed is as in Note.
+	followed []uint64
 }
 
 // KeepNote has a store that has just been opened owe what it lacks of the last note, and pass each
@@ -57,6 +67,9 @@ func (s *Store) KeepNote(f Finding, save func(Note) error) error {
 		c.save, c.found = save, &f
 		if f.Elsewhere && !g.manifest.sharesRun(f.Note) {
 			c.found, c.aside = &Finding{Copied: f.Copied}, &f
+			f.Note.Aside = nil
+		} else if f.Note.Aside != nil {
+			c.aside = &Finding{Note: *f.Note.Aside}
 		}
 		g.heed()
 	})
@@ -67,7 +80,13 @@ func (n *noting) saveNote(l *manifest) error {
 	if n.save == nil || n.aside != nil && l.RunCount == 0 { // an unused folder displaces no note
 		return nil
 	}
-	note := Note{Note: l.Note(l, l.knownRuns())}
+	if !l.behind() && l.RunCount > 0 && !l.hasAnyRun(n.followed) {
+		n.followed = append(n.followed[max(len(n.followed)+1-notedRuns, 0):], l.Runs[0])
+	}
+	note := Note{Note: l.Note(l, l.knownRuns()), Followed: n.followed, Seq: l.Seq}
+	if n.aside != nil {
+		note.Aside = &n.aside.Note
+	}
 	if own := l.tip(0); own.Run != 0 {
 		note.Tips = append(note.Tips, own)
 	}
@@ -110,6 +129,10 @@ func (n Note) hasRun(run uint64) bool {
 
 func (l *manifest) sharesRun(note Note) bool { return slices.ContainsFunc(l.Runs, note.hasRun) }
 
+func (l *manifest) hasAnyRun(runs []uint64) bool {
+	return slices.ContainsFunc(runs, func(run uint64) bool { return slices.Contains(l.Runs, run) })
+}
+
 // recallNote heeds the note that was set aside, if a mark's tips show that it is this fleet's.
 func (g *group) recallNote(tips []lineage.Tip) {
 	c := &g.committer
@@ -135,9 +158,12 @@ func (g *group) heed() {
 	note.Batches = maps.Clone(note.Batches)
 	maps.DeleteFunc(note.Batches, func(name string, _ uint64) bool { return anonymous.Expired(name, newest) })
 	change := c.process.Heed(&l.State, l, repair.Finding{
-		Note: note.Note, Original: f.Original, Copied: f.Copied, Related: l.sharesRun(note),
+		Note: note.Note, Original: f.Original, Copied: f.Copied, Related: l.hasAnyRun(note.Followed),
 		News: slices.ContainsFunc(note.Tips, func(t lineage.Tip) bool { return !l.knows(t) }),
 	})
+	if f.Original {
+		c.followed = note.Followed
+	}
 	// The note is later than the folder. So if both have a batch, it reached the folder first, and
 	// its window is right.
 	c.lostTips = slices.DeleteFunc(slices.Clone(note.Tips), l.hasAllOf)
