@@ -172,6 +172,7 @@ func writeCertificate(t *testing.T, config Config) *http.Client {
 }
 
 func TestRightsAreSeparateAndFilesAreReread(t *testing.T) {
+	t.Parallel()
 	tier.Slow(t)
 	dir := t.TempDir()
 	config := Config{TLSCert: filepath.Join(dir, "cert"), TLSKey: filepath.Join(dir, "key"), Tokens: filepath.Join(dir, "tokens")}
@@ -226,6 +227,7 @@ func TestOffLoopbackNeedsTLSAndTokens(t *testing.T) {
 }
 
 func TestStoppingLetsRequestsFinish(t *testing.T) {
+	tier.Slow(t)
 	ctx, stop := context.WithCancel(t.Context())
 	s := serve(t, ctx, Config{}, map[string]Handler{"GET /slow": func(w http.ResponseWriter, r *http.Request) error {
 		stop()
