@@ -59,4 +59,4 @@ The lab's judge and the mutation patterns were not read. These had no equal, and
 
 567, and 521 and 546 with a young certificate, had no twin of their own, and now have. The limit for a 429 while etcd stalls is 1 s, where it was 1.9 s.
 
-Of the outside checker's new allowances, one was not decided anywhere: a 503 from `accept-loss` while etcd is away.
+Of the outside checker's new allowances, one was not decided anywhere: a 503 from `accept-loss` while etcd is away. It was removed, and another was narrowed.
