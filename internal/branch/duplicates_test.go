@@ -90,6 +90,7 @@ func TestABatchThatAProxyRepeatsCountsOnce(t *testing.T) {
 }
 
 func TestOnlyTheSameContentsGet200UnderAnOldNumber(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	n := start(t)
 	// Many producers leave each the shortest trail.

@@ -12,6 +12,7 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // newConfig sets up the branch b1 of a new fleet, with no coordinator.
@@ -63,6 +64,7 @@ func (s switchboard) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // The producer's batches 1 to 3 are lost. The disk that is shown the gap gives way to a copy, which waits for its call.
 func TestADiskThatComesInMidReplayTakesNoOldBatchForACall(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, test := range map[string]struct{ firstHas, copyHas, at int }{
 		"the batch is its last":        {0, 2, 2},

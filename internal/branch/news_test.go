@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/uptime"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -87,6 +88,7 @@ func TestConnectionsShareTheStretchOfTheLastHello(t *testing.T) {
 
 // A gap adds no batch, so the coordinator has seen the last one already.
 func TestABranchShowsItsDebtsBeforeItStops(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	n := start(t)
 	s := n.newSession().(*session)

@@ -18,6 +18,7 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 var producerSeeds = flag.Uint64("producer-seeds", 6, "how many schedules TestFlushConfirmsOnlyWhatCounts plays")
@@ -131,6 +132,7 @@ func (l *faultyLine) count(key string) uint64 {
 // A program saves what Flush returns, and is killed now and then. Whenever Flush succeeds, the branch has
 // everything that was ever confirmed, or knows that it is behind. Nothing counts twice.
 func TestFlushConfirmsOnlyWhatCounts(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	authority, err := pki.Init(t.TempDir())
 	check(t, err)

@@ -20,6 +20,7 @@ import (
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -74,6 +75,7 @@ func refusalOf(reply *wire.Reply) *wire.Refusal {
 func lost(reply *wire.Reply) bool { return refusalOf(reply).GetCode() == wire.Refusal_PIN_LOST }
 
 func TestAQuestionReadsOneSnapshotOrNone(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	n := start(t)
 	s := n.newSession()
@@ -187,6 +189,7 @@ func TestAPinIsALease(t *testing.T) {
 }
 
 func TestAPinFreedWhileItIsReadStaysWhole(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	n := start(t)
 	post(t, n, "", oneUpdate)
@@ -274,6 +277,7 @@ func TestAStaleDebtCannotUndoAnAcceptedLoss(t *testing.T) {
 
 // A branch whose batches leave out some counters must also say which, and since when.
 func TestAPollIsAFewDozenBytes(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const everyCounter = "key\trequests\tbytes_saved\tmisses\tbytes_missed\n/a\t1\t0\t0\t0\n"
 	for update, most := range map[string]int{everyCounter: 79, oneUpdate: 73} {

@@ -249,6 +249,7 @@ func TestVersions(t *testing.T) {
 }
 
 func TestOverRealSockets(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	authority := must(pki.Init(t.TempDir()))
 	coordinator := must(pki.Load(authority.Path(pki.Coordinator)))

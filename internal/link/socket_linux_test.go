@@ -80,6 +80,7 @@ func TestASecondCoordinatorCannotBindThePort(t *testing.T) {
 }
 
 func TestEachSendersPacketsStayInOrderAmongSeveralReaders(t *testing.T) {
+	tier.Slow(t)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * maxReaders))
 	const peers, burst, bursts = 50, 10, 4
 	socket := must(openSockets("127.0.0.1:0", receiveBuffer, untuned))
@@ -120,6 +121,7 @@ func TestEachSendersPacketsStayInOrderAmongSeveralReaders(t *testing.T) {
 
 // A few hundred bytes of rubbish, sent at once, are enough to overflow a small buffer.
 func TestAStrangersBurstDoesNotLowerThePortsCapacity(t *testing.T) {
+	tier.Slow(t)
 	socket := must(openSockets("127.0.0.1:0", 1, func(fd, _ int) { growBuffer(fd, 4096) }))
 	l := must(listen(socket, ListenConfig{Identity: must(pki.Load(must(pki.Init(t.TempDir())).Path(pki.Coordinator)))}))
 	defer l.Close()

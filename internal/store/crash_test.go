@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	crashes   = flag.Int("crashes", tier.Size(60, 600), "how many power losses TestPowerLoss checks, at least")
+	crashes   = flag.Int("crashes", tier.Size(20, 600), "how many power losses TestPowerLoss checks, at least")
 	crashSeed = flag.Uint64("seed", 0, "the seed of TestPowerLoss's first run; 0 draws one")
 )
 
@@ -31,7 +31,7 @@ func TestPowerLoss(t *testing.T) {
 		seed = rand.Uint64() >> 1 &^ 7
 	}
 	var checked, inRecovery int
-	for runs := 0; checked < *crashes || runs < 8; runs, seed = runs+1, seed+1 {
+	for runs := 0; checked < *crashes || runs < tier.Size(2, 8); runs, seed = runs+1, seed+1 {
 		r := &crashRun{seed: seed, rng: rand.New(rand.NewPCG(seed, 1)), clock: newClock()}
 		if err := r.run(min(40, max(6, *crashes/100))); err != nil {
 			t.Fatalf("-seed %d: %v", seed, err)

@@ -102,6 +102,7 @@ func TestFeedRetriesReplaysAndResumes(t *testing.T) {
 }
 
 func TestFeedStopsAtARefusal(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "no such counter", http.StatusBadRequest)
