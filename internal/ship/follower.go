@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/spool"
