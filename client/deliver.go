@@ -177,7 +177,8 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		}
 		if number == d.Number && d.Before != nil {
 			var final bool
-			if final, err = d.Before(); final {
+			final, err = d.Before()
+			if final {
 				return Receipt{}, err
 			}
 		}

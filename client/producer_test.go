@@ -117,7 +117,8 @@ func TestBeforeCanPutOffOrEndADelivery(t *testing.T) {
 		_, err := p.client.Deliver(t.Context(), Delivery{
 			Producer: "p", Number: 1, Batch: NewBatch("requests"),
 			Before: func() (final bool, _ error) {
-				if calls++; calls == 2 {
+				calls++
+				if calls == 2 {
 					return false, nil
 				}
 				return calls == 3, failure

@@ -107,7 +107,8 @@ func (n *noteFile) open(path string) (err error) {
 	const guarded = syscall.O_NOFOLLOW | syscall.O_NONBLOCK
 	file, unwritable := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_DSYNC|guarded, 0o600)
 	if unwritable != nil {
-		if file, err = os.OpenFile(path, os.O_RDONLY|guarded, 0); err != nil {
+		file, err = os.OpenFile(path, os.O_RDONLY|guarded, 0)
+		if err != nil {
 			return unwritable
 		}
 	}

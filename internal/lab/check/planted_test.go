@@ -85,7 +85,7 @@ var plantedBugs = []struct {
 		{"engine/files.go", "err = e.scheduler.Load(now, filepath.Base(path), body)", ""},
 	}},
 	{"leaves late branches off the list", MissingListed, []Kind{pause, slow}, []edit{
-		{"answer/answer.go", "\t\tcase p.Missing:\n", "case p.Missing && o.Reasons[names[b]].Reason == client.Late:\ncontinue\ncase p.Missing:\n"},
+		{"answer/answer.go", "\t\tcase p.Missing &&", "case p.Missing && o.Reasons[names[b]].Reason == client.Late:\ncontinue\ncase p.Missing &&"},
 	}},
 	{"calls a branch behind that is only out of reach", MissingListed, []Kind{kill, cutBoth}, []edit{
 		{"answer/answer.go", "\t\t\tm = o.Reasons[names[b]]\n", "if m = o.Reasons[names[b]]; m.Reason == client.Unreachable {\nm.Reason = client.Behind\n}\n"},
@@ -224,7 +224,7 @@ var plantedBugs = []struct {
 		{"branch/branch.go", "(_ *Node, err error) {", "(_ *Node, err error) {\nconfig.ProgressFile = \"\""},
 	}},
 	{"asks its branches before it has read the store, with etcd", Rosters, []Kind{missedChange}, []edit{
-		{"roster/barrier.go", "f.late = l.startRead()\n\t\tif l.reads", "if false && l.reads"},
+		{"roster/barrier.go", "f.unread = l.readAfresh(ctx)", ""},
 		{"roster/barrier.go", "len(l.shownSoFar()) > 0", "false"},
 		{"roster/ledger.go", "await(ctx, l.readDue, readEvery)", "sleep(ctx, 5*time.Second)"},
 	}},
