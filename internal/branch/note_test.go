@@ -424,6 +424,15 @@ func TestANoteExplainsABackupFromTheMiddleOfARepair(t *testing.T) {
 	m.wantOwed(nil)
 }
 
+func TestANoteExplainsABackupOfAFolderThatWasNeverWhole(t *testing.T) {
+	m := newMachine(t)
+	check(t, os.RemoveAll(m.Dir))
+	m.send("p").stop()
+	m.backUp()()
+	m.send("p", "p", "q").stop()
+	m.wantOwed(nil)
+}
+
 func TestANoteThatIsOlderThanItsBirthmarkExplainsNoRestore(t *testing.T) {
 	for name, spoil := range map[string]func(earlier, newest []byte) []byte{
 		"put back": func(earlier, _ []byte) []byte { return earlier },

@@ -26,9 +26,9 @@ type Note struct {
 	Tips []lineage.Tip `json:"tips,omitempty"`
 	// History1 is what a note of version 1 has in place of Tips and Runs. It has no claims.
 	History1 lineage.Tip `json:"history,omitzero"`
-	// Followed has the first run of each history that was whole beside this note. The note has listed
-	// every batch since then, so it can say what a backup of that history lacks. A note that knows
-	// a history only from a mark cannot.
+	// Followed has the first run of each folder that has been beside this note since one was whole.
+	// The note has listed every batch and doubt since then, so it can say what a backup of such a
+	// folder lacks. A note that knows a history only from a mark cannot.
 	Followed []uint64 `json:"followed,omitempty"`
 	// Aside is the note of a folder under another path, which this one has displaced.
 	Aside *Note `json:"aside,omitempty"`
@@ -80,7 +80,7 @@ func (n *noting) saveNote(l *manifest) error {
 	if n.save == nil || n.aside != nil && l.RunCount == 0 { // an unused folder displaces no note
 		return nil
 	}
-	if !l.behind() && l.RunCount > 0 && !l.hasAnyRun(n.followed) {
+	if (!l.behind() || len(n.followed) > 0) && l.RunCount > 0 && !l.hasAnyRun(n.followed) {
 		n.followed = append(n.followed[max(len(n.followed)+1-notedRuns, 0):], l.Runs[0])
 	}
 	note := Note{Note: l.Note(l, l.knownRuns()), Followed: n.followed, Seq: l.Seq}
