@@ -8,8 +8,12 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/spool"
 )
@@ -41,6 +45,8 @@ type follower struct {
 	searched         time.Time
 	// absent means that the last look found no file under the live name.
 	absent bool
+	// told has what the branch last said, if it has been reached.
+	told *atomic.Pointer[client.Namesakes]
 	// hasWriter is a field so that a test can be a shipper that may take no lease.
 	hasWriter func(*file) (has, known bool)
 }
@@ -62,6 +68,8 @@ type followed struct {
 	HadLive bool `json:"had_live,omitzero"`
 	// Astray means that the cache may be writing to a file that the follower has lost.
 	Astray bool `json:"astray,omitzero"`
+	// AfterImport means that one of the log's files was imported (imported.go).
+	AfterImport bool `json:"after_import,omitzero"`
 }
 
 const (
@@ -292,7 +300,7 @@ func (f *follower) hold(opened *file, m mark) *part {
 		f.release(p) // a ring of files has come round
 	}
 	m.identity, m.version = opened.now.identity, opened.now.version
-	p := &part{mark: m, file: opened, watch: f.watcher.watchFile(opened), grew: time.Now()}
+	p := &part{mark: m, file: opened, watch: f.watcher.watchFile(opened, unix.IN_CLOSE_WRITE), grew: time.Now()}
 	f.parts = append(f.parts, p)
 	return p
 }
@@ -317,7 +325,10 @@ func (f *follower) look() error {
 	if w.missed {
 		f.report("a log file came and went before the shipper could open it")
 	}
-	w.arrived, w.missed = nil, false
+	if w.strayed {
+		f.report(wasAstray)
+	}
+	w.arrived, w.missed, w.strayed = nil, false, false
 	for _, opened := range arrived {
 		f.makeLive(f.hold(opened, unplaced(f.originOfArrival())))
 	}
@@ -331,13 +342,14 @@ func (f *follower) look() error {
 			}
 		}
 	}
-	if live := f.live(); live != nil && !f.absent {
-		delete(w.closed, live.watch) // the next writer opens the same file
-	}
 	for _, p := range slices.Clone(f.parts) {
 		if p.file != nil && !p.Closed {
 			err = cmp.Or(err, f.measure(p))
 		}
+	}
+	if live := f.live(); live != nil && !f.absent && w.closed[live.watch] {
+		live.written = false
+		delete(w.closed, live.watch) // the next writer opens the same file
 	}
 	f.looked = began
 	return err

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAFirstRunCountsEveryFileOnce(t *testing.T) {
+	t.Parallel()
 	for name, before := range map[string]func(w *world){
 		"plain and compressed files": func(w *world) {
 			for n := 3 * keptMarks; n > 0; n-- {
@@ -63,6 +64,7 @@ func TestAFirstRunCountsEveryFileOnce(t *testing.T) {
 }
 
 func TestAFirstRunGoesOnAfterAKill(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.put(".2.gz", pack(w.lines("/a", 30000)))
 	w.put(".1", w.lines("/b", 15000))
@@ -147,4 +149,32 @@ func TestAnEditIsAGapAndCountsNothingTwice(t *testing.T) {
 		w.expectGap("rewritten")
 	}
 	play(t, stories)
+}
+
+// An edit that moves every time forwards leaves the bytes of a truncation and new requests.
+func TestLinesWhoseTimesAreMovedForwardsLookNew(t *testing.T) {
+	var left [2]string
+	for i := range left {
+		w := newWorld(t)
+		w.clock, w.tick = time.Date(1999, 1, 4, 9, 0, 0, 0, time.UTC), 0
+		w.serve("/a", 20)
+		w.expectExact()
+		if i == 0 {
+			w.truncate()
+			w.clock = w.clock.Add(time.Hour)
+			w.serve("/a", 20)
+			w.expectGap("truncated")
+			w.expectCounted()
+		} else {
+			w.put("", strings.ReplaceAll(w.content(""), "1999:09", "1999:10"))
+			w.must(w.poll())
+			if len(w.gaps()) == 0 {
+				t.Error("the edit is no gap")
+			}
+		}
+		left[i] = w.content("")
+	}
+	if left[0] != left[1] {
+		t.Error("the histories are no twins")
+	}
 }

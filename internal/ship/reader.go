@@ -55,6 +55,8 @@ type reader struct {
 	total   Tally
 	// badInARow counts the bad lines since the last good one.
 	badInARow int
+	// newest is carried from one cutter to the next.
+	newest int64
 }
 
 // After mostBadInARow bad lines with none counted between, the shipper no longer reports that it has caught up.
@@ -195,7 +197,7 @@ func (r *reader) commit() error {
 	return nil
 }
 
-// open opens the spool or the followed log. A followed log is finished before the spool that takes over from it.
+// open makes the parser, and opens any followed log. That is finished before the spool that takes over from it.
 func (r *reader) open() (err error) {
 	rules := r.Rules
 	switch known := r.at.Followed; {
@@ -209,11 +211,12 @@ func (r *reader) open() (err error) {
 	case known != nil:
 		r.follower, err = newMovedFollower(r.Config, known)
 		rules = known.Rules
-	default:
-		r.spool, err = spool.Open(r.Log)
 	}
 	if err != nil {
 		return err
+	}
+	if r.follower != nil {
+		r.follower.told = &r.told
 	}
 	r.parser, err = accesslog.NewParser(rules)
 	if err == nil {
@@ -238,8 +241,18 @@ func (r *reader) follow() (chunk, error) {
 	return c, err
 }
 
+func (r *reader) nextOfSpool() (_ spool.Chunk, err error) {
+	if r.spool == nil {
+		r.spool, err = spool.Open(r.Log)
+		if err != nil {
+			return spool.Unopened(r.Log, r.at.Spool, err)
+		}
+	}
+	return r.spool.Read(r.at.Spool, chunkBytes)
+}
+
 func (r *reader) readSpool() (chunk, error) {
-	read, err := r.spool.Read(r.at.Spool, chunkBytes)
+	read, err := r.nextOfSpool()
 	if err != nil {
 		return chunk{}, err
 	}
@@ -264,7 +277,7 @@ func (r *reader) readSpool() (chunk, error) {
 // cut makes a chunk's batches pending. Gaps go first, so that no answer has what follows one without it.
 func (r *reader) cut(c chunk, counters []string) {
 	hour := time.Duration(r.outbox.current().HourSeconds) * time.Second
-	lines := cutter{counters: counters, lastLine: r.at.LastLine, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...) }}
+	lines := cutter{counters: counters, lastLine: r.at.LastLine, newest: r.newest, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...) }}
 	for record := range r.parser.Records(c.lines) {
 		// A line of the spool that was never whole was never promised.
 		if r.spool == nil || !errors.Is(record.Cause, accesslog.ErrTorn) {
@@ -272,6 +285,7 @@ func (r *reader) cut(c chunk, counters []string) {
 		}
 	}
 	lines.seal()
+	r.newest = lines.newest
 
 	gaps := lines.newBatch()
 	for _, g := range c.gaps {

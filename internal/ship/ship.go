@@ -16,6 +16,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,6 +59,8 @@ type Config struct {
 	// Once stops at the end of the log. Such a run is not a feed, so its branch does not expect it again.
 	Once bool
 
+	// Branch is the URL that Client calls.
+	Branch     string
 	Client     *client.Client
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -78,6 +81,8 @@ type shipper struct {
 	sender *sender
 	feed   feed
 	warned sync.Map // when each message was last logged
+	// told is the branch's last reply to the sender, or nil.
+	told atomic.Pointer[client.Namesakes]
 }
 
 // Run ships the log until ctx ends. It waits out a branch that is down, a log that cannot be read
@@ -122,7 +127,7 @@ func newShipper(config Config) (*shipper, error) {
 	}
 	registerOutbox(config.Registerer, s.outbox)
 	s.reader, s.sender = newReader(s), &sender{shipper: s}
-	s.claim, err = claimLog(s.Log, s.Name)
+	s.claim, err = claimLog(config)
 	if err != nil {
 		s.close()
 		return nil, err

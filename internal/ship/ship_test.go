@@ -122,6 +122,7 @@ func TestRenamingRacesARunningShipper(t *testing.T) {
 }
 
 func TestAShipperReportsWhetherItKeepsUp(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		expect := func(after time.Duration, caughtUp, problem string) {
@@ -160,6 +161,7 @@ func TestAShipperReportsWhetherItKeepsUp(t *testing.T) {
 }
 
 func TestAShipperWaitsForItsLogAndItsBranch(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.must(os.Remove(w.config.Log))
@@ -176,4 +178,19 @@ func TestAShipperWaitsForItsLogAndItsBranch(t *testing.T) {
 		stop()
 		w.expectCounted()
 	})
+}
+
+func TestAShippersLastReport(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 1)
+	w.must(w.once())
+	if len(w.reports) > 0 {
+		t.Errorf("a single run reported %v", w.reports)
+	}
+	w.loseOutbox()
+	w.senders = []string{"another"}
+	w.expectError(Run(t.Context(), w.config), "another log")
+	if last := w.reports[len(w.reports)-1]; last.Get("caught_up") != "false" || !strings.Contains(last.Get("problem"), "another log") {
+		t.Errorf("it reported %v", w.reports)
+	}
 }

@@ -20,6 +20,8 @@ type logRecords struct {
 	Misplaced []misplaced `json:"misplaced,omitempty"`
 	// BytesServed spans the batches whose logs did not say what the cache had fetched.
 	BytesServed item.Span `json:"bytes_served,omitzero"`
+	// Imported is kept for shippers, which must not count those lines again.
+	Imported []window.ImportedFile `json:"imported,omitempty"`
 }
 
 // A logGap lasted from the second Since to the second Until, at the most.
@@ -62,6 +64,10 @@ func (r *logRecords) addLogBatch(seq uint64, p *placement) {
 	batch := item.Span{seq, seq}
 	if p.BytesServed {
 		r.BytesServed = r.BytesServed.Join(batch)
+	}
+	if len(p.Imported) > 0 {
+		all := window.WithImported(r.Imported, p.Imported...)
+		r.Imported = all[max(len(all)-window.MaxImported, 0):]
 	}
 	for _, gap := range p.Gaps {
 		gap.Seq = seq
@@ -131,6 +137,10 @@ func (p *Snapshot) logFault(sel item.Selection, since, until uint64) item.Level 
 		}
 		return 0
 	}
+	// This fault comes first, since it alone can make a window have too much.
+	if slices.ContainsFunc(p.manifest.Misplaced, func(m misplaced) bool { return m.changes(sel, since, until) }) {
+		return item.LinesMisplaced
+	}
 	for _, gap := range p.manifest.LogGaps {
 		lasted := gap.period()
 		if gap.Until.provisional && !p.confirmed {
@@ -139,9 +149,6 @@ func (p *Snapshot) logFault(sel item.Selection, since, until uint64) item.Level 
 		if lasted.Touches(sel.Since, sel.Until) {
 			return item.LinesLost
 		}
-	}
-	if slices.ContainsFunc(p.manifest.Misplaced, func(m misplaced) bool { return m.changes(sel, since, until) }) {
-		return item.LinesMisplaced
 	}
 	// A window that is still open has only its start to pass. Its counts are then true, but old.
 	now, edge := p.takenAt.Unix(), sel.Since
@@ -172,6 +179,9 @@ func (p *Snapshot) Gaps() (gaps []window.Gap) {
 	}
 	return gaps
 }
+
+// Imported returns how much imports have counted of each file. The caller must not change it.
+func (p *Snapshot) Imported() []window.ImportedFile { return p.manifest.Imported }
 
 // AcceptGaps has questions without a window pass over the gaps that there are now. Windows that touch them stay incomplete.
 func (s *Store) AcceptGaps() error {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func one(key string, v uint64) line { return line{key, [2]uint64{v, v}} }
@@ -216,6 +217,7 @@ func TestGroup(t *testing.T) {
 }
 
 func TestALongBatchOfTinyUpdatesStaysSmallAndAppliesWhole(t *testing.T) {
+	t.Parallel()
 	s := mustOpen(t, testOptions(newDisk(nil), newClock()))
 	const updates = 16*hashedAhead + 1
 	fill := func(last uint64) *Batch {
@@ -321,6 +323,7 @@ func TestLostSnapshotSaysSo(t *testing.T) {
 
 // A row's stamp has only 14 bits.
 func TestSnapshotOutlivesStamps(t *testing.T) {
+	t.Parallel()
 	opts := testOptions(vfs.NewMem(), newClock())
 	opts.limits = defaultLimits
 	s := mustOpen(t, opts)
@@ -338,19 +341,23 @@ func TestSnapshotOutlivesStamps(t *testing.T) {
 // TestConcurrentReaders has readers build tallies and heads in the midst of
 // updates, baselines, checkpoints and forgetting.
 func TestConcurrentReaders(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, retention := range []time.Duration{0, 3 * time.Hour} {
-		seed := rand.Uint64()
-		t.Logf("seed %d", seed)
-		rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
-		for i := range 400 {
-			m.add(midnight+int64(i)*150, randomLines(rng, 150, i*25, 12_000))
-		}
-		opts := testOptions(vfs.NewMem(), c)
-		opts.Retention, opts.limits.headSlots = retention, 3000
-		opts.limits.minLogBytes, opts.limits.maxLogBytes, opts.limits.freshBytes = 32<<10, 32<<10, 32<<10
-		m.replayBesideReaders(t, mustOpen(t, opts), c, seed, 4, func(rng *rand.Rand, p *Snapshot) error {
-			return m.check(rng, p, randomSelection(rng, p, 3))
+		t.Run(retention.String(), func(t *testing.T) {
+			t.Parallel()
+			seed := rand.Uint64()
+			t.Logf("seed %d", seed)
+			rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
+			for i := range 400 {
+				m.add(midnight+int64(i)*150, randomLines(rng, 150, i*25, 12_000))
+			}
+			opts := testOptions(vfs.NewMem(), c)
+			opts.Retention, opts.limits.headSlots = retention, 3000
+			opts.limits.minLogBytes, opts.limits.maxLogBytes, opts.limits.freshBytes = 32<<10, 32<<10, 32<<10
+			m.replayBesideReaders(t, mustOpen(t, opts), c, seed, 4, func(rng *rand.Rand, p *Snapshot) error {
+				return m.check(rng, p, randomSelection(rng, p, 3))
+			})
 		})
 	}
 }

@@ -174,9 +174,7 @@ func factsOf(l *roster.Ledger, mark roster.Mark) map[string]bool {
 // ask finds b on a new disk that has just what the coordinator's mark demands, and one new batch.
 func (h *headquarters) ask(ctx context.Context, l *roster.Ledger) {
 	arrived, n := time.Now(), h.numbers.Add(1)
-	waiting, goAhead := context.WithTimeout(ctx, 100*time.Millisecond)
-	defer goAhead()
-	footing, mark := l.Begin(waiting), l.Mark("b")
+	footing, mark := l.Begin(ctx), l.Mark("b")
 	has, tip := factsOf(l, mark), lineage.Tip{Point: lineage.Point{Run: 1 + n, Seq: n}, Stretch: uint32(n)}
 	for _, held := range mark.Tips {
 		tip = tip.Holding(held.Point).Following(held)
@@ -184,7 +182,7 @@ func (h *headquarters) ask(ctx context.Context, l *roster.Ledger) {
 	time.Sleep(h.upTo(300 * time.Millisecond))
 	h.meetBranch(l)
 	l.RaiseBy("b", "honest", roster.Mark{Progress: roster.Progress{fmt.Sprint(n): 1}, Tips: []lineage.Tip{tip}})
-	doubt, err := footing.Verify(ctx, slices.Values([]string{"b"}))
+	doubt, err := footing.Verify(ctx)
 	h.note(func() {
 		if doubt != nil {
 			h.unverified++
@@ -328,14 +326,17 @@ func (h *headquarters) stored(t *testing.T) *roster.Ledger {
 func TestHeadquartersNeedsNobodyAndLosesNothingWhileEtcdKeepsItsDisk(t *testing.T) {
 	t.Parallel()
 	var exact, unverified int
-	for seed := range uint64(tier.Size(4, 40)) {
+	var mu sync.Mutex
+	eachSeed(t, tier.Size[uint64](4, 40), func(t *testing.T, seed uint64) {
 		h := simulateHeadquarters(t, seed, true, false)
 		h.judge(t, seed, func(fact, exactAnswer) bool { return false })
 		if lies := h.stored(t).Mark("stolen").Progress; h.recoveries > 0 || len(lies) > 0 {
 			t.Errorf("seed %d: %d recoveries were needed, and etcd has the batches of %v", seed, h.recoveries, slices.Collect(maps.Keys(lies)))
 		}
+		mu.Lock()
+		defer mu.Unlock()
 		exact, unverified = exact+len(h.answers), unverified+h.unverified
-	}
+	})
 	t.Logf("%d exact answers and %d unverified", exact, unverified)
 	if unverified == 0 {
 		t.Error("the faults did nothing")
@@ -346,7 +347,8 @@ func TestHeadquartersNeedsNobodyAndLosesNothingWhileEtcdKeepsItsDisk(t *testing.
 func TestHeadquartersLosesOnlyWhatARecoverySaysThatItWritesOff(t *testing.T) {
 	t.Parallel()
 	var recoveries, writeOffs int
-	for seed := range uint64(tier.Size(6, 40)) {
+	var mu sync.Mutex
+	eachSeed(t, tier.Size[uint64](6, 40), func(t *testing.T, seed uint64) {
 		kills := seed%2 == 0
 		h := simulateHeadquarters(t, seed, kills, true)
 		h.judge(t, seed, func(f fact, a exactAnswer) bool {
@@ -358,10 +360,24 @@ func TestHeadquartersLosesOnlyWhatARecoverySaysThatItWritesOff(t *testing.T) {
 				t.Errorf("seed %d: %s is lost, though its coordinator ran throughout", seed, f.text)
 			}
 		}
+		mu.Lock()
+		defer mu.Unlock()
 		recoveries, writeOffs = recoveries+h.recoveries, writeOffs+len(h.writeOffs)
-	}
+	})
 	t.Logf("%d recoveries, and %d write-offs", recoveries, writeOffs)
 	if recoveries <= writeOffs {
 		t.Error("no recovery kept everything")
 	}
+}
+
+// eachSeed tries the first n seeds in parallel, and returns when all have ended.
+func eachSeed(t *testing.T, n uint64, try func(t *testing.T, seed uint64)) {
+	t.Run("seed", func(t *testing.T) {
+		for seed := range n {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				try(t, seed)
+			})
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/fernway/treetop/internal/spool"
 )
@@ -22,6 +23,8 @@ type cache interface {
 	uninstall(context.Context) error
 	// reload also has the cache open its own log again. It starts nothing that was stopped.
 	reload(context.Context) error
+	// hasOpened reports whether the running cache has taken up the settings that name the spool.
+	hasOpened() (bool, error)
 	// beforeCut and afterCut come on either side of a move's renaming and reload.
 	beforeCut(log string) error
 	afterCut(moved string) error
@@ -77,7 +80,7 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 	if log := s.followedLog(); log != "" {
 		err = s.move(ctx, log)
 	} else {
-		err = inTurn(ctx, s.makeSpool, s.install, s.reload)
+		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") })
 	}
 	if err == nil {
 		err = s.systemctl(ctx, "daemon-reload")
@@ -86,6 +89,37 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 		return err
 	}
 	return s.Start(ctx, s.units...)
+}
+
+// takeUp reloads the cache, and makes sure that it has opened the spool. A reload reports no failure,
+// and nginx refuses some settings that pass its test. moved is a move's renamed log, or "".
+func (s site) takeUp(ctx context.Context, moved string) (err error) {
+	// The keeper would pass for the cache. It must run even after a failure, since a later reload may work.
+	keeper := "treetop-spool@" + s.name
+	defer func() { err = errors.Join(err, s.Start(context.WithoutCancel(ctx), keeper)) }()
+	if err := errors.Join(s.systemctl(ctx, "stop", keeper), s.reload(ctx)); err != nil {
+		return err
+	}
+	// A cache that is stopped opens the spool as it starts.
+	writesMoved, _ := spool.HasWriter(moved)
+	if writesMoved || s.systemctl(ctx, "is-active", s.name) == nil {
+		err = s.awaitOpened(ctx)
+	}
+	if err != nil || moved == "" {
+		return err
+	}
+	return write(s.reloadedFile(), "")
+}
+
+func (s site) awaitOpened(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+		if open, err := s.hasOpened(); open || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%s has not opened the spool, so its reload may have failed: see its error log, reload or restart it, and run this again", s.name)
 }
 
 // Ship starts a shipper. It sets up a spool for a packaged cache, unless its shipper has been given
@@ -129,10 +163,9 @@ func (m Machine) Remove(ctx context.Context, name string) error {
 	// Nothing would free the spool, so no failure may keep the cache's settings from being changed.
 	err = errors.Join(s.uninstall(ctx), s.reload(ctx))
 	if s.followedLog() != "" {
-		err = errors.Join(err, s.stop(ctx, "treetop-spool@"+name))
-	} else {
-		err = errors.Join(err, s.stop(ctx, s.units...), spool.RecordLoss(s.spool(name), spool.Removed))
+		s.units = []string{"treetop-spool@" + name}
 	}
+	err = errors.Join(err, s.stop(ctx, s.units...), spool.RecordLoss(s.spool(name), spool.Removed))
 	if err != nil {
 		return err
 	}
