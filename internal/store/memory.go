@@ -4,9 +4,8 @@ import (
 	"fmt"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/offheap"
 )
 
 // The large arrays live outside Go's heap. Inside it they would let as much
@@ -21,23 +20,39 @@ type word interface {
 
 func sizeOf[T word]() int { return int(unsafe.Sizeof(*new(T))) }
 
+// memoryOf returns the bytes that s occupies.
+func memoryOf[T word](s []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(s))), len(s)*sizeOf[T]())
+}
+
 // allocate returns n zeros. A page costs nothing until it is first written, so
 // an array that grows is allocated at its largest and never moves.
 func allocate[T word](n int) []T {
 	size := max(n, 1) * sizeOf[T]()
-	p, err := unix.MmapPtr(-1, 0, nil, uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	b, err := offheap.Allocate(size)
 	if err != nil {
 		panic(fmt.Sprintf("store: out of memory for %d bytes: %v", size, err))
 	}
-	return unsafe.Slice((*T)(p), max(n, 1))[:n]
+	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(b))), max(n, 1))[:n]
 }
 
 // free gives back what allocate returned.
 func free[T word](s *[]T) {
 	if cap(*s) > 0 {
-		_ = unix.MunmapPtr(unsafe.Pointer(unsafe.SliceData(*s)), uintptr(cap(*s)*sizeOf[T]())) // fails only for a bad address
+		offheap.Free(memoryOf((*s)[:cap(*s)]))
 	}
 	*s = nil
+}
+
+// discard takes the pages that lie wholly within s out of memory.
+func discard[T word](s []T) { offheap.Discard(memoryOf(s)) }
+
+// useHugePages is for a large array that is read at random. It leaves out the first pages, so that a small store stays small.
+func useHugePages[T word](s []T) {
+	const small = 8 << 20
+	if whole := memoryOf(s[:cap(s)]); len(whole) > small {
+		offheap.UseHugePages(whole[small:])
+	}
 }
 
 // largeBytes is the size from which a batch, and all that is made from it, leaves the heap.

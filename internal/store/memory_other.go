@@ -1,7 +1,0 @@
-//go:build !linux
-
-package store
-
-func discard[T word]([]T) {}
-
-func useHugePages[T word]([]T) {}
