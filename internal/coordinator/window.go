@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -73,7 +72,7 @@ func (n *Node) readWindow(query *httpapi.Query) (since, until int64) {
 // of the branches that answered contradict that clock. The window would then not be the one asked
 // for: on a clock that is fast it could lie in the future. Their snapshots were asked for at asked.
 func (n *Node) checkClock(asked time.Time, parts []part) error {
-	tolerance := store.ClockTolerance(n.config.Hour)
+	tolerance := window.ClockTolerance(n.config.Hour)
 	earliest, latest := asked.Add(-tolerance), n.config.Now().Add(tolerance)
 	var agreeing int
 	var others []time.Time
@@ -118,5 +117,5 @@ func (n *Node) oldestKept() int64 {
 	if n.config.Retention == 0 {
 		return 0
 	}
-	return store.OldestKept(n.config.Now(), n.config.Hour, n.config.Retention)
+	return window.OldestKept(n.config.Now(), n.config.Hour, n.config.Retention)
 }

@@ -13,7 +13,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/window"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -42,7 +42,7 @@ type clockSample struct {
 }
 
 func (f *Fleet) clockTolerance() time.Duration {
-	return store.ClockTolerance(time.Duration(f.config.Hello.HourSeconds) * time.Second)
+	return window.ClockTolerance(time.Duration(f.config.Hello.HourSeconds) * time.Second)
 }
 
 // measureClock takes a sample from a reply. The branch read its clocks at some time between asked and now.

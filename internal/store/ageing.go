@@ -11,6 +11,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/fernway/treetop/internal/window"
 )
 
 // maxLeaps bounds the manifest. Further leaps are added to the newest.
@@ -194,7 +196,7 @@ func (g *group) age() {
 		now = min(now, l.Timeline.Contradicted)
 	}
 	// An hour is spared for a coordinator whose clock is slower.
-	horizon := l.lastBefore(oldestKept(now-hour, hour, retention), true)
+	horizon := l.lastBefore(window.OldestKeptSeconds(now-hour, hour, retention), true)
 	if horizon == l.Horizon {
 		return
 	}

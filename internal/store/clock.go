@@ -20,19 +20,11 @@ import (
 // agreementPatience is how long HearTime waits for the log, which may be on a hung disk.
 const agreementPatience = 2 * time.Second
 
-// ClockTolerance returns by how much two clocks may differ and still agree, in a
-// fleet with this hour: a tenth of it, from one second to thirty.
-func ClockTolerance(hour time.Duration) time.Duration {
-	return time.Duration(toleranceSeconds(int64(hour/time.Second))) * time.Second
-}
-
-func toleranceSeconds(hour int64) int64 { return min(max(hour/10, 1), 30) }
-
 func (s *Store) hourSeconds() int64 { return int64(s.opts.Hour / time.Second) }
 
 func (s *Store) stepSeconds() int64 { return window.Step(s.hourSeconds()) }
 
-func (s *Store) tolerance() int64 { return toleranceSeconds(s.hourSeconds()) }
+func (s *Store) tolerance() int64 { return window.ToleranceSeconds(s.hourSeconds()) }
 
 func (s *Store) agree(aMicros, bMicros int64) bool {
 	return abs(aMicros-bMicros) <= microsPerSecond*s.tolerance()
@@ -370,7 +362,7 @@ func (b *boundary) stamp(now, tolerance int64) (int64, chan struct{}) {
 // synced, it returns a channel that closes when that group ends.
 func (b *boundary) show(now, hour int64) <-chan struct{} {
 	step := window.Step(hour)
-	if start := now / step * step; start > b.shown || b.shown-now > toleranceSeconds(hour) {
+	if start := now / step * step; start > b.shown || b.shown-now > window.ToleranceSeconds(hour) {
 		b.shown = start
 	}
 	if b.isOpen() && b.stamped < b.shown {

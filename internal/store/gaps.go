@@ -165,7 +165,7 @@ func (p *Snapshot) Gaps() (gaps []window.Gap) {
 			continue
 		}
 		aged := opts.Retention > 0 && p.known && !gap.Until.provisional &&
-			gap.Until.unix < OldestKept(p.takenAt, opts.Hour, opts.Retention) && min(gap.Seq, l.Seq-l.Blank) <= p.keptSince()
+			gap.Until.unix < window.OldestKept(p.takenAt, opts.Hour, opts.Retention) && min(gap.Seq, l.Seq-l.Blank) <= p.keptSince()
 		if !aged {
 			gaps = append(gaps, window.Gap{Since: gap.Since, Until: gap.Until.unix, Reason: gap.Reason})
 		}

@@ -42,7 +42,7 @@ func (l *life) askWindows(mustAnswer bool) {
 	for _, q := range l.someQuestions() {
 		sel := q.Selection
 		owed := mustAnswer && q.kept && sel.Since > l.calmSince && !l.inPause(sel.Since) && !l.inPause(sel.Until) &&
-			(l.opts.Retention == 0 || sel.Since >= OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention))
+			(l.opts.Retention == 0 || sel.Since >= window.OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention))
 		table, err := p.Select(sel)
 		switch {
 		case err == nil:
@@ -135,7 +135,7 @@ func (l *life) askAll() {
 	l.counts["questions without a window"]++
 	// The retention's start moves on at an edge, which the branch may pass a little sooner or later.
 	past := (l.Load() - int64(l.opts.Retention/time.Second)) % l.hour()
-	if start := OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention); l.opts.Retention > 0 && start > l.calmSince && !l.inPause(start) && past > edgeError && past < l.hour()-edgeError {
+	if start := window.OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention); l.opts.Retention > 0 && start > l.calmSince && !l.inPause(start) && past > edgeError && past < l.hour()-edgeError {
 		l.checkWindow(item.Selection{Since: start}, table)
 	}
 	l.checkValues(p, item.Selection{})

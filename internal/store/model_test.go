@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/repair"
 	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/window"
 )
 
 var testSecret = item.Secret{1, 2, 3}
@@ -258,7 +259,7 @@ func (m *model) check(rng *rand.Rand, p *Snapshot, sel item.Selection) error {
 	}
 	start, until := sel.Since, p.Seq()
 	if opts := p.store.opts; start == 0 && opts.Retention > 0 {
-		start = OldestKept(p.TakenAt(), opts.Hour, opts.Retention)
+		start = window.OldestKept(p.TakenAt(), opts.Hour, opts.Retention)
 	}
 	if sel.Until != 0 {
 		until = m.before(sel.Until, p.Seq())

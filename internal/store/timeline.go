@@ -19,6 +19,8 @@ import (
 	"iter"
 	"strconv"
 	"strings"
+
+	"github.com/fernway/treetop/internal/window"
 )
 
 // driftRatio bounds the error of uptime: one second in so many, which is twice what a cheap crystal makes.
@@ -177,7 +179,7 @@ func (l *manifest) endBoot(now, tolerance int64) {
 
 // changeClock applies a change that was logged at the time now, by the new offset.
 func (l *manifest) changeClock(c *clockChange, now int64) {
-	t, tolerance := &l.Timeline, toleranceSeconds(c.Hour)
+	t, tolerance := &l.Timeline, window.ToleranceSeconds(c.Hour)
 	t.Pausable = t.Pausable || c.Pausable
 	if c.Boot != "" {
 		l.endBoot(now, tolerance)

@@ -9,19 +9,6 @@ import (
 	"github.com/fernway/treetop/internal/window"
 )
 
-// OldestKept returns where the retention of a fleet with this hour starts at the time now, in Unix seconds.
-func OldestKept(now time.Time, hour, retention time.Duration) int64 {
-	return oldestKept(now.Unix(), int64(hour/time.Second), int64(retention/time.Second))
-}
-
-func oldestKept(now, hour, retention int64) int64 {
-	step := hour
-	if retention > (hourlyBaselines-2)*hour {
-		step *= hoursPerDay
-	}
-	return max(now-retention, 0) / step * step
-}
-
 // window returns the batches that a selection covers: since+1 to until.
 func (p *Snapshot) window(sel item.Selection) (since, until uint64, err error) {
 	l := p.manifest
@@ -68,7 +55,7 @@ func (p *Snapshot) keptSince() uint64 {
 	if !p.known {
 		now = time.Unix(l.Timeline.Agreed, 0)
 	}
-	return l.lastBefore(OldestKept(now, opts.Hour, opts.Retention), p.known)
+	return l.lastBefore(window.OldestKept(now, opts.Hour, opts.Retention), p.known)
 }
 
 // lastBefore returns the newest baseline, or else the present seq, that holds only
