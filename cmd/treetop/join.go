@@ -22,6 +22,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/enrol"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
@@ -273,11 +274,7 @@ func (s branchService) makeTokens(owner *user.User) error {
 	}
 	// The settings that name these files must not outlast them in a power cut.
 	for _, path := range []string{tokens, filepath.Dir(tokens)} {
-		file, err := os.Open(path)
-		if err == nil {
-			err = errors.Join(file.Sync(), file.Close())
-		}
-		if err != nil {
+		if err := durable.Sync(path); err != nil {
 			return err
 		}
 	}

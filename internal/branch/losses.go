@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/anonymous"
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/roster"
@@ -197,19 +198,11 @@ func replaceFile(path, text string) error {
 	if err := os.WriteFile(temporary, []byte(text), 0o600); err != nil {
 		return err
 	}
-	if err := syncPath(temporary); err != nil {
+	if err := durable.Sync(temporary); err != nil {
 		return err
 	}
 	if err := os.Rename(temporary, path); err != nil {
 		return err
 	}
-	return syncPath(filepath.Dir(path))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return durable.Sync(filepath.Dir(path))
 }

@@ -18,6 +18,7 @@ import (
 	"reflect"
 	"syscall"
 
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/store"
 )
@@ -112,14 +113,14 @@ func (n *noteFile) open(path string) (err error) {
 	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file", path)
 	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+	if err := durable.TryLock(file); errors.Is(err, durable.ErrLocked) {
 		return fmt.Errorf("another branch with this identity is using %s", path)
 	}
 	text, err := io.ReadAll(io.LimitReader(file, maxNoteBytes))
 	if err != nil {
 		return err
 	}
-	_ = syncPath(filepath.Dir(path)) // a folder that may not be listed cannot be synced, and a lost file only shows less
+	_ = durable.Sync(filepath.Dir(path)) // a folder that may not be listed cannot be synced, and a lost file only shows less
 	for start := 0; start < len(text); start = max(notePage, 2*start) {
 		raw, _, _ := bytes.Cut(text[start:], []byte("\n"))
 		if line, ok := n.parse(raw); ok && line.Serial >= n.last.Serial {
@@ -193,7 +194,7 @@ func (n *noteFile) write(line noteLine) error {
 // close must follow the store's Close.
 func (n *noteFile) close() {
 	if n.file != nil {
-		_ = syscall.Flock(int(n.file.Fd()), syscall.LOCK_UN) // a child that is being started may share the descriptor
-		_ = n.file.Close()                                   // every write was synced
+		_ = durable.Unlock(n.file) // a child that is being started may share the descriptor
+		_ = n.file.Close()         // every write was synced
 	}
 }

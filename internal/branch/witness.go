@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -53,7 +53,7 @@ func (w *witness) hear(request *wire.Request) []byte {
 // replace takes a stamp in place of the one with an id, if it can be saved: a coordinator may confirm a change once it is shown. The caller holds mu.
 func (w *witness) replace(id uint32, stamp []byte) {
 	if n := len(stamp); n > 0 && n <= wire.MaxStampBytes && id == w.id {
-		err := roster.ReplaceFile(w.path, stamp)
+		err := durable.Replace(w.path, stamp)
 		if err == nil {
 			w.stamp, w.id = stamp, wire.StampID(stamp)
 		} else if !w.failing {

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/durable"
 )
 
 // acceptedFile has, for each branch with an accepted loss, the first generation whose reports hold. The marks say that too,
@@ -31,7 +31,7 @@ func (n *Node) saveAccepted() error {
 	if len(since) == 0 || string(text) == n.accepted {
 		return nil
 	}
-	if err := roster.ReplaceFile(filepath.Join(n.config.Dir, acceptedFile), text); err != nil {
+	if err := durable.Replace(filepath.Join(n.config.Dir, acceptedFile), text); err != nil {
 		return err
 	}
 	n.accepted = string(text)

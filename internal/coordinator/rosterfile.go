@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/roster"
 )
 
@@ -202,6 +203,6 @@ func (n *Node) matchRosterFile(ctx context.Context, stored *roster.Roster) {
 // setRosterAside saves a roster that only this coordinator's copy has, since 'treetop accept-roster' was run without it.
 func (n *Node) setRosterAside(lost *roster.Roster) {
 	path := filepath.Join(n.config.Dir, fmt.Sprintf("roster-written-off-%d.csv", lost.Version))
-	err := roster.ReplaceFile(path, lost.CSV())
+	err := durable.Replace(path, lost.CSV())
 	n.log.Warn("this coordinator's copy has a roster that was written off while it was away; 'treetop roster FILE' puts it in force again", "file", path, "error", err)
 }

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/fernway/treetop/internal/durable"
 )
 
 // A SharedStore replaces one record that is kept off the coordinator's own disk. See roster.Update.
@@ -62,7 +64,7 @@ func (e *Engine) writeDeed(id string, number uint64) error {
 	if err != nil {
 		return err
 	}
-	return syncDir(e.config.Dir)
+	return durable.Sync(e.config.Dir)
 }
 
 // saveDeed is called with the turn. If it fails, the next process only knows less.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/schedule"
 )
 
@@ -206,16 +207,7 @@ func (e *Engine) disown() error {
 	return nil
 }
 
-func (e *Engine) syncViewsDir() error { return syncDir(e.viewsDir()) }
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
-}
+func (e *Engine) syncViewsDir() error { return durable.Sync(e.viewsDir()) }
 
 // showsLostRoofs reports whether a file shows that the folder may lack the roofs of some answer.
 func (e *Engine) showsLostRoofs(file fs.DirEntry) bool {

@@ -12,9 +12,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 	"time"
 
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/textfile"
 )
 
@@ -100,7 +100,7 @@ func AddToken(path string, token Token) (secret string, err error) {
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	// Otherwise taking back a failed line could cut off another that was added meanwhile.
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+	if err := durable.Lock(file); err != nil {
 		return "", fmt.Errorf("lock %s: %w", path, err)
 	}
 	old, err := io.ReadAll(file)

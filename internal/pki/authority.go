@@ -30,9 +30,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/item"
 )
 
@@ -79,7 +79,7 @@ func Init(dir string) (*Authority, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	folder, err := lock(dir, syscall.LOCK_EX)
+	folder, err := lock(dir, durable.Lock)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func Init(dir string) (*Authority, error) {
 		return nil, err
 	}
 	// The folder itself may be new. Its parent need not be readable.
-	if err := syncPath(filepath.Join(dir, "..")); err != nil && !errors.Is(err, fs.ErrPermission) {
+	if err := durable.Sync(filepath.Join(dir, "..")); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return nil, err
 	}
 	return a, nil
@@ -114,7 +114,7 @@ func Init(dir string) (*Authority, error) {
 
 // lock waits for a lock on an authority's folder, which lasts until the result is closed.
 // Whoever changes the authority has it alone, and those who issue share it.
-func lock(dir string, how int) (*os.File, error) {
+func lock(dir string, take func(*os.File) error) (*os.File, error) {
 	folder, err := os.Open(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, noAuthority(dir)
@@ -122,7 +122,7 @@ func lock(dir string, how int) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(folder.Fd()), how); err != nil {
+	if err := take(folder); err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", dir, err), folder.Close())
 	}
 	return folder, nil
@@ -175,7 +175,7 @@ func (a *Authority) checkSecret() error {
 // Rotate replaces the authority in dir with a successor, and writes a new bundle for the coordinators.
 // With stolen, they will renew only those earlier certificates that are on record: see Identity.CheckRenewal.
 func Rotate(dir string, stolen bool) (*Authority, error) {
-	folder, err := lock(dir, syscall.LOCK_EX)
+	folder, err := lock(dir, durable.Lock)
 	if err != nil {
 		return nil, err
 	}
@@ -223,16 +223,16 @@ func (a *Authority) Issue(name string, lifetime time.Duration) (string, error) {
 
 // Sync makes the named nodes' bundles, and the record of them, survive a power cut.
 func (a *Authority) Sync(names ...string) error {
-	err := syncPath(filepath.Join(a.dir, IssuedFile))
+	err := durable.Sync(filepath.Join(a.dir, IssuedFile))
 	for _, name := range names {
-		err = errors.Join(err, syncPath(a.Path(name)))
+		err = errors.Join(err, durable.Sync(a.Path(name)))
 	}
-	return errors.Join(err, syncPath(a.dir))
+	return errors.Join(err, durable.Sync(a.dir))
 }
 
 // unlessRotated issues a bundle while no rotation can run, and only if none has run since the authority was opened.
 func (a *Authority) unlessRotated(issue func() (string, error)) (string, error) {
-	folder, err := lock(a.dir, syscall.LOCK_SH)
+	folder, err := lock(a.dir, durable.LockShared)
 	if err != nil {
 		return "", err
 	}
@@ -284,11 +284,11 @@ func (a *Authority) issue(template *x509.Certificate, b bundle) (path string, er
 	}
 	path = a.Path(template.Subject.CommonName)
 	_, absent := os.Lstat(path)
-	durable := absent == nil || b.isCoordinator()
-	if err := a.record(b.cert, durable); err != nil {
+	synced := absent == nil || b.isCoordinator()
+	if err := a.record(b.cert, synced); err != nil {
 		return "", err
 	}
-	return path, save(path, b.encode(), os.Rename, durable)
+	return path, save(path, b.encode(), os.Rename, synced)
 }
 
 // certify makes a key, and signs a certificate for it.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/item"
 )
 
@@ -237,30 +238,22 @@ func (b bundle) encode() (text []byte) {
 
 // save writes a private file under a temporary name and then publishes it, so that
 // a running node never reads half of one. Publishing with os.Link refuses to
-// replace a file; os.Rename replaces it. A durable file survives a power cut.
-func save(path string, text []byte, publish func(from, to string) error, durable bool) error {
+// replace a file; os.Rename replaces it. A synced file survives a power cut.
+func save(path string, text []byte, publish func(from, to string) error, synced bool) error {
 	f, err := os.CreateTemp(filepath.Dir(path), ".bundle-*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(f.Name())
 	_, err = f.Write(text)
-	if err == nil && durable {
+	if err == nil && synced {
 		err = f.Sync()
 	}
 	if err := errors.Join(err, f.Close()); err != nil {
 		return err
 	}
-	if err := publish(f.Name(), path); err != nil || !durable {
+	if err := publish(f.Name(), path); err != nil || !synced {
 		return err
 	}
-	return syncPath(filepath.Dir(path))
-}
-
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
+	return durable.Sync(filepath.Dir(path))
 }

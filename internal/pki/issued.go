@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/fernway/treetop/internal/durable"
 )
 
 // IssuedFile holds, in PEM, every certificate that the authority has issued. A
@@ -19,7 +21,7 @@ import (
 const IssuedFile = "issued.crt"
 
 // record adds a new certificate to IssuedFile, before its bundle is published.
-func (a *Authority) record(cert *x509.Certificate, durable bool) error {
+func (a *Authority) record(cert *x509.Certificate, synced bool) error {
 	certs := []*x509.Certificate{cert}
 	// The bundle that is about to be replaced may be older than the file.
 	if old, err := readBundle(a.Path(cert.Subject.CommonName)); err == nil {
@@ -34,8 +36,8 @@ func (a *Authority) record(cert *x509.Certificate, durable bool) error {
 		return err
 	}
 	_, err = f.Write(text)
-	if err == nil && durable {
-		err = errors.Join(f.Sync(), syncPath(a.dir))
+	if err == nil && synced {
+		err = errors.Join(f.Sync(), durable.Sync(a.dir))
 	}
 	return errors.Join(err, f.Close())
 }

@@ -16,11 +16,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/fleetstate"
 )
 
@@ -56,7 +56,7 @@ const DoubtsKey = "doubts"
 // A coordinator that has any branch writes the file each minute. One that is older than staleAfter may be from a snapshot of the disk.
 const staleAfter = 3 * time.Minute
 
-const temporarySuffix = ".new"
+const temporarySuffix = durable.TemporarySuffix
 
 const lockPatience = time.Second
 
@@ -135,8 +135,8 @@ func OpenFile(path string, log *slog.Logger) (_ Store, err error) {
 
 func (s *fileStore) lock() error {
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		err := syscall.Flock(int(s.folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-		if !errors.Is(err, syscall.EWOULDBLOCK) {
+		err := durable.TryLock(s.folder)
+		if !errors.Is(err, durable.ErrLocked) {
 			return os.NewSyscallError("flock", err)
 		} else if time.Since(began) > lockPatience {
 			return errInUse
@@ -211,9 +211,7 @@ func disown(records map[string][]byte) {
 func syncParents(dir string) {
 	dir, _ = filepath.Abs(dir)
 	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-		if parent, err := os.Open(filepath.Dir(dir)); err == nil {
-			_, _ = parent.Sync(), parent.Close()
-		}
+		_ = durable.Sync(filepath.Dir(dir))
 	}
 }
 
@@ -255,7 +253,7 @@ func (s *fileStore) write(records map[string][]byte) error {
 	if err := s.rescue(); err != nil {
 		return err
 	}
-	err := replaceFile(s.path, func(temporary string) []byte {
+	err := durable.ReplaceWith(s.path, func(temporary string) []byte {
 		named := maps.Clone(records)
 		named[ownFileKey] = identify(temporary)
 		return encodeFile(named)
@@ -266,35 +264,6 @@ func (s *fileStore) write(records map[string][]byte) error {
 	s.records.Store(&records)
 	s.doubtful = false
 	return nil
-}
-
-// ReplaceFile gives a file new contents, all or nothing, and syncs it and its folder. It is for one writer at a time.
-func ReplaceFile(path string, data []byte) error {
-	return replaceFile(path, func(string) []byte { return data }, os.Rename)
-}
-
-// replaceFile leaves the temporary file if install fails, since it may then be what was at path.
-func replaceFile(path string, contents func(temporary string) []byte, install func(temporary, path string) error) error {
-	temporary := path + temporarySuffix
-	_ = os.Remove(temporary) // if it stays, the next line fails
-	file, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(contents(temporary))
-	err = errors.Join(err, file.Sync(), file.Close())
-	if err != nil {
-		_ = os.Remove(temporary)
-		return err
-	}
-	if err := install(temporary, path); err != nil {
-		return err
-	}
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }
 
 // Read does not wait for a write, so a disk that hangs holds up only those who need it.

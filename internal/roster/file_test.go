@@ -13,6 +13,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
@@ -142,7 +143,7 @@ func TestAStoreThatIsShortOfDescriptorsSetsNothingAsideAndLosesNothing(t *testin
 			t.Fatalf("%v are set aside, want %d", found, want)
 		}
 	}
-	_ = replaceFile(path, func(temporary string) []byte { return encodeFile(map[string][]byte{ownFileKey: identify(temporary)}) },
+	_ = durable.ReplaceWith(path, func(temporary string) []byte { return encodeFile(map[string][]byte{ownFileKey: identify(temporary)}) },
 		func(temporary, path string) (err error) {
 			short(func() { err = store.install(temporary, path) })
 			return err

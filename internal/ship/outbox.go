@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/durable"
 )
 
 const (
@@ -76,7 +77,7 @@ var errInUse = errors.New("it is in use by another shipper: give each log a fold
 // lock waits a second, for a shipper that has just been killed.
 func (o *outbox) lock() error {
 	for range 20 {
-		if err := unix.Flock(int(o.folder.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+		if err := durable.TryLock(o.folder); !errors.Is(err, durable.ErrLocked) {
 			return err
 		}
 		time.Sleep(50 * time.Millisecond)
@@ -85,7 +86,7 @@ func (o *outbox) lock() error {
 }
 
 func (o *outbox) close() {
-	_ = unix.Flock(int(o.folder.Fd()), unix.LOCK_UN) // closing unlocks too, unless a child shares the folder
+	_ = durable.Unlock(o.folder) // closing unlocks too, unless a child shares the folder
 	o.folder.Close()
 }
 

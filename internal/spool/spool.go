@@ -28,6 +28,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/fernway/treetop/internal/durable"
 )
 
 const (
@@ -79,11 +81,7 @@ func openFile(path string) (*file, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the spool is missing ('treetop spool setup' makes it): %w", err)
 	}
-	folder, err := os.Open(filepath.Dir(path))
-	if err == nil {
-		err = errors.Join(folder.Sync(), folder.Close())
-	}
-	if err != nil {
+	if err := durable.Sync(filepath.Dir(path)); err != nil {
 		return nil, errors.Join(err, f.fd.Close())
 	}
 	return f, nil

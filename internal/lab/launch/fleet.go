@@ -18,12 +18,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 )
@@ -390,7 +390,7 @@ func (f *Fleet) claimDir() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := syscall.Flock(int(f.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := durable.TryLock(f.lock); err != nil {
 		return fmt.Errorf("another fleet is running in %s: stop it, or give another --dir (%w)", f.Dir, err)
 	}
 	return nil

@@ -16,6 +16,8 @@ import (
 	"strings"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/fernway/treetop/internal/durable"
 )
 
 // A Machine has the package and systemd. The zero Machine is this one.
@@ -77,7 +79,7 @@ func write(path, text string) error {
 	if err := renameio.WriteFile(path, []byte(text), 0o644, renameio.IgnoreUmask()); err != nil {
 		return err
 	}
-	return syncFolder(dir)
+	return durable.Sync(dir)
 }
 
 // remove deletes a file if it is there, durably.
@@ -87,13 +89,5 @@ func remove(path string) error {
 	} else if err != nil {
 		return err
 	}
-	return syncFolder(filepath.Dir(path))
-}
-
-func syncFolder(dir string) error {
-	folder, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return durable.Sync(filepath.Dir(path))
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/spool"
 )
 
@@ -117,7 +118,7 @@ func (s site) cut(ctx context.Context, log string) error {
 	}
 	owner := info.Sys().(*syscall.Stat_t)
 	return errors.Join(fresh.Chown(int(owner.Uid), int(owner.Gid)), fresh.Chmod(info.Mode().Perm()),
-		fresh.Close(), syncFolder(filepath.Dir(log)))
+		fresh.Close(), durable.Sync(filepath.Dir(log)))
 }
 
 // undoEarlierTry deletes the spool of a move that stopped before the renaming. The cache may have
