@@ -14,6 +14,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -78,18 +79,18 @@ func (l *Listener) answerApplication(q *quic.Conn) {
 
 // Apply sends one request to the coordinator at HOST:PORT, and returns its reply. It tries each of the host's addresses in turn.
 func Apply(ctx context.Context, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
-	return applicant{openSocket: openAnyPort}.apply(ctx, addr, config, request)
+	return applicant{openSocket: udp.OpenAnyPort}.apply(ctx, addr, config, request)
 }
 
 // ApplyInEnvelopes is Apply for a branch that has the fleet's secret. A stranger who sees the packets cannot spoil it.
 // It fails behind a relay that answers from another address.
 func ApplyInEnvelopes(ctx context.Context, identity *pki.Identity, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
-	return applicant{openSocket: openAnyPort, keys: fleetKeys(identity)}.apply(ctx, addr, config, request)
+	return applicant{openSocket: udp.OpenAnyPort, keys: fleetKeys(identity)}.apply(ctx, addr, config, request)
 }
 
 // ApplyToJoin is ApplyInEnvelopes for a branch that has only an invitation, whose secret has that SHA-256. It also fails at a coordinator that does not know the invitation.
 func ApplyToJoin(ctx context.Context, invitation []byte, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
-	return applicant{openSocket: openAnyPort, keys: joinKeys(invitation)}.apply(ctx, addr, config, request)
+	return applicant{openSocket: udp.OpenAnyPort, keys: joinKeys(invitation)}.apply(ctx, addr, config, request)
 }
 
 type applicant struct {
@@ -119,11 +120,11 @@ func (a applicant) dial(ctx context.Context, to netip.AddrPort, config *tls.Conf
 		q, err = quic.Dial(ctx, smallSocket{socket}, net.UDPAddrFromAddrPort(to), config, quicConfig())
 		return q, func() { socket.Close() }, err
 	}
-	m := newMux(plainSocket{socket}, newEnvelopes(a.keys, nil), branchQueue, time.Now(), func(int) bool { return true }, nil)
+	m := newMux(udp.Plain{PacketConn: socket}, newEnvelopes(a.keys, nil), branchQueue, time.Now(), func(int) bool { return true }, nil)
 	m.envelopes.begin(to, strictDial)
 	m.helloAt.Store(unsent)
 	transport := newTransport(m)
-	q, err = transport.Dial(ctx, route{remote: to}, config, quicConfig())
+	q, err = transport.Dial(ctx, udp.Route{Remote: to}, config, quicConfig())
 	if err == nil {
 		go remind(q, m)
 	}
@@ -134,7 +135,7 @@ func remind(q *quic.Conn, m *mux) {
 	for {
 		select {
 		case <-time.After(remindEvery):
-			m.socket.write(m.envelopes.reminder(), unmetered(q.RemoteAddr()))
+			m.socket.Send(m.envelopes.reminder(), unmetered(q.RemoteAddr()))
 		case <-q.Context().Done():
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -100,7 +101,7 @@ func TestTheDialsOfADeadCoordinatorCannotKeepABranchFromALiveOne(t *testing.T) {
 					t.Errorf("the link is sound, and %d of %d calls failed", failed, calls)
 				}
 
-				back := must(listen(plainSocket{bed.open(2, &bed.down)}, ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit}))
+				back := must(listen(udp.Plain{PacketConn: bed.open(2, &bed.down)}, ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit}))
 				defer back.Close()
 				if !serves(t, back, 2*reserveLasts+time.Minute) { // its address may be in reserve
 					t.Error("the branch does not serve the coordinator that has come back")

@@ -12,6 +12,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 )
 
 // A Conn is a coordinator's connection to one branch. It is safe for concurrent use.
@@ -112,7 +113,7 @@ func (c *Conn) Measured() (kbps, loss float64) {
 	return c.caller.Measured()
 }
 
-func (*Conn) disowned(time.Duration, route) {}
+func (*Conn) disowned(time.Duration, udp.Route) {}
 
 func (c *Conn) settle(now time.Duration) {
 	c.move(now)

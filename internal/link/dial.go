@@ -17,6 +17,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -58,7 +59,7 @@ type DialConfig struct {
 // Dial keeps one connection to each coordinator until ctx ends, and returns nil
 // once every handler is closed. It fails only at the start.
 func Dial(ctx context.Context, config DialConfig) error {
-	return dial(ctx, openAnyPort, config)
+	return dial(ctx, udp.OpenAnyPort, config)
 }
 
 type dialer struct {
@@ -312,7 +313,7 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 		if err != nil {
 			return nil, err
 		}
-		t.mux = newMux(plainSocket{socket}, newEnvelopes(fleetKeys(t.config.Identity), nil), branchQueue, t.origin, t.dialled, t.drew)
+		t.mux = newMux(udp.Plain{PacketConn: socket}, newEnvelopes(fleetKeys(t.config.Identity), nil), branchQueue, t.origin, t.dialled, t.drew)
 		t.transport = newTransport(t.mux)
 	}
 	config, ours, began := t.tls.Clone(), t.config.Identity.Certificate(), time.Now()
@@ -322,8 +323,8 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 	if old != nil && old.quiet() {
 		config = unlessRevived(config, old)
 	}
-	to, kind := route{remote: addrs[t.failures%len(addrs)]}, t.nextKind(len(addrs))
-	t.mux.envelopes.begin(to.remote, kind)
+	to, kind := udp.Route{Remote: addrs[t.failures%len(addrs)]}, t.nextKind(len(addrs))
+	t.mux.envelopes.begin(to.Remote, kind)
 	t.mux.helloAt.Store(unsent)
 	q, err := t.transport.Dial(ctx, to, config, quicConfig())
 	if err != nil {

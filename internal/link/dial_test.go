@@ -15,6 +15,7 @@ import (
 
 	"github.com/quic-go/quic-go"
 
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/testkit/tier"
@@ -219,7 +220,7 @@ func TestVersions(t *testing.T) {
 		// An older branch knows nothing of this, so it must be told.
 		old := must(identity.ClientTLS())
 		old.NextProtos = protocols[1:]
-		q, err := target.transport.Dial(t.Context(), routeTo(l.Addr()), old, quicConfig())
+		q, err := target.transport.Dial(t.Context(), udp.RouteTo(l.Addr()), old, quicConfig())
 		if err == nil {
 			<-q.Context().Done()
 			err = context.Cause(q.Context())
@@ -308,7 +309,7 @@ func TestABranchThatCannotConnectTriesAnotherPort(t *testing.T) {
 		t.Cleanup(func() { nat.Close() })
 		go func() {
 			var stale, branch *net.UDPAddr
-			for buffer := make([]byte, maxReceived); ; {
+			for buffer := make([]byte, udp.MaxReceived); ; {
 				n, from, err := nat.ReadFromUDP(buffer)
 				switch {
 				case err != nil:

@@ -8,18 +8,19 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 )
 
 // A role is what a coordinator or a branch adds to an endpoint. Its methods run under the endpoint's lock.
 type role interface {
 	// takes reports whether a genuine packet from some address is to be used.
-	takes(now time.Duration, from route) bool
+	takes(now time.Duration, from udp.Route) bool
 	// arrived is told of a genuine packet, and whether it was new.
-	arrived(now time.Duration, from route, p protocol.Packet, fresh bool)
+	arrived(now time.Duration, from udp.Route, p protocol.Packet, fresh bool)
 	// sent is told of each packet that has gone to the route.
 	sent(p protocol.Packet)
 	// disowned is told of a packet that claims that the other end does not know the connection. Anyone could have sent it.
-	disowned(now time.Duration, from route)
+	disowned(now time.Duration, from udp.Route)
 	// settle runs before each step of the protocol.
 	settle(now time.Duration)
 }
@@ -39,7 +40,7 @@ type endpoint struct {
 	mu    *sync.Mutex
 	end   *protocol.End
 	ended bool
-	route route
+	route udp.Route
 
 	// The timer wakes the endpoint at armed.
 	timer *time.Timer
@@ -51,7 +52,7 @@ func (e *endpoint) open(q *quic.Conn, took time.Duration, coordinator bool) (con
 	e.route, e.armed = unmetered(q.RemoteAddr()), protocol.Never
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.keys, err = newKeys(q.ConnectionState().TLS, coordinator)
-	s, header := q.ConnectionStats(), uint64(e.route.headerBytes())
+	s, header := q.ConnectionStats(), uint64(e.route.HeaderBytes())
 	sent, received := int(s.BytesSent+header*s.PacketsSent), int(s.BytesReceived+header*s.PacketsReceived)
 	e.metrics.sent.Add(float64(sent))
 	e.metrics.received.Add(float64(received))
@@ -59,15 +60,7 @@ func (e *endpoint) open(q *quic.Conn, took time.Duration, coordinator bool) (con
 		e.write(p, e.route)
 		e.role.sent(p)
 	}
-	return protocol.Config{RTT: firstRTT(s, took), HeaderBytes: e.route.headerBytes(), HandshakeSent: sent, HandshakeReceived: received, Send: send, Backlog: e.backlog}, err
-}
-
-// backlog is 0 for a socket that has no queues of its own.
-func (e *endpoint) backlog() time.Duration {
-	if port, ok := e.mux.socket.(interface{ backlog() time.Duration }); ok {
-		return port.backlog()
-	}
-	return 0
+	return protocol.Config{RTT: firstRTT(s, took), HeaderBytes: e.route.HeaderBytes(), HandshakeSent: sent, HandshakeReceived: received, Send: send, Backlog: e.mux.socket.Backlog}, err
 }
 
 // start puts an end to work. The caller has entered.
@@ -134,7 +127,7 @@ func (e *endpoint) close(code int, reason string) {
 }
 
 // take handles a packet that bears the connection's id.
-func (e *endpoint) take(packet []byte, from route) {
+func (e *endpoint) take(packet []byte, from udp.Route) {
 	p, genuine := e.keys.open(packet)
 	if !genuine && packet[0] != typeUnknown {
 		return
@@ -151,17 +144,17 @@ func (e *endpoint) take(packet []byte, from route) {
 	}
 	fresh := e.end.Receive(now, p)
 	if fresh {
-		e.metrics.received.Add(float64(len(packet) + from.headerBytes()))
+		e.metrics.received.Add(float64(len(packet) + from.HeaderBytes()))
 	}
 	e.role.arrived(now, from, p, fresh)
 }
 
 var packetBuffers = sync.Pool{New: func() any { return new([maxPacket]byte) }}
 
-func (e *endpoint) write(p protocol.Packet, to route) {
+func (e *endpoint) write(p protocol.Packet, to udp.Route) {
 	buffer := packetBuffers.Get().(*[maxPacket]byte)
 	defer packetBuffers.Put(buffer)
 	packet := e.keys.seal(buffer[:0], p)
-	e.mux.socket.write(packet, to)
-	e.metrics.sent.Add(float64(len(packet) + to.headerBytes()))
+	e.mux.socket.Send(packet, to)
+	e.metrics.sent.Add(float64(len(packet) + to.HeaderBytes()))
 }

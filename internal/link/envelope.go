@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"net/netip"
 	"sync"
+
+	"github.com/fernway/treetop/internal/link/udp"
 )
 
 // Anyone who sees a QUIC hello has its keys (RFC 9000, section 21.2). They can end the handshake with a packet of their own, or send
@@ -77,7 +79,7 @@ const (
 )
 
 type replies struct {
-	to    route
+	to    udp.Route
 	sent  [][]byte
 	bytes int
 	// drawn <= len(sent) is how many of them envelopes have drawn. starts has the first reply that each envelope draws, by its nonce.
@@ -142,10 +144,10 @@ func (e *envelopes) reminder() []byte {
 }
 
 // atBranch returns QUIC's datagram from a packet, or nil if that is not of the present dial's kind.
-func (e *envelopes) atBranch(packet []byte, from route) []byte {
+func (e *envelopes) atBranch(packet []byte, from udp.Route) []byte {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if from.remote != e.to {
+	if from.Remote != e.to {
 		if e.kind == strictDial {
 			return nil
 		}
@@ -171,7 +173,7 @@ func (e *envelopes) isNew(dial dialID) bool {
 func (e *envelopes) keep(peer *meteredRoute) (forget func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	r := &replies{to: peer.route, starts: map[[nonceBytes]byte]uint8{}}
+	r := &replies{to: peer.Route, starts: map[[nonceBytes]byte]uint8{}}
 	if len(e.seen) >= maxSeen {
 		clear(e.seen)
 	}
@@ -192,7 +194,7 @@ func (e *envelopes) fromCoordinator(datagram []byte, peer *meteredRoute) []byte 
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	r := e.replies[dial]
-	if r != nil && r.to != peer.route {
+	if r != nil && r.to != peer.Route {
 		return nil
 	}
 	if r == nil || len(r.sent) == maxReplies || r.bytes+len(datagram) > maxReplyBytes {
@@ -204,7 +206,7 @@ func (e *envelopes) fromCoordinator(datagram []byte, peer *meteredRoute) []byte 
 }
 
 // repeats returns the replies that an envelope draws, if it has come from an address that QUIC does not answer.
-func (e *envelopes) repeats(dial dialID, from route, lacks int, envelope []byte) (packets [][]byte) {
+func (e *envelopes) repeats(dial dialID, from udp.Route, lacks int, envelope []byte) (packets [][]byte) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	r := e.replies[dial]

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -16,7 +17,7 @@ func TestADialInEnvelopesOverRealSockets(t *testing.T) {
 	}))
 	defer l.Close()
 	config := DialConfig{Identity: must(pki.Load(must(authority.Issue("b0", time.Hour)))), NewHandler: func() Handler { return serveFunc(supply) }}
-	target := &target{dialer: must(newDialer(openAnyPort, config)), addr: l.Addr().String(), spoilt: envelopeEvery - 1}
+	target := &target{dialer: must(newDialer(udp.OpenAnyPort, config)), addr: l.Addr().String(), spoilt: envelopeEvery - 1}
 	defer target.running.Wait()
 	defer target.closeSocket()
 	must(target.connect(t.Context(), nil))

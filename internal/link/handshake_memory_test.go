@@ -7,13 +7,14 @@ import (
 
 	"github.com/quic-go/quic-go"
 
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
 func TestHandshakesKeepToTheirPartOfASmallMemory(t *testing.T) {
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		const memory = 256 << 20
-		l := must(listen(plainSocket{bed.open(1, &bed.down)}, ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit, Memory: memory}))
+		l := must(listen(udp.Plain{PacketConn: bed.open(1, &bed.down)}, ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit, Memory: memory}))
 		defer l.Close()
 		take := func(i int, proven bool) error {
 			_, err := l.handshakes.begin(context.Background(), &quic.ClientInfo{RemoteAddr: &net.UDPAddr{IP: net.IPv4(10, 0, byte(i>>8), byte(i))}, AddrVerified: proven})

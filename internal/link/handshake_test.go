@@ -17,6 +17,7 @@ import (
 
 	"github.com/quic-go/quic-go"
 
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -161,16 +162,16 @@ func TestAFleetBehindOneAddressConnects(t *testing.T) {
 	}
 	t.Run("simulated", func(t *testing.T) {
 		simulate(t, shape{delay: 300 * time.Millisecond, jitter: 50 * time.Millisecond}, func(t *testing.T, bed *testbed) {
-			dialAllAtOnce(t, bed.authority, plainSocket{bed.open(1, &bed.down)}, func(i int) net.PacketConn { return bed.open(branchPort+i, &bed.up) })
+			dialAllAtOnce(t, bed.authority, udp.Plain{PacketConn: bed.open(1, &bed.down)}, func(i int) net.PacketConn { return bed.open(branchPort+i, &bed.up) })
 		})
 	})
 	t.Run("loopback", func(t *testing.T) {
-		dialAllAtOnce(t, must(pki.Init(t.TempDir())), must(openSocket("127.0.0.1:0")),
+		dialAllAtOnce(t, must(pki.Init(t.TempDir())), must(udp.Open("127.0.0.1:0")),
 			func(int) net.PacketConn { return must(net.ListenPacket("udp", "127.0.0.1:0")) })
 	})
 }
 
-func dialAllAtOnce(t *testing.T, authority *pki.Authority, port udpSocket, open func(branch int) net.PacketConn) {
+func dialAllAtOnce(t *testing.T, authority *pki.Authority, port udp.Socket, open func(branch int) net.PacketConn) {
 	l := must(listen(port, ListenConfig{
 		Identity: must(pki.Load(authority.Path(pki.Coordinator))), Admit: func(string, *x509.Certificate) (int, error) { return 128, nil },
 	}))

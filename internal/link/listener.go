@@ -18,6 +18,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -70,7 +71,7 @@ type Listener struct {
 
 // Listen opens a UDP address to branches.
 func Listen(addr string, config ListenConfig) (*Listener, error) {
-	socket, err := openSocket(addr)
+	socket, err := udp.Open(addr)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +82,7 @@ func Listen(addr string, config ListenConfig) (*Listener, error) {
 	return l, err
 }
 
-func listen(socket udpSocket, config ListenConfig) (*Listener, error) {
+func listen(socket udp.Socket, config ListenConfig) (*Listener, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Share = cmp.Or(config.Share, DefaultShare)
 	if !(config.Share >= 0.01 && config.Share <= 1) {
@@ -176,7 +177,7 @@ func (l *Listener) admit(q *quic.Conn) {
 // headers. It is for the caller to spread its calls so that they and their replies fit. The figures are
 // the configured ones, lowered for a while if the host has dropped packets since they were last asked for.
 func (l *Listener) Port() (packetsPerSecond, bytesPerSecond float64) {
-	now, dropped := time.Since(l.mux.origin), l.mux.socket.dropped()
+	now, dropped := time.Since(l.mux.origin), l.mux.socket.Dropped()
 	if l.dropped.Swap(dropped) < dropped {
 		l.fleet.Dropped(now)
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
@@ -145,7 +146,7 @@ func TestAStrangerCannotEndEveryHandshake(t *testing.T) {
 		// This one has no coordinator's certificate, and the branch hears it first.
 		l, other, _ := bed.dialPast(meddler{to: 2, ports: 1, copies: always, passes: always, forges: true})
 		other.Close()
-		impostor := must(listen(plainSocket{bed.open(2, &line{shape: lan, random: rand.New(rand.NewPCG(5, 5))})}, ListenConfig{
+		impostor := must(listen(udp.Plain{PacketConn: bed.open(2, &line{shape: lan, random: rand.New(rand.NewPCG(5, 5))})}, ListenConfig{
 			Identity: must(pki.Load(must(pki.Init(t.TempDir())).Path(pki.Coordinator))), Admit: bed.admit,
 		}))
 		defer impostor.Close()

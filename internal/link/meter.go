@@ -11,6 +11,7 @@ import (
 	"github.com/quic-go/quic-go/qlogwriter"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 )
 
 // QUIC and TLS hold what a peer sends until they can use it, and a stranger can cut it up so that each byte takes a hundred.
@@ -29,7 +30,7 @@ var errOverdrawn = errors.New("the peer has sent more than a handshake needs")
 // A meteredRoute is where one of QUIC's packets came from. A handshake sends to the very one of its first packet, so that serves
 // as its meter. QUIC offers no other way to end a handshake than to fail its next write, which the acknowledgement soon makes.
 type meteredRoute struct {
-	route
+	udp.Route
 	// keys have opened the packet's envelope, or are nil if it had none. Its header names dial.
 	keys  *envelopeKeys
 	dial  dialID
@@ -41,11 +42,11 @@ type meteredRoute struct {
 }
 
 // unmetered returns the route of one of QUIC's addresses.
-func unmetered(addr net.Addr) route {
+func unmetered(addr net.Addr) udp.Route {
 	if m, ok := addr.(*meteredRoute); ok {
-		return m.route
+		return m.Route
 	}
-	return addr.(route)
+	return addr.(udp.Route)
 }
 
 func (m *meteredRoute) overdrawn() bool { return m.drawn.Load() > handshakeBudget }
@@ -63,7 +64,7 @@ func (m *meteredRoute) RecordEvent(event qlogwriter.Event) {
 	case qlog.PacketBuffered:
 		// Each of a stranger's copies of one envelope would count. QUIC itself holds no more than 32 such packets.
 		if !m.kept {
-			m.drawn.Add(maxReceived)
+			m.drawn.Add(udp.MaxReceived)
 		}
 	case qlog.PacketReceived:
 		for _, f := range event.Frames {
@@ -98,7 +99,7 @@ func held(f qlog.Frame) int64 {
 		}
 		return f.Length
 	case *qlog.StreamFrame:
-		return maxReceived // it may keep a whole packet's buffer
+		return udp.MaxReceived // it may keep a whole packet's buffer
 	}
 	return 0
 }

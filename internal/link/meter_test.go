@@ -14,6 +14,7 @@ import (
 
 	"github.com/quic-go/quic-go"
 
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -31,7 +32,7 @@ func TestAnApplicantCannotMakeACoordinatorHoldMuch(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, lan, func(t *testing.T, bed *testbed) {
-				l := must(listen(plainSocket{bed.open(1, &bed.down)}, ListenConfig{
+				l := must(listen(udp.Plain{PacketConn: bed.open(1, &bed.down)}, ListenConfig{
 					Identity:     must(pki.Load(bed.authority.Path(pki.Coordinator))),
 					Applications: func(context.Context, string, []*x509.Certificate, []byte) ([]byte, bool) { return []byte("y"), true },
 				}))
@@ -64,7 +65,7 @@ func TestABranchsHandshakeKeepsWithinItsBudget(t *testing.T) {
 		config := must(must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))).ClientTLS())
 		config.NextProtos = protocols
 		// The listener's own handshakes are out of a test's reach, so this one is set up in the same way.
-		m := newMux(plainSocket{bed.open(1, &bed.down)}, newEnvelopes(fleetKeys(must(pki.Load(bed.authority.Path(pki.Coordinator)))), nil), handshakeQueue*maxHandshakes, time.Now(), nil, nil)
+		m := newMux(udp.Plain{PacketConn: bed.open(1, &bed.down)}, newEnvelopes(fleetKeys(must(pki.Load(bed.authority.Path(pki.Coordinator)))), nil), handshakeQueue*maxHandshakes, time.Now(), nil, nil)
 		server, metered := newTransport(m), quicConfig()
 		defer server.Close()
 		defer m.close("")

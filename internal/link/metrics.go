@@ -47,5 +47,5 @@ func (l *Listener) registerMetrics() {
 	})
 	with.NewCounterFunc(prometheus.CounterOpts{
 		Name: "treetop_link_port_drops_total", Help: "Packets for which the coordinator's host had no room.",
-	}, func() float64 { return float64(l.mux.socket.dropped()) })
+	}, func() float64 { return float64(l.mux.socket.Dropped()) })
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 )
 
 // A coordinator follows a branch that a NAT has moved (RFC 9000, section 9.3). But anyone who sees a packet can send a copy
@@ -38,17 +39,17 @@ type moves struct {
 	round uint16
 	used  bool
 	// to is the last address that was seen to have answered in this round, if any.
-	to route
+	to udp.Route
 	// Until doubtedUntil, the senders of late copies are challenged too.
 	doubtedUntil time.Duration
 	// lately has some of the addresses that were challenged. One that is pushed out is only challenged sooner.
 	lately [8]struct {
-		route route
+		route udp.Route
 		at    time.Duration
 	}
 
 	// second has answered at some time, and was last heard at secondAt. It has sent alone packets since the present address sent one, at presentAt.
-	second              route
+	second              udp.Route
 	secondAt, presentAt time.Duration
 	alone               int
 	// doubled means that the present address has been heard since second answered, so one of them is a stranger's.
@@ -57,11 +58,11 @@ type moves struct {
 
 var routeSeed = maphash.MakeSeed()
 
-func (m *moves) challenge(to route, round uint16) protocol.Challenge {
+func (m *moves) challenge(to udp.Route, round uint16) protocol.Challenge {
 	if m.secret == "" {
 		m.secret = rand.Text()
 	}
-	sum := sha256.Sum256(fmt.Append(nil, m.secret, round, to.remote, to.local))
+	sum := sha256.Sum256(fmt.Append(nil, m.secret, round, to.Remote, to.Local))
 	binary.BigEndian.PutUint16(sum[:], round)
 	return protocol.Challenge(sum[:])
 }
@@ -74,23 +75,23 @@ func (m *moves) forget() {
 			m.secret = ""
 		}
 	}
-	m.to, m.used = route{}, false
+	m.to, m.used = udp.Route{}, false
 }
 
-func (m *moves) setSecond(now time.Duration, to route) {
+func (m *moves) setSecond(now time.Duration, to udp.Route) {
 	m.second, m.secondAt, m.alone, m.doubled = to, now, 0, false
 }
 
 // takes uses no packet from an address that has not answered. A stranger's copy would make all that it has overtaken seem lost, and the link slow.
-func (c *Conn) takes(_ time.Duration, from route) bool {
+func (c *Conn) takes(_ time.Duration, from udp.Route) bool {
 	return from == c.route || from == c.moves.second
 }
 
-func (c *Conn) arrived(now time.Duration, from route, p protocol.Packet, fresh bool) {
+func (c *Conn) arrived(now time.Duration, from udp.Route, p protocol.Packet, fresh bool) {
 	m, unanswered := &c.moves, c.caller.Unanswered(now)
 	switch from {
 	case c.route:
-		m.presentAt, m.alone, m.doubled = now, 0, m.second != route{}
+		m.presentAt, m.alone, m.doubled = now, 0, m.second != udp.Route{}
 		if !unanswered {
 			m.forget()
 		}
@@ -100,7 +101,7 @@ func (c *Conn) arrived(now time.Duration, from route, p protocol.Packet, fresh b
 	}
 	if answer, ok := p.Response(); ok && m.secret != "" {
 		if round := binary.BigEndian.Uint16(answer[:]); answer == m.challenge(from, round) {
-			if m.second == (route{}) {
+			if m.second == (udp.Route{}) {
 				m.setSecond(now, from)
 			}
 			if round == m.round {
@@ -135,31 +136,31 @@ func (c *Conn) sent(p protocol.Packet) {
 // move goes to an address that has answered, if the present one does not answer or has long sent nothing.
 // It gives up a second address that has gone quiet.
 func (c *Conn) move(now time.Duration) {
-	m, to := &c.moves, route{}
+	m, to := &c.moves, udp.Route{}
 	if c.caller.Troubled() || c.caller.Repairs > 0 {
 		m.doubtedUntil = now + directLasts
 	}
 	switch {
-	case m.to != route{} && c.caller.Unanswered(now):
+	case m.to != udp.Route{} && c.caller.Unanswered(now):
 		to = m.to
-	case m.second == route{}:
+	case m.second == udp.Route{}:
 	case m.alone >= aloneFor && now-m.presentAt > directLasts:
 		to = m.second
 	case now-m.secondAt > directLasts:
-		m.setSecond(now, route{})
+		m.setSecond(now, udp.Route{})
 	}
-	if to != (route{}) {
+	if to != (udp.Route{}) {
 		c.route, m.presentAt = to, now
 		m.forget()
-		m.setSecond(now, route{})
+		m.setSecond(now, udp.Route{})
 		c.caller.Moved(now)
 	}
 }
 
 // takes lets packets come from another address only while none come from the one dialled, since some relays answer so.
-func (s *server) takes(now time.Duration, from route) bool {
+func (s *server) takes(now time.Duration, from udp.Route) bool {
 	switch {
-	case from.remote == s.route.remote:
+	case from.Remote == s.route.Remote:
 		s.directUntil = now + directLasts
 	case now < s.directUntil:
 		return false
@@ -177,5 +178,5 @@ func (s *server) wasDirect() bool {
 }
 
 // A branch sends only to the address that it dialled.
-func (*server) arrived(time.Duration, route, protocol.Packet, bool) {}
-func (*server) sent(protocol.Packet)                                {}
+func (*server) arrived(time.Duration, udp.Route, protocol.Packet, bool) {}
+func (*server) sent(protocol.Packet)                                    {}

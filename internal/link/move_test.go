@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/fernway/treetop/internal/link/udp"
 )
 
 // Anyone can use up a coordinator's limit on answers, with packets of connections that it does not know.
@@ -42,7 +44,7 @@ func TestANATMayMoveTheBranchAgainAndAgain(t *testing.T) {
 func TestARelayMayChangeTheAddressThatItAnswersFrom(t *testing.T) {
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
-		coordinator := c.mux.socket.(plainSocket).PacketConn.(*socket)
+		coordinator := c.mux.socket.(udp.Plain).PacketConn.(*socket)
 		for _, port := range []int{2, 1, 3, 2, 1} {
 			bed.move(coordinator, port)
 			bed.mu.Lock()

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 // A mux reads a socket, and gives each packet to its connection or to QUIC. A
 // connection handles its packets on the socket's readers, and has none of its own.
 type mux struct {
-	socket udpSocket
+	socket udp.Socket
 	// Its connections count time from origin.
 	origin time.Time
 	// A coordinator limits how often it disowns connections. A branch is asked whether its handshakes may send so many wire bytes.
@@ -48,7 +49,7 @@ type mux struct {
 }
 
 // newMux returns a coordinator's mux or, if dialled is set, a branch's. Up to queue packets wait for QUIC.
-func newMux(socket udpSocket, envelopes *envelopes, queue int, origin time.Time, dialled func(wire int) bool, drew func(wire int)) *mux {
+func newMux(socket udp.Socket, envelopes *envelopes, queue int, origin time.Time, dialled func(wire int) bool, drew func(wire int)) *mux {
 	m := &mux{
 		socket: socket, dialled: dialled, drew: drew, envelopes: envelopes, handshakes: make(chan handshakeDatagram, queue),
 		origin: origin, stopped: make(chan struct{}), endpoints: map[connectionID]*endpoint{},
@@ -58,12 +59,12 @@ func newMux(socket udpSocket, envelopes *envelopes, queue int, origin time.Time,
 	}
 	go func() {
 		defer close(m.stopped)
-		m.err = socket.read(m.take)
+		m.err = socket.Receive(m.take)
 	}()
 	return m
 }
 
-func (m *mux) take(packet []byte, from route) {
+func (m *mux) take(packet []byte, from udp.Route) {
 	if len(packet) < idBytes {
 		return
 	}
@@ -79,35 +80,35 @@ func (m *mux) take(packet []byte, from route) {
 		e.take(packet, from)
 	} else if m.disowns != nil && len(packet) > protocol.SealBytes && m.disowns.Allow() {
 		// The answer is shorter than any packet that draws one, so it can neither amplify nor loop.
-		m.socket.write(appendID(nil, typeUnknown, id), from)
+		m.socket.Send(appendID(nil, typeUnknown, id), from)
 	}
 }
 
 // A handshakeDatagram is one of QUIC's.
 type handshakeDatagram struct {
-	datagram
+	udp.Datagram
 	// At a coordinator, keys have opened its envelope, if it had one.
 	keys *envelopeKeys
 }
 
-func (m *mux) takeHandshake(packet []byte, from route) {
-	d := handshakeDatagram{datagram: datagram{peer: from}}
+func (m *mux) takeHandshake(packet []byte, from udp.Route) {
+	d := handshakeDatagram{Datagram: udp.Datagram{Peer: from}}
 	switch {
 	case m.dialled != nil:
-		d.data = m.envelopes.atBranch(packet, from)
+		d.Data = m.envelopes.atBranch(packet, from)
 	case packet[0] != typeEnvelope:
-		d.data = slices.Clone(packet)
+		d.Data = slices.Clone(packet)
 	default:
 		var lacks int
-		lacks, d.data, d.keys = m.envelopes.atCoordinator(packet)
-		for _, reply := range m.envelopes.repeats(dialOf(d.data), from, lacks, packet) {
-			m.socket.write(reply, from)
+		lacks, d.Data, d.keys = m.envelopes.atCoordinator(packet)
+		for _, reply := range m.envelopes.repeats(dialOf(d.Data), from, lacks, packet) {
+			m.socket.Send(reply, from)
 		}
 	}
 	if m.drew != nil {
-		m.drew(len(packet) + from.headerBytes())
+		m.drew(len(packet) + from.HeaderBytes())
 	}
-	if d.data != nil {
+	if d.Data != nil {
 		m.helloAt.Store(answered)
 		select {
 		case m.handshakes <- d:
@@ -153,7 +154,7 @@ func (m *mux) remove(e *endpoint) {
 // large fleet's packets are left to gather in the socket for a moment.
 const gatherPerLink, maxGather = 2 * time.Microsecond, 4 * time.Millisecond
 
-func (m *mux) fit() { m.socket.gather(min(time.Duration(len(m.endpoints))*gatherPerLink, maxGather)) }
+func (m *mux) fit() { m.socket.Gather(min(time.Duration(len(m.endpoints))*gatherPerLink, maxGather)) }
 
 // close ends all connections, at a pace that a port can carry, and then closes the socket.
 func (m *mux) close(reason string) error {
@@ -177,7 +178,7 @@ type handshakeSocket struct{ mux *mux }
 func (s handshakeSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 	select {
 	case p := <-s.mux.handshakes:
-		return copy(b, p.data), &meteredRoute{route: p.peer, keys: p.keys, dial: dialOf(p.data)}, nil
+		return copy(b, p.Data), &meteredRoute{Route: p.Peer, keys: p.keys, dial: dialOf(p.Data)}, nil
 	case <-s.mux.stopped:
 		return 0, nil, s.mux.err
 	}
@@ -188,7 +189,7 @@ func (s handshakeSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 	switch peer, metered := to.(*meteredRoute); {
 	case s.mux.dialled != nil:
 		packet = s.mux.envelopes.fromBranch(b)
-		if s.mux.repeatsTooSoon() || !s.mux.dialled(len(packet)+unmetered(to).headerBytes()) {
+		if s.mux.repeatsTooSoon() || !s.mux.dialled(len(packet)+unmetered(to).HeaderBytes()) {
 			return len(b), nil // QUIC takes it for lost
 		}
 	case metered && peer.overdrawn():
@@ -199,7 +200,7 @@ func (s handshakeSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 			return len(b), nil
 		}
 	}
-	s.mux.socket.write(packet, unmetered(to))
+	s.mux.socket.Send(packet, unmetered(to))
 	return len(b), nil
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -337,7 +338,7 @@ func (bed *testbed) move(s *socket, port int) {
 }
 
 func (bed *testbed) listen(port int) *Listener {
-	l := must(listen(plainSocket{bed.open(port, &bed.down)}, ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit}))
+	l := must(listen(udp.Plain{PacketConn: bed.open(port, &bed.down)}, ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit}))
 	bed.t.Cleanup(func() { l.Close() })
 	return l
 }

@@ -91,7 +91,7 @@ func TestAConnectionIsRenewedBeforeItsKeysAreUsedUp(t *testing.T) {
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		l := bed.listen(1)
 		bed.dial(1, func() Handler { return serveFunc(supply) })
-		skipTo := func(c *Conn, number uint32) { c.mux.socket.write(c.craft(number, nil), c.route) }
+		skipTo := func(c *Conn, number uint32) { c.mux.socket.Send(c.craft(number, nil), c.route) }
 		old := bed.accept(l)
 		skipTo(old, protocol.MaxPackets/2+1)
 		renewed := bed.accept(l)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
@@ -44,7 +45,7 @@ func TestAFullPortGetsNoMoreCopiesAndSlowsNoLink(t *testing.T) {
 					links[i].shape = netmodel.Shape{Kbps: 512, RTT: time.Duration(200+random.IntN(20)) * time.Millisecond}
 				}
 				socket := bed.openFleet(links, random)
-				defer connectFleet(t, plainSocket{socket}, links)()
+				defer connectFleet(t, udp.Plain{PacketConn: socket}, links)()
 				time.Sleep(10 * time.Second)
 				// wave returns the bytes that it put on the median link, in the way of its large messages. A few carry trains too.
 				wave := func() float64 {
@@ -100,7 +101,7 @@ func TestAPortWithALongQueueSlowsNoLink(t *testing.T) {
 					links[i].shape = netmodel.Shape{Kbps: 512, RTT: time.Duration(200+random.IntN(400)) * time.Millisecond}
 				}
 				socket := bed.openFleet(links, random)
-				defer connectFleet(t, plainSocket{socket}, links)()
+				defer connectFleet(t, udp.Plain{PacketConn: socket}, links)()
 				time.Sleep(10 * time.Second)
 				socket.limit(netmodel.PortShape{Kbps: kbps, Queue: 1_000_000})
 				for range 2 {
@@ -139,7 +140,7 @@ func TestManySlowLinksAreNotTakenForAFullPort(t *testing.T) {
 					if when != "later" {
 						slowDown()
 					}
-					defer connectFleet(t, plainSocket{socket}, links)()
+					defer connectFleet(t, udp.Plain{PacketConn: socket}, links)()
 					time.Sleep(2 * time.Second)
 					if when == "later" {
 						time.Sleep(shareWindow)
@@ -183,7 +184,7 @@ func TestAFewBadLinksDoNotHoldUpTheRest(t *testing.T) {
 			links[i].shape = netmodel.Shape{Kbps: quiet.kbps, RTT: 2 * quiet.delay}
 		}
 		port, honest := bed.openFleet(links, rand.New(rand.NewPCG(1, 1))), links[:len(links)-rogues]
-		defer connectFleetUnder(t, bed.authority, plainSocket{port}, honest)()
+		defer connectFleetUnder(t, bed.authority, udp.Plain{PacketConn: port}, honest)()
 		time.Sleep(10 * time.Second)
 		wave := func() (time.Duration, int64) {
 			start, before := time.Now(), honest[cut].counts().Down.Bytes
@@ -233,17 +234,17 @@ func TestAFewBadLinksDoNotHoldUpTheRest(t *testing.T) {
 
 // A droppingSocket says that its host has dropped so many packets.
 type droppingSocket struct {
-	plainSocket
+	udp.Plain
 	drops *int64
 }
 
-func (s droppingSocket) dropped() int64 { return *s.drops }
+func (s droppingSocket) Dropped() int64 { return *s.drops }
 
 func TestTheHostsDropsLowerThePortsCapacityForAWhile(t *testing.T) {
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
 		var drops int64
 		config := ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), PortPackets: 50_000, PortKbps: 80_000}
-		l := must(listen(droppingSocket{plainSocket{bed.open(1, &bed.down)}, &drops}, config))
+		l := must(listen(droppingSocket{udp.Plain{PacketConn: bed.open(1, &bed.down)}, &drops}, config))
 		defer l.Close()
 		// The drops are felt: so many links have had no answer.
 		for i := range 32 {

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -27,7 +28,7 @@ func applyPastAs(t *testing.T, bed *testbed, identity *pki.Identity, grant []byt
 	invitation := noise(2, 32)
 	coordinator, short := bed.open(1, nil), &line{shape: lan, random: rand.New(rand.NewPCG(4, 4))}
 	coordinator.line = func(to int) *line { return map[bool]*line{true: short, false: &bed.down}[to >= 2000] }
-	l := must(listen(plainSocket{coordinator}, ListenConfig{
+	l := must(listen(udp.Plain{PacketConn: coordinator}, ListenConfig{
 		Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit,
 		Invitations: func() [][]byte { return [][]byte{noise(3, 32), invitation, nil} },
 		Applications: func(context.Context, string, []*x509.Certificate, []byte) ([]byte, bool) {
@@ -195,7 +196,7 @@ func TestAStrangerWhoRepeatsOneEnvelopeCannotSpoilARenewal(t *testing.T) {
 
 // listenForApplications starts a coordinator that replies with its port to a whole request.
 func (bed *testbed) listenForApplications(port int) {
-	l := must(listen(plainSocket{bed.open(port, &bed.down)}, ListenConfig{
+	l := must(listen(udp.Plain{PacketConn: bed.open(port, &bed.down)}, ListenConfig{
 		Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit,
 		Applications: func(_ context.Context, _ string, _ []*x509.Certificate, request []byte) ([]byte, bool) {
 			if len(request) != maxRequest {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
@@ -26,7 +27,7 @@ func raceHello(t *testing.T, bed *testbed, forges bool, decoys int) error {
 		}
 		return &bed.down
 	}
-	l := must(listen(plainSocket{coordinator}, ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit}))
+	l := must(listen(udp.Plain{PacketConn: coordinator}, ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit}))
 	defer l.Close()
 
 	ctx, cancel := context.WithCancel(t.Context())
@@ -148,7 +149,7 @@ func TestAForgerWhoHastensSomePacketsDoesNotSlowALink(t *testing.T) {
 	}
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		c, n := bed.connect(supply), 0
-		coordinator, from := c.mux.socket.(plainSocket).PacketConn.(*socket), bed.branch.LocalAddr()
+		coordinator, from := c.mux.socket.(udp.Plain).PacketConn.(*socket), bed.branch.LocalAddr()
 		bed.branch.watch(func(data []byte) {
 			n++
 			if n%8 == 0 {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -18,7 +19,7 @@ func renewPast(t *testing.T, link shape, rotations int, from func(packet int) (p
 		identity := missRotations(t, bed, rotations)
 		coordinator, short := bed.open(1, nil), &line{shape: lan, random: rand.New(rand.NewPCG(4, 4))}
 		coordinator.line = func(to int) *line { return map[bool]*line{true: short, false: &bed.down}[to >= 2000] }
-		l := must(listen(plainSocket{coordinator}, ListenConfig{
+		l := must(listen(udp.Plain{PacketConn: coordinator}, ListenConfig{
 			Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit,
 			Applications: func(context.Context, string, []*x509.Certificate, []byte) ([]byte, bool) {
 				time.Sleep(time.Second)

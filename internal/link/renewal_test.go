@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -34,7 +35,7 @@ func TestABranchWhoseRenewalIsPushedOutDialsAgainAtOnce(t *testing.T) {
 // Whoever holds an address of a coordinator must not keep the branch from dialling it again by sending calls and no beat.
 func TestAConnectionThatIsNeverAdmittedEnds(t *testing.T) {
 	simulate(t, lan, func(t *testing.T, bed *testbed) {
-		m, config := newMux(plainSocket{bed.open(1, &bed.down)}, newEnvelopes(fleetKeys(must(pki.Load(bed.authority.Path(pki.Coordinator)))), nil), handshakeQueue*maxHandshakes, time.Now(), nil, nil), quicConfig()
+		m, config := newMux(udp.Plain{PacketConn: bed.open(1, &bed.down)}, newEnvelopes(fleetKeys(must(pki.Load(bed.authority.Path(pki.Coordinator)))), nil), handshakeQueue*maxHandshakes, time.Now(), nil, nil), quicConfig()
 		transport := newTransport(m)
 		defer transport.Close()
 		defer m.close("")

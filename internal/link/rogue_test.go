@@ -40,7 +40,7 @@ var injected atomic.Uint32
 
 // inject sends any frame at once. The other end then ignores the connection's own bare acknowledgements.
 func (e *endpoint) inject(frame []byte) {
-	e.mux.socket.write(e.craft(1e6+injected.Add(1), frame), e.route)
+	e.mux.socket.Send(e.craft(1e6+injected.Add(1), frame), e.route)
 }
 
 func TestABranchThatAcknowledgesNothingIsDropped(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/link/udp"
 )
 
 // A server is a branch's connection to one coordinator. It runs the handler for each call.
@@ -76,8 +77,8 @@ var errAstray = errors.New("the address that was dialled does not know the conne
 
 // disowned has the branch dial again if the coordinator has gone quiet, as it will have after a restart.
 // The connection stays open meanwhile, so a stranger's claim costs at most a dial.
-func (s *server) disowned(now time.Duration, from route) {
-	if from.remote == s.route.remote && s.protocol.Detoured && s.directUntil == 0 {
+func (s *server) disowned(now time.Duration, from udp.Route) {
+	if from.Remote == s.route.Remote && s.protocol.Detoured && s.directUntil == 0 {
 		s.end.Stop(errAstray)
 	} else if s.isQuiet(now) {
 		select {

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
@@ -45,7 +46,7 @@ type refuser struct {
 
 func (bed *testbed) refuseAt(port int) *refuser {
 	r, began := &refuser{}, time.Now()
-	r.Listener = must(listen(plainSocket{bed.open(port, &bed.down)}, ListenConfig{
+	r.Listener = must(listen(udp.Plain{PacketConn: bed.open(port, &bed.down)}, ListenConfig{
 		Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))),
 		Admit:    func(string, *x509.Certificate) (int, error) { return 0, errors.New("not on the roster") },
 		Witness: func(stamp []byte, _ string) []byte {
@@ -256,7 +257,7 @@ func TestABranchThatHasMissedManyRotationsRenewsOverASlowLink(t *testing.T) {
 		bed.rotate(160)
 		hq, began := must(pki.Load(bed.authority.Path(pki.Coordinator))), time.Now()
 		var grant atomic.Pointer[pki.Grant]
-		l := must(listen(plainSocket{bed.open(1, &bed.down)}, ListenConfig{
+		l := must(listen(udp.Plain{PacketConn: bed.open(1, &bed.down)}, ListenConfig{
 			Identity: hq, Admit: bed.admit,
 			Applications: func(_ context.Context, _ string, chain []*x509.Certificate, _ []byte) ([]byte, bool) {
 				grant.Store(new(must(hq.Certify(chain[0], "b0", pki.Serial(chain[0]), time.Hour))))

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -13,7 +14,7 @@ func TestALinkWithASmallShareCarriesRepliesAgainAfterAThrottle(t *testing.T) {
 	healthy := shape{kbps: 128, delay: 200 * time.Millisecond}
 	simulate(t, healthy, func(t *testing.T, bed *testbed) {
 		config := ListenConfig{Identity: must(pki.Load(bed.authority.Path(pki.Coordinator))), Admit: bed.admit, Share: 0.1}
-		l := must(listen(plainSocket{bed.open(1, &bed.down)}, config))
+		l := must(listen(udp.Plain{PacketConn: bed.open(1, &bed.down)}, config))
 		defer l.Close()
 		bed.dial(1, func() Handler { return serveFunc(supply) })
 		c := bed.accept(l)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -81,7 +82,7 @@ func TestWaves(t *testing.T) {
 	}
 	switch {
 	case *emulateWaves:
-		network, socket := emulator.New(*waveSeed), must(openSocket("127.0.0.1:0"))
+		network, socket := emulator.New(*waveSeed), must(udp.Open("127.0.0.1:0"))
 		defer network.Close()
 		for i := range links {
 			line := must(network.Add(links[i].shape, []string{socket.LocalAddr().String()}))
@@ -96,7 +97,7 @@ func TestWaves(t *testing.T) {
 				socket.limit(must(netmodel.ParsePort(*wavePort)))
 				defer func() { t.Logf("the port dropped %.2f%%", 100*socket.dropped()) }()
 			}
-			waves(t, plainSocket{socket}, links, random)
+			waves(t, udp.Plain{PacketConn: socket}, links, random)
 			var up, down float64
 			for _, l := range links {
 				up, down = max(up, l.up.fullest()), max(down, l.down.fullest())
@@ -154,7 +155,7 @@ func warm(t *testing.T, links []waveLink) {
 	t.Log("uplinks misjudged since the last link connected:" + misjudged)
 }
 
-func waves(t *testing.T, socket udpSocket, links []waveLink, random *rand.Rand) {
+func waves(t *testing.T, socket udp.Socket, links []waveLink, random *rand.Rand) {
 	defer connectFleet(t, socket, links)()
 	warm(t, links)
 	var (
@@ -243,11 +244,11 @@ func fleetUse(links []waveLink) (u use) {
 	return u
 }
 
-func connectFleet(t *testing.T, socket udpSocket, links []waveLink) (stop func()) {
+func connectFleet(t *testing.T, socket udp.Socket, links []waveLink) (stop func()) {
 	return connectFleetUnder(t, must(pki.Init(t.TempDir())), socket, links)
 }
 
-func connectFleetUnder(t *testing.T, authority *pki.Authority, socket udpSocket, links []waveLink) (stop func()) {
+func connectFleetUnder(t *testing.T, authority *pki.Authority, socket udp.Socket, links []waveLink) (stop func()) {
 	zeros := make([]byte, 1<<20)
 	listener := must(listen(socket, ListenConfig{
 		Identity: must(pki.Load(authority.Path(pki.Coordinator))),

@@ -1,22 +1,14 @@
-package link
+package udp
 
 import (
-	"fmt"
 	"net"
-	"os"
-	"os/exec"
 	"runtime"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/fernway/treetop/internal/link/protocol"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // untuned grants a buffer as a host with the default net.core.rmem_max does, to a process without privileges.
@@ -35,9 +27,9 @@ func TestTheSocketReachesEitherFamily(t *testing.T) {
 			continue
 		}
 		defer peer.Close()
-		socket := must(openSockets(test.listen, receiveBuffer, untuned))
+		socket := must(OpenPort(test.listen, receiveBuffer, untuned))
 		defer socket.Close()
-		go socket.read(func(packet []byte, from route) { socket.write(append(packet, from.String()...), from) })
+		go socket.Receive(func(packet []byte, from Route) { socket.Send(append(packet, from.String()...), from) })
 		asked := &net.UDPAddr{IP: net.ParseIP(test.asks), Port: socket.addr.Port}
 		must(peer.WriteTo([]byte("ping"), asked))
 		must(0, peer.SetReadDeadline(time.Now().Add(time.Minute)))
@@ -51,7 +43,7 @@ func TestTheSocketReachesEitherFamily(t *testing.T) {
 // One socket of an untuned host holds about 550 small packets.
 func TestAnUntunedHostHoldsAWaveOfReplies(t *testing.T) {
 	const peers, each = 300, 10
-	socket := must(openSockets("127.0.0.1:0", receiveBuffer, untuned))
+	socket := must(OpenPort("127.0.0.1:0", receiveBuffer, untuned))
 	defer socket.Close()
 	for range peers {
 		peer := must(net.DialUDP("udp", nil, socket.addr))
@@ -60,9 +52,9 @@ func TestAnUntunedHostHoldsAWaveOfReplies(t *testing.T) {
 		}
 		peer.Close()
 	}
-	kept, buffer := 0, make([]byte, 2*maxReceived)
+	kept, buffer := 0, make([]byte, 2*MaxReceived)
 	for deadline := time.Now().Add(5 * time.Second); kept < peers*each; {
-		must(socket.receive(socket.fds, buffer, func([]byte, route) { kept++ }))
+		must(socket.readTurns(socket.fds, buffer, func([]byte, Route) { kept++ }))
 		if time.Now().After(deadline) {
 			t.Fatalf("only %d packets were kept", kept)
 		}
@@ -70,8 +62,8 @@ func TestAnUntunedHostHoldsAWaveOfReplies(t *testing.T) {
 }
 
 func TestASecondCoordinatorCannotBindThePort(t *testing.T) {
-	first := must(openSockets("127.0.0.1:0", receiveBuffer, untuned))
-	if second, err := openSockets(first.addr.String(), receiveBuffer, untuned); err == nil {
+	first := must(OpenPort("127.0.0.1:0", receiveBuffer, untuned))
+	if second, err := OpenPort(first.addr.String(), receiveBuffer, untuned); err == nil {
 		second.Close()
 		t.Error("two coordinators have one port")
 	}
@@ -81,13 +73,13 @@ func TestASecondCoordinatorCannotBindThePort(t *testing.T) {
 func TestEachSendersPacketsStayInOrderAmongSeveralReaders(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * maxReaders))
 	const peers, burst, bursts = 50, 10, 4
-	socket := must(openSockets("127.0.0.1:0", receiveBuffer, untuned))
+	socket := must(OpenPort("127.0.0.1:0", receiveBuffer, untuned))
 	defer socket.Close()
-	socket.gather(maxGather)
+	socket.Gather(4 * time.Millisecond) // the longest that a link asks for
 	var next [peers]atomic.Int32
 	var sending sync.RWMutex // holds the readers up until a whole burst is waiting
 	taken := make(chan struct{}, peers*burst)
-	go socket.read(func(packet []byte, _ route) {
+	go socket.Receive(func(packet []byte, _ Route) {
 		sending.RLock()
 		defer sending.RUnlock()
 		if want := next[packet[0]].Add(1) - 1; int32(packet[1]) != want {
@@ -117,37 +109,9 @@ func TestEachSendersPacketsStayInOrderAmongSeveralReaders(t *testing.T) {
 	}
 }
 
-// A few hundred bytes of rubbish, sent at once, are enough to overflow a small buffer.
-func TestAStrangersBurstDoesNotLowerThePortsCapacity(t *testing.T) {
-	socket := must(openSockets("127.0.0.1:0", 1, func(fd, _ int) { growBuffer(fd, 4096) }))
-	l := must(listen(socket, ListenConfig{Identity: must(pki.Load(must(pki.Init(t.TempDir())).Path(pki.Coordinator)))}))
-	defer l.Close()
-	stranger := must(net.Dial("udp", l.Addr().String()))
-	defer stranger.Close()
-	for socket.gather(maxGather); socket.dropped() == 0; {
-		must(stranger.Write([]byte{0}))
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
 	}
-	if packets, _ := l.Port(); packets < protocol.DefaultPortPackets {
-		t.Errorf("no link is in trouble, but the port is thought to carry %.0f packets a second", packets)
-	}
-}
-
-// The test runs itself again in a network namespace that has no IPv4, and whose packets have at most 1,280 bytes.
-func TestLinksWorkOnAMachineWithIPv6Alone(t *testing.T) {
-	const inside = "TREETOP_TEST_IPV6_ALONE"
-	if os.Getenv(inside) == "" {
-		const setUp = "ip link set lo up mtu 1280 && ip address del 127.0.0.1/8 dev lo && ip -6 route get ::1"
-		if out, err := exec.Command("unshare", "-rn", "sh", "-c", setUp).CombinedOutput(); err != nil {
-			knownbug.Lacks(t, fmt.Sprintf("cannot make a network namespace: %v: %s", err, out))
-		}
-		again := exec.Command("unshare", "-rn", "sh", "-c", setUp+` && exec "$@"`, "sh", os.Args[0], "-test.run", t.Name())
-		again.Env = append(os.Environ(), inside+"=1")
-		if out, err := again.CombinedOutput(); err != nil {
-			t.Errorf("%v: %s", err, out)
-		}
-		return
-	}
-	if !dialsThrough(t, ":0", 20*time.Second, func(coordinator *net.UDPAddr) string { return "[::1]:" + strconv.Itoa(coordinator.Port) }) {
-		t.Error("the branch did not connect")
-	}
+	return v
 }

@@ -1,4 +1,4 @@
-package link
+package udp
 
 import (
 	"cmp"
@@ -27,17 +27,17 @@ const (
 	// A reader takes about 60,000 packets a second, and at most readTurn from one socket before it looks at the others.
 	maxReaders, readTurn = 4, 64
 	// sendBuffer holds fewer packets than an interface's queue, so the writer waits for room instead of overflowing that.
-	// Meanwhile maxOutbox packets may wait for the writer.
-	sendBuffer, maxOutbox = 200 << 10, 8192
+	// Meanwhile maxQueued packets may wait for the writer.
+	sendBuffer, maxQueued = 200 << 10, 8192
 	// The writer drops a packet after patience, and an idle reader looks that often whether the socket has been closed.
 	patience = 50 * time.Millisecond
 )
 
-// A portSocket is a coordinator's UDP port. It has a few readers and one writer.
+// A Port is a coordinator's UDP port. It has a few readers and one writer.
 //
 // It stays outside Go's poller, which would wake a thread for every packet. The kernel gives one
 // sender's packets to one socket, which keeps them in order. It does not matter which, or if a NAT changes that.
-type portSocket struct {
+type Port struct {
 	addr  *net.UDPAddr
 	pause atomic.Int64 // nanoseconds; see gather
 	// unsent counts the packets that were dropped on their way out.
@@ -48,30 +48,32 @@ type portSocket struct {
 	fds []unix.PollFd // nil once closed; each Revents belongs to one reader
 
 	// A datagram without data stops the writer.
-	outbox chan outgoing
-	writer sync.WaitGroup
+	sendQueue chan outgoing
+	writer    sync.WaitGroup
 	// sending and reading are how long packets have lately waited for the writer and for a reader.
 	sending, reading wait
 }
 
 type outgoing struct {
-	datagram
+	Datagram
 	queued time.Time
 }
 
-func openSocket(addr string) (udpSocket, error) {
-	return openSockets(addr, receiveBuffer, growBuffer)
+// Open returns a coordinator's port.
+func Open(addr string) (Socket, error) {
+	return OpenPort(addr, receiveBuffer, GrowBuffer)
 }
 
-// growBuffer asks for a receive buffer, beyond the system's limit if the process may.
-func growBuffer(fd, size int) {
+// GrowBuffer asks for a receive buffer, beyond the system's limit if the process may.
+func GrowBuffer(fd, size int) {
 	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, size) != nil {
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, size)
 	}
 }
 
-func openSockets(addr string, buffer int, grow func(fd, size int)) (*portSocket, error) {
-	s := &portSocket{outbox: make(chan outgoing, maxOutbox)}
+// OpenPort is Open with receive buffers of so many bytes in all, each of which grow asks the host for.
+func OpenPort(addr string, buffer int, grow func(fd, size int)) (*Port, error) {
+	s := &Port{sendQueue: make(chan outgoing, maxQueued)}
 	each, timeout := buffer/readers(), unix.NsecToTimeval(int64(patience))
 	// The first socket binds without SO_REUSEPORT, and so fails if any other process has the port.
 	for len(s.fds) < maxSockets && (buffer > 0 || len(s.fds) < readers()) {
@@ -137,20 +139,20 @@ func bind(addr string, shared bool) (fd int, bound *net.UDPAddr, err error) {
 	return fd, conn.LocalAddr().(*net.UDPAddr), errors.Join(failure, err)
 }
 
-func (s *portSocket) gather(pause time.Duration) { s.pause.Store(int64(pause)) }
+func (s *Port) Gather(pause time.Duration) { s.pause.Store(int64(pause)) }
 
 // readers is how many goroutines may read at once. The rest of the cores are for what they have read.
 func readers() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxReaders) }
 
-// read divides the sockets among the readers.
-func (s *portSocket) read(take func([]byte, route)) error {
+// Receive divides the sockets among the readers.
+func (s *Port) Receive(take func([]byte, Route)) error {
 	var all errgroup.Group
 	s.mu.RLock()
 	for fds := range slices.Chunk(s.fds, max(len(s.fds)/readers(), 1)) {
 		all.Go(func() error {
-			buffer := make([]byte, maxReceived+unix.CmsgSpace(unix.SizeofInet6Pktinfo))
+			buffer := make([]byte, MaxReceived+unix.CmsgSpace(unix.SizeofInet6Pktinfo))
 			for drained := time.Now(); ; {
-				more, err := s.receive(fds, buffer, take)
+				more, err := s.readTurns(fds, buffer, take)
 				if err != nil {
 					return err
 				}
@@ -167,8 +169,8 @@ func (s *portSocket) read(take func([]byte, route)) error {
 	return cmp.Or(all.Wait(), net.ErrClosed)
 }
 
-// receive waits for packets at some sockets, and takes them. Unless there are more, it then lets the next ones gather.
-func (s *portSocket) receive(fds []unix.PollFd, buffer []byte, take func([]byte, route)) (more bool, _ error) {
+// readTurns waits for packets at some sockets, and takes them. Unless there are more, it then lets the next ones gather.
+func (s *Port) readTurns(fds []unix.PollFd, buffer []byte, take func([]byte, Route)) (more bool, _ error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.fds == nil {
@@ -177,11 +179,11 @@ func (s *portSocket) receive(fds []unix.PollFd, buffer []byte, take func([]byte,
 	if _, err := unix.Poll(fds, int(patience.Milliseconds())); err != nil && err != unix.EINTR {
 		return false, err
 	}
-	pause, control := time.Duration(s.pause.Load()), buffer[maxReceived:]
+	pause, control := time.Duration(s.pause.Load()), buffer[MaxReceived:]
 	for _, fd := range fds {
 		for i := 1; i <= readTurn && fd.Revents != 0; i++ {
 			// Package unix would make a second system call for each packet, to learn the socket's protocol.
-			n, controlBytes, _, from, err := syscall.Recvmsg(int(fd.Fd), buffer[:maxReceived], control, unix.MSG_DONTWAIT)
+			n, controlBytes, _, from, err := syscall.Recvmsg(int(fd.Fd), buffer[:MaxReceived], control, unix.MSG_DONTWAIT)
 			if err != nil {
 				break
 			}
@@ -195,8 +197,8 @@ func (s *portSocket) receive(fds []unix.PollFd, buffer []byte, take func([]byte,
 	return more, nil
 }
 
-// backlog returns how long a packet and its answer now wait in this host.
-func (s *portSocket) backlog() time.Duration { return s.sending.left() + s.reading.left() }
+// Backlog returns how long a packet and its answer now wait in this host.
+func (s *Port) Backlog() time.Duration { return s.sending.left() + s.reading.left() }
 
 // A wait is the longest that packets have lately had. It runs down by itself, in case no more come.
 type wait struct{ until atomic.Int64 }
@@ -218,53 +220,53 @@ func (w *wait) left() time.Duration {
 }
 
 // routeOf reads a packet's sender, and the IP_PKTINFO or IPV6_PKTINFO that came with it, if any.
-func routeOf(from syscall.Sockaddr, control []byte) (r route) {
+func routeOf(from syscall.Sockaddr, control []byte) (r Route) {
 	info := control[min(unix.CmsgLen(0), len(control)):]
 	switch from := from.(type) {
 	case *syscall.SockaddrInet4:
-		r.remote = netip.AddrPortFrom(netip.AddrFrom4(from.Addr), uint16(from.Port))
+		r.Remote = netip.AddrPortFrom(netip.AddrFrom4(from.Addr), uint16(from.Port))
 		if len(info) > 0 {
-			r.local = netip.AddrFrom4([4]byte(info[4:]))
+			r.Local = netip.AddrFrom4([4]byte(info[4:]))
 		}
 	case *syscall.SockaddrInet6:
 		remote := netip.AddrFrom16(from.Addr).Unmap()
 		if from.ZoneId != 0 {
 			remote = remote.WithZone(strconv.Itoa(int(from.ZoneId)))
 		}
-		r.remote = netip.AddrPortFrom(remote, uint16(from.Port))
+		r.Remote = netip.AddrPortFrom(remote, uint16(from.Port))
 		if len(info) > 0 {
-			r.local = netip.AddrFrom16([16]byte(info)).Unmap()
+			r.Local = netip.AddrFrom16([16]byte(info)).Unmap()
 		}
 	}
 	return r
 }
 
 // address is the reverse of routeOf. An IPv6 socket reaches both families.
-func (s *portSocket) address(r route) (to unix.Sockaddr, control []byte) {
-	remote, port := r.remote.Addr(), int(r.remote.Port())
+func (s *Port) address(r Route) (to unix.Sockaddr, control []byte) {
+	remote, port := r.Remote.Addr(), int(r.Remote.Port())
 	if s.addr.IP.To4() != nil {
-		if r.local.IsValid() {
-			control = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: r.local.As4()})
+		if r.Local.IsValid() {
+			control = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: r.Local.As4()})
 		}
 		return &unix.SockaddrInet4{Addr: remote.As4(), Port: port}, control
 	}
-	if r.local.IsValid() {
-		control = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: r.local.As16()})
+	if r.Local.IsValid() {
+		control = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: r.Local.As16()})
 	}
 	zone, _ := strconv.Atoi(cmp.Or(remote.Zone(), "0"))
 	return &unix.SockaddrInet6{Addr: remote.As16(), Port: port, ZoneId: uint32(zone)}, control
 }
 
-func (s *portSocket) write(packet []byte, to route) {
+func (s *Port) Send(packet []byte, to Route) {
 	select {
-	case s.outbox <- outgoing{datagram{slices.Clone(packet), to}, time.Now()}:
+	case s.sendQueue <- outgoing{Datagram{slices.Clone(packet), to}, time.Now()}:
 	default:
 		s.unsent.Add(1)
 	}
 }
 
-// dropped adds the kernel's count for each socket to our own.
-func (s *portSocket) dropped() int64 {
+// Dropped adds the kernel's count for each socket to our own.
+func (s *Port) Dropped() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	total := s.unsent.Load()
@@ -280,19 +282,19 @@ func (s *portSocket) dropped() int64 {
 }
 
 // drain is the writer. Close waits for it, so the descriptor is still ours.
-func (s *portSocket) drain() {
-	for p := <-s.outbox; p.data != nil; p = <-s.outbox {
+func (s *Port) drain() {
+	for p := <-s.sendQueue; p.Data != nil; p = <-s.sendQueue {
 		s.sending.note(time.Since(p.queued))
-		to, control := s.address(p.peer)
-		if unix.Sendmsg(int(s.fds[0].Fd), p.data, control, to, 0) == unix.EAGAIN {
+		to, control := s.address(p.Peer)
+		if unix.Sendmsg(int(s.fds[0].Fd), p.Data, control, to, 0) == unix.EAGAIN {
 			s.unsent.Add(1)
 		}
 	}
 }
 
-// Close first sends what is in the outbox.
-func (s *portSocket) Close() (err error) {
-	s.outbox <- outgoing{}
+// Close first sends what is in the send queue.
+func (s *Port) Close() (err error) {
+	s.sendQueue <- outgoing{}
 	s.writer.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -303,4 +305,4 @@ func (s *portSocket) Close() (err error) {
 	return err
 }
 
-func (s *portSocket) LocalAddr() net.Addr { return s.addr }
+func (s *Port) LocalAddr() net.Addr { return s.addr }

@@ -1,4 +1,4 @@
-package link
+package udp
 
 import (
 	"net"
@@ -10,7 +10,7 @@ import (
 
 func TestAPortSaysHowLongItsPacketsWait(t *testing.T) {
 	tier.Slow(t)
-	s, err := openSockets("127.0.0.1:0", 1<<20, growBuffer)
+	s, err := OpenPort("127.0.0.1:0", 1<<20, GrowBuffer)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -25,8 +25,8 @@ func TestAPortSaysHowLongItsPacketsWait(t *testing.T) {
 	}
 	backlogs := make(chan time.Duration, 2*readTurn)
 	go func() {
-		_ = s.read(func([]byte, route) {
-			backlogs <- (&endpoint{mux: &mux{socket: s}}).backlog()
+		_ = s.Receive(func([]byte, Route) {
+			backlogs <- s.Backlog()
 			time.Sleep(20 * time.Millisecond)
 		})
 	}()
@@ -37,7 +37,7 @@ func TestAPortSaysHowLongItsPacketsWait(t *testing.T) {
 		t.Errorf("with a reader that is over a second behind, the backlog is %v", got)
 	}
 
-	s.outbox <- outgoing{datagram{[]byte{1}, route{remote: conn.LocalAddr().(*net.UDPAddr).AddrPort()}}, time.Now().Add(-time.Hour)}
+	s.sendQueue <- outgoing{Datagram{[]byte{1}, Route{Remote: conn.LocalAddr().(*net.UDPAddr).AddrPort()}}, time.Now().Add(-time.Hour)}
 	_, _ = conn.Read(make([]byte, 1))
 	if got := s.sending.left(); got <= 0 || got > longestWait {
 		t.Errorf("after a packet has waited an hour for the writer, that wait is %v", got)
