@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/fernway/treetop/internal/peeraddr"
 )
 
 // A Right is what a token may do. None implies another.
@@ -93,7 +94,7 @@ var sameOrigin http.CrossOriginProtection
 // machine is trusted, but the web pages in their browser are not, nor the visitors of their proxies.
 func (s *Server) checkLocal(r *http.Request, right Right) error {
 	// A page can point its own name at 127.0.0.1, and so count as the same origin.
-	if !isLoopbackName(r.Host) {
+	if !peeraddr.IsLoopbackName(r.Host) {
 		return Problemf(http.StatusForbidden, "without --tokens this node answers only as localhost or a loopback address, not as %q", r.Host)
 	}
 	// Following a link to the console is harmless.
@@ -115,14 +116,4 @@ func checkOrigin(r *http.Request) error {
 		return Problemf(http.StatusForbidden, "web pages of other origins may not call this node")
 	}
 	return nil
-}
-
-func isLoopbackName(host string) bool {
-	if name, _, err := net.SplitHostPort(host); err == nil {
-		host = name
-	}
-	addr, err := netip.ParseAddr(strings.Trim(host, "[]"))
-	// Browsers do not take ::ffff:127.0.0.1 for loopback, and so do not tell it which site a request is from.
-	// Only HTTP/1.0 health checks send no Host, and never a browser.
-	return host == "" || strings.EqualFold(host, "localhost") || err == nil && addr.IsLoopback() && !addr.Is4In6()
 }

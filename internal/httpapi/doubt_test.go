@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/fernway/treetop/internal/httpapi/signin"
 )
 
 func TestATokenThatExpiredAtTheZeroTimeDoesNotLastForEver(t *testing.T) {
@@ -25,7 +27,7 @@ func TestAProviderCannotSendTheNodeToPlainHTTP(t *testing.T) {
 	defer plain.Close()
 	provider := httptest.NewServer(http.RedirectHandler(strings.Replace(plain.URL, "127.0.0.1", "0.0.0.0", 1), http.StatusFound))
 	defer provider.Close()
-	config := Config{Tokens: filepath.Join(t.TempDir(), "tokens"), SignIn: SignInConfig{Issuer: provider.URL}}
+	config := Config{Tokens: filepath.Join(t.TempDir(), "tokens"), SignIn: signin.Config{Issuer: provider.URL}}
 	check(t, os.WriteFile(config.Tokens, nil, 0o600))
 	s := serve(t, t.Context(), config, nil)
 	if status, _ := call(t, http.DefaultClient, "GET", s.URL()+"/auth/sign-in"); status != http.StatusBadGateway || called.Load() {

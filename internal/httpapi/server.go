@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/fernway/treetop/internal/adminsocket"
+	"github.com/fernway/treetop/internal/httpapi/signin"
 	"github.com/fernway/treetop/internal/textfile"
 )
 
@@ -44,7 +45,7 @@ type Config struct {
 	// AuditLog, if set, is the file in which to record refusals, questions and administrators' acts.
 	AuditLog string
 	// SignIn is in use if it has an issuer, and then needs Tokens.
-	SignIn SignInConfig
+	SignIn signin.Config
 	// Memory, if not 0, is the most bytes that the whole node may take. Connections get a part of it.
 	Memory int
 }

@@ -16,6 +16,8 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+
+	"github.com/fernway/treetop/internal/httpapi/signin"
 )
 
 const infoFails = "401"
@@ -83,7 +85,7 @@ func TestWhoMaySignIn(t *testing.T) {
 		"user info of another person":        {`,"sub":"u2"`, operator, "another person"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			config := Config{Tokens: filepath.Join(t.TempDir(), "tokens"), SignIn: SignInConfig{
+			config := Config{Tokens: filepath.Join(t.TempDir(), "tokens"), SignIn: signin.Config{
 				Issuer: startProvider(t, c.inToken, c.inInfo), ClientID: "treetop", Allow: []string{"operators", "maria@example.com", "Kim@example.com"},
 				Key: func() ([32]byte, error) { return [32]byte{1}, nil },
 			}}

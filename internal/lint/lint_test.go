@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"internal/accesslog", "internal/enrol", "internal/fleet", "internal/schedule"},
 	{"internal/answer", "internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
-	{"internal/fleetstate", "internal/link/udp"},
+	{"internal/fleetstate", "internal/httpapi/signin", "internal/link/udp"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
 	{"internal/repair"},
 	{"internal/lineage"},
