@@ -12,6 +12,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/engine"
+	"github.com/fernway/treetop/internal/engine/replybudget"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
@@ -204,7 +205,7 @@ func explain(err error) error {
 		return httpapi.Problemf(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, schedule.ErrBusy):
 		return httpapi.Laterf(http.StatusTooManyRequests, "%v", err)
-	case errors.Is(err, engine.ErrStopping), errors.Is(err, engine.ErrUnread), errors.Is(err, engine.ErrDisk):
+	case errors.Is(err, engine.ErrStopping), errors.Is(err, replybudget.ErrUnread), errors.Is(err, engine.ErrDisk):
 		return httpapi.Laterf(http.StatusServiceUnavailable, "%v: ask another, or this one in a moment", err)
 	}
 	return err

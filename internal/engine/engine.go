@@ -1,6 +1,6 @@
 // Package engine carries out over a live fleet what package schedule decides. It
 // has the clock, the goroutines, the calls and the files, and decides nothing
-// but when there is room to word an answer (outbox.go).
+// but when there is room to word an answer (package replybudget).
 package engine
 
 import (
@@ -21,6 +21,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/engine/replybudget"
 	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/schedule"
@@ -75,8 +76,8 @@ type Engine struct {
 
 	observer observer
 	callQueues
-	roofs  roofKeeper
-	outbox *outbox
+	roofs   roofKeeper
+	replies *replybudget.Budget
 	// syncFile syncs a file in the folder of views. Tests make it slow.
 	syncFile func(*os.File) error
 
@@ -102,14 +103,14 @@ func New(config Config) (*Engine, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{
 		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), alarm: time.NewTimer(0), callQueues: newCallQueues(),
-		syncFile: (*os.File).Sync, outbox: newOutbox(), askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
+		syncFile: (*os.File).Sync, replies: replybudget.New(), askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
 	}
 	e.roofs = roofKeeper{turn: make(chan struct{}, 1), patience: roofPatience}
 	e.scheduler = schedule.New(schedule.Config{
 		Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
 		Hour: config.Hour, Memory: config.Memory, Cores: runtime.GOMAXPROCS(0), Progress: e.progress,
 	})
-	e.outbox.setLimit(e.scheduler.OutboxLimit())
+	e.replies.SetLimit(e.scheduler.ReplyLimit())
 	e.metrics = newMetrics(config.Registerer, func() (usage schedule.Usage) {
 		e.locked(func(time.Time) { usage = e.scheduler.Usage() })
 		return usage
@@ -307,7 +308,7 @@ func (e *Engine) Item(ctx context.Context, q *schedule.Question) (answer.Lookup,
 	if err == nil {
 		// Each branch has a snapshot, and may be a holder of each counter.
 		bytes := 2 * snapshotBytes * len(outcome.Lookups)
-		err = reserve(ctx, bytes, outcome, bytes)
+		err = replybudget.ReserveKeeping(ctx, bytes, outcome, bytes)
 	}
 	if err != nil {
 		return answer.Lookup{}, err

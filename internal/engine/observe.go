@@ -99,7 +99,7 @@ func (e *Engine) observeMembers(members *fleet.Members) {
 	e.locked(func(time.Time) {
 		e.members = members.All
 		e.scheduler.Observe(f)
-		e.outbox.setLimit(e.scheduler.OutboxLimit())
+		e.replies.SetLimit(e.scheduler.ReplyLimit())
 	})
 }
 

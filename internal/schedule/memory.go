@@ -45,9 +45,9 @@ func (s *Scheduler) memory() int {
 // jobLimit returns how much all jobs together may hold.
 func (s *Scheduler) jobLimit() int { return max(s.memory(), leastJobBytes) }
 
-// OutboxLimit returns how much the caller may hold for the texts of questions, and for answers that
+// ReplyLimit returns how much the caller may hold for the texts of questions, and for answers that
 // have not been read. That is seldom much and seldom for long, so it comes out of the garbage collector's room.
-func (s *Scheduler) OutboxLimit() int { return s.memory() / 4 }
+func (s *Scheduler) ReplyLimit() int { return s.memory() / 4 }
 
 func (s *Scheduler) cacheBytes() (size int) {
 	for _, v := range s.all {

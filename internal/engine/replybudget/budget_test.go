@@ -1,4 +1,4 @@
-package engine
+package replybudget
 
 import (
 	"context"
@@ -13,10 +13,10 @@ import (
 func TestUnreadAnswersHoldUpOnlyTheirOwnAsker(t *testing.T) {
 	t.Parallel()
 	const limit = 10 << 20
-	e := &Engine{outbox: newOutbox()}
-	e.outbox.setLimit(limit)
+	b := New()
+	b.SetLimit(limit)
 	attend := func(asker string, hangUp func()) (context.Context, func()) {
-		ctx, done, err := e.Attend(t.Context(), asker, 100, hangUp)
+		ctx, done, err := b.Attend(t.Context(), asker, 100, hangUp)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -25,29 +25,29 @@ func TestUnreadAnswersHoldUpOnlyTheirOwnAsker(t *testing.T) {
 	unread, hangUp := context.WithCancel(t.Context())
 	ctx, done := attend("slow", hangUp)
 	context.AfterFunc(unread, done)
-	if err := reserve(ctx, 2*limit, nil, 0); err != nil {
+	if err := ReserveKeeping(ctx, 2*limit, nil, 0); err != nil {
 		t.Fatalf("an answer that is alone: %v", err)
 	}
-	if _, _, err := e.Attend(t.Context(), "slow", 100<<10, nil); !errors.Is(err, schedule.ErrBusy) {
+	if _, _, err := b.Attend(t.Context(), "slow", 100<<10, nil); !errors.Is(err, schedule.ErrBusy) {
 		t.Errorf("a long question: %v", err)
 	}
 
 	ctx, done = attend("slow", nil)
-	if err := reserve(ctx, 1000, nil, 0); err != nil {
+	if err := ReserveKeeping(ctx, 1000, nil, 0); err != nil {
 		t.Errorf("a small answer: %v", err)
 	}
-	if err := reserve(ctx, limit/2, nil, 0); !errors.Is(err, ErrUnread) || unread.Err() != nil {
+	if err := ReserveKeeping(ctx, limit/2, nil, 0); !errors.Is(err, ErrUnread) || unread.Err() != nil {
 		t.Errorf("a second large answer: %v; the first: %v", err, unread.Err())
 	}
 	done()
 
 	ctx, done = attend("another", nil)
-	if err := reserve(ctx, limit/2, nil, 0); err != nil || unread.Err() == nil {
+	if err := ReserveKeeping(ctx, limit/2, nil, 0); err != nil || unread.Err() == nil {
 		t.Errorf("another asker's: %v; the unread one: %v", err, unread.Err())
 	}
 	done()
-	if o := e.outbox; o.bytes+len(o.byAsker)+len(o.large)+len(o.waiting)+len(o.turns) != 0 {
-		t.Errorf("%d bytes are still held, by %v", o.bytes, o.byAsker)
+	if b := b; b.bytes+len(b.byAsker)+len(b.large)+len(b.waiting)+len(b.turns) != 0 {
+		t.Errorf("%d bytes are still held, by %v", b.bytes, b.byAsker)
 	}
 }
 
@@ -56,8 +56,8 @@ func TestTheRoomOfAnUnreadAnswerGoesToTheAskerThatNeededIt(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const limit = 10 << 20
-		e := &Engine{outbox: newOutbox()}
-		e.outbox.setLimit(limit)
+		b := New()
+		b.SetLimit(limit)
 		life, stop := context.WithCancel(t.Context())
 		defer stop()
 		go func() {
@@ -65,9 +65,9 @@ func TestTheRoomOfAnUnreadAnswerGoesToTheAskerThatNeededIt(t *testing.T) {
 				go func() {
 					unread, hangUp := context.WithCancel(life)
 					defer hangUp()
-					if ctx, done, err := e.Attend(unread, "slow", 100, hangUp); err == nil {
+					if ctx, done, err := b.Attend(unread, "slow", 100, hangUp); err == nil {
 						defer done()
-						if reserve(ctx, limit*3/4, nil, 0) == nil {
+						if ReserveKeeping(ctx, limit*3/4, nil, 0) == nil {
 							<-unread.Done()
 						}
 					}
@@ -76,9 +76,9 @@ func TestTheRoomOfAnUnreadAnswerGoesToTheAskerThatNeededIt(t *testing.T) {
 		}()
 		for i := range 20 {
 			time.Sleep(700 * time.Millisecond)
-			ctx, done, err := e.Attend(life, "another", 100, nil)
+			ctx, done, err := b.Attend(life, "another", 100, nil)
 			if err == nil {
-				err = reserve(ctx, limit*3/4, nil, 0)
+				err = ReserveKeeping(ctx, limit*3/4, nil, 0)
 				done()
 			}
 			if err != nil {

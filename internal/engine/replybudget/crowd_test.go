@@ -1,4 +1,4 @@
-package engine
+package replybudget
 
 import (
 	"context"
@@ -10,9 +10,9 @@ import (
 	"github.com/fernway/treetop/internal/answer"
 )
 
-// A crowd puts large questions to an outbox, in a bubble of synctest.
+// A crowd puts large questions to a budget, in a bubble of synctest.
 type crowd struct {
-	*Engine
+	*Budget
 	life context.Context
 	// bytes is the size of each answer, and keeps that of the outcome from which it is worded.
 	bytes, keeps int
@@ -23,15 +23,15 @@ const crowdLimit = 10 << 20
 func inCrowd(t *testing.T, bytes, keeps int, test func(*testing.T, crowd)) {
 	synctest.Test(t, func(t *testing.T) {
 		life, stop := context.WithCancel(t.Context())
-		c := crowd{&Engine{outbox: newOutbox()}, life, bytes, keeps}
-		c.outbox.setLimit(crowdLimit)
+		c := crowd{New(), life, bytes, keeps}
+		c.SetLimit(crowdLimit)
 		test(t, c)
 		stop()
 		time.Sleep(time.Second)
-		c.outbox.mu.Lock()
-		defer c.outbox.mu.Unlock()
-		if o := c.outbox; o.bytes+len(o.byAsker)+len(o.large)+len(o.waiting)+len(o.turns) != 0 {
-			t.Errorf("%d bytes are still held, by %v", o.bytes, o.byAsker)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if b := c.Budget; b.bytes+len(b.byAsker)+len(b.large)+len(b.waiting)+len(b.turns) != 0 {
+			t.Errorf("%d bytes are still held, by %v", b.bytes, b.byAsker)
 		}
 	})
 }
@@ -45,7 +45,7 @@ func (c crowd) ask(asker string, reading time.Duration) error {
 		return err
 	}
 	defer done()
-	if err := reserve(ctx, c.bytes, new(answer.Outcome), c.keeps); err != nil {
+	if err := ReserveKeeping(ctx, c.bytes, new(answer.Outcome), c.keeps); err != nil {
 		return err
 	}
 	select {

@@ -1,4 +1,4 @@
-package engine
+package replybudget
 
 import (
 	"fmt"
@@ -10,7 +10,7 @@ import (
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
-// None of the askers has been seen before, so the outbox learns which of them reads only by giving each its turn.
+// None of the askers has been seen before, so the budget learns which of them reads only by giving each its turn.
 func TestANewAskerIsAnsweredDuringACrowdsFirstTurn(t *testing.T) {
 	t.Parallel()
 	inCrowd(t, crowdLimit*3/4, 0, func(t *testing.T, c crowd) {
@@ -74,7 +74,9 @@ func TestAnAskerIsAnsweredWhenACrowdOfQuickReadersStopsReading(t *testing.T) {
 	t.Parallel()
 	inCrowd(t, crowdLimit*3/4, 0, func(t *testing.T, c crowd) {
 		for i := range 12 {
-			check(t, c.ask(fmt.Sprint("pest", i), time.Millisecond))
+			if err := c.ask(fmt.Sprint("pest", i), time.Millisecond); err != nil {
+				t.Fatal(err)
+			}
 		}
 		c.pester(12, 900*time.Millisecond, time.Hour)
 		time.Sleep(100 * time.Millisecond)
@@ -88,7 +90,9 @@ func TestAnAskerIsAnsweredWhenACrowdOfQuickReadersStopsReading(t *testing.T) {
 func TestAQuickReaderPassesACrowdThatWaitsForItsFirstTurn(t *testing.T) {
 	t.Parallel()
 	inCrowd(t, crowdLimit*3/4, 0, func(t *testing.T, c crowd) {
-		check(t, c.ask("regular", time.Millisecond))
+		if err := c.ask("regular", time.Millisecond); err != nil {
+			t.Fatal(err)
+		}
 		c.pester(40, 900*time.Millisecond, time.Hour)
 		for range 20 {
 			time.Sleep(1700 * time.Millisecond)
