@@ -98,7 +98,7 @@ func newDialer(openSocket func() (net.PacketConn, error), config DialConfig) (*d
 		return nil, err
 	}
 	tls.NextProtos = protocols
-	// The ledgers of all processes have the wall clock's seconds, so that one can take over another's without rounding.
+	// The odometers of all processes have the wall clock's seconds, so that one can take over another's without rounding.
 	now := time.Now()
 	origin := now.Add(-time.Duration(now.Nanosecond()))
 	return &dialer{config: config, openSocket: openSocket, tls: tls, origin: origin, metrics: newMetrics(config.Registerer), dialsChanged: make(chan struct{}, 1)}, nil

@@ -96,7 +96,7 @@ type invitations struct {
 }
 
 // keysFor returns the keys that an envelope hints at, or nil. The socket's reader must not wait for the
-// ledger, so an unknown hint has the invitations read in the background, in time for the repeat of the hello.
+// odometer, so an unknown hint has the invitations read in the background, in time for the repeat of the hello.
 func (in *invitations) keysFor(packet []byte) *envelopeKeys {
 	if in.read == nil {
 		return nil

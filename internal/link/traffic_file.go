@@ -16,9 +16,9 @@ const noteTrafficEvery = 500 * time.Millisecond
 
 // A trafficNote is the content of DialConfig.TrafficFile. Whatever it says, it costs at most a window's wait.
 type trafficNote struct {
-	// At is when the legacy's present second began, in Unix nanoseconds.
+	// At is when the note's present second began, in Unix nanoseconds.
 	At int64
-	protocol.Legacy
+	protocol.RecentTraffic
 	// Again repeats At. An earlier build's note ends before Down, and leaves the rest of the file as it was.
 	Again int64
 }
@@ -28,7 +28,7 @@ func readTraffic(file io.Reader) (note trafficNote, err error) {
 	rest := make([]byte, binary.Size(note.Down)+binary.Size(note.Tested)+binary.Size(note.Again))
 	err = binary.Read(io.MultiReader(file, bytes.NewReader(rest)), binary.BigEndian, &note)
 	if note.Again != note.At {
-		note.Legacy = protocol.Legacy{Allowance: note.Allowance, Up: note.Up, Dials: note.Dials}
+		note.RecentTraffic = protocol.RecentTraffic{Allowance: note.Allowance, Up: note.Up, Dials: note.Dials}
 	}
 	return note, err
 }
@@ -42,7 +42,7 @@ func (d *dialer) recallTraffic(ctx context.Context) {
 	}
 	if note, err := readTraffic(file); err == nil {
 		now, second := d.second()
-		if wait := d.site.Recall(now, second.Sub(time.Unix(0, note.At)).Round(time.Second), note.Legacy, len(d.config.Coordinators)); wait > 0 {
+		if wait := d.site.Recall(now, second.Sub(time.Unix(0, note.At)).Round(time.Second), note.RecentTraffic, len(d.config.Coordinators)); wait > 0 {
 			d.config.Logger.Info("waiting to dial, since the link's share was used up before the restart", "wait", wait)
 		}
 	}
@@ -52,7 +52,7 @@ func (d *dialer) recallTraffic(ctx context.Context) {
 	})
 }
 
-// second returns the time since the origin, and when the ledgers' present second began.
+// second returns the time since the origin, and when the odometers' present second began.
 func (d *dialer) second() (now time.Duration, began time.Time) {
 	wall := time.Now()
 	now = wall.Sub(d.origin)
@@ -72,7 +72,7 @@ func (d *dialer) keepTraffic(ctx context.Context, file io.WriterAt) {
 		}
 		d.siteMu.Lock()
 		now, second := d.second()
-		note := trafficNote{second.UnixNano(), d.site.Legacy(now), second.UnixNano()}
+		note := trafficNote{second.UnixNano(), d.site.RecentTraffic(now), second.UnixNano()}
 		testing := d.site.TestIsNear(now)
 		d.siteMu.Unlock()
 		if dialled || testing || note.Busy() || note.Tested != noted {

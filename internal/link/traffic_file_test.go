@@ -22,7 +22,7 @@ func TestWhatAnEarlierBuildLeftOverIsNotRead(t *testing.T) {
 	if got := must(readTraffic(bytes.NewReader(file))); got != ours {
 		t.Errorf("read %+v, want %+v", got, ours)
 	}
-	want := protocol.Legacy{Allowance: 3}
+	want := protocol.RecentTraffic{Allowance: 3}
 	want.Up[0], want.Dials[20] = 4, 5
 	var theirs []byte
 	for _, field := range []any{int64(2), want.Allowance, want.Up, want.Dials} {
@@ -30,7 +30,7 @@ func TestWhatAnEarlierBuildLeftOverIsNotRead(t *testing.T) {
 	}
 	copy(file, theirs)
 	for _, content := range [][]byte{file, theirs} {
-		if got := must(readTraffic(bytes.NewReader(content))); got.At != 2 || got.Legacy != want {
+		if got := must(readTraffic(bytes.NewReader(content))); got.At != 2 || got.RecentTraffic != want {
 			t.Errorf("of %d bytes, read %+v, want %+v", len(content), got, want)
 		}
 	}

@@ -59,13 +59,13 @@ func NewCaller(now time.Duration, config Config, fleet *Fleet, branch string, kb
 	c.down.tested = true // the branch tests for it
 	c.testAt = fleet.testTurn(now, longTestSize(c.down.roster))
 	c.init(now, config, c, &c.down, fleet.share)
-	c.history = fleet.history(branch)
-	c.history.count(&c.history.open, 1, &fleet.links)
+	c.past = fleet.past(branch)
+	c.past.count(&c.past.open, 1, &fleet.links)
 	// A process that crashes may have had a round trip's worth on its way, which nobody has counted.
-	unseen := max(c.history.usualUnder(c.down.roster), c.down.rate) * (config.RTT + ackDelay).Seconds()
-	again := c.history.start(now, int(unseen*c.history.lastPart()))
-	before := c.history.lately(now)
-	c.history.add(now, config.HandshakeSent, config.HandshakeReceived)
+	unseen := max(c.past.usualUnder(c.down.roster), c.down.rate) * (config.RTT + ackDelay).Seconds()
+	again := c.past.start(now, int(unseen*c.past.lastPart()))
+	before := c.past.lately(now)
+	c.past.add(now, config.HandshakeSent, config.HandshakeReceived)
 	if total(before.received) > 0 {
 		c.before = &before
 	}
@@ -74,8 +74,8 @@ func NewCaller(now time.Duration, config Config, fleet *Fleet, branch string, kb
 	}
 	c.reported, c.upAccount = report{rate: c.down.rate}, c.account
 	// This stands until the first report says how much the link has carried. Other coordinators may have used their parts as fully as this one.
-	carried := float64(total(before.sent)) / c.history.lastPart()
-	c.account.at(now).spent = max(usualBurst, carried/c.allowance(max(c.down.rate, c.history.usualUnder(c.down.roster))))
+	carried := float64(total(before.sent)) / c.past.lastPart()
+	c.account.at(now).spent = max(usualBurst, carried/c.allowance(max(c.down.rate, c.past.usualUnder(c.down.roster))))
 	if again {
 		c.account.at(now).spent = max(c.account.at(now).spent, 1) // the earlier process may not have lived to give a part
 	}
@@ -103,7 +103,7 @@ func (c *Caller) follow(up float64) {
 }
 
 func (c *Caller) stop() {
-	c.history.count(&c.history.open, -1, &c.fleet.links)
+	c.past.count(&c.past.open, -1, &c.fleet.links)
 	c.setTroubled(false)
 	for len(c.calls) > 0 {
 		c.calls[0].finish(c.closedError())
@@ -204,7 +204,7 @@ func (c *Caller) receive(now time.Duration, f frame, wire int) error {
 			c.takePart(now, f)
 		}
 		// A link whose rate has fallen must be tested afresh after a restart.
-		c.history.setUsual(f.usual*float64(bit(f.rate >= f.usual)), c.down.roster)
+		c.past.setUsual(f.usual*float64(bit(f.rate >= f.usual)), c.down.roster)
 		c.down.charge(now, int(c.part*float64(max(f.handshakes-c.reported.handshakes, 0))))
 		f.handshakes = max(f.handshakes, c.reported.handshakes)
 		c.reported = f
@@ -242,7 +242,7 @@ func (c *Caller) tick(now time.Duration) time.Duration {
 
 func (c *Caller) setTroubled(troubled bool) {
 	if troubled != c.troubled {
-		c.history.count(&c.history.troubled, bit(troubled)-bit(c.troubled), &c.fleet.troubled)
+		c.past.count(&c.past.troubled, bit(troubled)-bit(c.troubled), &c.fleet.troubled)
 		c.troubled = troubled
 	}
 }
@@ -283,7 +283,7 @@ func (c *Caller) beat(now time.Duration) beat {
 	}
 	b := beat{openCalls: openCalls{c.nextCall, open}, roster: c.down.roster, share: c.share, rtt: c.path.rtt(), testAfter: max(c.testAt-now, 0), congested: c.congested}
 	if c.reported.part == 0 && c.before != nil {
-		b.before, b.usual = c.before, c.history.usualUnder(c.down.roster)
+		b.before, b.usual = c.before, c.past.usualUnder(c.down.roster)
 	}
 	return b
 }

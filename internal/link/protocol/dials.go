@@ -19,7 +19,7 @@ const (
 )
 
 // fullest returns the most bytes that any window which includes the present will have, if so many a second are still to come.
-func (l *ledger) fullest(now time.Duration, coming float64) (most float64) {
+func (l *odometer) fullest(now time.Duration, coming float64) (most float64) {
 	l.at(now)
 	bytes, closes := 0.0, l.end+ShareWindow
 	for _, second := range l.slots {
@@ -36,7 +36,7 @@ func (s *Site) DialRoom(now time.Duration) int {
 	}
 	allowance := s.allowance()
 	dials := s.dials.fullest(now, 0)
-	room := dialLimit*allowance - s.up.ledger.fullest(now, dialKeep*allowance/ShareWindow.Seconds())
+	room := dialLimit*allowance - s.up.odometer.fullest(now, dialKeep*allowance/ShareWindow.Seconds())
 	if len(s.up.ends) > 0 {
 		room = min(room, dialPart*allowance-dials)
 	}

@@ -66,9 +66,9 @@ type End struct {
 	lag     lag
 	test    test
 	account account
-	// history is nil at a branch.
-	history *history
-	queue   []*outgoing
+	// linkPast is nil at a branch.
+	past  *linkPast
+	queue []*outgoing
 	// briefBytes is how much brief messages have sent since any other had a turn.
 	briefBytes int
 	// trackedUntil is when the link should have finished sending the last tracked packet.
@@ -254,7 +254,7 @@ func (e *End) write(now time.Duration, packetType byte, f frame) int {
 	p := e.build(now, buffer[:0], packetType, f)
 	wire := len(p.Body) + SealBytes + e.config.HeaderBytes
 	e.config.Send(p)
-	e.history.add(now, wire, 0)
+	e.past.add(now, wire, 0)
 	if e.test.nextAt() == Never {
 		e.way.pacer.spend(now, wire, e.pace()) // startTest has already paced all of a test's packets
 	}

@@ -40,14 +40,14 @@ type Fleet struct {
 	cutAt time.Duration
 	// testAt is when the port will have room for another long test.
 	testAt time.Duration
-	// histories has one for each branch that has been admitted.
-	histories map[string]*history
+	// pasts has one for each branch that has been admitted.
+	pasts map[string]*linkPast
 }
 
 // NewFleet takes the part of each link that all coordinators together may use, and the port's capacity. 0 means the default.
 func NewFleet(share float64, portPackets, portKbps int) *Fleet {
 	return &Fleet{
-		share: share, part: 1, cutAt: longAgo, histories: map[string]*history{},
+		share: share, part: 1, cutAt: longAgo, pasts: map[string]*linkPast{},
 		portPackets: cmp.Or(float64(portPackets), DefaultPortPackets), portBytes: cmp.Or(float64(portKbps)*BytesPerKbit, DefaultPortBytes),
 	}
 }
@@ -83,13 +83,13 @@ func (f *Fleet) troubles(oneIn int64) bool {
 	return f.troubled.Load() >= max(f.links.Load()/oneIn, fewLinks)
 }
 
-func (f *Fleet) history(branch string) *history {
+func (f *Fleet) past(branch string) *linkPast {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.histories[branch] == nil {
-		f.histories[branch] = new(history)
+	if f.pasts[branch] == nil {
+		f.pasts[branch] = new(linkPast)
 	}
-	return f.histories[branch]
+	return f.pasts[branch]
 }
 
 // testTurn returns when a link may have a test of so many bytes. A branch that connects again and again cannot put that far off.

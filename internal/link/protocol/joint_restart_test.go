@@ -8,22 +8,22 @@ import (
 	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
-// restartBoth kills the branch and its coordinator. Only the branch's legacy is left, which may be changed on its way.
-func (r *rig) restartBoth(change func(*Legacy)) {
-	legacy := r.site.Legacy(r.now)
-	change(&legacy)
+// restartBoth kills the branch and its coordinator. Only the branch's note is left, which may be changed on its way.
+func (r *rig) restartBoth(change func(*RecentTraffic)) {
+	recent := r.site.RecentTraffic(r.now)
+	change(&recent)
 	for _, e := range r.ends {
 		e.Stop(io.EOF)
 	}
 	r.site, r.callers, r.ends = new(Site), nil, nil
-	r.run(r.site.Recall(r.now, 0, legacy, 1) + 2*r.shape.RTT)
+	r.run(r.site.Recall(r.now, 0, recent, 1) + 2*r.shape.RTT)
 	r.connect()
 }
 
-// A new coordinator has no history with which to put the test off (bug 306).
+// A new coordinator has no linkPast with which to put the test off (bug 306).
 func TestARestartTogetherWithTheCoordinatorKeepsToTheShare(t *testing.T) {
 	t.Parallel()
-	for name, change := range map[string]func(*Legacy){"with": func(*Legacy) {}, "without": func(l *Legacy) { l.Tested = TestResult{} }} {
+	for name, change := range map[string]func(*RecentTraffic){"with": func(*RecentTraffic) {}, "without": func(l *RecentTraffic) { l.Tested = TestResult{} }} {
 		for _, rate := range []struct{ real, roster int }{{128, 256}, {192, 192}, {256, 256}} {
 			for life := 2 * time.Second; life < 40*time.Second; life += 4 * time.Second {
 				r := newRig(t, netmodel.Shape{Kbps: rate.real, RTT: 300 * time.Millisecond, Bucket: largestBucket}, rate.roster, 1)
@@ -44,7 +44,7 @@ func TestALinkKeepsItsRateWhenBothEndsRestart(t *testing.T) {
 		r := newRig(t, netmodel.Shape{Kbps: 2000, RTT: 300 * time.Millisecond}, 2000, 1)
 		r.run(10 * time.Second)
 		r.rosterKbps = roster
-		r.restartBoth(func(*Legacy) {})
+		r.restartBoth(func(*RecentTraffic) {})
 		r.run(time.Second)
 		if got := r.site.up.rate; got != want {
 			t.Errorf("with %d Kb/s in the roster, the new process has %.0f bytes a second, want %.0f", roster, got, want)

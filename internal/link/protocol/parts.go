@@ -8,19 +8,19 @@ import (
 // The share is a limit on the link, but several coordinators cannot keep one account. So the branch gives each connection a
 // part of the share, with an account of its own, and gives most to those that are asking questions.
 //
-// The branch sees all that the link carries, and keeps a ledger of it for each way. A connection whose part changes
-// forgets its own account, and takes the ledger for it: the link's past is divided as its future is. So the accounts
+// The branch sees all that the link carries, and keeps an odometer of it for each way. A connection whose part changes
+// forgets its own account, and takes the odometer for it: the link's past is divided as its future is. So the accounts
 // still add up to all that was carried, whoever has come, gone or woken.
 
 // A connection is asking while it has a question's call, and for askingLasts after that or after its coordinator falls silent.
 // It then has askingWeight times the part of one that is not.
 const askingLasts, askingWeight = 10 * time.Second, 9
 
-// A ledger is an account of a whole way, in bytes.
-type ledger struct{ account }
+// An odometer is an account of a whole way, in bytes.
+type odometer struct{ account }
 
 // spent returns the bytes of each second, the present one first.
-func (l *ledger) spent(now time.Duration) (bytes [slots]int) {
+func (l *odometer) spent(now time.Duration) (bytes [slots]int) {
 	l.at(now)
 	for i, second := range l.slots {
 		bytes[i] = int(second.spent)
@@ -38,8 +38,8 @@ func (e *End) weight(now time.Duration) float64 {
 	return 1
 }
 
-// partOf returns the connection's part of a ledger. What was carried before the rate last fell counts at the usual rate.
-func (e *End) partOf(l ledger) account {
+// partOf returns the connection's part of an odometer. What was carried before the rate last fell counts at the usual rate.
+func (e *End) partOf(l odometer) account {
 	w := e.way
 	l.scale(longAgo, e.part/e.allowance(w.usual))
 	l.scale(w.fellAt, w.usual/w.rate)
@@ -48,7 +48,7 @@ func (e *End) partOf(l ledger) account {
 
 // awaitPart holds messages back once a connection that has no part yet has sent a brief one's worth. It cannot know how many others do the same.
 func (e *End) awaitPart(now time.Duration) {
-	if total(e.way.ledger.spent(now)) > briefRun {
+	if total(e.way.odometer.spent(now)) > briefRun {
 		second := e.account.at(now)
 		second.spent = max(second.spent, 1)
 	}
@@ -68,7 +68,7 @@ func (s *Server) takePart(now time.Duration) {
 	part := own / (own + others)
 	if part != s.part {
 		s.part = part
-		s.account = s.partOf(*s.way.ledger.atLeast(now, s.site.recalledUp))
+		s.account = s.partOf(*s.way.odometer.atLeast(now, s.site.recalledUp))
 	}
 	s.due = askingWeight / (askingWeight + others)
 }
@@ -76,9 +76,9 @@ func (s *Server) takePart(now time.Duration) {
 // takePart takes a new part from a report.
 func (c *Caller) takePart(now time.Duration, r report) {
 	c.part, c.paced = r.part, r.part
-	c.history.setPart(r.part)
+	c.past.setPart(r.part)
 	c.account.at(now)
-	down := ledger{account{end: c.account.end}}
+	down := odometer{account{end: c.account.end}}
 	down.inherit(now, r.down, 0)
 	for i, second := range c.partOf(down).slots {
 		c.account.slots[i].spent = second.spent

@@ -10,8 +10,8 @@
 //   - A message is cut into pieces and given parity, so that it seldom waits for a
 //     repair. A piece that is missed even so is sent again (message.go).
 //   - Packets leave one at a time at the link's rate, the most urgent first (queue.go), while
-//     every window of 20 s has room for them (share.go, parts.go, history.go).
-//   - The rate is what a test has shown, up to the roster's (testing.go), until the link is seen to fall behind (rate.go).
+//     every window of 20 s has room for them (share.go, parts.go, past.go).
+//   - The rate is what a test has shown, up to the roster's (ratetest.go), until the link is seen to fall behind (rate.go).
 //   - Acknowledgements are the only evidence about the link (receive.go, path.go, probe.go).
 //
 // Only a Fleet is safe for concurrent use. docs/link.md has the formats.

@@ -2,7 +2,7 @@ package protocol
 
 import "time"
 
-// This file lowers a link's rate, and only a test (testing.go) raises it. The reason is that a link with a token
+// This file lowers a link's rate, and only a test (ratetest.go) raises it. The reason is that a link with a token
 // bucket passes its first bytes at any speed, so bytes that arrive quickly prove little. Falling behind does prove something.
 // When several acknowledgements show a way delivering less than it is sent, by delay or by loss, its rate becomes what it delivered.
 const (
@@ -28,7 +28,7 @@ type way struct {
 	tested              bool
 	pacer               pacer
 	ends                []*End
-	ledger              ledger
+	odometer            odometer
 	// The rate last fell at fellAt, from before, in a run of falls that began at fallsSince.
 	fellAt, fallsSince time.Duration
 	before             float64
@@ -62,7 +62,7 @@ func (w *way) slowed() bool { return w.rate < min(w.usual, fastestTest)/slowedBy
 
 // charge divides bytes that belong to no call, such as a test's, among the connections' accounts.
 func (w *way) charge(now time.Duration, bytes int) {
-	w.ledger.at(now).lost += float64(bytes)
+	w.odometer.at(now).lost += float64(bytes)
 	for _, e := range w.ends {
 		e.account.at(now).lost += float64(bytes) * e.part / e.paced / e.allowance(w.rate)
 	}

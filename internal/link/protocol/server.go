@@ -21,16 +21,16 @@ const (
 // A site and all its servers must be used by one goroutine at a time. The zero value is ready.
 type Site struct {
 	up way
-	// down is the ledger of the way down.
-	down ledger
+	// down is the odometer of the way down.
+	down odometer
 	// began is when the first connection was admitted.
 	began time.Duration
-	// dials is the ledger of handshakes alone. They are in the way up's too.
-	dials ledger
-	// These come from an earlier process (legacy.go).
+	// dials is the odometer of handshakes alone. They are in the way up's too.
+	dials odometer
+	// These come from an earlier process (recent_traffic.go).
 	firstDialAt              time.Duration
 	recalledAllowance        uint32
-	recalledUp, recalledDown ledger
+	recalledUp, recalledDown odometer
 	recalledTest             TestResult
 	// servers has the open connections, admitted or not. They have sent unescorted bytes in bulk since the last escort.
 	servers    []*Server
@@ -38,9 +38,9 @@ type Site struct {
 	// share is the last that a coordinator gave, or 0.
 	share float64
 	// Handshakes are taken to have drawn so many bytes down the link, and dialled more that are yet to be reported.
-	// Of those, undrawn have yet to come. drawn is the ledger of those that have.
+	// Of those, undrawn have yet to come. drawn is the odometer of those that have.
 	handshakes, dialled, undrawn int
-	drawn                        ledger
+	drawn                        odometer
 }
 
 // A Server is a branch's end of its connection to one coordinator.
@@ -176,7 +176,7 @@ func (s *Server) obey(now time.Duration, b beat) {
 	site := s.site
 	if site.up.roster == 0 {
 		site.up, site.began = newWay(now, b.roster), now
-		site.up.ledger = site.dials
+		site.up.odometer = site.dials
 		site.planFirstTest(now, b)
 	} else if b.roster != s.roster && b.roster != site.up.roster {
 		// Coordinators may disagree for a while, so only one whose figure has changed is obeyed.
@@ -185,11 +185,11 @@ func (s *Server) obey(now time.Duration, b beat) {
 	site.share = b.share
 	s.share, s.peerRate, s.congested = b.share, site.up.usual, b.congested
 	if !s.Admitted() {
-		site.up.charge(now, total(s.way.ledger.spent(now))) // replies to requests that overtook the beat
+		site.up.charge(now, total(s.way.odometer.spent(now))) // replies to requests that overtook the beat
 		s.way, site.up.ends = &site.up, append(site.up.ends, &s.End)
 		if b.before != nil {
 			seen := int((now - site.began) / time.Second)
-			site.up.ledger.inherit(now, b.before.received, seen)
+			site.up.odometer.inherit(now, b.before.received, seen)
 			site.down.inherit(now, b.before.sent, seen)
 		}
 		// It pays for the handshakes of the last window, as the others have.

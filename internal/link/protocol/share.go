@@ -109,7 +109,7 @@ func (e *End) allowance(rate float64) float64 {
 // spend enters a packet in the account.
 func (e *End) spend(now time.Duration, wire int) {
 	e.account.at(now).spent += float64(wire) / e.allowance(e.way.rate)
-	e.way.ledger.at(now).spent += float64(wire)
+	e.way.odometer.at(now).spent += float64(wire)
 }
 
 // credit returns how many bytes a quota may send at once.

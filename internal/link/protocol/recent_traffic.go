@@ -7,7 +7,7 @@ import (
 )
 
 // A new process must dial before a coordinator can tell it what its link has carried, and each coordinator knows only its own part.
-// So each process leaves a Legacy for the next. That waits until its handshakes fit, and its connections' accounts start from the legacy.
+// So each process leaves a note of its RecentTraffic for the next. That waits until its handshakes fit, and its connections' accounts start from the note.
 const (
 	// Earlier processes may have sent restartPart of an allowance in dials.
 	restartPart = 0.2
@@ -15,12 +15,12 @@ const (
 	cutShortDraws = 4
 	// Handshakes that share a long, slow link take up to longHandshake each.
 	longHandshake = 16 << 10
-	// unnoted is how much of an allowance may have gone since the legacy was made: a second of the link, at the usual share.
+	// unnoted is how much of an allowance may have gone since the note was made: a second of the link, at the usual share.
 	unnoted = 0.1
 )
 
-// A Legacy is what a branch's link has lately carried. It has a fixed size.
-type Legacy struct {
+// RecentTraffic is what a branch's link has lately carried. It has a fixed size.
+type RecentTraffic struct {
 	// Allowance is the link's, in bytes, or 0 if no coordinator has given the terms.
 	Allowance uint32
 	// These have the wire bytes of each second of the last window, the present one first. Up includes Dials.
@@ -35,7 +35,7 @@ type TestResult struct{ Usual, Roster uint32 }
 func whole(bytes float64) uint32 { return uint32(min(bytes, math.MaxUint32)) }
 
 // Busy reports whether so much has been carried that a restart may soon have to wait.
-func (l Legacy) Busy() bool { return max(sum(l.Up), sum(l.Down)) > restartPart*l.allowance() }
+func (l RecentTraffic) Busy() bool { return max(sum(l.Up), sum(l.Down)) > restartPart*l.allowance() }
 
 func sum(seconds [slots]uint32) (all float64) {
 	for _, bytes := range seconds {
@@ -44,11 +44,11 @@ func sum(seconds [slots]uint32) (all float64) {
 	return all
 }
 
-func (l Legacy) allowance() float64 {
+func (l RecentTraffic) allowance() float64 {
 	return cmp.Or(float64(l.Allowance), assumedShare*slowestRate*ShareWindow.Seconds())
 }
 
-func (l *ledger) seconds(now time.Duration) (bytes [slots]uint32) {
+func (l *odometer) seconds(now time.Duration) (bytes [slots]uint32) {
 	l.at(now)
 	for i, second := range l.slots {
 		bytes[i] = whole(second.spent + second.lost)
@@ -56,8 +56,8 @@ func (l *ledger) seconds(now time.Duration) (bytes [slots]uint32) {
 	return bytes
 }
 
-// atLeast returns a copy of the ledger in which no second has less than it has in recalled. Coordinators may have told of the same bytes, so they are not added.
-func (l ledger) atLeast(now time.Duration, recalled ledger) *ledger {
+// atLeast returns a copy of the odometer in which no second has less than it has in recalled. Coordinators may have told of the same bytes, so they are not added.
+func (l odometer) atLeast(now time.Duration, recalled odometer) *odometer {
 	l.at(now)
 	recalled.at(now)
 	for i, second := range recalled.slots {
@@ -66,15 +66,15 @@ func (l ledger) atLeast(now time.Duration, recalled ledger) *ledger {
 	return &l
 }
 
-// Legacy returns what the next process is to recall.
-func (s *Site) Legacy(now time.Duration) Legacy {
+// RecentTraffic returns what the next process is to recall.
+func (s *Site) RecentTraffic(now time.Duration) RecentTraffic {
 	down := s.down.atLeast(now, s.recalledDown)
 	for i, bytes := range s.drawn.seconds(now) {
 		down.slots[i].lost += float64(bytes)
 	}
 	unfinished := max(s.dialling(now)-float64(len(s.up.ends)*HandshakeBytes), 0)
 	down.slots[0].lost += cutShortDraws*unfinished + min(s.afterDeath(), sum(s.down.seconds(now)))
-	l := Legacy{s.recalledAllowance, s.up.ledger.atLeast(now, s.recalledUp).seconds(now), s.dials.seconds(now), down.seconds(now), s.recalledTest}
+	l := RecentTraffic{s.recalledAllowance, s.up.odometer.atLeast(now, s.recalledUp).seconds(now), s.dials.seconds(now), down.seconds(now), s.recalledTest}
 	if s.up.roster > 0 {
 		// The roster may be wrong, so an untested link's usual rate is the assumed one.
 		l.Allowance, l.Tested = whole(s.share*s.up.usual*ShareWindow.Seconds()), TestResult{}
@@ -85,12 +85,12 @@ func (s *Site) Legacy(now time.Duration) Legacy {
 	return l
 }
 
-// TestIsNear reports whether a long test is under way or about to be. The next process then needs a legacy, or it would make another at once.
+// TestIsNear reports whether a long test is under way or about to be. The next process then needs a note, or it would make another at once.
 func (s *Site) TestIsNear(now time.Duration) bool {
 	return s.up.roster > 0 && now+time.Second >= s.up.longTestAt
 }
 
-// planFirstTest takes the first beat. Its coordinator may have restarted too, so the legacy counts as that one's history does:
+// planFirstTest takes the first beat. Its coordinator may have restarted too, so the note counts as that one's linkPast does:
 // a rate that it has stands for the test, and its traffic puts the test off.
 func (s *Site) planFirstTest(now time.Duration, b beat) {
 	if b.usual == 0 && s.recalledTest.Roster == whole(b.roster) {
@@ -114,7 +114,7 @@ func (s *Site) afterDeath() (bytes float64) {
 }
 
 // Recall takes what an earlier process left some whole seconds ago. It returns how long the dials to so many coordinators must wait, which is at most a window.
-func (s *Site) Recall(now, ago time.Duration, l Legacy, coordinators int) time.Duration {
+func (s *Site) Recall(now, ago time.Duration, l RecentTraffic, coordinators int) time.Duration {
 	s.recalledAllowance = l.Allowance
 	if ago < 0 || ago >= ShareWindow {
 		return 0

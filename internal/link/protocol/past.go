@@ -7,13 +7,13 @@ import (
 	"time"
 )
 
-// A branch that restarts has forgotten what its link has carried lately. So a coordinator keeps a history of that too, and
+// A branch that restarts has forgotten what its link has carried lately. So a coordinator keeps a linkPast too, and
 // tells a new connection in its first beat.
 
-// A history is what a coordinator knows of a link from all its connections, open or ended. It is safe for concurrent use.
-type history struct {
+// A linkPast is what a coordinator knows of a link from all its connections, open or ended. It is safe for concurrent use.
+type linkPast struct {
 	mu             sync.Mutex
-	sent, received ledger
+	sent, received odometer
 	// usual is the last result of the branch's test, which was made under that rate in the roster.
 	usual, roster float64
 	// part is the last part of the share that the branch gave this coordinator, or 0.
@@ -25,7 +25,7 @@ type history struct {
 }
 
 // count changes one of those numbers, and the fleet's count of the links that have any. So a name counts once, however often it connects.
-func (h *history) count(connections *int, by int, links *atomic.Int64) {
+func (h *linkPast) count(connections *int, by int, links *atomic.Int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	links.Add(int64(bit(*connections+by > 0) - bit(*connections > 0)))
@@ -43,7 +43,7 @@ func total(seconds [slots]int) (bytes int) {
 }
 
 // add counts some traffic.
-func (h *history) add(now time.Duration, sent, received int) {
+func (h *linkPast) add(now time.Duration, sent, received int) {
 	if h == nil {
 		return
 	}
@@ -54,7 +54,7 @@ func (h *history) add(now time.Duration, sent, received int) {
 }
 
 // start notes a new connection, and reports whether another began in the last window. If so, both ways are charged some bytes for its end.
-func (h *history) start(now time.Duration, unseen int) (again bool) {
+func (h *linkPast) start(now time.Duration, unseen int) (again bool) {
 	h.mu.Lock()
 	again, h.youngUntil = now < h.youngUntil, now+ShareWindow
 	h.mu.Unlock()
@@ -65,33 +65,33 @@ func (h *history) start(now time.Duration, unseen int) (again bool) {
 }
 
 // lately returns the traffic of the last window.
-func (h *history) lately(now time.Duration) traffic {
+func (h *linkPast) lately(now time.Duration) traffic {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return traffic{h.sent.spent(now), h.received.spent(now)}
 }
 
-func (h *history) setPart(part float64) {
+func (h *linkPast) setPart(part float64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.part = part
 }
 
 // lastPart returns all of the share unless the branch has ever said otherwise.
-func (h *history) lastPart() float64 {
+func (h *linkPast) lastPart() float64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return cmp.Or(h.part, 1)
 }
 
-func (h *history) setUsual(usual, roster float64) {
+func (h *linkPast) setUsual(usual, roster float64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.usual, h.roster = usual, roster
 }
 
 // usualUnder returns the usual rate that was found under some rate in the roster, or 0.
-func (h *history) usualUnder(roster float64) float64 {
+func (h *linkPast) usualUnder(roster float64) float64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if roster != h.roster {
@@ -100,9 +100,9 @@ func (h *history) usualUnder(roster float64) float64 {
 	return h.usual
 }
 
-// inherit enters the bytes that the other end remembers, but for the last few seconds, which the ledger has seen for itself.
+// inherit enters the bytes that the other end remembers, but for the last few seconds, which the odometer has seen for itself.
 // The other end's seconds do not begin when ours do, so its bytes are entered late rather than early.
-func (l *ledger) inherit(now time.Duration, seconds [slots]int, seen int) {
+func (l *odometer) inherit(now time.Duration, seconds [slots]int, seen int) {
 	l.at(now)
 	for i := seen; i < slots; i++ {
 		l.slots[max(i-1, 0)].spent += float64(seconds[i])
