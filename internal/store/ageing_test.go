@@ -10,8 +10,8 @@ import (
 
 const rightRetention, shortRetention = 35 * 24 * time.Hour, 5 * time.Hour
 
-// withHistory returns a machine on its third day, which has had "/old" since its first.
-func withHistory(t *testing.T, retention time.Duration) *machine {
+// withOldBatches returns a machine on its third day, which has had "/old" since its first.
+func withOldBatches(t *testing.T, retention time.Duration) *machine {
 	m := newMachine(t)
 	m.opts.Retention, m.opts.AwaitFleet = retention, true
 	m.reboot(0)
@@ -67,7 +67,7 @@ func TestAFolderForgetsNothingByAMistypedRetention(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for _, right := range []time.Duration{rightRetention, 0} {
-				m := withHistory(t, right)
+				m := withOldBatches(t, right)
 				arrive(m)
 				m.shareRetention(shortRetention)
 				m.live(48, 96)
@@ -82,7 +82,7 @@ func TestAFolderForgetsNothingByAMistypedRetention(t *testing.T) {
 
 func TestAPersonShortensAFoldersRetentionOnce(t *testing.T) {
 	for _, former := range []time.Duration{rightRetention, 0} {
-		m := withHistory(t, former)
+		m := withOldBatches(t, former)
 		m.opts.Shorten = true
 		m.shareRetention(shortRetention)
 		m.opts.Shorten = false
@@ -94,7 +94,7 @@ func TestAPersonShortensAFoldersRetentionOnce(t *testing.T) {
 }
 
 func TestAFolderGoesOnForgettingByItsOwnRetention(t *testing.T) {
-	m := withHistory(t, 4*24*time.Hour)
+	m := withOldBatches(t, 4*24*time.Hour)
 	m.shareRetention(shortRetention)
 	m.live(48, 4*24)
 	m.wantKeys(2)
@@ -130,7 +130,7 @@ func TestAFolderThatHasMetNoCoordinatorForgetsNothingByAShorterRetention(t *test
 // A folder of an earlier format has recorded no retention.
 func TestAnUpgradedFolderTakesOnlyARetentionThatItsBatchesBearOut(t *testing.T) {
 	for had, takes := range map[time.Duration]bool{shortRetention: true, rightRetention: false, 0: false} {
-		m := withHistory(t, had)
+		m := withOldBatches(t, had)
 		m.live(48, 96)
 		l := m.s.published().clone()
 		l.Policy, l.FirstPolicy = policy{}, policy{}
@@ -144,7 +144,7 @@ func TestAnUpgradedFolderTakesOnlyARetentionThatItsBatchesBearOut(t *testing.T) 
 // A folder that waited would still have the short retention for the fleet's, and so trust one stale flag.
 func TestALongerRetentionIsTakenAtOnce(t *testing.T) {
 	for _, restored := range []bool{false, true} {
-		m := withHistory(t, shortRetention)
+		m := withOldBatches(t, shortRetention)
 		if restored {
 			m.restoreElsewhere()
 		}

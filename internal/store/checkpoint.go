@@ -124,7 +124,7 @@ func (s *Store) paceCheckpoints() (held bool, refusal error) {
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	h := &s.history
+	h := &s.undo
 	i := slices.IndexFunc(h.pins, func(p *Snapshot) bool { return p.internal })
 	outrun := c.checkpointed != nil && i >= 0 && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.checkpointUndo)
 	if !outrun && !s.addingCounters() && s.backlog() < 2 && s.fresh.bytes() < s.opts.limits.freshBytes && len(s.unsaved) < mostUnsaved {
@@ -455,7 +455,7 @@ func (s *Store) sweep() error {
 	s.filesMu.Lock()
 	keep, segment := s.saved.files(), s.saved.Segment
 	s.mu.RLock()
-	for _, p := range s.history.pins {
+	for _, p := range s.undo.pins {
 		keep = baselineFiles(keep, p.manifest)
 	}
 	s.mu.RUnlock()

@@ -252,14 +252,14 @@ func (s *Store) write(g *group) error {
 			panic(fmt.Sprintf("store: an entry that was planned does not apply: %v", err))
 		}
 	}
-	mustSpill := s.shedHistory()
+	mustSpill := s.shedUndo()
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted, s.unsure = c.log.end, nil, false, false
 	s.unlogged = nil
 	s.mu.Unlock()
 
 	if mustSpill {
-		s.spillHistory()
+		s.spillUndo()
 	}
 	if recovered {
 		s.opts.Logger.Info("the disk takes writes again")

@@ -156,7 +156,7 @@ func (s *Store) apply(entry []byte) error {
 
 func (s *Store) applyUpdates(d *decoder) error {
 	r := s.rows
-	generation := s.history.beginChanges()
+	generation := s.undo.beginChanges()
 	for held := d.rest; len(d.rest) > 0; consume(&held, len(d.rest)) {
 		word := d.uvarint()
 		slot := uint32(min(word>>1, maxSlots))
@@ -170,7 +170,7 @@ func (s *Store) applyUpdates(d *decoder) error {
 			return fmt.Errorf("slot %d has no key", slot)
 		}
 		values := r.row(slot)[2:]
-		s.history.save(slot, values)
+		s.undo.save(slot, values)
 		for c := range s.loggedCounters {
 			old, increment := values[c]&item.MaxValue, d.uvarint()
 			if increment > item.MaxValue-old {

@@ -14,7 +14,7 @@ func (s *Store) forget() error {
 	// and the oldest has the oldest.
 	s.mu.Lock()
 	p := s.pinLocked(s.opts.Now(), true)
-	oldest := s.history.pins[0].duplicateLocked()
+	oldest := s.undo.pins[0].duplicateLocked()
 	oldest.internal = true
 	s.mu.Unlock()
 	defer p.Close()

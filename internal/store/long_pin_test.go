@@ -75,8 +75,8 @@ func TestPinsReadRightFromASpilledUndoLog(t *testing.T) {
 			pins = slices.Delete(pins, i, i+1)
 		}
 		s.mu.RLock()
-		mostSpills = max(mostSpills, len(s.history.spills))
-		if inHeap := s.history.inHeap(); inHeap > 1100+600 {
+		mostSpills = max(mostSpills, len(s.undo.spills))
+		if inHeap := s.undo.inHeap(); inHeap > 1100+600 {
 			t.Errorf("%d entries are in the heap", inHeap)
 		}
 		s.mu.RUnlock()
@@ -88,8 +88,8 @@ func TestPinsReadRightFromASpilledUndoLog(t *testing.T) {
 	settle(s)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if mostSpills == 0 || len(s.history.spills) > 0 {
-		t.Errorf("there were %d spills, and %d are left", mostSpills, len(s.history.spills))
+	if mostSpills == 0 || len(s.undo.spills) > 0 {
+		t.Errorf("there were %d spills, and %d are left", mostSpills, len(s.undo.spills))
 	}
 }
 

@@ -47,7 +47,7 @@ func newMetrics(s *Store) *metrics {
 	gauge("key_limit", "Keys at which the branch is full, and takes no new ones.", func() int { return s.opts.KeyLimit })
 	gauge("seq", "Batches applied.", func() int { return int(s.manifest.Seq) })
 	gauge("baselines", "Records of the counters at the edges of windows.", func() int { return len(s.manifest.Baselines) })
-	gauge("snapshots", "Snapshots pinned.", func() int { return len(s.history.pins) })
+	gauge("snapshots", "Snapshots pinned.", func() int { return len(s.undo.pins) })
 	gauge("cache_bytes", "Memory kept for recent selections and windows.", s.tallies.bytes)
 	flag("behind", "1 while acknowledged batches are missing.", func() bool { return s.doubted || s.manifest.behind() })
 	flag("disk_failing", "1 while the disk refuses writes.", func() bool { return s.logErr != nil || s.checkpointErr != nil })

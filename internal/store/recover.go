@@ -127,7 +127,7 @@ func (s *Store) recover() (*segment, error) {
 	s.manifest.upgrade5()
 	s.savedCounters = s.saved.Counters
 	s.rows = newRows(len(s.opts.Counters))
-	s.history.width = 2 + len(s.opts.Counters)
+	s.undo.width = 2 + len(s.opts.Counters)
 	s.allowance.Store(s.saved.Allowance)
 	free, err := s.loadValues()
 	if err != nil {

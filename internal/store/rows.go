@@ -13,7 +13,7 @@ const (
 	maxSlots = slotMask
 
 	// valueBits of a word hold a counter. The rest are its stamp: the generation
-	// in which the row last changed (see history).
+	// in which the row last changed (see undoLog).
 	valueBits = 50
 
 	// chunkSlots is how many rows are read under one hold of the lock, and

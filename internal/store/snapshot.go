@@ -7,10 +7,10 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// history lets snapshots read rows that have changed since. The first change to
+// An undoLog lets snapshots read rows that have changed since. The first change to
 // a row after the newest pin saves its values in an undo log, so pinning costs
 // nothing, and holding a pin costs in proportion to the rows that change.
-type history struct {
+type undoLog struct {
 	pins []*Snapshot // oldest first
 	// generation rises between a pin and the next change. A row is stamped with
 	// the low bits of the generation that last changed it, which lets a reader
@@ -41,9 +41,9 @@ const (
 	hasEntry       = 1 << 31
 )
 
-func (h *history) nextPosition() uint64 { return h.made + 1 }
+func (h *undoLog) nextPosition() uint64 { return h.made + 1 }
 
-func (h *history) entry(position uint64) []uint64 {
+func (h *undoLog) entry(position uint64) []uint64 {
 	page := h.pages[(position-1)/pageEntries-h.dropped/pageEntries]
 	entry := page[int((position-1)%pageEntries)*h.width:][:h.width]
 	if len(h.spills) > 0 && position <= h.spilledTo()*pageEntries && entry[0] != sealEntry(position, entry) {
@@ -53,7 +53,7 @@ func (h *history) entry(position uint64) []uint64 {
 }
 
 // last returns the position of a slot's last entry, or 0.
-func (h *history) last(slot uint32) uint64 {
+func (h *undoLog) last(slot uint32) uint64 {
 	low := h.newest[slot]
 	if h.bySlot != nil {
 		low = h.bySlot[slot]
@@ -65,7 +65,7 @@ func (h *history) last(slot uint32) uint64 {
 }
 
 // setLast records the position of a slot's last entry. One that has been dropped is none.
-func (h *history) setLast(slot uint32, position uint64) {
+func (h *undoLog) setLast(slot uint32, position uint64) {
 	var low uint32
 	if position > h.dropped {
 		low = uint32(position) | hasEntry
@@ -83,7 +83,7 @@ func (h *history) setLast(slot uint32, position uint64) {
 }
 
 // beginChanges returns the generation with which to stamp changed rows.
-func (h *history) beginChanges() uint64 {
+func (h *undoLog) beginChanges() uint64 {
 	if h.pinned {
 		h.generation++
 		h.pinned = false
@@ -92,7 +92,7 @@ func (h *history) beginChanges() uint64 {
 }
 
 // save is called before a row's values change.
-func (h *history) save(slot uint32, values []uint64) {
+func (h *undoLog) save(slot uint32, values []uint64) {
 	if len(h.pins) == 0 {
 		return
 	}
@@ -115,7 +115,7 @@ func (h *history) save(slot uint32, values []uint64) {
 }
 
 // trim drops the entries that no pin needs.
-func (h *history) trim() {
+func (h *undoLog) trim() {
 	if len(h.pins) == 0 || h.pins[0].position == h.nextPosition() {
 		h.dropAll()
 		return
@@ -132,18 +132,18 @@ func (h *history) trim() {
 	h.freeSpills()
 }
 
-func (h *history) dropAll() {
+func (h *undoLog) dropAll() {
 	h.dropped, h.pages, h.newest = h.made, nil, nil
 	h.freeSpills()
 	free(&h.bySlot)
 }
 
-func (h *history) len() uint64 { return h.made - h.dropped }
+func (h *undoLog) len() uint64 { return h.made - h.dropped }
 
 // compact drops the entries that were made only for pins which have closed since, and renumbers the rest.
 // A pin that is held for long then costs one entry for each row that has changed, however often.
 // Pages that have been spilled stay as they are.
-func (h *history) compact() {
+func (h *undoLog) compact() {
 	end, pins, kept := h.made, h.pins, max(h.dropped, h.spilledTo()*pageEntries)
 	h.made = kept
 	var pinned uint64 // the old position of the newest pin before the entry
@@ -177,10 +177,10 @@ func (s *Store) undoInHeap() uint64 {
 	return uint64(max(limits.undoEntries, min(2*int(s.rows.slots()), limits.keptUndo)))
 }
 
-// shedHistory keeps the undo log within its limits, by compacting it. If it is still too long, it must be spilled.
+// shedUndo keeps the undo log within its limits, by compacting it. If it is still too long, it must be spilled.
 // Updates are never refused for a snapshot's sake.
-func (s *Store) shedHistory() (mustSpill bool) {
-	h := &s.history
+func (s *Store) shedUndo() (mustSpill bool) {
+	h := &s.undo
 	h.compacted = min(h.compacted, h.inHeap())
 	if h.inHeap() <= h.compacted+uint64(s.opts.limits.undoEntries) {
 		return false
@@ -193,7 +193,7 @@ func (s *Store) shedHistory() (mustSpill bool) {
 
 // shedPins invalidates the snapshots that need over so many entries of the undo log.
 func (s *Store) shedPins(most uint64) {
-	h := &s.history
+	h := &s.undo
 	for i := 0; i < len(h.pins) && h.nextPosition()-h.pins[i].position > most; {
 		if h.pins[i].internal {
 			i++
@@ -264,7 +264,7 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 }
 
 func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
-	h := &s.history
+	h := &s.undo
 	p := &Snapshot{
 		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure,
 		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal,
@@ -288,7 +288,7 @@ func (p *Snapshot) closeLocked() {
 		return
 	}
 	p.closed = true
-	h := &p.store.history
+	h := &p.store.undo
 	i := slices.Index(h.pins, p)
 	h.pins = slices.Delete(h.pins, i, i+1)
 	h.trim()
@@ -377,7 +377,7 @@ func (p *Snapshot) value(slot uint32, counter int) uint64 {
 	if slot >= p.slots {
 		return 0
 	}
-	h, stamped := &p.store.history, p.store.rows.row(slot)[2+counter]
+	h, stamped := &p.store.undo, p.store.rows.row(slot)[2+counter]
 	if p.mayHaveChanged(stamped, h.generation-p.generation) {
 		for position := h.last(slot); position >= p.position; {
 			entry := h.entry(position)
@@ -390,7 +390,7 @@ func (p *Snapshot) value(slot uint32, counter int) uint64 {
 // load is value for many slots. The caller holds store.mu.
 func (p *Snapshot) load(slots []uint32, counter int, values []uint64) {
 	p.store.rows.load(slots, counter, values)
-	generations := p.store.history.generation - p.generation
+	generations := p.store.undo.generation - p.generation
 	for i, slot := range slots {
 		if p.mayHaveChanged(values[i], generations) {
 			values[i] = p.value(slot, counter)
@@ -405,7 +405,7 @@ func (p *Snapshot) column(chunk, counter int, values *column) error {
 	n := min(p.slots-min(first, p.slots), chunkSlots)
 	clear(values[n:])
 	return p.read(func() {
-		r, generations := p.store.rows, p.store.history.generation-p.generation
+		r, generations := p.store.rows, p.store.undo.generation-p.generation
 		words, width := r.words[2+counter:], 2+r.counters
 		for i := range values[:n] {
 			stamped := words[(int(first)+i)*width]
@@ -419,7 +419,7 @@ func (p *Snapshot) column(chunk, counter int, values *column) error {
 
 // duplicateLocked pins an open snapshot once more. The caller holds store.mu.
 func (p *Snapshot) duplicateLocked() *Snapshot {
-	h, twin := &p.store.history, *p
+	h, twin := &p.store.undo, *p
 	twin.held = nil
 	h.pins = slices.Insert(h.pins, slices.Index(h.pins, p), &twin)
 	return &twin

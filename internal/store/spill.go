@@ -30,30 +30,30 @@ func sealEntry(position uint64, entry []uint64) uint64 {
 
 var errNoRoomToSpill = errors.New("the disk has too little room")
 
-func (h *history) firstPage() uint64 { return h.dropped / pageEntries }
+func (h *undoLog) firstPage() uint64 { return h.dropped / pageEntries }
 
 // spilledTo returns the first page that is in the heap.
-func (h *history) spilledTo() uint64 {
+func (h *undoLog) spilledTo() uint64 {
 	if len(h.spills) == 0 {
 		return h.firstPage()
 	}
 	return h.spills[len(h.spills)-1].end
 }
 
-func (h *history) inHeap() uint64 { return h.made - max(h.dropped, h.spilledTo()*pageEntries) }
+func (h *undoLog) inHeap() uint64 { return h.made - max(h.dropped, h.spilledTo()*pageEntries) }
 
 // freeSpills frees those that hold no page any more.
-func (h *history) freeSpills() {
+func (h *undoLog) freeSpills() {
 	for len(h.spills) > 0 && h.spills[0].end <= h.firstPage() {
 		free(&h.spills[0].words)
 		h.spills = h.spills[1:]
 	}
 }
 
-// spillHistory moves pages out of the heap while it has too many, or else gives up the oldest snapshots. It runs on
+// spillUndo moves pages out of the heap while it has too many, or else gives up the oldest snapshots. It runs on
 // the committer, which alone changes pages, and so can read them without the lock.
-func (s *Store) spillHistory() {
-	h, limits := &s.history, &s.opts.limits
+func (s *Store) spillUndo() {
+	h, limits := &s.undo, &s.opts.limits
 	most := s.undoInHeap()
 	for {
 		s.mu.RLock()
@@ -79,7 +79,7 @@ func (s *Store) spillHistory() {
 }
 
 // adoptSpill puts a spill's pages in place of those that have not been dropped meanwhile.
-func (h *history) adoptSpill(sp spill) {
+func (h *undoLog) adoptSpill(sp spill) {
 	size := uint64(pageEntries * h.width)
 	for page := max(sp.first, h.firstPage()); page < sp.end; page++ {
 		h.pages[page-h.firstPage()] = sp.words[(page-sp.first)*size:][:size]

@@ -210,7 +210,7 @@ type Store struct {
 	rows     *rows
 	fresh    *freshKeys // bound since the last checkpoint began
 	frozen   *freshKeys // being written by a checkpoint, or nil
-	history  history
+	undo     undoLog
 	changes  [item.MaxCounters]changeLog
 	hearing  hearing
 	boundary boundary
@@ -308,7 +308,7 @@ func (s *Store) release() error {
 	for _, tr := range s.tallies.trees {
 		tr.free()
 	}
-	s.history.dropAll()
+	s.undo.dropAll()
 	s.rows.free()
 	s.fresh.free()
 	s.frozen.free()

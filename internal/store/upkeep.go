@@ -103,7 +103,7 @@ func (s *Store) catchUp() {
 		t.unlock()
 	}
 	_ = p.write(func() {
-		for counter, oldest := range s.history.pins[0].changed {
+		for counter, oldest := range s.undo.pins[0].changed {
 			s.changes[counter].dropBefore(min(oldest, needed[counter]))
 		}
 	})
