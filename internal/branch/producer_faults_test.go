@@ -67,7 +67,7 @@ func (l *faultyLine) restart() {
 		i := l.IntN(len(l.disks))
 		l.tell("the branch goes back to disk %d", i)
 		check(l, errors.Join(os.RemoveAll(l.config.Dir), os.CopyFS(l.config.Dir, os.DirFS(l.disks[i]))))
-		// Only a coordinator could tell a disk of another history, or a request that has outlived the disk, from the true one.
+		// Only a coordinator could tell a disk of another lineage, or a request that has outlived the disk, from the true one.
 		l.disks, l.delayed = l.disks[:i+1], nil
 	}
 	l.start()

@@ -334,7 +334,7 @@ func TestForgivenEpochsAreToldOnceOnAConnection(t *testing.T) {
 	}
 	_, answer := p.read(t, r.member())
 	must(answer(with(5, &wire.Standing{Generation: 1})))
-	// A standing that was taken to forgive nothing would be another history, and raise the generation.
+	// A standing that was taken to forgive nothing would be another lineage, and raise the generation.
 	r.wantMark(1, roster.Progress{"p": 5})
 	requests := p.requests()
 	for _, request := range requests[len(requests)-2:] {

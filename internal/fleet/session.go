@@ -52,7 +52,7 @@ type facts struct {
 	// progress is the branch's whole progress at seq.
 	seq      uint64
 	progress roster.Progress
-	// tip is the end of its history at seq. whole means that its newest snapshot held every tip of the mark.
+	// tip is the end of its lineage at seq. whole means that its newest snapshot held every tip of the mark.
 	tip   lineage.Tip
 	whole bool
 	// apartFrom is a counted snapshot that has been shown to be of another disk, or nil.

@@ -64,7 +64,7 @@ func (b basis) holdTips(tips []lineage.Tip, got lineage.Tip, heldBits uint32) (u
 			unheld = append(unheld, t)
 		}
 	}
-	// A process that was reverted with its memory has another history in the same run. Its tip would push out the evidence of that.
+	// A process that was reverted with its memory has another lineage in the same run. Its tip would push out the evidence of that.
 	if got.Run == 0 || slices.ContainsFunc(unheld, func(t lineage.Tip) bool { return got.LeadsThrough(t.Point) }) {
 		return unheld, nil
 	}

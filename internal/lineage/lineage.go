@@ -1,8 +1,8 @@
-// Package lineage names the history that a branch's disk holds.
+// Package lineage names the lineage that a branch's disk holds.
 //
 // Batch numbers and seqs cannot do that. Two copies of a disk both go on from the same numbers, with different batches.
-// So a history is divided into runs. Each process of a branch starts a run with a random id before its first batch, and
-// no copy of the disk can repeat that id. A Point is a place in a run, and so stands for one whole history.
+// So a lineage is divided into runs. Each process of a branch starts a run with a random id before its first batch, and
+// no copy of the disk can repeat that id. A Point is a place in a run, and so stands for one whole lineage.
 //
 // A disk whose runs do not lead through a point may still have all of that point's batches, because their
 // producers have replayed them. The point's claims decide that: each is a digest of all of one producer's batches.
@@ -11,10 +11,10 @@
 // stretch, with a new id, at each hello. Within a stretch a later point includes an earlier one. Between two, only the branch can say so.
 package lineage
 
-// Root is the run that every history starts with. It has the batches from releases that recorded no runs.
+// Root is the run that every lineage starts with. It has the batches from releases that recorded no runs.
 const Root = 1
 
-// A Point is the history up to batch Seq, which ends in the run Run.
+// A Point is the lineage up to batch Seq, which ends in the run Run.
 type Point struct {
 	Run uint64 `json:"run"`
 	Seq uint64 `json:"seq"`
@@ -39,7 +39,7 @@ const MaxLaterBytes = 6 * (10 + 4)
 // LaterDropped stands for a Later that a mark had no room for, so that no replay bears the claim out.
 const LaterDropped = "AQ"
 
-// A Loss is one that a history found late: after batch Found it learned that it had lacked batches since batch From.
+// A Loss is one that a lineage found late: after batch Found it learned that it had lacked batches since batch From.
 // A copy from between the two lacks them too, and does not know.
 type Loss struct {
 	From  uint64 `json:"from"`
@@ -52,21 +52,21 @@ type Sighting struct {
 	Seq     uint64 `json:"seq"`
 }
 
-// A Tip is the end of a history, as a snapshot had it. Its maps and slices are replaced and never changed.
+// A Tip is the end of a lineage, as a snapshot had it. Its maps and slices are replaced and never changed.
 type Tip struct {
 	Point
 	// Digest covers every batch and its time of arrival, or is 0 if it is not known. It tells two
-	// histories of one run apart, which arise when a machine is reverted together with its memory.
+	// lineages of one run apart, which arise when a machine is reverted together with its memory.
 	Digest uint64 `json:"digest,omitempty"`
-	// Past has the ends of some earlier runs, newest first. They show where another history parted from this one.
+	// Past has the ends of some earlier runs, newest first. They show where another lineage parted from this one.
 	Past []Point `json:"past,omitempty"`
 	// Losses are the oldest first.
 	Losses []Loss `json:"losses,omitempty"`
-	// Held has other points that the branch has confirmed that this history includes.
+	// Held has other points that the branch has confirmed that this lineage includes.
 	Held []Point `json:"held,omitempty"`
 	// Stretch is the one in which a coordinator saw the tip, or 0 if that did not record it.
 	Stretch uint32 `json:"stretch,omitempty"`
-	// Follows has the tips of other stretches that the branch has confirmed that this history includes, latest first.
+	// Follows has the tips of other stretches that the branch has confirmed that this lineage includes, latest first.
 	Follows []Sighting `json:"follows,omitempty"`
 	// Claims is by producer.
 	Claims map[string]Claim `json:"claims,omitempty"`

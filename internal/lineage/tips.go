@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// MaxTips is how many histories a mark tells apart. It has one, unless the branch has lost a disk or has a twin.
+	// MaxTips is how many lineages a mark tells apart. It has one, unless the branch has lost a disk or has a twin.
 	MaxTips = 8
 	// MaxPast is more points than a branch gives in a tip's Past.
 	MaxPast = 16
@@ -139,7 +139,7 @@ func Join(a, b []Tip) (joined []Tip, whole bool) {
 		func(t, other Tip) bool { return t.follows(Sighting{other.Stretch, other.Seq}) },
 		func(Tip, Tip) bool { return fitting(all) < len(all) },
 	} {
-		// Descent goes first. A history that has only adopted another may be a copy from before that one's losses.
+		// Descent goes first. A lineage that has only adopted another may be a copy from before that one's losses.
 		drop(func(t, other Tip) bool {
 			return t.LeadsThrough(other.Point) && (t.Point != other.Point || t.Digest == other.Digest) && confirmed(t, other)
 		})

@@ -27,7 +27,7 @@ type Finding struct {
 	Original bool
 	// Related means that the note and the disk have a run in common.
 	Related bool
-	// News means that the note knows of a history that the disk does not.
+	// News means that the note knows of a lineage that the disk does not.
 	News bool
 	// Copied means that the folder or the note has been replaced by a copy, which may be old.
 	Copied bool

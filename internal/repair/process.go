@@ -57,14 +57,14 @@ func (p *Process) Accepted(owed map[string]uint64) {
 type Evidence struct {
 	// Batches has the last batch of each producer.
 	Batches map[string]uint64
-	// Claims says what the batches of another history held. It is nil for numbers alone.
-	// Another history shows a loss even if the disk has all of its batches by now.
+	// Claims says what the batches of another lineage held. It is nil for numbers alone.
+	// Another lineage shows a loss even if the disk has all of its batches by now.
 	Claims map[string]lineage.Claim
-	// Run is the one in which that history ends.
+	// Run is the one in which that lineage ends.
 	Run uint64
-	// Shared is how many of the disk's first batches that history has too, at the least.
+	// Shared is how many of the disk's first batches that lineage has too, at the least.
 	Shared uint64
-	// Own means that this very process made part of that history.
+	// Own means that this very process made part of that lineage.
 	Own bool
 }
 
@@ -81,7 +81,7 @@ func (p *Process) Learn(s *State, d Disk, e Evidence) Change {
 	}
 	for producer, claim := range e.Claims {
 		batches[producer] = max(batches[producer], claim.Batch)
-		// A batch is new only once, so the other history's batch of that number is another one.
+		// A batch is new only once, so the other lineage's batch of that number is another one.
 		first := p.firstNew[producer]
 		retaken := !e.Own && first != 0 && first <= claim.Batch
 		last, _ := d.Last(producer)

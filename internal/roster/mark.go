@@ -46,7 +46,7 @@ type Mark struct {
 	Since uint64 `json:"since,omitempty"`
 	// Progress falls only when the whole mark is forgiven.
 	Progress Progress `json:"progress,omitempty"`
-	// Tips are the ends of the histories in which Progress was seen, but for those that another includes. They are forgiven with Progress.
+	// Tips are the ends of the lineages in which Progress was seen, but for those that another includes. They are forgiven with Progress.
 	Tips []lineage.Tip `json:"tips,omitempty"`
 	// Epochs are the newest first. All of Progress was acknowledged in those that have not Ended, or before them.
 	Epochs []Epoch `json:"epochs,omitempty"`
@@ -156,7 +156,7 @@ func (m Mark) generationWith(forgiven map[uint64]uint64) (generation, used uint6
 }
 
 // sinceAfter returns m's Since once it has met other, and knows of forgiven. An acceptance that names
-// none of m's epochs is from another history, and takes nothing from m's reports.
+// none of m's epochs is from another lineage, and takes nothing from m's reports.
 func (m Mark) sinceAfter(other Mark, forgiven map[uint64]uint64) uint64 {
 	isNews := func(e Epoch) bool { return forgiven[e.ID] > m.Forgiven[e.ID] }
 	if other.forgives(m) || slices.ContainsFunc(m.Epochs, isNews) {

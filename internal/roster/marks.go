@@ -185,7 +185,7 @@ func (m *marks) raise(branch, serial string, mark Mark, revoked func(serial stri
 
 // mayHaveLost reports whether a snapshot that covered a branch's mark as of so many reads may lack what a later read has brought.
 // It does not if the two have merged into one tip. Nor does it if the branch has kept its connection since before
-// the last of those reads, and every other tip is either in its history or from that same process.
+// the last of those reads, and every other tip is either in its lineage or from that same process.
 func (m *marks) mayHaveLost(branch string, reads uint64) (may bool) {
 	m.with(branch, func(_ *markShard, held *heldMark) {
 		own, newest := held.own, held.mark.Coverage

@@ -64,7 +64,7 @@ func TestAnAcceptedLossStaysAcceptedWhenTheMarkHasMoved(t *testing.T) {
 	}
 }
 
-// tipOfDisk returns the end of a disk's history. A large one takes its mark past largeMarkBytes.
+// tipOfDisk returns the end of a disk's lineage. A large one takes its mark past largeMarkBytes.
 func tipOfDisk(disk uint64, large bool) lineage.Tip {
 	tip := lineage.Tip{Point: lineage.Point{Run: 100 + disk, Seq: disk}, Stretch: uint32(disk), Claims: map[string]lineage.Claim{}}
 	for i := 0; large && i <= largeMarkBytes/12; i++ {

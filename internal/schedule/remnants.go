@@ -348,7 +348,7 @@ func (s *Scheduler) raiseFloorTo(key floorKey, number int, to floor) {
 }
 
 // resetFloor takes a report that has just come. If a new process is below its floor, that is from a
-// history that was lost or made up, and would leave the branch unbounded until it had got as far again.
+// lineage that was lost or made up, and would leave the branch unbounded until it had got as far again.
 func (s *Scheduler) resetFloor(number int, r *report.Report) {
 	floors := s.floors[floorKeyOf(r.Selection)]
 	if number < len(floors) && floors[number].Epoch != r.Snapshot.Epoch && floors[number].outdates(r) {

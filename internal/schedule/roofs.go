@@ -42,7 +42,7 @@ func (s *Scheduler) lacksRoofs(b *branch) bool {
 	return false
 }
 
-// dropLostRoofs takes a report that has just come. Roofs that are ahead of it are of a history that was
+// dropLostRoofs takes a report that has just come. Roofs that are ahead of it are of a lineage that was
 // lost or made up. They are never renewed, and after a restart they would pass for the newer.
 func (s *Scheduler) dropLostRoofs(b *branch, r *report.Report) {
 	if old := b.roofs; old != nil && r.Selection.Until == 0 && old.Source.Snapshot.Epoch != r.Snapshot.Epoch && old.Source.Snapshot.Seq > r.Snapshot.Seq {

@@ -1,8 +1,8 @@
 package store
 
-// Adoption. A store that is told of the tip of another history takes on that history's batches as
+// Adoption. A store that is told of the tip of another lineage takes on that lineage's batches as
 // its own debt. It remembers the tip, so that it can later say that it holds it, and it works out
-// where the two histories parted, since no window after that point can be trusted.
+// where the two lineages parted, since no window after that point can be trusted.
 
 import (
 	"slices"
@@ -14,11 +14,11 @@ import (
 // maxAdopted is how many tips are remembered. One that is forgotten is told again.
 const maxAdopted = 64
 
-// An adopted is a tip of another history that the store has been told of.
+// An adopted is a tip of another lineage that the store has been told of.
 type adopted struct {
 	lineage.Point
 	Digest uint64 `json:"digest,omitempty"`
-	// Shared is how many of the store's first batches that history has too, at the least, and has
+	// Shared is how many of the store's first batches that lineage has too, at the least, and has
 	// found no loss among.
 	Shared uint64 `json:"shared"`
 	// Forgiven means that a loss has been accepted since.
@@ -34,8 +34,8 @@ type adoption struct {
 	Due5 map[string]lineage.Claim `json:"due,omitempty"`
 }
 
-// adopt records what the store lacks of another history, whose mark or note has this progress.
-// Even if it lacks nothing, the batches that it does not share with that history may have arrived
+// adopt records what the store lacks of another lineage, whose mark or note has this progress.
+// Even if it lacks nothing, the batches that it does not share with that lineage may have arrived
 // there first, so their windows are lost.
 func (g *group) adopt(t lineage.Tip, progress map[string]uint64) {
 	l, c := g.manifest, &g.committer
@@ -89,7 +89,7 @@ func (g *group) adoptWithin(t lineage.Tip) bool {
 	return true
 }
 
-// partedFrom returns how many batches the store surely shares with another history, and whether
+// partedFrom returns how many batches the store surely shares with another lineage, and whether
 // this very process made that one.
 func (g *group) partedFrom(t lineage.Tip) (shared uint64, reverted bool) {
 	l := g.manifest
@@ -110,7 +110,7 @@ func (g *group) partedFrom(t lineage.Tip) (shared uint64, reverted bool) {
 }
 
 // lostAfter returns the seq after which windows are lost, given how many batches the store shares
-// with a tip's history.
+// with a tip's lineage.
 func lostAfter(t lineage.Tip, shared uint64) uint64 {
 	after := shared
 	for _, lost := range t.Losses {

@@ -224,7 +224,7 @@ func (r *crashRun) check(loss powerLoss, again bool) error {
 	return nil
 }
 
-// TestFailureThenPowerLoss fails each operation of a short history in turn,
+// TestFailureThenPowerLoss fails each operation of a short scenario in turn,
 // either alone or with all that follow, as when the process is killed. What is
 // then only in the page cache must be synced before anything comes to rest on it.
 func TestFailureThenPowerLoss(t *testing.T) {

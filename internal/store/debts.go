@@ -24,7 +24,7 @@ const (
 // Numbered passes on what the producer says of the batch's number, and whether it calls it new.
 func (b *Batch) Numbered(how repair.Numbering, isNew bool) { b.numbering, b.isNew = how, isNew }
 
-// Owe tells the store of progress that it once had, and of the tips of those histories.
+// Owe tells the store of progress that it once had, and of the tips of those lineages.
 // If it has less now, it is behind, also after a restart, until its producers have made that up.
 func (s *Store) Owe(progress map[string]uint64, tips ...lineage.Tip) error {
 	return s.alone(func(g *group) {
@@ -89,7 +89,7 @@ func (g *group) newRun() uint64 {
 	return g.committer.runs[len(g.committer.runs)-1]
 }
 
-// enterRun logs the process's run, unless the history ends in it already.
+// enterRun logs the process's run, unless the lineage ends in it already.
 func (g *group) enterRun() {
 	if run := g.committer.runs[len(g.committer.runs)-1]; g.manifest.Runs.last() != run {
 		g.addEvent(event{Run: run})

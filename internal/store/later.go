@@ -2,7 +2,7 @@ package store
 
 // The digests of the counters after the leading ones. A shipper replays with the counters that the branch has by then,
 // which may be more or fewer than the lost disk had. So each of these counters has a digest of its own, and is compared
-// over the batches for which the lost history had it: from the first in which its producer named it.
+// over the batches for which the lost lineage had it: from the first in which its producer named it.
 //
 // A claim has one sum for those batches. If this disk has the counter for some of them, and cannot show
 // that its own sum is the same, the claim fails: a replay that differs would look no different.

@@ -1,6 +1,6 @@
 package store
 
-// Which history the store holds. See package lineage.
+// Which lineage the store holds. See package lineage.
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// longestTrail is how many runs are remembered, and how many digests of the history and of each producer.
+	// longestTrail is how many runs are remembered, and how many digests of the lineage and of each producer.
 	longestTrail = 1 << 14
 	// trailsShared is divided among the producers' trails if there are many.
 	trailsShared = 4 * longestTrail
@@ -65,7 +65,7 @@ func (t *series[T]) UnmarshalText(text []byte) error {
 	return err
 }
 
-// descent is the part of the manifest that names its history.
+// descent is the part of the manifest that names its lineage.
 type descent struct {
 	// Runs has the ids of the newest runs, and RunStarts how many batches came before each. RunCount counts all but the root.
 	Runs      trail  `json:"runs,omitempty"`
@@ -73,9 +73,9 @@ type descent struct {
 	RunCount  uint64 `json:"run_count,omitempty"`
 	// RootEnd is how many batches came before the first run.
 	RootEnd uint64 `json:"root_end,omitempty"`
-	// Digests has the history's digest after each of the newest batches.
+	// Digests has the lineage's digest after each of the newest batches.
 	Digests trail `json:"digests,omitempty"`
-	// Adopted has tips of other histories. The store has their batches, or owes them, or has had their loss accepted.
+	// Adopted has tips of other lineages. The store has their batches, or owes them, or has had their loss accepted.
 	Adopted []adopted `json:"adopted,omitempty"`
 	// ForgivenRuns is what RunCount was when a loss was last accepted.
 	ForgivenRuns uint64 `json:"forgiven_runs,omitempty"`
@@ -96,7 +96,7 @@ func (l *manifest) findLoss(fromSeq uint64) {
 	l.FoundLate = append(found, lineage.Loss{From: fromSeq, Found: l.Seq})
 }
 
-// ownBatches returns how many of the store's batches a tip's history surely lacks.
+// ownBatches returns how many of the store's batches a tip's lineage surely lacks.
 func (l *manifest) ownBatches(t lineage.Tip) (n uint64) {
 	for producer, has := range l.Producers {
 		n += has.Batch - min(has.Batch, max(has.after(), t.Claims[producer].Batch))
@@ -228,13 +228,13 @@ func (l *manifest) findRun(id uint64) (start, end uint64, found bool) {
 	return 0, l.RootEnd, id == lineage.Root
 }
 
-// contradicts reports whether the history is known to have had another digest at the tip's seq.
+// contradicts reports whether the lineage is known to have had another digest at the tip's seq.
 func (l *manifest) contradicts(t lineage.Tip) bool {
 	digest, kept := l.Digests.back(l.Seq - t.Seq)
 	return kept && t.Digest != 0 && digest != t.Digest
 }
 
-// leadsThrough reports whether the tip is a point of the store's own history.
+// leadsThrough reports whether the tip is a point of the store's own lineage.
 func (l *manifest) leadsThrough(t lineage.Tip) bool {
 	_, end, found := l.findRun(t.Run)
 	return found && t.Seq <= end && !l.contradicts(t)
@@ -249,7 +249,7 @@ func (p *Snapshot) Holds(t lineage.Tip) bool {
 // Losses counts the losses that the snapshot's disk has learned of.
 func (p *Snapshot) Losses() uint64 { return p.manifest.LossCount }
 
-// Tip returns the end of the snapshot's history, without what was the same at afterSeq: it has the claims of
+// Tip returns the end of the snapshot's lineage, without what was the same at afterSeq: it has the claims of
 // the producers that have moved since, and its run, past and losses only if those may have changed.
 func (p *Snapshot) Tip(afterSeq uint64) lineage.Tip { return p.manifest.tip(afterSeq) }
 

@@ -215,7 +215,7 @@ func TestOnlyAProducerThatMayHaveAskedTheOldDiskNeedsAPerson(t *testing.T) {
 	}
 }
 
-// The disk had gone on from where it parted from the mark's history, and has lost a batch of its own since.
+// The disk had gone on from where it parted from the mark's lineage, and has lost a batch of its own since.
 func TestABatchFromBeforeTheStartIsNoCall(t *testing.T) {
 	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
 	mustSend(t, s, "p", 1)

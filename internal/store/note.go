@@ -22,10 +22,10 @@ const notedRuns = 64
 // A Note is what a store keeps outside its folder.
 type Note struct {
 	repair.Note
-	// Tips are the ends of the histories in which the batches were acknowledged.
+	// Tips are the ends of the lineages in which the batches were acknowledged.
 	Tips []lineage.Tip `json:"tips,omitempty"`
-	// History1 is what a note of version 1 has in place of Tips and Runs. It has no claims.
-	History1 lineage.Tip `json:"history,omitzero"`
+	// Tip1 is what a note of version 1 has in place of Tips and Runs. It has no claims.
+	Tip1 lineage.Tip `json:"history,omitzero"`
 }
 
 // A Finding is what a branch finds outside its store at a start.
@@ -71,7 +71,7 @@ func (n *noting) saveNote(l *manifest) error {
 	if own := l.tip(0); own.Run != 0 {
 		note.Tips = append(note.Tips, own)
 	}
-	// Until the repair is over, only the lost histories say what the owed batches held.
+	// Until the repair is over, only the lost lineages say what the owed batches held.
 	for _, t := range n.lostTips {
 		if l.behind() && l.hasAdopted(t) && !l.hasForgiven(t) && !l.hasAllOf(t) && len(note.Tips) < lineage.MaxTips {
 			note.Tips = append(note.Tips, t)
@@ -102,10 +102,10 @@ func (l *manifest) knownRuns() (runs []uint64) {
 	return runs
 }
 
-// hasRun reports whether a note names a run. Every history has the root, so that does not count.
+// hasRun reports whether a note names a run. Every lineage has the root, so that does not count.
 func (n Note) hasRun(run uint64) bool {
 	has := func(t lineage.Tip) bool { return t.LeadsThrough(lineage.Point{Run: run}) }
-	return run > lineage.Root && (slices.Contains(n.Runs, run) || slices.ContainsFunc(n.Tips, has) || has(n.History1))
+	return run > lineage.Root && (slices.Contains(n.Runs, run) || slices.ContainsFunc(n.Tips, has) || has(n.Tip1))
 }
 
 func (l *manifest) sharesRun(note Note) bool { return slices.ContainsFunc(l.Runs, note.hasRun) }
@@ -127,7 +127,7 @@ func (g *group) heed() {
 	}
 	f := *c.found
 	binds := func(t lineage.Tip) bool { return !l.hasForgiven(t) }
-	if l.hasForgiven(f.Note.History1) || len(f.Note.Tips) > 0 && !slices.ContainsFunc(f.Note.Tips, binds) {
+	if l.hasForgiven(f.Note.Tip1) || len(f.Note.Tips) > 0 && !slices.ContainsFunc(f.Note.Tips, binds) {
 		f = Finding{Note: Note{Note: repair.Note{WrittenOff: f.Note.WrittenOff}}, Copied: f.Copied}
 	}
 	// Formats before 5 made an anonymous name at each start, and the store forgets the older ones.
@@ -141,7 +141,7 @@ func (g *group) heed() {
 	// The note is later than the folder. So if both have a batch, it reached the folder first, and
 	// its window is right.
 	c.lostTips = slices.DeleteFunc(slices.Clone(note.Tips), l.hasAllOf)
-	shared := l.sharedWith(note.History1)
+	shared := l.sharedWith(note.Tip1)
 	if len(note.Tips) > 0 {
 		shared = l.sharedWith(note.Tips[0])
 	}
@@ -159,7 +159,7 @@ func (l *manifest) hasAllOf(t lineage.Tip) bool {
 	return true
 }
 
-// sharedWith returns a seq that the batches lost from another history came after.
+// sharedWith returns a seq that the batches lost from another lineage came after.
 func (l *manifest) sharedWith(t lineage.Tip) uint64 {
 	for _, p := range slices.Concat([]lineage.Point{t.Point}, t.Past) {
 		if start, end, found := l.findRun(p.Run); found && p == t.Point && l.contradicts(t) {

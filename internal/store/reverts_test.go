@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// To its memory, a machine that is reverted has only been paused. Here p has sent batches 2 and 3 in hour 1, to the history that is lost.
+// To its memory, a machine that is reverted has only been paused. Here p has sent batches 2 and 3 in hour 1, to the lineage that is lost.
 func revertedMachine(t *testing.T) *machine {
 	m := startMachine(t, 0)
 	m.meet(0)

@@ -21,7 +21,7 @@
 // (filter.go), or from one pass over the keys (sieve.go), as are their groups (tree.go).
 // Long work lets short reads pass (pace.go). The number of keys has a limit (full.go).
 //
-// The store knows which history it holds (lineage.go), and what it lacks of others (debts.go,
+// The store knows which lineage it holds (lineage.go), and what it lacks of others (debts.go,
 // adoption.go). It keeps a note of how far it has got outside its folder (note.go).
 //
 // Times come from the machine's uptime, and count only once two clocks have agreed

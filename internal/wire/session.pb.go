@@ -705,7 +705,7 @@ type Standing struct {
 	// with what the branch knows. Otherwise taken_at_millis stands for its wall clock.
 	Clocks   *Clocks   `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
 	Coverage *Coverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	// The end of the snapshot's history. It has no seq, only the claims of the producers in progress,
+	// The end of the snapshot's lineage. It has no seq, only the claims of the producers in progress,
 	// and its run and past only if the run began at or after known_seq.
 	Tip *Tip `protobuf:"bytes,10,opt,name=tip,proto3" json:"tip,omitempty"`
 	// Bit i is set if the snapshot holds tip i of the request.
