@@ -33,7 +33,7 @@ func (o others) lookUp(d *draft) {
 	for place, counter := range o.counters.All() {
 		for id, value := range o.tables[place].Under(fps, bits) {
 			if i, named := names.find(id); named {
-				d.also[counter][i], d.matched = value, d.matched+witness(id, value)
+				d.also[counter][i], d.matched = value, d.matched+fingerprint(id, value)
 			}
 		}
 	}

@@ -151,7 +151,7 @@ func (r *Request) increment(values []uint64, packed []byte, signed bool) (matche
 		values[p.At] = (values[p.At] + p.N) & item.MaxValue
 	})
 	for i, id := range r.names.IDs() {
-		matched += witness(id, values[i])
+		matched += fingerprint(id, values[i])
 	}
 	return matched, err
 }

@@ -158,9 +158,9 @@ func keepAbove(ceilings []proof.Ceiling, level item.Level) []proof.Ceiling {
 	return ceilings[:n]
 }
 
-// witness hashes a value together with its item's whole id, and is 0 if the value is. A rogue can get any id named.
+// fingerprint hashes a value together with its item's whole id, and is 0 if the value is. A rogue can get any id named.
 // So the hash uses all of the id, and mixes the value in so that no two ids collide for every value.
-func witness(id item.ID, value uint64) uint64 {
+func fingerprint(id item.ID, value uint64) uint64 {
 	spread := value * 0x9e3779b97f4a7c15
 	high, low := bits.Mul64(id.Hi+spread, id.Lo^spread)
 	return (high ^ low) * min(value, 1)
@@ -176,7 +176,7 @@ type draft struct {
 	// shared means that some ceiling stands for several items.
 	shared bool
 	bits   int
-	// matched adds up the witnesses of the names' values, in each counter, and so differs if the branch took another item for a name.
+	// matched adds up the fingerprints of the names' values, in each counter, and so differs if the branch took another item for a name.
 	matched uint64
 }
 

@@ -169,7 +169,7 @@ func makeReport(t Table, names *ShortNames, least item.Level, most, bits int) *d
 	unnamed := 0
 	for id, value := range t.Above(threshold) {
 		if isNamed(id) {
-			r.values[next], r.matched = value, r.matched+witness(id, value)
+			r.values[next], r.matched = value, r.matched+fingerprint(id, value)
 		} else {
 			r.ceilings = proof.Raise(r.ceilings, proof.NewCeiling(id.Fingerprint(bits), item.LevelOf(value)))
 			unnamed++
@@ -187,7 +187,7 @@ func makeReport(t Table, names *ShortNames, least item.Level, most, bits int) *d
 	next = 0
 	for id, value := range t.Under(slices.Compact(small), searchBits) {
 		if isNamed(id) && r.values[next] <= threshold {
-			r.values[next], r.matched = value, r.matched+witness(id, value)
+			r.values[next], r.matched = value, r.matched+fingerprint(id, value)
 		}
 	}
 	if len(r.ceilings) > most {

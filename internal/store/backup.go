@@ -261,7 +261,7 @@ func restore(fs vfs.FS, dir string, backup io.Reader, restored event) (_ *Report
 	}
 	last.file.Close()
 	// Root may be restoring into another user's folder, so it only ever writes to files that it has just created.
-	log := &logWriter{folder: f, end: logEnd{newest, last.synced}, witness: last.synced, stranded: [][]byte{restored.encode()}}
+	log := &logWriter{folder: f, end: logEnd{newest, last.synced}, watermark: last.synced, stranded: [][]byte{restored.encode()}}
 	if err := log.moveStranded(); err != nil {
 		return nil, err
 	}

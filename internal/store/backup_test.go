@@ -184,7 +184,7 @@ func TestDamage(t *testing.T) {
 	for _, name := range names {
 		data, first := good[name], 0
 		if strings.HasPrefix(name, logKind) {
-			first = logHeadBytes // the head has padding, and a spare witness
+			first = logHeadBytes // the head has padding, and a spare watermark
 		}
 		for i := 0; i < 20 && first < len(data); i++ {
 			offset := first + rng.IntN(len(data)-first)
@@ -222,15 +222,15 @@ func TestWhatAFolderMustNotBeTakenFor(t *testing.T) {
 	}
 }
 
-// A power loss tears the witness that was being written. The other vouches for the batch before.
-func TestATornWitnessLeavesTheOneBefore(t *testing.T) {
+// A power loss tears the watermark that was being written. The other vouches for the batch before.
+func TestATornWatermarkLeavesTheOneBefore(t *testing.T) {
 	d := newDisk(nil)
 	opts := testOptions(d, newClock())
 	s := mustOpen(t, opts)
 	mustSend(t, s, "p", 1, one("/first", 1))
 	mustSend(t, s, "p", 2, one("/second", 1))
 	segment := fileName(logKind, 2)
-	for _, torn := range []int{witnessAt, 2 * witnessAt} {
+	for _, torn := range []int{watermarkAt, 2 * watermarkAt} {
 		files := d.files()
 		files[segment][torn] ^= 1
 		if report, err := Verify(newDisk(files), testDir); err != nil || report.Seq != 2 {
@@ -247,7 +247,7 @@ func TestAnUnreadableLogIsNotAShortOne(t *testing.T) {
 	d := newDisk(nil)
 	mustSend(t, mustOpen(t, testOptions(d, newClock())), "p", 1, one("/a", 1))
 	files, name := d.files(), fileName(logKind, 2)
-	copy(files[name], logHead(name, 0, 0)) // the witness did not reach the disk
+	copy(files[name], logHead(name, 0, 0)) // the watermark did not reach the disk
 	failing := errorfs.Wrap(newDisk(files), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && path.Base(op.Path) == name && op.Offset >= logHeadBytes {
 			return syscall.EIO

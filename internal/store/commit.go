@@ -5,7 +5,7 @@ package store
 //
 //  1. plans: decides each request against the state that those before it will
 //     leave, and encodes the accepted ones as entries of the log;
-//  2. writes the entries and syncs them, then the witness (log.go), and then the note (note.go);
+//  2. writes the entries and syncs them, then the watermark (log.go), and then the note (note.go);
 //  3. applies them, by decoding them as recovery would;
 //  4. replies.
 //

@@ -18,7 +18,7 @@ const (
 	oldestFormat    = 1
 	packedFormat    = 3 // the first whose columns are packed
 	basedFormat     = 4 // the first whose files of counters name their base
-	witnessedFormat = 5 // the first whose witness is synced before an acknowledgement
+	watermarkFormat = 5 // the first whose watermark is synced before an acknowledgement
 	formatVersion   = 6
 )
 

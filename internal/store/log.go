@@ -5,14 +5,14 @@ package store
 //
 // A log alone cannot tell a write torn by a power loss, which is harmless, from
 // damage to its last entries, which is not. So after each sync the writer notes
-// in the segment's head how many bytes are synced. This witness is synced
+// in the segment's head how many bytes are synced. This watermark is synced
 // before anything is acknowledged, and is never ahead of the truth. A bad
 // entry before it is damage; a bad entry after it is a torn write.
 //
 // A segment is never written again after an error or a restart. The head of the
 // next one says where it ends, which disowns whatever a failed write left there.
 //
-// Only its head is: a start writes the same witness again, and a note there says that the next
+// Only its head is: a start writes the same watermark again, and a note there says that the next
 // exists. Nothing is acknowledged from that one until then, so its loss cannot go unnoticed.
 
 import (
@@ -27,12 +27,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Offsets in a segment. The witness has two copies, in separate sectors and
+// Offsets in a segment. The watermark has two copies, in separate sectors and
 // written in turn, so that a power loss can tear only one.
 const (
 	previousAt   = headerBytes
-	witnessAt    = 512
-	followedAt   = 2*witnessAt + 12
+	watermarkAt  = 512
+	followedAt   = 2*watermarkAt + 12
 	logHeadBytes = 3 * 512
 )
 
@@ -50,8 +50,8 @@ func logHead(name string, previous, synced int64) []byte {
 	head := make([]byte, logHeadBytes)
 	copy(head, fileHeader(name))
 	copy(head[previousAt:], sealLength(name, previousAt, previous))
-	copy(head[witnessAt:], sealLength(name, witnessAt, synced))
-	copy(head[2*witnessAt:], sealLength(name, 2*witnessAt, synced))
+	copy(head[watermarkAt:], sealLength(name, watermarkAt, synced))
+	copy(head[2*watermarkAt:], sealLength(name, 2*watermarkAt, synced))
 	return head
 }
 
@@ -71,7 +71,7 @@ type logWriter struct {
 	folder   folder
 	end      logEnd // of what is synced
 	previous int64  // the length of the segment before end.segment
-	// resumed is set until the first rotation. The last run's witness may be only in the page cache.
+	// resumed is set until the first rotation. The last run's watermark may be only in the page cache.
 	resumed bool
 	// unmarked is the first segment whose head may not say that it is followed.
 	unmarked uint64
@@ -80,9 +80,9 @@ type logWriter struct {
 	file    vfs.File // nil if the next append must start a segment
 	records *record.Writer
 	syncs   int64
-	// stranded holds the entries that end at end but come after their segment's witness, until they have moved.
-	stranded [][]byte
-	witness  int64
+	// stranded holds the entries that end at end but come after their segment's watermark, until they have moved.
+	stranded  [][]byte
+	watermark int64
 }
 
 func (w *logWriter) close() {
@@ -174,10 +174,10 @@ func (w *logWriter) append(entries [][]byte, then func() error) (int64, error) {
 	return written, nil
 }
 
-// vouch writes and syncs the witness. It needs a sync of its own, or it could reach the disk before its entries.
+// vouch writes and syncs the watermark. It needs a sync of its own, or it could reach the disk before its entries.
 func (w *logWriter) vouch(synced int64) error {
 	w.syncs++
-	at := witnessAt * (1 + w.syncs%2)
+	at := watermarkAt * (1 + w.syncs%2)
 	if _, err := w.file.WriteAt(sealLength(fileName(logKind, w.end.segment), at, synced), at); err != nil {
 		return err
 	}
@@ -201,15 +201,15 @@ type segment struct {
 	file     vfs.File
 	size     int64 // of its entries, good or not
 	previous int64
-	synced   int64 // by its witness
-	// conclusive means that nothing after the witness was acknowledged: both copies are sound, and were synced first.
+	synced   int64 // by its watermark
+	// conclusive means that nothing after the watermark was acknowledged: both copies are sound, and were synced first.
 	conclusive bool
 	followed   bool // by its head
-	// newerAt is the offset of the witness's larger copy, or 0 if they are equal.
+	// newerAt is the offset of the watermark's larger copy, or 0 if they are equal.
 	newerAt int64
-	// unwitnessed holds the entries that replay has met after synced.
-	unwitnessed [][]byte
-	end         int64 // of the last entry that replay has met
+	// pastWatermark holds the entries that replay has met after synced.
+	pastWatermark [][]byte
+	end           int64 // of the last entry that replay has met
 }
 
 func (f folder) openSegment(number uint64) (*segment, error) {
@@ -226,8 +226,8 @@ func (f folder) openSegment(number uint64) (*segment, error) {
 		return int64(binary.LittleEndian.Uint64(b)), nil
 	}
 	previous, err := length(previousAt)
-	one, errOne := length(witnessAt)
-	two, errTwo := length(2 * witnessAt)
+	one, errOne := length(watermarkAt)
+	two, errTwo := length(2 * watermarkAt)
 	_, errFollowed := length(followedAt)
 	if err == nil && errOne != nil && errTwo != nil {
 		err = errOne
@@ -238,13 +238,13 @@ func (f folder) openSegment(number uint64) (*segment, error) {
 	}
 	var newerAt int64
 	if one > two {
-		newerAt = witnessAt
+		newerAt = watermarkAt
 	} else if two > one {
-		newerAt = 2 * witnessAt
+		newerAt = 2 * watermarkAt
 	}
 	return &segment{
 		folder: f, number: number, name: name, file: file, size: max(size-logHeadBytes, 0), previous: previous, synced: max(one, two),
-		conclusive: format >= witnessedFormat && errOne == nil && errTwo == nil, followed: errFollowed == nil, newerAt: newerAt,
+		conclusive: format >= watermarkFormat && errOne == nil && errTwo == nil, followed: errFollowed == nil, newerAt: newerAt,
 	}, nil
 }
 
@@ -288,7 +288,7 @@ func (s *segment) replayFrom(body io.Reader, sure int64, apply func([]byte) erro
 			return end, nil
 		}
 		if end >= s.synced {
-			s.unwitnessed = append(s.unwitnessed, bytes.Clone(entry.bytes))
+			s.pastWatermark = append(s.pastWatermark, bytes.Clone(entry.bytes))
 		}
 		if err := apply(entry.bytes); err != nil {
 			return 0, s.folder.damage(s.name, logHeadBytes+end, "%v", err)
@@ -329,9 +329,9 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// renewWitness makes sure of a witness that the last run may have left only in the page cache. Without it, a later
+// renewWatermark makes sure of a watermark that the last run may have left only in the page cache. Without it, a later
 // start on a full disk could leave out what this one shows. It needs no room, and a tear leaves the other copy.
-func (s *segment) renewWitness() error {
+func (s *segment) renewWatermark() error {
 	if !s.conclusive || s.newerAt == 0 {
 		return nil
 	}
@@ -340,10 +340,10 @@ func (s *segment) renewWitness() error {
 
 // resume returns a writer that goes on after the newest segment, which has been replayed from the first.
 func (s *segment) resume(first uint64) *logWriter {
-	return &logWriter{folder: s.folder, resumed: true, unmarked: first, end: logEnd{s.number, s.end}, stranded: s.unwitnessed, witness: s.synced}
+	return &logWriter{folder: s.folder, resumed: true, unmarked: first, end: logEnd{s.number, s.end}, stranded: s.pastWatermark, watermark: s.synced}
 }
 
-// moveStranded copies to a new segment, atomically, the entries that the last run wrote after its witness. They
+// moveStranded copies to a new segment, atomically, the entries that the last run wrote after its watermark. They
 // need syncing, since after a failed sync they may be only in the page cache. They cannot be rewritten in place,
 // since they may have been acknowledged and a crash could then tear them.
 func (w *logWriter) moveStranded() error {
@@ -354,7 +354,7 @@ func (w *logWriter) moveStranded() error {
 	if err := writeEntries(record.NewWriter(&body), w.stranded); err != nil {
 		return err
 	}
-	if err := w.folder.publishSegment(w.end.segment+1, w.witness, body.Bytes()); err != nil {
+	if err := w.folder.publishSegment(w.end.segment+1, w.watermark, body.Bytes()); err != nil {
 		return err
 	}
 	w.end, w.stranded = logEnd{w.end.segment + 1, int64(body.Len())}, nil

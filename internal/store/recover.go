@@ -12,8 +12,8 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// errUnwitnessed says that the log ends in entries which were never acknowledged, and that there is no room to make them last.
-var errUnwitnessed = errors.New("no room for the entries after the witness")
+// errPastWatermark says that the log ends in entries which were never acknowledged, and that there is no room to make them last.
+var errPastWatermark = errors.New("no room for the entries after the watermark")
 
 func (s *Store) open() (err error) {
 	began := time.Now()
@@ -55,11 +55,11 @@ func (s *Store) open() (err error) {
 	// After a boot, all that can be read is on the disk.
 	now := s.opts.Uptime()
 	sameBoot := s.manifest.Timeline.Boot == now.Boot || now.OfProcess
-	unsure := newest.renewWitness() != nil && sameBoot
+	unsure := newest.renewWatermark() != nil && sameBoot
 	s.committer.log = newest.resume(s.saved.Segment)
 	err = s.committer.log.moveStranded()
 	if errors.Is(err, syscall.ENOSPC) && newest.conclusive {
-		return errUnwitnessed
+		return errPastWatermark
 	} else if errors.Is(err, syscall.ENOSPC) {
 		// They may have been acknowledged, so they stay. Until they are sure to last, nothing is acknowledged, and no answer counts them.
 		_ = s.logFailed(nil, err) // s.logErr has it
@@ -67,7 +67,7 @@ func (s *Store) open() (err error) {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
-	// The head of a next segment does as well as the witness. Without either, the folder can be backed up, but not counted.
+	// The head of a next segment does as well as the watermark. Without either, the folder can be backed up, but not counted.
 	if unsure && s.committer.log.end.segment == newest.number {
 		if err := s.committer.log.rotate(); err != nil {
 			_ = s.logFailed(nil, err) // s.logErr has it
@@ -251,7 +251,7 @@ func (f folder) lastSegment(first uint64) (uint64, error) {
 const mostSegments = 4
 
 func (s *Store) replay() (*segment, error) {
-	newest, bytes, err := s.folder.replay(s.saved.Segment, s.witnessedOnly, s.apply)
+	newest, bytes, err := s.folder.replay(s.saved.Segment, s.toWatermark, s.apply)
 	if err == nil && newest.number-s.saved.Segment >= mostSegments {
 		s.committer.changes++
 	}
@@ -260,7 +260,7 @@ func (s *Store) replay() (*segment, error) {
 }
 
 // replay passes on the entries of the log from a segment on. It returns the newest segment, closed, and the size of the log.
-func (f folder) replay(first uint64, witnessedOnly bool, apply func([]byte) error) (_ *segment, bytes int64, _ error) {
+func (f folder) replay(first uint64, toWatermark bool, apply func([]byte) error) (_ *segment, bytes int64, _ error) {
 	newest, err := f.lastSegment(first)
 	if err != nil {
 		return nil, 0, err
@@ -286,7 +286,7 @@ func (f folder) replay(first uint64, witnessedOnly bool, apply func([]byte) erro
 	if current.followed {
 		return nil, 0, f.damage(fileName(logKind, newest+1), 0, "the file is missing")
 	}
-	if witnessedOnly && current.conclusive {
+	if toWatermark && current.conclusive {
 		current.size = current.synced
 	}
 	current.end, err = current.replay(current.synced, current.size, apply)

@@ -279,7 +279,7 @@ func TestAFullDiskIsNotWornOutByTries(t *testing.T) {
 	})
 }
 
-// Damage to one copy can leave acknowledged batches after the log's witness, and they need room to move before anything is acknowledged.
+// Damage to one copy can leave acknowledged batches after the log's watermark, and they need room to move before anything is acknowledged.
 func TestABranchStartsOnAFullDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := newSmallFS()
@@ -293,7 +293,7 @@ func TestABranchStartsOnAFullDisk(t *testing.T) {
 		name := fileName(logKind, before.segment)
 		log := must(fs.OpenReadWrite(s.folder.path(name), vfs.WriteCategoryUnspecified))
 		must(log.WriteAt(logHead(name, must(s.folder.openSegment(before.segment)).previous, before.length), 0))
-		must(log.WriteAt([]byte("spoilt"), witnessAt)) // the copy that had the second batch
+		must(log.WriteAt([]byte("spoilt"), watermarkAt)) // the copy that had the second batch
 		log.Close()
 
 		fs.mostBytes.Store(0)

@@ -157,8 +157,8 @@ type Store struct {
 	owner   owner
 	otherID item.ID // of item.OtherKey
 	metrics *metrics
-	// witnessedOnly has recovery leave out what was surely never acknowledged.
-	witnessedOnly bool
+	// toWatermark has recovery leave out what was surely never acknowledged.
+	toWatermark bool
 	// loggedCounters is how many increments an update has in the log. Once a checkpoint has been written, that is all.
 	loggedCounters int
 	// savedCounters has the names in the state file, for the committer.
@@ -222,7 +222,7 @@ type Store struct {
 	// doubted is set while evidence of a loss could not be written down, and unlogged has that evidence.
 	doubted  bool
 	unlogged map[string]uint64
-	// unsure is set while the last batches, or their witness, may be only in the page cache.
+	// unsure is set while the last batches, or their watermark, may be only in the page cache.
 	unsure                bool
 	logErr, checkpointErr error
 	damage                error
@@ -236,10 +236,10 @@ func Open(opts Options) (*Store, error) {
 	}
 	s := newStore(opts)
 	err := s.open()
-	if errors.Is(err, errUnwitnessed) {
+	if errors.Is(err, errPastWatermark) {
 		_ = s.release() // no write is outstanding
 		s = newStore(opts)
-		s.witnessedOnly = true
+		s.toWatermark = true
 		err = s.open()
 	}
 	if err != nil {

@@ -209,7 +209,7 @@ func TestGroup(t *testing.T) {
 		synctest.Wait()
 		refused := func(err error) string { return fmt.Sprint(0, false, err) }
 		want := [...]string{"2 false <nil>", "3 false <nil>", "3 true <nil>", refused(ErrOverflow), refused(&GapError{Expected: 3}), "4 false <nil>", refused(ErrOverloaded)}
-		if results != want || syncs != 4 { // a group syncs its entries, and then the witness
+		if results != want || syncs != 4 { // a group syncs its entries, and then the watermark
 			t.Errorf("got %q in %d syncs, want %q in 4", results, syncs, want)
 		}
 	})

@@ -64,13 +64,13 @@ func tearAtABlocksEnd(t *testing.T, c *clock, group ...func(*Store)) (image, uin
 	var senders sync.WaitGroup
 	var files image
 	powerLoss := func() { files = d.files() }
-	witnessSync := func() { beforeSync.Store(&powerLoss) }
+	watermarkSync := func() { beforeSync.Store(&powerLoss) }
 	gather := func() {
 		for _, send := range group {
 			senders.Go(func() { send(s) })
 			synctest.Wait()
 		}
-		beforeSync.Store(&witnessSync)
+		beforeSync.Store(&watermarkSync)
 	}
 	beforeSync.Store(&gather)
 	fill(start - size() - overhead)
