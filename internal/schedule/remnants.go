@@ -21,12 +21,12 @@ import (
 // certain that an earlier answer has shown to be overtaken. So a report is forgotten in two steps:
 //
 //   - Unless the standing view has one as new, its roof stays in a remnant, and goes on bounding the branch.
-//   - Remnants have a small part of the memory. The oldest are folded into floors, which keep only the
-//     snapshot. No report from before its branch's floor bounds anything.
+//   - Remnants have a small part of the memory. The oldest are folded into cutoffs, which keep only the
+//     snapshot. No report from before its branch's cutoff bounds anything.
 //
 // Both are saved with the roofs, before an answer leaves.
 //
-// A floor must not rise above all that bounds its branch's keys. So a report comes without the branch's own roofs
+// A cutoff must not rise above all that bounds its branch's keys. So a report comes without the branch's own roofs
 // only while the remnants have room for every report that exists (mayForget), and such reports are folded last.
 
 // Remnants take one part in remnantsPart of the memory. With the roofs that are needed, they take at most one in neededPart.
@@ -40,44 +40,44 @@ type remnant struct {
 	due bool
 }
 
-// A floor is the newest snapshot of a branch that has been forgotten altogether.
-type floor struct {
+// A cutoff is the newest snapshot of a branch that has been forgotten altogether.
+type cutoff struct {
 	Generation, Epoch, Seq uint64
 	TakenAtMillis          int64
-	// SetBack means that the branch has been read below its floor, so its numbers cannot be compared across processes. Epoch is then the last that was read.
+	// SetBack means that the branch has been read below its cutoff, so its numbers cannot be compared across processes. Epoch is then the last that was read.
 	SetBack bool
 }
 
-// A floorKey stands for the selections that share floors. None includes a selection of another key.
-type floorKey struct {
+// A cutoffKey stands for the selections that share cutoffs. None includes a selection of another key.
+type cutoffKey struct {
 	Counter             int
 	Since, Until, Depth bool
 }
 
-func floorKeyOf(s item.Selection) floorKey {
-	return floorKey{s.Counter, s.Since != 0, s.Until != 0, s.Depth != 0}
+func cutoffKeyOf(s item.Selection) cutoffKey {
+	return cutoffKey{s.Counter, s.Since != 0, s.Until != 0, s.Depth != 0}
 }
 
-func floorOf(r *report.Report) floor {
-	return floor{Generation: r.Generation, Epoch: r.Snapshot.Epoch, Seq: r.Snapshot.Seq, TakenAtMillis: r.Snapshot.TakenAtMillis}
+func cutoffOf(r *report.Report) cutoff {
+	return cutoff{Generation: r.Generation, Epoch: r.Snapshot.Epoch, Seq: r.Snapshot.Seq, TakenAtMillis: r.Snapshot.TakenAtMillis}
 }
 
-func (f floor) isAbove(other floor) bool {
+func (f cutoff) isAbove(other cutoff) bool {
 	return cmp.Or(cmp.Compare(f.Generation, other.Generation), cmp.Compare(f.Seq, other.Seq)) > 0
 }
 
 // outdates reports whether a newer report than r may have been forgotten. A window that has ended stays at its last seq, however late it is read.
-func (f floor) outdates(r *report.Report) bool {
+func (f cutoff) outdates(r *report.Report) bool {
 	if f.SetBack && r.Snapshot.Epoch != f.Epoch {
 		return true
 	}
 	// A clock can be set back, so a later time says nothing of a window that was still open.
 	ended := r.Selection.Until != 0 && r.Snapshot.TakenAtMillis >= 1000*r.Selection.Until
-	return f.isAbove(floorOf(r)) && (!ended || r.Snapshot.TakenAtMillis <= f.TakenAtMillis)
+	return f.isAbove(cutoffOf(r)) && (!ended || r.Snapshot.TakenAtMillis <= f.TakenAtMillis)
 }
 
-// with returns the floor that stands for both.
-func (f floor) with(other floor) floor {
+// with returns the cutoff that stands for both.
+func (f cutoff) with(other cutoff) cutoff {
 	if f.SetBack && f.Epoch != other.Epoch {
 		return f
 	}
@@ -96,9 +96,9 @@ type remnants struct {
 	left []*remnant
 	// displaced has the reports that may yet need one, in views under no key.
 	displaced []*view
-	// floors are by the branch's number. floorsChanged means that they are not saved.
-	floors        map[floorKey][]floor
-	floorsChanged bool
+	// cutoffs are by the branch's number. cutoffsChanged means that they are not saved.
+	cutoffs        map[cutoffKey][]cutoff
+	cutoffsChanged bool
 	// remnantBytes is the memory of both, and neededBytes how much of that could not be folded when that was last tried.
 	remnantBytes, neededBytes int
 }
@@ -135,20 +135,20 @@ func (s *Scheduler) isInRemnant(number int, r *report.Report) bool {
 	})
 }
 
-// sharesFloorsWithAllKeys reports whether a selection's floors are those that can put a branch's listing and own roofs out of use.
-func sharesFloorsWithAllKeys(selection item.Selection) bool {
+// sharesCutoffsWithAllKeys reports whether a selection's cutoffs are those that can put a branch's listing and own roofs out of use.
+func sharesCutoffsWithAllKeys(selection item.Selection) bool {
 	return !selection.Windowed() && selection.Depth == 0
 }
 
 // mayForget reports whether a job's reports might have to be folded before the standing view has
 // newer ones: the remnants would not have room if every view of their kind let go of all its reports.
 func (s *Scheduler) mayForget(j *job) bool {
-	if j.view == nil || j.view.standing || !sharesFloorsWithAllKeys(j.selection) {
+	if j.view == nil || j.view.standing || !sharesCutoffsWithAllKeys(j.selection) {
 		return false
 	}
 	bytes := s.remnantBytes
 	add := func(v *view) {
-		if v != nil && sharesFloorsWithAllKeys(v.selection) {
+		if v != nil && sharesCutoffsWithAllKeys(v.selection) {
 			bytes += v.mostLeft(len(s.branches))
 		}
 	}
@@ -259,14 +259,14 @@ func (s *Scheduler) isNeeded(number int, roof *report.Report) bool {
 	return s.isAway(number, roof) || s.isAboveAllBounds(number, roof)
 }
 
-// isAboveAllBounds reports whether a roof is newer than its branch's listing and own roofs. Its floor
+// isAboveAllBounds reports whether a roof is newer than its branch's listing and own roofs. Its cutoff
 // would put those out of use, and the branch might go away with nothing to bound it, whatever is asked.
 func (s *Scheduler) isAboveAllBounds(number int, roof *report.Report) bool {
 	b, c := s.branches[number], &s.counters[roof.Selection.Counter]
-	if !sharesFloorsWithAllKeys(roof.Selection) || !s.stands(b, &roof.Source) || s.Roster != nil && b.Absence == offRoster {
+	if !sharesCutoffsWithAllKeys(roof.Selection) || !s.stands(b, &roof.Source) || s.Roster != nil && b.Absence == offRoster {
 		return false
 	}
-	if own := b.roofs.Report(roof.Selection.Counter); own != nil && s.stands(b, &own.Source) && !floorOf(roof).outdates(own) {
+	if own := b.roofs.Report(roof.Selection.Counter); own != nil && s.stands(b, &own.Source) && !cutoffOf(roof).outdates(own) {
 		return false
 	}
 	listed := c.catalogue.Source(number)
@@ -308,7 +308,7 @@ func (s *Scheduler) expireRemnants(now time.Time) {
 	}
 }
 
-// fold raises the floors to a remnant's roofs, and keeps only those of some branches.
+// fold raises the cutoffs to a remnant's roofs, and keeps only those of some branches.
 func (s *Scheduler) fold(r *remnant, spared func(number int, roof *report.Report) bool) {
 	rest, folded := make([]*report.Report, len(r.reports)), false
 	for number, roof := range r.reports {
@@ -319,7 +319,7 @@ func (s *Scheduler) fold(r *remnant, spared func(number int, roof *report.Report
 		case spared(number, roof.Report):
 			rest[number] = roof.Report
 		default:
-			s.raiseFloor(number, roof.Report)
+			s.raiseCutoff(number, roof.Report)
 			folded = true
 		}
 	}
@@ -333,40 +333,40 @@ func (s *Scheduler) fold(r *remnant, spared func(number int, roof *report.Report
 	s.addRemnant(r.selection, r.asked, rest)
 }
 
-func (s *Scheduler) raiseFloor(number int, r *report.Report) {
-	s.raiseFloorTo(floorKeyOf(r.Selection), number, floorOf(r))
+func (s *Scheduler) raiseCutoff(number int, r *report.Report) {
+	s.raiseCutoffTo(cutoffKeyOf(r.Selection), number, cutoffOf(r))
 }
 
-func (s *Scheduler) raiseFloorTo(key floorKey, number int, to floor) {
-	floors := s.floors[key]
-	if more := len(s.branches) - len(floors); more > 0 {
-		floors = append(floors, make([]floor, more)...)
-		s.floors[key], s.remnantBytes = floors, s.remnantBytes+more*int(unsafe.Sizeof(to))
+func (s *Scheduler) raiseCutoffTo(key cutoffKey, number int, to cutoff) {
+	cutoffs := s.cutoffs[key]
+	if more := len(s.branches) - len(cutoffs); more > 0 {
+		cutoffs = append(cutoffs, make([]cutoff, more)...)
+		s.cutoffs[key], s.remnantBytes = cutoffs, s.remnantBytes+more*int(unsafe.Sizeof(to))
 	}
-	to = floors[number].with(to)
-	floors[number], s.floorsChanged = to, s.floorsChanged || to != floors[number]
+	to = cutoffs[number].with(to)
+	cutoffs[number], s.cutoffsChanged = to, s.cutoffsChanged || to != cutoffs[number]
 }
 
-// resetFloor takes a report that has just come. If a new process is below its floor, that is from a
+// resetCutoff takes a report that has just come. If a new process is below its cutoff, that is from a
 // lineage that was lost or made up, and would leave the branch unbounded until it had got as far again.
-func (s *Scheduler) resetFloor(number int, r *report.Report) {
-	floors := s.floors[floorKeyOf(r.Selection)]
-	if number < len(floors) && floors[number].Epoch != r.Snapshot.Epoch && floors[number].outdates(r) {
-		floors[number] = floorOf(r)
-		floors[number].SetBack, s.floorsChanged = true, true
+func (s *Scheduler) resetCutoff(number int, r *report.Report) {
+	cutoffs := s.cutoffs[cutoffKeyOf(r.Selection)]
+	if number < len(cutoffs) && cutoffs[number].Epoch != r.Snapshot.Epoch && cutoffs[number].outdates(r) {
+		cutoffs[number] = cutoffOf(r)
+		cutoffs[number].SetBack, s.cutoffsChanged = true, true
 	}
 }
 
 func (s *Scheduler) unsavedRemnants() (files []File) {
 	s.leaveDisplaced()
-	if s.floorsChanged && len(s.floors) > 0 {
-		floors := map[floorKey][]floor{}
-		for key, list := range s.floors {
-			floors[key] = slices.Clone(list)
+	if s.cutoffsChanged && len(s.cutoffs) > 0 {
+		cutoffs := map[cutoffKey][]cutoff{}
+		for key, list := range s.cutoffs {
+			cutoffs[key] = slices.Clone(list)
 		}
-		files = append(files, s.file(header{Floors: true}, func(w io.Writer) error { return gob.NewEncoder(w).Encode(floors) }))
+		files = append(files, s.file(header{Floors: true}, func(w io.Writer) error { return gob.NewEncoder(w).Encode(cutoffs) }))
 	}
-	s.floorsChanged = false
+	s.cutoffsChanged = false
 	for _, r := range s.left {
 		if r.due {
 			roofs := r.newestReports()
@@ -392,17 +392,17 @@ func (s *Scheduler) loadRemnant(h header, from io.Reader, numbers []int) error {
 	return nil
 }
 
-func (s *Scheduler) loadFloors(from io.Reader, numbers []int) error {
-	var floors map[floorKey][]floor
-	if err := gob.NewDecoder(from).Decode(&floors); err != nil {
+func (s *Scheduler) loadCutoffs(from io.Reader, numbers []int) error {
+	var cutoffs map[cutoffKey][]cutoff
+	if err := gob.NewDecoder(from).Decode(&cutoffs); err != nil {
 		return err
 	}
-	for key, list := range floors {
+	for key, list := range cutoffs {
 		if len(list) > len(numbers) {
-			return errors.New("it has floors of a branch that it does not name")
+			return errors.New("it has cutoffs of a branch that it does not name")
 		}
 		for number, f := range list {
-			s.raiseFloorTo(key, numbers[number], f)
+			s.raiseCutoffTo(key, numbers[number], f)
 		}
 	}
 	return nil

@@ -115,7 +115,7 @@ func TestRemnantsKeepToTheirPartOfTheMemory(t *testing.T) {
 			t.Fatalf("remnants take %d bytes of %d", w.remnantBytes, w.memory())
 		}
 	}
-	if len(w.floors) == 0 {
+	if len(w.cutoffs) == 0 {
 		t.Error("no remnant has been folded")
 	}
 	if got := w.countedAt(t, q, away); got != want {
@@ -123,7 +123,7 @@ func TestRemnantsKeepToTheirPartOfTheMemory(t *testing.T) {
 	}
 }
 
-func TestABranchIsBoundedAgainOnceItHasPassedItsFloor(t *testing.T) {
+func TestABranchIsBoundedAgainOnceItHasPassedItsCutoff(t *testing.T) {
 	t.Parallel()
 	w, away, q, _ := newerUnderAPrefix(t, Config{})
 	d := disk{}

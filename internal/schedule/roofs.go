@@ -163,7 +163,7 @@ func (s *Scheduler) ResaveRoofs() {
 	for _, r := range s.left {
 		r.due = true
 	}
-	s.roofsChanged, s.floorsChanged = true, true
+	s.roofsChanged, s.cutoffsChanged = true, true
 }
 
 // HasRoofs reports whether a file is one of those from UnsavedRoofs. If it is lost, the others may be known to be out of date.

@@ -149,7 +149,7 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 	}
 	if got.Reply != nil && got.Reply.Report != nil && j.view != nil {
 		number := j.members[p.member].number
-		s.resetFloor(number, got.Reply.Report)
+		s.resetCutoff(number, got.Reply.Report)
 		s.dropLostRoofs(c.branch, got.Reply.Report)
 		s.displace(j.view, number, j.view.keep(number, got.Reply.Report, j.pin))
 	}

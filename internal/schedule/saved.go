@@ -44,9 +44,9 @@ type header struct {
 	View *viewKey
 	// Roofs marks the file of a view's roofs, or without a View that of the branches' own.
 	Roofs bool
-	// Remnant is the id of a remnant, whose file has a Selection and no View. Floors marks the file of the floors.
+	// Remnant is the id of a remnant, whose file has a Selection and no View. Floors marks the file of the cutoffs.
 	Remnant uint64
-	Floors  bool
+	Floors  bool // the name is part of the saved format
 	// Selection and Slides are those of a view.
 	Selection item.Selection
 	Slides    bool
@@ -174,7 +174,7 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	case h.Remnant != 0:
 		return s.loadRemnant(h, r, numbers)
 	case h.Floors:
-		return s.loadFloors(r, numbers)
+		return s.loadCutoffs(r, numbers)
 	case h.View == nil && h.Roofs:
 		return s.loadBranchRoofs(r, numbers)
 	}

@@ -153,7 +153,7 @@ func New(config Config) *Scheduler {
 	s.numbers = map[string]int{}
 	s.all = map[viewKey]*view{}
 	s.served, s.unroofed = map[*view]bool{}, map[string]bool{}
-	s.floors = map[floorKey][]floor{}
+	s.cutoffs = map[cutoffKey][]cutoff{}
 	s.askers = map[string]*asker{}
 	s.claims = map[claimKey]*claim{}
 	s.repliesDue = map[int64]float64{}

@@ -243,7 +243,7 @@ func (s *Scheduler) expire(now time.Time) {
 		}
 		for _, v := range s.all {
 			if r := v.report(b.number); r != nil {
-				s.raiseFloor(b.number, r)
+				s.raiseCutoff(b.number, r)
 				v.reports[b.number], v.unsaved = kept{}, true
 			}
 		}
@@ -285,7 +285,7 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 	c := &s.counters[j.selection.Counter]
 	options.View, options.Guess, options.Newcomers, options.Catalogue = j.view.tag, guide.guess, c.newcomers, c.catalogue
 	s.leaveDisplaced()
-	bounding, floors, lacking := s.bounding(j), s.floors[floorKeyOf(j.selection)], false
+	bounding, cutoffs, lacking := s.bounding(j), s.cutoffs[cutoffKeyOf(j.selection)], false
 	for i := range branches {
 		b := &branches[i]
 		if b.Number < len(c.totals) {
@@ -296,8 +296,8 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		if roof := s.branches[b.Number].roofs.Report(j.selection.Counter); roof != nil && roof.Selection.Includes(j.selection) {
 			b.Roof = roof
 		}
-		if b.Number < len(floors) {
-			b.Outdated = floors[b.Number].outdates
+		if b.Number < len(cutoffs) {
+			b.Outdated = cutoffs[b.Number].outdates
 		}
 	}
 	if lacking || !guide.guess.Covers(j.k) {

@@ -120,7 +120,7 @@ func TestABranchsOwnRoofsAreALastResort(t *testing.T) {
 }
 
 // Marks hold no seq, so a branch that has lied about its own owes nothing once it is honest again.
-func TestAFloorFromAFalseSeqDoesNotLast(t *testing.T) {
+func TestACutoffFromAFalseSeqDoesNotLast(t *testing.T) {
 	t.Parallel()
 	for _, selection := range []item.Selection{{}, {Depth: 1}} {
 		t.Run(fmt.Sprint(selection.Depth), func(t *testing.T) {
@@ -196,7 +196,7 @@ func TestARemnantKeepsWhatAFullBranchCouldNotName(t *testing.T) {
 }
 
 // The older report seems to be the later one, but its window had not ended, so its seq was not the last.
-func TestAClockThatIsSetBackLiftsNoReportOverItsFloor(t *testing.T) {
+func TestAClockThatIsSetBackLiftsNoReportOverItsCutoff(t *testing.T) {
 	t.Parallel()
 	w, away := twoRegions(Config{NoUpkeep: true})
 	q := Question{K: 1, Selection: item.Selection{Until: w.now.Add(time.Hour).Unix()}}
