@@ -20,7 +20,7 @@ type comparison struct {
 	lost      uint64
 	// notBefore spaces out the attempts that a deadline cuts short.
 	notBefore time.Time
-	// replayEpoch is that of the gap with which the replay began.
+	// replayEpoch is that of the skip with which the replay began.
 	replayEpoch string
 }
 

@@ -25,7 +25,7 @@ const NewBatchHeader = "Treetop-New-Batch"
 const NumberingHeader = "Treetop-Numbering"
 
 const (
-	// NumberRemembered means that the branch has acknowledged every earlier number. A gap is then always a loss.
+	// NumberRemembered means that the branch has acknowledged every earlier number. A skip is then always a loss.
 	// Without EpochHeader it also means that the producer has sent no later number.
 	NumberRemembered = "remembered"
 	// NumberAsked means that the producer has only the branch's word for it. A branch that is
@@ -44,7 +44,7 @@ const PartialHeader = "Treetop-Partial-Counters"
 // so that a branch whose disk has gone back since that report cannot take the empty batch for the real one.
 const LossHeader = "Treetop-Reported-Loss"
 
-// LossReport is the producer in whose batches a gap reports that one of producer's is gone.
+// LossReport is the producer in whose batches a skip reports that one of producer's is gone.
 func LossReport(producer string, number uint64) string {
 	return fmt.Sprintf("%s.lost-%d", producer, number)
 }
@@ -148,7 +148,7 @@ type Delivery struct {
 // If it has another under Number, the error is a *TakenError.
 //
 // A batch that is gone is replaced by an empty one, so that later ones can
-// follow. That alone would hide the loss. So the branch is first shown a gap in
+// follow. That alone would hide the loss. So the branch is first shown a skip in
 // the batches of the producer "NAME.lost-NUMBER", which nobody will ever fill:
 // it then stays behind, and out of exact answers, until an administrator
 // accepts the loss. The same is done if the branch is owed a batch that the
@@ -158,7 +158,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		number    = d.Number
 		sent      bool   // some attempt of this call may have applied Number
 		confessed uint64 // the batch whose loss the branch knows of, if it has not failed since
-		epoch     string // of the process that has seen the gap, if it is known
+		epoch     string // of the process that has seen the skip, if it is known
 		retry     = backoff{tell: d.Retrying}
 	)
 	for {
@@ -197,11 +197,11 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 			err = c.confess(ctx, d, number)
 		}
 		p, refused := errors.AsType[*Problem](err)
-		gap := refused && p.Status == http.StatusConflict && 0 < p.ExpectedBatch && p.ExpectedBatch < number
+		skip := refused && p.Status == http.StatusConflict && 0 < p.ExpectedBatch && p.ExpectedBatch < number
 		switch {
-		case gap && number != d.Number:
+		case skip && number != d.Number:
 			number = d.Number
-		case gap:
+		case skip:
 			number, confessed, epoch = p.ExpectedBatch, 0, p.Epoch
 			if d.replaying != nil {
 				d.replaying(number, epoch)

@@ -69,7 +69,7 @@ func TestSuchALossIsReportedOnce(t *testing.T) {
 	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [] => ok anew", "p 1 [a 1] => another anew", "p.lost-1 2 [] => 1", "p 2 [] => duplicate")
 }
 
-// The disk is replaced between the gap and the first replayed batch.
+// The disk is replaced between the skip and the first replayed batch.
 func TestAReplayIsForTheProcessThatSawTheGap(t *testing.T) {
 	scripted(t, 0, func(t *testing.T, p *Producer) {
 		flush(t, p, 1)

@@ -121,15 +121,15 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	}
 	// A sender that has closed its half of the connection counts as gone, but still waits to hear whether the batch applied.
 	applied, err := n.store.Apply(context.WithoutCancel(r.Context()), batch)
-	if err == nil || errors.As(err, new(*store.GapError)) {
+	if err == nil || errors.As(err, new(*store.SkipError)) {
 		n.shippers.hear(producer)
 	}
 	if n.isNews(producer, number, applied, err) || err == nil && lines != nil && len(lines.Gaps) > 0 && !n.feeds.toldOfGap.Swap(true) {
 		n.knocker.knock()
 	}
-	if gap, ok := errors.AsType[*store.GapError](err); ok {
-		problem := httpapi.Problemf(http.StatusConflict, "%v", gap)
-		problem.ExpectedBatch, problem.Epoch = gap.Expected, wire.FormatEpoch(applied.Epoch)
+	if skip, ok := errors.AsType[*store.SkipError](err); ok {
+		problem := httpapi.Problemf(http.StatusConflict, "%v", skip)
+		problem.ExpectedBatch, problem.Epoch = skip.Expected, wire.FormatEpoch(applied.Epoch)
 		return problem
 	} else if taken, ok := errors.AsType[*store.TakenError](err); ok {
 		problem := httpapi.Problemf(http.StatusPreconditionFailed, "%v", taken)

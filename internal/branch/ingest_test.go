@@ -251,7 +251,7 @@ func TestACounterThatABatchCallsPartialIsLeftOut(t *testing.T) {
 		check(t, err)
 		reply.Body.Close()
 	}
-	if gap := n.store.Pin().Coverage().Gap(0); gap.LeftOut != (item.Span{2, 2}) || gap.Named != (item.Span{1, 1}) {
+	if gap := n.store.Pin().Coverage().Omission(0); gap.LeftOut != (item.Span{2, 2}) || gap.Named != (item.Span{1, 1}) {
 		t.Errorf("requests have the gap %+v", gap)
 	}
 }

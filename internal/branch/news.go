@@ -122,7 +122,7 @@ func (n *Node) dateLastBatch() {
 func (n *Node) isNews(producer string, number uint64, applied store.Receipt, err error) bool {
 	switch {
 	case err != nil:
-		numbered := errors.As(err, new(*store.GapError)) || errors.As(err, new(*store.TakenError))
+		numbered := errors.As(err, new(*store.SkipError)) || errors.As(err, new(*store.TakenError))
 		return (numbered || errors.Is(err, store.ErrDisk)) && n.store.Health().Behind
 	case producer == "":
 		return !n.knocker.anonymous.Swap(true)

@@ -13,7 +13,7 @@ import (
 const shipperPatience = 15 * time.Second
 
 // shippers holds questions back after a start, until the shipper of each feed has sent a batch. The disk may have
-// come back old, and if no coordinator saw what it lacks, only a producer's gap can show that.
+// come back old, and if no coordinator saw what it lacks, only a producer's skip can show that.
 // Other producers have not promised to call, and are not waited for.
 type shippers struct {
 	deadline time.Time
@@ -35,7 +35,7 @@ func awaitShippers(feeds []client.Feed) *shippers {
 	return s
 }
 
-// hear notes that the store has taken a producer's batch, or its gap. A shipper sends as its feed's name, a dot and a suffix.
+// hear notes that the store has taken a producer's batch, or its skip. A shipper sends as its feed's name, a dot and a suffix.
 func (s *shippers) hear(producer string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

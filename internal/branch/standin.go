@@ -29,9 +29,9 @@ func (n *Node) noteReportedLoss(r *http.Request, producer string, number uint64,
 	} else if number < n.store.NextBatch(producer) {
 		return nil // a duplicate changes nothing
 	}
-	gap := n.store.NewBatch(name, 2)
-	gap.Numbered(repair.Newest, false)
-	if _, err := n.store.Apply(context.WithoutCancel(r.Context()), gap); err != nil && !errors.As(err, new(*store.GapError)) {
+	skip := n.store.NewBatch(name, 2)
+	skip.Numbered(repair.Newest, false)
+	if _, err := n.store.Apply(context.WithoutCancel(r.Context()), skip); err != nil && !errors.As(err, new(*store.SkipError)) {
 		return explain(err)
 	}
 	return nil

@@ -111,9 +111,9 @@ func (s *gapSum) add(p part, counter int) {
 	if p.sinceSeq == p.seq {
 		return
 	}
-	var gap item.Gap
+	var gap item.Omission
 	if p.counted != nil {
-		gap = p.counted.Gap(counter)
+		gap = p.counted.Omission(counter)
 	}
 	switch {
 	case p.counted == nil:

@@ -89,7 +89,7 @@ func TestEndlessKnocksDoNotMakeThePollsSpin(t *testing.T) {
 	last := <-polls
 	for range 3 {
 		next := <-polls
-		if next.Sub(last) < pollGap {
+		if next.Sub(last) < pollPause {
 			t.Errorf("two polls came %v apart", next.Sub(last))
 		}
 		last = next

@@ -30,7 +30,7 @@ const (
 	// Being behind can last for days, so the quick polls stop while nothing arrives.
 	pollBehindIdleEvery = 1500 * time.Millisecond
 	// Whatever a branch replies, this much time passes before its next poll, or pollRetry after a failure.
-	pollGap, pollRetry = 250 * time.Millisecond, time.Second
+	pollPause, pollRetry = 250 * time.Millisecond, time.Second
 	// exchangeTimeout ends a request that a connected branch holds up. The time that a long message needs on its link does not count.
 	exchangeTimeout = 30 * time.Second
 	// exchangeLimit ends a reply that trickles. An eighth of the share of a link of 128 Kb/s carries the longest debt and reply in that time.
@@ -157,25 +157,25 @@ func (s *session) run(ctx context.Context) {
 				continue
 			}
 		}
-		if gap := time.Until(notBefore); gap > 0 {
+		if pause := time.Until(notBefore); pause > 0 {
 			select {
 			case <-ctx.Done():
 				return
 			case <-s.conn.Done():
 				return
-			case <-time.After(gap):
+			case <-time.After(pause):
 			}
 		}
 		// Settled notices a stall. Calling it first lets this poll count as the branch's answer after the stall, so no second is needed.
 		b.fleet.Settled()
 		moved, err := s.poll(ctx, link.Background)
-		gap := pollGap
+		pause := pollPause
 		pause, idle = pollEvery, !moved
 		if err != nil {
 			b.fleet.log.Debug("a poll failed", "branch", b.name, "error", err)
-			gap = pollRetry
+			pause = pollRetry
 		}
-		notBefore = time.Now().Add(gap)
+		notBefore = time.Now().Add(pause)
 	}
 }
 

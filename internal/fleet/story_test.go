@@ -164,7 +164,7 @@ func (s *story) send(p *storyProducer, finish bool) {
 		number = 0
 	}
 	receipt, err := s.apply(p, number, b, false)
-	if gap, ok := errors.AsType[*store.GapError](err); ok {
+	if gap, ok := errors.AsType[*store.SkipError](err); ok {
 		for _, earlier := range p.sent[gap.Expected-1:] {
 			// A gap that ends where an accepted loss did cannot be told from that loss.
 			s.disk.shown[earlier] = s.disk.shown[earlier] || !slices.Contains(p.writtenOff, uint64(number-1))

@@ -17,7 +17,7 @@ type Coverage struct {
 	// Counters is how many counters the branch has. Every batch has left out any later ones.
 	Counters int `json:"counters"`
 	// Gaps has the counters that some batch has left out.
-	Gaps []Gap `json:"gaps,omitempty"`
+	Gaps []Omission `json:"gaps,omitempty"` // the name is part of the saved formats
 	// KeptSince is a time, in Unix seconds, since which the branch keeps every batch. It is 0 if that is all of them.
 	KeptSince int64 `json:"kept_since,omitempty"`
 	// BytesServed spans the batches whose logs gave only the bytes that were served, and not those that were fetched.
@@ -29,8 +29,8 @@ type Coverage struct {
 	NotFed bool `json:"not_fed,omitempty"`
 }
 
-// A Gap describes counters that some of a branch's batches have left out. Those with the same history share one.
-type Gap struct {
+// An Omission describes counters that some of a branch's batches have left out. Those with the same spans share one.
+type Omission struct {
 	Counters CounterSet `json:"counters"`
 	// LeftOut spans the batches that left them out, and Named those that named them.
 	LeftOut Span `json:"left_out"`
@@ -57,29 +57,29 @@ func (s Span) Join(other Span) Span {
 // Overlaps reports whether the span shares a batch with the window sinceSeq+1 to seq.
 func (s Span) Overlaps(sinceSeq, seq uint64) bool { return max(s[0], sinceSeq+1) <= min(s[1], seq) }
 
-// AddGap gives a counter a gap, while the coverage is being made.
-func (c *Coverage) AddGap(counter int, gap Gap) {
+// AddOmission gives a counter an omission, while the coverage is being made.
+func (c *Coverage) AddOmission(counter int, omission Omission) {
 	for i, other := range c.Gaps {
-		if other.LeftOut == gap.LeftOut && other.Named == gap.Named && other.Since == gap.Since {
+		if other.LeftOut == omission.LeftOut && other.Named == omission.Named && other.Since == omission.Since {
 			c.Gaps[i].Counters = other.Counters.With(counter)
 			return
 		}
 	}
-	gap.Counters = CounterSet(0).With(counter)
-	c.Gaps = append(c.Gaps, gap)
+	omission.Counters = CounterSet(0).With(counter)
+	c.Gaps = append(c.Gaps, omission)
 }
 
-// Gap returns a counter's gap, whose LeftOut is empty if no batch has left the counter out.
-func (c *Coverage) Gap(counter int) Gap {
+// Omission returns a counter's omission, whose LeftOut is empty if no batch has left the counter out.
+func (c *Coverage) Omission(counter int) Omission {
 	if counter >= c.Counters {
-		return Gap{LeftOut: Span{1, c.Seq}}
+		return Omission{LeftOut: Span{1, c.Seq}}
 	}
-	for _, gap := range c.Gaps {
-		if gap.Counters.Has(counter) {
-			return gap
+	for _, omission := range c.Gaps {
+		if omission.Counters.Has(counter) {
+			return omission
 		}
 	}
-	return Gap{}
+	return Omission{}
 }
 
 // MayHoldOverflow reports whether a batch has left a counter out, as one that overflows a full branch does.
@@ -97,7 +97,7 @@ func (c *Coverage) Compare(other *Coverage) int {
 	case other == nil:
 		return 1
 	}
-	gaps := slices.CompareFunc(c.Gaps, other.Gaps, func(a, b Gap) int {
+	gaps := slices.CompareFunc(c.Gaps, other.Gaps, func(a, b Omission) int {
 		return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.Counters, b.Counters), slices.Compare(a.LeftOut[:], b.LeftOut[:]), slices.Compare(a.Named[:], b.Named[:]))
 	})
 	return cmp.Or(cmp.Compare(c.Seq, other.Seq), cmp.Compare(c.Counters, other.Counters), cmp.Compare(c.KeptSince, other.KeptSince), gaps, cmp.Compare(c.Epoch, other.Epoch))

@@ -27,13 +27,13 @@ func (s *Source) unnamed(counter int) (most uint64, bounded bool) {
 	return s.Unnamed.Most(counter)
 }
 
-// Where Unnamed was not told or not saved, any gap may be an overflow.
+// Where Unnamed was not told or not saved, any omission may be an overflow.
 func (s *Source) hidesUnnamed(counter int) bool {
 	c := s.Coverage
-	return c != nil && !c.UnnamedHolds && c.Gap(counter).LeftOut.Overlaps(s.Snapshot.SinceSeq, s.Snapshot.Seq)
+	return c != nil && !c.UnnamedHolds && c.Omission(counter).LeftOut.Overlaps(s.Snapshot.SinceSeq, s.Snapshot.Seq)
 }
 
-// OnlyDoubted reports whether all that it lacks of the counters is gaps that may be an overflow, of which it has not told.
+// OnlyDoubted reports whether all that it lacks of the counters is omissions that may be an overflow, of which it has not told.
 func (s *Source) OnlyDoubted(counters item.CounterSet) bool {
 	for _, counter := range counters.All() {
 		if most, _ := s.Unnamed.Most(counter); most > 0 {

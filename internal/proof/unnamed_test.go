@@ -46,7 +46,7 @@ func TestNoUnnamedTrafficMakesAVerdictWrong(t *testing.T) {
 }
 
 func TestAGapInAReportThatWasSavedWithoutUnnamedMayBeAnOverflow(t *testing.T) {
-	gaps := []item.Gap{{Counters: 0b01, LeftOut: item.Span{3, 4}}}
+	gaps := []item.Omission{{Counters: 0b01, LeftOut: item.Span{3, 4}}}
 	for _, c := range []struct {
 		withUnnamed bool
 		counters    item.CounterSet

@@ -226,7 +226,7 @@ func (w *world) send(p *producer) {
 	case Lost, Reverted:
 		w.notice()
 		fallthrough
-	case Early, KnownGap:
+	case Early, KnownSkip:
 		p.Next = len(has) + 1
 	}
 	w.saveNote()

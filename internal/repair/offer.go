@@ -54,11 +54,11 @@ const (
 	TooOld
 	// NotNew means that the batch is called new, but has the number of a lost one.
 	NotNew
-	// Early is a gap that is taken for the producer's mistake.
+	// Early is a skip that is taken for the producer's mistake.
 	Early
-	// KnownGap is a gap that shows a loss which is owed or accepted already.
-	KnownGap
-	// Lost is a gap that shows a loss which was not known.
+	// KnownSkip is a skip that shows a loss which is owed or accepted already.
+	KnownSkip
+	// Lost is a skip that shows a loss which was not known.
 	Lost
 	// Reverted is Lost, where the process has lost batches that it acknowledged itself.
 	Reverted
@@ -78,7 +78,7 @@ func (p *Process) Judge(s *State, d Disk, o Offer) (Verdict, Change) {
 	case o.New && o.Number <= s.Owed[o.Producer]:
 		return NotNew, Change{}
 	case o.Number > last+1:
-		return p.judgeGap(s, d, o)
+		return p.judgeSkip(s, d, o)
 	}
 	if o.Number >= last && (o.New || o.Numbering == Newest || o.Numbering == Asked) {
 		return verdict, p.hear(s, d, o)
@@ -89,7 +89,7 @@ func (p *Process) Judge(s *State, d Disk, o Offer) (Verdict, Change) {
 // Applied says that an offer whose verdict was Next is being applied.
 func (p *Process) Applied(o Offer) {
 	if o.New {
-		delete(p.accepted, o.Producer) // a later gap under those numbers is of these batches
+		delete(p.accepted, o.Producer) // a later skip under those numbers is of these batches
 	}
 	if o.New && !o.Empty && p.firstNew[o.Producer] == 0 {
 		p.firstNew[o.Producer] = o.Number
@@ -108,7 +108,7 @@ func (p *Process) judgeOther(s *State, o Offer, last uint64) Change {
 	return Change{}
 }
 
-func (p *Process) judgeGap(s *State, d Disk, o Offer) (Verdict, Change) {
+func (p *Process) judgeSkip(s *State, d Disk, o Offer) (Verdict, Change) {
 	last, seq := d.Last(o.Producer)
 	// A process loses no batch that it has applied, unless it is reverted with its memory.
 	appliedHere := last > p.started[o.Producer]
@@ -117,9 +117,9 @@ func (p *Process) judgeGap(s *State, d Disk, o Offer) (Verdict, Change) {
 	case appliedHere && (o.Numbering == Unstated || o.Numbering == Asked):
 		return Early, Change{}
 	case lost <= s.Owed[o.Producer]:
-		verdict = KnownGap
+		verdict = KnownSkip
 	case lost <= p.accepted[o.Producer] && !s.Unheard[o.Producer]:
-		return KnownGap, Change{}
+		return KnownSkip, Change{}
 	case o.NoRoom:
 		return Lost, p.Learn(s, d, Evidence{Batches: map[string]uint64{Nameless: 1}})
 	case appliedHere:
@@ -127,13 +127,13 @@ func (p *Process) judgeGap(s *State, d Disk, o Offer) (Verdict, Change) {
 		p.Revert(d)
 	}
 	var c Change
-	// A gap below what is owed comes from the middle of a replay, and says nothing of its end.
+	// A skip below what is owed comes from the middle of a replay, and says nothing of its end.
 	if o.Numbering != Replayed && o.Number >= s.Owed[o.Producer] {
 		c = p.hear(s, d, o)
 	}
 	c.Owe = s.Lacks(d, map[string]uint64{o.Producer: o.needs()})
 	// An acceptance by this process has forgiven whatever else the disk lacks.
-	if verdict != KnownGap && p.accepted == nil {
+	if verdict != KnownSkip && p.accepted == nil {
 		p.suspect(s, d, &c, seq)
 	}
 	return verdict, c

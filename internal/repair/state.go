@@ -3,10 +3,10 @@
 //
 // A disk cannot see that it has gone back. Something that survived must remember more: the note
 // that the branch keeps outside its folder, a coordinator's mark, or a producer whose next batch
-// leaves a gap. The disk then owes those batches, and is behind until they have been replayed.
+// skips a number. The disk then owes those batches, and is behind until they have been replayed.
 //
 // The note is written before each acknowledgement, so it lists all that is lost. Any other evidence
-// shows only a part of the loss. The disk must then hear from each producer that it knows: by a gap,
+// shows only a part of the loss. The disk must then hear from each producer that it knows: by a skip,
 // or by a batch that the producer calls its newest. A batch that merely fits is no evidence, since
 // every batch in the middle of a replay fits too.
 //

@@ -224,13 +224,13 @@ func (p *packer) coverage(c *item.Coverage) {
 	still.id(&c.Epoch)
 	number(still, &c.Counters)
 	for i := range list(p, &c.Gaps) {
-		gap := &c.Gaps[i]
-		number(still, &gap.Counters)
-		number(still, &gap.LeftOut[0])
-		number(moving, &gap.LeftOut[1])
-		number(still, &gap.Named[0])
-		number(moving, &gap.Named[1])
-		number(moving, &gap.Since)
+		omission := &c.Gaps[i]
+		number(still, &omission.Counters)
+		number(still, &omission.LeftOut[0])
+		number(moving, &omission.LeftOut[1])
+		number(still, &omission.Named[0])
+		number(moving, &omission.Named[1])
+		number(moving, &omission.Since)
 	}
 	number(still, &c.BytesServed[0])
 	number(moving, &c.BytesServed[1])

@@ -59,8 +59,8 @@ type committer struct {
 	noting
 	// runs has the ids of the process's runs. The last is for the next batch.
 	runs []uint64
-	// excused has the gaps that have passed for mistakes since the time was last confirmed (reverts.go).
-	excused map[string]excusedGap
+	// excused has the skips that have passed for mistakes since the time was last confirmed (reverts.go).
+	excused map[string]excusedSkip
 	// doubts has the debts that a failed write kept out of the log.
 	doubts map[string]uint64
 	// Since the last checkpoint began: the log's bytes, and the changes that wait
@@ -78,7 +78,7 @@ type committer struct {
 
 // Apply adds a batch to the counters. It returns once the batch is synced and
 // Pin sees it. If ctx ends first the batch may still apply, and whatever happens it
-// cannot be used again. It refuses with *GapError, *TakenError, ErrInvalid, *OverflowError,
+// cannot be used again. It refuses with *SkipError, *TakenError, ErrInvalid, *OverflowError,
 // ErrOverloaded, ErrDisk, ErrFull or ErrCondition.
 func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
 	if err := b.check(); err != nil {
@@ -336,8 +336,8 @@ func (s *Store) newGroup(refusal error) *group {
 	if doubts := s.committer.doubts; len(doubts) > 0 {
 		g.owe(doubts, nil, 0)
 	}
-	g.judgeExcusedGaps()
-	g.dropJudgedGaps()
+	g.judgeExcusedSkips()
+	g.dropJudgedSkips()
 	return g
 }
 

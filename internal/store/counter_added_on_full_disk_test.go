@@ -61,7 +61,7 @@ func TestABranchGainsItsCountersOnceThereIsRoom(t *testing.T) {
 			wantError(t, s.Health().DiskError, nil)
 			wantError(t, apply(), nil)
 			p := reopen(t, s).Pin()
-			if got := must(p.Select(item.Selection{Counter: 3})).Value(testSecret.ID([]byte("/a"))); got != 6 || p.Coverage().Gap(3).LeftOut != (item.Span{1, 1}) {
+			if got := must(p.Select(item.Selection{Counter: 3})).Value(testSecret.ID([]byte("/a"))); got != 6 || p.Coverage().Omission(3).LeftOut != (item.Span{1, 1}) {
 				t.Errorf("the new counter has %d, and the coverage %+v", got, p.Coverage())
 			}
 		})

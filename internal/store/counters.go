@@ -51,7 +51,7 @@ type counting struct {
 	Unpairing    item.CounterSet          `json:"unpairing,omitempty"`
 }
 
-// counted is one counter's record: see item.Gap.
+// counted is one counter's record: see item.Omission.
 type counted struct {
 	Named   item.Span `json:"named,omitzero"`
 	LeftOut item.Span `json:"left_out,omitzero"`
@@ -160,11 +160,11 @@ func (p *Snapshot) Coverage() *item.Coverage {
 		if c.LeftOut == (item.Span{}) {
 			continue
 		}
-		gap := item.Gap{LeftOut: c.LeftOut, Named: c.Named}
+		omission := item.Omission{LeftOut: c.LeftOut, Named: c.Named}
 		if p.confirmed || !c.Since.provisional {
-			gap.Since = c.Since.unix
+			omission.Since = c.Since.unix
 		}
-		coverage.AddGap(counter, gap)
+		coverage.AddOmission(counter, omission)
 	}
 	if forgotten := p.keptSince(); forgotten > 0 {
 		last, step := l.LastBatch, p.store.stepSeconds()

@@ -138,7 +138,7 @@ func TestASnapshotKnowsWhichBatchesLeftOutWhichCounters(t *testing.T) {
 			s.HearTime(opts.Now(), nil)
 			p, gaps := s.Pin(), []string{}
 			for counter := range opts.Counters {
-				gap := p.Coverage().Gap(counter)
+				gap := p.Coverage().Omission(counter)
 				if gap.Counters == 0 {
 					continue
 				}

@@ -137,13 +137,13 @@ func (g *group) checkNumber(o repair.Offer) (Receipt, error) {
 	case repair.Lost:
 		// A coordinator that sees the new run will have any other disk told of the loss.
 		e.OweAfter, e.Run = 0, g.newRun()
-	case repair.KnownGap:
+	case repair.KnownSkip:
 		unmarked := len(l.Due[o.Producer]) == 0 || len(g.committer.lostTips) > 0
 		if owed > 0 && unmarked && !slices.Contains(g.committer.runs, l.Runs.last()) {
 			e.Run = g.newRun() // a debt that no mark has a tip of needs one for the same reason
 		}
 	case repair.Early:
-		g.excuseGap(o)
+		g.excuseSkip(o)
 	case repair.Differs:
 		// The producer used the number for this disk's batch first, so the lost one came after that.
 		e.LostAfter = new(uint64)
@@ -167,7 +167,7 @@ func (g *group) checkNumber(o repair.Offer) (Receipt, error) {
 	case repair.NotNew:
 		return Receipt{Epoch: g.epoch}, &TakenError{Last: last.Batch, Owed: owed, Lost: true}
 	}
-	return Receipt{Epoch: g.epoch}, &GapError{Expected: last.Batch + 1, TooOld: verdict == repair.TooOld}
+	return Receipt{Epoch: g.epoch}, &SkipError{Expected: last.Batch + 1, TooOld: verdict == repair.TooOld}
 }
 
 // noteReplay spoils the window of a batch that may be the replay of one whose loss was accepted.

@@ -27,14 +27,14 @@ var (
 	ErrClosed        = errors.New("the store is closed")
 )
 
-// A GapError refuses a batch whose predecessors have not been applied, or one that is TooOld to
+// A SkipError refuses a batch whose predecessors have not been applied, or one that is TooOld to
 // be compared with the batch under its number. The receipt that comes with it has the epoch.
-type GapError struct {
+type SkipError struct {
 	Expected uint64
 	TooOld   bool
 }
 
-func (e *GapError) Error() string {
+func (e *SkipError) Error() string {
 	if e.TooOld {
 		return fmt.Sprintf("the branch has a batch of this number, but it is too old to be compared with this one: go on from batch %d", e.Expected)
 	}

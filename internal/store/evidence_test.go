@@ -58,7 +58,7 @@ func TestAReplayAfterAGapIsNoRetry(t *testing.T) {
 	s := copyOf(t, old)
 	runJob(t, s, true, 3, 4)
 	_, err := sendNumbered(t, old, repair.Unstated, true, "job", 5, 1)
-	if !errors.As(err, new(*GapError)) {
+	if !errors.As(err, new(*SkipError)) {
 		t.Fatal(err)
 	}
 	runJob(t, old, false, 3, 4)
@@ -109,7 +109,7 @@ func TestAReplayThatLeavesNoGapIsNotCountedBeforeItsEnd(t *testing.T) {
 // This is what 'treetop restore' tells producers to do.
 func TestAReplayThatOpensWithTheNewestBatchIsCountedAtItsEnd(t *testing.T) {
 	s := restoredJob(t)
-	if _, err := send(s, "job", 5, one("/a", 1)); !errors.As(err, new(*GapError)) {
+	if _, err := send(s, "job", 5, one("/a", 1)); !errors.As(err, new(*SkipError)) {
 		t.Fatal(err)
 	}
 	for n := uint64(3); n <= 5; n++ {
@@ -287,7 +287,7 @@ func TestAnAcceptanceExcusesNoGapAfterItsNumbersWereUsedAgain(t *testing.T) {
 
 func leaveGap(t *testing.T, s *Store, how repair.Numbering, value uint64) {
 	t.Helper()
-	if _, err := sendNumbered(t, s, how, false, "p", 3, value); !errors.As(err, new(*GapError)) {
+	if _, err := sendNumbered(t, s, how, false, "p", 3, value); !errors.As(err, new(*SkipError)) {
 		t.Fatalf("got %v, want a gap", err)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/fernway/treetop/internal/repair"
 )
 
-// A refused5 is a batch that showed a gap. Repeat means that it is owed too.
+// A refused5 is a batch that showed a skip. Repeat means that it is owed too.
 type refused5 struct {
 	Producer string `json:"producer"`
 	Number   uint64 `json:"batch"`

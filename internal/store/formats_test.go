@@ -73,7 +73,7 @@ func TestWhatAnOlderReleaseKnewOfItsCountersIsKept(t *testing.T) {
 	s := mustOpen(t, opts)
 	for range 3 {
 		for counter, want := range []item.Span{{}, {1, 4}, {1, 5}, {1, 5}, {1, 2}} {
-			if got := s.Pin().Coverage().Gap(counter).LeftOut; got != want {
+			if got := s.Pin().Coverage().Omission(counter).LeftOut; got != want {
 				t.Errorf("at seq %d, %s is left out of %v, want %v", s.published().Seq, opts.Counters[counter], got, want)
 			}
 		}
@@ -110,7 +110,7 @@ func TestAnUpgradeLeavesABranchAsFarBehind(t *testing.T) {
 func TestABatchFromBeforeFormat5IsTooOldToCompare(t *testing.T) {
 	s := mustOpen(t, testOptions(newDisk(readImage("testdata/format4-behind")), newClock()))
 	_, err := send(s, "q", 2, one("/a", 1))
-	if gap, ok := errors.AsType[*GapError](err); !ok || *gap != (GapError{Expected: 3, TooOld: true}) {
+	if gap, ok := errors.AsType[*SkipError](err); !ok || *gap != (SkipError{Expected: 3, TooOld: true}) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -45,8 +45,8 @@ func TestAFullStoreCountsNewKeysAsOne(t *testing.T) {
 	for key, want := range map[string]uint64{"/a": 3, "/b": 2, "/c": 1, "/d": 0, item.OtherKey: other} {
 		wantValue(t, s, key, 0, 0, want)
 	}
-	want := item.Gap{Counters: 0b11, LeftOut: item.Span{3, 4}, Named: item.Span{1, 4}}
-	if gap, keys := s.Pin().Coverage().Gap(0), s.Health().Keys; gap != want || keys != 4 {
+	want := item.Omission{Counters: 0b11, LeftOut: item.Span{3, 4}, Named: item.Span{1, 4}}
+	if gap, keys := s.Pin().Coverage().Omission(0), s.Health().Keys; gap != want || keys != 4 {
 		t.Errorf("it has %d keys and the gap %+v, want 4 and %+v", keys, gap, want)
 	}
 }

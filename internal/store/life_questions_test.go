@@ -150,7 +150,7 @@ func (l *life) checkCoverage(coverage *item.Coverage, all *Table) {
 		}
 	}
 	for counter := range item.DefaultCounters() {
-		var want item.Gap
+		var want item.Omission
 		for i, b := range l.disk {
 			if batch := (item.Span{uint64(i + 1), uint64(i + 1)}); counter >= b.counters || len(b.other) > 0 {
 				want.LeftOut, want.Since = want.LeftOut.Join(batch), 0
@@ -158,7 +158,7 @@ func (l *life) checkCoverage(coverage *item.Coverage, all *Table) {
 				want.Since = b.last
 			}
 		}
-		got := coverage.Gap(counter)
+		got := coverage.Omission(counter)
 		early := got.Since != 0 && (want.Since == 0 || got.Since < want.Since-edgeError)
 		vague := want.Since > l.calmSince && !l.inPause(want.Since) && abs(got.Since-want.Since) > edgeError
 		if got.LeftOut[1] != want.LeftOut[1] || want.LeftOut[1] > 0 && got.LeftOut[0] != want.LeftOut[0] || early || vague {

@@ -24,8 +24,8 @@ type manifest struct {
 	Producers map[string]progress `json:"producers"`
 
 	repair.State
-	// Excused has the gaps that have passed for their producers' mistakes, until the time shows whether they were (reverts.go).
-	Excused map[string]excusedGap `json:"excused,omitempty"`
+	// Excused has the skips that have passed for their producers' mistakes, until the time shows whether they were (reverts.go).
+	Excused map[string]excusedSkip `json:"excused,omitempty"`
 	// Losses are in order of their ends. The last is ongoing iff behind().
 	Losses    []loss `json:"lost,omitempty"`
 	LossCount uint64 `json:"loss_count,omitempty"`
@@ -85,7 +85,7 @@ type event struct {
 	At       int64        `json:"at"`
 	Adopt    *adoption    `json:"adopt,omitempty"`
 	Replay   bool         `json:"replay,omitempty"`
-	Excused  *excusedGap  `json:"excused,omitempty"`
+	Excused  *excusedSkip `json:"excused,omitempty"`
 	Judged   []string     `json:"judged,omitempty"`
 	Run      uint64       `json:"run,omitempty"`
 	Clock    *clockChange `json:"clock,omitempty"`

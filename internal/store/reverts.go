@@ -2,10 +2,10 @@ package store
 
 // Reverts with memory, for producers that do not say how they came by their numbers.
 //
-// Such a producer's gap passes for its mistake if this process has applied its last batch. But a machine that is reverted
+// Such a producer's skip passes for its mistake if this process has applied its last batch. But a machine that is reverted
 // loses the uptime since its snapshot, and the fleet then steps its timeline forward. So that step counts as a start does:
-// a producer's first request after it shows a loss if it leaves a gap. So does a gap that came just before the step was known.
-// Such gaps are logged too, since the branch may be restarted before the step.
+// a producer's first request after it shows a loss if it skips a number. So does a skip that came just before the step was known.
+// Such skips are logged too, since the branch may be restarted before the step.
 
 import (
 	"maps"
@@ -14,8 +14,8 @@ import (
 	"github.com/fernway/treetop/internal/repair"
 )
 
-// An excusedGap is a request for a batch of some number, at some uptime, that was taken for its producer's mistake.
-type excusedGap struct {
+// An excusedSkip is a request for a batch of some number, at some uptime, that was taken for its producer's mistake.
+type excusedSkip struct {
 	Producer     string `json:"producer"`
 	Number       uint64 `json:"batch"`
 	UptimeMicros int64  `json:"uptime_micros"`
@@ -23,26 +23,26 @@ type excusedGap struct {
 	Repeat bool `json:"repeat,omitempty"`
 }
 
-func (g *group) excuseGap(o repair.Offer) {
+func (g *group) excuseSkip(o repair.Offer) {
 	if g.committer.excused == nil {
-		g.committer.excused = map[string]excusedGap{}
+		g.committer.excused = map[string]excusedSkip{}
 	}
-	gap := excusedGap{o.Producer, o.Number, g.readClocks().uptimeMicros(), !o.New && !o.Empty}
-	g.committer.excused[o.Producer] = gap
+	skip := excusedSkip{o.Producer, o.Number, g.readClocks().uptimeMicros(), !o.New && !o.Empty}
+	g.committer.excused[o.Producer] = skip
 	if g.manifest.Timeline.Pausable && g.logErr == nil && g.manifest.Excused[o.Producer].Number != o.Number {
-		g.addEvent(event{Excused: &gap})
+		g.addEvent(event{Excused: &skip})
 	}
 }
 
-// recallExcusedGaps takes over those of the last process, unless the machine has booted since.
-func (s *Store) recallExcusedGaps() {
+// recallExcusedSkips takes over those of the last process, unless the machine has booted since.
+func (s *Store) recallExcusedSkips() {
 	if s.manifest.Timeline.Boot == s.opts.Uptime().Boot {
 		s.committer.excused = maps.Clone(s.manifest.Excused)
 	}
 }
 
-// dropJudgedGaps logs which gaps are no longer excused. That can wait while the disk takes no writes.
-func (g *group) dropJudgedGaps() {
+// dropJudgedSkips logs which skips are no longer excused. That can wait while the disk takes no writes.
+func (g *group) dropJudgedSkips() {
 	judged := slices.DeleteFunc(slices.Sorted(maps.Keys(g.manifest.Excused)), func(producer string) bool {
 		return g.committer.excused[producer].Number != 0
 	})
@@ -57,29 +57,29 @@ func (g *group) woke() bool {
 	return was.Known && is.Pausable && is.Boot == was.Boot && is.OffsetMicros-was.OffsetMicros > microsPerSecond*g.tolerance()
 }
 
-// judgeExcusedGaps owes the excused gaps that are still open if the machine has stood still, and otherwise forgets those that an agreement has followed.
-func (g *group) judgeExcusedGaps() {
+// judgeExcusedSkips owes the excused skips that are still open if the machine has stood still, and otherwise forgets those that an agreement has followed.
+func (g *group) judgeExcusedSkips() {
 	c, l := &g.committer, g.manifest
 	if !g.woke() {
 		if len(c.excused) > 0 {
 			g.mu.RLock()
 			defer g.mu.RUnlock()
 			agreed := g.hearing.newest
-			maps.DeleteFunc(c.excused, func(_ string, gap excusedGap) bool {
-				return g.confirms(agreed) && gap.UptimeMicros < agreed.uptimeMicros
+			maps.DeleteFunc(c.excused, func(_ string, skip excusedSkip) bool {
+				return g.confirms(agreed) && skip.UptimeMicros < agreed.uptimeMicros
 			})
 		}
 		return
 	}
-	maps.DeleteFunc(c.excused, func(producer string, gap excusedGap) bool { return l.Producers[producer].Batch >= gap.Number-1 })
+	maps.DeleteFunc(c.excused, func(producer string, skip excusedSkip) bool { return l.Producers[producer].Batch >= skip.Number-1 })
 	c.process.Wake(l)
 	if len(c.excused) > 0 {
 		g.beginEpoch()
 		c.process.Revert(l)
 	}
 	for _, producer := range slices.Sorted(maps.Keys(c.excused)) {
-		gap := c.excused[producer]
-		_, _ = g.checkNumber(repair.Offer{Producer: producer, Number: gap.Number, New: !gap.Repeat}) // its producer has had the reply
+		skip := c.excused[producer]
+		_, _ = g.checkNumber(repair.Offer{Producer: producer, Number: skip.Number, New: !skip.Repeat}) // its producer has had the reply
 	}
 	c.excused = nil
 }

@@ -19,12 +19,12 @@ func revertedMachine(t *testing.T) *machine {
 
 func (m *machine) wantGap(number uint64) {
 	m.Helper()
-	if _, err := send(m.s, "p", number); !errors.As(err, new(*GapError)) {
+	if _, err := send(m.s, "p", number); !errors.As(err, new(*SkipError)) {
 		m.Fatalf("batch %d gave %v", number, err)
 	}
 }
 
-// The fleet corrects the machine's time before the gap, or after so many batches of the replay.
+// The fleet corrects the machine's time before the skip, or after so many batches of the replay.
 func TestAPlainProducersReplayAfterARevertCountsInNoWrongWindow(t *testing.T) {
 	for _, corrected := range []uint64{0, 1, 2, 3} {
 		m := revertedMachine(t)

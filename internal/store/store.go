@@ -252,7 +252,7 @@ func Open(opts Options) (*Store, error) {
 	}
 	s.committer.process = repair.Start(s.manifest)
 	s.beginEpoch()
-	s.recallExcusedGaps()
+	s.recallExcusedSkips()
 	s.warm()
 	if s.addingCounters() {
 		s.queue.signal()

@@ -55,7 +55,7 @@ func wantError(t *testing.T, err, want error) {
 func wantGap(t *testing.T, s *Store, producer string, number, expected uint64) {
 	t.Helper()
 	_, err := send(s, producer, number)
-	if gap, ok := errors.AsType[*GapError](err); !ok || gap.Expected != expected {
+	if gap, ok := errors.AsType[*SkipError](err); !ok || gap.Expected != expected {
 		t.Fatalf("batch %d of %s: got %v, want a gap from %d", number, producer, err, expected)
 	}
 }
@@ -208,7 +208,7 @@ func TestGroup(t *testing.T) {
 		close(release)
 		synctest.Wait()
 		refused := func(err error) string { return fmt.Sprint(0, false, err) }
-		want := [...]string{"2 false <nil>", "3 false <nil>", "3 true <nil>", refused(ErrOverflow), refused(&GapError{Expected: 3}), "4 false <nil>", refused(ErrOverloaded)}
+		want := [...]string{"2 false <nil>", "3 false <nil>", "3 true <nil>", refused(ErrOverflow), refused(&SkipError{Expected: 3}), "4 false <nil>", refused(ErrOverloaded)}
 		if results != want || syncs != 4 { // a group syncs its entries, and then the watermark
 			t.Errorf("got %q in %d syncs, want %q in 4", results, syncs, want)
 		}

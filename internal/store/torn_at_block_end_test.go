@@ -111,7 +111,7 @@ func TestAWriteTornAtTheEndOfALogBlockClaimsNoMoreThanWasCounted(t *testing.T) {
 		})
 		s := mustOpen(t, testOptions(newDisk(files), c))
 		defer s.Close()
-		if p := s.Pin(); p.Seq() > acknowledged && !p.Coverage().Gap(1).LeftOut.Overlaps(acknowledged, p.Seq()) {
+		if p := s.Pin(); p.Seq() > acknowledged && !p.Coverage().Omission(1).LeftOut.Overlaps(acknowledged, p.Seq()) {
 			t.Errorf("batch %d left out the second counter, but the coverage is %+v", p.Seq(), p.Coverage())
 		}
 	})

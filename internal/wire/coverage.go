@@ -27,7 +27,7 @@ func (c *Coverage) Item(epoch, seq uint64) *item.Coverage {
 		coverage.BytesServed = item.Span{c.FirstBytesServed, seq - min(c.AfterBytesServed, seq)}
 	}
 	for _, gap := range c.Gaps {
-		coverage.Gaps = append(coverage.Gaps, item.Gap{
+		coverage.Gaps = append(coverage.Gaps, item.Omission{
 			Counters: item.CounterSet(gap.Counters), Since: gap.Since,
 			LeftOut: item.Span{gap.FirstLeftOut, seq - gap.AfterLeftOut}, Named: item.Span{gap.FirstNamed, gap.LastNamed},
 		})

@@ -294,7 +294,7 @@ func (x *Coverage) GetLogGaps() uint32 {
 	return 0
 }
 
-// Gap is item.Gap.
+// Gap is item.Omission.
 type Gap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A bit for each counter.

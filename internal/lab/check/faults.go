@@ -85,17 +85,17 @@ const stormLength, calmLength = 24 * time.Second, 8 * time.Second
 type troublemaker struct {
 	// deck is dealt in random order and then again, so a short run has every kind.
 	deck []Kind
-	// gap is the longest rest between two faults.
-	gap    time.Duration
+	// rest is the longest time between two faults.
+	rest   time.Duration
 	strike func(context.Context, *rand.Rand, Kind)
 }
 
 func (r *run) troublemakers() []troublemaker {
 	var all []troublemaker
-	add := func(gap time.Duration, strike func(context.Context, *rand.Rand, Kind), deck ...Kind) {
+	add := func(rest time.Duration, strike func(context.Context, *rand.Rand, Kind), deck ...Kind) {
 		deck = slices.DeleteFunc(deck, func(k Kind) bool { return !r.draws(k) })
 		if len(deck) > 0 {
-			all = append(all, troublemaker{deck, gap, strike})
+			all = append(all, troublemaker{deck, rest, strike})
 		}
 	}
 	for range max(1, len(r.sites)/12) {
@@ -137,7 +137,7 @@ func (r *run) troublemakers() []troublemaker {
 func (t troublemaker) run(ctx context.Context, rng *rand.Rand, over <-chan struct{}, struck *atomic.Int64) {
 	for began := time.Now(); ; {
 		for _, card := range rng.Perm(len(t.deck)) {
-			wait := upTo(rng, t.gap)
+			wait := upTo(rng, t.rest)
 			if phase := (time.Since(began) + wait) % (stormLength + calmLength); phase > stormLength {
 				wait += stormLength + calmLength - phase
 			}

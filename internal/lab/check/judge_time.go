@@ -45,7 +45,7 @@ const markDelay = 5 * time.Second
 
 // rollbacks checks that a branch is not counted with less than it is known to
 // have had. A disk that was rolled back from outside shows only by a producer's
-// gap or by falling below a coordinator's mark, so only those count as knowing.
+// skip or by falling below a coordinator's mark, so only those count as knowing.
 func (j *judge) rollbacks(branch int, readings []*reading) {
 	forgiven := func(since time.Time, r *reading) bool {
 		return j.troubled(node{branchPart, branch}, since, r.Received, acceptLoss)
@@ -102,8 +102,8 @@ func (j *judge) debts(branch int) map[*history][]debt {
 		for _, post := range h.Posts {
 			if post.Status == http.StatusConflict && !post.Skips {
 				d := debt{life: h, known: post.Received}
-				// A gap shows that the disk is old, so it waits for each producer that it knows. A copy
-				// that may have been behind already can take the gap for a part of that earlier loss.
+				// A skip shows that the disk is old, so it waits for each producer that it knows. A copy
+				// that may have been behind already can take the skip for a part of that earlier loss.
 				if disk := h.disk; disk.parent != nil && !j.hadAnotherDisk(j.Branches[branch], disk.CopiedAt) {
 					d.owed = j.owedToKnown(disk)
 				}
