@@ -312,7 +312,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 			n.foundOpen.Store(n.hasOpenInvitations())
 			n.caughtUp.Store(true)
 			return nil
-		case errors.Is(err, roster.ErrOtherHistory):
+		case errors.Is(err, roster.ErrOtherEra):
 			return fmt.Errorf("%w. To keep etcd's, move %s away. To keep the folder's, stop the other coordinators, empty their folders, "+
 				"run 'etcdctl del --prefix treetop/%s/', and start this one first", err, filepath.Join(n.config.Dir, roster.FileName), n.fleetID())
 		case n.shared == nil:

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// A Recovery begins a new history from the states at hand: the store's, and the copies of coordinators.
+// A Recovery begins a new era from the states at hand: the store's, and the copies of coordinators.
 type Recovery struct {
 	// Next has the newest roster, and every revocation and join, of those states. It has no veto.
 	Next *State
@@ -31,7 +31,7 @@ type Loss struct {
 // maxVersionLeap is far above any true loss. It keeps a stamp that was made up from using up the roster's versions.
 const maxVersionLeap = 1 << 32
 
-// Recover plans the recovery of the store that has s. It writes off each history of a veto up to
+// Recover plans the recovery of the store that has s. It writes off each era of a veto up to
 // the number shown, so a later stamp vetoes again. A thief can make any number of stamps, so if a
 // veto is under one of the stolen authorities, it writes off all that those have signed or will sign.
 func (s *State) Recover(copies []*State, stolen []string, now time.Time, random Random) Recovery {
@@ -47,8 +47,8 @@ func (s *State) Recover(copies []*State, stolen []string, now time.Time, random 
 	for _, c := range states {
 		next.takeJoinsAndRevocations(c, now)
 		maps.Copy(next.past.Void, c.past.Void)
-		for history, number := range c.past.WrittenOff {
-			next.past.writeOff(history, number)
+		for era, number := range c.past.WrittenOff {
+			next.past.writeOff(era, number)
 		}
 		next.ids = union(next.ids, c.ids)
 		if !newest.Knows(c.Evidence()) && !bytes.Equal(c.Roster.CSV, newest.Roster.CSV) {
@@ -68,7 +68,7 @@ func (s *State) Recover(copies []*State, stolen []string, now time.Time, random 
 				next.past.Void[authority] = true
 			}
 		} else if !next.descendsFrom(v.Evidence) {
-			next.past.writeOff(v.History, v.Number)
+			next.past.writeOff(v.Era, v.Number)
 		}
 	}
 	next.Invitations = maps.Clone(next.Invitations)
@@ -79,7 +79,7 @@ func (s *State) Recover(copies []*State, stolen []string, now time.Time, random 
 			next.Invitations[branch], r.Ended = in, append(r.Ended, branch)
 		}
 	}
-	next.Stamp.History = 0
+	next.Stamp.Era = 0
 	r.Next = next.stamped(random)
 	return r
 }
@@ -93,8 +93,8 @@ func (s *State) isNewerThan(other *State) bool {
 	return s.Knows(other.Evidence()) || cmp.Or(cmp.Compare(s.Roster.Version, other.Roster.Version), cmp.Compare(s.Stamp.Number, other.Stamp.Number)) >= 0
 }
 
-func (p past) writeOff(history, number uint64) {
-	p.WrittenOff[history] = max(p.WrittenOff[history], number)
+func (p past) writeOff(era, number uint64) {
+	p.WrittenOff[era] = max(p.WrittenOff[era], number)
 }
 
 // union returns a followed by the ids that only b has.
@@ -108,7 +108,7 @@ func union(a, b []uint64) []uint64 {
 
 // changesLost returns the least number of changes that e counts and s lacks.
 func (s *State) changesLost(e Evidence) uint64 {
-	if e.History == v1History {
+	if e.Era == v1Era {
 		return 1
 	}
 	return e.Number - min(uint64(len(s.ids)), e.Number-1)
@@ -145,10 +145,10 @@ func (s *State) WroteOff(c *State) bool {
 	return s.Knows(c.Evidence()) && !s.descendsFrom(c.Evidence())
 }
 
-// Salvage returns s with the revocations and joins of a copy from a former history, or s itself if it has them all.
+// Salvage returns s with the revocations and joins of a copy from a former era, or s itself if it has them all.
 // That copy's coordinator may have been down during the recovery. The roster stays, since a person has accepted it.
 func (s *State) Salvage(c *State, now time.Time, random Random) *State {
-	if next := *s; c.Stamp.History != s.Stamp.History && next.takeJoinsAndRevocations(c, now) {
+	if next := *s; c.Stamp.Era != s.Stamp.Era && next.takeJoinsAndRevocations(c, now) {
 		return next.stamped(random)
 	}
 	return s

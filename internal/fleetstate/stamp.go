@@ -6,7 +6,7 @@
 // that one record is to learn whether anything has changed.
 //
 // A store can be lost, or put back from a backup, and nothing in it shows that. So each change
-// that a person relies on also appends a random id to the store's history. A Stamp names the newest
+// that a person relies on also appends a random id to the store's era. A Stamp names the newest
 // id. Branches and coordinators keep the last stamp that they saw. If the store does not know one,
 // it has gone back: that is recorded in the head as a Veto, and nothing is answered or changed
 // until a person has called for a Recovery. Nobody votes, and no two states are merged otherwise.
@@ -20,8 +20,8 @@ import (
 
 // A Stamp names one state of the fleet. The zero Stamp is that of an empty store.
 type Stamp struct {
-	// History is drawn at random by an empty store, and again at each recovery.
-	History uint64 `json:"history"`
+	// Era is drawn at random by an empty store, and again at each recovery.
+	Era uint64 `json:"history"`
 	// Number counts the changes, and ID is the random id of the last.
 	Number uint64 `json:"number"`
 	ID     uint64 `json:"id"`
@@ -38,7 +38,7 @@ func (s Stamp) Bytes() []byte {
 // Evidence is a stamp that a coordinator of the fleet has made.
 type Evidence struct {
 	Stamp
-	// V1 is set if the stamp is of format 1. Stamp then places it in v1History.
+	// V1 is set if the stamp is of format 1. Stamp then places it in v1Era.
 	V1 V1Stamp `json:"v1,omitzero"`
 	// Authority is the certificate authority under which it was signed, or "" for a coordinator's own copy.
 	Authority string `json:"authority,omitempty"`
@@ -71,14 +71,14 @@ func (s *State) Evidence() Evidence {
 
 // Knows reports whether s descends from the state that e names, or a person has written that off.
 func (s *State) Knows(e Evidence) bool {
-	return s.descendsFrom(e) || e.Number <= s.past.WrittenOff[e.History] || s.past.Void[e.Authority]
+	return s.descendsFrom(e) || e.Number <= s.past.WrittenOff[e.Era] || s.past.Void[e.Authority]
 }
 
 func (s *State) descendsFrom(e Evidence) bool {
 	switch {
 	case e.Number == 0 || e.Stamp == s.Stamp:
 		return true
-	case e.History == v1History:
+	case e.Era == v1Era:
 		return s.past.V1.covers(e.V1, s.Revocations)
 	}
 	return slices.Contains(s.ids, e.ID)
@@ -105,7 +105,7 @@ const MaxVetoes = 64
 // Veto returns s with v on record, or s itself if that would add nothing.
 // s must have been read after v was shown, or v may only be of a later change.
 func (s *State) Veto(v Veto) *State {
-	i := slices.IndexFunc(s.Vetoes, func(has Veto) bool { return has.History == v.History && has.Authority == v.Authority })
+	i := slices.IndexFunc(s.Vetoes, func(has Veto) bool { return has.Era == v.Era && has.Authority == v.Authority })
 	if s.Knows(v.Evidence) || i >= 0 && s.Vetoes[i].Number >= v.Number || i < 0 && len(s.Vetoes) >= MaxVetoes {
 		return s
 	}
@@ -119,13 +119,13 @@ func (s *State) Veto(v Veto) *State {
 	return &next
 }
 
-// Random draws the ids of histories, changes and transactions.
+// Random draws the ids of eras, changes and transactions.
 type Random func() uint64
 
-// stamped returns s with one more change in its history.
+// stamped returns s with one more change in its era.
 func (s State) stamped(random Random) *State {
-	for s.Stamp.History <= v1History {
-		s.Stamp.History = random()
+	for s.Stamp.Era <= v1Era {
+		s.Stamp.Era = random()
 	}
 	s.Stamp.Number, s.Stamp.ID, s.Stamp.Version = uint64(len(s.ids))+1, random(), s.Roster.Version
 	s.ids = append(slices.Clip(s.ids), s.Stamp.ID)

@@ -22,13 +22,13 @@ const (
 	// Revocations and invitations are spread over Shards records each, since etcd limits a record's size.
 	revocationsKey = "revocations"
 	invitationsKey = "invitations"
-	historyKey     = "history/"
-	pastKey        = historyKey + "past"
+	eraKey         = "history/"
+	pastKey        = eraKey + "past"
 	idsPerRecord   = 1024
 )
 
 // Prefixes covers the keys that Decode reads.
-var Prefixes = []string{HeadKey, rosterKey, revocationsKey, invitationsKey, historyKey, seatsKey}
+var Prefixes = []string{HeadKey, rosterKey, revocationsKey, invitationsKey, eraKey, seatsKey}
 
 // Shards is how many records a map is spread over.
 const Shards = 64
@@ -75,9 +75,9 @@ type Roster struct {
 	CSV     []byte `json:"csv_gzip"`
 }
 
-// past is what a state knows of the histories before its own.
+// past is what a state knows of the eras before its own.
 type past struct {
-	// WrittenOff has, for a history, the highest number of a stamp that no longer vetoes.
+	// WrittenOff has, for an era, the highest number of a stamp that no longer vetoes.
 	WrittenOff map[uint64]uint64 `json:"written_off,omitempty"`
 	// Void names the stolen authorities whose stamps have all been written off.
 	Void map[string]bool `json:"void,omitempty"`
@@ -93,7 +93,7 @@ type record struct {
 	Invitations map[string]Invitation        `json:"invitations,omitempty"`
 }
 
-func idsKey(record int) string { return fmt.Sprintf("%s%06d", historyKey, record) }
+func idsKey(record int) string { return fmt.Sprintf("%s%06d", eraKey, record) }
 
 func damaged(key string, err error) error {
 	return fmt.Errorf("the stored record %q is damaged: %w", key, err)

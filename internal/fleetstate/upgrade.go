@@ -1,6 +1,6 @@
 package fleetstate
 
-// Format 1 had no head and no history. Its stamps were digests of the roster and of the newest
+// Format 1 had no head and no era. Its stamps were digests of the roster and of the newest
 // revocations, and each running coordinator held a seat in etcd. Its other records are read as they are.
 
 import (
@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// v1History is the history in which all stamps of format 1 are placed.
-	v1History = 1
-	seatsKey  = "seats"
+	// v1Era is the era in which all stamps of format 1 are placed.
+	v1Era    = 1
+	seatsKey = "seats"
 	// noSeats replaces the seats when a store gets its head. It is not JSON, so no coordinator of format 1 can start on that store.
 	noSeats = "this store has format 2: upgrade this coordinator"
 )
@@ -41,7 +41,7 @@ type V1Stamp struct {
 
 // Evidence numbers the stamp by the changes that it counts.
 func (v V1Stamp) Evidence() Evidence {
-	return Evidence{Stamp: Stamp{History: v1History, Number: uint64(v.Version + v.Revocations), Version: v.Version}, V1: v}
+	return Evidence{Stamp: Stamp{Era: v1Era, Number: uint64(v.Version + v.Revocations), Version: v.Version}, V1: v}
 }
 
 // v1Past is what a store had when it was upgraded.
@@ -64,7 +64,7 @@ func Digest(text []byte) uint64 {
 // first returns the stamp of the upgraded store. It follows from the contents, so a backup from just before the upgrade gets the same.
 func (p *v1Past) first() Stamp {
 	id := Digest(encode(p.Last))
-	return Stamp{History: max(id, v1History+1), Number: 1, ID: id, Version: p.Last.Version}
+	return Stamp{Era: max(id, v1Era+1), Number: 1, ID: id, Version: p.Last.Version}
 }
 
 // covers reports whether the upgraded store had all that a stamp names, or had written it off.
@@ -91,7 +91,7 @@ func (p *v1Past) covers(v V1Stamp, revocations map[string]client.Revocation) boo
 // IsV1 reports whether the store still has format 1. Any transaction of Replace upgrades it.
 func (s *State) IsV1() bool { return s.head == nil && s.Roster.Version > 0 }
 
-// fromV1 gives a state that is being decoded its history.
+// fromV1 gives a state that is being decoded its era.
 func (s *State) fromV1(rosterRecord []byte, now time.Time) (*State, error) {
 	var old struct {
 		Roster v1Past

@@ -134,7 +134,7 @@ func (f *Footing) conclude(doubt *client.Unverified) (*client.Unverified, error)
 		return doubt, err
 	}
 	now := f.ledger.view.Load()
-	if f.began.outdated != nil || !now.outdatedSince.Equal(f.began.outdatedSince) || now.state.Stamp.History != f.began.state.Stamp.History {
+	if f.began.outdated != nil || !now.outdatedSince.Equal(f.began.outdatedSince) || now.state.Stamp.Era != f.began.state.Stamp.Era {
 		return f.askAgain("the fleet's store was recovered during the question"), nil
 	}
 	return nil, nil

@@ -26,8 +26,8 @@ const (
 	copyEvery, copyPatience = time.Second, time.Second
 )
 
-// ErrOtherHistory means that a lone coordinator's folder was started with an etcd that others have filled.
-var ErrOtherHistory = errors.New("etcd already has a state of this fleet that does not descend from the one in this coordinator's folder")
+// ErrOtherEra means that a lone coordinator's folder was started with an etcd that others have filled.
+var ErrOtherEra = errors.New("etcd already has a state of this fleet that does not descend from the one in this coordinator's folder")
 
 type folderCopy struct {
 	store Store
@@ -89,7 +89,7 @@ func (l *Ledger) loadFolder(ctx context.Context) error {
 	}
 	wasLone := role != isACopy && !ours.IsEmpty()
 	if wasLone && !l.stored.IsEmpty() && !l.stored.Knows(ours.Evidence()) {
-		return ErrOtherHistory
+		return ErrOtherEra
 	}
 	if err := l.recallMarks(folder); err != nil {
 		return err

@@ -66,14 +66,14 @@ func TestAHandOverToEtcdSurvivesAKillAfterAnyWrite(t *testing.T) {
 	}
 }
 
-func TestALoneFolderDoesNotJoinAnEtcdWithAnotherHistory(t *testing.T) {
+func TestALoneFolderDoesNotJoinAnEtcdWithAnotherEra(t *testing.T) {
 	for _, story := range []string{"b1", "z", "a b c !ab"} {
 		near, _, _ := nearAndFar(t)
 		etcd, folder := near.store.(*memoryStore), live(t, newMemoryStore(), story).store.(*memoryStore)
 		etcdBefore, folderBefore := etcd.clone(), folder.clone()
 		l := etcd.ledger()
 		l.KeepCopy(folder, nil)
-		if err := l.Load(t.Context()); !errors.Is(err, ErrOtherHistory) || !reflect.DeepEqual(etcd.records, etcdBefore.records) || !reflect.DeepEqual(folder.records, folderBefore.records) {
+		if err := l.Load(t.Context()); !errors.Is(err, ErrOtherEra) || !reflect.DeepEqual(etcd.records, etcdBefore.records) || !reflect.DeepEqual(folder.records, folderBefore.records) {
 			t.Errorf("%q: the start gave %v, or changed a store", story, err)
 		}
 	}

@@ -209,7 +209,7 @@ func TestALostJoinOrWithdrawalOpensNoInvitationAgain(t *testing.T) {
 }
 
 func forge(l *Ledger, n uint64, authority string, stolen bool) {
-	l.Witness(fleetstate.Stamp{History: 2 + n, Number: n + 1, Version: math.MaxInt64}.Bytes(), authority, stolen, "a branch")
+	l.Witness(fleetstate.Stamp{Era: 2 + n, Number: n + 1, Version: math.MaxInt64}.Bytes(), authority, stolen, "a branch")
 }
 
 func TestOneRecoveryEndsAllThatAThiefsStampsCanDo(t *testing.T) {

@@ -26,7 +26,7 @@ func TestAnEmptyDiskIsNoticedAfterATheft(t *testing.T) {
 	// The thief cannot stop the answers a second time.
 	b1.stop()
 	c.await("b1", client.StateDown)
-	forged := fleetstate.Stamp{History: 99, Number: 99, Version: 99}.Bytes()
+	forged := fleetstate.Stamp{Era: 99, Number: 99, Version: 99}.Bytes()
 	r.check(os.WriteFile(r.path("b1/stamp"), must(pki.Load(r.path("stolen.pem")))(t).Seal(forged), 0o600))
 	r.branch("b1")
 	c.await("b1", client.StateUp)
