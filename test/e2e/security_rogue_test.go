@@ -31,7 +31,7 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// Each test here has a branch that breaks the protocol in one way. rogue_seeded_test.go looks for other ways.
+// Each test here has a branch that breaks the protocol in one way. security_rogue_seeded_test.go looks for other ways.
 
 // rogue starts a real branch with the key /rogue, whose replies pass through tamper. Closing the relay disconnects it.
 func (r *rig) rogue(name string, tamper func(*wire.Request, *wire.Reply)) (node, *rogue.Relay) {
