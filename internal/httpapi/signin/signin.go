@@ -87,7 +87,8 @@ type Flow struct {
 func (p *Provider) Flow(ctx context.Context, callbackURL string) (_ *Flow, err error) {
 	provider, c := p.discovered.Load(), p.config
 	if provider == nil {
-		if provider, err = oidc.NewProvider(withProviderClient(ctx), c.Issuer); err != nil {
+		provider, err = oidc.NewProvider(withProviderClient(ctx), c.Issuer)
+		if err != nil {
 			return nil, err
 		}
 		p.discovered.Store(provider)

@@ -122,7 +122,7 @@ var plantedBugs = []struct {
 	}},
 	{"forgets that a gap shows a loss", Behind, []Kind{rollBack, wipe, restore}, []edit{
 		{"repair/state.go", "return len(s.Owed) > 0 || len(s.Unheard) > 0", "return len(s.Owed) > 0"},
-		{"repair/offer.go", "return p.judgeGap(s, d, o)", "_, c := p.judgeGap(s, d, o)\nreturn KnownGap, Change{Heard: c.Heard}"},
+		{"repair/offer.go", "return p.judgeSkip(s, d, o)", "_, c := p.judgeSkip(s, d, o)\nreturn KnownSkip, Change{Heard: c.Heard}"},
 	}},
 	{"serves a window that overlaps a replay", Windows, []Kind{rollBack, wipe}, []edit{
 		{"store/window.go", "			return 0, 0, ErrWindowLost\n", ""},
