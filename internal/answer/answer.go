@@ -110,9 +110,6 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	rest, bounded := verdict.Rest()
 	a.UnlistedUpper = countIf(bounded, rest)
 	for i, row := range verdict.Rows() {
-		if verdict.IsUnnamed(row) {
-			continue
-		}
 		it := client.Item{
 			Rank: len(a.Items) + 1, Key: row.Key, Lower: client.Count(row.Lower), Upper: countIf(bounded, row.Upper),
 			Total: countIf(a.Status == client.Exact, row.Lower), Certain: verdict.Certain(row),
@@ -210,7 +207,6 @@ func (o *Outcome) asked(latest time.Time) time.Time {
 
 const (
 	detailFull        = "it was at its limit of keys, and counted new ones without their names: set --retention or raise --key-limit, and ask for a later window"
-	detailDoubted     = "it may have counted new keys without their names, and its build does not tell: upgrade it"
 	detailCounterFull = "a key's counter had reached 2^50, so its lines were left out: the shipper's log names the key"
 )
 
@@ -236,8 +232,6 @@ func (o *Outcome) missing(names []string, parts []proof.Part, asked item.Counter
 			m = client.Missing{Reason: client.OverBudget, Full: true, Detail: detailFull}
 			if slices.Contains(p.Source.Unnamed[:], item.Unbounded) {
 				m.Detail = detailCounterFull
-			} else if p.Source.OnlyDoubted(asked) {
-				m.Detail = detailDoubted
 			}
 		default:
 			continue

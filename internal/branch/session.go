@@ -36,10 +36,8 @@ type session struct {
 	pins *pinSet
 	// counters is how many the coordinator has. That differs from the branch while some are being added.
 	counters atomic.Int64
-	// readsUnnamed is from the coordinator's hello.
-	readsUnnamed atomic.Bool
-	feeds        feedTeller
-	debts        debtTeller
+	feeds    feedTeller
+	debts    debtTeller
 	// epoch is the one that the hello's reply named.
 	epoch atomic.Uint64
 	// known is a seq that the coordinator has said that it has seen.
@@ -219,7 +217,7 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 
 // byName returns a table without item.OtherKey, if that holds unnamed traffic and so is no key of anyone's.
 func (s *session) byName(t *store.Table, unnamed item.Level) report.Table {
-	if unnamed == 0 || !s.readsUnnamed.Load() {
+	if unnamed == 0 {
 		return t
 	}
 	return report.Without(t, s.node.config.Identity.Secret().ID([]byte(item.OtherKey)))
@@ -277,7 +275,6 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 			n.store.MatchFleet()
 		}
 		s.counters.Store(int64(len(hello.Counters)))
-		s.readsUnnamed.Store(hello.KnowsUnnamed)
 		if shared := n.pinSets.share(s.pins, hello.Process); shared != s.pins {
 			s.pins = shared
 		}

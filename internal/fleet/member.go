@@ -246,7 +246,6 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 		absence := s.observe(reply, c.before)
 		if c.next.Coverage != nil {
 			c.next.Coverage.NotFed = s.notFed()
-			c.next.Coverage.UnnamedHolds = s.tellsUnnamed || reply.Standing.Troubles&uint32(wire.Trouble_TROUBLE_NEARLY_FULL) == 0 && !c.next.Coverage.MayHoldOverflow()
 		}
 		s.branch.mu.Unlock()
 		if absence != nil {

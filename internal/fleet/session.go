@@ -43,8 +43,6 @@ type facts struct {
 	build       string
 	epoch       uint64
 	place       uint64
-	// tellsUnnamed is from its hello.
-	tellsUnnamed bool
 	// disagreement, if set, bars the connection from everything but polls. Those still raise the mark, unless foreign is set.
 	disagreement error
 	// foreign means that it has another protocol or secret, so its progress and tips cannot be held against the mark.
@@ -216,7 +214,7 @@ func (s *session) greet(ctx context.Context) error {
 	defer b.mu.Unlock()
 	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
 	s.disagreement, s.place = wire.Disagreement(ours, reply.GetHello()), reply.GetHello().Place
-	s.foreign, s.tellsUnnamed = wire.Foreign(ours, reply.GetHello()) != nil, reply.GetHello().KnowsUnnamed
+	s.foreign = wire.Foreign(ours, reply.GetHello()) != nil
 	if s.disagreement != nil {
 		b.fleet.log.Warn("a branch has connected, but cannot be counted", "branch", b.name, "why", s.disagreement)
 	}

@@ -22,9 +22,6 @@ type Coverage struct {
 	KeptSince int64 `json:"kept_since,omitempty"`
 	// BytesServed spans the batches whose logs gave only the bytes that were served, and not those that were fetched.
 	BytesServed Span `json:"bytes_served,omitzero"`
-	// UnnamedHolds means that a report's Unnamed can be relied on. A coordinator fills it in, unless the branch is of a build that
-	// does not tell that, and may have been full. Reports that an earlier build has saved lack it too, since its name there was another (bug 374).
-	UnnamedHolds bool `json:"-"`
 	// NotFed means that one of the branch's feeds had stopped, or was far behind. A coordinator fills it in for a report.
 	NotFed bool `json:"not_fed,omitempty"`
 }
@@ -81,10 +78,6 @@ func (c *Coverage) Omission(counter int) Omission {
 	}
 	return Omission{}
 }
-
-// MayHoldOverflow reports whether a batch has left a counter out, as one that overflows a full branch does.
-// Such a batch need not name the counter: it does not if it is also partial in it.
-func (c *Coverage) MayHoldOverflow() bool { return len(c.Gaps) > 0 }
 
 // Compare orders the coverages of one branch from old to new, with nil first. Of two at the same
 // seq, the one with the later times counts as the newer, since it claims less.

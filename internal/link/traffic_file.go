@@ -1,7 +1,6 @@
 package link
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"io"
@@ -19,17 +18,12 @@ type trafficNote struct {
 	// At is when the note's present second began, in Unix nanoseconds.
 	At int64
 	protocol.RecentTraffic
-	// Again repeats At. An earlier build's note ends before Down, and leaves the rest of the file as it was.
+	// Again repeats At. It is part of the layout, but is not read.
 	Again int64
 }
 
-// readTraffic returns the note in a file, without what an earlier build has left over.
 func readTraffic(file io.Reader) (note trafficNote, err error) {
-	rest := make([]byte, binary.Size(note.Down)+binary.Size(note.Tested)+binary.Size(note.Again))
-	err = binary.Read(io.MultiReader(file, bytes.NewReader(rest)), binary.BigEndian, &note)
-	if note.Again != note.At {
-		note.RecentTraffic = protocol.RecentTraffic{Allowance: note.Allowance, Up: note.Up, Dials: note.Dials}
-	}
+	err = binary.Read(file, binary.BigEndian, &note)
 	return note, err
 }
 

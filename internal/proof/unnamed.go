@@ -13,41 +13,11 @@ import (
 // Lacks reports whether the branch has had traffic in some of the counters that it has not counted by name.
 func (s *Source) Lacks(counters item.CounterSet) bool {
 	for _, counter := range counters.All() {
-		if most, _ := s.unnamed(counter); most > 0 {
+		if most, _ := s.Unnamed.Most(counter); most > 0 {
 			return true
 		}
 	}
 	return false
-}
-
-func (s *Source) unnamed(counter int) (most uint64, bounded bool) {
-	if s.hidesUnnamed(counter) {
-		return item.MaxValue, false
-	}
-	return s.Unnamed.Most(counter)
-}
-
-// Where Unnamed was not told or not saved, any omission may be an overflow.
-func (s *Source) hidesUnnamed(counter int) bool {
-	c := s.Coverage
-	return c != nil && !c.UnnamedHolds && c.Omission(counter).LeftOut.Overlaps(s.Snapshot.SinceSeq, s.Snapshot.Seq)
-}
-
-// OnlyDoubted reports whether all that it lacks of the counters is omissions that may be an overflow, of which it has not told.
-func (s *Source) OnlyDoubted(counters item.CounterSet) bool {
-	for _, counter := range counters.All() {
-		if most, _ := s.Unnamed.Most(counter); most > 0 {
-			return false
-		}
-	}
-	return s.Lacks(counters)
-}
-
-// IsUnnamed reports whether a row may be the overflow of a branch that lists that like a key. The verdict has no upper bounds then.
-func (v Verdict) IsUnnamed(row Row) bool {
-	return row.Key == item.OtherKey && slices.ContainsFunc(v.parts, func(p Part) bool {
-		return p.Source != nil && p.Source.hidesUnnamed(v.question.Selection.Counter)
-	})
 }
 
 // WithUnnamed returns the verdict on all the traffic of its snapshots. Every item may have had all that is unnamed, and
@@ -60,7 +30,7 @@ func (v Verdict) WithUnnamed() Verdict {
 		if p.Source == nil {
 			continue
 		}
-		most, bounded := p.Source.unnamed(ranked)
+		most, bounded := p.Source.Unnamed.Most(ranked)
 		slack, v.bounded = saturate(slack, most), v.bounded && bounded
 		for _, counter := range v.question.Also.With(ranked).All() {
 			if p.Source.Lacks(item.CounterSet(0).With(counter)) {

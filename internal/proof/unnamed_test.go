@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/proof/prooftest"
 )
 
@@ -42,20 +41,5 @@ func TestNoUnnamedTrafficMakesAVerdictWrong(t *testing.T) {
 	}
 	if certain < *trials/100 {
 		t.Errorf("only %d rows were certain beside a full branch, so little was tested", certain)
-	}
-}
-
-func TestAGapInAReportThatWasSavedWithoutUnnamedMayBeAnOverflow(t *testing.T) {
-	gaps := []item.Omission{{Counters: 0b01, LeftOut: item.Span{3, 4}}}
-	for _, c := range []struct {
-		withUnnamed bool
-		counters    item.CounterSet
-		sinceSeq    uint64
-		want        bool
-	}{{false, 0b01, 0, true}, {true, 0b01, 0, false}, {false, 0b10, 0, false}, {false, 0b01, 4, false}} {
-		s := proof.Source{Snapshot: proof.Snapshot{SinceSeq: c.sinceSeq, Seq: 9}, Coverage: &item.Coverage{Seq: 9, Counters: 2, Gaps: gaps, UnnamedHolds: c.withUnnamed}}
-		if got := s.Lacks(c.counters); got != c.want {
-			t.Errorf("%+v: got %t", c, got)
-		}
 	}
 }

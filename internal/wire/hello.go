@@ -28,7 +28,7 @@ func NewHello(build string, secret item.Secret, counters []string, hour, retenti
 		RetentionSeconds: int64(retention / time.Second),
 		SecretCheck:      secret.ID([]byte("\x00hello")).Hi,
 		Process:          rand.Uint64(),
-		KnowsUnnamed:     true,
+		KnowsUnnamed:     true, // peers of protocol 4 read it
 	}
 }
 

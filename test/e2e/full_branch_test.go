@@ -3,22 +3,17 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"os"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/lab/rogue"
-	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/ship"
-	"github.com/fernway/treetop/internal/wire"
 )
 
 // bounds is summary with the bounds of an incomplete answer. A row that is certain has a "!".
@@ -192,73 +187,6 @@ func TestAKeyThatIsCalledOtherIsAKeyUnlessItHoldsAnOverflow(t *testing.T) {
 	c.want("", "exact (other)=3 /a=1")
 	b.overflow("/new\t2\t2\t0\t0\n")
 	c.wantBounds("", "incomplete b1:full /a=1..6 rest=5")
-}
-
-func TestAFullBranchOfABuildThatDoesNotTellWhatIsUnnamedIsNotExact(t *testing.T) {
-	r := newRig(t, 1, "b1")
-	c := r.coordinator(0)
-	relay := must(rogue.Start(rogue.Config{
-		BranchIdentity: r.authority.Path("b1"), CoordinatorIdentity: r.authority.Path(pki.Coordinator), Coordinators: r.addrs,
-		Tamper: func(_ context.Context, _ *wire.Request, reply *wire.Reply) {
-			if reply.Hello != nil {
-				reply.Hello.KnowsUnnamed = false
-			}
-			for _, part := range reply.Parts {
-				if part.Tell != nil {
-					part.Tell.Unnamed = nil
-				}
-			}
-		},
-	}))(t)
-	t.Cleanup(relay.Close)
-	b := r.branch("b1", twoKeys, func(config *branch.Config) { config.Coordinators = relay.Addrs() })
-	b.overflow("/a\t2\t2\t0\t0\n/b\t1\t1\t0\t0\n")
-	c.awaitBounds("", "exact /a=2 /b=1")
-	b.overflow("/new\t9\t9\t0\t0\n")
-	c.wantBounds("", "incomplete b1:full /a=2..∞ /b=1..∞ rest=∞")
-}
-
-// Such a build tells of its overflow only by a gap in its coverage, and lists (other) like any key.
-func TestTheOverflowOfThatBuildIsNoRowAndIsNotExactOnceItHasRoom(t *testing.T) {
-	t.Run("named", func(t *testing.T) {
-		overflowOfThatBuild(t, &wire.Gap{Counters: 1, FirstLeftOut: 2, FirstNamed: 1, LastNamed: 2})
-	})
-	t.Run("partial", func(t *testing.T) {
-		overflowOfThatBuild(t, &wire.Gap{Counters: 1, FirstLeftOut: 2, FirstNamed: 1, LastNamed: 1})
-	})
-	t.Run("always partial", func(t *testing.T) {
-		overflowOfThatBuild(t, &wire.Gap{Counters: 1, FirstLeftOut: 1})
-	})
-	t.Run("named only later", func(t *testing.T) {
-		overflowOfThatBuild(t, &wire.Gap{Counters: 1, FirstLeftOut: 1, AfterLeftOut: 1, FirstNamed: 2, LastNamed: 2})
-	})
-}
-
-func overflowOfThatBuild(t *testing.T, gap *wire.Gap) {
-	r := newRig(t, 1, "b1")
-	c := r.coordinator(0)
-	var overflowed atomic.Bool
-	relay := must(rogue.Start(rogue.Config{
-		BranchIdentity: r.authority.Path("b1"), CoordinatorIdentity: r.authority.Path(pki.Coordinator), Coordinators: r.addrs,
-		Tamper: func(_ context.Context, _ *wire.Request, reply *wire.Reply) {
-			if reply.Hello != nil {
-				reply.Hello.KnowsUnnamed = false
-			}
-			if reply.Snapshot != nil && reply.Standing.GetCoverage() != nil && overflowed.Load() && reply.Snapshot.Seq == 2 {
-				reply.Standing.Coverage.Gaps = []*wire.Gap{gap}
-			}
-		},
-	}))(t)
-	t.Cleanup(relay.Close)
-	b := r.branch("b1", func(config *branch.Config) { config.Coordinators = relay.Addrs() })
-	b.post(allCounters + "/a\t2\t2\t0\t0\n(other)\t1\t1\t0\t0\n")
-	c.awaitBounds("", "exact /a=2 (other)=1")
-	overflowed.Store(true)
-	b.post(allCounters + "(other)\t9\t9\t0\t0\n")
-	a := c.wantBounds("by=requests", "incomplete b1:full /a=2..∞ rest=∞")
-	if advice := a.Missing[0].Detail; !strings.HasSuffix(advice, "upgrade it") {
-		t.Errorf("more room would not help, and the advice is %q", advice)
-	}
 }
 
 func TestLinesThatAFullCounterKeepsOutAreNotMissingFromAnExactAnswer(t *testing.T) {
