@@ -30,7 +30,7 @@ const (
 	// Being behind can last for days, so the quick polls stop while nothing arrives.
 	pollBehindIdleEvery = 1500 * time.Millisecond
 	// Whatever a branch replies, this much time passes before its next poll, or pollRetry after a failure.
-	pollGap, pollRetry = 250 * time.Millisecond, time.Second
+	pollPause, pollRetry = 250 * time.Millisecond, time.Second
 	// exchangeTimeout ends a request that a connected branch holds up. The time that a long message needs on its link does not count.
 	exchangeTimeout = 30 * time.Second
 	// exchangeLimit ends a reply that trickles. An eighth of the share of a link of 128 Kb/s carries the longest debt and reply in that time.
@@ -43,8 +43,6 @@ type facts struct {
 	build       string
 	epoch       uint64
 	place       uint64
-	// tellsUnnamed is from its hello.
-	tellsUnnamed bool
 	// disagreement, if set, bars the connection from everything but polls. Those still raise the mark, unless foreign is set.
 	disagreement error
 	// foreign means that it has another protocol or secret, so its progress and tips cannot be held against the mark.
@@ -52,7 +50,7 @@ type facts struct {
 	// progress is the branch's whole progress at seq.
 	seq      uint64
 	progress roster.Progress
-	// tip is the end of its history at seq. whole means that its newest snapshot held every tip of the mark.
+	// tip is the end of its lineage at seq. whole means that its newest snapshot held every tip of the mark.
 	tip   lineage.Tip
 	whole bool
 	// apartFrom is a counted snapshot that has been shown to be of another disk, or nil.
@@ -157,25 +155,25 @@ func (s *session) run(ctx context.Context) {
 				continue
 			}
 		}
-		if gap := time.Until(notBefore); gap > 0 {
+		if pause := time.Until(notBefore); pause > 0 {
 			select {
 			case <-ctx.Done():
 				return
 			case <-s.conn.Done():
 				return
-			case <-time.After(gap):
+			case <-time.After(pause):
 			}
 		}
 		// Settled notices a stall. Calling it first lets this poll count as the branch's answer after the stall, so no second is needed.
 		b.fleet.Settled()
 		moved, err := s.poll(ctx, link.Background)
-		gap := pollGap
+		pause := pollPause
 		pause, idle = pollEvery, !moved
 		if err != nil {
 			b.fleet.log.Debug("a poll failed", "branch", b.name, "error", err)
-			gap = pollRetry
+			pause = pollRetry
 		}
-		notBefore = time.Now().Add(gap)
+		notBefore = time.Now().Add(pause)
 	}
 }
 
@@ -216,7 +214,7 @@ func (s *session) greet(ctx context.Context) error {
 	defer b.mu.Unlock()
 	s.greeted, s.epoch, s.build = time.Now(), reply.Snapshot.Epoch, printable(reply.GetHello().Build)
 	s.disagreement, s.place = wire.Disagreement(ours, reply.GetHello()), reply.GetHello().Place
-	s.foreign, s.tellsUnnamed = wire.Foreign(ours, reply.GetHello()) != nil, reply.GetHello().KnowsUnnamed
+	s.foreign = wire.Foreign(ours, reply.GetHello()) != nil
 	if s.disagreement != nil {
 		b.fleet.log.Warn("a branch has connected, but cannot be counted", "branch", b.name, "why", s.disagreement)
 	}

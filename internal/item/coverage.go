@@ -17,20 +17,17 @@ type Coverage struct {
 	// Counters is how many counters the branch has. Every batch has left out any later ones.
 	Counters int `json:"counters"`
 	// Gaps has the counters that some batch has left out.
-	Gaps []Gap `json:"gaps,omitempty"`
+	Gaps []Omission `json:"gaps,omitempty"` // the name is part of the saved formats
 	// KeptSince is a time, in Unix seconds, since which the branch keeps every batch. It is 0 if that is all of them.
 	KeptSince int64 `json:"kept_since,omitempty"`
 	// BytesServed spans the batches whose logs gave only the bytes that were served, and not those that were fetched.
 	BytesServed Span `json:"bytes_served,omitzero"`
-	// UnnamedHolds means that a report's Unnamed can be relied on. A coordinator fills it in, unless the branch is of a build that
-	// does not tell that, and may have been full. Reports that an earlier build has saved lack it too, since its name there was another (bug 374).
-	UnnamedHolds bool `json:"-"`
 	// NotFed means that one of the branch's feeds had stopped, or was far behind. A coordinator fills it in for a report.
 	NotFed bool `json:"not_fed,omitempty"`
 }
 
-// A Gap describes counters that some of a branch's batches have left out. Those with the same history share one.
-type Gap struct {
+// An Omission describes counters that some of a branch's batches have left out. Those with the same spans share one.
+type Omission struct {
 	Counters CounterSet `json:"counters"`
 	// LeftOut spans the batches that left them out, and Named those that named them.
 	LeftOut Span `json:"left_out"`
@@ -57,34 +54,30 @@ func (s Span) Join(other Span) Span {
 // Overlaps reports whether the span shares a batch with the window sinceSeq+1 to seq.
 func (s Span) Overlaps(sinceSeq, seq uint64) bool { return max(s[0], sinceSeq+1) <= min(s[1], seq) }
 
-// AddGap gives a counter a gap, while the coverage is being made.
-func (c *Coverage) AddGap(counter int, gap Gap) {
+// AddOmission gives a counter an omission, while the coverage is being made.
+func (c *Coverage) AddOmission(counter int, omission Omission) {
 	for i, other := range c.Gaps {
-		if other.LeftOut == gap.LeftOut && other.Named == gap.Named && other.Since == gap.Since {
+		if other.LeftOut == omission.LeftOut && other.Named == omission.Named && other.Since == omission.Since {
 			c.Gaps[i].Counters = other.Counters.With(counter)
 			return
 		}
 	}
-	gap.Counters = CounterSet(0).With(counter)
-	c.Gaps = append(c.Gaps, gap)
+	omission.Counters = CounterSet(0).With(counter)
+	c.Gaps = append(c.Gaps, omission)
 }
 
-// Gap returns a counter's gap, whose LeftOut is empty if no batch has left the counter out.
-func (c *Coverage) Gap(counter int) Gap {
+// Omission returns a counter's omission, whose LeftOut is empty if no batch has left the counter out.
+func (c *Coverage) Omission(counter int) Omission {
 	if counter >= c.Counters {
-		return Gap{LeftOut: Span{1, c.Seq}}
+		return Omission{LeftOut: Span{1, c.Seq}}
 	}
-	for _, gap := range c.Gaps {
-		if gap.Counters.Has(counter) {
-			return gap
+	for _, omission := range c.Gaps {
+		if omission.Counters.Has(counter) {
+			return omission
 		}
 	}
-	return Gap{}
+	return Omission{}
 }
-
-// MayHoldOverflow reports whether a batch has left a counter out, as one that overflows a full branch does.
-// Such a batch need not name the counter: it does not if it is also partial in it.
-func (c *Coverage) MayHoldOverflow() bool { return len(c.Gaps) > 0 }
 
 // Compare orders the coverages of one branch from old to new, with nil first. Of two at the same
 // seq, the one with the later times counts as the newer, since it claims less.
@@ -97,7 +90,7 @@ func (c *Coverage) Compare(other *Coverage) int {
 	case other == nil:
 		return 1
 	}
-	gaps := slices.CompareFunc(c.Gaps, other.Gaps, func(a, b Gap) int {
+	gaps := slices.CompareFunc(c.Gaps, other.Gaps, func(a, b Omission) int {
 		return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.Counters, b.Counters), slices.Compare(a.LeftOut[:], b.LeftOut[:]), slices.Compare(a.Named[:], b.Named[:]))
 	})
 	return cmp.Or(cmp.Compare(c.Seq, other.Seq), cmp.Compare(c.Counters, other.Counters), cmp.Compare(c.KeptSince, other.KeptSince), gaps, cmp.Compare(c.Epoch, other.Epoch))

@@ -32,17 +32,18 @@ var layers = [][]string{
 	{"internal/spool/varnish"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/console", "internal/display", "internal/engine"},
+	{"internal/engine/replybudget"},
 	{"internal/accesslog", "internal/enrol", "internal/fleet", "internal/schedule"},
 	{"internal/answer", "internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
-	{"internal/fleetstate"},
+	{"internal/fleetstate", "internal/httpapi/signin", "internal/link/udp"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
 	{"internal/repair"},
 	{"internal/lineage"},
 	{"internal/anonymous", "internal/item", "internal/testkit/knownbug", "internal/testkit/mutation", "internal/peeraddr", "internal/testkit/testlog", "internal/uptime", "internal/window"},
 	{"internal/testkit/tier"},
 	{"internal/spool"},
-	{"internal/adminsocket", "internal/textfile"},
+	{"internal/adminsocket", "internal/durable", "internal/offheap", "internal/textfile"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.

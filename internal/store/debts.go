@@ -24,7 +24,7 @@ const (
 // Numbered passes on what the producer says of the batch's number, and whether it calls it new.
 func (b *Batch) Numbered(how repair.Numbering, isNew bool) { b.numbering, b.isNew = how, isNew }
 
-// Owe tells the store of progress that it once had, and of the tips of those histories.
+// Owe tells the store of progress that it once had, and of the tips of those lineages.
 // If it has less now, it is behind, also after a restart, until its producers have made that up.
 func (s *Store) Owe(progress map[string]uint64, tips ...lineage.Tip) error {
 	return s.alone(func(g *group) {
@@ -89,7 +89,7 @@ func (g *group) newRun() uint64 {
 	return g.committer.runs[len(g.committer.runs)-1]
 }
 
-// enterRun logs the process's run, unless the history ends in it already.
+// enterRun logs the process's run, unless the lineage ends in it already.
 func (g *group) enterRun() {
 	if run := g.committer.runs[len(g.committer.runs)-1]; g.manifest.Runs.last() != run {
 		g.addEvent(event{Run: run})
@@ -137,13 +137,13 @@ func (g *group) checkNumber(o repair.Offer) (Receipt, error) {
 	case repair.Lost:
 		// A coordinator that sees the new run will have any other disk told of the loss.
 		e.OweAfter, e.Run = 0, g.newRun()
-	case repair.KnownGap:
+	case repair.KnownSkip:
 		unmarked := len(l.Due[o.Producer]) == 0 || len(g.committer.lostTips) > 0
 		if owed > 0 && unmarked && !slices.Contains(g.committer.runs, l.Runs.last()) {
 			e.Run = g.newRun() // a debt that no mark has a tip of needs one for the same reason
 		}
 	case repair.Early:
-		g.excuseGap(o)
+		g.excuseSkip(o)
 	case repair.Differs:
 		// The producer used the number for this disk's batch first, so the lost one came after that.
 		e.LostAfter = new(uint64)
@@ -167,7 +167,7 @@ func (g *group) checkNumber(o repair.Offer) (Receipt, error) {
 	case repair.NotNew:
 		return Receipt{Epoch: g.epoch}, &TakenError{Last: last.Batch, Owed: owed, Lost: true}
 	}
-	return Receipt{Epoch: g.epoch}, &GapError{Expected: last.Batch + 1, TooOld: verdict == repair.TooOld}
+	return Receipt{Epoch: g.epoch}, &SkipError{Expected: last.Batch + 1, TooOld: verdict == repair.TooOld}
 }
 
 // noteReplay spoils the window of a batch that may be the replay of one whose loss was accepted.

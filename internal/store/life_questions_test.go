@@ -42,7 +42,7 @@ func (l *life) askWindows(mustAnswer bool) {
 	for _, q := range l.someQuestions() {
 		sel := q.Selection
 		owed := mustAnswer && q.kept && sel.Since > l.calmSince && !l.inPause(sel.Since) && !l.inPause(sel.Until) &&
-			(l.opts.Retention == 0 || sel.Since >= OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention))
+			(l.opts.Retention == 0 || sel.Since >= window.OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention))
 		table, err := p.Select(sel)
 		switch {
 		case err == nil:
@@ -135,7 +135,7 @@ func (l *life) askAll() {
 	l.counts["questions without a window"]++
 	// The retention's start moves on at an edge, which the branch may pass a little sooner or later.
 	past := (l.Load() - int64(l.opts.Retention/time.Second)) % l.hour()
-	if start := OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention); l.opts.Retention > 0 && start > l.calmSince && !l.inPause(start) && past > edgeError && past < l.hour()-edgeError {
+	if start := window.OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention); l.opts.Retention > 0 && start > l.calmSince && !l.inPause(start) && past > edgeError && past < l.hour()-edgeError {
 		l.checkWindow(item.Selection{Since: start}, table)
 	}
 	l.checkValues(p, item.Selection{})
@@ -150,7 +150,7 @@ func (l *life) checkCoverage(coverage *item.Coverage, all *Table) {
 		}
 	}
 	for counter := range item.DefaultCounters() {
-		var want item.Gap
+		var want item.Omission
 		for i, b := range l.disk {
 			if batch := (item.Span{uint64(i + 1), uint64(i + 1)}); counter >= b.counters || len(b.other) > 0 {
 				want.LeftOut, want.Since = want.LeftOut.Join(batch), 0
@@ -158,7 +158,7 @@ func (l *life) checkCoverage(coverage *item.Coverage, all *Table) {
 				want.Since = b.last
 			}
 		}
-		got := coverage.Gap(counter)
+		got := coverage.Omission(counter)
 		early := got.Since != 0 && (want.Since == 0 || got.Since < want.Since-edgeError)
 		vague := want.Since > l.calmSince && !l.inPause(want.Since) && abs(got.Since-want.Since) > edgeError
 		if got.LeftOut[1] != want.LeftOut[1] || want.LeftOut[1] > 0 && got.LeftOut[0] != want.LeftOut[0] || early || vague {
