@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 func listen(t testing.TB, addr string) *net.UDPConn {
@@ -97,6 +98,7 @@ func TestNeverEarly(t *testing.T) {
 }
 
 func TestEitherEndMayRestart(t *testing.T) {
+	tier.Slow(t)
 	e := New(1)
 	defer e.Close()
 	branch, target := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
@@ -116,6 +118,7 @@ func TestEitherEndMayRestart(t *testing.T) {
 }
 
 func TestOneWayCutAndMTU(t *testing.T) {
+	tier.Slow(t)
 	e := New(1)
 	defer e.Close()
 	branch, target := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")

@@ -20,3 +20,4 @@
 | [202](202-a-rehearsal-at-full-size.md) | A rehearsal at full size, what it showed, and a rule that did not pay. | |
 | [221](221-a-smaller-lab.md) | The parts of the lab that were deleted, and why. | |
 | [313](313-the-check-under-one-authority.md) | One strict judge, and why timed questions queued. | |
+| [390](390-tests-in-tiers.md) | A quick tier of tests, and what keeps the full one from five minutes. | |

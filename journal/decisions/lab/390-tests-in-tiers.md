@@ -1,0 +1,72 @@
+# Tests in tiers
+
+## The problem
+
+CI took 17 minutes, and plain `go test ./...` ran nearly all of it. We wanted a quick tier of a
+minute on 8 cores, with no child process and no real sleep, and everything under the race detector
+in 5 minutes on 32 cores. No test was to become less strict.
+
+Every figure is from one run on a 32-core machine that other work shared, at a load of 50 to 600.
+Wall times are therefore too long, and those from before and after had different loads.
+
+## The quick tier
+
+Each package ran one test at a time, while a wrapper read its CPU time and the states of its threads.
+The tests took 509 CPU seconds or more, and 259 after the worst had been given fewer seeds
+(`tier.Size`) or left out (`tier.Slow`). The full tier has the old numbers.
+With a few more left out, `go test -count=1 ./...` on 8 cores takes **55 s, and 279 CPU seconds**.
+That includes linking, with a warm build cache.
+
+`strace -f -e trace=execve` shows no child. For sleeps, `go test -overlay` replaced the runtime's
+`time.Sleep` with one that prints its caller outside a `synctest` bubble. Each test that it named has
+left the tier. Short waits on timers and loopback sockets remain. Nothing checks either rule in CI.
+
+The rig of `internal/fleet` polls on the real clock, so most of that package's tests are now only in
+the full tier. A rig on virtual time would bring them back.
+
+## The full tier
+
+Before these changes it took 22 minutes, and 10,170 CPU seconds. **That is 5.3 minutes of 32 cores,**
+so no schedule can do better without doing less. Most of the wall time was tests waiting their turn:
+
+| Package | Wall, s | Of which serial | Change |
+| --- | --- | --- | --- |
+| `test/e2e` | 1,173 | 782 | 17 tests of the heap, of timing or of fixed random numbers call `tier.Alone` |
+| `store` | 924 | 609 | parallel tests and seeds |
+| `lab/check` | 807 | 805 | its four fleets run side by side |
+| `plan` | 749 | 622 | parallel tests |
+| `link/protocol` | 723 | 238 | each link is a parallel subtest |
+| `link` | 713 | 519 | parallel tests |
+| `cmd/treetop` | 508 | 491 | 300 attempts that wait for `fsync` overlap: 407 s became 10 s |
+| `lab/targets` | 501 | one test | three fleets side by side: 128 s |
+
+The binary is built once. `scripts/run-test` lowers the priority of the packages that only compute,
+so that running them side by side takes little from tests with real deadlines.
+The changed tests were run again, but not the whole suite at once, so its new time is not measured here.
+
+**The 5 minutes are missed.** Three simulations in `lab/sim` are each one long history, which cannot be split:
+
+| Test | Under the race detector, s | Without, s |
+| --- | --- | --- |
+| `TestACoordinatorStartsWithinItsMemoryLimit` | 1,081 | 52 |
+| `TestLaterPollsDoNotPutOffAQuestionsDeadline` | 969 | 43 |
+| `TestADashboardOnTheLastQuarterHourDoesNotGetWorseWithTime` | 730 | 22 |
+
+We hoped for a hot spot, but their profiles are flat. Fewer views or
+minutes would weaken them. Running just these without the race detector would keep every assertion,
+and other simulations take the same goroutines through it, but it is a check less, so it was not done.
+After them come `TestFleetKeepsItsPromises`, at 214 to 403 s of real faults, and a few tests with
+hundreds of thousands of keys.
+
+## Flaky tests
+
+| Failure | Cause | Mend |
+| --- | --- | --- |
+| a node of the lab finds its address in use | probably a child that another test forked while the lab was trying the address, and that held the socket until its `exec`; seen once, and not reproduced | the trial holds `syscall.ForkLock` |
+| hints are gone after a restart with etcd | their last write had a very short limit, and ran beside the packing of 16,384 marks | in the coordinator's stop |
+| `TestARecordIsCheckedAfterAPowerLoss` has 403 batches, and wants 600 | it counts batches in 18 s of real time, at a load of over 200 | only the priorities above; its limit stands |
+
+## Known bugs
+
+Each of the 14 marked tests failed with its named message in five runs of five under the race detector.
+So the mark for a bug that shows only sometimes was deleted.
