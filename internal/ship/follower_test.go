@@ -136,6 +136,33 @@ func TestOrdinaryLifeIsNoGap(t *testing.T) {
 			w.rotate(".1")
 			w.clock = w.clock.Add(-5 * time.Minute)
 		},
+		"the hour that ends summer time": func(w *world) {
+			for n, zone := range []string{"+0100", "+0000"} {
+				w.rotate(fmt.Sprint(".", n))
+				w.clock, w.tick = time.Date(2026, 10, 25, 1, 0, 0, 0, time.UTC), time.Minute
+				w.write(strings.ReplaceAll(w.lines("/b", 59), "+0000", zone))
+				w.expectExact()
+			}
+		},
+		"empty logs that are rotated": func(w *world) {
+			for n := range 5 {
+				w.rotate(fmt.Sprint(".", n))
+				w.expectExact()
+				w.compress(fmt.Sprint(".", n))
+				w.kill()
+				w.expectExact()
+			}
+		},
+		"a rotation while the cache is stopped": func(w *world) {
+			w.serve("/b", 3)
+			w.closeWriter()
+			w.expectExact()
+			w.rotate(".1")
+			w.serve("/c", 3)
+			w.expectExact()
+			w.kill()
+			w.remove(".1")
+		},
 		"a year of rotations": func(w *world) {
 			for day := range keptMarks + keptOpen + 2 {
 				w.rotate(fmt.Sprint(".", day))
@@ -278,6 +305,17 @@ func TestWhatIsNotProvenContinuousIsAGap(t *testing.T) {
 			w.reopen()
 			w.expectGap("went while")
 		},
+		"an old worker outlasts the first lines of the next file, and its own goes while the shipper is down": func(w *world) {
+			w.serve("/b", 3)
+			w.expectExact()
+			w.rename("", ".1")
+			w.put("", w.lines("/c", 3))
+			w.expectExact()
+			w.kill()
+			w.serve("/lost", 5)
+			w.remove(".1")
+			w.expectGap("went while")
+		},
 		"an unread rotated file is deleted": func(w *world) {
 			w.kill()
 			w.rotate("-20270101")
@@ -304,6 +342,14 @@ func TestWhatIsNotProvenContinuousIsAGap(t *testing.T) {
 			w.must(os.Rename(w.config.Log, filepath.Join(w.t.TempDir(), "log")))
 			w.serve("/lost", 5)
 			w.expectGap("went while")
+		},
+		"the log moves to another disk": func(w *world) {
+			w.put(".moved", w.content(""))
+			w.rename(".moved", "")
+			w.reopen()
+			w.serve("/b", 1)
+			w.expectGap("repeats lines")
+			w.expectCounted()
 		},
 		"a file comes and goes between two looks": func(w *world) {
 			w.rotate(".2")
