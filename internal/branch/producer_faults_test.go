@@ -18,6 +18,7 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 var producerSeeds = flag.Uint64("producer-seeds", 6, "how many schedules TestFlushConfirmsOnlyWhatCounts plays")
@@ -131,6 +132,8 @@ func (l *faultyLine) count(key string) uint64 {
 // A program saves what Flush returns, and is killed now and then. Whenever Flush succeeds, the branch has
 // everything that was ever confirmed, or knows that it is behind. Nothing counts twice.
 func TestFlushConfirmsOnlyWhatCounts(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	authority, err := pki.Init(t.TempDir())
 	check(t, err)
 	path, err := authority.Issue("b1", pki.DefaultLifetime)
@@ -181,6 +184,7 @@ func TestFlushConfirmsOnlyWhatCounts(t *testing.T) {
 
 // The disk goes back a second time, between the report of a batch that is gone and the empty one that stands in for it.
 func TestAnEmptyStandInHidesNoLoss(t *testing.T) {
+	t.Parallel()
 	first, second := start(t), start(t)
 	c, err := client.New(client.Config{Servers: []string{first.URL()}, Transport: transport(func(r *http.Request) (*http.Response, error) {
 		if r.Method == http.MethodPost && r.URL.Query().Get("producer") == "p" && len(first.store.Health().Owed) > 1 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // A story is a small, honest record written by hand. Time moves in seconds from an hour's edge.
@@ -108,6 +109,8 @@ func without(branch string, reason client.Reason, x *Exchange) *Exchange {
 
 // TestJudge tells the story with one lie at a time.
 func TestJudge(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	if v := Judge(newStory().Record); len(v.Violations) > 0 {
 		t.Fatalf("the honest story is condemned:\n%s", report(v))
 	}
@@ -375,11 +378,14 @@ func TestJudge(t *testing.T) {
 		{"a new roster's version with the old one's labels", Rosters, func(s story) { edited(s, 2, 1) }},
 		{"never exact again", Recovers, func(s story) { s.Stuck = []string{"b1 is still behind"} }},
 	} {
-		s := newStory()
-		test.tell(s)
-		if v := Judge(s.Record); test.breaks == "" && len(v.Violations) > 0 || test.breaks != "" && v.Broken()[test.breaks] == 0 {
-			t.Errorf("%s: want %q broken, got\n%s", test.lie, test.breaks, report(v))
-		}
+		t.Run(test.lie, func(t *testing.T) {
+			t.Parallel()
+			s := newStory()
+			test.tell(s)
+			if v := Judge(s.Record); test.breaks == "" && len(v.Violations) > 0 || test.breaks != "" && v.Broken()[test.breaks] == 0 {
+				t.Errorf("%s: want %q broken, got\n%s", test.lie, test.breaks, report(v))
+			}
+		})
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // A fickleBranch numbers batches as a branch does, but fails every third
@@ -46,6 +48,7 @@ func (b *fickleBranch) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func TestFeedRetriesReplaysAndResumes(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	spec := smallSpec("mixed")
 	spec.Interval = time.Millisecond
@@ -99,6 +102,8 @@ func TestFeedRetriesReplaysAndResumes(t *testing.T) {
 }
 
 func TestFeedStopsAtARefusal(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "no such counter", http.StatusBadRequest)
 	}))
