@@ -52,6 +52,7 @@
 | [245](245-breaking-the-packed-reports.md) | A fresh reading of the proof, the packed reports and the scheduler: no wrong answer, and four other defects. | |
 | [246](246-breaking-the-edges.md) | A fresh reading of logs, listeners, etcd and the console: false hit ratios, a lost roster and a security hole. | |
 | [380](380-breaking-the-parser.md) | Other forms of logs and of traffic: a host that clients could move, and fetched bytes among the savings. | |
+| [381](381-the-thirteenth-check.md) | The one store, the note and the shipper, from outside: eight findings. | |
 | [382](382-breaking-times-and-gaps.md) | Times, gaps and imports under load: doubled lines, wrong exact windows, and windows that were needlessly incomplete. | |
 | [383](383-breaking-headquarters.md) | The one store on real processes: a silent member of etcd, a lost join, a half offer and slow reads. | |
 | [384](384-breaking-the-shipper.md) | Packages, rotations and damage on real caches: a refused reload, a move taken back, a deleted spool and late writers. | |

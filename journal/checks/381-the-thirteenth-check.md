@@ -1,0 +1,80 @@
+# 381. The thirteenth check
+
+The first check of the one store, the note, the spool and lines that count at their own times. Its author wrote none of that code.
+All runs shared 32 cores with other work. The load average was 100 to 380, except in the last run. A seed fixes choices, but not timing.
+
+## What is promised, and what checks it
+
+*Outside* is a black-box checker that is kept apart from the project, and *cases* are its 52 fixed cases. *Lab* is `treetop lab check`.
+*Shipping* is [test/shipping](../../test/shipping), which is new. Numbers are those of the list at `bae4d86b`.
+
+| Promise | Checked by |
+| --- | --- |
+| An acknowledged batch survives, applies once, and is in backups. A 200 means those very contents (P1, P3 to P10, P12). | outside, lab |
+| Answers name one snapshot, are true or truly bounded, are fresh, and take three rounds (P14 to P24, P26 to P30). | outside, lab |
+| A branch that has lost batches is not counted until replay or acceptance, and nor are the windows of the loss (P36, P39 to P46). | outside, lab, shipping |
+| Confirmed rosters and revocations last. A store that has gone back gives 503 until `accept-roster`, which loses nothing that a running coordinator has (P48 to P53). | outside, lab |
+| A coordinator that cannot reach or write its store answers `unverified`, with true bounds and no certain row, and otherwise never does (P18, P55). | outside, lab |
+| No node dies or hangs, and answers are exact two minutes after the last fault (P54 to P61). | outside, lab, shipping |
+| Each line counts once through kills, pauses and renaming, and is replayed to a restored branch (P65, P66). | shipping, cases |
+| In an exact answer a line is in its own window, or a minute later at most. After an outage, windows become exact by themselves (P34). | shipping, cases |
+| Lost lines are a gap: for good in their windows, and otherwise until accepted. | shipping, cases |
+| A shipper that is a minute behind shows as `not_fed` (P68). | shipping |
+| Spools count fetched bytes. An odd input is counted or its cause is named. A flipped bit in an outbox hides nothing. Old folders open (P13, P67). | cases |
+| Power cuts, damaged folders, a full spool, Varnish's logger, imports, a link's share, memory, clients' failover, an etcd of three, and security (P2, P11, P62, P63, P69 to P73). | not by this check |
+
+## Runs
+
+Each full run is these commands, side by side. S is the first seed.
+
+    check -strict -scenario NAME -coordinators N     # 15 stories, with the fewest that each allows and with 3: 29 runs
+    check -seed S+i -duration 5m -coordinators 1|3   # i = 0: defaults; 1: -branches 9 -faults 3 -rest 1s;
+        # 2: -links slow -faults 4 -rest 1s -hour 1m; 3: -branches 6; 4: -branches 6 -faults 1.
+        # With 3 coordinators, i = 3 has -move old-first and i = 4 -move new-first.
+    treetop lab check --seed S+20..23 --answers A [--coordinators 3] [--sequences]
+    cases/all BINARY
+    go test -tags e2e ./test/shipping -args -seed S+30..31 -faults-for 4m
+
+| Build | S | Check | Passed | Faults | Answers | Findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| `849f8b16` | 40119000 | scenarios | 27 of 29 | 168 | 363 | a |
+| | | random | 7 of 10 | 1,727 | 16,639 | 1, 3 |
+| the same, with `6ac6be4f` | seed 2, 3 minutes | shipping | 0 of 1 | 456 | 2,540 | 2, 4 |
+| `c06fac12` | 40162900 | cases | 52 of 52 | | | |
+| | | lab, A = 1,000 | 1; three were stopped unjudged after 10 minutes | 561 | 1,204 | |
+| | | shipping | 0 of 2 | 1,091 | 9,618 | 2, 5, b |
+| `84b42514`, all redesigns merged | 40235200 | scenarios | 29 of 29 | 168 | 344 | |
+| | | random | 3 of 10 | 1,319 | 10,329 | 3, 7, 8 |
+| | | lab, A = 400 | 2 of 4 | 1,739 | 4,476 | 3 or 7 |
+| | | cases | 51 of 52 | | | c |
+| | | shipping | 0 of 2 | 826 | 2,860 | 5, 6 |
+
+## Findings
+
+| | What happened | Cause | Outcome |
+| --- | --- | --- | --- |
+| 1 | A window counted replayed batches, unmarked. A loss was accepted in mid-replay, and the folder then went back again. | Only the folder knew which numbers were written off. | The note has them. |
+| 2 | A missing branch had lower bounds of 17,700 for a true 7,200, with no `gap`. | Its kept report held late lines. | Such a report is not used. |
+| 3 | With three coordinators and a healthy etcd, up to 9% of answers were unverified. | A question went ahead of a slow read, and gave up if that brought news. | It waits in the queue. |
+| 4 | After a rotation under a paused shipper, exact answers skipped lines of the old file for a second. | The old file was passed over until the next pass. | Each reading starts at the oldest file. |
+| 5 | A branch that was restored beside its note, and had replayed everything, stayed behind. | The backup, or the note itself, dated from an unfinished repair of a lost machine. | Mended for the backup. For the note it is kept on purpose, since that knows only the mark. |
+| 6 | After a restore, exact answers were up to three minutes old with no `not_fed`. | Each restore gave a lagging shipper a fresh minute. | A feed is not fed until it first catches up. |
+| 7 | A lone coordinator woke from a pause, or stalled, and gave unverified answers. | Its own stall was blamed on its store. | That time is not counted. |
+| 8 | A store was lost and accepted twice. 80 s later a branch's old disk stopped the fleet until a third `accept-roster`. | The second loss took the first write-off with it. | Kept, and in the runbook. The checker still calls it a breach. |
+
+Faults of the checks themselves:
+
+- **a.** `edit-after-etcd-wiped` waited 90 s for a coordinator that was rightly outdated, before it ran `accept-roster`.
+- **b.** Shipping's judge wanted lines from before a window to have been placed by its end. It now demands only the window's own.
+- **c.** `standing-bom-a` got an exact, empty answer. The case sends a batch and at once reads a standing answer, which may be older. That is inferred: the case keeps no record.
+
+## How the outside checker was changed
+
+- An answer may be `unverified` only while etcd is down, paused or cut off, or a lone coordinator's writes fail, and for 10 s after. With etcd a pause of the coordinator counts too, for 2 s after.
+  So does an `accept-roster` during the question. The answer needs a time, a reason and no certain row, and every other rule holds for it.
+- A 503 that says `outdated` is allowed, to a question or to `accept-loss`, from a real loss of the store until it is accepted. After that it is allowed only for a minute after the return of a node that was away.
+- `accept-roster` is run after 8 s with etcd too, where it was 75, and both stories of a lost etcd run it. Their edits are made from the last roster that could be read.
+- In `move-new-first` the old coordinator must refuse to start, with advice. The checker follows that, and then demands all that it did before.
+- A story can be run with more coordinators than it needs.
+
+A second reader found two allowances too wide: a 503 to `accept-loss` while etcd is away, and which faults count as a node's being away. The first was removed and the second narrowed before the last run.
