@@ -49,6 +49,14 @@ func (b *Batch) AddLine(ended time.Time, key string, values ...uint64) error {
 	return err
 }
 
+// MarkEarlier says that the line just added may have ended at a time at least a minute before the one given, as when it has no zone
+// and summer time has ended. Windows that have only one of the two times are then incomplete. The zero time changes nothing.
+func (b *Batch) MarkEarlier(ended time.Time) {
+	if at := ended.Unix(); 0 < at && at < b.lines.Ended[1] {
+		b.lines.Strays = b.lines.Strays.Join(window.Period{at, at})
+	}
+}
+
 // Follow says, once the batch has its lines, that they stood in the log after a request that ended at newest. A log is in order
 // only to within seconds. Lines that are under a minute older then count with that request, as they would in its own batch.
 func (b *Batch) Follow(newest time.Time) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"strings"
@@ -13,7 +14,12 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/ship"
 	"github.com/fernway/treetop/internal/spool"
 )
 
@@ -77,6 +83,51 @@ func TestAMoveCountsEachRequestOnce(t *testing.T) {
 			})
 		}
 	})
+}
+
+func TestAFollowerOfACachesOwnLogYieldsToItsSpool(t *testing.T) {
+	eachCache(t, func(t *testing.T, cache string) {
+		s := following(t, cache, "stdio")
+		// The follower becomes one that was started by hand, of which the set-up knows nothing.
+		s.stop(s.shipper)
+		s.must(os.Rename(s.root+"/var/spool/treetop/outbox", s.root+"/own"))
+		words := s.commandOf(s.shipper)
+		api, err := client.New(client.Config{Servers: []string{"http://" + s.host + ":7171"}})
+		s.must(errors.Join(err, os.Remove(s.root+s.followFile())))
+		ctx, stop := context.WithCancel(t.Context())
+		var own errgroup.Group
+		own.Go(func() error {
+			defer api.Close()
+			return ship.Run(ctx, ship.Config{
+				Log: words[len(words)-1], SpoolOf: s.machine().SpoolOf, Dir: s.root + "/own", Name: cache, Client: api,
+				Rules: accesslog.Rules{Counters: item.DefaultCounters()}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			})
+		})
+		t.Cleanup(func() { _ = own.Wait() })
+		s.expectCounted(s.serve("before", 100))
+
+		s.shipperFlags = []string{"--name", "spool"}
+		s.must(s.machine().Setup(t.Context(), cache))
+		s.awaitLogger()
+		s.start(cache) // no worker has the old settings
+		after := s.serve("after", 100)
+		defer time.AfterFunc(30*time.Second, stop).Stop()
+		if err := own.Wait(); err == nil || !strings.Contains(err.Error(), "would count twice") {
+			t.Fatalf("the follower ended with %v", err)
+		}
+		eventually(t, func() error { return s.compare(after, client.Incomplete) })
+	})
+}
+
+func TestTheDoctorWarnsOfSquidsLogDaemon(t *testing.T) {
+	t.Parallel()
+	for _, module := range []string{"daemon", "stdio"} {
+		s := following(t, "squid", module)
+		said, _ := s.command(append([]string{s.binary, "doctor"}, s.commandOf(s.shipper)[1:]...)).CombinedOutput()
+		if text := string(said); !strings.Contains(text, "are understood") || strings.Contains(text, "stdio:") != (module == "daemon") {
+			t.Errorf("with %s, it said:\n%s", module, said)
+		}
+	}
 }
 
 func TestARotationInsideAMoveIsAGap(t *testing.T) {

@@ -37,6 +37,8 @@ type shop struct {
 	ownFormat string
 	// varnishFlags are added to varnishd's.
 	varnishFlags string
+	// shipperFlags are added to the shipper's.
+	shipperFlags []string
 }
 
 const logger, branch = "treetop-varnishncsa", "treetop-branch"
@@ -177,7 +179,7 @@ func (s *shop) commandOf(unit string) []string {
 		if text, err := os.ReadFile(s.root + s.followFile()); err == nil {
 			log = []string{"--format", s.cache, string(regexp.MustCompile(`LOG=(.*)`).FindSubmatch(text)[1])}
 		}
-		return words(s.binary+" ship --data /var/spool/treetop/outbox --name "+s.cache+" --server http://"+s.host+":7171", log...)
+		return words(s.binary+" ship --data /var/spool/treetop/outbox --name "+s.cache+" --server http://"+s.host+":7171", append(log, s.shipperFlags...)...)
 	case branch:
 		return words(fmt.Sprintf("%s branch --data /var/spool/treetop/branch --identity pki/leeds.pem --listen %s:7171 --coordinator %[2]s:7170", s.binary, s.host))
 	case "hq":

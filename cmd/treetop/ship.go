@@ -16,6 +16,7 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/spool/setup"
 )
 
 // shipName leaves room in a producer's name for what the shipper adds to it.
@@ -72,7 +73,7 @@ access.log.1, access.log-20270104.gz, access.1.log and the like, or by --rotated
 			if len(server.servers) != 1 {
 				return usagef("a log belongs to one branch: give one --server")
 			}
-			config.Branch = server.servers[0]
+			config.Branch, config.SpoolOf = server.servers[0], setup.Machine{}.SpoolOf
 			config.Client, err = server.connect()
 			if err != nil {
 				return err

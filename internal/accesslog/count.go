@@ -3,6 +3,7 @@ package accesslog
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -139,12 +140,19 @@ func (p *Parser) count(r *Record) error {
 // asksForObject is false for a tunnel, and for the methods by which sites empty their caches.
 // Those have many variants, as SOFTPURGE and BANALL, but beside a key a method may be any word.
 func (e *entry) asksForObject() bool {
-	method, is := strings.ToUpper(e.method), strings.Contains
-	if e.key != "" {
-		is = strings.EqualFold
+	method := strings.ToUpper(e.method)
+	switch {
+	case method == "GET":
+		return true
+	case method == "CONNECT":
+		return false
+	case e.key != "":
+		return method != "PURGE" && method != "BAN" && !slices.Contains(purges, e.method)
 	}
-	return method != "CONNECT" && !is(method, "PURGE") && !is(method, "BAN")
+	return !slices.ContainsFunc(purges, func(word string) bool { return strings.Contains(method, word) })
 }
+
+var purges = []string{"PURGE", "SOFTPURGE", "BAN", "XKEY", "REFRESH", "INVALIDATE", "FLUSH", "EVICT", "EXPIRE"}
 
 func isSuccess(status int) bool { return 200 <= status && status < 400 }
 

@@ -31,6 +31,8 @@ type Record struct {
 	Unknown []string
 	// Ended is when the request ended. It is zero if the line does not say.
 	Ended time.Time
+	// OrEnded, if not zero, is an earlier moment that the line's time can mean just as well.
+	OrEnded time.Time
 	// Status is the HTTP status of the reply to the client, or 0.
 	Status int
 	// BytesServed means that the line does not say what the cache fetched, so that bytes_missed
@@ -128,7 +130,7 @@ func (p *Parser) parse(line []byte) Record {
 	if err == nil {
 		err = p.count(&r)
 	}
-	r.Ended = p.entry.ended
+	r.Ended, r.OrEnded = readings(p.entry.ended)
 	switch err {
 	case nil:
 		r.Kind = Traffic

@@ -43,7 +43,7 @@ var Measures = []string{"requests", "hits", "misses", "bytes", "bytes_saved", "b
 
 // Help describes the formats, for a command's help.
 const Help = `An object's key is HOST/PATH?QUERY, with no scheme and no port, or /PATH?QUERY if the log has no
-host. Errors (status 400 and above), CONNECT, PURGE and BAN are no requests. A line with no cache
+host. Errors (status 400 and above), CONNECT and purges are no requests. A line with no cache
 status counts as neither a hit nor a miss, and answers say so.
 
 The format is detected, also behind the prefixes of syslog, journald and container runtimes:

@@ -18,7 +18,10 @@ var (
 
 const longestTime = 64
 
-// parseTime reads a time as logs write it, or returns zero. One with no zone is in this machine's.
+// localZone is a variable so that a test can be anywhere.
+var localZone = time.Local
+
+// parseTime reads a time as logs write it, or returns zero. One with no zone is in localZone, and any other in UTC.
 func parseTime(text string) time.Time {
 	text = strings.Trim(text, "[]")
 	if whole, fraction, _ := strings.Cut(text, "."); isDigits(whole) {
@@ -32,11 +35,37 @@ func parseTime(text string) time.Time {
 		layouts = commonLayouts
 	}
 	for _, layout := range layouts {
-		if t, err := time.ParseInLocation(layout, text, time.Local); err == nil {
+		if t, err := time.ParseInLocation(layout, text, localZone); err == nil && strings.HasSuffix(layout, ":05") {
 			return t
+		} else if err == nil {
+			return t.UTC()
 		}
 	}
 	return time.Time{}
+}
+
+// readings returns the moments that a result of parseTime can mean. earlier is zero unless the time
+// has no zone, and the clocks have shown it twice by now, as when summer time ends.
+func readings(t time.Time) (latest, earlier time.Time) {
+	if t.Location() != localZone {
+		return t, time.Time{}
+	}
+	const longestChange = 3 * time.Hour
+	offset := func(t time.Time) time.Duration {
+		_, seconds := t.Zone()
+		return time.Duration(seconds) * time.Second
+	}
+	before, after := offset(t.Add(-longestChange)), offset(t.Add(longestChange))
+	if before <= after {
+		return t, time.Time{}
+	}
+	earlier, latest = t.Add(offset(t)-before), t.Add(offset(t)-after)
+	if offset(earlier) != before || offset(latest) != after {
+		return t, time.Time{}
+	} else if time.Until(latest) > time.Minute {
+		return earlier, time.Time{}
+	}
+	return latest, earlier
 }
 
 // secondsDigits is the length of a Unix time in seconds, from 2001 to 2286.
@@ -49,7 +78,7 @@ func sinceEpoch(whole, fraction string) time.Time {
 	}
 	seconds, _ := strconv.ParseInt(whole[:secondsDigits], 10, 64)
 	nanos, _ := strconv.ParseInt((whole[secondsDigits:] + fraction + "000000000")[:9], 10, 64)
-	return time.Unix(seconds, nanos)
+	return time.Unix(seconds, nanos).UTC()
 }
 
 // startsWithSeconds reports whether a line starts as Squid's native records do.

@@ -55,7 +55,8 @@ func (p *Parser) splitJoinedURL(c *combinedLine) error {
 // Lines are written as requests end, so this one ended no sooner than any before it began. A step
 // back of over an hour is taken for a change of the clock or of the file.
 func (p *Parser) estimateEnd() {
-	if behind := p.varnish.latest.Sub(p.entry.ended); 0 < behind && behind < time.Hour {
+	_, twin := readings(p.entry.ended) // in an hour that comes twice, a step back shows no order
+	if behind := p.varnish.latest.Sub(p.entry.ended); 0 < behind && behind < time.Hour && twin.IsZero() {
 		p.entry.ended = p.varnish.latest
 	}
 	p.varnish.latest = p.entry.ended

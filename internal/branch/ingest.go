@@ -108,6 +108,8 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	batch.Names(told.named)
 	if lines != nil {
 		batch.OfLog(lines)
+	} else {
+		n.feeds.dateUntimed(n.store, batch, producer)
 	}
 	if text := r.Header.Get(client.BookmarkHeader); len(text) <= client.MaxBookmarkBytes {
 		batch.Bookmark(text)

@@ -3,10 +3,12 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 
 	"github.com/fernway/treetop/internal/ship"
 	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/spool/setup"
 )
 
 // Shipper checks a shipper: its disk, its branch, and the last lines of its log.
@@ -33,6 +35,10 @@ func checkLog(config ship.Config) (findings []Finding) {
 	}
 	if !spool.Is(config.Log) {
 		findings = append(findings, log.ok("%s has %d files; with a spool, a rotation could never cause a gap", config.Log, sample.Files))
+	}
+	if path, _ := filepath.Abs(config.Log); setup.HasLogDaemon(path) {
+		findings = append(findings, check("squid").warn("Squid writes "+path+" through a daemon, which drops its last lines at each reload, and answers do not show it",
+			"Run 'treetop spool setup squid', or change daemon: to stdio: in Squid's access_log line."))
 	}
 
 	lines := sample.Counted + sample.Ignored + sample.Bad

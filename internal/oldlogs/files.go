@@ -51,6 +51,7 @@ func (f *file) is(imported window.ImportedFile) bool { return imported.ID == f.i
 // A line is a request that ended at a time. With a cause, it stands for so many unreadable lines, from between two times.
 type line struct {
 	at          int64
+	orAt        time.Time // see accesslog.Record.OrEnded
 	key         string
 	values      [item.MaxCounters]uint64
 	unknown     []string
@@ -212,7 +213,7 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 			case accesslog.Unreadable:
 				unread.cause, unread.unreadable = cmp.Or(unread.cause, r.Cause), unread.unreadable+1
 			case accesslog.Traffic:
-				l := line{at: timeOf(r, now), key: r.Key, unknown: slices.Clone(r.Unknown), bytesServed: r.BytesServed}
+				l := line{at: timeOf(r, now), orAt: r.OrEnded, key: r.Key, unknown: slices.Clone(r.Unknown), bytesServed: r.BytesServed}
 				l.length, l.end, l.sum = int64(len(whole)), offset+int64(r.End), xxh3.Hash(whole)
 				if l.at != 0 {
 					lines = endGap(lines, l.at)

@@ -193,6 +193,7 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 			im.batch.MarkPartial(counter)
 		}
 	}
+	im.batch.MarkEarlier(l.orAt)
 	if l.bytesServed {
 		im.batch.MarkBytesServed()
 	}

@@ -85,6 +85,7 @@ func (c *cutter) count(r accesslog.Record, at int64) {
 	if at > c.newest || at <= c.newest-disorder {
 		c.newest = at
 	}
+	c.open.MarkEarlier(r.OrEnded)
 	if r.BytesServed && !c.untimed {
 		c.open.MarkBytesServed()
 	}

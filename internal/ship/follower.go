@@ -70,6 +70,8 @@ type followed struct {
 	Astray bool `json:"astray,omitzero"`
 	// AfterImport means that one of the log's files was imported (imported.go).
 	AfterImport bool `json:"after_import,omitzero"`
+	// MayRepeatImport means that some other file was read whole, and may have imported lines.
+	MayRepeatImport bool `json:"may_repeat_import,omitzero"`
 }
 
 const (

@@ -11,7 +11,7 @@ import (
 // 'treetop import' may have counted some of the shipper's lines already. The branch says how far it
 // got in each file, and the follower goes on from there in any of those that it finds.
 //
-// A log with no such file may still have the same requests: it is a spool, or a joined copy of it was
+// Any other file may still have the same requests: it is a spool, or a joined copy of it was
 // imported, or it was read while the branch was down. A gap takes the place of its batches from the
 // time of the import.
 
@@ -29,6 +29,7 @@ func (f *follower) skipImported(p *part) (bool, error) {
 	case first && branch != nil && branch.Importing:
 		return false, errImporting
 	case branch == nil:
+		f.MayRepeatImport = f.MayRepeatImport || first
 		return false, nil
 	}
 	for _, imported := range branch.Imported {
@@ -44,13 +45,16 @@ func (f *follower) skipImported(p *part) (bool, error) {
 			return true, nil
 		}
 	}
+	for _, imported := range branch.Imported {
+		f.MayRepeatImport = f.MayRepeatImport || p.First <= imported.Ended[1]-disorder
+	}
 	return false, nil
 }
 
 // leaveOutImported puts a gap in place of the batch after Offered, if an import may have counted some of its lines.
 func (s *sender) leaveOutImported(st state) error {
 	followed := st.Position.Followed
-	if len(s.branch.Imported) == 0 || followed != nil && followed.AfterImport {
+	if len(s.branch.Imported) == 0 || followed != nil && followed.AfterImport && !followed.MayRepeatImport {
 		return nil
 	}
 	b, err := s.outbox.get(st.Offered + 1)

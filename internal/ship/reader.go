@@ -202,7 +202,7 @@ func (r *reader) open() (err error) {
 	rules := r.Rules
 	switch known := r.at.Followed; {
 	case !spool.Is(r.Log):
-		leavesSpool := r.at.Spool != spool.Position{}
+		leavesSpool := r.at.Spool != spool.Position{} || r.at.Yielded
 		r.follower, err = newFollower(r.Config, known, r.FromEnd || leavesSpool)
 		if err == nil && leavesSpool {
 			r.at.Spool = spool.Position{}
@@ -228,7 +228,10 @@ func (r *reader) open() (err error) {
 func (r *reader) follow() (chunk, error) {
 	f := r.follower
 	c, err := f.read()
-	r.at.Followed = f.position()
+	if why := r.checkSpooled(); why != nil {
+		return chunk{}, r.yield(why)
+	}
+	r.at.Followed, r.at.Yielded = f.position(), false
 	r.cut(c, f.Rules.Counters)
 	if err == nil && !c.more && spool.Is(r.Log) {
 		if f.live() == nil {

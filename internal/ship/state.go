@@ -74,6 +74,8 @@ type position struct {
 	LastLine int64 `json:"last_line,omitzero"`
 	// Skip, if not 0, is the Unix time up to which the spool may repeat the followed log.
 	Skip int64 `json:"skip,omitzero"`
+	// Yielded means that the followed log was given up, since another shipper counts it from a spool.
+	Yielded bool `json:"yielded,omitzero"`
 }
 
 // isBlank reports whether the outbox has neither opened a log nor anything to say. It then sends

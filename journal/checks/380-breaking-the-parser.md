@@ -14,7 +14,7 @@ A check of `internal/accesslog` and `deploy/caches` by a reader who wrote neithe
 | `"$host"` before the referrer | Hosts merged, unmarked | Mended |
 | `$host$request_uri` with no scheme (two forms) | Refused with no advice | Says what to log |
 | `$host` in the user's place | Hosts merged, unmarked | The same: `jo.smith` is a user. In the manual |
-| Methods `XKEY` and `REFRESH` | Counted as requests | The same: only a site's VCL says what they mean |
+| Methods `XKEY` and `REFRESH` | Counted as requests | Mended since, with four more words. Any other method still counts: only a site's VCL says what it means |
 | JSON with a level, a message and no known field | Taken for a server's message; `--once` fails | The same, unless it has a size and a cache status |
 | `"status": [200]` | Refused, with the cause | The same |
 

@@ -18,6 +18,9 @@ an open window and all time were asked about once a second, on a machine with a 
 | A branch with late lines goes away (found by the check of the promises) | Lower bounds above the truth, unmarked | Such a report bounds no later question. |
 | The first minute of an import, a first run or a restored branch | A large backlog, and no `not_fed` | A log's feed is behind until it has first caught up. |
 | `accept-loss --gaps` with a branch down | It advised an empty folder | It says to wait for the branch. |
+| Times with no zone, read as a backlog or imported across the end of summer time | Two hours in one: exact 0 and 720, for 360 and 360 | Such a line counts at the later moment, and is a stray at the earlier. A gap would have spoilt the totals too, and the order of lines proves nothing in a quiet log. |
+| A stopped shipper of `bae4d86b` | Exact, short windows | Windows wait for it, and its backlog is misplaced over the time since it last caught up. |
+| An import of one of the shipper's files, and of a joined copy of others | The copy's lines counted twice, exact | One known file no longer vouches for a file that starts in the imported time, or was read before the branch was reached. |
 
 For the first, a rule by time alone was rejected: it would have left a gap over the whole imported month.
 
@@ -35,11 +38,13 @@ For the first, a rule by time alone was rejected: it would have left a gap over 
 
 - With two shippers, or one beside other updates, an outage of over a minute leaves its windows incomplete for good.
 - So does a faithful replay, back to the backup, although its lines now have their own times.
-- Times with no zone, read as a backlog across the end of summer time, put two hours in one: exact 0 and 720, for 360 and 360. The cause is in the parser.
-- While a shipper of `bae4d86b` is stopped, windows are exact and `not_fed`, as they were then.
+- A shipper of `bae4d86b` counts its first run's old lines on arrival, as it did then.
+- A follower counts again the last minute of an import, if its file starts in that minute and only a changed copy was imported. The next file would look the same.
 - Not tried on real processes: a boot, a wrong clock, and the recipe for a dead machine beyond its invitation.
 
 ## The replaced tests
+
+A second reader agrees that `TestAnImportMendsABranchThatHasLostIt` should keep the branch's note. Without it the design wants an acceptance. The test still demands `behind`, and then the exact totals.
 
 Those of times and gaps are as strict as before. So are those of the HTTP interface, the console and rosters, with three exceptions.
 

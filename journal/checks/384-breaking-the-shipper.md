@@ -27,7 +27,8 @@ Each run had its own mounts, network and processes, with overlays on `/etc`, `/u
 | A move is interrupted, taken back with `spool remove`, and made again | 100 requests lost, exact | Every removal records a loss |
 | The spool is deleted | Exact and not fed, while requests were being lost | A gap, again every 30 s. The keeper no longer exits |
 | and then the nightly rotation comes | Squid crashed | logrotate's unit makes the spool first. `squid -k rotate` by hand can still do it |
-| Two shippers of one file, with different names | 7,202 for 3,601, exact | Refused, unless branch, counters or pattern differ. A follower beside a spool is another file, and is not noticed |
+| Two shippers of one file, with different names | 7,202 for 3,601, exact | Refused, unless branch, counters or pattern differ |
+| A follower of a cache's own log, beside that cache's spool | Every request twice, exact | The follower reads the cache's settings before each commit, and stops with a gap. A lock would have let it win while the spool's shipper was down |
 | The outbox's folder is deleted under a shipper | It tried for ever | It stops, and its next start is a gap |
 | A mistyped path | The outbox kept that name, and refused the right one | An outbox that has opened no log has no name. The feed still needs `retire-feed` |
 | With no lease: an old worker writes to the rotated file, which is deleted while the shipper is down | Lost, exact | A file that grew and was not seen closed is open for one more rotation |
@@ -48,6 +49,8 @@ Each has a twin test.
 | An edit that moves times forwards, which is a gap and also counts again | A truncation, and new requests |
 | With no lease, a second writer of a deleted file while the shipper is stopped | One writer, and a restart |
 | A disk that zeroes unread lines of the spool | A power cut. The spool is Treetop's own file, so this is at the edge of the third limit |
+
+Squid's `daemon:` drops lines at a reload before they reach the log, which then looks like that of a reload with none lost. The packaged shipper cannot see other users' processes. `treetop doctor` can, and warns.
 
 An empty log counts as continuous over a stop if its first line is stamped from 2 s before the last look to 0.15 s after it. Stamps are whole seconds, so a loss needs a write and a truncation within about 1.2 s of that look, or a later line with such a stamp. That has its twin. A look that was not committed only makes a gap likelier.
 

@@ -161,6 +161,13 @@ func TestAShipperCountsNoImportedLineAgain(t *testing.T) {
 		c.wantGap("", "/a=12960")
 		c.want(between(daysAgo(1), daysAgo(0)), "exact /a=1440")
 	})
+	t.Run("a joined copy beside a file of its own", func(t *testing.T) {
+		c, b := start(t)
+		b.check(os.WriteFile(b.path("a.log.1"), old, 0o600))
+		must(b.importLogs(map[string][]byte{"all": bytes.Join([][]byte{older, old}, nil), "a.log": live[:len(live)/2]}))(t)
+		b.check(b.shipOnce(live))
+		c.wantGap("", "/a=12960")
+	})
 	t.Run("an unfinished import", func(t *testing.T) {
 		c, b := start(t)
 		whole := gzipped(bytes.Join([][]byte{older, old}, nil))

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/ship"
 )
 
@@ -98,6 +100,62 @@ func TestAShippersOutageEndsExact(t *testing.T) {
 	c.wantGap("last=5m")
 	r.check(b.api.RetireFeed(t.Context(), "nginx"))
 	c.want("last=5m", "exact")
+}
+
+func TestAShipperThatGivesNoTimesLeavesItsOutageIncomplete(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	send := func(number int, key string) {
+		b.send("nginx.abcdefgh", number, key, 10)
+		r.check(b.api.ReportFeedAs(t.Context(), "nginx", "0badf00d", true, ""))
+	}
+	send(1, "/a")
+	r.setMinute(12)
+	c.wantGap(inMinutes(0, 5), "/a=10")
+	send(2, "/backlog")
+	for minute := 13; minute <= 21; minute++ {
+		r.setMinute(minute)
+		r.check(b.api.ReportFeedAs(t.Context(), "nginx", "0badf00d", true, ""))
+		send(minute-10, "/b")
+	}
+	c.wantGap(inMinutes(0, 5), "/a=10")
+	c.wantGap(inMinutes(5, 10))
+	c.wantGap(inMinutes(10, 15), "/b=20", "/backlog=10")
+	c.want(inMinutes(15, 20), "exact /b=50")
+	c.want(inMinutes(-5, 0), "exact")
+}
+
+func TestTimesWithNoZoneLeaveTheRepeatedHourIncomplete(t *testing.T) {
+	t.Parallel()
+	// Summer time ended here at a midnight UTC, which stays an edge however old the lines are.
+	const zone = "Europe/Chisinau"
+	day := func(n int) time.Time { return time.Date(2024, 10, 27+n, 0, 0, 0, 0, time.UTC) }
+	var text []byte
+	for at := day(-2).In(must(time.LoadLocation(zone))(t)); at.Before(day(2)); at = at.Add(time.Minute) {
+		text = fmt.Appendf(text, "192.0.2.1 - - [%s] \"GET /a HTTP/1.1\" 200 1 \"-\" \"-\" cache=HIT\n", at.Format("02/Jan/2006:15:04:05"))
+	}
+	for _, command := range []string{"import a.log", "ship --once --data outbox a.log"} {
+		t.Run(command, func(t *testing.T) {
+			r := newRig(t, 1, "b1")
+			r.setMinute(1)
+			c, b := r.coordinator(0), r.branch("b1")
+			c.await("b1", client.StateUp)
+			r.check(os.WriteFile(r.path("a.log"), text, 0o600))
+			cmd := exec.Command(launchtest.Binary(t), append(strings.Fields(command), "--server", b.url)...)
+			cmd.Dir, cmd.Env = r.path(""), append(os.Environ(), "TZ="+zone)
+			if out, err := cmd.CombinedOutput(); err != nil {
+				t.Fatalf("%v: %s", err, out)
+			}
+			c.want(between(day(-1), day(0)), "incomplete b1:behind")
+			c.want(between(day(0), day(1)), "incomplete b1:behind")
+			c.want(between(day(-2), day(-1)), "exact /a=1440")
+			c.want(between(day(-1), day(1)), "exact /a=2880")
+			c.want(between(day(1), day(2)), "exact /a=1440")
+			c.want("", "exact /a=5760")
+		})
+	}
 }
 
 func TestARealShippersFirstRunOutageAndLoss(t *testing.T) {

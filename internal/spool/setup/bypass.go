@@ -32,12 +32,9 @@ func (b Bypass) String() string {
 // Bypasses reads nginx's settings, and all that they include. It returns the outermost blocks that
 // do not write each request to log. A block inherits its logs only if it names none itself.
 func Bypasses(settings, log string) ([]Bypass, error) {
-	parsed, err := crossplane.Parse(settings, &crossplane.ParseOptions{
-		CombineConfigs: true, StopParsingOnError: true,
-		SkipDirectiveContextCheck: true, SkipDirectiveArgsCheck: true,
-	})
+	top, err := parseNginx(settings)
 	if err != nil {
-		return nil, fmt.Errorf("reading %s: %w", settings, err)
+		return nil, err
 	}
 	var found []Bypass
 	var walk func(block *crossplane.Directive, logs []string)
@@ -53,12 +50,23 @@ func Bypasses(settings, log string) ([]Bypass, error) {
 			}
 		}
 	}
-	for _, d := range parsed.Config[0].Parsed {
+	for _, d := range top {
 		if d.Directive == "http" {
 			walk(d, nil)
 		}
 	}
 	return found, nil
+}
+
+func parseNginx(settings string) (crossplane.Directives, error) {
+	parsed, err := crossplane.Parse(settings, &crossplane.ParseOptions{
+		CombineConfigs: true, StopParsingOnError: true,
+		SkipDirectiveContextCheck: true, SkipDirectiveArgsCheck: true,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", settings, err)
+	}
+	return parsed.Config[0].Parsed, nil
 }
 
 // logsOf returns the logs that get every request of a block.

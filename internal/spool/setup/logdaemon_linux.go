@@ -30,6 +30,9 @@ func sparingLogDaemons(ctx context.Context, log string, reload func() error) err
 	return <-done
 }
 
+// HasLogDaemon reports whether a running Squid writes a log through its daemon.
+func HasLogDaemon(log string) bool { return len(logDaemons(log)) > 0 }
+
 func logDaemons(log string) (pids []int) {
 	commands, _ := filepath.Glob("/proc/[0-9]*/cmdline") // the pattern is valid
 	for _, path := range commands {

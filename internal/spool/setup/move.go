@@ -49,6 +49,9 @@ func (s site) followedLog() (log string) {
 
 func (s site) move(ctx context.Context, log string) error {
 	moved, path := log+spool.MovedSuffix, s.spool(s.name)
+	if err := write(s.movingFile(), ""); err != nil {
+		return err
+	}
 	if !exists(moved) {
 		if err := s.cut(ctx, log); err != nil {
 			return err
@@ -69,7 +72,7 @@ func (s site) move(ctx context.Context, log string) error {
 		return err
 	}
 	s.note("The shipper finishes %s, and goes on in %s. Delete the first once it has caught up.", moved, path)
-	return remove(s.reloadedFile())
+	return errors.Join(remove(s.reloadedFile()), remove(s.movingFile()))
 }
 
 // stopFollowing changes the shipper's settings. Until its last step, followedLog stays the same.
@@ -153,6 +156,10 @@ func (s site) resume(ctx context.Context, log string) error {
 	}
 	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
 }
+
+// movingFile is there from a move's start to its end. It tells the shipper, which cannot read
+// /etc/treetop, not to yield to the spool.
+func (s site) movingFile() string { return s.spool(s.name) + ".moving" }
 
 // reloadedFile is there from when the cache is known to have the new settings, until the move's end.
 func (s site) reloadedFile() string { return s.spool(s.name) + ".reloaded" }

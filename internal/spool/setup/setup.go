@@ -25,6 +25,8 @@ type cache interface {
 	reload(context.Context) error
 	// hasOpened reports whether the running cache has taken up the settings that name the spool.
 	hasOpened() (bool, error)
+	// ownLogs returns the logs that get requests which the spool gets too.
+	ownLogs() ([]string, error)
 	// beforeCut and afterCut come on either side of a move's renaming and reload.
 	beforeCut(log string) error
 	afterCut(moved string) error
@@ -80,7 +82,8 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 	if log := s.followedLog(); log != "" {
 		err = s.move(ctx, log)
 	} else {
-		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") })
+		endMove := func(context.Context) error { return remove(s.movingFile()) }
+		err = inTurn(ctx, endMove, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") })
 	}
 	if err == nil {
 		err = s.systemctl(ctx, "daemon-reload")
