@@ -13,7 +13,7 @@ import (
 // yields to the spool's shipper. It checks after each reading and before the commit. A cache's
 // settings name the spool before it writes there, so no committed line is also in the spool.
 
-var errSpooled = errors.New("they would count twice")
+var errSpooled = refusal{errors.New("they would count twice")}
 
 // checkSpooled refuses a log whose requests a spool adds to the same counters.
 func (c Config) checkSpooled() error {
@@ -22,7 +22,7 @@ func (c Config) checkSpooled() error {
 		return nil
 	}
 	if path := c.SpoolOf(c.Log); path != "" {
-		return refusal{fmt.Errorf("the requests of %s are shipped from %s, so %w", c.Log, path, errSpooled)}
+		return fmt.Errorf("the requests of %s are shipped from %s, so %w", c.Log, path, errSpooled)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package ship
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func spooled(string) string { return "nginx.spool" }
@@ -29,6 +30,8 @@ func TestAFollowerYieldsToASpoolWithOneGap(t *testing.T) {
 		delete(w.want, "/spooled")
 		w.expectError(w.read(), "count twice")
 		w.kill()
+		w.down = true
+		time.AfterFunc(time.Minute, func() { w.with(func() { w.down = false }) })
 		for range 2 {
 			w.expectError(Run(t.Context(), w.config), "retire-feed test")
 			if len(w.gaps()) != 1 {
