@@ -68,7 +68,8 @@ func (p *part) seemsToRepeat(earlier *part) bool {
 	case byReplacing:
 		return sameLine && earlier.identity == (identity{}) || within(0)
 	}
-	return sameLine && (earlier.Done || earlier.now.deleted) || sameTime || within(disorder)
+	copiesLive := (earlier.Live || p.Live) && earlier.Last > earlier.First
+	return sameLine && (earlier.Done || earlier.now.deleted || copiesLive) || sameTime || within(disorder)
 }
 
 // areLater reports whether some lines end later than every file that has been read, and so are no copy.
@@ -138,6 +139,7 @@ func (f *follower) succeed(original, copied *part) {
 		f.release(original)
 	case !copied.Live:
 		f.release(copied)
+		copied.contents = contents{} // the original goes on, so this offset must place no later copy
 	}
 }
 

@@ -178,3 +178,27 @@ func TestLinesWhoseTimesAreMovedForwardsLookNew(t *testing.T) {
 		t.Error("the histories are no twins")
 	}
 }
+
+func TestACopyThatIsFoundBeforeTheTruncationCountsNothingTwice(t *testing.T) {
+	copyAfterAGap := func(w *world, lines int) {
+		w.truncate()
+		w.serve("/b", lines)
+		w.expectGap("truncated")
+		w.serve("/c", lines)
+		w.put(".1", w.content(""))
+		w.ship.reader.follower.report("some other gap")
+		w.expectGap("other")
+	}
+	play(t, map[string]func(w *world){
+		"of two lines": func(w *world) { copyAfterAGap(w, 1) },
+		"and compressed later": func(w *world) {
+			copyAfterAGap(w, 5)
+			w.serve("/d", 5)
+			w.must(w.poll())
+			w.truncate()
+			w.compress(".1")
+			w.expectGap("truncated")
+			w.expectCounted()
+		},
+	})
+}
