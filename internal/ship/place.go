@@ -68,7 +68,7 @@ func (p *part) seemsToRepeat(earlier *part) bool {
 	case byReplacing:
 		return sameLine && earlier.identity == (identity{}) || within(0)
 	}
-	copiesLive := (earlier.Live || p.Live) && earlier.Last > earlier.First
+	copiesLive := earlier.Live || p.Live && earlier.Last > earlier.First
 	return sameLine && (earlier.Done || earlier.now.deleted || copiesLive) || sameTime || within(disorder)
 }
 

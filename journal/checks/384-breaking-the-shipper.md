@@ -29,7 +29,7 @@ Each run had its own mounts, network and processes, with overlays on `/etc`, `/u
 | and then the nightly rotation comes | Squid crashed | logrotate's unit makes the spool first. `squid -k rotate` by hand can still do it |
 | Two shippers of one file, with different names | 7,202 for 3,601, exact | Refused, unless branch, counters or pattern differ |
 | A follower of a cache's own log, beside that cache's spool | Every request twice, exact | The follower reads the cache's settings before each commit, and stops with a gap. A lock would have let it win while the spool's shipper was down |
-| A copy is found before its original is truncated, and is compressed later, or spans under two seconds | Some lines twice, beside a gap, in 13 of 1,920 runs of two of `TestRealLogrotate`'s seeds | Only the original places later copies, and the live file's first line shows a copy. If all its lines have one time, it still counts twice beside the gap: equal requests around a rotation look the same |
+| A copy is found before its original is truncated, and is compressed later, or spans under two seconds | Some lines twice, beside a gap, in 13 of 1,920 runs of two of `TestRealLogrotate`'s seeds | Only the original places later copies, and the live file's first line shows a copy. If all its lines have one time, and the copy is read first, they still count twice beside the gap: equal requests around a rotation look the same |
 | The outbox's folder is deleted under a shipper | It tried for ever | It stops, and its next start is a gap |
 | A mistyped path | The outbox kept that name, and refused the right one | An outbox that has opened no log has no name. The feed still needs `retire-feed` |
 | With no lease: an old worker writes to the rotated file, which is deleted while the shipper is down | Lost, exact | A file that grew and was not seen closed is open for one more rotation |
