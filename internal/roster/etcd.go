@@ -191,18 +191,17 @@ func (s *etcdStore) Commit(ctx context.Context, txn fleetstate.Txn) (bool, error
 // commit repeats a transaction that compares a record and gives it a random value. Only one of the
 // calls can apply it, and the others find that value, unless another writer has come since.
 func (s *etcdStore) commit(ctx context.Context, txn fleetstate.Txn, size int, conditions []etcd.Cmp, writes []etcd.Op) (applied bool, _ error) {
-	write := func(ctx context.Context) etcd.Txn { return s.client.Txn(ctx).If(conditions...).Then(writes...) }
 	for _, key := range []string{fleetstate.HeadKey, marksTxnKey} {
 		if _, compared := txn.If[key]; !compared || txn.Put[key] == nil {
 			continue
 		}
 		isApplied := etcd.OpTxn([]etcd.Cmp{etcd.Compare(etcd.Value(s.prefix+key), "=", string(txn.Put[key]))}, nil, nil)
 		done, err := atAnyMember(ctx, memberPatience+time.Duration(size)*patiencePerByte, func(ctx context.Context) (*etcd.TxnResponse, error) {
-			return write(ctx).Else(isApplied).Commit()
+			return s.client.Txn(ctx).If(conditions...).Then(writes...).Else(isApplied).Commit()
 		})
 		return err == nil && (done.Succeeded || done.Responses[0].GetResponseTxn().GetSucceeded()), err
 	}
-	done, err := write(ctx).Commit()
+	done, err := s.client.Txn(ctx).If(conditions...).Then(writes...).Commit()
 	return err == nil && done.Succeeded, err
 }
 
