@@ -68,8 +68,7 @@ var defects = []defect{
 	{"other coordinators are not followed", "roster/ledger.go", "await(ctx, l.readDue, readEvery)", "sleep(ctx, time.Hour)"},
 	{"a damaged record is taken for empty", "roster/marks.go", "err := p.end(); err != nil", "err := p.end(); false"},
 	{"a stored mark replaces the one in memory", "roster/marks.go", "held.mark.mergeStored(stored.mark)", "stored.mark"},
-	{"etcd's writes do not check for conflicts", "roster/etcd.go", ".If(conditions...).Then(writes...).Commit", ".If(conditions[:0]...).Then(writes...).Commit"},
-	{"etcd's writes that may be repeated do not check for conflicts", "roster/etcd.go", ".If(conditions...).Then(writes...).Else", ".If(conditions[:0]...).Then(writes...).Else"},
+	{"etcd's writes do not check for conflicts", "roster/etcd.go", ".If(conditions...)", ".If(conditions[:0]...)"},
 
 	{"questions are not held against the mark", "fleet/member.go", "v.session.basis(time.Now(), mark)", "v.session.basis(time.Now(), roster.Mark{Seen: mark.Seen})"},
 	{"the mark is read when the reply arrives", "fleet/session.go", "got.Lacks(before.mark)", "got.Lacks(b.fleet.ledger.Mark(b.name))"},
