@@ -22,13 +22,13 @@ const notedRuns = 64
 // A Note is what a store keeps outside its folder.
 type Note struct {
 	repair.Note
-	// Tips are the ends of the histories in which the batches were acknowledged.
+	// Tips are the ends of the lineages in which the batches were acknowledged.
 	Tips []lineage.Tip `json:"tips,omitempty"`
-	// History1 is what a note of version 1 has in place of Tips and Runs. It has no claims.
-	History1 lineage.Tip `json:"history,omitzero"`
+	// Tip1 is what a note of version 1 has in place of Tips and Runs. It has no claims.
+	Tip1 lineage.Tip `json:"history,omitzero"`
 	// Followed has the first run of each folder that has been beside this note since one was whole.
 	// The note has listed every batch and doubt since then, so it can say what a backup of such a
-	// folder lacks. A note that knows a history only from a mark cannot.
+	// folder lacks. A note that knows a lineage only from a mark cannot.
 	Followed []uint64 `json:"followed,omitempty"`
 	// Aside is the note of a folder under another path, which this one has displaced.
 	Aside *Note `json:"aside,omitempty"`
@@ -90,7 +90,7 @@ func (n *noting) saveNote(l *manifest) error {
 	if own := l.tip(0); own.Run != 0 {
 		note.Tips = append(note.Tips, own)
 	}
-	// Until the repair is over, only the lost histories say what the owed batches held.
+	// Until the repair is over, only the lost lineages say what the owed batches held.
 	for _, t := range n.lostTips {
 		if l.behind() && l.hasAdopted(t) && !l.hasForgiven(t) && !l.hasAllOf(t) && len(note.Tips) < lineage.MaxTips {
 			note.Tips = append(note.Tips, t)
@@ -121,10 +121,10 @@ func (l *manifest) knownRuns() (runs []uint64) {
 	return runs
 }
 
-// hasRun reports whether a note names a run. Every history has the root, so that does not count.
+// hasRun reports whether a note names a run. Every lineage has the root, so that does not count.
 func (n Note) hasRun(run uint64) bool {
 	has := func(t lineage.Tip) bool { return t.LeadsThrough(lineage.Point{Run: run}) }
-	return run > lineage.Root && (slices.Contains(n.Runs, run) || slices.ContainsFunc(n.Tips, has) || has(n.History1))
+	return run > lineage.Root && (slices.Contains(n.Runs, run) || slices.ContainsFunc(n.Tips, has) || has(n.Tip1))
 }
 
 func (l *manifest) sharesRun(note Note) bool { return slices.ContainsFunc(l.Runs, note.hasRun) }
@@ -150,7 +150,7 @@ func (g *group) heed() {
 	}
 	f := *c.found
 	binds := func(t lineage.Tip) bool { return !l.hasForgiven(t) }
-	if l.hasForgiven(f.Note.History1) || len(f.Note.Tips) > 0 && !slices.ContainsFunc(f.Note.Tips, binds) {
+	if l.hasForgiven(f.Note.Tip1) || len(f.Note.Tips) > 0 && !slices.ContainsFunc(f.Note.Tips, binds) {
 		f = Finding{Note: Note{Note: repair.Note{WrittenOff: f.Note.WrittenOff}}, Copied: f.Copied}
 	}
 	// Formats before 5 made an anonymous name at each start, and the store forgets the older ones.
@@ -167,7 +167,7 @@ func (g *group) heed() {
 	// The note is later than the folder. So if both have a batch, it reached the folder first, and
 	// its window is right.
 	c.lostTips = slices.DeleteFunc(slices.Clone(note.Tips), l.hasAllOf)
-	shared := l.sharedWith(note.History1)
+	shared := l.sharedWith(note.Tip1)
 	if len(note.Tips) > 0 {
 		shared = l.sharedWith(note.Tips[0])
 	}
@@ -185,7 +185,7 @@ func (l *manifest) hasAllOf(t lineage.Tip) bool {
 	return true
 }
 
-// sharedWith returns a seq that the batches lost from another history came after.
+// sharedWith returns a seq that the batches lost from another lineage came after.
 func (l *manifest) sharedWith(t lineage.Tip) uint64 {
 	for _, p := range slices.Concat([]lineage.Point{t.Point}, t.Past) {
 		if start, end, found := l.findRun(p.Run); found && p == t.Point && l.contradicts(t) {

@@ -21,7 +21,7 @@
 // (filter.go), or from one pass over the keys (sieve.go), as are their groups (tree.go).
 // Long work lets short reads pass (pace.go). The number of keys has a limit (full.go).
 //
-// The store knows which history it holds (lineage.go), and what it lacks of others (debts.go,
+// The store knows which lineage it holds (lineage.go), and what it lacks of others (debts.go,
 // adoption.go). It keeps a note of how far it has got outside its folder (note.go).
 //
 // Times come from the machine's uptime, and count only once two clocks have agreed
@@ -157,8 +157,8 @@ type Store struct {
 	owner   owner
 	otherID item.ID // of item.OtherKey
 	metrics *metrics
-	// witnessedOnly has recovery leave out what was surely never acknowledged.
-	witnessedOnly bool
+	// toWatermark has recovery leave out what was surely never acknowledged.
+	toWatermark bool
 	// loggedCounters is how many increments an update has in the log. Once a checkpoint has been written, that is all.
 	loggedCounters int
 	// savedCounters has the names in the state file, for the committer.
@@ -210,7 +210,7 @@ type Store struct {
 	rows     *rows
 	fresh    *freshKeys // bound since the last checkpoint began
 	frozen   *freshKeys // being written by a checkpoint, or nil
-	history  history
+	undo     undoLog
 	changes  [item.MaxCounters]changeLog
 	hearing  hearing
 	boundary boundary
@@ -222,7 +222,7 @@ type Store struct {
 	// doubted is set while evidence of a loss could not be written down, and unlogged has that evidence.
 	doubted  bool
 	unlogged map[string]uint64
-	// unsure is set while the last batches, or their witness, may be only in the page cache.
+	// unsure is set while the last batches, or their watermark, may be only in the page cache.
 	unsure                bool
 	logErr, checkpointErr error
 	damage                error
@@ -236,10 +236,10 @@ func Open(opts Options) (*Store, error) {
 	}
 	s := newStore(opts)
 	err := s.open()
-	if errors.Is(err, errUnwitnessed) {
+	if errors.Is(err, errPastWatermark) {
 		_ = s.release() // no write is outstanding
 		s = newStore(opts)
-		s.witnessedOnly = true
+		s.toWatermark = true
 		err = s.open()
 	}
 	if err != nil {
@@ -252,7 +252,7 @@ func Open(opts Options) (*Store, error) {
 	}
 	s.committer.process = repair.Start(s.manifest)
 	s.beginEpoch()
-	s.recallExcusedGaps()
+	s.recallExcusedSkips()
 	s.warm()
 	if s.addingCounters() {
 		s.queue.signal()
@@ -308,7 +308,7 @@ func (s *Store) release() error {
 	for _, tr := range s.tallies.trees {
 		tr.free()
 	}
-	s.history.dropAll()
+	s.undo.dropAll()
 	s.rows.free()
 	s.fresh.free()
 	s.frozen.free()

@@ -1,0 +1,308 @@
+package udp
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// receiveBuffer holds the replies of 10,000 branches to a dashboard while the readers catch up. If the
+	// system allows one socket less, up to maxSockets share the port and make it up.
+	receiveBuffer, maxSockets = 128 << 20, 32
+	// A reader takes about 60,000 packets a second, and at most readTurn from one socket before it looks at the others.
+	maxReaders, readTurn = 4, 64
+	// sendBuffer holds fewer packets than an interface's queue, so the writer waits for room instead of overflowing that.
+	// Meanwhile maxQueued packets may wait for the writer.
+	sendBuffer, maxQueued = 200 << 10, 8192
+	// The writer drops a packet after patience, and an idle reader looks that often whether the socket has been closed.
+	patience = 50 * time.Millisecond
+)
+
+// A Port is a coordinator's UDP port. It has a few readers and one writer.
+//
+// It stays outside Go's poller, which would wake a thread for every packet. The kernel gives one
+// sender's packets to one socket, which keeps them in order. It does not matter which, or if a NAT changes that.
+type Port struct {
+	addr  *net.UDPAddr
+	pause atomic.Int64 // nanoseconds; see gather
+	// unsent counts the packets that were dropped on their way out.
+	unsent atomic.Int64
+
+	// mu is held for reading while a descriptor is in use, so that Close cannot free its number.
+	mu  sync.RWMutex
+	fds []unix.PollFd // nil once closed; each Revents belongs to one reader
+
+	// A datagram without data stops the writer.
+	sendQueue chan outgoing
+	writer    sync.WaitGroup
+	// sending and reading are how long packets have lately waited for the writer and for a reader.
+	sending, reading wait
+}
+
+type outgoing struct {
+	Datagram
+	queued time.Time
+}
+
+// Open returns a coordinator's port.
+func Open(addr string) (Socket, error) {
+	return OpenPort(addr, receiveBuffer, GrowBuffer)
+}
+
+// GrowBuffer asks for a receive buffer, beyond the system's limit if the process may.
+func GrowBuffer(fd, size int) {
+	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, size) != nil {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, size)
+	}
+}
+
+// OpenPort is Open with receive buffers of so many bytes in all, each of which grow asks the host for.
+func OpenPort(addr string, buffer int, grow func(fd, size int)) (*Port, error) {
+	s := &Port{sendQueue: make(chan outgoing, maxQueued)}
+	each, timeout := buffer/readers(), unix.NsecToTimeval(int64(patience))
+	// The first socket binds without SO_REUSEPORT, and so fails if any other process has the port.
+	for len(s.fds) < maxSockets && (buffer > 0 || len(s.fds) < readers()) {
+		fd, bound, err := bind(addr, len(s.fds) > 0)
+		if err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		s.fds, s.addr = append(s.fds, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}), bound
+		grow(fd, each)
+		granted, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+		err = errors.Join(err, sharePort(fd), askForLocalAddress(fd, bound), unix.SetNonblock(fd, false),
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer), unix.SetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_SNDTIMEO, &timeout))
+		if err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		buffer, addr = buffer-granted, bound.String()
+	}
+	s.writer.Go(s.drain)
+	return s, nil
+}
+
+// askForLocalAddress has a socket that is bound to all of the host's addresses say which one a packet came to.
+func askForLocalAddress(fd int, bound *net.UDPAddr) error {
+	switch {
+	case !bound.IP.IsUnspecified():
+		return nil
+	case bound.IP.To4() != nil:
+		return unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+	}
+	return unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
+}
+
+func sharePort(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) }
+
+// bind returns a socket that Go's poller has let go of.
+func bind(addr string, shared bool) (fd int, bound *net.UDPAddr, err error) {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		failure := raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0) // a socket for IPv4 has no such option
+			if shared {
+				err = sharePort(int(fd))
+			}
+		})
+		return errors.Join(failure, err)
+	}}
+	// On a machine that has no 127.0.0.1, Go takes "udp" and no host to mean IPv4 alone.
+	var conn net.PacketConn
+	if strings.HasPrefix(addr, ":") || strings.HasPrefix(addr, "[::]:") {
+		conn, _ = config.ListenPacket(context.Background(), "udp6", addr) // the machine may have no IPv6
+	}
+	if conn == nil {
+		conn, err = config.ListenPacket(context.Background(), "udp", addr)
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	defer conn.Close()
+	raw, err := conn.(*net.UDPConn).SyscallConn()
+	if err != nil {
+		return 0, nil, err
+	}
+	failure := raw.Control(func(original uintptr) { fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	return fd, conn.LocalAddr().(*net.UDPAddr), errors.Join(failure, err)
+}
+
+func (s *Port) Gather(pause time.Duration) { s.pause.Store(int64(pause)) }
+
+// readers is how many goroutines may read at once. The rest of the cores are for what they have read.
+func readers() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxReaders) }
+
+// Receive divides the sockets among the readers.
+func (s *Port) Receive(take func([]byte, Route)) error {
+	var all errgroup.Group
+	s.mu.RLock()
+	for fds := range slices.Chunk(s.fds, max(len(s.fds)/readers(), 1)) {
+		all.Go(func() error {
+			buffer := make([]byte, MaxReceived+unix.CmsgSpace(unix.SizeofInet6Pktinfo))
+			for drained := time.Now(); ; {
+				more, err := s.readTurns(fds, buffer, take)
+				if err != nil {
+					return err
+				}
+				if more {
+					s.reading.note(time.Since(drained))
+				} else {
+					drained = time.Now()
+				}
+			}
+		})
+	}
+	s.mu.RUnlock()
+	// There are no readers if the socket was closed first.
+	return cmp.Or(all.Wait(), net.ErrClosed)
+}
+
+// readTurns waits for packets at some sockets, and takes them. Unless there are more, it then lets the next ones gather.
+func (s *Port) readTurns(fds []unix.PollFd, buffer []byte, take func([]byte, Route)) (more bool, _ error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.fds == nil {
+		return false, net.ErrClosed
+	}
+	if _, err := unix.Poll(fds, int(patience.Milliseconds())); err != nil && err != unix.EINTR {
+		return false, err
+	}
+	pause, control := time.Duration(s.pause.Load()), buffer[MaxReceived:]
+	for _, fd := range fds {
+		for i := 1; i <= readTurn && fd.Revents != 0; i++ {
+			// Package unix would make a second system call for each packet, to learn the socket's protocol.
+			n, controlBytes, _, from, err := syscall.Recvmsg(int(fd.Fd), buffer[:MaxReceived], control, unix.MSG_DONTWAIT)
+			if err != nil {
+				break
+			}
+			take(buffer[:n], routeOf(from, control[:controlBytes]))
+			if i == readTurn {
+				pause, more = 0, true
+			}
+		}
+	}
+	time.Sleep(pause.Truncate(time.Millisecond))
+	return more, nil
+}
+
+// Backlog returns how long a packet and its answer now wait in this host.
+func (s *Port) Backlog() time.Duration { return s.sending.left() + s.reading.left() }
+
+// A wait is the longest that packets have lately had. It runs down by itself, in case no more come.
+type wait struct{ until atomic.Int64 }
+
+// longestWait keeps a flood, under which the readers never catch up, from hiding a real silence for good.
+const longestWait = 10 * time.Second
+
+var waitsBegan = time.Now()
+
+func (w *wait) note(d time.Duration) {
+	d = min(d, longestWait)
+	if d > w.left() {
+		w.until.Store(int64(time.Since(waitsBegan) + d))
+	}
+}
+
+func (w *wait) left() time.Duration {
+	return max(0, time.Duration(w.until.Load())-time.Since(waitsBegan))
+}
+
+// routeOf reads a packet's sender, and the IP_PKTINFO or IPV6_PKTINFO that came with it, if any.
+func routeOf(from syscall.Sockaddr, control []byte) (r Route) {
+	info := control[min(unix.CmsgLen(0), len(control)):]
+	switch from := from.(type) {
+	case *syscall.SockaddrInet4:
+		r.Remote = netip.AddrPortFrom(netip.AddrFrom4(from.Addr), uint16(from.Port))
+		if len(info) > 0 {
+			r.Local = netip.AddrFrom4([4]byte(info[4:]))
+		}
+	case *syscall.SockaddrInet6:
+		remote := netip.AddrFrom16(from.Addr).Unmap()
+		if from.ZoneId != 0 {
+			remote = remote.WithZone(strconv.Itoa(int(from.ZoneId)))
+		}
+		r.Remote = netip.AddrPortFrom(remote, uint16(from.Port))
+		if len(info) > 0 {
+			r.Local = netip.AddrFrom16([16]byte(info)).Unmap()
+		}
+	}
+	return r
+}
+
+// address is the reverse of routeOf. An IPv6 socket reaches both families.
+func (s *Port) address(r Route) (to unix.Sockaddr, control []byte) {
+	remote, port := r.Remote.Addr(), int(r.Remote.Port())
+	if s.addr.IP.To4() != nil {
+		if r.Local.IsValid() {
+			control = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: r.Local.As4()})
+		}
+		return &unix.SockaddrInet4{Addr: remote.As4(), Port: port}, control
+	}
+	if r.Local.IsValid() {
+		control = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: r.Local.As16()})
+	}
+	zone, _ := strconv.Atoi(cmp.Or(remote.Zone(), "0"))
+	return &unix.SockaddrInet6{Addr: remote.As16(), Port: port, ZoneId: uint32(zone)}, control
+}
+
+func (s *Port) Send(packet []byte, to Route) {
+	select {
+	case s.sendQueue <- outgoing{Datagram{slices.Clone(packet), to}, time.Now()}:
+	default:
+		s.unsent.Add(1)
+	}
+}
+
+// Dropped adds the kernel's count for each socket to our own.
+func (s *Port) Dropped() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	total := s.unsent.Load()
+	for i := range s.fds {
+		var info [unix.SK_MEMINFO_VARS]uint32
+		size := uint32(unsafe.Sizeof(info))
+		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(s.fds[i].Fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		if errno == 0 {
+			total += int64(info[unix.SK_MEMINFO_DROPS])
+		}
+	}
+	return total
+}
+
+// drain is the writer. Close waits for it, so the descriptor is still ours.
+func (s *Port) drain() {
+	for p := <-s.sendQueue; p.Data != nil; p = <-s.sendQueue {
+		s.sending.note(time.Since(p.queued))
+		to, control := s.address(p.Peer)
+		if unix.Sendmsg(int(s.fds[0].Fd), p.Data, control, to, 0) == unix.EAGAIN {
+			s.unsent.Add(1)
+		}
+	}
+}
+
+// Close first sends what is in the send queue.
+func (s *Port) Close() (err error) {
+	s.sendQueue <- outgoing{}
+	s.writer.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.fds {
+		err = errors.Join(err, unix.Close(int(s.fds[i].Fd)))
+	}
+	s.fds = nil
+	return err
+}
+
+func (s *Port) LocalAddr() net.Addr { return s.addr }
