@@ -1,7 +1,7 @@
 # 381. The thirteenth check
 
 The first check of the one store, the note, the spool and lines that count at their own times. Its author wrote none of that code.
-All runs shared 32 cores with other work. The load average was 100 to 380, except in the last run. A seed fixes choices, but not timing.
+All runs shared 32 cores with other work. The load average was 100 to 380. A seed fixes choices, but not timing.
 
 ## What is promised, and what checks it
 
@@ -48,6 +48,13 @@ Each full run is these commands, side by side. S is the first seed.
 | | | lab, A = 400 | 2 of 4 | 1,739 | 4,476 | 3 or 7 |
 | | | cases | 51 of 52 | | | c |
 | | | shipping | 0 of 2 | 826 | 2,860 | 5, 6 |
+| `1dd19b8d`, with the mends | the same | scenarios | 29 of 29 | 168 | 461 | |
+| | | random | 10 of 10 | 1,664 | 23,170 | |
+| | | lab, A = 200 | 3 of 4 | 989 | 3,476 | 9 |
+| | | cases | 52 of 52 | | | |
+| | | shipping | 1 of 2 | 914 | 5,412 | 5 |
+
+The last run took 505 s and 13 cores on average. A was lowered to fit twelve minutes. Its 22 excused cases are changes that were lost with a lone coordinator's disk, and then written off.
 
 ## Findings
 
@@ -61,6 +68,9 @@ Each full run is these commands, side by side. S is the first seed.
 | 6 | After a restore, exact answers were up to three minutes old with no `not_fed`. | Each restore gave a lagging shipper a fresh minute. | A feed is not fed until it first catches up. |
 | 7 | A lone coordinator woke from a pause, or stalled, and gave unverified answers. | Its own stall was blamed on its store. | That time is not counted. |
 | 8 | A store was lost and accepted twice. 80 s later a branch's old disk stopped the fleet until a third `accept-roster`. | The second loss took the first write-off with it. | Kept, and in the runbook. The checker still calls it a breach. |
+| 9 | A client with all three coordinators got no answer in two minutes (lab, seed 40235222, exchange 444). | Not found. In that time etcd was wiped twice and rolled back once, and coordinators were killed, wiped and paused. | Open. |
+
+In the last run, finding 5 again followed restores without the note. It was not shown that this was only the part that is kept on purpose.
 
 Faults of the checks themselves:
 
