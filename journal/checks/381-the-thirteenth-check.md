@@ -68,7 +68,7 @@ The last run took 505 s and 13 cores on average. A was lowered to fit twelve min
 | 6 | After a restore, exact answers were up to three minutes old with no `not_fed`. | Each restore gave a lagging shipper a fresh minute. | A feed is not fed until it first catches up. |
 | 7 | A lone coordinator woke from a pause, or stalled, and gave unverified answers. | Its own stall was blamed on its store. | That time is not counted. |
 | 8 | A store was lost and accepted twice. 80 s later a branch's old disk stopped the fleet until a third `accept-roster`. | The second loss took the first write-off with it. | Kept, and in the runbook. The checker still calls it a breach. |
-| 9 | A client with all three coordinators got no answer in two minutes (lab, seed 40235222, exchange 444). | Not found. In that time etcd was wiped twice and rolled back once, and coordinators were killed, wiped and paused. | Open. |
+| 9 | A client with all three coordinators got no answer in two minutes (lab, seed 40235222, exchange 444). | Probably the faults themselves. The store was outdated three times, and the longest stretch between them was 43 s, for a question with `wait=45s`. | Open. |
 
 In the last run, finding 5 again followed restores without the note. It was not shown that this was only the part that is kept on purpose.
 
