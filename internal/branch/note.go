@@ -39,7 +39,8 @@ const (
 type noteLine struct {
 	// Serial is 0 in a file of version 1, which was never synced.
 	Serial uint64 `json:"serial"`
-	Dir    string `json:"dir"`
+	// Dir is only for people to read. The note binds whichever folder its identity is run with.
+	Dir string `json:"dir"`
 	store.Note
 }
 
@@ -66,21 +67,28 @@ func keepNote(st *store.Store, path, dir string, identity *pki.Identity, log *sl
 	if err != nil {
 		return nil, err
 	}
+	if path != "" {
+		path, err = filepath.Abs(path)
+		if err != nil {
+			return nil, err
+		}
+	}
 	n := &noteFile{dir: dir, identity: identity, log: log, ofFolder: birthmark(filepath.Join(dir, BirthmarkFile))}
-	// A file that can only be read still shows a loss. It is no original, since it may lack later batches.
+	// A file that can only be read still shows a loss. It will lack later batches, so it must not pass for an original.
 	if err := n.open(path); err != nil {
 		log.Warn("cannot keep a note beside the identity, so an old data folder may show only when its producers call", "error", err)
+		birthmark(path + "." + BirthmarkFile).withdraw()
 	}
 	_, folderCopied, seq := n.ofFolder.check()
 	original, noteCopied, serial := n.ofNote.check()
 	found := store.Finding{
-		Note: n.last.Note, Elsewhere: n.end > 0 && n.last.Dir != dir,
+		Note: n.last.Note,
 		// A note that is older than its birthmark has been put back, or has lost its newest line.
 		Original: original && n.last.Serial >= max(serial, 1),
 		// A copy of a running branch may have taken the log before a batch, and the birthmark after it.
 		Copied: folderCopied || noteCopied || seq > st.Seq(),
 	}
-	wasBehind := st.Health().Behind
+	wasBehind, lastDir := st.Health().Behind, n.last.Dir
 	if err := st.KeepNote(found, n.save); err != nil && !errors.Is(err, store.ErrDisk) {
 		n.close()
 		return nil, fmt.Errorf("note what %s lacks: %w", dir, err)
@@ -88,7 +96,8 @@ func keepNote(st *store.Store, path, dir string, identity *pki.Identity, log *sl
 	switch debts := st.Debts(); {
 	case wasBehind || !st.Health().Behind:
 	case len(debts) > 0:
-		log.Warn("the data folder lacks batches that this branch has acknowledged; it is behind until their producers replay them", "last_batches", debts, "file", path)
+		log.Warn("the data folder lacks batches that this branch has acknowledged; it is behind until their producers replay them",
+			"last_batches", debts, "file", path, "last_data", lastDir)
 	default:
 		log.Warn("the data folder has been replaced by a copy, which may be old; the branch is behind until its producers have called")
 	}
@@ -100,10 +109,6 @@ func keepNote(st *store.Store, path, dir string, identity *pki.Identity, log *sl
 func (n *noteFile) open(path string) (err error) {
 	if path == "" {
 		return nil
-	}
-	path, err = filepath.Abs(path)
-	if err != nil {
-		return err
 	}
 	const guarded = syscall.O_NOFOLLOW | syscall.O_NONBLOCK
 	file, unwritable := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_DSYNC|guarded, 0o600)

@@ -80,10 +80,11 @@ func TestAFolderThatGoesBackAloneOwesWhatItLacks(t *testing.T) {
 		"emptied after a start on another, empty folder": func(m *machine) {
 			first := m.Dir
 			m.Dir = m.TempDir()
-			m.wantOwed(nil)
+			m.wantBehind(true)
 			m.Dir = first
 			check(m, os.RemoveAll(m.Dir))
 		},
+		"an empty folder under another path": func(m *machine) { m.Dir = m.TempDir() },
 		"emptied twice": func(m *machine) {
 			check(m, os.RemoveAll(m.Dir))
 			m.send("p").stop()
@@ -171,11 +172,10 @@ func TestTheNoteBesideTheIdentityNeedsNoPersonInOrdinaryLife(t *testing.T) {
 			check(m, os.RemoveAll(m.Dir))
 			m.Identity = newConfig(m.T).Identity
 		},
-		"another folder with the same identity": func(m *machine) {
+		"a start under a wrong path that took no batch": func(m *machine) {
 			first := m.Dir
 			m.Dir = m.TempDir()
-			m.wantOwed(nil)
-			m.send("other").stop()
+			m.send().stop()
 			m.Dir = first
 		},
 	} {
@@ -275,7 +275,7 @@ func TestATornNoteLeavesTheOneBeforeIt(t *testing.T) {
 	}
 }
 
-// The folder has no birthmark, as in a snapshot of its volume. It stays, or goes back past a batch.
+// The folder has no birthmark, as in a snapshot of its volume. It goes back past a start that took no batch, or past one that did.
 func TestAnOldFolderThatNoNoteShowsIsTheTwinOfARestart(t *testing.T) {
 	for _, name := range []string{"there can be no note", "the note goes back too", "the note is read-only"} {
 		t.Run(name, func(t *testing.T) {
@@ -304,6 +304,7 @@ func TestAnOldFolderThatNoNoteShowsIsTheTwinOfARestart(t *testing.T) {
 				return files
 			}
 			m.copy(m.old, m.Dir)
+			m.send().stop()
 			goBack()
 			harmless := survivors()
 			m.send("p").stop()
@@ -315,23 +316,15 @@ func TestAnOldFolderThatNoNoteShowsIsTheTwinOfARestart(t *testing.T) {
 	}
 }
 
-// An empty folder under another path may be the start of another fleet with the same identities.
-func TestTheNoteOfAnotherPathBindsOnceACoordinatorKnowsItsHistory(t *testing.T) {
+// No coordinator sees either folder.
+func TestAFolderOwesWhatItsBranchTookUnderAWrongPath(t *testing.T) {
 	m := newMachine(t)
-	old, err := store.Open(store.Options{Dir: m.old, Branch: "b1", Secret: m.Identity.Secret()})
-	check(t, err)
-	snap := old.Pin()
-	seen := snap.Tip(0)
-	snap.Close()
-	check(t, old.Close())
-
+	right := m.Dir
 	m.Dir = t.TempDir()
-	m.wantOwed(nil)
-	b := m.send()
-	check(t, b.store.Owe(map[string]uint64{"p": 1}, seen))
-	b.stop()
-	m.wantOwed(map[string]uint64{"p": 3, "q": 1})
-	m.send("p", "p", "p", "q").stop()
+	m.send("late").stop()
+	m.Dir = right
+	m.wantOwed(map[string]uint64{"late": 1})
+	m.send("late").stop()
 	m.wantOwed(nil)
 }
 
@@ -483,20 +476,12 @@ func TestANoteThatCanOnlyBeReadShowsALoss(t *testing.T) {
 
 func TestTheNoteOfAnotherPathOutlastsBatchesAndRestarts(t *testing.T) {
 	m := newMachine(t)
-	b := m.send()
-	snap := b.store.Pin()
-	seen := snap.Tip(0)
-	snap.Close()
-	b.stop()
-	m.send("late").stop()
-
 	m.Dir = t.TempDir()
 	m.send("other").stop()
 	m.send("other").stop()
-	b = m.send()
-	check(t, b.store.Owe(nil, seen))
-	b.stop()
-	m.wantOwed(map[string]uint64{"p": 3, "q": 1, "late": 1})
+	m.wantOwed(map[string]uint64{"p": 3, "q": 1})
+	m.send("p", "p", "p", "q").stop()
+	m.wantOwed(nil)
 }
 
 func TestOnlyTheSameBatchesPayForThoseOfTheNote(t *testing.T) {

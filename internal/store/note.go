@@ -30,8 +30,6 @@ type Note struct {
 	// The note has listed every batch and doubt since then, so it can say what a backup of such a
 	// folder lacks. A note that knows a lineage only from a mark cannot.
 	Followed []uint64 `json:"followed,omitempty"`
-	// Aside is the note of a folder under another path, which this one has displaced.
-	Aside *Note `json:"aside,omitempty"`
 	// Seq is the store's, for the folder's birthmark.
 	Seq uint64 `json:"-"`
 }
@@ -41,8 +39,6 @@ type Finding struct {
 	// Note is empty if there is none. Original and Copied are as in repair.Finding.
 	Note             Note
 	Original, Copied bool
-	// Elsewhere means that the note was written for a folder with another path.
-	Elsewhere bool
 }
 
 // noting is the committer's state for the note.
@@ -50,9 +46,6 @@ type noting struct {
 	save func(Note) error
 	// found is heeded by every group, until one has been written.
 	found *Finding
-	// aside is a note that may be of another fleet with the same identities. It binds only once a
-	// coordinator shows one of its runs.
-	aside *Finding
 	// lostTips are those of the note that was heeded.
 	lostTips []lineage.Tip
 	// followed is as in Note.
@@ -65,28 +58,19 @@ func (s *Store) KeepNote(f Finding, save func(Note) error) error {
 	return s.alone(func(g *group) {
 		c := &g.committer
 		c.save, c.found = save, &f
-		if f.Elsewhere && !g.manifest.sharesRun(f.Note) {
-			c.found, c.aside = &Finding{Copied: f.Copied}, &f
-			f.Note.Aside = nil
-		} else if f.Note.Aside != nil {
-			c.aside = &Finding{Note: *f.Note.Aside}
-		}
 		g.heed()
 	})
 }
 
 // saveNote saves the note of a manifest whose entries are durable.
 func (n *noting) saveNote(l *manifest) error {
-	if n.save == nil || n.aside != nil && l.RunCount == 0 { // an unused folder displaces no note
+	if n.save == nil {
 		return nil
 	}
 	if (!l.behind() || len(n.followed) > 0) && l.RunCount > 0 && !l.hasAnyRun(n.followed) {
 		n.followed = append(n.followed[max(len(n.followed)+1-notedRuns, 0):], l.Runs[0])
 	}
 	note := Note{Note: l.Note(l, l.knownRuns()), Followed: n.followed, Seq: l.Seq}
-	if n.aside != nil {
-		note.Aside = &n.aside.Note
-	}
 	if own := l.tip(0); own.Run != 0 {
 		note.Tips = append(note.Tips, own)
 	}
@@ -121,25 +105,8 @@ func (l *manifest) knownRuns() (runs []uint64) {
 	return runs
 }
 
-// hasRun reports whether a note names a run. Every lineage has the root, so that does not count.
-func (n Note) hasRun(run uint64) bool {
-	has := func(t lineage.Tip) bool { return t.LeadsThrough(lineage.Point{Run: run}) }
-	return run > lineage.Root && (slices.Contains(n.Runs, run) || slices.ContainsFunc(n.Tips, has) || has(n.Tip1))
-}
-
-func (l *manifest) sharesRun(note Note) bool { return slices.ContainsFunc(l.Runs, note.hasRun) }
-
 func (l *manifest) hasAnyRun(runs []uint64) bool {
 	return slices.ContainsFunc(runs, func(run uint64) bool { return slices.Contains(l.Runs, run) })
-}
-
-// recallNote heeds the note that was set aside, if a mark's tips show that it is this fleet's.
-func (g *group) recallNote(tips []lineage.Tip) {
-	c := &g.committer
-	if c.aside != nil && slices.ContainsFunc(tips, func(t lineage.Tip) bool { return c.aside.Note.hasRun(t.Run) }) {
-		c.found, c.aside = c.aside, nil
-		g.heed()
-	}
 }
 
 // heed logs what the committer's finding shows, if it has one.
