@@ -50,10 +50,17 @@ Each fails closed. The first three concern only producers that send no header.
 - A producer opens with a changed retry after a plain restart, though it gets 412 and the note is sound.
 - A backup from before format 5 is restored, even beside the note.
 
-## What is still not noticed
+## What was still not noticed
 
-Two stories end exact without batches that no coordinator saw. In one the branch ran while its note was read-only, and was then restored: every survivor is as if it had not run.
-In the other it ran under a wrong `--data` during a cut, and went back. The note has those batches, but it would have them too if another fleet had used the identity.
+Two stories ended exact without batches that no coordinator saw. A second reader mended them, each with a test that failed first.
+
+- **The branch ran under a wrong `--data` during a cut, and went back.** The note had those batches, but was set aside as perhaps another fleet's.
+  Its sum already names the fleet and the branch, so it now binds any folder, and no note is displaced. The price is that a second fleet with the same identity files must delete the notes, which `bae4d86b` did not ask.
+  To excuse only an empty folder would have kept that, but a mistyped `--data` would then be exact without all that no coordinator had seen.
+- **The branch ran while its note was read-only, and was then restored.** A process that cannot keep the note now removes its birthmark, so it ends no restore until it has been kept up again.
+  If the whole folder is read-only, nothing can leave a trace: `TestARunBesideAReadOnlyIdentityFolderIsTheTwinOfNone`. Only to refuse updates would close that, and it would stop every shop whose identity is made read-only.
+
+That reader found no restart, reboot or upgrade that the mends above leave behind, and gave the full identity folder a test, on a small tmpfs.
 
 ## The twins, and the tests that were replaced
 
