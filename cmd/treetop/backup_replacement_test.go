@@ -176,7 +176,7 @@ func TestABackupReplacesOnlyAnEarlierOneOfTheSameHistory(t *testing.T) {
 	s.wantBothBatches("other-disk/leeds.tar", said)
 }
 
-// Bug 493. A producer that starts its replay at the branch's next batch is taken to have no later one.
+// A producer that starts its replay at the branch's next batch is taken to have no later one.
 func TestRestoreSaysHowToReplay(t *testing.T) {
 	s := newBackupSite(t)
 	s.until("backup good.tar --server http://"+s.shop, 0, "Saved")

@@ -16,7 +16,6 @@ import (
 	"github.com/fernway/treetop/internal/pki"
 )
 
-// Bug 293.
 func TestClosingItsTerminalDoesNotApplyACoordinatorsRosterFile(t *testing.T) {
 	t.Parallel()
 	binary, dir, hq := launchtest.Binary(t), t.TempDir(), unusedAddress(t)

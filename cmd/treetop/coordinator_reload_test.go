@@ -21,7 +21,6 @@ func (c *countedReloads) NoteSignal()                              { c.signals.A
 func (c *countedReloads) ReloadRoster(context.Context) error       { c.forced.Add(1); return nil }
 func (c *countedReloads) ReloadEditedRoster(context.Context) error { c.careful.Add(1); return nil }
 
-// Bugs 293, 298 and 424.
 func TestAReloadIsForcedOnlyIfNothingFollowsItsSignal(t *testing.T) {
 	for next, want := range map[string][2]int64{"nothing": {1, 0}, "an edit": {0, 1}, "SIGTERM": {0, 0}, "a signal and an edit": {0, 2}, "the end of the start": {1, 0}} {
 		synctest.Test(t, func(t *testing.T) {
@@ -52,7 +51,6 @@ func TestAReloadIsForcedOnlyIfNothingFollowsItsSignal(t *testing.T) {
 	}
 }
 
-// Bug 574.
 func TestASignalIsNotedBeforeItsReloadBegins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hangups, node := make(chan os.Signal, 1), new(countedReloads)

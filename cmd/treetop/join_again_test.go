@@ -14,7 +14,7 @@ import (
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
-// Bug 292. A branch forgets by any retention that it shares with a coordinator.
+// A branch forgets by any retention that it shares with a coordinator.
 func TestJoiningAgainDoesNotCopyAMistypedRetention(t *testing.T) {
 	tier.Slow(t)
 	dir := t.TempDir()

@@ -15,7 +15,7 @@ import (
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
-// Bugs 565 and 596. A coordinator holds these requests for up to 25 s while it waits for witnesses.
+// A coordinator holds these requests for up to 25 s while it waits for witnesses.
 func TestChangesOutlastAWaitForWitnesses(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

@@ -26,7 +26,6 @@ func offer(t *testing.T, c *client.Client, producer string, number uint64, seen 
 	return err != nil
 }
 
-// Bug 482.
 func TestABatchIsRefusedIfItsSenderHasNotSeenItsNamesakes(t *testing.T) {
 	t.Parallel()
 	n := start(t)

@@ -54,7 +54,7 @@ func (e *Engine) crowd(t *testing.T, size int, q schedule.Question) time.Duratio
 	return time.Since(start)
 }
 
-// Bug 224. The disk works, but one after another the files of a crowd's views take longer than the patience.
+// The disk works, but one after another the files of a crowd's views take longer than the patience.
 func TestASlowDiskLeavesTheViewsThatItHasSaved(t *testing.T) {
 	for name, c := range map[string]struct{ atOnce, views int }{"syncs overlap": {1000, 200}, "syncs take turns": {1, 100}} {
 		t.Run(name, func(t *testing.T) {
@@ -67,7 +67,7 @@ func TestASlowDiskLeavesTheViewsThatItHasSaved(t *testing.T) {
 	}
 }
 
-// Bug 224. The disk never stands still, but one group of files takes it longer than the patience.
+// The disk never stands still, but one group of files takes it longer than the patience.
 func TestADiskThatIsSlowOverOneGroupIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e, s := withSlowDisk(t, 1)
@@ -125,7 +125,7 @@ func TestADiskThatHangsInACrowdIsGivenUp(t *testing.T) {
 	})
 }
 
-// Bug 224. The files take longer than the questions may.
+// The files take longer than the questions may.
 func TestADiskThatIsAMinuteBehindLeavesTheViewsThatItHasSaved(t *testing.T) {
 	if knownbug.Open(t, 224, "the next process has 0 views") {
 		return

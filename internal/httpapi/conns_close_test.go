@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 )
 
-// Bug 295. The server notices a closed connection only once a request's body has been read.
+// The server notices a closed connection only once a request's body has been read.
 func TestARequestThatWaitsWithItsBodyUnreadEndsWithItsConnection(t *testing.T) {
 	simulate(t, false, func(t *testing.T, n *pipeNet) {
 		var waiting atomic.Int64

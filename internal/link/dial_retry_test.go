@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Bug 555. The branch has been refused for a while, so its pauses are long. The coordinator is killed after a handshake and before its verdict,
+// The branch has been refused for a while, so its pauses are long. The coordinator is killed after a handshake and before its verdict,
 // and the next process awaits witnesses for 25 s. Of those, 2 s are needed to show the stamp.
 func TestADialThatACoordinatorDiedInIsRepeatedAtOnce(t *testing.T) {
 	t.Parallel()

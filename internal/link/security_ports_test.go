@@ -45,13 +45,13 @@ func renewPast(t *testing.T, link shape, rotations int, from func(packet int) (p
 	})
 }
 
-// Bug 556. A copy from a second port must not use up the replies that the branch's own envelope would draw.
+// A copy from a second port must not use up the replies that the branch's own envelope would draw.
 func TestAStrangerWithManyPortsCannotMakeABranchSkipReplies(t *testing.T) {
 	t.Parallel()
 	renewPast(t, slowest, 16, func(packet int) int { return 2000 + packet%30 })
 }
 
-// Bug 556. While the coordinator decides, QUIC would move to the branch's own address.
+// While the coordinator decides, QUIC would move to the branch's own address.
 func TestAStrangerWhoCopiesOnlyTheHelloCannotMoveARenewal(t *testing.T) {
 	renewPast(t, fastest, 1, func(packet int) int { return map[bool]int{true: 2000}[packet <= 2] })
 }

@@ -95,7 +95,7 @@ func wantRenewedPast(t *testing.T, met, missed int) {
 	})
 }
 
-// Bug 297. The authorities that a branch is sent to keep must not make its handshake too long.
+// The authorities that a branch is sent to keep must not make its handshake too long.
 func TestAStrangerCannotSpoilEveryRenewalOfAnOldFleet(t *testing.T) {
 	t.Parallel()
 	wantRenewedPast(t, 20, 1)
@@ -106,14 +106,14 @@ func TestAStrangerCannotSpoilEveryRenewalAfterMissedRotations(t *testing.T) {
 	wantRenewedPast(t, 0, 6)
 }
 
-// Bug 556. The chain takes many round trips if each envelope draws the same reply. From about 100 rotations on it is bug 407.
+// The chain takes many round trips if each envelope draws the same reply.
 func TestAStrangerCannotSpoilEveryRenewalAfterManyRotations(t *testing.T) {
 	t.Parallel()
 	wantRenewedPast(t, 0, 16)
 	wantRenewedPast(t, 0, 60)
 }
 
-// Bug 556. QUIC gets the later packets from the branch's own address, and must not move there.
+// QUIC gets the later packets from the branch's own address, and must not move there.
 // The link is long, since on synctest's clock QUIC loops for ever if it repeats a packet within a second of an unanswered probe.
 func TestAStrangerWhoCopiesOnlyTheHelloCannotSpoilARenewal(t *testing.T) {
 	t.Parallel()
@@ -132,7 +132,7 @@ func TestAStrangerWhoCopiesOnlyTheHelloCannotSpoilARenewal(t *testing.T) {
 	})
 }
 
-// Bug 556. It is a dial that tells a branch to renew.
+// It is a dial that tells a branch to renew.
 func TestABranchLearnsOfManyRotationsPastAStranger(t *testing.T) {
 	t.Parallel()
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
@@ -158,7 +158,7 @@ func missRotations(t *testing.T, bed *testbed, rotations int) *pki.Identity {
 	return must(pki.Load(own))
 }
 
-// Bug 297. The grant of a join may bring eleven authorities.
+// The grant of a join may bring eleven authorities.
 func TestAStrangerCannotSpoilEveryJoinOfAnOldFleet(t *testing.T) {
 	t.Parallel()
 	simulate(t, slowest.losing(0.01), func(t *testing.T, bed *testbed) {

@@ -85,7 +85,7 @@ func TestTheHandshakesOfACrashLoopKeepToTheShare(t *testing.T) {
 	}
 }
 
-// No process lives to correct the roster's rate (bug 307).
+// No process lives to correct the roster's rate.
 func TestACrashLoopKeepsToTheShareOfALinkThatTheRosterOverrates(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {

@@ -23,7 +23,7 @@ func TestATrafficNoteIsReadBack(t *testing.T) {
 	}
 }
 
-// An idle link's file is seldom written, but the next process must know of a test and its result (bug 306).
+// An idle link's file is seldom written, but the next process must know of a test and its result.
 func TestAnIdleLinksTestsAreNoted(t *testing.T) {
 	simulate(t, shape{kbps: 1000, delay: 100 * time.Millisecond}, func(t *testing.T, bed *testbed) {
 		bed.setNominal(2000) // so that a second test follows the first

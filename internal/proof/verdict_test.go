@@ -7,7 +7,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// Bug 505. A matcher takes tens of KB, and one for each row outran the collector.
+// A matcher takes tens of KB, and one for each row outran the collector.
 func TestAFilterCostsAVerdictNoMemoryForEachRow(t *testing.T) {
 	const rows = 1000
 	filter, err := item.NewFilter(nil, []string{"thumbnail"}, nil)

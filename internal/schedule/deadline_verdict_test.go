@@ -9,7 +9,7 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// Bug 222. The counts are equal, so the last round is a list, and it is still coming when the time is up.
+// The counts are equal, so the last round is a list, and it is still coming when the time is up.
 // The verdict on what it has brought takes seconds, as it does for millions of keys.
 func TestAListThatUsesUpTheTimeLeavesSomeForItsVerdict(t *testing.T) {
 	t.Parallel()

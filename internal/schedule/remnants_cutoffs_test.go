@@ -308,7 +308,7 @@ func TestAMissingBranchStaysBoundedAfterALongSpellOffTheRoster(t *testing.T) {
 	}
 }
 
-// Bug 224. A whole fleet has just left the roster, and its listings do not all fit.
+// A whole fleet has just left the roster, and its listings do not all fit.
 func TestFormerBranchesListingsKeepToTheirPartOfTheMemory(t *testing.T) {
 	t.Parallel()
 	w := newWorld(Config{Counters: 2})

@@ -32,7 +32,6 @@ func mistyped(t *testing.T, fs vfs.FS) *Store {
 	return s
 }
 
-// Bug 492.
 func TestACounterThatWasNeverNamedCanBeRenamed(t *testing.T) {
 	for _, restored := range []bool{false, true} {
 		s := mistyped(t, vfs.NewMem())
@@ -89,7 +88,7 @@ func TestNoBatchIsTakenBeforeANewNameIsSaved(t *testing.T) {
 	}
 }
 
-// Bug 496. Those names are all real ones, so the next batch would use them, and the right order would then be refused.
+// Those names are all real ones, so the next batch would use them, and the right order would then be refused.
 func TestAnUnusedCounterIsNotRenamedByAMistakeOfOrder(t *testing.T) {
 	for _, names := range [][]string{
 		{"requests", "bytes_saved", "purges", "misses", "bytes_missed"},

@@ -63,7 +63,6 @@ func putDuringAReload(r *rig, to func(reloading node) node) {
 	c.awaitRoster("b1")
 }
 
-// Bug 574.
 func TestAWaitingReloadGivesWayToAnEditThatChangedNothing(t *testing.T) {
 	putDuringAReload(newRig(t, 1, "b1", "b2"), func(reloading node) node { return reloading })
 }
@@ -117,7 +116,7 @@ func TestAnEarlierEditThatChangedNothingCancelsNoReload(t *testing.T) {
 	c.awaitRoster("b1", "b2")
 }
 
-// Bug 574. The reload begins a quarter of a second after its signal, and then does what a start would.
+// The reload begins a quarter of a second after its signal, and then does what a start would.
 func TestAReloadGivesWayToARosterThatWasSentJustAfterItsSignal(t *testing.T) {
 	r := newRig(t, 1, "b1", "b2")
 	running := r.openCoordinator(r.coordinatorConfig(0))

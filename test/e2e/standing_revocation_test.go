@@ -51,7 +51,7 @@ func TestAStandingQuestionIsAskedAgainAfterARosterChange(t *testing.T) {
 	c.awaitStanding("exact /a=1")
 }
 
-// Bug 506. After a rotation too, the branches are away just when the question is asked out of turn.
+// After a rotation too, the branches are away just when the question is asked out of turn.
 func TestAStandingQuestionThatWasAskedTooSoonAfterAChangeIsAskedAgain(t *testing.T) {
 	r := newRig(t, 1, "b1", "b2", "b3")
 	r.writeRoster("b1", "b2")

@@ -133,7 +133,7 @@ func TestTrialsFindARoundThatOnlyACrowdBringsOut(t *testing.T) {
 	}
 }
 
-// Bug 561. The machine adds a round trip to the first askings.
+// The machine adds a round trip to the first askings.
 func TestATrialDoesNotCountAskingsOnLateLinks(t *testing.T) {
 	for _, test := range []struct {
 		name         string

@@ -7,7 +7,7 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
-// Bug 562. The question is sent just before a step begins. A window from that step is kept for 4 s, and one from the hour before for longer.
+// The question is sent just before a step begins. A window from that step is kept for 4 s, and one from the hour before for longer.
 func TestLastIsCountedFromWhenTheQuestionArrived(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {

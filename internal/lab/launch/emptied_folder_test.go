@@ -11,7 +11,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
-// Bug 20. No coordinator has seen the batch.
+// No coordinator has seen the batch.
 func TestABranchThatIsKilledAndEmptiedIsBehindWithoutAMark(t *testing.T) {
 	t.Parallel()
 	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Links: "2000kbps/20ms"})

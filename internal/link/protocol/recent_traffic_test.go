@@ -20,7 +20,7 @@ func (r *rig) restartBoth(change func(*RecentTraffic)) {
 	r.connect()
 }
 
-// A new coordinator has no linkPast with which to put the test off (bug 306).
+// A new coordinator has no linkPast with which to put the test off.
 func TestARestartTogetherWithTheCoordinatorKeepsToTheShare(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(*RecentTraffic){"with": func(*RecentTraffic) {}, "without": func(l *RecentTraffic) { l.Tested = TestResult{} }} {
