@@ -32,7 +32,7 @@ func newBranchCommand() *cobra.Command {
 
 A branch acknowledges an update only once it is on disk. It dials out to every coordinator,
 so it needs no open port, and goes on counting while none can be reached.`,
-		Example: `  treetop branch --data /var/lib/treetop --identity b0000.pem --coordinator hq.example:7070
+		Example: `  treetop branch --data /var/lib/treetop/branch --identity b0000.pem --coordinator hq.example:7070
   printf 'key\trequests\n/logo.png\t3\n' |
     curl --data-binary @- -H 'Content-Type: text/tab-separated-values' http://127.0.0.1:7071/v1/updates`,
 		Args: cobra.NoArgs,

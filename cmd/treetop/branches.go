@@ -29,7 +29,7 @@ func newBranchesCommand() *cobra.Command {
 		Short: "Show each branch's state, last contact, link and version",
 		Long: `Show what a coordinator knows of each branch on its roster. No branch is asked anything.
 
-A branch is up, down (not connected), or behind (it came back with less than it once had).`,
+A branch is up, down (not connected), or behind (it has lost batches, or its log has a gap).`,
 		Example: `  treetop branches
   treetop branches --state down,behind
   treetop branches --where region=r07 --output csv`,

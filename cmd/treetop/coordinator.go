@@ -38,9 +38,9 @@ One coordinator keeps the fleet's state in its data folder. Several share it thr
 The stored roster is the one in force. The --roster file replaces it when none is stored, at a
 start if the file was edited from the version in force, and on SIGHUP; 'treetop roster' replaces
 it over HTTP.`,
-		Example: `  treetop coordinator --data /var/lib/treetop --identity coordinator.pem --roster roster.csv
-  treetop coordinator --data /var/lib/treetop --identity coordinator.pem --roster roster.csv \
-    --listen :7070 --tls-cert hq.crt --tls-key hq.key --tokens tokens --etcd http://10.0.0.5:2379`,
+		Example: `  treetop coordinator --data /var/lib/treetop/coordinator --identity coordinator.pem --roster roster.csv
+  treetop coordinator --data /var/lib/treetop/coordinator --identity coordinator.pem --roster roster.csv \
+    --listen :7070 --tls-cert hq.crt --tls-key hq.key --tokens tokens --etcd https://etcd.example:2379`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			switch {

@@ -28,8 +28,8 @@ coordinator knows of. So run 'treetop accept-loss' once all the producers have r
 each producer has shown how far it had got, and it has met a coordinator that knew it before.
 
 ` + strings.TrimSpace(replayText),
-		Example: `  treetop restore b0417.tar --data /var/lib/treetop
-  zstd -d < b0417.tar.zst | treetop restore - --data /var/lib/treetop`,
+		Example: `  treetop restore b0417.tar --data /var/lib/treetop/branch
+  zstd -d < b0417.tar.zst | treetop restore - --data /var/lib/treetop/branch`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return folder.run(cmd, "is restored", func() (*store.Report, error) {

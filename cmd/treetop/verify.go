@@ -24,7 +24,7 @@ func newVerifyCommand() *cobra.Command {
 
 It names each damaged file and the offset of the damage, and then exits 1. A last write torn by a
 power loss is not damage. A running branch makes the same checks whenever it is backed up.`,
-		Example: "  treetop verify --data /var/lib/treetop",
+		Example: "  treetop verify --data /var/lib/treetop/branch",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return folder.run(cmd, "is sound", func() (*store.Report, error) {

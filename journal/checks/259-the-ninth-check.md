@@ -82,7 +82,7 @@ These are runs of `treetop lab check`, with `--links 20000kbps/40ms --hour 12s` 
 | `a51b8b5` | 6,015 answers over fixed data with hostile keys, and 500 runs of `treetop top` for CSV, against a model | none wrong |
 | `57af22c`, `a51b8b5` | About 20,000 handshakes without credentials in 40 s, from 16 sources | a branch got in four times of four; the coordinator peaked at 571 MiB, and at 261 MiB with `--memory 256` |
 
-We also ran the scripts of the first 40 reports that testers made in this round, on `a51b8b5`. We did not run those of the later reports. These still show something:
+We also ran the scripts of the first 40 reports that testers made, on `a51b8b5`. We did not run those of the later reports. These still show something:
 
 - An old copy that is written over a folder's files, one from before the upgrade, and a folder that was moved aside and back give exact answers without an acknowledged batch (bug 20).
 - A shipper with a new folder stops if it starts after the restore (bug 111).

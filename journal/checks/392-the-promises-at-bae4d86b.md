@@ -254,7 +254,7 @@ demands that a run finds each. It tries a short run first, and a longer one if t
 
 ## What Treetop promises at 368bc46
 
-Taken from the customer's brief and the system's own documents, without reading its code. The list is the standard, and is not reworded.
+Taken from the requirements and the system's own documents, without reading its code. The list is the standard, and is not reworded.
 The last column names the rule that tests the promise in a separate checker, which was written from the documents alone. [How the promises are checked](../../docs/promises.md) has the results.
 "Interface" is the customer's list of fixed names, "API" is
 `internal/httpapi/openapi.yaml`, and other file names are in `docs/`.
@@ -262,7 +262,7 @@ The last column names the rule that tests the promise in a separate checker, whi
 | No. | Promise | Source | Checked by |
 | --- | --- | --- | --- |
 | | **Updates** | | |
-| P1 | An acknowledged batch survives a crash and restart of its branch. | Brief, Promises 1; README, The promises | `durable` |
+| P1 | An acknowledged batch survives a crash and restart of its branch. | Requirements, Promises 1; README, The promises | `durable` |
 | P2 | It also survives a power cut: the reply comes only after a sync, and a torn write is not damage. | Interface, Updates; format.md, Recovery | not by this checker |
 | P3 | No answer shows a batch that a crash could still undo. | promises.md, Updates | `durable` |
 | P4 | A batch applies whole or not at all, and a key may repeat in it. | Interface, Updates | `exact`, `bounds` |
@@ -276,12 +276,12 @@ The last column names the rule that tests the promise in a separate checker, whi
 | P12 | A backup of a running branch is consistent, can be restored, and holds all that was acknowledged before it began. | operating.md, Backup and restore; `backup --help` | `backup` |
 | P13 | Upgrading, adding a counter and converting an older folder lose nothing. | CHANGELOG, Before you upgrade; operating.md, Adding a counter | not by this checker |
 | | **Answers** | | |
-| P14 | A question reads each branch at one pinned snapshot in all rounds, and the answer names it. | Brief, Promises 2 | `one-snapshot`, `exact`, `bounds` |
-| P15 | An exact answer is the true top k at those snapshots, with right totals, ordered by total and then key bytes, without zeros. | Brief, Promises 3; Interface, Questions | `exact` |
+| P14 | A question reads each branch at one pinned snapshot in all rounds, and the answer names it. | Requirements, Promises 2 | `one-snapshot`, `exact`, `bounds` |
+| P15 | An exact answer is the true top k at those snapshots, with right totals, ordered by total and then key bytes, without zeros. | Requirements, Promises 3; Interface, Questions | `exact` |
 | P16 | That holds with `prefix`, `contains`, `exclude`, `suffix`, `depth` and `where`. | Interface, Questions; asking.md, Filters | `exact`, `missing-listed` |
-| P17 | Every branch asked about is counted, or listed as missing with one of five reasons. | Brief, Promises 4; Interface, Questions | `missing-listed` |
-| P18 | An answer is exact just when no branch is missing; an incomplete one has no `total`, and falls by `lower`. | Brief, Promises 4; Interface, Questions | `shape` |
-| P19 | Each row's true total lies between `lower` and `upper`, and `unlisted_upper` bounds every other key. | Brief, Promises 4; Interface, Questions | `bounds` |
+| P17 | Every branch asked about is counted, or listed as missing with one of five reasons. | Requirements, Promises 4; Interface, Questions | `missing-listed` |
+| P18 | An answer is exact just when no branch is missing; an incomplete one has no `total`, and falls by `lower`. | Requirements, Promises 4; Interface, Questions | `shape` |
+| P19 | Each row's true total lies between `lower` and `upper`, and `unlisted_upper` bounds every other key. | Requirements, Promises 4; Interface, Questions | `bounds` |
 | P20 | If a missing branch has no snapshot, it adds 0 to `lower`, and every upper bound is null. | Interface, Questions | `bounds` |
 | P21 | A row marked `certain` is in the top k. | Interface, Questions | `certain` |
 | P22 | Each `also` counter is bounded at the same snapshots and is exact in an exact answer; `answered` is exact over the branches that are not missing. | asking.md, Other counters | `also` |
@@ -291,7 +291,7 @@ The last column names the rule that tests the promise in a separate checker, whi
 | P26 | `all_traffic` and `sources` are never too large, and are right in an exact answer. | promises.md, Answers | `traffic` |
 | P27 | One key's totals and holders, and each point of its history, are true at their snapshots. | asking.md, One key; API | `item` |
 | P28 | A branch that answers is read with all that it acknowledged before the question arrived, less `max_age`. | Interface, Questions | `fresh` |
-| P29 | With all branches reachable, a question takes at most three round trips. | Brief, Promises 5 | `rounds` (the answer's own count) |
+| P29 | With all branches reachable, a question takes at most three round trips. | Requirements, Promises 5 | `rounds` (the answer's own count) |
 | P30 | A missing branch that the coordinator has counted before has finite bounds, without a window or a depth, until a loss is accepted. | promises.md, Answers | `stays-bounded` (within one run of a coordinator) |
 | P31 | A missing branch is bounded by its newest usable report. | Interface, Questions; promises.md, Answers | not by this checker |
 | P32 | A standing question's series say what its answer says. | dashboards.md, Standing questions | not by this checker |
@@ -303,7 +303,7 @@ The last column names the rule that tests the promise in a separate checker, whi
 | P37 | A wrong clock makes no window wrong, and a window that is no longer kept is refused, never shortened. | time.md; operating.md, Windows and retention | not by this checker |
 | P38 | With a retention, every batch since `kept_since` is counted. | operating.md, Windows and retention | not by this checker |
 | | **Branches that have lost data** | | |
-| P39 | A branch that has lost acknowledged batches is not counted as whole until they are replayed or the loss is accepted. | Brief, Promises 1 and 3; fleet-state.md, first line | `whole` |
+| P39 | A branch that has lost acknowledged batches is not counted as whole until they are replayed or the loss is accepted. | Requirements, Promises 1 and 3; fleet-state.md, first line | `whole` |
 | P40 | A snapshot counts only if it covers the coordinator's mark, even if new batches carry `seq` past it, and anonymous batches included. | fleet-state.md, Marks | `whole` |
 | P41 | A branch that has seen a gap, or been told what it owes, stays behind at every coordinator and across restarts. | fleet-state.md, Marks; promises.md, Answers | `whole` |
 | P42 | Marks outlive a coordinator's restart, reach the other coordinators, and move with a lone coordinator to an empty etcd. | fleet-state.md, What is stored | `whole` |
@@ -322,9 +322,9 @@ The last column names the rule that tests the promise in a separate checker, whi
 | | **Staying up** | | |
 | P54 | No node dies of itself, or fails to start after a crash. | promises.md, The fleet | `no-crash` |
 | P55 | A running coordinator fails no question, also while etcd is down. | promises.md, The fleet | `available` |
-| P56 | A question is answered in the end: asking again as `Retry-After` says is not refused for minutes. | Brief ("an answer in seconds"); promises.md, The fleet; scheduling.md, The queue | `not-starved` |
+| P56 | A question is answered in the end: asking again as `Retry-After` says is not refused for minutes. | Requirements ("an answer in seconds"); promises.md, The fleet; scheduling.md, The queue | `not-starved` |
 | P57 | A coordinator that is too busy says so within a second, with 429 and `Retry-After`. | Interface, Questions | `refuses-soon` |
-| P58 | No slow branch stalls a question: it ends within 70 s, or its `wait` and two more rounds. | Brief, Failures 3; scheduling.md, When a round ends | `no-hang` |
+| P58 | No slow branch stalls a question: it ends within 70 s, or its `wait` and two more rounds. | Requirements, Failures 3; scheduling.md, When a round ends | `no-hang` |
 | P59 | A coordinator is ready within 30 s of starting, if its store is up. | fleet-state.md, Starting, and waking | `no-hang` |
 | P60 | Within two minutes of the last fault every coordinator answers exactly again, with no help but `accept-loss` for what nobody can replay. | promises.md, The fleet | `recovers` |
 | P61 | An honest branch is never given a `violation`. | promises.md, The faults | `no-blame` |
@@ -344,7 +344,7 @@ The last column names the rule that tests the promise in a separate checker, whi
 | P73 | A flood without credentials costs a bounded amount, and honest peers still get in. | security.md, Floods | not by this checker |
 | P74 | Hostile keys come back unchanged in JSON, and escaped everywhere else. | security.md, Keys are hostile | `exact` (JSON only) |
 
-### Where the documents weaken the brief
+### Where the documents weaken the requirements
 
 The checker counts such cases apart, under the name in the last column. They do not fail a run unless it has `-strict`.
 

@@ -1,6 +1,6 @@
 # Bug 198: no answer without etcd and half of the branches (open)
 
-**How it shows.** etcd is down, and half of the branches or more are away. A running coordinator gives 503, where promise P55 says that it fails no question, and the brief that it gives bounds.
+**How it shows.** etcd is down, and half of the branches or more are away. A running coordinator gives 503, where promise P55 says that it fails no question, and the README that it gives bounds.
 A branch that has come back behind during the outage counts as away, since it may have lost a stamp, unless the answer lists the whole roster as behind. It also gives 503 after 7 days without etcd.
 From four branches on it does so, too, unless half of them, rounded down, have run since etcd was last read, which is at each question and once a minute. The others may have old disks ([bug 196](196-witnesses-that-deny.md)).
 

@@ -31,7 +31,7 @@ Now the view's own is tried if the newest leaves many rows in doubt, as the list
 | the newest report | 98.4 | 91.4 | 94.7 | 84.4 |
 | **and then the view's own** | **99.4** | **99.9** | 94.7 | 84.4 |
 
-That is 400 simulated branches on fixed links, with seed 607 and 1% failing. Before this round's changes to the plan, the last two were 97.1 and 90.7 on that seed, from about 150 and 15 questions.
+That is 400 simulated branches on fixed links, with seed 607 and 1% failing. Before these changes to the plan, the last two were 97.1 and 90.7 on that seed, from about 150 and 15 questions.
 We did not find out why. Naming more items as a precaution did not bring them back. Most of the doubt is in a few large questions under narrow prefixes.
 
 ## Filters
