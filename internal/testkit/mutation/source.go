@@ -39,7 +39,7 @@ func newSource(t *testing.T, tiny bool, broken []string) *source {
 	self, names := reflect.TypeFor[source]().PkgPath(), slices.Concat(broken, slices.Sorted(maps.Keys(tinyLimits)))
 	packages, arguments := map[string]listed{}, []string{"list", "-json", "-export", "-deps"}
 	for _, name := range names {
-		arguments = append(arguments, path.Join(self, "..", name))
+		arguments = append(arguments, path.Join(self, "../..", name))
 	}
 	output, err := exec.Command("go", arguments...).Output()
 	check(t, err)
@@ -51,7 +51,7 @@ func newSource(t *testing.T, tiny bool, broken []string) *source {
 	s, fileSet := &source{files: map[string][]byte{}}, token.NewFileSet()
 	config := types.Config{Importer: importer.ForCompiler(fileSet, "gc", func(path string) (io.ReadCloser, error) { return os.Open(packages[path].Export) })}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		p, limits := packages[path.Join(self, "..", name)], maps.Clone(tinyLimits[name])
+		p, limits := packages[path.Join(self, "../..", name)], maps.Clone(tinyLimits[name])
 		var files []*ast.File
 		for _, file := range p.GoFiles {
 			parsed, err := parser.ParseFile(fileSet, filepath.Join(p.Dir, file), nil, parser.SkipObjectResolution)
