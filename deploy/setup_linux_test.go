@@ -53,6 +53,38 @@ func following(t *testing.T, cache, squidsModule string) *shop {
 	return s
 }
 
+// Squid has read its settings, and then waits to open a pipe that is named before its log.
+func TestAMoveRenamesNoLogWhileSquidReloads(t *testing.T) {
+	t.Parallel()
+	const cache = "squid"
+	s := following(t, cache, "stdio")
+	v := s.visit("during", 0)
+	s.cutMoveShort("systemctl disable treetop-ship@")
+	pipe := s.root + "/var/log/squid/pipe"
+	s.must(errors.Join(syscall.Mkfifo(pipe, 0o666), os.Chmod(pipe, 0o666)))
+	s.write("/etc/squid/conf.d/a.conf", "access_log stdio:/var/log/squid/pipe squid !all\n")
+	s.signal(cache, syscall.SIGHUP)
+	log := s.root + "/var/log/squid/access.log"
+	eventually(t, func() error {
+		if open, _ := spool.HasWriter(log); open {
+			return errors.New("the reload has not begun")
+		}
+		return nil
+	})
+	moved := make(chan error, 1)
+	go func() { moved <- s.machine().Setup(t.Context(), cache) }()
+	time.Sleep(2 * time.Second)
+	if _, err := os.Stat(log + spool.MovedSuffix); err == nil {
+		t.Error("the log was renamed in the middle of a reload")
+	}
+	reader, err := os.OpenFile(pipe, os.O_RDWR, 0)
+	s.must(err)
+	defer reader.Close()
+	s.must(<-moved)
+	v.end()
+	s.expectCounted(v, s.serve("after", 100))
+}
+
 func TestAMoveCountsEachRequestOnce(t *testing.T) {
 	eachCache(t, func(t *testing.T, cache string) {
 		for name, failing := range map[string]string{

@@ -68,7 +68,7 @@ var defects = []defect{
 	{"other coordinators are not followed", "roster/ledger.go", "await(ctx, l.readDue, readEvery)", "sleep(ctx, time.Hour)"},
 	{"a damaged record is taken for empty", "roster/marks.go", "err := p.end(); err != nil", "err := p.end(); false"},
 	{"a stored mark replaces the one in memory", "roster/marks.go", "held.mark.mergeStored(stored.mark)", "stored.mark"},
-	{"etcd's writes do not check for conflicts", "roster/etcd.go", ".If(conditions...)", ".If(conditions[:0]...)"},
+	{"etcd's writes do not check for conflicts", "roster/etcd.go", "txn, size, conditions, writes)", "txn, size, conditions[:0], writes)"},
 
 	{"questions are not held against the mark", "fleet/member.go", "v.session.basis(time.Now(), mark)", "v.session.basis(time.Now(), roster.Mark{Seen: mark.Seen})"},
 	{"the mark is read when the reply arrives", "fleet/session.go", "got.Lacks(before.mark)", "got.Lacks(b.fleet.ledger.Mark(b.name))"},

@@ -68,6 +68,7 @@ func TestABackupHasEveryCountWhicheverBlocksOfAKeyFileAreBad(t *testing.T) {
 			}
 
 			// The restored branch's disk fails too, in what was made again.
+			settle(s)
 			x.s, x.k = s, s.keyFiles[0]
 			x.flip(x.k.offsets[5])
 			x.flip(x.k.offsets[6])

@@ -67,3 +67,9 @@ An empty log counts as continuous over a stop if its first line is stamped from 
 Back again are: a mistyped path (which failed), a neighbour's files, unlistable folders, unreadable logs, any order of restores, the last report, summer time, empty rotations, a log on another disk, a server's messages among requests, a log that passes for binary, a repeated long request, slow requests at Varnish, and the fuzzer's three formats and its check of rows. The flips in an old outbox had been thinned from every third byte to every thirteenth. Every third passed three more times, but took the package to 350 s under the race detector, so it stays thin.
 
 Still weaker than before: a batch that straddles a backup's bookmark is left to the gap, piped loggers are run without kills, and a power cut under a followed log is tested only by the order of syncs.
+
+## A move during Squid's reload
+
+The full suite, at a load of 150, lost at least 50 requests under an exact answer in `TestAMoveCountsEachRequestOnce`. A second move undoes the first with a reload, and took the spool's closing for that reload's end.
+For Squid it is only the start: it closes all logs, reads its settings, and opens them by name. We infer that the log was renamed in between, so Squid opened the new one with no spool.
+`TestAMoveRenamesNoLogWhileSquidReloads` holds a reload at that point. A move now waits for the log to be open again, and records a gap if any reload overlaps the renaming.

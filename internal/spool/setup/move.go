@@ -97,7 +97,7 @@ func (s site) cut(ctx context.Context, log string) error {
 	if err != nil || !info.Mode().IsRegular() {
 		return fmt.Errorf("the shipper follows %s, which is not a file that can be renamed", log)
 	}
-	if err := inTurn(ctx, s.undoEarlierTry, s.makeSpool, s.install); err != nil {
+	if err := inTurn(ctx, s.undoEarlierTry, s.awaitReloaded, s.makeSpool, s.install); err != nil {
 		return err
 	}
 	if err := s.beforeCut(log); err != nil {
@@ -114,6 +114,9 @@ func (s site) cut(ctx context.Context, log string) error {
 	if err := os.Rename(log, log+spool.MovedSuffix); err != nil {
 		return err
 	}
+	if err := s.checkCut(ctx, log+spool.MovedSuffix); err != nil {
+		return err
+	}
 	// The cache would make a new log by itself, but one that anybody can read.
 	fresh, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -124,6 +127,25 @@ func (s site) cut(ctx context.Context, log string) error {
 		fresh.Close(), durable.Sync(filepath.Dir(log)))
 }
 
+// awaitReloaded gives a reload that is under way some time to end. checkCut notices if it has not.
+func (s site) awaitReloaded(ctx context.Context) error {
+	for end := time.Now().Add(30 * time.Second); ctx.Err() == nil && time.Now().Before(end) && s.isReloading(ctx, s.followedLog()); {
+		time.Sleep(50 * time.Millisecond)
+	}
+	return ctx.Err()
+}
+
+// checkCut records a loss if another reload has overlapped the renaming. The cache may then write
+// to both the renamed file and the spool, or to neither.
+func (s site) checkCut(ctx context.Context, moved string) error {
+	state, err := spool.Look(s.spool(s.name))
+	if err != nil || state.HasLogger || len(state.Last) == 0 && !s.isReloading(ctx, moved) {
+		return err
+	}
+	s.note("The move is a gap, since %s was reloaded in the middle of it.", s.name)
+	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
+}
+
 // undoEarlierTry deletes the spool of a move that stopped before the renaming. The cache may have
 // been reloaded since, and the shipper counts the same requests from the log.
 func (s site) undoEarlierTry(ctx context.Context) error {
@@ -131,7 +153,7 @@ func (s site) undoEarlierTry(ctx context.Context) error {
 	if !exists(path) {
 		return nil
 	}
-	if err := errors.Join(s.stop(ctx, s.units[:len(s.units)-1]...), inTurn(ctx, s.uninstall, s.reload)); err != nil {
+	if err := errors.Join(s.stop(ctx, s.units[:len(s.units)-1]...), inTurn(ctx, s.uninstall, s.reload, s.awaitReloaded)); err != nil {
 		return err
 	}
 	if err := s.awaitClosed(ctx, path); err != nil {

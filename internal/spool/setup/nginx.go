@@ -115,3 +115,6 @@ func (n nginx) beforeCut(log string) error {
 }
 
 func (nginx) afterCut(string) error { return nil }
+
+// isReloading is false, since the old workers keep the log open.
+func (nginx) isReloading(context.Context, string) bool { return false }

@@ -65,5 +65,10 @@ func (s squid) reload(ctx context.Context) error {
 
 func (s squid) hasOpened() (bool, error) { return spool.HasWriter(s.spool("squid")) }
 
+func (s squid) isReloading(ctx context.Context, log string) bool {
+	open, _ := spool.HasWriter(log) // an error proves nothing
+	return !open && s.systemctl(ctx, "is-active", "squid") == nil
+}
+
 func (squid) beforeCut(string) error { return nil }
 func (squid) afterCut(string) error  { return nil }

@@ -128,3 +128,5 @@ func (v varnishd) afterCut(moved string) error {
 	}
 	return varnish.StartAfter(v.logger(), id, info.ModTime())
 }
+
+func (varnishd) isReloading(context.Context, string) bool { return false }
