@@ -8,6 +8,7 @@ package branch
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ const (
 type noteLine struct {
 	// Serial is 0 in a file of version 1, which was never synced.
 	Serial uint64 `json:"serial"`
-	// Dir is only for people to read. The note binds whichever folder its identity is run with.
+	// Dir is the data folder's absolute path.
 	Dir string `json:"dir"`
 	store.Note
 }
@@ -82,7 +83,7 @@ func keepNote(st *store.Store, path, dir string, identity *pki.Identity, log *sl
 	_, folderCopied, seq := n.ofFolder.check()
 	original, noteCopied, serial := n.ofNote.check()
 	found := store.Finding{
-		Note: n.last.Note,
+		Note: n.last.Note, Dir: dir, NoteDir: cmp.Or(n.last.Dir, dir),
 		// A note that is older than its birthmark has been put back, or has lost its newest line.
 		Original: original && n.last.Serial >= max(serial, 1),
 		// A copy of a running branch may have taken the log before a batch, and the birthmark after it.

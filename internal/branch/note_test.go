@@ -80,11 +80,10 @@ func TestAFolderThatGoesBackAloneOwesWhatItLacks(t *testing.T) {
 		"emptied after a start on another, empty folder": func(m *machine) {
 			first := m.Dir
 			m.Dir = m.TempDir()
-			m.wantBehind(true)
+			m.wantOwed(nil)
 			m.Dir = first
 			check(m, os.RemoveAll(m.Dir))
 		},
-		"an empty folder under another path": func(m *machine) { m.Dir = m.TempDir() },
 		"emptied twice": func(m *machine) {
 			check(m, os.RemoveAll(m.Dir))
 			m.send("p").stop()
@@ -474,13 +473,43 @@ func TestANoteThatCanOnlyBeReadShowsALoss(t *testing.T) {
 	}
 }
 
+// An empty folder under another path may be the start of another fleet with the same identities.
+func TestTheNoteOfAnotherPathBindsOnceACoordinatorKnowsItsHistory(t *testing.T) {
+	m := newMachine(t)
+	old, err := store.Open(store.Options{Dir: m.old, Branch: "b1", Secret: m.Identity.Secret()})
+	check(t, err)
+	snap := old.Pin()
+	seen := snap.Tip(0)
+	snap.Close()
+	check(t, old.Close())
+
+	m.Dir = t.TempDir()
+	m.wantOwed(nil)
+	b := m.send()
+	check(t, b.store.Owe(map[string]uint64{"p": 1}, seen))
+	b.stop()
+	m.wantOwed(map[string]uint64{"p": 3, "q": 1})
+	m.send("p", "p", "p", "q").stop()
+	m.wantOwed(nil)
+}
+
 func TestTheNoteOfAnotherPathOutlastsBatchesAndRestarts(t *testing.T) {
 	m := newMachine(t)
+	b := m.send()
+	snap := b.store.Pin()
+	seen := snap.Tip(0)
+	snap.Close()
+	b.stop()
+	m.send("late").stop()
+
 	m.Dir = t.TempDir()
 	m.send("other").stop()
 	m.send("other").stop()
-	m.wantOwed(map[string]uint64{"p": 3, "q": 1})
-	m.send("p", "p", "p", "q").stop()
+	b = m.send()
+	check(t, b.store.Owe(nil, seen))
+	b.stop()
+	m.wantOwed(map[string]uint64{"p": 3, "q": 1, "late": 1})
+	m.send("p", "p", "p", "q", "late").stop()
 	m.wantOwed(nil)
 }
 

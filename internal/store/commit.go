@@ -215,13 +215,16 @@ func (s *Store) write(g *group) error {
 	// Even "duplicate" is an acknowledgement, and may rest on an entry that only the next segment can vouch for.
 	if len(g.entries) == 0 && len(c.log.stranded) == 0 && !(g.duplicates && c.log.resumed) {
 		// A crash may have come between the log and the note, so a start saves it in any case.
-		if c.found != nil && !s.unsure {
+		if len(c.found) > 0 && !s.unsure {
 			if err := c.saveNote(g.manifest); err != nil {
 				return s.logFailed(nil, err)
 			}
-			c.found = nil
+			c.found, c.copied = nil, false
 		}
 		return nil
+	}
+	if err := c.displaceNote(g.manifest); err != nil {
+		return s.logFailed(g.manifest, err)
 	}
 	began := time.Now()
 	written, err := c.log.append(g.entries, func() error { return c.saveNote(g.manifest) })
@@ -234,7 +237,7 @@ func (s *Store) write(g *group) error {
 	s.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 	s.metrics.updates.Add(float64(g.updates))
 	c.logged += written
-	c.doubts, c.found = nil, nil
+	c.doubts, c.found, c.copied = nil, nil, false
 	if g.accepted != nil {
 		c.process.Accepted(g.accepted)
 	}

@@ -27,13 +27,17 @@ func (b *Batch) Numbered(how repair.Numbering, isNew bool) { b.numbering, b.isNe
 // Owe tells the store of progress that it once had, and of the tips of those lineages.
 // If it has less now, it is behind, also after a restart, until its producers have made that up.
 func (s *Store) Owe(progress map[string]uint64, tips ...lineage.Tip) error {
-	return s.alone(func(g *group) { g.owe(progress, tips, 0) })
+	return s.alone(func(g *group) {
+		g.recallNotes(tips)
+		g.owe(progress, tips, 0)
+	})
 }
 
 // Vouch is Owe for all that the store lacks of a mark from before its restore.
 // It then waits for no other mark.
 func (s *Store) Vouch(progress map[string]uint64, tips ...lineage.Tip) error {
 	return s.alone(func(g *group) {
+		g.recallNotes(tips)
 		g.owe(progress, tips, 0)
 		if g.manifest.Unheard[repair.Unvouched] {
 			g.change(repair.Change{Heard: repair.Unvouched}, 0)

@@ -19,6 +19,9 @@ import (
 // notedRuns is how many runs a note has. A mark of an older one makes a repair wait for producers.
 const notedRuns = 64
 
+// maxAside is how many displaced notes a note carries. Each is written again with every batch.
+const maxAside = 8
+
 // A Note is what a store keeps outside its folder.
 type Note struct {
 	repair.Note
@@ -30,8 +33,19 @@ type Note struct {
 	// The note has listed every batch and doubt since then, so it can say what a backup of such a
 	// folder lacks. A note that knows a lineage only from a mark cannot.
 	Followed []uint64 `json:"followed,omitempty"`
+	// Aside has the notes that this one has displaced, newest first.
+	Aside []Displaced `json:"aside,omitempty"`
 	// Seq is the store's, for the folder's birthmark.
 	Seq uint64 `json:"-"`
+}
+
+// A Displaced is a note that a new folder under another path has set aside, since it may be of
+// another fleet with the same identities. It has no Aside of its own.
+type Displaced struct {
+	Note
+	// Dir is its folder's path. Original is as in repair.Finding.
+	Dir      string `json:"dir"`
+	Original bool   `json:"original,omitempty"`
 }
 
 // A Finding is what a branch finds outside its store at a start.
@@ -39,13 +53,19 @@ type Finding struct {
 	// Note is empty if there is none. Original and Copied are as in repair.Finding.
 	Note             Note
 	Original, Copied bool
+	// Dir is the folder's path, and NoteDir the one that the note was written for.
+	Dir, NoteDir string
 }
 
 // noting is the committer's state for the note.
 type noting struct {
 	save func(Note) error
-	// found is heeded by every group, until one has been written.
-	found *Finding
+	// found has the notes that every group heeds, until one has been written. copied is the finding's.
+	found  []Displaced
+	copied bool
+	// aside is as in Note. displacing means that the file still has the first of them as its own.
+	aside      []Displaced
+	displacing bool
 	// lostTips are those of the note that was heeded.
 	lostTips []lineage.Tip
 	// followed is as in Note.
@@ -54,23 +74,78 @@ type noting struct {
 
 // KeepNote has a store that has just been opened owe what it lacks of the last note, and pass each
 // later one to save. After ErrDisk that holds all the same, and the next write that succeeds logs it.
+//
+// Only a folder that has never had a batch sets that note aside, and only if it has neither a path
+// nor a run in common with it, or with one that it displaced.
 func (s *Store) KeepNote(f Finding, save func(Note) error) error {
 	return s.alone(func(g *group) {
-		c := &g.committer
-		c.save, c.found = save, &f
+		l, c := g.manifest, &g.committer
+		notes := append([]Displaced{{f.Note, f.NoteDir, true}}, f.Note.Aside...)
+		for i := range notes {
+			notes[i].Aside, notes[i].Original = nil, notes[i].Original && f.Original
+		}
+		n := binding(notes, func(d Displaced) bool { return d.Dir == f.Dir || slices.ContainsFunc(l.Runs, d.hasRun) })
+		if l.Seq > 0 {
+			n = max(n, 1)
+		}
+		c.save, c.copied = save, f.Copied
+		c.found, c.aside, c.displacing = notes[:n], notes[n:], n == 0
 		g.heed()
 	})
 }
 
+// recallNotes heeds the notes that were set aside, if a mark's tips show that they are this fleet's.
+func (g *group) recallNotes(tips []lineage.Tip) {
+	l, c := g.manifest, &g.committer
+	n := binding(c.aside, func(d Displaced) bool {
+		return slices.ContainsFunc(tips, func(t lineage.Tip) bool { return d.hasRun(t.Run) })
+	})
+	if n > 0 {
+		found := slices.Concat(c.found, c.aside[:n])
+		// All that came after those notes is in this folder, so together they list everything.
+		found[0].Batches = cloneMap(found[0].Batches)
+		raise(found[0].Batches, maps.Collect(l.Batches()))
+		c.found, c.aside, c.displacing = found, c.aside[n:], false
+		g.heed()
+	}
+}
+
+// binding returns how many of the newest notes bind: the oldest that is ours, and all that came after it.
+func binding(notes []Displaced, ours func(Displaced) bool) int {
+	n := len(notes)
+	for n > 0 && !ours(notes[n-1]) {
+		n--
+	}
+	return n
+}
+
+// hasRun reports whether a note names a run. Every lineage has the root, so that does not count.
+func (n Note) hasRun(run uint64) bool {
+	has := func(t lineage.Tip) bool { return t.LeadsThrough(lineage.Point{Run: run}) }
+	return run > lineage.Root && (slices.Contains(n.Runs, run) || slices.ContainsFunc(n.Tips, has) || has(n.Tip1))
+}
+
+// displaceNote records that a note is set aside, before a manifest with the folder's first run is
+// logged. After a crash, a folder with a batch would otherwise heed it. An unused folder displaces none.
+func (n *noting) displaceNote(l *manifest) error {
+	if !n.displacing || l.RunCount == 0 {
+		return nil
+	}
+	n.aside = n.aside[:min(len(n.aside), maxAside)]
+	err := n.save(Note{Aside: n.aside})
+	n.displacing = err != nil
+	return err
+}
+
 // saveNote saves the note of a manifest whose entries are durable.
 func (n *noting) saveNote(l *manifest) error {
-	if n.save == nil {
+	if n.save == nil || n.displacing {
 		return nil
 	}
 	if (!l.behind() || len(n.followed) > 0) && l.RunCount > 0 && !l.hasAnyRun(n.followed) {
 		n.followed = append(n.followed[max(len(n.followed)+1-notedRuns, 0):], l.Runs[0])
 	}
-	note := Note{Note: l.Note(l, l.knownRuns()), Followed: n.followed, Seq: l.Seq}
+	note := Note{Note: l.Note(l, l.knownRuns()), Followed: n.followed, Aside: n.aside, Seq: l.Seq}
 	if own := l.tip(0); own.Run != 0 {
 		note.Tips = append(note.Tips, own)
 	}
@@ -109,35 +184,59 @@ func (l *manifest) hasAnyRun(runs []uint64) bool {
 	return slices.ContainsFunc(runs, func(run uint64) bool { return slices.Contains(l.Runs, run) })
 }
 
-// heed logs what the committer's finding shows, if it has one.
+// joinNotes returns one note with all that has not been forgiven, and whether it is made of originals.
+// The batches that the store lacks of it came after the seq shared.
+func (l *manifest) joinNotes(notes []Displaced) (all Note, original bool, shared uint64) {
+	all.Batches, all.WrittenOff = map[string]uint64{}, map[string]uint64{}
+	binds := func(t lineage.Tip) bool { return !l.hasForgiven(t) }
+	first := true
+	for _, n := range notes {
+		raise(all.WrittenOff, n.WrittenOff)
+		if l.hasForgiven(n.Tip1) || len(n.Tips) > 0 && !slices.ContainsFunc(n.Tips, binds) {
+			continue
+		}
+		raise(all.Batches, n.Batches)
+		all.Runs, all.Unheard = append(all.Runs, n.Runs...), append(all.Unheard, n.Unheard...)
+		all.Tips, all.Followed = append(all.Tips, n.Tips...), append(all.Followed, n.Followed...)
+		// The note is later than the folder. So if both have a batch, it reached the folder first, and
+		// its window is right.
+		parted := l.sharedWith(n.Tip1)
+		if len(n.Tips) > 0 {
+			parted = l.sharedWith(n.Tips[0])
+		}
+		if first {
+			first, original, shared = false, true, parted
+		}
+		original, shared = original && n.Original, min(shared, parted)
+	}
+	return all, original, shared
+}
+
+// raise gives each producer the higher of its two numbers.
+func raise(to, from map[string]uint64) {
+	for producer, number := range from {
+		to[producer] = max(to[producer], number)
+	}
+}
+
+// heed logs what the committer's notes show, if it has found any.
 func (g *group) heed() {
 	l, c := g.manifest, &g.committer
-	if c.found == nil {
+	if len(c.found) == 0 {
 		return
 	}
-	f := *c.found
-	binds := func(t lineage.Tip) bool { return !l.hasForgiven(t) }
-	if l.hasForgiven(f.Note.Tip1) || len(f.Note.Tips) > 0 && !slices.ContainsFunc(f.Note.Tips, binds) {
-		f = Finding{Note: Note{Note: repair.Note{WrittenOff: f.Note.WrittenOff}}, Copied: f.Copied}
-	}
+	note, original, shared := l.joinNotes(c.found)
 	// Formats before 5 made an anonymous name at each start, and the store forgets the older ones.
-	note, newest := f.Note, anonymous.Newest(l.Producers)
-	note.Batches = maps.Clone(note.Batches)
+	newest := anonymous.Newest(l.Producers)
 	maps.DeleteFunc(note.Batches, func(name string, _ uint64) bool { return anonymous.Expired(name, newest) })
 	change := c.process.Heed(&l.State, l, repair.Finding{
-		Note: note.Note, Original: f.Original, Copied: f.Copied, Related: l.hasAnyRun(note.Followed),
+		Note: note.Note, Original: original, Copied: c.copied, Related: l.hasAnyRun(note.Followed),
 		News: slices.ContainsFunc(note.Tips, func(t lineage.Tip) bool { return !l.knows(t) }),
 	})
-	if f.Original {
+	if original {
 		c.followed = note.Followed
 	}
-	// The note is later than the folder. So if both have a batch, it reached the folder first, and
-	// its window is right.
 	c.lostTips = slices.DeleteFunc(slices.Clone(note.Tips), l.hasAllOf)
-	shared := l.sharedWith(note.Tip1)
-	if len(note.Tips) > 0 {
-		shared = l.sharedWith(note.Tips[0])
-	}
 	g.change(change, shared)
 	g.owe(note.Batches, c.lostTips, shared)
 }

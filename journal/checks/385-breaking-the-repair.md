@@ -55,8 +55,9 @@ Each fails closed. The first three concern only producers that send no header.
 Two stories ended exact without batches that no coordinator saw. A second reader mended them, each with a test that failed first.
 
 - **The branch ran under a wrong `--data` during a cut, and went back.** The note had those batches, but was set aside as perhaps another fleet's.
-  Its sum already names the fleet and the branch, so it now binds any folder, and no note is displaced. The price is that a second fleet with the same identity files must delete the notes, which `bae4d86b` did not ask.
-  To excuse only an empty folder would have kept that, but a mistyped `--data` would then be exact without all that no coordinator had seen.
+  The design that lost is `f82169ac`, where the note bound any folder. It also caught a mistyped `--data` at once. But it left every branch of a second fleet with the same identity files behind, which `bae4d86b` documents as working.
+  Now only a folder that has never had a batch sets a note aside. Those notes form a list, since a second wrong path would otherwise drop the right folder's own. Those that bind are heeded as one, so the replay is enough.
+  Two prices remain. Whoever goes back to an earlier fleet's folder must delete the note. And a mistyped `--data` is exact while it lasts, if no coordinator ever saw the right folder: `TestAWrongPathThatNoMarkShowsIsTheTwinOfANewFleet`.
 - **The branch ran while its note was read-only, and was then restored.** A process that cannot keep the note now removes its birthmark, so it ends no restore until it has been kept up again.
   If the whole folder is read-only, nothing can leave a trace: `TestARunBesideAReadOnlyIdentityFolderIsTheTwinOfNone`. Only to refuse updates would close that, and it would stop every shop whose identity is made read-only.
 
