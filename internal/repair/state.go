@@ -153,7 +153,9 @@ func (s *State) Apply(d Disk, c Change) {
 		s.accept()
 	case c.Explained:
 		clear(s.Unheard)
-		s.Backup = 0
+		if !slices.Contains(c.Doubt, Unvouched) { // otherwise the note itself is from the middle of a restore
+			s.Backup = 0
+		}
 	}
 	if c.Noted != nil {
 		s.Noted = c.Noted

@@ -64,13 +64,16 @@ The last run took 505 s and 13 cores on average. A was lowered to fit twelve min
 | 2 | A missing branch had lower bounds of 17,700 for a true 7,200, with no `gap`. | Its kept report held late lines. | Such a report is not used. |
 | 3 | With three coordinators and a healthy etcd, up to 9% of answers were unverified. | A question went ahead of a slow read, and gave up if that brought news. | It waits in the queue. |
 | 4 | After a rotation under a paused shipper, exact answers skipped lines of the old file for a second. | The old file was passed over until the next pass. | Each reading starts at the oldest file. |
-| 5 | A branch that was restored beside its note, and had replayed everything, stayed behind. | The backup, or the note itself, dated from an unfinished repair of a lost machine. | Mended for the backup. For the note it is kept on purpose, since that knows only the mark. |
+| 5 | A branch that was restored beside its note, and had replayed everything, stayed behind. | The backup, or the note itself, dated from an unfinished repair of a lost machine. | Mended for the backup, and for a note that began with `--no-new-producers`. One that knows only a mark ends no restore, on purpose. |
 | 6 | After a restore, exact answers were up to three minutes old with no `not_fed`. | Each restore gave a lagging shipper a fresh minute. | A feed is not fed until it first catches up. |
 | 7 | A lone coordinator woke from a pause, or stalled, and gave unverified answers. | Its own stall was blamed on its store. | That time is not counted. |
 | 8 | A store was lost and accepted twice. 80 s later a branch's old disk stopped the fleet until a third `accept-roster`. | The second loss took the first write-off with it. | Kept, and in the runbook. The checker still calls it a breach. |
 | 9 | A client with all three coordinators got no answer in two minutes (lab, seed 40235222, exchange 444). | Probably the faults themselves. The store was outdated three times, and the longest stretch between them was 43 s, for a question with `wait=45s`. | Open. |
 
-In the last run, finding 5 again followed restores without the note. It was not shown that this was only the part that is kept on purpose.
+In the last run, finding 5 again followed restores without the note. The record of seed 40235231 shows two causes, at a branch that was restored ten times and was never seen whole in between, with its shippers away for up to 90 s.
+
+- Its note began beside a restore with `--no-new-producers`, and did not keep that word, so the next restore waited for `~administrator`. That was a fault, and is mended: `TestANoteThatBeganBesideAConfirmedRestoreExplainsTheNext`.
+- At the tenth restore its mark ran out of room for tips, and it owed `~untraced`. That is **open**: it fails closed, but needs `accept-loss`, and the test does not excuse it.
 
 Faults of the checks themselves:
 
