@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/display"
 )
 
@@ -139,8 +140,9 @@ func (a *acceptLossCommand) accept(ctx context.Context, c *client.Client, branch
 		default:
 			line("The loss at %s is accepted, but the branch is %s and does not count yet: see 'treetop branches'.", loss.Branch, loss.State)
 		}
-		for _, producer := range slices.Sorted(maps.Keys(loss.LastBatches)) {
-			line("  %s had reached batch %d", producer, loss.LastBatches[producer])
+		lost := anonymous.InWords(loss.LastBatches)
+		for _, producer := range slices.Sorted(maps.Keys(lost)) {
+			line("  %s had reached batch %d", producer, lost[producer])
 		}
 	}
 	for _, gap := range branch.NewestGaps {

@@ -63,3 +63,18 @@ func TestAcceptLossOfManyBranches(t *testing.T) {
 		mu.Unlock()
 	}
 }
+
+func TestAcceptLossHasWordsForAnonymousBatches(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			fmt.Fprint(w, `{"branches": [{"name": "york", "state": "behind"}]}`)
+			return
+		}
+		fmt.Fprint(w, `{"branch": "york", "state": "up", "last_batches": {"p": 2, "~": 4}}`)
+	}))
+	defer server.Close()
+	_, stdout, stderr := runAsking(t.Context(), "accept-loss", "--server", server.URL, "york")
+	if !strings.Contains(stdout, "  p had reached batch 2\n  updates without a producer had reached batch 4\n") {
+		t.Errorf("it said:\n%s%s", stdout, stderr)
+	}
+}

@@ -25,6 +25,23 @@ const (
 // Is reports whether a producer's name is one that no client may use.
 func Is(name string) bool { return strings.HasPrefix(name, Prefix) }
 
+// InWords returns last batches for people to read: each name that no client may use is spelled out.
+func InWords(batches map[string]uint64) map[string]uint64 {
+	worded := make(map[string]uint64, len(batches))
+	for name, number := range batches {
+		switch _, old := serial(name); {
+		case name == Producer:
+			name = "updates without a producer"
+		case old:
+			name = "updates without a producer (" + name + ")"
+		case Is(name):
+			name = "updates that no producer can replay (" + name + ")"
+		}
+		worded[name] = number
+	}
+	return worded
+}
+
 // serial returns the serial of a name from before format 5, which is the prefix, an epoch in hex, and perhaps a dot and the serial.
 func serial(name string) (_ uint32, ok bool) {
 	if !Is(name) {

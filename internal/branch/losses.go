@@ -137,7 +137,7 @@ func (l *losses) oweLocked(debt *wire.Debt) error {
 		return anonymous.Is(producer) && slices.Contains(doubts, producer)
 	})
 	if len(progress) > 0 {
-		l.log.Warn("a coordinator knows of batches that this branch has lost; it is behind until their producers replay them", "last_batches", progress)
+		l.log.Warn("a coordinator knows of batches that this branch has lost; it is behind until their producers replay them", "last_batches", anonymous.InWords(progress))
 	}
 	var tips []lineage.Tip
 	for _, t := range debt.GetTips() {

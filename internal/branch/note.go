@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/store"
@@ -98,7 +99,7 @@ func keepNote(st *store.Store, path, dir string, identity *pki.Identity, log *sl
 	case wasBehind || !st.Health().Behind:
 	case len(debts) > 0:
 		log.Warn("the data folder lacks batches that this branch has acknowledged; it is behind until their producers replay them",
-			"last_batches", debts, "file", path, "last_data", lastDir)
+			"last_batches", anonymous.InWords(debts), "file", path, "last_data", lastDir)
 	default:
 		log.Warn("the data folder has been replaced by a copy, which may be old; the branch is behind until its producers have called")
 	}

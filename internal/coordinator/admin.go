@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/pki"
@@ -118,7 +119,7 @@ func (n *Node) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 	case err != nil:
 		return httpapi.Problemf(http.StatusBadGateway, "%v; the branch may have acted all the same: see 'treetop branches'", err)
 	}
-	n.log.Warn("a loss of data is accepted", "branch", name, "by", n.http.Caller(r), "reason", request.Reason, "last_batches_lost", lost)
+	n.log.Warn("a loss of data is accepted", "branch", name, "by", n.http.Caller(r), "reason", request.Reason, "last_batches_lost", anonymous.InWords(lost))
 	// The branch itself records the acceptance, so a store that fails only learns of it later.
 	if n.ledger.Unverified() == nil {
 		_ = n.ledger.Save(r.Context())
