@@ -75,6 +75,8 @@ In the last run, finding 5 again followed restores without the note. The record 
 - Its note began beside a restore with `--no-new-producers`, and did not keep that word, so the next restore waited for `~administrator`. That was a fault, and is mended: `TestANoteThatBeganBesideAConfirmedRestoreExplainsTheNext`.
 - At the tenth restore its mark ran out of room for tips, and it owed `~untraced`. That is **open**: it fails closed, but needs `accept-loss`, and the test does not excuse it.
 
+With the mend that seed was run once, and passed. A seed does not fix timing, so that says nothing of the second cause.
+
 Faults of the checks themselves:
 
 - **a.** `edit-after-etcd-wiped` waited 90 s for a coordinator that was rightly outdated, before it ran `accept-roster`.
