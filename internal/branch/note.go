@@ -8,6 +8,7 @@ package branch
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/store"
@@ -39,7 +41,7 @@ const (
 type noteLine struct {
 	// Serial is 0 in a file of version 1, which was never synced.
 	Serial uint64 `json:"serial"`
-	// Dir is only for people to read. The note binds whichever folder its identity is run with.
+	// Dir is the data folder's absolute path.
 	Dir string `json:"dir"`
 	store.Note
 }
@@ -82,7 +84,7 @@ func keepNote(st *store.Store, path, dir string, identity *pki.Identity, log *sl
 	_, folderCopied, seq := n.ofFolder.check()
 	original, noteCopied, serial := n.ofNote.check()
 	found := store.Finding{
-		Note: n.last.Note,
+		Note: n.last.Note, Dir: dir, NoteDir: cmp.Or(n.last.Dir, dir),
 		// A note that is older than its birthmark has been put back, or has lost its newest line.
 		Original: original && n.last.Serial >= max(serial, 1),
 		// A copy of a running branch may have taken the log before a batch, and the birthmark after it.
@@ -97,7 +99,7 @@ func keepNote(st *store.Store, path, dir string, identity *pki.Identity, log *sl
 	case wasBehind || !st.Health().Behind:
 	case len(debts) > 0:
 		log.Warn("the data folder lacks batches that this branch has acknowledged; it is behind until their producers replay them",
-			"last_batches", debts, "file", path, "last_data", lastDir)
+			"last_batches", anonymous.InWords(debts), "file", path, "last_data", lastDir)
 	default:
 		log.Warn("the data folder has been replaced by a copy, which may be old; the branch is behind until its producers have called")
 	}
