@@ -100,3 +100,25 @@ func TestAnIdentityShowsThatItsJoinWasLost(t *testing.T) {
 	b.awaitState(hq, "truro", client.StateUp)
 	stolen.awaitLog("certificate is revoked")
 }
+
+func TestAMachineThatALostJoinReplacedIsRefusedAfterARestart(t *testing.T) {
+	b, hq := newEmptyLoneBed(t)
+	b.run(b.invite("truro") + " --identity replaced.pem")
+	join := b.invite("truro")
+	backup := b.read("hq/fleet.db")
+	b.run(join + " --identity truro.pem")
+	hq.kill()
+	b.check(os.WriteFile(b.path("hq/fleet.db"), []byte(backup), 0o600))
+	hq.start()
+	truro := b.branch("truro")
+	b.awaitOutdated()
+	truro.awaitLog("let it join again")
+	truro.kill()
+	b.acceptRoster()
+	hq.kill()
+	hq.start()
+	b.branch("replaced").awaitLog("certificate is revoked")
+	b.run(b.invite("truro") + " --identity truro.pem")
+	truro.start()
+	b.awaitState(hq, "truro", client.StateUp)
+}

@@ -67,6 +67,8 @@ type Fleet struct {
 	origin time.Time
 	// Run closes running, and Close closes closed.
 	running, closed chan struct{}
+	// lostJoins wakes recordLostJoins.
+	lostJoins chan struct{}
 	// enforcing lets one Enforce run at a time, so none returns while another has yet to end a session. It is taken before every other lock.
 	enforcing sync.Mutex
 	changes   atomic.Uint64
@@ -114,6 +116,7 @@ func New(config Config) (*Fleet, error) {
 		settled:  make(chan struct{}),
 		branches: map[string]*branch{},
 
+		lostJoins:   make(chan struct{}, 1),
 		earlyStamps: map[shownStamp]string{},
 	}
 	var err error
@@ -165,6 +168,7 @@ func (f *Fleet) Run(ctx context.Context) error {
 	running.Go(func() { f.vigil.keep(ctx) })
 	running.Go(func() { f.watch(ctx, started) })
 	running.Go(func() { f.sweep(ctx) })
+	running.Go(func() { f.recordLostJoins(ctx) })
 	for {
 		conn, err := f.listener.Accept(ctx)
 		if ctx.Err() != nil {
@@ -226,12 +230,12 @@ func (f *Fleet) admit(name string, cert *x509.Certificate) (kbps int, err error)
 	switch {
 	case !listed:
 		return 0, fmt.Errorf("%s is not on the roster: add it with 'treetop roster'", name)
+	case f.isReplaced(name, cert):
+		err = errors.New("a later join, which the fleet's store has lost, replaced this identity: let the right machine join again with 'treetop invite'")
 	case f.ledger.Revoked(pki.Serial(cert)):
 		err = errors.New("the branch's certificate is revoked: let it join again with 'treetop invite'")
 	case f.joinedAnother(name, cert):
 		err = errors.New("another machine's join is on record for this branch: let it join again with 'treetop invite'")
-	case f.isReplaced(name, cert):
-		err = errors.New("a later join, which the fleet's store has lost, replaced this identity: let the right machine join again with 'treetop invite'")
 	case time.Now().After(cert.NotAfter):
 		err = errors.New("the branch's certificate has expired: if it does not renew itself, its log says why")
 	case f.config.Identity.Superseded(cert):

@@ -1,11 +1,16 @@
 package fleet
 
 import (
+	"context"
 	"crypto/x509"
 	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/pki"
 )
+
+// revokeAgain is the pause after the store has failed to take a lost join's revocation.
+const revokeAgain = time.Second
 
 // joinedAnother keeps the serial number on record the only one that needs revoking after a theft.
 func (f *Fleet) joinedAnother(name string, cert *x509.Certificate) bool {
@@ -23,9 +28,46 @@ func (f *Fleet) isLostJoin(name string, cert *x509.Certificate) bool {
 
 // noteLostJoin cuts off the machine on record, if a certificate shows that it was replaced.
 func (f *Fleet) noteLostJoin(name string, cert *x509.Certificate) {
-	if f.isLostJoin(name, cert) && f.branch(name).lostJoin.Swap(cert) == nil {
+	if !f.isLostJoin(name, cert) {
+		return
+	}
+	if f.branch(name).lostJoin.Swap(cert) == nil {
 		f.Enforce()
 	}
+	signal(f.lostJoins)
+}
+
+// recordLostJoins makes again the revocation that each lost join had made, so that the replaced
+// machine is refused by every coordinator, and after a restart. Until then only this process refuses it.
+func (f *Fleet) recordLostJoins(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.lostJoins:
+		}
+		if f.revokeReplaced(ctx) != nil && sleep(ctx, revokeAgain) {
+			signal(f.lostJoins)
+		}
+	}
+}
+
+func (f *Fleet) revokeReplaced(ctx context.Context) (failed error) {
+	f.mu.Lock()
+	branches := f.all
+	f.mu.Unlock()
+	for _, b := range branches {
+		// The serial number is read first, so that it is never that of a join which has mended the loss meanwhile.
+		serial, later := f.ledger.Invitation(b.name).Serial, b.lostJoin.Load()
+		if later == nil || !pki.IsOtherJoin(later, serial) || f.ledger.Revoked(serial) || !f.isLostJoin(b.name, later) {
+			continue
+		}
+		r := client.Revocation{Serial: serial, Branch: b.name, Reason: "the branch joined again, and the fleet's store lost that join", At: time.Now().UTC()}
+		if _, err := f.ledger.Revoke(ctx, r); err != nil {
+			failed = err
+		}
+	}
+	return failed
 }
 
 // isReplaced reports whether a certificate is on record only because a later join was lost.
