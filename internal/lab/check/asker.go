@@ -152,7 +152,7 @@ func narrow(rng *rand.Rand, q *client.Question) {
 // ask puts a question and records it. It returns the exchange's index, or -1 if
 // ctx cut it short.
 func (r *run) ask(ctx context.Context, x *Exchange) int {
-	limited, cancel := context.WithTimeout(ctx, patience)
+	limited, cancel := withPatience(ctx, x.Question.Wait)
 	defer cancel()
 	var err error
 	r.fitCounters(x)

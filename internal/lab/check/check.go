@@ -167,6 +167,8 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 		servers := client.Config{Servers: fleet.CoordinatorURLs, Transport: r.http.Transport, Patience: patience}
 		if c != anyCoordinator {
 			servers.Servers, servers.Transport = servers.Servers[c:c+1], unforgiving{servers.Transport}
+		} else {
+			servers.Transport = failingOver{servers.Transport}
 		}
 		r.clients[c], err = client.New(servers)
 		if err != nil {
