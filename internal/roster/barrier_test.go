@@ -117,10 +117,12 @@ func TestAQuestionBeginsWithAllThatASlowReadBrings(t *testing.T) {
 			near, far, way := nearAndFar(t)
 			setRosters(t, near, "b1 b2")
 			wantAnswer(t, "at one coordinator", ask(t, near, "p", 7), "exact")
+			seeTip(near, tipOfDisk(1, false))
+			save(t, near)
 			way.hold = make(chan struct{})
 			time.AfterFunc(takes, func() { close(way.hold) })
 			f := far.Begin(t.Context())
-			if want == "exact" && (far.Roster().Version != 2 || far.Mark("b1").Progress["p"] != 7) {
+			if want == "exact" && (far.Roster().Version != 2 || far.Mark("b1").Progress["p"] != 7 || len(far.Mark("b1").Tips) != 1) {
 				t.Errorf("it begins with roster %d and %+v", far.Roster().Version, far.Mark("b1"))
 			}
 			time.Sleep(2 * takes)
@@ -201,7 +203,6 @@ func TestAQuestionThatBeganOnAStoreThatHadGoneBackIsNotExactAfterTheRecovery(t *
 	})
 }
 
-// Each coordinator sees a branch in a stretch of its own, so their tips do not merge by themselves.
 // The log may be on the disk that fails.
 func TestALogThatHangsHoldsUpNoAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -9,7 +9,7 @@ was held against the acknowledged batches and the confirmed roster. Most figures
 | Fault | What happened | Now |
 | --- | --- | --- |
 | One member of etcd is paused, even a follower | gRPC sent it every third call for 15 s, and each waited 5 s. All coordinators were unverified: 136 of 852 answers, with two pauses and a kill. | A read, or a write on the head or the marks, also goes to the next member after 0.1 s. The same story: 0 of 891. |
-| A branch joins again, the backup from before is put back, and `accept-roster` is run | The replaced machine was counted in exact answers. The true one was refused, and `treetop branches` gave no warning. | Once the later machine has dialled, neither is counted, and the warning says to invite again. |
+| A branch joins again, the backup from before is put back, and `accept-roster` is run | The replaced machine was counted in exact answers. The true one was refused, and `treetop branches` gave no warning. | Once the later machine has dialled, the replaced one is revoked in the store, even a vetoed one. Neither is counted, and the warning says to invite again. |
 | A recovery deletes an offer that is half written | Its head landed later, and every `accept-roster` then failed on it: 6 of about 500 simulated runs. | An offer is named by a digest, counts only if whole, and is made whole again. |
 | An empty etcd is vetoed, and no copy with a roster is left | The file was refused, and `accept-roster` failed for good: 1 of 600 simulated runs. | The recovery keeps only the version, and the file then applies. |
 | An edit lands during a slow read of etcd | Questions that had gone ahead were unverified with no fault: 170 in five runs of the outside checker. | A question is admitted or refused after 0.1 s, and held in the queue until its read ends. The rule for late marks is gone. |
@@ -42,7 +42,9 @@ Holding has a cost: a slow read and the rounds no longer overlap, and while etcd
 - A damaged `fleet.db` stops a start even with etcd, since it may be a lone store that is moving. The message says to move it away.
 - A branch whose coordinator is killed between its handshake and its admission dials again only after 20 s.
 - A store that is lost twice forgets its first write-off, so a branch on an old disk can call for a third `accept-roster`. To write off histories unseen would hide confirmed changes.
-- A lost join is remembered only in memory. After a restart, the replaced machine counts until the later one has dialled again, which it cannot do after a rotation.
+- The machine that a lost join replaced counts until the later one has dialled once, which it cannot do after a rotation.
+- The store does not know when a join was made, but only when its invitation was. So if a machine whose join was lost still dials after another has joined,
+  a further invitation for that branch revokes the machine on record before it is used. That fails closed, and the join mends it.
 - Rotations before the upgrade kept no keys (297, 407). `TestASealFromAfterARotationThatKeptNoKeyLooksLikeAStrangers` shows that the seal has the bytes of a forged one.
   That twin covers what reaches the coordinator, and not the branch's own bundle. `bae4d86b` could be shown such a stamp across 16 rotations.
 
@@ -60,3 +62,14 @@ The lab's judge and the mutation patterns were not read. These had no equal, and
 567, and 521 and 546 with a young certificate, had no twin of their own, and now have. The limit for a 429 while etcd stalls is 1 s, where it was 1.9 s.
 
 Of the outside checker's new allowances, one was not decided anywhere: a 503 from `accept-loss` while etcd is away. It was removed, and another was narrowed.
+
+## Second reading of the mends
+
+**The lost join** was remembered only in memory, so after a restart the replaced machine counted again. It is now stored as the revocation that the join had made.
+
+**The hold** showed no wrong answer, leak, hang or fourth round. A job that started during a hold never serves the held question, which is asked anew.
+The scheduler had no test of it, and now has three. Two costs were left. A held job counts in the backlog of those behind it, since otherwise a crowd that is
+released one by one would start all at once. And of several alike questions that one read releases, the later ones may need a job of their own.
+
+**The changed tests** are as strict as before, but for two that were tightened. A slow read must also bring the disk that another coordinator has counted.
+And the questions behind an edit must be exact and name the new roster, where it was enough not to name the old one.

@@ -366,7 +366,8 @@ func TestAnEditBeforeASlowReadLeavesNoQuestionUnverified(t *testing.T) {
 	for _, path := range []string{"top?k=1", "top?k=1", "top?k=1", "top?prefix=/", "top?max_age=1h", "top?where=region=new", "item?key=/a&where=region=new"} {
 		asking.Go(func() {
 			status, text := far.do("GET", "/v1/"+path, "")
-			if status != 200 || strings.Contains(text, "unverified") || strings.Contains(text, `"roster_version":1`) {
+			current := strings.Contains(text, `"roster_version":2`) || strings.HasPrefix(path, "item") && !strings.Contains(text, "roster_version")
+			if status != 200 || strings.Contains(text, "unverified") || !strings.Contains(text, `"status":"exact"`) || !current {
 				t.Errorf("%s got %d %s", path, status, text)
 			}
 		})
