@@ -88,7 +88,7 @@ func acceptRoster(cmd *cobra.Command, c *client.Client, reason string, dryRun bo
 		text = "More came to light meanwhile.\n" + now + text
 	}
 	if len(done.WrittenOff) > 0 {
-		text += "Make the lost changes again: the audit log lists them.\n"
+		text += "Make the lost changes again. If the coordinators have an --audit-log, it lists them.\n"
 	}
 	_, err = fmt.Fprint(out, text)
 	return err
@@ -99,7 +99,8 @@ func describeRecovery(r *client.AcceptedRoster) string {
 	if r.FromCopy {
 		source = "a coordinator's copy"
 	}
-	lines := []string{fmt.Sprintf("Keep:      the roster from %s, with %d branches, and %d revocations", source, r.Branches, r.Revocations)}
+	lines := []string{fmt.Sprintf("Keep:      the roster from %s, with %s, and %s", source,
+		counted(r.Branches, "branch", "branches"), counted(r.Revocations, "revocation", "revocations"))}
 	for _, loss := range r.WrittenOff {
 		lines = append(lines, "Write off: "+loss)
 	}

@@ -51,8 +51,9 @@ replaced only if it is a backup whose changes the fleet still has, or has writte
 			if err := replaceChecked(args[0], write, checkFleetBackup); err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Saved %s: roster version %d with %d branches, %d revocations and %d marks.\n",
-				args[0], saved.Roster.Version, len(saved.Roster.Entries), saved.Revocations, saved.Marks)
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Saved %s: roster version %d with %s, %s and %s.\n",
+				args[0], saved.Roster.Version, counted(len(saved.Roster.Entries), "branch", "branches"),
+				counted(saved.Revocations, "revocation", "revocations"), counted(saved.Marks, "mark", "marks"))
 			return err
 		},
 	}

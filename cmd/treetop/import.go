@@ -70,7 +70,7 @@ short, run it again with the same files: no line counts twice. A line that canno
 func runImport(cmd *cobra.Command, config oldlogs.Config) error {
 	stamp := func(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 	config.Progress = func(p oldlogs.Progress) {
-		fmt.Fprintf(cmd.ErrOrStderr(), "%3d%%  %d lines, up to %s\n", 100*p.Read/max(p.Bytes, p.Read, 1), p.Lines, stamp(p.Last))
+		fmt.Fprintf(cmd.ErrOrStderr(), "%3d%%  %s, up to %s\n", 100*p.Read/max(p.Bytes, p.Read, 1), counted(p.Lines, "line", "lines"), stamp(p.Last))
 	}
 	config.Retrying = func(err error) { fmt.Fprintf(cmd.ErrOrStderr(), "waiting for the branch: %v\n", err) }
 	done, err := oldlogs.Import(cmd.Context(), config)
@@ -81,7 +81,7 @@ func runImport(cmd *cobra.Command, config oldlogs.Config) error {
 	if done.Sent == 0 {
 		verb = "The branch already had these"
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %d lines, from %s to %s.\n", verb, done.Lines, stamp(done.First), stamp(done.Last))
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %s, from %s to %s.\n", verb, counted(done.Lines, "line", "lines"), stamp(done.First), stamp(done.Last))
 	if done.Unreadable > 0 {
 		err = errors.Join(err, fmt.Errorf("%d more could not be read, so the branch has gaps: see 'treetop accept-loss'. The first was in %w", done.Unreadable, done.Cause))
 	}

@@ -72,7 +72,8 @@ func (u *labUpCommand) run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer fleet.Stop()
-	fmt.Fprintf(out, "Up in %.1f s: %d branches and %d coordinators, as processes on this host.\n", time.Since(began).Seconds(), len(fleet.Branches), len(fleet.Coordinators))
+	fmt.Fprintf(out, "Up in %.1f s: %s and %s, as processes on this host.\n", time.Since(began).Seconds(),
+		counted(len(fleet.Branches), "branch", "branches"), counted(len(fleet.Coordinators), "coordinator", "coordinators"))
 
 	var targets []workload.Target
 	if !u.idle {

@@ -58,8 +58,8 @@ with. A new kbps is used within seconds.`,
 				return err
 			}
 			warnIfUnwitnessed(cmd, change.Unwitnessed)
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), display.Safe(fmt.Sprintf("Roster version %d has %d branches. Added: %s. Removed: %s. Changed: %s.",
-				change.Version, change.Branches, roster.SomeNames(change.Added), roster.SomeNames(change.Removed), roster.SomeNames(change.Changed))))
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), display.Safe(fmt.Sprintf("Roster version %d has %s. Added: %s. Removed: %s. Changed: %s.",
+				change.Version, counted(change.Branches, "branch", "branches"), roster.SomeNames(change.Added), roster.SomeNames(change.Removed), roster.SomeNames(change.Changed))))
 			return err
 		},
 	}

@@ -28,7 +28,11 @@ type serverFlags struct {
 // register adds the flags to cmd, with server as the default of --server.
 func (f *serverFlags) register(cmd *cobra.Command, server string) {
 	flags := cmd.Flags()
-	flags.StringSliceVar(&f.servers, "server", []string{server}, "the node's `URL`; name several coordinators to fail over")
+	usage := "the coordinator's `URL`; name several to fail over"
+	if server == defaultBranch {
+		usage = "the branch's `URL`"
+	}
+	flags.StringSliceVar(&f.servers, "server", []string{server}, usage)
 	flags.StringVar(&f.token, "token", "", "the `token` to show; TREETOP_TOKEN keeps it out of the process list")
 	flags.StringVar(&f.caFile, "ca", "", "trust the certificates in this PEM `file` instead of the system's")
 }

@@ -57,7 +57,8 @@ func (f *folderFlags) run(cmd *cobra.Command, outcome string, work func() (*stor
 	if f.output == "json" {
 		return display.JSON(cmd.OutOrStdout(), r, true)
 	}
-	text := fmt.Sprintf("%s %s: branch %s, %d keys, %d baselines, %d batches", f.dir, outcome, display.Safe(r.Branch), r.Keys, r.Baselines, r.Seq)
+	text := fmt.Sprintf("%s %s: branch %s, %s, %s, %s", f.dir, outcome, display.Safe(r.Branch),
+		counted(r.Keys, "key", "keys"), counted(r.Baselines, "baseline", "baselines"), counted(r.Seq, "batch", "batches"))
 	if r.Seq > 0 {
 		text += ", the last at " + r.LastBatch.Format(time.RFC3339)
 	}
@@ -87,5 +88,6 @@ in any 409. The shipper and the Go client do this by themselves.
 const lostBaselineText = "Part of a baseline was lost to damage. Every count is kept, but the branch is missing from answers that start or end at that baseline.\n"
 
 func describeLostText(keys int) string {
-	return fmt.Sprintf("The text of up to %d keys was lost to damage. Their counts are kept, but the branch is missing from answers that need that text.\n", keys)
+	return fmt.Sprintf("The text of up to %s was lost to damage. Their counts are kept, but the branch is missing from answers that need that text.\n",
+		counted(keys, "key", "keys"))
 }

@@ -32,7 +32,11 @@ func checkLog(config ship.Config) (findings []Finding) {
 		return append(findings, log.fail(err.Error(), "Check the log's path, and that the cache writes it and the shipper may read it."))
 	}
 	if !spool.Is(config.Log) {
-		findings = append(findings, log.ok("%s has %d files; with a spool, a rotation could never cause a gap", config.Log, sample.Files))
+		files := "files"
+		if sample.Files == 1 {
+			files = "file"
+		}
+		findings = append(findings, log.ok("%s has %d %s; with a spool, a rotation could never cause a gap", config.Log, sample.Files, files))
 	}
 
 	lines := sample.Counted + sample.Ignored + sample.Bad
