@@ -49,6 +49,9 @@ func (s site) followedLog() (log string) {
 
 func (s site) move(ctx context.Context, log string) error {
 	moved, path := log+spool.MovedSuffix, s.spool(s.name)
+	if err := write(s.movingFile(), ""); err != nil {
+		return err
+	}
 	if !exists(moved) {
 		if err := s.cut(ctx, log); err != nil {
 			return err
@@ -69,7 +72,7 @@ func (s site) move(ctx context.Context, log string) error {
 		return err
 	}
 	s.note("The shipper finishes %s, and goes on in %s. Delete the first once it has caught up.", moved, path)
-	return remove(s.reloadedFile())
+	return errors.Join(remove(s.reloadedFile()), remove(s.movingFile()))
 }
 
 // stopFollowing changes the shipper's settings. Until its last step, followedLog stays the same.
@@ -94,7 +97,7 @@ func (s site) cut(ctx context.Context, log string) error {
 	if err != nil || !info.Mode().IsRegular() {
 		return fmt.Errorf("the shipper follows %s, which is not a file that can be renamed", log)
 	}
-	if err := inTurn(ctx, s.undoEarlierTry, s.makeSpool, s.install); err != nil {
+	if err := inTurn(ctx, s.undoEarlierTry, s.awaitReloaded, s.makeSpool, s.install); err != nil {
 		return err
 	}
 	if err := s.beforeCut(log); err != nil {
@@ -111,6 +114,9 @@ func (s site) cut(ctx context.Context, log string) error {
 	if err := os.Rename(log, log+spool.MovedSuffix); err != nil {
 		return err
 	}
+	if err := s.checkCut(ctx, log+spool.MovedSuffix); err != nil {
+		return err
+	}
 	// The cache would make a new log by itself, but one that anybody can read.
 	fresh, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -121,6 +127,25 @@ func (s site) cut(ctx context.Context, log string) error {
 		fresh.Close(), durable.Sync(filepath.Dir(log)))
 }
 
+// awaitReloaded gives a reload that is under way some time to end. checkCut notices if it has not.
+func (s site) awaitReloaded(ctx context.Context) error {
+	for end := time.Now().Add(30 * time.Second); ctx.Err() == nil && time.Now().Before(end) && s.isReloading(ctx, s.followedLog()); {
+		time.Sleep(50 * time.Millisecond)
+	}
+	return ctx.Err()
+}
+
+// checkCut records a loss if another reload has overlapped the renaming. The cache may then write
+// to both the renamed file and the spool, or to neither.
+func (s site) checkCut(ctx context.Context, moved string) error {
+	state, err := spool.Look(s.spool(s.name))
+	if err != nil || state.HasLogger || len(state.Last) == 0 && !s.isReloading(ctx, moved) {
+		return err
+	}
+	s.note("The move is a gap, since %s was reloaded in the middle of it.", s.name)
+	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
+}
+
 // undoEarlierTry deletes the spool of a move that stopped before the renaming. The cache may have
 // been reloaded since, and the shipper counts the same requests from the log.
 func (s site) undoEarlierTry(ctx context.Context) error {
@@ -128,7 +153,7 @@ func (s site) undoEarlierTry(ctx context.Context) error {
 	if !exists(path) {
 		return nil
 	}
-	if err := errors.Join(s.stop(ctx, s.units[:len(s.units)-1]...), inTurn(ctx, s.uninstall, s.reload)); err != nil {
+	if err := errors.Join(s.stop(ctx, s.units[:len(s.units)-1]...), inTurn(ctx, s.uninstall, s.reload, s.awaitReloaded)); err != nil {
 		return err
 	}
 	if err := s.awaitClosed(ctx, path); err != nil {
@@ -153,6 +178,10 @@ func (s site) resume(ctx context.Context, log string) error {
 	}
 	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
 }
+
+// movingFile is there from a move's start to its end. It tells the shipper, which cannot read
+// /etc/treetop, not to yield to the spool.
+func (s site) movingFile() string { return s.spool(s.name) + ".moving" }
 
 // reloadedFile is there from when the cache is known to have the new settings, until the move's end.
 func (s site) reloadedFile() string { return s.spool(s.name) + ".reloaded" }
