@@ -97,3 +97,35 @@ Faults of the checks themselves:
 - A story can be run with more coordinators than it needs.
 
 A second reader found two allowances too wide: a 503 to `accept-loss` while etcd is away, and which faults count as a node's being away. The first was removed and the second narrowed before the last run.
+
+## After the last fixes
+
+One full run of `f0cc6cfa`, with the fresh S = 40608800, by a checker who wrote none of the code. It took 496 s, at a load of up to about 380. 45 of 46 runs passed, and none was repeated.
+No run showed a wrong answer or a lost batch. The 21 excused cases are again changes that were lost with the store.
+
+| Check | Passed | Faults | Answers |
+| --- | --- | --- | --- |
+| scenarios | 29 of 29 | 168 | 428 |
+| random | 9 of 10 | 1,471 | 17,711 |
+| lab, A = 200 | 4 of 4 | 989 | 4,441 |
+| cases | 52 of 52 | | |
+| shipping, 8.8 million lines | 2 of 2 | 1,053 | 3,598 |
+
+**Finding 10, open in that build** (seed 40608803, one coordinator, line 2843 of the record). The coordinator was paused for 30 s, 73 ms into a question, and then answered it `unverified` though its disk was sound.
+It is finding 7 in a second place: `tire` in `engine/roofs.go` counts a pause against the disk's 20 s. The answer's reason and `since` show that path. Its bounds were true.
+
+**Against today's list.** The first table covers P75 and P76 in words, and P79 only for nginx and Varnish. It has nothing for P77, P78 and P80, and no run has a real Squid.
+It leaves out P25, P31 and P32, for which the lab has rules, and P37 and P47, whose faults the lab makes. Nor does it claim P33, P38, P64 or P74.
+
+### Second reading
+
+- **The lab's patience (d)** fits P56 and P58, but is wider than its reason. Any broken connection earns time, and the judge does not ask whether that coordinator had a fault.
+  The client's own patience is the cap: against mock servers that hang up after 30 s each time, a question with `wait=45s` failed after 271 s, where it had 120 s.
+  But a question that is still open when the faults end is dropped unjudged, as before, so one that would never be answered can now hide for that much longer. Letting open questions finish would close that.
+- **The note's tests of another path** match the new rule, and still demand the debt and its replay. They are weaker in one case, which is as in `bae4d86b`: an empty folder under a wrong `--data` is counted if no mark shows the right one.
+  It has a twin test and is in `docs/disks.md`. P39 and the known issues do not name it.
+- **`6516a547`** shows no way to a wrong exact answer if the word of `--no-new-producers` was true: the note must be the original, list all of the backup's batches, and hand on its waits.
+  But a second restore without the flag no longer takes back a false word. In a probe with a forgotten producer, `~administrator` was dropped, and without the new clause it stayed.
+  Exact answers could then lack that producer, unless it calls or a mark knows it.
+- **`f6078842`** only adds waits and a gap. By reading, one hole is left: `checkCut` runs once, after the renaming. If the command dies in between, and another reload came after the settings were installed,
+  `resume` finds the renamed file open and records no gap, so lines can count twice. Its changes to two other tests loosen nothing: one waits for a checkpoint, and the other plants the same defect at both of etcd's calls.
