@@ -42,7 +42,8 @@ so no schedule can do better without doing less. Most of the wall time was tests
 
 The binary is built once. `scripts/run-test` lowers the priority of the packages that only compute,
 so that running them side by side takes little from tests with real deadlines.
-The changed tests were run again, but not the whole suite at once, so its new time is not measured here.
+`make test` then took **12 minutes**, and 9,270 CPU seconds, with little else running. No package but `lab/sim` took over 440 s.
+That run also showed a race in a test of the store, which read the key files while a checkpoint was under way. It now waits.
 
 **The 5 minutes are missed.** Three simulations in `lab/sim` are each one long history, which cannot be split:
 
