@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -203,9 +204,17 @@ func (s *shop) start(units ...string) {
 		s.must(err)
 		cmd := s.command(s.commandOf(unit))
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = said, said, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
-		s.must(errors.Join(cmd.Start(), said.Close()))
-		p := &process{cmd.Process.Pid, make(chan struct{})}
-		go func() { _ = cmd.Wait(); close(p.ended) }()
+		started, ended := make(chan error), make(chan struct{})
+		go func() {
+			// That signal comes when the parent's thread ends, and a move that fails ends whichever thread it had.
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			started <- cmd.Start()
+			_ = cmd.Wait()
+			close(ended)
+		}()
+		s.must(errors.Join(<-started, said.Close()))
+		p := &process{cmd.Process.Pid, ended}
 		s.running[unit] = p
 		eventually(s.T, func() (err error) {
 			if unit == "varnishncsa" { // it forks

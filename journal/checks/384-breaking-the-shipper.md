@@ -73,3 +73,9 @@ Still weaker than before: a batch that straddles a backup's bookmark is left to 
 The full suite, at a load of 150, lost at least 50 requests under an exact answer in `TestAMoveCountsEachRequestOnce`. A second move undoes the first with a reload, and took the spool's closing for that reload's end.
 For Squid it is only the start: it closes all logs, reads its settings, and opens them by name. We infer that the log was renamed in between, so Squid opened the new one with no spool.
 `TestAMoveRenamesNoLogWhileSquidReloads` holds a reload at that point. A move now waits for the log to be open again, and records a gap if any reload overlaps the renaming.
+
+## Processes that died in the tests of a move
+
+Three of six loops over those tests failed at a load of up to 275: a coordinator got SIGTERM, or nginx went silent. One move of Varnish had timed out before, and its output was not kept.
+We first suspected Varnish's logger, but 174 runs of its tests alone passed. The rig gave its children `Pdeathsig`, which follows the parent's *thread*, and a failed move of Squid ends its thread on purpose, in the same process.
+Each child now keeps the thread that started it. No limit or assertion changed.

@@ -164,6 +164,7 @@ func (s site) undoEarlierTry(ctx context.Context) error {
 
 // resume goes on with a move that stopped after the renaming. If the cache has since opened its
 // log again without being reloaded, some requests are in neither the renamed file nor the spool.
+// If somebody else has reloaded it, some may be in both.
 func (s site) resume(ctx context.Context, log string) error {
 	if err := errors.Join(s.stop(ctx, "treetop-ship@"+s.name), inTurn(ctx, s.makeSpool, s.install)); err != nil {
 		return err
@@ -173,7 +174,7 @@ func (s site) resume(ctx context.Context, log string) error {
 		return err
 	}
 	unmoved, err := spool.HasWriter(log + spool.MovedSuffix)
-	if err != nil || unmoved || exists(s.reloadedFile()) {
+	if err != nil || unmoved && len(state.Last) == 0 || exists(s.reloadedFile()) {
 		return err
 	}
 	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
