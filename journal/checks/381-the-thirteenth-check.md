@@ -123,9 +123,11 @@ It leaves out P25, P31 and P32, for which the lab has rules, and P37 and P47, wh
   The client's own patience is the cap: against mock servers that hang up after 30 s each time, a question with `wait=45s` failed after 271 s, where it had 120 s.
   But a question that is still open when the faults end is dropped unjudged, as before, so one that would never be answered can now hide for that much longer. Letting open questions finish would close that.
 - **The note's tests of another path** match the new rule, and still demand the debt and its replay. They are weaker in one case, which is as in `bae4d86b`: an empty folder under a wrong `--data` is counted if no mark shows the right one.
-  It has a twin test and is in `docs/disks.md`. P39 and the known issues do not name it.
+  It has a twin test and is in `docs/disks.md`. P39 and the known issues did not name it.
 - **`6516a547`** shows no way to a wrong exact answer if the word of `--no-new-producers` was true: the note must be the original, list all of the backup's batches, and hand on its waits.
   But a second restore without the flag no longer takes back a false word. In a probe with a forgotten producer, `~administrator` was dropped, and without the new clause it stayed.
   Exact answers could then lack that producer, unless it calls or a mark knows it.
-- **`f6078842`** only adds waits and a gap. By reading, one hole is left: `checkCut` runs once, after the renaming. If the command dies in between, and another reload came after the settings were installed,
+- **`f6078842`** only adds waits and a gap. By reading, it left one hole: `checkCut` runs once, after the renaming. If the command dies in between, and another reload came after the settings were installed,
   `resume` finds the renamed file open and records no gap, so lines can count twice. Its changes to two other tests loosen nothing: one waits for a checkpoint, and the other plants the same defect at both of etcd's calls.
+- **`96d641e2`** came after the run, and was only read. It documents the wrong `--data` and how to take back the word, and its change to the rig loosens nothing. `resume` now records that gap if the spool has a line, with no test of its own.
+  Like `checkCut`, it still misses a reload that has had no request yet, so requests from then until the move's own reload could count twice.
