@@ -13,6 +13,7 @@ import (
 
 	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/uptime"
 )
 
 // The next process must not count a missing branch at an older snapshot than an answer has. So an answer leaves only
@@ -96,9 +97,7 @@ func (k *roofKeeper) tire(ctx context.Context, latest time.Time) <-chan struct{}
 	patience, tired := k.patience, make(chan struct{})
 	go func() {
 		for left := patience; left > 0; {
-			select {
-			case <-time.After(left):
-			case <-ctx.Done():
+			if !uptime.SleepAwake(ctx, left) {
 				return
 			}
 			left = 0

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/uptime"
 )
 
 // storePatience is how long an answer waits for the store. It outlasts a call to etcd that is under way, and the next.
@@ -24,15 +25,12 @@ const failingPatience = 200 * time.Millisecond
 
 var errStoreSilent = errors.New("the store has not replied in time")
 
-// withPatience ends ctx with errStoreSilent once this process has run for so long. It counts in
-// short steps, so a pause of the process takes up only one of them, and is not blamed on the store.
+// withPatience ends ctx with errStoreSilent once this process has run for so long.
+// So a pause of the process is not blamed on the store.
 func withPatience(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
-	const step = 500 * time.Millisecond
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		for patience > 0 && sleep(ctx, step) {
-			patience -= step
-		}
+		uptime.SleepAwake(ctx, patience)
 		cancel(errStoreSilent)
 	}()
 	return ctx, func() { cancel(nil) }

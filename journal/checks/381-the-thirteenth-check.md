@@ -131,3 +131,5 @@ It leaves out P25, P31 and P32, for which the lab has rules, and P37 and P47, wh
   `resume` finds the renamed file open and records no gap, so lines can count twice. Its changes to two other tests loosen nothing: one waits for a checkpoint, and the other plants the same defect at both of etcd's calls.
 - **`96d641e2`** came after the run, and was only read. It documents the wrong `--data` and how to take back the word, and its change to the rig loosens nothing. `resume` now records that gap if the spool has a line, with no test of its own.
   Like `checkCut`, it still misses a reload that has had no request yet, so requests from then until the move's own reload could count twice.
+
+Finding 10 was mended afterwards: both waits now use `uptime.SleepAwake`, and `TestAPauseOfTheProcessIsNotBlamedOnItsDisk` stops a real process.

@@ -1,0 +1,20 @@
+package uptime
+
+import (
+	"context"
+	"time"
+)
+
+// SleepAwake waits until this process has run for so long, and reports false if ctx ends first.
+// It counts in short steps, so a pause of the process takes up only one of them.
+func SleepAwake(ctx context.Context, d time.Duration) bool {
+	const step = 500 * time.Millisecond
+	for ; d > 0; d -= step {
+		select {
+		case <-time.After(min(d, step)):
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
