@@ -1,8 +1,6 @@
 # Plain `go build ./cmd/treetop` and `go test ./...` need nothing but Go.
 
 FUZZTIME ?= 30s
-# The packages whose tests take longest start first.
-LONGEST := ./internal/lab/sim ./test/e2e ./deploy ./internal/lab/check ./internal/lab/targets ./internal/store ./internal/schedule
 ARCHES := amd64 arm64
 NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
@@ -24,7 +22,7 @@ test: lint bin/test/etcd
 	scripts/install-test-packages
 	go build -buildvcs=false -o bin/test/treetop ./cmd/treetop
 	PATH="$(CURDIR)/bin/test:$$PATH" TREETOP_TEST_ALL=1 TREETOP_TEST_BINARY="$(CURDIR)/bin/test/treetop" \
-		go test -tags e2e -race -vet=off -count=1 -timeout 80m -exec "'$(CURDIR)/scripts/run-test'" $(TESTFLAGS) $(LONGEST) ./...
+		scripts/test-all $(TESTFLAGS)
 
 # The etcd server of the same release as our client. Debian's is older than that client supports.
 # It is built in a module of its own, to keep the server's dependencies out of go.mod.
