@@ -73,6 +73,7 @@ Still weaker than before: a batch that straddles a backup's bookmark is left to 
 The full suite, at a load of 150, lost at least 50 requests under an exact answer in `TestAMoveCountsEachRequestOnce`. A second move undoes the first with a reload, and took the spool's closing for that reload's end.
 For Squid it is only the start: it closes all logs, reads its settings, and opens them by name. We infer that the log was renamed in between, so Squid opened the new one with no spool.
 `TestAMoveRenamesNoLogWhileSquidReloads` holds a reload at that point. A move now waits for the log to be open again, and records a gap if any reload overlaps the renaming.
+That test then failed once with a false gap. We infer that the move's own reload had queued behind the other, where nothing showed it. A move now lets the other end first, and reloads only if the spool is open.
 
 ## Processes that died in the tests of a move
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/fernway/treetop/internal/spool"
 )
@@ -65,9 +66,15 @@ func (s squid) reload(ctx context.Context) error {
 
 func (s squid) hasOpened() (bool, error) { return spool.HasWriter(s.spool("squid")) }
 
+// isReloading looks several times, since Squid closes and opens its logs one by one.
 func (s squid) isReloading(ctx context.Context, log string) bool {
-	open, _ := spool.HasWriter(log) // an error proves nothing
-	return !open && s.systemctl(ctx, "is-active", "squid") == nil
+	for range 10 {
+		if open, _ := spool.HasWriter(log); !open { // an error proves nothing
+			return s.systemctl(ctx, "is-active", "squid") == nil
+		}
+		time.Sleep(25 * time.Millisecond)
+	}
+	return false
 }
 
 func (squid) beforeCut(string) error { return nil }

@@ -64,7 +64,7 @@ hundreds of thousands of keys.
 `d2518fd8` started every package together, each with up to 32 parallel tests, and took under 11 minutes. But its first minute starved two real fleets, and priorities did not save them.
 `TestFleetKeepsItsPromises` saw a 429 after 1.46 s, while the other coordinator took 1.6 and 2.0 s to hand over an answer that it had in memory.
 `TestAnalystsAreAnsweredAndChecked` had questions refused, while they spent 3 to 5 s outside the coordinator and the emulator ran 320 ms late.
-So `scripts/test-all` runs the packages of whole fleets after the others, and few at a time. No test's limit, timing or seed changed.
+So `scripts/test-all` runs the packages of whole fleets after the others, and few at a time. That is also faster: **8 minutes 50 s**. No test's limit, timing or seed changed.
 
 ## Flaky tests
 
