@@ -7,10 +7,8 @@ import (
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
-// blockRanks is how many ranks share a peak.
-const blockRanks = 64
-
-// counts are the sums of one branch's batches since+1 to seq.
+// counts are the sums of one branch's live batches since+1 to seq. They leave out
+// the load, from which the workload can draw any one item without the others.
 type counts struct {
 	mu         sync.Mutex
 	workload   *workload.Workload
@@ -22,8 +20,9 @@ type counts struct {
 
 type shelfCounts struct {
 	pool uint32
-	// values has an entry for each rank, and peaks the largest of each block of them.
-	values, peaks []workload.Values
+	// places has, for each rank, its place in values. The first of those is always zero.
+	places []uint32
+	values []workload.Values
 }
 
 // restart empties the counts, and makes since+1 the next batch to add.
@@ -33,15 +32,14 @@ func (c *counts) restart(since uint64) {
 	c.shelves = slices.Grow(c.shelves[:0], len(shelves))[:len(shelves)]
 	for i, shelf := range shelves {
 		s := &c.shelves[i]
-		s.pool = shelf.Pool
-		s.values = append(s.values[:0], make([]workload.Values, shelf.Len)...)
+		s.pool, s.places, s.values = shelf.Pool, append(s.places[:0], make([]uint32, shelf.Len)...), append(s.values[:0], workload.Values{})
 	}
 }
 
-// seek makes the counts those of a span, by adding batches or taking them back.
+// seek makes the counts those of a span's live batches, by adding batches or taking them back.
 func (c *counts) seek(span Span) {
-	if len(c.shelves) == 0 || c.since != span.Since {
-		c.restart(span.Since)
+	if since := max(span.Since, c.workload.Branches[c.branch].LoadBatches); len(c.shelves) == 0 || c.since != since {
+		c.restart(since)
 	}
 	for ; c.seq < span.Seq; c.seq++ {
 		c.apply(c.seq+1, 1)
@@ -51,8 +49,7 @@ func (c *counts) seek(span Span) {
 	}
 }
 
-// minus is -1, modulo 2^64.
-const minus = ^uint64(0)
+const minus = workload.Minus
 
 func (c *counts) apply(batch, sign uint64) {
 	c.rows = c.workload.AppendBatch(c.rows[:0], c.branch, batch)
@@ -61,59 +58,24 @@ func (c *counts) apply(batch, sign uint64) {
 		for c.shelves[shelf].pool != u.Item.Pool() {
 			shelf++
 		}
-		v := &c.shelves[shelf].values[u.Item.Rank()]
-		for counter, value := range u.Values {
-			v[counter] += sign * value
+		s := &c.shelves[shelf]
+		place := &s.places[u.Item.Rank()]
+		if *place == 0 {
+			*place, s.values = uint32(len(s.values)), append(s.values, workload.Values{})
+		}
+		s.values[*place].Add(u.Values, sign)
+	}
+}
+
+// held calls f with the place of each of some rising items that is on the branch's shelves, and with its shelf.
+func (c *counts) held(items []workload.Item, f func(i int, s *shelfCounts)) {
+	for at := range c.shelves {
+		s := &c.shelves[at]
+		i, _ := slices.BinarySearch(items, workload.NewItem(s.pool, 0))
+		for end := workload.NewItem(s.pool, len(s.places)); i < len(items) && items[i] < end; i++ {
+			f(i, s)
 		}
 	}
 }
 
-func (c *counts) findPeaks() {
-	for i := range c.shelves {
-		s := &c.shelves[i]
-		s.peaks = s.peaks[:0]
-		for block := range slices.Chunk(s.values, blockRanks) {
-			var peak workload.Values
-			for _, v := range block {
-				for counter, value := range v {
-					peak[counter] = max(peak[counter], value)
-				}
-			}
-			s.peaks = append(s.peaks, peak)
-		}
-	}
-}
-
-// appendAbove appends the items of a shelf that reach the floor of some counter. It needs findPeaks.
-func (c *counts) appendAbove(items []workload.Item, shelf int, floors workload.Values) []workload.Item {
-	s := &c.shelves[shelf]
-	reach := func(values workload.Values) bool {
-		for counter, value := range values {
-			if value >= floors[counter] {
-				return true
-			}
-		}
-		return false
-	}
-	for block := range s.peaks {
-		if !reach(s.peaks[block]) {
-			continue
-		}
-		for rank := block * blockRanks; rank < min((block+1)*blockRanks, len(s.values)); rank++ {
-			if reach(s.values[rank]) {
-				items = append(items, workload.NewItem(s.pool, rank))
-			}
-		}
-	}
-	return items
-}
-
-// addTo adds sign times the value of each of the lookup's items to its total, modulo 2^64.
-func (c *counts) addTo(totals []uint64, t Lookup, sign uint64) {
-	for _, s := range c.shelves {
-		i, _ := slices.BinarySearch(t.Items, workload.NewItem(s.pool, 0))
-		for end := workload.NewItem(s.pool, len(s.values)); i < len(t.Items) && t.Items[i] < end; i++ {
-			totals[i] += sign * s.values[t.Items[i].Rank()][t.Counter]
-		}
-	}
-}
+func (s *shelfCounts) of(it workload.Item) *workload.Values { return &s.values[s.places[it.Rank()]] }

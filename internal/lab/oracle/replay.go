@@ -42,7 +42,7 @@ type Totals [][]uint64
 // maxGathered bounds the memory that a flat workload, or a wild answer, can take.
 const maxGathered = 1 << 19
 
-// maxKept is the most branches for which an Oracle keeps counts, at 32 bytes a key.
+// maxKept is the most branches for which an Oracle keeps counts, at up to 36 bytes a key.
 const maxKept = 16
 
 // eachBranch calls f for each branch, with counts to replay it in. Calls with the same worker do not overlap.
@@ -72,7 +72,11 @@ func (o Oracle) eachBranch(ctx context.Context, f func(worker, branch int, c *co
 // search may return more items than were asked for. It returns fewer only if it returns more than maxGathered.
 // Searches that start at the same batch share a replay, up to the latest of their ends.
 func (o Oracle) search(ctx context.Context, searches []Search) ([][]workload.Item, error) {
-	found := make([]itemSet, len(searches))
+	found, selections := make([]itemSet, len(searches)), make([]Selection, len(searches))
+	for n, s := range searches {
+		selections[n] = s.Selection
+	}
+	sorter := newSorter(o.Workload, selections)
 	err := o.eachBranch(ctx, func(_, i int, c *counts) {
 		ends := map[uint64]uint64{}
 		for _, s := range searches {
@@ -81,15 +85,11 @@ func (o Oracle) search(ctx context.Context, searches []Search) ([][]workload.Ite
 			}
 		}
 		for since, seq := range ends {
-			c.seek(Span{since, seq})
-			c.findPeaks()
-			var open []int
+			open := make([]bool, len(searches))
 			for n, s := range searches {
-				if s.Spans[i].Since == since && len(s.Floors[i]) > 0 && !found[n].full() {
-					open = append(open, n)
-				}
+				open[n] = s.Spans[i].Since == since && len(s.Floors[i]) > 0 && !found[n].full()
 			}
-			for n, items := range c.search(searches, open, i) {
+			for n, items := range c.search(Span{since, seq}, searches, open, sorter) {
 				found[n].add(items)
 			}
 		}
@@ -101,52 +101,50 @@ func (o Oracle) search(ctx context.Context, searches []Search) ([][]workload.Ite
 	return results, err
 }
 
-// search returns what the open searches find at branch i, by their
-// places in searches. A narrow prefix has a floor that nearly every item reaches,
-// so each item's key is made once and looked up among all the prefixes.
-func (c *counts) search(searches []Search, open []int, i int) map[int][]workload.Item {
-	byPrefix := map[string][]int{}
-	var lengths []int
-	var endsPrefix [256]bool
-	for _, n := range open {
-		prefix := searches[n].Selection.Prefix
-		byPrefix[prefix], lengths = append(byPrefix[prefix], n), append(lengths, len(prefix))
-		if prefix != "" {
-			endsPrefix[prefix[len(prefix)-1]] = true
-		}
-	}
-	slices.Sort(lengths)
-	lengths = slices.Compact(lengths)
-
-	found := map[int][]workload.Item{}
-	var key []byte
-	for shelf, s := range c.shelves {
-		var lowest workload.Values
-		for counter := range lowest {
-			lowest[counter] = math.MaxUint64
-		}
-		for _, n := range open {
-			counter := searches[n].Counter
-			lowest[counter] = min(lowest[counter], searches[n].Floors[i][shelf])
-		}
-		for _, it := range c.appendAbove(nil, shelf, lowest) {
-			key = c.workload.AppendKey(key[:0], it)
-			for _, length := range lengths {
-				if length > len(key) {
-					break
-				} else if length > 0 && !endsPrefix[key[length-1]] {
-					continue
-				}
-				for _, n := range byPrefix[string(key[:length])] {
-					search := &searches[n]
-					if s.values[it.Rank()][search.Counter] >= search.Floors[i][shelf] && (search.Selection.plain() || search.Selection.ranksAlone(string(key))) {
-						found[n] = append(found[n], it)
+// search returns what each open search finds in a span of the branch.
+func (c *counts) search(span Span, searches []Search, open []bool, sorter *workload.Sorter[kind]) [][]workload.Item {
+	c.seek(span)
+	found := make([][]workload.Item, len(searches))
+	for shelf := range c.shelves {
+		s := &c.shelves[shelf]
+		// lowest has, for each kind of key, the lowest floor of each counter. No floor is 0.
+		var lowest []workload.Values
+		for rank := range s.places {
+			it := workload.NewItem(s.pool, rank)
+			v := c.workload.Loaded(c.branch, it, span.Since, span.Seq)
+			if v.Add(*s.of(it), 1); v[0]|v[1] == 0 {
+				continue
+			}
+			k := sorter.Of(it)
+			lowest = reaching(lowest, k.number)
+			floors := &lowest[k.number]
+			if floors[0] == 0 {
+				*floors = workload.Values{noCut, noCut, noCut, noCut}
+				for _, n := range k.alone {
+					if search := &searches[n]; open[n] {
+						floors[search.Counter] = min(floors[search.Counter], search.Floors[c.branch][shelf])
 					}
+				}
+			}
+			if v[0] < floors[0] && v[1] < floors[1] && v[2] < floors[2] && v[3] < floors[3] {
+				continue
+			}
+			for _, n := range k.alone {
+				if search := &searches[n]; open[n] && v[search.Counter] >= search.Floors[c.branch][shelf] {
+					found[n] = append(found[n], it)
 				}
 			}
 		}
 	}
 	return found
+}
+
+// reaching lengthens a list with zeros until it has a place.
+func reaching[T any](list []T, place int) []T {
+	if place < len(list) {
+		return list
+	}
+	return append(list, make([]T, place+1-len(list))...)
 }
 
 // Lookup answers the lookups. It replays each branch once, and stops at the ends
@@ -169,9 +167,22 @@ func (o Oracle) Lookup(ctx context.Context, lookups []Lookup) ([]Totals, error) 
 			}
 			return lookups[n].Spans
 		})
+		// loaded has each lookup's items over the load's batches from first to the last stop within it.
+		loaded, ends := make([][]uint64, len(lookups)), make([]uint64, len(lookups))
 		for _, s := range stops {
 			c.seek(Span{first, s.seq})
-			c.addTo(parts[worker][s.request][s.row], lookups[s.request], s.sign)
+			l, totals := &lookups[s.request], parts[worker][s.request][s.row]
+			if end := min(s.seq, o.Workload.Branches[i].LoadBatches); loaded[s.request] == nil || end != ends[s.request] {
+				values := []uint64{}
+				c.held(l.Items, func(n int, _ *shelfCounts) {
+					values = append(values, o.Workload.Loaded(i, l.Items[n], first, end)[l.Counter])
+				})
+				loaded[s.request], ends[s.request] = values, end
+			}
+			values := loaded[s.request]
+			c.held(l.Items, func(n int, shelf *shelfCounts) {
+				totals[n], values = totals[n]+s.sign*(values[0]+shelf.of(l.Items[n])[l.Counter]), values[1:]
+			})
 		}
 	})
 	var totals []Totals

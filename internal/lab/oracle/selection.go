@@ -30,11 +30,6 @@ func (s Selection) String() string {
 	return fmt.Sprintf("%q %q %q %q %d", s.Prefix, s.Contains, s.Exclude, s.Suffix, s.Depth)
 }
 
-// plain reports whether the prefix is all that there is to the selection.
-func (s Selection) plain() bool {
-	return len(s.Contains)+len(s.Exclude)+len(s.Suffix)+s.Depth == 0
-}
-
 // Keeps reports whether a key has the prefix and passes the filters.
 func (s Selection) Keeps(key string) bool {
 	if !strings.HasPrefix(key, s.Prefix) {
@@ -71,6 +66,33 @@ func (s Selection) Group(key string) string {
 // ranksAlone reports whether a key is kept and is in no group.
 func (s Selection) ranksAlone(key string) bool { return s.Keeps(key) && s.Group(key) == "" }
 
+// A kind is keys that some selections all treat alike.
+type kind struct {
+	// number is from 0, and key is one of the kind.
+	number int
+	key    string
+	// alone has the places of the selections that rank the keys by themselves.
+	alone []int
+}
+
+func newSorter(w *workload.Workload, selections []Selection) *workload.Sorter[kind] {
+	var prefixes, texts []string
+	for _, s := range selections {
+		prefixes, texts = append(prefixes, s.Prefix), slices.Concat(texts, s.Contains, s.Exclude, s.Suffix)
+	}
+	kinds := 0
+	return workload.NewSorter(w, prefixes, texts, func(key string) kind {
+		k := kind{number: kinds, key: key}
+		for n, s := range selections {
+			if s.ranksAlone(key) {
+				k.alone = append(k.alone, n)
+			}
+		}
+		kinds++
+		return k
+	})
+}
+
 // A Census asks for the sums of all of a selection's keys, by group and by branch.
 type Census struct {
 	Counter   int
@@ -97,6 +119,11 @@ func (o Oracle) takeCensuses(ctx context.Context, censuses []Census) ([][]Count,
 			results[n] = append(results[n], Count{map[string]uint64{}, make([]uint64, len(o.Workload.Branches))})
 		}
 	}
+	selections := make([]Selection, len(censuses))
+	for n, census := range censuses {
+		selections[n] = census.Selection
+	}
+	sorter := newSorter(o.Workload, selections)
 	err := o.eachBranch(ctx, func(_, i int, c *counts) {
 		seq, stops := stopsAt(i, len(censuses), func(n int) [][]Span { return censuses[n].Spans })
 		// The keys that are in no group are summed under "".
@@ -104,11 +131,29 @@ func (o Oracle) takeCensuses(ctx context.Context, censuses []Census) ([][]Count,
 		for n := range sums {
 			sums[n] = map[string]uint64{}
 		}
+		// Rows are first summed by their kinds, of which there are far fewer. met has those since the last stop.
+		var byKind []workload.Values
+		var met []*kind
 		for _, s := range stops {
 			for ; seq < s.seq; seq++ {
 				c.rows = o.Workload.AppendBatch(c.rows[:0], c.branch, seq+1)
-				addToSums(sums, censuses, o.Workload, c.rows)
+				for _, u := range c.rows {
+					k := sorter.Of(u.Item)
+					if byKind = reaching(byKind, k.number); byKind[k.number] == (workload.Values{}) {
+						met = append(met, k)
+					}
+					byKind[k.number].Add(u.Values, 1)
+				}
 			}
+			for _, k := range met {
+				for n := range censuses {
+					if c := &censuses[n]; c.Selection.Keeps(k.key) {
+						sums[n][c.Selection.Group(k.key)] += byKind[k.number][c.Counter]
+					}
+				}
+				byKind[k.number] = workload.Values{}
+			}
+			met = met[:0]
 			result := results[s.request][s.row]
 			mu.Lock()
 			for group, sum := range sums[s.request] {
@@ -121,19 +166,6 @@ func (o Oracle) takeCensuses(ctx context.Context, censuses []Census) ([][]Count,
 		}
 	})
 	return results, err
-}
-
-func addToSums(sums []map[string]uint64, censuses []Census, w *workload.Workload, rows []workload.Update) {
-	var text []byte
-	for _, u := range rows {
-		text = w.AppendKey(text[:0], u.Item)
-		key := string(text)
-		for n := range censuses {
-			if c := &censuses[n]; c.Selection.Keeps(key) {
-				sums[n][c.Selection.Group(key)] += u.Values[c.Counter]
-			}
-		}
-	}
 }
 
 // count gives each trial that has groups or sources its Count for each counter, over the whole fleet.

@@ -20,7 +20,7 @@ import (
 // A branch keeps the counts of the windows that it has read most recently, and replays any other.
 // Each takes as much memory as those of all time. The fleet keeps as many as fit in windowMemory, within these limits.
 const (
-	windowMemory               = 6 << 30
+	windowMemory               = 3 << 30
 	fewestWindows, mostWindows = 3, 48
 )
 
@@ -49,6 +49,8 @@ type branch struct {
 
 	// counts belongs to the branch's work in the pool. The first is that of all time, and the most recently read window is last.
 	counts []*counts
+	// looked is where the last lookup ended. The points of a history follow one another.
+	looked mark
 }
 
 func (b *branch) start() {
@@ -222,23 +224,29 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 	for counter := range int(read.Ask.GetRoofs()) {
 		roofs = append(roofs, byte(report.RoofLevel(b.countsOf(item.Selection{}, seq).table(now, item.Selection{Counter: counter}, counter))))
 	}
-	c := b.countsOf(selection, seq)
+	since, end := b.span(selection, seq)
 	var unnamed item.Unnamed
 	tell := func(tell *wire.Tell) error {
 		tell.Roofs, tell.Unnamed, roofs = roofs, report.TellUnnamed(unnamed), nil
-		send(&wire.Part{SinceSeq: c.since, Ahead: seq - c.seq, Tell: tell})
+		send(&wire.Part{SinceSeq: since, Ahead: seq - end, Tell: tell})
 		return nil
 	}
 	if id := read.Ask.GetLookup(); id != nil {
-		values := make([]uint64, counters)
-		for counter := range values {
-			values[counter] = c.table(now, item.Selection{}, counter).Value(item.ReadID(id))
+		var values workload.Values
+		all := b.countsOf(item.Selection{}, seq)
+		if s, ok := all.find(item.ReadID(id)); ok && since < end {
+			values.Add(all.upTo(s, since, &b.looked), workload.Minus)
+			values.Add(all.upTo(s, end, &b.looked), 1)
 		}
-		return tell(&wire.Tell{Values: values})
+		return tell(&wire.Tell{Values: values[:]})
 	}
+	c := b.countsOf(selection, seq)
 	byName := func(t *table) report.Table { return grouped{t} }
 	if b.unnamed != nil {
-		byName = func(t *table) report.Table { return report.Without(grouped{t}, *b.unnamed) }
+		byName = func(t *table) report.Table {
+			t.wholeIDs = true
+			return report.Without(grouped{t}, *b.unnamed)
+		}
 		for counter := range counters {
 			unnamed[counter] = item.LevelOf(c.table(now, item.Selection{}, counter).Value(*b.unnamed))
 		}
@@ -254,12 +262,17 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 	return err
 }
 
-// countsOf returns the counts of a selection's window, in the snapshot that ends at seq.
-func (b *branch) countsOf(selection item.Selection, seq uint64) *counts {
+// span returns the batches in a selection's window, since+1 to end, of the snapshot that ends at seq.
+func (b *branch) span(selection item.Selection, seq uint64) (since, end uint64) {
 	if selection.Until != 0 {
 		seq = min(seq, b.seqAt(time.Unix(selection.Until, 0)))
 	}
-	since := min(seq, b.seqAt(time.Unix(selection.Since, 0)))
+	return min(seq, b.seqAt(time.Unix(selection.Since, 0))), seq
+}
+
+// countsOf returns the counts of a selection's window, in the snapshot that ends at seq.
+func (b *branch) countsOf(selection item.Selection, seq uint64) *counts {
+	since, seq := b.span(selection, seq)
 	var c *counts
 	switch i := slices.IndexFunc(b.counts, func(c *counts) bool { return c.since == since }); {
 	case i == 0:

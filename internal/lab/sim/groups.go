@@ -3,7 +3,6 @@ package sim
 import (
 	"iter"
 	"slices"
-	"sort"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lab/workload"
@@ -16,27 +15,61 @@ type group struct {
 	value uint64
 }
 
-// match says of a key in the table's directories whether it is an item by itself, or else which group it is in, if any.
-func (t *table) match(s slot) (alone bool, group []byte) {
-	if t.matcher == nil {
-		return true, nil
-	}
-	c := t.counts
-	c.text = c.workload.AppendKey(c.text[:0], workload.NewItem(c.shelves[s.shelf()].catalogue, s.rank()))
-	if !t.matcher.Keeps(c.text) {
-		return false, nil
-	}
-	group = t.matcher.Group(c.text)
-	return group == nil, group
+// A sieve sorts keys by a selection's filter and depth. All branches share it.
+type sieve = workload.Sorter[fate]
+
+// A fate says of a key whether it is an item by itself, or else which group it is in, if any.
+type fate struct {
+	alone bool
+	// number tells apart the groups of one sieve, and is 0 for none.
+	number int
+	group  group
 }
 
-// group returns the group that has a text, and adds it if it is new.
-func (t *table) group(text []byte) *group {
-	i := sort.Search(len(t.groups), func(i int) bool { return t.groups[i].text >= string(text) })
-	if i == len(t.groups) || t.groups[i].text != string(text) {
-		t.groups = slices.Insert(t.groups, i, group{text: string(text), id: t.counts.secret.ID(text)})
+// sieveOf returns nil for a selection that has only a prefix.
+func (l *library) sieveOf(keys item.Selection) *sieve {
+	if keys == (item.Selection{Prefix: keys.Prefix}) {
+		return nil
 	}
-	return &t.groups[i]
+	s, known := l.sieves.Load(keys)
+	if !known {
+		matcher, numbers, f := keys.Matcher(), map[string]int{}, keys.Filter
+		texts := slices.Concat(f.Contains.List(), f.Exclude.List(), f.Suffix.List())
+		s, _ = l.sieves.LoadOrStore(keys, workload.NewSorter(l.workload, []string{keys.Prefix}, texts, func(key string) fate {
+			if !matcher.Keeps([]byte(key)) {
+				return fate{}
+			}
+			text := matcher.Group([]byte(key))
+			if text == nil {
+				return fate{alone: true}
+			}
+			if numbers[string(text)] == 0 {
+				numbers[string(text)] = len(numbers) + 1
+			}
+			return fate{number: numbers[string(text)], group: group{text: string(text), id: l.secret.ID(text)}}
+		}))
+	}
+	return s.(*sieve)
+}
+
+// alone reports whether a key in the table's directories is an item by itself.
+func (t *table) alone(s slot) bool { return t.sieve == nil || t.sieve.Of(t.counts.item(s)).alone }
+
+// sift is alone for a key whose value changes, and passes the change on to the key's group.
+func (t *table) sift(s slot, old, value uint64) bool {
+	f := t.sieve.Of(t.counts.item(s))
+	if f.number > 0 {
+		if f.number >= len(t.groups) {
+			t.groups = append(t.groups, make([]group, f.number+1-len(t.groups))...)
+		}
+		g := &t.groups[f.number]
+		if g.text == "" {
+			*g = f.group
+		}
+		t.move(g.value, g.value+value-old)
+		g.value += value - old
+	}
+	return f.alone
 }
 
 // grouped is a report.Table of a table's keys and its groups. Nothing asks for the directories of groups.
@@ -73,7 +106,7 @@ func (t grouped) merge(keys iter.Seq2[item.ID, uint64], chosen func(group) bool)
 }
 
 func (t grouped) place(id item.ID) int {
-	return slices.IndexFunc(t.groups, func(g group) bool { return g.id == id })
+	return slices.IndexFunc(t.groups, func(g group) bool { return g.id == id && g.text != "" })
 }
 
 func (t grouped) Value(id item.ID) uint64 {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"iter"
 	"math"
@@ -21,6 +22,8 @@ type directories struct {
 	numbers map[string]uint16
 	// parent is the nearest directory above, and end follows the last one below.
 	parent, end []uint16
+	// whole means that every name but "" ends in a slash.
+	whole bool
 }
 
 func newDirectories(prefixes []string) (*directories, error) {
@@ -29,6 +32,7 @@ func newDirectories(prefixes []string) (*directories, error) {
 		return nil, errors.New("the traffic has too many directories to simulate")
 	}
 	d := &directories{names: names, numbers: map[string]uint16{}, parent: make([]uint16, len(names)), end: make([]uint16, len(names))}
+	d.whole = !slices.ContainsFunc(names[1:], func(name string) bool { return !strings.HasSuffix(name, "/") })
 	for i, name := range names {
 		d.numbers[name] = uint16(i)
 		above := uint16(max(i-1, 0))
@@ -53,6 +57,11 @@ func (d *directories) upwards(dir uint16) iter.Seq[uint16] {
 
 // of returns the longest prefix that a key has. Those of real counts need not end in a slash.
 func (d *directories) of(key []byte) uint16 {
+	if d.whole {
+		if dir, ok := d.numbers[string(key[:bytes.LastIndexByte(key, '/')+1])]; ok {
+			return dir
+		}
+	}
 	// The last name that is not after the key is that prefix, or is under it.
 	name := string(key)
 	dir := uint16(sort.Search(len(d.names), func(i int) bool { return d.names[i] > name }) - 1)
@@ -62,16 +71,19 @@ func (d *directories) of(key []byte) uint16 {
 	return dir
 }
 
-// An index has the id and the directory of each item of one of the workload's
-// catalogues. All branches that hold the catalogue share it.
+// An index finds the items of one of the workload's catalogues by directory and by id. All branches
+// that hold the catalogue share it. It keeps no whole ids, which can be worked out for the few items that need them.
 type index struct {
 	catalogue uint32
-	// These are by rank, so the popular items, which most reads are about, lie together.
-	ids  []item.ID
+	// dirs and tops are by rank. A top is the first 32 bits of an id.
 	dirs []uint16
-	// order has the ranks in order of id, and starts the first place in it for each value of Hi >> shift.
-	order, starts []uint32
-	shift         int
+	tops []uint32
+	// byDir has the ranks of each directory in turn, rising, and dirStarts the first place in it for each directory.
+	byDir, dirStarts []uint32
+	// byTop has the ranks in buckets by the first bucketBits of their tops, and topStarts the first place of each
+	// bucket. Above its rankBits, an entry has as many of the top's next bits as fit.
+	byTop, topStarts     []uint32
+	bucketBits, rankBits int
 }
 
 // A library is what the counts of all branches share. It is safe for concurrent use.
@@ -83,56 +95,71 @@ type library struct {
 	indexes map[uint32]func() *index
 	// windows is how many windows each branch keeps counts for.
 	windows int
+	// sieves has one for each selection of keys that has a filter or a depth.
+	sieves sync.Map
 }
 
 func newLibrary(w *workload.Workload, secret item.Secret, d *directories) *library {
-	lengths, all := map[uint32]int{}, map[uint32]func() *index{}
-	bytes := 1
+	lengths, cells := map[uint32]int{}, 1
 	for _, b := range w.Branches {
 		for _, shelf := range b.Shelves {
-			bytes += 4 * counters * shelf.Len
+			cells += shelf.Len
 			lengths[shelf.Pool] = max(lengths[shelf.Pool], shelf.Len)
 		}
 	}
+	l := &library{directories: d, workload: w, secret: secret, indexes: map[uint32]func() *index{}}
+	l.windows = min(max(windowMemory/(cellBytes*cells), fewestWindows), mostWindows)
 	for catalogue, n := range lengths {
-		all[catalogue] = sync.OnceValue(func() *index {
-			x := &index{catalogue: catalogue, ids: make([]item.ID, n), dirs: make([]uint16, n)}
-			var key []byte
-			for rank := range n {
-				key = w.AppendKey(key[:0], workload.NewItem(catalogue, rank))
-				x.ids[rank], x.dirs[rank] = secret.ID(key), d.of(key)
-			}
-			x.order, x.starts, x.shift = orderOf(x.ids)
-			return x
-		})
+		l.indexes[catalogue] = sync.OnceValue(func() *index { return l.newIndex(catalogue, n) })
 	}
-	return &library{d, w, secret, all, min(max(windowMemory/bytes, fewestWindows), mostWindows)}
+	return l
 }
 
-// orderOf returns the places of some ids in order of id, and where each value of Hi >> shift starts among them.
-func orderOf(ids []item.ID) (order, starts []uint32, shift int) {
-	width := max(1, bits.Len(uint(len(ids)))-2)
-	order, starts, shift = make([]uint32, len(ids)), make([]uint32, 1<<width+1), 64-width
-	for _, id := range ids {
-		starts[id.Hi>>shift+1]++
+func (l *library) newIndex(catalogue uint32, n int) *index {
+	x := &index{catalogue: catalogue, dirs: make([]uint16, n), tops: make([]uint32, n), rankBits: bits.Len(uint(n))}
+	x.bucketBits = max(x.rankBits-5, 0)
+	x.dirStarts, x.topStarts = make([]uint32, len(l.names)+1), make([]uint32, 1<<x.bucketBits+1)
+	var key []byte
+	for rank := range n {
+		key = l.workload.AppendKey(key[:0], workload.NewItem(catalogue, rank))
+		x.tops[rank], x.dirs[rank] = uint32(l.secret.ID(key).Hi>>32), l.of(key)
 	}
-	for i := range 1 << width {
-		starts[i+1] += starts[i]
+	for rank, top := range x.tops {
+		x.dirStarts[x.dirs[rank]+1]++
+		x.topStarts[x.bucket(top)+1]++
 	}
-	// Ids are uniform, so sorting by their first bits leaves only a few to sort by insertion.
-	next := slices.Clone(starts)
-	for place, id := range ids {
-		bucket := id.Hi >> shift
-		at := next[bucket]
-		for next[bucket]++; at > starts[bucket] && id.Compare(ids[order[at-1]]) < 0; at-- {
-			order[at] = order[at-1]
+	nextOfDir, nextOfBucket := accumulate(x.dirStarts), accumulate(x.topStarts)
+	x.byDir, x.byTop = make([]uint32, n), make([]uint32, n)
+	for rank, top := range x.tops {
+		inDir, inBucket := &nextOfDir[x.dirs[rank]], &nextOfBucket[x.bucket(top)]
+		x.byDir[*inDir], x.byTop[*inBucket] = uint32(rank), x.hint(top)<<x.rankBits|uint32(rank)
+		*inDir, *inBucket = *inDir+1, *inBucket+1
+	}
+	return x
+}
+
+// accumulate turns counts into running sums, and returns a copy of them.
+func accumulate(counts []uint32) []uint32 {
+	for i := 1; i < len(counts); i++ {
+		counts[i] += counts[i-1]
+	}
+	return slices.Clone(counts)
+}
+
+func (x *index) bucket(top uint32) uint32 { return top >> (32 - x.bucketBits) }
+func (x *index) hint(top uint32) uint32   { return top << x.bucketBits >> x.rankBits }
+
+// between yields the ranks whose tops are from first to last.
+func (x *index) between(first, last uint32) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		least, most := uint32(0), uint32(math.MaxUint32)
+		if x.bucket(first) == x.bucket(last) {
+			least, most = x.hint(first), x.hint(last)
 		}
-		order[at] = uint32(place)
+		for _, entry := range x.byTop[x.topStarts[x.bucket(first)]:x.topStarts[x.bucket(last)+1]] {
+			if rank := entry & (1<<x.rankBits - 1); entry>>x.rankBits-least <= most-least && x.tops[rank]-first <= last-first && !yield(int(rank)) {
+				return
+			}
+		}
 	}
-	return order, starts, shift
-}
-
-// near returns some ranks that include all whose ids have a Hi from first to last.
-func (x *index) near(first, last uint64) []uint32 {
-	return x.order[x.starts[first>>x.shift]:x.starts[last>>x.shift+1]]
 }

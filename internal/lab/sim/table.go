@@ -4,288 +4,279 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
-// A simulated branch has no store. Its traffic is a pure function of a batch's
-// number, so a snapshot is only that number: to read one, the branch adds batches
-// to its counts or takes them back until they stand there.
-//
-// No branch is still in the processor's cache when its turn comes again. So the
-// counts are small, and loads that will miss have loops of their own, in which the misses overlap.
-
-const (
-	counters = len(workload.CounterNames)
-	// chunk is how many items such a loop takes.
-	chunk = 128
-	// tableLife is how long a table is kept up to date after it was last read.
-	tableLife = 10 * time.Minute
-)
-
-// A slot is an item of one branch: the place of its shelf, and its rank there.
-type slot uint32
-
-const rankBits = 29
-
-func slotAt(shelf, rank int) slot { return slot(shelf<<rankBits | rank) }
-func (s slot) shelf() int         { return int(s >> rankBits) }
-func (s slot) rank() int          { return int(s & (1<<rankBits - 1)) }
-
-// A shelf has a branch's values for the first ranks of a catalogue.
-type shelf struct {
-	*index
-	values [][counters]uint32
-}
-
-// wide stands for a value that needs more than 32 bits.
-const wide = math.MaxUint32
-
-// counts are the sums of a branch's batches since+1 to seq.
-type counts struct {
-	*library
-	branch     int
-	since, seq uint64
-	shelves    []shelf
-	wide       [counters]map[slot]uint64
-	// tables has those that have been read, which are kept up to date.
-	tables []*table
-	rows   []workload.Update
-	text   []byte
-}
-
-func (l *library) newCounts(branch int, since uint64) *counts {
-	c := &counts{library: l, branch: branch, since: since, seq: since}
-	for _, s := range l.workload.Branches[branch].Shelves {
-		c.shelves = append(c.shelves, shelf{l.indexes[s.Pool](), make([][counters]uint32, s.Len)})
-	}
-	for i := range c.wide {
-		c.wide[i] = map[slot]uint64{}
-	}
-	return c
-}
-
-func (c *counts) id(s slot) item.ID { return c.shelves[s.shelf()].ids[s.rank()] }
-
-func (c *counts) key(s slot) string {
-	return string(c.workload.AppendKey(nil, workload.NewItem(c.shelves[s.shelf()].catalogue, s.rank())))
-}
-
-func (c *counts) value(s slot, counter int) uint64 {
-	return c.widen(s, counter, c.shelves[s.shelf()].values[s.rank()][counter])
-}
-
-func (c *counts) widen(s slot, counter int, stored uint32) uint64 {
-	if stored == wide {
-		return c.wide[counter][s]
-	}
-	return uint64(stored)
-}
-
-// seek makes the counts those of the snapshot that ends at seq.
-func (c *counts) seek(seq uint64) {
-	for ; c.seq < seq; c.seq++ {
-		c.apply(c.seq+1, 1)
-	}
-	for ; c.seq > seq; c.seq-- {
-		c.apply(c.seq, math.MaxUint64) // -1, modulo 2^64
-	}
-	if cap(c.rows) > 1<<12 {
-		c.rows = nil
-	}
-}
-
-func (c *counts) apply(batch, sign uint64) {
-	c.rows = c.workload.AppendBatch(c.rows[:0], c.branch, batch)
-	var changes [chunk]struct {
-		slot slot
-		dir  uint16
-		old  [counters]uint32
-	}
-	for rows := range slices.Chunk(c.rows, chunk) {
-		for i, u := range rows {
-			at := 0
-			for c.shelves[at].catalogue != u.Item.Pool() {
-				at++
-			}
-			s, rank := &c.shelves[at], u.Item.Rank()
-			changes[i].slot, changes[i].dir, changes[i].old = slotAt(at, rank), s.dirs[rank], s.values[rank]
-		}
-		for i, u := range rows {
-			// An item may have several rows, so what was loaded above may be out of date.
-			s, dir := changes[i].slot, changes[i].dir
-			stored := &c.shelves[s.shelf()].values[s.rank()]
-			var old, now [counters]uint64
-			for counter := range counters {
-				old[counter] = c.widen(s, counter, stored[counter])
-				now[counter] = old[counter] + sign*u.Values[counter]
-				stored[counter] = uint32(min(now[counter], wide))
-				if stored[counter] == wide {
-					c.wide[counter][s] = now[counter]
-				}
-			}
-			for _, t := range c.tables {
-				if t.selects(dir) {
-					t.change(s, old[t.counter], now[t.counter])
-				}
-			}
-		}
-	}
-}
-
-// keysOf returns the part of a selection that is about keys.
-func keysOf(s item.Selection) item.Selection {
-	return item.Selection{Prefix: s.Prefix, Filter: s.Filter, Depth: s.Depth}
-}
-
-// table returns a counter of a selection's keys, for a read at the given time. It follows the counts when they seek.
-func (c *counts) table(now time.Time, selection item.Selection, counter int) *table {
-	keys := keysOf(selection)
-	i := slices.IndexFunc(c.tables, func(t *table) bool { return t.counter == counter && t.keys == keys })
-	if i < 0 {
-		dir := c.numbers[keys.Prefix]
-		t := &table{counts: c, keys: keys, counter: counter, first: dir, width: c.end[dir] - dir}
-		if keys != (item.Selection{Prefix: keys.Prefix}) {
-			t.matcher = keys.Matcher()
-		}
-		t.scanDirectories(0, func(s slot, value uint64) { t.change(s, 0, value) })
-		i, c.tables = len(c.tables), append(c.tables, t)
-	}
-	t := c.tables[i]
-	t.read = now
-	c.tables = slices.DeleteFunc(c.tables, func(t *table) bool { return now.Sub(t.read) > tableLife })
-	return t
-}
-
 // A table is a report.Table, but for its groups, which type grouped adds.
+//
+// Making one takes a pass over its directories, which also sets its largest items aside
+// as a reserve. Nearly all reads stay within that, so the rest never need an id.
 type table struct {
 	keys item.Selection
-	// Its keys are in so many directories from first. If matcher is not nil, they must pass that too.
+	// Its keys are in so many directories from first. If sieve is not nil, they must pass that too.
 	first, width uint16
-	matcher      *item.Matcher
-	// groups is in order of their text.
+	sieve        *sieve
+	// groups is by a group's number in the sieve.
 	groups  []group
 	counter int
 	counts  *counts
-	read    time.Time
-	total   uint64
+	// seq is the snapshot that the table stands at, and read when it was last read.
+	seq      uint64
+	read     time.Time
+	total    uint64
+	wholeIDs bool
 	// keysRead counts the calls of Key.
 	keysRead int
-	// heads is in order of use, the most recent last.
+	// reserve has no sorted items. heads is in order of use, the most recent last.
+	reserve   head
 	heads     []*head
 	histogram item.Histogram
 }
 
-// A head has at least every slot whose value is above its floor. The first sorted of them are in order of id.
+// A head has at least every slot whose value is above its floor, which is the ceiling of a level. It may have one twice.
 type head struct {
-	floor  uint64
-	slots  []slot
-	sorted int
+	floor uint64
+	// sorted is in order of id, and added has the rest.
+	sorted []named
+	added  []slot
 }
 
-const mostHeads = 6
+// A named is a slot with its id, in 20 bytes.
+type named struct {
+	words [4]uint32
+	slot  slot
+}
+
+func (n *named) id() item.ID {
+	return item.ID{Hi: uint64(n.words[0])<<32 | uint64(n.words[1]), Lo: uint64(n.words[2])<<32 | uint64(n.words[3])}
+}
+
+func (c *counts) name(s slot) named {
+	id := c.id(s)
+	return named{[4]uint32{uint32(id.Hi >> 32), uint32(id.Hi), uint32(id.Lo >> 32), uint32(id.Lo)}, s}
+}
+
+func byID(a, b named) int { return a.id().Compare(b.id()) }
+
+const (
+	mostHeads = 4
+	// A reserve has one of a table's items in reserveParts, and leastReserve more.
+	reserveParts, leastReserve = 64, 1 << 11
+	// chunk is how many items a loop takes whose loads miss the processor's cache, so that the misses overlap.
+	chunk = 128
+)
+
+func newTable(c *counts, keys item.Selection, counter int) *table {
+	dir := c.numbers[keys.Prefix]
+	t := &table{counts: c, keys: keys, counter: counter, first: dir, width: c.end[dir] - dir, seq: c.seq, sieve: c.sieveOf(keys)}
+	room := leastReserve
+	for _, s := range c.shelves {
+		room += min(int(s.dirStarts[dir+t.width]-s.dirStarts[dir]), len(s.cells)) / reserveParts
+	}
+	var levels []item.Level
+	var alone item.Histogram
+	r, floor := &t.reserve, item.Level(0)
+	trim := func() {
+		floor = alone.Leaving(room, floor)
+		kept := 0
+		for i, level := range levels {
+			if level > floor {
+				r.added[kept], levels[kept], kept = r.added[i], level, kept+1
+			}
+		}
+		r.added, levels = r.added[:kept], levels[:kept]
+	}
+	t.scan(func(slots []slot, values []uint64) {
+		for i, value := range values {
+			if t.sieve != nil && !t.sift(slots[i], 0, value) {
+				continue
+			}
+			level := item.LevelOf(value)
+			t.total += value
+			if alone[level]++; level > floor {
+				r.added, levels = append(r.added, slots[i]), append(levels, level)
+			}
+		}
+		if len(levels) > 2*room {
+			trim()
+		}
+	})
+	trim()
+	r.floor, r.added = floor.Ceiling(), slices.Clone(r.added)
+	for level, n := range alone {
+		t.histogram[level] += n
+	}
+	t.histogram[0] = 0
+	return t
+}
 
 func (t *table) selects(dir uint16) bool { return dir-t.first < t.width }
 
-// scan calls f with each of the table's items whose value is above floor.
-func (t *table) scan(floor uint64, f func(slot, uint64)) {
-	t.scanDirectories(floor, func(s slot, value uint64) {
-		if alone, _ := t.match(s); alone {
-			f(s, value)
+// scan calls f with the slots in the table's directories and their values, a chunk at a time. It leaves out those that have no counts.
+func (t *table) scan(f func([]slot, []uint64)) {
+	c := t.counts
+	slots, values, cells := make([]slot, chunk), make([]uint64, chunk), make([]cell, chunk)
+	for at := range c.shelves {
+		s := &c.shelves[at]
+		ranks := s.byDir[s.dirStarts[t.first]:s.dirStarts[t.first+t.width]]
+		// Going through all the ranks in order is quicker than jumping about among many of them.
+		inOrder, left := len(ranks) > len(s.cells)/8, len(ranks)
+		if inOrder {
+			left = len(s.cells)
 		}
-	})
-}
-
-// scanDirectories is scan without the matcher.
-func (t *table) scanDirectories(floor uint64, f func(slot, uint64)) {
-	for i, s := range t.counts.shelves {
-		for rank, dir := range s.dirs[:len(s.values)] {
-			if !t.selects(dir) {
-				continue
+		for from := 0; from < left; from += chunk {
+			n := 0
+			for i := from; i < min(from+chunk, left); i++ {
+				rank := i
+				if !inOrder {
+					if rank = int(ranks[i]); rank >= len(s.cells) {
+						continue
+					}
+				}
+				slots[n], cells[n] = slotAt(at, rank), s.cells[rank]
+				n += oneIf(cells[n] != 0) & oneIf(!inOrder || t.selects(s.dirs[rank]))
 			}
-			if value := t.counts.widen(slotAt(i, rank), t.counter, s.values[rank][t.counter]); value > floor {
-				f(slotAt(i, rank), value)
+			for i, x := range cells[:n] {
+				values[i] = c.valueOf(workload.NewItem(s.catalogue, slots[i].rank()), x, t.counter)
 			}
+			f(slots[:n], values[:n])
 		}
 	}
 }
 
-func (t *table) change(s slot, old, value uint64) {
-	alone, text := t.match(s)
-	if text != nil {
-		g := t.group(text)
-		t.move(g.value, g.value+value-old)
-		g.value += value - old
+// oneIf takes no branch.
+func oneIf(b bool) int {
+	if b {
+		return 1
 	}
-	if !alone || !t.move(old, value) {
+	return 0
+}
+
+// follow takes the table through the journal to a snapshot.
+func (t *table) follow(seq uint64) {
+	c := t.counts
+	mine := func(batch uint64) []change {
+		all := c.journal[batch-1-c.first]
+		all = all[sort.Search(len(all), func(i int) bool { return all[i].dir >= t.first }):]
+		return all[:sort.Search(len(all), func(i int) bool { return !t.selects(all[i].dir) })]
+	}
+	for ; t.seq < seq; t.seq++ {
+		for _, ch := range mine(t.seq + 1) {
+			t.change(ch.slot, ch.old, ch.new)
+		}
+	}
+	for ; t.seq > seq; t.seq-- {
+		for _, ch := range slices.Backward(mine(t.seq)) {
+			t.change(ch.slot, ch.new, ch.old)
+		}
+	}
+}
+
+func (t *table) change(s slot, from, to cell) {
+	it := t.counts.item(s)
+	old, value := t.counts.valueOf(it, from, t.counter), t.counts.valueOf(it, to, t.counter)
+	if t.sieve != nil && !t.sift(s, old, value) || !t.move(old, value) {
 		return // every floor is the ceiling of a level
 	}
+	t.reserve.note(s, old, value)
 	for _, h := range t.heads {
-		if old <= h.floor && h.floor < value {
-			h.slots = append(h.slots, s)
-		}
+		h.note(s, old, value)
 	}
+}
+
+func (h *head) note(s slot, old, value uint64) {
+	if old > h.floor || value <= h.floor {
+		return
+	}
+	// Going to and fro adds the same slots again and again.
+	if len(h.added) == cap(h.added) {
+		slices.Sort(h.added)
+		h.added = slices.Compact(h.added)
+		h.added = slices.Grow(h.added, len(h.added)/2)
+	}
+	h.added = append(h.added, s)
 }
 
 // move accounts for a change in one item's value, and reports whether its level has changed.
 func (t *table) move(old, value uint64) bool {
 	was, is := item.LevelOf(old), item.LevelOf(value)
 	t.total += value - old
+	if was == is {
+		return false
+	}
 	t.histogram[was]--
 	t.histogram[is]++
 	t.histogram[0] = 0
-	return was != is
+	return true
 }
 
 // head returns, in order of id, some slots that include all whose values are above threshold.
-func (t *table) head(threshold uint64) []slot {
-	floor := (item.LevelOf(min(threshold+1, item.MaxValue)) - 1).Ceiling()
-	var nearest *head
-	for _, h := range t.heads {
-		if h.floor <= floor && (nearest == nil || h.floor > nearest.floor) {
-			nearest = h
+func (t *table) head(threshold uint64) []named {
+	c, level := t.counts, item.LevelOf(min(threshold+1, item.MaxValue))-1
+	floor, needed := level.Ceiling(), t.histogram.Above(level)
+	var h *head
+	for _, other := range t.heads {
+		if other.floor <= floor && (h == nil || other.floor > h.floor) {
+			h = other
 		}
 	}
-	h := nearest
-	if nearest == nil || nearest.floor < floor {
-		h = &head{floor: floor, slots: make([]slot, 0, t.histogram.Above(item.LevelOf(floor)))}
-		if nearest == nil {
-			t.scan(floor, func(s slot, _ uint64) { h.slots = append(h.slots, s) })
-		} else {
-			for _, s := range nearest.inOrder(t.counts) {
-				if t.counts.value(s, t.counter) > floor {
-					h.slots = append(h.slots, s)
+	switch above := func(s slot) bool { return c.value(s, t.counter) > floor }; {
+	case h != nil && len(h.sorted) > 2*needed+chunk && h.floor < floor:
+		h = &head{floor: floor, sorted: slices.Clone(slices.DeleteFunc(slices.Clone(h.inOrder(c)), func(n named) bool { return !above(n.slot) }))}
+	case h == nil && t.reserve.floor <= floor:
+		h = &head{floor: floor, added: slices.DeleteFunc(slices.Clone(t.reserve.added), func(s slot) bool { return !above(s) })}
+	case h == nil:
+		h = &head{floor: floor, added: make([]slot, 0, needed)}
+		t.scan(func(slots []slot, values []uint64) {
+			for i, value := range values {
+				if value > floor && t.alone(slots[i]) {
+					h.added = append(h.added, slots[i])
 				}
 			}
-			h.sorted = len(h.slots)
-		}
+		})
 	}
 	t.heads = append(slices.DeleteFunc(t.heads, func(other *head) bool { return other == h }), h)
 	t.heads = slices.Delete(t.heads, 0, max(0, len(t.heads)-mostHeads))
-	return h.inOrder(t.counts)
+	return h.inOrder(c)
 }
 
-func (h *head) inOrder(c *counts) []slot {
-	if h.sorted == len(h.slots) {
-		return h.slots
+func (h *head) inOrder(c *counts) []named {
+	if len(h.added) == 0 {
+		return h.sorted
 	}
-	added := slices.Clone(h.slots[h.sorted:])
-	ids := make([]item.ID, len(added))
-	for i, s := range added {
-		ids[i] = c.id(s)
+	// Tops put the slots nearly in order of id, and numbers sort faster than ids do.
+	order := make([]uint64, len(h.added))
+	for i, s := range h.added {
+		order[i] = uint64(c.shelves[s.shelf()].tops[s.rank()])<<32 | uint64(s)
 	}
-	order, _, _ := orderOf(ids)
-	end, to := h.sorted, len(h.slots)
-	for _, i := range slices.Backward(order) {
-		at, _ := slices.BinarySearchFunc(h.slots[:end], ids[i], func(s slot, id item.ID) int { return c.id(s).Compare(id) })
-		to -= 1 + copy(h.slots[to-(end-at):], h.slots[at:end])
-		h.slots[to], end = added[i], at
+	slices.Sort(order)
+	added := make([]named, 0, len(order))
+	for _, o := range slices.Compact(order) {
+		n := c.name(slot(o))
+		if _, has := slices.BinarySearchFunc(h.sorted, n, byID); has {
+			continue
+		}
+		added = append(added, n)
+		for i := len(added) - 1; i > 0 && byID(added[i], added[i-1]) < 0; i-- {
+			added[i], added[i-1] = added[i-1], added[i]
+		}
 	}
-	h.slots = slices.Compact(h.slots)
-	h.sorted = len(h.slots)
-	return h.slots
+	end := len(h.sorted)
+	if h.added = nil; end == 0 {
+		h.sorted = added
+		return added
+	}
+	h.sorted = append(h.sorted, added...)
+	for i, n := range slices.Backward(added) {
+		at, _ := slices.BinarySearchFunc(h.sorted[:end], n, byID)
+		copy(h.sorted[at+i+1:], h.sorted[at:end])
+		h.sorted[at+i], end = n, at
+	}
+	return h.sorted
 }
 
 func (t *table) Total() float64             { return float64(t.total) }
@@ -293,16 +284,14 @@ func (t *table) Histogram() *item.Histogram { return &t.histogram }
 
 func (t *table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 	return func(yield func(item.ID, uint64) bool) {
-		var ids [chunk]item.ID
-		var stored [chunk]uint32
-		shelves, counter := t.counts.shelves, t.counter
-		for slots := range slices.Chunk(t.head(threshold), chunk) {
-			for i, s := range slots {
-				shelf := &shelves[s.shelf()]
-				ids[i], stored[i] = shelf.ids[s.rank()], shelf.values[s.rank()][counter]
+		var cells [chunk]cell
+		c := t.counts
+		for some := range slices.Chunk(t.head(threshold), chunk) {
+			for i := range some {
+				cells[i] = *c.cell(some[i].slot)
 			}
-			for i, s := range slots {
-				if value := t.counts.widen(s, counter, stored[i]); value > threshold && !yield(ids[i], value) {
+			for i := range some {
+				if value := c.valueOf(c.item(some[i].slot), cells[i], t.counter); value > threshold && !yield(some[i].id(), value) {
 					return
 				}
 			}
@@ -310,52 +299,36 @@ func (t *table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 	}
 }
 
-// appendBetween appends the table's items whose ids have a Hi from first to last, in order of id.
-func (t *table) appendBetween(slots []slot, first, last uint64) []slot {
-	c, before := t.counts, len(slots)
-	for i := range c.shelves {
-		s := &c.shelves[i]
-		for _, rank := range s.near(first, last) {
-			if int(rank) >= len(s.values) || s.ids[rank].Hi-first > last-first || !t.selects(s.dirs[rank]) {
-				continue
-			}
-			if alone, _ := t.match(slotAt(i, int(rank))); alone {
-				slots = append(slots, slotAt(i, int(rank)))
-			}
-		}
-	}
-	if found := slots[before:]; len(found) > 1 {
-		slices.SortFunc(found, func(a, b slot) int { return c.id(a).Compare(c.id(b)) })
-	}
-	return slots
+// holds reports whether a slot is one of the table's items.
+func (t *table) holds(s slot) bool {
+	return t.selects(t.counts.shelves[s.shelf()].dirs[s.rank()]) && t.alone(s)
 }
 
 func (t *table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
 	return func(yield func(item.ID, uint64) bool) {
-		var slots []slot
+		c := t.counts
+		var found []named
 		for _, fp := range fps {
-			first := uint64(fp) << (64 - bits)
-			slots = t.appendBetween(slots, first, first|math.MaxUint64>>bits)
+			first, before := uint32(uint64(fp)<<32>>bits), len(found)
+			for i := range c.shelves {
+				for rank := range c.shelves[i].between(first, first|math.MaxUint32>>bits) {
+					if s := slotAt(i, rank); rank < len(c.shelves[i].cells) && t.holds(s) && *c.cell(s) != 0 {
+						found = append(found, c.name(s))
+					}
+				}
+			}
+			slices.SortFunc(found[before:], byID)
 		}
-		for _, s := range slots {
-			if value := t.counts.value(s, t.counter); value > 0 && !yield(t.counts.id(s), value) {
+		for i := range found {
+			if value := c.value(found[i].slot, t.counter); value > 0 && !yield(found[i].id(), value) {
 				return
 			}
 		}
 	}
 }
 
-func (t *table) find(id item.ID) (slot, bool) {
-	for _, s := range t.appendBetween(make([]slot, 0, 2), id.Hi, id.Hi) {
-		if t.counts.id(s) == id {
-			return s, true
-		}
-	}
-	return 0, false
-}
-
 func (t *table) Value(id item.ID) uint64 {
-	if s, ok := t.find(id); ok {
+	if s, ok := t.counts.find(id); ok && t.holds(s) {
 		return t.counts.value(s, t.counter)
 	}
 	return 0
@@ -363,14 +336,15 @@ func (t *table) Value(id item.ID) uint64 {
 
 func (t *table) Key(id item.ID) (string, bool) {
 	t.keysRead++
-	s, ok := t.find(id)
-	if !ok {
+	s, ok := t.counts.find(id)
+	if !ok || !t.holds(s) {
 		return "", false
 	}
 	return t.counts.key(s), true
 }
 
-// ByDirectory makes an item's key only if one of dirs lies within the item's own directory.
+// ByDirectory gives only the first 32 bits of an id, which is more than a fingerprint, unless wholeIDs is set.
+// It makes an item's key only if one of dirs lies within the item's own directory.
 func (t *table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) {
 	c := t.counts
 	places := make([]int, len(c.names))
@@ -382,11 +356,20 @@ func (t *table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID
 			places[c.of([]byte(name))] = -1
 		}
 	}
-	t.scan(0, func(s slot, value uint64) {
-		dir := places[c.shelves[s.shelf()].dirs[s.rank()]]
-		if dir < 0 {
-			dir = dirs.Of(c.key(s))
+	t.scan(func(slots []slot, values []uint64) {
+		for i, s := range slots {
+			if values[i] == 0 || !t.alone(s) {
+				continue
+			}
+			shelf := &c.shelves[s.shelf()]
+			dir, id := places[shelf.dirs[s.rank()]], item.ID{Hi: uint64(shelf.tops[s.rank()]) << 32}
+			if dir < 0 {
+				dir = dirs.Of(c.key(s))
+			}
+			if t.wholeIDs {
+				id = c.id(s)
+			}
+			each(dir, id, values[i])
 		}
-		each(dir, c.id(s), value)
 	})
 }

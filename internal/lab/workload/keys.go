@@ -3,7 +3,6 @@ package workload
 import (
 	"cmp"
 	"encoding/binary"
-	"encoding/hex"
 	"maps"
 	"slices"
 	"strconv"
@@ -77,36 +76,75 @@ func newTree(seed uint64, shape Shape) *tree {
 	return t
 }
 
-func (t *tree) appendKey(b []byte, it Item) []byte {
-	r := t.seed.fork(uint64(it))
-	top := sparse
-	if !isSparse(it) {
-		at := 0
-		for n := r.intn(20); n >= sections[at].twentieths; at++ {
-			n -= sections[at].twentieths
+// A stem is the part of a key that is not random digits.
+type stem struct {
+	// top is a place in tops, and below has a digit and then a word for each deeper directory, as digits in base 33 with none of them 0.
+	top, below int
+	// name is two words, in base 32.
+	name int
+}
+
+// tops are all the sections. topOf lists the places of those but sparse as often as their twentieths.
+var (
+	tops  = append(slices.Clone(sections), sparse)
+	topOf = func() (places [20]uint8) {
+		all := places[:0]
+		for i, s := range sections {
+			all = append(all, slices.Repeat([]uint8{uint8(i)}, s.twentieths)...)
 		}
-		top = sections[at]
+		return places
+	}()
+)
+
+const belowBase = 33
+
+// stem also returns the stream from which the key's digest is drawn.
+func (t *tree) stem(it Item) (s stem, r stream) {
+	r = t.seed.fork(uint64(it))
+	s.top = len(sections)
+	if !isSparse(it) {
+		s.top = int(topOf[r.intn(len(topOf))])
 	}
-	end := len(b) + keyBytes - len(top.extension)
-	b = append(append(b, top.path...), hexDigits[t.digits[r.intn(len(t.digits))]], '/')
+	s.below = 1 + int(t.digits[r.intn(len(t.digits))])
 	// One key in eight stays in each directory, beside the subdirectories.
-	for depth := 2; depth < t.depth && r.intn(8) > 0; depth++ {
-		b = append(append(b, words[t.words[r.intn(len(t.words))]]...), '/')
+	for depth, unit := 2, belowBase; depth < t.depth && r.intn(8) > 0; depth, unit = depth+1, unit*belowBase {
+		s.below += unit * (1 + int(t.words[r.intn(len(t.words))]))
 	}
-	for _, separator := range []byte("-_") {
-		b = append(append(b, words[r.next()&31]...), separator)
+	s.name = int(r.next()&31) << 5
+	s.name |= int(r.next() & 31)
+	return s, r
+}
+
+func appendName(b []byte, name int) []byte {
+	return append(append(append(append(b, words[name>>5]...), '-'), words[name&31]...), '_')
+}
+
+func (t *tree) appendKey(b []byte, it Item) []byte {
+	s, r := t.stem(it)
+	top := &tops[s.top]
+	end := len(b) + keyBytes - len(top.extension)
+	b = append(append(b, top.path...), hexDigits[s.below%belowBase-1], '/')
+	for rest := s.below / belowBase; rest > 0; rest /= belowBase {
+		b = append(append(b, words[rest%belowBase-1]...), '/')
 	}
-	b = appendHex(b, (uint64(it)^uint64(t.seed))*scramble)
+	b = appendHex(appendName(b, s.name), (uint64(it)^uint64(t.seed))*scramble)
 	for b = append(b, '-'); len(b) < end; {
 		b = appendHex(b, r.next())
 	}
 	return append(b[:end], top.extension...)
 }
 
+// appendHex appends 16 digits. It makes eight at a time, since package hex would take most of a key's time.
 func appendHex(b []byte, x uint64) []byte {
-	var raw [8]byte
-	binary.BigEndian.PutUint64(raw[:], x)
-	return hex.AppendEncode(b, raw[:])
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, hexOf(x>>32)), hexOf(x&(1<<32-1)))
+}
+
+func hexOf(x uint64) uint64 {
+	const ones = 0x0101010101010101
+	x = (x<<16 | x) & 0x0000ffff0000ffff
+	x = (x<<8 | x) & 0x00ff00ff00ff00ff
+	x = (x<<4 | x) & (0x0f * ones)
+	return x + '0'*ones + (x+6*ones)>>4&ones*('a'-'0'-10)
 }
 
 func (t *tree) item(key string) (Item, bool) {
@@ -124,7 +162,7 @@ func (t *tree) prefixes() []string {
 		return float64(to-from) / float64(len(table))
 	}
 	widths := map[string]float64{}
-	for _, top := range append(slices.Clone(sections), sparse) {
+	for _, top := range tops {
 		widths[top.path] = max(float64(top.twentieths), 1e-12)
 		for i, digit := range hexDigits {
 			dir := top.path + string(digit) + "/"

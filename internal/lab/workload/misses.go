@@ -10,23 +10,48 @@ const (
 	uncacheableEvery, uncacheableChance = 32, 0.8
 )
 
-// countMisses fills in the misses of a branch's batch n, and leaves the other counters as they are.
-// A row's bytes_saved is what its requests save on average, so a miss fetches more than that: the whole object.
-func (w *Workload) countMisses(rows []Update, branch int, n uint64) {
-	caches, items := newStream(w.Spec.Seed, forCache, uint64(branch%Regions)), newStream(w.Spec.Seed, forCache, Regions)
-	r := newStream(w.Spec.Seed, forMiss, uint64(branch)).fork(n)
+// A cache decides which of a branch's requests miss.
+type cache struct {
+	items, draws stream
+	perDoubling  float64
+}
+
+func newCache(seed uint64, branch int) cache {
 	// Some regions have smaller caches than others.
-	perDoubling := missesPerDoubling * (.6 + .8*caches.float())
+	region := newStream(seed, forCache, uint64(branch%Regions))
+	return cache{newStream(seed, forCache, Regions), newStream(seed, forMiss, uint64(branch)), missesPerDoubling * (.6 + .8*region.float())}
+}
+
+func (c *cache) chance(it Item) float64 {
+	if c.items.fork(uint64(it))%uncacheableEvery == 0 {
+		return uncacheableChance
+	}
+	return c.perDoubling * float64(bits.Len(uint(it.Rank()))+1)
+}
+
+// fetched returns the bytes that a miss fetches. A request saves only part of an object on average, and a miss fetches all of it.
+func fetched(saved uint64, chance float64) uint64 {
+	return uint64(int64(float64(int64(saved)) / (1 - chance)))
+}
+
+// countMisses fills in the misses of a row, each of whose requests saves so many bytes. draw is uniform from 0 to 1.
+func (c *cache) countMisses(u *Update, saved uint64, draw float64) {
+	chance := c.chance(u.Item)
+	misses := uint64(int64(float64(int64(u.Values[0]))*chance + draw))
+	u.Values[2], u.Values[3] = misses, misses*fetched(saved, chance)
+}
+
+// countLoadedMisses is countMisses for a row of the load's batch n, from 0. Its draw does not depend on the other rows.
+func (c *cache) countLoadedMisses(u *Update, saved, n uint64) {
+	r := c.draws.fork(n<<52 ^ uint64(u.Item))
+	c.countMisses(u, saved, r.float())
+}
+
+// countLiveMisses is countMisses for the rows of a branch's batch n.
+func (c *cache) countLiveMisses(rows []Update, n uint64) {
+	r := c.draws.fork(n)
 	for i := range rows {
 		u := &rows[i]
-		chance := perDoubling * float64(bits.Len(uint(u.Item.Rank()))+1)
-		if items.fork(uint64(u.Item))%uncacheableEvery == 0 {
-			chance = uncacheableChance
-		}
-		requests := float64(u.Values[0])
-		if misses := uint64(requests*chance + r.float()); misses > 0 {
-			size := float64(u.Values[1]) / requests / (1 - chance)
-			u.Values[2], u.Values[3] = misses, uint64(float64(misses)*size)
-		}
+		c.countMisses(u, u.Values[1]/u.Values[0], r.float())
 	}
 }

@@ -1,9 +1,6 @@
 package workload
 
-import (
-	"math"
-	"sync"
-)
+import "math"
 
 // A stream is a SplitMix64 generator. Unlike those of math/rand it costs
 // nothing to seed, and every counter of every branch seeds its own.
@@ -41,7 +38,7 @@ func (s *stream) next() uint64 {
 }
 
 // float is uniform between 0 and 1, and is neither.
-func (s *stream) float() float64 { return (float64(s.next()>>12) + .5) / (1 << 52) }
+func (s *stream) float() float64 { return (float64(int64(s.next()>>12)) + .5) / (1 << 52) }
 
 func (s *stream) intn(n int) int { return int(s.next() % uint64(n)) }
 
@@ -56,16 +53,16 @@ func quantiles(n int, f func(z float64) float64) []float32 {
 	return table
 }
 
-var normals = sync.OnceValue(func() []float32 { return quantiles(1<<12, func(z float64) float64 { return z }) })
+var normals = quantiles(1<<12, func(z float64) float64 { return z })
 
 func (s *stream) poisson(mean float64) uint64 {
 	if mean > 12 {
-		return uint64(max(0, mean+math.Sqrt(mean)*float64(normals()[s.next()>>52])+.5))
+		return uint64(max(0, int64(mean+math.Sqrt(mean)*float64(normals[s.next()>>52])+.5)))
 	}
-	n, p := uint64(0), math.Exp(-mean)
+	n, p := 0, math.Exp(-mean)
 	for u := s.float() - p; u > 0 && p > 0; u -= p {
 		n++
 		p *= mean / float64(n)
 	}
-	return n
+	return uint64(n)
 }

@@ -24,6 +24,9 @@ type recording struct {
 	rows   []Update
 	// requests[i] sums the requests of rows[:i+1].
 	requests []uint64
+	// places has those of each item's rows.
+	places map[Item][]int
+	cache  cache
 }
 
 func readRecorded(spec Spec) (*recorded, []Branch, error) {
@@ -60,7 +63,7 @@ func (d *recorded) read(path string) (recording, error) {
 	if err != nil {
 		return recording{}, err
 	}
-	var rec recording
+	rec := recording{places: map[Item][]int{}, cache: newCache(d.spec.Seed, len(d.branches))}
 	var sum uint64
 	for line := range strings.Lines(string(text)) {
 		key, values, _ := strings.Cut(strings.TrimRight(line, "\r\n"), "\t")
@@ -76,7 +79,12 @@ func (d *recorded) read(path string) (recording, error) {
 			d.items[key], d.keys = it, append(d.keys, key)
 		}
 		sum += requests
-		rec.rows, rec.requests = append(rec.rows, Update{it, Values{requests, bytes}}), append(rec.requests, sum)
+		u := Update{it, Values{requests, bytes}}
+		if requests > 0 {
+			rec.cache.countLoadedMisses(&u, bytes/requests, uint64(len(rec.rows)/loadRows))
+		}
+		rec.places[it] = append(rec.places[it], len(rec.rows))
+		rec.rows, rec.requests = append(rec.rows, u), append(rec.requests, sum)
 	}
 	if sum == 0 {
 		return recording{}, fmt.Errorf("%s counts no request: remove it", path)
@@ -88,6 +96,16 @@ func (d *recorded) read(path string) (recording, error) {
 func (d *recorded) load(rows []Update, branch int, n uint64) []Update {
 	rest := d.branches[branch].rows[n*loadRows:]
 	return append(rows, rest[:min(loadRows, len(rest))]...)
+}
+
+func (d *recorded) loaded(branch int, it Item, first, end uint64) (sum Values) {
+	rec := &d.branches[branch]
+	for _, place := range rec.places[it] {
+		if n := uint64(place / loadRows); first <= n && n < end {
+			sum.Add(rec.rows[place].Values, 1)
+		}
+	}
+	return sum
 }
 
 func (d *recorded) live(rows []Update, branch int, n uint64) []Update {

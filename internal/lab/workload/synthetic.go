@@ -37,9 +37,10 @@ type synthetic struct {
 
 // A profile is one branch's part of the distribution.
 type profile struct {
-	weight float64
-	taste  stream
-	stock  []stock
+	weight       float64
+	taste, loads stream
+	cache        cache
+	stock        []stock
 	// walk is how many batches it takes to load every shelf once.
 	walk uint64
 }
@@ -49,6 +50,9 @@ type stock struct {
 	Shelf
 	// share is the shelf's part of the branch's requests; mass is the sum of its ranks' popularity.
 	share, mass float64
+	// place counts the ranks of the branch's earlier shelves. scales turn popularity into the requests of each walk of the load.
+	place  int
+	scales [2]float64
 }
 
 func newSynthetic(spec Spec, shape Shape) (*synthetic, []Branch, error) {
@@ -101,6 +105,7 @@ func withMeanOne(n int, draw func(i int) float64) []float64 {
 
 func (s *synthetic) newProfile(branch int, weight, counters float64) profile {
 	p := profile{weight: weight, taste: newStream(s.spec.Seed, forTaste, uint64(branch))}
+	p.loads, p.cache = newStream(s.spec.Seed, forLoad, uint64(branch)), newCache(s.spec.Seed, branch)
 	sum, rows := 0.0, 0
 	for _, part := range []struct {
 		pool         int
@@ -114,13 +119,17 @@ func (s *synthetic) newProfile(branch int, weight, counters float64) profile {
 			continue
 		}
 		st := stock{Shelf: Shelf{uint32(part.pool), max(1, int(counters*part.keys+.5))}}
-		st.mass = s.mass(st.Len)
+		st.mass, st.place = s.mass(st.Len), rows
 		st.share = part.keys * part.appeal * st.mass
 		sum, rows = sum+st.share, rows+st.Len
 		p.stock = append(p.stock, st)
 	}
 	for i := range p.stock {
-		p.stock[i].share /= sum
+		st := &p.stock[i]
+		st.share /= sum
+		for walk, d := range []time.Duration{s.spec.Age, s.spec.Today} {
+			st.scales[walk] = s.spec.Rate * weight * d.Seconds() * st.share / st.mass
+		}
 	}
 	p.walk = uint64((rows + loadRows - 1) / loadRows)
 	return p
@@ -130,37 +139,65 @@ func (s *synthetic) tasteFor(p *profile, it Item) float64 {
 	return float64(s.tastes[p.taste.fork(uint64(it))>>56])
 }
 
+func (s *synthetic) size(it Item) uint64 {
+	if it.Rank() < s.crowd && it.Pool() != novelties {
+		return s.crowdSize
+	}
+	return uint64(int64(s.sizes[s.sizeSeed.fork(uint64(it))>>48]))
+}
+
 // update returns the row for so many requests of an item.
 func (s *synthetic) update(it Item, requests uint64) Update {
-	size := s.crowdSize
-	if it.Rank() >= s.crowd || it.Pool() == novelties {
-		size = uint64(s.sizes[s.sizeSeed.fork(uint64(it))>>48])
-	}
-	return Update{it, Values{requests, requests * size}}
+	return Update{it, Values{requests, requests * s.size(it)}}
 }
 
 // load walks the branch's shelves in order, loadRows to a batch: once for Age, and again for Today.
 func (s *synthetic) load(rows []Update, branch int, n uint64) []Update {
 	p := &s.branches[branch]
-	seed := newStream(s.spec.Seed, forLoad, uint64(branch)).fork(n)
-	traffic := s.spec.Rate * p.weight * []time.Duration{s.spec.Age, s.spec.Today}[n/p.walk].Seconds()
-	from, before := int(n%p.walk)*loadRows, len(rows)
-	for _, st := range p.stock {
-		scale := traffic * st.share / st.mass
-		for rank := max(from, 0); rank < min(from+loadRows, st.Len); rank++ {
-			it := NewItem(st.Pool, rank)
-			r := seed.fork(uint64(it))
-			requests := r.poisson(scale * s.popularity(rank) * s.tasteFor(p, it))
-			if len(rows) == before {
-				requests = max(requests, 1) // no batch is empty
-			}
-			if requests > 0 {
-				rows = append(rows, s.update(it, requests))
+	from, walk := int(n%p.walk)*loadRows, n/p.walk
+	for i := range p.stock {
+		st := &p.stock[i]
+		for rank := max(from-st.place, 0); rank < min(from-st.place+loadRows, st.Len); rank++ {
+			rows = append(rows, Update{Item: NewItem(st.Pool, rank)})
+			if !s.drawLoaded(&rows[len(rows)-1], p, st, walk, n) {
+				rows = rows[:len(rows)-1]
 			}
 		}
-		from -= st.Len
 	}
 	return rows
+}
+
+// drawLoaded fills in the row of an item in the load's batch n, unless it has no request.
+func (s *synthetic) drawLoaded(u *Update, p *profile, st *stock, walk, n uint64) bool {
+	it := u.Item
+	r := p.loads.fork(n).fork(uint64(it))
+	requests := r.poisson(st.scales[walk] * s.popularity(it.Rank()) * s.tasteFor(p, it))
+	if requests == 0 {
+		if (st.place+it.Rank())%loadRows != 0 {
+			return false
+		}
+		requests = 1 // no batch is empty
+	}
+	size := s.size(it)
+	u.Values[0], u.Values[1] = requests, requests*size
+	p.cache.countLoadedMisses(u, size, n)
+	return true
+}
+
+func (s *synthetic) loaded(branch int, it Item, first, end uint64) (sum Values) {
+	p := &s.branches[branch]
+	for i := range p.stock {
+		st := &p.stock[i]
+		if st.Pool != it.Pool() || it.Rank() >= st.Len {
+			continue
+		}
+		for walk, n := uint64(0), uint64((st.place+it.Rank())/loadRows); n < end; walk, n = walk+1, n+p.walk {
+			if u := (Update{Item: it}); n >= first && s.drawLoaded(&u, p, st, walk, n) {
+				sum.Add(u.Values, 1)
+			}
+		}
+	}
+	return sum
 }
 
 // live draws items by popularity, and keeps each with a chance in proportion to the branch's taste.

@@ -68,6 +68,14 @@ var CounterNames = [...]string{"requests", "bytes_saved", "misses", "bytes_misse
 // Values has a number for each of CounterNames.
 type Values [len(CounterNames)]uint64
 
+// Add adds sign times some other values, modulo 2^64.
+func (v *Values) Add(other Values, sign uint64) {
+	v[0], v[1], v[2], v[3] = v[0]+sign*other[0], v[1]+sign*other[1], v[2]+sign*other[2], v[3]+sign*other[3]
+}
+
+// Minus is the sign that takes values away.
+const Minus = ^uint64(0)
+
 // An Update is one row of a batch.
 type Update struct {
 	Item   Item
@@ -88,9 +96,11 @@ type Branch struct {
 
 // A source is synthetic or real traffic.
 type source interface {
-	// load and live append a branch's nth batch of that kind, from 0. They count no misses.
+	// load and live append a branch's nth batch of that kind, from 0. Only load counts misses.
 	load(rows []Update, branch int, n uint64) []Update
 	live(rows []Update, branch int, n uint64) []Update
+	// loaded sums an item's rows in the load's batches from first up to end, from 0.
+	loaded(branch int, it Item, first, end uint64) Values
 	appendKey(b []byte, it Item) []byte
 	item(key string) (Item, bool)
 	prefixes() []string
@@ -103,6 +113,8 @@ type Workload struct {
 	Shape    Shape
 	Branches []Branch
 	source   source
+	// synthetic is the source, unless the counts are real.
+	synthetic *synthetic
 }
 
 // New returns the workload of spec.
@@ -120,7 +132,8 @@ func New(spec Spec) (*Workload, error) {
 		if err == nil {
 			w.Spec.Age = cmp.Or(spec.Age, w.Shape.Age)
 			w.Shape.Age = w.Spec.Age
-			w.source, w.Branches, err = newSynthetic(w.Spec, w.Shape)
+			w.synthetic, w.Branches, err = newSynthetic(w.Spec, w.Shape)
+			w.source = w.synthetic
 		}
 	}
 	if err != nil {
@@ -140,14 +153,35 @@ func (w *Workload) Names() []string {
 
 // AppendBatch appends the rows of a branch's batch n, from 1.
 func (w *Workload) AppendBatch(rows []Update, branch int, n uint64) []Update {
-	before := len(rows)
-	if loads := w.Branches[branch].LoadBatches; n > loads {
-		rows = w.source.live(rows, branch, n-loads-1)
-	} else {
-		rows = w.source.load(rows, branch, n-1)
+	before, loads := len(rows), w.Branches[branch].LoadBatches
+	if n <= loads {
+		return w.source.load(rows, branch, n-1)
 	}
-	w.countMisses(rows[before:], branch, n)
+	rows = w.source.live(rows, branch, n-loads-1)
+	cache := newCache(w.Spec.Seed, branch)
+	cache.countLiveMisses(rows[before:], n)
 	return rows
+}
+
+// Loaded returns an item's sums over those of a branch's batches since+1 to seq that belong to the load. It draws no other item.
+func (w *Workload) Loaded(branch int, it Item, since, seq uint64) Values {
+	return w.source.loaded(branch, it, since, min(seq, w.Branches[branch].LoadBatches))
+}
+
+// Saved returns the bytes that each request for a synthetic item saves. Real counts have no such rule, and it returns 0.
+func (w *Workload) Saved(it Item) uint64 {
+	if w.synthetic == nil {
+		return 0
+	}
+	return w.synthetic.size(it)
+}
+
+// Fetched is Saved for the bytes that each miss fetches at a branch.
+func (w *Workload) Fetched(branch int, it Item) uint64 {
+	if w.synthetic == nil {
+		return 0
+	}
+	return fetched(w.synthetic.size(it), w.synthetic.branches[branch].cache.chance(it))
 }
 
 // AppendLoad appends a branch's initial counts: the rows of all the batches before the live ones.

@@ -1,6 +1,11 @@
 package workload
 
-import "math"
+import (
+	"math"
+	"sync/atomic"
+)
+
+const tailBlock = 1 << 12
 
 // zipf is the popularity of a pool's ranks, from 0. Rank r has the integral
 // of x^-skew from r + 0.5 to r + 1.5, except that the first ranks, the crowd,
@@ -15,10 +20,13 @@ type zipf struct {
 	power int
 	// head holds the popularity of the first ranks.
 	head []float32
+	// tail holds that of the next ones. Each block of it is worked out when it is first needed.
+	tail []atomic.Pointer[[tailBlock]float64]
 }
 
 func newZipf(skew float64, crowd, ranks int) *zipf {
 	z := &zipf{skew: skew, crowd: crowd, head: make([]float32, min(ranks, 1<<17))}
+	z.tail = make([]atomic.Pointer[[tailBlock]float64], ranks/tailBlock)
 	if p := math.Round(1 / (1 - skew)); 1 <= p && p <= 10 && math.Abs(p*(1-skew)-1) < 1e-14 {
 		z.power = int(p)
 	}
@@ -71,5 +79,20 @@ func (z *zipf) popularity(rank int) float64 {
 	if rank < len(z.head) {
 		return float64(z.head[rank])
 	}
+	if rank/tailBlock >= len(z.tail) {
+		return z.tailAt(rank)
+	}
+	block := z.tail[rank/tailBlock].Load()
+	if block == nil {
+		block = new([tailBlock]float64)
+		for i := range block {
+			block[i] = z.tailAt(rank - rank%tailBlock + i)
+		}
+		z.tail[rank/tailBlock].Store(block)
+	}
+	return block[rank%tailBlock]
+}
+
+func (z *zipf) tailAt(rank int) float64 {
 	return math.Exp(-z.skew * math.Log(float64(max(rank, z.crowd)+1)))
 }
