@@ -76,7 +76,7 @@ type Result struct {
 	// FirstExact, if a coordinator was started again, is how many seconds later the first exact
 	// answer about all branches came. It is infinite if none did.
 	FirstExact *operators.Figure `json:"first_exact_seconds,omitempty"`
-	// All counts the questions of all classes. Its waits mean little, and are not printed.
+	// All counts the questions of all classes.
 	All     operators.Summary `json:"all"`
 	Classes []Class           `json:"classes"`
 	// Healthy is as in a Class, over all classes.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -55,6 +56,10 @@ type Simulated struct {
 	// PeakIn and PeakOut are the most packets that the ports passed in a second.
 	PeakIn  int64 `json:"peak_packets_in"`
 	PeakOut int64 `json:"peak_packets_out"`
+	// Up and Down say what the slowest Links carried, all together.
+	Up    sim.Ledger `json:"up"`
+	Down  sim.Ledger `json:"down"`
+	Links int        `json:"links"`
 }
 
 // processCores leaves out what a real coordinator's own count would not show.
@@ -67,7 +72,34 @@ func (s *Simulated) processCores() (cores float64) {
 	return cores
 }
 
+// printLedger gives a mean slow link's bytes one way: by kind, and then the largest fields.
+func (s *Simulated) printLedger(w io.Writer, way string, ledger sim.Ledger) {
+	var total int64
+	fields := map[string]int64{}
+	for entry, n := range ledger {
+		if total += n; strings.Contains(entry, ".") {
+			fields[entry[strings.LastIndexByte(entry, ' ')+1:]] += n
+		}
+	}
+	largest := func(bytes map[string]int64, most int) string {
+		names := slices.SortedFunc(maps.Keys(bytes), func(a, b string) int { return cmp.Or(cmp.Compare(bytes[b], bytes[a]), cmp.Compare(a, b)) })
+		var parts []string
+		for _, name := range names[:min(len(names), most)] {
+			if n := bytes[name]; n >= int64(s.Links) {
+				parts = append(parts, fmt.Sprintf("%s %s (%.0f%%)", name, size(n/int64(s.Links)), 100*float64(n)/float64(total)))
+			}
+		}
+		return strings.Join(parts, ", ")
+	}
+	fmt.Fprintf(w, "A slowest link, %s, %s: %s.\n", way, size(total/int64(s.Links)), largest(ledger.Kinds(), len(ledger)))
+	if len(fields) > 0 {
+		fmt.Fprintf(w, "  Its largest fields: %s.\n", largest(fields, 8))
+	}
+}
+
 func (s *Simulated) print(w io.Writer, r Result) {
+	s.printLedger(w, "down", s.Down)
+	s.printLedger(w, "up", s.Up)
 	fmt.Fprintf(w, "Simulated in %.1f s. The scheduler held at most %d views and %s, %s of it for jobs.\n", s.RealSeconds, s.Views, size(int64(s.Bytes)), size(int64(s.JobBytes)))
 	var uses []string
 	for u := range sim.DefaultCosts {
@@ -135,6 +167,7 @@ type simulatedFleet struct {
 
 	// ports is as of the last sample, done as of the last reading, and measured since then.
 	done     sim.Work
+	up, down sim.Ledger
 	ports    emulator.Counts
 	measured Simulated
 	lastRead time.Time
@@ -249,6 +282,8 @@ func (s *simulatedFleet) read(_ context.Context, period time.Duration) []Reading
 	for u, cost := range s.costs {
 		m.Cores[sim.Unit(u).String()] = float64(done[u]-s.done[u]) * cost.Seconds() / max(period.Seconds(), 1e-9)
 	}
+	up, down, links := s.fleet.Ledgers()
+	m.Up, m.Down, m.Links, s.up, s.down = up.Since(s.up), down.Since(s.down), links, up, down
 	s.measured, s.done, s.lastRead = Simulated{}, done, time.Now()
 	r := Reading{
 		Now: s.now(), Wire: s.meter.wire(), Peak: s.meter.peak(s.now().Add(-period)), PeakShare: s.meter.peakShare(s.now().Add(-period)),

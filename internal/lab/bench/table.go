@@ -69,12 +69,11 @@ func (r Result) print(w io.Writer) {
 	if len(r.Classes) > 0 {
 		r.printClasses(w)
 	}
-	for _, c := range r.Classes {
-		fmt.Fprintf(w, "Slowest %s: %s\n", c.Name, c.Slowest.describe())
-	}
+	r.printSlowest(w)
 	if a := r.All; a.Questions > 0 {
 		fmt.Fprintf(w, "Of %d questions, %d had a useful answer (%.2f a second), %d were refused and %d failed.\n",
 			a.Questions, a.Useful, a.UsefulPerSecond, a.Refused, a.Failed)
+		fmt.Fprintf(w, "Over all questions: p50 %s s, p90 %s, p99 %s; p99 of the useful answers %s.\n", seconds(a.P50), seconds(a.P90), p99(a), seconds(a.UsefulP99))
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Askers)) {
 		a := r.Askers[name]
@@ -128,6 +127,32 @@ func (r Result) print(w io.Writer) {
 	}
 }
 
+// p99 is in brackets if the questions are too few to trust it.
+func p99(s operators.Summary) string {
+	if s.P99 == nil {
+		return "(" + seconds(s.RoughP99) + ")"
+	}
+	return seconds(*s.P99)
+}
+
+// slowestShown is about as many as decide the p99 of the everyday benchmark.
+const slowestShown = 12
+
+// printSlowest describes the questions that took longest, and the slowest of each class that is not among those.
+func (r Result) printSlowest(w io.Writer) {
+	questions := slices.SortedStableFunc(slices.Values(r.Questions), func(a, b Record) int { return cmp.Compare(b.Took, a.Took) })
+	shown := map[string]bool{}
+	for i, q := range questions {
+		if i == 0 {
+			fmt.Fprintln(w, "The slowest, and then that of each other class. A round's bytes are those of a mean branch, down/up:")
+		}
+		if i < slowestShown || !shown[q.Class] {
+			fmt.Fprintf(w, "  %s: %s\n", q.Class, q.describe())
+		}
+		shown[q.Class] = true
+	}
+}
+
 // printClasses leaves out the columns that no class has a use for.
 func (r Result) printClasses(w io.Writer) {
 	always := func(Class) bool { return true }
@@ -146,12 +171,8 @@ func (r Result) printClasses(w io.Writer) {
 		{"refused", refused, func(c Class) string { return fmt.Sprint(c.Refused) }},
 		{"in s p50/worst", refused, func(c Class) string { return fmt.Sprintf("%.2f/%.2f", c.RefusalP50, c.RefusalWorst) }},
 		{"p50 s", always, func(c Class) string { return seconds(c.P50) }},
-		{"p99 s", always, func(c Class) string {
-			if c.P99 == nil {
-				return "too few"
-			}
-			return seconds(*c.P99)
-		}},
+		{"p90 s", always, func(c Class) string { return seconds(c.P90) }},
+		{"p99 s", always, func(c Class) string { return p99(c.Summary) }},
 		{"worst s", always, func(c Class) string { return seconds(c.Worst) }},
 		{"worst useful", func(c Class) bool { return c.Useful < c.Questions }, func(c Class) string { return fmt.Sprintf("%.3f", c.WorstUseful) }},
 		{"useful/s", always, func(c Class) string { return fmt.Sprintf("%.2f", c.UsefulPerSecond) }},
@@ -191,15 +212,12 @@ func printHours(w io.Writer, hours []Result) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nhour\tasked\texact\trefused\tfamiliar panels\tp50 s\tp99 s\tworst s\tviews\tmemory\tbusiest link")
 	for _, r := range hours {
-		panels, views, p99 := r.Class(operators.FamiliarPanel), "-", "too few"
+		panels, views := r.Class(operators.FamiliarPanel), "-"
 		if r.Simulated != nil {
 			views = fmt.Sprint(r.Simulated.Views)
 		}
-		if panels.P99 != nil {
-			p99 = seconds(*panels.P99)
-		}
 		fmt.Fprintf(table, "%d\t%d\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", r.Hour, r.All.Questions, percent(r.All.Exact), r.All.Refused,
-			panels.Questions, seconds(panels.P50), p99, seconds(panels.Worst), views, size(r.Memory()), percent(r.Links.PeakAny))
+			panels.Questions, seconds(panels.P50), p99(panels.Summary), seconds(panels.Worst), views, size(r.Memory()), percent(r.Links.PeakAny))
 	}
 	table.Flush()
 }
@@ -212,14 +230,24 @@ func (r Record) describe() string {
 	}
 	parts := []string{fmt.Sprintf("%.2f s at %.0f s, top %d by %s", r.Took, r.At, r.K, view)}
 	if r.Explain != nil {
+		rest := min(r.Took, r.Explain.Seconds)
+		parts = append(parts, fmt.Sprintf("queue %.2f s", r.Took-rest))
 		for _, round := range r.Explain.Rounds {
-			parts = append(parts, fmt.Sprintf("%s %.2f s (%s)", round.Purpose, round.Seconds, round.WaitedFor))
+			asked := int64(max(1, round.Asked))
+			parts = append(parts, fmt.Sprintf("%s %.2f s (%s, %d/%d B)", round.Purpose, round.Seconds, round.WaitedFor, round.BytesSent/asked, round.BytesReceived/asked))
+			rest -= round.Seconds
+		}
+		if rest >= 0.05 {
+			parts = append(parts, fmt.Sprintf("between rounds %.2f s", rest))
 		}
 	}
 	if r.Status == client.Incomplete {
 		parts = append(parts, fmt.Sprint("missing: ", strings.Trim(fmt.Sprint(r.Missing), "map[]")))
 	}
-	return cmp.Or(r.Error, strings.Join(parts, "; "))
+	if r.Error != "" {
+		parts = append(parts, r.Error)
+	}
+	return strings.Join(parts, "; ")
 }
 
 func (c Consumption) String() string { return fmt.Sprintf("%.2f cores, %s", c.Cores, size(c.Bytes)) }

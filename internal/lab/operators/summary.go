@@ -67,6 +67,10 @@ type Summary struct {
 	// P99 is left out below MinForP99 questions.
 	P99   *Figure `json:"p99,omitempty"`
 	Worst Figure  `json:"worst"`
+	// P90 and RoughP99 are given however few the questions are. UsefulP99 is of the finite waits alone.
+	P90       Figure `json:"p90"`
+	RoughP99  Figure `json:"rough_p99"`
+	UsefulP99 Figure `json:"useful_p99"`
 	// Useful counts the answers whose wait is finite, and WorstUseful is the longest of those waits.
 	Useful          int     `json:"useful"`
 	WorstUseful     float64 `json:"worst_useful"`
@@ -112,8 +116,10 @@ func Summarize(outcomes []Outcome, from, to time.Time) Summary {
 	}
 	s.Refused, s.RefusalP50, s.RefusalWorst = len(refusals), Quantile(refusals, .5), Quantile(refusals, 1)
 	s.P50, s.Worst = Quantile(waits, .5), Quantile(waits, 1)
+	s.P90, s.RoughP99 = Quantile(waits, .9), Quantile(waits, .99)
+	s.UsefulP99 = Quantile(waits[:s.Useful], .99)
 	if len(waits) >= MinForP99 {
-		s.P99 = new(Quantile(waits, .99))
+		s.P99 = new(s.RoughP99)
 	}
 	if to.After(from) {
 		s.UsefulPerSecond = float64(s.Useful) / to.Sub(from).Seconds()

@@ -28,6 +28,8 @@ type call struct {
 	sent *protocol.Call
 	job  *protocol.Job
 	over bool
+	// upkeep means that no question waits for the call.
+	upkeep bool
 
 	// serving fills pages and needsDisk. The branch has queued so many pages, and the scheduler has been given so many.
 	serving       *work
@@ -43,6 +45,7 @@ type page struct {
 	// reading fills parts.
 	reading *work
 	parts   []schedule.Part
+	tells   []proto.Message
 }
 
 func (c *conn) call(scheduled *schedule.Call) *call {
@@ -56,6 +59,8 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 		f.failf("a request cannot be encoded: %v", err)
 	}
 	call := &call{Call: scheduled, conn: c, body: body, started: f.now}
+	survey := c.process.backlogs[scheduled.Reads.Reads[0].Pin]
+	call.upkeep = scheduled.Priority == schedule.Background || survey != nil && survey.survey
 	f.at(c.process.cores.spend(Call), func() {
 		c.process.do(func() {
 			if !call.over {
@@ -111,6 +116,13 @@ func (c *conn) serve(job *protocol.Job) {
 		return
 	}
 	call.job = job
+	if down := c.branch.down; down != nil {
+		var asks []proto.Message
+		for _, read := range call.Reads.Reads {
+			asks = append(asks, read.Ask)
+		}
+		down.arrived(len(call.body), call.upkeep, otherAsks, asks)
+	}
 	call.prepare(f.now)
 	reply := func() { f.after(serveTime, func() { c.atBranch(call.reply) }) }
 	if job.Paged {
@@ -160,6 +172,9 @@ func (c *call) receive(_ []byte, err error) {
 		if p.reading != nil {
 			p.reading.wait()
 		}
+		if up := c.conn.branch.up; up != nil {
+			up.arrived(len(p.body), c.upkeep, otherTells, p.tells)
+		}
 		c.conn.process.cores.run(reading(p.parts), func() { c.conn.process.do(c.deliver) })
 	}
 }
@@ -193,6 +208,7 @@ func (c *call) read(n int) {
 			p.parts = append(p.parts, schedule.Part{Absence: unreachable(told.Refusal.Detail)})
 			continue
 		}
+		p.tells = append(p.tells, told.Tell)
 		snapshot := report.Snapshot{Epoch: c.conn.epoch, Seq: c.snapshot.Seq - told.Ahead, SinceSeq: told.SinceSeq, TakenAtMillis: c.snapshot.TakenAtMillis}
 		page := report.Page{Branch: c.conn.branch.Name, Read: c.Reads.Reads[i], Snapshot: snapshot, Number: n, Tell: told.Tell}
 		if c.Reads.Take {
@@ -212,7 +228,7 @@ func (c *call) deliver() {
 		c.conn.knownSeq = max(c.conn.knownSeq, c.snapshot.Seq)
 	}
 	parts := p.parts
-	p.body, p.parts, c.given = nil, nil, c.given+1
+	p.body, p.parts, p.tells, c.given = nil, nil, nil, c.given+1
 	for i, part := range parts {
 		if pin := c.Reads.Reads[i].Pin; part.Reply != nil {
 			if process.backlogs[pin] == nil {

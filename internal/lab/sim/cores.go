@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -192,6 +193,7 @@ func reading(parts []schedule.Part) (w Work) {
 // A backlog is what the next planning of a job must go through.
 type backlog struct {
 	numbers, entries int
+	survey           bool
 	// heard is when the job last had a reply.
 	heard time.Duration
 }
@@ -217,6 +219,8 @@ func (p *process) planning(j schedule.TaskJob) Work {
 		w[PlanNumber], w[PlanEntry], b.entries = b.numbers, b.entries, 0
 	}
 	if j.Survey {
+		p.backlogs[j.Pin] = cmp.Or(p.backlogs[j.Pin], &backlog{heard: p.fleet.now})
+		p.backlogs[j.Pin].survey = true
 		w[PlanNumber], w[SurveyNumber] = 0, w[PlanNumber]
 	}
 	return w

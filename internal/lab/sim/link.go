@@ -229,6 +229,7 @@ func (c *conn) sendDown(p protocol.Packet) {
 
 func (c *conn) enterDown(p protocol.Packet, at time.Duration) {
 	b := c.branch
+	b.down.packet(p)
 	at, ok := b.link.Down.Enter(b.state.Shape, at, len(p.Body)+protocol.SealBytes)
 	if !ok {
 		return
@@ -247,6 +248,7 @@ func (c *conn) enterDown(p protocol.Packet, at time.Duration) {
 // sendUp passes a packet through the line, the port and a core.
 func (c *conn) sendUp(p protocol.Packet) {
 	b, f, payload := c.branch, c.branch.fleet, len(p.Body)+protocol.SealBytes
+	b.up.packet(p)
 	at, ok := b.link.Up.Enter(b.state.Shape, f.now, payload)
 	if !ok {
 		return

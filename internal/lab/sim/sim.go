@@ -89,6 +89,8 @@ type Fleet struct {
 	hints     map[string]schedule.Hint
 	peak      schedule.Usage
 	loaded    int64
+	// up and down are those of the slowest links.
+	up, down Ledger
 	// done is the work of all coordinators so far.
 	done Work
 
@@ -108,9 +110,14 @@ func New(config Config) (*Fleet, error) {
 		f.secret[i] = byte(f.random.Uint32())
 	}
 	f.library = newLibrary(config.Workload, f.secret, dirs)
+	f.up, f.down = Ledger{}, Ledger{}
+	slowest := slices.MinFunc(config.Sites, func(a, b launch.Site) int { return a.Shape.Kbps - b.Shape.Kbps }).Shape.Kbps
 	var loading []*work
 	for i, site := range config.Sites {
 		b := &branch{Site: site, fleet: f, labels: map[string]string{"region": site.Region}, state: fault.StateOf(site.Shape), link: netmodel.NewLink(config.Seed, i)}
+		if site.Shape.Kbps == slowest {
+			b.up, b.down = f.up, f.down
+		}
 		b.start()
 		f.branches, loading = append(f.branches, b), append(loading, f.pool.start(i, func() {
 			b.counts = []*counts{f.library.newCounts(i, 0)}

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"cmp"
+	"maps"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/link/protocol"
+)
+
+// A Ledger says what the bytes on one way of some links were for. Its keys are kinds,
+// and for the fields of asks and tells a kind, a space and the field, such as "names ReportAsk.add".
+type Ledger map[string]int64
+
+// The kinds that are no field of an ask or a tell.
+const (
+	// Headers are those of the packets that carry messages.
+	Headers = "headers"
+	// Spare bytes were sent for a message beyond its length: parity, copies, repairs, and messages that never arrived whole.
+	Spare = "parity and copies"
+	// Tests are padding, and Signals all other packets: acknowledgements, beats and the like.
+	Tests, Signals = "tests", "signals"
+	// The Envelope is all of a message but the contents of its asks or tells.
+	Envelope = "envelope"
+	// Upkeep is the messages that no question waits for.
+	Upkeep = "upkeep"
+)
+
+// fieldKinds gives the kind of a field and of all within it. The innermost entry
+// holds. A field with no entry, such as a new one, is of the kind otherAsks or otherTells.
+var fieldKinds = map[string]string{
+	"ReportAsk.add": "names", "ReportAsk.drop": "names", "ReportAsk.heads": "names", "Ask.values_of": "names", "Ask.values_of_ids": "names",
+	"Ask.list": "lists", "Ask.keys": "keys", "Ask.outline": "outlines",
+	"Tell.values": "values", "Difference.increments": "values", "Difference.also": "values",
+	"Difference.changed": "ceilings", "Difference.added": "ceilings",
+	"Tell.leaders": "leaders", "Tell.listed": "lists", "Tell.outline": "outlines",
+	"Tell.keys": "keys", "Leaders.keys": "keys", "Entries.keys": "keys",
+}
+
+const otherAsks, otherTells = "rest of asks", "rest of tells"
+
+// Kinds sums the ledger's fields by kind.
+func (l Ledger) Kinds() map[string]int64 {
+	kinds := map[string]int64{}
+	for entry, n := range l {
+		if strings.Contains(entry, ".") {
+			entry = entry[:strings.LastIndexByte(entry, ' ')]
+		}
+		kinds[entry] += n
+	}
+	return kinds
+}
+
+// Since returns what was entered after an earlier copy.
+func (l Ledger) Since(earlier Ledger) Ledger {
+	since := maps.Clone(l)
+	for entry, n := range earlier {
+		since[entry] -= n
+	}
+	return since
+}
+
+// packet enters a packet that is sent. What it has of a message is Spare until that has arrived. A nil Ledger takes no entries.
+func (l Ledger) packet(p protocol.Packet) {
+	if l == nil {
+		return
+	}
+	wire := int64(len(p.Body) + protocol.SealBytes + netmodel.HeaderBytes)
+	switch message, padded := p.Contents(); {
+	case padded:
+		l[Tests] += wire
+	case message == 0:
+		l[Signals] += wire
+	default:
+		l[Spare], l[Headers] = l[Spare]+int64(message), l[Headers]+wire-int64(message)
+	}
+}
+
+// arrived enters a message of some size, with its asks or tells, which are of a kind unless fieldKinds gives another.
+func (l Ledger) arrived(size int, upkeep bool, kind string, contents []proto.Message) {
+	l[Spare] -= int64(size)
+	if upkeep {
+		l[Upkeep] += int64(size)
+		return
+	}
+	for _, m := range contents {
+		size -= l.fields(m.ProtoReflect(), kind)
+	}
+	l[Envelope] += int64(size)
+}
+
+// fields enters each field of a message, and returns their size.
+func (l Ledger) fields(m protoreflect.Message, kind string) (size int) {
+	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		alone := m.New()
+		alone.Set(field, value)
+		name := string(m.Descriptor().Name() + "." + field.Name())
+		kind, n := cmp.Or(fieldKinds[name], kind), proto.Size(alone.Interface())
+		size += n
+		if field.Message() != nil && field.Cardinality() != protoreflect.Repeated {
+			n -= l.fields(value.Message(), kind)
+		}
+		l[kind+" "+name] += int64(n)
+		return true
+	})
+	return size
+}
+
+// Ledgers returns what the fleet's slowest links have carried so far, all together, and how many they are.
+func (f *Fleet) Ledgers() (up, down Ledger, links int) {
+	for _, b := range f.branches {
+		if b.up != nil {
+			links++
+		}
+	}
+	return maps.Clone(f.up), maps.Clone(f.down), links
+}
