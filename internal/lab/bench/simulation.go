@@ -77,7 +77,8 @@ func (s *Simulated) printLedger(w io.Writer, way string, ledger sim.Ledger) {
 	var total int64
 	fields := map[string]int64{}
 	for entry, n := range ledger {
-		if total += n; strings.Contains(entry, ".") {
+		total += n
+		if strings.Contains(entry, ".") {
 			fields[entry[strings.LastIndexByte(entry, ' ')+1:]] += n
 		}
 	}

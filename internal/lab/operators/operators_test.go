@@ -234,7 +234,7 @@ func TestSummary(t *testing.T) {
 	}, start, after(10))
 	want := Summary{
 		Questions: 8, Failed: 1, Refused: 3, RefusalP50: 3, RefusalWorst: 4, P50: Infinite, Worst: Infinite,
-		Useful: 2, WorstUseful: 15, UsefulPerSecond: .1, Exact: .25, Rounds: [4]float64{0, .75, .25}, Certain: .75, Rows: 20,
+		P90: Infinite, RoughP99: Infinite, UsefulP99: 15, Useful: 2, WorstUseful: 15, UsefulPerSecond: .1, Exact: .25, Rounds: [4]float64{0, .75, .25}, Certain: .75, Rows: 20,
 	}
 	if got != want {
 		t.Errorf("got  %+v\nwant %+v", got, want)

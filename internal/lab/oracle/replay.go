@@ -112,7 +112,8 @@ func (c *counts) search(span Span, searches []Search, open []bool, sorter *workl
 		for rank := range s.places {
 			it := workload.NewItem(s.pool, rank)
 			v := c.workload.Loaded(c.branch, it, span.Since, span.Seq)
-			if v.Add(*s.of(it), 1); v[0]|v[1] == 0 {
+			v.Add(*s.of(it), 1)
+			if v[0]|v[1] == 0 {
 				continue
 			}
 			k := sorter.Of(it)

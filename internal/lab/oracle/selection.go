@@ -139,7 +139,8 @@ func (o Oracle) takeCensuses(ctx context.Context, censuses []Census) ([][]Count,
 				c.rows = o.Workload.AppendBatch(c.rows[:0], c.branch, seq+1)
 				for _, u := range c.rows {
 					k := sorter.Of(u.Item)
-					if byKind = reaching(byKind, k.number); byKind[k.number] == (workload.Values{}) {
+					byKind = reaching(byKind, k.number)
+					if byKind[k.number] == (workload.Values{}) {
 						met = append(met, k)
 					}
 					byKind[k.number].Add(u.Values, 1)

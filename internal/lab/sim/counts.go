@@ -211,7 +211,8 @@ func (c *counts) record(batch, sign uint64) []change {
 		ch, at := &changes[i], c.cell(changes[i].slot)
 		ch.old, ch.new = *at, c.plus(*at, &c.rows[i], sign)
 		*at = ch.new
-		if next[ch.dir+1]++; sign != 1 {
+		next[ch.dir+1]++
+		if sign != 1 {
 			ch.old, ch.new = ch.new, ch.old
 		}
 	}

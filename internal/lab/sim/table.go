@@ -97,7 +97,8 @@ func newTable(c *counts, keys item.Selection, counter int) *table {
 			}
 			level := item.LevelOf(value)
 			t.total += value
-			if alone[level]++; level > floor {
+			alone[level]++
+			if level > floor {
 				r.added, levels = append(r.added, slots[i]), append(levels, level)
 			}
 		}
@@ -133,7 +134,8 @@ func (t *table) scan(f func([]slot, []uint64)) {
 			for i := from; i < min(from+chunk, left); i++ {
 				rank := i
 				if !inOrder {
-					if rank = int(ranks[i]); rank >= len(s.cells) {
+					rank = int(ranks[i])
+					if rank >= len(s.cells) {
 						continue
 					}
 				}
@@ -266,7 +268,8 @@ func (h *head) inOrder(c *counts) []named {
 		}
 	}
 	end := len(h.sorted)
-	if h.added = nil; end == 0 {
+	h.added = nil
+	if end == 0 {
 		h.sorted = added
 		return added
 	}
