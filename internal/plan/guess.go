@@ -128,7 +128,7 @@ func (g *Guess) setThreshold(number int, t threshold) {
 // naming returns g with more names. A key may be "".
 func (g *Guess) naming(keys map[item.ID]string) *Guess {
 	next, ids := *g, slices.Clip(g.names.IDs())
-	for id := range keys {
+	for _, id := range slices.SortedFunc(maps.Keys(keys), item.ID.Compare) {
 		if _, named := g.names.Index(id); !named && len(ids) < mostGuessNames(g.K) {
 			ids = append(ids, id)
 		}

@@ -28,10 +28,11 @@ import (
 
 // A Simulation has the settings that only a simulated fleet takes. They are those of sim.Config.
 type Simulation struct {
-	Cores    int
-	Costs    sim.Costs
-	MemoryMB int
-	Workers  int
+	Cores     int
+	Costs     sim.Costs
+	ReadTimes float64
+	MemoryMB  int
+	Workers   int
 }
 
 // RegisterFlags lets a command line fill the settings.
@@ -39,6 +40,7 @@ func (s *Simulation) RegisterFlags(flags *pflag.FlagSet) {
 	s.Costs = sim.DefaultCosts
 	flags.IntVar(&s.Cores, "cores", 8, "how many cores each coordinator has")
 	flags.Var(&s.Costs, "costs", "changes to the time of a core that a coordinator's work takes, such as packet=20us,call=30us or all=0s")
+	flags.Float64Var(&s.ReadTimes, "read-times", 1, "a factor on the time that a branch's first reads take: 2 for machines half as fast, 0 for none")
 	flags.IntVar(&s.MemoryMB, "memory-mb", 0, "each coordinator's limit on memory, in MB (default: a coordinator's own)")
 	flags.IntVar(&s.Workers, "workers", runtime.GOMAXPROCS(0), "how many goroutines work out the branches' replies, and check the answers")
 }
@@ -127,10 +129,13 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	if settings.Cores < 1 {
 		return Report{}, errors.New("a coordinator needs at least one core")
 	}
+	if !(0 <= settings.ReadTimes && settings.ReadTimes <= 1000) {
+		return Report{}, errors.New("--read-times takes a factor from 0 to 1,000")
+	}
 	began := time.Now()
 	fleet, err := sim.New(sim.Config{
 		Workload: w, Sites: sites, Coordinators: spec.Coordinators, Port: port, Seed: spec.Seed, Hour: config.Hour,
-		Memory: settings.MemoryMB << 20, Cores: settings.Cores, Costs: settings.Costs, Workers: settings.Workers,
+		Memory: settings.MemoryMB << 20, Cores: settings.Cores, Costs: settings.Costs, ReadTimes: settings.ReadTimes, Workers: settings.Workers,
 	})
 	if err != nil {
 		return Report{}, err

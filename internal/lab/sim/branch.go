@@ -40,6 +40,7 @@ type branch struct {
 	reporter *report.Reporter
 	// selected has the selections of keys that the process has read from its disk. It belongs to the branch's work in the pool.
 	selected map[item.Selection]bool
+	workshop workshop
 	// peers has one for each coordinator.
 	peers []*peer
 	// held has what waits for a paused process or a hung disk.
@@ -57,7 +58,7 @@ type branch struct {
 
 func (b *branch) start() {
 	b.epoch, b.held, b.selected = b.fleet.random.Uint64()|1, nil, map[item.Selection]bool{{}: true}
-	b.site = new(protocol.Site)
+	b.site, b.workshop = new(protocol.Site), workshop{readyAt: map[made]time.Duration{}}
 	b.forgetBases()
 }
 
@@ -253,11 +254,12 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 			unnamed[counter] = item.LevelOf(c.table(now, item.Selection{}, counter).Value(*b.unnamed))
 		}
 	}
-	t := c.table(now, selection, selection.Counter)
+	tables := c.tablesOf(now, selection, item.CounterSet(read.Ask.Also).With(selection.Counter))
+	t := tables[selection.Counter]
 	t.keysRead = 0
 	var also []report.Table
 	for _, counter := range item.CounterSet(read.Ask.Also).All() {
-		also = append(also, byName(c.table(now, selection, counter)))
+		also = append(also, byName(tables[counter]))
 	}
 	err := reporter.Answer(byName(t), read.Ask, tell, also...)
 	s.keysRead += t.keysRead

@@ -15,9 +15,6 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// serveTime is how long a branch takes over a request.
-const serveTime = 2 * time.Millisecond
-
 // A call carries one of the scheduler's to its branch, and the reply back.
 type call struct {
 	*schedule.Call
@@ -124,7 +121,8 @@ func (c *conn) serve(job *protocol.Job) {
 		down.arrived(len(call.body), call.upkeep, otherAsks, asks)
 	}
 	call.prepare(f.now)
-	reply := func() { f.after(serveTime, func() { c.atBranch(call.reply) }) }
+	ready := c.branch.readyFor(call.Reads)
+	reply := func() { f.at(max(ready, f.now+serveTime), func() { c.atBranch(call.reply) }) }
 	if job.Paged {
 		job.Changed = reply
 	}

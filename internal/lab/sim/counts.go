@@ -266,16 +266,28 @@ func keysOf(s item.Selection) item.Selection {
 
 // table returns a counter of a selection's keys, for a read at the given time. It holds until the counts seek.
 func (c *counts) table(now time.Time, selection item.Selection, counter int) *table {
+	return c.tablesOf(now, selection, item.CounterSet(0).With(counter))[counter]
+}
+
+// tablesOf is table for several counters, by counter. One pass makes all that are new.
+func (c *counts) tablesOf(now time.Time, selection item.Selection, wanted item.CounterSet) (tables [counters]*table) {
 	keys := keysOf(selection)
-	i := slices.IndexFunc(c.tables, func(t *table) bool { return t.counter == counter && t.keys == keys })
-	if i < 0 {
-		i, c.tables = len(c.tables), append(c.tables, newTable(c, keys, counter))
+	var fresh []*table
+	for _, counter := range wanted.All() {
+		i := slices.IndexFunc(c.tables, func(t *table) bool { return t.counter == counter && t.keys == keys })
+		if i < 0 {
+			t := newTable(c, keys, counter)
+			i, c.tables, fresh = len(c.tables), append(c.tables, t), append(fresh, t)
+		}
+		t := c.tables[i]
+		t.read, tables[counter] = now, t
+		t.follow(c.seq)
 	}
-	t := c.tables[i]
-	t.read = now
-	t.follow(c.seq)
-	c.tables = slices.DeleteFunc(c.tables, func(t *table) bool { return now.Sub(t.read) > tableLife })
-	return t
+	if len(fresh) > 0 {
+		fill(fresh)
+		c.tables = slices.DeleteFunc(c.tables, func(t *table) bool { return now.Sub(t.read) > tableLife })
+	}
+	return tables
 }
 
 // find returns the slot that has an id, whatever its values.

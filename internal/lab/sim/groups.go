@@ -16,7 +16,11 @@ type group struct {
 }
 
 // A sieve sorts keys by a selection's filter and depth. All branches share it.
-type sieve = workload.Sorter[fate]
+type sieve struct {
+	*workload.Sorter[fate]
+	// byDir has the fate of each directory that is all in one group, and is otherwise nil.
+	byDir []*fate
+}
 
 // A fate says of a key whether it is an item by itself, or else which group it is in, if any.
 type fate struct {
@@ -31,45 +35,64 @@ func (l *library) sieveOf(keys item.Selection) *sieve {
 	if keys == (item.Selection{Prefix: keys.Prefix}) {
 		return nil
 	}
-	s, known := l.sieves.Load(keys)
-	if !known {
-		matcher, numbers, f := keys.Matcher(), map[string]int{}, keys.Filter
-		texts := slices.Concat(f.Contains.List(), f.Exclude.List(), f.Suffix.List())
-		s, _ = l.sieves.LoadOrStore(keys, workload.NewSorter(l.workload, []string{keys.Prefix}, texts, func(key string) fate {
-			if !matcher.Keeps([]byte(key)) {
-				return fate{}
-			}
-			text := matcher.Group([]byte(key))
-			if text == nil {
-				return fate{alone: true}
-			}
-			if numbers[string(text)] == 0 {
-				numbers[string(text)] = len(numbers) + 1
-			}
-			return fate{number: numbers[string(text)], group: group{text: string(text), id: l.secret.ID(text)}}
-		}))
+	if s, known := l.sieves.Load(keys); known {
+		return s.(*sieve)
 	}
-	return s.(*sieve)
+	matcher, numbers, filter := keys.Matcher(), map[string]int{}, keys.Filter
+	describe := func(key string) fate {
+		if !matcher.Keeps([]byte(key)) {
+			return fate{}
+		}
+		text := matcher.Group([]byte(key))
+		if text == nil {
+			return fate{alone: true}
+		}
+		if numbers[string(text)] == 0 {
+			numbers[string(text)] = len(numbers) + 1
+		}
+		return fate{number: numbers[string(text)], group: group{text: string(text), id: l.secret.ID(text)}}
+	}
+	texts := slices.Concat(filter.Contains.List(), filter.Exclude.List(), filter.Suffix.List())
+	s := &sieve{workload.NewSorter(l.workload, []string{keys.Prefix}, texts, describe), make([]*fate, len(l.names))}
+	for dir := 0; dir < len(l.names) && len(texts) == 0; dir++ {
+		if f := describe(l.names[dir]); f.number > 0 {
+			s.byDir[dir] = &f
+		}
+	}
+	first, _ := l.sieves.LoadOrStore(keys, s)
+	return first.(*sieve)
+}
+
+// fate needs the table to have a sieve.
+func (t *table) fate(s slot) *fate {
+	shelf := &t.counts.shelves[s.shelf()]
+	if f := t.sieve.byDir[shelf.dirs[s.rank()]]; f != nil {
+		return f
+	}
+	return t.sieve.Of(workload.NewItem(shelf.catalogue, s.rank()))
 }
 
 // alone reports whether a key in the table's directories is an item by itself.
-func (t *table) alone(s slot) bool { return t.sieve == nil || t.sieve.Of(t.counts.item(s)).alone }
+func (t *table) alone(s slot) bool { return t.sieve == nil || t.fate(s).alone }
 
 // sift is alone for a key whose value changes, and passes the change on to the key's group.
 func (t *table) sift(s slot, old, value uint64) bool {
-	f := t.sieve.Of(t.counts.item(s))
+	f := t.fate(s)
 	if f.number > 0 {
-		if f.number >= len(t.groups) {
-			t.groups = append(t.groups, make([]group, f.number+1-len(t.groups))...)
-		}
-		g := &t.groups[f.number]
-		if g.text == "" {
-			*g = f.group
-		}
+		g := t.groupOf(f)
 		t.move(g.value, g.value+value-old)
 		g.value += value - old
 	}
 	return f.alone
+}
+
+// groupOf returns the group of a fate that has one, and adds it if it is new.
+func (t *table) groupOf(f *fate) *group {
+	if f.number >= len(t.groups) || t.groups[f.number].text == "" {
+		t.groups = append(t.groups, make([]group, max(0, f.number+1-len(t.groups)))...)
+		t.groups[f.number] = f.group
+	}
+	return &t.groups[f.number]
 }
 
 // grouped is a report.Table of a table's keys and its groups. Nothing asks for the directories of groups.

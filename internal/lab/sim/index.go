@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"iter"
 	"math"
@@ -22,8 +21,6 @@ type directories struct {
 	numbers map[string]uint16
 	// parent is the nearest directory above, and end follows the last one below.
 	parent, end []uint16
-	// whole means that every name but "" ends in a slash.
-	whole bool
 }
 
 func newDirectories(prefixes []string) (*directories, error) {
@@ -32,7 +29,6 @@ func newDirectories(prefixes []string) (*directories, error) {
 		return nil, errors.New("the traffic has too many directories to simulate")
 	}
 	d := &directories{names: names, numbers: map[string]uint16{}, parent: make([]uint16, len(names)), end: make([]uint16, len(names))}
-	d.whole = !slices.ContainsFunc(names[1:], func(name string) bool { return !strings.HasSuffix(name, "/") })
 	for i, name := range names {
 		d.numbers[name] = uint16(i)
 		above := uint16(max(i-1, 0))
@@ -57,11 +53,6 @@ func (d *directories) upwards(dir uint16) iter.Seq[uint16] {
 
 // of returns the longest prefix that a key has. Those of real counts need not end in a slash.
 func (d *directories) of(key []byte) uint16 {
-	if d.whole {
-		if dir, ok := d.numbers[string(key[:bytes.LastIndexByte(key, '/')+1])]; ok {
-			return dir
-		}
-	}
 	// The last name that is not after the key is that prefix, or is under it.
 	name := string(key)
 	dir := uint16(sort.Search(len(d.names), func(i int) bool { return d.names[i] > name }) - 1)
@@ -95,6 +86,8 @@ type library struct {
 	indexes map[uint32]func() *index
 	// windows is how many windows each branch keeps counts for.
 	windows int
+	// dirOf gives a key's directory. It is nil for real counts, where that would be no quicker.
+	dirOf *workload.Sorter[uint16]
 	// sieves has one for each selection of keys that has a filter or a depth.
 	sieves sync.Map
 }
@@ -109,6 +102,9 @@ func newLibrary(w *workload.Workload, secret item.Secret, d *directories) *libra
 	}
 	l := &library{directories: d, workload: w, secret: secret, indexes: map[uint32]func() *index{}}
 	l.windows = min(max(windowMemory/(cellBytes*cells), fewestWindows), mostWindows)
+	if w.Spec.Data == "" {
+		l.dirOf = workload.NewSorter(w, d.names, nil, func(key string) uint16 { return d.of([]byte(key)) })
+	}
 	for catalogue, n := range lengths {
 		l.indexes[catalogue] = sync.OnceValue(func() *index { return l.newIndex(catalogue, n) })
 	}
@@ -122,7 +118,12 @@ func (l *library) newIndex(catalogue uint32, n int) *index {
 	var key []byte
 	for rank := range n {
 		key = l.workload.AppendKey(key[:0], workload.NewItem(catalogue, rank))
-		x.tops[rank], x.dirs[rank] = uint32(l.secret.ID(key).Hi>>32), l.of(key)
+		x.tops[rank] = uint32(l.secret.ID(key).Hi >> 32)
+		if l.dirOf == nil {
+			x.dirs[rank] = l.of(key)
+		} else {
+			x.dirs[rank] = *l.dirOf.Of(workload.NewItem(catalogue, rank))
+		}
 	}
 	for rank, top := range x.tops {
 		x.dirStarts[x.dirs[rank]+1]++

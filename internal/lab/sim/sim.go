@@ -55,6 +55,8 @@ type Config struct {
 	// Each coordinator has so many Cores, at least one, on which its work has these Costs.
 	Cores int
 	Costs Costs
+	// ReadTimes is a factor on the times of the branches' first reads (reads.go). With 0 they take none.
+	ReadTimes float64
 	// Timed, if not nil, is told how long each task and each page really took. It needs Workers to be 0.
 	Timed func(Work, time.Duration)
 	// Misjudge, if not nil, may change what a scheduler is told of a branch and its link.
@@ -122,7 +124,7 @@ func New(config Config) (*Fleet, error) {
 		f.branches, loading = append(f.branches, b), append(loading, f.pool.start(i, func() {
 			b.counts = []*counts{f.library.newCounts(i, 0)}
 			b.counts[0].seek(b.seqAt(origin.Add(Start)))
-			b.counts[0].table(origin, item.Selection{}, 0)
+			b.counts[0].tablesOf(origin, item.Selection{}, 1<<counters-1)
 		}))
 	}
 	for i, w := range loading {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/lab/workload"
 )
 
 // A table is a report.Table, but for its groups, which type grouped adds.
@@ -64,99 +63,17 @@ func byID(a, b named) int { return a.id().Compare(b.id()) }
 
 const (
 	mostHeads = 4
-	// A reserve has one of a table's items in reserveParts, and leastReserve more.
-	reserveParts, leastReserve = 64, 1 << 11
 	// chunk is how many items a loop takes whose loads miss the processor's cache, so that the misses overlap.
 	chunk = 128
 )
 
+// newTable returns a table that has yet to be filled.
 func newTable(c *counts, keys item.Selection, counter int) *table {
 	dir := c.numbers[keys.Prefix]
-	t := &table{counts: c, keys: keys, counter: counter, first: dir, width: c.end[dir] - dir, seq: c.seq, sieve: c.sieveOf(keys)}
-	room := leastReserve
-	for _, s := range c.shelves {
-		room += min(int(s.dirStarts[dir+t.width]-s.dirStarts[dir]), len(s.cells)) / reserveParts
-	}
-	var levels []item.Level
-	var alone item.Histogram
-	r, floor := &t.reserve, item.Level(0)
-	trim := func() {
-		floor = alone.Leaving(room, floor)
-		kept := 0
-		for i, level := range levels {
-			if level > floor {
-				r.added[kept], levels[kept], kept = r.added[i], level, kept+1
-			}
-		}
-		r.added, levels = r.added[:kept], levels[:kept]
-	}
-	t.scan(func(slots []slot, values []uint64) {
-		for i, value := range values {
-			if t.sieve != nil && !t.sift(slots[i], 0, value) {
-				continue
-			}
-			level := item.LevelOf(value)
-			t.total += value
-			alone[level]++
-			if level > floor {
-				r.added, levels = append(r.added, slots[i]), append(levels, level)
-			}
-		}
-		if len(levels) > 2*room {
-			trim()
-		}
-	})
-	trim()
-	r.floor, r.added = floor.Ceiling(), slices.Clone(r.added)
-	for level, n := range alone {
-		t.histogram[level] += n
-	}
-	t.histogram[0] = 0
-	return t
+	return &table{counts: c, keys: keys, counter: counter, first: dir, width: c.end[dir] - dir, seq: c.seq, sieve: c.sieveOf(keys)}
 }
 
 func (t *table) selects(dir uint16) bool { return dir-t.first < t.width }
-
-// scan calls f with the slots in the table's directories and their values, a chunk at a time. It leaves out those that have no counts.
-func (t *table) scan(f func([]slot, []uint64)) {
-	c := t.counts
-	slots, values, cells := make([]slot, chunk), make([]uint64, chunk), make([]cell, chunk)
-	for at := range c.shelves {
-		s := &c.shelves[at]
-		ranks := s.byDir[s.dirStarts[t.first]:s.dirStarts[t.first+t.width]]
-		// Going through all the ranks in order is quicker than jumping about among many of them.
-		inOrder, left := len(ranks) > len(s.cells)/8, len(ranks)
-		if inOrder {
-			left = len(s.cells)
-		}
-		for from := 0; from < left; from += chunk {
-			n := 0
-			for i := from; i < min(from+chunk, left); i++ {
-				rank := i
-				if !inOrder {
-					rank = int(ranks[i])
-					if rank >= len(s.cells) {
-						continue
-					}
-				}
-				slots[n], cells[n] = slotAt(at, rank), s.cells[rank]
-				n += oneIf(cells[n] != 0) & oneIf(!inOrder || t.selects(s.dirs[rank]))
-			}
-			for i, x := range cells[:n] {
-				values[i] = c.valueOf(workload.NewItem(s.catalogue, slots[i].rank()), x, t.counter)
-			}
-			f(slots[:n], values[:n])
-		}
-	}
-}
-
-// oneIf takes no branch.
-func oneIf(b bool) int {
-	if b {
-		return 1
-	}
-	return 0
-}
 
 // follow takes the table through the journal to a snapshot.
 func (t *table) follow(seq uint64) {
@@ -233,10 +150,10 @@ func (t *table) head(threshold uint64) []named {
 		h = &head{floor: floor, added: slices.DeleteFunc(slices.Clone(t.reserve.added), func(s slot) bool { return !above(s) })}
 	case h == nil:
 		h = &head{floor: floor, added: make([]slot, 0, needed)}
-		t.scan(func(slots []slot, values []uint64) {
-			for i, value := range values {
-				if value > floor && t.alone(slots[i]) {
-					h.added = append(h.added, slots[i])
+		t.scan(func(b *bundle) {
+			for i, value := range b.valuesOf(c, t.counter) {
+				if value > floor && t.alone(b.slots[i]) {
+					h.added = append(h.added, b.slots[i])
 				}
 			}
 		})
@@ -359,8 +276,9 @@ func (t *table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID
 			places[c.of([]byte(name))] = -1
 		}
 	}
-	t.scan(func(slots []slot, values []uint64) {
-		for i, s := range slots {
+	t.scan(func(b *bundle) {
+		values := b.valuesOf(c, t.counter)
+		for i, s := range b.slots {
 			if values[i] == 0 || !t.alone(s) {
 				continue
 			}

@@ -184,6 +184,23 @@ func (w *Workload) Fetched(branch int, it Item) uint64 {
 	return fetched(w.synthetic.size(it), w.synthetic.branches[branch].cache.chance(it))
 }
 
+// Bytes turns some items' requests into the bytes that they save, or else their misses into the bytes that they fetch at a branch.
+func (w *Workload) Bytes(branch int, items []Item, counts []uint64, misses bool) {
+	s := w.synthetic
+	switch {
+	case s == nil:
+		clear(counts)
+	case misses:
+		for i, it := range items {
+			counts[i] *= fetched(s.size(it), s.branches[branch].cache.chance(it))
+		}
+	default:
+		for i, it := range items {
+			counts[i] *= s.size(it)
+		}
+	}
+}
+
 // AppendLoad appends a branch's initial counts: the rows of all the batches before the live ones.
 func (w *Workload) AppendLoad(rows []Update, branch int) []Update {
 	for n := range w.Branches[branch].LoadBatches {

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// This file is the model of the time that a branch's store takes. A first read must make some things, which the
+// store then keeps. They are made one at a time on the branch's one core. Other reads pass them, but a call is answered as a whole.
+
+// serveTime is how long a branch takes over a request that needs nothing made.
+const serveTime = 2 * time.Millisecond
+
+// A making is one kind of thing that a store makes.
+type making int
+
+const (
+	// prefixTally sums a counter under a prefix, and windowTally in a window. One that slides is made ahead of time.
+	prefixTally making = iota
+	windowTally
+	// siftedTally sums a counter of the keys that a pass has found.
+	siftedTally
+	// These are passes over the keys' text: for contains or exclude, for suffix alone, and for a depth.
+	textPass
+	suffixPass
+	depthPass
+	makings
+)
+
+// readTimes are those of a branch of timedKeys keys: a fixed part, and a part in proportion to the keys under
+// the prefix. They are from BenchmarkFirstReads and BenchmarkReads in package store, and must follow those.
+var readTimes = [makings]struct{ fixed, allKeys time.Duration }{
+	prefixTally: {20 * time.Millisecond, 45 * time.Millisecond},
+	windowTally: {70 * time.Millisecond, 30 * time.Millisecond},
+	siftedTally: {10 * time.Millisecond, 50 * time.Millisecond},
+	textPass:    {10 * time.Millisecond, 630 * time.Millisecond},
+	suffixPass:  {10 * time.Millisecond, 210 * time.Millisecond},
+	depthPass:   {10 * time.Millisecond, 350 * time.Millisecond},
+}
+
+const timedKeys = 5_000_000
+
+// A made is a thing that a store has made. The selection has only what the thing depends on, and since and end are those of a window.
+type made struct {
+	making
+	selection  item.Selection
+	since, end uint64
+}
+
+// A workshop is what one process of a branch has made, or is making.
+type workshop struct {
+	readyAt map[made]time.Duration
+	freeAt  time.Duration
+}
+
+// readyFor returns when the branch will have made all that some reads need, which arrive now.
+func (b *branch) readyFor(reads *wire.Reads) time.Duration {
+	f, w := b.fleet, &b.workshop
+	ready := f.now
+	need := func(m made) {
+		if _, begun := w.readyAt[m]; !begun {
+			w.freeAt = max(w.freeAt, f.now) + b.timeToMake(m)
+			w.readyAt[m] = w.freeAt
+		}
+		ready = max(ready, w.readyAt[m])
+	}
+	for _, read := range reads.Reads {
+		s := read.Selection.Item()
+		if _, known := f.library.numbers[s.Prefix]; !known || read.Ask.GetLookup() != nil || f.config.ReadTimes == 0 {
+			continue
+		}
+		tally := made{making: prefixTally, selection: keysOf(s)}
+		if s.Filter != (item.Filter{}) {
+			pass := made{making: textPass, selection: item.Selection{Prefix: s.Prefix, Filter: s.Filter}}
+			if s.Filter == (item.Filter{Suffix: s.Filter.Suffix}) {
+				pass.making = suffixPass
+			}
+			tally.making = siftedTally
+			need(pass)
+		}
+		if s.Depth > 0 {
+			tally.making = siftedTally
+			need(made{making: depthPass, selection: item.Selection{Prefix: s.Prefix, Depth: s.Depth}})
+		}
+		now := b.seqAt(f.time())
+		if since, end := b.span(s, now); since > 0 || end < now {
+			tally.making, tally.since = windowTally, since
+			if end < now {
+				tally.end = end
+			}
+		} else if tally.selection == (item.Selection{}) {
+			continue // the store always has these
+		}
+		for _, counter := range item.CounterSet(read.Ask.GetAlso()).With(s.Counter).All() {
+			tally.selection.Counter = counter
+			before := tally
+			before.since = b.seqAt(time.Unix(s.Since-window.Step(f.hourSeconds()), 0))
+			if at, slides := w.readyAt[before]; slides && tally.making == windowTally && tally.end == 0 {
+				w.readyAt[tally] = at
+			}
+			need(tally)
+		}
+	}
+	return ready + serveTime
+}
+
+func (b *branch) timeToMake(m made) time.Duration {
+	l, t := b.fleet.library, readTimes[m.making]
+	dir, keys, under := l.numbers[m.selection.Prefix], 0.0, 0.0
+	for _, s := range l.workload.Branches[b.Index].Shelves {
+		x := l.indexes[s.Pool]()
+		keys += float64(s.Len)
+		under += float64(s.Len) * float64(x.dirStarts[l.end[dir]]-x.dirStarts[dir]) / float64(len(x.dirs))
+	}
+	return time.Duration(b.fleet.config.ReadTimes * (float64(t.fixed)*keys + float64(t.allKeys)*under) / timedKeys)
+}
