@@ -65,7 +65,7 @@ func (p *Producer) compare(ctx context.Context) {
 				p.reported, p.lost, p.due = p.lost, 0, nil
 			}
 		} else {
-			_, err = p.client.post(ctx, p.name, p.dueNumber, p.due, false, NumberRemembered, "", "", epoch)
+			_, err = p.client.post(ctx, p.name, p.dueNumber, p.due, false, NumberRemembered, "", "", epoch, nil)
 			taken, isTaken := errors.AsType[*TakenError](err)
 			if isTaken && !taken.TooOld {
 				p.lost = p.counted

@@ -136,6 +136,8 @@ type Delivery struct {
 	// Seen, if set, returns the NamesakesHeader for an attempt at any batch. A refusal for it is a failure
 	// like any other, so it must be brought up to date after one.
 	Seen func() string
+	// Source, if set, returns the SourceHeader for a batch, or nil.
+	Source func(number uint64) *LogSource
 	// Retrying, if set, is told of each failure after which Deliver will try again.
 	Retrying func(error)
 
@@ -194,7 +196,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 			if err == nil {
 				standIn := NewBatch(d.Batch.counters...)
 				standIn.reportedLoss = confessed
-				receipt, err = c.post(ctx, d.Producer, number, standIn, false, NumberRemembered, "", "", d.onlyIn(number, epoch))
+				receipt, err = c.post(ctx, d.Producer, number, standIn, false, NumberRemembered, "", "", d.onlyIn(number, epoch), nil)
 			}
 		}
 		taken, isTaken := errors.AsType[*TakenError](err)
@@ -273,12 +275,16 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 	} else if d.EarlierBookmark != nil {
 		bookmark = d.EarlierBookmark(number)
 	}
+	var source *LogSource
+	if d.Source != nil {
+		source = d.Source(number)
+	}
 	for {
 		var seen string
 		if d.Seen != nil {
 			seen = d.Seen()
 		}
-		receipt, err := c.post(ctx, d.Producer, number, batch, isNew, numbering, bookmark, seen, d.onlyIn(number, epoch))
+		receipt, err := c.post(ctx, d.Producer, number, batch, isNew, numbering, bookmark, seen, d.onlyIn(number, epoch), source)
 		p, refused := errors.AsType[*Problem](err)
 		switch {
 		case !refused || p.Overtaken || errors.As(err, new(*TakenError)):
@@ -304,7 +310,7 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 
 // confess makes the branch owe a batch that will never come.
 func (c *Client) confess(ctx context.Context, d Delivery, lost uint64) error {
-	_, err := c.post(ctx, LossReport(d.Producer, lost), 2, NewBatch(d.Batch.counters...), false, NumberRemembered, "", "", "")
+	_, err := c.post(ctx, LossReport(d.Producer, lost), 2, NewBatch(d.Batch.counters...), false, NumberRemembered, "", "", "", nil)
 	if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusConflict {
 		return nil
 	}
@@ -324,7 +330,7 @@ func (c *Client) ExpectedBatch(ctx context.Context, producer string) (uint64, er
 	return reply.Expected, err
 }
 
-func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch, isNew bool, numbering, bookmark, seen, epoch string) (receipt Receipt, err error) {
+func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch, isNew bool, numbering, bookmark, seen, epoch string, source *LogSource) (receipt Receipt, err error) {
 	query := url.Values{"producer": {producer}, "batch": {strconv.FormatUint(number, 10)}}
 	header := http.Header{"Content-Type": {"text/tab-separated-values"}, NumberingHeader: {numbering}}
 	if isNew {
@@ -338,6 +344,10 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	}
 	if epoch != "" {
 		header.Set(EpochHeader, epoch)
+	}
+	if source != nil {
+		text, _ := json.Marshal(source) // strings and booleans cannot fail
+		header.Set(SourceHeader, string(text))
 	}
 	if batch.mayOverflow {
 		header.Set(OverflowHeader, "true")

@@ -12,6 +12,16 @@ import (
 // LinesHeader is on a batch that was made from a log. It is a JSON object with the times of the lines, and any gaps.
 const LinesHeader = "Treetop-Lines"
 
+// SourceHeader is on a shipper's batch, beside LinesHeader. It is a LogSource as JSON, of at most MaxSourceBytes. A branch counts no second
+// from both a spool and a followed log that are not apart, and refuses the later batch with a Problem that names the Rival.
+const (
+	SourceHeader   = "Treetop-Source"
+	MaxSourceBytes = 2048
+)
+
+// A LogSource says what kind of log a batch was made from.
+type LogSource = window.Source
+
 var errLaterStep = fmt.Errorf("a window can start between the batch's lines and this one: %w", ErrBatchFull)
 
 // NewLogBatch returns an empty batch for the lines of a log. A branch counts them in the windows in which their requests

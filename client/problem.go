@@ -30,6 +30,8 @@ type Problem struct {
 	Overtaken bool `json:"overtaken,omitempty"`
 	// FullKey is a key that the batch would take to 2^50, when that is why Status is 400.
 	FullKey string `json:"full_key,omitempty"`
+	// Rival is a shipper that may have counted the batch's requests, when that is why Status is 400. See SourceHeader.
+	Rival string `json:"rival,omitempty"`
 	// RetryAfter is the reply's Retry-After header, or 0.
 	RetryAfter time.Duration `json:"-"`
 }

@@ -131,17 +131,21 @@ func TestAFollowerOfACachesOwnLogYieldsToItsSpool(t *testing.T) {
 		own.Go(func() error {
 			defer api.Close()
 			return ship.Run(ctx, ship.Config{
-				Log: words[len(words)-1], SpoolOf: s.machine().SpoolOf, Dir: s.root + "/own", Name: cache, Client: api,
+				Log: words[len(words)-1], Dir: s.root + "/own", Name: cache, Client: api,
 				Rules: accesslog.Rules{Counters: item.DefaultCounters()}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 			})
 		})
 		t.Cleanup(func() { _ = own.Wait() })
-		s.expectCounted(s.serve("before", 100))
+		before := s.serve("before", 100)
+		s.expectCounted(before)
+		counted := time.Now()
 
 		s.shipperFlags = []string{"--name", "spool"}
 		s.must(s.machine().Setup(t.Context(), cache))
 		s.awaitLogger()
 		s.start(cache) // no worker has the old settings
+		eventually(t, func() error { return s.compare(before, client.Incomplete) })
+		time.Sleep(time.Until(counted.Add(time.Second))) // the follower's last second is in the gap
 		after := s.serve("after", 100)
 		defer time.AfterFunc(30*time.Second, stop).Stop()
 		if err := own.Wait(); err == nil || !strings.Contains(err.Error(), "would count twice") {

@@ -6,17 +6,18 @@ import (
 	"log/slog"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/ship"
-	"github.com/fernway/treetop/internal/spool/setup"
 )
 
 // shipName leaves room in a producer's name for what the shipper adds to it.
@@ -43,6 +44,9 @@ shipper is no gap. Truncating it is one, and so is rotating it while the shipper
 first run counts the rotated files too, unless --from-end is given. They are found beside LOG, as
 access.log.1, access.log-20270104.gz, access.1.log and the like, or by --rotated.
 
+A cache with a spool has each request in its own log too. So beside a spool, a branch takes a
+followed log only if one of the two shippers names the other in --apart-from.
+
 ` + accesslog.Help,
 		Example: `  treetop ship --data /var/lib/treetop-ship/nginx /var/log/nginx/access.log
   treetop ship --data outbox --rotated 'old/access.log*' /var/log/nginx/access.log
@@ -56,6 +60,9 @@ access.log.1, access.log-20270104.gz, access.1.log and the like, or by --rotated
 			}
 			if !shipName.MatchString(config.Name) {
 				return usagef("give a --name of 1 to 64 letters, digits, dots, dashes and underscores, in place of %q", config.Name)
+			}
+			if len(config.ApartFrom) > client.MaxFeeds || slices.ContainsFunc(config.ApartFrom, func(name string) bool { return !shipName.MatchString(name) }) {
+				return usagef("--apart-from takes the --name of up to %d other shippers, not %q", client.MaxFeeds, config.ApartFrom)
 			}
 			if outboxMiB < 1 || outboxMiB > 1<<30 {
 				return usagef("--outbox-size is in MiB, and must be at least 1, not %d", outboxMiB)
@@ -73,7 +80,7 @@ access.log.1, access.log-20270104.gz, access.1.log and the like, or by --rotated
 			if len(server.servers) != 1 {
 				return usagef("a log belongs to one branch: give one --server")
 			}
-			config.Branch, config.SpoolOf = server.servers[0], setup.Machine{}.SpoolOf
+			config.Branch = server.servers[0]
 			config.Client, err = server.connect()
 			if err != nil {
 				return err
@@ -88,6 +95,7 @@ access.log.1, access.log-20270104.gz, access.1.log and the like, or by --rotated
 	flags.StringVar(&config.Dir, "data", "", "the `DIR` of the outbox; one for each log (required)")
 	flags.Int64Var(&outboxMiB, "outbox-size", ship.DefaultOutboxBytes>>20, "the `MiB` of batches to keep for a branch that is down or is restored")
 	flags.StringVar(&config.Name, "name", "", "the `NAME` that tells this log from others at the branch (default: the file's name)")
+	flags.StringSliceVar(&config.ApartFrom, "apart-from", nil, "the `NAMES` of the branch's shippers that have none of this log's requests; needed between a spool and a followed log")
 	flags.StringVar(&config.Rules.Format, "format", "auto", "the log's `FORMAT`: "+strings.Join(accesslog.Formats, ", "))
 	flags.StringVar(&config.Rules.Pattern, "pattern", "", "a `REGEXP` whose groups are named like the JSON fields (url or key, host, status, method, bytes, cache), in place of --format")
 	flags.StringSliceVar(&config.Rules.Counters, "counters", item.DefaultCounters(), "the `NAMES` of the fleet's counters to add to; of the default ones, those that the branch has")

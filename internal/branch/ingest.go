@@ -103,6 +103,10 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		batch.Discard()
 		return err
 	}
+	if err := n.noteSource(r.Header, batch); err != nil {
+		batch.Discard()
+		return err
+	}
 	batch.Numbered(numbering, r.Header.Get(client.NewBatchHeader) == "true")
 	onlyIfSeen(batch, producer, r.Header.Get(client.NamesakesHeader))
 	batch.Names(told.named)
@@ -188,6 +192,11 @@ func explain(err error) error {
 	if full, ok := errors.AsType[*store.OverflowError](err); ok {
 		problem := httpapi.Problemf(http.StatusBadRequest, "%q: %v; nothing was applied", full.Key, err)
 		problem.FullKey = full.Key
+		return problem
+	}
+	if rival, ok := errors.AsType[*store.RivalError](err); ok {
+		problem := httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
+		problem.Rival = rival.Rival
 		return problem
 	}
 	switch {

@@ -199,6 +199,9 @@ func (o *outbox) commit(at *position, batches ...storedBatch) error {
 		b.Latest, b.Tag = next.Latest, mathrand.Uint64()
 		frames = o.appendFrame(frames, next.Last, b)
 	}
+	if o.state.Position.Followed != nil {
+		next.LastFollowed = next.Last
+	}
 	if err := o.append(o.state.Last+1, frames); err != nil {
 		return o.unwritten(err)
 	}

@@ -228,9 +228,6 @@ func (r *reader) open() (err error) {
 func (r *reader) follow() (chunk, error) {
 	f := r.follower
 	c, err := f.read()
-	if why := r.checkSpooled(); why != nil {
-		return chunk{}, r.yield(why)
-	}
 	r.at.Followed, r.at.Yielded = f.position(), false
 	r.cut(c, f.Rules.Counters)
 	if err == nil && !c.more && spool.Is(r.Log) {

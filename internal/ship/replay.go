@@ -56,6 +56,11 @@ func (r *replay) leaveOut(batch *client.Batch, why *client.Problem) (*client.Bat
 		rest = batch.Without(why.FullKey)
 		rest.MarkPartial(r.branch.Counters...)
 		rest.MarkKeysLeftOut()
+	case why.Rival != "":
+		var err error
+		if rest, err = r.yield(number, refused.label, why.Rival); err != nil {
+			return nil, err
+		}
 	case r.refusedOnce != number:
 		// The branch may have just dropped a counter. The next attempt asks.
 		r.refusedOnce = number

@@ -180,7 +180,7 @@ func (s *sender) deliver(ctx context.Context, isNew bool) error {
 	r := replay{sender: s, state: st, newest: newest}
 	receipt, err := s.Client.Deliver(attempt, client.Delivery{
 		Producer: st.Producer, Number: number, Batch: newest.Batch, New: isNew, Final: !isNew,
-		Bookmark: r.bookmark(number), Earlier: r.earlier, EarlierBookmark: r.bookmark, Refused: r.leaveOut,
+		Bookmark: r.bookmark(number), Earlier: r.earlier, EarlierBookmark: r.bookmark, Refused: r.leaveOut, Source: r.source,
 		Seen: func() string { return s.branch.Seen(st.Producer) },
 		Retrying: func(err error) {
 			if p, ok := errors.AsType[*client.Problem](err); !ok || p.Status != http.StatusTooManyRequests {

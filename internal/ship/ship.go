@@ -45,8 +45,8 @@ type Config struct {
 	// MovedFrom is the log that the outbox followed before Log became a spool. Only an outbox of
 	// version 4 or less needs to be told.
 	MovedFrom string
-	// SpoolOf, if not nil, returns the spool that gets the same requests as a log, or "".
-	SpoolOf func(log string) string
+	// ApartFrom names the branch's shippers whose logs have none of this one's requests (source.go).
+	ApartFrom []string
 	// Dir holds the outbox, and OutboxBytes bounds its batches. Zero means DefaultOutboxBytes.
 	Dir         string
 	OutboxBytes int64
@@ -112,14 +112,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	group.Go(func() error { return s.reader.run(running) })
 	group.Go(func() error { return s.sender.run(running, nil) })
 	err = group.Wait()
-	for errors.Is(err, errSpooled) && ctx.Err() == nil { // no later run may come to send the rest
-		failure := s.sender.flush(ctx)
-		if failure == nil || isFinal(failure) {
-			break
-		}
-		s.failed(failure)
-		s.reader.wait(ctx, retryEvery)
-	}
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -139,9 +131,6 @@ func newShipper(config Config) (*shipper, error) {
 	registerOutbox(config.Registerer, s.outbox)
 	s.reader, s.sender = newReader(s), &sender{shipper: s}
 	s.claim, err = claimLog(config)
-	if err == nil && s.outbox.current().isBlank() {
-		err = config.checkSpooled()
-	}
 	if err != nil {
 		s.close()
 		return nil, err

@@ -35,6 +35,8 @@ type state struct {
 	SegmentBytes int64  `json:"segment_bytes"`
 	// Latest is the latest Unix time of a line in any batch so far.
 	Latest int64 `json:"latest"`
+	// LastFollowed is the newest batch that may be of a followed log.
+	LastFollowed uint64 `json:"last_followed,omitzero"`
 	// Position is where the lines of those batches end.
 	Position position `json:"position"`
 }
@@ -74,7 +76,7 @@ type position struct {
 	LastLine int64 `json:"last_line,omitzero"`
 	// Skip, if not 0, is the Unix time up to which the spool may repeat the followed log.
 	Skip int64 `json:"skip,omitzero"`
-	// Yielded means that the followed log was given up, since another shipper counts it from a spool.
+	// Yielded, which only earlier builds set, means that the followed log was given up for a spool.
 	Yielded bool `json:"yielded,omitzero"`
 }
 

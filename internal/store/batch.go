@@ -36,8 +36,10 @@ type Batch struct {
 	numbering   repair.Numbering
 	isNew       bool
 	bookmark    string
-	lines       *window.Lines // nil unless it is of a log
-	loggedSince int64         // see LoggedSince
+	lines       *window.Lines  // nil unless it is of a log
+	loggedSince int64          // see LoggedSince
+	source      *window.Source // see From
+	feeds       []string
 	condition   func(progress iter.Seq2[string, uint64]) bool
 
 	batchBuffers

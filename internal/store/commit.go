@@ -78,7 +78,7 @@ type committer struct {
 
 // Apply adds a batch to the counters. It returns once the batch is synced and
 // Pin sees it. If ctx ends first the batch may still apply, and whatever happens it
-// cannot be used again. It refuses with *SkipError, *TakenError, ErrInvalid, *OverflowError,
+// cannot be used again. It refuses with *SkipError, *TakenError, ErrInvalid, *OverflowError, *RivalError,
 // ErrOverloaded, ErrDisk, ErrFull or ErrCondition.
 func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
 	if err := b.check(); err != nil {
@@ -368,6 +368,10 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	if g.refusal != nil {
 		return Receipt{}, g.refusal
 	}
+	source, stopped, err := g.admit(b)
+	if err != nil {
+		return Receipt{}, err
+	}
 	if err := g.checkRoom(b); err != nil {
 		return Receipt{}, err
 	}
@@ -378,6 +382,9 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	g.noteReplay(offer)
 	slots := g.nextSlot
 	h.placement = g.place(b)
+	if source != nil {
+		h.placement.Source, h.placement.Gaps = source, append(h.placement.Gaps, g.dateGaps(stopped, 0)...)
+	}
 	entry := g.encode(h, b)
 	g.noteNaming(b)
 	g.cutBeforeBatch(max(slots, g.rows.slots()), h.placement)

@@ -22,6 +22,7 @@ type logRecords struct {
 	BytesServed item.Span `json:"bytes_served,omitzero"`
 	// Imported is kept for shippers, which must not count those lines again.
 	Imported []window.ImportedFile `json:"imported,omitempty"`
+	Sources  []source              `json:"sources,omitempty"`
 }
 
 // A logGap lasted from the second Since to the second Until, at the most.
@@ -68,6 +69,9 @@ func (r *logRecords) addLogBatch(seq uint64, p *placement) {
 	if len(p.Imported) > 0 {
 		all := window.WithImported(r.Imported, p.Imported...)
 		r.Imported = all[max(len(all)-window.MaxImported, 0):]
+	}
+	if p.Source != nil {
+		r.Sources = withSource(r.Sources, *p.Source)
 	}
 	for _, gap := range p.Gaps {
 		gap.Seq = seq

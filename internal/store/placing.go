@@ -45,6 +45,7 @@ type placement struct {
 	BytesServed bool            `json:"bytes_served,omitempty"`
 
 	Imported []window.ImportedFile `json:"imported,omitempty"`
+	Source   *source               `json:"source,omitempty"`
 }
 
 // OfLog says that the batch was made from a log. What it says of that is part of its contents, which a replay must match.

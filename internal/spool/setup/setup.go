@@ -27,8 +27,6 @@ type cache interface {
 	hasOpened() (bool, error)
 	// isReloading reports whether the cache has closed its log, and has yet to open it by name.
 	isReloading(ctx context.Context, log string) bool
-	// ownLogs returns the logs that get requests which the spool gets too.
-	ownLogs() ([]string, error)
 	// beforeCut and afterCut come on either side of a move's renaming and reload.
 	beforeCut(log string) error
 	afterCut(moved string) error

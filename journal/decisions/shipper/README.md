@@ -16,3 +16,4 @@
 | [352](352-moving-to-the-spool.md) | Moving a shipper to the spool, and Squid's log daemon. | |
 | [360](360-what-the-cache-fetched.md) | Counting what the cache fetched, and what no cache can log. | |
 | [361](361-fields-not-patterns.md) | Reading a log by its fields, and detecting its format. | |
+| [403](403-one-cache-two-logs.md) | Telling at the branch that a cache is shipped through both its spool and its own log. | |

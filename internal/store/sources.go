@@ -1,0 +1,105 @@
+package store
+
+// Sources. A cache with a spool writes each request there, and to its own log too. Neither the lines
+// nor their paths prove that two logs are of different caches, so only a person can say that. Unless one has,
+//
+//	no second is counted both from one shipper's spool and from another shipper's followed log.
+//
+// Each batch claims some seconds for its shipper, in its own entry of the log. A batch with counts is refused
+// if a rival has claimed any of them. The spool wins, because its empty batches claim the present too:
+// the follower can then add nothing more, and the spool soon has only lines that are later than the follower's.
+//
+// Shippers of one name are no rivals. They have their own rule (ship/takeover.go), and a move to the spool has a cut.
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fernway/treetop/internal/window"
+)
+
+// A source has what the shippers of one name have claimed, in Unix seconds by the wall clock, which dates a log's lines too.
+type source struct {
+	Name      string        `json:"name"`
+	ApartFrom []string      `json:"apart_from,omitempty"`
+	Spooled   window.Period `json:"spooled,omitzero"`
+	Followed  window.Period `json:"followed,omitzero"`
+	// LastLine is the time of the newest line that was counted.
+	LastLine int64 `json:"last_line,omitempty"`
+}
+
+// A RivalError refuses a batch whose requests may have been counted from the log of another shipper.
+type RivalError struct{ Rival string }
+
+func (e *RivalError) Error() string {
+	return fmt.Sprintf("the shipper %q has counted the same time from another log, so requests could count twice", e.Rival)
+}
+
+// From says which log the batch was made from. feeds names the shippers that the branch still expects.
+func (b *Batch) From(source window.Source, feeds []string) { b.source, b.feeds = &source, feeds }
+
+func (s source) isRival(other source) bool {
+	return s.Name != other.Name && !slices.Contains(s.ApartFrom, other.Name) && !slices.Contains(other.ApartFrom, s.Name)
+}
+
+func (s *source) claimed(ofSpool bool) *window.Period {
+	if ofSpool {
+		return &s.Spooled
+	}
+	return &s.Followed
+}
+
+// claim returns the seconds in which the batch's requests may have ended. They reach the present if its shipper is live.
+func (b *Batch) claim(now int64) (seconds window.Period) {
+	if b.Len() > 0 {
+		seconds = b.lines.Ended.Join(b.lines.Strays)
+		if seconds.IsZero() {
+			seconds = window.Period{1, now}
+		} else if !b.source.Spool { // its times need not be the spool's to the second
+			seconds = window.Period{max(seconds[0]-window.Grace, 1), max(seconds[1], min(seconds[1]+window.Grace, now))}
+		}
+		if seconds[1] > now+window.Grace { // a wrong time must not claim the future
+			seconds = window.Period{min(seconds[0], now-window.Grace), now}
+		}
+	}
+	if b.source.Live && (b.source.Spool || b.Len() > 0) {
+		seconds = seconds.Join(window.Period{now, now})
+	}
+	return seconds
+}
+
+// admit returns a batch's source as the batch leaves it, and the gaps of the followers that it stops.
+// It returns nil for a batch that names no source.
+func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
+	if b.source == nil || b.lines == nil {
+		return nil, nil, nil
+	}
+	now, sources := g.opts.Now().Unix(), g.manifest.Sources
+	own, seconds := source{Name: b.source.Name}, b.claim(now)
+	if i := slices.IndexFunc(sources, func(s source) bool { return s.Name == own.Name }); i >= 0 {
+		own = sources[i]
+	} else if b.number > 1 { // an earlier build took its batches, and kept no claims
+		seconds = seconds.Join(window.Period{1, now})
+	}
+	own.ApartFrom = b.source.ApartFrom
+	startsSpool := b.source.Spool && own.Spooled.IsZero() && !seconds.IsZero()
+	for _, other := range sources {
+		theirs := *other.claimed(!b.source.Spool)
+		switch {
+		case theirs.IsZero() || !own.isRival(other):
+		case b.Len() > 0 && theirs.Touches(seconds[0], seconds[1]+1):
+			return nil, nil, &RivalError{other.Name}
+		case startsSpool && other.Spooled.IsZero() && slices.Contains(b.feeds, other.Name):
+			// Its unsent lines will be refused, and may be older than the spool.
+			gaps = append(gaps, window.Gap{Since: other.LastLine, Reason: window.Reason("a spool has taken the place of the followed log " + other.Name)})
+		}
+	}
+	claimed := own.claimed(b.source.Spool)
+	*claimed, own.LastLine = claimed.Join(seconds), max(own.LastLine, min(b.lines.Ended[1], now))
+	return &own, gaps, nil
+}
+
+// withSource returns a copy of a list, in which s takes the place of any that has its name.
+func withSource(list []source, s source) []source {
+	return append(slices.DeleteFunc(slices.Clone(list), func(old source) bool { return old.Name == s.Name }), s)
+}

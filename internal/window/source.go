@@ -1,0 +1,13 @@
+package window
+
+// A Source says what kind of log a shipper's batch was made from. It is no part of the batch's contents.
+type Source struct {
+	// Name is the shipper's.
+	Name string `json:"name"`
+	// Spool means that the log is a spool, and not one that is followed.
+	Spool bool `json:"spool,omitempty"`
+	// Live means that the shipper goes on reading as the log grows.
+	Live bool `json:"live,omitempty"`
+	// ApartFrom names the shippers whose logs have none of this one's requests.
+	ApartFrom []string `json:"apart_from,omitempty"`
+}
