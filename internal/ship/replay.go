@@ -58,7 +58,8 @@ func (r *replay) leaveOut(batch *client.Batch, why *client.Problem) (*client.Bat
 		rest.MarkKeysLeftOut()
 	case why.Rival != "":
 		var err error
-		if rest, err = r.yield(number, refused.label, why.Rival); err != nil {
+		rest, err = r.yield(number, refused.label, why.Rival)
+		if err != nil {
 			return nil, err
 		}
 	case r.refusedOnce != number:
