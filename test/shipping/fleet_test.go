@@ -88,7 +88,8 @@ func newFleet(t *testing.T, binary, dir string, sites []*site) *fleet {
 		for _, file := range s.files {
 			l := &accessLog{name: s.name + "-" + file, path: f.path("caches", s.name, file), site: s}
 			l.keys = rand.NewZipf(random(l.name), 1.2, 2, keysPerLog-1)
-			l.shipper = f.newProcess(l.name, "", "ship", "--server", s.branch.url, l.path)
+			// Each of a site's logs has a cache of its own.
+			l.shipper = f.newProcess(l.name, "", "ship", "--server", s.branch.url, "--apart-from", strings.Join(s.files, ","), l.path)
 			f.check(os.MkdirAll(filepath.Dir(l.path), 0o755))
 			if l.isSpool() {
 				f.run("spool", "keep", l.path)
