@@ -114,6 +114,7 @@ func (c *Client) open(ctx context.Context, method, target string, header http.He
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set("User-Agent", "treetop-client") // a branch knows old shippers by their lack of this
 	maps.Copy(request.Header, header)
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)

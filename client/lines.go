@@ -57,6 +57,13 @@ func (b *Batch) MarkEarlier(ended time.Time) {
 	}
 }
 
+// MarkDatedLater gives the times of its first and last lines to a batch that may once have been sent without any.
+// A branch that has that batch, or has lost it, takes this one for the same.
+func (b *Batch) MarkDatedLater(first, last time.Time) {
+	since := max(first.Unix(), 1)
+	b.ofLog, b.lines.DatedLater, b.lines.Ended = true, true, window.Period{since, max(last.Unix(), since)}
+}
+
 // Follow says, once the batch has its lines, that they stood in the log after a request that ended at newest. A log is in order
 // only to within seconds. Lines that are under a minute older then count with that request, as they would in its own batch.
 func (b *Batch) Follow(newest time.Time) {

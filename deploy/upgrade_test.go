@@ -121,21 +121,43 @@ func (u *upgrade) branchLine(shop string) string {
 	return fmt.Sprintf("branch --data %s --identity pki/%[1]s.pem --listen %s --coordinator %s %s", shop, u.addrs[shop], u.addrs["hq"], u.flags)
 }
 
-// serve logs some requests at a shop, which a shipper of the given binary ships.
-func (u *upgrade) serve(shop, binary string) {
+// log logs some requests at a shop, which ended at a time.
+func (u *upgrade) log(shop string, ended time.Time) (requests uint64) {
 	u.Helper()
 	log, err := os.OpenFile(filepath.Join(u.dir, shop+".log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	u.must(err)
 	defer log.Close()
-	for range 20 + rand.N(20) {
-		u.want["shop.example/"+shop]++
+	requests = 20 + rand.Uint64N(20)
+	for range requests {
 		_, err := fmt.Fprintf(log, `::1 - - [%s] "GET http://shop.example/%s HTTP/1.1" 200 10 "-" "curl" cache=HIT`+"\n",
-			time.Now().Format("02/Jan/2006:15:04:05 -0700"), shop)
+			ended.Format("02/Jan/2006:15:04:05 -0700"), shop)
 		u.must(err)
 	}
-	if out, err := u.command(binary, fmt.Sprintf("ship --once --data %s.ledger --server http://%s %[1]s.log", shop, u.addrs[shop])).CombinedOutput(); err != nil {
+	u.want["shop.example/"+shop] += requests
+	return requests
+}
+
+func (u *upgrade) shipLine(shop, flags string) string {
+	return fmt.Sprintf("ship %s --data %s.ledger --server http://%s %[2]s.log", flags, shop, u.addrs[shop])
+}
+
+// serve logs some requests at a shop, which a shipper of the given binary ships.
+func (u *upgrade) serve(shop, binary string) (requests uint64) {
+	u.Helper()
+	requests = u.log(shop, time.Now())
+	if out, err := u.command(binary, u.shipLine(shop, "--once")).CombinedOutput(); err != nil {
 		u.Fatalf("shipping at %s: %v\n%s", shop, err, out)
 	}
+	return requests
+}
+
+// expectRefused runs a shipper that is too old for its branch.
+func (u *upgrade) expectRefused(shop, binary, flags string) {
+	u.Helper()
+	u.start("shipper", binary, u.shipLine(shop, flags))
+	u.expectLogged("shipper", "treetop: ")
+	u.expectLogged("shipper", "upgrade the shipper")
+	u.stop("shipper")
 }
 
 func eventually(t *testing.T, check func() error) {
@@ -202,7 +224,7 @@ func TestAnUpgradeLosesNothing(t *testing.T) {
 	u.serve("york", old)
 	u.expectAnswer()
 
-	t.Log("One branch is upgraded too soon, and goes on counting for an old shipper and then a new one.")
+	t.Log("One branch is upgraded too soon, and goes on counting once its shipper is upgraded too.")
 	startBranch("leeds", present)
 	u.expectLogged("leeds", "upgrade the coordinator")
 	eventually(t, func() error {
@@ -212,7 +234,8 @@ func TestAnUpgradeLosesNothing(t *testing.T) {
 		}
 		return err
 	})
-	u.serve("leeds", old)
+	u.log("leeds", time.Now())
+	u.expectRefused("leeds", old, "--once")
 	u.serve("leeds", present)
 	u.expectAnswer("leeds")
 

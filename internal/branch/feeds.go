@@ -191,8 +191,9 @@ func (f *feeds) pass(st *store.Store) {
 	defer f.mu.Unlock()
 	var passed *int64
 	for id, one := range f.byID {
-		if since, ok := f.untimedSince(id, now); ok {
-			one.log, one.passed = true, since
+		// A shipper that awaits its upgrade never said that it has a log, and its lines are still to come.
+		if !one.log && shippersSender.MatchString(id.sender) {
+			one.log, one.passed = true, now.Add(one.caughtUp-f.uptime().Elapsed).Unix()
 		}
 		if one.log && (passed == nil || one.passed < *passed) {
 			passed = &one.passed
@@ -202,29 +203,6 @@ func (f *feeds) pass(st *store.Store) {
 }
 
 var shippersSender = regexp.MustCompile(`^[0-9a-f]{8}$`)
-
-// untimedSince reports whether a feed is a shipper that gives no times, as those of the first release. All that
-// is known of its unsent lines is that they are from after it last caught up, in Unix seconds. The caller holds mu.
-func (f *feeds) untimedSince(id feedID, now time.Time) (caughtUp int64, ok bool) {
-	one := f.byID[id]
-	return now.Add(one.caughtUp - f.uptime().Elapsed).Unix(), !one.log && shippersSender.MatchString(id.sender)
-}
-
-// dateUntimed tells the batch of such a shipper how old its lines can be.
-func (f *feeds) dateUntimed(st *store.Store, batch *store.Batch, producer string) {
-	name, isShipper := client.ShipperOf(producer)
-	if !isShipper {
-		return
-	}
-	now := st.Now()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, id := range f.named(name) {
-		if since, ok := f.untimedSince(id, now); ok {
-			batch.LoggedSince(since)
-		}
-	}
-}
 
 func (f *feeds) retire(name string) error {
 	f.mu.Lock()

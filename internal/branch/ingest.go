@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/repair"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/textfile"
+	"github.com/fernway/treetop/internal/window"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -85,6 +86,9 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if err != nil {
 		return err
 	}
+	if lines == nil && n.isOldShipper(r, producer) {
+		return errOldShipper
+	}
 	// A body of known length is admitted whole, or two large ones could each stop the other halfway.
 	if err := body.reserve(max(r.ContentLength, 0)); err != nil {
 		return err
@@ -106,10 +110,12 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	batch.Numbered(numbering, r.Header.Get(client.NewBatchHeader) == "true")
 	onlyIfSeen(batch, producer, r.Header.Get(client.NamesakesHeader))
 	batch.Names(told.named)
+	// An old shipper announces itself so before it can be known, which must not stand in the way of its old lines.
+	if lines == nil && number == 1 && batch.Len() == 0 {
+		lines = new(window.Lines)
+	}
 	if lines != nil {
 		batch.OfLog(lines)
-	} else {
-		n.feeds.dateUntimed(n.store, batch, producer)
 	}
 	if text := r.Header.Get(client.BookmarkHeader); len(text) <= client.MaxBookmarkBytes {
 		batch.Bookmark(text)

@@ -444,6 +444,7 @@ paths:
             * `ended`: the first and last times at which its requests ended. The batch counts then, and not on arrival.
             * `strays`: the same for lines that stood after ones that were over a minute newer.
             * `gaps`: up to 8 times (`since`, `until`, `reason`) in which the log may have had lines that will never be counted.
+            * `dated_later`: the batch was first made without times, so a repeat need not have the same ones.
             * `bytes_served`: the log does not say what the cache fetched.
             * `imported`: for `treetop import`, how far the batch reaches in each file.
           schema: {type: string, example: '{"ended":[1799020800,1799020859]}'}
@@ -489,6 +490,9 @@ paths:
           content: {application/problem+json: {schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {required: [expected_batch]}]}}}
         "412":
           description: With `last_batch`, the branch has other contents under this number. With `owed_batch`, the batch was sent as new, but the branch has lost this producer's batches up to that one. With `overtaken`, it is `Treetop-Seen-Namesakes` or `Treetop-Replay-Epoch` that is out of date.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "426":
+          description: The batch is from a shipper that is too old to give its lines' times. Those are known by a producer called NAME.RANDOM, Go's default `User-Agent`, no `Treetop-Lines`, and either `Treetop-Seen-Namesakes` or exactly one batch under the bare NAME.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}

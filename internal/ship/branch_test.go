@@ -104,9 +104,15 @@ func (a applied) described() (lines window.Lines) {
 	return lines
 }
 
-func (a applied) same(other applied) bool {
-	return fmt.Sprint(a.rows()[1:], a.described()) == fmt.Sprint(other.rows()[1:], other.described())
+func (a applied) contents() string {
+	lines := a.described()
+	if lines.DatedLater {
+		lines = window.Lines{}
+	}
+	return fmt.Sprint(a.rows()[1:], lines)
 }
+
+func (a applied) same(other applied) bool { return a.contents() == other.contents() }
 
 func (b *modelBranch) namesakes() client.Namesakes {
 	found := client.Namesakes{Batches: map[string]uint64{}, Counters: b.counters, Senders: b.senders, HourSeconds: 3600}

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -11,9 +12,10 @@ import (
 // 'treetop import' may have counted some of the shipper's lines already. The branch says how far it
 // got in each file, and the follower goes on from there in any of those that it finds.
 //
-// Any other file may still have the same requests: it is a spool, or a joined copy of it was
+// Any other file may still have the same requests: it is a spool, or a changed copy of it was
 // imported, or it was read while the branch was down. A gap takes the place of its batches from the
-// time of the import.
+// time of the import. Only the log's own files are known not to be copies of one another, so only
+// those may overlap, as they do around a rotation.
 
 var errImporting = errors.New("an import is unfinished: let it end, run it again, or use 'treetop retire-feed'")
 
@@ -41,12 +43,16 @@ func (f *follower) skipImported(p *part) (bool, error) {
 			return false, err
 		} else if fits {
 			p.Offset, p.Tail, p.TailBytes, p.Last, p.Origin = m.Offset, m.Tail, m.TailBytes, imported.Ended[1], ""
-			f.AfterImport = true
+			p.Import, f.AfterImport = imported.ID, true
 			return true, nil
 		}
 	}
 	for _, imported := range branch.Imported {
-		f.MayRepeatImport = f.MayRepeatImport || p.First <= imported.Ended[1]-disorder
+		end := imported.Ended[1] + disorder // the first line need not be the earliest
+		if slices.ContainsFunc(f.parts, func(own *part) bool { return own.Import == imported.ID }) {
+			end = imported.Ended[1] - disorder
+		}
+		f.MayRepeatImport = f.MayRepeatImport || p.First <= end
 	}
 	return false, nil
 }
@@ -67,16 +73,12 @@ func (s *sender) leaveOutImported(st state) error {
 	for _, f := range s.branch.Imported {
 		imported = imported.Join(f.Ended)
 	}
-	if followed != nil && !s.overlapsImport {
-		imported[1] -= disorder // it may be the file that came after the imported ones
-	}
 	if b.Earliest > imported[1] || b.Latest < imported[0] {
 		return nil
 	}
 	const reason = "the log has lines from the time of an import, which may have counted them"
 	gap := client.NewLogBatch(0, s.Rules.Counters...)
 	gap.AddGap(timeOf(b.Earliest), time.Unix(b.Latest, 0), reason)
-	s.overlapsImport = true
 	s.gapsFound.Inc()
 	s.warn("lines may be missing, so the answers that they could change are incomplete", "why", reason)
 	return s.outbox.replace(st.Offered+1, gap)

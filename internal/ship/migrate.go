@@ -319,8 +319,9 @@ func (m *migration) storeBatches() error {
 		if number <= 1 || number > m.header.Last {
 			continue
 		}
-		if b := m.amend(key, m.batch(decodeExtent(raw))); b != nil {
-			first, frames = cmp.Or(first, number), m.outbox.appendFrame(frames, number, storedBatch{Batch: b})
+		b := m.batch(decodeExtent(raw))
+		if b.Batch = m.amend(key, b.Batch); b.Batch != nil {
+			first, frames = cmp.Or(first, number), m.outbox.appendFrame(frames, number, b)
 		}
 		if len(frames) >= chunkBytes {
 			if err := m.outbox.append(first, frames); err != nil {
@@ -337,8 +338,8 @@ func decodeExtent(raw []byte) (e oldExtent) {
 	return e
 }
 
-// batch returns what an extent counted, which was no errors and no times, or nil if its lines are gone.
-func (m *migration) batch(e oldExtent) *client.Batch {
+// batch returns what an extent counted, which was no errors, or no batch if its lines are gone. Only the label has their times.
+func (m *migration) batch(e oldExtent) storedBatch {
 	rules := m.header.Rules[e.Rules]
 	c := cutter{counters: rules.Counters, newBatch: func() *client.Batch { return client.NewBatch(rules.Counters...) }, untimed: true}
 	if m.parsers[e.Rules] == nil {
@@ -358,11 +359,11 @@ func (m *migration) batch(e oldExtent) *client.Batch {
 	}
 	c.seal()
 	if !found || len(c.sealed) > 1 {
-		return nil
+		return storedBatch{}
 	}
-	b := c.newBatch()
+	b := storedBatch{Batch: c.newBatch()}
 	if len(c.sealed) == 1 {
-		b = c.sealed[0].Batch
+		b = c.sealed[0]
 	}
 	if e.Missed {
 		b.MarkPartial(rules.Counters...)

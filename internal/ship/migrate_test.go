@@ -81,6 +81,27 @@ func TestAnOldOutboxIsMigratedWithNoGap(t *testing.T) {
 	}
 }
 
+func TestAnOldOutboxsBatchesAreSentWithTheirTimes(t *testing.T) {
+	for _, labelled := range []bool{true, false} {
+		w := oldWorld(t, 4)
+		w.must(w.read())
+		for o, index := w.ship.outbox, uint64(2); !labelled && index <= o.current().Last; index++ { // as it was first converted
+			b, err := o.get(index)
+			w.must(errors.Join(err, o.extend(o.segmentOf(index), o.appendFrame(nil, index, storedBatch{Batch: b.Batch})), o.save(o.state)))
+		}
+		w.restore(nil)
+		w.expectExact()
+		for _, a := range w.backup() {
+			lines := a.described()
+			known := lines.Ended.Within(w.clock.Unix()-3600, w.clock.Unix())
+			unknown := lines.Ended[0] == 1 && lines.Ended[1] >= time.Now().Unix()-60
+			if len(a.rows()) > 1 && (!lines.DatedLater || known != labelled || unknown == labelled) {
+				t.Errorf("labelled: %t; a batch says %s", labelled, a.lines)
+			}
+		}
+	}
+}
+
 func TestAnOldOutboxWhoseLogWasRotatedIsMigratedWithAGap(t *testing.T) {
 	w := oldWorld(t, 4)
 	w.serve("/unread", 5)

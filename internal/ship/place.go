@@ -42,6 +42,8 @@ type contents struct {
 	Last  int64  `json:"last,omitzero"`
 	// Skip, if not 0, passes over the lines before the first that is later than this Unix time.
 	Skip int64 `json:"skip,omitzero"`
+	// Import is the ID under which the file was imported, or 0.
+	Import uint64 `json:"import,omitzero"`
 }
 
 const (

@@ -45,6 +45,7 @@ type label struct {
 	// Latest is that of the latest line in it or in any batch before it.
 	Latest int64
 	// Tag is random, and tells it from a batch that a copy of the outbox made under the same number.
+	// It is 0 for a batch of an outbox of version 4 or less, whose Latest is only its own.
 	Tag uint64
 }
 

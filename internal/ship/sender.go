@@ -34,8 +34,6 @@ type sender struct {
 	idle uint64
 	// refusedOnce is the number of the last batch that the branch refused whole.
 	refusedOnce uint64
-	// overlapsImport means that some batch has been left out for an import (imported.go).
-	overlapsImport bool
 }
 
 // run sends until ctx ends, or until all is sent that was committed before read was closed.
@@ -163,6 +161,9 @@ func (s *sender) batch(st state, number uint64) (storedBatch, error) {
 		}
 	}
 	b.Batch = b.Only(counters...)
+	if b.Tag == 0 && !b.HasGap() { // it is from an old outbox, and may not know its times
+		b.MarkDatedLater(time.Unix(b.Earliest, 0), cmp.Or(timeOf(b.Latest), time.Now()))
+	}
 	return b, nil
 }
 

@@ -29,16 +29,15 @@ const pacedUpdates = 512
 // fills it from one goroutine. It takes about as much memory as its text, until
 // it is passed to Apply or discarded.
 type Batch struct {
-	store       *Store
-	counters    int
-	producer    string
-	number      uint64
-	numbering   repair.Numbering
-	isNew       bool
-	bookmark    string
-	lines       *window.Lines // nil unless it is of a log
-	loggedSince int64         // see LoggedSince
-	condition   func(progress iter.Seq2[string, uint64]) bool
+	store     *Store
+	counters  int
+	producer  string
+	number    uint64
+	numbering repair.Numbering
+	isNew     bool
+	bookmark  string
+	lines     *window.Lines // nil unless it is of a log
+	condition func(progress iter.Seq2[string, uint64]) bool
 
 	batchBuffers
 	count   int

@@ -50,14 +50,10 @@ type placement struct {
 // OfLog says that the batch was made from a log. What it says of that is part of its contents, which a replay must match.
 func (b *Batch) OfLog(lines *window.Lines) {
 	b.lines = lines
-	if !lines.Ended.IsZero() || len(lines.Gaps) > 0 {
+	if !lines.Ended.IsZero() && !lines.DatedLater || len(lines.Gaps) > 0 {
 		b.digests.leading += xxh3.HashString(lines.String())
 	}
 }
-
-// LoggedSince says that a batch which gives no times has lines from any time since this one, in Unix seconds.
-// It is placed at its arrival, and is misplaced if that is over a minute later.
-func (b *Batch) LoggedSince(since int64) { b.loggedSince = max(since, 1) }
 
 // PassLogs tells the store of a time before which every shipper has sent all the lines of its log, or 0 if one has
 // never caught up. Without shippers it is nil. It is not saved.
@@ -92,9 +88,7 @@ func (s *Store) passedAt(now int64) (passed int64, shipped bool) {
 
 // place decides where the group's next batch goes. It returns nil for one that is not of a log.
 func (g *group) place(b *Batch) *placement {
-	if b.loggedSince != 0 && b.loggedSince <= g.now-window.Grace && b.Len() > 0 {
-		return &placement{Misplaced: []window.Period{{b.loggedSince, g.now}}}
-	} else if b.lines == nil {
+	if b.lines == nil {
 		return nil
 	}
 	// A cache on this machine dates its lines by the wall clock, which the timeline may know to be wrong.

@@ -22,6 +22,8 @@ type Lines struct {
 	// Strays spans the lines that stood in the log after one that was at least Grace newer.
 	Strays Period `json:"strays,omitzero"`
 	Gaps   []Gap  `json:"gaps,omitempty"`
+	// DatedLater means that the batch was first made without times, so that they are no part of its contents.
+	DatedLater bool `json:"dated_later,omitempty"`
 	// BytesServed means that the log did not say what the cache had fetched.
 	BytesServed bool `json:"bytes_served,omitempty"`
 	// Imported has the files from which an import has taken the batch's lines.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -167,6 +168,41 @@ func TestAShipperCountsNoImportedLineAgain(t *testing.T) {
 		must(b.importLogs(map[string][]byte{"all": bytes.Join([][]byte{older, old}, nil), "a.log": live[:len(live)/2]}))(t)
 		b.check(b.shipOnce(live))
 		c.wantGap("", "/a=12960")
+	})
+	// Only the first line of the live file is in these copies, and is their last.
+	opening := live[:bytes.IndexByte(live, '\n')+1]
+	for name, copied := range map[string][]byte{
+		"masked":                bytes.ReplaceAll(opening, []byte("192.0.2.1"), []byte("192.0.2.0")),
+		"with Windows' endings": bytes.ReplaceAll(opening, []byte("\n"), []byte(" \r\n")),
+		"joined":                slices.Concat(oldLog("/a", daysAgo(1).Add(-time.Second), daysAgo(1)), opening),
+	} {
+		for beside, own := range map[string][]byte{"alone": nil, "beside a file of its own": old} {
+			t.Run("a copy of the last minute/"+name+"/"+beside, func(t *testing.T) {
+				c, b := start(t)
+				done := must(b.importLogs(map[string][]byte{"copy": copied, "a.log.1": own}))(t)
+				b.check(b.shipOnce(slices.Concat(live, oldLog("/a", daysAgo(0), pastNoon(-60)))))
+				// The gap takes the first batch, which has a day.
+				c.wantGap("", fmt.Sprint("/a=", done.Lines+660))
+				c.want(between(daysAgo(0), pastNoon(0)), "exact /a=660")
+			})
+		}
+	}
+	t.Run("a rotation within a second", func(t *testing.T) {
+		c, b := start(t)
+		must(b.importLogs(map[string][]byte{"archive": older, "a.log.1": slices.Concat(old, oldLog("/b", daysAgo(1), daysAgo(1).Add(time.Second)))}))(t)
+		b.check(b.shipOnce(live))
+		c.want("", "exact /a=12960 /b=1")
+	})
+	// A person who adds to a rotated file leaves what a cache does that serves two equal requests around its rotation.
+	t.Run("a copy under a rotated name has a twin", func(t *testing.T) {
+		edited, honest := slices.Concat(old, opening), oldLog("/a", daysAgo(4), daysAgo(1).Add(time.Second))
+		if !bytes.Equal(edited, honest) {
+			t.Fatal("the two histories leave different files")
+		}
+		c, b := start(t)
+		must(b.importLogs(map[string][]byte{"a.log.1": honest}))(t)
+		b.check(b.shipOnce(live))
+		c.want("", "exact /a=5761")
 	})
 	t.Run("an unfinished import", func(t *testing.T) {
 		c, b := start(t)

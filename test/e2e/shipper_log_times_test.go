@@ -102,28 +102,17 @@ func TestAShippersOutageEndsExact(t *testing.T) {
 	c.want("last=5m", "exact")
 }
 
-func TestAShipperThatGivesNoTimesLeavesItsOutageIncomplete(t *testing.T) {
+func TestWindowsWaitForAnOldShippersUpgrade(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	r.setMinute(1)
 	c, b := r.coordinator(0), r.branch("b1")
 	c.await("b1", client.StateUp)
-	send := func(number int, key string) {
-		b.send("nginx.abcdefgh", number, key, 10)
-		r.check(b.api.ReportFeedAs(t.Context(), "nginx", "0badf00d", true, ""))
-	}
-	send(1, "/a")
+	b.send("job", 1, "/a", 10)
+	r.check(b.api.ReportFeedAs(t.Context(), "nginx", "0badf00d", true, ""))
 	r.setMinute(12)
-	c.wantGap(inMinutes(0, 5), "/a=10")
-	send(2, "/backlog")
-	for minute := 13; minute <= 21; minute++ {
-		r.setMinute(minute)
-		r.check(b.api.ReportFeedAs(t.Context(), "nginx", "0badf00d", true, ""))
-		send(minute-10, "/b")
-	}
+	r.check(b.api.ReportFeedAs(t.Context(), "nginx", "0badf00d", false, "upgrade the shipper"))
 	c.wantGap(inMinutes(0, 5), "/a=10")
 	c.wantGap(inMinutes(5, 10))
-	c.wantGap(inMinutes(10, 15), "/b=20", "/backlog=10")
-	c.want(inMinutes(15, 20), "exact /b=50")
 	c.want(inMinutes(-5, 0), "exact")
 }
 

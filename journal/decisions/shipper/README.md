@@ -16,3 +16,5 @@
 | [352](352-moving-to-the-spool.md) | Moving a shipper to the spool, and Squid's log daemon. | |
 | [360](360-what-the-cache-fetched.md) | Counting what the cache fetched, and what no cache can log. | |
 | [361](361-fields-not-patterns.md) | Reading a log by its fields, and detecting its format. | |
+| [406](406-a-changed-copy-of-an-import.md) | Which files may overlap an import. | |
+| [407](407-refusing-old-shippers.md) | Refusing shippers that give no times, and dating their outboxes' batches. | |
