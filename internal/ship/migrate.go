@@ -320,7 +320,8 @@ func (m *migration) storeBatches() error {
 			continue
 		}
 		b := m.batch(decodeExtent(raw))
-		if b.Batch = m.amend(key, b.Batch); b.Batch != nil {
+		b.Batch = m.amend(key, b.Batch)
+		if b.Batch != nil {
 			first, frames = cmp.Or(first, number), m.outbox.appendFrame(frames, number, b)
 		}
 		if len(frames) >= chunkBytes {
