@@ -49,12 +49,10 @@ func TestTheShippersReadTheTokenThatJoiningMakes(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeLeavesEachShipperOnItsLog(t *testing.T) {
-	tier.Slow(t)
-	t.Parallel()
+// upgraded runs postinst on a machine with some folders in /var, and returns its root.
+func upgraded(t *testing.T, dirs ...string) string {
 	root := t.TempDir()
-	// nginx's shipper follows a log, Squid's has a spool, and Varnish has none.
-	for _, dir := range []string{"lib/private/treetop-ship/nginx", "lib/private/treetop-ship/squid", "spool/treetop/squid.spool"} {
+	for _, dir := range dirs {
 		if err := os.MkdirAll(root+"/var/"+dir, 0o700); err != nil {
 			t.Fatal(err)
 		}
@@ -64,6 +62,14 @@ func TestAnUpgradeLeavesEachShipperOnItsLog(t *testing.T) {
 	if out, err := exec.Command("sh", "-c", script, "postinst", "configure").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	return root
+}
+
+func TestAnUpgradeLeavesEachShipperOnItsLog(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	// nginx's shipper follows a log, Squid's has a spool, and Varnish has none.
+	root := upgraded(t, "lib/private/treetop-ship/nginx", "lib/private/treetop-ship/squid", "spool/treetop/squid.spool")
 	written, _ := filepath.Glob(root + "/etc/systemd/system/*/*")
 	want := root + "/etc/systemd/system/treetop-ship@nginx.service.d/follow.conf"
 	if len(written) != 1 || !strings.Contains(read(t, want), "\nEnvironment=LOG="+root+"/var/log/nginx/access.log\n") {
@@ -74,5 +80,17 @@ func TestAnUpgradeLeavesEachShipperOnItsLog(t *testing.T) {
 func TestADeletedSpoolIsMadeAgainBeforeARotation(t *testing.T) {
 	if !strings.Contains(read(t, "systemd/logrotate.service.d/treetop.conf"), "\nExecStartPre=-systemd-tmpfiles --create --prefix=/var/spool/treetop\n") {
 		t.Error("logrotate's unit does not make the spools, or fails if it cannot")
+	}
+}
+
+func TestAnUpgradeLetsOnlySquidsFollowerSeeProcesses(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	root := upgraded(t, "lib/private/treetop-ship/nginx", "lib/private/treetop-ship/squid")
+	for _, cache := range []string{"nginx", "squid"} {
+		text := read(t, root+"/etc/systemd/system/treetop-ship@"+cache+".service.d/follow.conf")
+		if strings.Contains(text, "\nProtectProc=default\n") != (cache == "squid") {
+			t.Errorf("%s's has:\n%s", cache, text)
+		}
 	}
 }

@@ -5,7 +5,6 @@ package deploy
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -239,9 +238,7 @@ func TestACacheOutlivesThePackage(t *testing.T) {
 func TestAMoveKeepsWhatSquidsLogDaemonHasNotWritten(t *testing.T) {
 	t.Parallel()
 	s := following(t, "squid", "daemon")
-	var daemon int
-	_, err := fmt.Sscan(read(t, fmt.Sprintf("/proc/%d/task/%[1]d/children", s.running["squid"].pid)), &daemon)
-	s.must(err)
+	daemon := s.logDaemon()
 	s.must(syscall.Kill(daemon, syscall.SIGSTOP))
 	unwritten := s.serve("unwritten", 50)
 	m := s.machine()

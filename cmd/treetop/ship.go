@@ -79,6 +79,7 @@ access.log.1, access.log-20270104.gz, access.1.log and the like, or by --rotated
 				return err
 			}
 			defer config.Client.Close()
+			config.LogDaemons = setup.Machine{}.LogDaemons
 			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			return runShipper(cmd.Context(), config, listen)
 		},

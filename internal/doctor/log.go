@@ -40,8 +40,9 @@ func checkLog(config ship.Config) (findings []Finding) {
 		}
 		findings = append(findings, log.ok("%s has %d %s; with a spool, a rotation could never cause a gap", config.Log, sample.Files, files))
 	}
-	if path, _ := filepath.Abs(config.Log); setup.HasLogDaemon(path) {
-		findings = append(findings, check("squid").warn("Squid writes "+path+" through a daemon, which drops its last lines at each reload, and answers do not show it",
+	path, _ := filepath.Abs(config.Log) // Look has reported a failure
+	if daemons, expected := (setup.Machine{}).LogDaemons(path); daemons != "" || expected {
+		findings = append(findings, check("squid").warn("Squid writes "+path+" through a daemon, which drops its last lines when it ends, so each reload or restart is a gap",
 			"Run 'treetop spool setup squid', or change daemon: to stdio: in Squid's access_log line."))
 	}
 

@@ -43,6 +43,7 @@ type follower struct {
 	// looked is when the last look began, and reported when the last gap was found.
 	looked, reported time.Time
 	searched         time.Time
+	checked          daemonCheck
 	// absent means that the last look found no file under the live name.
 	absent bool
 	// told has what the branch last said, if it has been reached.
@@ -66,6 +67,8 @@ type followed struct {
 	Forgotten int64 `json:"forgotten,omitzero"`
 	// HadLive means that there has been a live file. Until then the cache may write to dated names.
 	HadLive bool `json:"had_live,omitzero"`
+	// Daemons identifies Squid's log daemons at the last check, if there was one (daemons.go).
+	Daemons *string `json:"daemons,omitzero"`
 	// Astray means that the cache may be writing to a file that the follower has lost.
 	Astray bool `json:"astray,omitzero"`
 	// AfterImport means that one of the log's files was imported (imported.go).

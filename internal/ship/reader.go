@@ -227,7 +227,7 @@ func (r *reader) open() (err error) {
 
 func (r *reader) follow() (chunk, error) {
 	f := r.follower
-	c, err := f.read()
+	c, err := f.readChecked(r.daemonFinder())
 	if why := r.checkSpooled(); why != nil {
 		return chunk{}, r.yield(why)
 	}

@@ -47,6 +47,8 @@ type Config struct {
 	MovedFrom string
 	// SpoolOf, if not nil, returns the spool that gets the same requests as a log, or "".
 	SpoolOf func(log string) string
+	// LogDaemons may be nil, if no log is Squid's.
+	LogDaemons LogDaemons
 	// Dir holds the outbox, and OutboxBytes bounds its batches. Zero means DefaultOutboxBytes.
 	Dir         string
 	OutboxBytes int64

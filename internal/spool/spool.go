@@ -37,6 +37,9 @@ const (
 	Suffix = ".spool"
 	// MovedSuffix names the last file of a log that a spool has taken over from.
 	MovedSuffix = ".before-spool"
+	// SparedSuffix, after a spool's path, names the file that identifies the log daemons of Squid's
+	// that wrote all their lines at the move's first reload.
+	SparedSuffix = ".spared"
 	// LineStart begins each line of the packaged formats, and occurs nowhere else in one. It shows
 	// where a line begins that was appended to a torn one.
 	LineStart = "\ttreetop "

@@ -1,15 +1,19 @@
 package setup
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fernway/treetop/internal/uptime"
 )
 
 // sparingLogDaemons reloads Squid with no line lost from one of its own logs.
@@ -17,11 +21,11 @@ import (
 // At a reload Squid sends its last lines to the daemon that writes the log, and at once kills that
 // daemon. Only a tracer can hold the signal back. The daemon then writes the lines, finds its input
 // closed, and exits by itself.
-func sparingLogDaemons(ctx context.Context, log string, reload func() error) error {
+func sparingLogDaemons(ctx context.Context, pids []int, reload func() error) error {
 	done := make(chan error)
 	go func() {
 		runtime.LockOSThread() // a tracer is a thread, and lets go of its tracees if it ends
-		err := traceThrough(ctx, logDaemons(log), reload)
+		err := traceThrough(ctx, pids, reload)
 		if err == nil {
 			runtime.UnlockOSThread()
 		}
@@ -30,18 +34,30 @@ func sparingLogDaemons(ctx context.Context, log string, reload func() error) err
 	return <-done
 }
 
-// HasLogDaemon reports whether a running Squid writes a log through its daemon.
-func HasLogDaemon(log string) bool { return len(logDaemons(log)) > 0 }
-
+// logDaemons returns the processes through which a running Squid writes a log.
 func logDaemons(log string) (pids []int) {
 	commands, _ := filepath.Glob("/proc/[0-9]*/cmdline") // the pattern is valid
 	for _, path := range commands {
-		if command, _ := os.ReadFile(path); string(command) == "(logfile-daemon)\x00"+log+"\x00" {
+		command, _ := os.ReadFile(path) // a process may have ended
+		if named, ok := strings.CutPrefix(string(command), "(logfile-daemon)\x00"); ok && resolved(strings.TrimSuffix(named, "\x00")) == resolved(log) {
 			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
 			pids = append(pids, pid)
 		}
 	}
 	return pids
+}
+
+// identify returns a text that no other processes share: each one's id, start and boot.
+func identify(pids []int) string {
+	const start = 19 // among the fields after the name
+	var names []string
+	for _, pid := range pids {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)) // it may have ended
+		if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > start {
+			names = append(names, fmt.Sprintf("%d/%s/%s", pid, fields[start], uptime.Now().Boot))
+		}
+	}
+	return strings.Join(names, " ")
 }
 
 func traceThrough(ctx context.Context, pids []int, reload func() error) error {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,6 +20,10 @@ import (
 // from one to the other needs a cut that both agree on. So the log is renamed just before the
 // reload that brings in the spool. What runs with the old settings then writes only to the renamed
 // file, and all else to the spool. The shipper finishes that file, and never reads the log again.
+//
+// Somebody else's reload can pair the old file with the spool, or the new file with no spool. So the
+// move is a gap unless checkCut finds, just before its own reload, that the cache has opened neither
+// the spool nor the new file, and is not on its way to.
 
 var (
 	logSetting = regexp.MustCompile(`(?m)^[ \t]*(?:Environment=)?LOG=["']?([^"'\n]+)`)
@@ -72,7 +77,7 @@ func (s site) move(ctx context.Context, log string) error {
 		return err
 	}
 	s.note("The shipper finishes %s, and goes on in %s. Delete the first once it has caught up.", moved, path)
-	return errors.Join(remove(s.reloadedFile()), remove(s.movingFile()))
+	return errors.Join(remove(s.cutFile()), remove(s.reloadedFile()), remove(s.movingFile()))
 }
 
 // stopFollowing changes the shipper's settings. Until its last step, followedLog stays the same.
@@ -97,7 +102,21 @@ func (s site) cut(ctx context.Context, log string) error {
 	if err != nil || !info.Mode().IsRegular() {
 		return fmt.Errorf("the shipper follows %s, which is not a file that can be renamed", log)
 	}
-	if err := inTurn(ctx, s.undoEarlierTry, s.awaitReloaded, s.makeSpool, s.install); err != nil {
+	if err := inTurn(ctx, s.undoEarlierTry, s.awaitReloaded, s.makeSpool); err != nil {
+		return err
+	}
+	if err := errors.Join(remove(s.cutFile()), remove(s.reloadedFile())); err != nil {
+		return err
+	}
+	overlapped, err := s.beginsReloadDuring(log, func() error { return s.rename(ctx, log, info) })
+	if err != nil || overlapped {
+		return err
+	}
+	return write(s.cutFile(), "")
+}
+
+func (s site) rename(ctx context.Context, log string, info fs.FileInfo) error {
+	if err := s.install(ctx); err != nil {
 		return err
 	}
 	if err := s.beforeCut(log); err != nil {
@@ -112,9 +131,6 @@ func (s site) cut(ctx context.Context, log string) error {
 		return err
 	}
 	if err := os.Rename(log, log+spool.MovedSuffix); err != nil {
-		return err
-	}
-	if err := s.checkCut(ctx, log+spool.MovedSuffix); err != nil {
 		return err
 	}
 	// The cache would make a new log by itself, but one that anybody can read.
@@ -135,15 +151,30 @@ func (s site) awaitReloaded(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// checkCut records a loss if another reload has overlapped the renaming. The cache may then write
-// to both the renamed file and the spool, or to neither.
+// checkCut records a loss unless the cache still writes as it did before the move. The keeper must be stopped.
 func (s site) checkCut(ctx context.Context, moved string) error {
-	state, err := spool.Look(s.spool(s.name))
-	if err != nil || state.HasLogger || len(state.Last) == 0 && !s.isReloading(ctx, moved) {
-		return err
+	if moved == "" || exists(s.reloadedFile()) {
+		return nil
 	}
-	s.note("The move is a gap, since %s was reloaded in the middle of it.", s.name)
-	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
+	// This comes first, since a reload that has ended by now has left its files open.
+	reloading := s.isReloading(ctx, moved)
+	path, log := s.spool(s.name), strings.TrimSuffix(moved, spool.MovedSuffix)
+	state, err := spool.Look(path)
+	if err == nil && (state.HasLogger || exists(s.cutFile()) && !reloading && len(state.Last) == 0 && isUnopened(path) && isUnopened(log) && isEmpty(log)) {
+		return nil
+	}
+	s.note("The move is a gap, since %s was reloaded or has reopened its log in the middle of it.", s.name)
+	return spool.RecordLoss(path, spool.MoveUnproven)
+}
+
+func isUnopened(path string) bool {
+	open, err := spool.HasWriter(path)
+	return !open && err == nil
+}
+
+func isEmpty(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Size() == 0
 }
 
 // undoEarlierTry deletes the spool of a move that stopped before the renaming. The cache may have
@@ -172,7 +203,6 @@ func (s site) undoEarlierTry(ctx context.Context) error {
 
 // resume goes on with a move that stopped after the renaming. If the cache has since opened its
 // log again without being reloaded, some requests are in neither the renamed file nor the spool.
-// If somebody else has reloaded it, some may be in both.
 func (s site) resume(ctx context.Context, log string) error {
 	if err := errors.Join(s.stop(ctx, "treetop-ship@"+s.name), inTurn(ctx, s.makeSpool, s.install)); err != nil {
 		return err
@@ -182,7 +212,7 @@ func (s site) resume(ctx context.Context, log string) error {
 		return err
 	}
 	unmoved, err := spool.HasWriter(log + spool.MovedSuffix)
-	if err != nil || unmoved && len(state.Last) == 0 || exists(s.reloadedFile()) {
+	if err != nil || unmoved || exists(s.reloadedFile()) {
 		return err
 	}
 	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
@@ -191,6 +221,9 @@ func (s site) resume(ctx context.Context, log string) error {
 // movingFile is there from a move's start to its end. It tells the shipper, which cannot read
 // /etc/treetop, not to yield to the spool.
 func (s site) movingFile() string { return s.spool(s.name) + ".moving" }
+
+// cutFile is there from a renaming during which no reload was seen to begin, until the move's end.
+func (s site) cutFile() string { return s.spool(s.name) + ".cut" }
 
 // reloadedFile is there from when the cache is known to have the new settings, until the move's end.
 func (s site) reloadedFile() string { return s.spool(s.name) + ".reloaded" }

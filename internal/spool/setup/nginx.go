@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fernway/treetop/internal/spool"
 )
@@ -24,7 +25,9 @@ const NginxSettings = "/etc/nginx/nginx.conf"
 var (
 	accessLogLine = regexp.MustCompile(`(?m)^access_log .*\n`)
 	logFormat     = regexp.MustCompile(`(?ms)^(log_format \S+) .*?;$`)
-	loggingLine   = regexp.MustCompile(`(?m)^(#|access_log |log_subrequest ).*\n`)
+	// blocksHangUp matches the status of a process whose mask of signals has its lowest bit set.
+	blocksHangUp = regexp.MustCompile(`(?m)^SigBlk:\s*[0-9a-f]*[13579bdf]$`)
+	loggingLine  = regexp.MustCompile(`(?m)^(#|access_log |log_subrequest ).*\n`)
 )
 
 type nginx struct{ Machine }
@@ -79,18 +82,25 @@ func (n nginx) hasOpened() (bool, error) {
 		return false, err
 	}
 	var holders int
-	names, _ := filepath.Glob("/proc/[0-9]*/comm") // the pattern is valid
-	for _, path := range names {
-		if name, _ := os.ReadFile(path); !strings.HasPrefix(string(name), "nginx") {
-			continue
-		}
-		if holds, err := hasOpen(filepath.Dir(path), file); errors.Is(err, fs.ErrPermission) {
+	for _, process := range nginxProcesses() {
+		if holds, err := hasOpen(process, file); errors.Is(err, fs.ErrPermission) {
 			return spool.HasWriter(n.spool("nginx"))
 		} else if holds {
 			holders++
 		}
 	}
 	return holders > 1, nil
+}
+
+// nginxProcesses returns folders in /proc.
+func nginxProcesses() (folders []string) {
+	names, _ := filepath.Glob("/proc/[0-9]*/comm") // the pattern is valid
+	for _, path := range names {
+		if name, _ := os.ReadFile(path); strings.HasPrefix(string(name), "nginx") {
+			folders = append(folders, filepath.Dir(path))
+		}
+	}
+	return folders
 }
 
 // hasOpen reports whether the process with a folder in /proc has a file open.
@@ -116,5 +126,26 @@ func (n nginx) beforeCut(log string) error {
 
 func (nginx) afterCut(string) error { return nil }
 
-// isReloading is false, since the old workers keep the log open.
-func (nginx) isReloading(context.Context, string) bool { return false }
+// isReloading goes by nginx's master, which blocks SIGHUP except while it waits for a signal. It looks
+// several times, since the master also wakes for a moment when a worker exits.
+func (nginx) isReloading(_ context.Context, log string) bool {
+	file, err := os.Stat(log)
+	isBusy := func(process string) bool {
+		status, _ := os.ReadFile(process + "/status") // it may have ended
+		if !blocksHangUp.Match(status) {
+			return false
+		}
+		holds, _ := hasOpen(process, file) // another user's nginx does not write this log
+		return holds
+	}
+	for range 10 {
+		if err != nil || !slices.ContainsFunc(nginxProcesses(), isBusy) {
+			return false
+		}
+		time.Sleep(25 * time.Millisecond)
+	}
+	return true
+}
+
+// beginsReloadDuring need not look, since isReloading sees all of a reload.
+func (nginx) beginsReloadDuring(_ string, steps func() error) (bool, error) { return false, steps() }

@@ -25,8 +25,10 @@ type cache interface {
 	reload(context.Context) error
 	// hasOpened reports whether the running cache has taken up the settings that name the spool.
 	hasOpened() (bool, error)
-	// isReloading reports whether the cache has closed its log, and has yet to open it by name.
+	// isReloading reports whether the cache that writes a log is in the middle of a reload.
 	isReloading(ctx context.Context, log string) bool
+	// beginsReloadDuring runs some steps, and reports any reload begun meanwhile that isReloading could miss.
+	beginsReloadDuring(log string, steps func() error) (bool, error)
 	// ownLogs returns the logs that get requests which the spool gets too.
 	ownLogs() ([]string, error)
 	// beforeCut and afterCut come on either side of a move's renaming and reload.
@@ -102,7 +104,7 @@ func (s site) takeUp(ctx context.Context, moved string) (err error) {
 	// The keeper would pass for the cache. It must run even after a failure, since a later reload may work.
 	keeper := "treetop-spool@" + s.name
 	defer func() { err = errors.Join(err, s.Start(context.WithoutCancel(ctx), keeper)) }()
-	if err := errors.Join(s.systemctl(ctx, "stop", keeper), s.reload(ctx)); err != nil {
+	if err := errors.Join(s.systemctl(ctx, "stop", keeper), s.checkCut(ctx, moved), s.reload(ctx)); err != nil {
 		return err
 	}
 	// A cache that is stopped opens the spool as it starts.

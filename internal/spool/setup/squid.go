@@ -28,6 +28,8 @@ type squid struct {
 
 func (s squid) conf() string { return s.Root + "/etc/squid/conf.d/treetop-spool.conf" }
 
+func (s squid) sparedFile() string { return s.spool("squid") + spool.SparedSuffix }
+
 func (s squid) install(ctx context.Context) error {
 	text, err := s.packaged("squid")
 	if err != nil {
@@ -56,8 +58,12 @@ func (s squid) reload(ctx context.Context) error {
 	if s.followed == "" {
 		return reload()
 	}
-	err := sparingLogDaemons(ctx, s.followed, reload)
-	if !errors.Is(err, errCannotSpare) {
+	pids := logDaemons(s.followed)
+	daemons := identify(pids)
+	err := sparingLogDaemons(ctx, pids, reload)
+	if err == nil && !exists(s.sparedFile()) {
+		return write(s.sparedFile(), daemons)
+	} else if !errors.Is(err, errCannotSpare) {
 		return err
 	}
 	s.note("The move is a gap, since this %v.", err)
@@ -77,5 +83,13 @@ func (s squid) isReloading(ctx context.Context, log string) bool {
 	return false
 }
 
-func (squid) beforeCut(string) error { return nil }
-func (squid) afterCut(string) error  { return nil }
+// beginsReloadDuring goes by the log, which Squid closes before it reads its settings. isReloading
+// cannot tell that it has opened that again, and has yet to open the spool.
+func (squid) beginsReloadDuring(log string, steps func() error) (bool, error) {
+	return isClosedDuring(log, steps)
+}
+
+// beforeCut forgets the daemons of any earlier reload.
+func (s squid) beforeCut(string) error { return remove(s.sparedFile()) }
+
+func (squid) afterCut(string) error { return nil }

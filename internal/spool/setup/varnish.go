@@ -130,3 +130,5 @@ func (v varnishd) afterCut(moved string) error {
 }
 
 func (varnishd) isReloading(context.Context, string) bool { return false }
+
+func (varnishd) beginsReloadDuring(_ string, steps func() error) (bool, error) { return false, steps() }

@@ -16,3 +16,5 @@
 | [352](352-moving-to-the-spool.md) | Moving a shipper to the spool, and Squid's log daemon. | |
 | [360](360-what-the-cache-fetched.md) | Counting what the cache fetched, and what no cache can log. | |
 | [361](361-fields-not-patterns.md) | Reading a log by its fields, and detecting its format. | |
+| [400](400-squids-log-daemon.md) | A followed log is continuous only under one log daemon of Squid's. | |
+| [401](401-a-reload-inside-a-move.md) | Noticing another's reload inside a move. | |

@@ -1,0 +1,81 @@
+package ship
+
+import (
+	"os"
+	"time"
+
+	"github.com/fernway/treetop/internal/spool"
+)
+
+// Squid can write its log through a daemon. At each reload or exit it kills that, and the lines on
+// their way are lost with no trace in the file. A rotation keeps the daemon. So such a log has a
+// second rule: it is continuous only while the same daemons write it. The follower checks that
+// after each reading and before the commit, so no later daemon's line counts without the gap.
+
+// LogDaemons returns a text that identifies the daemons that write a log, or "" if none can be seen.
+// expected says that Squid's settings give the log one.
+type LogDaemons func(log string) (daemons string, expected bool)
+
+const (
+	daemonAdvice  = ": run 'treetop spool setup squid', or give the log stdio: in place of daemon:"
+	daemonChanged = "Squid was reloaded, stopped or started, which drops the last lines of its log" + daemonAdvice
+	daemonHidden  = "the shipper cannot see Squid's log daemon, which drops lines at each reload" + daemonAdvice
+)
+
+// A daemonCheck is what the last check of a log's daemons found.
+type daemonCheck struct {
+	at       time.Time
+	expected bool
+	// live is the version of the live file.
+	live version
+}
+
+// daemonFinder returns the LogDaemons for the followed log. Once a spool has taken over, the daemons
+// have ended, and must be those that the move let finish.
+func (c Config) daemonFinder() LogDaemons {
+	if !spool.Is(c.Log) {
+		return c.LogDaemons
+	}
+	return func(string) (string, bool) {
+		spared, _ := os.ReadFile(c.Log + spool.SparedSuffix) // without it, none is known to have finished
+		return string(spared), false
+	}
+}
+
+// readChecked is read, with the rule for daemons.
+func (f *follower) readChecked(find LogDaemons) (chunk, error) {
+	if f.checked.at.IsZero() {
+		f.checked.live = f.savedLive()
+	}
+	since := timeOf(f.CaughtUp)
+	c, err := f.read()
+	// Listing the processes would slow the backlog of a log that has no daemon.
+	hasNone := f.Daemons != nil && *f.Daemons == "" && !f.checked.expected
+	if find == nil || hasNone && c.more && time.Since(f.checked.at) < pollEvery {
+		return c, err
+	}
+	daemons, expected := find(f.path)
+	now := daemonCheck{at: time.Now(), expected: expected}
+	if live := f.live(); live != nil {
+		now.live = live.version
+	}
+	switch {
+	case f.Daemons == nil: // nothing is known of the time before
+	case *f.Daemons != daemons:
+		c.gaps = append(c.gaps, gap{since, daemonChanged})
+	case daemons == "" && expected && now.live.Size > 0 && now.live != f.checked.live:
+		c.gaps = append(c.gaps, gap{since, daemonHidden})
+	}
+	f.Daemons, f.checked = &daemons, now
+	return c, err
+}
+
+// savedLive returns the version that the live file had when the follower last stopped.
+func (f *follower) savedLive() version {
+	for _, m := range f.Marks {
+		if m.Live {
+			return m.version
+		}
+	}
+	return version{}
+}

@@ -1,0 +1,36 @@
+package ship
+
+import "testing"
+
+// withDaemon makes the log one that Squid's settings give a daemon, and returns what the shipper sees of that.
+func (w *world) withDaemon(seen string) *string {
+	w.config.LogDaemons = func(string) (string, bool) { return seen, true }
+	return &seen
+}
+
+func TestALogIsContinuousOnlyUnderOneDaemon(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/before", 5)
+	w.expectExact() // by a shipper that kept no daemons
+	daemon := w.withDaemon("first")
+	for range 2 {
+		w.kill()
+		w.serve("/a", 5)
+		w.expectExact()
+	}
+	w.kill()
+	*daemon = "second"
+	w.expectGap("Squid was reloaded")
+}
+
+func TestALogThatGrowsUnderAHiddenDaemonIsAGap(t *testing.T) {
+	w := newWorld(t)
+	w.withDaemon("")
+	w.serve("/old", 5)
+	w.expectExact()
+	w.kill()
+	w.expectExact() // Squid may be stopped
+	w.kill()
+	w.serve("/a", 5)
+	w.expectGap("cannot see Squid's log daemon")
+}

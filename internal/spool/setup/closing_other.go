@@ -1,0 +1,5 @@
+//go:build !linux
+
+package setup
+
+func isClosedDuring(_ string, steps func() error) (bool, error) { return true, steps() }
