@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,9 +38,7 @@ func squidsLogs(settings string, depth int) (logs []string, _ error) {
 				paths, _ := filepath.Glob(glob) // Squid would refuse a bad one
 				for _, path := range paths {
 					included, failure := squidsLogs(path, depth+1)
-					if logs = append(logs, included...); failure != nil {
-						err = failure
-					}
+					logs, err = append(logs, included...), errors.Join(err, failure)
 				}
 			}
 		}
