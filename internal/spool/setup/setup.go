@@ -29,8 +29,6 @@ type cache interface {
 	isReloading(ctx context.Context, log string) bool
 	// beginsReloadDuring runs some steps, and reports any reload begun meanwhile that isReloading could miss.
 	beginsReloadDuring(log string, steps func() error) (bool, error)
-	// ownLogs returns the logs that get requests which the spool gets too.
-	ownLogs() ([]string, error)
 	// beforeCut and afterCut come on either side of a move's renaming and reload.
 	beforeCut(log string) error
 	afterCut(moved string) error
@@ -86,8 +84,7 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 	if log := s.followedLog(); log != "" {
 		err = s.move(ctx, log)
 	} else {
-		endMove := func(context.Context) error { return remove(s.movingFile()) }
-		err = inTurn(ctx, endMove, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") })
+		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") })
 	}
 	if err == nil {
 		err = s.systemctl(ctx, "daemon-reload")

@@ -18,3 +18,4 @@
 | [361](361-fields-not-patterns.md) | Reading a log by its fields, and detecting its format. | |
 | [400](400-squids-log-daemon.md) | A followed log is continuous only under one log daemon of Squid's. | |
 | [401](401-a-reload-inside-a-move.md) | Noticing another's reload inside a move. | |
+| [403](403-one-cache-two-logs.md) | Telling at the branch that a cache is shipped through both its spool and its own log. | |
