@@ -18,6 +18,7 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/spool/setup"
 )
 
 // shipName leaves room in a producer's name for what the shipper adds to it.
