@@ -18,6 +18,7 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/spool/setup"
 )
 
 // shipName leaves room in a producer's name for what the shipper adds to it.
@@ -86,6 +87,7 @@ followed log only if one of the two shippers names the other in --apart-from.
 				return err
 			}
 			defer config.Client.Close()
+			config.LogDaemons = setup.Machine{}.LogDaemons
 			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			return runShipper(cmd.Context(), config, listen)
 		},
