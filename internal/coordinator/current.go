@@ -25,12 +25,17 @@ const (
 	checkEvery = 50 * time.Millisecond
 )
 
-// outdated explains roster.ErrOutdated, and returns nil for nil.
+// outdated explains roster.ErrOutdated and roster.ErrOvertaken, and returns nil for nil.
 func outdated(err error) error {
 	advice := "See that it reaches etcd, if it has one. If the fleet's store was lost or put back, put back the newest, or run 'treetop accept-roster'"
-	if err == nil {
+	switch {
+	case err == nil:
 		return nil
-	} else if errors.Is(err, roster.ErrOnlyACopy) {
+	case !errors.Is(err, roster.ErrOutdated):
+		return httpapi.Laterf(http.StatusServiceUnavailable, "%v", err)
+	case errors.Is(err, roster.ErrOvertaken):
+		advice = "Nothing needs mending"
+	case errors.Is(err, roster.ErrOnlyACopy):
 		advice = "Start it with --etcd again. To leave etcd for good, stop the other coordinators and run 'treetop accept-roster'"
 	}
 	return httpapi.Laterf(http.StatusServiceUnavailable, "outdated: %v. %s", err, advice)
@@ -110,12 +115,16 @@ func (n *Node) confirm(ctx context.Context) (*client.Unverified, error) {
 	if err := n.awaitReady(ctx, questionPatience); err != nil {
 		return nil, err
 	}
-	footing, err := n.begin(ctx)
-	if err != nil {
-		return nil, err
+	for {
+		footing, err := n.begin(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// No round has been spent, so a request that is overtaken can begin again.
+		if doubt, err := footing.Confirm(ctx); !errors.Is(err, roster.ErrOvertaken) {
+			return doubt, outdated(err)
+		}
 	}
-	doubt, err := footing.Confirm(ctx)
-	return doubt, outdated(err)
 }
 
 // current wraps a route that shows the roster, the revocations or the invitations. Its reply has no way to say that it is unverified.

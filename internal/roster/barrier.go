@@ -3,11 +3,15 @@ package roster
 // An answer is exact only if two things hold. A read of the store that began after its question
 // arrived has ended before its first round. And the marks that it raised
 // are in the store. A Footing follows one question through both.
+//
+// Only a store that fails makes an answer unverified. A question whose rounds turn out to have gone by the
+// wrong rules gets ErrOvertaken. It is not begun again, since it could then take over three round trips.
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -22,6 +26,14 @@ const storePatience = 2 * etcdTimeout
 
 // failingPatience is how long it waits while reads are failing. The store may be back, or this process may only have been paused.
 const failingPatience = 200 * time.Millisecond
+
+// ErrOvertaken means that something happened during a question which voids its rounds. A new question is not affected.
+var ErrOvertaken = errors.New("ask again")
+
+var (
+	errRecovered = fmt.Errorf("%w for this question, since the fleet's store was recovered while it was under way: %w", ErrOutdated, ErrOvertaken)
+	errRetracted = fmt.Errorf("a certificate was revoked while its branch was being read: %w", ErrOvertaken)
+)
 
 var errStoreSilent = errors.New("the store has not replied in time")
 
@@ -84,8 +96,7 @@ func (r *reading) wait(ctx context.Context) error {
 
 // A Footing is what one question rests on.
 type Footing struct {
-	ledger  *Ledger
-	arrived time.Time
+	ledger *Ledger
 	// unread is nil if the store was read for it.
 	unread      *client.Unverified
 	began       *view
@@ -95,7 +106,7 @@ type Footing struct {
 // Begin is for a question that has just arrived. It has the store read, and returns once that is done
 // or has failed. Use the ledger for the question only after it.
 func (l *Ledger) Begin(ctx context.Context) *Footing {
-	f := &Footing{ledger: l, arrived: time.Now()}
+	f := &Footing{ledger: l}
 	// Nobody else writes to a lone coordinator's store.
 	if l.copy != nil {
 		f.unread = l.readAfresh(ctx)
@@ -105,7 +116,7 @@ func (l *Ledger) Begin(ctx context.Context) *Footing {
 }
 
 // Confirm returns nil if the roster and revocations that the question began with had every change
-// that was confirmed before it arrived. Otherwise it says why that is not known. The error is ErrOutdated.
+// that was confirmed before it arrived. Otherwise it says why that is not known. The error is ErrOutdated, ErrOvertaken or both.
 func (f *Footing) Confirm(ctx context.Context) (*client.Unverified, error) {
 	// A stamp that was shown meanwhile may be of a change that the store has lost.
 	if l := f.ledger; f.unread == nil && l.copy != nil && len(l.shownSoFar()) > 0 {
@@ -121,13 +132,9 @@ func (f *Footing) conclude(doubt *client.Unverified) (*client.Unverified, error)
 	}
 	now := f.ledger.view.Load()
 	if f.began.outdated != nil || !now.outdatedSince.Equal(f.began.outdatedSince) || now.state.Stamp.Era != f.began.state.Stamp.Era {
-		return f.askAgain("the fleet's store was recovered during the question"), nil
+		return nil, errRecovered
 	}
 	return nil, nil
-}
-
-func (f *Footing) askAgain(why string) *client.Unverified {
-	return &client.Unverified{Since: f.arrived.UTC(), Reason: why + ": ask again"}
 }
 
 // readAfresh returns nil once a read that began after the call has succeeded.
@@ -154,10 +161,11 @@ func (f *Footing) Verify(ctx context.Context) (*client.Unverified, error) {
 	if l.marks.changes.Load() != l.saved.Load() {
 		doubt = l.writes.await(ctx, l.Save)
 	}
-	if doubt == nil && l.retractions.Load() != f.retractions {
-		doubt = f.askAgain("a certificate was revoked while its branch was being read")
+	doubt, err = f.conclude(doubt)
+	if doubt == nil && err == nil && l.retractions.Load() != f.retractions {
+		return nil, errRetracted
 	}
-	return f.conclude(doubt)
+	return doubt, err
 }
 
 // Unverified says why an answer that was given now would be unverified, or is nil.

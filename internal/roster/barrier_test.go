@@ -12,7 +12,7 @@ import (
 	"github.com/fernway/treetop/internal/fleetstate"
 )
 
-// ask goes through a question that raises the mark of b1, and returns "exact", "unverified" or "refused".
+// ask goes through a question that raises the mark of b1, and returns "exact", "unverified", "overtaken" or "refused".
 func ask(t *testing.T, l *Ledger, serial string, batch uint64) string {
 	return finish(t, l, l.Begin(t.Context()), serial, batch)
 }
@@ -20,6 +20,8 @@ func ask(t *testing.T, l *Ledger, serial string, batch uint64) string {
 func finish(t *testing.T, l *Ledger, f *Footing, serial string, batch uint64) string {
 	l.RaiseBy("b1", serial, Mark{Progress: Progress{serial: batch}})
 	switch doubt, err := f.Verify(t.Context()); {
+	case errors.Is(err, ErrOvertaken):
+		return "overtaken"
 	case err != nil:
 		return "refused"
 	case doubt != nil:
@@ -166,10 +168,12 @@ func TestWhatAMachineShowsAfterItsRevocationIsNeverStored(t *testing.T) {
 		wantAnswer(t, "before the revocation", ask(t, far, "thief", 1), "exact")
 		f := far.Begin(t.Context())
 		revoke(t, near, "thief")
+		want := "overtaken"
 		if learns != "as it saves" {
 			way.cut()
+			want = "unverified"
 		}
-		wantAnswer(t, learns, finish(t, far, f, "thief", 2), "unverified")
+		wantAnswer(t, learns, finish(t, far, f, "thief", 2), want)
 		far.writeCopy(t.Context())
 		way.mend()
 		if learns == "after a restart" {
@@ -199,7 +203,8 @@ func TestAQuestionThatBeganOnAStoreThatHadGoneBackIsNotExactAfterTheRecovery(t *
 		etcd.records = old.records
 		f := far.Begin(t.Context())
 		accept(t, near)
-		wantAnswer(t, "without the revocation", finish(t, far, f, "p", 1), "unverified")
+		wantAnswer(t, "without the revocation", finish(t, far, f, "p", 1), "overtaken")
+		wantAnswer(t, "when it is asked again", ask(t, far, "p", 1), "exact")
 	})
 }
 

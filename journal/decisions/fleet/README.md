@@ -17,3 +17,4 @@
 | [310](310-the-stamp-goes-in-the-dial.md) | A refused branch shows its stamp in the TLS hello, and needs no second handshake. | |
 | [311](311-a-report-names-its-sender.md) | A report stands only while its sender is not revoked. | |
 | [312](312-compacting-etcd.md) | Compacting etcd by bytes written, and when it is full. | |
+| [409](409-an-overtaken-question.md) | A question that a recovery or a revocation overtakes gets 503, and is not begun again. | |
