@@ -19,10 +19,11 @@ import (
 // familiarViews is how many views the askers keep coming back to.
 const familiarViews = 12
 
-func (r *run) keepAsking(ctx context.Context, rng *rand.Rand) {
+// keepAsking begins questions until ctx ends, and gives one up only if questions ends. So do the other askers.
+func (r *run) keepAsking(ctx, questions context.Context, rng *rand.Rand) {
 	for sleep(ctx, upTo(rng, 200*time.Millisecond)) {
 		x := r.draw(rng)
-		r.ask(ctx, x)
+		r.ask(questions, x)
 		if x.Failure != "" {
 			sleep(ctx, 200*time.Millisecond)
 		}

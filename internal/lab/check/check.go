@@ -168,7 +168,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 		if c != anyCoordinator {
 			servers.Servers, servers.Transport = servers.Servers[c:c+1], unforgiving{servers.Transport}
 		} else {
-			servers.Transport = failingOver{servers.Transport}
+			servers.Transport = failingOver{servers.Transport, r.killsAt}
 		}
 		r.clients[c], err = client.New(servers)
 		if err != nil {
@@ -205,9 +205,17 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 		background.Go(func() { r.rogue.takeOver(ctx, admin.Done()) })
 	}
 	background.Go(func() { r.administer(admin) })
-	r.storm(ctx)
+	var askers sync.WaitGroup
+	questions, dropQuestions := context.WithCancel(ctx)
+	defer dropQuestions()
+	r.storm(ctx, questions, &askers)
 	r.Logger.Info("the faults are over; waiting for exact answers")
 	recovered := r.sound() && r.recover(ctx)
+	// Questions that were open when the faults ended are judged like any other, unless the run has failed already.
+	if !recovered {
+		dropQuestions()
+	}
+	askers.Wait()
 	stopAdmin()
 	background.Wait()
 	if recovered {
@@ -225,9 +233,10 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 }
 
 // storm runs the askers and the faults until there have been enough of both.
-func (r *run) storm(ctx context.Context) {
+// It leaves open questions running in askers, until questions ends, so that they give the recovery no more time.
+func (r *run) storm(ctx, questions context.Context, askers *sync.WaitGroup) {
 	over := make(chan struct{})
-	var faults, askers sync.WaitGroup
+	var faults sync.WaitGroup
 	// A flap or a region's outage is one fault here, and many in the record.
 	var strikes atomic.Int64
 	r.storming.Store(true)
@@ -238,14 +247,15 @@ func (r *run) storm(ctx context.Context) {
 		faults.Go(func() { worker.run(ctx, r.random("faults", i), over, &strikes) })
 	}
 	asking, stopAsking := context.WithCancel(ctx)
+	defer stopAsking()
 	for i := range max(6, len(r.sites)/2) {
-		askers.Go(func() { r.keepAsking(asking, r.random("asker", i)) })
+		askers.Go(func() { r.keepAsking(asking, questions, r.random("asker", i)) })
 	}
 	if r.Crowds {
-		askers.Go(func() { r.keepCrowding(asking, r.random("crowds", 0)) })
+		askers.Go(func() { r.keepCrowding(asking, questions, r.random("crowds", 0)) })
 	}
-	askers.Go(func() { r.keepRefreshing(asking, r.random("dashboard", 0)) })
-	askers.Go(func() { r.keepScraping(asking, r.random("scraper", 0)) })
+	askers.Go(func() { r.keepRefreshing(asking, questions, r.random("dashboard", 0)) })
+	askers.Go(func() { r.keepScraping(asking, questions, r.random("scraper", 0)) })
 	for tick := 1; sleep(ctx, time.Second) && r.sound(); tick++ {
 		r.mu.Lock()
 		struck, answers := int(strikes.Load()), r.answers
@@ -260,8 +270,6 @@ func (r *run) storm(ctx context.Context) {
 	close(over)
 	r.storming.Store(false)
 	faults.Wait()
-	stopAsking()
-	askers.Wait()
 }
 
 // recover reports whether every coordinator comes to give exact answers again:

@@ -21,7 +21,7 @@ const (
 )
 
 // keepCrowding sends crowds, without waiting for their answers.
-func (r *run) keepCrowding(ctx context.Context, rng *rand.Rand) {
+func (r *run) keepCrowding(ctx, questions context.Context, rng *rand.Rand) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for n := 1; sleep(ctx, upTo(rng, 2*time.Second)); n++ {
@@ -44,7 +44,7 @@ func (r *run) keepCrowding(ctx context.Context, rng *rand.Rand) {
 			delay := oneOf(rng, 0, upTo(rng, 300*time.Millisecond))
 			asking.Go(func() {
 				if sleep(ctx, delay) {
-					r.ask(ctx, &x)
+					r.ask(questions, &x)
 				}
 			})
 		}
@@ -55,7 +55,7 @@ func (r *run) keepCrowding(ctx context.Context, rng *rand.Rand) {
 const panels = 12
 
 // keepRefreshing asks a dashboard's questions again and again. Most are about the last few steps, with other counters.
-func (r *run) keepRefreshing(ctx context.Context, rng *rand.Rand) {
+func (r *run) keepRefreshing(ctx, questions context.Context, rng *rand.Rand) {
 	for sleep(ctx, upTo(rng, 4*time.Second)) {
 		var asking sync.WaitGroup
 		coordinator := rng.IntN(len(r.fleet.Coordinators))
@@ -66,7 +66,7 @@ func (r *run) keepRefreshing(ctx context.Context, rng *rand.Rand) {
 				Last: oneOf(panel, 0, r.calendar.step(), r.calendar.Hour, 3*r.calendar.Hour), Also: oneOf(panel, nil, someCounters(panel)), Explain: true,
 			}
 			narrow(panel, &q)
-			asking.Go(func() { r.ask(ctx, &Exchange{Coordinator: coordinator, Question: q, InCrowd: true}) })
+			asking.Go(func() { r.ask(questions, &Exchange{Coordinator: coordinator, Question: q, InCrowd: true}) })
 		}
 		asking.Wait()
 	}

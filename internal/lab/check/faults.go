@@ -304,12 +304,15 @@ type server struct {
 	hasCopy bool
 	// added is set once the coordinator has been killed to be given the added counters.
 	added atomic.Bool
+	// kills counts a kill before it is made.
+	kills atomic.Int64
 }
 
 func (s *server) die(ctx context.Context) {
 	if err := s.Err(); err != nil {
 		s.stuck(ctx, err)
 	}
+	s.kills.Add(1)
 	s.Kill()
 }
 

@@ -2,11 +2,14 @@ package check
 
 // A question must be answered within patience. But its wait for absent branches is the asker's own
 // wish, and begins anew at the next coordinator if one dies. So the part of a wait that died with
-// a coordinator is not counted. All other time is, and the answer is demanded all the same.
+// a coordinator which the check has killed is not counted.
+// All other time is, and the answer is demanded all the same.
 
 import (
 	"context"
 	"net/http"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -31,13 +34,23 @@ func withPatience(ctx context.Context, wait time.Duration) (context.Context, con
 	return ctx, func() { cancel(nil) }
 }
 
-// failingOver notes how much of its wait a question had spent when its connection broke.
-type failingOver struct{ http.RoundTripper }
+// failingOver notes how much of its wait a question had spent when its coordinator was killed.
+type failingOver struct {
+	http.RoundTripper
+	// kills says how often the check has killed the coordinator at a HOST:PORT.
+	kills func(host string) int64
+}
+
+func (r *run) killsAt(host string) int64 {
+	i := slices.IndexFunc(r.fleet.CoordinatorURLs, func(url string) bool { return strings.HasSuffix(url, "//"+host) })
+	return r.coordinators[i].kills.Load()
+}
 
 func (f failingOver) RoundTrip(request *http.Request) (*http.Response, error) {
-	ctx, sent := request.Context(), time.Now()
+	ctx, sent, before := request.Context(), time.Now(), f.kills(request.URL.Host)
 	response, err := f.RoundTripper.RoundTrip(request)
-	if lost, ok := ctx.Value((*lostWaits)(nil)).(*lostWaits); ok && err != nil && ctx.Err() == nil && request.URL.Path != "/readyz" {
+	killed := err != nil && f.kills(request.URL.Host) > before
+	if lost, ok := ctx.Value((*lostWaits)(nil)).(*lostWaits); ok && killed && ctx.Err() == nil && request.URL.Path != "/readyz" {
 		lost.owed.Add(int64(min(time.Since(sent), lost.wait)))
 	}
 	return response, err

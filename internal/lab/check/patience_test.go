@@ -1,12 +1,15 @@
 package check
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/fernway/treetop/client"
 )
 
 // endsAfter ends each request after some time, with err or else a 503.
@@ -28,19 +31,28 @@ func TestOnlyAWaitThatDiedWithItsCoordinatorIsNotCounted(t *testing.T) {
 	for name, c := range map[string]struct {
 		path        string
 		err         error
+		killedAt    time.Duration
 		wait, extra time.Duration
 	}{
-		"part of a wait": {"/v1/top", io.EOF, 45 * time.Second, took},
-		"a whole wait":   {"/v1/top", io.EOF, 3 * time.Second, 3 * time.Second},
-		"no wait":        {"/v1/top", io.EOF, 0, 0},
-		"a refusal":      {"/v1/top", nil, 45 * time.Second, 0},
-		"a probe":        {"/readyz", io.EOF, 45 * time.Second, 0},
+		"part of a wait":  {"/v1/top", io.EOF, took, 45 * time.Second, took},
+		"a whole wait":    {"/v1/top", io.EOF, took, 3 * time.Second, 3 * time.Second},
+		"no wait":         {"/v1/top", io.EOF, took, 0, 0},
+		"no kill":         {"/v1/top", io.EOF, time.Hour, 45 * time.Second, 0},
+		"an earlier kill": {"/v1/top", io.EOF, -time.Second, 45 * time.Second, 0},
+		"a refusal":       {"/v1/top", nil, took, 45 * time.Second, 0},
+		"a probe":         {"/readyz", io.EOF, took, 45 * time.Second, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			sent := time.Now()
 			ctx, cancel := withPatience(t.Context(), c.wait)
 			defer cancel()
-			response, err := failingOver{endsAfter{took, c.err}}.RoundTrip(httptest.NewRequestWithContext(ctx, http.MethodGet, c.path, nil))
+			kills := func(string) int64 {
+				if time.Since(sent) < c.killedAt {
+					return 0
+				}
+				return 1
+			}
+			response, err := failingOver{endsAfter{took, c.err}, kills}.RoundTrip(httptest.NewRequestWithContext(ctx, http.MethodGet, c.path, nil))
 			if err == nil {
 				defer response.Body.Close()
 			}
@@ -50,4 +62,22 @@ func TestOnlyAWaitThatDiedWithItsCoordinatorIsNotCounted(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAQuestionThatIsOpenWhenTheFaultsEndIsRecorded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const took = time.Minute
+		c, err := client.New(client.Config{Servers: []string{"http://coordinator"}, Transport: endsAfter{took, io.EOF}, Patience: patience})
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := &run{record: &Record{}, coordinators: []*server{{}}, clients: map[int]*client.Client{0: c}}
+		faults, cancel := context.WithTimeout(t.Context(), took/2)
+		defer cancel()
+		r.keepScraping(faults, t.Context(), r.random("scraper", 0))
+		if got := r.record.Exchanges; len(got) != 1 || got[0].Failure == "" {
+			t.Errorf("the record has %v, and not one question that failed", got)
+		}
+		time.Sleep(took) // for the client's last probe
+	})
 }

@@ -46,9 +46,9 @@ func (s standingQuestion) at(coordinator int) *Exchange {
 	return &Exchange{Coordinator: coordinator, Standing: s.name, Question: s.question}
 }
 
-func (r *run) keepScraping(ctx context.Context, rng *rand.Rand) {
+func (r *run) keepScraping(ctx, questions context.Context, rng *rand.Rand) {
 	for sleep(ctx, upTo(rng, standingEvery)) {
-		r.ask(ctx, oneOf(rng, standingQuestions...).at(rng.IntN(len(r.coordinators))))
+		r.ask(questions, oneOf(rng, standingQuestions...).at(rng.IntN(len(r.coordinators))))
 	}
 }
 
