@@ -133,3 +133,31 @@ It leaves out P25, P31 and P32, for which the lab has rules, and P37 and P47, wh
   Like `checkCut`, it still misses a reload that has had no request yet, so requests from then until the move's own reload could count twice.
 
 Finding 10 was mended afterwards: both waits now use `uptime.SleepAwake`, and `TestAPauseOfTheProcessIsNotBlamedOnItsDisk` stops a real process.
+
+## The run of `c85110e1`
+
+S = 40873400. The code's author ran it, with the checker's script. 43 of 46 runs passed, and 52 of 52 cases. No wrong answer or lost batch was seen.
+
+| Runs | Broke | Cause | Outcome |
+| --- | --- | --- | --- |
+| lab, 40873420 and 40873421 | `unverified` | `accept-roster` came during a question. | The product's fault. Such a question [now gets 503](../decisions/fleet/409-an-overtaken-question.md). |
+| outside, 40873403, 3 coordinators | `once` | The judge blamed a skipped number that had got 503. The record showed a later hang-up, and a matching duplicate, under that number. | By that account, the judge's fault. The record is gone, so a made-up one stands for it. |
+
+**The false alarm of `once`.** A producer sends batch 1 under number 3, and gets 503, which leaves the send in doubt. It then sends 1 and 2, hangs up on 3, and is told that 3 is a duplicate.
+That is harmless: a 200 means those very contents. But the judge gave a number without a receipt to the *first* send in doubt under it, which was the skip.
+A made-up record of that history got "applied this where number 3 was due", and passed once the skip was taken out.
+
+Now a skip is passed over only if the right batch was in doubt later, and the same process then called that batch a duplicate. Ignoring every skip would have been simpler, but would trust a hang-up that nothing confirms.
+Six variants still break a rule: a 412 for the repeat, no repeat, no hang-up, both applied, too early a seq, and an answer with the skip's contents.
+
+## The changed checker, rebuilt
+
+The changed copy was lost, and was rebuilt from the list above. In a copy of the outside checker, apply [the patch](381-checker.patch) with `patch -p1`, and add [the script](381-run-all) as `run-all`, which makes the full run.
+Its tests hold each allowance to its edges. It differs from the list in these ways:
+
+- `accept-roster` during a question no longer excuses an `unverified` answer.
+- The list does not say which nodes were "away". Now only those are that were stopped, paused or cut off during the acceptance itself.
+- `once` is mended as above.
+
+The lab's check has lost the two weaknesses of the second reading. A broken connection earns a question time only if the check has killed that coordinator meanwhile.
+A question that is open when the faults end runs on beside the recovery, whose two minutes it does not put off, and is judged.
