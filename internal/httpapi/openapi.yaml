@@ -437,6 +437,7 @@ paths:
         - {name: Treetop-Lacks-Keys, in: header, schema: {type: boolean}, description: "Some keys' increments were left out of the batch, because their counters are full. Answers that hold such a batch list the branch as `full`, and have no upper bounds."}
         - {name: Treetop-Bookmark, in: header, schema: {type: string, maxLength: 128}, description: "How far in its source the batch reaches, in the producer's own words. The branch keeps that of each producer's last batch, also in backups."}
         - {name: Treetop-Seen-Namesakes, in: header, schema: {type: string}, description: "A shipper's digest of the `batches` that it last read from `/v1/shippers/{name}`, without its own. If those have changed, the batch is refused with 412 and `overtaken`."}
+        - {name: Treetop-Source, in: header, schema: {type: string, maxLength: 2048}, description: "Beside Treetop-Lines, a JSON object with a shipper's `name`, whether its log is a `spool` and is read `live`, and the names that it is `apart_from`. A batch that would count one second from both a spool and a followed log that are not apart is refused with 400 and `rival`."}
         - name: Treetop-Lines
           in: header
           description: |
@@ -444,6 +445,7 @@ paths:
             * `ended`: the first and last times at which its requests ended. The batch counts then, and not on arrival.
             * `strays`: the same for lines that stood after ones that were over a minute newer.
             * `gaps`: up to 8 times (`since`, `until`, `reason`) in which the log may have had lines that will never be counted.
+            * `dated_later`: the batch was first made without times, so a repeat need not have the same ones.
             * `bytes_served`: the log does not say what the cache fetched.
             * `imported`: for `treetop import`, how far the batch reaches in each file.
           schema: {type: string, example: '{"ended":[1799020800,1799020859]}'}
@@ -489,6 +491,9 @@ paths:
           content: {application/problem+json: {schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {required: [expected_batch]}]}}}
         "412":
           description: With `last_batch`, the branch has other contents under this number. With `owed_batch`, the batch was sent as new, but the branch has lost this producer's batches up to that one. With `overtaken`, it is `Treetop-Seen-Namesakes` or `Treetop-Replay-Epoch` that is out of date.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "426":
+          description: The batch is from a shipper that is too old to give its lines' times. Those are known by a producer called NAME.RANDOM, Go's default `User-Agent`, no `Treetop-Lines`, and either `Treetop-Seen-Namesakes` or exactly one batch under the bare NAME.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
@@ -775,6 +780,7 @@ components:
         owed_batch: {type: integer, format: int64}
         overtaken: {type: boolean, description: "The batches of the shipper's namesakes have changed since it looked. It must look again before it sends the batch again. Or the epoch of a replay is over."}
         full_key: {type: string, description: A key that the batch would take to 2^50. The batch can be sent again without it.}
+        rival: {type: string, description: A shipper that may have counted the batch's requests from another log.}
 
     Answer:
       type: object

@@ -25,10 +25,10 @@ type cache interface {
 	reload(context.Context) error
 	// hasOpened reports whether the running cache has taken up the settings that name the spool.
 	hasOpened() (bool, error)
-	// isReloading reports whether the cache has closed its log, and has yet to open it by name.
+	// isReloading reports whether the cache that writes a log is in the middle of a reload.
 	isReloading(ctx context.Context, log string) bool
-	// ownLogs returns the logs that get requests which the spool gets too.
-	ownLogs() ([]string, error)
+	// beginsReloadDuring runs some steps, and reports any reload begun meanwhile that isReloading could miss.
+	beginsReloadDuring(log string, steps func() error) (bool, error)
 	// beforeCut and afterCut come on either side of a move's renaming and reload.
 	beforeCut(log string) error
 	afterCut(moved string) error
@@ -84,8 +84,7 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 	if log := s.followedLog(); log != "" {
 		err = s.move(ctx, log)
 	} else {
-		endMove := func(context.Context) error { return remove(s.movingFile()) }
-		err = inTurn(ctx, endMove, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") })
+		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") })
 	}
 	if err == nil {
 		err = s.systemctl(ctx, "daemon-reload")
@@ -102,7 +101,7 @@ func (s site) takeUp(ctx context.Context, moved string) (err error) {
 	// The keeper would pass for the cache. It must run even after a failure, since a later reload may work.
 	keeper := "treetop-spool@" + s.name
 	defer func() { err = errors.Join(err, s.Start(context.WithoutCancel(ctx), keeper)) }()
-	if err := errors.Join(s.systemctl(ctx, "stop", keeper), s.reload(ctx)); err != nil {
+	if err := errors.Join(s.systemctl(ctx, "stop", keeper), s.checkCut(ctx, moved), s.reload(ctx)); err != nil {
 		return err
 	}
 	// A cache that is stopped opens the spool as it starts.
