@@ -44,6 +44,8 @@ type measurement struct {
 	first, last []Reading
 	verdicts    map[*exchange]oracle.Verdict
 	checkErr    error
+	// timesLeftOut counts, for each branch, the answers that lacked it while it was healthy.
+	timesLeftOut map[string]int
 }
 
 func (m *measurement) result(p *Phase) Result {
@@ -70,6 +72,7 @@ func (m *measurement) result(p *Phase) Result {
 		}
 		return cmp.Compare(operators.ViewName(a.question), operators.ViewName(b.question))
 	})
+	m.timesLeftOut = map[string]int{}
 	var samples []*classSamples
 	byAsker := map[operators.Asker][]operators.Outcome{}
 	for _, e := range m.exchanges {
@@ -104,6 +107,12 @@ func (m *measurement) result(p *Phase) Result {
 		r.Classes, all = append(r.Classes, t.class()), append(all, t.outcomes...)
 	}
 	r.All, r.Healthy = operators.Summarize(all, m.start, m.end), healthy.share()
+	r.Incomplete = incompleteness(m.exchanges)
+	for _, site := range m.sites {
+		if times := m.timesLeftOut[site.Name]; times > r.TimesLeftOut {
+			r.MostLeftOut, r.TimesLeftOut = site.Name, times
+		}
+	}
 	upset := p.KillCoordinator
 	if o := p.mix.Overload; o.Rate > 0 {
 		upset, r.Askers = max(upset, o.At+o.For), map[string]operators.Summary{}
@@ -235,6 +244,9 @@ func (m *measurement) record(e *exchange, outages []Outage, t *classSamples) (r 
 			continue
 		}
 		t.healthy.count(!absent)
+		if absent {
+			m.timesLeftOut[absence.Branch]++
+		}
 		if absent && len(r.HealthyMissing) < 3 {
 			r.HealthyMissing = append(r.HealthyMissing, absence)
 		}

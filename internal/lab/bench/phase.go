@@ -56,6 +56,8 @@ var kinds = []kind{
 		f.IntVar(&m.Dashboards, "dashboards", m.Dashboards, "how many different dashboards are open")
 		f.IntVar(&m.Panels, "panels", 0, "how many questions each sends at once (default: 8 to 20)")
 		f.DurationVar(&m.Poll, "poll", 0, "how often (default: every 10 s to 2 minutes)")
+		f.Float64Var(&m.Windowed, "windowed", 0, "the share of the operators' new views that have a sliding window")
+		f.Var((*durations)(&m.Ranges), "ranges", "the lengths of all sliding windows, such as 15m/24h/168h, by the fleet's --hour (default 15m/5m/1h)")
 		f.Float64Var(&m.Overload.Rate, "overload", 0, "so many more first-time questions a second, for a while, from two scripts with tokens of their own")
 		f.DurationVar(&m.Overload.At, "overload-at", m.Overload.At, "when the overload starts")
 		f.DurationVar(&m.Overload.For, "overload-for", m.Overload.For, "how long it lasts")
@@ -115,6 +117,22 @@ func (c *choices) String() string { return strings.Join(*c, "/") }
 func (c *choices) Type() string   { return "A/B" }
 func (c *choices) Set(text string) error {
 	*c = strings.Split(text, "/")
+	return nil
+}
+
+// durations are choices of time.
+type durations []time.Duration
+
+func (d *durations) String() string { return "" }
+func (d *durations) Type() string   { return "duration/duration" }
+func (d *durations) Set(text string) error {
+	for part := range strings.SplitSeq(text, "/") {
+		length, err := time.ParseDuration(part)
+		if err != nil {
+			return err
+		}
+		*d = append(*d, length)
+	}
 	return nil
 }
 

@@ -81,6 +81,10 @@ type Result struct {
 	Classes []Class           `json:"classes"`
 	// Healthy is as in a Class, over all classes.
 	Healthy float64 `json:"healthy_included"`
+	// MostLeftOut is the branch that most answers left out while it was healthy, if any did.
+	MostLeftOut  string           `json:"most_left_out,omitempty"`
+	TimesLeftOut int              `json:"times_left_out,omitempty"`
+	Incomplete   []Incompleteness `json:"incomplete,omitempty"`
 	// Askers sums up each asker's questions during an overload.
 	Askers map[string]operators.Summary `json:"askers,omitempty"`
 	Links  LinkUse                      `json:"links"`

@@ -137,10 +137,15 @@ func (s *session) caseOf(e *exchange) oracle.Case {
 		Since: q.Since, Until: q.Until, Fresh: e.sent.Add(-q.MaxAge), Answer: e.answer,
 	}
 	step := time.Duration(window.Step(int64(s.bench.Hour/time.Second))) * time.Second
+	startStep := step
+	if hours := operators.StepOf(time.Duration(float64(q.Last)/s.bench.Hour.Hours()).Round(time.Minute)) / time.Hour; hours > 0 {
+		startStep = hours * s.bench.Hour
+	}
 	if q.Widen {
-		c.Since, c.Until = oracle.Widen(e.sent.Add(-q.Last), e.sent, step)
+		c.Since, _ = oracle.Widen(e.sent.Add(-q.Last), e.sent, startStep)
+		_, c.Until = oracle.Widen(e.sent, e.sent, step)
 	} else if q.Last > 0 {
-		c.Sliding = &oracle.Sliding{Last: q.Last, Step: step, Sent: e.sent, Answered: e.done}
+		c.Sliding = &oracle.Sliding{Last: q.Last, Step: startStep, Sent: e.sent, Answered: e.done}
 	}
 	if len(q.Sources) > 0 {
 		c.Sources = map[string][]string{"region": regionsOf(s.bench.selection.sites)}

@@ -69,6 +69,7 @@ func (r Result) print(w io.Writer) {
 	if len(r.Classes) > 0 {
 		r.printClasses(w)
 	}
+	r.printIncomplete(w)
 	r.printSlowest(w)
 	if a := r.All; a.Questions > 0 {
 		fmt.Fprintf(w, "Of %d questions, %d had a useful answer (%.2f a second), %d were refused and %d failed.\n",

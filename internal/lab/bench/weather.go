@@ -41,6 +41,8 @@ func (c *Conditions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Flap, "flap", "", "regions whose links go down and up together, every 1 to 10 s")
 	flags.StringVar(&c.Kill, "kill", "", "regions whose branches are all killed")
 	flags.DurationVar(&c.Return, "return", 0, "how soon those regions return, all at once (default: when the faults change)")
+	flags.Float64Var(&c.Dead, "dead", 0, "the share of branches that are killed, and stay dead until the faults change")
+	flags.DurationVar(&c.Dying, "dying", 0, "the time over which they die one by one (default: all at once)")
 	flags.Float64Var(&c.Loss, "loss", 0, "the share of packets lost each way, in place of --loss")
 	flags.Float64Var(&c.Burst, "burst", 0, "the mean number of packets lost in a row, in place of --burst")
 	flags.DurationVar(&c.KillCoordinator, "kill-coordinator", 0, "kill the first coordinator after this long")

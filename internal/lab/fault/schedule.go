@@ -36,12 +36,18 @@ type Scenario struct {
 	Kill     string `json:"kill,omitempty"`
 	// Return, if above 0, is how soon those regions return, all at once.
 	Return time.Duration `json:"return_ns,omitempty"`
+	// Dead is the share of branches that are killed for good: the first at once, and the others at even gaps within Dying.
+	Dead  float64       `json:"dead,omitempty"`
+	Dying time.Duration `json:"dying_ns,omitempty"`
 }
 
 // Validate says what is wrong with the scenario, if anything.
 func (s Scenario) Validate() error {
 	if !(s.Faults >= 0 && s.Faults <= 1) || s.Outage < 0 || s.Return < 0 {
 		return errors.New("faults is a share from 0 to 1, and outage and return must not be negative")
+	}
+	if !(s.Dead >= 0 && s.Dead <= 1) || s.Dying < 0 {
+		return errors.New("dead is a share from 0 to 1, and dying must not be negative")
 	}
 	if s.Outage > 0 && s.Outage < time.Millisecond {
 		return errors.New("outage must be at least 1ms")
@@ -128,10 +134,7 @@ func (s Scenario) Schedule(seed uint64, regions []string) *Schedule {
 	}
 
 	// The fleet is divided into runs of branches, and one of each run is failing at all times.
-	runs := int(math.Round(s.Faults * float64(len(regions))))
-	if s.Faults > 0 && len(regions) > 0 {
-		runs = max(1, runs)
-	}
+	runs := shareOf(len(regions), s.Faults)
 	// All runs deal from one deck, so that even a short scenario has every kind.
 	var deck []Kind
 	for i := range runs {
@@ -147,7 +150,25 @@ func (s Scenario) Schedule(seed uint64, regions []string) *Schedule {
 			return o
 		})
 	}
+	dead := rand.New(rand.NewPCG(seed, 3<<48)).Perm(len(regions))[:shareOf(len(regions), s.Dead)]
+	for i, b := range dead {
+		death := s.Dying / time.Duration(len(dead)) * time.Duration(i)
+		add(len(regional)+runs+i, func(_ *rand.Rand, at time.Duration) outage {
+			if at < death {
+				return outage{end: death}
+			}
+			return outage{branches: []int{b}, kind: Kill, end: never}
+		})
+	}
 	return schedule
+}
+
+// shareOf returns a share of so many branches, and at least one unless either is 0.
+func shareOf(branches int, share float64) int {
+	if share == 0 || branches == 0 {
+		return 0
+	}
+	return max(1, int(math.Round(share*float64(branches))))
 }
 
 // Next returns the next change, or false if there are no more.

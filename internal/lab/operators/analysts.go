@@ -62,14 +62,14 @@ func (a *analysts) question(m Mix, now time.Duration) (q client.Question) {
 	if len(a.recent) > 0 && a.random.Float64() >= m.First {
 		q = pick(a.random, a.recent).Question
 	} else {
-		q = a.open()
+		q = a.open(m)
 	}
 	a.recent = append(a.recent, Ask{At: now, Question: q})
 	return q
 }
 
 // open draws a view. Two in five are filtered, two grouped and one widened, and half have a prefix.
-func (a *analysts) open() client.Question {
+func (a *analysts) open(m Mix) client.Question {
 	r := a.random
 	q := client.Question{By: pick(r, counters), K: pick(r, smallK)}
 	if r.IntN(2) == 0 && len(a.prefixes) > 0 {
@@ -87,7 +87,7 @@ func (a *analysts) open() client.Question {
 		q.Widen = true
 	}
 	if q.Widen || r.IntN(4) == 0 {
-		q.Last = pick(r, timeRanges)
+		q.Last = pick(r, m.ranges())
 	}
 	if r.IntN(4) == 0 {
 		q.Also = others(pick(r, alsoSets), q.By)

@@ -16,7 +16,7 @@ const (
 var (
 	// pollPeriods are those that a dashboard's menu offers.
 	pollPeriods = []time.Duration{10 * time.Second, 15 * time.Second, 30 * time.Second, time.Minute, 2 * time.Minute}
-	// timeRanges are given to the dashboards in turn.
+	// timeRanges are given to the dashboards in turn, unless the mix has its own.
 	timeRanges = []time.Duration{15 * time.Minute, 5 * time.Minute, time.Hour}
 	// alsoSets are what a panel may show beside its counter: the other one, or what hit ratios need.
 	alsoSets = [][]string{{"requests", "bytes_saved"}, {"requests", "misses"}, {"requests", "bytes_saved", "misses", "bytes_missed"}}
@@ -35,7 +35,7 @@ type dashboard struct {
 // polls returns the panels that are due before end. A dashboard keeps its panels and its beat from one schedule to the next.
 func (t *Team) polls(m Mix, end time.Duration) (schedule []Ask) {
 	for len(t.dashboards) < m.Dashboards {
-		t.addDashboard()
+		t.addDashboard(m.ranges())
 	}
 	for i, d := range t.dashboards[:m.Dashboards] {
 		if m.Panels > 0 {
@@ -56,8 +56,8 @@ func (t *Team) polls(m Mix, end time.Duration) (schedule []Ask) {
 
 // addDashboard draws panels whose views no other panel has, as far as there are such views.
 // Three in four are about the dashboard's time range, half have also, and one in eight is about one region.
-func (t *Team) addDashboard() {
-	r, last := t.panelRandom, timeRanges[len(t.dashboards)%len(timeRanges)]
+func (t *Team) addDashboard(ranges []time.Duration) {
+	r, last := t.panelRandom, ranges[len(t.dashboards)%len(ranges)]
 	d := dashboard{size: fewestPanels + r.IntN(mostPanels-fewestPanels+1), period: pick(r, pollPeriods), phase: r.Float64()}
 	var taken []string
 	for _, other := range t.dashboards {

@@ -34,7 +34,11 @@ type Mix struct {
 	// Panels or Poll is 0, each dashboard has its own: 8 to 20 panels, every 10 s to 2 minutes.
 	Dashboards, Panels int
 	Poll               time.Duration
-	Overload           Overload
+	// Windowed is the share of the operators' new views that have a sliding window. Its length, and those of the
+	// dashboards and the analysts, are from Ranges, or if there are none from 5 minutes to an hour.
+	Windowed float64
+	Ranges   []time.Duration
+	Overload Overload
 	// Duration is how long they ask, unless Questions is above 0 and says how many they ask.
 	Duration  time.Duration
 	Questions int
@@ -98,6 +102,10 @@ func (m Mix) Validate() error {
 		return errors.New("analysts must be 0 or more")
 	case !(0 <= m.First && m.First <= 1 && 0 <= m.Large && m.Large <= 1):
 		return errors.New("first and large are shares from 0 to 1")
+	case !(0 <= m.Windowed && m.Windowed <= 1):
+		return errors.New("windowed is a share from 0 to 1")
+	case slices.ContainsFunc(m.Ranges, func(last time.Duration) bool { return StepOf(last) == 0 }):
+		return errors.New("a range is up to 1h, from 3h to 48h, or from 50h to 720h")
 	case m.Incidents != 0 && m.Incidents < time.Second:
 		return errors.New("incidents must be at least 1s apart, or 0s for none")
 	case m.Rushes != 0 && m.Rushes < 2*rushSpan:
@@ -110,6 +118,27 @@ func (m Mix) Validate() error {
 		return errors.New("an overload must end before the asking does: give a longer for, and no number of questions")
 	}
 	return nil
+}
+
+func (m Mix) ranges() []time.Duration {
+	if len(m.Ranges) == 0 {
+		return timeRanges
+	}
+	return m.Ranges
+}
+
+// StepOf returns the time between the starts of a sliding window: 5 minutes, an hour or a day.
+// It returns 0 for a length at which that depends on when the question is asked, or which branches do not keep.
+func StepOf(last time.Duration) time.Duration {
+	switch hours := last.Hours(); {
+	case 0 < hours && hours <= 1:
+		return 5 * time.Minute
+	case 3 <= hours && hours <= 48:
+		return time.Hour
+	case 50 <= hours && hours <= 720:
+		return 24 * time.Hour
+	}
+	return 0
 }
 
 // An Ask is a question on a schedule.
@@ -270,7 +299,7 @@ func (t *Team) question(m Mix, now time.Duration, overload bool) client.Question
 		q, repeat = pick(t.random, recent).Question, try < maxTries
 	}
 	if !repeat {
-		q = t.open(k, mayFilter)
+		q = t.open(m, k, mayFilter)
 	}
 
 	t.asked++
@@ -292,7 +321,7 @@ const maxTries = 100
 
 // open draws a question that has not been asked at this k or a larger one, if it
 // can find one. The first two views are each counter over everything.
-func (t *Team) open(k int, mayFilter bool) (q client.Question) {
+func (t *Team) open(m Mix, k int, mayFilter bool) (q client.Question) {
 	for range maxTries {
 		by, scope := pick(t.random, counters), pick(t.random, scopeOdds)
 		if n := len(t.largest); n < len(counters) {
@@ -302,6 +331,9 @@ func (t *Team) open(k int, mayFilter bool) (q client.Question) {
 			scope = Prefix
 		}
 		q = t.view(by, scope, t.anyPrefix)
+		if m.Windowed > 0 && len(t.largest) >= len(counters) && t.random.Float64() < m.Windowed {
+			q.Last = pick(t.random, m.ranges())
+		}
 		if t.largest[ViewName(q)] < k {
 			t.largest[ViewName(q)] = k
 			break

@@ -97,7 +97,7 @@ func (b *branch) readyFor(reads *wire.Reads) time.Duration {
 		for _, counter := range item.CounterSet(read.Ask.GetAlso()).With(s.Counter).All() {
 			tally.selection.Counter = counter
 			before := tally
-			before.since = b.seqAt(time.Unix(s.Since-window.Step(f.hourSeconds()), 0))
+			before.since = b.seqAt(time.Unix(window.At(f.time(), f.hourSeconds()).Floor(time.Unix(s.Since-1, 0)), 0))
 			if at, slides := w.readyAt[before]; slides && tally.making == windowTally && tally.end == 0 {
 				w.readyAt[tally] = at
 			}
