@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -120,9 +121,9 @@ func (o *keyOrders) orderLargest(peak proof.Peak) {
 
 // Accept implements Job.
 func (r *Refresh) Accept(b int, reply *report.Reply) error {
-	for id, key := range reply.Keys {
+	for _, id := range slices.SortedFunc(maps.Keys(reply.Keys), item.ID.Compare) {
 		if r.asked[id.Fingerprint(r.q.bits())] && len(r.found) < 4*len(r.asked) {
-			r.found[id] = key
+			r.found[id] = reply.Keys[id]
 		}
 	}
 	// An old report's items may be gone by now, so a key that does not come is nobody's fault.

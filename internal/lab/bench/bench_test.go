@@ -125,6 +125,28 @@ func TestASimulatedFleet(t *testing.T) {
 	}
 }
 
+func TestWindowsOfDaysAreCheckedWhileBranchesAreDead(t *testing.T) {
+	t.Parallel()
+	load := "load,operators=20,analysts=20,speed=10,windowed=0.5,ranges=15m/24h/72h,rushes=0s,panels=2,for=20s,dead=0.3,dying=1m"
+	report, err := Simulate(t.Context(), Config{Out: t.Output(), Phases: mustParse(t, "idle,for=90s", "idle,for=40s,dead=0.3,dying=1m", load), Setup: Setup{
+		Fleet:   launch.Spec{Branches: 6, Seed: 1, Links: "2000kbps/50ms"},
+		Traffic: workload.Spec{Shape: "mixed", Counters: 500, Age: time.Hour, Rate: 5, Interval: time.Second},
+		Hour:    time.Second,
+	}}, Simulation{Cores: 8, Costs: sim.DefaultCosts, Workers: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, kinds := report.Phases[2], map[string]Incompleteness{}
+	for _, k := range r.Incomplete {
+		kinds[k.Kind+", "+k.Window] = k
+	}
+	allTime := kinds["small, all time"]
+	if r.MeanOut < 1.99 || r.Checked != r.All.Questions || allTime.Certain == 0 || allTime.Bounded != allTime.Rows ||
+		kinds["small, last 24s"].Rows == 0 || kinds["small, last 1m12s"].Rows == 0 {
+		t.Errorf("with %v branches out, %d of %d answers were checked: %+v", r.MeanOut, r.Checked, r.All.Questions, r.Incomplete)
+	}
+}
+
 func TestPanelsOnRealProcesses(t *testing.T) {
 	t.Parallel()
 	setup := smallSetup(t)

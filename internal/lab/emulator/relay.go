@@ -114,6 +114,7 @@ func (r *relay) stop() {
 
 func (r *relay) run() {
 	defer close(r.stopped)
+	bePrompt()
 	for !r.stopping.Load() {
 		patience := time.Hour
 		if len(r.flight) > 0 {

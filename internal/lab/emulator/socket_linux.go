@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"runtime"
 	"time"
 	"unsafe"
 
@@ -22,6 +23,17 @@ const (
 	socketBuffer   = 1 << 20
 	interruptID    = -1
 )
+
+// bePrompt gives the calling goroutine a thread of its own, which gets a core as soon as it wakes. A question keeps
+// all branches busy at once, and a thread with the usual slice of time would wait for theirs to end, some 3 ms each.
+// Asking for the shortest slice takes no privilege, and gives no larger share. Before Linux 6.12 it does nothing.
+func bePrompt() {
+	runtime.LockOSThread()
+	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
+		attr.Runtime = uint64(100 * time.Microsecond)
+		_ = unix.SchedSetAttr(0, attr, 0) // if this is refused, the lateness shows the cost
+	}
+}
 
 // A socket is a non-blocking IPv4 UDP socket.
 type socket struct {

@@ -24,3 +24,5 @@ func (*poller) interrupt()                                        {}
 func (*poller) close()                                            {}
 func (*socket) send([]byte, netip.AddrPort) bool                  { return false }
 func (*socket) close()                                            {}
+
+func bePrompt() {}

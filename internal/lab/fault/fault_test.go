@@ -95,3 +95,17 @@ func TestImpossibleScenarios(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDeadDieOneByOneAndStayDead(t *testing.T) {
+	schedule := Scenario{Dead: 0.01, Dying: time.Hour}.Schedule(1, make([]string, 400))
+	dead := map[int]bool{}
+	for c, more := schedule.Next(); more; c, more = schedule.Next() {
+		if want := time.Duration(len(dead)) * 15 * time.Minute; c.At != want || !slices.Equal(c.Faults, []Kind{Kill}) || dead[c.Branch] {
+			t.Fatalf("%+v is not the killing of another branch at %v", c, want)
+		}
+		dead[c.Branch] = true
+	}
+	if len(dead) != 4 {
+		t.Errorf("%d of 400 died", len(dead))
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/link/protocol"
 )
 
@@ -64,12 +63,11 @@ func (l Ledger) Since(earlier Ledger) Ledger {
 	return since
 }
 
-// packet enters a packet that is sent. What it has of a message is Spare until that has arrived. A nil Ledger takes no entries.
-func (l Ledger) packet(p protocol.Packet) {
-	if l == nil {
+// packet enters a packet that took so many bytes of its line. What it has of a message is Spare until that has arrived. A nil Ledger takes no entries.
+func (l Ledger) packet(p protocol.Packet, wire int64) {
+	if l == nil || wire == 0 {
 		return
 	}
-	wire := int64(len(p.Body) + protocol.SealBytes + netmodel.HeaderBytes)
 	switch message, padded := p.Contents(); {
 	case padded:
 		l[Tests] += wire

@@ -229,8 +229,9 @@ func (c *conn) sendDown(p protocol.Packet) {
 
 func (c *conn) enterDown(p protocol.Packet, at time.Duration) {
 	b := c.branch
-	b.down.packet(p)
+	carried := b.link.Down.Flow.Bytes
 	at, ok := b.link.Down.Enter(b.state.Shape, at, len(p.Body)+protocol.SealBytes)
+	b.down.packet(p, b.link.Down.Flow.Bytes-carried)
 	if !ok {
 		return
 	}
@@ -248,8 +249,9 @@ func (c *conn) enterDown(p protocol.Packet, at time.Duration) {
 // sendUp passes a packet through the line, the port and a core.
 func (c *conn) sendUp(p protocol.Packet) {
 	b, f, payload := c.branch, c.branch.fleet, len(p.Body)+protocol.SealBytes
-	b.up.packet(p)
+	carried := b.link.Up.Flow.Bytes
 	at, ok := b.link.Up.Enter(b.state.Shape, f.now, payload)
+	b.up.packet(p, b.link.Up.Flow.Bytes-carried)
 	if !ok {
 		return
 	}
