@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"strings"
 	"syscall"
@@ -176,5 +178,86 @@ func (s *shop) stallBetweenLogAndSpool() (goOn func()) {
 		reader, err := os.OpenFile(s.root+pipe, os.O_RDWR, 0)
 		s.must(err)
 		s.Cleanup(func() { reader.Close() })
+	}
+}
+
+// holdOldWorker begins a request, which keeps a worker of nginx's alive through a reload until it is finished.
+func (s *shop) holdOldWorker() (finish func() *visit) {
+	conn, err := net.Dial("tcp", s.address())
+	s.must(err)
+	s.Cleanup(func() { conn.Close() })
+	fmt.Fprint(conn, "GET /held/0 HTTP/1.1\r\nHost: shop.example\r\nConnection: close\r\n")
+	s.serve("probe", 20) // the worker has read those lines by now
+	return func() *visit {
+		fmt.Fprint(conn, "\r\n")
+		if reply, err := io.ReadAll(conn); err != nil || !strings.HasPrefix(string(reply), "HTTP/1.1 200") {
+			s.Errorf("the held request got %q and %v", reply, err)
+		}
+		return &visit{prefix: "shop.example/held/", keys: map[string]*tally{"shop.example/held/0": {least: 1, most: 1}}}
+	}
+}
+
+func TestAMoveWaitsForAnOldWorker(t *testing.T) {
+	t.Parallel()
+	for _, isInterrupted := range []bool{false, true} {
+		t.Run(fmt.Sprint("interrupted ", isInterrupted), func(t *testing.T) {
+			t.Parallel()
+			s := following(t, "nginx", "")
+			finish, held := s.holdOldWorker(), make(chan *visit, 1)
+			if isInterrupted {
+				s.interruptSetup()
+			}
+			m := s.machine()
+			m.Notes = whenWaiting(func() { held <- finish() })
+			s.must(m.Setup(t.Context(), "nginx"))
+			s.expectCounted(<-held, s.serve("after", 100))
+		})
+	}
+}
+
+// whenWaiting is called when a move says that it waits for the cache.
+type whenWaiting func()
+
+func (do whenWaiting) Write(note []byte) (int, error) {
+	if strings.HasPrefix(string(note), "Waiting") {
+		do()
+	}
+	return len(note), nil
+}
+
+// A worker with the old settings that opens the log again writes to neither the renamed file nor the spool.
+func TestAMoveIsAGapIfAnOldWorkerReopensItsLog(t *testing.T) {
+	t.Parallel()
+	for _, when := range []string{"just before the reload", "and ends during the wait", "and outlasts the wait", "between two tries"} {
+		t.Run(when, func(t *testing.T) {
+			t.Parallel()
+			s := following(t, "nginx", "")
+			finish, m := s.holdOldWorker(), s.machine()
+			reopen := func() {
+				s.signal("nginx", syscall.SIGUSR1)
+				s.awaitClosed(s.ownLog() + spool.MovedSuffix)
+			}
+			switch when {
+			case "just before the reload":
+				m.Run = func(ctx context.Context, command ...string) (string, error) {
+					if command[1] == "try-reload-or-restart" {
+						reopen()
+						finish()
+					}
+					return s.run(ctx, command...)
+				}
+			case "and ends during the wait":
+				m.Notes = whenWaiting(func() { reopen(); finish() })
+			case "and outlasts the wait":
+				m.Notes = whenWaiting(reopen)
+			case "between two tries":
+				s.interruptSetup()
+				reopen()
+				finish()
+			}
+			s.must(m.Setup(t.Context(), "nginx"))
+			s.start("nginx") // no worker has the old settings
+			s.expectGap()
+		})
 	}
 }

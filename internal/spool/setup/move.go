@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -23,7 +24,7 @@ import (
 //
 // Somebody else's reload can pair the old file with the spool, or the new file with no spool. So the
 // move is a gap unless checkCut finds, just before its own reload, that the cache has opened neither
-// the spool nor the new file, and is not on its way to.
+// the spool nor the new file, and is not on its way to. handOver watches from then on.
 
 var (
 	logSetting = regexp.MustCompile(`(?m)^[ \t]*(?:Environment=)?LOG=["']?([^"'\n]+)`)
@@ -61,10 +62,7 @@ func (s site) move(ctx context.Context, log string) error {
 	} else if err := s.resume(ctx, log); err != nil {
 		return err
 	}
-	if err := s.takeUp(ctx, moved); err != nil {
-		return err
-	}
-	if err := s.awaitClosed(ctx, moved); err != nil {
+	if err := s.handOver(ctx, log); err != nil {
 		return err
 	}
 	if err := s.afterCut(moved); err != nil {
@@ -74,7 +72,32 @@ func (s site) move(ctx context.Context, log string) error {
 		return err
 	}
 	s.note("The shipper finishes %s, and goes on in %s. Delete the first once it has caught up.", moved, path)
-	return errors.Join(remove(s.cutFile()), remove(s.reloadedFile()))
+	return remove(s.stageFile())
+}
+
+// handOver reloads the cache, and waits for it to close the renamed file. What still has the old
+// settings must not open the new log meanwhile. If it did, it either holds that or has closed it.
+func (s site) handOver(ctx context.Context, log string) error {
+	moved := log + spool.MovedSuffix
+	if s.stage() == closed {
+		return s.takeUp(ctx, moved)
+	}
+	var strays bool
+	reopened, err := isClosedDuring(log, func() error {
+		if err := s.takeUp(ctx, moved); err != nil {
+			return err
+		}
+		err := s.awaitClosed(ctx, moved)
+		strays = s.writesOnly(log)
+		return err
+	})
+	if err == nil && (reopened || strays) {
+		err = s.recordGap()
+	}
+	if err != nil {
+		return err
+	}
+	return s.reach(closed)
 }
 
 // stopFollowing changes the shipper's settings. Until its last step, followedLog stays the same.
@@ -102,14 +125,14 @@ func (s site) cut(ctx context.Context, log string) error {
 	if err := inTurn(ctx, s.undoEarlierTry, s.awaitReloaded, s.makeSpool); err != nil {
 		return err
 	}
-	if err := errors.Join(remove(s.cutFile()), remove(s.reloadedFile())); err != nil {
+	if err := remove(s.stageFile()); err != nil {
 		return err
 	}
 	overlapped, err := s.beginsReloadDuring(log, func() error { return s.rename(ctx, log, info) })
 	if err != nil || overlapped {
 		return err
 	}
-	return write(s.cutFile(), "")
+	return s.reach(renamed)
 }
 
 func (s site) rename(ctx context.Context, log string, info fs.FileInfo) error {
@@ -150,18 +173,26 @@ func (s site) awaitReloaded(ctx context.Context) error {
 
 // checkCut records a loss unless the cache still writes as it did before the move. The keeper must be stopped.
 func (s site) checkCut(ctx context.Context, moved string) error {
-	if moved == "" || exists(s.reloadedFile()) {
+	if moved == "" || s.stage() >= reloaded {
 		return nil
 	}
 	// This comes first, since a reload that has ended by now has left its files open.
 	reloading := s.isReloading(ctx, moved)
 	path, log := s.spool(s.name), strings.TrimSuffix(moved, spool.MovedSuffix)
 	state, err := spool.Look(path)
-	if err == nil && (state.HasLogger || exists(s.cutFile()) && !reloading && len(state.Last) == 0 && isUnopened(path) && isUnopened(log) && isEmpty(log)) {
+	if err == nil && s.stage() == renamed && !reloading && len(state.Last) == 0 && isUnopened(path) && isUnopened(log) && isEmpty(log) {
 		return nil
 	}
-	s.note("The move is a gap, since %s was reloaded or has reopened its log in the middle of it.", s.name)
-	return spool.RecordLoss(path, spool.MoveUnproven)
+	return s.recordGap()
+}
+
+// recordGap notes that the cache may have written to both the renamed file and the spool, or to neither.
+func (s site) recordGap() error {
+	if state, err := spool.Look(s.spool(s.name)); err != nil || state.HasLogger { // a logger reads every request from Varnish
+		return err
+	}
+	s.note("The move is a gap, since %s may have been reloaded or have reopened its log in the middle of it.", s.name)
+	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
 }
 
 func isUnopened(path string) bool {
@@ -198,28 +229,37 @@ func (s site) undoEarlierTry(ctx context.Context) error {
 	return remove(path)
 }
 
-// resume goes on with a move that stopped after the renaming. If the cache has since opened its
-// log again without being reloaded, some requests are in neither the renamed file nor the spool.
+// resume goes on with a move that stopped after the renaming. If the cache has since closed the
+// renamed file, it may have done so only to open its log again, with no spool.
 func (s site) resume(ctx context.Context, log string) error {
 	if err := errors.Join(s.stop(ctx, "treetop-ship@"+s.name), inTurn(ctx, s.makeSpool, s.install)); err != nil {
 		return err
 	}
-	state, err := spool.Look(s.spool(s.name))
-	if err != nil || state.HasLogger { // a logger reads them from Varnish
-		return err
-	}
 	unmoved, err := spool.HasWriter(log + spool.MovedSuffix)
-	if err != nil || unmoved || exists(s.reloadedFile()) {
+	if err != nil || unmoved || s.stage() == closed {
 		return err
 	}
-	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
+	return s.recordGap()
 }
 
-// cutFile is there from a renaming during which no reload was seen to begin, until the move's end.
-func (s site) cutFile() string { return s.spool(s.name) + ".cut" }
+// A stage is the last step of an unfinished move that was seen to its end.
+type stage int
 
-// reloadedFile is there from when the cache is known to have the new settings, until the move's end.
-func (s site) reloadedFile() string { return s.spool(s.name) + ".reloaded" }
+const (
+	renamed  stage = iota + 1 // and no reload was seen to begin
+	reloaded                  // the cache has the new settings
+	closed                    // the renamed file is whole, or a gap is recorded
+)
+
+func (s site) stageFile() string { return s.spool(s.name) + ".stage" }
+
+func (s site) stage() stage {
+	text, _ := os.ReadFile(s.stageFile()) // without it, no step counts as done
+	n, _ := strconv.Atoi(string(text))
+	return stage(n)
+}
+
+func (s site) reach(next stage) error { return write(s.stageFile(), fmt.Sprint(max(next, s.stage()))) }
 
 func (s site) awaitClosed(ctx context.Context, path string) error {
 	const every = 50 * time.Millisecond
@@ -228,7 +268,7 @@ func (s site) awaitClosed(ctx context.Context, path string) error {
 			return err
 		}
 		if waited == 5*time.Second {
-			s.note("Waiting for %s to finish its older requests, and close %s. It is safe to stop this and run it again.", s.name, path)
+			s.note("Waiting for %s to finish its older requests, and close %s. If it does so while this is stopped, the move is a gap.", s.name, path)
 		}
 		select {
 		case <-ctx.Done():

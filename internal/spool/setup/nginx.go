@@ -147,5 +147,15 @@ func (nginx) isReloading(_ context.Context, log string) bool {
 	return true
 }
 
+func (n nginx) writesOnly(log string) bool {
+	own, _ := os.Stat(log) // nobody holds a file that is absent
+	second, _ := os.Stat(n.spool("nginx"))
+	return slices.ContainsFunc(nginxProcesses(), func(process string) bool {
+		hasSpool, err := hasOpen(process, second)
+		hasLog, _ := hasOpen(process, own)
+		return hasLog && !hasSpool && err == nil
+	})
+}
+
 // beginsReloadDuring need not look, since isReloading sees all of a reload.
 func (nginx) beginsReloadDuring(_ string, steps func() error) (bool, error) { return false, steps() }

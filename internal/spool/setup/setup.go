@@ -29,6 +29,8 @@ type cache interface {
 	isReloading(ctx context.Context, log string) bool
 	// beginsReloadDuring runs some steps, and reports any reload begun meanwhile that isReloading could miss.
 	beginsReloadDuring(log string, steps func() error) (bool, error)
+	// writesOnly reports whether some process of the cache has a log open, and not the spool.
+	writesOnly(log string) bool
 	// beforeCut and afterCut come on either side of a move's renaming and reload.
 	beforeCut(log string) error
 	afterCut(moved string) error
@@ -101,7 +103,14 @@ func (s site) takeUp(ctx context.Context, moved string) (err error) {
 	// The keeper would pass for the cache. It must run even after a failure, since a later reload may work.
 	keeper := "treetop-spool@" + s.name
 	defer func() { err = errors.Join(err, s.Start(context.WithoutCancel(ctx), keeper)) }()
-	if err := errors.Join(s.systemctl(ctx, "stop", keeper), s.checkCut(ctx, moved), s.reload(ctx)); err != nil {
+	if err := s.systemctl(ctx, "stop", keeper); err != nil {
+		return err
+	}
+	// A second reload would close the new log, which a move takes for somebody else's doing.
+	if open, _ := s.hasOpened(); open && moved != "" && s.stage() >= reloaded {
+		return nil
+	}
+	if err := errors.Join(s.checkCut(ctx, moved), s.reload(ctx)); err != nil {
 		return err
 	}
 	// A cache that is stopped opens the spool as it starts.
@@ -112,7 +121,7 @@ func (s site) takeUp(ctx context.Context, moved string) (err error) {
 	if err != nil || moved == "" {
 		return err
 	}
-	return write(s.reloadedFile(), "")
+	return s.reach(reloaded)
 }
 
 func (s site) awaitOpened(ctx context.Context) error {

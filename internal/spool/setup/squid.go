@@ -89,6 +89,9 @@ func (squid) beginsReloadDuring(log string, steps func() error) (bool, error) {
 	return isClosedDuring(log, steps)
 }
 
+// writesOnly is false, since no process of Squid's keeps its old settings through a reload.
+func (squid) writesOnly(string) bool { return false }
+
 // beforeCut forgets the daemons of any earlier reload.
 func (s squid) beforeCut(string) error { return remove(s.sparedFile()) }
 

@@ -131,4 +131,6 @@ func (v varnishd) afterCut(moved string) error {
 
 func (varnishd) isReloading(context.Context, string) bool { return false }
 
+func (varnishd) writesOnly(string) bool { return false }
+
 func (varnishd) beginsReloadDuring(_ string, steps func() error) (bool, error) { return false, steps() }

@@ -16,3 +16,7 @@ Just before its own reload, on a first try or a later one, the move demands that
 - Squid has no such sign once it has reopened its log. But it closes the log first, which inotify reports. A move that dies before it has noted that there was no closing is a gap.
 
 Only the chosen one was built. A reload just after the renaming is harmless, and is a gap all the same.
+
+**A rotation after that check** was a second hole, found by reading. nginx's old workers reopen their log too, so the renamed file closes, and their last requests reach neither it nor the spool.
+In an honest move the new log is opened once and never closed. So it is a gap if a writer closes it before the move ends, or a worker then holds it without the spool.
+The price is that harmless things are gaps too: a reload or `nginx -t` during the wait, and old workers that end between two tries.
