@@ -19,3 +19,5 @@
 | [400](400-squids-log-daemon.md) | A followed log is continuous only under one log daemon of Squid's. | |
 | [401](401-a-reload-inside-a-move.md) | Noticing another's reload inside a move. | |
 | [403](403-one-cache-two-logs.md) | Telling at the branch that a cache is shipped through both its spool and its own log. | |
+| [406](406-a-changed-copy-of-an-import.md) | Which files may overlap an import. | |
+| [407](407-refusing-old-shippers.md) | Refusing shippers that give no times, and dating their outboxes' batches. | |
