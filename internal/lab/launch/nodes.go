@@ -103,9 +103,9 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 	cores := fmt.Sprint("GOMAXPROCS=", max(1, 2*runtime.NumCPU()/max(2, len(f.Branches))))
 	b.Process = f.addProcess(processName, f.Binary, append(args, f.spec.BranchArgs...), b.URL+"/readyz", cores)
 	b.parent, b.outside = f.branchParent, b.Identity+".progress"
-	// A question wakes all branches at once. A crowd of them would keep the links
+	// A question wakes all branches at once. More of them than cores would keep the links
 	// and the coordinator, which in the field have their own machines, from running.
-	b.meek = runtime.NumCPU() >= 4 && len(f.Branches) > 4*runtime.NumCPU()
+	b.meek = runtime.NumCPU() >= 4 && len(f.Branches) > max(runtime.NumCPU(), 16)
 	return nil
 }
 
