@@ -297,12 +297,15 @@ func (l *List) move(b int, to reader) {
 
 // settle sifts the final subtotals together with those kept before.
 func (l *List) settle(final func(item.ID) bool) {
+	before := len(l.kept)
 	for id, t := range l.open {
 		if final(id) {
 			l.kept = append(l.kept, t)
 			delete(l.open, id)
 		}
 	}
+	// The map's order must not decide which of some ties are kept.
+	slices.SortFunc(l.kept[before:], func(a, b *Subtotal) int { return a.entry.ID.Compare(b.entry.ID) })
 	if l.sift == nil {
 		return
 	}
