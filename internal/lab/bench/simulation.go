@@ -31,6 +31,7 @@ type Simulation struct {
 	Cores     int
 	Costs     sim.Costs
 	ReadTimes float64
+	Loading   time.Duration
 	MemoryMB  int
 	Workers   int
 }
@@ -41,6 +42,7 @@ func (s *Simulation) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&s.Cores, "cores", 8, "how many cores each coordinator has")
 	flags.Var(&s.Costs, "costs", "changes to the time of a core that a coordinator's work takes, such as packet=20us,call=30us or all=0s")
 	flags.Float64Var(&s.ReadTimes, "read-times", 1, "a factor on the time that a branch's first reads take: 2 for machines half as fast, 0 for none")
+	flags.DurationVar(&s.Loading, "loading", 0, "how long the links are up, and test their rates, before the coordinators start on the branches: a real full-size fleet loads for over 90s")
 	flags.IntVar(&s.MemoryMB, "memory-mb", 0, "each coordinator's limit on memory, in MB (default: a coordinator's own)")
 	flags.IntVar(&s.Workers, "workers", runtime.GOMAXPROCS(0), "how many goroutines work out the branches' replies, and check the answers")
 }
@@ -135,7 +137,7 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	began := time.Now()
 	fleet, err := sim.New(sim.Config{
 		Workload: w, Sites: sites, Coordinators: spec.Coordinators, Port: port, Seed: spec.Seed, Hour: config.Hour,
-		Memory: settings.MemoryMB << 20, Cores: settings.Cores, Costs: settings.Costs, ReadTimes: settings.ReadTimes, Workers: settings.Workers,
+		Memory: settings.MemoryMB << 20, Cores: settings.Cores, Costs: settings.Costs, ReadTimes: settings.ReadTimes, Loading: settings.Loading, Workers: settings.Workers,
 	})
 	if err != nil {
 		return Report{}, err

@@ -116,7 +116,7 @@ func (c *coordinator) start() {
 	}
 	// Upkeep starts with the first look at the fleet, and must not be planned for the first few branches.
 	p.every(observeEvery, func() {
-		if c.ready() {
+		if c.ready() && f.now >= Start+f.config.Loading {
 			p.observe()
 			p.nudge()
 		}

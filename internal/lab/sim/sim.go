@@ -57,6 +57,8 @@ type Config struct {
 	Costs Costs
 	// ReadTimes is a factor on the times of the branches' first reads (reads.go). With 0 they take none.
 	ReadTimes float64
+	// Loading is how long the links are up before the schedulers see the branches, as while a real fleet is being loaded.
+	Loading time.Duration
 	// Timed, if not nil, is told how long each task and each page really took. It needs Workers to be 0.
 	Timed func(Work, time.Duration)
 	// Misjudge, if not nil, may change what a scheduler is told of a branch and its link.
@@ -141,7 +143,7 @@ func New(config Config) (*Fleet, error) {
 		f.coordinators = append(f.coordinators, c)
 		c.start()
 	}
-	f.RunWhile(func() bool { return !f.Connected() })
+	f.RunWhile(func() bool { return !f.Connected() || f.now < Start+config.Loading })
 	return f, nil
 }
 
