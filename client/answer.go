@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"strconv"
 	"time"
 )
@@ -52,6 +53,10 @@ type Answer struct {
 	Snapshots     map[string]Snapshot `json:"snapshots"`
 	Missing       []Missing           `json:"missing"`
 	Unverified    *Unverified         `json:"unverified,omitempty"`
+	// Answered is set if some branch is Missing. The Items are then chosen by the branches that answered.
+	Answered *Turnout `json:"answered,omitempty"`
+	// Outsiders are not among the Items, but would be in the top k by their lower bounds, which count the missing branches at their old snapshots.
+	Outsiders []Outsider `json:"outsiders,omitempty"`
 
 	// Since and Until are the window really used. Nil is an open end.
 	Since *time.Time `json:"since,omitempty"`
@@ -77,6 +82,31 @@ type Answer struct {
 	// Explain is filled when the question asked for it.
 	Explain *Explanation `json:"explain,omitempty"`
 }
+
+// A Turnout tells of the branches that answered. One that is Missing.Answered counts with what it has.
+type Turnout struct {
+	Branches int `json:"branches"`
+	// Traffic is their sum over every selected key, to about seven digits.
+	Traffic float64 `json:"traffic"`
+	// UnlistedUpper bounds their total of every key that is not in the Items.
+	UnlistedUpper Count `json:"unlisted_upper"`
+	// Proven means that the Items have all of their top k, each with its total.
+	Proven bool `json:"proven"`
+	// NeededToChange is the least of the items' NeededToDisplace, or 0 if the list has room for another key.
+	NeededToChange Count `json:"needed_to_change"`
+	// OthersShareEstimate guesses what share of the counter, from 0 to 1, the other branches usually carry. It goes
+	// by all their keys when they were last heard from, and takes an unknown branch to be of the mean size. It is not a bound.
+	OthersShareEstimate float64 `json:"others_share_estimate"`
+}
+
+// An Outsider is a key that the missing branches would bring into the top k.
+type Outsider struct {
+	Key string `json:"key"`
+	Bounds
+}
+
+// Covered returns how many of the answer's branches are not missing in any way.
+func (a *Answer) Covered() int { return a.Branches - len(a.Missing) }
 
 // Unverified marks an answer from a coordinator that cannot confirm its roster, or cannot save
 // what it has counted. The answer is then Incomplete even if no branch is missing, and no item is
@@ -161,6 +191,12 @@ type Item struct {
 	Upper *Count `json:"upper"`
 	// Certain means proven to be in the top k.
 	Certain bool `json:"certain"`
+	// CertainAmongAnswered means proven to be in the top k of just the branches that are not Missing.
+	CertainAmongAnswered bool `json:"certain_among_answered"`
+	// AmongAnswered is set if the answer's Answered is. It bounds the total over those branches, and both bounds are nearly always that total.
+	AmongAnswered *Bounds `json:"among_answered,omitempty"`
+	// NeededToDisplace goes with it. No unlisted key can pass this one, unless it has at least so much more than this one at the other branches.
+	NeededToDisplace *Count `json:"needed_to_displace,omitempty"`
 	// Also has the counters of Question.Also, at the same snapshots.
 	Also map[string]Bounds `json:"also,omitempty"`
 	// HitRatio is the share of the item's requests that were not misses, and ByteHitRatio the share of
@@ -172,8 +208,17 @@ type Item struct {
 	Answered *Answered `json:"answered,omitempty"`
 }
 
+// AnsweredTotal returns the item's total over the branches that answered, or nil if that is not known.
+func (it Item) AnsweredTotal() *Count {
+	b := cmp.Or(it.AmongAnswered, &Bounds{it.Lower, it.Upper})
+	if b.Upper == nil || *b.Upper != b.Lower {
+		return nil
+	}
+	return b.Upper
+}
+
 // Answered has an item's exact counters over just the branches that answered, and the ratios that those give.
-// A branch with a Missing.Gap counts with what it has.
+// A branch that is Missing.Answered counts with what it has.
 type Answered struct {
 	Values       map[string]Count `json:"values"`
 	HitRatio     *float64         `json:"hit_ratio,omitempty"`
@@ -221,6 +266,9 @@ type Missing struct {
 	// Gap is set, with the reason Behind, if the branch answered but lacks lines of its log that
 	// could change the answer. What it does have is in the lower bounds.
 	Gap bool `json:"gap,omitempty"`
+	// Lost is set if the branch answered, but the window overlaps a loss of its batches that has been written off. The
+	// bounds hold for all that it still has. Unless it is Full, the reason is Behind.
+	Lost *Loss `json:"lost,omitempty"`
 	// Detail is for people, and may change between versions.
 	Detail string `json:"detail,omitempty"`
 	// LastContact is nil if this coordinator has never heard from the branch.
@@ -229,13 +277,25 @@ type Missing struct {
 	SnapshotAgeSeconds *float64 `json:"snapshot_age_seconds,omitempty"`
 }
 
-// Why returns "full" or "gap" for a branch that is marked so, and the Reason of any other.
+// A Loss says when the batches that a branch has lost may have arrived. It spans all such losses in a window.
+type Loss struct {
+	// Since is nil if they may be from any earlier time, as when the branch began again with an empty disk.
+	Since *time.Time `json:"since,omitempty"`
+	Until time.Time  `json:"until"`
+}
+
+// Answered reports whether the branch did answer, and counts with what it has.
+func (m Missing) Answered() bool { return m.Full || m.Gap || m.Lost != nil }
+
+// Why returns "full", "gap" or "loss" for a branch that is marked so, and the Reason of any other.
 func (m Missing) Why() string {
 	switch {
 	case m.Gap:
 		return "gap"
 	case m.Full:
 		return "full"
+	case m.Lost != nil:
+		return "loss"
 	}
 	return string(m.Reason)
 }

@@ -25,7 +25,7 @@ type Question struct {
 	// including so many slashes after Prefix, or the whole key if it has fewer.
 	Depth int
 	// Where keeps only some branches. Each entry is LABEL=VALUE. Values of one
-	// label are alternatives, and different labels must all match.
+	// label are alternatives, and different labels must all match. LABEL!=VALUE leaves branches out.
 	Where []string
 	// Since and Until bound a time window, on whole hours of the fleet or, within the last
 	// two hours, on any five minutes (see Fleet). The zero time leaves that end open.

@@ -35,7 +35,7 @@ func (f *askingFlags) registerOutput(cmd *cobra.Command) {
 }
 
 func (f *askingFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringArrayVar(&f.where, "where", nil, "only branches with this `LABEL=VALUE`; repeat it for other values or labels")
+	cmd.Flags().StringArrayVar(&f.where, "where", nil, "only branches with this `LABEL=VALUE`, or without it if it is LABEL!=VALUE; repeat it for other values or labels")
 	f.registerOutput(cmd)
 	completeFlag(cmd, "where", f.fromFleet(func(fleet *client.Fleet) (choices []string) {
 		for label, values := range fleet.Labels {
@@ -51,7 +51,7 @@ func (f *askingFlags) register(cmd *cobra.Command) {
 func (f *askingFlags) connect() (*client.Client, error) {
 	for _, where := range f.where {
 		if label, _, ok := strings.Cut(where, "="); !ok || label == "" {
-			return nil, usagef("--where takes LABEL=VALUE, such as region=north, not %q", where)
+			return nil, usagef("--where takes LABEL=VALUE or LABEL!=VALUE, such as region=north, not %q", where)
 		}
 	}
 	return f.serverFlags.connect()

@@ -14,6 +14,7 @@ import (
 
 type itemCommand struct {
 	askingFlags
+	coverage minCoverage
 	window   windowFlags
 	question client.Question
 	group    string
@@ -41,6 +42,7 @@ When branches are missing the totals are only lower bounds, and the command exit
 	it.window.register(cmd)
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&it.question.Wait, "wait", 0, "wait up to this long for slow branches")
+	it.coverage.register(cmd)
 	it.register(cmd)
 	completeFlag(cmd, "by", it.completeCounters())
 	completeFlag(cmd, "group", it.fromFleet(func(fleet *client.Fleet) []string { return slices.Collect(maps.Keys(fleet.Labels)) }))
@@ -87,5 +89,5 @@ func (it *itemCommand) run(cmd *cobra.Command, key string) error {
 	if it.output != outputTable {
 		cmd.PrintErrln(display.Safe(display.ItemVerdict(answer, time.Now())))
 	}
-	return errIncomplete
+	return it.coverage.judge(answer.Status, answer.Unverified, len(answer.Missing), answer.Branches())
 }

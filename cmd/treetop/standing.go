@@ -15,7 +15,10 @@ import (
 )
 
 func newStandingCommand() *cobra.Command {
-	var f askingFlags
+	var (
+		f        askingFlags
+		coverage minCoverage
+	)
 	cmd := &cobra.Command{
 		Use:   "standing [NAME]",
 		Short: "List a coordinator's standing questions, or show the newest answer to one",
@@ -46,10 +49,11 @@ The questions are in the file that 'treetop coordinator --standing' names.`,
 			if err != nil {
 				return err
 			}
-			top := topCommand{askingFlags: f}
+			top := topCommand{askingFlags: f, coverage: coverage}
 			return top.finish(cmd, describeQuery(list[i].Query), answer, time.Now())
 		},
 	}
+	coverage.register(cmd)
 	f.registerOutput(cmd)
 	return cmd
 }

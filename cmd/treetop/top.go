@@ -32,6 +32,7 @@ const (
 type topCommand struct {
 	askingFlags
 	window   windowFlags
+	coverage minCoverage
 	question client.Question
 	watch    bool
 	every    time.Duration
@@ -47,13 +48,15 @@ func newTopCommand() *cobra.Command {
 		Long: `List the top k keys by one counter, summed over all branches or some of them.
 
 An exact answer is the true top k, and exits with 0. When branches are missing the answer is
-incomplete: it has bounds in place of totals, says who is missing, and exits with 3.
+incomplete: it has the top k of those that answered with their totals, bounds over all branches,
+and who is missing. It exits with 3, unless --min-coverage is met.
 
 Times are in your time zone, and are widened to five minutes within the last two hours, to
 whole hours before that, and beyond 48 hours ago to midnights UTC.`,
 		Example: `  treetop top -k 10
   treetop top --by requests --prefix /video/ --where region=r07 --since today
   treetop top --since yesterday --until today --output csv > yesterday.csv
+  treetop top --last 7d --where 'name!=truro' --min-coverage 99% --output csv > week.csv
   treetop top --by bytes_missed --also requests,misses,bytes_saved
   treetop top -k 10 --prefix /video/ --sources region,name
   treetop top --depth 2 --suffix .mp4 --suffix .ts --exclude /preview/
@@ -81,6 +84,7 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
 	// an incident. The gain was not measured (journal 51).
 	flags.BoolVar(&t.watch, "watch", false, "keep asking until interrupted")
 	flags.DurationVar(&t.every, "every", 10*time.Second, "the pause between the questions of --watch")
+	t.coverage.register(cmd)
 	t.register(cmd)
 	completeFlag(cmd, "by", t.completeCounters())
 	completeFlag(cmd, "also", t.completeCounters())
@@ -143,16 +147,13 @@ func (t *topCommand) ask(cmd *cobra.Command, c *client.Client) error {
 	return t.finish(cmd, q, answer, askedAt)
 }
 
-// finish prints an answer, and returns errIncomplete unless it is exact.
+// finish prints an answer, and returns errIncomplete unless it is exact or covers enough.
 func (t *topCommand) finish(cmd *cobra.Command, q client.Question, answer *client.Answer, askedAt time.Time) error {
 	if err := t.print(cmd, q, answer, askedAt); err != nil {
 		return err
 	}
 	t.printed = true
-	if answer.Status != client.Exact {
-		return errIncomplete
-	}
-	return nil
+	return t.coverage.judge(answer.Status, answer.Unverified, len(answer.Missing), answer.Branches)
 }
 
 func (t *topCommand) print(cmd *cobra.Command, q client.Question, answer *client.Answer, askedAt time.Time) (err error) {
@@ -176,6 +177,9 @@ func (t *topCommand) print(cmd *cobra.Command, q client.Question, answer *client
 	printCoverage(cmd, answer.Coverage, answer.Branches)
 	if answer.Status != client.Exact {
 		cmd.PrintErrln(display.Safe(display.Verdict(answer, time.Now())))
+		if more := strings.TrimSpace(display.Turnout(answer) + " " + display.Outsiders(answer)); more != "" {
+			cmd.PrintErrln(display.Safe(more))
+		}
 	}
 	return err
 }

@@ -58,11 +58,13 @@ type Notes struct {
 	// Totals has about the sum of each branch's selected values, and Growth is the part by which those grow each second.
 	Totals []float32
 	Growth float64
+	// Sizes has about the sum of all of each branch's values when it was last heard from, or 0.
+	Sizes []float32
 }
 
 // Bytes is roughly the memory that the outcome of a ranking holds.
 func (o *Outcome) Bytes() int {
-	return 250*len(o.Verdict.Parts()) + 200*len(o.Reasons) + 48*o.Verdict.K()
+	return 250*len(o.Verdict.Parts()) + 200*len(o.Reasons) + 48*o.Verdict.K() + 400*o.Verdict.K()*min(1, len(o.Reasons))
 }
 
 // ErrDefect is wrapped by the error of an outcome that does not answer its question. That takes a defect in package plan or schedule.
@@ -106,13 +108,15 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 		a.Status = client.Exact
 	}
 	full := slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Full })
+	counted := verdict
 	verdict = verdict.WithUnnamed()
 	rest, bounded := verdict.Rest()
 	a.UnlistedUpper = countIf(bounded, rest)
+	certainAmongAnswered := verdict.CertainAmongAnswered(asked)
 	for i, row := range verdict.Rows() {
 		it := client.Item{
 			Rank: len(a.Items) + 1, Key: row.Key, Lower: client.Count(row.Lower), Upper: countIf(bounded, row.Upper),
-			Total: countIf(a.Status == client.Exact, row.Lower), Certain: verdict.Certain(row),
+			Total: countIf(a.Status == client.Exact, row.Lower), Certain: verdict.Certain(row), CertainAmongAnswered: certainAmongAnswered[i],
 		}
 		if q.Also != 0 {
 			it.Also = map[string]client.Bounds{}
@@ -137,6 +141,12 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 			}
 		}
 		a.Items = append(a.Items, it)
+	}
+	for _, row := range verdict.Outsiders() {
+		a.Outsiders = append(a.Outsiders, client.Outsider{Key: row.Key, Bounds: client.Bounds{Lower: client.Count(row.Lower), Upper: countIf(bounded, row.Upper)}})
+	}
+	if len(a.Missing) > 0 {
+		o.addTurnout(a, counted)
 	}
 	for _, total := range o.Totals {
 		a.AllTraffic += float64(total)
@@ -218,7 +228,7 @@ var logFaults = map[item.Level]string{
 }
 
 // missing lists the missing branches, with their reasons and the ages of their snapshots.
-// One that answered is among them if it lacks lines of its log, or was too full to count all of some counter that was asked for by name.
+// One that answered is among them if it lacks lines of its log or batches of the window, or was too full to count all of some counter that was asked for by name.
 func (o *Outcome) missing(names []string, parts []proof.Part, asked item.CounterSet) []client.Missing {
 	all := []client.Missing{}
 	for b, p := range parts {
@@ -228,13 +238,18 @@ func (o *Outcome) missing(names []string, parts []proof.Part, asked item.Counter
 			m = o.Reasons[names[b]]
 		case logFaults[p.Source.Unnamed[0]] != "":
 			m = client.Missing{Reason: client.Behind, Gap: true, Detail: logFaults[p.Source.Unnamed[0]]}
-		case p.Source.Lacks(asked):
+		case p.Source.HasUnnamed(asked):
 			m = client.Missing{Reason: client.OverBudget, Full: true, Detail: detailFull}
 			if slices.Contains(p.Source.Unnamed[:], item.Unbounded) {
 				m.Detail = detailCounterFull
 			}
+		case p.Source.Lost.Any():
+			m = client.Missing{Reason: client.Behind, Detail: detailLost(p.Source.Lost)}
 		default:
 			continue
+		}
+		if !p.Missing && p.Source.Lost.Any() {
+			m.Lost = loss(p.Source.Lost)
 		}
 		m.Branch, m.Reason = names[b], cmp.Or(m.Reason, client.Late)
 		if p.Source != nil {

@@ -41,7 +41,17 @@ func (r *Roster) Label(asked string) (string, bool) {
 	return known[i], true
 }
 
-// Select returns the places of the branches that have, for every label in where, one of its values.
+// condition reads a key of a question's Where, which is all before the "=". So that of LABEL!=VALUE ends in "!".
+func (r *Roster) condition(asked string) (label string, negated, ok bool) {
+	label, ok = r.Label(asked)
+	if !ok && strings.HasSuffix(asked, "!") {
+		label, ok = r.Label(strings.TrimSuffix(asked, "!"))
+		return label, true, ok
+	}
+	return label, false, ok
+}
+
+// Select returns the places of the branches that have, for every label in where, one of its values, or none if the label ends in "!".
 func (r *Roster) Select(where map[string][]string) ([]int, error) {
 	places := make([]int, len(r.Entries))
 	for place := range places {
@@ -49,12 +59,15 @@ func (r *Roster) Select(where map[string][]string) ([]int, error) {
 	}
 	labels := slices.Sorted(maps.Keys(where))
 	for _, asked := range labels {
-		label, ok := r.Label(asked)
+		label, negated, ok := r.condition(asked)
 		if !ok {
-			return nil, fmt.Errorf("%w: the roster has no label %q; it has %s", ErrWhere, asked, strings.Join(append([]string{"name"}, r.Labels...), ", "))
+			return nil, fmt.Errorf("%w: the roster has no label %q; it has %s", ErrWhere, strings.TrimSuffix(asked, "!"), strings.Join(append([]string{"name"}, r.Labels...), ", "))
 		}
 		has, _ := r.having(label, where[asked])
-		places = slices.DeleteFunc(places, func(place int) bool { return !has[place] })
+		places = slices.DeleteFunc(places, func(place int) bool { return has[place] == negated })
+		if negated && len(places) == 0 {
+			return nil, fmt.Errorf("%w: %s= leaves out every branch that was asked for", ErrWhere, asked)
+		}
 	}
 	if len(places) == 0 {
 		return nil, fmt.Errorf("%w: no branch on the roster has such a %s; 'treetop branches' lists them", ErrWhere, strings.Join(labels, " and "))
@@ -67,7 +80,7 @@ func (r *Roster) Select(where map[string][]string) ([]int, error) {
 // outlives changes to the roster.
 func (r *Roster) CheckValues(where map[string][]string) error {
 	for _, asked := range slices.Sorted(maps.Keys(where)) {
-		label, ok := r.Label(asked)
+		label, _, ok := r.condition(asked)
 		if !ok {
 			continue
 		}

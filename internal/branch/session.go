@@ -195,7 +195,7 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 	roofs, roofsSince := roofsOf(p, read.Ask.GetRoofs())
 	tell := func(tell *wire.Tell) error {
 		tell.Roofs, tell.RoofsSinceSeq, roofs, roofsSince = roofs, roofsSince, nil, 0
-		tell.Unnamed = report.TellUnnamed(unnamed)
+		tell.Unnamed, tell.LostSince, tell.LostUntil = report.TellUnnamed(unnamed), table.Lost().Since, table.Lost().Until
 		// A table that met damage gives zeros, and those must never leave the branch.
 		if err := failure(); err != nil {
 			return err

@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -318,7 +317,7 @@ func debtOf(generation, batch uint64) *wire.Debt {
 	return &wire.Debt{Generation: generation, Progress: map[string]uint64{"p": batch}}
 }
 
-func TestAnAcceptedLossSpoilsTheWindowsThatItOverlaps(t *testing.T) {
+func TestAWindowTellsOfAnAcceptedLossThatItOverlaps(t *testing.T) {
 	t.Parallel()
 	n := start(t)
 	s := n.newSession()
@@ -329,10 +328,10 @@ func TestAnAcceptedLossSpoilsTheWindowsThatItOverlaps(t *testing.T) {
 		t.Errorf("after the acceptance: %v", got)
 	}
 	window := &wire.Selection{Since: time.Now().Add(-time.Minute).Truncate(time.Hour).Unix()}
-	// A branch that is not told the time refuses any window, with the same code.
-	request := taking(&wire.Read{Pin: 1, Selection: window})
+	// A branch that is not told the time refuses any window.
+	request := taking(&wire.Read{Pin: 1, Selection: window, Ask: &wire.Ask{Leaders: 1}})
 	request.SentAtMillis = time.Now().UnixMilli()
-	if reply := ask(t, s, request); refusalOf(reply).GetCode() != wire.Refusal_BEHIND || !strings.Contains(refusalOf(reply).Detail, store.ErrWindowLost.Error()) {
+	if reply := ask(t, s, request); refusalOf(reply) != nil || reply.Parts[0].Tell.LostUntil < window.Since || reply.Parts[0].Tell.Total == 0 {
 		t.Errorf("a window with the loss in it got %v", reply)
 	}
 }

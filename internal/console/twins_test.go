@@ -84,7 +84,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 	keys := append([]string{"/a;-b", ` "x",y`, "＝1", "/café ❤️\u00a0\u3164\U000e0041"}, hostileKeys...)
 	reasons := []client.Reason{client.Unreachable, client.Unreachable, client.Late, client.OverBudget}
 	for range 100 {
-		a := client.Answer{Status: client.Incomplete, By: "bytes_saved", K: 1 + random.IntN(3), Branches: 2400, Items: []client.Item{}, UncountedEstimate: new(random.Float64() / 50)}
+		a := client.Answer{Status: client.Incomplete, By: "bytes_saved", K: 1 + random.IntN(3) + 20*random.IntN(2), Branches: 2400, Items: []client.Item{}, UncountedEstimate: new(random.Float64() / 50)}
 		if random.IntN(6) > 0 {
 			a.UnlistedUpper = new(client.Count(random.IntN(2)))
 		}
@@ -99,13 +99,29 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 			if random.IntN(4) > 0 {
 				m.LastContact = new(now.Add(-time.Second << random.IntN(20)))
 			}
-			switch random.IntN(5) {
+			switch random.IntN(7) {
 			case 0:
 				m.Reason, m.Full, m.Detail = client.OverBudget, true, "no room"
+			case 3:
+				m.Reason, m.Lost = client.Behind, &client.Loss{Until: time.Date(2020, 3, 4, 9, 0, 0, 0, time.UTC)}
+				if random.IntN(2) == 0 {
+					m.Lost.Since = new(m.Lost.Until.Add(-time.Hour))
+				}
 			case 1, 2:
 				m.Reason, m.Gap, m.Detail = client.Behind, true, fmt.Sprint("kind ", random.IntN(4))
 			}
 			a.Missing = append(a.Missing, m)
+		}
+		if len(a.Missing) > 0 {
+			a.Answered = &client.Turnout{Branches: 2390 * random.IntN(9) / 8, Proven: random.IntN(2) == 0, NeededToChange: lower * client.Count(random.IntN(2)), OthersShareEstimate: random.Float64()}
+			for i := range a.Items {
+				it := &a.Items[i]
+				it.AmongAnswered = &client.Bounds{Lower: it.Lower / 2, Upper: new(it.Lower/2 + client.Count(random.IntN(2)))}
+				it.CertainAmongAnswered, it.NeededToDisplace = random.IntN(2) == 0, new(it.Lower+client.Count(random.IntN(3)))
+			}
+			for range random.IntN(6) {
+				a.Outsiders = append(a.Outsiders, client.Outsider{Key: "/theirs", Bounds: client.Bounds{Lower: lower}})
+			}
 		}
 		if len(a.Missing) == 0 || random.IntN(4) == 0 {
 			a.Unverified = &client.Unverified{Since: now.Add(-time.Second << random.IntN(20)), Reason: "no etcd, again"}
@@ -139,6 +155,9 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		if got, want := "INCOMPLETE: "+b.call("verdict.js", "m.doubts", now, a), display.Verdict(&a, now); got != want {
 			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
 		}
+		if got, want := b.call("turnout.js", "(a) => m.turnout(a) + m.outsiders(a)", now, a), display.Turnout(&a)+display.Outsiders(&a); got != want {
+			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
+		}
 		a.AgeSeconds = float64(random.IntN(100))
 		also := []string{"misses"}[random.IntN(2):]
 		for i := range a.Items {
@@ -149,7 +168,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		if got := b.call("format.js", "m.csv", now, a, also); got != file.String() {
 			t.Fatalf("the console exports\n%s\nand the command line\n%s", got, &file)
 		}
-		a.PartlyCounted = nil // or the table would have no upper bounds to compare
+		a.PartlyCounted, a.Answered = nil, nil // or the table would have no upper bounds to compare
 		table := strings.Join(strings.Fields(display.Page{Now: now}.Top(client.Question{}, &a, a.K)), " ")
 		for _, item := range a.Items {
 			if got := b.call("format.js", `(i) => [i.rank, m.size(i.lower, "down"), m.size(i.upper, "up")].join(" ")`, now, item); !strings.Contains(table, got) {

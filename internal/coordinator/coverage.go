@@ -42,7 +42,7 @@ func partsOf(snapshots answer.Snapshots, missing []client.Missing) (parts []part
 
 // absent returns the missing branches that did not answer.
 func absent(missing []client.Missing) []client.Missing {
-	return slices.DeleteFunc(slices.Clone(missing), func(m client.Missing) bool { return m.Full || m.Gap })
+	return slices.DeleteFunc(slices.Clone(missing), client.Missing.Answered)
 }
 
 func namesOf(missing []client.Missing) map[string]bool {

@@ -237,7 +237,7 @@ func (n *Node) readBranches(query *httpapi.Query) *question {
 	for _, text := range query.All("where") {
 		label, value, ok := strings.Cut(text, "=")
 		if !ok {
-			query.Failf("where must be LABEL=VALUE, such as region=north, not %q", text)
+			query.Failf("where must be LABEL=VALUE or LABEL!=VALUE, such as region=north, not %q", text)
 		}
 		if q.Where == nil {
 			q.Where = map[string][]string{}

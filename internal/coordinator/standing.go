@@ -30,7 +30,7 @@ const (
 	// After a change of the rules, an asking that fails or misses more branches than before is repeated after firstRetry, and then ever less often.
 	firstRetry = 2 * time.Second
 	// maxStandingQuestions bounds what they cost the links, and maxStandingSeries what they cost Prometheus in one scrape.
-	maxStandingQuestions, maxStandingSeries = 32, 10_000
+	maxStandingQuestions, maxStandingSeries = 32, 15_000
 	// standingAsker is whom they count against, among the tokens and addresses of other askers.
 	standingAsker = "standing questions"
 )

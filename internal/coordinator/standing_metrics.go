@@ -33,6 +33,14 @@ var (
 	lateDesc     = standingDesc("late_start_branches", "Branches that were not counting yet when the window began.")
 	partlyDesc   = standingDesc("partly_counted_branches", "Branches that have not counted all of a counter in the window.", "counter")
 
+	branchesDesc = standingDesc("branches", "Branches that the question covers.")
+	answeredDesc = standingDesc("answered_branches", "Those of them that answered, in full or with what they have.")
+	whoDesc      = standingDesc("missing_branch", "1 for each of the first 20 missing branches.", "branch", "cause")
+	neededDesc   = standingDesc("needed_to_change", "The least that the branches that did not answer would need of an unlisted key, beyond a listed one, to change the list.")
+	carriedDesc  = standingDesc("others_share_estimate", "An estimate of the share of the traffic that the branches that did not answer usually carry.")
+
+	totalDesc        = standingDesc("answered_total", "The key's total in the ranked counter over the branches that answered, if that is known.", "key")
+	amongDesc        = standingDesc("certain_among_answered", "1 if the key is proven to be in the top k of the branches that are not missing.", "key")
 	rankDesc         = standingDesc("rank", "A listed key's place, from 1.", "key")
 	certainDesc      = standingDesc("certain", "1 if the key is proven to be in the top k.", "key")
 	hitRatioDesc     = standingDesc("hit_ratio", "The share of the key's requests that were not misses, at the branches that answered.", "key")
@@ -41,9 +49,12 @@ var (
 	upperDesc        = standingDesc("upper", "The most that the key has of a counter. +Inf means unbounded.", "key", "counter")
 )
 
+// namedMissing bounds the series of a question that name a branch, since an outage would make thousands.
+const namedMissing = 20
+
 // mostSeries returns how many series a question can have in one scrape.
 func mostSeries(q *question) int {
-	const ofQuestion, ofKey = 12, 4
+	const ofQuestion, ofKey = 16 + namedMissing, 6
 	counters := q.Also.With(q.Selection.Counter).Len()
 	return ofQuestion + counters + q.K*(ofKey+2*counters)
 }
@@ -93,6 +104,16 @@ func (n *Node) collectStanding(s *standingQuestion, metrics chan<- prometheus.Me
 	gauge(ageDesc, n.ageSeconds(state))
 	gauge(exactDesc, oneIf(a.Status == client.Exact))
 	gauge(missingDesc, float64(len(a.Missing)))
+	gauge(branchesDesc, float64(a.Branches))
+	turnout := cmp.Or(a.Answered, &client.Turnout{Branches: a.Branches})
+	gauge(answeredDesc, float64(turnout.Branches))
+	if turnout.Branches < a.Branches {
+		gauge(neededDesc, toFloat(turnout.NeededToChange, big.ToNegativeInf))
+		gauge(carriedDesc, turnout.OthersShareEstimate)
+	}
+	for _, m := range a.Missing[:min(namedMissing, len(a.Missing))] {
+		gauge(whoDesc, 1, m.Branch, m.Why())
+	}
 	gauge(doubtDesc, oneIf(a.Unverified != nil))
 	gaps := 0.0
 	for _, m := range a.Missing {
@@ -117,6 +138,10 @@ func (n *Node) collectStanding(s *standingQuestion, metrics chan<- prometheus.Me
 	for _, it := range a.Items {
 		gauge(rankDesc, float64(it.Rank), it.Key)
 		gauge(certainDesc, oneIf(it.Certain), it.Key)
+		gauge(amongDesc, oneIf(it.CertainAmongAnswered), it.Key)
+		if total := it.AnsweredTotal(); total != nil {
+			gauge(totalDesc, toFloat(*total, big.ToNegativeInf), it.Key)
+		}
 		ratios := cmp.Or(it.Answered, &client.Answered{})
 		if len(a.Missing) == 0 {
 			ratios = &client.Answered{HitRatio: it.HitRatio, ByteHitRatio: it.ByteHitRatio}

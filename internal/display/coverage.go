@@ -119,7 +119,7 @@ func coverageCells(coverage client.Coverage) []string {
 	return []string{strings.Join(slices.Sorted(maps.Keys(coverage.PartlyCounted)), " "), strconv.Itoa(len(coverage.NotFed))}
 }
 
-// caveatHeader names the last columns of every answer's CSV.
+// caveatHeader names some columns of every answer's CSV.
 var caveatHeader = []string{"unverified", "gaps", "bytes_served"}
 
 // caveatCells returns why an answer is unverified, how many of its branches have a gap, and at how many its bytes are those served.

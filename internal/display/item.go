@@ -26,7 +26,7 @@ func ItemVerdict(a *client.ItemAnswer, now time.Time) string {
 	if len(absent(a.Missing)) < len(a.Missing) {
 		lack = " Some of their counts are left out"
 	}
-	return s + lack + ", so the true totals may be higher." + lackNotes(a.Missing) + unverifiedNote(a.Unverified, now)
+	return s + lack + ", so the true totals may be higher." + lackNotes(a.Missing, now) + unverifiedNote(a.Unverified, now)
 }
 
 // A source is a branch, or all the branches with one value of a label.

@@ -26,7 +26,7 @@ func (p Page) sources(a *client.Answer, limit int) (s string) {
 			// A sum of seven digits beyond 2^63 is only ever shown rounded.
 			bounds, name := client.Bounds{Lower: client.Count(min(source.Traffic, 1<<63))}, cmp.Or(source.Value, "(none)")
 			// The answer does not have the labels of a branch that answered with a lack, so it may be in any source.
-			lacks := func(m client.Missing) bool { return (m.Full || m.Gap) && (label != "name" || m.Branch == source.Value) }
+			lacks := func(m client.Missing) bool { return m.Answered() && (label != "name" || m.Branch == source.Value) }
 			if source.Missing == 0 && !slices.ContainsFunc(a.Missing, lacks) {
 				bounds = exactly(bounds.Lower)
 			}

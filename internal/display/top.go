@@ -11,47 +11,41 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
-// Top writes an answer as a table of at most limit rows. An incomplete answer
-// says so above and below, and has a pair of bounds in place of the totals. It has no shares:
-// its rows may hold a missing branch's counts where its sum over all keys does not.
+// Top writes an answer as a table of at most limit rows. An incomplete answer says so above and below. It leads
+// with the branches that answered, and its totals and shares are theirs. Beside them are bounds over all branches.
 func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	title := fmt.Sprintf("Top %s by %s%s", grouped(a.K), a.By, p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until))
-	align, header, style := "rrr", []string{"RANK", strings.ToUpper(a.By), "SHARE", "KEY"}, good
+	all, style := allCounted(a.By, a.Status, a.Coverage), good
+	columns := []column{
+		{strings.ToUpper(a.By), func(it client.Item) string { return figure(a.By, exactly(it.Lower), a.Coverage) }},
+		{"SHARE", func(it client.Item) string { return shareOf(float64(it.Lower), a.AllTraffic, all) }},
+	}
+	align := "rrr"
 	if a.Status != client.Exact {
-		title = "INCOMPLETE: " + title
-		align, header, style = "rrrl", []string{"RANK", "AT LEAST", "AT MOST", "CERTAIN", "KEY"}, warning
+		title, style, columns = "INCOMPLETE: "+title, warning, append(incompleteColumns(a), column{"CERTAIN", certainty})
+		align = strings.Repeat("r", len(columns)) + "l"
 	}
-	all := allCounted(a.By, a.Status, a.Coverage)
-	var rows [][]string
-	for _, item := range a.Items[:min(limit, len(a.Items))] {
-		rank := strconv.Itoa(item.Rank)
-		if a.Status == client.Exact {
-			part := shareOf(float64(item.Lower), a.AllTraffic, all)
-			rows = append(rows, []string{rank, figure(a.By, exactly(item.Lower), a.Coverage), part, item.Key})
-			continue
+	hasShares, others := columns[1].title == "SHARE", alsoColumns(q, a)
+	align, columns = align+strings.Repeat("r", len(others)), append(columns, others...)
+	header, rows, marked := []string{"RANK"}, make([][]string, min(limit, len(a.Items))), false
+	for _, c := range columns {
+		header = append(header, c.title)
+	}
+	header = append(header, "KEY")
+	for i, item := range a.Items[:len(rows)] {
+		rows[i] = []string{strconv.Itoa(item.Rank)}
+		for _, c := range columns {
+			rows[i] = append(rows[i], c.cell(item))
 		}
-		upper, certain := "unbounded", "no"
-		if _, partly := a.PartlyCounted[a.By]; partly {
-			upper = unknown // the bound holds only for what was counted
-		} else if item.Upper != nil {
-			upper = amount(a.By, *item.Upper, up)
-		}
-		if item.Certain {
-			certain = "yes"
-		}
-		rows = append(rows, []string{rank, amount(a.By, item.Lower, down), upper, certain, item.Key})
+		rows[i] = append(rows[i], item.Key)
+		marked = marked || slices.ContainsFunc(others, func(c column) bool { return strings.HasPrefix(c.cell(item), about) })
 	}
 
-	marked := false
-	for _, c := range alsoColumns(q, a) {
-		align, header = align+"r", slices.Insert(header, len(header)-1, c.title)
-		for i, row := range rows {
-			cell := c.cell(a.Items[i])
-			rows[i], marked = slices.Insert(row, len(row)-1, cell), marked || strings.HasPrefix(cell, about)
-		}
+	s := p.paragraph(bold, title)
+	if lead := Turnout(a); lead != "" {
+		s += p.paragraph(plain, lead)
 	}
-
-	s := p.paragraph(bold, title) + "\n"
+	s += "\n"
 	if len(a.Items) == 0 {
 		s += p.paragraph(plain, WhyEmpty(q, a))
 	} else {
@@ -65,6 +59,9 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		s += "\n" + p.Explanation(a.By, a.Explain)
 	}
 	s += "\n"
+	if outsiders := Outsiders(a); outsiders != "" {
+		s += p.paragraph(plain, outsiders)
+	}
 	if a.UnlistedUpper != nil && *a.UnlistedUpper > 0 && len(rows) == len(a.Items) {
 		kind := "key"
 		if q.Depth > 0 {
@@ -84,7 +81,7 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	if marked {
 		s += p.paragraph(plain, aboutNote)
 	}
-	if !all && (len(a.Sources) > 0 || a.Status == client.Exact && len(rows) > 0) {
+	if !all && (len(a.Sources) > 0 || hasShares && len(rows) > 0) {
 		s += p.paragraph(plain, shareNote)
 	}
 	return s + p.coverageNotes(a.Coverage, a.Branches) + p.paragraph(style, Verdict(a, p.Now))
@@ -128,7 +125,7 @@ func (p Page) Progress(q client.Progress) string {
 
 // TopRows returns an answer for CSV, header first. Every row carries the
 // status, so that it survives sorting and pasting, and an incomplete answer
-// without items is one row of nothing else. The counters of also follow, then the ratios, and then the caveats.
+// without items is one row of nothing else. The counters of also follow, then the ratios, the caveats, and the turnout.
 // An answer that max_age or a standing question has kept is dated by when it was first asked.
 func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 	askedAt = askedAt.Add(-time.Duration(a.AgeSeconds * float64(time.Second)))
@@ -141,5 +138,5 @@ func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 	if len(a.Items) == 0 && a.Status != client.Exact {
 		rows = append(rows, append(make([]string, 6), common...))
 	}
-	return withCaveats(withAlso(rows, a.Items, also), caveatCells(a.Unverified, a.Missing, a.Coverage))
+	return withTurnout(withCaveats(withAlso(rows, a.Items, also), caveatCells(a.Unverified, a.Missing, a.Coverage)), a)
 }

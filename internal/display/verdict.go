@@ -23,7 +23,7 @@ func Verdict(a *client.Answer, now time.Time) string {
 		}
 		return s
 	}
-	s := whyIncomplete(a.Missing, a.Unverified, a.Branches, now) + " " + outlook(a) + lackNotes(a.Missing)
+	s := whyIncomplete(a.Missing, a.Unverified, a.Branches, now) + " " + outlook(a) + lackNotes(a.Missing, now)
 	if a.UncountedEstimate != nil && *a.UncountedEstimate > 0 {
 		s += fmt.Sprintf(" An estimated %s of traffic is uncounted.", share(*a.UncountedEstimate, 1))
 	}
@@ -97,12 +97,12 @@ func words(why string) string { return strings.ReplaceAll(why, "_", " ") }
 
 // absent returns the missing branches that did not answer.
 func absent(missing []client.Missing) []client.Missing {
-	return slices.DeleteFunc(slices.Clone(missing), func(m client.Missing) bool { return m.Full || m.Gap })
+	return slices.DeleteFunc(slices.Clone(missing), client.Missing.Answered)
 }
 
-// lackNotes explains the missing branches that did answer: the first that is full, and the first
-// with each kind of gap. It starts with a space, or is empty.
-func lackNotes(missing []client.Missing) (s string) {
+// lackNotes explains the missing branches that did answer: the first that is full, the first
+// with each kind of gap, and the first few with a loss. It starts with a space, or is empty.
+func lackNotes(missing []client.Missing, now time.Time) (s string) {
 	if i := slices.IndexFunc(missing, func(m client.Missing) bool { return m.Full }); i >= 0 {
 		s = fmt.Sprintf(" Asking again will not help with a full branch (%s: %s).", missing[i].Branch, missing[i].Detail)
 	}
@@ -115,7 +115,23 @@ func lackNotes(missing []client.Missing) (s string) {
 	if len(examples) > 0 {
 		s += fmt.Sprintf(" A branch with a gap counts with what it has (%s).", strings.Join(examples, "; "))
 	}
+	var losses []string
+	for _, m := range missing {
+		if m.Lost != nil && len(losses) < namedMissing {
+			losses = append(losses, m.Branch+": "+whatWasLost(m.Lost, now))
+		}
+	}
+	if len(losses) > 0 {
+		s += fmt.Sprintf(" A branch with a loss counts with all that it still has (%s).", strings.Join(losses, "; "))
+	}
 	return s
+}
+
+func whatWasLost(lost *client.Loss, now time.Time) string {
+	if lost.Since == nil {
+		return "batches from before " + moment(lost.Until, now) + " were written off"
+	}
+	return "batches from between " + moment(*lost.Since, now) + " and " + moment(lost.Until, now) + " were written off"
 }
 
 // absence says why one branch is missing. Only an unreachable one has a "since": the others are connected.
@@ -161,6 +177,9 @@ func outlook(a *client.Answer) string {
 		return s + "the ranking could change: other keys may belong in it."
 	case !ordered:
 		return s + "these are the right keys, but their order could change."
+	}
+	if slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Lost != nil }) {
+		return s + "the ranking is proven for all that is left."
 	}
 	return s + "the ranking is proven; only traffic since then could change it."
 }

@@ -648,7 +648,7 @@ components:
     where:
       name: where
       in: query
-      description: Only branches with this LABEL=VALUE. Values of one label are alternatives, different labels must all match, and `name` is a label too. Case is ignored, and a value that no branch has is 400.
+      description: Only branches with this LABEL=VALUE, or without it if it is LABEL!=VALUE. Values of one label are alternatives, different labels must all match, and `name` is a label too. Case is ignored, and a value that no branch has is 400.
       schema: {type: array, items: {type: string, example: region=r07}}
     since:
       name: since
@@ -787,10 +787,10 @@ components:
         rounds: {type: integer, description: "The coordinator's request-and-reply waves, pinning and fetching keys included."}
         items:
           type: array
-          description: In an exact answer, the true top k, by total falling and then by key bytes rising. Otherwise in falling order of `lower`.
+          description: In an exact answer, the true top k, by total falling and then by key bytes rising. Otherwise the top k of the branches that answered, in falling order of `lower`.
           items:
             type: object
-            required: [rank, key, lower, upper, certain]
+            required: [rank, key, lower, upper, certain, certain_among_answered]
             properties:
               rank: {type: integer, minimum: 1}
               key: {$ref: "#/components/schemas/Key"}
@@ -798,6 +798,17 @@ components:
               lower: {$ref: "#/components/schemas/Count"}
               upper: {$ref: "#/components/schemas/Bound"}
               certain: {type: boolean, description: Proven to be in the top k.}
+              certain_among_answered: {type: boolean, description: Proven to be in the top k of just the branches that are not in `missing`.}
+              among_answered:
+                type: object
+                description: Given if some branch is missing. Bounds on the total over the branches that answered, which are nearly always equal.
+                required: [lower, upper]
+                properties:
+                  lower: {$ref: "#/components/schemas/Count"}
+                  upper: {$ref: "#/components/schemas/Count"}
+              needed_to_displace:
+                description: Given with `among_answered`. No unlisted key can pass this one, unless it has at least so much more than this one at the other branches.
+                allOf: [{$ref: "#/components/schemas/Count"}]
               also:
                 type: object
                 description: By counter. In an exact answer the two bounds are equal.
@@ -820,6 +831,27 @@ components:
         unlisted_upper: {$ref: "#/components/schemas/Bound"}
         snapshots: {$ref: "#/components/schemas/Snapshots"}
         missing: {$ref: "#/components/schemas/Missing"}
+        answered:
+          type: object
+          description: Given if some branch is missing. It tells of the branches that answered, those that are `full` or have a `gap` or `lost` included.
+          required: [branches, traffic, unlisted_upper, proven, needed_to_change, others_share_estimate]
+          properties:
+            branches: {type: integer}
+            traffic: {type: number, description: "Their sum over every selected key, to about seven digits."}
+            unlisted_upper: {description: Bounds their total of every key that is not listed., allOf: [{$ref: "#/components/schemas/Count"}]}
+            proven: {type: boolean, description: "The items have all of their top k, each with its total."}
+            needed_to_change: {description: "The least `needed_to_displace`, or 0 if the list has room for another key.", allOf: [{$ref: "#/components/schemas/Count"}]}
+            others_share_estimate: {type: number, minimum: 0, maximum: 1, description: "A guess at the share of the counter that the other branches usually carry, over all keys. It is not a bound."}
+        outsiders:
+          type: array
+          description: Keys that are not listed, but would be in the top k by their lower bounds, which count the missing branches at their old snapshots.
+          items:
+            type: object
+            required: [key, lower, upper]
+            properties:
+              key: {$ref: "#/components/schemas/Key"}
+              lower: {$ref: "#/components/schemas/Count"}
+              upper: {$ref: "#/components/schemas/Bound"}
         since: {type: string, format: date-time, description: "The window really used."}
         kept_since: {type: string, format: date-time, description: "Given with a retention, for a question without a window. The answer covers all that each branch keeps, which is at least every batch since this time."}
         until: {type: string, format: date-time}
@@ -951,6 +983,15 @@ components:
             description: |
               Present, with the reason `behind`, if the branch answered but lacks lines of its log that could change the answer, or had them late.
               What it does have is in the lower bounds.
+          lost:
+            type: object
+            description: |
+              Present if the branch answered, but the window overlaps a loss of its batches that has been written off. The bounds hold for all that it
+              still has. The lost batches arrived between these times, and without `since` at any time before `until`.
+            required: [until]
+            properties:
+              since: {type: string, format: date-time}
+              until: {type: string, format: date-time}
           violation:
             type: string
             description: |

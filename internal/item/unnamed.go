@@ -20,3 +20,9 @@ const (
 func (u Unnamed) Most(counter int) (most uint64, bounded bool) {
 	return u[counter].Ceiling(), u[counter] < Levels
 }
+
+// A Loss spans the seconds in which lost batches may have arrived. Since is 0 if they may be from any earlier time. The zero Loss is none.
+type Loss struct{ Since, Until int64 }
+
+// Any reports whether something was lost.
+func (l Loss) Any() bool { return l.Until != 0 }

@@ -18,9 +18,11 @@ const nearFraction = 0.75
 // An assessment is what the replies so far add up to.
 type assessment struct {
 	// reports has the one that speaks for each branch, or nil.
-	reports   []*report.Report
-	sum       *proof.Sum
-	subtotals []*proof.Subtotal
+	reports []*report.Report
+	// whole adds up all of those. Everything below is about just the present branches: no round can learn
+	// more from the others, and these must prove their own top k whatever is known of those.
+	whole, sum *proof.Sum
+	subtotals  []*proof.Subtotal
 	// known has the names and the subtotals, with their lower bounds.
 	known []candidate
 	// tau is the k-th largest of those, and deepTau the depth-th. Both are at least 1.
@@ -39,7 +41,7 @@ type assessment struct {
 
 // assess brings the assessment up to date.
 func (q *Query) assess(reports []*report.Report) {
-	a := assessment{reports: reports, sum: q.sum}
+	a := assessment{reports: reports, whole: q.whole}
 	for b, r := range reports {
 		if q.members[b].Absent {
 			a.absent = append(a.absent, b)
@@ -52,15 +54,16 @@ func (q *Query) assess(reports []*report.Report) {
 			a.lacking = append(a.lacking, b)
 		}
 	}
-	if a.sum == nil || a.sum.Names() != q.names || !slices.Equal(reports, q.reports) {
-		a.sum = proof.Add(q.question, q.names, boundsOf(reports))
+	if a.whole == nil || a.whole.Names() != q.names || !slices.Equal(reports, q.reports) {
+		a.whole = proof.Add(q.question, q.names, boundsOf(reports))
 	}
+	a.sum = a.whole.Without(a.absent)
 	for i, id := range q.names.IDs() {
 		lower, _ := a.sum.Named(i)
 		a.known = append(a.known, knownCandidate(id, lower))
 	}
 	if q.list != nil {
-		a.subtotals = slices.DeleteFunc(q.list.Subtotals(), func(t *proof.Subtotal) bool { return t.Entry().Value == 0 })
+		a.subtotals = slices.DeleteFunc(q.list.Without(a.absent).Subtotals(), func(t *proof.Subtotal) bool { return t.Entry().Value == 0 })
 	}
 	for _, t := range a.subtotals {
 		e := t.Entry()
@@ -104,20 +107,13 @@ func (q *Query) peaksAbove(cut uint64) (found []proof.Peak, all bool) {
 	return found, q.below < cut
 }
 
-// nearPeaks returns the peaks near the cut, opened or not. No round can learn more from an
-// absent branch, so its ceilings are taken off: they widen bounds, but make nothing survive.
+// nearPeaks returns the peaks near the cut, opened or not.
 func (q *Query) nearPeaks() []proof.Peak {
 	if q.peaks != nil {
 		return q.peaks
 	}
 	peaks, below := q.sum.Peaks(q.near())
-	slices.SortFunc(peaks, byFingerprint)
-	for _, b := range q.absent {
-		for i, excess := range excessUnder(q.sum.Cover(b), peaks) {
-			peaks[i].Excess -= excess
-		}
-	}
-	slices.SortStableFunc(peaks, func(a, b proof.Peak) int { return cmp.Compare(b.Excess, a.Excess) })
+	slices.SortFunc(peaks, func(a, b proof.Peak) int { return cmp.Or(cmp.Compare(b.Excess, a.Excess), byFingerprint(a, b)) })
 	if peaks == nil {
 		peaks = []proof.Peak{}
 	}

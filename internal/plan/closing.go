@@ -44,11 +44,12 @@ func (q *Query) askToClose() *Round {
 	if dropped := q.dropped(); dropped.Upper >= q.tau && dropped.Key == "" {
 		enough = false
 	}
-	// If τ has fallen because branches were lost, the answer is incomplete anyway.
-	if !enough && len(q.absent) > 0 && q.shortfall == nil {
+	everything := closing{q.listingCost(q.keySize()), func() *Round { return q.askToListAll(true) }}
+	// If τ has fallen because a branch was lost on the way, the others are not to blame for what does not fit.
+	lost := slices.ContainsFunc(q.absent, func(b int) bool { return q.members[b].said != nil })
+	if !enough && lost && q.shortfall == nil && !q.fits(q.slowest(everything.cost)) {
 		return q.askForTheBest()
 	}
-	everything := closing{q.listingCost(q.keySize()), func() *Round { return q.askToListAll(true) }}
 	if !enough || q.survivors > unpagedEntries && q.slowest(everything.cost) < q.slowest(sure.cost) {
 		sure = everything
 	}
@@ -63,7 +64,7 @@ func (q *Query) askToClose() *Round {
 	// An honest branch may have thousands of survivors of its own, so only trying can show that they are too many.
 	if crowded && q.isWithinDoubt(sure.cost) {
 		round := sure.ask()
-		round.Trial, q.shortfall.trial, q.shortfall.before = true, round, q.sum
+		round.Trial, q.shortfall.trial, q.shortfall.before = true, round, q.whole
 		return round
 	}
 	if !q.mayFit(sure.cost) {

@@ -133,10 +133,12 @@ type run struct {
 	links             []Link
 	seconds, deadline float64
 
-	pins   map[int]int
-	lost   map[int]bool
-	rounds []*Round
-	done   bool
+	pins map[int]int
+	lost map[int]bool
+	// lostLate means that some branch was lost after the first round.
+	lostLate bool
+	rounds   []*Round
+	done     bool
 }
 
 func newRun(job Job, sites []*site, branches []Branch, seed uint64) *run {
@@ -220,7 +222,7 @@ func (r *run) step(t failer) bool {
 		b := ready[r.rand.IntN(len(ready))]
 		if len(pages[b]) == 0 || r.rand.Float64() < r.lossRate || !r.deliver(t, b, round.Reads[b], pages[b][0], given[b]) {
 			r.job.Lose(b)
-			r.lost[b] = true
+			r.lost[b], r.lostLate = true, len(r.rounds) > 1
 		} else if pages[b][0].More {
 			pages[b], given[b] = pages[b][1:], given[b]+1
 			continue
@@ -283,10 +285,22 @@ func (r *run) finish(t failer, k int) Result {
 			t.Fatalf("%s: branch %d was pinned at %d, and has the part %+v", r.story(), b, r.pins[b], part)
 		}
 	}
+	// Only a branch that is lost after the first round can keep the others from proving their own top k.
+	if closed, _ := prooftest.CheckAnswered(result.Verdict, k, r.pinnedCounts); !closed && !r.lostLate && len(result.OverBudget) == 0 {
+		t.Fatalf("%s: the top %d of the branches other than %v is not proven", r.story(), k, r.lost)
+	}
 	if query, ok := r.job.(*Query); ok && q.Also != query.Also {
 		t.Fatalf("%s: the verdict has the counters %b", r.story(), q.Also)
 	}
 	return result
+}
+
+func (r *run) pinnedCounts(b int) map[string]uint64 {
+	counts := map[string]uint64{}
+	for _, e := range r.sites[b].table(r.pins[b], r.selection.Prefix) {
+		counts[e.Key] = e.Value
+	}
+	return counts
 }
 
 // refute returns the first claim of a verdict that is false at the snapshots that it names, or nil.
@@ -309,6 +323,9 @@ func (r *run) refute(v proof.Verdict, k int) error {
 	for _, k := range []int{k, 1 + r.rand.IntN(k)} {
 		top := v.Top(k)
 		if err := prooftest.Check(top, k, totals); err != nil || v.Exact() && !top.Exact() {
+			return fmt.Errorf("top %d: %v", k, err)
+		}
+		if _, err := prooftest.CheckAnswered(top, k, r.pinnedCounts); err != nil {
 			return fmt.Errorf("top %d: %v", k, err)
 		}
 	}

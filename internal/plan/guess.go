@@ -212,10 +212,10 @@ func (q *Query) plannedThresholdSum(g *Guess) (sum uint64) {
 	return sum
 }
 
-// reported returns the branches that some report speaks for.
+// reported returns the present branches that some report speaks for.
 func (q *Query) reported() (branches []int) {
 	for b, r := range q.reports {
-		if r != nil {
+		if r != nil && !q.members[b].Absent {
 			branches = append(branches, b)
 		}
 	}
@@ -250,7 +250,7 @@ func (q *Query) retune(g *Guess) (seconds float64) {
 func (q *Query) dropIdleNames(g *Guess, idle uint64) {
 	var busy []item.ID
 	for i, id := range q.names.IDs() {
-		if _, upper := q.sum.Named(i); upper >= idle {
+		if _, upper := q.whole.Named(i); upper >= idle {
 			busy = append(busy, id)
 		}
 	}

@@ -23,7 +23,7 @@ func (q *Query) shed(round *Round) {
 	// The scheduler counts on each new report to take the memory of the old one.
 	renews := slices.ContainsFunc(round.Reads, func(r *Read) bool { return r != nil && r.Ask.Report != nil })
 	if renews || len(q.peaks) > keptPeaks {
-		q.reports, q.sum = nil, nil
+		q.reports, q.whole, q.sum = nil, nil, nil
 	}
 	q.known = nil
 	// A trial keeps its sum.

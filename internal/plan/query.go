@@ -228,13 +228,13 @@ func (q *Query) Result() Result { return q.result }
 
 func (q *Query) conclude() {
 	evidence := proof.Evidence{List: q.list, Key: q.key, GivenUp: q.absent, Thorough: true}
-	q.result = Result{Verdict: q.sum.Judge(q.k, evidence), Totals: q.totalsOf(q.reports), StandIns: q.roofsOfStandIns()}
+	q.result = Result{Verdict: q.whole.Judge(q.k, evidence), Totals: q.totalsOf(q.reports), StandIns: q.roofsOfStandIns()}
 	if !q.result.Exact() {
 		q.result.OverBudget, q.result.Needed = q.overBudget()
 	}
 	if len(q.result.OverBudget) > 0 {
 		evidence.GivenUp = slices.Concat(q.absent, q.result.OverBudget)
-		sum := q.sum
+		sum := q.whole
 		if spared := q.spared(); len(spared) > 0 {
 			// A list of everything takes the place of the names, which are all that is left without it.
 			sum, evidence.List = q.shortfall.before, nil

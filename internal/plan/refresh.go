@@ -70,7 +70,7 @@ func (r *Refresh) askForKeys() *Round {
 			reports[b] = m.Last
 		}
 		m.Absent = m.Absent || reports[b] == nil
-		if reports[b] != nil {
+		if !m.Absent {
 			heard++
 		}
 	}

@@ -20,7 +20,7 @@ type Entry struct {
 type Subtotal struct {
 	entry Entry
 	// holders are the branches whose value is in the sum, and covered is the sum of their floors.
-	holders []uint16
+	holders []holding
 	covered uint64
 	// also has the sum of each other counter that the pages have had, by its position.
 	also []uint64
@@ -31,8 +31,23 @@ type Subtotal struct {
 // Entry returns the item, with the sum as its value.
 func (t *Subtotal) Entry() Entry { return t.entry }
 
-// Holders returns the branches that have given a value. The caller must not change them.
-func (t *Subtotal) Holders() []uint16 { return t.holders }
+// Holders returns the branches that have given a value.
+func (t *Subtotal) Holders() []uint16 {
+	branches := make([]uint16, len(t.holders))
+	for i, h := range t.holders {
+		branches[i] = uint16(h.branch())
+	}
+	return branches
+}
+
+// A holding is one branch's part of a subtotal, kept so that it can be taken out if the branch is lost later.
+// Holdings sort by branch.
+type holding uint64
+
+func newHolding(b int, value uint64) holding { return holding(uint64(b)*(item.MaxValue+1) + value) }
+
+func (h holding) branch() int   { return int(h / (item.MaxValue + 1)) }
+func (h holding) value() uint64 { return uint64(h % (item.MaxValue + 1)) }
 
 // An Opening is the fingerprints that a list is asked for. It never changes.
 type Opening struct{ fingerprints []item.Fingerprint }
@@ -161,7 +176,7 @@ func (l *List) count(b int, e Entry) {
 	t := l.subtotal(e.ID)
 	t.entry.Value += e.Value
 	t.entry.Key = cmp.Or(t.entry.Key, e.Key)
-	t.holders, t.covered, t.sorted = append(t.holders, uint16(b)), t.covered+l.readers[b].floor, false
+	t.holders, t.covered, t.sorted = append(t.holders, newHolding(b, e.Value)), t.covered+l.readers[b].floor, false
 }
 
 // Supplement takes values that branch b has given after the last pass, as in TPUT's third round.
@@ -179,10 +194,10 @@ func (l *List) Supplement(b int, from Source, entries []Entry) error {
 		if !t.sorted {
 			slices.Sort(t.holders)
 		}
-		at, holds := slices.BinarySearch(t.holders, uint16(b))
+		at, holds := slices.BinarySearchFunc(t.holders, b, func(h holding, b int) int { return h.branch() - b })
 		if !holds {
 			l.count(b, e)
-			t.holders = slices.Insert(t.holders[:len(t.holders)-1], at, uint16(b))
+			t.holders = slices.Insert(t.holders[:len(t.holders)-1], at, newHolding(b, e.Value))
 		}
 		t.sorted = true
 	}

@@ -21,6 +21,8 @@ type Peak struct {
 	Excess      uint64
 }
 
+func byFingerprint(a, b Peak) int { return cmp.Compare(a.Fingerprint, b.Fingerprint) }
+
 // MaxPeaks is the most fingerprints that are ever worth opening.
 const MaxPeaks = 1 << 18
 

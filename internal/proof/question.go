@@ -24,6 +24,9 @@ type Question struct {
 	Bits int
 }
 
+// counters returns all that the question asks for.
+func (q *Question) counters() item.CounterSet { return q.Also.With(q.Selection.Counter) }
+
 // A Snapshot names one state of a branch: batches SinceSeq+1 to Seq.
 type Snapshot struct {
 	Epoch, Seq, SinceSeq uint64
@@ -51,6 +54,8 @@ type Source struct {
 	Coverage *item.Coverage
 	// Unnamed is the window's traffic that is in none of the reply's items.
 	Unnamed item.Unnamed
+	// Lost says when the window had batches that were written off. The snapshot has none of those.
+	Lost item.Loss
 }
 
 // Admits reports whether some bounds, which may be nil, hold for the question at the branch with place b.

@@ -116,7 +116,7 @@ func (s *Sum) strongest(r *rivals, rows []Row, list *List, n int) []Row {
 // may have that much. But not all can: the items that are not above the threshold add up to at most the residual.
 
 // withoutResiduals bounds the k+1 strongest items as if the branches that have a Residual had no items in it, and returns the sum of the residuals.
-func (s *Sum) withoutResiduals(k int, e Evidence) (large []Row, residuals uint64) {
+func (s *Sum) withoutResiduals(v Verdict, list *List, key func(item.ID) string) (large []Row, residuals uint64) {
 	branches := slices.Clone(s.branches)
 	for b, bounds := range branches {
 		if bounds != nil && bounds.Residual > 0 {
@@ -124,11 +124,12 @@ func (s *Sum) withoutResiduals(k int, e Evidence) (large []Row, residuals uint64
 			branches[b].Threshold = 0
 		}
 	}
-	e.Thorough = false
 	if residuals == 0 {
 		return nil, 0
 	}
-	return Add(s.question, s.names, branches).Judge(k, e).strongest, residuals
+	v.rows = nil
+	Add(s.question, s.names, branches).bound(&v, list, key)
+	return v.strongest, residuals
 }
 
 // leastSafe returns the lowest of the rows' lower bounds that k other items cannot all reach, or 0.

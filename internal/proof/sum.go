@@ -22,7 +22,13 @@ type Sum struct {
 	// peaks has some fingerprints' excess, and below bounds that of all others.
 	peaks []Peak
 	below uint64
+	// whole, unless it is nil, is the sum that also has the branches that are gone.
+	whole *Sum
+	gone  []int
 }
+
+// unsearched is below before any peaks have been looked for.
+const unsearched = math.MaxUint64
 
 // named adds up some branches' bounds on each of some names.
 type named struct {
@@ -77,7 +83,7 @@ func Add(q *Question, names *Names, given []*Bounds) *Sum {
 			branches[b] = bounds
 		}
 	}
-	s := &Sum{named: newNamed(names), question: q, bits: q.Bits, branches: branches, covers: make([]Cover, len(branches)), below: math.MaxUint64}
+	s := &Sum{named: newNamed(names), question: q, bits: q.Bits, branches: branches, covers: make([]Cover, len(branches)), below: unsearched}
 	// Each worker adds up a range of the branches.
 	parts := make([]named, min(runtime.GOMAXPROCS(0), 1+len(branches)*names.Len()/workerValues))
 	var wg sync.WaitGroup
@@ -115,7 +121,7 @@ func (s *Sum) Cover(b int) Cover { return s.covers[b] }
 // unless some peaks were left out, and then it is the highest of those.
 func (s *Sum) Peaks(cut uint64) (peaks []Peak, below uint64) {
 	if s.below >= cut {
-		s.peaks, s.below = findPeaks(s.covers, s.bits, cut)
+		s.peaks, s.below = s.search(cut)
 	}
 	return slices.Clone(s.peaks), s.below
 }

@@ -323,6 +323,16 @@ func (t *trial) twinRow(key string) (row proof.Row, candidate bool) {
 	return row, candidate || slices.Contains(t.names.IDs(), idOf(key))
 }
 
+// twinShare is the lower bound of twinRow over the branches that have finished every pass.
+func (t *trial) twinShare(key string) (lower uint64) {
+	for b := range t.counts {
+		if !t.unfinished[b] && (t.opened[t.fp(key)] || slices.Contains(t.bounds[b].Names.IDs(), idOf(key))) {
+			lower += t.counts[b][key]
+		}
+	}
+	return lower
+}
+
 // twinUnnamed bounds any item under a fingerprint that is no candidate.
 func (t *trial) twinUnnamed(fp item.Fingerprint) (upper uint64) {
 	for b, bounds := range t.bounds {
@@ -362,6 +372,15 @@ func TestAVerdictIsAsTightAsItsTwin(t *testing.T) {
 		for n > 0 && rows[n-1].Lower == 0 {
 			n--
 		}
+		// The branches that answered choose the rows. Where they have too few, the order stays.
+		slices.SortStableFunc(rows, func(a, b proof.Row) int {
+			x, y := tr.twinShare(a.Key), tr.twinShare(b.Key)
+			if x == 0 && y == 0 {
+				return 0
+			}
+			return cmp.Or(cmp.Compare(y, x), cmp.Compare(a.Key, b.Key))
+		})
+		slices.SortFunc(rows[:n], func(a, b proof.Row) int { return cmp.Or(cmp.Compare(b.Lower, a.Lower), cmp.Compare(a.Key, b.Key)) })
 		for _, row := range rows[:n] {
 			exact = exact && row.Lower == row.Upper && row.Lower > rest && !slices.ContainsFunc(rows[n:], func(other proof.Row) bool {
 				return other.Upper > row.Lower || other.Upper == row.Lower && other.Key < row.Key

@@ -10,8 +10,11 @@ import (
 // Reports, lists and the verdict that Judge makes of them speak of what branches have counted by name. A full branch has
 // had more: see item.Unnamed. No further round could find that, so it is added only once the rounds are over.
 
-// Lacks reports whether the branch has had traffic in some of the counters that it has not counted by name.
-func (s *Source) Lacks(counters item.CounterSet) bool {
+// Lacks reports whether the branch has had traffic in some of the counters that is in none of its items.
+func (s *Source) Lacks(counters item.CounterSet) bool { return s.Lost.Any() || s.HasUnnamed(counters) }
+
+// HasUnnamed is Lacks for the traffic of the snapshot's own batches, which is all that bounds speak of.
+func (s *Source) HasUnnamed(counters item.CounterSet) bool {
 	for _, counter := range counters.All() {
 		if most, _ := s.Unnamed.Most(counter); most > 0 {
 			return true
@@ -32,8 +35,8 @@ func (v Verdict) WithUnnamed() Verdict {
 		}
 		most, bounded := p.Source.Unnamed.Most(ranked)
 		slack, v.bounded = saturate(slack, most), v.bounded && bounded
-		for _, counter := range v.question.Also.With(ranked).All() {
-			if p.Source.Lacks(item.CounterSet(0).With(counter)) {
+		for _, counter := range v.question.counters().All() {
+			if p.Source.HasUnnamed(item.CounterSet(0).With(counter)) {
 				short = short.With(counter)
 			}
 		}
@@ -52,7 +55,7 @@ func (v Verdict) WithUnnamed() Verdict {
 		}
 		return rows
 	}
-	v.rows, v.strongest = raise(v.rows), raise(v.strongest)
+	v.rows, v.outsiders, v.strongest = raise(v.rows), raise(v.outsiders), raise(v.strongest)
 	// A key that no branch has counted may tie with any rival, and may be the first of all keys.
 	v.rival = raise([]Row{{Upper: v.rival.Upper}})[0]
 	for i := range v.strongest {

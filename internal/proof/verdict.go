@@ -49,8 +49,15 @@ type Verdict struct {
 	rows  []Row
 	// also has, for each of the question's other counters by its position, an amount for each row.
 	also [item.MaxCounters][]Amount
-	// answered is like also, but over the branches that are not missing, and with the ranked counter too. Only an incomplete verdict has it.
-	answered [item.MaxCounters][]Amount
+	// alsoAnswered is like also, but over the branches that are not missing, and with the ranked counter too. Only an incomplete verdict has it.
+	alsoAnswered [item.MaxCounters][]Amount
+	// answered is the verdict over the branches that are not missing, and sound that over those of
+	// them that lack nothing. Each is nil if it would leave out no further branch.
+	answered, sound *Verdict
+	// shares has answered's bounds on each of the rows, by key.
+	shares map[string]Row
+	// outsiders have been left out of the rows in favour of answered's.
+	outsiders []Row
 	// rival could rank higher than any other item that is not in rows.
 	rival Row
 	// strongest bounds the k+1 items that could rank highest, listed or not, in that order. Only an incomplete verdict has it.
@@ -87,15 +94,42 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 	if !s.agrees(list) {
 		return Verdict{}
 	}
-	// The list speaks for the branches that have finished it. The others have only their bounds.
-	subtotals := list.Subtotals()
-	others := s.unfinished(list, subtotals)
 	v := Verdict{question: s.question, k: k, parts: s.parts(list, e.GivenUp)}
 	v.bounded = !slices.ContainsFunc(v.parts, func(p Part) bool { return p.Source == nil })
 	v.complete = !slices.ContainsFunc(v.parts, func(p Part) bool { return p.Missing })
+	list = list.Without(nil) // which no later sift can change
+	s.bound(&v, list, e.Key)
+	if e.Thorough && !v.complete {
+		v.large, v.residuals = s.withoutResiduals(v, list, e.Key)
+	}
+	s.addAnswered(&v, list, e.Key)
+	v = v.Top(k)
+	if v.shares != nil {
+		all := v.shares
+		v.shares = make(map[string]Row, len(v.rows))
+		for _, row := range v.rows {
+			v.shares[row.Key] = all[row.Key]
+		}
+	}
+	for _, counter := range s.question.Also.All() {
+		v.also[counter] = s.amounts(counter, v.rows, list, func(int) bool { return true })
+	}
+	if !v.complete && s.question.Also != 0 {
+		for _, counter := range s.question.counters().All() {
+			v.alsoAnswered[counter] = s.amounts(counter, v.rows, list, func(b int) bool { return !v.parts[b].Missing })
+		}
+	}
+	return v
+}
+
+// bound gives a verdict a row for each item that is named or has a subtotal, by rank, and the rivals that stand for all others.
+func (s *Sum) bound(v *Verdict, list *List, known func(item.ID) string) {
+	// The list speaks for the branches that have finished it. The others have only their bounds.
+	subtotals := list.Subtotals()
+	others := s.unfinished(list, subtotals)
 	mayHave := s.question.Selection.Sieve()
 	keyed := func(id item.ID, key string) string {
-		key = cmp.Or(key, e.Key(id))
+		key = cmp.Or(key, known(id))
 		if key == "" || !mayHave(key) || s.question.Secret.ID([]byte(key)) != id {
 			return ""
 		}
@@ -129,23 +163,19 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 	s.openRivals(&r, list, others.places)
 	v.rival = r.all
 	if !v.complete {
-		v.strongest = s.strongest(&r, v.rows, list, k+1)
-	}
-	if e.Thorough && !v.complete {
-		v.large, v.residuals = s.withoutResiduals(k, e)
+		v.strongest = s.strongest(&r, v.rows, list, v.k+1)
 	}
 	slices.SortFunc(v.rows, ByRank)
-	v = v.Top(k)
-	v.rival = stronger(v.rival, s.closedRival(list, v.rival.Upper))
-	for _, counter := range s.question.Also.All() {
-		v.also[counter] = s.amounts(counter, v.rows, list, func(int) bool { return true })
-	}
-	if !v.complete && s.question.Also != 0 {
-		for _, counter := range s.question.Also.With(s.question.Selection.Counter).All() {
-			v.answered[counter] = s.amounts(counter, v.rows, list, func(b int) bool { return !v.parts[b].Missing })
+	// Whichever rows are listed, some other will be a rival that is at least this strong.
+	other := v.rival.Upper
+	for i, row := range v.rows {
+		if !row.listable() {
+			other = max(other, row.Upper)
+		} else if i == v.k {
+			other = max(other, row.Lower)
 		}
 	}
-	return v
+	v.rival = stronger(v.rival, s.closedRival(list, other))
 }
 
 // unfinished adds up the bounds of the branches that have not finished a list, for its
@@ -181,14 +211,15 @@ func (s *Sum) unfinished(list *List, subtotals []*Subtotal) *unfinished {
 }
 
 // of bounds an item's total over those of the branches that are not among its holders, and adds up their floors.
-func (u *unfinished) of(id item.ID, holders []uint16) (lower, upper, floors uint64) {
+func (u *unfinished) of(id item.ID, holders []holding) (lower, upper, floors uint64) {
 	if len(u.places) == 0 {
 		return 0, 0, 0
 	}
 	i, _ := u.names.Index(id)
 	lower, upper = u.Named(i)
 	floors = u.floors
-	for _, b := range holders {
+	for _, h := range holders {
+		b := h.branch()
 		if bounds := u.branches[b]; bounds != nil {
 			least, most := bounds.Of(id)
 			lower, upper, floors = lower-least, upper-most, floors-u.list.readers[b].floor
@@ -251,17 +282,34 @@ func highest(peaks []Peak, below uint64, opened map[item.Fingerprint]bool) uint6
 // Top returns the verdict for a k that is no larger.
 func (v Verdict) Top(k int) Verdict {
 	v.k = min(k, v.k)
-	var listed []Row
-	for _, row := range v.rows {
-		if row.Key != "" && row.Lower > 0 && len(listed) < v.k {
-			listed = append(listed, row)
-		} else {
-			v.rival = stronger(v.rival, row)
+	if v.answered != nil {
+		v.answered = new(v.answered.Top(k))
+	}
+	if v.sound != nil {
+		v.sound = new(v.sound.Top(k))
+	}
+	places := v.places()
+	others := slices.Clone(v.outsiders)
+	for i, row := range v.rows {
+		if _, listed := slices.BinarySearch(places, i); !listed {
+			v.rival, others = stronger(v.rival, row), append(others, row)
 		}
 	}
-	v.rows = listed
+	v.rows = at(v.rows, places)
+	for counter := range v.also {
+		v.also[counter], v.alsoAnswered[counter] = at(v.also[counter], places), at(v.alsoAnswered[counter], places)
+	}
+	v.outsiders = v.outsidersAmong(others)
 	v.safe = v.leastSafe()
 	return v
+}
+
+// at returns some places of a slice, unless that is nil.
+func at[T any](all []T, places []int) (some []T) {
+	for i := 0; all != nil && i < len(places); i++ {
+		some = append(some, all[places[i]])
+	}
+	return some
 }
 
 // Question returns what the verdict is about, or nil for the zero Verdict.
@@ -283,13 +331,13 @@ func (v Verdict) Also(counter, i int) Amount {
 // Answered returns the i-th row's total in one of the question's counters over just the branches that are
 // not missing, if that is known. It is only for an incomplete verdict on a question with other counters.
 func (v Verdict) Answered(counter, i int) (total uint64, known bool) {
-	if v.answered[counter] == nil || !v.answered[counter][i].Exact {
+	if v.alsoAnswered[counter] == nil || !v.alsoAnswered[counter][i].Exact {
 		return 0, false
 	}
-	return v.answered[counter][i].Lower, true
+	return v.alsoAnswered[counter][i].Lower, true
 }
 
-// Rows returns at most k items, in falling order of their lower bounds.
+// Rows returns at most k items, in falling order of their lower bounds. They are chosen by the branches that answered.
 func (v Verdict) Rows() []Row { return slices.Clone(v.rows) }
 
 // Rest bounds every item that is not among the Rows. If bounded is false,

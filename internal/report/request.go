@@ -247,6 +247,10 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 		return nil, err
 	}
 	source.Unnamed = unnamed
+	source.Lost, err = readLoss(tell, source.Selection)
+	if err != nil {
+		return nil, err
+	}
 	if r.Earlier != nil {
 		source.Asked, source.Generation = r.Earlier.Asked, r.Earlier.Generation
 		source.Coverage = r.Earlier.Coverage

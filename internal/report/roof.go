@@ -71,7 +71,7 @@ func (reply *Reply) readRoofs(tell *wire.Tell, ahead uint64) error {
 		return errMalformed
 	}
 	r := &Roofs{Source: reply.Source, Bits: reply.bits}
-	r.Source.Selection, r.Source.Unnamed = item.Selection{}, item.Unnamed{} // the levels allow for what is unnamed
+	r.Source.Selection, r.Source.Unnamed, r.Source.Lost = item.Selection{}, item.Unnamed{}, item.Loss{} // the levels allow for what is unnamed
 	r.Source.Snapshot.Seq, r.Source.Snapshot.SinceSeq = seq, tell.RoofsSinceSeq
 	for _, level := range levels {
 		r.Levels = append(r.Levels, item.Level(level))

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // TellUnnamed returns u as it travels, which is in no bytes if the branch has counted everything.
@@ -24,6 +25,16 @@ func readUnnamed(told []byte) (u item.Unnamed, err error) {
 		u[counter] = item.Level(level)
 	}
 	return u, nil
+}
+
+// readLoss takes only times that JSON can hold, and only for a window.
+func readLoss(tell *wire.Tell, selection item.Selection) (item.Loss, error) {
+	const year10000 = 253402300800
+	lost := item.Loss{Since: tell.LostSince, Until: tell.LostUntil}
+	if lost.Since < 0 || lost.Since > lost.Until || lost.Until >= year10000 || lost.Any() && !selection.Windowed() {
+		return item.Loss{}, errMalformed
+	}
+	return lost, nil
 }
 
 // Without returns a table that lacks one item.

@@ -69,6 +69,9 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 	o.Verdict = result.Verdict
 	o.Needed = result.Needed
 	o.Totals = result.Totals
+	if !result.Exact() {
+		o.Sizes = s.sizes(j)
+	}
 	if v := j.view; v != nil {
 		s.noteAnswer(j, result.StandIns)
 		o.Growth = cmp.Or(v.growth, s.standingView(v.selection.Counter).growth)
@@ -80,6 +83,17 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 		}
 	}
 	s.answer(j, o, nil)
+}
+
+// sizes returns the sum of all of each member's values in the job's counter, or 0 where that is not known.
+func (s *Scheduler) sizes(j *job) []float32 {
+	totals, sizes := s.counters[j.selection.Counter].totals, make([]float32, len(j.members))
+	for i, b := range j.members {
+		if b.number < len(totals) {
+			sizes[i] = float32(totals[b.number])
+		}
+	}
+	return sizes
 }
 
 func (s *Scheduler) answerLookup(now time.Time, j *job, replies []*report.Reply) {

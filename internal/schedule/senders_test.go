@@ -23,7 +23,8 @@ func TestAReportStandsOnlyWhileItsSenderIsNotRevoked(t *testing.T) {
 			a, _ := w.await(t, &q)
 			_, has := a.Snapshots[thief.Name]
 			_, hasOther := a.Snapshots[honest.Name]
-			listed := slices.ContainsFunc(a.Items, func(it client.Item) bool { return it.Key == "/poison" })
+			listed := slices.ContainsFunc(a.Items, func(it client.Item) bool { return it.Key == "/poison" }) ||
+				slices.ContainsFunc(a.Outsiders, func(it client.Outsider) bool { return it.Key == "/poison" })
 			if has != bounded || listed != poisoned || !hasOther {
 				t.Errorf("%s, %q has %+v at %v", when, q.Selection.Prefix, a.Items, a.Snapshots)
 			}

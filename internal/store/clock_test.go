@@ -501,7 +501,7 @@ func TestALossThatEndedAtAnUnknownTimeMayBeInAnyLaterWindow(t *testing.T) {
 	wantError(t, m.s.AcceptLoss(), nil)
 	m.wantUnknown(2)
 	m.meet(0)
-	wantRefusal(t, m.s, at(2), 0, ErrWindowLost)
+	wantRefusal(t, m.s, at(2), 0, errWrittenOff)
 }
 
 func TestAMachineThatIsPausedEveryNightStillForgets(t *testing.T) {

@@ -45,7 +45,7 @@ func (s *Store) Vouch(progress map[string]uint64, tips ...lineage.Tip) error {
 	})
 }
 
-// AcceptLoss gives up on all that is owed. Windows that overlap the loss stay lost.
+// AcceptLoss gives up on all that is owed. Windows that overlap the loss then have what is left, and say so.
 func (s *Store) AcceptLoss() error {
 	return s.alone(func(g *group) {
 		if l := g.manifest; l.behind() {
@@ -213,6 +213,9 @@ func (l *manifest) addRepair(e *event) {
 		l.findLoss(*e.LostAfter)
 	case e.Accept:
 		l.forgive()
+	}
+	if n := len(l.Losses); n > 0 && l.Losses[n-1].Ongoing && (e.Accept || len(e.WrittenOff) > 0) {
+		l.Losses[n-1].Replayed = false
 	}
 	l.Apply(l, e.Change)
 	if l.behind() && (len(l.Losses) == 0 || !l.Losses[len(l.Losses)-1].Ongoing) {

@@ -19,7 +19,7 @@ var (
 // Reasons why a snapshot cannot be read.
 var (
 	ErrWindowNotKept = errors.New("the branch does not keep that window")
-	ErrWindowLost    = errors.New("the window overlaps a loss of data at the branch, or its replay")
+	ErrWindowLost    = errors.New("the window overlaps a loss of data at the branch that was replayed, and so counts at another time")
 	ErrTimeUnknown   = errors.New("the branch's clock was, or is, in doubt")
 	ErrTooManyGroups = errors.New("the selection has over a million groups; give a longer prefix or a smaller depth")
 	ErrGroupOverflow = errors.New("a group's total at the branch reaches 2^50; give a greater depth or a shorter window")

@@ -28,7 +28,7 @@ func (b *Batch) LacksKeys() { b.lacksKeys = true }
 // Nothing bounds it if the batches may not be the lines that the logs had in the window (gaps.go).
 func (p *Snapshot) Unnamed(sel item.Selection) (u item.Unnamed, _ error) {
 	l := p.manifest
-	since, until, err := p.window(sel)
+	since, until, _, err := p.window(sel)
 	if err != nil {
 		return u, err
 	}

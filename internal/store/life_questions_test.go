@@ -67,14 +67,19 @@ func (l *life) checkWindow(sel item.Selection, table *Table) {
 	within := func(t, margin int64) bool {
 		return t >= sel.Since+margin && (sel.Until == 0 || t < sel.Until-margin)
 	}
+	// admitted reports whether the table says that batches of some time were lost.
+	admitted := func(t int64) bool {
+		lost := table.Lost()
+		return lost.Any() && lost.Since-edgeError <= t && t <= lost.Until+edgeError
+	}
 	for i, b := range l.disk {
 		counted := uint64(i) >= table.SinceSeq() && uint64(i) < table.Seq()
-		if counted && !within(b.first, -edgeError) || !counted && within(b.first, edgeError) {
+		if (counted && !within(b.first, -edgeError) || !counted && within(b.first, edgeError)) && !admitted(b.first) {
 			l.Fatalf("at %d, %+v has batches %d to %d, but batch %d came at %d\n%+v",
 				l.Load(), sel, table.SinceSeq()+1, table.Seq(), i+1, b.first, table.snapshot.manifest)
 		}
 	}
-	if i := slices.IndexFunc(l.lost, func(t int64) bool { return within(t, edgeError) }); i >= 0 {
+	if i := slices.IndexFunc(l.lost, func(t int64) bool { return within(t, edgeError) && !admitted(t) }); i >= 0 {
 		l.Fatalf("%+v is answered without the batch of %d", sel, l.lost[i])
 	}
 }

@@ -77,6 +77,8 @@ type loss struct {
 	// To is the latest that it can have ended, unless it is Ongoing.
 	To      moment `json:"to"`
 	Ongoing bool   `json:"ongoing,omitempty"`
+	// Replayed means that it was not written off, so only a replay can have ended it.
+	Replayed bool `json:"replayed,omitempty"`
 }
 
 // An event is any entry of the log but a batch. It has At and at most one other field,
@@ -192,9 +194,10 @@ func (l *manifest) lose(fromSeq uint64) {
 	l.LossCount++
 	if len(l.Losses) >= maxLosses {
 		l.Losses[1].FromSeq = min(l.Losses[0].FromSeq, l.Losses[1].FromSeq)
+		l.Losses[1].Replayed = l.Losses[0].Replayed || l.Losses[1].Replayed
 		l.Losses = l.Losses[1:]
 	}
-	l.Losses = append(l.Losses, loss{FromSeq: fromSeq, Ongoing: true})
+	l.Losses = append(l.Losses, loss{FromSeq: fromSeq, Ongoing: true, Replayed: true})
 }
 
 // settle ends the ongoing loss once nothing is missing.

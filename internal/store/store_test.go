@@ -35,8 +35,15 @@ func valueAt(p *Snapshot, key string, since, until int64) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return table.Value(testSecret.ID([]byte(key))), table.Err()
+	value := table.Value(testSecret.ID([]byte(key)))
+	if table.Err() == nil && table.Lost().Any() {
+		return value, errWrittenOff
+	}
+	return value, table.Err()
 }
+
+// errWrittenOff keeps what is left of a window from passing for all of it.
+var errWrittenOff = errors.New("the window overlaps a loss that was written off")
 
 func wantValue(t *testing.T, s *Store, key string, since, until int64, want uint64) {
 	t.Helper()

@@ -19,6 +19,7 @@ import (
 // concurrent use. A method that fails returns too little, so the caller must
 // check Err before it trusts what it has read.
 type Table struct {
+	lost          item.Loss
 	snapshot      *Snapshot
 	sinceSeq, seq uint64
 	tally         *tally // nil if the window is empty
@@ -63,11 +64,11 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 	if err := sel.Check(); err != nil {
 		return nil, err
 	}
-	since, until, err := p.window(sel)
+	since, until, lost, err := p.window(sel)
 	if err != nil {
 		return nil, err
 	}
-	t := &Table{snapshot: p, sinceSeq: since, seq: until}
+	t := &Table{snapshot: p, sinceSeq: since, seq: until, lost: lost}
 	// A counter that the branch does not have yet is 0 for every key. Coverage says so.
 	if since == until || sel.Counter >= len(s.opts.Counters) {
 		return t, nil
@@ -82,6 +83,9 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 	}
 	return t, nil
 }
+
+// Lost returns when the table's window had batches that were lost and written off.
+func (t *Table) Lost() item.Loss { return t.lost }
 
 // Close lets the store drop what it remembers about the selection, if it needs the
 // room. No other method may be running. Closing the snapshot does as much.

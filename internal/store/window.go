@@ -9,11 +9,12 @@ import (
 	"github.com/fernway/treetop/internal/window"
 )
 
-// window returns the batches that a selection covers: since+1 to until.
-func (p *Snapshot) window(sel item.Selection) (since, until uint64, err error) {
+// window returns the batches that a selection covers, since+1 to until, and the losses in it that were written off.
+// It refuses one that overlaps any other loss, since those batches are here, but under the time of their replay.
+func (p *Snapshot) window(sel item.Selection) (since, until uint64, writtenOff item.Loss, err error) {
 	l := p.manifest
 	if !sel.Windowed() {
-		return p.keptSince(), l.Seq, nil
+		return p.keptSince(), l.Seq, writtenOff, nil
 	}
 	until = l.Seq
 	var untilErr error
@@ -27,20 +28,39 @@ func (p *Snapshot) window(sel item.Selection) (since, until uint64, err error) {
 		err = untilErr
 	}
 	if err != nil {
-		return 0, 0, err
+		return 0, 0, writtenOff, err
 	}
 	for _, lost := range l.Losses {
 		endsBefore := sel.Until != 0 && until < lost.FromSeq
 		startsAfter := !lost.Ongoing && sel.Since > lost.To.unix
 		switch {
 		case endsBefore:
+		case !startsAfter && (lost.Ongoing || lost.Replayed || !l.hasWrittenOff()):
+			return 0, 0, writtenOff, ErrWindowLost
 		case !startsAfter:
-			return 0, 0, ErrWindowLost
+			from := l.earliestArrival(lost.FromSeq)
+			if writtenOff.Any() {
+				from = min(from, writtenOff.Since)
+			}
+			writtenOff = item.Loss{Since: from, Until: max(1, from, lost.To.unix, writtenOff.Until)}
 		case lost.To.provisional && !p.confirmed:
-			return 0, 0, ErrTimeUnknown
+			return 0, 0, writtenOff, ErrTimeUnknown
 		}
 	}
-	return min(since, until), until, nil
+	return min(since, until), until, writtenOff, nil
+}
+
+// hasWrittenOff reports whether any loss was ever accepted. That is all that tells of the losses of earlier releases, which lack Replayed.
+func (l *manifest) hasWrittenOff() bool { return l.ForgivenRuns > 0 || len(l.WrittenOff) > 0 }
+
+// earliestArrival returns a time before which batch seq cannot have come, or 0.
+func (l *manifest) earliestArrival(seq uint64) int64 {
+	for _, b := range slices.Backward(l.Baselines) {
+		if b.Seq < seq && !b.Through.provisional {
+			return max(0, b.through().unix)
+		}
+	}
+	return 0
 }
 
 // keptSince returns the last batch before those that a question without a window

@@ -121,6 +121,35 @@ func TestWindowsOverALoss(t *testing.T) {
 	wantValue(t, s, "/a", 0, 0, 31)
 }
 
+func TestAWindowOverAWrittenOffLossHasAllThatIsLeft(t *testing.T) {
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	for h := range int64(3) {
+		c.Store(at(h) + 10)
+		mustSend(t, s, "p", uint64(h+1), one("/a", 1<<h))
+	}
+	c.Store(at(5) + 10)
+	wantError(t, s.Owe(map[string]uint64{"p": 9}), nil)
+	wantRefusal(t, s, at(1), 0, ErrWindowLost)
+	wantError(t, s.AcceptLoss(), nil)
+	c.Store(at(6) + 10)
+	mustSend(t, s, "q", 1, one("/a", 8))
+	s = reopen(t, s)
+	p := s.Pin()
+	defer p.Close()
+	table := must(p.Select(item.Selection{Since: at(1)}))
+	if got, lost := table.Value(testSecret.ID([]byte("/a"))), table.Lost(); got != 14 || lost.Since <= at(1) || lost.Since > at(2)+10 || lost.Until != at(5)+10 {
+		t.Errorf("the window has %d, and lost %+v; want 14, and a loss from about %d to %d", got, lost, at(2), at(5)+10)
+	}
+	wantValue(t, s, "/a", at(0), at(2), 3)
+	wantValue(t, s, "/a", at(6), 0, 8)
+
+	// A later loss that is replayed has put its batch at the wrong time.
+	wantError(t, s.Owe(map[string]uint64{"q": 2}), nil)
+	mustSend(t, s, "q", 2, one("/a", 16))
+	wantRefusal(t, s, at(1), 0, ErrWindowLost)
+}
+
 func TestLossUnderRetention(t *testing.T) {
 	c := newClock()
 	opts := testOptions(vfs.NewMem(), c)
@@ -188,7 +217,7 @@ func TestABackupMayLackBatchesWithoutKnowingIt(t *testing.T) {
 		s = mustOpen(t, opts)
 		wantGap(t, s, "p", 9, uint64(left+1))
 		wantError(t, s.AcceptLoss(), nil)
-		wantRefusal(t, s, at(96), at(120), ErrWindowLost)
+		wantRefusal(t, s, at(96), at(120), errWrittenOff)
 		if left > 0 {
 			wantValue(t, s, "/a", at(0), at(24), 1)
 		}

@@ -518,7 +518,11 @@ type Tell struct {
 	RoofsSinceSeq uint64 `protobuf:"varint,11,opt,name=roofs_since_seq,json=roofsSinceSeq,proto3" json:"roofs_since_seq,omitempty"`
 	// For each counter, the level of the traffic in the read's window that the branch was too full to count by name,
 	// whatever the prefix and filter, or 255 if the amount is not known. Zeros at the end are left out. Every page has it.
-	Unnamed       []byte `protobuf:"bytes,12,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	Unnamed []byte `protobuf:"bytes,12,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	// If the read's window overlaps losses that were written off, the Unix seconds between which their batches may have arrived.
+	// The first is 0 if they may be from any earlier time. Every page has them.
+	LostSince     int64 `protobuf:"varint,30,opt,name=lost_since,json=lostSince,proto3" json:"lost_since,omitempty"`
+	LostUntil     int64 `protobuf:"varint,31,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +639,20 @@ func (x *Tell) GetUnnamed() []byte {
 		return x.Unnamed
 	}
 	return nil
+}
+
+func (x *Tell) GetLostSince() int64 {
+	if x != nil {
+		return x.LostSince
+	}
+	return 0
+}
+
+func (x *Tell) GetLostUntil() int64 {
+	if x != nil {
+		return x.LostUntil
+	}
+	return 0
 }
 
 // An Outline has one ceiling for each item that is above its directory's threshold.
@@ -1012,7 +1030,7 @@ const file_ask_proto_rawDesc = "" +
 	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
-	"wider_base\x18\t \x01(\bR\twiderBase\"\x95\x03\n" +
+	"wider_base\x18\t \x01(\bR\twiderBase\"\xd3\x03\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12/\n" +
@@ -1026,7 +1044,11 @@ const file_ask_proto_rawDesc = "" +
 	"\x05roofs\x18\n" +
 	" \x01(\fR\x05roofs\x12&\n" +
 	"\x0froofs_since_seq\x18\v \x01(\x04R\rroofsSinceSeq\x12\x18\n" +
-	"\aunnamed\x18\f \x01(\fR\aunnamedJ\x04\b\x18\x10\x19\"G\n" +
+	"\aunnamed\x18\f \x01(\fR\aunnamed\x12\x1d\n" +
+	"\n" +
+	"lost_since\x18\x1e \x01(\x03R\tlostSince\x12\x1d\n" +
+	"\n" +
+	"lost_until\x18\x1f \x01(\x03R\tlostUntilJ\x04\b\x18\x10\x19\"G\n" +
 	"\aOutline\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
 	"\bceilings\x18\x02 \x01(\fR\bceilings\"\x80\x01\n" +

@@ -10,6 +10,10 @@ export const grouped = (n) => BigInt(n).toLocaleString("en-US");
 
 export const counted = (n, one, many) => `${grouped(n)} ${n === 1 ? one : many}`;
 
+// someNames joins the names of the first few missing branches.
+export const someNames = (missing, most, between) =>
+  missing.slice(0, most).map((m) => m.branch).join(between) + (missing.length > most ? ` and ${grouped(missing.length - most)} more` : "");
+
 // regionAmong returns a roster's spelling of the label region, if it has one.
 export const regionAmong = (labels) => labels.find((label) => label.toLowerCase() === "region");
 
@@ -104,8 +108,15 @@ export function csv(answer, also, askedAt) {
     ...also.flatMap((counter) => [item.also[counter].lower, item.also[counter].upper]), ...fields.map((field) => item[field])]);
   if (rows.length === 0 && answer.status !== "exact") rows.push([...Array(6).fill(""), ...about, ...more.map(() => "")]);
   const caveats = [answer.unverified?.reason, answer.missing?.filter((m) => m.gap).length ?? 0, answer.bytes_served?.branches ?? 0];
-  for (const row of rows) row.push(...caveats);
-  rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted", "not_fed", ...more, "unverified", "gaps", "bytes_served"]);
+  const { answered } = answer;
+  const turnout = [answer.branches, answered?.branches ?? answer.branches, someNames(answer.missing ?? [], 20, " "), answered && Math.round(1e6 * answered.others_share_estimate) / 1e6];
+  const own = (item) => {
+    const { lower, upper } = item.among_answered ?? item;
+    return [lower === upper ? lower : "", item.certain_among_answered, item.needed_to_displace];
+  };
+  rows.forEach((row, i) => row.push(...caveats, ...(answer.items[i] ? own(answer.items[i]) : ["", "", ""]), ...turnout));
+  rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted", "not_fed", ...more, "unverified", "gaps", "bytes_served",
+    "answered_total", "certain_among_answered", "needed_to_displace", "branches", "answered_branches", "missing", "others_share_estimate"]);
   const cell = (value) => {
     const text = safe(value ?? "").replace(/(^|;)([ "]*[=+\-@＝＋－＠])/g, "$1'$2");
     return /^ |[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;

@@ -186,7 +186,8 @@ function drawSummary({ panels, ratio, label, sources, branches, outdated }) {
   const notes = coverageNotes(leastCounted(answers), answers[0]?.branches);
   fill(byId("overview-notes"),
     outdated && banner("problem", "Out of date", `${outdated.message} What is shown may be out of date.`),
-    worst && banner("incomplete", "Incomplete", whoIsMissing(worst.missing, worst.branches, new Date()),
+    worst && banner("incomplete", "Incomplete",
+      worst.answered && `${grouped(worst.answered.branches)} of ${counted(worst.branches, "branch", "branches")} answered, and the figures are theirs. `, whoIsMissing(worst.missing, worst.branches, new Date()),
       worst.missing.length > 0 && " The true figures may be higher, and their order may differ.", lackNotes(worst.missing),
       unverifiedNote(answers.find((a) => a.unverified)?.unverified), ratioNote(...answers)),
     caveat(notes));

@@ -28,11 +28,14 @@ function ratioOf(item, field) {
   return answered !== undefined && set(el("span", `≈ ${share(answered, 1)}`), { title: "Over the branches that answered" });
 }
 
-// figureColumns returns the columns after the key and its bar. A brief table keeps only the bounds and the ratios, and no column that says the same in every row.
+// figureColumns returns the columns after the key and its bar. A brief table keeps only the totals of those that answered and the ratios, and no column that says the same in every row.
 function figureColumns({ also }, answer, brief) {
   const { by } = answer;
   const exact = answer.status === "exact";
-  const bounds = !exact && !(brief && answer.unlisted_upper === null);
+  const answered = answer.answered?.branches > 0 && answer.answered;
+  const unbounded = answer.unlisted_upper === null;
+  const bounds = !exact && (answered ? !brief && !(unbounded && answer.items.every((item) => item.lower === item.among_answered.lower)) : !(brief && unbounded));
+  const certainty = (item) => (item.certain ? soft("certain") : item.certain_among_answered ? soft("among answered") : el("span.tag", "unsure"));
   const soft = (text) => el("span.soft", text);
   // An upper bound holds only for what was counted.
   const atMost = (upper, sign = "") => (isPartly(by, answer) ? soft("unknown") : upper === null ? soft("unbounded") : sign + amount(by, upper, "up"));
@@ -40,14 +43,16 @@ function figureColumns({ also }, answer, brief) {
   const asked = [by, ...others];
   const shown = ({ counters, field }) => counters.every((counter) => asked.includes(counter)) && (!brief || answer.items.some((item) => ratioOf(item, field)));
   return [
-    !bounds && { title: sentence(words(by)), of: (item) => figure(by, item, answer), rest: (upper) => atMost(upper, "≤ ") },
+    answered && { title: "Answered", of: (item) => figure(by, item.among_answered, answer), rest: () => atMost(answered.unlisted_upper, "≤ ") },
+    answered && !brief && { title: "Share", of: (item) => shareFigure(item.among_answered.lower, answered.traffic, by, answer) },
+    !answered && !bounds && { title: sentence(words(by)), of: (item) => figure(by, item, answer), rest: (upper) => atMost(upper, "≤ ") },
     bounds && { title: "At least", of: (item) => amount(by, item.lower, "down") },
     bounds && { title: "At most", of: (item) => atMost(item.upper), rest: atMost },
     // The rows of an incomplete answer may hold a missing branch's counts where its sum over all keys does not.
     !brief && exact && { title: "Share", of: (item) => shareFigure(item.lower, answer.all_traffic, by, answer) },
     !brief && others.map((counter) => ({ title: sentence(words(counter)), of: (item) => figure(counter, item.also[counter], answer) })),
     ratios.filter(shown).map(({ title, field }) => ({ title, of: (item) => ratioOf(item, field) || soft("unknown") })),
-    bounds && { title: `In top ${grouped(answer.k)}`, of: (item) => (item.certain ? soft("certain") : el("span.tag", "unsure")) },
+    (answered ? !brief || answer.items.some((item) => !item.certain_among_answered) : bounds) && { title: `In top ${grouped(answer.k)}`, of: certainty },
   ].flat().filter(Boolean);
 }
 

@@ -8,6 +8,7 @@ import { ratioNote, showRanking } from "./ranking.js";
 import { showMissing, showRounds } from "./rounds.js";
 import { groupLabel, showSources } from "./sources.js";
 import { joinTexts, splitTexts, splitWhere } from "./terms.js";
+import { outsiders, turnout } from "./turnout.js";
 import { coverageNotes, doubts } from "./verdict.js";
 import { resolve } from "./window.js";
 
@@ -127,7 +128,8 @@ async function followProgress(tag, signal) {
 function showAnswer(question, answer, askedAt) {
   const verdict = answer.status === "exact"
     ? banner("exact", "Exact", `Proven over ${counted(answer.branches, "branch", "branches")} in ${counted(answer.rounds, "round", "rounds")}, as of ${askedAt.toLocaleTimeString("en-GB")}.`)
-    : banner("incomplete", "Incomplete", doubts(answer, new Date()), ratioNote(answer));
+    : banner("incomplete", "Incomplete", answer.answered && el("span.lead", `${turnout(answer)} `),
+      doubts(answer, new Date()), answer.outsiders && ` ${outsiders(answer)}`, ratioNote(answer));
   if (answer.wait_needed_seconds) {
     const wait = Math.min(10 * Math.ceil((1.5 * answer.wait_needed_seconds) / 10), 3600);
     verdict.append(set(el("button", `Wait up to ${age(wait)} for the proof`), { onclick: () => submit({ wait: `${wait}s` }) }));

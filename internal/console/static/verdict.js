@@ -3,10 +3,10 @@ import { age, ageOf, counted, grouped, moment, share, words } from "./format.js"
 
 const namedMissing = 3;
 
-const whyMissing = (m) => (m.gap ? "gap" : m.full ? "full" : m.reason);
+const whyMissing = (m) => (m.gap ? "gap" : m.full ? "full" : m.lost ? "loss" : m.reason);
 
 // hasAnswered reports whether a missing branch counts with what it has.
-export const hasAnswered = (m) => m.full || m.gap;
+export const hasAnswered = (m) => m.full || m.gap || Boolean(m.lost);
 
 export function absence(missing, now) {
   if (missing.reason !== "unreachable") return words(whyMissing(missing));
@@ -40,16 +40,20 @@ export function outlook({ items, missing, k, unlisted_upper, unverified }) {
   if (items.some((item, i) => i > 0 && (item.upper === null || BigInt(item.upper) >= BigInt(items[i - 1].lower)))) {
     return `${start}these are the right keys, but their order could change.`;
   }
+  if (missing.some((m) => m.lost)) return `${start}the ranking is proven for all that is left.`;
   return `${start}the ranking is proven; only traffic since then could change it.`;
 }
 
-// lackNotes explains the missing branches that did answer: the first that is full, and the first
-// with each kind of gap. It starts with a space, or is empty.
+// lackNotes explains the missing branches that did answer: the first that is full, the first
+// with each kind of gap, and the first few with a loss. It starts with a space, or is empty.
 export function lackNotes(missing) {
   const full = missing.find((m) => m.full);
   const gaps = [...Map.groupBy(missing.filter((m) => m.gap), (m) => m.detail ?? "")].slice(0, namedMissing).map(([detail, [m]]) => `${m.branch}: ${detail}`);
+  const losses = missing.filter((m) => m.lost).slice(0, namedMissing).map(({ branch, lost: { since, until } }) =>
+    `${branch}: batches from ${since ? `between ${moment(since)} and` : "before"} ${moment(until)} were written off`);
   return (full ? ` Asking again will not help with a full branch (${full.branch}: ${full.detail}).` : "")
-    + (gaps.length > 0 ? ` A branch with a gap counts with what it has (${gaps.join("; ")}).` : "");
+    + (gaps.length > 0 ? ` A branch with a gap counts with what it has (${gaps.join("; ")}).` : "")
+    + (losses.length > 0 ? ` A branch with a loss counts with all that it still has (${losses.join("; ")}).` : "");
 }
 
 // doubts is all that must be said of an incomplete answer.

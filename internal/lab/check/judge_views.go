@@ -126,6 +126,16 @@ func seriesOf(a *client.Answer) map[string]float64 {
 	flag := map[bool]float64{true: 1}
 	add("exact", flag[a.Status == client.Exact])
 	add("missing_branches", float64(len(a.Missing)))
+	add("branches", float64(a.Branches))
+	away := len(slices.DeleteFunc(slices.Clone(a.Missing), client.Missing.Answered))
+	add("answered_branches", float64(a.Branches-away))
+	if away > 0 && a.Answered != nil {
+		add("needed_to_change", outwards(&a.Answered.NeededToChange, big.Below))
+		add("others_share_estimate", a.Answered.OthersShareEstimate)
+	}
+	for _, m := range a.Missing[:min(20, len(a.Missing))] {
+		add("missing_branch", 1, "branch", m.Branch, "cause", m.Why())
+	}
 	add("unverified", flag[a.Unverified != nil])
 	add("gap_branches", float64(len(slices.DeleteFunc(slices.Clone(a.Missing), func(m client.Missing) bool { return !m.Gap }))))
 	add("bytes_served_branches", float64(cmp.Or(a.BytesServed, new(client.BytesServed)).Branches))
@@ -139,6 +149,10 @@ func seriesOf(a *client.Answer) map[string]float64 {
 	for _, it := range a.Items {
 		add("rank", float64(it.Rank), "key", it.Key)
 		add("certain", flag[it.Certain], "key", it.Key)
+		add("certain_among_answered", flag[it.CertainAmongAnswered], "key", it.Key)
+		if total := it.AnsweredTotal(); total != nil {
+			add("answered_total", outwards(total, big.Below), "key", it.Key)
+		}
 		bounds := map[string]client.Bounds{a.By: {Lower: it.Lower, Upper: it.Upper}}
 		maps.Copy(bounds, it.Also)
 		for counter, b := range bounds {

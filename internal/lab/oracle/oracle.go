@@ -147,6 +147,8 @@ type trial struct {
 	cut uint64
 	// counts is by counter, and is nil unless the question has a depth or sources.
 	counts map[string]Count
+	// about starts each of its faults.
+	about string
 }
 
 // noCut is the cut of an answer that claims nothing about unlisted keys.
@@ -174,6 +176,7 @@ func (o Oracle) Check(ctx context.Context, cases []Case) ([]Verdict, error) {
 		trials[i].checkScope()
 		if c.Point == nil {
 			trials[i].checkRows()
+			trials[i].checkTurnout()
 		}
 		o.checkSnapshots(trials[i])
 	}
@@ -185,7 +188,7 @@ func (o Oracle) Check(ctx context.Context, cases []Case) ([]Verdict, error) {
 		case t.Point != nil:
 			points = append(points, t)
 		default:
-			rankings = append(rankings, t)
+			rankings = append(append(rankings, t), o.amongAnswered(t)...)
 		}
 	}
 	if err := o.checkRankings(ctx, rankings); err != nil {
@@ -331,11 +334,17 @@ func (d *docket) keepRivals(w *workload.Workload, envelope []uint64) {
 			keep[it] = true
 		}
 	}
+	listed := func(key string) {
+		if it, ok := w.Item(key); ok && d.selection.ranksAlone(key) {
+			keep[it] = true
+		}
+	}
 	for _, t := range d.trials {
 		for _, row := range t.Answer.Items {
-			if it, ok := w.Item(row.Key); ok && d.selection.ranksAlone(row.Key) {
-				keep[it] = true
-			}
+			listed(row.Key)
+		}
+		for _, row := range t.Answer.Outsiders {
+			listed(row.Key)
 		}
 	}
 	d.items = slices.Sorted(maps.Keys(keep))

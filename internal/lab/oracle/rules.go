@@ -212,6 +212,11 @@ func (t *trial) checkFigures(truth map[string]uint64) {
 			t.faultf("%q is listed at rank %d, which belongs to %q", row.Key, i+1, ranking[min(i, len(ranking)-1)].key)
 		}
 	}
+	for _, row := range a.Outsiders {
+		if total := truth[row.Key]; total < uint64(row.Lower) || row.Upper != nil && total > uint64(*row.Upper) {
+			t.faultf("the outsider %q totals %d, outside its bounds (the lower is %d)", row.Key, total, row.Lower)
+		}
+	}
 	for _, e := range ranking {
 		if _, unlisted := places[e.key]; !unlisted {
 			continue

@@ -1,0 +1,72 @@
+package answer
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+)
+
+// addTurnout gives an incomplete answer all that its verdict proves of the branches that answered.
+func (o *Outcome) addTurnout(a *client.Answer, v proof.Verdict) {
+	rest := v.AnsweredRest()
+	t := &client.Turnout{UnlistedUpper: client.Count(rest), Proven: v.AnsweredIsProven(), OthersShareEstimate: o.missingShare(v.Parts())}
+	for b, p := range v.Parts() {
+		if p.Missing {
+			continue
+		}
+		t.Branches++
+		if b < len(o.Totals) {
+			t.Traffic += float64(o.Totals[b])
+		}
+	}
+	for i, row := range v.Rows() {
+		share := v.Share(row)
+		needed := client.Count(share.Lower - min(share.Lower, rest))
+		a.Items[i].AmongAnswered = &client.Bounds{Lower: client.Count(share.Lower), Upper: new(client.Count(share.Upper))}
+		a.Items[i].NeededToDisplace = &needed
+		if len(a.Items) == a.K && (i == 0 || needed < t.NeededToChange) {
+			t.NeededToChange = needed
+		}
+	}
+	a.Answered = t
+}
+
+// missingShare guesses what share of all traffic the missing branches usually carry.
+func (o *Outcome) missingShare(parts []proof.Part) float64 {
+	sizes := make([]float64, len(parts))
+	var sum, known float64
+	for b, size := range o.Sizes[:min(len(o.Sizes), len(parts))] {
+		if size > 0 {
+			sizes[b], sum, known = float64(size), sum+float64(size), known+1
+		}
+	}
+	var missing, all float64
+	for b, p := range parts {
+		size := cmp.Or(sizes[b], max(1, sum/max(1, known)))
+		all += size
+		if p.Missing {
+			missing += size
+		}
+	}
+	return missing / all
+}
+
+func loss(lost item.Loss) *client.Loss {
+	l := &client.Loss{Until: time.Unix(lost.Until, 0).UTC()}
+	if lost.Since > 0 {
+		l.Since = new(time.Unix(lost.Since, 0).UTC())
+	}
+	return l
+}
+
+func detailLost(lost item.Loss) string {
+	l, when := loss(lost), "before"
+	if l.Since != nil {
+		when = "between " + l.Since.Format(time.RFC3339) + " and"
+	}
+	return fmt.Sprintf("batches that it took %s %s were lost and written off: the window counts all that it still has", when, l.Until.Format(time.RFC3339))
+}
