@@ -109,7 +109,9 @@ func incompleteColumns(a *client.Answer) (columns []column) {
 		columns = append(columns,
 			column{"ANSWERED", func(it client.Item) string { return figure(a.By, *it.AmongAnswered, a.Coverage) }},
 			column{"SHARE", func(it client.Item) string { return shareOf(float64(it.AmongAnswered.Lower), t.Traffic, false) }})
-		if a.UnlistedUpper == nil && !slices.ContainsFunc(a.Items, func(it client.Item) bool { return it.Lower != it.AmongAnswered.Lower }) {
+		if !slices.ContainsFunc(a.Items, func(it client.Item) bool {
+			return it.Lower != it.AmongAnswered.Lower || it.Upper != nil && *it.Upper != it.Lower
+		}) {
 			return columns
 		}
 	}

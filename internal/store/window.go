@@ -38,7 +38,7 @@ func (p *Snapshot) window(sel item.Selection) (since, until uint64, writtenOff i
 		case !startsAfter && (lost.Ongoing || lost.Replayed || !l.hasWrittenOff()):
 			return 0, 0, writtenOff, ErrWindowLost
 		case !startsAfter:
-			from := l.earliestArrival(lost.FromSeq)
+			from := p.earliestArrival(lost.FromSeq)
 			if writtenOff.Any() {
 				from = min(from, writtenOff.Since)
 			}
@@ -54,9 +54,9 @@ func (p *Snapshot) window(sel item.Selection) (since, until uint64, writtenOff i
 func (l *manifest) hasWrittenOff() bool { return l.ForgivenRuns > 0 || len(l.WrittenOff) > 0 }
 
 // earliestArrival returns a time before which batch seq cannot have come, or 0.
-func (l *manifest) earliestArrival(seq uint64) int64 {
-	for _, b := range slices.Backward(l.Baselines) {
-		if b.Seq < seq && !b.Through.provisional {
+func (p *Snapshot) earliestArrival(seq uint64) int64 {
+	for _, b := range slices.Backward(p.manifest.Baselines) {
+		if b.Seq < seq && (p.confirmed || !b.Through.provisional) {
 			return max(0, b.through().unix)
 		}
 	}

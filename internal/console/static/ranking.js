@@ -33,8 +33,8 @@ function figureColumns({ also }, answer, brief) {
   const { by } = answer;
   const exact = answer.status === "exact";
   const answered = answer.answered?.branches > 0 && answer.answered;
-  const unbounded = answer.unlisted_upper === null;
-  const bounds = !exact && (answered ? !brief && !(unbounded && answer.items.every((item) => item.lower === item.among_answered.lower)) : !(brief && unbounded));
+  const saysMore = ({ lower, upper, among_answered }) => lower !== among_answered.lower || (upper ?? lower) !== lower;
+  const bounds = !exact && (answered ? !brief && answer.items.some(saysMore) : !(brief && answer.unlisted_upper === null));
   const certainty = (item) => (item.certain ? soft("certain") : item.certain_among_answered ? soft("among answered") : el("span.tag", "unsure"));
   const soft = (text) => el("span.soft", text);
   // An upper bound holds only for what was counted.

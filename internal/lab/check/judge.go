@@ -23,6 +23,7 @@ const (
 	Exact         Promise = "exact"          // an exact answer is the true top k there
 	Bounds        Promise = "bounds"         // any answer's bounds hold there
 	Certain       Promise = "certain"        // a certain row is in the top k
+	Answered      Promise = "answered"       // an incomplete answer has the top k of the branches that answered
 	Also          Promise = "also"           // the bounds hold for the other counters beside each row
 	Counted       Promise = "counted"        // an answer says which counters were left out
 	StaysBounded  Promise = "stays-bounded"  // a branch that was once counted has finite bounds
@@ -45,7 +46,7 @@ const (
 )
 
 var promises = []Promise{
-	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Also, Counted, StaysBounded, NewestReport, AcceptedLoss,
+	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Answered, Also, Counted, StaysBounded, NewestReport, AcceptedLoss,
 	MissingListed, Rosters, Unverified, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Deadline, Recovers,
 }
 
@@ -84,6 +85,8 @@ type reading struct {
 	exchange int
 	life     *history
 	missing  bool
+	// lost is set if the branch says that the window overlaps a loss that was written off.
+	lost *client.Loss
 	// since and until are the answer's window.
 	since, until time.Time
 	// retained is set if the question has no window, and since is the start of the retention.

@@ -36,7 +36,7 @@ func (j *judge) exchange(i int) []*reading {
 	missing := j.attendance(i)
 	j.verification(i)
 	j.rosterUsed(i)
-	_, snapshots, _ := x.scope()
+	_, snapshots, listed := x.scope()
 	_, tainted := snapshots[j.Rogue]
 	snapshots = maps.Clone(snapshots)
 	delete(snapshots, j.Rogue)
@@ -44,6 +44,9 @@ func (j *judge) exchange(i int) []*reading {
 	for name, snapshot := range snapshots {
 		if r := j.read(i, name, snapshot); r != nil {
 			r.missing = missing[name]
+			if at := slices.IndexFunc(listed, func(m client.Missing) bool { return m.Branch == name }); at >= 0 {
+				r.lost = listed[at].Lost
+			}
 			readings = append(readings, r)
 		}
 	}
@@ -103,7 +106,11 @@ func (j *judge) attendance(i int) map[string]bool {
 		if m.Reason == client.Behind && m.Branch != j.Rogue && !x.windowed() && !j.Forgetful {
 			j.ofExchange(i, MissingListed, j.hadAnotherDisk(m.Branch, x.Received), "%s is said to be behind, but has only ever had its own disk: %s", m.Branch, m.Detail)
 		}
-		missing[m.Branch], listed[m.Branch] = !m.Full, true
+		if m.Lost != nil && m.Branch != j.Rogue {
+			accepted := j.troubled(node{branchPart, slices.Index(j.Branches, m.Branch)}, time.Time{}, x.Received, acceptLoss)
+			j.ofExchange(i, MissingListed, accepted && x.windowed(), "%s tells of a loss that nobody wrote off, or outside a window", m.Branch)
+		}
+		missing[m.Branch], listed[m.Branch] = !m.Answered(), true
 	}
 	got := x.branches()
 	one, other := selected(j.Branches, x.Question.Where, 0), selected(j.Branches, x.Question.Where, 1)
@@ -208,7 +215,7 @@ func (j *judge) figures(i int, readings []*reading, unbounded, tainted bool) {
 		case tainted:
 			findings = j.taintedFigures(x, spans, unbounded)
 		default:
-			findings = slices.Concat(j.topFigures(x, spans, unbounded), j.otherFigures(x, spans, unbounded))
+			findings = slices.Concat(j.topFigures(x, spans, unbounded), j.otherFigures(x, spans, unbounded), j.answeredFigures(x, spans))
 		}
 		findings = append(findings, j.coverage(j.Exchanges[i], readings, spans, tainted), j.fullness(j.Exchanges[i], spans))
 		if !slices.ContainsFunc(findings, func(f finding) bool { return f.broken != "" }) {
@@ -338,6 +345,11 @@ func (j *judge) topFigures(x *Exchange, spans []span, unbounded bool) []finding 
 	name, most := "", uint64(0)
 	if at := slices.IndexFunc(ranking, func(key string) bool { return !listed[key] }); at >= 0 {
 		name, most = ranking[at], totals[ranking[at]]
+	}
+	for _, o := range answer.Outsiders {
+		if listed[o.Key] || uint64(o.Lower) > totals[o.Key] || !holds(o.Upper, totals[o.Key]) {
+			broken(Bounds, "the outsider %.60q is listed, or is given as %d to %s, and is %d", o.Key, o.Lower, show(o.Upper), totals[o.Key])
+		}
 	}
 	if !holds(answer.UnlistedUpper, most) {
 		broken(Bounds, "unlisted_upper is %s, and the unlisted %.60q is %d (some branch has no snapshot: %t)", show(answer.UnlistedUpper), name, most, unbounded)

@@ -248,7 +248,7 @@ func (j *judge) restores(branch int, readings []*reading) {
 }
 
 // windows checks that a window holds the batches that first arrived in it, and
-// no others. A replayed batch thus belongs to no window that a branch can serve.
+// no others. A replayed batch thus belongs to no window that a branch can call whole.
 // Each edge may be off by as much as the branch's clock has been.
 func (j *judge) windows(branch int, readings []*reading) {
 	type edge struct {
@@ -286,6 +286,12 @@ func (j *judge) windows(branch int, readings []*reading) {
 		}
 		if !until.IsZero() {
 			mayTo, mustTo = times.sentBefore(late(until)), mustTo.atMost(times.ackedBefore(early(until)))
+		}
+		// A batch from the time of a loss that the answer tells of may have been replayed since, before the rest was written off.
+		if r.lost != nil && r.lost.Since == nil {
+			mayFrom = Progress{}
+		} else if r.lost != nil {
+			mayFrom = mayFrom.atMost(times.ackedBefore(early(*r.lost.Since)))
 		}
 		for p := range named {
 			start, end := most(r.starts)[p], least(r.ends)[p]

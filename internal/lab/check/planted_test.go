@@ -59,6 +59,9 @@ var plantedBugs = []struct {
 	{"adds a missing branch to the totals of those that answered", Also, []Kind{kill, cutBoth}, []edit{
 		{"answer/answer.go", "\t\ta.Items = append(a.Items, it)\n", "if it.Answered != nil {\nit.Answered.Values[a.By] = it.Lower\n}\na.Items = append(a.Items, it)\n"},
 	}},
+	{"counts a missing branch in the top of those that answered", Answered, []Kind{kill, cutBoth}, []edit{
+		{"proof/answered.go", "s.Without(places).bound(", "s.bound("},
+	}},
 	{"takes a branch to have been counting before its first batch", Counted, []Kind{wipe}, []edit{
 		{"coordinator/coverage.go", "selection.Since == 0 || p.sinceSeq > 0", "selection.Since >= 0"},
 	}},

@@ -165,10 +165,10 @@ func (x *Exchange) allAnswered() bool {
 	return x.Answer != nil && !x.unverified() && !slices.ContainsFunc(x.Answer.Missing, func(m client.Missing) bool { return !m.Full })
 }
 
-// lacks reports whether the answer lists a branch as missing, and not just as full.
+// lacks reports whether the answer lists a branch as missing, and does not count what it has.
 func (x *Exchange) lacks(branch string) bool {
 	_, _, missing := x.scope()
-	return slices.ContainsFunc(missing, func(m client.Missing) bool { return m.Branch == branch && !m.Full })
+	return slices.ContainsFunc(missing, func(m client.Missing) bool { return m.Branch == branch && !m.Answered() })
 }
 
 // window returns the window that the answer says it used. A zero time is an open end.

@@ -81,7 +81,9 @@ func loosen(a *client.Answer) {
 	for i := range a.Items {
 		row := &a.Items[i]
 		row.Total, row.Lower, row.Upper = nil, row.Lower-1, new(row.Lower+5)
+		row.AmongAnswered, row.NeededToDisplace = &client.Bounds{Upper: row.Upper}, new(client.Count)
 	}
+	a.Answered = &client.Turnout{Branches: len(a.Snapshots) - 1, UnlistedUpper: *a.UnlistedUpper}
 }
 
 // Each random question is answered rightly, and then with a random row left out
@@ -177,6 +179,27 @@ func TestCatchesPlantedErrors(t *testing.T) {
 			next.Rank, *a.UnlistedUpper = 40, a.Items[0].Lower
 			a.Items[39] = next
 			loosen(a)
+		}},
+		{"a total that has a missing branch in it", "among the branches that answered", func(a *client.Answer, _ client.Item) {
+			loosen(a)
+			a.Items[0].AmongAnswered = &client.Bounds{Lower: a.Items[0].Lower, Upper: a.Items[0].Upper}
+		}},
+		{"a false certainty among those that answered", "answered, \"/img/", func(a *client.Answer, _ client.Item) {
+			*a.UnlistedUpper = a.Items[0].Lower
+			loosen(a)
+			a.Items[39].Certain, a.Items[39].Key, a.Items[39].Lower, a.Items[39].CertainAmongAnswered = false, "/img/invented", 0, true
+		}},
+		{"a low bound among those that answered", "answered, \"/img/", func(a *client.Answer, _ client.Item) {
+			loosen(a)
+			a.Answered.UnlistedUpper = a.Items[39].Lower / 2
+		}},
+		{"a lead that is not proven", "may need less", func(a *client.Answer, _ client.Item) {
+			loosen(a)
+			*a.Items[3].NeededToDisplace = 1
+		}},
+		{"a proven list without totals", "called proven", func(a *client.Answer, _ client.Item) {
+			loosen(a)
+			a.Answered.Proven, a.Items[0].AmongAnswered.Lower = true, 1
 		}},
 		{"bounds without a snapshot", "has no snapshot", func(a *client.Answer, _ client.Item) {
 			loosen(a)
