@@ -266,9 +266,11 @@ type Missing struct {
 	// Gap is set, with the reason Behind, if the branch answered but lacks lines of its log that
 	// could change the answer. What it does have is in the lower bounds.
 	Gap bool `json:"gap,omitempty"`
-	// Lost is set if the branch answered, but the window overlaps a loss of its batches that has been written off. The
-	// bounds hold for all that it still has. Unless it is Full, the reason is Behind.
+	// Lost is set if the window overlaps a loss of the branch's batches that has been written off. The bounds
+	// hold for all that it still has. If nothing else is amiss, the reason is Behind.
 	Lost *Loss `json:"lost,omitempty"`
+	// Silent is set beside Gap or Lost if the branch did not answer to the end. Those then speak of the snapshot that bounds it.
+	Silent bool `json:"silent,omitempty"`
 	// Detail is for people, and may change between versions.
 	Detail string `json:"detail,omitempty"`
 	// LastContact is nil if this coordinator has never heard from the branch.
@@ -285,7 +287,7 @@ type Loss struct {
 }
 
 // Answered reports whether the branch did answer, and counts with what it has.
-func (m Missing) Answered() bool { return m.Full || m.Gap || m.Lost != nil }
+func (m Missing) Answered() bool { return !m.Silent && (m.Full || m.Gap || m.Lost != nil) }
 
 // Why returns "full", "gap" or "loss" for a branch that is marked so, and the Reason of any other.
 func (m Missing) Why() string {
@@ -294,7 +296,7 @@ func (m Missing) Why() string {
 		return "gap"
 	case m.Full:
 		return "full"
-	case m.Lost != nil:
+	case m.Lost != nil && !m.Silent:
 		return "loss"
 	}
 	return string(m.Reason)

@@ -248,9 +248,10 @@ func (o *Outcome) missing(names []string, parts []proof.Part, asked item.Counter
 		default:
 			continue
 		}
-		if !p.Missing && p.Source.Lost.Any() {
+		if p.Source != nil && p.Source.Lost.Any() {
 			m.Lost = loss(p.Source.Lost)
 		}
+		m.Silent = p.Missing && m.Answered()
 		m.Branch, m.Reason = names[b], cmp.Or(m.Reason, client.Late)
 		if p.Source != nil {
 			m.SnapshotAgeSeconds = new(max(0, o.End.Sub(time.UnixMilli(p.Source.Snapshot.TakenAtMillis)).Seconds()))

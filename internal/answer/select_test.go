@@ -22,6 +22,12 @@ func TestSelectIgnoresCaseAndRefusesUnknownValues(t *testing.T) {
 		"region=north&region=nroth": `the Region "nroth"`,
 		"name=york&name=leeds":      `the name "leeds"`,
 		"name=york&region=north":    "such a name and region",
+		"name!=hull&name!=york":     "[0 1]",
+		"region=north&Name!=hull":   "[0]",
+		"region!=NORTH":             "[1 3]",
+		"name!=leeds":               `the name "leeds"`,
+		"name=york&name!=york":      "leaves out every branch",
+		"town!=york":                `no label "town"`,
 		"town=york":                 `no label "town"`,
 	} {
 		where, _ := url.ParseQuery(query)

@@ -41,7 +41,7 @@ func TestTheExportSaysHowManyBranchesAreNotFed(t *testing.T) {
 	b.open(startPretend(t, "").url + "?view=top")
 	a := client.Answer{Status: client.Exact, By: "requests", Items: []client.Item{{Rank: 1, Key: "/a"}}}
 	a.NotFed = []string{"leeds", "york"}
-	if file := b.call("format.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, ",not_fed,unverified,gaps,bytes_served\n") || !strings.HasSuffix(file, ",2,,0,0\n") {
+	if file := b.call("format.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, ",not_fed,unverified,gaps,bytes_served,") || !strings.Contains(file, "Z,,2,,0,0,") {
 		t.Error(file)
 	}
 }

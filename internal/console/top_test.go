@@ -40,7 +40,8 @@ func TestTopKeysOfARealFleet(t *testing.T) {
 	if shown := b.eval(`document.querySelector("#top-view").innerText.match(/Exact|a\.mp4/)`); shown != "null" {
 		t.Errorf("on returning, the page shows %s", shown)
 	}
-	b.see("#verdict", "Incomplete 1 of 2 branches is missing")
+	b.see("#verdict", "Incomplete 1 of 2 branches answered (not b0001). The rows have their top 100, with their totals.")
+	b.see("#verdict", "1 of 2 branches is missing")
 }
 
 func TestTopKeysReadsListsAsPeopleTypeThem(t *testing.T) {
@@ -53,6 +54,7 @@ func TestTopKeysReadsListsAsPeopleTypeThem(t *testing.T) {
 		`splitTexts('"w_1,h_2", "a b" c"d')`:                          `w_1,h_2|a b|c"d`,
 		`splitWhere("region=north, South,size=big,", ` + labels + `)`: "region=north|region=South|size=big",
 		`splitWhere("region = far, far", ` + labels + `)`:             "region=far, far",
+		`splitWhere("name != a,b, region!=north", ` + labels + `)`:    "name!=a|name!=b|region!=north",
 		`splitWhere("name=a,b, region=", ` + labels + `)`:             "name=a|name=b|region=",
 	} {
 		if got := b.eval(`(await import("./static/terms.js")).` + call + `.join("|")`); got != want {
@@ -60,7 +62,7 @@ func TestTopKeysReadsListsAsPeopleTypeThem(t *testing.T) {
 		}
 	}
 	b.see("#list-title", "2,400 branches")
-	for typed, want := range map[string]string{"region=r00, r01": "100 branches", "Region=R00, name=b0048, b0001": "1 branch", "b0007, clock": "4 branches"} {
+	for typed, want := range map[string]string{"region=r00, r01": "100 branches", "Region=R00, name=b0048, b0001": "1 branch", "b0007, clock": "4 branches", "region!=r00, r01": "2,300 branches"} {
 		b.eval(fmt.Sprintf(`Object.assign(document.querySelector("#fleet-filter"), {value: %q}).oninput()`, typed))
 		b.see("#list-title", want)
 	}

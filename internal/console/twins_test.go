@@ -110,6 +110,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 			case 1, 2:
 				m.Reason, m.Gap, m.Detail = client.Behind, true, fmt.Sprint("kind ", random.IntN(4))
 			}
+			m.Silent = m.Answered() && random.IntN(4) == 0
 			a.Missing = append(a.Missing, m)
 		}
 		if len(a.Missing) > 0 {

@@ -40,7 +40,7 @@ func Turnout(a *client.Answer) string {
 		s += fmt.Sprintf(" The rows have their top %s, with their totals.", grouped(a.K))
 	} else {
 		certain := len(slices.DeleteFunc(slices.Clone(a.Items), func(it client.Item) bool { return !it.CertainAmongAnswered }))
-		s += fmt.Sprintf(" Their own top %s is not proven in full: %s of %s certain to be in it.", grouped(a.K), grouped(certain), counted(len(a.Items), "row is", "rows are"))
+		s += fmt.Sprintf(" Their own top %s is not proven in full, with %s of %s certain to be in it.", grouped(a.K), grouped(certain), counted(len(a.Items), "row", "rows"))
 	}
 	if len(away) == 0 {
 		return s

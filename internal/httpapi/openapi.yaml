@@ -992,12 +992,13 @@ components:
           lost:
             type: object
             description: |
-              Present if the branch answered, but the window overlaps a loss of its batches that has been written off. The bounds hold for all that it
+              Present if the window overlaps a loss of the branch's batches that has been written off. The bounds hold for all that it
               still has. The lost batches arrived between these times, and without `since` at any time before `until`.
             required: [until]
             properties:
               since: {type: string, format: date-time}
               until: {type: string, format: date-time}
+          silent: {type: boolean, description: "Present beside `gap` or `lost` if the branch did not answer to the end. Those then speak of the snapshot that bounds it."}
           violation:
             type: string
             description: |

@@ -128,7 +128,7 @@ function matcher(text) {
   const labelsOf = (b) => Object.entries({ ...b.labels, name: b.name }).map(([label, value]) => `${label}=${value}`.toLowerCase());
   if (text.includes("=")) {
     const wanted = [...Map.groupBy(splitWhere(text.toLowerCase(), knownLabels), (term) => term.split("=")[0]).values()];
-    return (b) => wanted.every((terms) => labelsOf(b).some((label) => terms.includes(label)));
+    return (b) => wanted.every((terms) => /^[^=]*!=/.test(terms[0]) !== labelsOf(b).some((label) => terms.some((term) => term.replace(/^([^=]*)!=/, "$1=") === label)));
   }
   const typed = text.toLowerCase().split(/\s*,\s*/).filter(Boolean);
   return (b) => {

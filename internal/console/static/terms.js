@@ -10,12 +10,12 @@ export const joinTexts = (texts) => texts.map((text) => (/[\s,]/.test(text) ? `"
 export function splitWhere(typed, labels) {
   const same = (a, b) => a.toLowerCase() === b.toLowerCase();
   return typed.replace(/^[\s,]+|[\s,]+$/g, "").split(/\s*,\s*(?=[^,]*=)/).filter(Boolean).flatMap((term) => {
-    const [, label, value] = /^(.*?)\s*=\s*(.*)$/.exec(term) ?? [];
+    const [, label, sign, value] = /^(.*?)\s*(!?=)\s*(.*)$/.exec(term) ?? [];
     if (label === undefined) return term;
     const values = Object.entries(labels).flatMap(([name, all]) => (same(name, label) ? all : []));
     const known = (text) => values.some((other) => same(other, text));
     const parts = value.split(/\s*,\s*/).filter(Boolean);
     const isList = parts.length > 1 && (same(label, "name") || !known(value) && parts.some(known));
-    return (isList ? parts : [value]).map((part) => `${label}=${part}`);
+    return (isList ? parts : [value]).map((part) => `${label}${sign}${part}`);
   });
 }

@@ -14,7 +14,7 @@ export function turnout(answer) {
   if (answered.branches === 0 || items.length === 0) return who;
   const certain = items.filter((item) => item.certain_among_answered).length;
   const proof = answered.proven ? ` The rows have their top ${grouped(k)}, with their totals.`
-    : ` Their own top ${grouped(k)} is not proven in full: ${grouped(certain)} of ${counted(items.length, "row is", "rows are")} certain to be in it.`;
+    : ` Their own top ${grouped(k)} is not proven in full, with ${grouped(certain)} of ${counted(items.length, "row", "rows")} certain to be in it.`;
   return who + proof + (away.length > 0 ? whatItWouldTake(answer) + whatTheyCarry(answer) : "");
 }
 

@@ -3,10 +3,10 @@ import { age, ageOf, counted, grouped, moment, share, words } from "./format.js"
 
 const namedMissing = 3;
 
-const whyMissing = (m) => (m.gap ? "gap" : m.full ? "full" : m.lost ? "loss" : m.reason);
+const whyMissing = (m) => (m.gap ? "gap" : m.full ? "full" : m.lost && !m.silent ? "loss" : m.reason);
 
 // hasAnswered reports whether a missing branch counts with what it has.
-export const hasAnswered = (m) => m.full || m.gap || Boolean(m.lost);
+export const hasAnswered = (m) => !m.silent && Boolean(m.full || m.gap || m.lost);
 
 export function absence(missing, now) {
   if (missing.reason !== "unreachable") return words(whyMissing(missing));

@@ -287,19 +287,27 @@ func (j *judge) windows(branch int, readings []*reading) {
 		if !until.IsZero() {
 			mayTo, mustTo = times.sentBefore(late(until)), mustTo.atMost(times.ackedBefore(early(until)))
 		}
-		// A batch from the time of a loss that the answer tells of may have been replayed since, before the rest was written off.
-		if r.lost != nil && r.lost.Since == nil {
-			mayFrom = Progress{}
-		} else if r.lost != nil {
-			mayFrom = mayFrom.atMost(times.ackedBefore(early(*r.lost.Since)))
+		// A batch from the time of a loss that the answer tells of may be gone. Or it may have been
+		// replayed before the rest was written off, and so be in a later window.
+		musts := [][2]Progress{{mustFrom, mustTo}}
+		if r.lost != nil {
+			var before Progress
+			if r.lost.Since != nil {
+				before = times.ackedBefore(early(*r.lost.Since))
+			}
+			after := times.sentBefore(late(r.lost.Until.Add(time.Second)))
+			mayFrom, musts = mayFrom.atMost(before), [][2]Progress{{mustFrom, mustTo.atMost(before)}, {mustFrom.atLeast(after), mustTo}}
 		}
 		for p := range named {
 			start, end := most(r.starts)[p], least(r.ends)[p]
 			j.ofReading(r, Windows, start >= end || start >= mayFrom[p] && end <= mayTo[p],
 				"it holds batches %d to %d of producer %d, but only %d to %d can have arrived in the window", start+1, end, p, mayFrom[p]+1, mayTo[p])
 			start, end = least(r.starts)[p], most(r.ends)[p]
-			j.ofReading(r, Windows, mustFrom[p] >= mustTo[p] || start <= mustFrom[p] && end >= mustTo[p],
-				"it holds batches %d to %d of producer %d, but %d to %d arrived in the window", start+1, end, p, mustFrom[p]+1, mustTo[p])
+			for _, must := range musts {
+				from, to := must[0][p], must[1][p]
+				j.ofReading(r, Windows, from >= to || start <= from && end >= to,
+					"it holds batches %d to %d of producer %d, but %d to %d arrived in the window", start+1, end, p, from+1, to)
+			}
 		}
 
 		// Once a batch has arrived after an edge, that edge is at the same seq in
