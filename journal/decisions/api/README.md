@@ -12,3 +12,4 @@
 | [371](371-a-hit-ratio-from-one-answer.md) | The overview's hit ratio comes from one question at depth 1. | |
 | [372](372-what-people-type-and-save.md) | Rosters from spreadsheets, labels in any case, unknown values, and many gaps at once. | |
 | [373](373-going-back-to-the-first-coordinator.md) | Clients leave an unverified coordinator, and return when it is well. | |
+| [421](421-reports-over-a-dead-machine.md) | Windows over a written-off loss, `--min-coverage` and `!=`. | |

@@ -10,3 +10,4 @@
 | [175](175-the-newest-report.md) | A missing branch counts at its newest report on the same keys. The newest on any keys lost. | by [bug 43](../../bugs/scheduling/043-the-newest-snapshot.md) |
 | [176](176-rows-in-doubt.md) | Why rows were in doubt: ceilings that could stand for many items, and outlines of half their size. | |
 | [86](086-questions-that-do-not-fit.md) | Questions that do not fit their budget: opening the likeliest survivors, the wait that is quoted, and views that failed for good. | |
+| [420](420-the-branches-that-answered.md) | An incomplete answer proves and lists the top k of the branches that answered. | |
