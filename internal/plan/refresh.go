@@ -71,7 +71,7 @@ func (r *Refresh) askForKeys() *Round {
 			reports[b] = m.Last
 		}
 		m.Absent = m.Absent || reports[b] == nil
-		if reports[b] != nil {
+		if !m.Absent {
 			heard++
 		}
 	}

@@ -59,6 +59,9 @@ var plantedBugs = []struct {
 	{"adds a missing branch to the totals of those that answered", Also, []Kind{kill, cutBoth}, []edit{
 		{"answer/answer.go", "\t\ta.Items = append(a.Items, it)\n", "if it.Answered != nil {\nit.Answered.Values[a.By] = it.Lower\n}\na.Items = append(a.Items, it)\n"},
 	}},
+	{"counts a missing branch in the top of those that answered", Answered, []Kind{kill, cutBoth}, []edit{
+		{"proof/answered.go", "s.Without(places).bound(", "s.bound("},
+	}},
 	{"takes a branch to have been counting before its first batch", Counted, []Kind{wipe}, []edit{
 		{"coordinator/coverage.go", "selection.Since == 0 || p.sinceSeq > 0", "selection.Since >= 0"},
 	}},
@@ -125,7 +128,7 @@ var plantedBugs = []struct {
 		{"repair/offer.go", "return p.judgeSkip(s, d, o)", "_, c := p.judgeSkip(s, d, o)\nreturn KnownSkip, Change{Heard: c.Heard}"},
 	}},
 	{"serves a window that overlaps a replay", Windows, []Kind{rollBack, wipe}, []edit{
-		{"store/window.go", "			return 0, 0, ErrWindowLost\n", ""},
+		{"store/window.go", "			return 0, 0, writtenOff, ErrWindowLost\n", ""},
 	}},
 	{"begins each hour late", Windows, []Kind{kill}, []edit{
 		{"store/clock.go", "max((r.uptimeMicros()+offset)/microsPerSecond, 1)", "max((r.uptimeMicros()+offset-300_000)/microsPerSecond, 1)"},
