@@ -24,8 +24,8 @@ func newLabSimCommand() *cobra.Command {
 the plans and both halves of the protocol are the real ones. Links, stores and processes are models. The same
 seed gives the same run. See 'treetop lab bench --help' for the phases and for how to read the table.
 
-A coordinator's work is counted, priced by --costs, and queued for its --cores. The default fleet needs
-5 GB of memory to load, and levels off at 10 to 13 GB. Dashboards' windows add about 12 GB.`,
+A coordinator's work is counted, priced by --costs, and queued for its --cores. A branch's first reads
+take the times measured on a real store. 80 branches of 5,000,000 counters need about 12 GB of memory.`,
 		Example: `  # Two minutes to learn the catalogue, and then an hour of the operators' mix.
   treetop lab sim idle,for=2m load,for=1h
 

@@ -141,7 +141,7 @@ func TestWindowsOfDaysAreCheckedWhileBranchesAreDead(t *testing.T) {
 		kinds[k.Kind+", "+k.Window] = k
 	}
 	allTime := kinds["small, all time"]
-	if r.MeanOut < 1.99 || r.Checked != r.All.Questions || allTime.Certain == 0 || allTime.Bounded != allTime.Rows ||
+	if r.MeanOut < 1.99 || r.Checked != r.All.Questions || allTime.Certain == 0 || allTime.AmongAnswered < allTime.Certain || allTime.Bounded != allTime.Rows ||
 		kinds["small, last 24s"].Rows == 0 || kinds["small, last 1m12s"].Rows == 0 {
 		t.Errorf("with %v branches out, %d of %d answers were checked: %+v", r.MeanOut, r.Checked, r.All.Questions, r.Incomplete)
 	}

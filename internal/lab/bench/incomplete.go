@@ -20,8 +20,9 @@ type Incompleteness struct {
 	Answers int    `json:"answers"`
 	Rows    int    `json:"rows"`
 	// These count the rows that are so.
-	Bounded int `json:"bounded"`
-	Certain int `json:"certain"`
+	Bounded       int `json:"bounded"`
+	Certain       int `json:"certain"`
+	AmongAnswered int `json:"certain_among_answered"`
 
 	last time.Duration
 }
@@ -66,6 +67,9 @@ func incompleteness(exchanges []*exchange) (kinds []Incompleteness) {
 			if row.Certain {
 				k.Certain++
 			}
+			if row.CertainAmongAnswered {
+				k.AmongAnswered++
+			}
 		}
 	}
 	slices.SortFunc(kinds, func(a, b Incompleteness) int {
@@ -79,10 +83,10 @@ func (r Result) printIncomplete(w io.Writer) {
 		return
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "incomplete\twindow\tanswers\trows bounded\tcertain")
+	fmt.Fprintln(table, "incomplete\twindow\tanswers\trows bounded\tcertain\tcertain among answered")
 	for _, k := range r.Incomplete {
 		share := func(rows int) string { return percent(float64(rows) / float64(k.Rows)) }
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", k.Kind, k.Window, k.Answers, share(k.Bounded), share(k.Certain))
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%s\n", k.Kind, k.Window, k.Answers, share(k.Bounded), share(k.Certain), share(k.AmongAnswered))
 	}
 	table.Flush()
 	fmt.Fprintf(w, "Answers took in %.3f%% of the healthy branches", 100*r.Healthy)

@@ -21,3 +21,5 @@
 | [221](221-a-smaller-lab.md) | The parts of the lab that were deleted, and why. | |
 | [313](313-the-check-under-one-authority.md) | One strict judge, and why timed questions queued. | |
 | [390](390-tests-in-tiers.md) | A quick tier of tests, and what keeps the full one from five minutes. | |
+| [413](413-simulating-full-size-branches.md) | Full-size branches in two minutes instead of thirty, and a seed that did not repeat. | |
+| [414](414-the-simulation-against-real-runs.md) | Read times, warm links, and how far the simulation agrees with real runs. Why the emulator ran late. | |
