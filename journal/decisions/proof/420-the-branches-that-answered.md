@@ -14,7 +14,7 @@ The branches that answered are a fleet, so they get the same proof, and no secon
 | Which τ the plan closes on | That of the present branches. | It counted the stand-ins' values, so a missing branch's own large items raised it above the others' k-th total, and what lay between never survived. |
 | Which rows are listed | Their top k, in the order of `lower`. Keys that only a missing branch would bring in are `outsiders`. | Listing by `lower` loses the share in the last column below. That is under 1% with 1% away, but was 3 of 14 rows with one shop of six away. We did not want to hide such keys either. |
 | A branch lost after it has listed | A subtotal keeps each holder's value, in 8 bytes in place of 2. | Subtracting its ceiling needs no memory, but leaves those rows without totals. Not built. The plan's estimate of its memory counts holders in neither form. |
-| Peaks without the missing | The whole sum's, less their excess, unless half are gone. | Always so: an outage's verdict took 135 MB in the test that allows 4. |
+| Peaks without the missing | The whole sum's, less their excess, unless half are gone. | Always so: an outage's verdict took 66 MB more, in a test that allows 4. |
 | A branch with a gap or a loss | It chooses rows and counts in the totals, but `certain_among_answered` leaves it out, since it is listed as missing. | Leaving it out of both would drop a new machine's keys from every weekly report. |
 
 A shortcut went too: with any branch absent, a third round that needed a list of everything was not tried. Now that holds only if a branch was lost on the way and the list does not fit.
