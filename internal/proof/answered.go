@@ -90,6 +90,8 @@ func (s *Sum) addAnswered(v *Verdict, list *List, key func(item.ID) string) {
 	for b, p := range v.parts {
 		if p.Missing {
 			missing = append(missing, b)
+		} else if most, bounded := p.Source.Unnamed.Most(s.question.Selection.Counter); bounded {
+			v.overflow = saturate(v.overflow, most)
 		}
 		if p.Missing || p.Source.Lacks(s.question.counters()) {
 			listed = append(listed, b)
@@ -151,25 +153,23 @@ func (v Verdict) outsidersAmong(unlisted []Row) (outsiders []Row) {
 
 // Share bounds a listed row's total over just the branches that answered.
 func (v Verdict) Share(row Row) Row {
-	if v.answered == nil {
-		return row
+	if v.answered != nil {
+		row = v.shares[row.Key]
 	}
-	return v.shares[row.Key]
+	row.Upper = saturate(row.Upper, v.overflow)
+	return row
 }
 
 // AnsweredRest bounds the total, over just the branches that answered, of every item that is not among the Rows.
 func (v Verdict) AnsweredRest() uint64 {
-	if v.answered == nil {
-		return v.rival.Upper
-	}
-	return v.answered.rival.Upper
+	return saturate(cmp.Or(v.answered, &v).rival.Upper, v.overflow)
 }
 
 // AnsweredIsProven reports whether the Rows have the true top k of the branches that answered, and each of those its exact Share.
 func (v Verdict) AnsweredIsProven() bool {
 	part := *cmp.Or(v.answered, &v)
 	part.complete, part.also = true, [item.MaxCounters][]Amount{}
-	return part.Exact()
+	return part.Exact() && v.overflow == 0
 }
 
 // Outsiders returns the items that are not among the Rows, but would be in the top k by their lower

@@ -56,6 +56,8 @@ type Verdict struct {
 	answered, sound *Verdict
 	// shares has answered's bounds on each of the rows, by key.
 	shares map[string]Row
+	// overflow bounds what the branches that answered were too full to count by name. Any item may have had all of it.
+	overflow uint64
 	// outsiders have been left out of the rows in favour of answered's.
 	outsiders []Row
 	// rival could rank higher than any other item that is not in rows.

@@ -76,9 +76,9 @@ func (j *judge) answeredFlaw(x *Exchange, spans []span) string {
 	return ""
 }
 
-// mayBeUnproven reports whether the proof was over budget, or some branch may have been lost after the first round.
+// mayBeUnproven reports whether the proof was over budget, a branch was full, or some branch may have been lost after the first round.
 func mayBeUnproven(a *client.Answer) bool {
-	if slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Reason == client.OverBudget && !m.Full }) {
+	if slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Reason == client.OverBudget }) {
 		return true
 	}
 	if a.Explain == nil || a.Rounds < 2 {
