@@ -47,6 +47,8 @@ type Config struct {
 	MovedFrom string
 	// ApartFrom names the branch's shippers whose logs have none of this one's requests (source.go).
 	ApartFrom []string
+	// LogDaemons may be nil, if no log is Squid's.
+	LogDaemons LogDaemons
 	// Dir holds the outbox, and OutboxBytes bounds its batches. Zero means DefaultOutboxBytes.
 	Dir         string
 	OutboxBytes int64
