@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -101,7 +102,7 @@ func (q *Query) reporting(c choice) cost {
 
 // guessOf returns a choice as a guess for branches with so many items, which has been offered that version of the newcomers.
 func (q *Query) guessOf(c choice, items float64, newcomers uint64) *Guess {
-	g := q.newGuess(proof.NewNames(c.names), newcomers)
+	g := q.newGuess(proof.NewNames(slices.Clone(c.names)), newcomers)
 	g.Tau, g.items = uint64(c.tau), items
 	g.setThresholds(q.members, c.split)
 	return g

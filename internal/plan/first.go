@@ -17,14 +17,17 @@ const (
 	spareSeconds, politeSeconds = 0.05, 0.15
 	// longestGuess is the most seconds that a guess may be expected to take, however large the budget.
 	longestGuess = 20
-	// A selection is narrow if the slowest link can list all its items in listAllSeconds.
-	listAllSeconds = 0.3
+	// Where the slowest link could list all its items in listAllSeconds, that is cheaper than names and a second round.
+	// The catalogue can overrate so few items by sizeDoubt times.
+	listAllSeconds, sizeDoubt = 0.12, 3
 	// fleetKeyBytes is how much the branches may together spend on keys that nobody has asked for.
 	fleetKeyBytes = 2 << 20
 	// Any branch may send fewKeys keys unasked. A branch with at most listedItems items lists them all when it has an unnamed one.
 	fewKeys, listedItems = 6, 200
-	// leastLeaders is how many leaders even the slowest branch sends when there is no guess.
-	leastLeaders = 32
+	// Without a guess even the slowest branch sends leastLeaders, and ownLeaders times its even share of k, for the winners that are its own.
+	leastLeaders, ownLeaders = 8, 8
+	// The catalogue makes a guess only from deepEnough times k candidates. Its last are those that it underrates most.
+	deepEnough = 3
 )
 
 func (q *Query) guessSeconds() float64 { return min(q.Budget, longestGuess) }
@@ -87,9 +90,9 @@ func (q *Query) askForDifferences(spare []float64) *Round {
 	round := q.askAll("differences", func(b int, m *member) *Read {
 		read, leaders := reads.read(b), 0
 		switch {
-		case noThresholds && m.Last != nil && m.Last.Complete():
+		case noThresholds && m.Last != nil && m.Last.Complete() && reads.renamer.Keeps(m.Last):
 			// All its items had names. If it has a new one, it lists them all, with the new keys.
-			read.Ask.LeaderKeys, depths[b] = fewKeys, max(depths[b], min(2*m.Last.Held(), listedItems))
+			read.Ask.LeaderKeys, read.Ask.AllLeaders = fewKeys, uint32(min(2*m.Last.Held()+leastLeaders, listedItems))
 		case reads.isLagging(b):
 			leaders = 1 // for the histogram
 		}
@@ -111,36 +114,36 @@ func withLeaders(read *Read, n, fallback int) *Read {
 // askForLeaders is a first round without a guess. Under a narrow selection the
 // branches list all their items, with the keys of the largest, and that is often the last round too.
 func (q *Query) askForLeaders(found search, spare []float64) *Round {
-	depths, keys := q.leaderDepths(spare), make([]int, len(q.members))
+	depths, all, keys := q.leaderDepths(spare), make([]int, len(q.members)), make([]int, len(q.members))
 	// Where a few branches have nearly all the items, their lists alone must hold k.
 	for b, size := range found.sizes {
 		depths[b] = max(depths[b], min(int(2*float64(q.depth)*size/(found.items+1)), report.MaxLeaders))
 	}
-	if found.sizes != nil && q.listingSeconds(found.sizes) <= listAllSeconds {
+	if found.sizes != nil && q.listingSeconds(found.sizes) <= sizeDoubt*listAllSeconds {
 		// A key need come from only one of its holders, so in a large fleet only the faster links send many.
 		fastest := q.byRate()
 		for i, b := range fastest {
-			depths[b] = max(depths[b], int(min(listAllSeconds*q.members[b].Link.Up/report.EntryBytes, 4*found.sizes[b]+listedItems, report.MaxLeaders)))
+			all[b] = int(min(listAllSeconds*q.members[b].Link.Up/report.EntryBytes, 4*found.sizes[b]+listedItems, report.MaxLeaders))
 			part := max(listDepth(float64(q.k)*math.Sqrt(float64(len(fastest))), i), fleetKeyBytes/keyBytes/len(fastest))
 			keys[b] = min(q.k+q.k/8, max(fewKeys, min(part, int(2*spare[b]/keyBytes))))
 		}
 	}
 	return q.askAll("leaders", func(b int, _ *member) *Read {
-		expected := float64(depths[b])
+		expected := float64(max(depths[b], all[b]))
 		if found.sizes != nil {
 			expected = min(expected, 1.5*found.sizes[b]+8)
 		}
 		up := histogramBytes + expected*report.EntryBytes + min(float64(keys[b]), expected)*keyBytes
-		return newRead(&wire.Ask{Leaders: uint32(depths[b]), LeaderKeys: uint32(keys[b])}, 0, up)
+		return newRead(&wire.Ask{Leaders: uint32(depths[b]), AllLeaders: uint32(all[b]), LeaderKeys: uint32(keys[b])}, 0, up)
 	})
 }
 
 // spareBytes returns what each branch can send at almost no cost to the wait, or to the coordinator's memory.
 func (q *Query) spareBytes() []float64 {
-	farthest := q.slowest(roundTrip)
+	farthest, slow := q.slowest(roundTrip), q.slowRate()
 	spare := make([]float64, len(q.members))
 	for b, m := range q.members {
-		spare[b] = m.Link.Up * min(politeSeconds, max(0, farthest-m.Link.RTT)+spareSeconds)
+		spare[b] = leftOf(m.Link.Up, slow) * min(politeSeconds, max(0, farthest-m.Link.RTT)+spareSeconds)
 		if q.Replies > 0 {
 			spare[b] = min(spare[b], q.Replies/2/float64(len(q.members)))
 		}
@@ -153,7 +156,7 @@ func (q *Query) leaderDepths(spare []float64) []int {
 	depths, fastest := make([]int, len(q.members)), q.byRate()
 	for i, b := range fastest {
 		// However long it takes, the lists together must hold some k items, and a few must reach well past k.
-		needed := max(min(q.depth+1, leastLeaders), listDepth(2*float64(q.depth), i), 4*q.depth/len(fastest))
+		needed := max(min(q.depth+1, leastLeaders+ownLeaders*q.depth/len(fastest)), listDepth(2*float64(q.depth), i), 4*q.depth/len(fastest))
 		wanted := max(listDepth(4*float64(q.depth)*math.Sqrt(float64(len(fastest))), i), q.depth/2)
 		depths[b] = min(max(needed, min(wanted, int(spare[b]/report.EntryBytes))), report.MaxLeaders)
 	}
@@ -168,7 +171,7 @@ func (q *Query) listingSeconds(sizes []float64) float64 {
 // guessFrom plans a round of reports from the catalogue's candidates and the lender's names.
 // It returns nil if there are too few of those, or if listing all items would be quicker.
 func (q *Query) guessFrom(found search) *Guess {
-	if found.sizes == nil || !found.complete && q.listingSeconds(found.sizes) <= listAllSeconds/3 {
+	if found.sizes == nil || !found.complete && q.listingSeconds(found.sizes) <= listAllSeconds {
 		return nil
 	}
 	candidates := found.candidates
@@ -179,7 +182,9 @@ func (q *Query) guessFrom(found search) *Guess {
 	if q.Guess.Covers(q.k) {
 		candidates = merged(candidates, q.Guess.best, maxNames(q.depth))
 	}
-	if len(candidates) == 0 || len(candidates) < q.depth && !found.complete {
+	// Another view's totals are no estimates.
+	lent := len(candidates) >= q.depth && !slices.ContainsFunc(candidates[:q.depth], func(c candidate) bool { return !c.lent })
+	if len(candidates) == 0 || len(candidates) < deepEnough*q.depth && !found.complete && !lent {
 		return nil
 	}
 	curves := make([]*curve, len(q.members))

@@ -305,6 +305,19 @@ func (r *rounds) byRate() []int {
 	return sortedBy(r.present(), func(b int) float64 { return -r.members[b].Link.Up })
 }
 
+// slowRate returns the rate of the slowest links towards the coordinator, leaving out a few bad ones.
+func (r *rounds) slowRate() float64 {
+	rates := make([]float64, len(r.members))
+	for b, m := range r.members {
+		rates[b] = m.Link.Up
+	}
+	return kth(rates, len(rates)-len(rates)/32)
+}
+
+// leftOf returns what a link has left for work that could be given to another. Values and
+// headers load all links alike, and take about two thirds of a slow one when it is busy.
+func leftOf(rate, slow float64) float64 { return max(rate-2*slow/3, rate/3, 1) }
+
 // sortedBy puts branches in rising order of some figure, and then of their places.
 func sortedBy(branches []int, figure func(b int) float64) []int {
 	figures := make([]float64, slices.Max(append(branches, 0))+1)

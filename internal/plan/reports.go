@@ -49,7 +49,10 @@ func (q *Query) nameTheListed() {
 	best := q.leadingCandidates(maxNames(q.depth))
 	idle := fractionOf(kthOf(best, q.depth, candidate.proven), idleFraction)
 	busy := sort.Search(len(best), func(i int) bool { return best[i].lower < idle })
-	best = best[:min(len(best), busy+harmlessNames)]
+	// Idle names save a round only if they leave no item unnamed.
+	if len(best) > busy+harmlessNames {
+		best = best[:busy]
+	}
 	// The old names stay as far as a guess has room, the largest first. Those that go are bounded like any unnamed item.
 	old := merged(nil, q.known, mostGuessNames(q.depth)-len(best))
 	q.names = proof.NewNames(idsOf(slices.Concat(best, old)))

@@ -12,13 +12,15 @@ import (
 // The thresholds sum to a fraction of τ, which is called α. A low α costs ceilings, and a high one costs names or survivors.
 //
 // A round waits for its slowest link, and so do the questions behind it. So every link gets
-// the same time for its ceilings, and takes the lowest threshold that this allows. The time is the
+// the same time for its ceilings, at what is left of its rate, and takes the lowest threshold that this allows. The time is the
 // shortest at which the thresholds are low enough. The longer it is, the higher α may be.
 const (
 	// α is lowAlpha if ceilings take no time, and nears highAlpha. At midSeconds it is half way.
 	lowAlpha, highAlpha, midSeconds = 0.3, 0.5, 0.25
 	// fleetCeilings bounds the ceilings of one query, at about 2 bytes each.
 	fleetCeilings = 200e6
+	// fleetRate is how many bytes of ceilings a second cost a coordinator little.
+	fleetRate = 16e6
 )
 
 // A curve has the number of ceilings that each threshold would give one branch.
@@ -81,10 +83,10 @@ func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 			rates = append(rates, c.link.Up)
 		}
 	}
-	// All ceilings also reach the coordinator, so no link counts as faster than the median.
-	median := kth(rates, 1+len(rates)/2)
+	// All ceilings also reach the coordinator. So no link counts as faster than the median, unless the fleet is small.
+	fastest, slow := max(kth(rates, 1+len(rates)/2), fleetRate/float64(len(rates))), q.slowRate()
 	within := func(seconds float64) (s split, low bool) {
-		s = newSplit(curves, func(c *curve) item.Level { return c.leaving(q.ceilingsIn(seconds * min(max(c.link.Up, 1), median))) })
+		s = newSplit(curves, func(c *curve) item.Level { return c.leaving(q.ceilingsIn(seconds * min(leftOf(c.link.Up, slow), fastest))) })
 		alpha := cmp.Or(q.Alpha, lowAlpha+(highAlpha-lowAlpha)*seconds/(seconds+midSeconds))
 		return s, s.thresholdSum < limit && float64(s.thresholdSum) < alpha*tau
 	}

@@ -204,6 +204,11 @@ func (r *Renamer) shorten(form Form) *ShortNames {
 	return r.byForm[form]
 }
 
+// Keeps reports whether the names include all of a report's.
+func (r *Renamer) Keeps(old *Report) bool {
+	return old.Names == r.names || len(proof.NewMatch(old.Names, r.names).Dropped) == 0
+}
+
 // From returns the renaming for a branch that has kept base.
 func (r *Renamer) From(base *Report) *Renaming {
 	from := base.names

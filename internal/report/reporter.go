@@ -69,7 +69,7 @@ func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error, a
 }
 
 func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, send func(*wire.Tell) error) (err error) {
-	if ask == nil || max(ask.Leaders, ask.LeaderKeys, ask.List.GetSkipLeaders(), ask.Report.GetFallbackLeaders()) > MaxLeaders ||
+	if ask == nil || max(mostLeaders(ask), ask.LeaderKeys, ask.List.GetSkipLeaders()) > MaxLeaders ||
 		ask.SpareBits >= item.FingerprintBits || ask.Report.GetThreshold() >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings ||
 		len(ask.ValuesOfIds)%item.IDBytes != 0 {
 		return errMalformed
@@ -87,10 +87,12 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 		if err != nil {
 			return err
 		}
-		fallback := ask.Report.FallbackLeaders
-		if !asExpected || ask.LeaderKeys > 0 && made.Ceilings.Len() > 0 && t.Histogram().Above(0) <= int(fallback) {
-			leaders = max(leaders, fallback)
+		if !asExpected {
+			leaders = max(leaders, ask.Report.FallbackLeaders)
 		}
+	}
+	if ask.AllLeaders > 0 && (made == nothing || made.Ceilings.Len() > 0) && t.Histogram().Above(0) <= int(ask.AllLeaders) {
+		leaders = max(leaders, ask.AllLeaders)
 	}
 	if leaders > 0 {
 		tell.Leaders, err = tellLeaders(t, int(leaders), ask, made.names)
@@ -120,6 +122,11 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 		return err
 	}
 	return send(p.page)
+}
+
+// mostLeaders returns how many leaders a reply may have.
+func mostLeaders(ask *wire.Ask) uint32 {
+	return max(ask.Leaders, ask.AllLeaders, ask.Report.GetFallbackLeaders())
 }
 
 // tellReport makes the report that ask describes, unless that needs a base which is

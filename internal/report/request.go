@@ -83,7 +83,7 @@ func (r *Request) MostBytes() int {
 	others := item.CounterSet(ask.Also).Len()
 	each += 8 * others
 	size := 256 + MostRising*pair + 8*r.Values
-	if leaders := max(ask.Leaders, ask.Report.GetFallbackLeaders()); leaders > 0 {
+	if leaders := mostLeaders(ask); leaders > 0 {
 		size += item.Levels*pair + int(leaders)*each + int(min(leaders, ask.LeaderKeys))*key
 	}
 	if ask.Report != nil {
@@ -309,7 +309,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 }
 
 func readLeaders(told *wire.Leaders, ask *wire.Ask, secret item.Secret) (*Leaders, error) {
-	most := max(ask.Leaders, ask.Report.GetFallbackLeaders())
+	most := mostLeaders(ask)
 	if told == nil || told.Rest > item.MaxValue || len(told.Entries.GetValues()) > int(most) || len(told.Keys) > int(ask.LeaderKeys) {
 		return nil, errMalformed
 	}

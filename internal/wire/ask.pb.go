@@ -45,8 +45,9 @@ type Ask struct {
 	Rising  uint32      `protobuf:"varint,10,opt,name=rising,proto3" json:"rising,omitempty"`
 	Outline *OutlineAsk `protobuf:"bytes,11,opt,name=outline,proto3" json:"outline,omitempty"`
 	// If the leaders are all the items, add the keys of so many of the largest that the report does not name.
-	// With this, a report that has a ceiling also gets its fallback_leaders, if those are all the items.
 	LeaderKeys uint32 `protobuf:"varint,12,opt,name=leader_keys,json=leaderKeys,proto3" json:"leader_keys,omitempty"`
+	// If there are at most so many items, send them all as leaders, unless the report names them all.
+	AllLeaders uint32 `protobuf:"varint,13,opt,name=all_leaders,json=allLeaders,proto3" json:"all_leaders,omitempty"`
 	// A bit for each of some other counters. Their values go beside those of the report's names, and of the
 	// list's entries. The list then also has the items that are above 0 in one of those counters alone.
 	Also uint32 `protobuf:"varint,24,opt,name=also,proto3" json:"also,omitempty"`
@@ -168,6 +169,13 @@ func (x *Ask) GetOutline() *OutlineAsk {
 func (x *Ask) GetLeaderKeys() uint32 {
 	if x != nil {
 		return x.LeaderKeys
+	}
+	return 0
+}
+
+func (x *Ask) GetAllLeaders() uint32 {
+	if x != nil {
+		return x.AllLeaders
 	}
 	return 0
 }
@@ -967,7 +975,7 @@ var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
 	"\n" +
-	"\task.proto\x12\ftreetop.wire\"\xe7\x03\n" +
+	"\task.proto\x12\ftreetop.wire\"\x88\x04\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aleaders\x18\x01 \x01(\rR\aleaders\x12&\n" +
 	"\x04list\x18\x02 \x01(\v2\x12.treetop.wire.ListR\x04list\x12\x1d\n" +
@@ -984,7 +992,9 @@ const file_ask_proto_rawDesc = "" +
 	" \x01(\rR\x06rising\x122\n" +
 	"\aoutline\x18\v \x01(\v2\x18.treetop.wire.OutlineAskR\aoutline\x12\x1f\n" +
 	"\vleader_keys\x18\f \x01(\rR\n" +
-	"leaderKeys\x12\x12\n" +
+	"leaderKeys\x12\x1f\n" +
+	"\vall_leaders\x18\r \x01(\rR\n" +
+	"allLeaders\x12\x12\n" +
 	"\x04also\x18\x18 \x01(\rR\x04also\x12\"\n" +
 	"\rvalues_of_ids\x18\x19 \x01(\fR\vvaluesOfIds\x12\x14\n" +
 	"\x05roofs\x18\x1a \x01(\rR\x05roofs\".\n" +
