@@ -1,8 +1,8 @@
 package plan
 
 import (
-	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -17,9 +17,10 @@ const (
 	roundBytes = 8000
 	// spareNames leaves room for a crowd that ties near the cut.
 	spareNames = 6000
-	// Names are long enough that some branch mistakes another item for one only once in 2^guessBits first rounds, which
-	// costs a second round. In a second round that would cost an exact answer, so there it happens once in 2^sureBits.
-	guessBits, sureBits = 7, 30
+	// mostItems is taken for a branch that has not said how many it has, where a garbled report would cost an exact answer.
+	mostItems = 1 << 27
+	// usualItems is taken where only the cost of names is wanted.
+	usualItems = 1 << 20
 )
 
 // maxNames bounds the items that are named for the top k.
@@ -28,16 +29,35 @@ func maxNames(k int) int { return min(4*k+spareNames, report.MaxNames/2) }
 // mostGuessNames bounds the names that a guess gathers over time. A branch refuses more than report.MaxNames.
 func mostGuessNames(k int) int { return 2 * maxNames(k) }
 
-// nameForm returns the form for so many names among the fleet's items. Those of a second round come from the branches' leaders, and
-// a rogue could claim an id that is almost another's. So they are salted.
+// nameForm returns the form for so many names at a branch with so many selected items. Those of a second
+// round come from the branches' leaders, and a rogue could claim an id that is almost another's. So they are salted.
 func (q *Query) nameForm(names int, items float64) report.Form {
-	width := func(rarity float64) int {
-		return int(min(item.IDBytes, math.Ceil((math.Log2(float64(names+1)*(items+1))+rarity)/8)))
+	sure := q.count > 0
+	if !sure && q.NameBits > 0 {
+		return report.Form{Prefix: (q.NameBits + 1) / 2, Hash: q.NameBits / 2}
 	}
-	if q.count > 0 {
-		return report.Form{Width: max(report.LeastSaltedWidth, width(sureBits)), Salt: q.Salt | 1}
+	form := report.NewForm(names, items, q.also != 0, sure)
+	if sure {
+		form.Salt = uint32(q.Salt)
 	}
-	return report.Form{Width: cmp.Or(q.NameBytes, max(item.FingerprintBits/8, width(guessBits)))}
+	return form
+}
+
+// nameForms returns nameForm for the query's names. Branches of about one size get the same, so that they can share their names.
+func (q *Query) nameForms() func(items float64) report.Form {
+	forms := map[int]report.Form{}
+	return func(items float64) report.Form {
+		size := bits.Len64(uint64(min(items, math.MaxUint32)))
+		if _, known := forms[size]; !known {
+			forms[size] = q.nameForm(q.names.Len(), math.Ldexp(1, size)-1)
+		}
+		return forms[size]
+	}
+}
+
+// nameBytes estimates each of so many names.
+func (q *Query) nameBytes(names int) float64 {
+	return report.NewForm(names, usualItems, q.also != 0, q.count > 0).Bytes(names) / float64(max(names, 1))
 }
 
 // A choice is names and thresholds for a round of reports.
@@ -64,7 +84,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 	low := kthOf(candidates, q.depth, func(c candidate) float64 { return c.low })
 	likeliest := math.Sqrt(low * kthOf(candidates, q.depth, func(c candidate) float64 { return c.high }))
 	ch := choice{split: q.split(curves, low, limit), tau: low}
-	width, tied := q.nameForm(2*q.depth, ch.ceilings).Width, 0
+	width, tied := q.nameBytes(2*q.depth), 0
 	var savingARound []item.ID
 	for i, c := range candidates {
 		if c.lower == proven {
@@ -77,13 +97,13 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 		switch {
 		case c.lent && (needed || reach >= possibleReach):
 			ch.names, ch.lent = append(ch.names, c.id), ch.lent+1
-		case needed || reach >= likelyReach && c.spread*report.EntryBytes > float64(width):
+		case needed || reach >= likelyReach && c.spread*report.EntryBytes > width:
 			ch.names = append(ch.names, c.id)
 		case reach >= likelyReach:
 			savingARound = append(savingARound, c.id)
 		}
 	}
-	if len(savingARound)*width <= roundBytes {
+	if float64(len(savingARound))*width <= roundBytes {
 		ch.names = append(ch.names, savingARound...)
 	}
 	return ch
@@ -91,7 +111,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 
 // reporting returns the cost of a round that asks for a choice.
 func (q *Query) reporting(c choice) cost {
-	down := float64((len(c.names) - c.lent) * q.nameForm(len(c.names), c.ceilings).Width)
+	down := float64(len(c.names)-c.lent) * q.nameBytes(len(c.names))
 	return func(l Link, b int) float64 {
 		if c.impossible {
 			return math.Inf(1)

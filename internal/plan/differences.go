@@ -21,8 +21,7 @@ const (
 type reportReads struct {
 	*Query
 	renamer *report.Renamer
-	// form is that of the names for a branch without a base.
-	form report.Form
+	forms   func(items float64) report.Form
 	// spare has the bytes that each branch may spend on more ceilings than the guess expects.
 	// A branch that lags (see isLagging) may spend up to seconds on the expected ones.
 	spare   []float64
@@ -34,7 +33,7 @@ type reportReads struct {
 
 func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
 	return reportReads{
-		Query: q, renamer: report.NewRenamer(q.names), form: q.nameForm(q.names.Len(), q.Guess.items), spare: spare, seconds: seconds,
+		Query: q, renamer: report.NewRenamer(q.names), forms: q.nameForms(), spare: spare, seconds: seconds,
 		byCount: q.Guess.since != q.Selection.Since,
 	}
 }
@@ -48,15 +47,23 @@ func (r reportReads) isLagging(b int) bool {
 // read asks branch b for a difference from its own last report, or else from the lender's, or else from nothing.
 func (r reportReads) read(b int) *Read {
 	m := &r.members[b]
-	if m.Last.IsBaseFor(m.Epoch) {
-		return r.readFrom(b, m.Last, r.renamer.From(m.Last))
+	items, known := m.Last.Items()
+	if !known {
+		items = sizeDoubt * r.Guess.items / float64(len(r.members))
 	}
-	read := r.readFrom(b, nil, r.renamer.Whole(r.form))
+	// renaming keeps a base's form for as long as that serves.
+	renaming := func(base *report.Report) *report.Renaming {
+		if base != nil && r.renamer.From(base).Form().Suits(r.names.Len(), items, r.also != 0) {
+			return r.renamer.From(base)
+		}
+		return r.renamer.Whole(r.forms(items))
+	}
+	if m.Last.IsBaseFor(m.Epoch) {
+		return r.readFrom(b, m.Last, renaming(m.Last))
+	}
+	read := r.readFrom(b, nil, renaming(nil))
 	if base := r.borrowed(b); base != nil {
-		// Only a new name can match a stranger, so the lender's may be shorter than the guess's if few are added.
-		renaming := r.renamer.From(base)
-		borrowing := r.readFrom(b, base, renaming)
-		if renaming.Width() >= r.nameForm(renaming.Added(), r.Guess.items).Width && borrowing.Down+borrowing.Up < borrowedFraction*(read.Down+read.Up) {
+		if borrowing := r.readFrom(b, base, renaming(base)); borrowing.Down+borrowing.Up < borrowedFraction*(read.Down+read.Up) {
 			return borrowing
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	fewKeys, listedItems = 6, 200
 	// Without a guess even the slowest branch sends leastLeaders, and ownLeaders times its even share of k, for the winners that are its own.
 	leastLeaders, ownLeaders = 8, 8
+	// The fastest links list down to deepLeaders times k, if that takes at most rowSeconds for each of the k.
+	deepLeaders, rowSeconds = 24, 0.0004
 	// The catalogue makes a guess only from deepEnough times k candidates. Its last are those that it underrates most.
 	deepEnough = 3
 )
@@ -153,12 +155,14 @@ func (q *Query) spareBytes() []float64 {
 
 // leaderDepths returns how many leaders each branch sends so that the top k can be estimated.
 func (q *Query) leaderDepths(spare []float64) []int {
-	depths, fastest := make([]int, len(q.members)), q.byRate()
+	depths, fastest, slow := make([]int, len(q.members)), q.byRate(), q.slowRate()
 	for i, b := range fastest {
 		// However long it takes, the lists together must hold some k items, and a few must reach well past k.
 		needed := max(min(q.depth+1, leastLeaders+ownLeaders*q.depth/len(fastest)), listDepth(2*float64(q.depth), i), 4*q.depth/len(fastest))
 		wanted := max(listDepth(4*float64(q.depth)*math.Sqrt(float64(len(fastest))), i), q.depth/2)
-		depths[b] = min(max(needed, min(wanted, int(spare[b]/report.EntryBytes))), report.MaxLeaders)
+		// The last of k winners can be far down every list. The larger k is, the longer a second round takes if they are missed.
+		deep := min(listDepth(deepLeaders*float64(q.depth), i), int(float64(q.depth)*rowSeconds*leftOf(q.members[b].Link.Up, slow)/report.EntryBytes))
+		depths[b] = min(max(needed, deep, min(wanted, int(spare[b]/report.EntryBytes))), report.MaxLeaders)
 	}
 	return depths
 }

@@ -210,7 +210,7 @@ func TestAViewWhoseThresholdsAreFarTooHighRecovers(t *testing.T) {
 	g.branches = slices.Repeat([]threshold{{set: true}}, len(sites))
 	for b, s := range sites {
 		read := newRead(&wire.Ask{}, 0, 0)
-		read.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 8}, nil, report.NewRenamer(g.names).Whole(report.Form{Width: 8}))
+		read.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 8}, nil, report.NewRenamer(g.names).Whole(report.Form{Prefix: 24, Hash: 24}))
 		pages, _ := s.answer(0, "", read.Ask)
 		reply, err := read.Read(d.Secret, report.Page{Branch: s.name, Read: &wire.Read{Ask: read.Ask}, Snapshot: report.Snapshot{Epoch: s.epoch}, Tell: pages[0]})
 		if err != nil {

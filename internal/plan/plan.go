@@ -79,9 +79,9 @@ type Fleet struct {
 	Port float64
 	// Replies is how many bytes of one round's replies the coordinator has memory for. 0 means no limit.
 	Replies float64
-	// Bits, if not 0, replaces item.FingerprintBits, and NameBytes the length
-	// of a short name. With few, collisions become common enough to test.
-	Bits, NameBytes int
+	// Bits, if not 0, replaces item.FingerprintBits, and NameBits the length
+	// of a first round's names. With few, collisions become common enough to test.
+	Bits, NameBits int
 }
 
 func (f Fleet) bits() int { return cmp.Or(f.Bits, item.FingerprintBits) }
@@ -288,6 +288,14 @@ func (m *member) leaders() *report.Leaders {
 		return nil
 	}
 	return m.said.Leaders
+}
+
+// items returns how many selected items the member has at its pinned snapshot, or a few more, if it has said.
+func (m *member) items() (n float64, known bool) {
+	if l := m.leaders(); l != nil {
+		return float64(l.Histogram.Above(0)), true
+	}
+	return m.fresh().Items()
 }
 
 // present returns the branches that are still answering.

@@ -118,7 +118,7 @@ func TestAStrangerInTheFirstRoundCostsNoBranch(t *testing.T) {
 				total := uint64(reporttest.NewTable(s.history[0]).Total()) / uint64(1+4*b)
 				now[b], s.history[0] = s.history[0], map[string]uint64{"/a": total / 2, "/b": total / 2}
 			}
-			d.Bits, d.NameBytes = 8, 1
+			d.Bits, d.NameBits = 8, 2
 			d.ask(t, 0, 2, math.Inf(1))
 			clear(d.views[0].reports)
 			d.ask(t, 0, 2, math.Inf(1))

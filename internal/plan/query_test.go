@@ -306,10 +306,7 @@ func askAtRandom(t *rapid.T) {
 	d.rand, d.Port = r, pick(r, 0, 1e3, 1e8)
 	d.Bits = rapid.SampledFrom([]int{1, 3, 6, 8, 10, 16, 24, 24}).Draw(t, "bits")
 	// A short name is never shorter than a fingerprint.
-	d.NameBytes = rapid.IntRange(0, 3).Draw(t, "name bytes")
-	if d.NameBytes > 0 {
-		d.Bits = min(d.Bits, 8*d.NameBytes)
-	}
+	d.NameBits = rapid.SampledFrom([]int{0, 0, 2, 8, 12, 16, 24}).Draw(t, "name bits")
 	d.lossRate = rapid.SampledFrom([]float64{0, 0, .01, .2}).Draw(t, "loss")
 	inUse := rapid.SampledFrom([][]int{{0}, {0}, {1}, {0, 1, 2}, {0, 1, 2, 3}}).Draw(t, "views")
 	others := rapid.SampledFrom([][]item.CounterSet{{0}, {0}, {0b1110}, {0, 0b10, 0b1000_0110}}).Draw(t, "also")

@@ -188,7 +188,7 @@ func (q *Query) askTheLacking() *Round {
 // A branch may send as many ceilings as its histogram shows. If it has sent none, it may send what fits the rest of the budget:
 // a branch that has more raises its threshold, and the proof may then need a list of everything. If they are capped, it may send less.
 func (q *Query) askToReport(c choice, capped bool) *Round {
-	renaming := report.NewRenamer(q.names).Whole(q.nameForm(q.names.Len(), q.items()))
+	renamer, forms := report.NewRenamer(q.names), q.nameForms()
 	return q.askAll("reports", func(b int, m *member) *Read {
 		if c.curves[b] == nil {
 			return nil
@@ -204,8 +204,13 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		if m.fresh().IsBaseFor(m.Epoch) {
 			base, most = m.fresh(), most+float64(m.fresh().Ceilings.Len())
 		}
+		items, known := m.items()
+		if !known {
+			items = mostItems
+		}
+		renaming := renamer.Whole(forms(items))
 		read := newRead(&wire.Ask{}, float64(renaming.Bytes()), float64(q.names.Len()*valueBytes)+expected)
-		read.AskForReport(&wire.ReportAsk{View: q.View, Threshold: uint32(level), MostCeilings: uint32(min(most, report.MaxCeilings))}, base, renaming)
+		read.AskForReport(&wire.ReportAsk{View: q.View, Sure: true, Threshold: uint32(level), MostCeilings: uint32(min(most, report.MaxCeilings))}, base, renaming)
 		return read
 	})
 }

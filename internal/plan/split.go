@@ -86,7 +86,9 @@ func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 	// All ceilings also reach the coordinator. So no link counts as faster than the median, unless the fleet is small.
 	fastest, slow := max(kth(rates, 1+len(rates)/2), fleetRate/float64(len(rates))), q.slowRate()
 	within := func(seconds float64) (s split, low bool) {
-		s = newSplit(curves, func(c *curve) item.Level { return c.leaving(q.ceilingsIn(seconds * min(leftOf(c.link.Up, slow), fastest))) })
+		s = newSplit(curves, func(c *curve) item.Level {
+			return c.leaving(q.ceilingsIn(seconds * min(leftOf(c.link.Up, slow), fastest)))
+		})
 		alpha := cmp.Or(q.Alpha, lowAlpha+(highAlpha-lowAlpha)*seconds/(seconds+midSeconds))
 		return s, s.thresholdSum < limit && float64(s.thresholdSum) < alpha*tau
 	}

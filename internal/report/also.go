@@ -5,7 +5,6 @@ package report
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -16,27 +15,6 @@ import (
 type others struct {
 	counters item.CounterSet
 	tables   []Table
-}
-
-// lookUp adds the other counters of a draft's names to it.
-func (o others) lookUp(d *draft) {
-	names := d.names
-	d.also = proof.NewColumns(o.counters, names.Len())
-	if d.also == nil {
-		return
-	}
-	bits, fps := names.searchBits(), make([]item.Fingerprint, names.Len())
-	for i, name := range names.IDs() {
-		fps[i] = name.Fingerprint(bits)
-	}
-	fps = slices.Compact(fps)
-	for place, counter := range o.counters.All() {
-		for id, value := range o.tables[place].Under(fps, bits) {
-			if i, named := names.find(id); named {
-				d.also[counter][i], d.matched = value, d.matched+fingerprint(id, value)
-			}
-		}
-	}
 }
 
 // A row is an item's value in the question's table, and then in each of the others.
@@ -96,17 +74,6 @@ func (o others) merge(t Table, read func(Table) iter.Seq2[item.ID, uint64]) iter
 		}
 		takeBefore(nil)
 	}
-}
-
-// carryAlso returns the base's other counters for n new names.
-func carryAlso(base *Report, match *proof.Match, counters item.CounterSet, n int) proof.Columns {
-	also := proof.NewColumns(counters, n)
-	for _, counter := range counters.All() {
-		if old := base.AlsoOf(counter); old.Len() > 0 {
-			match.AddValues(also[counter], old)
-		}
-	}
-	return also
 }
 
 // readAlso checks the other counters of a list's entries.

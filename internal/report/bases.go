@@ -3,8 +3,6 @@ package report
 import (
 	"slices"
 	"sync"
-
-	"github.com/fernway/treetop/internal/item"
 )
 
 const (
@@ -45,7 +43,7 @@ type base struct {
 }
 
 func newBase(r *Report) base {
-	return base{r, r.names.digest, r.Bytes(), item.IDBytes * r.names.Len()}
+	return base{r, r.names.digest, r.Bytes(), 8 * len(r.names.short)}
 }
 
 // find returns the report with that digest, or nil. A coordinator never goes

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -19,17 +20,19 @@ import (
 const exactLevels = 8
 
 // nothing is the base of a report that has none.
-var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: Shorten(proof.NoNames, Form{Width: 1})}
+var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: newShortNames(nil, Form{})}
 
-// carry returns the base's values for n new names, and its ceilings for all
-// other items. A wider base gives no ceilings: most are for other keys, and would cost more to remove than the rest to send.
-func carry(base *Report, wider bool, match *proof.Match, n int) (values []uint64, ceilings proof.Ceilings) {
-	values = make([]uint64, n)
-	match.AddValues(values, base.Values)
-	if wider {
-		return values, proof.Ceilings{}
+// carry returns what the branch's copy of a base has for some new names, and its ceilings. A wider base
+// gives no ceilings: most are for other keys, and would cost more to remove than the rest to send.
+func carry(base *Report, wider bool, m match, counters item.CounterSet) (c *columns, ceilings proof.Ceilings) {
+	c = &columns{m.carry(base.bySlot(base.Values, func(s *stray) uint64 { return s.value })), proof.NewColumns(counters, 0)}
+	for _, counter := range counters.All() {
+		c.also[counter] = m.carry(base.bySlot(base.AlsoOf(counter), func(s *stray) uint64 { return s.also[counter] }))
 	}
-	return values, base.Beyond(match).Ceilings
+	if wider {
+		return c, proof.Ceilings{}
+	}
+	return c, *cmp.Or(base.sent, &base.Ceilings)
 }
 
 // shifted returns a carried ceiling's level.
@@ -66,20 +69,25 @@ func bestShift(old, now []proof.Ceiling) (best uint32) {
 	return best
 }
 
-// difference returns the message that turns base into r, and loosens r's ceilings
-// where that makes it shorter. It assumes nothing about how the two are related.
-func difference(base *Report, wider bool, r *draft, counters item.CounterSet) *wire.Difference {
+// difference returns the message that turns base into r, and loosens r's ceilings where that makes it shorter.
+// It assumes nothing about how the two are related. It also counts the names that r holds and the base did not.
+func difference(base *Report, wider bool, r *draft, counters item.CounterSet) (d *wire.Difference, fresh int) {
 	var changed []wire.Pair
-	var also [][]byte
-	match := base.names.match(r.names)
-	values, packed := carry(base, wider, match, r.names.Len())
-	carried := packed.Unpack()
-	signed := hasFallen(values, r.values)
-	for counter, old := range carryAlso(base, match, counters, r.names.Len()) {
-		if old != nil {
-			also = append(also, packIncrements(old, r.also[counter], signed))
+	old, packed := carry(base, wider, base.names.match(r.names), counters)
+	d = &wire.Difference{FromNothing: base == nothing, Signed: hasFallen(old.values, r.values), Shared: r.shared && len(r.ceilings) > 0}
+	d.Increments = packIncrements(old.values, r.values, d.Signed)
+	for _, counter := range counters.All() {
+		d.Also = append(d.Also, packIncrements(old.also[counter], r.also[counter], d.Signed))
+	}
+	for slot := range r.values {
+		if r.holds(slot) && !old.holds(slot) {
+			fresh++
 		}
 	}
+	if r.size != base.size {
+		d.Size = 1 + uint32(r.size)
+	}
+	carried := packed.Unpack()
 	shift, threshold, now := bestShift(carried, r.ceilings), r.threshold, r.ceilings
 	added := make([]proof.Ceiling, 0, max(len(now)-len(carried), 0))
 	addBelow := func(limit uint64) {
@@ -109,13 +117,11 @@ func difference(base *Report, wider bool, r *draft, counters item.CounterSet) *w
 		at++
 	}
 	addBelow(1 << r.bits)
-	return &wire.Difference{
-		FromNothing: base == nothing, Shift: shift, Signed: signed, Shared: r.shared && len(r.ceilings) > 0,
-		Increments: packIncrements(values, r.values, signed), Also: also, Changed: wire.Pack(changed),
-		Added: wire.PackFunc(len(added), func(i int) wire.Pair {
-			return wire.Pair{At: uint32(added[i].Fingerprint()), N: uint64(added[i].Level() - threshold - 1)}
-		}),
-	}
+	d.Shift, d.Changed = shift, wire.Pack(changed)
+	d.Added = wire.PackFunc(len(added), func(i int) wire.Pair {
+		return wire.Pair{At: uint32(added[i].Fingerprint()), N: uint64(added[i].Level() - threshold - 1)}
+	})
+	return d, fresh
 }
 
 func hasFallen(old, now []uint64) bool {
@@ -142,18 +148,15 @@ func packIncrements(old, now []uint64, signed bool) []byte {
 	return wire.Pack(increments)
 }
 
-// increment adds what packIncrements made to the values of the request's names, and returns their part of the seal.
-func (r *Request) increment(values []uint64, packed []byte, signed bool) (matched uint64, err error) {
-	err = wire.Unpack(packed, len(values), func(p wire.Pair) {
+// increment returns some values with what packIncrements made added to them.
+func increment(old []uint64, packed []byte, signed bool) ([]uint64, error) {
+	values := slices.Clone(old)
+	return values, wire.Unpack(packed, len(values), func(p wire.Pair) {
 		if signed {
 			p.N = p.N>>1 ^ -(p.N & 1)
 		}
 		values[p.At] = (values[p.At] + p.N) & item.MaxValue
 	})
-	for i, id := range r.names.IDs() {
-		matched += fingerprint(id, values[i])
-	}
-	return matched, err
 }
 
 var errDigest = errors.New("its report does not match its digest")
@@ -163,41 +166,49 @@ var buffers = sync.Pool{New: func() any { return new([]proof.Ceiling) }}
 
 // apply returns the report that d makes of the request's base.
 func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
-	base, match, ask := r.base, r.match, r.Ask.Report
+	base, m, ask, counters := r.base, r.match, r.Ask.Report, item.CounterSet(r.Ask.Also)
+	if d.Digest == 0 {
+		return nil, errDigest
+	}
 	if d.FromNothing {
-		base, match = nothing, &proof.Match{}
+		base, m = nothing, nothing.names.match(r.names)
 	}
-	if base == nil || wire.Count(d.Added) > int(ask.MostCeilings) || d.Shift >= item.Levels || d.Raised >= item.Levels-ask.Threshold {
+	if base == nil || wire.Count(d.Added) > int(ask.MostCeilings) || d.Shift >= item.Levels || d.Raised >= item.Levels-ask.Threshold || d.Size > item.Levels ||
+		len(d.Also) != counters.Len() || len(d.Syndromes)%locatorBytes != 0 || len(d.Syndromes) > locatorBytes*mostStrangers || len(d.Twins.GetValues()) > mostTwins {
 		return nil, errMalformed
 	}
-	threshold := item.Level(ask.Threshold + d.Raised)
-	values, carried := carry(base, ask.WiderBase, match, r.names.Len())
-	counters := item.CounterSet(r.Ask.Also)
-	matched, err := r.increment(values, d.Increments, d.Signed)
-	if err != nil || len(d.Also) != counters.Len() {
-		return nil, errMalformed
+	old, carried := carry(base, ask.WiderBase, m, counters)
+	made := &draft{names: r.names, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size}
+	if d.Size > 0 {
+		made.size = item.Level(d.Size - 1)
 	}
-	also := carryAlso(base, match, counters, len(values))
+	values, err := increment(old.values, d.Increments, d.Signed)
+	made.columns = columns{values, proof.NewColumns(counters, 0)}
 	for place, counter := range counters.All() {
-		more, err := r.increment(also[counter], d.Also[place], d.Signed)
-		if err != nil {
-			return nil, errMalformed
-		}
-		matched += more
+		also, errAlso := increment(old.also[counter], d.Also[place], d.Signed)
+		made.also[counter], err = also, cmp.Or(err, errAlso)
 	}
 	buffer := buffers.Get().(*[]proof.Ceiling)
 	defer buffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], wire.Count(d.Added)+carried.Len())
-	ceilings, ok := move(*buffer, carried, item.LevelOf(base.Threshold), threshold, d, bits)
-	if !ok || len(ceilings) > int(ask.MostCeilings) {
+	ceilings, ok := move(*buffer, carried, item.LevelOf(base.Threshold), made.threshold, d, bits)
+	if err != nil || !ok || len(ceilings) > int(ask.MostCeilings) {
 		return nil, errMalformed
 	}
-	draft := draft{names: r.names, values: values, also: also, threshold: threshold, ceilings: ceilings, shared: d.Shared, bits: bits, matched: matched}
-	made := draft.seal()
-	if made.digest != d.Digest {
+	twins, twinsAlso, err := readRows(d.Twins, item.Secret{}, false, counters)
+	if err != nil {
+		return nil, err
+	}
+	made.ceilings = ceilings
+	report := made.seal()
+	made.expect(base, m, old)
+	if !made.verify(d, report.digest) {
 		return nil, errDigest
 	}
-	return made, nil
+	if err := made.resolve(report, twins, twinsAlso); err != nil {
+		return nil, err
+	}
+	return report, nil
 }
 
 // move returns the ceilings that d makes of the carried ones, which are above the level was. It

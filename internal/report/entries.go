@@ -38,6 +38,20 @@ func appendEntry(to *wire.Entries, t Table, id item.ID, value uint64, wholeKeys 
 	return len(key) + KeyOverhead, nil
 }
 
+// readRows decodes entries that have some other counters beside them. With any, an entry's own value may be 0.
+func readRows(from *wire.Entries, secret item.Secret, wholeKeys bool, counters item.CounterSet) (entries []proof.Entry, also proof.Columns, err error) {
+	least := uint64(1)
+	if counters != 0 {
+		also, err = readAlso(from, counters)
+		if err != nil {
+			return nil, nil, err
+		}
+		least = 0
+	}
+	entries, err = readEntries(from, secret, wholeKeys, least)
+	return entries, also, err
+}
+
 // readEntries decodes a message, and checks that its ids rise and that its values are in range: from least up.
 func readEntries(from *wire.Entries, secret item.Secret, wholeKeys bool, least uint64) ([]proof.Entry, error) {
 	values, ids, keys := from.GetValues(), from.GetIds(), from.GetKeys()

@@ -24,10 +24,9 @@ func (b Borrower) find(tag uint32, digest uint64) *Report {
 	if kept == nil {
 		return nil
 	}
-	// A branch has only the short names, and knows its total better.
-	r, names := *b.lent, *b.lent.names
-	names.Names = names.short
-	r.Total, r.Names, r.names = kept.Total, names.short, &names
+	// A branch knows its total better.
+	r := *b.lent
+	r.Total = kept.Total
 	return &r
 }
 

@@ -1,8 +1,16 @@
 package report
 
-import (
-	"encoding/binary"
+// A name must tell a branch which of its items is meant, if any. A whole id would, but takes 128
+// bits, where about 11 more than it takes to count the branch's selected items will nearly always do.
+// So a name travels as a few bits of its id and a few of a salted hash. An item that has the name
+// of another is a stranger, and strangers.go says how the coordinator finds those.
 
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/dchest/siphash"
 	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/internal/item"
@@ -10,149 +18,169 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// A Form says how an id is shortened to a name: to its first Width bytes. With a Salt, the last four of those are
-// a hash of the whole id instead. Then nobody who does not know the salt can make up an id with the name of another.
+// A Form says how an id is shortened to a name: to its first Prefix bits, and then Hash bits of a hash
+// of the whole id. Nobody who does not know the Salt can make up an id with the name of another.
 type Form struct {
-	Width int
-	Salt  uint64
+	Prefix, Hash int
+	Salt         uint32
 }
 
 const (
-	hashBytes = 4
-	// LeastSaltedWidth leaves room for a fingerprint.
-	LeastSaltedWidth = item.FingerprintBits/8 + hashBytes
-	// Rising names often share their first headBytes, or nearly. So those travel packed.
-	headBytes = 2
+	leastPrefix, mostHash = 10, 26
+	// A branch finds the names' items under their prefixes if those have searchedPrefix bits. Shorter ones
+	// cover too much of its index, so it goes through all the selected items, which should be at most listedItems.
+	searchedPrefix, listedItems = 18, 1 << 13
+	// A form is outgrown when a report is expected to have more than tolerableStrangers.
+	tolerableStrangers = 8
+	// strangerBytes is about what one stranger adds to all of a view's later reports.
+	strangerBytes = 250
 )
 
-// kept returns how many of a name's bytes are those of its id.
-func (f Form) kept() int {
-	if f.Salt != 0 {
-		return f.Width - hashBytes
+// NewForm returns the form that takes the fewest bytes for so many names, at a branch with so many selected items.
+// With also, its other counters must be found too, and nobody has counted their items.
+func NewForm(names int, items float64, also, sure bool) Form {
+	if also {
+		items = max(items, 1<<item.FingerprintBits)
 	}
-	return f.Width
+	f := Form{Prefix: min(max(bits.Len64(uint64(items)), leastPrefix), item.FingerprintBits)}
+	if items > listedItems {
+		f.Prefix = max(f.Prefix, searchedPrefix)
+	}
+	best, least := f, math.Inf(1)
+	for f.Hash = mostHash; f.Hash > 0 && f.strangers(names, items) <= tolerableStrangers/4; f.Hash-- {
+		// The way up is the busier.
+		strangers := f.strangers(names, items)
+		if bytes := f.Bytes(names) + 2*locatorBytes*float64(roomFor(strangers, sure)) + strangerBytes*strangers; bytes < least {
+			best, least = f, bytes
+		}
+	}
+	return best
 }
 
-// name returns an id's name, with zeros beyond the width.
-func (f Form) name(id item.ID) item.ID {
-	if f.Salt == 0 {
-		return cut(id, f.Width)
-	}
+// strangers estimates how many of some names a branch takes for other items. Half are taken to be its own.
+func (f Form) strangers(names int, items float64) float64 {
+	return math.Ldexp(float64(names)*(0.5+math.Ldexp(items, -f.Prefix)), -f.Hash)
+}
+
+// Suits reports whether the form can still serve where NewForm would be given these.
+func (f Form) Suits(names int, items float64, also bool) bool {
+	return f.strangers(names, items) <= tolerableStrangers && (f.Prefix >= searchedPrefix || !also && items <= 4*listedItems)
+}
+
+// Bytes estimates so many names on the wire.
+func (f Form) Bytes(names int) float64 {
+	return float64(names) * (max(0, float64(f.Prefix+f.Hash)-math.Log2(float64(names+1))) + 1.6) / 8
+}
+
+func (f Form) prefixOf(name uint64) item.Fingerprint { return item.Fingerprint(name >> f.Hash) }
+
+// shorten returns an id's name and its witness. The witness has the rest of the id's fingerprint, and is filled up with more of the hash.
+func (f Form) shorten(id item.ID) (name, witness uint64) {
 	var text [item.IDBytes]byte
-	hash := xxh3.HashSeed(id.Append(text[:0]), f.Salt)
-	binary.BigEndian.PutUint32(text[f.kept():], uint32(hash))
-	return cut(item.ReadID(text[:]), f.Width)
+	first, second := siphash.Hash128(uint64(f.Salt), 0, id.Append(text[:0]))
+	rest := item.FingerprintBits - f.Prefix
+	witness = id.Hi<<f.Prefix>>(64-rest)<<(witnessBits-rest) | second>>(64-witnessBits+rest)
+	return uint64(id.Fingerprint(f.Prefix))<<f.Hash | first>>(64-f.Hash), reduce(witness)
 }
 
-// ShortNames are names as they travel. A branch may hold a stranger whose id has one of
-// them. Its report then fails the check of its digest, which covers the whole ids, and is not used.
+// fingerprint returns that of the item with a name and a witness.
+func (f Form) fingerprint(name, witness uint64, bits int) item.Fingerprint {
+	rest := item.FingerprintBits - f.Prefix
+	return (f.prefixOf(name)<<rest | item.Fingerprint(witness>>(witnessBits-rest))) >> (item.FingerprintBits - bits)
+}
+
+// ShortNames are names as they travel. Their order is not that of the ids, and two ids may have one name.
 type ShortNames struct {
-	// Names has whole ids at a coordinator. At a branch it is the same as short.
-	*proof.Names
-	// short is the names as a branch has them. They differ in the bytes that they keep of their ids, and so are in the same order.
-	short  *proof.Names
-	form   Form
+	form Form
+	// short rises strictly. A name's slot is its index there.
+	short  []uint64
 	digest uint64
+
+	// Only a coordinator has the rest. Slots and witnesses are by an id's place among the
+	// Names, and meant has for each slot the witness of one of its ids.
+	*proof.Names
+	slots            []int32
+	witnesses, meant []uint64
 }
 
-// Shorten gives each id its name in some form, or in as much wider a one as tells them apart.
+// Shorten gives each id its name in some form.
 func Shorten(names *proof.Names, form Form) *ShortNames {
-	ids := names.IDs()
-	for i := 1; i < len(ids); i++ {
-		for cut(ids[i-1], form.kept()) == cut(ids[i], form.kept()) {
-			form.Width++
+	each, witnesses := make([]uint64, names.Len()), make([]uint64, names.Len())
+	for i, id := range names.IDs() {
+		each[i], witnesses[i] = form.shorten(id)
+	}
+	n := newShortNames(slices.Compact(slices.Sorted(slices.Values(each))), form)
+	n.Names, n.slots, n.witnesses, n.meant = names, make([]int32, len(each)), witnesses, make([]uint64, len(n.short))
+	for i, name := range each {
+		slot, _ := slices.BinarySearch(n.short, name)
+		n.slots[i], n.meant[slot] = int32(slot), witnesses[i]
+	}
+	return n
+}
+
+func newShortNames(short []uint64, form Form) *ShortNames {
+	seed := uint64(form.Salt)<<32 | uint64(form.Hash<<8|form.Prefix)
+	return &ShortNames{form: form, short: short, digest: xxh3.HashSeed(littleEndian(short), seed), Names: proof.NoNames}
+}
+
+// find returns the slot of the name that an id has, if that is among them.
+func (n *ShortNames) find(id item.ID) (slot int, named bool) {
+	name, _ := n.form.shorten(id)
+	return slices.BinarySearch(n.short, name)
+}
+
+func (n *ShortNames) mayName(id item.ID) bool {
+	if len(n.short) == 0 {
+		return false
+	}
+	_, named := n.find(id)
+	return named
+}
+
+// A match has, for each slot of some names, the slot of the same name among a base's, or -1.
+type match []int32
+
+// match compares n with some new names. Those of different forms have nothing in common.
+func (n *ShortNames) match(to *ShortNames) match {
+	m, old := make(match, len(to.short)), 0
+	for slot, name := range to.short {
+		for old < len(n.short) && n.short[old] < name {
+			old++
+		}
+		m[slot] = -1
+		if n.form == to.form && old < len(n.short) && n.short[old] == name {
+			m[slot] = int32(old)
 		}
 	}
-	if form.Width >= item.IDBytes {
-		return newShortNames(names, names, Form{Width: item.IDBytes})
-	}
-	short := make([]item.ID, len(ids))
-	for i, id := range ids {
-		short[i] = form.name(id)
-	}
-	return newShortNames(names, proof.NewNames(short), form)
+	return m
 }
 
-func newShortNames(names, short *proof.Names, form Form) *ShortNames {
-	text := make([]byte, 0, short.Len()*form.Width+item.IDBytes)
-	for i, name := range short.IDs() {
-		text = name.Append(text)[:(i+1)*form.Width]
-	}
-	return &ShortNames{names, short, form, xxh3.HashSeed(text, uint64(form.Width)+form.Salt)}
-}
-
-// find returns the place of the name that an id has, if that is among them.
-func (n *ShortNames) find(id item.ID) (i int, named bool) { return n.short.Index(n.form.name(id)) }
-
-// searchBits is the length of the fingerprints under which a branch finds the names' items.
-func (n *ShortNames) searchBits() int { return min(8*n.form.kept(), item.FingerprintBits) }
-
-// match compares names as a branch has them, so that both ends get the same. Those of different forms have nothing in common.
-func (n *ShortNames) match(to *ShortNames) *proof.Match {
-	if n.form != to.form {
-		return proof.NewMatch(n.short, proof.NoNames)
-	}
-	return proof.NewMatch(n.short, to.short)
-}
-
-// cut zeroes all but the first width bytes of id.
-func cut(id item.ID, width int) item.ID {
-	const all = 1<<64 - 1
-	if width <= 8 {
-		return item.ID{Hi: id.Hi &^ (all >> (8 * width))}
-	}
-	return item.ID{Hi: id.Hi, Lo: id.Lo &^ (all >> (8 * (width - 8)))}
-}
-
-// packNames returns some rising names as an ask's heads and add.
-func packNames(names []item.ID, width int) (heads, rest []byte) {
-	var counts []wire.Pair
-	for _, name := range names {
-		text := name.Append(make([]byte, 0, item.IDBytes))
-		head, last := uint32(binary.BigEndian.Uint16(text)), len(counts)-1
-		if last >= 0 && counts[last].At == head {
-			counts[last].N++
-		} else {
-			counts = append(counts, wire.Pair{At: head})
+// carry returns for each slot what the base has for its name, or 0. The base's list may be empty.
+func (m match) carry(old []uint64) []uint64 {
+	carried := make([]uint64, len(m))
+	for slot := 0; slot < len(m) && len(old) > 0; slot++ {
+		if from := m[slot]; from >= 0 {
+			carried[slot] = old[from]
 		}
-		rest = append(rest, text[headBytes:max(width, headBytes)]...)
 	}
-	return wire.Pack(counts), rest
-}
-
-// unpackNames appends what packNames took to some names, unless they would be over MaxNames.
-func unpackNames(names []item.ID, heads, rest []byte, width int) ([]item.ID, error) {
-	each, fits := max(width-headBytes, 0), true
-	err := wire.Unpack(heads, 1<<(8*headBytes), func(p wire.Pair) {
-		fits = fits && uint64(len(names))+p.N < MaxNames && int(p.N+1)*each <= len(rest)
-		for i := uint64(0); fits && i <= p.N; i++ {
-			var text [item.IDBytes]byte
-			binary.BigEndian.PutUint16(text[:], uint16(p.At))
-			copy(text[headBytes:], rest[:each])
-			names, rest = append(names, item.ReadID(text[:])), rest[each:]
-		}
-	})
-	if err != nil || !fits || len(rest) > 0 {
-		return nil, errMalformed
-	}
-	return names, nil
+	return carried
 }
 
 // A Renaming says how to get from one set of short names to another. The
 // requests of a round share one for each set that their bases have.
 type Renaming struct {
-	to               *ShortNames
-	drop, heads, add []byte
-	added            int
-	whole            bool
+	to        *ShortNames
+	drop, add []byte
+	added     int
+	whole     bool
 	// matches has, for the names of each base that it was asked with, how they differ from the new ones.
-	matches map[*ShortNames]*proof.Match
+	matches map[*ShortNames]match
 }
 
 // from returns how a base's names differ from the new ones. It is not safe for concurrent use.
-func (r *Renaming) from(names *ShortNames) *proof.Match {
+func (r *Renaming) from(names *ShortNames) match {
 	if r.matches == nil {
-		r.matches = map[*ShortNames]*proof.Match{}
+		r.matches = map[*ShortNames]match{}
 	}
 	if r.matches[names] == nil {
 		r.matches[names] = names.match(r.to)
@@ -162,15 +190,14 @@ func (r *Renaming) from(names *ShortNames) *proof.Match {
 
 // Whole names every item, so that the branch can answer whatever it has forgotten.
 func Whole(names *ShortNames) *Renaming {
-	heads, add := packNames(names.short.IDs(), names.form.Width)
-	return &Renaming{to: names, heads: heads, add: add, added: names.Len(), whole: true}
+	return &Renaming{to: names, add: wire.PackSet(names.short), added: len(names.short), whole: true}
 }
 
 // Bytes is the renaming's length on the wire.
-func (r *Renaming) Bytes() int { return len(r.drop) + len(r.heads) + len(r.add) }
+func (r *Renaming) Bytes() int { return len(r.drop) + len(r.add) }
 
-// Width is the bytes of each new name.
-func (r *Renaming) Width() int { return r.to.form.Width }
+// Form is that of the new names.
+func (r *Renaming) Form() Form { return r.to.form }
 
 // Added is how many names it carries.
 func (r *Renaming) Added() int { return r.added }
@@ -223,41 +250,50 @@ func (r *Renamer) newRenaming(from *ShortNames) *Renaming {
 		r.byForm[from.form] = from
 	}
 	to := r.shorten(from.form)
-	if to.form != from.form {
-		return r.Whole(from.form)
+	var dropped, added []uint64
+	for slot, kept := range to.match(from) {
+		if kept < 0 {
+			dropped = append(dropped, uint64(slot))
+		}
 	}
-	match := proof.NewMatch(from.Names, r.names)
-	dropped, added := make([]wire.Pair, len(match.Dropped)), make([]item.ID, len(match.Added))
-	for i, place := range match.Dropped {
-		dropped[i].At = uint32(place)
+	renaming := &Renaming{to: to}
+	for slot, old := range renaming.from(from) {
+		if old < 0 {
+			added = append(added, to.short[slot])
+		}
 	}
-	for i, place := range match.Added {
-		added[i] = to.short.IDs()[place]
-	}
-	heads, add := packNames(added, to.form.Width)
-	return &Renaming{to: to, drop: wire.Pack(dropped), heads: heads, add: add, added: len(added)}
+	renaming.drop, renaming.add, renaming.added = wire.PackSet(dropped), wire.PackSet(added), len(added)
+	return renaming
 }
 
 // rename is the branch's side of a Renaming. Base is nil if it has none.
 func rename(base *Report, ask *wire.ReportAsk) (*ShortNames, error) {
-	from, form := proof.NoNames, Form{int(ask.NameBytes), ask.Salt}
-	if form.Width == 0 {
-		from, form = base.Names, base.names.form
-		if len(ask.Drop)+len(ask.Heads)+len(ask.Add) == 0 {
+	var from []uint64
+	form := Form{int(ask.PrefixBits), int(ask.HashBits), ask.Salt}
+	if form.Prefix == 0 {
+		from, form = base.names.short, base.names.form
+		if len(ask.Drop)+len(ask.Add) == 0 {
 			return base.names, nil
 		}
 	}
-	ids, next := make([]item.ID, 0, from.Len()+min(wire.Count(ask.Heads), MaxNames)), 0
-	err := wire.Unpack(ask.Drop, from.Len(), func(p wire.Pair) {
-		ids, next = append(ids, from.IDs()[next:p.At]...), int(p.At)+1
-	})
-	if err != nil || form.Width > item.IDBytes || form.kept() < 1 {
+	if form.Prefix > item.FingerprintBits || form.Hash > mostHash {
 		return nil, errMalformed
 	}
-	ids, err = unpackNames(append(ids, from.IDs()[next:]...), ask.Heads, ask.Add, form.Width)
+	dropped, err := wire.UnpackSet(ask.Drop, uint64(len(from)), len(from))
 	if err != nil {
-		return nil, err
+		return nil, errMalformed
 	}
-	names := proof.NewNames(ids)
-	return newShortNames(names, names, form), nil
+	short, err := wire.UnpackSet(ask.Add, 1<<(form.Prefix+form.Hash), MaxNames-len(from)+len(dropped))
+	if err != nil {
+		return nil, errMalformed
+	}
+	for slot, name := range from {
+		if len(dropped) > 0 && dropped[0] == uint64(slot) {
+			dropped = dropped[1:]
+		} else {
+			short = append(short, name)
+		}
+	}
+	slices.Sort(short)
+	return newShortNames(slices.Compact(short), form), nil
 }

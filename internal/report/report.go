@@ -7,7 +7,6 @@ package report
 import (
 	"cmp"
 	"encoding/binary"
-	"math/bits"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -38,6 +37,11 @@ type Report struct {
 	// a base. Both are zero if the branch has no copy.
 	names  *ShortNames
 	digest uint64
+	// The branch's copy differs in the strays, and has the ceilings of sent unless that is nil.
+	strays []stray
+	sent   *proof.Ceilings
+	// size is the level of the number of selected items.
+	size item.Level
 	// ownsNames means that the memory of the Names counts for this report, since it shares them with no other or was the first to have them.
 	ownsNames bool
 }
@@ -45,6 +49,14 @@ type Report struct {
 // IsBaseFor reports whether the branch's process of that epoch has probably kept the report.
 func (r *Report) IsBaseFor(epoch uint64) bool {
 	return r != nil && r.digest != 0 && r.Snapshot.Epoch == epoch
+}
+
+// Items returns how many selected items the branch has, rounded up, if it has said. That guides plans, and proves nothing. The report may be nil.
+func (r *Report) Items() (n float64, known bool) {
+	if r == nil || r.digest == 0 {
+		return 0, false
+	}
+	return float64(r.size.Ceiling()), true
 }
 
 // Supersedes reports whether r is to bound a missing branch in place of another report, which may be nil. Both cover the question.
@@ -80,6 +92,10 @@ func (r *Report) Bytes() int {
 	size += len(r.Selection.Prefix) + len(f.Contains) + len(f.Exclude) + len(f.Suffix)
 	for _, values := range r.Also {
 		size += int(unsafe.Sizeof(values)) + values.Bytes()
+	}
+	size += cap(r.strays) * int(unsafe.Sizeof(stray{}))
+	if r.sent != nil {
+		size += r.sent.Bytes()
 	}
 	if r.ownsNames {
 		size += item.IDBytes * r.Names.Len()
@@ -158,47 +174,49 @@ func keepAbove(ceilings []proof.Ceiling, level item.Level) []proof.Ceiling {
 	return ceilings[:n]
 }
 
-// fingerprint hashes a value together with its item's whole id, and is 0 if the value is. A rogue can get any id named.
-// So the hash uses all of the id, and mixes the value in so that no two ids collide for every value.
-func fingerprint(id item.ID, value uint64) uint64 {
-	spread := value * 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(id.Hi+spread, id.Lo^spread)
-	return (high ^ low) * min(value, 1)
+// columns are the values of some names, and their other counters.
+type columns struct {
+	values []uint64
+	also   proof.Columns
 }
 
-// A draft is a report before it is packed. The branch makes one from its table, and the coordinator from a base and a difference.
+func (c *columns) pack() (values proof.Values, also []proof.Values) {
+	also = make([]proof.Values, len(c.also))
+	for counter, column := range c.also {
+		also[counter] = proof.PackValues(column)
+	}
+	return proof.PackValues(c.values), also
+}
+
+// A draft is a report as its branch sees it. The branch makes one from its table, and the coordinator from a base and a difference.
 type draft struct {
-	names     *ShortNames
-	values    []uint64
-	also      proof.Columns
+	names *ShortNames
+	// The columns and the witnesses of the items that they are of are by slot.
+	columns
+	witnesses []uint64
 	threshold item.Level
-	ceilings  []proof.Ceiling
+	// The ceilings bound the items that have none of the names.
+	ceilings []proof.Ceiling
 	// shared means that some ceiling stands for several items.
 	shared bool
 	bits   int
-	// matched adds up the fingerprints of the names' values, in each counter, and so differs if the branch took another item for a name.
-	matched uint64
+	size   item.Level
 }
 
-// seal returns the report, with its digest. That depends on the content alone, so two ends that
-// hold the same digest hold the same report, whatever was lost or repeated between them.
+// seal returns the report but for its values, with its digest. That depends on the content alone, so two
+// ends that hold the same digest hold the same report, whatever was lost or repeated between them.
 func (d *draft) seal() *Report {
-	r := &Report{names: d.names, Bounds: proof.Bounds{
-		Names: d.names.Names, Values: proof.PackValues(d.values), Also: make([]proof.Values, len(d.also)), Bits: d.bits,
-		Cover: proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: proof.PackCeilings(d.ceilings)},
+	r := &Report{names: d.names, size: d.size, Bounds: proof.Bounds{
+		Names: proof.NoNames, Bits: d.bits, Cover: proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: proof.PackCeilings(d.ceilings)},
 	}}
-	if !d.shared {
-		r.Singles = r.Ceilings
-	}
 	var h xxh3.Hasher
-	_, _ = h.Write(littleEndian([]uint64{d.names.digest, d.matched, r.Threshold, uint64(d.bits)}))
+	_, _ = h.Write(littleEndian([]uint64{d.names.digest, uint64(d.size), r.Threshold, uint64(d.bits)}))
 	_, _ = h.Write(littleEndian(d.values))
 	_, _ = h.Write(littleEndian(d.ceilings))
 	for counter, column := range d.also {
 		if column != nil {
 			_, _ = h.Write(littleEndian([]uint64{uint64(counter)}))
 			_, _ = h.Write(littleEndian(column))
-			r.Also[counter] = proof.PackValues(column)
 		}
 	}
 	r.digest = h.Sum64() | 1

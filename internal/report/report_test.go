@@ -6,12 +6,13 @@ import (
 	"encoding/binary"
 	"encoding/gob"
 	"fmt"
-	"math/bits"
+	"math/big"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
 
+	"github.com/dchest/siphash"
 	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/internal/item"
@@ -140,12 +141,15 @@ func (w *world) someIDs() (ids []item.ID) {
 
 func (w *world) ask() *wire.Ask { return &wire.Ask{SpareBits: uint32(item.FingerprintBits - w.bits)} }
 
-// hasStranger reports whether the table has an item that is not named, but starts as a name does.
+// long is a form under which the tests' tables have no strangers.
+var long = Form{Prefix: item.FingerprintBits, Hash: mostHash}
+
+// hasStranger reports whether the table has an item with the name of another.
 func (w *world) hasStranger(names *ShortNames) bool {
 	return slices.ContainsFunc(w.table, func(e proof.Entry) bool {
-		_, named := names.Index(e.ID)
-		_, matches := names.find(e.ID)
-		return matches && !named
+		slot, matches := names.find(e.ID)
+		_, witness := names.form.shorten(e.ID)
+		return matches && witness != names.meant[slot]
 	})
 }
 
@@ -165,10 +169,7 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 				branch, held = NewReporter(secret, PageBytes), held[:min(len(held), 1)]
 			}
 			renamer := NewRenamer(names)
-			form := Form{Width: max((w.bits+7)/8, pick(w.Rand, 1, 1, 2, 8, 9, 16))}
-			if w.IntN(4) == 0 {
-				form = Form{form.Width + hashBytes, 1 + w.Uint64N(2)}
-			}
+			form := Form{pick(w.Rand, 1, 4, 8, 20, 24), pick(w.Rand, 0, 1, 4, mostHash), w.Uint32N(2)}
 			renaming := renamer.Whole(form)
 			if len(held) > 0 && w.IntN(8) > 0 {
 				base = held[len(held)-1]
@@ -185,7 +186,8 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 			}
 			r.AskForReport(ask, base, renaming)
 			reply := exchange(t, branch, w.table, r)[0]
-			if reply.Garbled && !w.hasStranger(renaming.to) || !reply.Garbled && !reply.Reported && (renaming.whole || kept && branch.bases.find(0, base.digest) != nil) {
+			// A name that the base held may have passed from one item to another.
+			if reply.Garbled && !w.hasStranger(renaming.to) && (base == nil || base.names.form != renaming.Form() || renaming.Form().Hash == mostHash) || !reply.Garbled && !reply.Reported && (renaming.whole || kept && branch.bases.find(0, base.digest) != nil) {
 				t.Fatalf("no report came, and garbled is %v", reply.Garbled)
 			}
 			got := reply.Report
@@ -204,7 +206,7 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 			// Three rounds rest on this: a branch raises its threshold only if it must.
 			asked := item.Level(ask.Threshold)
 			held = append(held, got)
-			if got.Names != names || got.Ceilings.Len() > int(ask.MostCeilings) ||
+			if got.Names != names || cmp.Or(got.sent, &got.Ceilings).Len() > int(ask.MostCeilings) ||
 				got.Threshold != asked.Ceiling() && w.table.Histogram().Above(asked) <= int(ask.MostCeilings) {
 				t.Fatalf("asked for %v, and got %d ceilings above %d", ask, got.Ceilings.Len(), got.Threshold)
 			}
@@ -216,11 +218,11 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 func TestBranchesWithDifferentBasesShareARenaming(t *testing.T) {
 	counts := harmonic(20, 100_000)
 	table, renamer := reporttest.NewTable(counts), NewRenamer(proof.NewNames([]item.ID{idOf("/1"), idOf("/2")}))
-	for i, width := range []int{8, 8, 8, 4} {
+	for i, width := range []int{mostHash, mostHash, mostHash, 8} {
 		branch, first, second := NewReporter(secret, PageBytes), &Request{Ask: &wire.Ask{}}, &Request{Ask: &wire.Ask{}}
 		old := proof.NewNames([]item.ID{idOf(fmt.Sprint("/", i)), idOf("/9")})
-		first.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 20}, nil, Whole(Shorten(old, Form{Width: width})))
-		second.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 20}, exchange(t, branch, table, first)[0].Report, renamer.Whole(Form{Width: 8}))
+		first.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 20}, nil, Whole(Shorten(old, Form{Prefix: item.FingerprintBits, Hash: width})))
+		second.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 20}, exchange(t, branch, table, first)[0].Report, renamer.Whole(long))
 		reply := exchange(t, branch, table, second)[0]
 		if !reply.Reported {
 			t.Fatalf("branch %d: no report came", i)
@@ -231,25 +233,32 @@ func TestBranchesWithDifferentBasesShareARenaming(t *testing.T) {
 
 // The digest is made as docs/wire.md says, whatever the order of bytes in memory.
 func TestTheDigestIsAsDocumented(t *testing.T) {
-	r := exchange(t, NewReporter(secret, PageBytes), reporttest.NewTable(harmonic(2000, 100_000)), reportOn(nil))[0].Report
-	var matched uint64
+	table, request := reporttest.NewTable(harmonic(2000, 100_000)), &Request{Ask: &wire.Ask{}}
+	request.AskForReport(&wire.ReportAsk{Threshold: 20, MostCeilings: 1000}, nil, NewRenamer(proof.NewNames([]item.ID{idOf("/0"), idOf("/1")})).Whole(Form{20, 12, 7}))
+	r := exchange(t, NewReporter(secret, PageBytes), table, request)[0].Report
+	type named struct{ name, witness, value uint64 }
+	var all []named
 	for i, id := range r.Names.IDs() {
-		s := r.Values.At(i) * 0x9e3779b97f4a7c15
-		high, low := bits.Mul64(id.Hi+s, id.Lo^s)
-		matched += high ^ low
+		first, second := siphash.Hash128(7, 0, id.Append(nil))
+		all = append(all, named{id.Hi>>44<<12 | first>>52, id.Hi>>40&15<<57 | second>>7, r.Values.At(i)})
 	}
-	var names, text []byte
-	for _, id := range r.Names.IDs() {
-		names = append(names, id.Append(nil)[:r.names.form.Width]...)
+	slices.SortFunc(all, func(a, b named) int { return cmp.Compare(a.name, b.name) })
+	var names, values, text []byte
+	syndrome, modulus := new(big.Int), big.NewInt(1<<61-1)
+	for _, n := range all {
+		names, values = binary.LittleEndian.AppendUint64(names, n.name), binary.LittleEndian.AppendUint64(values, n.value)
+		syndrome.Add(syndrome, new(big.Int).Mul(big.NewInt(int64(n.witness)), big.NewInt(int64(n.value+1))))
 	}
-	for _, n := range append([]uint64{xxh3.HashSeed(names, uint64(r.names.form.Width)), matched, r.Threshold, 24}, r.Values.Unpack()...) {
+	for _, n := range []uint64{xxh3.HashSeed(names, 7<<32|12<<8|20), uint64(item.LevelOf(2000)), r.Threshold, 24} {
 		text = binary.LittleEndian.AppendUint64(text, n)
 	}
+	text = append(text, values...)
 	for _, c := range r.Ceilings.Unpack() {
 		text = binary.LittleEndian.AppendUint32(text, uint32(c.Fingerprint())<<8|uint32(c.Level()))
 	}
-	if want := xxh3.Hash(text) | 1; r.digest != want || r.Ceilings.Len() == 0 {
-		t.Errorf("got %x for %d ceilings, want %x", r.digest, r.Ceilings.Len(), want)
+	want := xxh3.Hash(text) | 1
+	if told := tell(t, NewReporter(secret, PageBytes), table, request.Ask)[0].Report.Digest; r.digest != want || r.Ceilings.Len() == 0 || told != want^syndrome.Mod(syndrome, modulus).Uint64() {
+		t.Errorf("got %x and %x for %d ceilings, want %x", r.digest, told, r.Ceilings.Len(), want)
 	}
 }
 
@@ -257,21 +266,9 @@ func TestTheDigestIsAsDocumented(t *testing.T) {
 func TestAnItemThatSharesOnlyAFingerprintIsNoStranger(t *testing.T) {
 	table := reporttest.Table{{ID: item.ID{Lo: 5}, Value: 2}, {ID: item.ID{Hi: 1 << 32, Lo: 1}, Value: 3}, {ID: item.ID{Hi: 2 << 32, Lo: 2}, Value: 4}}
 	r := &Request{Ask: &wire.Ask{}}
-	r.AskForReport(&wire.ReportAsk{Threshold: 8}, nil, Whole(Shorten(proof.NewNames([]item.ID{table[1].ID}), Form{Width: 4})))
+	r.AskForReport(&wire.ReportAsk{Threshold: 8}, nil, Whole(Shorten(proof.NewNames([]item.ID{table[1].ID}), long)))
 	if reply := exchange(t, NewReporter(secret, PageBytes), table, r)[0]; !reply.Reported || reply.Report.Values.At(0) != 3 {
 		t.Errorf("got %+v", reply)
-	}
-}
-
-// Both are above the threshold, so if the stranger were passed over, nothing would bound it.
-func TestALargeStrangerBesideItsNameGarblesTheReport(t *testing.T) {
-	table := reporttest.Table{{ID: item.ID{Hi: 1 << 32, Lo: 1}, Value: 30}, {ID: item.ID{Hi: 1<<32 + 1, Lo: 2}, Value: 40}}
-	for _, named := range table {
-		r := &Request{Ask: &wire.Ask{}}
-		r.AskForReport(&wire.ReportAsk{Threshold: 8, MostCeilings: 2}, nil, Whole(Shorten(proof.NewNames([]item.ID{named.ID}), Form{Width: 4})))
-		if reply := exchange(t, NewReporter(secret, PageBytes), table, r)[0]; !reply.Garbled {
-			t.Errorf("with %v named, got %+v", named.ID, reply.Report)
-		}
 	}
 }
 
@@ -280,7 +277,7 @@ func TestLeadersAndWhatTheyLeaveOut(t *testing.T) {
 		n, r := pick(w.Rand, 1, 2, 7, 400), &Request{Ask: w.ask()}
 		r.Ask.Leaders, r.Ask.WholeKeys = uint32(n), w.IntN(2) == 0
 		if w.IntN(2) == 0 {
-			r.AskForReport(&wire.ReportAsk{MostCeilings: pick[uint32](w.Rand, 0, 5, 1000)}, nil, Whole(Shorten(proof.NoNames, Form{Width: item.IDBytes})))
+			r.AskForReport(&wire.ReportAsk{MostCeilings: pick[uint32](w.Rand, 0, 5, 1000)}, nil, Whole(Shorten(proof.NoNames, long)))
 		}
 		reply := exchange(t, NewReporter(secret, PageBytes), w.table, r)[0]
 		ranked := append(slices.Clone(w.table), make([]proof.Entry, n+1)...)
@@ -335,23 +332,25 @@ func TestAnOutlineHasTheLargestItemsOfEachDirectory(t *testing.T) {
 func TestLeadersThatAreAllTheItemsBringSomeKeys(t *testing.T) {
 	table := reporttest.NewTable(harmonic(5, 100_000))
 	for name, c := range map[string]struct {
-		leaders, fallback uint32
-		names             []string
-		want              []string
+		leaders, all uint32
+		names        []string
+		want         []string
 	}{
 		"all are listed":           {leaders: 5, want: []string{"/0", "/1"}},
 		"some are not":             {leaders: 4},
-		"a report has ceilings":    {fallback: 5, names: []string{"/0", "/2"}, want: []string{"/1", "/3"}},
-		"it names every item":      {fallback: 5, names: []string{"/0", "/1", "/2", "/3", "/4"}},
-		"its leaders would be few": {fallback: 4, names: []string{"/0"}},
+		"they are few enough":      {leaders: 1, all: 5, want: []string{"/0", "/1"}},
+		"they are one too many":    {leaders: 1, all: 4},
+		"a report has ceilings":    {all: 5, names: []string{"/0", "/2"}, want: []string{"/1", "/3"}},
+		"it names every item":      {all: 5, names: []string{"/0", "/1", "/2", "/3", "/4"}},
+		"its leaders would be few": {all: 4, names: []string{"/0"}},
 	} {
-		r := &Request{Ask: &wire.Ask{Leaders: c.leaders, LeaderKeys: 2}}
+		r := &Request{Ask: &wire.Ask{Leaders: c.leaders, AllLeaders: c.all, LeaderKeys: 2}}
 		var ids []item.ID
 		for _, key := range c.names {
 			ids = append(ids, idOf(key))
 		}
 		if ids != nil {
-			r.AskForReport(&wire.ReportAsk{MostCeilings: 5, FallbackLeaders: c.fallback}, nil, Whole(Shorten(proof.NewNames(ids), Form{Width: 4})))
+			r.AskForReport(&wire.ReportAsk{MostCeilings: 5}, nil, Whole(Shorten(proof.NewNames(ids), long)))
 		}
 		var got []string
 		if leaders := exchange(t, NewReporter(secret, PageBytes), table, r)[0].Leaders; leaders != nil {
@@ -434,7 +433,7 @@ func harmonic(n int, scale uint64) map[string]uint64 {
 // reportOn asks for a report that names the first two of the harmonic keys.
 func reportOn(base *Report) *Request {
 	r, renamer := &Request{Ask: &wire.Ask{}}, NewRenamer(proof.NewNames([]item.ID{idOf("/0"), idOf("/1")}))
-	renaming := renamer.Whole(Form{Width: 4})
+	renaming := renamer.Whole(long)
 	if base != nil {
 		renaming = renamer.From(base)
 	}
@@ -490,7 +489,7 @@ func TestReportsThatShareTheirNamesAreNotEachChargedForThem(t *testing.T) {
 	for i := range 1000 {
 		ids = append(ids, idOf(fmt.Sprint("/", i)))
 	}
-	table, renaming := reporttest.NewTable(counts), Whole(Shorten(proof.NewNames(ids), Form{Width: 8}))
+	table, renaming := reporttest.NewTable(counts), Whole(Shorten(proof.NewNames(ids), long))
 	var reports []*Report
 	live := 0
 	for range 50 {

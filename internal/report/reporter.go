@@ -35,8 +35,6 @@ func pace(t Table, items int) {
 }
 
 const (
-	// A coordinator makes names so long that it expects under rareMistakes in a whole round.
-	rareMistakes = 1.0 / 128
 	// pacedItems take about 100 µs.
 	pacedItems = 1 << 11
 	// PageBytes is the size at which a page is sent. The coordinator holds about two pages of every branch.
@@ -129,78 +127,57 @@ func mostLeaders(ask *wire.Ask) uint32 {
 	return max(ask.Leaders, ask.AllLeaders, ask.Report.GetFallbackLeaders())
 }
 
-// tellReport makes the report that ask describes, unless that needs a base which is
-// gone. Things are not as the coordinator expects if there is none, or if the total has doubled since the base.
-// Where there is no total to compare with, they are not if the items are so many that one may well be mistaken for a name.
+// tellReport makes the report that ask describes, unless that needs a base which is gone. Things are not as the coordinator
+// expects if there is none, if the total has doubled since the base, or if the names are too short for so many items.
 func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
 	base := bases.find(ask.View, ask.Base)
-	if base == nil && ask.NameBytes == 0 {
+	if base == nil && ask.PrefixBits == 0 {
 		return nothing, nil, false, nil
 	}
 	names, err := rename(base, ask)
-	if err != nil || names.searchBits() < bits {
-		return nil, nil, false, errMalformed
+	if err != nil {
+		return nil, nil, false, err
 	}
 	base = cmp.Or(base, nothing)
-	draft := makeReport(t, names, item.Level(ask.Threshold), int(ask.MostCeilings), bits)
-	o.lookUp(draft)
-	d = difference(base, ask.WiderBase, draft, o.counters)
+	draft := &draft{names: names, bits: bits, size: item.LevelOf(uint64(t.Histogram().Above(0)))}
+	found, ok := draft.lookUp(t, o)
+	if !ok {
+		return nothing, &wire.Difference{}, false, nil
+	}
+	draft.cover(t, found.ids, item.Level(ask.Threshold), int(ask.MostCeilings))
+	d, fresh := difference(base, ask.WiderBase, draft, o.counters)
 	made = draft.seal()
 	made.Total = t.Total()
-	d.Digest, d.Raised = made.digest, uint32(draft.threshold)-ask.Threshold
+	d.Twins, d.Raised = found.twins, uint32(draft.threshold)-ask.Threshold
+	// The coordinator knows the strangers of the base.
+	room := min(roomFor(math.Ldexp(float64(found.chances), -names.form.Hash), ask.Sure), fresh)
+	draft.attest(d, made.digest, min(room, mostStrangers))
 	if ask.View != 0 {
+		made.Values, made.Also = draft.pack()
 		bases.keep(ask.View, made)
 	}
-	if base == nothing || ask.WiderBase {
-		mistakes := math.Ldexp(float64(names.Len())*float64(t.Histogram().Above(0)), -8*names.form.Width)
-		return made, d, mistakes <= rareMistakes, nil
-	}
-	return made, d, made.Total <= 2*base.Total, nil
+	return made, d, room <= mostStrangers && (base == nothing || ask.WiderBase || made.Total <= 2*base.Total), nil
 }
 
-// makeReport drafts a report with the lowest threshold, from least up, that gives at most so many ceilings.
-func makeReport(t Table, names *ShortNames, least item.Level, most, bits int) *draft {
-	h, ids := t.Histogram(), names.IDs()
-	level := h.Leaving(most+len(ids), least)
-	threshold := level.Ceiling()
-	r := &draft{names: names, values: make([]uint64, len(ids)), threshold: level, ceilings: make([]proof.Ceiling, 0, h.Above(level)), bits: bits}
-	next := 0
-	// isNamed takes rising ids, and leaves next at the name.
-	isNamed := func(id item.ID) bool {
-		start := cut(id, names.form.kept())
-		for next < len(ids) && ids[next].Compare(start) < 0 {
-			next++
-		}
-		return next < len(ids) && ids[next] == names.form.name(id)
-	}
+// cover bounds all items but some, whose ids rise. It takes the lowest threshold, from least up, that gives at most so many ceilings.
+func (d *draft) cover(t Table, named []item.ID, least item.Level, most int) {
+	h := t.Histogram()
+	d.threshold = h.Leaving(most+len(named), least)
+	d.ceilings = make([]proof.Ceiling, 0, h.Above(d.threshold))
 	unnamed := 0
-	for id, value := range t.Above(threshold) {
-		if isNamed(id) {
-			r.values[next], r.matched = value, r.matched+fingerprint(id, value)
-		} else {
-			r.ceilings = proof.Raise(r.ceilings, proof.NewCeiling(id.Fingerprint(bits), item.LevelOf(value)))
+	for id, value := range t.Above(d.threshold.Ceiling()) {
+		for len(named) > 0 && named[0].Compare(id) < 0 {
+			named = named[1:]
+		}
+		if len(named) == 0 || named[0] != id {
+			d.ceilings = proof.Raise(d.ceilings, proof.NewCeiling(id.Fingerprint(d.bits), item.LevelOf(value)))
 			unnamed++
 		}
 	}
-	r.shared = unnamed > len(r.ceilings)
-	searchBits := names.searchBits()
-	var small []item.Fingerprint
-	for i, name := range ids {
-		if r.values[i] > 0 || threshold == 0 {
-			continue
-		}
-		small = append(small, name.Fingerprint(searchBits))
+	d.shared = unnamed > len(d.ceilings)
+	if len(d.ceilings) > most {
+		d.ceilings, d.threshold = keepHighest(d.ceilings, most, d.threshold)
 	}
-	next = 0
-	for id, value := range t.Under(slices.Compact(small), searchBits) {
-		if isNamed(id) && r.values[next] <= threshold {
-			r.values[next], r.matched = value, r.matched+fingerprint(id, value)
-		}
-	}
-	if len(r.ceilings) > most {
-		r.ceilings, r.threshold = keepHighest(r.ceilings, most, level)
-	}
-	return r
 }
 
 func tellLeaders(t Table, n int, ask *wire.Ask, names *ShortNames) (*wire.Leaders, error) {
@@ -227,7 +204,7 @@ func tellLeaders(t Table, n int, ask *wire.Ask, names *ShortNames) (*wire.Leader
 	if ask.LeaderKeys == 0 || rest > 0 {
 		return told, nil
 	}
-	top = slices.DeleteFunc(top, func(e proof.Entry) bool { _, named := names.find(e.ID); return named })
+	top = slices.DeleteFunc(top, func(e proof.Entry) bool { return names.mayName(e.ID) })
 	slices.SortFunc(top, byValue)
 	// These keys are a hint, and the first page cannot be split. So long ones are left to a later round.
 	room := unpagedBytes / 4

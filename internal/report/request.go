@@ -26,7 +26,7 @@ type Request struct {
 	base  *Report
 	names *ShortNames
 	// match is from the base's names to those.
-	match   *proof.Match
+	match   match
 	keyed   []item.Fingerprint
 	outline *OutlineAsk
 	list    *ListAsk
@@ -35,9 +35,10 @@ type Request struct {
 // AskForReport adds to the request a report on the renaming's names. Base may be nil if the renaming is whole.
 func (r *Request) AskForReport(ask *wire.ReportAsk, base *Report, renaming *Renaming) {
 	r.Ask.Report, r.base, r.names = ask, base, renaming.to
-	ask.Drop, ask.Heads, ask.Add = renaming.drop, renaming.heads, renaming.add
+	ask.Drop, ask.Add = renaming.drop, renaming.add
 	if renaming.whole {
-		ask.NameBytes, ask.Salt = uint32(renaming.to.form.Width), renaming.to.form.Salt
+		form := renaming.Form()
+		ask.PrefixBits, ask.HashBits, ask.Salt = uint32(form.Prefix), uint32(form.Hash), form.Salt
 	}
 	if base != nil {
 		ask.Base, r.match = base.digest, renaming.from(base.names)
@@ -88,9 +89,10 @@ func (r *Request) MostBytes() int {
 	}
 	if ask.Report != nil {
 		size += pair * ((1+others)*r.names.Len() + others + int(ask.Report.MostCeilings))
+		size += locatorBytes*mostStrangers + mostTwins*(entry+8*others)
 	}
 	if r.base != nil {
-		size += pair * (r.base.Names.Len() + r.base.Ceilings.Len())
+		size += pair * r.base.Ceilings.Len()
 	}
 	if r.outline != nil {
 		size += r.outline.Up + pair*len(r.outline.directories)
@@ -141,7 +143,7 @@ type Reply struct {
 	// Reported means that it is the one that was asked for.
 	Reported bool
 	// Garbled means that a report came, but failed the check of its digest.
-	// Usually a short name has matched a stranger.
+	// Usually it had more strangers than could be located.
 	Garbled bool
 	Leaders *Leaders
 	// Outline is nil if none was asked for, or if the branch is too old to know of outlines.
@@ -256,7 +258,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	}
 	reply := &Reply{Source: source, Total: float64(tell.Total), More: tell.More, Values: tell.Values, bits: bits, ask: ask}
 	// A branch that is sent all the names needs no base, so it has no reason to send no report.
-	if ask.Report.GetNameBytes() > 0 && tell.Report == nil {
+	if ask.Report.GetPrefixBits() > 0 && tell.Report == nil {
 		return nil, errMalformed
 	}
 	if ask.Report != nil && tell.Report != nil {
@@ -344,15 +346,7 @@ func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, 
 	if r.Ask.List == nil {
 		return nil
 	}
-	least := uint64(1)
-	if r.Ask.Also != 0 {
-		reply.ListedAlso, err = readAlso(tell.Listed, item.CounterSet(r.Ask.Also))
-		if err != nil {
-			return err
-		}
-		least = 0
-	}
-	reply.Listed, err = readEntries(tell.Listed, secret, r.Ask.WholeKeys, least)
+	reply.Listed, reply.ListedAlso, err = readRows(tell.Listed, secret, r.Ask.WholeKeys, item.CounterSet(r.Ask.Also))
 	if err != nil || r.Ask.Keys == nil {
 		return err
 	}

@@ -66,6 +66,13 @@ func TestASpoiltReplyIsNotBelieved(t *testing.T) {
 		"its sum off it":            {func(p *wire.Tell) { p.Outline = outline(pack(0, item.Levels<<8)) }, errMalformed},
 		"a directory not asked for": {func(p *wire.Tell) { p.Outline = outline(pack(1, 1)) }, errMalformed},
 		"no outline":                {func(p *wire.Tell) { p.Outline = nil }, nil},
+		"a size off the scale":      {func(p *wire.Tell) { p.Report.Size = item.Levels + 1 }, errMalformed},
+		"half a syndrome":           {func(p *wire.Tell) { p.Report.Syndromes = make([]byte, 8) }, errMalformed},
+		"too many syndromes":        {func(p *wire.Tell) { p.Report.Syndromes = make([]byte, locatorBytes*(mostStrangers+1)) }, errMalformed},
+		"a twin without a name":     {func(p *wire.Tell) { p.Report.Twins = &wire.Entries{Ids: idOf("/5").Append(nil), Values: []uint64{1}} }, errMalformed},
+		"a twin beside a value":     {func(p *wire.Tell) { p.Report.Twins = &wire.Entries{Ids: idOf("/0").Append(nil), Values: []uint64{1}} }, errMalformed},
+		"a twin without an id":      {func(p *wire.Tell) { p.Report.Twins = &wire.Entries{Values: []uint64{1}} }, errMalformed},
+		"another size":              {func(p *wire.Tell) { p.Report.Size = 1 }, errDigest},
 		"another digest":            {func(p *wire.Tell) { p.Report.Digest += 2 }, errDigest},
 		"another value":             {func(p *wire.Tell) { p.Report.Increments = pack(0, 1) }, errDigest},
 		"another ceiling":           {func(p *wire.Tell) { p.Report.Changed = pack(0, 0) }, errDigest},
@@ -150,18 +157,22 @@ func TestADifferenceAppliedToTheWrongBaseIsGarbled(t *testing.T) {
 }
 
 func TestABranchRefusesAnAskBeyondItsLimits(t *testing.T) {
+	tooMany := make([]uint64, MaxNames+1)
+	for i := range tooMany {
+		tooMany[i] = uint64(i)
+	}
 	for name, ask := range map[string]*wire.Ask{
 		"no ask":                           nil,
 		"too many leaders":                 {Leaders: MaxLeaders + 1},
 		"no bits":                          {SpareBits: 24},
-		"a threshold off the scale":        {Report: &wire.ReportAsk{NameBytes: 4, Threshold: item.Levels}},
-		"too many ceilings":                {Report: &wire.ReportAsk{NameBytes: 4, MostCeilings: MaxCeilings + 1}},
-		"names shorter than fingerprints":  {Report: &wire.ReportAsk{NameBytes: 2}},
-		"names longer than ids":            {Report: &wire.ReportAsk{NameBytes: 17}},
-		"half a name":                      {Report: &wire.ReportAsk{NameBytes: 4, Heads: pack(1, 0), Add: []byte{1}}},
-		"a name without a head":            {Report: &wire.ReportAsk{NameBytes: 4, Add: []byte{1, 2}}},
-		"names that are all hash":          {Report: &wire.ReportAsk{NameBytes: 4, Salt: 1}},
-		"too many names":                   {Report: &wire.ReportAsk{NameBytes: 4, Heads: pack(1, MaxNames), Add: slices.Repeat([]byte{3, 4}, MaxNames+1)}},
+		"a threshold off the scale":        {Report: &wire.ReportAsk{PrefixBits: 24, Threshold: item.Levels}},
+		"too many ceilings":                {Report: &wire.ReportAsk{PrefixBits: 24, MostCeilings: MaxCeilings + 1}},
+		"too long a prefix":                {Report: &wire.ReportAsk{PrefixBits: 25}},
+		"too long a hash":                  {Report: &wire.ReportAsk{PrefixBits: 24, HashBits: mostHash + 1}},
+		"a name too long":                  {Report: &wire.ReportAsk{PrefixBits: 4, HashBits: 1, Add: wire.PackSet([]uint64{32})}},
+		"half a name":                      {Report: &wire.ReportAsk{PrefixBits: 24, Add: wire.PackSet([]uint64{1 << 23})[:3]}},
+		"a drop of no name":                {Report: &wire.ReportAsk{PrefixBits: 24, Drop: wire.PackSet([]uint64{0})}},
+		"too many names":                   {Report: &wire.ReportAsk{PrefixBits: 24, Add: wire.PackSet(tooMany)}},
 		"no directories":                   {Outline: &wire.OutlineAsk{}},
 		"no empty directory":               {Outline: NewOutlineAsk(item.Directories{"a"}, []int{1}).message},
 		"directories out of order":         {Outline: NewOutlineAsk(item.Directories{"", "b", "a"}, []int{1, 1, 1}).message},

@@ -65,7 +65,7 @@ func TestValuesThatFallALittleCostLittle(t *testing.T) {
 	}
 	branch, renamer := NewReporter(secret, PageBytes), NewRenamer(proof.NewNames(ids))
 	r := &Request{Ask: &wire.Ask{}}
-	r.AskForReport(&wire.ReportAsk{View: 1}, nil, renamer.Whole(Form{Width: 8}))
+	r.AskForReport(&wire.ReportAsk{View: 1}, nil, renamer.Whole(long))
 	base := exchange(t, branch, reporttest.NewTable(counts), r)[0].Report
 	for key := range counts {
 		counts[key] -= 50

@@ -354,7 +354,7 @@ func TestQuestionsThatStartTogetherHaveDifferentSalts(t *testing.T) {
 	t.Parallel()
 	w, salts := rogueWorld(Config{NoUpkeep: true}, 2000), map[uint64]bool{}
 	w.sites[0].lie = func(ask *wire.Ask, _ *wire.Tell) time.Duration {
-		if salt := ask.Report.GetSalt(); salt != 0 {
+		if salt := uint64(ask.Report.GetSalt()); salt != 0 {
 			salts[salt] = true
 		}
 		return 0

@@ -71,7 +71,7 @@ func (a asker) newView(tag int, sel item.Selection, names, ceilings int) *benchV
 }
 
 func (a asker) ask(v *benchView) time.Duration {
-	request, renaming := &reports.Request{Ask: &wire.Ask{Also: uint32(v.also)}}, v.renamer.Whole(reports.Form{Width: 6})
+	request, renaming := &reports.Request{Ask: &wire.Ask{Also: uint32(v.also)}}, v.renamer.Whole(reports.Form{Prefix: 24, Hash: 12})
 	if v.base != nil {
 		renaming = v.renamer.From(v.base)
 	}

@@ -375,16 +375,17 @@ type ReportAsk struct {
 	View uint32 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
 	// The digest of the earlier report, or 0.
 	Base uint64 `protobuf:"fixed64,2,opt,name=base,proto3" json:"base,omitempty"`
-	// Pairs (index, 0): the base's names that are no longer named.
+	// A set: the slots of the base's names that are no longer named.
 	Drop []byte `protobuf:"bytes,3,opt,name=drop,proto3" json:"drop,omitempty"`
-	// The new names, rising, and of the same form as the base's. Heads has pairs (a name's first two
-	// bytes, how many more names start with those), and add has the rest of each name.
-	Heads []byte `protobuf:"bytes,10,opt,name=heads,proto3" json:"heads,omitempty"`
-	Add   []byte `protobuf:"bytes,4,opt,name=add,proto3" json:"add,omitempty"`
-	// If not 0, add is all the names and each has this many bytes, so the ask can be answered without the base.
-	NameBytes uint32 `protobuf:"varint,5,opt,name=name_bytes,json=nameBytes,proto3" json:"name_bytes,omitempty"`
-	// With name_bytes: a name is the first bytes of an id. If this is not 0, its last four are a hash of the whole id instead.
-	Salt uint64 `protobuf:"fixed64,11,opt,name=salt,proto3" json:"salt,omitempty"`
+	// A set: the new names, of the same form as the base's.
+	Add []byte `protobuf:"bytes,4,opt,name=add,proto3" json:"add,omitempty"`
+	// If not 0, add is all the names, so the ask can be answered without the base. A name is
+	// the first prefix_bits of an id, and then hash_bits of a hash of the whole id with the salt.
+	PrefixBits uint32 `protobuf:"varint,12,opt,name=prefix_bits,json=prefixBits,proto3" json:"prefix_bits,omitempty"`
+	HashBits   uint32 `protobuf:"varint,13,opt,name=hash_bits,json=hashBits,proto3" json:"hash_bits,omitempty"`
+	Salt       uint32 `protobuf:"fixed32,14,opt,name=salt,proto3" json:"salt,omitempty"`
+	// A garbled report would cost more than a round, so send more syndromes.
+	Sure bool `protobuf:"varint,15,opt,name=sure,proto3" json:"sure,omitempty"`
 	// A level. The branch takes a higher one if this would give it more than most_ceilings.
 	Threshold    uint32 `protobuf:"varint,6,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	MostCeilings uint32 `protobuf:"varint,7,opt,name=most_ceilings,json=mostCeilings,proto3" json:"most_ceilings,omitempty"`
@@ -447,13 +448,6 @@ func (x *ReportAsk) GetDrop() []byte {
 	return nil
 }
 
-func (x *ReportAsk) GetHeads() []byte {
-	if x != nil {
-		return x.Heads
-	}
-	return nil
-}
-
 func (x *ReportAsk) GetAdd() []byte {
 	if x != nil {
 		return x.Add
@@ -461,18 +455,32 @@ func (x *ReportAsk) GetAdd() []byte {
 	return nil
 }
 
-func (x *ReportAsk) GetNameBytes() uint32 {
+func (x *ReportAsk) GetPrefixBits() uint32 {
 	if x != nil {
-		return x.NameBytes
+		return x.PrefixBits
 	}
 	return 0
 }
 
-func (x *ReportAsk) GetSalt() uint64 {
+func (x *ReportAsk) GetHashBits() uint32 {
+	if x != nil {
+		return x.HashBits
+	}
+	return 0
+}
+
+func (x *ReportAsk) GetSalt() uint32 {
 	if x != nil {
 		return x.Salt
 	}
 	return 0
+}
+
+func (x *ReportAsk) GetSure() bool {
+	if x != nil {
+		return x.Sure
+	}
+	return false
 }
 
 func (x *ReportAsk) GetThreshold() uint32 {
@@ -844,15 +852,14 @@ func (x *Entries) GetAlso() []uint64 {
 }
 
 // A Difference turns the base into the new report. Both ends first carry the
-// base forward: the values of dropped names become ceilings, ceilings above
-// level 8 rise by the shift, and those not above the new threshold lapse.
+// base forward: ceilings above level 8 rise by the shift, and those not above the new threshold lapse.
 type Difference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the new report, and of the whole ids behind its names. The coordinator checks it.
+	// That of the new report, XOR its first syndrome. The coordinator checks it.
 	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The branch lacks the base, and starts from an empty report instead.
 	FromNothing bool `protobuf:"varint,2,opt,name=from_nothing,json=fromNothing,proto3" json:"from_nothing,omitempty"`
-	// Pairs (index among the new names, increment modulo 2^50).
+	// Pairs (slot among the new names, increment modulo 2^50).
 	Increments []byte `protobuf:"bytes,3,opt,name=increments,proto3" json:"increments,omitempty"`
 	// Pairs (index among the carried ceilings, 2 × (rise - 1) or 2 × fall - 1). A fall to the threshold removes it.
 	Changed []byte `protobuf:"bytes,4,opt,name=changed,proto3" json:"changed,omitempty"`
@@ -866,7 +873,13 @@ type Difference struct {
 	// Some values have fallen, as when a window moves on. Each increment is then 2 × rise or 2 × fall - 1.
 	Signed bool `protobuf:"varint,9,opt,name=signed,proto3" json:"signed,omitempty"`
 	// Some ceiling stands for more than one item above the threshold.
-	Shared        bool `protobuf:"varint,10,opt,name=shared,proto3" json:"shared,omitempty"`
+	Shared bool `protobuf:"varint,10,opt,name=shared,proto3" json:"shared,omitempty"`
+	// The others, two for each stranger that can be located, in 8 bytes each, little-endian.
+	Syndromes []byte `protobuf:"bytes,11,opt,name=syndromes,proto3" json:"syndromes,omitempty"`
+	// The items that have the same name as another of the branch's. The report leaves them out.
+	Twins *Entries `protobuf:"bytes,12,opt,name=twins,proto3" json:"twins,omitempty"`
+	// One more than the level of the number of selected items, or 0 if that is as in the base.
+	Size          uint32 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +984,27 @@ func (x *Difference) GetShared() bool {
 	return false
 }
 
+func (x *Difference) GetSyndromes() []byte {
+	if x != nil {
+		return x.Syndromes
+	}
+	return nil
+}
+
+func (x *Difference) GetTwins() *Entries {
+	if x != nil {
+		return x.Twins
+	}
+	return nil
+}
+
+func (x *Difference) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
@@ -1007,22 +1041,23 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\xaf\x02\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\xde\x02\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
-	"\x04drop\x18\x03 \x01(\fR\x04drop\x12\x14\n" +
-	"\x05heads\x18\n" +
-	" \x01(\fR\x05heads\x12\x10\n" +
-	"\x03add\x18\x04 \x01(\fR\x03add\x12\x1d\n" +
-	"\n" +
-	"name_bytes\x18\x05 \x01(\rR\tnameBytes\x12\x12\n" +
-	"\x04salt\x18\v \x01(\x06R\x04salt\x12\x1c\n" +
+	"\x04drop\x18\x03 \x01(\fR\x04drop\x12\x10\n" +
+	"\x03add\x18\x04 \x01(\fR\x03add\x12\x1f\n" +
+	"\vprefix_bits\x18\f \x01(\rR\n" +
+	"prefixBits\x12\x1b\n" +
+	"\thash_bits\x18\r \x01(\rR\bhashBits\x12\x12\n" +
+	"\x04salt\x18\x0e \x01(\aR\x04salt\x12\x12\n" +
+	"\x04sure\x18\x0f \x01(\bR\x04sure\x12\x1c\n" +
 	"\tthreshold\x18\x06 \x01(\rR\tthreshold\x12#\n" +
 	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
-	"wider_base\x18\t \x01(\bR\twiderBase\"\x95\x03\n" +
+	"wider_base\x18\t \x01(\bR\twiderBaseJ\x04\b\x05\x10\x06J\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\x95\x03\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12/\n" +
@@ -1049,7 +1084,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\x04R\x06values\x12\x12\n" +
-	"\x04also\x18\x04 \x03(\x04R\x04also\"\x89\x02\n" +
+	"\x04also\x18\x04 \x03(\x04R\x04also\"\xe8\x02\n" +
 	"\n" +
 	"Difference\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
@@ -1064,7 +1099,10 @@ const file_ask_proto_rawDesc = "" +
 	"\x04also\x18\b \x03(\fR\x04also\x12\x16\n" +
 	"\x06signed\x18\t \x01(\bR\x06signed\x12\x16\n" +
 	"\x06shared\x18\n" +
-	" \x01(\bR\x06sharedB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
+	" \x01(\bR\x06shared\x12\x1c\n" +
+	"\tsyndromes\x18\v \x01(\fR\tsyndromes\x12+\n" +
+	"\x05twins\x18\f \x01(\v2\x15.treetop.wire.EntriesR\x05twins\x12\x12\n" +
+	"\x04size\x18\r \x01(\rR\x04sizeB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
 
 var (
 	file_ask_proto_rawDescOnce sync.Once
@@ -1092,20 +1130,21 @@ var file_ask_proto_goTypes = []any{
 	(*Difference)(nil), // 9: treetop.wire.Difference
 }
 var file_ask_proto_depIdxs = []int32{
-	2, // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
-	4, // 1: treetop.wire.Ask.report:type_name -> treetop.wire.ReportAsk
-	3, // 2: treetop.wire.Ask.keys:type_name -> treetop.wire.KeysAsk
-	1, // 3: treetop.wire.Ask.outline:type_name -> treetop.wire.OutlineAsk
-	7, // 4: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
-	8, // 5: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
-	9, // 6: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
-	6, // 7: treetop.wire.Tell.outline:type_name -> treetop.wire.Outline
-	8, // 8: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
+	4,  // 1: treetop.wire.Ask.report:type_name -> treetop.wire.ReportAsk
+	3,  // 2: treetop.wire.Ask.keys:type_name -> treetop.wire.KeysAsk
+	1,  // 3: treetop.wire.Ask.outline:type_name -> treetop.wire.OutlineAsk
+	7,  // 4: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
+	8,  // 5: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
+	9,  // 6: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
+	6,  // 7: treetop.wire.Tell.outline:type_name -> treetop.wire.Outline
+	8,  // 8: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
+	8,  // 9: treetop.wire.Difference.twins:type_name -> treetop.wire.Entries
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_ask_proto_init() }

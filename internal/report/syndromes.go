@@ -1,0 +1,144 @@
+package report
+
+// Two ends each have a list of numbers, and the lists differ in a few places. One end sends power
+// sums of its list, the syndromes of a Reed-Solomon code. From 2t of them the other can tell up to t
+// of those places, and by how much each differs. One more shows whether there were more than t.
+// All arithmetic is modulo a prime.
+
+import (
+	"math/bits"
+	"slices"
+)
+
+const (
+	witnessBits = 61
+	prime       = 1<<witnessBits - 1
+)
+
+func reduce(x uint64) uint64 {
+	x = x&prime + x>>witnessBits
+	if x >= prime {
+		x -= prime
+	}
+	return x
+}
+
+func plus(a, b uint64) uint64  { return reduce(a + b) }
+func minus(a, b uint64) uint64 { return reduce(a + prime - b) }
+
+func times(a, b uint64) uint64 {
+	high, low := bits.Mul64(a, b)
+	return reduce(high<<(64-witnessBits) + low>>witnessBits + low&prime)
+}
+
+// over divides by a number that is not 0, by Fermat's little theorem.
+func over(a, b uint64) uint64 {
+	for power := uint64(prime - 2); power > 0; power >>= 1 {
+		if power%2 == 1 {
+			a = times(a, b)
+		}
+		b = times(b, b)
+	}
+	return a
+}
+
+// syndromes returns the first n of a list. The j-th is the sum of each number times the j-th power of its place, counting places from 1.
+func syndromes(list []uint64, n int) []uint64 {
+	sums := make([]uint64, n)
+	for i, number := range list {
+		for j := 0; j < n && number != 0; j++ {
+			sums[j], number = plus(sums[j], number), times(number, uint64(i+1))
+		}
+	}
+	return sums
+}
+
+// A mismatch is by how much the other end's list is above ours at one index.
+type mismatch struct {
+	at int
+	by uint64
+}
+
+// mismatches compares our list with the one that has some 2t+1 syndromes. It fails if they differ in over t places, or in one where we have 0.
+func mismatches(ours, theirs []uint64) (found []mismatch, ok bool) {
+	// Mostly there are none or few, and fewer syndromes are quicker to work out.
+	for n := 1; ; n = min(2*n+1, len(theirs)) {
+		sums := syndromes(ours, n)
+		for j := range sums {
+			sums[j] = minus(theirs[j], sums[j])
+		}
+		found, ok = locate(ours, sums)
+		if ok || n == len(theirs) {
+			return found, ok
+		}
+	}
+}
+
+// locate takes the syndromes of the difference. The places are the roots of its recurrence, and Forney's formula gives the amounts.
+func locate(ours, sums []uint64) (found []mismatch, ok bool) {
+	locator := recurrence(sums)
+	count := len(locator) - 1
+	if 2*count >= len(sums) {
+		return nil, false
+	}
+	for i := 0; i < len(ours) && len(found) < count; i++ {
+		if ours[i] != 0 && evaluate(locator, uint64(i+1)) == 0 {
+			found = append(found, mismatch{at: i})
+		}
+	}
+	if len(found) < count {
+		return nil, false
+	}
+	evaluator := make([]uint64, count)
+	for j := range evaluator {
+		evaluator[j] = discrepancy(locator[:j+1], sums, j)
+	}
+	for i, m := range found {
+		slope := uint64(1)
+		for _, other := range found {
+			if other.at != m.at {
+				slope = times(slope, minus(uint64(m.at), uint64(other.at)))
+			}
+		}
+		found[i].by = over(evaluate(evaluator, uint64(m.at+1)), slope)
+	}
+	return found, true
+}
+
+// recurrence returns the shortest c, with c[0] = 1, whose discrepancy is 0 all along some sums. This is Berlekamp and Massey's algorithm.
+func recurrence(sums []uint64) []uint64 {
+	// Before is what c was until it last grew, so many steps ago, for a discrepancy of last.
+	c, before, last, steps := []uint64{1}, []uint64{1}, uint64(1), 0
+	for j := range sums {
+		steps++
+		d := discrepancy(c, sums, j)
+		if d == 0 {
+			continue
+		}
+		next, factor := slices.Concat(c, make([]uint64, max(0, len(before)+steps-len(c)))), over(d, last)
+		for i, b := range before {
+			next[i+steps] = minus(next[i+steps], times(factor, b))
+		}
+		if len(next) > len(c) {
+			before, last, steps = c, d, 0
+		}
+		c = next
+	}
+	return c
+}
+
+// discrepancy returns the sum of each c[i] times sums[j-i].
+func discrepancy(c, sums []uint64, j int) (d uint64) {
+	for i, factor := range c {
+		d = plus(d, times(factor, sums[j-i]))
+	}
+	return d
+}
+
+// evaluate takes a polynomial with its highest power first.
+func evaluate(polynomial []uint64, x uint64) (y uint64) {
+	for _, coefficient := range polynomial {
+		y = plus(times(y, x), coefficient)
+	}
+	return y
+}
