@@ -32,7 +32,7 @@ func TestAWinnerThatStandsOutOfAGrownCrowdIsOpenedAndNothingIsListed(t *testing.
 func TestABranchThatHasOutgrownTheNamesSendsLeadersAndNothingIsListed(t *testing.T) {
 	t.Parallel()
 	d := newDesk(tabulate(1, 15_000, "/0/%d", func(int, int) uint64 { return 850 }), Link{RTT: .01, Up: 1e6, Down: 1e6, Share: 1})
-	d.NameBits = 24
+	d.NameBits = 12
 	d.survey(t, 1)
 	grown := map[string]uint64{"/0/first": 1000}
 	for i := range 100_000 {

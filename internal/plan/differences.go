@@ -53,7 +53,7 @@ func (r reportReads) read(b int) *Read {
 	}
 	// renaming keeps a base's form for as long as that serves.
 	renaming := func(base *report.Report) *report.Renaming {
-		if base != nil && r.renamer.From(base).Form().Suits(r.names.Len(), items, r.also != 0) {
+		if base != nil && r.renamer.From(base).Form().Suits(r.names.Len(), items) {
 			return r.renamer.From(base)
 		}
 		return r.renamer.Whole(r.forms(items))

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -142,26 +143,30 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 
 // spareBytes returns what each branch can send at almost no cost to the wait, or to the coordinator's memory.
 func (q *Query) spareBytes() []float64 {
-	farthest, slow := q.slowest(roundTrip), q.slowRate()
+	farthest, rates := q.slowest(roundTrip), q.spareRates()
 	spare := make([]float64, len(q.members))
 	for b, m := range q.members {
-		spare[b] = leftOf(m.Link.Up, slow) * min(politeSeconds, max(0, farthest-m.Link.RTT)+spareSeconds)
-		if q.Replies > 0 {
-			spare[b] = min(spare[b], q.Replies/2/float64(len(q.members)))
-		}
+		spare[b] = rates[b] * min(politeSeconds, max(0, farthest-m.Link.RTT)+spareSeconds)
+		spare[b] = min(spare[b], q.replyRoom())
 	}
 	return spare
 }
 
+// replyRoom returns how many bytes of each branch's reply the coordinator's memory can easily spare.
+func (q *Query) replyRoom() float64 {
+	return cmp.Or(q.Replies, math.Inf(1)) / 2 / float64(len(q.members))
+}
+
 // leaderDepths returns how many leaders each branch sends so that the top k can be estimated.
 func (q *Query) leaderDepths(spare []float64) []int {
-	depths, fastest, slow := make([]int, len(q.members)), q.byRate(), q.slowRate()
+	depths, fastest, rates := make([]int, len(q.members)), q.byRate(), q.spareRates()
 	for i, b := range fastest {
 		// However long it takes, the lists together must hold some k items, and a few must reach well past k.
 		needed := max(min(q.depth+1, leastLeaders+ownLeaders*q.depth/len(fastest)), listDepth(2*float64(q.depth), i), 4*q.depth/len(fastest))
 		wanted := max(listDepth(4*float64(q.depth)*math.Sqrt(float64(len(fastest))), i), q.depth/2)
 		// The last of k winners can be far down every list. The larger k is, the longer a second round takes if they are missed.
-		deep := min(listDepth(deepLeaders*float64(q.depth), i), int(float64(q.depth)*rowSeconds*leftOf(q.members[b].Link.Up, slow)/report.EntryBytes))
+		room := min(float64(q.depth)*rowSeconds*rates[b], q.replyRoom())
+		deep := min(listDepth(deepLeaders*float64(q.depth), i), int(room/report.EntryBytes))
 		depths[b] = min(max(needed, deep, min(wanted, int(spare[b]/report.EntryBytes))), report.MaxLeaders)
 	}
 	return depths
@@ -194,7 +199,7 @@ func (q *Query) guessFrom(found search) *Guess {
 	curves := make([]*curve, len(q.members))
 	for _, b := range q.present() {
 		if l := q.Catalogue.listing(q.members[b].Number); l != nil {
-			curves[b] = newCurve(q.members[b].Link, l.Histogram, found.parts[b], nil)
+			curves[b] = newCurve(l.Histogram, found.parts[b], nil)
 		}
 	}
 	choice := q.choose(curves, candidates, false)

@@ -313,18 +313,21 @@ func (r *rounds) byRate() []int {
 	return sortedBy(r.present(), func(b int) float64 { return -r.members[b].Link.Up })
 }
 
-// slowRate returns the rate of the slowest links towards the coordinator, leaving out a few bad ones.
-func (r *rounds) slowRate() float64 {
+// spareRates returns how many bytes a second each link can give to work that another could do in its place. Values and headers
+// load all links alike, and take about two thirds of a slow one when it is busy. So the slow links get less than their rates would say.
+func (r *rounds) spareRates() []float64 {
 	rates := make([]float64, len(r.members))
 	for b, m := range r.members {
-		rates[b] = m.Link.Up
+		rates[b] = max(m.Link.Up, 1)
 	}
-	return kth(rates, len(rates)-len(rates)/32)
+	// A few odd links do not count.
+	sorted := slices.Sorted(slices.Values(rates))
+	taken, fast := 2*sorted[len(sorted)/32]/3, sorted[len(sorted)-1-len(sorted)/8]
+	for b, rate := range rates {
+		rates[b] = min(rate, max(rate-taken, rate/3)*fast/(fast-taken))
+	}
+	return rates
 }
-
-// leftOf returns what a link has left for work that could be given to another. Values and
-// headers load all links alike, and take about two thirds of a slow one when it is busy.
-func leftOf(rate, slow float64) float64 { return max(rate-2*slow/3, rate/3, 1) }
 
 // sortedBy puts branches in rising order of some figure, and then of their places.
 func sortedBy(branches []int, figure func(b int) float64) []int {

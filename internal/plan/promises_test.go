@@ -15,6 +15,7 @@ import (
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
 	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // The wait that an answer asks for must be enough, whatever the first try left behind.
@@ -128,8 +129,11 @@ func TestAStrangerInTheFirstRoundCostsNoBranch(t *testing.T) {
 			branches := d.branches(0)
 			q := NewQuery(d.Fleet, 2, branches, d.options(0, math.Inf(1)))
 			r := d.run(q, 0, branches)
+			// A branch that can tell that it has too many strangers sends leaders. One that is just unlucky does not.
+			r.rogue = func(_ *wire.Ask, pages []*wire.Tell) []*wire.Tell { pages[0].Leaders = nil; return pages }
 			r.step(t)
-			if q.members[0].fresh() != nil {
+			r.rogue = nil
+			if q.members[0].fresh() != nil || r.refused != nil {
 				t.Fatal("no stranger matched")
 			}
 			r.finish(t, 2)

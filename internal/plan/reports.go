@@ -227,7 +227,7 @@ func (q *Query) curves(branches []int) []*curve {
 		if h != nil && !m.said.Reported {
 			held = nil
 		}
-		curves[b] = newCurve(m.Link, h, 1, held)
+		curves[b] = newCurve(h, 1, held)
 	}
 	return curves
 }

@@ -12,7 +12,7 @@ import (
 // The thresholds sum to a fraction of τ, which is called α. A low α costs ceilings, and a high one costs names or survivors.
 //
 // A round waits for its slowest link, and so do the questions behind it. So every link gets
-// the same time for its ceilings, at what is left of its rate, and takes the lowest threshold that this allows. The time is the
+// the same time for its ceilings, at its spare rate, and takes the lowest threshold that this allows. The time is the
 // shortest at which the thresholds are low enough. The longer it is, the higher α may be.
 const (
 	// α is lowAlpha if ceilings take no time, and nears highAlpha. At midSeconds it is half way.
@@ -25,7 +25,6 @@ const (
 
 // A curve has the number of ceilings that each threshold would give one branch.
 type curve struct {
-	link Link
 	// count is by level, and never rises with it. No level below lowest may be chosen.
 	count  [item.Levels]float32
 	lowest item.Level
@@ -33,8 +32,8 @@ type curve struct {
 
 // newCurve draws on a histogram, of which the selection is some part, on the
 // report that the coordinator holds, or on both.
-func newCurve(link Link, h *item.Histogram, part float64, held *report.Report) *curve {
-	c, have, heldLevel := &curve{link: link}, &item.Histogram{}, item.Level(item.Levels)
+func newCurve(h *item.Histogram, part float64, held *report.Report) *curve {
+	c, have, heldLevel := &curve{}, &item.Histogram{}, item.Level(item.Levels)
 	if held != nil {
 		have, heldLevel = held.Levels(), item.LevelOf(held.Threshold)
 	}
@@ -77,18 +76,17 @@ type split struct {
 
 // split returns thresholds for a proof of about tau, which sum to less than limit.
 func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
+	spare := q.spareRates()
 	var rates []float64
-	for _, c := range curves {
+	for b, c := range curves {
 		if c != nil {
-			rates = append(rates, c.link.Up)
+			rates = append(rates, spare[b])
 		}
 	}
-	// All ceilings also reach the coordinator. So no link counts as faster than the median, unless the fleet is small.
-	fastest, slow := max(kth(rates, 1+len(rates)/2), fleetRate/float64(len(rates))), q.slowRate()
+	// All ceilings also reach the coordinator. So no link counts as faster than the median, unless the fleet is small and there is memory.
+	fastest := max(kth(rates, 1+len(rates)/2), min(fleetRate/float64(len(rates)), q.replyRoom()))
 	within := func(seconds float64) (s split, low bool) {
-		s = newSplit(curves, func(c *curve) item.Level {
-			return c.leaving(q.ceilingsIn(seconds * min(leftOf(c.link.Up, slow), fastest)))
-		})
+		s = newSplit(curves, func(b int) item.Level { return curves[b].leaving(q.ceilingsIn(seconds * min(spare[b], fastest))) })
 		alpha := cmp.Or(q.Alpha, lowAlpha+(highAlpha-lowAlpha)*seconds/(seconds+midSeconds))
 		return s, s.thresholdSum < limit && float64(s.thresholdSum) < alpha*tau
 	}
@@ -106,11 +104,11 @@ func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 	return best
 }
 
-func newSplit(curves []*curve, level func(*curve) item.Level) split {
+func newSplit(curves []*curve, level func(b int) item.Level) split {
 	s := split{curves: curves, levels: make([]item.Level, len(curves))}
 	for b, c := range curves {
 		if c != nil {
-			s.levels[b] = level(c)
+			s.levels[b] = level(b)
 			s.thresholdSum, s.ceilings = s.thresholdSum+s.levels[b].Ceiling(), s.ceilings+s.count(b)
 		}
 	}

@@ -62,9 +62,9 @@ func (f Form) strangers(names int, items float64) float64 {
 	return math.Ldexp(float64(names)*(0.5+math.Ldexp(items, -f.Prefix)), -f.Hash)
 }
 
-// Suits reports whether the form can still serve where NewForm would be given these.
-func (f Form) Suits(names int, items float64, also bool) bool {
-	return f.strangers(names, items) <= tolerableStrangers && (f.Prefix >= searchedPrefix || !also && items <= 4*listedItems)
+// Suits reports whether the form can still serve for so many names and items.
+func (f Form) Suits(names int, items float64) bool {
+	return f.strangers(names, items) <= tolerableStrangers && (f.Prefix >= searchedPrefix || items <= 4*listedItems)
 }
 
 // Bytes estimates so many names on the wire.

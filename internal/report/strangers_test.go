@@ -31,6 +31,9 @@ func TestSyndromesLocateAsManyMismatchesAsTheyHaveRoomFor(t *testing.T) {
 			t.Fatalf("with room for %d: got %v, %v, want %v", room, got, ok, want)
 		}
 	}
+	if got, ok := mismatches([]uint64{1, 0}, syndromes([]uint64{1, 1}, 5)); ok {
+		t.Errorf("a name that has no value is taken for a stranger's: %v", got)
+	}
 }
 
 // A strangeWorld has three counters, and names so short that many are taken for other items.
@@ -39,6 +42,7 @@ type strangeWorld struct {
 	counts [3]map[string]uint64
 	branch *Reporter
 	borrow bool
+	spare  uint32
 }
 
 func (w *strangeWorld) grow(n int) {
@@ -62,7 +66,7 @@ func (w *strangeWorld) names() *proof.Names {
 // report asks for one, and holds it against the counts.
 func (w *strangeWorld) report(t *testing.T, base *Report, renaming *Renaming, also item.CounterSet) (*Reply, *wire.Difference) {
 	t.Helper()
-	r := &Request{Ask: &wire.Ask{Also: uint32(also), SpareBits: 4}}
+	r := &Request{Ask: &wire.Ask{Also: uint32(also), SpareBits: w.spare}}
 	r.AskForReport(&wire.ReportAsk{View: 1, Sure: true, Threshold: w.Uint32N(30), MostCeilings: 400}, base, renaming)
 	var others []Table
 	for _, counter := range also.All() {
@@ -100,7 +104,7 @@ func (w *strangeWorld) report(t *testing.T, base *Report, renaming *Renaming, al
 func TestStrangersAndTwinsAreSetRight(t *testing.T) {
 	var strays, twins, raised int
 	for seed := range uint64(40) {
-		w := &strangeWorld{Rand: rand.New(rand.NewPCG(seed, 3)), counts: [3]map[string]uint64{{}, {}, {}}, branch: NewReporter(secret, PageBytes), borrow: seed%2 == 0}
+		w := &strangeWorld{Rand: rand.New(rand.NewPCG(seed, 3)), counts: [3]map[string]uint64{{}, {}, {}}, branch: NewReporter(secret, PageBytes), borrow: seed%2 == 0, spare: uint32(seed % 3 * 8)}
 		form, names := Form{pick(w.Rand, 4, 7, 9), pick(w.Rand, 4, 5), uint32(seed)}, w.names()
 		var base *Report
 		for range 8 {
@@ -183,7 +187,7 @@ func TestEveryFormLeavesRoomForItsStrangers(t *testing.T) {
 				if also {
 					worst = math.Max(worst, f.strangers(names, 1e8))
 				}
-				if !f.Suits(names, items, also) || roomFor(worst, true) > mostStrangers {
+				if !f.Suits(names, items) || roomFor(worst, true) > mostStrangers {
 					t.Errorf("%d names among %.0f items: %+v may have %.1f strangers", names, items, f, worst)
 				}
 			}
