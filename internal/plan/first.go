@@ -160,13 +160,13 @@ func (q *Query) replyRoom() float64 {
 // leaderDepths returns how many leaders each branch sends so that the top k can be estimated.
 func (q *Query) leaderDepths(spare []float64) []int {
 	depths, fastest, rates := make([]int, len(q.members)), q.byRate(), q.spareRates()
+	// The last of k winners can be far down every list. The larger k is, the longer a second round takes if they are missed.
+	deepest := min(deepLeaders*float64(q.depth), cmp.Or(q.Replies, math.Inf(1))/32/report.EntryBytes)
 	for i, b := range fastest {
 		// However long it takes, the lists together must hold some k items, and a few must reach well past k.
 		needed := max(min(q.depth+1, leastLeaders+ownLeaders*q.depth/len(fastest)), listDepth(2*float64(q.depth), i), 4*q.depth/len(fastest))
 		wanted := max(listDepth(4*float64(q.depth)*math.Sqrt(float64(len(fastest))), i), q.depth/2)
-		// The last of k winners can be far down every list. The larger k is, the longer a second round takes if they are missed.
-		room := min(float64(q.depth)*rowSeconds*rates[b], q.replyRoom())
-		deep := min(listDepth(deepLeaders*float64(q.depth), i), int(room/report.EntryBytes))
+		deep := min(listDepth(deepest, i), int(float64(q.depth)*rowSeconds*rates[b]/report.EntryBytes))
 		depths[b] = min(max(needed, deep, min(wanted, int(spare[b]/report.EntryBytes))), report.MaxLeaders)
 	}
 	return depths
