@@ -35,9 +35,11 @@ type way struct {
 	// The roster's rate has stood since rosterAt. Only one test runs at a time, for tester.
 	rosterAt, shortTestAt, longTestAt time.Duration
 	tester                            *End
-	// books means that messages leave room for the next long test, which does not wait for any. That is for
-	// the first on a link that was already in use, and for the second, since calls could put that off for ever.
+	// books means that messages leave room for the next long test, which does not wait for any. That is for the first
+	// on a link that was already in use, and for one after a spoilt first, since calls could put that off for ever.
 	books bool
+	// checkSize is the bytes of the short test that is to check the usual rate, or 0.
+	checkSize int
 }
 
 // newWay returns a way that is not due for any test.
@@ -51,7 +53,7 @@ func newWay(now time.Duration, roster float64) way {
 func (w *way) setRoster(now time.Duration, roster float64) {
 	w.roster, w.rosterAt = roster, now
 	w.usual = min(max(w.usual, slowestRate), roster)
-	w.rate, w.before = w.usual, 0
+	w.rate, w.before, w.checkSize = w.usual, 0, 0
 }
 
 // ceiling returns the highest rate that the way may be given. A roster that says less than any link has is probably wrong.

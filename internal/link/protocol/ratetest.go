@@ -13,6 +13,7 @@ import "time"
 // test's times are taken by both hosts' clocks, and the longer counts. A stall can then make a result too low, but not too high.
 //
 // A short test only asks whether the link still has its usual rate: after a fall, or if that has been assumed.
+// One also follows a first long test that found far less than the roster, and asks whether a passing fault spoilt that.
 const (
 	testTime = 500 * time.Millisecond
 	// Its packets have testPadding. A policer's bucket may hold only 1,500 bytes, and would overflow while it saved up for full ones.
@@ -26,9 +27,10 @@ const (
 	// A rate is not worth a long test unless it is leastGain times the usual one.
 	leastGain = 1.25
 	// A link that has less than the roster says has another long test after retestAfter, and then ever more rarely. It comes after
-	// retryAfter if the last showed nothing, or was the first, which a short fault may have spoilt.
-	// It waits until each connection could send retestRoom of its allowance at once.
+	// retryAfter if the last showed nothing. It waits until each connection could send retestRoom of its allowance at once.
 	retestAfter, retryAfter, retestRoom = time.Hour, time.Minute, 0.6
+	// A short test checks the first long one after retryAfter, unless it would need over longestCheck of the link to outlast its bucket.
+	longestCheck = time.Second
 
 	// A short test is shortTest of the present rate, sent shortGain times as fast.
 	shortTest, shortGain = 250 * time.Millisecond, 4
@@ -38,7 +40,8 @@ const (
 
 // A test is one that is under way.
 type test struct {
-	long bool
+	// check means that it is a short test of the usual rate itself.
+	long, check bool
 	// It has size bytes, which leave at pace from the time that it began. The round trip was rtt then.
 	size       int
 	pace       float64
@@ -120,12 +123,22 @@ func (t *test) shown() float64 {
 	return rate
 }
 
+// hidden returns how many bytes the link has delivered beyond what some rate explains, which is about its bucket.
+func (t *test) hidden(rate float64) int {
+	return max(t.latest.arrived-int(rate/headroom*max(t.sinceLeft, t.sinceAcked).Seconds()), 0)
+}
+
+// shortTestSize returns the bytes of a short test, on a link that has some rate and no bucket.
+func shortTestSize(rate float64) int { return max(int(shortTest.Seconds()*rate), 2*maxWire) }
+
 // holdsUp reports whether the rate has fallen so low that questions wait for this link, or leave it out.
 func (w *way) holdsUp() bool { return w.rate < min(w.before, keptUp*slowestRate) || w.slowed() }
 
-// planShortTest says when the rate is to be tested again, if it is less than usual.
+// planShortTest says when the rate is to be tested again, if it is less than usual or the usual one is to be checked.
 func (w *way) planShortTest(now time.Duration) {
 	switch {
+	case w.rate >= w.usual && w.checkSize > 0:
+		w.shortTestAt = now + retryAfter
 	case w.rate >= w.usual:
 		w.shortTestAt = Never
 	case w.holdsUp():
@@ -144,10 +157,11 @@ func (w *way) planLongTest(at time.Duration) {
 }
 
 // planFirstTest has a new way tested at some time: with a long test if it may be faster than is assumed, or else a short one.
-// If the coordinator remembers the usual rate from before a restart, that stands for the first test.
+// A usual rate that is remembered from before a restart stands for the first test.
 func (w *way) planFirstTest(now, at time.Duration, remembered float64) {
 	if remembered > 0 {
 		w.measured(now, remembered)
+		at += retestAfter
 	} else {
 		w.shortTestAt = at
 	}
@@ -187,10 +201,12 @@ func (e *End) startTest(now time.Duration) {
 		return
 	case !w.tested:
 		t.size, t.pace = int(testTime.Seconds()*w.usual), w.usual
-	case room > 0 || now >= w.shortTestAt+ShareWindow: // at a few Kb/s, signals may take all the room for good
-		t.size, t.pace = max(int(shortTest.Seconds()*w.rate), 2*maxWire), min(shortGain*w.rate, w.usual, fastestTest)
-	default:
+	case room <= 0 && now < w.shortTestAt+ShareWindow: // at a few Kb/s, signals may take all the room for good
 		return
+	case w.rate >= w.usual && w.checkSize > 0:
+		t.check, t.size, t.pace = true, w.checkSize, shortGain*w.usual
+	default:
+		t.size, t.pace = shortTestSize(w.rate), min(shortGain*w.rate, w.usual, fastestTest)
 	}
 	w.tester, e.test = e, t
 	w.pacer.spend(now, t.size, t.pace)
@@ -216,14 +232,21 @@ func (e *End) endTest(now time.Duration) {
 	}
 	w.charge(now, t.arrived)
 	w.tester, e.test, e.lag = nil, test{}, lag{}
-	w.planShortTest(now)
 	switch {
-	case t.long && (shown == 0 || first):
+	case t.long && shown == 0:
 		w.planLongTest(now + max(retryAfter, now-w.rosterAt))
 		w.books = first && w.longTestAt != Never
 	case t.long:
 		w.planLongTest(now + max(retestAfter, now-w.rosterAt))
+		size := t.hidden(shown)*3/2 + shortTestSize(w.usual)
+		w.checkSize = size * bit(first && w.ceiling() >= shortGain*w.usual && airtime(size, w.usual) <= longestCheck)
+	case t.check:
+		w.checkSize = 0
+		if t.passed() {
+			w.longTestAt, w.books = now+ShareWindow, true
+		}
 	}
+	w.planShortTest(now)
 }
 
 // measured makes a test's result the usual rate. A result near the roster's rate, or a little above slowestRate, is rounded to that.
