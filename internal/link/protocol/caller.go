@@ -222,7 +222,7 @@ func (c *Caller) tick(now time.Duration) time.Duration {
 		c.awaitPart(now)
 	}
 	c.setTroubled(c.probes > 0 || c.path.delay > longDelay/2 || now-max(c.down.fellAt, c.upFellAt, c.manyLostAt) < troubleLasts)
-	c.congested = c.fleet.congested()
+	c.congested, c.links = c.fleet.congested(), int(c.fleet.links.Load())
 	if c.congested {
 		c.down.excuse(now)
 		c.owesBeat = c.owesBeat || c.upFellAt >= c.excusedAt && now-c.upFellAt < troubleLasts
@@ -281,7 +281,7 @@ func (c *Caller) beat(now time.Duration) beat {
 	for i, call := range c.calls {
 		open[i] = call.id
 	}
-	b := beat{openCalls: openCalls{c.nextCall, open}, roster: c.down.roster, share: c.share, rtt: c.path.rtt(), testAfter: max(c.testAt-now, 0), congested: c.congested}
+	b := beat{openCalls: openCalls{c.nextCall, open}, roster: c.down.roster, share: c.share, rtt: c.path.rtt(), testAfter: max(c.testAt-now, 0), congested: c.congested, links: c.links}
 	if c.reported.part == 0 && c.before != nil {
 		b.before, b.usual = c.before, c.past.usualUnder(c.down.roster)
 	}

@@ -6,6 +6,11 @@ func (p Packet) Contents() (message int, padded bool) {
 	switch f := p.frame().(type) {
 	case piece:
 		return len(f.data), false
+	case bundle:
+		for _, p := range f {
+			message += len(p.data)
+		}
+		return message, false
 	case padding:
 		return 0, true
 	}

@@ -61,6 +61,8 @@ type End struct {
 	peerSlowed bool
 	// congested means that the coordinator's own port is in trouble, which is then no fault of this link.
 	congested bool
+	// links is how many the coordinator has.
+	links int
 
 	path    path
 	lag     lag
@@ -73,8 +75,8 @@ type End struct {
 	briefBytes int
 	// trackedUntil is when the link should have finished sending the last tracked packet.
 	trackedUntil time.Duration
-	// parityUntil is when the parity that was sent on a low allowance will have been paid for.
-	parityUntil time.Duration
+	// copiesUntil is when the copies that were sent on a low allowance will have been paid for.
+	copiesUntil time.Duration
 
 	// tracked and untracked are the numbers last sent.
 	tracked, untracked uint32
@@ -92,6 +94,7 @@ type End struct {
 	ackAt time.Duration
 
 	lastSent      time.Duration // an awaited packet left
+	lastQueued    time.Duration // a message was queued
 	lastPiece     time.Duration // a piece of a message left
 	lastStarved   time.Duration // a piece of a starved message left
 	lastHeard     time.Duration // any packet came
@@ -115,7 +118,7 @@ func (e *End) init(now time.Duration, config Config, r role, w *way, share float
 		config: config, role: r, share: share, part: 1, due: 1, paced: 1, way: w, peerRate: w.rate,
 		path: newPath(config.RTT), account: account{end: now}, ackAt: Never, waitingSince: Never,
 		receivedAt: now, lastSent: now, lastPiece: now, lastHeard: now, lastAnswered: now,
-		askedAt: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
+		askedAt: longAgo, lastQueued: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
 	}
 	w.ends = append(w.ends, e)
 }
@@ -201,7 +204,7 @@ func (e *End) sendOne(now time.Duration) time.Duration {
 		f, lost := e.role.signal(now)
 		e.transmit(now, sentPacket{awaited: lost != nil, lost: lost}, f)
 	case now >= messageAt && m != nil:
-		e.sendPiece(now, m, starved)
+		e.sendPieces(now, m, starved)
 	case now >= messageAt:
 		e.transmit(now, sentPacket{}, padding(testPadding))
 	case now >= max(e.ackAt, smallAt):
@@ -239,7 +242,7 @@ func (e *End) transmit(now time.Duration, s sentPacket, f frame) {
 	s.number, s.at, e.trackedUntil = e.tracked, now, max(e.trackedUntil, now)+airtime(s.wire, paceGain*s.pace)
 	if s.tested {
 		e.test.sent, e.trackedUntil = e.test.sent+s.wire, now
-	} else if s.message == nil || s.message.flags.priority() != Exempt {
+	} else if len(s.pieces) == 0 || s.pieces[0].message.flags.priority() != Exempt {
 		e.spend(now, s.wire)
 	}
 	e.path.flight, e.path.inFlight = append(e.path.flight, s), e.path.inFlight+s.wire

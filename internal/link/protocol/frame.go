@@ -25,6 +25,7 @@ const (
 	kindChallenge
 	kindResponse
 	kindKnock
+	kindBundle
 
 	kindMask = 0x0f
 )
@@ -69,6 +70,9 @@ type piece struct {
 	data  []byte
 }
 
+// A bundle is several pieces that share a packet.
+type bundle []piece
+
 // A status shows that the branch is alive, and lists the calls whose replies it is still making, in ascending order.
 type status []uint64
 
@@ -83,6 +87,8 @@ type beat struct {
 	testAfter time.Duration
 	// congested means that the coordinator's own port is in trouble.
 	congested bool
+	// links is how many the coordinator has.
+	links int
 	// Until the branch has reported, before is what the link had lately carried for this coordinator
 	// when the connection began, and usual is the rate that a test had found by then, or 0.
 	before *traffic
@@ -189,12 +195,25 @@ func (p piece) appendTo(b []byte) []byte {
 	return append(b, p.data...)
 }
 
+// Each piece of a bundle comes after lengthBytes, which give its length.
+const lengthBytes = 2
+
+func (all bundle) appendTo(b []byte) []byte {
+	b = append(b, kindBundle)
+	for _, p := range all {
+		at := len(b)
+		b = p.appendTo(append(b, 0, 0))
+		binary.BigEndian.PutUint16(b[at:], uint16(len(b)-at-lengthBytes))
+	}
+	return b
+}
+
 func (s status) appendTo(b []byte) []byte { return appendCalls(append(b, kindStatus), s) }
 
 func (t beat) appendTo(b []byte) []byte {
 	b = appendCalls(appendNumbers(append(b, kindBeat), t.openCalls.next), t.openCalls.open)
 	b = appendNumbers(b, int(t.roster), thousandths(t.share), int(t.rtt.Milliseconds()),
-		int(t.testAfter.Milliseconds()), bit(t.congested), int(t.usual), bit(t.before != nil))
+		int(t.testAfter.Milliseconds()), bit(t.congested), t.links, int(t.usual), bit(t.before != nil))
 	if t.before != nil {
 		b = appendNumbers(appendNumbers(b, t.before.received[:]...), t.before.sent[:]...)
 	}
@@ -289,6 +308,23 @@ func (r *reader) piece(first byte) piece {
 	return p
 }
 
+func (r *reader) bundle() (all bundle) {
+	for len(r.rest) > 0 && r.err == nil {
+		var encoded []byte
+		if length := r.bytes(lengthBytes); length != nil {
+			encoded = r.bytes(int(binary.BigEndian.Uint16(length)))
+		}
+		if len(encoded) == 0 || encoded[0]&kindMask != kindWhole && encoded[0]&kindMask != kindPiece {
+			r.err = errMalformed
+			break
+		}
+		inner := reader{rest: encoded[1:]}
+		all = append(all, inner.piece(encoded[0]))
+		r.err = inner.err
+	}
+	return all
+}
+
 // decode returns a frame, or nil for one to ignore. Its bytes are not copied.
 func decode(encoded []byte) (f frame, err error) {
 	if len(encoded) == 0 {
@@ -300,12 +336,14 @@ func decode(encoded []byte) (f frame, err error) {
 		f = padding(len(encoded))
 	case kindWhole, kindPiece:
 		f = r.piece(encoded[0])
+	case kindBundle:
+		f = r.bundle()
 	case kindStatus:
 		f = status(r.calls())
 	case kindBeat:
 		f = beat{
 			openCalls: openCalls{r.call(), r.calls()}, roster: r.rate(), share: r.fraction(),
-			rtt: r.milliseconds(IdleTimeout), testAfter: r.milliseconds(time.Hour), congested: r.bool(),
+			rtt: r.milliseconds(IdleTimeout), testAfter: r.milliseconds(time.Hour), congested: r.bool(), links: r.count(),
 			usual: float64(r.limited(0, maxRate)), before: r.traffic(),
 		}
 	case kindReport:

@@ -14,6 +14,8 @@ const (
 	minShard = maxShard / 2
 	// maxShard leaves room for the frame's longest fields.
 	maxShard = maxFrame - 18
+	// riderOverhead is the most that a whole message takes in a bundle beside its bytes.
+	riderOverhead = lengthBytes + 1 + 2*4
 	// A message of more than codedShards gets no parity, since most of its repairs are made while it is still being sent.
 	codedShards, maxParity = 160, 16
 	// missPerShard is the accepted chance that a message needs repair, for each of its shards.
@@ -78,6 +80,8 @@ type outgoing struct {
 	// queuedAt is when the message was made, leftAt when new data last left, and arrived whether any piece is known to have arrived.
 	queuedAt, leftAt time.Duration
 	arrived          bool
+	// Its copies wait for another message's packet until aloneAt.
+	aloneAt time.Duration
 	// servedAt is when any of its packets last left or, if it is Exempt, any of its call's.
 	servedAt time.Duration
 }
@@ -104,6 +108,9 @@ func (m *outgoing) quota() int {
 	return briefQuota
 }
 
+// mayRide reports whether the message may share another's packet.
+func (m *outgoing) mayRide() bool { return m.size <= longestRider && m.flags.priority() != Exempt }
+
 func (m *outgoing) stillSince() time.Duration { return max(m.queuedAt, m.servedAt) }
 
 // wire returns about how long each of its packets is.
@@ -112,8 +119,8 @@ func (m *outgoing) wire() int { return m.shard + usualOverhead }
 // dataSent reports whether nothing but parity is left to send.
 func (m *outgoing) dataSent() bool { return len(m.repairs) == 0 && m.next >= m.shards() }
 
-// take returns the next piece.
-func (m *outgoing) take() piece {
+// take returns the number of the next piece.
+func (m *outgoing) take() int {
 	index := m.next
 	switch {
 	case len(m.repairs) > 0:
@@ -123,7 +130,7 @@ func (m *outgoing) take() piece {
 	default:
 		m.next, m.spare = m.next+1, m.spare+1
 	}
-	return m.piece(index)
+	return index
 }
 
 // lose takes the loss of a piece, and reports whether it must be sent again. Any

@@ -14,7 +14,7 @@ import (
 // pieces returns what a message has pending, as a receiver would see it.
 func pieces(m *outgoing) (all []piece) {
 	for m.pending() {
-		p := m.take()
+		p := m.piece(m.take())
 		all = append(all, must(decode(p.appendTo(nil))).(piece))
 	}
 	return all

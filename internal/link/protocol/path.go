@@ -53,10 +53,14 @@ type sentPacket struct {
 	// receivedBytes gives all our traffic, both ways, that it or its acknowledgement may have queued behind.
 	ahead int64
 
-	// It has a piece of a message, or else a signal that may have to be sent again.
+	// It has pieces of messages, or else a signal that may have to be sent again.
+	pieces []sentPiece
+	lost   func()
+}
+
+type sentPiece struct {
 	message *outgoing
-	piece   int
-	lost    func()
+	index   int
 }
 
 // A path is what the fates of its own packets tell an end about the link.

@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // An end whose acknowledgement is overdue sends probes: small packets that ask for one. Silence is
 // a count of probes and not of seconds, so an end that has itself been paused blames no one when it wakes.
@@ -53,12 +56,12 @@ func (e *End) usualProbeAt() time.Duration {
 }
 
 // probe asks for an acknowledgement, which will show what was lost. The first probe
-// repeats the newest piece in flight, which saves a round trip if only that was.
+// repeats the newest packet of pieces in flight, which saves a round trip if only that was.
 func (e *End) probe(now time.Duration) {
 	var f frame = padding(1)
 	for i := 0; i < len(e.path.flight) && e.probes == 0; i++ {
-		if s := &e.path.flight[i]; s.message != nil && !s.message.stopped {
-			f = s.message.piece(s.piece)
+		if sent := e.path.flight[i].pieces; slices.ContainsFunc(sent, func(p sentPiece) bool { return !p.message.stopped }) {
+			f = frameOf(sent)
 		}
 	}
 	e.probes, e.lastProbe = e.probes+1, now

@@ -11,6 +11,12 @@ import (
 // A message is starved once it has sent nothing for starvedAfter.
 const starvedAfter, briefRun = 3 * time.Second, 4 * maxWire
 
+// A packet's headers cost as much as a small message, so a message of up to longestRider rides in another's packet if it can.
+// While messages come less than copyWait apart, its copies wait so long for one.
+var longestRider = maxShard / 2
+
+var copyWait = 200 * time.Millisecond
+
 // send queues a message.
 func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoing {
 	m := newOutgoing(h, body, e.way.loss())
@@ -18,6 +24,10 @@ func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoi
 		m.parity = 0 // nobody would notice a repair
 	}
 	m.queuedAt, m.paged, m.awaited = now, paged, m.awaited || paged
+	if m.mayRide() && now-e.lastQueued < copyWait {
+		m.aloneAt = now + copyWait
+	}
+	e.lastQueued = now
 	e.enqueue(m)
 	return m
 }
@@ -40,7 +50,18 @@ func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved 
 		return nil, Never, false
 	}
 	// While the first message waits for room in the share, the others wait too. Only an Exempt one needs no room.
-	first := slices.MinFunc(e.queue, e.compare)
+	var first *outgoing
+	aloneAt := Never
+	for _, other := range e.queue {
+		if other.dataSent() && now < other.aloneAt {
+			aloneAt = min(aloneAt, other.aloneAt)
+		} else if first == nil || e.compare(other, first) < 0 {
+			first = other
+		}
+	}
+	if first == nil {
+		return nil, aloneAt, false
+	}
 	firstAt := e.roomAt(now, first, first.quota())
 	oldest, oldestAt := e.starved(now, first)
 	switch {
@@ -57,11 +78,16 @@ func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved 
 	if m != nil {
 		return m, now, false
 	}
-	return nil, min(firstAt, oldestAt), false
+	return nil, min(firstAt, oldestAt, aloneAt), false
 }
 
-// roomAt returns when a quota has room for a message's next packet.
-func (e *End) roomAt(now time.Duration, m *outgoing, kind int) time.Duration {
+// dataWaits reports whether the queue has more than parity.
+func (e *End) dataWaits() bool {
+	return slices.ContainsFunc(e.queue, func(m *outgoing) bool { return !m.dataSent() })
+}
+
+// quotaAt returns when a quota has room.
+func (e *End) quotaAt(now time.Duration, kind int) time.Duration {
 	q := quotas[kind]
 	_, at := e.account.room(now, q)
 	if kind == briefQuota {
@@ -69,6 +95,12 @@ func (e *End) roomAt(now time.Duration, m *outgoing, kind int) time.Duration {
 		_, sparing := e.account.room(now, quota{q.limit - min(e.part*dialReserve/e.allowance(e.way.rate), q.keep), q.keep})
 		at = min(slowly, sparing)
 	}
+	return at
+}
+
+// roomAt returns when a quota has room for a message's next packet, or that may go without any.
+func (e *End) roomAt(now time.Duration, m *outgoing, kind int) time.Duration {
+	at := e.quotaAt(now, kind)
 	if e.probes > slowProbes {
 		return at // the other end may have died, and the leastParts of a crash loop's connections would add up
 	}
@@ -130,17 +162,43 @@ func (e *End) window(pace float64) float64 {
 	return 1.25*pace*(e.path.rtt()+ackDelay).Seconds() + 4*maxWire
 }
 
-// affordsParity reports whether the share has room for a message's parity. If not, it is better to risk a repair than to delay other messages' data.
-func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
-	return m.flags.priority() == Exempt || e.credit(now, pageQuota) > 0 || m.quota() == briefQuota && e.parityUntil < now+parityBurst
+// sendPieces sends a message's next piece, and those of the small messages that may ride with it.
+func (e *End) sendPieces(now time.Duration, m *outgoing, starved bool) {
+	s, wire := sentPacket{bulk: m.shards() > 1}, m.wire()
+	e.load(now, &s, m, wire, starved)
+	for _, rider := range e.queue {
+		if m.flags.priority() == Exempt || rider == m || !rider.pending() || !rider.mayRide() {
+			continue
+		}
+		more := rider.size + riderOverhead
+		fits := wire+more <= maxShard+usualOverhead-riderOverhead && now >= e.way.pacer.readyAt(wire+more, e.pace())
+		if fits && now >= e.quotaAt(now, rider.quota()) && (!rider.dataSent() || e.affordsParity(now, rider)) {
+			e.load(now, &s, rider, more, false)
+			wire += more
+		}
+	}
+	e.lastPiece = now
+	e.transmit(now, s, frameOf(s.pieces))
 }
 
-func (e *End) sendPiece(now time.Duration, m *outgoing, starved bool) {
-	if m.dataSent() && e.credit(now, pageQuota) == 0 {
-		e.parityUntil = max(e.parityUntil, now) + airtime(m.wire(), parityPart*e.refill())
+func frameOf(sent []sentPiece) frame {
+	if len(sent) == 1 {
+		return sent[0].message.piece(sent[0].index)
+	}
+	all := make(bundle, len(sent))
+	for i, p := range sent {
+		all[i] = p.message.piece(p.index)
+	}
+	return all
+}
+
+// load adds a message's next piece to a packet, in which it takes so many wire bytes.
+func (e *End) load(now time.Duration, s *sentPacket, m *outgoing, wire int, starved bool) {
+	if m.dataSent() {
+		e.spendOnParity(now, wire)
 	}
 	// The copies of a short message need no acknowledgement of their own.
-	awaited := m.awaited && (m.shards() > 1 || !m.dataSent())
+	s.awaited = s.awaited || m.awaited && (m.shards() > 1 || !m.dataSent())
 	// A call's silence counts from leftAt. Repairs to an end that does not answer must not keep putting that off.
 	if !m.dataSent() && (e.probes == 0 || len(m.repairs) == 0) {
 		m.leftAt = now
@@ -149,7 +207,7 @@ func (e *End) sendPiece(now time.Duration, m *outgoing, starved bool) {
 	case starved:
 		e.lastStarved, e.briefBytes = now, 0
 	case m.quota() == briefQuota:
-		e.briefBytes += m.wire()
+		e.briefBytes += wire
 	case m.flags.priority() != Exempt:
 		e.briefBytes = 0
 	}
@@ -161,7 +219,5 @@ func (e *End) sendPiece(now time.Duration, m *outgoing, starved bool) {
 			}
 		}
 	}
-	p := m.take()
-	e.lastPiece = now
-	e.transmit(now, sentPacket{awaited: awaited, bulk: m.shards() > 1, message: m, piece: p.index}, p)
+	s.pieces = append(s.pieces, sentPiece{m, m.take()})
 }

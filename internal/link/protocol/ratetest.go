@@ -212,8 +212,10 @@ func (e *End) startTest(now time.Duration) {
 	w.pacer.spend(now, t.size, t.pace)
 }
 
-// passed reports whether most of the test has been seen to arrive as fast as it left.
-func (t *test) passed() bool { return t.timed.bytes > t.size/2 && t.timed.shortfall(t.pace) < maxWire }
+// passed reports whether most of the test has arrived, as fast as it left. What the first acknowledgement covers cannot be timed.
+func (t *test) passed() bool {
+	return t.arrived > t.size/2 && t.timed.bytes > t.size/3 && t.timed.shortfall(t.pace) < maxWire
+}
 
 // endTest takes the rate that a test has shown, and pays for the test.
 func (e *End) endTest(now time.Duration) {

@@ -117,6 +117,14 @@ func (e *End) take(now time.Duration, f frame, wire int) (time.Duration, error) 
 			e.noteBulk(now)
 		}
 		return ackDelay, e.role.receive(now, f, wire)
+	case bundle:
+		// The first piece pays for the packet. Any of them may end the connection, through its Deliver.
+		for i := 0; i < len(f) && e.err == nil; i++ {
+			if _, err := e.take(now, f[i], wire*bit(i == 0)); err != nil {
+				return 0, err
+			}
+		}
+		return ackDelay, nil
 	}
 	return 0, e.role.receive(now, f, wire)
 }
@@ -188,10 +196,11 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		e.noteLosses(now, a, !arrived)
 		if !arrived {
 			e.lose(s)
-		} else if s.message != nil {
-			s.message.arrived, e.lastDelivered = true, now
-		} else if s.bulk {
+		} else if s.bulk || len(s.pieces) > 0 {
 			e.lastDelivered = now
+		}
+		for _, p := range s.pieces {
+			p.message.arrived = true
 		}
 	}
 	e.path.lastArrival = a.arrived
@@ -212,11 +221,14 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 
 // lose sends again what a lost packet carried, if that is still needed.
 func (e *End) lose(s *sentPacket) {
-	if m := s.message; m != nil && m.lose(s.piece) {
-		m.awaited, e.Repairs = true, e.Repairs+1
-		e.enqueue(m)
-	} else if s.lost != nil {
+	for _, p := range s.pieces {
+		if m := p.message; m.lose(p.index) {
+			m.awaited, e.Repairs = true, e.Repairs+1
+			e.enqueue(m)
+		}
+	}
+	if s.lost != nil {
 		s.lost()
 	}
-	s.message, s.lost = nil, nil
+	s.pieces, s.lost = nil, nil
 }

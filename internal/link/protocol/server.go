@@ -183,7 +183,7 @@ func (s *Server) obey(now time.Duration, b beat) {
 		site.up.changeRoster(now, b.roster, now+b.testAfter)
 	}
 	site.share = b.share
-	s.share, s.peerRate, s.congested = b.share, site.up.usual, b.congested
+	s.share, s.peerRate, s.congested, s.links = b.share, site.up.usual, b.congested, b.links
 	if !s.Admitted() {
 		site.up.charge(now, total(s.way.odometer.spent(now))) // replies to requests that overtook the beat
 		s.way, site.up.ends = &site.up, append(site.up.ends, &s.End)
@@ -258,7 +258,7 @@ func (s *Server) statusAt() time.Duration {
 	}
 	every := s.statusEvery()
 	at := s.lastStatus + every
-	if len(s.queue) > 0 {
+	if s.dataWaits() {
 		at = min(at, max(s.lastShown, s.lastPiece)+every)
 	}
 	if i := slices.IndexFunc(s.jobs, (*Job).working); i >= 0 && s.lastStatus == Never {
@@ -377,7 +377,7 @@ func (j *Job) queue(now time.Duration, f flags, message []byte) {
 		return
 	}
 	// If this reply has to wait, the first status that says so goes after ackDelay and no sooner.
-	if len(j.server.queue) == 0 && j.server.lastStatus == Never {
+	if !j.server.dataWaits() && j.server.lastStatus == Never {
 		j.server.lastShown = max(j.server.lastShown, now-j.server.statusEvery()+ackDelay)
 	}
 	h := header{j.header.call, j.header.flags | f, j.taken + len(j.sent)}
