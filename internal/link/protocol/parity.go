@@ -10,12 +10,12 @@ import (
 // some link of the fleet, the longer it goes on. After that only small messages get copies, which ride for little.
 
 // Parity is sent while parityQuota has room. Copies may then take copiesPart of the share, over copiesBurst.
-var parityQuota = quota{0.3, 0.2}
+var parityQuota = quota{0.25, 0.17}
 
-var copiesPart, copiesBurst = 0.11, 3 * time.Second
+const copiesPart, copiesBurst = 0.11, 3 * time.Second
 
 // mostStake multiplies those where every round loses a packet.
-var mostStake = 2.5
+const mostStake = 2.8
 
 // stake returns what parity is worth, from 1 to mostStake.
 func (e *End) stake() float64 {

@@ -13,9 +13,7 @@ const starvedAfter, briefRun = 3 * time.Second, 4 * maxWire
 
 // A packet's headers cost as much as a small message, so a message of up to longestRider rides in another's packet if it can.
 // While messages come less than copyWait apart, its copies wait so long for one.
-var longestRider = maxShard / 2
-
-var copyWait = 200 * time.Millisecond
+const longestRider, copyWait = 400, 200 * time.Millisecond
 
 // send queues a message.
 func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoing {

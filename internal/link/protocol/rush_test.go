@@ -84,7 +84,7 @@ func rush(rigs []*rig, random *rand.Rand, answered func(class int, wait time.Dur
 		}
 		q.rounds, q.calls = q.rounds+1, nil
 		for _, r := range rigs {
-			q.calls = append(q.calls, r.call(r.callers[0], class.priority*Priority(bit(q.class > brief)), int(scale*class.down), int(scale*class.up)))
+			q.calls = append(q.calls, r.call(r.callers[0], class.priority, int(scale*class.down), int(scale*class.up)))
 		}
 	}
 	for now := time.Duration(0); now < 2*time.Minute || len(open) > 0; now += step {
