@@ -305,7 +305,7 @@ func TestSignalsNeitherStarveCallsNorOverrunTheShare(t *testing.T) {
 
 func TestTheShareHoldsWhenALinkSlows(t *testing.T) {
 	t.Parallel()
-	for _, kbps := range []int{128, 500} {
+	for _, kbps := range []int{128, 500, 700, 1000} {
 		for _, after := range []time.Duration{0, 3 * time.Second, 15 * time.Second} {
 			simulate(t, fastest, func(t *testing.T, bed *testbed) {
 				c := bed.connect(supply)

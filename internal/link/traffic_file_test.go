@@ -43,6 +43,7 @@ func TestAnIdleLinksTestsAreNoted(t *testing.T) {
 		if read().Tested.Usual == 0 {
 			t.Error("the first test's result was not noted")
 		}
+		time.Sleep(59 * time.Minute)
 		for since := time.Now(); bed.up.busiest(since, time.Second) < 10<<10; time.Sleep(50 * time.Millisecond) {
 			if time.Since(since) > time.Minute {
 				t.Fatal("no second test was made")

@@ -7,7 +7,7 @@ import (
 
 // Parity spares a question a round trip, but only if a packet is lost, and its bytes may be missing for other questions
 // in the next 20 s. So it is sent while the link is lightly used, and the likelier a round is to lose a packet on
-// some link of the fleet, the longer it goes on. After that only small messages get copies, which ride for little.
+// some link of the fleet, the longer it goes on. After that only short messages get any, the shortest first.
 
 // Parity is sent while parityQuota has room. Copies may then take copiesPart of the share, over copiesBurst.
 var parityQuota = quota{0.25, 0.17}
@@ -30,7 +30,13 @@ func (e *End) hasRoomForParity(now time.Duration) bool {
 
 // affordsParity reports whether a message's next piece of parity is worth its bytes.
 func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
-	return m.flags.priority() == Exempt || e.hasRoomForParity(now) || m.mayRide() && e.copiesUntil < now+copiesBurst
+	switch {
+	case m.flags.priority() == Exempt || e.hasRoomForParity(now):
+		return true
+	case m.mayRide():
+		return e.copiesUntil < now+copiesBurst
+	}
+	return m.quota() == briefQuota && e.copiesUntil < now+copiesBurst/3
 }
 
 // spendOnParity counts a piece of parity that takes so many wire bytes.

@@ -12,8 +12,14 @@ import (
 const starvedAfter, briefRun = 3 * time.Second, 4 * maxWire
 
 // A packet's headers cost as much as a small message, so a message of up to longestRider rides in another's packet if it can.
-// While messages come less than copyWait apart, its copies wait so long for one.
+// While messages come less than copyWait apart, its copies wait so long for one, unless the link has lately lost two packets.
 const longestRider, copyWait = 400, 200 * time.Millisecond
+
+// Packets that the share spaces out cannot show that the link has slowed. So a message that has over trainPackets
+// left, and has had to pause, goes on only when there is room for a train of trainPart of the allowance.
+const trainPackets, trainPart = 4, 0.025
+
+func (e *End) trainGap() time.Duration { return airtime(2*maxWire, e.pace()) + timerGrain }
 
 // send queues a message.
 func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoing {
@@ -22,7 +28,7 @@ func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoi
 		m.parity = 0 // nobody would notice a repair
 	}
 	m.queuedAt, m.paged, m.awaited = now, paged, m.awaited || paged
-	if m.mayRide() && now-e.lastQueued < copyWait {
+	if m.mayRide() && now-e.lastQueued < copyWait && e.path.recentLosses < 2 {
 		m.aloneAt = now + copyWait
 	}
 	e.lastQueued = now
@@ -99,6 +105,11 @@ func (e *End) quotaAt(now time.Duration, kind int) time.Duration {
 // roomAt returns when a quota has room for a message's next packet, or that may go without any.
 func (e *End) roomAt(now time.Duration, m *outgoing, kind int) time.Duration {
 	at := e.quotaAt(now, kind)
+	if at <= now && kind != briefQuota && m.shards()-m.next > trainPackets && now-m.servedAt > e.trainGap() {
+		q := quotas[kind]
+		_, at = e.account.room(now, quota{q.limit - trainPart, q.keep})
+		return min(at, m.stillSince()+starvedAfter)
+	}
 	if e.probes > slowProbes {
 		return at // the other end may have died, and the leastParts of a crash loop's connections would add up
 	}

@@ -181,7 +181,7 @@ func (w *way) booked() float64 {
 	return retestRoom * float64(bit(w.books && (!w.tested || w.rate >= w.usual)))
 }
 
-// startTest begins a test if one is due. All that are not first or booked wait for room in the share, a short one for at most a window.
+// startTest begins a test if one is due. All that are not first or booked wait for room in the share, a short one for at most half a window.
 func (e *End) startTest(now time.Duration) {
 	w := e.way
 	if now < min(w.shortTestAt, w.longTestAt) || w.tester != nil || e.congested {
@@ -201,7 +201,7 @@ func (e *End) startTest(now time.Duration) {
 		return
 	case !w.tested:
 		t.size, t.pace = int(testTime.Seconds()*w.usual), w.usual
-	case room <= 0 && now < w.shortTestAt+ShareWindow: // at a few Kb/s, signals may take all the room for good
+	case room <= 0 && now < w.shortTestAt+ShareWindow/2: // at a few Kb/s, signals may take all the room for good
 		return
 	case w.rate >= w.usual && w.checkSize > 0:
 		t.check, t.size, t.pace = true, w.checkSize, shortGain*w.usual

@@ -214,6 +214,8 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 	case follow && offered.took > 0, e.path.delay > longDelay && timed.idle < e.path.delay:
 		// Behind a long queue even small packets keep the link busy.
 		e.observe(now, timed)
+	case offered.took > 0 && e.lag.strikes >= 2 && offered.shortfall(pace) < 0 && e.path.latestRTT > e.path.usual.get()+jitter:
+		// That packets which queued have all arrived does not show that the link kept up with them.
 	case offered.took > 0:
 		e.observe(now, offered)
 	}
@@ -224,6 +226,7 @@ func (e *End) lose(s *sentPacket) {
 	for _, p := range s.pieces {
 		if m := p.message; m.lose(p.index) {
 			m.awaited, e.Repairs = true, e.Repairs+1
+			m.parity += bit(m.shards() == 1 && m.parity > 0) // losses come together, so the repair has a copy too
 			e.enqueue(m)
 		}
 	}

@@ -22,7 +22,7 @@ const (
 )
 
 var quotas = [...]quota{
-	briefQuota: {0.98, 0.2}, ordinaryQuota: {0.95, 0.35}, pageQuota: {0.87, 0.53}, backgroundQuota: {0.55, 0.45},
+	briefQuota: {0.98, 0.25}, ordinaryQuota: {0.95, 0.55}, pageQuota: {0.87, 0.53}, backgroundQuota: {0.55, 0.45},
 }
 
 // usualBurst is how much of an allowance a question may take at once.
