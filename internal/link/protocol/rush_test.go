@@ -102,7 +102,8 @@ func rush(rigs []*rig, random *rand.Rand, answered func(class int, wait time.Dur
 			r.run(step)
 		}
 		open = slices.DeleteFunc(open, func(q *rushQuestion) bool {
-			switch q.calls = slices.DeleteFunc(q.calls, func(call *Call) bool { return call.err != nil }); {
+			q.calls = slices.DeleteFunc(q.calls, func(call *Call) bool { return call.err != nil })
+			switch {
 			case len(q.calls) > 0:
 				return false
 			case q.rounds < 1:
