@@ -133,6 +133,11 @@ type target struct {
 	// A connection of this address's pushed out a direct one at shunnedAt. These are guarded by the dialer's mu.
 	shunnedAt  time.Time
 	shunnedFor time.Duration
+	// unanswered is where the last dial went, if nothing came back. answersPings means that the last ping was answered.
+	unanswered   udp.Route
+	answersPings bool
+	// first means that the address is the first that the branch was given.
+	first bool
 	// mux and transport are nil until a dial needs them.
 	mux       *mux
 	transport *quic.Transport
@@ -147,7 +152,7 @@ func (t *target) closeSocket() {
 
 // maintain keeps a connection to one coordinator. It makes a new one before it lets go of the old.
 func (d *dialer) maintain(ctx context.Context, addr string) {
-	log, t := d.config.Logger.With("coordinator", addr), &target{dialer: d, addr: addr}
+	log, t := d.config.Logger.With("coordinator", addr), &target{dialer: d, addr: addr, first: addr == d.config.Coordinators[0]}
 	defer t.closeSocket()
 	var current *server
 	// renewal means that current was made while an earlier connection to this address was still open.
@@ -158,7 +163,7 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 			complaint = text
 			log.Warn("not connected; will keep dialling", "error", err)
 		}
-		d.rest(ctx, backoff(time.Since(outage), err))
+		t.rest(ctx, backoff(time.Since(outage), err))
 	}
 	for ctx.Err() == nil {
 		s, err := t.connect(ctx, current)
@@ -301,6 +306,7 @@ func resolve(ctx context.Context, hostPort string) (addrs []netip.AddrPort, err 
 
 // connect returns an admitted connection. Old is the one that it is to replace, or nil.
 func (t *target) connect(ctx context.Context, old *server) (_ *server, err error) {
+	t.unanswered = udp.Route{}
 	if err := t.awaitRoom(ctx); err != nil {
 		return nil, err
 	}
@@ -327,6 +333,11 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 	t.mux.envelopes.begin(to.Remote, kind)
 	t.mux.helloAt.Store(unsent)
 	q, err := t.transport.Dial(ctx, to, config, quicConfig())
+	if t.mux.helloAt.Load() != answered {
+		t.unanswered = to
+	} else {
+		t.answersPings = false
+	}
 	if err != nil {
 		t.spoil()
 	} else {
@@ -405,16 +416,16 @@ func unlessRevived(config *tls.Config, old *server) *tls.Config {
 }
 
 // dialled counts a packet of a handshake against the share, unless that has no room for it.
-func (d *dialer) dialled(wire int) bool {
-	d.siteMu.Lock()
-	defer d.siteMu.Unlock()
-	now := time.Since(d.origin)
-	if d.site.DialRoom(now) < wire {
+func (t *target) dialled(wire int) bool {
+	t.siteMu.Lock()
+	defer t.siteMu.Unlock()
+	now := time.Since(t.origin)
+	if t.site.DialRoom(now, t.first) < wire {
 		return false
 	}
-	d.site.Dialled(now, wire)
+	t.site.Dialled(now, wire)
 	select {
-	case d.dialsChanged <- struct{}{}:
+	case t.dialsChanged <- struct{}{}:
 	default:
 	}
 	return true
@@ -427,8 +438,8 @@ func (d *dialer) drew(wire int) {
 }
 
 // awaitRoom returns once the share has room for a handshake. It looks at random times, so that no address always comes last.
-func (d *dialer) awaitRoom(ctx context.Context) error {
-	for d.room() < protocol.HandshakeBytes {
+func (t *target) awaitRoom(ctx context.Context) error {
+	for t.room() < protocol.HandshakeBytes {
 		select {
 		case <-time.After(minBackoff + rand.N(minBackoff)):
 		case <-ctx.Done():
@@ -442,14 +453,19 @@ func (d *dialer) awaitRoom(ctx context.Context) error {
 const longestRest = 2 * maxBackoff
 
 // rest pauses after a failure, and then for as long as handshakes have drawn too much.
-func (d *dialer) rest(ctx context.Context, pause time.Duration) {
-	for latest := time.Now().Add(longestRest); pause > 0; pause = min(minBackoff, time.Until(latest)) {
+func (t *target) rest(ctx context.Context, pause time.Duration) {
+	latest := time.Now().Add(longestRest)
+	if t.unanswered != (udp.Route{}) && pause > pingEvery {
+		t.awaitAnswer(ctx, t.unanswered, pause)
+		pause = time.Nanosecond
+	}
+	for ; pause > 0; pause = min(minBackoff, time.Until(latest)) {
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():
 			return
 		}
-		if !d.overdrawn() {
+		if !t.overdrawn() {
 			return
 		}
 	}
@@ -461,10 +477,10 @@ func (d *dialer) overdrawn() bool {
 	return d.site.Overdrawn(time.Since(d.origin))
 }
 
-func (d *dialer) room() int {
-	d.siteMu.Lock()
-	defer d.siteMu.Unlock()
-	return d.site.DialRoom(time.Since(d.origin))
+func (t *target) room() int {
+	t.siteMu.Lock()
+	defer t.siteMu.Unlock()
+	return t.site.DialRoom(time.Since(t.origin), t.first)
 }
 
 // hold returns why a connection has ended, or nil if it should be renewed: because the coordinator seems to have

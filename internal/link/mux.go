@@ -39,6 +39,10 @@ type mux struct {
 	// helloAt is when a branch's present dial first sent, as a time since origin, or else unsent or answered.
 	helloAt atomic.Int64
 
+	// pongs is told when the id of a branch's pings is disowned.
+	pinged atomic.Uint64
+	pongs  chan struct{}
+
 	envelopes  *envelopes
 	handshakes chan handshakeDatagram
 	stopped    chan struct{} // closed when reading has ended, because of err
@@ -52,7 +56,7 @@ type mux struct {
 func newMux(socket udp.Socket, envelopes *envelopes, queue int, origin time.Time, dialled func(wire int) bool, drew func(wire int)) *mux {
 	m := &mux{
 		socket: socket, dialled: dialled, drew: drew, envelopes: envelopes, handshakes: make(chan handshakeDatagram, queue),
-		origin: origin, stopped: make(chan struct{}), endpoints: map[connectionID]*endpoint{},
+		origin: origin, stopped: make(chan struct{}), pongs: make(chan struct{}, 1), endpoints: map[connectionID]*endpoint{},
 	}
 	if dialled == nil {
 		m.disowns = rate.NewLimiter(disownsPerSecond, disownsAtOnce)
@@ -81,6 +85,11 @@ func (m *mux) take(packet []byte, from udp.Route) {
 	} else if m.disowns != nil && len(packet) > protocol.SealBytes && m.disowns.Allow() {
 		// The answer is shorter than any packet that draws one, so it can neither amplify nor loop.
 		m.socket.Send(appendID(nil, typeUnknown, id), from)
+	} else if id != 0 && uint64(id) == m.pinged.Load() {
+		select {
+		case m.pongs <- struct{}{}:
+		default:
+		}
 	}
 }
 

@@ -24,7 +24,14 @@ func crashLoop(t *testing.T, coordinators int, healthy, life time.Duration, body
 }
 
 // crashLoopUnder is crashLoop with some Kb/s in the roster.
-func crashLoopUnder(t *testing.T, roster, coordinators int, healthy, life time.Duration, body []byte) (used float64) {
+func crashLoopUnder(t *testing.T, roster, coordinators int, healthy, life time.Duration, body []byte) float64 {
+	used, _ := crashes(t, roster, coordinators, healthy+life, life, healthy+45*time.Second, body)
+	return used
+}
+
+// crashes kills the first process after one time, and later ones after another, until all have lasted so long. It also returns how long the last took to connect.
+func crashes(t *testing.T, roster, coordinators int, first, life, lasting time.Duration, body []byte) (used float64, back time.Duration) {
+	var started, connected atomic.Int64
 	simulate(t, slowest, func(t *testing.T, bed *testbed) {
 		bed.setNominal(roster)
 		var running sync.WaitGroup
@@ -38,6 +45,7 @@ func crashLoopUnder(t *testing.T, roster, coordinators int, healthy, life time.D
 			config.Coordinators = append(config.Coordinators, l.Addr().String())
 			running.Go(func() {
 				for c, err := l.Accept(ctx); err == nil; c, err = l.Accept(ctx) {
+					connected.Store(time.Now().UnixNano())
 					for range 8 {
 						running.Go(func() {
 							for ctx.Err() == nil && c.Err() == nil {
@@ -50,7 +58,8 @@ func crashLoopUnder(t *testing.T, roster, coordinators int, healthy, life time.D
 		}
 		var port atomic.Int32
 		start := time.Now()
-		for next := healthy + life; time.Since(start) < healthy+45*time.Second; next = life {
+		for next := first; time.Since(start) < lasting; next = life {
+			started.Store(time.Now().UnixNano())
 			process, kill := context.WithCancel(ctx)
 			running.Go(func() {
 				must(0, dial(process, func() (net.PacketConn, error) { return bed.open(branchPort+int(port.Add(1)), &bed.up), nil }, config))
@@ -67,7 +76,7 @@ func crashLoopUnder(t *testing.T, roster, coordinators int, healthy, life time.D
 		}
 		used = float64(max(bed.up.busiest(start, shareWindow), bed.down.busiest(start, shareWindow))) / (128 * bytesPerKbit * shareWindow.Seconds())
 	})
-	return used
+	return used, time.Duration(connected.Load() - started.Load())
 }
 
 // A new process must dial before anyone can tell it what its link has carried.
@@ -174,4 +183,17 @@ func TestWhatTheTrafficFileCosts(t *testing.T) {
 		config.TrafficFile = t.TempDir()
 		live("a file that cannot be opened", 2*time.Second)
 	})
+}
+
+// Questions have filled the link, one way or the other, when the branch is killed and started again.
+func TestARestartOnAFullLinkWaitsForNothing(t *testing.T) {
+	t.Parallel()
+	for _, body := range [][]byte{order(80, 1, 3000), order(3000, 1, 80), order(80, 1, 30e3), order(30e3, 1, 80)} {
+		for healthy := 25 * time.Second; healthy < 45*time.Second; healthy += 3 * time.Second {
+			used, back := crashes(t, slowest.kbps, 1, healthy, 45*time.Second, healthy+time.Second, body)
+			if used > DefaultShare || back < 0 || back > 3*time.Second {
+				t.Errorf("after %v, the branch was back in %v, and %.1f%% of a way was used in 20 s", healthy, back, 100*used)
+			}
+		}
+	}
 }

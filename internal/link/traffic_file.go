@@ -10,7 +10,7 @@ import (
 	"github.com/fernway/treetop/internal/link/protocol"
 )
 
-// A busy link's traffic and a new usual rate are noted so often, and a dial at once. The file is never synced, since it matters for only 20 s.
+// A busy link's traffic and a new usual rate are noted so often, and a dial at once. The file is never synced, since its loss costs only a test.
 const noteTrafficEvery = 500 * time.Millisecond
 
 // A trafficNote is the content of DialConfig.TrafficFile. Whatever it says, it costs at most a window's wait.
@@ -37,7 +37,7 @@ func (d *dialer) recallTraffic(ctx context.Context) {
 	if note, err := readTraffic(file); err == nil {
 		now, second := d.second()
 		if wait := d.site.Recall(now, second.Sub(time.Unix(0, note.At)).Round(time.Second), note.RecentTraffic, len(d.config.Coordinators)); wait > 0 {
-			d.config.Logger.Info("waiting to dial, since the link's share was used up before the restart", "wait", wait)
+			d.config.Logger.Info("some dials wait, since the link's share was used up before the restart", "wait", wait)
 		}
 	}
 	d.running.Go(func() {

@@ -91,14 +91,14 @@ func (p *peer) review() {
 	p.dial()
 }
 
-// dial connects, if there is need, after a pause of about a quarter of the outage and a handshake.
+// dial connects, if there is need, after a handshake and a pause. That is about a quarter of the outage, or until a ping is answered.
 func (p *peer) dial() {
 	if c := p.conn; !p.open || c != nil && c.epoch == p.branch.epoch && !c.serverAlarm.ended {
 		return
 	}
 	p.dials++
 	f, dials := p.branch.fleet, p.dials
-	pause := f.between(0, min(max((f.now-p.lostAt)/4, 200*time.Millisecond), 10*time.Second))
+	pause := f.between(0, min(max((f.now-p.lostAt)/4, 200*time.Millisecond), 3*time.Second))
 	f.after(pause+2*p.branch.state.Shape.RTT, func() {
 		if p.dials != dials {
 			return

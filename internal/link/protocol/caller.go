@@ -282,7 +282,7 @@ func (c *Caller) beat(now time.Duration) beat {
 		open[i] = call.id
 	}
 	b := beat{openCalls: openCalls{c.nextCall, open}, roster: c.down.roster, share: c.share, rtt: c.path.rtt(), testAfter: max(c.testAt-now, 0), congested: c.congested, links: c.links}
-	if c.reported.part == 0 && c.before != nil {
+	if c.reported.part == 0 {
 		b.before, b.usual = c.before, c.past.usualUnder(c.down.roster)
 	}
 	return b

@@ -29,13 +29,13 @@ func (l *odometer) fullest(now time.Duration, coming float64) (most float64) {
 	return most
 }
 
-// DialRoom returns how many wire bytes handshakes may send now.
-func (s *Site) DialRoom(now time.Duration) int {
+// DialRoom returns how many wire bytes handshakes may send now, to the branch's first coordinator or to another.
+// However full an earlier process left the link, its messages left room for one handshake, and the first coordinator has that.
+func (s *Site) DialRoom(now time.Duration, first bool) int {
+	allowance, dials := s.allowance(), s.dials.fullest(now, 0)
 	if now < s.firstDialAt {
-		return 0
+		return bit(first) * int(max(leastDials-dials, 0))
 	}
-	allowance := s.allowance()
-	dials := s.dials.fullest(now, 0)
 	room := dialLimit*allowance - s.up.odometer.fullest(now, dialKeep*allowance/ShareWindow.Seconds())
 	if len(s.up.ends) > 0 {
 		room = min(room, dialPart*allowance-dials)

@@ -113,13 +113,12 @@ func (s *Site) afterDeath() (bytes float64) {
 	return bytes
 }
 
-// Recall takes what an earlier process left some whole seconds ago. It returns how long the dials to so many coordinators must wait, which is at most a window.
+// Recall takes what an earlier process left some whole seconds ago. It returns how long the dials to so many coordinators must wait, which is at most a window. One handshake need not.
 func (s *Site) Recall(now, ago time.Duration, l RecentTraffic, coordinators int) time.Duration {
-	s.recalledAllowance = l.Allowance
+	s.recalledAllowance, s.recalledTest = l.Allowance, l.Tested
 	if ago < 0 || ago >= ShareWindow {
 		return 0
 	}
-	s.recalledTest = l.Tested
 	dialsLeft := max(restartPart*l.allowance(), leastDials)
 	upLeft := max((1-unnoted)*l.allowance()-float64(coordinators*longHandshake), dialsLeft)
 	downLeft := max(upLeft-float64(coordinators*briefRun), dialsLeft) // each sends so much before it is told its part

@@ -28,7 +28,6 @@ var quotas = [...]quota{
 // usualBurst is how much of an allowance a question may take at once.
 var usualBurst = quotas[ordinaryQuota].limit - quotas[ordinaryQuota].keep
 
-
 // However little room is left, messages get leastPart of the share. That is less than any quota releases, so it matters only
 // when tests and signals have taken the room. A link that has proved much slower than was believed may then go a little beyond its share.
 const leastPart = 0.1
