@@ -3,7 +3,6 @@ package plan
 import (
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -82,7 +81,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 	}
 	// Thresholds are safer for a τ that is too low, but names are better chosen for the likeliest.
 	low := kthOf(candidates, q.depth, func(c candidate) float64 { return c.low })
-	likeliest := math.Sqrt(low * kthOf(candidates, q.depth, func(c candidate) float64 { return c.high }))
+	likeliest := likeliestTau(candidates, q.depth)
 	ch := choice{split: q.split(curves, low, limit), tau: low}
 	width, tied := q.nameBytes(2*q.depth), 0
 	var savingARound []item.ID
@@ -109,6 +108,11 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 	return ch
 }
 
+// likeliestTau estimates the k-th largest total of some candidates.
+func likeliestTau(candidates []candidate, k int) float64 {
+	return math.Sqrt(kthOf(candidates, k, func(c candidate) float64 { return c.low }) * kthOf(candidates, k, func(c candidate) float64 { return c.high }))
+}
+
 // reporting returns the cost of a round that asks for a choice.
 func (q *Query) reporting(c choice) cost {
 	down := float64(len(c.names)-c.lent) * q.nameBytes(len(c.names))
@@ -122,7 +126,7 @@ func (q *Query) reporting(c choice) cost {
 
 // guessOf returns a choice as a guess for branches with so many items, which has been offered that version of the newcomers.
 func (q *Query) guessOf(c choice, items float64, newcomers uint64) *Guess {
-	g := q.newGuess(proof.NewNames(slices.Clone(c.names)), newcomers)
+	g := q.newGuess(proof.NewNames(c.names), newcomers)
 	g.Tau, g.items = uint64(c.tau), items
 	g.setThresholds(q.members, c.split)
 	return g

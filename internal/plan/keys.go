@@ -16,6 +16,8 @@ const (
 	unpagedKeys = 4000
 	// A branch is first asked for as many survivors' keys as it can send in fairSeconds. If that leaves some, all get twice the time, and so on.
 	fairSeconds = 0.05
+	// A candidate may well win if its estimate reaches this fraction of τ.
+	likelyWinner = 0.9
 )
 
 // keyOrders decides which branches send which keys in one round. Keys are long,
@@ -77,12 +79,26 @@ func (o *keyOrders) fromHolder(id item.ID, holds func(b int) bool) {
 // forNames orders the keys of some items whose values are in the reports.
 func (o *keyOrders) forNames(ids []item.ID) {
 	for _, id := range ids {
-		o.fromHolder(id, func(b int) bool {
-			var value uint64
-			if r := o.reports[b]; r != nil {
-				value, _ = r.Of(id)
-			}
-			return value > 0
+		o.fromHolder(id, func(b int) bool { return o.hasNamed(b, id) })
+	}
+}
+
+// hasNamed reports whether branch b's report gives an item a value.
+func (q *Query) hasNamed(b int, id item.ID) bool {
+	var value uint64
+	if r := q.reports[b]; r != nil {
+		value, _ = r.Of(id)
+	}
+	return value > 0
+}
+
+// forLikelyWinners orders the keys of some candidates that the reports have values for. Those that
+// are well below the likeliest τ are ordered only from a branch that has little else to send.
+func (o *keyOrders) forLikelyWinners(candidates []candidate) {
+	cut, rates := likelyWinner*likeliestTau(candidates, o.k), o.spareRates()
+	for _, c := range candidates {
+		o.fromHolder(c.id, func(b int) bool {
+			return (c.high >= cut || o.bytes(b) < politeSeconds*rates[b]) && o.hasNamed(b, c.id)
 		})
 	}
 }
@@ -105,7 +121,7 @@ func (o *keyOrders) forSubtotals() {
 // their thresholds, until the excess of those not asked is below the slack.
 // Then an item whose key nobody sends is below τ.
 func (o *keyOrders) forSurvivors(survivors []proof.Peak, slack uint64) {
-	left, fastest := slices.SortedFunc(slices.Values(survivors), byFingerprint), o.byRate()
+	left, fastest, rates := slices.SortedFunc(slices.Values(survivors), byFingerprint), o.byRate(), o.spareRates()
 	// Each branch takes the fingerprints in order, and goes on in its next turn from where it ran out of time.
 	const done = math.MaxUint32
 	from := make([]item.Fingerprint, len(o.members))
@@ -115,7 +131,7 @@ func (o *keyOrders) forSurvivors(survivors []proof.Peak, slack uint64) {
 			cover, rest := o.sum.Cover(b), left[first:]
 			from[b] = done
 			for i, excess := range excessUnder(cover, rest) {
-				if o.bytes(b) > seconds*max(o.members[b].Link.Up, 1) {
+				if o.bytes(b) > seconds*rates[b] {
 					from[b] = rest[i].Fingerprint
 					break
 				}

@@ -131,10 +131,12 @@ const branchRate = 2e6
 
 // Sizes on the wire in bytes, for estimates.
 const (
-	readBytes      = 40
-	valueBytes     = 3
-	keyBytes       = 100
-	histogramBytes = 100
+	readBytes  = 40
+	valueBytes = 3
+	keyBytes   = 100
+	// squeezedKeyBytes is one of many keys that travel together.
+	squeezedKeyBytes = 50
+	histogramBytes   = 100
 )
 
 // ceilingBytes estimates n packed ceilings.

@@ -112,6 +112,10 @@ func (q *Query) nextRound() *Round {
 	}
 	if q.count == 1 && q.knowsEveryItem() {
 		q.nameTheListed()
+	} else if q.count == 1 && q.hasAloneDecided() {
+		q.names = q.reports[0].Names
+		q.Guess = q.newGuess(q.names, q.Newcomers.latest())
+		q.assess(q.bestReports())
 	} else if q.count == 1 && q.needsReports() {
 		return q.askForReports()
 	}

@@ -36,6 +36,15 @@ func (q *Query) knowsEveryItem() bool {
 	return listed && (q.also == 0 || empty && q.names.Len() == 0)
 }
 
+// hasAloneDecided reports whether the question has one branch, whose k-th leader is above all that it has left out.
+func (q *Query) hasAloneDecided() bool {
+	m := &q.members[0]
+	if len(q.members) > 1 || q.also != 0 || m.leaders() == nil || m.said.Reported {
+		return false
+	}
+	return kth(m.fresh().Values.Unpack(), q.k) > m.leaders().Rest
+}
+
 // listedAll reports whether the member's leaders are all its items.
 func (m *member) listedAll() bool { return m.leaders() != nil && m.leaders().Rest == 0 }
 
@@ -110,7 +119,7 @@ func (q *Query) askForReports() *Round {
 	q.names = q.Guess.names
 	// The likely winners' keys come along. That often saves the last round, and gives rows to an answer whose last round fails.
 	keys := q.newKeyOrders()
-	keys.forNames(choice.names[:min(len(choice.names), 2*q.k+16, unpagedKeys)])
+	keys.forLikelyWinners(candidates[:min(len(candidates), 2*q.k+16, unpagedKeys)])
 	round := q.attach(q.askToReport(choice, capped), keys.orders)
 	round.Alpha = q.Guess.alpha
 	return round

@@ -119,7 +119,7 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	if err != nil {
 		return err
 	}
-	return send(p.page)
+	return send(squeeze(p.page))
 }
 
 // mostLeaders returns how many leaders a reply may have.
@@ -183,24 +183,26 @@ func (d *draft) cover(t Table, named []item.ID, least item.Level, most int) {
 func tellLeaders(t Table, n int, ask *wire.Ask, names *ShortNames) (*wire.Leaders, error) {
 	h, wholeKeys := t.Histogram(), ask.WholeKeys
 	top, rest := leaders(t, h, n)
-	told := &wire.Leaders{Entries: &wire.Entries{}, Rest: rest}
+	told, size := &wire.Leaders{Entries: &wire.Entries{}, Rest: rest}, 0
 	for i, e := range top {
 		if (i+1)%pacedItems == 0 {
 			pace(t, pacedItems)
 		}
-		if _, err := appendEntry(told.Entries, t, e.ID, e.Value, wholeKeys); err != nil {
+		more, err := appendEntry(told.Entries, t, e.ID, e.Value, wholeKeys)
+		size += more
+		if err != nil {
 			return nil, err
+		} else if size > unpagedBytes {
+			return tellLeaders(t, MaxKeyedLeaders, ask, names)
 		}
 	}
-	if !wholeKeys {
-		var counts []wire.Pair
-		for level, count := range h {
-			if count > 0 {
-				counts = append(counts, wire.Pair{At: uint32(level), N: uint64(count)})
-			}
+	var counts []wire.Pair
+	for level, count := range h {
+		if count > 0 {
+			counts = append(counts, wire.Pair{At: uint32(level), N: uint64(count)})
 		}
-		told.Histogram = wire.Pack(counts)
 	}
+	told.Histogram = wire.Pack(counts)
 	if ask.LeaderKeys == 0 || rest > 0 {
 		return told, nil
 	}

@@ -535,6 +535,9 @@ type Tell struct {
 	// For each counter, the level of the traffic in the read's window that the branch was too full to count by name,
 	// whatever the prefix and filter, or 255 if the amount is not known. Zeros at the end are left out. Every page has it.
 	Unnamed []byte `protobuf:"bytes,12,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	// The keys of keys, listed, leaders and the leaders' entries, deflated (RFC 1951), in place of those. A newline follows each
+	// key, and a tab each list. Zeros pad it to over a quarter of that text's length.
+	Squeezed []byte `protobuf:"bytes,55,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
 	// If the read's window overlaps losses that were written off, the Unix seconds between which their batches may have arrived.
 	// The first is 0 if they may be from any earlier time. Every page has them.
 	LostSince     int64 `protobuf:"varint,30,opt,name=lost_since,json=lostSince,proto3" json:"lost_since,omitempty"`
@@ -657,6 +660,13 @@ func (x *Tell) GetUnnamed() []byte {
 	return nil
 }
 
+func (x *Tell) GetSqueezed() []byte {
+	if x != nil {
+		return x.Squeezed
+	}
+	return nil
+}
+
 func (x *Tell) GetLostSince() int64 {
 	if x != nil {
 		return x.LostSince
@@ -732,7 +742,7 @@ type Leaders struct {
 	Entries *Entries               `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	// The largest value that is not among the entries.
 	Rest uint64 `protobuf:"varint,2,opt,name=rest,proto3" json:"rest,omitempty"`
-	// Pairs (level, count), over all selected items. Left out with whole_keys.
+	// Pairs (level, count), over all selected items.
 	Histogram []byte `protobuf:"bytes,3,opt,name=histogram,proto3" json:"histogram,omitempty"`
 	// Those of some of the entries: see leader_keys.
 	Keys          [][]byte `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -1075,7 +1085,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
 	"wider_base\x18\t \x01(\bR\twiderBaseJ\x04\b\x05\x10\x06J\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xd3\x03\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xef\x03\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12/\n" +
@@ -1089,7 +1099,8 @@ const file_ask_proto_rawDesc = "" +
 	"\x05roofs\x18\n" +
 	" \x01(\fR\x05roofs\x12&\n" +
 	"\x0froofs_since_seq\x18\v \x01(\x04R\rroofsSinceSeq\x12\x18\n" +
-	"\aunnamed\x18\f \x01(\fR\aunnamed\x12\x1d\n" +
+	"\aunnamed\x18\f \x01(\fR\aunnamed\x12\x1a\n" +
+	"\bsqueezed\x187 \x01(\fR\bsqueezed\x12\x1d\n" +
 	"\n" +
 	"lost_since\x18\x1e \x01(\x03R\tlostSince\x12\x1d\n" +
 	"\n" +

@@ -37,7 +37,7 @@ var fieldKinds = map[string]string{
 	"Tell.values": "values", "Difference.increments": "values", "Difference.also": "values",
 	"Difference.changed": "ceilings", "Difference.added": "ceilings",
 	"Tell.leaders": "leaders", "Tell.listed": "lists", "Tell.outline": "outlines",
-	"Tell.keys": "keys", "Leaders.keys": "keys", "Entries.keys": "keys",
+	"Tell.keys": "keys", "Tell.squeezed": "keys", "Leaders.keys": "keys", "Entries.keys": "keys",
 }
 
 const otherAsks, otherTells = "rest of asks", "rest of tells"
