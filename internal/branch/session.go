@@ -16,6 +16,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/window"
@@ -38,6 +39,7 @@ type session struct {
 	counters atomic.Int64
 	feeds    feedTeller
 	debts    debtTeller
+	recaps   outline.Teller
 	// epoch is the one that the hello's reply named.
 	epoch atomic.Uint64
 	// known is a seq that the coordinator has said that it has seen.
@@ -192,13 +194,15 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 		}
 		return err
 	}
-	roofs, roofsSince := roofsOf(p, read.Ask.GetRoofs())
+	first := p.rounds.Load() == 1
 	tell := func(tell *wire.Tell) error {
-		tell.Roofs, tell.RoofsSinceSeq, roofs, roofsSince = roofs, roofsSince, nil, 0
 		tell.Unnamed = report.TellUnnamed(unnamed)
 		// A table that met damage gives zeros, and those must never leave the branch.
 		if err := failure(); err != nil {
 			return err
+		}
+		if first {
+			tell.Recap, first = s.recaps.Tell(p.Snapshot, read.Ask.GetRecap(), s.node.hello.HourSeconds), false
 		}
 		return send(&wire.Part{SinceSeq: table.SinceSeq(), Ahead: p.Seq() - table.Seq(), Tell: tell})
 	}
@@ -221,30 +225,6 @@ func (s *session) byName(t *store.Table, unnamed item.Level) report.Table {
 		return t
 	}
 	return report.Without(t, s.node.config.Identity.Secret().ID([]byte(item.OtherKey)))
-}
-
-// roofsOf returns a level that bounds every key in each of the first counters, or nil if one cannot be read or has none. The read may not need that counter.
-func roofsOf(p *pin, counters uint32) (levels []byte, sinceSeq uint64) {
-	if counters == 0 {
-		return nil, 0
-	}
-	unnamed, err := p.Unnamed(item.Selection{})
-	if err != nil {
-		return nil, 0
-	}
-	for counter := range int(min(counters, item.MaxCounters)) {
-		table, err := p.Select(item.Selection{Counter: counter})
-		if err != nil {
-			return nil, 0
-		}
-		roof, bounded := report.RoofWith(table, unnamed, counter)
-		levels, sinceSeq, err = append(levels, byte(roof)), table.SinceSeq(), table.Err()
-		table.Close()
-		if err != nil || !bounded {
-			return nil, 0
-		}
-	}
-	return levels, sinceSeq
 }
 
 // serveFresh serves the requests that are answered from a snapshot of their own.

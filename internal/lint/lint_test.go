@@ -35,6 +35,7 @@ var layers = [][]string{
 	{"internal/engine/replybudget"},
 	{"internal/accesslog", "internal/enrol", "internal/fleet", "internal/schedule"},
 	{"internal/answer", "internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
+	{"internal/outline"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
 	{"internal/fleetstate", "internal/httpapi/signin", "internal/link/udp"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
@@ -57,7 +58,7 @@ var bans = []struct {
 		"internal/roster", "internal/fleetstate", "internal/store", "internal/schedule", "internal/plan", "internal/report", "internal/proof", "internal/wire", "internal/item"},
 }, {
 	why:    "what decides and what proves touches no socket or disk",
-	from:   []string{"internal/schedule", "internal/answer", "internal/plan", "internal/report", "internal/proof", "internal/item", "internal/link/protocol", "internal/fleetstate"},
+	from:   []string{"internal/schedule", "internal/answer", "internal/plan", "internal/outline", "internal/report", "internal/proof", "internal/item", "internal/link/protocol", "internal/fleetstate"},
 	banned: []string{"net", "os", "syscall"},
 }, {
 	why:    "the models must also run on a virtual clock",

@@ -1,21 +1,39 @@
 package plan
 
 import (
+	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 )
 
-// standIn returns the newest report that bounds branch b at an earlier snapshot, or nil. Its listing counts as a report on the question's prefix.
+// mostOutlined is how many missing branches a query reads outlines for. With more away, few rows would be certain even so.
+const mostOutlined = 128
+
+// standIn returns what bounds branch b at an earlier snapshot, or nil. That is its newest report that covers the question, or else what its
+// record makes of pieces, which is at least as new. Its listing counts as a report on the question's prefix.
 func (q *Query) standIn(b int) (best *report.Report) {
 	m := &q.members[b]
-	bounds := func(r *report.Report) bool { return q.admits(b, r) && (m.Outdated == nil || !m.Outdated(r)) }
-	for _, r := range []*report.Report{m.Last, m.Other, q.Catalogue.report(m.Number, q.Selection.Prefix)} {
-		if bounds(r) && q.prefers(r, best) {
+	reports := []*report.Report{m.Last, m.Other, q.Catalogue.report(m.Number, q.Selection.Prefix)}
+	for _, r := range reports {
+		if q.admits(b, r) && m.Record.Allows(&r.Source, m.Forgotten) && q.prefers(r, best) {
 			best = r
 		}
 	}
-	if best == nil && bounds(m.Roof) {
-		return m.Roof
+	if m.Record == nil {
+		return best
+	}
+	known := outline.Known{Reports: boundsOf(reports[:2]), Listing: boundsOf(reports)[2], Forgotten: m.Forgotten}
+	if l := q.Catalogue.listing(m.Number); l != nil && q.Selection.Depth != 0 {
+		known.Listing = l.Groups(q.Selection, q.Secret)
+	}
+	if best != nil {
+		known.Newest = &best.Bounds
+	}
+	if q.outlined++; q.outlined <= mostOutlined {
+		known.Shelf = q.Shelf
+	}
+	if composed := m.Record.Bound(q.question, b, known); composed != nil {
+		return &report.Report{Bounds: *composed}
 	}
 	return best
 }
@@ -37,16 +55,6 @@ func (q *Query) othersIn(r *report.Report) (n int) {
 		}
 	}
 	return n
-}
-
-func (q *Query) roofsOfStandIns() map[int]*report.Report {
-	roofs := map[int]*report.Report{}
-	for b := range q.members {
-		if r := q.members[b].standIn; r != nil {
-			roofs[b] = r.Roof()
-		}
-	}
-	return roofs
 }
 
 func (q *Query) admits(b int, r *report.Report) bool {

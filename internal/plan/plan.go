@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
@@ -101,10 +102,10 @@ type Branch struct {
 	// Last is the view's newest report of the branch, and the base of its next. It may be on an earlier window.
 	// Other is its newest in any view that includes the question. Either may be nil, and either bounds the branch only if the proof admits it.
 	Last, Other *report.Report
-	// Roof, if not nil, bounds all its keys. It is so loose that it stands in only when no report does, however much newer it is.
-	Roof *report.Report
-	// Outdated, if not nil, reports whether a newer report than some other has been had and forgotten. That other then bounds nothing.
-	Outdated func(*report.Report) bool
+	// Record, which may be nil, bounds it where no report does, or none does well.
+	Record *outline.Record
+	// Forgotten is the newest snapshot at which a report that may cover the question has been had and let go.
+	Forgotten outline.Point
 	// Total is the sum of all its values when it was last heard from, or 0.
 	Total float64
 }

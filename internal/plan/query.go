@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 )
@@ -28,6 +29,8 @@ type Options struct {
 	Guess     *Guess
 	Catalogue *Catalogue
 	Newcomers *Newcomers
+	// Shelf has the outlines of missing branches. It may be nil.
+	Shelf *outline.Shelf
 	// Lender, if it has Reports, stands in for what the view itself lacks.
 	Lender Lender
 	// Depth is the k for which the view is to be kept ready, if that is more than the question's.
@@ -75,6 +78,9 @@ type Query struct {
 	opened int
 	// listing means that the present round has lists, and listedAll that they have had every item.
 	listing, listedAll bool
+
+	// outlined counts the missing branches for which outlines have been looked for.
+	outlined int
 
 	result Result
 }
@@ -215,8 +221,6 @@ type Result struct {
 	// asked for it even so, and lost. Needed is a budget in seconds that would have been enough.
 	OverBudget []int
 	Needed     float64
-	// StandIns has, by place, the roof of each earlier report that has stood in for a branch.
-	StandIns map[int]*report.Report
 	// Guess is for the view's next query. It is nil if no cheap proof was found.
 	Guess *Guess
 	// NextGuess is nil unless the Guess has been left for later. It makes that, which may take long.
@@ -228,7 +232,7 @@ func (q *Query) Result() Result { return q.result }
 
 func (q *Query) conclude() {
 	evidence := proof.Evidence{List: q.list, Key: q.key, GivenUp: q.absent, Thorough: true}
-	q.result = Result{Verdict: q.sum.Judge(q.k, evidence), Totals: q.totalsOf(q.reports), StandIns: q.roofsOfStandIns()}
+	q.result = Result{Verdict: q.sum.Judge(q.k, evidence), Totals: q.totalsOf(q.reports)}
 	if !q.result.Exact() {
 		q.result.OverBudget, q.result.Needed = q.overBudget()
 	}

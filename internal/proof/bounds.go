@@ -156,6 +156,10 @@ type Bounds struct {
 	Singles Ceilings
 	// Residual, unless it is 0, bounds the sum of all such items that are not above the threshold.
 	Residual uint64
+	// Sharers is 0 unless the bounds are composed of pieces (compose.go). Their cover then holds for the Names too, the excess
+	// of a single ceiling may be divided among so many items, and the residual leaves out up to Unweighed of each item.
+	Sharers   int
+	Unweighed uint64
 	Bits     int
 }
 
@@ -187,6 +191,9 @@ func (b *Bounds) Beyond(match *Match) Cover {
 
 // dropped returns a ceiling for each of the dropped names that is above the threshold, in order of fingerprint.
 func (b *Bounds) dropped(match *Match) []Ceiling {
+	if b.Sharers > 0 {
+		return nil
+	}
 	ceilings := make([]Ceiling, 0, len(match.Dropped))
 	for _, i := range match.Dropped {
 		if value := b.Values.At(i); value > b.Threshold {

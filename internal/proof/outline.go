@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -63,13 +64,78 @@ func (o *Outline) Without(entries []Entry) *Outline {
 	return rest
 }
 
-// Under returns bounds, with no names, on the outline's items whose keys start with prefix.
-func (o *Outline) Under(prefix string) Bounds {
-	// Such a key is in the directory that the prefix itself would be in, or in one that starts with the prefix.
+// reach returns the directories that can have keys under a prefix: the one that the prefix itself would be in, and those that start with it.
+func (o *Outline) reach(prefix string) []int {
 	dirs := []int{o.Directories.Of(prefix)}
 	for dir := o.Directories.After(prefix); dir < len(o.Directories) && strings.HasPrefix(o.Directories[dir], prefix); dir++ {
 		dirs = append(dirs, dir)
 	}
+	return dirs
+}
+
+// sum bounds that of a directory's own items. It is above item.MaxValue if that is not known.
+func (o *Outline) sum(dir int) uint64 {
+	if o.Small[dir] == Unbounded {
+		return math.MaxUint64
+	}
+	sum := o.Small[dir].Ceiling()
+	for i, end := o.span(dir); i < end; i++ {
+		sum = saturate(sum, o.Ceilings[i].Level().Ceiling())
+	}
+	return sum
+}
+
+// Groups returns bounds, with no names or source, on the items of a selection with a depth, or nil if it lacks some sum.
+// It adds some keys that the outline is Without. No ceiling of a key bounds a group, so this goes by sums alone.
+//
+// A directory that is deep enough has keys of only one group. Any other may have any number of items, which share its sum.
+// So a group has at most the sums of the directories that start with its text, and of the one that its text would be in.
+func (o *Outline) Groups(s item.Selection, secret item.Secret, without []Entry) *Bounds {
+	b, sums := &Bounds{Names: NoNames, Bits: o.Bits}, map[string]uint64{}
+	matcher := item.Selection{Prefix: s.Prefix, Depth: s.Depth}.Matcher()
+	groupOf := func(text string) string {
+		if !strings.HasPrefix(text, s.Prefix) {
+			return ""
+		}
+		return text[:len(matcher.Group([]byte(text)))]
+	}
+	for _, dir := range o.reach(s.Prefix) {
+		if group := groupOf(o.Directories[dir]); group != "" {
+			sums[group] = saturate(sums[group], o.sum(dir))
+		} else {
+			b.Threshold, b.Residual = max(b.Threshold, o.sum(dir)), saturate(b.Residual, o.sum(dir))
+		}
+	}
+	for _, e := range without {
+		text := cmp.Or(groupOf(e.Key), e.Key)
+		sums[text] = saturate(sums[text], e.Value)
+	}
+	var all []Ceiling
+	for text, deep := range sums {
+		sum := deep
+		if dir := o.Directories.Of(text); groupOf(o.Directories[dir]) == "" {
+			sum = saturate(sum, o.sum(dir))
+		}
+		switch {
+		case sum > item.MaxValue:
+			return nil
+		case sum > b.Threshold:
+			all = append(all, NewCeiling(secret.ID([]byte(text)).Fingerprint(o.Bits), item.LevelOf(sum)))
+		default:
+			b.Residual = saturate(b.Residual, deep)
+		}
+	}
+	if b.Threshold > item.MaxValue {
+		return nil
+	}
+	slices.Sort(all)
+	b.Ceilings, b.Singles = PackCeilings(Merge(nil, all)), alone(all)
+	return b
+}
+
+// Under returns bounds, with no names, on the outline's items whose keys start with prefix.
+func (o *Outline) Under(prefix string) Bounds {
+	dirs := o.reach(prefix)
 	var threshold item.Level
 	var all []Ceiling
 	var residual uint64

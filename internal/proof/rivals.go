@@ -36,12 +36,18 @@ type singleSum struct {
 	ceilings int
 }
 
+// A singleCover has ceilings whose excess goes to at most so many items.
+type singleCover struct {
+	Cover
+	sharers int
+}
+
 // singles returns the single ceilings of each branch that has not finished a list. Those that have just
 // answered on the question's names are left out: they are thousands, and none of their ceilings makes a rival.
-func (s *Sum) singles(list *List, parts []Part) (singles []Cover) {
+func (s *Sum) singles(list *List, parts []Part) (singles []singleCover) {
 	for b, bounds := range s.branches {
 		if bounds != nil && list.readers[b].finished < max(1, list.passes) && (parts[b].Missing || bounds.Names != s.names) {
-			singles = append(singles, Cover{bounds.Threshold, bounds.singlesBeyond(s.match(bounds.Names))})
+			singles = append(singles, singleCover{Cover{bounds.Threshold, bounds.singlesBeyond(s.match(bounds.Names))}, max(1, bounds.Sharers)})
 		}
 	}
 	return singles
@@ -59,7 +65,7 @@ func (r *rivals) singleSums(peaks []Peak) map[item.Fingerprint]singleSum {
 		for _, c := range ceilings {
 			sum, isPeak := singleSums[c.Fingerprint()]
 			if isPeak {
-				singleSums[c.Fingerprint()] = singleSum{sum.excess + c.Level().Ceiling() - cover.Threshold, sum.ceilings + 1}
+				singleSums[c.Fingerprint()] = singleSum{sum.excess + c.Level().Ceiling() - cover.Threshold, sum.ceilings + cover.sharers}
 			}
 		}
 	}
@@ -68,7 +74,7 @@ func (r *rivals) singleSums(peaks []Peak) map[item.Fingerprint]singleSum {
 
 // rivals bounds the items that have neither a name nor a subtotal.
 type rivals struct {
-	singles []Cover
+	singles []singleCover
 	// Each of the few stands for one item, and many for all the others. None is stronger than all.
 	few       []Row
 	many, all Row
@@ -87,7 +93,7 @@ func (r *rivals) add(base Row, peaks []Peak, below uint64) {
 		s := singleSums[peak.Fingerprint]
 		rest := peak.Excess - s.excess
 		r.many, r.all = stronger(r.many, above(rest)), stronger(r.all, above(peak.Excess))
-		for j := 1; j <= s.ceilings; j++ {
+		for j := 1; j <= s.ceilings && rest+s.excess/uint64(j) > below; j++ {
 			r.few = append(r.few, above(rest+s.excess/uint64(j)))
 		}
 	}
@@ -121,7 +127,7 @@ func (s *Sum) withoutResiduals(k int, e Evidence) (large []Row, residuals uint64
 	for b, bounds := range branches {
 		if bounds != nil && bounds.Residual > 0 {
 			branches[b], residuals = new(*bounds), saturate(residuals, bounds.Residual)
-			branches[b].Threshold = 0
+			branches[b].Threshold = bounds.Unweighed
 		}
 	}
 	e.Thorough = false

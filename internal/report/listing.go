@@ -164,3 +164,19 @@ func (l *Listing) Report(prefix string) *Report {
 	}
 	return r
 }
+
+// Groups returns what the listing proves about the items of a selection with a depth, but for its window, or nil.
+func (l *Listing) Groups(s item.Selection, secret item.Secret) *proof.Bounds {
+	items, values := l.Within(l.dictionary.Under(s.Prefix))
+	leaders := make([]proof.Entry, len(items))
+	for i, at := range items {
+		leaders[i] = proof.Entry{Key: l.dictionary.keys[at], Value: values[i]}
+	}
+	groups := l.outline.Groups(s, secret, leaders)
+	if groups == nil || l.source.Selection != (item.Selection{Counter: l.source.Selection.Counter}) {
+		return nil
+	}
+	groups.Source = l.source
+	groups.Selection.Prefix, groups.Selection.Filter, groups.Selection.Depth = s.Prefix, s.Filter, s.Depth
+	return groups
+}

@@ -3,6 +3,9 @@ package report
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -19,6 +22,8 @@ type OutlineAsk struct {
 	message     *wire.OutlineAsk
 	// Down is its size, and Up about the most that its reply can take.
 	Down, Up int
+	// Number is a digest of it, and is not 0.
+	Number uint64
 }
 
 // NewOutlineAsk asks for at most so many ceilings in each directory, and proof.MaxOutlined in all.
@@ -37,12 +42,47 @@ func NewOutlineAsk(directories item.Directories, depths []int) *OutlineAsk {
 		packed, previous = append(packed, name[shared:]...), name
 		a.Up += DirectoryBytes + OutlinedBytes*depths[i]
 	}
-	a.message.Directories, a.Down = packed, len(packed)
+	a.message.Directories, a.Down, a.Number = packed, len(packed), xxh3.Hash(packed)|1
 	return a
 }
 
 // AskForOutline adds an outline to the request.
 func (r *Request) AskForOutline(ask *OutlineAsk) { r.Ask.Outline, r.outline = ask.message, ask }
+
+// AskForKeptOutline is AskForOutline for directories that the branch is to keep. They are left out if it is thought to have kept them.
+func (r *Request) AskForKeptOutline(ask *OutlineAsk, kept uint64) {
+	r.Ask.Outline, r.outline = &wire.OutlineAsk{Kept: ask.Number}, ask
+	if kept != ask.Number {
+		r.Ask.Outline.Directories = ask.message.Directories
+	}
+}
+
+// mostKept is how many sets of directories a branch keeps, for all its coordinators.
+const mostKept = 4
+
+// keptDirectories has the packed directories of some asks, the last used first. It is safe for concurrent use.
+type keptDirectories struct {
+	mu   sync.Mutex
+	sets [][]byte
+}
+
+// of returns those of an ask, or nil if they have been forgotten.
+func (k *keptDirectories) of(ask *wire.OutlineAsk) []byte {
+	packed := ask.Directories
+	if ask.Kept == 0 {
+		return packed
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if i := slices.IndexFunc(k.sets, func(set []byte) bool { return xxh3.Hash(set)|1 == ask.Kept }); i >= 0 {
+		packed = k.sets[i]
+		k.sets = slices.Delete(k.sets, i, i+1)
+	}
+	if packed != nil {
+		k.sets = append([][]byte{packed}, k.sets[:min(len(k.sets), mostKept-1)]...)
+	}
+	return packed
+}
 
 // OutlineBytes is about the most that the request's outline can take, or 0 if it has none.
 func (r *Request) OutlineBytes() int {
@@ -77,8 +117,12 @@ func readDirectories(packed []byte) (directories item.Directories, depths []int,
 }
 
 // tellOutline gives each directory the lowest threshold that leaves no more items above it than were asked for.
-func tellOutline(t Table, ask *wire.OutlineAsk, bits int) (*wire.Outline, error) {
-	directories, depths, err := readDirectories(ask.Directories)
+func (r *Reporter) tellOutline(t Table, ask *wire.OutlineAsk, bits int) (*wire.Outline, error) {
+	packed := r.directories.of(ask)
+	if packed == nil && ask.Kept != 0 {
+		return nil, nil
+	}
+	directories, depths, err := readDirectories(packed)
 	if err != nil {
 		return nil, err
 	}

@@ -49,7 +49,7 @@ func (r *Report) IsBaseFor(epoch uint64) bool {
 
 // Supersedes reports whether r is to bound a missing branch in place of another report, which may be nil. Both cover the question.
 // The later snapshot wins, however loose its bounds: an older one could make a row certain that is known to have lost its place.
-// Of two on the same batches, a roof loses. Then the one on fewer keys wins, since larger items set the other's threshold, and then the lower threshold.
+// Of two on the same batches the one on fewer keys wins, since larger items set the other's threshold, and then the lower threshold.
 func (r *Report) Supersedes(other *Report) bool {
 	if other == nil {
 		return true
@@ -61,9 +61,6 @@ func (r *Report) Supersedes(other *Report) bool {
 		return cmp.Or(r.Asked.Compare(other.Asked), losses, order, taken) > 0
 	}
 	order = cmp.Or(order, losses)
-	if order == 0 && r.isRoof() != other.isRoof() {
-		return other.isRoof()
-	}
 	if order != 0 || r.Selection == other.Selection {
 		return cmp.Or(order, cmp.Compare(other.Threshold, r.Threshold), taken) > 0
 	}

@@ -55,6 +55,8 @@ type Reporter struct {
 	pageBytes int
 	bases     bases
 	watches   watches
+	// directories are those that outlines may refer to.
+	directories keptDirectories
 }
 
 // NewReporter returns a Reporter for a fleet with the given secret, which sends pages of about pageBytes.
@@ -99,7 +101,7 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 		}
 	}
 	if ask.Outline != nil {
-		tell.Outline, err = tellOutline(t, ask.Outline, bits)
+		tell.Outline, err = r.tellOutline(t, ask.Outline, bits)
 		if err != nil {
 			return err
 		}

@@ -144,10 +144,11 @@ type Reply struct {
 	// Usually a short name has matched a stranger.
 	Garbled bool
 	Leaders *Leaders
-	// Outline is nil if none was asked for, or if the branch is too old to know of outlines.
+	// Outline is nil if none was asked for, or if the branch has forgotten its directories.
 	Outline *proof.Outline
-	// Roofs is nil unless they were asked for, and have come.
-	Roofs *Roofs
+	// Recap is nil unless the branch has sent one, which package outline checks. Ahead is the page's.
+	Recap *wire.Recap
+	Ahead uint64
 	// Listed has the entries of a list, with any keys that came beside them.
 	Listed []proof.Entry
 	// ListedAlso has their other counters.
@@ -254,7 +255,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 			return nil, errRepinned
 		}
 	}
-	reply := &Reply{Source: source, Total: float64(tell.Total), More: tell.More, Values: tell.Values, bits: bits, ask: ask}
+	reply := &Reply{Source: source, Total: float64(tell.Total), More: tell.More, Values: tell.Values, Recap: tell.Recap, Ahead: page.Ahead, bits: bits, ask: ask}
 	// A branch that is sent all the names needs no base, so it has no reason to send no report.
 	if ask.Report.GetNameBytes() > 0 && tell.Report == nil {
 		return nil, errMalformed
@@ -296,7 +297,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	if err := r.readListed(reply, tell, secret, bits); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(r.describePage(reply, page.Number), reply.checkSelected(), reply.readRoofs(tell, page.Ahead)); err != nil {
+	if err := cmp.Or(r.describePage(reply, page.Number), reply.checkSelected()); err != nil {
 		return nil, err
 	}
 	if reply.More && len(reply.Listed)+len(reply.Keys) == 0 {

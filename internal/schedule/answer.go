@@ -70,7 +70,7 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 	o.Needed = result.Needed
 	o.Totals = result.Totals
 	if v := j.view; v != nil {
-		s.noteAnswer(j, result.StandIns)
+		s.headsDue = true
 		o.Growth = cmp.Or(v.growth, s.standingView(v.selection.Counter).growth)
 		if v.recent == nil || v.recent.Start.Before(o.Start) {
 			v.recent, v.recentEra, v.recentKeyBytes = o, j.era, 0

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
@@ -106,6 +107,10 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 		Place: b.place, Priority: r.job.priority, Paged: r.paged, secret: s.config.Secret, branch: b, parts: parts, sent: now,
 		Reads: &wire.Reads{Take: !r.job.pinned[member], OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
 	}
+	if c.Reads.Take {
+		b.askForRecap(parts[0].read.Ask)
+		c.MostBytes += outline.MostRecapBytes
+	}
 	for _, p := range parts {
 		j := p.round.job
 		// The branch keeps its pin while the others are waited for.
@@ -134,7 +139,13 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 		if reply := parts[i].Reply; reply != nil && p.read.Ask.Rising != 0 {
 			s.counters[p.round.job.selection.Counter].observe(c.branch.number, reply.Total)
 		}
-		s.accept(now, c, p, parts[i])
+		got := parts[i]
+		if got.Reply != nil && c.Reads.Take {
+			if err := s.hear(c.branch, p.read.Ask, got.Reply); err != nil {
+				got = Part{Bytes: got.Bytes, invalid: err}
+			}
+		}
+		s.accept(now, c, p, got)
 	}
 	if parts[0].Reply == nil || !parts[0].Reply.More {
 		c.end()

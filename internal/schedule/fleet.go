@@ -64,8 +64,8 @@ type branch struct {
 	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.
 	sharing []part
-	// roofs is nil unless it has been asked for them.
-	roofs *report.Roofs
+	recorded
+	outlining
 	// drag includes the time that jobs have waited for it alone.
 	drag drag
 	// held is the memory that jobs hold for its replies.

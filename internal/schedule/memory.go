@@ -56,7 +56,7 @@ func (s *Scheduler) cacheBytes() (size int) {
 	for _, c := range s.counters {
 		size += c.catalogueBytes + c.watcherBytes
 	}
-	return size + s.remnantBytes
+	return size + s.recordBytes
 }
 
 // unpacked is how many times its size on the wire a reply takes in memory, with what is made of it. A report stays packed, and takes less.
@@ -231,10 +231,10 @@ func (s *Scheduler) makeRoom(now time.Time, more int) {
 
 // shrink returns the bytes that a change to the view frees.
 func (s *Scheduler) shrink(v *view, change func(*view)) int {
-	before := v.bytes + s.remnantBytes
+	before := v.bytes
 	change(v)
 	v.measure()
-	return before - v.bytes - s.remnantBytes
+	return before - v.bytes
 }
 
 // coarsenLargest cuts down a report that takes more memory than all the rest of its view's, and returns the bytes that this frees.
@@ -277,9 +277,8 @@ func (s *Scheduler) halve(v *view) {
 		}
 	}
 	slices.SortFunc(present, func(a, b int) int { return cmp.Compare(takes[a], takes[b]) })
-	dropped := make([]*report.Report, len(v.reports))
 	for _, number := range present[:len(present)/2] {
-		dropped[number], v.reports[number] = v.reports[number].Report, kept{}
+		s.letGo(number, v.reports[number].Report)
+		v.reports[number] = kept{}
 	}
-	s.leave(v, dropped)
 }

@@ -99,7 +99,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	r.deadline = j.roundDeadline(now)
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
 
-	expected, takes, mayForget := cost{}, make([]float64, n), s.mayForget(j)
+	expected, takes := cost{}, make([]float64, n)
 	for member, read := range r.reads {
 		if read == nil {
 			continue
@@ -110,7 +110,6 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 			j.lose(member, noMemory)
 			continue
 		}
-		s.askForRoofs(j, member, read, mayForget)
 		l := s.usualLink(b)
 		r.awaited[member] = true
 		r.unsent = append(r.unsent, member)
@@ -148,13 +147,7 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 		got = Part{Absence: noMemory, Bytes: got.Bytes}
 	}
 	if got.Reply != nil && got.Reply.Report != nil && j.view != nil {
-		number := j.members[p.member].number
-		s.resetCutoff(number, got.Reply.Report)
-		s.dropLostRoofs(c.branch, got.Reply.Report)
-		s.displace(j.view, number, j.view.keep(number, got.Reply.Report, j.pin))
-	}
-	if got.Reply != nil && got.Reply.Roofs != nil {
-		s.keepRoofs(c.branch, got.Reply.Roofs)
+		s.keepReport(j, c.branch, got.Reply.Report)
 	}
 	if r.calls[p.member] != c {
 		return

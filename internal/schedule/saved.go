@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -42,11 +41,6 @@ type File struct {
 type header struct {
 	// View is nil in the file of a counter's catalogue.
 	View *viewKey
-	// Roofs marks the file of a view's roofs, or without a View that of the branches' own.
-	Roofs bool
-	// Remnant is the id of a remnant, whose file has a Selection and no View. Floors marks the file of the cutoffs.
-	Remnant uint64
-	Floors  bool // the name is part of the saved format
 	// Selection and Slides are those of a view.
 	Selection item.Selection
 	Slides    bool
@@ -59,21 +53,9 @@ type header struct {
 	Branches []string
 }
 
-// FirstFile has the branches' own roofs. It is to be loaded before the others, since it tells which of their reports can safely give way.
-const FirstFile = "roofs"
-
 func (h header) name() string {
-	switch {
-	case h.Remnant != 0:
-		return fmt.Sprintf("remnant-%016x-roofs", h.Remnant)
-	case h.Floors:
-		return "forgotten-roofs"
-	case h.View == nil && h.Roofs:
-		return FirstFile
-	case h.View == nil:
+	if h.View == nil {
 		return fmt.Sprint("catalogue-", h.Counter)
-	case h.Roofs:
-		return h.View.name() + "-roofs"
 	}
 	return h.View.name()
 }
@@ -91,13 +73,12 @@ func (s *Scheduler) file(h header, write func(io.Writer) error) File {
 	return File{h.name(), func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }}
 }
 
-// Unsaved returns the files that are due. If the process is stopping, so is whatever has
-// a branch's newest report, since the next process would otherwise go back to an older one.
+// Unsaved returns the files that are due. If the process is stopping, so is all that has changed.
 func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 	for _, key := range s.forgotten {
 		files = append(files, File{Name: key.name()})
 	}
-	s.forgotten = nil
+	s.forgotten, files = nil, append(files, s.unsavedRecords(now, stopping)...)
 	add := func(h header, write func(io.Writer) error) { files = append(files, s.file(h, write)) }
 	views := maps.Values(s.all)
 	// A stop may be cut short, so the views that are worth most go first.
@@ -113,15 +94,12 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 		deeper := v.guess.Covers(v.savedK + 1)
 		due := v.unsaved && (stopping || now.Sub(v.saved) >= pause || deeper || v.standing && v.gained && now.Sub(v.saved) > pause/16)
 		// The standing views and the catalogues bound every view that has no window and no depth.
-		whole := v.regular() || v.selection.Windowed() || v.selection.Depth != 0
+		whole := stopping || v.regular() || v.selection.Windowed() || v.selection.Depth != 0
 		var reports []*report.Report
 		for i := 0; whole && due && i < len(v.reports); i++ {
 			reports = append(reports, v.reports[i].Report)
 		}
-		if !whole && stopping {
-			reports = s.newerThanStanding(v)
-		}
-		if !due && reports == nil {
+		if !due {
 			continue
 		}
 		guess := v.guess
@@ -141,18 +119,6 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 	return files
 }
 
-// newerThanStanding returns, by the branch's number, those of a view's reports that its counter's standing view does not supersede. It is nil if there are none.
-func (s *Scheduler) newerThanStanding(v *view) (reports []*report.Report) {
-	standing := cmp.Or(s.all[viewKey{Keys: item.Selection{Counter: v.selection.Counter}}], v)
-	for number, r := range v.reports {
-		if r.Report != nil && (standing == v || r.Supersedes(standing.report(number))) {
-			reports = append(reports, make([]*report.Report, number+1-len(reports))...)
-			reports[number] = r.Report
-		}
-	}
-	return reports
-}
-
 // Load takes back a file, which the caller has checked for damage. It is called before any other method.
 // The files may hold far more than the memory does, so the views give way after each one.
 func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
@@ -160,6 +126,12 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	defer s.makeRoom(now, 0)
 	var h header
 	r := bytes.NewReader(data)
+	switch name {
+	case HeadsFile:
+		return s.loadHeads(r)
+	case recordsFile:
+		return s.loadRecords(r)
+	}
 	if err := gob.NewDecoder(r).Decode(&h); err != nil {
 		return err
 	}
@@ -169,14 +141,6 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	numbers := make([]int, len(h.Branches))
 	for i, name := range h.Branches {
 		numbers[i] = s.branchNamed(name).number
-	}
-	switch {
-	case h.Remnant != 0:
-		return s.loadRemnant(h, r, numbers)
-	case h.Floors:
-		return s.loadCutoffs(r, numbers)
-	case h.View == nil && h.Roofs:
-		return s.loadBranchRoofs(r, numbers)
 	}
 	if h.View == nil {
 		catalogue, err := plan.ReadCatalogue(r, s.config.Secret, numbers)
@@ -195,15 +159,8 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	// The view's own file has the guess, and comes first by its name.
-	if v := s.all[*h.View]; h.Roofs && v != nil {
-		v.asked = later(v.asked, h.Asked)
-		s.leave(v, v.takeRoofs(reports))
-		v.measure()
-		return nil
-	}
 	v := s.view(*h.View)
-	v.selection, v.slides, v.roofed = h.Selection, h.Slides, v.roofed || h.Roofs
+	v.selection, v.slides = h.Selection, h.Slides
 	// Until upkeep has chosen its counters, the view of all keys must not give way for any of them.
 	v.standing = !s.config.NoUpkeep && v.key == viewKey{Keys: item.Selection{Counter: v.key.Keys.Counter}}
 	for number, r := range reports {

@@ -17,9 +17,9 @@
 //     for each of some branches. Reads travel in calls (calls.go), which leave as the port allows (port.go).
 //   - deadline.go ends the round when the replies that it lacks are not worth waiting for.
 //   - answer.go hands on the verdict, and a view (views.go) keeps what was learned.
-//     What a view lets go leaves a remnant (remnants.go).
+//     Each branch's record (records.go) bounds it if that is lost.
 //
-// Between questions, upkeep.go keeps the catalogue (survey.go) and the views (refresh.go) fresh.
+// Between questions, upkeep.go keeps the catalogue (survey.go), the views (refresh.go) and the outlines (outlines.go) fresh.
 package schedule
 
 import (
@@ -32,6 +32,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/plan"
 )
 
@@ -47,6 +48,8 @@ type Config struct {
 	Cores int
 	// Progress returns the evidence on a call that has been sent and has not ended. It is called during Advance.
 	Progress func(*Call) Progress
+	// ReadOutline returns the contents of a file from UnsavedOutlines, or nil. Tasks call it, so it must not wait long.
+	ReadOutline func(name string) []byte
 	// NoUpkeep leaves the links alone between questions.
 	// A yardstick or a test then sees only its own traffic. It is off because upkeep prepares familiar questions, and the bounds of missing
 	// branches (journal 05 and 145). Only the plan tput and tests set it. The bytes that it saves were not measured.
@@ -131,8 +134,8 @@ type Scheduler struct {
 	queue
 	views
 	upkeep
-	roofs
-	remnants
+	records
+	outlines
 
 	lastPin uint64
 	// prices has the usual cost of each kind of question.
@@ -162,8 +165,7 @@ func New(config Config) *Scheduler {
 	s := &Scheduler{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), salts: rand.NewChaCha8(seed)}
 	s.numbers = map[string]int{}
 	s.all = map[viewKey]*view{}
-	s.served, s.unroofed = map[*view]bool{}, map[string]bool{}
-	s.cutoffs = map[cutoffKey][]cutoff{}
+	s.shelf = outline.NewShelf(config.ReadOutline)
 	s.askers = map[string]*asker{}
 	s.claims = map[claimKey]*claim{}
 	s.repliesDue = map[int64]float64{}

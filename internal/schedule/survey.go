@@ -28,6 +28,7 @@ const (
 	outlineEvery = 20 * time.Minute
 	// mostTestWait is how long surveys wait for links to be tested. Only a branch can say that its own has been.
 	mostTestWait = 2 * time.Minute
+	formerPart   = 32
 )
 
 // change returns by what factor a branch's total has risen or fallen since it was surveyed, or 0 if that is not known.
@@ -168,13 +169,13 @@ func (s *Scheduler) survey(now time.Time, i int) {
 }
 
 // former returns the numbers of the listed branches that a survey lacks, but that may be put back on the roster while they are away.
-// Like their reports, their listings are kept for viewLife. All of those together may take as much memory as the remnants.
+// Like their reports, their listings are kept for viewLife. All of those together may take one part in formerPart of the memory.
 func (s *Scheduler) former(now time.Time, c *counter, members []*branch) (numbers []int) {
 	isMember := make([]bool, len(s.branches))
 	for _, b := range members {
 		isMember[b.number] = true
 	}
-	room := s.memory() / remnantsPart / len(s.counters)
+	room := s.memory() / formerPart / len(s.counters)
 	for _, b := range s.branches {
 		if isMember[b.number] || now.Sub(cmp.Or(b.left, now)) > viewLife {
 			continue

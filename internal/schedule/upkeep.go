@@ -80,6 +80,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 	s.endLingering(now)
 	s.forgetSlots(now)
 	s.countClaims(now)
+	s.measureRecords()
 	if s.config.NoUpkeep || len(s.roster) == 0 {
 		return
 	}
@@ -92,6 +93,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 		}
 	}
 	s.refreshViews(now)
+	s.fetchOutlines(now)
 }
 
 // chooseCounters has upkeep done for the first few counters, and for any other while questions rank by it.

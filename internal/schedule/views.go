@@ -36,8 +36,6 @@ type view struct {
 	slides    bool
 	// next is nil, or has what upkeep has learned of the window to which this one is about to slide. It is under no key.
 	next *view
-	// standIns is nil, or has the roofs of other views' reports that have bounded missing branches in its answers. It is under no key.
-	standIns *view
 
 	guess *plan.Guess
 	// guessed is the pin of the job that made the guess.
@@ -66,8 +64,6 @@ type view struct {
 	// unsaved means that it has changed since it was saved, and gained that it now bounds a branch that it did not.
 	unsaved, gained bool
 	saved           time.Time
-	// roofed means that its roofs have a file, and roofsBehind that it has kept a report since.
-	roofed, roofsBehind bool
 	// savedK is that of the guess in its file.
 	savedK int
 	// shared is the view as last told to other coordinators.
@@ -108,8 +104,13 @@ func (s *Scheduler) slide(q *Question) {
 	if v.selection == next.selection {
 		return
 	}
+	// A branch that is away keeps its report, which can still bound a part of the new window.
 	for number, r := range v.reports {
-		s.displace(v, number, r.Report)
+		if r.Report != nil && next.report(number) == nil {
+			next.keep(number, r.Report, r.pin)
+		} else {
+			s.letGo(number, r.Report)
+		}
 	}
 	v.tag, v.selection, v.slides, v.freshness = next.tag, next.selection, true, next.freshness
 	v.guess, v.guessed, v.reports, v.halved = next.guess, next.guessed, next.reports, 0
@@ -125,12 +126,8 @@ func (s *Scheduler) viewFor(now time.Time, q *Question, guide *view) *view {
 	case guide != nil && guide.key.Tier == key.Tier && guide.selection == q.Selection && !guide.slides:
 		// The window stands still, and so has aged.
 		v = guide
-		roofed := v.roofed || s.served[v]
 		s.unlist(v)
 		v.key, s.all[key] = key, v
-		if roofed {
-			s.served[v] = true
-		}
 	default:
 		s.limitViews(now)
 		v = s.view(key)
@@ -207,14 +204,15 @@ func (s *Scheduler) forget(v *view) {
 
 // empty lets go of all a view's reports.
 func (s *Scheduler) empty(v *view) {
-	s.leave(v, v.newestReports())
-	v.reports, v.standIns, v.recent, v.next = nil, nil, nil, nil
+	for number, r := range v.reports {
+		s.letGo(number, r.Report)
+	}
+	v.reports, v.recent, v.next = nil, nil, nil
 }
 
 // unlist takes a view from under its key, and has its file removed.
 func (s *Scheduler) unlist(v *view) {
 	delete(s.all, v.key)
-	s.dropRoofs(v)
 	if !v.saved.IsZero() {
 		s.forgotten, v.saved = append(s.forgotten, v.key), time.Time{}
 	}
@@ -232,7 +230,6 @@ func (s *Scheduler) expire(now time.Time) {
 			}
 		}
 	}
-	s.expireRemnants(now)
 	for _, b := range s.branches {
 		if b.Absence != offRoster {
 			continue
@@ -241,9 +238,10 @@ func (s *Scheduler) expire(now time.Time) {
 		if now.Sub(b.left) <= viewLife {
 			continue
 		}
+		s.dropOutlines(b)
 		for _, v := range s.all {
 			if r := v.report(b.number); r != nil {
-				s.raiseCutoff(b.number, r)
+				s.letGo(b.number, r)
 				v.reports[b.number], v.unsaved = kept{}, true
 			}
 		}
@@ -284,8 +282,10 @@ func (v *view) report(number int) *report.Report {
 func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options *plan.Options) {
 	c := &s.counters[j.selection.Counter]
 	options.View, options.Guess, options.Newcomers, options.Catalogue = j.view.tag, guide.guess, c.newcomers, c.catalogue
-	s.leaveDisplaced()
-	bounding, cutoffs, lacking := s.bounding(j), s.cutoffs[cutoffKeyOf(j.selection)], false
+	if !j.isUpkeep() {
+		options.Shelf = s.shelf
+	}
+	bounding, kind, lacking := s.bounding(j), kindOf(j.selection), false
 	for i := range branches {
 		b := &branches[i]
 		if b.Number < len(c.totals) {
@@ -293,12 +293,7 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		}
 		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
 		b.Other, lacking = s.newestBound(bounding, j.selection, b.Number), lacking || b.Last == nil
-		if roof := s.branches[b.Number].roofs.Report(j.selection.Counter); roof != nil && roof.Selection.Includes(j.selection) {
-			b.Roof = roof
-		}
-		if b.Number < len(cutoffs) {
-			b.Outdated = cutoffs[b.Number].outdates
-		}
+		b.Record, b.Forgotten = s.branches[b.Number].record, s.branches[b.Number].forgotten[kind]
 	}
 	if lacking || !guide.guess.Covers(j.k) {
 		options.Lender = lenderFor(j, s.covering(j))
@@ -321,7 +316,12 @@ func (s *Scheduler) covering(j *job) (views []*view) {
 // bounding returns the views whose reports may bound a job's values. A view whose window has slid on still has
 // the old window's report of a branch that is away, so it is enough that it has a window if the job has one.
 func (s *Scheduler) bounding(j *job) (views []*view) {
-	views = s.holders(func(selection item.Selection) bool { return mayInclude(selection, j.selection) })
+	for _, v := range s.all {
+		if mayInclude(v.selection, j.selection) {
+			views = append(views, v, v.next)
+		}
+	}
+	views = slices.DeleteFunc(views, func(v *view) bool { return v == nil || v.reports == nil })
 	slices.SortStableFunc(views, func(a, b *view) int { return cmp.Or(b.read.Compare(a.read), cmp.Compare(a.tag, b.tag)) })
 	return views
 }
@@ -331,21 +331,6 @@ func mayInclude(selection, other item.Selection) bool {
 	moved := selection
 	moved.Since, moved.Until = other.Since, other.Until
 	return selection.Windowed() == other.Windowed() && moved.Includes(other)
-}
-
-// holders returns all that has reports for some selections, whether it is under a key or not.
-func (s *Scheduler) holders(wanted func(item.Selection) bool) (views []*view) {
-	for _, v := range s.all {
-		if wanted(v.selection) {
-			views = append(views, v, v.next, v.standIns)
-		}
-	}
-	for _, r := range s.left {
-		if wanted(r.selection) {
-			views = append(views, r.view)
-		}
-	}
-	return slices.DeleteFunc(views, func(v *view) bool { return v == nil || v.reports == nil })
 }
 
 // newestBound returns a branch's newest report that stands and includes a selection, or nil.
@@ -391,7 +376,6 @@ func (v *view) keep(number int, r *report.Report, pin uint64) (displaced *report
 	}
 	if old.Report == nil || newer {
 		v.reports[number], v.halved, v.unsaved, v.gained = kept{r, pin}, 0, true, v.gained || old.Report == nil
-		v.roofsBehind = true
 	}
 	switch {
 	case old.Report == nil || old.Selection == r.Selection:
@@ -426,10 +410,6 @@ func (v *view) measure() {
 	}
 	if v.next != nil {
 		v.bytes += v.next.bytes
-	}
-	if v.standIns != nil {
-		v.standIns.measure()
-		v.bytes += v.standIns.bytes
 	}
 }
 

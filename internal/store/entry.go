@@ -180,6 +180,7 @@ func (s *Store) applyUpdates(d *decoder) error {
 			r.largest = max(r.largest, old+increment)
 			if increment > 0 {
 				s.changes[c].add(change{slot, old, old + increment}, s.opts.limits.changes)
+				s.recapper.meter.Add(r.row(slot)[0], c, increment)
 			}
 		}
 	}
@@ -217,6 +218,7 @@ func (s *Store) applyEvent(e *event) error {
 	}
 	s.manifest.addEvent(e)
 	if e.Baseline != nil && s.manifest.Seq > 0 {
+		s.recapper.meter.Cut(s.manifest.Seq)
 		// The rest of this group of entries must not change what is pinned.
 		s.unsaved[s.manifest.Seq] = s.pinLocked(s.opts.Now(), true)
 		s.manifest = s.manifest.clone()

@@ -127,6 +127,7 @@ func (s *Store) recover() (*segment, error) {
 	s.manifest.upgrade5()
 	s.savedCounters = s.saved.Counters
 	s.rows = newRows(len(s.opts.Counters))
+	s.recapper.meter = item.NewMeter(len(s.opts.Counters), s.manifest.Seq)
 	s.undo.width = 2 + len(s.opts.Counters)
 	s.allowance.Store(s.saved.Allowance)
 	free, err := s.loadValues()

@@ -224,6 +224,7 @@ type Snapshot struct {
 	// If the branch is shipped to, its shippers had sent every line from before passed.
 	shipped bool
 	passed  int64
+	roofs   []item.Roof
 
 	// Guarded by store.mu.
 	closed bool
@@ -267,7 +268,7 @@ func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
 	h := &s.undo
 	p := &Snapshot{
 		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure,
-		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal,
+		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal, roofs: s.recapper.meter.Roofs(),
 	}
 	for counter := range s.changes {
 		p.changed[counter] = s.changes[counter].end

@@ -211,6 +211,7 @@ type Store struct {
 	fresh    *freshKeys // bound since the last checkpoint began
 	frozen   *freshKeys // being written by a checkpoint, or nil
 	undo     undoLog
+	recapper recapper
 	changes  [item.MaxCounters]changeLog
 	hearing  hearing
 	boundary boundary

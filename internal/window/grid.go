@@ -68,3 +68,13 @@ func down(t, step int64) int64 { return t - (t%step+step)%step }
 func up(t, step int64) int64 { return down(t+step-1, step) }
 
 func ceilUnix(t time.Time) int64 { return t.Add(time.Second - 1).Unix() }
+
+// Edges returns the times of the grid from the start of some step back to the oldest midnight that is kept, the newest first.
+func Edges(from, hour int64) []int64 {
+	grid, oldest := At(time.Unix(from, 0), hour), from-(KeptDays+1)*hoursPerDay*hour
+	edges := make([]int64, 0, StepHours*stepsPerHour+KeptHours+KeptDays+2)
+	for t := from; t > oldest; t = grid.Floor(time.Unix(t-1, 0)) {
+		edges = append(edges, t)
+	}
+	return edges
+}

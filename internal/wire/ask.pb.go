@@ -51,9 +51,8 @@ type Ask struct {
 	// list's entries. The list then also has the items that are above 0 in one of those counters alone.
 	Also uint32 `protobuf:"varint,24,opt,name=also,proto3" json:"also,omitempty"`
 	// After the values of values_of, send the value of the item with each of these ids, which follow one another.
-	ValuesOfIds []byte `protobuf:"bytes,25,opt,name=values_of_ids,json=valuesOfIds,proto3" json:"values_of_ids,omitempty"`
-	// Send the roofs of so many counters, from the first.
-	Roofs         uint32 `protobuf:"varint,26,opt,name=roofs,proto3" json:"roofs,omitempty"`
+	ValuesOfIds   []byte    `protobuf:"bytes,25,opt,name=values_of_ids,json=valuesOfIds,proto3" json:"values_of_ids,omitempty"`
+	Recap         *RecapAsk `protobuf:"bytes,35,opt,name=recap,proto3" json:"recap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,11 +185,11 @@ func (x *Ask) GetValuesOfIds() []byte {
 	return nil
 }
 
-func (x *Ask) GetRoofs() uint32 {
+func (x *Ask) GetRecap() *RecapAsk {
 	if x != nil {
-		return x.Roofs
+		return x.Recap
 	}
-	return 0
+	return nil
 }
 
 // OutlineAsk asks for the ceilings of the largest items in each of some directories.
@@ -199,7 +198,9 @@ type OutlineAsk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each directory, rising from the empty one, three varints: the most ceilings that it may
 	// have, how many bytes it shares with the one before, and how many more. Then those bytes.
-	Directories   []byte `protobuf:"bytes,1,opt,name=directories,proto3" json:"directories,omitempty"`
+	Directories []byte `protobuf:"bytes,1,opt,name=directories,proto3" json:"directories,omitempty"`
+	// If not 0, the branch keeps the directories under this number, and later asks may have only that. It sends no outline if it has forgotten them.
+	Kept          uint64 `protobuf:"fixed64,2,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +240,13 @@ func (x *OutlineAsk) GetDirectories() []byte {
 		return x.Directories
 	}
 	return nil
+}
+
+func (x *OutlineAsk) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
 }
 
 // List asks for exact values, in id order.
@@ -511,11 +519,8 @@ type Tell struct {
 	// Pairs (fingerprint, level of the rise).
 	Rising  []byte   `protobuf:"bytes,8,opt,name=rising,proto3" json:"rising,omitempty"`
 	Outline *Outline `protobuf:"bytes,9,opt,name=outline,proto3" json:"outline,omitempty"`
-	// For each of the ask's roofs, a level that bounds that counter's largest key, with all that is unnamed, in all that the branch
-	// keeps, whatever the read selects. Only the first page has them, and a branch that cannot tell sends none.
-	Roofs []byte `protobuf:"bytes,10,opt,name=roofs,proto3" json:"roofs,omitempty"`
-	// The last batch before those that the roofs cover. It is 0 unless a retention has let some go.
-	RoofsSinceSeq uint64 `protobuf:"varint,11,opt,name=roofs_since_seq,json=roofsSinceSeq,proto3" json:"roofs_since_seq,omitempty"`
+	// Only the first reply about a snapshot has it, and only if it has changed.
+	Recap *Recap `protobuf:"bytes,35,opt,name=recap,proto3" json:"recap,omitempty"`
 	// For each counter, the level of the traffic in the read's window that the branch was too full to count by name,
 	// whatever the prefix and filter, or 255 if the amount is not known. Zeros at the end are left out. Every page has it.
 	Unnamed       []byte `protobuf:"bytes,12,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
@@ -616,18 +621,11 @@ func (x *Tell) GetOutline() *Outline {
 	return nil
 }
 
-func (x *Tell) GetRoofs() []byte {
+func (x *Tell) GetRecap() *Recap {
 	if x != nil {
-		return x.Roofs
+		return x.Recap
 	}
 	return nil
-}
-
-func (x *Tell) GetRoofsSinceSeq() uint64 {
-	if x != nil {
-		return x.RoofsSinceSeq
-	}
-	return 0
 }
 
 func (x *Tell) GetUnnamed() []byte {
@@ -967,7 +965,7 @@ var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
 	"\n" +
-	"\task.proto\x12\ftreetop.wire\"\xe7\x03\n" +
+	"\task.proto\x12\ftreetop.wire\x1a\vrecap.proto\"\xff\x03\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aleaders\x18\x01 \x01(\rR\aleaders\x12&\n" +
 	"\x04list\x18\x02 \x01(\v2\x12.treetop.wire.ListR\x04list\x12\x1d\n" +
@@ -986,11 +984,12 @@ const file_ask_proto_rawDesc = "" +
 	"\vleader_keys\x18\f \x01(\rR\n" +
 	"leaderKeys\x12\x12\n" +
 	"\x04also\x18\x18 \x01(\rR\x04also\x12\"\n" +
-	"\rvalues_of_ids\x18\x19 \x01(\fR\vvaluesOfIds\x12\x14\n" +
-	"\x05roofs\x18\x1a \x01(\rR\x05roofs\".\n" +
+	"\rvalues_of_ids\x18\x19 \x01(\fR\vvaluesOfIds\x12,\n" +
+	"\x05recap\x18# \x01(\v2\x16.treetop.wire.RecapAskR\x05recap\"B\n" +
 	"\n" +
 	"OutlineAsk\x12 \n" +
-	"\vdirectories\x18\x01 \x01(\fR\vdirectories\"U\n" +
+	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x12\n" +
+	"\x04kept\x18\x02 \x01(\x06R\x04kept\"U\n" +
 	"\x04List\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\x12!\n" +
 	"\fskip_leaders\x18\x02 \x01(\rR\vskipLeaders\x12\x14\n" +
@@ -1012,7 +1011,7 @@ const file_ask_proto_rawDesc = "" +
 	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
-	"wider_base\x18\t \x01(\bR\twiderBase\"\x95\x03\n" +
+	"wider_base\x18\t \x01(\bR\twiderBase\"\x82\x03\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12/\n" +
@@ -1022,10 +1021,8 @@ const file_ask_proto_rawDesc = "" +
 	"\x06report\x18\x06 \x01(\v2\x18.treetop.wire.DifferenceR\x06report\x12\x12\n" +
 	"\x04keys\x18\a \x03(\fR\x04keys\x12\x16\n" +
 	"\x06rising\x18\b \x01(\fR\x06rising\x12/\n" +
-	"\aoutline\x18\t \x01(\v2\x15.treetop.wire.OutlineR\aoutline\x12\x14\n" +
-	"\x05roofs\x18\n" +
-	" \x01(\fR\x05roofs\x12&\n" +
-	"\x0froofs_since_seq\x18\v \x01(\x04R\rroofsSinceSeq\x12\x18\n" +
+	"\aoutline\x18\t \x01(\v2\x15.treetop.wire.OutlineR\aoutline\x12)\n" +
+	"\x05recap\x18# \x01(\v2\x13.treetop.wire.RecapR\x05recap\x12\x18\n" +
 	"\aunnamed\x18\f \x01(\fR\aunnamedJ\x04\b\x18\x10\x19\"G\n" +
 	"\aOutline\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
@@ -1080,22 +1077,26 @@ var file_ask_proto_goTypes = []any{
 	(*Leaders)(nil),    // 7: treetop.wire.Leaders
 	(*Entries)(nil),    // 8: treetop.wire.Entries
 	(*Difference)(nil), // 9: treetop.wire.Difference
+	(*RecapAsk)(nil),   // 10: treetop.wire.RecapAsk
+	(*Recap)(nil),      // 11: treetop.wire.Recap
 }
 var file_ask_proto_depIdxs = []int32{
-	2, // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
-	4, // 1: treetop.wire.Ask.report:type_name -> treetop.wire.ReportAsk
-	3, // 2: treetop.wire.Ask.keys:type_name -> treetop.wire.KeysAsk
-	1, // 3: treetop.wire.Ask.outline:type_name -> treetop.wire.OutlineAsk
-	7, // 4: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
-	8, // 5: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
-	9, // 6: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
-	6, // 7: treetop.wire.Tell.outline:type_name -> treetop.wire.Outline
-	8, // 8: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
+	4,  // 1: treetop.wire.Ask.report:type_name -> treetop.wire.ReportAsk
+	3,  // 2: treetop.wire.Ask.keys:type_name -> treetop.wire.KeysAsk
+	1,  // 3: treetop.wire.Ask.outline:type_name -> treetop.wire.OutlineAsk
+	10, // 4: treetop.wire.Ask.recap:type_name -> treetop.wire.RecapAsk
+	7,  // 5: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
+	8,  // 6: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
+	9,  // 7: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
+	6,  // 8: treetop.wire.Tell.outline:type_name -> treetop.wire.Outline
+	11, // 9: treetop.wire.Tell.recap:type_name -> treetop.wire.Recap
+	8,  // 10: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ask_proto_init() }
@@ -1103,6 +1104,7 @@ func file_ask_proto_init() {
 	if File_ask_proto != nil {
 		return
 	}
+	file_recap_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -5,4 +5,4 @@
 // allocates no more than a small multiple of the input's length.
 package wire
 
-//go:generate sh -c "protoc --plugin=protoc-gen-go=$(go tool -n protoc-gen-go) --go_out=. --go_opt=paths=source_relative ask.proto coverage.proto session.proto"
+//go:generate sh -c "protoc --plugin=protoc-gen-go=$(go tool -n protoc-gen-go) --go_out=. --go_opt=paths=source_relative ask.proto coverage.proto recap.proto session.proto"

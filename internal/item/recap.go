@@ -1,0 +1,144 @@
+package item
+
+// A Recap is what a branch says of its own past at one snapshot: where its windows
+// start, and how much its last batches have added. It changes only a few times in a step.
+type Recap struct {
+	// Step is the start of the step in which the snapshot was taken, in Unix seconds.
+	Step  int64
+	Edges Edges
+	Roofs []Roof
+	// Losses counts those that the branch's disk has learned of.
+	Losses uint64
+}
+
+// An Edge says that Seq batches come before a Time, and that the branch knows of nothing amiss in the window from then on.
+type Edge struct {
+	Time int64
+	Seq  uint64
+}
+
+// These take a time's place in an Edge: where a question without a window starts, and where a window does that has only an end.
+const NoWindow, NoStart = 0, 1
+
+// Edges are in no order. They never change once they are shared.
+type Edges []Edge
+
+// At returns how many batches come before a time, if that is known.
+func (edges Edges) At(time int64) (seq uint64, known bool) {
+	for _, e := range edges {
+		if e.Time == time {
+			return e.Seq, true
+		}
+	}
+	return 0, false
+}
+
+// A Roof bounds what the batches after SinceSeq have added, up to Seq or, if it is Open, up to the snapshot.
+type Roof struct {
+	SinceSeq, Seq uint64
+	Open          bool
+	// For each counter, no key has had more than Most, and all together no more than Sum. Either may be Unbounded.
+	Most, Sum [MaxCounters]Level
+}
+
+// LevelAbove is LevelOf for any value. It is Unbounded beyond the scale.
+func LevelAbove(v uint64) Level {
+	if v > MaxValue {
+		return Unbounded
+	}
+	return LevelOf(v)
+}
+
+// Plus returns a level that bounds the sum of two values, each at most its level.
+func (l Level) Plus(other Level) Level {
+	if max(l, other) >= Levels {
+		return Unbounded
+	}
+	return LevelAbove(l.Ceiling() + other.Ceiling())
+}
+
+// meterBuckets keeps what chance adds to a roof at about a 4,000th of the step's traffic.
+const meterBuckets = 1 << 12
+
+// A Meter makes a branch's roofs as its batches arrive, with no memory for each key. It adds up the
+// increments of the open step by a hash of the key. No key can have had more than the fullest bucket.
+type Meter struct {
+	buckets                 []uint64
+	counters                int
+	open, previous, earlier amounts // earlier has all the closed steps
+	told                    []Roof
+}
+
+// amounts is a roof with exact figures, which stop just above MaxValue.
+type amounts struct {
+	sinceSeq  uint64
+	most, sum [MaxCounters]uint64
+}
+
+func capped(v uint64) uint64 { return min(v, MaxValue+1) }
+
+// NewMeter returns one that is to be given every increment after batch seq.
+func NewMeter(counters int, seq uint64) *Meter {
+	none := amounts{sinceSeq: seq}
+	return &Meter{buckets: make([]uint64, counters*meterBuckets), counters: counters, open: none, previous: none, earlier: none}
+}
+
+// Add takes an increment of at most MaxValue. A key must always have the same hash.
+func (m *Meter) Add(hash uint64, counter int, increment uint64) {
+	bucket := &m.buckets[int(hash%meterBuckets)*m.counters+counter]
+	*bucket = capped(*bucket + increment)
+	m.open.most[counter] = max(m.open.most[counter], *bucket)
+	m.open.sum[counter] = capped(m.open.sum[counter] + increment)
+}
+
+// Cut closes the open step after batch seq.
+func (m *Meter) Cut(seq uint64) {
+	if seq == m.open.sinceSeq {
+		return
+	}
+	for c := range m.counters {
+		m.earlier.most[c] = capped(m.earlier.most[c] + m.open.most[c])
+		m.earlier.sum[c] = capped(m.earlier.sum[c] + m.open.sum[c])
+	}
+	m.previous, m.open, m.told = m.open, amounts{sinceSeq: seq}, nil
+	clear(m.buckets)
+}
+
+// Roofs returns those of all that the meter has had, of the last closed step, and of the open one. The caller must not change them.
+//
+// Each change costs bytes on a reply. So the open step's starts at a quarter of the last step's, and when
+// any of its figures is passed, they all leave room for half as much again. Within a step none ever falls.
+func (m *Meter) Roofs() []Roof {
+	if m.told != nil && m.told[2].holds(&m.open) {
+		return m.told
+	}
+	all, closed, open := Roof{SinceSeq: m.earlier.sinceSeq, Open: true}, Roof{SinceSeq: m.previous.sinceSeq, Seq: m.open.sinceSeq}, Roof{SinceSeq: m.open.sinceSeq, Open: true}
+	levels := func(earlier, previous, present uint64) (all, closed, open Level) {
+		open = LevelAbove(max(present, min(max(present+present/2, previous/4), MaxValue)))
+		return LevelAbove(earlier).Plus(open), LevelAbove(previous), open
+	}
+	for c := range m.counters {
+		all.Most[c], closed.Most[c], open.Most[c] = levels(m.earlier.most[c], m.previous.most[c], m.open.most[c])
+		all.Sum[c], closed.Sum[c], open.Sum[c] = levels(m.earlier.sum[c], m.previous.sum[c], m.open.sum[c])
+	}
+	m.told = []Roof{all, closed, open}
+	return m.told
+}
+
+func (r *Roof) holds(a *amounts) bool {
+	for c := range r.Most {
+		if LevelAbove(a.most[c]) > r.Most[c] || LevelAbove(a.sum[c]) > r.Sum[c] {
+			return false
+		}
+	}
+	return true
+}
+
+// After returns a roof of the batches of both r and an earlier one, which reaches at least to r's start.
+func (r Roof) After(earlier Roof) Roof {
+	r.SinceSeq = min(r.SinceSeq, earlier.SinceSeq)
+	for c := range r.Most {
+		r.Most[c], r.Sum[c] = r.Most[c].Plus(earlier.Most[c]), r.Sum[c].Plus(earlier.Sum[c])
+	}
+	return r
+}

@@ -1,0 +1,89 @@
+package outline
+
+import (
+	"encoding/gob"
+	"io"
+	"maps"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// Records are saved in two parts. All of them is written now and then. Their heads are small enough
+// to be synced before each answer, and a new process hears those again on top of the rest. The caller checks what it reads for damage.
+
+// A Head is the newest part of a record.
+type Head struct {
+	Source        proof.Source
+	Recap         []byte
+	Serial, Voids uint64
+}
+
+// SavedHead returns the head of a record that is not nil.
+func (r *Record) SavedHead() Head {
+	recap, _ := proto.Marshal(r.told) // it has only numbers and bytes
+	h := Head{r.Head, recap, r.Serial, r.Voids}
+	h.Source.Asked = time.Time{}
+	return h
+}
+
+// Restore returns the record that a head and an earlier or later record, which may be nil, amount to.
+func (h Head) Restore(r *Record, hour int64) (*Record, error) {
+	next, m := &Record{}, &wire.Recap{}
+	if r != nil && (r.Voids == h.Voids || r.Serial > h.Serial) {
+		*next = *r
+	}
+	if err := proto.Unmarshal(h.Recap, m); err != nil || next.Serial > h.Serial {
+		return next, err
+	}
+	if err := next.take(h.Source, m, hour); err != nil {
+		return nil, err
+	}
+	next.follow(m, nil)
+	next.Serial, next.Voids = h.Serial, h.Voids
+	return next, nil
+}
+
+// An archived is a record with the recap that it has had.
+type archived struct {
+	Record *Record
+	Recap  []byte
+}
+
+// Write returns what writes some records, of which any may be nil. The shelf forgets what none of them needs.
+func (s *Shelf) Write(records []*Record) func(io.Writer) error {
+	directories := s.keepOnly(records)
+	return func(w io.Writer) error {
+		to := gob.NewEncoder(w)
+		err := to.Encode(directories)
+		for _, r := range records {
+			if err == nil && r != nil {
+				err = to.Encode(archived{r.undated(), r.SavedHead().Recap})
+			}
+		}
+		return err
+	}
+}
+
+// Read returns the records that Write wrote, and gives the shelf their directories.
+func (s *Shelf) Read(r io.Reader) (records []*Record, err error) {
+	from, directories := gob.NewDecoder(r), map[uint64]item.Directories{}
+	for err = from.Decode(&directories); err == nil; {
+		var a archived
+		if err = from.Decode(&a); err == nil {
+			a.Record.told = &wire.Recap{}
+			records, err = append(records, a.Record), proto.Unmarshal(a.Recap, a.Record.told)
+		}
+	}
+	if err != io.EOF {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.Copy(s.directories, directories)
+	return records, nil
+}

@@ -1,0 +1,151 @@
+package outline
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+)
+
+// A missing branch is never named at an older snapshot than some report that covers the question has had, since an older one could
+// call a row certain that is known to have lost its place. For the reports that have been let go, one Point stands for all of a kind.
+
+// A Point is a snapshot of a branch. The zero Point is before all.
+type Point struct{ Epoch, Seq uint64 }
+
+// Later returns a point that is not before p, nor before a snapshot. The numbers of
+// two earlier processes cannot be compared, so it then takes the start of the head's.
+func (r *Record) Later(p Point, s proof.Snapshot) Point {
+	switch {
+	case p.Epoch == s.Epoch:
+		return Point{p.Epoch, max(p.Seq, s.Seq)}
+	case p == Point{} || r == nil || s.Epoch == r.Head.Snapshot.Epoch:
+		return Point{s.Epoch, s.Seq}
+	case p.Epoch == r.Head.Snapshot.Epoch:
+		return p
+	}
+	return Point{Epoch: r.Head.Snapshot.Epoch}
+}
+
+// Allows reports whether a report is known to have all that its window had at a point.
+func (r *Record) Allows(s *proof.Source, forgotten Point) bool {
+	if forgotten == (Point{}) {
+		return true
+	}
+	if r == nil {
+		return s.Snapshot.Epoch == forgotten.Epoch && s.Snapshot.Seq >= forgotten.Seq
+	}
+	if _, end, known := r.Window(s.Selection); known && r.Shares(s.Snapshot) >= end {
+		return true
+	}
+	if s.Snapshot.Epoch == forgotten.Epoch {
+		return s.Snapshot.Seq >= forgotten.Seq
+	}
+	return s.Snapshot.Epoch == r.Head.Snapshot.Epoch && s.Snapshot.Seq >= min(forgotten.Seq, r.Head.Snapshot.Seq)
+}
+
+// Known is what a query has of a branch, beside its record. Any part may be nil.
+type Known struct {
+	// Newest is the newest report that covers the question, unless that is before Forgotten.
+	Newest    *proof.Bounds
+	Forgotten Point
+	// Reports may be on other windows. Listing has what the catalogue says of the question's items, for all time.
+	Reports []*proof.Bounds
+	Listing *proof.Bounds
+	Shelf   *Shelf
+}
+
+// Bound composes bounds on the branch with place b. It returns nil if it cannot, or if the newest report is better.
+func (r *Record) Bound(q *proof.Question, b int, k Known) *proof.Bounds {
+	since, end, known := r.Window(q.Selection)
+	if !known {
+		return nil
+	}
+	at, worthIt := r.choose(q, b, k, since)
+	if !worthIt {
+		return nil
+	}
+	pieces := append(slices.Clone(k.Reports), k.Listing)
+	for _, roof := range r.Roofs {
+		pieces = append(pieces, q.RoofPiece(r.Head, roof))
+	}
+	for _, roof := range r.Older {
+		pieces = append(pieces, q.RoofPiece(roof.source(r.Head.Branch), item.Roof{SinceSeq: roof.SinceSeq, Seq: roof.Seq, Most: roof.Most, Sum: roof.Sum}))
+	}
+	from := since
+	if k.Listing != nil && !q.Selection.Windowed() {
+		from = max(from, r.Shares(k.Listing.Snapshot))
+	}
+	for _, stored := range r.tile(q.Selection.Counter, from, min(at.Seq, end)) {
+		pieces = append(pieces, k.Shelf.piece(q, r.Head.Branch, stored))
+	}
+	// A report on more keys is a poor piece, whatever its threshold: its large items from outside the question all count as rivals.
+	composed := q.Compose(b, &r.History, at, slices.DeleteFunc(slices.Clone(pieces), func(p *proof.Bounds) bool { return p == k.Newest && isWider(p, q) }))
+	if composed == nil || k.Newest == nil || composed.Snapshot.Seq > k.Newest.Snapshot.Seq {
+		return composed
+	}
+	if composed.Threshold >= k.Newest.Threshold {
+		return nil
+	}
+	return composed.Naming(k.Newest)
+}
+
+func isWider(p *proof.Bounds, q *proof.Question) bool {
+	return p != nil && p.Selection.Prefix != q.Selection.Prefix
+}
+
+// choose returns the snapshot at which to bound the branch: the newest that a report or an outline reaches, so that a roof is needed
+// only below that. It takes the head if none is in the window, which starts after batch since, or if a newer report has been forgotten.
+func (r *Record) choose(q *proof.Question, b int, k Known, since uint64) (at proof.Snapshot, worthIt bool) {
+	var ends []proof.Snapshot
+	for _, p := range append(slices.Clone(k.Reports), k.Listing) {
+		if q.IsPiece(b, p) && p.Selection.Windowed() == q.Selection.Windowed() && p.Selection.Until == 0 {
+			ends = append(ends, p.Snapshot)
+		}
+	}
+	for _, o := range r.Outlines {
+		if int(o.Counter) == q.Selection.Counter {
+			ends = append(ends, proof.Snapshot{Epoch: o.Epoch, Seq: o.Seq, TakenAtMillis: 1000 * o.Until})
+		}
+	}
+	if k.Newest != nil {
+		at = k.Newest.Snapshot
+	}
+	for _, end := range ends {
+		if end.Seq > max(at.Seq, since) && r.Shares(end) == end.Seq {
+			at = end
+		}
+	}
+	if k.Newest == nil {
+		if at.Epoch == 0 || !r.Allows(&proof.Source{Selection: q.Selection, Snapshot: at}, k.Forgotten) {
+			at = r.Head.Snapshot
+		}
+		return at, true
+	}
+	// A report on the question's own items has their exact values, which is worth more than a few minutes.
+	const minutes = 10 * 60_000
+	own := !isWider(k.Newest, q) && at.TakenAtMillis-k.Newest.Snapshot.TakenAtMillis < minutes
+	return at, !own && r.Shares(at) == at.Seq
+}
+
+// tile returns the outlines that cover the most of the batches from+1 to end, with the fewest batches from outside those.
+func (r *Record) tile(counter int, from, end uint64) (tiles []Stored) {
+	left := slices.DeleteFunc(slices.Clone(r.Outlines), func(o Stored) bool { return int(o.Counter) != counter || !r.holds(o.Span) })
+	for {
+		left = slices.DeleteFunc(left, func(o Stored) bool { return o.Seq <= from || o.SinceSeq >= end })
+		if len(left) == 0 || from >= end {
+			return tiles
+		}
+		waste := func(o Stored) uint64 { return from - min(from, o.SinceSeq) + o.Seq - min(o.Seq, end) }
+		best := slices.MinFunc(left, func(a, b Stored) int {
+			return cmp.Or(cmp.Compare(max(a.SinceSeq, from), max(b.SinceSeq, from)), cmp.Compare(waste(a), waste(b)), cmp.Compare(b.Seq, a.Seq))
+		})
+		tiles, from = append(tiles, best), best.Seq
+	}
+}
+
+// holds reports whether all of some batches are known to be the head's.
+func (r *Record) holds(s Span) bool {
+	return r.Shares(proof.Snapshot{Epoch: s.Epoch, Seq: s.Seq}) == s.Seq
+}

@@ -1,0 +1,215 @@
+// Package outline keeps what bounds a branch once it is away, for any window, prefix or depth. It does no I/O.
+//
+// A branch's replies now and then carry a recap (teller.go): where its windows start, and roofs of its last batches. The
+// coordinator's [Record] of the branch has that and the newest snapshot that was heard of. With those alone, any question
+// has loose bounds at that snapshot. So the coordinator may forget any report, and need never go back to an older one.
+//
+// Outlines of closed steps, hours and days make the bounds tight. They are fetched in the background (wanted.go), and
+// lie on a [Shelf] until the branch is missing. [Record.Bound] then chooses a snapshot and the pieces for it.
+// Package proof adds those up, and checks that they cover the batches, so a poor choice only makes the bounds loose.
+package outline
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// A record keeps the roofs of keptRoofs closed steps, and knows of keptEpochs earlier processes.
+const keptRoofs, keptEpochs = 14, 32
+
+// A Record is what a coordinator has of one branch. It never changes, and a nil Record is empty. Its fields are exported to be saved.
+type Record struct {
+	proof.History
+	// Roofs came with the last recap, and hold at the head. Older has those that they replaced, the newest first.
+	Roofs []item.Roof
+	Older []OlderRoof
+	// ID is that of the last recap, or 0 if some of its edges are not known.
+	ID, Losses uint64
+	Lineage
+	Outlines []Stored
+	// Serial rises with each reply that is taken, and Voids each time that the past is given up.
+	Serial, Voids uint64
+
+	// told is the last recap, as it came.
+	told *wire.Recap
+}
+
+// A Lineage is the last known end of the history that a record's pieces are of. A new process must show that it leads through that.
+type Lineage struct {
+	// The process with EndEpoch told of the end. It is 0 if there is none.
+	EndEpoch, EndRun, EndSeq, EndDigest uint64
+	// Shared is History.Earlier, as of the end.
+	Shared map[uint64]uint64
+}
+
+// A Span is some batches, and who has spoken of them.
+type Span struct {
+	Epoch, SinceSeq, Seq, Generation uint64
+	Sender                           proof.Sender
+}
+
+func spanOf(s *proof.Source) Span {
+	return Span{s.Snapshot.Epoch, s.Snapshot.SinceSeq, s.Snapshot.Seq, s.Generation, s.Sender}
+}
+
+func (s Span) source(branch string) proof.Source {
+	return proof.Source{Branch: branch, Sender: s.Sender, Generation: s.Generation, Snapshot: proof.Snapshot{Epoch: s.Epoch, SinceSeq: s.SinceSeq, Seq: s.Seq}}
+}
+
+// An OlderRoof is a closed one, with where it came from.
+type OlderRoof struct {
+	Span
+	Most, Sum [item.MaxCounters]item.Level
+}
+
+// isJoined reports whether the head is known to be of the lineage.
+func (r *Record) isJoined() bool { return r.EndEpoch == r.Head.Snapshot.Epoch }
+
+// Ask returns what a read that pins a snapshot of the process with some epoch must ask for, or nil. With
+// confirm it says which recap the record has, and with check it has the branch show that the record is of its history.
+func (r *Record) Ask(epoch uint64, confirm, check bool) *wire.RecapAsk {
+	if r == nil {
+		return &wire.RecapAsk{Whole: true}
+	}
+	// One that has been saved is checked in any case, since its process may have gone back meanwhile.
+	check = check || r.EndEpoch != epoch || !r.isJoined() || r.Head.Asked.IsZero()
+	if !confirm && !check && r.ID != 0 {
+		return nil
+	}
+	ask := &wire.RecapAsk{Known: r.ID, Whole: r.ID == 0}
+	if check {
+		ask.Earlier = &wire.LineageEnd{Run: r.EndRun, Seq: r.EndSeq, Digest: r.EndDigest}
+	}
+	return ask
+}
+
+// Hear returns the record after a reply to a read that had some ask. Hour is the fleet's, in seconds. It fails only for a reply that no honest branch sends.
+func (r *Record) Hear(reply *report.Reply, asked *wire.RecapAsk, hour int64) (*Record, error) {
+	head := proof.Source{Branch: reply.Branch, Snapshot: reply.Snapshot, Sender: reply.Sender, Asked: reply.Asked, Generation: reply.Generation, Coverage: reply.Coverage}
+	head.Snapshot.SinceSeq, head.Snapshot.Seq = 0, head.Snapshot.Seq+reply.Ahead
+	m, newer := reply.Recap, r.isBefore(&head)
+	sameProcess := r != nil && r.Head.Snapshot.Epoch == head.Snapshot.Epoch
+	if m == nil && (!newer || !sameProcess || r.Head.Asked.IsZero()) || !newer && !sameProcess {
+		return r, nil
+	}
+	next := new(*cmp.Or(r, &Record{}))
+	next.Serial++
+	if m == nil {
+		next.Head = head
+		return next, nil
+	}
+	// A background read is often overtaken. Its recap is then out of date, but what it says of the lineage is not.
+	if newer {
+		if err := next.take(head, m, hour); err != nil {
+			return r, err
+		}
+	} else if m.End.GetSeq() > head.Snapshot.Seq {
+		return r, errRecap
+	}
+	next.follow(m, asked.GetEarlier())
+	return next, nil
+}
+
+// isBefore reports whether a snapshot is newer than the head. A job's read can pass that of an earlier job, so within a process their numbers decide.
+func (r *Record) isBefore(head *proof.Source) bool {
+	if r == nil || r.Head.Asked.IsZero() {
+		return true
+	}
+	if old, now := r.Head.Snapshot, head.Snapshot; old.Epoch == now.Epoch && old.Seq != now.Seq {
+		return old.Seq < now.Seq
+	}
+	return !head.Asked.Before(r.Head.Asked)
+}
+
+// take moves a record that nobody else has seen to a new head, with its recap.
+func (r *Record) take(head proof.Source, m *wire.Recap, hour int64) error {
+	recap, whole, err := readRecap(m, head.Snapshot.Seq, r.Edges, hour)
+	if err != nil {
+		return err
+	}
+	var older []OlderRoof
+	for _, roof := range slices.Backward(r.Roofs) {
+		renewed := func(other item.Roof) bool {
+			return other.SinceSeq == roof.SinceSeq && (other.Open == roof.Open || roof.Open && other.Seq >= r.Head.Snapshot.Seq)
+		}
+		if r.Head.Snapshot.Epoch != head.Snapshot.Epoch || !slices.ContainsFunc(recap.Roofs, renewed) {
+			span := spanOf(&r.Head)
+			span.SinceSeq = roof.SinceSeq
+			if !roof.Open {
+				span.Seq = roof.Seq
+			}
+			older = append(older, OlderRoof{span, roof.Most, roof.Sum})
+		}
+	}
+	if older != nil {
+		r.Older = append(older, r.Older[:min(len(r.Older), keptRoofs-len(older))]...)
+	}
+	if recap.Losses != r.Losses || head.Generation != r.Head.Generation {
+		r.void()
+	}
+	r.Head, r.Step, r.Roofs, r.Losses, r.ID, r.told = head, recap.Step, recap.Roofs, recap.Losses, 0, m
+	if !slices.Equal(r.Edges, recap.Edges) {
+		r.Edges = slices.Clip(recap.Edges)
+	}
+	if whole {
+		r.ID = m.Id
+	}
+	return nil
+}
+
+// void gives up all that is not of the head itself.
+func (r *Record) void() {
+	r.Older, r.Outlines, r.Lineage, r.Earlier = nil, nil, Lineage{}, nil
+	r.Voids++
+}
+
+// follow takes what a recap of the head's process says of the lineage. Earlier is the end that it was asked about, or nil.
+func (r *Record) follow(m *wire.Recap, earlier *wire.LineageEnd) {
+	switch {
+	case earlier != nil && !m.Follows && (r.isJoined() || r.endsAt(earlier)):
+		r.void()
+	case r.EndEpoch == 0:
+	case r.isJoined() && m.End.GetSeq() < r.EndSeq:
+		r.Earlier = r.Shared
+		return
+	case r.isJoined():
+	case earlier != nil && r.endsAt(earlier):
+		shared := map[uint64]uint64{r.EndEpoch: r.EndSeq}
+		newest := slices.SortedFunc(maps.Keys(r.Shared), func(a, b uint64) int { return cmp.Or(cmp.Compare(r.Shared[b], r.Shared[a]), cmp.Compare(a, b)) })
+		for _, epoch := range newest[:min(len(newest), keptEpochs-1)] {
+			shared[epoch] = r.Shared[epoch]
+		}
+		r.Shared = shared
+	default:
+		r.Earlier = nil
+		return
+	}
+	r.EndEpoch, r.EndRun, r.EndSeq, r.EndDigest = r.Head.Snapshot.Epoch, m.End.GetRun(), m.End.GetSeq(), m.End.GetDigest()
+	r.Earlier = r.Shared
+}
+
+func (l *Lineage) endsAt(end *wire.LineageEnd) bool {
+	return l.EndRun == end.Run && l.EndSeq == end.Seq && l.EndDigest == end.Digest
+}
+
+// Bytes is roughly the memory that a record holds.
+func (r *Record) Bytes() int {
+	if r == nil {
+		return 0
+	}
+	return 1536 + 16*cap(r.Edges) + 56*cap(r.Older) + 72*cap(r.Outlines) + 48*len(r.Shared)
+}
+
+// undated returns the record as it is to be written out. A clock may be set back, so what is read must never pass for new.
+func (r *Record) undated() *Record {
+	saved := *r
+	saved.Head.Asked = time.Time{}
+	return &saved
+}

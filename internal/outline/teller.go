@@ -1,0 +1,160 @@
+package outline
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// recentEdges is how many edges every recap has, and mostRoofs the most roofs that one may.
+const recentEdges, mostRoofs = 5, 3
+
+// MostRecapBytes bounds a recap on the wire.
+const MostRecapBytes = 2 << 10
+
+// A Snapshot is one of a branch's, as package store has it. Two are equal only if they are the same.
+type Snapshot interface {
+	Recap() item.Recap
+	End() lineage.Tip
+	LeadsThrough(end lineage.Tip) bool
+}
+
+// A Teller sends a branch's recaps on one connection. It is safe for concurrent use.
+//
+// A reply has no recap only if its snapshot's is one that the coordinator has said that it has. Roofs only
+// rise or move on, so the newest recap that has reached the coordinator always holds at the newest snapshot that has.
+type Teller struct {
+	mu sync.Mutex
+	// snapshot is the last that was told of, since the reads of one call share it.
+	snapshot Snapshot
+	// sent is the id of the last recap that was, and known that of the one which the coordinator has, or 0.
+	sent, known           uint64
+	sentEdges, knownEdges item.Edges
+}
+
+// Tell returns the recap for the reply to a read that has pinned a snapshot, or nil. The ask may be nil. Hour is the fleet's, in seconds.
+func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
+	t.mu.Lock()
+	told := t.snapshot == p
+	t.mu.Unlock()
+	if told && ask == nil {
+		return nil
+	}
+	r := p.Recap()
+	id := idOf(&r)
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.snapshot = p
+	if ask.GetKnown() == t.sent && t.sent != 0 {
+		t.known, t.knownEdges = t.sent, t.sentEdges
+	}
+	if id == t.known && !ask.GetWhole() && ask.GetEarlier() == nil {
+		return nil
+	}
+	if id != t.known {
+		t.known = 0
+	}
+	t.sent, t.sentEdges = id, r.Edges
+
+	end, times := p.End(), timesOf(r.Step, hour)
+	m := &wire.Recap{Id: id, Step: r.Step, Losses: r.Losses, End: &wire.LineageEnd{Run: end.Run, Seq: end.Seq, Digest: end.Digest}}
+	if e := ask.GetEarlier(); e != nil {
+		m.Follows = p.LeadsThrough(lineage.Tip{Point: lineage.Point{Run: e.Run, Seq: e.Seq}, Digest: e.Digest})
+	}
+	var last uint64
+	for _, time := range times {
+		seq, known := r.Edges.At(time)
+		if known {
+			seq++
+		}
+		m.Edges, last = append(m.Edges, int64(seq-last)), seq
+	}
+	if recent := m.Edges[:min(recentEdges, len(times))]; !ask.GetWhole() && slices.Equal(readEdges(times, recent, t.knownEdges), r.Edges) {
+		m.Edges = recent
+	}
+	for _, roof := range r.Roofs {
+		told := &wire.Roof{SinceSeq: roof.SinceSeq}
+		if !roof.Open {
+			told.Batches = new(roof.Seq - roof.SinceSeq)
+		}
+		for c := range roof.Most {
+			told.Levels = append(told.Levels, byte(roof.Most[c]), byte(roof.Sum[c]))
+		}
+		told.Levels, m.Roofs = bytes.TrimRight(told.Levels, "\x00"), append(m.Roofs, told)
+	}
+	return m
+}
+
+// timesOf returns the times of a recap's edges, in their order.
+func timesOf(step, hour int64) []int64 {
+	times := slices.DeleteFunc(window.Edges(step, hour), func(time int64) bool { return time <= item.NoStart })
+	return append([]int64{item.NoWindow, item.NoStart}, times...)
+}
+
+// readEdges returns the edges at some times. It takes those that were not told from some older ones.
+func readEdges(times, told []int64, older item.Edges) (edges item.Edges) {
+	var last uint64
+	for i, time := range times {
+		seq, known := older.At(time)
+		if i < len(told) {
+			last += uint64(told[i])
+			seq, known = last-1, last > 0
+		}
+		if known {
+			edges = append(edges, item.Edge{Time: time, Seq: seq})
+		}
+	}
+	return edges
+}
+
+func idOf(r *item.Recap) uint64 {
+	le := binary.LittleEndian
+	content := le.AppendUint64(le.AppendUint64(make([]byte, 0, 2<<10), uint64(r.Step)), r.Losses)
+	content, _ = binary.Append(content, le, r.Roofs) // they have a fixed size
+	for _, e := range r.Edges {
+		content = le.AppendUint64(le.AppendUint64(content, uint64(e.Time)), e.Seq)
+	}
+	return xxh3.Hash(content) | 1
+}
+
+var errRecap = errors.New("the recap is malformed")
+
+// readRecap returns a recap of the snapshot that ends at seq. If the older edges do not complete it, it has only those that were told, and is not whole.
+func readRecap(m *wire.Recap, seq uint64, older item.Edges, hour int64) (r item.Recap, whole bool, _ error) {
+	if m.Step < 0 || m.Step > 1<<40 || len(m.Roofs) > mostRoofs || m.End.GetSeq() > seq {
+		return r, false, errRecap
+	}
+	times := timesOf(m.Step, hour)
+	r = item.Recap{Step: m.Step, Losses: m.Losses, Edges: readEdges(times, m.Edges, older)}
+	for _, told := range m.Roofs {
+		roof := item.Roof{SinceSeq: told.SinceSeq, Open: told.Batches == nil}
+		if told.SinceSeq > seq || told.GetBatches() > seq-told.SinceSeq || len(told.Levels) > 2*item.MaxCounters {
+			return r, false, errRecap
+		}
+		if !roof.Open {
+			roof.Seq = told.SinceSeq + *told.Batches
+		}
+		for i, level := range told.Levels {
+			[...]*[item.MaxCounters]item.Level{&roof.Most, &roof.Sum}[i%2][i/2] = item.Level(level)
+		}
+		r.Roofs = append(r.Roofs, roof)
+	}
+	whole = idOf(&r) == m.Id
+	if !whole {
+		r.Edges = readEdges(times, m.Edges, nil)
+	}
+	if len(m.Edges) > len(times) || slices.ContainsFunc(r.Edges, func(e item.Edge) bool { return e.Seq > seq }) {
+		return r, false, errRecap
+	}
+	return r, whole, nil
+}

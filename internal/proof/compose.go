@@ -1,0 +1,217 @@
+package proof
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// A missing branch has seldom reported on just the window that is asked about. But no count is negative, so whatever
+// bounds some batches bounds any part of them, and bounds on batches that follow one another add up. A piece is such a
+// bound: a report, an outline or a roof. Pieces may overlap, or begin early. They must leave no gap, and
+// be of one history. Only numbers of batches decide that, and never times: a finished step can still gain a batch.
+
+// A History is what a branch has said of its own past, as of the newest snapshot that was heard of. It never changes.
+type History struct {
+	// Head is that snapshot, with no selection.
+	Head Source
+	// Step is the start of the step in which it was taken.
+	Step  int64
+	Edges item.Edges
+	// Earlier has, by the epochs of some earlier processes, how many batches the branch has shown that it shares with each.
+	Earlier map[uint64]uint64
+}
+
+// Window returns the batches that the head has in a selection's window: since+1 to end. They
+// are known only if the branch has answered for those very edges, so not if it left before the window began.
+func (h *History) Window(s item.Selection) (since, end uint64, known bool) {
+	start := s.Since
+	if s.Since == 0 && s.Until != 0 {
+		start = item.NoStart
+	}
+	since, known = h.Edges.At(start)
+	end = h.Head.Snapshot.Seq
+	if known && s.Until != 0 && s.Until <= h.Step {
+		end, known = h.Edges.At(s.Until)
+	}
+	return min(since, end), end, known
+}
+
+// Shares returns how many of a snapshot's batches are known to be the head's too.
+func (h *History) Shares(s Snapshot) uint64 {
+	if s.Epoch == h.Head.Snapshot.Epoch {
+		return min(s.Seq, h.Head.Snapshot.Seq)
+	}
+	return min(s.Seq, h.Earlier[s.Epoch])
+}
+
+// RoofPiece returns what a roof, which came from a source, says of the question's items, or nil. Only the sum bounds a group.
+func (q *Question) RoofPiece(source Source, roof item.Roof) *Bounds {
+	p := &Bounds{Source: source, Names: NoNames, Bits: q.Bits}
+	p.Selection, p.Snapshot.SinceSeq, p.Unnamed = q.Selection, roof.SinceSeq, item.Unnamed{}
+	if !roof.Open {
+		p.Snapshot.Seq = roof.Seq
+	}
+	level := roof.Most[q.Selection.Counter]
+	if q.Selection.Depth != 0 {
+		level = roof.Sum[q.Selection.Counter]
+		p.Residual = level.Ceiling()
+	}
+	if level >= item.Levels {
+		return nil
+	}
+	p.Threshold = level.Ceiling()
+	return p
+}
+
+// IsPiece reports whether some bounds, which may be nil, hold for the question's items in their own batches.
+func (q *Question) IsPiece(b int, p *Bounds) bool {
+	if p == nil || p.Unnamed[q.Selection.Counter] >= item.Levels {
+		return false
+	}
+	moved := *p
+	moved.Selection.Since, moved.Selection.Until = q.Selection.Since, q.Selection.Until
+	return q.Admits(b, &moved)
+}
+
+// Compose bounds the branch with place b at a snapshot of its history, by those of some pieces that have the lowest thresholds.
+// It returns nil unless they cover the batches that the snapshot has in the question's window. Any piece may be nil.
+//
+// The bounds have no names, so they add nothing to a lower bound. They were never asked for, so the branch is missing.
+func (q *Question) Compose(b int, h *History, at Snapshot, pieces []*Bounds) *Bounds {
+	since, end, known := h.Window(q.Selection)
+	if !known || h.Shares(at) < at.Seq || at.Seq < since {
+		return nil
+	}
+	at.SinceSeq, at.Seq = since, min(at.Seq, end)
+	pieces = slices.DeleteFunc(slices.Clone(pieces), func(p *Bounds) bool { return !q.IsPiece(b, p) })
+	chain, covered := h.cheapest(pieces, at.SinceSeq, at.Seq)
+	if !covered {
+		return nil
+	}
+	whole := addPieces(chain, q.Selection)
+	if whole == nil {
+		return nil
+	}
+	whole.Branch, whole.Sender, whole.Generation, whole.Coverage = h.Head.Branch, h.Head.Sender, h.Head.Generation, h.Head.Coverage
+	whole.Selection, whole.Snapshot, whole.Bits, whole.Sharers = q.Selection, at, q.Bits, max(1, whole.Sharers)
+	if !q.Admits(b, whole) {
+		return nil
+	}
+	return whole
+}
+
+// cheapest returns the pieces that cover the batches since+1 to end with the lowest sum of thresholds.
+func (h *History) cheapest(pieces []*Bounds, since, end uint64) (chain []*Bounds, covered bool) {
+	// A way covers the batches from since+1 to reach.
+	type way struct {
+		reach, cost uint64
+		last        *Bounds
+		before      *way
+	}
+	ways := []*way{{reach: since}}
+	cheapestTo := func(seq uint64) (best *way) {
+		for _, w := range ways {
+			if w.reach >= seq && (best == nil || w.cost < best.cost) {
+				best = w
+			}
+		}
+		return best
+	}
+	slices.SortStableFunc(pieces, func(a, b *Bounds) int { return cmp.Compare(a.Snapshot.SinceSeq, b.Snapshot.SinceSeq) })
+	for _, p := range pieces {
+		if before := cheapestTo(p.Snapshot.SinceSeq); before != nil {
+			ways = append(ways, &way{h.Shares(p.Snapshot), saturate(before.cost, p.Threshold+1), p, before})
+		}
+	}
+	w := cheapestTo(end)
+	for covered = w != nil; covered && w.last != nil; w = w.before {
+		chain = append(chain, w.last)
+	}
+	return chain, covered
+}
+
+// addPieces returns bounds on the sum of some pieces' values, without a source but for what is unnamed. It returns nil if a group may be beyond the scale.
+func addPieces(pieces []*Bounds, s item.Selection) *Bounds {
+	whole := &Bounds{Names: NoNames}
+	var parts []excessPart
+	for _, p := range pieces {
+		match := NewMatch(p.Names, NoNames)
+		singles := Cover{p.Threshold, p.singlesBeyond(match)}
+		walk := singles.Walk()
+		for _, c := range p.Beyond(match).Ceilings.Unpack() {
+			parts = append(parts, excessPart{c.Fingerprint(), walk.Excess(c.Fingerprint()) > 0, c.Level().Ceiling() - p.Threshold})
+		}
+		whole.Threshold, whole.Sharers = saturate(whole.Threshold, p.Threshold), whole.Sharers+max(p.Sharers, min(singles.Ceilings.Len(), 1))
+		// A piece that has no residual keeps its threshold when the others' are weighed.
+		if p.Residual > 0 {
+			whole.Residual, whole.Unweighed = saturate(whole.Residual, saturate(p.Residual, p.smallNames())), saturate(whole.Unweighed, p.Unweighed)
+		} else {
+			whole.Unweighed = saturate(whole.Unweighed, p.Threshold)
+		}
+		whole.Unnamed[s.Counter] = whole.Unnamed[s.Counter].Plus(p.Unnamed[s.Counter])
+	}
+	if whole.Residual == math.MaxUint64 {
+		whole.Residual = 0
+	}
+	if !whole.setCeilings(parts) {
+		if s.Depth != 0 {
+			return nil
+		}
+		// No key has more at one branch.
+		*whole = Bounds{Source: whole.Source, Names: NoNames, Cover: Cover{Threshold: item.MaxValue}}
+	}
+	return whole
+}
+
+// smallNames returns the sum of the named values that are not above the threshold.
+func (b *Bounds) smallNames() (sum uint64) {
+	for _, value := range b.Values.Unpack() {
+		if value <= b.Threshold {
+			sum = saturate(sum, value)
+		}
+	}
+	return sum
+}
+
+// An excessPart is by how much one ceiling of one piece is above its threshold.
+type excessPart struct {
+	fingerprint item.Fingerprint
+	single      bool
+	excess      uint64
+}
+
+// setCeilings gives each fingerprint the sum of its parts above the threshold. It reports whether all are on the scale.
+func (b *Bounds) setCeilings(parts []excessPart) bool {
+	slices.SortFunc(parts, func(a, b excessPart) int { return cmp.Compare(a.fingerprint, b.fingerprint) })
+	var all, singles []Ceiling
+	for i := 0; i < len(parts); {
+		fp, most, single := parts[i].fingerprint, b.Threshold, true
+		for ; i < len(parts) && parts[i].fingerprint == fp; i++ {
+			most, single = saturate(most, parts[i].excess), single && parts[i].single
+		}
+		if most > item.MaxValue {
+			return false
+		}
+		all = append(all, NewCeiling(fp, item.LevelOf(most)))
+		if single {
+			singles = append(singles, all[len(all)-1])
+		}
+	}
+	b.Ceilings, b.Singles = PackCeilings(all), PackCeilings(singles)
+	return b.Threshold <= item.MaxValue
+}
+
+// Naming returns composed bounds with the exact values of a report on the same batches, or b if the report is on others.
+func (b *Bounds) Naming(report *Bounds) *Bounds {
+	at, own := report.Snapshot, b.Snapshot
+	if at.Epoch != own.Epoch || at.SinceSeq != own.SinceSeq || at.Seq != own.Seq || report.Branch != b.Branch || !report.Selection.Includes(b.Selection) {
+		return b
+	}
+	named := *b
+	named.Source, named.Names, named.Values, named.Also = report.Source, report.Names, report.Values, report.Also
+	named.Selection, named.Asked = b.Selection, b.Asked
+	return &named
+}

@@ -1,0 +1,168 @@
+package schedule
+
+import (
+	"encoding/gob"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/outline"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// Each branch has a record (package outline), which can bound it at the newest snapshot that was heard of, whatever is asked.
+// So a view may drop any report. It only notes how new that was, and no older report then stands in for the branch.
+//
+// The records' heads are saved before each answer leaves, with how new the reports were. The next process
+// takes it that it has forgotten all of those, and uses a saved report only if that is as new.
+
+// HeadsFile is the one from UnsavedHeads. If it is lost, the others may be known to be out of date.
+const HeadsFile, recordsFile = "heads", "records"
+
+// recorded is a branch's part of that.
+type recorded struct {
+	record *outline.Record
+	// unconfirmed means that a recap has come, which the branch will send again until it is told so.
+	unconfirmed bool
+	// had and forgotten have the newest snapshots of the reports that views have had and have let go, by kindOf.
+	had, forgotten [4 * item.MaxCounters]outline.Point
+}
+
+type records struct {
+	// recordBytes is the memory of them all, and of the shelf, when that was last measured.
+	recordBytes int
+	// headsDue means that an answer has been made since the heads were saved. The records were saved at recordsSaved, and may have changed since.
+	headsDue, recordsChanged bool
+	recordsSaved             time.Time
+}
+
+// kindOf numbers the selections that share what is forgotten. None includes a selection of another kind.
+func kindOf(s item.Selection) int {
+	kind := 4*s.Counter + 2*min(s.Depth, 1)
+	if s.Windowed() {
+		kind++
+	}
+	return kind
+}
+
+// askForRecap adds what the record needs to the first read of a call that pins a snapshot.
+func (b *branch) askForRecap(ask *wire.Ask) {
+	ask.Recap, b.unconfirmed = b.record.Ask(b.Epoch, b.unconfirmed, ask.Outline.GetKept() != 0), false
+}
+
+// hear takes a reply to a read that has pinned a snapshot, whether or not its job still wants it.
+func (s *Scheduler) hear(b *branch, ask *wire.Ask, reply *report.Reply) (err error) {
+	b.record, err = b.record.Hear(reply, ask.Recap, s.hour())
+	b.unconfirmed, s.recordsChanged = b.unconfirmed || reply.Recap != nil, s.recordsChanged || reply.Recap != nil
+	return err
+}
+
+// keepReport gives a job's view a report that has just come.
+func (s *Scheduler) keepReport(j *job, b *branch, r *report.Report) {
+	had := &b.had[kindOf(r.Selection)]
+	*had = b.record.Later(*had, r.Snapshot)
+	s.letGo(b.number, j.view.keep(b.number, r, j.pin))
+}
+
+// letGo notes that a view no longer has a report of a branch, which may be nil.
+func (s *Scheduler) letGo(number int, r *report.Report) {
+	if b := s.branches[number]; r != nil {
+		forgotten := &b.forgotten[kindOf(r.Selection)]
+		*forgotten = b.record.Later(*forgotten, r.Snapshot)
+	}
+}
+
+func (s *Scheduler) measureRecords() {
+	s.recordBytes = s.shelf.SetRoom(s.memory() / shelfPart)
+	for _, b := range s.branches {
+		s.recordBytes += b.record.Bytes()
+	}
+}
+
+// A savedHead has those of its branch's points that are not zero. Their epochs are XORed with the head's, which leaves little to write.
+type savedHead struct {
+	outline.Head
+	Kinds []uint8
+	Had   []outline.Point
+}
+
+// UnsavedHeads returns the file that is to be synced before any answer so far is passed on, if that is due or is wanted again.
+func (s *Scheduler) UnsavedHeads(again bool) (_ File, due bool) {
+	if !s.headsDue && !again {
+		return File{}, false
+	}
+	s.headsDue = false
+	all, heads := s.allRecords(), make([]savedHead, len(s.branches))
+	for number, b := range s.branches {
+		for kind, p := range b.had[:4*len(s.counters)] {
+			if h := &heads[number]; p != (outline.Point{}) && b.record != nil {
+				h.Kinds, h.Had = append(h.Kinds, uint8(kind)), append(h.Had, outline.Point{Epoch: p.Epoch ^ b.record.Head.Snapshot.Epoch, Seq: p.Seq})
+			}
+		}
+	}
+	return File{HeadsFile, func(w io.Writer) error {
+		var known []savedHead
+		for number, r := range all {
+			if r != nil {
+				heads[number].Head = r.SavedHead()
+				known = append(known, heads[number])
+			}
+		}
+		return gob.NewEncoder(w).Encode(known)
+	}}, true
+}
+
+func (s *Scheduler) allRecords() []*outline.Record {
+	all := make([]*outline.Record, len(s.branches))
+	for number, b := range s.branches {
+		all[number] = b.record
+	}
+	return all
+}
+
+// unsavedRecords returns their file as often as that of the view of all keys.
+func (s *Scheduler) unsavedRecords(now time.Time, stopping bool) []File {
+	if !s.recordsChanged || !stopping && now.Sub(s.recordsSaved) < saveEvery+savePerBranch*time.Duration(len(s.branches)) {
+		return nil
+	}
+	s.recordsChanged, s.recordsSaved = false, now
+	return []File{{recordsFile, s.shelf.Write(s.allRecords())}}
+}
+
+func (s *Scheduler) loadHeads(from io.Reader) error {
+	var heads []savedHead
+	if err := gob.NewDecoder(from).Decode(&heads); err != nil {
+		return err
+	}
+	for _, h := range heads {
+		b := s.branchNamed(h.Source.Branch)
+		record, err := h.Restore(b.record, s.hour())
+		if err != nil || len(h.Kinds) != len(h.Had) || slices.ContainsFunc(h.Kinds, func(kind uint8) bool { return int(kind) >= len(b.had) }) {
+			return errors.Join(errors.New("its parts do not fit together"), err)
+		}
+		for i, kind := range h.Kinds {
+			b.had[kind] = outline.Point{Epoch: h.Had[i].Epoch ^ h.Source.Snapshot.Epoch, Seq: h.Had[i].Seq}
+		}
+		b.record, b.forgotten = record, b.had
+	}
+	return nil
+}
+
+func (s *Scheduler) loadRecords(from io.Reader) error {
+	all, err := s.shelf.Read(from)
+	for _, r := range all {
+		b := s.branchNamed(r.Head.Branch)
+		if b.record != nil {
+			r, err = b.record.SavedHead().Restore(r, s.hour())
+		}
+		if err != nil {
+			return err
+		}
+		b.record = r
+	}
+	s.measureRecords()
+	return err
+}
