@@ -31,7 +31,7 @@ const (
 
 // A deed is a file that gives the folder of views an id and a number. A coordinator whose disk takes no change declares
 // that number void in etcd, and goes on answering. The next process reads etcd before it starts, and drops a folder whose deed is void.
-// Once the disk has all the roofs again, the folder gets the next number. Numbers only rise, so a write that lands late does no harm.
+// Once the disk has the heads again, the folder gets the next number. Numbers only rise, so a write that lands late does no harm.
 type deed struct {
 	mu sync.Mutex
 	// id is empty if the disk may have no deed.
@@ -69,17 +69,17 @@ func (e *Engine) writeDeed(id string, number uint64) error {
 
 // saveDeed is called with the turn. If it fails, the next process only knows less.
 func (e *Engine) saveDeed(number uint64) {
-	if d := &e.roofs.deed; e.writeDeed(d.id, number) == nil {
+	if d := &e.heads.deed; e.writeDeed(d.id, number) == nil {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.saved = number
 	}
 }
 
-// voidDeed returns nil once etcd knows that the folder may lack the roofs of any answer so far.
+// voidDeed returns nil once etcd knows that the folder may lack the heads of any answer so far.
 // It asks each time, since etcd may have lost its disk.
 func (e *Engine) voidDeed(ctx context.Context) error {
-	d := &e.roofs.deed
+	d := &e.heads.deed
 	d.mu.Lock()
 	id, number := d.id, d.drawn
 	d.doubted = max(d.doubted, number)
@@ -101,7 +101,7 @@ func (e *Engine) voidDeed(ctx context.Context) error {
 
 // repeatVoid tells etcd again of a deed that is void, in case it has lost its disk since the last answer.
 func (e *Engine) repeatVoid(ctx context.Context) {
-	if e.roofs.deed.isVoid() {
+	if e.heads.deed.isVoid() {
 		_ = e.voidDeed(ctx) // the next call tries again
 	}
 }
@@ -126,7 +126,7 @@ func (e *Engine) loadDeed() bool {
 	if e.config.Shared == nil {
 		return true
 	}
-	d := &e.roofs.deed
+	d := &e.heads.deed
 	text, err := os.ReadFile(filepath.Join(e.config.Dir, deedName))
 	if err == nil {
 		_, err = fmt.Sscanln(string(text), &d.id, &d.saved)
@@ -151,8 +151,8 @@ func (e *Engine) loadDeed() bool {
 
 // firstDeed gives a folder that has none its deed, without which a disk that fails stops the rankings. It is called with the turn.
 func (e *Engine) firstDeed() {
-	d := &e.roofs.deed
-	if e.config.Shared == nil || d.id != "" || e.roofs.forGood {
+	d := &e.heads.deed
+	if e.config.Shared == nil || d.id != "" || e.heads.forGood {
 		return
 	}
 	if id := rand.Text(); e.writeDeed(id, 1) == nil {

@@ -62,11 +62,11 @@ func withEtcd(t *testing.T) (*Engine, *store) {
 }
 
 func (e *Engine) hang() (undo func()) {
-	e.roofs.turn <- struct{}{}
-	e.roofs.patience = time.Millisecond
+	e.heads.turn <- struct{}{}
+	e.heads.patience = time.Millisecond
 	return func() {
-		e.roofs.patience = time.Minute
-		<-e.roofs.turn
+		e.heads.patience = time.Minute
+		<-e.heads.turn
 	}
 }
 
@@ -76,7 +76,7 @@ func TestACoordinatorWhoseDiskHangsStillRanks(t *testing.T) {
 		undo := e.hang()
 		check(t, e.answerOnce(t))
 		// Only the first answer waits.
-		e.roofs.patience = time.Hour
+		e.heads.patience = time.Hour
 		check(t, e.answerOnce(t))
 		s.wantViews(t, e, 0)
 		undo()
@@ -105,7 +105,7 @@ func TestADeedThatLandsLateIsVoidToo(t *testing.T) {
 	e, s := withEtcd(t)
 	e.hang()
 	check(t, e.answerOnce(t))
-	number := e.roofs.deed.nextIfDoubted()
+	number := e.heads.deed.nextIfDoubted()
 	check(t, e.answerOnce(t))
 	e.saveDeed(number)
 	s.wantViews(t, e, 0)

@@ -76,8 +76,11 @@ type Engine struct {
 
 	observer observer
 	callQueues
-	roofs   roofKeeper
-	replies *replybudget.Budget
+	heads         headKeeper
+	outlineReader outlineReader
+	// outlinesFailed is when that was last logged.
+	outlinesFailed time.Time
+	replies        *replybudget.Budget
 	// syncFile syncs a file in the folder of views. Tests make it slow.
 	syncFile func(*os.File) error
 
@@ -105,10 +108,10 @@ func New(config Config) (*Engine, error) {
 		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), alarm: time.NewTimer(0), callQueues: newCallQueues(),
 		syncFile: (*os.File).Sync, replies: replybudget.New(), askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
 	}
-	e.roofs = roofKeeper{turn: make(chan struct{}, 1), patience: roofPatience}
+	e.heads = headKeeper{turn: make(chan struct{}, 1), patience: diskPatience}
 	e.scheduler = schedule.New(schedule.Config{
 		Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
-		Hour: config.Hour, Memory: config.Memory, Cores: runtime.GOMAXPROCS(0), Progress: e.progress,
+		Hour: config.Hour, Memory: config.Memory, Cores: runtime.GOMAXPROCS(0), Progress: e.progress, ReadOutline: e.readOutline,
 	})
 	e.replies.SetLimit(e.scheduler.ReplyLimit())
 	e.metrics = newMetrics(config.Registerer, func() (usage schedule.Usage) {
@@ -145,6 +148,10 @@ func (e *Engine) Run(ctx context.Context) {
 	e.observeAll(time.Now())
 	e.serveCalls(ctx)
 	workers.Go(func() { every(ctx, observeEvery, e.observeAll) })
+	workers.Go(func() {
+		every(ctx, saveEvery, e.saveOutlines)
+		e.saveOutlines(time.Now())
+	})
 	workers.Go(func() { every(ctx, hintsEvery, e.exchangeHints) })
 	workers.Go(func() { every(ctx, repeatVoidEvery, func(time.Time) { e.repeatVoid(ctx) }) })
 	workers.Go(func() {
@@ -154,8 +161,8 @@ func (e *Engine) Run(ctx context.Context) {
 		})
 		e.saveFiles(true)
 		// The turn is kept, since nothing may be written once Run has returned.
-		e.roofs.turn <- struct{}{}
-		_ = e.writeRoofs(true)
+		e.heads.turn <- struct{}{}
+		_ = e.writeHeads(true)
 	})
 	for {
 		select {
@@ -274,7 +281,7 @@ func (e *Engine) await(ctx context.Context, q *schedule.Question, answered <-cha
 	select {
 	case got := <-answered:
 		if q.Key == "" && got.Err == nil {
-			got.Err = e.saveRoofs(ctx, q.Due().Add(-afterDisk))
+			got.Err = e.saveHeads(ctx)
 		}
 		return got.Outcome, got.Err
 	case <-ctx.Done():

@@ -3,7 +3,6 @@ package engine
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -24,7 +22,7 @@ import (
 // checksum also covers the format, the secret and the counters, so a file from
 // another version or fleet looks damaged, and is dropped.
 const (
-	savedFormat = "treetop view 5"
+	savedFormat = "treetop view 6"
 	saveEvery   = 250 * time.Millisecond
 )
 
@@ -45,41 +43,22 @@ func (e *Engine) saveFiles(stopping bool) {
 	}
 }
 
-// save writes or removes some files, in order. They are synced at once, which on most disks takes
-// little longer than to sync one. Until the folder is synced, a power cut may undo that.
-func (e *Engine) save(files ...schedule.File) error {
-	drafts, errs := make([]*os.File, len(files)), make([]error, len(files))
-	var syncs sync.WaitGroup
-	for i, f := range files {
-		if f.Write == nil {
-			continue
-		}
-		drafts[i], errs[i] = os.CreateTemp(e.viewsDir(), "."+f.Name)
-		if errs[i] == nil {
-			defer os.Remove(drafts[i].Name())
-			err := e.write(drafts[i], f)
-			syncs.Go(func() {
-				errs[i] = errors.Join(err, e.syncFile(drafts[i]), drafts[i].Close())
-				// A disk that takes one sync at a time can need longer than the patience for a whole group.
-				if errs[i] == nil && schedule.HasRoofs(f.Name) {
-					e.roofs.moved.Store(new(time.Now()))
-				}
-			})
-		}
+// save writes or removes a file. Until the folder is synced, a power cut may undo that.
+func (e *Engine) save(f schedule.File) error {
+	path := filepath.Join(e.viewsDir(), f.Name)
+	if f.Write == nil {
+		_ = os.Remove(path) // one that stays is dropped at the next start
+		return nil
 	}
-	syncs.Wait()
-	if err := cmp.Or(errs...); err != nil {
+	draft, err := os.CreateTemp(e.viewsDir(), "."+f.Name)
+	if err != nil {
 		return err
 	}
-	for i, f := range files {
-		path := filepath.Join(e.viewsDir(), f.Name)
-		if f.Write == nil {
-			_ = os.Remove(path) // one that stays is dropped at the next start
-		} else if err := os.Rename(drafts[i].Name(), path); err != nil {
-			return err
-		}
+	defer os.Remove(draft.Name())
+	if err := errors.Join(e.write(draft, f), e.syncFile(draft), draft.Close()); err != nil {
+		return err
 	}
-	return nil
+	return os.Rename(draft.Name(), path)
 }
 
 func (e *Engine) write(w io.Writer, f schedule.File) error {
@@ -99,25 +78,23 @@ func (e *Engine) Load() error {
 		e.config.LimitMemory(schedule.CollectorLimit(e.config.Memory))
 	}
 	files, err := os.ReadDir(e.viewsDir())
-	if !e.loadDeed() || slices.ContainsFunc(files, e.showsLostRoofs) {
-		e.config.Logger.Warn("dropping all saved views, since they may be older than the last answers: branches that are away are unbounded until they are back")
+	if !e.loadDeed() || e.load(filepath.Join(e.viewsDir(), schedule.HeadsFile)) != nil {
+		if len(files) > 0 {
+			e.config.Logger.Warn("dropping all saved views, since they are from another version or may be older than the last answers: branches that are away are unbounded until they are back")
+		}
 		e.dropAll(files)
 		files = nil
 	}
-	if i := slices.IndexFunc(files, func(file os.DirEntry) bool { return file.Name() == schedule.FirstFile }); i > 0 {
-		files = slices.Concat(files[i:i+1], files[:i], files[i+1:])
-	}
-	for _, file := range files {
+	for _, file := range slices.DeleteFunc(files, func(file os.DirEntry) bool { return file.Name() == schedule.HeadsFile }) {
 		path := filepath.Join(e.viewsDir(), file.Name())
 		if err := e.load(path); err != nil {
 			e.config.Logger.Warn("dropping a saved view, which will be learned again", "file", path, "error", err)
 			_ = os.Remove(path)
 		}
 	}
-	// The folder gets its deed before the first answer needs one.
-	if e.config.Shared != nil {
-		_ = e.awaitDisk(context.Background())
-	}
+	e.sweepOutlines()
+	// The folder gets its heads and its deed before the first answer needs them.
+	_ = e.awaitDisk(context.Background())
 	return err
 }
 

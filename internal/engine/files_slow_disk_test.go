@@ -26,7 +26,7 @@ func withSlowDisk(t *testing.T, atOnce int) (*Engine, *store) {
 		<-busy
 		return nil
 	}
-	t.Cleanup(func() { e.roofs.turn <- struct{}{} })
+	t.Cleanup(func() { e.heads.turn <- struct{}{} })
 	return e, s
 }
 
@@ -118,7 +118,7 @@ func TestADiskThatHangsInACrowdIsGivenUp(t *testing.T) {
 			}
 			return slow(f)
 		}
-		if took := e.crowd(t, 2*syncsAtOnce, schedule.Question{}); took > slowSync+roofPatience {
+		if took := e.crowd(t, 2*syncsAtOnce, schedule.Question{}); took > slowSync+diskPatience {
 			t.Errorf("the last answer took %v", took)
 		}
 		s.wantViews(t, e, 0)

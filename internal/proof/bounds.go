@@ -160,7 +160,7 @@ type Bounds struct {
 	// of a single ceiling may be divided among so many items, and the residual leaves out up to Unweighed of each item.
 	Sharers   int
 	Unweighed uint64
-	Bits     int
+	Bits      int
 }
 
 // Of returns the least and the most that an item can have.

@@ -47,7 +47,9 @@ type outlines struct {
 	unsavedOutlines           []File
 }
 
-func (s *Scheduler) stepTime() time.Duration { return time.Duration(window.Step(s.hour())) * time.Second }
+func (s *Scheduler) stepTime() time.Duration {
+	return time.Duration(window.Step(s.hour())) * time.Second
+}
 
 // fetchOutlines starts a job for the next branch that is due an outline, and for the others that want the same.
 func (s *Scheduler) fetchOutlines(now time.Time) {
@@ -119,7 +121,7 @@ func (s *Scheduler) dueOutline(now time.Time, b *branch) (_ outline.Want, bytes 
 		b.nextOutline = now.Add(min(untilNext, step/4))
 	case spare < 0:
 		b.nextOutline = now.Add(min(untilNext, seconds(-spare/rate)))
-	case b.Link.UpCredit < 2*cost:
+	case b.Link.UpCredit < 1.5*cost:
 		b.nextOutline = now.Add(step / 100)
 	default:
 		return want, bytes

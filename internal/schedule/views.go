@@ -106,7 +106,7 @@ func (s *Scheduler) slide(q *Question) {
 	}
 	// A branch that is away keeps its report, which can still bound a part of the new window.
 	for number, r := range v.reports {
-		if r.Report != nil && next.report(number) == nil {
+		if r.Report != nil && next.report(number) == nil && s.branches[number].Absence != nil {
 			next.keep(number, r.Report, r.pin)
 		} else {
 			s.letGo(number, r.Report)

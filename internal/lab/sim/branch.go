@@ -13,6 +13,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/lab/workload"
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -112,6 +113,7 @@ func needsDisk(selected map[item.Selection]bool, reads *wire.Reads, keys int, hu
 type session struct {
 	branch *branch
 	pins   map[uint64]pin
+	recaps outline.Teller
 	// mostReads is the most round trips that any one pin has served.
 	mostReads int
 	// keysRead counts the keys that the last request has read.
@@ -163,7 +165,12 @@ func (s *session) serve(now time.Time, reporters func(read int) answerer, body [
 		}
 	}
 	for i, read := range reads.Reads {
+		var recap *wire.Recap
+		if reads.Take {
+			recap = s.recaps.Tell(recapped{s.branch, seq, takenAt}, read.Ask.Recap, s.branch.fleet.hour())
+		}
 		err := s.read(now, reporters(i), seq, read, func(part *wire.Part) {
+			part.Tell.Recap, recap = recap, nil
 			reply.Parts = append(reply.Parts, part)
 			if part.Tell.More {
 				send()
@@ -222,14 +229,10 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 	if _, ok := b.fleet.library.numbers[selection.Prefix]; !ok {
 		return fmt.Errorf("the traffic has no directory %q", selection.Prefix)
 	}
-	var roofs []byte
-	for counter := range int(read.Ask.GetRoofs()) {
-		roofs = append(roofs, byte(report.RoofLevel(b.countsOf(item.Selection{}, seq).table(now, item.Selection{Counter: counter}, counter))))
-	}
 	since, end := b.span(selection, seq)
 	var unnamed item.Unnamed
 	tell := func(tell *wire.Tell) error {
-		tell.Roofs, tell.Unnamed, roofs = roofs, report.TellUnnamed(unnamed), nil
+		tell.Unnamed = report.TellUnnamed(unnamed)
 		send(&wire.Part{SinceSeq: since, Ahead: seq - end, Tell: tell})
 		return nil
 	}

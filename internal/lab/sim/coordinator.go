@@ -39,6 +39,8 @@ type coordinator struct {
 	port  *netmodel.Port
 	// files are written only if a process comes to read them.
 	files map[string]func(io.Writer) error
+	// outlines is like files, but tasks read it.
+	outlines sync.Map
 	// process is nil while it is down.
 	process *process
 	// moves is by how many places the client that was given this coordinator has moved on.
@@ -100,6 +102,7 @@ func (c *coordinator) start() {
 	p := &process{coordinator: c, started: f.now, calls: map[*schedule.Call]*call{}}
 	p.scheduler = schedule.New(schedule.Config{
 		Secret: f.secret, Counters: counters, Hour: f.config.Hour, Memory: f.config.Memory, Cores: f.config.Cores, Seed: f.random.Uint64(), Progress: p.progress,
+		ReadOutline: c.readOutline,
 	})
 	p.cores, p.backlogs = cores{fleet: f, freeAt: make([]time.Duration, f.config.Cores)}, map[uint64]*backlog{}
 	// The operator has told the coordinator what its port carries.
@@ -224,7 +227,9 @@ func (p *process) advance() {
 		p.answered = append(p.answered, a)
 		p.cores.run(Work{AnswerBranch: len(p.members)}, func() {
 			p.answered = slices.DeleteFunc(p.answered, func(other *asker) bool { return other == a })
-			p.write(p.scheduler.UnsavedRoofs())
+			if file, due := p.scheduler.UnsavedHeads(false); due {
+				p.write([]schedule.File{file})
+			}
 			a.finish(got.Outcome, nil)
 		})
 	}
@@ -352,7 +357,19 @@ func (p *process) progress(scheduled *schedule.Call) (progress schedule.Progress
 
 func (p *process) save() {
 	p.write(p.scheduler.Unsaved(p.fleet.time(), false))
-	p.write(p.scheduler.UnsavedRoofs())
+	for _, file := range p.scheduler.UnsavedOutlines() {
+		if file.Write != nil {
+			p.outlines.Store(file.Name, file.Write)
+		}
+	}
+}
+
+func (c *coordinator) readOutline(name string) []byte {
+	var file bytes.Buffer
+	if write, found := c.outlines.Load(name); found {
+		_ = write.(func(io.Writer) error)(&file) // a buffer cannot fail
+	}
+	return file.Bytes()
 }
 
 func (p *process) write(files []schedule.File) {

@@ -121,6 +121,7 @@ func New(config Config) (*Fleet, error) {
 		b.start()
 		f.branches, loading = append(f.branches, b), append(loading, f.pool.start(i, func() {
 			b.counts = []*counts{f.library.newCounts(i, 0)}
+			b.counts[0].gauge = &gauge{Meter: item.NewMeter(counters, 0), cuts: []uint64{b.seqAt(origin)}}
 			b.counts[0].seek(b.seqAt(origin.Add(Start)))
 			b.counts[0].table(origin, item.Selection{}, 0)
 		}))

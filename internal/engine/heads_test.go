@@ -75,9 +75,9 @@ func TestRoofsAreSavedAgainOnceTheDiskHasRoom(t *testing.T) {
 	check(t, e.answerOnce(t))
 	undo()
 	check(t, os.Remove(path))
-	e.roofs.turn <- struct{}{}
-	e.roofs.failed = e.roofs.failed.Add(-resaveEvery)
-	check(t, e.writeRoofs(false))
+	e.heads.turn <- struct{}{}
+	e.heads.failed = e.heads.failed.Add(-resaveEvery)
+	check(t, e.writeHeads(false))
 	_, err := os.Stat(path)
 	check(t, err)
 	wantViewsAfterAKill(t, e, 1)
@@ -103,8 +103,8 @@ func TestNoAnswerLeavesThatCanBeNeitherSavedNorDisowned(t *testing.T) {
 	undo()
 	check(t, e.answerOnce(t))
 
-	e.roofs.turn <- struct{}{}
-	e.roofs.patience = time.Millisecond
+	e.heads.turn <- struct{}{}
+	e.heads.patience = time.Millisecond
 	if err := e.answerOnce(t); !errors.Is(err, ErrDisk) {
 		t.Errorf("on a disk that hangs: %v", err)
 	}
@@ -112,8 +112,8 @@ func TestNoAnswerLeavesThatCanBeNeitherSavedNorDisowned(t *testing.T) {
 
 func TestARefusalDoesNotWaitForTheDisk(t *testing.T) {
 	e := started(t, t.TempDir())
-	e.roofs.turn <- struct{}{}
-	e.roofs.patience = time.Hour
+	e.heads.turn <- struct{}{}
+	e.heads.patience = time.Hour
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	q, answered := &schedule.Question{K: 1}, make(chan schedule.Answer, 1)

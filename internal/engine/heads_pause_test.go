@@ -12,7 +12,7 @@ func TestAPauseOfTheProcessIsNotBlamedOnItsDisk(t *testing.T) {
 	if tier.Alone(t) {
 		return
 	}
-	k := roofKeeper{patience: 10 * time.Second}
+	k := headKeeper{patience: 10 * time.Second}
 	tired := k.tire(t.Context(), time.Time{})
 	if err := exec.Command("sh", "-c", "kill -STOP $PPID; sleep 11; kill -CONT $PPID").Run(); err != nil {
 		t.Fatal(err)
