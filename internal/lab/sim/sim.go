@@ -352,6 +352,7 @@ func (f *Fleet) Kill(coordinator int, wipe bool) {
 	c := f.coordinators[coordinator]
 	if wipe {
 		clear(c.files)
+		c.outlines.Clear()
 	}
 	if c.process != nil {
 		c.kill()
