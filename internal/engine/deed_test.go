@@ -97,6 +97,7 @@ func TestACoordinatorWhoseDiskTakesNoChangeStillRanks(t *testing.T) {
 	// What the next process learns is safe again at once.
 	e = s.start(t, e.config.Dir)
 	check(t, e.answerOnce(t))
+	e.saveFiles(true)
 	s.wantViews(t, e, 1)
 }
 

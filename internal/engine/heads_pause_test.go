@@ -13,7 +13,7 @@ func TestAPauseOfTheProcessIsNotBlamedOnItsDisk(t *testing.T) {
 		return
 	}
 	k := headKeeper{patience: 10 * time.Second}
-	tired := k.tire(t.Context(), time.Time{})
+	tired := k.tire(t.Context())
 	if err := exec.Command("sh", "-c", "kill -STOP $PPID; sleep 11; kill -CONT $PPID").Run(); err != nil {
 		t.Fatal(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,19 +31,21 @@ func started(t *testing.T, dir string) *Engine {
 
 func (e *Engine) answerOnce(t *testing.T) error {
 	answerFromNothing(e.scheduler, time.Now(), &schedule.Question{K: 1}, "a")
-	return e.saveRoofs(t.Context(), time.Time{})
+	return e.saveHeads(t.Context())
 }
 
-// withSavedRoofs returns an engine that has saved a view, and the file of that view's roofs.
-func withSavedRoofs(t *testing.T) (e *Engine, path string) {
+// withSavedHeads returns an engine that has saved a view, and the file of the heads.
+func withSavedHeads(t *testing.T) (e *Engine, path string) {
 	e = started(t, t.TempDir())
 	check(t, e.answerOnce(t))
 	e.saveFiles(true)
-	paths, _ := filepath.Glob(filepath.Join(e.viewsDir(), "*-roofs"))
-	if len(paths) != 1 {
-		t.Fatalf("the roofs are in %v", paths)
-	}
-	return e, paths[0]
+	return e, filepath.Join(e.viewsDir(), schedule.HeadsFile)
+}
+
+// fill makes every sync of a file fail, until undo is called.
+func (e *Engine) fill() (undo func()) {
+	e.syncFile = func(*os.File) error { return syscall.ENOSPC }
+	return func() { e.syncFile = (*os.File).Sync }
 }
 
 // block keeps a file from being replaced, until undo puts the old one back.
@@ -61,20 +64,19 @@ func wantViewsAfterAKill(t *testing.T, e *Engine, want int) {
 	}
 }
 
-func TestRoofsThatCouldNotBeSavedLeaveNoOlderReportsInUse(t *testing.T) {
-	e, path := withSavedRoofs(t)
-	undo := block(t, path)
+func TestHeadsThatCouldNotBeSavedLeaveNoOlderReportsInUse(t *testing.T) {
+	e, _ := withSavedHeads(t)
+	undo := e.fill()
 	check(t, e.answerOnce(t))
 	undo()
 	wantViewsAfterAKill(t, e, 0)
 }
 
-func TestRoofsAreSavedAgainOnceTheDiskHasRoom(t *testing.T) {
-	e, path := withSavedRoofs(t)
-	undo := block(t, path)
+func TestHeadsAreSavedAgainOnceTheDiskHasRoom(t *testing.T) {
+	e, path := withSavedHeads(t)
+	undo := e.fill()
 	check(t, e.answerOnce(t))
 	undo()
-	check(t, os.Remove(path))
 	e.heads.turn <- struct{}{}
 	e.heads.failed = e.heads.failed.Add(-resaveEvery)
 	check(t, e.writeHeads(false))
@@ -83,16 +85,16 @@ func TestRoofsAreSavedAgainOnceTheDiskHasRoom(t *testing.T) {
 	wantViewsAfterAKill(t, e, 1)
 }
 
-func TestDamagedRoofsLeaveNoOlderReportsInUse(t *testing.T) {
-	e, path := withSavedRoofs(t)
-	check(t, os.WriteFile(filepath.Join(e.viewsDir(), ".unpublished-roofs"), nil, 0o600))
+func TestDamagedHeadsLeaveNoOlderReportsInUse(t *testing.T) {
+	e, path := withSavedHeads(t)
+	check(t, os.WriteFile(filepath.Join(e.viewsDir(), ".heads1"), nil, 0o600))
 	wantViewsAfterAKill(t, e, 1)
 	check(t, os.Truncate(path, 0))
 	wantViewsAfterAKill(t, e, 0)
 }
 
 func TestNoAnswerLeavesThatCanBeNeitherSavedNorDisowned(t *testing.T) {
-	e, _ := withSavedRoofs(t)
+	e, _ := withSavedHeads(t)
 	undo := block(t, e.viewsDir())
 	check(t, errors.Join(os.RemoveAll(e.viewsDir()), os.WriteFile(e.viewsDir(), nil, 0o600)))
 	for range 2 {

@@ -72,7 +72,7 @@ func TestAKilledCoordinatorDoesNotGoBackToAnOlderReport(t *testing.T) {
 	files := w.Unsaved(w.now, false)
 	away.count("/0/new", 5_000_000)
 	answer, _ := w.await(t, &Question{K: 1})
-	files = slices.Concat(files, w.Unsaved(w.now, false), w.UnsavedRoofs())
+	files = slices.Concat(files, w.Unsaved(w.now, false), w.unsavedHeads())
 	w.takeAway(away)
 	if got, used := w.restart(t, files).countedAt(t, Question{K: 1}, away), answer.Snapshots[away.Name].Seq; got != used {
 		t.Errorf("it counts at seq %d, although the same question has had it at %d", got, used)
@@ -180,13 +180,13 @@ func TestAViewThatIsEvictedDoesNotTakeABranchBackToAnOlderReport(t *testing.T) {
 }
 
 // A window that stands still moves to another key as it ages. The coordinator is killed before that question has ended.
-func TestAViewThatHasAgedKeepsItsRoofsOnDisk(t *testing.T) {
+func TestAViewThatHasAgedKeepsItsSnapshotsOnDisk(t *testing.T) {
 	t.Parallel()
 	w, away := twoRegions(Config{NoUpkeep: true})
 	w.run(time.Hour)
 	disk := map[string]File{}
 	save := func() {
-		for _, file := range slices.Concat(w.Unsaved(w.now, false), w.UnsavedRoofs()) {
+		for _, file := range slices.Concat(w.Unsaved(w.now, false), w.unsavedHeads()) {
 			disk[file.Name] = file
 			if file.Write == nil {
 				delete(disk, file.Name)

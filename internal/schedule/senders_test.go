@@ -34,7 +34,7 @@ func TestAReportStandsOnlyWhileItsSenderIsNotRevoked(t *testing.T) {
 	w.takeAway(thief)
 	w.takeAway(honest)
 	want("while it is away", w, true, true)
-	saved := append(w.UnsavedRoofs(), w.Unsaved(w.now, true)...)
+	saved := append(w.unsavedHeads(), w.Unsaved(w.now, true)...)
 
 	w.revoked, w.published = proof.Senders{1: true}, new(*w.published)
 	w.observe()

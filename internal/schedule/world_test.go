@@ -10,6 +10,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
@@ -57,6 +58,9 @@ type site struct {
 	region   string
 	counts   map[string]uint64
 	reporter *report.Reporter
+	// recaps is that of the process with recapped for its epoch.
+	recaps   *outline.Teller
+	recapped uint64
 	// A silent site loses what is sent to it, which the link sends again every repairEvery.
 	// Any other takes delay over each read. Meanwhile it may say that it is working, or that the reply is queued on the link.
 	silent, working, queued bool
@@ -65,6 +69,8 @@ type site struct {
 	repeats bool
 	// extraRTT is part of the round trip that the coordinator has not learned.
 	extraRTT time.Duration
+	// unnamed is a key that is in its recaps alone.
+	unnamed string
 	// With anyPrefix it ignores the question's.
 	anyPrefix bool
 	// forged has items that it claims beside its counts. They have no keys.
@@ -197,7 +203,7 @@ func (w *world) send(c *Call, s *site) {
 	for i, read := range c.Reads.Reads {
 		counts := map[string]uint64{}
 		for key, n := range s.counts {
-			if s.anyPrefix || strings.HasPrefix(key, string(read.Selection.Prefix)) {
+			if key != s.unnamed && (s.anyPrefix || strings.HasPrefix(key, string(read.Selection.Prefix))) {
 				counts[key] = n
 			}
 		}
@@ -208,8 +214,8 @@ func (w *world) send(c *Call, s *site) {
 			if s.lie != nil {
 				delays[len(delays)-1] = s.lie(read.Ask, tell)
 			}
-			if len(parts) == i && read.Ask.Roofs > 0 {
-				tell.Roofs = slices.Repeat([]byte{byte(report.RoofLevel(reporttest.NewTable(s.counts)))}, int(read.Ask.Roofs))
+			if len(parts) == i && c.Reads.Take {
+				tell.Recap = s.teller().Tell(&timeless{s, w.now, w.hour()}, read.Ask.Recap, w.hour())
 			}
 			size := proto.Size(tell)
 			page := report.Page{Branch: s.Name, Sender: s.sender, Read: read, Snapshot: report.Snapshot{Epoch: s.Epoch, Seq: 1 + s.batches, TakenAtMillis: s.clockMillis}, Asked: w.now, Number: len(parts) - i, Tell: tell}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -39,8 +38,8 @@ func floodWithPrefixes(t *testing.T, views int) {
 		w.put(Question{K: 1, Selection: under("/0/", i)})
 		w.run(500 * time.Millisecond)
 		w.makeRoom(w.now, w.memory())
-		if w.remnantBytes > w.memory()/8 {
-			t.Fatalf("remnants take %d bytes of %d", w.remnantBytes, w.memory())
+		if w.recordBytes > w.memory()/8 {
+			t.Fatalf("records take %d bytes of %d", w.recordBytes, w.memory())
 		}
 	}
 	w.takeAway(away)
@@ -87,7 +86,7 @@ func TestAFloodDuringAnOutageLeavesAMissingBranchBounded(t *testing.T) {
 				w.makeRoom(w.now, w.memory())
 			}
 			d := disk{}
-			d.write(slices.Concat(w.Unsaved(w.now, true), w.UnsavedRoofs()))
+			d.write(slices.Concat(w.Unsaved(w.now, true), w.unsavedHeads()))
 			for _, w := range []*world{w, w.restart(t, d.files())} {
 				if all, last := w.countedAt(t, Question{K: 1}, away), w.countedAt(t, Question{K: 1, Selection: under("/0/")}, away); all == 0 || last != 1+away.batches {
 					t.Errorf("it counts at seq %d, and under the last prefix at %d of %d", all, last, 1+away.batches)
@@ -97,8 +96,8 @@ func TestAFloodDuringAnOutageLeavesAMissingBranchBounded(t *testing.T) {
 	}
 }
 
-// A branch's own roofs give no lower bounds, and cost it work.
-func TestABranchsOwnRoofsAreALastResort(t *testing.T) {
+// Roofs give no lower bounds.
+func TestRoofsAreALastResort(t *testing.T) {
 	t.Parallel()
 	w, away := twoRegions(Config{Memory: 8 << 20})
 	w.run(time.Minute)
@@ -106,12 +105,8 @@ func TestABranchsOwnRoofsAreALastResort(t *testing.T) {
 	w.Scheduler.config.NoUpkeep = true
 	w.run(5 * time.Second)
 	away.count("/0/new", 1)
-	asked := 0
-	for away.lie = func(ask *wire.Ask, _ *wire.Tell) time.Duration { asked += int(ask.Roofs); return 0 }; asked == 0 && len(w.all) < 100; {
-		w.countedAt(t, Question{K: 1, Selection: under("/0/", len(w.all))}, away)
-	}
-	if asked == 0 || len(w.all) < 8 {
-		t.Fatalf("with %d views it has been asked for %d roofs", len(w.all), asked)
+	for i := range 20 {
+		w.countedAt(t, Question{K: 1, Selection: under("/0/", i)}, away)
 	}
 	w.takeAway(away)
 	if got := w.countedAt(t, Question{K: 1}, away); got != want {
@@ -120,7 +115,7 @@ func TestABranchsOwnRoofsAreALastResort(t *testing.T) {
 }
 
 // Marks hold no seq, so a branch that has lied about its own owes nothing once it is honest again.
-func TestACutoffFromAFalseSeqDoesNotLast(t *testing.T) {
+func TestAFalseSeqThatWasForgottenDoesNotLast(t *testing.T) {
 	t.Parallel()
 	for _, selection := range []item.Selection{{}, {Depth: 1}} {
 		t.Run(fmt.Sprint(selection.Depth), func(t *testing.T) {
@@ -129,7 +124,6 @@ func TestACutoffFromAFalseSeqDoesNotLast(t *testing.T) {
 			rogue.batches = 1 << 60
 			w.countedAt(t, q, rogue)
 			w.makeRoom(w.now, w.memory())
-			w.foldAll()
 			rogue.batches = 5
 			for range 2 {
 				rogue.Epoch++
@@ -137,7 +131,7 @@ func TestACutoffFromAFalseSeqDoesNotLast(t *testing.T) {
 				w.bringBack(rogue)
 				want := w.countedAt(t, q, rogue)
 				w.takeAway(rogue)
-				d.write(w.UnsavedRoofs())
+				d.write(w.unsavedHeads())
 				for _, w := range []*world{w, w.restart(t, d.files())} {
 					if got := w.countedAt(t, q, rogue); got != want {
 						t.Errorf("it counts at seq %d, want %d", got, want)
@@ -149,9 +143,8 @@ func TestACutoffFromAFalseSeqDoesNotLast(t *testing.T) {
 			rogue.count("/0/new", 1000)
 			want := w.countedAt(t, Question{K: 200, Selection: selection}, rogue)
 			w.shrink(w.all[viewKey{Keys: selection, Tier: 1}], w.forget)
-			w.foldAll()
 			w.takeAway(rogue)
-			if got := w.countedAt(t, q, rogue); got != 0 && got != want {
+			if got := w.countedAt(t, q, rogue); got != want {
 				t.Errorf("it counts at seq %d, although it has been read at %d", got, want)
 			}
 		})
@@ -164,21 +157,22 @@ func TestRoofsWithAFalseSeqDoNotPassForNewerAfterARestart(t *testing.T) {
 	rogue.batches = 1 << 60
 	w.countedAt(t, Question{K: 1}, rogue)
 	d := disk{}
-	d.write(w.UnsavedRoofs())
+	d.write(w.unsavedHeads())
 	rogue.Epoch, rogue.batches = 2, 5
 	w.observe()
 	want := w.countedAt(t, Question{K: 1}, rogue)
-	d.write(w.UnsavedRoofs())
+	d.write(w.unsavedHeads())
 	w.takeAway(rogue)
 	if got := w.restart(t, d.files()).countedAt(t, Question{K: 1}, rogue); got != want {
 		t.Errorf("it counts at seq %d, want %d", got, want)
 	}
 }
 
-func TestARemnantKeepsWhatAFullBranchCouldNotName(t *testing.T) {
+func TestAForgottenReportLeavesRoomForWhatAFullBranchCouldNotName(t *testing.T) {
 	t.Parallel()
 	w, away := twoRegions(Config{NoUpkeep: true})
 	unnamed := item.Unnamed{item.LevelOf(1 << 40)}
+	away.counts["unnamed"], away.unnamed = 1<<40, "unnamed"
 	away.lie = func(_ *wire.Ask, tell *wire.Tell) time.Duration {
 		tell.Unnamed = []byte{byte(unnamed[0])}
 		return 0
@@ -187,7 +181,7 @@ func TestARemnantKeepsWhatAFullBranchCouldNotName(t *testing.T) {
 	w.countedAt(t, q, away)
 	w.makeRoom(w.now, w.memory())
 	w.takeAway(away)
-	d.write(slices.Concat(w.Unsaved(w.now, false), w.UnsavedRoofs()))
+	d.write(slices.Concat(w.Unsaved(w.now, false), w.unsavedHeads()))
 	for _, w := range []*world{w, w.restart(t, d.files())} {
 		if a, _ := w.await(t, new(q)); a.UnlistedUpper == nil || *a.UnlistedUpper < 1<<40 {
 			t.Errorf("%+v", a)
@@ -196,7 +190,7 @@ func TestARemnantKeepsWhatAFullBranchCouldNotName(t *testing.T) {
 }
 
 // The older report seems to be the later one, but its window had not ended, so its seq was not the last.
-func TestAClockThatIsSetBackLiftsNoReportOverItsCutoff(t *testing.T) {
+func TestAClockThatIsSetBackLiftsNoReportOverOneThatWasForgotten(t *testing.T) {
 	t.Parallel()
 	w, away := twoRegions(Config{NoUpkeep: true})
 	q := Question{K: 1, Selection: item.Selection{Until: w.now.Add(time.Hour).Unix()}}
@@ -206,9 +200,8 @@ func TestAClockThatIsSetBackLiftsNoReportOverItsCutoff(t *testing.T) {
 	away.count("/0/new", 5_000_000)
 	want := w.countedAt(t, Question{K: 200, Selection: q.Selection}, away)
 	w.shrink(w.all[w.keyOf(&Question{K: 200, Selection: q.Selection, arrived: w.now})], w.forget)
-	w.foldAll()
 	w.takeAway(away)
-	if got := w.countedAt(t, q, away); got != 0 && got != want {
+	if got := w.countedAt(t, q, away); got != want {
 		t.Errorf("it counts at seq %d, although it has been read at %d", got, want)
 	}
 }
@@ -219,7 +212,6 @@ func TestABranchThatWasOnceSetBackStaysBoundedAfterAPlainRestart(t *testing.T) {
 	away.batches = 1 << 60
 	w.countedAt(t, Question{K: 1, Selection: under("/0/", 0)}, away)
 	w.makeRoom(w.now, w.memory())
-	w.foldAll()
 	away.batches = 5
 	for range 2 {
 		away.Epoch++
@@ -233,7 +225,7 @@ func TestABranchThatWasOnceSetBackStaysBoundedAfterAPlainRestart(t *testing.T) {
 	}
 }
 
-// The branch's own roof stands in for two views, and has no view of its own. Each is evicted in turn.
+// The branch's roof stands in for two views. Each is evicted in turn.
 func TestAnEvictedStandInStillBoundsTheQuestionsThatUsedIt(t *testing.T) {
 	t.Parallel()
 	w, away := twoRegions(Config{NoUpkeep: true, Counters: 2})
@@ -242,8 +234,6 @@ func TestAnEvictedStandInStillBoundsTheQuestionsThatUsedIt(t *testing.T) {
 	}
 	w.countedAt(t, by(1, "/0/c/"), away)
 	away.count("/0/c/d/new", 100_000)
-	// A flood would have the next read bring new roofs.
-	w.branches[1].roofs = nil
 	w.countedAt(t, by(0, "/0/c/d/"), away)
 	w.takeAway(away)
 	w.countedAt(t, by(1, "/0/"), away)
@@ -255,7 +245,7 @@ func TestAnEvictedStandInStillBoundsTheQuestionsThatUsedIt(t *testing.T) {
 	w.shrink(w.all[viewKey{Keys: by(1, "/1/").Selection}], w.forget)
 	w.makeRoom(w.now, w.memory())
 	d := disk{}
-	d.write(slices.Concat(w.Unsaved(w.now, true), w.UnsavedRoofs()))
+	d.write(slices.Concat(w.Unsaved(w.now, true), w.unsavedHeads()))
 	for _, w := range []*world{w, w.restart(t, d.files())} {
 		if got := w.countedAt(t, by(1, "/0/c/d/"), away); got != want {
 			t.Errorf("it counts at seq %d, although the same question has had it at %d", got, want)
@@ -263,12 +253,9 @@ func TestAnEvictedStandInStillBoundsTheQuestionsThatUsedIt(t *testing.T) {
 	}
 }
 
-// There was room for every report, so none came with the branch's own roofs. The next process has no room for them.
+// The next process has no room for the reports.
 func TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 224, "it is unbounded") {
-		return
-	}
 	w, away := twoRegions(Config{})
 	w.run(time.Minute)
 	w.Scheduler.config.NoUpkeep = true
@@ -279,7 +266,7 @@ func TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory(t *testing.T) {
 		w.countedAt(t, Question{K: 1, Selection: under("/0/", i)}, away)
 	}
 	w.takeAway(away)
-	d.write(slices.Concat(w.Unsaved(w.now, true), w.UnsavedRoofs()))
+	d.write(slices.Concat(w.Unsaved(w.now, true), w.unsavedHeads()))
 	for _, memory := range []int{w.config.Memory, 8 << 20} {
 		w.config.Memory = memory
 		if w.restart(t, d.files()).countedAt(t, Question{K: 1}, away) == 0 {
@@ -288,7 +275,7 @@ func TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory(t *testing.T) {
 	}
 }
 
-// A branch with a listing sends no roofs of its own, and a survey drops the listing of one that is off the roster.
+// A survey drops the listing of one that is off the roster.
 func TestAMissingBranchStaysBoundedAfterASpellOffTheRoster(t *testing.T) {
 	t.Parallel()
 	for _, removed := range []bool{false, true} {
@@ -300,9 +287,6 @@ func TestAMissingBranchStaysBoundedAfterASpellOffTheRoster(t *testing.T) {
 
 func TestAMissingBranchStaysBoundedAfterALongSpellOffTheRoster(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 224, "it is unbounded") {
-		return
-	}
 	if !isBoundedAfterASpell(t, true, 2*viewLife) {
 		t.Error("it is unbounded")
 	}
@@ -321,7 +305,7 @@ func TestFormerBranchesListingsKeepToTheirPartOfTheMemory(t *testing.T) {
 		t.Fatalf("with room for all, %d listings of %d are kept", len(kept), len(w.sites))
 	}
 	w.config.Memory = 16 << 20
-	kept, bytes, room := w.former(w.now, c, nil), 0, w.memory()/remnantsPart/len(w.counters)
+	kept, bytes, room := w.former(w.now, c, nil), 0, w.memory()/formerPart/len(w.counters)
 	for _, number := range kept {
 		bytes += c.catalogue.BytesOf(number)
 	}

@@ -11,6 +11,10 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/outline"
+	"github.com/fernway/treetop/internal/report/reporttest"
+	"github.com/fernway/treetop/internal/window"
 )
 
 var forgetfulLives = flag.Uint64("forgetful-lives", 12, "how many coordinators to put through evictions and kills")
@@ -34,13 +38,49 @@ func (d disk) files() (files []File) {
 	return files
 }
 
-func (w *world) foldAll() {
-	for _, r := range slices.Clone(w.left) {
-		w.fold(r, spareNone)
+func (w *world) unsavedHeads() []File {
+	if file, due := w.UnsavedHeads(false); due {
+		return []File{file}
 	}
+	return nil
 }
 
-// A question may find a missing branch unbounded only once remnants have been folded, or its window has moved on.
+func (s *site) teller() *outline.Teller {
+	if s.recaps == nil || s.recapped != s.Epoch {
+		s.recaps, s.recapped = &outline.Teller{}, s.Epoch
+	}
+	return s.recaps
+}
+
+// A timeless is a snapshot of a site, which has all its counts in every window that is open.
+type timeless struct {
+	*site
+	now  time.Time
+	hour int64
+}
+
+func (p *timeless) Recap() item.Recap {
+	step, meter := window.Step(p.hour), item.NewMeter(item.MaxCounters, 0)
+	r := item.Recap{Step: p.now.Unix() / step * step, Edges: item.Edges{{Time: item.NoWindow}, {Time: item.NoStart}}}
+	for _, edge := range window.Edges(r.Step, p.hour) {
+		r.Edges = append(r.Edges, item.Edge{Time: edge})
+	}
+	for _, e := range append(reporttest.NewTable(p.counts), p.forged...) {
+		for counter := range item.MaxCounters {
+			meter.Add(e.ID.Hi, counter, e.Value)
+		}
+	}
+	r.Roofs = meter.Roofs()
+	return r
+}
+
+func (p *timeless) End() lineage.Tip {
+	return lineage.Tip{Point: lineage.Point{Run: lineage.Root, Seq: 1 + p.batches}}
+}
+
+func (p *timeless) LeadsThrough(end lineage.Tip) bool { return end.Seq <= 1+p.batches }
+
+// Nor may a question that has had it find it unbounded.
 func TestNoQuestionGoesBackToAnOlderSnapshot(t *testing.T) {
 	t.Parallel()
 	for seed := range *forgetfulLives {
@@ -50,7 +90,7 @@ func TestNoQuestionGoesBackToAnOlderSnapshot(t *testing.T) {
 		for _, region := range []string{"north", "south", "south"} {
 			w.add(300*time.Millisecond, 2000, region, 10)
 		}
-		used, folded := map[item.Selection]uint64{}, false
+		used := map[item.Selection]uint64{}
 		var story []string
 	life:
 		for range 120 {
@@ -63,12 +103,12 @@ func TestNoQuestionGoesBackToAnOlderSnapshot(t *testing.T) {
 				}
 				got, before := w.countedAt(t, q, away), used[q.Selection]
 				story = append(story, fmt.Sprintf("top %d of %q since %d: seq %d", q.K, q.Selection.Prefix, q.Selection.Since, got))
-				if got < before && (got > 0 || !folded && q.Selection.Since == 0) {
+				if got < before {
 					t.Errorf("seed %d: it had been counted at seq %d: %s", seed, before, strings.Join(story, "; "))
 					break life
 				}
 				used[q.Selection] = max(got, before)
-				d.write(w.UnsavedRoofs())
+				d.write(w.unsavedHeads())
 				if away.Absence == nil {
 					away.count("/0/new", 1000)
 				}
@@ -89,51 +129,45 @@ func TestNoQuestionGoesBackToAnOlderSnapshot(t *testing.T) {
 				d.write(w.Unsaved(w.now, false))
 			case n < 17:
 				story = append(story, "kill")
-				files := w.UnsavedRoofs()
+				files := w.unsavedHeads()
 				d.write(files[:dice.IntN(len(files)+1)])
 				w = w.restart(t, d.files())
 			case n < 19:
 				story = append(story, "wait")
 				w.run(time.Duration(dice.IntN(150)) * time.Second)
-			case seed%4 > 1:
-				story, folded = append(story, "fold"), true
-				w.foldAll()
 			}
 		}
 	}
 }
 
-func TestRemnantsKeepToTheirPartOfTheMemory(t *testing.T) {
+func TestWhatIsForgottenTakesNoMemory(t *testing.T) {
 	t.Parallel()
 	w, away, q, want := newerUnderAPrefix(t, Config{Memory: 8 << 20})
 	w.makeRoom(w.now, w.memory())
+	before := w.recordBytes
 	for i := range 40 {
 		w.sites[0].count("/0/new", 1)
 		w.countedAt(t, Question{K: 1, Selection: item.Selection{Prefix: fmt.Sprint("/0/", i), Depth: 1}}, away)
 		w.makeRoom(w.now, w.memory())
-		if w.remnantBytes > w.memory()/remnantsPart {
-			t.Fatalf("remnants take %d bytes of %d", w.remnantBytes, w.memory())
+		if w.recordBytes > before {
+			t.Fatalf("records have grown from %d bytes to %d", before, w.recordBytes)
 		}
-	}
-	if len(w.cutoffs) == 0 {
-		t.Error("no remnant has been folded")
 	}
 	if got := w.countedAt(t, q, away); got != want {
 		t.Errorf("it counts at seq %d, want %d", got, want)
 	}
 }
 
-func TestABranchIsBoundedAgainOnceItHasPassedItsCutoff(t *testing.T) {
+func TestABranchIsBoundedAtAReportThatWasForgottenBeforeARestart(t *testing.T) {
 	t.Parallel()
-	w, away, q, _ := newerUnderAPrefix(t, Config{})
+	w, away, q, want := newerUnderAPrefix(t, Config{})
 	d := disk{}
 	w.makeRoom(w.now, w.memory())
-	d.write(w.UnsavedRoofs())
-	w.foldAll()
-	d.write(slices.Concat(w.Unsaved(w.now, true), w.UnsavedRoofs()))
+	d.write(w.unsavedHeads())
+	d.write(slices.Concat(w.Unsaved(w.now, true), w.unsavedHeads()))
 	w = w.restart(t, d.files())
-	if got := w.countedAt(t, q, away); got != 0 {
-		t.Errorf("it counts at seq %d, which is from before a snapshot that has been forgotten", got)
+	if got := w.countedAt(t, q, away); got != want {
+		t.Errorf("it counts at seq %d, want %d", got, want)
 	}
 	away.Absence = nil
 	w.observe()
