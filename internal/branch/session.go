@@ -196,7 +196,7 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 	}
 	first := p.rounds.Load() == 1
 	tell := func(tell *wire.Tell) error {
-		tell.Unnamed = report.TellUnnamed(unnamed)
+		tell.Unnamed, tell.LostSince, tell.LostUntil = report.TellUnnamed(unnamed), table.Lost().Since, table.Lost().Until
 		// A table that met damage gives zeros, and those must never leave the branch.
 		if err := failure(); err != nil {
 			return err

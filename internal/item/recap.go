@@ -1,5 +1,7 @@
 package item
 
+import "slices"
+
 // A Recap is what a branch says of its own past at one snapshot: where its windows
 // start, and how much its last batches have added. It changes only a few times in a step.
 type Recap struct {
@@ -57,14 +59,14 @@ func (l Level) Plus(other Level) Level {
 	return LevelAbove(l.Ceiling() + other.Ceiling())
 }
 
-// meterBuckets keeps what chance adds to a roof at about a 4,000th of the step's traffic.
-const meterBuckets = 1 << 12
+// With mostBuckets, chance adds about a 4,000th of the step's traffic to a roof.
+const leastBuckets, mostBuckets = 1 << 6, 1 << 12
 
 // A Meter makes a branch's roofs as its batches arrive, with no memory for each key. It adds up the
 // increments of the open step by a hash of the key. No key can have had more than the fullest bucket.
 type Meter struct {
 	buckets                 []uint64
-	counters                int
+	counters, width         int
 	open, previous, earlier amounts // earlier has all the closed steps
 	told                    []Roof
 }
@@ -80,12 +82,19 @@ func capped(v uint64) uint64 { return min(v, MaxValue+1) }
 // NewMeter returns one that is to be given every increment after batch seq.
 func NewMeter(counters int, seq uint64) *Meter {
 	none := amounts{sinceSeq: seq}
-	return &Meter{buckets: make([]uint64, counters*meterBuckets), counters: counters, open: none, previous: none, earlier: none}
+	return &Meter{buckets: make([]uint64, counters*leastBuckets), counters: counters, width: leastBuckets, open: none, previous: none, earlier: none}
+}
+
+// Fit makes room for so many keys. Both halves of a bucket that is split keep all its sum.
+func (m *Meter) Fit(keys int) {
+	for ; m.width < min(keys, mostBuckets); m.width *= 2 {
+		m.buckets = slices.Concat(m.buckets, m.buckets)
+	}
 }
 
 // Add takes an increment of at most MaxValue. A key must always have the same hash.
 func (m *Meter) Add(hash uint64, counter int, increment uint64) {
-	bucket := &m.buckets[int(hash%meterBuckets)*m.counters+counter]
+	bucket := &m.buckets[int(hash&uint64(m.width-1))*m.counters+counter]
 	*bucket = capped(*bucket + increment)
 	m.open.most[counter] = max(m.open.most[counter], *bucket)
 	m.open.sum[counter] = capped(m.open.sum[counter] + increment)

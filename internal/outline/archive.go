@@ -72,9 +72,11 @@ func (s *Shelf) Write(records []*Record) func(io.Writer) error {
 // Read returns the records that Write wrote, and gives the shelf their directories.
 func (s *Shelf) Read(r io.Reader) (records []*Record, err error) {
 	from, directories := gob.NewDecoder(r), map[uint64]item.Directories{}
-	for err = from.Decode(&directories); err == nil; {
+	err = from.Decode(&directories)
+	for err == nil {
 		var a archived
-		if err = from.Decode(&a); err == nil {
+		err = from.Decode(&a)
+		if err == nil {
 			a.Record.told = &wire.Recap{}
 			records, err = append(records, a.Record), proto.Unmarshal(a.Recap, a.Record.told)
 		}

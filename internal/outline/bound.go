@@ -50,9 +50,10 @@ type Known struct {
 	// Newest is the newest report that covers the question, unless that is before Forgotten.
 	Newest    *proof.Bounds
 	Forgotten Point
-	// Reports may be on other windows. Listing has what the catalogue says of the question's items, for all time.
+	// Moved is the newest on the question's keys in any open window. Listing has what the catalogue says of its items, for all time.
+	Moved, Listing *proof.Bounds
+	// Reports has any others that may serve as pieces.
 	Reports []*proof.Bounds
-	Listing *proof.Bounds
 	Shelf   *Shelf
 }
 
@@ -66,7 +67,7 @@ func (r *Record) Bound(q *proof.Question, b int, k Known) *proof.Bounds {
 	if !worthIt {
 		return nil
 	}
-	pieces := append(slices.Clone(k.Reports), k.Listing)
+	pieces := append(slices.Clone(k.Reports), k.Listing, k.Moved)
 	for _, roof := range r.Roofs {
 		pieces = append(pieces, q.RoofPiece(r.Head, roof))
 	}
@@ -99,8 +100,8 @@ func isWider(p *proof.Bounds, q *proof.Question) bool {
 // only below that. It takes the head if none is in the window, which starts after batch since, or if a newer report has been forgotten.
 func (r *Record) choose(q *proof.Question, b int, k Known, since uint64) (at proof.Snapshot, worthIt bool) {
 	var ends []proof.Snapshot
-	for _, p := range append(slices.Clone(k.Reports), k.Listing) {
-		if q.IsPiece(b, p) && p.Selection.Windowed() == q.Selection.Windowed() && p.Selection.Until == 0 {
+	for _, p := range []*proof.Bounds{k.Moved, k.Listing} {
+		if q.IsPiece(b, p) && p.Selection.Windowed() == q.Selection.Windowed() {
 			ends = append(ends, p.Snapshot)
 		}
 	}

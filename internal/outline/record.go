@@ -199,14 +199,6 @@ func (l *Lineage) endsAt(end *wire.LineageEnd) bool {
 	return l.EndRun == end.Run && l.EndSeq == end.Seq && l.EndDigest == end.Digest
 }
 
-// Bytes is roughly the memory that a record holds.
-func (r *Record) Bytes() int {
-	if r == nil {
-		return 0
-	}
-	return 1536 + 16*cap(r.Edges) + 56*cap(r.Older) + 72*cap(r.Outlines) + 48*len(r.Shared)
-}
-
 // undated returns the record as it is to be written out. A clock may be set back, so what is read must never pass for new.
 func (r *Record) undated() *Record {
 	saved := *r

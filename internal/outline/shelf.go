@@ -87,7 +87,10 @@ func (s *Shelf) piece(q *proof.Question, branch string, stored Stored) (p *proof
 	keys := item.Selection{Counter: int(stored.Counter), Prefix: q.Selection.Prefix}
 	if q.Selection.Depth == 0 {
 		p = new(o.Under(keys.Prefix))
-	} else if p = o.Groups(q.Selection, q.Secret, nil); p == nil {
+	} else {
+		p = o.Groups(q.Selection, q.Secret, nil)
+	}
+	if p == nil {
 		return nil
 	}
 	p.Source = stored.source(branch)
@@ -114,7 +117,8 @@ func (s *Shelf) get(branch string, stored Stored) *proof.Outline {
 	}
 	if o == nil {
 		body, isIt := bytes.CutPrefix(s.read(stored.File(branch)), header)
-		if o = decode(body, dirs); !isIt || o == nil {
+		o = decode(body, dirs)
+		if !isIt || o == nil {
 			return nil
 		}
 	}

@@ -22,14 +22,16 @@ func (q *Query) standIn(b int) (best *report.Report) {
 	if m.Record == nil {
 		return best
 	}
-	known := outline.Known{Reports: boundsOf(reports[:2]), Listing: boundsOf(reports)[2], Forgotten: m.Forgotten}
+	bounds := boundsOf(append(reports, m.Moved))
+	known := outline.Known{Reports: bounds[:2], Listing: bounds[2], Moved: bounds[3], Forgotten: m.Forgotten}
 	if l := q.Catalogue.listing(m.Number); l != nil && q.Selection.Depth != 0 {
 		known.Listing = l.Groups(q.Selection, q.Secret)
 	}
 	if best != nil {
 		known.Newest = &best.Bounds
 	}
-	if q.outlined++; q.outlined <= mostOutlined {
+	q.outlined++
+	if q.outlined <= mostOutlined {
 		known.Shelf = q.Shelf
 	}
 	if composed := m.Record.Bound(q.question, b, known); composed != nil {

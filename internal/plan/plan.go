@@ -102,6 +102,8 @@ type Branch struct {
 	// Last is the view's newest report of the branch, and the base of its next. It may be on an earlier window.
 	// Other is its newest in any view that includes the question. Either may be nil, and either bounds the branch only if the proof admits it.
 	Last, Other *report.Report
+	// Moved, which may be nil, is its newest on the same keys in any open window.
+	Moved *report.Report
 	// Record, which may be nil, bounds it where no report does, or none does well.
 	Record *outline.Record
 	// Forgotten is the newest snapshot at which a report that may cover the question has been had and let go.
@@ -264,7 +266,7 @@ func (r *rounds) Accept(b int, reply *report.Reply) error {
 	m.said = reply.After(m.said)
 	// The scheduler counts on the new report to take the old one's memory.
 	if reply.Reported {
-		m.Last, m.Other = nil, nil
+		m.Last, m.Other, m.Moved = nil, nil, nil
 	}
 	return nil
 }

@@ -75,7 +75,7 @@ func (o *Outline) reach(prefix string) []int {
 
 // sum bounds that of a directory's own items. It is above item.MaxValue if that is not known.
 func (o *Outline) sum(dir int) uint64 {
-	if o.Small[dir] == Unbounded {
+	if o.Small[dir] >= Unbounded {
 		return math.MaxUint64
 	}
 	sum := o.Small[dir].Ceiling()

@@ -93,8 +93,12 @@ func (r *rivals) add(base Row, peaks []Peak, below uint64) {
 		s := singleSums[peak.Fingerprint]
 		rest := peak.Excess - s.excess
 		r.many, r.all = stronger(r.many, above(rest)), stronger(r.all, above(peak.Excess))
-		for j := 1; j <= s.ceilings && rest+s.excess/uint64(j) > below; j++ {
-			r.few = append(r.few, above(rest+s.excess/uint64(j)))
+		for j := 1; j <= s.ceilings; j++ {
+			excess := rest + s.excess/uint64(j)
+			if excess <= below {
+				break
+			}
+			r.few = append(r.few, above(excess))
 		}
 	}
 }
@@ -122,7 +126,7 @@ func (s *Sum) strongest(r *rivals, rows []Row, list *List, n int) []Row {
 // may have that much. But not all can: the items that are not above the threshold add up to at most the residual.
 
 // withoutResiduals bounds the k+1 strongest items as if the branches that have a Residual had no items in it, and returns the sum of the residuals.
-func (s *Sum) withoutResiduals(k int, e Evidence) (large []Row, residuals uint64) {
+func (s *Sum) withoutResiduals(v Verdict, list *List, key func(item.ID) string) (large []Row, residuals uint64) {
 	branches := slices.Clone(s.branches)
 	for b, bounds := range branches {
 		if bounds != nil && bounds.Residual > 0 {
@@ -130,11 +134,12 @@ func (s *Sum) withoutResiduals(k int, e Evidence) (large []Row, residuals uint64
 			branches[b].Threshold = bounds.Unweighed
 		}
 	}
-	e.Thorough = false
 	if residuals == 0 {
 		return nil, 0
 	}
-	return Add(s.question, s.names, branches).Judge(k, e).strongest, residuals
+	v.rows = nil
+	Add(s.question, s.names, branches).bound(&v, list, key)
+	return v.strongest, residuals
 }
 
 // leastSafe returns the lowest of the rows' lower bounds that k other items cannot all reach, or 0.

@@ -14,8 +14,8 @@ import (
 // A coordinator has one limit on its memory. The connections take their part of
 // it, the garbage collector needs room, and the scheduler spends the rest.
 const (
-	// baseBytes and branchBytes are what a coordinator holds with no view and no question.
-	baseBytes, branchBytes = 64 << 20, 32 << 10
+	// baseBytes and branchBytes are what a coordinator holds with no view and no question. A branch's record takes up to 12 KB of that.
+	baseBytes, branchBytes = 64 << 20, 44 << 10
 	// programBytes is for the program's own code and tables, which the garbage collector does not count.
 	programBytes = 32 << 20
 	// liveFraction is the part of the collector's limit that may be in use. Garbage fills the rest between collections.
@@ -56,7 +56,7 @@ func (s *Scheduler) cacheBytes() (size int) {
 	for _, c := range s.counters {
 		size += c.catalogueBytes + c.watcherBytes
 	}
-	return size + s.recordBytes
+	return size + s.shelfBytes
 }
 
 // unpacked is how many times its size on the wire a reply takes in memory, with what is made of it. A report stays packed, and takes less.

@@ -40,8 +40,9 @@ type outlining struct {
 }
 
 type outlines struct {
-	shelf *outline.Shelf
-	asks  plan.OutlineAsks
+	shelf      *outline.Shelf
+	shelfBytes int
+	asks       plan.OutlineAsks
 	// outlineJobs counts those under way. The search for the next goes on from the place nextOutlined in the roster.
 	outlineJobs, nextOutlined int
 	unsavedOutlines           []File

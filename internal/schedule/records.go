@@ -32,8 +32,6 @@ type recorded struct {
 }
 
 type records struct {
-	// recordBytes is the memory of them all, and of the shelf, when that was last measured.
-	recordBytes int
 	// headsDue means that an answer has been made since the heads were saved. The records were saved at recordsSaved, and may have changed since.
 	headsDue, recordsChanged bool
 	recordsSaved             time.Time
@@ -72,13 +70,6 @@ func (s *Scheduler) letGo(number int, r *report.Report) {
 	if b := s.branches[number]; r != nil {
 		forgotten := &b.forgotten[kindOf(r.Selection)]
 		*forgotten = b.record.Later(*forgotten, r.Snapshot)
-	}
-}
-
-func (s *Scheduler) measureRecords() {
-	s.recordBytes = s.shelf.SetRoom(s.memory() / shelfPart)
-	for _, b := range s.branches {
-		s.recordBytes += b.record.Bytes()
 	}
 }
 
@@ -163,6 +154,5 @@ func (s *Scheduler) loadRecords(from io.Reader) error {
 		}
 		b.record = r
 	}
-	s.measureRecords()
 	return err
 }

@@ -38,8 +38,8 @@ func floodWithPrefixes(t *testing.T, views int) {
 		w.put(Question{K: 1, Selection: under("/0/", i)})
 		w.run(500 * time.Millisecond)
 		w.makeRoom(w.now, w.memory())
-		if w.recordBytes > w.memory()/8 {
-			t.Fatalf("records take %d bytes of %d", w.recordBytes, w.memory())
+		if w.cacheBytes() > w.memory()/2 {
+			t.Fatalf("%d bytes of %d cannot be freed", w.cacheBytes(), w.memory())
 		}
 	}
 	w.takeAway(away)
@@ -233,6 +233,7 @@ func TestAnEvictedStandInStillBoundsTheQuestionsThatUsedIt(t *testing.T) {
 		return Question{K: 1, Selection: item.Selection{Counter: counter, Prefix: prefix}}
 	}
 	w.countedAt(t, by(1, "/0/c/"), away)
+	w.makeRoom(w.now, w.memory())
 	away.count("/0/c/d/new", 100_000)
 	w.countedAt(t, by(0, "/0/c/d/"), away)
 	w.takeAway(away)

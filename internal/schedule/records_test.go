@@ -144,13 +144,12 @@ func TestWhatIsForgottenTakesNoMemory(t *testing.T) {
 	t.Parallel()
 	w, away, q, want := newerUnderAPrefix(t, Config{Memory: 8 << 20})
 	w.makeRoom(w.now, w.memory())
-	before := w.recordBytes
 	for i := range 40 {
 		w.sites[0].count("/0/new", 1)
 		w.countedAt(t, Question{K: 1, Selection: item.Selection{Prefix: fmt.Sprint("/0/", i), Depth: 1}}, away)
 		w.makeRoom(w.now, w.memory())
-		if w.recordBytes > before {
-			t.Fatalf("records have grown from %d bytes to %d", before, w.recordBytes)
+		if w.cacheBytes() > w.memory()/2 {
+			t.Fatalf("%d bytes of %d cannot be freed", w.cacheBytes(), w.memory())
 		}
 	}
 	if got := w.countedAt(t, q, away); got != want {

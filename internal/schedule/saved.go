@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -73,7 +74,8 @@ func (s *Scheduler) file(h header, write func(io.Writer) error) File {
 	return File{h.name(), func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }}
 }
 
-// Unsaved returns the files that are due. If the process is stopping, so is all that has changed.
+// Unsaved returns the files that are due. If the process is stopping, so is whatever has
+// a branch's newest report, since the next process would otherwise have only looser bounds.
 func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 	for _, key := range s.forgotten {
 		files = append(files, File{Name: key.name()})
@@ -94,12 +96,15 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 		deeper := v.guess.Covers(v.savedK + 1)
 		due := v.unsaved && (stopping || now.Sub(v.saved) >= pause || deeper || v.standing && v.gained && now.Sub(v.saved) > pause/16)
 		// The standing views and the catalogues bound every view that has no window and no depth.
-		whole := stopping || v.regular() || v.selection.Windowed() || v.selection.Depth != 0
+		whole := v.regular() || v.selection.Windowed() || v.selection.Depth != 0
 		var reports []*report.Report
 		for i := 0; whole && due && i < len(v.reports); i++ {
 			reports = append(reports, v.reports[i].Report)
 		}
-		if !due {
+		if !whole && stopping {
+			reports = s.newerThanStanding(v)
+		}
+		if !due && reports == nil {
 			continue
 		}
 		guess := v.guess
@@ -117,6 +122,18 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 		}
 	}
 	return files
+}
+
+// newerThanStanding returns, by the branch's number, those of a view's reports that its counter's standing view does not supersede. It is nil if there are none.
+func (s *Scheduler) newerThanStanding(v *view) (reports []*report.Report) {
+	standing := cmp.Or(s.all[viewKey{Keys: item.Selection{Counter: v.selection.Counter}}], v)
+	for number, r := range v.reports {
+		if r.Report != nil && (standing == v || r.Supersedes(standing.report(number))) {
+			reports = append(reports, make([]*report.Report, number+1-len(reports))...)
+			reports[number] = r.Report
+		}
+	}
+	return reports
 }
 
 // Load takes back a file, which the caller has checked for damage. It is called before any other method.

@@ -292,7 +292,8 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 			b.Total = c.totals[b.Number]
 		}
 		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
-		b.Other, lacking = s.newestBound(bounding, j.selection, b.Number), lacking || b.Last == nil
+		b.Other, b.Moved = s.newestBounds(bounding, j.selection, b.Number)
+		lacking = lacking || b.Last == nil
 		b.Record, b.Forgotten = s.branches[b.Number].record, s.branches[b.Number].forgotten[kind]
 	}
 	if lacking || !guide.guess.Covers(j.k) {
@@ -333,15 +334,21 @@ func mayInclude(selection, other item.Selection) bool {
 	return selection.Windowed() == other.Windowed() && moved.Includes(other)
 }
 
-// newestBound returns a branch's newest report that stands and includes a selection, or nil.
-func (s *Scheduler) newestBound(views []*view, selection item.Selection, number int) (best *report.Report) {
+// newestBounds returns a branch's newest report that stands and includes a selection, and its newest on the same keys in any open window. Either may be nil.
+func (s *Scheduler) newestBounds(views []*view, selection item.Selection, number int) (best, moved *report.Report) {
 	for _, v := range views {
 		r := v.report(number)
-		if r != nil && s.stands(s.branches[number], &r.Source) && r.Supersedes(best) && r.Selection.Includes(selection) {
+		if r == nil || !s.stands(s.branches[number], &r.Source) {
+			continue
+		}
+		if r.Supersedes(best) && r.Selection.Includes(selection) {
 			best = r
 		}
+		if on := &r.Selection; on.Since != 0 && on.Until == 0 && on.Prefix == selection.Prefix && on.Filter == selection.Filter && r.Supersedes(moved) {
+			moved = r
+		}
 	}
-	return best
+	return best, moved
 }
 
 // lenderFor returns the view that has named the most of a job's keys, among its own and those of the whole roster.

@@ -214,10 +214,11 @@ func (w *world) send(c *Call, s *site) {
 			if s.lie != nil {
 				delays[len(delays)-1] = s.lie(read.Ask, tell)
 			}
+			// A recap is so rare that the world does not charge for it, though every transcript starts with one.
+			size := proto.Size(tell)
 			if len(parts) == i && c.Reads.Take {
 				tell.Recap = s.teller().Tell(&timeless{s, w.now, w.hour()}, read.Ask.Recap, w.hour())
 			}
-			size := proto.Size(tell)
 			page := report.Page{Branch: s.Name, Sender: s.sender, Read: read, Snapshot: report.Snapshot{Epoch: s.Epoch, Seq: 1 + s.batches, TakenAtMillis: s.clockMillis}, Asked: w.now, Number: len(parts) - i, Tell: tell}
 			parts, bytes = append(parts, c.Read(i, page, size)), bytes+size
 			return nil

@@ -157,6 +157,7 @@ func (s *Store) apply(entry []byte) error {
 func (s *Store) applyUpdates(d *decoder) error {
 	r := s.rows
 	generation := s.undo.beginChanges()
+	s.recapper.meter.Fit(r.keys + len(d.rest)/item.IDBytes)
 	for held := d.rest; len(d.rest) > 0; consume(&held, len(d.rest)) {
 		word := d.uvarint()
 		slot := uint32(min(word>>1, maxSlots))

@@ -24,8 +24,8 @@ func (p *Snapshot) Recap() item.Recap {
 	l, step := p.manifest, p.store.stepSeconds()
 	r := item.Recap{Step: p.takenAt.Unix() / step * step, Roofs: slices.Clone(p.roofs), Losses: l.LossCount}
 	add := func(time int64, sel item.Selection) {
-		since, until, err := p.window(sel)
-		if err == nil && p.logFault(sel, since, until) == 0 && !l.LackedKeys.Overlaps(since, until) {
+		since, until, lost, err := p.window(sel)
+		if err == nil && !lost.Any() && p.logFault(sel, since, until) == 0 && !l.LackedKeys.Overlaps(since, until) {
 			r.Edges = append(r.Edges, item.Edge{Time: time, Seq: since})
 		}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ func (g *gauge) take(batch uint64, rows []workload.Update) {
 		g.Cut(g.seq)
 		g.cuts = g.cuts[:n-1]
 	}
+	g.Fit(math.MaxInt)
 	for i := range rows {
 		for counter, value := range rows[i].Values {
 			g.Add(uint64(rows[i].Item)*0x9e3779b97f4a7c15>>40, counter, value)
