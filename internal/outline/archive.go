@@ -2,6 +2,7 @@ package outline
 
 import (
 	"encoding/gob"
+	"errors"
 	"io"
 	"maps"
 	"time"
@@ -18,27 +19,34 @@ import (
 
 // A Head is the newest part of a record.
 type Head struct {
-	Source        proof.Source
-	Recap         []byte
+	Source proof.Source
+	// Base is empty unless the rest of the record may not have been saved with the edges that Recap builds on.
+	Recap, Base   []byte
 	Serial, Voids uint64
 }
 
 // SavedHead returns the head of a record that is not nil.
 func (r *Record) SavedHead() Head {
 	recap, _ := proto.Marshal(r.told) // it has only numbers and bytes
-	h := Head{r.Head, recap, r.Serial, r.Voids}
+	h := Head{Source: r.Head, Recap: recap, Serial: r.Serial, Voids: r.Voids}
+	if r.base != r.told {
+		h.Base, _ = proto.Marshal(r.base)
+	}
 	h.Source.Asked = time.Time{}
 	return h
 }
 
 // Restore returns the record that a head and an earlier or later record, which may be nil, amount to.
 func (h Head) Restore(r *Record, hour int64) (*Record, error) {
-	next, m := &Record{}, &wire.Recap{}
+	next, m, base := &Record{}, &wire.Recap{}, &wire.Recap{}
 	if r != nil && (r.Voids == h.Voids || r.Serial > h.Serial) {
 		*next = *r
 	}
-	if err := proto.Unmarshal(h.Recap, m); err != nil || next.Serial > h.Serial {
+	if err := errors.Join(proto.Unmarshal(h.Recap, m), proto.Unmarshal(h.Base, base)); err != nil || next.Serial > h.Serial {
 		return next, err
+	}
+	if len(h.Base) > 0 {
+		next.Edges, next.base = readEdges(timesOf(base.Step, hour), base.Edges, nil), base
 	}
 	if err := next.take(h.Source, m, hour); err != nil {
 		return nil, err

@@ -18,6 +18,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/window"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -37,8 +38,8 @@ type Record struct {
 	// Serial rises with each reply that is taken, and Voids each time that the past is given up.
 	Serial, Voids uint64
 
-	// told is the last recap, as it came.
-	told *wire.Recap
+	// told is the last recap, as it came. For two steps, base is the last one whose edges did not follow from those before.
+	told, base *wire.Recap
 }
 
 // A Lineage is the last known end of the history that a record's pieces are of. A new process must show that it leads through that.
@@ -133,6 +134,11 @@ func (r *Record) take(head proof.Source, m *wire.Recap, hour int64) error {
 	recap, whole, err := readRecap(m, head.Snapshot.Seq, r.Edges, hour)
 	if err != nil {
 		return err
+	}
+	if !followsFrom(r.Edges, m, recap.Edges, hour) {
+		r.base = m
+	} else if m.Step > r.base.GetStep()+window.Step(hour) {
+		r.base = nil
 	}
 	var older []OlderRoof
 	for _, roof := range slices.Backward(r.Roofs) {

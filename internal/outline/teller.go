@@ -79,8 +79,8 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 		}
 		m.Edges, last = append(m.Edges, int64(seq-last)), seq
 	}
-	if recent := m.Edges[:min(recentEdges, len(times))]; !ask.GetWhole() && slices.Equal(readEdges(times, recent, t.knownEdges), r.Edges) {
-		m.Edges = recent
+	if !ask.GetWhole() && followsFrom(t.knownEdges, m, r.Edges, hour) {
+		m.Edges = m.Edges[:min(recentEdges, len(times))]
 	}
 	for _, roof := range r.Roofs {
 		told := &wire.Roof{SinceSeq: roof.SinceSeq}
@@ -115,6 +115,11 @@ func readEdges(times, told []int64, older item.Edges) (edges item.Edges) {
 		}
 	}
 	return edges
+}
+
+// followsFrom reports whether some older edges and the recent ones of a recap make all of its edges.
+func followsFrom(older item.Edges, m *wire.Recap, all item.Edges, hour int64) bool {
+	return slices.Equal(readEdges(timesOf(m.Step, hour), m.Edges[:min(recentEdges, len(m.Edges))], older), all)
 }
 
 func idOf(r *item.Recap) uint64 {

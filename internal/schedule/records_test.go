@@ -135,6 +135,7 @@ func TestNoQuestionGoesBackToAnOlderSnapshot(t *testing.T) {
 			case n < 19:
 				story = append(story, "wait")
 				w.run(time.Duration(dice.IntN(150)) * time.Second)
+				d.write(w.unsavedRecords(w.now, false))
 			}
 		}
 	}
