@@ -12,7 +12,7 @@ import (
 )
 
 // The damaged file may have had a newer snapshot than all the others, so the coordinator uses none of them.
-func TestAMissingBranchStaysBoundedAfterItsSavedRoofsAreDamaged(t *testing.T) {
+func TestAMissingBranchStaysBoundedAfterItsSavedHeadsAreDamaged(t *testing.T) {
 	if knownbug.Open(t, 224, "want seq 1 and room for 1000") {
 		return
 	}
@@ -24,7 +24,7 @@ func TestAMissingBranchStaysBoundedAfterItsSavedRoofsAreDamaged(t *testing.T) {
 	c.want("", "exact /b=1000")
 	b.stop()
 	c.stop()
-	r.check(os.WriteFile(must(filepath.Glob(filepath.Join(r.coordinatorConfig(0).Dir, "views", "*-roofs")))(t)[0], []byte("damaged"), 0o600))
+	r.check(os.WriteFile(filepath.Join(r.coordinatorConfig(0).Dir, "views", "heads"), []byte("damaged"), 0o600))
 	c = r.coordinator(0)
 	c.await("a", client.StateUp)
 	wantBounded(t, "", c.top(""), "b", 1, "/b", 1000)
