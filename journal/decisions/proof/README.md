@@ -11,3 +11,4 @@
 | [176](176-rows-in-doubt.md) | Why rows were in doubt: ceilings that could stand for many items, and outlines of half their size. | |
 | [86](086-questions-that-do-not-fit.md) | Questions that do not fit their budget: opening the likeliest survivors, the wait that is quoted, and views that failed for good. | |
 | [420](420-the-branches-that-answered.md) | An incomplete answer proves and lists the top k of the branches that answered. | |
+| [430](430-pieces-of-a-history.md) | Bounding a missing branch in any window and for groups: recaps, roofs and outlines, in place of remnants. | |
