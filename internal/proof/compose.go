@@ -76,7 +76,7 @@ func (q *Question) IsPiece(b int, p *Bounds) bool {
 	return q.Admits(b, &moved)
 }
 
-// Compose bounds the branch with place b at a snapshot of its history, by those of some pieces that have the lowest thresholds.
+// Compose bounds the branch with place b at a snapshot of its history, by the tightest of some pieces.
 // It returns nil unless they cover the batches that the snapshot has in the question's window. Any piece may be nil.
 //
 // The bounds have no names, so they add nothing to a lower bound. They were never asked for, so the branch is missing.
@@ -103,7 +103,7 @@ func (q *Question) Compose(b int, h *History, at Snapshot, pieces []*Bounds) *Bo
 	return whole
 }
 
-// cheapest returns the pieces that cover the batches since+1 to end with the lowest sum of thresholds.
+// cheapest returns the pieces that cover the batches since+1 to end and are the least loose.
 func (h *History) cheapest(pieces []*Bounds, since, end uint64) (chain []*Bounds, covered bool) {
 	// A way covers the batches from since+1 to reach.
 	type way struct {
@@ -123,7 +123,7 @@ func (h *History) cheapest(pieces []*Bounds, since, end uint64) (chain []*Bounds
 	slices.SortStableFunc(pieces, func(a, b *Bounds) int { return cmp.Compare(a.Snapshot.SinceSeq, b.Snapshot.SinceSeq) })
 	for _, p := range pieces {
 		if before := cheapestTo(p.Snapshot.SinceSeq); before != nil {
-			ways = append(ways, &way{h.Shares(p.Snapshot), saturate(before.cost, p.Threshold+1), p, before})
+			ways = append(ways, &way{h.Shares(p.Snapshot), saturate(before.cost, p.looseness(since, end)), p, before})
 		}
 	}
 	w := cheapestTo(end)
@@ -131,6 +131,20 @@ func (h *History) cheapest(pieces []*Bounds, since, end uint64) (chain []*Bounds
 		chain = append(chain, w.last)
 	}
 	return chain, covered
+}
+
+// looseness only chooses among pieces. It is mostly the threshold. But what a piece's large items
+// have had outside the batches since+1 to end makes rivals too, which a hundred rows or so share.
+func (b *Bounds) looseness(since, end uint64) uint64 {
+	s := b.Snapshot
+	outside := since - min(since, s.SinceSeq) + s.Seq - min(s.Seq, end)
+	var large float64
+	if outside > 0 {
+		for _, c := range b.Beyond(NewMatch(b.Names, NoNames)).Ceilings.Unpack() {
+			large += float64(c.Level().Ceiling())
+		}
+	}
+	return 1 + b.Threshold + uint64(min(item.MaxValue, large/100*float64(outside)/float64(1+s.Seq-s.SinceSeq)))
 }
 
 // addPieces returns bounds on the sum of some pieces' values, without a source but for what is unnamed. It returns nil if a group may be beyond the scale.

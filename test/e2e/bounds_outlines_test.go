@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -62,10 +63,11 @@ func TestOutlinesMakeRowsOfAWindowCertainAndOutliveAKill(t *testing.T) {
 	r := newRig(t, 1, "a", "b")
 	const hour = 12 * time.Second
 	shortAt, short := func(c *coordinator.Config) { c.Hour = hour }, func(c *branch.Config) { c.Hour = hour }
-	c, a, b := r.coordinator(0, shortAt), r.branch("a", short), r.branch("b", short)
+	a, b := r.branch("a", short), r.branch("b", short)
+	b.send("p", 1, "/v/old", 1_000_000)
+	c := r.coordinator(0, shortAt)
 	c.await("a", client.StateUp)
 	c.await("b", client.StateUp)
-	b.send("p", 1, "/v/old", 1_000_000)
 	since := time.Now().Truncate(hour).Add(hour)
 	time.Sleep(time.Until(since) + 100*time.Millisecond)
 	a.send("p", 1, "/v/x", 1000)
@@ -84,7 +86,7 @@ func TestOutlinesMakeRowsOfAWindowCertainAndOutliveAKill(t *testing.T) {
 		for _, query := range []string{query, strings.Replace(query, "prefix=/v/", "prefix=/v&depth=1", 1)} {
 			answer := c.want(query, "incomplete b:unreachable")
 			if top := answer.Items[0]; top.Certain != certain || top.Upper == nil || *top.Upper < 1000 || *answer.UnlistedUpper < 5 && top.Key != "/v/" {
-				t.Errorf("%s, %s has %+v, and %v for the rest", when, query, top, answer.UnlistedUpper)
+				t.Errorf("%s, %s has %s", when, query, must(json.Marshal(answer))(t))
 			}
 		}
 	}
