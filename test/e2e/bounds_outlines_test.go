@@ -64,7 +64,7 @@ func TestOutlinesMakeRowsOfAWindowCertainAndOutliveAKill(t *testing.T) {
 	const hour = 12 * time.Second
 	shortAt, short := func(c *coordinator.Config) { c.Hour = hour }, func(c *branch.Config) { c.Hour = hour }
 	a, b := r.branch("a", short), r.branch("b", short)
-	b.send("p", 1, "/v/old", 1_000_000)
+	b.wantReply("POST", "/v1/updates?producer=p&batch=1", "key\trequests\tbytes_saved\n/v/old\t1\t1000000\n/w/old\t1\t1\n", 200, "")
 	c := r.coordinator(0, shortAt)
 	c.await("a", client.StateUp)
 	c.await("b", client.StateUp)
