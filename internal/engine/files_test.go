@@ -49,6 +49,7 @@ func TestASavedViewIsDroppedIfDamagedOrFromAnotherFleet(t *testing.T) {
 		answerFromNothing(e.scheduler, time.Now(), &schedule.Question{K: 1, Selection: item.Selection{Prefix: "/\xff"}}, "a")
 		e.saveFiles(false)
 		paths, _ := filepath.Glob(filepath.Join(e.viewsDir(), "*"))
+		check(e.awaitDisk(t.Context()))
 		if len(paths) != 1 {
 			t.Fatalf("it has saved %v", paths)
 		}
@@ -60,7 +61,7 @@ func TestASavedViewIsDroppedIfDamagedOrFromAnotherFleet(t *testing.T) {
 		check(err)
 		check(e.Load())
 		files, _ := os.ReadDir(e.viewsDir())
-		if views := e.scheduler.Usage().Views; (views == 1) != c.kept || len(files) != views {
+		if views := e.scheduler.Usage().Views; (views == 1) != c.kept || len(files) != views+1 {
 			t.Errorf("%s: %d views were read, and %d files are left", name, views, len(files))
 		}
 	}

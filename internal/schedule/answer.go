@@ -73,7 +73,7 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 		o.Sizes = s.sizes(j)
 	}
 	if v := j.view; v != nil {
-		s.noteAnswer(j, result.StandIns)
+		s.headsDue = true
 		o.Growth = cmp.Or(v.growth, s.standingView(v.selection.Counter).growth)
 		if v.recent == nil || v.recent.Start.Before(o.Start) {
 			v.recent, v.recentEra, v.recentKeyBytes = o, j.era, 0
