@@ -31,7 +31,7 @@ func TestAWinnerThatStandsOutOfAGrownCrowdIsOpenedAndNothingIsListed(t *testing.
 // The names were made for far fewer items, so the branch takes some stranger for one, and its first report is of no use.
 func TestABranchThatHasOutgrownTheNamesSendsLeadersAndNothingIsListed(t *testing.T) {
 	t.Parallel()
-	d := newDesk(tabulate(1, 15_000, "/0/%d", func(int, int) uint64 { return 850 }), Link{RTT: .01, Up: 1e6, Down: 1e6, Share: 1})
+	d := newDesk(tabulate(2, 15_000, "/0/%d", func(int, int) uint64 { return 850 }), Link{RTT: .01, Up: 1e6, Down: 1e6, Share: 1})
 	d.NameBits = 12
 	d.survey(t, 1)
 	grown := map[string]uint64{"/0/first": 1000}
@@ -42,5 +42,18 @@ func TestABranchThatHasOutgrownTheNamesSendsLeadersAndNothingIsListed(t *testing
 	result, r := d.ask(t, 1, 1, 60)
 	if !result.Exact() || !strings.Contains(r.story(), `"guess" "reports"`) || strings.Contains(r.story(), "everything") {
 		t.Error(r.story())
+	}
+}
+
+// With ties at the cut, only the keys can say which are in.
+func TestOneBranchsLeadersAreTheAnswerUnlessTooManyTie(t *testing.T) {
+	t.Parallel()
+	for tied, rounds := range map[int]int{1: 1, 200: 3} {
+		d := newDesk(tabulate(1, 2000, "/0/%d", func(i, _ int) uint64 { return uint64(1e6 / (1 + i/tied)) }), slowLink)
+		if result, r := d.ask(t, 1, 100, 60); !result.Exact() || len(r.rounds) > rounds {
+			t.Errorf("with %d tied: %s", tied, r.story())
+		}
+		d.settle(t, 1)
+		d.wantOneRound(t, 1, 100)
 	}
 }

@@ -173,7 +173,7 @@ func (q *Query) replyRoom() float64 {
 func (q *Query) leaderDepths(spare []float64) []int {
 	depths, fastest, rates := make([]int, len(q.members)), q.byRate(), q.spareRates()
 	// The last of k winners can be far down every list. The larger k is, the longer a second round takes if they are missed.
-	deepest := min(deepLeaders*float64(q.depth), cmp.Or(q.Replies, math.Inf(1))/32/report.EntryBytes)
+	deepest := min(deepLeaders*float64(q.depth), max(2*float64(q.depth), cmp.Or(q.Replies, math.Inf(1))/32/report.EntryBytes))
 	for i, b := range fastest {
 		// However long it takes, the lists together must hold some k items, and a few must reach well past k.
 		own := min(q.depth+1, leastLeaders+ownLeaders*q.depth/len(fastest), int(ownSeconds*rates[b]/report.EntryBytes)+leastLeaders)

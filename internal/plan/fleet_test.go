@@ -195,6 +195,9 @@ func (r *run) step(t failer) bool {
 			}
 		}
 		if b == 0 && r.rogue != nil {
+			for _, page := range told {
+				_ = page.Unsqueeze(read.MostBytes()) // so that the rogue can get at the keys
+			}
 			told = r.rogue(read.Ask, told)
 		}
 		if r.links != nil {

@@ -397,7 +397,7 @@ func TestAWiderViewBoundsAMissingBranch(t *testing.T) {
 }
 
 func TestArchivedReportsStillBoundTheirBranches(t *testing.T) {
-	d := newDesk(tabulate(1, 4*report.ArchivedCeilings, "/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), plainLink)
+	d := newDesk(tabulate(2, 4*report.ArchivedCeilings, "/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) }), plainLink)
 	branches, options := d.branches(0), d.options(0, math.Inf(1))
 	options.Alpha = 1e-6
 	r := d.run(NewQuery(d.Fleet, 9, branches, options), 0, branches)

@@ -529,7 +529,9 @@ func TestARogueWithSeveralSetsOfBooksIsListedOrBelieved(t *testing.T) {
 					ask.Leaders = max(ask.Leaders, ask.Report.GetFallbackLeaders(), 1)
 				}
 				told, _ := books.answer(r.IntN(len(books.history)), prefix, ask)
-				return append(told, &wire.Tell{})[0]
+				page := append(told, &wire.Tell{})[0]
+				_ = page.Unsqueeze(math.MaxInt32)
+				return page
 			}
 			for _, swap := range []func(page, other *wire.Tell){
 				func(page, other *wire.Tell) { page.Report = other.Report },

@@ -44,6 +44,8 @@ func wantOnlyTheOutlierMissing(t *testing.T, r *run, q *Query) {
 func TestATrialThatListsEverythingAndFailsStillGivesRows(t *testing.T) {
 	t.Parallel()
 	r, q := trialOf(t, 4000, 100_000, 1000)
+	// These keys deflate to a third.
+	r.links[1].Up, r.links[2].Up = 300, 300
 	if r.toEnd(t).rounds[2].Purpose != "everything" {
 		t.Fatal(r.story())
 	}

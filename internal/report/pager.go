@@ -23,7 +23,7 @@ type pager struct {
 func (p *pager) add(id item.ID, values *row, listed, keyed bool) error {
 	if p.ask.Paged && p.size >= p.pageBytes {
 		p.page.More = true
-		if err := p.send(squeeze(p.page)); err != nil {
+		if err := p.send(p.page.Squeeze()); err != nil {
 			return err
 		}
 		p.page, p.size = &wire.Tell{}, 0

@@ -121,7 +121,7 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	if err != nil {
 		return err
 	}
-	return send(squeeze(p.page))
+	return send(p.page.Squeeze())
 }
 
 // mostLeaders returns how many leaders a reply may have.

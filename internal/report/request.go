@@ -243,7 +243,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 		len(tell.Values) != r.Values || slices.ContainsFunc(tell.Values, func(v uint64) bool { return v > item.MaxValue }) {
 		return nil, errMalformed
 	}
-	if err := unsqueeze(tell, r.MostBytes()); err != nil {
+	if err := tell.Unsqueeze(r.MostBytes()); err != nil {
 		return nil, err
 	}
 	source := proof.Source{Branch: page.Branch, Selection: page.Read.Selection.Item(), Snapshot: page.Snapshot, Asked: page.Asked, Generation: page.Generation}

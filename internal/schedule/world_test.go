@@ -212,6 +212,7 @@ func (w *world) send(c *Call, s *site) {
 		err := s.reporter.Answer(table, read.Ask, func(tell *wire.Tell) error {
 			delays = append(delays, 0)
 			if s.lie != nil {
+				_ = tell.Unsqueeze(1 << 30) // so that the lie can get at the keys
 				delays[len(delays)-1] = s.lie(read.Ask, tell)
 			}
 			// A recap is so rare that the world does not charge for it, though every transcript starts with one.

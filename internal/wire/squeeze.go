@@ -1,16 +1,15 @@
-package report
+package wire
 
 // A key takes several times the bytes of all else that is sent of its item, and keys are much alike. So a page's keys travel deflated.
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/flate"
-
-	"github.com/fernway/treetop/internal/wire"
 )
 
 const (
@@ -19,6 +18,9 @@ const (
 	// Keys inflate to at most mostInflation times their bytes, so a reply's length still bounds its memory.
 	mostInflation = 4
 )
+
+// ErrSqueezed means that a page's keys do not inflate, or inflate too far.
+var ErrSqueezed = errors.New("malformed keys")
 
 var (
 	deflaters = sync.Pool{New: func() any {
@@ -29,7 +31,7 @@ var (
 )
 
 // keyLists returns the places in a page that hold keys. Where the page has no such part, the list is a new one.
-func keyLists(page *wire.Tell) []*[][]byte {
+func keyLists(page *Tell) []*[][]byte {
 	lists := []*[][]byte{&page.Keys, new([][]byte), new([][]byte), new([][]byte)}
 	if page.Listed != nil {
 		lists[1] = &page.Listed.Keys
@@ -43,8 +45,8 @@ func keyLists(page *wire.Tell) []*[][]byte {
 	return lists
 }
 
-// squeeze moves a page's keys into its Squeezed, if that is shorter. No key is empty or has a control character.
-func squeeze(page *wire.Tell) *wire.Tell {
+// Squeeze moves a page's keys into its Squeezed, if that is shorter, and returns the page. No key is empty or has a control character.
+func (page *Tell) Squeeze() *Tell {
 	var text []byte
 	for _, list := range keyLists(page) {
 		for _, key := range *list {
@@ -70,8 +72,8 @@ func squeeze(page *wire.Tell) *wire.Tell {
 	return page
 }
 
-// unsqueeze puts a page's keys back in their places, if they are no more than most bytes.
-func unsqueeze(page *wire.Tell, most int) error {
+// Unsqueeze puts a page's keys back in their places, if they are no more than most bytes.
+func (page *Tell) Unsqueeze(most int) error {
 	if len(page.Squeezed) == 0 {
 		return nil
 	}
@@ -80,8 +82,8 @@ func unsqueeze(page *wire.Tell, most int) error {
 	_ = r.(flate.Resetter).Reset(bytes.NewReader(page.Squeezed), nil) // it reads nothing yet
 	most = min(most, mostInflation*len(page.Squeezed))
 	text, err := io.ReadAll(io.LimitReader(r, int64(most)+1))
-	if err != nil || len(text) > most || bytes.Count(text, []byte("\n")) > wire.MaxFields {
-		return errMalformed
+	if err != nil || len(text) > most || bytes.Count(text, []byte("\n")) > MaxFields {
+		return ErrSqueezed
 	}
 	for _, list := range keyLists(page) {
 		lines, rest, _ := bytes.Cut(text, []byte("\t"))
