@@ -227,13 +227,6 @@ func TestAnUpgradeLosesNothing(t *testing.T) {
 	t.Log("One branch is upgraded too soon, and goes on counting once its shipper is upgraded too.")
 	startBranch("leeds", present)
 	u.expectLogged("leeds", "upgrade the coordinator")
-	eventually(t, func() error {
-		list, err := u.hq.Branches(t.Context())
-		if err == nil && !strings.Contains(fmt.Sprint(list.Branches[0].Warnings), "upgrade the coordinator") {
-			err = fmt.Errorf("leeds has the warnings %v", list.Branches[0].Warnings)
-		}
-		return err
-	})
 	u.log("leeds", time.Now())
 	u.expectRefused("leeds", old, "--once")
 	u.serve("leeds", present)
@@ -249,15 +242,22 @@ func TestAnUpgradeLosesNothing(t *testing.T) {
 		u.must(os.Remove(note))
 	}
 	startBranch("york", old)
+
+	t.Log("The old branch is missing from answers, and both ends say which to upgrade.")
+	u.expectLogged("york", "upgrade the branch")
+	u.expectAnswer("york")
+	eventually(t, func() error {
+		list, err := u.hq.Branches(t.Context())
+		if err == nil && !strings.Contains(fmt.Sprint(list.Branches[1].Warnings), "upgrade the branch") {
+			err = fmt.Errorf("york has the warnings %v", list.Branches[1].Warnings)
+		}
+		return err
+	})
+
+	t.Log("It is upgraded, and is behind until its shipper has replayed what the old disk had.")
+	startBranch("york", present)
 	u.expectLogged("york", "connected")
 	u.expectAnswer("york")
-
-	t.Log("It serves the old branch, and answers are exact while the two releases are mixed.")
-	u.serve("york", old)
-	u.expectAnswer()
-
-	t.Log("The last branch is upgraded.")
-	startBranch("york", present)
 	u.serve("york", present)
 	u.expectAnswer()
 

@@ -107,7 +107,6 @@ func Open(config Config) (_ *Node, err error) {
 		hello:    wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		reporter: report.NewReporter(secret, report.PageBytes),
 	}
-	n.hello.OldestProtocol = wire.OldestForBranch
 	n.feeds, err = openFeeds(config.Dir, config.Now, config.Uptime)
 	if err != nil {
 		return nil, err

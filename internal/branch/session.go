@@ -108,8 +108,7 @@ func (n *Node) hearTime(request *wire.Request) (store.Heard, *wire.Clocks) {
 		correction = &store.Correction{Uptime: time.Duration(c.UptimeMillis) * time.Millisecond, Time: time.UnixMilli(c.TimeMillis)}
 	}
 	heard := n.store.HearRequest(time.UnixMilli(request.SentAtMillis), request.KnownSeq, correction)
-	// A request without a time gives the branch's clocks nothing to disagree with.
-	if heard.WallAgrees || request.SentAtMillis == 0 {
+	if heard.WallAgrees {
 		return heard, nil
 	}
 	return heard, &wire.Clocks{UptimeMillis: heard.Uptime.Elapsed.Milliseconds(), TimeMillis: heard.Wall.UnixMilli()}

@@ -2,6 +2,7 @@ package enrol_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
@@ -12,7 +13,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
-// lastRelease has stamps of format 1, and speaks protocol 4.
+// lastRelease has stamps of format 1, and speaks treetop/4.
 const lastRelease = "bae4d86b"
 
 // upgrade stops a node as a package's upgrade does, and starts it with this build.
@@ -47,10 +48,10 @@ func TestAFleetWithEtcdIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 	old := truro.awaitOtherStamp("")
 	for _, n := range []*node{b.hq[0], b.hq[1], leeds} {
 		n.upgrade()
-		l.awaitExact()
 	}
-	// A branch of the last release keeps a stamp of the new format, and follows a rotation.
-	truro.awaitOtherStamp(old)
+	// A branch of the last release goes on counting and follows a rotation, but is missing from answers.
+	truro.awaitLog("upgrade the branch")
+	l.awaitMissing("truro", "upgrade the branch")
 	b.run("pki rotate --dir pki")
 	for _, hq := range b.hq {
 		b.copy(hq.name+".pem", "pki/coordinator.pem")
@@ -61,12 +62,35 @@ func TestAFleetWithEtcdIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 		}
 		return nil
 	})
-	l.awaitExact()
+	l.awaitMissing("truro", "upgrade the branch")
 	truro.upgrade()
+	truro.awaitOtherStamp(old)
 	l.finish()
 }
 
-func TestABranchThatIsUpgradedFirstLosesNothingAndBothEndsSayWhatToDo(t *testing.T) {
+// awaitMissing waits until a branch has taken more batches, and each coordinator's answer lacks it alone, for some reason.
+func (l *load) awaitMissing(name, why string) {
+	l.bed.Helper()
+	before := l.counts()[name]
+	for _, api := range l.bed.api {
+		l.bed.eventually(func() error {
+			answer, err := api.Top(l.bed.Context(), client.Question{By: "requests"})
+			switch {
+			case err != nil:
+				return err
+			case answer.Status == client.Exact:
+				l.bed.Fatalf("an answer is exact without %s", name)
+			case len(answer.Missing) != 1 || answer.Missing[0].Branch != name || !strings.Contains(answer.Missing[0].Detail, why):
+				return fmt.Errorf("the answer lacks %+v", answer.Missing)
+			case l.counts()[name] < before+10:
+				return errors.New(name + " takes no updates")
+			}
+			return nil
+		})
+	}
+}
+
+func TestABranchThatIsUpgradedFirstLosesNothingAndSaysWhatToDo(t *testing.T) {
 	t.Parallel()
 	b, hq := newLoneBedOf(t, launchtest.BinaryAt(t, lastRelease))
 	b.join("leeds")
@@ -76,12 +100,7 @@ func TestABranchThatIsUpgradedFirstLosesNothingAndBothEndsSayWhatToDo(t *testing
 	l.awaitExact()
 	leeds.upgrade()
 	leeds.awaitLog("upgrade the coordinator")
-	b.eventually(func() error {
-		if err := l.ask(b.api[0]); err == nil || !strings.Contains(err.Error(), "upgrade the coordinator") {
-			return errors.Join(errors.New("the answer does not say what to do"), err)
-		}
-		return nil
-	})
+	l.awaitMissing("leeds", "")
 	hq.upgrade()
 	l.finish()
 }

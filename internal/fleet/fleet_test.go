@@ -307,21 +307,6 @@ func TestRepliesThatCannotCount(t *testing.T) {
 	}
 }
 
-func TestVersionsNeedOnlyOverlap(t *testing.T) {
-	r := newRig(t, 2)
-	hello := func(oldest, newest uint32) *wire.Hello {
-		h := proto.CloneOf(r.config.Hello)
-		h.OldestProtocol, h.NewestProtocol = oldest, newest
-		return h
-	}
-	r.connect("b0000", 1, hello(wire.NewestProtocol, wire.NewestProtocol+1))
-	r.connect("b0001", 1, hello(wire.NewestProtocol+1, wire.NewestProtocol+2))
-	branches, absence := r.Branches().Branches, r.Members().All[1].Status().Absence
-	if branches[0].State != client.StateUp || branches[1].State != client.StateDown || absence == nil || !strings.Contains(absence.Detail, "upgrade the coordinator") {
-		t.Errorf("got %s, and %s because %+v", branches[0].State, branches[1].State, absence)
-	}
-}
-
 func TestANewRateInTheRosterReachesAnOpenConnection(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)

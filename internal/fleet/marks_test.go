@@ -227,15 +227,13 @@ func TestADebtIsToldUntilItIsConfirmed(t *testing.T) {
 	p.awaitDebt(t, &wire.Debt{Progress: roster.Progress{"p": 7}})
 }
 
-func TestABranchWithAnotherSecretOrProtocolDoesNotRaiseTheMark(t *testing.T) {
+func TestABranchWithAnotherSecretDoesNotRaiseTheMark(t *testing.T) {
 	t.Parallel()
-	for _, change := range []func(*wire.Hello){func(h *wire.Hello) { h.SecretCheck++ }, func(h *wire.Hello) { h.NewestProtocol = 1 }} {
-		r := newRig(t, 1)
-		other := proto.CloneOf(r.config.Hello)
-		change(other)
-		r.connect(first, 5, other)
-		r.wantMark(0, nil)
-	}
+	r := newRig(t, 1)
+	other := proto.CloneOf(r.config.Hello)
+	other.SecretCheck++
+	r.connect(first, 5, other)
+	r.wantMark(0, nil)
 }
 
 func TestABranchWithOtherSettingsRaisesTheMarkAndIsToldItsDebt(t *testing.T) {

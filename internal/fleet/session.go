@@ -45,7 +45,7 @@ type facts struct {
 	place       uint64
 	// disagreement, if set, bars the connection from everything but polls. Those still raise the mark, unless foreign is set.
 	disagreement error
-	// foreign means that it has another protocol or secret, so its progress and tips cannot be held against the mark.
+	// foreign means that it has another secret, so its progress and tips cannot be held against the mark.
 	foreign bool
 	// progress is the branch's whole progress at seq.
 	seq      uint64

@@ -26,9 +26,9 @@ func quicConfig() *quic.Config {
 	}
 }
 
-// protocols are the names of this package's protocol, newest first. A node speaks
+// protocols are the names of the protocol, with its packets and its messages, newest first. A node speaks
 // only the first. It offers the others so that it can tell an older peer so.
-var protocols = []string{"treetop/4", "treetop/3", "treetop/2", "treetop/1"}
+var protocols = []string{"treetop/5", "treetop/4", "treetop/3", "treetop/2", "treetop/1"}
 
 // checkProtocol says to upgrade a peer that is older.
 func checkProtocol(q *quic.Conn, peer string) error {

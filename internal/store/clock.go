@@ -181,8 +181,7 @@ func (s *Store) HearRequest(sent time.Time, seen uint64, c *Correction) Heard {
 		h.newest = agreement{boot, max(h.measuredAt, h.newest.uptimeMicros), offset}
 	}
 	// The wall clock is the more precise, since a request takes time to arrive.
-	// An old coordinator tells no time, which must not pass for 1970.
-	wallAgrees := sent.UnixMicro() != 0 && s.agree(r.Wall.UnixMicro(), sent.UnixMicro())
+	wallAgrees := s.agree(r.Wall.UnixMicro(), sent.UnixMicro())
 	if agreed {
 		wallAgrees = wallAgrees && s.agree(r.wallOffset(), offset)
 	} else {

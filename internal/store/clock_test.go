@@ -251,16 +251,6 @@ func TestOneWrongCoordinatorMovesNothing(t *testing.T) {
 	m.want(4, 0, 8)
 }
 
-// Its requests carry the time 0, which is also what a machine without a clock battery may boot with.
-func TestACoordinatorTooOldToTellTheTimeAgreesWithNoClock(t *testing.T) {
-	m := newMachine(t)
-	m.wallError.Store(10 - m.Load())
-	m.reboot(0)
-	if m.s.HearTime(time.UnixMilli(0), nil).WallAgrees || m.s.published().Timeline.Known {
-		t.Errorf("the branch believes that it is 1970: %+v", m.s.published().Timeline)
-	}
-}
-
 func TestAPauseThatStopsUptimeCostsItsOwnHours(t *testing.T) {
 	m := startMachine(t, 0)
 	m.add(0, 1)

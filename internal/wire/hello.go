@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -8,42 +9,22 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// The protocol versions that this build speaks. Adding a field that old nodes
-// may ignore needs no new version; changing what a field means does.
-const (
-	OldestProtocol = 4
-	NewestProtocol = 5
-	// OldestForBranch is what a branch needs of a coordinator. An older one would take its word of a gap for a violation.
-	OldestForBranch = 5
-)
-
 // NewHello describes a new process of this build with the given settings.
 func NewHello(build string, secret item.Secret, counters []string, hour, retention time.Duration) *Hello {
 	return &Hello{
-		OldestProtocol:   OldestProtocol,
-		NewestProtocol:   NewestProtocol,
 		Build:            build,
 		Counters:         counters,
 		HourSeconds:      int64(hour / time.Second),
 		RetentionSeconds: int64(retention / time.Second),
 		SecretCheck:      secret.ID([]byte("\x00hello")).Hi,
 		Process:          rand.Uint64(),
-		KnowsUnnamed:     true, // peers of protocol 4 read it
 	}
 }
 
 // Foreign says why a coordinator cannot even tell how far a branch has got, or returns nil.
 func Foreign(coordinator, branch *Hello) error {
-	c, b := coordinator, branch
-	switch {
-	case b.GetNewestProtocol() < c.GetOldestProtocol():
-		return fmt.Errorf("the branch speaks protocol %d at most and the coordinator %d at least: upgrade the branch",
-			b.GetNewestProtocol(), c.GetOldestProtocol())
-	case c.GetNewestProtocol() < b.GetOldestProtocol():
-		return fmt.Errorf("the coordinator speaks protocol %d at most and the branch %d at least: upgrade the coordinator",
-			c.GetNewestProtocol(), b.GetOldestProtocol())
-	case b.GetSecretCheck() != c.GetSecretCheck():
-		return fmt.Errorf("the branch and the coordinator hold different fleet secrets: issue both identities from one folder")
+	if branch.GetSecretCheck() != coordinator.GetSecretCheck() {
+		return errors.New("the branch and the coordinator hold different fleet secrets: issue both identities from one folder")
 	}
 	return nil
 }

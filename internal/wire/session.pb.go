@@ -567,9 +567,6 @@ func (x *Part) GetTell() *Tell {
 // Hello is what the two ends must agree on before any value is trusted.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The range of protocol versions that the sender speaks.
-	OldestProtocol uint32 `protobuf:"varint,1,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"`
-	NewestProtocol uint32 `protobuf:"varint,2,opt,name=newest_protocol,json=newestProtocol,proto3" json:"newest_protocol,omitempty"`
 	// The version of the binary, for people.
 	Build string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
 	// One end may have more, after those of the other.
@@ -581,9 +578,7 @@ type Hello struct {
 	// A random number that stands for the sender's process. A branch gives the connections of one coordinator's process the same pins.
 	Process uint64 `protobuf:"fixed64,13,opt,name=process,proto3" json:"process,omitempty"`
 	// From a branch: stands for its data folder and its machine's boot, or is 0. The folder is locked, so an earlier process with the same place has ended.
-	Place uint64 `protobuf:"fixed64,14,opt,name=place,proto3" json:"place,omitempty"`
-	// The sender knows of Tell.unnamed. Only for such a coordinator does a branch leave out the item (other).
-	KnowsUnnamed  bool `protobuf:"varint,20,opt,name=knows_unnamed,json=knowsUnnamed,proto3" json:"knows_unnamed,omitempty"`
+	Place         uint64 `protobuf:"fixed64,14,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,20 +611,6 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
 	return file_session_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Hello) GetOldestProtocol() uint32 {
-	if x != nil {
-		return x.OldestProtocol
-	}
-	return 0
-}
-
-func (x *Hello) GetNewestProtocol() uint32 {
-	if x != nil {
-		return x.NewestProtocol
-	}
-	return 0
 }
 
 func (x *Hello) GetBuild() string {
@@ -679,13 +660,6 @@ func (x *Hello) GetPlace() uint64 {
 		return x.Place
 	}
 	return 0
-}
-
-func (x *Hello) GetKnowsUnnamed() bool {
-	if x != nil {
-		return x.KnowsUnnamed
-	}
-	return false
 }
 
 // Standing says how far the branch had got when it took the reply's snapshot.
@@ -1654,18 +1628,15 @@ const file_session_proto_rawDesc = "" +
 	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\x04R\x05ahead\x12/\n" +
 	"\arefusal\x18\x03 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12&\n" +
-	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\xdf\x02\n" +
-	"\x05Hello\x12'\n" +
-	"\x0foldest_protocol\x18\x01 \x01(\rR\x0eoldestProtocol\x12'\n" +
-	"\x0fnewest_protocol\x18\x02 \x01(\rR\x0enewestProtocol\x12\x14\n" +
+	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\xfa\x01\n" +
+	"\x05Hello\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x1a\n" +
 	"\bcounters\x18\x04 \x03(\tR\bcounters\x12!\n" +
 	"\fhour_seconds\x18\x05 \x01(\x03R\vhourSeconds\x12+\n" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
 	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12\x18\n" +
 	"\aprocess\x18\r \x01(\x06R\aprocess\x12\x14\n" +
-	"\x05place\x18\x0e \x01(\x06R\x05place\x12#\n" +
-	"\rknows_unnamed\x18\x14 \x01(\bR\fknowsUnnamedJ\x04\b\f\x10\rJ\x04\b \x10!\"\xa7\x05\n" +
+	"\x05place\x18\x0e \x01(\x06R\x05placeJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b \x10!\"\xa7\x05\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
