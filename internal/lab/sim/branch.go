@@ -157,10 +157,7 @@ func (s *session) serve(now time.Time, reporters func(read int) answerer, body [
 	seq := s.branch.seqAt(takenAt)
 	reply.Snapshot = (&wire.Snapshot{Seq: seq, TakenAtMillis: takenAt.UnixMilli()})
 	if reads.Take {
-		reply.Standing = (&wire.Standing{})
-		if seq > request.KnownSeq {
-			reply.Standing.Progress = map[string]uint64{workload.Producer: seq}
-		}
+		reply.Standing = s.branch.standing(seq, request.KnownSeq)
 	}
 	for i, read := range reads.Reads {
 		err := s.read(now, reporters(i), seq, read, func(part *wire.Part) {

@@ -52,7 +52,7 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 	f := c.branch.fleet
 	request := &wire.Request{Body: &wire.Request_Reads{Reads: scheduled.Reads}, SentAtMillis: f.time().UnixMilli()}
 	if scheduled.Reads.Take {
-		request.KnownSeq = c.knownSeq
+		request.KnownSeq, request.KnownStamp = c.knownSeq, wire.StampID(nil)
 	}
 	body, err := proto.Marshal(request)
 	if err != nil {

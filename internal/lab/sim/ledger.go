@@ -24,7 +24,7 @@ const (
 	Spare = "parity and copies"
 	// Tests are padding, and Signals all other packets: acknowledgements, beats and the like.
 	Tests, Signals = "tests", "signals"
-	// The Envelope is all of a message but the contents of its asks or tells.
+	// The Envelope is all of a message but the bytes and lists in its asks or tells.
 	Envelope = "envelope"
 	// Upkeep is the messages that no question waits for.
 	Upkeep = "upkeep"
@@ -93,18 +93,24 @@ func (l Ledger) arrived(size int, upkeep bool, kind string, contents []proto.Mes
 	l[Envelope] += int64(size)
 }
 
-// fields enters each field of a message, and returns their size.
+// fields enters the bytes and lists of a message, and returns their size. Single numbers travel in shorthand, and are of the Envelope.
 func (l Ledger) fields(m protoreflect.Message, kind string) (size int) {
 	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		alone := m.New()
-		alone.Set(field, value)
 		name := string(m.Descriptor().Name() + "." + field.Name())
-		kind, n := cmp.Or(fieldKinds[name], kind), proto.Size(alone.Interface())
-		size += n
-		if field.Message() != nil && field.Cardinality() != protoreflect.Repeated {
-			n -= l.fields(value.Message(), kind)
+		kind, n := cmp.Or(fieldKinds[name], kind), 0
+		switch {
+		case field.Cardinality() == protoreflect.Repeated:
+			alone := m.New()
+			alone.Set(field, value)
+			n = proto.Size(alone.Interface())
+		case field.Kind() == protoreflect.BytesKind:
+			n = len(value.Bytes())
+		case field.Message() != nil:
+			size += l.fields(value.Message(), kind)
 		}
-		l[kind+" "+name] += int64(n)
+		if size += n; n > 0 {
+			l[kind+" "+name] += int64(n)
+		}
 		return true
 	})
 	return size
