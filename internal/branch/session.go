@@ -31,7 +31,8 @@ var (
 
 // A session serves one connection to a coordinator.
 type session struct {
-	node *Node
+	node   *Node
+	callee wire.Callee
 	// pins is replaced only by the hello, which comes before any read.
 	pins *pinSet
 	// counters is how many the coordinator has. That differs from the branch while some are being added.
@@ -61,14 +62,14 @@ func (s *session) Close() {
 // Serve implements link.Handler.
 func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
 	request := &wire.Request{}
-	if err := proto.Unmarshal(body, request); err != nil {
-		return fmt.Errorf("the request is malformed: %w", err)
+	answering, err := s.callee.Hear(body, request)
+	if err != nil {
+		return fmt.Errorf("the request cannot be read: %w", err)
 	}
 	s.node.clockOffset.Store(int64(s.node.config.Now().Sub(time.UnixMilli(request.SentAtMillis))))
-	r := &replier{node: s.node, feeds: &s.feeds, debts: &s.debts, request: request, transmit: send, epoch: s.epoch.Load()}
+	r := &replier{node: s.node, feeds: &s.feeds, debts: &s.debts, request: request, answering: answering, transmit: send, epoch: s.epoch.Load()}
 	r.heard, r.clocks = s.node.hearTime(request)
 	s.known.Store(max(s.known.Load(), request.KnownSeq))
-	var err error
 	if reads := request.GetReads(); reads != nil {
 		if err := s.node.shippers.wait(ctx); err != nil {
 			return err
@@ -308,17 +309,18 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed item.U
 // A replier sends the pages of one reply. The first carries the snapshot and the
 // standing, even if it is a refusal: that is how a coordinator learns of both.
 type replier struct {
-	node     *Node
-	feeds    *feedTeller
-	debts    *debtTeller
-	request  *wire.Request
-	epoch    uint64
-	heard    store.Heard
-	clocks   *wire.Clocks
-	transmit func([]byte) error
-	snapshot *wire.Snapshot
-	standing *wire.Standing
-	gaps     []window.Gap
+	node      *Node
+	feeds     *feedTeller
+	debts     *debtTeller
+	request   *wire.Request
+	epoch     uint64
+	heard     store.Heard
+	clocks    *wire.Clocks
+	answering *wire.Answering
+	transmit  func([]byte) error
+	snapshot  *wire.Snapshot
+	standing  *wire.Standing
+	gaps      []window.Gap
 	// broken means that the call can carry nothing more.
 	broken bool
 }
@@ -359,7 +361,7 @@ func (r *replier) send(reply *wire.Reply) error {
 		r.standing.Feeds = r.feeds.tell(r.node.feeds, r.gaps, r.request.GetReads() != nil)
 	}
 	reply.Snapshot, reply.Standing, r.snapshot, r.standing = r.snapshot, r.standing, nil, nil
-	body, err := proto.Marshal(reply)
+	body, err := r.answering.Write(reply)
 	if err == nil {
 		err = r.transmit(body)
 	}

@@ -27,7 +27,7 @@ import (
 // ask serves a request, calls meanwhile as each page is sent, and returns the first.
 func ask(t *testing.T, s link.Handler, request *wire.Request, meanwhile ...func()) (first *wire.Reply) {
 	t.Helper()
-	body, err := proto.Marshal(request)
+	body, exchange, err := wire.NewCaller(0).Ask(request)
 	check(t, err)
 	check(t, s.Serve(t.Context(), body, func(page []byte) error {
 		for _, f := range meanwhile {
@@ -37,7 +37,7 @@ func ask(t *testing.T, s link.Handler, request *wire.Request, meanwhile ...func(
 			return nil
 		}
 		first = &wire.Reply{}
-		return proto.Unmarshal(page, first)
+		return exchange.Read(page, first)
 	}))
 	return first
 }
@@ -218,12 +218,12 @@ func TestASnapshotLostWhileItIsReadIsNotReported(t *testing.T) {
 	s := n.newSession().(*session)
 	defer s.Close()
 	for _, wholeKeys := range []bool{false, true} {
-		body, err := proto.Marshal(taking(&wire.Read{Pin: 1, Ask: &wire.Ask{Paged: true, WholeKeys: wholeKeys, List: &wire.List{}}}))
+		body, exchange, err := wire.NewCaller(0).Ask(taking(&wire.Read{Pin: 1, Ask: &wire.Ask{Paged: true, WholeKeys: wholeKeys, List: &wire.List{}}}))
 		check(t, err)
 		last := &wire.Reply{}
 		check(t, s.Serve(t.Context(), body, func(page []byte) error {
 			s.pins.pins[1].Close()
-			return proto.Unmarshal(page, last)
+			return exchange.Read(page, last)
 		}))
 		if !lost(last) {
 			t.Errorf("a list that was cut short ended with the refusal %v", refusalOf(last))

@@ -42,10 +42,10 @@ func violation(code client.Violation, format string, args ...any) *Absence {
 }
 
 // decode reads the first message of a reply, or a later page if before is nil.
-func (s *session) decode(body []byte, before *basis) (*wire.Reply, *Absence) {
+func (s *session) decode(exchange *wire.Exchange, body []byte, before *basis) (*wire.Reply, *Absence) {
 	reply := &wire.Reply{}
 	var bad *Absence
-	switch err := wire.Decode(body, reply); {
+	switch err := exchange.Read(body, reply); {
 	case errors.Is(err, wire.ErrTooMany):
 		bad = violation(client.ViolationSize, "its reply has %v", err)
 	case err != nil:
@@ -58,6 +58,7 @@ func (s *session) decode(body []byte, before *basis) (*wire.Reply, *Absence) {
 	if bad != nil {
 		return nil, s.branch.blame(bad)
 	}
+	exchange.Confirm()
 	if epoch := reply.Snapshot.GetEpoch(); epoch != 0 && before.epoch != 0 && epoch != before.epoch {
 		s.end(detailNewEpoch)
 		return nil, &Absence{Reason: client.Restarted, Detail: detailNewEpoch}

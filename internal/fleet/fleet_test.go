@@ -13,8 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/link"
@@ -118,7 +116,7 @@ func (r *rig) dial(name string, p *puppet) *puppet {
 	identity := must(pki.Load(must(r.authority.Issue(name, pki.DefaultLifetime))))
 	var dialling sync.WaitGroup
 	dialling.Go(func() {
-		must(0, link.Dial(ctx, link.DialConfig{Identity: identity, Coordinators: []string{r.Addr()}, NewHandler: func() link.Handler { return p }}))
+		must(0, link.Dial(ctx, link.DialConfig{Identity: identity, Coordinators: []string{r.Addr()}, NewHandler: func() link.Handler { return &puppetSession{puppet: p} }}))
 	})
 	r.t.Cleanup(dialling.Wait)
 	return p
@@ -126,9 +124,19 @@ func (r *rig) dial(name string, p *puppet) *puppet {
 
 func (p *puppet) Close() {}
 
-func (p *puppet) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
+// A puppetSession is one of a puppet's connections.
+type puppetSession struct {
+	*puppet
+	callee wire.Callee
+}
+
+func (p *puppetSession) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
 	request := &wire.Request{}
-	must(0, proto.Unmarshal(body, request))
+	answering, err := p.callee.Hear(body, request)
+	if errors.Is(err, wire.ErrGivenUp) {
+		return err
+	}
+	must(0, err)
 	p.mu.Lock()
 	p.asked = append(p.asked, request)
 	p.mu.Unlock()
@@ -141,7 +149,7 @@ func (p *puppet) Serve(ctx context.Context, body []byte, send func([]byte) error
 				if !ok {
 					return nil
 				}
-				_ = send(must(proto.Marshal(page)))
+				_ = send(must(answering.Write(page)))
 			case <-ctx.Done():
 				return nil
 			}
@@ -160,7 +168,7 @@ func (p *puppet) Serve(ctx context.Context, body []byte, send func([]byte) error
 		p.edit(request, reply)
 	}
 	p.mu.Unlock()
-	return send(must(proto.Marshal(reply)))
+	return send(must(answering.Write(reply)))
 }
 
 func (p *puppet) advance(seq uint64) {

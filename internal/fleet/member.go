@@ -8,8 +8,6 @@ import (
 	"time"
 	"unicode"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/proof"
@@ -124,9 +122,11 @@ func unreachable(detail string) *Absence { return &Absence{Reason: client.Unreac
 // A Call is some reads of a member.
 type Call struct {
 	session *session
-	call    *link.Call
-	reads   *wire.Reads
-	before  basis
+	// call and exchange are nil if it could not be sent.
+	call     *link.Call
+	exchange *wire.Exchange
+	reads    *wire.Reads
+	before   basis
 	// snapshot is the first page's. Once absence is set, the call has failed, and every later Reply gives only that.
 	snapshot *wire.Snapshot
 	absence  *Absence
@@ -168,7 +168,7 @@ func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Repl
 		body.Tips = c.before.tipsToAsk()
 	}
 	var err error
-	request.Body, err = proto.Marshal(b.fleet.tellTime(body, c.before.clock))
+	request.Body, c.exchange, err = c.session.caller.Ask(b.fleet.tellTime(body, c.before.clock))
 	if err != nil {
 		c.absence = unreachable(err.Error())
 		deliver(Reply{call: c})
@@ -193,6 +193,7 @@ func (c *Call) Resume() {
 func (c *Call) Cancel() {
 	if c.call != nil {
 		c.call.Cancel()
+		c.exchange.Drop()
 	}
 }
 
@@ -211,11 +212,13 @@ func (r Reply) Len() int { return len(r.body) }
 func (r Reply) Parts() (parts []Part, _ *Absence) {
 	switch c := r.call; {
 	case c.absence != nil:
+		return nil, c.absence
 	case r.err != nil:
 		c.absence = c.lost(r.err)
 	default:
 		parts, c.absence = c.accept(r.body)
 	}
+	r.call.exchange.Drop() // unless a reply has confirmed it
 	return parts, r.call.absence
 }
 
@@ -224,7 +227,7 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 	if c.snapshot != nil {
 		before = nil
 	}
-	reply, bad := s.decode(body, before)
+	reply, bad := s.decode(c.exchange, body, before)
 	if bad != nil {
 		return nil, bad
 	}

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/pki"
@@ -52,6 +50,7 @@ func lossyRelay(t *testing.T, to string, lossy *atomic.Bool) string {
 
 // A hoarder says hello if it has an epoch. It holds any other call until it is released, and then replies at length.
 type hoarder struct {
+	callee  *wire.Callee
 	hello   *wire.Hello
 	epoch   uint64
 	held    *atomic.Int32
@@ -62,11 +61,11 @@ func (hoarder) Close() {}
 
 func (h hoarder) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
 	request := &wire.Request{}
-	must(0, proto.Unmarshal(body, request))
+	answering := must(h.callee.Hear(body, request))
 	if request.GetHello() != nil && h.epoch != 0 {
 		reply := at(1)
 		reply.Parts, reply.Snapshot.Epoch, reply.Hello = nil, h.epoch, h.hello
-		return send(must(proto.Marshal(reply)))
+		return send(must(answering.Write(reply)))
 	}
 	h.held.Add(1)
 	select {
@@ -92,7 +91,11 @@ func TestOneIdentityCannotLowerThePortsCapacity(t *testing.T) {
 		if i < maxSessions {
 			h.epoch = uint64(1 + i)
 		}
-		config := link.DialConfig{Identity: identity, Coordinators: []string{lossyRelay(t, r.Addr(), &lossy)}, NewHandler: func() link.Handler { return h }}
+		config := link.DialConfig{Identity: identity, Coordinators: []string{lossyRelay(t, r.Addr(), &lossy)}, NewHandler: func() link.Handler {
+			h := h
+			h.callee = new(wire.Callee)
+			return h
+		}}
 		dialling.Go(func() { must(0, link.Dial(t.Context(), config)) })
 		time.Sleep(200 * time.Millisecond)
 	}

@@ -18,7 +18,7 @@ func (r *rig) hoard(times int) (conns []*link.Conn) {
 		// Each dial says hello only until it has been greeted, so one that is turned out cannot come back. One that is refused tries again.
 		var greeted atomic.Bool
 		newHandler := func() link.Handler {
-			h := hoarder{hello: r.config.Hello, held: new(atomic.Int32)}
+			h := hoarder{callee: new(wire.Callee), hello: r.config.Hello, held: new(atomic.Int32)}
 			if !greeted.Load() {
 				h.epoch = 1
 			}

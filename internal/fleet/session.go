@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
@@ -64,10 +62,11 @@ type facts struct {
 	clock    clockSample
 }
 
-// A session is one connection of one process. Its branch's mu guards all but branch, conn, serial, sender and wake.
+// A session is one connection of one process. Its branch's mu guards all but branch, conn, caller, serial, sender and wake.
 type session struct {
 	branch *branch
 	conn   *link.Conn
+	caller *wire.Caller
 	// serial is that of its certificate.
 	serial string
 	sender proof.Sender
@@ -114,8 +113,9 @@ func newSession(b *branch, conn *link.Conn) *session {
 	// If the branch names no stretch, the connection is one.
 	tip := lineage.Tip{Stretch: rand.Uint32() | 1}
 	serial := pki.Serial(conn.Certificate())
+	entry, _ := b.fleet.ledger.Roster().Find(b.name)
 	return &session{
-		branch: b, conn: conn, serial: serial, sender: senderOf(serial), wake: make(chan struct{}, 1),
+		branch: b, conn: conn, caller: wire.NewCaller(wire.SlotsFor(entry.Kbps)), serial: serial, sender: senderOf(serial), wake: make(chan struct{}, 1),
 		facts: facts{certificate: conn.Certificate(), tip: tip},
 	}
 }
@@ -275,10 +275,11 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, priority 
 	s.branch.mu.Unlock()
 	request.KnownSeq, request.KnownGeneration = before.seq, before.accepted.Generation
 	request.Tips = before.tipsToAsk()
-	body, err := proto.Marshal(s.branch.fleet.tellTime(request, before.clock))
+	body, exchange, err := s.caller.Ask(s.branch.fleet.tellTime(request, before.clock))
 	if err != nil {
 		return nil, before, err
 	}
+	defer exchange.Drop()
 	call := s.conn.Call(ctx, link.Request{Body: body, Priority: priority, MaxReply: maxSessionReply})
 	// Questions can starve a Background poll, and a debt or a stamp must not wait long behind it.
 	body, err = awaitReply(ctx, call, func() bool { return priority == link.Background && len(s.wake) > 0 })
@@ -287,7 +288,7 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, priority 
 	} else if err != nil {
 		return nil, before, err
 	}
-	reply, bad := s.decode(body, &before)
+	reply, bad := s.decode(exchange, body, &before)
 	if bad != nil {
 		return nil, before, bad
 	} else if reply.Snapshot == nil {

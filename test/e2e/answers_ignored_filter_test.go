@@ -10,8 +10,6 @@ import (
 	"slices"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/link"
@@ -24,13 +22,15 @@ import (
 type misreader struct {
 	branch *link.Conn
 	change func(*wire.Read)
+	callee wire.Callee
 }
 
-func (misreader) Close() {}
+func (*misreader) Close() {}
 
-func (m misreader) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
+func (m *misreader) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
 	request := &wire.Request{}
-	if err := proto.Unmarshal(body, request); err != nil {
+	answering, err := m.callee.Hear(body, request)
+	if err != nil {
 		return err
 	}
 	for _, read := range request.GetReads().GetReads() {
@@ -38,11 +38,16 @@ func (m misreader) Serve(ctx context.Context, body []byte, send func([]byte) err
 			m.change(read)
 		}
 	}
-	body, _ = proto.Marshal(request)
+	body, exchange, _ := wire.NewCaller(0).Ask(request)
 	call := m.branch.Call(ctx, link.Request{Body: body, Priority: link.Exempt, Paged: true})
 	for {
 		page, err := call.Next(ctx)
+		reply := &wire.Reply{}
 		if err == nil {
+			err = exchange.Read(page, reply)
+		}
+		if err == nil {
+			page, _ = answering.Write(reply) // it has just been decoded
 			err = send(page)
 		}
 		if err == io.EOF {
@@ -59,8 +64,8 @@ func (r *rig) misreadingBranch(name string, change func(*wire.Read)) node {
 	}))(r)
 	r.Cleanup(func() { _ = listener.Close() })
 	b := r.branch(name, func(c *branch.Config) { c.Coordinators = []string{listener.Addr().String()} })
-	handler := misreader{must(listener.Accept(r.Context()))(r), change}
-	config := link.DialConfig{Identity: must(pki.Load(r.authority.Path(name)))(r), Coordinators: r.addrs, NewHandler: func() link.Handler { return handler }}
+	conn := must(listener.Accept(r.Context()))(r)
+	config := link.DialConfig{Identity: must(pki.Load(r.authority.Path(name)))(r), Coordinators: r.addrs, NewHandler: func() link.Handler { return &misreader{branch: conn, change: change} }}
 	done := make(chan error)
 	go func() { done <- link.Dial(r.Context(), config) }()
 	r.Cleanup(func() { <-done })

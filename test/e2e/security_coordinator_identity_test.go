@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/link"
@@ -45,8 +43,10 @@ func survivesACoordinatorsThief(r *rig, attack func(ask func(*wire.Request) *wir
 	attack(func(request *wire.Request) *wire.Reply {
 		// The branch is free to refuse, or to hang up.
 		reply := &wire.Reply{}
-		body, _ := conn.Call(ctx, link.Request{Body: must(proto.Marshal(request))(r)}).Next(ctx)
-		_ = proto.Unmarshal(body, reply)
+		body, exchange, err := wire.NewCaller(0).Ask(request)
+		r.check(err)
+		body, _ = conn.Call(ctx, link.Request{Body: body}).Next(ctx)
+		_ = exchange.Read(body, reply)
 		return reply
 	})
 	b.stop()

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/quic-go/quic-go"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
@@ -43,9 +42,12 @@ func acceptWithoutBeats(t *testing.T, transport *quic.Transport, listener *quic.
 
 // reads asks for the branch's leaders twice a second, and reports whether a key is among them within three seconds.
 func (c *beatlessCoordinator) reads(key string) bool {
-	request := must(proto.Marshal(&wire.Request{Body: &wire.Request_Reads{Reads: &wire.Reads{
+	request, _, err := wire.NewCaller(0).Ask(&wire.Request{Body: &wire.Request_Reads{Reads: &wire.Reads{
 		Take: true, Reads: []*wire.Read{{Pin: 1, Ask: &wire.Ask{Leaders: 10, WholeKeys: true}}},
-	}}}))(c)
+	}}})
+	if err != nil {
+		c.Fatal(err)
+	}
 	for range 6 {
 		const tracked, wholeMessage = 5, 1
 		c.sent, c.calls = c.sent+1, c.calls+1

@@ -20,8 +20,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lab/emulator"
@@ -56,13 +54,15 @@ type standIn struct {
 	table    reporttest.Table
 	reporter *report.Reporter
 	pinned   sync.Map
+	callee   wire.Callee
 }
 
 func (*standIn) Close() {}
 
 func (s *standIn) Serve(_ context.Context, body []byte, send func([]byte) error) error {
 	request, now := &wire.Request{}, time.Now()
-	if err := proto.Unmarshal(body, request); err != nil {
+	answering, err := s.callee.Hear(body, request)
+	if err != nil {
 		return err
 	}
 	snapshot := &wire.Snapshot{Seq: uint64(now.Unix()) % 1e8, TakenAtMillis: now.UnixMilli()}
@@ -81,7 +81,7 @@ func (s *standIn) Serve(_ context.Context, body []byte, send func([]byte) error)
 			return err
 		}
 	}
-	body, err := proto.Marshal(reply)
+	body, err = answering.Write(reply)
 	if err != nil {
 		return err
 	}

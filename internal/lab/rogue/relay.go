@@ -15,8 +15,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/wire"
@@ -57,12 +55,15 @@ type route struct {
 // A session serves one connection to a coordinator.
 type session struct {
 	*route
+	callee *wire.Callee
 	// firstPin is added to the numbers of pins. The real branch's connection outlasts
 	// this one, and a coordinator that has restarted uses the same numbers again.
 	firstPin uint64
 }
 
-func (r *route) newSession() link.Handler { return session{r, r.sessions.Add(1) << 32} }
+func (r *route) newSession() link.Handler {
+	return session{r, new(wire.Callee), r.sessions.Add(1) << 32}
+}
 
 // Start opens the relay's addresses. It connects to each coordinator once the real branch has connected to it.
 func Start(config Config) (*Relay, error) {
@@ -160,7 +161,8 @@ func (session) Close() {}
 // Serve implements link.Handler.
 func (s session) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
 	request, branch := &wire.Request{}, s.branch.Load()
-	if err := proto.Unmarshal(body, request); err != nil {
+	answering, err := s.callee.Hear(body, request)
+	if err != nil {
 		return err
 	} else if branch == nil {
 		return errors.New("the real branch has not connected")
@@ -173,7 +175,11 @@ func (s session) Serve(ctx context.Context, body []byte, send func([]byte) error
 		for _, read := range reads.Reads {
 			read.Pin += s.firstPin
 		}
-		body, _ = proto.Marshal(request) // it has just been decoded
+	}
+	// The real branch's connection outlasts this one, so it is given no templates.
+	body, exchange, err := wire.NewCaller(0).Ask(request)
+	if err != nil {
+		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -185,14 +191,16 @@ func (s session) Serve(ctx context.Context, body []byte, send func([]byte) error
 		if err == io.EOF {
 			return nil
 		} else if err == nil {
-			err = proto.Unmarshal(page, reply)
+			err = exchange.Read(page, reply)
 		}
 		if err != nil {
 			return err
 		}
 		s.tamper(ctx, request, reply)
-		// Text that is not UTF-8 is an error, but is encoded all the same.
-		page, _ = proto.Marshal(reply)
+		page, err = answering.Write(reply)
+		if err != nil {
+			page = []byte{0xff} // text that is not UTF-8 cannot be encoded, so this stands for it
+		}
 		if err := send(page); err != nil {
 			return err
 		}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
@@ -111,6 +109,7 @@ func needsDisk(selected map[item.Selection]bool, reads *wire.Reads, keys int, hu
 // A session is the branch's side of one connection. It belongs to the branch's work in the pool.
 type session struct {
 	branch *branch
+	callee wire.Callee
 	pins   map[uint64]pin
 	// mostReads is the most round trips that any one pin has served.
 	mostReads int
@@ -133,13 +132,14 @@ type answerer interface {
 // Reporters has one for each of its reads.
 func (s *session) serve(now time.Time, reporters func(read int) answerer, body []byte) (pages [][]byte) {
 	request := &wire.Request{}
-	if err := proto.Unmarshal(body, request); err != nil {
+	answering, err := s.callee.Hear(body, request)
+	if err != nil {
 		s.branch.fleet.failf("a request is malformed: %v", err)
 	}
 	reads, reply := request.GetReads(), &wire.Reply{}
 	s.keysRead = 0
 	send := func() {
-		page, err := proto.Marshal(reply)
+		page, err := answering.Write(reply)
 		if err != nil {
 			s.branch.fleet.failf("a reply cannot be encoded: %v", err)
 		}

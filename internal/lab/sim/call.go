@@ -21,9 +21,10 @@ const serveTime = 2 * time.Millisecond
 // A call carries one of the scheduler's to its branch, and the reply back.
 type call struct {
 	*schedule.Call
-	conn    *conn
-	body    []byte
-	started time.Duration
+	conn     *conn
+	body     []byte
+	exchange *wire.Exchange
+	started  time.Duration
 	// sent is the call at the coordinator, and job at the branch. Each is nil until it has begun there.
 	sent *protocol.Call
 	job  *protocol.Job
@@ -54,11 +55,11 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 	if scheduled.Reads.Take {
 		request.KnownSeq, request.KnownStamp = c.knownSeq, wire.StampID(nil)
 	}
-	body, err := proto.Marshal(request)
+	body, exchange, err := c.shorthand.Ask(request)
 	if err != nil {
 		f.failf("a request cannot be encoded: %v", err)
 	}
-	call := &call{Call: scheduled, conn: c, body: body, started: f.now}
+	call := &call{Call: scheduled, conn: c, body: body, exchange: exchange, started: f.now}
 	survey := c.process.backlogs[scheduled.Reads.Reads[0].Pin]
 	call.upkeep = scheduled.Priority == schedule.Background || survey != nil && survey.survey
 	f.at(c.process.cores.spend(Call), func() {
@@ -193,7 +194,7 @@ func (c *call) read(n int) {
 	if timed, began := c.conn.branch.fleet.config.Timed, time.Now(); timed != nil {
 		defer func() { timed(reading(p.parts), time.Since(began)) }()
 	}
-	if err := proto.Unmarshal(p.body, reply); err != nil {
+	if err := c.exchange.Read(p.body, reply); err != nil {
 		c.conn.branch.fleet.failf("a reply is malformed: %v", err)
 	}
 	if reply.Refusal != nil {
@@ -224,6 +225,9 @@ func (c *call) deliver() {
 		return
 	}
 	p, process := &c.pages[c.given], c.conn.process
+	if c.given == 0 {
+		c.exchange.Confirm()
+	}
 	if c.given == 0 && c.snapshot != nil {
 		c.conn.knownSeq = max(c.conn.knownSeq, c.snapshot.Seq)
 	}
@@ -274,6 +278,7 @@ func (c *call) end() {
 
 func (c *call) forget() {
 	c.over = true
+	c.exchange.Drop()
 	delete(c.conn.process.calls, c.Call)
 	if c.sent != nil && c.conn.calls[c.sent.ID()] == c {
 		delete(c.conn.calls, c.sent.ID())

@@ -108,7 +108,8 @@ func (l Ledger) fields(m protoreflect.Message, kind string) (size int) {
 		case field.Message() != nil:
 			size += l.fields(value.Message(), kind)
 		}
-		if size += n; n > 0 {
+		size += n
+		if n > 0 {
 			l[kind+" "+name] += int64(n)
 		}
 		return true

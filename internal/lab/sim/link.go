@@ -7,6 +7,7 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // This file stands in for package link. Both ends of a connection run the real protocol, and every
@@ -57,8 +58,9 @@ type conn struct {
 	calls  map[uint64]*call
 	unsent []*call
 	// lastDue is when the last packet to the branch arrives.
-	lastDue  time.Duration
-	knownSeq uint64
+	lastDue   time.Duration
+	knownSeq  uint64
+	shorthand *wire.Caller
 }
 
 // An alarm runs an end of a connection when that has asked for it.
@@ -114,6 +116,7 @@ func (p *peer) dial() {
 func (p *peer) connect() {
 	b, f, old := p.branch, p.branch.fleet, p.last
 	c := &conn{peer: p, process: p.coordinator.process, epoch: b.epoch, session: &session{branch: b, pins: map[uint64]pin{}}, calls: map[uint64]*call{}}
+	c.shorthand = wire.NewCaller(wire.SlotsFor(b.NominalKbps))
 	config := protocol.Config{RTT: b.state.Shape.RTT, HeaderBytes: netmodel.HeaderBytes, Send: c.sendDown, Backlog: c.process.cores.backlog}
 	c.caller = protocol.NewCaller(f.now, config, c.process.links, b.Name, b.NominalKbps)
 	config.Send, config.Backlog = c.sendUp, nil

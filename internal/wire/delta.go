@@ -1,0 +1,243 @@
+package wire
+
+// This file writes a message's fields as their differences from a template's. docs/wire.md has the format.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+const (
+	// mostKnown bounds the fields of a template.
+	mostKnown = 128
+	// A template keeps so many bytes of data in all, and of a field of bulk only a few.
+	mostKept, mostBulk = 512, 8
+)
+
+// appendDelta appends what turns the known fields into the message's. It also returns those as
+// the reader will then know them, appended to next.
+func appendDelta(to []byte, known, message, next []field) ([]byte, []field) {
+	// Each known field has the code 0 (the same), 10 (a value follows) or 11 (it comes or goes, with its old value).
+	// A last bit says whether other fields follow.
+	var codes [(2*(mostKnown+2) + 8) / 8]byte
+	bit := 0
+	put := func(one bool) {
+		if one {
+			codes[bit/8] |= 1 << (bit % 8)
+		}
+		bit++
+	}
+	start, unknown := len(to), 0
+	for _, old := range known {
+		for ; len(message) > 0 && message[0].id < old.id; message = message[1:] {
+			next, unknown = append(next, message[0]), unknown+1
+		}
+		now := old
+		now.present = false
+		if len(message) > 0 && message[0].id == old.id {
+			now, message = message[0], message[1:]
+		}
+		changed := now.n != old.n || !bytes.Equal(now.data, old.data)
+		put(changed || now.present != old.present)
+		if changed || now.present != old.present {
+			put(!changed)
+		}
+		if changed {
+			to = appendValue(to, old, now)
+		}
+		next = append(next, now)
+	}
+	next, unknown = append(next, message...), unknown+len(message)
+	put(unknown > 0)
+	if unknown > 0 {
+		to = binary.AppendUvarint(to, uint64(unknown))
+		for _, f := range next {
+			if len(known) > 0 && known[0].id == f.id {
+				known = known[1:]
+			} else {
+				to = appendValue(binary.AppendUvarint(to, uint64(f.id)), field{}, f)
+			}
+		}
+	}
+	return slices.Insert(to, start, codes[:(bit+7)/8]...), next
+}
+
+func appendValue(to []byte, old, now field) []byte {
+	switch now.id.kind() {
+	case protowire.VarintType, protowire.Fixed32Type:
+		return binary.AppendVarint(to, int64(now.n-old.n))
+	case protowire.Fixed64Type:
+		return binary.LittleEndian.AppendUint64(to, now.n)
+	}
+	// The length is one too high, since 0 stands for a patch.
+	if len(old.data) == len(now.data) {
+		if patched := appendPatch(append(to, 0), old.data, now.data); len(patched) <= len(to)+len(now.data) {
+			return patched
+		}
+	}
+	return append(binary.AppendUvarint(to, uint64(len(now.data))+1), now.data...)
+}
+
+// appendPatch appends runs that cover the data. Each is a byte, kept << 4 | replaced, and then the new bytes.
+func appendPatch(to, old, now []byte) []byte {
+	for at := 0; at < len(now); {
+		kept, replaced := 0, 0
+		for ; kept < 15 && at < len(now) && old[at] == now[at]; at++ {
+			kept++
+		}
+		for ; replaced < 15 && at < len(now) && old[at] != now[at]; at++ {
+			replaced++
+		}
+		to = append(append(to, byte(kept<<4|replaced)), now[at-replaced:at]...)
+	}
+	return to
+}
+
+// A reader takes a peer's bytes. Once it has failed, it gives zeros.
+type reader struct {
+	rest   []byte
+	failed bool
+}
+
+func (r *reader) fail() { r.rest, r.failed = nil, true }
+
+func (r *reader) take(n uint64) (taken []byte) {
+	if n > uint64(len(r.rest)) {
+		r.fail()
+		return nil
+	}
+	taken, r.rest = r.rest[:n:n], r.rest[n:]
+	return taken
+}
+
+func (r *reader) byte() byte {
+	if b := r.take(1); b != nil {
+		return b[0]
+	}
+	return 0
+}
+
+func (r *reader) uvarint() uint64 {
+	n, size := binary.Uvarint(r.rest)
+	if size <= 0 {
+		r.fail()
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return n
+}
+
+// delta is the inverse of appendDelta. It changes the known fields into the message's.
+func (r *reader) delta(fields []field) []field {
+	var changed [mostKnown + 2]bool
+	var codes byte
+	left := 0
+	bit := func() bool {
+		if left == 0 {
+			codes, left = r.byte(), 8
+		}
+		one := codes&1 == 1
+		codes, left = codes>>1, left-1
+		return one
+	}
+	for i := range fields {
+		if bit() {
+			changed[i] = !bit()
+			fields[i].present = changed[i] || !fields[i].present
+		}
+	}
+	more := bit()
+	for i := range fields {
+		if changed[i] {
+			r.value(&fields[i])
+		}
+	}
+	if !more {
+		return fields
+	}
+	for n := r.uvarint(); n > 0 && !r.failed; n-- {
+		f := field{id: fieldID(r.uvarint()), present: true}
+		i, found := slices.BinarySearchFunc(fields, f.id, byFieldID)
+		if found || len(fields) >= mostKnown || f.id.number() == 0 {
+			r.fail()
+			break
+		}
+		r.value(&f)
+		fields = slices.Insert(fields, i, f)
+	}
+	return fields
+}
+
+func (r *reader) value(f *field) {
+	switch f.id.kind() {
+	case protowire.VarintType, protowire.Fixed32Type:
+		f.n += uint64(protowire.DecodeZigZag(r.uvarint()))
+	case protowire.Fixed64Type:
+		if b := r.take(8); b != nil {
+			f.n = binary.LittleEndian.Uint64(b)
+		}
+	case protowire.BytesType, several:
+		if n := r.uvarint(); n > 0 {
+			f.data = r.take(n - 1)
+		} else {
+			f.data = r.patch(f.data)
+		}
+	default:
+		r.fail()
+	}
+}
+
+func (r *reader) patch(old []byte) []byte {
+	now := bytes.Clone(old)
+	for at := 0; at < len(now) && !r.failed; {
+		run := int(r.byte())
+		at += run>>4 + run&15
+		if at > len(now) {
+			r.fail()
+		} else {
+			copy(now[at-run&15:], r.take(uint64(run&15)))
+		}
+	}
+	return now
+}
+
+// A template is what both ends keep of a request and its reply, or of a read and its part: the
+// fields of the first, a 0, and those of the second. It never changes, and never travels.
+type template []byte
+
+// appendKept appends what a template keeps of some fields.
+func (l *layout) appendKept(to []byte, fields []field) []byte {
+	room := mostKept
+	for _, f := range fields[:min(len(fields), mostKnown)] {
+		id := uint64(f.id) << 1
+		if f.present {
+			id++
+		}
+		to = binary.AppendUvarint(to, id)
+		switch kind := f.id.kind(); {
+		case kind != protowire.BytesType && kind != several:
+			to = binary.AppendUvarint(to, f.n)
+		case len(f.data) > room || f.id.in() >= l.bulk && len(f.data) > mostBulk:
+			to = append(to, 0)
+		default:
+			to, room = append(binary.AppendUvarint(to, uint64(len(f.data))), f.data...), room-len(f.data)
+		}
+	}
+	return append(to, 0)
+}
+
+// fields appends the template's first fields, and returns the rest of it.
+func (t template) fields(to []field) ([]field, template) {
+	r := reader{rest: t}
+	for id := r.uvarint(); id != 0; id = r.uvarint() {
+		f := field{id: fieldID(id >> 1), present: id&1 == 1, n: r.uvarint()}
+		if kind := f.id.kind(); kind == protowire.BytesType || kind == several {
+			f.n, f.data = 0, r.take(f.n)
+		}
+		to = append(to, f)
+	}
+	return to, r.rest
+}

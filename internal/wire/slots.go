@@ -1,0 +1,159 @@
+package wire
+
+// This file chooses the templates that a request uses and makes. A poor choice costs only bytes.
+
+import (
+	"sync"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A Caller is a coordinator's end of one connection's shorthand. It is safe for concurrent use.
+type Caller struct {
+	mu     sync.Mutex
+	serial uint64
+	// slots grows to most, not counting slot 0.
+	slots []slot
+	most  int
+	// bySubject has the slot with the newest template of each subject. The others that no call holds are free.
+	bySubject map[uint64]uint8
+	free      []uint8
+	// lastRead is the subject of the last read that was answered.
+	lastRead uint64
+}
+
+type slot struct {
+	template
+	subject uint64
+	// filled is the serial of the request that fills it, and used that of the last to use it.
+	filled, used uint64
+	// held counts the uses and the filling by open calls.
+	held int32
+}
+
+// headSubject is that of all heads. A read's subject is a hash of what it selects.
+const headSubject = 0
+
+// SlotsFor returns how many templates are worth their memory on a link of some rate. A miss costs 20 or 30 bytes, which only a slow link feels.
+func SlotsFor(kbps int) int { return min(max(1<<16/max(kbps, 1), 32), MaxSlots) }
+
+// NewCaller returns one that keeps so many templates, from 0 to MaxSlots. Each takes about 150 bytes.
+func NewCaller(slots int) *Caller {
+	return &Caller{slots: make([]slot, 1), most: min(slots, MaxSlots), bySubject: map[uint64]uint8{}}
+}
+
+func (c *Caller) chooseForHead(p *piece, request *Request) template {
+	p.from = c.use(headSubject)
+	// A later round has no standing and an old snapshot, so it says nothing of the next call.
+	if reads := request.GetReads(); reads == nil || reads.Take {
+		p.into = c.claim(headSubject)
+	}
+	return c.slots[p.from].template
+}
+
+func (c *Caller) chooseForRead(p *piece, read *Read) template {
+	subject := subjectOf(read)
+	p.from = c.use(subject)
+	if p.from == 0 && c.lastRead != headSubject {
+		p.from = c.use(c.lastRead)
+	}
+	p.into = c.claim(subject)
+	return c.slots[p.from].template
+}
+
+func subjectOf(read *Read) uint64 {
+	s, ask := read.GetSelection(), read.GetAsk()
+	const odd = 0x9e3779b97f4a7c15
+	subject := uint64(s.GetCounter()) | uint64(s.GetDepth())<<8 | uint64(min(ask.GetRising(), 1))<<32 | uint64(min(len(ask.GetLookup()), 1))<<33
+	subject = (subject*odd+uint64(s.GetSince()))*odd + uint64(s.GetUntil())
+	for _, text := range [...][]byte{s.GetPrefix(), s.GetContains(), s.GetExclude(), s.GetSuffix()} {
+		subject = xxh3.HashSeed(text, subject)
+	}
+	return subject | 1
+}
+
+// use holds the slot of a subject, or returns 0.
+func (c *Caller) use(subject uint64) uint8 {
+	i := c.bySubject[subject]
+	if i != 0 {
+		c.slots[i].held++
+		c.slots[i].used = c.serial
+	}
+	return i
+}
+
+// claim holds a slot to be filled: a free one, or else the one that has gone unused for longest. It returns 0 if all are held.
+func (c *Caller) claim(subject uint64) (i uint8) {
+	switch n := len(c.free); {
+	case n > 0:
+		i, c.free = c.free[n-1], c.free[:n-1]
+	case len(c.slots) <= c.most:
+		i, c.slots = uint8(len(c.slots)), append(c.slots, slot{})
+	default:
+		for j := 1; j < len(c.slots); j++ {
+			if c.slots[j].held == 0 && (i == 0 || c.slots[j].used < c.slots[i].used) {
+				i = uint8(j)
+			}
+		}
+		if i == 0 {
+			return 0
+		}
+		delete(c.bySubject, c.slots[i].subject)
+	}
+	c.slots[i] = slot{subject: subject, filled: c.serial, used: c.serial, held: 1}
+	return i
+}
+
+// release ends one hold on a slot.
+func (c *Caller) release(i uint8) {
+	if i != 0 {
+		c.slots[i].held--
+		c.freeIfIdle(i)
+	}
+}
+
+func (c *Caller) freeIfIdle(i uint8) {
+	if s := &c.slots[i]; s.held == 0 && c.bySubject[s.subject] != i {
+		*s, c.free = slot{}, append(c.free, i)
+	}
+}
+
+// Confirm ends the exchange, and lets later requests use the templates that a Read has made. Further pages can still be read.
+func (x *Exchange) Confirm() { x.end(x.read) }
+
+// Drop ends an exchange that has not ended, and keeps nothing of it. It may run beside a Read.
+func (x *Exchange) Drop() { x.end(false) }
+
+func (x *Exchange) end(keep bool) {
+	c := x.caller
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if x.ended {
+		return
+	}
+	x.ended = true
+	for i := range x.pieces {
+		p := &x.pieces[i]
+		if keep && p.into != 0 {
+			c.adopt(p.into, p.next)
+		}
+		c.release(p.from)
+		c.release(p.into)
+	}
+}
+
+// adopt makes a slot that of its subject, unless a later request's reply has overtaken it.
+func (c *Caller) adopt(i uint8, t template) {
+	s := &c.slots[i]
+	old := c.bySubject[s.subject]
+	if c.slots[old].filled > s.filled {
+		return
+	}
+	s.template, c.bySubject[s.subject] = t, i
+	if old != 0 {
+		c.freeIfIdle(old)
+	}
+	if s.subject != headSubject {
+		c.lastRead = s.subject
+	}
+}
