@@ -95,13 +95,15 @@ func TestABranchThatIsUpgradedFirstLosesNothingAndSaysWhatToDo(t *testing.T) {
 	b, hq := newLoneBedOf(t, launchtest.BinaryAt(t, lastRelease))
 	b.join("leeds")
 	b.join("truro")
-	leeds := b.branch("leeds")
-	l := b.startLoad(leeds, b.branch("truro"))
+	leeds, truro := b.branch("leeds"), b.branch("truro")
+	l := b.startLoad(leeds, truro)
 	l.awaitExact()
 	leeds.upgrade()
 	leeds.awaitLog("upgrade the coordinator")
 	l.awaitMissing("leeds", "")
 	hq.upgrade()
+	l.awaitMissing("truro", "upgrade the branch")
+	truro.upgrade()
 	l.finish()
 }
 

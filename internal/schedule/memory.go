@@ -15,7 +15,7 @@ import (
 // it, the garbage collector needs room, and the scheduler spends the rest.
 const (
 	// baseBytes and branchBytes are what a coordinator holds with no view and no question.
-	baseBytes, branchBytes = 64 << 20, 32 << 10
+	baseBytes, branchBytes = 64 << 20, 48 << 10
 	// programBytes is for the program's own code and tables, which the garbage collector does not count.
 	programBytes = 32 << 20
 	// liveFraction is the part of the collector's limit that may be in use. Garbage fills the rest between collections.

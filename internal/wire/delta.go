@@ -58,7 +58,7 @@ func appendDelta(to []byte, known, message, next []field) ([]byte, []field) {
 			if len(known) > 0 && known[0].id == f.id {
 				known = known[1:]
 			} else {
-				to = appendValue(binary.AppendUvarint(to, uint64(f.id)), field{}, f)
+				to = appendValue(binary.AppendUvarint(to, f.id.short()), field{}, f)
 			}
 		}
 	}
@@ -159,7 +159,7 @@ func (r *reader) delta(fields []field) []field {
 		return fields
 	}
 	for n := r.uvarint(); n > 0 && !r.failed; n-- {
-		f := field{id: fieldID(r.uvarint()), present: true}
+		f := field{id: fromShort(r.uvarint()), present: true}
 		i, found := slices.BinarySearchFunc(fields, f.id, byFieldID)
 		if found || len(fields) >= mostKnown || f.id.number() == 0 {
 			r.fail()
@@ -212,7 +212,7 @@ type template []byte
 func (l *layout) appendKept(to []byte, fields []field) []byte {
 	room := mostKept
 	for _, f := range fields[:min(len(fields), mostKnown)] {
-		id := uint64(f.id) << 1
+		id := f.id.short() << 1
 		if f.present {
 			id++
 		}
@@ -233,7 +233,7 @@ func (l *layout) appendKept(to []byte, fields []field) []byte {
 func (t template) fields(to []field) ([]field, template) {
 	r := reader{rest: t}
 	for id := r.uvarint(); id != 0; id = r.uvarint() {
-		f := field{id: fieldID(id >> 1), present: id&1 == 1, n: r.uvarint()}
+		f := field{id: fromShort(id >> 1), present: id&1 == 1, n: r.uvarint()}
 		if kind := f.id.kind(); kind == protowire.BytesType || kind == several {
 			f.n, f.data = 0, r.take(f.n)
 		}

@@ -6,6 +6,7 @@ package wire
 import (
 	"cmp"
 	"errors"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -16,19 +17,24 @@ import (
 
 var errMalformed = errors.New("its fields are malformed")
 
-// A fieldID is a field's number << 6 | the message that it is in << 3 | its protobuf wire type.
+// A fieldID is the message that a field is in << 29 | its number << 3 | its protobuf wire type.
 type fieldID uint32
 
 // several is the type of a field that occurs more than once. Its data is all those records, with their tags.
 const several = protowire.StartGroupType
 
 func newFieldID(in int, number protowire.Number, kind protowire.Type) fieldID {
-	return fieldID(number)<<6 | fieldID(in)<<3 | fieldID(kind)
+	return fieldID(in)<<29 | fieldID(number)<<6>>3 | fieldID(kind)
 }
 
-func (id fieldID) in() int                  { return int(id >> 3 & 7) }
+func (id fieldID) in() int                  { return int(id >> 29) }
 func (id fieldID) kind() protowire.Type     { return protowire.Type(id & 7) }
-func (id fieldID) number() protowire.Number { return protowire.Number(id >> 6) }
+func (id fieldID) number() protowire.Number { return protowire.Number(id << 3 >> 6) }
+
+// short returns the id with its message in the lowest three bits, which makes a varint of one or two bytes.
+func (id fieldID) short() uint64 { return uint64(bits.RotateLeft32(uint32(id), 3)) }
+
+func fromShort(short uint64) fieldID { return fieldID(bits.RotateLeft32(uint32(short), -3)) }
 
 // A field has n or data, by its type. One that is not present keeps the value that it last had.
 type field struct {
@@ -86,17 +92,26 @@ func (l *layout) id(path string, kind protowire.Type) fieldID {
 
 // flatten appends the fields of a message that this process has marshalled, in order of id, and its items.
 func (l *layout) flatten(message []byte, fields []field, items [][]byte) ([]field, [][]byte) {
-	fields, items = l.walk(0, message, fields, items)
-	if len(items) > 0 && l.items != 0 {
+	inner := [8][]byte{message}
+	for in := range 1 + len(l.inner) {
+		fields, items = l.walk(in, &inner, fields, items)
+	}
+	if len(items) > 0 {
 		fields = append(fields, field{id: l.items, present: true, n: uint64(len(items))})
 	}
-	slices.SortFunc(fields, func(a, b field) int { return byFieldID(a, b.id) })
+	// They are nearly in order.
+	for i := 1; i < len(fields); i++ {
+		for j := i; j > 0 && fields[j].id < fields[j-1].id; j-- {
+			fields[j], fields[j-1] = fields[j-1], fields[j]
+		}
+	}
 	return fields, items
 }
 
-func (l *layout) walk(in int, message []byte, fields []field, items [][]byte) ([]field, [][]byte) {
+// walk takes one of the messages apart, and fills in those that it holds.
+func (l *layout) walk(in int, messages *[8][]byte, fields []field, items [][]byte) ([]field, [][]byte) {
 	var last fieldID
-	for at, first := 0, 0; at < len(message); {
+	for message, at, first := messages[in], 0, 0; at < len(message); {
 		number, kind, tag := protowire.ConsumeTag(message[at:])
 		f, size := field{id: newFieldID(in, number, kind), present: true}, 0
 		switch value := message[at+tag:]; kind {
@@ -117,7 +132,7 @@ func (l *layout) walk(in int, message []byte, fields []field, items [][]byte) ([
 		case newFieldID(in, number, protowire.VarintType) == l.items:
 			items = append(items, f.data)
 		case inner >= 0:
-			fields, items = l.walk(inner+1, f.data, append(fields, field{id: f.id, present: true}), items)
+			fields, messages[inner+1] = append(fields, field{id: f.id, present: true}), f.data
 		case f.id == last:
 			fields[len(fields)-1] = field{id: newFieldID(in, number, several), present: true, data: message[first:at]}
 		default:

@@ -35,7 +35,7 @@ type slot struct {
 const headSubject = 0
 
 // SlotsFor returns how many templates are worth their memory on a link of some rate. A miss costs 20 or 30 bytes, which only a slow link feels.
-func SlotsFor(kbps int) int { return min(max(1<<16/max(kbps, 1), 32), MaxSlots) }
+func SlotsFor(kbps int) int { return min(max(1<<15/max(kbps, 1), 32), MaxSlots) }
 
 // NewCaller returns one that keeps so many templates, from 0 to MaxSlots. Each takes about 150 bytes.
 func NewCaller(slots int) *Caller {
