@@ -79,9 +79,9 @@ type Fleet struct {
 	Port float64
 	// Replies is how many bytes of one round's replies the coordinator has memory for. 0 means no limit.
 	Replies float64
-	// Bits, if not 0, replaces item.FingerprintBits, and NameBytes the length
-	// of a short name. With few, collisions become common enough to test.
-	Bits, NameBytes int
+	// Bits, if not 0, replaces item.FingerprintBits, and NameBits the length
+	// of a first round's names. With few, collisions become common enough to test.
+	Bits, NameBits int
 }
 
 func (f Fleet) bits() int { return cmp.Or(f.Bits, item.FingerprintBits) }
@@ -290,6 +290,14 @@ func (m *member) leaders() *report.Leaders {
 	return m.said.Leaders
 }
 
+// items returns how many selected items the member has at its pinned snapshot, or a few more, if it has said.
+func (m *member) items() (n float64, known bool) {
+	if l := m.leaders(); l != nil {
+		return float64(l.Histogram.Above(0)), true
+	}
+	return m.fresh().Items()
+}
+
 // present returns the branches that are still answering.
 func (r *rounds) present() (branches []int) {
 	for b := range r.members {
@@ -303,6 +311,22 @@ func (r *rounds) present() (branches []int) {
 // byRate returns the present branches, the fastest first.
 func (r *rounds) byRate() []int {
 	return sortedBy(r.present(), func(b int) float64 { return -r.members[b].Link.Up })
+}
+
+// spareRates returns how many bytes a second each link can give to work that another could do in its place. Values and headers
+// load all links alike, and take about two thirds of a slow one when it is busy. So the slow links get less than their rates would say.
+func (r *rounds) spareRates() []float64 {
+	rates := make([]float64, len(r.members))
+	for b, m := range r.members {
+		rates[b] = max(m.Link.Up, 1)
+	}
+	// A few odd links do not count.
+	sorted := slices.Sorted(slices.Values(rates))
+	taken, fast := 2*sorted[len(sorted)/32]/3, sorted[len(sorted)-1-len(sorted)/8]
+	for b, rate := range rates {
+		rates[b] = min(rate, max(rate-taken, rate/3)*fast/(fast-taken))
+	}
+	return rates
 }
 
 // sortedBy puts branches in rising order of some figure, and then of their places.
