@@ -90,31 +90,34 @@ func (l *layout) id(path string, kind protowire.Type) fieldID {
 	return newFieldID(slices.Index(l.paths, holder)+1, found.Number(), kind)
 }
 
-// flatten appends the fields of a message that this process has marshalled, in order of id, and its items.
-func (l *layout) flatten(message []byte, fields []field, items [][]byte) ([]field, [][]byte) {
+// flatten puts a marshalled message's fields in s.message, in order of id, and appends its items to s.items.
+func (s *scratch) flatten(l *layout, message []byte) error {
+	s.message = s.message[:0]
 	inner := [8][]byte{message}
 	for in := range 1 + len(l.inner) {
-		fields, items = l.walk(in, &inner, fields, items)
+		if err := s.walk(l, in, &inner); err != nil {
+			return err
+		}
 	}
-	if len(items) > 0 {
-		fields = append(fields, field{id: l.items, present: true, n: uint64(len(items))})
+	if len(s.items) > 0 && l.items != 0 {
+		s.message = append(s.message, field{id: l.items, present: true, n: uint64(len(s.items))})
 	}
 	// They are nearly in order.
-	for i := 1; i < len(fields); i++ {
+	for fields, i := s.message, 1; i < len(fields); i++ {
 		for j := i; j > 0 && fields[j].id < fields[j-1].id; j-- {
 			fields[j], fields[j-1] = fields[j-1], fields[j]
 		}
 	}
-	return fields, items
+	return nil
 }
 
 // walk takes one of the messages apart, and fills in those that it holds.
-func (l *layout) walk(in int, messages *[8][]byte, fields []field, items [][]byte) ([]field, [][]byte) {
+func (s *scratch) walk(l *layout, in int, messages *[8][]byte) error {
 	var last fieldID
 	for message, at, first := messages[in], 0, 0; at < len(message); {
 		number, kind, tag := protowire.ConsumeTag(message[at:])
 		f, size := field{id: newFieldID(in, number, kind), present: true}, 0
-		switch value := message[at+tag:]; kind {
+		switch value := message[at+max(tag, 0):]; kind {
 		case protowire.VarintType:
 			f.n, size = protowire.ConsumeVarint(value)
 		case protowire.Fixed64Type:
@@ -123,24 +126,27 @@ func (l *layout) walk(in int, messages *[8][]byte, fields []field, items [][]byt
 			var n uint32
 			n, size = protowire.ConsumeFixed32(value)
 			f.n = uint64(n)
-		default:
+		case protowire.BytesType:
 			f.data, size = protowire.ConsumeBytes(value)
+		}
+		if tag < 0 || size <= 0 || f.id.number() != number {
+			return errMalformed
 		}
 		start := at
 		at += tag + size
 		switch inner := slices.Index(l.inner, f.id); {
 		case newFieldID(in, number, protowire.VarintType) == l.items:
-			items = append(items, f.data)
+			s.items = append(s.items, f.data)
 		case inner >= 0:
-			fields, messages[inner+1] = append(fields, field{id: f.id, present: true}), f.data
+			s.message, messages[inner+1] = append(s.message, field{id: f.id, present: true}), f.data
 		case f.id == last:
-			fields[len(fields)-1] = field{id: newFieldID(in, number, several), present: true, data: message[first:at]}
+			s.message[len(s.message)-1] = field{id: newFieldID(in, number, several), present: true, data: message[first:at]}
 		default:
-			fields, first = append(fields, f), start
+			s.message, first = append(s.message, f), start
 		}
 		last = f.id
 	}
-	return fields, items
+	return nil
 }
 
 // build appends message number in, as protobuf. It calls item to append each of the items.

@@ -67,10 +67,11 @@ func (s *scratch) release() {
 func (s *scratch) marshal(l *layout, m proto.Message) (err error) {
 	// Only maps in order can be patched.
 	s.plain, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend(s.plain[:0], m)
-	if err == nil {
-		s.message, s.items = l.flatten(s.plain, s.message[:0], s.items[:0])
+	if err != nil {
+		return err
 	}
-	return err
+	s.items = s.items[:0]
+	return s.flatten(l, s.plain)
 }
 
 // expectHead returns the fields that a request is expected to have, and the template of its reply.
@@ -195,7 +196,9 @@ func (a *Answering) Write(reply *Reply) ([]byte, error) {
 	}
 	write(&a.pieces[0], replyLayout)
 	for i, part := range s.items {
-		s.message, _ = partLayout.flatten(part, s.message[:0], nil)
+		if err := s.flatten(partLayout, part); err != nil {
+			return nil, err
+		}
 		write(pieceOfPart(a.pieces, i), partLayout)
 	}
 	if !a.paged {
@@ -251,7 +254,10 @@ func (c *Caller) Ask(request *Request) ([]byte, *Exchange, error) {
 		p := &x.pieces[1+i]
 		t := c.chooseForRead(p, request.GetReads().Reads[i])
 		s.known, p.expected = s.expectRead(t, s.head)
-		s.message, _ = readLayout.flatten(read, s.message[:0], nil)
+		if err := s.flatten(readLayout, read); err != nil {
+			x.release(false)
+			return nil, nil, err
+		}
 		s.coded, s.now = appendDelta(append(s.coded, p.from, p.into), s.known, s.message, s.now[:0])
 		s.keep(p, readLayout, s.now)
 	}

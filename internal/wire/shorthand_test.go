@@ -97,10 +97,15 @@ func TestShorthandGivesTheVeryMessagesInAnyHistory(t *testing.T) {
 		request, reply := &Request{}, &Reply{}
 		reads, parts := make([]Read, 6), make([]Part, 6)
 		var open []*testCall
+		// A call that has been given up is heard of again at a later step, or never.
+		late := map[int]*testCall{}
 		for step := range 1000 {
 			failf := func(format string, args ...any) {
 				t.Helper()
 				t.Fatalf("seed %d, step %d: %s", seed, step, fmt.Sprintf(format, args...))
+			}
+			if c := late[step]; c != nil {
+				open = append(open, c)
 			}
 			if len(open) == 0 || rng.IntN(3+len(open)) == 0 {
 				vary(rng, request.ProtoReflect())
@@ -123,10 +128,7 @@ func TestShorthandGivesTheVeryMessagesInAnyHistory(t *testing.T) {
 			switch c := open[i]; {
 			case rng.IntN(10) == 0:
 				c.exchange.Drop()
-				c.givenUp = true
-				if rng.IntN(3) == 0 {
-					open = slices.Delete(open, i, i+1)
-				}
+				c.givenUp, late[step+1+rng.IntN(200)], open = true, c, slices.Delete(open, i, i+1)
 			case c.answering == nil:
 				got := &Request{}
 				answering, err := callee.Hear(c.body, got)
@@ -169,7 +171,7 @@ func TestShorthandGivesTheVeryMessagesInAnyHistory(t *testing.T) {
 			t.Fatalf("seed %d: a slot has leaked", seed)
 		}
 	}
-	if stopped < 5 || read < 2500 {
+	if stopped < 50 || read < 2500 {
 		t.Errorf("only %d late requests were stopped, and %d replies read", stopped, read)
 	}
 }

@@ -125,9 +125,13 @@ func (x *Exchange) Confirm() { x.end(x.read) }
 func (x *Exchange) Drop() { x.end(false) }
 
 func (x *Exchange) end(keep bool) {
+	x.caller.mu.Lock()
+	defer x.caller.mu.Unlock()
+	x.release(keep)
+}
+
+func (x *Exchange) release(keep bool) {
 	c := x.caller
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if x.ended {
 		return
 	}

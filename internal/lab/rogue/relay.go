@@ -199,7 +199,7 @@ func (s session) Serve(ctx context.Context, body []byte, send func([]byte) error
 		s.tamper(ctx, request, reply)
 		page, err = answering.Write(reply)
 		if err != nil {
-			page = []byte{0xff} // text that is not UTF-8 cannot be encoded, so this stands for it
+			page = []byte{0xff} // this stands for what cannot be encoded, such as text that is not UTF-8
 		}
 		if err := send(page); err != nil {
 			return err
