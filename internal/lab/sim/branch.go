@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
@@ -113,6 +111,7 @@ func needsDisk(selected map[item.Selection]bool, reads *wire.Reads, keys int, hu
 // A session is the branch's side of one connection. It belongs to the branch's work in the pool.
 type session struct {
 	branch *branch
+	callee wire.Callee
 	pins   map[uint64]pin
 	recaps outline.Teller
 	// mostReads is the most round trips that any one pin has served.
@@ -136,13 +135,14 @@ type answerer interface {
 // Reporters has one for each of its reads.
 func (s *session) serve(now time.Time, reporters func(read int) answerer, body []byte) (pages [][]byte) {
 	request := &wire.Request{}
-	if err := proto.Unmarshal(body, request); err != nil {
+	answering, err := s.callee.Hear(body, request)
+	if err != nil {
 		s.branch.fleet.failf("a request is malformed: %v", err)
 	}
 	reads, reply := request.GetReads(), &wire.Reply{}
 	s.keysRead = 0
 	send := func() {
-		page, err := proto.Marshal(reply)
+		page, err := answering.Write(reply)
 		if err != nil {
 			s.branch.fleet.failf("a reply cannot be encoded: %v", err)
 		}
@@ -160,10 +160,7 @@ func (s *session) serve(now time.Time, reporters func(read int) answerer, body [
 	seq := s.branch.seqAt(takenAt)
 	reply.Snapshot = (&wire.Snapshot{Seq: seq, TakenAtMillis: takenAt.UnixMilli()})
 	if reads.Take {
-		reply.Standing = (&wire.Standing{})
-		if seq > request.KnownSeq {
-			reply.Standing.Progress = map[string]uint64{workload.Producer: seq}
-		}
+		reply.Standing = s.branch.standing(seq, request.KnownSeq)
 	}
 	for i, read := range reads.Reads {
 		var recap *wire.Recap
