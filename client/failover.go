@@ -42,16 +42,17 @@ func getFrom[T any](ctx context.Context, c *Client, path string, query url.Value
 	if len(query) > 0 {
 		path += "?" + query.Encode()
 	}
+	first := c.preferred.Load() // a look back is for later questions
 	c.lookBack(ctx)
 	var giveUp time.Time
 	start := time.Now()
-	for backoff := firstPause; ; backoff = min(2*backoff, longestPause) {
+	for backoff := firstPause; ; backoff, first = min(2*backoff, longestPause), c.preferred.Load() {
 		began := time.Now()
 		// A busy server is waited out only if its pause ends within the patience. Otherwise the next is the only hope.
 		stay := func(busy *Problem) bool {
 			return began.Sub(start) < min(busyPatience, c.patience/2) && max(busy.RetryAfter, backoff) < c.patience-time.Since(start)
 		}
-		body, server, failures := c.tryEach(ctx, path, stay)
+		body, server, failures := c.tryEach(ctx, path, first, stay)
 		if failures == nil {
 			result := new(T)
 			if err := unmarshal(body, result); err != nil {
@@ -195,7 +196,7 @@ func retryAfter(failures []error, backoff time.Duration) (pause time.Duration, h
 // tryEach gives every server one chance, in turn, and returns the first answer
 // or else what went wrong. A refusal of the request itself ends it at once.
 // No server is tried after one that is busy, if stay says so.
-func (c *Client) tryEach(ctx context.Context, path string, stay func(busy *Problem) bool) (body []byte, from int32, failures []error) {
+func (c *Client) tryEach(ctx context.Context, path string, first int32, stay func(busy *Problem) bool) (body []byte, from int32, failures []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -203,7 +204,7 @@ func (c *Client) tryEach(ctx context.Context, path string, stay func(busy *Probl
 		body   []byte
 		err    error
 	}
-	n, first := int32(len(c.servers)), c.preferred.Load()
+	n := int32(len(c.servers))
 	outcomes, doubted := make(chan outcome, n), make(chan int32, n)
 	var started int32
 	start := func() {
