@@ -1,6 +1,7 @@
 package item
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
@@ -66,39 +67,75 @@ func (s Selection) Check() error {
 // A Matcher finds the items to which keys belong in a selection.
 type Matcher struct {
 	prefix string
-	suffix []string
 	depth  int
-	// texts finds those of Contains and then those of Exclude. A kept key has just the ones in wanted.
-	texts  finder
+	suffix []string
+	// endings has the suffixes that allow each byte in a key's last place, and in the two before it.
+	endings *[endingBytes][256]textSet
+	// texts are those of Contains and then those of Exclude. A kept key has just the ones in wanted.
+	texts  []string
 	wanted textSet
+	finder finder
 }
+
+const endingBytes = 3
 
 // Matcher returns the matcher of the selection's Prefix, Filter and Depth. The selection must pass Check.
 func (s Selection) Matcher() *Matcher {
 	contains := s.Filter.Contains.List()
-	return &Matcher{
-		prefix: s.Prefix, suffix: s.Filter.Suffix.List(), depth: s.Depth,
-		texts: newFinder(slices.Concat(contains, s.Filter.Exclude.List())), wanted: 1<<len(contains) - 1,
+	texts := slices.Concat(contains, s.Filter.Exclude.List())
+	m := &Matcher{
+		prefix: s.Prefix, depth: s.Depth, suffix: s.Filter.Suffix.List(),
+		texts: texts, wanted: 1<<len(contains) - 1, finder: newFinder(texts),
 	}
+	if m.suffix != nil {
+		m.endings = new([endingBytes][256]textSet)
+	}
+	for i, text := range m.suffix {
+		for back := range m.endings {
+			for c := range 256 {
+				if back >= len(text) || text[len(text)-1-back] == byte(c) {
+					m.endings[back][c] |= 1 << i
+				}
+			}
+		}
+	}
+	return m
 }
 
 // Bytes returns about how much memory the matcher takes.
-func (m *Matcher) Bytes() int { return 8 * cap(m.texts) }
+func (m *Matcher) Bytes() int { return 8 * cap(m.finder) }
 
 // Keeps reports whether a key has the prefix and passes the filter.
 func (m *Matcher) Keeps(key []byte) bool {
-	ends := func(text string) bool { return len(key) >= len(text) && string(key[len(key)-len(text):]) == text }
 	return len(key) >= len(m.prefix) && string(key[:len(m.prefix)]) == m.prefix &&
-		(len(m.suffix) == 0 || slices.ContainsFunc(m.suffix, ends)) && m.texts.in(key) == m.wanted
+		(m.suffix == nil || m.hasSuffix(key)) && m.finder.in(key) == m.wanted
+}
+
+// mayEnd returns the suffixes that agree with a key's last bytes.
+func (m *Matcher) mayEnd(last *[endingBytes]byte) textSet {
+	return m.endings[0][last[2]] & m.endings[1][last[1]] & m.endings[2][last[0]]
+}
+
+func (m *Matcher) hasSuffix(key []byte) bool {
+	likely := textSet(1<<len(m.suffix) - 1)
+	if len(key) >= endingBytes {
+		likely = m.mayEnd((*[endingBytes]byte)(key[len(key)-endingBytes:]))
+	}
+	for ; likely != 0; likely &= likely - 1 {
+		if text := m.suffix[likely.first()]; len(key) >= len(text) && string(key[len(key)-len(text):]) == text {
+			return true
+		}
+	}
+	return false
 }
 
 // Group returns a kept key's text up to and including the depth's slash after the prefix. It returns nil if the
 // selection has no depth or the key has fewer slashes. The key is then an item by itself, and no group has its text.
 func (m *Matcher) Group(key []byte) []byte {
-	if m.depth == 0 {
+	end, left := len(m.prefix), m.depth
+	if left == 0 || bytes.Count(key[min(end, len(key)):], []byte{'/'}) < left {
 		return nil
 	}
-	end, left := len(m.prefix), m.depth
 	for ; end+8 <= len(key); end += 8 {
 		n := slashesIn(binary.LittleEndian.Uint64(key[end:]))
 		if n >= left {
@@ -110,9 +147,6 @@ func (m *Matcher) Group(key []byte) []byte {
 		if key[end] == '/' {
 			left--
 		}
-	}
-	if left > 0 {
-		return nil
 	}
 	return key[:end]
 }

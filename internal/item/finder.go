@@ -1,7 +1,11 @@
 package item
 
+import "math/bits"
+
 // A textSet has a bit for each of a filter's texts, of which there are at most MaxFilterTexts.
 type textSet uint16
+
+func (set textSet) first() int { return bits.TrailingZeros16(uint16(set)) }
 
 // A finder looks for several texts in one pass over a key, however many they are. It is the automaton
 // of Aho and Corasick. It has a row for each start of any text, and in that the next state for each byte.

@@ -43,16 +43,29 @@ func (f *filter) has(slot uint32) bool { return f == nil || f.covers[f.codes[slo
 
 // members appends those of the slots from first to end that pass the filter, which may be nil.
 func (f *filter) members(slots []uint32, first, end uint32) []uint32 {
-	if f == nil {
-		for slot := first; slot < end; slot++ {
-			slots = append(slots, slot)
+	for ; first < end; first += 64 {
+		word := uint64(1)<<(end-first) - 1
+		if f != nil {
+			word = choose(f.codes[first:end], &f.covers)
+		}
+		slots = appendBits(slots, first, word)
+	}
+	return slots
+}
+
+// appendBits appends those of the 64 slots from first whose bits are set in a word.
+func appendBits(slots []uint32, first uint32, word uint64) []uint32 {
+	n := len(slots)
+	slots = slices.Grow(slots, 64)[:n+bits.OnesCount64(word)]
+	added := slots[n:]
+	if len(added) == 64 {
+		for i := range added {
+			added[i] = first + uint32(i)
 		}
 		return slots
 	}
-	for ; first < end; first += 64 {
-		for word := choose(f.codes[first:end], &f.covers); word != 0; word &= word - 1 {
-			slots = append(slots, first+uint32(bits.TrailingZeros64(word)))
-		}
+	for i := range added {
+		added[i], word = first+uint32(bits.TrailingZeros64(word)), word&(word-1)
 	}
 	return slots
 }

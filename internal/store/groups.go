@@ -13,12 +13,16 @@ import (
 // groupSums has the value of each group, by the number of its directory less one. Groups beyond its end are 0.
 type groupSums []uint64
 
-// add stops at twice the largest value, so that no sum wraps around.
-func (sums *groupSums) add(group uint32, value uint64) {
+// cover makes room for a group and all before it.
+func (sums *groupSums) cover(group uint32) {
 	if more := int(group) - len(*sums); more > 0 {
 		*sums = append(*sums, make([]uint64, more)...)
 	}
-	(*sums)[group-1] = min((*sums)[group-1]+value, 2*item.MaxValue)
+}
+
+// add stops at twice the largest value, so that no sum wraps around.
+func (sums groupSums) add(group uint32, value uint64) {
+	sums[group-1] = min(sums[group-1]+value, 2*item.MaxValue)
 }
 
 func (sums groupSums) of(group uint32) uint64 {

@@ -215,7 +215,7 @@ func (k *keyFile) readSlots(block, n int, slots []uint32, buf *[]byte) ([]uint32
 	}
 	slots = slices.Grow(slots[:0], n)[:n]
 	for i := range slots {
-		slots[i] = binary.LittleEndian.Uint32(b[4*i:])
+		slots[i] = binary.LittleEndian.Uint32(b[4*i : 4*i+4 : len(b)])
 	}
 	return slots, nil
 }
@@ -307,6 +307,38 @@ func (c *keyCursor) at(rank int) (_ []byte, err error) {
 	return c.key, nil
 }
 
+// readKeys replaces some keys by those of a block.
+func (k *keyFile) readKeys(blocks *blockBuffer, block int, keys *item.Keys) error {
+	b, err := blocks.get(block)
+	if err != nil {
+		return err
+	}
+	keys.Reset(b)
+	at, previous := 0, 0
+	for range min(keysPerBlock, k.Keys-block*keysPerBlock) {
+		if at+2 > len(b) {
+			return k.malformed(block)
+		}
+		shared, start := int(b[at]), at+2
+		end := start + int(b[at+1])
+		if b[at]|b[at+1] >= 0x80 {
+			d := decoder{rest: b[at:]}
+			long, rest := d.frontCoded()
+			if d.bad {
+				return k.malformed(block)
+			}
+			end = len(b) - len(d.rest)
+			shared, start = int(min(long, item.MaxKeyBytes+1)), end-len(rest)
+		}
+		if shared > previous || end > len(b) {
+			return k.malformed(block)
+		}
+		keys.Add(shared, start, end)
+		at, previous = end, shared+end-start
+	}
+	return nil
+}
+
 // frontCoded reads a key, as how many bytes it shares with the one before it and the rest. Both lengths nearly always take one byte.
 func (d *decoder) frontCoded() (shared uint64, rest []byte) {
 	b := d.rest
@@ -337,6 +369,9 @@ func (c *keyCursor) search(past func(key []byte) bool) (rank int, err error) {
 
 // ranksWithPrefix returns the range of the keys that have a prefix.
 func (k *keyFile) ranksWithPrefix(prefix string) (first, end int, err error) {
+	if prefix == "" {
+		return 0, k.Keys, nil
+	}
 	c := keyCursor{file: k}
 	first, err = c.search(func(key []byte) bool { return string(key) >= prefix })
 	if err == nil {

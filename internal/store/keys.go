@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -132,7 +131,7 @@ func (s *Store) eachKeyInMemory(lock func(func()) error, step func(fresh *freshK
 }
 
 // eachKeyFile reads files until it has read all that there are, and gives up on any that is retired.
-// For each it gets a function from open, and calls that under filesMu for as long as it has more to do.
+// For each it gets a step from open.
 func (s *Store) eachKeyFile(open func(*keyFile) (step func() (more bool, err error)), between func()) (err error) {
 	for read := map[*keyFile]bool{}; err == nil; {
 		s.filesMu.RLock()
@@ -141,123 +140,23 @@ func (s *Store) eachKeyFile(open func(*keyFile) (step func() (more bool, err err
 		if len(files) == 0 {
 			break
 		}
-		file, step := files[0], open(files[0])
-		read[file] = true
-		for more := true; more && err == nil; between() {
-			s.filesMu.RLock()
-			more = slices.Contains(s.keyFiles, file)
-			if more {
-				more, err = step()
-			}
-			s.filesMu.RUnlock()
-		}
+		read[files[0]] = true
+		err = s.stepThrough(files[0], open(files[0]), between)
 	}
 	return err
 }
 
-// A keyReader learns something about the keys that have a prefix, in steps. It may meet a key more than once.
-type keyReader interface {
-	// done returns the flag that says that it needs no more keys. Store.mu guards that.
-	done() *bool
-	// begin is called first, under Store.mu. The reader must hear of the keys that are bound from then on in some other way.
-	begin(*rows)
-	// look is called for each key of a step, perhaps without a lock. It must not keep the key.
-	look(slot uint32, key []byte)
-	// learn ends a step, under Store.mu. Only the slots that are still at this home have the keys that look was given.
-	learn(r *rows, home uint8) error
-}
-
-// keyReaders share one pass over the keys.
-type keyReaders []keyReader
-
-func (all keyReaders) look(slot uint32, key []byte) {
-	for _, reader := range all {
-		reader.look(slot, key)
-	}
-}
-
-func (all keyReaders) learn(r *rows, home uint8) (err error) {
-	for _, reader := range all {
-		err = cmp.Or(err, reader.learn(r, home))
+// stepThrough calls step under filesMu for as long as it has more to do and the file is not retired.
+func (s *Store) stepThrough(file *keyFile, step func() (more bool, err error), between func()) (err error) {
+	for more := true; more && err == nil; between() {
+		s.filesMu.RLock()
+		more = slices.Contains(s.keyFiles, file)
+		if more {
+			more, err = step()
+		}
+		s.filesMu.RUnlock()
 	}
 	return err
-}
-
-// readKeysOnce gives the keys that have a prefix to those of some readers that are not done.
-func (p *Snapshot) readKeysOnce(prefix string, readers keyReaders, failure func() error) error {
-	s := p.store
-	check := func() { readers = slices.DeleteFunc(readers, func(reader keyReader) bool { return *reader.done() }) }
-	if err := p.read(check); err != nil || len(readers) == 0 {
-		return err
-	}
-	s.keysTurn.Lock()
-	defer s.keysTurn.Unlock()
-	// The table may have been abandoned while it waited for its turn.
-	if err := cmp.Or(failure(), p.read(check)); err != nil || len(readers) == 0 {
-		return err
-	}
-	s.evict()
-	err := p.write(func() {
-		for _, reader := range readers {
-			reader.begin(s.rows)
-		}
-	})
-	if err != nil {
-		return err
-	}
-	var refusal error
-	err = s.eachKeyInMemory(p.write, func(fresh *freshKeys, first, end int) {
-		for i := first; i < end; i++ {
-			if key := fresh.key(i); hasPrefix(key, prefix) {
-				readers.look(fresh.slots[i], key)
-			}
-		}
-		refusal = cmp.Or(refusal, readers.learn(s.rows, fresh.home))
-	}, s.pace.read)
-	if err != nil || refusal != nil {
-		return cmp.Or(err, refusal)
-	}
-	err = s.eachKeyFile(func(file *keyFile) func() (bool, error) { return p.keySteps(file, prefix, readers) }, s.pace.read)
-	if err != nil {
-		return err
-	}
-	return p.write(func() {
-		for _, reader := range readers {
-			*reader.done() = true
-		}
-	})
-}
-
-// keySteps returns a function that gives some readers a file's keys with a prefix: at each call, those of one block of slots.
-func (p *Snapshot) keySteps(file *keyFile, prefix string, readers keyReaders) func() (more bool, err error) {
-	keys := keyCursor{file: file, blocks: blockBuffer{ahead: true}}
-	var rank, end int // of the keys that are left; end is 0 before the first step
-	var slots []uint32
-	var buf []byte
-	return func() (more bool, err error) {
-		if end == 0 {
-			rank, end, err = file.ranksWithPrefix(prefix)
-		}
-		if err != nil || rank == end {
-			return false, err
-		}
-		slots, err = file.slotsAround(rank, slots, &buf)
-		if err != nil {
-			return false, err
-		}
-		first, stepEnd := rank, min(end, (rank/slotsPerBlock+1)*slotsPerBlock)
-		for i := first; i < stepEnd; i++ {
-			key, err := keys.at(i)
-			if err != nil {
-				return false, err
-			}
-			readers.look(slots[i%slotsPerBlock], key)
-		}
-		rank = stepEnd
-		var refusal error
-		err = p.write(func() { refusal = readers.learn(p.store.rows, file.Home) })
-		return rank < end, cmp.Or(err, refusal)
-	}
 }
 
 // key returns the key of the slot that choose finds in the rows, or "" if it finds none.

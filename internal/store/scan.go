@@ -25,10 +25,18 @@ func (t *tally) scan(p *Snapshot) error {
 	sc.above = make([]slotValue, 0, min(sc.depth+sc.depth/2+chunkSlots, int(p.slots)))
 	slots, values, fixed := make([]uint32, 0, chunkSlots), new(column), new(column)
 	var groups []uint32
+	var grouping *grouping
+	if t.tree != nil {
+		grouping = t.tree.grouping(t.reach.level)
+		defer free(&grouping.groups)
+	}
 	for first := uint32(0); first < p.slots; first += chunkSlots {
 		s.pace.read()
 		err := p.read(func() {
-			slots, groups = t.members(slots[:0], groups[:0], first, min(first+chunkSlots, p.slots))
+			slots = t.members(slots[:0], first, min(first+chunkSlots, p.slots))
+			if grouping != nil {
+				groups = grouping.appendGroups(groups[:0], slots)
+			}
 			if !t.ended() {
 				p.load(slots, t.counter, values[:])
 			}
@@ -54,19 +62,12 @@ func (t *tally) scan(p *Snapshot) error {
 	return nil
 }
 
-// members appends the slots from first to end that are selected and, if there is a depth, their groups. The caller holds Store.mu.
-func (t *tally) members(slots, groups []uint32, first, end uint32) (_, _ []uint32) {
-	if t.sieve == nil {
-		slots = t.filter.members(slots, first, end)
-	} else {
-		slots = t.sieve.appendKept(slots, first, end)
+// members appends the slots from first to end that are selected. The caller holds Store.mu.
+func (t *tally) members(slots []uint32, first, end uint32) []uint32 {
+	if t.sieve != nil {
+		return t.sieve.appendKept(slots, first, end)
 	}
-	if t.tree != nil {
-		for _, slot := range slots {
-			groups = append(groups, t.groupOf(slot))
-		}
-	}
-	return slots, groups
+	return t.filter.members(slots, first, end)
 }
 
 // A scan adds up values, and keeps those above a floor. It raises the floor whenever they are too many.
@@ -87,10 +88,11 @@ func (sc *scan) addGrouped(slots, groups []uint32, values []uint64) []uint32 {
 	if len(groups) == 0 {
 		return slots
 	}
-	left := 0
+	sc.summary.groups.cover(slices.Max(groups))
+	left, sums := 0, sc.summary.groups
 	for i, group := range groups {
 		if group > 0 {
-			sc.summary.groups.add(group, values[i])
+			sums.add(group, values[i])
 		} else {
 			slots[left], values[left] = slots[i], values[i]
 			left++

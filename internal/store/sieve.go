@@ -5,7 +5,9 @@ package store
 // New keys are added as they are bound. All counters, windows and depths share the result.
 
 import (
+	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -20,67 +22,80 @@ type sieve struct {
 	sieveKey
 	matcher *item.Matcher
 	users   int // tallies
-	ready   bool
+	reading
 	// kept has a bit for each slot. It is nil until loading begins.
 	kept []uint64
 }
 
 func (sv *sieve) bytes() int { return sv.matcher.Bytes() + 8*cap(sv.kept) }
 
-// has reports whether a slot is kept by the sieve, which may be nil.
+// has reports whether a slot is kept by the sieve, which may be nil. A free slot may be either.
 func (sv *sieve) has(slot uint32) bool { return sv == nil || sv.kept[slot/64]>>(slot%64)&1 == 1 }
 
-// appendKept appends the kept slots from first, which is a multiple of 64, to end or the next such multiple. Slots after a snapshot are 0 in it.
+// appendKept appends the kept slots from first, which is a multiple of 64, to end.
 func (sv *sieve) appendKept(slots []uint32, first, end uint32) []uint32 {
 	for ; first < end; first += 64 {
-		for word := sv.kept[first/64]; word != 0; word &= word - 1 {
-			slots = append(slots, first+uint32(bits.TrailingZeros64(word)))
-		}
+		slots = appendBits(slots, first, sv.kept[first/64]&(1<<(end-first)-1))
 	}
 	return slots
 }
 
-// cover makes room for a slot and all before it.
-func (sv *sieve) cover(slot uint32) {
-	sv.kept = append(sv.kept, make([]uint64, max(int(slot/64)+1-len(sv.kept), 0))...)
+// usual returns a word of the bits that slots have until their keys are read, which need note only the exceptions.
+// Texts to exclude usually keep most keys, and the others few.
+func (sv *sieve) usual() uint64 {
+	if sv.sieveKey == (sieveKey{filter: item.Filter{Exclude: sv.filter.Exclude}}) {
+		return math.MaxUint64
+	}
+	return 0
 }
 
-func (sv *sieve) keep(slot uint32) { sv.kept[slot/64] |= 1 << (slot % 64) }
+// cover makes room for a slot and all before it.
+func (sv *sieve) cover(slot uint32) {
+	if more := int(slot/64) + 1 - len(sv.kept); more > 0 {
+		sv.kept = append(sv.kept, slices.Repeat([]uint64{sv.usual()}, more)...)
+	}
+}
+
+func (sv *sieve) set(slot uint32, kept bool) {
+	sv.kept[slot/64] &^= 1 << (slot % 64)
+	if kept {
+		sv.kept[slot/64] |= 1 << (slot % 64)
+	}
+}
 
 // admit notes that a slot has been bound to a key.
 func (sv *sieve) admit(slot uint32, key []byte) {
-	if sv.kept == nil {
-		return
-	}
-	sv.cover(slot)
-	sv.kept[slot/64] &^= 1 << (slot % 64)
-	if sv.matcher.Keeps(key) {
-		sv.keep(slot)
+	if sv.kept != nil {
+		sv.cover(slot)
+		sv.set(slot, sv.matcher.Keeps(key))
 	}
 }
 
 // A sifting is the keyReader of a sieve.
 type sifting struct {
 	*sieve
-	found []uint32
+	sifter     *item.Sifter // made when it is first needed
+	exceptions []uint32
 }
-
-func (f *sifting) done() *bool { return &f.ready }
 
 func (f *sifting) begin(r *rows) { f.cover(r.slots()) }
 
-func (f *sifting) look(slot uint32, key []byte) {
-	if f.matcher.Keeps(key) {
-		f.found = append(f.found, slot)
+func (f *sifting) look(slots []uint32, keys *item.Keys, which uint64) {
+	if f.sifter == nil {
+		f.sifter = f.matcher.Sifter()
+	}
+	for word := (f.sifter.KeepsEach(keys) ^ f.usual()) & which; word != 0; word &= word - 1 {
+		f.exceptions = append(f.exceptions, slots[bits.TrailingZeros64(word)])
 	}
 }
 
 func (f *sifting) learn(r *rows, home uint8) error {
-	for _, slot := range f.found {
+	kept := f.usual() == 0
+	for _, slot := range f.exceptions {
 		if r.isAt(slot, home) {
-			f.keep(slot)
+			f.set(slot, kept)
 		}
 	}
-	f.found = f.found[:0]
+	f.exceptions = f.exceptions[:0]
 	return nil
 }

@@ -211,6 +211,7 @@ func (t *tally) catchUp(p *Snapshot) error {
 // rise notes that a slot's value has risen. The caller holds Store.mu.
 func (t *tally) rise(slot uint32, from, to uint64) {
 	if group := t.groupOf(slot); group > 0 {
+		t.summary.groups.cover(group)
 		t.summary.groups.add(group, to-from)
 		return
 	}

@@ -11,6 +11,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -48,6 +49,10 @@ type tree struct {
 	low  []uint16
 	high []uint8
 
+	// Directories are mostly added in order, and so have the parent of the one before.
+	lastParent     uint32
+	lastParentText []byte
+
 	prefetched uint64
 }
 
@@ -63,7 +68,7 @@ type reach struct {
 	prefix  string
 	level   int
 	matcher *item.Matcher
-	ready   bool
+	reading
 	// added is how many directories the reading of its keys has added.
 	added int
 }
@@ -139,6 +144,40 @@ func (tr *tree) groupOf(slot uint32, level int) uint32 {
 	return number
 }
 
+// A grouping is groupOf for a scan. It has the answer for each directory, so a slot costs two loads and no branch.
+type grouping struct {
+	*tree
+	level  int
+	groups []uint32 // outside the heap
+}
+
+func (tr *tree) grouping(level int) *grouping {
+	return &grouping{tr, level, allocate[uint32](tr.limits.groups + item.MaxKeyBytes)[:0]}
+}
+
+// appendGroups appends the groups of some slots. The caller holds Store.mu.
+func (g *grouping) appendGroups(groups, slots []uint32) []uint32 {
+	if g.low == nil {
+		return groups
+	}
+	for _, d := range g.directories[len(g.groups):] { // each comes after its parent
+		var group uint32
+		if int(d.level) == g.level {
+			group = uint32(len(g.groups))
+		} else if int(d.level) > g.level {
+			group = g.groups[d.parent]
+		}
+		g.groups = append(g.groups, group)
+	}
+	n := len(groups)
+	groups = slices.Grow(groups, len(slots))[:n+len(slots)]
+	added, low, high, byNumber := groups[n:][:len(slots)], g.low, g.high, g.groups
+	for i, slot := range slots {
+		added[i] = byNumber[uint32(low[slot])|uint32(high[slot])<<16]
+	}
+	return groups
+}
+
 // find returns the number of the directory with an id, or 0.
 func (tr *tree) find(id item.ID) uint32 {
 	n, tag := len(tr.index), cellTag(id.Hi)
@@ -157,7 +196,11 @@ func (tr *tree) number(id item.ID, text []byte, slot uint32) uint32 {
 		return number
 	}
 	above := text[:bytes.LastIndexByte(text[:len(text)-1], '/')+1]
-	parent := tr.number(tr.secret.ID(above), above, slot)
+	if !bytes.Equal(above, tr.lastParentText) {
+		tr.lastParent = tr.number(tr.secret.ID(above), above, slot)
+		tr.lastParentText = append(tr.lastParentText[:0], above...)
+	}
+	parent := tr.lastParent
 	if 2*len(tr.ids) >= len(tr.index) {
 		free(&tr.index)
 		tr.index = allocate[uint32](4 * len(tr.ids))
@@ -173,12 +216,10 @@ func (tr *tree) number(id item.ID, text []byte, slot uint32) uint32 {
 	return number
 }
 
-// deepen puts a slot in a directory, unless it is in a deeper one. A full tree is left as it is. Only
+// isAbove reports whether a slot has yet to be put in a directory of some level. A full tree is left as it is. Only
 // snapshots from before it was full can have tables in it, and to those the keys that it then misses are 0.
-func (tr *tree) deepen(slot uint32, id item.ID, text []byte, level int) {
-	if int(tr.directories[tr.directoryOf(slot)].level) < level && !tr.full() {
-		tr.put(slot, tr.number(id, text, slot))
-	}
+func (tr *tree) isAbove(slot uint32, level int) bool {
+	return int(tr.directories[tr.directoryOf(slot)].level) < level && !tr.full()
 }
 
 // admit notes that a slot has been bound to a key.
@@ -188,8 +229,8 @@ func (tr *tree) admit(slot uint32, key []byte) {
 		if !hasPrefix(key, r.prefix) {
 			continue
 		}
-		if text := r.matcher.Group(key); text != nil {
-			tr.deepen(slot, tr.secret.ID(text), text, r.level)
+		if text := r.matcher.Group(key); text != nil && tr.isAbove(slot, r.level) {
+			tr.put(slot, tr.number(tr.secret.ID(text), text, slot))
 		}
 	}
 }
@@ -233,31 +274,59 @@ type foundGroup struct {
 	first int // of its slots
 }
 
-func (d *deepening) done() *bool { return &d.ready }
-
 func (d *deepening) begin(*rows) {}
 
-func (d *deepening) look(slot uint32, key []byte) {
-	if n := len(d.groups); n == 0 || !bytes.HasPrefix(key, d.groups[n-1].text) {
-		text := d.matcher.Group(key)
+// addGroup starts a run of slots that are in one group.
+func (d *deepening) addGroup(text []byte) {
+	d.texts = append(d.texts, text...)
+	d.groups = append(d.groups, foundGroup{d.secret.ID(text), d.texts[len(d.texts)-len(text):], len(d.slots)})
+}
+
+func (d *deepening) look(slots []uint32, keys *item.Keys, which uint64) {
+	for which != 0 {
+		i := bits.TrailingZeros64(which)
+		text := d.matcher.Group(keys.Key(i))
 		if text == nil {
-			return
+			which &= which - 1
+			continue
 		}
-		d.texts = append(d.texts, text...)
-		d.groups = append(d.groups, foundGroup{d.secret.ID(text), d.texts[len(d.texts)-len(text):], len(d.slots)})
+		if n := len(d.groups); n == 0 || !bytes.Equal(text, d.groups[n-1].text) {
+			d.addGroup(text)
+		}
+		members := keys.Sharing(i, len(text)) & which // which are adjacent
+		d.slots = append(d.slots, slots[i:bits.Len64(members)]...)
+		which &^= members
 	}
-	d.slots = append(d.slots, slot)
+}
+
+// groupOfRanks returns the group of the keys at two ranks, or nil if they are not in one.
+func (d *deepening) groupOfRanks(keys *keyCursor, first, last int) ([]byte, error) {
+	key, err := keys.at(first)
+	if err != nil {
+		return nil, err
+	}
+	group := bytes.Clone(d.matcher.Group(key))
+	key, err = keys.at(last)
+	if err != nil || !bytes.HasPrefix(key, group) {
+		return nil, err
+	}
+	return group, nil
 }
 
 func (d *deepening) learn(r *rows, home uint8) error {
 	had := len(d.ids)
+	d.prefetchSlots(r)
 	for i, group := range slices.Backward(d.groups) {
-		if i%prefetchUpdates == prefetchUpdates-1 {
-			d.prefetch(d.groups[i+1-prefetchUpdates : i+1])
+		if (len(d.groups)-1-i)%prefetchUpdates == 0 {
+			d.prefetch(d.groups[max(i+1-prefetchUpdates, 0) : i+1])
 		}
+		var number uint32
 		for _, slot := range d.slots[group.first:] {
-			if r.isAt(slot, home) {
-				d.deepen(slot, group.id, group.text, d.level)
+			if r.isAt(slot, home) && d.isAbove(slot, d.level) {
+				if number == 0 {
+					number = d.number(group.id, group.text, slot)
+				}
+				d.put(slot, number)
 			}
 		}
 		d.slots = d.slots[:group.first]
@@ -273,6 +342,18 @@ func (d *deepening) learn(r *rows, home uint8) error {
 	return ErrTooManyGroups
 }
 
+// prefetchSlots reads what is known of the step's slots, in a loop that waits for many cache lines at once.
+func (d *deepening) prefetchSlots(r *rows) {
+	var sum uint64
+	homes, low := r.home, d.low
+	for _, slot := range d.slots {
+		if int(slot) < len(homes) {
+			sum += uint64(homes[slot]) + uint64(low[slot])
+		}
+	}
+	d.prefetched = sum
+}
+
 // prefetch reads what finding some groups will need, in loops that wait for many cache lines at once.
 func (d *deepening) prefetch(groups []foundGroup) {
 	var sum uint64
@@ -280,7 +361,12 @@ func (d *deepening) prefetch(groups []foundGroup) {
 		sum += uint64(d.index[firstCell(group.id.Hi, len(d.index))])
 	}
 	for _, group := range groups {
-		cell := d.index[firstCell(group.id.Hi, len(d.index))]
+		// A group that is not in its first cell is nearly always in the next.
+		i := firstCell(group.id.Hi, len(d.index))
+		cell, next := d.index[i], d.index[nextCell(i, len(d.index))]
+		if cell&^slotMask != cellTag(group.id.Hi) {
+			cell = next
+		}
 		sum += d.ids[max(cell&slotMask, 1)-1].Hi
 	}
 	d.prefetched = sum // only to keep the reads

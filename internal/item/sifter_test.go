@@ -1,0 +1,62 @@
+package item
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// With few letters texts lie across the ends of keys and the sampler gives up, and with many it skips.
+func TestKeepsEachAgreesWithContains(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	var keys Keys
+	for range 3000 {
+		letters := "ab/cdefghijklmnop"[:2+rng.IntN(16)]
+		someText := func(n int) string {
+			text := make([]byte, n)
+			for i := range text {
+				text[i] = letters[rng.IntN(len(letters))]
+			}
+			return string(text)
+		}
+		var all []string
+		var text []byte
+		keys.Reset(nil)
+		for previous := ""; len(all) == 0 || len(all) < MaxKeys && rng.IntN(50) > 0; previous = all[len(all)-1] {
+			shared, rest := max(len(previous)-rng.IntN(30), 0), someText(rng.IntN(1+rng.IntN(40)))
+			text = append(text, someText(rng.IntN(3))...) // as a file has lengths between the rests
+			keys.Add(shared, len(text), len(text)+len(rest))
+			text, all = append(text, rest...), append(all, previous[:shared]+rest)
+		}
+		keys.text = text
+		shortest, joined := 1+rng.IntN(1+rng.IntN(24)), strings.Join(all, "")+"a"
+		someTexts := func(most int) (texts []string) {
+			for range rng.IntN(most+1) * rng.IntN(2) {
+				start := rng.IntN(len(joined))
+				texts = append(texts, joined[start:min(start+shortest+rng.IntN(4), len(joined))])
+			}
+			return texts
+		}
+		contains, exclude, suffix := someTexts(2), someTexts(10), someTexts(3)
+		if key := all[rng.IntN(len(all))]; suffix != nil && key != "" {
+			suffix = append(suffix, key[max(len(key)-1-rng.IntN(5), 0):])
+		}
+		m := Selection{Filter: Filter{NewTexts(contains...), NewTexts(exclude...), NewTexts(suffix...)}}.Matcher()
+		var want uint64
+		for i, key := range all {
+			has := func(text string) bool { return strings.Contains(key, text) }
+			keeps := !slices.ContainsFunc(contains, func(text string) bool { return !has(text) }) && !slices.ContainsFunc(exclude, has) &&
+				(suffix == nil || slices.ContainsFunc(suffix, func(text string) bool { return strings.HasSuffix(key, text) }))
+			if m.Keeps([]byte(key)) != keeps || string(keys.Key(i)) != key {
+				t.Fatalf("with %q, without %q and ending in %q, %q is kept: %v", contains, exclude, suffix, key, !keeps)
+			}
+			if keeps {
+				want |= 1 << i
+			}
+		}
+		if got := m.Sifter().KeepsEach(&keys); got != want {
+			t.Fatalf("with %q, without %q and ending in %q, of %q it keeps %b, want %b", contains, exclude, suffix, all, got, want)
+		}
+	}
+}
