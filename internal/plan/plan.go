@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
@@ -79,9 +80,9 @@ type Fleet struct {
 	Port float64
 	// Replies is how many bytes of one round's replies the coordinator has memory for. 0 means no limit.
 	Replies float64
-	// Bits, if not 0, replaces item.FingerprintBits, and NameBytes the length
-	// of a short name. With few, collisions become common enough to test.
-	Bits, NameBytes int
+	// Bits, if not 0, replaces item.FingerprintBits, and NameBits the length
+	// of a first round's names. With few, collisions become common enough to test.
+	Bits, NameBits int
 }
 
 func (f Fleet) bits() int { return cmp.Or(f.Bits, item.FingerprintBits) }
@@ -101,10 +102,12 @@ type Branch struct {
 	// Last is the view's newest report of the branch, and the base of its next. It may be on an earlier window.
 	// Other is its newest in any view that includes the question. Either may be nil, and either bounds the branch only if the proof admits it.
 	Last, Other *report.Report
-	// Roof, if not nil, bounds all its keys. It is so loose that it stands in only when no report does, however much newer it is.
-	Roof *report.Report
-	// Outdated, if not nil, reports whether a newer report than some other has been had and forgotten. That other then bounds nothing.
-	Outdated func(*report.Report) bool
+	// Moved, which may be nil, is its newest on the same keys in any open window.
+	Moved *report.Report
+	// Record, which may be nil, bounds it where no report does, or none does well.
+	Record *outline.Record
+	// Forgotten is the newest snapshot at which a report that may cover the question has been had and let go.
+	Forgotten outline.Point
 	// Total is the sum of all its values when it was last heard from, or 0.
 	Total float64
 }
@@ -263,7 +266,7 @@ func (r *rounds) Accept(b int, reply *report.Reply) error {
 	m.said = reply.After(m.said)
 	// The scheduler counts on the new report to take the old one's memory.
 	if reply.Reported {
-		m.Last, m.Other = nil, nil
+		m.Last, m.Other, m.Moved = nil, nil, nil
 	}
 	return nil
 }
@@ -290,6 +293,14 @@ func (m *member) leaders() *report.Leaders {
 	return m.said.Leaders
 }
 
+// items returns how many selected items the member has at its pinned snapshot, or a few more, if it has said.
+func (m *member) items() (n float64, known bool) {
+	if l := m.leaders(); l != nil {
+		return float64(l.Histogram.Above(0)), true
+	}
+	return m.fresh().Items()
+}
+
 // present returns the branches that are still answering.
 func (r *rounds) present() (branches []int) {
 	for b := range r.members {
@@ -303,6 +314,22 @@ func (r *rounds) present() (branches []int) {
 // byRate returns the present branches, the fastest first.
 func (r *rounds) byRate() []int {
 	return sortedBy(r.present(), func(b int) float64 { return -r.members[b].Link.Up })
+}
+
+// spareRates returns how many bytes a second each link can give to work that another could do in its place. Values and headers
+// load all links alike, and take about two thirds of a slow one when it is busy. So the slow links get less than their rates would say.
+func (r *rounds) spareRates() []float64 {
+	rates := make([]float64, len(r.members))
+	for b, m := range r.members {
+		rates[b] = max(m.Link.Up, 1)
+	}
+	// A few odd links do not count.
+	sorted := slices.Sorted(slices.Values(rates))
+	taken, fast := 2*sorted[len(sorted)/32]/3, sorted[len(sorted)-1-len(sorted)/8]
+	for b, rate := range rates {
+		rates[b] = min(rate, max(rate-taken, rate/3)*fast/(fast-taken))
+	}
+	return rates
 }
 
 // sortedBy puts branches in rising order of some figure, and then of their places.

@@ -15,6 +15,7 @@ import (
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
 	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // The wait that an answer asks for must be enough, whatever the first try left behind.
@@ -118,7 +119,7 @@ func TestAStrangerInTheFirstRoundCostsNoBranch(t *testing.T) {
 				total := uint64(reporttest.NewTable(s.history[0]).Total()) / uint64(1+4*b)
 				now[b], s.history[0] = s.history[0], map[string]uint64{"/a": total / 2, "/b": total / 2}
 			}
-			d.Bits, d.NameBytes = 8, 1
+			d.Bits, d.NameBits = 8, 2
 			d.ask(t, 0, 2, math.Inf(1))
 			clear(d.views[0].reports)
 			d.ask(t, 0, 2, math.Inf(1))
@@ -128,8 +129,11 @@ func TestAStrangerInTheFirstRoundCostsNoBranch(t *testing.T) {
 			branches := d.branches(0)
 			q := NewQuery(d.Fleet, 2, branches, d.options(0, math.Inf(1)))
 			r := d.run(q, 0, branches)
+			// A branch that can tell that it has too many strangers sends leaders. One that is just unlucky does not.
+			r.rogue = func(_ *wire.Ask, pages []*wire.Tell) []*wire.Tell { pages[0].Leaders = nil; return pages }
 			r.step(t)
-			if q.members[0].fresh() != nil {
+			r.rogue = nil
+			if q.members[0].fresh() != nil || r.refused != nil {
 				t.Fatal("no stranger matched")
 			}
 			r.finish(t, 2)

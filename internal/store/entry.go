@@ -157,6 +157,7 @@ func (s *Store) apply(entry []byte) error {
 func (s *Store) applyUpdates(d *decoder) error {
 	r := s.rows
 	generation := s.undo.beginChanges()
+	s.recapper.meter.Fit(r.keys + len(d.rest)/item.IDBytes)
 	for held := d.rest; len(d.rest) > 0; consume(&held, len(d.rest)) {
 		word := d.uvarint()
 		slot := uint32(min(word>>1, maxSlots))
@@ -180,6 +181,7 @@ func (s *Store) applyUpdates(d *decoder) error {
 			r.largest = max(r.largest, old+increment)
 			if increment > 0 {
 				s.changes[c].add(change{slot, old, old + increment}, s.opts.limits.changes)
+				s.recapper.meter.Add(r.row(slot)[0], c, increment)
 			}
 		}
 	}
@@ -217,6 +219,7 @@ func (s *Store) applyEvent(e *event) error {
 	}
 	s.manifest.addEvent(e)
 	if e.Baseline != nil && s.manifest.Seq > 0 {
+		s.recapper.meter.Cut(s.manifest.Seq)
 		// The rest of this group of entries must not change what is pinned.
 		s.unsaved[s.manifest.Seq] = s.pinLocked(s.opts.Now(), true)
 		s.manifest = s.manifest.clone()

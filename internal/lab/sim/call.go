@@ -208,7 +208,7 @@ func (c *call) read(n int) {
 		}
 		p.tells = append(p.tells, told.Tell)
 		snapshot := report.Snapshot{Epoch: c.conn.epoch, Seq: c.snapshot.Seq - told.Ahead, SinceSeq: told.SinceSeq, TakenAtMillis: c.snapshot.TakenAtMillis}
-		page := report.Page{Branch: c.conn.branch.Name, Read: c.Reads.Reads[i], Snapshot: snapshot, Number: n, Tell: told.Tell}
+		page := report.Page{Branch: c.conn.branch.Name, Read: c.Reads.Reads[i], Snapshot: snapshot, Number: n, Ahead: told.Ahead, Tell: told.Tell}
 		if c.Reads.Take {
 			page.Asked = origin.Add(c.started)
 		}

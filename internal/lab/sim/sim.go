@@ -57,6 +57,8 @@ type Config struct {
 	Costs Costs
 	// ReadTimes is a factor on the times of the branches' first reads (reads.go). With 0 they take none.
 	ReadTimes float64
+	// Loading is how long the links are up before the schedulers see the branches, as while a real fleet is being loaded.
+	Loading time.Duration
 	// Timed, if not nil, is told how long each task and each page really took. It needs Workers to be 0.
 	Timed func(Work, time.Duration)
 	// Misjudge, if not nil, may change what a scheduler is told of a branch and its link.
@@ -123,6 +125,7 @@ func New(config Config) (*Fleet, error) {
 		b.start()
 		f.branches, loading = append(f.branches, b), append(loading, f.pool.start(i, func() {
 			b.counts = []*counts{f.library.newCounts(i, 0)}
+			b.counts[0].gauge = &gauge{Meter: item.NewMeter(counters, 0), cuts: []uint64{b.seqAt(origin)}}
 			b.counts[0].seek(b.seqAt(origin.Add(Start)))
 			b.counts[0].tablesOf(origin, item.Selection{}, 1<<counters-1)
 		}))
@@ -141,7 +144,7 @@ func New(config Config) (*Fleet, error) {
 		f.coordinators = append(f.coordinators, c)
 		c.start()
 	}
-	f.RunWhile(func() bool { return !f.Connected() })
+	f.RunWhile(func() bool { return !f.Connected() || f.now < Start+config.Loading })
 	return f, nil
 }
 
@@ -351,6 +354,7 @@ func (f *Fleet) Kill(coordinator int, wipe bool) {
 	c := f.coordinators[coordinator]
 	if wipe {
 		clear(c.files)
+		c.outlines.Clear()
 	}
 	if c.process != nil {
 		c.kill()
