@@ -135,6 +135,14 @@ func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads)
 	if pins[0].Behind() {
 		return errBehind
 	}
+	// New filters share a pass over the keys if their tables are open when it runs. A failure is met again below.
+	for i, read := range reads.Reads {
+		if selection := read.Selection.Item(); i > 0 && selection.Filter != (item.Filter{}) {
+			if table, err := pins[i].Select(selection); err == nil {
+				defer table.Close()
+			}
+		}
+	}
 	reply := &wire.Reply{}
 	for i, read := range reads.Reads {
 		s.node.reads.WithLabelValues(roundLabels[min(int(pins[i].rounds.Add(1)), len(roundLabels))-1]).Inc()

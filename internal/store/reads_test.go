@@ -3,12 +3,17 @@ package store
 import (
 	"bufio"
 	"context"
+	"flag"
 	"fmt"
+	"os"
 	"os/exec"
+	"path"
 	"runtime"
 	"runtime/pprof"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -265,12 +270,36 @@ func inDirectories(apply sink) sink {
 	}
 }
 
-// BenchmarkFirstReads times the branch's half of a first-time question of each kind, which may take 1 s.
+var benchPaths = flag.String("paths", "", "a log in combined format, like whose paths BenchmarkFirstReads makes its keys")
+
+// likePaths is a sink that makes each of a traffic's keys from one of a log's paths, by putting a number before its last part.
+func likePaths(apply sink, log string) sink {
+	var paths []string
+	for line := range strings.Lines(log) {
+		if fields := strings.Fields(line); len(fields) > 6 {
+			paths = append(paths, fields[6])
+		}
+	}
+	return func(fill func(adder)) error {
+		return apply(func(add adder) {
+			fill(func(key []byte, values []uint64) error {
+				id := testSecret.ID(key)
+				dir, last := path.Split(paths[id.Hi%uint64(len(paths))])
+				return add(fmt.Appendf(nil, "%s%d-%s", dir, id.Lo%100_000_000, last), values)
+			})
+		})
+	}
+}
+
+// BenchmarkFirstReads times the branch's half of a first-time question of each kind, which should take 0.2 s.
 func BenchmarkFirstReads(b *testing.B) {
 	t, c := traffic{*benchKeys}, newClock()
 	a := asker{openSubject(b.TempDir(), c), reports.NewReporter(testSecret, reports.PageBytes)}
 	defer a.Close()
 	apply := inDirectories(a.apply)
+	if *benchPaths != "" {
+		apply = likePaths(a.apply, string(must(os.ReadFile(*benchPaths))))
+	}
 	t.pass(b, apply, 24, 1)
 	for range 4 {
 		c.Add(step)
@@ -339,6 +368,17 @@ func BenchmarkFirstReads(b *testing.B) {
 			a.mu.RUnlock()
 		}
 	}
+	var views []*benchView
+	for i, text := range []string{"ffe", ".png", "kibana", "2013", "/robots", ".css", "utm_", "/site-3/1"} {
+		views = append(views, a.newView(1000+i, containing(text), 300, 500))
+	}
+	report("eight new filters at once", "%.0f ms", millis(timed(func() {
+		var askers sync.WaitGroup
+		for _, v := range views {
+			askers.Go(func() { a.ask(v) })
+		}
+		askers.Wait()
+	})))
 }
 
 // fromOutside returns the waits of some requests that another process makes through a pipe, from when

@@ -90,6 +90,7 @@ func (f *sifting) look(slots []uint32, keys *item.Keys, which uint64) {
 }
 
 func (f *sifting) learn(r *rows, home uint8) error {
+	f.cover(r.slots()) // a sieve that has been dropped since it joined the pass hears of no new slots
 	kept := f.usual() == 0
 	for _, slot := range f.exceptions {
 		if r.isAt(slot, home) {

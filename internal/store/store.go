@@ -18,7 +18,7 @@
 // Baselines stay on disk too, mostly as the increase since an earlier one (copies.go), so a window
 // takes next to no memory (span.go). What was learned about a selection is kept (tally.go), and
 // brought up to date from a log of recent changes. Which slots it has is known from prefixes
-// (filter.go), or from one pass over the keys (sieve.go), as are their groups (tree.go).
+// (filter.go), or from one pass over the keys (pass.go, sieve.go), as are their groups (tree.go).
 // Long work lets short reads pass (pace.go). The number of keys has a limit (full.go).
 //
 // The store knows which lineage it holds (lineage.go), and what it lacks of others (debts.go,
