@@ -6,8 +6,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // mostSilence is what the scheduler allows on these links: two round trips and 1.5 s.
@@ -64,9 +62,6 @@ func TestHandshakesThatFillTheWayUpAreNotSilence(t *testing.T) {
 // The test alone fills the queue, and the reply then overflows it.
 func TestAWayUpOfAFifthOfTheSlowestIsNotSilence(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 221, "a healthy call was silent for") {
-		return
-	}
 	for _, reply := range []int{3000, 30_000} {
 		if silence := longestSilence(t, 24, reply, time.Minute); silence > mostSilence {
 			t.Errorf("with replies of %d bytes, a healthy call was silent for %v", reply, silence)

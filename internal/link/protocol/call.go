@@ -134,7 +134,11 @@ func (call *Call) Progress(now time.Duration) Progress {
 	default:
 		sign = max(sign, c.waitingSince) // the request waits here because the branch does not answer
 	}
-	return Progress{Silence: max(0, now-sign-2*c.backlog()), Work: call.work}
+	p := Progress{Silence: max(0, now-sign-2*c.backlog()-c.slowness(now)), Work: call.work}
+	if p.Silence > c.signTakes() && c.drainsSoon() && !c.congested {
+		p.Unanswered = c.unanswered(now - 2*c.backlog())
+	}
+	return p
 }
 
 func (call *Call) noteWork(now time.Duration, working bool) {

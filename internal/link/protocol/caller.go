@@ -256,6 +256,16 @@ func (c *Caller) tested() bool { return c.reported.usual > 0 }
 // before all probes have gone. A slower link's test has too few packets to give its rate reliably.
 func (c *Caller) drainsSoon() bool { return c.reported.usual >= slowestRate/2 }
 
+// slowness returns how much longer than on the slowest healthy link a branch's sign may wait behind its own packets,
+// some of which go to other coordinators. While its first test may be under way, the way up may have any rate.
+func (c *Caller) slowness(now time.Duration) time.Duration {
+	rate := min(c.peerRate, slowestRate)
+	if !c.tested() && now >= c.testAt {
+		rate = minRate
+	}
+	return airtime(briefRun, rate) - airtime(briefRun, slowestRate)
+}
+
 // Silent reports whether all probes have gone unanswered, where a long queue cannot explain that. Other links have only IdleTimeout.
 func (c *Caller) Silent() bool { return c.drainsSoon() && c.probes >= allProbes }
 

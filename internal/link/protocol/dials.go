@@ -36,7 +36,7 @@ func (s *Site) DialRoom(now time.Duration, first bool) int {
 	if now < s.firstDialAt {
 		return bit(first) * int(max(leastDials-dials, 0))
 	}
-	room := dialLimit*allowance - s.up.odometer.fullest(now, dialKeep*allowance/ShareWindow.Seconds())
+	room := dialLimit*allowance - s.up.odometer.atLeast(now, s.recalledUp).fullest(now, dialKeep*allowance/ShareWindow.Seconds())
 	if len(s.up.ends) > 0 {
 		room = min(room, dialPart*allowance-dials)
 	}

@@ -55,6 +55,20 @@ func (e *End) usualProbeAt() time.Duration {
 	return e.lastProbe + max(unhurriedProbeEvery, e.signalEvery())
 }
 
+// signTakes returns how long after a packet the other end has had time to answer it twice.
+func (e *End) signTakes() time.Duration {
+	return max(e.path.rtt(), e.path.latestRTT) + 2*ackDelay + jitter + airtime(maxWire, e.way.rate) + airtime(maxWire, e.peerRate)
+}
+
+// unanswered counts the packets whose answer is overdue, from the oldest that is owed one.
+func (e *End) unanswered(now time.Duration) (count int) {
+	due := now - e.signTakes()
+	for i := 0; i < len(e.path.flight) && e.path.flight[i].at <= due; i++ {
+		count += bit(e.path.flight[i].at >= e.waitingSince)
+	}
+	return count
+}
+
 // probe asks for an acknowledgement, which will show what was lost. The first probe
 // repeats the newest packet of pieces in flight, which saves a round trip if only that was.
 func (e *End) probe(now time.Duration) {

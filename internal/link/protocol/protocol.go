@@ -102,6 +102,9 @@ type Progress struct {
 	// Silence is how long the branch has given no sign of the call, since its request left.
 	// It is 0 while the call waits for the coordinator, and once the reply is whole.
 	Silence time.Duration
+	// Unanswered is how many packets in a row should have drawn a sign by now. It first rises about a round trip and
+	// 0.3 to 0.45 s after a request. Chance loss seldom makes it 2, but a host that stalls can make it anything.
+	Unanswered int
 	// Work is how long the branch has been saying that it is still making the reply, or its next page.
 	Work time.Duration
 }

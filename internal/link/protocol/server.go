@@ -65,6 +65,8 @@ type Server struct {
 	handshakesBefore int
 	// lastShown is when a status last left. lastStatus is of one that listed some call, or Never.
 	lastShown, lastStatus time.Duration
+	// firstStatus means that the last status was the first about some work. Another follows it soon, in case it is lost.
+	firstStatus bool
 	challenged            *response
 	// The owner sets Detoured once it has passed on a packet from an address that the branch did not dial.
 	Detoured bool
@@ -258,6 +260,9 @@ func (s *Server) statusAt() time.Duration {
 	}
 	every := s.statusEvery()
 	at := s.lastStatus + every
+	if s.firstStatus && slices.ContainsFunc(s.jobs, (*Job).working) {
+		at = s.lastStatus + max(ackDelay, s.signalEvery())
+	}
 	if s.dataWaits() {
 		at = min(at, max(s.lastShown, s.lastPiece)+every)
 	}
@@ -292,7 +297,7 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 			working = append(working, j.header.call)
 		}
 	}
-	s.lastShown, s.lastStatus = now, now
+	s.lastShown, s.lastStatus, s.firstStatus = now, now, s.lastStatus == Never
 	if len(working) == 0 {
 		s.lastStatus = Never
 	}
