@@ -259,7 +259,7 @@ func (e *End) write(now time.Duration, packetType byte, f frame) int {
 	e.config.Send(p)
 	e.past.add(now, wire, 0)
 	if e.test.nextAt() == Never {
-		e.way.pacer.spend(now, wire*(1+bit(k2 && e.path.crowded())), e.pace()) // startTest has already paced all of a test's packets
+		e.way.pacer.spend(now, wire, e.pace()) // startTest has already paced all of a test's packets
 	}
 	e.acked, e.ackAt = e.received.newest, Never
 	return wire

@@ -93,9 +93,6 @@ func newPath(rtt time.Duration) path {
 
 func (p *path) rtt() time.Duration { return p.recent.get() }
 
-// crowded reports whether every round trip of the last few seconds has met a queue. Treetop's own packets leave none.
-func (p *path) crowded() bool { return p.rtt()-p.usual.get() > 2*jitter }
-
 // loss returns the chance that a packet is lost, from what all the way's connections have seen. One loss is put down to chance.
 func (w *way) loss() float64 {
 	var lost, packets float64

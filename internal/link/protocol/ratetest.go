@@ -201,8 +201,6 @@ func (e *End) startTest(now time.Duration) {
 		return
 	case !w.tested:
 		t.size, t.pace = int(testTime.Seconds()*w.usual), w.usual
-	case k1 && e.path.crowded() && now < w.shortTestAt+ShareWindow:
-		return
 	case room <= 0 && now < w.shortTestAt+ShareWindow/2: // at a few Kb/s, signals may take all the room for good
 		return
 	case w.rate >= w.usual && w.checkSize > 0:

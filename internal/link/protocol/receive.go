@@ -211,7 +211,7 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		e.test.time(newest.at, a.arrived, now-a.delay)
 	case pace != e.pace(), e.way.tester != nil:
 		// The packets left at another rate, or shared the link with a test.
-	case follow && offered.took > 0, e.path.delay > longDelay && timed.idle < e.path.delay && (!k3 || timed.took > 2*timed.idle):
+	case follow && offered.took > 0, e.path.delay > longDelay && timed.idle < e.path.delay:
 		// Behind a long queue even small packets keep the link busy.
 		e.observe(now, timed)
 	case offered.took > 0 && e.lag.strikes >= 2 && offered.shortfall(pace) < 0 && e.path.latestRTT > e.path.usual.get()+jitter:
