@@ -149,7 +149,11 @@ func (p *puppetSession) Serve(ctx context.Context, body []byte, send func([]byte
 				if !ok {
 					return nil
 				}
-				_ = send(must(answering.Write(page)))
+				body, err := answering.Write(page)
+				if err != nil {
+					body = []byte{0xff} // what cannot be encoded is sent as what cannot be decoded
+				}
+				_ = send(body)
 			case <-ctx.Done():
 				return nil
 			}
