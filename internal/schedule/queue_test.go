@@ -353,16 +353,13 @@ func TestACrowdThatMustQueueFetchesANewViewOnce(t *testing.T) {
 
 func TestAStreamOfSmallQuestionsDoesNotKeepPassingALargeOne(t *testing.T) {
 	t.Parallel()
-	w := newWorld(Config{NoUpkeep: true})
-	w.add(600*time.Millisecond, 128, "west", 2000)
-	for range 12 {
+	w := slowWorld().queueUp(8)
+	all, large := w.record(), w.put(Question{K: 1000, Cold: true})
+	for end := w.now.Add(time.Minute); all[large].Answer == nil && w.now.Before(end); w.run(250 * time.Millisecond) {
 		w.put(Question{K: 100, Cold: true})
 	}
-	large := w.put(Question{K: 500, Cold: true})
-	w.run(4 * time.Second)
-	small := w.put(Question{K: 100, Cold: true})
-	if small.job == nil || large.job == nil || small.job.compare(large.job) < 0 {
-		t.Error("a question has passed one that came seconds before it")
+	if g := all[large]; !g.exact() || g.wait > defaultBudget*3/2 {
+		t.Error(g)
 	}
 }
 
