@@ -286,13 +286,16 @@ func (s *story) ask(c *storySite, tells bool) func() (counted bool) {
 	}
 }
 
-// read returns the batches in a selection, or nil if it is refused.
+// read returns the batches in a selection, or nil if it is refused or tells of a loss, so that no answer on it is exact.
 func (s *story) read(snap *store.Snapshot, selection item.Selection) batchSet {
 	table, err := snap.Select(selection)
 	if err != nil {
 		return nil
 	}
 	defer table.Close()
+	if table.Lost().Any() {
+		return nil
+	}
 	has := batchSet{}
 	for _, b := range s.batches {
 		if value := table.Value(storySecret.ID([]byte(b.key))); value == 1 {

@@ -115,7 +115,7 @@ func connectTCP(own, remote, control string) (shop, headquarters net.Conn) {
 			must(0, unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, control))
 		})
 	}}
-	shop = must(d.Dial("tcp", fmt.Sprintf("%s:%d", remote, l.Addr().(*net.TCPAddr).Port)))
+	shop = must(d.Dial("tcp", net.JoinHostPort(remote, fmt.Sprint(l.Addr().(*net.TCPAddr).Port))))
 	return shop, must(l.Accept())
 }
 
