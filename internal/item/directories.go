@@ -32,3 +32,9 @@ func (d Directories) Of(key string) int {
 func (d Directories) After(key string) int {
 	return sort.Search(len(d), func(i int) bool { return d[i] > key })
 }
+
+// A Rest bounds what a branch has in a directory beyond the values that it has listed.
+type Rest struct {
+	// Most bounds what any one item has, listed or not. Sum bounds what all have together, unless it is MaxValue.
+	Most, Sum uint64
+}

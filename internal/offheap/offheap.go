@@ -3,6 +3,7 @@
 package offheap
 
 import (
+	"fmt"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -20,4 +21,22 @@ func Allocate(size int) ([]byte, error) {
 // Free gives back the whole of what Allocate returned.
 func Free(b []byte) {
 	_ = unix.MunmapPtr(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) // fails only for a bad address
+}
+
+// Make returns n zeros of a type that holds no pointers. Like make, it panics if there is no memory.
+func Make[T any](n int) []T {
+	size := max(n, 1) * int(unsafe.Sizeof(*new(T)))
+	b, err := Allocate(size)
+	if err != nil {
+		panic(fmt.Sprintf("out of memory for %d bytes: %v", size, err))
+	}
+	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(b))), max(n, 1))[:n]
+}
+
+// Release gives back what Make returned, and leaves nil.
+func Release[T any](s *[]T) {
+	if cap(*s) > 0 {
+		Free(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(*s))), cap(*s)*int(unsafe.Sizeof(*new(T)))))
+	}
+	*s = nil
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"unsafe"
 
 	"github.com/fernway/treetop/internal/item"
@@ -27,22 +26,10 @@ func memoryOf[T word](s []T) []byte {
 
 // allocate returns n zeros. A page costs nothing until it is first written, so
 // an array that grows is allocated at its largest and never moves.
-func allocate[T word](n int) []T {
-	size := max(n, 1) * sizeOf[T]()
-	b, err := offheap.Allocate(size)
-	if err != nil {
-		panic(fmt.Sprintf("store: out of memory for %d bytes: %v", size, err))
-	}
-	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(b))), max(n, 1))[:n]
-}
+func allocate[T word](n int) []T { return offheap.Make[T](n) }
 
 // free gives back what allocate returned.
-func free[T word](s *[]T) {
-	if cap(*s) > 0 {
-		offheap.Free(memoryOf((*s)[:cap(*s)]))
-	}
-	*s = nil
-}
+func free[T word](s *[]T) { offheap.Release(s) }
 
 // discard takes the pages that lie wholly within s out of memory.
 func discard[T word](s []T) { offheap.Discard(memoryOf(s)) }

@@ -1,0 +1,481 @@
+package tail
+
+import (
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+// Reasons why a selection has no answer.
+var (
+	ErrTooManyGroups = errors.New("the selection has over a million groups; give a longer prefix or a smaller depth")
+	ErrGroupOverflow = errors.New("a group's total at the branch reaches 2^50; give a greater depth or a shorter window")
+)
+
+// A Query is an item.Selection whose window is the batches Since+1 to Until.
+type Query struct {
+	Counter      int
+	Since, Until uint64
+	Prefix       string
+	Filter       item.Filter
+	Depth        int
+}
+
+// An Item is a key or a group, with its value.
+type Item struct {
+	ID    item.ID
+	Value uint64
+}
+
+func byID(a, b Item) int { return a.ID.Compare(b.ID) }
+
+// A Selection is a Tail's part of the answer to a Query. It remembers what it has read, and is safe for concurrent use.
+type Selection struct {
+	tail *Tail
+	Query
+	matcher *item.Matcher
+	in      []places // by part
+	usedAt  uint64   // guarded by tail.mu
+
+	// scanning is held to make a summary.
+	scanning sync.Mutex
+	summary  atomic.Pointer[summary]
+	bytes    atomic.Int64
+
+	mu     sync.Mutex // guards the rest, and is not held over a pass
+	ranks  [][2]int   // by part, those with the prefix; nil until they are needed
+	sample *float64   // see estimate
+	rests  [][]item.Rest
+	// isItem has the verdicts on the text of some records, and under has the items in some ranges of ids.
+	isItem map[place]bool
+	under  map[idRange][]Item
+	// lastAbove is the threshold of the last read of the largest items.
+	lastAbove *uint64
+}
+
+// Select returns nil if the Tail surely has nothing for a query. It reads nothing.
+func (t *Tail) Select(q Query) *Selection {
+	// Windows that have the same pieces share a Selection.
+	in, since, until := make([]places, len(t.parts)), uint64(0), uint64(0)
+	for i, p := range t.parts {
+		end := len(p.live)
+		for end > p.First && p.live[end-1] == 0 {
+			end--
+		}
+		used := p.Cuts[p.First:end]
+		before, upTo := cutsUpTo(used, q.Since), cutsUpTo(used, q.Until)
+		if before > 0 {
+			since = max(since, used[before-1])
+		}
+		if before < upTo && q.Counter < p.Counters {
+			in[i], until = places{uint64(p.First + before), uint64(upTo - before)}, max(until, used[upTo-1])
+		}
+	}
+	if until == 0 {
+		return nil
+	}
+	q.Since, q.Until = since, until
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := t.selections[q]
+	if s == nil {
+		s = &Selection{tail: t, Query: q, in: in, matcher: item.Selection{Prefix: q.Prefix, Filter: q.Filter, Depth: q.Depth}.Matcher()}
+		s.bytes.Store(int64(selectionBytes + s.matcher.Bytes()))
+		t.selections[q] = s
+		defer t.evict()
+	}
+	t.uses++
+	s.usedAt = t.uses
+	return s
+}
+
+// selectionBytes is about what the smallest Selection takes.
+const selectionBytes = 4 << 10
+
+// evict forgets selections while they take too much memory: each time the one with the highest product of
+// size and idle time. The last few stay, for their questions' later rounds. The caller holds t.mu.
+func (t *Tail) evict() {
+	const recent = 4
+	for {
+		var size int64
+		var worst *Selection
+		waste := func(s *Selection) int64 { return s.bytes.Load() * int64(t.uses-s.usedAt) }
+		for _, s := range t.selections {
+			size += s.bytes.Load()
+			if s.usedAt+recent <= t.uses && (worst == nil || waste(s) > waste(worst)) {
+				worst = s
+			}
+		}
+		if worst == nil || size <= int64(t.config.CacheBytes) {
+			return
+		}
+		delete(t.selections, worst.Query)
+	}
+}
+
+// CacheBytes returns about how much memory the Tail keeps for recent questions.
+func (t *Tail) CacheBytes() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	size := t.recordBytes + knownBytes*len(t.records)
+	for _, s := range t.selections {
+		size += int(s.bytes.Load())
+	}
+	return size
+}
+
+// knownBytes is about what an entry of a map takes.
+const knownBytes = 48
+
+// Rehearse reads what has been read from an older Tail, the latest first, while more returns true.
+// So the questions that were familiar stay quick. It stops at any failure, which a real question will meet again.
+func (t *Tail) Rehearse(old *Tail, now func(Query) (Query, bool), more func() bool) {
+	old.mu.Lock()
+	ids := slices.SortedFunc(maps.Keys(old.records), item.ID.Compare)
+	selections := slices.SortedFunc(maps.Values(old.selections), func(a, b *Selection) int { return int(b.usedAt) - int(a.usedAt) })
+	old.mu.Unlock()
+	_, err := t.find(ids, true)
+	for _, was := range selections {
+		if err != nil || !more() {
+			return
+		}
+		q, wanted := now(was.Query)
+		s := t.Select(q)
+		if !wanted || s == nil {
+			continue
+		}
+		was.mu.Lock()
+		above, ranges := was.lastAbove, slices.SortedFunc(maps.Keys(was.under), byFirst)
+		was.mu.Unlock()
+		_, err = s.view()
+		if above != nil && err == nil {
+			_, _, err = s.listAbove(*above)
+		}
+		for len(ranges) > 0 && err == nil { // ranges of different widths may overlap
+			n := 1
+			for n < len(ranges) && ranges[n].first > ranges[n-1].last {
+				n++
+			}
+			_, err = s.itemsWithin(ranges[:n])
+			ranges = ranges[n:]
+		}
+	}
+}
+
+func byFirst(a, b idRange) int {
+	return item.ID{Hi: a.first, Lo: a.last}.Compare(item.ID{Hi: b.first, Lo: b.last})
+}
+
+func (s *Selection) filtered() bool { return s.Filter != item.Filter{} }
+
+// ranges returns for each part the ranks that have the prefix.
+func (s *Selection) ranges() (_ [][2]int, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ranks == nil {
+		ranks := make([][2]int, len(s.in))
+		for i, p := range s.tail.parts {
+			if s.in[i].count > 0 && err == nil {
+				ranks[i][0], ranks[i][1], err = p.ranksWith(s.Prefix)
+			}
+		}
+		if err == nil {
+			s.ranks = ranks
+		}
+	}
+	return s.ranks, err
+}
+
+// unfiltered returns the selection of all keys with the prefix.
+func (s *Selection) unfiltered() *Selection {
+	return s.tail.Select(Query{Counter: s.Counter, Since: s.Since, Until: s.Until, Prefix: s.Prefix})
+}
+
+// A view is what is known of a selection's values as a whole.
+type view struct {
+	*summary
+	// loose means that the summary is of more keys than are selected.
+	loose bool
+	total float64
+}
+
+// view scans the selection, unless it has a filter and a great many keys. To read them all takes as long as the
+// disk needs, and the filter's winners are seldom among them. It is then enough to test the largest.
+func (s *Selection) view() (v view, err error) {
+	ranges, err := s.ranges()
+	if err != nil {
+		return v, err
+	}
+	keys := 0
+	for _, r := range ranges {
+		keys += r[1] - r[0]
+	}
+	if s.summary.Load() != nil || !s.filtered() || s.Depth > 0 || keys <= s.tail.config.Sampled {
+		if v.summary, err = s.summarize(0); err == nil {
+			v.total = v.summary.total
+		}
+		return v, err
+	}
+	v, err = s.unfiltered().view()
+	if err != nil {
+		return v, err
+	}
+	share, err := s.estimate(ranges, keys)
+	return view{v.summary, true, share * v.total}, err
+}
+
+// Total returns the sum of the values. For a filter it may rest on a sample of the keys.
+func (s *Selection) Total() (float64, error) {
+	v, err := s.view()
+	return v.total, err
+}
+
+// listAbove returns in id order the keys whose values are above a threshold, unless they are too many to list.
+func (s *Selection) listAbove(threshold uint64) (items []Item, listed bool, err error) {
+	v, err := s.view()
+	if err != nil {
+		return nil, false, err
+	}
+	s.mu.Lock()
+	s.lastAbove = &threshold
+	s.mu.Unlock()
+	from := s
+	if v.loose && v.above(threshold) <= s.mostTested() {
+		from = s.unfiltered()
+	}
+	head, listed, err := from.head(threshold)
+	if err == nil && from != s {
+		head, err = s.keepItems(head)
+	}
+	for _, e := range head {
+		items = append(items, e.Item)
+	}
+	return items, listed, err
+}
+
+// mostTested is how many of the largest keys a filter reads one by one, rather than reading all.
+func (s *Selection) mostTested() int { return s.tail.config.MostHead / 8 }
+
+// above yields in id order the items whose values are above a threshold.
+func (s *Selection) above(threshold uint64, fail func(error)) iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		items, listed, err := s.listAbove(threshold)
+		if err != nil {
+			fail(err)
+			return
+		}
+		keys := slices.Values(items)
+		if !listed {
+			keys = s.stream(threshold, fail)
+		}
+		groups := s.summary.Load().allGroups()
+		yieldGroups := func(before *item.ID) bool {
+			for ; len(groups) > 0 && (before == nil || groups[0].ID.Compare(*before) < 0); groups = groups[1:] {
+				if groups[0].Value > threshold && !yield(groups[0].Item) {
+					return false
+				}
+			}
+			return true
+		}
+		for it := range keys {
+			if !yieldGroups(&it.ID) || !yield(it) {
+				return
+			}
+		}
+		yieldGroups(nil)
+	}
+}
+
+// An entry is an item, and the place of its key or of one in its group.
+type entry struct {
+	Item
+	place
+}
+
+// keepItems returns those of some keys that pass the filter and are in no group.
+func (s *Selection) keepItems(entries []entry) ([]entry, error) {
+	if !s.filtered() && s.Depth == 0 {
+		return entries, nil
+	}
+	verdicts := make([]bool, len(entries))
+	var unknown []int
+	s.mu.Lock()
+	for i, e := range entries {
+		verdict, known := s.isItem[e.place]
+		if verdicts[i] = verdict; !known {
+			unknown = append(unknown, i)
+		}
+	}
+	s.mu.Unlock()
+	err := s.tail.eachKey(len(unknown), func(i int) place { return entries[unknown[i]].place }, func(i int, key []byte) {
+		verdicts[unknown[i]] = s.matcher.Keeps(key) && s.matcher.Group(key) == nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	for _, i := range unknown {
+		remember(s, &s.isItem, entries[i].place, verdicts[i])
+	}
+	s.mu.Unlock()
+	var kept []entry
+	for i, e := range entries {
+		if verdicts[i] {
+			kept = append(kept, e)
+		}
+	}
+	return kept, nil
+}
+
+// remember adds to one of a selection's maps, which starts afresh when it is too large. The caller holds s.mu.
+func remember[K comparable, V any](s *Selection, m *map[K]V, key K, value V) {
+	if *m == nil || len(*m) > s.tail.config.Known/4 {
+		s.bytes.Add(-int64(2 * knownBytes * len(*m)))
+		*m = map[K]V{}
+	}
+	if _, known := (*m)[key]; !known {
+		s.bytes.Add(2 * knownBytes)
+	}
+	(*m)[key] = value
+}
+
+// itemsOf returns those of some records that are items. A record may be nil.
+func (s *Selection) itemsOf(records []*record) ([]entry, error) {
+	ranges, err := s.ranges()
+	if err != nil {
+		return nil, err
+	}
+	var entries []entry
+	for _, r := range records {
+		if r == nil || !inRange(ranges, r.place) {
+			continue
+		}
+		if value := s.tail.parts[r.part].value(r.history, s.Counter, s.in[r.part]); value > 0 {
+			entries = append(entries, entry{Item{r.id, value}, r.place})
+		}
+	}
+	return s.keepItems(entries)
+}
+
+func inRange(ranges [][2]int, at place) bool {
+	return ranges[at.part][0] <= int(at.rank) && int(at.rank) < ranges[at.part][1]
+}
+
+// groups returns the selection's groups in id order.
+func (s *Selection) groups() ([]entry, error) {
+	if s.Depth == 0 {
+		return nil, nil
+	}
+	sum, err := s.summarize(0)
+	return sum.allGroups(), err
+}
+
+// named returns in id order the items that have one of some rising ids.
+func (s *Selection) named(ids []item.ID) ([]entry, error) {
+	groups, err := s.groups()
+	if err != nil {
+		return nil, err
+	}
+	var found []entry
+	var others []item.ID
+	for _, id := range ids {
+		if i, isGroup := slices.BinarySearchFunc(groups, id, func(e entry, id item.ID) int { return e.ID.Compare(id) }); isGroup {
+			found = append(found, groups[i])
+		} else {
+			others = append(others, id)
+		}
+	}
+	records, err := s.tail.find(others, true)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := s.itemsOf(records)
+	if len(found) == 0 {
+		return keys, err
+	}
+	found = append(found, keys...)
+	slices.SortFunc(found, func(a, b entry) int { return byID(a.Item, b.Item) })
+	return found, err
+}
+
+// Value returns an item's value.
+func (s *Selection) Value(id item.ID) (uint64, error) {
+	found, err := s.named([]item.ID{id})
+	if len(found) == 0 {
+		return 0, err
+	}
+	return found[0].Value, err
+}
+
+// Key returns the text of an item, or "" if the selection has none with that id.
+func (s *Selection) Key(id item.ID) (text string, _ error) {
+	found, err := s.named([]item.ID{id})
+	if len(found) == 0 || err != nil {
+		return "", err
+	}
+	at := found[0].place
+	key, err := s.tail.parts[at.part].keyCursor(false).at(int(at.rank))
+	if err != nil {
+		return "", err
+	}
+	if group := s.matcher.Group(key); group != nil {
+		key = group
+	}
+	if p := s.tail.parts[at.part]; s.tail.config.Secret.ID(key) != id {
+		return "", p.file.Malformed(p.textBlock(int(at.rank) / p.Grain))
+	}
+	return string(key), nil
+}
+
+// itemsWithin returns in id order the items in some rising ranges of ids.
+func (s *Selection) itemsWithin(wanted []idRange) (items []Item, _ error) {
+	ranges, err := s.ranges()
+	if err != nil {
+		return nil, err
+	}
+	var unknown []idRange
+	s.mu.Lock()
+	for _, r := range wanted {
+		some, known := s.under[r]
+		if items = append(items, some...); !known {
+			unknown = append(unknown, r)
+		}
+	}
+	s.mu.Unlock()
+	records, err := s.tail.within(unknown, func(part int) bool { return ranges[part][0] < ranges[part][1] }, func(at place) bool { return inRange(ranges, at) })
+	if err != nil {
+		return nil, err
+	}
+	entries, err := s.itemsOf(records)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	for _, r := range unknown {
+		first := len(items)
+		for ; len(entries) > 0 && entries[0].ID.Hi <= r.last; entries = entries[1:] {
+			items = append(items, entries[0].Item)
+		}
+		if len(items)-first <= mostRemembered {
+			remember(s, &s.under, r, slices.Clone(items[first:]))
+		}
+	}
+	s.mu.Unlock()
+	groups, err := s.groups()
+	for _, r := range wanted {
+		i, _ := slices.BinarySearchFunc(groups, item.ID{Hi: r.first}, func(e entry, id item.ID) int { return e.ID.Compare(id) })
+		for ; i < len(groups) && groups[i].ID.Hi <= r.last; i++ {
+			items = append(items, groups[i].Item)
+		}
+	}
+	slices.SortFunc(items, byID)
+	return items, err
+}
+
+// mostRemembered is the most items of one range that a selection remembers. A fingerprint has six in 100 million.
+const mostRemembered = 64

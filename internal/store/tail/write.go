@@ -1,0 +1,164 @@
+package tail
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/fernway/treetop/internal/item"
+)
+
+var errDisorder = errors.New("the records of a new run are out of order, or differ between its two halves")
+
+// A runWriter takes a run's records in the order of their keys, and then again in that of their ids.
+// Its first error is sticky.
+type runWriter struct {
+	info RunInfo
+	live []int
+	add  Writer
+	pace func() error
+	err  error
+	zstd *zstd.Encoder
+
+	previous, text, packed, index []byte
+	// columns has the stripe's blocks, by column and chunk.
+	columns [item.MaxCounters + 1][stripeChunks][]byte
+	pieces  []Piece
+
+	bucket, placed int
+	lastID         item.ID
+	ids, records   []byte
+}
+
+func newRunWriter(config *Config, number uint64, edges Edges, add Writer) *runWriter {
+	w := &runWriter{
+		info: RunInfo{Number: number, Grain: config.Grain, Counters: config.Counters, Cuts: edges.Cuts, First: len(edges.Cuts)},
+		live: make([]int, len(edges.Cuts)), add: add, pace: config.Background,
+	}
+	w.zstd, w.err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(64<<10), zstd.WithLowerEncoderMem(true))
+	return w
+}
+
+func (w *runWriter) write(block []byte) {
+	if w.err == nil {
+		w.err = cmp.Or(w.add(block), w.pace())
+	}
+}
+
+// addKey takes a history that Edges.append has encoded, and returns the record's rank.
+func (w *runWriter) addKey(key, history []byte) (rank int) {
+	r := &w.info
+	rank, shared := r.Keys, sharedPrefix(w.previous, key)
+	if bytes.Compare(key[shared:], w.previous[shared:]) <= 0 {
+		w.err = cmp.Or(w.err, errDisorder)
+	}
+	chunk := rank / r.chunkKeys() % stripeChunks
+	shapes := &w.columns[r.Counters][chunk]
+	if rank%r.chunkKeys() == 0 {
+		w.index, *shapes = appendBytes(w.index, key), append(*shapes, 0) // so that no block of shapes is all 0xFF
+	}
+	slashes := bytes.Count(key[:shared], slash)
+	*shapes = append(*shapes, byte(16*min(slashes+bytes.Count(key[shared:], slash), mostSlashes)+min(slashes, mostSlashes)))
+	w.previous = append(w.previous[:shared], key[shared:]...)
+	if rank%r.Grain == 0 {
+		shared = 0
+	}
+	w.text = appendBytes(binary.AppendUvarint(w.text, uint64(shared)), key[shared:])
+
+	d := decoder{rest: history}
+	w.pieces = w.pieces[:0]
+	for counter := range r.Counters {
+		list := d.rest
+		w.pieces = d.list(w.pieces, counter, r.Cuts)
+		w.columns[counter][chunk] = append(w.columns[counter][chunk], list[:len(list)-len(d.rest)]...)
+	}
+	first, last := cutsOf(w.pieces)
+	r.First = min(r.First, cutsUpTo(r.Cuts, first)-1)
+	w.live[cutsUpTo(r.Cuts, last)-1]++
+
+	r.Keys++
+	if r.Keys%r.Grain == 0 {
+		w.flushText()
+	}
+	if r.Keys%(stripeChunks*r.chunkKeys()) == 0 {
+		w.flushStripe()
+	}
+	return rank
+}
+
+var slash = []byte{'/'}
+
+// cutsOf returns the first and the last cut of a history that is not empty.
+func cutsOf(history []Piece) (first, last uint64) {
+	first = history[0].Cut
+	for _, p := range history {
+		first, last = min(first, p.Cut), max(last, p.Cut)
+	}
+	return first, last
+}
+
+func sharedPrefix(a, b []byte) (n int) {
+	for n+8 <= min(len(a), len(b)) && [8]byte(a[n:]) == [8]byte(b[n:]) {
+		n += 8
+	}
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+func (w *runWriter) flushText() {
+	if len(w.text) > 0 && w.err == nil {
+		w.packed = w.zstd.EncodeAll(w.text, w.packed[:0])
+		w.write(w.packed)
+	}
+	w.text = w.text[:0]
+}
+
+func (w *runWriter) flushStripe() {
+	for column := range w.columns {
+		for chunk, block := range &w.columns[column] {
+			if len(block) > 0 {
+				w.write(block)
+				w.columns[column][chunk] = block[:0]
+			}
+		}
+	}
+}
+
+// endKeys is called after the last addKey.
+func (w *runWriter) endKeys() {
+	w.flushText()
+	w.flushStripe()
+}
+
+func (w *runWriter) addID(id item.ID, rank int, history []byte) {
+	if w.placed > 0 && id.Compare(w.lastID) <= 0 {
+		w.err = cmp.Or(w.err, errDisorder)
+	}
+	w.flushBuckets(w.info.bucketOf(id.Hi))
+	w.ids, w.records = id.Append(w.ids), appendBytes(binary.AppendUvarint(w.records, uint64(rank)), history)
+	w.lastID = id
+	w.placed++
+}
+
+func (w *runWriter) flushBuckets(end int) {
+	for ; w.bucket < end; w.bucket++ {
+		w.packed = append(appendBytes(w.packed[:0], w.ids), w.records...)
+		w.write(w.packed)
+		w.ids, w.records = w.ids[:0], w.records[:0]
+	}
+}
+
+func (w *runWriter) finish() (PartInfo, error) {
+	if w.placed != w.info.Keys {
+		w.err = cmp.Or(w.err, errDisorder)
+	}
+	w.flushBuckets(w.info.buckets())
+	w.write(w.index)
+	return PartInfo{w.info, w.live}, w.err
+}
