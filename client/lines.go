@@ -12,6 +12,16 @@ import (
 // LinesHeader is on a batch that was made from a log. It is a JSON object with the times of the lines, and any gaps.
 const LinesHeader = "Treetop-Lines"
 
+// SourceHeader is on a shipper's batch, beside LinesHeader. It is a LogSource as JSON, of at most MaxSourceBytes. A branch counts no second
+// from both a spool and a followed log that are not apart, and refuses the later batch with a Problem that names the Rival.
+const (
+	SourceHeader   = "Treetop-Source"
+	MaxSourceBytes = 2048
+)
+
+// A LogSource says what kind of log a batch was made from.
+type LogSource = window.Source
+
 var errLaterStep = fmt.Errorf("a window can start between the batch's lines and this one: %w", ErrBatchFull)
 
 // NewLogBatch returns an empty batch for the lines of a log. A branch counts them in the windows in which their requests
@@ -55,6 +65,13 @@ func (b *Batch) MarkEarlier(ended time.Time) {
 	if at := ended.Unix(); 0 < at && at < b.lines.Ended[1] {
 		b.lines.Strays = b.lines.Strays.Join(window.Period{at, at})
 	}
+}
+
+// MarkDatedLater gives the times of its first and last lines to a batch that may once have been sent without any.
+// A branch that has that batch, or has lost it, takes this one for the same.
+func (b *Batch) MarkDatedLater(first, last time.Time) {
+	since := max(first.Unix(), 1)
+	b.ofLog, b.lines.DatedLater, b.lines.Ended = true, true, window.Period{since, max(last.Unix(), since)}
 }
 
 // Follow says, once the batch has its lines, that they stood in the log after a request that ended at newest. A log is in order

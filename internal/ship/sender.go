@@ -34,8 +34,6 @@ type sender struct {
 	idle uint64
 	// refusedOnce is the number of the last batch that the branch refused whole.
 	refusedOnce uint64
-	// overlapsImport means that some batch has been left out for an import (imported.go).
-	overlapsImport bool
 }
 
 // run sends until ctx ends, or until all is sent that was committed before read was closed.
@@ -163,6 +161,9 @@ func (s *sender) batch(st state, number uint64) (storedBatch, error) {
 		}
 	}
 	b.Batch = b.Only(counters...)
+	if b.Tag == 0 && !b.HasGap() { // it is from an old outbox, and may not know its times
+		b.MarkDatedLater(time.Unix(b.Earliest, 0), cmp.Or(timeOf(b.Latest), time.Now()))
+	}
 	return b, nil
 }
 
@@ -180,7 +181,7 @@ func (s *sender) deliver(ctx context.Context, isNew bool) error {
 	r := replay{sender: s, state: st, newest: newest}
 	receipt, err := s.Client.Deliver(attempt, client.Delivery{
 		Producer: st.Producer, Number: number, Batch: newest.Batch, New: isNew, Final: !isNew,
-		Bookmark: r.bookmark(number), Earlier: r.earlier, EarlierBookmark: r.bookmark, Refused: r.leaveOut,
+		Bookmark: r.bookmark(number), Earlier: r.earlier, EarlierBookmark: r.bookmark, Refused: r.leaveOut, Source: r.source,
 		Seen: func() string { return s.branch.Seen(st.Producer) },
 		Retrying: func(err error) {
 			if p, ok := errors.AsType[*client.Problem](err); !ok || p.Status != http.StatusTooManyRequests {

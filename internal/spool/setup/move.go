@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,6 +21,10 @@ import (
 // from one to the other needs a cut that both agree on. So the log is renamed just before the
 // reload that brings in the spool. What runs with the old settings then writes only to the renamed
 // file, and all else to the spool. The shipper finishes that file, and never reads the log again.
+//
+// Somebody else's reload can pair the old file with the spool, or the new file with no spool. So the
+// move is a gap unless checkCut finds, just before its own reload, that the cache has opened neither
+// the spool nor the new file, and is not on its way to. handOver watches from then on.
 
 var (
 	logSetting = regexp.MustCompile(`(?m)^[ \t]*(?:Environment=)?LOG=["']?([^"'\n]+)`)
@@ -49,9 +55,6 @@ func (s site) followedLog() (log string) {
 
 func (s site) move(ctx context.Context, log string) error {
 	moved, path := log+spool.MovedSuffix, s.spool(s.name)
-	if err := write(s.movingFile(), ""); err != nil {
-		return err
-	}
 	if !exists(moved) {
 		if err := s.cut(ctx, log); err != nil {
 			return err
@@ -59,10 +62,7 @@ func (s site) move(ctx context.Context, log string) error {
 	} else if err := s.resume(ctx, log); err != nil {
 		return err
 	}
-	if err := s.takeUp(ctx, moved); err != nil {
-		return err
-	}
-	if err := s.awaitClosed(ctx, moved); err != nil {
+	if err := s.handOver(ctx, log); err != nil {
 		return err
 	}
 	if err := s.afterCut(moved); err != nil {
@@ -72,7 +72,32 @@ func (s site) move(ctx context.Context, log string) error {
 		return err
 	}
 	s.note("The shipper finishes %s, and goes on in %s. Delete the first once it has caught up.", moved, path)
-	return errors.Join(remove(s.reloadedFile()), remove(s.movingFile()))
+	return remove(s.stageFile())
+}
+
+// handOver reloads the cache, and waits for it to close the renamed file. What still has the old
+// settings must not open the new log meanwhile. If it did, it either holds that or has closed it.
+func (s site) handOver(ctx context.Context, log string) error {
+	moved := log + spool.MovedSuffix
+	if s.stage() == closed {
+		return s.takeUp(ctx, moved)
+	}
+	var strays bool
+	reopened, err := isClosedDuring(log, func() error {
+		if err := s.takeUp(ctx, moved); err != nil {
+			return err
+		}
+		err := s.awaitClosed(ctx, moved)
+		strays = s.writesOnly(log)
+		return err
+	})
+	if err == nil && (reopened || strays) {
+		err = s.recordGap()
+	}
+	if err != nil {
+		return err
+	}
+	return s.reach(closed)
 }
 
 // stopFollowing changes the shipper's settings. Until its last step, followedLog stays the same.
@@ -97,7 +122,21 @@ func (s site) cut(ctx context.Context, log string) error {
 	if err != nil || !info.Mode().IsRegular() {
 		return fmt.Errorf("the shipper follows %s, which is not a file that can be renamed", log)
 	}
-	if err := inTurn(ctx, s.undoEarlierTry, s.awaitReloaded, s.makeSpool, s.install); err != nil {
+	if err := inTurn(ctx, s.undoEarlierTry, s.awaitReloaded, s.makeSpool); err != nil {
+		return err
+	}
+	if err := remove(s.stageFile()); err != nil {
+		return err
+	}
+	overlapped, err := s.beginsReloadDuring(log, func() error { return s.rename(ctx, log, info) })
+	if err != nil || overlapped {
+		return err
+	}
+	return s.reach(renamed)
+}
+
+func (s site) rename(ctx context.Context, log string, info fs.FileInfo) error {
+	if err := s.install(ctx); err != nil {
 		return err
 	}
 	if err := s.beforeCut(log); err != nil {
@@ -112,9 +151,6 @@ func (s site) cut(ctx context.Context, log string) error {
 		return err
 	}
 	if err := os.Rename(log, log+spool.MovedSuffix); err != nil {
-		return err
-	}
-	if err := s.checkCut(ctx, log+spool.MovedSuffix); err != nil {
 		return err
 	}
 	// The cache would make a new log by itself, but one that anybody can read.
@@ -135,15 +171,38 @@ func (s site) awaitReloaded(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// checkCut records a loss if another reload has overlapped the renaming. The cache may then write
-// to both the renamed file and the spool, or to neither.
+// checkCut records a loss unless the cache still writes as it did before the move. The keeper must be stopped.
 func (s site) checkCut(ctx context.Context, moved string) error {
-	state, err := spool.Look(s.spool(s.name))
-	if err != nil || state.HasLogger || len(state.Last) == 0 && !s.isReloading(ctx, moved) {
+	if moved == "" || s.stage() >= reloaded {
+		return nil
+	}
+	// This comes first, since a reload that has ended by now has left its files open.
+	reloading := s.isReloading(ctx, moved)
+	path, log := s.spool(s.name), strings.TrimSuffix(moved, spool.MovedSuffix)
+	state, err := spool.Look(path)
+	if err == nil && s.stage() == renamed && !reloading && len(state.Last) == 0 && isUnopened(path) && isUnopened(log) && isEmpty(log) {
+		return nil
+	}
+	return s.recordGap()
+}
+
+// recordGap notes that the cache may have written to both the renamed file and the spool, or to neither.
+func (s site) recordGap() error {
+	if state, err := spool.Look(s.spool(s.name)); err != nil || state.HasLogger { // a logger reads every request from Varnish
 		return err
 	}
-	s.note("The move is a gap, since %s was reloaded in the middle of it.", s.name)
+	s.note("The move is a gap, since %s may have been reloaded or have reopened its log in the middle of it.", s.name)
 	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
+}
+
+func isUnopened(path string) bool {
+	open, err := spool.HasWriter(path)
+	return !open && err == nil
+}
+
+func isEmpty(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Size() == 0
 }
 
 // undoEarlierTry deletes the spool of a move that stopped before the renaming. The cache may have
@@ -170,30 +229,37 @@ func (s site) undoEarlierTry(ctx context.Context) error {
 	return remove(path)
 }
 
-// resume goes on with a move that stopped after the renaming. If the cache has since opened its
-// log again without being reloaded, some requests are in neither the renamed file nor the spool.
-// If somebody else has reloaded it, some may be in both.
+// resume goes on with a move that stopped after the renaming. If the cache has since closed the
+// renamed file, it may have done so only to open its log again, with no spool.
 func (s site) resume(ctx context.Context, log string) error {
 	if err := errors.Join(s.stop(ctx, "treetop-ship@"+s.name), inTurn(ctx, s.makeSpool, s.install)); err != nil {
 		return err
 	}
-	state, err := spool.Look(s.spool(s.name))
-	if err != nil || state.HasLogger { // a logger reads them from Varnish
-		return err
-	}
 	unmoved, err := spool.HasWriter(log + spool.MovedSuffix)
-	if err != nil || unmoved && len(state.Last) == 0 || exists(s.reloadedFile()) {
+	if err != nil || unmoved || s.stage() == closed {
 		return err
 	}
-	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
+	return s.recordGap()
 }
 
-// movingFile is there from a move's start to its end. It tells the shipper, which cannot read
-// /etc/treetop, not to yield to the spool.
-func (s site) movingFile() string { return s.spool(s.name) + ".moving" }
+// A stage is the last step of an unfinished move that was seen to its end.
+type stage int
 
-// reloadedFile is there from when the cache is known to have the new settings, until the move's end.
-func (s site) reloadedFile() string { return s.spool(s.name) + ".reloaded" }
+const (
+	renamed  stage = iota + 1 // and no reload was seen to begin
+	reloaded                  // the cache has the new settings
+	closed                    // the renamed file is whole, or a gap is recorded
+)
+
+func (s site) stageFile() string { return s.spool(s.name) + ".stage" }
+
+func (s site) stage() stage {
+	text, _ := os.ReadFile(s.stageFile()) // without it, no step counts as done
+	n, _ := strconv.Atoi(string(text))
+	return stage(n)
+}
+
+func (s site) reach(next stage) error { return write(s.stageFile(), fmt.Sprint(max(next, s.stage()))) }
 
 func (s site) awaitClosed(ctx context.Context, path string) error {
 	const every = 50 * time.Millisecond
@@ -202,7 +268,7 @@ func (s site) awaitClosed(ctx context.Context, path string) error {
 			return err
 		}
 		if waited == 5*time.Second {
-			s.note("Waiting for %s to finish its older requests, and close %s. It is safe to stop this and run it again.", s.name, path)
+			s.note("Waiting for %s to finish its older requests, and close %s. If it does so while this is stopped, the move is a gap.", s.name, path)
 		}
 		select {
 		case <-ctx.Done():
