@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"internal/accesslog", "internal/enrol", "internal/fleet", "internal/schedule"},
 	{"internal/answer", "internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
-	{"internal/fleetstate", "internal/httpapi/signin", "internal/link/udp"},
+	{"internal/fleetstate", "internal/httpapi/signin", "internal/store/tail", "internal/link/udp"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
 	{"internal/repair"},
 	{"internal/lineage"},

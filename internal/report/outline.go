@@ -83,7 +83,7 @@ func tellOutline(t Table, ask *wire.OutlineAsk, bits int) (*wire.Outline, error)
 		return nil, err
 	}
 	outliners := make([]outliner, len(depths))
-	t.ByDirectory(directories, func(dir int, id item.ID, value uint64) {
+	rests := t.ByDirectory(directories, func(dir int, id item.ID, value uint64) {
 		o := &outliners[dir]
 		o.add(outlined{id.Fingerprint(bits), value})
 		if len(o.large) > 2*depths[dir]+32 {
@@ -94,6 +94,9 @@ func tellOutline(t Table, ask *wire.OutlineAsk, bits int) (*wire.Outline, error)
 	var ceilings []proof.Ceiling
 	for dir, o := range outliners {
 		o.trim(depths[dir])
+		if rests != nil {
+			o.allowFor(rests[dir])
+		}
 		if size := uint64(len(o.large))<<16 | uint64(item.LevelOf(o.residual))<<8 | uint64(o.threshold); size > 0 {
 			sizes = append(sizes, wire.Pair{At: uint32(dir), N: size})
 		}
@@ -142,6 +145,21 @@ func (o *outliner) trim(depth int) {
 	o.threshold, o.large = h.Leaving(depth, o.threshold), all[:0]
 	for _, it := range all {
 		o.add(it)
+	}
+}
+
+// allowFor raises every bound by what the table has left out of the directory.
+func (o *outliner) allowFor(rest item.Rest) {
+	raised := func(value uint64) uint64 { return min(value+rest.Most, item.MaxValue) }
+	all := o.large
+	o.threshold, o.large = item.LevelOf(raised(o.threshold.Ceiling())), all[:0]
+	o.residual = min(o.residual+rest.Sum, item.MaxValue)
+	for _, it := range all {
+		if raised(it.value) > o.threshold.Ceiling() {
+			o.large = append(o.large, outlined{it.fingerprint, raised(it.value)})
+		} else {
+			o.residual = min(o.residual+it.value, item.MaxValue)
+		}
 	}
 }
 

@@ -16,12 +16,14 @@ import (
 // Items whose value is 0 do not exist. Sequences are in rising order of id.
 type Table interface {
 	Total() float64
+	// Histogram is a guide, and may count too few or too many. Only its two highest items prove anything: they bound the two largest.
 	Histogram() *item.Histogram
 	Above(threshold uint64) iter.Seq2[item.ID, uint64]
 	// Under takes fingerprints that rise.
 	Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64]
 	// ByDirectory gives every item once, in any order, with the place of its key's directory.
-	ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64))
+	// If it returns a rest for each directory, it has left out that much.
+	ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) []item.Rest
 	Value(item.ID) uint64
 	Key(item.ID) (string, bool)
 }
@@ -288,5 +290,10 @@ func leaders(t Table, h *item.Histogram, n int) (top []proof.Entry, rest uint64)
 		}
 	}
 	trim()
+	if rest == 0 && level > 0 { // the histogram has counted too many
+		lower := *h
+		clear(lower[level:])
+		return leaders(t, &lower, n)
+	}
 	return top, rest
 }

@@ -64,8 +64,8 @@ func (t without) others(all iter.Seq2[item.ID, uint64]) iter.Seq2[item.ID, uint6
 	}
 }
 
-func (t without) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) {
-	t.Table.ByDirectory(dirs, func(dir int, id item.ID, value uint64) {
+func (t without) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) []item.Rest {
+	return t.Table.ByDirectory(dirs, func(dir int, id item.ID, value uint64) {
 		if id != t.id {
 			each(dir, id, value)
 		}

@@ -64,9 +64,10 @@ func CheckBackup(backup io.Reader) error {
 type Archive struct {
 	owner    owner
 	manifest *manifest
-	// These two are as in a Report.
+	// These three are as in a Report.
 	KeysWithoutText int
 	LacksBaseline   bool
+	LacksCounts     bool
 	fillers         []filler
 }
 
@@ -89,7 +90,7 @@ func ReadArchive(backup *io.SectionReader) (*Archive, error) {
 	}
 	var failures []error
 	a.fillers, failures = f.verifyFiles(st)
-	a.KeysWithoutText, a.LacksBaseline = keysOf(a.fillers), lacksBaseline(a.fillers)
+	a.KeysWithoutText, a.LacksBaseline, a.LacksCounts = keysOf(a.fillers), lacksBaseline(a.fillers), lacksCounts(a.fillers)
 	return a, cmp.Or(err, cmp.Or(failures...))
 }
 
@@ -149,6 +150,8 @@ func (a *Archive) Lacks(older *Archive) error {
 		case slices.Contains(older.fillers, f):
 		case kind == keysKind:
 			return fmt.Errorf("it may have the text of keys that the branch has lost to damage, which are up to %d", a.KeysWithoutText)
+		case isTailKind(kind):
+			return errors.New("it may have counts that the branch has lost to damage")
 		case hadBaseline:
 			return errors.New("it may have a baseline that the branch has lost to damage")
 		}

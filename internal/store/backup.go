@@ -32,6 +32,7 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 		if isUnreadable(err) {
 			s.noteDamage(err)
 			s.findBadKeys()
+			s.findBadRuns()
 			s.mend()
 		}
 	}()
@@ -81,6 +82,9 @@ func (s *Store) openMembers() (members []member, _ error) {
 	open := func(f folder, name string) (member, error) {
 		if i := slices.IndexFunc(s.keyFiles, func(k *keyFile) bool { return k.name == name }); i >= 0 {
 			return s.keyFiles[i].member()
+		}
+		if file := s.editions.now.Load().fileOf(name); file != nil {
+			return file.member()
 		}
 		if slices.Contains(salvageable, name) {
 			return s.salvageBaseline(name)
@@ -138,6 +142,8 @@ type Report struct {
 	KeysWithoutText int `json:"keys_without_text,omitempty"`
 	// LacksBaseline is set if damage had taken part of a baseline that could not be dropped when a backup was made.
 	LacksBaseline bool `json:"lacks_baseline,omitempty"`
+	// LacksCounts is set if damage had taken the counts or the text of some keys that were not in memory.
+	LacksCounts bool `json:"lacks_counts,omitempty"`
 	// NextBatch is each producer's first batch that the folder lacks.
 	NextBatch map[string]uint64 `json:"next_batch"`
 }
@@ -174,8 +180,8 @@ func (f folder) verify(st *state) (*Report, error) {
 		return nil, errors.Join(failures...)
 	}
 	l := s.manifest
-	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.rows.keys, Baselines: len(l.Baselines), Behind: l.behind(), KeysWithoutText: keysOf(fillers), NextBatch: map[string]uint64{}}
-	report.LacksBaseline = lacksBaseline(fillers)
+	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.distinctKeys(), Baselines: len(l.Baselines), Behind: l.behind(), KeysWithoutText: keysOf(fillers), NextBatch: map[string]uint64{}}
+	report.LacksBaseline, report.LacksCounts = lacksBaseline(fillers), lacksCounts(fillers)
 	if l.Seq > 0 {
 		report.LastBatch = time.Unix(l.LastBatch.unix, 0).UTC()
 	}

@@ -50,8 +50,10 @@ type Batch struct {
 	partial item.CounterSet
 	// overflows is set by the committer if the store has no room for the batch's new keys.
 	mayOverflow, overflows bool
-	lacksKeys              bool
-	spent                  bool
+	// returning then has those of its ids that are only in the tail, and so are not new.
+	returning map[item.ID]bool
+	lacksKeys bool
+	spent     bool
 }
 
 type batchBuffers struct {

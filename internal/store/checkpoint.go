@@ -17,6 +17,9 @@ import (
 // mergeWidth is how many key files become one when there are too many.
 const mergeWidth = 8
 
+// Once a checkpoint has mergeKeysAtOnce keys to rewrite, further worn files wait for the next.
+const mergeKeysAtOnce = 1 << 19
+
 // mostUnsaved is how many baselines may be waiting for their files. A checkpoint frees no room
 // until it has written them all, so this bounds the room that a branch needs after a full disk.
 const mostUnsaved = 2
@@ -40,12 +43,13 @@ type state struct {
 	KeyFiles []keyFileInfo `json:"key_files"`
 	Manifest *manifest     `json:"ledger"`
 	// Allowance is Store.allowance.
-	Allowance int64 `json:"allowance,omitempty"`
+	Allowance int64       `json:"allowance,omitempty"`
+	Tail      editionInfo `json:"tail,omitzero"`
 }
 
 // files lists what the state needs besides itself and the log.
 func (st *state) files() []string {
-	names := baselineFiles(nil, st.Manifest)
+	names := baselineFiles(st.Tail.files(), st.Manifest)
 	if st.Number > 0 {
 		names = append(names, fileName(valuesKind, st.Number))
 	}
@@ -114,7 +118,8 @@ func (s *Store) checkpointDue() bool {
 // paceCheckpoints begins a checkpoint if one is due, and keeps batches from
 // running so far ahead that memory, the log or the next checkpoint would grow
 // without bound. They are held while the checkpoint is at work, and refused while it is failing.
-func (s *Store) paceCheckpoints() (held bool, refusal error) {
+// Once keys move to the tail, checkpoints have whole key files to rewrite. Batches are then only slowed at first.
+func (s *Store) paceCheckpoints() (held, slowed bool, refusal error) {
 	c := &s.committer
 	if s.resave.Swap(false) {
 		c.changes++
@@ -126,20 +131,26 @@ func (s *Store) paceCheckpoints() (held bool, refusal error) {
 	defer s.mu.RUnlock()
 	h := &s.undo
 	i := slices.IndexFunc(h.pins, func(p *Snapshot) bool { return p.internal })
-	outrun := c.checkpointed != nil && i >= 0 && h.nextPosition()-h.pins[i].position > uint64(s.opts.limits.checkpointUndo)
-	if !outrun && !s.addingCounters() && s.backlog() < 2 && s.fresh.bytes() < s.opts.limits.freshBytes && len(s.unsaved) < mostUnsaved {
-		return false, nil
+	ahead := func(times int) bool {
+		outrun := c.checkpointed != nil && i >= 0 && h.nextPosition()-h.pins[i].position > uint64(times*s.opts.limits.checkpointUndo)
+		return outrun || s.addingCounters() || s.backlog() > int64(times) || s.fresh.bytes() >= times*s.opts.limits.freshBytes || len(s.unsaved) >= mostUnsaved
+	}
+	s.forgetting.inTheWay.Store(s.backlog() > 0)
+	if !ahead(1) {
+		return false, false, nil
 	}
 	if s.checkpointErr != nil {
 		refusal = fmt.Errorf("%w: %w", ErrDisk, s.checkpointErr)
 	}
-	return refusal == nil, refusal
+	slowed = refusal == nil && s.editions.now.Load().Moved.Number > 0 && !ahead(3)
+	return refusal == nil && !slowed, slowed, refusal
 }
 
 // A checkpoint saves the store as it was at the start of a segment of the log.
 type checkpoint struct {
 	*Store
 	pin       *Snapshot
+	edition   *edition
 	baselines []*Snapshot // still to be saved, oldest first
 	state     state
 	// merging holds the key files that merged replaces.
@@ -178,13 +189,14 @@ func (s *Store) newCheckpoint() (*checkpoint, error) {
 		return nil, s.logFailed(nil, err)
 	}
 	s.mu.Lock()
-	cp := &checkpoint{Store: s, pin: s.pinLocked(s.opts.Now(), true)}
+	cp := &checkpoint{Store: s, pin: s.pinLocked(s.opts.Now(), true), edition: s.editions.newest()}
 	for _, seq := range slices.Sorted(maps.Keys(s.unsaved)) {
 		cp.baselines = append(cp.baselines, s.unsaved[seq])
 	}
 	s.frozen, s.fresh = s.fresh, &freshKeys{home: s.unusedHome()}
 	s.mu.Unlock()
 	cp.state = state{owner: s.owner, Number: s.saved.Number + 1, Segment: c.log.end.segment, Slots: cp.pin.slots, Manifest: cp.pin.manifest}
+	cp.state.Tail = cp.edition.editionInfo
 	c.logged, c.changes = 0, 0
 	return cp, nil
 }
@@ -279,7 +291,7 @@ func (cp *checkpoint) plan() {
 		crowd = mostAlike(sound, &live)
 	}
 	for _, k := range files {
-		worn := cp.isWorn(k, k.Keys-live[k.Home]) && len(cp.merging) < mergeWidth && !k.unmergeable
+		worn := cp.isWorn(k, k.Keys-live[k.Home]) && len(cp.merging) < mergeWidth && cp.merged.Keys < mergeKeysAtOnce && !k.unmergeable
 		if worn || live[k.Home] == 0 || slices.Contains(crowd, k) {
 			cp.merging = append(cp.merging, k)
 			cp.merged.Keys += live[k.Home]
@@ -447,10 +459,11 @@ func (cp *checkpoint) adopt(added []*keyFile) {
 	cp.mu.Lock()
 	cp.frozen.free()
 	cp.frozen = nil
+	cp.editions.adopt(cp.edition)
 	cp.mu.Unlock()
 }
 
-// sweep removes the files that neither the last checkpoint nor a snapshot needs.
+// sweep removes the files that neither the last checkpoint nor a snapshot needs. The tail's are left to tidyTail.
 func (s *Store) sweep() error {
 	s.filesMu.Lock()
 	keep, segment := s.saved.files(), s.saved.Segment
@@ -467,7 +480,7 @@ func (s *Store) sweep() error {
 		if kind == logKind && number >= segment { // the committer may be starting it
 			continue
 		}
-		if ours && (temporary || !slices.Contains(keep, name)) {
+		if ours && !isTailKind(kind) && (temporary || !slices.Contains(keep, name)) {
 			err = errors.Join(err, s.folder.fs.Remove(s.folder.path(name)))
 		}
 	}

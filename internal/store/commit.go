@@ -27,6 +27,7 @@ import (
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/repair"
+	"github.com/fernway/treetop/internal/store/tail"
 )
 
 // requestBytes is charged to the queue for each request, so that empty ones
@@ -43,6 +44,7 @@ type request struct {
 	receipt Receipt
 	err     error
 	done    chan struct{}
+	came    time.Time
 }
 
 type queue struct {
@@ -99,7 +101,7 @@ func (s *Store) alone(plan func(*group)) error {
 }
 
 func (s *Store) submit(ctx context.Context, r *request) (Receipt, error) {
-	r.done = make(chan struct{})
+	r.done, r.came = make(chan struct{}), time.Now()
 	q := &s.queue
 	q.mu.Lock()
 	if r.batch != nil && q.bytes > 0 && q.bytes+r.bytes > s.opts.limits.queueBytes {
@@ -142,15 +144,29 @@ func (q *queue) next(held bool) []*request {
 	return requests
 }
 
-func (q *queue) signal() {
+// longestWait returns for how long the first request in the queue has waited, if there is one.
+func (q *queue) longestWait() (time.Duration, bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting) == 0 {
+		return 0, false
+	}
+	return time.Since(q.waiting[0].came), true
+}
+
+func (q *queue) signal() { wake(q.wake) }
+
+// wake leaves a token for a goroutine, unless it has one waiting.
+func wake(c chan<- struct{}) {
 	select {
-	case q.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
 
 func (s *Store) commitLoop() {
 	c := &s.committer
+	var patience <-chan time.Time
 	for {
 		// An empty event finds out when a failing disk is well again, in case
 		// nobody sends batches to a branch that says it cannot take them.
@@ -167,6 +183,7 @@ func (s *Store) commitLoop() {
 		case <-c.checkpointed:
 			c.checkpointed = nil
 			s.noteCheckpoint()
+		case <-patience:
 		case <-s.queue.wake:
 		}
 		select {
@@ -175,7 +192,11 @@ func (s *Store) commitLoop() {
 		default:
 		}
 		s.logTime()
-		held, refusal := s.paceCheckpoints()
+		held, slowed, refusal := s.paceCheckpoints()
+		patience = nil
+		if waited, any := s.queue.longestWait(); any && !held && waited < s.opts.limits.patience && (slowed || s.crowded()) {
+			held, patience = true, time.After(s.opts.limits.patience-waited)
+		}
 		if requests := s.queue.next(held); len(requests) > 0 {
 			s.commit(requests, refusal)
 			s.queue.signal()
@@ -273,6 +294,9 @@ func (s *Store) write(g *group) error {
 	}
 	c.warned = near
 	s.askForUpkeep(g.updates)
+	if s.rows.keys > s.opts.MemoryKeys {
+		wake(s.mover.moveDue)
+	}
 	return nil
 }
 
@@ -400,7 +424,11 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 // checkOverflow fails if b would take a counter past the limit. It looks at
 // single keys only when the sum of everything could.
 func (g *group) checkOverflow(b *Batch) error {
-	if g.rows.largest+g.sum+b.sum <= item.MaxValue {
+	cold, room := g.editions.now.Load(), uint64(item.MaxValue)
+	if len(cold.editionInfo.Runs) > 0 {
+		room -= tail.MaxTotal
+	}
+	if g.rows.largest+g.sum+b.sum <= room {
 		return nil
 	}
 	batches, totals := append(slices.Clip(g.batches), b), map[item.ID]uint64{}
@@ -422,7 +450,15 @@ func (g *group) checkOverflow(b *Batch) error {
 						}
 					}
 					total += u.increments[c]
-					if total > item.MaxValue {
+					whole := total
+					if total > room && total <= item.MaxValue {
+						moved, err := g.movedTotals([]item.ID{id})
+						if err != nil {
+							return err
+						}
+						whole += moved[0][c]
+					}
+					if whole > item.MaxValue {
 						return &OverflowError{string(u.key)}
 					}
 					totals[id] = total

@@ -24,7 +24,12 @@ var (
 // TestPowerLoss cuts the power before every operation that changes the disk,
 // and checks what recovery makes of each. Runs differ in whether keys are
 // forgotten, checkpoints overlap batches, and operations fail.
-func TestPowerLoss(t *testing.T) {
+func TestPowerLoss(t *testing.T) { losePower(t, 0) }
+
+// Here the power also fails at each step of moving keys to the tail, and of merging its runs.
+func TestPowerLossWithATail(t *testing.T) { losePower(t, 24) }
+
+func losePower(t *testing.T, memoryKeys int) {
 	t.Parallel()
 	seed := *crashSeed
 	if seed == 0 {
@@ -32,7 +37,7 @@ func TestPowerLoss(t *testing.T) {
 	}
 	var checked, inRecovery int
 	for runs := 0; checked < *crashes || runs < tier.Size(2, 8); runs, seed = runs+1, seed+1 {
-		r := &crashRun{seed: seed, rng: rand.New(rand.NewPCG(seed, 1)), clock: newClock()}
+		r := &crashRun{seed: seed, rng: rand.New(rand.NewPCG(seed, 1)), clock: newClock(), memoryKeys: memoryKeys}
 		if err := r.run(min(40, max(6, *crashes/100))); err != nil {
 			t.Fatalf("-seed %d: %v", seed, err)
 		}
@@ -42,10 +47,11 @@ func TestPowerLoss(t *testing.T) {
 }
 
 type crashRun struct {
-	seed  uint64
-	rng   *rand.Rand
-	clock *clock
-	model model
+	seed       uint64
+	rng        *rand.Rand
+	clock      *clock
+	model      model
+	memoryKeys int
 
 	store atomic.Pointer[Store]
 	// promised is the most batches that were acknowledged or shown.
@@ -64,7 +70,7 @@ type powerLoss struct {
 
 func (r *crashRun) options(d *disk) Options {
 	opts := testOptions(d, r.clock)
-	opts.limits.keyFiles = 3
+	opts.limits.keyFiles, opts.MemoryKeys = 3, r.memoryKeys
 	if r.seed&1 != 0 {
 		opts.Retention = 2 * time.Hour
 	}
@@ -228,19 +234,26 @@ func (r *crashRun) check(loss powerLoss, again bool) error {
 // TestFailureThenPowerLoss fails each operation of a short scenario in turn,
 // either alone or with all that follow, as when the process is killed. What is
 // then only in the page cache must be synced before anything comes to rest on it.
-func TestFailureThenPowerLoss(t *testing.T) {
+func TestFailureThenPowerLoss(t *testing.T) { failEachOperation(t, 0) }
+
+func TestFailureThenPowerLossWithATail(t *testing.T) {
+	tier.Slow(t)
+	failEachOperation(t, 12)
+}
+
+func failEachOperation(t *testing.T, memoryKeys int) {
 	t.Parallel()
 	seed := rand.Uint64() &^ 1
 	t.Logf("seed %d", seed)
 	for fatal, met := 0, true; met; fatal++ {
 		for _, killed := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) { met = failThenLosePower(t, seed, fatal, killed) })
+			synctest.Test(t, func(t *testing.T) { met = failThenLosePower(t, seed, fatal, killed, memoryKeys) })
 		}
 	}
 }
 
-func failThenLosePower(t *testing.T, seed uint64, fatal int, killed bool) (met bool) {
-	r := &crashRun{rng: rand.New(rand.NewPCG(seed, 1)), clock: newClock()}
+func failThenLosePower(t *testing.T, seed uint64, fatal int, killed bool, memoryKeys int) (met bool) {
+	r := &crashRun{rng: rand.New(rand.NewPCG(seed, 1)), clock: newClock(), memoryKeys: memoryKeys}
 	d := newDisk(nil)
 	s := mustOpen(t, r.options(d))
 	var ops atomic.Int64
@@ -257,6 +270,9 @@ func failThenLosePower(t *testing.T, seed uint64, fatal int, killed bool) (met b
 		}
 		if _, err := send(s, "p", acknowledged+1, r.model.batches[acknowledged]...); err == nil {
 			acknowledged++
+		}
+		if memoryKeys > 0 {
+			time.Sleep(4 * tinyLimits.retry) // a move takes several steps
 		}
 		synctest.Wait()
 	}

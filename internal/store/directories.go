@@ -6,9 +6,9 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// ByDirectory calls each for every item, in no order, with the place of its key's directory.
+// hotByDirectory calls each for every item, in no order, with the place of its key's directory.
 // It reads few of the keys, since those in a file are sorted. It holds no lock while each runs.
-func (t *Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) {
+func (t *Table) hotByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) {
 	p, s := t.snapshot, t.snapshot.store
 	if !t.ready() {
 		return

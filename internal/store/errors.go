@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+
+	"github.com/fernway/treetop/internal/store/tail"
 )
 
 // Reasons to refuse a batch. A refused batch changes no counter, except that
@@ -21,8 +23,8 @@ var (
 	ErrWindowNotKept = errors.New("the branch does not keep that window")
 	ErrWindowLost    = errors.New("the window overlaps a loss of data at the branch, or its replay")
 	ErrTimeUnknown   = errors.New("the branch's clock was, or is, in doubt")
-	ErrTooManyGroups = errors.New("the selection has over a million groups; give a longer prefix or a smaller depth")
-	ErrGroupOverflow = errors.New("a group's total at the branch reaches 2^50; give a greater depth or a shorter window")
+	ErrTooManyGroups = tail.ErrTooManyGroups
+	ErrGroupOverflow = tail.ErrGroupOverflow
 	ErrSnapshotLost  = errors.New("the snapshot is no longer pinned")
 	ErrClosed        = errors.New("the store is closed")
 )

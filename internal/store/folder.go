@@ -19,7 +19,7 @@ const (
 	packedFormat    = 3 // the first whose columns are packed
 	basedFormat     = 4 // the first whose files of counters name their base
 	watermarkFormat = 5 // the first whose watermark is synced before an acknowledgement
-	formatVersion   = 6
+	formatVersion   = 7
 )
 
 // The files of a data folder. All but the first two are numbered.
@@ -30,6 +30,9 @@ const (
 	keysKind     = "keys"
 	valuesKind   = "values"
 	baselineKind = "mark" // format 1's word, which the files' checksums cover
+	runKind      = "tail"
+	movedKind    = "moved"
+	deadKind     = "dead"
 	tempSuffix   = ".tmp"
 )
 
@@ -38,8 +41,10 @@ func fileName(kind string, number uint64) string { return fmt.Sprintf("%s-%012d"
 func parseName(name string) (kind string, number uint64, ok bool) {
 	kind, digits, _ := strings.Cut(name, "-")
 	number, err := strconv.ParseUint(digits, 10, 64)
-	return kind, number, err == nil && len(digits) == 12 && (kind == logKind || kind == keysKind || kind == valuesKind || kind == baselineKind)
+	return kind, number, err == nil && len(digits) == 12 && (kind == logKind || kind == keysKind || kind == valuesKind || kind == baselineKind || isTailKind(kind))
 }
+
+func isTailKind(kind string) bool { return kind == runKind || kind == movedKind || kind == deadKind }
 
 func isStoreFile(name string) bool {
 	_, _, numbered := parseName(name)

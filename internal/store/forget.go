@@ -1,38 +1,61 @@
 package store
 
+import (
+	"cmp"
+	"sync/atomic"
+)
+
 // A slot is reused only if its counters are at most maxInherited. They are not reset, so they use up part of the
 // item.MaxValue that the next key may reach.
 const maxInherited = 1 << 40
 
-// forget frees the slots that have not changed since the horizon. Each is 0 in
+// forgetSlots is how many slots one event frees.
+const forgetSlots = 8 * chunkSlots
+
+// forgetting says how far forget has got.
+type forgetting struct {
+	// horizon and moved are the last that it has dealt with.
+	horizon, moved atomic.Uint64
+	// inTheWay is set while the next checkpoint is due.
+	inTheWay atomic.Bool
+	// If it has made way for one, it has done so many chunks for this span.
+	span   spanKey
+	chunks int
+}
+
+// forget frees the slots that have not changed since the horizon, or since their counts moved to the tail. Each is 0 in
 // every window that can be asked for, so no answer changes; and it stays 0 in
 // them under its next key until that is updated, since its counters are not reset.
 //
 // It runs between checkpoints, which therefore never see a slot lose its key.
-func (s *Store) forget() error {
+func (s *Store) forget() (err error) {
 	// An open snapshot may still ask for windows from its own, older horizon,
 	// and the oldest has the oldest.
 	s.mu.Lock()
 	p := s.pinLocked(s.opts.Now(), true)
 	oldest := s.undo.pins[0].duplicateLocked()
-	oldest.internal = true
+	oldest.internal, oldest.edition = true, s.oldestEdition()
 	s.mu.Unlock()
 	defer p.Close()
-	horizon := oldest.manifest.Horizon
-	if horizon <= s.forgotten.Load() {
+	f, horizon, moved := &s.forgetting, oldest.manifest.Horizon, oldest.edition.Moved.Number
+	if horizon <= f.horizon.Load() && moved <= f.moved.Load() {
 		oldest.Close()
 		return nil
 	}
-	m, err := oldest.openBaseline(horizon)
+	defer func() { s.mover.forgot(err) }()
+	m, err := oldest.openSpent()
 	oldest.Close()
 	if err != nil {
 		return err
 	}
 	defer m.close()
+	if m.spanKey != f.span {
+		f.span, f.chunks = m.spanKey, 0
+	}
 
 	var found []idle
-	sums, values := new(column), new(column)
-	for chunk := range m.chunks {
+	sums, values, chunks := new(column), new(column), max(m.later.chunks, m.moved.chunks)
+	for chunk := f.chunks; chunk < chunks; chunk++ {
 		s.pace.background()
 		clear(sums[:])
 		for counter := range s.opts.Counters {
@@ -53,18 +76,42 @@ func (s *Store) forget() error {
 		if err != nil {
 			return err
 		}
-		if len(found) >= chunkSlots || len(found) > 0 && chunk == m.chunks-1 {
+		if len(found) >= forgetSlots || len(found) > 0 && chunk == chunks-1 {
 			if err := s.forgetIfStillIdle(found); err != nil {
 				return err
 			}
-			found = nil
+			found, f.chunks = found[:0], chunk+1
+			if f.inTheWay.Load() && f.chunks < chunks { // it goes on after that checkpoint
+				return nil
+			}
 		}
 	}
-	s.forgotten.Store(horizon)
+	f.horizon.Store(horizon)
+	f.moved.Store(moved)
 	return nil
 }
 
-// An idle slot has the counters that it had at the horizon. They only rise, so
+// A spentReader reads the part of each slot's counters that is in no window, or is in the tail.
+type spentReader struct {
+	*spanReader
+	scratch column
+}
+
+func (p *Snapshot) openSpent() (*spentReader, error) {
+	horizon := p.manifest.Horizon
+	r, err := spanKey{sinceSeq: horizon, moved: p.edition.movedAfter(horizon)}.open(p)
+	return &spentReader{spanReader: r}, err
+}
+
+func (r *spentReader) column(chunk, counter int, values *column) error {
+	err := cmp.Or(r.later.column(chunk, counter, values), r.moved.column(chunk, counter, &r.scratch))
+	for i, v := range &r.scratch {
+		values[i] = max(values[i], v)
+	}
+	return err
+}
+
+// An idle slot has the counters that it had at the horizon, or when they moved. They only rise, so
 // it is enough to compare their sum.
 type idle struct {
 	slot uint32

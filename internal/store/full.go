@@ -9,6 +9,8 @@ package store
 
 import (
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -53,8 +55,33 @@ func (p *Snapshot) Unnamed(sel item.Selection) (u item.Unnamed, _ error) {
 	return u, nil
 }
 
+// keys returns how many keys memory and the tail have. The caller may read the rows.
+func (s *Store) keys() int { return s.rows.keys + s.editions.now.Load().Keys(s.manifest.Horizon) }
+
+// storedBytes is the size of the files that grow with the keys.
+func (s *Store) storedBytes() int64 { return s.keyFileBytes.Load() + s.editions.now.Load().Bytes() }
+
 // used is what counts against the limit. The caller may read the rows.
-func (s *Store) used() int { return max(s.rows.keys, int(s.keyFileBytes.Load()/keyBytes)) }
+func (s *Store) used() int { return max(s.keys(), int(s.storedBytes()/keyBytes)) }
+
+// room returns how many bytes the disk has free, or a great many if it does not say.
+func (s *Store) room() int64 {
+	usage, err := s.folder.fs.GetDiskUsage(s.folder.dir)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(min(usage.AvailBytes, math.MaxInt64))
+}
+
+// watchRoom warns once the disk has room for less than half of what the keys take, up to 4 GiB. That is what
+// merging them needs, and two weeks of a busy branch's new keys.
+func (s *Store) watchRoom() {
+	room := s.room()
+	low := room < min(s.storedBytes()/2, 4<<30)
+	if !s.diskLow.Swap(low) && low {
+		s.opts.Logger.Warn("the disk is nearly full; make room, or set a retention for the fleet", "free_bytes", room)
+	}
+}
 
 // weighKeyFiles notes the size of the key files, for used. Call it whenever they change.
 func (s *Store) weighKeyFiles() {
@@ -68,28 +95,72 @@ func (s *Store) weighKeyFiles() {
 func (g *group) full() bool { return g.usedBefore+g.bound.keys >= g.opts.KeyLimit }
 
 // checkRoom decides whether a batch overflows, and refuses it if it may not.
-func (g *group) checkRoom(b *Batch) error {
-	b.overflows = g.full() && g.hasNewKey(b)
-	if !b.overflows || b.mayOverflow {
-		return nil
+func (g *group) checkRoom(b *Batch) (err error) {
+	if refusal := g.memoryFull(); refusal != nil && len(g.unbound(b, 1)) > 0 {
+		return refusal
+	}
+	if g.full() {
+		b.overflows, err = g.hasNewKey(b)
+	}
+	if !b.overflows || b.mayOverflow || err != nil {
+		return err
 	}
 	// Forgetting follows a checkpoint, and a store that refuses batches logs too little to bring one on.
-	if c := &g.committer; c.checkpointed == nil && g.forgotten.Load() < g.manifest.Horizon {
+	if c := &g.committer; c.checkpointed == nil && g.forgetting.horizon.Load() < g.manifest.Horizon {
 		c.changes = max(c.changes, 1)
 	}
 	return fmt.Errorf("%w: its limit is %d keys; set a retention for the fleet, so that idle keys are forgotten", ErrFull, g.opts.KeyLimit)
 }
 
-func (g *group) hasNewKey(b *Batch) bool {
+// unbound returns at most so many of a batch's ids that have no slot.
+func (g *group) unbound(b *Batch, most int) (ids []item.ID) {
 	for run := range b.runs {
 		g.pace.step()
 		for i := range run {
 			if _, known := g.find(run[i].id); !known {
-				return true
+				if ids = append(ids, run[i].id); len(ids) == most {
+					return ids
+				}
 			}
 		}
 	}
-	return false
+	return ids
+}
+
+// hasNewKey reports whether a batch has a key that is neither in memory nor in the tail, and notes those that are only in the tail.
+func (g *group) hasNewKey(b *Batch) (bool, error) {
+	if g.editions.now.Load().Keys(g.manifest.Horizon) == 0 {
+		return len(g.unbound(b, 1)) > 0, nil
+	}
+	ids := g.unbound(b, b.Len())
+	slices.SortFunc(ids, item.ID.Compare)
+	ids, b.returning = slices.Compact(ids), map[item.ID]bool{}
+	for some := range slices.Chunk(ids, 1<<16) {
+		totals, err := g.movedTotals(some)
+		if err != nil {
+			return false, err
+		}
+		for i, total := range totals {
+			if total != [item.MaxCounters]uint64{} {
+				b.returning[some[i]] = true
+			}
+		}
+	}
+	return len(b.returning) < len(ids), nil
+}
+
+// movedTotals returns what the tail has for some rising ids. Only a batch that is near some limit needs that.
+func (g *group) movedTotals(ids []item.ID) ([][item.MaxCounters]uint64, error) {
+	g.mu.Lock()
+	p := g.pinLocked(g.opts.Now(), true)
+	g.mu.Unlock()
+	defer p.Close()
+	totals, err := p.edition.Totals(ids, g.manifest.Horizon)
+	if err != nil {
+		g.noteDamage(err)
+		return nil, fmt.Errorf("%w: %w", ErrDisk, err)
+	}
+	return totals, nil
 }
 
 var otherKey = []byte(item.OtherKey)
@@ -97,7 +168,7 @@ var otherKey = []byte(item.OtherKey)
 // countedAs returns the key to which one of a batch's updates is added, and its slot if it has one.
 func (g *group) countedAs(b *Batch, u *update) (key []byte, id item.ID, slot uint32, known bool) {
 	slot, known = g.find(u.id)
-	if known || !b.overflows {
+	if known || !b.overflows || b.returning[u.id] {
 		return u.key, u.id, slot, known
 	}
 	slot, known = g.find(g.otherID)

@@ -185,6 +185,8 @@ type keyFile struct {
 	firstSlots []uint32 // of each block of bindings
 	// unmergeable is set by a checkpoint that has met damage in it. Only checkpoints read it.
 	unmergeable bool
+	// unmovable is set by a move that has met damage in it.
+	unmovable atomic.Bool
 	// patch is set once a backup has failed.
 	patch atomic.Pointer[patch]
 }

@@ -17,8 +17,8 @@ import (
 
 // openAgain opens the file for a reader that may outlive k. Its header and index were read before, and may have gone bad since.
 // With borrow, one that has been deleted is read through k's own handle, which fails once k is closed.
-func (k *keyFile) openAgain(borrow bool) (*blockFile, error) {
-	again := *k.blockFile
+func (k *blockFile) openAgain(borrow bool) (*blockFile, error) {
+	again := *k
 	file, err := k.folder.fs.Open(k.folder.path(k.name))
 	if errors.Is(err, fs.ErrNotExist) && borrow {
 		file, err = borrowedFile{k.file}, nil
@@ -29,18 +29,26 @@ func (k *keyFile) openAgain(borrow bool) (*blockFile, error) {
 	return &again, err
 }
 
+// through returns the key file as it is read through what openAgain gave.
+func (k *keyFile) through(again *blockFile) *keyFile {
+	return &keyFile{keyFileInfo: k.keyFileInfo, blockFile: again, firstSlots: k.firstSlots}
+}
+
 // A borrowedFile is closed by its owner.
 type borrowedFile struct{ vfs.File }
 
 func (borrowedFile) Close() error { return nil }
 
 // member opens the file for a backup. The first that finds it missing fails, so that the damage is reported.
-func (k *keyFile) member() (member, error) {
-	again, err := k.openAgain(k.patch.Load() != nil)
+func (k *keyFile) member() (member, error) { return k.memberWith(k.patch.Load()) }
+
+// memberWith takes the file's patch, or nil.
+func (k *blockFile) memberWith(p *patch) (member, error) {
+	again, err := k.openAgain(p != nil)
 	if err != nil {
 		return member{}, err
 	}
-	if p := k.patch.Load(); p != nil {
+	if p != nil {
 		return p.member(again, again.file), nil
 	}
 	return member{k.name, again.size, again.file, again.copyTo}, nil
@@ -56,7 +64,7 @@ func (s *Store) findBadKeys() {
 		if err != nil {
 			continue
 		}
-		r := remaking{Store: s, file: &keyFile{keyFileInfo: k.keyFileInfo, blockFile: file, firstSlots: k.firstSlots}, patch: s.findBadBlocks(file)}
+		r := remaking{Store: s, file: k.through(file), patch: s.findBadBlocks(file)}
 		s.filesMu.RLock() // so that the file's home stays its own
 		s.mu.RLock()
 		inUse := !s.closed && slices.Contains(s.keyFiles, k)

@@ -17,7 +17,7 @@ func isUnreadable(err error) bool { return isDamage(err) || errors.Is(err, sysca
 // none, and backups save what is left of them (salvage.go).
 func (s *Store) mend() {
 	s.filesMu.RLock()
-	baselines := s.saved.Manifest.Baselines
+	baselines, moved := s.saved.Manifest.Baselines, s.saved.Tail.Moved.Number
 	s.filesMu.RUnlock()
 	var damaged []uint64
 	var spoiled []string
@@ -35,7 +35,12 @@ func (s *Store) mend() {
 			spoiled = append(spoiled, name)
 		}
 	}
+	if name := fileName(movedKind, moved); moved > 0 && isUnreadable(s.folder.verifyBlocks(name)) {
+		spoiled = append(spoiled, name)
+	}
 	s.spoiled.Store(&spoiled)
+	s.mover.rewrite.Store(true)
+	wake(s.mover.mergeDue)
 	_ = s.alone(func(g *group) { // if that fails, the next backup tries again
 		g.committer.changes++
 		r := retirement{Horizon: g.manifest.Horizon}

@@ -4,9 +4,9 @@ import "github.com/prometheus/client_golang/prometheus"
 
 // metrics is one collector, so that a store registers and unregisters as a whole.
 type metrics struct {
-	all                                      []prometheus.Collector
-	syncSeconds, checkpointSeconds           prometheus.Histogram
-	updates, forgotten, scans, snapshotsShed prometheus.Counter
+	all                                             []prometheus.Collector
+	syncSeconds, checkpointSeconds                  prometheus.Histogram
+	updates, forgotten, moved, scans, snapshotsShed prometheus.Counter
 }
 
 func newMetrics(s *Store) *metrics {
@@ -40,17 +40,22 @@ func newMetrics(s *Store) *metrics {
 	m.syncSeconds = histogram("sync_seconds", "Time to write and sync a group of batches.", 0.00025)
 	m.checkpointSeconds = histogram("checkpoint_seconds", "Time to write a checkpoint.", 0.01)
 	m.updates = counter("updates_total", "Updates applied.")
-	m.forgotten = counter("forgotten_keys_total", "Keys forgotten because they had not changed within the retention.")
+	m.forgotten = counter("forgotten_keys_total", "Keys dropped from memory, because they had not changed within the retention or had moved to the disk.")
+	m.moved = counter("moved_keys_total", "Keys whose counts have moved from memory to the disk.")
 	m.scans = counter("scans_total", "Questions that had to read every selected row to find the largest.")
 	m.snapshotsShed = counter("snapshots_shed_total", "Snapshots dropped because too many rows had changed since.")
-	gauge("keys", "Keys held.", func() int { return s.rows.keys })
+	gauge("keys", "Keys held. One that has come back from the disk counts twice until it moves again.", s.keys)
+	gauge("memory_keys", "Keys held in memory.", func() int { return s.rows.keys })
+	gauge("tail_bytes", "Size of the files that hold the keys which are not in memory.", func() int { return int(s.editions.now.Load().Bytes()) })
+	gauge("tail_files", "How many those files are.", func() int { return len(s.editions.now.Load().editionInfo.Runs) })
 	gauge("key_limit", "Keys at which the branch is full, and takes no new ones.", func() int { return s.opts.KeyLimit })
 	gauge("seq", "Batches applied.", func() int { return int(s.manifest.Seq) })
 	gauge("baselines", "Records of the counters at the edges of windows.", func() int { return len(s.manifest.Baselines) })
 	gauge("snapshots", "Snapshots pinned.", func() int { return len(s.undo.pins) })
-	gauge("cache_bytes", "Memory kept for recent selections and windows.", s.tallies.bytes)
+	gauge("cache_bytes", "Memory kept for recent selections and windows.", func() int { return s.tallies.bytes() + s.editions.now.Load().CacheBytes() })
 	flag("behind", "1 while acknowledged batches are missing.", func() bool { return s.doubted || s.manifest.behind() })
 	flag("disk_failing", "1 while the disk refuses writes.", func() bool { return s.logErr != nil || s.checkpointErr != nil })
+	flag("disk_low", "1 while the disk has little room left.", s.diskLow.Load)
 	flag("damaged", "1 once damage has been found in the data folder.", func() bool { return s.damage != nil })
 	return m
 }

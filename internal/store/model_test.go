@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/repair"
+	"github.com/fernway/treetop/internal/store/tail"
 	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/uptime"
 	"github.com/fernway/treetop/internal/window"
@@ -27,7 +29,8 @@ var testSecret = item.Secret{1, 2, 3}
 var tinyLimits = limits{
 	queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4, sortKeys: 30, invertSlots: 300,
 	undoEntries: 1 << 20, checkpointUndo: 200, changes: 1 << 10, headSlots: 600, gatherSlots: 300, knownSlots: 400, tallies: 6, cacheBytes: 2 << 20, groups: 1 << 20, keptDirectories: 200, codes: 5,
-	retry: time.Millisecond,
+	retry: time.Millisecond, moveKeys: 1 << 12, spareKeys: 1 << 20,
+	tail: tail.Limits{Grain: 2, MoveBytes: 4 << 10, RunKeys: 3000, RunBytes: 1 << 20, Head: 16, MostHead: 160, Sampled: 100, Known: 200, CacheBytes: 64 << 10, Groups: 1 << 20},
 }
 
 const (
@@ -104,8 +107,28 @@ func mustSend(t testing.TB, s *Store, producer string, number uint64, lines ...l
 	return r
 }
 
-// settle waits until no checkpoint is due or under way.
+// settle waits until no checkpoint, move or merge is due or under way, unless one has failed or waits for a snapshot.
 func settle(s *Store) {
+	for settleCheckpoints(s); isMoving(s); settleCheckpoints(s) {
+		wake(s.mover.mergeDue)
+		time.Sleep(50 * time.Microsecond)
+	}
+}
+
+func isMoving(s *Store) bool {
+	select {
+	case <-s.stop:
+		return false
+	default:
+	}
+	due, _, inUse := s.moveState()
+	merging := s.nextMerge() != nil
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return due && !inUse && s.mover.failed() == nil || merging || len(s.editions.making) > 0 || s.mover.untidy.Load()
+}
+
+func settleCheckpoints(s *Store) {
 	for idle := false; !idle; {
 		var running chan struct{}
 		if s.alone(func(g *group) { running, idle = s.committer.checkpointed, len(g.entries) == 0 && !s.checkpointDue() }) != nil {
@@ -236,20 +259,60 @@ func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
 	}
 	dirs = slices.Compact(slices.Sorted(slices.Values(dirs)))
 	var placed []valued
-	table.ByDirectory(dirs, func(dir int, id item.ID, value uint64) {
+	rests := table.ByDirectory(dirs, func(dir int, id item.ID, value uint64) {
 		if dir != dirs.Of(homes[id]) {
 			value = 0
 		}
 		placed = append(placed, valued{id, value})
 	})
 	slices.SortFunc(placed, func(a, b valued) int { return a.id.Compare(b.id) })
-	if !slices.Equal(placed, all) {
+	if table.join != nil {
+		return cmp.Or(table.Err(), checkRests(dirs, rests, placed, sums), checkGuides(table, &levels, total), table.Err())
+	}
+	if !slices.Equal(placed, all) || rests != nil {
 		return fmt.Errorf("ByDirectory(%q) has %d items, want %d, or some are misplaced (%v)", dirs, len(placed), len(all), table.Err())
 	}
 	if *table.Histogram() != levels || table.Total() != total {
 		return fmt.Errorf("histogram %v and total %v, want %v and %v (%v)", table.Histogram(), table.Total(), levels, total, table.Err())
 	}
 	return table.Err()
+}
+
+// checkRests demands that the rests cover all that ByDirectory has left out, and that it has given nothing else.
+func checkRests(dirs item.Directories, rests []item.Rest, placed []valued, sums map[string]uint64) error {
+	given, left := map[item.ID]uint64{}, make([]uint64, len(dirs))
+	for _, v := range placed {
+		if given[v.id] > 0 || v.value == 0 {
+			return fmt.Errorf("ByDirectory(%q) gives an item twice, or misplaces it", dirs)
+		}
+		given[v.id] = v.value
+	}
+	for key, value := range sums {
+		id, dir := testSecret.ID([]byte(key)), dirs.Of(key)
+		left[dir] += value - given[id]
+		if given[id] > value || value-given[id] > rests[dir].Most || min(left[dir], item.MaxValue) > rests[dir].Sum {
+			return fmt.Errorf("ByDirectory(%q) gives %d of the %d of %s, and %+v in %q", dirs, given[id], value, key, rests[dir], dirs[dir])
+		}
+		delete(given, id)
+	}
+	if len(given) > 0 {
+		return fmt.Errorf("ByDirectory(%q) gives %d items that do not exist", dirs, len(given))
+	}
+	return nil
+}
+
+// checkGuides checks the histogram and the total of a table with a tail. Only a filter's total may be a guess.
+func checkGuides(table *Table, levels *item.Histogram, total float64) error {
+	h, filtered := table.Histogram(), table.tally.keys.filter != item.Filter{} && table.tally.depth == 0
+	for level := range item.Level(item.Levels) {
+		if got, want := h.Above(level), levels.Above(level); got < min(want, 2) || got > max(want, 2) {
+			return fmt.Errorf("the histogram has %d items above level %d, and there are %d", got, level, want)
+		}
+	}
+	if !filtered && (table.Total() != total || 2*h.Above(0) < levels.Above(0)) {
+		return fmt.Errorf("%d items and the total %v, want %d and %v", h.Above(0), table.Total(), levels.Above(0), total)
+	}
+	return nil
 }
 
 // check compares one selection of a snapshot with the model.
@@ -298,7 +361,12 @@ func randomSelection(rng *rand.Rand, p *Snapshot, hours int64) item.Selection {
 
 // TestAgainstModel reads old and new snapshots while batches, hours,
 // checkpoints and restarts go by, with and without forgetting.
-func TestAgainstModel(t *testing.T) {
+func TestAgainstModel(t *testing.T) { againstModel(t, 0) }
+
+// With so little memory, keys move to the tail and come back all the time.
+func TestATailAgainstModel(t *testing.T) { againstModel(t, 80) }
+
+func againstModel(t *testing.T, memoryKeys int) {
 	t.Parallel()
 	for run := range tier.Size(4, 16) {
 		seed := rand.Uint64()
@@ -315,6 +383,7 @@ func TestAgainstModel(t *testing.T) {
 				keys, size = 20_000, 300
 				opts.limits.headSlots = 4000
 			}
+			opts.MemoryKeys = memoryKeys * keys / 1500
 			// Only in these runs are caches evicted by size, and old snapshots lost.
 			tight := run >= 12
 			if tight {
@@ -328,11 +397,14 @@ func TestAgainstModel(t *testing.T) {
 					lines := randomLines(rng, rng.IntN(size), step*5, keys)
 					mustSend(t, s, "", 0, lines...)
 					m.add(c.Load(), lines)
+					if memoryKeys > 0 && rng.IntN(3) == 0 {
+						settle(s)
+					}
 				case n < 70:
 					c.Add(rng.Int64N(2 * hour))
 				case n < 78:
 					pins = append(pins, s.Pin())
-				case n < 85 && len(pins) > 0:
+				case (n < 85 || memoryKeys > 0 && n < 88 && step%2 == 0) && len(pins) > 0:
 					i := rng.IntN(len(pins))
 					pins[i].Close()
 					pins = slices.Delete(pins, i, i+1)
@@ -350,6 +422,10 @@ func TestAgainstModel(t *testing.T) {
 				}
 			}
 			s.Close()
+			if moves := s.saved.Tail.Last; memoryKeys > 0 && moves < 3 {
+				t.Errorf("the tail has changed only %d times", moves)
+			}
+			t.Log(s.saved.Tail.Last)
 			if _, err := Verify(opts.FS, opts.Dir); err != nil {
 				t.Fatal(err)
 			}

@@ -76,7 +76,7 @@ func (s *Store) open() (err error) {
 	}
 	s.logEnd = s.committer.log.end
 	sweep := func() {
-		if err := s.sweep(); err != nil {
+		if err := errors.Join(s.sweep(), s.tidyTail()); err != nil {
 			s.opts.Logger.Warn("could not remove old files", "error", err)
 		}
 	}
@@ -89,7 +89,8 @@ func (s *Store) open() (err error) {
 	if !s.addingCounters() { // a checkpoint that has failed may have renamed its state file all the same
 		sweep()
 	}
-	s.opts.Logger.Info("opened the data folder", "dir", s.opts.Dir, "keys", s.rows.keys, "seq", s.manifest.Seq,
+	s.mover.base.Store(int64(s.rows.keys))
+	s.opts.Logger.Info("opened the data folder", "dir", s.opts.Dir, "keys", s.keys(), "seq", s.manifest.Seq,
 		"behind", s.manifest.behind(), "took", time.Since(began).Round(time.Millisecond))
 	return nil
 }
@@ -136,7 +137,10 @@ func (s *Store) recover() (*segment, error) {
 	if err := s.loadIDs(free); err != nil {
 		return nil, err
 	}
-	for _, name := range baselineFiles(nil, s.manifest) {
+	if err := s.loadEdition(); err != nil {
+		return nil, err
+	}
+	for _, name := range baselineFiles(s.saved.Tail.files(), s.manifest) {
 		// One that is damaged costs only its windows. One that is missing may have been moved, and can be put back.
 		if _, err := s.folder.fs.Stat(s.folder.path(name)); errors.Is(err, fs.ErrNotExist) {
 			return nil, s.folder.damage(name, 0, "the file is missing")

@@ -40,6 +40,14 @@ func lacksBaseline(fillers []filler) bool {
 	})
 }
 
+// lacksCounts reports whether any of the fillers is in the tail.
+func lacksCounts(fillers []filler) bool {
+	return slices.ContainsFunc(fillers, func(f filler) bool {
+		kind, _, _ := parseName(f.file)
+		return isTailKind(kind)
+	})
+}
+
 // findFillers reads every block of a file, and returns the fillers. The file starts with the text of so many keys.
 func (f folder) findFillers(name string, keys int) (lost []filler, _ error) {
 	file, err := f.openBlocks(name)

@@ -210,6 +210,7 @@ type Snapshot struct {
 	epoch     uint64
 	store     *Store
 	manifest  *manifest
+	edition   *edition
 	takenAt   time.Time
 	known     bool // takenAt is by a known timeline
 	confirmed bool // the asker has agreed with the timeline, so its provisional times hold
@@ -266,7 +267,7 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
 	h := &s.undo
 	p := &Snapshot{
-		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure,
+		store: s, epoch: s.epoch, manifest: s.manifest, edition: s.editions.now.Load(), takenAt: now, doubted: s.doubted || s.unsure,
 		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal,
 	}
 	for counter := range s.changes {

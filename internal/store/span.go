@@ -16,10 +16,12 @@ type spanKey struct {
 	counter  int
 	sinceSeq uint64
 	untilSeq uint64 // 0 if the window is still open
+	// moved is zero unless the tail may have some of the window.
+	moved movedInfo
 }
 
 // readsBaselines reports whether the values are anything but the rows' counters.
-func (k spanKey) readsBaselines() bool { return k.sinceSeq != 0 || k.ended() }
+func (k spanKey) readsBaselines() bool { return k.sinceSeq != 0 || k.ended() || k.moved.Number != 0 }
 
 func (k spanKey) ended() bool { return k.untilSeq != 0 }
 
@@ -114,7 +116,7 @@ func (k spanKey) fetch(p *Snapshot, slots []uint32) ([]uint64, error) {
 	}
 	defer r.close()
 	fixed, groups := make([]uint64, len(slots)), byChunk(slots)
-	if 3*len(groups) > r.later.chunks {
+	if 3*len(groups) > max(r.later.chunks, r.moved.chunks) {
 		r.readAhead()
 	}
 	var some []uint32
@@ -160,49 +162,59 @@ func byChunk(slots []uint32) (groups [][]int32) {
 }
 
 // A spanReader reads fixed amounts, as one baseline less an earlier one. For an open window those are its start and seq 0.
+// What has moved to the tail counts as if it had come before every baseline.
 type spanReader struct {
-	counter        int
-	later, earlier *copyReader
-	less           []uint64
+	spanKey
+	later, earlier, moved *copyReader
+	less, gone            []uint64
 }
 
-func (k spanKey) open(p *Snapshot) (r *spanReader, err error) {
+func (k spanKey) open(p *Snapshot) (_ *spanReader, err error) {
 	later, earlier := k.sinceSeq, uint64(0)
 	if k.ended() {
 		later, earlier = k.untilSeq, k.sinceSeq
 	}
-	r = &spanReader{counter: k.counter}
+	r := &spanReader{spanKey: k}
 	r.later, err = p.openBaseline(later)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		r.earlier, err = p.openBaseline(earlier)
 	}
-	r.earlier, err = p.openBaseline(earlier)
+	if err == nil {
+		r.moved, err = p.store.openMoved(k.moved)
+	}
 	if err != nil {
-		r.later.close()
+		r.close()
 		return nil, err
 	}
 	return r, nil
 }
 
 func (r *spanReader) close() {
-	r.later.close()
-	r.earlier.close()
+	for _, copy := range []*copyReader{r.later, r.earlier, r.moved} {
+		if copy != nil {
+			copy.close()
+		}
+	}
 }
 
 func (r *spanReader) readAhead() {
 	r.later.readAhead()
 	r.earlier.readAhead()
+	r.moved.readAhead()
 }
 
 // read fills fixed with the amounts of some slots, which are all in one chunk.
 func (r *spanReader) read(slots []uint32, fixed []uint64) error {
-	if r.earlier.chunks == 0 {
+	if r.earlier.chunks == 0 && r.moved.chunks == 0 {
 		return r.later.pick(slots, r.counter, fixed)
 	}
-	r.less = roomFor(r.less[:0], len(slots))[:len(slots)]
-	err := cmp.Or(r.later.pick(slots, r.counter, fixed), r.earlier.pick(slots, r.counter, r.less))
-	for i, v := range r.less {
-		fixed[i] -= v
+	r.less, r.gone = roomFor(r.less[:0], len(slots))[:len(slots)], roomFor(r.gone[:0], len(slots))[:len(slots)]
+	err := cmp.Or(r.later.pick(slots, r.counter, fixed), r.earlier.pick(slots, r.counter, r.less), r.moved.pick(slots, r.counter, r.gone))
+	for i, gone := range r.gone {
+		fixed[i] = max(fixed[i], gone)
+		if r.ended() {
+			fixed[i] -= max(r.less[i], gone)
+		}
 	}
 	return err
 }

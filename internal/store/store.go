@@ -21,6 +21,9 @@
 // (filter.go), or from one pass over the keys (sieve.go), as are their groups (tree.go).
 // Long work lets short reads pass (pace.go). The number of keys has a limit (full.go).
 //
+// Memory holds only so many keys. The counts of the smallest move to the tail, on disk, and then
+// their slots are freed too (moving.go, editions.go). A table adds up the two (table.go).
+//
 // The store knows which lineage it holds (lineage.go), and what it lacks of others (debts.go,
 // adoption.go). It keeps a note of how far it has got outside its folder (note.go).
 //
@@ -29,6 +32,7 @@
 //
 // One goroutine writes the log and changes the rows (commit.go), another writes
 // checkpoints (checkpoint.go), and a third gets ready for the next questions (upkeep.go).
+// Two more move keys to the tail and merge its files.
 package store
 
 import (
@@ -49,14 +53,20 @@ import (
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/repair"
+	"github.com/fernway/treetop/internal/store/tail"
 	"github.com/fernway/treetop/internal/uptime"
 )
 
 const (
-	// DefaultKeyLimit is about 1.1 GB of memory with four counters.
-	DefaultKeyLimit = 20_000_000
-	// MaxKeyLimit leaves slots for the batch that reaches it.
-	MaxKeyLimit = maxSlots - maxUpdates - 1
+	// DefaultKeyLimit is about 100 GB of disk.
+	DefaultKeyLimit = 1_000_000_000
+	// MaxKeyLimit keeps the counts of a histogram within 32 bits.
+	MaxKeyLimit = 2_000_000_000
+	// DefaultMemoryKeys is about 330 MB of memory with four counters.
+	DefaultMemoryKeys = 5_500_000
+	// MaxMemoryKeys leaves slots for the keys that come while others move, and for one more batch.
+	MaxMemoryKeys = 20_000_000
+	mostBound     = maxSlots - maxUpdates - 1
 )
 
 // Options say where a store lives and whose it is.
@@ -76,6 +86,8 @@ type Options struct {
 	Shorten bool
 	// KeyLimit is how many keys make the store full (full.go). Zero means DefaultKeyLimit.
 	KeyLimit int
+	// MemoryKeys is how many keys memory holds before some move to the disk (moving.go). Zero means DefaultMemoryKeys.
+	MemoryKeys int
 
 	// Each of these has the obvious default.
 	Now        func() time.Time
@@ -109,6 +121,10 @@ type limits struct {
 	keptDirectories int           // beyond which a tree is not kept
 	codes           int           // prefixes at once; at most 255
 	retry           time.Duration // after a failed checkpoint
+	moveKeys        int           // in one move to the tail
+	spareKeys       int           // that memory takes beyond MemoryKeys while others move
+	patience        time.Duration // for which a batch is held, so that moves and checkpoints keep up
+	tail            tail.Limits
 }
 
 var defaultLimits = limits{
@@ -117,6 +133,7 @@ var defaultLimits = limits{
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
 	groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
+	moveKeys: 1_500_000, spareKeys: 2_400_000, patience: 400 * time.Millisecond, tail: tail.DefaultLimits,
 }
 
 func (o *Options) complete() error {
@@ -134,6 +151,7 @@ func (o *Options) complete() error {
 	}
 	o.Hour = cmp.Or(o.Hour, time.Hour)
 	o.KeyLimit = cmp.Or(o.KeyLimit, DefaultKeyLimit)
+	o.MemoryKeys = cmp.Or(o.MemoryKeys, DefaultMemoryKeys)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.limits = cmp.Or(o.limits, defaultLimits)
 	switch {
@@ -145,6 +163,8 @@ func (o *Options) complete() error {
 		return fmt.Errorf("the retention must be 0 or at least one hour (%v), not %v", o.Hour, o.Retention)
 	case o.KeyLimit < 0 || o.KeyLimit > MaxKeyLimit:
 		return fmt.Errorf("the key limit must be 1 to %d, not %d", MaxKeyLimit, o.KeyLimit)
+	case o.MemoryKeys < 0 || o.MemoryKeys > MaxMemoryKeys:
+		return fmt.Errorf("the keys in memory must be 1 to %d, not %d", MaxMemoryKeys, o.MemoryKeys)
 	}
 	return nil
 }
@@ -171,6 +191,8 @@ type Store struct {
 	closeOnce sync.Once
 	pace      pacer
 	upkeepDue chan struct{}
+	editions  editions
+	mover     mover
 
 	// Locks are taken in this order: a tally's; scanTurn, keysTurn or that of the prefixes; filesMu; mu.
 
@@ -192,9 +214,10 @@ type Store struct {
 	// resave asks for a checkpoint, since the last may rest on a damaged file.
 	resave atomic.Bool
 	// spoiled names the damaged baselines that mend last found.
-	spoiled atomic.Pointer[[]string]
-	// forgotten is the last horizon that forget has dealt with.
-	forgotten atomic.Uint64
+	spoiled    atomic.Pointer[[]string]
+	forgetting forgetting
+	// diskLow is set while the disk has little room.
+	diskLow atomic.Bool
 	// allowance is how many more bytes baselines may take as increases, before one is whole again.
 	allowance atomic.Int64
 
@@ -253,12 +276,14 @@ func Open(opts Options) (*Store, error) {
 	s.committer.process = repair.Start(s.manifest)
 	s.beginEpoch()
 	s.recallExcusedSkips()
-	s.warm()
+	s.warmMemory()
 	if s.addingCounters() {
 		s.queue.signal()
 	}
 	s.workers.Go(s.commitLoop)
 	s.workers.Go(s.upkeepLoop)
+	s.workers.Go(s.moveLoop)
+	s.workers.Go(s.mergeLoop)
 	return s, nil
 }
 
@@ -280,6 +305,7 @@ func newStore(opts Options) *Store {
 	}
 	s.tallies = tallies{all: map[tallyKey]*tally{}, spans: map[spanKey]*span{}, sieves: map[sieveKey]*sieve{}}
 	s.queue.wake = make(chan struct{}, 1)
+	s.initEditions()
 	s.metrics = newMetrics(s)
 	return s
 }
@@ -315,6 +341,7 @@ func (s *Store) release() error {
 	for _, f := range s.keyFiles {
 		f.close()
 	}
+	s.editions.keepOnly(nil)
 	s.committer.log.close()
 	if s.lock == nil {
 		return nil
@@ -331,7 +358,10 @@ func (s *Store) NextBatch(producer string) uint64 {
 
 // Health is what an operator should know about a store.
 type Health struct {
+	// Keys counts twice a key that has counts both in memory and in the tail.
 	Keys int
+	// DiskLow is set while the disk has little room left.
+	DiskLow bool
 	// Used is Keys, or more if they are long. The store is full once it reaches KeyLimit.
 	Used, KeyLimit int
 	// DiskError is why the last write failed, until one succeeds.
@@ -386,7 +416,7 @@ func (s *Store) Health() Health {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return Health{
-		Keys: s.rows.keys, Used: s.used(), KeyLimit: s.opts.KeyLimit,
+		Keys: s.keys(), DiskLow: s.diskLow.Load(), Used: s.used(), KeyLimit: s.opts.KeyLimit,
 		DiskError: cmp.Or(s.logErr, s.checkpointErr), Damage: s.damage,
 		Behind: s.doubted || s.unsure || s.manifest.behind(),
 		Owed:   maps.Clone(s.manifest.Owed), Unheard: slices.Sorted(maps.Keys(s.manifest.Unheard)),

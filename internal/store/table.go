@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/store/tail"
 )
 
 // A Table is one counter of the selected keys at a snapshot. Items whose value
@@ -22,10 +23,14 @@ type Table struct {
 	snapshot      *Snapshot
 	sinceSeq, seq uint64
 	tally         *tally // nil if the window is empty
+	// join has the selection's part in the tail, if there may be one. The methods named hot read the rest.
+	join *tail.Join
 
 	loadOnce    sync.Once
 	summaryOnce sync.Once
 	summary     summary
+	levelsOnce  sync.Once
+	levels      item.Histogram // if it has a join
 	err         atomic.Pointer[error]
 	rowsRead    atomic.Int64
 }
@@ -67,17 +72,28 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Table{snapshot: p, sinceSeq: since, seq: until}
 	// A counter that the branch does not have yet is 0 for every key. Coverage says so.
 	if since == until || sel.Counter >= len(s.opts.Counters) {
-		return t, nil
+		return &Table{snapshot: p, sinceSeq: since, seq: until}, nil
 	}
-	key := tallyKey{spanKey: spanKey{sel.Counter, since, until}, keys: sieveKey{sel.Prefix, sel.Filter}, depth: sel.Depth}
+	key := tallyKey{spanKey: spanKey{counter: sel.Counter, sinceSeq: since, untilSeq: until}, keys: sieveKey{sel.Prefix, sel.Filter}, depth: sel.Depth}
 	if until == p.Seq() {
 		key.untilSeq = 0
 	}
-	err = p.write(func() { t.tally = s.tallies.hold(p, key) })
-	if err != nil {
+	return p.tableOf(key)
+}
+
+// tableOf returns the table of a selection whose window is not empty, in the snapshot's own edition.
+func (p *Snapshot) tableOf(key tallyKey) (*Table, error) {
+	t := &Table{snapshot: p, sinceSeq: key.sinceSeq, seq: cmp.Or(key.untilSeq, p.Seq())}
+	key.moved = p.edition.movedAfter(key.sinceSeq)
+	cold := p.edition.Select(tail.Query{
+		Counter: key.counter, Since: key.sinceSeq, Until: cmp.Or(key.untilSeq, math.MaxUint64), Prefix: key.keys.prefix, Filter: key.keys.filter, Depth: key.depth,
+	})
+	if cold != nil {
+		t.join = &tail.Join{Hot: hotTable{t}, Cold: cold, Fail: func(err error) { t.ok(err) }}
+	}
+	if err := p.write(func() { t.tally = p.store.tallies.hold(p, key) }); err != nil {
 		return nil, err
 	}
 	return t, nil
@@ -160,8 +176,7 @@ func (t *Table) summarize() *summary {
 	return &t.summary
 }
 
-// Total returns the sum of the values.
-func (t *Table) Total() float64 {
+func (t *Table) hotTotal() float64 {
 	s := t.summarize()
 	all := summary{sumHi: s.sumHi, sumLo: s.sumLo}
 	for _, sum := range s.groups {
@@ -170,8 +185,7 @@ func (t *Table) Total() float64 {
 	return float64(all.sumHi)*(1<<64) + float64(all.sumLo)
 }
 
-// Histogram counts the items by level.
-func (t *Table) Histogram() *item.Histogram {
+func (t *Table) hotHistogram() *item.Histogram {
 	levels := t.summarize().levels
 	for _, sum := range t.summarize().groups {
 		levels[item.LevelOf(sum)]++
@@ -180,8 +194,7 @@ func (t *Table) Histogram() *item.Histogram {
 	return &levels
 }
 
-// Value returns an item's value.
-func (t *Table) Value(id item.ID) uint64 {
+func (t *Table) hotValue(id item.ID) uint64 {
 	if !t.ready() {
 		return 0
 	}
@@ -201,9 +214,7 @@ func (t *Table) Value(id item.ID) uint64 {
 	return g.values[0]
 }
 
-// Key returns the key of an item that is in the table. It does not read a window's baselines, so it may also find
-// a selected key whose value is 0.
-func (t *Table) Key(id item.ID) (string, bool) {
+func (t *Table) hotKey(id item.ID) (string, bool) {
 	if !t.ready() {
 		return "", false
 	}
@@ -225,9 +236,7 @@ type valued struct {
 
 func byID(a, b valued) int { return a.id.Compare(b.id) }
 
-// Above yields the items whose value is above threshold, in id order. It holds
-// no lock while the consumer runs.
-func (t *Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
+func (t *Table) hotAbove(threshold uint64) iter.Seq2[item.ID, uint64] {
 	return t.withGroups(t.keysAbove(threshold), func(group valued) bool { return group.value > threshold })
 }
 
@@ -303,8 +312,7 @@ func (t *Table) inWindow(g *gathered) bool {
 	return t.Err() == nil && t.ok(t.tally.span.inWindow(t.snapshot, g.slots, g.values, t.rowsRead.Load() <= longRead))
 }
 
-// Under yields the items that have one of some rising fingerprints of so many bits, in id order.
-func (t *Table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
+func (t *Table) hotUnder(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
 	return t.withGroups(t.keysUnder(fps, bits), func(group valued) bool {
 		_, found := slices.BinarySearch(fps, group.id.Fingerprint(bits))
 		return found

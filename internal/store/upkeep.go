@@ -27,6 +27,7 @@ const (
 func (s *Store) upkeepLoop() {
 	ticker := time.NewTicker(warmEvery)
 	defer ticker.Stop()
+	s.watchRoom()
 	for {
 		select {
 		case <-s.stop:
@@ -35,6 +36,8 @@ func (s *Store) upkeepLoop() {
 			s.catchUp()
 		case <-ticker.C:
 			s.evict()
+			s.watchRoom()
+			wake(s.mover.mergeDue)
 			s.warm()
 		}
 	}
@@ -54,10 +57,7 @@ func (s *Store) askForUpkeep(updates int) {
 		return
 	}
 	c.sinceUpkeep = 0
-	select {
-	case s.upkeepDue <- struct{}{}:
-	default:
-	}
+	wake(s.upkeepDue)
 }
 
 func (s *Store) evict() {
@@ -110,7 +110,12 @@ func (s *Store) catchUp() {
 }
 
 // warm scans all keys by the counters that are kept ready, and the windows that dashboards are about to move to.
-func (s *Store) warm() {
+func (s *Store) warm() { s.warmBy(func(t *Table) { t.Histogram() }) }
+
+// warmMemory leaves out the tail, for which a start should not wait.
+func (s *Store) warmMemory() { s.warmBy(func(t *Table) { t.hotHistogram() }) }
+
+func (s *Store) warmBy(read func(*Table)) {
 	s.mu.RLock()
 	large := s.rows.slots() >= warmSlots
 	s.mu.RUnlock()
@@ -120,7 +125,10 @@ func (s *Store) warm() {
 	p := s.Pin()
 	defer p.Close()
 	for counter := range min(item.ReadyCounters, len(s.opts.Counters)) {
-		p.rehearse(item.Selection{Counter: counter}, 0)
+		if t, err := p.table(item.Selection{Counter: counter}); err == nil {
+			read(t)
+			t.Close()
+		}
 	}
 	p.slide()
 }
@@ -162,10 +170,13 @@ func (p *Snapshot) slide() {
 
 // rehearse reads the summary of a selection and, unless n is 0, about n of its largest items.
 func (p *Snapshot) rehearse(sel item.Selection, n int) {
-	t, err := p.table(sel)
-	if err != nil {
-		return
+	if t, err := p.table(sel); err == nil {
+		t.rehearse(n)
 	}
+}
+
+// rehearse closes the table.
+func (t *Table) rehearse(n int) {
 	defer t.Close()
 	levels := t.Histogram()
 	if n > 0 {

@@ -348,7 +348,7 @@ func (t *table) Key(id item.ID) (string, bool) {
 
 // ByDirectory gives only the first 32 bits of an id, which is more than a fingerprint, unless wholeIDs is set.
 // It makes an item's key only if one of dirs lies within the item's own directory.
-func (t *table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) {
+func (t *table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) []item.Rest {
 	c := t.counts
 	places := make([]int, len(c.names))
 	for i, name := range c.names {
@@ -375,4 +375,5 @@ func (t *table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID
 			each(dir, id, values[i])
 		}
 	})
+	return nil
 }

@@ -52,10 +52,11 @@ func (t Table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64
 }
 
 // ByDirectory implements report.Table.
-func (t Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) {
+func (t Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) []item.Rest {
 	for _, e := range t {
 		each(dirs.Of(e.Key), e.ID, e.Value)
 	}
+	return nil
 }
 
 func (t Table) find(id item.ID) proof.Entry {

@@ -112,14 +112,14 @@ func (r *record) bytes() int {
 	return 48 + len(r.history)
 }
 
-// Totals returns what each of some rising ids has in each counter, over its whole history.
-func (t *Tail) Totals(ids []item.ID) ([][item.MaxCounters]uint64, error) {
+// Totals returns what each of some rising ids has in each counter, after a horizon.
+func (t *Tail) Totals(ids []item.ID, horizon uint64) ([][item.MaxCounters]uint64, error) {
 	records, err := t.find(ids, false)
 	totals := make([][item.MaxCounters]uint64, len(records))
 	for i, r := range records {
 		for counter := 0; r != nil && counter < item.MaxCounters; counter++ {
 			p := t.parts[r.part]
-			totals[i][counter] = p.value(r.history, counter, places{0, uint64(len(p.Cuts))})
+			totals[i][counter] = p.value(r.history, counter, places{uint64(cutsUpTo(p.Cuts, horizon)), uint64(len(p.Cuts))})
 		}
 	}
 	return totals, err

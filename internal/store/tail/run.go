@@ -113,6 +113,17 @@ func OpenRun(info RunInfo, file File) (*Run, error) {
 	return r, err
 }
 
+// Index returns the number and the contents of the one block that OpenRun reads.
+func (r *Run) Index() (block int, contents []byte) {
+	for _, key := range r.firstKeys {
+		contents = appendBytes(contents, []byte(key))
+	}
+	return r.bucketBlock(r.buckets()), contents
+}
+
+// File returns the file that the run was opened with.
+func (r *Run) File() File { return r.file }
+
 // Close closes the file. Whoever is still reading it fails.
 func (r *Run) Close() { r.file.Close() }
 

@@ -40,7 +40,9 @@ type Selection struct {
 	Query
 	matcher *item.Matcher
 	in      []places // by part
-	usedAt  uint64   // guarded by tail.mu
+	// These two are guarded by tail.mu. Asked is the last query as it came, which in another Tail may mean other pieces.
+	usedAt uint64
+	asked  Query
 
 	// scanning is held to make a summary.
 	scanning sync.Mutex
@@ -79,6 +81,7 @@ func (t *Tail) Select(q Query) *Selection {
 	if until == 0 {
 		return nil
 	}
+	asked := q
 	q.Since, q.Until = since, until
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -90,7 +93,7 @@ func (t *Tail) Select(q Query) *Selection {
 		defer t.evict()
 	}
 	t.uses++
-	s.usedAt = t.uses
+	s.usedAt, s.asked = t.uses, asked
 	return s
 }
 
@@ -134,7 +137,7 @@ const knownBytes = 48
 
 // Rehearse reads what has been read from an older Tail, the latest first, while more returns true.
 // So the questions that were familiar stay quick. It stops at any failure, which a real question will meet again.
-func (t *Tail) Rehearse(old *Tail, now func(Query) (Query, bool), more func() bool) {
+func (t *Tail) Rehearse(old *Tail, more func() bool) {
 	old.mu.Lock()
 	ids := slices.SortedFunc(maps.Keys(old.records), item.ID.Compare)
 	selections := slices.SortedFunc(maps.Values(old.selections), func(a, b *Selection) int { return int(b.usedAt) - int(a.usedAt) })
@@ -144,9 +147,11 @@ func (t *Tail) Rehearse(old *Tail, now func(Query) (Query, bool), more func() bo
 		if err != nil || !more() {
 			return
 		}
-		q, wanted := now(was.Query)
+		old.mu.Lock()
+		q := was.asked
+		old.mu.Unlock()
 		s := t.Select(q)
-		if !wanted || s == nil {
+		if s == nil {
 			continue
 		}
 		was.mu.Lock()
@@ -193,7 +198,11 @@ func (s *Selection) ranges() (_ [][2]int, err error) {
 
 // unfiltered returns the selection of all keys with the prefix.
 func (s *Selection) unfiltered() *Selection {
-	return s.tail.Select(Query{Counter: s.Counter, Since: s.Since, Until: s.Until, Prefix: s.Prefix})
+	s.tail.mu.Lock()
+	q := s.asked
+	s.tail.mu.Unlock()
+	q.Filter, q.Depth = item.Filter{}, 0
+	return s.tail.Select(q)
 }
 
 // A view is what is known of a selection's values as a whole.

@@ -1,0 +1,265 @@
+package store
+
+// Moving keys to the tail (editions.go). Once memory has more than MemoryKeys, one goroutine moves a quarter of them:
+// the smallest, and rather those that are idle. Another merges the tail's runs. Neither holds up an update, but
+// if new keys come faster than they can move, batches are first slowed and at last refused.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/fernway/treetop/internal/store/tail"
+)
+
+var errNothingMoves = errors.New("no key in memory can move to the disk")
+
+type mover struct {
+	moveDue, mergeDue chan struct{}
+	// failure is why memory could not be relieved, until it has been.
+	failure atomic.Pointer[error]
+	// base is the fewest keys that memory has had since the start. A folder may open with far more than MemoryKeys.
+	base atomic.Int64
+	// untidy is set if the folder may have files of the tail that nobody needs, and rewrite if the file of the dead may be damaged.
+	untidy, rewrite atomic.Bool
+}
+
+func (m *mover) failed() error {
+	if err := m.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// forgot is told how forget has ended.
+func (m *mover) forgot(err error) {
+	if err != nil {
+		m.failure.Store(&err)
+	} else {
+		m.failure.Store(nil)
+	}
+	wake(m.moveDue)
+	wake(m.mergeDue)
+}
+
+// excess returns by how many keys memory is over its aim. The caller may read the rows.
+func (s *Store) excess() int {
+	base := min(s.mover.base.Load(), int64(s.rows.keys))
+	s.mover.base.Store(base)
+	return s.rows.keys - max(s.opts.MemoryKeys, int(base))
+}
+
+// crowded reports whether batches should be slowed, so that a move can catch up. The caller may read the rows.
+func (s *Store) crowded() bool {
+	return s.excess() > s.opts.limits.spareKeys/6 && s.mover.failed() == nil
+}
+
+// memoryFull says why memory takes no more keys, or returns nil.
+func (g *group) memoryFull() error {
+	if g.excess()+g.bound.keys < g.opts.limits.spareKeys && g.rows.keys+g.bound.keys < mostBound {
+		return nil
+	}
+	g.mu.RLock()
+	err := cmp.Or(g.mover.failed(), g.checkpointErr)
+	g.mu.RUnlock()
+	switch {
+	case err == nil:
+		return ErrOverloaded
+	case !isDamage(err) && !errors.Is(err, errNothingMoves) && !errors.Is(err, tail.ErrNoText):
+		return fmt.Errorf("%w: moving keys out of memory: %w", ErrDisk, err)
+	case g.rows.keys+g.bound.keys < mostBound: // waiting would not help
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrFull, err)
+}
+
+// retrying calls work whenever it is due, until the store closes. After a failure it backs off by up to 512 times.
+func (s *Store) retrying(due chan struct{}, what string, work func() (again bool, err error)) {
+	for failures := 0; ; {
+		again, err := work()
+		var pause <-chan time.Time
+		next := due
+		switch {
+		case errors.Is(err, ErrClosed):
+			return
+		case err != nil:
+			s.noteDamage(err)
+			if failures == 0 {
+				s.opts.Logger.Warn(what+" failed, and will be tried again", "error", err)
+			}
+			backOff := min(failures, 9)
+			if errors.Is(err, errNoRoom) { // finding that out has cost nothing
+				backOff = 0
+			}
+			pause, next, failures = time.After(s.opts.limits.retry<<backOff), nil, failures+1
+		case again:
+			pause, failures = time.After(s.opts.limits.retry/8), 0
+		default:
+			failures = 0
+		}
+		select {
+		case <-s.stop:
+			return
+		case <-pause:
+		case <-next:
+		}
+	}
+}
+
+var errNoRoom = fmt.Errorf("the disk has too little room for a new file of the tail: %w", syscall.ENOSPC)
+
+func (s *Store) moveLoop() {
+	var asked uint64
+	var askedAt time.Time
+	s.retrying(s.mover.moveDue, "moving keys to the disk", func() (bool, error) {
+		due, moved, inUse := s.moveState()
+		if !due {
+			return false, nil
+		}
+		if moved == s.forgetting.moved.Load() {
+			return true, s.moveIfDue()
+		}
+		// The last move's slots are freed after a checkpoint, once no snapshot needs them.
+		if !inUse && (asked != moved || time.Since(askedAt) > 30*s.opts.limits.retry) {
+			asked, askedAt = moved, time.Now()
+			s.askForCheckpoint()
+		}
+		return true, nil
+	})
+}
+
+// moveState reports whether memory has too many keys, the number of the last move, and whether a snapshot from
+// before that is open. If memory has far too many it closes those: updates are never refused for a snapshot's sake.
+func (s *Store) moveState() (due bool, moved uint64, inUse bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	moved = s.editions.now.Load().Moved.Number
+	if s.excess() > s.opts.limits.spareKeys*2/3 {
+		for _, p := range slices.Clone(s.undo.pins) {
+			if !p.internal && p.edition.Moved.Number < moved {
+				p.closeLocked()
+				s.metrics.snapshotsShed.Inc()
+			}
+		}
+	}
+	return s.rows.keys > s.opts.MemoryKeys, moved, s.oldestEdition().Moved.Number < moved
+}
+
+func (s *Store) moveIfDue() error {
+	end, err := s.takeTurn()
+	if err != nil {
+		return err
+	}
+	defer end()
+	if due, moved, _ := s.moveState(); !due || moved != s.forgetting.moved.Load() {
+		return nil
+	}
+	err = s.move()
+	if err != nil && !errors.Is(err, ErrSnapshotLost) {
+		s.mover.failure.Store(&err)
+	}
+	return err
+}
+
+func (s *Store) mergeLoop() {
+	s.retrying(s.mover.mergeDue, "merging the keys on the disk", func() (bool, error) {
+		s.mu.RLock()
+		untidy := slices.ContainsFunc(s.editions.open, func(t *edition) bool { return !s.usesEdition(t) })
+		s.mu.RUnlock()
+		if s.mover.untidy.Swap(false) || untidy {
+			if err := s.tidyTail(); err != nil {
+				s.mover.untidy.Store(true)
+				return false, err
+			}
+		}
+		return false, s.mergeIfDue()
+	})
+}
+
+// nextMerge leaves half the room on the disk alone.
+func (s *Store) nextMerge() (m *tail.Merge) {
+	if len(s.editions.now.Load().editionInfo.Runs) > 0 {
+		_ = s.withPin(func(p *Snapshot) error {
+			m = p.edition.NextMerge(p.edges(), s.room()/2)
+			return nil
+		})
+	}
+	return m
+}
+
+// mergeIfDue runs on one goroutine. Its sources stay open, since only it takes runs out of the tail.
+func (s *Store) mergeIfDue() (err error) {
+	m := s.nextMerge()
+	if m == nil && (!s.mover.rewrite.Load() || s.editions.now.Load().Moved.Number == 0) {
+		return nil
+	}
+	number, endFiles := s.beginFiles()
+	defer endFiles()
+	var run *tail.Run
+	if m != nil && m.Keys > 0 {
+		run, err = s.folder.writeRun(number, func(add tail.Writer) (tail.RunInfo, error) { return m.Write(number, add, isDamage) })
+		if err != nil {
+			return err
+		}
+	}
+	endTurn, err := s.takeTurn()
+	if err != nil {
+		if run != nil {
+			run.Close()
+		}
+		return err
+	}
+	defer endTurn()
+	now := s.editions.now.Load()
+	cold := now.Tail
+	if m != nil {
+		cold = m.Result(cold, run)
+	}
+	if err = s.publish(number, cold, run, now.Moved); err == nil {
+		s.mover.rewrite.Store(false)
+	}
+	return err
+}
+
+// rehearsal bounds the time for which a new edition is kept from questions, so that it can learn what they will ask.
+const rehearsal = 2 * time.Minute
+
+// rehearseEdition reads from a new edition what has been asked of the old. Without that, each move would make every familiar
+// question a first-time one, and in a large fleet some branch has always just moved.
+func (s *Store) rehearseEdition(t *edition) {
+	began, old := time.Now(), s.editions.now.Load()
+	more := func() bool {
+		s.mu.RLock()
+		crowded := s.crowded()
+		s.mu.RUnlock()
+		return time.Since(began) < rehearsal && !crowded && s.editions.config.Background() == nil
+	}
+	if t.Tail == old.Tail || !more() {
+		return
+	}
+	t.Rehearse(old.Tail, more)
+	s.mu.RLock()
+	tallies := slices.SortedFunc(maps.Values(s.tallies.all), func(a, b *tally) int { return cmp.Compare(b.usedAt, a.usedAt) })
+	s.mu.RUnlock()
+	for _, was := range tallies {
+		if was.moved == t.movedAfter(was.sinceSeq) || !more() {
+			continue
+		}
+		was.mu.Lock()
+		scanned, listed := was.scanned(), was.listed
+		was.mu.Unlock()
+		if scanned {
+			p := s.Pin()
+			_ = p.write(func() { p.edition = t })
+			if table, err := p.tableOf(was.tallyKey); err == nil {
+				table.rehearse(listed)
+			}
+			p.Close()
+		}
+	}
+}
