@@ -62,6 +62,9 @@ So it does while other batches stand in for lost ones, until 'treetop accept-los
 			if saved.LacksBaseline {
 				text += lostBaselineText
 			}
+			if saved.LacksCounts {
+				text += lostCountsText
+			}
 			_, err = fmt.Fprint(cmd.OutOrStdout(), text)
 			return err
 		},

@@ -23,7 +23,7 @@ const branchGCPercent = 25
 func newBranchCommand() *cobra.Command {
 	var f nodeFlags
 	var coordinators []string
-	var keyLimit int
+	var keyLimit, memoryKeys int
 	var shortenTo time.Duration
 	cmd := &cobra.Command{
 		Use:   "branch",
@@ -43,6 +43,9 @@ so it needs no open port, and goes on counting while none can be reached.`,
 			if keyLimit < 1 || keyLimit > store.MaxKeyLimit {
 				return usagef("--key-limit must be 1 to %d, not %d", store.MaxKeyLimit, keyLimit)
 			}
+			if memoryKeys < 1 || memoryKeys > store.MaxMemoryKeys {
+				return usagef("--memory-keys must be 1 to %d, not %d", store.MaxMemoryKeys, memoryKeys)
+			}
 			if err := f.prepare(cmd); err != nil {
 				return err
 			}
@@ -53,7 +56,7 @@ so it needs no open port, and goes on counting while none can be reached.`,
 			node, err := branch.Open(branch.Config{
 				Dir: f.dir, Identity: f.identity, ProgressFile: f.identityFile + branch.ProgressSuffix, HTTP: f.http, Coordinators: coordinators,
 				Counters: f.counters, Hour: f.hour, Retention: f.retention, Shorten: shortenTo != 0 && shortenTo == f.retention, KeyLimit: keyLimit,
-				Build: buildVersion(), Now: f.now, Logger: f.log, Registry: f.registry,
+				MemoryKeys: memoryKeys, Build: buildVersion(), Now: f.now, Logger: f.log, Registry: f.registry,
 			})
 			if err != nil {
 				return err
@@ -62,7 +65,8 @@ so it needs no open port, and goes on counting while none can be reached.`,
 		},
 	}
 	cmd.Flags().StringSliceVar(&coordinators, "coordinator", nil, "the `HOST:PORT` of a coordinator's --listen-branches; name each one (required)")
-	cmd.Flags().IntVar(&keyLimit, "key-limit", store.DefaultKeyLimit, "how many keys make the branch full; each takes about 65 bytes of memory")
+	cmd.Flags().IntVar(&keyLimit, "key-limit", store.DefaultKeyLimit, "how many keys make the branch full; each takes about 100 bytes of disk")
+	cmd.Flags().IntVar(&memoryKeys, "memory-keys", store.DefaultMemoryKeys, "how many keys stay in memory, at about 65 bytes each; the smallest of any more move to the disk")
 	// This frees the memory and the disk that a longer retention took. It is off because forgetting
 	// cannot be undone, and --retention may be a typo that 'treetop join' copied. Give it when you
 	// shorten the fleet's retention on purpose (journal decision 322).

@@ -72,6 +72,9 @@ func (f *folderFlags) run(cmd *cobra.Command, outcome string, work func() (*stor
 	if r.LacksBaseline {
 		text += lostBaselineText
 	}
+	if r.LacksCounts {
+		text += lostCountsText
+	}
 	if r.Behind {
 		text += "The branch is behind until its producers have replayed, or until 'treetop accept-loss'.\n" + replayText
 	}
@@ -86,6 +89,8 @@ in any 409. The shipper and the Go client do this by themselves.
 `
 
 const lostBaselineText = "Part of a baseline was lost to damage. Every count is kept, but the branch is missing from answers that start or end at that baseline.\n"
+
+const lostCountsText = "Part of the keys on disk was lost to damage. The branch is missing from answers that need that part, until it has expired.\n"
 
 func describeLostText(keys int) string {
 	return fmt.Sprintf("The text of up to %s was lost to damage. Their counts are kept, but the branch is missing from answers that need that text.\n",

@@ -47,6 +47,8 @@ type Config struct {
 	Shorten bool
 	// KeyLimit is how many keys make the branch full. Zero means store.DefaultKeyLimit.
 	KeyLimit int
+	// MemoryKeys is how many keys stay in memory. Zero means store.DefaultMemoryKeys.
+	MemoryKeys int
 	// Build is the version of the binary.
 	Build    string
 	Now      func() time.Time
@@ -119,7 +121,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.store, err = store.Open(store.Options{
 		Dir: config.Dir, Branch: config.Identity.Name(), Secret: secret, Counters: config.Counters,
-		Hour: config.Hour, Retention: config.Retention, Shorten: config.Shorten, AwaitFleet: true, KeyLimit: config.KeyLimit,
+		Hour: config.Hour, Retention: config.Retention, Shorten: config.Shorten, AwaitFleet: true, KeyLimit: config.KeyLimit, MemoryKeys: config.MemoryKeys,
 		Now: config.Now, Uptime: config.Uptime, Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {

@@ -375,7 +375,7 @@ func (n *Node) troubles() uint32 {
 	if health.DiskError != nil || health.Damage != nil {
 		sum |= wire.Trouble_TROUBLE_DISK
 	}
-	if health.NearKeyLimit() {
+	if health.NearKeyLimit() || health.DiskLow {
 		sum |= wire.Trouble_TROUBLE_NEARLY_FULL
 	}
 	if health.Unvouched() {

@@ -116,7 +116,7 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 		warn(warnDisk, "its disk is full or failing, and it may be refusing updates: see its log")
 	}
 	if known.troubles&uint32(wire.Trouble_TROUBLE_NEARLY_FULL) != 0 {
-		warn(warnFull, "it is at or near its limit of keys, beyond which new ones are counted as (other) or refused: set --retention on every node")
+		warn(warnFull, "its disk is nearly full, or it is at or near its limit of keys, beyond which new ones are counted as (other) or refused: make room, or set --retention on every node")
 	}
 	if known.troubles&uint32(wire.Trouble_TROUBLE_CERTIFICATE) != 0 {
 		warn(warnCertificate, "its certificate expires soon, or its identity file cannot be read or written: its log says why it has not renewed itself")

@@ -294,7 +294,7 @@ func (s *Store) usesEdition(t *edition) bool {
 		slices.ContainsFunc(s.undo.pins, func(p *Snapshot) bool { return p.edition == t })
 }
 
-// distinctKeys counts once the keys that are in both memory and the tail, if the tail can be read. The store is not running.
+// distinctKeys counts once the keys that are in both memory and the tail, if the tail can be read. The caller may read the rows.
 func (s *Store) distinctKeys() int {
 	keys, cold := s.keys(), s.editions.now.Load()
 	const steps = 256

@@ -205,7 +205,13 @@ func (l *life) checkSize() {
 			recent--
 		}
 	}
-	if keys := l.s.Health().Keys; keys > recent+1 {
+	if l.opts.MemoryKeys > 0 {
+		settle(l.s)
+	}
+	l.s.mu.RLock()
+	keys := l.s.distinctKeys()
+	l.s.mu.RUnlock()
+	if keys > recent+1 {
 		l.Fatalf("it holds %d keys, and %d came since %d\n%+v", keys, recent+1, oldest, l.s.published())
 	}
 }

@@ -425,7 +425,6 @@ func againstModel(t *testing.T, memoryKeys int) {
 			if moves := s.saved.Tail.Last; memoryKeys > 0 && moves < 3 {
 				t.Errorf("the tail has changed only %d times", moves)
 			}
-			t.Log(s.saved.Tail.Last)
 			if _, err := Verify(opts.FS, opts.Dir); err != nil {
 				t.Fatal(err)
 			}

@@ -5,6 +5,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -16,7 +17,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
-	"github.com/fernway/treetop/internal/store"
 )
 
 // "What a web client puts in its request can no longer stop the shipper from reading a log."
@@ -24,7 +24,8 @@ import (
 // The requests of the shop's real customers, for an object that the branch already has, must still be counted.
 func TestAFloodOfDistinctURLsDoesNotStopAllCounting(t *testing.T) {
 	t.Parallel()
-	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Coordinators: 1, Links: launch.NoLinks, Env: []string{"GOMAXPROCS=2"}})
+	const keyLimit = 20_000_000
+	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Coordinators: 1, Links: launch.NoLinks, BranchArgs: []string{fmt.Sprint("--key-limit=", keyLimit)}, Env: []string{"GOMAXPROCS=2"}})
 	shop := fleet.Branches[0]
 	post := func(body []byte) {
 		t.Helper()
@@ -39,9 +40,9 @@ func TestAFloodOfDistinctURLsDoesNotStopAllCounting(t *testing.T) {
 	}
 	post([]byte("key\trequests\n/logo.png\t1\n"))
 	const perBatch = 1_000_000
-	for first := 1; first < store.DefaultKeyLimit; first += perBatch {
+	for first := 1; first < keyLimit; first += perBatch {
 		body := []byte("key\trequests\n")
-		for i := first; i < min(first+perBatch, store.DefaultKeyLimit); i++ {
+		for i := first; i < min(first+perBatch, keyLimit); i++ {
 			body = append(body, '/', '?', byte('0'+i>>24), byte('0'+i>>18&63), byte('0'+i>>12&63), byte('0'+i>>6&63), byte('0'+i&63), '\t', '1', '\n')
 		}
 		post(body)

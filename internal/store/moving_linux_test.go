@@ -1,0 +1,236 @@
+package store
+
+// BenchmarkLongTail measures a branch's process with far more keys than its memory holds:
+//
+//	go test ./internal/store -run '^$' -bench LongTail -benchtime 1x -timeout 1h -keys 100000000
+//
+// For a memory limit that includes the page cache, give as -binary a script that puts a branch into a cgroup and then runs the program.
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/hex"
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+)
+
+var benchFleet = flag.String("fleet", "", "a folder in which BenchmarkLongTail keeps its fleet. If that is loaded already, answers are timed but not checked")
+
+// tailKey returns a key of 100 bytes, of which 64 are random, and the size of its object. It is in one of 5,000 directories.
+func tailKey(key []byte, rank int) (_ []byte, size uint64) {
+	var random [32]byte
+	x := uint64(rank)
+	for i := 0; i < len(random); i += 8 {
+		x = scramble(x)
+		binary.LittleEndian.PutUint64(random[i:], x)
+	}
+	key = append(append(key[:0], "/assets/site-"...), '0'+byte(rank%5), '/', 'd')
+	key = append(strconv.AppendUint(key, 1000+x%1000, 10), '/')
+	key = append(hex.AppendEncode(key, random[:]), [...]string{"/large/main.jpg", "/small/icon.png", "/video/clip.mp4"}[x>>32%3]...)
+	return key, uint64(min(4000/math.Pow(float64(x>>11+1)/(1<<53), 1/1.2), 1e8))
+}
+
+// A longTail sends requests, and counts them by rank.
+type longTail struct {
+	gauged
+	requests []atomic.Uint32
+	mu       sync.Mutex
+	waits    []time.Duration
+	refused  int
+}
+
+// send sends n updates until they are taken.
+func (l *longTail) send(n int, update func(i int) (rank int, requests uint64)) error {
+	body := tsv(func(add adder) {
+		var key []byte
+		var size uint64
+		for i := range n {
+			rank, requests := update(i)
+			key, size = tailKey(key, rank)
+			l.requests[rank].Add(uint32(requests))
+			add(key, []uint64{requests, requests * size, (requests + 3) / 4, (requests + 3) / 4 * size})
+		}
+	})
+	for {
+		var status int
+		took := timed(func() { status = postWhole(l.URL+"/v1/updates", body) })
+		l.mu.Lock()
+		l.waits = append(l.waits, took)
+		if status == http.StatusTooManyRequests {
+			l.refused++
+		}
+		l.mu.Unlock()
+		if status == http.StatusOK {
+			return nil
+		} else if status != http.StatusTooManyRequests {
+			return fmt.Errorf("status %d", status)
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func (l *longTail) phase(what, dir string, do func()) {
+	var disk float64
+	l.measure(what, func() { disk = highest(func() float64 { return folderMB(dir, "") }, do) })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slices.Sort(l.waits); len(l.waits) > 0 {
+		report("  acknowledgements", "p99 %.0f ms, worst %.0f; %d refused", p99(l.waits), millis(slices.Max(l.waits)), l.refused)
+	}
+	report("  disk", "%.0f MB at most, then %.0f", disk, folderMB(dir, ""))
+	l.waits, l.refused = nil, 0
+}
+
+// truth returns the top of each of some questions without a window, by brute force.
+func (l *longTail) truth(b *testing.B, questions []client.Question) [][]valuedKey {
+	const parts = 4
+	var mu sync.Mutex
+	all := make([]map[string]uint64, len(questions))
+	inParallel(b, parts, func(part int) error {
+		var matchers []*item.Matcher
+		sums, floors := make([]map[string]uint64, len(questions)), make([]uint64, len(questions))
+		for i, q := range questions {
+			matchers = append(matchers, item.Selection{Prefix: q.Prefix, Filter: must(item.NewFilter(q.Contains, q.Exclude, q.Suffix)), Depth: q.Depth}.Matcher())
+			sums[i] = map[string]uint64{}
+		}
+		var key []byte
+		var size uint64
+		for rank := part; rank < len(l.requests); rank += parts {
+			key, size = tailKey(key, rank)
+			for i, q := range questions {
+				value := uint64(l.requests[rank].Load())
+				if q.By == "bytes_saved" {
+					value *= size
+				}
+				if value < floors[i] || !bytes.HasPrefix(key, []byte(q.Prefix)) || !matchers[i].Keeps(key) {
+					continue
+				}
+				if q.Depth > 0 {
+					sums[i][string(matchers[i].Group(key))] += value
+				} else if sums[i][string(key)] = value; len(sums[i]) > 4*q.K {
+					top := topOf(sums[i], q.K)
+					floors[i], sums[i] = top[q.K-1].value, map[string]uint64{}
+					for _, it := range top {
+						sums[i][it.key] = it.value
+					}
+				}
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for i := range questions {
+			all[i] = cloneMap(all[i])
+			for key, value := range sums[i] {
+				all[i][key] += value
+			}
+		}
+		return nil
+	})
+	var tops [][]valuedKey
+	for i, q := range questions {
+		tops = append(tops, topOf(all[i], q.K))
+	}
+	return tops
+}
+
+type valuedKey struct {
+	key   string
+	value uint64
+}
+
+func topOf(sums map[string]uint64, k int) (top []valuedKey) {
+	for key, value := range maps.All(sums) {
+		top = append(top, valuedKey{key, value})
+	}
+	slices.SortFunc(top, func(a, b valuedKey) int { return cmp.Or(cmp.Compare(b.value, a.value), cmp.Compare(a.key, b.key)) })
+	return top[:min(k, len(top))]
+}
+
+func BenchmarkLongTail(b *testing.B) {
+	fleet := launchtest.Start(b, launch.Spec{Dir: *benchFleet, Branches: 1, Links: launch.NoLinks, DirectDisks: true, Binary: *benchBinary, Env: []string{"GOMAXPROCS=2"}})
+	t, hq := traffic{*benchKeys}, must(fleet.Client())
+	l := &longTail{gauged: gauged{fleet.Branches[0]}, requests: make([]atomic.Uint32, t.keys)}
+	dir := l.Dir
+	loaded, began := folderMB(dir, keysKind) > 0, time.Now()
+	if !loaded {
+		const batch = 10_000
+		perWeight := 24 * 3600 * updatesPerSecond / t.weight(t.keys)
+		l.phase("a bulk load of a day's traffic", dir, func() {
+			inParallel(b, t.keys/batch, func(n int) error {
+				return l.send(batch, func(i int) (int, uint64) {
+					rank := int(uint64(n*batch+i) * 2654435761 % uint64(t.keys))
+					return rank, max(1, poisson(perWeight*(1-zipfExponent)*math.Pow(float64(rank)+1.5, -zipfExponent)))
+				})
+			})
+		})
+	}
+	flow := func() (stop func()) {
+		return repeating(100*time.Millisecond, func() { must(0, l.send(updatesPerSecond/10, func(int) (int, uint64) { return t.draw(), 1 })) })
+	}
+	stop := flow()
+	l.phase("3,000 updates a second", dir, func() { time.Sleep(time.Minute) })
+
+	const by = "bytes_saved"
+	checked := []client.Question{
+		{By: by, K: 100}, {By: "requests", K: 100}, {By: by, K: 1000}, {By: by, K: 100, Prefix: "/assets/site-3/"},
+		{By: by, K: 100, Prefix: "/assets/site-1/d1234/"}, {By: "requests", K: 100, Prefix: "/assets/site-2/d1777/a"},
+		{By: by, K: 100, Depth: 2}, {By: by, K: 100, Depth: 3}, {By: by, K: 100, Suffix: []string{".mp4"}}, {By: "requests", K: 100, Contains: []string{"/d12"}},
+		{By: by, K: 100, Contains: []string{"abcdef"}}, // its winners are in the tail
+	}
+	step := began.Truncate(5 * time.Minute).Add(5 * time.Minute)
+	windows := []client.Question{{By: by, K: 100, Last: 5 * time.Minute}, {By: "misses", K: 100, Last: time.Hour, Also: []string{by}}}
+	if step.Before(time.Now()) {
+		windows = append(windows, client.Question{By: by, K: 100, Since: step}, client.Question{By: by, K: 100, Until: step, Depth: 2})
+	}
+	ask := func(q client.Question) (answer *client.Answer, ms float64) {
+		q.Wait = 5 * time.Minute
+		took := timed(func() { answer = must(hq.Top(b.Context(), q)) })
+		if answer.Status != client.Exact {
+			b.Errorf("%+v lacks %+v", q, answer.Missing)
+		}
+		return answer, millis(took)
+	}
+	askAll := func() {
+		for _, q := range slices.Concat(checked, windows) {
+			_, first := ask(q)
+			time.Sleep(time.Second)
+			_, second := ask(q)
+			_, third := ask(q)
+			what := fmt.Sprint("  ", q.By, " k=", q.K, " ", q.Prefix, q.Contains, q.Suffix, " depth ", q.Depth, " last ", q.Last)
+			report(what, "%.0f ms, then %.0f and %.0f (an edge: %v)", first, second, third, !q.Since.IsZero() || !q.Until.IsZero())
+		}
+	}
+	l.phase("questions", dir, askAll)
+	l.phase("the same again", dir, askAll)
+	stop()
+	l.measure("a kill, until it is ready", func() { l.restart(b) })
+	must(0, fleet.WaitConnected(b.Context()))
+	if loaded {
+		return
+	}
+	for i, want := range l.truth(b, checked) {
+		answer, _ := ask(checked[i])
+		var got []valuedKey
+		for _, it := range answer.Items {
+			got = append(got, valuedKey{it.Key, uint64(it.Lower)})
+		}
+		if !slices.Equal(got, want) {
+			b.Errorf("%+v gives %v, want %v", checked[i], got, want)
+		}
+	}
+}
