@@ -142,7 +142,7 @@ func (s *Store) paceCheckpoints() (held, slowed bool, refusal error) {
 	if s.checkpointErr != nil {
 		refusal = fmt.Errorf("%w: %w", ErrDisk, s.checkpointErr)
 	}
-	slowed = refusal == nil && s.editions.now.Load().Moved.Number > 0 && !ahead(3)
+	slowed = refusal == nil && s.editions.now.Load().Moved.Number > 0 && !ahead(2)
 	return refusal == nil && !slowed, slowed, refusal
 }
 

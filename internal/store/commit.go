@@ -294,7 +294,7 @@ func (s *Store) write(g *group) error {
 	}
 	c.warned = near
 	s.askForUpkeep(g.updates)
-	if s.rows.keys > s.opts.MemoryKeys {
+	if s.rows.keys > s.aim() {
 		wake(s.mover.moveDue)
 	}
 	return nil

@@ -26,7 +26,7 @@ func (s *Store) move() error {
 	s.mu.RLock()
 	keys, slots := s.rows.keys, s.rows.slots()
 	s.mu.RUnlock()
-	want := min(max(keys-s.opts.MemoryKeys*3/4, 1), s.opts.limits.moveKeys)
+	want := min(max(keys-s.aim()+s.opts.MemoryKeys/4, 1), s.opts.limits.moveKeys)
 	// The log must not run out of room for a move's sake.
 	if s.room() < int64(want)*(s.keyFileBytes.Load()/int64(keys+1)+64)+int64(slots)*16+s.opts.limits.maxLogBytes {
 		return errNoRoom

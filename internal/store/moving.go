@@ -47,7 +47,16 @@ func (m *mover) forgot(err error) {
 	wake(m.mergeDue)
 }
 
-// excess returns by how many keys memory is over its aim. The caller may read the rows.
+// aim returns how many keys make a move due. After the first move it is lower, which leaves a bulk load more
+// keys to bring while the next is at work.
+func (s *Store) aim() int {
+	if s.editions.now.Load().Moved.Number == 0 {
+		return s.opts.MemoryKeys
+	}
+	return s.opts.MemoryKeys - s.opts.MemoryKeys/8
+}
+
+// excess returns by how many keys memory is over MemoryKeys. The caller may read the rows.
 func (s *Store) excess() int {
 	base := min(s.mover.base.Load(), int64(s.rows.keys))
 	s.mover.base.Store(base)
@@ -56,7 +65,7 @@ func (s *Store) excess() int {
 
 // crowded reports whether batches should be slowed, so that a move can catch up. The caller may read the rows.
 func (s *Store) crowded() bool {
-	return s.excess() > s.opts.limits.spareKeys/6 && s.mover.failed() == nil
+	return s.excess() > s.opts.limits.spareKeys/16 && s.mover.failed() == nil
 }
 
 // memoryFull says why memory takes no more keys, or returns nil.
@@ -147,7 +156,7 @@ func (s *Store) moveState() (due bool, moved uint64, inUse bool) {
 			}
 		}
 	}
-	return s.rows.keys > s.opts.MemoryKeys, moved, s.oldestEdition().Moved.Number < moved
+	return s.rows.keys > s.aim(), moved, s.oldestEdition().Moved.Number < moved
 }
 
 func (s *Store) moveIfDue() error {

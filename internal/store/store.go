@@ -62,8 +62,8 @@ const (
 	DefaultKeyLimit = 1_000_000_000
 	// MaxKeyLimit keeps the counts of a histogram within 32 bits.
 	MaxKeyLimit = 2_000_000_000
-	// DefaultMemoryKeys is about 330 MB of memory with four counters.
-	DefaultMemoryKeys = 5_500_000
+	// DefaultMemoryKeys is about 300 MB of memory with four counters.
+	DefaultMemoryKeys = 5_200_000
 	// MaxMemoryKeys leaves slots for the keys that come while others move, and for one more batch.
 	MaxMemoryKeys = 20_000_000
 	mostBound     = maxSlots - maxUpdates - 1
@@ -133,7 +133,7 @@ var defaultLimits = limits{
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
 	groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
-	moveKeys: 1_500_000, spareKeys: 2_400_000, patience: 400 * time.Millisecond, tail: tail.DefaultLimits,
+	moveKeys: 1_300_000, spareKeys: 800_000, patience: 600 * time.Millisecond, tail: tail.DefaultLimits,
 }
 
 func (o *Options) complete() error {

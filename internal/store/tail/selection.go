@@ -54,7 +54,7 @@ type Selection struct {
 	sample *float64   // see estimate
 	rests  [][]item.Rest
 	// isItem has the verdicts on the text of some records, and under has the items in some ranges of ids.
-	isItem map[place]bool
+	isItem map[item.ID]bool
 	under  map[idRange][]Item
 	// lastAbove is the threshold of the last read of the largest items.
 	lastAbove *uint64
@@ -155,8 +155,13 @@ func (t *Tail) Rehearse(old *Tail, more func() bool) {
 			continue
 		}
 		was.mu.Lock()
-		above, ranges := was.lastAbove, slices.SortedFunc(maps.Keys(was.under), byFirst)
+		above, verdicts, ranges := was.lastAbove, maps.Clone(was.isItem), slices.SortedFunc(maps.Keys(was.under), byFirst)
 		was.mu.Unlock()
+		s.mu.Lock()
+		for id, verdict := range verdicts {
+			remember(s, &s.isItem, id, verdict)
+		}
+		s.mu.Unlock()
 		_, err = s.view()
 		if above != nil && err == nil {
 			_, _, err = s.listAbove(*above)
@@ -315,7 +320,7 @@ func (s *Selection) keepItems(entries []entry) ([]entry, error) {
 	var unknown []int
 	s.mu.Lock()
 	for i, e := range entries {
-		verdict, known := s.isItem[e.place]
+		verdict, known := s.isItem[e.ID]
 		if verdicts[i] = verdict; !known {
 			unknown = append(unknown, i)
 		}
@@ -329,7 +334,7 @@ func (s *Selection) keepItems(entries []entry) ([]entry, error) {
 	}
 	s.mu.Lock()
 	for _, i := range unknown {
-		remember(s, &s.isItem, entries[i].place, verdicts[i])
+		remember(s, &s.isItem, entries[i].ID, verdicts[i])
 	}
 	s.mu.Unlock()
 	var kept []entry
