@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/store/tail"
@@ -34,6 +35,8 @@ type movedInfo struct {
 	Seq      uint64 `json:"seq"`
 	Slots    uint32 `json:"slots"`
 	Counters int    `json:"counters"`
+	// Keys is how many have moved in all, counting each time.
+	Keys int64 `json:"keys"`
 }
 
 func (info *editionInfo) files() (names []string) {
@@ -75,8 +78,9 @@ func (t *edition) fileOf(name string) *runFile {
 type editions struct {
 	config tail.Config
 	// now is the one for new snapshots, which the last checkpoint has. Next is waiting for a checkpoint, or is nil.
-	now  atomic.Pointer[edition]
-	next *edition
+	now       atomic.Pointer[edition]
+	next      *edition
+	adoptedAt time.Time // of the last move
 	// open has all whose files are kept.
 	open []*edition
 	// last is the last number given to new files, and making has those that are still being written.
@@ -151,6 +155,9 @@ func (es *editions) newest() *edition {
 
 func (es *editions) adopt(saved *edition) {
 	if saved == es.next {
+		if saved.Moved != es.now.Load().Moved {
+			es.adoptedAt = time.Now()
+		}
 		es.now.Store(saved)
 		es.next = nil
 		close(saved.adopted)

@@ -14,8 +14,9 @@ const forgetSlots = 8 * chunkSlots
 
 // forgetting says how far forget has got.
 type forgetting struct {
-	// horizon and moved are the last that it has dealt with.
-	horizon, moved atomic.Uint64
+	// horizon is the last that it has dealt with, and moved is the last movedInfo.Keys.
+	horizon atomic.Uint64
+	moved   atomic.Int64
 	// inTheWay is set while the next checkpoint is due.
 	inTheWay atomic.Bool
 	// If it has made way for one, it has done so many chunks for this span.
@@ -37,7 +38,7 @@ func (s *Store) forget() (err error) {
 	oldest.internal, oldest.edition = true, s.oldestEdition()
 	s.mu.Unlock()
 	defer p.Close()
-	f, horizon, moved := &s.forgetting, oldest.manifest.Horizon, oldest.edition.Moved.Number
+	f, horizon, moved := &s.forgetting, oldest.manifest.Horizon, oldest.edition.Moved.Keys
 	if horizon <= f.horizon.Load() && moved <= f.moved.Load() {
 		oldest.Close()
 		return nil

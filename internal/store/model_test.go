@@ -121,11 +121,11 @@ func isMoving(s *Store) bool {
 		return false
 	default:
 	}
-	due, _, inUse := s.moveState()
-	merging := s.nextMerge() != nil
+	crowded, freeable := s.freeable()
+	due, merging := s.moveDue() || crowded && freeable > s.forgetting.moved.Load(), s.nextMerge() != nil
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return due && !inUse && s.mover.failed() == nil || merging || len(s.editions.making) > 0 || s.mover.untidy.Load()
+	return due && s.mover.failed() == nil || merging || len(s.editions.making) > 0 || s.mover.untidy.Load()
 }
 
 func settleCheckpoints(s *Store) {

@@ -5,6 +5,7 @@ package store
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -16,17 +17,30 @@ import (
 type move struct {
 	*Store
 	*tail.Move
-	// chosen has the home of each slot whose key may move, as it was when files were opened. It is 0 for the others.
-	chosen []uint8
-	files  []*keyFile
+	files []*keyFile
+	// chosen has a bit for each slot whose key may move, and before has how many are set in the words before each.
+	// So a candidate's number is found within the processor's cache.
+	chosen []uint64
+	before []uint32
+	// homes has each candidate's home, as it was when the files were opened.
+	homes []uint8
+}
+
+// numberOf returns the number of a slot's candidate, if it has one.
+func (m *move) numberOf(slot uint32) (number int, chosen bool) {
+	if int(slot/64) >= len(m.chosen) || m.chosen[slot/64]>>(slot%64)&1 == 0 {
+		return 0, false
+	}
+	return int(m.before[slot/64]) + bits.OnesCount64(m.chosen[slot/64]&(1<<(slot%64)-1)), true
 }
 
 func (s *Store) move() error {
 	began := time.Now()
 	s.mu.RLock()
 	keys, slots := s.rows.keys, s.rows.slots()
+	staying := keys - s.leaving()
 	s.mu.RUnlock()
-	want := min(max(keys-s.aim()+s.opts.MemoryKeys/4, 1), s.opts.limits.moveKeys)
+	want := min(max(staying-s.aim()+s.opts.MemoryKeys/4, 1), s.opts.limits.moveKeys)
 	// The log must not run out of room for a move's sake.
 	if s.room() < int64(want)*(s.keyFileBytes.Load()/int64(keys+1)+64)+int64(slots)*16+s.opts.limits.maxLogBytes {
 		return errNoRoom
@@ -36,7 +50,6 @@ func (s *Store) move() error {
 	m := &move{Store: s, Move: s.editions.now.Load().NewMove(want)}
 	run, moved, err := m.write(number, want)
 	m.Free()
-	freeScratch(&m.chosen)
 	for _, file := range m.files {
 		file.close()
 	}
@@ -153,10 +166,11 @@ func (m *move) choose(p *Snapshot, want int) error {
 			worths[counter][level] = uint8(1 + 4*math.Log2(float64(p.slots+1)/float64(levels[counter].Above(level-1)+1)))
 		}
 	}
-	m.chosen = scratch[uint8](chunks * chunkSlots) // until the end it has worths, with 0 for a key that cannot move
+	worthOf := scratch[uint8](chunks * chunkSlots) // 0 for a key that cannot move
+	defer freeScratch(&worthOf)
 	var counts [256]int
 	for chunk := range chunks {
-		worth, busy := m.chosen[chunk*chunkSlots:][:chunkSlots], [chunkSlots]bool{}
+		worth, busy := worthOf[chunk*chunkSlots:][:chunkSlots], [chunkSlots]bool{}
 		err := each(chunk, func(counter int) {
 			_ = lately.column(chunk, counter, before) // only a guide
 			for i, v := range values {
@@ -202,7 +216,7 @@ func (m *move) choose(p *Snapshot, want int) error {
 	}
 	err = eachSlot(func(slot uint32, home uint8) {
 		if movable[home] {
-			counts[m.chosen[slot]]++
+			counts[worthOf[slot]]++
 		}
 	})
 	// All that are worth less than limit move, and so many of those that are worth just that.
@@ -210,9 +224,12 @@ func (m *move) choose(p *Snapshot, want int) error {
 	for ; limit < 255 && counts[limit] < ties; limit++ {
 		ties -= counts[limit]
 	}
+	m.chosen, m.before = make([]uint64, len(worthOf)/64), make([]uint32, len(worthOf)/64)
 	return cmp.Or(err, eachSlot(func(slot uint32, home uint8) {
-		worth := int(m.chosen[slot])
-		m.chosen[slot] = 0
+		if slot%64 == 0 {
+			m.before[slot/64] = uint32(len(m.homes))
+		}
+		worth := int(worthOf[slot])
 		if !movable[home] || worth == 0 || worth > limit {
 			return
 		}
@@ -220,7 +237,8 @@ func (m *move) choose(p *Snapshot, want int) error {
 			ties--
 		}
 		if (worth < limit || ties >= 0) && m.Offer(m.rows.id(slot)) {
-			m.chosen[slot] = home
+			m.chosen[slot/64] |= 1 << (slot % 64)
+			m.homes = append(m.homes, home)
 		}
 	}))
 }
@@ -228,9 +246,9 @@ func (m *move) choose(p *Snapshot, want int) error {
 // take gives the tail the history of each chosen key up to a snapshot, and writes the copy that says so.
 //
 // A chosen slot may have been freed since, and even have another key. But one that has a value at an open snapshot
-// keeps its key, and the tail takes only the ids that it was offered.
+// keeps its key, and the tail takes it only if that is the one that it was offered.
 func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
-	moved := movedInfo{number, p.Seq(), p.slots, len(m.opts.Counters)}
+	moved := movedInfo{number, p.Seq(), p.slots, len(m.opts.Counters), p.edition.Moved.Keys}
 	spent, err := p.openSpent()
 	if err != nil {
 		return moved, err
@@ -255,10 +273,10 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 	var places []int
 	var ids []item.ID
 	histories := make([][]tail.Piece, min(chunkSlots, p.slots))
-	for chunk := range len(m.chosen) / chunkSlots {
+	for chunk := range 64 * len(m.chosen) / chunkSlots {
 		places, ids = places[:0], ids[:0]
-		for i, home := range m.chosen[chunk*chunkSlots:][:chunkSlots] {
-			if home != 0 {
+		for i := range chunkSlots {
+			if _, chosen := m.numberOf(uint32(chunk*chunkSlots + i)); chosen {
 				places, histories[i] = append(places, i), histories[i][:0]
 			}
 		}
@@ -286,13 +304,13 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 			return moved, err
 		}
 		for n, i := range places {
-			if slot := chunk*chunkSlots + i; m.Take(ids[n], histories[i]) {
+			if slot := chunk*chunkSlots + i; m.Take(int(m.before[chunk*chunkSlots/64])+n, ids[n], histories[i]) {
 				taken[slot/64] |= 1 << (slot % 64)
 			}
 		}
 	}
+	moved.Keys += int64(m.Taken())
 	if m.Taken() == 0 {
-		m.askForCheckpoint() // keys move only from files
 		return moved, errNothingMoves
 	}
 	return moved, m.folder.writeBlocks(fileName(movedKind, number), func(w *blockWriter) error {
@@ -325,7 +343,7 @@ func (m *move) mendAfter(err error) error {
 }
 
 // chosenKeys returns the chosen keys in order. The keys of a damaged file are not chosen again.
-func (m *move) chosenKeys() func() ([]byte, error) {
+func (m *move) chosenKeys() func() ([]byte, int, error) {
 	var sources []keySource
 	for _, k := range m.files {
 		next, read := k.source(), 0
@@ -338,16 +356,16 @@ func (m *move) chosenKeys() func() ([]byte, error) {
 				if isDamage(err) {
 					m.markUnmovable(k.Number)
 				}
-				if key == nil || err != nil || int(slot) < len(m.chosen) && m.chosen[slot] == k.Home {
-					return key, slot, err
+				if number, chosen := m.numberOf(slot); key == nil || err != nil || chosen && m.homes[number] == k.Home {
+					return key, uint32(number), err
 				}
 			}
 		})
 	}
 	next := mergeKeys(sources)
-	return func() ([]byte, error) {
-		key, _, err := next()
-		return key, err
+	return func() ([]byte, int, error) {
+		key, number, err := next()
+		return key, int(number), err
 	}
 }
 

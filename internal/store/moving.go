@@ -122,53 +122,66 @@ func (s *Store) retrying(due chan struct{}, what string, work func() (again bool
 
 var errNoRoom = fmt.Errorf("the disk has too little room for a new file of the tail: %w", syscall.ENOSPC)
 
+// leaving returns how many keys have moved and still have their slots. After a start that is all that ever have,
+// until forget has looked.
+func (s *Store) leaving() int {
+	return int(s.editions.now.Load().Moved.Keys - s.forgetting.moved.Load())
+}
+
+// moveDue reports whether too many keys are staying in memory.
+func (s *Store) moveDue() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.rows.keys-s.leaving() > s.aim()
+}
+
 func (s *Store) moveLoop() {
-	var asked uint64
+	var asked int64
 	var askedAt time.Time
 	s.retrying(s.mover.moveDue, "moving keys to the disk", func() (bool, error) {
-		due, moved, inUse := s.moveState()
-		if !due {
-			return false, nil
-		}
-		if moved == s.forgetting.moved.Load() {
-			return true, s.moveIfDue()
-		}
-		// The last move's slots are freed after a checkpoint, once no snapshot needs them.
-		if !inUse && (asked != moved || time.Since(askedAt) > 30*s.opts.limits.retry) {
-			asked, askedAt = moved, time.Now()
+		// Slots are freed after a checkpoint, once no snapshot needs them.
+		crowded, freeable := s.freeable()
+		if crowded && freeable > s.forgetting.moved.Load() && (asked != freeable || time.Since(askedAt) > 30*s.opts.limits.retry) {
+			asked, askedAt = freeable, time.Now()
 			s.askForCheckpoint()
 		}
-		return true, nil
+		return crowded, s.moveIfDue()
 	})
 }
 
-// moveState reports whether memory has too many keys, the number of the last move, and whether a snapshot from
-// before that is open. If memory has far too many it closes those: updates are never refused for a snapshot's sake.
-func (s *Store) moveState() (due bool, moved uint64, inUse bool) {
+// freeable reports whether memory has too many keys, and how many have moved for every open snapshot. If it has far
+// too many, and the last move was a while ago, it closes the snapshots from before that. Updates come first.
+func (s *Store) freeable() (crowded bool, moved int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	moved = s.editions.now.Load().Moved.Number
-	if s.excess() > s.opts.limits.spareKeys*2/3 {
+	if s.excess() > s.opts.limits.spareKeys*2/3 && time.Since(s.editions.adoptedAt) > 15*s.opts.limits.retry {
 		for _, p := range slices.Clone(s.undo.pins) {
-			if !p.internal && p.edition.Moved.Number < moved {
+			if !p.internal && p.edition.Moved.Number < s.editions.now.Load().Moved.Number {
 				p.closeLocked()
 				s.metrics.snapshotsShed.Inc()
 			}
 		}
 	}
-	return s.rows.keys > s.aim(), moved, s.oldestEdition().Moved.Number < moved
+	return s.rows.keys > s.aim(), s.oldestEdition().Moved.Keys
 }
 
 func (s *Store) moveIfDue() error {
+	if !s.moveDue() {
+		return nil
+	}
 	end, err := s.takeTurn()
 	if err != nil {
 		return err
 	}
 	defer end()
-	if due, moved, _ := s.moveState(); !due || moved != s.forgetting.moved.Load() {
+	s.mu.RLock()
+	unfiled := s.fresh.len() > 0 || s.frozen != nil
+	s.mu.RUnlock()
+	err = s.move()
+	if unfiled && errors.Is(err, errNothingMoves) { // keys move only from files
+		s.askForCheckpoint()
 		return nil
 	}
-	err = s.move()
 	if err != nil && !errors.Is(err, ErrSnapshotLost) {
 		s.mover.failure.Store(&err)
 	}

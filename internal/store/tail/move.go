@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
-	"sort"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/offheap"
@@ -21,7 +19,10 @@ type Move struct {
 	*Tail
 	edges    Edges
 	parts    []*part   // with the records that have been taken over marked dead
-	arrivals []arrival // in id order, from Recall on
+	arrivals []arrival // in the order of their offers
+	states   []state
+	// order has the first bits of each arrival's id above its number, in the order of the ids.
+	order []uint64
 	// histories has those that arrivals point to, each after its length.
 	histories []byte
 	taken     int
@@ -31,36 +32,46 @@ type Move struct {
 	encoded []byte
 }
 
+// A move has under 1<<numberBits candidates.
+const (
+	numberBits = 24
+	numberMask = 1<<numberBits - 1
+)
+
 type arrival struct {
 	id item.ID
-	// Until it is taken these three are of its old record, if it has one. Then they are of the new one.
+	// Until it is taken these are of its old record, if it has one. Then they are of the new one.
 	history, rank uint32
-	part          uint16
-	state         uint8
 }
 
+// A state is one of these, or returning plus the place of the part that has the arrival's old record.
+type state uint16
+
 const (
-	offered uint8 = iota
-	returning
+	offered state = iota
 	declined
 	taken
+	returning
 )
 
 // NewMove starts a move of at most so many keys.
 func (t *Tail) NewMove(most int) *Move {
+	most = min(most, numberMask)
 	return &Move{
-		Tail: t, parts: slices.Clone(t.parts),
-		arrivals: offheap.Make[arrival](most)[:0], histories: offheap.Make[byte](t.config.MoveBytes)[:0],
+		Tail: t, parts: slices.Clone(t.parts), arrivals: offheap.Make[arrival](most)[:0], states: offheap.Make[state](most),
+		order: offheap.Make[uint64](most), histories: offheap.Make[byte](t.config.MoveBytes)[:0],
 	}
 }
 
 // Free gives back the move's memory.
 func (m *Move) Free() {
 	offheap.Release(&m.arrivals)
+	offheap.Release(&m.states)
+	offheap.Release(&m.order)
 	offheap.Release(&m.histories)
 }
 
-// Offer names a key that may move. It returns false if the move has as many as it can take.
+// Offer names a key that may move. Candidates are numbered from 0. It returns false if the move has as many as it can take.
 func (m *Move) Offer(id item.ID) bool {
 	if len(m.arrivals) == cap(m.arrivals) {
 		return false
@@ -92,66 +103,78 @@ func (m *Move) Recall(unreadable func(error)) error {
 	}
 	for place, p := range m.parts {
 		c, failed := p.bucketCursor(8*len(m.arrivals) > p.buckets()), -1
-		for i := 0; i < len(m.arrivals); {
-			if i%1024 == 0 {
+		for rest, steps := m.order, 0; len(rest) > 0; steps++ {
+			if steps%1024 == 0 {
 				if err := m.config.Background(); err != nil {
 					return err
 				}
 			}
-			// Two ids in one move may well share their first half, in some fleet's lifetime.
-			hi, first := m.arrivals[i].id.Hi, i
-			for i < len(m.arrivals) && m.arrivals[i].id.Hi == hi {
-				i++
-			}
-			same := m.arrivals[first:i]
-			if p.bucketOf(hi) != failed {
-				err := c.within(idRange{hi, hi}, func(id item.ID, rank int, history []byte) {
-					if j := slices.IndexFunc(same, func(a arrival) bool { return a.id == id }); j >= 0 && !p.dead.has(rank) {
-						m.recall(&same[j], place, rank, history)
+			alike := rest[:alikeIn(rest)]
+			r := idRange{rest[0] &^ numberMask, rest[0] | numberMask}
+			rest = rest[len(alike):]
+			if p.bucketOf(r.first) > failed {
+				err := c.within(r, func(id item.ID, rank int, history []byte) {
+					for _, word := range alike {
+						if number := word & numberMask; m.arrivals[number].id == id && !p.dead.has(rank) {
+							m.recall(number, place, rank, history)
+						}
 					}
 				})
 				if err == nil {
 					continue
 				}
-				failed = p.bucketOf(hi)
+				failed = p.bucketOf(r.last)
 				unreadable(err)
 			}
-			for j := range same {
-				same[j].state = declined
+			for _, word := range alike {
+				m.states[word&numberMask] = declined
 			}
 		}
 	}
 	return nil
 }
 
-func (m *Move) recall(a *arrival, part, rank int, history []byte) {
+// alikeIn returns how many words at the start of order have the same bits of their ids.
+func alikeIn(order []uint64) int {
+	n := 1
+	for n < len(order) && order[n]>>numberBits == order[0]>>numberBits {
+		n++
+	}
+	return n
+}
+
+func (m *Move) recall(number uint64, part, rank int, history []byte) {
 	at, kept := m.keep(history, cap(m.histories)*3/5) // Take needs room for it again, and more
-	if !kept {
-		a.state = declined
-	} else if a.state == offered {
-		*a = arrival{a.id, at, uint32(rank), uint16(part), returning}
+	if a := &m.arrivals[number]; !kept {
+		m.states[number] = declined
+	} else if m.states[number] == offered {
+		a.history, a.rank, m.states[number] = at, uint32(rank), returning+state(part)
 	}
 }
 
 // sortArrivals deals them by the first byte of their ids, and then sorts each heap, so that it can be paced.
 func (m *Move) sortArrivals() error {
-	all := m.arrivals
-	var next, ends [256]int
-	for i := range all {
-		ends[all[i].id.Hi>>56]++
+	var starts [257]int
+	for i := range m.arrivals {
+		starts[m.arrivals[i].id.Hi>>56+1]++
 	}
-	for b := 1; b < 256; b++ {
-		next[b], ends[b] = ends[b-1], ends[b-1]+ends[b]
+	for b := range 256 {
+		starts[b+1] += starts[b]
 	}
-	first := 0
-	for b, end := range &ends {
-		for next[b] < end {
-			to := &next[all[next[b]].id.Hi>>56]
-			all[next[b]], all[*to] = all[*to], all[next[b]]
-			*to++
+	m.order = m.order[:len(m.arrivals)]
+	next := starts
+	for i := range m.arrivals {
+		hi := m.arrivals[i].id.Hi
+		m.order[next[hi>>56]] = hi&^numberMask | uint64(i)
+		next[hi>>56]++
+	}
+	for b := range 256 {
+		heap := m.order[starts[b]:starts[b+1]]
+		for slices.Sort(heap); len(heap) > 0; {
+			n := alikeIn(heap)
+			slices.SortFunc(heap[:n], func(a, b uint64) int { return m.arrivals[a&numberMask].id.Compare(m.arrivals[b&numberMask].id) })
+			heap = heap[n:]
 		}
-		slices.SortFunc(all[first:end], func(a, b arrival) int { return a.id.Compare(b.id) })
-		first = end
 		if err := m.config.Background(); err != nil {
 			return err
 		}
@@ -159,35 +182,21 @@ func (m *Move) sortArrivals() error {
 	return nil
 }
 
-// find returns the arrival with an id, or nil. Ids are uniform, so it lies within a few deviations of a guess.
-func (m *Move) find(id item.ID) *arrival {
-	all := m.arrivals
-	guess, reach := int(float64(id.Hi)/(1<<64)*float64(len(all))), 2*int(math.Sqrt(float64(len(all))))
-	if first, end := max(guess-reach, 0), min(guess+reach, len(all)); first < end && all[first].id.Hi < id.Hi && id.Hi < all[end-1].id.Hi {
-		all = all[first:end]
-	}
-	i := sort.Search(len(all), func(i int) bool { return all[i].id.Compare(id) >= 0 })
-	if i == len(all) || all[i].id != id {
-		return nil
-	}
-	return &all[i]
-}
-
 // Begin gives the edges of the snapshot from which Take will get its histories.
 func (m *Move) Begin(edges Edges) { m.edges = edges }
 
 // Take adds to a candidate's record all that memory has for it, and reports whether it did. From the Result on,
-// memory must count none of that.
-func (m *Move) Take(id item.ID, history []Piece) bool {
-	a := m.find(id)
-	if a == nil || a.state >= declined || len(history) == 0 {
+// memory must count none of that. It declines a history that is of another id.
+func (m *Move) Take(number int, id item.ID, history []Piece) bool {
+	a, was := &m.arrivals[number], m.states[number]
+	if a.id != id || was == declined || was == taken || len(history) == 0 {
 		return false
 	}
 	m.pieces = m.pieces[:0]
 	var lastCut uint64
-	if a.state == returning {
+	if was >= returning {
 		var ok bool
-		m.pieces, ok = m.parts[a.part].history(m.pieces, m.historyOf(a))
+		m.pieces, ok = m.parts[was-returning].history(m.pieces, m.historyOf(a))
 		if !ok || len(m.pieces) == 0 {
 			return false
 		}
@@ -206,15 +215,15 @@ func (m *Move) Take(id item.ID, history []Piece) bool {
 	if !kept {
 		return false
 	}
-	if a.state == returning {
-		if m.parts[a.part] == m.Tail.parts[a.part] {
-			m.parts[a.part] = m.parts[a.part].clone()
+	if was >= returning {
+		if m.parts[was-returning] == m.Tail.parts[was-returning] {
+			m.parts[was-returning] = m.parts[was-returning].clone()
 		}
-		p := m.parts[a.part]
+		p := m.parts[was-returning]
 		p.dead.set(int(a.rank))
 		p.live[cutsUpTo(p.Cuts, lastCut)-1]--
 	}
-	a.history, a.state = at, taken
+	a.history, m.states[number] = at, taken
 	m.taken++
 	return true
 }
@@ -222,17 +231,17 @@ func (m *Move) Take(id item.ID, history []Piece) bool {
 // Taken returns how many keys the move has taken.
 func (m *Move) Taken() int { return m.taken }
 
-// Write writes the run. Next gives the candidates' keys in rising order, and then nil.
-func (m *Move) Write(number uint64, add Writer, next func() ([]byte, error)) (RunInfo, error) {
+// Write writes the run. Next gives the candidates' keys in rising order with their numbers, and then nil.
+func (m *Move) Write(number uint64, add Writer, next func() (key []byte, number int, err error)) (RunInfo, error) {
 	w := newRunWriter(m.config, number, m.edges, add)
 	for {
-		key, err := next()
+		key, i, err := next()
 		if err := cmp.Or(err, w.err); err != nil {
 			return RunInfo{}, err
 		} else if key == nil {
 			break
 		}
-		if a := m.find(m.config.Secret.ID(key)); a != nil && a.state == taken {
+		if a := &m.arrivals[i]; m.states[i] == taken && a.id == m.config.Secret.ID(key) {
 			a.rank = uint32(w.addKey(key, m.historyOf(a)))
 		}
 	}
@@ -240,8 +249,8 @@ func (m *Move) Write(number uint64, add Writer, next func() ([]byte, error)) (Ru
 		return RunInfo{}, ErrNoText
 	}
 	w.endKeys()
-	for i := range m.arrivals {
-		if a := &m.arrivals[i]; a.state == taken && w.err == nil {
+	for _, word := range m.order {
+		if a := &m.arrivals[word&numberMask]; m.states[word&numberMask] == taken && w.err == nil {
 			w.addID(a.id, int(a.rank), m.historyOf(a))
 		}
 	}

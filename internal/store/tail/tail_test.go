@@ -78,8 +78,8 @@ func (r *rig) move(histories map[string][]Piece) (declined []string) {
 	}
 	must(0, m.Recall(func(error) {}))
 	m.Begin(r.edges)
-	for _, key := range keys {
-		if m.Take(secret.ID([]byte(key)), histories[key]) {
+	for i, key := range keys {
+		if m.Take(i, secret.ID([]byte(key)), histories[key]) {
 			r.pieces[key] = append(r.pieces[key], histories[key]...)
 		} else {
 			declined = append(declined, key)
@@ -89,11 +89,12 @@ func (r *rig) move(histories map[string][]Piece) (declined []string) {
 		return declined
 	}
 	file := new(memoryFile)
-	info := must(m.Write(0, file.add, func() (key []byte, _ error) {
-		if len(keys) > 0 {
-			key, keys = []byte(keys[0]), keys[1:]
+	i := -1
+	info := must(m.Write(0, file.add, func() ([]byte, int, error) {
+		if i++; i == len(keys) {
+			return nil, 0, nil
 		}
-		return key, nil
+		return []byte(keys[i]), i, nil
 	}))
 	r.Tail = m.Result(must(OpenRun(info, file)))
 	return declined
