@@ -267,7 +267,10 @@ func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
 	})
 	slices.SortFunc(placed, func(a, b valued) int { return a.id.Compare(b.id) })
 	if table.join != nil {
-		return cmp.Or(table.Err(), checkRests(dirs, rests, placed, sums), checkGuides(table, &levels, total), table.Err())
+		if err := table.Err(); err != nil {
+			return err
+		}
+		return cmp.Or(checkRests(dirs, rests, placed, sums), checkGuides(table, &levels, total), table.Err())
 	}
 	if !slices.Equal(placed, all) || rests != nil {
 		return fmt.Errorf("ByDirectory(%q) has %d items, want %d, or some are misplaced (%v)", dirs, len(placed), len(all), table.Err())
