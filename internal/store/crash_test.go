@@ -27,7 +27,7 @@ var (
 func TestPowerLoss(t *testing.T) { losePower(t, 0) }
 
 // Here the power also fails at each step of moving keys to the tail, and of merging its runs.
-func TestPowerLossWithATail(t *testing.T) { losePower(t, 24) }
+func TestPowerLossWithATail(t *testing.T) { losePower(t, tier.Size(60, 30)) }
 
 func losePower(t *testing.T, memoryKeys int) {
 	t.Parallel()
@@ -154,8 +154,8 @@ func (r *crashRun) run(batches int) error {
 		losses := r.losses
 		r.losses = nil
 		r.mu.Unlock()
-		for _, loss := range losses {
-			if err := r.check(loss, r.rng.IntN(20) == 0); err != nil {
+		for _, loss := range losses { // moves have many more steps, so fewer of those are followed by a second loss
+			if err := r.check(loss, r.rng.IntN(20+10*r.memoryKeys) == 0); err != nil {
 				return fmt.Errorf("power loss before a %s, at batch %d: %w", loss.before, n, err)
 			}
 		}

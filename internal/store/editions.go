@@ -4,10 +4,12 @@ package store
 // much of each slot's is in that tail. Memory counts only the rest.
 //
 // So moving counts to the tail changes no row. It makes a new edition, which a checkpoint then saves and gives to
-// new snapshots. Older snapshots go on with the old one, and both give the same answers. Only when the last
-// of those has closed are the slots freed, just as those that a retention has emptied (forget.go).
+// new tables. An edition is made from the oldest open snapshot, so it serves that one and all later ones. Open
+// tables go on with the old edition, which gives the same answers. Only when the last of those has closed are the
+// slots freed, just as those that a retention has emptied (forget.go).
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -77,7 +79,7 @@ func (t *edition) fileOf(name string) *runFile {
 // editions has the store's editions. It is changed under Store.mu, and loses one only under filesMu too.
 type editions struct {
 	config tail.Config
-	// now is the one for new snapshots, which the last checkpoint has. Next is waiting for a checkpoint, or is nil.
+	// now is the one for new tables, which the last checkpoint has. Next is waiting for a checkpoint, or is nil.
 	now       atomic.Pointer[edition]
 	next      *edition
 	adoptedAt time.Time // of the last move
@@ -176,12 +178,21 @@ func (es *editions) keepOnly(kept []*edition) {
 	es.open = kept
 }
 
+// useEdition keeps the files of an edition, or with nil of the present one, until the snapshot closes. The caller holds Store.mu.
+func (p *Snapshot) useEdition(e *edition) *edition {
+	e = cmp.Or(e, p.store.editions.now.Load())
+	p.editions = append(p.editions, e)
+	return e
+}
+
 // oldestEdition returns the one in use that has moved least. The caller holds s.mu.
 func (s *Store) oldestEdition() *edition {
 	oldest := s.editions.now.Load()
 	for _, p := range s.undo.pins {
-		if p.edition.Moved.Number < oldest.Moved.Number {
-			oldest = p.edition
+		for _, e := range p.editions {
+			if e.Moved.Number < oldest.Moved.Number {
+				oldest = e
+			}
 		}
 	}
 	return oldest
@@ -262,7 +273,7 @@ func (s *Store) askForCheckpoint() {
 	s.queue.signal()
 }
 
-// tidyTail closes the editions that no snapshot uses, and removes the tail's files that no other has.
+// tidyTail closes the editions that no table uses, and removes the tail's files that no other has.
 func (s *Store) tidyTail() error {
 	// Whatever is listed first is by then being made, or is in an edition, or never will be.
 	names, err := s.folder.fs.List(s.folder.dir)
@@ -298,7 +309,7 @@ func (s *Store) tidyTail() error {
 func (s *Store) usesEdition(t *edition) bool {
 	es := &s.editions
 	return t == es.now.Load() || t == es.next || slices.Contains(es.making, t.Dead) ||
-		slices.ContainsFunc(s.undo.pins, func(p *Snapshot) bool { return p.edition == t })
+		slices.ContainsFunc(s.undo.pins, func(p *Snapshot) bool { return slices.Contains(p.editions, t) })
 }
 
 // distinctKeys counts once the keys that are in both memory and the tail, if the tail can be read. The caller may read the rows.
@@ -380,9 +391,10 @@ func (f *runFile) member() (member, error) { return f.memberWith(f.patch.Load())
 func (s *Store) findBadRuns() {
 	s.mu.Lock()
 	p := s.pinLocked(s.opts.Now(), false)
+	e := p.useEdition(nil)
 	s.mu.Unlock()
 	defer p.Close()
-	for _, run := range p.edition.Tail.Runs() {
+	for _, run := range e.Tail.Runs() {
 		f := run.File().(*runFile)
 		again, err := f.openAgain(true)
 		if err != nil {

@@ -35,16 +35,17 @@ func (s *Store) forget() (err error) {
 	s.mu.Lock()
 	p := s.pinLocked(s.opts.Now(), true)
 	oldest := s.undo.pins[0].duplicateLocked()
-	oldest.internal, oldest.edition = true, s.oldestEdition()
+	oldest.internal = true
+	e := oldest.useEdition(s.oldestEdition())
 	s.mu.Unlock()
 	defer p.Close()
-	f, horizon, moved := &s.forgetting, oldest.manifest.Horizon, oldest.edition.Moved.Keys
+	f, horizon, moved := &s.forgetting, oldest.manifest.Horizon, e.Moved.Keys
 	if horizon <= f.horizon.Load() && moved <= f.moved.Load() {
 		oldest.Close()
 		return nil
 	}
 	defer func() { s.mover.forgot(err) }()
-	m, err := oldest.openSpent()
+	m, err := oldest.openSpent(e)
 	oldest.Close()
 	if err != nil {
 		return err
@@ -98,9 +99,9 @@ type spentReader struct {
 	scratch column
 }
 
-func (p *Snapshot) openSpent() (*spentReader, error) {
+func (p *Snapshot) openSpent(e *edition) (*spentReader, error) {
 	horizon := p.manifest.Horizon
-	r, err := spanKey{sinceSeq: horizon, moved: p.edition.movedAfter(horizon)}.open(p)
+	r, err := spanKey{sinceSeq: horizon, moved: e.movedAfter(horizon)}.open(p)
 	return &spentReader{spanReader: r}, err
 }
 

@@ -153,9 +153,10 @@ func (g *group) hasNewKey(b *Batch) (bool, error) {
 func (g *group) movedTotals(ids []item.ID) ([][item.MaxCounters]uint64, error) {
 	g.mu.Lock()
 	p := g.pinLocked(g.opts.Now(), true)
+	e := p.useEdition(nil)
 	g.mu.Unlock()
 	defer p.Close()
-	totals, err := p.edition.Totals(ids, g.manifest.Horizon)
+	totals, err := e.Totals(ids, g.manifest.Horizon)
 	if err != nil {
 		g.noteDamage(err)
 		return nil, fmt.Errorf("%w: %w", ErrDisk, err)

@@ -17,6 +17,7 @@ import (
 type move struct {
 	*Store
 	*tail.Move
+	from  *edition
 	files []*keyFile
 	// chosen has a bit for each slot whose key may move, and before has how many are set in the words before each.
 	// So a candidate's number is found within the processor's cache.
@@ -47,7 +48,8 @@ func (s *Store) move() error {
 	}
 	number, end := s.beginFiles()
 	defer end()
-	m := &move{Store: s, Move: s.editions.now.Load().NewMove(want)}
+	from := s.editions.now.Load()
+	m := &move{Store: s, Move: from.NewMove(want), from: from}
 	run, moved, err := m.write(number, want)
 	m.Free()
 	for _, file := range m.files {
@@ -65,12 +67,12 @@ func (s *Store) move() error {
 }
 
 func (m *move) write(number uint64, want int) (run *tail.Run, moved movedInfo, err error) {
-	err = m.withPin(func(p *Snapshot) error { return m.choose(p, want) })
+	err = m.withOldest(func(p *Snapshot) error { return m.choose(p, want) })
 	if err == nil {
 		err = m.Recall(m.noteDamage)
 	}
 	if err == nil {
-		err = m.withPin(func(p *Snapshot) (err error) {
+		err = m.withOldest(func(p *Snapshot) (err error) {
 			moved, err = m.take(p, number)
 			return err
 		})
@@ -82,10 +84,16 @@ func (m *move) write(number uint64, want int) (run *tail.Run, moved movedInfo, e
 	return run, moved, err
 }
 
-func (s *Store) withPin(f func(*Snapshot) error) error {
+// withOldest calls f with a twin of the oldest open snapshot, or with a new one if there is none.
+func (s *Store) withOldest(f func(*Snapshot) error) error {
 	s.mu.Lock()
-	now, _ := s.now()
-	p := s.pinLocked(now, false)
+	var p *Snapshot
+	if len(s.undo.pins) == 0 {
+		p = s.pinLocked(s.opts.Now(), false)
+	} else {
+		p = s.undo.pins[0].duplicateLocked()
+		p.internal = false
+	}
 	s.mu.Unlock()
 	defer p.Close()
 	return f(p)
@@ -123,7 +131,7 @@ const busyWorth = 16
 
 // choose offers the keys that are worth least.
 func (m *move) choose(p *Snapshot, want int) error {
-	spent, err := p.openSpent()
+	spent, err := p.openSpent(m.from)
 	if err != nil {
 		return err
 	}
@@ -219,8 +227,17 @@ func (m *move) choose(p *Snapshot, want int) error {
 			counts[worthOf[slot]]++
 		}
 	})
+	// The largest stay, even if the snapshot is so old that it has few others.
+	ties := -m.aim() / 4
+	for _, n := range counts[1:] {
+		ties += n
+	}
+	if ties < max(want/4, 1) {
+		return cmp.Or(err, errNothingMoves)
+	}
 	// All that are worth less than limit move, and so many of those that are worth just that.
-	limit, ties := 1, want
+	limit := 1
+	ties = min(ties, want)
 	for ; limit < 255 && counts[limit] < ties; limit++ {
 		ties -= counts[limit]
 	}
@@ -248,8 +265,8 @@ func (m *move) choose(p *Snapshot, want int) error {
 // A chosen slot may have been freed since, and even have another key. But one that has a value at an open snapshot
 // keeps its key, and the tail takes it only if that is the one that it was offered.
 func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
-	moved := movedInfo{number, p.Seq(), p.slots, len(m.opts.Counters), p.edition.Moved.Keys}
-	spent, err := p.openSpent()
+	moved := movedInfo{number, p.Seq(), p.slots, len(m.opts.Counters), m.from.Moved.Keys}
+	spent, err := p.openSpent(m.from)
 	if err != nil {
 		return moved, err
 	}

@@ -25,6 +25,9 @@ type mover struct {
 	failure atomic.Pointer[error]
 	// base is the fewest keys that memory has had since the start. A folder may open with far more than MemoryKeys.
 	base atomic.Int64
+	// blocker is the snapshot that was too old for the last move to find any keys in it. It is guarded by Store.mu, as is blockedAt.
+	blocker   *Snapshot
+	blockedAt time.Time
 	// untidy is set if the folder may have files of the tail that nobody needs, and rewrite if the file of the dead may be damaged.
 	untidy, rewrite atomic.Bool
 }
@@ -128,11 +131,11 @@ func (s *Store) leaving() int {
 	return int(s.editions.now.Load().Moved.Keys - s.forgetting.moved.Load())
 }
 
-// moveDue reports whether too many keys are staying in memory.
+// moveDue reports whether too many keys are staying in memory, and a move could help.
 func (s *Store) moveDue() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.rows.keys-s.leaving() > s.aim()
+	return s.rows.keys-s.leaving() > s.aim() && (s.mover.blocker == nil || s.mover.blocker.closed)
 }
 
 func (s *Store) moveLoop() {
@@ -149,17 +152,18 @@ func (s *Store) moveLoop() {
 	})
 }
 
-// freeable reports whether memory has too many keys, and how many have moved for every open snapshot. If it has far
-// too many, and the last move was a while ago, it closes the snapshots from before that. Updates come first.
+// freeable reports whether memory has too many keys, and how many have moved for every open table.
+// If it has far too many, it closes the snapshots that have been in the way for a while. Updates come first.
 func (s *Store) freeable() (crowded bool, moved int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.excess() > s.opts.limits.spareKeys*2/3 && time.Since(s.editions.adoptedAt) > 15*s.opts.limits.retry {
-		for _, p := range slices.Clone(s.undo.pins) {
-			if !p.internal && p.edition.Moved.Number < s.editions.now.Load().Moved.Number {
-				p.closeLocked()
-				s.metrics.snapshotsShed.Inc()
-			}
+	now, patience := s.editions.now.Load(), 15*s.opts.limits.retry
+	for _, p := range slices.Clone(s.undo.pins) {
+		reads := slices.ContainsFunc(p.editions, func(e *edition) bool { return e.Moved.Number < now.Moved.Number })
+		inTheWay := reads && time.Since(s.editions.adoptedAt) > patience || p == s.mover.blocker && time.Since(s.mover.blockedAt) > patience
+		if inTheWay && !p.internal && s.excess() > s.opts.limits.spareKeys*2/3 {
+			p.closeLocked()
+			s.metrics.snapshotsShed.Inc()
 		}
 	}
 	return s.rows.keys > s.aim(), s.oldestEdition().Moved.Keys
@@ -174,17 +178,35 @@ func (s *Store) moveIfDue() error {
 		return err
 	}
 	defer end()
+	var old *Snapshot
 	s.mu.RLock()
+	if pins := s.undo.pins; len(pins) > 0 && pins[0].Seq() < s.manifest.Seq {
+		old = pins[0]
+	}
 	unfiled := s.fresh.len() > 0 || s.frozen != nil
 	s.mu.RUnlock()
 	err = s.move()
-	if unfiled && errors.Is(err, errNothingMoves) { // keys move only from files
+	nothing := errors.Is(err, errNothingMoves)
+	if nothing && unfiled { // keys move only from files
 		s.askForCheckpoint()
-		return nil
 	}
-	if err != nil && !errors.Is(err, ErrSnapshotLost) {
+	switch {
+	case nothing && old != nil:
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.mover.blocker == nil { // else they are one crowd of old snapshots
+			s.mover.blockedAt = time.Now()
+		}
+		s.mover.blocker = old
+		return nil
+	case nothing && unfiled:
+		return nil
+	case err != nil && !errors.Is(err, ErrSnapshotLost):
 		s.mover.failure.Store(&err)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mover.blocker = nil
 	return err
 }
 
@@ -206,8 +228,9 @@ func (s *Store) mergeLoop() {
 // nextMerge leaves half the room on the disk alone.
 func (s *Store) nextMerge() (m *tail.Merge) {
 	if len(s.editions.now.Load().editionInfo.Runs) > 0 {
-		_ = s.withPin(func(p *Snapshot) error {
-			m = p.edition.NextMerge(p.edges(), s.room()/2)
+		now := s.editions.now.Load() // first, so that the snapshot is no older than those that it was made from
+		_ = s.withOldest(func(p *Snapshot) error {
+			m = now.NextMerge(p.edges(), s.room()/2)
 			return nil
 		})
 	}
@@ -277,8 +300,7 @@ func (s *Store) rehearseEdition(t *edition) {
 		was.mu.Unlock()
 		if scanned {
 			p := s.Pin()
-			_ = p.write(func() { p.edition = t })
-			if table, err := p.tableOf(was.tallyKey); err == nil {
+			if table, err := p.tableOf(was.tallyKey, t); err == nil {
 				table.rehearse(listed)
 			}
 			p.Close()

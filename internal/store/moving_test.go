@@ -84,7 +84,7 @@ func TestATableStaysRightWhileItsKeysMove(t *testing.T) {
 			m.add(c.Load(), crowdOut(t, s, fmt.Sprint("/b/", items, "/"), 100, 7))
 		}
 	}
-	if items != 200 || p.edition == s.editions.now.Load() {
+	if items != 200 || table.edition == s.editions.now.Load() {
 		t.Fatalf("it gave %d items, or none moved meanwhile (%v)", items, table.Err())
 	}
 	wantError(t, m.check(rng, p, item.Selection{Prefix: "/a/1"}), nil)
@@ -322,13 +322,13 @@ func TestTheKeysOfAnOlderFolderMove(t *testing.T) {
 			defer s.Close()
 			settle(s)
 			p := s.Pin()
-			if memoryKeys > 0 && s.keys() > memoryKeys && p.edition.Moved.Keys == 0 {
+			if memoryKeys > 0 && s.keys() > memoryKeys && s.editions.now.Load().Moved.Keys == 0 {
 				t.Errorf("%s: no key has moved", entry.Name())
 			}
 			edges := append([]uint64{p.manifest.Horizon}, p.edges().Cuts...)
 			for i, since := range edges {
 				for _, until := range edges[i+1:] {
-					table := must(p.tableOf(tallyKey{spanKey: spanKey{counter: i % 2, sinceSeq: since, untilSeq: until % p.Seq()}}))
+					table := must(p.tableOf(tallyKey{spanKey: spanKey{counter: i % 2, sinceSeq: since, untilSeq: until % p.Seq()}}, nil))
 					for id, value := range table.Above(0) {
 						key, _ := table.Key(id)
 						all = append(all, fmt.Sprint(since, until, key, value))

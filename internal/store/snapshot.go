@@ -210,7 +210,6 @@ type Snapshot struct {
 	epoch     uint64
 	store     *Store
 	manifest  *manifest
-	edition   *edition
 	takenAt   time.Time
 	known     bool // takenAt is by a known timeline
 	confirmed bool // the asker has agreed with the timeline, so its provisional times hold
@@ -227,8 +226,9 @@ type Snapshot struct {
 	passed  int64
 
 	// Guarded by store.mu.
-	closed bool
-	held   []*tally // once for each open table
+	closed   bool
+	held     []*tally   // once for each open table
+	editions []*edition // likewise
 }
 
 // Pin returns the present state, which holds every acknowledged batch. The
@@ -267,7 +267,7 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
 	h := &s.undo
 	p := &Snapshot{
-		store: s, epoch: s.epoch, manifest: s.manifest, edition: s.editions.now.Load(), takenAt: now, doubted: s.doubted || s.unsure,
+		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure,
 		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal,
 	}
 	for counter := range s.changes {
@@ -296,7 +296,7 @@ func (p *Snapshot) closeLocked() {
 	for _, t := range p.held {
 		t.holders--
 	}
-	p.held = nil
+	p.held, p.editions = nil, nil
 }
 
 // Epoch is new each time that the store is opened, or finds that it was reverted with its memory.
@@ -421,7 +421,7 @@ func (p *Snapshot) column(chunk, counter int, values *column) error {
 // duplicateLocked pins an open snapshot once more. The caller holds store.mu.
 func (p *Snapshot) duplicateLocked() *Snapshot {
 	h, twin := &p.store.undo, *p
-	twin.held = nil
+	twin.held, twin.editions = nil, nil
 	h.pins = slices.Insert(h.pins, slices.Index(h.pins, p), &twin)
 	return &twin
 }

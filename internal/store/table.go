@@ -24,6 +24,7 @@ type Table struct {
 	snapshot      *Snapshot
 	sinceSeq, seq uint64
 	tally         *tally // nil if the window is empty
+	edition       *edition
 	// join has the selection's part in the tail, if there may be one. The methods named hot read the rest.
 	join *tail.Join
 
@@ -81,25 +82,29 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 	if until == p.Seq() {
 		key.untilSeq = 0
 	}
-	t, err := p.tableOf(key)
+	t, err := p.tableOf(key, nil)
 	if err == nil {
 		t.lost = lost
 	}
 	return t, err
 }
 
-// tableOf returns the table of a selection whose window is not empty, in the snapshot's own edition.
-func (p *Snapshot) tableOf(key tallyKey) (*Table, error) {
+// tableOf returns the table of a selection whose window is not empty. It reads an edition of the tail, or with nil the present one.
+func (p *Snapshot) tableOf(key tallyKey, e *edition) (*Table, error) {
 	t := &Table{snapshot: p, sinceSeq: key.sinceSeq, seq: cmp.Or(key.untilSeq, p.Seq())}
-	key.moved = p.edition.movedAfter(key.sinceSeq)
-	cold := p.edition.Select(tail.Query{
+	err := p.write(func() {
+		t.edition = p.useEdition(e)
+		key.moved = t.edition.movedAfter(key.sinceSeq)
+		t.tally = p.store.tallies.hold(p, key)
+	})
+	if err != nil {
+		return nil, err
+	}
+	cold := t.edition.Select(tail.Query{
 		Counter: key.counter, Since: key.sinceSeq, Until: cmp.Or(key.untilSeq, math.MaxUint64), Prefix: key.keys.prefix, Filter: key.keys.filter, Depth: key.depth,
 	})
 	if cold != nil {
 		t.join = &tail.Join{Hot: hotTable{t}, Cold: cold, Fail: func(err error) { t.ok(err) }}
-	}
-	if err := p.write(func() { t.tally = p.store.tallies.hold(p, key) }); err != nil {
-		return nil, err
 	}
 	return t, nil
 }
@@ -111,8 +116,14 @@ func (t *Table) Lost() item.Loss { return t.lost }
 // room. No other method may be running. Closing the snapshot does as much.
 func (t *Table) Close() {
 	t.ok(ErrSnapshotLost)
-	_ = t.snapshot.write(t.release) // a closed snapshot holds nothing
-	t.tally = nil
+	p := t.snapshot
+	_ = p.write(func() { // a closed snapshot holds nothing
+		t.release()
+		if i := slices.Index(p.editions, t.edition); i >= 0 {
+			p.editions = slices.Delete(p.editions, i, i+1)
+		}
+	})
+	t.tally, t.edition = nil, nil
 }
 
 // Abandon makes the table fail, so that it starts no more work. Other methods may be running, and it must still be closed.
