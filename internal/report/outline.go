@@ -156,10 +156,9 @@ func (o *outliner) allowFor(rest item.Rest) {
 	o.residual = min(o.residual+rest.Sum, item.MaxValue)
 	for _, it := range all {
 		if raised(it.value) > o.threshold.Ceiling() {
-			o.large = append(o.large, outlined{it.fingerprint, raised(it.value)})
-		} else {
-			o.residual = min(o.residual+it.value, item.MaxValue)
+			it.value = raised(it.value)
 		}
+		o.add(it)
 	}
 }
 

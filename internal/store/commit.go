@@ -193,8 +193,11 @@ func (s *Store) commitLoop() {
 		}
 		s.logTime()
 		held, slowed, refusal := s.paceCheckpoints()
-		patience = nil
-		if waited, any := s.queue.longestWait(); any && !held && waited < s.opts.limits.patience && (slowed || s.crowded()) {
+		if patience = nil; s.crowded() {
+			slowed = true
+			s.mover.slowedAt.Store(s.pace.now())
+		}
+		if waited, any := s.queue.longestWait(); any && slowed && !held && waited < s.opts.limits.patience {
 			held, patience = true, time.After(s.opts.limits.patience-waited)
 		}
 		if requests := s.queue.next(held); len(requests) > 0 {

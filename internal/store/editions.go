@@ -12,11 +12,14 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/store/tail"
@@ -108,6 +111,11 @@ func (s *Store) initEditions() {
 	es.config = tail.Config{
 		Secret: s.opts.Secret, Counters: len(s.opts.Counters), Limits: s.opts.limits.tail,
 		Read: paced(s.pace.read), Background: paced(s.pace.background),
+		Moving: paced(func() {
+			if !s.hurried() || runtime.GOMAXPROCS(0) == 1 {
+				s.pace.background()
+			}
+		}),
 	}
 	es.open = []*edition{{Tail: tail.Empty(&es.config)}}
 	es.now.Store(es.open[0])
@@ -349,6 +357,7 @@ func (f folder) openRun(info tail.RunInfo) (*tail.Run, error) {
 	if err != nil {
 		return nil, err
 	}
+	vfs.RandomReadsOption.Apply(file.file)
 	run, err := tail.OpenRun(info, &runFile{blockFile: file})
 	if err != nil {
 		file.close()
@@ -356,15 +365,26 @@ func (f folder) openRun(info tail.RunInfo) (*tail.Run, error) {
 	return run, err
 }
 
+// The kernel would read ahead from a column into the text beside it, so it is told not to. Only after longStretch bytes in a row is it asked to.
+const longStretch = 512 << 10
+
 func (f *runFile) Reader(ahead bool) func(int) ([]byte, error) {
 	blocks := blockBuffer{blockFile: f.blockFile, ahead: ahead}
+	var start, asked int64 // of the stretch that is being read, and the end of what the kernel has been asked for
 	return func(block int) ([]byte, error) {
 		f.mu.RLock()
 		defer f.mu.RUnlock()
 		if f.closed {
 			return nil, ErrSnapshotLost
 		}
+		end := blocks.end
 		b, err := blocks.get(block)
+		if at := f.offsets[blocks.end]; blocks.first != end && blocks.end != end {
+			start, asked = at, at
+		} else if at-start > longStretch && asked-at < longStretch {
+			asked = max(asked, at) + 2*longStretch
+			_ = f.file.Prefetch(asked-2*longStretch, 2*longStretch) // only a hint
+		}
 		if err == nil && isFiller(b) {
 			return nil, f.malformed(block)
 		}

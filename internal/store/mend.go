@@ -8,7 +8,7 @@ import (
 	"syscall"
 )
 
-func isDamage(err error) bool { return errors.As(err, new(*DamageError)) }
+func isDamage(err error) bool { return err != nil && errors.As(err, new(*DamageError)) }
 
 func isUnreadable(err error) bool { return isDamage(err) || errors.Is(err, syscall.EIO) }
 

@@ -156,7 +156,7 @@ func (m *move) choose(p *Snapshot, want int) error {
 			}
 			f(counter)
 		}
-		return m.editions.config.Background()
+		return m.editions.config.Moving()
 	}
 	chunks := blocksFor(int(p.slots), chunkSlots)
 	for chunk := range chunks {
@@ -302,7 +302,7 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 				return moved, err
 			}
 			for n, r := range copies {
-				if err := cmp.Or(r.column(chunk, counter, values), m.editions.config.Background()); err != nil {
+				if err := cmp.Or(r.column(chunk, counter, values), m.editions.config.Moving()); err != nil {
 					return moved, m.mendAfter(err)
 				}
 				for _, i := range places {
@@ -335,7 +335,7 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 		spent.readAhead()
 		for counter := range moved.Counters {
 			for chunk := range blocksFor(int(p.slots), chunkSlots) {
-				if err := cmp.Or(p.column(chunk, counter, values), spent.moved.column(chunk, counter, last), w.err, m.editions.config.Background()); err != nil {
+				if err := cmp.Or(p.column(chunk, counter, values), spent.moved.column(chunk, counter, last), w.err, m.editions.config.Moving()); err != nil {
 					return err
 				}
 				for i, v := range values {
@@ -368,7 +368,7 @@ func (m *move) chosenKeys() func() ([]byte, int, error) {
 			for {
 				key, slot, err = next()
 				if read++; err == nil && read%keysPerBlock == 0 {
-					err = m.editions.config.Background()
+					err = m.editions.config.Moving()
 				}
 				if isDamage(err) {
 					m.markUnmovable(k.Number)

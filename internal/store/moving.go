@@ -30,6 +30,8 @@ type mover struct {
 	blockedAt time.Time
 	// untidy is set if the folder may have files of the tail that nobody needs, and rewrite if the file of the dead may be damaged.
 	untidy, rewrite atomic.Bool
+	// slowedAt is when batches were last slowed for a move's sake, by the pacer's clock.
+	slowedAt atomic.Int64
 }
 
 func (m *mover) failed() error {
@@ -69,6 +71,12 @@ func (s *Store) excess() int {
 // crowded reports whether batches should be slowed, so that a move can catch up. The caller may read the rows.
 func (s *Store) crowded() bool {
 	return s.excess() > s.opts.limits.spareKeys/16 && s.mover.failed() == nil
+}
+
+// hurried reports whether batches have lately waited for a move. Moves then give way to nothing, and merges are fewer and larger.
+func (s *Store) hurried() bool {
+	at := s.mover.slowedAt.Load()
+	return at > 0 && s.pace.now()-at < int64(20*s.opts.limits.retry)
 }
 
 // memoryFull says why memory takes no more keys, or returns nil.
@@ -230,7 +238,7 @@ func (s *Store) nextMerge() (m *tail.Merge) {
 	if len(s.editions.now.Load().editionInfo.Runs) > 0 {
 		now := s.editions.now.Load() // first, so that the snapshot is no older than those that it was made from
 		_ = s.withOldest(func(p *Snapshot) error {
-			m = now.NextMerge(p.edges(), s.room()/2)
+			m = now.NextMerge(p.edges(), s.room()/2, s.hurried())
 			return nil
 		})
 	}
@@ -279,10 +287,7 @@ const rehearsal = 2 * time.Minute
 func (s *Store) rehearseEdition(t *edition) {
 	began, old := time.Now(), s.editions.now.Load()
 	more := func() bool {
-		s.mu.RLock()
-		crowded := s.crowded()
-		s.mu.RUnlock()
-		return time.Since(began) < rehearsal && !crowded && s.editions.config.Background() == nil
+		return time.Since(began) < rehearsal && !s.hurried() && s.editions.config.Background() == nil
 	}
 	if t.Tail == old.Tail || !more() {
 		return

@@ -12,7 +12,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-const leastMerged, mostMerged = 4, 8
+const leastMerged, leastInAHurry, mostMerged = 4, 12, 16
 
 // A Merge replaces some neighbouring runs by one, or by none if nothing in them is live.
 // Moves may go on meanwhile, but no other merge.
@@ -48,7 +48,12 @@ func (s *source) newRank(rank int) int {
 }
 
 // NextMerge returns the merge that is most wanted and needs at most so much room, or nil.
-func (t *Tail) NextMerge(edges Edges, room int64) *Merge {
+// In a hurry it waits for more runs, and so rewrites each record less often.
+func (t *Tail) NextMerge(edges Edges, room int64, hurry bool) *Merge {
+	least := leastMerged
+	if hurry {
+		least = leastInAHurry
+	}
 	merge := func(parts []*part) *Merge {
 		m := &Merge{config: t.config, edges: edges}
 		for _, p := range parts {
@@ -74,8 +79,8 @@ func (t *Tail) NextMerge(edges Edges, room int64) *Merge {
 				break
 			}
 			// A record is rewritten only if its run grows by half or more, and mostly fourfold.
-			alike := end-i >= leastMerged && 3*largest <= m.Keys || end-i == mostMerged && 3*largest <= 2*m.Keys
-			if alike && (crowd == nil || m.Keys/(end-i) < crowd.Keys/len(crowd.sources)) {
+			alike := end-i >= least && 3*largest <= m.Keys || end-i >= 2*least && 3*largest <= 2*m.Keys
+			if alike && (crowd == nil || m.Keys/(end-i)/(end-i) < crowd.Keys/len(crowd.sources)/len(crowd.sources)) {
 				crowd = m
 			}
 		}
@@ -86,7 +91,7 @@ func (t *Tail) NextMerge(edges Edges, room int64) *Merge {
 // Write writes the new run, which must have some keys. If it fails to read a run with an error that is
 // lasting, that run is not merged again.
 func (m *Merge) Write(number uint64, add Writer, lasting func(error) bool) (RunInfo, error) {
-	w := newRunWriter(m.config, number, m.edges, add)
+	w := newRunWriter(m.config, number, m.edges, add, m.config.Background)
 	var failed *source
 	err := m.writeKeys(w, &failed)
 	if err == nil {

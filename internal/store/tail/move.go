@@ -105,7 +105,7 @@ func (m *Move) Recall(unreadable func(error)) error {
 		c, failed := p.bucketCursor(8*len(m.arrivals) > p.buckets()), -1
 		for rest, steps := m.order, 0; len(rest) > 0; steps++ {
 			if steps%1024 == 0 {
-				if err := m.config.Background(); err != nil {
+				if err := m.config.Moving(); err != nil {
 					return err
 				}
 			}
@@ -175,7 +175,7 @@ func (m *Move) sortArrivals() error {
 			slices.SortFunc(heap[:n], func(a, b uint64) int { return m.arrivals[a&numberMask].id.Compare(m.arrivals[b&numberMask].id) })
 			heap = heap[n:]
 		}
-		if err := m.config.Background(); err != nil {
+		if err := m.config.Moving(); err != nil {
 			return err
 		}
 	}
@@ -233,7 +233,7 @@ func (m *Move) Taken() int { return m.taken }
 
 // Write writes the run. Next gives the candidates' keys in rising order with their numbers, and then nil.
 func (m *Move) Write(number uint64, add Writer, next func() (key []byte, number int, err error)) (RunInfo, error) {
-	w := newRunWriter(m.config, number, m.edges, add)
+	w := newRunWriter(m.config, number, m.edges, add, m.config.Moving)
 	for {
 		key, i, err := next()
 		if err := cmp.Or(err, w.err); err != nil {

@@ -53,9 +53,8 @@ type Config struct {
 	Secret   item.Secret
 	Counters int
 	Limits
-	// Read is called between the steps of a long read, and Background between those of a move or a merge.
-	// An error ends the work.
-	Read, Background func() error
+	// These are called between the steps of a long read, a move and a merge. An error ends the work.
+	Read, Moving, Background func() error
 
 	// These are held for a pass over a column, and over the keys. Several at once would all end late.
 	columnTurn, keysTurn sync.Mutex

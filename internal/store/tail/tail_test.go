@@ -55,7 +55,7 @@ func (f *memoryFile) Close()              {}
 
 func testConfig(grain int) *Config {
 	goOn := func() error { return nil }
-	return &Config{Secret: secret, Counters: 2, Read: goOn, Background: goOn, Limits: Limits{
+	return &Config{Secret: secret, Counters: 2, Read: goOn, Moving: goOn, Background: goOn, Limits: Limits{
 		Grain: grain, MoveBytes: 1 << 20, RunKeys: 1 << 20, RunBytes: 1 << 30, Head: 16, MostHead: 320, Sampled: 200, Known: 300, CacheBytes: 100 << 10, Groups: 1 << 20,
 	}}
 }
@@ -102,7 +102,7 @@ func (r *rig) move(histories map[string][]Piece) (declined []string) {
 
 // merge does the next merge, with something else between its writing and its result.
 func (r *rig) merge(meanwhile func()) (done bool, _ error) {
-	m := r.NextMerge(r.edges, 1<<40)
+	m := r.NextMerge(r.edges, 1<<40, false)
 	if m == nil {
 		return false, nil
 	}

@@ -33,10 +33,10 @@ type runWriter struct {
 	ids, records   []byte
 }
 
-func newRunWriter(config *Config, number uint64, edges Edges, add Writer) *runWriter {
+func newRunWriter(config *Config, number uint64, edges Edges, add Writer, pace func() error) *runWriter {
 	w := &runWriter{
 		info: RunInfo{Number: number, Grain: config.Grain, Counters: config.Counters, Cuts: edges.Cuts, First: len(edges.Cuts)},
-		live: make([]int, len(edges.Cuts)), add: add, pace: config.Background,
+		live: make([]int, len(edges.Cuts)), add: add, pace: pace,
 	}
 	w.zstd, w.err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 		zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(64<<10), zstd.WithLowerEncoderMem(true))
