@@ -193,7 +193,8 @@ func (s *Store) commitLoop() {
 		}
 		s.logTime()
 		held, slowed, refusal := s.paceCheckpoints()
-		if patience = nil; s.crowded() {
+		patience = nil
+		if s.crowded() {
 			slowed = true
 			s.mover.slowedAt.Store(s.pace.now())
 		}

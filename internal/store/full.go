@@ -118,7 +118,8 @@ func (g *group) unbound(b *Batch, most int) (ids []item.ID) {
 		g.pace.step()
 		for i := range run {
 			if _, known := g.find(run[i].id); !known {
-				if ids = append(ids, run[i].id); len(ids) == most {
+				ids = append(ids, run[i].id)
+				if len(ids) == most {
 					return ids
 				}
 			}

@@ -367,7 +367,8 @@ func (m *move) chosenKeys() func() ([]byte, int, error) {
 		sources = append(sources, func() (key []byte, slot uint32, err error) {
 			for {
 				key, slot, err = next()
-				if read++; err == nil && read%keysPerBlock == 0 {
+				read++
+				if err == nil && read%keysPerBlock == 0 {
 					err = m.editions.config.Moving()
 				}
 				if isDamage(err) {

@@ -273,7 +273,8 @@ func (s *Store) mergeIfDue() (err error) {
 	if m != nil {
 		cold = m.Result(cold, run)
 	}
-	if err = s.publish(number, cold, run, now.Moved); err == nil {
+	err = s.publish(number, cold, run, now.Moved)
+	if err == nil {
 		s.mover.rewrite.Store(false)
 	}
 	return err

@@ -89,7 +89,8 @@ func (l *longTail) phase(what, dir string, do func()) {
 	l.measure(what, func() { disk = highest(func() float64 { return folderMB(dir, "") }, do) })
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if slices.Sort(l.waits); len(l.waits) > 0 {
+	slices.Sort(l.waits)
+	if len(l.waits) > 0 {
 		report("  acknowledgements", "p99 %.0f ms, worst %.0f; %d refused", p99(l.waits), millis(slices.Max(l.waits)), l.refused)
 	}
 	report("  disk", "%.0f MB at most, then %.0f", disk, folderMB(dir, ""))
@@ -122,7 +123,10 @@ func (l *longTail) truth(b *testing.B, questions []client.Question) [][]valuedKe
 				}
 				if q.Depth > 0 {
 					sums[i][string(matchers[i].Group(key))] += value
-				} else if sums[i][string(key)] = value; len(sums[i]) > 4*q.K {
+					continue
+				}
+				sums[i][string(key)] = value
+				if len(sums[i]) > 4*q.K {
 					top := topOf(sums[i], q.K)
 					floors[i], sums[i] = top[q.K-1].value, map[string]uint64{}
 					for _, it := range top {

@@ -80,7 +80,8 @@ func TestATableStaysRightWhileItsKeysMove(t *testing.T) {
 	p := s.Pin()
 	table, items := must(p.Select(item.Selection{})), 0
 	for range table.Above(0) {
-		if items++; items%40 == 0 {
+		items++
+		if items%40 == 0 {
 			m.add(c.Load(), crowdOut(t, s, fmt.Sprint("/b/", items, "/"), 100, 7))
 		}
 	}
@@ -128,7 +129,8 @@ func TestReadsWhileKeysMove(t *testing.T) {
 	}
 	done.Store(true)
 	readers.Wait()
-	if settle(s); s.editions.now.Load().Moved.Keys == 0 {
+	settle(s)
+	if s.editions.now.Load().Moved.Keys == 0 {
 		t.Error("no key has moved")
 	}
 }
@@ -225,7 +227,8 @@ func TestWithNoRoomToMoveOnlyNewKeysAreRefused(t *testing.T) {
 	opts.limits.spareKeys = 30
 	s := mustOpen(t, opts)
 	crowdOut(t, s, "/a/", 40, 1)
-	if s.watchRoom(); s.Health().DiskLow {
+	s.watchRoom()
+	if s.Health().DiskLow {
 		t.Error("it warns of a disk that has room")
 	}
 	fs.room.Store(100)

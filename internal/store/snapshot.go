@@ -174,6 +174,9 @@ func (h *undoLog) compact() {
 // undoInHeap is how many entries of the undo log may stay in memory, once it is compacted.
 func (s *Store) undoInHeap() uint64 {
 	limits := &s.opts.limits
+	if s.editions.now.Load().Moved.Number > 0 { // moves need the memory
+		return uint64(limits.undoEntries)
+	}
 	return uint64(max(limits.undoEntries, min(2*int(s.rows.slots()), limits.keptUndo)))
 }
 

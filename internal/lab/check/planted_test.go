@@ -203,7 +203,7 @@ var plantedBugs = []struct {
 		{"store/counters.go", "next.LeftOut |= next.Named", ""},
 	}},
 	{"takes every batch to overflow, in a full fleet", Counted, []Kind{kill}, []edit{
-		{"store/full.go", "g.full() && g.hasNewKey(b)", "g.full()"},
+		{"store/full.go", "g.hasNewKey(b)\n\t}", "true, nil\n\t}"},
 	}},
 	{"takes no notice of a witness", Rosters, []Kind{lostChange}, []edit{
 		{"roster/witness.go", "return ok && l.witness(e, by)", "return ok || l.witness(e, by)"},

@@ -50,7 +50,8 @@ func (j Join) split(v view, threshold uint64) (share uint64, listed int) {
 		if v.loose && n > j.Cold.mostTested() { // every key would have to be read
 			n = math.MaxInt32
 		}
-		if n += countAbove(hot, threshold-b); n < listed {
+		n += countAbove(hot, threshold-b)
+		if n < listed {
 			share, listed = b, n
 		}
 		if b < level.Ceiling() || b == item.MaxValue {
@@ -124,7 +125,8 @@ func (j Join) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 			return true
 		}
 		for p := range pairs(j.Hot.Above(a), j.Cold.above(b, j.Fail)) {
-			if batch = append(batch, p); len(batch) == joinItems && !flush() {
+			batch = append(batch, p)
+			if len(batch) == joinItems && !flush() {
 				return
 			}
 		}

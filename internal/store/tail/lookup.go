@@ -66,7 +66,8 @@ func (t *Tail) find(ids []item.ID, remember bool) ([]*record, error) {
 	t.mu.Lock()
 	for i, id := range ids {
 		r, known := t.records[id]
-		if records[i] = r; !known {
+		records[i] = r
+		if !known {
 			unknown, ranges = append(unknown, i), append(ranges, idRange{id.Hi, id.Hi})
 		}
 	}

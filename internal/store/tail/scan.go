@@ -215,7 +215,8 @@ func (s *Selection) stream(threshold uint64, fail func(error)) iter.Seq[Item] {
 					})
 				}
 			}
-			if err = cmp.Or(err, s.tail.config.Read()); err != nil {
+			err = cmp.Or(err, s.tail.config.Read())
+			if err != nil {
 				fail(err)
 				return
 			}

@@ -101,10 +101,9 @@ func (t *Tail) Select(q Query) *Selection {
 const selectionBytes = 4 << 10
 
 // evict forgets selections while they take too much memory: each time the one with the highest product of
-// size and idle time. The last few stay, for their questions' later rounds. The caller holds t.mu.
+// size and idle time. The last few stay for their questions' later rounds, unless they are very large. The caller holds t.mu.
 func (t *Tail) evict() {
-	const recent = 4
-	for {
+	for recent := uint64(4); ; {
 		var size int64
 		var worst *Selection
 		waste := func(s *Selection) int64 { return s.bytes.Load() * int64(t.uses-s.usedAt) }
@@ -113,6 +112,10 @@ func (t *Tail) evict() {
 			if s.usedAt+recent <= t.uses && (worst == nil || waste(s) > waste(worst)) {
 				worst = s
 			}
+		}
+		if worst == nil && recent > 1 && size > 4*int64(t.config.CacheBytes) {
+			recent = 1
+			continue
 		}
 		if worst == nil || size <= int64(t.config.CacheBytes) {
 			return
@@ -230,7 +233,8 @@ func (s *Selection) view() (v view, err error) {
 		keys += r[1] - r[0]
 	}
 	if s.summary.Load() != nil || !s.filtered() || s.Depth > 0 || keys <= s.tail.config.Sampled {
-		if v.summary, err = s.summarize(0); err == nil {
+		v.summary, err = s.summarize(0)
+		if err == nil {
 			v.total = v.summary.total
 		}
 		return v, err
@@ -321,7 +325,8 @@ func (s *Selection) keepItems(entries []entry) ([]entry, error) {
 	s.mu.Lock()
 	for i, e := range entries {
 		verdict, known := s.isItem[e.ID]
-		if verdicts[i] = verdict; !known {
+		verdicts[i] = verdict
+		if !known {
 			unknown = append(unknown, i)
 		}
 	}
@@ -456,7 +461,8 @@ func (s *Selection) itemsWithin(wanted []idRange) (items []Item, _ error) {
 	s.mu.Lock()
 	for _, r := range wanted {
 		some, known := s.under[r]
-		if items = append(items, some...); !known {
+		items = append(items, some...)
+		if !known {
 			unknown = append(unknown, r)
 		}
 	}

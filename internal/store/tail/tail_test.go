@@ -91,7 +91,8 @@ func (r *rig) move(histories map[string][]Piece) (declined []string) {
 	file := new(memoryFile)
 	i := -1
 	info := must(m.Write(0, file.add, func() ([]byte, int, error) {
-		if i++; i == len(keys) {
+		i++
+		if i == len(keys) {
 			return nil, 0, nil
 		}
 		return []byte(keys[i]), i, nil
