@@ -102,16 +102,24 @@ func (m *Move) Recall(unreadable func(error)) error {
 		return err
 	}
 	for place, p := range m.parts {
-		c, failed := p.bucketCursor(8*len(m.arrivals) > p.buckets()), -1
-		for rest, steps := m.order, 0; len(rest) > 0; steps++ {
-			if steps%1024 == 0 {
+		var suspects []uint32 // places in order
+		tags := p.tagCursor()
+		for i, steps := 0, 0; i < len(m.order); i, steps = i+alikeIn(m.order[i:]), steps+1 {
+			if steps%4096 == 0 {
 				if err := m.config.Moving(); err != nil {
 					return err
 				}
 			}
-			alike := rest[:alikeIn(rest)]
-			r := idRange{rest[0] &^ numberMask, rest[0] | numberMask}
-			rest = rest[len(alike):]
+			if tags.mayHave(rangeOf(m.order[i])) {
+				suspects = append(suspects, uint32(i))
+			}
+		}
+		c, failed := p.bucketCursor(8*len(suspects) > p.buckets()), -1
+		for _, i := range suspects {
+			if err := m.config.Moving(); err != nil {
+				return err
+			}
+			alike, r := m.order[i:][:alikeIn(m.order[i:])], rangeOf(m.order[i])
 			if p.bucketOf(r.first) > failed {
 				err := c.within(r, func(id item.ID, rank int, history []byte) {
 					for _, word := range alike {
@@ -133,6 +141,8 @@ func (m *Move) Recall(unreadable func(error)) error {
 	}
 	return nil
 }
+
+func rangeOf(word uint64) idRange { return idRange{word &^ numberMask, word | numberMask} }
 
 // alikeIn returns how many words at the start of order have the same bits of their ids.
 func alikeIn(order []uint64) int {

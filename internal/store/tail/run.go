@@ -4,13 +4,15 @@ package tail
 // has Grain keys, a chunk has chunkBlocks of those, and a stripe has stripeChunks chunks. The file has:
 //
 //	for each stripe   its blocks of text; then for each counter, and for the shapes, a block for each chunk
-//	the buckets       the records again by id, each with its rank and history
+//	the buckets       the records again by id, each with its rank and history; after each group, their tags
 //	the index         the first key of each chunk
 //
 // So one counter is read in long stretches, and an id is found by one read, with nothing in memory to find it by.
+// A move looks up a million ids that are mostly new, and reads only the tags for those: an eleventh of the bytes.
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"sort"
 	"strings"
@@ -21,7 +23,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-const chunkBlocks, stripeChunks = 32, 16
+const chunkBlocks, stripeChunks, groupBuckets = 32, 16, 256
 
 // A File is a list of blocks that have checksums. It is safe for concurrent use, also with Close.
 type File interface {
@@ -79,8 +81,24 @@ func (r *RunInfo) columnBlock(column, chunk int) int {
 }
 
 func (r *RunInfo) bucketBlock(bucket int) int {
-	return r.buckets() + r.chunks()*(r.Counters+1) + bucket
+	return r.buckets() + r.chunks()*(r.Counters+1) + bucket + bucket/groupBuckets
 }
+
+func (r *RunInfo) tagsBlock(group int) int {
+	return r.bucketBlock(min((group+1)*groupBuckets, r.buckets())-1) + 1
+}
+
+func (r *RunInfo) indexBlock() int { return r.tagsBlock((r.buckets()-1)/groupBuckets) + 1 }
+
+// tagOf returns where an id lies among all buckets, to tagBits bits after the point. Tags rise with ids.
+// A block of tags has as uvarints the step to each from the one before, or from the start of its group.
+func (r *RunInfo) tagOf(hi uint64) uint64 {
+	tag, _ := bits.Mul64(hi, uint64(r.buckets())<<tagBits)
+	return tag
+}
+
+// tagBits makes an id meet another's tag about once in 130,000 look-ups.
+const tagBits = 24
 
 // A Run is one file of records.
 type Run struct {
@@ -97,7 +115,7 @@ func OpenRun(info RunInfo, file File) (*Run, error) {
 	if info.Keys < 1 || info.Grain < 1 || info.Counters > item.MaxCounters || info.First >= len(info.Cuts) {
 		return nil, file.Malformed(0)
 	}
-	r, index := &Run{RunInfo: info, file: file}, info.bucketBlock(info.buckets())
+	r, index := &Run{RunInfo: info, file: file}, info.indexBlock()
 	block, err := file.Reader(false)(index)
 	if err != nil {
 		return nil, err
@@ -118,7 +136,7 @@ func (r *Run) Index() (block int, contents []byte) {
 	for _, key := range r.firstKeys {
 		contents = appendBytes(contents, []byte(key))
 	}
-	return r.bucketBlock(r.buckets()), contents
+	return r.indexBlock(), contents
 }
 
 // File returns the file that the run was opened with.
@@ -262,6 +280,43 @@ func (c *bucketCursor) within(r idRange, f func(id item.ID, rank int, history []
 		}
 	}
 	return nil
+}
+
+// A tagCursor tells which of some rising ranges of ids may have a record.
+type tagCursor struct {
+	*Run
+	read  func(int) ([]byte, error)
+	group int // -1 before the first read
+	// tag is the first that is not below the last range, or the largest number if the group has none.
+	tag  uint64
+	rest decoder
+}
+
+func (r *Run) tagCursor() *tagCursor {
+	return &tagCursor{Run: r, read: r.file.Reader(false), group: -1}
+}
+
+// mayHave errs towards yes, also if it cannot read the tags.
+func (c *tagCursor) mayHave(r idRange) bool {
+	first, last := c.tagOf(r.first), c.tagOf(r.last)
+	group := int(first >> tagBits / groupBuckets)
+	if group != c.group {
+		block, err := c.read(c.tagsBlock(group))
+		c.group, c.tag, c.rest = group, uint64(group)*groupBuckets<<tagBits, decoder{block, err != nil}
+		c.next()
+	}
+	for c.tag < first {
+		c.next()
+	}
+	return c.tag <= last || c.rest.bad || int(last>>tagBits/groupBuckets) != group
+}
+
+func (c *tagCursor) next() {
+	if len(c.rest.rest) == 0 {
+		c.tag = math.MaxUint64
+	} else {
+		c.tag += c.rest.uvarint()
+	}
 }
 
 // idSteps yields ranges that cover all ids, and each have about so many of some records.

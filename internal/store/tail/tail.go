@@ -44,7 +44,7 @@ type Limits struct {
 
 // DefaultLimits suit 100 million keys.
 var DefaultLimits = Limits{
-	Grain: 128, MoveBytes: 48 << 20, RunKeys: 20_000_000, RunBytes: 2 << 30, Head: 1 << 12, MostHead: 1 << 17,
+	Grain: 128, MoveBytes: 40 << 20, RunKeys: 20_000_000, RunBytes: 2 << 30, Head: 1 << 12, MostHead: 1 << 17,
 	Sampled: 1 << 20, Known: 1 << 17, CacheBytes: 12 << 20, Groups: 5 << 18,
 }
 

@@ -397,6 +397,21 @@ func TestALostBlockStopsNoMoveAndOnlyOneMerge(t *testing.T) {
 	}
 }
 
+func TestAMoveOfNewKeysReadsNoBucket(t *testing.T) {
+	r := newRig(testConfig(4))
+	r.move(numbered(0, 4000, r.cut()))
+	file := r.parts[0].file.(*memoryFile)
+	file.reads.Store(0)
+	r.move(numbered(3999, 8000, r.cut()))
+	if reads := file.reads.Load(); reads != 4+1 || r.Keys(0) != 8000 {
+		t.Errorf("%d reads, and then %d keys", reads, r.Keys(0))
+	}
+	file.blocks[r.parts[0].tagsBlock(1)] = nil
+	if declined := r.move(numbered(0, 4000, r.cut())); len(declined) > 0 || r.Keys(0) != 8000 {
+		t.Errorf("without some tags %d keys are declined, and it has %d", len(declined), r.Keys(0))
+	}
+}
+
 func TestALargeKeyIsDeclined(t *testing.T) {
 	r := newRig(testConfig(4))
 	r.move(map[string][]Piece{"/a": {{1, r.cut(), MaxTotal}}})

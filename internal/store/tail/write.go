@@ -28,9 +28,10 @@ type runWriter struct {
 	columns [item.MaxCounters + 1][stripeChunks][]byte
 	pieces  []Piece
 
-	bucket, placed int
-	lastID         item.ID
-	ids, records   []byte
+	bucket, placed     int
+	lastID             item.ID
+	lastTag            uint64
+	ids, records, tags []byte
 }
 
 func newRunWriter(config *Config, number uint64, edges Edges, add Writer, pace func() error) *runWriter {
@@ -142,7 +143,8 @@ func (w *runWriter) addID(id item.ID, rank int, history []byte) {
 	}
 	w.flushBuckets(w.info.bucketOf(id.Hi))
 	w.ids, w.records = id.Append(w.ids), appendBytes(binary.AppendUvarint(w.records, uint64(rank)), history)
-	w.lastID = id
+	w.tags = binary.AppendUvarint(w.tags, w.info.tagOf(id.Hi)-w.lastTag)
+	w.lastID, w.lastTag = id, w.info.tagOf(id.Hi)
 	w.placed++
 }
 
@@ -151,6 +153,10 @@ func (w *runWriter) flushBuckets(end int) {
 		w.packed = append(appendBytes(w.packed[:0], w.ids), w.records...)
 		w.write(w.packed)
 		w.ids, w.records = w.ids[:0], w.records[:0]
+		if next := w.bucket + 1; next%groupBuckets == 0 || next == w.info.buckets() {
+			w.write(w.tags)
+			w.tags, w.lastTag = w.tags[:0], uint64(next)<<tagBits
+		}
 	}
 }
 
