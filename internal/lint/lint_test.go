@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"internal/answer", "internal/plan", "internal/proof/prooftest", "internal/report/reporttest"},
 	{"internal/outline"},
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
-	{"internal/fleetstate", "internal/httpapi/signin", "internal/link/udp"},
+	{"internal/fleetstate", "internal/httpapi/signin", "internal/store/tail", "internal/link/udp"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
 	{"internal/repair"},
 	{"internal/lineage"},
