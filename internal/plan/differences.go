@@ -49,7 +49,7 @@ func (r reportReads) read(b int) *Read {
 	m := &r.members[b]
 	items, known := m.Last.Items()
 	if !known {
-		items = sizeDoubt * r.Guess.items / float64(len(r.members))
+		items = max(sizeDoubt*r.Guess.items/float64(len(r.members)), report.Unlisted)
 	}
 	// renaming keeps a base's form for as long as that serves.
 	renaming := func(base *report.Report) *report.Renaming {

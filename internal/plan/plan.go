@@ -298,7 +298,7 @@ func (m *member) leaders() *report.Leaders {
 // items returns how many selected items the member has at its pinned snapshot, or a few more, if it has said.
 func (m *member) items() (n float64, known bool) {
 	if l := m.leaders(); l != nil {
-		return float64(l.Histogram.Above(0)), true
+		return l.Items(), true
 	}
 	return m.fresh().Items()
 }

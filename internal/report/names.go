@@ -57,6 +57,9 @@ func NewForm(names int, items float64, also, sure bool) Form {
 	return best
 }
 
+// Unlisted is so many items that their form never has a branch list them all. It is for a branch that has not said how many it has.
+const Unlisted = listedItems + 1
+
 // strangers estimates how many of some names a branch takes for other items. Half are taken to be its own.
 func (f Form) strangers(names int, items float64) float64 {
 	return math.Ldexp(float64(names)*(0.5+math.Ldexp(items, -f.Prefix)), -f.Hash)

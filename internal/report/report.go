@@ -237,6 +237,18 @@ type Leaders struct {
 	Rest uint64
 	// Histogram counts all the selected items. It guides plans, and proves nothing.
 	Histogram *item.Histogram
+	spilled   bool
+}
+
+// Items returns how many items the branch's names must tell apart.
+func (l *Leaders) Items() float64 { return float64(toTellApart(l.Histogram, l.spilled)) }
+
+// toTellApart allows for what a branch with items on disk may have left out of its histogram, and cannot cheaply list.
+func toTellApart(h *item.Histogram, spilled bool) int {
+	if spilled {
+		return max(2*h.Above(0), 1<<item.FingerprintBits)
+	}
+	return h.Above(0)
 }
 
 // LeadersReport returns what the reply's leaders alone say about every item.

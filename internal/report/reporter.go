@@ -36,6 +36,17 @@ func pace(t Table, items int) {
 	}
 }
 
+// isSpilled reports whether some of a table's items are on disk. Its histogram may then count too few, and listing even a few may read them all.
+func isSpilled(t Table) bool {
+	s, ok := t.(interface{ Spilled() bool })
+	return ok && s.Spilled()
+}
+
+// sizeOf returns the level of the number of items that names must tell apart.
+func sizeOf(t Table) item.Level {
+	return item.LevelOf(uint64(toTellApart(t.Histogram(), isSpilled(t))))
+}
+
 const (
 	// pacedItems take about 100 µs.
 	pacedItems = 1 << 11
@@ -143,7 +154,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 		return nil, nil, false, err
 	}
 	base = cmp.Or(base, nothing)
-	draft := &draft{names: names, bits: bits, size: item.LevelOf(uint64(t.Histogram().Above(0)))}
+	draft := &draft{names: names, bits: bits, size: sizeOf(t)}
 	found, ok := draft.lookUp(t, o)
 	if !ok {
 		return nothing, &wire.Difference{}, false, nil
@@ -206,7 +217,7 @@ func tellLeaders(t Table, n int, ask *wire.Ask, names *ShortNames) (*wire.Leader
 			counts = append(counts, wire.Pair{At: uint32(level), N: uint64(count)})
 		}
 	}
-	told.Histogram = wire.Pack(counts)
+	told.Histogram, told.Spilled = wire.Pack(counts), isSpilled(t)
 	if ask.LeaderKeys == 0 || rest > 0 {
 		return told, nil
 	}

@@ -338,7 +338,7 @@ func readLeaders(told *wire.Leaders, ask *wire.Ask, secret item.Secret) (*Leader
 	if wire.Unpack(told.Histogram, item.Levels, func(c wire.Pair) { h[c.At] = uint32(min(c.N, math.MaxUint32)) }) != nil {
 		return nil, errMalformed
 	}
-	return &Leaders{entries, told.Rest, h}, nil
+	return &Leaders{entries, told.Rest, h, told.Spilled}, nil
 }
 
 func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, bits int) (err error) {

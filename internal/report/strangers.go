@@ -65,7 +65,7 @@ func (d *draft) lookUp(t Table, o others) (l lookup, ok bool) {
 	searched := slices.Compact(slices.Clone(prefixes))
 	read := func(t Table) iter.Seq2[item.ID, uint64] { return t.Under(searched, form.Prefix) }
 	if form.Prefix < searchedPrefix && len(short) > 0 {
-		if tooMany := func(t Table) bool { return t.Histogram().Above(0) > 16*listedItems }; tooMany(t) || slices.ContainsFunc(o.tables, tooMany) {
+		if tooMany := func(t Table) bool { return sizeOf(t).Ceiling() > 16*listedItems }; tooMany(t) || slices.ContainsFunc(o.tables, tooMany) {
 			return l, false
 		}
 		read = func(t Table) iter.Seq2[item.ID, uint64] { return t.Above(0) }

@@ -177,6 +177,27 @@ func TestTooManyStrangersGarbleAReportAndBringLeaders(t *testing.T) {
 	}
 }
 
+type spilledTable struct{ reporttest.Table }
+
+func (spilledTable) Spilled() bool { return true }
+
+func TestABranchWithItemsOnDiskGetsNamesThatItCanSearchFor(t *testing.T) {
+	table, names := spilledTable{reporttest.NewTable(harmonic(50, 1000))}, proof.NewNames([]item.ID{idOf("/1")})
+	ask := func(items float64) *Reply {
+		r := &Request{Ask: &wire.Ask{}}
+		r.AskForReport(&wire.ReportAsk{MostCeilings: 50, FallbackLeaders: 1}, nil, Whole(Shorten(names, NewForm(1, items, false, true))))
+		return exchange(t, NewReporter(secret, PageBytes), Without(table, idOf("/9")), r)[0]
+	}
+	first := ask(50)
+	if !first.Garbled {
+		t.Fatal("it has listed all its items")
+	}
+	second := ask(first.Leaders.Items())
+	if items, _ := second.Report.Items(); !second.Reported || second.Report.names.form.Prefix != item.FingerprintBits || items != first.Leaders.Items() {
+		t.Errorf("got %+v", second.Report)
+	}
+}
+
 // Three rounds rest on this. Other counters may have far more items than the branch has counted.
 func TestEveryFormLeavesRoomForItsStrangers(t *testing.T) {
 	for names := 1; names <= MaxNames; names *= 4 {

@@ -55,6 +55,8 @@ func (t without) Total() float64 { return max(0, t.Table.Total()-float64(t.value
 
 func (t without) Pace(items int) { pace(t.Table, items) }
 
+func (t without) Spilled() bool { return isSpilled(t.Table) }
+
 func (t without) Histogram() *item.Histogram {
 	h, level := *t.Table.Histogram(), item.LevelOf(t.value)
 	h[level] -= min(1, h[level]) // a table that has failed has none

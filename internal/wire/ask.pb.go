@@ -743,7 +743,9 @@ type Leaders struct {
 	// Pairs (level, count), over all selected items.
 	Histogram []byte `protobuf:"bytes,3,opt,name=histogram,proto3" json:"histogram,omitempty"`
 	// Those of some of the entries: see leader_keys.
-	Keys          [][]byte `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Some items are on disk. The histogram may count too few, and names need prefixes of 24 bits.
+	Spilled       bool `protobuf:"varint,56,opt,name=spilled,proto3" json:"spilled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +806,13 @@ func (x *Leaders) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Leaders) GetSpilled() bool {
+	if x != nil {
+		return x.Spilled
+	}
+	return false
 }
 
 // Entries are items with their values, in rising order of id.
@@ -905,6 +914,7 @@ type Difference struct {
 	// The items that have the same name as another of the branch's. The report leaves them out.
 	Twins *Entries `protobuf:"bytes,12,opt,name=twins,proto3" json:"twins,omitempty"`
 	// One more than the level of the number of selected items, or 0 if that is as in the base.
+	// A branch that has some on disk takes twice that number, and at least 2^24.
 	Size          uint32 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1104,12 +1114,13 @@ const file_ask_proto_rawDesc = "" +
 	"lost_until\x18\x1f \x01(\x03R\tlostUntilJ\x04\b\x18\x10\x19\"G\n" +
 	"\aOutline\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
-	"\bceilings\x18\x02 \x01(\fR\bceilings\"\x80\x01\n" +
+	"\bceilings\x18\x02 \x01(\fR\bceilings\"\x9a\x01\n" +
 	"\aLeaders\x12/\n" +
 	"\aentries\x18\x01 \x01(\v2\x15.treetop.wire.EntriesR\aentries\x12\x12\n" +
 	"\x04rest\x18\x02 \x01(\x04R\x04rest\x12\x1c\n" +
 	"\thistogram\x18\x03 \x01(\fR\thistogram\x12\x12\n" +
-	"\x04keys\x18\x04 \x03(\fR\x04keys\"[\n" +
+	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x18\n" +
+	"\aspilled\x188 \x01(\bR\aspilled\"[\n" +
 	"\aEntries\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
