@@ -25,8 +25,9 @@ const (
 	fleetKeyBytes = 2 << 20
 	// Any branch may send fewKeys keys unasked. A branch with at most listedItems items lists them all when it has an unnamed one.
 	fewKeys, listedItems = 6, 200
-	// Without a guess even the slowest branch sends leastLeaders, and about ownLeaders times its even share of k, for the winners that are its own.
-	leastLeaders, ownLeaders = 8, 5
+	// Without a guess even the slowest branch sends leastLeaders, and ownLeaders times its even share of k, for the winners that are its own.
+	// Those only save a round, which is worth ownSeconds.
+	leastLeaders, ownLeaders, ownSeconds = 8, 8, 0.4
 	// The fastest links list down to deepLeaders times k, if that takes at most rowSeconds for each of the k.
 	deepLeaders, rowSeconds = 24, 0.0004
 	// The catalogue makes a guess only from deepEnough times k candidates. Its last are those that it underrates most.
@@ -175,8 +176,9 @@ func (q *Query) leaderDepths(spare []float64) []int {
 	deepest := min(deepLeaders*float64(q.depth), max(2*float64(q.depth), cmp.Or(q.Replies, math.Inf(1))/32/report.EntryBytes))
 	for i, b := range fastest {
 		// However long it takes, the lists together must hold some k items, and a few must reach well past k.
-		needed := max(min(q.depth+1, leastLeaders+ownLeaders*q.depth/(len(fastest)+4)), listDepth(1.25*float64(q.depth+1), i))
-		wanted := listDepth(2*float64(q.depth)*math.Sqrt(float64(len(fastest))), i)
+		own := min(q.depth+1, leastLeaders+ownLeaders*q.depth/len(fastest), int(ownSeconds*rates[b]/report.EntryBytes)+leastLeaders)
+		needed := max(own, listDepth(1.25*float64(q.depth+1), i), 4*q.depth/(len(fastest)+3))
+		wanted := max(listDepth(4*float64(q.depth)*math.Sqrt(float64(len(fastest))), i), q.depth/2)
 		deep := min(listDepth(deepest, i), int(float64(q.depth)*rowSeconds*rates[b]/report.EntryBytes))
 		depths[b] = min(max(needed, deep, min(wanted, int(spare[b]/report.EntryBytes))), report.MaxLeaders)
 	}

@@ -33,8 +33,6 @@ type Options struct {
 	Shelf *outline.Shelf
 	// Lender, if it has Reports, stands in for what the view itself lacks.
 	Lender Lender
-	// Neighbours are the guesses of other views that may have keys which this one wants.
-	Neighbours []*Guess
 	// Depth is the k for which the view is to be kept ready, if that is more than the question's.
 	Depth int
 	// Budget is how many seconds the proof may take.
@@ -199,9 +197,6 @@ func (q *Query) key(id item.ID) string {
 	key := cmp.Or(q.keys[id], q.Guess.key(id), q.Lender.Guess.key(id))
 	if key == "" {
 		key = q.Catalogue.key(id)
-	}
-	for i := 0; key == "" && i < len(q.Neighbours); i++ {
-		key = q.Neighbours[i].key(id)
 	}
 	if key == "" || !q.mayHave(key) {
 		return ""

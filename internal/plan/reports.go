@@ -205,7 +205,7 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		level, most := c.levels[b], q.affordableCeilings(m.Link)
 		expected := min(q.newCeilingBytes(c.split, b), ceilingBytes(most, q.bits()))
 		if m.leaders() != nil && !capped {
-			most, expected = float64(m.leaders().Histogram.Above(level)), q.newCeilingBytes(c.split, b)
+			most, expected = float64(m.leaders().Above(level)), q.newCeilingBytes(c.split, b)
 		} else if !capped {
 			most = q.ceilingsWithin(q.Budget-q.spent, m.Link, most)
 		}

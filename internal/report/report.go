@@ -243,6 +243,17 @@ type Leaders struct {
 // Items returns how many items the branch's names must tell apart.
 func (l *Leaders) Items() float64 { return float64(toTellApart(l.Histogram, l.spilled)) }
 
+// Above returns at least how many items the branch has above a level, unless its histogram is far off.
+func (l *Leaders) Above(level item.Level) int {
+	if l.spilled {
+		return undercount*l.Histogram.Above(level) + listedItems
+	}
+	return l.Histogram.Above(level)
+}
+
+// A branch with items on disk may count undercount times too few, or miss some altogether if it samples them for a filter.
+const undercount = 4
+
 // toTellApart allows for what a branch with items on disk may have left out of its histogram, and cannot cheaply list.
 func toTellApart(h *item.Histogram, spilled bool) int {
 	if spilled {

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fernway/treetop/internal/answer"
@@ -298,29 +297,8 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		b.Record, b.Forgotten = s.branches[b.Number].record, s.branches[b.Number].forgotten[kind]
 	}
 	if lacking || !guide.guess.Covers(j.k) {
-		options.Lender, options.Neighbours = lenderFor(j, s.covering(j)), s.neighbours(j)
+		options.Lender = lenderFor(j, s.covering(j))
 	}
-}
-
-// mostNeighbours bounds the search for each key that a plan lacks.
-const mostNeighbours = 24
-
-// neighbours returns the guesses of the views that can share keys with a job, by any counter, window or branches. Those for a larger k come first, and then the newer.
-func (s *Scheduler) neighbours(j *job) (guesses []*plan.Guess) {
-	var views []*view
-	for _, v := range s.all {
-		a, b := v.selection.Prefix, j.selection.Prefix
-		if v.guess != nil && v.selection.Depth == j.selection.Depth && (strings.HasPrefix(a, b) || strings.HasPrefix(b, a)) {
-			views = append(views, v)
-		}
-	}
-	slices.SortFunc(views, func(a, b *view) int {
-		return cmp.Or(b.key.Tier-a.key.Tier, b.read.Compare(a.read), cmp.Compare(a.tag, b.tag))
-	})
-	for _, v := range views[:min(len(views), mostNeighbours)] {
-		guesses = append(guesses, v.guess)
-	}
-	return guesses
 }
 
 // covering returns the views whose selections include a job's, with the longest prefixes first.
