@@ -57,3 +57,17 @@ func TestOneBranchsLeadersAreTheAnswerUnlessTooManyTie(t *testing.T) {
 		d.wantOneRound(t, 1, 100)
 	}
 }
+
+// The histograms leave out nearly all items, so the thresholds that they suggest are far too low, and names for so few would be far too short.
+func TestBranchesWithItemsOnDiskNeedNoListOfEverything(t *testing.T) {
+	t.Parallel()
+	d := newDesk(tabulate(3, 20_000, "/0/%d", func(i, b int) uint64 { return uint64(1e6/(i+1) + b) }), plainLink)
+	for _, s := range d.sites {
+		s.hot = 40
+	}
+	for _, k := range []int{10, 300, 300} {
+		if result, r := d.ask(t, 1, k, 20); !result.Exact() || strings.Contains(r.story(), "everything") {
+			t.Errorf("top %d: %s", k, r.story())
+		}
+	}
+}

@@ -35,6 +35,21 @@ type site struct {
 	tables   map[selection]reporttest.Table
 	epoch    uint64
 	reporter *report.Reporter
+	// hot, unless it is 0, is how many of its items its histogram counts.
+	hot int
+}
+
+type spilled struct {
+	reporttest.Table
+	hot int
+}
+
+func (spilled) Spilled() bool { return true }
+
+func (t spilled) Histogram() *item.Histogram {
+	h := *t.Table.Histogram()
+	clear(h[:h.Leaving(t.hot, 0)])
+	return &h
 }
 
 type selection struct {
@@ -106,7 +121,11 @@ func (s *site) answer(seq int, prefix string, ask *wire.Ask) (pages []*wire.Tell
 	for _, counter := range item.CounterSet(ask.Also).All() {
 		also = append(also, s.other(seq, prefix, counter))
 	}
-	err = s.reporter.Answer(s.table(seq, prefix), reporttest.Recode(ask), func(tell *wire.Tell) error {
+	var table report.Table = s.table(seq, prefix)
+	if s.hot > 0 {
+		table = spilled{s.table(seq, prefix), s.hot}
+	}
+	err = s.reporter.Answer(table, reporttest.Recode(ask), func(tell *wire.Tell) error {
 		pages = append(pages, reporttest.Recode(tell))
 		return nil
 	}, also...)

@@ -194,7 +194,7 @@ func (q *Query) askTheLacking() *Round {
 
 // askToReport asks the branches that have a curve. Each request carries all the names, so that a branch can answer it whatever it has forgotten.
 //
-// A branch may send as many ceilings as its histogram shows. If it has sent none, it may send what fits the rest of the budget:
+// A branch may send as many ceilings as its histogram shows. If it has sent none, or has items on disk, it may send what fits the rest of the budget:
 // a branch that has more raises its threshold, and the proof may then need a list of everything. If they are capped, it may send less.
 func (q *Query) askToReport(c choice, capped bool) *Round {
 	renamer, forms := report.NewRenamer(q.names), q.nameForms()
@@ -205,8 +205,9 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		level, most := c.levels[b], q.affordableCeilings(m.Link)
 		expected := min(q.newCeilingBytes(c.split, b), ceilingBytes(most, q.bits()))
 		if m.leaders() != nil && !capped {
-			most, expected = float64(m.leaders().Above(level)), q.newCeilingBytes(c.split, b)
-		} else if !capped {
+			most, expected = float64(m.leaders().Histogram.Above(level)), q.newCeilingBytes(c.split, b)
+		}
+		if (m.leaders() == nil || m.leaders().Spilled) && !capped {
 			most = q.ceilingsWithin(q.Budget-q.spent, m.Link, most)
 		}
 		var base *report.Report

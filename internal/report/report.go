@@ -237,27 +237,20 @@ type Leaders struct {
 	Rest uint64
 	// Histogram counts all the selected items. It guides plans, and proves nothing.
 	Histogram *item.Histogram
-	spilled   bool
+	// Spilled means that the branch has items on disk, of which the histogram may leave out any number.
+	Spilled bool
 }
 
 // Items returns how many items the branch's names must tell apart.
-func (l *Leaders) Items() float64 { return float64(toTellApart(l.Histogram, l.spilled)) }
+func (l *Leaders) Items() float64 { return float64(toTellApart(l.Histogram, l.Spilled)) }
 
-// Above returns at least how many items the branch has above a level, unless its histogram is far off.
-func (l *Leaders) Above(level item.Level) int {
-	if l.spilled {
-		return undercount*l.Histogram.Above(level) + listedItems
-	}
-	return l.Histogram.Above(level)
-}
-
-// A branch with items on disk may count undercount times too few, or miss some altogether if it samples them for a filter.
-const undercount = 4
+// spilledItems leaves names long enough for half a billion items.
+const spilledItems = 1 << 26
 
 // toTellApart allows for what a branch with items on disk may have left out of its histogram, and cannot cheaply list.
 func toTellApart(h *item.Histogram, spilled bool) int {
 	if spilled {
-		return max(2*h.Above(0), 1<<item.FingerprintBits)
+		return max(2*h.Above(0), spilledItems)
 	}
 	return h.Above(0)
 }

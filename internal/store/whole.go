@@ -43,6 +43,9 @@ func (t *Table) Histogram() *item.Histogram {
 	return &levels
 }
 
+// Spilled reports whether the table has a tail, so that its Histogram is only a guide.
+func (t *Table) Spilled() bool { return t.joined() }
+
 // Value returns an item's value.
 func (t *Table) Value(id item.ID) uint64 {
 	value := t.hotValue(id)

@@ -914,7 +914,7 @@ type Difference struct {
 	// The items that have the same name as another of the branch's. The report leaves them out.
 	Twins *Entries `protobuf:"bytes,12,opt,name=twins,proto3" json:"twins,omitempty"`
 	// One more than the level of the number of selected items, or 0 if that is as in the base.
-	// A branch that has some on disk takes twice that number, and at least 2^24.
+	// A branch that has some on disk takes twice that number, and at least 2^26.
 	Size          uint32 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
