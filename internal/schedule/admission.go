@@ -88,9 +88,9 @@ func (s *Scheduler) precedenceOver(now time.Time, j *job, since time.Time) (p pr
 			p.pins = min(p.pins+1, claimedPins)
 			return
 		}
-		p.time.addCost(c.cost, c.slowest)
+		p.time.addCost(c.cost, c.cost, c.slowest)
 		if now.Sub(c.last) < claimPause {
-			p.pressing.addCost(c.cost, c.slowest)
+			p.pressing.addCost(c.cost, c.cost, c.slowest)
 		}
 	}
 	oldest := map[*asker]*claim{}

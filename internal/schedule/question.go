@@ -28,8 +28,8 @@ func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch
 		j.waitUntil, j.deadline = now.Add(q.Wait), now.Add(j.budget)
 	}
 	s.place(now, j)
-	// A first-time question that has to queue anyway follows a job that is making its view, and is then familiar.
-	if i := slices.IndexFunc(s.jobs, j.canFollow); i >= 0 && s.backlogOf(j) >= startBacklog {
+	// While its links are busy, a first-time question follows a job that is making its view, and is then familiar.
+	if i := slices.IndexFunc(s.jobs, j.canFollow); i >= 0 && s.isBusyFor(j) {
 		j.forerunner, j.familiar = s.jobs[i], true
 		s.place(now, j)
 	}
@@ -64,7 +64,11 @@ func (j *job) canServe(other *job) bool {
 // canFollow reports whether another job, which is ahead of a new one, will make that familiar. A crowd that asks
 // one new question then fetches its reports once, and only differences after that.
 func (j *job) canFollow(other *job) bool {
-	if j.familiar || other.isUpkeep() || other.familiar || !other.waitUntil.IsZero() || !other.started && other.compare(j) > 0 {
+	if j.familiar || other.isUpkeep() || other.familiar || !other.waitUntil.IsZero() {
+		return false
+	}
+	// One for far fewer items is through sooner on its own. Any other would cost as much as the one that has started, whatever its price says.
+	if other.compare(j) > 0 && (!other.started || tierOf(j.k) < tierOf(other.k)) {
 		return false
 	}
 	return j.questions[0].learns() && other.questions[0].learns() && j.selection == other.selection && j.where == other.where && j.k <= other.k

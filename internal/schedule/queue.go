@@ -19,9 +19,15 @@ import (
 //
 // The order is by priority, and then by turn. A job's turn is the time at which it would
 // end if the coordinator were shared evenly among the askers, and each asker's jobs were served in order.
-// So an asker with many jobs waits mostly for those. A short job passes a long one that came just before it.
-// Later arrivals have later turns, so no job is passed for ever.
+// So an asker with many jobs waits mostly for those. A job's own cost counts costWeight times, so short jobs pass
+// long ones. No turn is later than the job's budget, so none is passed for ever.
 const (
+	// costWeight makes the order nearly shortest first. A few questions are a hundred times dearer than the rest, and in order of arrival all would wait for those.
+	costWeight = 8
+	// A job is long if it takes over longCost of its links.
+	longCost = 2.5
+	// From busyBacklog on, bytes cost more time than round trips do. It then pays to wait for another job and share its work.
+	busyBacklog = 1.0
 	// startBacklog is enough work under way to keep the links busy, and little enough that a new job is not lost among it.
 	startBacklog = 4.0
 	// An asker's light jobs are urgent while they take under urgentFraction of the coordinator.
@@ -31,6 +37,8 @@ const (
 	// Light jobs start in groups, so that they share calls. A wave is the time that one call to each branch takes the port.
 	// The first job waits gatherFirst waves, in case the rest of a dashboard is coming. The next group starts gatherNext waves after that.
 	gatherFirst, gatherNext = 0.4, 3
+	// While the links are busy, groups are so far apart that their packets' headers take one part in gatherBusy of the slowest, but at most mostGather seconds.
+	gatherBusy, mostGather = 10, 0.25
 )
 
 // ErrBusy means that the coordinator cannot answer a question within its budget.
@@ -98,7 +106,7 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 	} else if s.admit(now, j) {
 		q.job, s.jobs = j, append(s.jobs, j)
 		if j.isLight() && s.gathered.IsZero() {
-			s.gather(now, gatherFirst, len(members))
+			s.gather(now, gatherFirst*s.wave(len(members)))
 		}
 	} else {
 		q.Hold = nil
@@ -178,10 +186,14 @@ func (s *Scheduler) mayBeUrgent(now time.Time, a *asker) bool {
 	return a.load[Urgent].read(now) < urgentFraction && queued < startBacklog
 }
 
-// isAnyPassedOver reports whether an ordinary job is past its budget and still has work to do. New light
-// jobs then queue behind it. Otherwise the light jobs of many askers together could keep the links from it for good.
+// isAnyPassedOver reports whether an ordinary job is past its budget and still has work to do, while urgent ones take much of the coordinator.
+// New light jobs then queue behind it. Otherwise those of many askers together could keep the links from it for good.
 func (s *Scheduler) isAnyPassedOver(now time.Time) bool {
-	return slices.ContainsFunc(s.jobs, func(j *job) bool {
+	urgent := 0.0
+	for _, a := range s.askers {
+		urgent += a.load[Urgent].read(now)
+	}
+	return urgent >= urgentFraction && slices.ContainsFunc(s.jobs, func(j *job) bool {
 		return j.priority == Ordinary && !j.isUpkeep() && j.cost.seconds() > 0 && now.Sub(j.arrived) > max(j.budget, defaultBudget)
 	})
 }
@@ -197,12 +209,14 @@ func (s *Scheduler) place(now time.Time, j *job) {
 
 // takeTurn sets a job's turn by its present cost. No turn is later than the end of the budget.
 func (s *Scheduler) takeTurn(now time.Time, j *job) {
-	j.turn = j.arrived.Add(min(s.fairTime(now, j, j.due()), j.budget))
+	j.turn = j.arrived.Add(min(s.fairTime(now, j, j.due())+seconds((costWeight-1)*j.reserved.seconds()), j.budget))
 	s.reordered = true
 }
 
-// due gives the order of one asker's jobs: by arrival plus cost, less the haste of a short wait.
-func (j *job) due() time.Time { return j.arrived.Add(seconds(j.reserved.seconds()) - j.haste()) }
+// due gives the order of one asker's jobs: by arrival plus weighted cost, less the haste of a short wait.
+func (j *job) due() time.Time {
+	return j.arrived.Add(seconds(costWeight*j.reserved.seconds()) - j.haste())
+}
 
 // haste is how much sooner than the usual budget the job is to end.
 func (j *job) haste() time.Duration { return max(0, defaultBudget-j.budget) }
@@ -219,10 +233,10 @@ func (s *Scheduler) fairTime(now time.Time, j *job, due time.Time) time.Duration
 		case other == j || other.priority != j.priority || other.isUpkeep():
 		case other.asker == j.asker:
 			if !other.due().After(due) {
-				own += other.cost.seconds()
+				own += other.costTo(j).seconds()
 			}
 		default:
-			queued[other.asker] += other.cost.common()
+			queued[other.asker] += other.costTo(j).common()
 		}
 	}
 	all := seconds(own)
@@ -237,25 +251,56 @@ func (s *Scheduler) fairTime(now time.Time, j *job, due time.Time) time.Duration
 // A backlog adds up the costs of urgent and ordinary questions. A job delays one with the same slowest link by its whole
 // cost. It delays any other in proportion to the part of the fleet that it reads.
 type backlog struct {
-	all    float64
-	byLink map[*branch]float64
+	all    delay
+	byLink map[*branch]delay
 }
+
+// A delay is by how many seconds some work holds up a short job, and a long one.
+type delay struct{ short, long float64 }
 
 func (b *backlog) add(j *job) {
-	if j.priority <= Ordinary && !j.isUpkeep() && !j.follows() {
-		b.addCost(j.cost, j.slowest)
+	if j.priority > Ordinary || j.isUpkeep() || j.follows() {
+		return
 	}
+	b.addCost(j.cost, j.costToShort(), j.slowest)
 }
 
-func (b *backlog) addCost(c cost, slowest *branch) {
+// addCost adds work that costs long jobs and short ones so much.
+func (b *backlog) addCost(long, short cost, slowest *branch) {
 	if b.byLink == nil {
-		b.byLink = map[*branch]float64{}
+		b.byLink = map[*branch]delay{}
 	}
-	b.all += c.common()
-	b.byLink[slowest] += c.seconds() - c.common()
+	own := b.byLink[slowest]
+	b.all = delay{b.all.short + short.common(), b.all.long + long.common()}
+	b.byLink[slowest] = delay{own.short + short.seconds() - short.common(), own.long + long.seconds() - long.common()}
 }
 
-func (b *backlog) of(j *job) float64 { return b.all + b.byLink[j.slowest] }
+func (j *job) isLong() bool { return j.cost.links > longCost }
+
+// costToShort returns the part of a job's cost that holds up a short one. That is little of
+// a long transfer which has begun, since links let shorter messages pass.
+func (j *job) costToShort() cost {
+	c := j.cost
+	if j.started && j.isLong() {
+		c.links = busyBacklog
+	}
+	return c
+}
+
+// costTo returns the part of a job's cost that holds up another.
+func (j *job) costTo(other *job) cost {
+	if other.isLong() {
+		return j.cost
+	}
+	return j.costToShort()
+}
+
+func (b *backlog) of(j *job) float64 {
+	if j.isLong() {
+		return b.all.long + b.byLink[j.slowest].long
+	}
+	return b.all.short + b.byLink[j.slowest].short
+}
 
 // backlogOf returns the backlog of a job that is not in the queue yet.
 func (s *Scheduler) backlogOf(j *job) float64 {
@@ -266,6 +311,15 @@ func (s *Scheduler) backlogOf(j *job) float64 {
 		}
 	}
 	return ahead.of(j)
+}
+
+// isBusyFor reports whether the whole queue has much work for a job's links, be it ahead of the job or not.
+func (s *Scheduler) isBusyFor(j *job) bool {
+	var all backlog
+	for _, other := range s.jobs {
+		all.add(other)
+	}
+	return all.of(j) >= busyBacklog
 }
 
 // lastTurn is when a round starts whatever the memory. A short wait does not bring that forward.
@@ -309,12 +363,20 @@ func (s *Scheduler) startJobs(now time.Time) {
 			ahead.add(j)
 		}
 	}
-	s.gather(now, gatherNext, called)
+	pause := gatherNext * s.wave(called)
+	if called > 0 && ahead.all.long >= busyBacklog {
+		pause = max(pause, min(gatherBusy*2*headerBytes*s.byteSeconds, mostGather))
+	}
+	s.gather(now, pause)
 }
 
-// gather holds light jobs back for some waves over so many branches.
-func (s *Scheduler) gather(now time.Time, waves float64, branches int) {
-	pause := waves * float64(min(branches, len(s.roster))) * s.Port.seconds(0, 0)
+// wave returns the seconds that a short call to each of so many branches takes of the port.
+func (s *Scheduler) wave(branches int) float64 {
+	return float64(min(branches, len(s.roster))) * s.Port.seconds(0, 0)
+}
+
+// gather holds light jobs back for some seconds.
+func (s *Scheduler) gather(now time.Time, pause float64) {
 	if pause > 0 {
 		s.gathered = now.Add(seconds(pause))
 		s.wakeBy(s.gathered)

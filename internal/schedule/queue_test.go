@@ -351,18 +351,45 @@ func TestACrowdThatMustQueueFetchesANewViewOnce(t *testing.T) {
 	}
 }
 
+// Small questions come faster than they can be served, and each would pass the large one by its cost.
 func TestAStreamOfSmallQuestionsDoesNotKeepPassingALargeOne(t *testing.T) {
 	t.Parallel()
-	w := newWorld(Config{NoUpkeep: true})
-	w.add(600*time.Millisecond, 128, "west", 2000)
-	for range 12 {
+	w := slowWorld().queueUp(8)
+	all, large := w.record(), w.put(Question{K: 1000, Cold: true})
+	for end := w.now.Add(time.Minute); all[large].Answer == nil && w.now.Before(end); w.run(250 * time.Millisecond) {
 		w.put(Question{K: 100, Cold: true})
 	}
-	large := w.put(Question{K: 500, Cold: true})
-	w.run(4 * time.Second)
-	small := w.put(Question{K: 100, Cold: true})
-	if small.job == nil || large.job == nil || small.job.compare(large.job) < 0 {
-		t.Error("a question has passed one that came seconds before it")
+	if g := all[large]; !g.exact() || g.wait > defaultBudget*3/2 {
+		t.Error(g)
+	}
+}
+
+// The large question's replies take a minute, and its plan says so.
+func TestALongTransferHoldsUpNoSmallQuestion(t *testing.T) {
+	t.Parallel()
+	w := slowWorld()
+	w.await(t, &Question{K: 10})
+	w.planned = func(round *plan.Round) {
+		for _, read := range round.Reads {
+			read.Up = 300 << 10
+		}
+	}
+	all := w.record()
+	for _, s := range w.sites {
+		s.delay += 45 * time.Second
+	}
+	large := w.put(Question{K: 10_000, Cold: true})
+	w.run(time.Second)
+	w.planned = nil
+	for _, s := range w.sites {
+		s.delay -= 45 * time.Second
+	}
+	for i := range 10 {
+		small, familiar := w.put(Question{K: 10, Selection: under("/", i, "/")}), w.put(Question{K: 10})
+		w.run(4 * time.Second)
+		if _, over := all[large]; over || !all[small].exact() || !all[familiar].exact() || all[familiar].wait > 2*time.Second {
+			t.Fatalf("after %d s: first-time %v; familiar %v; large %v", 4*i, all[small], all[familiar], all[large])
+		}
 	}
 }
 

@@ -133,6 +133,10 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 
 	expected.links = slowest(slices.Clone(r.links))
 	j.cost = j.reserved.minus(j.spent).atLeast(expected)
+	// Questions of one kind differ a hundredfold in their bytes. After a first round the plan knows better than the price.
+	if len(j.rounds) > 1 {
+		j.cost.links = expected.links
+	}
 	// A transfer that only a long wait allows would hold up every other question for as long.
 	if j.priority <= Ordinary && j.isLasting() && expected.seconds() > defaultBudget.Seconds() {
 		j.priority = Background
