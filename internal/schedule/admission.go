@@ -3,7 +3,6 @@ package schedule
 import (
 	"fmt"
 	"maps"
-	"math"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -13,9 +12,7 @@ import (
 
 // A question can be refused only as it arrives. So it is admitted only if it is sure of a pin, and is expected to end in time.
 //
-// Costs are estimates, and leave out the branches' processors and the jobs that will pass. So
-// admission multiplies them by the drag: how much longer jobs have lately taken than their costs said.
-// Time spent waiting for one branch alone counts only against the questions that include it, since a rogue can take as long as it likes.
+// Costs are estimates, so admission goes by how fast the queue really drains (drain.go).
 //
 // A question that is refused and asked again has a claim. Questions that came later leave room for it, so it is admitted in the end.
 const (
@@ -23,13 +20,6 @@ const (
 	mostPins = wire.MaxPins - mostUpkeepJobs
 	// Jobs with a long wait may hold lastingPins of those.
 	lastingPins = mostPins * 7 / 8
-
-	// Each job moves the drag by one of these parts of the difference. It is safer to refuse too many than too few.
-	dragRise, dragFall = 0.5, 0.125
-	// tripsTime is what a job's round trips take, in seconds. That is in no cost.
-	tripsTime = mostRounds * longestTrip
-	// No job without a wait takes longer than longestJob.
-	longestJob = defaultBudget * 7 / 2
 
 	// A claim counts once its question has been refused for claimAfter. It is forgotten after claimLife without asking.
 	claimAfter, claimLife = 5 * time.Second, 150 * time.Second
@@ -42,8 +32,6 @@ const (
 )
 
 type admission struct {
-	// drag leaves out the time that jobs have waited for one branch alone.
-	drag   drag
 	claims map[claimKey]*claim
 	// lastClaim is when the newest began.
 	lastClaim time.Time
@@ -119,11 +107,15 @@ func (s *Scheduler) admit(now time.Time, j *job) bool {
 		s.lastClaim = later(now, s.lastClaim.Add(1))
 		c = &claim{since: s.lastClaim, last: now}
 	}
-	older := s.precedenceOver(now, j, c.since)
+	older, hasClaim := s.precedenceOver(now, j, c.since), now.Sub(c.since) >= claimAfter
+	// The oldest claim has stood in line for its turn, so nothing that is asked from now on passes it.
+	if hasClaim && older.time.of(j) == 0 {
+		j.hasWaited = true
+		s.takeTurn(now, j)
+	}
 	hasPin := s.hasPinFor(j, older)
-	hasTime := hasPin && s.hasTimeFor(now, j, older, now.Sub(c.since) >= claimAfter)
-	j.onApproval = hasPin && !hasTime && j.questions[0].Admitted
-	if hasTime || j.onApproval {
+	hasTime := hasPin && s.hasTimeFor(now, j, older, hasClaim)
+	if hasTime || hasPin && j.questions[0].Admitted {
 		delete(s.claims, key)
 		return true
 	}
@@ -157,86 +149,45 @@ func (s *Scheduler) hasTimeFor(now time.Time, j *job, older precedence, hasClaim
 		backlog = s.backlogOf(j.forerunner)
 	}
 	switch {
-	case hasClaim && older.time.of(j) == 0 && backlog < 2*startBacklog:
-		// The jobs that can start at once take no more than this, so the oldest claim cannot be kept out by them.
-		return true
+	case j.hasWaited:
+		return s.hasRoomAtTheHead(j)
 	case j.follows():
 	case backlog < startBacklog && (j.priority == Urgent || backlog+older.pressing.of(j) < startBacklog):
 		return true
 	}
 	inItsPlace := backlog + older.time.of(j) + j.cost.seconds()
 	if hasClaim {
-		return s.duration(now, j, inItsPlace) <= j.budget
+		return s.duration(j, inItsPlace) <= j.budget
 	}
-	fits := s.duration(now, j, max(inItsPlace, s.fairTime(now, j, j.due()).Seconds())) <= j.budget
+	fits := s.duration(j, max(inItsPlace, s.fairTime(now, j, j.due()).Seconds())) <= j.budget
 	if !fits || j.haste() == 0 {
 		return fits
 	}
 	// A short wait passes its asker's other jobs, but only if it would also have been admitted behind them.
 	withoutHaste := s.fairTime(now, j, j.due().Add(j.haste())).Seconds()
-	return s.duration(now, j, withoutHaste) <= defaultBudget
+	return s.duration(j, withoutHaste) <= defaultBudget
+}
+
+// hasRoomAtTheHead reports whether the jobs that have started, or that will before one that passes all others, are few enough.
+// Those that can start at once take no more than this, so the oldest claim cannot be kept out by them.
+func (s *Scheduler) hasRoomAtTheHead(j *job) bool {
+	var head backlog
+	for _, other := range s.jobs {
+		if other.started || other.compare(j) <= 0 {
+			head.add(other)
+		}
+	}
+	return head.of(j) < 2*startBacklog
 }
 
 // duration returns how long some seconds of work like j's will really take. Costs are at
 // the share, but links that have been idle send their first burst at their full rate.
-func (s *Scheduler) duration(now time.Time, j *job, work float64) time.Duration {
-	work *= s.dragOn(now, j)
+func (s *Scheduler) duration(j *job, work float64) time.Duration {
+	work *= j.drag
 	if j.cost.links > max(j.cost.port, j.cost.cores) {
 		work -= min(work, s.burst*j.cost.breadth) * (1 - s.share)
 	}
 	return seconds(work)
-}
-
-// A drag is at least 1, and returns to that while nothing is measured.
-type drag struct {
-	// excess is the drag less 1, as it was last measured.
-	excess float64
-	at     time.Time
-}
-
-func (d drag) read(now time.Time) float64 {
-	if d.excess == 0 {
-		return 1
-	}
-	return 1 + d.excess*math.Exp2(-now.Sub(d.at).Seconds()/(3*loadHalfLife.Seconds()))
-}
-
-// after returns the drag once a job on some part of the fleet has shown one.
-func (d drag) after(now time.Time, seen, breadth float64) drag {
-	was, gain := d.read(now), dragFall
-	if seen > was {
-		gain = dragRise
-	}
-	return drag{was - 1 + gain*breadth*(max(1, seen)-was), now}
-}
-
-// dragOn returns the largest among a job's branches.
-func (s *Scheduler) dragOn(now time.Time, j *job) float64 {
-	most := s.drag.read(now)
-	for _, b := range j.members {
-		if b.drag.excess > most-1 {
-			most = max(most, b.drag.read(now))
-		}
-	}
-	return most
-}
-
-// learnDrag holds the time that a job has taken against its cost, and that of the work which started beside it. A job
-// that has waited for a branch which never answered, or while the coordinator stood still, says nothing of the queue.
-// Nor does one that has taken longer than only a wait allows: one slow branch is enough for that.
-func (s *Scheduler) learnDrag(now time.Time, j *job) {
-	if j.priority > Ordinary || j.missing > 0 && (!j.waitUntil.IsZero() || !j.heldUp) || s.resumed.After(j.start) || now.Sub(j.start) > longestJob {
-		return
-	}
-	expected := max(startBacklog, j.ahead) + j.spent.seconds() + tripsTime
-	common := now.Sub(j.start)
-	for _, alone := range j.alone {
-		common -= alone
-	}
-	for member, b := range j.members {
-		b.drag = b.drag.after(now, (common+j.alone[member]).Seconds()/expected, j.spent.breadth)
-	}
-	s.drag = s.drag.after(now, common.Seconds()/expected, j.spent.breadth)
 }
 
 // hasPinFor reports whether a pin is free for a new job, and its asker may have it. Pins that are held for long are counted apart too.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
@@ -93,9 +92,6 @@ func TestAnOverloadOfTheBranchesProcessorsMakesNoneLate(t *testing.T) {
 // The same, but the questions come all at once, before any has shown how slow the branches are.
 func TestAFirstBurstOnSlowProcessorsMakesNoBranchLate(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 130, "incomplete after.*:late") {
-		return
-	}
 	w := slowProcessors()
 	all := w.record()
 	for i := range 200 {

@@ -68,6 +68,8 @@ const (
 	priceGain = 0.125
 	// firstTimeBytes is the first guess for a row of a first-time question.
 	firstTimeBytes = 25
+	// firstReadSeconds is about what a large branch needs for the simplest first-time question, which takes usualRounds.
+	firstReadSeconds, usualRounds = 0.1, 2
 )
 
 // price returns what has been learned of a kind, or else a first guess.
@@ -83,6 +85,7 @@ func (s *Scheduler) price(k kind) price {
 func (s *Scheduler) reserve(j *job) {
 	j.slowest = slices.MaxFunc(j.members, func(a, b *branch) int { return cmp.Compare(a.byteSeconds, b.byteSeconds) })
 	j.byteSeconds = min(j.slowest.byteSeconds, s.byteSeconds)
+	j.drag = dragOn(j.members)
 	p := s.price(kind{j.familiar, tierOf(j.k)})
 	if !j.familiar {
 		p.bytes = max(p.bytes, s.leastBytes(j.questions[0]))
@@ -91,8 +94,17 @@ func (s *Scheduler) reserve(j *job) {
 	// Only its plan can tell whether it is too large for its budget. So it reserves at most half, and can be admitted beside others.
 	links := min(p.bytes*float64(j.k+baseRows)*j.byteSeconds, j.budget.Seconds()/2)
 	breadth := n / float64(len(s.roster))
-	j.reserved = cost{links, breadth, p.port * n, p.cores * breadth}
+	j.reserved = cost{links, breadth, p.port * n, p.cores * breadth}.atLeast(j.leastCost())
 	j.cost = j.reserved
+}
+
+// leastCost returns what a job costs until it is over, however few its bytes. A branch must search its counters for a
+// first-time question, and nothing tells beforehand how long that takes. So only some dozens are under way at once.
+func (j *job) leastCost() cost {
+	if j.familiar || j.isUpkeep() {
+		return cost{}
+	}
+	return cost{links: firstReadSeconds}
 }
 
 // learnPrice moves the price of a job's kind towards what the job has cost. A job on few branches moves it less.
@@ -124,16 +136,17 @@ func (s *Scheduler) learnFromWarming(j *job) {
 }
 
 // leastBytes returns the least that a row of a first-time question is priced at. Such questions differ widely,
-// so a run of cheap ones must not let in a burst of dear ones. One that may not use the catalogue costs about twice as much.
+// so a run of cheap ones must not let in a burst of dear ones. The usual one costs half as much as the view of
+// all keys did, and one that may not use the catalogue twice as much.
 func (s *Scheduler) leastBytes(q *Question) float64 {
 	warming := 0.0
 	for _, c := range s.counters {
 		warming = max(warming, c.warmingBytes)
 	}
-	if !q.learns() {
-		warming *= 2
+	if q.learns() {
+		return warming / 2
 	}
-	return max(firstTimeBytes, warming)
+	return max(firstTimeBytes, 2*warming)
 }
 
 // setPrice also revises the costs of the jobs that are waiting.
@@ -150,7 +163,7 @@ func (s *Scheduler) setPrice(k kind, p price) {
 func (s *Scheduler) spend(now time.Time, j *job, used cost) {
 	before := j.spent.seconds()
 	j.spent = j.spent.plus(used)
-	j.cost, s.reordered = j.reserved.minus(j.spent), true
+	j.cost, s.reordered = j.reserved.minus(j.spent).atLeast(j.leastCost()), true
 	if j.priority <= Ordinary {
 		j.asker.load[j.priority].add(now, j.spent.seconds()-before)
 	}

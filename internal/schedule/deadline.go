@@ -124,7 +124,7 @@ func (s *Scheduler) endRounds(now time.Time) {
 				s.giveUp(now, r, anyCall)
 				continue
 			}
-			r.deadline, j.heldUp = earlier(latest, now.Add(time.Second)), true
+			r.deadline = earlier(latest, now.Add(time.Second))
 		}
 		grace := leastGrace
 		if !r.paged {
@@ -150,7 +150,7 @@ func (s *Scheduler) review(now time.Time, r *round) {
 	case len(r.paused) > 0 && gone > laggingAfter:
 		// A long list yields to every other message.
 		if latest := s.latestEnd(now, r); latest.After(r.deadline) {
-			r.deadline, j.heldUp = latest, true
+			r.deadline = latest
 			return
 		}
 		open := r.open

@@ -66,8 +66,7 @@ type branch struct {
 	sharing []part
 	// roofs is nil unless it has been asked for them.
 	roofs *report.Roofs
-	// drag includes the time that jobs have waited for it alone.
-	drag drag
+	drain drain
 	// held is the memory that jobs hold for its replies.
 	held int
 }

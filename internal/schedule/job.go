@@ -54,14 +54,12 @@ type job struct {
 	turn     time.Time
 	// reserved is its cost as it was admitted, spent what it has used, and cost what it is still expected to.
 	reserved, spent, cost cost
-	// ahead is its backlog as it started, and plannedLinks what its last planned round will take of the links.
-	ahead, plannedLinks float64
-	// onApproval means that it did not fit its budget, and is in the queue only because it had already waited.
-	onApproval bool
-	// alone has how long its rounds have waited for just one member, by that member.
-	alone map[int]time.Duration
-	// heldUp means that some round has gone on past its deadline.
-	heldUp bool
+	// plannedLinks is what its last planned round will take of the links.
+	plannedLinks float64
+	// drag is how many seconds its branches have lately needed for each second of cost.
+	drag float64
+	// hasWaited means that it has been refused for longer than any other.
+	hasWaited bool
 	// slowest is the member with the slowest link, of whose share one byte takes byteSeconds.
 	slowest     *branch
 	byteSeconds float64
@@ -119,7 +117,7 @@ func (j *job) lose(member int, absence *Absence) {
 
 // newJob returns a job that is in no queue yet. A budget rests on estimates, so the deadline leaves half as much again.
 func newJob(now time.Time, asker *asker, priority Priority, members []*branch, budget time.Duration) *job {
-	return &job{asker: asker, priority: priority, members: members, arrived: now, turn: now, budget: budget, deadline: now.Add(budget + budget/2)}
+	return &job{drag: 1, asker: asker, priority: priority, members: members, arrived: now, turn: now, budget: budget, deadline: now.Add(budget + budget/2)}
 }
 
 // start gives a job its pin, and leaves out the branches that are down. The caller fills in make and finish.
@@ -134,7 +132,6 @@ func (s *Scheduler) start(now time.Time, j *job) {
 	j.absences = make([]*Absence, n)
 	j.pinned = make([]bool, n)
 	j.held = make([]int, n)
-	j.alone = map[int]time.Duration{}
 	j.reserved.breadth = float64(n) / float64(len(s.roster))
 	j.spent.breadth = j.reserved.breadth
 	j.cost.breadth = j.reserved.breadth

@@ -44,6 +44,9 @@ const (
 // ErrBusy means that the coordinator cannot answer a question within its budget.
 var ErrBusy = errors.New("the links or the coordinator are too busy for this question; ask again in a few seconds")
 
+// ErrOverrun is the error of a question that was admitted, and whose turn has not come in time.
+var ErrOverrun = errors.New("the questions ahead of this one have taken far longer than expected")
+
 type queue struct {
 	// jobs is in the queue's order, as of the last Advance.
 	jobs []*job
@@ -118,7 +121,6 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 func (s *Scheduler) merge(j, new *job) {
 	if !j.started {
 		s.reordered = s.reordered || j.isHeld()
-		j.onApproval = j.onApproval && new.questions[0].Admitted
 		if !j.waitUntil.IsZero() {
 			j.waitUntil, j.deadline = new.waitUntil, new.deadline
 		}
@@ -210,6 +212,9 @@ func (s *Scheduler) place(now time.Time, j *job) {
 // takeTurn sets a job's turn by its present cost. No turn is later than the end of the budget.
 func (s *Scheduler) takeTurn(now time.Time, j *job) {
 	j.turn = j.arrived.Add(min(s.fairTime(now, j, j.due())+seconds((costWeight-1)*j.reserved.seconds()), j.budget))
+	if j.hasWaited {
+		j.turn = j.arrived
+	}
 	s.reordered = true
 }
 
@@ -325,8 +330,17 @@ func (s *Scheduler) isBusyFor(j *job) bool {
 // lastTurn is when a round starts whatever the memory. A short wait does not bring that forward.
 func (j *job) lastTurn() time.Time { return later(j.deadline, j.arrived.Add(defaultBudget)) }
 
-// lastStart is when a job starts whatever its backlog. That slows the jobs that are under way, so it comes as late as it can.
+// lastStart is the last time at which a job can start, and still have a whole round.
 func (j *job) lastStart() time.Time { return j.lastMoment().Add(-j.leastRound()) }
+
+// mayStart reports whether a job is near enough to the head of the queue. One that has used up its
+// budget there has no time to spare, so it goes by what its backlog will really take.
+func (j *job) mayStart(now time.Time, backlog float64) bool {
+	if now.Sub(j.arrived) > j.budget {
+		backlog *= j.drag
+	}
+	return backlog < startBacklog && !j.follows()
+}
 
 // startJobs puts the queue in order, and starts the jobs that are near enough to its head.
 func (s *Scheduler) startJobs(now time.Time) {
@@ -343,16 +357,18 @@ func (s *Scheduler) startJobs(now time.Time) {
 	var ahead backlog
 	gathering, called := !s.gathered.IsZero(), 0
 	for _, j := range slices.Clone(s.jobs) {
-		near := ahead.of(j) < startBacklog && !j.follows()
+		near := j.mayStart(now, ahead.of(j))
 		switch {
 		case j.started || j.isHeld() || gathering && j.isLight():
-		case !near && now.Before(j.lastStart()):
+		case !near && now.Add(seconds(ahead.of(j)*(j.drag-1))).Before(j.lastStart()):
 			s.nextLastStart = earlier(cmp.Or(s.nextLastStart, j.lastStart()), j.lastStart())
-		case !near && j.onApproval:
-			s.answer(j, nil, ErrBusy)
+		case !near:
+			// Its time is up, or will be by what the queue has been seen to take beyond its costs. To start
+			// it even so would make it late, and with it the jobs that are under way.
+			s.answer(j, nil, ErrOverrun)
 			s.drop(now, j)
+			continue
 		default:
-			j.ahead = ahead.of(j)
 			s.startQuestions(now, j)
 			if j.isLight() {
 				called += len(j.members)

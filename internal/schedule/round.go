@@ -37,13 +37,14 @@ type round struct {
 	heard, reviewed time.Time
 	// merging is when its lists last went on without a lagging one, or else its start.
 	merging time.Time
-	// settled is when a member last answered in full or was lost, or else its start.
-	settled time.Time
 
 	// links has the seconds that each member's read takes of its link: as planned, until its reply is whole.
 	// port has those that the calls have taken of the port.
 	links []float64
 	port  float64
+	// drains means that its reads count in their branches' drains, and services has what they have shown.
+	drains   bool
+	services []service
 }
 
 func (r *round) describe() *client.Round { return &r.job.rounds[len(r.job.rounds)-1] }
@@ -90,11 +91,12 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	r := &round{
 		job: j, paged: planned.Paged, selection: wire.NewSelection(j.selection),
 		reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n),
-		start: now, heard: now, merging: now, settled: now,
+		start: now, heard: now, merging: now,
 	}
 	if planned.Trial {
 		r.trial = planned
 	}
+	r.drains = j.priority == Ordinary && !j.isUpkeep() && !r.paged
 	j.planned, j.round = nil, r
 	r.deadline = j.roundDeadline(now)
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
@@ -113,6 +115,9 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		s.askForRoofs(j, member, read, mayForget)
 		l := s.usualLink(b)
 		r.awaited[member] = true
+		if r.drains {
+			b.drain.open++
+		}
 		r.unsent = append(r.unsent, member)
 		takes[member] = l.Seconds(read.Down, read.Up)
 		r.links[member] = s.linkCost(b, read.Down, read.Up)
@@ -132,16 +137,16 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	}
 
 	expected.links = slowest(slices.Clone(r.links))
-	j.cost = j.reserved.minus(j.spent).atLeast(expected)
+	j.cost = j.cost.atLeast(expected)
 	// Questions of one kind differ a hundredfold in their bytes. After a first round the plan knows better than the price.
 	if len(j.rounds) > 1 {
-		j.cost.links = expected.links
+		j.cost.links = max(expected.links, j.leastCost().links)
 	}
 	// A transfer that only a long wait allows would hold up every other question for as long.
 	if j.priority <= Ordinary && j.isLasting() && expected.seconds() > defaultBudget.Seconds() {
 		j.priority = Background
 	}
-	s.takeTurn(now, j)
+	s.reordered = true
 }
 
 // accept gives a page of a member's reply to the job, unless it is no longer wanted.
@@ -198,6 +203,9 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 // settle ends a member's part in a round: it has answered in full, or it is absent.
 func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence) {
 	j := r.job
+	if r.drains {
+		s.noteService(now, r, member, absence == nil)
+	}
 	r.paused = without(r.paused, r.calls[member])
 	r.awaited[member] = false
 	r.reads[member] = nil
@@ -211,10 +219,8 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 	s.resume(r)
 	if r.open == 0 {
 		r.describe().WaitedFor = j.members[member].Name
-		j.alone[member] += now.Sub(r.settled)
 		s.endRound(now, r)
 	}
-	r.settled = now
 }
 
 func (s *Scheduler) endRound(now time.Time, r *round) {
@@ -227,6 +233,7 @@ func (s *Scheduler) endRound(now time.Time, r *round) {
 	r.unsent = nil
 	r.links = nil
 	s.spend(now, j, used)
+	r.learnDrains(now, max(used.seconds(), j.leastCost().seconds()/usualRounds))
 	// Warming and refreshing are charged to upkeep. Reading ahead, whose view is under no key, is not.
 	if j.asker == &s.upkeeper && j.view != nil && s.all[j.view.key] == j.view {
 		s.upkeepSeconds -= used.links * j.cost.breadth * s.share

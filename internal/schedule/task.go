@@ -105,7 +105,6 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 		}
 		if len(j.questions) > 0 {
 			s.learnPrice(j)
-			s.learnDrag(now, j)
 		} else if j.warms {
 			s.learnFromWarming(j)
 		}

@@ -80,6 +80,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 	s.endLingering(now)
 	s.forgetSlots(now)
 	s.countClaims(now)
+	s.reviseDrags(now)
 	if s.config.NoUpkeep || len(s.roster) == 0 {
 		return
 	}
