@@ -196,7 +196,7 @@ func explain(err error) error {
 		return httpapi.Problemf(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, schedule.ErrBusy):
 		return httpapi.Laterf(http.StatusTooManyRequests, "%v", err)
-	case errors.Is(err, schedule.ErrOverrun), errors.Is(err, engine.ErrStopping), errors.Is(err, replybudget.ErrUnread), errors.Is(err, engine.ErrDisk):
+	case errors.Is(err, engine.ErrStopping), errors.Is(err, replybudget.ErrUnread), errors.Is(err, engine.ErrDisk):
 		return httpapi.Laterf(http.StatusServiceUnavailable, "%v: ask another, or this one in a moment", err)
 	}
 	return err

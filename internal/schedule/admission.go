@@ -115,7 +115,8 @@ func (s *Scheduler) admit(now time.Time, j *job) bool {
 	}
 	hasPin := s.hasPinFor(j, older)
 	hasTime := hasPin && s.hasTimeFor(now, j, older, hasClaim)
-	if hasTime || hasPin && j.questions[0].Admitted {
+	j.onApproval = hasPin && !hasTime && j.questions[0].Admitted
+	if hasTime || j.onApproval {
 		delete(s.claims, key)
 		return true
 	}
@@ -155,17 +156,14 @@ func (s *Scheduler) hasTimeFor(now time.Time, j *job, older precedence, hasClaim
 	case backlog < startBacklog && (j.priority == Urgent || backlog+older.pressing.of(j) < startBacklog):
 		return true
 	}
-	inItsPlace := backlog + older.time.of(j) + j.cost.seconds()
-	if hasClaim {
-		return s.duration(j, inItsPlace) <= j.budget
-	}
-	fits := s.duration(j, max(inItsPlace, s.fairTime(now, j, j.due()).Seconds())) <= j.budget
-	if !fits || j.haste() == 0 {
-		return fits
+	drag := dragOn(j.members)
+	fits := func(work float64, budget time.Duration) bool { return seconds(work*drag) <= budget }
+	if !fits(backlog+older.time.of(j)+j.cost.seconds(), j.budget) {
+		return false
 	}
 	// A short wait passes its asker's other jobs, but only if it would also have been admitted behind them.
-	withoutHaste := s.fairTime(now, j, j.due().Add(j.haste())).Seconds()
-	return s.duration(j, withoutHaste) <= defaultBudget
+	return hasClaim || fits(s.fairTime(now, j, j.due()).Seconds(), j.budget) &&
+		(j.haste() == 0 || fits(s.fairTime(now, j, j.due().Add(j.haste())).Seconds(), defaultBudget))
 }
 
 // hasRoomAtTheHead reports whether the jobs that have started, or that will before one that passes all others, are few enough.
@@ -178,16 +176,6 @@ func (s *Scheduler) hasRoomAtTheHead(j *job) bool {
 		}
 	}
 	return head.of(j) < 2*startBacklog
-}
-
-// duration returns how long some seconds of work like j's will really take. Costs are at
-// the share, but links that have been idle send their first burst at their full rate.
-func (s *Scheduler) duration(j *job, work float64) time.Duration {
-	work *= j.drag
-	if j.cost.links > max(j.cost.port, j.cost.cores) {
-		work -= min(work, s.burst*j.cost.breadth) * (1 - s.share)
-	}
-	return seconds(work)
 }
 
 // hasPinFor reports whether a pin is free for a new job, and its asker may have it. Pins that are held for long are counted apart too.

@@ -49,7 +49,9 @@ type Call struct {
 	secret item.Secret
 	branch *branch
 	parts  []part
-	ended  bool
+	// epoch is that of the process which the branch had as the call left.
+	epoch uint64
+	ended bool
 	// paged counts the bytes of the pages so far. If paused, the next is not wanted yet.
 	// A list comes in order of id, so its last id tells what part has been listed.
 	paged  int
@@ -103,7 +105,7 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 	r, member := parts[0].round, parts[0].member
 	b := r.job.members[member]
 	c := &Call{
-		Place: b.place, Priority: r.job.priority, Paged: r.paged, secret: s.config.Secret, branch: b, parts: parts, sent: now,
+		Place: b.place, Priority: r.job.priority, Paged: r.paged, secret: s.config.Secret, branch: b, epoch: b.Epoch, parts: parts, sent: now,
 		Reads: &wire.Reads{Take: !r.job.pinned[member], OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
 	}
 	for _, p := range parts {
@@ -163,7 +165,9 @@ func (s *Scheduler) abandon(c *Call) {
 	for _, p := range c.parts {
 		up += p.read.Up
 	}
-	if c.Paged || up > lingerBytes || c.branch.lingering != nil {
+	// The connection of a process that was killed lasts a while. Its silence is no evidence against the next.
+	replaced := c.branch.Epoch != 0 && c.branch.Epoch != c.epoch
+	if c.Paged || up > lingerBytes || replaced || c.branch.lingering != nil {
 		s.cancel(c)
 		return
 	}

@@ -68,8 +68,9 @@ const (
 	priceGain = 0.125
 	// firstTimeBytes is the first guess for a row of a first-time question.
 	firstTimeBytes = 25
-	// firstReadSeconds is about what a large branch needs for the simplest first-time question, which takes usualRounds.
-	firstReadSeconds, usualRounds = 0.1, 2
+	// A large branch needs about simpleRead seconds for the simplest first-time question, and up to
+	// three times usualRead for the dearest. That is as much as admission's budget has to spare.
+	simpleRead, usualRead = 0.1, 0.3
 )
 
 // price returns what has been learned of a kind, or else a first guess.
@@ -85,7 +86,6 @@ func (s *Scheduler) price(k kind) price {
 func (s *Scheduler) reserve(j *job) {
 	j.slowest = slices.MaxFunc(j.members, func(a, b *branch) int { return cmp.Compare(a.byteSeconds, b.byteSeconds) })
 	j.byteSeconds = min(j.slowest.byteSeconds, s.byteSeconds)
-	j.drag = dragOn(j.members)
 	p := s.price(kind{j.familiar, tierOf(j.k)})
 	if !j.familiar {
 		p.bytes = max(p.bytes, s.leastBytes(j.questions[0]))
@@ -94,17 +94,18 @@ func (s *Scheduler) reserve(j *job) {
 	// Only its plan can tell whether it is too large for its budget. So it reserves at most half, and can be admitted beside others.
 	links := min(p.bytes*float64(j.k+baseRows)*j.byteSeconds, j.budget.Seconds()/2)
 	breadth := n / float64(len(s.roster))
-	j.reserved = cost{links, breadth, p.port * n, p.cores * breadth}.atLeast(j.leastCost())
-	j.cost = j.reserved
+	j.reserved = cost{links, breadth, p.port * n, p.cores * breadth}.atLeast(j.searching(simpleRead))
+	j.cost = j.reserved.atLeast(j.searching(usualRead))
 }
 
-// leastCost returns what a job costs until it is over, however few its bytes. A branch must search its counters for a
-// first-time question, and nothing tells beforehand how long that takes. So only some dozens are under way at once.
-func (j *job) leastCost() cost {
+// searching returns a cost of so many seconds if the job is a first-time question. However few its bytes, each branch must
+// search its counters for it, and nothing tells beforehand how long that takes. Until the job starts it counts
+// as usualRead, which bounds what a burst can queue. From then on it counts as simpleRead, which bounds what is under way.
+func (j *job) searching(seconds float64) cost {
 	if j.familiar || j.isUpkeep() {
 		return cost{}
 	}
-	return cost{links: firstReadSeconds}
+	return cost{links: seconds}
 }
 
 // learnPrice moves the price of a job's kind towards what the job has cost. A job on few branches moves it less.
@@ -163,7 +164,7 @@ func (s *Scheduler) setPrice(k kind, p price) {
 func (s *Scheduler) spend(now time.Time, j *job, used cost) {
 	before := j.spent.seconds()
 	j.spent = j.spent.plus(used)
-	j.cost, s.reordered = j.reserved.minus(j.spent).atLeast(j.leastCost()), true
+	j.cost, s.reordered = j.reserved.minus(j.spent).atLeast(j.searching(simpleRead)), true
 	if j.priority <= Ordinary {
 		j.asker.load[j.priority].add(now, j.spent.seconds()-before)
 	}

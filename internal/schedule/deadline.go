@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -16,8 +17,11 @@ import (
 //   - the branch has been silent since the request really left; or
 //   - most branches have answered, and this one has been working on it for too long,
 //     or its link has slowed, or an earlier call to it has stalled; or
-//   - the answer is incomplete anyway, or nobody has asked for it, and this is
-//     one of the last few branches and has had the time that its link should need.
+//   - the answer is incomplete anyway, or nobody has asked for it, and the branch has been silent
+//     through one repair; or it is one of the last few, and has had the time that its link should need.
+//
+// That last is an estimate, so it holds against no branch that has a queue of ours, nor against one twice in a minute.
+// An answer that is incomplete anyway gives no grace to a branch that is known to be failing.
 //
 // A round ends at its job's deadline, which is set on arrival, or after leastRound if that is later. It goes
 // on while the delay is no fault of the branches (latestEnd), but never beyond the job's lastMoment.
@@ -26,10 +30,14 @@ const (
 	leastGrace = 250 * time.Millisecond
 	// A branch is silent after two of its round trips and silenceMargin. That covers several repairs, or a host that stalls.
 	silenceMargin = 1500 * time.Millisecond
+	// A single repair takes two round trips and repairMargin.
+	repairMargin = 250 * time.Millisecond
 	// mostWork is how long a branch may work on a reply. The time starts again whenever it finishes another slow one.
 	mostWork = 5 * time.Second
-	// The last few branches are one in stragglers.
-	stragglers = 50
+	// The last few branches are one in stragglers. They get the time for one repair, except for one in expendable, which an incomplete answer may lack.
+	stragglers, expendable = 50, 1000
+	// An estimate leaves a branch out at most once in leftOutEvery.
+	leftOutEvery = time.Minute
 	// Long lists are merged in step, so the others stand still behind the slowest. Once laggingAfter
 	// of the round's time has gone, they go on without one that has been too slow to end by the deadline.
 	laggingAfter = 2.0 / 3
@@ -126,11 +134,10 @@ func (s *Scheduler) endRounds(now time.Time) {
 			}
 			r.deadline = earlier(latest, now.Add(time.Second))
 		}
-		grace := leastGrace
-		if !r.paged {
-			grace = max(grace, r.heard.Sub(r.start)/4)
+		review := later(s.graceEnd(r), r.reviewed.Add(reviewEvery))
+		if j.missing > 0 && !r.paged && r.open <= max(1, r.asked/stragglers) {
+			review = earlier(review, later(now, r.reviewed.Add(reviewEvery)))
 		}
-		review := later(later(r.heard, s.resumed).Add(grace), r.reviewed.Add(reviewEvery))
 		if !now.Before(review) {
 			s.review(now, r)
 			r.reviewed, review = now, now.Add(reviewEvery)
@@ -139,13 +146,25 @@ func (s *Scheduler) endRounds(now time.Time) {
 	}
 }
 
+// graceEnd returns when a round will have had no reply for a grace.
+func (s *Scheduler) graceEnd(r *round) time.Time {
+	grace := leastGrace
+	if !r.paged {
+		grace = max(grace, r.heard.Sub(r.start)/4)
+	}
+	return later(r.heard, s.resumed).Add(grace)
+}
+
 // review gives up on a round's open calls if they are not worth waiting for, unless someone has asked to wait.
 func (s *Scheduler) review(now time.Time, r *round) {
 	j := r.job
 	gone := now.Sub(r.merging).Seconds() / r.deadline.Sub(r.merging).Seconds()
-	worthWaiting := s.isWorthWaiting(now, r)
+	worthWaiting, guessed := s.isWorthWaiting(now, r)
 	switch {
 	case !worthWaiting && !now.Before(j.waitUntil):
+		for _, b := range guessed {
+			b.leftOut = now
+		}
 		s.giveUp(now, r, func(c *Call) bool { return c == nil || !c.paused })
 	case len(r.paused) > 0 && gone > laggingAfter:
 		// A long list yields to every other message.
@@ -164,32 +183,60 @@ func (s *Scheduler) review(now time.Time, r *round) {
 	}
 }
 
-// isWorthWaiting applies the three rules at the top of this file. spare is how many healthy branches the third lets go.
-func (s *Scheduler) isWorthWaiting(now time.Time, r *round) bool {
-	j, spare := r.job, 0
-	if j.isUpkeep() && !j.warms || j.missing > 0 && j.priority != Exempt && !r.paged {
-		spare = r.asked / stragglers
-	}
-	mostAnswered := r.open-len(r.paused) <= r.asked/2
+// isWorthWaiting applies the rules at the top of this file. If it is not, guessed has the branches which only an estimate lets a question leave out.
+func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, guessed []*branch) {
+	j := r.job
+	mostAnswered, incomplete := r.open-len(r.paused) <= r.asked/2, j.missing > 0
+	var doubtful []int
 	for member, c := range r.calls {
-		if !r.awaited[member] || c != nil && c.paused {
-			continue
-		}
-		if c != nil && (s.isSilent(now, c) || mostAnswered && s.isFailing(now, c)) {
-			continue
-		}
-		spare--
-		if spare < 0 || c == nil || now.Sub(c.sent) < c.branch.healthyTime(r.reads[member])+leastGrace {
-			return true
+		switch {
+		case !r.awaited[member] || c != nil && c.paused:
+		case c == nil:
+			return true, nil
+		case s.isSilent(now, c) || mostAnswered && s.isFailing(now, c):
+			incomplete = true
+		case !mostAnswered:
+			return true, nil
+		default:
+			doubtful = append(doubtful, member)
 		}
 	}
-	return false
+	if len(doubtful) == 0 {
+		return false, nil
+	}
+	unwanted := j.isUpkeep() && !j.warms
+	if !unwanted && (!incomplete || j.priority == Exempt || r.paged) || now.Before(s.graceEnd(r)) {
+		return true, nil
+	}
+	doubtful = slices.DeleteFunc(doubtful, func(member int) bool { return s.isSilentFor(now, r.calls[member], repairMargin) })
+	if len(doubtful) > r.asked/stragglers {
+		return true, nil
+	}
+	for _, member := range doubtful {
+		b := j.members[member]
+		needs := b.healthyTime(r.reads[member]) + leastGrace
+		if !unwanted && len(doubtful) > r.asked/expendable {
+			needs += seconds(min(b.Link.RTT, longestTrip))
+		}
+		if now.Sub(r.calls[member].sent) < needs || !unwanted && (b.drain.open > 1 || isHeldUp(r.calls[member]) || now.Sub(b.leftOut) < leftOutEvery) {
+			return true, nil
+		}
+		if !unwanted {
+			guessed = append(guessed, b)
+		}
+	}
+	return false, guessed
 }
 
 // isSilent reports whether the branch has given no sign of the call for too long. If the coordinator has stood still, that counts from when it ran again.
 func (s *Scheduler) isSilent(now time.Time, c *Call) bool {
+	return s.isSilentFor(now, c, silenceMargin)
+}
+
+// isSilentFor is isSilent, for two round trips and some margin.
+func (s *Scheduler) isSilentFor(now time.Time, c *Call, margin time.Duration) bool {
 	silence := min(s.config.Progress(c).Silence, now.Sub(s.resumed))
-	return silence > seconds(2*s.usualLink(c.branch).RTT)+silenceMargin
+	return silence > seconds(2*s.usualLink(c.branch).RTT)+margin
 }
 
 // isOverworked reports whether the branch has spent mostWork on the call, and finished no other slow one meanwhile.

@@ -61,7 +61,7 @@ func (r *round) learnDrains(now time.Time, cost float64) {
 	r.services = nil
 }
 
-// reviseDrags works out each branch's drag, and that of the jobs which wait. A drag is at least 1, and returns to that while nothing queues.
+// reviseDrags works out each branch's drag. A drag is at least 1, and returns to that while nothing queues.
 func (s *Scheduler) reviseDrags(now time.Time) {
 	for _, b := range s.roster {
 		d := &b.drain
@@ -71,11 +71,6 @@ func (s *Scheduler) reviseDrags(now time.Time) {
 		}
 		measured := d.seconds.read(now) * loadHalfLife.Seconds() / math.Ln2
 		d.drag += (d.seconds.rate/d.cost.rate - 1) * measured / (measured + halfBelieved)
-	}
-	for _, j := range s.jobs {
-		if !j.started {
-			j.drag, s.reordered = dragOn(j.members), true
-		}
 	}
 }
 

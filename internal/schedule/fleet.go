@@ -60,6 +60,8 @@ type branch struct {
 	overdue bool
 	// replied is when it last answered anything but a watch, whose reply is too short to show much.
 	replied time.Time
+	// leftOut is when an estimate last cost it its part in an answer.
+	leftOut time.Time
 	// caughtUp is when it last ended a call that had been open for long.
 	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.
@@ -97,8 +99,6 @@ type fleet struct {
 	byteSeconds float64
 	// secondByteSeconds is the same for the second slowest link, and bestShare is the largest share.
 	secondByteSeconds, bestShare float64
-	// burst is how many seconds of such work 98% of them could send now at their full rate.
-	burst float64
 }
 
 // stands reports whether something that a branch has said, if not nil, can still bound it: no loss
@@ -126,20 +126,18 @@ func (s *Scheduler) Observe(f Fleet) {
 	}
 	s.Fleet = Fleet{Roster: f.Roster, Revoked: f.Revoked, Port: f.Port}
 	var shares float64
-	var byteSeconds, debts []float64
+	var byteSeconds []float64
 	s.doubtSlowest(f.Branches)
 	for place, b := range s.roster {
 		s.ObserveBranch(place, &f.Branches[place])
 		if b.byteSeconds > 0 {
 			shares += b.Link.Share
 			byteSeconds = append(byteSeconds, b.byteSeconds)
-			debts = append(debts, -min(b.Link.UpCredit, b.Link.DownCredit)*b.byteSeconds)
 		}
 	}
 	if up := len(byteSeconds); up > 0 {
 		s.share = shares / float64(up)
 		s.byteSeconds = slowest(byteSeconds)
-		s.burst = -slowest(debts)
 	}
 }
 

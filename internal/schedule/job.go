@@ -56,8 +56,8 @@ type job struct {
 	reserved, spent, cost cost
 	// plannedLinks is what its last planned round will take of the links.
 	plannedLinks float64
-	// drag is how many seconds its branches have lately needed for each second of cost.
-	drag float64
+	// onApproval means that it did not fit its budget, and is in the queue only because it had already waited.
+	onApproval bool
 	// hasWaited means that it has been refused for longer than any other.
 	hasWaited bool
 	// slowest is the member with the slowest link, of whose share one byte takes byteSeconds.
@@ -117,7 +117,7 @@ func (j *job) lose(member int, absence *Absence) {
 
 // newJob returns a job that is in no queue yet. A budget rests on estimates, so the deadline leaves half as much again.
 func newJob(now time.Time, asker *asker, priority Priority, members []*branch, budget time.Duration) *job {
-	return &job{drag: 1, asker: asker, priority: priority, members: members, arrived: now, turn: now, budget: budget, deadline: now.Add(budget + budget/2)}
+	return &job{asker: asker, priority: priority, members: members, arrived: now, turn: now, budget: budget, deadline: now.Add(budget + budget/2)}
 }
 
 // start gives a job its pin, and leaves out the branches that are down. The caller fills in make and finish.
@@ -134,7 +134,7 @@ func (s *Scheduler) start(now time.Time, j *job) {
 	j.held = make([]int, n)
 	j.reserved.breadth = float64(n) / float64(len(s.roster))
 	j.spent.breadth = j.reserved.breadth
-	j.cost.breadth = j.reserved.breadth
+	j.cost = j.reserved
 	for i, b := range j.members {
 		j.absences[i] = b.Absence
 		if j.absences[i] != nil {

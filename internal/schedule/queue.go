@@ -44,9 +44,6 @@ const (
 // ErrBusy means that the coordinator cannot answer a question within its budget.
 var ErrBusy = errors.New("the links or the coordinator are too busy for this question; ask again in a few seconds")
 
-// ErrOverrun is the error of a question that was admitted, and whose turn has not come in time.
-var ErrOverrun = errors.New("the questions ahead of this one have taken far longer than expected")
-
 type queue struct {
 	// jobs is in the queue's order, as of the last Advance.
 	jobs []*job
@@ -121,6 +118,7 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 func (s *Scheduler) merge(j, new *job) {
 	if !j.started {
 		s.reordered = s.reordered || j.isHeld()
+		j.onApproval = j.onApproval && new.questions[0].Admitted
 		if !j.waitUntil.IsZero() {
 			j.waitUntil, j.deadline = new.waitUntil, new.deadline
 		}
@@ -330,17 +328,8 @@ func (s *Scheduler) isBusyFor(j *job) bool {
 // lastTurn is when a round starts whatever the memory. A short wait does not bring that forward.
 func (j *job) lastTurn() time.Time { return later(j.deadline, j.arrived.Add(defaultBudget)) }
 
-// lastStart is the last time at which a job can start, and still have a whole round.
+// lastStart is when a job starts whatever its backlog. That slows the jobs that are under way, so it comes as late as it can.
 func (j *job) lastStart() time.Time { return j.lastMoment().Add(-j.leastRound()) }
-
-// mayStart reports whether a job is near enough to the head of the queue. One that has used up its
-// budget there has no time to spare, so it goes by what its backlog will really take.
-func (j *job) mayStart(now time.Time, backlog float64) bool {
-	if now.Sub(j.arrived) > j.budget {
-		backlog *= j.drag
-	}
-	return backlog < startBacklog && !j.follows()
-}
 
 // startJobs puts the queue in order, and starts the jobs that are near enough to its head.
 func (s *Scheduler) startJobs(now time.Time) {
@@ -357,17 +346,14 @@ func (s *Scheduler) startJobs(now time.Time) {
 	var ahead backlog
 	gathering, called := !s.gathered.IsZero(), 0
 	for _, j := range slices.Clone(s.jobs) {
-		near := j.mayStart(now, ahead.of(j))
+		near := ahead.of(j) < startBacklog && !j.follows()
 		switch {
 		case j.started || j.isHeld() || gathering && j.isLight():
-		case !near && now.Add(seconds(ahead.of(j)*(j.drag-1))).Before(j.lastStart()):
+		case !near && now.Before(j.lastStart()):
 			s.nextLastStart = earlier(cmp.Or(s.nextLastStart, j.lastStart()), j.lastStart())
-		case !near:
-			// Its time is up, or will be by what the queue has been seen to take beyond its costs. To start
-			// it even so would make it late, and with it the jobs that are under way.
-			s.answer(j, nil, ErrOverrun)
+		case !near && j.onApproval:
+			s.answer(j, nil, ErrBusy)
 			s.drop(now, j)
-			continue
 		default:
 			s.startQuestions(now, j)
 			if j.isLight() {

@@ -140,7 +140,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	j.cost = j.cost.atLeast(expected)
 	// Questions of one kind differ a hundredfold in their bytes. After a first round the plan knows better than the price.
 	if len(j.rounds) > 1 {
-		j.cost.links = max(expected.links, j.leastCost().links)
+		j.cost.links = max(expected.links, j.searching(simpleRead).links)
 	}
 	// A transfer that only a long wait allows would hold up every other question for as long.
 	if j.priority <= Ordinary && j.isLasting() && expected.seconds() > defaultBudget.Seconds() {
@@ -233,7 +233,8 @@ func (s *Scheduler) endRound(now time.Time, r *round) {
 	r.unsent = nil
 	r.links = nil
 	s.spend(now, j, used)
-	r.learnDrains(now, max(used.seconds(), j.leastCost().seconds()/usualRounds))
+	// A first-time question mostly takes two rounds.
+	r.learnDrains(now, used.atLeast(j.searching(usualRead/2)).seconds())
 	// Warming and refreshing are charged to upkeep. Reading ahead, whose view is under no key, is not.
 	if j.asker == &s.upkeeper && j.view != nil && s.all[j.view.key] == j.view {
 		s.upkeepSeconds -= used.links * j.cost.breadth * s.share

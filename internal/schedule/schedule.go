@@ -79,7 +79,7 @@ type Question struct {
 	// Tag names the question in Underway.
 	Tag string
 	// Admitted means that it has already waited, so it is not refused for what it seems to cost. It still
-	// gets ErrBusy if there is no pin for it.
+	// gets ErrBusy if there is no pin for it, or if its turn has not come by the last time at which it could start.
 	Admitted bool
 	// Waited is how long it has waited for etcd or for the coordinator to be ready, which must not put off its end.
 	Waited time.Duration
