@@ -59,13 +59,17 @@ type kind struct {
 
 // A price is the usual cost of a kind of question. It has bytes on a slow link for
 // each row, seconds of the port for each branch, and seconds of the cores for the whole fleet.
-type price struct{ bytes, port, cores float64 }
+type price struct {
+	bytes, port, cores float64
+	// seen counts the jobs that it is learned from, each by the part of the fleet that it read.
+	seen float64
+}
 
 const (
 	// A question costs as much as if it had baseRows more than its k.
 	baseRows = 50
-	// Each job on the whole fleet moves the price of its kind by priceGain of the difference.
-	priceGain = 0.125
+	// A price is the mean of about the last priceJobs on the whole fleet. The first guess counts as guessJobs.
+	priceJobs, guessJobs = 8, 2
 	// firstTimeBytes is the first guess for a row of a first-time question.
 	firstTimeBytes = 25
 	// A large branch needs about simpleRead seconds for the simplest first-time question, and up to
@@ -115,8 +119,9 @@ func (s *Scheduler) learnPrice(j *job) {
 	}
 	k := kind{j.familiar, tierOf(j.k)}
 	n := float64(len(j.members))
-	gain := priceGain * j.spent.breadth
 	p := s.price(k)
+	p.seen += j.spent.breadth
+	gain := j.spent.breadth / min(guessJobs+p.seen, priceJobs)
 	// In a job on few branches the one slowest link decides what was spent, and its branch could claim any rate.
 	if len(j.members) >= min(stragglers, len(s.roster)) {
 		p.bytes += gain * (j.spent.links/j.byteSeconds/float64(j.k+baseRows) - p.bytes)

@@ -17,10 +17,9 @@ import (
 //   - the branch has been silent since the request really left; or
 //   - most branches have answered, and this one has been working on it for too long,
 //     or its link has slowed, or an earlier call to it has stalled; or
-//   - the answer is incomplete anyway, or nobody has asked for it, and the branch has been silent
-//     through one repair; or it is one of the last few, and has had the time that its link should need.
+//   - the answer is incomplete anyway, or nobody has asked for it, and the branch has been silent through
+//     one repair, or is one of the last few and has had the time that it should need (straggler.go).
 //
-// That last is an estimate, so it holds against no branch that has a queue of ours, nor against one twice in a minute.
 // An answer that is incomplete anyway gives no grace to a branch that is known to be failing.
 //
 // A round ends at its job's deadline, which is set on arrival, or after leastRound if that is later. It goes
@@ -34,10 +33,8 @@ const (
 	repairMargin = 250 * time.Millisecond
 	// mostWork is how long a branch may work on a reply. The time starts again whenever it finishes another slow one.
 	mostWork = 5 * time.Second
-	// The last few branches are one in stragglers. They get the time for one repair, except for one in expendable, which an incomplete answer may lack.
-	stragglers, expendable = 50, 1000
-	// An estimate leaves a branch out at most once in leftOutEvery.
-	leftOutEvery = time.Minute
+	// The last few branches are one in stragglers.
+	stragglers = 50
 	// Long lists are merged in step, so the others stand still behind the slowest. Once laggingAfter
 	// of the round's time has gone, they go on without one that has been too slow to end by the deadline.
 	laggingAfter = 2.0 / 3
@@ -163,7 +160,7 @@ func (s *Scheduler) review(now time.Time, r *round) {
 	switch {
 	case !worthWaiting && !now.Before(j.waitUntil):
 		for _, b := range guessed {
-			b.leftOut = now
+			b.noteLeftOut(now)
 		}
 		s.giveUp(now, r, func(c *Call) bool { return c == nil || !c.paused })
 	case len(r.paused) > 0 && gone > laggingAfter:
@@ -212,13 +209,11 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, guessed []*
 	if len(doubtful) > r.asked/stragglers {
 		return true, nil
 	}
+	// So few may be missing from an answer that they need not have the time for a repair.
+	repair := !unwanted && len(doubtful) > r.asked/expendable
 	for _, member := range doubtful {
 		b := j.members[member]
-		needs := b.healthyTime(r.reads[member]) + leastGrace
-		if !unwanted && len(doubtful) > r.asked/expendable {
-			needs += seconds(min(b.Link.RTT, longestTrip))
-		}
-		if now.Sub(r.calls[member].sent) < needs || !unwanted && (b.drain.open > 1 || isHeldUp(r.calls[member]) || now.Sub(b.leftOut) < leftOutEvery) {
+		if !r.hasHadItsTime(now, member, repair) || !unwanted && (s.config.Progress(r.calls[member]).Work > 0 || b.isSpared(now)) {
 			return true, nil
 		}
 		if !unwanted {

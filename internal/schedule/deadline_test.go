@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/plan"
 )
 
 // The old process's connection outlives it, and the call on that stays open and silent. The new process has connected before that call is given up.
@@ -49,6 +50,7 @@ func TestAnIncompleteAnswerWaitsForABranchThatWorksOffOurQueue(t *testing.T) {
 	}
 	w.sites[1].Absence = &Absence{Reason: client.Unreachable}
 	w.observe()
+	w.planned = func(round *plan.Round) { round.Reads[0].Up = 0.4 * w.sites[0].Link.Up * w.sites[0].Link.Share }
 	var busyUntil time.Time
 	w.sent = func(calls []*Call) {
 		for _, c := range calls {

@@ -105,7 +105,7 @@ func (w *world) misjudge(factor func() float64) {
 	for tier := range tiers {
 		for _, k := range []kind{{false, tier}, {true, tier}} {
 			p := w.price(k)
-			w.prices[k] = price{p.bytes / factor(), p.port / factor(), p.cores / factor()}
+			w.prices[k] = price{bytes: p.bytes / factor(), port: p.port / factor(), cores: p.cores / factor()}
 		}
 	}
 }

@@ -60,8 +60,7 @@ type branch struct {
 	overdue bool
 	// replied is when it last answered anything but a watch, whose reply is too short to show much.
 	replied time.Time
-	// leftOut is when an estimate last cost it its part in an answer.
-	leftOut time.Time
+	pace    pace
 	// caughtUp is when it last ended a call that had been open for long.
 	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.
@@ -78,11 +77,6 @@ func (b *branch) isLagging() bool { return b.Slowed || b.lingering != nil }
 
 // longestTrip is the round trip of the farthest links that Treetop is made for, in seconds.
 const longestTrip = 0.6
-
-// healthyTime returns how long a read should take if nothing is wrong with the branch's link.
-func (b *branch) healthyTime(read *plan.Read) time.Duration {
-	return seconds(min(b.Link.RTT, longestTrip) + read.Down/max(b.Link.Down, b.Nominal) + read.Up/max(b.Link.Up, b.Nominal))
-}
 
 type fleet struct {
 	Fleet
@@ -156,6 +150,9 @@ func (s *Scheduler) ObserveBranch(place int, seen *Branch) {
 	b.place = place
 	b.left = time.Time{}
 	b.byteSeconds = 0
+	if b.Absence == nil {
+		b.pace.bestTrip = min(cmp.Or(b.pace.bestTrip, b.Link.RTT), b.Link.RTT)
+	}
 	if b.Absence == nil && !b.Slowed {
 		b.byteSeconds = min(seen.claimedByteSeconds(), s.mostByteSeconds(b))
 	}
