@@ -65,8 +65,8 @@ type branch struct {
 	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.
 	sharing []part
-	// roofs is nil unless it has been asked for them.
-	roofs *report.Roofs
+	recorded
+	outlining
 	drain drain
 	// held is the memory that jobs hold for its replies.
 	held int

@@ -42,11 +42,6 @@ type File struct {
 type header struct {
 	// View is nil in the file of a counter's catalogue.
 	View *viewKey
-	// Roofs marks the file of a view's roofs, or without a View that of the branches' own.
-	Roofs bool
-	// Remnant is the id of a remnant, whose file has a Selection and no View. Floors marks the file of the cutoffs.
-	Remnant uint64
-	Floors  bool // the name is part of the saved format
 	// Selection and Slides are those of a view.
 	Selection item.Selection
 	Slides    bool
@@ -59,21 +54,9 @@ type header struct {
 	Branches []string
 }
 
-// FirstFile has the branches' own roofs. It is to be loaded before the others, since it tells which of their reports can safely give way.
-const FirstFile = "roofs"
-
 func (h header) name() string {
-	switch {
-	case h.Remnant != 0:
-		return fmt.Sprintf("remnant-%016x-roofs", h.Remnant)
-	case h.Floors:
-		return "forgotten-roofs"
-	case h.View == nil && h.Roofs:
-		return FirstFile
-	case h.View == nil:
+	if h.View == nil {
 		return fmt.Sprint("catalogue-", h.Counter)
-	case h.Roofs:
-		return h.View.name() + "-roofs"
 	}
 	return h.View.name()
 }
@@ -92,12 +75,12 @@ func (s *Scheduler) file(h header, write func(io.Writer) error) File {
 }
 
 // Unsaved returns the files that are due. If the process is stopping, so is whatever has
-// a branch's newest report, since the next process would otherwise go back to an older one.
+// a branch's newest report, since the next process would otherwise have only looser bounds.
 func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 	for _, key := range s.forgotten {
 		files = append(files, File{Name: key.name()})
 	}
-	s.forgotten = nil
+	s.forgotten, files = nil, append(files, s.unsavedRecords(now, stopping)...)
 	add := func(h header, write func(io.Writer) error) { files = append(files, s.file(h, write)) }
 	views := maps.Values(s.all)
 	// A stop may be cut short, so the views that are worth most go first.
@@ -160,6 +143,12 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	defer s.makeRoom(now, 0)
 	var h header
 	r := bytes.NewReader(data)
+	switch name {
+	case HeadsFile:
+		return s.loadHeads(r)
+	case recordsFile:
+		return s.loadRecords(r)
+	}
 	if err := gob.NewDecoder(r).Decode(&h); err != nil {
 		return err
 	}
@@ -169,14 +158,6 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	numbers := make([]int, len(h.Branches))
 	for i, name := range h.Branches {
 		numbers[i] = s.branchNamed(name).number
-	}
-	switch {
-	case h.Remnant != 0:
-		return s.loadRemnant(h, r, numbers)
-	case h.Floors:
-		return s.loadCutoffs(r, numbers)
-	case h.View == nil && h.Roofs:
-		return s.loadBranchRoofs(r, numbers)
 	}
 	if h.View == nil {
 		catalogue, err := plan.ReadCatalogue(r, s.config.Secret, numbers)
@@ -195,15 +176,8 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	// The view's own file has the guess, and comes first by its name.
-	if v := s.all[*h.View]; h.Roofs && v != nil {
-		v.asked = later(v.asked, h.Asked)
-		s.leave(v, v.takeRoofs(reports))
-		v.measure()
-		return nil
-	}
 	v := s.view(*h.View)
-	v.selection, v.slides, v.roofed = h.Selection, h.Slides, v.roofed || h.Roofs
+	v.selection, v.slides = h.Selection, h.Slides
 	// Until upkeep has chosen its counters, the view of all keys must not give way for any of them.
 	v.standing = !s.config.NoUpkeep && v.key == viewKey{Keys: item.Selection{Counter: v.key.Keys.Counter}}
 	for number, r := range reports {

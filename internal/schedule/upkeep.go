@@ -81,6 +81,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 	s.forgetSlots(now)
 	s.countClaims(now)
 	s.reviseDrags(now)
+	s.shelfBytes = s.shelf.SetRoom(s.memory() / shelfPart)
 	if s.config.NoUpkeep || len(s.roster) == 0 {
 		return
 	}
@@ -93,6 +94,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 		}
 	}
 	s.refreshViews(now)
+	s.fetchOutlines(now)
 }
 
 // chooseCounters has upkeep done for the first few counters, and for any other while questions rank by it.
