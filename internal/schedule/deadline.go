@@ -202,7 +202,11 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, guessed []*
 		return false, nil
 	}
 	unwanted := j.isUpkeep() && !j.warms
-	if !unwanted && (!incomplete || j.priority == Exempt || r.paged) || now.Before(s.graceEnd(r)) {
+	if !unwanted && (!incomplete || j.priority == Exempt || r.paged) {
+		return true, nil
+	}
+	doubtful = slices.DeleteFunc(doubtful, func(member int) bool { return j.members[member].isDelayed() })
+	if len(doubtful) > 0 && now.Before(s.graceEnd(r)) {
 		return true, nil
 	}
 	doubtful = slices.DeleteFunc(doubtful, func(member int) bool { return s.isSilentFor(now, r.calls[member], repairMargin) })

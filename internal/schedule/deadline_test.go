@@ -50,7 +50,7 @@ func TestAnIncompleteAnswerWaitsForABranchThatWorksOffOurQueue(t *testing.T) {
 	}
 	w.sites[1].Absence = &Absence{Reason: client.Unreachable}
 	w.observe()
-	w.planned = func(round *plan.Round) { round.Reads[0].Up = 0.4 * w.sites[0].Link.Up * w.sites[0].Link.Share }
+	w.planned = func(round *plan.Round) { round.Reads[0].Up = 0.4 * w.sites[0].Link.Up }
 	var busyUntil time.Time
 	w.sent = func(calls []*Call) {
 		for _, c := range calls {

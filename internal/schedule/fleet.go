@@ -151,7 +151,7 @@ func (s *Scheduler) ObserveBranch(place int, seen *Branch) {
 	b.left = time.Time{}
 	b.byteSeconds = 0
 	if b.Absence == nil {
-		b.pace.bestTrip = min(cmp.Or(b.pace.bestTrip, b.Link.RTT), b.Link.RTT)
+		b.pace.usualTrip = min(cmp.Or(b.pace.usualTrip, b.Link.RTT)+tripDrift, b.Link.RTT)
 	}
 	if b.Absence == nil && !b.Slowed {
 		b.byteSeconds = min(seen.claimedByteSeconds(), s.mostByteSeconds(b))

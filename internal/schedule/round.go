@@ -122,7 +122,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		r.unsent = append(r.unsent, member)
 		takes[member] = l.Seconds(read.Down, read.Up)
 		r.links[member] = s.linkCost(b, read.Down, read.Up)
-		r.before[member] = b.pace.book(now, r.links[member], j.priority != Background)
+		r.before[member] = b.pace.book(now, takes[member]-l.RTT, j.priority != Background)
 		expected.port += s.Port.seconds(read.Down, read.Up)
 		if p := (part{r, member, read}); p.mayShare() {
 			b.sharing = append(b.sharing, p)

@@ -11,11 +11,11 @@
 // The files follow a question through:
 //
 //   - question.go gives it a job (job.go), or finds one that it can share.
-//   - admission.go admits the job, and queue.go orders it among the others, by its cost (cost.go).
+//   - admission.go admits the job, and queue.go orders it among the others, by its cost (cost.go, drain.go).
 //   - task.go has package plan lay out its next round, on a core of the caller's.
 //   - round.go starts that round if there is memory for it (memory.go). A round is one read
 //     for each of some branches. Reads travel in calls (calls.go), which leave as the port allows (port.go).
-//   - deadline.go ends the round when the replies that it lacks are not worth waiting for.
+//   - deadline.go ends the round when the replies that it lacks are not worth waiting for (straggler.go).
 //   - answer.go hands on the verdict, and a view (views.go) keeps what was learned.
 //     Each branch's record (records.go) bounds it if that is lost.
 //

@@ -4,22 +4,24 @@ import "time"
 
 // An answer that is incomplete anyway does not wait long for its last few branches, since a link that has just
 // slowed still gives signs of life. Only an estimate can tell that one from a healthy link, so the estimate is generous.
-// It allows for all that we have lately asked of the link, at its share, and for the round trips that it is known to need.
+// It allows for all that we have lately asked of the link, and holds against none whose share we have used up.
 // A branch that it leaves out all the same is spared after a while, until there is evidence against it.
 const (
 	// An incomplete answer may lack one healthy branch in expendable.
 	expendable = 1000
+	// A link is delayed if its round trip is longDelay seconds over the usual one. That rises by tripDrift with each look at the fleet, so a lasting change becomes usual.
+	longDelay, tripDrift = 0.75, 0.001
 	// An estimate leaves a branch out for at most leftOutFor in every leftOutEvery.
 	leftOutFor, leftOutEvery = 10 * time.Second, 2 * time.Minute
 )
 
 // A pace is what a healthy link should need for the work that it has been given.
 type pace struct {
-	// booked is the seconds of its share that all reads so far have cost. It should be through with them at freeAt.
+	// booked is the seconds that all reads so far should have taken it. It should be through with them at freeAt.
 	booked float64
 	freeAt time.Time
-	// bestTrip is the shortest round trip that any of its connections has had, in seconds.
-	bestTrip float64
+	// usualTrip is about the shortest round trip that its connections have lately had, in seconds.
+	usualTrip float64
 	// leftOut is when an estimate last began to leave it out.
 	leftOut time.Time
 }
@@ -39,18 +41,21 @@ func (p *pace) book(now time.Time, cost float64, counts bool) (done float64) {
 // of that or may have passed it, and for a round trip. With repair it has had a second round trip.
 func (r *round) hasHadItsTime(now time.Time, member int, repair bool) bool {
 	b := r.job.members[member]
-	trips := min(b.Link.RTT, max(b.pace.bestTrip, longestTrip))
+	trips := b.Link.RTT
 	if repair {
 		trips *= 2
 	}
 	return now.Sub(r.calls[member].sent) >= seconds(b.pace.booked-r.before[member]+trips)+leastGrace
 }
 
-// isSpared reports whether an estimate has lately left the branch out for long enough. That does not cover one whose round trip has grown far too long.
+// isSpared reports whether no estimate may leave the branch out: one has lately done so for long enough, or its link is waiting for its share.
 func (b *branch) isSpared(now time.Time) bool {
 	since := now.Sub(b.pace.leftOut)
-	return since > leftOutFor && since < leftOutEvery && b.Link.RTT < b.pace.bestTrip+longestTrip
+	return since > leftOutFor && since < leftOutEvery || min(b.Link.UpCredit, b.Link.DownCredit) < b.pace.freeAt.Sub(now).Seconds()*b.Link.Up+packetBytes
 }
+
+// isDelayed reports whether the branch's round trip has grown far too long. A link says that it has slowed only while it has nothing of ours to blame.
+func (b *branch) isDelayed() bool { return b.Link.RTT > b.pace.usualTrip+longDelay }
 
 func (b *branch) noteLeftOut(now time.Time) {
 	if now.Sub(b.pace.leftOut) >= leftOutEvery {

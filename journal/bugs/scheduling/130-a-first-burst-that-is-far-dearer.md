@@ -1,4 +1,4 @@
-# Bug 130 (open): a first burst that is far dearer than it seems makes healthy branches late
+# Bug 130: a first burst that is far dearer than it seems makes healthy branches late
 
 ## How it showed
 
@@ -28,8 +28,13 @@ A cap on the queue, for as long as no job has measured the drag, was built and r
 
 Even at 64 it let one asker's burst get another refused (`TestABurstOfLookupsGetsNoOtherAskerRefused`), so it was not kept.
 
-The third promise gives way. The answer is then marked incomplete, and its bounds hold.
+## The fix
+
+Half of it was a leak. A job took its turn anew as its first round started, behind all that had come with it. Those then had nothing ahead of them, and started too: 129 of 200 at once, where 28 were meant to. A job now keeps its turn.
+
+A waiting first-time question also costs at least 0.3 s, however few its bytes. That bounds a first burst at 66 questions, by the askers' fair turns, so it gets no other asker refused.
+It covers branches that need up to a second for each question, which is more than any first read of 5 million keys. For slower ones the edge remains, and `scheduling.md` names it. [Journal 490](../../decisions/scheduling/490-order-and-drain.md) has what else was tried.
 
 ## The test
 
-`TestAFirstBurstOnSlowProcessorsMakesNoBranchLate`, marked as expected to fail.
+`TestAFirstBurstOnSlowProcessorsMakesNoBranchLate`.

@@ -22,6 +22,8 @@ In the six long waits that were traced, that was 1 to 51 s of work. Light questi
 That simulation still had about two questions in each run that were refused for over two minutes. It gave 3% fewer answers, and the 90th percentile of the refusals rose from 46 to 56 s. So the change was not kept.
 Also tried, at 128 Kb/s: light questions lost their priority while a claim was 45 s old. The longest refusal grew from 191 to 218 s, and the slowest light questions took 147 s instead of 34.
 
+**What has changed since.** The oldest claim of all now goes to the head of the queue, so that later questions no longer pass it ([journal 490](../../decisions/scheduling/490-order-and-drain.md)). What is left is the work itself.
+
 **Why no order is enough.** In the test, twenty askers each put a question for which a branch sends 86 KB, at a share of 8 KB a second. That is 215 s of the link.
 If all were admitted within two minutes, some could not end 70 s later, and would list healthy branches as `late`. So refusals give way, as they lose nothing. A question with a long enough `wait` is queued instead.
 

@@ -26,7 +26,7 @@
 | [127](127-late-on-busy-cores.md) | A working branch was late on busy cores |
 | [128](128-a-claim-of-a-slow-link.md) | A rogue that claimed a slow link had questions refused |
 | [129](129-costs-that-are-too-low.md) | An overload was admitted because costs were too low |
-| [130](130-a-first-burst-that-is-far-dearer.md) | A first burst that is far dearer than it seems makes healthy branches late (open) |
+| [130](130-a-first-burst-that-is-far-dearer.md) | A first burst that is far dearer than it seems makes healthy branches late |
 | [131](131-replies-bunch-at-the-port.md) | Replies bunched at the port |
 | [135](135-gone-before-its-survey.md) | A branch that went away before its first survey was bounded only by what had been asked |
 | [136](136-an-older-report-after-a-kill.md) | A coordinator that has lost a report goes back to an older one |

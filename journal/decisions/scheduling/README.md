@@ -8,6 +8,8 @@
 | [89](089-overload-on-real-hosts.md) | Overload on real hosts: refusing, the share, the garbage collector, and a port that delays. | its admission, by [140](140-one-queue-and-evidence.md) |
 | [93](093-waking-less-and-booking-the-port.md) | Waking fewer threads, and why familiar questions waited at the port with 16,000 branches. | its bookings, by [140](140-one-queue-and-evidence.md) |
 | [140](140-one-queue-and-evidence.md) | One queue for all questions, and a branch is left out only on evidence. | |
+| [490](490-order-and-drain.md) | Short questions pass long ones, and admission goes by how fast each branch's queue drains. | |
+| [491](491-waiting-when-incomplete.md) | How long an incomplete answer waits, and why a restarted branch was `late`. | |
 | [111](111-wrong-estimates.md) | Making every estimate wrong: three tests, two of which could not fail at first. | |
 | [141](141-a-sliding-window-is-one-view.md) | A window is named by the age of its edges. Making the next step ready lost. | its verdict on reading ahead, by [145](145-upkeep-that-never-ran.md) |
 | [142](142-what-each-rule-of-the-scheduler-is-worth.md) | Each rule of the scheduler switched off in turn: those that stayed, and those that went. | |

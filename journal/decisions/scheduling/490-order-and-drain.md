@@ -1,0 +1,1 @@
+# Short questions first, and admission by the drain

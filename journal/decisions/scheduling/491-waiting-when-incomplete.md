@@ -1,0 +1,1 @@
+# How long an incomplete answer waits
