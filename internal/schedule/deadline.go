@@ -209,7 +209,7 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, guessed []*
 	if len(doubtful) > 0 && now.Before(s.graceEnd(r)) {
 		return true, nil
 	}
-	doubtful = slices.DeleteFunc(doubtful, func(member int) bool { return s.isSilentFor(now, r.calls[member], repairMargin) })
+	doubtful = slices.DeleteFunc(doubtful, func(member int) bool { return s.isPastRepair(now, r.calls[member]) })
 	if len(doubtful) > r.asked/stragglers {
 		return true, nil
 	}
@@ -236,6 +236,11 @@ func (s *Scheduler) isSilent(now time.Time, c *Call) bool {
 func (s *Scheduler) isSilentFor(now time.Time, c *Call, margin time.Duration) bool {
 	silence := min(s.config.Progress(c).Silence, now.Sub(s.resumed))
 	return silence > seconds(2*s.usualLink(c.branch).RTT)+margin
+}
+
+// isPastRepair reports whether one lost packet no longer explains a call's silence.
+func (s *Scheduler) isPastRepair(now time.Time, c *Call) bool {
+	return s.isSilentFor(now, c, repairMargin) || s.config.Progress(c).Unanswered > 1 && s.resumed.Before(c.sent)
 }
 
 // isOverworked reports whether the branch has spent mostWork on the call, and finished no other slow one meanwhile.
