@@ -90,8 +90,6 @@ type job struct {
 	bytes, need int
 	// state is the memory that its plan holds beside that.
 	state int
-	// overflow is how much more it holds for a round that it has had to give up. It is planned first, and so ends first.
-	overflow int
 	// crowds means that with that round some branch would hold half of what one may.
 	crowds bool
 	// replaces means that the round frees its view's reports as it brings new ones: no other job is using them.

@@ -109,26 +109,9 @@ func (s *Scheduler) hold(j *job, member, bytes int) bool {
 }
 
 // holdState charges a job for what its plan holds. That is already in use, so it cannot be refused. Views give way to it, and new
-// plans wait. It holds up no round, since a job gives it back only by ending.
+// plans wait. It holds up no round and costs no branch its place, since a job gives it back only by ending.
 func (s *Scheduler) holdState(j *job, bytes int) {
 	s.stateBytes, j.state = s.stateBytes+bytes-j.state, bytes
-}
-
-// overflows reports whether a job's plan has grown so much, beside those of others, that they do not fit the memory. That happens where counts are
-// flat, and nothing foretells it. Waiting would not help, since only ending gives state back. So the job loses the branches of its planned round.
-func (s *Scheduler) overflows(j *job) bool {
-	others, growth := s.stateBytes-j.state, j.planned.State-j.state
-	if len(j.rounds) == 0 || growth < s.memory()/64 || others < s.memory()/2 || s.jobBytes+s.stateBytes+growth <= s.memory() {
-		return false
-	}
-	for member, read := range j.planned.Reads {
-		if read != nil {
-			j.planned.Overran(member)
-			j.lose(member, noMemory)
-		}
-	}
-	j.planned, j.overflow = nil, growth
-	return true
 }
 
 // mayMakePlan reports whether a job that holds nothing yet may make its plan. Until its last turn it waits if the others fill the memory.

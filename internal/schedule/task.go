@@ -50,7 +50,7 @@ func (s *Scheduler) planRounds(now time.Time) {
 			waiting = append(waiting, j)
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b *job) int { return cmp.Or(b.overflow-a.overflow, a.asker.planning-b.asker.planning) })
+	slices.SortStableFunc(waiting, func(a, b *job) int { return a.asker.planning - b.asker.planning })
 	for _, j := range waiting {
 		quick := j.plan == nil && (j.isLight() || j.brief)
 		t := together[j.priority]
@@ -98,9 +98,6 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 		}
 		j.planning, j.planned = false, t.rounds[i]
 		if j.planned != nil {
-			if s.overflows(j) {
-				continue
-			}
 			s.holdState(j, j.planned.State)
 			s.measureRound(j)
 			s.priceRound(j)

@@ -40,7 +40,9 @@ These runs had the same fleet and 48 askers, on a busy machine. The live heap is
 | From 48, all counts equal | 439 | 381 | 529 | 472 | none | none |
 
 **Still open.** Where all counts are equal, a plan is small until it opens every fingerprint, and by then all the others have been made. Holding back those later plans too was tried. At their deadline all went on together, and the peak was 438 MiB, so it was not kept.
-Listing their branches as `over_budget` at that point was not tried. Nor are the subtotals that tie with the k-th charged before their list has ended.
+Listing a job's branches as `over_budget` once its plan overflows the memory was tried too (`ca636884`). That passes the open test, but not a real run: with six branches of 120,000 equal counts, 48 questions and `--memory 256`,
+the coordinator took 420 MB and not 505, and none of the answers was exact where 4 had been. That is one run each, on a very busy machine. So most of the excess is not charged at all, and the change was not kept.
+The subtotals that tie with the k-th, for one, are not charged before their list has ended.
 
 **Test.** `proof.TestAFilterCostsAVerdictNoMemoryForEachRow`, `coordinator.TestTheCollectorsLimitLeavesRoomForTheProgram`, `coordinator.TestASmallMemoryAllowsFewerHandshakes`,
 `link.TestHandshakesKeepToTheirPartOfASmallMemory` and `schedule.TestManyCoresPlanFewJobsAtOnceInASmallMemory`. Those of the state are in `schedule/plan_memory_test.go`, where `TestPlansThatGrowLateKeepToTheMemory` is marked as open.

@@ -14,6 +14,8 @@
 | [112](112-hard-traffic.md) | Hard traffic at 2,400 branches: what it must cost, the same time for every link, and targets that are still missed. | |
 | [113](113-what-each-rule-of-the-plan-is-worth.md) | What each rule of the plan is worth. | its scouts, by [179](179-no-scouts.md) |
 | [114](114-a-guess-that-names-no-winner.md) | A guess that names no winner, one that is too deep, a missing branch's closest report, and filters. | its choice of report, by [175](../proof/175-the-newest-report.md) |
-| [177](177-bytes-on-the-slowest-links.md) | Shorter names, fewer ceilings, and a first survey that waits for the links' tests. | |
+| [177](177-bytes-on-the-slowest-links.md) | Shorter names, fewer ceilings, and a first survey that waits for the links' tests. | its names, by [480](480-short-names.md) |
 | [178](178-what-hard-traffic-costs.md) | The arithmetic by which hard traffic misses its row, and two designs that did not mend it. | |
 | [179](179-no-scouts.md) | Why fast branches no longer guess the winners for the rest. | |
+| [480](480-short-names.md) | Names sized by each branch's items, and syndromes that locate the strangers. | |
+| [481](481-sparing-the-slow-links.md) | Fewer leaders, ceilings and keys on slow links, one branch's leaders as the answer, and k = 10,000. | |
