@@ -12,6 +12,8 @@ import (
 const (
 	// A candidate's reach is its estimate, as a fraction of what it takes to survive. From likelyReach it probably will, and from possibleReach it might.
 	likelyReach, possibleReach = 0.9, 0.6
+	// An item that many hold is estimated from a few lists, and among thousands some come out at a third of their totals.
+	sharedReach = 0.55
 	// To save a round, a query sends up to roundBytes of names.
 	roundBytes = 8000
 	// spareNames leaves room for a crowd that ties near the cut.
@@ -96,7 +98,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 		switch {
 		case c.lent && (needed || reach >= possibleReach):
 			ch.names, ch.lent = append(ch.names, c.id), ch.lent+1
-		case needed || reach >= likelyReach && c.spread*report.EntryBytes > width:
+		case needed || reach >= sharedReach && c.spread*report.EntryBytes > width:
 			ch.names = append(ch.names, c.id)
 		case reach >= likelyReach:
 			savingARound = append(savingARound, c.id)

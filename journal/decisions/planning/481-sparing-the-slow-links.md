@@ -29,6 +29,23 @@ Names rose, since more questions now take two rounds. All links together carry a
 **One branch's leaders are the answer.** A `where` that left one slow branch cost 21 KB for a top 100: leaders, then names, ceilings and 173 keys. It now takes one round of 4.5 KB.
 With those two, and keys only for likely winners from slow links, a full-size run's keys fell from about 30 KB to 13.
 
+**Third rounds.** What survived a second round was nearly always an item that all hold, estimated from three to five lists at 0.3 to 0.5 of its total. Such items are now named from a reach of 0.55, not 0.9.
+Of 16 cold small questions 5 then took a third round, not 8, for 18% more names. Of 32 large ones 17 did, not 18: one miss among thousands is enough, and lists three times as deep did not help.
+
+## The result
+
+`lab sim --branches 80 --counters 5000000 --rate 3000 --loading 90s`, with the same load. None was refused or wrong in these runs. They also have others' changes, so only the first shows ours alone.
+
+| | Seed | p99, s |
+| --- | --- | --- |
+| the first table's four steps, on the link and queue of `c85110e1` ([414](../lab/414-the-simulation-against-real-runs.md) has that alone) | 1 | 4.3 |
+| with deflated keys, one branch's leaders, and the link's first changes | 1 | 2.3 |
+| with shorthand and the new queue | 4807 | 2.5 |
+
+A run of 80 × 500,000 with seed 3, before the new queue, still had 13 s and 7 refusals: several large first-time questions came within seconds.
+Fleets of 2 to 8 under the same 400 operators refused 3 to 9%. Their slow link carries 640 to 770 KB, most of it keys and leaders' ids.
+At 2,400 × 30,000 with `--cores 2`, also before the new queue, half were refused. Packets and calls took 1.4 cores, and reading and planning 0.2.
+
 ## k = 10,000
 
 `lab sim --counters 1000000 --rate 200 --loading 90s idle,for=30s first,k=10000,times=1,scope=all/prefix,gap=30s`, seed 1, four questions each. Every fleet has a link of 128 Kb/s.
