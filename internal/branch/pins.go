@@ -79,13 +79,16 @@ type pinSet struct {
 	pins map[uint64]*pin
 }
 
-// acquire returns the pin of each read. It returns nil if one is gone, or there is no room for them.
-func (s *pinSet) acquire(reads *wire.Reads, heard store.Heard) (pins []*pin) {
+// acquire returns the pin of each read, or nil for one that is gone. It returns no list if there is no room for the new ones.
+func (s *pinSet) acquire(reads *wire.Reads, heard store.Heard) []*pin {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !reads.Take {
-		if p := s.pins[reads.Reads[0].Pin]; p != nil {
-			p.readers, pins = p.readers+1, []*pin{p}
+	pins, fresh := make([]*pin, len(reads.Reads)), 0
+	for i, read := range reads.Reads {
+		if reads.Takes(i) {
+			fresh++
+		} else if p := s.pins[read.Pin]; p != nil {
+			p.readers, pins[i] = p.readers+1, p
 		}
 	}
 	for number, p := range s.pins {
@@ -93,21 +96,25 @@ func (s *pinSet) acquire(reads *wire.Reads, heard store.Heard) (pins []*pin) {
 			s.drop(p)
 		}
 	}
-	if !reads.Take {
+	if fresh == 0 {
 		return pins
 	}
-	for len(s.pins)+len(reads.Reads) > wire.MaxPins {
+	for len(s.pins)+fresh > wire.MaxPins {
 		if !s.evict() {
+			s.releaseLocked(pins, reads)
 			return nil
 		}
 	}
-	snap, sharers := s.take(heard), new(len(reads.Reads))
-	for _, read := range reads.Reads {
+	snap, sharers := s.take(heard), new(fresh)
+	for i, read := range reads.Reads {
+		if !reads.Takes(i) {
+			continue
+		}
 		if old := s.pins[read.Pin]; old != nil {
 			s.drop(old)
 		}
-		s.pins[read.Pin] = &pin{snapshot: snap, sharers: sharers, number: read.Pin, readers: 1}
-		pins = append(pins, s.pins[read.Pin])
+		pins[i] = &pin{snapshot: snap, sharers: sharers, number: read.Pin, readers: 1}
+		s.pins[read.Pin] = pins[i]
 		s.gauge.Inc()
 	}
 	return pins
@@ -131,7 +138,14 @@ func (s *pinSet) evict() bool {
 func (s *pinSet) release(pins []*pin, reads *wire.Reads) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.releaseLocked(pins, reads)
+}
+
+func (s *pinSet) releaseLocked(pins []*pin, reads *wire.Reads) {
 	for i, p := range pins {
+		if p == nil {
+			continue
+		}
 		p.readers--
 		if s.pins[p.number] != p {
 			s.closeIfUnread(p)

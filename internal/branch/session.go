@@ -115,28 +115,39 @@ func (n *Node) hearTime(request *wire.Request) (store.Heard, *wire.Clocks) {
 	return heard, &wire.Clocks{UptimeMillis: heard.Uptime.Elapsed.Milliseconds(), TimeMillis: heard.Wall.UnixMilli()}
 }
 
-// serveReads serves one round of each of some questions, all from one snapshot.
+// serveReads serves one round of each of some questions. The first rounds share one new snapshot.
 func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads) error {
-	if n := len(reads.Reads); n == 0 || n > wire.MaxReads || n > 1 && (!reads.Take || slices.ContainsFunc(reads.Reads, isPaged)) {
+	if n := len(reads.Reads); n == 0 || n > wire.MaxReads || n > 1 && slices.ContainsFunc(reads.Reads, isPaged) {
 		return fmt.Errorf("it cannot serve these %d reads together", n)
 	}
 	began := time.Now()
 	pins := s.pins.acquire(reads, r.heard)
-	if pins == nil {
+	defer s.pins.release(pins, reads)
+	leader := reads.Leader(func(i int) bool { return pins != nil && pins[i] != nil })
+	if leader < 0 {
 		return errPinLost
 	}
-	defer s.pins.release(pins, reads)
-	r.describe(pins[0].snapshot)
-	if !reads.Take {
-		r.standing = nil
+	first := pins[leader].snapshot
+	if reads.Take {
+		r.describe(first)
+	} else {
+		r.name(first)
 	}
-	if pins[0].Behind() {
+	if first.Behind() {
 		return errBehind
 	}
 	reply := &wire.Reply{}
 	for i, read := range reads.Reads {
-		s.node.reads.WithLabelValues(roundLabels[min(int(pins[i].rounds.Add(1)), len(roundLabels))-1]).Inc()
-		err := s.read(ctx, pins[i], read, func(part *wire.Part) error {
+		p := pins[i]
+		if p == nil || p.Epoch() != first.Epoch() || p.Behind() {
+			reply.Parts = append(reply.Parts, &wire.Part{Refusal: s.node.refusal(errPinLost)})
+			continue
+		}
+		s.node.reads.WithLabelValues(roundLabels[min(int(p.rounds.Add(1)), len(roundLabels))-1]).Inc()
+		err := s.read(ctx, p, read, func(part *wire.Part) error {
+			if p.sharers != pins[leader].sharers {
+				part.Snapshot = nameOf(p.snapshot)
+			}
 			if part.Tell.More {
 				return r.send(&wire.Reply{Parts: []*wire.Part{part}})
 			}
@@ -325,8 +336,21 @@ type replier struct {
 	broken bool
 }
 
+func nameOf(snap snapshot) *wire.Snapshot {
+	return &wire.Snapshot{Seq: snap.Seq(), TakenAtMillis: snap.TakenAt().UnixMilli()}
+}
+
+// name gives the reply its snapshot.
+func (r *replier) name(snap snapshot) {
+	r.snapshot = nameOf(snap)
+	if r.epoch != 0 && snap.Epoch() != r.epoch {
+		r.snapshot.Epoch = snap.Epoch()
+	}
+}
+
+// describe gives the reply a snapshot that was pinned for this request, with its standing.
 func (r *replier) describe(snap snapshot) {
-	r.snapshot = &wire.Snapshot{Seq: snap.Seq(), TakenAtMillis: snap.TakenAt().UnixMilli()}
+	r.name(snap)
 	r.standing = &wire.Standing{
 		Progress: snap.Progress(r.request.KnownSeq), Generation: snap.accepted.Generation, Behind: snap.Behind(), Troubles: r.node.troubles(), Clocks: r.clocks,
 		Coverage: wire.NewCoverage(snap.Coverage()),
@@ -334,9 +358,6 @@ func (r *replier) describe(snap snapshot) {
 	r.gaps = snap.Gaps()
 	r.standing.Coverage.LogGaps = uint32(len(r.gaps))
 	r.standing.Stamp = r.node.witness.hear(r.request)
-	if r.epoch != 0 && snap.Epoch() != r.epoch {
-		r.snapshot.Epoch = snap.Epoch()
-	}
 	r.standing.Tip, r.standing.Losses = wire.NewTip(snap.Tip(r.request.KnownSeq)), snap.Losses()
 	r.standing.Tip.Seq = 0 // the snapshot has it
 	for i, t := range r.request.Tips[:min(len(r.request.Tips), lineage.MaxTips)] {
@@ -347,9 +368,7 @@ func (r *replier) describe(snap snapshot) {
 	if r.request.GetHello() != nil || len(r.request.Tips) > 0 {
 		r.standing.Stretch = r.node.stretch.Load()
 	}
-	if reads := r.request.GetReads(); reads == nil || reads.Take {
-		r.standing.Owed = r.debts.tell(snap, r.request.KnownOwed)
-	}
+	r.standing.Owed = r.debts.tell(snap, r.request.KnownOwed)
 	if snap.accepted.Generation != r.request.KnownGeneration {
 		r.standing.Forgiven = snap.accepted.Forgiven
 	}

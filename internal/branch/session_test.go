@@ -117,6 +117,36 @@ func valueOfA(pin uint64) *wire.Read {
 	return &wire.Read{Pin: pin, Ask: &wire.Ask{ValuesOf: [][]byte{[]byte("/a")}}}
 }
 
+func TestLaterRoundsKeepTheirSnapshotsInAnyCall(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	s := n.newSession()
+	defer s.Close()
+	for pin := range uint64(2) {
+		post(t, n, "", oneUpdate)
+		ask(t, s, taking(valueOfA(1+pin)))
+	}
+	post(t, n, "", oneUpdate)
+	again := func(pin uint64) *wire.Read {
+		read := valueOfA(pin)
+		read.Again = true
+		return read
+	}
+	// Pin n is at seq n, and there is no pin 9.
+	for _, request := range []*wire.Request{taking(again(1), again(9), valueOfA(3), again(2)), reading(valueOfA(9), valueOfA(2), valueOfA(1), valueOfA(3))} {
+		reply, reads := ask(t, s, request), request.GetReads()
+		if len(reply.Parts) != len(reads.Reads) || (reply.Standing != nil) != reads.Take || reads.Take && (reply.Snapshot.Seq != 3 || reply.Parts[2].Snapshot != nil) {
+			t.Fatalf("got %v", reply)
+		}
+		for i, p := range reply.Parts {
+			pin, seq := reads.Reads[i].Pin, cmp.Or(p.Snapshot, reply.Snapshot).Seq
+			if gone := p.Refusal.GetCode() == wire.Refusal_PIN_LOST; gone != (pin == 9) || !gone && (seq != pin || p.Tell.Values[0] != pin) {
+				t.Errorf("pin %d got %v, at seq %d", pin, p, seq)
+			}
+		}
+	}
+}
+
 func TestReadsThatTravelTogetherShareOneSnapshot(t *testing.T) {
 	t.Parallel()
 	n := start(t)

@@ -47,6 +47,15 @@ func (e *Engine) serveCalls(ctx context.Context) {
 	}
 }
 
+// backlog returns how long a call and its reply now wait in this process and its host.
+func (e *Engine) backlog() time.Duration {
+	waits := e.starts.wait() + e.smallReplies.wait()
+	if e.config.Fleet != nil {
+		waits += e.config.Fleet.Backlog()
+	}
+	return waits
+}
+
 // send is called under the engine's lock.
 func (e *Engine) send(scheduled *schedule.Call) {
 	c := &call{Call: scheduled, member: &e.members[scheduled.Place]}

@@ -108,7 +108,7 @@ func New(config Config) (*Engine, error) {
 	e.roofs = roofKeeper{turn: make(chan struct{}, 1), patience: roofPatience}
 	e.scheduler = schedule.New(schedule.Config{
 		Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
-		Hour: config.Hour, Memory: config.Memory, Cores: runtime.GOMAXPROCS(0), Progress: e.progress,
+		Hour: config.Hour, Memory: config.Memory, Cores: runtime.GOMAXPROCS(0), Progress: e.progress, Backlog: e.backlog,
 	})
 	e.replies.SetLimit(e.scheduler.ReplyLimit())
 	e.metrics = newMetrics(config.Registerer, func() (usage schedule.Usage) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"time"
 )
 
 // A queue passes work to a few goroutines in batches. Waking a goroutine costs more
@@ -12,8 +13,10 @@ type queue[T any] struct {
 	batch int
 	wake  chan struct{} // has room for every worker
 
-	mu      sync.Mutex
-	items   []T
+	mu    sync.Mutex
+	items []T
+	// pushed has when each item came.
+	pushed  []time.Time
 	working int
 }
 
@@ -25,7 +28,7 @@ func newQueue[T any](batch int) *queue[T] {
 func (q *queue[T]) push(item T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.items = append(q.items, item)
+	q.items, q.pushed = append(q.items, item), append(q.pushed, time.Now())
 	if q.working < cap(q.wake) && (q.working == 0 || len(q.items) >= q.batch) {
 		q.working++
 		q.wake <- struct{}{}
@@ -42,8 +45,18 @@ func (q *queue[T]) take(batch []T) []T {
 	if n == 0 {
 		q.working--
 	}
-	q.items = q.items[n:]
+	q.items, q.pushed = q.items[n:], q.pushed[n:]
 	return batch
+}
+
+// wait returns how long the oldest item has waited.
+func (q *queue[T]) wait() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.pushed) == 0 {
+		return 0
+	}
+	return time.Since(q.pushed[0])
 }
 
 // serve starts the workers, which call handle until ctx ends.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -147,12 +148,20 @@ func checkStanding(s *wire.Standing, before basis) *Absence {
 	return nil
 }
 
-// checkParts holds the parts of a reply against its snapshot, and the number of reads.
-func checkParts(parts []*wire.Part, snapshot *wire.Snapshot, reads int) *Absence {
-	if len(parts) != reads {
+// checkParts holds the parts of a reply against its snapshot, and the reads.
+func checkParts(parts []*wire.Part, first *wire.Snapshot, asked *wire.Reads) *Absence {
+	if reads := len(asked.Reads); len(parts) != reads {
 		return violation(client.ViolationBody, "it answered %d reads with %d parts", reads, len(parts))
 	}
-	for _, p := range parts {
+	for i, p := range parts {
+		// Only the reply's own snapshot is held against the mark.
+		if p.Snapshot != nil && asked.Takes(i) {
+			return violation(client.ViolationSnapshot, "it answered a first round from another snapshot than its reply's")
+		}
+		snapshot := cmp.Or(p.Snapshot, first)
+		if bad := checkSnapshot(snapshot, 0); bad != nil {
+			return bad
+		}
 		if p.Ahead > snapshot.Seq || p.SinceSeq > snapshot.Seq-p.Ahead {
 			return violation(client.ViolationSnapshot, "no window runs from seq %d to %d before %d", p.SinceSeq, p.Ahead, snapshot.Seq)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -42,6 +43,7 @@ func TestTheBorder(t *testing.T) {
 		{"no part", func(r *wire.Reply) { r.Parts = nil }, client.ViolationBody},
 		{"a part too many", func(r *wire.Reply) { r.Parts = append(r.Parts, &wire.Part{}) }, client.ViolationBody},
 		{"a window that runs backwards", func(r *wire.Reply) { r.Parts[0].SinceSeq = 6 }, snapshot},
+		{"a first round from an older snapshot", func(r *wire.Reply) { r.Parts[0].Snapshot = &wire.Snapshot{Seq: 4} }, snapshot},
 		{"the year 10000", func(r *wire.Reply) { r.Snapshot.TakenAtMillis = latestMillis + 1 }, snapshot},
 		{"the year 0", func(r *wire.Reply) { r.Snapshot.TakenAtMillis = earliestMillis - 1 }, snapshot},
 		{"the last generation", func(r *wire.Reply) { r.Standing.Generation = math.MaxUint64 }, standing},
@@ -82,6 +84,24 @@ func TestTheBorder(t *testing.T) {
 	}
 	if warnings := r.Branches().Branches[0].Warnings; len(warnings) == 0 || warnings[0].Code != warnViolation {
 		t.Errorf("the warnings are %v", warnings)
+	}
+}
+
+func TestALaterRoundBesideAFirstHasItsOwnSnapshotAndIsNotFresh(t *testing.T) {
+	r, p := single(t)
+	for year, valid := range map[int64]bool{0: true, latestMillis + 1: false} {
+		replies := make(chan Reply, 1)
+		r.member().Call(&wire.Reads{Take: true, Reads: []*wire.Read{{Again: true}, {}}}, link.Request{}, func(r Reply) { replies <- r })
+		reply, pages := at(5), <-p.reads
+		reply.Parts = []*wire.Part{{Snapshot: &wire.Snapshot{Seq: 3, TakenAtMillis: year}, Ahead: 1}, {}}
+		pages <- reply
+		close(pages)
+		parts, absence := (<-replies).Parts()
+		if !valid && (absence == nil || absence.Violation != client.ViolationSnapshot) {
+			t.Errorf("a part in the year 10000 gave %v", absence)
+		} else if valid && (absence != nil || parts[0].Snapshot.Seq != 2 || !parts[0].Asked.IsZero() || parts[1].Snapshot.Seq != 5 || parts[1].Asked.IsZero()) {
+			t.Errorf("got %+v, %v", parts, absence)
+		}
 	}
 }
 

@@ -144,6 +144,9 @@ func New(config Config) (*Fleet, error) {
 // Addr returns the address that branches dial, with its port chosen.
 func (f *Fleet) Addr() string { return f.listener.Addr().String() }
 
+// Backlog returns how long packets now wait in the coordinator's own host.
+func (f *Fleet) Backlog() time.Duration { return f.listener.Backlog() }
+
 // Port returns how much the coordinator's own port carries each way: see link.Listener.Port.
 func (f *Fleet) Port() (packetsPerSecond, bytesPerSecond float64) { return f.listener.Port() }
 

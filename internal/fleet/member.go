@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -239,7 +240,7 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 		}
 	}
 	if c.snapshot != nil && reply.Refusal == nil {
-		if bad := checkParts(reply.Parts, c.snapshot, len(c.reads.Reads)); bad != nil {
+		if bad := checkParts(reply.Parts, c.snapshot, c.reads); bad != nil {
 			return nil, s.branch.blame(bad)
 		}
 	}
@@ -260,9 +261,12 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 	}
 	parts := make([]Part, len(reply.Parts))
 	for i, p := range reply.Parts {
-		page := c.next
+		page, snapshot := c.next, cmp.Or(p.Snapshot, c.snapshot)
+		if !c.reads.Takes(i) {
+			page.Asked, page.Generation, page.Coverage = time.Time{}, 0, nil
+		}
 		page.Read, page.Tell, page.Ahead = c.reads.Reads[i], p.Tell, p.Ahead
-		page.Snapshot = report.Snapshot{Epoch: s.epoch, Seq: c.snapshot.Seq - p.Ahead, SinceSeq: p.SinceSeq, TakenAtMillis: c.snapshot.TakenAtMillis}
+		page.Snapshot = report.Snapshot{Epoch: s.epoch, Seq: snapshot.Seq - p.Ahead, SinceSeq: p.SinceSeq, TakenAtMillis: snapshot.TakenAtMillis}
 		parts[i] = Part{Page: page}
 		if p.Refusal != nil {
 			parts[i] = Part{Absence: refused(p.Refusal)}

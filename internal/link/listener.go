@@ -184,6 +184,9 @@ func (l *Listener) Port() (packetsPerSecond, bytesPerSecond float64) {
 	return l.fleet.Port(now)
 }
 
+// Backlog returns how long a packet and its answer now wait in this host.
+func (l *Listener) Backlog() time.Duration { return l.mux.socket.Backlog() }
+
 // Accept returns the next admitted connection, or net.ErrClosed after Close.
 func (l *Listener) Accept(ctx context.Context) (*Conn, error) {
 	select {

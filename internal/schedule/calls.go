@@ -65,6 +65,9 @@ type part struct {
 	read   *plan.Read
 }
 
+// isFirst reports whether the read pins its snapshot.
+func (p part) isFirst() bool { return !p.round.job.pinned[p.member] }
+
 // A Part is what came of one read: a page of its reply, or an absence.
 type Part struct {
 	Reply   *report.Reply
@@ -104,13 +107,14 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 	b := r.job.members[member]
 	c := &Call{
 		Place: b.place, Priority: r.job.priority, Paged: r.paged, secret: s.config.Secret, branch: b, parts: parts, sent: now,
-		Reads: &wire.Reads{Take: !r.job.pinned[member], OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
+		Reads: &wire.Reads{Take: slices.ContainsFunc(parts, part.isFirst), OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
 	}
 	for _, p := range parts {
 		j := p.round.job
 		// The branch keeps its pin while the others are waited for.
 		lease := max(0, j.deadline.Sub(now)) + 3*j.leastRound() + leastBudget
 		read := &wire.Read{Pin: j.pin, LeaseSeconds: uint32(lease.Seconds()), Selection: p.round.selection, Ask: p.read.Ask}
+		read.Again = c.Reads.Take && !p.isFirst()
 		c.Reads.Reads = append(c.Reads.Reads, read)
 		c.MostBytes += p.read.MostBytes()
 		p.round.calls[p.member] = c

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -20,6 +21,9 @@ const (
 	packetBytes, headerBytes = 1200, 80
 	// A message is charged for at most mostCharged bytes. The rest of a longer one follows slowly, at its link's share.
 	mostCharged = 256 << 10
+	// A call that reads share takes at most sharedSeconds of its link, or has briefBytes, which the link sends before longer messages.
+	sharedSeconds, briefBytes = 0.15, 4 * packetBytes
+	mostBacklog               = 100 * time.Millisecond
 )
 
 // A Port is what the coordinator can send in a second, and as much receive. The zero Port has no limit.
@@ -55,7 +59,7 @@ func (s *Scheduler) sendCalls(now time.Time) {
 				passed = append(passed, member)
 			default:
 				if pins == nil {
-					pins = s.openPins()
+					pins, s.stretch = s.openPins(), s.measureStretch()
 				}
 				s.sendCall(now, s.board(p), pins)
 			}
@@ -69,6 +73,15 @@ func (s *Scheduler) sendCalls(now time.Time) {
 			return
 		}
 	}
+}
+
+// measureStretch returns the factor on the pauses between calls. Calls that wait for a core can no longer share, so each burst is followed by
+// a pause as long as that wait, and the reads wait here instead. The limit keeps a flood at the port from stopping them.
+func (s *Scheduler) measureStretch() float64 {
+	if s.config.Backlog == nil {
+		return 1
+	}
+	return 1 + float64(min(s.config.Backlog(), mostBacklog))/float64(portBurst)
 }
 
 // slotOf returns when the reply to a call that leaves now would begin to come.
@@ -87,24 +100,35 @@ func (s *Scheduler) forgetSlots(now time.Time) {
 // isUnsent reports whether the read is wanted, and has not left.
 func (p part) isUnsent() bool { return p.round.awaited[p.member] && p.round.calls[p.member] == nil }
 
-// mayShare reports whether a read may travel with others. It must be its job's first
-// at the branch, and short, since the reply to a call is of no use until it is whole.
-func (p part) mayShare() bool {
-	j := p.round.job
-	return !j.pinned[p.member] && !p.round.paged && (j.brief || p.read.Down+p.read.Up <= packetBytes)
+// callRoom returns how many bytes, both ways together, may share a call to a branch. Its reply is of no use until it is whole.
+func (b *branch) callRoom() float64 {
+	return max(briefBytes, sharedSeconds*min(b.Link.Up, b.Link.Down))
 }
 
-// board returns a read, with the other jobs' reads of its branch and priority that can travel with it.
+// mayShare reports whether a read may travel with others. It must hold them up neither on the link nor at the
+// branch, which passes over the text of its keys for a filter or a depth that is new to it.
+func (p part) mayShare() bool {
+	j := p.round.job
+	isSlow := p.isFirst() && !j.familiar && (j.selection.Filter != item.Filter{} || j.selection.Depth > 0)
+	return !p.round.paged && (j.brief || !isSlow && p.bytes() <= j.members[p.member].callRoom()/4)
+}
+
+func (p part) bytes() float64 { return p.read.Down + p.read.Up }
+
+// board returns a read, with the other jobs' reads of its branch that can travel with it. Those of
+// questions ride together, at the first one's priority, since a second call would cost more than they do.
 func (s *Scheduler) board(first part) []part {
 	parts, j := []part{first}, first.round.job
 	b := j.members[first.member]
+	shares, room := first.mayShare(), b.callRoom()-first.bytes()
 	b.sharing = slices.DeleteFunc(b.sharing, func(p part) bool {
 		if p == first || !p.isUnsent() {
 			return true
 		}
-		boards := first.mayShare() && p.round.job.priority == j.priority && len(parts) < wire.MaxReads
+		alike := max(p.round.job.priority, Ordinary) == max(j.priority, Ordinary)
+		boards := shares && alike && (p.bytes() <= room || j.brief) && len(parts) < wire.MaxReads
 		if boards {
-			parts = append(parts, p)
+			parts, room = append(parts, p), room-p.bytes()
 		}
 		return boards
 	})
@@ -117,10 +141,10 @@ func (s *Scheduler) chargePort(now time.Time, c *Call) {
 	for _, p := range c.parts {
 		down, up = down+p.read.Down, up+p.read.Up
 	}
-	pause := s.Port.seconds(down, up)
+	pause := s.Port.seconds(down, up) * s.stretch
 	for _, p := range c.parts {
 		p.round.port += pause / float64(len(c.parts))
 	}
 	s.portFree = later(s.portFree, now).Add(seconds(pause))
-	s.repliesDue[s.slotOf(now, c.branch)] += pause
+	s.repliesDue[s.slotOf(now, c.branch)] += pause / s.stretch
 }

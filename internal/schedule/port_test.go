@@ -1,10 +1,13 @@
 package schedule
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/item"
 )
 
 // The farthest branches leave first, so their replies come closer together than the calls left.
@@ -41,6 +44,57 @@ func TestShortRepliesComeNoFasterThanThePortCarries(t *testing.T) {
 	for at, n := range packets {
 		if most := 1.1 * w.port.Packets * window.Seconds(); n > most {
 			t.Errorf("%.0f packets come in the %v from %v, and there is room for %.0f", n, window, at, most)
+		}
+	}
+}
+
+// callsOfARush asks for a prefix every 30 ms while calls wait so long for a core. It returns the calls, once all are answered.
+func callsOfARush(t *testing.T, backlog time.Duration, filter item.Filter) (calls []*Call) {
+	w := newWorld(Config{NoUpkeep: true, Backlog: func() time.Duration { return backlog }})
+	w.port = Port{Packets: 2000, Bytes: 1e9}
+	for i := range 24 {
+		w.add(time.Duration(50+10*i)*time.Millisecond, 512, "west", 200)
+	}
+	exact := 0
+	w.sent = func(sent []*Call) { calls = append(calls, sent...) }
+	w.answered = func(a Answer) {
+		if a.Err == nil && len(a.Outcome.Reasons) == 0 {
+			exact++
+		}
+	}
+	const questions = 40
+	for i := range questions {
+		selection := item.Selection{Prefix: fmt.Sprintf("/%d/b%02d/", i%10, i/10)}
+		if i%8 == 7 {
+			selection.Filter = filter
+		}
+		w.Ask(w.now, &Question{Selection: selection, K: 5, Asker: fmt.Sprint(i)})
+		w.run(30 * time.Millisecond)
+	}
+	w.run(10 * time.Second)
+	if exact != questions {
+		t.Errorf("%d of %d questions were answered whole", exact, questions)
+	}
+	return calls
+}
+
+func TestReadsShareCallsWhileTheCoresAreBehind(t *testing.T) {
+	t.Parallel()
+	// The wait stands for a flood at the port, which must not stop the calls.
+	idle, busy := callsOfARush(t, 0, item.Filter{}), callsOfARush(t, time.Hour, item.Filter{Contains: "1"})
+	if len(busy) > len(idle)/3 {
+		t.Errorf("busy cores get %d calls, and idle ones %d", len(busy), len(idle))
+	}
+	for _, c := range busy {
+		bytes := 0.0
+		for i, p := range c.parts {
+			bytes += p.bytes()
+			if c.Reads.Takes(i) && p.round.job.selection.Filter != (item.Filter{}) && len(c.parts) > 1 {
+				t.Fatal("a new filter holds up other reads")
+			}
+		}
+		if len(c.parts) > 1 && bytes > c.branch.callRoom() {
+			t.Fatalf("reads of %.0f bytes share a call", bytes)
 		}
 	}
 }

@@ -47,6 +47,8 @@ type Config struct {
 	Cores int
 	// Progress returns the evidence on a call that has been sent and has not ended. It is called during Advance.
 	Progress func(*Call) Progress
+	// Backlog, if not nil, returns how long calls and packets now wait for a core. It is called during Advance.
+	Backlog func() time.Duration
 	// NoUpkeep leaves the links alone between questions.
 	// A yardstick or a test then sees only its own traffic. It is off because upkeep prepares familiar questions, and the bounds of missing
 	// branches (journal 05 and 145). Only the plan tput and tests set it. The bytes that it saves were not measured.
@@ -143,6 +145,8 @@ type Scheduler struct {
 	computing [priorities]int
 	// portFree is when the pause after the last call ends.
 	portFree time.Time
+	// stretch is the factor on the pauses of the calls that are leaving.
+	stretch float64
 	// repliesDue has the seconds of the port that are booked in each replySlot.
 	repliesDue map[int64]float64
 	// resumed is when the process last ran again after standing still.

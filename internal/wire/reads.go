@@ -11,6 +11,19 @@ const (
 	MaxOwedBytes = 8 << 10
 )
 
+// Takes reports whether the i-th read pins a new snapshot.
+func (r *Reads) Takes(i int) bool { return r.Take && !r.Reads[i].Again }
+
+// Leader returns the read whose snapshot is the reply's: the first that pins, or without Take the first whose pin is held. It returns -1 if there is none.
+func (r *Reads) Leader(held func(i int) bool) int {
+	for i := range r.Reads {
+		if r.Takes(i) == r.Take && held(i) {
+			return i
+		}
+	}
+	return -1
+}
+
 // NewSelection returns a selection as it travels.
 func NewSelection(s item.Selection) *Selection {
 	return &Selection{

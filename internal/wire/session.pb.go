@@ -497,11 +497,13 @@ func (x *Reply) GetParts() []*Part {
 // Part is the reply to one read: a refusal or a tell. It speaks of batches
 // since_seq+1 to the snapshot's seq less ahead, which is 0 unless the window has ended.
 type Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SinceSeq      uint64                 `protobuf:"varint,1,opt,name=since_seq,json=sinceSeq,proto3" json:"since_seq,omitempty"`
-	Ahead         uint64                 `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"`
-	Refusal       *Refusal               `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Tell          *Tell                  `protobuf:"bytes,4,opt,name=tell,proto3" json:"tell,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	SinceSeq uint64                 `protobuf:"varint,1,opt,name=since_seq,json=sinceSeq,proto3" json:"since_seq,omitempty"`
+	Ahead    uint64                 `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Refusal  *Refusal               `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Tell     *Tell                  `protobuf:"bytes,4,opt,name=tell,proto3" json:"tell,omitempty"`
+	// That of a later round's pin, if it is not the reply's.
+	Snapshot      *Snapshot `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +562,13 @@ func (x *Part) GetRefusal() *Refusal {
 func (x *Part) GetTell() *Tell {
 	if x != nil {
 		return x.Tell
+	}
+	return nil
+}
+
+func (x *Part) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
 	}
 	return nil
 }
@@ -1233,8 +1242,8 @@ func (x *Debt) GetTips() []*Tip {
 type Reads struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Reads []*Read                `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
-	// Set in the questions' first round only: pin one new snapshot under all their
-	// numbers. Otherwise there is one read, and it never pins anew.
+	// Some are first rounds: pin one new snapshot under the numbers of all the reads but those with again.
+	// Any other read never pins anew. Without take, the reply's snapshot is that of the first pin that is still held.
 	Take bool `protobuf:"varint,2,opt,name=take,proto3" json:"take,omitempty"`
 	// Every pin below this one may be freed, except the lingering ones.
 	OldestPin     uint64   `protobuf:"varint,3,opt,name=oldest_pin,json=oldestPin,proto3" json:"oldest_pin,omitempty"`
@@ -1307,9 +1316,11 @@ type Read struct {
 	// Numbers the question on this connection, rising.
 	Pin uint64 `protobuf:"varint,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	// How long the pin is kept after it was last used. 0 means 30.
-	LeaseSeconds  uint32     `protobuf:"varint,2,opt,name=lease_seconds,json=leaseSeconds,proto3" json:"lease_seconds,omitempty"`
-	Selection     *Selection `protobuf:"bytes,3,opt,name=selection,proto3" json:"selection,omitempty"`
-	Ask           *Ask       `protobuf:"bytes,4,opt,name=ask,proto3" json:"ask,omitempty"`
+	LeaseSeconds uint32     `protobuf:"varint,2,opt,name=lease_seconds,json=leaseSeconds,proto3" json:"lease_seconds,omitempty"`
+	Selection    *Selection `protobuf:"bytes,3,opt,name=selection,proto3" json:"selection,omitempty"`
+	Ask          *Ask       `protobuf:"bytes,4,opt,name=ask,proto3" json:"ask,omitempty"`
+	// It is a later round, though it travels with first ones.
+	Again         bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1370,6 +1381,13 @@ func (x *Read) GetAsk() *Ask {
 		return x.Ask
 	}
 	return nil
+}
+
+func (x *Read) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
 }
 
 // Selection is item.Selection.
@@ -1623,12 +1641,13 @@ const file_session_proto_rawDesc = "" +
 	"\arefusal\x18\x02 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12)\n" +
 	"\x05hello\x18\x06 \x01(\v2\x13.treetop.wire.HelloR\x05hello\x122\n" +
 	"\bstanding\x18\x05 \x01(\v2\x16.treetop.wire.StandingR\bstanding\x12(\n" +
-	"\x05parts\x18\a \x03(\v2\x12.treetop.wire.PartR\x05partsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x92\x01\n" +
+	"\x05parts\x18\a \x03(\v2\x12.treetop.wire.PartR\x05partsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xc6\x01\n" +
 	"\x04Part\x12\x1b\n" +
 	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\x04R\x05ahead\x12/\n" +
 	"\arefusal\x18\x03 \x01(\v2\x15.treetop.wire.RefusalR\arefusal\x12&\n" +
-	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\"\xfa\x01\n" +
+	"\x04tell\x18\x04 \x01(\v2\x12.treetop.wire.TellR\x04tell\x122\n" +
+	"\bsnapshot\x18\x05 \x01(\v2\x16.treetop.wire.SnapshotR\bsnapshot\"\xfa\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x1a\n" +
 	"\bcounters\x18\x04 \x03(\tR\bcounters\x12!\n" +
@@ -1709,12 +1728,13 @@ const file_session_proto_rawDesc = "" +
 	"\x04take\x18\x02 \x01(\bR\x04take\x12\x1d\n" +
 	"\n" +
 	"oldest_pin\x18\x03 \x01(\x04R\toldestPin\x12%\n" +
-	"\x0elingering_pins\x18\x04 \x03(\x04R\rlingeringPins\"\x99\x01\n" +
+	"\x0elingering_pins\x18\x04 \x03(\x04R\rlingeringPins\"\xaf\x01\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03pin\x18\x01 \x01(\x04R\x03pin\x12#\n" +
 	"\rlease_seconds\x18\x02 \x01(\rR\fleaseSeconds\x125\n" +
 	"\tselection\x18\x03 \x01(\v2\x17.treetop.wire.SelectionR\tselection\x12#\n" +
-	"\x03ask\x18\x04 \x01(\v2\x11.treetop.wire.AskR\x03ask\"\xcd\x01\n" +
+	"\x03ask\x18\x04 \x01(\v2\x11.treetop.wire.AskR\x03ask\x12\x14\n" +
+	"\x05again\x18\x05 \x01(\bR\x05again\"\xcd\x01\n" +
 	"\tSelection\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\rR\acounter\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
@@ -1808,30 +1828,31 @@ var file_session_proto_depIdxs = []int32{
 	5,  // 10: treetop.wire.Reply.parts:type_name -> treetop.wire.Part
 	18, // 11: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
 	25, // 12: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
-	19, // 13: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
-	20, // 14: treetop.wire.Standing.forgiven:type_name -> treetop.wire.Standing.ForgivenEntry
-	3,  // 15: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
-	26, // 16: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
-	9,  // 17: treetop.wire.Standing.tip:type_name -> treetop.wire.Tip
-	27, // 18: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
-	8,  // 19: treetop.wire.Standing.owed:type_name -> treetop.wire.Owed
-	21, // 20: treetop.wire.Owed.progress:type_name -> treetop.wire.Owed.ProgressEntry
-	11, // 21: treetop.wire.Tip.past:type_name -> treetop.wire.Point
-	22, // 22: treetop.wire.Tip.claims:type_name -> treetop.wire.Tip.ClaimsEntry
-	10, // 23: treetop.wire.Tip.losses:type_name -> treetop.wire.Loss
-	23, // 24: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
-	24, // 25: treetop.wire.Debt.forgiven:type_name -> treetop.wire.Debt.ForgivenEntry
-	9,  // 26: treetop.wire.Debt.tips:type_name -> treetop.wire.Tip
-	15, // 27: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
-	16, // 28: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
-	28, // 29: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
-	1,  // 30: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
-	12, // 31: treetop.wire.Tip.ClaimsEntry.value:type_name -> treetop.wire.Claim
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	17, // 13: treetop.wire.Part.snapshot:type_name -> treetop.wire.Snapshot
+	19, // 14: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
+	20, // 15: treetop.wire.Standing.forgiven:type_name -> treetop.wire.Standing.ForgivenEntry
+	3,  // 16: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
+	26, // 17: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
+	9,  // 18: treetop.wire.Standing.tip:type_name -> treetop.wire.Tip
+	27, // 19: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
+	8,  // 20: treetop.wire.Standing.owed:type_name -> treetop.wire.Owed
+	21, // 21: treetop.wire.Owed.progress:type_name -> treetop.wire.Owed.ProgressEntry
+	11, // 22: treetop.wire.Tip.past:type_name -> treetop.wire.Point
+	22, // 23: treetop.wire.Tip.claims:type_name -> treetop.wire.Tip.ClaimsEntry
+	10, // 24: treetop.wire.Tip.losses:type_name -> treetop.wire.Loss
+	23, // 25: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
+	24, // 26: treetop.wire.Debt.forgiven:type_name -> treetop.wire.Debt.ForgivenEntry
+	9,  // 27: treetop.wire.Debt.tips:type_name -> treetop.wire.Tip
+	15, // 28: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
+	16, // 29: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
+	28, // 30: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
+	1,  // 31: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
+	12, // 32: treetop.wire.Tip.ClaimsEntry.value:type_name -> treetop.wire.Claim
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }

@@ -40,7 +40,7 @@ func init() {
 	requestLayout = newLayout(&Request{}, "reads").withItems("reads.reads")
 	readLayout = newLayout(&Read{}, "selection", "ask", "ask.report").withBulkFrom("ask")
 	replyLayout = newLayout(&Reply{}, "snapshot", "standing", "standing.coverage", "standing.tip").withItems("parts")
-	partLayout = newLayout(&Part{}, "tell", "tell.report").withBulkFrom("tell")
+	partLayout = newLayout(&Part{}, "snapshot", "tell", "tell.report").withBulkFrom("tell")
 
 	const varint, fixed64 = protowire.VarintType, protowire.Fixed64Type
 	knownSeqField, seqField = requestLayout.id("known_seq", varint), replyLayout.id("snapshot.seq", varint)

@@ -66,16 +66,20 @@ func (s *standIn) Serve(_ context.Context, body []byte, send func([]byte) error)
 		return err
 	}
 	snapshot := &wire.Snapshot{Seq: uint64(now.Unix()) % 1e8, TakenAtMillis: now.UnixMilli()}
-	reply := &wire.Reply{Snapshot: snapshot, Standing: &wire.Standing{Progress: map[string]uint64{"nginx.k3v9x2ab": snapshot.Seq}}}
+	reply := &wire.Reply{Snapshot: snapshot, Standing: standingAt(snapshot.Seq, request)}
 	if request.GetHello() != nil {
 		snapshot.Epoch, reply.Hello = s.epoch, s.hello
 	}
-	for _, read := range request.GetReads().GetReads() {
-		if pinned, _ := s.pinned.LoadOrStore(read.Pin, snapshot); !request.GetReads().Take {
-			reply.Snapshot, reply.Standing = pinned.(*wire.Snapshot), nil
+	if reads := request.GetReads(); reads != nil && !reads.Take {
+		reply.Standing = nil
+	}
+	for i, read := range request.GetReads().GetReads() {
+		part := &wire.Part{}
+		if pinned, _ := s.pinned.LoadOrStore(read.Pin, snapshot); !request.GetReads().Takes(i) {
+			part.Snapshot = pinned.(*wire.Snapshot)
 		}
 		if err := s.reporter.Answer(s.table, read.Ask, func(tell *wire.Tell) error {
-			reply.Parts = append(reply.Parts, &wire.Part{Tell: tell})
+			part.Tell, reply.Parts = tell, append(reply.Parts, part)
 			return nil
 		}); err != nil {
 			return err
@@ -86,6 +90,20 @@ func (s *standIn) Serve(_ context.Context, body []byte, send func([]byte) error)
 		return err
 	}
 	return send(body)
+}
+
+// standingAt returns what a healthy branch with one shipper says of a snapshot.
+func standingAt(seq uint64, request *wire.Request) *wire.Standing {
+	const producer = "nginx.k3v9x2ab"
+	digest := seq * 0x9e3779b97f4a7c15
+	s := &wire.Standing{Coverage: &wire.Coverage{Counters: 4}, Tip: &wire.Tip{Digest: digest}, Held: 1<<len(request.Tips) - 1}
+	if request.KnownSeq == 0 {
+		s.Tip.Run = 2
+	}
+	if seq > request.KnownSeq {
+		s.Progress, s.Tip.Claims = map[string]uint64{producer: seq}, map[string]*wire.Claim{producer: {Batch: seq, Sum: ^digest}}
+	}
+	return s
 }
 
 // TestStandIns is a child process of TestALargeFleet. It ends with its standard input.

@@ -120,8 +120,9 @@ type session struct {
 
 // A pin is a snapshot, which is kept until its lease expires.
 type pin struct {
-	takenAt, expires time.Time
-	reads            int
+	snapshot *wire.Snapshot
+	expires  time.Time
+	reads    int
 }
 
 // An answerer is a report.Reporter, with its own bases or with borrowed ones.
@@ -146,22 +147,30 @@ func (s *session) serve(now time.Time, reporters func(read int) answerer, body [
 		}
 		pages, reply = append(pages, page), &wire.Reply{}
 	}
-	if n := len(reads.Reads); n == 0 || n > wire.MaxReads || n > 1 && (!reads.Take || reads.Reads[0].Ask.GetPaged()) {
+	if n := len(reads.Reads); n == 0 || n > wire.MaxReads || n > 1 && slices.ContainsFunc(reads.Reads, func(r *wire.Read) bool { return r.Ask.GetPaged() }) {
 		s.branch.fleet.failf("a branch was sent %d reads that it cannot serve together", n)
 	}
-	takenAt, ok := s.acquire(now, reads)
-	if !ok {
-		reply.Refusal = &wire.Refusal{Code: wire.Refusal_PIN_LOST, Detail: "it no longer holds the question's snapshot"}
+	snapshots := s.acquire(now, reads)
+	lost := &wire.Refusal{Code: wire.Refusal_PIN_LOST, Detail: "it no longer holds the question's snapshot"}
+	leader := reads.Leader(func(i int) bool { return snapshots[i] != nil })
+	if leader < 0 {
+		reply.Refusal = lost
 		send()
 		return pages
 	}
-	seq := s.branch.seqAt(takenAt)
-	reply.Snapshot = (&wire.Snapshot{Seq: seq, TakenAtMillis: takenAt.UnixMilli()})
+	reply.Snapshot = snapshots[leader]
 	if reads.Take {
-		reply.Standing = s.branch.standing(seq, request.KnownSeq)
+		reply.Standing = s.branch.standing(reply.Snapshot.Seq, request.KnownSeq)
 	}
 	for i, read := range reads.Reads {
-		err := s.read(now, reporters(i), seq, read, func(part *wire.Part) {
+		if snapshots[i] == nil {
+			reply.Parts = append(reply.Parts, &wire.Part{Refusal: lost})
+			continue
+		}
+		err := s.read(now, reporters(i), snapshots[i].Seq, read, func(part *wire.Part) {
+			if snapshots[i] != snapshots[leader] {
+				part.Snapshot = snapshots[i]
+			}
 			reply.Parts = append(reply.Parts, part)
 			if part.Tell.More {
 				send()
@@ -176,21 +185,23 @@ func (s *session) serve(now time.Time, reporters func(read int) answerer, body [
 	return pages
 }
 
-// acquire returns when the reads' snapshot was pinned, or false if it is gone.
-func (s *session) acquire(now time.Time, reads *wire.Reads) (takenAt time.Time, ok bool) {
-	takenAt, ok = now, true
-	if !reads.Take {
-		p, held := s.pins[reads.Reads[0].Pin]
-		takenAt, ok = p.takenAt, held && now.Before(p.expires)
-	}
-	for i := 0; ok && i < len(reads.Reads); i++ {
-		number := reads.Reads[i].Pin
-		p := pin{takenAt: takenAt, reads: s.pins[number].reads + 1}
-		s.pins[number] = p
-		if reads.Take && p.reads > 1 {
+// acquire returns the snapshot of each read, or nil for one that is gone.
+func (s *session) acquire(now time.Time, reads *wire.Reads) []*wire.Snapshot {
+	snapshots := make([]*wire.Snapshot, len(reads.Reads))
+	fresh := &wire.Snapshot{Seq: s.branch.seqAt(now), TakenAtMillis: now.UnixMilli()}
+	for i, read := range reads.Reads {
+		p, held := s.pins[read.Pin]
+		switch {
+		case reads.Takes(i) && held:
 			s.branch.fleet.failf("%s is asked to pin a second snapshot for one question", s.branch.Name)
+		case reads.Takes(i):
+			p.snapshot = fresh
+		case !held || !now.Before(p.expires):
+			delete(s.pins, read.Pin)
+			continue
 		}
-		s.mostReads = max(s.mostReads, p.reads)
+		p.reads++
+		s.pins[read.Pin], snapshots[i], s.mostReads = p, p.snapshot, max(s.mostReads, p.reads)
 	}
 	s.renew(now, reads)
 	for number, p := range s.pins {
@@ -201,7 +212,7 @@ func (s *session) acquire(now time.Time, reads *wire.Reads) (takenAt time.Time, 
 	if len(s.pins) > wire.MaxPins {
 		s.branch.fleet.failf("%s is asked to hold %d pins", s.branch.Name, len(s.pins))
 	}
-	return takenAt, ok
+	return snapshots
 }
 
 // renew starts the leases afresh, as a branch does when it has sent a reply's last page.

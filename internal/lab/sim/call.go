@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -204,13 +205,18 @@ func (c *call) read(n int) {
 	}
 	for i, told := range reply.Parts {
 		if told.Refusal != nil {
-			p.parts = append(p.parts, schedule.Part{Absence: unreachable(told.Refusal.Detail)})
+			absence := unreachable(told.Refusal.Detail)
+			if told.Refusal.Code == wire.Refusal_PIN_LOST {
+				absence.Reason = client.Restarted
+			}
+			p.parts = append(p.parts, schedule.Part{Absence: absence})
 			continue
 		}
 		p.tells = append(p.tells, told.Tell)
-		snapshot := report.Snapshot{Epoch: c.conn.epoch, Seq: c.snapshot.Seq - told.Ahead, SinceSeq: told.SinceSeq, TakenAtMillis: c.snapshot.TakenAtMillis}
+		pinned := cmp.Or(told.Snapshot, c.snapshot)
+		snapshot := report.Snapshot{Epoch: c.conn.epoch, Seq: pinned.Seq - told.Ahead, SinceSeq: told.SinceSeq, TakenAtMillis: pinned.TakenAtMillis}
 		page := report.Page{Branch: c.conn.branch.Name, Read: c.Reads.Reads[i], Snapshot: snapshot, Number: n, Tell: told.Tell}
-		if c.Reads.Take {
+		if c.Reads.Takes(i) {
 			page.Asked = origin.Add(c.started)
 		}
 		p.parts = append(p.parts, c.Read(i, page, len(p.body)/len(reply.Parts)))

@@ -457,7 +457,7 @@ func (tr *trial) calm() {
 			}
 			tr.eachSession(c, func(s *session) {
 				for number, pin := range s.pins {
-					if pin.takenAt.Before(quiet) {
+					if pin.snapshot.TakenAtMillis < quiet.UnixMilli() {
 						tr.breachf("%s has not been told to free pin %d", s.branch.Name, number)
 					}
 				}
