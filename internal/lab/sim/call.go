@@ -215,7 +215,7 @@ func (c *call) read(n int) {
 		p.tells = append(p.tells, told.Tell)
 		pinned := cmp.Or(told.Snapshot, c.snapshot)
 		snapshot := report.Snapshot{Epoch: c.conn.epoch, Seq: pinned.Seq - told.Ahead, SinceSeq: told.SinceSeq, TakenAtMillis: pinned.TakenAtMillis}
-		page := report.Page{Branch: c.conn.branch.Name, Read: c.Reads.Reads[i], Snapshot: snapshot, Number: n, Tell: told.Tell}
+		page := report.Page{Branch: c.conn.branch.Name, Read: c.Reads.Reads[i], Snapshot: snapshot, Number: n, Ahead: told.Ahead, Tell: told.Tell}
 		if c.Reads.Takes(i) {
 			page.Asked = origin.Add(c.started)
 		}

@@ -12,8 +12,8 @@ func TestAPauseOfTheProcessIsNotBlamedOnItsDisk(t *testing.T) {
 	if tier.Alone(t) {
 		return
 	}
-	k := roofKeeper{patience: 10 * time.Second}
-	tired := k.tire(t.Context(), time.Time{})
+	k := headKeeper{patience: 10 * time.Second}
+	tired := k.tire(t.Context())
 	if err := exec.Command("sh", "-c", "kill -STOP $PPID; sleep 11; kill -CONT $PPID").Run(); err != nil {
 		t.Fatal(err)
 	}
