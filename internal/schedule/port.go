@@ -21,9 +21,11 @@ const (
 	packetBytes, headerBytes = 1200, 80
 	// A message is charged for at most mostCharged bytes. The rest of a longer one follows slowly, at its link's share.
 	mostCharged = 256 << 10
-	// A call that reads share takes at most sharedSeconds of its link, or has briefBytes, which the link sends before longer messages.
-	sharedSeconds, briefBytes = 0.15, 4 * packetBytes
-	mostBacklog               = 100 * time.Millisecond
+	// Reads that share a call may always have briefBytes, which a link sends before longer messages. While
+	// calls queue they may take its link for turnWaves waves, but for at most mostShared seconds.
+	briefBytes, turnWaves, mostShared = 4 * packetBytes, 2, 0.5
+	// mostBacklog is the longest wait for a core that lengthens the pauses.
+	mostBacklog = 100 * time.Millisecond
 )
 
 // A Port is what the coordinator can send in a second, and as much receive. The zero Port has no limit.
@@ -100,17 +102,18 @@ func (s *Scheduler) forgetSlots(now time.Time) {
 // isUnsent reports whether the read is wanted, and has not left.
 func (p part) isUnsent() bool { return p.round.awaited[p.member] && p.round.calls[p.member] == nil }
 
-// callRoom returns how many bytes, both ways together, may share a call to a branch. Its reply is of no use until it is whole.
-func (b *branch) callRoom() float64 {
-	return max(briefBytes, sharedSeconds*min(b.Link.Up, b.Link.Down))
+// callRoom returns how many bytes, both ways together, may share a call to a branch. A reply is of no use until it
+// is whole, so the call may take its link for as long as a read would wait for the branch's next turn.
+func (s *Scheduler) callRoom(b *branch) float64 {
+	return max(briefBytes, min(s.wave(len(s.roster))*s.stretch*turnWaves, mostShared)*min(b.Link.Up, b.Link.Down))
 }
 
-// mayShare reports whether a read may travel with others. It must hold them up neither on the link nor at the
-// branch, which passes over the text of its keys for a filter or a depth that is new to it.
+// mayShare reports whether a read may travel with others, if there is room. A branch passes
+// over the text of its keys for a filter or a depth that is new to it, which would hold them up.
 func (p part) mayShare() bool {
 	j := p.round.job
 	isSlow := p.isFirst() && !j.familiar && (j.selection.Filter != item.Filter{} || j.selection.Depth > 0)
-	return !p.round.paged && (j.brief || !isSlow && p.bytes() <= j.members[p.member].callRoom()/4)
+	return !p.round.paged && (j.brief || !isSlow)
 }
 
 func (p part) bytes() float64 { return p.read.Down + p.read.Up }
@@ -120,13 +123,13 @@ func (p part) bytes() float64 { return p.read.Down + p.read.Up }
 func (s *Scheduler) board(first part) []part {
 	parts, j := []part{first}, first.round.job
 	b := j.members[first.member]
-	shares, room := first.mayShare(), b.callRoom()-first.bytes()
+	shares, room := first.mayShare(), s.callRoom(b)-first.bytes()
 	b.sharing = slices.DeleteFunc(b.sharing, func(p part) bool {
 		if p == first || !p.isUnsent() {
 			return true
 		}
 		alike := max(p.round.job.priority, Ordinary) == max(j.priority, Ordinary)
-		boards := shares && alike && (p.bytes() <= room || j.brief) && len(parts) < wire.MaxReads
+		boards := shares && alike && (p.bytes() <= room || j.brief && p.round.job.brief) && len(parts) < wire.MaxReads
 		if boards {
 			parts, room = append(parts, p), room-p.bytes()
 		}

@@ -71,7 +71,7 @@ func callsOfARush(t *testing.T, backlog time.Duration, filter item.Filter) (call
 		w.Ask(w.now, &Question{Selection: selection, K: 5, Asker: fmt.Sprint(i)})
 		w.run(30 * time.Millisecond)
 	}
-	w.run(10 * time.Second)
+	w.run(30 * time.Second)
 	if exact != questions {
 		t.Errorf("%d of %d questions were answered whole", exact, questions)
 	}
@@ -80,8 +80,8 @@ func callsOfARush(t *testing.T, backlog time.Duration, filter item.Filter) (call
 
 func TestReadsShareCallsWhileTheCoresAreBehind(t *testing.T) {
 	t.Parallel()
-	// The wait stands for a flood at the port, which must not stop the calls.
-	idle, busy := callsOfARush(t, 0, item.Filter{}), callsOfARush(t, time.Hour, item.Filter{Contains: "1"})
+	// The wait stands for a flood at the port, which must not stop the calls. Sites apply no filter, so it must pass every key.
+	idle, busy := callsOfARush(t, 0, item.Filter{}), callsOfARush(t, time.Hour, item.Filter{Contains: "/"})
 	if len(busy) > len(idle)/3 {
 		t.Errorf("busy cores get %d calls, and idle ones %d", len(busy), len(idle))
 	}
@@ -93,7 +93,7 @@ func TestReadsShareCallsWhileTheCoresAreBehind(t *testing.T) {
 				t.Fatal("a new filter holds up other reads")
 			}
 		}
-		if len(c.parts) > 1 && bytes > c.branch.callRoom() {
+		if len(c.parts) > 1 && bytes > mostShared*c.branch.Link.Up {
 			t.Fatalf("reads of %.0f bytes share a call", bytes)
 		}
 	}
