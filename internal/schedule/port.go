@@ -64,7 +64,6 @@ func (s *Scheduler) sendCalls(now time.Time) {
 					pins, s.stretch = s.openPins(), s.measureStretch()
 				}
 				s.sendCall(now, s.board(p), pins)
-				s.sendRest(now, j, j.members[member], pins)
 			}
 		}
 		if passed != nil {
@@ -74,20 +73,6 @@ func (s *Scheduler) sendCalls(now time.Time) {
 		if len(r.unsent) > 0 {
 			s.wakeBy(later(s.portFree.Add(-portBurst/2), now.Add(portBurst/2)))
 			return
-		}
-	}
-}
-
-// sendRest sends a branch all the other reads of questions that are waiting for it, in calls of their own.
-func (s *Scheduler) sendRest(now time.Time, first *job, b *branch, pins *wire.Reads) {
-	for _, j := range s.jobs {
-		if max(first.priority, j.priority) > Ordinary || j.round == nil || j.round.paged {
-			continue
-		}
-		if member := slices.Index(j.members, b); member >= 0 {
-			if p := (part{j.round, member, j.round.reads[member]}); p.isUnsent() && p.bytes() <= 4*s.callRoom(b) {
-				s.sendCall(now, s.board(p), pins)
-			}
 		}
 	}
 }
@@ -163,7 +148,6 @@ func (s *Scheduler) chargePort(now time.Time, c *Call) {
 	for _, p := range c.parts {
 		p.round.port += pause / float64(len(c.parts))
 	}
-	s.meanStretch += (s.stretch - s.meanStretch) / float64(len(s.roster))
 	s.portFree = later(s.portFree, now).Add(seconds(pause))
 	s.repliesDue[s.slotOf(now, c.branch)] += pause / s.stretch
 }

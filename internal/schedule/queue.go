@@ -365,7 +365,7 @@ func (s *Scheduler) startJobs(now time.Time) {
 			ahead.add(j)
 		}
 	}
-	pause := max(gatherNext, 2*s.meanStretch) * s.wave(called)
+	pause := gatherNext * s.wave(called)
 	if called > 0 && ahead.all.long >= busyBacklog {
 		pause = max(pause, min(gatherBusy*2*headerBytes*s.byteSeconds, mostGather))
 	}

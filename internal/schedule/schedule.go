@@ -149,7 +149,7 @@ type Scheduler struct {
 	// portFree is when the pause after the last call ends.
 	portFree time.Time
 	// stretch is the factor on the pauses of the calls that are leaving.
-	stretch, meanStretch float64
+	stretch float64
 	// repliesDue has the seconds of the port that are booked in each replySlot.
 	repliesDue map[int64]float64
 	// resumed is when the process last ran again after standing still.
