@@ -23,3 +23,4 @@
 | [211](211-the-share-across-restarts.md) | Keeping to the share when a branch restarts: the coordinator remembers. | |
 | [212](212-what-else-could-leave-the-link.md) | Eight more rules of the link switched off in turn. | |
 | [240](240-the-share-follows-the-questions.md) | A second coordinator halved the first one's share. Now the share follows the questions. | |
+| [470](470-shorthand.md) | Messages travel as their differences from confirmed ones, and the link's name is the only version. | |

@@ -29,3 +29,4 @@
 | [189](189-what-views-keep.md) | Five rules for what views keep when memory is short, and a reservation that flushed them all. | |
 | [190](190-ten-thousand-branches.md) | 10,000 branches on real hosts: one lock for all marks, a buffer that overflowed, and a slow restart. | |
 | [215](215-packed-reports.md) | Reports are kept packed, to save the coordinator's memory. | |
+| [471](471-calls-wait-for-the-cores.md) | A rush collapsed on two cores. Reads now wait where they can share a call. | |
