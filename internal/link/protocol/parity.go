@@ -9,22 +9,25 @@ import (
 // in the next 20 s. So it is sent while the link is lightly used, and the likelier a round is to lose a packet on
 // some link of the fleet, the longer it goes on. After that only short messages get any, the shortest first.
 
-// Parity is sent while parityQuota has room. Copies may then take copiesPart of the share, over copiesBurst.
+// Parity is sent while parityQuota has room, or up to mostParity times that where every round loses a packet.
 var parityQuota = quota{0.25, 0.17}
 
-const copiesPart, copiesBurst = 0.11, 3 * time.Second
+const mostParity = 2.4
 
-// mostStake multiplies those where every round loses a packet.
-const mostStake = 2.8
+// Copies may then take up to copiesPart of the share, over copiesBurst.
+const copiesPart, copiesBurst = 0.2, 3 * time.Second
 
-// stake returns what parity is worth, from 1 to mostStake.
-func (e *End) stake() float64 {
-	return mostStake - (mostStake-1)*math.Exp(-2*float64(e.links)*e.way.loss())
+// A fleet counts as at least fewestLinks, so that a lossy link has copies in a small one too.
+const fewestLinks = 40
+
+// risk returns the chance that a round loses some packet, if all links lose as many as this one.
+func (e *End) risk() float64 {
+	return 1 - math.Exp(-2*float64(max(e.links, fewestLinks))*e.way.loss())
 }
 
 func (e *End) hasRoomForParity(now time.Duration) bool {
-	stake := e.stake()
-	room, _ := e.account.room(now, quota{stake * parityQuota.limit, stake * parityQuota.keep})
+	times := 1 + (mostParity-1)*e.risk()
+	room, _ := e.account.room(now, quota{times * parityQuota.limit, times * parityQuota.keep})
 	return room > 0
 }
 
@@ -42,6 +45,6 @@ func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
 // spendOnParity counts a piece of parity that takes so many wire bytes.
 func (e *End) spendOnParity(now time.Duration, wire int) {
 	if !e.hasRoomForParity(now) {
-		e.copiesUntil = max(e.copiesUntil, now) + airtime(wire, e.stake()*copiesPart*e.refill())
+		e.copiesUntil = max(e.copiesUntil, now) + airtime(wire, e.risk()*copiesPart*e.refill())
 	}
 }

@@ -28,7 +28,7 @@ type rushClass struct {
 }
 
 var rushClasses = []rushClass{
-	{"familiar", 0.75, 35, 90, 0, Urgent}, {"first-time small", 0.22, 450, 700, 0.4, Ordinary}, {"first-time large", 0.03, 4000, 6000, 0.7, Ordinary},
+	{"familiar", 0.75, 20, 80, 0, Urgent}, {"first-time small", 0.22, 450, 700, 0.4, Ordinary}, {"first-time large", 0.03, 4000, 6000, 0.7, Ordinary},
 }
 
 type rushQuestion struct {
