@@ -26,7 +26,7 @@ import (
 // ask serves a request, calls meanwhile as each page is sent, and returns the first.
 func ask(t *testing.T, s link.Handler, request *wire.Request, meanwhile ...func()) (first *wire.Reply) {
 	t.Helper()
-	body, err := proto.Marshal(request)
+	body, exchange, err := wire.NewCaller(0).Ask(request)
 	check(t, err)
 	check(t, s.Serve(t.Context(), body, func(page []byte) error {
 		for _, f := range meanwhile {
@@ -36,7 +36,7 @@ func ask(t *testing.T, s link.Handler, request *wire.Request, meanwhile ...func(
 			return nil
 		}
 		first = &wire.Reply{}
-		return proto.Unmarshal(page, first)
+		return exchange.Read(page, first)
 	}))
 	return first
 }
@@ -217,12 +217,12 @@ func TestASnapshotLostWhileItIsReadIsNotReported(t *testing.T) {
 	s := n.newSession().(*session)
 	defer s.Close()
 	for _, wholeKeys := range []bool{false, true} {
-		body, err := proto.Marshal(taking(&wire.Read{Pin: 1, Ask: &wire.Ask{Paged: true, WholeKeys: wholeKeys, List: &wire.List{}}}))
+		body, exchange, err := wire.NewCaller(0).Ask(taking(&wire.Read{Pin: 1, Ask: &wire.Ask{Paged: true, WholeKeys: wholeKeys, List: &wire.List{}}}))
 		check(t, err)
 		last := &wire.Reply{}
 		check(t, s.Serve(t.Context(), body, func(page []byte) error {
 			s.pins.pins[1].Close()
-			return proto.Unmarshal(page, last)
+			return exchange.Read(page, last)
 		}))
 		if !lost(last) {
 			t.Errorf("a list that was cut short ended with the refusal %v", refusalOf(last))
@@ -284,9 +284,10 @@ func TestAPollIsAFewDozenBytes(t *testing.T) {
 		for _, producer := range []string{"idle-1", "idle-2", "nginx-1"} {
 			post(t, n, "?batch=1&producer="+producer, update)
 		}
-		s, request := n.newSession(), &wire.Request{KnownSeq: 2}
+		s, request := n.newSession(), &wire.Request{KnownSeq: 2, SentAtMillis: time.Now().UnixMilli()}
 		ask(t, s, request) // only the first reply has the feeds
 		reply := ask(t, s, request)
+		request.SentAtMillis = 0
 		if size := proto.Size(request) + proto.Size(reply); size > most || len(reply.Standing.Progress) != 1 {
 			t.Errorf("%d bytes, want at most %d: %v", size, most, reply)
 		}

@@ -21,8 +21,15 @@ import (
 
 // busyStore returns a store with files of every kind, whose producer is "p".
 func busyStore(t *testing.T, rng *rand.Rand, fs vfs.FS) (*Store, *clock, *model) {
+	return busyStoreOf(t, rng, fs, 0)
+}
+
+// busyStoreOf has a tail too, if memory holds few keys.
+func busyStoreOf(t *testing.T, rng *rand.Rand, fs vfs.FS, memoryKeys int) (*Store, *clock, *model) {
 	c, m := newClock(), new(model)
-	s := mustOpen(t, testOptions(fs, c))
+	opts := testOptions(fs, c)
+	opts.MemoryKeys = memoryKeys
+	s := mustOpen(t, opts)
 	for n := range uint64(12) {
 		c.Store(at(int64(n/4)) + 10)
 		lines := randomLines(rng, 20, 0, 200)
@@ -33,12 +40,16 @@ func busyStore(t *testing.T, rng *rand.Rand, fs vfs.FS) (*Store, *clock, *model)
 	return s, c, m
 }
 
-func TestBackupUnderLoad(t *testing.T) {
+func TestBackupUnderLoad(t *testing.T) { backUpUnderLoad(t, 0) }
+
+func TestBackupWhileKeysMove(t *testing.T) { backUpUnderLoad(t, 50) }
+
+func backUpUnderLoad(t *testing.T, memoryKeys int) {
 	t.Parallel()
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
 	rng := rand.New(rand.NewPCG(seed, 0))
-	s, c, m := busyStore(t, rng, vfs.NewMem())
+	s, c, m := busyStoreOf(t, rng, vfs.NewMem(), memoryKeys)
 	for range 200 {
 		m.add(c.Load(), randomLines(rng, 40, 0, 3000))
 	}
@@ -132,14 +143,18 @@ func TestRestoredStoreIsBehind(t *testing.T) {
 
 // TestDamage harms each file in many ways. Verify must name the file and a
 // place at or before the harm, and a store must refuse or answer rightly.
-func TestDamage(t *testing.T) {
+func TestDamage(t *testing.T) { harmEachFile(t, 0) }
+
+func TestDamageWithATail(t *testing.T) { harmEachFile(t, 50) }
+
+func harmEachFile(t *testing.T, memoryKeys int) {
 	t.Parallel()
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
 	rng, d := rand.New(rand.NewPCG(seed, 0)), newDisk(nil)
-	s, c, m := busyStore(t, rng, d)
+	s, c, m := busyStoreOf(t, rng, d, memoryKeys)
 	s.Close()
-	s.opts.limits = defaultLimits // so that these batches stay in the log
+	s.opts.limits, s.opts.MemoryKeys = defaultLimits, 0 // so that these batches stay in the log
 	for n := range uint64(4) {
 		if n%2 == 0 {
 			s = reopen(t, s)
