@@ -51,3 +51,19 @@ func TestEveryReferenceLinkKeepsItsShareFromTheStart(t *testing.T) {
 		})
 	}
 }
+
+// A quarter of the links are slower than the roster says. A second long test would take over half of an allowance from some.
+func TestNoReferenceLinkHoldsQuestionsBackAfterItsFirstTest(t *testing.T) {
+	t.Parallel()
+	spec := launch.Spec{Branches: *referenceLinks, Coordinators: 1, Seed: *referenceSeed, Loss: launch.ReferenceLoss}
+	for _, site := range must(spec.Sites()) {
+		r := newRig(t, site.Shape, site.NominalKbps, 1)
+		for r.run(25 * time.Second); r.now < 2*time.Minute; r.run(time.Second) {
+			e := r.ends[1]
+			if room := e.credit(r.now, ordinaryQuota) / e.allowance(e.way.rate); room < 0.75*usualBurst {
+				t.Errorf("%s, with %d Kb/s in the roster: after %v a question has %.0f%% of an allowance", site.Shape.Describe(), site.NominalKbps, r.now, 100*room)
+				break
+			}
+		}
+	}
+}

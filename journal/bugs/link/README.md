@@ -17,7 +17,7 @@
 | [124](124-the-first-test-drops-packets.md) | A link's first test overflows it (open) |
 | [125](125-loss-learned-apart.md) | A branch's connections learned of loss apart |
 | [126](126-three-names-congest.md) | Three names could make the port seem congested |
-| [221](221-a-full-way-up.md) | A branch that fills its own way up seemed silent (open) |
+| [221](221-a-full-way-up.md) | A branch that fills its own way up seemed silent |
 | [225](225-a-test-showed-too-much.md) | A small call made a link's test show too high a rate |
 | [226](226-hastened-copies.md) | A stranger's copies made a link seem slow |
 | [227](227-a-flood-kept-a-connection.md) | A flood let a stranger keep a connection |
