@@ -197,3 +197,33 @@ func TestARestartOnAFullLinkWaitsForNothing(t *testing.T) {
 		}
 	}
 }
+
+// The first test of a fast link is several allowances of the slowest, which is all that a new process may assume.
+func TestARestartJustAfterTheFirstTestWaitsForNothing(t *testing.T) {
+	t.Parallel()
+	simulate(t, fastest, func(t *testing.T, bed *testbed) {
+		listeners := []*Listener{bed.listen(1), bed.listen(2)}
+		config := DialConfig{
+			Identity: must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))), Coordinators: []string{"127.0.0.1:1", "127.0.0.1:2"},
+			NewHandler: func() Handler { return serveFunc(supply) }, TrafficFile: filepath.Join(t.TempDir(), "traffic"),
+		}
+		var port atomic.Int32
+		for life := range 3 {
+			ctx, stop := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			start := time.Now()
+			running.Go(func() {
+				must(0, dial(ctx, func() (net.PacketConn, error) { return bed.open(branchPort+int(port.Add(1)), &bed.up), nil }, config))
+			})
+			for _, l := range listeners {
+				bed.accept(l)
+			}
+			if took := time.Since(start); took > 3*time.Second {
+				t.Errorf("process %d connected after %v", life, took)
+			}
+			time.Sleep(4 * time.Second)
+			stop()
+			running.Wait()
+		}
+	})
+}

@@ -36,9 +36,11 @@ func (s *Site) DialRoom(now time.Duration, first bool) int {
 	if now < s.firstDialAt {
 		return bit(first) * int(max(leastDials-dials, 0))
 	}
-	room := dialLimit*allowance - s.up.odometer.atLeast(now, s.recalledUp).fullest(now, dialKeep*allowance/ShareWindow.Seconds())
+	kept := dialKeep * allowance / ShareWindow.Seconds()
+	room := dialLimit*allowance - s.up.odometer.fullest(now, kept)
 	if len(s.up.ends) > 0 {
-		room = min(room, dialPart*allowance-dials)
+		// Recall has judged an earlier process's bytes by its allowance. Only now is that known here too.
+		room = min(dialLimit*allowance-s.up.odometer.atLeast(now, s.recalledUp).fullest(now, kept), dialPart*allowance-dials)
 	}
 	return int(max(room, leastDials-dials))
 }
