@@ -304,11 +304,11 @@ func checkRests(dirs item.Directories, rests []item.Rest, placed []valued, sums 
 	return nil
 }
 
-// checkGuides checks the histogram and the total of a table with a tail. Only a filter's total may be a guess.
+// checkGuides checks the histogram and the total of a table with a tail. Only a filter's may rest on a sample.
 func checkGuides(table *Table, levels *item.Histogram, total float64) error {
 	h, filtered := table.Histogram(), table.tally.keys.filter != item.Filter{} && table.tally.depth == 0
 	for level := range item.Level(item.Levels) {
-		if got, want := h.Above(level), levels.Above(level); got < min(want, 2) || got > max(want, 2) {
+		if got, want := h.Above(level), levels.Above(level); got < min(want, 2) || got > max(want, 2) && !filtered {
 			return fmt.Errorf("the histogram has %d items above level %d, and there are %d", got, level, want)
 		}
 	}

@@ -211,6 +211,7 @@ func (j Join) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64]
 
 // Histogram returns a guide to the items' levels. Only a pass over the ids could tell which keys are on both sides,
 // so above each level it counts as many as the side that has more. That is too few, by a small factor.
+// A filter's count may rest on a sample.
 //
 // Its two highest items bound the two largest. They are exact unless a great many items lie near them.
 func (j Join) Histogram() *item.Histogram {
@@ -221,9 +222,14 @@ func (j Join) Histogram() *item.Histogram {
 	}
 	raise(h, j.Hot.Histogram())
 	bound := item.LevelOf(min(h.Leaving(0, 0).Ceiling()+v.largest, item.MaxValue))
-	if !v.loose {
-		raise(h, &v.levels)
+	var cold item.Histogram
+	var all, kept uint32
+	for level := item.Levels - 1; level > 0; level-- {
+		all += v.levels[level]
+		cold[level] = uint32(float64(all)*v.kept.keys) - kept
+		kept += cold[level]
 	}
+	raise(h, &cold)
 	second, top := h.Leaving(1, 0), new(item.Histogram)
 	if _, listed := j.split(v, second.Ceiling()); listed <= j.Cold.tail.config.Head {
 		for _, value := range j.Above(second.Ceiling()) {

@@ -150,6 +150,7 @@ type keyCursor struct {
 	*Run
 	read      func(int) ([]byte, error)
 	key, text []byte
+	some      []byte // see many
 	block     decoder
 	next      int // the rank after that of key; 0 before the first read
 }
@@ -159,7 +160,9 @@ func (r *Run) keyCursor(ahead bool) *keyCursor { return &keyCursor{Run: r, read:
 // at returns a key, which is valid until the next call.
 func (c *keyCursor) at(rank int) ([]byte, error) {
 	i := rank / c.Grain
-	if c.next == 0 || rank < c.next-1 || i != (c.next-1)/c.Grain {
+	if c.next > 0 && i == (c.next-1)/c.Grain && rank < c.next-1 {
+		c.block, c.next, c.key = decoder{rest: c.text}, i*c.Grain, c.key[:0]
+	} else if c.next == 0 || i != (c.next-1)/c.Grain {
 		c.next = 0
 		block, err := c.read(c.textBlock(i))
 		if err != nil {
@@ -180,6 +183,33 @@ func (c *keyCursor) at(rank int) ([]byte, error) {
 		c.key = append(c.key[:shared], rest...)
 	}
 	return c.key, nil
+}
+
+// many gives keys the n from a rank on, which must be in one block. They are valid until the next call.
+func (c *keyCursor) many(rank, n int, keys *item.Keys) error {
+	first, err := c.at(rank)
+	if err != nil {
+		return err
+	}
+	var parts [item.MaxKeys][3]int
+	rest, length := c.block.rest, len(first)
+	parts[0] = [3]int{0, 0, length}
+	for i := 1; i < n; i++ {
+		shared, text := c.block.uvarint(), c.block.bytes()
+		if c.block.bad || shared > uint64(length) {
+			c.next = 0
+			return c.file.Malformed(c.textBlock(rank / c.Grain))
+		}
+		end := len(first) + len(rest) - len(c.block.rest)
+		parts[i], length = [3]int{int(shared), end - len(text), end}, int(shared)+len(text)
+	}
+	c.some = append(append(c.some[:0], first...), rest[:len(rest)-len(c.block.rest)]...)
+	keys.Reset(c.some)
+	for _, p := range parts[:n] {
+		keys.Add(p[0], p[1], p[2])
+	}
+	c.key, c.next = append(c.key[:0], keys.Key(n-1)...), rank+n
+	return nil
 }
 
 // search returns the first rank whose key is past, or the number of keys.

@@ -159,31 +159,38 @@ func (s *Selection) head(threshold uint64) (entries []entry, listed bool, _ erro
 	if err != nil {
 		return nil, false, err
 	}
-	sum.mu.Lock()
-	defer sum.mu.Unlock()
-	if threshold < sum.namedFloor {
-		var more []entry
-		for _, r := range sum.unnamed {
-			if r.value > threshold {
-				more = append(more, entry{Item{Value: r.value}, r.place})
-			}
-		}
-		err := s.tail.eachKey(len(more), func(i int) place { return more[i].place }, func(i int, key []byte) { more[i].ID = s.tail.config.Secret.ID(key) })
-		if err != nil {
-			return nil, false, err
-		}
-		sum.unnamed = slices.DeleteFunc(sum.unnamed, func(r ranked) bool { return r.value > threshold })
-		sum.named, sum.namedFloor = append(sum.named, more...), threshold
-		if len(more) > 0 {
-			slices.SortFunc(sum.named, func(a, b entry) int { return byID(a.Item, b.Item) })
-		}
-	}
-	for _, e := range sum.named {
+	named, err := sum.namedAbove(s.tail, threshold)
+	for _, e := range named {
 		if e.Value > threshold {
 			entries = append(entries, e)
 		}
 	}
-	return entries, true, nil
+	return entries, true, err
+}
+
+// namedAbove returns in id order the keys above a threshold that is at least the floor, and perhaps others.
+func (sum *summary) namedAbove(t *Tail, threshold uint64) ([]entry, error) {
+	sum.mu.Lock()
+	defer sum.mu.Unlock()
+	if threshold >= sum.namedFloor {
+		return sum.named, nil
+	}
+	var more []entry
+	for _, r := range sum.unnamed {
+		if r.value > threshold {
+			more = append(more, entry{Item{Value: r.value}, r.place})
+		}
+	}
+	err := t.eachKey(len(more), func(i int) place { return more[i].place }, func(i int, key []byte) { more[i].ID = t.config.Secret.ID(key) })
+	if err != nil {
+		return nil, err
+	}
+	sum.unnamed, sum.namedFloor = slices.DeleteFunc(sum.unnamed, func(r ranked) bool { return r.value > threshold }), threshold
+	if len(more) > 0 { // readers may still have the old list
+		sum.named = append(more, sum.named...)
+		slices.SortFunc(sum.named, func(a, b entry) int { return byID(a.Item, b.Item) })
+	}
+	return sum.named, nil
 }
 
 // stream yields in id order any number of keys whose values are above a threshold. It marks them in a pass by
@@ -274,6 +281,8 @@ type passCursor struct {
 	column, shapes func(int) ([]byte, error)
 	keys           *keyCursor
 	buffer         []uint64
+	sifter         *item.Sifter
+	batch          item.Keys
 
 	group func(entry) error
 	// The group in hand has a value above 0, and this text.
@@ -310,12 +319,17 @@ func (c *passCursor) values(first, end int) ([]uint64, error) {
 }
 
 // sift sets to 0 the values of the keys that fail the filter or are in groups, and adds the latter to their groups.
-// Without a filter it reads the text of only one key of each group.
+// For groups it reads the text of only one key of each.
 func (c *passCursor) sift(first int, values []uint64) error {
 	s := c.s
+	if s.filtered() {
+		if err := c.filter(first, values); err != nil || s.Depth == 0 {
+			return err
+		}
+	}
 	level := strings.Count(s.Prefix, "/") + s.Depth
 	var shapes []byte
-	if !s.filtered() && level <= mostSlashes {
+	if level <= mostSlashes {
 		block := c.columnBlock(c.Counters, first/c.chunkKeys())
 		b, err := c.shapes(block)
 		if err != nil {
@@ -347,10 +361,6 @@ func (c *passCursor) sift(first int, values []uint64) error {
 		if err != nil {
 			return err
 		}
-		if !s.matcher.Keeps(key) {
-			values[i] = 0
-			continue
-		}
 		text := s.matcher.Group(key)
 		if text == nil {
 			continue
@@ -366,6 +376,27 @@ func (c *passCursor) sift(first int, values []uint64) error {
 	return nil
 }
 
+// filter sets to 0 the values of the keys that fail the filter. It searches item.MaxKeys at a time, as they lie.
+func (c *passCursor) filter(first int, values []uint64) error {
+	if c.sifter == nil {
+		c.sifter = c.s.matcher.Sifter()
+	}
+	for len(values) > 0 {
+		some := values[:min(len(values), item.MaxKeys, c.Grain-first%c.Grain)]
+		if slices.Max(some) > 0 {
+			if err := c.keys.many(first, len(some), &c.batch); err != nil {
+				return err
+			}
+			kept := c.sifter.KeepsEach(&c.batch)
+			for i := range some {
+				some[i] &= -(kept >> i & 1)
+			}
+		}
+		first, values = first+len(some), values[len(some):]
+	}
+	return nil
+}
+
 func (c *passCursor) endGroup() error {
 	if c.inHand.Value == 0 {
 		return nil
@@ -375,18 +406,26 @@ func (c *passCursor) endGroup() error {
 	return c.group(group)
 }
 
-// samples is how many blocks of keys a filter's share of the total is judged by.
+// samples is how many blocks of keys a filter is judged by.
 const samples = 1024
 
-// estimate returns the share of the prefix's total that the filter keeps in some evenly spaced blocks.
-func (s *Selection) estimate(ranges [][2]int, keys int) (float64, error) {
+// A share is the part of a prefix's keys, and of their total, that a filter keeps.
+type share struct{ keys, total float64 }
+
+// estimate returns the filter's share of some evenly spaced blocks.
+func (s *Selection) estimate(ranges [][2]int, keys int) (share, error) {
 	s.mu.Lock()
 	known := s.sample
 	s.mu.Unlock()
 	if known != nil {
 		return *known, nil
 	}
-	var all, kept float64
+	var all, kept share
+	add := func(to *share, values []uint64) {
+		for _, v := range values {
+			to.keys, to.total = to.keys+float64(min(v, 1)), to.total+float64(v)
+		}
+	}
 	stride := max(keys/samples, s.tail.config.Grain)
 	next := stride / 2
 	for i, r := range ranges {
@@ -394,22 +433,22 @@ func (s *Selection) estimate(ranges [][2]int, keys int) (float64, error) {
 		for ; next < r[1]-r[0]; next += stride {
 			first := max((r[0]+next)/c.Grain*c.Grain, r[0])
 			values, err := c.values(first, min((first/c.Grain+1)*c.Grain, r[1]))
-			all += float64(sumOf(values))
+			add(&all, values)
 			if err == nil {
 				err = c.sift(first, values)
 			}
 			if err := cmp.Or(err, s.tail.config.Read()); err != nil {
-				return 0, err
+				return share{}, err
 			}
-			kept += float64(sumOf(values))
+			add(&kept, values)
 		}
 		next -= r[1] - r[0]
 	}
-	share := kept / max(all, 1)
+	result := share{kept.keys / max(all.keys, 1), kept.total / max(all.total, 1)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sample = &share
-	return share, nil
+	s.sample = &result
+	return result, nil
 }
 
 func sumOf(values []uint64) (sum uint64) {

@@ -51,7 +51,7 @@ type Selection struct {
 
 	mu     sync.Mutex // guards the rest, and is not held over a pass
 	ranks  [][2]int   // by part, those with the prefix; nil until they are needed
-	sample *float64   // see estimate
+	sample *share     // see estimate
 	rests  [][]item.Rest
 	// isItem has the verdicts on the text of some records, and under has the items in some ranges of ids.
 	isItem map[item.ID]bool
@@ -218,7 +218,8 @@ type view struct {
 	*summary
 	// loose means that the summary is of more keys than are selected.
 	loose bool
-	total float64
+	// kept is the selection's part of them.
+	kept share
 }
 
 // view scans the selection, unless it has a filter and a great many keys. To read them all takes as long as the
@@ -233,24 +234,24 @@ func (s *Selection) view() (v view, err error) {
 		keys += r[1] - r[0]
 	}
 	if s.summary.Load() != nil || !s.filtered() || s.Depth > 0 || keys <= s.tail.config.Sampled {
-		v.summary, err = s.summarize(0)
-		if err == nil {
-			v.total = v.summary.total
-		}
-		return v, err
+		sum, err := s.summarize(0)
+		return view{sum, false, share{1, 1}}, err
 	}
 	v, err = s.unfiltered().view()
 	if err != nil {
 		return v, err
 	}
-	share, err := s.estimate(ranges, keys)
-	return view{v.summary, true, share * v.total}, err
+	kept, err := s.estimate(ranges, keys)
+	return view{v.summary, true, kept}, err
 }
 
 // Total returns the sum of the values. For a filter it may rest on a sample of the keys.
 func (s *Selection) Total() (float64, error) {
 	v, err := s.view()
-	return v.total, err
+	if err != nil {
+		return 0, err
+	}
+	return v.kept.total * v.total, nil
 }
 
 // listAbove returns in id order the keys whose values are above a threshold, unless they are too many to list.
@@ -385,35 +386,49 @@ func inRange(ranges [][2]int, at place) bool {
 	return ranges[at.part][0] <= int(at.rank) && int(at.rank) < ranges[at.part][1]
 }
 
-// groups returns the selection's groups in id order.
-func (s *Selection) groups() ([]entry, error) {
-	if s.Depth == 0 {
-		return nil, nil
+// listed returns in id order the items that the selection has in memory: its groups, and its keys if those are few.
+// All reports whether it has no others, which would have to be looked up.
+func (s *Selection) listed() (groups, keys []entry, all bool, err error) {
+	sum := s.summary.Load()
+	if s.Depth > 0 {
+		sum, err = s.summarize(0)
 	}
-	sum, err := s.summarize(0)
-	return sum.allGroups(), err
+	if sum == nil || sum.floor > 0 {
+		return sum.allGroups(), nil, false, err
+	}
+	keys, err = sum.namedAbove(s.tail, 0)
+	return sum.groups, keys, true, err
+}
+
+func search(entries []entry, id item.ID) (int, bool) {
+	return slices.BinarySearchFunc(entries, id, func(e entry, id item.ID) int { return e.ID.Compare(id) })
 }
 
 // named returns in id order the items that have one of some rising ids.
 func (s *Selection) named(ids []item.ID) ([]entry, error) {
-	groups, err := s.groups()
+	groups, keys, all, err := s.listed()
 	if err != nil {
 		return nil, err
 	}
 	var found []entry
 	var others []item.ID
 	for _, id := range ids {
-		if i, isGroup := slices.BinarySearchFunc(groups, id, func(e entry, id item.ID) int { return e.ID.Compare(id) }); isGroup {
+		if i, isGroup := search(groups, id); isGroup {
 			found = append(found, groups[i])
-		} else {
+		} else if i, isKey := search(keys, id); isKey {
+			found = append(found, keys[i])
+		} else if !all {
 			others = append(others, id)
 		}
+	}
+	if len(others) == 0 {
+		return found, nil
 	}
 	records, err := s.tail.find(others, true)
 	if err != nil {
 		return nil, err
 	}
-	keys, err := s.itemsOf(records)
+	keys, err = s.itemsOf(records)
 	if len(found) == 0 {
 		return keys, err
 	}
@@ -453,6 +468,24 @@ func (s *Selection) Key(id item.ID) (text string, _ error) {
 
 // itemsWithin returns in id order the items in some rising ranges of ids.
 func (s *Selection) itemsWithin(wanted []idRange) (items []Item, _ error) {
+	groups, keys, all, err := s.listed()
+	if err == nil && !all {
+		items, err = s.keysWithin(wanted)
+	}
+	for _, entries := range [][]entry{groups, keys} {
+		for _, r := range wanted {
+			i, _ := search(entries, item.ID{Hi: r.first})
+			for ; i < len(entries) && entries[i].ID.Hi <= r.last; i++ {
+				items = append(items, entries[i].Item)
+			}
+		}
+	}
+	slices.SortFunc(items, byID)
+	return items, err
+}
+
+// keysWithin looks up the keys that are items in some rising ranges of ids, and returns them in no order.
+func (s *Selection) keysWithin(wanted []idRange) (items []Item, _ error) {
 	ranges, err := s.ranges()
 	if err != nil {
 		return nil, err
@@ -486,15 +519,7 @@ func (s *Selection) itemsWithin(wanted []idRange) (items []Item, _ error) {
 		}
 	}
 	s.mu.Unlock()
-	groups, err := s.groups()
-	for _, r := range wanted {
-		i, _ := slices.BinarySearchFunc(groups, item.ID{Hi: r.first}, func(e entry, id item.ID) int { return e.ID.Compare(id) })
-		for ; i < len(groups) && groups[i].ID.Hi <= r.last; i++ {
-			items = append(items, groups[i].Item)
-		}
-	}
-	slices.SortFunc(items, byID)
-	return items, err
+	return items, nil
 }
 
 // mostRemembered is the most items of one range that a selection remembers. A fingerprint has six in 100 million.

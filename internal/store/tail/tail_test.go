@@ -232,7 +232,7 @@ func (r *rig) check(t *testing.T, rng *rand.Rand, hot map[string][]Piece) {
 	j := Join{listOf(sums(q, hot)), s, func(err error) { t.Fatal(err) }}
 	h, levels := j.Histogram(), all.Histogram()
 	for level := range item.Level(item.Levels) {
-		if got, want := h.Above(level), levels.Above(level); got < min(want, 2) || got > max(want, 2) {
+		if got, want := h.Above(level), levels.Above(level); got < min(want, 2) || got > max(want, 2) && !s.filtered() {
 			t.Fatalf("%+v: %d items are above level %d, and the histogram has %d", q, want, level, got)
 		}
 	}
