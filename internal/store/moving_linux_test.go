@@ -29,7 +29,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
-var benchFleet = flag.String("fleet", "", "a folder in which BenchmarkLongTail keeps its fleet. If that is loaded already, answers are timed but not checked")
+var benchFleet = flag.String("fleet", "", "a folder in which BenchmarkLongTail leaves its fleet")
 
 // tailKey returns a key of 100 bytes, of which 64 are random, and the size of its object. It is in one of 5,000 directories.
 func tailKey(key []byte, rank int) (_ []byte, size uint64) {
@@ -166,15 +166,10 @@ func topOf(sums map[string]uint64, k int) (top []valuedKey) {
 }
 
 func BenchmarkLongTail(b *testing.B) {
-	fleet := launchtest.Start(b, launch.Spec{Dir: *benchFleet, Branches: 1, Links: launch.NoLinks, DirectDisks: true, Binary: *benchBinary, Env: []string{"GOMAXPROCS=2"}})
-	t, hq := traffic{*benchKeys}, must(fleet.Client())
-	l := &longTail{gauged: gauged{fleet.Branches[0]}, requests: make([]atomic.Uint32, t.keys)}
-	dir := l.Dir
-	loaded, began := folderMB(dir, keysKind) > 0, time.Now()
-	if !loaded {
+	longTailAfter(b, func(l *longTail, t traffic) {
 		const batch = 10_000
 		perWeight := 24 * 3600 * updatesPerSecond / t.weight(t.keys)
-		l.phase("a bulk load of a day's traffic", dir, func() {
+		l.phase("a bulk load of a day's traffic", l.Dir, func() {
 			inParallel(b, t.keys/batch, func(n int) error {
 				return l.send(batch, func(i int) (int, uint64) {
 					rank := int(uint64(n*batch+i) * 2654435761 % uint64(t.keys))
@@ -182,7 +177,15 @@ func BenchmarkLongTail(b *testing.B) {
 				})
 			})
 		})
-	}
+	})
+}
+
+func longTailAfter(b *testing.B, load func(*longTail, traffic)) {
+	fleet := launchtest.Start(b, launch.Spec{Dir: *benchFleet, Branches: 1, Links: launch.NoLinks, DirectDisks: true, Binary: *benchBinary, Env: []string{"GOMAXPROCS=2"}})
+	t, hq, began := traffic{*benchKeys}, must(fleet.Client()), time.Now()
+	l := &longTail{gauged: gauged{fleet.Branches[0]}, requests: make([]atomic.Uint32, t.keys)}
+	dir := l.Dir
+	load(l, t)
 	flow := func() (stop func()) {
 		return repeating(100*time.Millisecond, func() { must(0, l.send(updatesPerSecond/10, func(int) (int, uint64) { return t.draw(), 1 })) })
 	}
@@ -224,9 +227,6 @@ func BenchmarkLongTail(b *testing.B) {
 	stop()
 	l.measure("a kill, until it is ready", func() { l.restart(b) })
 	must(0, fleet.WaitConnected(b.Context()))
-	if loaded {
-		return
-	}
 	for i, want := range l.truth(b, checked) {
 		answer, _ := ask(checked[i])
 		var got []valuedKey
