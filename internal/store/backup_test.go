@@ -186,7 +186,12 @@ func harmEachFile(t *testing.T, memoryKeys int) {
 		}
 		defer s.Close()
 		defer func() {
-			if err := s.Backup(t.Context(), io.Discard); !errors.As(err, new(*DamageError)) {
+			err := s.Backup(t.Context(), io.Discard)
+			s.filesMu.RLock()
+			// A file of keys that have all moved to the tail is dropped unread, and so the damage is gone.
+			gone := memoryKeys > 0 && err == nil && strings.HasPrefix(name, keysKind) && !slices.Contains(s.saved.files(), name)
+			s.filesMu.RUnlock()
+			if !gone && !errors.As(err, new(*DamageError)) {
 				t.Fatalf("%s harmed at %d: Backup says %v", name, offset, err)
 			}
 		}()

@@ -60,7 +60,13 @@ func (s *Store) findBadKeys() {
 	files := slices.Clone(s.keyFiles)
 	s.filesMu.RUnlock()
 	for _, k := range files {
-		file, err := k.openAgain(true)
+		var file *blockFile
+		err := ErrClosed
+		s.filesMu.RLock()
+		if slices.Contains(s.keyFiles, k) { // or its handle has been closed, and cannot be borrowed
+			file, err = k.openAgain(true)
+		}
+		s.filesMu.RUnlock()
 		if err != nil {
 			continue
 		}
