@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/store/tail"
@@ -94,6 +95,21 @@ func TestATableStaysRightWhileItsKeysMove(t *testing.T) {
 	if s.rows.keys > 100 {
 		t.Errorf("memory has %d keys after the snapshot has closed", s.rows.keys)
 	}
+}
+
+func TestTidyingSparesTheFilesOfAMove(t *testing.T) {
+	var running atomic.Pointer[Store]
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if s := running.Load(); s != nil && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, deadKind) {
+			return s.tidyTail()
+		}
+		return nil
+	}))
+	s := mustOpen(t, smallMemory(fs, newClock(), 20))
+	running.Store(s)
+	crowdOut(t, s, "/", 100, 1)
+	running.Store(nil)
+	wantValue(t, reopen(t, s), "/0", 0, 0, 1)
 }
 
 // Readers, batches and moves all run at once here.
