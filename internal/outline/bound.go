@@ -63,7 +63,7 @@ func (r *Record) Bound(q *proof.Question, b int, k Known) *proof.Bounds {
 	if !known {
 		return nil
 	}
-	at, worthIt := r.choose(q, b, k, since)
+	at, worthIt := r.choose(q, b, k, since, end)
 	if !worthIt {
 		return nil
 	}
@@ -97,25 +97,20 @@ func isWider(p *proof.Bounds, q *proof.Question) bool {
 }
 
 // choose returns the snapshot at which to bound the branch: the newest that a report or an outline reaches, so that a roof is needed
-// only below that. It takes the head if none is in the window, which starts after batch since, or if a newer report has been forgotten.
-func (r *Record) choose(q *proof.Question, b int, k Known, since uint64) (at proof.Snapshot, worthIt bool) {
-	var ends []proof.Snapshot
+// only below that. It takes the head if none is in the window, which has the batches since+1 to end, or if a newer report has been forgotten.
+func (r *Record) choose(q *proof.Question, b int, k Known, since, end uint64) (at proof.Snapshot, worthIt bool) {
+	ends := []proof.Snapshot{r.Outlined(q.Selection.Counter, end)}
 	for _, p := range []*proof.Bounds{k.Moved, k.Listing} {
 		if q.IsPiece(b, p) && p.Selection.Windowed() == q.Selection.Windowed() {
 			ends = append(ends, p.Snapshot)
 		}
 	}
-	for _, o := range r.Outlines {
-		if int(o.Counter) == q.Selection.Counter {
-			ends = append(ends, proof.Snapshot{Epoch: o.Epoch, Seq: o.Seq, TakenAtMillis: 1000 * o.Until})
-		}
-	}
 	if k.Newest != nil {
 		at = k.Newest.Snapshot
 	}
-	for _, end := range ends {
-		if end.Seq > max(at.Seq, since) && r.Shares(end) == end.Seq {
-			at = end
+	for _, later := range ends {
+		if min(later.Seq, end) > max(at.Seq, since) && r.Shares(later) == later.Seq {
+			at = later
 		}
 	}
 	if k.Newest == nil {
@@ -128,6 +123,22 @@ func (r *Record) choose(q *proof.Question, b int, k Known, since uint64) (at pro
 	const minutes = 10 * 60_000
 	own := !isWider(k.Newest, q) && at.TakenAtMillis-k.Newest.Snapshot.TakenAtMillis < minutes
 	return at, !own && r.Shares(at) == at.Seq
+}
+
+// Outlined returns the newest snapshot whose batches up to end are all before the end of one of a counter's outlines, or the zero Snapshot.
+func (r *Record) Outlined(counter int, end uint64) proof.Snapshot {
+	var reach uint64
+	for _, o := range r.Outlines {
+		if int(o.Counter) == counter && r.holds(o.Span) {
+			reach = max(reach, o.Seq)
+		}
+	}
+	for _, s := range append([]proof.Snapshot{r.Head.Snapshot}, r.Passed...) {
+		if reach > 0 && min(s.Seq, end) <= reach && r.Shares(s) == s.Seq {
+			return s
+		}
+	}
+	return proof.Snapshot{}
 }
 
 // tile returns the outlines that cover the most of the batches from+1 to end, with the fewest batches from outside those.

@@ -31,6 +31,8 @@ type Record struct {
 	// Roofs came with the last recap, and hold at the head. Older has those that they replaced, the newest first.
 	Roofs []item.Roof
 	Older []OlderRoof
+	// Passed has the last head of each of some closed steps, the newest first. An answer names only a snapshot that was really taken.
+	Passed []proof.Snapshot
 	// ID is that of the last recap, or 0 if some of its edges are not known.
 	ID, Losses uint64
 	Lineage
@@ -157,6 +159,9 @@ func (r *Record) take(head proof.Source, m *wire.Recap, hour int64) error {
 	if older != nil {
 		r.Older = append(older, r.Older[:min(len(r.Older), keptRoofs-len(older))]...)
 	}
+	if recap.Step != r.Step && r.Step != 0 {
+		r.Passed = append([]proof.Snapshot{r.Head.Snapshot}, r.Passed[:min(len(r.Passed), keptRoofs-1)]...)
+	}
 	if recap.Losses != r.Losses || head.Generation != r.Head.Generation {
 		r.void()
 	}
@@ -172,7 +177,7 @@ func (r *Record) take(head proof.Source, m *wire.Recap, hour int64) error {
 
 // void gives up all that is not of the head itself.
 func (r *Record) void() {
-	r.Older, r.Outlines, r.Lineage, r.Earlier = nil, nil, Lineage{}, nil
+	r.Older, r.Passed, r.Outlines, r.Lineage, r.Earlier = nil, nil, nil, Lineage{}, nil
 	r.Voids++
 }
 

@@ -43,6 +43,8 @@ type life struct {
 	meter    *item.Meter
 	teller   *Teller
 	reporter *report.Reporter
+	// taken has each snapshot that was pinned, by its time.
+	taken map[int64]Point
 
 	record      *Record
 	unconfirmed bool
@@ -55,6 +57,7 @@ type life struct {
 
 func newLife(t *testing.T, seed uint64) *life {
 	l := &life{T: t, Rand: rand.New(rand.NewPCG(seed, 48)), millis: 1000 * firstSecond, batches: map[uint64][]batch{}, files: map[string][]byte{}}
+	l.taken = map[int64]Point{}
 	l.start(nil)
 	l.newShelf()
 	return l
@@ -152,6 +155,7 @@ func (l *life) read(want Want) {
 	for _, time := range timesOf(p.recap.Step, testHour) {
 		p.recap.Edges = append(p.recap.Edges, item.Edge{Time: time, Seq: seqAt(p.batches, time)})
 	}
+	l.taken[l.millis] = Point{l.epoch, uint64(len(p.batches))}
 	since, end := seqAt(p.batches, s.Since), seqAt(p.batches, cmp.Or(s.Until, 1<<40))
 	l.check(l.reporter.Answer(reporttest.NewTable(itemsOf(s, p.batches[since:end])), request.Ask, func(tell *wire.Tell) error {
 		tell.Recap = l.teller.Tell(p, request.Ask.Recap, testHour)
@@ -207,6 +211,9 @@ func (l *life) bound(s item.Selection, forgotten Point) *proof.Bounds {
 	at, newest := b.Snapshot, l.batches[l.record.Head.Snapshot.Epoch]
 	if at.SinceSeq != seqAt(newest, s.Since) || s.Until != 0 && at.Seq > seqAt(newest, s.Until) {
 		l.Fatalf("%+v is not in %+v", at, s)
+	}
+	if taken := l.taken[at.TakenAtMillis]; taken.Epoch != at.Epoch || min(taken.Seq, seqAt(newest, cmp.Or(s.Until, 1<<40))) != at.Seq {
+		l.Fatalf("%+v names %+v, but the snapshot that was taken then is %+v", s, at, taken)
 	}
 	for _, batches := range [][]batch{l.batches[at.Epoch], newest} {
 		for key, value := range itemsOf(s, batches[at.SinceSeq:at.Seq]) {

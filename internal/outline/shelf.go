@@ -64,7 +64,7 @@ func (o Stored) header(branch string) []byte {
 // Put returns what a record is to know of the outline in a reply, and what writes its file. Directories is their number.
 func (s *Shelf) Put(reply *report.Reply, slot uint8, directories uint64) (Stored, func(io.Writer) error) {
 	counter, o := reply.Selection.Counter, reply.Outline
-	stored := Stored{spanOf(&reply.Source), reply.Selection.Until, directories, uint8(counter), slot, reply.Unnamed[counter]}
+	stored := Stored{spanOf(&reply.Source), directories, uint8(counter), slot, reply.Unnamed[counter]}
 	header := stored.header(reply.Branch)
 	s.mu.Lock()
 	defer s.mu.Unlock()

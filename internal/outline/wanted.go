@@ -21,8 +21,7 @@ const (
 // A Stored is what a record knows of an outline that is on the shelf.
 type Stored struct {
 	Span
-	// Until is the end of its window, and Directories the number under which the shelf has those.
-	Until         int64
+	// Directories is the number under which the shelf has those.
 	Directories   uint64
 	Counter, Slot uint8
 	Unnamed       item.Level

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -156,9 +157,10 @@ func (s *Scheduler) startOutlining(now time.Time, want outline.Want, members []*
 			stored, write := s.shelf.Put(reply, want.Slot, directories)
 			b.keptEpoch, b.keptDirectories, b.record, s.recordsChanged = reply.Snapshot.Epoch, directories, b.record.With(stored), true
 			s.unsavedOutlines = append(s.unsavedOutlines, File{stored.File(b.Name), write})
-			// It can move any question on to its last batch.
-			for kind := 4 * want.Selection.Counter; kind < 4*want.Selection.Counter+4; kind++ {
-				b.had[kind] = b.record.Later(b.had[kind], reply.Snapshot)
+			// It can move any question on to a later snapshot.
+			at := b.record.Outlined(want.Selection.Counter, math.MaxUint64)
+			for kind := 4 * want.Selection.Counter; at.Epoch != 0 && kind < 4*want.Selection.Counter+4; kind++ {
+				b.had[kind] = b.record.Later(b.had[kind], at)
 			}
 		}
 	}
