@@ -39,8 +39,10 @@ func (edges Edges) At(time int64) (seq uint64, known bool) {
 type Roof struct {
 	SinceSeq, Seq uint64
 	Open          bool
-	// For each counter, no key has had more than Most, and all together no more than Sum. Either may be Unbounded.
+	// For each counter, no key has had more than Most, and all together no more than Sum, which may be Unbounded.
 	Most, Sum [MaxCounters]Level
+	// Full means that a key may also have had Most without its name, as OtherKey.
+	Full bool
 }
 
 // LevelAbove is LevelOf for any value. It is Unbounded beyond the scale.
@@ -60,7 +62,7 @@ func (l Level) Plus(other Level) Level {
 }
 
 // With mostBuckets, chance adds about a 4,000th of the step's traffic to a roof.
-const leastBuckets, mostBuckets = 1 << 6, 1 << 12
+const leastBuckets, mostBuckets, keysPerBucket = 1 << 6, 1 << 12, 8
 
 // A Meter makes a branch's roofs as its batches arrive, with no memory for each key. It adds up the
 // increments of the open step by a hash of the key. No key can have had more than the fullest bucket.
@@ -87,7 +89,7 @@ func NewMeter(counters int, seq uint64) *Meter {
 
 // Fit makes room for so many keys. Both halves of a bucket that is split keep all its sum.
 func (m *Meter) Fit(keys int) {
-	for ; m.width < min(keys, mostBuckets); m.width *= 2 {
+	for ; m.width < min(keys/keysPerBucket, mostBuckets); m.width *= 2 {
 		m.buckets = slices.Concat(m.buckets, m.buckets)
 	}
 }
@@ -95,7 +97,7 @@ func (m *Meter) Fit(keys int) {
 // Add takes an increment of at most MaxValue. A key must always have the same hash.
 func (m *Meter) Add(hash uint64, counter int, increment uint64) {
 	bucket := &m.buckets[int(hash&uint64(m.width-1))*m.counters+counter]
-	*bucket = capped(*bucket + increment)
+	*bucket = min(*bucket+increment, MaxValue)
 	m.open.most[counter] = max(m.open.most[counter], *bucket)
 	m.open.sum[counter] = capped(m.open.sum[counter] + increment)
 }
@@ -128,6 +130,7 @@ func (m *Meter) Roofs() []Roof {
 	}
 	for c := range m.counters {
 		all.Most[c], closed.Most[c], open.Most[c] = levels(m.earlier.most[c], m.previous.most[c], m.open.most[c])
+		all.Most[c] = min(all.Most[c], Levels-1)
 		all.Sum[c], closed.Sum[c], open.Sum[c] = levels(m.earlier.sum[c], m.previous.sum[c], m.open.sum[c])
 	}
 	m.told = []Roof{all, closed, open}
@@ -147,7 +150,7 @@ func (r *Roof) holds(a *amounts) bool {
 func (r Roof) After(earlier Roof) Roof {
 	r.SinceSeq = min(r.SinceSeq, earlier.SinceSeq)
 	for c := range r.Most {
-		r.Most[c], r.Sum[c] = r.Most[c].Plus(earlier.Most[c]), r.Sum[c].Plus(earlier.Sum[c])
+		r.Most[c], r.Sum[c] = min(r.Most[c].Plus(earlier.Most[c]), Levels-1), r.Sum[c].Plus(earlier.Sum[c])
 	}
 	return r
 }

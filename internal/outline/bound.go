@@ -72,7 +72,7 @@ func (r *Record) Bound(q *proof.Question, b int, k Known) *proof.Bounds {
 		pieces = append(pieces, q.RoofPiece(r.Head, roof))
 	}
 	for _, roof := range r.Older {
-		pieces = append(pieces, q.RoofPiece(roof.source(r.Head.Branch), item.Roof{SinceSeq: roof.SinceSeq, Seq: roof.Seq, Most: roof.Most, Sum: roof.Sum}))
+		pieces = append(pieces, q.RoofPiece(roof.Head.source(r.Head.Branch), roof.Roof))
 	}
 	from := since
 	if k.Listing != nil && !q.Selection.Windowed() {
@@ -86,10 +86,22 @@ func (r *Record) Bound(q *proof.Question, b int, k Known) *proof.Bounds {
 	if composed == nil || k.Newest == nil || composed.Snapshot.Seq > k.Newest.Snapshot.Seq {
 		return composed
 	}
-	if composed.Threshold >= k.Newest.Threshold {
+	if composed.Threshold >= crowd(k.Newest) {
 		return nil
 	}
 	return composed.Naming(k.Newest)
+}
+
+// mostStrangers is how many of a wider report's items may be from outside the question before they leave most rows in doubt.
+const mostStrangers = 16
+
+// crowd returns the value that all but a few of a report's items are under. In a report on more keys, that does the harm of a threshold.
+func crowd(b *proof.Bounds) uint64 {
+	var levels item.Histogram
+	for _, c := range b.Beyond(proof.NewMatch(b.Names, proof.NoNames)).Ceilings.Unpack() {
+		levels[c.Level()]++
+	}
+	return max(b.Threshold, levels.Leaving(mostStrangers, 0).Ceiling())
 }
 
 func isWider(p *proof.Bounds, q *proof.Question) bool {

@@ -66,10 +66,10 @@ func (s Span) source(branch string) proof.Source {
 	return proof.Source{Branch: branch, Sender: s.Sender, Generation: s.Generation, Snapshot: proof.Snapshot{Epoch: s.Epoch, SinceSeq: s.SinceSeq, Seq: s.Seq}}
 }
 
-// An OlderRoof is a closed one, with where it came from.
+// An OlderRoof is one with the head at which it last held.
 type OlderRoof struct {
-	Span
-	Most, Sum [item.MaxCounters]item.Level
+	Head Span
+	item.Roof
 }
 
 // isJoined reports whether the head is known to be of the lineage.
@@ -148,12 +148,7 @@ func (r *Record) take(head proof.Source, m *wire.Recap, hour int64) error {
 			return other.SinceSeq == roof.SinceSeq && (other.Open == roof.Open || roof.Open && other.Seq >= r.Head.Snapshot.Seq)
 		}
 		if r.Head.Snapshot.Epoch != head.Snapshot.Epoch || !slices.ContainsFunc(recap.Roofs, renewed) {
-			span := spanOf(&r.Head)
-			span.SinceSeq = roof.SinceSeq
-			if !roof.Open {
-				span.Seq = roof.Seq
-			}
-			older = append(older, OlderRoof{span, roof.Most, roof.Sum})
+			older = append(older, OlderRoof{spanOf(&r.Head), roof})
 		}
 	}
 	if older != nil {

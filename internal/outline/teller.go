@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
@@ -83,7 +84,7 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 		m.Edges = m.Edges[:min(recentEdges, len(times))]
 	}
 	for _, roof := range r.Roofs {
-		told := &wire.Roof{SinceSeq: roof.SinceSeq}
+		told := &wire.Roof{SinceSeq: roof.SinceSeq, Full: roof.Full}
 		if !roof.Open {
 			told.Batches = new(roof.Seq - roof.SinceSeq)
 		}
@@ -136,13 +137,13 @@ var errRecap = errors.New("the recap is malformed")
 
 // readRecap returns a recap of the snapshot that ends at seq. If the older edges do not complete it, it has only those that were told, and is not whole.
 func readRecap(m *wire.Recap, seq uint64, older item.Edges, hour int64) (r item.Recap, whole bool, _ error) {
-	if m.Step < 0 || m.Step > 1<<40 || len(m.Roofs) > mostRoofs || m.End.GetSeq() > seq {
+	if proto.Size(m) > MostRecapBytes || m.Step < 0 || m.Step > 1<<40 || len(m.Roofs) > mostRoofs || m.End.GetSeq() > seq {
 		return r, false, errRecap
 	}
 	times := timesOf(m.Step, hour)
 	r = item.Recap{Step: m.Step, Losses: m.Losses, Edges: readEdges(times, m.Edges, older)}
 	for _, told := range m.Roofs {
-		roof := item.Roof{SinceSeq: told.SinceSeq, Open: told.Batches == nil}
+		roof := item.Roof{SinceSeq: told.SinceSeq, Open: told.Batches == nil, Full: told.Full}
 		if told.SinceSeq > seq || told.GetBatches() > seq-told.SinceSeq || len(told.Levels) > 2*item.MaxCounters {
 			return r, false, errRecap
 		}

@@ -58,6 +58,8 @@ func (q *Question) RoofPiece(source Source, roof item.Roof) *Bounds {
 	if q.Selection.Depth != 0 {
 		level = roof.Sum[q.Selection.Counter]
 		p.Residual = level.Ceiling()
+	} else if roof.Full {
+		p.Unnamed[q.Selection.Counter] = level
 	}
 	if level >= item.Levels {
 		return nil

@@ -291,8 +291,7 @@ func TestPiecesThatMeetAreAlwaysEnoughAndTheTightestAreTaken(t *testing.T) {
 		}
 	}
 
-	full := roof(2, 6, 3)
-	full.Unnamed[0] = 5
+	full := p.q.RoofPiece(p.history.Head, item.Roof{SinceSeq: 2, Seq: 6, Most: [item.MaxCounters]item.Level{5}, Full: true})
 	if b := p.q.Compose(1, &p.history, p.history.Head.Snapshot, []*proof.Bounds{full, roof(6, 12, 4)}); b.Unnamed[0] != 5 {
 		t.Errorf("it has %d that is unnamed, want 5", b.Unnamed[0])
 	}

@@ -44,9 +44,9 @@ type outlines struct {
 	shelf      *outline.Shelf
 	shelfBytes int
 	asks       plan.OutlineAsks
-	// outlineJobs counts those under way. The search for the next goes on from the place nextOutlined in the roster.
-	outlineJobs, nextOutlined int
-	unsavedOutlines           []File
+	// The search for the next job goes on from the place nextOutlined in the roster.
+	nextOutlined    int
+	unsavedOutlines []File
 }
 
 func (s *Scheduler) stepTime() time.Duration {
@@ -55,7 +55,15 @@ func (s *Scheduler) stepTime() time.Duration {
 
 // fetchOutlines starts a job for the next branch that is due an outline, and for the others that want the same.
 func (s *Scheduler) fetchOutlines(now time.Time) {
-	if s.outlineJobs >= mostOutlineJobs || len(s.unsavedOutlines) > mostUnsaved || s.counters[0].catalogue == nil || s.questionSeconds() > quietBacklog {
+	jobs, questionSeconds := 0, 0.0
+	for _, j := range s.jobs {
+		if j.priority <= Ordinary {
+			questionSeconds += j.cost.seconds()
+		} else if j.isUpkeep() && j.view == nil && j.selection.Windowed() {
+			jobs++
+		}
+	}
+	if jobs >= mostOutlineJobs || len(s.unsavedOutlines) > mostUnsaved || s.counters[0].catalogue == nil || questionSeconds > quietBacklog {
 		return
 	}
 	var members []*branch
@@ -79,16 +87,6 @@ func (s *Scheduler) fetchOutlines(now time.Time) {
 	if members != nil {
 		s.startOutlining(now, want, members, sizes)
 	}
-}
-
-// questionSeconds returns how much work the questions have left.
-func (s *Scheduler) questionSeconds() (sum float64) {
-	for _, j := range s.jobs {
-		if j.priority <= Ordinary {
-			sum += j.cost.seconds()
-		}
-	}
-	return sum
 }
 
 // dueOutline returns the outline that a branch should send now, and its size. That is 0 if there is none.
@@ -134,7 +132,6 @@ func (s *Scheduler) dueOutline(now time.Time, b *branch) (_ outline.Want, bytes 
 func (s *Scheduler) startOutlining(now time.Time, want outline.Want, members []*branch, sizes []int) {
 	j := s.startUpkeepJob(now, want.Selection, 0, members, surveyBudget)
 	s.asks = s.asks.For(s.counters[0].catalogue, now, 24*time.Duration(s.hour())*time.Second)
-	s.outlineJobs++
 	kept := make([]uint64, len(members))
 	for i, b := range members {
 		b.allowance, b.nextOutline = b.allowance-float64(sizes[i])*outlineOverhead, now.Add(2*s.stepTime())
@@ -145,7 +142,6 @@ func (s *Scheduler) startOutlining(now time.Time, want outline.Want, members []*
 	asks := s.asks
 	j.make = func() plan.Job { return plan.NewOutlining(s.planFleet(), s.planBranches(j), asks, sizes, kept) }
 	j.finish = func(now time.Time) {
-		s.outlineJobs--
 		for i, b := range members {
 			// The link's allowance for questions fills again meanwhile.
 			b.nextOutline, b.keptDirectories = now.Add(s.stepTime()/20), 0

@@ -39,11 +39,13 @@ func (l *life) askWindows(mustAnswer bool) {
 	p := l.s.PinFor(l.heard)
 	defer p.Close()
 	l.askedAt = append(l.askedAt, l.s.uptime())
+	recap := p.Recap()
 	for _, q := range l.someQuestions() {
 		sel := q.Selection
 		owed := mustAnswer && q.kept && sel.Since > l.calmSince && !l.inPause(sel.Since) && !l.inPause(sel.Until) &&
 			(l.opts.Retention == 0 || sel.Since >= window.OldestKept(l.trueTime(), l.opts.Hour, l.opts.Retention))
 		table, err := p.Select(sel)
+		l.checkRecap(p, &recap, sel, table)
 		switch {
 		case err == nil:
 			l.counts["windows right"]++

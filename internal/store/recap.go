@@ -41,13 +41,9 @@ func (p *Snapshot) Recap() item.Recap {
 			r.Roofs[0] = r.Roofs[0].After(*before)
 		}
 	}
-	// Any key may have had what a full store has counted as item.OtherKey, which is under the same roof.
-	for i := 0; l.OverflowAllowed && i < len(r.Roofs); i++ {
-		for c, most := range r.Roofs[i].Most[:len(p.store.opts.Counters)] {
-			if l.Counted[c].LeftOut.Overlaps(r.Roofs[i].SinceSeq, l.Seq) {
-				r.Roofs[i].Most[c] = most.Plus(most)
-			}
-		}
+	for i, roof := range r.Roofs {
+		overflowed := func(c counted) bool { return c.LeftOut.Overlaps(roof.SinceSeq, l.Seq) }
+		r.Roofs[i].Full = l.OverflowAllowed && slices.ContainsFunc(l.Counted[:len(p.store.opts.Counters)], overflowed)
 	}
 	return r
 }

@@ -192,6 +192,7 @@ type Roof struct {
 	Batches *uint64 `protobuf:"varint,2,opt,name=batches,proto3,oneof" json:"batches,omitempty"`
 	// For each counter the levels of its most and its sum. Zeros at the end are left out.
 	Levels        []byte `protobuf:"bytes,3,opt,name=levels,proto3" json:"levels,omitempty"`
+	Full          bool   `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +246,13 @@ func (x *Roof) GetLevels() []byte {
 		return x.Levels
 	}
 	return nil
+}
+
+func (x *Roof) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 type LineageEnd struct {
@@ -323,11 +331,12 @@ const file_recap_proto_rawDesc = "" +
 	"\x05roofs\x18\x04 \x03(\v2\x12.treetop.wire.RoofR\x05roofs\x12\x16\n" +
 	"\x06losses\x18\x05 \x01(\x04R\x06losses\x12*\n" +
 	"\x03end\x18\x06 \x01(\v2\x18.treetop.wire.LineageEndR\x03end\x12\x18\n" +
-	"\afollows\x18\a \x01(\bR\afollows\"f\n" +
+	"\afollows\x18\a \x01(\bR\afollows\"z\n" +
 	"\x04Roof\x12\x1b\n" +
 	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x1d\n" +
 	"\abatches\x18\x02 \x01(\x04H\x00R\abatches\x88\x01\x01\x12\x16\n" +
-	"\x06levels\x18\x03 \x01(\fR\x06levelsB\n" +
+	"\x06levels\x18\x03 \x01(\fR\x06levels\x12\x12\n" +
+	"\x04full\x18\x04 \x01(\bR\x04fullB\n" +
 	"\n" +
 	"\b_batches\"H\n" +
 	"\n" +
