@@ -33,7 +33,7 @@ func (h *History) Window(s item.Selection) (since, end uint64, known bool) {
 	}
 	since, known = h.Edges.At(start)
 	end = h.Head.Snapshot.Seq
-	if known && s.Until != 0 && s.Until <= h.Step {
+	if known && s.Until != 0 && s.Until <= max(h.Step, h.Head.Snapshot.TakenAtMillis/1000) {
 		end, known = h.Edges.At(s.Until)
 	}
 	return min(since, end), end, known

@@ -45,14 +45,14 @@ func newPast(seed uint64) *past {
 	shared := p.Uint64N(pastBatches + 1)
 	copy(p.batches[1], p.batches[2][:shared])
 	p.history = proof.History{
-		Head:  proof.Source{Branch: "away", Sender: 1, Generation: 1, Snapshot: proof.Snapshot{Epoch: 2, Seq: pastBatches, TakenAtMillis: 1e6}},
+		Head:  proof.Source{Branch: "away", Sender: 1, Generation: 1, Snapshot: proof.Snapshot{Epoch: 2, Seq: pastBatches, TakenAtMillis: 35_000}},
 		Step:  30,
 		Edges: item.Edges{{Time: item.NoWindow, Seq: p.Uint64N(2)}, {Time: item.NoStart}}, Earlier: map[uint64]uint64{1: shared},
 	}
 	for i, seq := range slices.Sorted(slices.Values([]int{p.IntN(5), p.IntN(13), p.IntN(13)})) {
 		p.history.Edges = append(p.history.Edges, item.Edge{Time: int64(10 + 10*i), Seq: uint64(seq)})
 	}
-	window := pick(p.Rand, [2]int64{}, [2]int64{10}, [2]int64{20}, [2]int64{10, 30}, [2]int64{0, 20}, [2]int64{10, 40}, [2]int64{40}, [2]int64{10, 25})
+	window := pick(p.Rand, [2]int64{}, [2]int64{10}, [2]int64{20}, [2]int64{10, 30}, [2]int64{0, 20}, [2]int64{10, 40}, [2]int64{40}, [2]int64{10, 25}, [2]int64{10, 33})
 	p.q = &proof.Question{
 		Selection: item.Selection{
 			Prefix: pick(p.Rand, "", "", "a", "a/", "a/x/", "b/y"), Filter: item.Filter{Suffix: pick[item.Texts](p.Rand, "", "", "1")},
@@ -198,7 +198,7 @@ func (p *past) refute(b *proof.Bounds) error {
 	if s.Since == 0 && s.Until != 0 {
 		since = 0
 	}
-	if end, ended := p.history.Edges.At(s.Until); !known || s.Until != 0 && s.Until <= p.history.Step && (!ended || at.Seq > end) || at.SinceSeq != since {
+	if end, ended := p.history.Edges.At(s.Until); !known || s.Until != 0 && s.Until <= 35 && (!ended || at.Seq > end) || at.SinceSeq != since {
 		return fmt.Errorf("%+v is not in the window", at)
 	}
 	truth, under := itemsOf(s, p.batches[at.Epoch][at.SinceSeq:at.Seq]...), map[item.Fingerprint][]uint64{}

@@ -157,7 +157,7 @@ func (s *Store) apply(entry []byte) error {
 func (s *Store) applyUpdates(d *decoder) error {
 	r := s.rows
 	generation := s.undo.beginChanges()
-	s.recapper.meter.Fit(r.keys + len(d.rest)/item.IDBytes)
+	s.recapper.meter.Fit(r.keys)
 	for held := d.rest; len(d.rest) > 0; consume(&held, len(d.rest)) {
 		word := d.uvarint()
 		slot := uint32(min(word>>1, maxSlots))
@@ -197,6 +197,7 @@ func (s *Store) bind(slot uint32, id item.ID, key []byte) {
 	}
 	s.rows.bind(slot, id, s.fresh.home)
 	s.fresh.add(slot, key)
+	s.recapper.meter.Fit(s.rows.keys)
 	s.tallies.prefixes.admit(slot, key)
 	for _, sv := range s.tallies.sieves {
 		sv.admit(slot, key)
