@@ -62,7 +62,7 @@ func (l Level) Plus(other Level) Level {
 }
 
 // With mostBuckets, chance adds about a 4,000th of the step's traffic to a roof.
-const leastBuckets, mostBuckets, keysPerBucket = 1 << 4, 1 << 12, 16
+const leastBuckets, mostBuckets, keysPerBucket = 1 << 4, 1 << 12, 32
 
 // A Meter makes a branch's roofs as its batches arrive, with no memory for each key. It adds up the
 // increments of the open step by a hash of the key. No key can have had more than the fullest bucket.

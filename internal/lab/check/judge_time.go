@@ -164,8 +164,8 @@ func (j *judge) memory(branch int, readings []*reading) {
 	}
 	name := j.Branches[branch]
 	for i, x := range j.Exchanges {
-		// The reports of keys say nothing of groups.
-		if !remembering(x) || x.Question.Depth > 0 || !x.lacks(name) {
+		// Only sums bound groups, and those of the other counters may be beyond the scale.
+		if !remembering(x) || x.Question.Depth > 0 && x.Question.By != "requests" || !x.lacks(name) {
 			continue
 		}
 		for _, w := range slices.Backward(witnesses) {
