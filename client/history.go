@@ -12,16 +12,18 @@ type Period string
 
 // The periods of a history.
 const (
-	Hour Period = "hour"
-	Day  Period = "day"
+	FiveMinutes Period = "5m"
+	Hour        Period = "hour"
+	Day         Period = "day"
 )
 
-// A HistoryQuestion asks for one key's counters in each of the last hours or days.
+// A HistoryQuestion asks for counters in each of the last periods.
 type HistoryQuestion struct {
-	Key string
+	// It is about one Key, or else about the sum of all the keys that start with Prefix, which may be empty.
+	Key, Prefix string
 	// Period is Hour if empty.
 	Period Period
-	// Points is how many periods, the present one included: up to 48 hours or 35 days. Zero means 24 or 7.
+	// Points is how many periods, the present one included: up to 24 of five minutes, 48 hours or 35 days. Zero means 12, 24 or 7.
 	Points int
 	// Where and Wait are as in a Question.
 	Where []string
@@ -36,7 +38,8 @@ type HistoryQuestion struct {
 type History struct {
 	// Status is Exact if every point's is.
 	Status Status `json:"status"`
-	Key    string `json:"key"`
+	Key    string `json:"key,omitempty"`
+	Prefix string `json:"prefix,omitempty"`
 	Period Period `json:"period"`
 	// Branches is how many branches the question covers.
 	Branches int `json:"branches"`
@@ -57,10 +60,11 @@ type Point struct {
 	Coverage
 }
 
-// History returns one key's counters, hour by hour or day by day.
+// History returns the counters of one key, of a prefix or of all traffic, period by period.
 func (c *Client) History(ctx context.Context, q HistoryQuestion) (*History, error) {
 	v := Question{Where: q.Where, Wait: q.Wait}.scope()
-	v.Set("key", q.Key)
+	set(v, "key", q.Key, q.Key != "")
+	set(v, "prefix", q.Prefix, q.Prefix != "")
 	set(v, "period", string(q.Period), q.Period != "")
 	set(v, "points", strconv.Itoa(q.Points), q.Points != 0)
 	set(v, "snapshots", "false", q.NoSnapshots)

@@ -19,37 +19,46 @@ type historyCommand struct {
 func newHistoryCommand() *cobra.Command {
 	var h historyCommand
 	cmd := &cobra.Command{
-		Use:   "history KEY",
-		Short: "Show one key's counters hour by hour, or day by day",
-		Long: `Show one key's counters in each of the last hours, or in each of the last days from midnight UTC.
+		Use:   "history [KEY]",
+		Short: "Show the counters of one key, a prefix or all traffic over time",
+		Long: `Show the counters of one key, of all keys under a prefix, or of all traffic: in each of the last
+periods of five minutes, hours, or days from midnight UTC.
 
 When branches are missing from a period its totals are only lower bounds, and the command exits with 3.`,
 		Example: `  treetop history /video/fall.mp4
+  treetop history --prefix /video/ --period 5m --by bytes_missed
   treetop history /video/fall.mp4 --period day --points 30 --by requests
   treetop history /video/fall.mp4 --where region=r07 --output csv`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return h.run(cmd, args[0]) },
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return h.run(cmd, args) },
 	}
 	flags := cmd.Flags()
-	flags.StringVar((*string)(&h.question.Period), "period", string(client.Hour), "`hour` or day")
-	flags.IntVar(&h.question.Points, "points", 0, "how many periods: up to 48 hours or 35 days (default 24 or 7)")
+	flags.StringVar((*string)(&h.question.Period), "period", string(client.Hour), "5m, `hour` or day")
+	flags.StringVar(&h.question.Prefix, "prefix", "", "add up the keys that start with this `text`")
+	flags.IntVar(&h.question.Points, "points", 0, "how many periods: up to 24 of 5m, 48 hours or 35 days (default 12, 24 or 7)")
 	flags.StringVar(&h.by, "by", "", "the `counter` that the bars show (default bytes_saved)")
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&h.question.Wait, "wait", 0, "wait up to this long for slow branches")
 	h.register(cmd)
 	completeFlag(cmd, "by", h.completeCounters())
-	completeFlag(cmd, "period", cobra.FixedCompletions([]string{string(client.Hour), string(client.Day)}, cobra.ShellCompDirectiveNoFileComp))
+	completeFlag(cmd, "period", cobra.FixedCompletions([]string{string(client.FiveMinutes), string(client.Hour), string(client.Day)}, cobra.ShellCompDirectiveNoFileComp))
 	return cmd
 }
 
-func (h *historyCommand) run(cmd *cobra.Command, key string) error {
+func (h *historyCommand) run(cmd *cobra.Command, args []string) error {
+	if len(args) > 0 {
+		h.question.Key = args[0]
+		if args[0] == "" || h.question.Prefix != "" {
+			return usagef("give a key, --prefix, or neither for all traffic")
+		}
+	}
 	c, err := h.connect()
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	q, out := h.question, cmd.OutOrStdout()
-	q.Key, q.Where, q.NoSnapshots = key, h.where, h.output != outputJSON
+	q.Where, q.NoSnapshots = h.where, h.output != outputJSON
 	history, err := c.History(cmd.Context(), q)
 	if err != nil {
 		return blameUsage(err)

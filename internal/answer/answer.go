@@ -217,6 +217,7 @@ func (o *Outcome) asked(latest time.Time) time.Time {
 
 const (
 	detailFull        = "it was at its limit of keys, and counted new ones without their names: set --retention or raise --key-limit, and ask for a later window"
+	detailTooLarge    = "its sums are too large to add up in 64 bits: ask for a shorter window, a prefix, or fewer branches"
 	detailCounterFull = "a key's counter had reached 2^50, so its lines were left out: the shipper's log names the key"
 )
 
@@ -265,6 +266,8 @@ func (o *Outcome) missing(names []string, parts []proof.Part, asked item.Counter
 type Lookup struct {
 	*client.ItemAnswer
 	Named Snapshots
+	// Entries has the branches that the question covers.
+	Entries []Entry
 }
 
 // Item is Look for a caller that needs only what the asker gets.
@@ -287,14 +290,21 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 	for i, counter := range counters {
 		a.Lower[counter], all = 0, all.With(i)
 	}
-	id := secret.ID([]byte(q.Key))
+	id := report.LookupOf(secret, q.Key)
+	// One key's counters are always below this. A branch with larger sums is left out, so that no total overflows.
+	most, tooLarge := uint64(math.MaxUint64-1)/uint64(len(places)), map[string]bool{}
+	entries := make([]Entry, len(places))
 	names, parts := make([]string, len(places)), make([]proof.Part, len(places))
 	for b, reply := range o.Lookups {
 		entry := o.Roster.Entries[places[b]]
-		names[b] = entry.Name
+		names[b], entries[b] = entry.Name, entry
 		if reply == nil || reply.Branch != entry.Name || reply.Selection != q.Selection || !reply.LookedUp(id) ||
 			len(reply.Values) != len(counters) || q.isTooOld(reply.Asked) {
 			parts[b].Missing = true
+			continue
+		}
+		if slices.Max(reply.Values) > most {
+			parts[b].Missing, tooLarge[entry.Name] = true, true
 			continue
 		}
 		parts[b].Source = &reply.Source
@@ -310,10 +320,15 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 	}
 	named := o.snapshots(names, parts)
 	a.Snapshots, a.Missing = named.byName(), o.missing(names, parts, all)
+	for i, m := range a.Missing {
+		if tooLarge[m.Branch] {
+			a.Missing[i].Reason, a.Missing[i].Detail = client.OverBudget, detailTooLarge
+		}
+	}
 	if len(a.Missing) == 0 {
 		a.Status, a.Totals = client.Exact, a.Lower
 	}
-	return Lookup{a, named}, nil
+	return Lookup{a, named, entries}, nil
 }
 
 // uncounted guesses what share of all traffic the missing branches have had

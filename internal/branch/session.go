@@ -287,9 +287,9 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 	return r.send(reply)
 }
 
-// lookUp returns each of the coordinator's counters of a key, in the selection's window.
+// lookUp returns each of the coordinator's counters of a key, or their sums, in the selection's window.
 func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed item.Unnamed, id []byte) (values []uint64, err error) {
-	if len(id) != item.IDBytes {
+	if len(id) != item.IDBytes && !report.IsSums(id) {
 		return nil, errors.New("the lookup has no id")
 	}
 	for selection.Counter = range int(s.counters.Load()) {
@@ -297,7 +297,15 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed item.U
 		if err != nil {
 			return nil, err
 		}
-		values, err = append(values, s.byName(table, unnamed[selection.Counter]).Value(item.ReadID(id))), table.Err()
+		switch named := s.byName(table, unnamed[selection.Counter]); {
+		case !report.IsSums(id):
+			values = append(values, named.Value(item.ReadID(id)))
+		case selection.Prefix == "":
+			values = append(values, report.Sum(table)) // traffic without a name is traffic all the same
+		default:
+			values = append(values, report.Sum(named))
+		}
+		err = table.Err()
 		table.Close()
 		if err != nil {
 			return nil, err

@@ -89,7 +89,7 @@ func TestAnIncompleteAnswerCannotPassForExact(t *testing.T) {
 	b.click("#export")
 	var file []byte
 	for deadline := time.Now().Add(patience); len(file) == 0 && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		file, _ = os.ReadFile(filepath.Join(folder, "top-14-bytes_saved-incomplete.csv"))
+		file, _ = os.ReadFile(filepath.Join(folder, "top-14-bytes_saved-prefix-bounded-incomplete.csv"))
 	}
 	if strings.Count(string(file), ",incomplete,") != 14 || !strings.Contains(string(file), `5,"'=HYPERLINK(`) {
 		t.Errorf("exported %s", file)

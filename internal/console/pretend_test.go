@@ -68,17 +68,21 @@ func startPretendOf(t *testing.T, token string, branches int, down func(i int) b
 	mux := http.NewServeMux()
 	mux.Handle("/", Handler())
 	for path, reply := range map[string]func(*http.Request) any{
-		"top": p.top, "item": p.item, "history": p.history, "questions": p.underway,
+		"top": p.top, "item": p.item, "history": p.history, "traffic": p.traffic, "questions": p.underway,
 		"standing": func(*http.Request) any {
 			return map[string]any{"questions": []client.StandingQuestion{{Name: "hot", Query: "by=requests&last=15m&k=7", Status: client.Exact, AgeSeconds: new(12.0)}}}
 		},
 		"branches": func(*http.Request) any { return client.Branches{Branches: p.branches} },
 		"fleet": func(*http.Request) any {
-			return client.Fleet{Counters: []string{"requests", "bytes_saved", "misses"}, HourSeconds: 3600, StepSeconds: 300, RetentionSeconds: 3 * 86400, Labels: map[string][]string{"region": {"r00", "r01"}}}
+			counters := []string{"requests", "bytes_saved", "misses"}
+			if p.mood.Load() == "incident" {
+				counters = append(counters, "bytes_missed")
+			}
+			return client.Fleet{Counters: counters, HourSeconds: 3600, StepSeconds: 300, RetentionSeconds: 3 * 86400, Labels: map[string][]string{"region": {"r00", "r01"}}}
 		},
 	} {
 		mux.HandleFunc("/v1/"+path, func(w http.ResponseWriter, r *http.Request) {
-			if p.mood.Load() == "frozen" && path != "fleet" {
+			if p.mood.Load() == "frozen" && path != "fleet" || p.mood.Load() == "frozen from the start" {
 				<-r.Context().Done()
 				return
 			}
@@ -258,6 +262,27 @@ func (p *pretend) item(r *http.Request) any {
 	return a
 }
 
+// traffic has b0042 at 93% of its link, and b0043 with the lowest hit ratio.
+func (p *pretend) traffic(r *http.Request) any {
+	p.mu.Lock()
+	p.asked = append(p.asked, r)
+	p.mu.Unlock()
+	t := client.Traffic{Status: client.Incomplete, Since: new(time.Now().Add(-10 * time.Minute)), Total: client.Group{Branches: len(p.branches)}}
+	for i, b := range p.branches {
+		g := client.Group{Name: b.Name, Branches: 1, Counters: map[string]client.Bounds{"requests": {}, "bytes_saved": {}, "misses": {}, "bytes_missed": {}}}
+		if b.State == client.StateUp {
+			g.Answered, g.LinkShare, g.HitRatio = 1, new(cmp.Or(map[int]float64{42: 0.93}[i], float64(i%37)/100)), new(cmp.Or(map[int]float64{43: 0.12}[i], 0.9))
+			for counter := range g.Counters {
+				g.Counters[counter] = client.Bounds{Lower: client.Count(1000 + i), Upper: new(client.Count(1000 + i))}
+			}
+		} else {
+			g.Missing, t.Missing = 1, append(t.Missing, client.Missing{Branch: b.Name, Reason: client.Unreachable})
+		}
+		t.Groups = append(t.Groups, g)
+	}
+	return t
+}
+
 func (p *pretend) sources(traffic float64) map[string][]client.Source {
 	sources := map[string][]client.Source{}
 	for label, n := range map[string]int{"region": 48, "name": len(p.branches)} {
@@ -272,12 +297,12 @@ func (p *pretend) sources(traffic float64) map[string][]client.Source {
 // history has a point that was partly counted, one from before any counting, and one that lacks a branch.
 func (p *pretend) history(r *http.Request) any {
 	h := client.History{Status: client.Incomplete, Period: client.Period(r.FormValue("period"))}
-	length := map[client.Period]time.Duration{client.Hour: time.Hour, client.Day: 24 * time.Hour}[h.Period]
+	length := map[client.Period]time.Duration{client.FiveMinutes: 5 * time.Minute, client.Hour: time.Hour, client.Day: 24 * time.Hour}[h.Period]
 	n, _ := strconv.Atoi(r.FormValue("points"))
 	for i := range n {
 		value := client.Count(1e6 * (1.2 + math.Sin(float64(i)/4)))
 		point := client.Point{Status: client.Exact, Since: time.Now().Truncate(length).Add(time.Duration(i+1-n) * length), Missing: []client.Missing{},
-			Lower: map[string]client.Count{"requests": value, "bytes_saved": 1e5 * value, "misses": value / 10}}
+			Lower: map[string]client.Count{"requests": value, "bytes_saved": 1e5 * value, "misses": value / 10, "bytes_missed": 1e4 * value}}
 		switch i {
 		case 0:
 			point.Lower["bytes_saved"], point.PartlyCounted = 0, map[string]client.PartialCount{"bytes_saved": {}}

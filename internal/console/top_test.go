@@ -81,7 +81,7 @@ func TestTopKeysExportsNothingWhileAQuestionIsPending(t *testing.T) {
 	close(p.release)
 	b.see("#ranking-title", "Top 7")
 	b.click("#export")
-	if saved := b.eval("saved"); saved != "top-7-bytes_saved-exact.csv" {
+	if saved := b.eval("saved"); saved != "top-7-bytes_saved-prefix-slow-exact.csv" {
 		t.Errorf("exported %s", saved)
 	}
 }

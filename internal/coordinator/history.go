@@ -11,29 +11,39 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/schedule"
 	"github.com/fernway/treetop/internal/window"
 )
 
-// periods gives, for each period: its length in the fleet's hours, the default number of points, and how many such
+// periods gives, for each period: its length in the fleet's hours or 0 for a step, the default number of points, and how many such
 // periods a branch keeps.
 var periods = map[client.Period]struct {
 	hours       int64
 	usual, most uint64
 }{
-	client.Hour: {1, 24, window.KeptHours},
-	client.Day:  {24, 7, window.KeptDays},
+	client.FiveMinutes: {0, 12, 12 * window.StepHours},
+	client.Hour:        {1, 24, window.KeptHours},
+	client.Day:         {24, 7, window.KeptDays},
 }
 
-// serveHistory asks about one key in each of some windows. The questions leave together, so they share their calls to each branch.
+// serveHistory asks about one key, or all under a prefix, in each of some windows. The questions leave together, so they share their calls to each branch.
 func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	query := httpapi.ParseQuery(r)
 	q := n.readBranches(query)
-	q.Key, q.Asker, q.fromNow = readKey(query), n.http.Asker(r), true
+	q.Key, q.Selection.Prefix, q.Asker, q.fromNow = item.AllKeys, readPrefix(query), n.http.Asker(r), true
+	var key string
+	if query.Text("key"); query.Has("key") {
+		key = readKey(query)
+		q.Key = key
+		if q.Selection.Prefix != "" {
+			query.Failf("give key or prefix, not both")
+		}
+	}
 	name := cmp.Or(client.Period(query.Text("period")), client.Hour)
 	period, known := periods[name]
 	if !known {
-		query.Failf("period must be %s or %s, not %q", client.Hour, client.Day, name)
+		query.Failf("period must be %s, %s or %s, not %q", client.FiveMinutes, client.Hour, client.Day, name)
 	}
 	count := query.Uint("points", period.usual, 1, period.most)
 	withSnapshots := query.Bool("snapshots") || !query.Has("snapshots")
@@ -44,8 +54,8 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 
-	history := client.History{Status: client.Exact, Key: q.Key, Period: name, Points: make([]client.Point, count)}
-	err := n.itemInPeriods(r.Context(), q, period.hours*n.hourSeconds(), int64(count), func(i int64, a *client.ItemAnswer) {
+	history := client.History{Status: client.Exact, Key: key, Prefix: q.Selection.Prefix, Period: name, Points: make([]client.Point, count)}
+	err := n.itemInPeriods(r.Context(), q, cmp.Or(period.hours*n.hourSeconds(), window.Step(n.hourSeconds())), int64(count), func(i int64, a *client.ItemAnswer) {
 		history.Points[i] = client.Point{Status: a.Status, Since: *a.Since, Until: *a.Until, Lower: a.Lower, Totals: a.Totals, Missing: a.Missing, Unverified: a.Unverified, Coverage: a.Coverage}
 		if withSnapshots {
 			history.Points[i].Snapshots = a.Snapshots
@@ -78,9 +88,9 @@ func (n *Node) itemInPeriods(ctx context.Context, q *question, seconds, count in
 		}
 		one.Selection.Since = max(one.Selection.Since, n.oldestKept())
 		group.Go(func() error {
-			answer, err := n.item(ctx, &one)
+			found, err := n.lookUp(ctx, &one)
 			if err == nil {
-				take(i, answer)
+				take(i, found.ItemAnswer)
 			} else if errors.Is(err, schedule.ErrWindow) && !present {
 				return nil
 			}

@@ -76,8 +76,7 @@ func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (n *Node) readTop(query *httpapi.Query) (*question, error) {
-	// A view keeps the prefix and the filter, which must not keep the whole request alive.
-	counter, k, prefix := n.readCounter(query), query.Uint("k", defaultK, 1, plan.MaxK), strings.Clone(query.Text("prefix"))
+	counter, k, prefix := n.readCounter(query), query.Uint("k", defaultK, 1, plan.MaxK), readPrefix(query)
 	q := n.readScope(query)
 	q.K, q.Selection.Counter, q.Selection.Prefix = int(k), counter, prefix
 	// client.Question says why max_age, explain and cold are off unless asked for, and when to ask.
@@ -89,14 +88,21 @@ func (n *Node) readTop(query *httpapi.Query) (*question, error) {
 	q.sources = n.readSources(query)
 	q.plan, q.Alpha, q.Cold = query.Text("plan"), query.Fraction("alpha"), query.Bool("cold")
 	switch {
-	case len(prefix) > item.MaxKeyBytes:
-		query.Failf("prefix must be at most %d bytes, as keys are", item.MaxKeyBytes)
 	case q.Tag != "" && (len(q.Tag) > maxTagBytes || item.CheckKey([]byte(q.Tag)) != nil):
 		query.Failf("tag must be at most %d bytes of UTF-8 with no control characters", maxTagBytes)
 	case query.Has("plan") && q.plan != engine.Adaptive && q.plan != engine.TPUT:
 		query.Failf("plan must be %s or %s, not %q", engine.Adaptive, engine.TPUT, q.plan)
 	}
 	return q, query.Err()
+}
+
+// readPrefix returns a copy, as readFilter does. A view keeps both, and must not keep the whole request alive.
+func readPrefix(query *httpapi.Query) string {
+	prefix := query.Text("prefix")
+	if len(prefix) > item.MaxKeyBytes {
+		query.Failf("prefix must be at most %d bytes, as keys are", item.MaxKeyBytes)
+	}
+	return strings.Clone(prefix)
 }
 
 func readFilter(query *httpapi.Query) item.Filter {
@@ -149,11 +155,11 @@ func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 	if err := query.Err(); err != nil {
 		return err
 	}
-	answer, err := n.item(r.Context(), q)
+	found, err := n.lookUp(r.Context(), q)
 	if err != nil {
 		return explain(err)
 	}
-	return httpapi.WriteJSON(w, answer)
+	return httpapi.WriteJSON(w, found.ItemAnswer)
 }
 
 func readKey(query *httpapi.Query) string {
@@ -164,20 +170,20 @@ func readKey(query *httpapi.Query) string {
 	return key
 }
 
-// item has the engine answer a question about one key. Unlike top, it returns the engine's errors as they are.
-func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error) {
+// lookUp has the engine answer a question with a Key. Unlike top, it returns the engine's errors as they are.
+func (n *Node) lookUp(ctx context.Context, q *question) (none answer.Lookup, _ error) {
 	asked := n.config.Now()
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
-		return nil, err
+		return none, err
 	}
 	found, doubt, err := verified(ctx, n, q.Question, n.engine.Item)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	answer, covered := found.ItemAnswer, partsOf(found.Named, absent(found.Missing))
 	if q.fromNow {
 		if err := n.checkClock(asked, covered); err != nil {
-			return nil, err
+			return none, err
 		}
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
@@ -186,7 +192,7 @@ func (n *Node) item(ctx context.Context, q *question) (*client.ItemAnswer, error
 	if doubt != nil {
 		answer.Status, answer.Unverified, answer.Totals = client.Incomplete, doubt, nil
 	}
-	return answer, nil
+	return found, nil
 }
 
 // explain turns an engine error that the asker can act on into an HTTP problem.

@@ -34,6 +34,7 @@ func (n *Node) addRoutes() {
 
 	s.Handle("GET /v1/top", httpapi.Ask, n.attended(n.serveTop))
 	s.Handle("GET /v1/item", httpapi.Ask, n.attended(n.serveItem))
+	s.Handle("GET /v1/traffic", httpapi.Ask, n.attended(n.serveTraffic))
 	s.Handle("GET /v1/history", httpapi.Ask, n.attended(n.serveHistory))
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
 	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.plain(n.serveStandingAnswer)))

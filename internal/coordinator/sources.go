@@ -17,19 +17,23 @@ const nameLabel = "name"
 // readSources returns the labels by which an answer is to break down its traffic.
 func (n *Node) readSources(query *httpapi.Query) []string {
 	labels := query.All("sources")
-	current := n.ledger.Roster()
-	known := append([]string{nameLabel}, current.Labels...)
 	for i, label := range labels {
-		if spelt, ok := (&answer.Roster{Labels: current.Labels}).Label(label); ok {
-			labels[i] = spelt
-			continue
-		}
-		// Before the roster is read, the question is refused for that.
-		if current.Version > 0 {
-			query.Failf("sources must be one of the roster's labels (%s), not %q", strings.Join(known, ", "), label)
-		}
+		labels[i] = n.readLabel(query, "sources", label)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(labels)))
+}
+
+// readLabel returns the roster's spelling of the label that a parameter names.
+func (n *Node) readLabel(query *httpapi.Query, parameter, label string) string {
+	current := n.ledger.Roster()
+	if spelt, ok := (&answer.Roster{Labels: current.Labels}).Label(label); ok {
+		return spelt
+	}
+	// Before the roster is read, the question is refused for that.
+	if current.Version > 0 {
+		query.Failf("%s must be one of the roster's labels (%s), not %q", parameter, strings.Join(append([]string{nameLabel}, current.Labels...), ", "), label)
+	}
+	return label
 }
 
 // sources adds up the traffic of the branches that answered, for each value of a label, with the largest first.

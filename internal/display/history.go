@@ -15,6 +15,13 @@ import (
 // barCells is the length of the longest bar of a history.
 const barCells = 24
 
+func periodName(p client.Period) string {
+	if p == client.FiveMinutes {
+		return "five-minute period"
+	}
+	return string(p)
+}
+
 // HistoryCounters returns the names of a history's counters, sorted.
 func HistoryCounters(h *client.History) []string {
 	if len(h.Points) == 0 {
@@ -26,7 +33,7 @@ func HistoryCounters(h *client.History) []string {
 // History writes a line for each period, with a bar for the counter by.
 func (p Page) History(where []string, by string, h *client.History) string {
 	counters := HistoryCounters(h)
-	title, style := fmt.Sprintf("%s, %s by %s%s", h.Key, by, h.Period, p.scope(client.Question{Where: where}, nil, nil)), good
+	title, style := fmt.Sprintf("%s, %s by %s%s", cmp.Or(h.Key, "Traffic"), by, periodName(h.Period), p.scope(client.Question{Prefix: h.Prefix, Where: where}, nil, nil)), good
 	if h.Status != client.Exact {
 		title, style = "INCOMPLETE: "+title, warning
 	}
@@ -53,7 +60,7 @@ func (p Page) History(where []string, by string, h *client.History) string {
 	}
 	header := strings.Split(strings.ToUpper("from\t"+strings.Join(counters, "\t")+"\t"), "\t")
 	s := p.paragraph(bold, title) + "\n" + p.table("l"+strings.Repeat("r", len(counters)), header, rows) + "\n"
-	if !seen {
+	if !seen && h.Key != "" {
 		s += p.paragraph(plain, noSuchKey)
 	}
 	return s + p.paragraph(style, HistoryVerdict(h, p.Now))
@@ -83,19 +90,19 @@ func HistoryVerdict(h *client.History, now time.Time) string {
 		s = "INCOMPLETE:"
 	}
 	if incomplete > 0 {
-		s += fmt.Sprintf(" Branches are missing from %d of %d %ss, whose true totals may be higher.", incomplete, len(h.Points), h.Period)
+		s += fmt.Sprintf(" Branches are missing from %d of %d %ss, whose true totals may be higher.", incomplete, len(h.Points), periodName(h.Period))
 	}
 	s += unverifiedNote(unverified, now)
 	if len(partly) > 0 {
-		s += fmt.Sprintf(" Not counted in full in some %ss: %s.", h.Period, strings.Join(slices.Sorted(maps.Keys(partly)), ", "))
+		s += fmt.Sprintf(" Not counted in full in some %ss: %s.", periodName(h.Period), strings.Join(slices.Sorted(maps.Keys(partly)), ", "))
 	}
 	if late > 0 {
-		s += fmt.Sprintf(" Some branches were not counting yet in %d of %d %ss.", late, len(h.Points), h.Period)
+		s += fmt.Sprintf(" Some branches were not counting yet in %d of %d %ss.", late, len(h.Points), periodName(h.Period))
 	}
 	for _, note := range CoverageNotes(lasting, h.Branches, now) {
 		s += " " + note
 	}
-	return s + fmt.Sprintf(" The last %s is still under way.", h.Period)
+	return s + fmt.Sprintf(" The last %s is still under way.", periodName(h.Period))
 }
 
 // HistoryRows returns a history for CSV, header first. The counts of an incomplete row are lower bounds, and those from before any counting are empty.

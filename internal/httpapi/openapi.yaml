@@ -96,16 +96,39 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/traffic:
+    get:
+      tags: [coordinator]
+      operationId: traffic
+      summary: Every counter's total at each branch, or for each value of a label
+      description: Needs `ask`. It takes one round.
+      parameters:
+        - {name: group, in: query, description: A label of the roster. `name` gives each branch., schema: {type: string, default: name}}
+        - {name: sort, in: query, description: "A counter or `link_share`, largest first; `hit_ratio` or `byte_hit_ratio`, lowest first; or `name`.", schema: {type: string, default: link_share}}
+        - {name: prefix, in: query, description: Only keys that start with it., schema: {type: string}}
+        - $ref: "#/components/parameters/where"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/widen"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Traffic"}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/history:
     get:
       tags: [coordinator]
       operationId: history
-      summary: One key's totals in each of the last hours or days
+      summary: The totals of one key, a prefix or all traffic in each of the last periods
       description: Needs `ask`. Each point is a question of its own, as of `/v1/item`.
       parameters:
-        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
-        - {name: period, in: query, description: Days start at midnight UTC., schema: {type: string, enum: [hour, day], default: hour}}
-        - {name: points, in: query, description: "How many periods, the present one included: up to 48 hours or 35 days. The default is 24 or 7.", schema: {type: integer, minimum: 1, maximum: 48}}
+        - {name: key, in: query, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: prefix, in: query, description: "In place of `key`: add up the keys that start with it. With neither, all keys.", schema: {type: string}}
+        - {name: period, in: query, description: Days start at midnight UTC., schema: {type: string, enum: [5m, hour, day], default: hour}}
+        - {name: points, in: query, description: "How many periods, the present one included: up to 24 of five minutes, 48 hours or 35 days. The default is 12, 24 or 7.", schema: {type: integer, minimum: 1, maximum: 48}}
         - {name: snapshots, in: query, description: "`false` leaves out the snapshots, which in a large fleet are nearly all of the reply.", schema: {type: boolean, default: true}}
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/wait"
@@ -920,13 +943,60 @@ components:
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
         unverified: {$ref: "#/components/schemas/Unverified"}
 
+    Traffic:
+      type: object
+      required: [status, group, groups, total, rounds, snapshots, missing]
+      properties:
+        status: {$ref: "#/components/schemas/Status"}
+        group: {type: string, description: "The label, as the roster spells it."}
+        groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
+        total: {description: All the branches that the question covers., allOf: [{$ref: "#/components/schemas/Group"}]}
+        seconds: {type: number, description: "How much of the window had passed, if it has a start."}
+        rounds: {type: integer}
+        snapshots: {$ref: "#/components/schemas/Snapshots"}
+        missing: {$ref: "#/components/schemas/Missing"}
+        since: {type: string, format: date-time}
+        kept_since: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
+        counted_since: {$ref: "#/components/schemas/CountedSince"}
+        late_start: {$ref: "#/components/schemas/LateStart"}
+        not_fed: {$ref: "#/components/schemas/NotFed"}
+        bytes_served: {$ref: "#/components/schemas/BytesServed"}
+        unverified: {$ref: "#/components/schemas/Unverified"}
+
+    Group:
+      type: object
+      description: The ratios and the link's figures are over the branches that answered.
+      required: [name, branches, missing, answered, counters, link_kbps]
+      properties:
+        name: {type: string}
+        labels: {description: "The branch's, with `group=name`.", allOf: [{$ref: "#/components/schemas/Labels"}]}
+        branches: {type: integer}
+        missing: {type: integer, description: How many of them the answer lists as missing.}
+        answered: {type: integer, description: "How many count in `counters`, in full or with what they have."}
+        counters:
+          type: object
+          additionalProperties:
+            type: object
+            required: [lower, upper]
+            properties:
+              lower: {$ref: "#/components/schemas/Count"}
+              upper: {type: string, nullable: true, pattern: "^[0-9]+$", description: "Null if a branch did not answer, is full, or lacks lines of its log."}
+        partly_counted: {type: array, items: {type: string}, description: The counters that some batch of these branches left out. No ratio rests on one.}
+        hit_ratio: {type: number, minimum: 0, maximum: 1}
+        byte_hit_ratio: {type: number, minimum: 0, maximum: 1}
+        link_kbps: {type: integer, description: The sum of the links' rates on the roster.}
+        link_share: {type: number, minimum: 0, description: "The part of that which `bytes_missed` took, on average over a window with a start. It can pass 1."}
+
     History:
       type: object
-      required: [status, key, period, branches, points]
+      required: [status, period, branches, points]
       properties:
         status: {$ref: "#/components/schemas/Status"}
         key: {$ref: "#/components/schemas/Key"}
-        period: {type: string, enum: [hour, day]}
+        prefix: {type: string}
+        period: {type: string, enum: [5m, hour, day]}
         branches: {type: integer, description: How many branches the question covers.}
         points:
           type: array

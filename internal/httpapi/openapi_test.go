@@ -197,7 +197,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("branch", "/v1/backup", 200)
 
 	// A node that refuses a parameter lists those that it takes.
-	for path, node := range map[string]string{"/v1/top": "coordinator", "/v1/item": "coordinator", "/v1/history": "coordinator", "/v1/updates": "branch"} {
+	for path, node := range map[string]string{"/v1/top": "coordinator", "/v1/item": "coordinator", "/v1/traffic": "coordinator", "/v1/history": "coordinator", "/v1/updates": "branch"} {
 		for method, operation := range document.Paths.Value(path).Operations() {
 			var problem struct{ Detail string }
 			json.Unmarshal(a.call(node, method, path+"?nonsense=1", "", "", 400), &problem)
@@ -225,6 +225,9 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("coordinator", "/v1/top?sources=region&sources=name&also=misses", 200)
 	a.get("coordinator", "/v1/top?depth=1&contains=a&exclude=b&suffix=a&suffix=c", 200)
 	a.get("coordinator", "/v1/history?key=/a&period=day&points=2", 200)
+	a.get("coordinator", "/v1/history?prefix=/&period=5m", 200)
+	a.get("coordinator", "/v1/traffic?prefix=/&sort=requests"+window, 200)
+	a.get("coordinator", "/v1/traffic?group=region", 200)
 	a.await("/v1/standing", `"age_seconds"`)
 	a.get("coordinator", "/v1/standing/hot", 200)
 	a.get("coordinator", "/v1/standing/nowhere", 503)
@@ -283,6 +286,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.call("coordinator", "PUT", "/v1/roster?remove=true&overwrite=true", "text/csv", "name,kbps\n"+branch.Name+",128\nstranger,128\n", 200)
 	a.call("branch", "POST", "/v1/updates", tsv, batch, 200)
 	a.await("/v1/top", `"upper":null`)
+	a.await("/v1/traffic?last=1h", `"upper":null`)
 	a.get("coordinator", "/v1/item?key=/a", 200)
 	a.get("coordinator", "/v1/branches", 200)
 	a.get("coordinator", "/v1/fleet", 200)

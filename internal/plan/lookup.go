@@ -1,22 +1,21 @@
 package plan
 
 import (
-	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
 )
 
-// A Lookup fetches every counter of one key, in one round. It sends the key's id, since a history is dozens of lookups and a key can be long.
+// A Lookup fetches every counter of one key or of item.AllKeys, in one round. It sends the key's id, since a history is dozens of lookups and a key can be long.
 type Lookup struct {
 	rounds
-	id       item.ID
+	id       []byte
 	counters int
 	replies  []*report.Reply
 }
 
 // NewLookup returns a job that looks up a key in a fleet with so many counters.
 func NewLookup(fleet Fleet, key string, counters int, branches []Branch) *Lookup {
-	return &Lookup{newRounds(fleet, branches), fleet.Secret.ID([]byte(key)), counters, make([]*report.Reply, len(branches))}
+	return &Lookup{newRounds(fleet, branches), report.LookupOf(fleet.Secret, key), counters, make([]*report.Reply, len(branches))}
 }
 
 // Next implements Job.
@@ -24,9 +23,8 @@ func (l *Lookup) Next() *Round {
 	if l.count > 0 {
 		return nil
 	}
-	id := l.id.Append(nil)
 	return l.begin(l.askAll("lookup", func(int, *member) *Read {
-		read := newRead(&wire.Ask{Lookup: id}, item.IDBytes, float64(l.counters*valueBytes))
+		read := newRead(&wire.Ask{Lookup: l.id}, float64(len(l.id)), float64(l.counters*valueBytes))
 		read.Values = l.counters
 		return read
 	}))

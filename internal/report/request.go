@@ -197,9 +197,9 @@ func (reply *Reply) Given(secret item.Secret) (entries []proof.Entry) {
 	return entries
 }
 
-// LookedUp reports whether the reply's Values are the counters of the item with an id.
-func (reply *Reply) LookedUp(id item.ID) bool {
-	return slices.Equal(reply.ask.GetLookup(), id.Append(nil))
+// LookedUp reports whether the reply's Values are the counters that a lookup asks for.
+func (reply *Reply) LookedUp(lookup []byte) bool {
+	return slices.Equal(reply.ask.GetLookup(), lookup)
 }
 
 // After returns what a branch has said about one snapshot, apart from its lists: the
@@ -239,7 +239,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 		return nil, errUnasked
 	}
 	if tell == nil || !(tell.Total >= 0 && tell.Total <= math.MaxFloat32) || tell.More && !ask.Paged ||
-		len(tell.Values) != r.Values || slices.ContainsFunc(tell.Values, func(v uint64) bool { return v > item.MaxValue }) {
+		len(tell.Values) != r.Values || slices.ContainsFunc(tell.Values, func(v uint64) bool { return v > item.MaxValue && !IsSums(ask.Lookup) }) {
 		return nil, errMalformed
 	}
 	source := proof.Source{Branch: page.Branch, Selection: page.Read.Selection.Item(), Snapshot: page.Snapshot, Asked: page.Asked, Generation: page.Generation}

@@ -6,16 +6,19 @@ export function read() {
   const given = new URLSearchParams(location.search);
   const texts = (...names) => Object.fromEntries(names.map((name) => [name, given.get(name) ?? ""]));
   const lists = (...names) => Object.fromEntries(names.map((name) => [name, given.getAll(name)]));
-  return { ...texts("view", "period", "k", "by", "prefix", "depth"), ...lists("contains", "exclude", "suffix", "also", "where"), ...texts("last", "since", "until", "wait", "key") };
+  return { ...texts("view", "period", "colour", "k", "by", "prefix", "depth"), ...lists("contains", "exclude", "suffix", "also", "where"), ...texts("last", "since", "until", "wait", "key") };
 }
 
 // viewOf returns the view that an address shows. One that has a question and no view means that question.
-export function viewOf({ view, period, ...question }) {
+export function viewOf({ view, period, colour, ...question }) {
   if (["overview", "top", "fleet"].includes(view)) return view;
   return query(question).size > 0 ? "top" : "overview";
 }
 
 export const link = (changes) => `?${query({ ...read(), ...changes })}`;
+
+// afresh returns the changes that lead to a view, with nothing left of any question that was asked before.
+export const afresh = (state) => ({ ...Object.fromEntries(Object.keys(read()).map((name) => [name, ""])), ...state });
 
 // go moves to another address without loading the page again.
 export function go(changes) {

@@ -52,6 +52,22 @@ export async function get(path, values = {}, signal) {
   }
 }
 
+// watch calls late, until signal ends, whenever the coordinator is silent. A question may take minutes, so its wait alone says nothing.
+async function watch(signal, late) {
+  for (;;) {
+    await new Promise((wake) => setTimeout(wake, lateMillis));
+    if (signal.aborted) return;
+    if (!dialog.open) await poll("questions", signal, late).catch(() => {});
+  }
+}
+
+// watched is get for a question, with watch beside it.
+export function watched(path, values, signal, late) {
+  const done = new AbortController();
+  watch(AbortSignal.any([signal, done.signal]), late);
+  return get(path, values, signal).finally(() => done.abort());
+}
+
 // poll is get for what a page shows as the present state. A coordinator that hangs keeps its
 // connections open, so that no request fails. Then poll calls late with an Error, and in the end throws it.
 export async function poll(path, signal, late) {

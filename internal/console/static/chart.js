@@ -1,14 +1,16 @@
-// One key's history, as a column for each hour or day.
-import { get } from "./api.js";
+// The history of a key, a prefix or all traffic, as a column for each period.
+import { watched } from "./api.js";
 import { arrowKeys, banner, el, fill, percent, set, styled } from "./dom.js";
 import { amount, counted, figure, isPartly, moment, safe, words } from "./format.js";
 
-const periods = { hour: "By hour", day: "By day" };
-const points = { hour: "24", day: "14" };
+const periods = { "5m": "5 minutes", hour: "By hour", day: "By day" };
+const points = { "5m": "24", hour: "24", day: "14" };
 
-// historySection returns a section that fetches the history, and again when the reader picks the other period.
-export function historySection(key, { by, where, wait }, signal) {
-  const body = el("div.history");
+// historySection returns a section that fetches the history of a key or a prefix, for whichever period the reader picks.
+// Without a first one it asks the branches nothing until then.
+export function historySection(subject, { by, where, wait }, signal, first) {
+  const body = el("div.history", el("p.note", "Pick a period to see how this has changed."));
+  const late = (error) => fill(body, banner("problem", "No answer yet", error.message));
   const buttons = Object.entries(periods).map(([period, text]) => set(el("button.quiet", text), { value: period, onclick: () => show(period) }));
   let leave = new AbortController();
   async function show(period) {
@@ -18,12 +20,12 @@ export function historySection(key, { by, where, wait }, signal) {
     for (const button of buttons) button.ariaPressed = String(button.value === period);
     fill(body, el("p.note", "Waiting for the branches…"));
     try {
-      fill(body, chart(await get("history", { key, where, wait, period, points: points[period], snapshots: "false" }, asking), by));
+      fill(body, chart(await watched("history", { ...subject, where, wait, period, points: points[period], snapshots: "false" }, asking, late), by));
     } catch (error) {
       if (!asking.aborted) fill(body, banner("problem", "No answer", error.message));
     }
   }
-  show("hour");
+  if (first) show(first);
   return el("section", el("header.tabs", el("h3", `History of ${words(by)}`), buttons), body);
 }
 

@@ -19,6 +19,18 @@ export function fill(element, ...children) {
   return element;
 }
 
+// refill is fill for what is drawn again and again. Lists stay as long as the reader has made them, and the focus stays on the same link or button.
+export function refill(element, ...children) {
+  const stops = () => [...element.querySelectorAll("a, button")];
+  const focused = element.contains(document.activeElement) && document.activeElement;
+  const place = stops().indexOf(focused);
+  const lengths = [...element.querySelectorAll("tbody")].map((body) => body.rows.length);
+  fill(element, ...children);
+  element.querySelectorAll("tbody").forEach((body, i) => body.showUpTo?.(Math.max(lengths[i] ?? 0, body.rows.length)));
+  if (place >= 0) (stops().find((stop) => stop.href && stop.href === focused.href) ?? stops()[place] ?? stops().at(-1))?.focus({ preventScroll: true });
+  return element;
+}
+
 export const set = Object.assign;
 
 export function styled(element, properties) {
@@ -53,7 +65,7 @@ export function paged(body, footer, entries, row, size, shown = size) {
   };
   footer.firstElementChild.onclick = () => showUpTo(body.children.length + size);
   showUpTo(shown);
-  return body;
+  return set(body, { showUpTo });
 }
 
 // arrowKeys makes the elements that match selector one stop for the Tab key, with arrows to move among them.

@@ -1,10 +1,15 @@
 // The fleet: every branch in a cell, grouped by a label, above a list that puts trouble first.
-import { poll } from "./api.js";
-import { arrowKeys, byId, el, fill, option, paged, set, styled, tally } from "./dom.js";
-import { ageOf, counted, grouped, rate, safe, regionAmong } from "./format.js";
+import * as address from "./address.js";
+import { get, poll } from "./api.js";
+import { arrowKeys, banner, byId, caveat, el, fill, option, paged, refill, set, styled, tally } from "./dom.js";
+import { ageOf, counted, grouped, rate, safe, regionAmong, windowUsed } from "./format.js";
 import { splitWhere } from "./terms.js";
+import { trafficScales } from "./traffic.js";
+import { coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
 
 const refreshMillis = 10_000;
+// Traffic is asked of every branch, and only while the fleet is coloured by it.
+const trafficMillis = 60_000;
 const rowsPerPage = 50;
 // A group of more cells than this takes the whole width of the map.
 const largeGroup = 150;
@@ -17,7 +22,7 @@ const condition = (b) => (b.state === "up" && b.warnings?.length ? "warned" : b.
 const kbps = (b) => b.measured_kbps || b.kbps;
 
 // Each scale shades from 0 to 1, and the worse link is the stronger colour.
-const scales = {
+const linkScales = {
   rate: { of: kbps, text: rate, stops: [2000, 1000, 512, 256, 128], shade: (v) => Math.log(2000 / v) / Math.log(2000 / 128) },
   rtt: { of: (b) => b.rtt_ms, text: (v) => `${v} ms`, stops: [200, 300, 400, 500, 600], shade: (v) => (v - 200) / 400 },
 };
@@ -27,8 +32,13 @@ const colour = byId("fleet-colour");
 const filter = byId("fleet-filter");
 let branches = [];
 let knownLabels = {};
+const period = byId("fleet-period");
+// traffic has each branch's by name, and figures has the scales of that.
+let traffic = new Map();
+let figures = {};
+const scaleInUse = () => linkScales[colour.value] ?? figures[colour.value];
 
-export async function showFleet(fleet, signal) {
+export async function showFleet(fleet, state, signal) {
   document.title = "Fleet · Treetop";
   knownLabels = fleet.labels;
   if (group.length === 0) {
@@ -36,13 +46,18 @@ export async function showFleet(fleet, signal) {
     fill(group, labels.map((label) => option(label)), option("", "Nothing"));
     group.value = regionAmong(labels) ?? group.value;
   }
+  setTraffic(fleet);
+  if (byId("fleet-figures").children.length === 0) fill(byId("fleet-figures"), Object.entries(figures).map(([value, { title }]) => option(value, title)));
+  for (const [select, value] of [[colour, state.colour], [period, state.period]]) select.selectedIndex = Math.max(0, [...select.options].findIndex((o) => o.value === value));
+  period.parentElement.hidden = !figures[colour.value];
+  if (branches.length > 0) draw();
+  if (figures[colour.value]) followTraffic(fleet, signal);
+  else fill(byId("fleet-notes"));
   while (!signal.aborted) {
     try {
       ({ branches } = await poll("branches", signal, showOutdated));
       byId("problem").hidden = true;
-      drawTallies();
-      drawMap();
-      drawList(byId("branches").tBodies[0]?.rows.length);
+      draw();
     } catch (error) {
       if (!signal.aborted) showOutdated(error);
     }
@@ -50,10 +65,52 @@ export async function showFleet(fleet, signal) {
   }
 }
 
+function setTraffic({ counters }, answer) {
+  traffic = new Map(answer?.groups.map((g) => [g.name, g]));
+  figures = trafficScales(counters, answer, (b) => traffic.get(b.name));
+}
+
+async function followTraffic(fleet, signal) {
+  const notes = byId("fleet-notes");
+  if ("fromElsewhere" in document.body.dataset) {
+    const waiting = banner("waiting", "Shared link", "This link came from another site. Traffic is asked of every branch.");
+    waiting.append(set(el("button.primary", "Show the traffic"), { onclick: period.onchange }));
+    fill(notes, waiting);
+    return;
+  }
+  fill(notes, banner("waiting", "Asking", "Waiting for the branches…"));
+  while (!signal.aborted) {
+    try {
+      const question = { last: period.value };
+      const answer = await get("traffic", question, signal);
+      const all = answer.total.branches;
+      setTraffic(fleet, answer);
+      fill(notes,
+        answer.status === "exact"
+          ? banner("exact", "Exact", `Traffic ${windowUsed(answer, question)}, as of ${new Date().toLocaleTimeString("en-GB")}.`)
+          : banner("incomplete", "Incomplete", `Traffic ${windowUsed(answer, question)}. `, whoIsMissing(answer.missing, all, new Date()), lackNotes(answer.missing), unverifiedNote(answer.unverified)),
+        caveat(coverageNotes(answer, all)));
+    } catch (error) {
+      if (signal.aborted) return;
+      setTraffic(fleet);
+      fill(notes, banner("problem", "No answer", error.message));
+    }
+    if (branches.length > 0) draw();
+    await new Promise((wake) => setTimeout(wake, trafficMillis));
+    if (document.hidden) await new Promise((wake) => document.addEventListener("visibilitychange", wake, { once: true }));
+  }
+}
+
+function draw() {
+  drawTallies();
+  drawMap();
+  drawList(true);
+}
+
 function showOutdated(error) {
   fill(byId("problem"), `${error.message} What is shown may be out of date.`).hidden = false;
   // The times since the last contacts go on growing.
-  if (branches.length > 0) drawList(byId("branches").tBodies[0]?.rows.length);
+  if (branches.length > 0) drawList(true);
 }
 
 function drawTallies() {
@@ -69,20 +126,28 @@ function drawTallies() {
     count("With warnings", "warned", (b) => b.warnings?.length));
 }
 
-const shaded = (scale, value) => styled(el("span.cell.shaded"), { "--shade": Math.max(0, Math.min(1, scale.shade(value))) });
+// worstFirst puts last the branches of which a scale knows nothing.
+const worstFirst = (scale) => {
+  const shade = (b) => (scale.of(b) === undefined ? -Number.MAX_VALUE : scale.shade(scale.of(b)));
+  return (a, b) => shade(b) - shade(a);
+};
+
+const shaded = (scale, value) => value === undefined ? el("span.cell.unknown") : styled(el("span.cell.shaded"), { "--shade": Math.max(0, Math.min(1, scale.shade(value))) });
 
 // cellsOf divides a group into lists of at most size. A list never mixes conditions, so one branch in trouble still shows.
 function cellsOf(members, size, scale) {
   if (size === 1) return members.map((b) => [b]);
-  const alike = Map.groupBy(scale ? members.toSorted((a, b) => scale.shade(scale.of(b)) - scale.shade(scale.of(a))) : members, condition);
+  const alike = Map.groupBy(scale ? members.toSorted(worstFirst(scale)) : members, condition);
   return conditions.map((c) => alike.get(c) ?? [])
     .flatMap((list) => Array.from({ length: Math.ceil(list.length / size) }, (_, i) => list.slice(i * size, (i + 1) * size)));
 }
 
+const figureOf = (scale, b) => (traffic.has(b.name) ? scale.cell(traffic.get(b.name)) : "unknown");
+
 const countOut = (members) => members.filter((b) => b.state !== "up").length;
 
 function drawMap() {
-  const scale = scales[colour.value];
+  const scale = scaleInUse();
   const size = Math.ceil(branches.length / mostCells);
   const byName = new Intl.Collator("en", { numeric: true }).compare;
   const all = [...Map.groupBy(branches, (b) => b.labels?.[group.value] ?? "")].map(([value, members]) => ({ value, members, out: countOut(members) }));
@@ -90,12 +155,13 @@ function drawMap() {
   const entry = (cell, text) => el("span", cell, text);
   fill(byId("legend"),
     scale ? scale.stops.map((v) => entry(shaded(scale, v), scale.text(v))) : [entry(el("span.cell"), "up"), entry(el("span.cell.warned"), "warning")],
+    scale?.cell && entry(el("span.cell.unknown"), "unknown"),
     entry(el("span.cell.behind"), "behind"), entry(el("span.cell.down"), "down"),
     size > 1 && el("span", `A cell is up to ${size} branches that are alike.`),
     all.length > groups.length && el("span", `Of ${grouped(all.length)} groups, these ${groups.length} have the most branches out.`));
 
   const cell = ([b, ...others]) => set(scale && b.state === "up" ? shaded(scale, scale.of(b)) : el(`span.cell.${condition(b)}`), {
-    title: safe([b, ...others].map((m) => `${m.name}: ${m.state}, ${rate(kbps(m))}, ${m.rtt_ms.toFixed(0)} ms`).join("; ")),
+    title: safe([b, ...others].map((m) => `${m.name}: ${m.state}, ${rate(kbps(m))}, ${m.rtt_ms.toFixed(0)} ms${scale?.cell ? `, ${figureOf(scale, m)}` : ""}`).join("; ")),
   });
   const map = byId("map");
   const focused = [...map.children].indexOf(document.activeElement);
@@ -137,29 +203,55 @@ function matcher(text) {
   };
 }
 
-function drawList(shown = 0) {
+// drawList has the traffic's columns while the fleet is coloured by one of them, and is then sorted by that. If again, it is as long as before.
+function drawList(again) {
+  const chosen = figures[colour.value];
   const found = branches.filter(matcher(filter.value.trim()))
-    .sort((a, b) => conditions.indexOf(condition(a)) - conditions.indexOf(condition(b)));
+    .sort(chosen ? worstFirst(chosen) : (a, b) => conditions.indexOf(condition(a)) - conditions.indexOf(condition(b)));
+  const link = (b) => {
+    const changes = address.afresh({ view: "top", where: [`name=${b.name}`], ...(chosen && { by: chosen.by, last: period.value }) });
+    return set(el("a", b.name), { href: address.link(changes), onclick: (event) => address.follow(event, changes) });
+  };
   const row = (b) => el("tr",
-    el("td", b.name),
+    el("td", link(b)),
     el("td", el(`span.tag.${b.state}`, b.state)),
     el("td.soft", Object.values(b.labels ?? {}).filter((value) => value !== b.name).join(", ")),
+    chosen ? Object.values(figures).map((scale) => el("td.number", figureOf(scale, b))) : healthCells(b));
+  const sortBy = ([value, { title }]) => set(el("th.number", set(el("button.quiet", title), { onclick: () => choose(value) })), { ariaSort: value === colour.value ? "other" : null });
+  const head = el("thead", el("tr",
+    ["Name", "State", "Labels"].map((name) => el("th", name)),
+    chosen ? Object.entries(figures).map(sortBy) : [["Last contact", "Link", "Measured", "Round trip", "Loss"].map((name) => el("th.number", name)), el("th", "Version"), el("th", "Warnings")]));
+  fill(byId("list-title"), counted(found.length, "branch", "branches"));
+  (again ? refill : fill)(byId("branches"), head, paged(el("tbody"), byId("branches-more"), found, row, rowsPerPage));
+}
+
+function healthCells(b) {
+  return [
     el("td.number", b.last_contact ? `${ageOf(b.last_contact)} ago` : "never"),
     el("td.number", rate(b.kbps)),
     el("td.number", b.measured_kbps ? rate(b.measured_kbps) : "-"),
     el("td.number", b.rtt_ms ? `${b.rtt_ms.toFixed(0)} ms` : "-"),
     el("td.number", b.rtt_ms ? `${(100 * b.loss).toFixed(1)}%` : "-"),
     el("td.soft", b.version ?? "-"),
-    el("td", (b.warnings ?? []).map((w) => el("div", el("span.tag", w.code), " ", el("span.note", w.advice)))));
-  const head = el("thead", el("tr",
-    ["Name", "State", "Labels"].map((name) => el("th", name)),
-    ["Last contact", "Link", "Measured", "Round trip", "Loss"].map((name) => el("th.number", name)),
-    el("th", "Version"), el("th", "Warnings")));
-  fill(byId("list-title"), counted(found.length, "branch", "branches"));
-  fill(byId("branches"), head, paged(el("tbody"), byId("branches-more"), found, row, rowsPerPage, Math.max(shown, rowsPerPage)));
+    el("td", (b.warnings ?? []).map((w) => el("div", el("span.tag", w.code), " ", el("span.note", w.advice)))),
+  ];
 }
 
-group.onchange = colour.onchange = drawMap;
+function choose(value) {
+  colour.value = value;
+  const changes = { colour: value, period: period.value };
+  // Another figure of the same window needs no new answer.
+  if (traffic.size > 0 && figures[value] && period.value === (address.read().period || period.options[0].value)) {
+    history.replaceState(null, "", address.link(changes));
+    draw();
+    return;
+  }
+  delete document.body.dataset.fromElsewhere;
+  address.go(changes);
+}
+
+group.onchange = drawMap;
+colour.onchange = period.onchange = () => choose(colour.value);
 filter.oninput = () => {
   markChosenGroup();
   drawList();

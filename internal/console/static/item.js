@@ -1,6 +1,6 @@
 // The drawer that shows where one key's counts come from.
 import * as address from "./address.js";
-import { get } from "./api.js";
+import { watched } from "./api.js";
 import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, paged, shareFigure, tally } from "./dom.js";
 import { counted, figure, ratios, regionAmong, sentence, share, windowUsed, words } from "./format.js";
@@ -20,8 +20,9 @@ export async function showItem(fleet, key, question, scope, signal) {
   fill(byId("item-key"), key);
   fill(byId("item-body"), banner("waiting", "Asking", "Waiting for the branches…"));
   if (!dialog.open) dialog.showModal();
+  const late = (error) => fill(byId("item-body"), banner("problem", "No answer yet", error.message));
   try {
-    fill(byId("item-body"), describe(await get("item", { key, ...scope }, signal), question, fleet, signal));
+    fill(byId("item-body"), describe(await watched("item", { key, ...scope }, signal, late), question, fleet, signal));
   } catch (error) {
     if (!signal.aborted) fill(byId("item-body"), banner("problem", "No answer", error.message));
   }
@@ -45,7 +46,7 @@ function describe(answer, question, { counters }, signal) {
     el("div.tallies",
       counters.map((counter) => tally(sentence(words(counter)), figure(counter, { lower: lower[counter], upper: exact ? lower[counter] : null }, answer))),
       ratios.map(({ title, field }) => answer[field] !== undefined && tally(title, `${exact ? "" : "≈ "}${share(answer[field], 1)}`))),
-    historySection(answer.key, question, signal),
+    historySection({ key: answer.key }, question, signal, "hour"),
     // The answer does not have the labels of a missing branch, so it may belong to any group.
     group && breakdown(group, answer, exact, question.by, groupOf, (members) => counted(members.length, "branch", "branches")),
     holders.length > 0 && breakdown("branch", answer, true, question.by, (h) => h.branch, ([h]) => group && groupOf(h)),

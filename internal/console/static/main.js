@@ -1,6 +1,6 @@
 // Starts the page, and shows whichever view the address names.
 import * as address from "./address.js";
-import { askForToken, get } from "./api.js";
+import { askForToken, poll } from "./api.js";
 import { byId, fill } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { showOverview } from "./overview.js";
@@ -21,26 +21,30 @@ function setTheme(theme) {
 let fleet;
 let leave = new AbortController();
 
+const report = (error) => (fill(byId("problem"), error.message).hidden = false);
+
 async function show() {
   leave.abort();
   const { signal } = (leave = new AbortController());
   const state = address.read();
   const view = address.viewOf(state);
   if (view !== "top") leaveTop();
+  if (byId(`${view}-view`).hidden) scrollTo(0, 0);
   byId("problem").hidden = true;
   for (const name of ["overview", "top", "fleet"]) {
     byId(`${name}-view`).hidden = name !== view || !fleet;
     byId(`to-${name}`).ariaCurrent = name === view ? "page" : null;
   }
   try {
-    fleet ??= await get("fleet");
+    fleet ??= await poll("fleet", signal, report);
+    byId("problem").hidden = true;
   } catch (error) {
-    fill(byId("problem"), error.message).hidden = false;
+    if (!signal.aborted) report(error);
     return;
   }
   if (signal.aborted) return;
   byId(`${view}-view`).hidden = false;
-  if (view === "fleet") showFleet(fleet, signal);
+  if (view === "fleet") showFleet(fleet, state, signal);
   else if (view === "overview") showOverview(fleet, state, signal);
   else showTop(fleet, state, signal);
 }

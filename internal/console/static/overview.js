@@ -1,7 +1,8 @@
 // The first page: a few standard questions, asked unprompted and kept fresh.
 import * as address from "./address.js";
 import { get, poll } from "./api.js";
-import { banner, byId, caveat, el, fill, set, tally } from "./dom.js";
+import { historySection } from "./chart.js";
+import { banner, byId, caveat, el, fill, refill, set, tally } from "./dom.js";
 import { age, counted, grouped, isPartly, sentence, trafficFigure, windowUsed, words } from "./format.js";
 import { rankingTable, ratioNote } from "./ranking.js";
 import { answered, groupLabel, sourceTable } from "./sources.js";
@@ -54,7 +55,8 @@ export function showOverview(fleet, state, signal) {
   const panels = choosePanels(fleet).map(({ title, otherwise, ...question }) => ({ title, otherwise, question: { ...question, k: rows, last, where: [] }, card: el("section.card") }));
   const page = { label, panels, sources: el("section.card"), standing: set(el("section.card"), { hidden: true }) };
   if (["requests", "misses"].every((counter) => fleet.counters.includes(counter))) page.ratio = { question: { ...ratioQuestion, last } };
-  fill(byId("panels"), panels.map((panel) => panel.card), page.sources, page.standing);
+  fill(byId("panels"), panels.map((panel) => panel.card), page.sources,
+    el("section.card.over-time", historySection({}, { by: fleet.counters.includes("bytes_missed") ? "bytes_missed" : fleet.counters[0] }, signal)), page.standing);
   panels.forEach(drawPanel);
   drawSummary(page);
   // The questions leave together, so they share their calls to each branch, and mostly their snapshots.
@@ -110,8 +112,8 @@ function status({ answer, asOf, updating, error }) {
   return [el("span.note", when), answer.status === "exact" ? el("span.tag.up", "exact") : el("span.tag", "incomplete")];
 }
 
-// linkTo returns the address of a panel's question in full, with nothing left of any question that was asked before.
-const linkTo = (question) => ({ ...Object.fromEntries(Object.keys(address.read()).map((name) => [name, ""])), ...question, view: "top", k: "" });
+// linkTo returns the address of a panel's question in full.
+const linkTo = (question) => address.afresh({ ...question, view: "top", k: "" });
 
 function drawPanel(panel) {
   const { title, question, answer, error, card } = panel;
@@ -119,7 +121,7 @@ function drawPanel(panel) {
   const heading = set(el("a", title), { href: address.link(changes), onclick: (event) => address.follow(event, changes) });
   card.classList.toggle("nothing", answer?.items.length === 0);
   card.ariaBusy = String(!answer && !error);
-  fill(card,
+  refill(card,
     el("header", el("h2", heading), status(panel)),
     error && banner("problem", answer ? "No new answer" : "No answer", error.message),
     answer ? rankingTable(question, answer, changes) : !error && el("p.empty", "Waiting for the branches…"));
@@ -175,7 +177,7 @@ function leastCounted(answers) {
 function drawSummary({ panels, ratio, label, sources, branches, outdated }) {
   const byCounter = new Map(panels.filter((panel) => !panel.question.depth).map((panel) => [panel.question.by, panel]));
   const requests = byCounter.get("requests");
-  fill(byId("summary"),
+  refill(byId("summary"),
     [...byCounter].sort(([a], [b]) => (b === "requests") - (a === "requests")).map(([by, panel]) => tally(sentence(words(by)), traffic(panel))),
     ratio && hitRatio(ratio),
     health(branches, outdated));
@@ -196,7 +198,7 @@ function drawSummary({ panels, ratio, label, sources, branches, outdated }) {
   const { question, answer, error } = requests ?? panels[0];
   if (answer && sources.shows === answer) return;
   sources.shows = answer;
-  fill(sources,
+  refill(sources,
     el("header", el("h2", `${sentence(words(question.by))} by ${label === "name" ? "branch" : label}`)),
     answer ? sourceTable(linkTo(question), answer, label) : el("p.empty", error ? "No answer." : "Waiting for the branches…"));
 }
@@ -206,5 +208,5 @@ function drawStanding(card, questions) {
     el("td", set(el("a", name), { href: `?view=top&${query}` }), error && el("div.note", error)),
     el("td.number.soft", status && `${age(age_seconds)} old`),
     el("td.number", el(status === "exact" ? "span.tag.up" : "span.tag", status ?? "no answer")));
-  fill(card, el("header", el("h2", "Standing questions")), el("table.sources", el("tbody", questions.map(row)))).hidden = questions.length === 0;
+  refill(card, el("header", el("h2", "Standing questions")), el("table.sources", el("tbody", questions.map(row)))).hidden = questions.length === 0;
 }

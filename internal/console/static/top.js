@@ -1,6 +1,7 @@
 // The question form, and the asking of its question.
 import * as address from "./address.js";
-import { get } from "./api.js";
+import { get, poll } from "./api.js";
+import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, option, set } from "./dom.js";
 import { age, counted, csv, grouped, size, words } from "./format.js";
 import { showItem } from "./item.js";
@@ -29,7 +30,7 @@ export function leaveTop() {
 }
 
 export function showTop(fleet, state, signal) {
-  const { view, period, key, ...question } = state;
+  const { view, period, colour, key, ...question } = state;
   question.k ||= "100";
   question.by ||= fleet.counters.includes("bytes_saved") ? "bytes_saved" : fleet.counters[0];
   document.title = `Top ${question.k} by ${words(question.by)} · Treetop`;
@@ -97,7 +98,7 @@ async function ask(fleet, question, asking) {
   try {
     asking.scope = { where: question.where, wait: question.wait, last: question.last, widen: "true", ...resolve(question.since, question.until, askedAt, fleet) };
     const answer = await get("top", { ...question, ...asking.scope, sources: [groupLabel(fleet), "name"], explain: "true", tag }, signal);
-    showAnswer(question, answer, askedAt);
+    showAnswer(question, answer, askedAt, signal);
   } catch (error) {
     if (signal.aborted) return;
     fill(byId("verdict"), banner("problem", "No answer", error.message));
@@ -115,7 +116,7 @@ async function followProgress(tag, signal) {
     if (signal.aborted) return;
     if (byId("token").open) continue;
     // The question itself will report any failure.
-    const list = await get("questions", {}, signal).catch(() => null);
+    const list = await poll("questions", signal, (error) => fill(byId("verdict"), banner("problem", "No answer yet", error.message))).catch(() => null);
     const p = list?.questions.find((other) => other.tag === tag);
     if (!p || signal.aborted) continue;
     const line = banner("waiting", `Round ${p.round}`,
@@ -125,7 +126,15 @@ async function followProgress(tag, signal) {
   }
 }
 
-function showAnswer(question, answer, askedAt) {
+// exportName has all of the question, since the file's columns have only its counter and window.
+function exportName(question, answer) {
+  const terms = ["prefix", ...filters, "depth", "where", "last", "since", "until"].flatMap((name) => [question[name]].flat().filter(Boolean).map((value) => `${name}-${value}`));
+  const scope = terms.join("-").replaceAll("!=", "-not-").replace(/[^\p{L}\p{N}_.]+/gu, "-").replace(/-$/, "");
+  // A file's name may have 255 bytes, and a character four.
+  return `${["top", answer.k, answer.by, [...scope].slice(0, /^[ -~]*$/.test(scope) ? 160 : 40).join(""), answer.status].filter(Boolean).join("-")}.csv`;
+}
+
+function showAnswer(question, answer, askedAt, signal) {
   const verdict = answer.status === "exact"
     ? banner("exact", "Exact", `Proven over ${counted(answer.branches, "branch", "branches")} in ${counted(answer.rounds, "round", "rounds")}, as of ${askedAt.toLocaleTimeString("en-GB")}.`)
     : banner("incomplete", "Incomplete", answer.answered && el("span.lead", `${turnout(answer)} `),
@@ -139,12 +148,15 @@ function showAnswer(question, answer, askedAt) {
   showSources(byId("sources"), question, answer);
   showRounds(answer);
   showMissing(answer);
+  fill(byId("over-time"), historySection({ prefix: question.prefix }, question, signal)).hidden = filters.some((name) => question[name].length > 0);
   byId("answer").hidden = false;
+  // A reader who came from far down the last list would otherwise start in the middle of this one.
+  if (byId("verdict").getBoundingClientRect().top < 0) byId("verdict").scrollIntoView();
   byId("export").disabled = false;
   byId("export").onclick = () => {
     // Without the byte order mark, some spreadsheets misread UTF-8.
     const href = URL.createObjectURL(new Blob(["\ufeff", csv(answer, question.also, askedAt)], { type: "text/csv" }));
-    set(el("a"), { href, download: `top-${answer.k}-${answer.by}-${answer.status}.csv` }).click();
+    set(el("a"), { href, download: exportName(question, answer) }).click();
     URL.revokeObjectURL(href);
   };
 }

@@ -67,13 +67,19 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 		q.MaxAge = oneOf(rng, 300*time.Millisecond, 3*time.Second)
 	case 2:
 		x.Key = r.traffic.someKey(rng)
+	case 3:
+		x.Sums = true
 	}
 	if rng.IntN(30) == 0 {
 		x.Key, x.Period, x.Points = r.traffic.someKey(rng), client.Hour, oneOf(rng, 1, 3, 6, 1+rng.IntN(keptHours))
 		if rng.IntN(3) == 0 {
 			x.Period, x.Points = client.Day, 1+rng.IntN(4)
 		}
-		x.Question = client.Question{By: q.By, K: q.K, Where: q.Where, Wait: q.Wait}
+		var prefix string
+		if x.Sums = rng.IntN(3) == 0; x.Sums {
+			x.Key, prefix = "", q.Prefix
+		}
+		x.Question = client.Question{By: q.By, K: q.K, Prefix: prefix, Where: q.Where, Wait: q.Wait}
 	}
 	// A coordinator whose clock is wrong may fairly refuse a window, and a refusal is not failed over.
 	if len(r.fleet.Coordinators) > 1 && !x.windowed() && rng.IntN(4) == 0 {
@@ -162,7 +168,12 @@ func (r *run) ask(ctx context.Context, x *Exchange) int {
 	case x.Standing != "":
 		err = r.readStanding(limited, x)
 	case x.Points > 0:
-		x.History, err = c.History(limited, client.HistoryQuestion{Key: x.Key, Period: x.Period, Points: x.Points, Where: q.Where, Wait: q.Wait})
+		x.History, err = c.History(limited, client.HistoryQuestion{Key: x.Key, Prefix: q.Prefix, Period: x.Period, Points: x.Points, Where: q.Where, Wait: q.Wait})
+	case x.Sums:
+		x.Traffic, err = c.Traffic(limited, client.TrafficQuestion{Question: q})
+		if err == nil {
+			x.Item = asItem(x.Traffic)
+		}
 	case x.Key != "":
 		x.Item, err = c.Item(limited, x.Key, q)
 	default:

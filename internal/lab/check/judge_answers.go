@@ -365,6 +365,9 @@ func (j *judge) itemFigures(x *Exchange, spans []span, tainted bool) []finding {
 	} else if len(x.Item.Totals) > 0 {
 		return []finding{{Bounds, "it has totals, though incomplete"}}
 	}
+	if x.Traffic != nil && upperFlaw(x.Traffic) != "" {
+		return []finding{{promise, upperFlaw(x.Traffic)}}
+	}
 	for c, counter := range counters {
 		if _, given := sums[counter]; !given && c >= firstCounters && !x.Added {
 			continue
@@ -375,9 +378,7 @@ func (j *judge) itemFigures(x *Exchange, spans []span, tainted bool) []finding {
 		}
 		sum := held[j.Rogue]
 		for _, s := range spans {
-			totals := make([]uint64, len(j.traffic.keys))
-			j.count(totals, s.named(), c)
-			name, value := j.Branches[s.branch], client.Count(totals[j.keys[x.Key]])
+			name, value := j.Branches[s.branch], client.Count(j.held(x, s, c))
 			sum += value
 			if held[name] != value && x.Points == 0 {
 				return []finding{{promise, fmt.Sprintf("%s at %s is given as %d, and is %d", counter, name, held[name], value)}}

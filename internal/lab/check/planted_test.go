@@ -163,11 +163,14 @@ var plantedBugs = []struct {
 	{"counts a missing branch's old traffic in its source", Bounds, []Kind{kill, cutBoth}, []edit{
 		{"coordinator/sources.go", "if !p.missing {", "if true {"},
 	}},
+	{"bounds the traffic of a branch that did not answer", Bounds, []Kind{kill}, []edit{
+		{"coordinator/traffic.go", "bounded && s.part != nil && ", "bounded && "},
+	}},
 	{"ends a history with the last whole period", Histories, []Kind{kill}, []edit{
 		{"coordinator/history.go", "- count + 1) * seconds", "- count) * seconds"},
 	}},
 	{"gives every point of a history the counts since its start", Windows, []Kind{kill}, []edit{
-		{"coordinator/history.go", "answer, err := n.item(ctx, &one)", "until := one.Selection.Until\none.Selection.Until = 0\nanswer, err := n.item(ctx, &one)\nif err == nil {\nanswer.Until = windowEnd(until)\n}"},
+		{"coordinator/history.go", "found, err := n.lookUp(ctx, &one)", "until := one.Selection.Until\none.Selection.Until = 0\nfound, err := n.lookUp(ctx, &one)\nif err == nil {\nfound.Until = windowEnd(until)\n}"},
 	}},
 	{"dates a standing answer from its arrival", Fresh, []Kind{pause}, []edit{
 		{"coordinator/standing.go", "asked: asked - age", "asked: n.config.Uptime().Elapsed - age"},

@@ -104,6 +104,8 @@ type Exchange struct {
 	Question    client.Question
 	// Key is set in a question about one item.
 	Key string `json:",omitempty"`
+	// Sums takes the place of Key, and asks for all the traffic under the question's prefix.
+	Sums bool `json:",omitempty"`
 	// Points, if above 0, asks for that item's history over so many of Period.
 	Points int           `json:",omitempty"`
 	Period client.Period `json:",omitempty"`
@@ -120,6 +122,7 @@ type Exchange struct {
 
 	Answer  *client.Answer     `json:",omitempty"`
 	Item    *client.ItemAnswer `json:",omitempty"`
+	Traffic *client.Traffic    `json:",omitempty"`
 	History *client.History    `json:",omitempty"`
 	Failure string             `json:",omitempty"`
 	// Scraped has the values that Prometheus would get for a standing Answer, by series. It may be nil.

@@ -152,6 +152,8 @@ func (x *Exchange) class() string {
 		return "history's points"
 	case x.Standing != "":
 		return "standing"
+	case x.Sums:
+		return "traffic"
 	case x.Item != nil:
 		return "item"
 	case q.Last != 0:
@@ -224,6 +226,7 @@ func (x *Exchange) String() string {
 		}
 	}
 	add("key", x.Key, x.Key != "")
+	add("sums", "true", x.Sums)
 	add("points", fmt.Sprint(x.Points, " ", x.Period), x.Points > 0)
 	add("standing", x.Standing, x.Standing != "")
 	add("prefix", q.Prefix, q.Prefix != "")

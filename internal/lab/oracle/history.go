@@ -12,7 +12,8 @@ import (
 
 // A History is a question for one key's counters in each of the last Points periods, and the answer that it got.
 type History struct {
-	Key            string
+	// Without a Key it is about all the keys under Prefix.
+	Key, Prefix    string
 	Period         time.Duration
 	Points         int
 	Branches       []int
@@ -20,10 +21,13 @@ type History struct {
 	Answer         *client.History
 }
 
-// A Point is what a Case has in place of rows, if it stands for one period of a history.
+// A Point is what a Case has in place of rows, if it stands for one period of a history, or for traffic.
 type Point struct {
 	Key           string
 	Lower, Totals map[string]client.Count
+	// Groups are those of traffic, and GroupOf has the name of each branch's.
+	Groups  []client.Group
+	GroupOf []string
 }
 
 // Cases returns a compact case for each period of a history. The history is right if all of them are.
@@ -42,7 +46,8 @@ func (o Oracle) Cases(h History) (cases []Case) {
 		}
 		since := present.Add(time.Duration(i+1-h.Points) * h.Period)
 		c := o.Compact(Case{
-			Branches: h.Branches, Since: since, Until: since.Add(h.Period), Fresh: h.Sent, Point: &Point{h.Key, p.Lower, p.Totals},
+			Branches: h.Branches, Since: since, Until: since.Add(h.Period), Fresh: h.Sent, Selection: Selection{Prefix: h.Prefix},
+			Point:  &Point{Key: h.Key, Lower: p.Lower, Totals: p.Totals},
 			Answer: &client.Answer{Status: p.Status, Since: &p.Since, Until: &p.Until, Snapshots: p.Snapshots, Missing: p.Missing},
 		})
 		if len(points) != h.Points || exact != (h.Answer.Status == client.Exact) {
@@ -56,9 +61,14 @@ func (o Oracle) Cases(h History) (cases []Case) {
 // checkPoints holds each point against the sums of the snapshots that it names.
 func (o Oracle) checkPoints(ctx context.Context, trials []*trial) error {
 	var dockets []*docket
+	var sums []*trial
 	for _, t := range trials {
 		if exact := t.Answer.Status == client.Exact; exact && !maps.Equal(t.Point.Totals, t.Point.Lower) || !exact && t.Point.Totals != nil {
 			t.faultf("a point has totals just when it is exact, and they equal its lower bounds")
+		}
+		if t.Point.Key == "" {
+			sums = append(sums, t)
+			continue
 		}
 		var items []workload.Item
 		if it, ok := o.Workload.Item(t.Point.Key); ok {
@@ -82,5 +92,5 @@ func (o Oracle) checkPoints(ctx context.Context, trials []*trial) error {
 			t.faultf("from %v, %q has %d %s, not %d", t.Since, t.Point.Key, total, counter, got)
 		}
 	}
-	return nil
+	return o.checkSums(ctx, sums)
 }

@@ -1,0 +1,29 @@
+// The figures of /v1/traffic, by which the fleet can be coloured and sorted.
+import { amount, figure, sentence, words } from "./format.js";
+
+const percent = (v) => `${(100 * v).toFixed(1)}%`;
+const quarters = [0, 0.25, 0.5, 0.75, 1];
+
+// trafficScales returns a scale for each ratio that the counters give, and for each counter. groupOf finds a branch's traffic.
+// A scale's of is undefined where the figure is not known, and its by is the counter whose top keys explain it.
+export function trafficScales(counters, traffic, groupOf) {
+  const ratio = (title, field, by, shade, stops) => ({
+    title, by, shade, stops, text: percent, of: (b) => groupOf(b)?.[field],
+    cell: (g) => (g[field] === undefined ? "unknown" : `${g.missing > 0 ? "≈ " : ""}${percent(g[field])}`),
+  });
+  const has = (...names) => names.every((name) => counters.includes(name));
+  const scales = {};
+  if (has("bytes_missed")) scales.link_share = ratio("Share of link", "link_share", "bytes_missed", (v) => v, quarters);
+  if (has("requests", "misses")) scales.hit_ratio = ratio("Hit ratio", "hit_ratio", "misses", (v) => 1 - v, quarters.toReversed());
+  if (has("bytes_saved", "bytes_missed")) scales.byte_hit_ratio = ratio("Byte hit ratio", "byte_hit_ratio", "bytes_missed", (v) => 1 - v, quarters.toReversed());
+  for (const counter of counters) {
+    const most = Math.max(1, ...(traffic?.groups ?? []).map((g) => Number(g.counters[counter]?.lower ?? 0)));
+    const coverage = (g) => ({ late_start: traffic.late_start, partly_counted: Object.fromEntries((g.partly_counted ?? []).map((name) => [name, {}])) });
+    const cell = (g) => (g.answered > 0 && g.counters[counter] ? figure(counter, g.counters[counter], coverage(g)) : "unknown");
+    scales[`counter:${counter}`] = {
+      title: sentence(words(counter)), by: counter, cell, shade: (v) => v / most, stops: [0, most / 2, most], text: (v) => amount(counter, Math.round(v)),
+      of: (b) => (groupOf(b) && cell(groupOf(b)) !== "unknown" ? Number(groupOf(b).counters[counter].lower) : undefined),
+    };
+  }
+  return scales;
+}

@@ -1,0 +1,180 @@
+package coordinator
+
+// Traffic is a lookup of item.AllKeys, which gives each branch's sums. They are grouped and sorted here.
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/item"
+)
+
+const (
+	// fetchedCounter is the counter of what crosses a branch's link.
+	fetchedCounter = "bytes_missed"
+	byLinkShare    = "link_share"
+)
+
+type trafficQuestion struct {
+	*question
+	label, order string
+}
+
+func (n *Node) serveTraffic(w http.ResponseWriter, r *http.Request) error {
+	q, err := n.readTraffic(httpapi.ParseQuery(r))
+	if err != nil {
+		return err
+	}
+	q.Asker = n.http.Asker(r)
+	traffic, err := n.traffic(r.Context(), q)
+	if err != nil {
+		return err
+	}
+	return httpapi.WriteJSON(w, traffic)
+}
+
+func (n *Node) readTraffic(query *httpapi.Query) (trafficQuestion, error) {
+	q := trafficQuestion{question: n.readScope(query), order: cmp.Or(query.Text("sort"), byLinkShare)}
+	q.Key, q.Selection.Prefix = item.AllKeys, readPrefix(query)
+	q.label = n.readLabel(query, "group", cmp.Or(query.Text("group"), nameLabel))
+	orders := append([]string{byLinkShare, "hit_ratio", "byte_hit_ratio", nameLabel}, n.config.Counters...)
+	if !slices.Contains(orders, q.order) {
+		query.Failf("sort must be one of %s, not %q", strings.Join(orders, ", "), q.order)
+	}
+	return q, query.Err()
+}
+
+func (n *Node) traffic(ctx context.Context, q trafficQuestion) (*client.Traffic, error) {
+	end := n.config.Now()
+	found, err := n.lookUp(ctx, q.question)
+	if err != nil {
+		return nil, explain(err)
+	}
+	t := &client.Traffic{
+		Status: found.Status, Group: q.label, Groups: []client.Group{}, Rounds: 1, Snapshots: found.Snapshots, Missing: found.Missing,
+		Unverified: found.Unverified, Since: found.Since, Until: found.Until, Coverage: found.Coverage,
+	}
+	if t.Since != nil {
+		if t.Until != nil && t.Until.Before(end) {
+			end = *t.Until
+		}
+		t.Seconds = max(0, end.Sub(*t.Since).Seconds())
+	}
+	all, byValue := n.sharesOf(found), map[string][]*share{}
+	for _, s := range all {
+		value := s.Name
+		if q.label != nameLabel {
+			value = s.Labels[q.label]
+		}
+		byValue[value] = append(byValue[value], s)
+	}
+	t.Total = n.group(q.Selection, t.Seconds, all)
+	for value, members := range byValue {
+		g := n.group(q.Selection, t.Seconds, members)
+		g.Name = value
+		if q.label == nameLabel {
+			g.Labels = members[0].Labels
+		}
+		t.Groups = append(t.Groups, g)
+	}
+	sortGroups(t.Groups, q.order)
+	return t, nil
+}
+
+// A share is all that a lookup has found of one branch.
+type share struct {
+	answer.Entry
+	kbps   int
+	values map[string]client.Count
+	// part is nil if it did not answer, and missing is nil unless the answer lists it.
+	part    *part
+	missing *client.Missing
+}
+
+func (n *Node) sharesOf(found answer.Lookup) []*share {
+	current, shares := n.ledger.Roster(), make([]*share, len(found.Entries))
+	byName := make(map[string]*share, len(shares))
+	for i, entry := range found.Entries {
+		listed, _ := current.Find(entry.Name)
+		shares[i] = &share{Entry: entry, kbps: listed.Kbps}
+		byName[entry.Name] = shares[i]
+	}
+	for _, h := range found.Holders {
+		byName[h.Branch].values = h.Values
+	}
+	for _, p := range partsOf(found.Named, nil) {
+		byName[p.branch].part = &p
+	}
+	for _, m := range found.Missing {
+		byName[m.Branch].missing = &m
+	}
+	return shares
+}
+
+// group adds up some branches, over a window of so many seconds. The sums cannot overflow: see answer.Outcome.Look.
+func (n *Node) group(selection item.Selection, seconds float64, members []*share) client.Group {
+	g := client.Group{Branches: len(members), Counters: map[string]client.Bounds{}}
+	sums, bounded := map[string]client.Count{}, true
+	var parts []part
+	for _, s := range members {
+		if m := s.missing; m != nil {
+			g.Missing++
+			// What a branch has lost is in no snapshot, so the sums of the rest are still their own bounds.
+			bounded = bounded && s.part != nil && !m.Gap && !m.Full
+		}
+		if s.part == nil {
+			continue
+		}
+		g.Answered, g.LinkKbps, parts = g.Answered+1, g.LinkKbps+s.kbps, append(parts, *s.part)
+		for _, counter := range n.config.Counters {
+			sums[counter] += s.values[counter]
+		}
+	}
+	for _, counter := range n.config.Counters {
+		bounds := client.Bounds{Lower: sums[counter]}
+		if bounded {
+			bounds.Upper = new(bounds.Lower)
+		}
+		g.Counters[counter] = bounds
+	}
+	coverage := n.coverage(selection, everyCounter, parts)
+	g.PartlyCounted = slices.Sorted(maps.Keys(coverage.PartlyCounted))
+	g.HitRatio, g.ByteHitRatio = ratios(sums, coverage)
+	if fetched, counted := sums[fetchedCounter]; counted && seconds > 0 && g.LinkKbps > 0 && !slices.Contains(g.PartlyCounted, fetchedCounter) {
+		g.LinkShare = new(8 * float64(fetched) / seconds / (1000 * float64(g.LinkKbps)))
+	}
+	return g
+}
+
+// sortGroups puts first what needs attention most, and last the groups of which the figure is not known.
+func sortGroups(groups []client.Group, order string) {
+	rising := func(figure *float64, sign float64) float64 {
+		if figure == nil {
+			return math.Inf(1)
+		}
+		return sign * *figure
+	}
+	slices.SortFunc(groups, func(a, b client.Group) (c int) {
+		falling := func(counter string) int { return cmp.Compare(b.Counters[counter].Lower, a.Counters[counter].Lower) }
+		switch order {
+		case nameLabel:
+		case byLinkShare:
+			c = cmp.Or(cmp.Compare(rising(a.LinkShare, -1), rising(b.LinkShare, -1)), falling(fetchedCounter), falling("requests"))
+		case "hit_ratio":
+			c = cmp.Compare(rising(a.HitRatio, 1), rising(b.HitRatio, 1))
+		case "byte_hit_ratio":
+			c = cmp.Compare(rising(a.ByteHitRatio, 1), rising(b.ByteHitRatio, 1))
+		default:
+			c = falling(order)
+		}
+		return cmp.Or(c, cmp.Compare(a.Name, b.Name))
+	})
+}

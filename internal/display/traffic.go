@@ -1,0 +1,141 @@
+package display
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// TrafficVerdict says whether the totals of traffic are whole, and if not who is missing.
+func TrafficVerdict(t *client.Traffic, now time.Time) string {
+	return ItemVerdict(&client.ItemAnswer{Status: t.Status, Snapshots: t.Snapshots, Missing: t.Missing, Unverified: t.Unverified}, now)
+}
+
+// Traffic writes the first limit groups, and then their total.
+func (p Page) Traffic(q client.Question, t *client.Traffic, limit int) string {
+	heading := t.Group
+	if heading == "name" {
+		heading = "branch"
+	}
+	title, style := "Traffic by "+heading+p.scope(q, cmp.Or(t.Since, t.KeptSince), t.Until), good
+	if t.Status != client.Exact {
+		title, style = "INCOMPLETE: "+title, warning
+	}
+	header, cells := trafficColumns(t)
+	var rows [][]string
+	shown := t.Groups[:min(limit, len(t.Groups))]
+	for _, g := range shown {
+		name := cmp.Or(g.Name, "(none)")
+		if t.Group != "name" {
+			name += " (" + branchesOf(g) + ")"
+		} else if i := slices.IndexFunc(t.Missing, func(m client.Missing) bool { return m.Branch == g.Name }); i >= 0 {
+			name += " (" + words(t.Missing[i].Why()) + ")"
+		}
+		rows = append(rows, append(cells(g), name))
+	}
+	if len(t.Groups) > 1 {
+		rows = append(rows, append(cells(t.Total), "all ("+branchesOf(t.Total)+")"))
+	}
+	s := p.paragraph(bold, title) + "\n" + p.table(strings.Repeat("r", len(header)), append(header, strings.ToUpper(heading)), rows) + "\n"
+	if len(shown) < len(t.Groups) {
+		s += p.paragraph(plain, fmt.Sprintf("These are the first %s of %s: --rows shows more.", grouped(len(shown)), grouped(len(t.Groups))))
+	}
+	if t.Seconds == 0 {
+		s += p.paragraph(plain, "Give a window, such as --last 10m, to see how much of each link was taken.")
+	}
+	if t.Total.Answered > 0 && len(t.Missing) > 0 {
+		s += p.paragraph(plain, aboutNote)
+	}
+	return s + p.coverageNotes(t.Coverage, t.Total.Branches) + p.paragraph(style, TrafficVerdict(t, p.Now))
+}
+
+func branchesOf(g client.Group) string {
+	if g.Missing > 0 {
+		return fmt.Sprintf("%s, %s missing", counted(g.Branches, "branch", "branches"), grouped(g.Missing))
+	}
+	return counted(g.Branches, "branch", "branches")
+}
+
+// groupRatios are the figures of a group that are not counters.
+var groupRatios = []struct {
+	name string
+	of   func(client.Group) *float64
+}{
+	{"hit_ratio", func(g client.Group) *float64 { return g.HitRatio }},
+	{"byte_hit_ratio", func(g client.Group) *float64 { return g.ByteHitRatio }},
+	{"link_share", func(g client.Group) *float64 { return g.LinkShare }},
+}
+
+// trafficColumns returns a column for each counter, and for each ratio that some group has.
+func trafficColumns(t *client.Traffic) (header []string, cells func(client.Group) []string) {
+	counters, ratios := slices.Sorted(maps.Keys(t.Total.Counters)), groupRatios[:0:0]
+	for _, counter := range counters {
+		header = append(header, strings.ToUpper(counter))
+	}
+	for _, r := range groupRatios {
+		if slices.ContainsFunc(t.Groups, func(g client.Group) bool { return r.of(g) != nil }) {
+			header, ratios = append(header, strings.ToUpper(r.name)), append(ratios, r)
+		}
+	}
+	return header, func(g client.Group) (row []string) {
+		coverage := client.Coverage{LateStart: t.LateStart, PartlyCounted: map[string]client.PartialCount{}}
+		for _, counter := range g.PartlyCounted {
+			coverage.PartlyCounted[counter] = client.PartialCount{}
+		}
+		for _, counter := range counters {
+			if g.Answered == 0 {
+				row = append(row, unknown)
+			} else {
+				row = append(row, figure(counter, g.Counters[counter], coverage))
+			}
+		}
+		for _, r := range ratios {
+			switch value := r.of(g); {
+			case value == nil:
+				row = append(row, "-")
+			case g.Missing > 0:
+				row = append(row, fmt.Sprintf("%s%.1f%%", about, 100**value))
+			default:
+				row = append(row, fmt.Sprintf("%.1f%%", 100**value))
+			}
+		}
+		return row
+	}
+}
+
+// TrafficRows returns traffic for CSV, header first. A group's counts are those of its branches that answered, and empty if none did.
+func TrafficRows(t *client.Traffic) [][]string {
+	counters := slices.Sorted(maps.Keys(t.Total.Counters))
+	labels := labelNames(t.Groups, func(g client.Group) map[string]string { return g.Labels })
+	header := slices.Concat([]string{t.Group}, labels, counters)
+	for _, r := range groupRatios {
+		header = append(header, r.name)
+	}
+	rows := [][]string{slices.Concat(header, []string{"link_kbps", "branches", "missing", "status", "since", "until"}, coverageHeader)}
+	for _, g := range t.Groups {
+		row := append([]string{g.Name}, labelValues(g.Labels, labels)...)
+		for _, counter := range counters {
+			cell := decimal(new(g.Counters[counter].Lower))
+			if g.Answered == 0 {
+				cell = ""
+			}
+			row = append(row, cell)
+		}
+		for _, r := range groupRatios {
+			var cell string
+			if value := r.of(g); value != nil {
+				cell = strconv.FormatFloat(*value, 'f', 6, 64)
+			}
+			row = append(row, cell)
+		}
+		rows = append(rows, append(row, strconv.Itoa(g.LinkKbps), strconv.Itoa(g.Branches), strconv.Itoa(g.Missing), string(t.Status),
+			stamp(cmp.Or(t.Since, t.KeptSince)), stamp(t.Until), strings.Join(g.PartlyCounted, " "), strconv.Itoa(len(t.NotFed))))
+	}
+	return withCaveats(rows, caveatCells(t.Unverified, t.Missing, t.Coverage))
+}
