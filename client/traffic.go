@@ -25,7 +25,9 @@ type Traffic struct {
 	// Total is the group of all the branches that the question covers. It has no name.
 	Total Group `json:"total"`
 	// Seconds is how much of the window had passed when the question was asked. It is 0 if the window has no start.
-	Seconds    float64             `json:"seconds,omitempty"`
+	Seconds float64 `json:"seconds,omitempty"`
+	// AgeSeconds is 0 unless this is the kept answer to a standing question.
+	AgeSeconds float64             `json:"age_seconds,omitempty"`
 	Rounds     int                 `json:"rounds"`
 	Snapshots  map[string]Snapshot `json:"snapshots"`
 	Missing    []Missing           `json:"missing"`

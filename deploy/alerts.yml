@@ -2,7 +2,8 @@
 #
 # The first group needs only the coordinators to be scraped, since they know the
 # state of every branch. Scraping a branch costs its link more than Treetop does,
-# so the other groups are for a Prometheus on site.
+# so the other groups are for a Prometheus on site. To name branches, the first needs
+# /metrics/branches too, and TreetopLinkFull a standing question: see docs/dashboards.md.
 groups:
   - name: treetop-fleet
     rules:
@@ -37,6 +38,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} branches lack data that nobody has replayed, or have a gap that nobody has accepted."
+          branches: '{{ range "topk(20, max by (branch) (treetop_branch_behind))" | query }}{{ .Labels.branch }} {{ end }}'
           runbook: docs/runbook-branches.md#a-branch-is-behind
 
       # The warning itself waits a minute, which covers a restart.
@@ -45,6 +47,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} branches have a shipper that has stopped or is far behind, so their counts are old."
+          branches: '{{ range printf "topk(20, max by (branch) (treetop_branch_warning{code=%q}))" "not_fed" | query }}{{ .Labels.branch }} {{ end }}'
           runbook: docs/shipping.md#a-branch-is-not-fed
 
       - alert: TreetopBranchRefusingUpdates
@@ -53,6 +56,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} branches cannot take all updates or new keys, or soon will not ({{ $labels.code }})."
+          branches: '{{ range printf "topk(20, max by (branch) (treetop_branch_warning{code=%q}))" $labels.code | query }}{{ .Labels.branch }} {{ end }}'
           runbook: docs/runbook-branches.md#a-branch-refuses-updates
 
       - alert: TreetopBranchMisconfigured
@@ -61,7 +65,16 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} branches have the warning {{ $labels.code }}."
+          branches: '{{ range printf "topk(20, max by (branch) (treetop_branch_warning{code=%q}))" $labels.code | query }}{{ .Labels.branch }} {{ end }}'
           runbook: docs/runbook-branches.md#a-branch-has-a-warning
+
+      - alert: TreetopLinkFull
+        expr: max by (branch, region) (treetop_traffic_link_share{branch!=""}) > 0.8
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The cache at {{ $labels.branch }} is fetching {{ $value | humanizePercentage }} of what its link can carry."
+          runbook: docs/asking.md#an-incident
 
       - alert: TreetopCertificateExpiring
         expr: treetop_certificate_expiry_timestamp_seconds - time() < 21 * 86400

@@ -34,7 +34,9 @@ func read(t *testing.T, path string) string {
 func TestAlertsNameRealSeries(t *testing.T) {
 	t.Parallel()
 	exported := scrapeEverything(t)
-	selectors := regexp.MustCompile(`\b(treetop_\w+)(?:\{(\w+)=~?"([^"]*)"\})?`).FindAllStringSubmatch(read(t, "alerts.yml"), -1)
+	// Series that name a branch are there only while it is in trouble. TestPrometheusNamesTheShop in test/e2e brings those about.
+	alerts := regexp.MustCompile(`treetop_(branch_behind|branch_warning|traffic_link_share)\b`).ReplaceAllString(read(t, "alerts.yml"), "")
+	selectors := regexp.MustCompile(`\b(treetop_\w+)(?:\{(\w+)=~?"([^"]*)"\})?`).FindAllStringSubmatch(alerts, -1)
 	if len(selectors) == 0 {
 		t.Fatal("the alerts name no series")
 	}

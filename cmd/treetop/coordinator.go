@@ -94,7 +94,7 @@ it over HTTP.`,
 	flags.StringVar(&config.RosterFile, "roster", "", "the CSV `FILE` of branches: name, kbps, then labels (required until one is stored)")
 	// Standing questions put answers into Prometheus. They are off because each loads every link on a timer, though nobody may look. Turn them on
 	// for graphs and alerts. The gain was not measured (journal 106).
-	flags.StringVar(&config.StandingFile, "standing", "", "a `FILE` of questions to keep asking for Prometheus, one on each line, as in: hot by=requests&last=15m&k=10")
+	flags.StringVar(&config.StandingFile, "standing", "", "a `FILE` of questions to keep asking for Prometheus, one on each line, as in: hot by=requests&last=15m&k=10; edits take effect by themselves")
 	flags.DurationVar(&config.StandingEvery, "standing-every", coordinator.DefaultStandingEvery, "how often to ask each of them")
 	// With etcd several coordinators share the fleet's state, so questions go on while one is down. It is off because it is one more service to
 	// run. Turn it on for a second coordinator, or if the first may lose its disk. The gain in uptime was not measured (journal 300).

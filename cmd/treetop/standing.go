@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,6 +45,14 @@ The questions are in the file that 'treetop coordinator --standing' names.`,
 			i := slices.IndexFunc(list, func(q client.StandingQuestion) bool { return q.Name == args[0] })
 			if i < 0 {
 				return usagef("there is no standing question %q: 'treetop standing' lists them", args[0])
+			}
+			if query, isTraffic := strings.CutPrefix(list[i].Query, "traffic?"); isTraffic {
+				traffic, err := c.StandingTraffic(cmd.Context(), args[0])
+				if err != nil {
+					return err
+				}
+				t := trafficCommand{askingFlags: f, coverage: coverage, rows: len(traffic.Groups)}
+				return t.finish(cmd, describeQuery(query), traffic)
 			}
 			answer, err := c.StandingAnswer(cmd.Context(), args[0])
 			if err != nil {

@@ -61,7 +61,7 @@ func (t *trafficCommand) run(cmd *cobra.Command) error {
 		return err
 	}
 	defer c.Close()
-	q, out := t.question, cmd.OutOrStdout()
+	q := t.question
 	q.Where = t.where
 	if err := t.window.apply(cmd.Context(), c, &q.Question, time.Now()); err != nil {
 		return err
@@ -70,10 +70,14 @@ func (t *trafficCommand) run(cmd *cobra.Command) error {
 	if err != nil {
 		return blameUsage(err)
 	}
+	return t.finish(cmd, q.Question, traffic)
+}
 
-	switch t.output {
+// finish prints an answer, and returns the error that gives the exit code.
+func (t *trafficCommand) finish(cmd *cobra.Command, q client.Question, traffic *client.Traffic) (err error) {
+	switch out := cmd.OutOrStdout(); t.output {
 	case outputTable:
-		_, err = io.WriteString(out, pageFor(out).Traffic(q.Question, traffic, t.rows))
+		_, err = io.WriteString(out, pageFor(out).Traffic(q, traffic, t.rows))
 	case outputJSON:
 		err = display.JSON(out, traffic, true)
 	case outputCSV:

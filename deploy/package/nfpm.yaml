@@ -28,6 +28,7 @@ contents:
   - {src: deploy/caches/varnish.conf, dst: /usr/share/treetop/spool/varnish.conf}
   - {src: deploy/caches/treetop.vcl, dst: /usr/share/treetop/spool/treetop.vcl}
   - {src: deploy/alerts.yml, dst: /usr/share/treetop/alerts.yml}
+  - {src: deploy/grafana.json, dst: /usr/share/treetop/grafana.json}
   - {src: dist/manual, dst: /usr/share/doc/treetop, type: tree}
   - {src: dist/changelog.gz, dst: /usr/share/doc/treetop/changelog.gz}
   - {src: dist/NOTICES, dst: /usr/share/doc/treetop/copyright}

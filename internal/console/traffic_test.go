@@ -36,7 +36,8 @@ func TestTheFleetLeadsToTheShopWhoseLinkIsFull(t *testing.T) {
 
 	b.open(p.url + "?view=fleet&colour=link_share")
 	b.see("#branches tbody tr", "b0042 up r42 93.0%")
-	b.click("#branches tbody a")
+	b.await(`document.querySelector("#branches tbody a").search`, "by=bytes_missed&where=name%3Db0042&last=10m")
+	b.click(`[title^="b0042"]`)
 	b.see("#ranking-title", "by bytes missed")
 	b.await("location.search", "where=name%3Db0042&last=10m")
 	b.click("#over-time button")

@@ -40,7 +40,7 @@ type Config struct {
 	BranchAddr string
 	// RosterFile may be empty once a roster is stored. See Node.ReloadRoster.
 	RosterFile string
-	// StandingFile, if set, names the standing questions. Each is asked every StandingEvery; 0 means DefaultStandingEvery.
+	// StandingFile, if set, names the standing questions, and may be edited while the node runs. Each is asked every StandingEvery; 0 means DefaultStandingEvery.
 	StandingFile  string
 	StandingEvery time.Duration
 	// Etcd holds the URLs of the store that coordinators share. With or without it, the
@@ -79,7 +79,7 @@ type Node struct {
 	ledger        *roster.Ledger
 	fleet         *fleet.Fleet
 	engine        *engine.Engine
-	standing      []*standingQuestion
+	standing      atomic.Pointer[standingFile]
 	desk          *enrol.Desk
 	suspensions   suspensions
 	// doubted means that fleet.db was new, a copy or stale at the start, in a fleet that is not new.
@@ -148,8 +148,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err := config.Identity.KeepStolenIn(filepath.Join(config.Dir, "stolen-authorities")); err != nil {
 		return nil, err
 	}
-	n.standing, err = n.readStandingFile()
-	if err != nil {
+	if err := n.loadStanding(); err != nil {
 		return nil, err
 	}
 	n.desk = &enrol.Desk{

@@ -2,16 +2,19 @@ package coordinator
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"math/big"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/engine"
-	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/item"
 )
 
 func standingDesc(name, help string, labels ...string) *prometheus.Desc {
@@ -39,6 +42,10 @@ var (
 	neededDesc   = standingDesc("needed_to_change", "The least that the branches that did not answer would need of an unlisted key, beyond a listed one, to change the list.")
 	carriedDesc  = standingDesc("others_share_estimate", "An estimate of the share of the traffic that the branches that did not answer usually carry.")
 
+	sourceDesc        = standingDesc("source_traffic", "The sum over every selected key at the branches that have a value of a label, for the 100 largest. Missing branches add nothing.", "label", "value")
+	sourceMissingDesc = standingDesc("source_missing_branches", "How many of those branches did not answer.", "label", "value")
+	fileDesc          = prometheus.NewDesc("treetop_standing_file_valid", "0 if the file of standing questions cannot be used, so that its last good version is in force.", nil, nil)
+
 	totalDesc        = standingDesc("answered_total", "The key's total in the ranked counter over the branches that answered, if that is known.", "key")
 	amongDesc        = standingDesc("certain_among_answered", "1 if the key is proven to be in the top k of the branches that are not missing.", "key")
 	rankDesc         = standingDesc("rank", "A listed key's place, from 1.", "key")
@@ -52,52 +59,111 @@ var (
 // namedMissing bounds the series of a question that name a branch, since an outage would make thousands.
 const namedMissing = 20
 
+// namedSources bounds those of each label in sources. A question about traffic has every branch.
+const namedSources = 100
+
 // mostSeries returns how many series a question can have in one scrape.
 func mostSeries(q *question) int {
 	const ofQuestion, ofKey = 16 + namedMissing, 6
 	counters := q.Also.With(q.Selection.Counter).Len()
-	return ofQuestion + counters + q.K*(ofKey+2*counters)
+	return ofQuestion + 2*namedSources*len(q.sources) + counters + q.K*(ofKey+2*counters)
 }
 
-// standingMetrics serves the newest answers. They have a page of their own, since their
-// keys come and go: an operator may want to keep them for less long than the coordinator's health.
-func (n *Node) standingMetrics() httpapi.Handler {
+// A gauger adds a gauge to a scrape.
+type gauger func(desc *prometheus.Desc, value float64, labels ...string)
+
+// of returns a gauger that puts some labels before those that it is given.
+func (gauge gauger) of(first ...string) gauger {
+	return func(desc *prometheus.Desc, value float64, labels ...string) {
+		gauge(desc, value, slices.Concat(first, labels)...)
+	}
+}
+
+// scrape serves what collect gives, which is at most so many series.
+func scrape(w http.ResponseWriter, r *http.Request, series int, collect func(gauger)) error {
+	// A scrape holds all of its series until it has been read.
+	const seriesBytes = 500
+	if err := engine.Reserve(r.Context(), seriesBytes*series); err != nil {
+		return err
+	}
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
-		for _, s := range n.standing {
-			n.collectStanding(s, metrics)
-		}
+	registry.MustRegister(undescribed(func(metrics chan<- prometheus.Metric) {
+		collect(func(desc *prometheus.Desc, value float64, labels ...string) {
+			metric, err := prometheus.NewConstMetric(desc, prometheus.GaugeValue, value, labels...)
+			if err != nil {
+				metric = prometheus.NewInvalidMetric(desc, err)
+			}
+			metrics <- metric
+		})
 	}))
-	page := promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
-	return func(w http.ResponseWriter, r *http.Request) error {
-		// A scrape holds all of its series until it has been read. Their keys are those of the kept answers, and not copies.
-		const seriesBytes = 500
-		bytes := 0
-		for _, s := range n.standing {
-			bytes += seriesBytes * s.series
-		}
-		if err := engine.Reserve(r.Context(), bytes); err != nil {
-			return err
-		}
-		page.ServeHTTP(w, r)
-		return nil
-	}
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	return nil
 }
 
-func (n *Node) collectStanding(s *standingQuestion, metrics chan<- prometheus.Metric) {
-	gauge := func(desc *prometheus.Desc, value float64, labels ...string) {
-		metric, err := prometheus.NewConstMetric(desc, prometheus.GaugeValue, value, append([]string{s.name}, labels...)...)
-		if err != nil {
-			metric = prometheus.NewInvalidMetric(desc, err)
+// An undescribed collector is not run as it is registered.
+type undescribed func(chan<- prometheus.Metric)
+
+func (undescribed) Describe(chan<- *prometheus.Desc)           {}
+func (c undescribed) Collect(metrics chan<- prometheus.Metric) { c(metrics) }
+
+// serveStandingMetrics serves the newest answers. They have a page of their own, since their
+// keys come and go: an operator may want to keep them for less long than the coordinator's health.
+func (n *Node) serveStandingMetrics(w http.ResponseWriter, r *http.Request) error {
+	label := func(key string) string { return maskTokens(n.config.Identity.Secret(), key) }
+	// Whole keys are off because Prometheus would keep and show signed URLs. Ask for them where queries hold no secrets (journal 502).
+	if r.URL.Query().Get("keys") == "whole" {
+		label = func(key string) string { return key }
+	}
+	file, series := n.standing.Load(), 1
+	for _, s := range file.questions {
+		series += s.series
+	}
+	return scrape(w, r, series, func(gauge gauger) {
+		if n.config.StandingFile != "" {
+			gauge(fileDesc, oneIf(file.failure == nil))
 		}
-		metrics <- metric
+		for _, s := range file.questions {
+			n.collectStanding(s, gauge.of(s.name), label)
+		}
+	})
+}
+
+// longestShown is the longest value in a key's query that is taken to be no secret.
+const longestShown = 8
+
+// maskTokens replaces each longer value by a keyed hash of it. Keys stay distinct, since a hash is itself longer than that.
+func maskTokens(secret item.Secret, key string) string {
+	path, query, found := strings.Cut(key, "?")
+	if !found {
+		return key
 	}
+	parameters := strings.Split(query, "&")
+	for i, parameter := range parameters {
+		// A token may stand alone, and end in the padding of base64.
+		name, value, _ := strings.Cut(parameter, "=")
+		if name += "="; strings.Trim(value, "=") == "" {
+			name, value = "", parameter
+		}
+		if len(value) > longestShown {
+			parameters[i] = fmt.Sprintf("%s~%x", name, secret.ID([]byte(value)).Append(nil)[:6])
+		}
+	}
+	return path + "?" + strings.Join(parameters, "&")
+}
+
+func (n *Node) collectStanding(s *standingQuestion, gauge gauger, label func(key string) string) {
 	state := n.stateOf(s)
-	a := state.answer
+	a, traffic := state.answer, state.traffic
 	if n.ledger.Outdated() != nil {
-		a = nil
+		a, traffic = nil, nil
 	}
-	gauge(upDesc, oneIf(a != nil && state.failure == nil))
+	gauge(upDesc, oneIf((a != nil || traffic != nil) && state.failure == nil))
+	if traffic != nil {
+		gauge(ageDesc, n.ageSeconds(state))
+		gauge(exactDesc, oneIf(traffic.Status == client.Exact))
+		gauge(missingDesc, float64(len(traffic.Missing)))
+		gauge(doubtDesc, oneIf(traffic.Unverified != nil))
+	}
 	if a == nil {
 		return
 	}
@@ -135,26 +201,33 @@ func (n *Node) collectStanding(s *standingQuestion, metrics chan<- prometheus.Me
 	for counter, partial := range a.PartlyCounted {
 		gauge(partlyDesc, float64(partial.Branches), counter)
 	}
+	for by, sources := range a.Sources {
+		for _, source := range sources[:min(namedSources, len(sources))] {
+			gauge(sourceDesc, source.Traffic, by, source.Value)
+			gauge(sourceMissingDesc, float64(source.Missing), by, source.Value)
+		}
+	}
 	for _, it := range a.Items {
-		gauge(rankDesc, float64(it.Rank), it.Key)
-		gauge(certainDesc, oneIf(it.Certain), it.Key)
-		gauge(amongDesc, oneIf(it.CertainAmongAnswered), it.Key)
+		key := label(it.Key)
+		gauge(rankDesc, float64(it.Rank), key)
+		gauge(certainDesc, oneIf(it.Certain), key)
+		gauge(amongDesc, oneIf(it.CertainAmongAnswered), key)
 		if total := it.AnsweredTotal(); total != nil {
-			gauge(totalDesc, toFloat(*total, big.ToNegativeInf), it.Key)
+			gauge(totalDesc, toFloat(*total, big.ToNegativeInf), key)
 		}
 		ratios := cmp.Or(it.Answered, &client.Answered{})
 		if len(a.Missing) == 0 {
 			ratios = &client.Answered{HitRatio: it.HitRatio, ByteHitRatio: it.ByteHitRatio}
 		}
 		if ratios.HitRatio != nil {
-			gauge(hitRatioDesc, *ratios.HitRatio, it.Key)
+			gauge(hitRatioDesc, *ratios.HitRatio, key)
 		}
 		if ratios.ByteHitRatio != nil {
-			gauge(byteHitRatioDesc, *ratios.ByteHitRatio, it.Key)
+			gauge(byteHitRatioDesc, *ratios.ByteHitRatio, key)
 		}
 		for counter, b := range boundsOf(a.By, it) {
-			gauge(lowerDesc, toFloat(b.Lower, big.ToNegativeInf), it.Key, counter)
-			gauge(upperDesc, atMost(b.Upper), it.Key, counter)
+			gauge(lowerDesc, toFloat(b.Lower, big.ToNegativeInf), key, counter)
+			gauge(upperDesc, atMost(b.Upper), key, counter)
 		}
 	}
 }

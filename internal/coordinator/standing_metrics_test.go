@@ -2,11 +2,13 @@ package coordinator
 
 import (
 	"math/big"
+	"regexp"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
 )
 
 func TestBoundsStillHoldAsFloats(t *testing.T) {
@@ -17,4 +19,25 @@ func TestBoundsStillHoldAsFloats(t *testing.T) {
 			t.Fatalf("%d is served as %f to %f", n, lower, upper)
 		}
 	})
+}
+
+func TestTokensStayOutOfLabels(t *testing.T) {
+	hash := regexp.MustCompile(`~[0-9a-f]{12}`)
+	seen := map[string]bool{}
+	for key, want := range map[string]string{
+		"/a/a-long-path-with=signs&more":  "/a/a-long-path-with=signs&more",
+		"/p?id=12345678&v=&w":             "/p?id=12345678&v=&w",
+		"/s.ts?id=1&token=39dd0a77c1":     "/s.ts?id=1&token=HASH",
+		"/s.ts?id=1&token=39dd0a77c2":     "/s.ts?id=1&token=HASH",
+		"/s.ts?c2VjcmV0c2VjcmV0MQ==":      "/s.ts?HASH",
+		"/s.ts?hdnts=exp=1~hmac=00ff&a=b": "/s.ts?hdnts=HASH&a=b",
+	} {
+		label := maskTokens(item.Secret{}, key)
+		if got := hash.ReplaceAllString(label, "HASH"); got != want || seen[label] {
+			t.Errorf("%s is shown as %s, want a new %s", key, label, want)
+		}
+		if seen[label] = true; label != key && maskTokens(item.Secret{}, label) == label {
+			t.Errorf("a visitor can ask for %s, and so make two series alike", label)
+		}
+	}
 }

@@ -27,6 +27,9 @@ func (p Page) Traffic(q client.Question, t *client.Traffic, limit int) string {
 	if t.Status != client.Exact {
 		title, style = "INCOMPLETE: "+title, warning
 	}
+	if t.AgeSeconds >= 1 {
+		title += fmt.Sprintf(", as of %s ago", age(t.AgeSeconds))
+	}
 	header, cells := trafficColumns(t)
 	var rows [][]string
 	shown := t.Groups[:min(limit, len(t.Groups))]

@@ -175,7 +175,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
-        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
+        "200": {description: The answer., content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Answer"}, {$ref: "#/components/schemas/Traffic"}]}}}}
         "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -185,8 +185,20 @@ paths:
       operationId: standingMetrics
       summary: The newest answers to the standing questions, for Prometheus
       description: Needs `ask`.
+      parameters:
+        - {name: keys, in: query, description: "Without `whole`, each value of over 8 bytes in a key's query is replaced by a hash, since it may be a token.", schema: {type: string, enum: [whole]}}
       responses:
-        "200": {description: "At most 10,000 series, named `treetop_standing_*`.", content: {text/plain: {schema: {type: string}}}}
+        "200": {description: "At most 15,000 series, named `treetop_standing_*`.", content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /metrics/branches:
+    get:
+      tags: [coordinator]
+      operationId: branchMetrics
+      summary: Each branch's state, and the standing questions about traffic, for Prometheus
+      description: Needs `ask`. No branch is asked anything.
+      responses:
+        "200": {description: "Series named `treetop_branch_*` and `treetop_traffic_*`.", content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/questions:
@@ -952,6 +964,7 @@ components:
         groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
         total: {description: All the branches that the question covers., allOf: [{$ref: "#/components/schemas/Group"}]}
         seconds: {type: number, description: "How much of the window had passed, if it has a start."}
+        age_seconds: {type: number, description: Only in the kept answer to a standing question.}
         rounds: {type: integer}
         snapshots: {$ref: "#/components/schemas/Snapshots"}
         missing: {$ref: "#/components/schemas/Missing"}

@@ -232,6 +232,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("coordinator", "/v1/standing/hot", 200)
 	a.get("coordinator", "/v1/standing/nowhere", 503)
 	a.get("coordinator", "/metrics/standing", 200)
+	a.get("coordinator", "/metrics/branches", 200)
 	a.get("coordinator", "/v1/fleet", 200)
 
 	// A log has a gap, and gives only the bytes served.

@@ -44,6 +44,8 @@ type rig struct {
 	// retention and etcd are for the nodes started from now on.
 	retention time.Duration
 	etcd      []string
+	// prometheus is the address of the one that was started last.
+	prometheus string
 }
 
 // newRig makes a roster of the named branches, and starts nothing.

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -40,6 +41,8 @@ func guideExample(t *testing.T, language string, i int) string {
 // startPrometheus runs a real one with the guide's settings, and returns a function that waits for a query to give "label=value …".
 func (r *rig) startPrometheus(program, target string) (await func(query, label, want string)) {
 	settings := strings.NewReplacer("127.0.0.1:7070", strings.TrimPrefix(target, "http://"), "scrape_interval: 1m", "scrape_interval: 200ms").Replace(guideExample(r.T, "yaml", 0))
+	settings += fmt.Sprintf("  - {job_name: treetop-coordinator, scrape_interval: 200ms, static_configs: [{targets: [%q]}]}\n", strings.TrimPrefix(target, "http://"))
+	settings += fmt.Sprintf("global: {evaluation_interval: 200ms}\nrule_files: [%q]\n", must(filepath.Abs("../../deploy/alerts.yml"))(r))
 	r.check(os.WriteFile(r.path("prometheus.yml"), []byte(settings), 0o600))
 	cmd := exec.CommandContext(r.Context(), program, "--config.file", r.path("prometheus.yml"), "--storage.tsdb.path", r.path("prometheus"), "--web.listen-address", "127.0.0.1:0")
 	log := must(cmd.StderrPipe())(r)
@@ -54,6 +57,7 @@ func (r *rig) startPrometheus(program, target string) (await func(query, label, 
 		listening = regexp.MustCompile(`msg="Listening on".* address=(\S+)`).FindStringSubmatch(lines.Text())
 	}
 	go io.Copy(io.Discard, log)
+	r.prometheus = "http://" + listening[1]
 
 	return func(query, label, want string) {
 		r.Helper()

@@ -144,6 +144,12 @@ function cellsOf(members, size, scale) {
 
 const figureOf = (scale, b) => (traffic.has(b.name) ? scale.cell(traffic.get(b.name)) : "unknown");
 
+// topKeysOf leads to a branch's top keys, in the counter and the window that explain its colour.
+function topKeysOf(b) {
+  const by = figures[colour.value]?.by;
+  return address.afresh({ view: "top", where: [`name=${b.name}`], ...(by && { by, last: period.value }) });
+}
+
 const countOut = (members) => members.filter((b) => b.state !== "up").length;
 
 function drawMap() {
@@ -162,6 +168,11 @@ function drawMap() {
 
   const cell = ([b, ...others]) => set(scale && b.state === "up" ? shaded(scale, scale.of(b)) : el(`span.cell.${condition(b)}`), {
     title: safe([b, ...others].map((m) => `${m.name}: ${m.state}, ${rate(kbps(m))}, ${m.rtt_ms.toFixed(0)} ms${scale?.cell ? `, ${figureOf(scale, m)}` : ""}`).join("; ")),
+    onclick(event) {
+      if (!scale?.by || others.length > 0) return;
+      event.stopPropagation();
+      address.go(topKeysOf(b));
+    },
   });
   const map = byId("map");
   const focused = [...map.children].indexOf(document.activeElement);
@@ -208,10 +219,7 @@ function drawList(again) {
   const chosen = figures[colour.value];
   const found = branches.filter(matcher(filter.value.trim()))
     .sort(chosen ? worstFirst(chosen) : (a, b) => conditions.indexOf(condition(a)) - conditions.indexOf(condition(b)));
-  const link = (b) => {
-    const changes = address.afresh({ view: "top", where: [`name=${b.name}`], ...(chosen && { by: chosen.by, last: period.value }) });
-    return set(el("a", b.name), { href: address.link(changes), onclick: (event) => address.follow(event, changes) });
-  };
+  const link = (b) => set(el("a", b.name), { href: address.link(topKeysOf(b)), onclick: (event) => address.follow(event, topKeysOf(b)) });
   const row = (b) => el("tr",
     el("td", link(b)),
     el("td", el(`span.tag.${b.state}`, b.state)),

@@ -205,7 +205,7 @@ function drawSummary({ panels, ratio, label, sources, branches, outdated }) {
 
 function drawStanding(card, questions) {
   const row = ({ name, query, status, age_seconds, error }) => el("tr",
-    el("td", set(el("a", name), { href: `?view=top&${query}` }), error && el("div.note", error)),
+    el("td", set(el("a", name), { href: query.startsWith("traffic?") ? "?view=fleet&colour=link_share" : `?view=top&${query}` }), error && el("div.note", error)),
     el("td.number.soft", status && `${age(age_seconds)} old`),
     el("td.number", el(status === "exact" ? "span.tag.up" : "span.tag", status ?? "no answer")));
   refill(card, el("header", el("h2", "Standing questions")), el("table.sources", el("tbody", questions.map(row)))).hidden = questions.length === 0;

@@ -1,0 +1,97 @@
+package coordinator
+
+// Series that name a branch. They are not on /metrics, which anybody may read, and which would grow with the roster.
+
+import (
+	"math/big"
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
+)
+
+// staleAfter so many turns without a new answer, a question's traffic is no longer exported.
+const staleAfter = 5
+
+func trafficSeries(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("treetop_traffic_"+name, help, append([]string{"question", "group", "branch", "region"}, labels...), nil)
+}
+
+var (
+	branchUpDesc      = prometheus.NewDesc("treetop_branch_up", "1 if the branch is up, and 0 if it is down or behind.", []string{"branch", "region"}, nil)
+	branchBehindDesc  = prometheus.NewDesc("treetop_branch_behind", "1 for each branch that is behind.", []string{"branch", "region"}, nil)
+	branchWarningDesc = prometheus.NewDesc("treetop_branch_warning", "1 for each warning that a branch has.", []string{"branch", "region", "code"}, nil)
+
+	groupMissingDesc = trafficSeries("missing_branches", "The group's branches that are missing from the answer. The other series are over those that answered.")
+	groupSumDesc     = trafficSeries("sum", "A counter's sum in the window, unless some batch left it out. Only a question whose window has no start has it.", "counter")
+	groupRateDesc    = trafficSeries("per_second", "A counter's sum in the window, divided by the window's length, unless some batch left it out.", "counter")
+	groupLinkDesc    = trafficSeries("link_share", "The part of the roster's rates that bytes_missed took in the window.")
+	groupHitsDesc    = trafficSeries("hit_ratio", "The share of the requests that were not misses.")
+	groupBytesDesc   = trafficSeries("byte_hit_ratio", "The share of the bytes that were saved.")
+)
+
+func (n *Node) serveBranchMetrics(w http.ResponseWriter, r *http.Request) error {
+	current := n.ledger.Roster()
+	region, _ := (&answer.Roster{Labels: current.Labels}).Label("region")
+	// Few branches have warnings.
+	series, answers := 2*len(current.Entries), map[string]*client.Traffic{}
+	for _, s := range n.standingQuestions() {
+		state := n.stateOf(s)
+		// These series have no age beside them, so an old answer must not pass for the present.
+		stale := state.failure != nil && n.ageSeconds(state) > staleAfter*n.config.StandingEvery.Seconds()
+		if t := state.traffic; t != nil && !stale && n.ledger.Outdated() == nil {
+			series, answers[s.name] = series+len(t.Groups)*(4+len(n.config.Counters)), t
+		}
+	}
+	return scrape(w, r, series, func(gauge gauger) {
+		// Until the branches have had time to connect, all would seem to be down.
+		if n.caughtUp.Load() && n.awaited() == nil {
+			for _, b := range n.fleet.Branches().Branches {
+				collectBranch(b, gauge.of(b.Name, b.Labels[region]))
+			}
+		}
+		for question, t := range answers {
+			for _, g := range t.Groups {
+				labels := map[string]string{region: g.Labels[region]}
+				labels[t.Group] = g.Name
+				collectGroup(g, t.Seconds, gauge.of(question, g.Name, labels[nameLabel], labels[region]))
+			}
+		}
+	})
+}
+
+func collectBranch(b client.Branch, gauge gauger) {
+	gauge(branchUpDesc, oneIf(b.State == client.StateUp))
+	if b.State == client.StateBehind {
+		gauge(branchBehindDesc, 1)
+	}
+	codes := map[string]bool{}
+	for _, w := range b.Warnings {
+		codes[w.Code] = true
+	}
+	for code := range codes {
+		gauge(branchWarningDesc, 1, code)
+	}
+}
+
+// collectGroup gives no figure that is not known, so that a branch which is away is no quiet one.
+func collectGroup(g client.Group, seconds float64, gauge gauger) {
+	gauge(groupMissingDesc, float64(g.Missing))
+	for desc, ratio := range map[*prometheus.Desc]*float64{groupLinkDesc: g.LinkShare, groupHitsDesc: g.HitRatio, groupBytesDesc: g.ByteHitRatio} {
+		if ratio != nil {
+			gauge(desc, *ratio)
+		}
+	}
+	for counter, b := range g.Counters {
+		switch sum := toFloat(b.Lower, big.ToNegativeInf); {
+		case g.Answered == 0 || slices.Contains(g.PartlyCounted, counter):
+		case seconds > 0:
+			gauge(groupRateDesc, sum/seconds, counter)
+		default:
+			gauge(groupSumDesc, sum, counter)
+		}
+	}
+}
