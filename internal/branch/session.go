@@ -16,6 +16,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/window"
@@ -31,13 +32,15 @@ var (
 
 // A session serves one connection to a coordinator.
 type session struct {
-	node *Node
+	node   *Node
+	callee wire.Callee
 	// pins is replaced only by the hello, which comes before any read.
 	pins *pinSet
 	// counters is how many the coordinator has. That differs from the branch while some are being added.
 	counters atomic.Int64
 	feeds    feedTeller
 	debts    debtTeller
+	recaps   outline.Teller
 	// epoch is the one that the hello's reply named.
 	epoch atomic.Uint64
 	// known is a seq that the coordinator has said that it has seen.
@@ -61,14 +64,14 @@ func (s *session) Close() {
 // Serve implements link.Handler.
 func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) error) error {
 	request := &wire.Request{}
-	if err := proto.Unmarshal(body, request); err != nil {
-		return fmt.Errorf("the request is malformed: %w", err)
+	answering, err := s.callee.Hear(body, request)
+	if err != nil {
+		return fmt.Errorf("the request cannot be read: %w", err)
 	}
 	s.node.clockOffset.Store(int64(s.node.config.Now().Sub(time.UnixMilli(request.SentAtMillis))))
-	r := &replier{node: s.node, feeds: &s.feeds, debts: &s.debts, request: request, transmit: send, epoch: s.epoch.Load()}
+	r := &replier{node: s.node, feeds: &s.feeds, debts: &s.debts, request: request, answering: answering, transmit: send, epoch: s.epoch.Load()}
 	r.heard, r.clocks = s.node.hearTime(request)
 	s.known.Store(max(s.known.Load(), request.KnownSeq))
-	var err error
 	if reads := request.GetReads(); reads != nil {
 		if err := s.node.shippers.wait(ctx); err != nil {
 			return err
@@ -108,8 +111,7 @@ func (n *Node) hearTime(request *wire.Request) (store.Heard, *wire.Clocks) {
 		correction = &store.Correction{Uptime: time.Duration(c.UptimeMillis) * time.Millisecond, Time: time.UnixMilli(c.TimeMillis)}
 	}
 	heard := n.store.HearRequest(time.UnixMilli(request.SentAtMillis), request.KnownSeq, correction)
-	// A request without a time gives the branch's clocks nothing to disagree with.
-	if heard.WallAgrees || request.SentAtMillis == 0 {
+	if heard.WallAgrees {
 		return heard, nil
 	}
 	return heard, &wire.Clocks{UptimeMillis: heard.Uptime.Elapsed.Milliseconds(), TimeMillis: heard.Wall.UnixMilli()}
@@ -132,6 +134,14 @@ func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads)
 	}
 	if pins[0].Behind() {
 		return errBehind
+	}
+	// New filters share a pass over the keys if their tables are open when it runs. A failure is met again below.
+	for i, read := range reads.Reads {
+		if selection := read.Selection.Item(); i > 0 && selection.Filter != (item.Filter{}) {
+			if table, err := pins[i].Select(selection); err == nil {
+				defer table.Close()
+			}
+		}
 	}
 	reply := &wire.Reply{}
 	for i, read := range reads.Reads {
@@ -192,13 +202,15 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 		}
 		return err
 	}
-	roofs, roofsSince := roofsOf(p, read.Ask.GetRoofs())
+	first := p.rounds.Load() == 1
 	tell := func(tell *wire.Tell) error {
-		tell.Roofs, tell.RoofsSinceSeq, roofs, roofsSince = roofs, roofsSince, nil, 0
 		tell.Unnamed, tell.LostSince, tell.LostUntil = report.TellUnnamed(unnamed), table.Lost().Since, table.Lost().Until
 		// A table that met damage gives zeros, and those must never leave the branch.
 		if err := failure(); err != nil {
 			return err
+		}
+		if first {
+			tell.Recap, first = s.recaps.Tell(p.Snapshot, read.Ask.GetRecap(), s.node.hello.HourSeconds), false
 		}
 		return send(&wire.Part{SinceSeq: table.SinceSeq(), Ahead: p.Seq() - table.Seq(), Tell: tell})
 	}
@@ -221,30 +233,6 @@ func (s *session) byName(t *store.Table, unnamed item.Level) report.Table {
 		return t
 	}
 	return report.Without(t, s.node.config.Identity.Secret().ID([]byte(item.OtherKey)))
-}
-
-// roofsOf returns a level that bounds every key in each of the first counters, or nil if one cannot be read or has none. The read may not need that counter.
-func roofsOf(p *pin, counters uint32) (levels []byte, sinceSeq uint64) {
-	if counters == 0 {
-		return nil, 0
-	}
-	unnamed, err := p.Unnamed(item.Selection{})
-	if err != nil {
-		return nil, 0
-	}
-	for counter := range int(min(counters, item.MaxCounters)) {
-		table, err := p.Select(item.Selection{Counter: counter})
-		if err != nil {
-			return nil, 0
-		}
-		roof, bounded := report.RoofWith(table, unnamed, counter)
-		levels, sinceSeq, err = append(levels, byte(roof)), table.SinceSeq(), table.Err()
-		table.Close()
-		if err != nil || !bounded {
-			return nil, 0
-		}
-	}
-	return levels, sinceSeq
 }
 
 // serveFresh serves the requests that are answered from a snapshot of their own.
@@ -317,17 +305,18 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed item.U
 // A replier sends the pages of one reply. The first carries the snapshot and the
 // standing, even if it is a refusal: that is how a coordinator learns of both.
 type replier struct {
-	node     *Node
-	feeds    *feedTeller
-	debts    *debtTeller
-	request  *wire.Request
-	epoch    uint64
-	heard    store.Heard
-	clocks   *wire.Clocks
-	transmit func([]byte) error
-	snapshot *wire.Snapshot
-	standing *wire.Standing
-	gaps     []window.Gap
+	node      *Node
+	feeds     *feedTeller
+	debts     *debtTeller
+	request   *wire.Request
+	epoch     uint64
+	heard     store.Heard
+	clocks    *wire.Clocks
+	answering *wire.Answering
+	transmit  func([]byte) error
+	snapshot  *wire.Snapshot
+	standing  *wire.Standing
+	gaps      []window.Gap
 	// broken means that the call can carry nothing more.
 	broken bool
 }
@@ -368,7 +357,7 @@ func (r *replier) send(reply *wire.Reply) error {
 		r.standing.Feeds = r.feeds.tell(r.node.feeds, r.gaps, r.request.GetReads() != nil)
 	}
 	reply.Snapshot, reply.Standing, r.snapshot, r.standing = r.snapshot, r.standing, nil, nil
-	body, err := proto.Marshal(reply)
+	body, err := r.answering.Write(reply)
 	if err == nil {
 		err = r.transmit(body)
 	}
@@ -383,7 +372,7 @@ func (n *Node) troubles() uint32 {
 	if health.DiskError != nil || health.Damage != nil {
 		sum |= wire.Trouble_TROUBLE_DISK
 	}
-	if health.NearKeyLimit() {
+	if health.NearKeyLimit() || health.DiskLow {
 		sum |= wire.Trouble_TROUBLE_NEARLY_FULL
 	}
 	if health.Unvouched() {

@@ -14,8 +14,8 @@ import (
 // A coordinator has one limit on its memory. The connections take their part of
 // it, the garbage collector needs room, and the scheduler spends the rest.
 const (
-	// baseBytes and branchBytes are what a coordinator holds with no view and no question.
-	baseBytes, branchBytes = 64 << 20, 32 << 10
+	// baseBytes and branchBytes are what a coordinator holds with no view and no question. A branch's record takes up to 12 KB of that.
+	baseBytes, branchBytes = 64 << 20, 60 << 10
 	// programBytes is for the program's own code and tables, which the garbage collector does not count.
 	programBytes = 32 << 20
 	// liveFraction is the part of the collector's limit that may be in use. Garbage fills the rest between collections.
@@ -56,7 +56,7 @@ func (s *Scheduler) cacheBytes() (size int) {
 	for _, c := range s.counters {
 		size += c.catalogueBytes + c.watcherBytes
 	}
-	return size + s.remnantBytes
+	return size + s.shelfBytes
 }
 
 // unpacked is how many times its size on the wire a reply takes in memory, with what is made of it. A report stays packed, and takes less.
@@ -231,10 +231,10 @@ func (s *Scheduler) makeRoom(now time.Time, more int) {
 
 // shrink returns the bytes that a change to the view frees.
 func (s *Scheduler) shrink(v *view, change func(*view)) int {
-	before := v.bytes + s.remnantBytes
+	before := v.bytes
 	change(v)
 	v.measure()
-	return before - v.bytes - s.remnantBytes
+	return before - v.bytes
 }
 
 // coarsenLargest cuts down a report that takes more memory than all the rest of its view's, and returns the bytes that this frees.
@@ -277,9 +277,8 @@ func (s *Scheduler) halve(v *view) {
 		}
 	}
 	slices.SortFunc(present, func(a, b int) int { return cmp.Compare(takes[a], takes[b]) })
-	dropped := make([]*report.Report, len(v.reports))
 	for _, number := range present[:len(present)/2] {
-		dropped[number], v.reports[number] = v.reports[number].Report, kept{}
+		s.letGo(number, v.reports[number].Report)
+		v.reports[number] = kept{}
 	}
-	s.leave(v, dropped)
 }

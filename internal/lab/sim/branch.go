@@ -5,14 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/lab/workload"
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -112,7 +111,9 @@ func needsDisk(selected map[item.Selection]bool, reads *wire.Reads, keys int, hu
 // A session is the branch's side of one connection. It belongs to the branch's work in the pool.
 type session struct {
 	branch *branch
+	callee wire.Callee
 	pins   map[uint64]pin
+	recaps outline.Teller
 	// mostReads is the most round trips that any one pin has served.
 	mostReads int
 	// keysRead counts the keys that the last request has read.
@@ -134,13 +135,14 @@ type answerer interface {
 // Reporters has one for each of its reads.
 func (s *session) serve(now time.Time, reporters func(read int) answerer, body []byte) (pages [][]byte) {
 	request := &wire.Request{}
-	if err := proto.Unmarshal(body, request); err != nil {
+	answering, err := s.callee.Hear(body, request)
+	if err != nil {
 		s.branch.fleet.failf("a request is malformed: %v", err)
 	}
 	reads, reply := request.GetReads(), &wire.Reply{}
 	s.keysRead = 0
 	send := func() {
-		page, err := proto.Marshal(reply)
+		page, err := answering.Write(reply)
 		if err != nil {
 			s.branch.fleet.failf("a reply cannot be encoded: %v", err)
 		}
@@ -158,13 +160,15 @@ func (s *session) serve(now time.Time, reporters func(read int) answerer, body [
 	seq := s.branch.seqAt(takenAt)
 	reply.Snapshot = (&wire.Snapshot{Seq: seq, TakenAtMillis: takenAt.UnixMilli()})
 	if reads.Take {
-		reply.Standing = (&wire.Standing{})
-		if seq > request.KnownSeq {
-			reply.Standing.Progress = map[string]uint64{workload.Producer: seq}
-		}
+		reply.Standing = s.branch.standing(seq, request.KnownSeq)
 	}
 	for i, read := range reads.Reads {
+		var recap *wire.Recap
+		if reads.Take {
+			recap = s.recaps.Tell(recapped{s.branch, seq, takenAt}, read.Ask.Recap, s.branch.fleet.hour())
+		}
 		err := s.read(now, reporters(i), seq, read, func(part *wire.Part) {
+			part.Tell.Recap, recap = recap, nil
 			reply.Parts = append(reply.Parts, part)
 			if part.Tell.More {
 				send()
@@ -223,14 +227,10 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 	if _, ok := b.fleet.library.numbers[selection.Prefix]; !ok {
 		return fmt.Errorf("the traffic has no directory %q", selection.Prefix)
 	}
-	var roofs []byte
-	for counter := range int(read.Ask.GetRoofs()) {
-		roofs = append(roofs, byte(report.RoofLevel(b.countsOf(item.Selection{}, seq).table(now, item.Selection{Counter: counter}, counter))))
-	}
 	since, end := b.span(selection, seq)
 	var unnamed item.Unnamed
 	tell := func(tell *wire.Tell) error {
-		tell.Roofs, tell.Unnamed, roofs = roofs, report.TellUnnamed(unnamed), nil
+		tell.Unnamed = report.TellUnnamed(unnamed)
 		send(&wire.Part{SinceSeq: since, Ahead: seq - end, Tell: tell})
 		return nil
 	}
