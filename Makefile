@@ -11,7 +11,7 @@ build:
 
 # A small fleet on slow links, with live traffic, until Ctrl-C.
 demo: build
-	bin/treetop lab up --coordinators-at 127.0.0.1:7070
+	bin/treetop lab demo --coordinators-at 127.0.0.1:7070
 
 # Every test, with none skipped for want of a program. Some run the built
 # binary, whose sources Go's cache of results cannot see: hence -count=1.

@@ -21,6 +21,8 @@ const (
 type HistoryQuestion struct {
 	// It is about one Key, or else about the sum of all the keys that start with Prefix, which may be empty.
 	Key, Prefix string
+	// By keeps only one counter. Without a Key that is so many times less work for every branch.
+	By string
 	// Period is Hour if empty.
 	Period Period
 	// Points is how many periods, the present one included: up to 24 of five minutes, 48 hours or 35 days. Zero means 12, 24 or 7.
@@ -65,6 +67,7 @@ func (c *Client) History(ctx context.Context, q HistoryQuestion) (*History, erro
 	v := Question{Where: q.Where, Wait: q.Wait}.scope()
 	set(v, "key", q.Key, q.Key != "")
 	set(v, "prefix", q.Prefix, q.Prefix != "")
+	set(v, "by", q.By, q.By != "")
 	set(v, "period", string(q.Period), q.Period != "")
 	set(v, "points", strconv.Itoa(q.Points), q.Points != 0)
 	set(v, "snapshots", "false", q.NoSnapshots)

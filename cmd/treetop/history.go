@@ -36,7 +36,7 @@ When branches are missing from a period its totals are only lower bounds, and th
 	flags.StringVar((*string)(&h.question.Period), "period", string(client.Hour), "5m, `hour` or day")
 	flags.StringVar(&h.question.Prefix, "prefix", "", "add up the keys that start with this `text`")
 	flags.IntVar(&h.question.Points, "points", 0, "how many periods: up to 24 of 5m, 48 hours or 35 days (default 12, 24 or 7)")
-	flags.StringVar(&h.by, "by", "", "the `counter` that the bars show (default bytes_saved)")
+	flags.StringVar(&h.by, "by", "", "the `counter` that the bars show (default bytes_saved); without a key only that is read, which is faster")
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&h.question.Wait, "wait", 0, "wait up to this long for slow branches")
 	h.register(cmd)
@@ -59,6 +59,9 @@ func (h *historyCommand) run(cmd *cobra.Command, args []string) error {
 	defer c.Close()
 	q, out := h.question, cmd.OutOrStdout()
 	q.Where, q.NoSnapshots = h.where, h.output != outputJSON
+	if q.Key == "" {
+		q.By = h.by
+	}
 	history, err := c.History(cmd.Context(), q)
 	if err != nil {
 		return blameUsage(err)

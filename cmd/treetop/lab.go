@@ -11,7 +11,7 @@ func newLabCommand() *cobra.Command {
 		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	// Starting a fleet.
-	cmd.AddCommand(newLabUpCommand())
+	cmd.AddCommand(newLabDemoCommand(), newLabUpCommand())
 
 	// Measuring it.
 	cmd.AddCommand(newLabBenchCommand(), newLabSimCommand(), newLabTargetsCommand(), newLabSearchCommand(), newLabCompareCommand())

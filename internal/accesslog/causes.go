@@ -33,6 +33,7 @@ var (
 	errWhichCache = errors.New("a line has cache statuses that disagree: label this cache's own cache=, or give --pattern")
 	errNoSize     = errors.New("a line has no size: add one labelled bytes=, or give --pattern")
 	errWhichSize  = errors.New("it is unclear which number is the size: label it bytes=, or give --pattern")
+	errNoStatus   = errors.New("a line has no HTTP status: add one named status, or give --pattern")
 	errNoField    = errors.New("a line lacks the field of a counter")
 )
 

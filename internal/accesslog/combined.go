@@ -42,11 +42,14 @@ func (p *Parser) readCombined(line string) error {
 	}
 	e.ended, e.status, e.escaped = c.time(), some(fields[c.status].text), true
 	afterSize, err := p.findSize(&c)
-	if status, _ := statusCode(e.status.text); err != nil || !isSuccess(status) {
+	status, _ := statusCode(e.status.text)
+	if err != nil || !isSuccess(status) && !p.countsError(status) {
 		return err // the request of an error may be anything, as a port scan's is
 	}
 	e.method, e.url = splitRequest(fields[c.request].text)
-	if e.url == "" {
+	if e.url == "" && !isSuccess(status) {
+		return nil
+	} else if e.url == "" {
 		return errNoScheme
 	}
 	for i := afterSize + 1; i < len(fields) && c.agent == 0; i++ {

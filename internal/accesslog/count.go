@@ -11,7 +11,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// The indexes of Measures.
+// The indexes of Measures, and then of ErrorCounters.
 const (
 	requests = iota
 	hits
@@ -19,6 +19,8 @@ const (
 	bytesServed
 	bytesSaved
 	bytesMissed
+	errors4xx
+	errors5xx
 )
 
 // maxValue refuses a size that only a damaged line could have, before it fills a counter for good.
@@ -68,12 +70,14 @@ func (p *Parser) count(r *Record) error {
 	if !served && !e.part {
 		e.saved = 0
 	}
-	if !served && e.fetched+e.saved == 0 {
+	// Unless its class is counted, an error that fetched nothing makes no key: a scanner's thousands of paths would each take a row.
+	failed := !e.part && p.countsError(r.Status) && e.asksForObject()
+	if !served && !failed && e.fetched+e.saved == 0 {
 		return errNoTraffic
 	}
 	key, err := p.key()
-	if err != nil && e.measured {
-		if e.fetched == 0 {
+	if err != nil && (e.measured || failed) {
+		if e.fetched == 0 && !failed {
 			return errNoTraffic
 		}
 		key, err, served, e.saved = noURLKey, nil, false, 0
@@ -85,8 +89,13 @@ func (p *Parser) count(r *Record) error {
 		return err
 	}
 
-	amounts := [...]uint64{bytesSaved: e.saved, bytesMissed: e.fetched}
+	amounts := [...]uint64{bytesSaved: e.saved, bytesMissed: e.fetched, errors5xx: 0}
 	var doubts [len(amounts)]error
+	if failed {
+		amounts[classOf(r.Status)] = 1
+	} else if !e.status.given && !e.part {
+		doubts[errors4xx], doubts[errors5xx] = errNoStatus, errNoStatus
+	}
 	if served {
 		size, ok := number(e.size.text)
 		if !ok {
@@ -117,7 +126,7 @@ func (p *Parser) count(r *Record) error {
 		var doubt error
 		if measure >= 0 {
 			p.values[i], doubt = amounts[measure], doubts[measure]
-			r.BytesServed = r.BytesServed || measure >= bytesSaved && !e.measured && doubt == nil
+			r.BytesServed = r.BytesServed || (measure == bytesSaved || measure == bytesMissed) && !e.measured && doubt == nil
 		} else if n, ok := number(e.own[i].text); !ok {
 			return errBadNumber
 		} else if e.own[i].given {
@@ -153,6 +162,13 @@ func (e *entry) asksForObject() bool {
 }
 
 var purges = []string{"PURGE", "SOFTPURGE", "BAN", "XKEY", "REFRESH", "INVALIDATE", "FLUSH", "EVICT", "EXPIRE"}
+
+// classOf returns the index of the counter of an error's status.
+func classOf(status int) int { return errors4xx + status/100 - 4 }
+
+func (p *Parser) countsError(status int) bool {
+	return 400 <= status && status < 600 && slices.Contains(p.measures, classOf(status))
+}
 
 func isSuccess(status int) bool { return 200 <= status && status < 400 }
 

@@ -26,7 +26,7 @@ type Rules struct {
 	// Pattern, if set, replaces detection. It is a regular expression with the named groups url or
 	// key, and perhaps host, method, status, bytes, cache and time.
 	Pattern string
-	// Counters are the fleet's counters to add to. One that is not in Measures takes its increment
+	// Counters are the fleet's counters to add to. One that fails IsMeasure takes its increment
 	// from the group or JSON field of its own name.
 	Counters []string
 	// DropQuery cuts each key at its first question mark.
@@ -40,6 +40,17 @@ var Formats = []string{"auto", "nginx", "varnish", "squid", "json"}
 
 // Measures are the counters whose increments follow from a line's sizes and cache status.
 var Measures = []string{"requests", "hits", "misses", "bytes", "bytes_saved", "bytes_missed"}
+
+// ErrorCounters count the replies of two classes of status. They are no defaults, since each takes a branch 8 bytes for every key,
+// with errors or without. Name them where that memory is to spare (journal 501).
+var ErrorCounters = []string{"errors_4xx", "errors_5xx"}
+
+// IsMeasure reports whether a counter is one of Measures or ErrorCounters.
+func IsMeasure(counter string) bool { return measureOf(counter) >= 0 }
+
+func measureOf(counter string) int {
+	return slices.Index(slices.Concat(Measures, ErrorCounters), counter)
+}
 
 // Help describes the formats, for a command's help.
 const Help = `An object's key is HOST/PATH?QUERY, with no scheme and no port, or /PATH?QUERY if the log has no
@@ -57,8 +68,8 @@ The format is detected, also behind the prefixes of syslog, journald and contain
            names that nginx, Caddy, Traefik, Envoy or ECS give them. With key in place of url,
            that is the key as it is.
 
-Counters: requests, hits, misses, bytes, bytes_saved, bytes_missed. Any other takes its
-increment from the JSON field, or the pattern's group, of its own name.`
+Counters: requests, hits, misses, errors_4xx, errors_5xx, bytes, bytes_saved, bytes_missed. Any
+other takes its increment from the JSON field, or the pattern's group, of its own name.`
 
 // Check says what is wrong with the rules, or returns nil.
 func (r Rules) Check() error {
@@ -87,12 +98,14 @@ func NewParser(r Rules) (*Parser, error) {
 	}
 	mayBeJSON := p.pattern == nil && slices.Contains([]string{"", "auto", "json"}, r.Format)
 	for _, counter := range r.Counters {
-		measure, lacking := slices.Index(Measures, counter), ""
+		measure, lacking := measureOf(counter), ""
 		p.measures = append(p.measures, measure)
 		switch {
 		case measure < 0 && !mayBeJSON && !p.hasGroup(counter):
 			lacking = counter
-		case measure >= bytesServed && p.pattern != nil && !p.hasGroup("bytes"):
+		case measure >= errors4xx && p.pattern != nil && !p.hasGroup("status"):
+			lacking = "status"
+		case bytesServed <= measure && measure <= bytesMissed && p.pattern != nil && !p.hasGroup("bytes"):
 			lacking = "bytes"
 		default:
 			continue

@@ -280,7 +280,12 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed item.U
 	if len(id) != item.IDBytes && !report.IsSums(id) {
 		return nil, errors.New("the lookup has no id")
 	}
+	asked := selection.Counter
 	for selection.Counter = range int(s.counters.Load()) {
+		if string(id) == item.AllKeysInOneCounter && selection.Counter != asked {
+			values = append(values, 0)
+			continue
+		}
 		table, err := snap.Select(selection)
 		if err != nil {
 			return nil, err

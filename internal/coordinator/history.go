@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -40,6 +41,13 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 			query.Failf("give key or prefix, not both")
 		}
 	}
+	by := query.Text("by")
+	if query.Has("by") {
+		counter := n.findCounter(query, "by", by)
+		if key == "" {
+			q.Key, q.Selection.Counter = item.AllKeysInOneCounter, counter
+		}
+	}
 	name := cmp.Or(client.Period(query.Text("period")), client.Hour)
 	period, known := periods[name]
 	if !known {
@@ -56,6 +64,9 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 
 	history := client.History{Status: client.Exact, Key: key, Prefix: q.Selection.Prefix, Period: name, Points: make([]client.Point, count)}
 	err := n.itemInPeriods(r.Context(), q, cmp.Or(period.hours*n.hourSeconds(), window.Step(n.hourSeconds())), int64(count), func(i int64, a *client.ItemAnswer) {
+		for _, counts := range []map[string]client.Count{a.Lower, a.Totals} {
+			maps.DeleteFunc(counts, func(counter string, _ client.Count) bool { return by != "" && counter != by })
+		}
 		history.Points[i] = client.Point{Status: a.Status, Since: *a.Since, Until: *a.Until, Lower: a.Lower, Totals: a.Totals, Missing: a.Missing, Unverified: a.Unverified, Coverage: a.Coverage}
 		if withSnapshots {
 			history.Points[i].Snapshots = a.Snapshots

@@ -127,6 +127,7 @@ paths:
       parameters:
         - {name: key, in: query, schema: {$ref: "#/components/schemas/Key"}}
         - {name: prefix, in: query, description: "In place of `key`: add up the keys that start with it. With neither, all keys.", schema: {type: string}}
+        - {name: by, in: query, description: "Give only this counter. Without `key` that is so many times less work for every branch.", schema: {type: string}}
         - {name: period, in: query, description: Days start at midnight UTC., schema: {type: string, enum: [5m, hour, day], default: hour}}
         - {name: points, in: query, description: "How many periods, the present one included: up to 24 of five minutes, 48 hours or 35 days. The default is 12, 24 or 7.", schema: {type: integer, minimum: 1, maximum: 48}}
         - {name: snapshots, in: query, description: "`false` leaves out the snapshots, which in a large fleet are nearly all of the reply.", schema: {type: boolean, default: true}}

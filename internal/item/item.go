@@ -47,8 +47,13 @@ func CheckKey(key []byte) error {
 // OtherKey is where a full branch counts the keys that it has no room for, if their producer allows that.
 const OtherKey = "(other)"
 
-// AllKeys takes a key's place in a question, and stands for the sum of all the selected keys. No key can be this.
-const AllKeys = "\x00"
+// These take a key's place in a question, and no key can be either.
+const (
+	// AllKeys stands for the sum of all the selected keys.
+	AllKeys = "\x00"
+	// AllKeysInOneCounter is that in the selection's counter, and 0 in the others. A branch scans its rows for each sum that is new to it.
+	AllKeysInOneCounter = "\x01"
+)
 
 // An ID stands for a key on the wire and in memory. Two keys with one ID are
 // taken to be impossible: among 10^10 keys the chance is below 10^-18.

@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"internal/lab/bench", "internal/lab/check", "internal/lab/compare", "internal/lab/launch/launchtest"},
 	{"internal/lab/sim"},
 	{"internal/lab/launch", "internal/lab/oracle"},
-	{"internal/lab/emulator", "internal/lab/operators", "internal/lab/rogue", "internal/lab/workload"},
+	{"internal/lab/demo", "internal/lab/emulator", "internal/lab/operators", "internal/lab/rogue", "internal/lab/workload"},
 	{"internal/lab/fault"},
 	{"internal/lab/netmodel"},
 	{"internal/doctor", "internal/oldlogs"},

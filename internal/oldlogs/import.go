@@ -63,7 +63,7 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 		return Progress{}, err
 	}
 	if config.Rules.Counters == nil {
-		config.Rules.Counters = slices.DeleteFunc(branch.Counters, func(name string) bool { return !slices.Contains(accesslog.Measures, name) })
+		config.Rules.Counters = slices.DeleteFunc(branch.Counters, func(name string) bool { return !accesslog.IsMeasure(name) })
 	}
 	files, err := survey(ctx, config.Paths, config.Rules)
 	if err != nil {

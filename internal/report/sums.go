@@ -7,16 +7,18 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// LookupOf returns what an ask's Lookup must be for a key: its id, or for item.AllKeys just that.
+// LookupOf returns what an ask's Lookup must be for a key: its id, or for item.AllKeys and its like just that.
 func LookupOf(secret item.Secret, key string) []byte {
-	if key == item.AllKeys {
+	if IsSums([]byte(key)) {
 		return []byte(key)
 	}
 	return secret.ID([]byte(key)).Append(nil)
 }
 
-// IsSums reports whether a lookup asks for each counter's sum over all the selected keys. Those may pass item.MaxValue.
-func IsSums(lookup []byte) bool { return string(lookup) == item.AllKeys }
+// IsSums reports whether a lookup asks for sums over all the selected keys. Those may pass item.MaxValue.
+func IsSums(lookup []byte) bool {
+	return string(lookup) == item.AllKeys || string(lookup) == item.AllKeysInOneCounter
+}
 
 // Sum returns the exact sum of a table's values, or math.MaxUint64 if it is no less. The selection must have no filter.
 func Sum(t Table) (sum uint64) {

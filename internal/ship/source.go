@@ -15,7 +15,7 @@ import (
 
 // source returns nil if the shipper adds only to counters of the fleet's own, which no spool has.
 func (r *replay) source(number uint64) *client.LogSource {
-	if !slices.ContainsFunc(r.Rules.Counters, func(counter string) bool { return slices.Contains(accesslog.Measures, counter) }) {
+	if !slices.ContainsFunc(r.Rules.Counters, accesslog.IsMeasure) {
 		return nil
 	}
 	return &client.LogSource{Name: r.Name, Spool: r.isOfSpool(number), Live: !r.Once, ApartFrom: r.ApartFrom}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/item"
 )
 
@@ -71,6 +72,7 @@ func TestTrafficNamesTheShopWhoseLinkIsFull(t *testing.T) {
 			t.Errorf("period %d has %v under the prefix and in all, want %v", i, got, want)
 		}
 	}
+	c.wantReply("GET", "/v1/history?by=bytes_missed&period=5m&points=2&wait=10s", "", 200, `"totals":{"bytes_missed":"11100000"}`)
 	c.wantReply("GET", "/v1/history?key=/a&prefix=/", "", 400, "not both")
 
 	n2.stop()
@@ -101,4 +103,31 @@ func TestTrafficIsExactUpTo64Bits(t *testing.T) {
 	if m := got.Missing[0]; m.Reason != client.OverBudget || !strings.Contains(m.Detail, "64 bits") {
 		t.Errorf("b is missing as %+v", m)
 	}
+}
+
+func TestTrafficCountsTheKeysOnDisk(t *testing.T) {
+	r := newRig(t, 1, "a")
+	c, a := r.coordinator(0), r.branch("a", func(config *branch.Config) { config.MemoryKeys = 40 })
+	c.await("a", client.StateUp)
+	var all, odd uint64
+	for round := range 30 {
+		batch := trafficHeader
+		for i := range 50 {
+			// Two keys in five come back, so some have a part in each tier.
+			key, value := 30*round+i, uint64(1<<36+round*i)
+			batch += fmt.Sprintf("/%d/%d\t1\t0\t%d\t0\n", key%2, key, value)
+			all, odd = all+value, odd+uint64(key%2)*value
+		}
+		a.wantReply("POST", "/v1/updates", batch, 200, "")
+		c.wantTraffic(client.TrafficQuestion{}, "bytes_saved", fmt.Sprintf("exact a=%d..%[1]d", all))
+	}
+	r.awaitPage(a.url+"/metrics", `moved_keys_total [1-9]`)
+	c.wantTraffic(client.TrafficQuestion{Question: client.Question{Prefix: "/1/", Last: time.Hour}}, "bytes_saved", fmt.Sprintf("exact a=%d..%[1]d", odd))
+	// Beyond 2^53 a float64 would lose the last digits.
+	batch := trafficHeader
+	for i := range 9 {
+		batch, all = batch+fmt.Sprintf("/large/%d\t1\t0\t%d\t0\n", i, uint64(item.MaxValue)), all+item.MaxValue
+	}
+	a.wantReply("POST", "/v1/updates", batch, 200, "")
+	c.wantTraffic(client.TrafficQuestion{}, "bytes_saved", fmt.Sprintf("exact a=%d..%[1]d", all))
 }

@@ -20,7 +20,7 @@ export function historySection(subject, { by, where, wait }, signal, first) {
     for (const button of buttons) button.ariaPressed = String(button.value === period);
     fill(body, el("p.note", "Waiting for the branches…"));
     try {
-      fill(body, chart(await watched("history", { ...subject, where, wait, period, points: points[period], snapshots: "false" }, asking, late), by));
+      fill(body, chart(await watched("history", { ...subject, by, where, wait, period, points: points[period], snapshots: "false" }, asking, late), by));
     } catch (error) {
       if (!asking.aborted) fill(body, banner("problem", "No answer", error.message));
     }

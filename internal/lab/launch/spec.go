@@ -36,6 +36,8 @@ type Spec struct {
 	Branches int
 	// Names are the branches' names. nil: b0000, b0001 and so on.
 	Names []string
+	// Regions, if set, has the region of each of Names. nil: r00 to r47 in turn.
+	Regions []string
 	// Coordinators share a real etcd if there are several. 0: one. It is
 	// ignored if CoordinatorsAt is set.
 	Coordinators int
@@ -164,6 +166,9 @@ func (s Spec) Sites() ([]Site, error) {
 			return nil, err
 		}
 		sites[i] = Site{Index: i, Name: name, Region: fmt.Sprintf("r%02d", i%Regions), Shape: shape, NominalKbps: nominal}
+		if i < len(s.Regions) {
+			sites[i].Region = s.Regions[i]
+		}
 	}
 	return sites, nil
 }

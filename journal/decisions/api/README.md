@@ -14,4 +14,5 @@
 | [373](373-going-back-to-the-first-coordinator.md) | Clients leave an unverified coordinator, and return when it is well. | |
 | [421](421-reports-over-a-dead-machine.md) | Windows over a written-off loss, `--min-coverage` and `!=`. | |
 | [500](500-traffic-is-a-lookup.md) | Each branch's sums, as a lookup of all keys. | |
+| [501](501-counting-errors.md) | Errors as counters, and why they are not yet defaults. | |
 | [502](502-series-that-name-the-shop.md) | Series by branch, a file that may change, and tokens in labels. | |
