@@ -79,8 +79,12 @@ func TestWorkingAnIncident(t *testing.T) {
 			return err
 		}
 		all, shop := traffic.Total.Counters, traffic.Groups[0].Name
-		if traffic.Status != client.Exact || shop != "hull" || all["errors_5xx"].Lower != failures+3 || all["errors_4xx"].Lower != 3 || all["requests"].Lower != 6 {
+		if traffic.Status != client.Exact || shop != "hull" || all["errors_5xx"].Lower != failures+3 || all["requests"].Lower != 6 {
 			return fmt.Errorf("after %d failures the traffic is %+v", failures, traffic)
+		}
+		// The caches have also refused some probes as they started.
+		if err := run(recipe[0]+" --prefix "+cachetest.Host+"/absent/", &traffic); err != nil || traffic.Total.Counters["errors_4xx"].Lower != 3 {
+			return fmt.Errorf("three 404s are counted as %+v: %v", traffic.Total, err)
 		}
 		if err := run(recipe[1], &top); err != nil || len(top.Items) == 0 || top.Items[0].Key != cachetest.Host+failing {
 			return fmt.Errorf("the top keys are %+v: %v", top.Items, err)
@@ -99,7 +103,7 @@ func TestWorkingAnIncident(t *testing.T) {
 	b.open(fleet.CoordinatorURLs[0] + "/?view=fleet")
 	b.see("#list-title", "3 branches")
 	b.choose("#fleet-colour", "link_share")
-	b.see("#branches tbody tr", fmt.Sprintf(" 1 %d", failures+1))
+	b.see("#branches tbody tr", fmt.Sprintf(" %d", failures+1))
 	b.click(`#map [title^="hull"]`)
 	b.see("#ranking tbody tr", failing)
 	b.click("#ranking tbody a")

@@ -1,6 +1,6 @@
 package coordinator
 
-// Series that name a branch. They are not on /metrics, which anybody may read, and which would grow with the roster.
+// Series that name a branch. They are not on /metrics, which would then grow with the roster.
 
 import (
 	"math/big"

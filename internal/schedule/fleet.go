@@ -60,14 +60,14 @@ type branch struct {
 	overdue bool
 	// replied is when it last answered anything but a watch, whose reply is too short to show much.
 	replied time.Time
+	pace    pace
 	// caughtUp is when it last ended a call that had been open for long.
 	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.
 	sharing []part
 	recorded
 	outlining
-	// drag includes the time that jobs have waited for it alone.
-	drag drag
+	drain drain
 	// held is the memory that jobs hold for its replies.
 	held int
 }
@@ -77,11 +77,6 @@ func (b *branch) isLagging() bool { return b.Slowed || b.lingering != nil }
 
 // longestTrip is the round trip of the farthest links that Treetop is made for, in seconds.
 const longestTrip = 0.6
-
-// healthyTime returns how long a read should take if nothing is wrong with the branch's link.
-func (b *branch) healthyTime(read *plan.Read) time.Duration {
-	return seconds(min(b.Link.RTT, longestTrip) + read.Down/max(b.Link.Down, b.Nominal) + read.Up/max(b.Link.Up, b.Nominal))
-}
 
 type fleet struct {
 	Fleet
@@ -98,8 +93,6 @@ type fleet struct {
 	byteSeconds float64
 	// secondByteSeconds is the same for the second slowest link, and bestShare is the largest share.
 	secondByteSeconds, bestShare float64
-	// burst is how many seconds of such work 98% of them could send now at their full rate.
-	burst float64
 }
 
 // stands reports whether something that a branch has said, if not nil, can still bound it: no loss
@@ -127,20 +120,18 @@ func (s *Scheduler) Observe(f Fleet) {
 	}
 	s.Fleet = Fleet{Roster: f.Roster, Revoked: f.Revoked, Port: f.Port}
 	var shares float64
-	var byteSeconds, debts []float64
+	var byteSeconds []float64
 	s.doubtSlowest(f.Branches)
 	for place, b := range s.roster {
 		s.ObserveBranch(place, &f.Branches[place])
 		if b.byteSeconds > 0 {
 			shares += b.Link.Share
 			byteSeconds = append(byteSeconds, b.byteSeconds)
-			debts = append(debts, -min(b.Link.UpCredit, b.Link.DownCredit)*b.byteSeconds)
 		}
 	}
 	if up := len(byteSeconds); up > 0 {
 		s.share = shares / float64(up)
 		s.byteSeconds = slowest(byteSeconds)
-		s.burst = -slowest(debts)
 	}
 }
 
@@ -159,6 +150,9 @@ func (s *Scheduler) ObserveBranch(place int, seen *Branch) {
 	b.place = place
 	b.left = time.Time{}
 	b.byteSeconds = 0
+	if b.Absence == nil {
+		b.pace.usualTrip = min(cmp.Or(b.pace.usualTrip, b.Link.RTT)+tripDrift, b.Link.RTT)
+	}
 	if b.Absence == nil && !b.Slowed {
 		b.byteSeconds = min(seen.claimedByteSeconds(), s.mostByteSeconds(b))
 	}

@@ -125,8 +125,8 @@ func TestTrafficCountsTheKeysOnDisk(t *testing.T) {
 	c.wantTraffic(client.TrafficQuestion{Question: client.Question{Prefix: "/1/", Last: time.Hour}}, "bytes_saved", fmt.Sprintf("exact a=%d..%[1]d", odd))
 	// Beyond 2^53 a float64 would lose the last digits.
 	batch := trafficHeader
-	for i := range 9 {
-		batch, all = batch+fmt.Sprintf("/large/%d\t1\t0\t%d\t0\n", i, uint64(item.MaxValue)), all+item.MaxValue
+	for i := range 19 {
+		batch, all = batch+fmt.Sprintf("/large/%d\t1\t0\t%d\t0\n", i, uint64(1<<49+1)), all+1<<49+1
 	}
 	a.wantReply("POST", "/v1/updates", batch, 200, "")
 	c.wantTraffic(client.TrafficQuestion{}, "bytes_saved", fmt.Sprintf("exact a=%d..%[1]d", all))
