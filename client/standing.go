@@ -32,7 +32,7 @@ func (c *Client) StandingQuestions(ctx context.Context) ([]StandingQuestion, err
 // StandingAnswer returns the newest answer to a standing question, with its AgeSeconds. No branch is asked anything.
 func (c *Client) StandingAnswer(ctx context.Context, name string) (*Answer, error) {
 	answer, err := getBest[Answer](ctx, c, "/v1/standing/"+url.PathEscape(name), nil)
-	if err == nil && answer.K == 0 {
+	if err == nil && answer.Rounds > 0 && answer.K == 0 {
 		return nil, ErrAboutTraffic
 	}
 	return answer, err

@@ -35,8 +35,12 @@ func (f *askingFlags) registerOutput(cmd *cobra.Command) {
 }
 
 func (f *askingFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringArrayVar(&f.where, "where", nil, "only branches with this `LABEL=VALUE`, or without it if it is LABEL!=VALUE; repeat it for other values or labels")
+	f.registerWhere(cmd)
 	f.registerOutput(cmd)
+}
+
+func (f *askingFlags) registerWhere(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar(&f.where, "where", nil, "only branches with this `LABEL=VALUE`, or without it if it is LABEL!=VALUE; repeat it for other values or labels")
 	completeFlag(cmd, "where", f.fromFleet(func(fleet *client.Fleet) (choices []string) {
 		for label, values := range fleet.Labels {
 			for _, value := range values {

@@ -83,7 +83,7 @@ func TestWorkingAnIncident(t *testing.T) {
 			return fmt.Errorf("after %d failures the traffic is %+v", failures, traffic)
 		}
 		// The caches have also refused some probes as they started.
-		if err := run(recipe[0]+" --prefix "+cachetest.Host+"/absent/", &traffic); err != nil || traffic.Total.Counters["errors_4xx"].Lower != 3 {
+		if err := run(recipe[0]+" --prefix "+cachetest.Host+"/absent/b", &traffic); err != nil || traffic.Total.Counters["errors_4xx"].Lower != 3 {
 			return fmt.Errorf("three 404s are counted as %+v: %v", traffic.Total, err)
 		}
 		if err := run(recipe[1], &top); err != nil || len(top.Items) == 0 || top.Items[0].Key != cachetest.Host+failing {

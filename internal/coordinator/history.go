@@ -33,10 +33,9 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	query := httpapi.ParseQuery(r)
 	q := n.readBranches(query)
 	q.Key, q.Selection.Prefix, q.Asker, q.fromNow = item.AllKeys, readPrefix(query), n.http.Asker(r), true
-	var key string
-	if query.Text("key"); query.Has("key") {
-		key = readKey(query)
-		q.Key = key
+	key := query.Text("key")
+	if query.Has("key") {
+		q.Key = readKey(query)
 		if q.Selection.Prefix != "" {
 			query.Failf("give key or prefix, not both")
 		}

@@ -141,7 +141,8 @@ func maskTokens(secret item.Secret, key string) string {
 	for i, parameter := range parameters {
 		// A token may stand alone, and end in the padding of base64.
 		name, value, _ := strings.Cut(parameter, "=")
-		if name += "="; strings.Trim(value, "=") == "" {
+		name += "="
+		if strings.Trim(value, "=") == "" {
 			name, value = "", parameter
 		}
 		if len(value) > longestShown {

@@ -36,7 +36,8 @@ func TestTokensStayOutOfLabels(t *testing.T) {
 		if got := hash.ReplaceAllString(label, "HASH"); got != want || seen[label] {
 			t.Errorf("%s is shown as %s, want a new %s", key, label, want)
 		}
-		if seen[label] = true; label != key && maskTokens(item.Secret{}, label) == label {
+		seen[label] = true
+		if label != key && maskTokens(item.Secret{}, label) == label {
 			t.Errorf("a visitor can ask for %s, and so make two series alike", label)
 		}
 	}

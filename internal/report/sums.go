@@ -28,7 +28,8 @@ func Sum(t Table) (sum uint64) {
 	}
 	for _, value := range t.Above(0) {
 		var carry uint64
-		if sum, carry = bits.Add64(sum, value, 0); carry != 0 {
+		sum, carry = bits.Add64(sum, value, 0)
+		if carry != 0 {
 			return math.MaxUint64
 		}
 	}

@@ -76,7 +76,8 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 			x.Period, x.Points = client.Day, 1+rng.IntN(4)
 		}
 		var prefix string
-		if x.Sums = rng.IntN(3) == 0; x.Sums {
+		x.Sums = rng.IntN(3) == 0
+		if x.Sums {
 			x.Key, prefix = "", q.Prefix
 		}
 		x.Question = client.Question{By: q.By, K: q.K, Prefix: prefix, Where: q.Where, Wait: q.Wait}

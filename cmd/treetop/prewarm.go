@@ -1,0 +1,195 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/display"
+)
+
+// listsAtOnce are asked for together. They use different links, but one coordinator.
+const listsAtOnce = 4
+
+type prewarmCommand struct {
+	askingFlags
+	window                  windowFlags
+	coverage                minCoverage
+	question                client.Question
+	each, scheme, host, dir string
+}
+
+func newPrewarmCommand() *cobra.Command {
+	var p prewarmCommand
+	cmd := &cobra.Command{
+		Use:   "prewarm",
+		Short: "List each region's top objects as URLs",
+		Long: `List each region's top objects as URLs, to fill its caches with. Each line has a region, a tab and
+a URL. With --dir, each region gets a file of URLs alone. Keys that are no URLs are left out.
+
+Visitors choose keys, hosts included, so give --prefix if your caches serve any host.
+If some list is incomplete, it is that of the branches that answered, and the command exits with 3.`,
+		Example: `  treetop prewarm --last 7d --prefix shop.example/ --dir lists
+  treetop prewarm -k 100 --each name --where region=north --host shop.example`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return p.run(cmd) },
+	}
+	flags, q := cmd.Flags(), &p.question
+	flags.StringVar(&p.each, "each", "region", "the `label` for each of whose values to make a list")
+	flags.IntVarP(&q.K, "k", "k", 1000, "how many keys in each list, 1 to 10,000")
+	flags.StringVar(&q.By, "by", "requests", "the `counter` to rank by")
+	flags.StringVar(&q.Prefix, "prefix", "", "only keys that start with this `text`")
+	flags.StringArrayVar(&q.Exclude, "exclude", nil, "leave out keys that have this `text`; repeatable")
+	flags.StringVar(&p.scheme, "scheme", "https", "the URLs' `scheme`: https or http")
+	flags.StringVar(&p.host, "host", "", "the `HOST` of each key that has none")
+	flags.StringVar(&p.dir, "dir", "", "write each list to VALUE.txt in this `folder`")
+	p.window.register(cmd)
+	flags.DurationVar(&q.Wait, "wait", 5*time.Minute, "wait up to this long for each list")
+	p.coverage.register(cmd)
+	p.registerWhere(cmd)
+	p.serverFlags.register(cmd, defaultCoordinator)
+	flags.SortFlags = false
+	completeFlag(cmd, "by", p.completeCounters())
+	completeFlag(cmd, "each", p.fromFleet(func(fleet *client.Fleet) []string { return slices.Collect(maps.Keys(fleet.Labels)) }))
+	return cmd
+}
+
+func (p *prewarmCommand) run(cmd *cobra.Command) error {
+	if p.question.K < 1 || p.question.K > largestK {
+		return usagef("-k must be from 1 to %d, not %d", largestK, p.question.K)
+	} else if p.scheme != "http" && p.scheme != "https" {
+		return usagef("--scheme must be https or http, not %q", p.scheme)
+	}
+	c, err := p.connect()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := p.window.apply(cmd.Context(), c, &p.question, time.Now()); err != nil {
+		return err
+	}
+	scopes, err := p.scopes(cmd.Context(), c)
+	if err != nil {
+		return err
+	}
+	values := slices.Sorted(maps.Keys(scopes))
+	answers, failures := make([]*client.Answer, len(values)), make([]error, len(values))
+	var group errgroup.Group
+	group.SetLimit(listsAtOnce)
+	for i, value := range values {
+		group.Go(func() error {
+			q := p.question
+			q.Where = scopes[value]
+			answers[i], failures[i] = c.Top(cmd.Context(), q)
+			return nil
+		})
+	}
+	_ = group.Wait() // one region's failure must not cost the others their lists
+
+	var failure, verdict error
+	for i, value := range values {
+		if failures[i] != nil {
+			failure = cmp.Or(failure, fmt.Errorf("%s: %w", value, blameUsage(failures[i])))
+			continue
+		}
+		a := answers[i]
+		if err := p.write(cmd, value, a); err != nil {
+			return err
+		}
+		verdict = cmp.Or(verdict, p.coverage.judge(a.Status, a.Unverified, len(a.Missing), a.Branches))
+	}
+	return cmp.Or(failure, verdict)
+}
+
+// scopes returns the Where of a question for each value that the label has among the chosen branches.
+func (p *prewarmCommand) scopes(ctx context.Context, c *client.Client) (map[string][]string, error) {
+	all, err := c.Branches(ctx)
+	if err != nil {
+		return nil, err
+	}
+	roster, labels, where := &answer.Roster{}, map[string]string{}, map[string][]string{}
+	for _, b := range all.Branches {
+		roster.Entries = append(roster.Entries, answer.Entry{Name: b.Name, Labels: b.Labels})
+		maps.Copy(labels, b.Labels)
+	}
+	roster.Labels = slices.Sorted(maps.Keys(labels))
+	label, known := roster.Label(p.each)
+	if !known {
+		return nil, usagef("--each must be name or one of the roster's labels (%s), not %q", strings.Join(roster.Labels, ", "), p.each)
+	}
+	// Values of one label are alternatives, so a list's own takes the place of those.
+	var others []string
+	for _, term := range p.where {
+		asked, value, _ := strings.Cut(term, "=")
+		where[asked] = append(where[asked], value)
+		if spelt, _ := roster.Label(asked); spelt != label {
+			others = append(others, term)
+		}
+	}
+	places, err := roster.Select(where)
+	if err := cmp.Or(err, roster.CheckValues(where)); err != nil {
+		return nil, usageError{err}
+	}
+	scopes := map[string][]string{}
+	for _, place := range places {
+		value := roster.Entries[place].Name
+		if label != "name" {
+			value = roster.Entries[place].Labels[label]
+		}
+		scopes[cmp.Or(value, "(none)")] = slices.Concat(others, []string{label + "=" + value})
+	}
+	return scopes, nil
+}
+
+// write gives out one list, and says on standard error what it lacks. If no branch answered, an earlier file stays.
+func (p *prewarmCommand) write(cmd *cobra.Command, value string, a *client.Answer) error {
+	var list strings.Builder
+	skipped := 0
+	for _, it := range a.Items {
+		switch address, ok := urlOf(it.Key, p.scheme, p.host); {
+		case !ok:
+			skipped++
+		case p.dir == "":
+			fmt.Fprintf(&list, "%s\t%s\n", display.Safe(value), address)
+		default:
+			fmt.Fprintln(&list, address)
+		}
+	}
+	if skipped > 0 {
+		cmd.PrintErrf("%s: left out %s; give --host if the keys have none\n", display.Safe(value), counted(skipped, "key that is no URL", "keys that are no URLs"))
+	}
+	if a.Status != client.Exact {
+		cmd.PrintErrln(display.Safe(value + ": " + display.Verdict(a, time.Now())))
+	}
+	if p.dir == "" || a.Status != client.Exact && len(a.Items) == 0 {
+		_, err := io.WriteString(cmd.OutOrStdout(), list.String())
+		return err
+	}
+	if err := os.MkdirAll(p.dir, 0o755); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(p.dir, url.PathEscape(value)+".txt"), []byte(list.String()), 0o644)
+}
+
+// urlOf returns the URL of a key, if it has one. A shipper's keys are all of printable ASCII, but for those that it has cut short.
+func urlOf(key, scheme, host string) (string, bool) {
+	if strings.HasPrefix(key, "/") {
+		key = host + key
+	}
+	u, err := url.Parse(scheme + "://" + key)
+	ok := err == nil && u.Host != "" && u.User == nil && u.Path != "" && !strings.ContainsFunc(key, func(r rune) bool { return r <= ' ' || r > '~' })
+	return scheme + "://" + key, ok
+}

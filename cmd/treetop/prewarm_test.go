@@ -1,0 +1,55 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+)
+
+func TestPrewarmListsEachRegionsURLs(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/top" {
+			fmt.Fprint(w, `{"branches": [{"name": "a", "labels": {"Region": "north"}}, {"name": "b", "labels": {"Region": "north"}}, {"name": "c", "labels": {"Region": "../south"}}]}`)
+			return
+		}
+		// The first key shows which branches were asked for.
+		where := strings.Join(r.URL.Query()["where"], "&")
+		a := client.Answer{Status: client.Exact, Branches: 1}
+		for _, key := range []string{"shop.example/?" + where, "/bare", "(no URL)", "shop.example/cut…12ab", "user@other.example/"} {
+			a.Items = append(a.Items, client.Item{Key: key})
+		}
+		if strings.Contains(where, "south") {
+			a.Status, a.Missing = client.Incomplete, []client.Missing{{Branch: "c", Reason: client.Late}}
+		}
+		json.NewEncoder(w).Encode(a)
+	}))
+	defer server.Close()
+	t.Setenv("TREETOP_SERVER", server.URL)
+	for _, c := range []struct {
+		args, out, errs string
+		code            int
+	}{
+		{"", "../south\thttps://shop.example/?Region=../south\nnorth\thttps://shop.example/?Region=north\n", "../south: INCOMPLETE", 3},
+		{"--where region=North --where name!=b --host h --scheme http", "north\thttp://shop.example/?name!=b&Region=north\nnorth\thttp://h/bare\n", "left out 3 keys", 0},
+		{"--each name --where name=a --where name=b", "a\thttps://shop.example/?name=a\nb\thttps://shop.example/?name=b\n", "left out 4 keys", 0},
+		{"--each town", "", "labels (Region)", 2},
+		{"--where region=east", "", "no branch", 2},
+	} {
+		code, out, errs := runAsking(t.Context(), append([]string{"prewarm"}, strings.Fields(c.args)...)...)
+		if code != c.code || out != c.out || !strings.Contains(errs, c.errs) {
+			t.Errorf("%q gave %d, %q and %q", c.args, code, out, errs)
+		}
+	}
+	dir := filepath.Join(t.TempDir(), "lists")
+	runAsking(t.Context(), "prewarm", "--dir", dir)
+	if list, err := os.ReadFile(filepath.Join(dir, "..%2Fsouth.txt")); string(list) != "https://shop.example/?Region=../south\n" {
+		t.Errorf("the file has %q: %v", list, err)
+	}
+}
