@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -121,6 +122,9 @@ func (s *Survey) askForKeys() *Round {
 // askForLostKeys orders again the keys that lost branches owed. Every survey asks the fastest
 // holder first, so one that always fails would keep the most popular keys out for good.
 func (s *Survey) askForLostKeys() *Round {
+	if !slices.Contains(slices.Collect(maps.Values(s.keys)), "") {
+		return nil
+	}
 	return s.askHolders(func(id item.ID, _ int) bool {
 		key, asked := s.keys[id]
 		return asked && key == ""
@@ -133,7 +137,12 @@ func (s *Survey) askHolders(wanted func(id item.ID, rank int) bool) *Round {
 	for _, b := range s.byRate() {
 		m, order := &s.members[b], keyOrder{}
 		entries := slices.Clone(m.leaders().Entries)
-		slices.SortStableFunc(entries, func(a, b proof.Entry) int { return cmp.Compare(b.Value, a.Value) })
+		slices.SortFunc(entries, func(a, b proof.Entry) int {
+			if a.Value != b.Value {
+				return cmp.Compare(b.Value, a.Value)
+			}
+			return a.ID.Compare(b.ID)
+		})
 		for rank, e := range entries {
 			if float64(len(order.fps)*keyBytes) < s.seconds[b]*m.Link.Up && !ordered[e.ID] && wanted(e.ID, rank) {
 				order.addHeld(e.ID, e.Value-1, s.bits())

@@ -273,7 +273,8 @@ func (s *Scheduler) halve(v *view) {
 		case s.Roster == nil:
 			present, takes[number] = append(present, number), -float64(r.Snapshot.TakenAtMillis)
 		case b.Absence == nil:
-			present, takes[number] = append(present, number), b.Link.RTT+linkSeconds(s.usualLink(b), 0, float64(r.Bytes()))
+			// A plan gives each link as many ceilings as suit its rate, so only a mean report tells the slow ones.
+			present, takes[number] = append(present, number), b.Link.RTT+linkSeconds(s.usualLink(b), 0, float64(v.bytes/len(v.reports)))
 		}
 	}
 	slices.SortFunc(present, func(a, b int) int { return cmp.Compare(takes[a], takes[b]) })
