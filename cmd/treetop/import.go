@@ -59,6 +59,7 @@ short, run it again with the same files: no line counts twice. A line that canno
 	flags.StringSliceVar(&config.Rules.Counters, "counters", nil, "the `NAMES` of the fleet's counters to add to (default: those of the branch that a log can give)")
 	// See the same flag of ship. Both must be given alike, or an object would have two keys.
 	flags.BoolVar(&config.Rules.DropQuery, "drop-query", false, "cut each key at its first question mark; give it if the shipper has it")
+	registerParams(flags, &config.Rules)
 	flags.StringVar(&config.Rules.Host, "host", "", "the `HOST` of each URL that a log gives none for")
 	server.register(cmd, defaultBranch)
 	flags.Lookup("server").Usage = "the branch's `URL`"

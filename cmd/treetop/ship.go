@@ -105,6 +105,7 @@ followed log only if one of the two shippers names the other in --apart-from.
 	// cannot be had back. Turn it on, at every shipper and from the start, if queries carry sessions or signatures. The keys saved were not
 	// measured; journal 170 says why it never turns itself on.
 	flags.BoolVar(&config.Rules.DropQuery, "drop-query", false, "cut each key at its first question mark")
+	registerParams(flags, &config.Rules)
 	flags.StringVar(&config.Rules.Host, "host", "", "the `HOST` of each URL that the log gives none for")
 	flags.StringSliceVar(&config.Rotated, "rotated", nil, "`GLOBS` that match every rotated file and no other log, relative to LOG's folder (default: the usual names beside it)")
 	flags.StringVar(&config.MovedFrom, "moved-from", "", "the `LOG` that an earlier release followed with this --data, if LOG is now a spool")

@@ -44,7 +44,7 @@ func (p *Parser) key() (string, error) {
 	if p.rules.DropQuery {
 		key, _, _ = strings.Cut(key, "?")
 	}
-	key = shorten(key)
+	key = shorten(p.rules.withParams(key))
 	if key == "" || e.key != "" && item.CheckKey([]byte(key)) != nil {
 		return "", errBadKey
 	}

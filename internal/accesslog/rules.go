@@ -31,6 +31,9 @@ type Rules struct {
 	Counters []string
 	// DropQuery cuts each key at its first question mark.
 	DropQuery bool
+	// DropParams takes some parameters out of each key's query, and KeepParams all but some. A name that ends in * is the start of one.
+	DropParams []string `json:",omitempty"`
+	KeepParams []string `json:",omitempty"`
 	// Host is the host of each URL that the log gives none for.
 	Host string `json:",omitempty"`
 }
@@ -81,6 +84,9 @@ func (r Rules) Check() error {
 func NewParser(r Rules) (*Parser, error) {
 	if n := len(r.Counters); n == 0 || n > item.MaxCounters {
 		return nil, fmt.Errorf("name 1 to %d counters, not %d", item.MaxCounters, n)
+	}
+	if err := r.checkParams(); err != nil {
+		return nil, err
 	}
 	p := &Parser{rules: r, values: make([]uint64, len(r.Counters))}
 	switch {

@@ -1,0 +1,41 @@
+package accesslog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// checkParams says what is wrong with the rules for a query's parameters.
+func (r Rules) checkParams() error {
+	if len(r.DropParams) > 0 && len(r.KeepParams) > 0 || r.DropQuery && len(r.DropParams)+len(r.KeepParams) > 0 {
+		return errors.New("give only one of --drop-query, --drop-param and --keep-param")
+	}
+	for _, pattern := range slices.Concat(r.DropParams, r.KeepParams) {
+		if pattern == "" || strings.ContainsAny(strings.TrimSuffix(pattern, "*"), "*?&= ") {
+			return fmt.Errorf("a parameter is a name such as token, or the start of one such as utm_*, and not %q", pattern)
+		}
+	}
+	return nil
+}
+
+// withParams returns a key with just the parameters that the rules keep, in their own order. With none it has no question mark.
+func (r *Rules) withParams(key string) string {
+	if len(r.DropParams)+len(r.KeepParams) == 0 {
+		return key
+	}
+	path, query, _ := strings.Cut(key, "?")
+	kept := slices.DeleteFunc(strings.Split(query, "&"), func(parameter string) bool {
+		name, _, _ := strings.Cut(parameter, "=")
+		matches := func(pattern string) bool {
+			start, open := strings.CutSuffix(pattern, "*")
+			return name == pattern || open && strings.HasPrefix(name, start)
+		}
+		return parameter == "" || slices.ContainsFunc(r.DropParams, matches) || len(r.KeepParams) > 0 && !slices.ContainsFunc(r.KeepParams, matches)
+	})
+	if len(kept) == 0 {
+		return path
+	}
+	return path + "?" + strings.Join(kept, "&")
+}
