@@ -45,4 +45,4 @@ Not done: a total for each counter in every baseline would make all traffic free
 ## Checks
 
 `TestWorkingAnIncident` runs the manual's three commands, and the console's three clicks, against real nginx, Squid and Varnish.
-`treetop lab check` now asks for traffic and for histories of prefixes. Seeds 572479237 (409 faults, 45 answers about traffic) and 106125856 (`--full`) kept every promise.
+`treetop lab check` now asks for traffic and for histories of prefixes. Seeds 572479237 (409 faults, 45 answers about traffic), 106125856 (`--full`) and 164783213 (`--memory-keys=40`) kept every promise.
