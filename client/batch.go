@@ -26,7 +26,7 @@ type Batch struct {
 	counters []string
 	partial  []string
 	keys     []string
-	rows     map[string]int // keys[rows[k]] == k
+	rows     map[string]int // keys[rows[k]] == k. Only Add needs it, and makes it if it is nil.
 	values   []uint64       // len(counters) for each key
 	size     int            // ≥ len(encode())
 
@@ -41,7 +41,7 @@ type Batch struct {
 
 // NewBatch returns an empty batch for some or all of the fleet's counters.
 func NewBatch(counters ...string) *Batch {
-	b := &Batch{counters: slices.Clone(counters), rows: make(map[string]int)}
+	b := &Batch{counters: slices.Clone(counters)}
 	b.size = len(b.encode())
 	return b
 }
@@ -51,6 +51,12 @@ func (b *Batch) Add(key string, values ...uint64) error {
 	n := len(b.counters)
 	if len(values) != n {
 		return fmt.Errorf("give one value for each of %s, not %d values", strings.Join(b.counters, ", "), len(values))
+	}
+	if b.rows == nil {
+		b.rows = make(map[string]int, cap(b.keys))
+		for row, key := range b.keys {
+			b.rows[key] = row
+		}
 	}
 	row, known := b.rows[key]
 	for i, value := range values {
@@ -69,8 +75,7 @@ func (b *Batch) Add(key string, values ...uint64) error {
 	if err := item.CheckKey([]byte(key)); err != nil {
 		return err
 	}
-	const valueBytes = 17 // a tab, and the 16 digits of 2^50
-	size := b.size + len(key) + n*valueBytes + 1
+	size := b.size + b.rowSize(key)
 	if size > maxBatchBytes {
 		return ErrBatchFull
 	}
@@ -78,6 +83,12 @@ func (b *Batch) Add(key string, values ...uint64) error {
 	b.keys = append(b.keys, key)
 	b.values = append(b.values, values...)
 	return nil
+}
+
+// rowSize returns the most that a key's row can take.
+func (b *Batch) rowSize(key string) int {
+	const valueBytes = 17 // a tab, and the 16 digits of 2^50
+	return len(key) + len(b.counters)*valueBytes + 1
 }
 
 // empty returns a batch with no keys, and with all else that has been said of b.
@@ -102,12 +113,16 @@ func (b *Batch) Without(key string) *Batch {
 // Only returns a copy of the batch with those of its counters that are listed. Any that was marked as partial stays so, listed or not.
 func (b *Batch) Only(counters ...string) *Batch {
 	kept := slices.DeleteFunc(slices.Clone(counters), func(counter string) bool { return !slices.Contains(b.counters, counter) })
-	rest, values := b.empty(kept), make([]uint64, len(kept))
-	for row, key := range b.keys {
-		for i, counter := range kept {
-			values[i] = b.values[row*len(b.counters)+slices.Index(b.counters, counter)]
+	rest := b.empty(kept)
+	rest.keys, rest.values = slices.Clone(b.keys), make([]uint64, len(b.keys)*len(kept))
+	for i, counter := range kept {
+		column := slices.Index(b.counters, counter)
+		for row := range b.keys {
+			rest.values[row*len(kept)+i] = b.values[row*len(b.counters)+column]
 		}
-		_ = rest.Add(key, values...) // what fitted b fits rest
+	}
+	for _, key := range b.keys {
+		rest.size += rest.rowSize(key)
 	}
 	return rest
 }

@@ -57,6 +57,8 @@ func (b *Batch) UnmarshalBinary(data []byte) error {
 	if head.Lines != nil {
 		read.ofLog, read.lines = true, *head.Lines
 	}
+	room := max(min(head.Keys, len(rest)/(2+len(head.Counters))), 0)
+	read.keys, read.values = make([]string, 0, room), make([]uint64, 0, room*len(head.Counters))
 	rows, values := bytes.NewBuffer(rest), make([]uint64, len(head.Counters))
 	for rows.Len() > 0 {
 		length, err := binary.ReadUvarint(rows)

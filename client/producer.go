@@ -106,7 +106,7 @@ func (p *Producer) cut() bool {
 		return false
 	}
 	p.keep(p.open)
-	p.open.rows = nil // only Add needs it
+	p.open.rows = nil
 	p.open = NewBatch(p.open.counters...)
 	return true
 }

@@ -40,7 +40,7 @@ func (p *Parser) readCombined(line string) error {
 	} else if !closed || c.hasSecondRecord() {
 		return errJoined
 	}
-	e.ended, e.status, e.escaped = c.time(), some(fields[c.status].text), true
+	e.ended, e.status, e.escaped = c.time(&p.lastTime), some(fields[c.status].text), true
 	afterSize, err := p.findSize(&c)
 	if status, _ := statusCode(e.status.text); err != nil || !isSuccess(status) {
 		return err // the request of an error may be anything, as a port scan's is
@@ -149,11 +149,11 @@ func isTime(f field) bool {
 }
 
 // time returns the time before the request, or else the first in another field.
-func (c *combinedLine) time() time.Time {
+func (c *combinedLine) time(last *knownTime) time.Time {
 	front := c.text[:c.fields[c.request].start]
 	if open := strings.LastIndexByte(front[:min(len(front), c.fields[c.clock].start+1)], '['); open >= 0 {
 		bracketed, _, _ := strings.Cut(front[open+1:], "]")
-		if t := parseTime(strings.Trim(bracketed, blanks)); !t.IsZero() {
+		if t := last.parse(trimBlanks(bracketed)); !t.IsZero() {
 			return t
 		}
 	}
@@ -193,7 +193,7 @@ func splitRequest(request string) (method, target string) {
 	} else {
 		target = oddProtocol.ReplaceAllString(target, "")
 	}
-	return first[0], strings.Trim(target, blanks)
+	return first[0], trimBlanks(target)
 }
 
 // findSize takes the size from among the bare fields after the status, if only one of them can be
@@ -265,6 +265,8 @@ const (
 // otherCache is in the label of a status that another cache has reported.
 var otherCache = regexp.MustCompile(`(?i)cdn|^cf|^x[-_]?cache|http_|edge|origin|upstream|shield|parent|backend|cloud|fastly|akamai`)
 
+var aroundOutcome = newByteSet("[](),; ")
+
 // findOutcome finds the cache status. If the best candidates disagree, the outcome is unknown.
 func (p *Parser) findOutcome(c *combinedLine) {
 	e, best, bestAt, disagree, hasDash := &p.entry, 0, 0, false, false
@@ -273,7 +275,7 @@ func (p *Parser) findOutcome(c *combinedLine) {
 		forwarded = -1
 	}
 	for i, f := range c.fields {
-		text, rank := strings.Trim(f.text, "[](),; "), unlabelled
+		text, rank := aroundOutcome.trim(f.text), unlabelled
 		switch {
 		case !c.isExtra(i):
 			continue

@@ -4,6 +4,30 @@ import "strings"
 
 const blanks = " \t"
 
+// A byteSet is for trimming every field of every line, where strings.Trim would make its set anew each time.
+type byteSet [256]bool
+
+func newByteSet(members string) (set byteSet) {
+	for i := range len(members) {
+		set[members[i]] = true
+	}
+	return set
+}
+
+func (set *byteSet) trim(text string) string {
+	for text != "" && set[text[0]] {
+		text = text[1:]
+	}
+	for text != "" && set[text[len(text)-1]] {
+		text = text[:len(text)-1]
+	}
+	return text
+}
+
+var blankSet = newByteSet(blanks)
+
+func trimBlanks(text string) string { return blankSet.trim(text) }
+
 // A field is a run of text between blanks or between quotation marks.
 type field struct {
 	// text is the field without its label and its quotation marks. Escapes are left as they are.

@@ -113,11 +113,15 @@ func isOtherHost(f field) bool {
 	return isHostName(f.text) && !isCacheWord(f.text)
 }
 
+var aroundHost = newByteSet("[],:")
+
 // hostIn returns a field without what a format may put around a host.
 func hostIn(f field) string {
-	text := strings.Trim(f.text, "[],:")
-	if scheme, host, ok := strings.Cut(text, "://"); ok && !f.quoted && strings.HasPrefix(scheme, "http") {
-		return host
+	text := aroundHost.trim(f.text)
+	if !f.quoted && strings.HasPrefix(text, "http") {
+		if _, host, ok := strings.Cut(text, "://"); ok {
+			return host
+		}
 	}
 	return text
 }

@@ -66,6 +66,8 @@ type Parser struct {
 	json    jsonReader
 	values  []uint64
 	unknown []string
+
+	lastTime knownTime
 }
 
 // Records returns the record of each line that is not blank. The last line needs no newline.
@@ -148,7 +150,7 @@ func (p *Parser) read(line string) error {
 		return p.readSpool(line[len(spoolMark):])
 	case strings.HasPrefix(spoolMark, line) && (len(line) > 1 || p.shows(isSpool)):
 		return ErrTorn
-	case strings.Trim(line, blanks) == "":
+	case trimBlanks(line) == "":
 		return errNoTraffic
 	case p.pattern != nil:
 		return p.readPattern(line)

@@ -44,6 +44,19 @@ func parseTime(text string) time.Time {
 	return time.Time{}
 }
 
+// A knownTime is the last time that was read. Most lines have that of the line before.
+type knownTime struct {
+	text string
+	at   time.Time
+}
+
+func (k *knownTime) parse(text string) time.Time {
+	if text != k.text {
+		*k = knownTime{text, parseTime(text)}
+	}
+	return k.at
+}
+
 // readings returns the moments that a result of parseTime can mean. earlier is zero unless the time
 // has no zone, and the clocks have shown it twice by now, as when summer time ends.
 func readings(t time.Time) (latest, earlier time.Time) {

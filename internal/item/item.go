@@ -27,7 +27,15 @@ func CheckKey(key []byte) error {
 	if len(key) == 0 || len(key) > MaxKeyBytes {
 		return fmt.Errorf("a key must be 1 to %d bytes long, not %d", MaxKeyBytes, len(key))
 	}
-	for i := 0; i < len(key); {
+	// Eight bytes are all printable ASCII unless one of these sums sets a top bit. A carry or a borrow starts only at such a byte.
+	const ones, tops = 0x0101010101010101, 0x8080808080808080
+	i := 0
+	for ; i+8 <= len(key); i += 8 {
+		if word := binary.LittleEndian.Uint64(key[i:]); (word|(word+ones)|(word-' '*ones))&tops != 0 {
+			break
+		}
+	}
+	for i < len(key) {
 		if key[i]-' ' < 0x7f-' ' {
 			i++
 			continue

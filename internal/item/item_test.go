@@ -32,6 +32,20 @@ func TestCheckKey(t *testing.T) {
 	}
 }
 
+func TestCheckKeyFindsAnyByteInAnyPlace(t *testing.T) {
+	for c := range 256 {
+		for place := range 20 {
+			for _, filler := range []string{" ", "~"} {
+				key := []byte(strings.Repeat(filler, 20))
+				key[place] = byte(c)
+				if err := CheckKey(key); (err == nil) != (' ' <= c && c <= '~') {
+					t.Fatalf("CheckKey(%q) = %v", key, err)
+				}
+			}
+		}
+	}
+}
+
 func TestIDsDependOnTheSecretAndSurviveEncoding(t *testing.T) {
 	id := Secret{1}.ID([]byte("key"))
 	if id == (Secret{2}).ID([]byte("key")) {

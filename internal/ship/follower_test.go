@@ -389,7 +389,7 @@ func TestWhatIsNotProvenContinuousIsAGap(t *testing.T) {
 		"a line is too long": func(w *world) {
 			w.write(strings.Repeat("x", 2*chunkBytes+5) + "\n")
 			w.serve("/b", 5)
-			w.expectGap("over 1 MiB")
+			w.expectGap("over 4 MiB")
 			w.expectCounted()
 		},
 	})

@@ -191,7 +191,7 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 	case more && len(lines) == 0 && bytes.IndexByte(body, 0) >= 0:
 		lines = body[:bytes.LastIndexByte(body, 0)+1] // the hole that a truncation leaves if the writer does not append
 	case more && len(lines) == 0:
-		f.report("the log has a line of over 1 MiB")
+		f.report("the log has a line of over 4 MiB")
 		p.moveTo(p.Offset+chunkBytes, text)
 		return nil, true, p.sync()
 	case !more && !isBroken && len(lines) < len(body) && (closed || f.once && f.endsWhole(p, text)):

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// chunkBytes bounds what is read from a file for one commit, and so a line.
-	chunkBytes = 1 << 20
+	// chunkBytes bounds what is read from a file for one commit, and so a line. Each costs about ten syncs on its way to the branch.
+	chunkBytes = 4 << 20
 	// lookEvery is how often a reader that waits opens the files that have become live.
 	lookEvery = 50 * time.Millisecond
 )
