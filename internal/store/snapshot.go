@@ -174,6 +174,9 @@ func (h *undoLog) compact() {
 // undoInHeap is how many entries of the undo log may stay in memory, once it is compacted.
 func (s *Store) undoInHeap() uint64 {
 	limits := &s.opts.limits
+	if s.editions.now.Load().Moved.Number > 0 { // moves need the memory
+		return uint64(limits.undoEntries)
+	}
 	return uint64(max(limits.undoEntries, min(2*int(s.rows.slots()), limits.keptUndo)))
 }
 
@@ -227,8 +230,9 @@ type Snapshot struct {
 	roofs   []item.Roof
 
 	// Guarded by store.mu.
-	closed bool
-	held   []*tally // once for each open table
+	closed   bool
+	held     []*tally   // once for each open table
+	editions []*edition // likewise
 }
 
 // Pin returns the present state, which holds every acknowledged batch. The
@@ -296,7 +300,7 @@ func (p *Snapshot) closeLocked() {
 	for _, t := range p.held {
 		t.holders--
 	}
-	p.held = nil
+	p.held, p.editions = nil, nil
 }
 
 // Epoch is new each time that the store is opened, or finds that it was reverted with its memory.
@@ -421,7 +425,7 @@ func (p *Snapshot) column(chunk, counter int, values *column) error {
 // duplicateLocked pins an open snapshot once more. The caller holds store.mu.
 func (p *Snapshot) duplicateLocked() *Snapshot {
 	h, twin := &p.store.undo, *p
-	twin.held = nil
+	twin.held, twin.editions = nil, nil
 	h.pins = slices.Insert(h.pins, slices.Index(h.pins, p), &twin)
 	return &twin
 }
