@@ -76,6 +76,7 @@ type committer struct {
 	// sinceUpkeep counts the updates since upkeep was last asked for.
 	sinceUpkeep int
 	warned      bool
+	prefetched  uint64
 }
 
 // Apply adds a batch to the counters. It returns once the batch is synced and
@@ -355,8 +356,6 @@ type group struct {
 	nextSlot   uint32 // ≤ the slot of the next new key
 	batches    []*Batch
 	sum        uint64 // of the batches' sums
-
-	prefetched uint64
 }
 
 func (s *Store) newGroup(refusal error) *group {
@@ -498,7 +497,7 @@ func (g *group) encode(h batchHeader, b *Batch) []byte {
 		if b.Len() > pacedUpdates {
 			g.pace.step()
 		}
-		g.prefetched += g.rows.prefetch(run)
+		g.committer.prefetched += g.rows.prefetch(run)
 		for i := range run {
 			u := &run[i]
 			key, id, slot, known := g.countedAs(b, u)

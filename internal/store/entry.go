@@ -158,7 +158,11 @@ func (s *Store) applyUpdates(d *decoder) error {
 	r := s.rows
 	generation := s.undo.beginChanges()
 	s.recapper.meter.Fit(r.keys + len(d.rest)/item.IDBytes)
-	for held := d.rest; len(d.rest) > 0; consume(&held, len(d.rest)) {
+	for held, n := d.rest, 0; len(d.rest) > 0; consume(&held, len(d.rest)) {
+		if n%prefetchUpdates == 0 {
+			s.prefetchEntry(*d)
+		}
+		n++
 		word := d.uvarint()
 		slot := uint32(min(word>>1, maxSlots))
 		if word&1 == 1 {
@@ -189,6 +193,25 @@ func (s *Store) applyUpdates(d *decoder) error {
 		return errMalformed
 	}
 	return nil
+}
+
+// prefetchEntry reads the rows of an entry's next updates. The syncs since it was planned have left few in the cache.
+func (s *Store) prefetchEntry(d decoder) {
+	var slots [prefetchUpdates]uint32
+	n := 0
+	for i := 0; i < len(slots) && len(d.rest) > 0; i++ {
+		word := d.uvarint()
+		if word&1 == 1 {
+			d.take(item.IDBytes)
+			d.bytes()
+		} else if word>>1 < uint64(s.rows.slots()) {
+			slots[n], n = uint32(word>>1), n+1
+		}
+		for range s.loggedCounters {
+			d.uvarint()
+		}
+	}
+	s.committer.prefetched += s.rows.prefetchRows(slots[:n])
 }
 
 func (s *Store) bind(slot uint32, id item.ID, key []byte) {

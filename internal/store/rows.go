@@ -171,9 +171,23 @@ func (r *rows) prefetch(updates []update) (ignored uint64) {
 		cells[i] = r.index[firstCell(updates[i].id.Hi, len(r.index))]
 	}
 	for i := range updates {
-		if cells[i] != 0 && cells[i]&^slotMask == cellTag(updates[i].id.Hi) {
-			ignored += r.words[int(cells[i]&slotMask-1)*(2+r.counters)]
+		// A third of the ids are in a later cell, which is mostly in the same cache line.
+		hi := updates[i].id.Hi
+		for at := firstCell(hi, len(r.index)); cells[i] != 0 && cells[i]&^slotMask != cellTag(hi); cells[i] = r.index[at] {
+			at = nextCell(at, len(r.index))
 		}
+	}
+	for _, cell := range cells[:len(updates)] {
+		ignored += r.words[int(max(cell&slotMask, 1)-1)*(2+r.counters)]
+	}
+	return ignored
+}
+
+// prefetchRows reads what updating some slots will need, as prefetch does.
+func (r *rows) prefetchRows(slots []uint32) (ignored uint64) {
+	for _, slot := range slots {
+		row := r.row(slot)
+		ignored += row[0] + row[len(row)-1] + uint64(r.home[slot])
 	}
 	return ignored
 }
