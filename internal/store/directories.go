@@ -1,10 +1,6 @@
 package store
 
-import (
-	"sort"
-
-	"github.com/fernway/treetop/internal/item"
-)
+import "github.com/fernway/treetop/internal/item"
 
 // hotByDirectory calls each for every item, in no order, with the place of its key's directory.
 // It reads few of the keys, since those in a file are sorted. It holds no lock while each runs.
@@ -137,20 +133,6 @@ func (c *keyCursor) run(dirs item.Directories, from int) (dir, end int, err erro
 		return 0, 0, err
 	}
 	dir, next := dirs.Of(string(key)), dirs.After(string(key))
-	past := func(rank int) bool {
-		if err == nil && rank < c.file.Keys {
-			key, err = c.at(rank)
-		}
-		return err != nil || rank >= c.file.Keys || !hasPrefix(key, dirs[dir]) || next < len(dirs) && string(key) >= dirs[next]
-	}
-	// Most runs are short, so the search gallops by blocks from where it is.
-	block, stride := from/keysPerBlock, 1
-	for ; !past((block + stride) * keysPerBlock); stride *= 2 {
-		block += stride
-	}
-	block += sort.Search(stride-1, func(i int) bool { return past((block + 1 + i) * keysPerBlock) })
-	for end = max(from+1, block*keysPerBlock); !past(end); {
-		end++
-	}
+	end, err = c.search(from+1, func(key []byte) bool { return !hasPrefix(key, dirs[dir]) || next < len(dirs) && string(key) >= dirs[next] })
 	return dir, end, err
 }

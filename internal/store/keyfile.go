@@ -352,18 +352,25 @@ func (d *decoder) frontCoded() (shared uint64, rest []byte) {
 	return uint64(b[0]), b[2:end]
 }
 
-// search returns the first rank whose key is past, or the number of keys.
-func (c *keyCursor) search(past func(key []byte) bool) (rank int, err error) {
+// search returns the first rank from one on whose key is past, or the number of keys. From 0 it halves the
+// blocks. From any other it gallops, since the end of a range is mostly near its start.
+func (c *keyCursor) search(from int, past func(key []byte) bool) (rank int, err error) {
 	isPast := func(rank int) bool {
-		if err != nil {
-			return true
-		}
 		var key []byte
-		key, err = c.at(rank)
-		return err != nil || past(key)
+		if err == nil && rank < c.file.Keys {
+			key, err = c.at(rank)
+		}
+		return err != nil || rank >= c.file.Keys || past(key)
 	}
-	block := sort.Search(c.file.firstSlotBlock(), func(block int) bool { return isPast(block * keysPerBlock) })
-	for rank = max(block-1, 0) * keysPerBlock; rank < c.file.Keys && !isPast(rank); {
+	block, stride := from/keysPerBlock, 1
+	if from == 0 {
+		stride = c.file.firstSlotBlock()
+	}
+	for ; !isPast((block + stride) * keysPerBlock); stride *= 2 {
+		block += stride
+	}
+	block += sort.Search(stride-1, func(i int) bool { return isPast((block + 1 + i) * keysPerBlock) })
+	for rank = max(from, block*keysPerBlock); !isPast(rank); {
 		rank++
 	}
 	return rank, err
@@ -375,9 +382,9 @@ func (k *keyFile) ranksWithPrefix(prefix string) (first, end int, err error) {
 		return 0, k.Keys, nil
 	}
 	c := keyCursor{file: k}
-	first, err = c.search(func(key []byte) bool { return string(key) >= prefix })
+	first, err = c.search(0, func(key []byte) bool { return string(key) >= prefix })
 	if err == nil {
-		end, err = c.search(func(key []byte) bool { return string(key) >= prefix && !hasPrefix(key, prefix) })
+		end, err = c.search(first, func(key []byte) bool { return !hasPrefix(key, prefix) })
 	}
 	return first, end, err
 }

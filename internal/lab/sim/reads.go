@@ -32,13 +32,14 @@ const (
 
 // readTimes are those of a branch of timedKeys keys: a fixed part, and a part in proportion to the keys under
 // the prefix. They are from BenchmarkFirstReads and BenchmarkReads in package store, and must follow those.
+// Each filter pays for a whole pass here, though those that wait together share one.
 var readTimes = [makings]struct{ fixed, allKeys time.Duration }{
-	prefixTally: {20 * time.Millisecond, 45 * time.Millisecond},
+	prefixTally: {7 * time.Millisecond, 45 * time.Millisecond},
 	windowTally: {70 * time.Millisecond, 30 * time.Millisecond},
 	siftedTally: {10 * time.Millisecond, 50 * time.Millisecond},
-	textPass:    {10 * time.Millisecond, 630 * time.Millisecond},
-	suffixPass:  {10 * time.Millisecond, 210 * time.Millisecond},
-	depthPass:   {10 * time.Millisecond, 350 * time.Millisecond},
+	textPass:    {5 * time.Millisecond, 200 * time.Millisecond},
+	suffixPass:  {5 * time.Millisecond, 130 * time.Millisecond},
+	depthPass:   {5 * time.Millisecond, 230 * time.Millisecond},
 }
 
 const timedKeys = 5_000_000
