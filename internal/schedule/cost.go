@@ -59,15 +59,22 @@ type kind struct {
 
 // A price is the usual cost of a kind of question. It has bytes on a slow link for
 // each row, seconds of the port for each branch, and seconds of the cores for the whole fleet.
-type price struct{ bytes, port, cores float64 }
+type price struct {
+	bytes, port, cores float64
+	// seen counts the jobs that it is learned from, each by the part of the fleet that it read.
+	seen float64
+}
 
 const (
 	// A question costs as much as if it had baseRows more than its k.
 	baseRows = 50
-	// Each job on the whole fleet moves the price of its kind by priceGain of the difference.
-	priceGain = 0.125
+	// A price is the mean of about the last priceJobs on the whole fleet. The first guess counts as guessJobs.
+	priceJobs, guessJobs = 8, 2
 	// firstTimeBytes is the first guess for a row of a first-time question.
 	firstTimeBytes = 25
+	// A large branch needs about simpleRead seconds for the simplest first-time question, and up to
+	// three times usualRead for the dearest. That is as much as admission's budget has to spare.
+	simpleRead, usualRead = 0.1, 0.3
 )
 
 // price returns what has been learned of a kind, or else a first guess.
@@ -91,8 +98,18 @@ func (s *Scheduler) reserve(j *job) {
 	// Only its plan can tell whether it is too large for its budget. So it reserves at most half, and can be admitted beside others.
 	links := min(p.bytes*float64(j.k+baseRows)*j.byteSeconds, j.budget.Seconds()/2)
 	breadth := n / float64(len(s.roster))
-	j.reserved = cost{links, breadth, p.port * n, p.cores * breadth}
-	j.cost = j.reserved
+	j.reserved = cost{links, breadth, p.port * n, p.cores * breadth}.atLeast(j.searching(simpleRead))
+	j.cost = j.reserved.atLeast(j.searching(usualRead))
+}
+
+// searching returns a cost of so many seconds if the job is a first-time question. However few its bytes, each branch must
+// search its counters for it, and nothing tells beforehand how long that takes. Until the job starts it counts
+// as usualRead, which bounds what a burst can queue. From then on it counts as simpleRead, which bounds what is under way.
+func (j *job) searching(seconds float64) cost {
+	if j.familiar || j.isUpkeep() {
+		return cost{}
+	}
+	return cost{links: seconds}
 }
 
 // learnPrice moves the price of a job's kind towards what the job has cost. A job on few branches moves it less.
@@ -102,8 +119,9 @@ func (s *Scheduler) learnPrice(j *job) {
 	}
 	k := kind{j.familiar, tierOf(j.k)}
 	n := float64(len(j.members))
-	gain := priceGain * j.spent.breadth
 	p := s.price(k)
+	p.seen += j.spent.breadth
+	gain := j.spent.breadth / min(guessJobs+p.seen, priceJobs)
 	// In a job on few branches the one slowest link decides what was spent, and its branch could claim any rate.
 	if len(j.members) >= min(stragglers, len(s.roster)) {
 		p.bytes += gain * (j.spent.links/j.byteSeconds/float64(j.k+baseRows) - p.bytes)
@@ -124,16 +142,17 @@ func (s *Scheduler) learnFromWarming(j *job) {
 }
 
 // leastBytes returns the least that a row of a first-time question is priced at. Such questions differ widely,
-// so a run of cheap ones must not let in a burst of dear ones. One that may not use the catalogue costs about twice as much.
+// so a run of cheap ones must not let in a burst of dear ones. The usual one costs half as much as the view of
+// all keys did, and one that may not use the catalogue twice as much.
 func (s *Scheduler) leastBytes(q *Question) float64 {
 	warming := 0.0
 	for _, c := range s.counters {
 		warming = max(warming, c.warmingBytes)
 	}
-	if !q.learns() {
-		warming *= 2
+	if q.learns() {
+		return warming / 2
 	}
-	return max(firstTimeBytes, warming)
+	return max(firstTimeBytes, 2*warming)
 }
 
 // setPrice also revises the costs of the jobs that are waiting.
@@ -150,7 +169,7 @@ func (s *Scheduler) setPrice(k kind, p price) {
 func (s *Scheduler) spend(now time.Time, j *job, used cost) {
 	before := j.spent.seconds()
 	j.spent = j.spent.plus(used)
-	j.cost, s.reordered = j.reserved.minus(j.spent), true
+	j.cost, s.reordered = j.reserved.minus(j.spent).atLeast(j.searching(simpleRead)), true
 	if j.priority <= Ordinary {
 		j.asker.load[j.priority].add(now, j.spent.seconds()-before)
 	}

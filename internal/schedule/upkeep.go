@@ -80,6 +80,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 	s.endLingering(now)
 	s.forgetSlots(now)
 	s.countClaims(now)
+	s.reviseDrags(now)
 	s.shelfBytes = s.shelf.SetRoom(s.memory() / shelfPart)
 	if s.config.NoUpkeep || len(s.roster) == 0 {
 		return
