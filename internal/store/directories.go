@@ -133,6 +133,8 @@ func (c *keyCursor) run(dirs item.Directories, from int) (dir, end int, err erro
 		return 0, 0, err
 	}
 	dir, next := dirs.Of(string(key)), dirs.After(string(key))
-	end, err = c.search(from+1, func(key []byte) bool { return !hasPrefix(key, dirs[dir]) || next < len(dirs) && string(key) >= dirs[next] })
+	end, err = c.search(from+1, func(key []byte) bool {
+		return !hasPrefix(key, dirs[dir]) || next < len(dirs) && string(key) >= dirs[next]
+	})
 	return dir, end, err
 }

@@ -143,13 +143,16 @@ var plantedBugs = []struct {
 		{"coordinator/window.go", "if len(others) <= agreeing {", "if len(others)+agreeing >= 0 {"},
 	}},
 	{"wants any one of contains", Exact, []Kind{pause}, []edit{
-		{"item/filter.go", "m.texts.in(key) == m.wanted", "m.texts.in(key)&^m.wanted == 0 && (m.wanted == 0 || m.texts.in(key) != 0)"},
+		{"item/filter.go", "m.finder.in(key) == m.wanted", "m.finder.in(key)&^m.wanted == 0 && (m.wanted == 0 || m.finder.in(key) != 0)"},
+		{"item/sifter.go", "kept &= s.having[i]", "if s.wanted>>i > 1 { s.having[i+1] |= s.having[i] } else { kept &= s.having[i] }"},
 	}},
 	{"looks for exclude only after the prefix", Exact, []Kind{pause}, []edit{
-		{"item/filter.go", "m.texts.in(key) == m.wanted", "m.texts.in(key)&m.wanted|m.texts.in(key[len(m.prefix):]) == m.wanted"},
+		{"item/filter.go", "m.finder.in(key) == m.wanted", "m.finder.in(key)&m.wanted|m.finder.in(key[len(m.prefix):]) == m.wanted"},
+		{"item/sifter.go", "kept &^= s.having[i]", "for n := range k.n { if key := k.Key(n); bytes.Contains(key[min(len(s.prefix), len(key)):], []byte(text)) { kept &^= 1 << n } }"},
 	}},
 	{"finds a suffix anywhere", Exact, []Kind{pause}, []edit{
 		{"item/filter.go", "string(key[len(key)-len(text):]) == text", "strings.Contains(string(key), text)"},
+		{"item/filter.go", "return m.endings[0][last[2]] & m.endings[1][last[1]] & m.endings[2][last[0]]", "return 1<<len(m.suffix) - 1"},
 	}},
 	{"counts the depth from the start of the key", Exact, []Kind{pause}, []edit{
 		{"item/filter.go", "end, left := len(m.prefix),", "end, left := 0,"},

@@ -21,3 +21,4 @@
 | [403](403-one-cache-two-logs.md) | Telling at the branch that a cache is shipped through both its spool and its own log. | |
 | [406](406-a-changed-copy-of-an-import.md) | Which files may overlap an import. | |
 | [407](407-refusing-old-shippers.md) | Refusing shippers that give no times, and dating their outboxes' batches. | |
+| [452](452-faster-than-goaccess.md) | Where a backlog's time went, beside GoAccess. | |

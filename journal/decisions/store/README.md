@@ -20,3 +20,5 @@
 | [320](320-repairs-by-evidence.md) | A repair ends only on evidence: a synced note, or each producer's word. | |
 | [321](321-three-syncs.md) | A synced note, and yet one sync fewer for a batch. | |
 | [322](322-retention-belongs-to-the-folder.md) | Only a person shortens a folder's retention. | |
+| [450](450-searching-keys-as-they-lie.md) | First filters and depths: sampling front-coded blocks, shared passes, and why no directory number is kept. | |
+| [451](451-what-intake-pays.md) | Intake: rows fetched ahead, and what the birthmarks cost. | |
