@@ -34,10 +34,12 @@ func (n *Node) addRoutes() {
 
 	s.Handle("GET /v1/top", httpapi.Ask, n.attended(n.serveTop))
 	s.Handle("GET /v1/item", httpapi.Ask, n.attended(n.serveItem))
+	s.Handle("GET /v1/traffic", httpapi.Ask, n.attended(n.serveTraffic))
 	s.Handle("GET /v1/history", httpapi.Ask, n.attended(n.serveHistory))
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
 	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.plain(n.serveStandingAnswer)))
-	s.Handle("GET /metrics/standing", httpapi.Ask, n.attended(n.standingMetrics()))
+	s.Handle("GET /metrics/standing", httpapi.Ask, n.attended(n.serveStandingMetrics))
+	s.Handle("GET /metrics/branches", httpapi.Ask, n.attended(n.serveBranchMetrics))
 	s.Handle("GET /v1/fleet", httpapi.Ask, n.plain(n.listing(n.serveFleet)))
 	s.Handle("GET /v1/branches", httpapi.Ask, n.plain(n.listing(n.serveBranches)))
 	s.Handle("GET /v1/questions", httpapi.Ask, n.plain(n.serveQuestions))

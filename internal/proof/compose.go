@@ -33,7 +33,7 @@ func (h *History) Window(s item.Selection) (since, end uint64, known bool) {
 	}
 	since, known = h.Edges.At(start)
 	end = h.Head.Snapshot.Seq
-	if known && s.Until != 0 && s.Until <= h.Step {
+	if known && s.Until != 0 && s.Until <= max(h.Step, h.Head.Snapshot.TakenAtMillis/1000) {
 		end, known = h.Edges.At(s.Until)
 	}
 	return min(since, end), end, known
@@ -58,6 +58,8 @@ func (q *Question) RoofPiece(source Source, roof item.Roof) *Bounds {
 	if q.Selection.Depth != 0 {
 		level = roof.Sum[q.Selection.Counter]
 		p.Residual = level.Ceiling()
+	} else if roof.Full {
+		p.Unnamed[q.Selection.Counter] = level
 	}
 	if level >= item.Levels {
 		return nil
