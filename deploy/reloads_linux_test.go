@@ -205,7 +205,7 @@ func TestAMoveWaitsForAnOldWorker(t *testing.T) {
 			s := following(t, "nginx", "")
 			finish, held := s.holdOldWorker(), make(chan *visit, 1)
 			if isInterrupted {
-				s.interruptSetup()
+				s.interruptWait()
 			}
 			m := s.machine()
 			m.Notes = whenWaiting(func() { held <- finish() })
@@ -251,7 +251,7 @@ func TestAMoveIsAGapIfAnOldWorkerReopensItsLog(t *testing.T) {
 			case "and outlasts the wait":
 				m.Notes = whenWaiting(reopen)
 			case "between two tries":
-				s.interruptSetup()
+				s.interruptWait()
 				reopen()
 				finish()
 			}
@@ -259,5 +259,16 @@ func TestAMoveIsAGapIfAnOldWorkerReopensItsLog(t *testing.T) {
 			s.start("nginx") // no worker has the old settings
 			s.expectGap()
 		})
+	}
+}
+
+// interruptWait stops a set-up once it says that it waits for an old worker.
+func (s *shop) interruptWait() {
+	ctx, cancel := context.WithCancel(s.Context())
+	defer cancel()
+	m := s.machine()
+	m.Notes = whenWaiting(cancel)
+	if err := m.Setup(ctx, s.cache); err == nil {
+		s.Fatal("the set-up claims to be done")
 	}
 }

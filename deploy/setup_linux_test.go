@@ -303,7 +303,7 @@ func TestAMoveIsAGapIfTheCacheWroteToNeitherFile(t *testing.T) {
 		"a wait for an old worker, and then a removal": func(s *shop) {
 			worker, err := os.OpenFile(s.root+"/var/log/nginx/access.log", os.O_WRONLY, 0)
 			s.must(err)
-			s.interruptSetup()
+			s.interruptWait()
 			s.must(errors.Join(worker.Close(), s.machine().Remove(s.Context(), "nginx")))
 			s.awaitClosed(s.spool)
 		},
