@@ -8,7 +8,7 @@ once in 128 first rounds, and once in 2^30 second rounds. Most second rounds wer
 
 ## Options
 
-Bits for each of 2,000 names, Rice-coded, by arithmetic. The first and last rows are measured.
+Bits for each of 2,000 names, Rice-coded, by arithmetic. The traces agree with the first row, and a test holds the last.
 
 | | Among 5 million items | Among 2,000 |
 | --- | --- | --- |
@@ -37,7 +37,7 @@ Without recovery, nearly all of a name's bits buy the rarity of a mistake. With 
 ## What it gains alone
 
 `treetop lab sim --branches 80 --counters 1000000 --rate 200 --seed 1 load,operators=400,analysts=40,rushes=2m,for=3m`, on top of [481](481-sparing-the-slow-links.md).
-Every answer was checked, and none of about 200,000 reports was garbled.
+Every answer was checked, and no report was garbled.
 
 | A slowest link, KB | Before | After |
 | --- | --- | --- |
