@@ -441,7 +441,7 @@ func (d *dialer) drew(wire int) {
 func (t *target) awaitRoom(ctx context.Context) error {
 	for t.room() < protocol.HandshakeBytes {
 		select {
-		case <-time.After(minBackoff + rand.N(minBackoff)):
+		case <-time.After((minBackoff + rand.N(minBackoff)) / 4):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -186,7 +186,7 @@ func TestWhatTheTrafficFileCosts(t *testing.T) {
 }
 
 // Questions have filled the link, one way or the other, when the branch is killed and started again.
-func TestARestartOnAFullLinkWaitsForNothing(t *testing.T) {
+func TestARestartOnAFullLinkIsBackSoon(t *testing.T) {
 	t.Parallel()
 	for _, body := range [][]byte{order(80, 1, 3000), order(3000, 1, 80), order(80, 1, 30e3), order(30e3, 1, 80)} {
 		for healthy := 25 * time.Second; healthy < 45*time.Second; healthy += 3 * time.Second {

@@ -30,11 +30,11 @@ func (l *odometer) fullest(now time.Duration, coming float64) (most float64) {
 }
 
 // DialRoom returns how many wire bytes handshakes may send now, to the branch's first coordinator or to another.
-// However full an earlier process left the link, its messages left room for one handshake, and the first coordinator has that.
+// However full an earlier process left the link, its messages and a short rest leave room for one handshake. The first coordinator has that.
 func (s *Site) DialRoom(now time.Duration, first bool) int {
 	allowance, dials := s.allowance(), s.dials.fullest(now, 0)
 	if now < s.firstDialAt {
-		return bit(first) * int(max(leastDials-dials, 0))
+		return bit(first && now >= s.earlyDialAt) * int(max(leastDials-dials, 0))
 	}
 	kept := dialKeep * allowance / ShareWindow.Seconds()
 	room := dialLimit*allowance - s.up.odometer.fullest(now, kept)

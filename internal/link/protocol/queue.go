@@ -13,7 +13,7 @@ const starvedAfter, briefRun = 3 * time.Second, 4 * maxWire
 
 // A packet's headers cost as much as a small message, so a message of up to longestRider rides in another's packet if it can.
 // While messages come less than copyWait apart, its copies wait so long for one, unless the link has lately lost two packets.
-const longestRider, copyWait = 400, 200 * time.Millisecond
+const longestRider, copyWait = 400, 150 * time.Millisecond
 
 // Packets that the share spaces out cannot show that the link has slowed. So a message that has over trainPackets
 // left, and has had to pause, goes on only when there is room for a train of trainPart of the allowance.
@@ -44,12 +44,12 @@ func (e *End) enqueue(m *outgoing) {
 
 // choose returns the message whose turn it is and now, or else when the share will allow one. It also says whether the turn is one of a starved message.
 func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved bool) {
-	e.queue = slices.DeleteFunc(e.queue, func(m *outgoing) bool {
+	for _, m := range e.queue {
 		if m.pending() && m.dataSent() && !e.affordsParity(now, m) {
 			m.next = m.shards() + m.parity
 		}
-		return !m.pending()
-	})
+	}
+	e.queue = slices.DeleteFunc(e.queue, func(m *outgoing) bool { return !m.pending() })
 	if len(e.queue) == 0 || e.windowIsFull() {
 		return nil, Never, false
 	}

@@ -17,6 +17,8 @@ const (
 	longHandshake = 16 << 10
 	// unnoted is how much of an allowance may have gone since the note was made: a second of the link, at the usual share.
 	unnoted = 0.1
+	// A link that was full rests for shortRest before its one early handshake, so that each window releases some of its reserve.
+	shortRest = 1500 * time.Millisecond
 )
 
 // RecentTraffic is what a branch's link has lately carried. It has a fixed size.
@@ -113,12 +115,13 @@ func (s *Site) afterDeath() (bytes float64) {
 	return bytes
 }
 
-// Recall takes what an earlier process left some whole seconds ago. It returns how long the dials to so many coordinators must wait, which is at most a window. One handshake need not.
+// Recall takes what an earlier process left some whole seconds ago. It returns how long the dials to so many coordinators must wait, which is at most a window. One handshake waits only shortRest.
 func (s *Site) Recall(now, ago time.Duration, l RecentTraffic, coordinators int) time.Duration {
 	s.recalledAllowance, s.recalledTest = l.Allowance, l.Tested
 	if ago < 0 || ago >= ShareWindow {
 		return 0
 	}
+	s.earlyDialAt = now + shortRest
 	dialsLeft := max(restartPart*l.allowance(), leastDials)
 	upLeft := max((1-unnoted)*l.allowance()-float64(coordinators*longHandshake), dialsLeft)
 	downLeft := max(upLeft-float64(coordinators*briefRun), dialsLeft) // each sends so much before it is told its part

@@ -29,6 +29,7 @@ type rushClass struct {
 
 var rushClasses = []rushClass{
 	{"familiar", 0.75, 20, 80, 0, Urgent}, {"first-time small", 0.22, 450, 700, 0.4, Ordinary}, {"first-time large", 0.03, 4000, 6000, 0.7, Ordinary},
+	{"first-time panel", 0, 1000, 4000, 0.3, Ordinary},
 }
 
 type rushQuestion struct {
@@ -73,7 +74,7 @@ func TestRushes(t *testing.T) {
 	t.Logf("a slowest way up: %.0f KB, %.0f packets, at most %.1f%%", bytes/1e3/float64(*rushes), packets/float64(*rushes), 100*busiest)
 }
 
-// rush asks two questions a second for two minutes, and 140 more within 15 s. That is what the lab's operators ask of one branch.
+// rush asks two questions a second for two minutes, 140 more within 15 s, and a dashboard's first poll. That is what the lab's operators ask of one branch.
 func rush(rigs []*rig, random *rand.Rand, answered func(class int, wait time.Duration)) {
 	const step = 10 * time.Millisecond
 	var open []*rushQuestion
@@ -87,16 +88,24 @@ func rush(rigs []*rig, random *rand.Rand, answered func(class int, wait time.Dur
 			q.calls = append(q.calls, r.call(r.callers[0], class.priority, int(scale*class.down), int(scale*class.up)))
 		}
 	}
+	panel := len(rushClasses) - 1
+	begin := func(now time.Duration, class int) {
+		again := rushClasses[class].again
+		q := &rushQuestion{class: class, began: now, rounds: -bit(random.Float64() < again) - bit(random.Float64() < again/5)}
+		open = append(open, q)
+		ask(q)
+	}
 	for now := time.Duration(0); now < 2*time.Minute || len(open) > 0; now += step {
 		perSecond := 2*float64(bit(now < 2*time.Minute)) + 140.0/15*float64(bit(now > 40*time.Second && now < 55*time.Second))
 		if random.Float64() < perSecond*step.Seconds() {
-			q := &rushQuestion{began: now}
-			for u := random.Float64(); u > rushClasses[q.class].part && q.class < len(rushClasses)-1; q.class++ {
-				u -= rushClasses[q.class].part
+			class := 0
+			for u := random.Float64(); u > rushClasses[class].part && class < panel; class++ {
+				u -= rushClasses[class].part
 			}
-			open = append(open, q)
-			q.rounds = -bit(random.Float64() < rushClasses[q.class].again) - bit(random.Float64() < rushClasses[q.class].again/5)
-			ask(q)
+			begin(now, class)
+		}
+		for range 14 * bit(now == 5*time.Second) {
+			begin(now, panel)
 		}
 		for _, r := range rigs {
 			r.run(step)

@@ -28,7 +28,7 @@ type Site struct {
 	// dials is the odometer of handshakes alone. They are in the way up's too.
 	dials odometer
 	// These come from an earlier process (recent_traffic.go).
-	firstDialAt              time.Duration
+	firstDialAt, earlyDialAt time.Duration
 	recalledAllowance        uint32
 	recalledUp, recalledDown odometer
 	recalledTest             TestResult
