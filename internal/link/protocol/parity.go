@@ -31,24 +31,10 @@ func (e *End) hasRoomForParity(now time.Duration) bool {
 	return room > 0
 }
 
-// waitingBytes returns how much of questions' messages has yet to leave.
-func (e *End) waitingBytes() (bytes int) {
-	for _, m := range e.queue {
-		if !m.stopped && m.quota() <= ordinaryQuota {
-			bytes += max(m.shards()-m.next, 0) * m.wire()
-		}
-	}
-	return bytes
-}
-
 // affordsParity reports whether a message's next piece of parity is worth its bytes.
 func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
 	switch {
-	case m.flags.priority() == Exempt:
-		return true
-	case m.shards() > 1 && airtime(e.waitingBytes(), e.pace()) > e.path.rtt():
-		return false // a repair would arrive before the messages that its parity holds up
-	case e.hasRoomForParity(now):
+	case m.flags.priority() == Exempt || e.hasRoomForParity(now):
 		return true
 	case m.mayRide():
 		return e.copiesUntil < now+copiesBurst

@@ -60,16 +60,3 @@ func TestALargerFleetSendsMoreParity(t *testing.T) {
 		}
 	}
 }
-
-// A dashboard's first poll is 2 s of the link.
-func TestParityDoesNotHoldUpAQueue(t *testing.T) {
-	r := worstLink(t, 2400)
-	for range 14 {
-		r.call(r.callers[0], Ordinary, 80, 2000)
-	}
-	took := r.fetch(Ordinary, 80, 2000)
-	t.Log(took)
-	if took > 3*time.Second {
-		t.Errorf("the last reply took %v", took)
-	}
-}

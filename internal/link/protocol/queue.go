@@ -44,12 +44,12 @@ func (e *End) enqueue(m *outgoing) {
 
 // choose returns the message whose turn it is and now, or else when the share will allow one. It also says whether the turn is one of a starved message.
 func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved bool) {
-	for _, m := range e.queue {
+	e.queue = slices.DeleteFunc(e.queue, func(m *outgoing) bool {
 		if m.pending() && m.dataSent() && !e.affordsParity(now, m) {
 			m.next = m.shards() + m.parity
 		}
-	}
-	e.queue = slices.DeleteFunc(e.queue, func(m *outgoing) bool { return !m.pending() })
+		return !m.pending()
+	})
 	if len(e.queue) == 0 || e.windowIsFull() {
 		return nil, Never, false
 	}

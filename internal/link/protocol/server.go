@@ -67,7 +67,7 @@ type Server struct {
 	lastShown, lastStatus time.Duration
 	// firstStatus means that the last status was the first about some work. Another follows it soon, in case it is lost.
 	firstStatus bool
-	challenged            *response
+	challenged  *response
 	// The owner sets Detoured once it has passed on a packet from an address that the branch did not dial.
 	Detoured bool
 	// A knock that is owed may leave at nextKnock.
