@@ -117,22 +117,25 @@ func (n *Node) hearTime(request *wire.Request) (store.Heard, *wire.Clocks) {
 	return heard, &wire.Clocks{UptimeMillis: heard.Uptime.Elapsed.Milliseconds(), TimeMillis: heard.Wall.UnixMilli()}
 }
 
-// serveReads serves one round of each of some questions, all from one snapshot.
+// serveReads serves one round of each of some questions. The first rounds share one new snapshot.
 func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads) error {
-	if n := len(reads.Reads); n == 0 || n > wire.MaxReads || n > 1 && (!reads.Take || slices.ContainsFunc(reads.Reads, isPaged)) {
+	if n := len(reads.Reads); n == 0 || n > wire.MaxReads || n > 1 && slices.ContainsFunc(reads.Reads, isPaged) {
 		return fmt.Errorf("it cannot serve these %d reads together", n)
 	}
 	began := time.Now()
 	pins := s.pins.acquire(reads, r.heard)
-	if pins == nil {
+	defer s.pins.release(pins, reads)
+	leader := reads.Leader(func(i int) bool { return pins != nil && pins[i] != nil })
+	if leader < 0 {
 		return errPinLost
 	}
-	defer s.pins.release(pins, reads)
-	r.describe(pins[0].snapshot)
-	if !reads.Take {
-		r.standing = nil
+	first := pins[leader].snapshot
+	if reads.Take {
+		r.describe(first)
+	} else {
+		r.name(first)
 	}
-	if pins[0].Behind() {
+	if first.Behind() {
 		return errBehind
 	}
 	// New filters share a pass over the keys if their tables are open when it runs. A failure is met again below.
@@ -145,8 +148,16 @@ func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads)
 	}
 	reply := &wire.Reply{}
 	for i, read := range reads.Reads {
-		s.node.reads.WithLabelValues(roundLabels[min(int(pins[i].rounds.Add(1)), len(roundLabels))-1]).Inc()
-		err := s.read(ctx, pins[i], read, func(part *wire.Part) error {
+		p := pins[i]
+		if p == nil || p.Epoch() != first.Epoch() || p.Behind() {
+			reply.Parts = append(reply.Parts, &wire.Part{Refusal: s.node.refusal(errPinLost)})
+			continue
+		}
+		s.node.reads.WithLabelValues(roundLabels[min(int(p.rounds.Add(1)), len(roundLabels))-1]).Inc()
+		err := s.read(ctx, p, read, func(part *wire.Part) error {
+			if p.sharers != pins[leader].sharers {
+				part.Snapshot = nameOf(p.snapshot)
+			}
 			if part.Tell.More {
 				return r.send(&wire.Reply{Parts: []*wire.Part{part}})
 			}
@@ -275,17 +286,30 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 	return r.send(reply)
 }
 
-// lookUp returns each of the coordinator's counters of a key, in the selection's window.
+// lookUp returns each of the coordinator's counters of a key, or their sums, in the selection's window.
 func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed item.Unnamed, id []byte) (values []uint64, err error) {
-	if len(id) != item.IDBytes {
+	if len(id) != item.IDBytes && !report.IsSums(id) {
 		return nil, errors.New("the lookup has no id")
 	}
+	asked := selection.Counter
 	for selection.Counter = range int(s.counters.Load()) {
+		if string(id) == item.AllKeysInOneCounter && selection.Counter != asked {
+			values = append(values, 0)
+			continue
+		}
 		table, err := snap.Select(selection)
 		if err != nil {
 			return nil, err
 		}
-		values, err = append(values, s.byName(table, unnamed[selection.Counter]).Value(item.ReadID(id))), table.Err()
+		switch named := s.byName(table, unnamed[selection.Counter]); {
+		case !report.IsSums(id):
+			values = append(values, named.Value(item.ReadID(id)))
+		case selection.Prefix == "":
+			values = append(values, report.Sum(table)) // traffic without a name is traffic all the same
+		default:
+			values = append(values, report.Sum(named))
+		}
+		err = table.Err()
 		table.Close()
 		if err != nil {
 			return nil, err
@@ -313,8 +337,21 @@ type replier struct {
 	broken bool
 }
 
+func nameOf(snap snapshot) *wire.Snapshot {
+	return &wire.Snapshot{Seq: snap.Seq(), TakenAtMillis: snap.TakenAt().UnixMilli()}
+}
+
+// name gives the reply its snapshot.
+func (r *replier) name(snap snapshot) {
+	r.snapshot = nameOf(snap)
+	if r.epoch != 0 && snap.Epoch() != r.epoch {
+		r.snapshot.Epoch = snap.Epoch()
+	}
+}
+
+// describe gives the reply a snapshot that was pinned for this request, with its standing.
 func (r *replier) describe(snap snapshot) {
-	r.snapshot = &wire.Snapshot{Seq: snap.Seq(), TakenAtMillis: snap.TakenAt().UnixMilli()}
+	r.name(snap)
 	r.standing = &wire.Standing{
 		Progress: snap.Progress(r.request.KnownSeq), Generation: snap.accepted.Generation, Behind: snap.Behind(), Troubles: r.node.troubles(), Clocks: r.clocks,
 		Coverage: wire.NewCoverage(snap.Coverage()),
@@ -322,9 +359,6 @@ func (r *replier) describe(snap snapshot) {
 	r.gaps = snap.Gaps()
 	r.standing.Coverage.LogGaps = uint32(len(r.gaps))
 	r.standing.Stamp = r.node.witness.hear(r.request)
-	if r.epoch != 0 && snap.Epoch() != r.epoch {
-		r.snapshot.Epoch = snap.Epoch()
-	}
 	r.standing.Tip, r.standing.Losses = wire.NewTip(snap.Tip(r.request.KnownSeq)), snap.Losses()
 	r.standing.Tip.Seq = 0 // the snapshot has it
 	for i, t := range r.request.Tips[:min(len(r.request.Tips), lineage.MaxTips)] {
@@ -335,9 +369,7 @@ func (r *replier) describe(snap snapshot) {
 	if r.request.GetHello() != nil || len(r.request.Tips) > 0 {
 		r.standing.Stretch = r.node.stretch.Load()
 	}
-	if reads := r.request.GetReads(); reads == nil || reads.Take {
-		r.standing.Owed = r.debts.tell(snap, r.request.KnownOwed)
-	}
+	r.standing.Owed = r.debts.tell(snap, r.request.KnownOwed)
 	if snap.accepted.Generation != r.request.KnownGeneration {
 		r.standing.Forgiven = snap.accepted.Forgiven
 	}

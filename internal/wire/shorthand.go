@@ -38,9 +38,9 @@ var (
 func init() {
 	file_session_proto_init() // the layouts need its descriptors
 	requestLayout = newLayout(&Request{}, "reads").withItems("reads.reads")
-	readLayout = newLayout(&Read{}, "selection", "ask", "ask.report").withBulkFrom("ask")
+	readLayout = newLayout(&Read{}, "selection", "ask", "ask.report", "ask.recap").withBulkFrom("ask")
 	replyLayout = newLayout(&Reply{}, "snapshot", "standing", "standing.coverage", "standing.tip").withItems("parts")
-	partLayout = newLayout(&Part{}, "tell", "tell.report").withBulkFrom("tell")
+	partLayout = newLayout(&Part{}, "snapshot", "tell", "tell.report").withBulkFrom("tell")
 
 	const varint, fixed64 = protowire.VarintType, protowire.Fixed64Type
 	knownSeqField, seqField = requestLayout.id("known_seq", varint), replyLayout.id("snapshot.seq", varint)
