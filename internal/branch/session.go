@@ -140,7 +140,7 @@ func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads)
 	}
 	// New filters share a pass over the keys if their tables are open when it runs. A failure is met again below.
 	for i, read := range reads.Reads {
-		if selection := read.Selection.Item(); i > 0 && selection.Filter != (item.Filter{}) {
+		if selection := read.Selection.Item(); i > 0 && pins[i] != nil && selection.Filter != (item.Filter{}) {
 			if table, err := pins[i].Select(selection); err == nil {
 				defer table.Close()
 			}
