@@ -1,6 +1,7 @@
 package outline
 
 import (
+	"bytes"
 	"encoding/gob"
 	"errors"
 	"io"
@@ -27,10 +28,9 @@ type Head struct {
 
 // SavedHead returns the head of a record that is not nil.
 func (r *Record) SavedHead() Head {
-	recap, _ := proto.Marshal(r.told) // it has only numbers and bytes
-	h := Head{Source: r.Head, Recap: recap, Serial: r.Serial, Voids: r.Voids}
-	if r.base != r.told {
-		h.Base, _ = proto.Marshal(r.base)
+	h := Head{Source: r.Head, Recap: r.Told, Serial: r.Serial, Voids: r.Voids}
+	if !bytes.Equal(r.Base, r.Told) {
+		h.Base = r.Base
 	}
 	h.Source.Asked = time.Time{}
 	return h
@@ -46,7 +46,7 @@ func (h Head) Restore(r *Record, hour int64) (*Record, error) {
 		return next, err
 	}
 	if len(h.Base) > 0 {
-		next.Edges, next.base = readEdges(timesOf(base.Step, hour), base.Edges, nil), base
+		next.Edges, next.Base, next.BaseStep = readEdges(timesOf(base.Step, hour), base.Edges, nil), h.Base, base.Step
 	}
 	if err := next.take(h.Source, m, hour); err != nil {
 		return nil, err
@@ -54,12 +54,6 @@ func (h Head) Restore(r *Record, hour int64) (*Record, error) {
 	next.follow(m, nil)
 	next.Serial, next.Voids = h.Serial, h.Voids
 	return next, nil
-}
-
-// An archived is a record with the recap that it has had.
-type archived struct {
-	Record *Record
-	Recap  []byte
 }
 
 // Write returns what writes some records, of which any may be nil. The shelf forgets what none of them needs.
@@ -70,7 +64,7 @@ func (s *Shelf) Write(records []*Record) func(io.Writer) error {
 		err := to.Encode(directories)
 		for _, r := range records {
 			if err == nil && r != nil {
-				err = to.Encode(archived{r.undated(), r.SavedHead().Recap})
+				err = to.Encode(r.undated())
 			}
 		}
 		return err
@@ -78,15 +72,14 @@ func (s *Shelf) Write(records []*Record) func(io.Writer) error {
 }
 
 // Read returns the records that Write wrote, and gives the shelf their directories.
-func (s *Shelf) Read(r io.Reader) (records []*Record, err error) {
-	from, directories := gob.NewDecoder(r), map[uint64]item.Directories{}
+func (s *Shelf) Read(file io.Reader) (records []*Record, err error) {
+	from, directories := gob.NewDecoder(file), map[uint64]item.Directories{}
 	err = from.Decode(&directories)
 	for err == nil {
-		var a archived
-		err = from.Decode(&a)
+		r := &Record{}
+		err = from.Decode(r)
 		if err == nil {
-			a.Record.told = &wire.Recap{}
-			records, err = append(records, a.Record), proto.Unmarshal(a.Recap, a.Record.told)
+			records = append(records, r)
 		}
 	}
 	if err != io.EOF {

@@ -15,6 +15,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
@@ -39,9 +41,9 @@ type Record struct {
 	Outlines []Stored
 	// Serial rises with each reply that is taken, and Voids each time that the past is given up.
 	Serial, Voids uint64
-
-	// told is the last recap, as it came. For two steps, base is the last one whose edges did not follow from those before.
-	told, base *wire.Recap
+	// Told is the last recap, as it came. Until the step after BaseStep has ended, Base is the last one whose edges did not follow from those before.
+	Told, Base []byte
+	BaseStep   int64
 }
 
 // A Lineage is the last known end of the history that a record's pieces are of. A new process must show that it leads through that.
@@ -137,10 +139,11 @@ func (r *Record) take(head proof.Source, m *wire.Recap, hour int64) error {
 	if err != nil {
 		return err
 	}
+	r.Told, _ = proto.Marshal(m) // it has only numbers and bytes
 	if !followsFrom(r.Edges, m, recap.Edges, hour) {
-		r.base = m
-	} else if m.Step > r.base.GetStep()+window.Step(hour) {
-		r.base = nil
+		r.Base, r.BaseStep = r.Told, m.Step
+	} else if m.Step > r.BaseStep+window.Step(hour) {
+		r.Base = nil
 	}
 	var older []OlderRoof
 	for _, roof := range slices.Backward(r.Roofs) {
@@ -160,7 +163,7 @@ func (r *Record) take(head proof.Source, m *wire.Recap, hour int64) error {
 	if recap.Losses != r.Losses || head.Generation != r.Head.Generation {
 		r.void()
 	}
-	r.Head, r.Step, r.Roofs, r.Losses, r.ID, r.told = head, recap.Step, recap.Roofs, recap.Losses, 0, m
+	r.Head, r.Step, r.Roofs, r.Losses, r.ID = head, recap.Step, recap.Roofs, recap.Losses, 0
 	if !slices.Equal(r.Edges, recap.Edges) {
 		r.Edges = slices.Clip(recap.Edges)
 	}
