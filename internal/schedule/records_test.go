@@ -63,7 +63,7 @@ func (p *timeless) Recap() item.Recap {
 	step, meter := window.Step(p.hour), item.NewMeter(item.MaxCounters, 0)
 	r := item.Recap{Step: p.now.Unix() / step * step, Edges: item.Edges{{Time: item.NoWindow}, {Time: item.NoStart}}}
 	for _, edge := range window.Edges(r.Step, p.hour) {
-		r.Edges = append(r.Edges, item.Edge{Time: edge})
+		r.Edges = append(r.Edges, item.Edge{Time: edge, Seq: p.ticks(edge)})
 	}
 	for _, e := range append(reporttest.NewTable(p.counts), p.forged...) {
 		for counter := range item.MaxCounters {

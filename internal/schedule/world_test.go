@@ -69,6 +69,8 @@ type site struct {
 	repeats bool
 	// extraRTT is part of the round trip that the coordinator has not learned.
 	extraRTT time.Duration
+	// A site that has ticked since some time, in Unix seconds, has had an empty batch in each second.
+	ticked int64
 	// unnamed is a key that is in its recaps alone.
 	unnamed string
 	// With anyPrefix it ignores the question's.
@@ -220,6 +222,7 @@ func (w *world) send(c *Call, s *site) {
 				tell.Recap = s.teller().Tell(&timeless{s, w.now, w.hour()}, read.Ask.Recap, w.hour())
 			}
 			page := report.Page{Branch: s.Name, Sender: s.sender, Read: read, Snapshot: report.Snapshot{Epoch: s.Epoch, Seq: 1 + s.batches, TakenAtMillis: s.clockMillis}, Asked: w.now, Number: len(parts) - i, Tell: tell}
+			s.date(&page, w.now)
 			parts, bytes = append(parts, c.Read(i, page, size)), bytes+size
 			return nil
 		})

@@ -1,5 +1,8 @@
 # Bug 224 (open, in part): a missing branch that was counted before can be unbounded
 
+**Now.** [Records](../../decisions/proof/430-pieces-of-a-history.md) have replaced the remnants, floors and files of roofs that are described below. That mended the lower `--memory`, the long spell off the roster and the slow disk.
+What is still open is a start on damaged heads, or on a folder that was disowned.
+
 **How it showed.** Many questions under new prefixes read a branch after the view of all keys last did, and their views were evicted. The branch went away before that view was refreshed, which takes up to two minutes.
 It was then unbounded for every question by that counter, though a branch that has been counted is promised to stay bounded. So it is too after a restart on a disk that had failed.
 
