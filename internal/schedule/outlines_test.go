@@ -43,14 +43,24 @@ func tickingWorld() (w *world, told []int) {
 	return w, told
 }
 
+// runSeldomWatched is run with one watch of each site in 20 s, since each costs the world a whole table.
+func (w *world) runSeldomWatched(d time.Duration) {
+	const period = 20 * time.Second
+	for range d / period {
+		w.run(watchTurns * watchEvery)
+		w.watched = w.now.Add(period - (watchTurns+1)*watchEvery)
+		w.run(period - watchTurns*watchEvery)
+	}
+}
+
 func TestOutlinesKeepUpWithinTheirPartOfALink(t *testing.T) {
 	t.Parallel()
 	w, told := tickingWorld()
-	w.run(3 * time.Minute)
+	w.runSeldomWatched(3 * time.Minute)
 	if told[0]+told[1] > 0 {
 		t.Errorf("the first minutes have had %v bytes of outlines", told)
 	}
-	w.run(14 * time.Minute)
+	w.runSeldomWatched(14 * time.Minute)
 	for i, s := range w.sites {
 		allowed := 0.03 * s.Link.Share * s.Link.Up * w.now.Sub(w.origin).Seconds()
 		if float64(told[i]) > allowed || i == 0 && float64(told[i]) < allowed/3 {
@@ -80,19 +90,19 @@ func TestOutlinesKeepUpWithinTheirPartOfALink(t *testing.T) {
 func TestOutlinesWaitForQuestionsAndForABusyLink(t *testing.T) {
 	t.Parallel()
 	w, told := tickingWorld()
-	w.run(3 * time.Minute)
+	w.runSeldomWatched(3 * time.Minute)
 	// A question that is held stands in the queue, as those of a rush do.
 	held := &Question{K: 10_000, Wait: time.Hour, Hold: make(chan struct{})}
 	w.Ask(w.now, held)
 	held.job.cost = cost{links: 2 * quietBacklog, breadth: 1}
 	w.sites[0].Link.UpCredit = 8 << 10
 	w.observe()
-	w.run(time.Minute)
+	w.runSeldomWatched(time.Minute)
 	if told[0]+told[1] > 0 {
 		t.Errorf("%v bytes of outlines have passed a queue", told)
 	}
 	w.Withdraw(w.now, held)
-	w.run(time.Minute)
+	w.runSeldomWatched(time.Minute)
 	if told[0] > 0 || told[1] == 0 {
 		t.Errorf("the busy link has carried %d bytes, and the idle one %d", told[0], told[1])
 	}

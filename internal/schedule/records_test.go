@@ -13,7 +13,6 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/outline"
-	"github.com/fernway/treetop/internal/report/reporttest"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -60,17 +59,22 @@ type timeless struct {
 }
 
 func (p *timeless) Recap() item.Recap {
-	step, meter := window.Step(p.hour), item.NewMeter(item.MaxCounters, 0)
+	step := window.Step(p.hour)
 	r := item.Recap{Step: p.now.Unix() / step * step, Edges: item.Edges{{Time: item.NoWindow}, {Time: item.NoStart}}}
 	for _, edge := range window.Edges(r.Step, p.hour) {
 		r.Edges = append(r.Edges, item.Edge{Time: edge, Seq: p.ticks(edge)})
 	}
-	for _, e := range append(reporttest.NewTable(p.counts), p.forged...) {
-		for counter := range item.MaxCounters {
-			meter.Add(e.ID.Hi, counter, e.Value)
-		}
+	var most, sum uint64
+	for _, value := range p.counts {
+		most, sum = max(most, value), sum+value
 	}
-	r.Roofs = meter.Roofs()
+	for _, e := range p.forged {
+		most, sum = max(most, e.Value), sum+e.Value
+	}
+	r.Roofs = []item.Roof{{Open: true}}
+	for counter := range item.MaxCounters {
+		r.Roofs[0].Most[counter], r.Roofs[0].Sum[counter] = item.LevelAbove(most), item.LevelAbove(sum)
+	}
 	return r
 }
 

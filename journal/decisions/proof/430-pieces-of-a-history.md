@@ -75,4 +75,4 @@ Groups are loose wherever a directory is too shallow to say how many groups it h
 - **Choosing pieces by threshold alone** took a listing of all time for a window, where both thresholds were 0.
 - **Heads without their edges.** A branch that was first heard just before a kill had only five. The heads now keep the last whole recap for two steps.
 
-Seven of the study's eight false rules are mutations of `proof`, and its brute force catches them with 21 others. The eighth, a difference of two ceilings, has a test of its own.
+Seven of the study's eight false rules are mutations of `proof`, and its brute force catches them with 23 others. The eighth, a difference of two ceilings, has a test of its own.
