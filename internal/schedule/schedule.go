@@ -48,6 +48,8 @@ type Config struct {
 	Cores int
 	// Progress returns the evidence on a call that has been sent and has not ended. It is called during Advance.
 	Progress func(*Call) Progress
+	// Backlog, if not nil, returns how long calls and packets now wait for a core. It is called during Advance.
+	Backlog func() time.Duration
 	// ReadOutline returns the contents of a file from UnsavedOutlines, or nil. Tasks call it, so it must not wait long.
 	ReadOutline func(name string) []byte
 	// NoUpkeep leaves the links alone between questions.
@@ -146,6 +148,8 @@ type Scheduler struct {
 	computing [priorities]int
 	// portFree is when the pause after the last call ends.
 	portFree time.Time
+	// stretch is the factor on the pauses of the calls that are leaving.
+	stretch float64
 	// repliesDue has the seconds of the port that are booked in each replySlot.
 	repliesDue map[int64]float64
 	// resumed is when the process last ran again after standing still.
