@@ -26,14 +26,28 @@ type Shelf struct {
 	mu sync.Mutex
 	// directories has each set that some outline has, by its number.
 	directories map[uint64]item.Directories
-	// The outlines in recent were used since those in stale. Each map takes at most half of the room.
-	recent, stale           map[uint64]*proof.Outline
+	// What is in recent was used since what is in stale. Each map takes at most half of the room.
+	recent, stale           map[cacheKey]cached
 	room, bytes, staleBytes int
+}
+
+// A cacheKey is an outline, or with isPiece what it says of some items, which is what a question that is asked again needs.
+type cacheKey struct {
+	branch, prefix string
+	Stored
+	depth   int
+	isPiece bool
+}
+
+type cached struct {
+	outline *proof.Outline
+	piece   *proof.Bounds
+	bytes   int
 }
 
 // NewShelf returns an empty one. Read returns a file's contents, or nil if they cannot be had at once.
 func NewShelf(read func(name string) []byte) *Shelf {
-	return &Shelf{read: read, directories: map[uint64]item.Directories{}, recent: map[uint64]*proof.Outline{}}
+	return &Shelf{read: read, directories: map[uint64]item.Directories{}, recent: map[cacheKey]cached{}}
 }
 
 // SetRoom limits the memory of the outlines that the shelf keeps, and returns how much it holds in all.
@@ -79,57 +93,70 @@ func (s *Shelf) Put(reply *report.Reply, slot uint8, directories uint64) (Stored
 }
 
 // piece returns what an outline says of a question's items, or nil. The shelf may be nil.
-func (s *Shelf) piece(q *proof.Question, branch string, stored Stored) (p *proof.Bounds) {
-	o := s.get(branch, stored)
-	if o == nil {
-		return nil
-	}
-	keys := item.Selection{Counter: int(stored.Counter), Prefix: q.Selection.Prefix}
-	if q.Selection.Depth == 0 {
-		p = new(o.Under(keys.Prefix))
-	} else {
-		p = o.Groups(q.Selection, q.Secret, nil)
-	}
-	if p == nil {
-		return nil
-	}
-	p.Source = stored.source(branch)
-	p.Selection, p.Unnamed[stored.Counter] = keys, stored.Unnamed
-	p.Selection.Filter, p.Selection.Depth = q.Selection.Filter, q.Selection.Depth
-	return p
-}
-
-func (s *Shelf) get(branch string, stored Stored) *proof.Outline {
+func (s *Shelf) piece(q *proof.Question, branch string, stored Stored) *proof.Bounds {
 	if s == nil || s.read == nil {
 		return nil
 	}
-	header := stored.header(branch)
-	key := xxh3.Hash(header)
-	s.mu.Lock()
-	o, isRecent := s.recent[key]
-	if !isRecent {
-		o = s.stale[key]
-	}
-	dirs := s.directories[stored.Directories]
-	s.mu.Unlock()
-	if isRecent || dirs == nil {
-		return o
-	}
-	if o == nil {
-		body, isIt := bytes.CutPrefix(s.read(stored.File(branch)), header)
-		o = decode(body, dirs)
-		if !isIt || o == nil {
-			return nil
+	key := cacheKey{branch, q.Selection.Prefix, stored, q.Selection.Depth, true}
+	kept := s.recall(key, func() (c cached) {
+		o := s.recall(cacheKey{branch: branch, Stored: stored}, func() cached { return s.load(branch, stored) }).outline
+		switch {
+		case o == nil:
+		case key.depth == 0:
+			c.piece = new(o.Under(key.prefix))
+		default:
+			c.piece = o.Groups(q.Selection, q.Secret, nil)
 		}
+		if c.piece != nil {
+			c.bytes = cachedBytes + len(key.prefix) + c.piece.Ceilings.Bytes() + c.piece.Singles.Bytes()
+		}
+		return c
+	})
+	if kept.piece == nil {
+		return nil
+	}
+	p := *kept.piece
+	p.Source = stored.source(branch)
+	p.Selection = item.Selection{Counter: int(stored.Counter), Prefix: key.prefix, Filter: q.Selection.Filter, Depth: key.depth}
+	p.Unnamed[stored.Counter] = stored.Unnamed
+	return &p
+}
+
+// cachedBytes is about what the shelf takes for one entry, without its ceilings.
+const cachedBytes = 1 << 10
+
+// recall returns what is kept under a key, or else makes that. What has no bytes is not kept.
+func (s *Shelf) recall(key cacheKey, build func() cached) cached {
+	s.mu.Lock()
+	c, isRecent := s.recent[key]
+	if !isRecent {
+		c = s.stale[key]
+	}
+	s.mu.Unlock()
+	if c.bytes == 0 {
+		c = build()
+	}
+	if isRecent || c.bytes == 0 {
+		return c
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	size := 256 + report.DirectoryBytes*len(dirs) + report.OutlinedBytes*len(o.Ceilings)
-	if s.bytes+size > s.room/2 {
-		s.recent, s.stale, s.bytes, s.staleBytes = map[uint64]*proof.Outline{}, s.recent, 0, s.bytes
+	if s.bytes+c.bytes > s.room/2 {
+		s.recent, s.stale, s.bytes, s.staleBytes = map[cacheKey]cached{}, s.recent, 0, s.bytes
 	}
-	s.recent[key], s.bytes = o, s.bytes+size
-	return o
+	s.recent[key], s.bytes = c, s.bytes+c.bytes
+	return c
+}
+
+func (s *Shelf) load(branch string, stored Stored) cached {
+	s.mu.Lock()
+	dirs := s.directories[stored.Directories]
+	s.mu.Unlock()
+	body, isIt := bytes.CutPrefix(s.read(stored.File(branch)), stored.header(branch))
+	if !isIt || dirs == nil {
+		return cached{}
+	}
+	return cached{outline: decode(body, dirs), bytes: cachedBytes + len(body)}
 }
 
 // decode reads what Put writes after the header. The caller of the shelf has checked it for damage.

@@ -91,30 +91,44 @@ func (o *Outline) sum(dir int) uint64 {
 // A directory that is deep enough has keys of only one group. Any other may have any number of items, which share its sum.
 // So a group has at most the sums of the directories that start with its text, and of the one that its text would be in.
 func (o *Outline) Groups(s item.Selection, secret item.Secret, without []Entry) *Bounds {
-	b, sums := &Bounds{Names: NoNames, Bits: o.Bits}, map[string]uint64{}
+	// A part is some of a group's sum. If it is of the directory with the group's own text, no key of the group is in one above that.
+	type part struct {
+		text  string
+		sum   uint64
+		isOwn bool
+	}
+	b, dirs := &Bounds{Names: NoNames, Bits: o.Bits}, o.reach(s.Prefix)
+	parts, buffer := make([]part, 0, len(dirs)+len(without)), []byte(nil)
 	matcher := item.Selection{Prefix: s.Prefix, Depth: s.Depth}.Matcher()
 	groupOf := func(text string) string {
 		if !strings.HasPrefix(text, s.Prefix) {
 			return ""
 		}
-		return text[:len(matcher.Group([]byte(text)))]
+		buffer = append(buffer[:0], text...)
+		return text[:len(matcher.Group(buffer))]
 	}
-	for _, dir := range o.reach(s.Prefix) {
-		if group := groupOf(o.Directories[dir]); group != "" {
-			sums[group] = saturate(sums[group], o.sum(dir))
+	for _, dir := range dirs {
+		if group, sum := groupOf(o.Directories[dir]), o.sum(dir); group != "" {
+			parts = append(parts, part{group, sum, len(group) == len(o.Directories[dir])})
 		} else {
-			b.Threshold, b.Residual = max(b.Threshold, o.sum(dir)), saturate(b.Residual, o.sum(dir))
+			b.Threshold, b.Residual = max(b.Threshold, sum), saturate(b.Residual, sum)
 		}
 	}
 	for _, e := range without {
-		text := cmp.Or(groupOf(e.Key), e.Key)
-		sums[text] = saturate(sums[text], e.Value)
+		parts = append(parts, part{text: cmp.Or(groupOf(e.Key), e.Key), sum: e.Value})
+	}
+	if len(without) > 0 {
+		slices.SortFunc(parts, func(a, b part) int { return strings.Compare(a.text, b.text) })
 	}
 	var all []Ceiling
-	for text, deep := range sums {
+	for i := 0; i < len(parts); {
+		text, deep, hasOwn := parts[i].text, uint64(0), false
+		for ; i < len(parts) && parts[i].text == text; i++ {
+			deep, hasOwn = saturate(deep, parts[i].sum), hasOwn || parts[i].isOwn
+		}
 		sum := deep
-		if dir := o.Directories.Of(text); groupOf(o.Directories[dir]) == "" {
-			sum = saturate(sum, o.sum(dir))
+		if !hasOwn {
+			sum = saturate(sum, o.sum(o.Directories.Of(text)))
 		}
 		switch {
 		case sum > item.MaxValue:
@@ -140,19 +154,22 @@ func (o *Outline) Under(prefix string) Bounds {
 	var all []Ceiling
 	var residual uint64
 	for _, dir := range dirs {
-		first, end := o.span(dir)
-		threshold, all = max(threshold, o.Thresholds[dir]), append(all, o.Ceilings[first:end]...)
+		threshold = max(threshold, o.Thresholds[dir])
 		residual = saturate(residual, o.Small[dir].Ceiling())
 		if o.Small[dir] == Unbounded {
 			residual = math.MaxUint64
 		}
 	}
-	all = slices.DeleteFunc(all, func(c Ceiling) bool {
-		if c.Level() <= threshold {
-			residual = saturate(residual, c.Level().Ceiling())
+	for _, dir := range dirs {
+		first, end := o.span(dir)
+		for _, c := range o.Ceilings[first:end] {
+			if c.Level() > threshold {
+				all = append(all, c)
+			} else {
+				residual = saturate(residual, c.Level().Ceiling())
+			}
 		}
-		return c.Level() <= threshold
-	})
+	}
 	slices.Sort(all)
 	if residual == math.MaxUint64 {
 		residual = 0
