@@ -68,11 +68,11 @@ func TestTheLargestValuesStillHaveARoof(t *testing.T) {
 	c := newClock()
 	s := mustOpen(t, testOptions(vfs.NewMem(), c))
 	for i := range int64(4) {
-		c.Store(at(i) + 10)
-		wantError(t, overflow(s, one(fmt.Sprint("/", i), item.MaxValue), one(fmt.Sprint("/b", i), item.MaxValue)), nil)
 		if i == 2 {
 			s = reopen(t, s)
 		}
+		c.Store(at(i) + 10)
+		wantError(t, overflow(s, one(fmt.Sprint("/", i), item.MaxValue), one(fmt.Sprint("/b", i), item.MaxValue)), nil)
 		p := s.Pin()
 		for _, roof := range p.Recap().Roofs {
 			if roof.Open && (roof.Most[0] != item.Levels-1 || roof.Sum[0] != item.Unbounded) {

@@ -65,6 +65,7 @@ Groups are loose wherever a directory is too shallow to say how many groups it h
 - **A slowest link,** in the run of seed 607: 69 KB more up and 12 KB down in 16 idle minutes, which is 0.9% of its share. Such a link sends outlines of at most 12 KB. Under load, the questions' own requests and replies grew by under 1 KB in 6 minutes.
 - **The branch:** 32 KB for each counter, 0.1 ms for each call that pins, and one pass over each counter after a start.
 - **The coordinator,** at 2,400 branches: up to 12 KB of memory for each, and at most 5.4 GB of disk. The heads are 343 KB, and took 12 ms to encode on a busy machine.
+- **A question,** for each missing branch and twelve full outlines: 2 to 8 ms at first, and under 3 ms when asked again (`BenchmarkBound`, on a busy machine). The simulation does not charge that. Depth 4 took 22 ms each time, until groups were made without a map and pieces were kept.
 - **Code.** About 800 lines went, and 1,900 came. The deed stays: while the disk takes no change, only etcd can tell the next process that its heads are old.
 
 ## What failed
