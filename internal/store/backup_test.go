@@ -19,13 +19,8 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// busyStore returns a store with files of every kind, whose producer is "p".
-func busyStore(t *testing.T, rng *rand.Rand, fs vfs.FS) (*Store, *clock, *model) {
-	return busyStoreOf(t, rng, fs, 0)
-}
-
-// busyStoreOf has a tail too, if memory holds few keys.
-func busyStoreOf(t *testing.T, rng *rand.Rand, fs vfs.FS, memoryKeys int) (*Store, *clock, *model) {
+// busyStore returns a store with files of every kind, whose producer is "p". It has a tail too, if memory holds few keys.
+func busyStore(t *testing.T, rng *rand.Rand, fs vfs.FS, memoryKeys int) (*Store, *clock, *model) {
 	c, m := newClock(), new(model)
 	opts := testOptions(fs, c)
 	opts.MemoryKeys = memoryKeys
@@ -49,7 +44,7 @@ func backUpUnderLoad(t *testing.T, memoryKeys int) {
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
 	rng := rand.New(rand.NewPCG(seed, 0))
-	s, c, m := busyStoreOf(t, rng, vfs.NewMem(), memoryKeys)
+	s, c, m := busyStore(t, rng, vfs.NewMem(), memoryKeys)
 	for range 200 {
 		m.add(c.Load(), randomLines(rng, 40, 0, 3000))
 	}
@@ -152,7 +147,7 @@ func harmEachFile(t *testing.T, memoryKeys int) {
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
 	rng, d := rand.New(rand.NewPCG(seed, 0)), newDisk(nil)
-	s, c, m := busyStoreOf(t, rng, d, memoryKeys)
+	s, c, m := busyStore(t, rng, d, memoryKeys)
 	s.Close()
 	s.opts.limits, s.opts.MemoryKeys = defaultLimits, 0 // so that these batches stay in the log
 	for n := range uint64(4) {

@@ -287,7 +287,7 @@ func TestASnapshotThatKeepsMemoryFullIsGivenUp(t *testing.T) {
 func TestABackupSavesWhatIsLeftOfATail(t *testing.T) {
 	t.Parallel()
 	rng, d := rand.New(rand.NewPCG(3, 0)), newDisk(nil)
-	s, c, m := busyStoreOf(t, rng, d, 50)
+	s, c, m := busyStore(t, rng, d, 50)
 	sound := mustReadArchive(backupOf(t, s))
 	s.Close()
 	good := d.files()
