@@ -71,9 +71,6 @@ type Answer struct {
 	// AllTraffic is the sum over every selected key, to about seven digits. It may lack that of missing branches,
 	// even where Items have it, so divide by it only in an exact answer.
 	AllTraffic float64 `json:"all_traffic"`
-	// TrafficEstimated means that AllTraffic, Sources and Turnout.Traffic may rest on a sample, and be off either way.
-	// That takes a filter, and a branch with over a million keys on disk. No figure of the Items depends on it.
-	TrafficEstimated bool `json:"traffic_estimated,omitempty"`
 	// Sources has, for each label of Question.Sources, where that traffic is, with the most first.
 	Sources map[string][]Source `json:"sources,omitempty"`
 	// UncountedEstimate guesses what share of all traffic, from 0 to 1, the

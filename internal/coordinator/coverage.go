@@ -171,12 +171,6 @@ func bytesServed(parts []part) *client.BytesServed {
 	return &served
 }
 
-// mayBeSampled reports whether some part's traffic may be an estimate. Groups are always added up in full.
-func mayBeSampled(selection item.Selection, parts []part) bool {
-	sampled := func(p part) bool { return p.counted != nil && p.counted.Sampled }
-	return selection.Filter != item.Filter{} && selection.Depth == 0 && slices.ContainsFunc(parts, sampled)
-}
-
 // addRatios gives each item the ratios of its exact counters, and those over the branches that answered.
 func addRatios(a *client.Answer) {
 	for i := range a.Items {

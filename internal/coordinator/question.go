@@ -136,7 +136,6 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
 	answer.Coverage = n.coverage(q.Selection, q.Also.With(q.Selection.Counter), covered)
-	answer.TrafficEstimated = mayBeSampled(q.Selection, covered)
 	addRatios(answer.Answer)
 	if answer.Unsaved != nil && doubt == nil {
 		doubt = &client.Unverified{Since: asked.UTC(), Reason: "this coordinator cannot save what it has counted"}

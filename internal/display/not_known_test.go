@@ -26,10 +26,3 @@ func TestAShareOfAPartlyCountedCounterIsMarked(t *testing.T) {
 		t.Error(table)
 	}
 }
-
-func TestAShareOfASampledSumIsMarked(t *testing.T) {
-	a := &client.Answer{Status: client.Exact, By: "misses", K: 1, Branches: 2, AllTraffic: 100, TrafficEstimated: true, Items: []client.Item{{Rank: 1, Key: "/a", Lower: 70}}}
-	if table := strings.Join(strings.Fields(Page{Now: now}.Top(client.Question{}, a, 1)), " "); !strings.Contains(table, " 70 ≈ 70.00% /a") || !strings.Contains(table, sampleNote) {
-		t.Error(table)
-	}
-}

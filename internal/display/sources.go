@@ -15,7 +15,6 @@ const sourcesShown = 10
 
 // sources writes, for each label that was asked for, the first limit values by their traffic.
 func (p Page) sources(a *client.Answer, limit int) (s string) {
-	known := allCounted(a.By, a.Status, a.Coverage) && !a.TrafficEstimated
 	for _, label := range slices.Sorted(maps.Keys(a.Sources)) {
 		all := a.Sources[label]
 		var whole float64
@@ -37,7 +36,7 @@ func (p Page) sources(a *client.Answer, limit int) (s string) {
 			case label != "name":
 				name += fmt.Sprintf(" (%s)", counted(source.Branches, "branch", "branches"))
 			}
-			rows = append(rows, []string{figure(a.By, bounds, a.Coverage), shareOf(source.Traffic, whole, known), name})
+			rows = append(rows, []string{figure(a.By, bounds, a.Coverage), shareOf(source.Traffic, whole, allCounted(a.By, a.Status, a.Coverage)), name})
 		}
 		s += "\n" + p.table("rr", []string{"ABOUT", "SHARE", strings.ToUpper(label)}, rows)
 		if len(rows) < len(all) {

@@ -11,8 +11,6 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
-const sampleNote = "Shares and sources rest on a sample, since some branch has too many keys on disk to filter them all. The totals of keys do not."
-
 // Top writes an answer as a table of at most limit rows. An incomplete answer says so above and below. It leads
 // with the branches that answered, and its totals and shares are theirs. Beside them are bounds over all branches.
 func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
@@ -20,9 +18,7 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	all, style := allCounted(a.By, a.Status, a.Coverage), good
 	columns := []column{
 		{strings.ToUpper(a.By), func(it client.Item) string { return figure(a.By, exactly(it.Lower), a.Coverage) }},
-		{"SHARE", func(it client.Item) string {
-			return shareOf(float64(it.Lower), a.AllTraffic, all && !a.TrafficEstimated)
-		}},
+		{"SHARE", func(it client.Item) string { return shareOf(float64(it.Lower), a.AllTraffic, all) }},
 	}
 	align := "rrr"
 	if a.Status != client.Exact {
@@ -85,13 +81,8 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	if marked {
 		s += p.paragraph(plain, aboutNote)
 	}
-	if len(a.Sources) > 0 || hasShares && len(rows) > 0 {
-		if !all {
-			s += p.paragraph(plain, shareNote)
-		}
-		if a.TrafficEstimated {
-			s += p.paragraph(plain, sampleNote)
-		}
+	if !all && (len(a.Sources) > 0 || hasShares && len(rows) > 0) {
+		s += p.paragraph(plain, shareNote)
 	}
 	return s + p.coverageNotes(a.Coverage, a.Branches) + p.paragraph(style, Verdict(a, p.Now))
 }

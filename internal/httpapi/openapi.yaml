@@ -907,7 +907,6 @@ components:
         roster_version: {type: integer, format: int64}
         age_seconds: {type: number, description: 0 unless `max_age` let an earlier answer serve.}
         all_traffic: {type: number, description: "The sum over every selected key, to about seven digits. It may lack that of missing branches, even where the items have it, so divide by it only in an exact answer."}
-        traffic_estimated: {type: boolean, description: "`all_traffic` and each `traffic` may rest on a sample, and be off either way. That takes a filter, and a branch with over a million keys on disk. No figure of the items depends on it."}
         sources:
           type: object
           description: By label, if the question had `sources`. The values with the most traffic come first.

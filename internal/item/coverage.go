@@ -22,9 +22,6 @@ type Coverage struct {
 	KeptSince int64 `json:"kept_since,omitempty"`
 	// BytesServed spans the batches whose logs gave only the bytes that were served, and not those that were fetched.
 	BytesServed Span `json:"bytes_served,omitzero"`
-	// Sampled means that the branch has so many keys on disk that its sum over a filter's keys may be an estimate.
-	// It is not saved, since a missing branch's sum is never given as exact.
-	Sampled bool `json:"-"`
 	// NotFed means that one of the branch's feeds had stopped, or was far behind. A coordinator fills it in for a report.
 	NotFed bool `json:"not_fed,omitempty"`
 }

@@ -92,7 +92,7 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	if uint32(o.counters) != ask.Also || o.counters.Len() != len(also) || ask.Also != 0 && (ask.List.GetAbove() > 0 || ask.List.GetSkipLeaders() > 0) {
 		return errMalformed
 	}
-	tell, leaders := new(wire.Tell), ask.Leaders
+	tell, leaders := &wire.Tell{Total: float32(t.Total())}, ask.Leaders
 	made := nothing
 	if ask.Report != nil {
 		var asExpected bool
@@ -125,8 +125,6 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	for _, id := range valuedBy(ask, r.secret) {
 		tell.Values = append(tell.Values, t.Value(id))
 	}
-	// The total comes last: if the reads above have been through all of a filter's keys, it needs no sample.
-	tell.Total = float32(t.Total())
 	p := pager{table: t, others: o, ask: ask, page: tell, pageBytes: r.pageBytes, send: send}
 	if ask.List != nil && len(ask.List.Under) == 0 {
 		err = p.listAbove()

@@ -154,7 +154,7 @@ func (l *manifest) counted(counter int, name string) counted {
 // Coverage says what the snapshot's batches have counted. It gives only the times that a window could rest on.
 func (p *Snapshot) Coverage() *item.Coverage {
 	l, names := p.manifest, p.store.opts.Counters
-	coverage := &item.Coverage{Seq: l.Seq, Counters: len(names), BytesServed: l.BytesServed, Sampled: p.sampled}
+	coverage := &item.Coverage{Seq: l.Seq, Counters: len(names), BytesServed: l.BytesServed}
 	for counter, name := range names {
 		c := l.counted(counter, name)
 		if c.LeftOut == (item.Span{}) {

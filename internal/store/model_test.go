@@ -312,8 +312,7 @@ func checkGuides(table *Table, levels *item.Histogram, total float64) error {
 			return fmt.Errorf("the histogram has %d items above level %d, and there are %d", got, level, want)
 		}
 	}
-	sampled := filtered && table.snapshot.Coverage().Sampled
-	if !sampled && table.Total() != total || !filtered && 2*h.Above(0) < levels.Above(0) {
+	if !filtered && (table.Total() != total || 2*h.Above(0) < levels.Above(0)) {
 		return fmt.Errorf("%d items and the total %v, want %d and %v", h.Above(0), table.Total(), levels.Above(0), total)
 	}
 	return nil

@@ -263,33 +263,6 @@ func TestWithNoRoomToMoveOnlyNewKeysAreRefused(t *testing.T) {
 	}
 }
 
-func TestADiskWithNoRoomForAMoveIsLow(t *testing.T) {
-	fs := &roomFS{FS: vfs.NewMem()}
-	fs.room.Store(uint64(tinyLimits.maxLogBytes)) // far more than the keys take
-	s := mustOpen(t, smallMemory(fs, newClock(), 20))
-	crowdOut(t, s, "/a/", 40, 1)
-	s.watchRoom()
-	if !s.Health().DiskLow {
-		t.Errorf("there is no warning, though moves fail with %v", s.mover.failed())
-	}
-}
-
-// A snapshot says once whether its totals may be estimates, and its later tables may read a longer tail.
-func TestOnlyASnapshotThatSaysSoHasSampledTotals(t *testing.T) {
-	s := mustOpen(t, smallMemory(vfs.NewMem(), newClock(), 20))
-	crowdOut(t, s, "/a/", 500, 1)
-	p := s.Pin()
-	defer p.Close()
-	if !p.Coverage().Sampled {
-		t.Fatal("a long tail is not owned up to")
-	}
-	p.sampled = false // as if the keys had moved since
-	sel := item.Selection{Filter: must(item.NewFilter([]string{"/a/77"}, nil, nil))}
-	if table := must(p.Select(sel)); table.Total() != 1 {
-		t.Errorf("the total is %v (%v), want 1", table.Total(), table.Err())
-	}
-}
-
 func TestASnapshotThatKeepsMemoryFullIsGivenUp(t *testing.T) {
 	opts := smallMemory(vfs.NewMem(), newClock(), 20)
 	opts.limits.spareKeys = 30

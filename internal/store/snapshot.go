@@ -228,8 +228,6 @@ type Snapshot struct {
 	shipped bool
 	passed  int64
 	roofs   []item.Roof
-	// sampled means that the tail is too long for every filter to read it all. Only then may a table's Total be an estimate.
-	sampled bool
 
 	// Guarded by store.mu.
 	closed   bool
@@ -275,7 +273,6 @@ func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
 	p := &Snapshot{
 		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure,
 		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal, roofs: s.recapper.meter.Roofs(),
-		sampled: s.editions.now.Load().Keys(s.manifest.Horizon) > s.opts.limits.tail.Sampled,
 	}
 	for counter := range s.changes {
 		p.changed[counter] = s.changes[counter].end

@@ -22,15 +22,11 @@ func (h hotTable) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uin
 // joined reports whether the tail must be read.
 func (t *Table) joined() bool { return t.join != nil && t.ready() }
 
-// Total returns the sum of the values. With a filter, the tail's part may rest on a sample, if the snapshot's Coverage says so.
+// Total returns the sum of the values. With a filter, the tail's part may rest on a sample.
 func (t *Table) Total() float64 {
 	total := t.hotTotal()
 	if t.joined() {
-		sum := t.join.Cold.Total
-		if t.snapshot.sampled {
-			sum = t.join.Cold.RoughTotal
-		}
-		cold, err := sum()
+		cold, err := t.join.Cold.Total()
 		t.ok(err)
 		total += cold
 	}

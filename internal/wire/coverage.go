@@ -4,7 +4,7 @@ import "github.com/fernway/treetop/internal/item"
 
 // NewCoverage returns a coverage as it travels. Its seq is that of the reply's snapshot.
 func NewCoverage(c *item.Coverage) *Coverage {
-	told := &Coverage{Counters: uint32(c.Counters), KeptSince: c.KeptSince, Sampled: c.Sampled}
+	told := &Coverage{Counters: uint32(c.Counters), KeptSince: c.KeptSince}
 	if served := c.BytesServed; served[0] > 0 {
 		told.FirstBytesServed, told.AfterBytesServed = served[0], c.Seq-served[1]
 	}
@@ -22,7 +22,7 @@ func (c *Coverage) Item(epoch, seq uint64) *item.Coverage {
 	if c == nil {
 		return nil
 	}
-	coverage := &item.Coverage{Seq: seq, Epoch: epoch, Counters: int(c.Counters), KeptSince: c.KeptSince, Sampled: c.Sampled}
+	coverage := &item.Coverage{Seq: seq, Epoch: epoch, Counters: int(c.Counters), KeptSince: c.KeptSince}
 	if c.FirstBytesServed > 0 {
 		coverage.BytesServed = item.Span{c.FirstBytesServed, seq - min(c.AfterBytesServed, seq)}
 	}

@@ -61,7 +61,7 @@ export function share(part, whole) {
 
 // shareOf writes a part of an answer's sum. Unless the sum is all of the traffic, the true share may be larger or smaller, and a part of 0 says nothing.
 export function shareOf(part, sum, counter, answer) {
-  if (answer.status === "exact" && !isPartly(counter, answer) && !answer.traffic_estimated) return share(part, sum);
+  if (answer.status === "exact" && !isPartly(counter, answer)) return share(part, sum);
   return part > 0 && sum > 0 ? `≈ ${share(part, sum)}` : "unknown";
 }
 

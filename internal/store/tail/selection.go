@@ -245,17 +245,8 @@ func (s *Selection) view() (v view, err error) {
 	return view{v.summary, true, kept}, err
 }
 
-// Total returns the sum of the values.
+// Total returns the sum of the values. For a filter it may rest on a sample of the keys.
 func (s *Selection) Total() (float64, error) {
-	sum, err := s.summarize(0)
-	if err != nil {
-		return 0, err
-	}
-	return sum.total, nil
-}
-
-// RoughTotal is Total, but rests on a sample for a filter that has not yet had to read all its keys.
-func (s *Selection) RoughTotal() (float64, error) {
 	v, err := s.view()
 	if err != nil {
 		return 0, err

@@ -262,7 +262,7 @@ func (r *rig) check(t *testing.T, rng *rand.Rand, hot map[string][]Piece) {
 			dirs = append(dirs, key[:rng.IntN(len(key)+1)])
 		}
 	}
-	if got := must(s.RoughTotal()); got != float64(total) && !must(s.view()).loose {
+	if got := must(s.Total()); got != float64(total) && !must(s.view()).loose {
 		t.Fatalf("%+v: the total is %v, want %d", q, got, total)
 	}
 	dirs = slices.Compact(slices.Sorted(slices.Values(dirs)))
@@ -358,7 +358,7 @@ func TestAQuestionReadsLittleAndThenNothing(t *testing.T) {
 	filter := Query{Until: 9, Filter: item.Filter{Contains: item.NewTexts("/7/")}}
 	queries = append(queries, filter)
 	ask(filter)
-	if total := must(r.Select(filter).RoughTotal()); r.Select(filter).summary.Load() != nil || total < 0.9*51_200_000 || total > 1.1*51_200_000 {
+	if total := must(r.Select(filter).Total()); r.Select(filter).summary.Load() != nil || total < 0.9*51_200_000 || total > 1.1*51_200_000 {
 		t.Errorf("a filter whose winners are in memory has read every key, or its total %v is far out", total)
 	}
 	old := r.Tail
