@@ -306,7 +306,8 @@ func (s *Store) rehearseEdition(t *edition) {
 		was.mu.Unlock()
 		if scanned {
 			p := s.Pin()
-			if table, err := p.tableOf(was.tallyKey, t); err == nil {
+			if table, err := p.hotTableOf(was.tallyKey, t); err == nil {
+				_ = p.write(func() { table.tally.usedAt = was.usedAt })
 				table.rehearse(listed)
 			}
 			p.Close()

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
@@ -196,7 +197,7 @@ func longTailAfter(b *testing.B, load func(*longTail, traffic)) {
 	checked := []client.Question{
 		{By: by, K: 100}, {By: "requests", K: 100}, {By: by, K: 1000}, {By: by, K: 100, Prefix: "/assets/site-3/"},
 		{By: by, K: 100, Prefix: "/assets/site-1/d1234/"}, {By: "requests", K: 100, Prefix: "/assets/site-2/d1777/a"},
-		{By: by, K: 100, Depth: 2}, {By: by, K: 100, Depth: 3}, {By: by, K: 100, Suffix: []string{".mp4"}}, {By: "requests", K: 100, Contains: []string{"/d12"}},
+		{By: by, K: 100, Depth: 3}, {By: by, K: 100, Depth: 4}, {By: by, K: 100, Suffix: []string{".mp4"}}, {By: "requests", K: 100, Contains: []string{"/d12"}},
 		{By: by, K: 100, Contains: []string{"abcdef"}}, // its winners are in the tail
 	}
 	step := began.Truncate(5 * time.Minute).Add(5 * time.Minute)
@@ -236,5 +237,39 @@ func longTailAfter(b *testing.B, load func(*longTail, traffic)) {
 		if !slices.Equal(got, want) {
 			b.Errorf("%+v gives %v, want %v", checked[i], got, want)
 		}
+	}
+}
+
+// BenchmarkDaysOfNewKeys follows a branch with a retention of 35 days, at a hundredth of its size in all but time.
+// It takes 2.6 million new keys a day, or ten times that, and a tenth as many that return.
+func BenchmarkDaysOfNewKeys(b *testing.B) {
+	const scale = 100
+	for _, daily := range []int{2_600_000 / scale, 26_000_000 / scale} {
+		c := newClock()
+		opts := Options{Dir: b.TempDir(), Branch: "b1", Secret: testSecret, Now: c.now, Uptime: c.uptime, Retention: 35 * 24 * time.Hour, MemoryKeys: DefaultMemoryKeys / scale, limits: defaultLimits}
+		l := &opts.limits
+		l.moveKeys, l.tail.RunKeys, l.retry = l.moveKeys/scale, l.tail.RunKeys/scale, time.Millisecond
+		s, sent, written := mustOpen(b, opts), 0, writtenMB()
+		for n := range 56 * 6 {
+			c.Add(4 * hour)
+			s.HearTime(c.now(), nil)
+			batch := s.NewBatch("", 0)
+			for i := range daily / 6 * 11 / 10 {
+				rank := max(sent-1-rand.IntN(30*daily), 0)
+				if i%11 > 0 {
+					rank, sent = sent, sent+1
+				}
+				key, size := tailKey(nil, rank)
+				must(0, batch.Add(key, []uint64{1, size, 1, size}))
+			}
+			must(s.Apply(b.Context(), batch))
+			settle(s)
+			if (n+1)%(7*6) == 0 {
+				report(fmt.Sprintf("%d new keys a day, day %d", daily, (n+1)/6), "%d keys, %d slots, %d runs; %.0f MB, of which the tail has %.0f; %.1f written a day",
+					s.Health().Keys, s.rows.slots(), len(s.editions.now.Load().editionInfo.Runs), folderMB(opts.Dir, ""), folderMB(opts.Dir, runKind), (writtenMB()-written)/7)
+				written = writtenMB()
+			}
+		}
+		s.Close()
 	}
 }

@@ -347,7 +347,7 @@ func TestTheKeysOfAnOlderFolderMove(t *testing.T) {
 			edges := append([]uint64{p.manifest.Horizon}, p.edges().Cuts...)
 			for i, since := range edges {
 				for _, until := range edges[i+1:] {
-					table := must(p.tableOf(tallyKey{spanKey: spanKey{counter: i % 2, sinceSeq: since, untilSeq: until % p.Seq()}}, nil))
+					table := must(p.tableOf(tallyKey{spanKey: spanKey{counter: i % 2, sinceSeq: since, untilSeq: until % p.Seq()}}))
 					for id, value := range table.Above(0) {
 						key, _ := table.Key(id)
 						all = append(all, fmt.Sprint(since, until, key, value))

@@ -26,7 +26,8 @@ type Table struct {
 	tally         *tally // nil if the window is empty
 	edition       *edition
 	// join has the selection's part in the tail, if there may be one. The methods named hot read the rest.
-	join *tail.Join
+	join   *tail.Join
+	giveUp func()
 
 	loadOnce    sync.Once
 	summaryOnce sync.Once
@@ -82,21 +83,28 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 	if until == p.Seq() {
 		key.untilSeq = 0
 	}
-	t, err := p.tableOf(key, nil)
+	t, err := p.tableOf(key)
 	if err == nil {
 		t.lost = lost
 	}
 	return t, err
 }
 
-// tableOf returns the table of a selection whose window is not empty. It reads an edition of the tail, or with nil the present one.
-func (p *Snapshot) tableOf(key tallyKey, e *edition) (*Table, error) {
+// hotTableOf returns the part in memory of a selection whose window is not empty. That is the part that is
+// not in an edition of the tail, or with nil in the present one.
+func (p *Snapshot) hotTableOf(key tallyKey, e *edition) (*Table, error) {
 	t := &Table{snapshot: p, sinceSeq: key.sinceSeq, seq: cmp.Or(key.untilSeq, p.Seq())}
 	err := p.write(func() {
 		t.edition = p.useEdition(e)
 		key.moved = t.edition.movedAfter(key.sinceSeq)
 		t.tally = p.store.tallies.hold(p, key)
 	})
+	return t, err
+}
+
+// tableOf returns the table of a selection whose window is not empty.
+func (p *Snapshot) tableOf(key tallyKey) (*Table, error) {
+	t, err := p.hotTableOf(key, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +112,7 @@ func (p *Snapshot) tableOf(key tallyKey, e *edition) (*Table, error) {
 		Counter: key.counter, Since: key.sinceSeq, Until: cmp.Or(key.untilSeq, math.MaxUint64), Prefix: key.keys.prefix, Filter: key.keys.filter, Depth: key.depth,
 	})
 	if cold != nil {
+		t.giveUp = cold.Want()
 		t.join = &tail.Join{Hot: hotTable{t}, Cold: cold, Fail: func(err error) { t.ok(err) }}
 	}
 	return t, nil
@@ -115,7 +124,7 @@ func (t *Table) Lost() item.Loss { return t.lost }
 // Close lets the store drop what it remembers about the selection, if it needs the
 // room. No other method may be running. Closing the snapshot does as much.
 func (t *Table) Close() {
-	t.ok(ErrSnapshotLost)
+	t.Abandon()
 	p := t.snapshot
 	_ = p.write(func() { // a closed snapshot holds nothing
 		t.release()
@@ -127,7 +136,12 @@ func (t *Table) Close() {
 }
 
 // Abandon makes the table fail, so that it starts no more work. Other methods may be running, and it must still be closed.
-func (t *Table) Abandon() { t.ok(ErrSnapshotLost) }
+func (t *Table) Abandon() {
+	t.ok(ErrSnapshotLost)
+	if t.join != nil {
+		t.giveUp()
+	}
+}
 
 // release lets go of the table's tally. The caller holds Store.mu.
 func (t *Table) release() {

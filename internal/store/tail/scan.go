@@ -248,6 +248,9 @@ func (s *Selection) pass(keys func(first place, values []uint64), group func(ent
 	}
 	turn.Lock()
 	defer turn.Unlock()
+	if s.filtered() && s.waiting.Load() == 0 {
+		return ErrUnwanted
+	}
 	for i, r := range ranges {
 		if r[0] == r[1] {
 			continue

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -40,9 +41,12 @@ type Selection struct {
 	Query
 	matcher *item.Matcher
 	in      []places // by part
-	// These two are guarded by tail.mu. Asked is the last query as it came, which in another Tail may mean other pieces.
-	usedAt uint64
-	asked  Query
+	// These three are guarded by tail.mu. Asked is the last query as it came, which in another Tail may mean other pieces.
+	usedAt  uint64
+	asked   Query
+	askedAt time.Time
+	// waiting counts the readers that have not given up on it.
+	waiting atomic.Int32
 
 	// scanning is held to make a summary.
 	scanning sync.Mutex
@@ -93,8 +97,18 @@ func (t *Tail) Select(q Query) *Selection {
 		defer t.evict()
 	}
 	t.uses++
-	s.usedAt, s.asked = t.uses, asked
+	s.usedAt, s.asked, s.askedAt = t.uses, asked, time.Now()
 	return s
+}
+
+// ErrUnwanted says that nobody was waiting any more when a pass over the keys got its turn.
+var ErrUnwanted = errors.New("the question has been given up")
+
+// Want says that somebody is waiting for the selection, until done is first called. Passes over the keys take long and
+// run one at a time, so one starts only while that is so. It then goes on to its end, for whoever asks again.
+func (s *Selection) Want() (done func()) {
+	s.waiting.Add(1)
+	return sync.OnceFunc(func() { s.waiting.Add(-1) })
 }
 
 // selectionBytes is about what the smallest Selection takes.
@@ -138,46 +152,60 @@ func (t *Tail) CacheBytes() int {
 // knownBytes is about what an entry of a map takes.
 const knownBytes = 48
 
+// familiarFor is how long after its last question a selection is still rehearsed.
+const familiarFor = 2 * time.Hour
+
 // Rehearse reads what has been read from an older Tail, the latest first, while more returns true.
 // So the questions that were familiar stay quick. It stops at any failure, which a real question will meet again.
 func (t *Tail) Rehearse(old *Tail, more func() bool) {
 	old.mu.Lock()
 	ids := slices.SortedFunc(maps.Keys(old.records), item.ID.Compare)
-	selections := slices.SortedFunc(maps.Values(old.selections), func(a, b *Selection) int { return int(b.usedAt) - int(a.usedAt) })
+	selections := slices.SortedFunc(maps.Values(old.selections), func(a, b *Selection) int { return b.askedAt.Compare(a.askedAt) })
 	old.mu.Unlock()
 	_, err := t.find(ids, true)
 	for _, was := range selections {
-		if err != nil || !more() {
+		old.mu.Lock()
+		q, askedAt := was.asked, was.askedAt
+		old.mu.Unlock()
+		if err != nil || !more() || time.Since(askedAt) > familiarFor {
 			return
 		}
-		old.mu.Lock()
-		q := was.asked
-		old.mu.Unlock()
-		s := t.Select(q)
-		if s == nil {
-			continue
-		}
-		was.mu.Lock()
-		above, verdicts, ranges := was.lastAbove, maps.Clone(was.isItem), slices.SortedFunc(maps.Keys(was.under), byFirst)
-		was.mu.Unlock()
-		s.mu.Lock()
-		for id, verdict := range verdicts {
-			remember(s, &s.isItem, id, verdict)
-		}
-		s.mu.Unlock()
-		_, err = s.view()
-		if above != nil && err == nil {
-			_, _, err = s.listAbove(*above)
-		}
-		for len(ranges) > 0 && err == nil { // ranges of different widths may overlap
-			n := 1
-			for n < len(ranges) && ranges[n].first > ranges[n-1].last {
-				n++
-			}
-			_, err = s.itemsWithin(ranges[:n])
-			ranges = ranges[n:]
+		if s := t.Select(q); s != nil {
+			err = s.rehearse(was)
+			t.mu.Lock()
+			s.askedAt = askedAt
+			t.mu.Unlock()
 		}
 	}
+}
+
+func (s *Selection) rehearse(was *Selection) error {
+	defer s.Want()()
+	was.mu.Lock()
+	above, verdicts, outlined := was.lastAbove, maps.Clone(was.isItem), was.rests != nil
+	ranges := slices.SortedFunc(maps.Keys(was.under), byFirst)
+	was.mu.Unlock()
+	s.mu.Lock()
+	for id, verdict := range verdicts {
+		remember(s, &s.isItem, id, verdict)
+	}
+	s.mu.Unlock()
+	_, err := s.view()
+	if above != nil && err == nil {
+		_, _, err = s.listAbove(*above)
+	}
+	if outlined && err == nil {
+		_, err = s.chunkRests()
+	}
+	for len(ranges) > 0 && err == nil { // ranges of different widths may overlap
+		n := 1
+		for n < len(ranges) && ranges[n].first > ranges[n-1].last {
+			n++
+		}
+		_, err = s.itemsWithin(ranges[:n])
+		ranges = ranges[n:]
+	}
+	return err
 }
 
 func byFirst(a, b idRange) int {

@@ -228,6 +228,7 @@ func (r *rig) check(t *testing.T, rng *rand.Rand, hot map[string][]Piece) {
 		}
 		return
 	}
+	defer s.Want()()
 	all := listOf(sums(q, r.pieces, hot))
 	j := Join{listOf(sums(q, hot)), s, func(err error) { t.Fatal(err) }}
 	h, levels := j.Histogram(), all.Histogram()
@@ -409,6 +410,20 @@ func TestAMoveOfNewKeysReadsNoBucket(t *testing.T) {
 	file.blocks[r.parts[0].tagsBlock(1)] = nil
 	if declined := r.move(numbered(0, 4000, r.cut())); len(declined) > 0 || r.Keys(0) != 8000 {
 		t.Errorf("without some tags %d keys are declined, and it has %d", len(declined), r.Keys(0))
+	}
+}
+
+func TestKeysAreNotReadForAQuestionThatHasBeenGivenUp(t *testing.T) {
+	r := newRig(testConfig(4))
+	r.move(numbered(0, 100, r.cut()))
+	s := r.Select(Query{Until: 9, Filter: item.Filter{Contains: "/00099"}})
+	s.Want()()
+	if _, err := s.Total(); !errors.Is(err, ErrUnwanted) {
+		t.Errorf("with nobody waiting: %v", err)
+	}
+	defer s.Want()()
+	if total := must(s.Total()); total != 100 {
+		t.Errorf("the total is %v", total)
 	}
 }
 
