@@ -311,8 +311,12 @@ func (cp *checkpoint) plan() {
 
 // isWorn reports whether a third of a file's keys have been forgotten. If the files are
 // so large that they make the store full, it is enough that those may be a third of its bytes.
+// Each move to the tail takes a quarter of every file, so in a bulk load it waits for two thirds.
 func (cp *checkpoint) isWorn(k *keyFile, forgotten int) bool {
-	full := cp.keyFileBytes.Load()/keyBytes >= int64(cp.opts.KeyLimit)
+	if cp.hurried() {
+		return 3*forgotten >= 2*k.Keys
+	}
+	full := cp.storedBytes()/keyBytes >= int64(cp.opts.KeyLimit)
 	return 3*forgotten >= k.Keys || full && 3*item.MaxKeyBytes*int64(forgotten) >= k.size
 }
 

@@ -12,7 +12,8 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-const leastMerged, leastInAHurry, mostMerged = 4, 12, 16
+// A merge takes a bit of memory for each of its runs and each of its records.
+const leastMerged, mostMerged = 4, 8
 
 // A Merge replaces some neighbouring runs by one, or by none if nothing in them is live.
 // Moves may go on meanwhile, but no other merge.
@@ -52,7 +53,7 @@ func (s *source) newRank(rank int) int {
 func (t *Tail) NextMerge(edges Edges, room int64, hurry bool) *Merge {
 	least := leastMerged
 	if hurry {
-		least = leastInAHurry
+		least = mostMerged
 	}
 	merge := func(parts []*part) *Merge {
 		m := &Merge{config: t.config, edges: edges}
@@ -79,7 +80,7 @@ func (t *Tail) NextMerge(edges Edges, room int64, hurry bool) *Merge {
 				break
 			}
 			// A record is rewritten only if its run grows by half or more, and mostly fourfold.
-			alike := end-i >= least && 3*largest <= m.Keys || end-i >= 2*least && 3*largest <= 2*m.Keys
+			alike := end-i >= least && 3*largest <= m.Keys || end-i == mostMerged && !hurry && 3*largest <= 2*m.Keys
 			if alike && (crowd == nil || m.Keys/(end-i)/(end-i) < crowd.Keys/len(crowd.sources)/len(crowd.sources)) {
 				crowd = m
 			}

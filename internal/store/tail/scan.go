@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fernway/treetop/internal/item"
 )
 
@@ -95,13 +97,13 @@ func (s *Selection) summarize(depth int) (*summary, error) {
 			raiseFloor()
 		}
 	}, func(group entry) error {
+		if sorted > limits.Groups {
+			return ErrTooManyGroups
+		}
 		sum.groups = append(sum.groups, group)
 		if len(sum.groups) > sorted+max(sorted/2, limits.Head) {
 			sum.addUpGroups()
 			sorted = len(sum.groups)
-		}
-		if sorted > limits.Groups {
-			return ErrTooManyGroups
 		}
 		return nil
 	})
@@ -110,6 +112,9 @@ func (s *Selection) summarize(depth int) (*summary, error) {
 	}
 	raiseFloor()
 	sum.addUpGroups()
+	if len(sum.groups) > limits.Groups {
+		return nil, ErrTooManyGroups
+	}
 	sum.unnamed, sum.namedFloor, sum.levels = slices.Clone(sum.unnamed), sum.largest, sum.keys
 	for _, group := range sum.groups {
 		if group.Value > item.MaxValue {
@@ -236,7 +241,7 @@ func (s *Selection) stream(threshold uint64, fail func(error)) iter.Seq[Item] {
 }
 
 // pass reads the whole selection. It gives keys the values of each chunk by rank, with 0 for a record that is no
-// item by itself. It gives group each run's part of each group.
+// item by itself. It gives group each run's part of each group. It makes one call at a time.
 func (s *Selection) pass(keys func(first place, values []uint64), group func(entry) error) error {
 	ranges, err := s.ranges()
 	if err != nil {
@@ -251,29 +256,47 @@ func (s *Selection) pass(keys func(first place, values []uint64), group func(ent
 	if s.filtered() && s.waiting.Load() == 0 {
 		return ErrUnwanted
 	}
+	var mu sync.Mutex
+	var all errgroup.Group
+	all.SetLimit(passRuns)
 	for i, r := range ranges {
 		if r[0] == r[1] {
 			continue
 		}
-		c := s.cursor(i, r[1]-r[0] > s.tail.parts[i].chunkKeys())
-		c.group = group
-		for chunk := r[0] / c.chunkKeys(); chunk <= (r[1]-1)/c.chunkKeys(); chunk++ {
-			first, end := c.ranksOf(chunk)
-			first, end = max(first, r[0]), min(end, r[1])
-			values, err := c.values(first, end)
-			if err == nil && (s.filtered() || s.Depth > 0) {
-				err = c.sift(first, values)
+		all.Go(func() error {
+			c := s.cursor(i, r[1]-r[0] > s.tail.parts[i].chunkKeys())
+			c.group = func(e entry) error {
+				mu.Lock()
+				defer mu.Unlock()
+				return group(e)
 			}
-			if err := cmp.Or(err, s.tail.config.Read()); err != nil {
-				return err
-			}
-			keys(place{uint32(i), uint32(first)}, values)
+			return c.pass(r[0], r[1], func(first int, values []uint64) {
+				mu.Lock()
+				defer mu.Unlock()
+				keys(place{uint32(i), uint32(first)}, values)
+			})
+		})
+	}
+	return all.Wait()
+}
+
+// passRuns is how many runs a pass reads at once, so that it computes while it waits for the disk.
+const passRuns = 4
+
+func (c *passCursor) pass(from, to int, keys func(first int, values []uint64)) error {
+	for chunk := from / c.chunkKeys(); chunk <= (to-1)/c.chunkKeys(); chunk++ {
+		first, end := c.ranksOf(chunk)
+		first, end = max(first, from), min(end, to)
+		values, err := c.values(first, end)
+		if err == nil && (c.s.filtered() || c.s.Depth > 0) {
+			err = c.sift(first, values)
 		}
-		if err := c.endGroup(); err != nil {
+		if err := cmp.Or(err, c.s.tail.config.Read()); err != nil {
 			return err
 		}
+		keys(first, values)
 	}
-	return nil
+	return c.endGroup()
 }
 
 // A passCursor reads a selection's chunks of one run.

@@ -20,3 +20,6 @@
 | [320](320-repairs-by-evidence.md) | A repair ends only on evidence: a synced note, or each producer's word. | |
 | [321](321-three-syncs.md) | A synced note, and yet one sync fewer for a batch. | |
 | [322](322-retention-belongs-to-the-folder.md) | Only a person shortens a folder's retention. | |
+| [440](440-a-tail-on-disk.md) | The long tail is on disk and adds to what memory has. A move changes no row. | |
+| [441](441-runs-or-pebble.md) | Sorted runs of our own read a counter 29 times as fast as Pebble. | |
+| [442](442-the-tail-at-full-size.md) | A branch with 100 million keys, under a limit of 600 MB. | |
