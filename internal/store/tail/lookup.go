@@ -2,6 +2,7 @@ package tail
 
 import (
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,38 +22,41 @@ type record struct {
 	history []byte
 }
 
+// A look-up mostly waits for the disk, so it keeps up to readers reads in flight, each working through readerRanges ranges.
+const readers, readerRanges = 32, 256
+
 // within returns in id order the live records of some parts that are in some rising ranges.
-// It mostly waits for the disk, so it reads all the parts at once.
-func (t *Tail) within(ranges []idRange, wanted func(part int) bool, keep func(place) bool) ([]*record, error) {
-	found := make([][]*record, len(t.parts))
+func (t *Tail) within(ranges []idRange, wanted func(part int) bool, keep func(place) bool) (records []*record, _ error) {
+	var mu sync.Mutex
 	var all errgroup.Group
+	all.SetLimit(readers)
 	for i, p := range t.parts {
-		if len(ranges) == 0 || !wanted(i) {
+		if !wanted(i) {
 			continue
 		}
-		all.Go(func() error {
-			buckets := p.bucketOf(ranges[len(ranges)-1].last) - p.bucketOf(ranges[0].first) + 1
-			c := p.bucketCursor(buckets > 64 && (len(ranges) == 1 || 4*len(ranges) > buckets))
-			for n, r := range ranges {
-				err := c.within(r, func(id item.ID, rank int, history []byte) {
-					if at := (place{uint32(i), uint32(rank)}); !p.dead.has(rank) && keep(at) {
-						found[i] = append(found[i], &record{id, at, slices.Clone(history)})
+		for some := range slices.Chunk(ranges, readerRanges) {
+			all.Go(func() error {
+				buckets := p.bucketOf(some[len(some)-1].last) - p.bucketOf(some[0].first) + 1
+				c := p.bucketCursor(buckets > 64 && (len(some) == 1 || 4*len(some) > buckets))
+				for _, r := range some {
+					err := c.within(r, func(id item.ID, rank int, history []byte) {
+						if at := (place{uint32(i), uint32(rank)}); !p.dead.has(rank) && keep(at) {
+							mu.Lock()
+							defer mu.Unlock()
+							records = append(records, &record{id, at, slices.Clone(history)})
+						}
+					})
+					if err != nil {
+						return err
 					}
-				})
-				if err == nil && n%64 == 63 {
-					err = t.config.Read()
 				}
-				if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+				return t.config.Read()
+			})
+		}
 	}
 	if err := all.Wait(); err != nil {
 		return nil, err
 	}
-	records := slices.Concat(found...)
 	slices.SortFunc(records, func(a, b *record) int { return a.id.Compare(b.id) })
 	return records, nil
 }
