@@ -68,6 +68,9 @@ type part struct {
 	read   *plan.Read
 }
 
+// isFirst reports whether the read pins its snapshot.
+func (p part) isFirst() bool { return !p.round.job.pinned[p.member] }
+
 // A Part is what came of one read: a page of its reply, or an absence.
 type Part struct {
 	Reply   *report.Reply
@@ -107,10 +110,10 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 	b := r.job.members[member]
 	c := &Call{
 		Place: b.place, Priority: r.job.priority, Paged: r.paged, secret: s.config.Secret, branch: b, epoch: b.Epoch, parts: parts, sent: now,
-		Reads: &wire.Reads{Take: !r.job.pinned[member], OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
+		Reads: &wire.Reads{Take: slices.ContainsFunc(parts, part.isFirst), OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
 	}
 	if c.Reads.Take {
-		b.askForRecap(parts[0].read.Ask)
+		b.askForRecap(parts[slices.IndexFunc(parts, part.isFirst)].read.Ask)
 		c.MostBytes += outline.MostRecapBytes
 	}
 	for _, p := range parts {
@@ -118,6 +121,7 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 		// The branch keeps its pin while the others are waited for.
 		lease := max(0, j.deadline.Sub(now)) + 3*j.leastRound() + leastBudget
 		read := &wire.Read{Pin: j.pin, LeaseSeconds: uint32(lease.Seconds()), Selection: p.round.selection, Ask: p.read.Ask}
+		read.Again = c.Reads.Take && !p.isFirst()
 		c.Reads.Reads = append(c.Reads.Reads, read)
 		c.MostBytes += p.read.MostBytes()
 		p.round.calls[p.member] = c
@@ -142,7 +146,7 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 			s.counters[p.round.job.selection.Counter].observe(c.branch.number, reply.Total)
 		}
 		got := parts[i]
-		if got.Reply != nil && c.Reads.Take {
+		if got.Reply != nil && c.Reads.Takes(i) {
 			if err := s.hear(c.branch, p.read.Ask, got.Reply); err != nil {
 				got = Part{Bytes: got.Bytes, invalid: err}
 			}
