@@ -50,4 +50,6 @@ The model, the power losses, the failed operations, the damage, the backups and 
 
 - Each history is on disk twice, by key and by id, but damage to one is not mended from the other. Damage to `moved` fails every window that reaches before it, until a restore.
 - A folder that had 20 million keys keeps their slots' memory, since the slots' counters must stay.
+- After a start, the first recap scans each counter of the tail, which takes seconds.
+- The tail is the only layer that has left `store`. The block files should follow.
 - Where millions of keys tie at the threshold, the tail is streamed in id order for each question.
