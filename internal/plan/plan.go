@@ -134,10 +134,12 @@ const branchRate = 2e6
 
 // Sizes on the wire in bytes, for estimates.
 const (
-	readBytes      = 40
-	valueBytes     = 3
-	keyBytes       = 100
-	histogramBytes = 100
+	readBytes  = 40
+	valueBytes = 3
+	keyBytes   = 100
+	// squeezedKeyBytes is one of many keys that travel together.
+	squeezedKeyBytes = 50
+	histogramBytes   = 100
 )
 
 // ceilingBytes estimates n packed ceilings.
@@ -296,7 +298,7 @@ func (m *member) leaders() *report.Leaders {
 // items returns how many selected items the member has at its pinned snapshot, or a few more, if it has said.
 func (m *member) items() (n float64, known bool) {
 	if l := m.leaders(); l != nil {
-		return float64(l.Histogram.Above(0)), true
+		return l.Items(), true
 	}
 	return m.fresh().Items()
 }

@@ -540,6 +540,9 @@ type Tell struct {
 	// For each counter, the level of the traffic in the read's window that the branch was too full to count by name,
 	// whatever the prefix and filter, or 255 if the amount is not known. Zeros at the end are left out. Every page has it.
 	Unnamed []byte `protobuf:"bytes,12,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	// The keys of keys, listed, leaders and the leaders' entries, deflated (RFC 1951), in place of those. A newline follows each
+	// key, and a tab each list. Zeros pad it to over a quarter of that text's length.
+	Squeezed []byte `protobuf:"bytes,55,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
 	// If the read's window overlaps losses that were written off, the Unix seconds between which their batches may have arrived.
 	// The first is 0 if they may be from any earlier time. Every page has them.
 	LostSince     int64 `protobuf:"varint,30,opt,name=lost_since,json=lostSince,proto3" json:"lost_since,omitempty"`
@@ -655,6 +658,13 @@ func (x *Tell) GetUnnamed() []byte {
 	return nil
 }
 
+func (x *Tell) GetSqueezed() []byte {
+	if x != nil {
+		return x.Squeezed
+	}
+	return nil
+}
+
 func (x *Tell) GetLostSince() int64 {
 	if x != nil {
 		return x.LostSince
@@ -730,10 +740,12 @@ type Leaders struct {
 	Entries *Entries               `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	// The largest value that is not among the entries.
 	Rest uint64 `protobuf:"varint,2,opt,name=rest,proto3" json:"rest,omitempty"`
-	// Pairs (level, count), over all selected items. Left out with whole_keys.
+	// Pairs (level, count), over all selected items.
 	Histogram []byte `protobuf:"bytes,3,opt,name=histogram,proto3" json:"histogram,omitempty"`
 	// Those of some of the entries: see leader_keys.
-	Keys          [][]byte `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Some items are on disk. The histogram may count too few, and names need prefixes of 24 bits.
+	Spilled       bool `protobuf:"varint,56,opt,name=spilled,proto3" json:"spilled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,6 +806,13 @@ func (x *Leaders) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Leaders) GetSpilled() bool {
+	if x != nil {
+		return x.Spilled
+	}
+	return false
 }
 
 // Entries are items with their values, in rising order of id.
@@ -895,6 +914,7 @@ type Difference struct {
 	// The items that have the same name as another of the branch's. The report leaves them out.
 	Twins *Entries `protobuf:"bytes,12,opt,name=twins,proto3" json:"twins,omitempty"`
 	// One more than the level of the number of selected items, or 0 if that is as in the base.
+	// A branch that has some on disk takes twice that number, and at least 2^26.
 	Size          uint32 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1074,7 +1094,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
 	"wider_base\x18\t \x01(\bR\twiderBaseJ\x04\b\x05\x10\x06J\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xc0\x03\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xdc\x03\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12/\n" +
@@ -1086,19 +1106,21 @@ const file_ask_proto_rawDesc = "" +
 	"\x06rising\x18\b \x01(\fR\x06rising\x12/\n" +
 	"\aoutline\x18\t \x01(\v2\x15.treetop.wire.OutlineR\aoutline\x12)\n" +
 	"\x05recap\x18# \x01(\v2\x13.treetop.wire.RecapR\x05recap\x12\x18\n" +
-	"\aunnamed\x18\f \x01(\fR\aunnamed\x12\x1d\n" +
+	"\aunnamed\x18\f \x01(\fR\aunnamed\x12\x1a\n" +
+	"\bsqueezed\x187 \x01(\fR\bsqueezed\x12\x1d\n" +
 	"\n" +
 	"lost_since\x18\x1e \x01(\x03R\tlostSince\x12\x1d\n" +
 	"\n" +
 	"lost_until\x18\x1f \x01(\x03R\tlostUntilJ\x04\b\x18\x10\x19\"G\n" +
 	"\aOutline\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
-	"\bceilings\x18\x02 \x01(\fR\bceilings\"\x80\x01\n" +
+	"\bceilings\x18\x02 \x01(\fR\bceilings\"\x9a\x01\n" +
 	"\aLeaders\x12/\n" +
 	"\aentries\x18\x01 \x01(\v2\x15.treetop.wire.EntriesR\aentries\x12\x12\n" +
 	"\x04rest\x18\x02 \x01(\x04R\x04rest\x12\x1c\n" +
 	"\thistogram\x18\x03 \x01(\fR\thistogram\x12\x12\n" +
-	"\x04keys\x18\x04 \x03(\fR\x04keys\"[\n" +
+	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x18\n" +
+	"\aspilled\x188 \x01(\bR\aspilled\"[\n" +
 	"\aEntries\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
