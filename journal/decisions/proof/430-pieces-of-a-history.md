@@ -46,7 +46,19 @@ Before and after, with `--counters 50000 --rate 50 --seed 607`, 100 operators, 2
 | `last=24h` | 57 | no bounds | 97.0 |
 | grouped | 15 | no bounds | 85.2 |
 
-RUNS
+As built, on new seeds, one simulated run each. Cells are % of small unfiltered questions' rows certain, and the answers. Every row was bounded.
+
+| Fleet | All time | `last=15m` | `last=24h` |
+| --- | --- | --- | --- |
+| 80 × 5M counters × 3,000 updates/s, one branch failing; seed 4812, `idle,for=12m`, then 150 operators for 4 minutes | 96.4 (40) | 97.5 (46) | 94.1 (18) |
+| 2,400 × 10,000 × 20, 1% dying in minutes 8 to 12; seed 4811, then 200 operators for 100 s | 78.6 (80) | 91.5 (20) | 90.6 (38) |
+| the next 100 s of that, with the coordinator killed and started again | 84.7 (52) | 80.2 (17) | 74.9 (27) |
+
+No run had both 2,400 branches and full-size ones, nor a window of a week. We did not find out why all time is so much lower at 2,400.
+After a kill the next process cannot tell which reports it has lost, so it names more branches at their heads, under a roof.
+
+On real processes, `lab check --hour 12s --links 20000kbps/40ms --seed 4801` kept every promise in 6,835 answers, with kills of branches and coordinators.
+`--seed 4802 --coordinators 2 --sequences` had no false bound either. But on a machine that was ten times overloaded, a branch that had been wiped was still behind two minutes after the last fault, and we did not find why.
 
 ## Why the aims of 93% and 90% are not always met
 
