@@ -243,6 +243,9 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 		len(tell.Values) != r.Values || slices.ContainsFunc(tell.Values, func(v uint64) bool { return v > item.MaxValue && !IsSums(ask.Lookup) }) {
 		return nil, errMalformed
 	}
+	if err := tell.Unsqueeze(r.MostBytes()); err != nil {
+		return nil, err
+	}
 	source := proof.Source{Branch: page.Branch, Selection: page.Read.Selection.Item(), Snapshot: page.Snapshot, Asked: page.Asked, Generation: page.Generation}
 	source.Sender, source.Coverage = page.Sender, page.Coverage
 	unnamed, err := readUnnamed(tell.Unnamed)
@@ -335,7 +338,7 @@ func readLeaders(told *wire.Leaders, ask *wire.Ask, secret item.Secret) (*Leader
 	if wire.Unpack(told.Histogram, item.Levels, func(c wire.Pair) { h[c.At] = uint32(min(c.N, math.MaxUint32)) }) != nil {
 		return nil, errMalformed
 	}
-	return &Leaders{entries, told.Rest, h}, nil
+	return &Leaders{entries, told.Rest, h, told.Spilled}, nil
 }
 
 func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, bits int) (err error) {
