@@ -46,7 +46,7 @@ Before and after, with `--counters 50000 --rate 50 --seed 607`, 100 operators, 2
 | `last=24h` | 57 | no bounds | 97.0 |
 | grouped | 15 | no bounds | 85.2 |
 
-As built, on new seeds, one simulated run each. Cells are % of small unfiltered questions' rows certain, and the answers. Every row was bounded.
+As built, on new seeds, one simulated run each, with no wrong answer in 690. Cells are % of small unfiltered questions' rows certain, and the answers. Every row was bounded.
 
 | Fleet | All time | `last=15m` | `last=24h` |
 | --- | --- | --- | --- |
