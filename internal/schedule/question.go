@@ -61,10 +61,12 @@ func (j *job) canServe(other *job) bool {
 	return alike && (!j.started || q.MaxAge > 0 && q.arrived.Sub(j.start) <= q.MaxAge && q.K <= j.k && q.Wait == 0 && j.era == other.era)
 }
 
-// canFollow reports whether another job, which is ahead of a new one, will make that familiar. A crowd that asks
+// canFollow reports whether another job, which is ahead of a new one, will leave that a good guess. A crowd that asks
 // one new question then fetches its reports once, and only differences after that.
 func (j *job) canFollow(other *job) bool {
-	if j.familiar || other.isUpkeep() || other.familiar || !other.waitUntil.IsZero() {
+	// A guess that has failed so badly that its job is long would fail the new one too.
+	remakes := len(other.rounds) > 0 && other.isLong() && tierOf(j.k) == tierOf(other.k)
+	if (j.familiar || other.familiar) && !remakes || other.isUpkeep() || !other.waitUntil.IsZero() {
 		return false
 	}
 	// One for far fewer items is through sooner on its own. Any other would cost as much as the one that has started, whatever its price says.
