@@ -66,7 +66,7 @@ type Costs [units]time.Duration
 var DefaultCosts = Costs{
 	Packet:       18 * time.Microsecond,
 	Host:         22 * time.Microsecond,
-	Call:         70 * time.Microsecond,
+	Call:         75 * time.Microsecond,
 	Connection:   2 * time.Millisecond,
 	ReadPart:     3 * time.Microsecond,
 	ReadByte:     7 * time.Nanosecond,
