@@ -3,7 +3,6 @@ package plan
 import (
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -13,6 +12,8 @@ import (
 const (
 	// A candidate's reach is its estimate, as a fraction of what it takes to survive. From likelyReach it probably will, and from possibleReach it might.
 	likelyReach, possibleReach = 0.9, 0.6
+	// An item that many hold is estimated from a few lists, and among thousands some come out at a third of their totals.
+	sharedReach = 0.55
 	// To save a round, a query sends up to roundBytes of names.
 	roundBytes = 8000
 	// spareNames leaves room for a crowd that ties near the cut.
@@ -82,7 +83,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 	}
 	// Thresholds are safer for a τ that is too low, but names are better chosen for the likeliest.
 	low := kthOf(candidates, q.depth, func(c candidate) float64 { return c.low })
-	likeliest := math.Sqrt(low * kthOf(candidates, q.depth, func(c candidate) float64 { return c.high }))
+	likeliest := likeliestTau(candidates, q.depth)
 	ch := choice{split: q.split(curves, low, limit), tau: low}
 	width, tied := q.nameBytes(2*q.depth), 0
 	var savingARound []item.ID
@@ -97,7 +98,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 		switch {
 		case c.lent && (needed || reach >= possibleReach):
 			ch.names, ch.lent = append(ch.names, c.id), ch.lent+1
-		case needed || reach >= likelyReach && c.spread*report.EntryBytes > width:
+		case needed || reach >= sharedReach && c.spread*report.EntryBytes > width:
 			ch.names = append(ch.names, c.id)
 		case reach >= likelyReach:
 			savingARound = append(savingARound, c.id)
@@ -107,6 +108,11 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 		ch.names = append(ch.names, savingARound...)
 	}
 	return ch
+}
+
+// likeliestTau estimates the k-th largest total of some candidates.
+func likeliestTau(candidates []candidate, k int) float64 {
+	return math.Sqrt(kthOf(candidates, k, func(c candidate) float64 { return c.low }) * kthOf(candidates, k, func(c candidate) float64 { return c.high }))
 }
 
 // reporting returns the cost of a round that asks for a choice.
@@ -122,7 +128,7 @@ func (q *Query) reporting(c choice) cost {
 
 // guessOf returns a choice as a guess for branches with so many items, which has been offered that version of the newcomers.
 func (q *Query) guessOf(c choice, items float64, newcomers uint64) *Guess {
-	g := q.newGuess(proof.NewNames(slices.Clone(c.names)), newcomers)
+	g := q.newGuess(proof.NewNames(c.names), newcomers)
 	g.Tau, g.items = uint64(c.tau), items
 	g.setThresholds(q.members, c.split)
 	return g
