@@ -41,8 +41,29 @@ Four things refused questions beside idle links.
 
 The links' credit no longer discounts a backlog. It is gone by the time that a rush has queued 20 s, and it let in 106 of a first burst where 66 fit.
 
+## Where it stands
+
+These are simulated, with the savings of bytes that came meanwhile, so they are not this change's alone. None was refused, and no answer was wrong.
+
+| | p99 | Worst | The slowest wait for |
+| --- | --- | --- | --- |
+| the everyday benchmark, seed 4902 (before: 74 refused, and 19.2 s of the rest) | 3.1 | 13 | questions on one slow branch, and those behind them |
+| seed 4903, twice as the bytes fell | 3.7, 2.6 | 22, 9.8 | first-time questions for 1,000 items |
+| seed 4904 | 3.4 | 24 | the same, on six branches |
+| 8 branches of a million counters, three seeds | 7.2, 2.2, 3.5 | 15 | one link with its allowance used up |
+| 48 branches: a third killed or cut off, and back at once | 1.7, 2.0 | 2.5, 3.5 | |
+| 48 branches: the first of three coordinators killed, and back | 9.8 | 45 | a first-time question for 1,000 items on one slow branch |
+
+In that last run, a familiar question whose guess had failed took 30 s, and its repeat fetched the same for 37 s. Any question now follows a long job on its view; the slowest familiar one then took 12 s.
+
+**2,400 branches on two cores miss the target.** With 1% failing and a rush, the p99 was 19 s, and one question of 530 was refused. The cores were the limit: packets and calls took two thirds of the process's time.
+A real coordinator of 400 small branches took 0.88 cores and 944 MB under that load, on a host so busy that its waits say nothing. Its profile is flat: reading replies 26%, receiving packets 17%, planning 17% (surveys 12%), and starting calls 7%.
+
 ## What lost
 
+- **A lower quota on the link for messages of over 10 KB,** so that they leave room for small questions: p99 2.46 s against 2.30, on 40 branches of a million counters.
+- **A higher quota for short ones.** On the fleet of eight the p99 fell from 3.08 to 2.86 s, and that of first-time small questions from 7.3 to 5.3. But it took room that the link keeps for dials, and with that kept, little would be left.
+- **Telling plans that a link without credit is slower:** 2.96 s against 3.08 on the same fleet.
 - **Ordering started jobs by their planned cost.** A plan above the price then put a job behind every newcomer, which started beside it: 140 large jobs ran at once. The order goes by the price, and only being long goes by the plan.
 - **Failing a job whose turn has not come,** with 503, at 49 s or as soon as the drain showed that. It ends bug 130 for any speed of branch. But 22 of 150 random fleets under faults then had questions fail that used to get bounds, mostly on links of 32 Kb/s. It is in the commit "Admit by how fast each branch's queue drains".
 - **Starting jobs by the drag too.** A branch that answers everything after 19 s looks like a queue. The window closed on itself, and 62 of 90 questions were refused where at most 45 may be.
