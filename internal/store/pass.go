@@ -18,6 +18,18 @@ type reading struct {
 	// files has the numbers of those that it has had since. Keys move only to new files, so it is ready when it has had all that there are.
 	files []uint64
 	ready bool
+	// queued has the failure of each table that waits for its turn to read for it.
+	queued []*func() error
+}
+
+// abandoned counts the tables that wait for their turn only to give up. A pass that took their sieves along would do the work that nobody wants.
+func (r *reading) abandoned() (n int) {
+	for _, failure := range r.queued {
+		if (*failure)() != nil {
+			n++
+		}
+	}
+	return n
 }
 
 func (r *reading) progress() *reading { return r }
@@ -74,7 +86,7 @@ func (p *Snapshot) readKeysOnce(prefix string, readers keyReaders, failure func(
 	if err := p.read(check); err != nil || len(readers) == 0 {
 		return err
 	}
-	s.keysTurn.Lock()
+	s.awaitKeysTurn(readers, &failure)
 	defer s.keysTurn.Unlock()
 	// The table may have been abandoned while it waited for its turn.
 	if err := cmp.Or(failure(), p.read(check)); err != nil || len(readers) == 0 {
@@ -96,6 +108,23 @@ func (p *Snapshot) readKeysOnce(prefix string, readers keyReaders, failure func(
 	}
 }
 
+// awaitKeysTurn locks keysTurn for a table, which is meanwhile queued at its readers.
+func (s *Store) awaitKeysTurn(readers keyReaders, failure *func() error) {
+	change := func(edit func([]*func() error) []*func() error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, reader := range readers {
+			r := reader.progress()
+			r.queued = edit(r.queued)
+		}
+	}
+	change(func(queued []*func() error) []*func() error { return append(queued, failure) })
+	s.keysTurn.Lock()
+	change(func(queued []*func() error) []*func() error {
+		return slices.DeleteFunc(queued, func(other *func() error) bool { return other == failure })
+	})
+}
+
 // gather takes along the sieves that are waited for, and gives the keys in memory to the readers that have not begun.
 // It leaves other reaches alone: two that filled a tree between them would both move to the next, and fill that too.
 func (ps *pass) gather() error {
@@ -103,7 +132,7 @@ func (ps *pass) gather() error {
 	var joining keyReaders
 	err := ps.write(func() {
 		for _, t := range s.tallies.all {
-			if t.holders > 0 && t.sieve != nil && !t.sieve.ready && t.keys.prefix == ps.prefix &&
+			if t.sieve != nil && t.holders > t.sieve.abandoned() && !t.sieve.ready && t.keys.prefix == ps.prefix &&
 				!slices.ContainsFunc(ps.readers, func(reader keyReader) bool { return reader.progress() == &t.sieve.reading }) {
 				ps.readers = append(ps.readers, &sifting{sieve: t.sieve})
 			}

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -35,6 +36,28 @@ func TestFiltersThatAreWaitedForShareAPass(t *testing.T) {
 	for i, table := range tables {
 		wantError(t, checkTable(rng, table, s.sums(selections[i], 0, 1)), nil)
 	}
+}
+
+func TestAPassLeavesOutTheFilterOfATableThatWasAbandonedInTheQueue(t *testing.T) {
+	s, _ := manyDirectories(t, newClock(), 1<<20)
+	p := s.Pin()
+	abandoned, wanted := must(p.Select(containing("12"))), must(p.Select(containing("7/7")))
+	sieve := abandoned.tally.sieve
+	// The turn is held, as by a long pass, until the table has queued for it.
+	s.keysTurn.Lock()
+	var reads sync.WaitGroup
+	reads.Go(func() { abandoned.Total() })
+	for queued := false; !queued; runtime.Gosched() {
+		wantError(t, p.read(func() { queued = len(sieve.queued) > 0 }), nil)
+	}
+	abandoned.Abandon()
+	ps := &pass{Snapshot: p}
+	wantError(t, ps.gather(), nil)
+	if len(ps.readers) != 1 || ps.readers[0].progress() != &wanted.tally.sieve.reading {
+		t.Errorf("the pass has %d readers", len(ps.readers))
+	}
+	s.keysTurn.Unlock()
+	reads.Wait()
 }
 
 // Filters join passes that are under way, and are dropped from under them, while new keys come and files are merged.
