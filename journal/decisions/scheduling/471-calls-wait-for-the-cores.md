@@ -42,6 +42,7 @@ Half a second would hold up a familiar read on an idle coordinator, so the room 
 | 2 cores, seed 3, 749 | 154; 22.7 (and 37) | 6; 14.6 |
 | 8 cores, seed 2 | 1; 5.9 | 1; 4.8 |
 | the same: familiar small questions in a rush, p99 | 1.09 | 1.74 |
+| the everyday benchmark with `--loading 90s`, where the links decide, seed 4703, 995 | 0; 11.5 | 0; 11.4 |
 | really 2,400 branches, 2 cores, seed 4702, 479 questions, the second row above | 139; 30.7 (and 126) | 107; 14.2 |
 
 **Two cores are still far from 2.5 s,** and the seed that we tuned on flatters. What is left is mostly reads that cannot share, and wait behind waves of urgent ones.
