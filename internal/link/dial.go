@@ -97,7 +97,7 @@ func newDialer(openSocket func() (net.PacketConn, error), config DialConfig) (*d
 	if err != nil {
 		return nil, err
 	}
-	tls.NextProtos = protocols
+	tls.NextProtos = dialledProtocols
 	// The odometers of all processes have the wall clock's seconds, so that one can take over another's without rounding.
 	now := time.Now()
 	origin := now.Add(-time.Duration(now.Nanosecond()))
@@ -344,7 +344,7 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 		t.shookHands()
 	}
 	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == alertNoProtocol {
-		return nil, fmt.Errorf("the coordinator speaks none of %v, so it is newer: upgrade this branch", protocols)
+		return nil, fmt.Errorf("the coordinator speaks none of %v, so the two are releases apart: upgrade the older", dialledProtocols)
 	} else if err != nil {
 		return nil, err
 	}

@@ -27,8 +27,11 @@ func quicConfig() *quic.Config {
 }
 
 // protocols are the names of the protocol, with its packets and its messages, newest first. A node speaks
-// only the first. It offers the last release's so that it can tell such a peer so. Any more would cost a dial a packet.
-var protocols = []string{"treetop/5", "treetop/4"}
+// only the first. It agrees to the others so that it can tell an older peer so.
+var protocols = []string{"treetop/5", "treetop/4", "treetop/3", "treetop/2", "treetop/1"}
+
+// dialledProtocols are those that a branch offers. With more, a hello with a stamp may take another packet.
+var dialledProtocols = protocols[:2:2]
 
 // checkProtocol says to upgrade a peer that is older.
 func checkProtocol(q *quic.Conn, peer string) error {

@@ -54,4 +54,4 @@ Its first version stopped only four late requests in 6,495 calls, so calls that 
 ## One version
 
 The hello had a range of protocol versions, and the link a name. Now the name is the only version. A coordinator of `bae4d86b` therefore cannot learn why a newer branch hangs up, and only the branch says so.
-Offering five names put a hello with a stamp into another packet in 23 dials of 150, so only the last release's is offered beside the present one.
+Offering five names put a hello with a stamp into another packet in 23 dials of 150, so a branch offers only the last release's beside the present one. A coordinator still knows them all.
