@@ -14,3 +14,5 @@ An earlier try of this was taken back, because the test filled the router's queu
 **Test.** `TestAShortFaultAtTheFirstTestDoesNotLast`.
 
 **Cost.** On a link whose roster is too high, calls have 60% of an allowance less for one window, about a minute after each start. The second test then overflows the link for half a second, though it be busy ([bug 124](124-the-first-test-drops-packets.md)).
+
+The second test now comes [only if a short one shows the link to be faster](../../decisions/link/460-a-short-check-in-place-of-a-second-test.md).

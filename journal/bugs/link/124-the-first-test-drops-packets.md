@@ -19,6 +19,8 @@ After *t* seconds it has proved only 512 Kb/s less 64 KB ÷ *t*. To prove the 80
 In those 1.5 s the sender has sent 98 KB, and a link of 256 Kb/s with a bucket of 64 KB passes them just as one of 512 does. The first of those tests has both links, and wants at least 410 for one and at most 256 for the other.
 So a fix must give up one of those: each start would hold the whole link for 5 s, or links would be rated lower for good. The burst keeps to the share, since what a link drops is not carried.
 
+**It is now rare.** A tested rate is [remembered across restarts](../../decisions/link/460-a-short-check-in-place-of-a-second-test.md), so a link with a right roster is tested once. [Beside real TCP](../../decisions/link/464-beside-tcp.md) the test added 0.1 s to a till's p99 on an idle link of 1 Mb/s.
+
 **Test.** `TestALinkWithARightRosterDropsNothing`, which is marked. `TestTheShareHoldsWhereABucketHidesAWrongRoster` is what a fix must not break.
 
 **Cost.** None.

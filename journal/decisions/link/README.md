@@ -24,3 +24,8 @@
 | [212](212-what-else-could-leave-the-link.md) | Eight more rules of the link switched off in turn. | |
 | [240](240-the-share-follows-the-questions.md) | A second coordinator halved the first one's share. Now the share follows the questions. | |
 | [470](470-shorthand.md) | Messages travel as their differences from confirmed ones, and the link's name is the only version. | |
+| [460](460-a-short-check-in-place-of-a-second-test.md) | A second test booked 60% of an allowance. A short check takes its place, and a rate is remembered. | |
+| [461](461-what-parity-is-worth.md) | Parity by the chance that a round loses a packet, and small messages that share packets. | |
+| [462](462-the-burst-stays.md) | A larger burst gains nothing. Trains let real traffic show that a link has slowed. | |
+| [463](463-coming-back-sooner.md) | Pings between dials, an early dial after a restart, and earlier evidence of silence. | |
+| [464](464-beside-tcp.md) | What Treetop and the kernel's TCP do to each other, and three cures that failed. | |
