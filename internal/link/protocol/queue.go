@@ -13,7 +13,7 @@ const starvedAfter, briefRun = 3 * time.Second, 4 * maxWire
 
 // A packet's headers cost as much as a small message, so a message of up to longestRider rides in another's packet if it can.
 // While messages come less than copyWait apart, its copies wait so long for one, unless the link has lately lost two packets.
-const longestRider, copyWait = 400, 200 * time.Millisecond
+const longestRider, copyWait = 400, 150 * time.Millisecond
 
 // Packets that the share spaces out cannot show that the link has slowed. So a message that has over trainPackets
 // left, and has had to pause, goes on only when there is room for a train of trainPart of the allowance.
