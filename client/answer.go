@@ -71,6 +71,9 @@ type Answer struct {
 	// AllTraffic is the sum over every selected key, to about seven digits. It may lack that of missing branches,
 	// even where Items have it, so divide by it only in an exact answer.
 	AllTraffic float64 `json:"all_traffic"`
+	// TrafficIsEstimate means that AllTraffic, Sources and Answered.Traffic may be too large or too small. Some branch has
+	// put the filter to only a sample of its keys on disk. The items, their bounds and Status do not rest on that.
+	TrafficIsEstimate bool `json:"traffic_is_estimate,omitempty"`
 	// Sources has, for each label of Question.Sources, where that traffic is, with the most first.
 	Sources map[string][]Source `json:"sources,omitempty"`
 	// UncountedEstimate guesses what share of all traffic, from 0 to 1, the

@@ -58,6 +58,8 @@ type Notes struct {
 	// Totals has about the sum of each branch's selected values, and Growth is the part by which those grow each second.
 	Totals []float32
 	Growth float64
+	// Sampled means that some of Totals are estimates.
+	Sampled bool
 	// Sizes has about the sum of all of each branch's values when it was last heard from, or 0.
 	Sizes []float32
 }
@@ -151,6 +153,9 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	for _, total := range o.Totals {
 		a.AllTraffic += float64(total)
 	}
+	if o.Sampled {
+		markEstimate(a)
+	}
 	if absent && a.AllTraffic > 0 {
 		a.UncountedEstimate = new(o.uncounted(parts))
 	}
@@ -158,6 +163,21 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 		a.Explain = new(o.Explanation)
 	}
 	return Ranking{a, o.snapshots(names, parts)}, nil
+}
+
+// markEstimate says that the sums of traffic rest on a sample. It raises any that the rows show to be too small.
+func markEstimate(a *client.Answer) {
+	var rows, answered float64
+	for _, it := range a.Items {
+		rows += float64(it.Lower)
+		if it.AmongAnswered != nil {
+			answered += float64(it.AmongAnswered.Lower)
+		}
+	}
+	a.TrafficIsEstimate, a.AllTraffic = true, max(a.AllTraffic, rows)
+	if a.Answered != nil {
+		a.Answered.Traffic = max(a.Answered.Traffic, answered)
+	}
 }
 
 // answered returns some counters of the i-th row over the branches that are not missing, or nil unless all are known.

@@ -32,6 +32,7 @@ var (
 	notFedDesc   = standingDesc("not_fed_branches", "Branches whose shipper has stopped or is far behind, so that their counts are old.")
 	unlistedDesc = standingDesc("unlisted_upper", "The most that a key which is not listed can have. +Inf means unbounded.")
 	trafficDesc  = standingDesc("traffic", "The sum over every selected key, to about seven digits. Unless the answer is exact, it may lack that of missing branches.")
+	sampledDesc  = standingDesc("traffic_is_estimate", "1 if the traffic and its sources rest on a sample of some branch's keys, and absent otherwise.")
 	windowDesc   = standingDesc("window_seconds", "How long the answer's window is, if it has a start. That of last=15m is 15 to 20 minutes.")
 	lateDesc     = standingDesc("late_start_branches", "Branches that were not counting yet when the window began.")
 	partlyDesc   = standingDesc("partly_counted_branches", "Branches that have not counted all of a counter in the window.", "counter")
@@ -191,6 +192,9 @@ func (n *Node) collectStanding(s *standingQuestion, gauge gauger, label func(key
 	gauge(notFedDesc, float64(len(a.NotFed)))
 	gauge(unlistedDesc, atMost(a.UnlistedUpper))
 	gauge(trafficDesc, a.AllTraffic)
+	if a.TrafficIsEstimate {
+		gauge(sampledDesc, 1)
+	}
 	gauge(lateDesc, float64(cmp.Or(a.LateStart, &client.LateStart{}).Branches))
 	if a.Since != nil {
 		end := state.clock

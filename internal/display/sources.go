@@ -36,7 +36,11 @@ func (p Page) sources(a *client.Answer, limit int) (s string) {
 			case label != "name":
 				name += fmt.Sprintf(" (%s)", counted(source.Branches, "branch", "branches"))
 			}
-			rows = append(rows, []string{figure(a.By, bounds, a.Coverage), shareOf(source.Traffic, whole, allCounted(a.By, a.Status, a.Coverage)), name})
+			sum := figure(a.By, bounds, a.Coverage)
+			if a.TrafficIsEstimate { // it is then no lower bound either
+				sum = about + figure(a.By, exactly(bounds.Lower), client.Coverage{})
+			}
+			rows = append(rows, []string{sum, shareOf(source.Traffic, whole, allCounted(a.By, a.Status, a.Coverage) && !a.TrafficIsEstimate), name})
 		}
 		s += "\n" + p.table("rr", []string{"ABOUT", "SHARE", strings.ToUpper(label)}, rows)
 		if len(rows) < len(all) {

@@ -11,11 +11,13 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
+const sampleNote = "Shares and sources are estimates: a branch has put the filter to only a sample of its smallest keys. The rows' own figures do not rest on that."
+
 // Top writes an answer as a table of at most limit rows. An incomplete answer says so above and below. It leads
 // with the branches that answered, and its totals and shares are theirs. Beside them are bounds over all branches.
 func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	title := fmt.Sprintf("Top %s by %s%s", grouped(a.K), a.By, p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until))
-	all, style := allCounted(a.By, a.Status, a.Coverage), good
+	all, style := allCounted(a.By, a.Status, a.Coverage) && !a.TrafficIsEstimate, good
 	columns := []column{
 		{strings.ToUpper(a.By), func(it client.Item) string { return figure(a.By, exactly(it.Lower), a.Coverage) }},
 		{"SHARE", func(it client.Item) string { return shareOf(float64(it.Lower), a.AllTraffic, all) }},
@@ -55,6 +57,9 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		s += fmt.Sprintf("… and %s more\n", grouped(len(a.Items)-len(rows)))
 	}
 	s += p.sources(a, max(limit, sourcesShown))
+	if a.TrafficIsEstimate {
+		s += "\n" + p.paragraph(plain, sampleNote)
+	}
 	if a.Explain != nil {
 		s += "\n" + p.Explanation(a.By, a.Explain)
 	}

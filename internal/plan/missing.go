@@ -63,15 +63,15 @@ func (q *Query) admits(b int, r *report.Report) bool {
 	return r != nil && q.question.Admits(b, &r.Bounds)
 }
 
-// totalsOf returns the totals of those reports that are on the question's own selection.
-func (q *Query) totalsOf(reports []*report.Report) []float32 {
-	totals := make([]float32, len(reports))
+// totalsOf returns the totals of those reports that are on the question's own selection, and whether any is an estimate.
+func (q *Query) totalsOf(reports []*report.Report) (totals []float32, sampled bool) {
+	totals = make([]float32, len(reports))
 	for b, r := range reports {
 		if r != nil && r.Selection == q.Selection {
-			totals[b] = float32(r.Total)
+			totals[b], sampled = float32(r.Total), sampled || r.Sampled
 		}
 	}
-	return totals
+	return totals, sampled
 }
 
 func boundsOf(reports []*report.Report) []*proof.Bounds {

@@ -221,6 +221,8 @@ type Result struct {
 	proof.Verdict
 	// Totals has about the sum of each branch's selected values, or 0.
 	Totals []float32
+	// Sampled means that some of those are estimates.
+	Sampled bool
 	// OverBudget lists the branches whose part of the proof did not fit the budget. Some may have been
 	// asked for it even so, and lost. Needed is a budget in seconds that would have been enough.
 	OverBudget []int
@@ -236,7 +238,8 @@ func (q *Query) Result() Result { return q.result }
 
 func (q *Query) conclude() {
 	evidence := proof.Evidence{List: q.list, Key: q.key, GivenUp: q.absent, Thorough: true}
-	q.result = Result{Verdict: q.whole.Judge(q.k, evidence), Totals: q.totalsOf(q.reports)}
+	q.result = Result{Verdict: q.whole.Judge(q.k, evidence)}
+	q.result.Totals, q.result.Sampled = q.totalsOf(q.reports)
 	if !q.result.Exact() {
 		q.result.OverBudget, q.result.Needed = q.overBudget()
 	}

@@ -65,6 +65,7 @@ func (p *TPUT) Next() *Round {
 	for b, m := range p.members {
 		if r := m.fresh(); r != nil {
 			bounds[b], p.result.Totals[b] = &r.Bounds, float32(r.Total)
+			p.result.Sampled = p.result.Sampled || r.Sampled
 		}
 		if m.Absent {
 			givenUp = append(givenUp, b)

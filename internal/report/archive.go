@@ -31,6 +31,7 @@ type archivedReport struct {
 	Index, Names, Bits int
 	Values             []uint64
 	Cover              archivedCover
+	Sampled            bool
 }
 
 type archivedCover struct {
@@ -60,7 +61,7 @@ func WriteReports(to *gob.Encoder, reports []*Report) error {
 		if err == nil && r != nil {
 			coarse := r.Coarsened(ArchivedCeilings)
 			cover := archivedCover{coarse.Threshold, coarse.Ceilings.Unpack()}
-			err = to.Encode(archivedReport{undated(r.Source), r.Total, i, places[r.Names], r.Bits, r.Values.Unpack(), cover})
+			err = to.Encode(archivedReport{undated(r.Source), r.Total, i, places[r.Names], r.Bits, r.Values.Unpack(), cover, r.Sampled})
 		}
 	}
 	return err
@@ -85,7 +86,7 @@ func ReadReports(from *gob.Decoder) (map[int]*Report, error) {
 		if r.Names >= len(names) || len(r.Values) != names[r.Names].Len() {
 			return nil, errArchive
 		}
-		reports[r.Index] = &Report{Total: r.Total, ownsNames: !owned[r.Names], Bounds: proof.Bounds{
+		reports[r.Index] = &Report{Total: r.Total, Sampled: r.Sampled, ownsNames: !owned[r.Names], Bounds: proof.Bounds{
 			Source: r.Source, Names: names[r.Names], Values: proof.PackValues(r.Values), Bits: r.Bits,
 			Cover: proof.Cover{Threshold: r.Cover.Threshold, Ceilings: proof.PackCeilings(r.Cover.Ceilings)},
 		}}

@@ -31,6 +31,8 @@ type Snapshot = proof.Snapshot
 type Report struct {
 	// Total is the sum of all selected values, roughly. It is 0 if unknown.
 	Total float64
+	// Sampled means that part of Total is an estimate.
+	Sampled bool
 	proof.Bounds
 
 	// names are the Bounds' names as they travel, and digest names the report as
@@ -144,7 +146,7 @@ func levelsOf(ceilings []proof.Ceiling) *item.Histogram {
 // Coarsened returns a report on the same snapshot with at most n ceilings. It
 // bounds the branch a little less tightly, and is no base.
 func (r *Report) Coarsened(n int) *Report {
-	coarse := &Report{Total: r.Total, Bounds: r.Bounds, ownsNames: r.ownsNames}
+	coarse := &Report{Total: r.Total, Sampled: r.Sampled, Bounds: r.Bounds, ownsNames: r.ownsNames}
 	if r.Ceilings.Len() > n {
 		ceilings, threshold := keepHighest(r.Ceilings.Unpack(), n, item.LevelOf(r.Threshold))
 		coarse.Residual, coarse.Singles = 0, proof.Ceilings{}
@@ -262,7 +264,7 @@ func (reply *Reply) LeadersReport() *Report {
 	for i, e := range l.Entries {
 		ids[i], values[i] = e.ID, e.Value
 	}
-	return &Report{Total: reply.Total, ownsNames: true, Bounds: proof.Bounds{
+	return &Report{Total: reply.Total, Sampled: reply.Sampled, ownsNames: true, Bounds: proof.Bounds{
 		Source: reply.Source, Names: proof.NewNames(ids), Values: proof.PackValues(values), Cover: proof.Cover{Threshold: l.Rest}, Bits: reply.bits,
 	}}
 }

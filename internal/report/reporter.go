@@ -36,6 +36,12 @@ func pace(t Table, items int) {
 	}
 }
 
+// isSampled reports whether a table's total, if it is read after this, may be an estimate.
+func isSampled(t Table) bool {
+	s, ok := t.(interface{ Sampled() bool })
+	return ok && s.Sampled()
+}
+
 // isSpilled reports whether some of a table's items are on disk. Its histogram may then count too few, and listing even a few may read them all.
 func isSpilled(t Table) bool {
 	s, ok := t.(interface{ Spilled() bool })
@@ -92,7 +98,7 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	if uint32(o.counters) != ask.Also || o.counters.Len() != len(also) || ask.Also != 0 && (ask.List.GetAbove() > 0 || ask.List.GetSkipLeaders() > 0) {
 		return errMalformed
 	}
-	tell, leaders := &wire.Tell{Total: float32(t.Total())}, ask.Leaders
+	tell, leaders := &wire.Tell{}, ask.Leaders
 	made := nothing
 	if ask.Report != nil {
 		var asExpected bool
@@ -125,6 +131,9 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	for _, id := range valuedBy(ask, r.secret) {
 		tell.Values = append(tell.Values, t.Value(id))
 	}
+	// This comes late, since the reads above may have turned an estimate into the sum.
+	tell.Sampled = isSampled(t)
+	tell.Total = float32(t.Total())
 	p := pager{table: t, others: o, ask: ask, page: tell, pageBytes: r.pageBytes, send: send}
 	if ask.List != nil && len(ask.List.Under) == 0 {
 		err = p.listAbove()

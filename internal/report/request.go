@@ -136,6 +136,8 @@ type Reply struct {
 	proof.Source
 	// Total is the sum of all selected values, roughly.
 	Total float64
+	// Sampled means that part of Total is an estimate.
+	Sampled bool
 	// More means that further pages follow.
 	More bool
 	// Report is the report that was asked for, or else what the Leaders amount to, or else nil.
@@ -206,7 +208,7 @@ func (reply *Reply) LookedUp(lookup []byte) bool {
 // After returns what a branch has said about one snapshot, apart from its lists: the
 // reply's report, leaders and outline, or else the earlier ones. Earlier may be nil.
 func (reply *Reply) After(earlier *Reply) *Reply {
-	said := Reply{Source: reply.Source, Total: reply.Total, bits: reply.bits}
+	said := Reply{Source: reply.Source, Total: reply.Total, Sampled: reply.Sampled, bits: reply.bits}
 	if earlier != nil && earlier.Source == reply.Source && earlier.bits == reply.bits {
 		said = *earlier
 	}
@@ -219,7 +221,7 @@ func (reply *Reply) After(earlier *Reply) *Reply {
 
 // LeadersAlone returns the reply with its leaders in place of its report.
 func (reply *Reply) LeadersAlone() *Reply {
-	return &Reply{Source: reply.Source, Total: reply.Total, Leaders: reply.Leaders, Report: reply.LeadersReport(), bits: reply.bits}
+	return &Reply{Source: reply.Source, Total: reply.Total, Sampled: reply.Sampled, Leaders: reply.Leaders, Report: reply.LeadersReport(), bits: reply.bits}
 }
 
 var (
@@ -264,7 +266,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 			return nil, errRepinned
 		}
 	}
-	reply := &Reply{Source: source, Total: float64(tell.Total), More: tell.More, Values: tell.Values, Recap: tell.Recap, Ahead: page.Ahead, bits: bits, ask: ask}
+	reply := &Reply{Source: source, Total: float64(tell.Total), Sampled: tell.Sampled && source.Selection.Filter != item.Filter{}, More: tell.More, Values: tell.Values, Recap: tell.Recap, Ahead: page.Ahead, bits: bits, ask: ask}
 	// A branch that is sent all the names needs no base, so it has no reason to send no report.
 	if ask.Report.GetPrefixBits() > 0 && tell.Report == nil {
 		return nil, errMalformed
@@ -290,6 +292,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	}
 	if reply.Report != nil {
 		reply.Report.Source, reply.Report.Total = source, reply.Total
+		reply.Report.Sampled = reply.Sampled
 	}
 	if r.outline != nil && tell.Outline != nil {
 		reply.Outline, err = r.outline.read(tell.Outline, bits)

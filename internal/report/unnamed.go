@@ -55,6 +55,8 @@ func (t without) Total() float64 { return max(0, t.Table.Total()-float64(t.value
 
 func (t without) Pace(items int) { pace(t.Table, items) }
 
+func (t without) Sampled() bool { return isSampled(t.Table) }
+
 func (t without) Spilled() bool { return isSpilled(t.Table) }
 
 func (t without) Histogram() *item.Histogram {

@@ -68,7 +68,7 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 	}
 	o.Verdict = result.Verdict
 	o.Needed = result.Needed
-	o.Totals = result.Totals
+	o.Totals, o.Sampled = result.Totals, result.Sampled
 	if !result.Exact() {
 		o.Sizes = s.sizes(j)
 	}

@@ -307,6 +307,9 @@ func checkRests(dirs item.Directories, rests []item.Rest, placed []valued, sums 
 // checkGuides checks the histogram and the total of a table with a tail. Only a filter's may rest on a sample.
 func checkGuides(table *Table, levels *item.Histogram, total float64) error {
 	h, filtered := table.Histogram(), table.tally.keys.filter != item.Filter{} && table.tally.depth == 0
+	if sampled := table.Sampled(); sampled && !filtered || !sampled && table.Total() != total {
+		return fmt.Errorf("the total is %v, want %v (sampled: %v)", table.Total(), total, sampled)
+	}
 	for level := range item.Level(item.Levels) {
 		if got, want := h.Above(level), levels.Above(level); got < min(want, 2) || got > max(want, 2) && !filtered {
 			return fmt.Errorf("the histogram has %d items above level %d, and there are %d", got, level, want)

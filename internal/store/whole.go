@@ -22,7 +22,7 @@ func (h hotTable) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uin
 // joined reports whether the tail must be read.
 func (t *Table) joined() bool { return t.join != nil && t.ready() }
 
-// Total returns the sum of the values. With a filter, the tail's part may rest on a sample.
+// Total returns the sum of the values. With a filter, the tail's part may rest on a sample: see Sampled.
 func (t *Table) Total() float64 {
 	total := t.hotTotal()
 	if t.joined() {
@@ -31,6 +31,15 @@ func (t *Table) Total() float64 {
 		total += cold
 	}
 	return total
+}
+
+// Sampled reports whether a later call of Total may give an estimate.
+func (t *Table) Sampled() bool {
+	if !t.joined() {
+		return false
+	}
+	sampled, err := t.join.Cold.Sampled()
+	return t.ok(err) && sampled
 }
 
 // Histogram counts the items by level. With a tail it is only a guide, but its two highest items still bound the two largest.

@@ -524,7 +524,9 @@ type Tell struct {
 	// Further pages of this reply follow.
 	More bool `protobuf:"varint,1,opt,name=more,proto3" json:"more,omitempty"`
 	// The sum of all selected values.
-	Total   float32  `protobuf:"fixed32,2,opt,name=total,proto3" json:"total,omitempty"`
+	Total float32 `protobuf:"fixed32,2,opt,name=total,proto3" json:"total,omitempty"`
+	// Part of total is an estimate, from a sample of the keys that are on the branch's disk. Only a filter's can be.
+	Sampled bool     `protobuf:"varint,70,opt,name=sampled,proto3" json:"sampled,omitempty"`
 	Leaders *Leaders `protobuf:"bytes,3,opt,name=leaders,proto3" json:"leaders,omitempty"`
 	Listed  *Entries `protobuf:"bytes,4,opt,name=listed,proto3" json:"listed,omitempty"`
 	// One for each of values_of, and then of values_of_ids.
@@ -593,6 +595,13 @@ func (x *Tell) GetTotal() float32 {
 		return x.Total
 	}
 	return 0
+}
+
+func (x *Tell) GetSampled() bool {
+	if x != nil {
+		return x.Sampled
+	}
+	return false
 }
 
 func (x *Tell) GetLeaders() *Leaders {
@@ -1094,10 +1103,11 @@ const file_ask_proto_rawDesc = "" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
 	"wider_base\x18\t \x01(\bR\twiderBaseJ\x04\b\x05\x10\x06J\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xdc\x03\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xf6\x03\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\x02R\x05total\x12/\n" +
+	"\x05total\x18\x02 \x01(\x02R\x05total\x12\x18\n" +
+	"\asampled\x18F \x01(\bR\asampled\x12/\n" +
 	"\aleaders\x18\x03 \x01(\v2\x15.treetop.wire.LeadersR\aleaders\x12-\n" +
 	"\x06listed\x18\x04 \x01(\v2\x15.treetop.wire.EntriesR\x06listed\x12\x16\n" +
 	"\x06values\x18\x05 \x03(\x04R\x06values\x120\n" +

@@ -4,9 +4,14 @@ package e2e
 
 import (
 	"fmt"
+	"math"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/display"
 )
 
 func TestAnswersAreExactWhenTheWinnersAreOnDisk(t *testing.T) {
@@ -35,5 +40,40 @@ func TestAnswersAreExactWhenTheWinnersAreOnDisk(t *testing.T) {
 		"k=2&depth=2":          "/large/=119900 /small/=21102",
 	} {
 		c.want("by=requests&"+query, "exact "+want)
+	}
+}
+
+func TestATotalThatRestsOnASampleIsMarked(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b1 := r.coordinator(0), r.branch("b1", func(config *branch.Config) { config.MemoryKeys = 100_000 })
+	const keys = 1_250_000
+	body, all, sevens := []byte("key\trequests\n"), 0.0, 0.0
+	for i := range keys {
+		requests := 1 + 10_000_000/(i+1)
+		body, all = fmt.Appendf(body, "/%d\t%d\n", i, requests), all+float64(requests)
+		if i%10 == 7 {
+			sevens += float64(requests)
+		}
+	}
+	b1.post(string(body))
+	for began := time.Now(); b1.gauge("treetop_store_memory_keys") > 100_000; time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > 3*time.Minute {
+			t.Fatal("the keys have not moved")
+		}
+	}
+	c.awaitLoaded()
+	c.awaitConnected("b1")
+	for _, plan := range []string{"", "", "&plan=tput"} {
+		a := c.top("by=requests&k=1&sources=name&suffix=7" + plan)
+		table := display.Page{Now: time.Now()}.Top(client.Question{}, a, 10)
+		if summary(a) != "exact /7=1250001" || !a.TrafficIsEstimate || math.Abs(a.AllTraffic/sevens-1) > 0.05 || strings.Count(table, "≈") < 3 || !strings.Contains(table, "estimates") {
+			t.Errorf("%q: of %v it has %+v\n%s", plan, sevens, a, table)
+		}
+	}
+	// Without a filter, and once a filter has had to read every key, the sum is exact.
+	for query, want := range map[string]float64{"": all, "&contains=/1249999": 9} {
+		if a := c.top("by=requests&k=5" + query); a.TrafficIsEstimate || math.Abs(a.AllTraffic/want-1) > 1e-6 {
+			t.Errorf("%q: of %v it has %+v", query, want, a)
+		}
 	}
 }

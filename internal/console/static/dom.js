@@ -50,7 +50,7 @@ export const caveat = (notes) => notes.length > 0 && banner("incomplete.caveat",
 // shareFigure is shareOf, with its mark explained.
 export function shareFigure(part, sum, counter, answer) {
   const text = shareOf(part, sum, counter, answer);
-  return set(el("span.soft", text), text.startsWith("≈") && { title: "Of what was counted at the branches that answered" });
+  return set(el("span.soft", text), text.startsWith("≈") && { title: answer.traffic_is_estimate ? "Of a sum that rests on a sample of some branches' smallest keys" : "Of what was counted at the branches that answered" });
 }
 
 export const tally = (label, figure, kind) => el(kind ? `div.card.${kind}` : "div.card", el("span.note", label), el("strong", figure));

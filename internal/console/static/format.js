@@ -38,7 +38,8 @@ export function figure(counter, { lower, upper }, coverage) {
 export function trafficFigure(sum, whole, answer) {
   const lower = BigInt(Math.round(sum));
   const short = sum.toLocaleString("en-US", { notation: "compact", compactDisplay: "long", maximumSignificantDigits: 4, roundingMode: whole ? "halfExpand" : "trunc" });
-  const text = figure(answer.by, { lower, upper: whole ? lower : null }, answer);
+  // An estimate is no lower bound either.
+  const text = answer.traffic_is_estimate ? `≈ ${figure(answer.by, { lower, upper: lower }, { by: answer.by })}` : figure(answer.by, { lower, upper: whole ? lower : null }, answer);
   return sum < 1e6 ? text : text.replace(grouped(lower), short);
 }
 
@@ -61,7 +62,7 @@ export function share(part, whole) {
 
 // shareOf writes a part of an answer's sum. Unless the sum is all of the traffic, the true share may be larger or smaller, and a part of 0 says nothing.
 export function shareOf(part, sum, counter, answer) {
-  if (answer.status === "exact" && !isPartly(counter, answer)) return share(part, sum);
+  if (answer.status === "exact" && !isPartly(counter, answer) && !answer.traffic_is_estimate) return share(part, sum);
   return part > 0 && sum > 0 ? `≈ ${share(part, sum)}` : "unknown";
 }
 

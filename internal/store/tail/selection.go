@@ -282,6 +282,12 @@ func (s *Selection) Total() (float64, error) {
 	return v.kept.total * v.total, nil
 }
 
+// Sampled reports whether Total rests on a sample. Once it does not, it never does again.
+func (s *Selection) Sampled() (bool, error) {
+	v, err := s.view()
+	return v.loose, err
+}
+
 // listAbove returns in id order the keys whose values are above a threshold, unless they are too many to list.
 func (s *Selection) listAbove(threshold uint64) (items []Item, listed bool, err error) {
 	v, err := s.view()

@@ -30,7 +30,7 @@ The **histogram** is not, since only a pass over all ids could tell which keys a
 
 **Outlines** cannot list 100 million items. They list memory's, and raise each bound by the tail's largest value and sum in the directory, taken by whole chunks. They are sound, and looser for a small directory.
 
-A **filter** must be exact within 5 s, and the keys take 30 s to read. So it tests only the tail's largest keys, unless the threshold is too low for that. Its total and histogram then come from 1,024 blocks. They guide plans and give `SHARE`. Without a filter the total is exact.
+A **filter** must be exact within 5 s, and the keys take 30 s to read. So it tests only the tail's largest keys, unless the threshold is too low for that. Its total and histogram then come from 1,024 blocks. At first that total reached `all_traffic` and `sources` unmarked, which broke P26. A flag now travels with it, and the answer has `traffic_is_estimate`. Without a filter the total is exact.
 
 ## Wrong guesses
 
