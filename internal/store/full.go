@@ -8,6 +8,7 @@ package store
 // its counters out (counters.go), and Unnamed says by how much.
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -74,10 +75,10 @@ func (s *Store) room() int64 {
 }
 
 // watchRoom warns once the disk has room for less than half of what the keys take, up to 4 GiB. That is what
-// merging them needs, and two weeks of a busy branch's new keys.
+// merging them needs, and two weeks of a busy branch's new keys. It also warns once there is no room for a move.
 func (s *Store) watchRoom() {
 	room := s.room()
-	low := room < min(s.storedBytes()/2, 4<<30)
+	low := room < min(s.storedBytes()/2, 4<<30) || errors.Is(s.mover.failed(), errNoRoom)
 	if !s.diskLow.Swap(low) && low {
 		s.opts.Logger.Warn("the disk is nearly full; make room, or set a retention for the fleet", "free_bytes", room)
 	}

@@ -263,6 +263,17 @@ func TestWithNoRoomToMoveOnlyNewKeysAreRefused(t *testing.T) {
 	}
 }
 
+func TestADiskWithNoRoomForAMoveIsLow(t *testing.T) {
+	fs := &roomFS{FS: vfs.NewMem()}
+	fs.room.Store(uint64(tinyLimits.maxLogBytes)) // over half of what the keys take
+	s := mustOpen(t, smallMemory(fs, newClock(), 20))
+	crowdOut(t, s, "/a/", 40, 1)
+	s.watchRoom()
+	if !s.Health().DiskLow {
+		t.Errorf("there is no warning, though moves fail with %v", s.mover.failed())
+	}
+}
+
 func TestASnapshotThatKeepsMemoryFullIsGivenUp(t *testing.T) {
 	opts := smallMemory(vfs.NewMem(), newClock(), 20)
 	opts.limits.spareKeys = 30
