@@ -45,3 +45,16 @@ func TestTheExportSaysHowManyBranchesAreNotFed(t *testing.T) {
 		t.Error(file)
 	}
 }
+
+func TestASumThatRestsOnASampleIsMarked(t *testing.T) {
+	t.Parallel()
+	b := openTab(t)
+	b.open(startPretend(t, "").url + "?view=top")
+	a := client.Answer{Status: client.Exact, By: "requests", TrafficIsEstimate: true}
+	if share := b.call("format.js", "m.shareOf", time.Now(), 70, 100, a.By, a); share != "≈ 70.00%" {
+		t.Errorf("the share is %q", share)
+	}
+	if sum := b.call("format.js", "m.trafficFigure", time.Now(), 2_500_000, true, a); sum != "≈ 2.5 million" {
+		t.Errorf("the sum is %q", sum)
+	}
+}

@@ -306,16 +306,17 @@ func checkRests(dirs item.Directories, rests []item.Rest, placed []valued, sums 
 
 // checkGuides checks the histogram and the total of a table with a tail. Only a filter's may rest on a sample.
 func checkGuides(table *Table, levels *item.Histogram, total float64) error {
+	sampled := table.Sampled() // first, since making the histogram may read every key
 	h, filtered := table.Histogram(), table.tally.keys.filter != item.Filter{} && table.tally.depth == 0
-	if sampled := table.Sampled(); sampled && !filtered || !sampled && table.Total() != total {
+	if sampled && !filtered || !sampled && table.Total() != total {
 		return fmt.Errorf("the total is %v, want %v (sampled: %v)", table.Total(), total, sampled)
 	}
 	for level := range item.Level(item.Levels) {
-		if got, want := h.Above(level), levels.Above(level); got < min(want, 2) || got > max(want, 2) && !filtered {
+		if got, want := h.Above(level), levels.Above(level); got < min(want, 2) || got > max(want, 2) && !sampled {
 			return fmt.Errorf("the histogram has %d items above level %d, and there are %d", got, level, want)
 		}
 	}
-	if !filtered && (table.Total() != total || 2*h.Above(0) < levels.Above(0)) {
+	if !sampled && 2*h.Above(0) < levels.Above(0) {
 		return fmt.Errorf("%d items and the total %v, want %d and %v", h.Above(0), table.Total(), levels.Above(0), total)
 	}
 	return nil
