@@ -107,7 +107,7 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	if len(a.Missing) == 0 {
 		a.Status = client.Exact
 	}
-	full := slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Full })
+	full := slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Full }) || hasOverflow(parts, asked)
 	counted := verdict
 	verdict = verdict.WithUnnamed()
 	rest, bounded := verdict.Rest()
@@ -158,6 +158,16 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 		a.Explain = new(o.Explanation)
 	}
 	return Ranking{a, o.snapshots(names, parts)}, nil
+}
+
+// hasOverflow reports whether a branch that answered has counted some of the counters without names. One that also has a gap is listed only for that.
+func hasOverflow(parts []proof.Part, counters item.CounterSet) bool {
+	for _, counter := range counters.All() {
+		if slices.ContainsFunc(parts, func(p proof.Part) bool { return !p.Missing && p.Source.Unnamed.Overflow(counter) > 0 }) {
+			return true
+		}
+	}
+	return false
 }
 
 // answered returns some counters of the i-th row over the branches that are not missing, or nil unless all are known.

@@ -90,8 +90,8 @@ func (s *Sum) addAnswered(v *Verdict, list *List, key func(item.ID) string) {
 	for b, p := range v.parts {
 		if p.Missing {
 			missing = append(missing, b)
-		} else if most, bounded := p.Source.Unnamed.Most(s.question.Selection.Counter); bounded {
-			v.overflow = saturate(v.overflow, most)
+		} else {
+			v.overflow = saturate(v.overflow, p.Source.Unnamed.Overflow(s.question.Selection.Counter))
 		}
 		if p.Missing || p.Source.Lacks(s.question.counters()) {
 			listed = append(listed, b)

@@ -35,12 +35,11 @@ func (p *Snapshot) Unnamed(sel item.Selection) (u item.Unnamed, _ error) {
 		return u, err
 	}
 	fault := p.logFault(sel, since, until)
+	if fault == 0 && l.LackedKeys.Overlaps(since, until) {
+		fault = item.Unbounded
+	}
 	for counter := range p.store.opts.Counters {
-		if fault != 0 {
-			u[counter] = fault
-		} else if l.LackedKeys.Overlaps(since, until) {
-			u[counter] = item.Unbounded
-		} else if l.OverflowAllowed && l.Counted[counter].LeftOut.Overlaps(since, until) {
+		if l.OverflowAllowed && l.Counted[counter].LeftOut.Overlaps(since, until) {
 			t, err := p.table(item.Selection{Counter: counter, Since: sel.Since, Until: sel.Until})
 			if err != nil {
 				return u, err
@@ -50,6 +49,9 @@ func (p *Snapshot) Unnamed(sel item.Selection) (u item.Unnamed, _ error) {
 			if err != nil {
 				return u, err
 			}
+		}
+		if fault != 0 {
+			u.Unbound(counter, fault)
 		}
 	}
 	return u, nil

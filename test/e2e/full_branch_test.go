@@ -122,6 +122,25 @@ func TestEveryKindOfQuestionAllowsForWhatAFullBranchHasNotNamed(t *testing.T) {
 	}
 }
 
+// The branch is listed only for its gap or its full counter, and has had /new all the same.
+func TestAFullBranchThatAlsoLacksLinesProvesNoTotal(t *testing.T) {
+	r := newRig(t, 1, "gap", "full")
+	c := r.coordinator(0)
+	for name, header := range map[string][]string{
+		"gap":  {client.LinesHeader, `{"gaps":[{"since":1,"until":2,"reason":"truncated"}]}`},
+		"full": {"Treetop-Lacks-Keys", "true"},
+	} {
+		b := r.branch(name, twoKeys)
+		b.overflow("/a\t5\t5\t0\t0\n/b\t1\t1\t0\t0\n")
+		b.overflow("/new\t8\t8\t8\t8\n")
+		b.wantReply("POST", "/v1/updates", allCounters+"/a\t1\t1\t0\t0\n", 200, "", header...)
+		a := c.awaitBounds("by=requests&k=1&also=misses&where=name%3D"+name, fmt.Sprintf("incomplete %s:%[1]s /a=6..∞ rest=∞", name))
+		if it := a.Items[0]; a.Answered.Proven || a.Answered.UnlistedUpper != 9 || *it.AmongAnswered.Upper != 14 || *it.NeededToDisplace != 0 || it.Answered != nil {
+			t.Errorf("%s: /new has had 8, and the answer has %+v and %+v", name, a.Answered, it)
+		}
+	}
+}
+
 func TestOnlyWindowsThatHoldAnOverflowAreIncomplete(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	r.setHour(0)
