@@ -32,9 +32,10 @@ func withSlowDisk(t *testing.T, atOnce int) (*Engine, *store) {
 }
 
 // wantTrusted fails unless the next process would keep the view that was saved at first. It does only beside the heads of every answer.
-func (s *store) wantTrusted(t *testing.T, e *Engine) {
+// Those are no longer due once their write begins, so the answers must also have waited for its sync.
+func (s *store) wantTrusted(t *testing.T, e *Engine, took time.Duration) {
 	t.Helper()
-	if _, due := e.scheduler.UnsavedHeads(false); due {
+	if _, due := e.scheduler.UnsavedHeads(false); due || took < slowSync {
 		t.Error("an answer has left without its heads")
 	}
 	s.wantViews(t, e, 1)
@@ -70,8 +71,7 @@ func TestASlowDiskLeavesTheViewsThatItHasSaved(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				e, s := withSlowDisk(t, c.atOnce)
-				e.crowd(t, c.views, schedule.Question{})
-				s.wantTrusted(t, e)
+				s.wantTrusted(t, e, e.crowd(t, c.views, schedule.Question{}))
 			})
 		})
 	}
@@ -83,8 +83,7 @@ func TestADiskThatIsSlowOverOneGroupIsWaitedFor(t *testing.T) {
 		e, s := withSlowDisk(t, 1)
 		slow := e.syncFile
 		e.syncFile = func(f *os.File) error { return errors.Join(slow(f), slow(f)) }
-		e.crowd(t, 32, schedule.Question{})
-		s.wantTrusted(t, e)
+		s.wantTrusted(t, e, e.crowd(t, 32, schedule.Question{}))
 	})
 }
 
@@ -141,7 +140,6 @@ func TestADiskThatHangsInACrowdIsGivenUp(t *testing.T) {
 func TestADiskThatIsAMinuteBehindLeavesTheViewsThatItHasSaved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e, s := withSlowDisk(t, 1)
-		e.crowd(t, 200, schedule.Question{})
-		s.wantTrusted(t, e)
+		s.wantTrusted(t, e, e.crowd(t, 200, schedule.Question{}))
 	})
 }

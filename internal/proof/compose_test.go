@@ -336,3 +336,17 @@ func TestComposedBoundsCostMoreRows(t *testing.T) {
 		}
 	}
 }
+
+// A recap may have any byte for a level.
+func TestARoofBeyondTheScaleIsNoPiece(t *testing.T) {
+	for _, depth := range []int{0, 1} {
+		q := &proof.Question{Selection: item.Selection{Depth: depth}}
+		for level := range 256 {
+			var roof item.Roof
+			roof.Most[0], roof.Sum[0] = item.Level(level), item.Level(level)
+			if p := q.RoofPiece(proof.Source{}, roof); (p != nil) != (level < item.Levels) {
+				t.Errorf("at depth %d, level %d gives %+v", depth, level, p)
+			}
+		}
+	}
+}

@@ -12,7 +12,7 @@ func TestOnlyLevelsAreReadAsUnnamed(t *testing.T) {
 			t.Errorf("%v is read as %v (%v)", want, got, err)
 		}
 	}
-	for _, told := range [][]byte{{item.Levels}, make([]byte, item.MaxCounters+1)} {
+	for _, told := range [][]byte{{item.Levels}, make([]byte, 2*item.MaxCounters+1), {item.MaxCounters: byte(item.LinesLost)}} {
 		if _, err := readUnnamed(told); err == nil {
 			t.Errorf("%v is taken", told)
 		}

@@ -34,13 +34,12 @@ func floodWithPrefixes(t *testing.T, views int) {
 	w, away := twoRegions(Config{Memory: 8 << 20})
 	w.run(time.Minute)
 	away.count("/0/new", 1)
+	wantNoGrowth := w.cacheWatch()
 	for i := range views {
 		w.put(Question{K: 1, Selection: under("/0/", i)})
 		w.run(500 * time.Millisecond)
 		w.makeRoom(w.now, w.memory())
-		if w.cacheBytes() > w.memory()/2 {
-			t.Fatalf("%d bytes of %d cannot be freed", w.cacheBytes(), w.memory())
-		}
+		wantNoGrowth(t)
 	}
 	w.takeAway(away)
 	if all, first := w.countedAt(t, Question{K: 1}, away), w.countedAt(t, Question{K: 1, Selection: under("/0/", 0)}, away); all == 0 || first != 1+away.batches {

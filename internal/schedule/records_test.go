@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -139,8 +140,22 @@ func TestNoQuestionGoesBackToAnOlderSnapshot(t *testing.T) {
 			case n < 19:
 				story = append(story, "wait")
 				w.run(time.Duration(dice.IntN(150)) * time.Second)
-				d.write(w.unsavedRecords(w.now, false))
+				if seed%4 < 2 { // nothing waits for that save, so a kill may come first
+					d.write(w.unsavedRecords(w.now, false))
+				}
 			}
+		}
+	}
+}
+
+// cacheWatch returns a test that the cache has grown, since it was first called, by no more than the part that guesses may keep.
+func (w *world) cacheWatch() func(*testing.T) {
+	var first int
+	return func(t *testing.T) {
+		t.Helper()
+		first = cmp.Or(first, w.cacheBytes())
+		if w.cacheBytes() > min(w.memory()/2, first+w.memory()/guessesPart) {
+			t.Fatalf("%d bytes of %d cannot be freed, after %d at first", w.cacheBytes(), w.memory(), first)
 		}
 	}
 }
@@ -149,13 +164,12 @@ func TestWhatIsForgottenTakesNoMemory(t *testing.T) {
 	t.Parallel()
 	w, away, q, want := newerUnderAPrefix(t, Config{Memory: 8 << 20})
 	w.makeRoom(w.now, w.memory())
-	for i := range 40 {
+	wantNoGrowth := w.cacheWatch()
+	for i := range 200 {
 		w.sites[0].count("/0/new", 1)
 		w.countedAt(t, Question{K: 1, Selection: item.Selection{Prefix: fmt.Sprint("/0/", i), Depth: 1}}, away)
 		w.makeRoom(w.now, w.memory())
-		if w.cacheBytes() > w.memory()/2 {
-			t.Fatalf("%d bytes of %d cannot be freed", w.cacheBytes(), w.memory())
-		}
+		wantNoGrowth(t)
 	}
 	if got := w.countedAt(t, q, away); got != want {
 		t.Errorf("it counts at seq %d, want %d", got, want)

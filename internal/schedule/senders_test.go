@@ -23,9 +23,11 @@ func TestAReportStandsOnlyWhileItsSenderIsNotRevoked(t *testing.T) {
 			a, _ := w.await(t, &q)
 			_, has := a.Snapshots[thief.Name]
 			_, hasOther := a.Snapshots[honest.Name]
-			listed := slices.ContainsFunc(a.Items, func(it client.Item) bool { return it.Key == "/poison" }) ||
-				slices.ContainsFunc(a.Outsiders, func(it client.Outsider) bool { return it.Key == "/poison" })
-			if has != bounded || listed != poisoned || !hasOther {
+			listed := slices.ContainsFunc(a.Items, func(it client.Item) bool { return it.Key == "/poison" })
+			outside := slices.ContainsFunc(a.Outsiders, func(it client.Outsider) bool { return it.Key == "/poison" })
+			// Only the rows of the branches that answered can keep it out.
+			kept := len(a.Items) == q.K && slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Branch == thief.Name })
+			if has != bounded || listed != (poisoned && !kept) || outside != (poisoned && kept) || !hasOther {
 				t.Errorf("%s, %q has %+v at %v", when, q.Selection.Prefix, a.Items, a.Snapshots)
 			}
 		}

@@ -50,13 +50,15 @@ func (j *judge) answeredFlaw(x *Exchange, spans []span) string {
 		return fmt.Sprintf("it says that %d of %d branches answered, and lists %d that did not", t.Branches, a.Branches, away)
 	}
 	totals, top := j.topOver(x, spans, func(branch string) bool { return !x.lacks(branch) })
+	// A full branch leaves the list unproven, but excuses nothing of what was counted by name.
+	closed := t.Proven || !mayBeOpen(a)
 	for _, it := range a.Items {
 		share, total := it.AmongAnswered, client.Count(totals[it.Key])
 		inTop := slices.Contains(top, it.Key)
 		switch {
 		case share == nil || share.Upper == nil || it.NeededToDisplace == nil:
 			return fmt.Sprintf("%.60q lacks its figures among the branches that answered", it.Key)
-		case total < share.Lower || total > *share.Upper || t.Proven && inTop && share.Lower != *share.Upper:
+		case total < share.Lower || total > *share.Upper || t.Proven && inTop && share.Lower != *share.Upper || closed && inTop && share.Lower != total:
 			return fmt.Sprintf("%.60q is given as %d to %d among the branches that answered, and is %d", it.Key, share.Lower, *share.Upper, total)
 		case *it.NeededToDisplace > total-min(total, t.UnlistedUpper) || t.NeededToChange > *it.NeededToDisplace:
 			return fmt.Sprintf("%.60q has %d, so an unlisted key may need less than %d to displace it", it.Key, total, *it.NeededToDisplace)
@@ -66,19 +68,39 @@ func (j *judge) answeredFlaw(x *Exchange, spans []span) string {
 		delete(totals, it.Key)
 	}
 	for key, total := range totals {
-		if total > uint64(t.UnlistedUpper) || t.Proven && slices.Contains(top, key) {
+		if total > uint64(t.UnlistedUpper) || closed && slices.Contains(top, key) {
 			return fmt.Sprintf("%.60q has %d among the branches that answered, and is not listed (proven: %t, bound: %d)", key, total, t.Proven, t.UnlistedUpper)
 		}
 	}
-	if !t.Proven && !mayBeUnproven(a) {
+	if !t.Proven && closed && !slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Full }) {
 		return "the branches that answered had every round that they needed, and their top is not proven"
+	}
+	return j.overflowFlaw(x, spans)
+}
+
+// overflowFlaw holds the upper bounds among the branches that answered against all that those were sent, with or without room for its name.
+func (j *judge) overflowFlaw(x *Exchange, spans []span) string {
+	a := x.Answer
+	uppers := map[string]client.Count{}
+	for _, it := range a.Items {
+		uppers[it.Key] = *it.AmongAnswered.Upper
+	}
+	spans = slices.DeleteFunc(slices.Clone(spans), func(s span) bool { return x.lacks(j.Branches[s.branch]) })
+	for key, total := range j.items(x.Question, spans, slices.Index(counters[:], x.Question.By)) {
+		upper, listed := uppers[key]
+		if !listed {
+			upper = a.Answered.UnlistedUpper
+		}
+		if total > uint64(upper) {
+			return fmt.Sprintf("%.60q has had %d among the branches that answered, and is bounded by %d", key, total, upper)
+		}
 	}
 	return ""
 }
 
-// mayBeUnproven reports whether the proof was over budget, a branch was full, or some branch may have been lost after the first round.
-func mayBeUnproven(a *client.Answer) bool {
-	if slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Reason == client.OverBudget }) {
+// mayBeOpen reports whether the proof was over budget, or some branch may have been lost after the first round.
+func mayBeOpen(a *client.Answer) bool {
+	if slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Reason == client.OverBudget && !m.Full }) {
 		return true
 	}
 	if a.Explain == nil || a.Rounds < 2 {
