@@ -918,7 +918,7 @@ components:
               properties:
                 value: {type: string}
                 branches: {type: integer}
-                missing: {type: integer, description: "How many of them are missing, and add nothing to `traffic`."}
+                missing: {type: integer, description: "How many of them did not answer, and add nothing to `traffic`."}
                 traffic: {type: number, description: "Their sum over every selected key, to about seven digits."}
         uncounted_share_estimate: {type: number, minimum: 0, maximum: 1, description: A guess at the share of traffic that missing branches have counted since their snapshots. It is not a bound.}
         wait_needed_seconds: {type: number, description: "The `wait` that exactness would need, when a branch is `over_budget`."}
