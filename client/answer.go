@@ -174,7 +174,7 @@ type LateStart struct {
 type Source struct {
 	Value    string `json:"value"`
 	Branches int    `json:"branches"`
-	// Missing is how many of them are missing from the answer, and add nothing to Traffic.
+	// Missing is how many of them did not answer, and add nothing to Traffic.
 	Missing int `json:"missing"`
 	// Traffic is their sum over every selected key, to about seven digits.
 	Traffic float64 `json:"traffic"`

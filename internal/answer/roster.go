@@ -23,6 +23,8 @@ type Roster struct {
 type Entry struct {
 	Name   string
 	Labels map[string]string
+	// Kbps is the rate of its link.
+	Kbps int
 }
 
 // ErrWhere is wrapped by the error of a question whose Where is the asker's to mend.

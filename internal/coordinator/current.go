@@ -105,7 +105,7 @@ func markUnverified(a *client.Answer, doubt *client.Unverified) {
 	}
 	a.Status, a.Unverified, a.Items = client.Incomplete, doubt, slices.Clone(a.Items)
 	for i := range a.Items {
-		a.Items[i].Total, a.Items[i].Certain = nil, false
+		a.Items[i].Total, a.Items[i].Certain, a.Items[i].CertainAmongAnswered = nil, false, false
 	}
 }
 

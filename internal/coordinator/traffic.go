@@ -68,7 +68,7 @@ func (n *Node) traffic(ctx context.Context, q trafficQuestion) (*client.Traffic,
 		}
 		t.Seconds = max(0, end.Sub(*t.Since).Seconds())
 	}
-	all, byValue := n.sharesOf(found), map[string][]*share{}
+	all, byValue := sharesOf(found), map[string][]*share{}
 	for _, s := range all {
 		value := s.Name
 		if q.label != nameLabel {
@@ -92,19 +92,17 @@ func (n *Node) traffic(ctx context.Context, q trafficQuestion) (*client.Traffic,
 // A share is all that a lookup has found of one branch.
 type share struct {
 	answer.Entry
-	kbps   int
 	values map[string]client.Count
 	// part is nil if it did not answer, and missing is nil unless the answer lists it.
 	part    *part
 	missing *client.Missing
 }
 
-func (n *Node) sharesOf(found answer.Lookup) []*share {
-	current, shares := n.ledger.Roster(), make([]*share, len(found.Entries))
+func sharesOf(found answer.Lookup) []*share {
+	shares := make([]*share, len(found.Entries))
 	byName := make(map[string]*share, len(shares))
 	for i, entry := range found.Entries {
-		listed, _ := current.Find(entry.Name)
-		shares[i] = &share{Entry: entry, kbps: listed.Kbps}
+		shares[i] = &share{Entry: entry}
 		byName[entry.Name] = shares[i]
 	}
 	for _, h := range found.Holders {
@@ -133,7 +131,7 @@ func (n *Node) group(selection item.Selection, seconds float64, members []*share
 		if s.part == nil {
 			continue
 		}
-		g.Answered, g.LinkKbps, parts = g.Answered+1, g.LinkKbps+s.kbps, append(parts, *s.part)
+		g.Answered, g.LinkKbps, parts = g.Answered+1, g.LinkKbps+s.Kbps, append(parts, *s.part)
 		for _, counter := range n.config.Counters {
 			sums[counter] += s.values[counter]
 		}

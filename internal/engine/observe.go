@@ -85,7 +85,7 @@ func (e *Engine) observeMembers(members *fleet.Members) {
 		o.rows = make([]schedule.Branch, len(members.All))
 		o.roster = &answer.Roster{Version: members.Version, Labels: members.Labels}
 		for _, m := range members.All {
-			o.roster.Entries = append(o.roster.Entries, answer.Entry{Name: m.Name, Labels: m.Labels})
+			o.roster.Entries = append(o.roster.Entries, answer.Entry{Name: m.Name, Labels: m.Labels, Kbps: m.Kbps})
 		}
 		if e.config.LimitMemory != nil {
 			e.config.LimitMemory(schedule.CollectorLimit(cmp.Or(e.config.Memory, schedule.DefaultMemory(len(members.All)))))

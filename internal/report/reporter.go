@@ -155,7 +155,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 	}
 	base = cmp.Or(base, nothing)
 	draft := &draft{names: names, bits: bits, size: sizeOf(t)}
-	found, ok := draft.lookUp(t, o)
+	found, ok := draft.lookUp(t, o, ask.Sure)
 	if !ok {
 		return nothing, &wire.Difference{}, false, nil
 	}

@@ -55,7 +55,8 @@ type lookup struct {
 }
 
 // lookUp gives a draft the values and witnesses of its names, in each counter. It fails if the names are too short to be of use.
-func (d *draft) lookUp(t Table, o others) (l lookup, ok bool) {
+// Sure names were chosen for this very snapshot's items, which are no more for having moved to the disk since.
+func (d *draft) lookUp(t Table, o others, sure bool) (l lookup, ok bool) {
 	form, short := d.names.form, d.names.short
 	d.values, d.witnesses, d.also = make([]uint64, len(short)), make([]uint64, len(short)), proof.NewColumns(o.counters, len(short))
 	prefixes := make([]item.Fingerprint, len(short))
@@ -65,7 +66,7 @@ func (d *draft) lookUp(t Table, o others) (l lookup, ok bool) {
 	searched := slices.Compact(slices.Clone(prefixes))
 	read := func(t Table) iter.Seq2[item.ID, uint64] { return t.Under(searched, form.Prefix) }
 	if form.Prefix < searchedPrefix && len(short) > 0 {
-		if tooMany := func(t Table) bool { return sizeOf(t).Ceiling() > 16*listedItems }; tooMany(t) || slices.ContainsFunc(o.tables, tooMany) {
+		if tooMany := func(t Table) bool { return sizeOf(t).Ceiling() > 16*listedItems }; !sure && tooMany(t) || slices.ContainsFunc(o.tables, tooMany) {
 			return l, false
 		}
 		read = func(t Table) iter.Seq2[item.ID, uint64] { return t.Above(0) }

@@ -198,6 +198,19 @@ func TestABranchWithItemsOnDiskGetsNamesThatItCanSearchFor(t *testing.T) {
 	}
 }
 
+// A snapshot's items may move to the disk between two rounds, and the second must not be garbled.
+func TestABranchWhoseItemsHaveJustMovedAnswersTheNamesThatSuitedThem(t *testing.T) {
+	table, names := reporttest.NewTable(harmonic(50, 1000)), proof.NewNames([]item.ID{idOf("/1")})
+	reporter := NewReporter(secret, PageBytes)
+	first := exchange(t, reporter, table, &Request{Ask: &wire.Ask{Leaders: 1}})[0]
+	r := &Request{Ask: &wire.Ask{}}
+	r.AskForReport(&wire.ReportAsk{Sure: true, MostCeilings: 50}, nil, Whole(Shorten(names, NewForm(1, first.Leaders.Items(), false, true))))
+	second := exchange(t, reporter, spilledTable{table}, r)[0]
+	if !second.Reported || !slices.Equal(second.Report.Values.Unpack(), []uint64{table.Value(idOf("/1"))}) {
+		t.Errorf("got %+v", second)
+	}
+}
+
 // Three rounds rest on this. Other counters may have far more items than the branch has counted.
 func TestEveryFormLeavesRoomForItsStrangers(t *testing.T) {
 	for names := 1; names <= MaxNames; names *= 4 {

@@ -52,7 +52,7 @@ func (j *judge) verification(i int) {
 	x := j.Exchanges[i]
 	j.ofExchange(i, Unverified, !x.unverified() || j.withoutStore(x), "it is unverified, though nothing had been done to the store")
 	if x.unverified() && x.Answer != nil {
-		certain := slices.ContainsFunc(x.Answer.Items, func(it client.Item) bool { return it.Certain })
+		certain := slices.ContainsFunc(x.Answer.Items, func(it client.Item) bool { return it.Certain || it.CertainAmongAnswered })
 		j.ofExchange(i, Unverified, !certain, "it is unverified, and has a certain row")
 	}
 }

@@ -238,7 +238,7 @@ var plantedBugs = []struct {
 		{"roster/ledger.go", "await(ctx, l.readDue, readEvery)", "sleep(ctx, 5*time.Second)"},
 	}},
 	{"keeps its rows certain while it is unverified, with etcd", Unverified, []Kind{withoutEtcd}, []edit{
-		{"coordinator/current.go", "a.Items[i].Total, a.Items[i].Certain = nil, false", "a.Items[i].Total = nil"},
+		{"coordinator/current.go", "a.Items[i].Total, a.Items[i].Certain, a.Items[i].CertainAmongAnswered = nil, false, false", "a.Items[i].Total, a.Items[i].CertainAmongAnswered = nil, false"},
 	}},
 }
 
