@@ -1,0 +1,61 @@
+# 410. The fourteenth check
+
+The first check of the new link, shorthand, short names, shared calls, the new queue, composed bounds and the tail. Its author wrote none of that code.
+The runs are those of [the thirteenth](381-the-thirteenth-check.md#runs), whose patch and script now have all that follows. A seed fixes choices, but not timing.
+
+## What the outside checker has learned
+
+Each rule was written from the manual and the API's description, and is tested with lies: 20 more, and 64 in all.
+
+| Claim | What is demanded |
+| --- | --- |
+| The branches that answered (P21, P81) | Every figure agrees with a recount over them. A proven list has their top k. A list is unproven only if it is over budget, or a later round lost a branch. |
+| `outsiders` (P81) | Their bounds hold, and their lower bounds reach the list. |
+| Missing branches (P30) | One that this process has counted since the window began has a snapshot, for any counter, filter or depth. The old rules then recount its bounds. |
+| A written-off loss (P36) | The branch is fresh and counts with all that it has, every bound is finite, and each batch that it knew to be lost lies within the times given. After one accepted loss without a replay it may not be refused. A new story plays that. |
+| Traffic, and histories of a prefix (P27) | Each group's members, sums, bounds, ratios, link rate and share. |
+| `where` with `!=` (P16) | The answer covers just the right branches. |
+| The tail (P16) | Two more random runs have `--memory-keys=40`. |
+
+P30 is not demanded in a window during which a batch was replayed, since a loss lasts that long. Nor is it for groups of a branch that has over 2^49 of the counter, where two overlapping pieces pass 2^50.
+Both exceptions were made after the first run had shown such cases, 13 in all. The list's "short of 2^50" now says that it is the bound which must be.
+
+One allowance was narrowed. Any 400 to a question with `where` had passed, so a build that refused every `!=` would have. Now some roster must lack the value, or select no branch.
+
+## Second reading of the allowances
+
+- **`unverified`** is no wider than P55. It looked only at `certain`, and so could not have seen finding 2.
+- **`outdated`** fits P53. If the reply to an `accept-roster` is lost, it lasts until the next one succeeds, but `recovers` still demands exact answers in the end.
+- **`once`** is sound. It passes over a skip only on a receipt for the right batch from the same process, and the recount would still show the skip's contents.
+
+## Runs
+
+| Build | S | Load | Passed | Outside: faults, answers |
+| --- | --- | --- | --- | --- |
+| `23a085f3` | 41337700 | 300 to 550 on 32 cores | 35 of 50 | 1,436 and 10,696 |
+
+No run showed a lost batch, a wrong total or bound, or a crash. Two short trials of the new rules came first, with seeds 41200001 and 41200002.
+They showed that `sources` counts a branch with a written-off loss, which its description denied. The description was mended.
+
+## Findings
+
+| | What happened | Cause | Outcome |
+| --- | --- | --- | --- |
+| 1 | With 40 keys in memory, an honest branch was twice blamed for a garbled report (P61). | Its first round said that it had few items and none on disk. Then some moved, as its log shows both times. It now counted as too large to list, and refused the second round's short names. | Mended: names that were chosen for this very snapshot are always looked up. |
+| 2 | Unverified answers had rows that were `certain_among_answered`, in 11 runs. Each was true. | Only `certain` was taken away. | Mended. The lab's judge demands it too. |
+| 3 | `/v1/traffic` gave a branch a link of 0 Kb/s, 11 times. That raises its region's `link_share`. | The branch left the roster during the question, and rates came from the newer one. | Mended. |
+| 4 | By reading: with over a million keys on disk, a filter's `all_traffic` could rest on a sample, unmarked (P26). | | The answer now says `traffic_is_estimate`. No run is that large. |
+| 5 | With etcd, 151 answers in 7 runs, and 4 in the lab, were unverified with no fault at the store. | Probably the load. During each of the 151, etcd logged a call of 0.7 to 2.1 s. No single one reached the 5 s that it is given. | Not excused. |
+| 6 | A third `accept-roster` was needed after two lost stores. | Finding 8 of the thirteenth check, a known issue. | Not excused. |
+| 7 | In the lab, two rounds of 800 ms took 3.1 s. | Probably the load. | Not excused. |
+
+Faults of the checks themselves:
+
+- One run was given up after two minutes. A branch that was slow to start lost its port, and another process seems to have answered in its place. No port is now given twice.
+- `standing-bom-a` read a standing answer from before its batch, as in the thirteenth check. That is again inferred, and the case is unchanged.
+- A run of `lab check` with seed 4802, at a load of 300, broke `recovers`. The branch was rightly behind: a producer had replayed 1,663 of its 2,151 batches when time ran out.
+
+## Not checked
+
+A shipper's rivals (P82), old peers (P13), `--min-coverage` (P33), a sampled total, and memory with 100 million keys (P63) have only their own tests.
+An hour lasts 24 s or more here and a run five minutes, so no outline of a day is composed.
