@@ -24,7 +24,7 @@ var (
 func newRoster(n int) *Roster {
 	r := &Roster{Version: 3, Labels: []string{"region"}}
 	for b := range n {
-		r.Entries = append(r.Entries, Entry{fmt.Sprintf("b%02d", b), map[string]string{"region": fmt.Sprint(b % 2)}})
+		r.Entries = append(r.Entries, Entry{Name: fmt.Sprintf("b%02d", b), Labels: map[string]string{"region": fmt.Sprint(b % 2)}})
 	}
 	return r
 }
