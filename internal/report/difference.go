@@ -205,6 +205,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	if !made.verify(d, report.digest) {
 		return nil, errDigest
 	}
+	report.digest = d.Digest
 	if err := made.resolve(report, twins, twinsAlso); err != nil {
 		return nil, err
 	}

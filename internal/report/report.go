@@ -34,7 +34,7 @@ type Report struct {
 	proof.Bounds
 
 	// names are the Bounds' names as they travel, and digest names the report as
-	// a base. Both are zero if the branch has no copy.
+	// a base: it is the one that travelled, which shorthand expects. Both are zero if the branch has no copy.
 	names  *ShortNames
 	digest uint64
 	// The branch's copy differs in the strays, and has the ceilings of sent unless that is nil.
@@ -200,7 +200,7 @@ type draft struct {
 	size   item.Level
 }
 
-// seal returns the report but for its values, with its digest. That depends on the content alone, so two
+// seal returns the report but for its values, with its digest before the first syndrome goes into that. It depends on the content alone, so two
 // ends that hold the same digest hold the same report, whatever was lost or repeated between them.
 func (d *draft) seal() *Report {
 	r := &Report{names: d.names, size: d.size, Bounds: proof.Bounds{

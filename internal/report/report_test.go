@@ -144,9 +144,9 @@ func (w *world) ask() *wire.Ask { return &wire.Ask{SpareBits: uint32(item.Finger
 // long is a form under which the tests' tables have no strangers.
 var long = Form{Prefix: item.FingerprintBits, Hash: mostHash}
 
-// hasStranger reports whether the table has an item with the name of another.
-func (w *world) hasStranger(names *ShortNames) bool {
-	return slices.ContainsFunc(w.table, func(e proof.Entry) bool {
+// hasStranger reports whether a table has an item with the name of another.
+func hasStranger(table reporttest.Table, names *ShortNames) bool {
+	return slices.ContainsFunc(table, func(e proof.Entry) bool {
 		slot, matches := names.find(e.ID)
 		_, witness := names.form.shorten(e.ID)
 		return matches && witness != names.meant[slot]
@@ -156,6 +156,7 @@ func (w *world) hasStranger(names *ShortNames) bool {
 // Replies are lost, old bases are used again, the branch forgets, names change, and strangers match them.
 func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 	inWorlds(t, func(t *testing.T, w *world) {
+		tables := map[*Report]reporttest.Table{}
 		branch, names := NewReporter(secret, PageBytes), proof.NoNames
 		var held []*Report
 		for range 12 {
@@ -187,7 +188,8 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 			r.AskForReport(ask, base, renaming)
 			reply := exchange(t, branch, w.table, r)[0]
 			// A name that the base held may have passed from one item to another.
-			if reply.Garbled && !w.hasStranger(renaming.to) && (base == nil || base.names.form != renaming.Form() || renaming.Form().Hash == mostHash) || !reply.Garbled && !reply.Reported && (renaming.whole || kept && branch.bases.find(0, base.digest) != nil) {
+			passed := base != nil && base.names.form == renaming.Form() && hasStranger(tables[base], renaming.to)
+			if reply.Garbled && !hasStranger(w.table, renaming.to) && !passed || !reply.Garbled && !reply.Reported && (renaming.whole || kept && branch.bases.find(0, base.digest) != nil) {
 				t.Fatalf("no report came, and garbled is %v", reply.Garbled)
 			}
 			got := reply.Report
@@ -205,7 +207,7 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 			}
 			// Three rounds rest on this: a branch raises its threshold only if it must.
 			asked := item.Level(ask.Threshold)
-			held = append(held, got)
+			held, tables[got] = append(held, got), w.table
 			if got.Names != names || cmp.Or(got.sent, &got.Ceilings).Len() > int(ask.MostCeilings) ||
 				got.Threshold != asked.Ceiling() && w.table.Histogram().Above(asked) <= int(ask.MostCeilings) {
 				t.Fatalf("asked for %v, and got %d ceilings above %d", ask, got.Ceilings.Len(), got.Threshold)
@@ -256,9 +258,24 @@ func TestTheDigestIsAsDocumented(t *testing.T) {
 	for _, c := range r.Ceilings.Unpack() {
 		text = binary.LittleEndian.AppendUint32(text, uint32(c.Fingerprint())<<8|uint32(c.Level()))
 	}
-	want := xxh3.Hash(text) | 1
-	if told := tell(t, NewReporter(secret, PageBytes), table, request.Ask)[0].Report.Digest; r.digest != want || r.Ceilings.Len() == 0 || told != want^syndrome.Mod(syndrome, modulus).Uint64() {
+	want := (xxh3.Hash(text) | 1) ^ syndrome.Mod(syndrome, modulus).Uint64()
+	if told := tell(t, NewReporter(secret, PageBytes), table, request.Ask)[0].Report.Digest; r.digest != want || r.Ceilings.Len() == 0 || told != want {
 		t.Errorf("got %x and %x for %d ceilings, want %x", r.digest, told, r.Ceilings.Len(), want)
+	}
+}
+
+// Shorthand expects a read's base to be the digest in the last reply, and spends eight bytes on any other.
+func TestABaseIsNamedByTheDigestThatTravelled(t *testing.T) {
+	branch, table := NewReporter(secret, PageBytes), reporttest.NewTable(harmonic(20, 100_000))
+	first := reportOn(nil)
+	page := tell(t, branch, table, first.Ask)[0]
+	reply, err := read(first, Snapshot{}, page)
+	if err != nil {
+		t.Fatal(err)
+	}
+	second := reportOn(reply.Report)
+	if base := second.Ask.Report.Base; base != page.Report.Digest || !exchange(t, branch, table, second)[0].Reported {
+		t.Errorf("the base is %x, and the digest was %x", base, page.Report.Digest)
 	}
 }
 

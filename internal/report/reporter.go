@@ -167,6 +167,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 	// The coordinator knows the strangers of the base.
 	room := min(roomFor(math.Ldexp(float64(found.chances), -names.form.Hash), ask.Sure), fresh)
 	draft.attest(d, made.digest, min(room, mostStrangers))
+	made.digest = d.Digest
 	if ask.View != 0 {
 		made.Values, made.Also = draft.pack()
 		bases.keep(ask.View, made)
