@@ -25,6 +25,8 @@ type assessment struct {
 	subtotals  []*proof.Subtotal
 	// known has the names and the subtotals, with their lower bounds.
 	known []candidate
+	// assured is the assuredTau that the last round counts on, or 0.
+	assured uint64
 	// tau is the k-th largest of those, and deepTau the depth-th. Both are at least 1.
 	tau, deepTau uint64
 	// thresholdSum is the sum of the present branches' thresholds.
@@ -140,12 +142,44 @@ func (q *Query) likelyTau() uint64 {
 	return q.tauAfterOpening(func(_, ceiling uint64) float64 { return float64(ceiling) / mostLooseness })
 }
 
+// assuredTau returns a τ that opening the highest peaks is sure to reach. A ceiling stands for an unnamed item of at
+// least the level below its own, and a branch that then lists no such item is refused.
+func (q *Query) assuredTau() uint64 {
+	peaks := q.highestPeaks()
+	least := make([]uint64, len(peaks))
+	for _, b := range q.present() {
+		// A report on other names may have ceilings for items that are known already.
+		if r := q.reports[b]; r == nil || r.Names != q.names {
+			continue
+		}
+		cover := q.sum.Cover(b)
+		for i, excess := range excessUnder(cover, peaks) {
+			if excess > 0 {
+				least[i] = max(least[i], leastUnder(cover.Threshold, cover.Threshold+excess))
+			}
+		}
+	}
+	for _, c := range q.known {
+		least = append(least, c.lower)
+	}
+	return kth(least, q.k)
+}
+
+// leastUnder returns the least value that a ceiling can stand for. A difference may have left it one level too high.
+func leastUnder(threshold, ceiling uint64) uint64 {
+	return 1 + max(threshold, (max(item.LevelOf(ceiling), 2)-2).Ceiling())
+}
+
+// highestPeaks returns the 2k highest survivors, in order of fingerprint.
+func (q *Query) highestPeaks() []proof.Peak {
+	peaks, _ := q.peaksAbove(q.slack(q.tau))
+	return slices.SortedFunc(slices.Values(peaks[:min(len(peaks), 2*q.k)]), byFingerprint)
+}
+
 // tauAfterOpening returns that τ if each ceiling stands for some value. It takes
 // each peak for one item, which is nearly always so, but proves nothing.
 func (q *Query) tauAfterOpening(value func(threshold, ceiling uint64) float64) uint64 {
-	peaks, _ := q.peaksAbove(q.slack(q.tau))
-	peaks = slices.Clone(peaks[:min(len(peaks), 2*q.k)])
-	slices.SortFunc(peaks, byFingerprint)
+	peaks := q.highestPeaks()
 	totals := make([]float64, len(peaks))
 	for _, b := range q.present() {
 		cover := q.sum.Cover(b)

@@ -39,7 +39,10 @@ func (q *Query) askToClose() *Round {
 	if q.count == 1 {
 		return q.closeWithARoundToSpare()
 	}
-	sure, enough := q.opening(q.tau, true)
+	if q.survivors > q.k {
+		q.assured = q.assuredTau()
+	}
+	sure, enough := q.opening(max(q.tau, q.assured), true)
 	// A subtotal that was dropped without its key may yet win a tie, and no opening can bring it back.
 	if dropped := q.dropped(); dropped.Upper >= q.tau && dropped.Key == "" {
 		enough = false
@@ -122,8 +125,8 @@ func (q *Query) cannotClose(c cost) (crowded bool) {
 	})
 }
 
-// opening plans to open what would survive if τ were tau, and at least the best few of
-// what survives now. It also reports whether that is enough for such a τ.
+// opening plans to open what would survive if τ were tau and, unless that is assured, at least
+// the best few of what survives now. It also reports whether that is enough for such a τ.
 func (q *Query) opening(tau uint64, withKeys bool) (_ closing, enough bool) {
 	var peaks []proof.Peak
 	slack := q.slack(tau)
@@ -131,7 +134,7 @@ func (q *Query) opening(tau uint64, withKeys bool) (_ closing, enough bool) {
 	if !q.listedAll {
 		peaks, enough = q.peaksAbove(slack)
 		survivors, _ := q.peaksAbove(q.slack(q.tau))
-		if few := min(len(survivors), q.fewSurvivors()); few > 0 && (few >= len(peaks) || !enough) {
+		if few := min(len(survivors), q.fewSurvivors()); few > 0 && (few >= len(peaks) && tau > q.assured || !enough) {
 			peaks, slack = survivors[:few], survivors[few-1].Excess
 		}
 		if len(peaks) == len(survivors) {
@@ -180,10 +183,10 @@ func (q *Query) askToOpen(peaks []proof.Peak, entries []float64) *Round {
 	return round
 }
 
-// notePromises records each branch's ceilings under some peaks, if stage 2 was skipped only because of those ceilings. The branch
-// must then list an item for each. Otherwise one liar could force the last round to list every item.
+// notePromises records each branch's ceilings under some peaks, if the plan counts on those to raise τ. The branch must then
+// list an item for each. Otherwise one liar could force the last round to list every item, or leave the proof open.
 func (q *Query) notePromises(peaks []proof.Peak) {
-	if q.count > 1 || q.slack(q.tau) > 0 {
+	if q.assured <= q.tau && (q.count > 1 || q.slack(q.tau) > 0) {
 		return
 	}
 	peaks = slices.SortedFunc(slices.Values(peaks), byFingerprint)

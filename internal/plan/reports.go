@@ -85,10 +85,7 @@ func (q *Query) needsReports() bool {
 // fewStandOut reports whether the highest peaks would leave few survivors even if they were as low as their levels allow.
 // Stage 2 cannot name those items. It would lower the thresholds into the crowd below them, and all of that would survive.
 func (q *Query) fewStandOut() bool {
-	tau := q.tauAfterOpening(func(threshold, ceiling uint64) float64 {
-		// A difference may have left a ceiling one level too high.
-		return float64(1 + max(threshold, (max(item.LevelOf(ceiling), 2)-2).Ceiling()))
-	})
+	tau := q.tauAfterOpening(func(threshold, ceiling uint64) float64 { return float64(leastUnder(threshold, ceiling)) })
 	if tau <= max(q.tau, q.thresholdSum) {
 		return false
 	}
