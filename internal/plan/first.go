@@ -177,7 +177,8 @@ func (q *Query) leaderDepths(spare []float64) []int {
 	for i, b := range fastest {
 		// However long it takes, the lists together must hold some k items, and a few must reach well past k.
 		own := min(q.depth+1, leastLeaders+ownLeaders*q.depth/len(fastest), int(ownSeconds*rates[b]/report.EntryBytes)+leastLeaders)
-		needed := max(own, listDepth(1.25*float64(q.depth+1), i), 4*q.depth/(len(fastest)+3))
+		// In a small fleet any one branch may have all the winners. If it lists fewer than k, τ comes from the others, and all its items survive.
+		needed := max(own, listDepth(1.25*float64(q.depth+1), i), min(q.depth+1, 4*(q.depth+1)/len(fastest)))
 		wanted := max(listDepth(4*float64(q.depth)*math.Sqrt(float64(len(fastest))), i), q.depth/2)
 		deep := min(listDepth(deepest, i), int(float64(q.depth)*rowSeconds*rates[b]/report.EntryBytes))
 		depths[b] = min(max(needed, deep, min(wanted, int(spare[b]/report.EntryBytes))), report.MaxLeaders)
