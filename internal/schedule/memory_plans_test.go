@@ -59,16 +59,19 @@ func TestAPlansStateIsCharged(t *testing.T) {
 	}
 	w.sites[0].delay = 100 * time.Millisecond
 	heldIn := func(round int) (held, state int) {
-		q := w.put(Question{K: 10_000, Cold: true})
+		q := w.put(Question{K: 7500, Cold: true}) // any more, and the last round is paged, so that all end it together
 		for (len(q.job.rounds) < round || q.job.rounds[round-1].Answered == 0) && !q.job.over {
 			w.run(time.Millisecond)
+		}
+		if q.job.over {
+			t.Fatalf("all branches answered round %d together", len(q.job.rounds))
 		}
 		state, before := q.job.state, liveHeap()
 		w.Withdraw(w.now, q)
 		return before - liveHeap(), state
 	}
 	first, _ := heldIn(1)
-	if last, state := heldIn(3); last-first > state || state > 2*last {
+	if last, state := heldIn(3); last <= first || last-first > state || state > 2*last {
 		t.Errorf("it held %d KB and then %d KB, and its state was charged %d KB", first>>10, last>>10, state>>10)
 	}
 	runtime.KeepAlive(w)
