@@ -166,6 +166,9 @@ func (s *Store) freeable() (crowded bool, moved int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, patience := s.editions.now.Load(), 15*s.opts.limits.retry
+	if s.excess() >= s.opts.limits.spareKeys { // every batch with a new key is being refused meanwhile
+		patience = 3 * s.opts.limits.retry
+	}
 	for _, p := range slices.Clone(s.undo.pins) {
 		reads := slices.ContainsFunc(p.editions, func(e *edition) bool { return e.Moved.Number < now.Moved.Number })
 		inTheWay := reads && time.Since(s.editions.adoptedAt) > patience || p == s.mover.blocker && time.Since(s.mover.blockedAt) > patience
