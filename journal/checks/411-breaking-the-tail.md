@@ -24,7 +24,7 @@ The machine was overloaded and most folders were in tmpfs, so no time here is a 
 | What happened | Mend |
 | --- | --- |
 | With over 2^20 keys on disk, an exact answer gave a filter's sampled sum as `all_traffic`: 527 in place of 3,732,708, and elsewhere 15% too much. | The sum is read last, and is otherwise [marked](../decisions/store/440-a-tail-on-disk.md). A mark on the snapshot (`9744560f`) lost, since it also marked sums that were exact. |
-| `TestAFloodOfDistinctURLsDoesNotStopAllCounting` failed: the shipper got nothing in for 20 s. A batch of a million keys overfills memory, and then every batch with a new key is refused until slots are freed. A coordinator's leased snapshots put that off by 15 s. | They now get 3 s while batches are being refused. After such a batch one new key waited up to 17.5 s, now 5.6 s, and 2.7 s with no coordinator. The price is that slow questions lose a flooded branch sooner. |
+| `TestAFloodOfDistinctURLsDoesNotStopAllCounting` failed: the shipper got nothing in for 20 s. A batch of a million keys overfills memory, and then every batch with a new key is refused until slots are freed. A coordinator's leased snapshots put that off by 15 s. | They now get 3 s while batches are being refused. After such a batch one new key waited up to 17.5 s, now 5.6 s, and 2.7 s with no coordinator. The test then passed, in 272 s. The price is that slow questions lose a flooded branch sooner. |
 | With 20 MB free, moves had stopped and memory was growing, but `disk_low` was 0. | It is also set when a move has no room. |
 
 ## Left as it is
