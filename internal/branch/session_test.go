@@ -438,3 +438,30 @@ func TestABranchRemembersWhichEpochsAreForgiven(t *testing.T) {
 		t.Errorf("an older file was not read: %v", err)
 	}
 }
+
+func TestALostPinWithAFilterIsRefusedBesideALiveOne(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	s := n.newSession()
+	defer s.Close()
+	post(t, n, "", oneUpdate)
+	ask(t, s, taking(valueOfA(1)))
+	filtered := func(pin uint64) *wire.Read {
+		read := valueOfA(pin)
+		read.Selection = &wire.Selection{Contains: []byte("a")}
+		return read
+	}
+	// There is no pin 9.
+	for _, pins := range [][2]uint64{{1, 9}, {9, 1}} {
+		reply := ask(t, s, reading(filtered(pins[0]), filtered(pins[1])))
+		if len(reply.Parts) != len(pins) {
+			t.Fatalf("pins %v got %v", pins, reply)
+		}
+		for i, part := range reply.Parts {
+			gone, served := part.Refusal.GetCode() == wire.Refusal_PIN_LOST, slices.Equal(part.Tell.GetValues(), []uint64{1})
+			if gone != (pins[i] == 9) || served == gone {
+				t.Errorf("pin %d of %v got %v", pins[i], pins, part)
+			}
+		}
+	}
+}
