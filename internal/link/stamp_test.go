@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/testkit/tier"
@@ -204,10 +205,15 @@ func TestAStampFromAnotherFleetIsNotLookedAt(t *testing.T) {
 	})
 }
 
+// QUIC draws the lengths of a connection id and of a reserved parameter, so hellos differ by about
+// 35 bytes. One that only just fits would often pass by luck, so the test makes many dials.
 func TestAStampCostsADialNoPacketAndStaysOutOfItsError(t *testing.T) {
-	var packets [2]int
-	for i, stamp := range [][]byte{nil, oldStamp} {
+	fullPackets := func(stamp []byte) (packets int) {
 		simulate(t, lan, func(t *testing.T, bed *testbed) {
+			sealed := must(pki.Load(bed.authority.Path(pki.Coordinator))).Seal(fleetstate.Stamp{}.Bytes())
+			if len(sealed) > len(oldStamp) {
+				t.Errorf("a real stamp has %d bytes, and this test's only %d", len(sealed), len(oldStamp))
+			}
 			bed.refuseAt(1)
 			target := bed.newTarget(bed.newBranch(), bed.open(branchPort, &bed.up), supply)
 			target.config.Witness = keep(stamp)
@@ -218,12 +224,16 @@ func TestAStampCostsADialNoPacketAndStaysOutOfItsError(t *testing.T) {
 			bed.up.mu.Lock()
 			defer bed.up.mu.Unlock()
 			for _, p := range bed.up.log {
-				packets[i] += p.size / leastPacket
+				packets += p.size / leastPacket
 			}
 		})
+		return packets
 	}
-	if packets[1] > packets[0] {
-		t.Errorf("a dial has %d full packets, and %d with a stamp", packets[0], packets[1])
+	without := fullPackets(nil)
+	for range 30 {
+		if with := fullPackets(oldStamp); with > without {
+			t.Fatalf("a dial has %d full packets, and %d with a stamp", without, with)
+		}
 	}
 }
 
