@@ -2,7 +2,7 @@
 
 ## The problem
 
-A study of the slowest links found about 100 bytes of envelope around a familiar question's 55 of names and values, and that envelopes × 0.3 would take a simulated p99 from 5.1 to 3.4 s.
+Tracing the slowest links, we found about 100 bytes of envelope around a familiar question's 55 of names and values, and that envelopes × 0.3 would take a simulated p99 from 5.1 to 3.4 s.
 
 **The simulation had left out over half of a real reply.** A real standing has the coverage, the tip's digest, and each moving producer's name twice, with its claim.
 Charging for those took a slowest link's way up from 695 to 758 KB, and the refusals from 25 to 39 of 781 (everyday benchmark, cold, seed 4701).
@@ -41,7 +41,7 @@ It works on field numbers and wire types, not on a schema, so a field that the o
 | refused, of 781 | 39 | 28 |
 | p90; p99 of the rest, s | 9.9; 21.3 | 8.2; 19.6 |
 
-That is × 0.44, not the study's × 0.3, and one seed. **We guessed wrong about its worth:** at full size envelopes are a tenth of the bytes, and names and ceilings decide the tail.
+That is × 0.44, not the × 0.3 that we hoped for, and one seed. **We guessed wrong about its worth:** at full size envelopes are a tenth of the bytes, and names and ceilings decide the tail.
 
 ## What it costs
 

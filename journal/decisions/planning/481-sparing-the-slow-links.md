@@ -34,7 +34,7 @@ Of 16 cold small questions 5 then took a third round, not 8, for 18% more names.
 
 ## The result
 
-`lab sim --branches 80 --counters 5000000 --rate 3000 --loading 90s`, with the same load. None was refused or wrong in these runs. They also have others' changes, so only the first shows ours alone.
+`lab sim --branches 80 --counters 5000000 --rate 3000 --loading 90s`, with the same load. None was refused or wrong in these runs. The later ones have other changes too, so only the first shows these alone.
 
 | | Seed | p99, s |
 | --- | --- | --- |

@@ -12,10 +12,10 @@ And keeping a missing branch at its newest report took remnants, cutoffs and a f
 **A recap** gives the `since_seq` of every edge, and roofs of the open step, the last one and all time. So any question has some bound at the newest snapshot that was heard of.
 That one fact replaces the remnants: a report can be dropped at no cost but its `seq`. One file of heads is synced before an answer, in place of a file for each view.
 
-- The study had each reply carry the open step's roof. That is 20 bytes or more on every call. Instead the branch leaves room in the roof, and sends a recap only when that is passed, until a request confirms it. Silence then means that the last one holds, since roofs never fall.
+- Our first sketch had each reply carry the open step's roof. That is 20 bytes or more on every call. Instead the branch leaves room in the roof, and sends a recap only when that is passed, until a request confirms it. Silence then means that the last one holds, since roofs never fall.
 - Reading the open step's table for each reply would need its baseline from the disk. A meter of 4,096 hashed sums, which every increment passes, needs nothing.
 - A recap has only five edges if the coordinator can work out the other hundred, which a digest confirms. The same digest voids them all when a clock, a gap or a loss changes any.
-- The study wanted the history's digest at both ends of each piece, but a branch keeps only its last 16,384. So pieces are tied to their process, and a new process is asked whether it leads through the old one's last known end.
+- That sketch wanted the history's digest at both ends of each piece, but a branch keeps only its last 16,384. So pieces are tied to their process, and a new process is asked whether it leads through the old one's last known end.
 
 **Outlines** of closed steps, hours and days lie in 46 slots for each branch and counter. The slots bound the disk with no collector. The branch keeps the directories, which would otherwise be 10 KB down for each outline.
 
@@ -88,4 +88,4 @@ Groups are loose wherever a directory is too shallow to say how many groups it h
 - **Choosing pieces by threshold alone** took a listing of all time for a window, where both thresholds were 0.
 - **Heads without their edges.** A branch that was first heard just before a kill had only five. The heads now keep the last whole recap for two steps.
 
-Seven of the study's eight false rules are mutations of `proof`, and its brute force catches them with 23 others. The eighth, a difference of two ceilings, has a test of its own.
+Of eight false rules that we listed beforehand, seven are mutations of `proof`, and its brute force catches them with 23 others. The eighth, a difference of two ceilings, has a test of its own.

@@ -7,7 +7,7 @@ In a rush the slowest healthy link is always behind, so beside one dead branch i
 
 ## Options
 
-Simulated, two seeds each, 400 operators for six minutes with 1% of the branches failing. The fleet of 80 also has rushes and a dead branch. Other work cut the bytes between the rows, so trust only the large differences.
+Simulated, two seeds each, 400 operators for six minutes with 1% of the branches failing. The fleet of 80 also has rushes and a dead branch. Other changes cut the bytes between the rows, so trust only the large differences.
 
 | | 80: answers that lack a healthy branch | Familiar small: median, p99 | 300: answers that lack one | Median, p99 |
 | --- | --- | --- | --- | --- |
