@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/store/tail"
 )
 
 // A key file holds some slots' keys in sorted order, in which a key's place is
@@ -98,7 +99,7 @@ func (p *Snapshot) writeKeyFile(info keyFileInfo, next keySource) (*keyFile, err
 			if key == nil {
 				return errMalformed
 			}
-			shared := sharedPrefix(previous, key)
+			shared := tail.SharedPrefix(previous, key)
 			block = appendBytes(binary.AppendUvarint(block, uint64(shared)), key[shared:])
 			previous, slots[rank] = append(previous[:shared], key[shared:]...), slot
 			if (rank+1)%keysPerBlock == 0 || rank+1 == len(slots) {
@@ -167,16 +168,6 @@ func (p *Snapshot) writeBindings(w *blockWriter, slots []uint32) (err error) {
 	}
 	w.add(firstSlots)
 	return err
-}
-
-func sharedPrefix(a, b []byte) (n int) {
-	for n+8 <= min(len(a), len(b)) && [8]byte(a[n:]) == [8]byte(b[n:]) {
-		n += 8
-	}
-	for n < len(a) && n < len(b) && a[n] == b[n] {
-		n++
-	}
-	return n
 }
 
 type keyFile struct {

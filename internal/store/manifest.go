@@ -9,10 +9,7 @@ import (
 	"github.com/fernway/treetop/internal/repair"
 )
 
-const (
-	maxProducers = 1 << 16
-	maxLosses    = 64
-)
+const maxLosses = 64
 
 // A manifest is all that a store knows besides its rows. A published manifest never
 // changes, so a snapshot just points to one.

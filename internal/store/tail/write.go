@@ -53,7 +53,7 @@ func (w *runWriter) write(block []byte) {
 // addKey takes a history that Edges.append has encoded, and returns the record's rank.
 func (w *runWriter) addKey(key, history []byte) (rank int) {
 	r := &w.info
-	rank, shared := r.Keys, sharedPrefix(w.previous, key)
+	rank, shared := r.Keys, SharedPrefix(w.previous, key)
 	if bytes.Compare(key[shared:], w.previous[shared:]) <= 0 {
 		w.err = cmp.Or(w.err, errDisorder)
 	}
@@ -102,7 +102,8 @@ func cutsOf(history []Piece) (first, last uint64) {
 	return first, last
 }
 
-func sharedPrefix(a, b []byte) (n int) {
+// SharedPrefix returns how many bytes a and b start with alike.
+func SharedPrefix(a, b []byte) (n int) {
 	for n+8 <= min(len(a), len(b)) && [8]byte(a[n:]) == [8]byte(b[n:]) {
 		n += 8
 	}
