@@ -164,7 +164,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 	}
 	base = cmp.Or(base, nothing)
 	draft := &draft{names: names, bits: bits, size: sizeOf(t)}
-	found, ok := draft.lookUp(t, o)
+	found, ok := draft.lookUp(t, o, ask.Sure)
 	if !ok {
 		return nothing, &wire.Difference{}, false, nil
 	}
@@ -176,6 +176,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 	// The coordinator knows the strangers of the base.
 	room := min(roomFor(math.Ldexp(float64(found.chances), -names.form.Hash), ask.Sure), fresh)
 	draft.attest(d, made.digest, min(room, mostStrangers))
+	made.digest = d.Digest
 	if ask.View != 0 {
 		made.Values, made.Also = draft.pack()
 		bases.keep(ask.View, made)
