@@ -63,3 +63,4 @@
 | [393](393-the-known-issues-at-bae4d86b.md) | The 62 bugs that were open then, in full. | |
 | [394](394-results-of-the-second-design.md) | Waits and costs on 16 hosts, each beside its target of the time. | |
 | [395](395-what-the-redesigns-cost-a-question.md) | One store and a synced note cost a question nothing that we can measure. | |
+| [413](413-breaking-the-pieces.md) | Composed bounds and the top of those that answered, against a recount: a full branch with a gap had false totals. Six replaced tests are tightened. | |
