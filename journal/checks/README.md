@@ -64,3 +64,4 @@
 | [394](394-results-of-the-second-design.md) | Waits and costs on 16 hosts, each beside its target of the time. | |
 | [395](395-what-the-redesigns-cost-a-question.md) | One store and a synced note cost a question nothing that we can measure. | |
 | [410](410-the-fourteenth-check.md) | Short names, partial answers, traffic and the tail, from outside: an honest branch blamed, and three lesser faults. | |
+| [412](412-breaking-the-short-messages.md) | Short names, shorthand and the new queue, read, recounted and held against the old build: no wrong answer, and two mends. | |

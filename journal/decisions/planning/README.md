@@ -19,3 +19,4 @@
 | [179](179-no-scouts.md) | Why fast branches no longer guess the winners for the rest. | |
 | [480](480-short-names.md) | Names sized by each branch's items, and syndromes that locate the strangers. | |
 | [481](481-sparing-the-slow-links.md) | Fewer leaders, ceilings and keys on slow links, one branch's leaders as the answer, and k = 10,000. | |
+| [482](482-a-large-branch-on-a-slow-link.md) | The last round counts on the ceilings for τ, and small fleets send more than k leaders. | |
