@@ -65,4 +65,5 @@
 | [395](395-what-the-redesigns-cost-a-question.md) | One store and a synced note cost a question nothing that we can measure. | |
 | [413](413-breaking-the-pieces.md) | Composed bounds and the top of those that answered, against a recount: a full branch with a gap had false totals. Six replaced tests are tightened. | |
 | [410](410-the-fourteenth-check.md) | Short names, partial answers, traffic and the tail, from outside: an honest branch blamed, and three lesser faults. | |
+| [411](411-breaking-the-tail.md) | The tail on real processes: no wrong row or lost update, but a sampled sum that passed for exact, and a flood that held up new keys. | |
 | [412](412-breaking-the-short-messages.md) | Short names, shorthand and the new queue, read, recounted and held against the old build: no wrong answer, and two mends. | |
