@@ -15,7 +15,7 @@ type changeLog struct {
 	first, end uint64
 }
 
-const pageChanges = 128
+const pageChanges = 64
 
 // add appends a change, and keeps about so many.
 func (l *changeLog) add(c change, most int) {
