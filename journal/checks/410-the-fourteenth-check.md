@@ -20,6 +20,14 @@ Each rule was written from the manual and the API's description, and is tested w
 P30 is not demanded in a window during which a batch was replayed, since a loss lasts that long. Nor is it for groups of a branch that has over 2^49 of the counter, where two overlapping pieces pass 2^50.
 Both exceptions were made after the first run had shown such cases, 13 in all. The list's "short of 2^50" now says that it is the bound which must be.
 
+Three more runs on the mends (41338802, 41338806, 41338808) had 10,131 answers, none unverified without cause and no blame. The last broke P30 twice, and the rule gained two exceptions, which P30 allows:
+
+- **A request that came late.** With an hour of 24 s, clocks must agree within 2 s, not 30. A slowed link then puts the branch's clock in doubt, and its recap leaves out the newest edges.
+  A trial with slowed links and logging showed that in 87 answers. Our first guess, a recap that had been lost, was wrong. A branch that is still cut off or paused gets no such excuse.
+- **A loss that it heard of late,** from a coordinator that was paused while its disk was changed. The branch itself refused the window. That cause is inferred from the times alone.
+
+In those three runs the rule still demands a bound in a window 37 times, where it had 112.
+
 One allowance was narrowed. Any 400 to a question with `where` had passed, so a build that refused every `!=` would have. Now some roster must lack the value, or select no branch.
 
 ## Second reading of the allowances
