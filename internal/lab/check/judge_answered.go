@@ -62,7 +62,9 @@ func (j *judge) answeredFlaw(x *Exchange, spans []span) string {
 			return fmt.Sprintf("%.60q is given as %d to %d among the branches that answered, and is %d", it.Key, share.Lower, *share.Upper, total)
 		case *it.NeededToDisplace > total-min(total, t.UnlistedUpper) || t.NeededToChange > *it.NeededToDisplace:
 			return fmt.Sprintf("%.60q has %d, so an unlisted key may need less than %d to displace it", it.Key, total, *it.NeededToDisplace)
-		case t.Proven && inTop && t.Branches == a.Covered() && !it.CertainAmongAnswered:
+		case a.Unverified != nil && it.CertainAmongAnswered:
+			return fmt.Sprintf("%.60q is called certain among the branches that answered, in an unverified answer", it.Key)
+		case a.Unverified == nil && t.Proven && inTop && t.Branches == a.Covered() && !it.CertainAmongAnswered:
 			return fmt.Sprintf("%.60q is in a proven list, and is not called certain among the branches that answered", it.Key)
 		}
 		delete(totals, it.Key)
