@@ -99,7 +99,9 @@ func (g *group) full() bool { return g.usedBefore+g.bound.keys >= g.opts.KeyLimi
 
 // checkRoom decides whether a batch overflows, and refuses it if it may not.
 func (g *group) checkRoom(b *Batch) (err error) {
-	if refusal := g.memoryFull(); refusal != nil && len(g.unbound(b, 1)) > 0 {
+	if refusal := g.memoryFull(); refusal == nil {
+		g.mover.reserveUsed = 0
+	} else if !g.fitsReserve(b, refusal) {
 		return refusal
 	}
 	if g.full() {
@@ -113,6 +115,21 @@ func (g *group) checkRoom(b *Batch) (err error) {
 		c.changes = max(c.changes, 1)
 	}
 	return fmt.Errorf("%w: its limit is %d keys; set a retention for the fleet, so that idle keys are forgotten", ErrFull, g.opts.KeyLimit)
+}
+
+// fitsReserve reports whether a batch may come in while memory is full, and counts its new keys if so. A flood can
+// keep memory full for as long as a move takes. A small reserve lets the shop's ordinary batches through meanwhile.
+func (g *group) fitsReserve(b *Batch, refusal error) bool {
+	left := 0
+	if errors.Is(refusal, ErrOverloaded) && g.rows.keys+g.bound.keys < mostBound {
+		left = g.opts.limits.spareKeys/32 - g.mover.reserveUsed
+	}
+	needed := len(g.unbound(b, left+1))
+	if needed > left {
+		return false
+	}
+	g.mover.reserveUsed += needed
+	return true
 }
 
 // unbound returns at most so many of a batch's ids that have no slot.

@@ -32,6 +32,8 @@ type mover struct {
 	untidy, rewrite atomic.Bool
 	// slowedAt is when batches were last slowed for a move's sake, by the pacer's clock.
 	slowedAt atomic.Int64
+	// reserveUsed counts the keys that have come in since memory became full. Only the committer uses it.
+	reserveUsed int
 }
 
 func (m *mover) failed() error {

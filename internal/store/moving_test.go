@@ -293,6 +293,23 @@ func TestASnapshotThatKeepsMemoryFullIsGivenUp(t *testing.T) {
 	wantValue(t, s, "/first", 0, 0, 1)
 }
 
+func TestAFewNewKeysComeInWhileAFloodKeepsMemoryFull(t *testing.T) {
+	opts := smallMemory(vfs.NewMem(), newClock(), 20)
+	opts.limits.spareKeys, opts.limits.retry, opts.limits.patience = 64, time.Hour, time.Millisecond
+	s := mustOpen(t, opts)
+	s.Pin() // which keeps every later key in memory
+	var flood []line
+	for n := range 200 {
+		flood = append(flood, one(fmt.Sprint("/flood/", n), 1))
+	}
+	mustSend(t, s, "", 0, flood[:100]...)
+	wantError(t, errorOf(send(s, "", 0, flood[100:]...)), ErrOverloaded)
+	mustSend(t, s, "", 0, one("/a", 1))
+	mustSend(t, s, "", 0, one("/a", 1), one("/b", 1))
+	wantError(t, errorOf(send(s, "", 0, one("/c", 1))), ErrOverloaded)
+	wantValue(t, s, "/a", 0, 0, 2)
+}
+
 // Each block of the tail's files is harmed in turn, under a running branch. The first backup must fail, and
 // the second must give a branch that is right or says that it is damaged.
 func TestABackupSavesWhatIsLeftOfATail(t *testing.T) {

@@ -37,3 +37,8 @@ The machine was overloaded and most folders were in tmpfs, so no time here is a 
 
 The tests without a tail are as strict as they were, and the planted bugs and mutations make the same breaks.
 With a tail, the model test had no upper limit on any filtered histogram. It now waives that only for a sampled one. A second power loss follows the first 1 time in 320 to 620 with a tail, and 1 in 20 without.
+
+## The flood, again
+
+The flood's test failed once more under the race detector, on a build from before the snapshots' shorter patience. That patience leaves the cause: once a large batch has overshot the spare keys,
+a batch with one new key waits for a whole move. Such batches now share a reserve of a 32nd of the spare keys (`TestAFewNewKeysComeInWhileAFloodKeepsMemoryFull`). A flood in small batches can still use it up.
