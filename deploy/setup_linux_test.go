@@ -5,6 +5,7 @@ package deploy
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -143,14 +144,38 @@ func TestAFollowerOfACachesOwnLogYieldsToItsSpool(t *testing.T) {
 		s.must(s.machine().Setup(t.Context(), cache))
 		s.awaitLogger()
 		s.start(cache) // no worker has the old settings
+		s.awaitOwnLogger()
 		eventually(t, func() error { return s.compare(before, client.Incomplete) })
 		time.Sleep(time.Until(counted.Add(time.Second))) // the follower's last second is in the gap
 		after := s.serve("after", 100)
 		defer time.AfterFunc(30*time.Second, stop).Stop()
+		eventually(t, func() error {
+			text, err := os.ReadFile(words[len(words)-1])
+			if n := strings.Count(string(text), strings.TrimPrefix(after.prefix, "shop.example")); n != 100 {
+				return errors.Join(err, fmt.Errorf("the cache's own log has %d of the 100 requests", n))
+			}
+			return nil
+		})
 		if err := own.Wait(); err == nil || !strings.Contains(err.Error(), "would count twice") {
 			t.Fatalf("the follower ended with %v", err)
 		}
 		eventually(t, func() error { return s.compare(after, client.Incomplete) })
+	})
+}
+
+// awaitOwnLogger waits for Debian's varnishncsa to map the ring of a restarted Varnish. It logs no request from before then.
+func (s *shop) awaitOwnLogger() {
+	if s.cache != "varnish" {
+		return
+	}
+	eventually(s.T, func() error {
+		maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", s.running["varnishncsa"].pid))
+		for line := range strings.Lines(string(maps)) {
+			if strings.Contains(line, "/_.Log.") && !strings.Contains(line, "(deleted)") {
+				return nil
+			}
+		}
+		return errors.Join(err, errors.New("varnishncsa has not found the new ring"))
 	})
 }
 
