@@ -72,9 +72,12 @@ func (f *Fleet) accept(ctx context.Context, name string, onlyGaps bool) (lost ma
 		return nil, fmt.Errorf("tell %s: %w", name, err)
 	}
 	b.mu.Lock()
-	defer b.mu.Unlock()
 	s.observe(reply, before)
 	// The generation has risen, so no later question may use the branch's earlier reports.
 	b.change(b.absence, b.epoch)
+	b.mu.Unlock()
+	// A request that left later may have been served first, and its reply would pass for the newest.
+	// The loss is accepted even if this poll fails.
+	_, _ = s.poll(ctx, link.Urgent)
 	return lost, nil
 }
