@@ -159,6 +159,14 @@ func (b *branch) change(absence *Absence, epoch uint64) {
 	b.fleet.changes.Add(1)
 }
 
+// followSince counts it as a change if the ledger has voided reports of the branch. The caller holds b.mu.
+func (b *branch) followSince() {
+	if since := b.fleet.ledger.Mark(b.name).Since; since != b.since {
+		b.since = since
+		b.change(b.absence, b.epoch)
+	}
+}
+
 func (b *branch) announce(v judgement) {
 	b.state = v.state
 	if v.state == client.StateUp {
@@ -175,10 +183,7 @@ func (b *branch) review(rules roster.Rules, now time.Time) (doubtful []*session)
 	defer b.mu.Unlock()
 	b.judge()
 	// A revocation that is learned late voids reports, also those of a branch that has gone.
-	if since := b.fleet.ledger.Mark(b.name).Since; since != b.since {
-		b.since = since
-		b.change(b.absence, b.epoch)
-	}
+	b.followSince()
 	for _, sessions := range [...][]*session{b.sessions, b.greeting, b.retired} {
 		for _, s := range sessions {
 			if s.rules != rules || now.After(s.certificate.NotAfter) || b.lostJoin.Load() != nil {

@@ -72,6 +72,8 @@ type Fleet struct {
 	// enforcing lets one Enforce run at a time, so none returns while another has yet to end a session. It is taken before every other lock.
 	enforcing sync.Mutex
 	changes   atomic.Uint64
+	// voidings is how many of the ledger's Voidings have been counted in changes.
+	voidings atomic.Uint64
 	// arrivals counts first connections, as soon as their handshakes end. On a long link the hello comes a second later.
 	arrivals atomic.Int64
 	vigil    vigil

@@ -341,3 +341,22 @@ func TestForgivenEpochsAreToldOnceOnAConnection(t *testing.T) {
 		}
 	}
 }
+
+// Another coordinator has accepted the loss, and the branch is away. The very next question must know, without a sweep.
+func TestALossAcceptedElsewhereIsCountedAtOnce(t *testing.T) {
+	r := newRig(t, 2)
+	r.enforcing.Lock()
+	defer r.enforcing.Unlock()
+	r.ledger.Raise(first, roster.Mark{}.Observe(7, roster.Mark{Progress: roster.Progress{"p": 9}}))
+	member, other := r.member(), &r.Members().All[1]
+	member.Status()
+	other.Status()
+	changes := r.Changes()
+	r.ledger.Raise(first, r.ledger.Mark(first).Accept([]uint64{7}))
+	if r.Changes() == changes || !member.Changed() || other.Changed() {
+		t.Error("the new generation is not counted as a change of just that branch")
+	}
+	if got := member.Status().Generation; got != 1 {
+		t.Errorf("reports hold from generation %d, want 1", got)
+	}
+}

@@ -81,11 +81,31 @@ func (f *Fleet) revokedSenders() proof.Senders {
 	return revoked
 }
 
-// Changes counts the changes to the roster, to the Absence, Epoch or Setbacks of any member, and the losses accepted here. The
+// Changes counts the changes to the roster, to the Absence, Epoch or Setbacks of any member, and the accepted losses that the ledger knows of. The
 // members concerned are Changed by the time that the count rises. Silence and its end are counted within sweepEvery.
 func (f *Fleet) Changes() uint64 {
 	f.Members()
+	f.followVoidings()
 	return f.changes.Load()
+}
+
+// followVoidings returns once every accepted loss that the ledger had at the call is counted as a change.
+// One that another coordinator accepted comes with a question's own read of the store, and must not wait for the next sweep.
+func (f *Fleet) followVoidings() {
+	voidings := f.ledger.Voidings()
+	if f.voidings.Load() >= voidings {
+		return
+	}
+	f.mu.Lock()
+	branches := f.all
+	f.mu.Unlock()
+	for _, b := range branches {
+		b.mu.Lock()
+		b.followSince()
+		b.mu.Unlock()
+	}
+	// This comes last, so no other caller returns early. If it undoes a higher count, the next call only looks again.
+	f.voidings.Store(voidings)
 }
 
 // Changed reports whether the member has had such a change since Status was last called.

@@ -207,6 +207,9 @@ func (l *Ledger) Invitations() map[string]fleetstate.Invitation { return l.state
 // Mark returns how far a branch is known to have got.
 func (l *Ledger) Mark(branch string) Mark { return l.marks.get(branch) }
 
+// Voidings rises whenever the ledger learns, from a branch or from the store, of an accepted loss that voids reports.
+func (l *Ledger) Voidings() uint64 { return l.marks.voidings.Load() }
+
 // Marks returns every branch's mark.
 func (l *Ledger) Marks() map[string]Mark {
 	all := map[string]Mark{}

@@ -42,6 +42,8 @@ type marks struct {
 	shards [fleetstate.Shards]markShard
 	// changes counts the changes that the store should get. It rises under the lock of the shard that changed.
 	changes atomic.Uint64
+	// voidings counts the raises and reads that have moved a mark's Since. It too rises under the shard's lock.
+	voidings atomic.Uint64
 }
 
 type markShard struct {
@@ -115,7 +117,12 @@ func (m *marks) with(branch string, f func(*markShard, *heldMark)) {
 		i, _ := slices.BinarySearchFunc(s.sorted, branch, func(h *heldMark, name string) int { return strings.Compare(h.branch, name) })
 		s.sorted = slices.Insert(s.sorted, i, s.byName[branch])
 	}
-	f(s, s.byName[branch])
+	held := s.byName[branch]
+	since := held.mark.Since
+	f(s, held)
+	if held.mark.Since != since {
+		m.voidings.Add(1)
+	}
 }
 
 // each is with for every branch that has a mark.

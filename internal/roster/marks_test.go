@@ -303,3 +303,18 @@ func TestARestartVoidsJustTheReportsThatWereVoid(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadOfAnAcceptedLossCountsAsAVoiding(t *testing.T) {
+	t.Parallel()
+	etcd := newMemoryStore()
+	here := started(t, newMemoryStore(), etcd)
+	here.Raise("b1", Mark{}.Observe(7, Mark{Progress: Progress{"p": 9}}))
+	save(t, here)
+	there, before := started(t, newMemoryStore(), etcd), here.Voidings()
+	there.Raise("b1", there.Mark("b1").Accept([]uint64{7}))
+	save(t, there)
+	check(t, here.startRead().wait(t.Context()))
+	if before != 0 || here.Voidings() != 1 {
+		t.Errorf("the count went from %d to %d, want 0 to 1", before, here.Voidings())
+	}
+}
