@@ -41,11 +41,12 @@ One allowance was narrowed. Any 400 to a question with `where` had passed, so a 
 | Build | S | Load | Passed | Outside: faults, answers |
 | --- | --- | --- | --- | --- |
 | `23a085f3` | 41337700 | 300 to 550 on 32 cores | 35 of 50 | 1,436 and 10,696 |
+| `7431516e`, with the mends | 41452900 | 130 to 460, mostly its own | 44 of 50 | 1,859 and 20,720 |
 
-No run showed a lost batch, a wrong total or bound, or a crash. Two short trials of the new rules came first, with seeds 41200001 and 41200002.
+No run was repeated. None showed a lost batch, a wrong total or bound, or a crash. Two short trials of the new rules came first, with seeds 41200001 and 41200002.
 They showed that `sources` counts a branch with a written-off loss, which its description denied. The description was mended.
 
-## Findings
+## Findings of the first run
 
 | | What happened | Cause | Outcome |
 | --- | --- | --- | --- |
@@ -60,8 +61,28 @@ They showed that `sources` counts a branch with a written-off loss, which its de
 Faults of the checks themselves:
 
 - One run was given up after two minutes. A branch that was slow to start lost its port, and another process seems to have answered in its place. No port is now given twice.
-- `standing-bom-a` read a standing answer from before its batch, as in the thirteenth check. That is again inferred, and the case is unchanged.
+- `standing-bom-a` read a standing answer from before its batch, as in the thirteenth check. With a pause of 3 s before the batch, `c85110e1` fails it in the same way. The case is unchanged.
 - A run of `lab check` with seed 4802, at a load of 300, broke `recovers`. The branch was rightly behind: a producer had replayed 1,663 of its 2,151 batches when time ran out.
+
+## The run of `7431516e`
+
+Findings 1 to 3, 6 and 7 did not come back. All 31 scenarios, the six random runs with one coordinator, and both of shipping passed. Six runs failed:
+
+| Runs | Broke | Whose fault | Outcome |
+| --- | --- | --- | --- |
+| outside, three with etcd | `unverified`, 54 answers | The product's, under that load. It is finding 5: a coordinator could not save its marks, or read, for 10 s, while etcd's slowest calls took 0.8 to 1.3 s. | **Open,** and a known issue. Every other rule held for those answers. |
+| one of those, 41452901 | `stays-bounded`, once | The rule's. An edge expired during a question of 12 s, and the branch refused the window, as P37 says. | The rule now asks only for edges that are still kept. |
+| lab, 41452921 and 41452923 | `answered` | The judge's. It still demanded `certain_among_answered` of an unverified answer, which the mend of finding 2 had overlooked. | `bacd5898` forbids it there. Both records pass that judge. |
+| cases | `standing-bom-a` | The case's, as above. | |
+
+The likely cause of the first is in `writeMarks`, which is older than this round. All coordinators commit on the condition of one key, and a loser reads and tries again, with nothing that gives it a turn.
+When a call takes most of a second, one can lose for 10 s. That is from reading: nothing counts the tries.
+
+### Second reading
+
+- **`bacd5898`** is as strict as before. It replaces a demand by its opposite only in unverified answers, as P18 says.
+- **The wait for `varnishncsa`** (`4b781da4`) adds a precondition and an assertion, and loosens nothing.
+- **`fitsReserve`** lets in at most a thirty-second of the spare keys each time that memory is full, and only where the refusal was for overload. No way to lose or double a batch was found.
 
 ## Not checked
 
