@@ -63,6 +63,7 @@
 | [393](393-the-known-issues-at-bae4d86b.md) | The 62 bugs that were open then, in full. | |
 | [394](394-results-of-the-second-design.md) | Waits and costs on 16 hosts, each beside its target of the time. | |
 | [395](395-what-the-redesigns-cost-a-question.md) | One store and a synced note cost a question nothing that we can measure. | |
+| [415](415-the-everyday-benchmark-old-against-new.md) | The everyday benchmark against the release: none refused, a p99 of 2.4 to 6.8 s, and more CPU at the branches. | |
 | [413](413-breaking-the-pieces.md) | Composed bounds and the top of those that answered, against a recount: a full branch with a gap had false totals. Six replaced tests are tightened. | |
 | [410](410-the-fourteenth-check.md) | Short names, partial answers, traffic and the tail, from outside: an honest branch blamed, and three lesser faults. | |
 | [411](411-breaking-the-tail.md) | The tail on real processes: no wrong row or lost update, but a sampled sum that passed for exact, and a flood that held up new keys. | |
