@@ -40,7 +40,7 @@ Every answer was exact and was checked, and none was wrong. No question failed. 
 
 ## What it shows
 
-**Nothing is refused, and the p99 is under a third of what the old build gave those it answered. The target of 2.5 s is met on one seed of three.** The floor is 0.6 s, or 1.2 s where a winner cannot be foreseen.
+**Nothing is refused, and the p99 is under a third of what the old build gave those it answered. This benchmark's target of 4 s is met on two seeds of three, and the reference fleet's 2.5 s on one.** The floor is 0.6 s, or 1.2 s where a winner cannot be foreseen.
 
 On 280102 the five slowest, at 9.8 to 13.4 s, were first-time questions for 200 to 1,000 items, due within 12 s of each other in a rush.
 On the other seeds they were first-time questions for 1,000 items, and first-time panels.
