@@ -398,7 +398,9 @@ func againstModel(t *testing.T, memoryKeys int) {
 			}
 			s := mustOpen(t, opts)
 			var pins []*Snapshot
-			for step := range 300 {
+			// An old snapshot can hold up the moves for all the usual steps, so the run goes on until there have been some.
+			lacksMoves := func() bool { return memoryKeys > 0 && s.editions.now.Load().Moved.Number < 3 }
+			for step := 0; step < 300 || step < 1500 && lacksMoves(); step++ {
 				switch n := rng.IntN(100); {
 				case n < 55:
 					lines := randomLines(rng, rng.IntN(size), step*5, keys)
