@@ -15,6 +15,7 @@ import (
 // A rig is one branch's link, and a connection over it to each of some coordinators, on a virtual clock.
 type rig struct {
 	t          *testing.T
+	name       string
 	now        time.Duration
 	events     []event // in order of time
 	shape      netmodel.Shape
@@ -41,7 +42,7 @@ type passage struct {
 }
 
 func newRig(t *testing.T, shape netmodel.Shape, rosterKbps, coordinators int) *rig {
-	r := &rig{t: t, shape: shape, rosterKbps: rosterKbps, site: new(Site), link: netmodel.NewLink(1, rosterKbps+shape.Bucket), passed: map[*netmodel.Line][]passage{}}
+	r := &rig{t: t, name: "b", shape: shape, rosterKbps: rosterKbps, site: new(Site), link: netmodel.NewLink(1, rosterKbps+shape.Bucket), passed: map[*netmodel.Line][]passage{}}
 	for range coordinators {
 		r.connect()
 	}
@@ -68,7 +69,7 @@ func (r *rig) connectTo(fleet *Fleet) {
 	var caller *Caller
 	var server *Server
 	config := Config{RTT: r.shape.RTT, HeaderBytes: IPv4Bytes, Send: func(p Packet) { r.carry(&r.link.Down, p, &server.End) }}
-	caller = NewCaller(r.now, config, fleet, "b", r.rosterKbps)
+	caller = NewCaller(r.now, config, fleet, r.name, r.rosterKbps)
 	config.Send = func(p Packet) { r.carry(&r.link.Up, p, &caller.End) }
 	server = NewServer(r.now, config, r.site, func(j *Job) {
 		must(0, j.Send(r.now, make([]byte, binary.BigEndian.Uint32(j.Request))))
