@@ -74,13 +74,14 @@ func TestLoad(t *testing.T) {
 	} else if !*measureLoad {
 		t.Skip("needs -load")
 	}
-	authority, socket := must(pki.Init(t.TempDir())), &countingSocket{Socket: must(udp.Open(":0"))}
+	folder := t.TempDir()
+	authority, socket := must(pki.Init(folder)), &countingSocket{Socket: must(udp.Open(":0"))}
 	listener := must(listen(socket, ListenConfig{
 		Identity: must(pki.Load(authority.Path(pki.Coordinator))), Admit: func(string, *x509.Certificate) (int, error) { return *loadKbps, nil },
 	}))
 	defer listener.Close()
 	target := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), udp.RouteTo(socket.LocalAddr()).Remote.Port())
-	args := append(slices.Clone(os.Args), "-test.cpu=6", "-load-target", target.String()+" "+must(authority.Issue("b0", pki.DefaultLifetime)))
+	args := append(slices.Clone(os.Args), "-test.cpu=6", "-load-target", target.String()+" "+folder)
 	if *loadCores != "" {
 		args = append([]string{"taskset", "-c", *loadCores}, args...)
 	}
@@ -163,15 +164,14 @@ func sendWaves(t *testing.T, conns []*Conn, waits []time.Duration) {
 // playBranches serves until its standard input ends. The branches share a port, each at an address of its own. With a
 // socket each, the coordinator would pay for waking them, since the sender of a packet on loopback also delivers it.
 func playBranches(t *testing.T) {
-	target, identity, _ := strings.Cut(*loadTarget, " ")
+	target, folder, _ := strings.Cut(*loadTarget, " ")
 	port, random, replies := must(udp.Open("0.0.0.0:0")), rand.New(rand.NewPCG(*waveSeed, 0)), loadReplies()
 	port.Gather(time.Millisecond)
 	handler := serveFunc(func(_ context.Context, request []byte, send func([]byte) error) error {
 		time.Sleep(rand.N(10 * time.Millisecond))
 		return send(replies[:binary.BigEndian.Uint32(request[4:])])
 	})
-	config := DialConfig{Identity: must(pki.Load(identity)), Coordinators: []string{target}, NewHandler: func() Handler { return handler }}
-	sockets := map[netip.Addr]*sharedSocket{}
+	authority, sockets := must(pki.Open(folder)), map[netip.Addr]*sharedSocket{}
 	for i, addr := 0, netip.MustParseAddr("127.1.0.1"); i < *waveLinks; i, addr = i+1, addr.Next() {
 		shape := referenceLink(i, random)
 		shape.Kbps, shape.UpKbps = *loadKbps, 0
@@ -184,6 +184,8 @@ func playBranches(t *testing.T) {
 		}
 	})
 	for _, s := range sockets {
+		identity := must(pki.Load(must(authority.Issue(s.addr.String(), pki.DefaultLifetime))))
+		config := DialConfig{Identity: identity, Coordinators: []string{target}, NewHandler: func() Handler { return handler }}
 		go s.carryUp()
 		go func() { _ = dial(t.Context(), fixed(s), config) }()
 		time.Sleep(time.Millisecond)
