@@ -21,24 +21,28 @@ func TestAPortSaysHowLongItsPacketsWait(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	for range 2 * readTurn {
+	for range 2 * batchSize {
 		_, _ = conn.Write([]byte{1})
 	}
-	backlogs := make(chan time.Duration, 2*readTurn)
+	backlogs := make(chan time.Duration, 2*batchSize)
 	go func() {
 		_ = s.Receive(func([]byte, Route) {
 			backlogs <- s.Backlog()
 			time.Sleep(20 * time.Millisecond)
 		})
 	}()
-	for range readTurn {
+	for range batchSize {
 		<-backlogs
 	}
 	if got := <-backlogs; got <= 0 {
 		t.Errorf("with a reader that is over a second behind, the backlog is %v", got)
 	}
 
-	s.sendQueue <- outgoing{Datagram{[]byte{1}, Route{Remote: conn.LocalAddr().(*net.UDPAddr).AddrPort()}}, time.Now().Add(-time.Hour)}
+	s.outbox.mu.Lock()
+	to := Route{Remote: conn.LocalAddr().(*net.UDPAddr).AddrPort()}
+	s.outbox.packets = append(s.outbox.packets, outgoing{Datagram{[]byte{1}, to}, time.Since(waitsBegan) - time.Hour})
+	s.outbox.mu.Unlock()
+	s.outbox.filled.Signal()
 	_, _ = conn.Read(make([]byte, 1))
 	if got := s.sending.left(); got <= 0 || got > longestWait {
 		t.Errorf("after a packet has waited an hour for the writer, that wait is %v", got)

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/netip"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,13 +22,15 @@ const (
 	// receiveBuffer holds the replies of 10,000 branches to a dashboard while the readers catch up. If the
 	// system allows one socket less, up to maxSockets share the port and make it up.
 	receiveBuffer, maxSockets = 128 << 20, 32
-	// A reader takes about 60,000 packets a second, and at most readTurn from one socket before it looks at the others.
-	maxReaders, readTurn = 4, 64
+	// A reader takes about 250,000 packets a second.
+	maxReaders = 4
 	// sendBuffer holds fewer packets than an interface's queue, so the writer waits for room instead of overflowing that.
 	// Meanwhile maxQueued packets may wait for the writer.
 	sendBuffer, maxQueued = 200 << 10, 8192
 	// The writer drops a packet after patience, and an idle reader looks that often whether the socket has been closed.
 	patience = 50 * time.Millisecond
+	// The writer lets packets gather for at most writeGather, which is too short to upset their pacing.
+	writeGather = time.Millisecond
 )
 
 // A Port is a coordinator's UDP port. It has a few readers and one writer.
@@ -39,7 +39,7 @@ const (
 // sender's packets to one socket, which keeps them in order. It does not matter which, or if a NAT changes that.
 type Port struct {
 	addr  *net.UDPAddr
-	pause atomic.Int64 // nanoseconds; see gather
+	pause atomic.Int64 // nanoseconds; see Gather
 	// unsent counts the packets that were dropped on their way out.
 	unsent atomic.Int64
 
@@ -47,16 +47,10 @@ type Port struct {
 	mu  sync.RWMutex
 	fds []unix.PollFd // nil once closed; each Revents belongs to one reader
 
-	// A datagram without data stops the writer.
-	sendQueue chan outgoing
-	writer    sync.WaitGroup
+	outbox outbox
+	writer sync.WaitGroup
 	// sending and reading are how long packets have lately waited for the writer and for a reader.
 	sending, reading wait
-}
-
-type outgoing struct {
-	Datagram
-	queued time.Time
 }
 
 // Open returns a coordinator's port.
@@ -73,7 +67,8 @@ func GrowBuffer(fd, size int) {
 
 // OpenPort is Open with receive buffers of so many bytes in all, each of which grow asks the host for.
 func OpenPort(addr string, buffer int, grow func(fd, size int)) (*Port, error) {
-	s := &Port{sendQueue: make(chan outgoing, maxQueued)}
+	s := new(Port)
+	s.outbox.filled.L = &s.outbox.mu
 	each, timeout := buffer/readers(), unix.NsecToTimeval(int64(patience))
 	// The first socket binds without SO_REUSEPORT, and so fails if any other process has the port.
 	for len(s.fds) < maxSockets && (buffer > 0 || len(s.fds) < readers()) {
@@ -150,7 +145,7 @@ func (s *Port) Receive(take func([]byte, Route)) error {
 	s.mu.RLock()
 	for fds := range slices.Chunk(s.fds, max(len(s.fds)/readers(), 1)) {
 		all.Go(func() error {
-			buffer := make([]byte, MaxReceived+unix.CmsgSpace(unix.SizeofInet6Pktinfo))
+			buffer := new(inbox)
 			for drained := time.Now(); ; {
 				more, err := s.readTurns(fds, buffer, take)
 				if err != nil {
@@ -170,7 +165,7 @@ func (s *Port) Receive(take func([]byte, Route)) error {
 }
 
 // readTurns waits for packets at some sockets, and takes them. Unless there are more, it then lets the next ones gather.
-func (s *Port) readTurns(fds []unix.PollFd, buffer []byte, take func([]byte, Route)) (more bool, _ error) {
+func (s *Port) readTurns(fds []unix.PollFd, buffer *inbox, take func([]byte, Route)) (more bool, _ error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.fds == nil {
@@ -179,22 +174,19 @@ func (s *Port) readTurns(fds []unix.PollFd, buffer []byte, take func([]byte, Rou
 	if _, err := unix.Poll(fds, int(patience.Milliseconds())); err != nil && err != unix.EINTR {
 		return false, err
 	}
-	pause, control := time.Duration(s.pause.Load()), buffer[MaxReceived:]
 	for _, fd := range fds {
-		for i := 1; i <= readTurn && fd.Revents != 0; i++ {
-			// Package unix would make a second system call for each packet, to learn the socket's protocol.
-			n, controlBytes, _, from, err := syscall.Recvmsg(int(fd.Fd), buffer[:MaxReceived], control, unix.MSG_DONTWAIT)
-			if err != nil {
-				break
-			}
-			take(buffer[:n], routeOf(from, control[:controlBytes]))
-			if i == readTurn {
-				pause, more = 0, true
-			}
+		if fd.Revents != 0 && buffer.receive(fd.Fd, take) == batchSize {
+			more = true
 		}
 	}
-	time.Sleep(pause.Truncate(time.Millisecond))
+	if !more {
+		time.Sleep(s.gathering())
+	}
 	return more, nil
+}
+
+func (s *Port) gathering() time.Duration {
+	return time.Duration(s.pause.Load()).Truncate(time.Millisecond)
 }
 
 // Backlog returns how long a packet and its answer now wait in this host.
@@ -219,48 +211,8 @@ func (w *wait) left() time.Duration {
 	return max(0, time.Duration(w.until.Load())-time.Since(waitsBegan))
 }
 
-// routeOf reads a packet's sender, and the IP_PKTINFO or IPV6_PKTINFO that came with it, if any.
-func routeOf(from syscall.Sockaddr, control []byte) (r Route) {
-	info := control[min(unix.CmsgLen(0), len(control)):]
-	switch from := from.(type) {
-	case *syscall.SockaddrInet4:
-		r.Remote = netip.AddrPortFrom(netip.AddrFrom4(from.Addr), uint16(from.Port))
-		if len(info) > 0 {
-			r.Local = netip.AddrFrom4([4]byte(info[4:]))
-		}
-	case *syscall.SockaddrInet6:
-		remote := netip.AddrFrom16(from.Addr).Unmap()
-		if from.ZoneId != 0 {
-			remote = remote.WithZone(strconv.Itoa(int(from.ZoneId)))
-		}
-		r.Remote = netip.AddrPortFrom(remote, uint16(from.Port))
-		if len(info) > 0 {
-			r.Local = netip.AddrFrom16([16]byte(info)).Unmap()
-		}
-	}
-	return r
-}
-
-// address is the reverse of routeOf. An IPv6 socket reaches both families.
-func (s *Port) address(r Route) (to unix.Sockaddr, control []byte) {
-	remote, port := r.Remote.Addr(), int(r.Remote.Port())
-	if s.addr.IP.To4() != nil {
-		if r.Local.IsValid() {
-			control = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: r.Local.As4()})
-		}
-		return &unix.SockaddrInet4{Addr: remote.As4(), Port: port}, control
-	}
-	if r.Local.IsValid() {
-		control = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: r.Local.As16()})
-	}
-	zone, _ := strconv.Atoi(cmp.Or(remote.Zone(), "0"))
-	return &unix.SockaddrInet6{Addr: remote.As16(), Port: port, ZoneId: uint32(zone)}, control
-}
-
 func (s *Port) Send(packet []byte, to Route) {
-	select {
-	case s.sendQueue <- outgoing{Datagram{slices.Clone(packet), to}, time.Now()}:
-	default:
+	if !s.outbox.add(packet, to) {
 		s.unsent.Add(1)
 	}
 }
@@ -283,18 +235,24 @@ func (s *Port) Dropped() int64 {
 
 // drain is the writer. Close waits for it, so the descriptor is still ours.
 func (s *Port) drain() {
-	for p := <-s.sendQueue; p.Data != nil; p = <-s.sendQueue {
-		s.sending.note(time.Since(p.queued))
-		to, control := s.address(p.Peer)
-		if unix.Sendmsg(int(s.fds[0].Fd), p.Data, control, to, 0) == unix.EAGAIN {
-			s.unsent.Add(1)
+	var taken letters
+	b, ipv4, pause := new(batch), s.addr.IP.To4() != nil, time.Duration(0)
+	for s.outbox.swap(&taken) {
+		for packets := range slices.Chunk(taken.packets, batchSize) {
+			s.sending.note(time.Since(waitsBegan) - packets[0].queued - pause)
+			s.unsent.Add(int64(b.send(s.fds[0].Fd, ipv4, packets)))
+		}
+		pause = 0
+		if len(taken.packets) < batchSize {
+			pause = min(s.gathering(), writeGather)
+			time.Sleep(pause)
 		}
 	}
 }
 
 // Close first sends what is in the send queue.
 func (s *Port) Close() (err error) {
-	s.sendQueue <- outgoing{}
+	s.outbox.close()
 	s.writer.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -54,7 +54,7 @@ func TestAnUntunedHostHoldsAWaveOfReplies(t *testing.T) {
 		}
 		peer.Close()
 	}
-	kept, buffer := 0, make([]byte, 2*MaxReceived)
+	kept, buffer := 0, new(inbox)
 	for deadline := time.Now().Add(5 * time.Second); kept < peers*each; {
 		must(socket.readTurns(socket.fds, buffer, func([]byte, Route) { kept++ }))
 		if time.Now().After(deadline) {
