@@ -26,7 +26,7 @@ type role interface {
 }
 
 // An endpoint runs one end of the protocol. It has no goroutine: whoever gives
-// it work, be that the mux, a caller or its timer, also sends whatever falls due.
+// it work, be that the mux, a caller or its alarm, also sends whatever falls due.
 type endpoint struct {
 	mux     *mux
 	role    role
@@ -42,8 +42,8 @@ type endpoint struct {
 	ended bool
 	route udp.Route
 
-	// The timer wakes the endpoint at armed.
-	timer *time.Timer
+	// The alarm wakes the endpoint at armed.
+	alarm *alarm
 	armed time.Duration
 }
 
@@ -66,7 +66,7 @@ func (e *endpoint) open(q *quic.Conn, took time.Duration, coordinator bool) (con
 // start puts an end to work. The caller has entered.
 func (e *endpoint) start(end *protocol.End) error {
 	e.end = end
-	e.timer = time.AfterFunc(protocol.Never, func() {
+	e.alarm = e.mux.alarms.add(func() {
 		now := e.enter()
 		e.armed = protocol.Never
 		e.leave(now)
@@ -94,7 +94,7 @@ func (e *endpoint) leave(now time.Duration) {
 	e.role.settle(now)
 	if next := roundUp(now, e.end.Advance(now)); next != e.armed {
 		e.armed = next
-		e.timer.Reset(max(next-time.Since(e.mux.origin), 1)) // a timer that is already due can crash the race detector under synctest
+		e.mux.alarms.set(e.alarm, next)
 	}
 	if e.end.Repairs > 0 {
 		e.metrics.repairs.Add(float64(e.end.Repairs))
@@ -102,15 +102,15 @@ func (e *endpoint) leave(now time.Duration) {
 	}
 	if err := e.end.Err(); err != nil {
 		e.ended = true
-		e.timer.Stop()
+		e.mux.alarms.remove(e.alarm)
 		e.mux.remove(e)
 		e.metrics.connections.Dec()
 		e.cancel(err)
 	}
 }
 
-// roundUp lets a timer go off a little late, since waking up costs more than a small call's work
-// and timers that go off together share that. Only a short wait, as between packets, must be exact.
+// roundUp lets an alarm go off a little late, since waking up costs more than a small call's work
+// and alarms that go off together share that. Only a short wait, as between packets, must be exact.
 func roundUp(now, at time.Duration) time.Duration {
 	const granularity = 8 * time.Millisecond
 	if at-now < 32*granularity {

@@ -48,6 +48,8 @@ type mux struct {
 	stopped    chan struct{} // closed when reading has ended, because of err
 	err        error
 
+	alarms *alarms
+
 	mu        sync.Mutex // comes after an endpoint's
 	endpoints map[connectionID]*endpoint
 }
@@ -56,7 +58,7 @@ type mux struct {
 func newMux(socket udp.Socket, envelopes *envelopes, queue int, origin time.Time, dialled func(wire int) bool, drew func(wire int)) *mux {
 	m := &mux{
 		socket: socket, dialled: dialled, drew: drew, envelopes: envelopes, handshakes: make(chan handshakeDatagram, queue),
-		origin: origin, stopped: make(chan struct{}), pongs: make(chan struct{}, 1), endpoints: map[connectionID]*endpoint{},
+		origin: origin, alarms: newAlarms(origin), stopped: make(chan struct{}), pongs: make(chan struct{}, 1), endpoints: map[connectionID]*endpoint{},
 	}
 	if dialled == nil {
 		m.disowns = rate.NewLimiter(disownsPerSecond, disownsAtOnce)
@@ -163,7 +165,9 @@ func (m *mux) remove(e *endpoint) {
 // large fleet's packets are left to gather in the socket for a moment.
 const gatherPerLink, maxGather = 2 * time.Microsecond, 4 * time.Millisecond
 
-func (m *mux) fit() { m.socket.Gather(min(time.Duration(len(m.endpoints))*gatherPerLink, maxGather)) }
+func gatherFor(links int) time.Duration { return min(time.Duration(links)*gatherPerLink, maxGather) }
+
+func (m *mux) fit() { m.socket.Gather(gatherFor(len(m.endpoints))) }
 
 // close ends all connections, at a pace that a port can carry, and then closes the socket.
 func (m *mux) close(reason string) error {
