@@ -63,6 +63,8 @@ type End struct {
 	congested bool
 	// links is how many the coordinator has.
 	links int
+	// slack is how long a call could be held up here, and still be no later than on the coordinator's farthest link.
+	slack time.Duration
 
 	path    path
 	lag     lag

@@ -22,6 +22,8 @@ const (
 	droppedPart = 10
 	// Probes go fast while at most hurriedLinks are in trouble. If more are, the probes would add to the cause.
 	hurriedLinks = 160
+	// longestTrip is that of the farthest link that Treetop is made for. One that takes longer may be failing, and rounds may not wait for it.
+	longestTrip = 600 * time.Millisecond
 )
 
 // A Fleet is what a coordinator's connections have in common: the share, and the port where they all meet.
@@ -40,6 +42,8 @@ type Fleet struct {
 	cutAt time.Duration
 	// testAt is when the port will have room for another long test.
 	testAt time.Duration
+	// farthest is the longest round trip that any link has lately had, negated.
+	farthest least
 	// pasts has one for each branch that has been admitted.
 	pasts map[string]*linkPast
 }
@@ -81,6 +85,14 @@ func (f *Fleet) congested() bool { return f.troubles(troubledPart) }
 // troubles reports whether one link in so many is in trouble, and more than a few are.
 func (f *Fleet) troubles(oneIn int64) bool {
 	return f.troubled.Load() >= max(f.links.Load()/oneIn, fewLinks)
+}
+
+// slack takes a link's round trip, and returns how much sooner than the farthest link's that is over.
+func (f *Fleet) slack(now, rtt time.Duration) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.farthest.add(now, -min(rtt, longestTrip), ShareWindow)
+	return max(-f.farthest.get()-rtt, 0)
 }
 
 func (f *Fleet) past(branch string) *linkPast {

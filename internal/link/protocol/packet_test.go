@@ -46,7 +46,7 @@ func TestTheLongestPacketsFit(t *testing.T) {
 		open[i] = call / MaxCalls * uint64(i)
 	}
 	most := [slots]int(slices.Repeat([]int{math.MaxInt32}, slots))
-	longest := beat{openCalls{call, open}, maxRate, 1, IdleTimeout, time.Hour, true, math.MaxInt32, &traffic{most, most}, maxRate}
+	longest := beat{openCalls{call, open}, maxRate, 1, IdleTimeout, time.Hour, true, math.MaxInt32, longestTrip, &traffic{most, most}, maxRate}
 	for _, f := range []frame{
 		piece{header{call, 0, MaxPackets - 1}, MaxMessage, MaxMessage / minShard, make([]byte, maxShard)},
 		status(open), longest, padding(maxShard), Closed{Reason: strings.Repeat("x", 5000)},

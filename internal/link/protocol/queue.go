@@ -19,6 +19,14 @@ const longestRider, copyWait = 400, 150 * time.Millisecond
 // left, and has had to pause, goes on only when there is room for a train of trainPart of the allowance.
 const trainPackets, trainPart = 4, 0.025
 
+// Switches for an experiment.
+var (
+	XSlack, XNear float64
+	XMore         time.Duration
+	XAll, XAcked  bool
+	XRider        = longestRider
+)
+
 func (e *End) trainGap() time.Duration { return airtime(2*maxWire, e.pace()) + timerGrain }
 
 // send queues a message.
@@ -28,8 +36,12 @@ func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoi
 		m.parity = 0 // nobody would notice a repair
 	}
 	m.queuedAt, m.paged, m.awaited = now, paged, m.awaited || paged
-	if m.mayRide() && now-e.lastQueued < copyWait && e.path.recentLosses < 2 {
-		m.aloneAt = now + copyWait
+	if e.path.recentLosses < 2 && (m.mayRide() || XAll) {
+		wait := time.Duration(float64(e.slack) * XSlack)
+		if m.mayRide() && now-e.lastQueued < copyWait+time.Duration(XNear*float64(wait)) {
+			wait = max(copyWait, wait+XMore)
+		}
+		m.aloneAt = now + wait
 	}
 	e.lastQueued = now
 	e.enqueue(m)

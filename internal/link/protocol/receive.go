@@ -201,6 +201,8 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		}
 		for _, p := range s.pieces {
 			p.message.arrived = true
+			p.message.delivered += bit(arrived)
+			p.message.stopped = p.message.stopped || XAcked && p.message.shards() == 1 && arrived
 		}
 	}
 	e.path.lastArrival = a.arrived
