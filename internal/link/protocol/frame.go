@@ -89,6 +89,7 @@ type beat struct {
 	congested bool
 	// links is how many the coordinator has.
 	links int
+	// slack is the End's.
 	slack time.Duration
 	// Until the branch has reported, before is what the link had lately carried for this coordinator
 	// when the connection began, and usual is the rate that a test had found by then, or 0.

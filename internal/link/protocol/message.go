@@ -80,7 +80,6 @@ type outgoing struct {
 	// queuedAt is when the message was made, leftAt when new data last left, and arrived whether any piece is known to have arrived.
 	queuedAt, leftAt time.Duration
 	arrived          bool
-	delivered        int
 	// Its copies wait for another message's packet until aloneAt.
 	aloneAt time.Duration
 	// servedAt is when any of its packets last left or, if it is Exempt, any of its call's.
@@ -110,7 +109,7 @@ func (m *outgoing) quota() int {
 }
 
 // mayRide reports whether the message may share another's packet.
-func (m *outgoing) mayRide() bool { return m.size <= XRider && m.flags.priority() != Exempt }
+func (m *outgoing) mayRide() bool { return m.size <= longestRider && m.flags.priority() != Exempt }
 
 func (m *outgoing) stillSince() time.Duration { return max(m.queuedAt, m.servedAt) }
 

@@ -20,6 +20,26 @@ const copiesPart, copiesBurst = 0.2, 3 * time.Second
 // A fleet counts as at least fewestLinks, so that a lossy link has copies in a small one too.
 const fewestLinks = 40
 
+// While messages come less than copyWait apart, the copies of a small one wait that long even on the farthest link.
+const copyWait = 150 * time.Millisecond
+
+// Other waits end on instants that are copyGrid apart, so that one waking serves many links.
+const copyGrid = 8 * time.Millisecond
+
+// copyAt returns when a new message's copies may take packets of their own. A round waits for its farthest link, so a nearer
+// one loses nothing by using its slack. Meanwhile a copy may ride with a later message, or the message may be acknowledged.
+// A link that has lately lost two packets keeps its slack for a repair.
+func (e *End) copyAt(now time.Duration, m *outgoing) time.Duration {
+	if m.shards() > 1 || e.path.recentLosses >= 2 {
+		return now
+	}
+	at := (now + e.slack).Truncate(copyGrid)
+	if m.mayRide() && now-e.lastQueued < copyWait {
+		return max(at, now+copyWait)
+	}
+	return at
+}
+
 // risk returns the chance that a round loses some packet, if all links lose as many as this one.
 func (e *End) risk() float64 {
 	return 1 - math.Exp(-2*float64(max(e.links, fewestLinks))*e.way.loss())

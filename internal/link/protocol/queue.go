@@ -12,20 +12,11 @@ import (
 const starvedAfter, briefRun = 3 * time.Second, 4 * maxWire
 
 // A packet's headers cost as much as a small message, so a message of up to longestRider rides in another's packet if it can.
-// While messages come less than copyWait apart, its copies wait so long for one, unless the link has lately lost two packets.
-const longestRider, copyWait = 400, 150 * time.Millisecond
+const longestRider = 400
 
 // Packets that the share spaces out cannot show that the link has slowed. So a message that has over trainPackets
 // left, and has had to pause, goes on only when there is room for a train of trainPart of the allowance.
 const trainPackets, trainPart = 4, 0.025
-
-// Switches for an experiment.
-var (
-	XSlack, XNear float64
-	XMore         time.Duration
-	XAll, XAcked  bool
-	XRider        = longestRider
-)
 
 func (e *End) trainGap() time.Duration { return airtime(2*maxWire, e.pace()) + timerGrain }
 
@@ -36,13 +27,7 @@ func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoi
 		m.parity = 0 // nobody would notice a repair
 	}
 	m.queuedAt, m.paged, m.awaited = now, paged, m.awaited || paged
-	if e.path.recentLosses < 2 && (m.mayRide() || XAll) {
-		wait := time.Duration(float64(e.slack) * XSlack)
-		if m.mayRide() && now-e.lastQueued < copyWait+time.Duration(XNear*float64(wait)) {
-			wait = max(copyWait, wait+XMore)
-		}
-		m.aloneAt = now + wait
-	}
+	m.aloneAt = e.copyAt(now, m)
 	e.lastQueued = now
 	e.enqueue(m)
 	return m

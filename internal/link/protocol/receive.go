@@ -201,8 +201,9 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		}
 		for _, p := range s.pieces {
 			p.message.arrived = true
-			p.message.delivered += bit(arrived)
-			p.message.stopped = p.message.stopped || XAcked && p.message.shards() == 1 && arrived
+			if arrived && p.message.shards() == 1 {
+				p.message.stopped = true
+			}
 		}
 	}
 	e.path.lastArrival = a.arrived
@@ -227,7 +228,7 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 func (e *End) lose(s *sentPacket) {
 	for _, p := range s.pieces {
 		if m := p.message; m.lose(p.index) {
-			m.awaited, e.Repairs = true, e.Repairs+1
+			m.awaited, m.aloneAt, e.Repairs = true, longAgo, e.Repairs+1
 			m.parity += bit(m.shards() == 1 && m.parity > 0) // losses come together, so the repair has a copy too
 			e.enqueue(m)
 		}

@@ -20,15 +20,6 @@ var (
 	waveReply = flag.Float64("reply", 150, "the median reply of a wave, which is three times the request")
 )
 
-func init() {
-	flag.Float64Var(&XSlack, "xslack", 0, "")
-	flag.Float64Var(&XNear, "xnear", 0, "")
-	flag.DurationVar(&XMore, "xmore", 0, "")
-	flag.BoolVar(&XAll, "xall", false, "")
-	flag.BoolVar(&XAcked, "xacked", false, "")
-	flag.IntVar(&XRider, "xrider", XRider, "")
-}
-
 // TestWaves is a measurement, and runs only when asked. A wave calls every link of the reference fleet, and waits for the slowest.
 //
 //	go test ./internal/link/protocol -v -run Waves -waves 300 -links 2400 -every 200ms
