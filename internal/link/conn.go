@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -27,6 +28,8 @@ type Conn struct {
 	// retired means that the connection ends with its last call.
 	retired bool
 	knocks  chan struct{}
+	// pulse is twice the time at which the branch was last heard, and one more while it is silent.
+	pulse atomic.Int64
 }
 
 func newConn(l *Listener, q *quic.Conn, cert *x509.Certificate, kbps int) (*Conn, error) {
@@ -84,11 +87,18 @@ func (c *Conn) Retire() {
 	context.AfterFunc(c.ctx, func() { limit.Stop() })
 }
 
-// Pulse returns when the branch last sent anything, and the Silent of Stats without the cost of the rest.
+// Pulse returns when the branch last sent anything, and the Silent of Stats without the cost of the rest. It takes no lock.
 func (c *Conn) Pulse() (lastHeard time.Time, silent bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.mux.origin.Add(c.caller.LastHeard()), c.caller.Silent()
+	pulse := c.pulse.Load()
+	return c.mux.origin.Add(time.Duration(pulse >> 1)), pulse&1 != 0
+}
+
+func (c *Conn) stepped() {
+	pulse := int64(c.caller.LastHeard()) << 1
+	if c.caller.Silent() {
+		pulse++
+	}
+	c.pulse.Store(pulse)
 }
 
 // Stats returns what is known of the link now.

@@ -21,8 +21,9 @@ type role interface {
 	sent(p protocol.Packet)
 	// disowned is told of a packet that claims that the other end does not know the connection. Anyone could have sent it.
 	disowned(now time.Duration, from udp.Route)
-	// settle runs before each step of the protocol.
+	// settle runs before each step of the protocol, and stepped after it.
 	settle(now time.Duration)
+	stepped()
 }
 
 // An endpoint runs one end of the protocol. It has no goroutine: whoever gives
@@ -96,6 +97,7 @@ func (e *endpoint) leave(now time.Duration) {
 		e.armed = next
 		e.mux.alarms.set(e.alarm, next)
 	}
+	e.role.stepped()
 	if e.end.Repairs > 0 {
 		e.metrics.repairs.Add(float64(e.end.Repairs))
 		e.end.Repairs = 0

@@ -72,6 +72,8 @@ func (s *server) settle(time.Duration) {
 	}
 }
 
+func (*server) stepped() {}
+
 // errAstray ends a connection that a stranger has carried to another of the fleet's coordinators.
 var errAstray = errors.New("the address that was dialled does not know the connection, and only another has answered")
 

@@ -73,6 +73,8 @@ type End struct {
 	// linkPast is nil at a branch.
 	past  *linkPast
 	queue []*outgoing
+	// cargo is that of the last packet of pieces. The next packet has what is left of its array.
+	cargo cargo
 	// briefBytes is how much brief messages have sent since any other had a turn.
 	briefBytes int
 	// trackedUntil is when the link should have finished sending the last tracked packet.

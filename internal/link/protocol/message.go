@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/reedsolomon"
@@ -51,6 +52,23 @@ func (l layout) shards() int {
 		return 1
 	}
 	return ceilDiv(l.size, l.shard)
+}
+
+// coders has those for short messages, by their numbers of shards. Making one takes longer than coding such a message.
+var coders [16 + 1][maxParity + 1]atomic.Value
+
+func coderFor(data, parity int) (reedsolomon.Encoder, error) {
+	if data >= len(coders) {
+		return newCoder(data, parity)
+	}
+	if kept, ok := coders[data][parity].Load().(reedsolomon.Encoder); ok {
+		return kept, nil
+	}
+	coder, err := newCoder(data, parity)
+	if err == nil {
+		coders[data][parity].Store(coder)
+	}
+	return coder, err
 }
 
 // newCoder uses a Cauchy matrix, whose rows do not depend on how many there
@@ -163,7 +181,7 @@ func (m *outgoing) encode() {
 	for i := range m.shards() + m.parity {
 		m.coded = append(m.coded, m.data(i))
 	}
-	coder, err := newCoder(m.shards(), m.parity)
+	coder, err := coderFor(m.shards(), m.parity)
 	if err == nil {
 		err = coder.Encode(m.coded)
 	}
@@ -181,45 +199,69 @@ func (m *outgoing) data(index int) []byte {
 	return append(slices.Clone(rest), make([]byte, m.shard-len(rest))...)
 }
 
-// An incoming message gathers pieces. Its memory grows with what has arrived,
-// not with the size announced. The zero value is ready.
+// A message of up to mostReserved bytes has room for all its pieces once the first has come.
+const mostReserved = 32 << 10
+
+// An incoming message gathers pieces. Beyond mostReserved its memory grows with
+// what has arrived, not with the size announced. The zero value is ready.
 type incoming struct {
 	layout
-	pieces map[int][]byte
+	// head has the first pieces, as far as they have come in order and it has room. rest has all others, by index.
+	head []byte
+	rest map[int][]byte
 }
 
 // add copies a piece, and returns the message if that completes it. It must not be called again after that.
 func (m *incoming) add(p piece) (message []byte, complete bool, err error) {
 	l := layout{p.size, len(p.data)}
-	if l.shards() == 1 {
+	n := l.shards()
+	if n == 1 {
 		return slices.Clone(p.data), true, nil
 	}
-	if m.pieces == nil {
-		m.layout, m.pieces = l, map[int][]byte{}
+	if m.shard == 0 {
+		m.layout, m.head = l, make([]byte, 0, n*l.shard*bit(l.size <= mostReserved))
 	}
-	n, parity := m.shards(), maxParity*bit(m.shards() <= codedShards)
-	if l != m.layout || p.index >= n+parity {
+	parity, inHead := maxParity*bit(n <= codedShards), len(m.head)/m.shard
+	switch {
+	case l != m.layout || p.index >= n+parity:
 		return nil, false, errMalformed
+	case p.index < inHead:
+	case p.index == inHead && len(m.head) < cap(m.head):
+		m.head, inHead = append(m.head, p.data...), inHead+1
+		delete(m.rest, p.index)
+	case m.rest == nil:
+		m.rest = map[int][]byte{p.index: slices.Clone(p.data)}
+	default:
+		m.rest[p.index] = slices.Clone(p.data)
 	}
-	m.pieces[p.index] = slices.Clone(p.data)
-	if len(m.pieces) < n {
+	switch {
+	case inHead == n:
+		return m.head[:m.size], true, nil
+	case inHead+len(m.rest) < n:
 		return nil, false, nil
 	}
-	shards := make([][]byte, n+parity)
-	for i, shard := range m.pieces {
+	message, err = m.assemble(parity)
+	return message, err == nil, err
+}
+
+// assemble makes the message from enough of its pieces, of which so many may be parity.
+func (m *incoming) assemble(parity int) ([]byte, error) {
+	n := m.shards()
+	shards := slices.AppendSeq(make([][]byte, 0, n+parity), slices.Chunk(m.head, m.shard))[:n+parity]
+	for i, shard := range m.rest {
 		shards[i] = shard
 	}
 	if slices.ContainsFunc(shards[:n], func(shard []byte) bool { return shard == nil }) {
-		coder, err := newCoder(n, parity)
+		coder, err := coderFor(n, parity)
 		if err == nil {
 			err = coder.ReconstructData(shards)
 		}
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
 	}
-	return slices.Concat(shards[:n]...)[:m.size], true, nil
+	return slices.Concat(shards[:n]...)[:m.size], nil
 }
 
 // memory returns about how many bytes the pieces take.
-func (m *incoming) memory() int { return len(m.pieces) * m.shard }
+func (m *incoming) memory() int { return cap(m.head) + len(m.rest)*m.shard }

@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// ackDelay is how long an acknowledgement may wait for a packet to carry it. It goes at once after ackEvery packets.
@@ -54,13 +57,27 @@ type sentPacket struct {
 	ahead int64
 
 	// It has pieces of messages, or else a signal that may have to be sent again.
-	pieces []sentPiece
+	pieces cargo
 	lost   func()
 }
 
 type sentPiece struct {
 	message *outgoing
 	index   int
+}
+
+// A cargo is the pieces in one packet. As a frame it is a piece or a bundle.
+type cargo []sentPiece
+
+func (c *cargo) appendTo(b []byte) []byte {
+	all := make(bundle, 0, 4)
+	for _, p := range *c {
+		all = append(all, p.message.piece(p.index))
+	}
+	if len(all) == 1 {
+		return all[0].appendTo(b)
+	}
+	return all.appendTo(b)
 }
 
 // A path is what the fates of its own packets tell an end about the link.
@@ -100,6 +117,19 @@ func (w *way) loss() float64 {
 		lost, packets = lost+e.path.lost, packets+e.path.packets
 	}
 	return max((lost-1)/(packets+lossHorizon/4), minLoss)
+}
+
+// forget drops the first so many packets in flight. Unless many are left, they move up, so that a busy link keeps one array.
+func (p *path) forget(settled int) {
+	for i := range settled {
+		clear(p.flight[i].pieces) // their array has later packets' pieces too
+	}
+	if len(p.flight)-settled <= ackEvery && cap(p.flight) <= 4*ackEvery {
+		p.flight = slices.Delete(p.flight, 0, settled)
+	} else {
+		clear(p.flight[:settled])
+		p.flight = p.flight[settled:]
+	}
 }
 
 func (p *path) count(packets, lost int) {

@@ -74,8 +74,8 @@ func (e *End) unanswered(now time.Duration) (count int) {
 func (e *End) probe(now time.Duration) {
 	var f frame = padding(1)
 	for i := 0; i < len(e.path.flight) && e.probes == 0; i++ {
-		if sent := e.path.flight[i].pieces; slices.ContainsFunc(sent, func(p sentPiece) bool { return !p.message.stopped }) {
-			f = frameOf(sent)
+		if slices.ContainsFunc(e.path.flight[i].pieces, func(p sentPiece) bool { return !p.message.stopped }) {
+			f = &e.path.flight[i].pieces
 		}
 	}
 	e.probes, e.lastProbe = e.probes+1, now

@@ -170,7 +170,10 @@ func (e *End) window(pace float64) float64 {
 
 // sendPieces sends a message's next piece, and those of the small messages that may ride with it.
 func (e *End) sendPieces(now time.Duration, m *outgoing, starved bool) {
-	s, wire := sentPacket{bulk: m.shards() > 1}, m.wire()
+	s, wire := sentPacket{bulk: m.shards() > 1, pieces: e.cargo[len(e.cargo):]}, m.wire()
+	if cap(s.pieces) < 2 {
+		s.pieces = make(cargo, 0, 32)
+	}
 	e.load(now, &s, m, wire, starved)
 	for _, rider := range e.queue {
 		if m.flags.priority() == Exempt || rider == m || !rider.pending() || !rider.mayRide() {
@@ -183,19 +186,8 @@ func (e *End) sendPieces(now time.Duration, m *outgoing, starved bool) {
 			wire += more
 		}
 	}
-	e.lastPiece = now
-	e.transmit(now, s, frameOf(s.pieces))
-}
-
-func frameOf(sent []sentPiece) frame {
-	if len(sent) == 1 {
-		return sent[0].message.piece(sent[0].index)
-	}
-	all := make(bundle, len(sent))
-	for i, p := range sent {
-		all[i] = p.message.piece(p.index)
-	}
-	return all
+	e.lastPiece, e.cargo = now, s.pieces
+	e.transmit(now, s, &e.cargo)
 }
 
 // load adds a message's next piece to a packet, in which it takes so many wire bytes.

@@ -149,12 +149,7 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 		traffic := airtime(int(newest.ahead+e.receivedBytes), min(e.way.rate, e.peerRate, delayRate))
 		p.timeTrip(now, max(now-newest.at-a.delay, 0), lengths, traffic)
 		e.settle(now, a, settled)
-		clear(settled)
-		if len(settled) == len(p.flight) && cap(p.flight) <= ackEvery {
-			p.flight = p.flight[:0]
-		} else {
-			p.flight = p.flight[len(settled):]
-		}
+		p.forget(len(settled))
 		e.lastAnswered, e.waitingSince, e.probes = now, Never, 0
 		if i := slices.IndexFunc(p.flight, func(s sentPacket) bool { return s.awaited }); i >= 0 {
 			e.waitingSince = p.flight[i].at
@@ -236,5 +231,6 @@ func (e *End) lose(s *sentPacket) {
 	if s.lost != nil {
 		s.lost()
 	}
+	clear(s.pieces)
 	s.pieces, s.lost = nil, nil
 }

@@ -45,12 +45,12 @@ const slots = int(ShareWindow/time.Second) + 1
 
 // An account is what one connection has sent lately, in allowances.
 type account struct {
-	// slots[i] is of the second that ended i seconds before end.
-	slots [slots]usage
-	end   time.Duration
 	// booked is kept free for a test, in every window that closes after bookedAt.
 	booked   float64
 	bookedAt time.Duration
+	// slots[i] is of the second that ended i seconds before end.
+	end   time.Duration
+	slots [slots]usage
 }
 
 // A usage is one second's bytes. Spent bytes waited for room. Lost bytes, such as a test's, could not wait, and
@@ -80,15 +80,20 @@ func (a *account) scale(since time.Duration, by float64) {
 func (a *account) room(now time.Duration, t quota) (room float64, at time.Duration) {
 	room, at = t.limit-t.keep, now
 	lost, spent, closes := 0.0, 0.0, a.end+ShareWindow
+	release := t.keep / t.limit / float64(ShareWindow) // of a window's size, in a nanosecond
 	for i := 0; i < len(a.slots) && closes > now; i, closes = i+1, closes-time.Second {
 		lost, spent = lost+a.slots[i].lost, spent+a.slots[i].spent
 		size := t.limit - lost - a.booked*float64(bit(closes > a.bookedAt))
 		if spent >= size {
 			return 0, max(at, closes)
 		}
-		release := t.keep / t.limit * size / ShareWindow.Seconds()
-		room = min(room, size-spent-release*(closes-now).Seconds())
-		at = max(at, closes-seconds((size-spent)/release))
+		left := size*(1-release*float64(closes-now)) - spent
+		if left < room {
+			room = left
+		}
+		if left < 0 {
+			at = max(at, closes-time.Duration((size-spent)/(size*release)))
+		}
 	}
 	return max(room, 0), at
 }
