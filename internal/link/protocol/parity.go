@@ -37,6 +37,9 @@ func (e *End) copyAt(now time.Duration, m *outgoing) time.Duration {
 	if m.mayRide() && now-e.lastQueued < copyWait {
 		return max(at, now+copyWait)
 	}
+	if X&1 != 0 && now-e.lastQueued > at-now {
+		return now
+	}
 	return at
 }
 
