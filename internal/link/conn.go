@@ -3,15 +3,12 @@ package link
 import (
 	"cmp"
 	"context"
-	"crypto/cipher"
 	"crypto/x509"
 	"io"
 	"net"
-	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"github.com/quic-go/quic-go"
 
@@ -126,17 +123,6 @@ func (c *Conn) Measured() (kbps, loss float64) {
 	return c.caller.Measured()
 }
 
-func (c *Conn) warm(a cipher.AEAD) {
-	if protocol.X&2 == 0 {
-		return
-	}
-	v := reflect.ValueOf(a)
-	protocol.Touch(unsafe.Slice((*byte)(v.UnsafePointer()), v.Type().Elem().Size()), protocol.BytesOf(c.caller), protocol.BytesOf(c))
-	if protocol.X&4 != 0 {
-		c.caller.Warm()
-	}
-}
-
 func (*Conn) disowned(time.Duration, udp.Route) {}
 
 func (c *Conn) settle(now time.Duration) {
@@ -178,7 +164,6 @@ func (c *Conn) Call(ctx context.Context, request Request) *Call {
 	}
 	now := c.enter()
 	defer c.leave(now)
-	c.warm(c.keys.ours)
 	if ctx.Done() != nil {
 		unwatch, deliver := context.AfterFunc(ctx, func() { call.abort(ctx.Err()) }), request.Deliver
 		request.Deliver = func(message []byte, err error) {

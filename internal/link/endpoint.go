@@ -70,9 +70,6 @@ func (e *endpoint) start(end *protocol.End) error {
 	e.alarm = e.mux.alarms.add(func() {
 		now := e.enter()
 		e.armed = protocol.Never
-		if c, ok := e.role.(*Conn); ok {
-			c.warm(e.keys.ours)
-		}
 		e.leave(now)
 	})
 	e.metrics.connections.Inc()
@@ -133,11 +130,6 @@ func (e *endpoint) close(code int, reason string) {
 
 // take handles a packet that bears the connection's id.
 func (e *endpoint) take(packet []byte, from udp.Route) {
-	if c, ok := e.role.(*Conn); ok && protocol.X&2 != 0 {
-		c.lock.Lock()
-		c.warm(e.keys.theirs)
-		c.lock.Unlock()
-	}
 	p, genuine := e.keys.open(packet)
 	if !genuine && packet[0] != typeUnknown {
 		return

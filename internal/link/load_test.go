@@ -8,8 +8,6 @@ import (
 	"encoding/binary"
 	"flag"
 	"io"
-"fmt"
-"unsafe"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -27,7 +25,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/netmodel"
-	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/link/udp"
 	"github.com/fernway/treetop/internal/pki"
 )
@@ -105,7 +102,7 @@ func TestLoad(t *testing.T) {
 		runtime.ReadMemStats(&after)
 		t.Logf("%s: %.1f s at %.3f cores and %.0f packets a second", name, took, cpu.Seconds()/took, float64(packets)/took)
 		if calls > 0 {
-			t.Logf(name+" a call: %.1f µs, %.2f packets, %.1f allocations of %.0f bytes in all", 1e6*cpu.Seconds()/calls, float64(packets)/calls,
+			t.Logf("a call: %.1f µs, %.2f packets, %.1f allocations of %.0f bytes in all", 1e6*cpu.Seconds()/calls, float64(packets)/calls,
 				float64(after.Mallocs-before.Mallocs)/calls, float64(after.TotalAlloc-before.TotalAlloc)/calls)
 		}
 	}
@@ -120,25 +117,6 @@ func TestLoad(t *testing.T) {
 	phase("idle", 0, func() { time.Sleep(2 * beatEvery) })
 	slices.SortFunc(conns, func(a, b *Conn) int { return cmp.Compare(b.Stats().RTT, a.Stats().RTT) })
 	waits := make([]time.Duration, *waveCount)
-	for round := range 4 {
-		if round == 2 {
-			probe := uintptr(unsafe.Pointer(conns[0]))
-			for line := range strings.Lines(string(must(os.ReadFile("/proc/self/maps")))) {
-				var lo, hi uintptr
-				fmt.Sscanf(line, "%x-%x", &lo, &hi)
-				if lo <= probe && probe < hi {
-					_, _, e1 := syscall.Syscall(syscall.SYS_MADVISE, lo, hi-lo, 14)
-					_, _, e2 := syscall.Syscall(syscall.SYS_MADVISE, lo, hi-lo, 25)
-					t.Log("a call HUGE", (hi-lo)>>20, e1, e2)
-				}
-			}
-			for line := range strings.Lines(string(must(os.ReadFile("/proc/self/smaps_rollup")))) { if strings.Contains(line, "AnonHuge") { t.Log("a call", line) } }
-		}
-		for _, x := range os.Getenv("XS") {
-			protocol.X = int(x - '0')
-			phase("waves"+string(x), float64(len(waits)*len(conns)), func() { sendWaves(t, conns, waits) })
-		}
-	}
 	phase("waves", float64(len(waits)*len(conns)), func() {
 		if *loadProfile != "" {
 			must(0, pprof.StartCPUProfile(must(os.Create(*loadProfile))))
@@ -188,7 +166,6 @@ func sendWaves(t *testing.T, conns []*Conn, waits []time.Duration) {
 func playBranches(t *testing.T) {
 	target, folder, _ := strings.Cut(*loadTarget, " ")
 	port, random, replies := must(udp.Open("0.0.0.0:0")), rand.New(rand.NewPCG(*waveSeed, 0)), loadReplies()
-	protocol.X = 1
 	port.Gather(time.Millisecond)
 	handler := serveFunc(func(_ context.Context, request []byte, send func([]byte) error) error {
 		time.Sleep(rand.N(10 * time.Millisecond))

@@ -20,24 +20,18 @@ const copiesPart, copiesBurst = 0.2, 3 * time.Second
 // A fleet counts as at least fewestLinks, so that a lossy link has copies in a small one too.
 const fewestLinks = 40
 
-// While messages come less than copyWait apart, the copies of a small one wait that long even on the farthest link.
+// A copy may wait copyWait for a ride even on the farthest link.
 const copyWait = 150 * time.Millisecond
 
-// Other waits end on instants that are copyGrid apart, so that one waking serves many links.
+// Longer waits end on instants that are copyGrid apart, so that one waking serves many links.
 const copyGrid = 8 * time.Millisecond
 
-// copyAt returns when a new message's copies may take packets of their own. A round waits for its farthest link, so a nearer
-// one loses nothing by using its slack. Meanwhile a copy may ride with a later message, or the message may be acknowledged.
-// A link that has lately lost two packets keeps its slack for a repair.
+// copyAt returns when a new message's copies may take packets of their own, if no later message has given them a ride. A round waits for
+// its farthest link, so a nearer one loses nothing by using its slack. But coming back for a copy costs a coordinator twice as much
+// as sending it now, so it waits only if the last message would have had a ride. A link that has lately lost two packets keeps its slack for repairs.
 func (e *End) copyAt(now time.Duration, m *outgoing) time.Duration {
-	if m.shards() > 1 || e.path.recentLosses >= 2 {
-		return now
-	}
-	at := (now + e.slack).Truncate(copyGrid)
-	if m.mayRide() && now-e.lastQueued < copyWait {
-		return max(at, now+copyWait)
-	}
-	if X&1 != 0 && now-e.lastQueued > at-now {
+	at := max((now + e.slack).Truncate(copyGrid), now+copyWait)
+	if !m.mayRide() || now-e.lastQueued >= at-now || e.path.recentLosses >= 2 {
 		return now
 	}
 	return at
