@@ -33,6 +33,7 @@ type Caller struct {
 	// The way up last fell at upFellAt, and a beat last told the branch of congestion at excusedAt.
 	upFellAt, excusedAt time.Duration
 	troubled            bool
+	useful              float64 // see usefulPart
 
 	calls    []*Call // the open ones, in order of id
 	nextCall uint64
@@ -59,7 +60,7 @@ func NewCaller(now time.Duration, config Config, fleet *Fleet, branch string, kb
 	c.down.tested = true // the branch tests for it
 	c.testAt = fleet.testTurn(now, longTestSize(c.down.roster))
 	c.init(now, config, c, &c.down, fleet.share)
-	c.past = fleet.past(branch)
+	c.past, c.useful = fleet.past(branch), usefulPart(c.loss)
 	c.past.count(&c.past.open, 1, &fleet.links)
 	// A process that crashes may have had a round trip's worth on its way, which nobody has counted.
 	unseen := max(c.past.usualUnder(c.down.roster), c.down.rate) * (config.RTT + ackDelay).Seconds()
@@ -123,14 +124,17 @@ func (c *Caller) find(id uint64) *Call {
 	return nil
 }
 
+// usefulPart returns how much of the bytes on the wire are a large message's own.
+func usefulPart(loss float64) float64 {
+	return float64(maxShard) / (maxShard + usualOverhead) * codedShards / float64(codedShards+parityFor(codedShards, loss))
+}
+
 // Stats returns what is known of the link now.
 func (c *Caller) Stats(now time.Duration) Stats {
-	// A large message's bytes are this part of those on the wire.
-	useful := float64(maxShard) / (maxShard + usualOverhead) * codedShards / float64(codedShards+parityFor(codedShards, c.down.loss()))
 	upRoom, _ := c.upAccount.room(now, quotas[ordinaryQuota])
 	// A question has the part that is due as soon as it is asked. More room is released while its burst lasts.
 	share := c.share * c.due
-	burst := useful * c.due / c.part / (1 - quotas[ordinaryQuota].keep*share)
+	burst := c.useful * c.due / c.part / (1 - quotas[ordinaryQuota].keep*share)
 	up, down := c.peerRate, c.down.rate
 	if !c.tested() {
 		// A catalogue that is planned now is kept for long. The roster is a better guess for that than the slowest rate.
@@ -139,7 +143,7 @@ func (c *Caller) Stats(now time.Duration) Stats {
 	// With several coordinators, losses on the way down are no evidence: their packets may only have met at a policer.
 	slowed := c.part == 1 && c.slowed(now) || c.peerSlowed || c.path.delayed
 	return Stats{
-		RTT: c.path.rtt(), Up: paceGain * useful * up, Down: paceGain * useful * down,
+		RTT: c.path.rtt(), Up: paceGain * c.useful * up, Down: paceGain * c.useful * down,
 		UpCredit: burst * upRoom * c.allowance(c.peerRate), DownCredit: burst * c.credit(now, ordinaryQuota),
 		Share: usualPart * share, Silent: c.Silent(), Slowed: slowed && !c.fleet.congested(), Untested: !c.tested(),
 	}
@@ -178,16 +182,19 @@ func (c *Caller) Moved(now time.Duration) {
 	}
 }
 
-func (c *Caller) receive(now time.Duration, f frame, wire int) error {
+func (c *Caller) gather(now time.Duration, p piece, wire int) error {
+	c.lastSign = now
+	if p.flags.priority() != Exempt {
+		c.upAccount.at(now).spent += float64(wire) / c.allowance(c.peerRate)
+	}
+	if call := c.find(p.call); call != nil {
+		return call.receive(p)
+	}
+	return nil
+}
+
+func (c *Caller) receive(now time.Duration, f frame, _ int) error {
 	switch f := f.(type) {
-	case piece:
-		c.lastSign = now
-		if f.flags.priority() != Exempt {
-			c.upAccount.at(now).spent += float64(wire) / c.allowance(c.peerRate)
-		}
-		if call := c.find(f.call); call != nil {
-			return call.receive(f)
-		}
 	case status:
 		c.lastSign = now
 		for _, call := range c.calls {
@@ -282,7 +289,8 @@ func (c *Caller) signal(now time.Duration) (frame, func()) {
 
 // beat returns a beat, which must be sent.
 func (c *Caller) beat(now time.Duration) beat {
-	c.path.countLosses(c.congested)
+	c.weighLosses()
+	c.useful = usefulPart(c.loss)
 	if c.congested {
 		c.excusedAt = now + 1
 	}

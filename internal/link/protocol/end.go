@@ -28,7 +28,8 @@ type Config struct {
 
 // A role is a Caller's or a Server's part in calls.
 type role interface {
-	// receive handles a frame that came in a packet of so many wire bytes. An error ends the connection.
+	// gather handles a piece, and receive any other frame, that came in a packet of so many wire bytes. An error ends the connection.
+	gather(now time.Duration, p piece, wire int) error
 	receive(now time.Duration, f frame, wire int) error
 	// tick brings the role up to date, and returns when its next signal is due.
 	tick(now time.Duration) time.Duration
@@ -63,6 +64,8 @@ type End struct {
 	congested bool
 	// links is how many the coordinator has.
 	links int
+	// loss is the way's, and risk the chance that a round loses some packet, as of the last beat (parity.go).
+	loss, risk float64
 	// slack is how long a call could be held up here, and still be no later than on the coordinator's farthest link.
 	slack time.Duration
 
@@ -125,6 +128,7 @@ func (e *End) init(now time.Duration, config Config, r role, w *way, share float
 		askedAt: longAgo, lastQueued: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
 	}
 	w.ends = append(w.ends, e)
+	e.weighLosses()
 }
 
 // Err says why the connection ended, or returns nil.

@@ -88,7 +88,7 @@ func FuzzPages(f *testing.F) {
 			if firstSent[p.page] == nil {
 				firstSent[p.page] = data
 			}
-			must(0, c.receive(0, p, 0))
+			must(0, c.gather(0, p, 0))
 			sent += len(data)
 			if c.unread < 0 || c.unread > sent {
 				t.Errorf("of %d bytes, %d are unread", sent, c.unread)

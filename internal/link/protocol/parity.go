@@ -37,13 +37,15 @@ func (e *End) copyAt(now time.Duration, m *outgoing) time.Duration {
 	return at
 }
 
-// risk returns the chance that a round loses some packet, if all links lose as many as this one.
-func (e *End) risk() float64 {
-	return 1 - math.Exp(-2*float64(max(e.links, fewestLinks))*e.way.loss())
+// weighLosses brings loss and risk up to date. The risk assumes that all links lose as many packets as this one.
+func (e *End) weighLosses() {
+	e.path.countLosses(e.congested)
+	e.loss = e.way.loss()
+	e.risk = 1 - math.Exp(-2*float64(max(e.links, fewestLinks))*e.loss)
 }
 
 func (e *End) hasRoomForParity(now time.Duration) bool {
-	times := 1 + (mostParity-1)*e.risk()
+	times := 1 + (mostParity-1)*e.risk
 	room, _ := e.account.room(now, quota{times * parityQuota.limit, times * parityQuota.keep})
 	return room > 0
 }
@@ -62,6 +64,6 @@ func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
 // spendOnParity counts a piece of parity that takes so many wire bytes.
 func (e *End) spendOnParity(now time.Duration, wire int) {
 	if !e.hasRoomForParity(now) {
-		e.copiesUntil = max(e.copiesUntil, now) + airtime(wire, e.risk()*copiesPart*e.refill())
+		e.copiesUntil = max(e.copiesUntil, now) + airtime(wire, e.risk*copiesPart*e.refill())
 	}
 }

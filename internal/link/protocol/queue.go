@@ -22,7 +22,7 @@ func (e *End) trainGap() time.Duration { return airtime(2*maxWire, e.pace()) + t
 
 // send queues a message.
 func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoing {
-	m := newOutgoing(h, body, e.way.loss())
+	m := newOutgoing(h, body, e.loss)
 	if paged || h.flags.priority() == Background {
 		m.parity = 0 // nobody would notice a repair
 	}
@@ -42,7 +42,7 @@ func (e *End) enqueue(m *outgoing) {
 // choose returns the message whose turn it is and now, or else when the share will allow one. It also says whether the turn is one of a starved message.
 func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved bool) {
 	e.queue = slices.DeleteFunc(e.queue, func(m *outgoing) bool {
-		if m.pending() && m.dataSent() && !e.affordsParity(now, m) {
+		if m.pending() && m.dataSent() && now >= m.aloneAt && !e.affordsParity(now, m) {
 			m.next = m.shards() + m.parity
 		}
 		return !m.pending()

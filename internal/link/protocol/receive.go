@@ -113,20 +113,24 @@ func (e *End) take(now time.Duration, f frame, wire int) (time.Duration, error) 
 			e.noteBulk(now)
 		}
 	case piece:
-		if f.size > len(f.data) {
-			e.noteBulk(now)
-		}
-		return ackDelay, e.role.receive(now, f, wire)
+		return ackDelay, e.takePiece(now, f, wire)
 	case bundle:
 		// The first piece pays for the packet. Any of them may end the connection, through its Deliver.
 		for i := 0; i < len(f) && e.err == nil; i++ {
-			if _, err := e.take(now, f[i], wire*bit(i == 0)); err != nil {
+			if err := e.takePiece(now, f[i], wire*bit(i == 0)); err != nil {
 				return 0, err
 			}
 		}
 		return ackDelay, nil
 	}
 	return 0, e.role.receive(now, f, wire)
+}
+
+func (e *End) takePiece(now time.Duration, p piece, wire int) error {
+	if p.size > len(p.data) {
+		e.noteBulk(now)
+	}
+	return e.role.gather(now, p, wire)
 }
 
 // noteBulk notes that part of a long transfer has come. The answers to our probes may be queued behind the rest of it, so their count starts again.

@@ -101,7 +101,7 @@ func TestUnfinishedRepliesHoldBoundedMemory(t *testing.T) {
 	for range 100 {
 		call := c.Call(0, Request{Deliver: func([]byte, error) {}})
 		for index := range 1_000_000 / minShard {
-			must(0, c.receive(0, piece{header: header{call: call.id}, size: MaxMessage, index: index, data: shard}, 0))
+			must(0, c.gather(0, piece{header: header{call: call.id}, size: MaxMessage, index: index, data: shard}, 0))
 		}
 		failed += bit(errors.Is(call.err, ErrTooLong))
 	}
@@ -121,7 +121,7 @@ func TestASecondReplyToAnUnpagedCallIsIgnored(t *testing.T) {
 	c := unconnected(nil)
 	c.Call(0, Request{Deliver: func(reply []byte, err error) { got = append(got, fmt.Sprint(string(reply), err)) }})
 	for _, reply := range []string{"first", "first", "other"} {
-		must(0, c.receive(0, piece{size: len(reply), data: []byte(reply)}, 0))
+		must(0, c.gather(0, piece{size: len(reply), data: []byte(reply)}, 0))
 	}
 	if !slices.Equal(got, []string{"first<nil>"}) {
 		t.Errorf("the deliveries are %q", got)
@@ -134,7 +134,7 @@ func TestRepliesThatAreReadOrRefusedHoldNoMemory(t *testing.T) {
 			var got []error
 			c := unconnected(nil)
 			c.Call(0, Request{Paged: paged, MaxReply: limit, Deliver: func(_ []byte, err error) { got = append(got, err) }})
-			must(0, c.receive(0, piece{size: 5, data: []byte("hello")}, 0))
+			must(0, c.gather(0, piece{size: 5, data: []byte("hello")}, 0))
 			if len(got) != 1 || !errors.Is(got[0], want) || c.unread != 0 {
 				t.Errorf("paged %v, with a limit of %d: got %v, and %d bytes are still counted as unread", paged, limit, got, c.unread)
 			}

@@ -123,12 +123,8 @@ func (s *Server) find(call uint64) (int, bool) {
 }
 
 func (s *Server) receive(now time.Duration, f frame, wire int) error {
-	if p, ok := f.(piece); !ok || p.flags.priority() != Exempt {
-		s.site.down.at(now).spent += float64(wire)
-	}
+	s.site.down.at(now).spent += float64(wire)
 	switch f := f.(type) {
-	case piece:
-		return s.gather(now, f)
 	case beat:
 		s.obey(now, f)
 	case grant:
@@ -141,7 +137,10 @@ func (s *Server) receive(now time.Duration, f frame, wire int) error {
 	return nil
 }
 
-func (s *Server) gather(now time.Duration, p piece) error {
+func (s *Server) gather(now time.Duration, p piece, wire int) error {
+	if p.flags.priority() != Exempt {
+		s.site.down.at(now).spent += float64(wire)
+	}
 	i, known := s.find(p.call)
 	switch {
 	case known:
@@ -199,7 +198,7 @@ func (s *Server) obey(now time.Duration, b beat) {
 		s.takePart(now)
 	}
 	s.roster = b.roster
-	s.path.countLosses(b.congested)
+	s.weighLosses()
 	if now-s.lastAnswered > beatEvery {
 		// An idle branch sends nothing that it could time, so it takes the coordinator's round trip.
 		s.path.recent, s.path.latestRTT = least{b.rtt, b.rtt, now}, b.rtt
