@@ -44,7 +44,6 @@ func newConn(l *Listener, q *quic.Conn, cert *x509.Certificate, kbps int) (*Conn
 	now := c.enter()
 	defer c.leave(now)
 	c.caller = protocol.NewCaller(now, config, l.fleet, c.Name(), kbps)
-	c.sending, c.receiving = footprintOf([...]any{c, c.caller, c.keys.ours}), footprintOf([...]any{c.keys.theirs, c, c.caller})
 	expiry.Reset(time.Until(cert.NotAfter))
 	return c, c.start(&c.caller.End)
 }
@@ -158,7 +157,6 @@ type delivery struct {
 // Call starts a call and does not block. Ending ctx cancels the call at both ends.
 // If the request has no Deliver, the reply is read with Next.
 func (c *Conn) Call(ctx context.Context, request Request) *Call {
-	c.sending.preload()
 	call := &Call{conn: c, paged: request.Paged}
 	if request.Deliver == nil {
 		call.inbox = make(chan delivery, 1)

@@ -29,9 +29,6 @@ type role interface {
 // An endpoint runs one end of the protocol. It has no goroutine: whoever gives
 // it work, be that the mux, a caller or its alarm, also sends whatever falls due.
 type endpoint struct {
-	// These are what sending and receiving a packet use. They are empty at a branch.
-	sending, receiving footprint
-
 	mux     *mux
 	role    role
 	metrics *metrics
@@ -71,7 +68,6 @@ func (e *endpoint) open(q *quic.Conn, took time.Duration, coordinator bool) (con
 func (e *endpoint) start(end *protocol.End) error {
 	e.end = end
 	e.alarm = e.mux.alarms.add(func() {
-		e.sending.preload()
 		now := e.enter()
 		e.armed = protocol.Never
 		e.leave(now)
@@ -134,7 +130,6 @@ func (e *endpoint) close(code int, reason string) {
 
 // take handles a packet that bears the connection's id.
 func (e *endpoint) take(packet []byte, from udp.Route) {
-	e.receiving.preload()
 	p, genuine := e.keys.open(packet)
 	if !genuine && packet[0] != typeUnknown {
 		return
