@@ -24,6 +24,9 @@ type Question struct {
 	// Depth, from 1 to 16, ranks groups of those keys. A key's group is its text up to and
 	// including so many slashes after Prefix, or the whole key if it has fewer.
 	Depth int
+	// ByPath ranks keys by their text before the first question mark, which joins the signed URLs of one file.
+	// Prefix, the filters and Depth then look at that text.
+	ByPath bool
 	// Where keeps only some branches. Each entry is LABEL=VALUE. Values of one
 	// label are alternatives, and different labels must all match. LABEL!=VALUE leaves branches out.
 	Where []string
@@ -94,6 +97,7 @@ func (c *Client) Top(ctx context.Context, q Question) (*Answer, error) {
 	set(v, "prefix", q.Prefix, q.Prefix != "")
 	v["contains"], v["exclude"], v["suffix"] = q.Contains, q.Exclude, q.Suffix
 	set(v, "depth", strconv.Itoa(q.Depth), q.Depth != 0)
+	set(v, "group", "path", q.ByPath)
 	set(v, "max_age", q.MaxAge.String(), q.MaxAge != 0)
 	set(v, "explain", "true", q.Explain)
 	set(v, "tag", q.Tag, q.Tag != "")

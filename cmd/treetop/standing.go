@@ -83,6 +83,7 @@ func describeQuery(query string) client.Question {
 	v, _ := url.ParseQuery(query)
 	q := client.Question{Also: v["also"], Prefix: v.Get("prefix"), Contains: v["contains"], Exclude: v["exclude"], Suffix: v["suffix"], Where: v["where"]}
 	q.Depth, _ = strconv.Atoi(v.Get("depth"))
+	q.ByPath = v.Get("group") == "path"
 	q.Last, _ = window.ParseLast(v.Get("last"))
 	q.Since, _ = time.Parse(time.RFC3339, v.Get("since"))
 	return q

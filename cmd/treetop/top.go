@@ -34,6 +34,7 @@ type topCommand struct {
 	window   windowFlags
 	coverage minCoverage
 	question client.Question
+	group    string
 	watch    bool
 	every    time.Duration
 	// printed is whether some answer has been written already.
@@ -75,6 +76,8 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
 	flags.StringArrayVar(&q.Exclude, "exclude", nil, "leave out keys that have this `text`; repeatable")
 	flags.StringArrayVar(&q.Suffix, "suffix", nil, "only keys that end with this `text`; repeat it for alternatives")
 	flags.IntVar(&q.Depth, "depth", 0, "rank hosts or directories: group keys up to the `N`th / after the prefix, 1 to 16")
+	flags.StringVar(&t.group, "group", "", "with `path`, add up the keys that differ only after the first ?, such as signed URLs")
+	completeFlag(cmd, "group", cobra.FixedCompletions([]string{"path"}, cobra.ShellCompDirectiveNoFileComp))
 	t.window.register(cmd)
 	// client.Question says what each of the next three gains, why it is off, and when to use it.
 	flags.DurationVar(&q.Wait, "wait", 0, "wait up to this long for slow branches and large transfers")
@@ -98,6 +101,8 @@ func (t *topCommand) run(cmd *cobra.Command) error {
 		return usagef("-k must be from 1 to %d, not %d", largestK, q.K)
 	case cmd.Flags().Changed("depth") && (q.Depth < 1 || q.Depth > item.MaxDepth):
 		return usagef("--depth must be from 1 to %d, not %d", item.MaxDepth, q.Depth)
+	case t.group != "" && t.group != "path":
+		return usagef("--group must be path, not %q; --depth ranks directories, and 'treetop traffic --group' groups branches", t.group)
 	case len(q.Sources) > 0 && t.output == outputCSV:
 		return usagef("--sources does not fit in the rows of CSV: choose table or json")
 	case q.Wait < 0 || q.MaxAge < 0 || t.every <= 0:
@@ -108,7 +113,7 @@ func (t *topCommand) run(cmd *cobra.Command) error {
 		return err
 	}
 	defer c.Close()
-	t.question.Where = t.where
+	t.question.Where, t.question.ByPath = t.where, t.group != ""
 	last := t.ask(cmd, c)
 	if !t.watch || !t.printed {
 		return last

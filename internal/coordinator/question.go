@@ -85,6 +85,11 @@ func (n *Node) readTop(query *httpapi.Query) (*question, error) {
 		q.Also = q.Also.With(n.findCounter(query, "also", name))
 	}
 	q.Selection.Filter, q.Selection.Depth = readFilter(query), int(query.Uint("depth", 0, 1, item.MaxDepth))
+	if group := query.Text("group"); group == "path" {
+		q.Selection.Depth += item.ByPath
+	} else if query.Has("group") {
+		query.Failf("group must be path, not %q; depth ranks directories, and /v1/traffic groups branches", group)
+	}
 	q.sources = n.readSources(query)
 	q.plan, q.Alpha, q.Cold = query.Text("plan"), query.Fraction("alpha"), query.Bool("cold")
 	switch {

@@ -115,6 +115,9 @@ func (p Page) scope(q client.Question, since, until *time.Time) string {
 			s += part.start + strings.Join(part.texts, part.between)
 		}
 	}
+	if q.ByPath {
+		s += ", by path"
+	}
 	if q.Depth > 0 {
 		s += fmt.Sprintf(", grouped at depth %d", q.Depth)
 	}

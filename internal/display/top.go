@@ -71,6 +71,8 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		kind := "key"
 		if q.Depth > 0 {
 			kind = "group"
+		} else if q.ByPath {
+			kind = "path"
 		}
 		most := amount(a.By, *a.UnlistedUpper, up)
 		// Rounded up, a near tie would seem to be above the last row.

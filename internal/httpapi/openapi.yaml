@@ -49,6 +49,10 @@ paths:
           in: query
           description: Rank groups. A key's group is its text up to and including the Nth `/` after `prefix`, or the whole key if it has fewer. Filters apply to keys, before grouping.
           schema: {type: integer, minimum: 1, maximum: 16}
+        - name: group
+          in: query
+          description: Rank keys by their text before the first `?`. `prefix`, the filters and `depth` then look at that text. A key that starts with `?` stays whole.
+          schema: {type: string, enum: [path]}
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"

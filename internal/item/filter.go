@@ -36,6 +36,7 @@ func (t Texts) List() []string {
 // It looks at the whole key, prefix included. The zero Filter keeps all keys.
 type Filter struct {
 	Contains, Exclude, Suffix Texts
+	Half                      Half
 }
 
 // NewFilter returns a filter, or says what is wrong with its texts.
@@ -52,12 +53,12 @@ func NewFilter(contains, exclude, suffix []string) (Filter, error) {
 			return Filter{}, fmt.Errorf("each contains, exclude and suffix must be UTF-8 text that is not empty and has no control characters, not %.40q", text)
 		}
 	}
-	return Filter{NewTexts(contains...), NewTexts(exclude...), NewTexts(suffix...)}, nil
+	return Filter{Contains: NewTexts(contains...), Exclude: NewTexts(exclude...), Suffix: NewTexts(suffix...)}, nil
 }
 
 // Check says why a selection that came from outside cannot be served, or returns nil.
 func (s Selection) Check() error {
-	if s.Depth < 0 || s.Depth > MaxDepth {
+	if s.Depth < 0 || s.Slashes() > MaxDepth {
 		return fmt.Errorf("depth must be 1 to %d, not %d", MaxDepth, s.Depth)
 	}
 	_, err := NewFilter(s.Filter.Contains.List(), s.Filter.Exclude.List(), s.Filter.Suffix.List())
@@ -68,6 +69,8 @@ func (s Selection) Check() error {
 type Matcher struct {
 	prefix string
 	depth  int
+	paths  bool
+	half   Half
 	suffix []string
 	// endings has the suffixes that allow each byte in a key's last place, and in the two before it.
 	endings *[endingBytes][256]textSet
@@ -84,7 +87,7 @@ func (s Selection) Matcher() *Matcher {
 	contains := s.Filter.Contains.List()
 	texts := slices.Concat(contains, s.Filter.Exclude.List())
 	m := &Matcher{
-		prefix: s.Prefix, depth: s.Depth, suffix: s.Filter.Suffix.List(),
+		prefix: s.Prefix, depth: s.Slashes(), paths: s.Paths() || s.Filter.Half == Queried, half: s.Filter.Half, suffix: s.Filter.Suffix.List(),
 		texts: texts, wanted: 1<<len(contains) - 1, finder: newFinder(texts),
 	}
 	if m.suffix != nil {
@@ -107,8 +110,18 @@ func (m *Matcher) Bytes() int { return 8 * cap(m.finder) }
 
 // Keeps reports whether a key has the prefix and passes the filter.
 func (m *Matcher) Keeps(key []byte) bool {
-	return len(key) >= len(m.prefix) && string(key[:len(m.prefix)]) == m.prefix &&
-		(m.suffix == nil || m.hasSuffix(key)) && m.finder.in(key) == m.wanted
+	if m.paths || m.half != 0 {
+		path := PathOf(key)
+		if m.half != 0 && (len(path) < len(key)) != (m.half == Queried) {
+			return false
+		}
+		key = path
+	}
+	return len(key) >= len(m.prefix) && string(key[:len(m.prefix)]) == m.prefix && m.passes(key)
+}
+
+func (m *Matcher) passes(text []byte) bool {
+	return (m.suffix == nil || m.hasSuffix(text)) && m.finder.in(text) == m.wanted
 }
 
 // mayEnd returns the suffixes that agree with a key's last bytes.
@@ -131,7 +144,21 @@ func (m *Matcher) hasSuffix(key []byte) bool {
 
 // Group returns a kept key's text up to and including the depth's slash after the prefix. It returns nil if the
 // selection has no depth or the key has fewer slashes. The key is then an item by itself, and no group has its text.
+//
+// By path it goes by the key's path, which is the group of a key that has a query and too few slashes. A bare key may have that text too.
 func (m *Matcher) Group(key []byte) []byte {
+	path := key
+	if m.paths {
+		path = PathOf(key)
+	}
+	group := m.directory(path)
+	if group == nil && len(path) < len(key) {
+		return path
+	}
+	return group
+}
+
+func (m *Matcher) directory(key []byte) []byte {
 	end, left := len(m.prefix), m.depth
 	if left == 0 || bytes.Count(key[min(end, len(key)):], []byte{'/'}) < left {
 		return nil

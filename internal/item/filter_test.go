@@ -21,7 +21,7 @@ func TestFiltersWithTheSameTextsAreEqual(t *testing.T) {
 }
 
 func TestMatcher(t *testing.T) {
-	filter := Filter{NewTexts("video", "/"), NewTexts("ad", "test"), NewTexts(".ts", "/")}
+	filter := Filter{Contains: NewTexts("video", "/"), Exclude: NewTexts("ad", "test"), Suffix: NewTexts(".ts", "/")}
 	m := Selection{Prefix: "/v", Filter: filter, Depth: 2}.Matcher()
 	for key, want := range map[string]string{
 		"/video/fall/1.ts": "/video/fall/", "/video/fall/": "/video/fall/", "/video/1.ts": "", "/v//video.ts": "/v//",

@@ -117,7 +117,7 @@ type Selection struct {
 	// Filter keeps only some of those.
 	Filter Filter
 	// Depth, unless it is 0, makes the items groups of the keys that are kept: see Matcher.Group.
-	// A group's key is its text, and its value the sum of its keys' values.
+	// A group's key is its text, and its value the sum of its keys' values. It may have ByPath added.
 	Depth int
 	// Since and Until bound a time window, in Unix seconds.
 	// Zero leaves that end open.

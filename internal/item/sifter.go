@@ -92,7 +92,11 @@ func hashGram(b []byte, factor uint32) uint32 {
 func hashSeam(a, b byte) uint { return (uint(a)<<7 ^ uint(b)) % (1 << seamBits) }
 
 // KeepsEach is Keeps but for the prefix, and several times as quick. It returns a bit for each key.
+// A selection by path must have a Half.
 func (s *Sifter) KeepsEach(k *Keys) (kept uint64) {
+	if s.half == Queried {
+		return s.keepsPaths(k)
+	}
 	clear(s.having[:len(s.texts)])
 	if len(s.places) > 1 {
 		s.tries = len(k.text) / 2
@@ -107,6 +111,10 @@ func (s *Sifter) KeepsEach(k *Keys) (kept uint64) {
 		}
 	}
 	kept = 1<<k.n - 1
+	if s.half == Bare {
+		queried, _ := k.queried()
+		kept &^= queried
+	}
 	for i, text := range s.texts {
 		if len(text) == 1 {
 			s.having[i] = k.havingByte(text[0])

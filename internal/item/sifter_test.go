@@ -42,7 +42,7 @@ func TestKeepsEachAgreesWithContains(t *testing.T) {
 		if key := all[rng.IntN(len(all))]; suffix != nil && key != "" {
 			suffix = append(suffix, key[max(len(key)-1-rng.IntN(5), 0):])
 		}
-		m := Selection{Filter: Filter{NewTexts(contains...), NewTexts(exclude...), NewTexts(suffix...)}}.Matcher()
+		m := Selection{Filter: Filter{Contains: NewTexts(contains...), Exclude: NewTexts(exclude...), Suffix: NewTexts(suffix...)}}.Matcher()
 		var want uint64
 		for i, key := range all {
 			has := func(text string) bool { return strings.Contains(key, text) }

@@ -31,6 +31,7 @@ var pastKeys = func() (keys []string) {
 		for _, middle := range []string{"", "x/", "x/x/", "y/"} {
 			keys = append(keys, top+middle, top+middle+"1", top+middle+"2")
 		}
+		keys = append(keys, top+"1?a", top+"1?b/1", top+"1?b/2", top+"x/?a", top+"x?/1")
 	}
 	return keys
 }()
@@ -56,7 +57,7 @@ func newPast(seed uint64) *past {
 	p.q = &proof.Question{
 		Selection: item.Selection{
 			Prefix: pick(p.Rand, "", "", "a", "a/", "a/x/", "b/y"), Filter: item.Filter{Suffix: pick[item.Texts](p.Rand, "", "", "1")},
-			Depth: pick(p.Rand, 0, 0, 1, 2), Since: window[0], Until: window[1],
+			Depth: pick(p.Rand, 0, 0, 0, 1, 2, item.ByPath, item.ByPath+2), Since: window[0], Until: window[1],
 		},
 		Branches: []string{"here", "away"}, Generations: []uint64{0, 1}, Revoked: proof.Senders{9: true}, Start: time.Unix(1, 0), Bits: pick(p.Rand, 1, 3, 24),
 	}
@@ -151,7 +152,7 @@ func (p *past) report(items map[string]uint64) *proof.Bounds {
 func (p *past) outlined(counts map[string]uint64) *proof.Bounds {
 	o := &proof.Outline{Directories: item.Directories{""}, Bits: p.q.Bits}
 	for range p.IntN(8) {
-		o.Directories = append(o.Directories, pick(p.Rand, "a/", "b/", "a/x/", "a/x/x/", "b/y/", "a/x", "b/x/"))
+		o.Directories = append(o.Directories, pick(p.Rand, "a/", "b/", "a/x/", "a/x/x/", "b/y/", "a/x", "b/x/", "a/1?b/", "a/x?/", "a/1"))
 	}
 	o.Directories = slices.Compact(slices.Sorted(slices.Values(o.Directories)))
 	var leaders []proof.Entry

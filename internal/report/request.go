@@ -266,7 +266,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 			return nil, errRepinned
 		}
 	}
-	reply := &Reply{Source: source, Total: float64(tell.Total), Sampled: tell.Sampled && source.Selection.Filter != item.Filter{}, More: tell.More, Values: tell.Values, Recap: tell.Recap, Ahead: page.Ahead, bits: bits, ask: ask}
+	reply := &Reply{Source: source, Total: float64(tell.Total), Sampled: tell.Sampled && (source.Selection.Filter != item.Filter{} || source.Selection.Paths()), More: tell.More, Values: tell.Values, Recap: tell.Recap, Ahead: page.Ahead, bits: bits, ask: ask}
 	// A branch that is sent all the names needs no base, so it has no reason to send no report.
 	if ask.Report.GetPrefixBits() > 0 && tell.Report == nil {
 		return nil, errMalformed

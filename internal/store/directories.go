@@ -14,7 +14,7 @@ func (t *Table) hotByDirectory(dirs item.Directories, each func(dir int, id item
 	if t.ok(s.eachKeyInMemory(p.read, w.readMemory, w.endStep)) && t.ok(s.eachKeyFile(w.openFile, w.endStep)) {
 		w.emit()
 	}
-	for _, group := range t.groups(func(valued) bool { return true }) {
+	for _, group := range t.groupsAbove(0) {
 		key, found := t.Key(group.id)
 		if found {
 			each(dirs.Of(key), group.id, group.value)

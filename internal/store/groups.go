@@ -36,18 +36,18 @@ func (sums groupSums) overflow() bool {
 	return slices.ContainsFunc(sums, func(sum uint64) bool { return sum > item.MaxValue })
 }
 
-// groups returns the groups that are wanted and whose values are not 0, in no order.
-func (t *Table) groups(wanted func(valued) bool) (groups []valued) {
+// groupsAbove returns the groups whose values are above a threshold, in no order.
+func (t *Table) groupsAbove(threshold uint64) (groups []valued) {
 	if !t.ready() || t.tally.tree == nil {
 		return nil
 	}
 	first := 1
 	for sums := range slices.Chunk(t.summarize().groups, chunkSlots) {
-		t.Pace(len(sums))
+		t.Pace(len(sums) / sumsPerRow)
 		t.ok(t.snapshot.read(func() {
 			for i, sum := range sums {
-				if group := (valued{t.tally.tree.ids[first+i], sum}); sum > 0 && wanted(group) {
-					groups = append(groups, group)
+				if sum > threshold {
+					groups = append(groups, valued{t.tally.tree.ids[first+i], sum})
 				}
 			}
 		}))
@@ -56,10 +56,32 @@ func (t *Table) groups(wanted func(valued) bool) (groups []valued) {
 	return groups
 }
 
-// withGroups merges the groups that are wanted into some keys, in id order.
-func (t *Table) withGroups(keys iter.Seq2[item.ID, uint64], wanted func(valued) bool) iter.Seq2[item.ID, uint64] {
+// sumsPerRow is how many adjacent sums can be read in the time that a scattered row takes.
+const sumsPerRow = 64
+
+// groupsUnder returns the groups that have one of some fingerprints and whose values are not 0, in no order.
+func (t *Table) groupsUnder(fps []item.Fingerprint, bits int) (groups []valued) {
+	if !t.ready() || t.tally.tree == nil {
+		return nil
+	}
+	sums, tr := t.summarize().groups, t.tally.tree
+	for _, fp := range fps {
+		t.Pace(1 + len(sums)>>bits)
+		t.ok(t.snapshot.read(func() {
+			tr.eachUnder(fp, bits, func(number uint32) {
+				if sum := sums.of(number); sum > 0 {
+					groups = append(groups, valued{tr.ids[number], sum})
+				}
+			})
+		}))
+	}
+	return groups
+}
+
+// withGroups merges some groups into some keys, in id order.
+func (t *Table) withGroups(keys iter.Seq2[item.ID, uint64], find func() []valued) iter.Seq2[item.ID, uint64] {
 	return func(yield func(item.ID, uint64) bool) {
-		groups := t.groups(wanted)
+		groups := find()
 		slices.SortFunc(groups, byID)
 		for id, value := range keys {
 			for ; len(groups) > 0 && groups[0].id.Compare(id) < 0; groups = groups[1:] {

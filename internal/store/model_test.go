@@ -169,6 +169,7 @@ func (m *model) before(t int64, seq uint64) uint64 {
 
 // keeps and itemOf are the twins of item.Matcher.
 func keeps(sel item.Selection, key string) bool {
+	key = textOf(sel, key)
 	kept := strings.HasPrefix(key, sel.Prefix)
 	for _, text := range sel.Filter.Contains.List() {
 		kept = kept && strings.Contains(key, text)
@@ -183,7 +184,15 @@ func keeps(sel item.Selection, key string) bool {
 	return kept && ends
 }
 
+func textOf(sel item.Selection, key string) string {
+	if path, _, _ := strings.Cut(key, "?"); sel.Paths() && path != "" {
+		return path
+	}
+	return key
+}
+
 func itemOf(sel item.Selection, key string) string {
+	key, sel.Depth = textOf(sel, key), sel.Slashes()
 	if sel.Depth == 0 {
 		return key
 	}
@@ -266,7 +275,7 @@ func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
 		placed = append(placed, valued{id, value})
 	})
 	slices.SortFunc(placed, func(a, b valued) int { return a.id.Compare(b.id) })
-	if table.join != nil {
+	if table.join != nil || table.halves != nil {
 		if err := table.Err(); err != nil {
 			return err
 		}
@@ -307,7 +316,7 @@ func checkRests(dirs item.Directories, rests []item.Rest, placed []valued, sums 
 // checkGuides checks the histogram and the total of a table with a tail. Only a filter's may rest on a sample.
 func checkGuides(table *Table, levels *item.Histogram, total float64) error {
 	sampled := table.Sampled() // first, since making the histogram may read every key
-	h, filtered := table.Histogram(), table.tally.keys.filter != item.Filter{} && table.tally.depth == 0
+	h, filtered := table.Histogram(), table.halves != nil || table.tally.keys.filter != item.Filter{} && table.tally.depth == 0
 	if sampled && !filtered || !sampled && table.Total() != total {
 		return fmt.Errorf("the total is %v, want %v (sampled: %v)", table.Total(), total, sampled)
 	}
@@ -316,7 +325,11 @@ func checkGuides(table *Table, levels *item.Histogram, total float64) error {
 			return fmt.Errorf("the histogram has %d items above level %d, and there are %d", got, level, want)
 		}
 	}
-	if !sampled && 2*h.Above(0) < levels.Above(0) {
+	parts := 2
+	if table.halves != nil && table.Spilled() {
+		parts = 4
+	}
+	if !sampled && parts*h.Above(0) < levels.Above(0) {
 		return fmt.Errorf("%d items and the total %v, want %d and %v", h.Above(0), table.Total(), levels.Above(0), total)
 	}
 	return nil

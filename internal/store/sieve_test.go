@@ -17,17 +17,23 @@ import (
 )
 
 // someText is made of so few letters that keys have any number of slashes, end in one, and are each other's groups.
-func someText(rng *rand.Rand, most int) string {
+func someText(rng *rand.Rand, most int, more ...string) string {
 	var text strings.Builder
 	for range 1 + rng.IntN(most) {
-		text.WriteString(pick(rng, "/", "/", "a", "b", "é"))
+		text.WriteString(pick(rng, append([]string{"/", "/", "a", "b", "é"}, more...)...))
 	}
 	return text.String()
 }
 
 // A few selections are asked about again and again, at new snapshots and old ones,
 // while keys move from memory to files, are forgotten, and pass their slots on.
-func TestFiltersAndDepthsAgainstModel(t *testing.T) {
+func TestFiltersAndDepthsAgainstModel(t *testing.T) { selectionsAgainstModel(t, 0, 0) }
+
+func TestPathsAgainstModel(t *testing.T) { selectionsAgainstModel(t, 0, item.ByPath, "?") }
+
+func TestPathsWithATailAgainstModel(t *testing.T) { selectionsAgainstModel(t, 80, item.ByPath, "?") }
+
+func selectionsAgainstModel(t *testing.T, memoryKeys, byPath int, letters ...string) {
 	t.Parallel()
 	for seed := range tier.Size[uint64](2, 6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -35,6 +41,7 @@ func TestFiltersAndDepthsAgainstModel(t *testing.T) {
 			rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
 			opts := testOptions(vfs.NewMem(), c)
 			opts.Retention, opts.limits.tallies = time.Duration(seed%2)*2*time.Hour, 40
+			opts.MemoryKeys = memoryKeys
 			s := mustOpen(t, opts)
 			texts := func() (texts []string) {
 				for range rng.IntN(5) / 2 * rng.IntN(2) {
@@ -47,13 +54,19 @@ func TestFiltersAndDepthsAgainstModel(t *testing.T) {
 			for step := range 80 {
 				var lines []line
 				for range 25 {
-					lines = append(lines, one(someText(rng, 9), 1+rng.Uint64N(100)))
+					lines = append(lines, one(someText(rng, 9, letters...), 1+rng.Uint64N(100)))
 				}
 				c.Add(rng.Int64N(hour / 4))
 				mustSend(t, s, "", 0, lines...)
 				m.add(c.Load(), lines)
+				if memoryKeys > 0 && step%8 == 7 {
+					settle(s)
+				}
 				if step%8 == 0 {
 					selections[step/8%4] = item.Selection{Prefix: pick(rng, "", "", "/", "a", "/b/"), Filter: must(item.NewFilter(texts(), texts(), texts())), Depth: rng.IntN(4)}
+					if sel := &selections[step/8%4]; byPath != 0 {
+						sel.Depth, sel.Prefix = byPath+sel.Depth*rng.IntN(2), pick(rng, sel.Prefix, sel.Prefix, sel.Prefix, sel.Prefix+"?")
+					}
 				}
 				p := s.Pin()
 				for _, sel := range selections {
@@ -65,6 +78,9 @@ func TestFiltersAndDepthsAgainstModel(t *testing.T) {
 				}
 				old.Close()
 				old = p
+			}
+			if spilled := must(old.Select(item.Selection{Depth: byPath})).Spilled(); seed == 0 && spilled != (memoryKeys > 0) {
+				t.Errorf("it has a tail: %v", spilled)
 			}
 		})
 	}
@@ -308,5 +324,35 @@ func TestLookingUpKeysNeedsNoScan(t *testing.T) {
 	table, fp := must(s.Pin().Select(item.Selection{})), testSecret.ID([]byte("/0/0/key")).Fingerprint(item.FingerprintBits)
 	if found := maps.Collect(table.Under([]item.Fingerprint{fp}, item.FingerprintBits)); len(found) != 1 || s.scans() > 0 {
 		t.Errorf("it found %v with %d scans", found, s.scans())
+	}
+}
+
+func TestALargeTreeOfPathsIsKeptWhileItIsAskedAbout(t *testing.T) {
+	t.Parallel()
+	c := newClock()
+	s, _ := manyDirectories(t, c, 50_000)
+	var lines []line
+	for i := range 4000 {
+		lines = append(lines, one(fmt.Sprintf("/%d/%d/key?sig=%d", i/2%100, i/2, i), 7))
+	}
+	mustSend(t, s.Store, "", 0, lines...)
+	s.add(midnight, lines)
+	for range 3 {
+		p := s.Pin()
+		if total := must(p.Select(item.Selection{Depth: item.ByPath})).Total(); total != 10_000*10_001/2+7*4000 {
+			t.Errorf("the total is %v", total)
+		}
+		p.Close()
+		c.Add(hour / 2)
+		s.evict()
+	}
+	// The 8,000 paths that have no query are not in the tree.
+	if s.scans() != 2 || len(s.tallies.trees[0].ids) != 1+2000 {
+		t.Errorf("%d scans, and %d paths", s.scans(), len(s.tallies.trees[0].ids))
+	}
+	c.Add(hour)
+	s.evict()
+	if len(s.tallies.trees) > 0 {
+		t.Error("the tree is still kept")
 	}
 }

@@ -28,14 +28,18 @@ type Table struct {
 	// join has the selection's part in the tail, if there may be one. The methods named hot read the rest.
 	join   *tail.Join
 	giveUp func()
+	// halves is set instead of tally and join if the selection is by path.
+	halves *halves
 
-	loadOnce    sync.Once
-	summaryOnce sync.Once
-	summary     summary
-	levelsOnce  sync.Once
-	levels      item.Histogram // if it has a join
-	err         atomic.Pointer[error]
-	rowsRead    atomic.Int64
+	loadOnce      sync.Once
+	summaryOnce   sync.Once
+	summary       summary
+	hotLevelsOnce sync.Once
+	hotLevels     item.Histogram
+	levelsOnce    sync.Once
+	levels        item.Histogram // if it has a join
+	err           atomic.Pointer[error]
+	rowsRead      atomic.Int64
 }
 
 const (
@@ -78,6 +82,10 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 	// A counter that the branch does not have yet is 0 for every key. Coverage says so.
 	if since == until || sel.Counter >= len(s.opts.Counters) {
 		return &Table{snapshot: p, sinceSeq: since, seq: until, lost: lost}, nil
+	}
+	if sel.Paths() && sel.Filter.Half == 0 {
+		t := &Table{snapshot: p, sinceSeq: since, seq: until, lost: lost}
+		return t, t.addHalves(sel)
 	}
 	key := tallyKey{spanKey: spanKey{counter: sel.Counter, sinceSeq: since, untilSeq: until}, keys: sieveKey{sel.Prefix, sel.Filter}, depth: sel.Depth}
 	if until == p.Seq() {
@@ -125,6 +133,10 @@ func (t *Table) Lost() item.Loss { return t.lost }
 // room. No other method may be running. Closing the snapshot does as much.
 func (t *Table) Close() {
 	t.Abandon()
+	if t.halves != nil {
+		t.halves.bare.Close()
+		t.halves.queried.Close()
+	}
 	p := t.snapshot
 	_ = p.write(func() { // a closed snapshot holds nothing
 		t.release()
@@ -138,6 +150,10 @@ func (t *Table) Close() {
 // Abandon makes the table fail, so that it starts no more work. Other methods may be running, and it must still be closed.
 func (t *Table) Abandon() {
 	t.ok(ErrSnapshotLost)
+	if t.halves != nil {
+		t.halves.bare.Abandon()
+		t.halves.queried.Abandon()
+	}
 	if t.join != nil {
 		t.giveUp()
 	}
@@ -162,6 +178,9 @@ func (t *Table) Seq() uint64 { return t.seq }
 func (t *Table) Err() error {
 	if err := t.err.Load(); err != nil {
 		return *err
+	}
+	if t.halves != nil {
+		return cmp.Or(t.halves.queried.Err(), t.halves.bare.Err())
 	}
 	return nil
 }
@@ -219,11 +238,14 @@ func (t *Table) hotTotal() float64 {
 }
 
 func (t *Table) hotHistogram() *item.Histogram {
-	levels := t.summarize().levels
-	for _, sum := range t.summarize().groups {
-		levels[item.LevelOf(sum)]++
-	}
-	levels[0] = 0
+	t.hotLevelsOnce.Do(func() {
+		t.hotLevels = t.summarize().levels
+		for _, sum := range t.summarize().groups {
+			t.hotLevels[item.LevelOf(sum)]++
+		}
+		t.hotLevels[0] = 0
+	})
+	levels := t.hotLevels
 	return &levels
 }
 
@@ -270,7 +292,7 @@ type valued struct {
 func byID(a, b valued) int { return a.id.Compare(b.id) }
 
 func (t *Table) hotAbove(threshold uint64) iter.Seq2[item.ID, uint64] {
-	return t.withGroups(t.keysAbove(threshold), func(group valued) bool { return group.value > threshold })
+	return t.withGroups(t.keysAbove(threshold), func() []valued { return t.groupsAbove(threshold) })
 }
 
 func (t *Table) keysAbove(threshold uint64) iter.Seq2[item.ID, uint64] {
@@ -346,10 +368,7 @@ func (t *Table) inWindow(g *gathered) bool {
 }
 
 func (t *Table) hotUnder(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
-	return t.withGroups(t.keysUnder(fps, bits), func(group valued) bool {
-		_, found := slices.BinarySearch(fps, group.id.Fingerprint(bits))
-		return found
-	})
+	return t.withGroups(t.keysUnder(fps, bits), func() []valued { return t.groupsUnder(fps, bits) })
 }
 
 func (t *Table) keysUnder(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {

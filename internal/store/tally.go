@@ -300,7 +300,7 @@ type tallies struct {
 	all      map[tallyKey]*tally
 	spans    map[spanKey]*span
 	sieves   map[sieveKey]*sieve
-	trees    []*tree // only the last serves new tables
+	trees    []*tree // of each kind, at most one is not full
 	prefixes prefixes
 }
 
@@ -308,13 +308,7 @@ type tallies struct {
 func (ts *tallies) hold(p *Snapshot, key tallyKey) *tally {
 	now := p.store.uptime()
 	if key.depth > 0 {
-		if n := len(ts.trees); n == 0 || ts.trees[n-1].full() {
-			ts.trees = append(ts.trees, newTree(&p.store.opts))
-		}
-		key.tree = ts.trees[len(ts.trees)-1]
-		if !key.tree.overgrown() {
-			key.tree.smallAt = now
-		}
+		key.tree = ts.treeFor(item.Selection{Prefix: key.keys.prefix, Depth: key.depth}, &p.store.opts, now)
 	}
 	t := ts.all[key]
 	if t == nil {

@@ -7,6 +7,8 @@ package store
 // them, and for each slot the deepest of them that its key is in. A slot's group is that directory or one above it.
 // The first question about a level under a prefix reads the keys with that prefix, and so makes the tree deeper there.
 // Nothing is ever taken out of a tree. Once it is overgrown it is dropped, and the next question starts another.
+//
+// The groups of keys with a query (paths.go) do not nest, so each level of those has a flat tree of its own.
 
 import (
 	"bytes"
@@ -25,6 +27,8 @@ const (
 	mostReaches = 256
 	// overgrownFor leaves time for the later rounds of the question that made a tree overgrown.
 	overgrownFor = 30 * time.Second
+	// pathsFor is how long the tree of whole paths outlasts its last question, if it is overgrown. There is only one.
+	pathsFor = time.Hour
 )
 
 // errTreeFull means that other selections have left a tree no room for this one.
@@ -32,12 +36,14 @@ var errTreeFull = errors.New("the tree of directories is full")
 
 // A tree is guarded by Store.mu. Its arrays are outside the heap.
 type tree struct {
+	// kind is 0 for directories. For a flat tree it is the level at which it cuts paths, or wholePaths.
+	kind    int
 	secret  item.Secret
 	limits  *limits
 	users   int // tallies
 	reaches []*reach
-	// smallAt is when a table was last opened while the tree was not overgrown.
-	smallAt time.Duration
+	// keptUntil is when the tree is dropped if it is overgrown.
+	keptUntil time.Duration
 
 	// These are by a directory's number, and are only ever appended to. Number 0 is the empty text, at level 0.
 	ids         []item.ID
@@ -73,10 +79,41 @@ type reach struct {
 	added int
 }
 
-func newTree(opts *Options) *tree {
+const wholePaths = -1
+
+// treeKind returns that of the tree which serves a selection.
+func treeKind(sel item.Selection) int {
+	switch {
+	case !sel.Paths():
+		return 0
+	case sel.Slashes() == 0:
+		return wholePaths
+	}
+	return strings.Count(sel.Prefix, "/") + sel.Slashes()
+}
+
+// treeFor returns the tree that serves new tables of a selection, and notes its use.
+func (ts *tallies) treeFor(sel item.Selection, opts *Options, now time.Duration) *tree {
+	kind := treeKind(sel)
+	i := slices.IndexFunc(ts.trees, func(tr *tree) bool { return tr.kind == kind && !tr.full() })
+	if i < 0 {
+		i, ts.trees = len(ts.trees), append(ts.trees, newTree(opts, kind))
+	}
+	tr := ts.trees[i]
+	if kind == wholePaths && len(tr.reaches) <= mostReaches {
+		tr.keptUntil = now + pathsFor
+	} else if !tr.overgrown() {
+		tr.keptUntil = now + overgrownFor
+	} else {
+		tr.keptUntil = min(tr.keptUntil, now+overgrownFor)
+	}
+	return tr
+}
+
+func newTree(opts *Options, kind int) *tree {
 	most := opts.limits.groups + item.MaxKeyBytes // the key that fills a tree may bring a directory with each byte
 	tr := &tree{
-		secret: opts.Secret, limits: &opts.limits, ids: allocate[item.ID](most)[:1], directories: allocate[directory](most)[:1],
+		kind: kind, secret: opts.Secret, limits: &opts.limits, ids: allocate[item.ID](most)[:1], directories: allocate[directory](most)[:1],
 		index: allocate[uint32](4), low: allocate[uint16](maxSlots), high: allocate[uint8](maxSlots),
 	}
 	useHugePages(tr.ids)
@@ -101,12 +138,15 @@ func (tr *tree) full() bool { return len(tr.ids) > tr.limits.groups }
 
 // expired reports whether to drop the tree's tallies.
 func (tr *tree) expired(now time.Duration) bool {
-	return tr.full() || tr.overgrown() && now-tr.smallAt > overgrownFor
+	return tr.full() || tr.overgrown() && now > tr.keptUntil
 }
 
 // reachFor returns a reach that serves a selection.
 func (tr *tree) reachFor(prefix string, depth int) *reach {
 	level := strings.Count(prefix, "/") + depth
+	if tr.kind != 0 {
+		level = 1
+	}
 	i := slices.IndexFunc(tr.reaches, func(r *reach) bool {
 		return r.level == level && (r.prefix == prefix || r.ready && strings.HasPrefix(prefix, r.prefix))
 	})
@@ -189,6 +229,18 @@ func (tr *tree) find(id item.ID) uint32 {
 	return 0
 }
 
+// eachUnder calls f with the number of each directory that has a fingerprint.
+func (tr *tree) eachUnder(fp item.Fingerprint, bits int, f func(number uint32)) {
+	n, start := len(tr.index), uint64(fp)<<(64-bits)
+	i := firstCell(start, n)
+	more := firstCell(start|^uint64(0)>>bits, n) - i
+	for seen := 0; seen < n && (seen <= more || tr.index[i] != 0); seen, i = seen+1, nextCell(i, n) {
+		if cell := tr.index[i]; cell != 0 && tr.ids[cell&slotMask-1].Fingerprint(bits) == fp {
+			f(cell&slotMask - 1)
+		}
+	}
+}
+
 // number returns the number of a directory that a slot is in, and adds it and those above it if need be.
 func (tr *tree) number(id item.ID, text []byte, slot uint32) uint32 {
 	number := tr.find(id)
@@ -196,7 +248,7 @@ func (tr *tree) number(id item.ID, text []byte, slot uint32) uint32 {
 		return number
 	}
 	above := text[:bytes.LastIndexByte(text[:len(text)-1], '/')+1]
-	if !bytes.Equal(above, tr.lastParentText) {
+	if tr.kind == 0 && !bytes.Equal(above, tr.lastParentText) {
 		tr.lastParent = tr.number(tr.secret.ID(above), above, slot)
 		tr.lastParentText = append(tr.lastParentText[:0], above...)
 	}
@@ -293,10 +345,18 @@ func (d *deepening) look(slots []uint32, keys *item.Keys, which uint64) {
 		if n := len(d.groups); n == 0 || !bytes.Equal(text, d.groups[n-1].text) {
 			d.addGroup(text)
 		}
-		members := keys.Sharing(i, len(text)) & which // which are adjacent
+		members := keys.Sharing(i, len(stemOf(keys.Key(i), text))) & which // which are adjacent
 		d.slots = append(d.slots, slots[i:bits.Len64(members)]...)
 		which &^= members
 	}
+}
+
+// stemOf returns a start of a key that puts any other key in the same group. That of a path ends in the question mark.
+func stemOf(key, group []byte) []byte {
+	if len(key) > len(group) && key[len(group)] == '?' {
+		return key[:len(group)+1]
+	}
+	return group
 }
 
 // groupOfRanks returns the group of the keys at two ranks, or nil if they are not in one.
@@ -306,8 +366,9 @@ func (d *deepening) groupOfRanks(keys *keyCursor, first, last int) ([]byte, erro
 		return nil, err
 	}
 	group := bytes.Clone(d.matcher.Group(key))
+	stem := bytes.Clone(stemOf(key, group))
 	key, err = keys.at(last)
-	if err != nil || !bytes.HasPrefix(key, group) {
+	if err != nil || !bytes.HasPrefix(key, stem) {
 		return nil, err
 	}
 	return group, nil

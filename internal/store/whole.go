@@ -4,6 +4,7 @@ package store
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -24,6 +25,9 @@ func (t *Table) joined() bool { return t.join != nil && t.ready() }
 
 // Total returns the sum of the values. With a filter, the tail's part may rest on a sample: see Sampled.
 func (t *Table) Total() float64 {
+	if h := t.halves; h != nil {
+		return h.queried.Total() + h.bare.Total()
+	}
 	total := t.hotTotal()
 	if t.joined() {
 		cold, err := t.join.Cold.Total()
@@ -35,6 +39,9 @@ func (t *Table) Total() float64 {
 
 // Sampled reports whether a later call of Total may give an estimate.
 func (t *Table) Sampled() bool {
+	if h := t.halves; h != nil {
+		return h.bare.Sampled()
+	}
 	if !t.joined() {
 		return false
 	}
@@ -44,6 +51,9 @@ func (t *Table) Sampled() bool {
 
 // Histogram counts the items by level. With a tail it is only a guide, but its two highest items still bound the two largest.
 func (t *Table) Histogram() *item.Histogram {
+	if h := t.halves; h != nil {
+		return new(*h.levels())
+	}
 	if !t.joined() {
 		return t.hotHistogram()
 	}
@@ -53,10 +63,15 @@ func (t *Table) Histogram() *item.Histogram {
 }
 
 // Spilled reports whether the table has a tail, so that its Histogram is only a guide.
-func (t *Table) Spilled() bool { return t.joined() }
+func (t *Table) Spilled() bool {
+	return t.joined() || t.halves != nil && (t.halves.queried.joined() || t.halves.bare.joined())
+}
 
 // Value returns an item's value.
 func (t *Table) Value(id item.ID) uint64 {
+	if h := t.halves; h != nil {
+		return h.value(id)
+	}
 	value := t.hotValue(id)
 	if t.joined() {
 		cold, err := t.join.Cold.Value(id)
@@ -71,6 +86,9 @@ func (t *Table) Value(id item.ID) uint64 {
 // Key returns the key of an item that is in the table. It does not read a window's baselines, so it may also find
 // a selected key whose value is 0.
 func (t *Table) Key(id item.ID) (string, bool) {
+	if h := t.halves; h != nil {
+		return h.key(id)
+	}
 	key, found := t.hotKey(id)
 	if found || !t.joined() {
 		return key, found
@@ -82,6 +100,9 @@ func (t *Table) Key(id item.ID) (string, bool) {
 // Above yields the items whose value is above threshold, in id order. It holds
 // no lock while the consumer runs.
 func (t *Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
+	if h := t.halves; h != nil {
+		return h.Above(threshold)
+	}
 	if t.joined() {
 		return t.join.Above(threshold)
 	}
@@ -90,6 +111,9 @@ func (t *Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 
 // Under yields the items that have one of some rising fingerprints of so many bits, in id order.
 func (t *Table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
+	if h := t.halves; h != nil {
+		return h.under(fps, bits)
+	}
 	if t.joined() {
 		return t.join.Under(fps, bits)
 	}
@@ -99,6 +123,9 @@ func (t *Table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint6
 // ByDirectory calls each with every item's part in memory, in no order, and with the place of its key's directory.
 // It returns bounds on the tail's part of each directory, or nil if there is none.
 func (t *Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) []item.Rest {
+	if t.halves != nil { // outlines are of keys, so a loose bound will do
+		return slices.Repeat([]item.Rest{{Most: t.Histogram().Leaving(0, 0).Ceiling(), Sum: item.MaxValue}}, len(dirs))
+	}
 	t.hotByDirectory(dirs, each)
 	if !t.joined() {
 		return nil

@@ -21,6 +21,9 @@ type history []map[string][2]client.Count
 
 // itemOf is the plain reading of the parameters: the item to which a key belongs, or "" if it is not selected.
 func itemOf(q client.Question, key string) string {
+	if q.ByPath {
+		key, _, _ = strings.Cut(key, "?")
+	}
 	rest, selected := strings.CutPrefix(key, q.Prefix)
 	for _, text := range q.Contains {
 		selected = selected && strings.Contains(key, text)
@@ -87,6 +90,7 @@ func randomSelection(random *rand.Rand) client.Question {
 		K: []int{1, 5, 40}[random.IntN(3)], Prefix: []string{"", "", "h0/", "h0/d1", "h1/d0/"}[random.IntN(5)], Depth: max(0, random.IntN(7)-2),
 		Contains: some("d1", "7"), Exclude: some("h2", "/d0/"), Suffix: some(".js", ".mp4", "/"), Also: some("requests"), Wait: time.Minute,
 	}
+	q.ByPath = random.IntN(3) == 0
 	if random.IntN(4) == 0 {
 		q.Since = noon.Add(time.Hour)
 	}
@@ -111,6 +115,7 @@ func TestFiltersAndGroupsAgainstAPlainSum(t *testing.T) {
 					key += fmt.Sprintf("d%d/", random.IntN(4))
 				}
 				key += []string{"", fmt.Sprint(random.IntN(12), ".js"), fmt.Sprint(random.IntN(12), ".mp4")}[random.IntN(3)]
+				key += []string{"", "", "?v=7", fmt.Sprint("?from=/d1/", random.IntN(9), ".js")}[random.IntN(4)]
 				batch[key] = [2]client.Count{client.Count(1 + random.IntN(9)), client.Count(1 + random.IntN(1<<random.IntN(20)))}
 			}
 			for key, values := range batch {
@@ -161,7 +166,7 @@ func TestFiltersAndGroupsAgainstAPlainSum(t *testing.T) {
 		}
 		// A branch that is away is bounded by its report on the same question, or by one on more keys.
 		q.Wait = 0
-		if a := ask(q, client.Incomplete); a.UnlistedUpper == nil && (familiar || q.Depth == 0 && q.Since.IsZero()) {
+		if a := ask(q, client.Incomplete); a.UnlistedUpper == nil && (familiar || q.Depth == 0 && !q.ByPath && q.Since.IsZero()) {
 			t.Errorf("%+v is unbounded", q)
 		}
 	}

@@ -135,7 +135,7 @@ func (r *run) view(rng *rand.Rand) client.Question {
 	return q
 }
 
-// narrow gives one question in six a filter, one in six a depth, and one in twelve both.
+// narrow gives one question in six a filter, one in six a depth, and one in twelve both. One in eight is by path.
 func narrow(rng *rand.Rand, q *client.Question) {
 	texts := func(from ...string) (some []string) {
 		for range oneOf(rng, 0, 0, 1, 1, 2, 3) {
@@ -147,6 +147,10 @@ func narrow(rng *rand.Rand, q *client.Question) {
 	if 2 <= kind && kind < 5 {
 		q.Prefix = oneOf(rng, q.Prefix, q.Prefix, "", "/own", "/tree/", "/tree/a", "/tree/a/")
 		q.Depth = oneOf(rng, 1, 1, 2, 2, 3, 4, 16)
+	}
+	q.ByPath = rng.IntN(8) == 0
+	if q.ByPath {
+		q.Prefix = oneOf(rng, q.Prefix, "", "/tree/", "/tree/", "/tree/a", "/tree/1.mp4?")
 	}
 	if kind < 3 {
 		// Filters look at the whole key, so some texts start within the prefix.

@@ -257,6 +257,9 @@ func (j *judge) items(q client.Question, spans []span, counter int) map[string]u
 
 // itemOf returns the item that a key counts for, if the question is about that key.
 func itemOf(q client.Question, key string) (item string, selected bool) {
+	if q.ByPath {
+		key, _, _ = strings.Cut(key, "?")
+	}
 	in := func(text string) bool { return strings.Contains(key, text) }
 	rest, selected := strings.CutPrefix(key, q.Prefix)
 	if !selected || slices.ContainsFunc(q.Exclude, in) || slices.ContainsFunc(q.Contains, func(text string) bool { return !in(text) }) {

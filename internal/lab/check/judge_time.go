@@ -158,14 +158,14 @@ func (j *judge) memory(branch int, readings []*reading) {
 	var witnesses []*reading
 	for _, r := range readings {
 		q, asked := r.Question, node{coordinatorPart, r.Coordinator}
-		if !r.missing && remembering(r.Exchange) && q.Prefix == "" && !filtered(q) && q.Depth == 0 && q.Where == nil && q.K <= 100 && !j.troubled(asked, r.oldest(), r.Received.Add(2*markDelay)) {
+		if !r.missing && remembering(r.Exchange) && q.Prefix == "" && !filtered(q) && q.Depth == 0 && !q.ByPath && q.Where == nil && q.K <= 100 && !j.troubled(asked, r.oldest(), r.Received.Add(2*markDelay)) {
 			witnesses = append(witnesses, r)
 		}
 	}
 	name := j.Branches[branch]
 	for i, x := range j.Exchanges {
 		// Only sums bound groups, and those of the other counters may be beyond the scale.
-		if !remembering(x) || x.Question.Depth > 0 && x.Question.By != "requests" || !x.lacks(name) {
+		if !remembering(x) || (x.Question.Depth > 0 || x.Question.ByPath) && x.Question.By != "requests" || !x.lacks(name) {
 			continue
 		}
 		for _, w := range slices.Backward(witnesses) {
@@ -189,7 +189,7 @@ const settleTime = time.Second
 func (j *judge) newestReports(readings []*reading) {
 	asked := func(r *reading) string {
 		q := r.Question
-		return fmt.Sprint(r.Coordinator, q.By, q.K, q.Prefix, q.Contains, q.Exclude, q.Suffix, q.Depth, q.Where, r.Answer.RosterVersion)
+		return fmt.Sprint(r.Coordinator, q.By, q.K, q.Prefix, q.Contains, q.Exclude, q.Suffix, q.Depth, q.ByPath, q.Where, r.Answer.RosterVersion)
 	}
 	witnesses := map[string][]*reading{}
 	for _, r := range readings {

@@ -90,7 +90,7 @@ type traffic struct {
 	huge   family   // near a branch's limit, so that totals pass 2^53
 	rising family   // each is unknown until it suddenly leads
 	odd    family   // awkward text
-	tree   family   // deep directories, some of which are keys too
+	tree   family   // deep directories, some of which are keys too, and keys with queries
 }
 
 var prefixes = []string{"/shared/", "/shared/1", "/own/", "/own/1", "/flat/", "/wide/", "/wide/", "/tied/", "/zero/", "/huge/", "/rising/", "/odd/", "/odd/é", "/none/", "/"}
@@ -123,6 +123,7 @@ func newTraffic(seed uint64, branches int) *traffic {
 
 func (t *traffic) addTree(dir string, depth int) {
 	t.keys = append(t.keys, dir, dir+"a", dir+"1.mp4", dir+"2.js")
+	t.keys = append(t.keys, dir+"?a", dir+"1.mp4?s=1", dir+"1.mp4?s=/2.js", dir+"3.mp4?s=1", dir+"3.mp4?s=?")
 	if depth > 0 {
 		for _, name := range []string{"a/", "ab/", "b/", "é/", "/"} {
 			t.addTree(dir+name, depth-1)

@@ -234,6 +234,7 @@ func (x *Exchange) String() string {
 	add("exclude", q.Exclude, q.Exclude != nil)
 	add("suffix", q.Suffix, q.Suffix != nil)
 	add("depth", q.Depth, q.Depth != 0)
+	add("group", "path", q.ByPath)
 	add("where", q.Where, q.Where != nil)
 	add("since", q.Since.Format(time.TimeOnly), !q.Since.IsZero())
 	add("until", q.Until.Format(time.TimeOnly), !q.Until.IsZero())

@@ -102,18 +102,24 @@ func (j Join) sum(p pair) (uint64, bool) {
 func (j Join) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 	return func(yield func(item.ID, uint64) bool) {
 		v, err := j.Cold.view()
-		if !j.ok(err) {
-			return
+		if j.ok(err) {
+			b, _ := j.split(v, threshold)
+			j.above(threshold, b, j.Cold.above(b, j.Fail), j.addCold)(yield)
 		}
-		b, _ := j.split(v, threshold)
+	}
+}
+
+// above is Above, given the other side's share b, its items above that, and a way to look up the rest.
+func (j Join) above(threshold, b uint64, cold iter.Seq[Item], addCold func([]pair) error) iter.Seq2[item.ID, uint64] {
+	return func(yield func(item.ID, uint64) bool) {
 		a := threshold - b
 		var batch []pair
 		flush := func() bool {
 			// A side that lists all it has needs no look-up.
 			if a > 0 {
-				j.addHot(batch)
+				lookUp(j.Hot, batch, func(p *pair) *uint64 { return &p.hot })
 			}
-			if b > 0 && !j.ok(j.addCold(batch)) {
+			if b > 0 && !j.ok(addCold(batch)) {
 				return false
 			}
 			for _, p := range batch {
@@ -124,7 +130,7 @@ func (j Join) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 			batch = batch[:0]
 			return true
 		}
-		for p := range pairs(j.Hot.Above(a), j.Cold.above(b, j.Fail)) {
+		for p := range pairs(j.Hot.Above(a), cold) {
 			batch = append(batch, p)
 			if len(batch) == joinItems && !flush() {
 				return
@@ -134,19 +140,20 @@ func (j Join) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 	}
 }
 
-func (j Join) addHot(batch []pair) {
+// lookUp fills in one side's part of the pairs that lack it.
+func lookUp(side Hot, batch []pair, part func(*pair) *uint64) {
 	var fps []item.Fingerprint
-	for _, p := range batch {
-		if p.hot == 0 {
+	for i, p := range batch {
+		if *part(&batch[i]) == 0 {
 			fps = append(fps, p.id.Fingerprint(item.FingerprintBits))
 		}
 	}
 	if len(fps) == 0 {
 		return
 	}
-	for id, value := range j.Hot.Under(slices.Compact(fps), item.FingerprintBits) {
+	for id, value := range side.Under(slices.Compact(fps), item.FingerprintBits) {
 		if i, found := slices.BinarySearchFunc(batch, id, func(p pair, id item.ID) int { return p.id.Compare(id) }); found {
-			batch[i].hot = value
+			*part(&batch[i]) = value
 		}
 	}
 }
@@ -200,8 +207,12 @@ func (j Join) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64]
 			flush()
 		}
 	}
+	return j.sums(pairs(j.Hot.Under(fps, bits), cold))
+}
+
+func (j Join) sums(all iter.Seq[pair]) iter.Seq2[item.ID, uint64] {
 	return func(yield func(item.ID, uint64) bool) {
-		for p := range pairs(j.Hot.Under(fps, bits), cold) {
+		for p := range all {
 			if value, ok := j.sum(p); !ok || !yield(p.id, value) {
 				return
 			}
@@ -230,15 +241,8 @@ func (j Join) Histogram() *item.Histogram {
 		kept += cold[level]
 	}
 	raise(h, &cold)
-	second, top := h.Leaving(1, 0), new(item.Histogram)
-	if _, listed := j.split(v, second.Ceiling()); listed <= j.Cold.tail.config.Head {
-		for _, value := range j.Above(second.Ceiling()) {
-			top[item.LevelOf(value)]++
-		}
-	} else if bound > second {
-		top[bound] = 2
-	}
-	raise(h, top)
+	_, listed := j.split(v, h.Leaving(1, 0).Ceiling())
+	raiseTop(h, bound, listed <= j.Cold.tail.config.Head, j.Above)
 	return h
 }
 

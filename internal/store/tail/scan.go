@@ -355,7 +355,7 @@ func (c *passCursor) sift(first int, values []uint64) error {
 	}
 	level := strings.Count(s.Prefix, "/") + s.Depth
 	var shapes []byte
-	if level <= mostSlashes {
+	if level <= mostSlashes && s.Filter.Half != item.Queried { // shapes count the slashes of queries too
 		block := c.columnBlock(c.Counters, first/c.chunkKeys())
 		b, err := c.shapes(block)
 		if err != nil {

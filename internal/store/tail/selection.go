@@ -14,7 +14,7 @@ import (
 
 // Reasons why a selection has no answer.
 var (
-	ErrTooManyGroups = errors.New("the selection has over a million groups; give a longer prefix or a smaller depth")
+	ErrTooManyGroups = errors.New("the selection has over a million groups, or paths with a query; give a longer prefix or a smaller depth")
 	ErrGroupOverflow = errors.New("a group's total at the branch reaches 2^50; give a greater depth or a shorter window")
 )
 
