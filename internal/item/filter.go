@@ -120,8 +120,8 @@ func (m *Matcher) Keeps(key []byte) bool {
 	return len(key) >= len(m.prefix) && string(key[:len(m.prefix)]) == m.prefix && m.passes(key)
 }
 
-func (m *Matcher) passes(text []byte) bool {
-	return (m.suffix == nil || m.hasSuffix(text)) && m.finder.in(text) == m.wanted
+func (m *Matcher) passes(key []byte) bool {
+	return (m.suffix == nil || m.hasSuffix(key)) && m.finder.in(key) == m.wanted
 }
 
 // mayEnd returns the suffixes that agree with a key's last bytes.

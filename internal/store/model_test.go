@@ -214,6 +214,7 @@ func (m *model) sums(sel item.Selection, since, until uint64) map[string]uint64 
 
 // checkTable compares every method of a table with the sums that it should hold.
 func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
+	guessed := table.halves != nil && table.Sampled() // its first list makes the histograms of its halves
 	var all []valued
 	var levels item.Histogram
 	var total float64
@@ -279,7 +280,7 @@ func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
 		if err := table.Err(); err != nil {
 			return err
 		}
-		return cmp.Or(checkRests(dirs, rests, placed, sums), checkGuides(table, &levels, total), table.Err())
+		return cmp.Or(checkRests(dirs, rests, placed, sums), checkGuides(table, &levels, total, guessed), table.Err())
 	}
 	if !slices.Equal(placed, all) || rests != nil {
 		return fmt.Errorf("ByDirectory(%q) has %d items, want %d, or some are misplaced (%v)", dirs, len(placed), len(all), table.Err())
@@ -314,12 +315,13 @@ func checkRests(dirs item.Directories, rests []item.Rest, placed []valued, sums 
 }
 
 // checkGuides checks the histogram and the total of a table with a tail. Only a filter's may rest on a sample.
-func checkGuides(table *Table, levels *item.Histogram, total float64) error {
+func checkGuides(table *Table, levels *item.Histogram, total float64, guessed bool) error {
 	sampled := table.Sampled() // first, since making the histogram may read every key
 	h, filtered := table.Histogram(), table.halves != nil || table.tally.keys.filter != item.Filter{} && table.tally.depth == 0
 	if sampled && !filtered || !sampled && table.Total() != total {
 		return fmt.Errorf("the total is %v, want %v (sampled: %v)", table.Total(), total, sampled)
 	}
+	sampled = sampled || guessed
 	for level := range item.Level(item.Levels) {
 		if got, want := h.Above(level), levels.Above(level); got < min(want, 2) || got > max(want, 2) && !sampled {
 			return fmt.Errorf("the histogram has %d items above level %d, and there are %d", got, level, want)

@@ -123,8 +123,8 @@ func (t *Table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint6
 // ByDirectory calls each with every item's part in memory, in no order, and with the place of its key's directory.
 // It returns bounds on the tail's part of each directory, or nil if there is none.
 func (t *Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) []item.Rest {
-	if t.halves != nil { // outlines are of keys, so a loose bound will do
-		return slices.Repeat([]item.Rest{{Most: t.Histogram().Leaving(0, 0).Ceiling(), Sum: item.MaxValue}}, len(dirs))
+	if t.halves != nil { // outlines are of keys, so nobody needs a tighter bound
+		return slices.Repeat([]item.Rest{{Most: item.MaxValue, Sum: item.MaxValue}}, len(dirs))
 	}
 	t.hotByDirectory(dirs, each)
 	if !t.joined() {
