@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -239,4 +240,53 @@ func (hungHandler) Enabled(context.Context, slog.Level) bool { return true }
 func (h hungHandler) Handle(context.Context, slog.Record) error {
 	<-h.released
 	return nil
+}
+
+// A slowStore takes a while over each call, half before it is applied and half after.
+type slowStore struct {
+	Store
+	half time.Duration
+}
+
+func (s slowStore) Read(ctx context.Context, prefixes ...string) (records, error) {
+	time.Sleep(s.half)
+	defer time.Sleep(s.half)
+	return s.Store.Read(ctx, prefixes...)
+}
+
+func (s slowStore) Commit(ctx context.Context, txn fleetstate.Txn) (bool, error) {
+	time.Sleep(s.half)
+	defer time.Sleep(s.half)
+	return s.Store.Commit(ctx, txn)
+}
+
+// A coordinator that writes without a pause wins every race, since the loser of one must read before it tries again.
+func TestMarksThatABusierCoordinatorHasStoredNeedNoWrite(t *testing.T) {
+	for seen, want := range map[string]string{"b1": "exact", "b2": "unverified"} {
+		synctest.Test(t, func(t *testing.T) {
+			etcd := newMemoryStore()
+			slow := slowStore{etcd, 400 * time.Millisecond}
+			busy := started(t, newMemoryStore(), slow)
+			setRosters(t, busy, "b1")
+			quiet := started(t, newMemoryStore(), slow)
+			var writing sync.WaitGroup
+			defer time.Sleep(time.Minute) // a write outlives the answer that gave up on it
+			defer writing.Wait()
+			writing.Go(func() {
+				for batch := range uint64(40) {
+					busy.RaiseBy(seen, "s1", Mark{Progress: Progress{"s1": batch + 1}})
+					quiet.RaiseBy("b1", "s1", Mark{Progress: Progress{"s1": batch + 1}})
+					if err := busy.Save(t.Context()); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+			time.Sleep(time.Second)
+			wantAnswer(t, "while the other sees only "+seen, ask(t, quiet, "s1", 9), want)
+			stored := started(t, newMemoryStore(), etcd).Mark("b1").Progress["s1"]
+			if stored >= 9 != (want == "exact") {
+				t.Errorf("after an answer that was %s, the store has batch %d of 9", want, stored)
+			}
+		})
+	}
 }

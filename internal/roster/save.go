@@ -56,8 +56,10 @@ func (l *Ledger) flush(ctx context.Context, changes uint64) (rest time.Duration,
 
 // writeMarks stores the marks, on the condition that the store still has the revocations that they
 // were checked against, and the marks that they were merged with. If not, it reads those and tries again.
+// A busier coordinator can win each time, but then soon stores all that the first try had, which does as well.
 // An outdated store may lack revocations, so it is only given back the marks that it once had. The caller has the turn.
 func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, _ error) {
+	var first *attempt
 	for {
 		changes, outdated := l.marks.changes.Load(), l.view.Load().outdated != nil
 		packed, count := l.marks.pack(l.saved.Load(), outdated)
@@ -71,8 +73,16 @@ func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, _ error) {
 			}
 			return max(min(time.Duration(count)*restPerMark, maxRest), time.Duration(size)*restPerByte), nil
 		}
+		if first == nil && !outdated {
+			first = l.marks.lastAttempt(changes)
+		}
 		if err := l.sync(ctx); err != nil {
 			return 0, err
+		}
+		if first != nil && l.view.Load().outdated == nil && first.isIn(l.storedMarks) {
+			l.marks.noteOvertaken(first.changes)
+			l.saved.Store(first.changes)
+			return min(time.Duration(count)*restPerMark, maxRest), nil
 		}
 	}
 }
