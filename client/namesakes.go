@@ -37,6 +37,8 @@ type Namesakes struct {
 	// Imported has what imports have counted. Importing means that one is unfinished, and that the name has no Producers yet.
 	Imported  []ImportedFile `json:"imported,omitempty"`
 	Importing bool           `json:"importing,omitempty"`
+	// Params are the fleet's, as the branch has last heard them.
+	Params Params `json:"params,omitzero"`
 }
 
 // NamesakesHeader has what Seen returned when a shipper last found that it may go on. If the namesakes' batches

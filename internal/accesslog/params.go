@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// checkParams says what is wrong with the rules for a query's parameters.
-func (r Rules) checkParams() error {
+// CheckParams says what is wrong with the rules for a query's parameters.
+func (r Rules) CheckParams() error {
 	if len(r.DropParams) > 0 && len(r.KeepParams) > 0 || r.DropQuery && len(r.DropParams)+len(r.KeepParams) > 0 {
 		return errors.New("give only one of --drop-query, --drop-param and --keep-param")
 	}
@@ -18,6 +18,19 @@ func (r Rules) checkParams() error {
 		}
 	}
 	return nil
+}
+
+// OrParams returns the rules with the fleet's parameters, unless they say themselves what to keep of a query.
+func (r Rules) OrParams(drop, keep []string) Rules {
+	if !r.DropQuery && len(r.DropParams)+len(r.KeepParams) == 0 {
+		r.DropParams, r.KeepParams = drop, keep
+	}
+	return r
+}
+
+// UseParams has the next lines trimmed as other rules say.
+func (p *Parser) UseParams(r Rules) {
+	p.rules.DropParams, p.rules.KeepParams = r.DropParams, r.KeepParams
 }
 
 // withParams returns a key with just the parameters that the rules keep, in their own order. With none it has no question mark.

@@ -85,7 +85,7 @@ func NewParser(r Rules) (*Parser, error) {
 	if n := len(r.Counters); n == 0 || n > item.MaxCounters {
 		return nil, fmt.Errorf("name 1 to %d counters, not %d", item.MaxCounters, n)
 	}
-	if err := r.checkParams(); err != nil {
+	if err := r.CheckParams(); err != nil {
 		return nil, err
 	}
 	p := &Parser{rules: r, values: make([]uint64, len(r.Counters))}

@@ -68,6 +68,7 @@ type Node struct {
 	feeds    *feeds
 	shippers *shippers
 	witness  *witness
+	settings *settings
 	reporter *report.Reporter
 	http     *httpapi.Server
 	// intake is the bytes of the bodies in progress.
@@ -136,6 +137,7 @@ func Open(config Config) (_ *Node, err error) {
 	n.feeds.presume(n.store)
 	n.feeds.pass(n.store)
 	n.witness = openWitness(config.Dir, config.Identity.JoinStamp(), n.log)
+	n.settings = openSettings(config.Dir, config.Coordinators, n.log)
 	n.hello.Place = placeOf(config.Dir, secret)
 	n.shippers = awaitShippers(n.feeds.list())
 	n.registerMetrics()
@@ -189,11 +191,12 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return link.Dial(linked, link.DialConfig{
 			Identity: n.config.Identity, Coordinators: n.config.Coordinators, TrafficFile: filepath.Join(n.config.Dir, "traffic"),
+			Learned: n.settings.learned, LearnedChanged: n.settings.changed,
 			NewHandler: n.newSession, Witness: n.witness, Logger: n.log, Registerer: n.config.Registry,
 		})
 	})
 	group.Go(func() error {
-		enrol.KeepRenewed(ctx, n.config.Identity, n.config.Coordinators, n.log)
+		enrol.KeepRenewed(ctx, n.config.Identity, n.settings.coordinators, n.log)
 		return nil
 	})
 	group.Go(func() error {

@@ -44,7 +44,9 @@ func (n *Node) addRoutes() {
 	s.Handle("GET /v1/branches", httpapi.Ask, n.plain(n.listing(n.serveBranches)))
 	s.Handle("GET /v1/questions", httpapi.Ask, n.plain(n.serveQuestions))
 	s.Handle("GET /v1/roster", httpapi.Ask, n.current(n.listing(n.serveRoster)))
+	s.Handle("GET /v1/settings", httpapi.Ask, n.current(n.serveSettings))
 
+	s.Handle("PUT /v1/settings", httpapi.Admin, n.current(n.changeSettings))
 	s.Handle("PUT /v1/roster", httpapi.Admin, httpapi.FewAtOnce(n.changeRoster))
 	s.Handle("GET /v1/fleet/backup", httpapi.Admin, n.current(n.serveBackup))
 	s.Handle("GET /v1/roster/accept", httpapi.Admin, n.plain(n.acceptRoster))

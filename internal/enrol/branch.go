@@ -77,7 +77,7 @@ func Join(ctx context.Context, in Invitation, coordinators []string, path string
 }
 
 // KeepRenewed renews a branch's certificate until ctx ends: when half of its life has passed, when it is dated in the future, and when the fleet has a new authority.
-func KeepRenewed(ctx context.Context, identity *pki.Identity, coordinators []string, log *slog.Logger) {
+func KeepRenewed(ctx context.Context, identity *pki.Identity, coordinators func() []string, log *slog.Logger) {
 	r := renewer{identity: identity, coordinators: coordinators, log: log, complaints: map[string]string{}}
 	for {
 		select {
@@ -95,7 +95,7 @@ func KeepRenewed(ctx context.Context, identity *pki.Identity, coordinators []str
 
 type renewer struct {
 	identity     *pki.Identity
-	coordinators []string
+	coordinators func() []string
 	log          *slog.Logger
 	// earliest is the time before which it does not try again. failing is when the present failures began, or zero.
 	earliest, failing time.Time
@@ -128,8 +128,9 @@ func (r *renewer) lifeLeft() time.Duration {
 func (r *renewer) try(ctx context.Context, rotated bool) {
 	old := r.identity.Certificate()
 	send := senderAfter(r.failures, r.identity)
-	for _, i := range rand.Perm(len(r.coordinators)) {
-		addr := r.coordinators[i]
+	coordinators := r.coordinators()
+	for _, i := range rand.Perm(len(coordinators)) {
+		addr := coordinators[i]
 		_, err := apply(ctx, addr, send, r.identity.Renewal(), request{})
 		if err != nil {
 			if ctx.Err() == nil && r.complaints[addr] != err.Error() {

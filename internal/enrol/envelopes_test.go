@@ -75,7 +75,7 @@ func pastStranger(t *testing.T, within time.Duration, apply func(ctx context.Con
 func TestARenewalGetsPastAStrangerWhoSpoilsPlainOnes(t *testing.T) {
 	tier.Slow(t)
 	pastStranger(t, time.Minute, func(ctx context.Context, authority *pki.Authority, addr string) {
-		enrol.KeepRenewed(ctx, must(pki.Load(must(authority.Issue("b0", brief)))), []string{addr}, slog.New(slog.DiscardHandler))
+		enrol.KeepRenewed(ctx, must(pki.Load(must(authority.Issue("b0", brief)))), func() []string { return []string{addr} }, slog.New(slog.DiscardHandler))
 	})
 }
 

@@ -9,6 +9,7 @@ package fleet
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"sync"
 	"time"
@@ -150,10 +151,16 @@ func (s *session) dueStamp() []byte {
 }
 
 // tellStamp adds to a request which stamp the branch is known to keep, and any that replaces it.
+// Each change of the settings is stamped, so those go with a stamp, and with the hello.
 func (s *session) tellStamp(request *wire.Request) *wire.Request {
 	request.KnownStamp = s.stamp.id
 	if ours := s.dueStamp(); ours != nil {
 		request.Stamp = s.branch.fleet.seal(ours)
+	}
+	if request.Stamp != nil || request.GetHello() != nil {
+		if settings := s.branch.fleet.ledger.Settings(); settings.Version != 0 {
+			request.Settings, _ = json.Marshal(settings) // strings cannot fail
+		}
 	}
 	return request
 }

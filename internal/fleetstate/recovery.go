@@ -115,10 +115,14 @@ func (s *State) changesLost(e Evidence) uint64 {
 }
 
 // takeJoinsAndRevocations adds those of other to a state that is being made, and reports whether any was new. It opens no invitation.
+// It takes newer settings too, since branches keep those.
 func (s *State) takeJoinsAndRevocations(other *State, now time.Time) (changed bool) {
 	if revocations := maps.Clone(other.Revocations); revocations != nil {
 		maps.Copy(revocations, s.Revocations)
 		s.Revocations, changed = revocations, len(revocations) > len(s.Revocations)
+	}
+	if other.Settings.Version > s.Settings.Version {
+		s.Settings, changed = other.Settings, true
 	}
 	invitations := map[string]Invitation{}
 	maps.Copy(invitations, s.Invitations)

@@ -18,7 +18,8 @@ import (
 const HeadKey = "head"
 
 const (
-	rosterKey = "roster"
+	rosterKey   = "roster"
+	settingsKey = "settings"
 	// Revocations and invitations are spread over Shards records each, since etcd limits a record's size.
 	revocationsKey = "revocations"
 	invitationsKey = "invitations"
@@ -28,7 +29,7 @@ const (
 )
 
 // Prefixes covers the keys that Decode reads.
-var Prefixes = []string{HeadKey, rosterKey, revocationsKey, invitationsKey, eraKey, seatsKey}
+var Prefixes = []string{HeadKey, rosterKey, settingsKey, revocationsKey, invitationsKey, eraKey, seatsKey}
 
 // Shards is how many records a map is spread over.
 const Shards = 64
@@ -51,6 +52,7 @@ type State struct {
 	// Revocations is by serial number, and Invitations by branch.
 	Revocations map[string]client.Revocation
 	Invitations map[string]Invitation
+	Settings    client.Settings
 
 	// ids has the id of each change, also of those that a recovery has kept: len(ids) = Stamp.Number.
 	ids  []uint64
@@ -107,6 +109,8 @@ func Decode(records Records, now time.Time) (*State, error) {
 		switch kind, _, _ := strings.Cut(key, "/"); {
 		case key == HeadKey:
 			into = &s.Head
+		case key == settingsKey:
+			into = &s.Settings
 		case key == pastKey:
 			into = &s.past
 		case key == rosterKey, kind == revocationsKey, kind == invitationsKey:
@@ -162,6 +166,9 @@ func (s *State) since(old *State) Records {
 	}
 	for n, shard := range changedShards(old.Invitations, s.Invitations, Invitation.equal) {
 		records[fmt.Sprintf("%s/%02d", invitationsKey, n)] = encode(record{Invitations: shard})
+	}
+	if s.Settings.Version != old.Settings.Version {
+		records[settingsKey] = encode(s.Settings)
 	}
 	stored := len(old.ids)
 	if old.head == nil {

@@ -412,6 +412,27 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/settings:
+    get:
+      tags: [coordinator]
+      operationId: settings
+      summary: What is set once for all branches
+      description: Needs `ask`.
+      responses:
+        "200": {description: The settings in force., content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [coordinator]
+      operationId: setSettings
+      summary: Replace the settings
+      description: Needs `admin`. A change whose `version` is not the one in force is 412. They may have 1,024 bytes.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
+      responses:
+        "200": {description: The settings are stored., content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/revocations:
     get:
       tags: [coordinator]
@@ -579,6 +600,7 @@ paths:
                   hour_seconds: {type: integer, description: "The length of the fleet's hour."}
                   imported: {type: array, items: {type: object}, description: "How far imports have counted each file."}
                   importing: {type: boolean, description: "An import is unfinished, and the name has no namesakes yet."}
+                  params: {type: object, description: "The fleet's drop_params or keep_params, as the branch has last heard them."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/feeds/{name}:
@@ -1189,6 +1211,14 @@ components:
         serial: {type: string, description: That of the identity that last joined under this name.}
         text: {type: string, description: The secret for `treetop join`. It is given only when the invitation is made.}
         port: {type: string, description: The coordinator's UDP port. It comes with `text`.}
+
+    Settings:
+      type: object
+      properties:
+        version: {type: integer, format: int64, description: 0 before the first change.}
+        coordinators: {type: array, maxItems: 8, items: {type: string}, description: "Addresses that every branch dials besides its own, as HOST:PORT."}
+        drop_params: {type: array, items: {type: string}, description: "Parameters that shippers take out of each key's query, such as `token` or `utm_*`."}
+        keep_params: {type: array, items: {type: string}, description: The only ones that they leave in it.}
 
     Revocation:
       type: object

@@ -294,6 +294,8 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.call("coordinator", "POST", "/v1/invitations", "application/json", `{"branch": "stranger", "expires_in": "1h"}`, 200)
 	a.get("coordinator", "/v1/invitations", 200)
 	a.get("coordinator", "/v1/fleet/backup", 200)
+	a.call("coordinator", "PUT", "/v1/settings", "application/json", `{"drop_params": ["token"]}`, 200)
+	a.get("coordinator", "/v1/settings", 200)
 	a.get("coordinator", "/v1/revocations", 200)
 	a.call("coordinator", "POST", "/v1/revocations", "application/json", `{"serial": "abc123"}`, 404)
 	a.call("coordinator", "POST", "/v1/revocations", "application/json", `{"serial": "abc123", "reason": "a test", "force": true}`, 200)

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +47,9 @@ type DialConfig struct {
 	Identity *pki.Identity
 	// Coordinators are UDP addresses, as HOST:PORT.
 	Coordinators []string
+	// Learned, if set, returns more of them. It is called again whenever LearnedChanged has a value.
+	Learned        func() []string
+	LearnedChanged <-chan struct{}
 	// NewHandler is called once for each connection.
 	NewHandler func() Handler
 	// TrafficFile, if set, is the path of a small file in which the branch notes what its link has lately carried, so that restarts keep to the share.
@@ -115,6 +119,9 @@ func dial(ctx context.Context, openSocket func() (net.PacketConn, error), config
 	for _, addr := range config.Coordinators {
 		d.running.Go(func() { d.maintain(ctx, addr) })
 	}
+	if config.Learned != nil {
+		d.followLearned(ctx)
+	}
 	<-ctx.Done()
 	d.running.Wait()
 	return nil
@@ -152,7 +159,7 @@ func (t *target) closeSocket() {
 
 // maintain keeps a connection to one coordinator. It makes a new one before it lets go of the old.
 func (d *dialer) maintain(ctx context.Context, addr string) {
-	log, t := d.config.Logger.With("coordinator", addr), &target{dialer: d, addr: addr, first: addr == d.config.Coordinators[0]}
+	log, t := d.config.Logger.With("coordinator", addr), &target{dialer: d, addr: addr, first: slices.Index(d.config.Coordinators, addr) == 0}
 	defer t.closeSocket()
 	var current *server
 	// renewal means that current was made while an earlier connection to this address was still open.

@@ -65,6 +65,7 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 	if config.Rules.Counters == nil {
 		config.Rules.Counters = slices.DeleteFunc(branch.Counters, func(name string) bool { return !accesslog.IsMeasure(name) })
 	}
+	config.Rules = config.Rules.OrParams(branch.Params.DropParams, branch.Params.KeepParams)
 	files, err := survey(ctx, config.Paths, config.Rules)
 	if err != nil {
 		return Progress{}, err
@@ -151,7 +152,7 @@ func (im *importer) run(ctx context.Context, files []*file) error {
 	return im.Client.RetireFeed(ctx, im.name)
 }
 
-var errChanged = errors.New("an import of these files has been made with other contents or other flags")
+var errChanged = errors.New("an import of these files has been made with other contents or other flags, or under other settings of the fleet")
 
 func (im *importer) open() {
 	im.batch, im.newest, im.partial, im.gaps = client.NewLogBatch(im.hour, im.Rules.Counters...), 0, nil, 0

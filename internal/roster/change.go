@@ -86,3 +86,12 @@ func (l *Ledger) Redeem(ctx context.Context, branch string, hash []byte, serial 
 		return v.state.Redeem(branch, hash, serial, time.Now(), rand.Uint64)
 	})
 }
+
+// Settings returns the newest of those that branches are told.
+func (l *Ledger) Settings() client.Settings { return l.state().Settings }
+
+// SetSettings replaces them, and returns those in force.
+func (l *Ledger) SetSettings(ctx context.Context, to client.Settings) (client.Settings, error) {
+	err := l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.SetSettings(to, time.Now(), rand.Uint64) })
+	return l.Settings(), err
+}

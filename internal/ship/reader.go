@@ -229,7 +229,7 @@ func (r *reader) follow() (chunk, error) {
 	f := r.follower
 	c, err := f.readChecked(r.daemonFinder())
 	r.at.Followed, r.at.Yielded = f.position(), false
-	r.cut(c, f.Rules.Counters)
+	r.cut(c, f.Rules)
 	if err == nil && !c.more && spool.Is(r.Log) {
 		if f.live() == nil {
 			r.at.Skip = r.at.LastLine // the cache may have written to both
@@ -270,13 +270,15 @@ func (r *reader) readSpool() (chunk, error) {
 		}
 	}
 	r.at.Spool = read.Next
-	r.cut(c, r.Rules.Counters)
+	r.cut(c, r.Rules)
 	return c, nil
 }
 
 // cut makes a chunk's batches pending. Gaps go first, so that no answer has what follows one without it.
-func (r *reader) cut(c chunk, counters []string) {
-	hour := time.Duration(r.outbox.current().HourSeconds) * time.Second
+func (r *reader) cut(c chunk, rules accesslog.Rules) {
+	heard, counters := r.outbox.current(), rules.Counters
+	hour := time.Duration(heard.HourSeconds) * time.Second
+	r.parser.UseParams(rules.OrParams(heard.Params.DropParams, heard.Params.KeepParams))
 	lines := cutter{counters: counters, lastLine: r.at.LastLine, newest: r.newest, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...) }}
 	for record := range r.parser.Records(c.lines) {
 		// A line of the spool that was never whole was never promised.

@@ -133,8 +133,8 @@ func (s *sender) ask(ctx context.Context) (client.Namesakes, error) {
 	if branch.Importing {
 		return branch, errImporting
 	}
-	if branch.HourSeconds != s.outbox.current().HourSeconds {
-		err = s.outbox.update(func(next *sending) { next.HourSeconds = branch.HourSeconds })
+	if had := s.outbox.current(); branch.HourSeconds != had.HourSeconds || !branch.Params.Equal(had.Params) {
+		err = s.outbox.update(func(next *sending) { next.HourSeconds, next.Params = branch.HourSeconds, branch.Params })
 	}
 	return branch, err
 }

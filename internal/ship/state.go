@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/spool"
 )
 
@@ -59,6 +60,8 @@ type sending struct {
 	Counters []countersFrom `json:"counters,omitzero"`
 	// HourSeconds is the fleet's hour, as last heard.
 	HourSeconds int64 `json:"hour_seconds,omitzero"`
+	// Params are the fleet's too.
+	Params client.Params `json:"params,omitzero"`
 }
 
 type countersFrom struct {

@@ -180,7 +180,9 @@ type Request struct {
 	// A sealed stamp of the roster and revocations. The branch keeps it only in place of known_stamp.
 	Stamp []byte `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The id of the last Owed on this connection that the coordinator has added to its mark, or 0.
-	KnownOwed     uint64 `protobuf:"varint,16,opt,name=known_owed,json=knownOwed,proto3" json:"known_owed,omitempty"`
+	KnownOwed uint64 `protobuf:"varint,16,opt,name=known_owed,json=knownOwed,proto3" json:"known_owed,omitempty"`
+	// The fleet's settings, as the JSON of GET /v1/settings. They come with the hello and with each stamp.
+	Settings      []byte `protobuf:"bytes,125,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +323,13 @@ func (x *Request) GetKnownOwed() uint64 {
 		return x.KnownOwed
 	}
 	return 0
+}
+
+func (x *Request) GetSettings() []byte {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 type isRequest_Body interface {
@@ -1610,7 +1619,7 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\x9a\x04\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\xb6\x04\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12)\n" +
 	"\x10known_generation\x18\b \x01(\x04R\x0fknownGeneration\x12%\n" +
@@ -1630,7 +1639,8 @@ const file_session_proto_rawDesc = "" +
 	"knownStamp\x12\x14\n" +
 	"\x05stamp\x18\r \x01(\fR\x05stamp\x12\x1d\n" +
 	"\n" +
-	"known_owed\x18\x10 \x01(\x04R\tknownOwedB\x06\n" +
+	"known_owed\x18\x10 \x01(\x04R\tknownOwed\x12\x1a\n" +
+	"\bsettings\x18} \x01(\fR\bsettingsB\x06\n" +
 	"\x04bodyJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"N\n" +
 	"\x06Clocks\x12#\n" +
 	"\ruptime_millis\x18\x01 \x01(\x03R\fuptimeMillis\x12\x1f\n" +

@@ -18,3 +18,5 @@
 | [311](311-a-report-names-its-sender.md) | A report stands only while its sender is not revoked. | |
 | [312](312-compacting-etcd.md) | Compacting etcd by bytes written, and when it is full. | |
 | [409](409-an-overtaken-question.md) | A question that a recovery or a revocation overtakes gets 503, and is not begun again. | |
+| [700](700-marks-that-another-has-stored.md) | Marks that another coordinator has stored need no write. | |
+| [701](701-settings-ride-with-the-stamp.md) | Settings for the whole fleet go with the hello and the stamp. | |

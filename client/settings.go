@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+)
+
+// Settings are made once at headquarters, and reach every branch over its link.
+type Settings struct {
+	// Version rises with each change, and is 0 before the first. A change must name the version that it was made from.
+	Version int64 `json:"version"`
+	// Coordinators are dialled by every branch, besides those of its own flags. Each is HOST:PORT.
+	Coordinators []string `json:"coordinators,omitempty"`
+	Params
+}
+
+// Params trim the query of each key that a log gives, unless its shipper has such a flag of its own.
+// A name that ends in * is the start of one. At most one list may have entries.
+type Params struct {
+	DropParams []string `json:"drop_params,omitempty"`
+	KeepParams []string `json:"keep_params,omitempty"`
+}
+
+// Equal reports whether both have the same names, in the same order.
+func (p Params) Equal(other Params) bool {
+	return slices.Equal(p.DropParams, other.DropParams) && slices.Equal(p.KeepParams, other.KeepParams)
+}
+
+// Settings returns those in force.
+func (c *Client) Settings(ctx context.Context) (*Settings, error) {
+	return decode[Settings](c.offer(ctx, http.MethodGet, "/v1/settings", nil, nil))
+}
+
+// SetSettings replaces them all, and returns them with their new version. It needs the right to administer.
+func (c *Client) SetSettings(ctx context.Context, settings Settings) (*Settings, error) {
+	body, _ := json.Marshal(settings) // strings cannot fail
+	return decode[Settings](c.offer(ctx, http.MethodPut, "/v1/settings", http.Header{"Content-Type": {"application/json"}}, body))
+}

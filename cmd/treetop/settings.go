@@ -1,0 +1,75 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/display"
+)
+
+func newSettingsCommand() *cobra.Command {
+	server := serverFlags{patience: time.Minute}
+	cmd := &cobra.Command{
+		Use:   "settings [NAME=VALUES...]",
+		Short: "Show or change what is set once for all branches",
+		Long: `Show or change what is set once for all branches. A branch hears of a change at once, or when it
+next connects, and keeps it on its disk. NAME= with no values clears a setting.
+
+  coordinators  addresses that every branch dials, besides those of its own --coordinator
+  drop-param    parameters that shippers and imports take out of each key's query from now on
+  keep-param    the only parameters that they leave in it
+
+A shipper's own --drop-query, --drop-param or --keep-param comes before the fleet's.`,
+		Example: `  treetop settings coordinators=hq1.example:7070,hq2.example:7070
+  treetop settings 'drop-param=token,sig,utm_*'`,
+		Args: cobra.ArbitraryArgs,
+		RunE: func(cmd *cobra.Command, changes []string) error {
+			if err := changeSettings(&client.Settings{}, changes); err != nil {
+				return usageError{err}
+			}
+			c, err := server.connect()
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			settings, err := c.Settings(cmd.Context())
+			if err == nil && len(changes) > 0 {
+				_ = changeSettings(settings, changes) // they were checked above
+				settings, err = c.SetSettings(cmd.Context(), *settings)
+			}
+			for i := 0; i < len(settingNames) && err == nil; i++ {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s=%s\n", settingNames[i], display.Safe(strings.Join(*fleetSetting(settings, settingNames[i]), ",")))
+			}
+			return err
+		},
+	}
+	server.register(cmd, defaultCoordinator)
+	return cmd
+}
+
+var settingNames = []string{"coordinators", "drop-param", "keep-param"}
+
+// fleetSetting returns the list that has a name, or nil.
+func fleetSetting(s *client.Settings, name string) *[]string {
+	return map[string]*[]string{"coordinators": &s.Coordinators, "drop-param": &s.DropParams, "keep-param": &s.KeepParams}[name]
+}
+
+func changeSettings(s *client.Settings, changes []string) error {
+	changed := map[string]bool{}
+	for _, change := range changes {
+		name, values, ok := strings.Cut(change, "=")
+		list := fleetSetting(s, name)
+		if !ok || list == nil {
+			return fmt.Errorf("a change is NAME=VALUES, where NAME is one of %s, and not %q", strings.Join(settingNames, ", "), change)
+		} else if changed[name] {
+			return fmt.Errorf("give %s once, with commas between its values", name)
+		}
+		*list, changed[name] = strings.FieldsFunc(values, func(r rune) bool { return r == ',' || unicode.IsSpace(r) }), true
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package coordinator
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/fleetstate"
+	"github.com/fernway/treetop/internal/httpapi"
+)
+
+const (
+	// The settings cross a branch's link with each hello and each stamp.
+	maxSettingsBytes = 1024
+	// Each address that does not answer costs every branch a dial now and then.
+	maxCoordinators = 8
+)
+
+var hostName = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*\.?$`)
+
+func (n *Node) serveSettings(w http.ResponseWriter, _ *http.Request) error {
+	return httpapi.WriteJSON(w, n.ledger.Settings())
+}
+
+func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
+	var settings client.Settings
+	if err := readJSON(r, &settings); err != nil {
+		return err
+	}
+	if err := checkSettings(settings); err != nil {
+		return httpapi.Problemf(http.StatusBadRequest, "nothing was stored: %v", err)
+	}
+	settings, err := n.ledger.SetSettings(r.Context(), settings)
+	if errors.Is(err, fleetstate.ErrStaleSettings) {
+		return httpapi.Problemf(http.StatusPreconditionFailed, "%v; nothing was stored: make the change again, with the version that GET /v1/settings gives", err)
+	} else if err != nil {
+		return n.unsaved(err)
+	}
+	n.http.Audit("settings", "who", n.http.Caller(r), "version", settings.Version,
+		"coordinators", settings.Coordinators, "drop_params", settings.DropParams, "keep_params", settings.KeepParams)
+	n.publish(r.Context())
+	return httpapi.WriteJSON(w, settings)
+}
+
+func checkSettings(settings client.Settings) error {
+	text, _ := json.Marshal(settings) // strings cannot fail
+	if len(text) > maxSettingsBytes || len(settings.Coordinators) > maxCoordinators {
+		return fmt.Errorf("the settings may have %d bytes and %d coordinators, not %d and %d", maxSettingsBytes, maxCoordinators, len(text), len(settings.Coordinators))
+	}
+	for i, addr := range settings.Coordinators {
+		if !isDialable(addr) {
+			return fmt.Errorf("a coordinator's address must be the HOST:PORT at which branches reach it, not %q", addr)
+		} else if slices.Contains(settings.Coordinators[:i], addr) {
+			return fmt.Errorf("the coordinator %s is named twice", addr)
+		}
+	}
+	return accesslog.Rules{DropParams: settings.DropParams, KeepParams: settings.KeepParams}.CheckParams()
+}
+
+func isDialable(addr string) bool {
+	host, port, err := net.SplitHostPort(addr)
+	if number, bad := strconv.ParseUint(port, 10, 16); err != nil || bad != nil || number == 0 {
+		return false
+	}
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return !ip.IsUnspecified()
+	}
+	return hostName.MatchString(host)
+}
