@@ -245,10 +245,16 @@ func failEachOperation(t *testing.T, memoryKeys int) {
 	t.Parallel()
 	seed := rand.Uint64() &^ 1
 	t.Logf("seed %d", seed)
-	for fatal, met := 0, true; met; fatal++ {
-		for _, killed := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) { met = failThenLosePower(t, seed, fatal, killed, memoryKeys) })
-		}
+	const parts = 8
+	for part := range parts {
+		t.Run(fmt.Sprint(part), func(t *testing.T) {
+			t.Parallel()
+			for fatal, met := part, true; met; fatal += parts {
+				for _, killed := range []bool{false, true} {
+					synctest.Test(t, func(t *testing.T) { met = failThenLosePower(t, seed, fatal, killed, memoryKeys) })
+				}
+			}
+		})
 	}
 }
 

@@ -42,7 +42,9 @@ One allowance was narrowed. Any 400 to a question with `where` had passed, so a 
 | --- | --- | --- | --- | --- |
 | `23a085f3` | 41337700 | 300 to 550 on 32 cores | 35 of 50 | 1,436 and 10,696 |
 | `7431516e`, with the mends | 41452900 | 130 to 460, mostly its own | 44 of 50 | 1,859 and 20,720 |
+| `1fa7feab`, in part | 41561300 | beside CI | all 31 scenarios, both random runs with three coordinators, and 51 of 52 cases | 525 and 7,022 |
 
+In the last, the control of `written-after-delete` was incomplete once, and the cause is not known.
 No run was repeated. None showed a lost batch, a wrong total or bound, or a crash. Two short trials of the new rules came first, with seeds 41200001 and 41200002.
 They showed that `sources` counts a branch with a written-off loss, which its description denied. The description was mended.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With etcd's calls at about a second, [the promise check](../../checks/README.md) (410) saw answers turn `unverified` with no fault at the store. Each write of marks is conditional on the last.
+With etcd's calls at about a second, [the promise check](../../checks/410-the-fourteenth-check.md) saw answers turn `unverified` with no fault at the store. Each write of marks is conditional on the last.
 Its winner can write again at once, while a loser must read first. So a coordinator that writes without a pause always wins, and another gives up after 10 s.
 
 Our first test of that passed on the old code. A loser whose marks stand still finds, after a read, that its records equal the store's, and has nothing to write.
