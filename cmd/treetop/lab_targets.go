@@ -21,7 +21,7 @@ func newLabTargetsCommand() *cobra.Command {
 		Short: "Run the cases for which Treetop has targets, and print each figure beside its target",
 		Long: `Runs each row as a phase of 'treetop lab bench', or of 'treetop lab sim' with --simulate, and ends with a table.
 It fails if an answer is wrong, but not for a missed target. The first six rows share one fleet, which the flags
-describe, and the last two share another. The default is every row that can run, but for those two:
+describe, and the last four share another. The default is every row that can run, but for those four:
 
 ` + targets.Help() + `
 On many hosts, run the same command on each, but for --this-host. Host 0 asks the questions, prints the waits and
@@ -60,12 +60,14 @@ After a power loss, run the host's command again. --check then checks every answ
 	flags.Float64Var(&config.Length, "length", 1, "a factor on the phases' lengths; at 1, the familiar classes with a target have the 1,000 questions of a p99")
 	flags.IntVar(&config.Large, "large-branches", 10_000, "how many branches the row large has")
 	flags.StringVar(&config.Folder, "out", "", "keep each fleet's results, with every question, as JSON in this `FOLDER`")
-	flags.Float64Var(&config.FullScale, "full-scale", 1, "a factor on the counters and the rate of the rows full and full-faults, to rehearse them")
+	flags.Float64Var(&config.FullScale, "full-scale", 1, "a factor on the counters and the rate of the rows at full size, to rehearse them")
 	flags.IntVar(&config.Hosts, "hosts", 0, "how many hosts share the fleet, headquarters included (default: only this one)")
 	flags.IntVar(&config.ThisHost, "this-host", 0, "with --hosts: this host's number, from 0")
-	flags.StringSliceVar(&config.Headquarters, "headquarters", nil, "with --hosts: the `NAMES` of the first one to three. Host 0 asks and runs etcd; the others, or else it, run the coordinators")
+	flags.StringSliceVar(&config.Headquarters, "headquarters", nil, "with --hosts: the `NAMES` of the first one to three. All run etcd. Host 0 asks; the others, or else it, run the coordinators")
 	flags.StringVar(&config.Fleet.PKI, "pki", "", "with --hosts: this host's copy of one `FOLDER` made by 'treetop pki init'")
-	flags.IntVar(&config.Port, "port", 7070, "with --hosts: the first of the 28 ports that headquarters listens on")
+	flags.StringVar(&config.Fleet.SecondDir, "second-dir", "", "with --hosts: a `FOLDER` on another disk, for the data of the branches that --dir does not hold")
+	flags.IntVar(&config.Fleet.DirHolds, "dir-holds", 0, "with --second-dir: how many of a host's branches keep their data in --dir")
+	flags.IntVar(&config.Port, "port", 7070, "with --hosts: the first of the 63 ports that headquarters listens on")
 	flags.DurationVar(&config.Patience, "patience", 2*time.Minute, "with --hosts: how long to wait for the rest once half are loaded; the run leaves out the branches of any that are not")
 	// This checks the answers of a run on many hosts. It is off because a run on one host checks its own. Give it after each run with --hosts.
 	// There is no gain to measure (journal 220).

@@ -109,6 +109,9 @@ type control interface {
 // if an answer was wrong, a batch was lost or a node died, but not for slowness.
 func Run(ctx context.Context, config Config) (Report, error) {
 	config.Fleet.DirectDisks = !slices.ContainsFunc(config.Phases, func(p *Phase) bool { return p.mayHangDisks() })
+	if slices.ContainsFunc(config.Phases, func(p *Phase) bool { return p.KillEtcd > 0 }) {
+		config.Fleet.EtcdMembers = 3
+	}
 	if config.Place.Host > 0 {
 		return Report{}, Join(ctx, config.Setup, config.Place, config.Out)
 	} else if config.Place.Hosts > 0 {

@@ -15,6 +15,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // A Setup is a fleet and its traffic. All hosts of one fleet have the same
@@ -28,6 +29,8 @@ type Setup struct {
 	// Record is a folder in which to note acknowledgements, so that the host can
 	// start again on its data. "": note them in memory only.
 	Record string
+	// Profiles is a folder for those of launch.Fleet.KeepProfiles. "": none are taken.
+	Profiles string
 }
 
 // RegisterFlags lets a command line fill the setup. The defaults are the
@@ -38,6 +41,10 @@ func (s *Setup) RegisterFlags(flags *pflag.FlagSet) {
 	s.Traffic = workload.Spec{Shape: "mixed", Counters: 101_000, Rate: 100, Interval: time.Second}
 	s.Traffic.RegisterFlags(flags)
 	flags.DurationVar(&s.Traffic.Today, "today", 0, "load this much more traffic after an hour has struck, for phases with window=today")
+	// Without this a dashboard's window holds the loaded day, and later slides to a different part of the load at each branch (journal 202). It is
+	// off so that the everyday benchmark can be compared with older builds. Turn it on for a run that outlasts its windows (journal 690).
+	flags.DurationVar(&s.Traffic.Backdate, "backdate", 0, "count the load so long before the start, so that shorter windows hold only live traffic")
+	flags.StringVar(&s.Profiles, "profiles", "", "keep the coordinators' profiles and metrics of every 15 s in this `FOLDER`, and one branch's of every minute")
 	flags.DurationVar(&s.Hour, "hour", time.Hour, "the length of the fleet's hour; shorten it to measure windows")
 }
 
@@ -79,13 +86,13 @@ type Host struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	mu      sync.Mutex
-	feedErr error
+	failure error
 }
 
 // StartHost starts a whole fleet, loads it and sets the live traffic going. It
 // tells log of each step. ctx governs only the start: call Stop when done.
 func StartHost(ctx context.Context, setup Setup, log io.Writer) (*Host, error) {
-	h, err := startNodes(ctx, setup, log)
+	h, err := startNodes(ctx, setup, time.Now(), log)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +108,8 @@ func StartHost(ctx context.Context, setup Setup, log io.Writer) (*Host, error) {
 	return h, nil
 }
 
-func startNodes(ctx context.Context, setup Setup, log io.Writer) (*Host, error) {
+// startNodes starts those of a run that began at the same time for all hosts.
+func startNodes(ctx context.Context, setup Setup, runBegan time.Time, log io.Writer) (*Host, error) {
 	w, spec, err := setup.resolve()
 	if err != nil {
 		return nil, err
@@ -111,7 +119,7 @@ func startNodes(ctx context.Context, setup Setup, log io.Writer) (*Host, error) 
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{setup: setup, workload: w, fleet: fleet, weather: newWeather(fleet, spec.Seed), stop: func() {}}
+	h := &Host{setup: setup, workload: w, fleet: fleet, weather: newWeather(fleet, spec), stop: func() {}}
 	var targets []workload.Target
 	for _, b := range fleet.Branches {
 		targets = append(targets, workload.Target{Branch: b.Index, URL: b.URL})
@@ -122,6 +130,11 @@ func startNodes(ctx context.Context, setup Setup, log io.Writer) (*Host, error) 
 		return Bytes{counts.Up.Bytes, counts.Down.Bytes}
 	})
 	h.feed = workload.NewFeed(w, targets)
+	if w.Spec.Backdate > 0 {
+		// The middle of a step is in the same windows by every host's clock.
+		step := window.Step(int64(setup.Hour / time.Second))
+		h.feed.DateLoad(runBegan.Add(-w.Spec.Backdate).Unix()/step*step + step/2)
+	}
 	if setup.Record != "" {
 		if err := h.feed.Record(setup.Record); err != nil {
 			h.Stop()
@@ -151,13 +164,17 @@ func (h *Host) startTraffic(ctx context.Context, log io.Writer) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	h.ready, h.stop = time.Now(), stop
 	h.running.Go(func() { h.meter.run(running) })
-	h.running.Go(func() {
-		err := h.feed.Run(running)
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		h.feedErr = err
-	})
+	h.running.Go(func() { h.note(h.feed.Run(running)) })
+	if h.setup.Profiles != "" {
+		h.running.Go(func() { h.note(h.fleet.KeepProfiles(running, h.setup.Profiles)) })
+	}
 	return nil
+}
+
+func (h *Host) note(err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.failure = cmp.Or(h.failure, err)
 }
 
 // nextHour returns the first whole hour after t. Hours count from the Unix epoch.
@@ -176,10 +193,10 @@ func sleepUntil(ctx context.Context, t time.Time) bool {
 
 func (h *Host) mend(ctx context.Context, next Conditions) error {
 	present, _ := h.weather.report()
-	if present == next || present == (Conditions{}) {
+	if present == next || present == next.calm() {
 		return nil
 	}
-	h.weather.set(Conditions{})
+	h.weather.set(next.calm())
 	return h.fleet.WaitConnected(ctx)
 }
 
@@ -214,6 +231,8 @@ type Reading struct {
 
 	Conditions Conditions `json:"conditions"`
 	Outages    []Outage   `json:"outages"`
+	// LeadersKilled counts those of etcd.
+	LeadersKilled int64 `json:"leaders_killed,omitempty"`
 	// Simulated is set by a simulated fleet, which has no processes to measure.
 	Simulated *Simulated `json:"simulated,omitempty"`
 	// Troubles tell of nodes that died unbidden, and of traffic that was refused or lost.
@@ -243,6 +262,7 @@ func (h *Host) readMeters(period time.Duration) Reading {
 		r.Coordinators = append(r.Coordinators, c.Usage())
 	}
 	r.Conditions, _ = h.weather.report()
+	r.LeadersKilled = h.weather.leadersKilled.Load()
 	r.Now = time.Now()
 	return r
 }
@@ -254,7 +274,7 @@ func (h *Host) trouble() string {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err := cmp.Or(h.fleet.Err(), h.feedErr, h.weather.err()); err != nil {
+	if err := cmp.Or(h.fleet.Err(), h.failure, h.weather.err()); err != nil {
 		return err.Error()
 	}
 	return ""

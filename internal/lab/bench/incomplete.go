@@ -14,7 +14,7 @@ import (
 
 // An Incompleteness says what the incomplete answers to one kind of question could prove.
 type Incompleteness struct {
-	// Kind is small, large, filtered or grouped, and Window is "all time", "fixed" or how far it slides back.
+	// Kind is small, large, filtered or grouped, and Window is AllTime, "fixed" or how far it slides back.
 	Kind    string `json:"kind"`
 	Window  string `json:"window"`
 	Answers int    `json:"answers"`
@@ -27,10 +27,13 @@ type Incompleteness struct {
 	last time.Duration
 }
 
+// AllTime is the Window of questions that have none.
+const AllTime = "all time"
+
 var questionKinds = []string{"small", "large", "filtered", "grouped"}
 
 func kindOf(q client.Question) Incompleteness {
-	kind := Incompleteness{Kind: "small", Window: "all time", last: q.Last}
+	kind := Incompleteness{Kind: "small", Window: AllTime, last: q.Last}
 	switch {
 	case q.Depth > 0:
 		kind.Kind = "grouped"

@@ -328,6 +328,7 @@ func (m *measurement) readMeters(r *Result) {
 		}
 		r.Branches = Consumption{r.Branches.Cores + cores(first.Branches, last.Branches), r.Branches.Bytes + last.Branches.Private}
 		r.Lab = Consumption{r.Lab.Cores + cores(first.Lab, last.Lab), r.Lab.Bytes + last.Lab.Private}
+		r.LeadersKilled += last.LeadersKilled - first.LeadersKilled
 		r.UpdateRate += float64(last.Feed.Live-first.Feed.Live) / seconds / float64(len(m.sites)-len(m.leftOut))
 
 		lateness, peak = lateness.Add(last.Lateness.Since(first.Lateness)), peak.most(last.Peak)

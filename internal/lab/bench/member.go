@@ -130,7 +130,10 @@ func join(ctx context.Context, setup Setup, place Place, log io.Writer, ready fu
 	if setup.Fleet.Dir != "" {
 		setup.Fleet.Dir = filepath.Join(setup.Fleet.Dir, name)
 	}
-	host, err := startNodes(ctx, setup, log)
+	if setup.Fleet.SecondDir != "" {
+		setup.Fleet.SecondDir = filepath.Join(setup.Fleet.SecondDir, name)
+	}
+	host, err := startNodes(ctx, setup, time.UnixMilli(o.Run), log)
 	if err == nil {
 		err = m.serve(ctx, host, log, ready)
 		host.Stop()
@@ -140,7 +143,7 @@ func join(ctx context.Context, setup Setup, place Place, log io.Writer, ready fu
 		_, _ = m.send(ctx) // the hub would otherwise know only that this host fell silent
 		return err
 	}
-	return errors.Join(os.RemoveAll(setup.Record), os.RemoveAll(filepath.Join(host.fleet.Dir, "data")))
+	return errors.Join(os.RemoveAll(setup.Record), os.RemoveAll(setup.Fleet.SecondDir), os.RemoveAll(filepath.Join(host.fleet.Dir, "data")))
 }
 
 // serve loads the host's branches, and meanwhile and afterwards sends bulletins and follows orders.

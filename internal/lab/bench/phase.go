@@ -53,6 +53,7 @@ var kinds = []kind{
 		f.Float64Var(&m.Large, "large", m.Large, "the share of questions with a k from 200 to 1,000")
 		f.DurationVar(&m.Incidents, "incidents", m.Incidents, "how often 40 more questions come within 20 s; 0s for never")
 		f.DurationVar(&m.Rushes, "rushes", m.Rushes, "how often 200 more come within 15 s, a quarter of them first-time; 0s for never")
+		f.DurationVar(&m.FirstRush, "rush-at", 0, "when the first of those comes (default: by chance)")
 		f.IntVar(&m.Dashboards, "dashboards", m.Dashboards, "how many different dashboards are open")
 		f.IntVar(&m.Panels, "panels", 0, "how many questions each sends at once (default: 8 to 20)")
 		f.DurationVar(&m.Poll, "poll", 0, "how often (default: every 10 s to 2 minutes)")

@@ -70,6 +70,8 @@ type Result struct {
 	Ports emulator.Counts `json:"ports,omitzero"`
 	// Restarts counts the hosts that started again during the phase.
 	Restarts int `json:"host_restarts,omitempty"`
+	// LeadersKilled counts those of etcd.
+	LeadersKilled int64 `json:"leaders_killed,omitempty"`
 	// Recovery, if a coordinator was killed or an overload ended, is how many seconds
 	// later the last small familiar question that waited over slowFamiliar had its reply.
 	Recovery *float64 `json:"recovery_seconds,omitempty"`

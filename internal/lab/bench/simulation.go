@@ -28,7 +28,7 @@ import (
 
 // A Simulation has the settings that only a simulated fleet takes. They are those of sim.Config.
 type Simulation struct {
-	Cores     int
+	Cores     int // unless the fleet's spec gives them
 	Costs     sim.Costs
 	ReadTimes float64
 	Loading   time.Duration
@@ -38,8 +38,7 @@ type Simulation struct {
 
 // RegisterFlags lets a command line fill the settings.
 func (s *Simulation) RegisterFlags(flags *pflag.FlagSet) {
-	s.Costs = sim.DefaultCosts
-	flags.IntVar(&s.Cores, "cores", 8, "how many cores each coordinator has")
+	s.Costs, s.Cores = sim.DefaultCosts, 8
 	flags.Var(&s.Costs, "costs", "changes to the time of a core that a coordinator's work takes, such as packet=20us,call=30us or all=0s")
 	flags.Float64Var(&s.ReadTimes, "read-times", 1, "a factor on the time that a branch's first reads take: 2 for machines half as fast, 0 for none")
 	flags.DurationVar(&s.Loading, "loading", 0, "how long the links are up, and test their rates, before the coordinators start on the branches: a real full-size fleet loads for over 90s")
@@ -128,6 +127,7 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	if err := cmp.Or(badSites, badPort); err != nil {
 		return Report{}, err
 	}
+	settings.Cores = cmp.Or(spec.Cores, settings.Cores)
 	if settings.Cores < 1 {
 		return Report{}, errors.New("a coordinator needs at least one core")
 	}
@@ -146,7 +146,7 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	fmt.Fprintf(config.Out, "Loaded %d counters in %.0f s.\n", fleet.Loaded(), time.Since(began).Seconds())
 
 	all := selected(sites, nil, client.Question{})
-	s := &simulatedFleet{fleet: fleet, costs: settings.Costs, traffic: w.Spec, sites: sites, failing: map[int]int{}, lastRead: time.Now()}
+	s := &simulatedFleet{fleet: fleet, cores: settings.Cores, costs: settings.Costs, traffic: w.Spec, sites: sites, failing: map[int]int{}, lastRead: time.Now()}
 	s.meter = newMeter(sites, all, func(branch int) Bytes {
 		up, down := fleet.Carried(branch)
 		return Bytes{up.Bytes, down.Bytes}
@@ -162,6 +162,7 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 // A simulatedFleet is the testbed of a simulation.
 type simulatedFleet struct {
 	fleet    *sim.Fleet
+	cores    int
 	costs    sim.Costs
 	traffic  workload.Spec
 	sites    []launch.Site
@@ -217,7 +218,7 @@ func (s *simulatedFleet) awaitReplies() { s.fleet.RunWhile(func() bool { return 
 
 func (s *simulatedFleet) mend(ctx context.Context, next Conditions) error {
 	if s.conditions != next {
-		s.inflict(Conditions{})
+		s.inflict(next.calm())
 		s.fleet.RunWhile(func() bool { return ctx.Err() == nil && !s.fleet.Connected() })
 	}
 	return ctx.Err()
@@ -240,6 +241,7 @@ func (s *simulatedFleet) inflict(c Conditions) {
 	for b := range s.sites {
 		s.setFaults(b, nil)
 	}
+	s.fleet.SetCores(cmp.Or(c.Cores, s.cores))
 	s.fleet.Revive(0)
 	if c.KillCoordinator > 0 {
 		after(c.KillCoordinator, func() { s.fleet.Kill(0, c.WipeCoordinator) })

@@ -95,7 +95,7 @@ func (f spreadFleet) measure(ctx context.Context, b *bench) error {
 		return err
 	}
 	_, err = b.runPhases(ctx)
-	f.inflict(Conditions{})
+	f.inflict(f.conditions.calm())
 	f.confirm(ctx, confirmPatience)
 	return errors.Join(err, b.recorder.close())
 }
@@ -123,8 +123,8 @@ func (f spreadFleet) awaitConnected(ctx context.Context) {
 
 func (f spreadFleet) mend(ctx context.Context, next Conditions) error {
 	// Only this goroutine changes the conditions.
-	if f.conditions != next && f.conditions != (Conditions{}) {
-		f.inflict(Conditions{})
+	if f.conditions != next && f.conditions != next.calm() {
+		f.inflict(next.calm())
 		f.awaitConnected(ctx)
 	}
 	return ctx.Err()

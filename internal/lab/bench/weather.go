@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -29,7 +30,14 @@ type Conditions struct {
 	ReviveCoordinator time.Duration `json:"revive_coordinator_ns,omitempty"`
 	// WipeCoordinator means that it loses its disk too.
 	WipeCoordinator bool `json:"wipe_coordinator,omitempty"`
+	// KillEtcd, if above 0, is how soon etcd's leader is killed. It stays down until the conditions change.
+	KillEtcd time.Duration `json:"kill_etcd_ns,omitempty"`
+	// Cores, if above 0, replaces the number that each coordinator has.
+	Cores int `json:"cores,omitempty"`
 }
+
+// calm returns the conditions without their faults. A fleet settles under those before a phase starts.
+func (c Conditions) calm() Conditions { return Conditions{Cores: c.Cores} }
 
 func (c *Conditions) register(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.Faults, "faults", 0, "the share of branches that are failing at all times")
@@ -50,6 +58,8 @@ func (c *Conditions) register(flags *pflag.FlagSet) {
 	// This measures a coordinator that has forgotten every view. It is off because a restart usually keeps its disk. Turn it on after a change to
 	// how one warms up. Journal 79 has the waits; there is no gain to measure.
 	flags.BoolVar(&c.WipeCoordinator, "wipe-coordinator", false, "true if it is to lose its disk too")
+	flags.DurationVar(&c.KillEtcd, "kill-etcd", 0, "give etcd three members, and kill their leader after this long; a simulation has no etcd")
+	flags.IntVar(&c.Cores, "cores", 0, "start the coordinators again before the phase, with so many cores in place of --cores")
 }
 
 func (c Conditions) validate() error {
@@ -93,6 +103,9 @@ type Outage struct {
 type weather struct {
 	fleet *launch.Fleet
 	seed  uint64
+	// cores is how many a coordinator has, unless the conditions say.
+	cores         int
+	leadersKilled atomic.Int64
 	// here holds the host's branches, and calm their links' own shapes, by place in the fleet.
 	here map[int]*launch.Branch
 	calm map[int]netmodel.Shape
@@ -111,8 +124,8 @@ type weather struct {
 	failure    error
 }
 
-func newWeather(fleet *launch.Fleet, seed uint64) *weather {
-	w := &weather{fleet: fleet, seed: seed, here: map[int]*launch.Branch{}, calm: map[int]netmodel.Shape{}, failing: map[int]int{}, cancel: func() {}}
+func newWeather(fleet *launch.Fleet, spec launch.Spec) *weather {
+	w := &weather{fleet: fleet, seed: spec.Seed, cores: spec.Cores, here: map[int]*launch.Branch{}, calm: map[int]netmodel.Shape{}, failing: map[int]int{}, cancel: func() {}}
 	for _, b := range fleet.Branches {
 		w.here[b.Index], w.calm[b.Index] = b, b.Link.Shape()
 	}
@@ -143,6 +156,17 @@ func (w *weather) join(c Conditions, n uint64, start time.Time) {
 	ctx, w.cancel = context.WithCancel(context.Background())
 	w.changes = n
 	w.follow(ctx, c, start)
+	for _, coordinator := range w.fleet.Coordinators {
+		if coordinator.SetCores(cmp.Or(c.Cores, w.cores)) {
+			coordinator.Kill()
+			w.revive(coordinator.Process)
+		}
+	}
+	if c.KillEtcd > 0 {
+		for _, member := range w.fleet.EtcdMembers {
+			w.faults.Go(func() { w.killLeader(ctx, member, start.Add(c.KillEtcd)) })
+		}
+	}
 	if c.KillCoordinator > 0 && len(w.fleet.Coordinators) > 0 && w.fleet.Coordinators[0].URL == w.fleet.CoordinatorURLs[0] {
 		w.faults.Go(func() {
 			if victim := w.fleet.Coordinators[0]; sleepUntil(ctx, start.Add(c.KillCoordinator)) {
@@ -158,6 +182,22 @@ func (w *weather) join(c Conditions, n uint64, start time.Time) {
 				w.revive(victim.Process)
 			}
 		})
+	}
+}
+
+// killLeader kills a member of etcd if that leads at some time, and starts it again when ctx ends.
+// An election takes a second, so only one member is found to lead.
+func (w *weather) killLeader(ctx context.Context, member *launch.Etcd, at time.Time) {
+	if !sleepUntil(ctx, at) {
+		return
+	}
+	leads, err := member.Leads(context.WithoutCancel(ctx))
+	w.note(err)
+	if leads {
+		member.Kill()
+		w.leadersKilled.Add(1)
+		<-ctx.Done()
+		w.revive(member.Process)
 	}
 }
 

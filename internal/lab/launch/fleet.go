@@ -41,9 +41,10 @@ type Fleet struct {
 	Sites           []Site
 	CoordinatorURLs []string
 
-	// These run on this host. Etcd is nil if it does not.
+	// These run on this host. Etcd is the first of EtcdMembers, or nil.
 	Branches     []*Branch
 	Coordinators []*Coordinator
+	EtcdMembers  []*Etcd
 	Etcd         *Etcd
 
 	Emulator *emulator.Emulator
@@ -55,7 +56,7 @@ type Fleet struct {
 	spec          Spec
 	port          netmodel.PortShape
 	coordinatorAt []string
-	etcdURL       string
+	etcdURLs      []string
 	addresses     *addressBook
 	parent        *parent
 	// branchParent starts the branches, whose calls to their disks pass through disks.
@@ -128,10 +129,8 @@ func (f *Fleet) prepare(l layout) (err error) {
 		TLSClientConfig:   &tls.Config{RootCAs: f.Access.RootCAs},
 	}}
 
-	if l.etcd {
-		if err := f.addEtcd(l.etcdHere); err != nil {
-			return err
-		}
+	if err := f.addEtcd(l.etcdHere); err != nil {
+		return err
 	}
 	for i, here := range l.coordinatorHere {
 		if err := f.addCoordinator(i, here); err != nil {
@@ -171,10 +170,13 @@ func (f *Fleet) start(ctx context.Context) error {
 		}
 		return p.await(ctx, url)
 	}
-	if f.Etcd != nil {
-		if err := run(ctx, f.Etcd.Process, f.Etcd.readyURL); err != nil {
-			return err
-		}
+	// No member is ready until most have started.
+	var members errgroup.Group
+	for _, m := range f.EtcdMembers {
+		members.Go(func() error { return run(ctx, m.Process, m.readyURL) })
+	}
+	if err := members.Wait(); err != nil {
+		return err
 	}
 	// A coordinator is not ready while it expects branches, so for now it need only listen.
 	for _, c := range f.Coordinators {

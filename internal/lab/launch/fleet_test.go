@@ -144,7 +144,7 @@ func TestAFleetOnManyHosts(t *testing.T) {
 	launchtest.Need(t, "etcd")
 	common := launch.Spec{
 		Branches: 3, Seed: 5, Links: "2000kbps/20ms", PKI: t.TempDir(),
-		CoordinatorsAt: []string{freeAddress(0), freeAddress(1)}, EtcdAt: freeAddress(2),
+		CoordinatorsAt: []string{freeAddress(0), freeAddress(1)}, EtcdAt: []string{freeAddress(2)},
 	}
 	_, err := pki.Init(common.PKI)
 	must(t, err)
@@ -153,7 +153,7 @@ func TestAFleetOnManyHosts(t *testing.T) {
 		spec.Dir, spec.Run = dir, run
 		return launchtest.Start(t, spec)
 	}
-	head := host("", "etcd", "coordinator:0")
+	head := host("", "etcd:0", "coordinator:0")
 	host("", "coordinator:1")
 	dir := t.TempDir()
 	first, second := host("", "branches:0-1"), host(dir, "branches:2")

@@ -41,12 +41,22 @@ type Coordinator struct {
 	URL, Dir string
 	// Addr is where branches connect.
 	Addr string
+	// onHost is its place among this host's coordinators.
+	onHost int
 }
 
-// Etcd is the one etcd member that the coordinators share.
-type Etcd struct {
-	*Process
-	URL, Dir string
+// SetCores holds the coordinator to so many cores from its next start, or with 0 lets it use all.
+// It reports whether that is a change. A host's coordinators get different ones, as far as they go round.
+func (c *Coordinator) SetCores(n int) (changed bool) {
+	var cores []int
+	all := ownCores()
+	for i := range min(n, len(all)) {
+		cores = append(cores, all[len(all)-1-(c.onHost*n+i)%len(all)])
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	changed, c.cores = !slices.Equal(c.cores, cores), cores
+	return changed
 }
 
 // Twin returns a second branch with b's identity, as if b's machine had been
@@ -148,8 +158,8 @@ func (f *Fleet) addCoordinator(i int, here bool) (err error) {
 	if f.port.Kbps > 0 {
 		env = append(env, fmt.Sprint("TREETOP_PORT_KBPS=", f.port.Kbps))
 	}
-	if f.etcdURL != "" {
-		args = append(args, "--etcd", f.etcdURL)
+	if f.etcdURLs != nil {
+		args = append(args, "--etcd", strings.Join(f.etcdURLs, ","))
 	}
 	if !isLoopback(c.Addr) {
 		guard, err := f.Access.guard(filepath.Join(f.Dir, "pki", name), c.Addr)
@@ -159,38 +169,9 @@ func (f *Fleet) addCoordinator(i int, here bool) (err error) {
 		args = append(args, guard...)
 	}
 	c.Process = f.addProcess(name, f.Binary, append(args, f.spec.CoordinatorArgs...), c.URL+"/readyz", env...)
+	c.onHost = len(f.Coordinators)
+	c.SetCores(f.spec.Cores)
 	f.Coordinators = append(f.Coordinators, c)
-	return nil
-}
-
-// addEtcd records where etcd is, and lays it out if it runs here.
-func (f *Fleet) addEtcd(here bool) (err error) {
-	addr := f.spec.EtcdAt
-	if addr == "" {
-		addr, err = f.addresses.next()
-		if err != nil {
-			return err
-		}
-	}
-	f.etcdURL = "http://" + addr
-	if !here {
-		return nil
-	}
-	path, err := exec.LookPath("etcd")
-	if err != nil {
-		return fmt.Errorf("several coordinators need etcd (on Debian: apt-get install etcd-server): %w", err)
-	}
-	peer, err := f.addresses.next()
-	if err != nil {
-		return err
-	}
-	const name = "etcd+0"
-	f.Etcd = &Etcd{URL: f.etcdURL, Dir: f.dataDir(name)}
-	f.Etcd.Process = f.addProcess(name, path, []string{"etcd", "--name", "lab", "--data-dir", f.Etcd.Dir,
-		"--listen-client-urls", "http://" + strings.Replace(ListenAddress(addr), "localhost", "127.0.0.1", 1), "--advertise-client-urls", f.etcdURL,
-		"--listen-peer-urls", "http://" + peer, "--initial-advertise-peer-urls", "http://" + peer, "--initial-cluster", "lab=http://" + peer,
-		"--auto-compaction-retention", "5m",
-	}, f.etcdURL+"/health", "ETCD_UNSUPPORTED_ARCH="+runtime.GOARCH)
 	return nil
 }
 
@@ -212,7 +193,12 @@ func (f *Fleet) addProcess(name, path string, args []string, readyURL string, en
 	return p
 }
 
-func (f *Fleet) dataDir(processName string) string { return filepath.Join(f.Dir, "data", processName) }
+func (f *Fleet) dataDir(processName string) string {
+	if f.spec.SecondDir != "" && slices.IndexFunc(f.Branches, func(b *Branch) bool { return b.Name == processName }) >= f.spec.DirHolds {
+		return filepath.Join(f.spec.SecondDir, processName)
+	}
+	return filepath.Join(f.Dir, "data", processName)
+}
 
 func findBinary(given string) (string, error) {
 	if given == "" {

@@ -88,7 +88,44 @@ func (p *parent) stop() { close(p.stopped) }
 // after the fork, not inherited through it, because Go cannot collect garbage
 // during a fork: a slow one would stop the whole launcher, links and all.
 func humble(pid int) {
-	// New threads inherit the policy, so one look that finds none is the last.
+	eachThread(pid, func(id int) {
+		// If this is refused, the emulator's lateness shows the cost.
+		_ = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
+		// Go's monitor thread naps for 20 µs at a time while a program runs or
+		// waits for a core. In a crowd those wake-ups cost more than the work.
+		_ = os.WriteFile(fmt.Sprintf("/proc/%d/timerslack_ns", id), []byte("2000000"), 0)
+	})
+}
+
+// ownCores returns the numbers of the cores on which the launcher may run.
+func ownCores() (cores []int) {
+	var set unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &set) // it fails only beyond 1,024 cores, and the set is then empty
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores
+}
+
+// confine holds a program to some cores. GOMAXPROCS alone would leave out its threads in system calls.
+func confine(pid int, cores []int) (failure error) {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	eachThread(pid, func(id int) {
+		if err := unix.SchedSetaffinity(id, &set); err != nil && !errors.Is(err, unix.ESRCH) {
+			failure = fmt.Errorf("holding a program to the cores %v: %w", cores, err)
+		}
+	})
+	return failure
+}
+
+// eachThread makes a change that threads inherit to all of a program's.
+func eachThread(pid int, change func(id int)) {
+	// One look that finds no new thread is the last.
 	for done := 0; ; {
 		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 		if len(threads) <= done {
@@ -96,11 +133,7 @@ func humble(pid int) {
 		}
 		for _, thread := range threads {
 			if id, err := strconv.Atoi(thread.Name()); err == nil {
-				// If this is refused, the emulator's lateness shows the cost.
-				_ = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
-				// Go's monitor thread naps for 20 µs at a time while a program runs or
-				// waits for a core. In a crowd those wake-ups cost more than the work.
-				_ = os.WriteFile(fmt.Sprintf("/proc/%d/timerslack_ns", id), []byte("2000000"), 0)
+				change(id)
 			}
 		}
 		done = len(threads)

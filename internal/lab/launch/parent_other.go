@@ -25,3 +25,7 @@ func (*disks) intercept(<-chan struct{}) {}
 func (*disks) hang(int) (func(), error) { return nil, errors.New("the lab needs Linux") }
 
 func humble(int) {}
+
+func ownCores() []int { return nil }
+
+func confine(int, []int) error { return errors.New("the lab needs Linux") }

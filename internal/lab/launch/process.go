@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -38,7 +39,8 @@ type Process struct {
 	meek           bool // runs at the lowest priority
 
 	mu      sync.Mutex
-	pid     int // 0: not running
+	cores   []int // those that the next run is held to, or nil
+	pid     int   // 0: not running
 	paused  bool
 	death   error         // why the last run ended, if nobody asked it to
 	pastCPU time.Duration // of the runs that have ended
@@ -52,7 +54,11 @@ func (p *Process) Start(extraArgs ...string) error {
 	if p.alive() {
 		return fmt.Errorf("%s is already running", p.name)
 	}
-	pid, err := p.parent.spawn(p.path, slices.Concat(p.args, extraArgs), p.env, p.log)
+	env := p.env
+	if p.cores != nil {
+		env = (&exec.Cmd{Env: append(slices.Clip(env), fmt.Sprint("GOMAXPROCS=", len(p.cores)))}).Environ()
+	}
+	pid, err := p.parent.spawn(p.path, slices.Concat(p.args, extraArgs), env, p.log)
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", p.name, err)
 	}
@@ -60,6 +66,9 @@ func (p *Process) Start(extraArgs ...string) error {
 		humble(pid)
 	}
 	p.pid, p.death = pid, nil
+	if p.cores != nil {
+		return confine(pid, p.cores)
+	}
 	return nil
 }
 

@@ -29,6 +29,9 @@ type Spec struct {
 	// Dir holds the data and logs, and a fleet starts again on what it finds
 	// there. "": a temporary folder, which Stop removes.
 	Dir string
+	// SecondDir, if it is set, has the data of all but the first DirHolds of this host's branches. It needs Dir.
+	SecondDir string
+	DirHolds  int
 	// Binary is the treetop program. "": the one that is running.
 	Binary string
 
@@ -41,7 +44,11 @@ type Spec struct {
 	// Coordinators share a real etcd if there are several. 0: one. It is
 	// ignored if CoordinatorsAt is set.
 	Coordinators int
-	Seed         uint64
+	// Cores is how many each coordinator is held to. 0: it may use all.
+	Cores int
+	// EtcdMembers is how many the etcd has. 0: one. It is ignored if EtcdAt is set.
+	EtcdMembers int
+	Seed        uint64
 
 	// Links is ReferenceLinks (also ""), FixedLinks, NoLinks, or one shape for all,
 	// such as "512kbps/300ms".
@@ -77,11 +84,11 @@ type Spec struct {
 	BranchArgs, CoordinatorArgs, Env []string
 
 	// CoordinatorsAt gives each coordinator's HOST:PORT, for both HTTP (TCP)
-	// and branches (UDP). EtcdAt gives etcd's. Left out, they are picked.
-	CoordinatorsAt []string
-	EtcdAt         string
+	// and branches (UDP). EtcdAt gives that of each member of etcd; several also
+	// take the next port, for each other. Left out, they are picked.
+	CoordinatorsAt, EtcdAt []string
 	// Run lists the parts that this host runs: "branches:FIRST-LAST",
-	// "coordinator:N" or "etcd", all counted from 0. nil: the whole fleet.
+	// "coordinator:N" or "etcd:N", all counted from 0. nil: the whole fleet.
 	Run []string
 	// PKI is a folder made by `treetop pki init`, of which every host of one
 	// fleet has a copy. It is only read. "": the fleet makes its own.
@@ -98,6 +105,7 @@ func (s *Spec) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.Binary, "binary", s.Binary, "the treetop program that the nodes run (default: this one)")
 	flags.IntVar(&s.Branches, "branches", s.Branches, "how many branches the fleet has")
 	flags.IntVar(&s.Coordinators, "coordinators", max(s.Coordinators, 1), "how many coordinators; several share an etcd, which must be installed")
+	flags.IntVar(&s.Cores, "cores", s.Cores, "how many cores each coordinator has (default: all, or 8 in a simulation)")
 	flags.Uint64Var(&s.Seed, "seed", s.Seed, "the seed of all that is random")
 	flags.StringVar(&s.Links, "links", cmp.Or(s.Links, ReferenceLinks), "the links: reference (unlike one another), fixed (the same rates, with no bucket and right in the roster), none, or one shape for all, such as 512kbps/300ms")
 	flags.Float64Var(&s.Loss, "loss", s.Loss, "the share of packets lost, each way")
@@ -177,11 +185,10 @@ func (s Spec) Sites() ([]Site, error) {
 type layout struct {
 	sites        []Site
 	coordinators int
-	etcd         bool
+	etcdMembers  int
 	port         netmodel.PortShape
 
-	branchHere, coordinatorHere []bool
-	etcdHere                    bool
+	branchHere, coordinatorHere, etcdHere []bool
 }
 
 func (s Spec) layout() (layout, error) {
@@ -200,12 +207,11 @@ func (s Spec) layout() (layout, error) {
 	if s.TBF && (s.Unshaped || s.CrossTraffic > 0 || len(s.CoordinatorsAt) > 0) {
 		return l, errors.New("--tbf does not go with unshaped links, --cross-traffic or --coordinators-at")
 	}
-	l.etcd = l.coordinators > 1 || s.EtcdAt != ""
-	addrs := slices.Clone(s.CoordinatorsAt)
-	if s.EtcdAt != "" {
-		addrs = append(addrs, s.EtcdAt)
+	if s.Cores < 0 {
+		return l, fmt.Errorf("--cores must be at least 1, not %d", s.Cores)
 	}
-	for _, addr := range addrs {
+	l.etcdMembers = cmp.Or(len(s.EtcdAt), s.EtcdMembers, min(l.coordinators-1, 1))
+	for _, addr := range slices.Concat(s.CoordinatorsAt, s.EtcdAt) {
 		if host, port, err := net.SplitHostPort(addr); err != nil || host == "" || port == "" || port == "0" {
 			return l, fmt.Errorf("%q is not an address that others can reach: give HOST:PORT, such as 127.0.0.1:7070", addr)
 		}
@@ -214,18 +220,18 @@ func (s Spec) layout() (layout, error) {
 	whole := len(s.Run) == 0
 	l.branchHere = slices.Repeat([]bool{whole}, len(sites))
 	l.coordinatorHere = slices.Repeat([]bool{whole}, l.coordinators)
-	l.etcdHere = whole && l.etcd
+	l.etcdHere = slices.Repeat([]bool{whole}, l.etcdMembers)
 	for _, part := range s.Run {
 		switch kind, which, _ := strings.Cut(part, ":"); {
 		case kind == "branches":
 			err = markRange(l.branchHere, which)
 		case kind == "coordinator":
 			err = markRange(l.coordinatorHere, which)
-		case part == "etcd":
-			l.etcdHere = true
+		case kind == "etcd":
+			err = markRange(l.etcdHere, which)
 		case part == NoPart:
 		default:
-			err = errors.New("a part is branches:FIRST-LAST, coordinator:N or etcd")
+			err = errors.New("a part is branches:FIRST-LAST, coordinator:N or etcd:N")
 		}
 		if err != nil {
 			return l, fmt.Errorf("the part %s: %w", part, err)
@@ -237,7 +243,7 @@ func (s Spec) layout() (layout, error) {
 	case whole:
 	case s.PKI == "" || len(s.CoordinatorsAt) == 0:
 		return l, errors.New("a part of a fleet needs --pki and the coordinators' addresses, the same on every host")
-	case s.EtcdAt == "" && (l.etcdHere || l.etcd && slices.Contains(l.coordinatorHere, true)):
+	case len(s.EtcdAt) == 0 && l.etcdMembers > 0 && slices.Contains(slices.Concat(l.etcdHere, l.coordinatorHere), true):
 		return l, errors.New("a host that runs etcd, or one of several coordinators, needs etcd's address")
 	}
 	return l, nil

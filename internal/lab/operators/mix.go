@@ -30,6 +30,8 @@ type Mix struct {
 	Incidents time.Duration
 	// Rushes is the mean time from one rush to the next, at any Speed. 0: there are none.
 	Rushes time.Duration
+	// FirstRush is when the first begins. 0: that is drawn.
+	FirstRush time.Duration
 	// Dashboards each send so many Panels at once, every Poll, at any Speed. Where
 	// Panels or Poll is 0, each dashboard has its own: 8 to 20 panels, every 10 s to 2 minutes.
 	Dashboards, Panels int
@@ -240,7 +242,7 @@ func (t *Team) times(m Mix) (schedule []Ask) {
 	schedule = append(schedule, t.analysts.schedule(m, t.elapsed, end)...)
 	if gap := m.Rushes; gap > 0 {
 		// The first comes early, so that a schedule which is as long as the gap has one.
-		for at := between(gap/4, gap/2); at+rushSpan <= end; at += between(gap/2, gap*3/2) {
+		for at := cmp.Or(m.FirstRush, between(gap/4, gap/2)); at+rushSpan <= end; at += between(gap/2, gap*3/2) {
 			for range rushQuestions {
 				schedule = append(schedule, Ask{At: between(at, at+rushSpan), Operator: t.random.IntN(m.Operators), ofRush: true})
 			}

@@ -87,7 +87,7 @@ func (b *branch) seqAt(t time.Time) uint64 {
 	traffic, interval := w.Branches[b.Index], w.Spec.Interval
 	live := t.Sub(origin) - Start - interval*time.Duration(b.Index)/time.Duration(len(w.Branches))
 	switch {
-	case t.Before(origin.Add(-Start)):
+	case t.Before(origin.Add(-Start - w.Spec.Backdate)):
 		return 0
 	case t.Before(origin.Add(Start)):
 		return traffic.LoadBatches - traffic.TodayBatches

@@ -34,7 +34,7 @@ import (
 )
 
 // Start is how long after Midnight a fleet starts, with today's traffic loaded.
-// The traffic of earlier days was loaded as long before Midnight.
+// The traffic of earlier days was loaded as long before Midnight, and the workload's Backdate more.
 const Start = 1500 * time.Millisecond
 
 // Midnight returns the hour on which the traffic of "today" starts.
@@ -365,6 +365,18 @@ func (f *Fleet) Kill(coordinator int, wipe bool) {
 func (f *Fleet) Revive(coordinator int) {
 	if c := f.coordinators[coordinator]; c.process == nil {
 		c.start()
+	}
+}
+
+// SetCores starts every coordinator again with so many cores, unless they have that many.
+func (f *Fleet) SetCores(n int) {
+	if n == f.config.Cores {
+		return
+	}
+	f.config.Cores = n
+	for i := range f.coordinators {
+		f.Kill(i, false)
+		f.Revive(i)
 	}
 }
 

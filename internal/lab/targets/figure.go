@@ -111,6 +111,20 @@ func certain(r bench.Result, what string, chosen func(class string) bool) figure
 	return measure(what+" certain, %", 100*certain/rows)
 }
 
+// certainSmall is about the incomplete answers to small questions with no filter, with a window or without.
+func certainSmall(r bench.Result, windowed bool) figure {
+	var certain, rows int
+	for _, kind := range r.Incomplete {
+		if kind.Kind == "small" && windowed == (kind.Window != bench.AllTime) {
+			certain, rows = certain+kind.Certain, rows+kind.Rows
+		}
+	}
+	if windowed {
+		return percent("the same in windows", certain, rows)
+	}
+	return percent("small questions' rows certain", certain, rows)
+}
+
 func named(classes ...string) func(string) bool {
 	return func(class string) bool { return slices.Contains(classes, class) }
 }

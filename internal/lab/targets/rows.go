@@ -1,6 +1,7 @@
 package targets
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,7 +34,10 @@ const logsRow, dayRow = "logs", "day"
 // fullFleet has full-size branches, and so needs many hosts.
 const fullFleet = "full"
 
-// fullFaults leaves out hung disks, whose filter would slow every read of both rows.
+// fullStaff is who asks in the rows at full size.
+const fullStaff = "operators=400,analysts=40"
+
+// fullFaults leaves out hung disks, whose filter would slow every read of every row.
 const fullFaults = "faults=0.01,outage=2m,only=kill/pause/cut/cut-up/cut-down/flap/slow/throttle/lossy/congest"
 
 // fourDashboards is the case for which panels have targets.
@@ -71,13 +75,25 @@ var fleets = []fleet{
 	{fullFleet, func(s *bench.Setup, c Config) {
 		// About one key in a hundred has had no request in a day, and so has no counter.
 		s.Traffic.Counters, s.Traffic.Rate, s.Traffic.Interval = int(5_100_000*c.FullScale), 3000*c.FullScale, time.Second
-		s.Fleet.Coordinators = 2
+		// Hosts load at different speeds, so an edge within the load would leave each branch another part of it.
+		s.Traffic.Backdate = cmp.Or(s.Traffic.Backdate, 3*s.Hour)
+		s.Fleet.Coordinators, s.Fleet.EtcdMembers, s.Fleet.Cores = 2, 3, cmp.Or(s.Fleet.Cores, 2)
 	}, []row{
-		{"full", "branches of 5M counters and 3,000 updates/s, two coordinators and etcd; 400 operators and a rush",
-			load("operators=400,rushes=%v,for=%v", 4*time.Minute, 4*time.Minute), judgeFull},
-		{"full-faults", "the same fleet with 1% failing, a region slowed for the first minute, and a coordinator killed for the last",
-			load("operators=400,rushes=0s,"+fullFaults+",slow=r07,return=%v,kill-coordinator=%v,for=%v", time.Minute, 3*time.Minute, 4*time.Minute), judgeFullFaults},
+		{"full", "branches of 5M counters and 3,000 updates/s, two coordinators of 2 cores and etcd; 400 operators, 40 analysts and rushes",
+			load(fullStaff+",rushes=%v,for=%v", 2*time.Minute, 4*time.Minute), judgeFull},
+		{"full-faults", "the same with 1% of the branches failing",
+			load(fullStaff+","+fullFaults+",rushes=%v,for=%v", 2*time.Minute, 3*time.Minute), judgeFullFaults},
+		{"full-crash", "besides, a region is cut off for a minute, and then a coordinator and etcd's leader are killed in a rush", crash, judgeFullCrash},
+		{"full-cores", "all branches up, and one rush, after the coordinators have started again with 8 cores",
+			load(fullStaff+",cores=8,rushes=24h,rush-at=%v,for=%v", time.Minute, 2*time.Minute), judgeFull},
 	}},
+}
+
+// crash has its kills half way through a rush.
+func crash(scale func(time.Duration) time.Duration) string {
+	rush := scale(90 * time.Second)
+	return fmt.Sprintf("load,%s,%s,cut=r01,return=%v,rushes=24h,rush-at=%v,kill-coordinator=%v,kill-etcd=%[5]v,revive-coordinator=20s,for=%v",
+		fullStaff, fullFaults, scale(time.Minute), rush, rush+8*time.Second, rush+scale(90*time.Second))
 }
 
 func hardFleet(shape string) fleet {
@@ -157,17 +173,63 @@ func judgeFaults(results []bench.Result) []figure {
 		tail(r, operators.FirstTimeSmall),
 		certain(r, "operators' rows", func(class string) bool { return !panel(class) }).atLeast(98),
 		certain(r, "panels' rows", panel),
-		measure("healthy branches included, %", 100*r.Healthy).atLeast(99.9),
+		healthy(r),
 	}, costs(r)...)
 }
 
-// judgeFull has the targets of both ordinary and rush.
+// allWaits has the target that matters most.
+func allWaits(r bench.Result) []figure {
+	var waits []operators.Figure
+	for _, q := range r.Questions {
+		waits = append(waits, q.Wait)
+	}
+	what := fmt.Sprintf("all questions (median %s): p99 of %s, s", number(float64(r.All.P50)), count(r.All))
+	return []figure{measure(what, float64(operators.Quantile(waits, .99))).from(len(waits)).atMost(2.5), measure("refused", float64(r.All.Refused)).atMost(0)}
+}
+
+// smallWaits are those of small questions, with the target for familiar ones.
+func smallWaits(r bench.Result, familiar float64) []figure {
+	return []figure{
+		tail(r, operators.FamiliarSmall).atMost(familiar), tail(r, operators.FamiliarSmall+bench.InRush).atMost(familiar),
+		tail(r, operators.FirstTimeSmall).atMost(2), tail(r, operators.FirstTimeSmall+bench.InRush).atMost(4),
+	}
+}
+
+// fullCosts sets no target for cores, since the coordinators are held to theirs.
+func fullCosts(r bench.Result) []figure {
+	if r.CutShort {
+		return nil
+	}
+	return []figure{busiestLink(r), cores(r), memory(r).atMost(4)}
+}
+
+func healthy(r bench.Result) figure {
+	return measure("healthy branches included, %", 100*r.Healthy).atLeast(99.9)
+}
+
 func judgeFull(results []bench.Result) []figure {
-	return append(ordinaryWaits(results[0]), judgeRush(results)...)
+	r := results[0]
+	return slices.Concat(allWaits(r), []figure{exact(r.All)}, smallWaits(r, 1), fullCosts(r))
 }
 
 func judgeFullFaults(results []bench.Result) []figure {
-	return append(judgeFaults(results), measure("from the coordinator's death to the last slow familiar question, s", *results[0].Recovery))
+	r := results[0]
+	return slices.Concat(allWaits(r), smallWaits(r, 1.4), []figure{healthy(r), certainSmall(r, false).atLeast(93), certainSmall(r, true).atLeast(90)}, fullCosts(r))
+}
+
+// judgeFullCrash has no targets but that the fault happened, and for the links and the memory.
+func judgeFullCrash(results []bench.Result) []figure {
+	r := results[0]
+	figures := append(allWaits(r), healthy(r),
+		worst(r, "around the kill", func(class string) bool { return strings.HasSuffix(class, bench.InRestart) }),
+		measure("from the coordinator's death to the last slow familiar question, s", *r.Recovery))
+	for i := range figures {
+		figures[i].is = ""
+	}
+	if r.Simulated == nil {
+		figures = append(figures, measure("leaders of etcd killed", float64(r.LeadersKilled)).atLeast(1))
+	}
+	return append(figures, fullCosts(r)...)
 }
 
 // judgeAnalysts holds a familiar question of any kind to the wait of a plain one.

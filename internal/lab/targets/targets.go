@@ -43,15 +43,15 @@ type Config struct {
 
 	// Hosts is how many hosts there are, or 0 for only this one, and ThisHost is a number below that.
 	Hosts, ThisHost int
-	// Headquarters names the first hosts, which run no branches. Host 0 asks and runs etcd.
+	// Headquarters names the first hosts, which run no branches. Host 0 asks. Etcd's members are on all in turn.
 	// The coordinators are on the others in turn, or on host 0 if there are no others.
 	Headquarters []string
 	// Port is the first of those that headquarters listens on. Each fleet has its own, so no host mistakes one fleet for the next.
 	Port int
 }
 
-// portsPerFleet are those of the hub, etcd and two coordinators.
-const portsPerFleet = 4
+// portsPerFleet are those of the hub and two coordinators, and two for each of etcd's three members.
+const portsPerFleet = 9
 
 // shortest leaves room for a rush.
 const shortest = 30 * time.Second
@@ -65,6 +65,8 @@ func (c Config) Validate() error {
 		return errors.New("--hosts needs --pki, --dir and --out, and cannot be simulated")
 	case c.Hosts > 0 && (len(c.Headquarters) == 0 || len(c.Headquarters) >= c.Hosts):
 		return errors.New("--headquarters names at least one of the --hosts, and leaves at least one for branches")
+	case c.Fleet.SecondDir != "" && (c.Hosts == 0 || c.Fleet.DirHolds < 0):
+		return errors.New("--second-dir needs --hosts, and --dir-holds cannot be negative")
 	case c.ThisHost < 0 || c.ThisHost >= max(c.Hosts, 1):
 		return errors.New("--this-host is a number from 0, below --hosts")
 	}
@@ -156,15 +158,16 @@ func (c Config) divide(config *bench.Config, port int) error {
 	address := func(host, port int) string { return net.JoinHostPort(c.Headquarters[host], strconv.Itoa(port)) }
 	config.Place = bench.Place{Hosts: c.Hosts, Host: c.ThisHost, Hub: address(0, port)}
 	spec.Run = []string{launch.NoPart}
-	if spec.Coordinators > 1 {
-		spec.EtcdAt = address(0, port+1)
-		if c.ThisHost == 0 {
-			spec.Run = append(spec.Run, "etcd")
+	for i := range spec.EtcdMembers {
+		host := i % len(c.Headquarters)
+		spec.EtcdAt = append(spec.EtcdAt, address(host, port+3+2*i))
+		if host == c.ThisHost {
+			spec.Run = append(spec.Run, fmt.Sprint("etcd:", i))
 		}
 	}
 	for i := range max(spec.Coordinators, 1) {
 		host := min(1+i, len(c.Headquarters)-1)
-		spec.CoordinatorsAt = append(spec.CoordinatorsAt, address(host, port+2+i))
+		spec.CoordinatorsAt = append(spec.CoordinatorsAt, address(host, port+1+i))
 		if host == c.ThisHost {
 			spec.Run = append(spec.Run, fmt.Sprint("coordinator:", i))
 		}

@@ -59,7 +59,7 @@ func TestEveryFigureIsMeasured(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	// Each group of rows shares a fleet.
-	for _, rows := range [][]string{{"ordinary", "rush", "panels", "faults", "overload"}, {"scattered", "large"}, {"full", "full-faults"}} {
+	for _, rows := range [][]string{{"ordinary", "rush", "panels", "faults", "overload"}, {"scattered", "large"}, {"full", "full-faults", "full-crash", "full-cores"}} {
 		t.Run(rows[0], func(t *testing.T) {
 			t.Parallel()
 			var out bytes.Buffer
@@ -90,14 +90,14 @@ func TestHostsDivideEachFleet(t *testing.T) {
 		}
 		for _, r := range runs {
 			spec := r.config.Fleet
-			parts = append(parts, fmt.Sprint(spec.Run[1:], spec.CoordinatorsAt, []string{r.config.Place.Hub, spec.EtcdAt}))
+			parts = append(parts, fmt.Sprint(spec.Run[1:], spec.CoordinatorsAt, append([]string{r.config.Place.Hub}, spec.EtcdAt...)))
 		}
 	}
-	const large, full = " [b:7088] [a:7086 ]", " [b:7096 c:7097] [a:7094 a:7095]"
+	const large, full = " [b:7107] [a:7106]", " [b:7125 c:7126] [a:7124 a:7127 b:7129 c:7131]"
 	want := []string{
-		"[]" + large, "[etcd]" + full,
-		"[coordinator:0]" + large, "[coordinator:0]" + full,
-		"[]" + large, "[coordinator:1]" + full,
+		"[]" + large, "[etcd:0]" + full,
+		"[coordinator:0]" + large, "[etcd:1 coordinator:0]" + full,
+		"[]" + large, "[etcd:2 coordinator:1]" + full,
 		"[branches:0-9]" + large, "[branches:0-2]" + full,
 		"[branches:10-19]" + large, "[branches:3-5]" + full,
 		"[branches:20-30]" + large, "[branches:6-9]" + full,

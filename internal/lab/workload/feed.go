@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/fernway/treetop/client"
 )
 
 // Producer is the name under which a Feed numbers its batches. While a branch
@@ -42,6 +44,8 @@ type Feed struct {
 	workload *Workload
 	client   *http.Client
 	lines    []*line
+	// dated is the Unix time at which the load counts, or 0.
+	dated int64
 
 	loaded, live, lost atomic.Int64
 }
@@ -94,6 +98,15 @@ func (f *Feed) Record(dir string) error {
 		l.next = uint64(len(l.acked)) + 1
 	}
 	return nil
+}
+
+// DateLoad has the load, but for Spec.Today, count at a Unix time in the past, as a log's old lines
+// do. The feed takes its batches to have been acknowledged then. Call it before Load.
+func (f *Feed) DateLoad(unix int64) { f.dated = unix }
+
+func (f *Feed) isDated(l *line, n uint64) bool {
+	branch := f.workload.Branches[l.Branch]
+	return f.dated != 0 && n <= branch.LoadBatches-branch.TodayBatches
 }
 
 // Close frees the feed's connections and files.
@@ -185,13 +198,13 @@ func (f *Feed) deliver(ctx context.Context, l *line, buf *buffer) error {
 	buf.rows = f.workload.AppendBatch(buf.rows[:0], l.Branch, n)
 	buf.body = f.workload.AppendTSV(buf.body[:0], buf.rows)
 	body := buf.body
-	next, err := f.post(ctx, l.URL, n, body)
+	next, err := f.post(ctx, l, n, body)
 	for err != nil {
 		if errors.Is(err, errRefused) || !sleep(ctx, retryPause) {
 			return fmt.Errorf("sending batch %d to %s: %w", n, branch.Name, err)
 		}
 		buf.body = nil // the transport may still be reading it
-		next, err = f.post(ctx, l.URL, n, body)
+		next, err = f.post(ctx, l, n, body)
 	}
 	l.next = next
 	if next <= n {
@@ -210,6 +223,9 @@ func (f *Feed) deliver(ctx context.Context, l *line, buf *buffer) error {
 		f.live.Add(int64(len(buf.rows)))
 	}
 	now := time.Now().UnixNano()
+	if f.isDated(l, n) {
+		now = f.dated * int64(time.Second)
+	}
 	l.acked = append(l.acked, now)
 	if l.record != nil {
 		_, err = l.record.WriteAt(binary.LittleEndian.AppendUint64(nil, uint64(now)), int64(n-1)*8)
@@ -218,13 +234,16 @@ func (f *Feed) deliver(ctx context.Context, l *line, buf *buffer) error {
 }
 
 // post sends batch n once, and returns the number of the batch to send next.
-func (f *Feed) post(ctx context.Context, base string, n uint64, body []byte) (uint64, error) {
-	url := fmt.Sprintf("%s/v1/updates?producer=%s&batch=%d", base, Producer, n)
+func (f *Feed) post(ctx context.Context, l *line, n uint64, body []byte) (uint64, error) {
+	url := fmt.Sprintf("%s/v1/updates?producer=%s&batch=%d", l.URL, Producer, n)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", errRefused, err)
 	}
 	request.Header.Set("Content-Type", "text/tab-separated-values")
+	if f.isDated(l, n) {
+		request.Header.Set(client.LinesHeader, fmt.Sprintf(`{"ended":[%d,%[1]d]}`, f.dated))
+	}
 	response, err := f.client.Do(request)
 	if err != nil {
 		return 0, err

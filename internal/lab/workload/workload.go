@@ -39,6 +39,8 @@ type Spec struct {
 	// Today is how much longer they have been counting since midnight. It is
 	// loaded after the rest, so that an hour can strike in between.
 	Today time.Duration `json:"today_ns,omitempty"`
+	// Backdate is how long before the fleet's start the load counts, but for Today. 0: it counts as it arrives.
+	Backdate time.Duration `json:"backdate_ns,omitempty"`
 	// Rate is a branch's updates a second, sent in one batch every Interval.
 	Rate     float64       `json:"rate"`
 	Interval time.Duration `json:"interval_ns"`
