@@ -47,6 +47,12 @@ func (c Calendar) stepsAgo(n int) time.Time {
 	return c.floor(now(), c.step()).Add(-time.Duration(n) * c.step())
 }
 
+// isKept reports whether a window can still start at an edge, by the steps and the hours alone.
+func (c Calendar) isKept(edge, at time.Time) bool {
+	age := at.Sub(edge)
+	return age+c.Hour <= c.leap() && edge.Equal(c.floor(edge, c.spacing(age)))
+}
+
 // spacing returns the most that lies between the edges that are kept around a time of some age, up to a day's.
 func (c Calendar) spacing(age time.Duration) time.Duration {
 	if age+c.step() <= stepHours*c.Hour {

@@ -27,6 +27,7 @@ const (
 	Also          Promise = "also"           // the bounds hold for the other counters beside each row
 	Counted       Promise = "counted"        // an answer says which counters were left out
 	StaysBounded  Promise = "stays-bounded"  // a branch that was once counted has finite bounds
+	WindowBounded Promise = "window-bounded" // so it has in each window that had begun by then
 	NewestReport  Promise = "newest-report"  // those are from its newest report
 	AcceptedLoss  Promise = "accepted-loss"  // and never from before an accepted loss
 	MissingListed Promise = "missing-listed" // who was left out is listed
@@ -46,7 +47,7 @@ const (
 )
 
 var promises = []Promise{
-	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Answered, Also, Counted, StaysBounded, NewestReport, AcceptedLoss,
+	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Answered, Also, Counted, StaysBounded, WindowBounded, NewestReport, AcceptedLoss,
 	MissingListed, Rosters, Unverified, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Deadline, Recovers,
 }
 
@@ -134,6 +135,7 @@ func Judge(record *Record) *Verdict {
 		j.dates(branch, byBranch[branch])
 		j.rollbacks(branch, byBranch[branch])
 		j.memory(branch, byBranch[branch])
+		j.windowMemory(branch, byBranch[branch])
 		j.newestReports(byBranch[branch])
 		j.acceptedLosses(branch, byBranch[branch])
 		j.restores(branch, byBranch[branch])

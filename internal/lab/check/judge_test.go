@@ -123,6 +123,12 @@ func TestJudge(t *testing.T) {
 	refused := func(s story, after time.Duration) {
 		s.Exchanges = append(s.Exchanges, &Exchange{Sent: at(5), Received: at(5).Add(after), InCrowd: true, Refused: true, Failure: errRefused.Error()})
 	}
+	unboundedSince := func(s story, start float64) {
+		x := without("b0", client.Unreachable, answered(18, "a", first, first, "b", first, first))
+		since(x, at(start))
+		delete(x.Answer.Snapshots, "b0")
+		x.Answer.UnlistedUpper, s.Exchanges = nil, append(s.Exchanges, x)
+	}
 	// retained asks without a window, long after b1 has had its batches replayed. It counts b1 from start.
 	retained := func(s story, start Progress) {
 		s.Forgetful, s.Trials, s.Lives[2].Ended, s.Lives[3].Ended = true, nil, at(200), at(200)
@@ -250,6 +256,8 @@ func TestJudge(t *testing.T) {
 			s.Exchanges[0].Question.K = 100
 			delete(s.Exchanges[3].Answer.Snapshots, "b0")
 		}},
+		{"a branch is unbounded in a window in which it was counted", WindowBounded, func(s story) { unboundedSince(s, 10) }},
+		{"a branch is unbounded in a window that began after it left", "", func(s story) { unboundedSince(s, 16) }},
 		{"a dead branch is not listed", MissingListed, func(s story) { s.Exchanges[3] = answered(17, "a", none, Progress{3, 2}, "b", none, first) }},
 		{"a branch is passed over", MissingListed, func(s story) { delete(s.Exchanges[1].Answer.Snapshots, "b1") }},
 		{"exact with a branch missing", MissingListed, func(s story) { s.Exchanges[3].Answer.Status = client.Exact }},

@@ -146,8 +146,13 @@ func (j *judge) storeLost(from, to time.Time) bool {
 
 // remembering reports whether a question uses, and adds to, what its coordinator remembers of all time.
 func remembering(x *Exchange) bool {
+	return usesMemory(x) && x.Answer.Since == nil && x.Answer.Until == nil
+}
+
+// usesMemory is remembering for any window.
+func usesMemory(x *Exchange) bool {
 	q := x.Question
-	return x.Answer != nil && x.Coordinator != anyCoordinator && q.Plan != "tput" && !q.Cold && q.Alpha == 0 && x.Answer.Since == nil && x.Answer.Until == nil
+	return x.Answer != nil && x.Coordinator != anyCoordinator && q.Plan != "tput" && !q.Cold && q.Alpha == 0
 }
 
 func filtered(q client.Question) bool { return len(q.Contains)+len(q.Exclude)+len(q.Suffix) > 0 }
@@ -175,6 +180,38 @@ func (j *judge) memory(branch int, readings []*reading) {
 				if _, bounded := x.Answer.Snapshots[name]; !void && !j.troubled(node{coordinatorPart, x.Coordinator}, w.Sent, x.Received, wipe, rollBack) {
 					j.ofExchange(i, StaysBounded, bounded, "%s has no snapshot, though exchange %d counted it %v earlier", name, w.exchange, x.Sent.Sub(w.Received))
 				}
+				break
+			}
+		}
+	}
+}
+
+// windowMemory checks that a missing branch is bounded in a window that had begun when its coordinator last counted it.
+func (j *judge) windowMemory(branch int, readings []*reading) {
+	name := j.Branches[branch]
+	witnesses := slices.DeleteFunc(slices.Clone(readings), func(r *reading) bool { return r.missing || !usesMemory(r.Exchange) || r.unverified() })
+	for i, x := range j.Exchanges {
+		if !usesMemory(x) || x.Answer.Since == nil || x.Question.Depth > 0 && x.Question.By != "requests" || !x.lacks(name) {
+			continue
+		}
+		since, until := x.window()
+		if !j.isKept(since, x.Received) || !until.IsZero() && !j.isKept(until, x.Received) {
+			continue
+		}
+		// A loss or a doubted clock takes the bounds away, and may be noticed long after its fault.
+		// So a branch that has had either is held only to a window for which it has answered since.
+		upset := func(from time.Time) bool {
+			return j.troubled(node{branchPart, branch}, from, x.Received, wipe, rollBack, restore, twin, wrongClock, acceptLoss)
+		}
+		blameless := !upset(time.Time{}) && !j.hadAnotherDisk(name, x.Received)
+		for _, w := range slices.Backward(witnesses) {
+			if w.Coordinator != x.Coordinator || !w.Received.Before(x.oldest()) || !w.oldest().After(since) {
+				continue
+			}
+			answeredFor := w.windowed() && w.since.Equal(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())
+			if (blameless || answeredFor) && !j.troubled(node{coordinatorPart, x.Coordinator}, w.oldest(), x.Received, wipe, rollBack) {
+				_, bounded := x.Answer.Snapshots[name]
+				j.ofExchange(i, WindowBounded, bounded, "%s has no snapshot, though exchange %d counted it %v after the window began", name, w.exchange, w.oldest().Sub(since))
 				break
 			}
 		}

@@ -87,6 +87,9 @@ var plantedBugs = []struct {
 	{"forgets its views when it restarts", StaysBounded, []Kind{pause, blindStart}, []edit{
 		{"engine/files.go", "err = e.scheduler.Load(now, filepath.Base(path), body)", ""},
 	}},
+	{"bounds a missing branch in no window but a report's own", WindowBounded, []Kind{kill, cutBoth}, []edit{
+		{"outline/bound.go", "\tif !known {\n", "if !known || q.Selection.Windowed() {\n"},
+	}},
 	{"leaves late branches off the list", MissingListed, []Kind{pause, slow}, []edit{
 		{"answer/answer.go", "\t\tcase p.Missing &&", "case p.Missing && o.Reasons[names[b]].Reason == client.Late:\ncontinue\ncase p.Missing &&"},
 	}},
