@@ -29,7 +29,7 @@ writes a record in --out as it goes. The hosts after --headquarters divide the b
 After a power loss, run the host's command again. --check then checks every answer in the record, on one machine.`,
 		Example: `  treetop lab targets --simulate --branches 600 --counters 20000 --rate 20 ordinary rush
   treetop lab targets --branches 160 --length 0.5 --binary old/treetop panels
-  treetop lab targets --pki pki --headquarters hq0,hq1,hq2 --hosts 803 --this-host 7 --dir /srv/lab --out results full full-faults
+  treetop lab targets --pki pki --headquarters hq0,hq1,hq2 --hosts 83 --this-host 7 --dir /srv/lab --out results full full-faults
   treetop lab targets --check --out results`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := refuseFlags(cmd, layoutFlags, "is for one fleet, and this command lays out several: see --hosts"); err != nil {

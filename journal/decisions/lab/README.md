@@ -23,3 +23,4 @@
 | [390](390-tests-in-tiers.md) | A quick tier of tests, and what keeps the full one from five minutes. | |
 | [413](413-simulating-full-size-branches.md) | Full-size branches in two minutes instead of thirty, and a seed that did not repeat. | |
 | [414](414-the-simulation-against-real-runs.md) | Read times, warm links, and how far the simulation agrees with real runs. Why the emulator ran late. | |
+| [690](690-the-question-for-many-hosts.md) | What only the whole fleet can show, and what the lab needed for it. | |
