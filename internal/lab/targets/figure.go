@@ -111,18 +111,18 @@ func certain(r bench.Result, what string, chosen func(class string) bool) figure
 	return measure(what+" certain, %", 100*certain/rows)
 }
 
-// certainSmall is about the incomplete answers to small questions with no filter, with a window or without.
-func certainSmall(r bench.Result, windowed bool) figure {
-	var certain, rows int
+// certainSmall has a figure for each window in which small questions with no filter had incomplete answers.
+func certainSmall(r bench.Result) (figures []figure) {
 	for _, kind := range r.Incomplete {
-		if kind.Kind == "small" && windowed == (kind.Window != bench.AllTime) {
-			certain, rows = certain+kind.Certain, rows+kind.Rows
+		target := 90.0
+		if kind.Window == bench.AllTime {
+			target = 93
+		}
+		if kind.Kind == "small" {
+			figures = append(figures, percent(fmt.Sprintf("rows certain in %d small answers, %s", kind.Answers, kind.Window), kind.Certain, kind.Rows).atLeast(target))
 		}
 	}
-	if windowed {
-		return percent("the same in windows", certain, rows)
-	}
-	return percent("small questions' rows certain", certain, rows)
+	return figures
 }
 
 func named(classes ...string) func(string) bool {

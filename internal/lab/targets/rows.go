@@ -214,7 +214,7 @@ func judgeFull(results []bench.Result) []figure {
 
 func judgeFullFaults(results []bench.Result) []figure {
 	r := results[0]
-	return slices.Concat(allWaits(r), smallWaits(r, 1.4), []figure{healthy(r), certainSmall(r, false).atLeast(93), certainSmall(r, true).atLeast(90)}, fullCosts(r))
+	return slices.Concat(allWaits(r), smallWaits(r, 1.4), []figure{healthy(r)}, certainSmall(r), fullCosts(r))
 }
 
 // judgeFullCrash has no targets but that the fault happened, and for the links and the memory.
