@@ -47,9 +47,22 @@ func (p *Parser) readCombined(line string) error {
 		return err // the request of an error may be anything, as a port scan's is
 	}
 	e.method, e.url = splitRequest(fields[c.request].text)
-	if e.url == "" && !isSuccess(status) {
-		return nil
-	} else if e.url == "" {
+	if isSuccess(status) {
+		return p.readExtras(&c, afterSize)
+	}
+	// Anyone can cause an error with any text. That must neither make a gap nor change how other lines are read.
+	layout := p.Layout
+	if p.readExtras(&c, afterSize) != nil {
+		e.url = ""
+	}
+	p.Layout = layout
+	return nil
+}
+
+// readExtras finds the host and the cache status of a line whose request is known.
+func (p *Parser) readExtras(c *combinedLine, afterSize int) error {
+	e, fields := &p.entry, c.fields
+	if e.url == "" {
 		return errNoScheme
 	}
 	for i := afterSize + 1; i < len(fields) && c.agent == 0; i++ {
@@ -57,17 +70,17 @@ func (p *Parser) readCombined(line string) error {
 			c.agent = i
 		}
 	}
-	if p.hasHostBeforeReferrer(&c) {
+	if p.hasHostBeforeReferrer(c) {
 		c.agent++
 	}
 	c.joinLabels()
-	p.findOutcome(&c)
-	if err := p.splitJoinedURL(&c); err != nil || e.host != "" {
+	p.findOutcome(c)
+	if err := p.splitJoinedURL(c); err != nil || e.host != "" {
 		return err
 	}
 	if e.url[0] == '/' || e.url[0] == '?' {
 		p.setTrait(logsPaths, 1)
-		p.findHost(&c)
+		p.findHost(c)
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
-// The indexes of Measures, and then of ErrorCounters.
+// The indexes of Measures, and then of item.ErrorCounters.
 const (
 	requests = iota
 	hits
@@ -72,7 +72,8 @@ func (p *Parser) count(r *Record) error {
 	}
 	// Unless its class is counted, an error that fetched nothing makes no key: a scanner's thousands of paths would each take a row.
 	failed := !e.part && p.countsError(r.Status) && e.asksForObject()
-	if !served && !failed && e.fetched+e.saved == 0 {
+	onlyError := !served && e.fetched+e.saved == 0
+	if onlyError && !failed {
 		return errNoTraffic
 	}
 	key, err := p.key()
@@ -126,7 +127,9 @@ func (p *Parser) count(r *Record) error {
 		var doubt error
 		if measure >= 0 {
 			p.values[i], doubt = amounts[measure], doubts[measure]
-			r.BytesServed = r.BytesServed || (measure == bytesSaved || measure == bytesMissed) && !e.measured && doubt == nil
+			r.BytesServed = r.BytesServed || (measure == bytesSaved || measure == bytesMissed) && served && !e.measured && doubt == nil
+		} else if onlyError {
+			p.values[i] = 0
 		} else if n, ok := number(e.own[i].text); !ok {
 			return errBadNumber
 		} else if e.own[i].given {
@@ -136,7 +139,9 @@ func (p *Parser) count(r *Record) error {
 		}
 		p.values[i] *= e.times
 		// A spool keeps far more of a URL than a key does, so one that it has cut still counts.
-		doubt = cmp.Or(doubt, e.badKey)
+		if !onlyError || p.values[i] > 0 {
+			doubt = cmp.Or(doubt, e.badKey)
+		}
 		if doubt != nil {
 			p.unknown = append(p.unknown, p.rules.Counters[i])
 			r.Unknown, r.Cause = p.unknown, cmp.Or(r.Cause, doubt)

@@ -1,8 +1,12 @@
 package accesslog
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/fernway/treetop/internal/item"
 )
 
 func TestEmptyingACacheIsNoRequest(t *testing.T) {
@@ -41,7 +45,34 @@ func TestErrorsCountByClass(t *testing.T) {
 	if got := parse(t, Rules{Counters: all}, `{"url": "/a"}`); got != "/a [1 ? ?]" {
 		t.Errorf("a line with no status gave %s, as if it were known to be no error", got)
 	}
-	if err := (Rules{Counters: all, Pattern: `(?P<url>\S+)`}).Check(); err == nil || !strings.Contains(err.Error(), "status") {
-		t.Errorf("a pattern with no status gave %v", err)
+	if got := parse(t, Rules{Counters: all, Pattern: `(?P<url>\S+)`}, "/a"); got != "/a [1 ? ?]" {
+		t.Errorf("a pattern with no status gave %s", got)
 	}
+}
+
+// Anyone can cause errors, so counting them must cost the other counters nothing.
+func FuzzCountingErrorsChangesNoOtherCounter(f *testing.F) {
+	for _, line := range samples {
+		failed := strings.Replace(line, "200", "404", 1)
+		for _, path := range []string{"/a.png", "", "*", `\x16\x03`, "http://a.example:80http://b.example/", "/a?", "/" + strings.Repeat("a", 3000)} {
+			f.Add(strings.Replace(failed, "/a.png", path, 1) + "\n" + line)
+		}
+	}
+	others := append(item.TrafficCounters(), "own")
+	f.Fuzz(func(t *testing.T, text string) {
+		read := func(counters []string) (records []string) {
+			for r := range newParser(t, Rules{Counters: counters}).Records([]byte(text)) {
+				unknown := slices.DeleteFunc(r.Unknown, func(name string) bool { return !slices.Contains(others, name) })
+				if r.Kind == Unreadable {
+					records = append(records, r.Cause.Error())
+				} else if r.Kind == Traffic && (slices.Max(r.Values[:len(others)]) > 0 || len(unknown) > 0) {
+					records = append(records, fmt.Sprint(r.Key, r.Values[:len(others)], unknown))
+				}
+			}
+			return records
+		}
+		if got, want := read(slices.Concat(others, item.ErrorCounters())), read(others); !slices.Equal(got, want) {
+			t.Errorf("%q gives %q, and %q without the errors", text, got, want)
+		}
+	})
 }

@@ -44,21 +44,17 @@ var Formats = []string{"auto", "nginx", "varnish", "squid", "json"}
 // Measures are the counters whose increments follow from a line's sizes and cache status.
 var Measures = []string{"requests", "hits", "misses", "bytes", "bytes_saved", "bytes_missed"}
 
-// ErrorCounters count the replies of two classes of status. They are no defaults, since each takes a branch 8 bytes for every key,
-// with errors or without. Name them where that memory is to spare (journal 501).
-var ErrorCounters = []string{"errors_4xx", "errors_5xx"}
-
-// IsMeasure reports whether a counter is one of Measures or ErrorCounters.
+// IsMeasure reports whether a counter is one of Measures or item.ErrorCounters.
 func IsMeasure(counter string) bool { return measureOf(counter) >= 0 }
 
 func measureOf(counter string) int {
-	return slices.Index(slices.Concat(Measures, ErrorCounters), counter)
+	return slices.Index(slices.Concat(Measures, item.ErrorCounters()), counter)
 }
 
 // Help describes the formats, for a command's help.
 const Help = `An object's key is HOST/PATH?QUERY, with no scheme and no port, or /PATH?QUERY if the log has no
-host. Errors (status 400 and above), CONNECT and purges are no requests. A line with no cache
-status counts as neither a hit nor a miss, and answers say so.
+host. Errors (status 400 and above) have counters of their own. They, CONNECT and purges are no
+requests. A line with no cache status counts as neither a hit nor a miss, and answers say so.
 
 The format is detected, also behind the prefixes of syslog, journald and container runtimes:
   spool    what Treetop's settings for nginx, Varnish and Squid write. Only this format says what
@@ -109,8 +105,6 @@ func NewParser(r Rules) (*Parser, error) {
 		switch {
 		case measure < 0 && !mayBeJSON && !p.hasGroup(counter):
 			lacking = counter
-		case measure >= errors4xx && p.pattern != nil && !p.hasGroup("status"):
-			lacking = "status"
 		case bytesServed <= measure && measure <= bytesMissed && p.pattern != nil && !p.hasGroup("bytes"):
 			lacking = "bytes"
 		default:

@@ -240,7 +240,7 @@ func TestASnapshotLostWhileItIsReadIsNotReported(t *testing.T) {
 	n := start(t)
 	batch := n.store.NewBatch("", 0)
 	for i := range 4 * report.PageBytes / report.EntryBytes {
-		check(t, batch.Add([]byte(strconv.Itoa(i)), []uint64{1, 1, 0, 0}))
+		check(t, batch.Add([]byte(strconv.Itoa(i)), []uint64{1, 1, 0, 0, 0, 0}))
 	}
 	_, err := n.store.Apply(t.Context(), batch)
 	check(t, err)

@@ -7,7 +7,13 @@ import (
 )
 
 // DefaultCounters returns the counters of a fleet that names none of its own.
-func DefaultCounters() []string { return []string{"requests", "bytes_saved", "misses", "bytes_missed"} }
+func DefaultCounters() []string { return append(TrafficCounters(), ErrorCounters()...) }
+
+// TrafficCounters returns the default counters that nearly every key has.
+func TrafficCounters() []string { return []string{"requests", "bytes_saved", "misses", "bytes_missed"} }
+
+// ErrorCounters returns the counters of the replies of two classes of status.
+func ErrorCounters() []string { return []string{"errors_4xx", "errors_5xx"} }
 
 // ReadyCounters is how many of a fleet's counters, from the first, are kept ready for questions
 // whether anyone asks or not. Until they are ranked by, the others are only surveyed, so that they bound a branch that goes away.
@@ -67,21 +73,24 @@ func (r Ratio) Of(totals map[string]uint64) *float64 {
 
 // LeftOut returns the counters that miss something because a batch names only some.
 //
-// The default counters all count a cache's requests, so a batch that names one of them leaves
-// out the others. Any other counter may have a producer of its own, and is left out only
+// The default counters all count a cache's requests, so a batch that names one of the TrafficCounters
+// leaves out the other defaults. Any other counter may have a producer of its own, and is left out only
 // by the batches that come before the first to name it.
 func LeftOut(counters []string, named, everNamed CounterSet) CounterSet {
-	var all, cache CounterSet
-	defaults := DefaultCounters()
+	var all, traffic, errors CounterSet
 	for counter, name := range counters {
 		all = all.With(counter)
-		if slices.Contains(defaults, name) {
-			cache = cache.With(counter)
+		if slices.Contains(TrafficCounters(), name) {
+			traffic = traffic.With(counter)
+		} else if slices.Contains(ErrorCounters(), name) {
+			errors = errors.With(counter)
 		}
 	}
-	concerned := all &^ cache &^ everNamed
-	if named&cache != 0 {
-		concerned |= cache
+	concerned := all &^ traffic &^ errors &^ everNamed
+	if named&traffic != 0 {
+		concerned |= traffic | errors
+	} else if named&errors != 0 {
+		concerned |= errors
 	}
 	return concerned &^ named
 }

@@ -39,7 +39,7 @@ var layers = [][]string{
 	{"internal/httpapi", "internal/link", "internal/roster", "internal/roster/etcdtest", "internal/report", "internal/store"},
 	{"internal/fleetstate", "internal/httpapi/signin", "internal/store/tail", "internal/link/udp"},
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
-	{"internal/repair"},
+	{"internal/repair", "internal/store/coding", "internal/store/sparse"},
 	{"internal/lineage"},
 	{"internal/anonymous", "internal/item", "internal/testkit/knownbug", "internal/testkit/mutation", "internal/peeraddr", "internal/testkit/testlog", "internal/uptime", "internal/window"},
 	{"internal/testkit/tier"},

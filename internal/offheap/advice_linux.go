@@ -18,3 +18,7 @@ func Discard(b []byte) {
 func UseHugePages(b []byte) {
 	_ = unix.Madvise(b, unix.MADV_HUGEPAGE) // only advice
 }
+
+func useSmallPages(b []byte) {
+	_ = unix.Madvise(b, unix.MADV_NOHUGEPAGE) // only advice
+}

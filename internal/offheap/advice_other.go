@@ -7,3 +7,5 @@ func Discard([]byte) {}
 
 // UseHugePages does nothing on this system.
 func UseHugePages([]byte) {}
+
+func useSmallPages([]byte) {}

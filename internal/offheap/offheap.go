@@ -33,6 +33,13 @@ func Make[T any](n int) []T {
 	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(b))), max(n, 1))[:n]
 }
 
+// MakeThin is Make for an array of which only scattered pages will be written. A huge page for each would waste memory.
+func MakeThin[T any](n int) []T {
+	s := Make[T](n)
+	useSmallPages(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(s))), n*int(unsafe.Sizeof(s[0]))))
+	return s
+}
+
 // Release gives back what Make returned, and leaves nil.
 func Release[T any](s *[]T) {
 	if cap(*s) > 0 {

@@ -264,6 +264,9 @@ func (f *follower) endsWhole(p *part, text []byte) bool {
 	var unknown, unknownBefore int
 	for r := range f.scout.Records(text) {
 		kind = r.Kind
+		if r.Status >= 400 { // such a line needs no more than its status, so it shows nothing of its end
+			kind = accesslog.NoTraffic
+		}
 		if kind == accesslog.Traffic {
 			unknown, unknownBefore = len(r.Unknown), unknown
 		}

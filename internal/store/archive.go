@@ -20,6 +20,7 @@ import (
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/repair"
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // sumRecord is the field of the state's tar header that has the checksum of the files before it.
@@ -99,13 +100,16 @@ func (a *Archive) follow(entry []byte) error {
 	if len(entry) == 0 {
 		return errMalformed
 	}
-	d := decoder{rest: entry[1:]}
+	d := coding.Decoder{Rest: entry[1:]}
 	if entry[0] != eventEntry {
-		a.manifest.addBatch(d.batchHeader(entry[0]))
-		return nil
+		h, err := readBatchHeader(&d, entry[0])
+		if err == nil {
+			a.manifest.addBatch(h)
+		}
+		return err
 	}
 	var e event
-	if err := json.Unmarshal(d.rest, &e); err != nil {
+	if err := json.Unmarshal(d.Rest, &e); err != nil {
 		return err
 	}
 	e.upgrade(a.manifest, len(a.owner.Counters))

@@ -273,3 +273,17 @@ func TestAnUnreadableLogIsNotAShortOne(t *testing.T) {
 	_, err := Verify(failing, testDir)
 	wantError(t, err, syscall.EIO)
 }
+
+func TestAnArchiveCountsTheBatchesOfALogThatNoCheckpointHas(t *testing.T) {
+	m := newShop(t)
+	m.wait(1)
+	var older *Archive
+	for seq := uint64(1); seq <= 3; seq++ {
+		m.ship(endedAt(minutes(1)), one("/a", 1))
+		a := mustReadArchive(backupOf(t, m.s))
+		if a.manifest.Seq != seq || older != nil && (a.Lacks(older) != nil || older.Lacks(a) == nil) {
+			t.Fatalf("the backup after batch %d has %d batches, or does not go on from the one before", seq, a.manifest.Seq)
+		}
+		older = a
+	}
+}

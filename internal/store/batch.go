@@ -9,6 +9,7 @@ import (
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/repair"
+	"github.com/fernway/treetop/internal/store/coding"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -57,7 +58,7 @@ type Batch struct {
 }
 
 type batchBuffers struct {
-	// packed holds each update's key with its length, and then a varint for each counter. It is scratch.
+	// packed holds each update's key with its length, and then how many increments follow, as varints. It is scratch.
 	packed []byte
 	ids    []item.ID // of the first updates
 }
@@ -110,8 +111,9 @@ func (b *Batch) Add(key []byte, values []uint64) error {
 		return nil
 	}
 	b.sum = min(b.sum+largest, item.MaxValue+1)
-	b.makeRoom(len(key) + 2 + 8*len(values))
-	b.packed = appendBytes(b.packed, key)
+	values = withoutLastZeros(values)
+	b.makeRoom(len(key) + 3 + 8*len(values))
+	b.packed = append(coding.AppendBytes(b.packed, key), byte(len(values)))
 	for _, v := range values {
 		b.packed = binary.AppendUvarint(b.packed, v)
 	}
@@ -172,26 +174,27 @@ func (b *Batch) lastRuns(yield func([]update) bool) { b.read(true, yield) }
 
 func (b *Batch) read(last bool, yield func([]update) bool) {
 	held := b.packed
-	d, buffer := decoder{rest: b.packed}, make([]update, min(b.count, prefetchUpdates))
+	d, buffer := coding.Decoder{Rest: b.packed}, make([]update, min(b.count, prefetchUpdates))
 	for first := 0; first < b.count; first += prefetchUpdates {
 		run := buffer[:min(prefetchUpdates, b.count-first)]
 		for i := range run {
 			u := &run[i]
-			u.key = d.bytes()
+			u.key = d.Bytes()
 			if first+i < len(b.ids) {
 				u.id = b.ids[first+i]
 			} else {
 				u.id = b.store.opts.Secret.ID(u.key)
 			}
-			for c := range b.counters {
-				u.increments[c] = d.uvarint()
+			u.increments = [item.MaxCounters]uint64{}
+			for c := range d.Uvarint() {
+				u.increments[c] = d.Uvarint()
 			}
 		}
 		if !yield(run) {
 			return
 		}
 		if last {
-			consume(&held, len(d.rest))
+			consume(&held, len(d.Rest))
 		}
 	}
 }

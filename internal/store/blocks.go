@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // Every file but the log is a list of checksummed blocks, then an index of
@@ -102,8 +104,8 @@ func (b *blockFile) readIndex(trailerAt int64) error {
 		return err
 	}
 	b.offsets = append(make([]int64, 0, 2+len(index)/2), headerBytes) // most lengths take two bytes
-	for d := (decoder{rest: index}); len(d.rest) > 0; {
-		b.offsets = append(b.offsets, b.offsets[b.blocks()]+int64(min(d.uvarint(), uint64(indexAt)))+4)
+	for d := (coding.Decoder{Rest: index}); len(d.Rest) > 0; {
+		b.offsets = append(b.offsets, b.offsets[b.blocks()]+int64(min(d.Uvarint(), uint64(indexAt)))+4)
 	}
 	if b.offsets[b.blocks()] != indexAt {
 		return b.folder.damage(b.name, indexAt, "the index does not fit the blocks")

@@ -1,6 +1,9 @@
 package store
 
-import "github.com/fernway/treetop/internal/item"
+import (
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/store/coding"
+)
 
 // boundKeys indexes the new keys of a group that is being planned: they have slots, but are not in the rows yet.
 // It stores only where each key lies in the group's log entries, which have its id and slot. A map would take five
@@ -14,8 +17,8 @@ type boundKeys struct {
 }
 
 func (b *boundKeys) at(cell uint64) (uint32, item.ID) {
-	d := decoder{rest: b.entries[cell>>32][uint32(cell):]}
-	return uint32(d.uvarint() >> 1), d.id()
+	d := coding.Decoder{Rest: b.entries[cell>>32][uint32(cell):]}
+	return uint32(d.Uvarint() >> updateFlags), d.ID()
 }
 
 func (b *boundKeys) find(id item.ID) (uint32, bool) {

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // A column is one counter of one chunk of slots.
@@ -205,13 +206,13 @@ func readBits(b []byte, bit, width uint32) uint64 {
 
 // addVarints reads a column of formats 1 and 2, in which a 0 is followed by the number of further zeros.
 func (c *column) addVarints(b []byte) (ok bool) {
-	d, i := decoder{rest: b}, uint64(0)
-	for ; i < chunkSlots && len(d.rest) > 0; i++ {
-		v := d.uvarint()
+	d, i := coding.Decoder{Rest: b}, uint64(0)
+	for ; i < chunkSlots && len(d.Rest) > 0; i++ {
+		v := d.Uvarint()
 		c[i] += v
 		if v == 0 {
-			i += min(d.uvarint(), chunkSlots)
+			i += min(d.Uvarint(), chunkSlots)
 		}
 	}
-	return i == chunkSlots && len(d.rest) == 0 && !d.bad
+	return i == chunkSlots && len(d.Rest) == 0 && !d.Bad
 }

@@ -34,7 +34,7 @@ func TestADiskThatFillsWhileCountersAreAddedIsNotDamaged(t *testing.T) {
 				}
 				return nil
 			}
-			opts.Counters = item.DefaultCounters()
+			opts.Counters = item.TrafficCounters()
 			if s, err := Open(opts); err == nil {
 				time.Sleep(time.Minute)
 				s.Close()

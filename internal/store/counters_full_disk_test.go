@@ -23,7 +23,7 @@ func TestABranchThatGainsCountersStartsOnAFullDisk(t *testing.T) {
 	wantValue(t, s, "/a", 0, 0, 7)
 	wantError(t, s.Close(), nil)
 
-	opts.Counters = item.DefaultCounters()
+	opts.Counters = item.TrafficCounters()
 	s, err := openAgreed(opts)
 	if err != nil {
 		t.Fatalf("the branch started on this disk a moment ago, and now does not: %v", err)
@@ -47,7 +47,7 @@ func TestABranchGainsItsCountersOnceThereIsRoom(t *testing.T) {
 			mustSend(t, s, "p", 1, one("/a", 7))
 			wantError(t, s.Close(), nil)
 			limit(fs).Store(0)
-			opts.Counters = item.DefaultCounters()
+			opts.Counters = item.TrafficCounters()
 			s = mustOpen(t, opts)
 			apply := func() error {
 				b := s.NewBatch("p", 2)

@@ -96,7 +96,7 @@ func TestAnUnusedCounterIsNotRenamedByAMistakeOfOrder(t *testing.T) {
 		{"requests", "bytes_saved", "purges", "errors"},
 	} {
 		opts := testOptions(vfs.NewMem(), newClock())
-		opts.Counters = item.DefaultCounters()
+		opts.Counters = item.TrafficCounters()
 		mustOpen(t, opts).Close()
 		opts.Counters = names
 		if s, err := Open(opts); err == nil {

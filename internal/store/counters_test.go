@@ -53,7 +53,7 @@ func TestAddingCountersSurvivesAnyFailure(t *testing.T) {
 		m.add(at(8), nil)
 		options := func(d *disk) Options {
 			opts := testOptions(d, c)
-			opts.Counters = item.DefaultCounters()
+			opts.Counters = item.TrafficCounters()
 			return opts
 		}
 		var images []image
@@ -104,7 +104,7 @@ func TestACounterCannotBeTakenAway(t *testing.T) {
 	opts := testOptions(newDisk(nil), newClock())
 	mustOpen(t, opts).Close()
 	more := opts
-	more.Counters = item.DefaultCounters()
+	more.Counters = item.TrafficCounters()
 	s := mustOpen(t, more)
 	if got := s.Pin().Coverage().Gaps; got != nil {
 		t.Errorf("a folder without batches has the gaps %v", got)
@@ -118,7 +118,7 @@ func TestACounterCannotBeTakenAway(t *testing.T) {
 func TestASnapshotKnowsWhichBatchesLeftOutWhichCounters(t *testing.T) {
 	c := newClock()
 	opts := testOptions(newDisk(nil), c)
-	opts.Counters = append(item.DefaultCounters(), "errors")
+	opts.Counters = append(item.TrafficCounters(), "errors")
 	s := mustOpen(t, opts)
 	for i, step := range []struct {
 		named item.CounterSet

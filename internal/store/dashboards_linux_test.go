@@ -41,12 +41,12 @@ const (
 // windows, under a prefix of its own, and half of its panels have all counters beside each row.
 func panel(dashboard, i int) client.Question {
 	q := client.Question{
-		By: item.DefaultCounters()[i/4], K: 100, Wait: 20 * time.Second,
+		By: item.TrafficCounters()[i/4], K: 100, Wait: 20 * time.Second,
 		Last:   []time.Duration{5 * time.Minute, 15 * time.Minute, time.Hour, 2 * time.Hour}[i%4],
 		Prefix: []string{"", "/assets/site-1", "/assets/site-2/v3", "/assets/site-4/va"}[dashboard],
 	}
 	if (i+i/4)%2 == 0 {
-		q.Also = item.DefaultCounters()
+		q.Also = item.TrafficCounters()
 	}
 	return q
 }
@@ -84,7 +84,7 @@ func operatorsMix() []operators.Ask {
 		case 2, 5, 8:
 			q.Last = []time.Duration{5 * time.Minute, 15 * time.Minute, time.Hour, 2 * time.Hour}[n%4]
 		case 3, 6:
-			q.Also = item.DefaultCounters()
+			q.Also = item.TrafficCounters()
 		case 4:
 			q.Depth = 1 + n/10%3
 		case 7:
@@ -162,7 +162,7 @@ func (f *feed) check(q client.Question, answer *client.Answer, branch string) (c
 			requests += uint64(batches[i][rank])
 		}
 		_, each := f.update(nil, rank, 1)
-		for counter, name := range item.DefaultCounters() {
+		for counter, name := range item.TrafficCounters() {
 			got, given := it.Also[name]
 			if name == q.By {
 				got.Lower, given = it.Lower, true

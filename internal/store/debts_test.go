@@ -219,7 +219,7 @@ func TestAnUpgradedFoldersBatchesCanBeReplayed(t *testing.T) {
 func TestABatchThatDiffersOnlyInALaterCounterDoesNotPayForALostOne(t *testing.T) {
 	withMisses := func(misses uint64) *Store {
 		opts := testOptions(vfs.NewMem(), newClock())
-		opts.Counters = item.DefaultCounters()
+		opts.Counters = item.TrafficCounters()
 		s := mustOpen(t, opts)
 		b := s.NewBatch("p", 1)
 		wantError(t, b.Add([]byte("/a"), []uint64{2, 10, misses, 0}), nil)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // The first byte of an entry of the log.
@@ -15,16 +16,17 @@ const (
 	eventEntry      = 2
 	batchEntry      = 3
 	wideBatchEntry  = 4  // with a digest for each counter after the leading ones
+	trimmedEntry    = 8  // added to one of those two, since format 8: updates leave out the zeros at their ends
 	placedEntry     = 16 // a placement, and then a batch's entry
 )
 
 type batchHeader struct {
-	seq      uint64
-	at       int64
-	producer string
-	number   uint64
-	digests  digests
-	digested bool
+	seq               uint64
+	at                int64
+	producer          string
+	number            uint64
+	digests           digests
+	digested, trimmed bool
 	// laterCounters is how many of digests.later it has.
 	laterCounters int
 	// placement is nil unless the batch is of a log.
@@ -36,9 +38,9 @@ func (h batchHeader) append(b []byte) []byte {
 	if h.laterCounters > 0 {
 		kind = wideBatchEntry
 	}
-	b = binary.AppendUvarint(append(h.placement.append(b), kind), h.seq)
+	b = binary.AppendUvarint(append(h.placement.append(b), kind+trimmedEntry), h.seq)
 	b = binary.AppendUvarint(b, uint64(h.at))
-	b = appendBytes(b, []byte(h.producer))
+	b = coding.AppendBytes(b, []byte(h.producer))
 	b = binary.AppendUvarint(b, h.number)
 	b = binary.AppendUvarint(b, h.digests.leading)
 	if kind == batchEntry {
@@ -51,22 +53,53 @@ func (h batchHeader) append(b []byte) []byte {
 	return b
 }
 
-func appendBytes(b, text []byte) []byte {
-	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
-}
+// An update starts with a uvarint: its slot, then two bits for its pairs of increments less one, then a bit if it binds a key.
+const updateFlags = 3
 
 // appendUpdate encodes one update of a batch. The log names slots, and has a
 // key only where it is bound (key != nil), so most updates take a few bytes.
 func appendUpdate(b []byte, slot uint32, id item.ID, key []byte, increments []uint64) []byte {
+	pairs := (len(withoutLastZeros(increments)) + 1) / 2
+	word := uint64(slot)<<updateFlags | uint64(pairs-1)<<1
 	if key == nil {
-		b = binary.AppendUvarint(b, uint64(slot)<<1)
+		b = binary.AppendUvarint(b, word)
 	} else {
-		b = appendBytes(id.Append(binary.AppendUvarint(b, uint64(slot)<<1|1)), key)
+		b = coding.AppendBytes(id.Append(binary.AppendUvarint(b, word|1)), key)
 	}
-	for _, v := range increments {
+	for _, v := range increments[:min(2*pairs, len(increments))] {
 		b = binary.AppendUvarint(b, v)
 	}
 	return b
+}
+
+// withoutLastZeros leaves at least one value.
+func withoutLastZeros(values []uint64) []uint64 {
+	for len(values) > 1 && values[len(values)-1] == 0 {
+		values = values[:len(values)-1]
+	}
+	return values
+}
+
+// A loggedUpdate has an id and a key only if it binds its slot.
+type loggedUpdate struct {
+	update
+	slot  uint32
+	binds bool
+}
+
+func (u *loggedUpdate) read(d *coding.Decoder, counters int, trimmed bool) {
+	word := d.Uvarint()
+	slot := word >> 1
+	if trimmed {
+		slot, counters = word>>updateFlags, min(2+int(word&0b110), counters)
+	}
+	*u = loggedUpdate{slot: uint32(min(slot, maxSlots)), binds: word&1 == 1}
+	if u.binds {
+		u.id, u.key = d.ID(), d.Bytes()
+	}
+	for c := range counters {
+		u.increments[c] = d.Uvarint()
+	}
 }
 
 func (e *event) encode() []byte {
@@ -76,55 +109,28 @@ func (e *event) encode() []byte {
 
 var errMalformed = errors.New("malformed contents")
 
-// A decoder reads fields from bytes. After the first bad one it returns zeros.
-type decoder struct {
-	rest []byte
-	bad  bool
-}
-
-func (d *decoder) uvarint() uint64 {
-	v, n := binary.Uvarint(d.rest)
-	if n <= 0 {
-		d.rest, d.bad = nil, true
-		return 0
+// readBatchHeader reads an entry that is no event, up to its updates.
+func readBatchHeader(d *coding.Decoder, first byte) (batchHeader, error) {
+	placement, kind := readPlacement(d, first)
+	h := batchHeader{
+		seq: d.Uvarint(), at: int64(d.Uvarint()), producer: string(d.Bytes()), number: d.Uvarint(),
+		digested: kind != plainBatchEntry, trimmed: kind > trimmedEntry, placement: placement,
 	}
-	d.rest = d.rest[n:]
-	return v
-}
-
-func (d *decoder) take(n uint64) []byte {
-	if n > uint64(len(d.rest)) {
-		d.rest, d.bad = nil, true
-		return nil
-	}
-	b := d.rest[:n]
-	d.rest = d.rest[n:]
-	return b
-}
-
-func (d *decoder) bytes() []byte { return d.take(d.uvarint()) }
-
-func (d *decoder) id() item.ID {
-	if b := d.take(item.IDBytes); b != nil {
-		return item.ReadID(b)
-	}
-	return item.ID{}
-}
-
-func (d *decoder) batchHeader(kind byte) batchHeader {
-	h := batchHeader{seq: d.uvarint(), at: int64(d.uvarint()), producer: string(d.bytes()), number: d.uvarint(), digested: kind != plainBatchEntry}
 	switch kind {
-	case batchEntry:
-		h.digests = digests{leading: d.uvarint(), rest: d.uvarint()}
-	case wideBatchEntry:
-		h.digests.leading = d.uvarint()
-		h.laterCounters = int(min(d.uvarint(), uint64(len(h.digests.later))))
+	case plainBatchEntry:
+	case batchEntry, batchEntry + trimmedEntry:
+		h.digests = digests{leading: d.Uvarint(), rest: d.Uvarint()}
+	case wideBatchEntry, wideBatchEntry + trimmedEntry:
+		h.digests.leading = d.Uvarint()
+		h.laterCounters = int(min(d.Uvarint(), uint64(len(h.digests.later))))
 		for i := range h.laterCounters {
-			h.digests.later[i] = d.uvarint()
+			h.digests.later[i] = d.Uvarint()
 			h.digests.rest += h.digests.later[i]
 		}
+	default:
+		return h, fmt.Errorf("unknown kind of entry %d", first)
 	}
-	return h
+	return h, nil
 }
 
 // apply makes one entry of the log take effect on the rows and on s.manifest,
@@ -134,84 +140,85 @@ func (s *Store) apply(entry []byte) error {
 	if len(entry) == 0 {
 		return errMalformed
 	}
-	d := decoder{rest: entry[1:]}
-	switch placement, kind := d.placement(entry[0]); kind {
-	case batchEntry, wideBatchEntry, plainBatchEntry:
-		h := d.batchHeader(kind)
-		h.placement = placement
-		if h.seq != s.manifest.Seq+1 {
-			return fmt.Errorf("batch %d follows batch %d", h.seq, s.manifest.Seq)
-		}
-		s.manifest.addBatch(h)
-		return s.applyUpdates(&d)
-	case eventEntry:
+	d := coding.Decoder{Rest: entry[1:]}
+	if entry[0] == eventEntry {
 		var e event
-		if err := json.Unmarshal(d.rest, &e); err != nil {
+		if err := json.Unmarshal(d.Rest, &e); err != nil {
 			return err
 		}
 		return s.applyEvent(&e)
 	}
-	return fmt.Errorf("unknown kind of entry %d", entry[0])
+	h, err := readBatchHeader(&d, entry[0])
+	if err != nil {
+		return err
+	}
+	if h.seq != s.manifest.Seq+1 {
+		return fmt.Errorf("batch %d follows batch %d", h.seq, s.manifest.Seq)
+	}
+	s.manifest.addBatch(h)
+	return s.applyUpdates(&d, h.trimmed)
 }
 
-func (s *Store) applyUpdates(d *decoder) error {
-	r := s.rows
-	generation := s.undo.beginChanges()
-	s.recapper.meter.Fit(r.keys)
-	for held, n := d.rest, 0; len(d.rest) > 0; consume(&held, len(d.rest)) {
-		if n%prefetchUpdates == 0 {
-			s.prefetchEntry(*d)
+func (s *Store) applyUpdates(d *coding.Decoder, trimmed bool) error {
+	stamp := s.undo.beginChanges() << valueBits
+	s.recapper.meter.Fit(s.rows.keys)
+	var run [prefetchUpdates]loggedUpdate
+	for held := d.Rest; len(d.Rest) > 0; consume(&held, len(d.Rest)) {
+		n := 0
+		for ; n < len(run) && len(d.Rest) > 0; n++ {
+			run[n].read(d, s.loggedCounters, trimmed)
 		}
-		n++
-		word := d.uvarint()
-		slot := uint32(min(word>>1, maxSlots))
-		if word&1 == 1 {
-			id, key := d.id(), d.bytes()
-			if d.bad || slot != r.nextFree(0) || int(slot) >= cap(r.home) {
-				return fmt.Errorf("slot %d is not the next free one", slot)
-			}
-			s.bind(slot, id, key)
-		} else if slot >= r.slots() || r.home[slot] == 0 {
-			return fmt.Errorf("slot %d has no key", slot)
+		if d.Bad {
+			break
 		}
-		values := r.row(slot)[2:]
-		s.undo.save(slot, values)
-		for c := range s.loggedCounters {
-			old, increment := values[c]&item.MaxValue, d.uvarint()
-			if increment > item.MaxValue-old {
-				return ErrOverflow
-			}
-			values[c] = generation<<valueBits | (old + increment)
-			r.largest = max(r.largest, old+increment)
-			if increment > 0 {
-				s.changes[c].add(change{slot, old, old + increment}, s.opts.limits.changes)
-				s.recapper.meter.Add(r.row(slot)[0], c, increment)
+		// The syncs since the entry was planned have left few of its rows in the cache.
+		s.committer.prefetched += s.rows.prefetchRows(run[:n])
+		for i := range n {
+			if err := s.applyUpdate(&run[i], stamp); err != nil {
+				return err
 			}
 		}
 	}
-	if d.bad {
+	if d.Bad {
 		return errMalformed
 	}
 	return nil
 }
 
-// prefetchEntry reads the rows of an entry's next updates. The syncs since it was planned have left few in the cache.
-func (s *Store) prefetchEntry(d decoder) {
-	var slots [prefetchUpdates]uint32
-	n := 0
-	for i := 0; i < len(slots) && len(d.rest) > 0; i++ {
-		word := d.uvarint()
-		if word&1 == 1 {
-			d.take(item.IDBytes)
-			d.bytes()
-		} else if word>>1 < uint64(s.rows.slots()) {
-			slots[n], n = uint32(word>>1), n+1
+func (s *Store) applyUpdate(u *loggedUpdate, stamp uint64) error {
+	r, slot := s.rows, u.slot
+	if u.binds {
+		if slot != r.nextFree(0) || int(slot) >= cap(r.home) {
+			return fmt.Errorf("slot %d is not the next free one", slot)
 		}
-		for range s.loggedCounters {
-			d.uvarint()
-		}
+		s.bind(slot, u.id, u.key)
+	} else if slot >= r.slots() || r.home[slot] == 0 {
+		return fmt.Errorf("slot %d has no key", slot)
 	}
-	s.committer.prefetched += s.rows.prefetchRows(slots[:n])
+	row := r.row(slot)
+	s.undo.save(slot, row[2:])
+	for c, increment := range u.increments[:r.counters] {
+		if increment == 0 {
+			continue
+		}
+		if c >= r.dense {
+			var values [item.MaxCounters]uint64
+			for i, column := range r.sparse {
+				values[i] = column.Get(slot)
+			}
+			s.undo.save(sparseRow+slot, values[:len(r.sparse)])
+		}
+		word := r.at(slot, c)
+		old := *word & item.MaxValue
+		if increment > item.MaxValue-old {
+			return ErrOverflow
+		}
+		*word = stamp | (old + increment)
+		r.largest = max(r.largest, old+increment)
+		s.changes[c].add(change{slot, old, old + increment}, s.opts.limits.changes)
+		s.recapper.meter.Add(row[0], c, increment)
+	}
+	return nil
 }
 
 func (s *Store) bind(slot uint32, id item.ID, key []byte) {

@@ -70,7 +70,7 @@ func TestAFolderOfFormat3WithTwoChunksOpens(t *testing.T) {
 func TestWhatAnOlderReleaseKnewOfItsCountersIsKept(t *testing.T) {
 	c := newClock()
 	opts := testOptions(newDisk(readImage("testdata/format3-added")), c)
-	opts.Counters = append(item.DefaultCounters(), "errors")
+	opts.Counters = append(item.TrafficCounters(), "errors")
 	s := mustOpen(t, opts)
 	for range 3 {
 		for counter, want := range []item.Span{{}, {1, 4}, {1, 5}, {1, 5}, {1, 2}} {
@@ -147,4 +147,69 @@ func TestAFolderOfFormat6Opens(t *testing.T) {
 	must(send(m.s, "p", 3, one("/a", 1)))
 	wantBehind(t, m.s, false)
 	m.wantLines(0, 0, 13, item.LinesLost)
+}
+
+// format7Batch returns the nth batch of the folder of format 7. A third of its keys have no misses.
+func format7Batch(n int) map[string][]uint64 {
+	batch := map[string][]uint64{}
+	for i := range 20 {
+		batch[fmt.Sprintf("/%c/%d", 'a'+i%3, 5*n+i*i/4)] = []uint64{uint64(1 + i%4), 1 << (i + n%18), uint64(i % 3), uint64(i % 3 * n)}
+	}
+	return batch
+}
+
+// fa30eee2 wrote this folder, with four counters and 20 keys of memory. It took a batch in each of 11 hours,
+// and has a twelfth in its log. Here it gains the counters of errors, and goes on until its runs have been merged.
+func TestAFolderOfFormat7WithATailOpensAndGainsTheErrors(t *testing.T) {
+	t.Parallel()
+	c := newClock()
+	c.Store(at(11) + 10)
+	opts := smallMemory(newDisk(readImage("testdata/format7")), c, 20)
+	opts.Counters, opts.limits.denseCounters = nil, defaultLimits.denseCounters
+	s := mustOpen(t, opts)
+	oldest := s.editions.now.Load().editionInfo.Runs[0].Number
+	var batches []map[string][]uint64
+	for n := range 60 {
+		batch := format7Batch(n % 30)
+		batches = append(batches, batch)
+		if n < 12 {
+			continue
+		}
+		c.Store(at(int64(n)) + 10)
+		b := s.NewBatch("p", uint64(n+1))
+		for key, values := range batch {
+			batch[key] = append(values, values[0]/4, values[2]/2*values[0])
+			must(0, b.Add([]byte(key), batch[key]))
+		}
+		must(s.Apply(t.Context(), b))
+		settle(s)
+		if n%12 != 0 && n != 59 {
+			continue
+		}
+		s = reopen(t, s)
+		p := s.Pin()
+		for counter := range item.DefaultCounters() {
+			for first, since := range map[int]int64{0: 0, n - 7: at(int64(n - 7))} {
+				want := map[item.ID]uint64{}
+				for _, batch := range batches[first:] {
+					for key, values := range batch {
+						if counter < len(values) && values[counter] > 0 {
+							want[testSecret.ID([]byte(key))] += values[counter]
+						}
+					}
+				}
+				table := must(p.Select(item.Selection{Counter: counter, Since: since}))
+				if got := maps.Collect(table.Above(0)); !maps.Equal(got, want) {
+					t.Fatalf("after batch %d, counter %d since batch %d has %v, want %v (%v)", n, counter, first, got, want, table.Err())
+				}
+			}
+			if got := p.Coverage().Omission(counter).LeftOut; (got == item.Span{1, 12}) != (counter >= 4) {
+				t.Errorf("counter %d is left out of %v", counter, got)
+			}
+		}
+		p.Close()
+	}
+	if s.editions.now.Load().editionInfo.Runs[0].Number == oldest {
+		t.Error("the oldest run has not been merged")
+	}
 }

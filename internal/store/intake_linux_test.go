@@ -22,7 +22,7 @@ func BenchmarkIntake(b *testing.B) {
 	if program == "" {
 		program = launchtest.Binary(b)
 	}
-	for _, counters := range [][]string{item.DefaultCounters()[:2], item.DefaultCounters()} {
+	for _, counters := range [][]string{item.TrafficCounters()[:2], item.TrafficCounters()} {
 		b.Run(fmt.Sprint(len(counters), "counters"), func(b *testing.B) { measureIntake(b, program, counters) })
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/store/tail"
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // A key file holds some slots' keys in sorted order, in which a key's place is
@@ -99,8 +99,8 @@ func (p *Snapshot) writeKeyFile(info keyFileInfo, next keySource) (*keyFile, err
 			if key == nil {
 				return errMalformed
 			}
-			shared := tail.SharedPrefix(previous, key)
-			block = appendBytes(binary.AppendUvarint(block, uint64(shared)), key[shared:])
+			shared := coding.SharedPrefix(previous, key)
+			block = coding.AppendFrontCoded(block, key, shared)
 			previous, slots[rank] = append(previous[:shared], key[shared:]...), slot
 			if (rank+1)%keysPerBlock == 0 || rank+1 == len(slots) {
 				block, previous = w.add(block), previous[:0]
@@ -227,10 +227,10 @@ func (k *keyFile) eachBinding(i int, buf *[]byte, f func(slot uint32, rank int, 
 		return err
 	}
 	slot := k.firstSlots[i]
-	for d := (decoder{rest: b}); len(d.rest) > 0; {
-		slot += uint32(d.uvarint())
-		rank, id := d.uvarint(), d.id()
-		if d.bad || rank > uint64(k.Keys) {
+	for d := (coding.Decoder{Rest: b}); len(d.Rest) > 0; {
+		slot += uint32(d.Uvarint())
+		rank, id := d.Uvarint(), d.ID()
+		if d.Bad || rank > uint64(k.Keys) {
 			return k.malformed(block)
 		}
 		f(slot, int(rank), id)
@@ -275,7 +275,7 @@ type keyCursor struct {
 	file   *keyFile
 	blocks blockBuffer
 	key    []byte
-	block  decoder
+	block  coding.Decoder
 	next   int // the rank of the key after c.key; 0 before the first read
 }
 
@@ -283,15 +283,15 @@ func (c *keyCursor) at(rank int) (_ []byte, err error) {
 	block := rank / keysPerBlock
 	if c.next == 0 || rank < c.next-1 || block != (c.next-1)/keysPerBlock {
 		c.next, c.blocks.blockFile = 0, c.file.blockFile
-		c.block.rest, err = c.blocks.get(block)
+		c.block.Rest, err = c.blocks.get(block)
 		if err != nil {
 			return nil, err
 		}
 		c.next, c.key = block*keysPerBlock, c.key[:0]
 	}
 	for ; c.next <= rank; c.next++ {
-		shared, rest := c.block.frontCoded()
-		if c.block.bad || shared > uint64(len(c.key)) {
+		shared, rest := c.block.FrontCoded()
+		if c.block.Bad || shared > uint64(len(c.key)) {
 			c.next = 0 // or c.key would pass for the last of the block before
 			return nil, c.file.malformed(block)
 		}
@@ -315,12 +315,12 @@ func (k *keyFile) readKeys(blocks *blockBuffer, block int, keys *item.Keys) erro
 		shared, start := int(b[at]), at+2
 		end := start + int(b[at+1])
 		if b[at]|b[at+1] >= 0x80 {
-			d := decoder{rest: b[at:]}
-			long, rest := d.frontCoded()
-			if d.bad {
+			d := coding.Decoder{Rest: b[at:]}
+			long, rest := d.FrontCoded()
+			if d.Bad {
 				return k.malformed(block)
 			}
-			end = len(b) - len(d.rest)
+			end = len(b) - len(d.Rest)
 			shared, start = int(min(long, item.MaxKeyBytes+1)), end-len(rest)
 		}
 		if shared > previous || end > len(b) {
@@ -330,17 +330,6 @@ func (k *keyFile) readKeys(blocks *blockBuffer, block int, keys *item.Keys) erro
 		at, previous = end, shared+end-start
 	}
 	return nil
-}
-
-// frontCoded reads a key, as how many bytes it shares with the one before it and the rest. Both lengths nearly always take one byte.
-func (d *decoder) frontCoded() (shared uint64, rest []byte) {
-	b := d.rest
-	if len(b) < 2 || b[0]|b[1] >= 0x80 || len(b) < 2+int(b[1]) {
-		return d.uvarint(), d.bytes()
-	}
-	end := 2 + int(b[1])
-	d.rest = b[end:]
-	return uint64(b[0]), b[2:end]
 }
 
 // search returns the first rank from one on whose key is past, or the number of keys. From 0 it halves the

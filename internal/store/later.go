@@ -16,6 +16,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/repair"
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // laterSums is one producer's record of one such counter.
@@ -123,14 +124,14 @@ type claimedSum struct {
 func (p progress) claimedSums(c lineage.Claim) iter.Seq2[int, claimedSum] {
 	return func(yield func(int, claimedSum) bool) {
 		raw, _ := base64.RawStdEncoding.DecodeString(c.Later) // what is malformed claims nothing
-		d := decoder{rest: raw}
-		for i := 0; len(d.rest) > 0 && i < len(p.Later); i++ {
-			first := d.uvarint()
+		d := coding.Decoder{Rest: raw}
+		for i := 0; len(d.Rest) > 0 && i < len(p.Later); i++ {
+			first := d.Uvarint()
 			if first == 0 {
 				continue
 			}
-			sum := d.take(4)
-			if d.bad || !yield(i, claimedSum{first - 1, binary.LittleEndian.Uint32(sum)}) {
+			sum := d.Take(4)
+			if d.Bad || !yield(i, claimedSum{first - 1, binary.LittleEndian.Uint32(sum)}) {
 				return
 			}
 		}

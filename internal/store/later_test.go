@@ -16,7 +16,7 @@ import (
 // A story is one producer's batches. Each is a word with a digit for each of the folder's counters, or "-" for one that it does not name.
 func tell(t *testing.T, s *Store, story string) *Store {
 	for _, word := range strings.Fields(story) {
-		names := append(item.DefaultCounters(), "errors")[:len(word)]
+		names := append(item.TrafficCounters(), "errors")[:len(word)]
 		if s == nil || len(names) > len(s.opts.Counters) {
 			opts := testOptions(vfs.NewMem(), newClock())
 			if s != nil {

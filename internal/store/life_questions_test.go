@@ -156,7 +156,7 @@ func (l *life) checkCoverage(coverage *item.Coverage, all *Table) {
 			l.Fatalf("it says that it keeps all since %d, but lacks the batch of %d\n%+v", coverage.KeptSince, b.last, l.s.published())
 		}
 	}
-	for counter := range item.DefaultCounters() {
+	for counter := range item.TrafficCounters() {
 		var want item.Omission
 		for i, b := range l.disk {
 			if batch := (item.Span{uint64(i + 1), uint64(i + 1)}); counter >= b.counters || len(b.other) > 0 {

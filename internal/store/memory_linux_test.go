@@ -69,7 +69,7 @@ func BenchmarkMemory(b *testing.B) {
 			// The second coordinator wants every counter beside each row, and ranks by misses in place of requests.
 			q.Wait = time.Minute
 			if coordinator%2 == 1 {
-				q.By, q.Also = strings.Replace(q.By, "requests", "misses", 1), item.DefaultCounters()
+				q.By, q.Also = strings.Replace(q.By, "requests", "misses", 1), item.TrafficCounters()
 			}
 			answer, err := coordinators[coordinator%2].Top(b.Context(), q)
 			if err != nil {
@@ -84,7 +84,7 @@ func BenchmarkMemory(b *testing.B) {
 		views := func() {
 			inParallel(b, 1600, func(n int) error {
 				i := n % 400
-				ask(n/400, client.Question{By: item.DefaultCounters()[i%2], K: 100 + 900*(i%10/9), Prefix: fmt.Sprintf("/assets/site-%d/v%x", i/2%5, i/10)})
+				ask(n/400, client.Question{By: item.TrafficCounters()[i%2], K: 100 + 900*(i%10/9), Prefix: fmt.Sprintf("/assets/site-%d/v%x", i/2%5, i/10)})
 				return nil
 			})
 		}
@@ -92,7 +92,7 @@ func BenchmarkMemory(b *testing.B) {
 		var now time.Time
 		windows := func(n int) {
 			inParallel(b, n, func(i int) error {
-				q := client.Question{By: item.DefaultCounters()[i%2], Since: now.Add(-time.Duration(1+i/2%4) * shortHour)}
+				q := client.Question{By: item.TrafficCounters()[i%2], Since: now.Add(-time.Duration(1+i/2%4) * shortHour)}
 				if i%3 == 0 {
 					q.Until = now
 				}

@@ -26,8 +26,9 @@ import (
 var testSecret = item.Secret{1, 2, 3}
 
 // tinyLimits make a few hundred keys go through every checkpoint and merge, and evict tallies by their number.
+// Of two counters, one is dense and one sparse.
 var tinyLimits = limits{
-	queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4, sortKeys: 30, invertSlots: 300,
+	denseCounters: 1, queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4, sortKeys: 30, invertSlots: 300,
 	undoEntries: 1 << 20, checkpointUndo: 200, changes: 1 << 10, headSlots: 600, gatherSlots: 300, knownSlots: 400, tallies: 6, cacheBytes: 2 << 20, groups: 1 << 20, keptDirectories: 200, codes: 5,
 	retry: time.Millisecond, moveKeys: 1 << 12, spareKeys: 1 << 20,
 	tail: tail.Limits{Grain: 2, MoveBytes: 4 << 10, RunKeys: 3000, RunBytes: 1 << 20, Head: 16, MostHead: 160, Sampled: 100, Known: 200, CacheBytes: 64 << 10, Groups: 1 << 20},
@@ -63,7 +64,7 @@ func openAgreed(opts Options) (*Store, error) {
 }
 
 func testOptions(fs vfs.FS, c *clock) Options {
-	return Options{Dir: "/data/b1", Branch: "b1", Secret: testSecret, Counters: item.DefaultCounters()[:2], FS: fs, Now: c.now, Uptime: c.uptime, limits: tinyLimits}
+	return Options{Dir: "/data/b1", Branch: "b1", Secret: testSecret, Counters: item.TrafficCounters()[:2], FS: fs, Now: c.now, Uptime: c.uptime, limits: tinyLimits}
 }
 
 func mustOpen(t testing.TB, opts Options) *Store {

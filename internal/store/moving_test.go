@@ -213,7 +213,7 @@ func TestTheLargestValueCountsWhatHasMoved(t *testing.T) {
 func TestACounterCanBeAddedToAStoreWithATail(t *testing.T) {
 	s := mustOpen(t, smallMemory(vfs.NewMem(), newClock(), 10))
 	lines := crowdOut(t, s, "/", 50, 1)
-	s.opts.Counters = item.DefaultCounters()[:3]
+	s.opts.Counters = item.TrafficCounters()[:3]
 	s = reopen(t, s)
 	for _, l := range lines {
 		sendNaming(t, s, 0b111, l.key, 2, 2, 7)

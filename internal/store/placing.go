@@ -22,6 +22,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/fernway/treetop/internal/store/coding"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -152,19 +153,19 @@ func (p *placement) append(entry []byte) []byte {
 		return entry
 	}
 	text, _ := json.Marshal(p) // numbers and strings cannot fail
-	return appendBytes(append(entry, placedEntry), text)
+	return coding.AppendBytes(append(entry, placedEntry), text)
 }
 
-// placement reads the start of an entry of some kind. It returns the placement, if there is one, and the kind of the rest.
-func (d *decoder) placement(kind byte) (*placement, byte) {
+// readPlacement reads the start of an entry of some kind. It returns the placement, if there is one, and the kind of the rest.
+func readPlacement(d *coding.Decoder, kind byte) (*placement, byte) {
 	if kind != placedEntry {
 		return nil, kind
 	}
 	p := new(placement)
-	if json.Unmarshal(d.bytes(), p) != nil || len(d.rest) == 0 {
+	if json.Unmarshal(d.Bytes(), p) != nil || len(d.Rest) == 0 {
 		return nil, kind
 	}
-	return p, d.take(1)[0]
+	return p, d.Take(1)[0]
 }
 
 // earlier returns the moment so many seconds before m.

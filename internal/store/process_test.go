@@ -156,7 +156,7 @@ func TestKill(t *testing.T) {
 }
 
 // tsv returns the rows of a batch.
-func tsv(fill func(adder)) string { return tsvOf(item.DefaultCounters(), fill) }
+func tsv(fill func(adder)) string { return tsvOf(item.TrafficCounters(), fill) }
 
 // tsvOf is tsv for the first few counters.
 func tsvOf(counters []string, fill func(adder)) string {
@@ -206,7 +206,7 @@ func BenchmarkBranch(b *testing.B) {
 	question := func() {
 		sel := benchSelection(asked)
 		asked++
-		answer, err := coordinator.Top(context.Background(), client.Question{By: item.DefaultCounters()[sel.Counter], Prefix: sel.Prefix, Wait: time.Minute})
+		answer, err := coordinator.Top(context.Background(), client.Question{By: item.TrafficCounters()[sel.Counter], Prefix: sel.Prefix, Wait: time.Minute})
 		if err != nil || len(answer.Missing) > 0 {
 			b.Errorf("asking about %+v: %v, %+v", sel, err, answer)
 		}

@@ -127,9 +127,9 @@ func (s *Store) recover() (*segment, error) {
 	s.manifest, s.loggedCounters = s.saved.Manifest.clone(), len(s.saved.Counters)
 	s.manifest.upgrade5()
 	s.savedCounters = s.saved.Counters
-	s.rows = newRows(len(s.opts.Counters))
+	s.rows = newRows(len(s.opts.Counters), min(len(s.opts.Counters), s.opts.limits.denseCounters))
 	s.recapper.meter = item.NewMeter(len(s.opts.Counters), s.manifest.Seq)
-	s.undo.width = 2 + len(s.opts.Counters)
+	s.undo.width = 2 + max(s.rows.dense, len(s.rows.sparse))
 	s.allowance.Store(s.saved.Allowance)
 	free, err := s.loadValues()
 	if err != nil {
@@ -173,8 +173,10 @@ func (s *Store) loadValues() (free []bool, _ error) {
 				return nil, err
 			}
 			for i, v := range values[:n] {
-				r.row(first + uint32(i))[2+counter] = v
-				r.largest = max(r.largest, v)
+				if v > 0 {
+					*r.at(first+uint32(i), counter) = v
+					r.largest = max(r.largest, v)
+				}
 			}
 		}
 		if r.largest > item.MaxValue {

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/store/sparse"
 )
 
 const (
@@ -13,7 +14,7 @@ const (
 	maxSlots = slotMask
 
 	// valueBits of a word hold a counter. The rest are its stamp: the generation
-	// in which the row last changed (see undoLog).
+	// in which it last changed (see undoLog).
 	valueBits = 50
 
 	// chunkSlots is how many rows are read under one hold of the lock, and
@@ -23,9 +24,13 @@ const (
 
 // rows is the live state of every slot. A row's id and counters are adjacent,
 // so reading a scattered item costs one cache miss.
+//
+// That holds for the first counters, which are dense. Later ones, such as those of errors, are 0 for
+// most keys, and take memory only where they are not.
 type rows struct {
-	counters int
-	words    []uint64 // for each slot: id.Hi, id.Lo, then the counters
+	counters, dense int
+	words           []uint64         // for each slot: id.Hi, id.Lo, then the dense counters
+	sparse          []*sparse.Column // for each of the others
 	// home says for each slot which key file, or which freshKeys, holds its
 	// key. It is 0 for a free slot. Its length is the number of slots in use.
 	home []uint8
@@ -41,9 +46,12 @@ type rows struct {
 	index []uint32
 }
 
-func newRows(counters int) *rows {
-	r := &rows{counters: counters, words: allocate[uint64](maxSlots * (2 + counters)), home: allocate[uint8](maxSlots)[:0]}
+func newRows(counters, dense int) *rows {
+	r := &rows{counters: counters, dense: dense, words: allocate[uint64](maxSlots * (2 + dense)), home: allocate[uint8](maxSlots)[:0]}
 	useHugePages(r.words)
+	for range counters - dense {
+		r.sparse = append(r.sparse, sparse.New(maxSlots))
+	}
 	return r
 }
 
@@ -52,6 +60,9 @@ func (r *rows) free() {
 		free(&r.words)
 		free(&r.home)
 		free(&r.index)
+		for _, c := range r.sparse {
+			c.Free()
+		}
 	}
 }
 
@@ -61,8 +72,8 @@ func (r *rows) slots() uint32 { return uint32(len(r.home)) }
 func (r *rows) isAt(slot uint32, home uint8) bool { return slot < r.slots() && r.home[slot] == home }
 
 func (r *rows) row(slot uint32) []uint64 {
-	at := int(slot) * (2 + r.counters)
-	return r.words[at : at+2+r.counters]
+	at := int(slot) * (2 + r.dense)
+	return r.words[at : at+2+r.dense]
 }
 
 func (r *rows) id(slot uint32) item.ID {
@@ -70,15 +81,47 @@ func (r *rows) id(slot uint32) item.ID {
 	return item.ID{Hi: row[0], Lo: row[1]}
 }
 
+// stamped returns a counter with its stamp.
+func (r *rows) stamped(slot uint32, counter int) uint64 {
+	if counter >= r.dense {
+		return r.sparse[counter-r.dense].Get(slot)
+	}
+	return r.words[int(slot)*(2+r.dense)+2+counter]
+}
+
+// at is stamped for a counter that is to get a value above 0. The pointer is valid until the next call.
+func (r *rows) at(slot uint32, counter int) *uint64 {
+	if counter >= r.dense {
+		return r.sparse[counter-r.dense].At(slot)
+	}
+	return &r.words[int(slot)*(2+r.dense)+2+counter]
+}
+
 func (r *rows) value(slot uint32, counter int) uint64 {
-	return r.words[int(slot)*(2+r.counters)+2+counter] & item.MaxValue
+	return r.stamped(slot, counter) & item.MaxValue
+}
+
+// appendPresent appends those of the slots from a multiple of 64 to end that have a sparse counter.
+func (r *rows) appendPresent(slots []uint32, counter int, first, end uint32) []uint32 {
+	for c := r.sparse[counter-r.dense]; first < end; first += 64 {
+		if word := c.Present(first) & (1<<(end-first) - 1); word != 0 {
+			slots = appendBits(slots, first, word)
+		}
+	}
+	return slots
 }
 
 // load reads a counter of some slots, stamps and all. Scattered rows are mostly
 // a wait for memory, and a loop this short waits for dozens at once.
 func (r *rows) load(slots []uint32, counter int, values []uint64) {
-	words, width := r.words[2+counter:], 2+r.counters
 	values = values[:len(slots)]
+	if counter >= r.dense {
+		for i, slot := range slots {
+			values[i] = r.stamped(slot, counter)
+		}
+		return
+	}
+	words, width := r.words[2+counter:], 2+r.dense
 	for i, slot := range slots {
 		values[i] = words[int(slot)*width]
 	}
@@ -178,16 +221,20 @@ func (r *rows) prefetch(updates []update) (ignored uint64) {
 		}
 	}
 	for _, cell := range cells[:len(updates)] {
-		ignored += r.words[int(max(cell&slotMask, 1)-1)*(2+r.counters)]
+		ignored += r.words[int(max(cell&slotMask, 1)-1)*(2+r.dense)]
 	}
 	return ignored
 }
 
-// prefetchRows reads what updating some slots will need, as prefetch does.
-func (r *rows) prefetchRows(slots []uint32) (ignored uint64) {
-	for _, slot := range slots {
-		row := r.row(slot)
-		ignored += row[0] + row[len(row)-1] + uint64(r.home[slot])
+// prefetchRows reads what applying some updates will need, as prefetch does.
+func (r *rows) prefetchRows(updates []loggedUpdate) (ignored uint64) {
+	for i := range updates {
+		if u := &updates[i]; u.binds {
+			ignored += uint64(r.index[firstCell(u.id.Hi, len(r.index))])
+		} else if u.slot < r.slots() {
+			row := r.row(u.slot)
+			ignored += row[0] + row[len(row)-1] + uint64(r.home[u.slot])
+		}
 	}
 	return ignored
 }
@@ -222,7 +269,7 @@ func (r *rows) within(slots []uint32, starts []uint64, span uint64) []uint32 {
 	for first := 0; first < len(slots); first += readSlots {
 		chunk := slots[first:min(first+readSlots, len(slots))]
 		for i, slot := range chunk {
-			his[i] = r.words[int(slot)*(2+r.counters)]
+			his[i] = r.words[int(slot)*(2+r.dense)]
 		}
 		for i, slot := range chunk {
 			for first+i >= ends[k] {

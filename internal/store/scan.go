@@ -33,7 +33,7 @@ func (t *tally) scan(p *Snapshot) error {
 	for first := uint32(0); first < p.slots; first += chunkSlots {
 		s.pace.read()
 		err := p.read(func() {
-			slots = t.members(slots[:0], first, min(first+chunkSlots, p.slots))
+			slots = t.members(s.rows, slots[:0], first, min(first+chunkSlots, p.slots))
 			if grouping != nil {
 				groups = grouping.appendGroups(groups[:0], slots)
 			}
@@ -62,8 +62,12 @@ func (t *tally) scan(p *Snapshot) error {
 	return nil
 }
 
-// members appends the slots from first to end that are selected. The caller holds Store.mu.
-func (t *tally) members(slots []uint32, first, end uint32) []uint32 {
+// members returns the selected slots from first to end, less any that surely have no value. It reuses
+// an empty list. The caller holds Store.mu.
+func (t *tally) members(r *rows, slots []uint32, first, end uint32) []uint32 {
+	if t.counter >= r.dense { // counters only rise, so one that is 0 now always was
+		return slices.DeleteFunc(r.appendPresent(slots, t.counter, first, end), func(slot uint32) bool { return !t.filter.has(slot) || !t.sieve.has(slot) })
+	}
 	if t.sieve != nil {
 		return t.sieve.appendKept(slots, first, end)
 	}

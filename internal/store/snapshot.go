@@ -12,7 +12,7 @@ import (
 // nothing, and holding a pin costs in proportion to the rows that change.
 type undoLog struct {
 	pins []*Snapshot // oldest first
-	// generation rises between a pin and the next change. A row is stamped with
+	// generation rises between a pin and the next change. A counter is stamped with
 	// the low bits of the generation that last changed it, which lets a reader
 	// pass over the undo log for nearly all rows.
 	generation uint64
@@ -20,7 +20,8 @@ type undoLog struct {
 
 	// An entry of the undo log is a slot, the position of that slot's entry
 	// before it (or 0), and its values. Positions start at 1, and only compact changes them.
-	// They are kept in pages, so that the log grows and shrinks without being copied.
+	// A slot's sparse counters have entries of their own, under sparseRow plus its number.
+	// Entries are kept in pages, so that the log grows and shrinks without being copied.
 	pages   [][]uint64
 	width   int
 	made    uint64 // entries ever
@@ -39,6 +40,7 @@ const (
 	generationMask = 1<<(64-valueBits) - 1
 	pageEntries    = 512
 	hasEntry       = 1 << 31
+	sparseRow      = 1 << slotBits
 )
 
 func (h *undoLog) nextPosition() uint64 { return h.made + 1 }
@@ -97,7 +99,7 @@ func (h *undoLog) save(slot uint32, values []uint64) {
 		return
 	}
 	pin := h.pins[len(h.pins)-1]
-	if slot >= pin.slots {
+	if slot&slotMask >= pin.slots {
 		return
 	}
 	previous := h.last(slot)
@@ -382,8 +384,11 @@ func (p *Snapshot) value(slot uint32, counter int) uint64 {
 	if slot >= p.slots {
 		return 0
 	}
-	h, stamped := &p.store.undo, p.store.rows.row(slot)[2+counter]
+	h, stamped := &p.store.undo, p.store.rows.stamped(slot, counter)
 	if p.mayHaveChanged(stamped, h.generation-p.generation) {
+		if dense := p.store.rows.dense; counter >= dense {
+			slot, counter = sparseRow+slot, counter-dense
+		}
 		for position := h.last(slot); position >= p.position; {
 			entry := h.entry(position)
 			position, stamped = entry[1], entry[2+counter]
@@ -411,7 +416,14 @@ func (p *Snapshot) column(chunk, counter int, values *column) error {
 	clear(values[n:])
 	return p.read(func() {
 		r, generations := p.store.rows, p.store.undo.generation-p.generation
-		words, width := r.words[2+counter:], 2+r.counters
+		if counter >= r.dense {
+			clear(values[:n])
+			for _, slot := range r.appendPresent(make([]uint32, 0, readSlots), counter, first, first+n) {
+				values[slot-first] = p.value(slot, counter)
+			}
+			return
+		}
+		words, width := r.words[2+counter:], 2+r.dense
 		for i := range values[:n] {
 			stamped := words[(int(first)+i)*width]
 			if p.mayHaveChanged(stamped, generations) {

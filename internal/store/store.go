@@ -101,6 +101,7 @@ type Options struct {
 
 // limits bound the store's memory and files. They affect cost, never an answer.
 type limits struct {
+	denseCounters   int   // that every row has room for
 	queueBytes      int   // batches waiting for the log
 	minLogBytes     int64 // a checkpoint is never due sooner
 	maxLogBytes     int64 // nor later
@@ -128,7 +129,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
+	denseCounters: 4, queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,

@@ -86,7 +86,7 @@ func reopen(t *testing.T, s *Store) *Store {
 }
 
 func TestOpenRefuses(t *testing.T) {
-	opts := Options{Dir: t.TempDir() + "/new/folder", Branch: "b1", Secret: testSecret, Counters: item.DefaultCounters()[:2]}
+	opts := Options{Dir: t.TempDir() + "/new/folder", Branch: "b1", Secret: testSecret, Counters: item.TrafficCounters()[:2]}
 	s := mustOpen(t, opts)
 	if _, err := Open(opts); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("a folder in use: %v", err)

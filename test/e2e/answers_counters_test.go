@@ -219,3 +219,57 @@ func TestAShipperFollowsItsBranchsCounters(t *testing.T) {
 	restart(2)
 	write("MISS", 0)
 }
+
+// A fleet with the four counters of earlier releases is upgraded in each order. The cache fails once at each stage.
+func TestAnUpgradeBringsTheErrorsInAnyOrder(t *testing.T) {
+	for _, order := range []string{"cbs", "csb", "bcs", "bsc", "scb", "sbc"} {
+		t.Run(order, func(t *testing.T) {
+			r := newRig(t, 1, "a1")
+			log := must(os.Create(r.path("access.log")))(t)
+			defer log.Close()
+			c := r.coordinator(0, func(c *coordinator.Config) { c.Counters = item.TrafficCounters() })
+			b := r.branchAtOneAddress("a1", len(item.TrafficCounters()))
+			shipper := func(counters []string) node {
+				config := ship.Config{
+					Log: log.Name(), Dir: r.path("outbox"), Name: "nginx", Rules: accesslog.Rules{Counters: counters}, Optional: true,
+					Client: b.api, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+				}
+				return r.run(b.url, func(ctx context.Context) error { return ship.Run(ctx, config) })
+			}
+			s, lines := shipper(item.TrafficCounters()), 0
+			defer func() { s.stop() }()
+			write := func(failures int) {
+				lines++
+				line := fmt.Sprintf("::1 - - [%d] \"GET /a HTTP/1.1\" 200 10 HIT\n", lines)
+				must(log.WriteString(strings.Repeat(strings.Replace(line, "200", "503", 1), failures) + line))(t)
+				r.eventually(func() error {
+					if got, want := summary(c.top("by=requests")), fmt.Sprint("exact /a=", lines); got != want {
+						return fmt.Errorf("got %q, want %q", got, want)
+					}
+					return nil
+				})
+			}
+			for i, part := range order {
+				write(1)
+				if strings.Contains(order[:i], "c") {
+					wantPartly(t, c.want("by=errors_5xx", "exact").Coverage, "errors_5xx at [a1], never at 1")
+				}
+				switch part {
+				case 'c':
+					c.stop()
+					c = r.coordinator(0)
+				case 'b':
+					b.stop()
+					b = r.branchAtOneAddress("a1", len(item.DefaultCounters()))
+				case 's':
+					s.stop()
+					s = shipper(item.DefaultCounters())
+				}
+			}
+			write(0) // its receipt is how the shipper learns of the branch's restart
+			write(2)
+			wantPartly(t, c.want("by=errors_5xx", "exact /a=2").Coverage, "errors_5xx at [a1]")
+			wantPartly(t, c.top("by=requests").Coverage, "")
+		})
+	}
+}

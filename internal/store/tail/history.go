@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // A Piece is what one counter of a key gained in the batches up to Cut, since the edge before that.
@@ -33,16 +33,20 @@ func cutsUpTo(cuts []uint64, seq uint64) int {
 
 // In a file, a history is a list for each counter. A list is the byte 0, or for each piece two uvarints:
 // 2 × (the place of its cut + 1), plus 1 if another piece follows; and its value.
+//
+// Few keys have the last counters. So a history leaves out the empty lists at its end, and in a column
+// the byte emptyLists and a uvarint stand for that many.
+const emptyLists = 1
 
 // append encodes a history, and may reorder it. Pieces with no edge between them become one, and those
 // before the horizon are left out. It appends nothing if no piece is left.
-func (e Edges) append(b []byte, history []Piece, counters int) []byte {
+func (e Edges) append(b []byte, history []Piece) []byte {
 	history = slices.DeleteFunc(history, func(p Piece) bool { return p.Cut <= e.Horizon || p.Value == 0 })
 	if len(history) == 0 {
 		return b
 	}
 	slices.SortFunc(history, func(a, b Piece) int { return cmp.Or(a.Counter-b.Counter, cmp.Compare(a.Cut, b.Cut)) })
-	for counter := range counters {
+	for counter := 0; len(history) > 0; counter++ {
 		more := func() bool { return len(history) > 0 && history[0].Counter == counter }
 		if !more() {
 			b = append(b, 0)
@@ -63,61 +67,55 @@ func (e Edges) append(b []byte, history []Piece, counters int) []byte {
 	return b
 }
 
-// A decoder reads fields from bytes. After the first bad one it returns zeros.
-type decoder struct {
-	rest []byte
-	bad  bool
-}
-
-func (d *decoder) uvarint() uint64 {
-	v, n := binary.Uvarint(d.rest)
-	if n <= 0 {
-		d.rest, d.bad = nil, true
-		return 0
-	}
-	d.rest = d.rest[n:]
-	return v
-}
-
-func (d *decoder) take(n uint64) []byte {
-	if n > uint64(len(d.rest)) {
-		d.rest, d.bad = nil, true
-		return nil
-	}
-	b := d.rest[:n]
-	d.rest = d.rest[n:]
-	return b
-}
-
-func (d *decoder) bytes() []byte { return d.take(d.uvarint()) }
-
-func appendBytes(b, text []byte) []byte {
-	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
-}
-
-// list reads one counter's list, and appends its pieces to a history.
-func (d *decoder) list(history []Piece, counter int, cuts []uint64) []Piece {
+// readList reads one counter's list, and appends its pieces to a history.
+func readList(d *coding.Decoder, history []Piece, counter int, cuts []uint64) []Piece {
 	for head := uint64(1); head&1 == 1; {
-		head = d.uvarint()
+		head = d.Uvarint()
 		if head == 0 {
 			break
 		}
 		if head/2-1 >= uint64(len(cuts)) {
-			d.rest, d.bad = nil, true
+			d.Fail()
 			break
 		}
-		history = append(history, Piece{counter, cuts[head/2-1], d.uvarint()})
+		history = append(history, Piece{counter, cuts[head/2-1], d.Uvarint()})
 	}
 	return history
+}
+
+// appendEmpty appends so many empty lists to a column.
+func appendEmpty(column []byte, lists int) []byte {
+	if lists <= 2 {
+		return append(column, "\x00\x00"[:lists]...)
+	}
+	return binary.AppendUvarint(append(column, emptyLists), uint64(lists))
+}
+
+// A columnReader reads the lists of a column in turn.
+type columnReader struct {
+	coding.Decoder
+	empty uint64 // lists that come before the rest
+}
+
+func (c *columnReader) list(history []Piece, counter int, cuts []uint64) []Piece {
+	if c.empty == 0 && len(c.Rest) > 0 && c.Rest[0] == emptyLists {
+		c.Take(1)
+		c.empty = c.Uvarint()
+	}
+	if c.empty > 0 {
+		c.empty--
+		return history
+	}
+	return readList(&c.Decoder, history, counter, cuts)
 }
 
 // A places is a range of the places of a run's cuts: those that a window has.
 type places struct{ first, count uint64 }
 
-// sums reads a list for each of the values, and gives it the sum of the pieces at some places.
+// readSums reads a list for each of the values, and gives it the sum of the pieces at some places.
 // A first read of a window spends nearly all its time here.
-func (d *decoder) sums(values []uint64, in places) {
-	b, at := d.rest, 0
+func readSums(d *coding.Decoder, values []uint64, in places) {
+	b, at := d.Rest, 0
 	next := func() (v uint64) {
 		for shift := uint(0); at < len(b); shift += 7 {
 			c := b[at]
@@ -127,10 +125,10 @@ func (d *decoder) sums(values []uint64, in places) {
 				return v
 			}
 		}
-		d.bad = true
+		d.Bad = true
 		return 0
 	}
-	for i := range values {
+	for i := 0; i < len(values); i++ {
 		// Most lists are one piece, with a head of one byte. Its value is read with no branch on its length.
 		if at+9 <= len(b) && b[at]&0x81 == 0 && b[at] != 0 {
 			word := binary.LittleEndian.Uint64(b[at+1:])
@@ -146,8 +144,15 @@ func (d *decoder) sums(values []uint64, in places) {
 				continue
 			}
 		}
+		head := next()
+		if head == emptyLists {
+			n := int(min(max(next(), 1), uint64(len(values)-i)))
+			clear(values[i:][:n])
+			i += n - 1
+			continue
+		}
 		var sum uint64
-		for head := next(); head != 0; head = next() {
+		for ; head != 0; head = next() {
 			if v := next(); head/2-1-in.first < in.count {
 				sum += v
 			}
@@ -157,25 +162,26 @@ func (d *decoder) sums(values []uint64, in places) {
 		}
 		values[i] = sum
 	}
-	d.rest = b[at:]
+	d.Rest = b[at:]
 }
 
 // history decodes all of a record's pieces, and appends them.
 func (r *RunInfo) history(history []Piece, encoded []byte) (_ []Piece, ok bool) {
-	d := decoder{rest: encoded}
-	for counter := range r.Counters {
-		history = d.list(history, counter, r.Cuts)
+	d := coding.Decoder{Rest: encoded}
+	for counter := 0; counter < r.Counters && len(d.Rest) > 0; counter++ {
+		history = readList(&d, history, counter, r.Cuts)
 	}
-	return history, !d.bad && len(d.rest) == 0
+	return history, !d.Bad && len(d.Rest) == 0
 }
 
-// value returns what a record's history has for a counter at some places.
-func (r *RunInfo) value(encoded []byte, counter int, in places) uint64 {
-	if counter >= r.Counters {
-		return 0
+// valueOf returns what a record's history has for a counter at some places.
+func valueOf(encoded []byte, counter int, in places) uint64 {
+	var value [1]uint64
+	for d := (coding.Decoder{Rest: encoded}); counter >= 0; counter-- {
+		if len(d.Rest) == 0 {
+			return 0
+		}
+		readSums(&d, value[:], in)
 	}
-	var values [item.MaxCounters]uint64
-	d := decoder{rest: encoded}
-	d.sums(values[:counter+1], in)
-	return values[counter]
+	return value[0]
 }

@@ -124,7 +124,7 @@ func (t *Tail) Totals(ids []item.ID, horizon uint64) ([][item.MaxCounters]uint64
 	for i, r := range records {
 		for counter := 0; r != nil && counter < item.MaxCounters; counter++ {
 			p := t.parts[r.part]
-			totals[i][counter] = p.value(r.history, counter, places{uint64(cutsUpTo(p.Cuts, horizon)), uint64(len(p.Cuts))})
+			totals[i][counter] = valueOf(r.history, counter, places{uint64(cutsUpTo(p.Cuts, horizon)), uint64(len(p.Cuts))})
 		}
 	}
 	return totals, err

@@ -37,7 +37,7 @@ type source struct {
 
 	keys    *keyCursor
 	read    [item.MaxCounters]func(int) ([]byte, error)
-	columns [item.MaxCounters]decoder
+	columns [item.MaxCounters]columnReader
 	// Of the record in hand.
 	rank         int
 	key, encoded []byte
@@ -158,20 +158,20 @@ func (s *source) advance(m *Merge) (err error) {
 		for counter := range s.Counters {
 			d := &s.columns[counter]
 			if s.rank%s.chunkKeys() == 0 {
-				d.rest, err = s.read[counter](s.columnBlock(counter, chunk))
+				d.Rest, err = s.read[counter](s.columnBlock(counter, chunk))
 				if err := cmp.Or(err, m.config.Background()); err != nil {
 					return err
 				}
 			}
 			s.pieces = d.list(s.pieces, counter, s.Cuts)
-			if d.bad {
+			if d.Bad {
 				return s.file.Malformed(s.columnBlock(counter, chunk))
 			}
 		}
 		if s.dead.has(s.rank) {
 			continue
 		}
-		s.encoded = m.edges.append(s.encoded[:0], s.pieces, m.config.Counters)
+		s.encoded = m.edges.append(s.encoded[:0], s.pieces)
 		if len(s.encoded) > 0 {
 			s.key, err = s.keys.at(s.rank)
 			return err
@@ -199,7 +199,7 @@ func (m *Merge) writeIDs(w *runWriter, failed **source) error {
 				if s.kept.has(rank) && sound {
 					first := len(histories)
 					s.pieces, sound = s.history(s.pieces[:0], history)
-					histories = m.edges.append(histories, s.pieces, m.config.Counters)
+					histories = m.edges.append(histories, s.pieces)
 					entries = append(entries, entry{id, s.newRank(rank), first, len(histories)})
 				}
 			})

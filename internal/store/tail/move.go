@@ -8,6 +8,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/offheap"
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // ErrNoText says that a Move was not given the text of some key that it had taken.
@@ -86,13 +87,13 @@ func (m *Move) keep(history []byte, spare int) (at uint32, kept bool) {
 		return 0, false
 	}
 	at = uint32(len(m.histories))
-	m.histories = appendBytes(m.histories, history)
+	m.histories = coding.AppendBytes(m.histories, history)
 	return at, true
 }
 
 func (m *Move) historyOf(a *arrival) []byte {
-	d := decoder{rest: m.histories[a.history:]}
-	return d.bytes()
+	d := coding.Decoder{Rest: m.histories[a.history:]}
+	return d.Bytes()
 }
 
 // Recall finds the records that the candidates already have. A candidate is declined if its record may be in
@@ -217,7 +218,7 @@ func (m *Move) Take(number int, id item.ID, history []Piece) bool {
 	for _, p := range m.pieces {
 		totals[p.Counter] += p.Value
 	}
-	m.encoded = m.edges.append(m.encoded[:0], m.pieces, m.config.Counters)
+	m.encoded = m.edges.append(m.encoded[:0], m.pieces)
 	if slices.Max(totals[:]) > MaxTotal || len(m.encoded) == 0 {
 		return false
 	}

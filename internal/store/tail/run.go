@@ -21,6 +21,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 const chunkBlocks, stripeChunks, groupBuckets = 32, 16, 256
@@ -120,11 +121,11 @@ func OpenRun(info RunInfo, file File) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := decoder{rest: block}
-	for len(d.rest) > 0 {
-		r.firstKeys = append(r.firstKeys, string(d.bytes()))
+	d := coding.Decoder{Rest: block}
+	for len(d.Rest) > 0 {
+		r.firstKeys = append(r.firstKeys, string(d.Bytes()))
 	}
-	if d.bad || len(r.firstKeys) != r.chunks() {
+	if d.Bad || len(r.firstKeys) != r.chunks() {
 		return nil, file.Malformed(index)
 	}
 	r.zstd, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(2), zstd.WithDecoderMaxMemory(64<<20))
@@ -134,7 +135,7 @@ func OpenRun(info RunInfo, file File) (*Run, error) {
 // Index returns the number and the contents of the one block that OpenRun reads.
 func (r *Run) Index() (block int, contents []byte) {
 	for _, key := range r.firstKeys {
-		contents = appendBytes(contents, []byte(key))
+		contents = coding.AppendBytes(contents, []byte(key))
 	}
 	return r.indexBlock(), contents
 }
@@ -151,7 +152,7 @@ type keyCursor struct {
 	read      func(int) ([]byte, error)
 	key, text []byte
 	some      []byte // see many
-	block     decoder
+	block     coding.Decoder
 	next      int // the rank after that of key; 0 before the first read
 }
 
@@ -161,7 +162,7 @@ func (r *Run) keyCursor(ahead bool) *keyCursor { return &keyCursor{Run: r, read:
 func (c *keyCursor) at(rank int) ([]byte, error) {
 	i := rank / c.Grain
 	if c.next > 0 && i == (c.next-1)/c.Grain && rank < c.next-1 {
-		c.block, c.next, c.key = decoder{rest: c.text}, i*c.Grain, c.key[:0]
+		c.block, c.next, c.key = coding.Decoder{Rest: c.text}, i*c.Grain, c.key[:0]
 	} else if c.next == 0 || i != (c.next-1)/c.Grain {
 		c.next = 0
 		block, err := c.read(c.textBlock(i))
@@ -172,11 +173,11 @@ func (c *keyCursor) at(rank int) ([]byte, error) {
 		if err != nil {
 			return nil, c.file.Malformed(c.textBlock(i))
 		}
-		c.block, c.next, c.key = decoder{rest: c.text}, i*c.Grain, c.key[:0]
+		c.block, c.next, c.key = coding.Decoder{Rest: c.text}, i*c.Grain, c.key[:0]
 	}
 	for ; c.next <= rank; c.next++ {
-		shared, rest := c.block.uvarint(), c.block.bytes()
-		if c.block.bad || shared > uint64(len(c.key)) {
+		shared, rest := c.block.FrontCoded()
+		if c.block.Bad || shared > uint64(len(c.key)) {
 			c.next = 0
 			return nil, c.file.Malformed(c.textBlock(i))
 		}
@@ -192,18 +193,18 @@ func (c *keyCursor) many(rank, n int, keys *item.Keys) error {
 		return err
 	}
 	var parts [item.MaxKeys][3]int
-	rest, length := c.block.rest, len(first)
+	rest, length := c.block.Rest, len(first)
 	parts[0] = [3]int{0, 0, length}
 	for i := 1; i < n; i++ {
-		shared, text := c.block.uvarint(), c.block.bytes()
-		if c.block.bad || shared > uint64(length) {
+		shared, text := c.block.FrontCoded()
+		if c.block.Bad || shared > uint64(length) {
 			c.next = 0
 			return c.file.Malformed(c.textBlock(rank / c.Grain))
 		}
-		end := len(first) + len(rest) - len(c.block.rest)
+		end := len(first) + len(rest) - len(c.block.Rest)
 		parts[i], length = [3]int{int(shared), end - len(text), end}, int(shared)+len(text)
 	}
-	c.some = append(append(c.some[:0], first...), rest[:len(rest)-len(c.block.rest)]...)
+	c.some = append(append(c.some[:0], first...), rest[:len(rest)-len(c.block.Rest)]...)
 	keys.Reset(c.some)
 	for _, p := range parts[:n] {
 		keys.Add(p[0], p[1], p[2])
@@ -255,7 +256,7 @@ type bucketCursor struct {
 	at     int    // every id before it is below the last range
 	// The records from decoded on are in rest.
 	decoded int
-	rest    decoder
+	rest    coding.Decoder
 }
 
 func (r *Run) bucketCursor(ahead bool) *bucketCursor {
@@ -271,9 +272,9 @@ func (c *bucketCursor) load(bucket int) error {
 	if err != nil {
 		return err
 	}
-	c.rest = decoder{rest: block}
-	c.ids, c.at, c.decoded = c.rest.bytes(), 0, 0
-	if c.rest.bad || len(c.ids)%item.IDBytes != 0 {
+	c.rest = coding.Decoder{Rest: block}
+	c.ids, c.at, c.decoded = c.rest.Bytes(), 0, 0
+	if c.rest.Bad || len(c.ids)%item.IDBytes != 0 {
 		return c.file.Malformed(c.bucketBlock(bucket))
 	}
 	c.bucket = bucket
@@ -300,9 +301,9 @@ func (c *bucketCursor) within(r idRange, f func(id item.ID, rank int, history []
 			var rank uint64
 			var history []byte
 			for ; c.decoded <= c.at; c.decoded++ {
-				rank, history = c.rest.uvarint(), c.rest.bytes()
+				rank, history = c.rest.Uvarint(), c.rest.Bytes()
 			}
-			if c.rest.bad || rank >= uint64(c.Keys) {
+			if c.rest.Bad || rank >= uint64(c.Keys) {
 				c.bucket = -1
 				return c.file.Malformed(c.bucketBlock(bucket))
 			}
@@ -319,7 +320,7 @@ type tagCursor struct {
 	group int // -1 before the first read
 	// tag is the first that is not below the last range, or the largest number if the group has none.
 	tag  uint64
-	rest decoder
+	rest coding.Decoder
 }
 
 func (r *Run) tagCursor() *tagCursor {
@@ -332,20 +333,20 @@ func (c *tagCursor) mayHave(r idRange) bool {
 	group := int(first >> tagBits / groupBuckets)
 	if group != c.group {
 		block, err := c.read(c.tagsBlock(group))
-		c.group, c.tag, c.rest = group, uint64(group)*groupBuckets<<tagBits, decoder{block, err != nil}
+		c.group, c.tag, c.rest = group, uint64(group)*groupBuckets<<tagBits, coding.Decoder{Rest: block, Bad: err != nil}
 		c.next()
 	}
 	for c.tag < first {
 		c.next()
 	}
-	return c.tag <= last || c.rest.bad || int(last>>tagBits/groupBuckets) != group
+	return c.tag <= last || c.rest.Bad || int(last>>tagBits/groupBuckets) != group
 }
 
 func (c *tagCursor) next() {
-	if len(c.rest.rest) == 0 {
+	if len(c.rest.Rest) == 0 {
 		c.tag = math.MaxUint64
 	} else {
-		c.tag += c.rest.uvarint()
+		c.tag += c.rest.Uvarint()
 	}
 }
 

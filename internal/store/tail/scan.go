@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // A summary is what one pass learns of a selection.
@@ -222,7 +223,7 @@ func (s *Selection) stream(threshold uint64, fail func(error)) iter.Seq[Item] {
 				if c != nil && err == nil {
 					err = c.within(step, func(id item.ID, rank int, history []byte) {
 						if marks[i].has(rank) {
-							items = append(items, Item{id, c.value(history, s.Counter, s.in[i])})
+							items = append(items, Item{id, valueOf(history, s.Counter, s.in[i])})
 						}
 					})
 				}
@@ -331,9 +332,9 @@ func (c *passCursor) values(first, end int) ([]uint64, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := decoder{rest: b}
-	d.sums(c.buffer[:skipped+end-first], c.s.in[c.number])
-	if d.bad {
+	d := coding.Decoder{Rest: b}
+	readSums(&d, c.buffer[:skipped+end-first], c.s.in[c.number])
+	if d.Bad {
 		return nil, c.file.Malformed(block)
 	}
 	values := c.buffer[skipped:][:end-first]

@@ -409,7 +409,7 @@ func (s *Selection) itemsOf(records []*record) ([]entry, error) {
 		if r == nil || !inRange(ranges, r.place) {
 			continue
 		}
-		if value := s.tail.parts[r.part].value(r.history, s.Counter, s.in[r.part]); value > 0 {
+		if value := valueOf(r.history, s.Counter, s.in[r.part]); value > 0 {
 			entries = append(entries, entry{Item{r.id, value}, r.place})
 		}
 	}

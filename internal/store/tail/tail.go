@@ -23,6 +23,7 @@ import (
 	"sync"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // MaxTotal bounds each counter of a record, over its whole history. A larger key stays in memory.
@@ -133,16 +134,16 @@ func Open(config *Config, infos []PartInfo, runs []*Run, dead File) (*Tail, erro
 		if err != nil {
 			return nil, err
 		}
-		p, d := &part{Run: run, live: infos[i].Live}, decoder{rest: block}
-		words := d.uvarint()
-		if d.bad || uint64(len(d.rest)) != 8*words || words != 0 && int(words) != wordsFor(run.Keys) || len(p.live) != len(run.Cuts) {
+		p, d := &part{Run: run, live: infos[i].Live}, coding.Decoder{Rest: block}
+		words := d.Uvarint()
+		if d.Bad || uint64(len(d.Rest)) != 8*words || words != 0 && int(words) != wordsFor(run.Keys) || len(p.live) != len(run.Cuts) {
 			return nil, dead.Malformed(i)
 		}
 		if words > 0 {
 			p.dead = newBitmap(run.Keys)
 		}
 		for w := range p.dead {
-			p.dead[w] = binary.LittleEndian.Uint64(d.rest[8*w:])
+			p.dead[w] = binary.LittleEndian.Uint64(d.Rest[8*w:])
 		}
 		parts = append(parts, p)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 var errDisorder = errors.New("the records of a new run are out of order, or differ between its two halves")
@@ -26,6 +27,7 @@ type runWriter struct {
 	previous, text, packed, index []byte
 	// columns has the stripe's blocks, by column and chunk.
 	columns [item.MaxCounters + 1][stripeChunks][]byte
+	empty   [item.MaxCounters]int // lists that are still to be added to each counter's block
 	pieces  []Piece
 
 	bucket, placed     int
@@ -53,14 +55,14 @@ func (w *runWriter) write(block []byte) {
 // addKey takes a history that Edges.append has encoded, and returns the record's rank.
 func (w *runWriter) addKey(key, history []byte) (rank int) {
 	r := &w.info
-	rank, shared := r.Keys, SharedPrefix(w.previous, key)
+	rank, shared := r.Keys, coding.SharedPrefix(w.previous, key)
 	if bytes.Compare(key[shared:], w.previous[shared:]) <= 0 {
 		w.err = cmp.Or(w.err, errDisorder)
 	}
 	chunk := rank / r.chunkKeys() % stripeChunks
 	shapes := &w.columns[r.Counters][chunk]
 	if rank%r.chunkKeys() == 0 {
-		w.index, *shapes = appendBytes(w.index, key), append(*shapes, 0) // so that no block of shapes is all 0xFF
+		w.index, *shapes = coding.AppendBytes(w.index, key), append(*shapes, 0) // so that no block of shapes is all 0xFF
 	}
 	slashes := bytes.Count(key[:shared], slash)
 	*shapes = append(*shapes, byte(16*min(slashes+bytes.Count(key[shared:], slash), mostSlashes)+min(slashes, mostSlashes)))
@@ -68,14 +70,21 @@ func (w *runWriter) addKey(key, history []byte) (rank int) {
 	if rank%r.Grain == 0 {
 		shared = 0
 	}
-	w.text = appendBytes(binary.AppendUvarint(w.text, uint64(shared)), key[shared:])
+	w.text = coding.AppendFrontCoded(w.text, key, shared)
 
-	d := decoder{rest: history}
+	d := coding.Decoder{Rest: history}
 	w.pieces = w.pieces[:0]
 	for counter := range r.Counters {
-		list := d.rest
-		w.pieces = d.list(w.pieces, counter, r.Cuts)
-		w.columns[counter][chunk] = append(w.columns[counter][chunk], list[:len(list)-len(d.rest)]...)
+		list := d.Rest
+		if len(list) > 0 {
+			w.pieces = readList(&d, w.pieces, counter, r.Cuts)
+		}
+		if len(list) == 0 || list[0] == 0 {
+			w.empty[counter]++
+			continue
+		}
+		column := &w.columns[counter][chunk]
+		*column, w.empty[counter] = append(appendEmpty(*column, w.empty[counter]), list[:len(list)-len(d.Rest)]...), 0
 	}
 	first, last := cutsOf(w.pieces)
 	r.First = min(r.First, cutsUpTo(r.Cuts, first)-1)
@@ -84,6 +93,9 @@ func (w *runWriter) addKey(key, history []byte) (rank int) {
 	r.Keys++
 	if r.Keys%r.Grain == 0 {
 		w.flushText()
+	}
+	if r.Keys%r.chunkKeys() == 0 {
+		w.endChunk()
 	}
 	if r.Keys%(stripeChunks*r.chunkKeys()) == 0 {
 		w.flushStripe()
@@ -102,23 +114,20 @@ func cutsOf(history []Piece) (first, last uint64) {
 	return first, last
 }
 
-// SharedPrefix returns how many bytes a and b start with alike.
-func SharedPrefix(a, b []byte) (n int) {
-	for n+8 <= min(len(a), len(b)) && [8]byte(a[n:]) == [8]byte(b[n:]) {
-		n += 8
-	}
-	for n < len(a) && n < len(b) && a[n] == b[n] {
-		n++
-	}
-	return n
-}
-
 func (w *runWriter) flushText() {
 	if len(w.text) > 0 && w.err == nil {
 		w.packed = w.zstd.EncodeAll(w.text, w.packed[:0])
 		w.write(w.packed)
 	}
 	w.text = w.text[:0]
+}
+
+// endChunk adds the empty lists at the end of the last key's chunk.
+func (w *runWriter) endChunk() {
+	chunk := (w.info.Keys - 1) / w.info.chunkKeys() % stripeChunks
+	for counter, lists := range w.empty {
+		w.columns[counter][chunk], w.empty[counter] = appendEmpty(w.columns[counter][chunk], lists), 0
+	}
 }
 
 func (w *runWriter) flushStripe() {
@@ -135,6 +144,7 @@ func (w *runWriter) flushStripe() {
 // endKeys is called after the last addKey.
 func (w *runWriter) endKeys() {
 	w.flushText()
+	w.endChunk()
 	w.flushStripe()
 }
 
@@ -143,7 +153,7 @@ func (w *runWriter) addID(id item.ID, rank int, history []byte) {
 		w.err = cmp.Or(w.err, errDisorder)
 	}
 	w.flushBuckets(w.info.bucketOf(id.Hi))
-	w.ids, w.records = id.Append(w.ids), appendBytes(binary.AppendUvarint(w.records, uint64(rank)), history)
+	w.ids, w.records = id.Append(w.ids), coding.AppendBytes(binary.AppendUvarint(w.records, uint64(rank)), history)
 	w.tags = binary.AppendUvarint(w.tags, w.info.tagOf(id.Hi)-w.lastTag)
 	w.lastID, w.lastTag = id, w.info.tagOf(id.Hi)
 	w.placed++
@@ -151,7 +161,7 @@ func (w *runWriter) addID(id item.ID, rank int, history []byte) {
 
 func (w *runWriter) flushBuckets(end int) {
 	for ; w.bucket < end; w.bucket++ {
-		w.packed = append(appendBytes(w.packed[:0], w.ids), w.records...)
+		w.packed = append(coding.AppendBytes(w.packed[:0], w.ids), w.records...)
 		w.write(w.packed)
 		w.ids, w.records = w.ids[:0], w.records[:0]
 		if next := w.bucket + 1; next%groupBuckets == 0 || next == w.info.buckets() {
