@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,8 +36,6 @@ behind them, and one link has been nearly full for a while. They stay up for que
 
 func runDemo(ctx context.Context, out io.Writer, spec launch.Spec) error {
 	spec.Names, spec.Regions = demo.Shops()
-	spec.BranchArgs = []string{"--counters=" + strings.Join(demo.Counters, ",")}
-	spec.CoordinatorArgs = spec.BranchArgs
 	sites, err := spec.Sites()
 	if err != nil {
 		return usageError{err}

@@ -134,7 +134,7 @@ func TestCountersAreAddedNodeByNode(t *testing.T) {
 	c.stop()
 	c = r.coordinator(0)
 	settled("", "exact /a=12")
-	wantItem(4)
+	wantItem(6)
 	c.wantAlso("also=requests", "exact /a requests=3")
 	// A branch that lacks a counter has counted none of it, and is not missing for that.
 	for query, want := range map[string]string{"by=misses": "exact /a=1", "also=misses": "exact /a=12"} {
@@ -145,7 +145,7 @@ func TestCountersAreAddedNodeByNode(t *testing.T) {
 	b.stop()
 	b = r.branch("b1")
 	settled("by=misses", "exact /a=1")
-	wantItem(4)
+	wantItem(6)
 	// To have a counter is not yet to count it.
 	wantPartly(t, c.wantAlso("by=misses&also=requests", "exact /a requests=3").Coverage, "misses at [a1 b1], never at 1")
 	added := r.clock.Add(10)
@@ -249,9 +249,12 @@ func TestAnUpgradeBringsTheErrorsInAnyOrder(t *testing.T) {
 					return nil
 				})
 			}
+			counted := 2
 			for i, part := range order {
 				write(1)
-				if strings.Contains(order[:i], "c") {
+				if i == 2 && part == 'c' { // the branch and its shipper both have them already
+					counted++
+				} else if strings.Contains(order[:i], "c") {
 					wantPartly(t, c.want("by=errors_5xx", "exact").Coverage, "errors_5xx at [a1], never at 1")
 				}
 				switch part {
@@ -265,10 +268,10 @@ func TestAnUpgradeBringsTheErrorsInAnyOrder(t *testing.T) {
 					s.stop()
 					s = shipper(item.DefaultCounters())
 				}
+				write(0) // its receipt is how the shipper learns of the branch's restart
 			}
-			write(0) // its receipt is how the shipper learns of the branch's restart
 			write(2)
-			wantPartly(t, c.want("by=errors_5xx", "exact /a=2").Coverage, "errors_5xx at [a1]")
+			wantPartly(t, c.want("by=errors_5xx", fmt.Sprint("exact /a=", counted)).Coverage, "errors_5xx at [a1], dated")
 			wantPartly(t, c.top("by=requests").Coverage, "")
 		})
 	}

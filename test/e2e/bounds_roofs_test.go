@@ -92,7 +92,7 @@ func TestABranchThatWasCountedOnceIsBoundedByEveryCounterAndPrefix(t *testing.T)
 	c.want("plan=adaptive&prefix=/v/&until="+midnight.Format(time.RFC3339), "exact")
 	b.stop()
 	for range 2 {
-		for i, counter := range item.DefaultCounters() {
+		for i, counter := range item.TrafficCounters() {
 			query := "k=1&plan=adaptive&by=" + counter
 			wantBounded(t, query, c.top(query), "b", 1, "/w/y", client.Count(1000*(i+1)))
 		}

@@ -26,7 +26,7 @@ type twoLogShop struct {
 
 func newTwoLogShop(t *testing.T, log string) *twoLogShop {
 	r := newRig(t, 1, "b1")
-	s := &twoLogShop{rig: r, hq: r.coordinator(0), shop: r.branchAtOneAddress("b1", 4)}
+	s := &twoLogShop{rig: r, hq: r.coordinator(0), shop: r.branchAtOneAddress("b1", len(item.DefaultCounters()))}
 	config := func(name, log string) ship.Config {
 		return ship.Config{
 			Log: r.path(log), Dir: r.path(name), Name: name, Rules: accesslog.Rules{Counters: item.DefaultCounters()},
@@ -79,7 +79,7 @@ func TestACachesOwnLogIsRefusedBesideItsSpool(t *testing.T) {
 			s.start(s.spool)
 			s.hq.awaitSummary("by=requests", "exact shop/a=1")
 			s.shop.stop()
-			s.branchAtOneAddress("b1", 4)
+			s.branchAtOneAddress("b1", len(item.DefaultCounters()))
 			s.hq.awaitSummary("by=requests", "exact shop/a=1")
 			s.follower.Once = once
 			s.wantRefused(s.start(s.follower))

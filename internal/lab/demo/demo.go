@@ -15,11 +15,9 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/window"
 )
-
-// Counters are those that the demo's fleet must have.
-var Counters = []string{"requests", "bytes_saved", "misses", "bytes_missed", "errors_4xx", "errors_5xx"}
 
 type counts = [6]uint64
 
@@ -68,7 +66,7 @@ func (s *Shop) Load(ctx context.Context) error {
 	grid := window.At(s.Start, int64(time.Hour/time.Second))
 	for from := s.Start.Truncate(time.Hour).Add(-pastHours * time.Hour); from.Before(s.Start); {
 		until := time.Unix(min(grid.Ceil(from.Add(time.Second)), s.Start.Unix()), 0)
-		batch := client.NewLogBatch(time.Hour, Counters...)
+		batch := client.NewLogBatch(time.Hour, item.DefaultCounters()...)
 		if err := s.send(ctx, batch, from, until, func(key string, c counts) error { return batch.AddLine(from, key, c[:]...) }); err != nil {
 			return err
 		}
@@ -84,7 +82,7 @@ func (s *Shop) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case until := <-time.After(2 * time.Second):
-			batch := client.NewBatch(Counters...)
+			batch := client.NewBatch(item.DefaultCounters()...)
 			if err := s.send(ctx, batch, from, until, func(key string, c counts) error { return batch.Add(key, c[:]...) }); err != nil {
 				return err
 			}
