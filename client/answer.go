@@ -62,6 +62,10 @@ type Answer struct {
 	Since *time.Time `json:"since,omitempty"`
 	Until *time.Time `json:"until,omitempty"`
 	Coverage
+	// Before is the window of Question.Compare.
+	Before *Earlier `json:"before,omitempty"`
+	// Sort is ByRise or empty. By rise, every total and bound of the answer is of rises, but for each item's Now, Before, Also and Answered.
+	Sort string `json:"sort,omitempty"`
 	// Branches is how many branches the question covers, in roster RosterVersion.
 	Branches      int   `json:"branches"`
 	RosterVersion int64 `json:"roster_version"`
@@ -84,6 +88,20 @@ type Answer struct {
 	WaitNeededSeconds float64 `json:"wait_needed_seconds,omitempty"`
 	// Explain is filled when the question asked for it.
 	Explain *Explanation `json:"explain,omitempty"`
+}
+
+// ByRise is the Sort of an answer to a question with ByRise.
+const ByRise = "rise"
+
+// Earlier is the window with which an answer compares its own.
+type Earlier struct {
+	Since time.Time `json:"since"`
+	Until time.Time `json:"until"`
+	// LengthRatio is its length over that of the answer's own window so far. Steady traffic has so many times as much in it.
+	LengthRatio float64 `json:"length_ratio"`
+	// These are as in a Coverage.
+	PartlyCounted map[string]PartialCount `json:"partly_counted,omitempty"`
+	LateStart     *LateStart              `json:"late_start,omitempty"`
 }
 
 // A Turnout tells of the branches that answered. One that is Missing.Answered counts with what it has.
@@ -200,6 +218,10 @@ type Item struct {
 	AmongAnswered *Bounds `json:"among_answered,omitempty"`
 	// NeededToDisplace goes with it. No unlisted key can pass this one, unless it has at least so much more than this one at the other branches.
 	NeededToDisplace *Count `json:"needed_to_displace,omitempty"`
+	// Before bounds the item's count in the window of Question.Compare, at the same snapshots.
+	Before *Bounds `json:"before,omitempty"`
+	// Now bounds its count in the answer's own window, if the answer is by rise.
+	Now *Bounds `json:"now,omitempty"`
 	// Also has the counters of Question.Also, at the same snapshots.
 	Also map[string]Bounds `json:"also,omitempty"`
 	// HitRatio is the share of the item's requests that were not misses, and ByteHitRatio the share of
@@ -207,9 +229,12 @@ type Item struct {
 	// exactly, and neither is PartlyCounted.
 	HitRatio     *float64 `json:"hit_ratio,omitempty"`
 	ByteHitRatio *float64 `json:"byte_hit_ratio,omitempty"`
-	// Answered is only in an incomplete answer to a question with Also, and only if all its values are known and no branch is Missing.Full.
+	// Answered is only in an incomplete answer to a question with Also or Compare, and only if all its values are known and no branch is Missing.Full.
 	Answered *Answered `json:"answered,omitempty"`
 }
+
+// Count bounds the item's count in the answer's counter and window, whatever the answer is sorted by.
+func (it Item) Count() Bounds { return *cmp.Or(it.Now, &Bounds{it.Lower, it.Upper}) }
 
 // AnsweredTotal returns the item's total over the branches that answered, or nil if that is not known.
 func (it Item) AnsweredTotal() *Count {
@@ -224,6 +249,7 @@ func (it Item) AnsweredTotal() *Count {
 // A branch that is Missing.Answered counts with what it has.
 type Answered struct {
 	Values       map[string]Count `json:"values"`
+	Before       *Count           `json:"before,omitempty"`
 	HitRatio     *float64         `json:"hit_ratio,omitempty"`
 	ByteHitRatio *float64         `json:"byte_hit_ratio,omitempty"`
 }
@@ -242,6 +268,14 @@ type Snapshot struct {
 	Seq      uint64    `json:"seq"`
 	SinceSeq *uint64   `json:"since_seq,omitempty"`
 	TakenAt  time.Time `json:"taken_at"`
+	// Before has the batches of the earlier window, if the branch has compared them.
+	Before *Batches `json:"before,omitempty"`
+}
+
+// Batches are those from SinceSeq+1 to Seq.
+type Batches struct {
+	SinceSeq uint64 `json:"since_seq"`
+	Seq      uint64 `json:"seq"`
 }
 
 // A Violation names the kind of check that a branch's message failed. Later versions may add more.

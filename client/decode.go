@@ -49,6 +49,12 @@ func decodeAnswer(body []byte, a *Answer) bool {
 		if snapshot.TakenAt.UnmarshalText(s.quotedAfter(`,"taken_at":"`)) != nil {
 			return false
 		}
+		if s.skip(`,"before":{"since_seq":`) {
+			snapshot.Before = &Batches{SinceSeq: s.number()}
+			s.expect(`,"seq":`)
+			snapshot.Before.Seq = s.number()
+			s.expect("}")
+		}
 		s.expect("}")
 		a.Snapshots[name] = snapshot
 	}

@@ -41,6 +41,12 @@ type Question struct {
 	// Last takes the place of Since: the window starts at the newest time that
 	// branches keep and that is at least so long ago.
 	Last time.Duration
+	// Compare, with a window that has a start, gives each item its count in the same window so much earlier.
+	// Branches keep fewer edges the older those are, so see Answer.Before for the window really used.
+	Compare time.Duration
+	// ByRise, with Compare, ranks by how much more an item has than before. K may then be at most 1,000.
+	// Such an answer can be Incomplete with no branch missing: then only its Certain items are proven to belong.
+	ByRise bool
 	// Wait is how long to wait for slow branches and large transfers. With
 	// zero, each branch gets a deadline that fits its link.
 	// It gains an exact answer where a branch would be late or over budget; how often was not measured. It is off because one slow branch then
@@ -98,6 +104,8 @@ func (c *Client) Top(ctx context.Context, q Question) (*Answer, error) {
 	v["contains"], v["exclude"], v["suffix"] = q.Contains, q.Exclude, q.Suffix
 	set(v, "depth", strconv.Itoa(q.Depth), q.Depth != 0)
 	set(v, "group", "path", q.ByPath)
+	set(v, "compare", q.Compare.String(), q.Compare != 0)
+	set(v, "sort", "rise", q.ByRise)
 	set(v, "max_age", q.MaxAge.String(), q.MaxAge != 0)
 	set(v, "explain", "true", q.Explain)
 	set(v, "tag", q.Tag, q.Tag != "")

@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/display"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/window"
 )
 
 const (
@@ -34,9 +35,10 @@ type topCommand struct {
 	window   windowFlags
 	coverage minCoverage
 	question client.Question
-	group    string
-	watch    bool
-	every    time.Duration
+	// These are as the operator wrote them.
+	group, compare, sort string
+	watch                bool
+	every                time.Duration
 	// printed is whether some answer has been written already.
 	printed bool
 }
@@ -51,6 +53,7 @@ func newTopCommand() *cobra.Command {
 An exact answer is the true top k, and exits with 0. When branches are missing the answer is
 incomplete: it has the top k of those that answered with their totals, bounds over all branches,
 and who is missing. It exits with 3, unless --min-coverage is met.
+A list by rise is incomplete too unless all its rows stand out enough to be proven.
 
 Times are in your time zone, and are widened to five minutes within the last two hours, to
 whole hours before that, and beyond 48 hours ago to midnights UTC.`,
@@ -61,6 +64,7 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
   treetop top --by bytes_missed --also requests,misses,bytes_saved
   treetop top -k 10 --prefix /video/ --sources region,name
   treetop top --depth 2 --suffix .mp4 --suffix .ts --exclude /preview/
+  treetop top --group path --last 10m --compare 1h --sort rise -k 10
   treetop top -k 20 --last 15m --watch
   treetop top --server https://a.example:7070 --server https://b.example:7070 --explain`,
 		Args: cobra.NoArgs,
@@ -79,6 +83,10 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
 	flags.StringVar(&t.group, "group", "", "with `path`, add up the keys that differ only after the first ?, such as signed URLs")
 	completeFlag(cmd, "group", cobra.FixedCompletions([]string{"path"}, cobra.ShellCompDirectiveNoFileComp))
 	t.window.register(cmd)
+	flags.StringVar(&t.compare, "compare", "", "also show each key's count in the same window this `long` earlier, such as 1h or 1d")
+	flags.StringVar(&t.sort, "sort", "total", "the `order`: total, or with --compare, rise")
+	completeFlag(cmd, "compare", cobra.FixedCompletions([]string{"1h", "1d", "7d"}, cobra.ShellCompDirectiveNoFileComp))
+	completeFlag(cmd, "sort", cobra.FixedCompletions([]string{"total", client.ByRise}, cobra.ShellCompDirectiveNoFileComp))
 	// client.Question says what each of the next three gains, why it is off, and when to use it.
 	flags.DurationVar(&q.Wait, "wait", 0, "wait up to this long for slow branches and large transfers")
 	flags.DurationVar(&q.MaxAge, "max-age", 0, "accept snapshots up to this old")
@@ -103,10 +111,23 @@ func (t *topCommand) run(cmd *cobra.Command) error {
 		return usagef("--depth must be from 1 to %d, not %d", item.MaxDepth, q.Depth)
 	case t.group != "" && t.group != "path":
 		return usagef("--group must be path, not %q; --depth ranks directories, and 'treetop traffic --group' groups branches", t.group)
+	case t.sort != "total" && t.sort != client.ByRise:
+		return usagef("--sort must be total or rise, not %q", t.sort)
+	case t.sort == client.ByRise && t.compare == "":
+		return usagef("--sort rise needs --compare, such as --compare 1h")
+	case t.compare != "" && t.window.since == "" && t.window.last == "":
+		return usagef("--compare needs a window: give --last or --since")
 	case len(q.Sources) > 0 && t.output == outputCSV:
 		return usagef("--sources does not fit in the rows of CSV: choose table or json")
 	case q.Wait < 0 || q.MaxAge < 0 || t.every <= 0:
 		return usagef("--wait and --max-age must not be negative, and --every must be positive")
+	}
+	if t.compare != "" {
+		shift, err := window.ParseLast(t.compare)
+		if err != nil {
+			return usagef("--compare: %v", err)
+		}
+		t.question.Compare, t.question.ByRise = shift, t.sort == client.ByRise
 	}
 	c, err := t.connect()
 	if err != nil {

@@ -30,6 +30,10 @@ type Question struct {
 	Also  item.CounterSet
 	Key   string
 	Where map[string][]string
+	// Before is the window of item.Before, if Also has that.
+	Before item.Window
+	// Rises, for a selection by rise, is how many items to list. K is then the number of candidates.
+	Rises int
 	// Arrived is when it was asked. Its snapshots may have been asked for up to MaxAge before.
 	Arrived time.Time
 	MaxAge  time.Duration
@@ -106,7 +110,12 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	if !verdict.Exact() && !absent {
 		return Ranking{}, defect("every branch answered, yet the proof did not close")
 	}
-	if len(a.Missing) == 0 {
+	if q.Selection.Rises() {
+		verdict, a.K, a.Sort = verdict.ByRise(q.Rises), q.Rises, client.ByRise
+		o = new(*o)
+		o.Totals = nil // which are of excesses
+	}
+	if len(a.Missing) == 0 && verdict.Exact() {
 		a.Status = client.Exact
 	}
 	full := slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Full }) || hasOverflow(parts, asked)
@@ -120,27 +129,9 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 			Rank: len(a.Items) + 1, Key: row.Key, Lower: client.Count(row.Lower), Upper: countIf(bounded, row.Upper),
 			Total: countIf(a.Status == client.Exact, row.Lower), Certain: verdict.Certain(row), CertainAmongAnswered: certainAmongAnswered[i],
 		}
-		if q.Also != 0 {
-			it.Also = map[string]client.Bounds{}
-		}
-		for _, counter := range q.Also.All() {
-			bounds := client.Bounds{Lower: it.Lower, Upper: it.Upper}
-			if counter != q.Selection.Counter {
-				amount := verdict.Also(counter, i)
-				bounds = client.Bounds{Lower: client.Count(amount.Lower), Upper: countIf(amount.Exact, amount.Lower)}
-			}
-			it.Also[counters[counter]] = bounds
-		}
-		switch {
-		case q.Also == 0 || full:
-		case absent:
-			it.Answered = answered(&verdict, i, asked, counters)
-		case len(a.Missing) > 0:
-			// Every branch answered, some with a gap. One shop's gap must not take away every ratio of the fleet.
-			it.Answered = &client.Answered{Values: map[string]client.Count{a.By: it.Lower}}
-			for counter, bounds := range it.Also {
-				it.Answered.Values[counter] = bounds.Lower
-			}
+		q.addOthers(&it, &verdict, i, counters)
+		if q.Also != 0 && !full && len(a.Missing) > 0 {
+			it.Answered = q.answered(&it, &verdict, i, counters, absent)
 		}
 		a.Items = append(a.Items, it)
 	}
@@ -190,19 +181,6 @@ func hasOverflow(parts []proof.Part, counters item.CounterSet) bool {
 	return false
 }
 
-// answered returns some counters of the i-th row over the branches that are not missing, or nil unless all are known.
-func answered(verdict *proof.Verdict, i int, wanted item.CounterSet, counters []string) *client.Answered {
-	values := map[string]client.Count{}
-	for _, counter := range wanted.All() {
-		total, known := verdict.Answered(counter, i)
-		if !known {
-			return nil
-		}
-		values[counters[counter]] = client.Count(total)
-	}
-	return &client.Answered{Values: values}
-}
-
 func countIf(known bool, n uint64) *client.Count {
 	if !known {
 		return nil
@@ -215,6 +193,10 @@ func (o *Outcome) check(q Question) error {
 	proven := o.Verdict.Question()
 	if proven == nil || proven.Selection != q.Selection || o.Verdict.K() < q.K || q.Also&^proven.Also.With(q.Selection.Counter) != 0 {
 		return defect("its verdict is on another question")
+	}
+	uncompared := func(p proof.Part) bool { return !p.Missing && !p.Source.Compares(q.Before) }
+	if proven.Before != q.Before || q.Also.Has(item.Before) && slices.ContainsFunc(o.Verdict.Parts(), uncompared) {
+		return defect("its verdict compares with another window")
 	}
 	places, err := o.Roster.Select(q.Where)
 	if err != nil {

@@ -19,6 +19,8 @@ type Snapshot struct {
 	Total float32
 	// Coverage is the snapshot's own, or nil if that is not known.
 	Coverage *item.Coverage
+	// Before is nil unless the branch has compared the question's windows.
+	Before *proof.Earlier
 }
 
 // Snapshots yields the snapshots that an answer names, in order of branch.
@@ -30,7 +32,7 @@ func (o *Outcome) snapshots(names []string, parts []proof.Part) Snapshots {
 			if p.Source == nil {
 				continue
 			}
-			s := Snapshot{Snapshot: p.Source.Snapshot, HasSince: p.Source.Selection.Windowed() || p.Source.Snapshot.SinceSeq > 0, Coverage: p.Source.Coverage}
+			s := Snapshot{Snapshot: p.Source.Snapshot, HasSince: p.Source.Selection.Windowed() || p.Source.Snapshot.SinceSeq > 0, Coverage: p.Source.Coverage, Before: p.Source.Before}
 			if b < len(o.Totals) {
 				s.Total = o.Totals[b]
 			}
@@ -47,6 +49,9 @@ func (all Snapshots) byName() map[string]client.Snapshot {
 		named := client.Snapshot{Epoch: wire.FormatEpoch(s.Epoch), Seq: s.Seq, TakenAt: time.UnixMilli(s.TakenAtMillis).UTC()}
 		if s.HasSince {
 			named.SinceSeq = new(s.SinceSeq)
+		}
+		if s.Before != nil {
+			named.Before = &client.Batches{SinceSeq: s.Before.SinceSeq, Seq: s.Before.Seq}
 		}
 		snapshots[name] = named
 	}

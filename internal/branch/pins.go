@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -18,7 +19,7 @@ const (
 	longestLease = 2 * time.Hour
 )
 
-// A pin is the snapshot of one question. Its set's mu guards all but the snapshot and rounds.
+// A pin is the snapshot of one question. Its set's mu guards all but the snapshot, rounds and risen.
 type pin struct {
 	snapshot
 	// sharers counts the pins that have the same snapshot, and are still open.
@@ -27,6 +28,8 @@ type pin struct {
 	// readers > 0 keeps the pin open, whatever the lease says.
 	readers int
 	rounds  atomic.Int64
+	// risen is what the first round of a question by rise has found.
+	risen atomic.Pointer[report.Risen]
 	// expires is when the lease ends if there are no readers.
 	expires time.Time
 	timer   *time.Timer

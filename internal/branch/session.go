@@ -141,7 +141,7 @@ func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads)
 	// New filters share a pass over the keys if their tables are open when it runs. A failure is met again below.
 	for i, read := range reads.Reads {
 		if selection := read.Selection.Item(); i > 0 && pins[i] != nil && selection.Filter != (item.Filter{}) {
-			if table, err := pins[i].Select(selection); err == nil {
+			if table, err := pins[i].Select(selection.Counts()); err == nil {
 				defer table.Close()
 			}
 		}
@@ -181,41 +181,19 @@ func isPaged(read *wire.Read) bool { return read.Ask.GetPaged() }
 // read calls send with each page of the reply to one read.
 func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*wire.Part) error) error {
 	selection := read.Selection.Item()
-	table, err := p.Select(selection)
-	if err != nil {
-		return err
-	}
+	t := new(tables)
 	// A pin outlives its question by seconds, and hundreds of them must not each hold a cache.
-	defer table.Close()
-	unnamed, err := p.Unnamed(selection)
-	if err != nil {
+	defer t.close()
+	if err := s.openTables(t, p, selection, read.Ask); err != nil {
 		return err
-	}
-	var also []report.Table
-	tables, other := []*store.Table{table}, selection
-	for _, other.Counter = range item.CounterSet(read.Ask.GetAlso()).All() {
-		t, err := p.Select(other)
-		if err != nil {
-			return err
-		}
-		defer t.Close()
-		tables, also = append(tables, t), append(also, s.byName(t, unnamed[other.Counter]))
 	}
 	// Work for a call that has been cancelled would hold up the calls that are still wanted.
-	defer context.AfterFunc(ctx, func() {
-		for _, t := range tables {
-			t.Abandon()
-		}
-	})()
-	failure := func() (err error) {
-		for _, t := range tables {
-			err = cmp.Or(err, t.Err())
-		}
-		return err
-	}
+	defer context.AfterFunc(ctx, t.abandon)()
+	table, unnamed, failure, earlier := t.open[0], t.unnamed, t.failure, t.compare(p, selection)
 	first := p.rounds.Load() == 1
 	tell := func(tell *wire.Tell) error {
 		tell.Unnamed, tell.LostSince, tell.LostUntil = report.TellUnnamed(unnamed), table.Lost().Since, table.Lost().Until
+		tell.Before = earlier
 		// A table that met damage gives zeros, and those must never leave the branch.
 		if err := failure(); err != nil {
 			return err
@@ -232,7 +210,7 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 		}
 		return tell(&wire.Tell{Values: values})
 	}
-	if err := s.node.reporter.Answer(s.byName(table, unnamed[selection.Counter]), read.Ask, tell, also...); err != nil {
+	if err := s.node.reporter.Answer(t.ranked, read.Ask, tell, t.also...); err != nil {
 		return cmp.Or(failure(), err) // the table knows why a key could not be read
 	}
 	return nil

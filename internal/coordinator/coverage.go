@@ -204,7 +204,7 @@ func ratios(values map[string]client.Count, coverage client.Coverage) (hitRatio,
 
 // boundsOf returns the bounds of every counter that an item has, the one that it is ranked by included.
 func boundsOf(by string, it client.Item) map[string]client.Bounds {
-	bounds := map[string]client.Bounds{by: {Lower: it.Lower, Upper: it.Upper}}
+	bounds := map[string]client.Bounds{by: it.Count()}
 	maps.Copy(bounds, it.Also)
 	return bounds
 }

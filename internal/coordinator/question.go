@@ -91,6 +91,7 @@ func (n *Node) readTop(query *httpapi.Query) (*question, error) {
 		query.Failf("group must be path, not %q; depth ranks directories, and /v1/traffic groups branches", group)
 	}
 	q.sources = n.readSources(query)
+	n.readComparison(query, q)
 	q.plan, q.Alpha, q.Cold = query.Text("plan"), query.Fraction("alpha"), query.Bool("cold")
 	switch {
 	case q.Tag != "" && (len(q.Tag) > maxTagBytes || item.CheckKey([]byte(q.Tag)) != nil):
@@ -140,7 +141,10 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 		}
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
-	answer.Coverage = n.coverage(q.Selection, q.Also.With(q.Selection.Counter), covered)
+	answer.Coverage = n.coverage(q.Selection, q.Also.Counters().With(q.Selection.Counter), covered)
+	if q.Also.Has(item.Before) {
+		answer.Before = n.comparison(q, answer.Snapshots(), asked)
+	}
 	addRatios(answer.Answer)
 	if answer.Unsaved != nil && doubt == nil {
 		doubt = &client.Unverified{Since: asked.UTC(), Reason: "this coordinator cannot save what it has counted"}

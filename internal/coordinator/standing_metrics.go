@@ -55,6 +55,10 @@ var (
 	byteHitRatioDesc = standingDesc("byte_hit_ratio", "The share of the key's bytes that were saved, at the branches that answered.", "key")
 	lowerDesc        = standingDesc("lower", "The least that the key has of a counter. In an exact answer it is the total.", "key", "counter")
 	upperDesc        = standingDesc("upper", "The most that the key has of a counter. +Inf means unbounded.", "key", "counter")
+
+	beforeLowerDesc  = standingDesc("before_lower", "The least that the key had in the earlier window.", "key")
+	beforeUpperDesc  = standingDesc("before_upper", "The most that the key had in the earlier window. +Inf means unbounded.", "key")
+	beforeWindowDesc = standingDesc("before_window_seconds", "How long the earlier window is.")
 )
 
 // namedMissing bounds the series of a question that name a branch, since an outage would make thousands.
@@ -65,9 +69,9 @@ const namedSources = 100
 
 // mostSeries returns how many series a question can have in one scrape.
 func mostSeries(q *question) int {
-	const ofQuestion, ofKey = 16 + namedMissing, 6
+	const ofQuestion, ofKey = 17 + namedMissing, 6
 	counters := q.Also.With(q.Selection.Counter).Len()
-	return ofQuestion + 2*namedSources*len(q.sources) + counters + q.K*(ofKey+2*counters)
+	return ofQuestion + 2*namedSources*len(q.sources) + counters + cmp.Or(q.Rises, q.K)*(ofKey+2*counters)
 }
 
 // A gauger adds a gauge to a scrape.
@@ -191,7 +195,12 @@ func (n *Node) collectStanding(s *standingQuestion, gauge gauger, label func(key
 	gauge(servedDesc, float64(cmp.Or(a.BytesServed, &client.BytesServed{}).Branches))
 	gauge(notFedDesc, float64(len(a.NotFed)))
 	gauge(unlistedDesc, atMost(a.UnlistedUpper))
-	gauge(trafficDesc, a.AllTraffic)
+	if a.Sort != client.ByRise {
+		gauge(trafficDesc, a.AllTraffic)
+	}
+	if a.Before != nil {
+		gauge(beforeWindowDesc, a.Before.Until.Sub(a.Before.Since).Seconds())
+	}
 	if a.TrafficIsEstimate {
 		gauge(sampledDesc, 1)
 	}
@@ -219,6 +228,10 @@ func (n *Node) collectStanding(s *standingQuestion, gauge gauger, label func(key
 		gauge(amongDesc, oneIf(it.CertainAmongAnswered), key)
 		if total := it.AnsweredTotal(); total != nil {
 			gauge(totalDesc, toFloat(*total, big.ToNegativeInf), key)
+		}
+		if it.Before != nil {
+			gauge(beforeLowerDesc, toFloat(it.Before.Lower, big.ToNegativeInf), key)
+			gauge(beforeUpperDesc, atMost(it.Before.Upper), key)
 		}
 		ratios := cmp.Or(it.Answered, &client.Answered{})
 		if len(a.Missing) == 0 {

@@ -16,18 +16,26 @@ const sampleNote = "Shares and sources are estimates: a branch has put the filte
 // Top writes an answer as a table of at most limit rows. An incomplete answer says so above and below. It leads
 // with the branches that answered, and its totals and shares are theirs. Beside them are bounds over all branches.
 func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
-	title := fmt.Sprintf("Top %s by %s%s", grouped(a.K), a.By, p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until))
+	title := fmt.Sprintf("Top %s by %s%s", grouped(a.K), measure(a), p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until))
 	all, style := allCounted(a.By, a.Status, a.Coverage) && !a.TrafficIsEstimate, good
 	columns := []column{
 		{strings.ToUpper(a.By), func(it client.Item) string { return figure(a.By, exactly(it.Lower), a.Coverage) }},
 		{"SHARE", func(it client.Item) string { return shareOf(float64(it.Lower), a.AllTraffic, all) }},
 	}
-	align := "rrr"
+	if a.Sort == client.ByRise {
+		columns = []column{{"RISE", func(it client.Item) string { return amount(a.By, it.Lower, nearest) }}}
+	}
+	align := strings.Repeat("r", 1+len(columns))
 	if a.Status != client.Exact {
-		title, style, columns = "INCOMPLETE: "+title, warning, append(incompleteColumns(a), column{"CERTAIN", certainty})
+		if a.Sort != client.ByRise {
+			columns = incompleteColumns(a)
+		} else if a.Answered != nil {
+			columns = []column{{"ANSWERED", func(it client.Item) string { return figure(a.By, *it.AmongAnswered, client.Coverage{}) }}}
+		}
+		title, style, columns = "INCOMPLETE: "+title, warning, append(columns, column{"CERTAIN", certainty})
 		align = strings.Repeat("r", len(columns)) + "l"
 	}
-	hasShares, others := columns[1].title == "SHARE", alsoColumns(q, a)
+	hasShares, others := len(columns) > 1 && columns[1].title == "SHARE", append(compareColumns(a), alsoColumns(q, a)...)
 	align, columns = align+strings.Repeat("r", len(others)), append(columns, others...)
 	header, rows, marked := []string{"RANK"}, make([][]string, min(limit, len(a.Items))), false
 	for _, c := range columns {
@@ -64,10 +72,13 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		s += "\n" + p.Explanation(a.By, a.Explain)
 	}
 	s += "\n"
+	for _, note := range CompareNotes(a, p.Now) {
+		s += p.paragraph(plain, note)
+	}
 	if outsiders := Outsiders(a); outsiders != "" {
 		s += p.paragraph(plain, outsiders)
 	}
-	if a.UnlistedUpper != nil && *a.UnlistedUpper > 0 && len(rows) == len(a.Items) {
+	if a.UnlistedUpper != nil && *a.UnlistedUpper > 0 && len(rows) == len(a.Items) && (a.Sort == "" || a.Status == client.Exact) {
 		kind := "key"
 		if q.Depth > 0 {
 			kind = "group"
@@ -80,7 +91,9 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 			most = "the last row"
 		}
 		has := "has"
-		if a.PartlyCounted[a.By].Branches > 0 {
+		if a.Sort == client.ByRise {
+			has = "has risen by"
+		} else if a.PartlyCounted[a.By].Branches > 0 {
 			has = "is known to have"
 		}
 		s += fmt.Sprintf("No other %s %s more than %s.\n", kind, has, most)
@@ -132,12 +145,12 @@ func (p Page) Progress(q client.Progress) string {
 
 // TopRows returns an answer for CSV, header first. Every row carries the
 // status, so that it survives sorting and pasting, and an incomplete answer
-// without items is one row of nothing else. The counters of also follow, then the ratios, the caveats, and the turnout.
+// without items is one row of nothing else. The counters of also follow, then the ratios, the caveats, the turnout, and any comparison.
 // An answer that max_age or a standing question has kept is dated by when it was first asked.
 func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 	askedAt = askedAt.Add(-time.Duration(a.AgeSeconds * float64(time.Second)))
 	rows := [][]string{append([]string{"rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at"}, coverageHeader...)}
-	common := append([]string{string(a.Status), a.By, stamp(cmp.Or(a.Since, a.KeptSince)), stamp(a.Until), stamp(&askedAt)}, coverageCells(a.Coverage)...)
+	common := append([]string{string(a.Status), measure(a), stamp(cmp.Or(a.Since, a.KeptSince)), stamp(a.Until), stamp(&askedAt)}, coverageCells(a.Coverage)...)
 	for _, item := range a.Items {
 		row := []string{strconv.Itoa(item.Rank), item.Key, decimal(item.Total), decimal(&item.Lower), decimal(item.Upper), strconv.FormatBool(item.Certain)}
 		rows = append(rows, append(row, common...))
@@ -145,5 +158,6 @@ func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 	if len(a.Items) == 0 && a.Status != client.Exact {
 		rows = append(rows, append(make([]string, 6), common...))
 	}
-	return withTurnout(withCaveats(withAlso(rows, a.Items, also), caveatCells(a.Unverified, a.Missing, a.Coverage)), a)
+	rows = withCaveats(withAlso(rows, a.Items, also), caveatCells(a.Unverified, a.Missing, a.Coverage))
+	return withComparison(withTurnout(rows, a), a)
 }

@@ -154,6 +154,9 @@ func outlook(a *client.Answer) string {
 	if a.Unverified != nil {
 		return "No row is certain."
 	}
+	if a.Sort == client.ByRise {
+		return riseOutlook(a)
+	}
 	var oldest float64
 	for _, m := range a.Missing {
 		if m.SnapshotAgeSeconds != nil {

@@ -52,7 +52,12 @@ func (a *Answer) AppendJSON(b []byte) ([]byte, error) {
 			b = strconv.AppendUint(append(b, `,"since_seq":`...), s.SinceSeq, 10)
 		}
 		b = time.UnixMilli(s.TakenAtMillis).UTC().AppendFormat(append(b, `,"taken_at":"`...), time.RFC3339Nano)
-		b, comma = append(b, `"}`...), ","
+		b = append(b, '"')
+		if s.Before != nil {
+			b = strconv.AppendUint(append(b, `,"before":{"since_seq":`...), s.Before.SinceSeq, 10)
+			b = append(strconv.AppendUint(append(b, `,"seq":`...), s.Before.Seq, 10), '}')
+		}
+		b, comma = append(b, '}'), ","
 	}
 	return append(b, "}}"...), nil
 }

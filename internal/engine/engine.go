@@ -295,7 +295,7 @@ func (e *Engine) await(ctx context.Context, q *schedule.Question, answered <-cha
 var ErrStopping = errors.New("the coordinator is stopping")
 
 // ErrAlsoByTPUT is the error of a question that the yardstick cannot answer.
-var ErrAlsoByTPUT = errors.New("the tput plan reads one counter only: leave out also, or ask with plan=adaptive")
+var ErrAlsoByTPUT = errors.New("the tput plan reads one counter only: leave out also and compare, or ask with plan=adaptive")
 
 // Top answers a question by the named plan, or if that is "" by the engine's own.
 func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*Answer, error) {

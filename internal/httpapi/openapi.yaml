@@ -53,6 +53,18 @@ paths:
           in: query
           description: Rank keys by their text before the first `?`. `prefix`, the filters and `depth` then look at that text. A key that starts with `?` stays whole.
           schema: {type: string, enum: [path]}
+        - name: compare
+          in: query
+          description: >-
+            With `since` or `last`, gives each item its count in the same window so much earlier, as `before`. It is a multiple of five minutes, and may be in days, as `1d`.
+            An open end counts as now. That and the start of `last` are widened to times that branches keep, and other times only with `widen`.
+          schema: {$ref: "#/components/schemas/Duration"}
+        - name: sort
+          in: query
+          description: >-
+            `rise`, with `compare`, ranks by how much more an item has than before, and leaves out those that have not risen. `k` is then at most 1,000.
+            The answer is `incomplete`, even with no branch missing, unless three rounds have proven every row. If a branch is missing, only the figures of those that answered are bounded.
+          schema: {type: string, enum: [total, rise], default: total}
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
@@ -757,6 +769,13 @@ components:
     Key: {type: string, minLength: 1, maxLength: 2048, description: "1 to 2,048 bytes of UTF-8 with no control characters."}
     Count: {type: string, pattern: "^[0-9]{1,20}$", description: "A decimal string, since counts pass 2^53."}
     Bound: {type: string, pattern: "^[0-9]{1,20}$", nullable: true, description: "A count, or null when nothing bounds it."}
+    Bounds:
+      type: object
+      description: In an exact answer the two are equal.
+      required: [lower, upper]
+      properties:
+        lower: {$ref: "#/components/schemas/Count"}
+        upper: {$ref: "#/components/schemas/Bound"}
     Counts: {type: object, description: By counter., additionalProperties: {$ref: "#/components/schemas/Count"}}
     NotFed:
       type: array
@@ -877,23 +896,18 @@ components:
               needed_to_displace:
                 description: Given with `among_answered`. No unlisted key can pass this one, unless it has at least so much more than this one at the other branches.
                 allOf: [{$ref: "#/components/schemas/Count"}]
-              also:
-                type: object
-                description: By counter. In an exact answer the two bounds are equal.
-                additionalProperties:
-                  type: object
-                  required: [lower, upper]
-                  properties:
-                    lower: {$ref: "#/components/schemas/Count"}
-                    upper: {$ref: "#/components/schemas/Bound"}
+              before: {description: "With `compare`, the count in the earlier window.", allOf: [{$ref: "#/components/schemas/Bounds"}]}
+              now: {description: "With `sort=rise`, the count in the answer's own window.", allOf: [{$ref: "#/components/schemas/Bounds"}]}
+              also: {type: object, description: By counter., additionalProperties: {$ref: "#/components/schemas/Bounds"}}
               hit_ratio: {type: number, minimum: 0, maximum: 1, description: "1 − misses / requests, if the item has both exactly and neither is in `partly_counted`."}
               byte_hit_ratio: {type: number, minimum: 0, maximum: 1, description: "bytes_saved / (bytes_saved + bytes_missed), on the same terms."}
               answered:
                 type: object
-                description: In an incomplete answer with `also`, the item's exact counters over just the branches that answered, those with a `gap` included, if all are known, and their ratios.
+                description: In an incomplete answer with `also` or `compare`, the item's exact counters over just the branches that answered, those with a `gap` included, if all are known, and their ratios.
                 required: [values]
                 properties:
                   values: {$ref: "#/components/schemas/Counts"}
+                  before: {$ref: "#/components/schemas/Count"}
                   hit_ratio: {type: number, minimum: 0, maximum: 1}
                   byte_hit_ratio: {type: number, minimum: 0, maximum: 1}
         unlisted_upper: {$ref: "#/components/schemas/Bound"}
@@ -910,6 +924,17 @@ components:
             proven: {type: boolean, description: "The items have all of their top k, each with its total."}
             needed_to_change: {description: "The least `needed_to_displace`, or 0 if the list has room for another key.", allOf: [{$ref: "#/components/schemas/Count"}]}
             others_share_estimate: {type: number, minimum: 0, maximum: 1, description: "A guess at the share of the counter that the other branches usually carry, over all keys. It is not a bound."}
+        sort: {type: string, enum: [rise], description: "If present, every total and bound is of rises, but for each item's `now`, `before`, `also` and `answered`. The sums of traffic are 0."}
+        before:
+          type: object
+          description: With `compare`, the earlier window really used.
+          required: [since, until, length_ratio]
+          properties:
+            since: {type: string, format: date-time}
+            until: {type: string, format: date-time}
+            length_ratio: {type: number, description: Its length over that of the answer's own window so far.}
+            partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
+            late_start: {$ref: "#/components/schemas/LateStart"}
         outsiders:
           type: array
           description: Keys that are not listed, but would be in the top k by their lower bounds, which count the missing branches at their old snapshots.
@@ -1072,6 +1097,13 @@ components:
           seq: {$ref: "#/components/schemas/Seq"}
           since_seq: {$ref: "#/components/schemas/Seq"}
           taken_at: {type: string, format: date-time}
+          before:
+            type: object
+            description: The batches of the earlier window, if the branch has compared them.
+            required: [since_seq, seq]
+            properties:
+              since_seq: {$ref: "#/components/schemas/Seq"}
+              seq: {$ref: "#/components/schemas/Seq"}
 
     Missing:
       type: array

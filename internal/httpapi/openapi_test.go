@@ -223,6 +223,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("coordinator", "/v1/item?key=/a&wait=30s"+window, 200)
 	a.get("coordinator", "/v1/item?key=/nothing", 200)
 	a.get("coordinator", "/v1/top?sources=region&sources=name&also=misses", 200)
+	a.get("coordinator", "/v1/top?last=10m&compare=1d&sort=rise", 200)
 	a.get("coordinator", "/v1/top?depth=1&group=path&contains=a&exclude=b&suffix=a&suffix=c", 200)
 	a.get("coordinator", "/v1/history?key=/a&period=day&points=2", 200)
 	a.get("coordinator", "/v1/history?prefix=/&period=5m", 200)

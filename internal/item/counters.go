@@ -19,8 +19,11 @@ func Extends(counters, earlier []string) bool {
 	return len(earlier) <= len(counters) && slices.Equal(counters[:len(earlier)], earlier)
 }
 
-// A CounterSet has a bit for each of some positions in the fleet's list of counters.
-type CounterSet uint8
+// A CounterSet has a bit for each of some positions in the fleet's list of counters. A question's may also have Before and Now.
+type CounterSet uint16
+
+// Counters returns the set without Before and Now.
+func (s CounterSet) Counters() CounterSet { return s % (1 << MaxCounters) }
 
 // With returns the set with one more counter.
 func (s CounterSet) With(counter int) CounterSet { return s | 1<<counter }
@@ -29,7 +32,7 @@ func (s CounterSet) With(counter int) CounterSet { return s | 1<<counter }
 func (s CounterSet) Has(counter int) bool { return s>>counter&1 == 1 }
 
 // Len returns how many counters the set has.
-func (s CounterSet) Len() int { return bits.OnesCount8(uint8(s)) }
+func (s CounterSet) Len() int { return bits.OnesCount16(uint16(s)) }
 
 // Within reports whether a node that has so many counters has all of the set.
 func (s CounterSet) Within(counters int) bool { return s>>counters == 0 }
@@ -37,7 +40,7 @@ func (s CounterSet) Within(counters int) bool { return s>>counters == 0 }
 // All yields the counters in rising order, each after its place in the set.
 func (s CounterSet) All() iter.Seq2[int, int] {
 	return func(yield func(place, counter int) bool) {
-		for place, rest := 0, uint8(s); rest != 0 && yield(place, bits.TrailingZeros8(rest)); {
+		for place, rest := 0, uint16(s); rest != 0 && yield(place, bits.TrailingZeros16(rest)); {
 			place, rest = place+1, rest&(rest-1)
 		}
 	}

@@ -14,8 +14,8 @@ const ByPath = 1 << 5
 // Paths reports whether the selection has ByPath.
 func (s Selection) Paths() bool { return s.Depth&ByPath != 0 }
 
-// Slashes returns the Depth without ByPath.
-func (s Selection) Slashes() int { return s.Depth &^ ByPath }
+// Slashes returns the Depth without ByPath and ByRise.
+func (s Selection) Slashes() int { return s.Depth &^ (ByPath | ByRise) }
 
 // PathOf returns a key's text before its first question mark. A key that starts with one is its own path, since no item may be empty.
 func PathOf(key []byte) []byte {

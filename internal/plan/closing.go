@@ -255,7 +255,7 @@ func (q *Query) askToListAll(wholeKeys bool) *Round {
 	q.list = proof.NewList(q.question, nil, q.sift)
 	q.list.Open(q.present(), proof.Everything)
 	round := q.askAll("everything", func(b int, _ *member) *Read {
-		return newRead(&wire.Ask{List: &wire.List{}, WholeKeys: wholeKeys}, 0, each*q.size(b))
+		return newRead(&wire.Ask{List: &wire.List{}, WholeKeys: wholeKeys}, 0, each*q.listable(b))
 	})
 	round.Paged = true
 	return round
@@ -263,5 +263,13 @@ func (q *Query) askToListAll(wholeKeys bool) *Round {
 
 // listingCost is that of listing every item, at so many bytes each.
 func (q *Query) listingCost(each float64) cost {
-	return func(l Link, b int) float64 { return l.Seconds(0, each*q.size(b)) }
+	return func(l Link, b int) float64 { return l.Seconds(0, each*q.listable(b)) }
+}
+
+// listable returns about how many items a branch would list. Those of an earlier window are among them.
+func (q *Query) listable(b int) float64 {
+	if said := q.members[b].said; said != nil {
+		return max(q.size(b), float64(said.Listable.Ceiling()))
+	}
+	return q.size(b)
 }

@@ -162,6 +162,8 @@ type rounds struct {
 	keys map[item.ID]string
 	// also has the counters that go beside every report and list.
 	also item.CounterSet
+	// before is the window with which every read compares, if any.
+	before item.Window
 }
 
 // A member is one branch's part in a job.
@@ -188,7 +190,7 @@ func newRounds(fleet Fleet, branches []Branch) rounds {
 
 // newQuestion returns what the job's proof is about.
 func (r *rounds) newQuestion(selection item.Selection, start time.Time) *proof.Question {
-	q := &proof.Question{Selection: selection, Also: r.also, Start: start, Secret: r.Secret, Bits: r.bits(), Revoked: r.Revoked}
+	q := &proof.Question{Selection: selection, Also: r.also, Before: r.before, Start: start, Secret: r.Secret, Bits: r.bits(), Revoked: r.Revoked}
 	for _, m := range r.members {
 		q.Branches, q.Generations = append(q.Branches, m.Name), append(q.Generations, m.Generation)
 	}
@@ -237,6 +239,9 @@ func (r *rounds) begin(round *Round) (begun *Round) {
 
 // addAlso has a read bring the job's other counters, if it has a report or a list.
 func (r *rounds) addAlso(read *Read) {
+	if r.before != (item.Window{}) {
+		read.Ask.Before = &wire.Window{Since: r.before.Since, Until: r.before.Until}
+	}
 	if r.also == 0 || read.Ask.Report == nil && read.Ask.List == nil {
 		return
 	}

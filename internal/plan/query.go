@@ -22,6 +22,8 @@ type Options struct {
 	Start     time.Time
 	// Also has the other counters that each row is to have.
 	Also item.CounterSet
+	// Before is the window with which the question compares its own, if any.
+	Before item.Window
 	// View tells the branches which of their reports replace one another. With 0 they keep none.
 	View uint32
 	// Guess is what earlier queries on the view have left, perhaps on an earlier window. Without
@@ -89,6 +91,7 @@ type Query struct {
 func NewQuery(fleet Fleet, k int, branches []Branch, options Options) *Query {
 	q := &Query{rounds: newRounds(fleet, branches), Options: options, given: options.Guess, k: k, depth: max(k, options.Depth), names: proof.NoNames}
 	q.also, q.mayHave = options.Also, options.Selection.Sieve()
+	q.before = options.Before
 	q.question = q.newQuestion(options.Selection, options.Start)
 	return q
 }

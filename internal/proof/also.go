@@ -54,7 +54,7 @@ func (s *Sum) amounts(counter int, rows []Row, list *List, counts func(b int) bo
 		column := &Bounds{Names: NoNames, Cover: Cover{Threshold: 1}, Bits: item.FingerprintBits}
 		if bounds != nil && ranked {
 			column.Names, column.Values = bounds.Names, bounds.Values
-		} else if bounds != nil && bounds.AlsoOf(counter).Len() > 0 {
+		} else if bounds != nil && bounds.AlsoOf(counter).Len() > 0 && bounds.gives(s.question, counter) {
 			column.Names, column.Values = bounds.Names, bounds.Also[counter]
 		}
 		all.add(column)

@@ -168,7 +168,7 @@ func (v Verdict) AnsweredRest() uint64 {
 // AnsweredIsProven reports whether the Rows have the true top k of the branches that answered, and each of those its exact Share.
 func (v Verdict) AnsweredIsProven() bool {
 	part := *cmp.Or(v.answered, &v)
-	part.complete, part.also = true, [item.MaxCounters][]Amount{}
+	part.complete, part.also = true, [item.MaxColumns][]Amount{}
 	return part.Exact() && v.overflow == 0
 }
 

@@ -11,6 +11,8 @@ type Question struct {
 	Selection item.Selection
 	// Also has the other counters that each row is to have.
 	Also item.CounterSet
+	// Before is the window of item.Before.
+	Before item.Window
 	// Branches has the name of each branch whose counts belong in the totals. A branch's place is its index here.
 	Branches []string
 	// Generations, if not nil, has for each branch how many of its losses have been accepted. What it said before the last no longer holds.
@@ -56,6 +58,8 @@ type Source struct {
 	Unnamed item.Unnamed
 	// Lost says when the window had batches that were written off. The snapshot has none of those.
 	Lost item.Loss
+	// Before is nil unless the request compared with an earlier window.
+	Before *Earlier
 }
 
 // Admits reports whether some bounds, which may be nil, hold for the question at the branch with place b.
@@ -95,7 +99,7 @@ func (s *Sum) parts(list *List, givenUp []int) []Part {
 		p := &parts[b]
 		p.Missing = p.Missing || bounds == nil || bounds.Asked.Before(q.Start) || list.readers[b].finished < list.passes
 		if bounds != nil && !(p.Missing && bounds.precedesWindow()) {
-			sources[b] = bounds.Source
+			sources[b] = bounds.in(q)
 			p.Source = &sources[b]
 		}
 	}

@@ -16,6 +16,9 @@ func (s *Source) Lacks(counters item.CounterSet) bool { return s.Lost.Any() || s
 // HasUnnamed is Lacks for the traffic of the snapshot's own batches, which is all that bounds speak of.
 func (s *Source) HasUnnamed(counters item.CounterSet) bool {
 	for _, counter := range counters.All() {
+		if counter >= item.MaxCounters {
+			counter = s.Selection.Counter
+		}
 		if most, _ := s.Unnamed.Most(counter); most > 0 {
 			return true
 		}

@@ -48,9 +48,9 @@ type Verdict struct {
 	k     int
 	rows  []Row
 	// also has, for each of the question's other counters by its position, an amount for each row.
-	also [item.MaxCounters][]Amount
+	also [item.MaxColumns][]Amount
 	// alsoAnswered is like also, but over the branches that are not missing, and with the ranked counter too. Only an incomplete verdict has it.
-	alsoAnswered [item.MaxCounters][]Amount
+	alsoAnswered [item.MaxColumns][]Amount
 	// answered is the verdict over the branches that are not missing, and sound that over those of
 	// them that lack nothing. Each is nil if it would leave out no further branch.
 	answered, sound *Verdict

@@ -18,7 +18,7 @@ type others struct {
 }
 
 // A row is an item's value in the question's table, and then in each of the others.
-type row = [1 + item.MaxCounters]uint64
+type row = [1 + item.MaxColumns]uint64
 
 // merge yields in id order the items that read finds in any table. Each row overwrites the last.
 func (o others) merge(t Table, read func(Table) iter.Seq2[item.ID, uint64]) iter.Seq2[item.ID, *row] {

@@ -75,6 +75,9 @@ func difference(base *Report, wider bool, r *draft, counters item.CounterSet) (d
 	var changed []wire.Pair
 	old, packed := carry(base, wider, base.names.match(r.names), counters)
 	d = &wire.Difference{FromNothing: base == nothing, Signed: hasFallen(old.values, r.values), Shared: r.shared && len(r.ceilings) > 0}
+	for _, counter := range counters.All() {
+		d.Signed = d.Signed || hasFallen(old.also[counter], r.also[counter])
+	}
 	d.Increments = packIncrements(old.values, r.values, d.Signed)
 	for _, counter := range counters.All() {
 		d.Also = append(d.Also, packIncrements(old.also[counter], r.also[counter], d.Signed))

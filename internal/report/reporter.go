@@ -95,7 +95,7 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	}
 	bits, o := item.FingerprintBits-int(ask.SpareBits), others{item.CounterSet(ask.Also), also}
 	// A list with a floor has no place for the items that only the other counters have.
-	if uint32(o.counters) != ask.Also || o.counters.Len() != len(also) || ask.Also != 0 && (ask.List.GetAbove() > 0 || ask.List.GetSkipLeaders() > 0) {
+	if ask.Also>>item.MaxColumns != 0 || o.counters.Len() != len(also) || ask.Also != 0 && (ask.List.GetAbove() > 0 || ask.List.GetSkipLeaders() > 0) {
 		return errMalformed
 	}
 	tell, leaders := &wire.Tell{}, ask.Leaders

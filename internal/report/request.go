@@ -83,7 +83,7 @@ func (r *Request) MostBytes() int {
 	}
 	others := item.CounterSet(ask.Also).Len()
 	each += 8 * others
-	size := 256 + MostRising*pair + 8*r.Values
+	size := 320 + MostRising*pair + 8*r.Values
 	if leaders := mostLeaders(ask); leaders > 0 {
 		size += item.Levels*pair + int(leaders)*each + int(min(leaders, ask.LeaderKeys))*key
 	}
@@ -138,6 +138,8 @@ type Reply struct {
 	Total float64
 	// Sampled means that part of Total is an estimate.
 	Sampled bool
+	// Listable is the level of about how many items a list of everything has, if the ask compares.
+	Listable item.Level
 	// More means that further pages follow.
 	More bool
 	// Report is the report that was asked for, or else what the Leaders amount to, or else nil.
@@ -208,7 +210,7 @@ func (reply *Reply) LookedUp(lookup []byte) bool {
 // After returns what a branch has said about one snapshot, apart from its lists: the
 // reply's report, leaders and outline, or else the earlier ones. Earlier may be nil.
 func (reply *Reply) After(earlier *Reply) *Reply {
-	said := Reply{Source: reply.Source, Total: reply.Total, Sampled: reply.Sampled, bits: reply.bits}
+	said := Reply{Source: reply.Source, Listable: reply.Listable, Total: reply.Total, Sampled: reply.Sampled, bits: reply.bits}
 	if earlier != nil && earlier.Source == reply.Source && earlier.bits == reply.bits {
 		said = *earlier
 	}
@@ -259,6 +261,10 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	if err != nil {
 		return nil, err
 	}
+	source.Before, err = r.readEarlier(page)
+	if err != nil {
+		return nil, err
+	}
 	if r.Earlier != nil {
 		source.Asked, source.Generation = r.Earlier.Asked, r.Earlier.Generation
 		source.Coverage = r.Earlier.Coverage
@@ -267,6 +273,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 		}
 	}
 	reply := &Reply{Source: source, Total: float64(tell.Total), Sampled: tell.Sampled && (source.Selection.Filter != item.Filter{} || source.Selection.Paths()), More: tell.More, Values: tell.Values, Recap: tell.Recap, Ahead: page.Ahead, bits: bits, ask: ask}
+	reply.Listable = item.Level(tell.Before.GetItems())
 	// A branch that is sent all the names needs no base, so it has no reason to send no report.
 	if ask.Report.GetPrefixBits() > 0 && tell.Report == nil {
 		return nil, errMalformed

@@ -176,7 +176,7 @@ type stray struct {
 	slot    int
 	witness uint64
 	value   uint64
-	also    [item.MaxCounters]uint64
+	also    [item.MaxColumns]uint64
 }
 
 func (d *draft) stray(slot int) stray {

@@ -18,7 +18,7 @@ import (
 
 // Terms returns what the question's answer is held to. Arrived is by the caller's own record.
 func (q *Question) Terms(arrived time.Time) answer.Question {
-	return answer.Question{Selection: q.Selection, K: q.K, Also: q.Also, Key: q.Key, Where: q.Where, Arrived: arrived, MaxAge: q.MaxAge, Explain: q.Explain}
+	return answer.Question{Selection: q.Selection, K: q.K, Also: q.Also, Before: q.Before, Rises: q.Rises, Key: q.Key, Where: q.Where, Arrived: arrived, MaxAge: q.MaxAge, Explain: q.Explain}
 }
 
 // others returns the counters that the branches must send beside the one that the question ranks by.
@@ -41,7 +41,7 @@ func (q *Question) Class(o *answer.Outcome) string {
 
 // accepts reports whether an outcome from before the question arrived can serve it.
 func (q *Question) accepts(o *answer.Outcome) bool {
-	return q.MaxAge > 0 && q.arrived.Sub(o.Start) <= q.MaxAge && o.Verdict.Question().Selection == q.Selection &&
+	return q.MaxAge > 0 && q.arrived.Sub(o.Start) <= q.MaxAge && o.Verdict.Question().Selection == q.Selection && o.Verdict.Question().Before == q.Before &&
 		o.Verdict.K() >= q.K && q.others()&^o.Verdict.Question().Also == 0 && (o.Verdict.Exact() || q.Wait == 0 && o.Needed == 0)
 }
 

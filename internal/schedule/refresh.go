@@ -87,7 +87,7 @@ func (s *Scheduler) refreshViews(now time.Time) {
 			v.notBefore = now.Add(leastRefresh)
 			continue
 		case sliding:
-			v.next = &view{tag: v.tag ^ 1, selection: next, also: v.also, k: v.k}
+			v.next = &view{tag: v.tag ^ 1, selection: next, also: v.also, before: s.slid(v.before, next.Since-v.selection.Since, now), k: v.k}
 			s.warm(now, v.next, v, members)
 		case anew:
 			s.warm(now, v, nil, members)
@@ -139,12 +139,13 @@ func (v *view) isAged(now time.Time) bool {
 // refresh revises a view's guess, by new reports if its own have aged.
 func (s *Scheduler) refresh(now time.Time, v *view, members []*branch) {
 	j := s.startUpkeepJob(now, v.selection, v.also, members, upkeepBudget)
+	j.before = v.before
 	from := v.guess
 	j.view, j.k, j.brief = v, v.k, true
 	aged := v.isAged(now)
 	j.make = func() plan.Job {
 		branches := s.planBranches(j)
-		options := plan.Options{Selection: j.selection, Start: j.start, Also: j.also}
+		options := plan.Options{Selection: j.selection, Start: j.start, Also: j.also, Before: j.before}
 		s.recall(j, v, branches, &options)
 		options.Guess = from
 		return plan.NewRefresh(s.planFleet(), branches, aged, options)
@@ -160,6 +161,7 @@ func (s *Scheduler) refresh(now time.Time, v *view, members []*branch) {
 // warm asks the view's own question, with nobody waiting for the answer. When reading ahead, v is guide.next; otherwise guide is nil.
 func (s *Scheduler) warm(now time.Time, v, guide *view, members []*branch) {
 	j := s.startUpkeepJob(now, v.selection, v.also, members, surveyBudget)
+	j.before = v.before
 	j.view, j.k, j.warms = v, v.k, true
 	if v.failures > 0 && v.guess != nil {
 		j.k = v.guess.K

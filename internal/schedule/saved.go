@@ -213,7 +213,7 @@ const mostHints, mostHintBytes = 256, 4 << 10
 func (s *Scheduler) ExchangeHints(now time.Time, theirs []Hint) map[string]Hint {
 	for _, h := range theirs {
 		asked := time.Unix(h.Asked, 0)
-		valid := h.View.Keys.Counter >= 0 && h.View.Keys.Counter < len(s.counters) && h.Also.Within(len(s.counters)) && h.K > 0 && h.K <= plan.MaxK && tierOf(h.K) == h.View.Tier
+		valid := !h.View.Keys.Rises() && h.View.Keys.Counter >= 0 && h.View.Keys.Counter < len(s.counters) && h.Also.Within(len(s.counters)) && h.K > 0 && h.K <= plan.MaxK && tierOf(h.K) == h.View.Tier
 		if !valid || h.View.bytes() > mostHintBytes || now.Sub(asked) > viewLife || s.all[h.View] == nil && len(s.all) >= maxViews/2 {
 			continue
 		}
@@ -229,7 +229,7 @@ func (s *Scheduler) ExchangeHints(now time.Time, theirs []Hint) map[string]Hint 
 	}
 	ours, views := map[string]Hint{}, s.byWorth(now)
 	for _, v := range views[:min(len(views), mostHints)] {
-		h := Hint{View: v.key, Also: v.also, K: v.k, Asks: 1 << math.Ilogb(float64(max(1, v.asks))), Asked: v.asked.Truncate(10 * time.Minute).Unix()}
+		h := Hint{View: v.key, Also: v.also.Counters(), K: v.k, Asks: 1 << math.Ilogb(float64(max(1, v.asks))), Asked: v.asked.Truncate(10 * time.Minute).Unix()}
 		// A hint names a window by its age, which for one that stands still is soon another's.
 		lasting := v.slides || v.key.Since.Unit != window.Step(s.hour())
 		if v.asks > 0 && lasting && v.key.bytes() <= mostHintBytes && v.guess.Covers(v.k) && (h.K != v.shared.K || h.Asks != v.shared.Asks || h.Asked != v.shared.Asked) {

@@ -69,6 +69,9 @@ type Question struct {
 	Also  item.CounterSet
 	Key   string
 	Where map[string][]string
+	// Before and Rises are as in an answer.Question.
+	Before item.Window
+	Rises  int
 	// Wait is how long to wait for slow branches and large transfers. With 0, deadline.go decides.
 	Wait time.Duration
 	// MaxAge lets an answer serve whose snapshots were asked for up to that long ago.

@@ -17,6 +17,8 @@ type viewKey struct {
 	// Keys is the selection without its window.
 	Keys         item.Selection
 	Since, Until window.Age
+	// Before is the start of the earlier window, if the values depend on that.
+	Before window.Age `json:",omitzero"`
 	// Where is in JSON with its values sorted, or empty for the whole roster.
 	Where string
 	Tier  int
@@ -42,6 +44,9 @@ func (s *Scheduler) keyOf(q *Question) viewKey {
 	key.Keys.Since, key.Keys.Until = 0, 0
 	key.Since = window.AgeOf(q.Selection.Since, q.arrived, s.hour())
 	key.Until = window.AgeOf(q.Selection.Until, q.arrived, s.hour())
+	if q.Selection.Rises() {
+		key.Before = window.AgeOf(q.Before.Since, q.arrived, s.hour())
+	}
 	return key
 }
 
@@ -71,4 +76,13 @@ func (key viewKey) where() (where map[string][]string) {
 	// What does not parse selects the whole roster, and so warms a view that nobody asks for.
 	_ = json.Unmarshal([]byte(key.Where), &where)
 	return where
+}
+
+// slid returns about where an earlier window, if there is one, will be once its question's own has moved on by so many seconds.
+func (s *Scheduler) slid(w item.Window, seconds int64, now time.Time) item.Window {
+	if w == (item.Window{}) {
+		return w
+	}
+	grid := window.At(now, s.hour())
+	return item.Window{Since: grid.Floor(time.Unix(w.Since+seconds, 0)), Until: grid.Floor(time.Unix(w.Until+seconds, 0))}
 }

@@ -33,6 +33,7 @@ type view struct {
 	// selection and also are those of its last question. Slides means that the window has moved with the time.
 	selection item.Selection
 	also      item.CounterSet
+	before    item.Window
 	slides    bool
 	// next is nil, or has what upkeep has learned of the window to which this one is about to slide. It is under no key.
 	next *view
@@ -132,6 +133,7 @@ func (s *Scheduler) viewFor(now time.Time, q *Question, guide *view) *view {
 		s.limitViews(now)
 		v = s.view(key)
 	}
+	v.before = q.Before
 	v.selection, v.also, v.k = q.Selection, q.others(), max(v.k, q.K)
 	return v
 }

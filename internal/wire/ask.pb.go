@@ -52,8 +52,10 @@ type Ask struct {
 	// list's entries. The list then also has the items that are above 0 in one of those counters alone.
 	Also uint32 `protobuf:"varint,24,opt,name=also,proto3" json:"also,omitempty"`
 	// After the values of values_of, send the value of the item with each of these ids, which follow one another.
-	ValuesOfIds   []byte    `protobuf:"bytes,25,opt,name=values_of_ids,json=valuesOfIds,proto3" json:"values_of_ids,omitempty"`
-	Recap         *RecapAsk `protobuf:"bytes,35,opt,name=recap,proto3" json:"recap,omitempty"`
+	ValuesOfIds []byte    `protobuf:"bytes,25,opt,name=values_of_ids,json=valuesOfIds,proto3" json:"values_of_ids,omitempty"`
+	Recap       *RecapAsk `protobuf:"bytes,35,opt,name=recap,proto3" json:"recap,omitempty"`
+	// The window of item.Before in also, and of a selection by rise.
+	Before        *Window `protobuf:"bytes,110,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,162 @@ func (x *Ask) GetRecap() *RecapAsk {
 	return nil
 }
 
+func (x *Ask) GetBefore() *Window {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+// Window is item.Window.
+type Window struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Window) Reset() {
+	*x = Window{}
+	mi := &file_ask_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Window) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Window) ProtoMessage() {}
+
+func (x *Window) ProtoReflect() protoreflect.Message {
+	mi := &file_ask_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Window.ProtoReflect.Descriptor instead.
+func (*Window) Descriptor() ([]byte, []int) {
+	return file_ask_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Window) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Window) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+// Earlier tells of the window of an ask's before.
+type Earlier struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	SinceSeq uint64                 `protobuf:"varint,1,opt,name=since_seq,json=sinceSeq,proto3" json:"since_seq,omitempty"`
+	Batches  uint64                 `protobuf:"varint,2,opt,name=batches,proto3" json:"batches,omitempty"`
+	// As in a Tell.
+	Unnamed   []byte `protobuf:"bytes,3,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	LostSince int64  `protobuf:"varint,4,opt,name=lost_since,json=lostSince,proto3" json:"lost_since,omitempty"`
+	LostUntil int64  `protobuf:"varint,5,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	// A level. In a selection by rise, an item's value is by how much more than this it has risen.
+	Floor uint32 `protobuf:"varint,6,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The level of about how many items either window has.
+	Items         uint32 `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Earlier) Reset() {
+	*x = Earlier{}
+	mi := &file_ask_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Earlier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Earlier) ProtoMessage() {}
+
+func (x *Earlier) ProtoReflect() protoreflect.Message {
+	mi := &file_ask_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Earlier.ProtoReflect.Descriptor instead.
+func (*Earlier) Descriptor() ([]byte, []int) {
+	return file_ask_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Earlier) GetSinceSeq() uint64 {
+	if x != nil {
+		return x.SinceSeq
+	}
+	return 0
+}
+
+func (x *Earlier) GetBatches() uint64 {
+	if x != nil {
+		return x.Batches
+	}
+	return 0
+}
+
+func (x *Earlier) GetUnnamed() []byte {
+	if x != nil {
+		return x.Unnamed
+	}
+	return nil
+}
+
+func (x *Earlier) GetLostSince() int64 {
+	if x != nil {
+		return x.LostSince
+	}
+	return 0
+}
+
+func (x *Earlier) GetLostUntil() int64 {
+	if x != nil {
+		return x.LostUntil
+	}
+	return 0
+}
+
+func (x *Earlier) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Earlier) GetItems() uint32 {
+	if x != nil {
+		return x.Items
+	}
+	return 0
+}
+
 // OutlineAsk asks for the ceilings of the largest items in each of some directories.
 // A key is in the longest directory that it starts with.
 type OutlineAsk struct {
@@ -215,7 +373,7 @@ type OutlineAsk struct {
 
 func (x *OutlineAsk) Reset() {
 	*x = OutlineAsk{}
-	mi := &file_ask_proto_msgTypes[1]
+	mi := &file_ask_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +385,7 @@ func (x *OutlineAsk) String() string {
 func (*OutlineAsk) ProtoMessage() {}
 
 func (x *OutlineAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[1]
+	mi := &file_ask_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +398,7 @@ func (x *OutlineAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutlineAsk.ProtoReflect.Descriptor instead.
 func (*OutlineAsk) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{1}
+	return file_ask_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OutlineAsk) GetDirectories() []byte {
@@ -272,7 +430,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_ask_proto_msgTypes[2]
+	mi := &file_ask_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +442,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[2]
+	mi := &file_ask_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +455,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{2}
+	return file_ask_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *List) GetAbove() uint64 {
@@ -333,7 +491,7 @@ type KeysAsk struct {
 
 func (x *KeysAsk) Reset() {
 	*x = KeysAsk{}
-	mi := &file_ask_proto_msgTypes[3]
+	mi := &file_ask_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +503,7 @@ func (x *KeysAsk) String() string {
 func (*KeysAsk) ProtoMessage() {}
 
 func (x *KeysAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[3]
+	mi := &file_ask_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +516,7 @@ func (x *KeysAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysAsk.ProtoReflect.Descriptor instead.
 func (*KeysAsk) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{3}
+	return file_ask_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeysAsk) GetUnder() []byte {
@@ -407,7 +565,7 @@ type ReportAsk struct {
 
 func (x *ReportAsk) Reset() {
 	*x = ReportAsk{}
-	mi := &file_ask_proto_msgTypes[4]
+	mi := &file_ask_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +577,7 @@ func (x *ReportAsk) String() string {
 func (*ReportAsk) ProtoMessage() {}
 
 func (x *ReportAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[4]
+	mi := &file_ask_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +590,7 @@ func (x *ReportAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAsk.ProtoReflect.Descriptor instead.
 func (*ReportAsk) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{4}
+	return file_ask_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReportAsk) GetView() uint32 {
@@ -547,15 +705,17 @@ type Tell struct {
 	Squeezed []byte `protobuf:"bytes,55,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
 	// If the read's window overlaps losses that were written off, the Unix seconds between which their batches may have arrived.
 	// The first is 0 if they may be from any earlier time. Every page has them.
-	LostSince     int64 `protobuf:"varint,30,opt,name=lost_since,json=lostSince,proto3" json:"lost_since,omitempty"`
-	LostUntil     int64 `protobuf:"varint,31,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	LostSince int64 `protobuf:"varint,30,opt,name=lost_since,json=lostSince,proto3" json:"lost_since,omitempty"`
+	LostUntil int64 `protobuf:"varint,31,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	// Every page has it, if the ask has before.
+	Before        *Earlier `protobuf:"bytes,110,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tell) Reset() {
 	*x = Tell{}
-	mi := &file_ask_proto_msgTypes[5]
+	mi := &file_ask_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +727,7 @@ func (x *Tell) String() string {
 func (*Tell) ProtoMessage() {}
 
 func (x *Tell) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[5]
+	mi := &file_ask_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +740,7 @@ func (x *Tell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tell.ProtoReflect.Descriptor instead.
 func (*Tell) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{5}
+	return file_ask_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tell) GetMore() bool {
@@ -688,6 +848,13 @@ func (x *Tell) GetLostUntil() int64 {
 	return 0
 }
 
+func (x *Tell) GetBefore() *Earlier {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
 // An Outline has one ceiling for each item that is above its directory's threshold.
 type Outline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -702,7 +869,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_ask_proto_msgTypes[6]
+	mi := &file_ask_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +881,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[6]
+	mi := &file_ask_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +894,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{6}
+	return file_ask_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outline) GetDirectories() []byte {
@@ -761,7 +928,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_ask_proto_msgTypes[7]
+	mi := &file_ask_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +940,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[7]
+	mi := &file_ask_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +953,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{7}
+	return file_ask_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Leaders) GetEntries() *Entries {
@@ -839,7 +1006,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_ask_proto_msgTypes[8]
+	mi := &file_ask_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1018,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[8]
+	mi := &file_ask_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1031,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{8}
+	return file_ask_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entries) GetIds() []byte {
@@ -931,7 +1098,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_ask_proto_msgTypes[9]
+	mi := &file_ask_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1110,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[9]
+	mi := &file_ask_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1123,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{9}
+	return file_ask_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Difference) GetDigest() uint64 {
@@ -1054,7 +1221,7 @@ var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
 	"\n" +
-	"\task.proto\x12\ftreetop.wire\x1a\vrecap.proto\"\xa0\x04\n" +
+	"\task.proto\x12\ftreetop.wire\x1a\vrecap.proto\"\xce\x04\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aleaders\x18\x01 \x01(\rR\aleaders\x12&\n" +
 	"\x04list\x18\x02 \x01(\v2\x12.treetop.wire.ListR\x04list\x12\x1d\n" +
@@ -1076,7 +1243,21 @@ const file_ask_proto_rawDesc = "" +
 	"allLeaders\x12\x12\n" +
 	"\x04also\x18\x18 \x01(\rR\x04also\x12\"\n" +
 	"\rvalues_of_ids\x18\x19 \x01(\fR\vvaluesOfIds\x12,\n" +
-	"\x05recap\x18# \x01(\v2\x16.treetop.wire.RecapAskR\x05recap\"B\n" +
+	"\x05recap\x18# \x01(\v2\x16.treetop.wire.RecapAskR\x05recap\x12,\n" +
+	"\x06before\x18n \x01(\v2\x14.treetop.wire.WindowR\x06before\"4\n" +
+	"\x06Window\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xc4\x01\n" +
+	"\aEarlier\x12\x1b\n" +
+	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x18\n" +
+	"\abatches\x18\x02 \x01(\x04R\abatches\x12\x18\n" +
+	"\aunnamed\x18\x03 \x01(\fR\aunnamed\x12\x1d\n" +
+	"\n" +
+	"lost_since\x18\x04 \x01(\x03R\tlostSince\x12\x1d\n" +
+	"\n" +
+	"lost_until\x18\x05 \x01(\x03R\tlostUntil\x12\x14\n" +
+	"\x05floor\x18\x06 \x01(\rR\x05floor\x12\x14\n" +
+	"\x05items\x18\a \x01(\rR\x05items\"B\n" +
 	"\n" +
 	"OutlineAsk\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x12\n" +
@@ -1103,7 +1284,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
 	"wider_base\x18\t \x01(\bR\twiderBaseJ\x04\b\x05\x10\x06J\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xf6\x03\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xa5\x04\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12\x18\n" +
@@ -1121,7 +1302,8 @@ const file_ask_proto_rawDesc = "" +
 	"\n" +
 	"lost_since\x18\x1e \x01(\x03R\tlostSince\x12\x1d\n" +
 	"\n" +
-	"lost_until\x18\x1f \x01(\x03R\tlostUntilJ\x04\b\x18\x10\x19\"G\n" +
+	"lost_until\x18\x1f \x01(\x03R\tlostUntil\x12-\n" +
+	"\x06before\x18n \x01(\v2\x15.treetop.wire.EarlierR\x06beforeJ\x04\b\x18\x10\x19\"G\n" +
 	"\aOutline\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
 	"\bceilings\x18\x02 \x01(\fR\bceilings\"\x9a\x01\n" +
@@ -1167,39 +1349,43 @@ func file_ask_proto_rawDescGZIP() []byte {
 	return file_ask_proto_rawDescData
 }
 
-var file_ask_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ask_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ask_proto_goTypes = []any{
 	(*Ask)(nil),        // 0: treetop.wire.Ask
-	(*OutlineAsk)(nil), // 1: treetop.wire.OutlineAsk
-	(*List)(nil),       // 2: treetop.wire.List
-	(*KeysAsk)(nil),    // 3: treetop.wire.KeysAsk
-	(*ReportAsk)(nil),  // 4: treetop.wire.ReportAsk
-	(*Tell)(nil),       // 5: treetop.wire.Tell
-	(*Outline)(nil),    // 6: treetop.wire.Outline
-	(*Leaders)(nil),    // 7: treetop.wire.Leaders
-	(*Entries)(nil),    // 8: treetop.wire.Entries
-	(*Difference)(nil), // 9: treetop.wire.Difference
-	(*RecapAsk)(nil),   // 10: treetop.wire.RecapAsk
-	(*Recap)(nil),      // 11: treetop.wire.Recap
+	(*Window)(nil),     // 1: treetop.wire.Window
+	(*Earlier)(nil),    // 2: treetop.wire.Earlier
+	(*OutlineAsk)(nil), // 3: treetop.wire.OutlineAsk
+	(*List)(nil),       // 4: treetop.wire.List
+	(*KeysAsk)(nil),    // 5: treetop.wire.KeysAsk
+	(*ReportAsk)(nil),  // 6: treetop.wire.ReportAsk
+	(*Tell)(nil),       // 7: treetop.wire.Tell
+	(*Outline)(nil),    // 8: treetop.wire.Outline
+	(*Leaders)(nil),    // 9: treetop.wire.Leaders
+	(*Entries)(nil),    // 10: treetop.wire.Entries
+	(*Difference)(nil), // 11: treetop.wire.Difference
+	(*RecapAsk)(nil),   // 12: treetop.wire.RecapAsk
+	(*Recap)(nil),      // 13: treetop.wire.Recap
 }
 var file_ask_proto_depIdxs = []int32{
-	2,  // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
-	4,  // 1: treetop.wire.Ask.report:type_name -> treetop.wire.ReportAsk
-	3,  // 2: treetop.wire.Ask.keys:type_name -> treetop.wire.KeysAsk
-	1,  // 3: treetop.wire.Ask.outline:type_name -> treetop.wire.OutlineAsk
-	10, // 4: treetop.wire.Ask.recap:type_name -> treetop.wire.RecapAsk
-	7,  // 5: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
-	8,  // 6: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
-	9,  // 7: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
-	6,  // 8: treetop.wire.Tell.outline:type_name -> treetop.wire.Outline
-	11, // 9: treetop.wire.Tell.recap:type_name -> treetop.wire.Recap
-	8,  // 10: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
-	8,  // 11: treetop.wire.Difference.twins:type_name -> treetop.wire.Entries
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
+	6,  // 1: treetop.wire.Ask.report:type_name -> treetop.wire.ReportAsk
+	5,  // 2: treetop.wire.Ask.keys:type_name -> treetop.wire.KeysAsk
+	3,  // 3: treetop.wire.Ask.outline:type_name -> treetop.wire.OutlineAsk
+	12, // 4: treetop.wire.Ask.recap:type_name -> treetop.wire.RecapAsk
+	1,  // 5: treetop.wire.Ask.before:type_name -> treetop.wire.Window
+	9,  // 6: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
+	10, // 7: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
+	11, // 8: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
+	8,  // 9: treetop.wire.Tell.outline:type_name -> treetop.wire.Outline
+	13, // 10: treetop.wire.Tell.recap:type_name -> treetop.wire.Recap
+	2,  // 11: treetop.wire.Tell.before:type_name -> treetop.wire.Earlier
+	10, // 12: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
+	10, // 13: treetop.wire.Difference.twins:type_name -> treetop.wire.Entries
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_ask_proto_init() }
@@ -1214,7 +1400,7 @@ func file_ask_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ask_proto_rawDesc), len(file_ask_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,7 +6,7 @@ export function read() {
   const given = new URLSearchParams(location.search);
   const texts = (...names) => Object.fromEntries(names.map((name) => [name, given.get(name) ?? ""]));
   const lists = (...names) => Object.fromEntries(names.map((name) => [name, given.getAll(name)]));
-  return { ...texts("view", "period", "colour", "k", "by", "prefix", "depth"), ...lists("contains", "exclude", "suffix", "also", "where"), ...texts("last", "since", "until", "wait", "key") };
+  return { ...texts("view", "period", "colour", "k", "by", "prefix", "depth", "group", "compare", "sort"), ...lists("contains", "exclude", "suffix", "also", "where"), ...texts("last", "since", "until", "wait", "key") };
 }
 
 // viewOf returns the view that an address shows. One that has a question and no view means that question.

@@ -99,10 +99,13 @@ export function windowUsed({ kept_since, since = kept_since, until }, question) 
   return until ? `until ${moment(until)}` : "all time";
 }
 
+// measure names what an answer ranks by.
+export const measure = ({ by, sort }) => (sort ? `rise in ${by}` : by);
+
 // csv gives the same file as `treetop top --output csv`.
 export function csv(answer, also, askedAt) {
   const stamp = (time) => (time ? new Date(time).toISOString().replace(/\.\d+/, "") : "");
-  const about = [answer.status, answer.by, stamp(answer.since ?? answer.kept_since), stamp(answer.until), stamp(askedAt - 1000 * answer.age_seconds), Object.keys(answer.partly_counted ?? {}).sort().join(" "), answer.not_fed?.length ?? 0];
+  const about = [answer.status, measure(answer), stamp(answer.since ?? answer.kept_since), stamp(answer.until), stamp(askedAt - 1000 * answer.age_seconds), Object.keys(answer.partly_counted ?? {}).sort().join(" "), answer.not_fed?.length ?? 0];
   const fields = also.length > 0 ? ratios.map((ratio) => ratio.field) : [];
   const more = [...also.flatMap((counter) => [`${counter}_lower`, `${counter}_upper`]), ...fields];
   const rows = answer.items.map((item) => [item.rank, item.key, item.total, item.lower, item.upper, item.certain, ...about,
@@ -118,6 +121,11 @@ export function csv(answer, also, askedAt) {
   rows.forEach((row, i) => row.push(...caveats, ...(answer.items[i] ? own(answer.items[i]) : ["", "", ""]), ...turnout));
   rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted", "not_fed", ...more, "unverified", "gaps", "bytes_served",
     "answered_total", "certain_among_answered", "needed_to_displace", "branches", "answered_branches", "missing", "others_share_estimate"]);
+  if (answer.before) {
+    const pair = (bounds) => [bounds?.lower, bounds?.upper];
+    rows[0].push("now_lower", "now_upper", "before_lower", "before_upper", "before_since", "before_until");
+    rows.slice(1).forEach((row, i, _, item = answer.items[i]) => row.push(...pair(item?.now ?? item), ...pair(item?.before), stamp(answer.before.since), stamp(answer.before.until)));
+  }
   const cell = (value) => {
     const text = safe(value ?? "").replace(/(^|;)([ "]*[=+\-@＝＋－＠])/g, "$1'$2");
     return /^ |[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;

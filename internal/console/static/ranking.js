@@ -1,7 +1,8 @@
 // The ranked bars. Solid is what a key is known to have; hatched is what it may have.
 import * as address from "./address.js";
+import { change, earlierNote } from "./compare.js";
 import { arrowKeys, byId, el, fill, paged, percent, set, shareFigure, styled } from "./dom.js";
-import { amount, figure, grouped, isPartly, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
+import { amount, figure, grouped, isPartly, measure, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
 import { whyEmpty } from "./verdict.js";
 
 const rowsPerPage = 200;
@@ -30,11 +31,11 @@ function ratioOf(item, field) {
 
 // figureColumns returns the columns after the key and its bar. A brief table keeps only the totals of those that answered and the ratios, and no column that says the same in every row.
 function figureColumns({ also }, answer, brief) {
-  const { by } = answer;
+  const { by, sort, before } = answer;
   const exact = answer.status === "exact";
   const answered = answer.answered?.branches > 0 && answer.answered;
   const saysMore = ({ lower, upper, among_answered }) => lower !== among_answered.lower || (upper ?? lower) !== lower;
-  const bounds = !exact && (answered ? !brief && answer.items.some(saysMore) : !(brief && answer.unlisted_upper === null));
+  const bounds = !exact && !sort && (answered ? !brief && answer.items.some(saysMore) : !(brief && answer.unlisted_upper === null));
   const certainty = (item) => (item.certain ? soft("certain") : item.certain_among_answered ? soft("among answered") : el("span.tag", "unsure"));
   const soft = (text) => el("span.soft", text);
   // An upper bound holds only for what was counted.
@@ -43,29 +44,40 @@ function figureColumns({ also }, answer, brief) {
   const asked = [by, ...others];
   const shown = ({ counters, field }) => counters.every((counter) => asked.includes(counter)) && (!brief || answer.items.some((item) => ratioOf(item, field)));
   return [
-    answered && { title: "Answered", of: (item) => figure(by, item.among_answered, answer), rest: () => atMost(answered.unlisted_upper, "≤ ") },
-    answered && !brief && { title: "Share", of: (item) => shareFigure(item.among_answered.lower, answered.traffic, by, answer) },
-    !answered && !bounds && { title: sentence(words(by)), of: (item) => figure(by, item, answer), rest: (upper) => atMost(upper, "≤ ") },
+    answered && { title: "Answered", of: (item) => figure(by, item.among_answered, sort ? {} : answer), rest: () => atMost(answered.unlisted_upper, "≤ ") },
+    answered && !brief && !sort && { title: "Share", of: (item) => shareFigure(item.among_answered.lower, answered.traffic, by, answer) },
+    !answered && !bounds && { title: sentence(sort ?? words(by)), of: (item) => figure(by, item, sort ? {} : answer), rest: (upper) => atMost(upper, "≤ ") },
     bounds && { title: "At least", of: (item) => amount(by, item.lower, "down") },
     bounds && { title: "At most", of: (item) => atMost(item.upper), rest: atMost },
     // The rows of an incomplete answer may hold a missing branch's counts where its sum over all keys does not.
-    !brief && exact && { title: "Share", of: (item) => shareFigure(item.lower, answer.all_traffic, by, answer) },
+    !brief && exact && !sort && { title: "Share", of: (item) => shareFigure(item.lower, answer.all_traffic, by, answer) },
+    sort && { title: "Now", of: (item) => figure(by, item.now, answer) },
+    before && [{ title: "Before", of: (item) => figure(by, item.before, before) }, { title: "Change", of: (item) => change(answer, item) }],
     !brief && others.map((counter) => ({ title: sentence(words(counter)), of: (item) => figure(counter, item.also[counter], answer) })),
     ratios.filter(shown).map(({ title, field }) => ({ title, of: (item) => ratioOf(item, field) || soft("unknown") })),
-    (answered ? !brief || answer.items.some((item) => !item.certain_among_answered) : bounds) && { title: `In top ${grouped(answer.k)}`, of: certainty },
+    (answered ? !brief || answer.items.some((item) => !item.certain_among_answered) : bounds || sort && !exact) && { title: `In top ${grouped(answer.k)}`, of: certainty },
   ].flat().filter(Boolean);
 }
 
 // ratioNote explains the mark on some answers' ratios, or is empty.
-export const ratioNote = (...answers) => (answers.some((a) => a.items.some((item) => ratios.some(({ field }) => ratioOf(item, field) instanceof Node)))
+export const ratioNote = (...answers) => (answers.some((a) => a.items.some((item) => item.answered?.before || ratios.some(({ field }) => ratioOf(item, field) instanceof Node)))
   ? " A ratio with ≈ is over the branches that answered." : "");
 
 // isGroup reports whether an item stands for all the keys that start with its text.
 const isGroup = ({ prefix = "", depth }, key) => depth > 0 && key.slice(prefix.length).split("/").length > depth;
 
-// drawRanking fills a table. Each row links to the address with some changes, and with its key open or one level down in its group.
+// opening returns what a click on a row changes: it opens a key, goes one level down in a group, or lists the keys of a path.
+function opening(question, key) {
+  if (isGroup(question, key)) return { prefix: key, depth: "1", key: "" };
+  return question.group ? { prefix: key, depth: "", group: "", contains: [], exclude: [], suffix: [], sort: "", key: "" } : { key };
+}
+
+// drawRanking fills a table. Each row links to the address with some changes, and with that row opened.
 function drawRanking(table, more, question, answer, { brief, changes }) {
-  const { items, unlisted_upper: rest } = answer;
+  const { items } = answer;
+  // With a branch missing, only the others' rises are known.
+  const partial = answer.sort && answer.answered;
+  const [rest, plotted] = [(partial || answer).unlisted_upper, (item) => (partial ? item.among_answered : item)];
   const columns = figureColumns(question, answer, brief);
   // A narrow screen has no room for the header, so each figure carries its column's title.
   const cell = ({ title }, content) => {
@@ -74,13 +86,13 @@ function drawRanking(table, more, question, answer, { brief, changes }) {
     return td;
   };
   // Unbounded bars need room in which to fade out.
-  const scale = Math.max(...items.map((item) => Number(item.upper ?? 1.15 * item.lower)), Number(rest));
+  const scale = Math.max(...items.map(plotted).map((item) => Number(item.upper ?? 1.15 * item.lower)), Number(rest));
   const row = (item) => {
-    const target = isGroup(question, item.key) ? { ...changes, prefix: item.key, depth: "1", key: "" } : { ...changes, key: item.key };
+    const target = { ...changes, ...opening(question, item.key) };
     return set(el("tr",
       el("td.number.soft.rank", String(item.rank)),
       el("td.name", keyLink(item.key, address.link(target), item === items[0])),
-      !brief && el("td.plot", bar(item.lower, item.upper, scale)),
+      !brief && el("td.plot", bar(plotted(item).lower, plotted(item).upper, scale)),
       columns.map((column) => cell(column, column.of(item))),
     ), { onclick: (event) => address.follow(event, target) });
   };
@@ -103,16 +115,17 @@ export function rankingTable(question, answer, changes) {
 }
 
 export function showRanking(question, answer) {
-  fill(byId("ranking-title"), `Top ${grouped(answer.k)} by ${words(answer.by)}`);
+  fill(byId("ranking-title"), `Top ${grouped(answer.k)} by ${words(measure(answer))}`);
   fill(byId("ranking-scope"), [
     question.prefix ? `Keys under ${question.prefix}` : "All keys",
     question.contains.length > 0 && `containing ${question.contains.join(" and ")}`,
     question.exclude.length > 0 && `without ${question.exclude.join(" or ")}`,
     question.suffix.length > 0 && `ending in ${question.suffix.join(" or ")}`,
+    question.group && "by path",
     question.depth && `grouped at depth ${question.depth}`,
     question.where.join(", ") || "all branches",
     windowUsed(answer, question),
-  ].filter(Boolean).join(" · "));
+  ].filter(Boolean).join(" · "), answer.before && [el("br"), earlierNote(answer)]);
   set(byId("up"), { hidden: !question.depth || !question.prefix, onclick: () => address.go({ prefix: question.prefix.replace(/[^/]*\/?$/, "") }) });
   drawRanking(byId("ranking"), byId("ranking-more"), question, answer, {});
 }

@@ -14,7 +14,7 @@ import { coverageNotes, doubts } from "./verdict.js";
 import { resolve } from "./window.js";
 
 const form = byId("question");
-const fields = ["k", "by", "prefix", "depth", "last", "since", "until", "wait"];
+const fields = ["k", "by", "prefix", "depth", "group", "last", "since", "until", "compare", "sort", "wait"];
 const filters = ["contains", "exclude", "suffix"];
 
 // The question last put, kept so that opening a row does not ask it again.
@@ -83,6 +83,13 @@ form.onsubmit = (event) => {
 // A window starts either since a time or so long ago, so writing one clears the other.
 form.elements.since.oninput = () => (form.elements.last.value = "");
 form.elements.last.oninput = () => (form.elements.since.value = "");
+// A rise needs two windows.
+form.elements.sort.onchange = () => {
+  const { sort, compare, last, since } = form.elements;
+  if (!sort.value) return;
+  compare.value ||= "1h";
+  if (!since.value) last.value ||= "15m";
+};
 byId("more-fields").onclick = ({ currentTarget: button }) => (button.ariaExpanded = String(button.ariaExpanded !== "true"));
 
 // ask sets asking.scope, which an item's question shares, before it first waits.
@@ -97,7 +104,7 @@ async function ask(fleet, question, asking) {
   followProgress(tag, AbortSignal.any([signal, answered.signal]));
   try {
     asking.scope = { where: question.where, wait: question.wait, last: question.last, widen: "true", ...resolve(question.since, question.until, askedAt, fleet) };
-    const answer = await get("top", { ...question, ...asking.scope, sources: [groupLabel(fleet), "name"], explain: "true", tag }, signal);
+    const answer = await get("top", { ...question, ...asking.scope, sources: question.sort !== "rise" && [groupLabel(fleet), "name"], explain: "true", tag }, signal);
     showAnswer(question, answer, askedAt, signal);
   } catch (error) {
     if (signal.aborted) return;
@@ -128,7 +135,7 @@ async function followProgress(tag, signal) {
 
 // exportName has all of the question, since the file's columns have only its counter and window.
 function exportName(question, answer) {
-  const terms = ["prefix", ...filters, "depth", "where", "last", "since", "until"].flatMap((name) => [question[name]].flat().filter(Boolean).map((value) => `${name}-${value}`));
+  const terms = ["prefix", ...filters, "depth", "group", "where", "last", "since", "until", "compare", "sort"].flatMap((name) => [question[name]].flat().filter(Boolean).map((value) => `${name}-${value}`));
   const scope = terms.join("-").replaceAll("!=", "-not-").replace(/[^\p{L}\p{N}_.]+/gu, "-").replace(/-$/, "");
   // A file's name may have 255 bytes, and a character four.
   return `${["top", answer.k, answer.by, [...scope].slice(0, /^[ -~]*$/.test(scope) ? 160 : 40).join(""), answer.status].filter(Boolean).join("-")}.csv`;
@@ -143,9 +150,11 @@ function showAnswer(question, answer, askedAt, signal) {
     const wait = Math.min(10 * Math.ceil((1.5 * answer.wait_needed_seconds) / 10), 3600);
     verdict.append(set(el("button", `Wait up to ${age(wait)} for the proof`), { onclick: () => submit({ wait: `${wait}s` }) }));
   }
-  fill(byId("verdict"), verdict, caveat(coverageNotes(answer, answer.branches)));
+  fill(byId("verdict"), verdict, caveat(coverageNotes(answer, answer.branches)),
+    answer.before && caveat(coverageNotes(answer.before, answer.branches).map((note) => `In the earlier window: ${note}`)));
   showRanking(question, answer);
-  showSources(byId("sources"), question, answer);
+  byId("sources").hidden = Boolean(answer.sort);
+  if (!answer.sort) showSources(byId("sources"), question, answer);
   showRounds(answer);
   showMissing(answer);
   fill(byId("over-time"), historySection({ prefix: question.prefix }, question, signal)).hidden = filters.some((name) => question[name].length > 0);

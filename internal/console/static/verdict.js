@@ -1,4 +1,5 @@
 // The sentences of the Go package display, which say how far an answer can be trusted.
+import { riseOutlook } from "./compare.js";
 import { age, ageOf, counted, grouped, moment, share, words } from "./format.js";
 
 const namedMissing = 3;
@@ -30,9 +31,11 @@ export function whoIsMissing(missing, of, now) {
 export const unverifiedNote = (unverified, now) => (unverified
   ? ` Unverified for ${ageOf(unverified.since, now)}: ${unverified.reason}. A branch may have been added or revoked, or have lost data, unnoticed.` : "");
 
-export function outlook({ items, missing, k, unlisted_upper, unverified }) {
+export function outlook(answer) {
+  const { items, missing, k, unlisted_upper, unverified } = answer;
   if (unlisted_upper === null) return "There is no upper bound on what is missing, so the ranking could change.";
   if (unverified) return "No row is certain.";
+  if (answer.sort) return riseOutlook(answer);
   const start = `Going by snapshots up to ${age(Math.max(0, ...missing.map((m) => m.snapshot_age_seconds ?? 0)))} old, `;
   const certain = items.filter((item) => item.certain).length;
   if (certain < items.length) return `${start}the ranking could change, with ${grouped(certain)} of ${counted(items.length, "row", "rows")} certain to stay in it.`;

@@ -25,6 +25,7 @@ const (
 	Certain       Promise = "certain"        // a certain row is in the top k
 	Answered      Promise = "answered"       // an incomplete answer has the top k of the branches that answered
 	Also          Promise = "also"           // the bounds hold for the other counters beside each row
+	Compared      Promise = "compared"       // and for the earlier window, and for rises
 	Counted       Promise = "counted"        // an answer says which counters were left out
 	StaysBounded  Promise = "stays-bounded"  // a branch that was once counted has finite bounds
 	NewestReport  Promise = "newest-report"  // those are from its newest report
@@ -46,7 +47,7 @@ const (
 )
 
 var promises = []Promise{
-	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Answered, Also, Counted, StaysBounded, NewestReport, AcceptedLoss,
+	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Answered, Also, Compared, Counted, StaysBounded, NewestReport, AcceptedLoss,
 	MissingListed, Rosters, Unverified, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Deadline, Recovers,
 }
 
@@ -137,7 +138,7 @@ func Judge(record *Record) *Verdict {
 		j.newestReports(byBranch[branch])
 		j.acceptedLosses(branch, byBranch[branch])
 		j.restores(branch, byBranch[branch])
-		j.windows(branch, byBranch[branch])
+		j.windows(branch, slices.Concat(byBranch[branch], earlierReadings(byBranch[branch])))
 		j.countedOnce(byBranch[branch])
 	})
 	j.rounds()

@@ -59,6 +59,9 @@ func (j *judge) exchange(i int) []*reading {
 			unbounded = unbounded || !bounded && !(tainted && name == j.Rogue)
 		}
 		j.figures(i, readings, unbounded, tainted)
+		if x.Question.Compare != 0 && !tainted {
+			j.comparison(i, readings)
+		}
 	}
 	return readings
 }
@@ -91,7 +94,8 @@ const quick = 2 * time.Second
 func (j *judge) attendance(i int) map[string]bool {
 	x := j.Exchanges[i]
 	status, _, list := x.scope()
-	j.ofExchange(i, MissingListed, (status == client.Exact) == (len(list) == 0 && !x.unverified()), "it is %s with %d branches missing", status, len(list))
+	unproven := x.Question.ByRise && status == client.Incomplete
+	j.ofExchange(i, MissingListed, unproven || (status == client.Exact) == (len(list) == 0 && !x.unverified()), "it is %s with %d branches missing", status, len(list))
 
 	reasons := []client.Reason{client.Unreachable, client.Late, client.Restarted, client.Behind, client.OverBudget}
 	missing, listed := map[string]bool{}, map[string]bool{}
@@ -176,6 +180,18 @@ type span struct {
 	byName bool
 }
 
+// spans returns the branch's spans from one of some starts to one of some ends.
+func (r *reading) spans(starts, ends []Progress) (spans []span) {
+	for _, end := range ends {
+		for _, start := range starts {
+			if end.covers(start) {
+				spans = append(spans, span{branch: r.life.Branch, start: start, end: end})
+			}
+		}
+	}
+	return spans
+}
+
 // A finding is the outcome of one test of an answer's figures.
 type finding struct {
 	promise Promise
@@ -191,13 +207,7 @@ const maxWorlds = 1024
 func (j *judge) figures(i int, readings []*reading, unbounded, tainted bool) {
 	choices, worlds := make([][]span, len(readings)), 1
 	for b, r := range readings {
-		for _, end := range r.ends {
-			for _, start := range r.starts {
-				if end.covers(start) {
-					choices[b] = append(choices[b], span{branch: r.life.Branch, start: start, end: end})
-				}
-			}
-		}
+		choices[b] = r.spans(r.starts, r.ends)
 		worlds = min(worlds*len(choices[b]), maxWorlds)
 	}
 	if !j.ofExchange(i, Windows, worlds > 0, "a window ends before it starts") {
@@ -212,6 +222,8 @@ func (j *judge) figures(i int, readings []*reading, unbounded, tainted bool) {
 		switch x := j.Exchanges[i]; {
 		case x.Item != nil:
 			findings = j.itemFigures(x, spans, tainted)
+		case x.Question.ByRise: // comparison checks the rest
+			findings = j.otherFigures(x, spans, unbounded)
 		case tainted:
 			findings = j.taintedFigures(x, spans, unbounded)
 		default:

@@ -128,6 +128,11 @@ func (j *judge) outOfReach(x *Exchange) bool {
 	case j.Forgetful:
 		edges[0] = cmp.Or(q.Since, x.Sent.Add(-j.retention()))
 	}
+	if q.Compare != 0 { // the refusal names the edge of the earlier window
+		_, named, _ := strings.Cut(x.Failure, "no baseline at ")
+		edge, _ := time.Parse(time.RFC3339, strings.SplitAfter(named, "Z")[0])
+		edges = append(edges, edge)
+	}
 	for i, edge := range edges {
 		kept := j.leap()
 		if j.Forgetful {

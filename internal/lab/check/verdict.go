@@ -170,6 +170,12 @@ func (x *Exchange) class() string {
 
 func (x *Exchange) selection() string {
 	switch q := x.Question; {
+	case q.ByRise:
+		return "by rise (" + string(x.Answer.Status) + ")"
+	case q.Compare != 0:
+		return "compared"
+	case q.ByPath:
+		return "by path"
 	case q.Depth > 0 && filtered(q):
 		return "filtered and grouped"
 	case q.Depth > 0:
@@ -234,6 +240,8 @@ func (x *Exchange) String() string {
 	add("exclude", q.Exclude, q.Exclude != nil)
 	add("suffix", q.Suffix, q.Suffix != nil)
 	add("depth", q.Depth, q.Depth != 0)
+	add("compare", q.Compare, q.Compare != 0)
+	add("sort", client.ByRise, q.ByRise)
 	add("group", "path", q.ByPath)
 	add("where", q.Where, q.Where != nil)
 	add("since", q.Since.Format(time.TimeOnly), !q.Since.IsZero())

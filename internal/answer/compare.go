@@ -1,0 +1,59 @@
+package answer
+
+import (
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+)
+
+// column returns the i-th row's bounds in one of the verdict's other counters.
+func column(verdict *proof.Verdict, counter, i int) client.Bounds {
+	amount := verdict.Also(counter, i)
+	return client.Bounds{Lower: client.Count(amount.Lower), Upper: countIf(amount.Exact, amount.Lower)}
+}
+
+// addOthers gives an item the figures that go beside those by which it is ranked.
+func (q Question) addOthers(it *client.Item, verdict *proof.Verdict, i int, counters []string) {
+	if q.Also.Has(item.Before) {
+		it.Before = new(column(verdict, item.Before, i))
+	}
+	if q.Also.Has(item.Now) {
+		it.Now = new(column(verdict, item.Now, i))
+	}
+	for place, counter := range q.Also.Counters().All() {
+		if place == 0 {
+			it.Also = map[string]client.Bounds{}
+		}
+		if counter == q.Selection.Counter {
+			it.Also[counters[counter]] = it.Count()
+		} else {
+			it.Also[counters[counter]] = column(verdict, counter, i)
+		}
+	}
+}
+
+// answered returns an item's figures over just the branches that answered, or nil unless all are known.
+// With none absent those are its lower bounds: one shop's gap must not take away every ratio of the fleet.
+func (q Question) answered(it *client.Item, verdict *proof.Verdict, i int, counters []string, absent bool) *client.Answered {
+	a, ranked := &client.Answered{Values: map[string]client.Count{}}, q.Selection.Counter
+	for _, counter := range q.Also.With(ranked).All() {
+		total, known := uint64(it.Lower), true
+		if absent {
+			total, known = verdict.Answered(counter, i)
+		} else if counter != ranked {
+			total = verdict.Also(counter, i).Lower
+		}
+		switch {
+		case counter == ranked && q.Selection.Rises():
+		case !known:
+			return nil
+		case counter == item.Before:
+			a.Before = new(client.Count(total))
+		case counter == item.Now:
+			a.Values[counters[ranked]] = client.Count(total)
+		default:
+			a.Values[counters[counter]] = client.Count(total)
+		}
+	}
+	return a
+}

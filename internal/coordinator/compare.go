@@ -1,0 +1,93 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/window"
+)
+
+const (
+	// mostRises is the largest k of a question by rise.
+	mostRises = 1000
+	// The rises are chosen among candidatesEach times as many items, and at least leastCandidates, which is still a small question.
+	candidatesEach, leastCandidates = 3, 150
+)
+
+// readComparison reads compare and sort, once the question has its window.
+func (n *Node) readComparison(query *httpapi.Query, q *question) {
+	order := query.Text("sort")
+	if text := query.Text("compare"); query.Has("compare") {
+		shift, err := window.ParseLast(text)
+		step := time.Duration(window.Step(n.hourSeconds())) * time.Second
+		switch {
+		case err != nil:
+			query.Failf("compare: %v", err)
+		case shift%step != 0:
+			query.Failf("compare must be a multiple of %v, not %v", step, shift)
+		case q.Selection.Since == 0:
+			query.Failf("compare needs a window with a start: give last or since")
+		default:
+			q.Before, q.Also = n.earlierWindow(query, q.Selection, shift), q.Also.With(item.Before)
+		}
+	}
+	switch {
+	case !query.Has("sort") || order == "total":
+	case order != "rise":
+		query.Failf("sort must be total or rise, not %q", order)
+	case !query.Has("compare"):
+		query.Failf("sort=rise needs compare, such as compare=1d")
+	case q.K > mostRises:
+		query.Failf("with sort=rise, k must be at most %d", mostRises)
+	case len(q.sources) > 0:
+		query.Failf("sources add up counts, and cannot be given with sort=rise")
+	default:
+		q.Selection.Depth += item.ByRise
+		q.Rises, q.K, q.Also = q.K, max(candidatesEach*q.K, leastCandidates), q.Also.With(item.Now)
+	}
+}
+
+// earlierWindow moves a window back. An open end is taken to be now. Branches keep fewer edges the older those are, so
+// the result is widened. A time that the asker has named is moved only with widen, as in the question's own window.
+func (n *Node) earlierWindow(query *httpapi.Query, s item.Selection, shift time.Duration) item.Window {
+	now := n.config.Now()
+	grid, end := window.At(now, n.hourSeconds()), now
+	ended := s.Until != 0 && s.Until <= now.Unix()
+	if ended {
+		end = time.Unix(s.Until, 0)
+	}
+	from, to := time.Unix(s.Since, 0).Add(-shift), end.Add(-shift)
+	if !ended {
+		to = to.Truncate(time.Second).Add(time.Second) // the present second is in the window
+	}
+	w := item.Window{Since: grid.Floor(from), Until: grid.Ceil(to)}
+	switch moved := w.Since != from.Unix() && !query.Has("last") || w.Until != to.Unix() && ended; {
+	case w.Since <= 0 || w.Since < n.oldestKept():
+		query.Failf("the fleet keeps nothing before %s: compare with a later window", formatTime(n.oldestKept()))
+	case moved && !query.Bool("widen"):
+		query.Failf("branches keep the earlier window only as %s to %s: ask for times that they keep of both, or add widen=true", formatTime(w.Since), formatTime(w.Until))
+	}
+	return w
+}
+
+// comparison describes the earlier window of an answer whose snapshots were asked for at some time.
+func (n *Node) comparison(q *question, snapshots answer.Snapshots, asked time.Time) *client.Earlier {
+	var parts []part
+	for name, s := range snapshots {
+		if s.Before != nil {
+			parts = append(parts, part{branch: name, sinceSeq: s.Before.SinceSeq, seq: s.Before.Seq, counted: s.Coverage})
+		}
+	}
+	coverage := n.coverage(q.Selection.In(q.Before), item.CounterSet(0).With(q.Selection.Counter), parts)
+	end := asked.Unix() + 1
+	if q.Selection.Until != 0 {
+		end = min(end, q.Selection.Until)
+	}
+	return &client.Earlier{
+		Since: *windowEnd(q.Before.Since), Until: *windowEnd(q.Before.Until), PartlyCounted: coverage.PartlyCounted, LateStart: coverage.LateStart,
+		LengthRatio: float64(q.Before.Until-q.Before.Since) / float64(max(1, end-q.Selection.Since)),
+	}
+}

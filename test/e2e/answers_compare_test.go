@@ -1,0 +1,88 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+func befores(a *client.Answer) string {
+	var all []string
+	for _, it := range a.Items {
+		if it.Before.Upper == nil {
+			all = append(all, fmt.Sprint(it.Key, "≥", it.Before.Lower))
+		} else {
+			all = append(all, fmt.Sprint(it.Key, "=", *it.Before.Upper))
+		}
+	}
+	return strings.Join(all, " ")
+}
+
+func TestComparingWithYesterday(t *testing.T) {
+	r := newRig(t, 1, "a", "b")
+	r.setHour(-1)
+	c, a, b := r.coordinator(0), r.branch("a"), r.branch("b")
+	c.await("a", client.StateUp)
+	c.await("b", client.StateUp)
+	post := func(n node, lines string) {
+		n.post("key\tbytes_saved\n" + strings.NewReplacer("=", "\t", " ", "\n").Replace(lines))
+	}
+	post(a, "/older=9")
+	r.setHour(0)
+	post(a, "/steady=500 /moved=300 /gone=70")
+	post(b, "/steady=500 /fw?1=1")
+	r.setHour(1)
+	post(a, "/steady=11")
+	r.setHour(24)
+	post(a, "/steady=510 /fw?2=40 /fw?3=40")
+	post(b, "/steady=495 /moved=290 /fw?4=40 /new=60")
+
+	want := func(query, answer, before string) *client.Answer {
+		t.Helper()
+		got := c.want("since="+noon.Add(24*time.Hour).Format(time.RFC3339)+"&"+query, answer)
+		if befores(got) != before || got.Rounds > 3 {
+			t.Fatalf("%s has before %q in %d rounds, want %q", query, befores(got), got.Rounds, before)
+		}
+		return got
+	}
+	got := want("k=3&compare=1d", "exact /steady=1005 /moved=290 /new=60", "/steady=1000 /moved=300 /new=0")
+	if e := got.Before; !e.Since.Equal(noon) || e.Until.Sub(noon) != time.Hour || e.LateStart.Branches != 1 || *got.Snapshots["a"].Before != (client.Batches{SinceSeq: 1, Seq: 2}) {
+		t.Errorf("the earlier window is %+v, and at a %+v", e, got.Snapshots["a"].Before)
+	}
+	// Neither a kept answer nor the base of a difference may lend its figures to another window.
+	if got := want("k=3&compare=23h&max_age=1m", "exact /steady=1005 /moved=290 /new=60", "/steady=11 /moved=0 /new=0"); got.Rounds != 1 {
+		t.Errorf("a familiar question took %d rounds", got.Rounds)
+	}
+	want("k=2&compare=1d&sort=rise", "exact /new=60 /fw?2=40", "/new=0 /fw?2=0")
+	for range 2 {
+		got = want("compare=1d&sort=rise&group=path&also=bytes_saved", "exact /fw=119 /new=60 /steady=5", "/fw=1 /new=0 /steady=1000")
+	}
+	if it := got.Items[2]; it.Now.Lower != 1005 || it.Also["bytes_saved"].Lower != 1005 || got.Rounds != 1 {
+		t.Errorf("in %d rounds, the last row is %+v", got.Rounds, it)
+	}
+	for query, part := range map[string]string{
+		"compare=1d": "needs a window", "last=1h&compare=7m": "multiple of 5m", "last=1h&sort=rise": "needs compare", "last=1h&compare=1d&sort=rise&k=1001": "at most 1000",
+		"last=1h&compare=1d&plan=tput": "leave out", "compare=1d&since=" + noon.Add(24*time.Hour+5*time.Minute).Format(time.RFC3339): "widen=true", "group=host": "must be path",
+	} {
+		c.wantReply("GET", "/v1/top?"+query, "", 400, part)
+	}
+
+	b.stop()
+	c.await("b", client.StateDown)
+	ask := func(q client.Question) *client.Answer {
+		q.Since, q.K = noon.Add(24*time.Hour), 1
+		return must(c.api.Top(t.Context(), q))(t)
+	}
+	if known, other := ask(client.Question{Compare: 23 * time.Hour}), ask(client.Question{Compare: 24 * time.Hour}); befores(known) != "/steady=11" || befores(other) != "/steady≥500" {
+		t.Errorf("without b, the window of its last report has %s, and another %s", befores(known), befores(other))
+	}
+	got = ask(client.Question{Compare: 24 * time.Hour, ByRise: true, ByPath: true})
+	if it := got.Items[0]; got.UnlistedUpper != nil || it.Lower != 0 || it.Upper != nil || it.Certain || it.AmongAnswered.Lower != 80 || !it.CertainAmongAnswered {
+		t.Errorf("without b, the highest rise is %+v", it)
+	}
+}
