@@ -111,6 +111,20 @@ func certain(r bench.Result, what string, chosen func(class string) bool) figure
 	return measure(what+" certain, %", 100*certain/rows)
 }
 
+// certainSmall has a figure for each window in which small questions with no filter had incomplete answers.
+func certainSmall(r bench.Result) (figures []figure) {
+	for _, kind := range r.Incomplete {
+		target := 90.0
+		if kind.Window == bench.AllTime {
+			target = 93
+		}
+		if kind.Kind == "small" {
+			figures = append(figures, percent(fmt.Sprintf("rows certain in %d small answers, %s", kind.Answers, kind.Window), kind.Certain, kind.Rows).atLeast(target))
+		}
+	}
+	return figures
+}
+
 func named(classes ...string) func(string) bool {
 	return func(class string) bool { return slices.Contains(classes, class) }
 }
