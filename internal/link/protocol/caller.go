@@ -35,9 +35,10 @@ type Caller struct {
 	troubled            bool
 	useful              float64 // see usefulPart
 
-	calls    []*Call // the open ones, in order of id
-	nextCall uint64
-	unread   int // bytes that the open calls' replies hold
+	calls      []openCall // in order of id, at first in firstCalls
+	firstCalls [8]openCall
+	nextCall   uint64
+	unread     int // bytes that the open calls' replies hold
 	// lastSign is when a piece of any reply, or a status, last came.
 	lastSign time.Duration
 
@@ -54,9 +55,16 @@ type Caller struct {
 	Knocked bool
 }
 
+// An openCall has its id at hand, so that a search need not visit every call.
+type openCall struct {
+	id uint64
+	*Call
+}
+
 // NewCaller returns the end of a branch's link that has so many Kb/s in the roster.
 func NewCaller(now time.Duration, config Config, fleet *Fleet, branch string, kbps int) *Caller {
 	c := &Caller{fleet: fleet, down: newWay(now, rosterRate(kbps)), upFellAt: longAgo, lastSign: now, owesBeat: true}
+	c.calls = c.firstCalls[:0]
 	c.down.tested = true // the branch tests for it
 	c.testAt = fleet.testTurn(now, longTestSize(c.down.roster))
 	c.init(now, config, c, &c.down, fleet.share)
@@ -105,6 +113,7 @@ func (c *Caller) follow(up float64) {
 
 func (c *Caller) stop() {
 	c.past.count(&c.past.open, -1, &c.fleet.links)
+	c.past.drop(&c.tally)
 	c.setTroubled(false)
 	for len(c.calls) > 0 {
 		c.calls[0].finish(c.closedError())
@@ -118,8 +127,8 @@ func (c *Caller) OpenCalls() int { return len(c.calls) }
 
 // find returns an open call, or nil.
 func (c *Caller) find(id uint64) *Call {
-	if i, open := slices.BinarySearchFunc(c.calls, id, func(call *Call, id uint64) int { return cmp.Compare(call.id, id) }); open {
-		return c.calls[i]
+	if i, open := slices.BinarySearchFunc(c.calls, id, func(call openCall, id uint64) int { return cmp.Compare(call.id, id) }); open {
+		return c.calls[i].Call
 	}
 	return nil
 }
@@ -241,7 +250,7 @@ func (c *Caller) tick(now time.Duration) time.Duration {
 	at := min(c.lastSent, c.lastBeat+beatEvery) + beatEvery
 	at -= at % beatGrid
 	// A beat also acknowledges, so it tells a branch that has gone quiet that its reply was lost.
-	if c.waitingSince == Never && slices.ContainsFunc(c.calls, (*Call).waitsForBranch) {
+	if c.waitingSince == Never && slices.ContainsFunc(c.calls, openCall.waitsForBranch) {
 		at = min(at, max(c.lastHeard, c.lastSent)+c.statusEvery()+2*jitter)
 	}
 	return at
