@@ -64,7 +64,7 @@ func (c *Caller) Call(now time.Duration, request Request) *Call {
 		return call
 	}
 	f := flags(min(request.Priority, Background))<<priorityShift | flags(bit(request.Paged))*flagPaged
-	c.calls, c.nextCall = append(c.calls, openCall{call.id, call}), c.nextCall+1
+	c.calls, c.nextCall = append(c.calls, call), c.nextCall+1
 	call.request = c.send(now, header{call: call.id, flags: f}, request.Body, false)
 	call.request.awaited = true
 	return call
@@ -89,7 +89,7 @@ func (call *Call) Cancel(why error) {
 // finish ends an open call.
 func (call *Call) finish(err error) {
 	c := call.caller
-	c.calls = slices.DeleteFunc(c.calls, func(open openCall) bool { return open.Call == call })
+	c.calls = slices.DeleteFunc(c.calls, func(open *Call) bool { return open == call })
 	c.unread, c.finishedCalls = c.unread-call.unread, c.finishedCalls+1
 	call.request.stopped = true
 	call.err, call.request, call.ahead, call.unread = err, nil, nil, 0

@@ -35,10 +35,9 @@ type Caller struct {
 	troubled            bool
 	useful              float64 // see usefulPart
 
-	calls      []openCall // in order of id, at first in firstCalls
-	firstCalls [8]openCall
-	nextCall   uint64
-	unread     int // bytes that the open calls' replies hold
+	calls    []*Call // the open ones, in order of id
+	nextCall uint64
+	unread   int // bytes that the open calls' replies hold
 	// lastSign is when a piece of any reply, or a status, last came.
 	lastSign time.Duration
 
@@ -55,16 +54,9 @@ type Caller struct {
 	Knocked bool
 }
 
-// An openCall has its id at hand, so that a search need not visit every call.
-type openCall struct {
-	id uint64
-	*Call
-}
-
 // NewCaller returns the end of a branch's link that has so many Kb/s in the roster.
 func NewCaller(now time.Duration, config Config, fleet *Fleet, branch string, kbps int) *Caller {
 	c := &Caller{fleet: fleet, down: newWay(now, rosterRate(kbps)), upFellAt: longAgo, lastSign: now, owesBeat: true}
-	c.calls = c.firstCalls[:0]
 	c.down.tested = true // the branch tests for it
 	c.testAt = fleet.testTurn(now, longTestSize(c.down.roster))
 	c.init(now, config, c, &c.down, fleet.share)
@@ -113,7 +105,6 @@ func (c *Caller) follow(up float64) {
 
 func (c *Caller) stop() {
 	c.past.count(&c.past.open, -1, &c.fleet.links)
-	c.past.drop(&c.tally)
 	c.setTroubled(false)
 	for len(c.calls) > 0 {
 		c.calls[0].finish(c.closedError())
@@ -127,8 +118,8 @@ func (c *Caller) OpenCalls() int { return len(c.calls) }
 
 // find returns an open call, or nil.
 func (c *Caller) find(id uint64) *Call {
-	if i, open := slices.BinarySearchFunc(c.calls, id, func(call openCall, id uint64) int { return cmp.Compare(call.id, id) }); open {
-		return c.calls[i].Call
+	if i, open := slices.BinarySearchFunc(c.calls, id, func(call *Call, id uint64) int { return cmp.Compare(call.id, id) }); open {
+		return c.calls[i]
 	}
 	return nil
 }
@@ -250,7 +241,7 @@ func (c *Caller) tick(now time.Duration) time.Duration {
 	at := min(c.lastSent, c.lastBeat+beatEvery) + beatEvery
 	at -= at % beatGrid
 	// A beat also acknowledges, so it tells a branch that has gone quiet that its reply was lost.
-	if c.waitingSince == Never && slices.ContainsFunc(c.calls, openCall.waitsForBranch) {
+	if c.waitingSince == Never && slices.ContainsFunc(c.calls, (*Call).waitsForBranch) {
 		at = min(at, max(c.lastHeard, c.lastSent)+c.statusEvery()+2*jitter)
 	}
 	return at

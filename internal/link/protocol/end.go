@@ -75,7 +75,6 @@ type End struct {
 	account account
 	// linkPast is nil at a branch.
 	past  *linkPast
-	tally tally
 	queue []*outgoing
 	// cargo is that of the last packet of pieces. The next packet has what is left of its array.
 	cargo cargo
@@ -119,13 +118,6 @@ type End struct {
 
 	// Repairs counts the pieces that were sent again. The owner may clear it.
 	Repairs int
-
-	// first has the first arrays of some slices. Among thousands of connections each has left
-	// the processor's caches by its next packet, which then waits for every page of memory that it visits.
-	first struct {
-		queue  [4]*outgoing
-		flight [ackEvery]sentPacket
-	}
 }
 
 func (e *End) init(now time.Duration, config Config, r role, w *way, share float64) {
@@ -135,7 +127,6 @@ func (e *End) init(now time.Duration, config Config, r role, w *way, share float
 		receivedAt: now, lastSent: now, lastPiece: now, lastHeard: now, lastAnswered: now,
 		askedAt: longAgo, lastQueued: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
 	}
-	e.queue, e.path.flight = e.first.queue[:0], e.first.flight[:0]
 	w.ends = append(w.ends, e)
 	e.weighLosses()
 }
@@ -274,7 +265,7 @@ func (e *End) write(now time.Duration, packetType byte, f frame) int {
 	p := e.build(now, buffer[:0], packetType, f)
 	wire := len(p.Body) + SealBytes + e.config.HeaderBytes
 	e.config.Send(p)
-	e.count(now, &e.tally.sent, wire)
+	e.past.add(now, wire, 0)
 	if e.test.nextAt() == Never {
 		e.way.pacer.spend(now, wire, e.pace()) // startTest has already paced all of a test's packets
 	}

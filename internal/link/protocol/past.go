@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,53 +22,6 @@ type linkPast struct {
 	youngUntil time.Duration
 	// So many of the link's connections are open, and in trouble.
 	open, troubled int
-	// tallies has one for each open connection.
-	tallies []*tally
-}
-
-// A tally is what a connection has carried in its latest second, and has not yet entered in its linkPast. It spares a packet the visit to that.
-type tally struct {
-	// The second ends at end, which changes only under the linkPast's lock.
-	end            time.Duration
-	sent, received atomic.Int64
-}
-
-// count notes a packet's bytes for the linkPast, if the end has one.
-func (e *End) count(now time.Duration, way *atomic.Int64, wire int) {
-	if e.past == nil {
-		return
-	}
-	if now >= e.tally.end {
-		e.past.renew(now, &e.tally)
-	}
-	way.Add(int64(wire))
-}
-
-// renew begins a tally's next second, or its first.
-func (h *linkPast) renew(now time.Duration, t *tally) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if t.end == 0 {
-		h.tallies = append(h.tallies, t)
-	}
-	h.collect()
-	t.end = now.Truncate(time.Second) + time.Second
-}
-
-// drop takes the last of a connection's tally.
-func (h *linkPast) drop(t *tally) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.collect()
-	t.end, h.tallies = Never, slices.DeleteFunc(h.tallies, func(other *tally) bool { return other == t })
-}
-
-// collect empties the tallies into the odometers. The caller holds mu.
-func (h *linkPast) collect() {
-	for _, t := range h.tallies {
-		h.sent.at(t.end - 1).spent += float64(t.sent.Swap(0))
-		h.received.at(t.end - 1).spent += float64(t.received.Swap(0))
-	}
 }
 
 // count changes one of those numbers, and the fleet's count of the links that have any. So a name counts once, however often it connects.
@@ -92,9 +44,11 @@ func total(seconds [slots]int) (bytes int) {
 
 // add counts some traffic.
 func (h *linkPast) add(now time.Duration, sent, received int) {
+	if h == nil {
+		return
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.collect()
 	h.sent.at(now).spent += float64(sent)
 	h.received.at(now).spent += float64(received)
 }
@@ -114,7 +68,6 @@ func (h *linkPast) start(now time.Duration, unseen int) (again bool) {
 func (h *linkPast) lately(now time.Duration) traffic {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.collect()
 	return traffic{h.sent.spent(now), h.received.spent(now)}
 }
 

@@ -32,7 +32,7 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 	}
 	r, wire := reader{rest: p.Body}, len(p.Body)+SealBytes+e.config.HeaderBytes
 	e.lastHeard, e.receivedBytes = now, e.receivedBytes+int64(wire)
-	e.count(now, &e.tally.received, wire)
+	e.past.add(now, 0, wire)
 	a := r.ack()
 	f, err := decode(r.rest)
 	if a.newest > e.tracked {
