@@ -131,6 +131,9 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 		s.Replied(now, c, c.Failed(offRoster))
 		return
 	}
+	if !r.job.isUpkeep() {
+		b.called = now
+	}
 	s.chargePort(now, c)
 	s.out.Send = append(s.out.Send, c)
 }

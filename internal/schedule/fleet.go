@@ -61,6 +61,8 @@ type branch struct {
 	// replied is when it last answered anything but a watch, whose reply is too short to show much.
 	replied time.Time
 	pace    pace
+	// called is when the last call of a question left for it.
+	called time.Time
 	// caughtUp is when it last ended a call that had been open for long.
 	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.

@@ -64,8 +64,8 @@ type job struct {
 	slowest     *branch
 	byteSeconds float64
 
-	// It joined the queue at arrived. Start is before any of its snapshots was pinned.
-	arrived, start time.Time
+	// It joined the queue at arrived, and waits for company until notBefore. Start is before any of its snapshots was pinned.
+	arrived, notBefore, start time.Time
 	// It is expected to take at most budget. Before waitUntil no branch is given up, and at deadline every branch is.
 	budget              time.Duration
 	waitUntil, deadline time.Time
@@ -98,6 +98,8 @@ type job struct {
 }
 
 func (j *job) isUpkeep() bool { return len(j.questions) == 0 }
+
+func (j *job) isWatch() bool { return j.brief && j.view == nil }
 
 func (j *job) follows() bool { return j.forerunner != nil }
 

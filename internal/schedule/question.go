@@ -158,7 +158,8 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 			s.measureGrowth(j)
 		}
 		s.conclude(now, j, result, client.Explanation{Plan: "adaptive", Familiar: guide != nil})
-		if result.NextGuess != nil {
+		// While the cores are pressed, a guess that has just served will do for the next question too.
+		if result.NextGuess != nil && !s.isPressed(now) {
 			s.guessLater(now, j, from, result.NextGuess)
 		}
 	}

@@ -34,11 +34,6 @@ const (
 	urgentFraction = 0.5
 	// loadHalfLife is how fast past work is forgotten.
 	loadHalfLife = 20 * time.Second
-	// Light jobs start in groups, so that they share calls. A wave is the time that one call to each branch takes the port.
-	// The first job waits gatherFirst waves, in case the rest of a dashboard is coming. The next group starts gatherNext waves after that.
-	gatherFirst, gatherNext = 0.4, 3
-	// While the links are busy, groups are so far apart that their packets' headers take one part in gatherBusy of the slowest, but at most mostGather seconds.
-	gatherBusy, mostGather = 10, 0.25
 )
 
 // ErrBusy means that the coordinator cannot answer a question within its budget.
@@ -49,10 +44,8 @@ type queue struct {
 	jobs []*job
 	// reordered means that some job has come, gone or changed its cost since then.
 	reordered bool
-	// gathered is when light jobs may next start.
-	gathered time.Time
-	// nextLastStart is the earliest of the jobs that wait, or zero.
-	nextLastStart time.Time
+	// nextStart is when time alone next lets a job start, or zero.
+	nextStart time.Time
 
 	askers map[string]*asker
 	// upkeeper owns the jobs of upkeep.
@@ -105,9 +98,7 @@ func (s *Scheduler) Ask(now time.Time, q *Question) {
 		delete(s.claims, claimKeyOf(j))
 	} else if s.admit(now, j) {
 		q.job, s.jobs = j, append(s.jobs, j)
-		if j.isLight() && s.gathered.IsZero() {
-			s.gather(now, gatherFirst*s.wave(len(members)))
-		}
+		s.gather(now, j)
 	} else {
 		q.Hold = nil
 		s.out.Answers = append(s.out.Answers, Answer{Question: q, Err: ErrBusy})
@@ -333,54 +324,37 @@ func (j *job) lastStart() time.Time { return j.lastMoment().Add(-j.leastRound())
 
 // startJobs puts the queue in order, and starts the jobs that are near enough to its head.
 func (s *Scheduler) startJobs(now time.Time) {
-	if s.gathered.After(now) {
-		s.wakeBy(s.gathered)
-	} else if !s.gathered.IsZero() {
-		s.gathered, s.reordered = time.Time{}, true
+	if s.reordered || !s.nextStart.IsZero() && !now.Before(s.nextStart) {
+		s.reorder(now)
 	}
-	if !s.reordered && (s.nextLastStart.IsZero() || now.Before(s.nextLastStart)) {
-		return
+	if !s.nextStart.IsZero() {
+		s.wakeBy(s.nextStart)
 	}
-	s.reordered, s.nextLastStart = false, time.Time{}
+}
+
+func (s *Scheduler) reorder(now time.Time) {
+	s.reordered, s.nextStart = false, time.Time{}
 	slices.SortStableFunc(s.jobs, (*job).compare)
 	var ahead backlog
-	gathering, called := !s.gathered.IsZero(), 0
 	for _, j := range slices.Clone(s.jobs) {
 		near := ahead.of(j) < startBacklog && !j.follows()
+		at := j.notBefore
+		if !near {
+			at = j.lastStart()
+		}
 		switch {
-		case j.started || j.isHeld() || gathering && j.isLight():
-		case !near && now.Before(j.lastStart()):
-			s.nextLastStart = earlier(cmp.Or(s.nextLastStart, j.lastStart()), j.lastStart())
+		case j.started || j.isHeld():
+		case now.Before(at):
+			s.nextStart = earlier(cmp.Or(s.nextStart, at), at)
 		case !near && j.onApproval:
 			s.answer(j, nil, ErrBusy)
 			s.drop(now, j)
 		default:
 			s.startQuestions(now, j)
-			if j.isLight() {
-				called += len(j.members)
-			}
 		}
 		// One that is waiting for memory keeps no link busy.
 		if j.planned == nil {
 			ahead.add(j)
 		}
-	}
-	pause := gatherNext * s.wave(called)
-	if called > 0 && ahead.all.long >= busyBacklog {
-		pause = max(pause, min(gatherBusy*2*headerBytes*s.byteSeconds, mostGather))
-	}
-	s.gather(now, pause)
-}
-
-// wave returns the seconds that a short call to each of so many branches takes of the port.
-func (s *Scheduler) wave(branches int) float64 {
-	return float64(min(branches, len(s.roster))) * s.Port.seconds(0, 0)
-}
-
-// gather holds light jobs back for some seconds.
-func (s *Scheduler) gather(now time.Time, pause float64) {
-	if pause > 0 {
-		s.gathered = now.Add(seconds(pause))
-		s.wakeBy(s.gathered)
 	}
 }

@@ -78,7 +78,7 @@ func (s *Scheduler) refreshViews(now time.Time) {
 		anew := s.needsGuess(now, v)
 		// A guess that is unsettled needs only a few keys.
 		due := anew || v.isAged(now) || v.hasReports() && v.guess.Unsettled
-		if !sliding && (!due || s.upkeepSeconds <= 0) {
+		if !sliding && (!due || s.upkeepSeconds <= 0 || s.isPressed(now) && !v.standing) {
 			continue
 		}
 		members, _ := s.matching(v.key.where())

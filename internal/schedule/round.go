@@ -26,12 +26,14 @@ type round struct {
 	calls   []*Call
 	// asked counts the members that were awaited at the start, and open those that still are.
 	asked, open int
-	// unsent has the members whose reads are to leave, in order.
+	// unsent has the members whose reads are to leave, in order. holds has, by member, how long after the start that may be.
 	unsent []int
+	holds  []time.Duration
 	// paused has the paged calls whose next page is not wanted yet.
 	paused []*Call
 
-	start, deadline time.Time
+	// If all goes well, its last replies come at due.
+	start, due, deadline time.Time
 	// heard is when the last reply came, not counting those of the last few branches.
 	// reviewed is when the open calls were last looked at.
 	heard, reviewed time.Time
@@ -128,8 +130,15 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 			b.sharing = append(b.sharing, p)
 		}
 	}
+	longest := slowest(slices.Clone(takes))
+	r.holds, r.due = make([]time.Duration, n), now.Add(seconds(longest+s.headway()))
+	for _, member := range r.unsent {
+		r.holds[member] = s.holdFor(now, part{r, member, r.reads[member]}, longest-takes[member])
+	}
 	// The reads that take longest leave first, since they have no time to spare.
-	slices.SortFunc(r.unsent, func(a, b int) int { return cmp.Or(cmp.Compare(takes[b], takes[a]), a-b) })
+	slices.SortFunc(r.unsent, func(a, b int) int {
+		return cmp.Or(cmp.Compare(r.holds[a], r.holds[b]), cmp.Compare(takes[b], takes[a]), a-b)
+	})
 	r.asked = len(r.unsent)
 	r.open = len(r.unsent)
 	r.describe().Asked = len(r.unsent)
@@ -226,7 +235,7 @@ func (s *Scheduler) endRound(now time.Time, r *round) {
 	j.round = nil
 	// A call that lingers keeps the round alive.
 	r.reads, r.trial = nil, nil
-	r.unsent = nil
+	r.unsent, r.holds = nil, nil
 	r.links, r.before = nil, nil
 	s.spend(now, j, used)
 	// A first-time question mostly takes two rounds.

@@ -14,7 +14,7 @@
 //   - admission.go admits the job, and queue.go orders it among the others, by its cost (cost.go, drain.go).
 //   - task.go has package plan lay out its next round, on a core of the caller's.
 //   - round.go starts that round if there is memory for it (memory.go). A round is one read
-//     for each of some branches. Reads travel in calls (calls.go), which leave as the port allows (port.go).
+//     for each of some branches. Reads share (waves.go) calls (calls.go), which leave as the port allows (port.go).
 //   - deadline.go ends the round when the replies that it lacks are not worth waiting for (straggler.go).
 //   - answer.go hands on the verdict, and a view (views.go) keeps what was learned.
 //     Each branch's record (records.go) bounds it if that is lost.
@@ -134,6 +134,7 @@ type Scheduler struct {
 	salts *rand.ChaCha8
 	fleet
 	queue
+	waves
 	views
 	upkeep
 	records
@@ -148,8 +149,6 @@ type Scheduler struct {
 	computing [priorities]int
 	// portFree is when the pause after the last call ends.
 	portFree time.Time
-	// stretch is the factor on the pauses of the calls that are leaving.
-	stretch float64
 	// repliesDue has the seconds of the port that are booked in each replySlot.
 	repliesDue map[int64]float64
 	// resumed is when the process last ran again after standing still.

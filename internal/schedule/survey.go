@@ -119,7 +119,7 @@ func (s *Scheduler) survey(now time.Time, i int) {
 	}
 	// A survey can hold a fifth of the memory for a minute, so counters take turns unless one has no usable catalogue.
 	needed := c.inUse && s.lacksCatalogue(c)
-	if slices.ContainsFunc(s.counters, func(other counter) bool { return other.surveying }) && !needed {
+	if (slices.ContainsFunc(s.counters, func(other counter) bool { return other.surveying }) || s.isPressed(now)) && !needed {
 		return
 	}
 	j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, s.roster, surveyBudget)
