@@ -99,8 +99,6 @@ type job struct {
 
 func (j *job) isUpkeep() bool { return len(j.questions) == 0 }
 
-func (j *job) isWatch() bool { return j.brief && j.view == nil }
-
 func (j *job) follows() bool { return j.forerunner != nil }
 
 // isHeld reports whether none of the job's questions may start yet.

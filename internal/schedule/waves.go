@@ -22,7 +22,7 @@ const (
 	// A headway is headwayWaves stretched waves, and at most mostHeadway seconds.
 	headwayWaves, mostHeadway = 2, 1.0
 	viewHeadways              = 2
-	// A read waits for slackUsed of the time that it has to spare, but for at most slackHeadways. A watch waits that long for a ride.
+	// A read waits for slackUsed of the time that it has to spare, but for at most slackHeadways.
 	slackUsed, slackHeadways = 0.75, 8
 	// A light job waits gatherWaves, in case the rest of a dashboard is coming.
 	gatherWaves = 0.4
@@ -92,12 +92,10 @@ func (s *Scheduler) gather(now time.Time, j *job) {
 // holdFor returns how long a new read waits for another's call before it makes its own. It could leave slack seconds later than its round's slowest.
 func (s *Scheduler) holdFor(now time.Time, p part, slack float64) time.Duration {
 	j, headway := p.round.job, s.headway()
-	gap := headway + min(slackUsed*max(0, slack), slackHeadways*headway, mostShared)
-	if j.isWatch() {
-		gap = min(slackHeadways*headway, mostHeadway)
-	} else if !j.familiar || len(j.rounds) > 1 {
+	if !j.familiar || len(j.rounds) > 1 {
 		return 0
 	}
+	gap := headway + min(slackUsed*max(0, slack), slackHeadways*headway, mostShared)
 	return max(0, seconds(gap)-now.Sub(j.members[p.member].called).Abs())
 }
 
@@ -130,7 +128,7 @@ func (s *Scheduler) board(now time.Time, first part) []part {
 			return true
 		}
 		other, together := p.round.job, bytes+p.bytes()
-		alike := max(other.priority, Ordinary) == max(j.priority, Ordinary) || other.isWatch() && j.priority <= Ordinary
+		alike := max(other.priority, Ordinary) == max(j.priority, Ordinary)
 		mixes := mixed || other.priority != j.priority
 		fits := together <= room && (!mixes || together <= min(mixedRoom, roomBeside(p))) || j.brief && other.brief
 		boards := shares && alike && fits && len(parts) < wire.MaxReads
