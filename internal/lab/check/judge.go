@@ -25,8 +25,10 @@ const (
 	Certain       Promise = "certain"        // a certain row is in the top k
 	Answered      Promise = "answered"       // an incomplete answer has the top k of the branches that answered
 	Also          Promise = "also"           // the bounds hold for the other counters beside each row
+	Compared      Promise = "compared"       // and for the earlier window, and for rises
 	Counted       Promise = "counted"        // an answer says which counters were left out
 	StaysBounded  Promise = "stays-bounded"  // a branch that was once counted has finite bounds
+	WindowBounded Promise = "window-bounded" // so it has in each window that had begun by then
 	NewestReport  Promise = "newest-report"  // those are from its newest report
 	AcceptedLoss  Promise = "accepted-loss"  // and never from before an accepted loss
 	MissingListed Promise = "missing-listed" // who was left out is listed
@@ -46,7 +48,7 @@ const (
 )
 
 var promises = []Promise{
-	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Answered, Also, Counted, StaysBounded, NewestReport, AcceptedLoss,
+	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Answered, Also, Compared, Counted, StaysBounded, WindowBounded, NewestReport, AcceptedLoss,
 	MissingListed, Rosters, Unverified, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Deadline, Recovers,
 }
 
@@ -134,10 +136,11 @@ func Judge(record *Record) *Verdict {
 		j.dates(branch, byBranch[branch])
 		j.rollbacks(branch, byBranch[branch])
 		j.memory(branch, byBranch[branch])
+		j.windowMemory(branch, byBranch[branch])
 		j.newestReports(byBranch[branch])
 		j.acceptedLosses(branch, byBranch[branch])
 		j.restores(branch, byBranch[branch])
-		j.windows(branch, byBranch[branch])
+		j.windows(branch, slices.Concat(byBranch[branch], earlierReadings(byBranch[branch])))
 		j.countedOnce(byBranch[branch])
 	})
 	j.rounds()
