@@ -14,8 +14,9 @@ var parityQuota = quota{0.25, 0.17}
 
 const mostParity = 2.4
 
-// Copies may then take up to copiesPart of the share, over copiesBurst.
-const copiesPart, copiesBurst = 0.2, 3 * time.Second
+// Copies may then take up to copiesPart of the share, over copiesBurst. They always have leastCopies,
+// which covers a brief message every few seconds beside a long transfer.
+const copiesPart, leastCopies, copiesBurst = 0.2, 0.05, 3 * time.Second
 
 // A fleet counts as at least fewestLinks, so that a lossy link has copies in a small one too.
 const fewestLinks = 40
@@ -64,6 +65,6 @@ func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
 // spendOnParity counts a piece of parity that takes so many wire bytes.
 func (e *End) spendOnParity(now time.Duration, wire int) {
 	if !e.hasRoomForParity(now) {
-		e.copiesUntil = max(e.copiesUntil, now) + airtime(wire, e.risk*copiesPart*e.refill())
+		e.copiesUntil = max(e.copiesUntil, now) + airtime(wire, max(e.risk*copiesPart, leastCopies)*e.refill())
 	}
 }
