@@ -87,6 +87,7 @@ type line struct {
 	log                []passage
 	recent, mostRecent int
 	queue              time.Duration // the longest so far
+	lost               []passage
 }
 
 func (l *line) set(s shape) {
@@ -121,6 +122,7 @@ func (l *line) carry(size int, deliver func()) {
 	}
 	l.losing = l.random.Float64() < s.loss
 	if l.losing || s.drop != nil && s.drop(size) {
+		l.lost = append(l.lost, passage{now, size})
 		return
 	}
 	due := l.freeAt.Add(s.delay)
@@ -149,6 +151,22 @@ func (l *line) busiest(since time.Time, window time.Duration) (most int) {
 		most = max(most, sum)
 	}
 	return most
+}
+
+// lostTwice reports whether the line has lost, since some time, two packets within 0.2 s that each had just a message of some size.
+func (l *line) lostTwice(since time.Time, message int) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var last time.Time
+	for _, p := range l.lost {
+		if fields := p.size - message - udpOverhead - protocol.SealBytes; fields > 0 && fields < 24 && !p.at.Before(since) {
+			if p.at.Sub(last) < 200*time.Millisecond {
+				return true
+			}
+			last = p.at
+		}
+	}
+	return false
 }
 
 // longestQueue returns the longest wait in the queue since it was last asked.

@@ -27,7 +27,12 @@ func TestTheShareHoldsOverAnyWindow(t *testing.T) {
 				wg.Go(func() {
 					for range 30 {
 						time.Sleep(3 * time.Second)
-						if took := fetch(t, c, familiar()); took > 1200*time.Millisecond {
+						began, limit := time.Now(), 1200*time.Millisecond
+						took := fetch(t, c, familiar())
+						if bed.up.lostTwice(began, 500) {
+							limit += 800 * time.Millisecond // a reply that is lost with its copy takes a repair
+						}
+						if took > limit {
 							t.Errorf("a small call took %v beside large ones", took)
 						}
 					}
@@ -41,6 +46,31 @@ func TestTheShareHoldsOverAnyWindow(t *testing.T) {
 					t.Error("want under half, but not far under")
 				}
 			}
+		})
+	}
+}
+
+func TestASmallReplyHasACopyBesideLargeOnes(t *testing.T) {
+	t.Parallel()
+	for _, coordinators := range []int{1, 2} {
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			var wg sync.WaitGroup
+			var loseNext atomic.Bool
+			conns, up := bed.connectAll(coordinators, supply), slowest
+			up.drop = func(size int) bool { return size > 550 && size < 600 && loseNext.Swap(false) }
+			bed.up.set(up)
+			for _, c := range conns {
+				wg.Go(func() { fetch(t, c, Request{Body: order(8, 20, 16<<10), Paged: true}) })
+				wg.Go(func() { fetch(t, c, Request{Body: order(300e3, 1, 100e3)}) })
+			}
+			for range 30 {
+				time.Sleep(3 * time.Second)
+				loseNext.Store(true)
+				if took := fetch(t, conns[0], familiar()); took > 1200*time.Millisecond || loseNext.Load() {
+					t.Errorf("a small call took %v beside large ones; its reply lost a packet: %t", took, !loseNext.Load())
+				}
+			}
+			wg.Wait()
 		})
 	}
 }
