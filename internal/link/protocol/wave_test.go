@@ -81,3 +81,61 @@ func sendWaves(rigs []*rig, seed uint64, count int, every time.Duration, reply f
 	slices.Sort(waits)
 	return waits, carried().Since(before)
 }
+
+// nearAndFar returns two links of one coordinator. The second is as far as any.
+func nearAndFar(t *testing.T) (near, far *rig) {
+	far = newRig(t, netmodel.Shape{Kbps: 128, RTT: longestTrip}, 128, 1)
+	near = newRig(t, netmodel.Shape{Kbps: 128, RTT: 250 * time.Millisecond}, 128, 0)
+	near.name = "near"
+	near.connectTo(far.callers[0].fleet)
+	for range 30 {
+		far.run(time.Second)
+		near.run(time.Second)
+	}
+	return near, far
+}
+
+func TestABusyNearLinkTakesTwoPacketsACallWhileAFarOneIsThere(t *testing.T) {
+	t.Parallel()
+	const calls, every = 100, 220 * time.Millisecond
+	near, far := nearAndFar(t)
+	packets := func(others ...*rig) float64 {
+		before := near.link.Up.Flow.Add(near.link.Down.Flow)
+		for range calls {
+			near.call(near.callers[0], Urgent, 50, 150)
+			for _, r := range append(others, near) {
+				r.run(every)
+			}
+		}
+		return float64(near.link.Up.Flow.Add(near.link.Down.Flow).Since(before).Packets) / calls
+	}
+	if got := packets(far); got > 2.2 {
+		t.Errorf("a call took %.2f packets", got)
+	}
+	near.run(3 * ShareWindow)
+	if got := packets(); got < 4 {
+		t.Errorf("after the far link had gone, a call took %.2f packets, so its copies waited", got)
+	}
+}
+
+// The last call of a run has no later one to carry its copies.
+func TestALostPacketLeavesANearLinkAheadOfTheFarthest(t *testing.T) {
+	t.Parallel()
+	for _, lostAfter := range []time.Duration{0, 120 * time.Millisecond} {
+		r, _ := nearAndFar(t)
+		r.call(r.callers[0], Urgent, 50, 150)
+		r.run(220 * time.Millisecond)
+		start, call, line := r.now, r.call(r.callers[0], Urgent, 50, 150), &r.link.Down
+		if lostAfter > 0 {
+			line = &r.link.Up
+		}
+		r.run(lostAfter)
+		line.Cut = true
+		r.run(50 * time.Millisecond)
+		line.Cut = false
+		r.run(start + longestTrip - r.now)
+		if call.err == nil || line.Flow.Cut == 0 {
+			t.Errorf("%d packets were lost after %v, and the call has ended: %v", line.Flow.Cut, lostAfter, call.err)
+		}
+	}
+}
