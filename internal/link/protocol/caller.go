@@ -295,14 +295,14 @@ func (c *Caller) beat(now time.Duration) beat {
 		c.excusedAt = now + 1
 	}
 	c.lastBeat, c.owesBeat, c.finishedCalls, c.finishedBytes = now, false, 0, 0
-	c.slack = c.fleet.slack(now, c.path.rtt())
+	c.leeway = c.fleet.leeway(now, c.path.rtt())
 	open := make([]uint64, len(c.calls))
 	for i, call := range c.calls {
 		open[i] = call.id
 	}
 	b := beat{
 		openCalls: openCalls{c.nextCall, open}, roster: c.down.roster, share: c.share, rtt: c.path.rtt(),
-		testAfter: max(c.testAt-now, 0), congested: c.congested, links: c.links, slack: c.slack,
+		testAfter: max(c.testAt-now, 0), congested: c.congested, links: c.links, leeway: c.leeway,
 	}
 	if c.reported.part == 0 {
 		b.before, b.usual = c.before, c.past.usualUnder(c.down.roster)

@@ -66,8 +66,8 @@ type End struct {
 	links int
 	// loss is the way's, and risk the chance that a round loses some packet, as of the last beat (parity.go).
 	loss, risk float64
-	// slack is how long a call could be held up here, and still be no later than on the coordinator's farthest link.
-	slack time.Duration
+	// leeway is how long a call could be held up here, and still be no later than on the coordinator's farthest link.
+	leeway time.Duration
 
 	path    path
 	lag     lag

@@ -87,9 +87,9 @@ func (f *Fleet) troubles(oneIn int64) bool {
 	return f.troubled.Load() >= max(f.links.Load()/oneIn, fewLinks)
 }
 
-// slack takes a link's round trip, and returns how long a call on it can be held up without holding up a round.
+// leeway takes a link's round trip, and returns how long a call on it can be held up without holding up a round.
 // That is less than the farthest link takes longer, because a round's calls leave one by one, the farthest first.
-func (f *Fleet) slack(now, rtt time.Duration) time.Duration {
+func (f *Fleet) leeway(now, rtt time.Duration) time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.farthest.add(now, -min(rtt, longestTrip), ShareWindow)

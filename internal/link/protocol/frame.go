@@ -89,8 +89,8 @@ type beat struct {
 	congested bool
 	// links is how many the coordinator has.
 	links int
-	// slack is the End's.
-	slack time.Duration
+	// leeway is the End's.
+	leeway time.Duration
 	// Until the branch has reported, before is what the link had lately carried for this coordinator
 	// when the connection began, and usual is the rate that a test had found by then, or 0.
 	before *traffic
@@ -215,7 +215,7 @@ func (s status) appendTo(b []byte) []byte { return appendCalls(append(b, kindSta
 func (t beat) appendTo(b []byte) []byte {
 	b = appendCalls(appendNumbers(append(b, kindBeat), t.openCalls.next), t.openCalls.open)
 	b = appendNumbers(b, int(t.roster), thousandths(t.share), int(t.rtt.Milliseconds()),
-		int(t.testAfter.Milliseconds()), bit(t.congested), t.links, int(t.slack.Milliseconds()), int(t.usual), bit(t.before != nil))
+		int(t.testAfter.Milliseconds()), bit(t.congested), t.links, int(t.leeway.Milliseconds()), int(t.usual), bit(t.before != nil))
 	if t.before != nil {
 		b = appendNumbers(appendNumbers(b, t.before.received[:]...), t.before.sent[:]...)
 	}
@@ -346,7 +346,7 @@ func decode(encoded []byte) (f frame, err error) {
 		f = beat{
 			openCalls: openCalls{r.call(), r.calls()}, roster: r.rate(), share: r.fraction(),
 			rtt: r.milliseconds(IdleTimeout), testAfter: r.milliseconds(time.Hour), congested: r.bool(), links: r.count(),
-			slack: r.milliseconds(longestTrip), usual: float64(r.limited(0, maxRate)), before: r.traffic(),
+			leeway: r.milliseconds(longestTrip), usual: float64(r.limited(0, maxRate)), before: r.traffic(),
 		}
 	case kindReport:
 		f = r.report()

@@ -28,10 +28,10 @@ const copyWait = 150 * time.Millisecond
 const copyGrid = 8 * time.Millisecond
 
 // copyAt returns when a new message's copies may take packets of their own, if no later message has given them a ride. A round waits for
-// its farthest link, so a nearer one loses nothing by using its slack. But coming back for a copy costs a coordinator twice as much
-// as sending it now, so it waits only if the last message would have had a ride. A link that has lately lost two packets keeps its slack for repairs.
+// its farthest link, so a nearer one loses nothing by using its leeway. But coming back for a copy costs a coordinator twice as much
+// as sending it now, so it waits only if the last message would have had a ride. A link that has lately lost two packets keeps its leeway for repairs.
 func (e *End) copyAt(now time.Duration, m *outgoing) time.Duration {
-	at := max((now + e.slack).Truncate(copyGrid), now+copyWait)
+	at := max((now + e.leeway).Truncate(copyGrid), now+copyWait)
 	if !m.mayRide() || now-e.lastQueued >= at-now || e.path.recentLosses >= 2 {
 		return now
 	}

@@ -184,7 +184,7 @@ func (s *Server) obey(now time.Duration, b beat) {
 		site.up.changeRoster(now, b.roster, now+b.testAfter)
 	}
 	site.share = b.share
-	s.share, s.peerRate, s.congested, s.links, s.slack = b.share, site.up.usual, b.congested, b.links, b.slack
+	s.share, s.peerRate, s.congested, s.links, s.leeway = b.share, site.up.usual, b.congested, b.links, b.leeway
 	if !s.Admitted() {
 		site.up.charge(now, total(s.way.odometer.spent(now))) // replies to requests that overtook the beat
 		s.way, site.up.ends = &site.up, append(site.up.ends, &s.End)
