@@ -19,7 +19,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
-// Three real caches serve their shops, until a till at hull starts to retry a call that fails.
+// Three real caches serve their shops, until a till at hull starts to retry a call that fails, with a new signature each time.
 // The manual's three commands must find the shop, the object and the start, and so must a browser.
 func TestWorkingAnIncident(t *testing.T) {
 	t.Parallel()
@@ -34,6 +34,7 @@ func TestWorkingAnIncident(t *testing.T) {
 		}
 	}
 	for i, program := range []string{"nginx", "squid", "varnish"} {
+		sendPast(t, fleet.Branches[i].URL, cachetest.Host+"/kept/a")
 		cache := cachetest.New(t, program)
 		cache.Run(launchtest.Binary(t), "ship", counters, "--server", fleet.Branches[i].URL, "--data", cache.Dir+"/outbox", cache.Spool)
 		cachetest.Eventually(t, func() error {
@@ -51,7 +52,7 @@ func TestWorkingAnIncident(t *testing.T) {
 	began := time.Now().Truncate(5 * time.Second).Add(5 * time.Second)
 	time.Sleep(time.Until(began))
 	for sent := 0; sent < retries || caches["hull"].Origin.Sent()[failing] < 2*cachetest.ObjectBytes; sent++ {
-		get("hull", failing)
+		get("hull", fmt.Sprint(failing, "?sig=", sent))
 	}
 	failures := client.Count(caches["hull"].Origin.Fetches()[failing])
 
@@ -89,6 +90,9 @@ func TestWorkingAnIncident(t *testing.T) {
 		if err := run(recipe[1], &top); err != nil || len(top.Items) == 0 || top.Items[0].Key != cachetest.Host+failing {
 			return fmt.Errorf("the top keys are %+v: %v", top.Items, err)
 		}
+		if top.Items[0].Before.Lower != 0 || top.Items[1].Before.Lower != cachetest.ObjectBytes {
+			return fmt.Errorf("only the first key is new: %+v", top.Items)
+		}
 		if err := run(strings.Replace(recipe[2], "shop.example/api/stock", top.Items[0].Key, 1), &history); err != nil {
 			return err
 		}
@@ -105,11 +109,35 @@ func TestWorkingAnIncident(t *testing.T) {
 	b.choose("#fleet-colour", "link_share")
 	b.see("#branches tbody tr", fmt.Sprintf(" %d", failures+1))
 	b.click(`#map [title^="hull"]`)
+	b.see("#ranking tbody tr", "/kept/a") // no one signed URL stands out
+	b.choose(`[name="group"]`, "path")
+	b.choose(`[name="sort"]`, "rise")
+	b.click("#question .primary")
+	b.see("#ranking-title", "by rise in bytes missed")
 	b.see("#ranking tbody tr", failing)
+	b.see("#ranking tbody tr", "0 B new")
+	b.photograph("rise")
 	b.click("#ranking tbody a")
-	b.see("#item-body .history", "The tallest is")
-	b.eval(`document.querySelector('#item-body button[value="5m"]').click()`)
-	b.await(`document.querySelectorAll("#item-body .column .known").length > 0 && document.querySelector("#item-body .column:has(.known)").ariaLabel.match(/:\d\d(:\d\d)? /)[0]`,
+	b.see("#ranking tbody tr", "?sig=")
+	b.eval(`document.querySelector('#over-time button[value="5m"]').click()`)
+	b.await(`document.querySelectorAll("#over-time .column .known").length > 0 && document.querySelector("#over-time .column:has(.known)").ariaLabel.match(/:\d\d(:\d\d)? /)[0]`,
 		strings.TrimSuffix(began.Format(":04:05"), ":00")+" ")
 	b.photograph("incident")
+}
+
+// sendPast gives a new branch one miss of a key, a little over an hour ago.
+func sendPast(t *testing.T, url, key string) {
+	c, err := client.New(client.Config{Servers: []string{url}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	batch := client.NewLogBatch(time.Minute, "requests", "bytes_saved", "misses", "bytes_missed")
+	err = batch.AddLine(time.Now().Add(-65*time.Minute), key, 1, 0, 1, cachetest.ObjectBytes)
+	if err == nil {
+		_, err = c.Deliver(t.Context(), client.Delivery{Producer: "past", Number: 1, Batch: batch})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -145,6 +145,24 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		if random.IntN(2) == 0 {
 			a.Since = &now
 		}
+		if random.IntN(2) == 0 {
+			a.Before = &client.Earlier{Since: now.Add(-time.Hour), Until: now, LengthRatio: 1 + random.Float64()/4}
+			a.Sort = []string{"", client.ByRise}[random.IntN(2)]
+			for i := range a.Items {
+				it := &a.Items[i]
+				it.Before = &client.Bounds{Lower: it.Lower * client.Count(random.IntN(3)) >> random.IntN(6)}
+				it.Answered = &client.Answered{Values: map[string]client.Count{a.By: it.Lower}, Before: &it.Before.Lower}
+			}
+			note := display.CompareNotes(&a, now)[0]
+			if got := b.call("compare.js", "m.earlierNote", now, a); got != note {
+				t.Fatalf("the console says\n%s\nand the command line\n%s", got, note)
+			}
+			for _, it := range a.Items[:min(1, len(a.Items))] {
+				if got, table := b.call("compare.js", "m.change", now, a, it), (display.Page{Now: now}).Top(client.Question{}, &a, 1); !strings.Contains(table, "  "+got+"  ") {
+					t.Fatalf("the console shows the change %s, and the command line\n%s", got, table)
+				}
+			}
+		}
 
 		if got, want := b.call("verdict.js", `(a, of) => m.coverageNotes(a, of).join(" ")`, now, a, a.Branches), strings.Join(display.CoverageNotes(a.Coverage, a.Branches, now), " "); got != want {
 			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
@@ -169,7 +187,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		if got := b.call("format.js", "m.csv", now, a, also); got != file.String() {
 			t.Fatalf("the console exports\n%s\nand the command line\n%s", got, &file)
 		}
-		a.PartlyCounted, a.Answered = nil, nil // or the table would have no upper bounds to compare
+		a.PartlyCounted, a.Answered, a.Sort = nil, nil, "" // or the table would have no upper bounds to compare
 		table := strings.Join(strings.Fields(display.Page{Now: now}.Top(client.Question{}, &a, a.K)), " ")
 		for _, item := range a.Items {
 			if got := b.call("format.js", `(i) => [i.rank, m.size(i.lower, "down"), m.size(i.upper, "up")].join(" ")`, now, item); !strings.Contains(table, got) {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -133,14 +134,25 @@ func (n *Node) serveStandingMetrics(w http.ResponseWriter, r *http.Request) erro
 	})
 }
 
-// longestShown is the longest value in a key's query that is taken to be no secret.
+// longestShown is the longest value in a key that is taken to be no secret.
 const longestShown = 8
+
+// pathToken finds the values in a path: those of ;jsessionid=… or /hdntl=…/, and the rest of a JSON Web Token.
+var pathToken = regexp.MustCompile(`(=|/eyJ)([^/;&]*)`)
 
 // maskTokens replaces each longer value by a keyed hash of it. Keys stay distinct, since a hash is itself longer than that.
 func maskTokens(secret item.Secret, key string) string {
+	mask := func(value string) string { return fmt.Sprintf("~%x", secret.ID([]byte(value)).Append(nil)[:6]) }
 	path, query, found := strings.Cut(key, "?")
+	path = pathToken.ReplaceAllStringFunc(path, func(token string) string {
+		parts := pathToken.FindStringSubmatch(token)
+		if len(parts[2]) <= longestShown {
+			return token
+		}
+		return parts[1] + mask(parts[2])
+	})
 	if !found {
-		return key
+		return path
 	}
 	parameters := strings.Split(query, "&")
 	for i, parameter := range parameters {
@@ -151,7 +163,7 @@ func maskTokens(secret item.Secret, key string) string {
 			name, value = "", parameter
 		}
 		if len(value) > longestShown {
-			parameters[i] = fmt.Sprintf("%s~%x", name, secret.ID([]byte(value)).Append(nil)[:6])
+			parameters[i] = name + mask(value)
 		}
 	}
 	return path + "?" + strings.Join(parameters, "&")

@@ -161,7 +161,10 @@ func WhyEmpty(q client.Question, a *client.Answer) string {
 
 // whyNoKeys speaks only of the branches that answered. It starts in lower case.
 func whyNoKeys(q client.Question, a *client.Answer) string {
-	var window string
+	window, text := "", "key"
+	if q.ByPath {
+		text = "path"
+	}
 	if a.Since != nil || a.Until != nil {
 		window = " in this window"
 	}
@@ -178,8 +181,10 @@ func whyNoKeys(q client.Question, a *client.Answer) string {
 		return s
 	case a.PartlyCounted[a.By].Branches > 0:
 		return fmt.Sprintf("no such key is known to have any %s%s.", a.By, window)
+	case a.Sort == client.ByRise:
+		return fmt.Sprintf("no such key was found to have more %s than in the earlier window.", a.By)
 	case len(q.Contains)+len(q.Exclude)+len(q.Suffix) > 0:
-		return fmt.Sprintf("no key that passes the filters has any %s%s. Filters match the whole key, and are case-sensitive.", a.By, window)
+		return fmt.Sprintf("no key that passes the filters has any %s%s. Filters match the whole %s, and are case-sensitive.", a.By, window, text)
 	case q.Prefix != "":
 		return fmt.Sprintf("no key that starts with %s has any %s%s. A key from a log with hosts starts with its host, as in shop.example/img/.", q.Prefix, a.By, window)
 	case window != "":

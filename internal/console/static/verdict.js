@@ -94,7 +94,7 @@ export function whyEmpty(question, answer) {
 }
 
 // whyNoKeys speaks only of the branches that answered. It starts in lower case.
-function whyNoKeys(question, { by, since, until, late_start, partly_counted = {} }) {
+function whyNoKeys(question, { by, sort, since, until, late_start, partly_counted = {} }) {
   if (late_start?.nothing_counted) {
     return until ? "nothing had been counted by the end of this window." : "nothing has been counted yet. Feed each branch its cache's log, with 'treetop ship'.";
   }
@@ -103,8 +103,9 @@ function whyNoKeys(question, { by, since, until, late_start, partly_counted = {}
     return `no key has any ${by}, which some branches do not count.${advice}`;
   }
   if (Object.hasOwn(partly_counted, by)) return `no such key is known to have any ${by}${since || until ? " in this window" : ""}.`;
+  if (sort) return `no such key was found to have more ${by} than in the earlier window.`;
   if (["contains", "exclude", "suffix"].some((name) => question[name]?.length > 0)) {
-    return `no key that passes the filters has any ${by}${since || until ? " in this window" : ""}. Filters match the whole key, and are case-sensitive.`;
+    return `no key that passes the filters has any ${by}${since || until ? " in this window" : ""}. Filters match the whole ${question.group ? "path" : "key"}, and are case-sensitive.`;
   }
   if (question.prefix) return `no key that starts with ${question.prefix} has any ${by}${since || until ? " in this window" : ""}. A key from a log with hosts starts with its host, as in shop.example/img/.`;
   if (since || until) return `no key has any ${by} in this window. Try a longer one.`;

@@ -191,7 +191,8 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 	name := j.Branches[branch]
 	witnesses := slices.DeleteFunc(slices.Clone(readings), func(r *reading) bool { return r.missing || !usesMemory(r.Exchange) || r.unverified() })
 	for i, x := range j.Exchanges {
-		if !usesMemory(x) || x.Answer.Since == nil || x.Question.Depth > 0 && x.Question.By != "requests" || !x.lacks(name) {
+		// Nothing bounds the rises at a missing branch.
+		if q := x.Question; !usesMemory(x) || x.Answer.Since == nil || (q.Depth > 0 || q.ByPath) && q.By != "requests" || q.ByRise || !x.lacks(name) {
 			continue
 		}
 		since, until := x.window()
