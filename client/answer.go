@@ -129,6 +129,9 @@ type Outsider struct {
 // Covered returns how many of the answer's branches are not missing in any way.
 func (a *Answer) Covered() int { return a.Branches - len(a.Missing) }
 
+// Unproven reports whether the branches that are listed as missing are all Missing.Unproven, and there are some.
+func (a *Answer) Unproven() bool { return len(a.Missing) > 0 && a.Missing[0].Unproven }
+
 // Unverified marks an answer from a coordinator that cannot confirm its roster, or cannot save
 // what it has counted. The answer is then Incomplete even if no branch is missing, and no item is
 // Certain: a branch may have been added or revoked, or have lost batches, without its knowing.
@@ -306,6 +309,9 @@ type Missing struct {
 	// Lost is set if the window overlaps a loss of the branch's batches that has been written off. The bounds
 	// hold for all that it still has. If nothing else is amiss, the reason is Behind.
 	Lost *Loss `json:"lost,omitempty"`
+	// Unproven is set, with the reason OverBudget, if the branch answered a question by rise in full, but has too many small rises to rule them all out.
+	// Every figure counts it. Branches are listed so only if none is missing in another way.
+	Unproven bool `json:"unproven,omitempty"`
 	// Silent is set beside Gap or Lost if the branch did not answer to the end. Those then speak of the snapshot that bounds it.
 	Silent bool `json:"silent,omitempty"`
 	// Detail is for people, and may change between versions.
@@ -324,13 +330,15 @@ type Loss struct {
 }
 
 // Answered reports whether the branch did answer, and counts with what it has.
-func (m Missing) Answered() bool { return !m.Silent && (m.Full || m.Gap || m.Lost != nil) }
+func (m Missing) Answered() bool { return !m.Silent && (m.Full || m.Gap || m.Unproven || m.Lost != nil) }
 
-// Why returns "full", "gap" or "loss" for a branch that is marked so, and the Reason of any other.
+// Why returns "full", "gap", "loss" or "unproven" for a branch that is marked so, and the Reason of any other.
 func (m Missing) Why() string {
 	switch {
 	case m.Gap:
 		return "gap"
+	case m.Unproven:
+		return "unproven"
 	case m.Full:
 		return "full"
 	case m.Lost != nil && !m.Silent:

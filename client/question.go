@@ -45,7 +45,7 @@ type Question struct {
 	// Branches keep fewer edges the older those are, so see Answer.Before for the window really used.
 	Compare time.Duration
 	// ByRise, with Compare, ranks by how much more an item has than before. K may then be at most 1,000.
-	// Such an answer can be Incomplete with no branch missing: then only its Certain items are proven to belong.
+	// Three rounds often prove only the first rows: see Missing.Unproven.
 	ByRise bool
 	// Wait is how long to wait for slow branches and large transfers. With
 	// zero, each branch gets a deadline that fits its link.

@@ -112,6 +112,9 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	}
 	if q.Selection.Rises() {
 		verdict, a.K, a.Sort = verdict.ByRise(q.Rises), q.Rises, client.ByRise
+		if len(a.Missing) == 0 && !verdict.Exact() {
+			a.Missing = o.unproven(names, parts)
+		}
 		o = new(*o)
 		o.Totals = nil // which are of excesses
 	}
@@ -127,7 +130,7 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	for i, row := range verdict.Rows() {
 		it := client.Item{
 			Rank: len(a.Items) + 1, Key: row.Key, Lower: client.Count(row.Lower), Upper: countIf(bounded, row.Upper),
-			Total: countIf(a.Status == client.Exact, row.Lower), Certain: verdict.Certain(row), CertainAmongAnswered: certainAmongAnswered[i],
+			Total: countIf(a.Status == client.Exact, row.Lower), Certain: verdict.Certain(row), CertainAmongAnswered: certainAmongAnswered[i] && !a.Unproven(),
 		}
 		q.addOthers(&it, &verdict, i, counters)
 		if q.Also != 0 && !full && len(a.Missing) > 0 {
@@ -267,11 +270,15 @@ func (o *Outcome) missing(names []string, parts []proof.Part, asked item.Counter
 		m.Silent = p.Missing && m.Answered()
 		m.Branch, m.Reason = names[b], cmp.Or(m.Reason, client.Late)
 		if p.Source != nil {
-			m.SnapshotAgeSeconds = new(max(0, o.End.Sub(time.UnixMilli(p.Source.Snapshot.TakenAtMillis)).Seconds()))
+			m.SnapshotAgeSeconds = o.ageOf(p.Source)
 		}
 		all = append(all, m)
 	}
 	return all
+}
+
+func (o *Outcome) ageOf(s *proof.Source) *float64 {
+	return new(max(0, o.End.Sub(time.UnixMilli(s.Snapshot.TakenAtMillis)).Seconds()))
 }
 
 // A Lookup answers a question with a Key. Named yields its snapshots with all that is known of them.

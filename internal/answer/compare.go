@@ -57,3 +57,22 @@ func (q Question) answered(it *client.Item, verdict *proof.Verdict, i int, count
 	}
 	return a
 }
+
+const detailUnproven = "it answered, but has more small rises than its link may carry: ask for fewer rows, or narrow the question"
+
+// unproven lists the branches that leave a ranking by rise open: those that may have a rise which they have not told of.
+// Some branch always has a floor or an excess then, but the excesses are known only from the notes. Without those it lists all.
+func (o *Outcome) unproven(names []string, parts []proof.Part) []client.Missing {
+	var open, all []client.Missing
+	for b, p := range parts {
+		m := client.Missing{Branch: names[b], Reason: client.OverBudget, Unproven: true, Detail: detailUnproven, SnapshotAgeSeconds: o.ageOf(p.Source)}
+		all = append(all, m)
+		if p.Source.Before.Floor > 0 || b < len(o.Totals) && o.Totals[b] > 0 {
+			open = append(open, m)
+		}
+	}
+	if open == nil {
+		return all
+	}
+	return open
+}

@@ -110,8 +110,8 @@ func TestWorkingAnIncident(t *testing.T) {
 	b.see("#branches tbody tr", fmt.Sprintf(" %d", failures+1))
 	b.click(`#map [title^="hull"]`)
 	b.see("#ranking tbody tr", "/kept/a") // no one signed URL stands out
-	b.choose(`[name="group"]`, "path")
-	b.choose(`[name="sort"]`, "rise")
+	b.eval(`document.querySelector("[name=group]").value = "path"`)
+	b.choose("[name=sort]", "rise")
 	b.click("#question .primary")
 	b.see("#ranking-title", "by rise in bytes missed")
 	b.see("#ranking tbody tr", failing)

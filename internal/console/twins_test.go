@@ -148,6 +148,9 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		if random.IntN(2) == 0 {
 			a.Before = &client.Earlier{Since: now.Add(-time.Hour), Until: now, LengthRatio: 1 + random.Float64()/4}
 			a.Sort = []string{"", client.ByRise}[random.IntN(2)]
+			if len(a.Missing) > 0 && a.Sort != "" && random.IntN(2) == 0 {
+				a.Missing = []client.Missing{{Branch: "b0", Reason: client.OverBudget, Unproven: true}}
+			}
 			for i := range a.Items {
 				it := &a.Items[i]
 				it.Before = &client.Bounds{Lower: it.Lower * client.Count(random.IntN(3)) >> random.IntN(6)}

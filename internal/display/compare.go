@@ -43,7 +43,7 @@ func change(a *client.Answer, it client.Item) string {
 	switch {
 	case partly || wasPartly || nothingCounted(earlierCoverage(a.Before)) || len(a.Missing) > 0 && it.Answered == nil:
 		return unknown
-	case len(a.Missing) > 0:
+	case len(a.Missing) > 0 && !a.Unproven():
 		now, before, mark = it.Answered.Values[a.By], *it.Answered.Before, about
 	}
 	if before == 0 && now == 0 {

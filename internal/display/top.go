@@ -29,7 +29,7 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	if a.Status != client.Exact {
 		if a.Sort != client.ByRise {
 			columns = incompleteColumns(a)
-		} else if a.Answered != nil {
+		} else if a.Answered != nil && !a.Unproven() {
 			columns = []column{{"ANSWERED", func(it client.Item) string { return figure(a.By, *it.AmongAnswered, client.Coverage{}) }}}
 		}
 		title, style, columns = "INCOMPLETE: "+title, warning, append(columns, column{"CERTAIN", certainty})

@@ -23,7 +23,11 @@ func Verdict(a *client.Answer, now time.Time) string {
 		}
 		return s
 	}
-	s := whyIncomplete(a.Missing, a.Unverified, a.Branches, now) + " " + outlook(a) + lackNotes(a.Missing, now)
+	s := whyIncomplete(a.Missing, a.Unverified, a.Branches, now)
+	if a.Unproven() {
+		s = fmt.Sprintf("INCOMPLETE: Every branch answered, but the small rises at %s are too many to rule out.", grouped(len(a.Missing))) + unverifiedNote(a.Unverified, now)
+	}
+	s += " " + outlook(a) + lackNotes(a.Missing, now)
 	if a.UncountedEstimate != nil && *a.UncountedEstimate > 0 {
 		s += fmt.Sprintf(" An estimated %s of traffic is uncounted.", share(*a.UncountedEstimate, 1))
 	}

@@ -63,7 +63,7 @@ paths:
           in: query
           description: >-
             `rise`, with `compare`, ranks by how much more an item has than before, and leaves out those that have not risen. `k` is then at most 1,000.
-            The answer is `incomplete`, even with no branch missing, unless three rounds have proven every row. If a branch is missing, only the figures of those that answered are bounded.
+            Unless three rounds have proven every row, the branches that leave it open are listed as `unproven`. If a branch does not answer, only the figures of those that answered are bounded.
           schema: {type: string, enum: [total, rise], default: total}
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
@@ -1141,6 +1141,7 @@ components:
             properties:
               since: {type: string, format: date-time}
               until: {type: string, format: date-time}
+          unproven: {type: boolean, description: "With `over_budget` and `sort=rise`. The branch answered and counts in every figure, but has too many small rises to rule them all out."}
           silent: {type: boolean, description: "Present beside `gap` or `lost` if the branch did not answer to the end. Those then speak of the snapshot that bounds it."}
           violation:
             type: string

@@ -123,7 +123,7 @@ func loadState(dir string) (st state, err error) {
 		}
 		err = json.Unmarshal(text, &st)
 		if st.Version != outboxVersion {
-			err = fmt.Errorf("it has version %d, and this treetop reads only 1 to %d", st.Version, outboxVersion)
+			err = fmt.Errorf("it is from a newer release: it has version %d, and this treetop reads only 1 to %d", st.Version, outboxVersion)
 		}
 		break
 	}

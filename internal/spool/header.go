@@ -71,7 +71,7 @@ func (f *file) headerAt(place int64) (h header, _ error) {
 		return h, errNoHeader
 	}
 	if format != version {
-		return h, fmt.Errorf("the spool has format %d, and this build reads %d", format, version)
+		return h, fmt.Errorf("the spool is from a newer release: it has format %d, and this build reads %d", format, version)
 	}
 	return h, json.Unmarshal(fields, &h)
 }

@@ -166,7 +166,7 @@ func (f folder) readFormat(file vfs.File, name string) (uint32, error) {
 	}
 	version := binary.LittleEndian.Uint32(header[len(magic):])
 	if version < oldestFormat || version > formatVersion {
-		return 0, fmt.Errorf("%s has format %d and this program reads formats %d to %d; run the release that wrote it", f.path(name), version, oldestFormat, formatVersion)
+		return 0, fmt.Errorf("%s is from a newer release: it has format %d and this program reads formats %d to %d; run the release that wrote it", f.path(name), version, oldestFormat, formatVersion)
 	}
 	return version, nil
 }

@@ -86,3 +86,34 @@ func TestComparingWithYesterday(t *testing.T) {
 		t.Errorf("without b, the highest rise is %+v", it)
 	}
 }
+
+// Traffic that moves from one branch to another is a rise at each key of the second, and none in all.
+func TestARiseThatCannotBeProvenListsTheBranchesThatLeaveItOpen(t *testing.T) {
+	r := newRig(t, 1, "a", "b")
+	r.setHour(0)
+	c, a, b := r.coordinator(0), r.branch("a"), r.branch("b")
+	c.await("a", client.StateUp)
+	c.await("b", client.StateUp)
+	moved := "key\tbytes_saved\n"
+	for i := range 400 {
+		moved += fmt.Sprintf("/%d\t%d\n", i, 1000+i)
+	}
+	a.post(moved)
+	r.setHour(1)
+	b.post(moved + "/large\t5000\n/small\t9\n")
+	ask := func(k int) *client.Answer {
+		return must(c.api.Top(t.Context(), client.Question{K: k, Since: noon.Add(time.Hour), Compare: time.Hour, ByRise: true, Wait: time.Minute}))(t)
+	}
+	for k, want := range map[int]string{1: "exact /large=5000", 200: "exact /large=5000 /small=9"} {
+		if got := summary(ask(k)); got != want {
+			t.Errorf("the top %d is %s", k, got)
+		}
+	}
+	got := ask(2)
+	if m := got.Missing; got.Status != client.Incomplete || len(m) != 1 || m[0].Branch != "b" || m[0].Reason != client.OverBudget || !got.Unproven() {
+		t.Fatalf("it is %s, and lists %+v", got.Status, m)
+	}
+	if it := got.Items[0]; !it.Certain || it.Lower != 5000 || *it.Upper != 5000 || it.Total != nil || *got.UnlistedUpper < 9 {
+		t.Errorf("the first row is %+v, and no other is above %d", it, *got.UnlistedUpper)
+	}
+}

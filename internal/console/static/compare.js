@@ -1,10 +1,13 @@
 // Comparing two windows, as in compare.go of the Go package display.
 import { amount, counted, grouped, isPartly, moment } from "./format.js";
 
+// isUnproven reports whether every branch answered, and some are listed only because they leave a ranking by rise open.
+export const isUnproven = ({ missing }) => Boolean(missing[0]?.unproven);
+
 // change compares an item's rates in the two windows, or else those at the branches that answered, which is marked.
 export function change(answer, item) {
   const { by, before: earlier } = answer;
-  const some = answer.missing.length > 0;
+  const some = answer.missing.length > 0 && !isUnproven(answer);
   if (isPartly(by, answer) || isPartly(by, earlier) || earlier.late_start?.nothing_counted || some && !item.answered) return "unknown";
   const [now, before] = (some ? [item.answered.values[by], item.answered.before] : [(item.now ?? item).lower, item.before.lower]).map(Number);
   const mark = some ? "≈ " : "";

@@ -1,6 +1,6 @@
 // The ranked bars. Solid is what a key is known to have; hatched is what it may have.
 import * as address from "./address.js";
-import { change, earlierNote } from "./compare.js";
+import { change, earlierNote, isUnproven } from "./compare.js";
 import { arrowKeys, byId, el, fill, paged, percent, set, shareFigure, styled } from "./dom.js";
 import { amount, figure, grouped, isPartly, measure, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
 import { whyEmpty } from "./verdict.js";
@@ -33,7 +33,7 @@ function ratioOf(item, field) {
 function figureColumns({ also }, answer, brief) {
   const { by, sort, before } = answer;
   const exact = answer.status === "exact";
-  const answered = answer.answered?.branches > 0 && answer.answered;
+  const answered = answer.answered?.branches > 0 && !isUnproven(answer) && answer.answered;
   const saysMore = ({ lower, upper, among_answered }) => lower !== among_answered.lower || (upper ?? lower) !== lower;
   const bounds = !exact && !sort && (answered ? !brief && answer.items.some(saysMore) : !(brief && answer.unlisted_upper === null));
   const certainty = (item) => (item.certain ? soft("certain") : item.certain_among_answered ? soft("among answered") : el("span.tag", "unsure"));
@@ -60,7 +60,7 @@ function figureColumns({ also }, answer, brief) {
 }
 
 // ratioNote explains the mark on some answers' ratios, or is empty.
-export const ratioNote = (...answers) => (answers.some((a) => a.items.some((item) => item.answered?.before || ratios.some(({ field }) => ratioOf(item, field) instanceof Node)))
+export const ratioNote = (...answers) => (answers.some((a) => a.items.some((item) => item.answered?.before && !isUnproven(a) || ratios.some(({ field }) => ratioOf(item, field) instanceof Node)))
   ? " A ratio with ≈ is over the branches that answered." : "");
 
 // isGroup reports whether an item stands for all the keys that start with its text.

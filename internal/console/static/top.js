@@ -2,6 +2,7 @@
 import * as address from "./address.js";
 import { get, poll } from "./api.js";
 import { historySection } from "./chart.js";
+import { isUnproven } from "./compare.js";
 import { banner, byId, caveat, el, fill, option, set } from "./dom.js";
 import { age, counted, csv, grouped, size, words } from "./format.js";
 import { showItem } from "./item.js";
@@ -156,7 +157,7 @@ function showAnswer(question, answer, askedAt, signal) {
   byId("sources").hidden = Boolean(answer.sort);
   if (!answer.sort) showSources(byId("sources"), question, answer);
   showRounds(answer);
-  showMissing(answer);
+  showMissing(isUnproven(answer) ? { ...answer, missing: [] } : answer);
   fill(byId("over-time"), historySection({ prefix: question.prefix }, question, signal)).hidden = filters.some((name) => question[name].length > 0);
   byId("answer").hidden = false;
   // A reader who came from far down the last list would otherwise start in the middle of this one.

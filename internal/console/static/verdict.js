@@ -1,13 +1,13 @@
 // The sentences of the Go package display, which say how far an answer can be trusted.
-import { riseOutlook } from "./compare.js";
+import { isUnproven, riseOutlook } from "./compare.js";
 import { age, ageOf, counted, grouped, moment, share, words } from "./format.js";
 
 const namedMissing = 3;
 
-const whyMissing = (m) => (m.gap ? "gap" : m.full ? "full" : m.lost && !m.silent ? "loss" : m.reason);
+const whyMissing = (m) => (m.gap ? "gap" : m.unproven ? "unproven" : m.full ? "full" : m.lost && !m.silent ? "loss" : m.reason);
 
 // hasAnswered reports whether a missing branch counts with what it has.
-export const hasAnswered = (m) => !m.silent && Boolean(m.full || m.gap || m.lost);
+export const hasAnswered = (m) => !m.silent && Boolean(m.full || m.gap || m.lost || m.unproven);
 
 export function absence(missing, now) {
   if (missing.reason !== "unreachable") return words(whyMissing(missing));
@@ -62,7 +62,9 @@ export function lackNotes(missing) {
 // doubts is all that must be said of an incomplete answer.
 export function doubts(answer, now) {
   const estimate = answer.uncounted_share_estimate > 0 ? ` An estimated ${share(answer.uncounted_share_estimate, 1)} of traffic is uncounted.` : "";
-  return `${whoIsMissing(answer.missing, answer.branches, now)}${unverifiedNote(answer.unverified, now)} ${outlook(answer)}${lackNotes(answer.missing)}${estimate}`.trim();
+  const who = isUnproven(answer) ? `Every branch answered, but the small rises at ${grouped(answer.missing.length)} are too many to rule out.`
+    : whoIsMissing(answer.missing, answer.branches, now);
+  return `${who}${unverifiedNote(answer.unverified, now)} ${outlook(answer)}${lackNotes(answer.missing)}${estimate}`.trim();
 }
 
 // coverageNotes has some sentences on what was not counted. Counters of which the same is to be said share one.

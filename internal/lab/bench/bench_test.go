@@ -180,6 +180,14 @@ func TestALongSimulationIsReportedByTheHour(t *testing.T) {
 	}
 }
 
+func TestTrafficIsAnsweredAndChecked(t *testing.T) {
+	t.Parallel()
+	r := mustRun(t, Config{Setup: smallSetup(t), Phases: mustParse(t, "traffic,gap=0s,wait=1m")}).Phases[0]
+	if r.All.Questions != 8 || r.All.Exact != 1 || r.Checked != 8 {
+		t.Errorf("%+v; %d answers were checked", r.All, r.Checked)
+	}
+}
+
 func TestAnalystsAreAnsweredAndChecked(t *testing.T) {
 	t.Parallel()
 	phases := mustParse(t, "load,operators=1,analysts=40,first=0.5,speed=100,incidents=0s,rushes=0s,dashboards=0,questions=120,wait=1m")

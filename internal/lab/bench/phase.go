@@ -87,6 +87,10 @@ var kinds = []kind{
 		f.Var(&p.alphas, "alpha", "the values of α")
 		p.registerAsking(f, 10*time.Minute, 10*time.Minute)
 	}, (*session).askSingly},
+	{"traffic", "each region's traffic, one question at a time; not in a simulation", func(p *Phase, f *pflag.FlagSet) {
+		p.registerSingly(f, 2, scopes)
+		p.registerAsking(f, 0, 2*time.Minute)
+	}, (*session).askTraffic},
 	{"hour", "the first question after the hour strikes, about today, the last hour and the new one in turn; shorten --hour", func(p *Phase, f *pflag.FlagSet) {
 		p.window, p.limit = "today", 2*time.Minute
 		f.IntVar(&p.times, "times", 3, "how many hours")

@@ -94,8 +94,7 @@ const quick = 2 * time.Second
 func (j *judge) attendance(i int) map[string]bool {
 	x := j.Exchanges[i]
 	status, _, list := x.scope()
-	unproven := x.Question.ByRise && status == client.Incomplete
-	j.ofExchange(i, MissingListed, unproven || (status == client.Exact) == (len(list) == 0 && !x.unverified()), "it is %s with %d branches missing", status, len(list))
+	j.ofExchange(i, MissingListed, (status == client.Exact) == (len(list) == 0 && !x.unverified()), "it is %s with %d branches missing", status, len(list))
 
 	reasons := []client.Reason{client.Unreachable, client.Late, client.Restarted, client.Behind, client.OverBudget}
 	missing, listed := map[string]bool{}, map[string]bool{}
@@ -110,6 +109,7 @@ func (j *judge) attendance(i int) map[string]bool {
 		if m.Reason == client.Behind && m.Branch != j.Rogue && !x.windowed() && !j.Forgetful {
 			j.ofExchange(i, MissingListed, j.hadAnotherDisk(m.Branch, x.Received), "%s is said to be behind, but has only ever had its own disk: %s", m.Branch, m.Detail)
 		}
+		j.ofExchange(i, MissingListed, !m.Unproven || x.Question.ByRise && m.Reason == client.OverBudget, "%s is called unproven", m.Branch)
 		if m.Lost != nil && m.Branch != j.Rogue {
 			accepted := j.troubled(node{branchPart, slices.Index(j.Branches, m.Branch)}, time.Time{}, x.Received, acceptLoss)
 			j.ofExchange(i, MissingListed, accepted && x.windowed(), "%s tells of a loss that nobody wrote off, or outside a window", m.Branch)
