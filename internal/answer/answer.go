@@ -107,7 +107,7 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 		AgeSeconds: q.Arrived.Sub(o.asked(q.Arrived)).Seconds(), WaitNeededSeconds: math.Ceil(o.Needed),
 	}
 	absent := slices.ContainsFunc(parts, func(p proof.Part) bool { return p.Missing })
-	if !verdict.Exact() && !absent {
+	if !verdict.Exact() && !absent && !q.Selection.Rises() {
 		return Ranking{}, defect("every branch answered, yet the proof did not close")
 	}
 	if q.Selection.Rises() {

@@ -24,6 +24,8 @@ type Options struct {
 	Also item.CounterSet
 	// Before is the window with which the question compares its own, if any.
 	Before item.Window
+	// Rises, for a selection by rise, is how many of the k items the answer is to list.
+	Rises int
 	// View tells the branches which of their reports replace one another. With 0 they keep none.
 	View uint32
 	// Guess is what earlier queries on the view have left, perhaps on an earlier window. Without
@@ -81,6 +83,8 @@ type Query struct {
 	// listing means that the present round has lists, and listedAll that they have had every item.
 	listing, listedAll bool
 
+	// settled means that a query by rise has ended before its own ranking was proven.
+	settled bool
 	// outlined counts the missing branches for which outlines have been looked for.
 	outlined int
 
@@ -116,7 +120,8 @@ func (q *Query) nextRound() *Round {
 	q.listing = false
 	q.reviewShortfall()
 	q.assess(q.bestReports())
-	if len(q.present()) == 0 || q.count == 3 {
+	q.settled = q.hasSettledRises()
+	if len(q.present()) == 0 || q.count == 3 || q.settled {
 		return nil
 	}
 	if q.count == 1 && q.knowsEveryItem() {
@@ -243,7 +248,7 @@ func (q *Query) conclude() {
 	evidence := proof.Evidence{List: q.list, Key: q.key, GivenUp: q.absent, Thorough: true}
 	q.result = Result{Verdict: q.whole.Judge(q.k, evidence)}
 	q.result.Totals, q.result.Sampled = q.totalsOf(q.reports)
-	if !q.result.Exact() {
+	if !q.result.Exact() && !q.settled {
 		q.result.OverBudget, q.result.Needed = q.overBudget()
 	}
 	if len(q.result.OverBudget) > 0 {

@@ -35,8 +35,9 @@ type job struct {
 	// also has the counters that go beside the selection's, and where is as in a viewKey.
 	also  item.CounterSet
 	where string
-	// before is the window with which it compares, if any.
+	// before is the window with which it compares, if any, and rises is as in its questions.
 	before item.Window
+	rises  int
 	// view is nil for a job that leaves no reports.
 	view      *view
 	questions []*Question

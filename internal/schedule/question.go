@@ -13,7 +13,7 @@ import (
 func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch) *job {
 	j := newJob(now, s.askerNamed(now, q.Asker), Ordinary, members, defaultBudget)
 	j.selection = q.Selection
-	j.also, j.before = q.others(), q.Before
+	j.also, j.before, j.rises = q.others(), q.Before, q.Rises
 	j.where = whereOf(q)
 	j.k = q.K
 	j.questions, j.era = []*Question{q}, s.era
@@ -46,7 +46,7 @@ func (j *job) canServe(other *job) bool {
 		return false
 	}
 	first, q := j.questions[0], other.questions[0]
-	if !first.learns() || !q.learns() || j.selection != other.selection || j.also != other.also || j.before != other.before || j.where != other.where || first.Wait != q.Wait {
+	if !first.learns() || !q.learns() || j.selection != other.selection || j.also != other.also || j.before != other.before || j.rises != other.rises || j.where != other.where || first.Wait != q.Wait {
 		return false
 	}
 	// A job waits as long as its last question asks. That must not put off the answer to its first.
@@ -134,7 +134,7 @@ func (s *Scheduler) query(j *job, guide *view, alpha float64) {
 	var from *plan.Guess
 	j.make = func() plan.Job {
 		branches := s.planBranches(j)
-		options := plan.Options{Selection: j.selection, Start: j.start, Also: j.also, Before: j.before, Budget: j.budget.Seconds(), Alpha: alpha, Salt: s.salts.Uint64()}
+		options := plan.Options{Selection: j.selection, Start: j.start, Also: j.also, Before: j.before, Rises: j.rises, Budget: j.budget.Seconds(), Alpha: alpha, Salt: s.salts.Uint64()}
 		if v := j.view; v != nil {
 			from = v.guess
 			// The guide may have been forgotten while the job waited for a core.

@@ -116,4 +116,13 @@ func TestARiseThatCannotBeProvenListsTheBranchesThatLeaveItOpen(t *testing.T) {
 	if it := got.Items[0]; !it.Certain || it.Lower != 5000 || *it.Upper != 5000 || it.Total != nil || *got.UnlistedUpper < 9 {
 		t.Errorf("the first row is %+v, and no other is above %d", it, *got.UnlistedUpper)
 	}
+	// A new candidate costs a round only if it could be listed.
+	b.post("key\tbytes_saved\n/middling\t2000\n")
+	if got := ask(1); summary(got) != "exact /large=5000" || got.Rounds != 1 {
+		t.Errorf("in %d rounds it is %s", got.Rounds, summary(got))
+	}
+	b.post("key\tbytes_saved\n/largest\t5001\n")
+	if got := summary(ask(3)); got != "exact /largest=5001 /large=5000 /middling=2000" {
+		t.Errorf("it is %s", got)
+	}
 }

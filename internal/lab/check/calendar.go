@@ -53,10 +53,12 @@ func (c Calendar) isKept(edge, at time.Time) bool {
 	return age+c.Hour <= c.leap() && edge.Equal(c.floor(edge, c.spacing(age)))
 }
 
-// spacing returns the most that lies between the edges that are kept around a time of some age, up to a day's.
+// spacing returns the most that lies between the edges that are kept around a time of some age.
 func (c Calendar) spacing(age time.Duration) time.Duration {
 	if age+c.step() <= stepHours*c.Hour {
 		return c.step()
+	} else if age <= keptHours*c.Hour {
+		return c.Hour
 	}
-	return c.Hour
+	return 24 * c.Hour
 }
