@@ -30,6 +30,9 @@ const (
 	troubleShare, errorBytes = 0.75, 20_000
 )
 
+// Meanwhile every shop fetches parts of some firmware, each by a signed URL, so that only a ranking by path shows it.
+const firmwarePath, firmwareShare, partBytes = "shop.example/fw/till-9.2.bin", 0.02, 100_000
+
 const (
 	// The past reaches back to the start of yesterday in any time zone.
 	pastHours = 48
@@ -141,6 +144,11 @@ func (s *Shop) between(from, until time.Time) map[string]counts {
 	if began := s.Start.Add(-TroubleLength); s.Name == TroubledShop && until.After(began) {
 		n := round(min(until.Sub(from), until.Sub(began)).Seconds() * troubleShare * linkBytes / errorBytes)
 		traffic[TroubledKey] = counts{3: n * errorBytes, 5: n}
+	}
+	if began := s.Start.Add(-TroubleLength); until.After(began) {
+		for range round(min(until.Sub(from), until.Sub(began)).Seconds() * firmwareShare * linkBytes / partBytes) {
+			traffic[fmt.Sprintf("%s?sig=%016x", firmwarePath, random.Uint64())] = counts{1, 0, 1, partBytes}
+		}
 	}
 	return traffic
 }
