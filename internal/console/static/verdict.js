@@ -1,13 +1,13 @@
 // The sentences of the Go package display, which say how far an answer can be trusted.
-import { riseOutlook } from "./compare.js";
+import { isUnproven, riseOutlook } from "./compare.js";
 import { age, ageOf, counted, grouped, moment, share, words } from "./format.js";
 
 const namedMissing = 3;
 
-const whyMissing = (m) => (m.gap ? "gap" : m.full ? "full" : m.lost && !m.silent ? "loss" : m.reason);
+const whyMissing = (m) => (m.gap ? "gap" : m.unproven ? "unproven" : m.full ? "full" : m.lost && !m.silent ? "loss" : m.reason);
 
 // hasAnswered reports whether a missing branch counts with what it has.
-export const hasAnswered = (m) => !m.silent && Boolean(m.full || m.gap || m.lost);
+export const hasAnswered = (m) => !m.silent && Boolean(m.full || m.gap || m.lost || m.unproven);
 
 export function absence(missing, now) {
   if (missing.reason !== "unreachable") return words(whyMissing(missing));
@@ -62,7 +62,9 @@ export function lackNotes(missing) {
 // doubts is all that must be said of an incomplete answer.
 export function doubts(answer, now) {
   const estimate = answer.uncounted_share_estimate > 0 ? ` An estimated ${share(answer.uncounted_share_estimate, 1)} of traffic is uncounted.` : "";
-  return `${whoIsMissing(answer.missing, answer.branches, now)}${unverifiedNote(answer.unverified, now)} ${outlook(answer)}${lackNotes(answer.missing)}${estimate}`.trim();
+  const who = isUnproven(answer) ? `Every branch answered, but the small rises at ${grouped(answer.missing.length)} are too many to rule out.`
+    : whoIsMissing(answer.missing, answer.branches, now);
+  return `${who}${unverifiedNote(answer.unverified, now)} ${outlook(answer)}${lackNotes(answer.missing)}${estimate}`.trim();
 }
 
 // coverageNotes has some sentences on what was not counted. Counters of which the same is to be said share one.
@@ -94,7 +96,7 @@ export function whyEmpty(question, answer) {
 }
 
 // whyNoKeys speaks only of the branches that answered. It starts in lower case.
-function whyNoKeys(question, { by, since, until, late_start, partly_counted = {} }) {
+function whyNoKeys(question, { by, sort, since, until, late_start, partly_counted = {} }) {
   if (late_start?.nothing_counted) {
     return until ? "nothing had been counted by the end of this window." : "nothing has been counted yet. Feed each branch its cache's log, with 'treetop ship'.";
   }
@@ -103,8 +105,9 @@ function whyNoKeys(question, { by, since, until, late_start, partly_counted = {}
     return `no key has any ${by}, which some branches do not count.${advice}`;
   }
   if (Object.hasOwn(partly_counted, by)) return `no such key is known to have any ${by}${since || until ? " in this window" : ""}.`;
+  if (sort) return `no such key was found to have more ${by} than in the earlier window.`;
   if (["contains", "exclude", "suffix"].some((name) => question[name]?.length > 0)) {
-    return `no key that passes the filters has any ${by}${since || until ? " in this window" : ""}. Filters match the whole key, and are case-sensitive.`;
+    return `no key that passes the filters has any ${by}${since || until ? " in this window" : ""}. Filters match the whole ${question.group ? "path" : "key"}, and are case-sensitive.`;
   }
   if (question.prefix) return `no key that starts with ${question.prefix} has any ${by}${since || until ? " in this window" : ""}. A key from a log with hosts starts with its host, as in shop.example/img/.`;
   if (since || until) return `no key has any ${by} in this window. Try a longer one.`;
