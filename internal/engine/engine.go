@@ -199,6 +199,7 @@ func every(ctx context.Context, period time.Duration, f func(now time.Time)) {
 // advance carries out the scheduler's actions. It is called under the lock, by Run or one of its workers.
 func (e *Engine) advance(now time.Time) {
 	actions := e.scheduler.Advance(now)
+	e.metrics.calls.Add(float64(len(actions.Send)))
 	for _, c := range actions.Send {
 		e.send(c)
 	}

@@ -17,6 +17,7 @@ type metrics struct {
 	waits     *prometheus.HistogramVec
 	rounds    *prometheus.CounterVec
 	missing   *prometheus.CounterVec
+	calls     prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer, usage func() schedule.Usage) metrics {
@@ -35,6 +36,7 @@ func newMetrics(r prometheus.Registerer, usage func() schedule.Usage) metrics {
 		missing: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "treetop_missing_branches_total", Help: "Branches missing from answers, by reason.",
 		}, []string{"reason"}),
+		calls: f.NewCounter(prometheus.CounterOpts{Name: "treetop_calls_total", Help: "Calls to branches for questions and upkeep. One call may carry a round of several questions."}),
 	}
 	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "treetop_views", Help: "Views that the coordinator remembers."},
 		func() float64 { return float64(usage().Views) })

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"io"
@@ -25,18 +26,21 @@ import (
 	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/lab/workload"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/report"
-	"github.com/fernway/treetop/internal/report/reporttest"
 	"github.com/fernway/treetop/internal/wire"
 )
 
 // The largest fleets do not fit one machine as real processes. Here a real coordinator has
-// stand-ins on the reference links: the real link and reports, over a few counts and no store.
+// stand-ins on the reference links: the real link and reports, over counts that each region shares, and no store.
 
 var (
 	fleetSize  = flag.Int("fleet", 0, "measure a coordinator with so many `branches`, such as 10000; each takes two ephemeral ports")
+	fleetSeed  = flag.Uint64("fleet-seed", 1, "the `seed` of the links, counts and questions of -fleet")
+	fleetCores = flag.String("fleet-cores", "", "keep the coordinator of -fleet on this `list` of cores, such as 30,31")
+	fleetLoads = flag.String("fleet-loads", "", "put only the loads that match this `pattern` on the coordinator of -fleet")
 	profileDir = flag.String("profiles", "", "save the logs and the coordinator's profiles from -fleet in this `folder`")
 )
 
@@ -44,14 +48,16 @@ var (
 const standInsPerProcess = 4096
 
 func largeFleet() launch.Spec {
-	return launch.Spec{Branches: *fleetSize, Seed: 1, Loss: launch.ReferenceLoss}
+	return launch.Spec{Branches: *fleetSize, Seed: *fleetSeed, Loss: launch.ReferenceLoss}
 }
 
-// A standIn takes one batch a second, which changes no count.
+// A standIn takes one batch a second.
 type standIn struct {
 	hello    *wire.Hello
 	epoch    uint64
-	table    reporttest.Table
+	region   int
+	counts   *regionalCounts
+	began    time.Time
 	reporter *report.Reporter
 	pinned   sync.Map
 	callee   wire.Callee
@@ -65,7 +71,7 @@ func (s *standIn) Serve(_ context.Context, body []byte, send func([]byte) error)
 	if err != nil {
 		return err
 	}
-	snapshot := &wire.Snapshot{Seq: uint64(now.Unix()) % 1e8, TakenAtMillis: now.UnixMilli()}
+	snapshot := &wire.Snapshot{Seq: 1 + uint64(now.Sub(s.began)/time.Second), TakenAtMillis: now.UnixMilli()}
 	reply := &wire.Reply{Snapshot: snapshot, Standing: standingAt(snapshot.Seq, request)}
 	if request.GetHello() != nil {
 		snapshot.Epoch, reply.Hello = s.epoch, s.hello
@@ -73,23 +79,32 @@ func (s *standIn) Serve(_ context.Context, body []byte, send func([]byte) error)
 	if reads := request.GetReads(); reads != nil && !reads.Take {
 		reply.Standing = nil
 	}
-	for i, read := range request.GetReads().GetReads() {
-		part := &wire.Part{}
-		if pinned, _ := s.pinned.LoadOrStore(read.Pin, snapshot); !request.GetReads().Takes(i) {
-			part.Snapshot = pinned.(*wire.Snapshot)
+	write := func() error {
+		body, err := answering.Write(reply)
+		if err != nil {
+			return err
 		}
-		if err := s.reporter.Answer(s.table, read.Ask, func(tell *wire.Tell) error {
-			part.Tell, reply.Parts = tell, append(reply.Parts, part)
+		reply = &wire.Reply{}
+		return send(body)
+	}
+	for i, read := range request.GetReads().GetReads() {
+		pinned, _ := s.pinned.LoadOrStore(read.Pin, snapshot)
+		selection := read.Selection.Item()
+		table := s.counts.at(s.region, selection.Counter, selection.Prefix, pinned.(*wire.Snapshot).Seq)
+		if err := s.reporter.Answer(table, read.Ask, func(tell *wire.Tell) error {
+			part := &wire.Part{Tell: tell}
+			if !request.GetReads().Takes(i) {
+				part.Snapshot = pinned.(*wire.Snapshot)
+			}
+			if reply.Parts = append(reply.Parts, part); tell.More {
+				return write()
+			}
 			return nil
 		}); err != nil {
 			return err
 		}
 	}
-	body, err = answering.Write(reply)
-	if err != nil {
-		return err
-	}
-	return send(body)
+	return write()
 }
 
 // standingAt returns what a healthy branch with one shipper says of a snapshot.
@@ -101,36 +116,34 @@ func standingAt(seq uint64, request *wire.Request) *wire.Standing {
 		s.Tip.Run = 2
 	}
 	if seq > request.KnownSeq {
-		s.Progress, s.Tip.Claims = map[string]uint64{producer: seq}, map[string]*wire.Claim{producer: {Batch: seq, Sum: ^digest}}
+		later := binary.LittleEndian.AppendUint64([]byte{1, 1}, digest*digest)
+		s.Progress, s.Tip.Claims = map[string]uint64{producer: seq}, map[string]*wire.Claim{producer: {Batch: seq, Sum: ^digest, Later: later}}
 	}
 	return s
 }
 
-// TestStandIns is a child process of TestALargeFleet. It ends with its standard input.
+// TestStandIns is a child process of startLargeFleet. It ends with its standard input.
 func TestStandIns(t *testing.T) {
 	if flag.NArg() != 3 {
-		t.Skip("TestALargeFleet runs it")
+		t.Skip("startLargeFleet runs it")
 	}
 	runtime.MemProfileRate = 0
 	authority, addr, first := must(pki.Open(flag.Arg(0)))(t), flag.Arg(1), must(strconv.Atoi(flag.Arg(2)))(t)
 	secret := must(pki.Load(authority.Path(pki.Coordinator)))(t).Secret()
-	counts := map[string]uint64{}
-	for i := range 150 {
-		counts[fmt.Sprintf("/video/%d.mp4", i)] = uint64(1e9 / (i + 1))
-	}
 	log := slog.New(slog.DiscardHandler)
 	if *profileDir != "" {
 		log = slog.New(slog.NewTextHandler(must(os.Create(filepath.Join(*profileDir, fmt.Sprint("stand-ins-", first))))(t), nil))
 	}
-	reporttest.Secret = secret
-	links, table, hello := emulator.New(uint64(first)), reporttest.NewTable(counts), wire.NewHello("test", secret, item.DefaultCounters(), time.Hour, 0)
+	links, counts, hello := emulator.New(uint64(first)), newRegionalCounts(t, secret), wire.NewHello("test", secret, item.DefaultCounters(), time.Hour, 0)
 	for _, site := range must(largeFleet().Sites())(t)[first:min(first+standInsPerProcess, *fleetSize)] {
-		epoch, reporter := rand.Uint64(), report.NewReporter(secret, report.PageBytes)
+		epoch, began, reporter := rand.Uint64(), time.Now().Add(-rand.N(time.Second)), report.NewReporter(secret, report.PageBytes)
 		go link.Dial(t.Context(), link.DialConfig{
 			Identity:     must(pki.Load(must(authority.Issue(site.Name, pki.DefaultLifetime))(t)))(t),
 			Coordinators: must(links.Add(site.Shape, []string{addr}))(t).Addrs(),
 			Logger:       log,
-			NewHandler:   func() link.Handler { return &standIn{hello: hello, epoch: epoch, table: table, reporter: reporter} },
+			NewHandler: func() link.Handler {
+				return &standIn{hello: hello, epoch: epoch, region: site.Index % workload.Regions, counts: counts, began: began, reporter: reporter}
+			},
 		})
 	}
 	_, _ = io.Copy(io.Discard, os.Stdin)
@@ -138,24 +151,29 @@ func TestStandIns(t *testing.T) {
 
 type largeRig struct {
 	*testing.T
-	node *launch.Coordinator
-	api  *client.Client
+	node   *launch.Coordinator
+	api    *client.Client
+	secret item.Secret
 }
 
-func TestALargeFleet(t *testing.T) {
+// startLargeFleet returns once a coordinator with so many cores has given an exact answer.
+func startLargeFleet(t *testing.T, cores int) largeRig {
 	if *fleetSize == 0 {
 		t.Skip("it needs -fleet")
 	}
 	spec := largeFleet()
 	spec.PKI, spec.Run, spec.NoWait = t.TempDir(), []string{"coordinator:0"}, true
 	spec.CoordinatorsAt = []string{fmt.Sprintf("127.%d.%d.2:7070", 1+rand.N(250), rand.N(250))}
-	spec.Env = []string{"GOMAXPROCS=8"}
-	must(pki.Init(spec.PKI))(t)
+	spec.Env = []string{fmt.Sprint("GOMAXPROCS=", cores)}
+	authority := must(pki.Init(spec.PKI))(t)
 	fleet := launchtest.Start(t, spec)
-	r := largeRig{t, fleet.Coordinators[0], must(fleet.Client())(t)}
+	r := largeRig{t, fleet.Coordinators[0], must(fleet.Client())(t), must(pki.Load(authority.Path(pki.Coordinator)))(t).Secret()}
+	if *fleetCores != "" {
+		must(exec.Command("taskset", "-apc", *fleetCores, fmt.Sprint(r.node.PID())).Output())(t)
+	}
 	for first := 0; first < spec.Branches; first += standInsPerProcess {
 		child := exec.Command(os.Args[0], "-test.run=^TestStandIns$", fmt.Sprint("-fleet=", spec.Branches), "-profiles="+*profileDir, spec.PKI, r.node.Addr, fmt.Sprint(first))
-		child.Env, child.Stdout, child.Stderr = append(os.Environ(), "GOMAXPROCS=4"), os.Stdout, os.Stderr
+		child.Env, child.Stdout, child.Stderr = append(os.Environ(), "GOMAXPROCS=8"), os.Stdout, os.Stderr
 		input := must(child.StdinPipe())(t)
 		must(0, child.Start())(t)
 		t.Cleanup(func() { _, _ = input.Close(), child.Wait() })
@@ -164,6 +182,11 @@ func TestALargeFleet(t *testing.T) {
 		t.Cleanup(func() { _ = os.WriteFile(filepath.Join(*profileDir, "log"), must(os.ReadFile(r.node.Log()))(t), 0o644) })
 	}
 	r.awaitExact("the first start")
+	return r
+}
+
+func TestALargeFleet(t *testing.T) {
+	r := startLargeFleet(t, 8)
 	time.Sleep(20 * time.Second)
 	r.weigh("idle", func() { r.profile("idle", 20) })
 	r.weigh("a familiar question a second", func() {
@@ -179,7 +202,7 @@ func TestALargeFleet(t *testing.T) {
 		began := time.Now()
 		t.Logf("%s: %d KB in %v", path, len(r.get(path))>>10, time.Since(began).Round(time.Millisecond))
 	}
-	t.Run("Restarts", func(t *testing.T) { largeRig{t, r.node, r.api}.restart() })
+	t.Run("Restarts", func(t *testing.T) { largeRig{t, r.node, r.api, r.secret}.restart() })
 }
 
 func (r largeRig) restart() {
