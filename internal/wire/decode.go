@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -32,6 +33,54 @@ func Decode(data []byte, into proto.Message) error {
 		}
 	}
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, into)
+}
+
+// A decoder merges fields into the parts of one message, within the limits for the whole.
+type decoder struct {
+	census
+	// ofRequest means that there are no limits, and that unknown fields are kept.
+	ofRequest bool
+	plain     []byte
+}
+
+func (d *decoder) begin(ofRequest bool) { d.census, d.ofRequest = census{}, ofRequest }
+
+func (d *decoder) merge(into proto.Message, f *field) error {
+	if mergeProducer(into, f) {
+		return nil
+	}
+	d.plain = f.appendRecords(d.plain[:0])
+	if !d.ofRequest {
+		if err := d.count(d.plain, into.ProtoReflect().Descriptor()); err != nil {
+			return err
+		}
+	}
+	return proto.UnmarshalOptions{Merge: true, DiscardUnknown: !d.ofRequest}.Unmarshal(d.plain, into)
+}
+
+// mergeProducer reports whether it has merged the progress or the claim of one producer.
+// Most replies have those, and protobuf takes as long for a map as for all the rest.
+func mergeProducer(into proto.Message, f *field) bool {
+	const key, batch, claim = 1<<3 | protowire.BytesType, 2<<3 | protowire.VarintType, 2<<3 | protowire.BytesType
+	if f.id != progressField && f.id != claimsField {
+		return false
+	}
+	r := reader{rest: f.data}
+	first, producer, second, n := protowire.Type(r.byte()), r.take(r.uvarint()), protowire.Type(r.byte()), r.uvarint()
+	if r.failed || first != key || !utf8.Valid(producer) {
+		return false
+	}
+	if s, ok := into.(*Standing); ok && s.Progress == nil && second == batch && len(r.rest) == 0 {
+		s.Progress = map[string]uint64{string(producer): n}
+		return true
+	}
+	if t, ok := into.(*Tip); ok && t.Claims == nil && second == claim && uint64(len(r.rest)) == n {
+		if c := (&Claim{}); Decode(r.rest, c) == nil {
+			t.Claims = map[string]*Claim{string(producer): c}
+			return true
+		}
+	}
+	return false
 }
 
 type census struct{ fields, numbers int }

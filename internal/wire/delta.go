@@ -5,6 +5,7 @@ package wire
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,9 +18,8 @@ const (
 	mostKept, mostBulk = 512, 8
 )
 
-// appendDelta appends what turns the known fields into the message's. It also returns those as
-// the reader will then know them, appended to next.
-func appendDelta(to []byte, known, message, next []field) ([]byte, []field) {
+// appendDelta appends what turns the known fields into the message's. It also changes them into those that the reader will then know.
+func appendDelta(to []byte, known, message []field) ([]byte, []field) {
 	// Each known field has the code 0 (the same), 10 (a value follows) or 11 (it comes or goes, with its old value).
 	// A last bit says whether other fields follow.
 	var codes [(2*(mostKnown+2) + 8) / 8]byte
@@ -30,42 +30,41 @@ func appendDelta(to []byte, known, message, next []field) ([]byte, []field) {
 		}
 		bit++
 	}
-	start, unknown := len(to), 0
-	for _, old := range known {
+	start, unknown := len(to), message[:0]
+	for i := range known {
+		old := &known[i]
 		for ; len(message) > 0 && message[0].id < old.id; message = message[1:] {
-			next, unknown = append(next, message[0]), unknown+1
+			unknown = append(unknown, message[0])
 		}
-		now := old
-		now.present = false
-		if len(message) > 0 && message[0].id == old.id {
-			now, message = message[0], message[1:]
+		present, changed := len(message) > 0 && message[0].id == old.id, false
+		if present {
+			now := &message[0]
+			if changed = now.n != old.n || !bytes.Equal(now.data, old.data); changed {
+				to = appendValue(to, old, now)
+				old.n, old.data = now.n, now.data
+			}
+			message = message[1:]
 		}
-		changed := now.n != old.n || !bytes.Equal(now.data, old.data)
-		put(changed || now.present != old.present)
-		if changed || now.present != old.present {
+		put(changed || present != old.present)
+		if changed || present != old.present {
 			put(!changed)
 		}
-		if changed {
-			to = appendValue(to, old, now)
-		}
-		next = append(next, now)
+		old.present = present
 	}
-	next, unknown = append(next, message...), unknown+len(message)
-	put(unknown > 0)
-	if unknown > 0 {
-		to = binary.AppendUvarint(to, uint64(unknown))
-		for _, f := range next {
-			if len(known) > 0 && known[0].id == f.id {
-				known = known[1:]
-			} else {
-				to = appendValue(binary.AppendUvarint(to, f.id.short()), field{}, f)
-			}
-		}
+	unknown = append(unknown, message...)
+	put(len(unknown) > 0)
+	if len(unknown) > 0 {
+		to = binary.AppendUvarint(to, uint64(len(unknown)))
 	}
-	return slices.Insert(to, start, codes[:(bit+7)/8]...), next
+	for _, f := range unknown {
+		to = appendValue(binary.AppendUvarint(to, f.id.short()), &field{}, &f)
+		i, _ := search(known, f.id)
+		known = slices.Insert(known, i, f)
+	}
+	return slices.Insert(to, start, codes[:(bit+7)/8]...), known
 }
 
-func appendValue(to []byte, old, now field) []byte {
+func appendValue(to []byte, old, now *field) []byte {
 	switch now.id.kind() {
 	case protowire.VarintType, protowire.Fixed32Type:
 		return binary.AppendVarint(to, int64(now.n-old.n))
@@ -160,8 +159,8 @@ func (r *reader) delta(fields []field) []field {
 	}
 	for n := r.uvarint(); n > 0 && !r.failed; n-- {
 		f := field{id: fromShort(r.uvarint()), present: true}
-		i, found := slices.BinarySearchFunc(fields, f.id, byFieldID)
-		if found || len(fields) >= mostKnown || f.id.number() == 0 {
+		i, found := search(fields, f.id)
+		if found || len(fields) >= mostKnown || f.id.number() == 0 || f.id.number() > lastNumber {
 			r.fail()
 			break
 		}
@@ -179,7 +178,7 @@ func (r *reader) value(f *field) {
 		if b := r.take(8); b != nil {
 			f.n = binary.LittleEndian.Uint64(b)
 		}
-	case protowire.BytesType, several:
+	case protowire.BytesType, records:
 		if n := r.uvarint(); n > 0 {
 			f.data = r.take(n - 1)
 		} else {
@@ -205,39 +204,57 @@ func (r *reader) patch(old []byte) []byte {
 }
 
 // A template is what both ends keep of a request and its reply, or of a read and its part: the
-// fields of the first, a 0, and those of the second. It never changes, and never travels.
+// fields of the first, and those of the second. It never changes, and never travels.
+//
+// Each list starts with its length. A field is three bytes, short id << 5 | present << 4 | size, and
+// then its number or the length of its data in so many bytes, and then the data.
 type template []byte
 
 // appendKept appends what a template keeps of some fields.
 func (l *layout) appendKept(to []byte, fields []field) []byte {
-	room := mostKept
-	for _, f := range fields[:min(len(fields), mostKnown)] {
-		id := f.id.short() << 1
-		if f.present {
-			id++
+	room, fields := mostKept, fields[:min(len(fields), mostKnown)]
+	to = append(to, byte(len(fields)))
+	for i := range fields {
+		f := &fields[i]
+		n, data := f.n, f.data
+		if f.id.hasData() {
+			if len(data) > room || f.id.in() >= l.bulk && len(data) > mostBulk {
+				data = nil
+			}
+			n, room = uint64(len(data)), room-len(data)
 		}
-		to = binary.AppendUvarint(to, id)
-		switch kind := f.id.kind(); {
-		case kind != protowire.BytesType && kind != several:
-			to = binary.AppendUvarint(to, f.n)
-		case len(f.data) > room || f.id.in() >= l.bulk && len(f.data) > mostBulk:
-			to = append(to, 0)
-		default:
-			to, room = append(binary.AppendUvarint(to, uint64(len(f.data))), f.data...), room-len(f.data)
+		size := (bits.Len64(n) + 7) / 8
+		head := f.id.short()<<5 | uint64(size)
+		if f.present {
+			head |= 1 << 4
+		}
+		to = binary.LittleEndian.AppendUint64(append(to, byte(head), byte(head>>8), byte(head>>16)), n)
+		if to = to[:len(to)-8+size]; len(data) > 0 {
+			to = append(to, data...)
 		}
 	}
-	return append(to, 0)
+	return to
 }
+
+// templateSlack is the room that a template must have after its end, so that each number can be read as a whole word.
+const templateSlack = 8
 
 // fields appends the template's first fields, and returns the rest of it.
 func (t template) fields(to []field) ([]field, template) {
-	r := reader{rest: t}
-	for id := r.uvarint(); id != 0; id = r.uvarint() {
-		f := field{id: fromShort(id >> 1), present: id&1 == 1, n: r.uvarint()}
-		if kind := f.id.kind(); kind == protowire.BytesType || kind == several {
-			f.n, f.data = 0, r.take(f.n)
-		}
-		to = append(to, f)
+	if len(t) == 0 {
+		return to, nil
 	}
-	return to, r.rest
+	at, first := 1, len(to)
+	to = slices.Grow(to, int(t[0]))[:first+int(t[0])]
+	for i := range to[first:] {
+		f, words := &to[first+i], t[at:at+3+8]
+		head := binary.LittleEndian.Uint32(words) & (1<<24 - 1)
+		f.id, f.present = fromShort(uint64(head>>5)), head&(1<<4) != 0
+		f.n, f.data = binary.LittleEndian.Uint64(words[3:])&(1<<(8*(head&15))-1), f.data[:0]
+		at += 3 + int(head&15)
+		if f.id.hasData() && f.n > 0 {
+			f.data, f.n, at = t[at:at+int(f.n)], 0, at+int(f.n)
+		}
+	}
+	return to, t[at:]
 }

@@ -1,12 +1,15 @@
 package wire
 
-// This file turns protobuf's bytes into a flat list of fields, and back. It knows no message's
-// fields but those that hold other messages, so a field can be added without a change here.
+// This file turns a message into a flat list of fields, and back. It finds the fields by reflection,
+// so one can be added without a change here. Numbers and bytes, which are nearly all that a usual call
+// has, go straight from and to the message's struct. All others go through protobuf, as records.
 
 import (
 	"cmp"
 	"errors"
+	"math"
 	"math/bits"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -20,16 +23,20 @@ var errMalformed = errors.New("its fields are malformed")
 // A fieldID is the message that a field is in << 29 | its number << 3 | its protobuf wire type.
 type fieldID uint32
 
-// several is the type of a field that occurs more than once. Its data is all those records, with their tags.
-const several = protowire.StartGroupType
+// records is the type of a field whose data is any protobuf records, with their tags.
+const records = protowire.StartGroupType
+
+// lastNumber is the highest that a field can have. It stands for all that the writer does not know.
+const lastNumber = 1<<13 - 1
 
 func newFieldID(in int, number protowire.Number, kind protowire.Type) fieldID {
-	return fieldID(in)<<29 | fieldID(number)<<6>>3 | fieldID(kind)
+	return fieldID(in)<<29 | fieldID(number)<<3 | fieldID(kind)
 }
 
 func (id fieldID) in() int                  { return int(id >> 29) }
 func (id fieldID) kind() protowire.Type     { return protowire.Type(id & 7) }
 func (id fieldID) number() protowire.Number { return protowire.Number(id << 3 >> 6) }
+func (id fieldID) hasData() bool            { return id.kind() == protowire.BytesType || id.kind() == records }
 
 // short returns the id with its message in the lowest three bits, which makes a varint of one or two bytes.
 func (id fieldID) short() uint64 { return uint64(bits.RotateLeft32(uint32(id), 3)) }
@@ -44,163 +51,248 @@ type field struct {
 	data    []byte
 }
 
-func byFieldID(f field, id fieldID) int { return cmp.Compare(f.id, id) }
+// A form is how a struct holds a field.
+type form uint8
 
-// A layout says which of a message's inner messages are taken apart. Any other is one field of bytes.
+const (
+	asRecords form = iota
+	asUint
+	asInt
+	asBool
+	asFloat
+	asBytes
+	// An inner message is taken apart, and its own field is empty bytes.
+	asInner
+	// Items are messages that are coded one by one. Their own field is a varint: their count.
+	asItems
+)
+
+var plainKinds = map[protoreflect.Kind]struct {
+	form
+	protowire.Type
+}{
+	protoreflect.Uint64Kind:  {asUint, protowire.VarintType},
+	protoreflect.Uint32Kind:  {asUint, protowire.VarintType},
+	protoreflect.Fixed64Kind: {asUint, protowire.Fixed64Type},
+	protoreflect.Fixed32Kind: {asUint, protowire.Fixed32Type},
+	protoreflect.Int64Kind:   {asInt, protowire.VarintType},
+	protoreflect.BoolKind:    {asBool, protowire.VarintType},
+	protoreflect.FloatKind:   {asFloat, protowire.Fixed32Type},
+	protoreflect.BytesKind:   {asBytes, protowire.BytesType},
+}
+
+// A place is where a struct holds a field.
+type place struct {
+	id   fieldID
+	form form
+	// index is that of the struct's field, and inner the number of the message in it, if that is taken apart.
+	index, inner uint8
+	// wrapper is nil unless the field is one of a oneof.
+	wrapper reflect.Type
+}
+
+// A layout has the places of a message, and of those of its inner messages that are taken apart. Message 0 is the outermost.
 type layout struct {
-	// inner[i] is the field that holds message i+1. Message 0 is the outermost.
-	inner []fieldID
-	paths []string
-	// items is the repeated field whose messages are coded one by one, or 0. Among the fields it is a varint: their count.
+	// places is by message, and then in order of id.
+	places [][]place
+	ids    map[string]fieldID
+	// items is that of the field that is asItems, or 0.
 	items fieldID
 	// From message bulk on, bytes are seldom the same twice.
 	bulk int
-
-	message protoreflect.MessageDescriptor
 }
 
-// newLayout takes the paths of at most seven inner messages, each after the one that holds it.
-func newLayout(m proto.Message, paths ...string) *layout {
-	l := &layout{message: m.ProtoReflect().Descriptor(), paths: paths, bulk: len(paths) + 1}
-	for _, path := range paths {
-		l.inner = append(l.inner, l.id(path, protowire.BytesType))
+// newLayout takes the path of the items and that of the first bulky message, either of which may be
+// empty, and the paths of at most seven inner messages, each after the one that holds it.
+func newLayout(m proto.Message, items, bulk string, inner ...string) *layout {
+	l := &layout{ids: map[string]fieldID{}, bulk: cmp.Or(slices.Index(inner, bulk)+1, len(inner)+1)}
+	messages := map[string]protoreflect.Message{"": m.ProtoReflect()}
+	for in, holder := range append([]string{""}, inner...) {
+		var places []place
+		message := messages[holder]
+		for i := range message.Descriptor().Fields().Len() {
+			f := message.Descriptor().Fields().Get(i)
+			p, kind, path := locate(message, f), protowire.BytesType, strings.TrimPrefix(holder+"."+string(f.Name()), ".")
+			switch plain, isPlain := plainKinds[f.Kind()]; {
+			case path == items:
+				p.form, kind = asItems, protowire.VarintType
+			case slices.Contains(inner, path):
+				p.form, p.inner, messages[path] = asInner, uint8(slices.Index(inner, path)+1), message.NewField(f).Message()
+			case isPlain && !f.HasPresence() && !f.IsList():
+				p.form, kind = plain.form, plain.Type
+			}
+			p.id = newFieldID(in, f.Number(), kind)
+			l.ids[path], places = p.id, append(places, p)
+		}
+		slices.SortFunc(places, func(a, b place) int { return cmp.Compare(a.id, b.id) })
+		l.places = append(l.places, places)
 	}
+	l.items = l.ids[items]
 	return l
 }
 
-func (l *layout) withItems(path string) *layout {
-	l.items = l.id(path, protowire.VarintType)
-	return l
+// locate finds a field in its message's struct.
+func locate(message protoreflect.Message, f protoreflect.FieldDescriptor) (p place) {
+	message = message.New()
+	holder, tag := reflect.ValueOf(message.Interface()).Elem(), ",name="+string(f.Name())+","
+	if oneof := f.ContainingOneof(); oneof != nil && !oneof.IsSynthetic() {
+		tag = `protobuf_oneof:"` + string(oneof.Name()) + `"`
+		message.Set(f, message.NewField(f))
+	}
+	for !strings.Contains(string(holder.Type().Field(int(p.index)).Tag), tag) {
+		p.index++
+	}
+	if value := holder.Field(int(p.index)); value.Kind() == reflect.Interface {
+		p.wrapper = value.Elem().Type()
+	}
+	return p
 }
 
-func (l *layout) withBulkFrom(path string) *layout {
-	l.bulk = slices.Index(l.paths, path) + 1
-	return l
-}
+func messageOf(holder reflect.Value) proto.Message { return holder.Addr().Interface().(proto.Message) }
 
-// id returns that of the field with a path such as "ask.report.base".
-func (l *layout) id(path string, kind protowire.Type) fieldID {
-	var found protoreflect.FieldDescriptor
-	message := l.message
-	for name := range strings.SplitSeq(path, ".") {
-		found = message.Fields().ByName(protoreflect.Name(name))
-		message = found.Message()
-	}
-	holder := path[:max(strings.LastIndexByte(path, '.'), 0)]
-	return newFieldID(slices.Index(l.paths, holder)+1, found.Number(), kind)
-}
-
-// flatten puts a marshalled message's fields in s.message, in order of id, and appends its items to s.items.
-func (s *scratch) flatten(l *layout, message []byte) error {
-	s.message = s.message[:0]
-	inner := [8][]byte{message}
-	for in := range 1 + len(l.inner) {
-		if err := s.walk(l, in, &inner); err != nil {
-			return err
-		}
-	}
-	if len(s.items) > 0 && l.items != 0 {
-		s.message = append(s.message, field{id: l.items, present: true, n: uint64(len(s.items))})
-	}
-	// They are nearly in order.
-	for fields, i := s.message, 1; i < len(fields); i++ {
-		for j := i; j > 0 && fields[j].id < fields[j-1].id; j-- {
-			fields[j], fields[j-1] = fields[j-1], fields[j]
-		}
-	}
-	return nil
-}
-
-// walk takes one of the messages apart, and fills in those that it holds.
-func (s *scratch) walk(l *layout, in int, messages *[8][]byte) error {
-	var last fieldID
-	for message, at, first := messages[in], 0, 0; at < len(message); {
-		number, kind, tag := protowire.ConsumeTag(message[at:])
-		f, size := field{id: newFieldID(in, number, kind), present: true}, 0
-		switch value := message[at+max(tag, 0):]; kind {
-		case protowire.VarintType:
-			f.n, size = protowire.ConsumeVarint(value)
-		case protowire.Fixed64Type:
-			f.n, size = protowire.ConsumeFixed64(value)
-		case protowire.Fixed32Type:
-			var n uint32
-			n, size = protowire.ConsumeFixed32(value)
-			f.n = uint64(n)
-		case protowire.BytesType:
-			f.data, size = protowire.ConsumeBytes(value)
-		}
-		if tag < 0 || size <= 0 || f.id.number() != number {
-			return errMalformed
-		}
-		start := at
-		at += tag + size
-		switch inner := slices.Index(l.inner, f.id); {
-		case newFieldID(in, number, protowire.VarintType) == l.items:
-			s.items = append(s.items, f.data)
-		case inner >= 0:
-			s.message, messages[inner+1] = append(s.message, field{id: f.id, present: true}), f.data
-		case f.id == last:
-			s.message[len(s.message)-1] = field{id: newFieldID(in, number, several), present: true, data: message[first:at]}
-		default:
-			s.message, first = append(s.message, f), start
-		}
-		last = f.id
-	}
-	return nil
-}
-
-// build appends message number in, as protobuf. It calls item to append each of the items.
-func (l *layout) build(to []byte, in int, fields []field, item func(to []byte, i int) []byte) []byte {
-	for i := range fields {
-		f := &fields[i]
-		if !f.present || f.id.in() != in {
+// flatten appends a message's fields, in order of id. They share its bytes.
+func (l *layout) flatten(to []field, m proto.Message) (_ []field, err error) {
+	holders := [8]reflect.Value{reflect.ValueOf(m).Elem()}
+	for in, places := range l.places {
+		holder := holders[in]
+		if !holder.IsValid() {
 			continue
 		}
-		if f.id == l.items {
-			for i := range int(f.n) {
-				to = openMessage(to, f.id)
-				to = closeMessage(item(to, i), len(to))
+		for i := range places {
+			p := &places[i]
+			value, f := holder.Field(int(p.index)), field{id: p.id}
+			if p.wrapper != nil && (value.IsNil() || value.Elem().Type() != p.wrapper) {
+				continue
+			}
+			switch p.form {
+			case asUint:
+				f.n = value.Uint()
+			case asInt:
+				f.n = uint64(value.Int())
+			case asBool:
+				if value.Bool() {
+					f.n = 1
+				}
+			case asFloat:
+				f.n = uint64(math.Float32bits(float32(value.Float())))
+			case asBytes:
+				f.data = value.Bytes()
+			case asItems:
+				f.n = uint64(value.Len())
+			case asInner:
+				f.present = !value.IsNil()
+				if p.wrapper != nil {
+					value = value.Elem().Elem().Field(0)
+				}
+				holders[p.inner] = value.Elem()
+			case asRecords:
+				if value.IsZero() {
+					continue
+				} else if f, err = p.marshal(holder); err != nil {
+					return nil, err
+				}
+			}
+			if f.present = f.present || f.n != 0 || len(f.data) > 0; f.present {
+				to = append(to, f)
+			}
+		}
+		if unknown := messageOf(holder).ProtoReflect().GetUnknown(); len(unknown) > 0 {
+			to = append(to, field{id: newFieldID(in, lastNumber, records), present: true, data: unknown})
+		}
+	}
+	return to, nil
+}
+
+// marshal returns a field as its records or, if that is one of bytes, as those bytes.
+func (p *place) marshal(holder reflect.Value) (field, error) {
+	alone := reflect.New(holder.Type()).Elem()
+	alone.Field(int(p.index)).Set(holder.Field(int(p.index)))
+	// Only maps in order can be patched.
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(messageOf(alone))
+	if _, kind, tag := protowire.ConsumeTag(data); kind == protowire.BytesType {
+		if content, size := protowire.ConsumeBytes(data[tag:]); tag+size == len(data) {
+			return field{id: p.id, present: true, data: content}, err
+		}
+	}
+	return field{id: newFieldID(p.id.in(), p.id.number(), records), present: len(data) > 0, data: data}, err
+}
+
+// fill gives an empty message its fields, but for the items. It shares their bytes. Merge decodes those that go through protobuf.
+func (l *layout) fill(m proto.Message, fields []field, merge func(proto.Message, *field) error) error {
+	holders := [8]reflect.Value{reflect.ValueOf(m).Elem()}
+	in, places := 0, l.places[0]
+	for i := range fields {
+		f := &fields[i]
+		holder := holders[f.id.in()]
+		if !f.present || !holder.IsValid() {
+			continue
+		}
+		if f.id.in() != in {
+			in, places = f.id.in(), l.places[f.id.in()]
+		}
+		for len(places) > 1 && places[0].id < f.id {
+			places = places[1:]
+		}
+		p := &places[0]
+		if p.id != f.id || p.form == asRecords {
+			if err := merge(messageOf(holder), f); err != nil {
+				return err
 			}
 			continue
 		}
-		if inner := slices.Index(l.inner, f.id); inner >= 0 {
-			to = openMessage(to, f.id)
-			to = closeMessage(l.build(to, inner+1, fields, item), len(to))
-			continue
-		}
-		if f.id.kind() == several {
-			to = append(to, f.data...)
-			continue
-		}
-		to = protowire.AppendTag(to, f.id.number(), f.id.kind())
-		switch f.id.kind() {
-		case protowire.VarintType:
-			to = protowire.AppendVarint(to, f.n)
-		case protowire.Fixed64Type:
-			to = protowire.AppendFixed64(to, f.n)
-		case protowire.Fixed32Type:
-			to = protowire.AppendFixed32(to, uint32(f.n))
-		default:
-			to = protowire.AppendBytes(to, f.data)
+		switch value := holder.Field(int(p.index)); p.form {
+		case asUint:
+			value.SetUint(f.n)
+		case asInt:
+			value.SetInt(int64(f.n))
+		case asBool:
+			value.SetBool(f.n != 0)
+		case asFloat:
+			value.SetFloat(float64(math.Float32frombits(uint32(f.n))))
+		case asBytes:
+			if len(f.data) > 0 {
+				value.SetBytes(slices.Clip(f.data))
+			}
+		case asInner:
+			if p.wrapper != nil {
+				value.Set(reflect.New(p.wrapper.Elem()))
+				value = value.Elem().Elem().Field(0)
+			}
+			value.Set(reflect.New(value.Type().Elem()))
+			holders[p.inner] = value.Elem()
 		}
 	}
-	return to
+	return nil
 }
 
-// An inner message's length is not known at its start, so it is a varint that is padded to four bytes.
-func openMessage(to []byte, id fieldID) []byte {
-	return append(protowire.AppendTag(to, id.number(), protowire.BytesType), 0, 0, 0, 0)
+// appendRecords appends a field as protobuf.
+func (f *field) appendRecords(to []byte) []byte {
+	if f.id.kind() == records {
+		return append(to, f.data...)
+	}
+	to = protowire.AppendTag(to, f.id.number(), f.id.kind())
+	switch f.id.kind() {
+	case protowire.VarintType:
+		return protowire.AppendVarint(to, f.n)
+	case protowire.Fixed64Type:
+		return protowire.AppendFixed64(to, f.n)
+	case protowire.Fixed32Type:
+		return protowire.AppendFixed32(to, uint32(f.n))
+	}
+	return protowire.AppendBytes(to, f.data)
 }
 
-func closeMessage(to []byte, start int) []byte {
-	n := len(to) - start
-	to[start-4], to[start-3], to[start-2], to[start-1] = byte(n)|0x80, byte(n>>7)|0x80, byte(n>>14)|0x80, byte(n>>21)
-	return to
+// search returns where a field is, or belongs. The lists are short.
+func search(fields []field, id fieldID) (i int, found bool) {
+	for i < len(fields) && fields[i].id < id {
+		i++
+	}
+	return i, i < len(fields) && fields[i].id == id
 }
 
 // valueOf returns the number in a field that is present.
 func valueOf(fields []field, id fieldID) (n uint64, present bool) {
-	if i, found := slices.BinarySearchFunc(fields, id, byFieldID); found && fields[i].present {
+	if i, found := search(fields, id); found && fields[i].present {
 		return fields[i].n, true
 	}
 	return 0, false
@@ -212,7 +304,7 @@ func predict(fields []field, id fieldID, others []field, other fieldID) []field 
 	if !present {
 		return fields
 	}
-	i, found := slices.BinarySearchFunc(fields, id, byFieldID)
+	i, found := search(fields, id)
 	if !found {
 		fields = slices.Insert(fields, i, field{})
 	}

@@ -15,11 +15,12 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -33,45 +34,36 @@ var (
 	requestLayout, readLayout, replyLayout, partLayout *layout
 	// Each of the first three is expected to have the value of one of the others.
 	knownSeqField, pinField, baseField, seqField, oldestPinField, digestField fieldID
+
+	progressField, claimsField fieldID
 )
 
 func init() {
 	file_session_proto_init() // the layouts need its descriptors
-	requestLayout = newLayout(&Request{}, "reads").withItems("reads.reads")
-	readLayout = newLayout(&Read{}, "selection", "ask", "ask.report", "ask.recap").withBulkFrom("ask")
-	replyLayout = newLayout(&Reply{}, "snapshot", "standing", "standing.coverage", "standing.tip").withItems("parts")
-	partLayout = newLayout(&Part{}, "snapshot", "tell", "tell.report").withBulkFrom("tell")
+	requestLayout = newLayout(&Request{}, "reads.reads", "", "reads")
+	readLayout = newLayout(&Read{}, "", "ask", "selection", "ask", "ask.report", "ask.recap")
+	replyLayout = newLayout(&Reply{}, "parts", "", "snapshot", "standing", "standing.coverage", "standing.tip")
+	partLayout = newLayout(&Part{}, "", "tell", "snapshot", "tell", "tell.report")
 
-	const varint, fixed64 = protowire.VarintType, protowire.Fixed64Type
-	knownSeqField, seqField = requestLayout.id("known_seq", varint), replyLayout.id("snapshot.seq", varint)
-	pinField, oldestPinField = readLayout.id("pin", varint), requestLayout.id("reads.oldest_pin", varint)
-	baseField, digestField = readLayout.id("ask.report.base", fixed64), partLayout.id("tell.report.digest", fixed64)
+	knownSeqField, seqField = requestLayout.ids["known_seq"], replyLayout.ids["snapshot.seq"]
+	pinField, oldestPinField = readLayout.ids["pin"], requestLayout.ids["reads.oldest_pin"]
+	baseField, digestField = readLayout.ids["ask.report.base"], partLayout.ids["tell.report.digest"]
+	progressField, claimsField = replyLayout.ids["standing.progress"], replyLayout.ids["standing.tip.claims"]
 }
 
 // A scratch has the buffers for coding one message.
 type scratch struct {
-	plain, coded, kept              []byte
-	head, known, told, message, now []field
-	items                           [][]byte
+	decoder
+	coded, kept                []byte
+	head, known, told, message []field
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func (s *scratch) release() {
-	if cap(s.plain) <= 64<<10 {
+	if cap(s.coded)+cap(s.plain) <= 64<<10 {
 		scratches.Put(s)
 	}
-}
-
-// marshal puts a message's head in s.message, and its reads or parts in s.items.
-func (s *scratch) marshal(l *layout, m proto.Message) (err error) {
-	// Only maps in order can be patched.
-	s.plain, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend(s.plain[:0], m)
-	if err != nil {
-		return err
-	}
-	s.items = s.items[:0]
-	return s.flatten(l, s.plain)
 }
 
 // expectHead returns the fields that a request is expected to have, and the template of its reply.
@@ -98,12 +90,18 @@ type piece struct {
 	expected, next template
 }
 
-// keep adds some fields to the piece's next template.
+// keep adds some fields to the piece's next template. It leaves room for a reply like the last.
 func (s *scratch) keep(p *piece, l *layout, fields []field) {
-	if p.into != 0 {
-		s.kept = l.appendKept(append(s.kept[:0], p.next...), fields)
-		p.next = bytes.Clone(s.kept)
+	if p.into == 0 {
+		return
 	}
+	s.kept = l.appendKept(s.kept[:0], fields)
+	if size := len(p.next) + len(s.kept) + templateSlack; p.next == nil {
+		p.next = slices.Grow(p.next, size+len(p.expected))
+	} else if size > cap(p.next) {
+		p.next = append(make(template, 0, size), p.next...)
+	}
+	p.next = append(p.next, s.kept...)
 }
 
 // pieceOfPart returns the piece of a reply's i-th part, which is empty if there was no such read.
@@ -136,9 +134,9 @@ type Answering struct {
 // ErrGivenUp is the error of a request that comes after its template has been replaced.
 var ErrGivenUp = errors.New("the coordinator has given it up")
 
-// Hear decodes a request.
+// Hear decodes a request into an empty message. That shares bytes with the templates, so they must not be changed.
 func (c *Callee) Hear(body []byte, request *Request) (*Answering, error) {
-	s, r := scratches.Get().(*scratch), &reader{rest: body}
+	s, r := scratches.Get().(*scratch), &reader{rest: bytes.Clone(body)}
 	defer s.release()
 	a, givenUp := &Answering{callee: c, serial: r.uvarint()}, false
 	next := func() (p piece, t template) {
@@ -159,16 +157,16 @@ func (c *Callee) Hear(body []byte, request *Request) (*Answering, error) {
 	s.head = r.delta(s.head)
 	s.keep(&p, requestLayout, s.head)
 	n, _ := valueOf(s.head, requestLayout.items)
-	if n <= mostItems {
-		a.pieces = append(make([]piece, 0, 1+n), p)
-		s.plain = requestLayout.build(s.plain[:0], 0, s.head, func(to []byte, _ int) []byte {
-			p, t := next()
-			s.known, p.expected = s.expectRead(t, s.head)
-			s.known = r.delta(s.known)
-			s.keep(&p, readLayout, s.known)
-			a.pieces = append(a.pieces, p)
-			return readLayout.build(to, 0, s.known, nil)
-		})
+	s.begin(true)
+	err := requestLayout.fill(request, s.head, s.merge)
+	a.pieces = append(make([]piece, 0, 1+min(n, mostItems)), p)
+	for reads := request.GetReads(); reads != nil && n <= mostItems && len(a.pieces) <= int(n); {
+		p, t := next()
+		s.known, p.expected = s.expectRead(t, s.head)
+		s.known = r.delta(s.known)
+		s.keep(&p, readLayout, s.known)
+		read := &Read{}
+		a.pieces, reads.Reads, err = append(a.pieces, p), append(reads.Reads, read), cmp.Or(err, readLayout.fill(read, s.known, s.merge))
 	}
 	switch {
 	case givenUp:
@@ -176,30 +174,29 @@ func (c *Callee) Hear(body []byte, request *Request) (*Answering, error) {
 	case n > mostItems || r.failed || len(r.rest) > 0:
 		return nil, errMalformed
 	}
-	return a, proto.Unmarshal(s.plain, request)
+	return a, err
 }
 
-// Write encodes the reply, or its next page. The first fills the request's slots.
+// Write encodes the reply, or its next page. The first fills the request's slots. After an error it must not be called again.
 func (a *Answering) Write(reply *Reply) ([]byte, error) {
 	s := scratches.Get().(*scratch)
 	defer s.release()
-	if err := s.marshal(replyLayout, reply); err != nil {
-		return nil, err
-	}
 	s.coded = s.coded[:0]
-	write := func(p *piece, l *layout) {
+	write := func(p *piece, l *layout, m proto.Message) (err error) {
+		s.message, err = l.flatten(s.message[:0], m)
 		s.known, _ = p.expected.fields(s.known[:0])
-		s.coded, s.now = appendDelta(s.coded, s.known, s.message, s.now[:0])
+		s.coded, s.known = appendDelta(s.coded, s.known, s.message)
 		if !a.paged {
-			s.keep(p, l, s.now)
+			s.keep(p, l, s.known)
 		}
+		return err
 	}
-	write(&a.pieces[0], replyLayout)
-	for i, part := range s.items {
-		if err := s.flatten(partLayout, part); err != nil {
-			return nil, err
-		}
-		write(pieceOfPart(a.pieces, i), partLayout)
+	err := write(&a.pieces[0], replyLayout, reply)
+	for i, part := range reply.Parts {
+		err = cmp.Or(err, write(pieceOfPart(a.pieces, i), partLayout, part))
+	}
+	if err != nil {
+		return nil, err
 	}
 	if !a.paged {
 		a.paged = true
@@ -236,35 +233,37 @@ type Exchange struct {
 func (c *Caller) Ask(request *Request) ([]byte, *Exchange, error) {
 	s := scratches.Get().(*scratch)
 	defer s.release()
-	if err := s.marshal(requestLayout, request); err != nil {
+	var err error
+	if s.message, err = requestLayout.flatten(s.message[:0], request); err != nil {
 		return nil, nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.serial++
-	x := &Exchange{caller: c, serial: c.serial, pieces: make([]piece, 1+len(s.items))}
+	reads := request.GetReads().GetReads()
+	x := &Exchange{caller: c, serial: c.serial, pieces: make([]piece, 1+len(reads))}
 	p := &x.pieces[0]
 	t := c.chooseForHead(p, request)
 	s.head, p.expected = s.expectHead(t)
 	s.coded = append(binary.AppendUvarint(s.coded[:0], x.serial), p.from, p.into)
-	s.coded, s.now = appendDelta(s.coded, s.head, s.message, s.now[:0])
-	s.keep(p, requestLayout, s.now)
-	s.head, s.now = s.now, s.head
-	for i, read := range s.items {
+	s.coded, s.head = appendDelta(s.coded, s.head, s.message)
+	s.keep(p, requestLayout, s.head)
+	for i, read := range reads {
 		p := &x.pieces[1+i]
-		t := c.chooseForRead(p, request.GetReads().Reads[i])
+		t := c.chooseForRead(p, read)
 		s.known, p.expected = s.expectRead(t, s.head)
-		if err := s.flatten(readLayout, read); err != nil {
+		if s.message, err = readLayout.flatten(s.message[:0], read); err != nil {
 			x.release(false)
 			return nil, nil, err
 		}
-		s.coded, s.now = appendDelta(append(s.coded, p.from, p.into), s.known, s.message, s.now[:0])
-		s.keep(p, readLayout, s.now)
+		s.coded, s.known = appendDelta(append(s.coded, p.from, p.into), s.known, s.message)
+		s.keep(p, readLayout, s.known)
 	}
 	return bytes.Clone(s.coded), x, nil
 }
 
-// Read decodes the reply, or its next page, within the limits of Decode.
+// Read decodes the reply, or its next page, into an empty message, within the limits of Decode.
+// That shares bytes with the page and the templates, so they must not be changed.
 func (x *Exchange) Read(page []byte, reply *Reply) error {
 	s, r := scratches.Get().(*scratch), &reader{rest: page}
 	defer s.release()
@@ -277,16 +276,21 @@ func (x *Exchange) Read(page []byte, reply *Reply) error {
 		return fields
 	}
 	s.head = read(&x.pieces[0], replyLayout, s.head)
-	if n, _ := valueOf(s.head, replyLayout.items); n > mostItems {
+	n, _ := valueOf(s.head, replyLayout.items)
+	if n > mostItems {
 		return ErrTooMany
 	}
-	s.plain = replyLayout.build(s.plain[:0], 0, s.head, func(to []byte, i int) []byte {
+	s.begin(false)
+	err := replyLayout.fill(reply, s.head, s.merge)
+	parts := make([]Part, n)
+	reply.Parts = slices.Grow(reply.Parts, len(parts))
+	for i := range parts {
 		s.known = read(pieceOfPart(x.pieces, i), partLayout, s.known)
-		return partLayout.build(to, 0, s.known, nil)
-	})
+		reply.Parts, err = append(reply.Parts, &parts[i]), cmp.Or(err, partLayout.fill(&parts[i], s.known, s.merge))
+	}
 	if r.failed || len(r.rest) > 0 {
 		return errMalformed
 	}
 	x.read = true
-	return Decode(s.plain, reply)
+	return err
 }
