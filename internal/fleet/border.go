@@ -142,7 +142,7 @@ func checkStanding(s *wire.Standing, before basis) *Absence {
 	if item.ProducersBytes(owed) > wire.MaxOwedBytes {
 		return violation(client.ViolationStanding, "it names the debts of %d producers at once", len(owed))
 	}
-	if all := before.progress.Join(s.GetProgress()); all.Bytes() > roster.MaxProgressBytes {
+	if all := before.progress.Join(s.GetProgress()); len(s.GetProgress()) > 0 && all.Bytes() > roster.MaxProgressBytes {
 		return violation(client.ViolationStanding, "its %d producers take over %d KiB to remember", len(all), roster.MaxProgressBytes>>10)
 	}
 	return nil

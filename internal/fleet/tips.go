@@ -40,9 +40,18 @@ func (b basis) completeTip(reply *wire.Reply, progress roster.Progress) lineage.
 	if len(t.Losses) == 0 {
 		t.Losses = b.tip.Losses
 	}
-	if moved := t.Claims; len(b.tip.Claims) > 0 {
-		t.Claims = maps.Clone(b.tip.Claims)
-		maps.Copy(t.Claims, moved)
+	// Claims move only with the progress, so the same batches have the same claims.
+	if len(t.Claims)+len(reply.Standing.GetProgress()) == 0 && t.Seq == b.tip.Seq {
+		t.Claims = b.tip.Claims
+		return t
+	}
+	for producer, c := range b.tip.Claims {
+		if t.Claims == nil {
+			t.Claims = map[string]lineage.Claim{}
+		}
+		if _, moved := t.Claims[producer]; !moved {
+			t.Claims[producer] = c
+		}
 	}
 	// The border has bounded the progress, and so the claims that go with it.
 	maps.DeleteFunc(t.Claims, func(producer string, c lineage.Claim) bool { return c.Batch == 0 || c.Batch != progress[producer] })

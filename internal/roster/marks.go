@@ -173,7 +173,9 @@ func (m *marks) raise(branch, serial string, mark Mark, revoked func(serial stri
 			m.touch(s)
 			held.raised = s.changed
 		}
-		held.set(mark)
+		if adds || mark.Seen != old.Seen || mark.Unused+old.Unused > 0 {
+			held.set(mark)
+		}
 	})
 	return adds, refused
 }

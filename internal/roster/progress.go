@@ -3,6 +3,7 @@ package roster
 import (
 	"maps"
 	"math"
+	"reflect"
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
@@ -33,7 +34,10 @@ func (p Progress) Bytes() int { return item.ProducersBytes(p) }
 
 // Covers reports whether p holds every batch that other does, but for anonymous ones that it has forgotten.
 func (p Progress) Covers(other Progress) bool {
-	// Every reply comes here several times, and few have an anonymous producer that is behind.
+	// Every reply comes here several times, mostly with one map on both sides. Few have an anonymous producer that is behind.
+	if reflect.ValueOf(p).UnsafePointer() == reflect.ValueOf(other).UnsafePointer() {
+		return true
+	}
 	var newest uint32
 	found := false
 	for producer, batch := range other {
