@@ -134,7 +134,7 @@ type Answering struct {
 // ErrGivenUp is the error of a request that comes after its template has been replaced.
 var ErrGivenUp = errors.New("the coordinator has given it up")
 
-// Hear decodes a request into an empty message. That shares bytes with the templates, so they must not be changed.
+// Hear decodes a request. That shares bytes with the templates, so they must not be changed.
 func (c *Callee) Hear(body []byte, request *Request) (*Answering, error) {
 	s, r := scratches.Get().(*scratch), &reader{rest: bytes.Clone(body)}
 	defer s.release()
@@ -158,6 +158,7 @@ func (c *Callee) Hear(body []byte, request *Request) (*Answering, error) {
 	s.keep(&p, requestLayout, s.head)
 	n, _ := valueOf(s.head, requestLayout.items)
 	s.begin(true)
+	request.Reset()
 	err := requestLayout.fill(request, s.head, s.merge)
 	a.pieces = append(make([]piece, 0, 1+min(n, mostItems)), p)
 	for reads := request.GetReads(); reads != nil && n <= mostItems && len(a.pieces) <= int(n); {
@@ -262,8 +263,8 @@ func (c *Caller) Ask(request *Request) ([]byte, *Exchange, error) {
 	return bytes.Clone(s.coded), x, nil
 }
 
-// Read decodes the reply, or its next page, into an empty message, within the limits of Decode.
-// That shares bytes with the page and the templates, so they must not be changed.
+// Read decodes the reply, or its next page, within the limits of Decode.
+// The reply shares bytes with the page and the templates, so they must not be changed.
 func (x *Exchange) Read(page []byte, reply *Reply) error {
 	s, r := scratches.Get().(*scratch), &reader{rest: page}
 	defer s.release()
@@ -281,6 +282,7 @@ func (x *Exchange) Read(page []byte, reply *Reply) error {
 		return ErrTooMany
 	}
 	s.begin(false)
+	reply.Reset()
 	err := replyLayout.fill(reply, s.head, s.merge)
 	parts := make([]Part, n)
 	reply.Parts = slices.Grow(reply.Parts, len(parts))
