@@ -82,6 +82,13 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 		}
 		x.Question = client.Question{By: q.By, K: q.K, Prefix: prefix, Where: q.Where, Wait: q.Wait}
 	}
+	// A full branch is listed if it lacks names in either window, which the judge tells only of one.
+	if x.Key == "" && !x.Sums && q.Plan != "tput" && (q.Last != 0 || !q.Since.IsZero()) && !r.Forgetful && !r.Full && rng.IntN(3) == 0 {
+		q.Compare, q.Widen = oneOf(rng, r.calendar.step(), r.calendar.Hour, 3*r.calendar.Hour, 24*r.calendar.Hour), true
+		if rng.IntN(2) == 0 {
+			q.ByRise, q.K, q.Sources = true, min(q.K, 1000), nil
+		}
+	}
 	// A coordinator whose clock is wrong may fairly refuse a window, and a refusal is not failed over.
 	if len(r.fleet.Coordinators) > 1 && !x.windowed() && rng.IntN(4) == 0 {
 		x.Coordinator = anyCoordinator
@@ -135,7 +142,7 @@ func (r *run) view(rng *rand.Rand) client.Question {
 	return q
 }
 
-// narrow gives one question in six a filter, one in six a depth, and one in twelve both.
+// narrow gives one question in six a filter, one in six a depth, and one in twelve both. One in eight is by path.
 func narrow(rng *rand.Rand, q *client.Question) {
 	texts := func(from ...string) (some []string) {
 		for range oneOf(rng, 0, 0, 1, 1, 2, 3) {
@@ -147,6 +154,10 @@ func narrow(rng *rand.Rand, q *client.Question) {
 	if 2 <= kind && kind < 5 {
 		q.Prefix = oneOf(rng, q.Prefix, q.Prefix, "", "/own", "/tree/", "/tree/a", "/tree/a/")
 		q.Depth = oneOf(rng, 1, 1, 2, 2, 3, 4, 16)
+	}
+	q.ByPath = rng.IntN(8) == 0
+	if q.ByPath {
+		q.Prefix = oneOf(rng, q.Prefix, "", "/tree/", "/tree/", "/tree/a", "/tree/1.mp4?")
 	}
 	if kind < 3 {
 		// Filters look at the whole key, so some texts start within the prefix.
