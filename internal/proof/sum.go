@@ -66,8 +66,13 @@ func (n named) match(from *Names) *Match {
 func (n named) add(bounds *Bounds) {
 	match, walk := n.match(bounds.Names), bounds.Walk()
 	match.AddValues(n.exact, bounds.Values)
-	for _, i := range match.Added {
-		n.unknown[i] += bounds.Threshold + walk.Excess(n.names.ids[i].Fingerprint(bounds.Bits))
+	if bounds.Threshold == 0 && bounds.Ceilings.Len() == 0 {
+		return
+	}
+	for _, r := range match.added {
+		for i := r.to; i < r.to+r.n; i++ {
+			n.unknown[i] += bounds.Threshold + walk.Excess(n.names.ids[i].Fingerprint(bounds.Bits))
+		}
 	}
 }
 
