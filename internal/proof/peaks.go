@@ -155,10 +155,20 @@ func keepHighest(peaks []Peak, below uint64) ([]Peak, uint64) {
 	if len(peaks) <= MaxPeaks {
 		return peaks, below
 	}
-	slices.SortFunc(peaks, func(a, b Peak) int {
-		return cmp.Or(cmp.Compare(b.Excess, a.Excess), cmp.Compare(a.Fingerprint, b.Fingerprint))
-	})
-	return peaks[:MaxPeaks], max(below, peaks[MaxPeaks].Excess)
+	excesses := make([]uint64, len(peaks))
+	for i, p := range peaks {
+		excesses[i] = p.Excess
+	}
+	slices.Sort(excesses)
+	highest := excesses[len(peaks)-MaxPeaks-1]
+	// Of the peaks that tie with the highest that is left out, the first are kept.
+	ties, _ := slices.BinarySearch(excesses[len(peaks)-MaxPeaks:], highest+1)
+	return slices.DeleteFunc(peaks, func(p Peak) bool {
+		if p.Excess == highest {
+			ties--
+		}
+		return p.Excess < highest || p.Excess == highest && ties < 0
+	}), max(below, highest)
 }
 
 // addFine adds up the ceilings of c in those of the buckets from first to end-1 that are large.

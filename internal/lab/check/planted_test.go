@@ -97,7 +97,7 @@ var plantedBugs = []struct {
 		{"answer/answer.go", "\t\t\tm = o.Reasons[names[b]]\n", "if m = o.Reasons[names[b]]; m.Reason == client.Unreachable {\nm.Reason = client.Behind\n}\n"},
 	}},
 	{"dates a snapshot from its answer", OneSnapshot, []Kind{kill, cutBoth}, []edit{
-		{"engine/answer.go", "time.UnixMilli(s.TakenAtMillis)", "time.Now()"},
+		{"engine/answer.go", ", s.TakenAtMillis)", ", time.Now().UnixMilli())"},
 	}},
 	{"applies its roster file at every start", Rosters, []Kind{kill, relabel}, []edit{
 		{"coordinator/rosterfile.go", "file.Asked, file.AskedAt = asked, askedAt", "file.Asked, file.AskedAt = true, askedAt"},
