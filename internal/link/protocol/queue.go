@@ -12,8 +12,7 @@ import (
 const starvedAfter, briefRun = 3 * time.Second, 4 * maxWire
 
 // A packet's headers cost as much as a small message, so a message of up to longestRider rides in another's packet if it can.
-// While messages come less than copyWait apart, its copies wait so long for one, unless the link has lately lost two packets.
-const longestRider, copyWait = 400, 150 * time.Millisecond
+const longestRider = 400
 
 // Packets that the share spaces out cannot show that the link has slowed. So a message that has over trainPackets
 // left, and has had to pause, goes on only when there is room for a train of trainPart of the allowance.
@@ -23,14 +22,12 @@ func (e *End) trainGap() time.Duration { return airtime(2*maxWire, e.pace()) + t
 
 // send queues a message.
 func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoing {
-	m := newOutgoing(h, body, e.way.loss())
+	m := newOutgoing(h, body, e.loss)
 	if paged || h.flags.priority() == Background {
 		m.parity = 0 // nobody would notice a repair
 	}
 	m.queuedAt, m.paged, m.awaited = now, paged, m.awaited || paged
-	if m.mayRide() && now-e.lastQueued < copyWait && e.path.recentLosses < 2 {
-		m.aloneAt = now + copyWait
-	}
+	m.aloneAt = e.copyAt(now, m)
 	e.lastQueued = now
 	e.enqueue(m)
 	return m
@@ -45,7 +42,7 @@ func (e *End) enqueue(m *outgoing) {
 // choose returns the message whose turn it is and now, or else when the share will allow one. It also says whether the turn is one of a starved message.
 func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved bool) {
 	e.queue = slices.DeleteFunc(e.queue, func(m *outgoing) bool {
-		if m.pending() && m.dataSent() && !e.affordsParity(now, m) {
+		if m.pending() && m.dataSent() && now >= m.aloneAt && !e.affordsParity(now, m) {
 			m.next = m.shards() + m.parity
 		}
 		return !m.pending()
@@ -173,7 +170,10 @@ func (e *End) window(pace float64) float64 {
 
 // sendPieces sends a message's next piece, and those of the small messages that may ride with it.
 func (e *End) sendPieces(now time.Duration, m *outgoing, starved bool) {
-	s, wire := sentPacket{bulk: m.shards() > 1}, m.wire()
+	s, wire := sentPacket{bulk: m.shards() > 1, pieces: e.cargo[len(e.cargo):]}, m.wire()
+	if cap(s.pieces) < 2 {
+		s.pieces = make(cargo, 0, 32)
+	}
 	e.load(now, &s, m, wire, starved)
 	for _, rider := range e.queue {
 		if m.flags.priority() == Exempt || rider == m || !rider.pending() || !rider.mayRide() {
@@ -186,19 +186,8 @@ func (e *End) sendPieces(now time.Duration, m *outgoing, starved bool) {
 			wire += more
 		}
 	}
-	e.lastPiece = now
-	e.transmit(now, s, frameOf(s.pieces))
-}
-
-func frameOf(sent []sentPiece) frame {
-	if len(sent) == 1 {
-		return sent[0].message.piece(sent[0].index)
-	}
-	all := make(bundle, len(sent))
-	for i, p := range sent {
-		all[i] = p.message.piece(p.index)
-	}
-	return all
+	e.lastPiece, e.cargo = now, s.pieces
+	e.transmit(now, s, &e.cargo)
 }
 
 // load adds a message's next piece to a packet, in which it takes so many wire bytes.
