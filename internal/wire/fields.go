@@ -220,8 +220,8 @@ func (p *place) marshal(holder reflect.Value) (field, error) {
 	return field{id: newFieldID(p.id.in(), p.id.number(), records), present: len(data) > 0, data: data}, err
 }
 
-// fill gives an empty message its fields, but for the items. It shares their bytes. Merge decodes those that go through protobuf.
-func (l *layout) fill(m proto.Message, fields []field, merge func(proto.Message, *field) error) error {
+// fill gives an empty message its fields, but for the items. It shares their bytes.
+func (l *layout) fill(m proto.Message, fields []field, d *decoder) error {
 	holders := [8]reflect.Value{reflect.ValueOf(m).Elem()}
 	in, places := 0, l.places[0]
 	for i := range fields {
@@ -238,11 +238,12 @@ func (l *layout) fill(m proto.Message, fields []field, merge func(proto.Message,
 		}
 		p := &places[0]
 		if p.id != f.id || p.form == asRecords {
-			if err := merge(messageOf(holder), f); err != nil {
+			if err := d.merge(messageOf(holder), f); err != nil {
 				return err
 			}
 			continue
 		}
+		d.fields++
 		switch value := holder.Field(int(p.index)); p.form {
 		case asUint:
 			value.SetUint(f.n)

@@ -159,7 +159,7 @@ func (c *Callee) Hear(body []byte, request *Request) (*Answering, error) {
 	n, _ := valueOf(s.head, requestLayout.items)
 	s.begin(true)
 	request.Reset()
-	err := requestLayout.fill(request, s.head, s.merge)
+	err := requestLayout.fill(request, s.head, &s.decoder)
 	a.pieces = append(make([]piece, 0, 1+min(n, mostItems)), p)
 	for reads := request.GetReads(); reads != nil && n <= mostItems && len(a.pieces) <= int(n); {
 		p, t := next()
@@ -167,7 +167,7 @@ func (c *Callee) Hear(body []byte, request *Request) (*Answering, error) {
 		s.known = r.delta(s.known)
 		s.keep(&p, readLayout, s.known)
 		read := &Read{}
-		a.pieces, reads.Reads, err = append(a.pieces, p), append(reads.Reads, read), cmp.Or(err, readLayout.fill(read, s.known, s.merge))
+		a.pieces, reads.Reads, err = append(a.pieces, p), append(reads.Reads, read), cmp.Or(err, readLayout.fill(read, s.known, &s.decoder))
 	}
 	switch {
 	case givenUp:
@@ -285,12 +285,12 @@ func (x *Exchange) Read(page []byte, reply *Reply) error {
 	}
 	s.begin(false)
 	reply.Reset()
-	err := replyLayout.fill(reply, s.head, s.merge)
+	err := replyLayout.fill(reply, s.head, &s.decoder)
 	parts := make([]Part, n)
 	reply.Parts = slices.Grow(reply.Parts, len(parts))
 	for i := range parts {
 		s.known = read(pieceOfPart(x.pieces, i), partLayout, s.known)
-		reply.Parts, err = append(reply.Parts, &parts[i]), cmp.Or(err, partLayout.fill(&parts[i], s.known, s.merge))
+		reply.Parts, err = append(reply.Parts, &parts[i]), cmp.Or(err, partLayout.fill(&parts[i], s.known, &s.decoder))
 	}
 	if r.failed || len(r.rest) > 0 {
 		return errMalformed
