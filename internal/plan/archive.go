@@ -28,8 +28,8 @@ type archivedView struct {
 }
 
 type archivedThreshold struct {
-	Level    item.Level
-	Ceilings uint32
+	Level, Cap item.Level
+	Ceilings   uint32
 }
 
 // WriteView writes a view's guess, which may be nil, and its reports, which are by the branch's number.
@@ -40,7 +40,7 @@ func WriteView(w io.Writer, g *Guess, reports []*report.Report) error {
 		a.Since = g.since
 		for number, t := range g.branches {
 			if t.set {
-				a.Thresholds[number] = archivedThreshold{t.level, t.ceilings}
+				a.Thresholds[number] = archivedThreshold{t.level, t.cap, t.ceilings}
 			}
 		}
 	}
@@ -62,7 +62,7 @@ func ReadView(r io.Reader, numbers []int) (g *Guess, reports map[int]*report.Rep
 		if g == nil || number >= len(numbers) {
 			return nil, nil, errArchive
 		}
-		g.setThreshold(numbers[number], threshold{t.Ceilings, t.Level, true})
+		g.setThreshold(numbers[number], threshold{t.Ceilings, t.Level, t.Cap, true})
 	}
 	// Every branch would refuse so many names, and so the guess would never be replaced.
 	if len(a.Names) > report.MaxNames {

@@ -154,7 +154,7 @@ func (q *Query) assuredTau() uint64 {
 		}
 		cover := q.sum.Cover(b)
 		for i, excess := range excessUnder(cover, peaks) {
-			if excess > 0 {
+			if !cover.Vague(excess) {
 				least[i] = max(least[i], leastUnder(cover.Threshold, cover.Threshold+excess))
 			}
 		}

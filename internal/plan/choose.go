@@ -64,9 +64,8 @@ func (q *Query) nameBytes(names int) float64 {
 // A choice is names and thresholds for a round of reports.
 type choice struct {
 	split
-	// names has the best candidate first, and tau is what the k-th largest total is likely to be.
+	// names has the best candidate first.
 	names []item.ID
-	tau   float64
 	// lent counts the names that the branches have already, in the lender's reports.
 	lent int
 }
@@ -84,7 +83,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 	// Thresholds are safer for a τ that is too low, but names are better chosen for the likeliest.
 	low := kthOf(candidates, q.depth, func(c candidate) float64 { return c.low })
 	likeliest := likeliestTau(candidates, q.depth)
-	ch := choice{split: q.split(curves, low, limit), tau: low}
+	ch := choice{split: q.split(curves, low, limit)}
 	width, tied := q.nameBytes(2*q.depth), 0
 	var savingARound []item.ID
 	for i, c := range candidates {

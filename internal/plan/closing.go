@@ -194,7 +194,9 @@ func (q *Query) notePromises(peaks []proof.Peak) {
 		cover := q.sum.Cover(b)
 		q.members[b].promised = map[item.Fingerprint]item.Level{}
 		for i, excess := range excessUnder(cover, peaks) {
-			q.members[b].promised[peaks[i].Fingerprint] = item.LevelOf(cover.Threshold + excess)
+			if !cover.Vague(excess) {
+				q.members[b].promised[peaks[i].Fingerprint] = item.LevelOf(cover.Threshold + excess)
+			}
 		}
 	}
 }
@@ -209,8 +211,11 @@ func (q *Query) openedEntries(peaks []proof.Peak) []float64 {
 	slices.SortFunc(sample, byFingerprint)
 	present, entries, mean := q.present(), make([]float64, len(q.members)), 0.0
 	for _, b := range present {
-		for range excessUnder(q.sum.Cover(b), sample) {
-			entries[b] += float64(len(peaks)) / float64(len(sample))
+		cover := q.sum.Cover(b)
+		for _, excess := range excessUnder(cover, sample) {
+			if !cover.Vague(excess) {
+				entries[b] += float64(len(peaks)) / float64(len(sample))
+			}
 		}
 		mean += entries[b] / float64(len(present))
 	}

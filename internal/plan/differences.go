@@ -88,7 +88,7 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	growth := max(1.125, math.Pow((threshold+1)/threshold, 2))
 	most := max(growth*min(held, 4*float64(planned.ceilings)), 2*wanted) + r.ceilingsIn(r.spare[b]) + chanceCeilings
 	if r.byCount && planned.level > 0 {
-		planned.level, wanted = 0, float64(planned.ceilings)+chanceCeilings
+		planned.level, planned.cap, wanted = 0, 0, float64(planned.ceilings)+chanceCeilings
 		most = wanted
 	}
 	values := float64(r.names.Len())
@@ -100,8 +100,8 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	if r.Guess.items > 0 {
 		wanted = min(wanted, r.Guess.items/float64(len(r.members)))
 	}
-	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), up+ceilingBytes(max(0, wanted-held), r.bits()))
-	ask := &wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider}
+	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), up+r.celledBytes(max(0, wanted-held), planned.level, planned.cap))
+	ask := &wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider, CellCap: uint32(planned.cap)}
 	read.AskForReport(ask, base, renaming)
 	return read
 }

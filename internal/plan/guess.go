@@ -55,11 +55,11 @@ type Guess struct {
 	newcomers uint64
 }
 
-// A threshold is a branch's level, and about how many ceilings that gives it.
+// A threshold is a branch's level and the cap of its cells, and about how many ceilings that gives it.
 type threshold struct {
-	ceilings uint32
-	level    item.Level
-	set      bool
+	ceilings   uint32
+	level, cap item.Level
+	set        bool
 }
 
 // newGuess returns a guess with some names and the keys that the query has for them, but no thresholds yet.
@@ -115,7 +115,7 @@ func (g *Guess) setThresholds(members []member, s split) {
 	g.branches, g.alpha = slices.Clone(g.branches), float64(s.thresholdSum)/float64(g.Tau)
 	for b, c := range s.curves {
 		if c != nil {
-			g.setThreshold(members[b].Number, threshold{uint32(s.count(b)), s.levels[b], true})
+			g.setThreshold(members[b].Number, threshold{uint32(s.count(b)), s.levels[b], s.caps[b], true})
 		}
 	}
 }

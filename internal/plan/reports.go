@@ -217,7 +217,9 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		}
 		renaming := renamer.Whole(forms(items))
 		read := newRead(&wire.Ask{}, float64(renaming.Bytes()), float64(q.names.Len()*valueBytes)+expected)
-		read.AskForReport(&wire.ReportAsk{View: q.View, Sure: true, Threshold: uint32(level), MostCeilings: uint32(min(most, report.MaxCeilings))}, base, renaming)
+		ask := &wire.ReportAsk{View: q.View, Sure: true, Threshold: uint32(level), MostCeilings: uint32(min(most, report.MaxCeilings))}
+		ask.CellCap = uint32(c.caps[b])
+		read.AskForReport(ask, base, renaming)
 		return read
 	})
 }

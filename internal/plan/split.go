@@ -67,6 +67,10 @@ func (c *curve) leaving(ceilings float64) item.Level {
 type split struct {
 	curves []*curve
 	levels []item.Level
+	// caps has the highest level at which each branch may give a ceiling for a whole cell.
+	caps []item.Level
+	// tau is what the thresholds are meant for.
+	tau float64
 	// thresholdSum is the sum of the thresholds, and ceilings what they leave at all branches together.
 	thresholdSum uint64
 	ceilings     float64
@@ -100,7 +104,8 @@ func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 			short = seconds
 		}
 	}
-	best.impossible = !possible || best.ceilings > fleetCeilings
+	best.tau, best.impossible = tau, !possible || best.ceilings > fleetCeilings
+	q.setCaps(&best)
 	return best
 }
 
@@ -129,5 +134,40 @@ func (q *Query) newCeilingBytes(s split, b int) float64 {
 	if r := q.members[b].fresh(); r != nil {
 		held = float64(r.Ceilings.Len())
 	}
-	return ceilingBytes(max(s.count(b)-held, held/16), q.bits())
+	return q.celledBytes(max(s.count(b)-held, held/16), s.levels[b], s.caps[b])
+}
+
+// A cell's ceiling takes a third of the bytes of a fingerprint's. But an item that many hold is in the same cell at
+// all of them, and must not make that whole cell survive. So the caps together add less to the thresholds than is near the cut.
+const (
+	capFraction = nearFraction - 0.05
+	// Ceilings that take less than cellSeconds stay whole.
+	cellSeconds = 0.01
+	// Few ceilings are over mostCellLevels above their threshold.
+	mostCellLevels = 10
+)
+
+// setCaps shares capFraction of the slack among the branches. The slower a link, the more levels it gets.
+func (q *Query) setCaps(s *split) {
+	parts, sum := make([]float64, len(s.curves)), 0.0
+	for b := range parts {
+		if up := max(q.members[b].Link.Up, 1); s.count(b) > q.ceilingsIn(cellSeconds*up) {
+			parts[b] = float64(s.levels[b].Ceiling()+1) / up
+			sum += parts[b]
+		}
+	}
+	s.caps = make([]item.Level, len(parts))
+	room := capFraction * max(0, s.tau-float64(s.thresholdSum))
+	for b, part := range parts {
+		if part > 0 {
+			beyond := item.LevelOf(uint64(min(float64(s.levels[b].Ceiling())+room*part/sum+1, item.MaxValue)))
+			s.caps[b] = min(beyond-1, s.levels[b]+mostCellLevels)
+		}
+	}
+}
+
+// celledBytes estimates n ceilings, if those up to some level are for cells. Every three levels about halve the rest.
+func (q *Query) celledBytes(n float64, threshold, highest item.Level) float64 {
+	whole := n * math.Exp2(-float64(max(highest, threshold)-threshold)/3)
+	return min(ceilingBytes(n, q.bits()), ceilingBytes(whole, q.bits())+(n-whole)*report.CellCeilingBytes)
 }

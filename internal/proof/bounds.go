@@ -128,11 +128,12 @@ func Merge(a, b []Ceiling) []Ceiling {
 }
 
 // A Cover bounds items by fingerprint: an item is at most its fingerprint's
-// ceiling, or the threshold if there is none.
+// ceiling or its cell's, whichever is higher, or the threshold if there is neither.
 type Cover struct {
 	Threshold uint64
 	// Every ceiling is above the threshold.
 	Ceilings Ceilings
+	Cells    Cells
 }
 
 // Excess returns by how much the bound for fp is above the threshold.
@@ -186,7 +187,7 @@ func (b *Bounds) Beyond(match *Match) Cover {
 	if len(more) == 0 {
 		return b.Cover
 	}
-	return Cover{b.Threshold, PackCeilings(Merge(b.Ceilings.Unpack(), more))}
+	return Cover{b.Threshold, PackCeilings(Merge(b.Ceilings.Unpack(), more)), b.Cells}
 }
 
 // dropped returns a ceiling for each of the dropped names that is above the threshold, in order of fingerprint.

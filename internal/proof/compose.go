@@ -153,12 +153,21 @@ func (b *Bounds) looseness(since, end uint64) uint64 {
 func addPieces(pieces []*Bounds, s item.Selection) *Bounds {
 	whole := &Bounds{Names: NoNames}
 	var parts []excessPart
+	// The whole has the cells of the first piece that has any. A later one's count as a threshold.
+	var celled Cover
 	for _, p := range pieces {
 		match := NewMatch(p.Names, NoNames)
-		singles := Cover{p.Threshold, p.singlesBeyond(match)}
-		walk := singles.Walk()
-		for _, c := range p.Beyond(match).Ceilings.Unpack() {
-			parts = append(parts, excessPart{c.Fingerprint(), walk.Excess(c.Fingerprint()) > 0, c.Level().Ceiling() - p.Threshold})
+		if p.Cells.Shift > 0 && celled.Cells.Shift > 0 {
+			p = p.withoutCells()
+		}
+		cover, singles := p.Beyond(match), Cover{Threshold: p.Threshold, Ceilings: p.singlesBeyond(match)}
+		if cover.Cells.Shift > 0 {
+			celled = cover
+		}
+		walk, cells := singles.Walk(), cover.Walk()
+		for _, c := range cover.Ceilings.Unpack() {
+			fp := c.Fingerprint()
+			parts = append(parts, excessPart{fp, walk.Excess(c.Fingerprint()) > 0, cells.Excess(fp) - cells.spill(fp)})
 		}
 		whole.Threshold, whole.Sharers = saturate(whole.Threshold, p.Threshold), whole.Sharers+max(p.Sharers, min(singles.Ceilings.Len(), 1))
 		// A piece that has no residual keeps its threshold when the others' are weighed.
@@ -172,7 +181,7 @@ func addPieces(pieces []*Bounds, s item.Selection) *Bounds {
 	if whole.Residual == math.MaxUint64 {
 		whole.Residual = 0
 	}
-	if !whole.setCeilings(parts) {
+	if !whole.setCeilings(parts, celled) {
 		if s.Depth != 0 {
 			return nil
 		}
@@ -199,12 +208,18 @@ type excessPart struct {
 	excess      uint64
 }
 
-// setCeilings gives each fingerprint the sum of its parts above the threshold. It reports whether all are on the scale.
-func (b *Bounds) setCeilings(parts []excessPart) bool {
+// setCeilings gives each fingerprint the sum of its parts above the threshold, and of what one piece's cells spill onto it. It reports whether all are on the scale.
+func (b *Bounds) setCeilings(parts []excessPart, celled Cover) bool {
+	cells := celled.Walk()
+	if celled.Cells.Shift > 0 {
+		most := saturate(b.Threshold, celled.spillOf(NewCeiling(0, celled.Cells.Cap)))
+		b.Cells = Cells{celled.Cells.Shift, item.LevelOf(min(most, item.MaxValue))}
+	}
 	slices.SortFunc(parts, func(a, b excessPart) int { return cmp.Compare(a.fingerprint, b.fingerprint) })
 	var all, singles []Ceiling
 	for i := 0; i < len(parts); {
-		fp, most, single := parts[i].fingerprint, b.Threshold, true
+		spill := cells.spill(parts[i].fingerprint)
+		fp, most, single := parts[i].fingerprint, saturate(b.Threshold, spill), spill == 0
 		for ; i < len(parts) && parts[i].fingerprint == fp; i++ {
 			most, single = saturate(most, parts[i].excess), single && parts[i].single
 		}

@@ -144,6 +144,9 @@ func (p *past) report(items map[string]uint64) *proof.Bounds {
 		}
 	}
 	b.Values, b.Ceilings, b.Singles = values(list...), packed(ceilings...), packed(singles...)
+	if b.Bits < 17 && p.IntN(3) == 0 {
+		gather(p.Rand, b)
+	}
 	return b
 }
 

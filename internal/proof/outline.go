@@ -174,7 +174,7 @@ func (o *Outline) Under(prefix string) Bounds {
 	if residual == math.MaxUint64 {
 		residual = 0
 	}
-	return Bounds{Names: NoNames, Cover: Cover{threshold.Ceiling(), PackCeilings(Merge(nil, all))}, Singles: alone(all), Residual: residual, Bits: o.Bits}
+	return Bounds{Names: NoNames, Cover: Cover{Threshold: threshold.Ceiling(), Ceilings: PackCeilings(Merge(nil, all))}, Singles: alone(all), Residual: residual, Bits: o.Bits}
 }
 
 // alone returns those of some rising ceilings that share their fingerprint with no other.

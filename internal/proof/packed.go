@@ -209,6 +209,9 @@ type Walk struct {
 	// unpacked[at:n] is what is left of the block before next.
 	unpacked    [blockLen]Ceiling
 	at, n, next int
+	// spilled is the excess of the cell that ends before cellEnd.
+	spilled uint64
+	cellEnd item.Fingerprint
 }
 
 // Walk returns a walk that starts at the first fingerprint.
@@ -216,6 +219,12 @@ func (c Cover) Walk() Walk { return Walk{cover: c} }
 
 // Excess returns by how much the bound for fp is above the threshold.
 func (w *Walk) Excess(fp item.Fingerprint) uint64 {
+	spill := w.spill(fp)
+	return max(spill, w.own(fp))
+}
+
+// own returns the excess of fp's own ceiling.
+func (w *Walk) own(fp item.Fingerprint) uint64 {
 	if rest := w.from(fp); len(rest) > 0 && rest[0].Fingerprint() == fp {
 		return rest[0].Level().Ceiling() - w.cover.Threshold
 	}

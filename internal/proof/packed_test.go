@@ -54,7 +54,7 @@ func TestPackedCeilingsAgreeWithAPlainList(t *testing.T) {
 			excess[fp] = level.Ceiling() - 1
 		}
 		slices.Sort(probes)
-		cover := Cover{1, PackCeilings(plain)}
+		cover := Cover{Threshold: 1, Ceilings: PackCeilings(plain)}
 		if got := cover.Ceilings.AppendTo([]Ceiling{7}); cover.Ceilings.Len() != len(plain) || got[0] != 7 || !slices.Equal(got[1:], plain) {
 			t.Fatalf("seed %d: %x became %x", seed, plain, got)
 		}

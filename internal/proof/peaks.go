@@ -13,7 +13,7 @@ import (
 // A question has millions of ceilings, and nearly all their sums are too small to
 // matter. So they are first summed by bucket, which is a range of fingerprints. No
 // fingerprint's sum is above its bucket's, so only the buckets that reach the cut are
-// then summed by fingerprint.
+// then summed by fingerprint. No bucket is larger than a cell, so what the cells spill is the same all over a bucket.
 
 // A Peak is a fingerprint with the sum of its ceilings' excess over their thresholds.
 type Peak struct {
@@ -44,6 +44,11 @@ func findPeaks(covers []Cover, width int, cut uint64) (peaks []Peak, below uint6
 	}
 	wanted := min(total, max(1<<tableBits-1, sparseness*total/max(1, len(covers))))
 	shift := min(max(width-bits.Len(uint(wanted)), 0), tableBits)
+	for _, c := range covers {
+		if c.Cells.Shift > 0 {
+			shift = min(shift, int(c.Cells.Shift))
+		}
+	}
 	buckets := 1 << (width - shift)
 	workers := min(runtime.GOMAXPROCS(0), 16, buckets, 1+total/workerCeilings)
 	found, belows := make([][]Peak, workers), make([]uint64, workers)
@@ -75,6 +80,8 @@ type tables struct {
 	// coarse has each bucket's sum. The bucket is large if that reaches the cut, and ahead says how far it is to the next that is.
 	coarse [1 << tableBits]uint64
 	ahead  [1 << tableBits]uint16
+	// spills has what the cells spill onto each bucket, which the other sums leave out. At first each is its rise from the one before.
+	spills [1 << tableBits]uint64
 	// fine has the sums of some large buckets' fingerprints, each bucket's from its place. summed lists those fingerprints.
 	fine   [1 << tableBits]uint64
 	places [1 << tableBits]uint16
@@ -87,11 +94,25 @@ var tablesPool = sync.Pool{New: func() any { return new(tables) }}
 func (f *finder) search(covers []Cover, first, end int) {
 	for first < end {
 		next := min(end, first+len(f.coarse))
+		celled := false
 		for _, c := range covers {
-			f.addCoarse(c, first, next)
+			if c.Cells.Shift > 0 {
+				celled = true
+				f.addCelled(c, first, next)
+			} else {
+				f.addCoarse(c, first, next)
+			}
+		}
+		for bucket, spill := first, uint64(0); celled && bucket < next; bucket++ {
+			at := uint16(bucket)
+			spill += f.spills[at]
+			f.spills[at], f.coarse[at] = spill, saturate(f.coarse[at], spill)
 		}
 		for first < next {
 			first = f.refine(covers, first, next)
+		}
+		if celled {
+			clear(f.spills[:])
 		}
 	}
 }
@@ -109,6 +130,32 @@ func (f *finder) addCoarse(c Cover, first, end int) {
 				return
 			}
 			coarse[uint16(bucket)] = saturate(coarse[uint16(bucket)], ceiling.Level().Ceiling()-c.Threshold)
+		}
+	}
+}
+
+// addCelled is addCoarse for a cover with cells. The first cell may start before the first bucket.
+func (f *finder) addCelled(c Cover, first, end int) {
+	walk, cell, spill := c.Walk(), item.Fingerprint(0), uint64(0)
+	for rest := walk.from(c.Cells.First(f.start(first))); len(rest) > 0; rest = walk.from(rest[len(rest)-1].Fingerprint() + 1) {
+		for _, ceiling := range rest {
+			fp := ceiling.Fingerprint()
+			at := int(fp >> f.shift)
+			if at >= end {
+				return
+			}
+			if start := c.Cells.First(fp); start == fp {
+				cell, spill = fp, c.spillOf(ceiling)
+				f.spills[uint16(max(at, first))] += spill
+				if after := at + 1<<(uint(c.Cells.Shift)-f.shift); after < end {
+					f.spills[uint16(after)] -= spill
+				}
+			} else if start != cell {
+				spill = 0
+			}
+			if excess := ceiling.Level().Ceiling() - c.Threshold; excess > spill && at >= first {
+				f.coarse[uint16(at)] = saturate(f.coarse[uint16(at)], excess-spill)
+			}
 		}
 	}
 }
@@ -133,8 +180,14 @@ func (f *finder) refine(covers []Cover, first, end int) (next int) {
 	for i := 0; used > 0 && i < len(covers); i++ {
 		f.addFine(covers[i], first, next)
 	}
+	for bucket := first; used > 0 && bucket < next; bucket += max(1, int(f.ahead[uint16(bucket)])) {
+		if f.ahead[uint16(bucket)] == 0 {
+			f.addSpilled(bucket)
+		}
+	}
 	for _, fp := range f.summed {
 		sum := f.fineSum(fp)
+		*sum += f.spills[uint16(fp>>f.shift)]
 		if *sum >= f.cut {
 			f.peaks = append(f.peaks, Peak{fp, *sum})
 		} else {
@@ -147,6 +200,19 @@ func (f *finder) refine(covers []Cover, first, end int) (next int) {
 		f.peaks, f.below = keepHighest(f.peaks, f.below)
 	}
 	return next
+}
+
+// addSpilled deals with the fingerprints of a large bucket that have only what is spilled onto it.
+func (f *finder) addSpilled(bucket int) {
+	if spill := f.spills[uint16(bucket)]; spill < f.cut {
+		f.below = max(f.below, spill)
+		return
+	}
+	for fp := f.start(bucket); fp < f.start(bucket+1); fp++ {
+		if *f.fineSum(fp) == 0 {
+			f.summed = append(f.summed, fp)
+		}
+	}
 }
 
 // keepHighest returns at most MaxPeaks of some peaks, and raises below to the highest of the others.
@@ -162,7 +228,7 @@ func keepHighest(peaks []Peak, below uint64) ([]Peak, uint64) {
 
 // addFine adds up the ceilings of c in those of the buckets from first to end-1 that are large.
 func (f *finder) addFine(c Cover, first, end int) {
-	walk := c.Walk()
+	walk, cells := c.Walk(), c.Walk()
 	for rest := walk.from(f.start(first + int(f.ahead[uint16(first)]))); len(rest) > 0; {
 		fp := rest[0].Fingerprint()
 		bucket := int(fp >> f.shift)
@@ -173,11 +239,13 @@ func (f *finder) addFine(c Cover, first, end int) {
 			rest = walk.from(f.start(bucket + ahead))
 			continue
 		}
-		sum := f.fineSum(fp)
-		if *sum == 0 {
-			f.summed = append(f.summed, fp)
+		if excess, spill := rest[0].Level().Ceiling()-c.Threshold, cells.spill(fp); excess > spill {
+			sum := f.fineSum(fp)
+			if *sum == 0 {
+				f.summed = append(f.summed, fp)
+			}
+			*sum += excess - spill
 		}
-		*sum += rest[0].Level().Ceiling() - c.Threshold
 		rest = walk.from(fp + 1)
 	}
 }

@@ -19,7 +19,13 @@ func (b *Bounds) singlesBeyond(match *Match) Ceilings {
 	if len(all) == 0 && b.Singles.Len() == b.Ceilings.Len() {
 		return b.Ceilings
 	}
-	singles := b.Singles.Unpack()
+	singles, walk := b.Singles.Unpack(), b.Walk()
+	// A cell's ceiling may be for another item under the same fingerprint.
+	for _, c := range all {
+		if walk.spill(c.Fingerprint()) > 0 {
+			all = append(all, c)
+		}
+	}
 	for _, c := range b.Ceilings.Unpack() {
 		all = append(all, c)
 		if _, single := slices.BinarySearch(singles, c); !single {
@@ -47,7 +53,7 @@ type singleCover struct {
 func (s *Sum) singles(list *List, parts []Part) (singles []singleCover) {
 	for b, bounds := range s.branches {
 		if bounds != nil && list.readers[b].finished < max(1, list.passes) && (parts[b].Missing || bounds.Names != s.names) {
-			singles = append(singles, singleCover{Cover{bounds.Threshold, bounds.singlesBeyond(s.match(bounds.Names))}, max(1, bounds.Sharers)})
+			singles = append(singles, singleCover{Cover{Threshold: bounds.Threshold, Ceilings: bounds.singlesBeyond(s.match(bounds.Names))}, max(1, bounds.Sharers)})
 		}
 	}
 	return singles

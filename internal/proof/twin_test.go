@@ -125,7 +125,30 @@ func (t *trial) drawBounds(counts map[string]uint64) *proof.Bounds {
 		}
 	}
 	b.Values, b.Ceilings, b.Singles = values(named...), packed(ceilings...), packed(singles...)
+	if !t.tidy && t.bits < 17 && t.IntN(3) == 0 {
+		gather(t.Rand, b)
+	}
 	return b
+}
+
+// gather moves the low ceilings of some bounds to cells of a random size. A ceiling stays single if it is where one was.
+func gather(r *rand.Rand, b *proof.Bounds) {
+	b.Cells = proof.Cells{Shift: uint8(b.Bits - r.IntN(min(b.Bits, 4))), Cap: pick[item.Level](r, 1, 2, 6, 20, item.Levels-1)}
+	var ceilings, singles []proof.Ceiling
+	for _, c := range b.Ceilings.Unpack() {
+		if c.Level() <= b.Cells.Cap {
+			c = proof.NewCeiling(b.Cells.First(c.Fingerprint()), c.Level())
+		}
+		ceilings = append(ceilings, c)
+	}
+	slices.Sort(ceilings)
+	ceilings = proof.Merge(nil, ceilings)
+	for _, c := range ceilings {
+		if slices.ContainsFunc(b.Singles.Unpack(), func(s proof.Ceiling) bool { return s.Fingerprint() == c.Fingerprint() }) {
+			singles = append(singles, c)
+		}
+	}
+	b.Ceilings, b.Singles = packed(ceilings...), packed(singles...)
 }
 
 func (t *trial) drawList() {

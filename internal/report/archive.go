@@ -37,6 +37,7 @@ type archivedReport struct {
 type archivedCover struct {
 	Threshold uint64
 	Ceilings  []proof.Ceiling
+	Cells     proof.Cells
 }
 
 func undated(s proof.Source) proof.Source {
@@ -60,7 +61,7 @@ func WriteReports(to *gob.Encoder, reports []*Report) error {
 	for i, r := range reports {
 		if err == nil && r != nil {
 			coarse := r.Coarsened(ArchivedCeilings)
-			cover := archivedCover{coarse.Threshold, coarse.Ceilings.Unpack()}
+			cover := archivedCover{coarse.Threshold, coarse.Ceilings.Unpack(), coarse.Cells}
 			err = to.Encode(archivedReport{undated(r.Source), r.Total, i, places[r.Names], r.Bits, r.Values.Unpack(), cover, r.Sampled})
 		}
 	}
@@ -88,7 +89,7 @@ func ReadReports(from *gob.Decoder) (map[int]*Report, error) {
 		}
 		reports[r.Index] = &Report{Total: r.Total, Sampled: r.Sampled, ownsNames: !owned[r.Names], Bounds: proof.Bounds{
 			Source: r.Source, Names: names[r.Names], Values: proof.PackValues(r.Values), Bits: r.Bits,
-			Cover: proof.Cover{Threshold: r.Cover.Threshold, Ceilings: proof.PackCeilings(r.Cover.Ceilings)},
+			Cover: proof.Cover{Threshold: r.Cover.Threshold, Ceilings: proof.PackCeilings(r.Cover.Ceilings), Cells: r.Cover.Cells},
 		}}
 		owned[r.Names] = true
 	}

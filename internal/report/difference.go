@@ -118,10 +118,21 @@ func difference(base *Report, wider bool, r *draft, counters item.CounterSet) (d
 	}
 	addBelow(1 << r.bits)
 	d.Shift, d.Changed = shift, wire.Pack(changed)
-	d.Added = wire.PackFunc(len(added), func(i int) wire.Pair {
-		return wire.Pair{At: uint32(added[i].Fingerprint()), N: uint64(added[i].Level() - threshold - 1)}
-	})
+	var ofCells []proof.Ceiling
+	if d.CellShift = uint32(r.cells.Shift); d.CellShift > 0 {
+		ofCell := func(c proof.Ceiling) bool { return r.cells.First(c.Fingerprint()) == c.Fingerprint() }
+		ofCells = slices.DeleteFunc(slices.Clone(added), func(c proof.Ceiling) bool { return !ofCell(c) })
+		added = slices.DeleteFunc(added, ofCell)
+	}
+	d.Added, d.AddedCells = packAdded(added, 0, threshold), packAdded(ofCells, d.CellShift, threshold)
 	return d, fresh
+}
+
+// packAdded leaves out so many of each fingerprint's last bits.
+func packAdded(added []proof.Ceiling, shift uint32, threshold item.Level) []byte {
+	return wire.PackFunc(len(added), func(i int) wire.Pair {
+		return wire.Pair{At: uint32(added[i].Fingerprint() >> shift), N: uint64(added[i].Level() - threshold - 1)}
+	})
 }
 
 func hasFallen(old, now []uint64) bool {
@@ -173,12 +184,19 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	if d.FromNothing {
 		base, m = nothing, nothing.names.match(r.names)
 	}
-	if base == nil || wire.Count(d.Added) > int(ask.MostCeilings) || d.Shift >= item.Levels || d.Raised >= item.Levels-ask.Threshold || d.Size > item.Levels ||
+	added := wire.Count(d.Added) + wire.Count(d.AddedCells)
+	if d.CellShift >= uint32(bits) || d.CellShift > 0 && ask.CellCap == 0 {
+		return nil, errMalformed
+	}
+	if base == nil || added > int(ask.MostCeilings) || d.Shift >= item.Levels || d.Raised >= item.Levels-ask.Threshold || d.Size > item.Levels ||
 		len(d.Also) != counters.Len() || len(d.Syndromes)%locatorBytes != 0 || len(d.Syndromes) > locatorBytes*mostStrangers || len(d.Twins.GetValues()) > mostTwins {
 		return nil, errMalformed
 	}
 	old, carried := carry(base, ask.WiderBase, m, counters)
 	made := &draft{names: r.names, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size}
+	if d.CellShift > 0 {
+		made.cells = proof.Cells{Shift: uint8(d.CellShift), Cap: item.Level(ask.CellCap)}
+	}
 	if d.Size > 0 {
 		made.size = item.Level(d.Size - 1)
 	}
@@ -190,7 +208,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	}
 	buffer := buffers.Get().(*[]proof.Ceiling)
 	defer buffers.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], wire.Count(d.Added)+carried.Len())
+	*buffer = slices.Grow((*buffer)[:0], added+carried.Len())
 	ceilings, ok := move(*buffer, carried, item.LevelOf(base.Threshold), made.threshold, d, bits)
 	if err != nil || !ok || len(ceilings) > int(ask.MostCeilings) {
 		return nil, errMalformed
@@ -216,7 +234,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 // builds them in an empty buffer that has room for the carried and the added ones.
 func move(buffer []proof.Ceiling, carried proof.Ceilings, was, threshold item.Level, d *wire.Difference, bits int) (merged []proof.Ceiling, valid bool) {
 	// The carried ceilings go to the end of the buffer, so that the merge never overtakes them.
-	room := wire.Count(d.Added)
+	room := wire.Count(d.Added) + wire.Count(d.AddedCells)
 	old := carried.AppendTo(buffer[room:room])
 	if d.Shift > 0 {
 		for i, c := range old {
@@ -235,13 +253,22 @@ func move(buffer []proof.Ceiling, carried proof.Ceilings, was, threshold item.Le
 	if lapsed {
 		old = keepAbove(old, threshold)
 	}
-	merged = buffer
-	errAdded := wire.Unpack(d.Added, 1<<bits, func(p wire.Pair) {
-		if n := proof.Before(old, item.Fingerprint(p.At+1)); n > 0 {
-			merged, old = append(merged, old[:n]...), old[n:]
+	add := func(packed []byte, shift uint32) error {
+		room -= wire.Count(packed)
+		merged = buffer[room:room]
+		err := wire.Unpack(packed, 1<<bits>>shift, func(p wire.Pair) {
+			p.At <<= shift
+			if n := proof.Before(old, item.Fingerprint(p.At+1)); n > 0 {
+				merged, old = append(merged, old[:n]...), old[n:]
+			}
+			level := uint64(threshold) + p.N + 1
+			merged, valid = proof.Raise(merged, proof.NewCeiling(item.Fingerprint(p.At), item.Level(level))), valid && level < item.Levels
+		})
+		if len(merged) > 0 {
+			old = append(merged, old...)
 		}
-		level := uint64(threshold) + p.N + 1
-		merged, valid = proof.Raise(merged, proof.NewCeiling(item.Fingerprint(p.At), item.Level(level))), valid && level < item.Levels
-	})
-	return append(merged, old...), valid && errChanged == nil && errAdded == nil
+		return err
+	}
+	errAdded := cmp.Or(add(d.Added, 0), add(d.AddedCells, d.CellShift))
+	return old, valid && errChanged == nil && errAdded == nil
 }

@@ -150,7 +150,7 @@ func (r *Report) Coarsened(n int) *Report {
 	if r.Ceilings.Len() > n {
 		ceilings, threshold := keepHighest(r.Ceilings.Unpack(), n, item.LevelOf(r.Threshold))
 		coarse.Residual, coarse.Singles = 0, proof.Ceilings{}
-		coarse.Cover = proof.Cover{Threshold: threshold.Ceiling(), Ceilings: proof.PackCeilings(ceilings)}
+		coarse.Threshold, coarse.Ceilings = threshold.Ceiling(), proof.PackCeilings(ceilings)
 	}
 	return coarse
 }
@@ -196,7 +196,8 @@ type draft struct {
 	threshold item.Level
 	// The ceilings bound the items that have none of the names.
 	ceilings []proof.Ceiling
-	// shared means that some ceiling stands for several items.
+	cells    proof.Cells
+	// shared means that several items above the threshold have one fingerprint.
 	shared bool
 	bits   int
 	size   item.Level
@@ -206,10 +207,10 @@ type draft struct {
 // ends that hold the same digest hold the same report, whatever was lost or repeated between them.
 func (d *draft) seal() *Report {
 	r := &Report{names: d.names, size: d.size, Bounds: proof.Bounds{
-		Names: proof.NoNames, Bits: d.bits, Cover: proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: proof.PackCeilings(d.ceilings)},
+		Names: proof.NoNames, Bits: d.bits, Cover: proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: proof.PackCeilings(d.ceilings), Cells: d.cells},
 	}}
 	var h xxh3.Hasher
-	_, _ = h.Write(littleEndian([]uint64{d.names.digest, uint64(d.size), r.Threshold, uint64(d.bits)}))
+	_, _ = h.Write(littleEndian([]uint64{d.names.digest, uint64(d.size), r.Threshold, uint64(d.cells.Cap)<<16 | uint64(d.cells.Shift)<<8 | uint64(d.bits)}))
 	_, _ = h.Write(littleEndian(d.values))
 	_, _ = h.Write(littleEndian(d.ceilings))
 	for counter, column := range d.also {

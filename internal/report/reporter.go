@@ -89,7 +89,7 @@ func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error, a
 
 func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, send func(*wire.Tell) error) (err error) {
 	if ask == nil || max(mostLeaders(ask), ask.LeaderKeys, ask.List.GetSkipLeaders()) > MaxLeaders ||
-		ask.SpareBits >= item.FingerprintBits || ask.Report.GetThreshold() >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings ||
+		ask.SpareBits >= item.FingerprintBits || max(ask.Report.GetThreshold(), ask.Report.GetCellCap()) >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings ||
 		len(ask.ValuesOfIds)%item.IDBytes != 0 {
 		return errMalformed
 	}
@@ -169,6 +169,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 		return nothing, &wire.Difference{}, false, nil
 	}
 	draft.cover(t, found.ids, item.Level(ask.Threshold), int(ask.MostCeilings))
+	draft.gather(item.Level(ask.CellCap), base)
 	d, fresh := difference(base, ask.WiderBase, draft, o.counters)
 	made = draft.seal()
 	made.Total = t.Total()

@@ -242,11 +242,13 @@ func (d *draft) resolve(r *Report, twins []proof.Entry, twinsAlso proof.Columns)
 	}
 	r.Names = n.Names
 	r.Values, r.Also = named.pack()
+	// A cell's ceiling may be for another item under a stranger's fingerprint.
+	inCell := slices.ContainsFunc(more, func(c proof.Ceiling) bool { return r.Excess(c.Fingerprint()) > 0 })
 	if len(more) > 0 {
 		slices.Sort(more)
 		r.sent, r.Ceilings = new(r.Ceilings), proof.PackCeilings(proof.Merge(d.ceilings, more))
 	}
-	if !d.shared && r.Ceilings.Len() == len(d.ceilings)+len(more) {
+	if !d.shared && !inCell && r.Ceilings.Len() == len(d.ceilings)+len(more) {
 		r.Singles = r.Ceilings
 	}
 	return nil

@@ -400,7 +400,9 @@ type ReportAsk struct {
 	// The branch sends this many leaders if it cannot make the report, or if its total is over twice the base's.
 	FallbackLeaders uint32 `protobuf:"varint,8,opt,name=fallback_leaders,json=fallbackLeaders,proto3" json:"fallback_leaders,omitempty"`
 	// The base is a report on more keys. Only its names and their values are carried, and its total says nothing.
-	WiderBase     bool `protobuf:"varint,9,opt,name=wider_base,json=widerBase,proto3" json:"wider_base,omitempty"`
+	WiderBase bool `protobuf:"varint,9,opt,name=wider_base,json=widerBase,proto3" json:"wider_base,omitempty"`
+	// The ceilings up to this level may each stand for a cell.
+	CellCap       uint32 `protobuf:"varint,5,opt,name=cell_cap,json=cellCap,proto3" json:"cell_cap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +519,13 @@ func (x *ReportAsk) GetWiderBase() bool {
 		return x.WiderBase
 	}
 	return false
+}
+
+func (x *ReportAsk) GetCellCap() uint32 {
+	if x != nil {
+		return x.CellCap
+	}
+	return 0
 }
 
 type Tell struct {
@@ -924,7 +933,11 @@ type Difference struct {
 	Twins *Entries `protobuf:"bytes,12,opt,name=twins,proto3" json:"twins,omitempty"`
 	// One more than the level of the number of selected items, or 0 if that is as in the base.
 	// A branch that has some on disk takes twice that number, and at least 2^26.
-	Size          uint32 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
+	Size uint32 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
+	// If not 0, a cell is the fingerprints that differ only in their last so many bits.
+	CellShift uint32 `protobuf:"varint,14,opt,name=cell_shift,json=cellShift,proto3" json:"cell_shift,omitempty"`
+	// Like added, by the cell's number, for the ceilings that are under a cell's first fingerprint.
+	AddedCells    []byte `protobuf:"bytes,15,opt,name=added_cells,json=addedCells,proto3" json:"added_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1063,20 @@ func (x *Difference) GetSize() uint32 {
 	return 0
 }
 
+func (x *Difference) GetCellShift() uint32 {
+	if x != nil {
+		return x.CellShift
+	}
+	return 0
+}
+
+func (x *Difference) GetAddedCells() []byte {
+	if x != nil {
+		return x.AddedCells
+	}
+	return nil
+}
+
 var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
@@ -1087,7 +1114,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\xde\x02\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\xf3\x02\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
@@ -1102,7 +1129,8 @@ const file_ask_proto_rawDesc = "" +
 	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
-	"wider_base\x18\t \x01(\bR\twiderBaseJ\x04\b\x05\x10\x06J\x04\b\n" +
+	"wider_base\x18\t \x01(\bR\twiderBase\x12\x19\n" +
+	"\bcell_cap\x18\x05 \x01(\rR\acellCapJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xf6\x03\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
@@ -1135,7 +1163,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\x04R\x06values\x12\x12\n" +
-	"\x04also\x18\x04 \x03(\x04R\x04also\"\xe8\x02\n" +
+	"\x04also\x18\x04 \x03(\x04R\x04also\"\xa8\x03\n" +
 	"\n" +
 	"Difference\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
@@ -1153,7 +1181,11 @@ const file_ask_proto_rawDesc = "" +
 	" \x01(\bR\x06shared\x12\x1c\n" +
 	"\tsyndromes\x18\v \x01(\fR\tsyndromes\x12+\n" +
 	"\x05twins\x18\f \x01(\v2\x15.treetop.wire.EntriesR\x05twins\x12\x12\n" +
-	"\x04size\x18\r \x01(\rR\x04sizeB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
+	"\x04size\x18\r \x01(\rR\x04size\x12\x1d\n" +
+	"\n" +
+	"cell_shift\x18\x0e \x01(\rR\tcellShift\x12\x1f\n" +
+	"\vadded_cells\x18\x0f \x01(\fR\n" +
+	"addedCellsB*Z(github.com/fernway/treetop/internal/wireb\x06proto3"
 
 var (
 	file_ask_proto_rawDescOnce sync.Once

@@ -1,0 +1,63 @@
+package proof_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/proof"
+)
+
+// The last seeds have so many ceilings that cells lie across the borders between tables and between workers.
+func TestPeaksAndWalksCountWhatCellsSpill(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(102) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		bits, copies, dense := pick(r, 2, 9, 17), 1, seed >= 100
+		if dense {
+			bits, copies = 18, 4
+		}
+		want := make([]uint64, 1<<bits)
+		var branches []*proof.Bounds
+		for range 4 {
+			b := &proof.Bounds{Names: proof.NoNames, Bits: bits}
+			b.Threshold, b.Cells = r.Uint64N(3), proof.Cells{Shift: uint8(r.IntN(bits)), Cap: item.Level(r.IntN(25))}
+			levels, step := make([]item.Level, len(want)), 1<<r.IntN(bits)
+			if dense {
+				step = 1
+			}
+			for fp := r.IntN(step); fp < len(levels); fp += 1 + r.IntN(step) {
+				levels[fp], levels[pick(r, fp, fp>>b.Cells.Shift<<b.Cells.Shift)] = item.Level(3+r.IntN(20)), item.Level(3+r.IntN(20))
+			}
+			var ceilings []proof.Ceiling
+			for fp, level := range levels {
+				if level > 0 {
+					ceilings = append(ceilings, proof.NewCeiling(item.Fingerprint(fp), level))
+				}
+			}
+			b.Ceilings = packed(ceilings...)
+			walk := b.Walk()
+			for fp, level := range levels {
+				level = max(level, min(b.Cells.Cap, levels[fp>>b.Cells.Shift<<b.Cells.Shift]))
+				excess := max(level.Ceiling(), b.Threshold) - b.Threshold
+				if r.IntN(8) == 0 && walk.Excess(item.Fingerprint(fp)) != excess {
+					t.Fatalf("seed %d: %d should have %d", seed, fp, excess)
+				}
+				want[fp] += uint64(copies) * excess
+			}
+			branches = append(branches, slices.Repeat([]*proof.Bounds{b}, copies)...)
+		}
+		cut := 1 + r.Uint64N(1+slices.Max(want))
+		peaks, below := add(proof.NoNames, branches, bits).Peaks(cut)
+		for _, peak := range peaks {
+			if peak.Excess != want[peak.Fingerprint] || peak.Excess < cut {
+				t.Fatalf("seed %d, at %d: %v should have %d", seed, cut, peak, want[peak.Fingerprint])
+			}
+			want[peak.Fingerprint] = 0
+		}
+		if most := slices.Max(want); below < most || below >= cut {
+			t.Fatalf("seed %d, at %d: %d below, want at least %d", seed, cut, below, most)
+		}
+	}
+}
