@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/offheap"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/schedule"
 )
@@ -73,6 +75,7 @@ it over HTTP.`,
 			config.Counters, config.Hour, config.Retention = f.counters, f.hour, f.retention
 			config.Build, config.Now, config.Logger, config.Registry = buildVersion(), f.now, f.log, f.registry
 			config.Memory, config.LimitMemory = memoryMiB<<20, func(bytes int) { debug.SetMemoryLimit(int64(bytes)) }
+			offheap.GrowHeapInHugePages(cmp.Or(config.Memory, schedule.DefaultMemory(2400)))
 			hangups := make(chan os.Signal, 1)
 			signal.Notify(hangups, syscall.SIGHUP)
 			defer signal.Stop(hangups)
