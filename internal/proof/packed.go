@@ -40,6 +40,17 @@ func get(data []byte, i int, width uint) uint64 {
 	return binary.LittleEndian.Uint64(data[at/8:at/8+8]) >> (at % 8) & (1<<(width%64) - 1)
 }
 
+// addNumbers adds one of those numbers to each sum, starting with the first-th. Kept apart, its loop stays in registers.
+//
+//go:noinline
+func addNumbers(sums []uint64, data []byte, first int, width uint) {
+	at, mask := uint(first)*width, uint64(1)<<(width%64)-1
+	for i := range sums {
+		sums[i] += binary.LittleEndian.Uint64(data[at/8:at/8+8:at/8+8]) >> (at % 8) & mask
+		at += width
+	}
+}
+
 // A block says where some numbers are in a list's data, and how many bits each takes.
 type block struct {
 	start uint32
@@ -95,10 +106,12 @@ func (v Values) At(i int) uint64 {
 }
 
 // Unpack returns a copy of the values.
-func (v Values) Unpack() []uint64 {
-	values := make([]uint64, v.n)
-	v.addTo(values, 0)
-	return values
+func (v Values) Unpack() []uint64 { return v.AddTo(make([]uint64, v.n)) }
+
+// AddTo adds each value to its sum, and returns the sums.
+func (v Values) AddTo(sums []uint64) []uint64 {
+	v.addTo(sums, 0)
+	return sums
 }
 
 // addTo adds one value to each of the sums, starting with the value at from.
@@ -107,10 +120,7 @@ func (v Values) addTo(sums []uint64, from int) {
 		b, first := v.blocks[from/blockLen], from%blockLen
 		n := min(len(sums), blockLen-first)
 		if b.width > 0 {
-			data := v.data[b.start:]
-			for i := range sums[:n] {
-				sums[i] += get(data, first+i, uint(b.width))
-			}
+			addNumbers(sums[:n], v.data[b.start:], first, uint(b.width))
 		}
 		sums, from = sums[n:], from+n
 	}
@@ -163,14 +173,17 @@ func measure(ceilings []Ceiling) (lowest item.Level, levelBits, gapBits uint8) {
 	return item.Level(low), uint8(bits.Len32(uint32(high - low))), uint8(bits.Len32(uint32(gaps)))
 }
 
+// pack does the work of put without a branch, since a ceiling's number has at most 32 bits.
 func (b ceilingBlock) pack(data []byte, ceilings []Ceiling) {
-	var numbers [blockLen]uint64
-	before, lowest, levels := b.base>>8, b.base&0xff, Ceiling(1)<<b.levelBits
-	for i, c := range ceilings {
-		numbers[i%blockLen] = uint64((c>>8-before)*levels + c&0xff - lowest)
-		before = c >> 8
+	before, lowest, levels, width := b.base>>8, b.base&0xff, Ceiling(1)<<b.levelBits, uint(b.width)
+	var word uint64
+	var at uint
+	for _, c := range ceilings {
+		word |= uint64((c>>8-before)*levels+c&0xff-lowest) << (at % 8)
+		binary.LittleEndian.PutUint64(data[at/8:at/8+8:at/8+8], word)
+		word >>= (at%8 + width) & 56
+		before, at = c>>8, at+width
 	}
-	put(data, numbers[:len(ceilings)], uint(b.width))
 }
 
 // Len returns how many ceilings there are.
@@ -196,10 +209,11 @@ func (c *Ceilings) unpackBlock(i int, list []Ceiling) {
 	b := c.blocks[i]
 	data, base, width, levelBits := c.data[b.start:], b.base, uint(b.width), b.levelBits%32
 	levelMask := Ceiling(1)<<levelBits - 1
+	gapMask, gapUnit, at := Ceiling(uint64(1)<<(width%64)-1)&^levelMask, Ceiling(1<<8)>>levelBits, uint(0)
 	for j := range list {
-		number := Ceiling(get(data, j, width))
-		base += number >> levelBits << 8
-		list[j] = base + number&levelMask
+		number := Ceiling(binary.LittleEndian.Uint64(data[at/8:at/8+8:at/8+8]) >> (at % 8))
+		base += number & gapMask * gapUnit
+		list[j], at = base+number&levelMask, at+width
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -24,10 +23,10 @@ var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: newShor
 
 // carry returns what the branch's copy of a base has for some new names, and its ceilings. A wider base
 // gives no ceilings: most are for other keys, and would cost more to remove than the rest to send.
-func carry(base *Report, wider bool, m match, counters item.CounterSet) (c *columns, ceilings proof.Ceilings) {
-	c = &columns{m.carry(base.bySlot(base.Values, func(s *stray) uint64 { return s.value })), proof.NewColumns(counters, 0)}
+func (w *workspace) carry(base *Report, wider bool, m match, counters item.CounterSet) (c columns, ceilings proof.Ceilings) {
+	c = columns{m.carry(w, base.bySlot(w, base.Values, func(s *stray) uint64 { return s.value })), proof.NewColumns(counters, 0)}
 	for _, counter := range counters.All() {
-		c.also[counter] = m.carry(base.bySlot(base.AlsoOf(counter), func(s *stray) uint64 { return s.also[counter] }))
+		c.also[counter] = m.carry(w, base.bySlot(w, base.AlsoOf(counter), func(s *stray) uint64 { return s.also[counter] }))
 	}
 	if wider {
 		return c, proof.Ceilings{}
@@ -73,7 +72,7 @@ func bestShift(old, now []proof.Ceiling) (best uint32) {
 // It assumes nothing about how the two are related. It also counts the names that r holds and the base did not.
 func difference(base *Report, wider bool, r *draft, counters item.CounterSet) (d *wire.Difference, fresh int) {
 	var changed []wire.Pair
-	old, packed := carry(base, wider, base.names.match(r.names), counters)
+	old, packed := r.carry(base, wider, base.names.match(r.names), counters)
 	d = &wire.Difference{FromNothing: base == nothing, Signed: hasFallen(old.values, r.values), Shared: r.shared && len(r.ceilings) > 0}
 	d.Increments = packIncrements(old.values, r.values, d.Signed)
 	for _, counter := range counters.All() {
@@ -159,10 +158,9 @@ func packIncrements(old, now []uint64, signed bool) []byte {
 	return wire.Pack(increments)
 }
 
-// increment returns some values with what packIncrements made added to them.
-func increment(old []uint64, packed []byte, signed bool) ([]uint64, error) {
-	values := slices.Clone(old)
-	return values, wire.Unpack(packed, len(values), func(p wire.Pair) {
+// increment adds to some values what packIncrements made.
+func increment(values []uint64, packed []byte, signed bool) error {
+	return wire.Unpack(packed, len(values), func(p wire.Pair) {
 		if signed {
 			p.N = p.N>>1 ^ -(p.N & 1)
 		}
@@ -171,9 +169,6 @@ func increment(old []uint64, packed []byte, signed bool) ([]uint64, error) {
 }
 
 var errDigest = errors.New("its report does not match its digest")
-
-// buffers hold a report's ceilings between unpacking its base and packing it.
-var buffers = sync.Pool{New: func() any { return new([]proof.Ceiling) }}
 
 // apply returns the report that d makes of the request's base.
 func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
@@ -192,34 +187,37 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		len(d.Also) != counters.Len() || len(d.Syndromes)%locatorBytes != 0 || len(d.Syndromes) > locatorBytes*mostStrangers || len(d.Twins.GetValues()) > mostTwins {
 		return nil, errMalformed
 	}
-	old, carried := carry(base, ask.WiderBase, m, counters)
-	made := &draft{names: r.names, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size}
+	w := workspaces.Get().(*workspace)
+	defer w.release()
+	old, carried := w.carry(base, ask.WiderBase, m, counters)
+	made := &draft{workspace: w, columns: old, names: r.names, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size}
 	if d.CellShift > 0 {
 		made.cells = proof.Cells{Shift: uint8(d.CellShift), Cap: item.Level(ask.CellCap)}
 	}
 	if d.Size > 0 {
 		made.size = item.Level(d.Size - 1)
 	}
-	values, err := increment(old.values, d.Increments, d.Signed)
-	made.columns = columns{values, proof.NewColumns(counters, 0)}
+	made.expect(base, m)
+	err := increment(made.values, d.Increments, d.Signed)
 	for place, counter := range counters.All() {
-		also, errAlso := increment(old.also[counter], d.Also[place], d.Signed)
-		made.also[counter], err = also, cmp.Or(err, errAlso)
+		err = cmp.Or(err, increment(made.also[counter], d.Also[place], d.Signed))
 	}
-	buffer := buffers.Get().(*[]proof.Ceiling)
-	defer buffers.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], added+carried.Len())
-	ceilings, ok := move(*buffer, carried, item.LevelOf(base.Threshold), made.threshold, d, bits)
-	if err != nil || !ok || len(ceilings) > int(ask.MostCeilings) {
+	was, count, ok := item.LevelOf(base.Threshold), carried.Len(), true
+	if count > 0 && len(d.Added)+len(d.AddedCells)+len(d.Changed) == 0 && d.Shift == 0 && made.threshold <= was {
+		made.packed, made.ceilingsDigest = carried, base.ceilingsDigest
+	} else {
+		w.ceilings = slices.Grow(w.ceilings[:0], added+count)
+		made.ceilings, ok = move(w.ceilings, carried, was, made.threshold, d, bits)
+		count = len(made.ceilings)
+	}
+	if err != nil || !ok || count > int(ask.MostCeilings) {
 		return nil, errMalformed
 	}
 	twins, twinsAlso, err := readRows(d.Twins, item.Secret{}, false, counters)
 	if err != nil {
 		return nil, err
 	}
-	made.ceilings = ceilings
 	report := made.seal()
-	made.expect(base, m, old)
 	if !made.verify(d, report.digest) {
 		return nil, errDigest
 	}

@@ -159,8 +159,8 @@ func (n *ShortNames) match(to *ShortNames) match {
 }
 
 // carry returns for each slot what the base has for its name, or 0. The base's list may be empty.
-func (m match) carry(old []uint64) []uint64 {
-	carried := make([]uint64, len(m))
+func (m match) carry(w *workspace, old []uint64) []uint64 {
+	carried := w.zeros(len(m))
 	for slot := 0; slot < len(m) && len(old) > 0; slot++ {
 		if from := m[slot]; from >= 0 {
 			carried[slot] = old[from]

@@ -39,6 +39,8 @@ type Report struct {
 	// a base: it is the one that travelled, which shorthand expects. Both are zero if the branch has no copy.
 	names  *ShortNames
 	digest uint64
+	// ceilingsDigest is that of the ceilings of the branch's copy.
+	ceilingsDigest uint64
 	// The branch's copy differs in the strays, and has the ceilings of sent unless that is nil.
 	strays []stray
 	sent   *proof.Ceilings
@@ -86,7 +88,7 @@ func (r *Report) Supersedes(other *Report) bool {
 // reports of other branches are left out.
 func (r *Report) Bytes() int {
 	size := int(unsafe.Sizeof(*r)) + r.Values.Bytes() + r.Ceilings.Bytes()
-	// Each has its own copy of the texts, which the asker chooses.
+	// Each may have its own copy of the texts, which the asker chooses.
 	f := r.Selection.Filter
 	size += len(r.Selection.Prefix) + len(f.Contains) + len(f.Exclude) + len(f.Suffix)
 	for _, values := range r.Also {
@@ -189,6 +191,7 @@ func (c *columns) pack() (values proof.Values, also []proof.Values) {
 
 // A draft is a report as its branch sees it. The branch makes one from its table, and the coordinator from a base and a difference.
 type draft struct {
+	*workspace
 	names *ShortNames
 	// The columns and the witnesses of the items that they are of are by slot.
 	columns
@@ -197,6 +200,9 @@ type draft struct {
 	// The ceilings bound the items that have none of the names.
 	ceilings []proof.Ceiling
 	cells    proof.Cells
+	// packed, unless it is empty, stands for the ceilings, which are the base's.
+	packed         proof.Ceilings
+	ceilingsDigest uint64
 	// shared means that several items above the threshold have one fingerprint.
 	shared bool
 	bits   int
@@ -206,20 +212,20 @@ type draft struct {
 // seal returns the report but for its values, with its digest before the first syndrome goes into that. It depends on the content alone, so two
 // ends that hold the same digest hold the same report, whatever was lost or repeated between them.
 func (d *draft) seal() *Report {
-	r := &Report{names: d.names, size: d.size, Bounds: proof.Bounds{
-		Names: proof.NoNames, Bits: d.bits, Cover: proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: proof.PackCeilings(d.ceilings), Cells: d.cells},
-	}}
-	var h xxh3.Hasher
-	_, _ = h.Write(littleEndian([]uint64{d.names.digest, uint64(d.size), r.Threshold, uint64(d.cells.Cap)<<16 | uint64(d.cells.Shift)<<8 | uint64(d.bits)}))
-	_, _ = h.Write(littleEndian(d.values))
-	_, _ = h.Write(littleEndian(d.ceilings))
+	if d.packed.Len() == 0 {
+		d.packed, d.ceilingsDigest = proof.PackCeilings(d.ceilings), xxh3.Hash(littleEndian(d.ceilings))
+	}
+	r := &Report{names: d.names, size: d.size, ceilingsDigest: d.ceilingsDigest}
+	r.Names, r.Bits, r.Cover = proof.NoNames, d.bits, proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: d.packed, Cells: d.cells}
+	parts := append(make([]uint64, 0, 8), d.names.digest, uint64(d.size), r.Threshold, uint64(d.cells.Cap)<<16|uint64(d.cells.Shift)<<8|uint64(d.bits))
+	parts = append(parts, xxh3.Hash(littleEndian(d.values)))
+	parts = append(parts, d.ceilingsDigest)
 	for counter, column := range d.also {
 		if column != nil {
-			_, _ = h.Write(littleEndian([]uint64{uint64(counter)}))
-			_, _ = h.Write(littleEndian(column))
+			parts = append(parts, uint64(counter), xxh3.Hash(littleEndian(column)))
 		}
 	}
-	r.digest = h.Sum64() | 1
+	r.digest = xxh3.Hash(littleEndian(parts)) | 1
 	return r
 }
 

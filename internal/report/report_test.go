@@ -245,7 +245,7 @@ func TestTheDigestIsAsDocumented(t *testing.T) {
 		all = append(all, named{id.Hi>>44<<12 | first>>52, id.Hi>>40&15<<57 | second>>7, r.Values.At(i)})
 	}
 	slices.SortFunc(all, func(a, b named) int { return cmp.Compare(a.name, b.name) })
-	var names, values, text []byte
+	var names, values, ceilings, text []byte
 	syndrome, modulus := new(big.Int), big.NewInt(1<<61-1)
 	for _, n := range all {
 		names, values = binary.LittleEndian.AppendUint64(names, n.name), binary.LittleEndian.AppendUint64(values, n.value)
@@ -254,10 +254,10 @@ func TestTheDigestIsAsDocumented(t *testing.T) {
 	for _, n := range []uint64{xxh3.HashSeed(names, 7<<32|12<<8|20), uint64(item.LevelOf(2000)), r.Threshold, 24} {
 		text = binary.LittleEndian.AppendUint64(text, n)
 	}
-	text = append(text, values...)
 	for _, c := range r.Ceilings.Unpack() {
-		text = binary.LittleEndian.AppendUint32(text, uint32(c.Fingerprint())<<8|uint32(c.Level()))
+		ceilings = binary.LittleEndian.AppendUint32(ceilings, uint32(c.Fingerprint())<<8|uint32(c.Level()))
 	}
+	text = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(text, xxh3.Hash(values)), xxh3.Hash(ceilings))
 	want := (xxh3.Hash(text) | 1) ^ syndrome.Mod(syndrome, modulus).Uint64()
 	if told := tell(t, NewReporter(secret, PageBytes), table, request.Ask)[0].Report.Digest; r.digest != want || r.Ceilings.Len() == 0 || told != want {
 		t.Errorf("got %x and %x for %d ceilings, want %x", r.digest, told, r.Ceilings.Len(), want)

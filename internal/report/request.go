@@ -208,6 +208,9 @@ func (reply *Reply) LookedUp(lookup []byte) bool {
 // After returns what a branch has said about one snapshot, apart from its lists: the
 // reply's report, leaders and outline, or else the earlier ones. Earlier may be nil.
 func (reply *Reply) After(earlier *Reply) *Reply {
+	if earlier == nil && reply.Listed == nil && reply.Keys == nil && reply.Values == nil && reply.Rising == nil {
+		return reply
+	}
 	said := Reply{Source: reply.Source, Total: reply.Total, Sampled: reply.Sampled, bits: reply.bits}
 	if earlier != nil && earlier.Source == reply.Source && earlier.bits == reply.bits {
 		said = *earlier
@@ -407,6 +410,9 @@ func (r *Request) describePage(reply *Reply, number int) error {
 
 // checkSelected returns an error if some key in the reply cannot be in the selection that was asked for.
 func (reply *Reply) checkSelected() error {
+	if len(reply.Listed)+len(reply.Keys) == 0 && reply.Leaders == nil {
+		return nil
+	}
 	mayHave := reply.Selection.Sieve()
 	outside := func(e proof.Entry) bool { return e.Key != "" && !mayHave(e.Key) }
 	if slices.ContainsFunc(reply.Listed, outside) || reply.Leaders != nil && slices.ContainsFunc(reply.Leaders.Entries, outside) {

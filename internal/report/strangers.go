@@ -14,6 +14,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -119,13 +120,33 @@ func (c *columns) holds(slot int) bool {
 // weighted returns the list whose syndromes travel: for each slot that is held, its witness times one more than its value.
 // A rogue can get any ids named. The values keep it from choosing some whose mismatches cancel at every branch.
 func (d *draft) weighted() []uint64 {
-	list := make([]uint64, len(d.values))
+	list := d.zeros(len(d.values))
 	for slot, value := range d.values {
 		if d.holds(slot) {
 			list[slot] = times(d.witnesses[slot], value+1)
 		}
 	}
 	return list
+}
+
+// firstSyndrome is that of the weighted list. It reduces once for many products, which have at most 112 bits each.
+func (d *draft) firstSyndrome() (sum uint64) {
+	const safe = 1 << 12
+	for first := 0; first < len(d.values); first += safe {
+		var high, low uint64
+		values := d.values[first:min(first+safe, len(d.values))]
+		for i, witness := range d.witnesses[first:][:len(values)] {
+			weight := values[i] + min(values[i], 1)
+			if len(d.also) > 0 && d.holds(first+i) {
+				weight = values[i] + 1
+			}
+			h, l := bits.Mul64(witness, weight)
+			l, carry := bits.Add64(low, l, 0)
+			high, low = high+h+carry, l
+		}
+		sum = plus(sum, reduce(high<<(64-witnessBits)+low>>witnessBits+low&prime))
+	}
+	return sum
 }
 
 // attest adds to a difference the digest of its report, and syndromes with room for so many strangers. The first goes into the digest.
@@ -137,19 +158,21 @@ func (d *draft) attest(told *wire.Difference, digest uint64, room int) {
 	}
 }
 
-// expect gives the draft the witnesses that the branch is expected to have found: those
+// expect gives a draft that still has the base's values the witnesses that the branch is expected to have found: those
 // that it had in the base where that held the name, and elsewhere those that are meant.
-func (d *draft) expect(base *Report, m match, carried *columns) {
-	d.witnesses = slices.Clone(d.names.meant)
+func (d *draft) expect(base *Report, m match) {
+	d.witnesses = d.clone(d.names.meant)
 	old := base.names.meant
 	if len(base.strays) > 0 {
-		old = slices.Clone(old)
+		old = d.clone(old)
 		for _, s := range base.strays {
 			old[s.slot] = s.witness
 		}
+	} else if base.names == d.names {
+		return
 	}
 	for slot, from := range m {
-		if from >= 0 && old[from] != d.witnesses[slot] && carried.holds(slot) {
+		if from >= 0 && old[from] != d.witnesses[slot] && d.holds(slot) {
 			d.witnesses[slot] = old[from]
 		}
 	}
@@ -157,12 +180,14 @@ func (d *draft) expect(base *Report, m match, carried *columns) {
 
 // verify corrects the witnesses by what the branch has attested. It fails unless the branch has a report with that digest, and all its strangers are found.
 func (d *draft) verify(told *wire.Difference, digest uint64) bool {
-	sums := []uint64{told.Digest ^ digest}
+	sums := append(make([]uint64, 0, 16), told.Digest^digest)
 	for sum := range slices.Chunk(told.Syndromes, 8) {
 		sums = append(sums, binary.LittleEndian.Uint64(sum))
 	}
 	if slices.Max(sums) >= prime {
 		return false
+	} else if sums[0] == d.firstSyndrome() {
+		return true
 	}
 	found, ok := mismatches(d.weighted(), sums)
 	for _, m := range found {
@@ -193,7 +218,7 @@ func (d *draft) stray(slot int) stray {
 func (d *draft) resolve(r *Report, twins []proof.Entry, twinsAlso proof.Columns) error {
 	n := d.names
 	meant := func(column []uint64) []uint64 {
-		values := make([]uint64, len(n.slots))
+		values := d.zeros(len(n.slots))
 		for i, slot := range n.slots {
 			if d.witnesses[slot] == n.witnesses[i] {
 				values[i] = column[slot]
@@ -244,11 +269,12 @@ func (d *draft) resolve(r *Report, twins []proof.Entry, twinsAlso proof.Columns)
 	r.Values, r.Also = named.pack()
 	// A cell's ceiling may be for another item under a stranger's fingerprint.
 	inCell := slices.ContainsFunc(more, func(c proof.Ceiling) bool { return r.Excess(c.Fingerprint()) > 0 })
+	sent := r.Ceilings
 	if len(more) > 0 {
 		slices.Sort(more)
-		r.sent, r.Ceilings = new(r.Ceilings), proof.PackCeilings(proof.Merge(d.ceilings, more))
+		r.sent, r.Ceilings = new(sent), proof.PackCeilings(proof.Merge(sent.AppendTo(d.workspace.ceilings[:0]), more))
 	}
-	if !d.shared && !inCell && r.Ceilings.Len() == len(d.ceilings)+len(more) {
+	if !d.shared && !inCell && r.Ceilings.Len() == sent.Len()+len(more) {
 		r.Singles = r.Ceilings
 	}
 	return nil
@@ -267,12 +293,12 @@ func (n *ShortNames) has(slot int, witness uint64) bool {
 }
 
 // bySlot returns one of a report's columns as the branch has it. Of returns a stray's value in that column.
-func (r *Report) bySlot(column proof.Values, of func(*stray) uint64) []uint64 {
-	values := column.Unpack()
+func (r *Report) bySlot(w *workspace, column proof.Values, of func(*stray) uint64) []uint64 {
+	values := column.AddTo(w.zeros(column.Len()))
 	if r.names.slots == nil || len(values) == 0 {
 		return values
 	}
-	slotted := make([]uint64, len(r.names.short))
+	slotted := w.zeros(len(r.names.short))
 	for i, slot := range r.names.slots {
 		slotted[slot] += values[i]
 	}

@@ -17,10 +17,7 @@ const (
 
 func reduce(x uint64) uint64 {
 	x = x&prime + x>>witnessBits
-	if x >= prime {
-		x -= prime
-	}
-	return x
+	return min(x, x-prime)
 }
 
 func plus(a, b uint64) uint64  { return reduce(a + b) }
@@ -43,12 +40,17 @@ func over(a, b uint64) uint64 {
 }
 
 // syndromes returns the first n of a list. The j-th is the sum of each number times the j-th power of its place, counting places from 1.
-func syndromes(list []uint64, n int) []uint64 {
-	sums := make([]uint64, n)
-	for i, number := range list {
-		for j := 0; j < n && number != 0; j++ {
-			sums[j], number = plus(sums[j], number), times(number, uint64(i+1))
+func syndromes(list []uint64, n int) []uint64 { return moreSyndromes(nil, slices.Clone(list), n) }
+
+// moreSyndromes extends some syndromes to n. The terms are those of the next one, and are kept so.
+func moreSyndromes(sums, terms []uint64, n int) []uint64 {
+	for len(sums) < n {
+		var high, low, carry uint64
+		for i, term := range terms {
+			low, carry = bits.Add64(low, term, 0)
+			high, terms[i] = high+carry, times(term, uint64(i+1))
 		}
+		sums = append(sums, plus(high<<(64-witnessBits), reduce(low)))
 	}
 	return sums
 }
@@ -62,9 +64,10 @@ type mismatch struct {
 // mismatches compares our list with the one that has some 2t+1 syndromes. It fails if they differ in over t places, or in one where we have 0.
 func mismatches(ours, theirs []uint64) (found []mismatch, ok bool) {
 	// Mostly there are none or few, and fewer syndromes are quicker to work out.
-	for n := 1; ; n = min(2*n+1, len(theirs)) {
-		sums := syndromes(ours, n)
-		for j := range sums {
+	sums, terms := make([]uint64, 0, len(theirs)), slices.Clone(ours)
+	for n := min(3, len(theirs)); ; n = min(n+2+n/8*2, len(theirs)) {
+		j := len(sums)
+		for sums = moreSyndromes(sums, terms, n); j < n; j++ {
 			sums[j] = minus(theirs[j], sums[j])
 		}
 		found, ok = locate(ours, sums)
@@ -94,7 +97,7 @@ func locate(ours, sums []uint64) (found []mismatch, ok bool) {
 		evaluator[j] = discrepancy(locator[:j+1], sums, j)
 	}
 	for i, m := range found {
-		slope := uint64(1)
+		slope := locator[0]
 		for _, other := range found {
 			if other.at != m.at {
 				slope = times(slope, minus(uint64(m.at), uint64(other.at)))
@@ -105,7 +108,7 @@ func locate(ours, sums []uint64) (found []mismatch, ok bool) {
 	return found, true
 }
 
-// recurrence returns the shortest c, with c[0] = 1, whose discrepancy is 0 all along some sums. This is Berlekamp and Massey's algorithm.
+// recurrence returns the shortest c, with c[0] not 0, whose discrepancy is 0 all along some sums. This is Berlekamp and Massey's algorithm.
 func recurrence(sums []uint64) []uint64 {
 	// Before is what c was until it last grew, so many steps ago, for a discrepancy of last.
 	c, before, last, steps := []uint64{1}, []uint64{1}, uint64(1), 0
@@ -115,9 +118,13 @@ func recurrence(sums []uint64) []uint64 {
 		if d == 0 {
 			continue
 		}
-		next, factor := slices.Concat(c, make([]uint64, max(0, len(before)+steps-len(c)))), over(d, last)
+		// Scaling all of c spares a division.
+		next := make([]uint64, max(len(c), len(before)+steps))
+		for i := range c {
+			next[i] = times(last, c[i])
+		}
 		for i, b := range before {
-			next[i+steps] = minus(next[i+steps], times(factor, b))
+			next[i+steps] = minus(next[i+steps], times(d, b))
 		}
 		if len(next) > len(c) {
 			before, last, steps = c, d, 0

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/fernway/treetop/internal/item"
+import (
+	"unique"
+
+	"github.com/fernway/treetop/internal/item"
+)
 
 const (
 	// MaxPins is how many snapshots a branch keeps for one coordinator, and so how many questions that may have under way.
@@ -35,7 +39,15 @@ func NewSelection(s item.Selection) *Selection {
 // Item is the inverse of NewSelection.
 func (s *Selection) Item() item.Selection {
 	return item.Selection{
-		Counter: int(s.GetCounter()), Prefix: string(s.GetPrefix()), Since: s.GetSince(), Until: s.GetUntil(), Depth: int(s.GetDepth()),
-		Filter: item.Filter{Contains: item.Texts(s.GetContains()), Exclude: item.Texts(s.GetExclude()), Suffix: item.Texts(s.GetSuffix())},
+		Counter: int(s.GetCounter()), Prefix: shared(s.GetPrefix()), Since: s.GetSince(), Until: s.GetUntil(), Depth: int(s.GetDepth()),
+		Filter: item.Filter{Contains: item.Texts(shared(s.GetContains())), Exclude: item.Texts(shared(s.GetExclude())), Suffix: item.Texts(shared(s.GetSuffix()))},
 	}
+}
+
+// shared returns one copy of a text for all the replies of a round. They are then compared without reading it.
+func shared(text []byte) string {
+	if len(text) == 0 {
+		return ""
+	}
+	return unique.Make(string(text)).Value()
 }
