@@ -26,8 +26,9 @@ import (
 var testSecret = item.Secret{1, 2, 3}
 
 // tinyLimits make a few hundred keys go through every checkpoint and merge, and evict tallies by their number.
+// Of two counters, one is dense and one sparse.
 var tinyLimits = limits{
-	queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4, sortKeys: 30, invertSlots: 300,
+	denseCounters: 1, queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4, sortKeys: 30, invertSlots: 300,
 	undoEntries: 1 << 20, checkpointUndo: 200, changes: 1 << 10, headSlots: 600, gatherSlots: 300, knownSlots: 400, tallies: 6, cacheBytes: 2 << 20, groups: 1 << 20, keptDirectories: 200, codes: 5,
 	retry: time.Millisecond, moveKeys: 1 << 12, spareKeys: 1 << 20,
 	tail: tail.Limits{Grain: 2, MoveBytes: 4 << 10, RunKeys: 3000, RunBytes: 1 << 20, Head: 16, MostHead: 160, Sampled: 100, Known: 200, CacheBytes: 64 << 10, Groups: 1 << 20},
@@ -63,7 +64,7 @@ func openAgreed(opts Options) (*Store, error) {
 }
 
 func testOptions(fs vfs.FS, c *clock) Options {
-	return Options{Dir: "/data/b1", Branch: "b1", Secret: testSecret, Counters: item.DefaultCounters()[:2], FS: fs, Now: c.now, Uptime: c.uptime, limits: tinyLimits}
+	return Options{Dir: "/data/b1", Branch: "b1", Secret: testSecret, Counters: item.TrafficCounters()[:2], FS: fs, Now: c.now, Uptime: c.uptime, limits: tinyLimits}
 }
 
 func mustOpen(t testing.TB, opts Options) *Store {
@@ -169,6 +170,7 @@ func (m *model) before(t int64, seq uint64) uint64 {
 
 // keeps and itemOf are the twins of item.Matcher.
 func keeps(sel item.Selection, key string) bool {
+	key = textOf(sel, key)
 	kept := strings.HasPrefix(key, sel.Prefix)
 	for _, text := range sel.Filter.Contains.List() {
 		kept = kept && strings.Contains(key, text)
@@ -183,7 +185,15 @@ func keeps(sel item.Selection, key string) bool {
 	return kept && ends
 }
 
+func textOf(sel item.Selection, key string) string {
+	if path, _, _ := strings.Cut(key, "?"); sel.Paths() && path != "" {
+		return path
+	}
+	return key
+}
+
 func itemOf(sel item.Selection, key string) string {
+	key, sel.Depth = textOf(sel, key), sel.Slashes()
 	if sel.Depth == 0 {
 		return key
 	}
@@ -205,6 +215,7 @@ func (m *model) sums(sel item.Selection, since, until uint64) map[string]uint64 
 
 // checkTable compares every method of a table with the sums that it should hold.
 func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
+	guessed := table.halves != nil && table.Sampled() // its first list makes the histograms of its halves
 	var all []valued
 	var levels item.Histogram
 	var total float64
@@ -266,11 +277,11 @@ func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
 		placed = append(placed, valued{id, value})
 	})
 	slices.SortFunc(placed, func(a, b valued) int { return a.id.Compare(b.id) })
-	if table.join != nil {
+	if table.join != nil || table.halves != nil {
 		if err := table.Err(); err != nil {
 			return err
 		}
-		return cmp.Or(checkRests(dirs, rests, placed, sums), checkGuides(table, &levels, total), table.Err())
+		return cmp.Or(checkRests(dirs, rests, placed, sums), checkGuides(table, &levels, total, guessed), table.Err())
 	}
 	if !slices.Equal(placed, all) || rests != nil {
 		return fmt.Errorf("ByDirectory(%q) has %d items, want %d, or some are misplaced (%v)", dirs, len(placed), len(all), table.Err())
@@ -305,18 +316,23 @@ func checkRests(dirs item.Directories, rests []item.Rest, placed []valued, sums 
 }
 
 // checkGuides checks the histogram and the total of a table with a tail. Only a filter's may rest on a sample.
-func checkGuides(table *Table, levels *item.Histogram, total float64) error {
+func checkGuides(table *Table, levels *item.Histogram, total float64, guessed bool) error {
 	sampled := table.Sampled() // first, since making the histogram may read every key
-	h, filtered := table.Histogram(), table.tally.keys.filter != item.Filter{} && table.tally.depth == 0
+	h, filtered := table.Histogram(), table.halves != nil || table.tally.keys.filter != item.Filter{} && table.tally.depth == 0
 	if sampled && !filtered || !sampled && table.Total() != total {
 		return fmt.Errorf("the total is %v, want %v (sampled: %v)", table.Total(), total, sampled)
 	}
+	sampled = sampled || guessed
 	for level := range item.Level(item.Levels) {
 		if got, want := h.Above(level), levels.Above(level); got < min(want, 2) || got > max(want, 2) && !sampled {
 			return fmt.Errorf("the histogram has %d items above level %d, and there are %d", got, level, want)
 		}
 	}
-	if !sampled && 2*h.Above(0) < levels.Above(0) {
+	parts := 2
+	if table.halves != nil && table.Spilled() {
+		parts = 4
+	}
+	if !sampled && parts*h.Above(0) < levels.Above(0) {
 		return fmt.Errorf("%d items and the total %v, want %d and %v", h.Above(0), table.Total(), levels.Above(0), total)
 	}
 	return nil

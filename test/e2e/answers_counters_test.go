@@ -134,7 +134,7 @@ func TestCountersAreAddedNodeByNode(t *testing.T) {
 	c.stop()
 	c = r.coordinator(0)
 	settled("", "exact /a=12")
-	wantItem(4)
+	wantItem(6)
 	c.wantAlso("also=requests", "exact /a requests=3")
 	// A branch that lacks a counter has counted none of it, and is not missing for that.
 	for query, want := range map[string]string{"by=misses": "exact /a=1", "also=misses": "exact /a=12"} {
@@ -145,7 +145,7 @@ func TestCountersAreAddedNodeByNode(t *testing.T) {
 	b.stop()
 	b = r.branch("b1")
 	settled("by=misses", "exact /a=1")
-	wantItem(4)
+	wantItem(6)
 	// To have a counter is not yet to count it.
 	wantPartly(t, c.wantAlso("by=misses&also=requests", "exact /a requests=3").Coverage, "misses at [a1 b1], never at 1")
 	added := r.clock.Add(10)
@@ -218,4 +218,61 @@ func TestAShipperFollowsItsBranchsCounters(t *testing.T) {
 	r.wipe("a1")
 	restart(2)
 	write("MISS", 0)
+}
+
+// A fleet with the four counters of earlier releases is upgraded in each order. The cache fails once at each stage.
+func TestAnUpgradeBringsTheErrorsInAnyOrder(t *testing.T) {
+	for _, order := range []string{"cbs", "csb", "bcs", "bsc", "scb", "sbc"} {
+		t.Run(order, func(t *testing.T) {
+			r := newRig(t, 1, "a1")
+			log := must(os.Create(r.path("access.log")))(t)
+			defer log.Close()
+			c := r.coordinator(0, func(c *coordinator.Config) { c.Counters = item.TrafficCounters() })
+			b := r.branchAtOneAddress("a1", len(item.TrafficCounters()))
+			shipper := func(counters []string) node {
+				config := ship.Config{
+					Log: log.Name(), Dir: r.path("outbox"), Name: "nginx", Rules: accesslog.Rules{Counters: counters}, Optional: true,
+					Client: b.api, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+				}
+				return r.run(b.url, func(ctx context.Context) error { return ship.Run(ctx, config) })
+			}
+			s, lines := shipper(item.TrafficCounters()), 0
+			defer func() { s.stop() }()
+			write := func(failures int) {
+				lines++
+				line := fmt.Sprintf("::1 - - [%d] \"GET /a HTTP/1.1\" 200 10 HIT\n", lines)
+				must(log.WriteString(strings.Repeat(strings.Replace(line, "200", "503", 1), failures) + line))(t)
+				r.eventually(func() error {
+					if got, want := summary(c.top("by=requests")), fmt.Sprint("exact /a=", lines); got != want {
+						return fmt.Errorf("got %q, want %q", got, want)
+					}
+					return nil
+				})
+			}
+			counted := 2
+			for i, part := range order {
+				write(1)
+				if i == 2 && part == 'c' { // the branch and its shipper both have them already
+					counted++
+				} else if strings.Contains(order[:i], "c") {
+					wantPartly(t, c.want("by=errors_5xx", "exact").Coverage, "errors_5xx at [a1], never at 1")
+				}
+				switch part {
+				case 'c':
+					c.stop()
+					c = r.coordinator(0)
+				case 'b':
+					b.stop()
+					b = r.branchAtOneAddress("a1", len(item.DefaultCounters()))
+				case 's':
+					s.stop()
+					s = shipper(item.DefaultCounters())
+				}
+				write(0) // its receipt is how the shipper learns of the branch's restart
+			}
+			write(2)
+			wantPartly(t, c.want("by=errors_5xx", fmt.Sprint("exact /a=", counted)).Coverage, "errors_5xx at [a1], dated")
+			wantPartly(t, c.top("by=requests").Coverage, "")
+		})
+	}
 }
