@@ -22,7 +22,7 @@ import (
 // checksum also covers the format, the secret and the counters, so a file from
 // another version or fleet looks damaged, and is dropped.
 const (
-	savedFormat = "treetop view 7"
+	savedFormat = "treetop view 8"
 	saveEvery   = 250 * time.Millisecond
 )
 
@@ -63,7 +63,7 @@ func (e *Engine) save(f schedule.File) error {
 
 func (e *Engine) write(w io.Writer, f schedule.File) error {
 	checksum := e.newChecksum(e.config.Counters)
-	buffered := bufio.NewWriter(w)
+	buffered := bufio.NewWriterSize(w, 64<<10)
 	if err := f.Write(io.MultiWriter(buffered, checksum)); err != nil {
 		return err
 	}

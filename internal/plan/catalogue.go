@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"strings"
+
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
@@ -74,7 +76,7 @@ func (c *Catalogue) BytesOf(number int) int {
 func (c *Catalogue) key(id item.ID) string {
 	if c != nil {
 		if at, found := c.Find(id); found {
-			return c.Keys()[at]
+			return strings.Clone(c.Keys()[at])
 		}
 	}
 	return ""

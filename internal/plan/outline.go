@@ -51,11 +51,15 @@ func directoryAt(key string, depth int) string {
 func (c *Catalogue) directories() []directory {
 	counts := map[string]int{"": len(c.Keys()) + 1}
 	for depth := 1; depth <= deepestDirectory; depth++ {
-		last := ""
-		for _, key := range c.Keys() {
-			if name := directoryAt(key, depth); name != "" && name != last {
+		for at := 0; at < len(c.Keys()); at++ {
+			key := c.Keys()[at]
+			if name := directoryAt(key, depth); name != "" && counts[name] == 0 {
 				first, end := c.Under(name)
-				counts[name], last = int(end-first), name
+				counts[name] = int(end - first)
+				// All keys under a directory that ends with a slash have it at this depth.
+				if strings.HasSuffix(name, "/") {
+					at = int(end) - 1
+				}
 			}
 		}
 	}
@@ -81,7 +85,7 @@ func newOutlineAsk(widest []directory, bytes int) *report.OutlineAsk {
 	slices.SortFunc(chosen, func(a, b directory) int { return strings.Compare(a.name, b.name) })
 	names, own := make(item.Directories, len(chosen)), make([]int, len(chosen))
 	for i, d := range chosen {
-		names[i], own[i] = d.name, d.keys
+		names[i], own[i] = strings.Clone(d.name), d.keys
 		if i > 0 {
 			own[names[:i].Of(d.name)] -= d.keys
 		}

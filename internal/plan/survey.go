@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -44,6 +45,11 @@ type Survey struct {
 	own     int
 	seconds []float64
 	made    *Catalogue
+	// known has the listed items' keys that some catalogue has. keyless has each member's other entries.
+	known   []string
+	keyless [][]keylessEntry
+	// items counts those that are listed.
+	items int
 }
 
 // NewSurvey returns a job that surveys the branches that are not Absent. They are all that the fleet has.
@@ -101,22 +107,95 @@ func (s *Survey) askForLists() *Round {
 
 func (s *Survey) isFull(b int) bool { return s.Full != nil && s.Full[b] }
 
+// A keylessEntry is a listed item whose key is worth fetching.
+type keylessEntry struct {
+	id    item.ID
+	value uint64
+	// number is the item's in the survey. own means that it is among the branch's own largest.
+	number int32
+	own    bool
+}
+
+// numberItems gives each listed item a number, and returns those of each member's entries, and each item's id and whether several list it.
+func (s *Survey) numberItems() (numbers [][]int32, ids []item.ID, shared []bool) {
+	numbers, present, count := make([][]int32, len(s.members)), s.present(), 0
+	for _, b := range present {
+		n := len(s.members[b].leaders().Entries)
+		numbers[b], count = make([]int32, 0, n), count+n
+	}
+	// The lists are in order of id. Taking one range of ids at a time keeps the map in the processor's cache.
+	const perRange = 32 << 10
+	rangeBits, seen := bits.Len(uint(count/perRange)), map[item.ID]int32{}
+	for part := range uint64(1) << rangeBits {
+		clear(seen)
+		for _, b := range present {
+			for _, e := range s.members[b].leaders().Entries[len(numbers[b]):] {
+				if e.ID.Hi>>(64-rangeBits) != part {
+					break
+				}
+				number, listed := seen[e.ID]
+				if !listed {
+					number, seen[e.ID] = int32(len(ids)), int32(len(ids))
+					ids, shared = append(ids, e.ID), append(shared, false)
+				}
+				numbers[b], shared[number] = append(numbers[b], number), listed
+			}
+		}
+	}
+	return numbers, ids, shared
+}
+
 func (s *Survey) askForKeys() *Round {
-	shared := map[item.ID]bool{}
+	numbers, ids, shared := s.numberItems()
+	known := make([]bool, len(ids))
+	for _, c := range append([]*Catalogue{s.old}, s.catalogues...) {
+		for number := 0; c != nil && number < len(ids); number++ {
+			if !known[number] {
+				if at, found := c.Find(ids[number]); found {
+					known[number], s.known = true, append(s.known, c.Keys()[at])
+				}
+			}
+		}
+	}
+	s.keyless, s.items = make([][]keylessEntry, len(s.members)), len(ids)
 	for _, b := range s.present() {
-		for _, e := range s.members[b].leaders().Entries {
-			_, listed := shared[e.ID]
-			shared[e.ID] = listed
+		entries := s.members[b].leaders().Entries
+		isOwn := amongLargest(entries, s.own)
+		for i, e := range entries {
+			if number := numbers[b][i]; !known[number] && (shared[number] || isOwn(e)) {
+				s.keyless[b] = append(s.keyless[b], keylessEntry{e.ID, e.Value, number, isOwn(e)})
+			}
 		}
 	}
-	for id := range shared {
-		if key := s.knownKey(id); key != "" {
-			s.keys[id] = key
+	return s.askHolders(func(e keylessEntry) bool { return e.own || len(s.known)+len(s.keys) < mostKeys-fleetItems })
+}
+
+func largestFirst(a, b proof.Entry) int {
+	if a.Value != b.Value {
+		return cmp.Compare(b.Value, a.Value)
+	}
+	return a.ID.Compare(b.ID)
+}
+
+// amongLargest returns a test for the n largest of some entries. It sorts only the level in which those end.
+func amongLargest(entries []proof.Entry, n int) func(proof.Entry) bool {
+	if len(entries) <= n {
+		return func(proof.Entry) bool { return true }
+	}
+	var h item.Histogram
+	for i := range entries {
+		h[item.LevelOf(entries[i].Value)]++
+	}
+	level := h.Leaving(n, 0)
+	last := make([]proof.Entry, 0, h[level])
+	for _, e := range entries {
+		if item.LevelOf(e.Value) == level {
+			last = append(last, e)
 		}
 	}
-	return s.askHolders(func(id item.ID, rank int) bool {
-		return s.keys[id] == "" && (rank < s.own || shared[id] && len(s.keys) < mostKeys-fleetItems)
-	})
+	slices.SortFunc(last, largestFirst)
+	leftOut := last[n-h.Above(level)]
+	return func(e proof.Entry) bool { return largestFirst(e, leftOut) < 0 }
 }
 
 // askForLostKeys orders again the keys that lost branches owed. Every survey asks the fastest
@@ -125,28 +204,26 @@ func (s *Survey) askForLostKeys() *Round {
 	if !slices.Contains(slices.Collect(maps.Values(s.keys)), "") {
 		return nil
 	}
-	return s.askHolders(func(id item.ID, _ int) bool {
-		key, asked := s.keys[id]
+	return s.askHolders(func(e keylessEntry) bool {
+		key, asked := s.keys[e.id]
 		return asked && key == ""
 	})
 }
 
 // askHolders orders each key that is wanted from the fastest branch that has listed its item, and has time for it.
-func (s *Survey) askHolders(wanted func(id item.ID, rank int) bool) *Round {
-	round, ordered := s.keysRound(), map[item.ID]bool{}
+func (s *Survey) askHolders(wanted func(keylessEntry) bool) *Round {
+	round, ordered := s.keysRound(), make([]bool, s.items)
+	var entries []keylessEntry
 	for _, b := range s.byRate() {
 		m, order := &s.members[b], keyOrder{}
-		entries := slices.Clone(m.leaders().Entries)
-		slices.SortFunc(entries, func(a, b proof.Entry) int {
-			if a.Value != b.Value {
-				return cmp.Compare(b.Value, a.Value)
-			}
-			return a.ID.Compare(b.ID)
+		entries = slices.DeleteFunc(append(entries[:0], s.keyless[b]...), func(e keylessEntry) bool { return ordered[e.number] || !wanted(e) })
+		slices.SortFunc(entries, func(a, b keylessEntry) int {
+			return largestFirst(proof.Entry{ID: a.id, Value: a.value}, proof.Entry{ID: b.id, Value: b.value})
 		})
-		for rank, e := range entries {
-			if float64(len(order.fps)*keyBytes) < s.seconds[b]*m.Link.Up && !ordered[e.ID] && wanted(e.ID, rank) {
-				order.addHeld(e.ID, e.Value-1, s.bits())
-				ordered[e.ID] = true
+		for _, e := range entries {
+			if float64(len(order.fps)*keyBytes) < s.seconds[b]*m.Link.Up {
+				order.addHeld(e.id, e.value-1, s.bits())
+				ordered[e.number] = true
 			}
 		}
 		s.orderKeys(round, b, order)
@@ -154,16 +231,9 @@ func (s *Survey) askHolders(wanted func(id item.ID, rank int) bool) *Round {
 	return round
 }
 
-func (s *Survey) knownKey(id item.ID) (key string) {
-	for i := 0; key == "" && i < len(s.catalogues); i++ {
-		key = s.catalogues[i].key(id)
-	}
-	return key
-}
-
 // build makes the catalogue from the new lists and the old ones that it has not replaced.
 func (s *Survey) build() {
-	var keys []string
+	keys := s.known
 	for _, key := range s.keys {
 		if key != "" {
 			keys = append(keys, key)
@@ -173,10 +243,11 @@ func (s *Survey) build() {
 		keys = append(keys, s.keptKeys()...)
 	}
 	c := &Catalogue{Dictionary: report.NewDictionary(s.Secret, keys)}
+	lister := report.NewLister(c.Dictionary)
 	for _, m := range s.members {
 		c.listings = grown(c.listings, m.Number)
 		if m.leaders() != nil {
-			c.listings[m.Number] = report.NewListing(m.said, c.Dictionary)
+			c.listings[m.Number] = lister.List(m.said)
 		}
 	}
 	for _, number := range s.kept() {

@@ -179,7 +179,7 @@ func (p *past) outlined(counts map[string]uint64) *proof.Bounds {
 	if p.q.Selection.Depth == 0 {
 		return new(o.Under(p.q.Selection.Prefix))
 	}
-	return o.Without(leaders).Groups(p.q.Selection, p.q.Secret, leaders)
+	return without(o, leaders).Groups(p.q.Selection, p.q.Secret, leaders)
 }
 
 // pieces returns some that mostly meet, but may overlap, leave a batch out, or be of another process.

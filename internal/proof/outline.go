@@ -36,22 +36,22 @@ func (o *Outline) span(dir int) (first, end int) {
 	return first, int(o.Ends[dir])
 }
 
-// Without returns an outline of all items but some, which differ and have their keys and values.
-func (o *Outline) Without(entries []Entry) *Outline {
-	gone := make([]bool, len(o.Ceilings))
-	for _, e := range entries {
-		first, end := o.span(o.Directories.Of(e.Key))
+// Without returns an outline of all items but some, which differ and have their values. Dirs has the directory of each.
+func (o *Outline) Without(entries []Entry, dirs []uint16) *Outline {
+	gone, left := make([]bool, len(o.Ceilings)), len(o.Ceilings)
+	for n, e := range entries {
+		first, end := o.span(int(dirs[n]))
 		own := NewCeiling(e.ID.Fingerprint(o.Bits), item.LevelOf(e.Value))
 		i, _ := slices.BinarySearch(o.Ceilings[first:end], own)
 		for i += first; i < end && gone[i]; {
 			i++
 		}
 		if i < end && o.Ceilings[i] == own {
-			gone[i] = true
+			gone[i], left = true, left-1
 		}
 	}
 	rest := &Outline{Directories: o.Directories, Thresholds: o.Thresholds, Small: o.Small, Ends: make([]uint16, len(o.Ends)), Bits: o.Bits}
-	var kept []Ceiling
+	kept := make([]Ceiling, 0, left)
 	for dir := range o.Ends {
 		for i, end := o.span(dir); i < end; i++ {
 			if !gone[i] {
@@ -60,7 +60,7 @@ func (o *Outline) Without(entries []Entry) *Outline {
 		}
 		rest.Ends[dir] = uint16(len(kept))
 	}
-	rest.Ceilings = slices.Clone(kept)
+	rest.Ceilings = kept
 	return rest
 }
 

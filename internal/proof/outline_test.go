@@ -96,7 +96,7 @@ func TestAnOutlineBoundsEveryPrefixAsItsTwinDoes(t *testing.T) {
 			}
 		}
 		want.Ceilings, want.Singles = packed(ceilings...), packed(singles...)
-		got := o.Without(named).Under(prefix)
+		got := without(o, named).Under(prefix)
 		if !reflect.DeepEqual(got, want) {
 			t.Fatalf("seed %d: under %q, got %+v, want %+v", seed, prefix, got, want)
 		}
@@ -215,4 +215,12 @@ func TestTheSingleCeilingOfAFinishedBranchIsNotCounted(t *testing.T) {
 			t.Errorf("with names %d, %q are certain", i, got)
 		}
 	}
+}
+
+func without(o *proof.Outline, entries []proof.Entry) *proof.Outline {
+	var dirs []uint16
+	for _, e := range entries {
+		dirs = append(dirs, uint16(o.Directories.Of(e.Key)))
+	}
+	return o.Without(entries, dirs)
 }

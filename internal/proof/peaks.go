@@ -198,6 +198,7 @@ func (f *finder) refine(covers []Cover, first, end int) (next int) {
 	f.summed = f.summed[:0]
 	if len(f.peaks) > 2*MaxPeaks {
 		f.peaks, f.below = keepHighest(f.peaks, f.below)
+		f.cut = max(f.cut, saturate(f.below, 1))
 	}
 	return next
 }

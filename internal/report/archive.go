@@ -1,6 +1,7 @@
 package report
 
 import (
+	"encoding/binary"
 	"encoding/gob"
 	"errors"
 	"time"
@@ -29,15 +30,28 @@ type archivedReport struct {
 	Source             proof.Source
 	Total              float64
 	Index, Names, Bits int
-	Values             []uint64
+	Values             raw
 	Cover              archivedCover
 	Sampled            bool
 }
 
 type archivedCover struct {
 	Threshold uint64
-	Ceilings  []proof.Ceiling
+	Ceilings  raw
 	Cells     proof.Cells
+}
+
+// Lists of numbers are raw: as their little-endian bytes, which gob only has to copy.
+type raw = []byte
+
+func fromRaw[N number](data raw) []N {
+	numbers := make([]N, len(data)/binary.Size(N(0)))
+	if isLittleEndian {
+		copy(littleEndian(numbers), data)
+	} else {
+		_, _ = binary.Decode(data, binary.LittleEndian, numbers) // there are enough bytes
+	}
+	return numbers
 }
 
 func undated(s proof.Source) proof.Source {
@@ -61,8 +75,8 @@ func WriteReports(to *gob.Encoder, reports []*Report) error {
 	for i, r := range reports {
 		if err == nil && r != nil {
 			coarse := r.Coarsened(ArchivedCeilings)
-			cover := archivedCover{coarse.Threshold, coarse.Ceilings.Unpack(), coarse.Cells}
-			err = to.Encode(archivedReport{undated(r.Source), r.Total, i, places[r.Names], r.Bits, r.Values.Unpack(), cover, r.Sampled})
+			cover := archivedCover{coarse.Threshold, littleEndian(coarse.Ceilings.Unpack()), coarse.Cells}
+			err = to.Encode(archivedReport{undated(r.Source), r.Total, i, places[r.Names], r.Bits, littleEndian(r.Values.Unpack()), cover, r.Sampled})
 		}
 	}
 	return err
@@ -84,12 +98,12 @@ func ReadReports(from *gob.Decoder) (map[int]*Report, error) {
 		if err := from.Decode(&r); err != nil {
 			return nil, err
 		}
-		if r.Names >= len(names) || len(r.Values) != names[r.Names].Len() {
+		if r.Names >= len(names) || len(r.Values) != 8*names[r.Names].Len() {
 			return nil, errArchive
 		}
 		reports[r.Index] = &Report{Total: r.Total, Sampled: r.Sampled, ownsNames: !owned[r.Names], Bounds: proof.Bounds{
-			Source: r.Source, Names: names[r.Names], Values: proof.PackValues(r.Values), Bits: r.Bits,
-			Cover: proof.Cover{Threshold: r.Cover.Threshold, Ceilings: proof.PackCeilings(r.Cover.Ceilings), Cells: r.Cover.Cells},
+			Source: r.Source, Names: names[r.Names], Values: proof.PackValues(fromRaw[uint64](r.Values)), Bits: r.Bits,
+			Cover: proof.Cover{Threshold: r.Cover.Threshold, Ceilings: proof.PackCeilings(fromRaw[proof.Ceiling](r.Cover.Ceilings)), Cells: r.Cover.Cells},
 		}}
 		owned[r.Names] = true
 	}
@@ -105,14 +119,13 @@ type archivedDictionary struct {
 
 // An archivedListing has, in place of its outline's directories, their index among the dictionary's.
 type archivedListing struct {
-	Index, Directories int
-	Source             proof.Source
-	Total              float64
-	Rest               uint64
-	Histogram          item.Histogram
-	Items              []int32
-	Values             []uint64
-	Outline            proof.Outline
+	Index, Directories      int
+	Source                  proof.Source
+	Total                   float64
+	Rest                    uint64
+	Histogram               item.Histogram
+	Items, Values, Ceilings raw
+	Outline                 proof.Outline
 }
 
 // WriteListings writes a dictionary, and those of some listings that are in it. Any may be nil.
@@ -127,8 +140,11 @@ func WriteListings(to *gob.Encoder, d *Dictionary, listings []*Listing) error {
 		if _, known := places[&dirs[0]]; !known {
 			places[&dirs[0]], head.Directories = len(head.Directories), append(head.Directories, dirs)
 		}
-		outline.Directories = nil
-		all = append(all, archivedListing{i, places[&dirs[0]], undated(l.source), l.Total, l.Rest, *l.Histogram, l.items, l.values, outline})
+		outline.Directories, outline.Ceilings = nil, nil
+		all = append(all, archivedListing{
+			i, places[&dirs[0]], undated(l.source), l.Total, l.Rest, *l.Histogram,
+			littleEndian(l.items), littleEndian(l.values), littleEndian(l.outline.Ceilings), outline,
+		})
 	}
 	head.Listings = len(all)
 	err := to.Encode(head)
@@ -150,12 +166,13 @@ func ReadListings(from *gob.Decoder, secret item.Secret) (*Dictionary, map[int]*
 		if err := from.Decode(&a); err != nil {
 			return nil, nil, err
 		}
-		if n := len(a.Items); n != len(a.Values) || n > 0 && int(a.Items[n-1]) >= len(d.keys) ||
+		items, values := fromRaw[int32](a.Items), fromRaw[uint64](a.Values)
+		if n := len(items); n != len(values) || n > 0 && int(items[n-1]) >= len(d.keys) ||
 			a.Directories >= len(head.Directories) || len(a.Outline.Ends) != len(head.Directories[a.Directories]) {
 			return nil, nil, errArchive
 		}
-		a.Outline.Directories = head.Directories[a.Directories]
-		listings[a.Index] = &Listing{a.Total, a.Rest, &a.Histogram, a.Source, d, a.Items, a.Values, &a.Outline}
+		a.Outline.Directories, a.Outline.Ceilings = head.Directories[a.Directories], fromRaw[proof.Ceiling](a.Ceilings)
+		listings[a.Index] = &Listing{a.Total, a.Rest, &a.Histogram, a.Source, d, items, values, &a.Outline}
 	}
 	return d, listings, nil
 }

@@ -19,15 +19,25 @@ type Dictionary struct {
 	slots []int32
 }
 
-// NewDictionary takes keys in any order.
+// NewDictionary takes over some keys, which may be in any order.
 func NewDictionary(secret item.Secret, keys []string) *Dictionary {
-	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
+	slices.Sort(keys)
+	keys = joined(slices.Compact(keys))
 	d := &Dictionary{keys, make([]item.ID, len(keys)), make([]int32, 2<<bits.Len(uint(len(keys))))}
 	for at, key := range keys {
 		d.ids[at] = secret.ID([]byte(key))
 		*d.slot(d.ids[at]) = int32(at + 1)
 	}
 	return d
+}
+
+// joined returns a copy of some keys that lie one after another in memory. The collector then has one object to visit, and not a million.
+func joined(keys []string) []string {
+	all, copies := strings.Join(keys, ""), make([]string, len(keys))
+	for i, key := range keys {
+		copies[i], all = all[:len(key)], all[len(key):]
+	}
+	return copies
 }
 
 // slot returns the slot that has an item's place, or else the empty one where that belongs.
@@ -46,7 +56,7 @@ func (d *Dictionary) Find(id item.ID) (at int32, found bool) {
 	return at, at >= 0
 }
 
-// Keys returns the keys by place. The caller must not change them.
+// Keys returns the keys by place. The caller must not change them, and should clone any that it keeps: one holds all in memory.
 func (d *Dictionary) Keys() []string { return d.keys }
 
 // ID returns the id of the item at a place.
@@ -75,32 +85,72 @@ type Listing struct {
 	outline *proof.Outline
 }
 
-// NewListing takes a reply that has leaders. Those whose keys are not in the dictionary are left to the outline.
-func NewListing(reply *Reply, d *Dictionary) *Listing {
-	leaders := reply.Leaders
-	type placed struct {
-		at    int32
-		value uint64
+// A Lister makes listings in one dictionary.
+type Lister struct {
+	*Dictionary
+	// dirs has the directory of each place, for each set of directories so far.
+	dirs map[*string][]uint16
+	// The rest are reused from one listing to the next. Each of order is a place << 32 | an index in kept.
+	kept     []proof.Entry
+	keptDirs []uint16
+	order    []uint64
+}
+
+// NewLister returns a Lister.
+func NewLister(d *Dictionary) *Lister { return &Lister{Dictionary: d, dirs: map[*string][]uint16{}} }
+
+// directoryOfEach lets each directory overwrite the shorter ones that it starts with, which come before it.
+func (d *Lister) directoryOfEach(dirs item.Directories) []uint16 {
+	of := d.dirs[&dirs[0]]
+	if of == nil {
+		of = make([]uint16, len(d.keys))
+		for dir, name := range dirs {
+			for at, end := d.Under(name); at < end; at++ {
+				of[at] = uint16(dir)
+			}
+		}
+		d.dirs[&dirs[0]] = of
 	}
-	var kept []proof.Entry
-	var items []placed
-	for _, e := range leaders.Entries {
-		if at, found := d.Find(e.ID); found {
-			e.Key = d.keys[at]
-			kept, items = append(kept, e), append(items, placed{at, e.Value})
+	return of
+}
+
+// List takes a reply that has leaders. Those whose keys are not in the dictionary are left to the outline.
+func (d *Lister) List(reply *Reply) *Listing {
+	leaders := reply.Leaders
+	// These loads miss the processor's cache. In a loop of their own the misses overlap.
+	d.order = d.order[:0]
+	for i := range leaders.Entries {
+		d.order = append(d.order, uint64(d.slots[leaders.Entries[i].ID.Lo&uint64(len(d.slots)-1)]))
+	}
+	likely := d.order
+	d.kept, d.order = d.kept[:0], d.order[:0]
+	for i, e := range leaders.Entries {
+		at := int32(likely[i]) - 1
+		if at >= 0 && d.ids[at] != e.ID {
+			at, _ = d.Find(e.ID)
+		}
+		if at >= 0 {
+			d.kept, d.order = append(d.kept, e), append(d.order, uint64(at)<<32|uint64(len(d.kept)))
 		}
 	}
-	outline := reply.Outline
-	if outline == nil || leaders.Rest == 0 && len(kept) == len(leaders.Entries) {
+	outline, n := reply.Outline, len(d.kept)
+	if outline == nil || leaders.Rest == 0 && n == len(leaders.Entries) {
 		outline = leaders.Outline(reply.bits)
 	}
-	l := &Listing{
-		Total: reply.Total, Rest: leaders.Rest, Histogram: leaders.Histogram, source: reply.Source, dictionary: d,
-		items: make([]int32, len(items)), values: make([]uint64, len(items)), outline: outline.Without(kept),
+	d.keptDirs = append(d.keptDirs[:0], make([]uint16, n)...)
+	if len(outline.Directories) > 1 {
+		of := d.directoryOfEach(outline.Directories)
+		for i, placed := range d.order {
+			d.keptDirs[i] = of[placed>>32]
+		}
 	}
-	slices.SortFunc(items, func(a, b placed) int { return int(a.at - b.at) })
-	for i, it := range items {
-		l.items[i], l.values[i] = it.at, it.value
+	l := &Listing{
+		Total: reply.Total, Rest: leaders.Rest, Histogram: leaders.Histogram, source: reply.Source, dictionary: d.Dictionary,
+		items: make([]int32, n), values: make([]uint64, n), outline: outline.Without(d.kept, d.keptDirs),
+	}
+	slices.Sort(d.order)
+	for i, placed := range d.order {
+		l.items[i], l.values[i] = int32(placed>>32), d.kept[uint32(placed)].Value
 	}
 	return l
 }

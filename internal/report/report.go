@@ -229,9 +229,13 @@ func (d *draft) seal() *Report {
 	return r
 }
 
+type number interface{ uint64 | int32 | proof.Ceiling }
+
+var isLittleEndian = binary.NativeEndian.Uint16([]byte{1, 0}) == 1
+
 // littleEndian returns the bytes of some numbers, to be read only. Where memory has that order they are not copied.
-func littleEndian[N uint64 | proof.Ceiling](numbers []N) []byte {
-	if binary.NativeEndian.Uint16([]byte{1, 0}) != 1 {
+func littleEndian[N number](numbers []N) []byte {
+	if !isLittleEndian {
 		encoded, _ := binary.Append(nil, binary.LittleEndian, numbers)
 		return encoded
 	}

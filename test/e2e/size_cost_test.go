@@ -3,7 +3,9 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -38,14 +40,14 @@ func TestTheCostOfALargeFleet(t *testing.T) {
 	large := client.Question{By: "requests", K: 1000, Explain: true}
 	asked = append(asked, usual)
 	// The links' tests and the first surveys end meanwhile.
-	r.load(counts, "start", 6, 30, func(i int) client.Question { return asked[i%2] })
+	r.load(counts, "start", 8, 40, func(i int) client.Question { return asked[i%2] })
 	r.load(counts, "idle", 0, 10, nil)
 	r.load(counts, "least", 40, 10, func(int) client.Question { return least })
 	r.load(counts, "familiar-100", 20, 10, func(int) client.Question { return usual })
 	r.load(counts, "first-100", 10, 10, func(int) client.Question { return firstTime(100) })
 	r.load(counts, "first-1000", 4, 10, func(i int) client.Question { return []client.Question{large, firstTime(1000)}[min(i, 1)] })
 	r.load(counts, "familiar-1000", 5, 5, func(int) client.Question { return large })
-	r.load(counts, "rush", 200, 15, func(int) client.Question {
+	rush := func(int) client.Question {
 		switch n := random.IntN(40); {
 		case n == 0:
 			return firstTime(200 + random.IntN(801))
@@ -53,7 +55,10 @@ func TestTheCostOfALargeFleet(t *testing.T) {
 			return firstTime([]int{10, 20, 50, 100}[random.IntN(4)])
 		}
 		return asked[random.IntN(len(asked))]
-	})
+	}
+	r.load(counts, "rush", 200, 15, rush)
+	must(io.MultiWriter(r.inputs...).Write([]byte{0}))(t)
+	r.load(counts, "away", 200, 15, rush)
 }
 
 // load asks n questions at an even pace, over so many seconds.
@@ -75,7 +80,9 @@ func (r largeRig) load(counts *regionalCounts, name string, n, seconds int, next
 		all.Go(func() {
 			due := began.Add(time.Duration(seconds*i) * time.Second / time.Duration(n))
 			time.Sleep(time.Until(due))
-			answers[i], _ = r.api.Top(r.Context(), questions[i]) // one that fails is not counted as exact
+			ctx, cancel := context.WithTimeout(r.Context(), 30*time.Second)
+			defer cancel()
+			answers[i], _ = r.api.Top(ctx, questions[i]) // one that fails is not counted as exact
 			waits[i] = time.Since(due)
 		})
 	}

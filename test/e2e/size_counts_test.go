@@ -61,8 +61,8 @@ type selected struct {
 	above  [item.Levels]reporttest.Table
 	rising []uint64
 	total  float64
-	// histograms is by seq.
-	histograms sync.Map
+	// histograms is by seq. directories has each item's, for each set of them.
+	histograms, directories sync.Map
 }
 
 func (c *regionalCounts) at(region, counter int, prefix string, seq uint64) grownTable {
@@ -148,7 +148,14 @@ func (g grownTable) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, u
 }
 
 func (g grownTable) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) []item.Rest {
-	return g.Table.ByDirectory(dirs, func(dir int, id item.ID, value uint64) { each(dir, id, g.grow(value)) })
+	get, _ := g.directories.LoadOrStore(strings.Join(dirs, "\n"), sync.OnceValue(func() (places []uint16) {
+		g.Table.ByDirectory(dirs, func(dir int, _ item.ID, _ uint64) { places = append(places, uint16(dir)) })
+		return places
+	}))
+	for i, dir := range get.(func() []uint16)() {
+		each(int(dir), g.Table[i].ID, g.grow(g.Table[i].Value))
+	}
+	return nil
 }
 
 // check holds an exact answer of the whole fleet against the counts of the snapshots that it names.

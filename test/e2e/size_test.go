@@ -27,9 +27,12 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/report"
+	windows "github.com/fernway/treetop/internal/window"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -61,6 +64,7 @@ type standIn struct {
 	reporter *report.Reporter
 	pinned   sync.Map
 	callee   wire.Callee
+	recaps   outline.Teller
 }
 
 func (*standIn) Close() {}
@@ -93,7 +97,9 @@ func (s *standIn) Serve(_ context.Context, body []byte, send func([]byte) error)
 		table := s.counts.at(s.region, selection.Counter, selection.Prefix, pinned.(*wire.Snapshot).Seq)
 		if err := s.reporter.Answer(table, read.Ask, func(tell *wire.Tell) error {
 			part := &wire.Part{Tell: tell}
-			if !request.GetReads().Takes(i) {
+			if request.GetReads().Takes(i) {
+				tell.Recap = s.recaps.Tell(recapped{snapshot}, read.Ask.Recap, s.hello.HourSeconds)
+			} else {
 				part.Snapshot = pinned.(*wire.Snapshot)
 			}
 			if reply.Parts = append(reply.Parts, part); tell.More {
@@ -106,6 +112,22 @@ func (s *standIn) Serve(_ context.Context, body []byte, send func([]byte) error)
 	}
 	return write()
 }
+
+// A recapped is an outline.Snapshot, all of whose batches are from the present step.
+type recapped struct{ *wire.Snapshot }
+
+func (p recapped) Recap() item.Recap {
+	const hour = 3600
+	r := item.Recap{Step: p.TakenAtMillis / 1000 / windows.Step(hour) * windows.Step(hour), Edges: item.Edges{{Time: item.NoWindow}, {Time: item.NoStart}}}
+	for _, edge := range windows.Edges(r.Step, hour) {
+		r.Edges = append(r.Edges, item.Edge{Time: edge})
+	}
+	return r
+}
+
+func (p recapped) End() lineage.Tip { return lineage.Tip{Point: lineage.Point{Run: 2, Seq: p.Seq}} }
+
+func (p recapped) LeadsThrough(end lineage.Tip) bool { return end.Seq <= p.Seq }
 
 // standingAt returns what a healthy branch with one shipper says of a snapshot.
 func standingAt(seq uint64, request *wire.Request) *wire.Standing {
@@ -122,7 +144,7 @@ func standingAt(seq uint64, request *wire.Request) *wire.Standing {
 	return s
 }
 
-// TestStandIns is a child process of startLargeFleet. It ends with its standard input.
+// TestStandIns is a child process of startLargeFleet. One in a hundred stops at the first byte of its standard input, and the rest at the end.
 func TestStandIns(t *testing.T) {
 	if flag.NArg() != 3 {
 		t.Skip("startLargeFleet runs it")
@@ -135,9 +157,14 @@ func TestStandIns(t *testing.T) {
 		log = slog.New(slog.NewTextHandler(must(os.Create(filepath.Join(*profileDir, fmt.Sprint("stand-ins-", first))))(t), nil))
 	}
 	links, counts, hello := emulator.New(uint64(first)), newRegionalCounts(t, secret), wire.NewHello("test", secret, item.DefaultCounters(), time.Hour, 0)
+	leaving, leave := context.WithCancel(t.Context())
 	for _, site := range must(largeFleet().Sites())(t)[first:min(first+standInsPerProcess, *fleetSize)] {
 		epoch, began, reporter := rand.Uint64(), time.Now().Add(-rand.N(time.Second)), report.NewReporter(secret, report.PageBytes)
-		go link.Dial(t.Context(), link.DialConfig{
+		ctx := t.Context()
+		if site.Index%100 == 99 {
+			ctx = leaving
+		}
+		go link.Dial(ctx, link.DialConfig{
 			Identity:     must(pki.Load(must(authority.Issue(site.Name, pki.DefaultLifetime))(t)))(t),
 			Coordinators: must(links.Add(site.Shape, []string{addr}))(t).Addrs(),
 			Logger:       log,
@@ -146,6 +173,8 @@ func TestStandIns(t *testing.T) {
 			},
 		})
 	}
+	_, _ = os.Stdin.Read([]byte{0})
+	leave()
 	_, _ = io.Copy(io.Discard, os.Stdin)
 }
 
@@ -154,6 +183,8 @@ type largeRig struct {
 	node   *launch.Coordinator
 	api    *client.Client
 	secret item.Secret
+	// inputs are those of the stand-ins' processes.
+	inputs []io.Writer
 }
 
 // startLargeFleet returns once a coordinator with so many cores has given an exact answer.
@@ -167,7 +198,7 @@ func startLargeFleet(t *testing.T, cores int) largeRig {
 	spec.Env = []string{fmt.Sprint("GOMAXPROCS=", cores)}
 	authority := must(pki.Init(spec.PKI))(t)
 	fleet := launchtest.Start(t, spec)
-	r := largeRig{t, fleet.Coordinators[0], must(fleet.Client())(t), must(pki.Load(authority.Path(pki.Coordinator)))(t).Secret()}
+	r := largeRig{t, fleet.Coordinators[0], must(fleet.Client())(t), must(pki.Load(authority.Path(pki.Coordinator)))(t).Secret(), nil}
 	if *fleetCores != "" {
 		must(exec.Command("taskset", "-apc", *fleetCores, fmt.Sprint(r.node.PID())).Output())(t)
 	}
@@ -176,6 +207,7 @@ func startLargeFleet(t *testing.T, cores int) largeRig {
 		child.Env, child.Stdout, child.Stderr = append(os.Environ(), "GOMAXPROCS=8"), os.Stdout, os.Stderr
 		input := must(child.StdinPipe())(t)
 		must(0, child.Start())(t)
+		r.inputs = append(r.inputs, input)
 		t.Cleanup(func() { _, _ = input.Close(), child.Wait() })
 	}
 	if *profileDir != "" {
@@ -202,7 +234,7 @@ func TestALargeFleet(t *testing.T) {
 		began := time.Now()
 		t.Logf("%s: %d KB in %v", path, len(r.get(path))>>10, time.Since(began).Round(time.Millisecond))
 	}
-	t.Run("Restarts", func(t *testing.T) { largeRig{t, r.node, r.api, r.secret}.restart() })
+	t.Run("Restarts", func(t *testing.T) { largeRig{t, r.node, r.api, r.secret, r.inputs}.restart() })
 }
 
 func (r largeRig) restart() {
