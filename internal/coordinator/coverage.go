@@ -33,7 +33,11 @@ type part struct {
 
 // partsOf returns an answer's parts, in order of branch.
 func partsOf(snapshots answer.Snapshots, missing []client.Missing) (parts []part) {
-	isMissing := namesOf(missing)
+	isMissing, n := namesOf(missing), 0
+	for range snapshots {
+		n++
+	}
+	parts = slices.Grow(parts, n)
 	for name, s := range snapshots {
 		parts = append(parts, part{name, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), isMissing[name], float64(s.Total), s.Coverage})
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
@@ -40,7 +41,7 @@ func (a *Answer) AppendJSON(b []byte) ([]byte, error) {
 	const usualSnapshot = 100
 	b = slices.Grow(b, len(rest)+usualSnapshot*a.Branches)
 	b = append(append(b, rest[:len(rest)-1]...), `,"snapshots":{`...)
-	comma := ""
+	comma, times := "", timeWriter{}
 	for name, s := range a.snapshots {
 		// A branch's name has nothing to escape, and the fleet lets in only times that JSON can hold.
 		var epoch [8]byte
@@ -51,8 +52,24 @@ func (a *Answer) AppendJSON(b []byte) ([]byte, error) {
 		if s.HasSince {
 			b = strconv.AppendUint(append(b, `,"since_seq":`...), s.SinceSeq, 10)
 		}
-		b = time.UnixMilli(s.TakenAtMillis).UTC().AppendFormat(append(b, `,"taken_at":"`...), time.RFC3339Nano)
+		b = times.append(append(b, `,"taken_at":"`...), s.TakenAtMillis)
 		b, comma = append(b, `"}`...), ","
 	}
 	return append(b, "}}"...), nil
+}
+
+// A timeWriter writes times as time.RFC3339Nano does. Most are of the same minute as the last, which it formats only once.
+type timeWriter struct {
+	start  int64
+	minute []byte
+}
+
+func (w *timeWriter) append(b []byte, millis int64) []byte {
+	if w.minute == nil || uint64(millis-w.start) >= 60_000 {
+		start := time.UnixMilli(millis).UTC().Truncate(time.Minute)
+		w.start, w.minute = start.UnixMilli(), start.AppendFormat(w.minute[:0], "2006-01-02T15:04:")
+	}
+	digit := func(unit int64) byte { return '0' + byte((millis-w.start)/unit%10) }
+	b = append(append(b, w.minute...), digit(10_000), digit(1000), '.', digit(100), digit(10), digit(1))
+	return append(bytes.TrimSuffix(bytes.TrimRight(b, "0"), []byte(".")), 'Z')
 }

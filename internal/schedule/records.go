@@ -73,11 +73,11 @@ func (s *Scheduler) letGo(number int, r *report.Report) {
 	}
 }
 
-// A savedHead has those of its branch's points that are not zero. Their epochs are XORed with the head's, which leaves little to write.
-type savedHead struct {
-	outline.Head
-	Kinds []uint8
-	Had   []outline.Point
+// savedHeads has the heads, and those of their branches' points that are not zero. Each of Had is the number of a head, a kind, a seq and
+// an epoch. That is XORed with the head's, which leaves little to write.
+type savedHeads struct {
+	Heads outline.Heads
+	Had   []uint64
 }
 
 // UnsavedHeads returns the file that is to be synced before any answer so far is passed on, if that is due or is wanted again.
@@ -86,23 +86,24 @@ func (s *Scheduler) UnsavedHeads(again bool) (_ File, due bool) {
 		return File{}, false
 	}
 	s.headsDue = false
-	all, heads := s.allRecords(), make([]savedHead, len(s.branches))
-	for number, b := range s.branches {
+	known, had := make([]*outline.Record, 0, len(s.branches)), make([]uint64, 0, 8*len(s.branches))
+	for _, b := range s.branches {
+		if b.record == nil {
+			continue
+		}
 		for kind, p := range b.had[:4*len(s.counters)] {
-			if h := &heads[number]; p != (outline.Point{}) && b.record != nil {
-				h.Kinds, h.Had = append(h.Kinds, uint8(kind)), append(h.Had, outline.Point{Epoch: p.Epoch ^ b.record.Head.Snapshot.Epoch, Seq: p.Seq})
+			if p != (outline.Point{}) {
+				had = append(had, uint64(len(known)), uint64(kind), p.Seq, p.Epoch)
 			}
 		}
+		known = append(known, b.record)
 	}
 	return File{HeadsFile, func(w io.Writer) error {
-		var known []savedHead
-		for number, r := range all {
-			if r != nil {
-				heads[number].Head = r.SavedHead()
-				known = append(known, heads[number])
-			}
+		saved := savedHeads{outline.HeadsOf(known), slices.Clone(had)}
+		for point := range slices.Chunk(saved.Had, 4) {
+			point[3] ^= known[point[0]].Head.Snapshot.Epoch
 		}
-		return gob.NewEncoder(w).Encode(known)
+		return gob.NewEncoder(w).Encode(&saved)
 	}}, true
 }
 
@@ -124,18 +125,26 @@ func (s *Scheduler) unsavedRecords(now time.Time, stopping bool) []File {
 }
 
 func (s *Scheduler) loadHeads(from io.Reader) error {
-	var heads []savedHead
-	if err := gob.NewDecoder(from).Decode(&heads); err != nil {
+	var saved savedHeads
+	if err := gob.NewDecoder(from).Decode(&saved); err != nil {
 		return err
+	}
+	heads, fits := saved.Heads.All()
+	for point := range slices.Chunk(saved.Had, 4) {
+		fits = fits && len(point) == 4 && point[0] < uint64(len(heads)) && point[1] < uint64(len(recorded{}.had))
+	}
+	if !fits {
+		return errors.New("its parts do not fit together")
+	}
+	for point := range slices.Chunk(saved.Had, 4) {
+		head := &heads[point[0]].Source
+		s.branchNamed(head.Branch).had[point[1]] = outline.Point{Epoch: point[3] ^ head.Snapshot.Epoch, Seq: point[2]}
 	}
 	for _, h := range heads {
 		b := s.branchNamed(h.Source.Branch)
 		record, err := h.Restore(b.record, s.hour())
-		if err != nil || len(h.Kinds) != len(h.Had) || slices.ContainsFunc(h.Kinds, func(kind uint8) bool { return int(kind) >= len(b.had) }) {
-			return errors.Join(errors.New("its parts do not fit together"), err)
-		}
-		for i, kind := range h.Kinds {
-			b.had[kind] = outline.Point{Epoch: h.Had[i].Epoch ^ h.Source.Snapshot.Epoch, Seq: h.Had[i].Seq}
+		if err != nil {
+			return err
 		}
 		b.record, b.forgotten = record, b.had
 	}

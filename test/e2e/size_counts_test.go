@@ -71,7 +71,7 @@ func (c *regionalCounts) at(region, counter int, prefix string, seq uint64) grow
 		s := &selected{}
 		var list reporttest.Table
 		for _, row := range c.rows[region] {
-			if value := row.values[counter]; value > 0 && strings.HasPrefix(row.key, prefix) {
+			if value := row.values[counter%len(row.values)]; value > 0 && strings.HasPrefix(row.key, prefix) {
 				list, s.rising = append(list, proof.Entry{ID: row.id, Value: value, Key: row.key}), append(s.rising, value)
 			}
 		}

@@ -133,7 +133,7 @@ func (p recapped) LeadsThrough(end lineage.Tip) bool { return end.Seq <= p.Seq }
 func standingAt(seq uint64, request *wire.Request) *wire.Standing {
 	const producer = "nginx.k3v9x2ab"
 	digest := seq * 0x9e3779b97f4a7c15
-	s := &wire.Standing{Coverage: &wire.Coverage{Counters: 4}, Tip: &wire.Tip{Digest: digest}, Held: 1<<len(request.Tips) - 1}
+	s := &wire.Standing{Coverage: &wire.Coverage{Counters: uint32(len(item.DefaultCounters()))}, Tip: &wire.Tip{Digest: digest}, Held: 1<<len(request.Tips) - 1}
 	if request.KnownSeq == 0 {
 		s.Tip.Run = 2
 	}
@@ -204,7 +204,7 @@ func startLargeFleet(t *testing.T, cores int) largeRig {
 	}
 	for first := 0; first < spec.Branches; first += standInsPerProcess {
 		child := exec.Command(os.Args[0], "-test.run=^TestStandIns$", fmt.Sprint("-fleet=", spec.Branches), "-profiles="+*profileDir, spec.PKI, r.node.Addr, fmt.Sprint(first))
-		child.Env, child.Stdout, child.Stderr = append(os.Environ(), "GOMAXPROCS=8"), os.Stdout, os.Stderr
+		child.Env, child.Stdout, child.Stderr = append(os.Environ(), "GOMAXPROCS=12", "GOGC=200"), os.Stdout, os.Stderr
 		input := must(child.StdinPipe())(t)
 		must(0, child.Start())(t)
 		r.inputs = append(r.inputs, input)
