@@ -53,7 +53,12 @@ func (a *Answer) AppendJSON(b []byte) ([]byte, error) {
 			b = strconv.AppendUint(append(b, `,"since_seq":`...), s.SinceSeq, 10)
 		}
 		b = times.append(append(b, `,"taken_at":"`...), s.TakenAtMillis)
-		b, comma = append(b, `"}`...), ","
+		b = append(b, '"')
+		if s.Before != nil {
+			b = strconv.AppendUint(append(b, `,"before":{"since_seq":`...), s.Before.SinceSeq, 10)
+			b = append(strconv.AppendUint(append(b, `,"seq":`...), s.Before.Seq, 10), '}')
+		}
+		b, comma = append(b, '}'), ","
 	}
 	return append(b, "}}"...), nil
 }
