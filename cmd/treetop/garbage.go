@@ -40,10 +40,14 @@ func collectEarly(ctx context.Context, percent int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	// A collection visits every connection and every key, however little garbage there is. So a small heap may grow by ampleGarbage.
-	const distantPercent, leastGarbage, ampleGarbage = 400, 16 << 20, 512 << 20
+	// A collection visits every connection and report, however little garbage there is. So while there is
+	// room, the next waits rest times as long as the last took of the processors.
+	const distantPercent, leastGarbage, rest = 400, 16 << 20, 50
 	debug.SetGCPercent(distantPercent)
-	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/cpu/classes/gc/total:cpu-seconds"},
+	}
+	var rested time.Time
 	ticker := time.NewTicker(100 * time.Millisecond)
 	defer ticker.Stop()
 	for {
@@ -52,11 +56,17 @@ func collectEarly(ctx context.Context, percent int) {
 			return
 		case <-ticker.C:
 		}
-		metrics.Read(heap)
-		used, live, goal := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
+		metrics.Read(samples)
+		used, live, goal, spent := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Float64()
 		// The limit on memory may have brought the goal near.
-		if used > live+max(leastGarbage, min(max(live*uint64(percent)/100, ampleGarbage), (max(goal, live)-live)*2/3)) {
+		room := (max(goal, live) - live) * 2 / 3
+		if time.Now().After(rested) {
+			room = min(room, live*uint64(percent)/100)
+		}
+		if used > live+max(leastGarbage, room) {
 			runtime.GC()
+			metrics.Read(samples)
+			rested = time.Now().Add(time.Duration(rest * (samples[3].Value.Float64() - spent) * float64(time.Second)))
 		}
 	}
 }

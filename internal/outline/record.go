@@ -101,7 +101,7 @@ func (r *Record) Hear(reply *report.Reply, asked *wire.RecapAsk, hour int64) (*R
 	head.Snapshot.SinceSeq, head.Snapshot.Seq = 0, head.Snapshot.Seq+reply.Ahead
 	m, newer := reply.Recap, r.isBefore(&head)
 	sameProcess := r != nil && r.Head.Snapshot.Epoch == head.Snapshot.Epoch
-	if m == nil && (!newer || !sameProcess || r.Head.Asked.IsZero()) || !newer && !sameProcess {
+	if m == nil && (!newer || !sameProcess || r.Head.Asked.IsZero() || head == r.Head) || !newer && !sameProcess {
 		return r, nil
 	}
 	next := new(*cmp.Or(r, &Record{}))

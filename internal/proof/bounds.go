@@ -43,10 +43,10 @@ func (n *Names) Index(id item.ID) (i int, named bool) {
 
 // A Match says how one set of names differs from another.
 type Match struct {
-	// Dropped has the places in the first set of the items that the second lacks, and Added the reverse.
-	Dropped, Added []int
-	// kept has the items of both.
-	kept []run
+	// Dropped has the places in the first set of the items that the second lacks.
+	Dropped []int
+	// kept has the items of both, and added those of the second alone.
+	kept, added []run
 }
 
 // A run is n items that follow one another in both sets, starting at from in the first and at to in the second.
@@ -55,13 +55,18 @@ type run struct{ from, to, n int }
 // NewMatch compares two sets.
 func NewMatch(from, to *Names) *Match {
 	a, b := from.ids, to.ids
-	m := Match{Dropped: make([]int, 0, max(0, len(a)-len(b))), Added: make([]int, 0, max(0, len(b)-len(a)))}
+	m := Match{Dropped: make([]int, 0, max(0, len(a)-len(b)))}
 	for i, j := 0, 0; i < len(a) || j < len(b); {
 		switch {
 		case j == len(b) || i < len(a) && a[i].Compare(b[j]) < 0:
 			m.Dropped, i = append(m.Dropped, i), i+1
 		case i == len(a) || a[i] != b[j]:
-			m.Added, j = append(m.Added, j), j+1
+			r := run{to: j}
+			for j++; j < len(b) && (i == len(a) || b[j].Hi < a[i].Hi); {
+				j++
+			}
+			r.n = j - r.to
+			m.added = append(m.added, r)
 		default:
 			r := run{from: i, to: j}
 			for i < len(a) && j < len(b) && a[i] == b[j] {

@@ -26,6 +26,9 @@ func byFingerprint(a, b Peak) int { return cmp.Compare(a.Fingerprint, b.Fingerpr
 // MaxPeaks is the most fingerprints that are ever worth opening.
 const MaxPeaks = 1 << 18
 
+// mostSpilled bounds the peaks that are made of cells alone. Beside a missing branch's high threshold, a low cut could make millions.
+const mostSpilled = 1 << 13
+
 // These set only the speed.
 const (
 	// tableBits sizes the tables of sums, to stay in a core's cache.
@@ -73,6 +76,8 @@ type finder struct {
 
 	peaks []Peak
 	below uint64
+	// spilled counts the fingerprints of the buckets that reach the cut by what is spilled alone.
+	spilled int
 }
 
 // tables are for up to 2^tableBits consecutive buckets, by the low bits of their numbers. All sums are 0 between uses.
@@ -205,10 +210,11 @@ func (f *finder) refine(covers []Cover, first, end int) (next int) {
 
 // addSpilled deals with the fingerprints of a large bucket that have only what is spilled onto it.
 func (f *finder) addSpilled(bucket int) {
-	if spill := f.spills[uint16(bucket)]; spill < f.cut {
+	if spill := f.spills[uint16(bucket)]; spill < f.cut || f.spilled >= mostSpilled {
 		f.below = max(f.below, spill)
 		return
 	}
+	f.spilled += 1 << f.shift
 	for fp := f.start(bucket); fp < f.start(bucket+1); fp++ {
 		if *f.fineSum(fp) == 0 {
 			f.summed = append(f.summed, fp)
@@ -221,10 +227,20 @@ func keepHighest(peaks []Peak, below uint64) ([]Peak, uint64) {
 	if len(peaks) <= MaxPeaks {
 		return peaks, below
 	}
-	slices.SortFunc(peaks, func(a, b Peak) int {
-		return cmp.Or(cmp.Compare(b.Excess, a.Excess), cmp.Compare(a.Fingerprint, b.Fingerprint))
-	})
-	return peaks[:MaxPeaks], max(below, peaks[MaxPeaks].Excess)
+	excesses := make([]uint64, len(peaks))
+	for i, p := range peaks {
+		excesses[i] = p.Excess
+	}
+	slices.Sort(excesses)
+	highest := excesses[len(peaks)-MaxPeaks-1]
+	// Of the peaks that tie with the highest that is left out, the first are kept.
+	ties, _ := slices.BinarySearch(excesses[len(peaks)-MaxPeaks:], highest+1)
+	return slices.DeleteFunc(peaks, func(p Peak) bool {
+		if p.Excess == highest {
+			ties--
+		}
+		return p.Excess < highest || p.Excess == highest && ties < 0
+	}), max(below, highest)
 }
 
 // addFine adds up the ceilings of c in those of the buckets from first to end-1 that are large.

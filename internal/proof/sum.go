@@ -66,8 +66,13 @@ func (n named) match(from *Names) *Match {
 func (n named) add(bounds *Bounds) {
 	match, walk := n.match(bounds.Names), bounds.Walk()
 	match.AddValues(n.exact, bounds.Values)
-	for _, i := range match.Added {
-		n.unknown[i] += bounds.Threshold + walk.Excess(n.names.ids[i].Fingerprint(bounds.Bits))
+	if bounds.Threshold == 0 && bounds.Ceilings.Len() == 0 {
+		return
+	}
+	for _, r := range match.added {
+		for i := r.to; i < r.to+r.n; i++ {
+			n.unknown[i] += bounds.Threshold + walk.Excess(n.names.ids[i].Fingerprint(bounds.Bits))
+		}
 	}
 }
 
@@ -116,9 +121,8 @@ func (s *Sum) Names() *Names { return s.names }
 // Cover returns a branch's cover for the items that are not named. The caller must not change it.
 func (s *Sum) Cover(b int) Cover { return s.covers[b] }
 
-// Peaks returns the fingerprints whose excess is at least cut ≥ 1, or the highest
-// MaxPeaks of them, and a bound on the excess of all others. That is under cut
-// unless some peaks were left out, and then it is the highest of those.
+// Peaks returns the fingerprints whose excess is at least cut ≥ 1, and a bound on the excess of all others.
+// That is under cut unless there are too many peaks, and then it is the highest of those that were left out.
 func (s *Sum) Peaks(cut uint64) (peaks []Peak, below uint64) {
 	if s.below >= cut {
 		s.peaks, s.below = s.search(cut)

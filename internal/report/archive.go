@@ -1,9 +1,11 @@
 package report
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -16,6 +18,8 @@ import (
 
 // ArchivedCeilings is how many ceilings a report keeps in an archive.
 const ArchivedCeilings = 512
+
+const keysAtOnce = 1 << 10
 
 var errArchive = errors.New("its parts do not fit together")
 
@@ -110,9 +114,9 @@ func ReadReports(from *gob.Decoder) (map[int]*Report, error) {
 	return reports, nil
 }
 
-// An archivedDictionary is likewise followed by each of its listings.
+// An archivedDictionary is likewise followed by its keys, keysAtOnce at a time, and each of its listings.
 type archivedDictionary struct {
-	Keys        []string
+	Keys        int
 	Directories []item.Directories
 	Listings    int
 }
@@ -130,7 +134,7 @@ type archivedListing struct {
 
 // WriteListings writes a dictionary, and those of some listings that are in it. Any may be nil.
 func WriteListings(to *gob.Encoder, d *Dictionary, listings []*Listing) error {
-	head, places := archivedDictionary{Keys: d.keys}, map[*string]int{}
+	head, places := archivedDictionary{Keys: len(d.keys)}, map[*string]int{}
 	var all []archivedListing
 	for i, l := range listings {
 		if l == nil || l.dictionary != d {
@@ -148,8 +152,11 @@ func WriteListings(to *gob.Encoder, d *Dictionary, listings []*Listing) error {
 	}
 	head.Listings = len(all)
 	err := to.Encode(head)
+	for keys := range slices.Chunk(d.keys, keysAtOnce) {
+		err = cmp.Or(err, to.Encode(keys))
+	}
 	for i := 0; err == nil && i < len(all); i++ {
-		err = to.Encode(all[i])
+		err = to.Encode(&all[i])
 	}
 	return err
 }
@@ -160,7 +167,15 @@ func ReadListings(from *gob.Decoder, secret item.Secret) (*Dictionary, map[int]*
 	if err := from.Decode(&head); err != nil {
 		return nil, nil, err
 	}
-	d, listings := NewDictionary(secret, head.Keys), map[int]*Listing{}
+	var keys []string
+	for len(keys) < head.Keys {
+		var more []string
+		if err := from.Decode(&more); err != nil {
+			return nil, nil, err
+		}
+		keys = append(keys, more...)
+	}
+	d, listings := NewDictionary(secret, keys), map[int]*Listing{}
 	for range head.Listings {
 		var a archivedListing
 		if err := from.Decode(&a); err != nil {

@@ -92,9 +92,16 @@ func (r largeRig) load(counts *regionalCounts, name string, n, seconds int, next
 	if *profileDir != "" {
 		must(0, os.WriteFile(filepath.Join(*profileDir, name+".heap"), r.get("/debug/pprof/heap"), 0o644))(r)
 	}
-	exact, rounds := 0, 0
+	exact, rounds, missing := 0, 0, map[string]int{}
 	for i, answer := range answers {
-		if answer != nil && answer.Status == client.Exact {
+		if answer == nil {
+			missing["no answer"]++
+			continue
+		}
+		for _, m := range answer.Missing {
+			missing[m.Why()]++
+		}
+		if answer.Status == client.Exact {
 			exact, rounds = exact+1, rounds+answer.Rounds
 			if err := counts.check(questions[i], answer); err != nil {
 				r.Errorf("the answer to %+v is wrong: %v", questions[i], err)
@@ -103,8 +110,8 @@ func (r largeRig) load(counts *regionalCounts, name string, n, seconds int, next
 	}
 	slices.Sort(waits)
 	cpu := after.CPU - before.CPU
-	r.Logf("%-13s %3d of %3d exact in %3d rounds; p50 %.2f s, p99 %.2f s; %.2f cores for %.0f s; %4.0f ms a question; %6.0f calls; at most %d MB", name, exact, n, rounds,
-		waits[n/2].Seconds(), waits[n*99/100].Seconds(), float64(cpu)/float64(took), took.Seconds(), cpu.Seconds()*1e3/float64(max(n, 1)), calls, after.PeakRSS>>20)
+	r.Logf("%-13s %3d of %3d exact in %3d rounds; p50 %.2f s, p99 %.2f s; %.2f cores for %.0f s; %4.0f ms a question; %6.0f calls; at most %d MB; missing: %v", name, exact, n, rounds,
+		waits[n/2].Seconds(), waits[n*99/100].Seconds(), float64(cpu)/float64(took), took.Seconds(), cpu.Seconds()*1e3/float64(max(n, 1)), calls, after.PeakRSS>>20, missing)
 }
 
 // count returns one of the coordinator's metrics.
