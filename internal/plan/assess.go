@@ -224,6 +224,9 @@ func (q *Query) size(b int) float64 {
 	return 10 * reported
 }
 
+// strangers returns about how many items branch b has under a fingerprint by chance.
+func (q *Query) strangers(b int) float64 { return q.size(b) / float64(int(1)<<q.bits()) }
+
 // items returns about how many selected items all the branches have together.
 func (q *Query) items() (sum float64) {
 	present := q.present()

@@ -11,10 +11,11 @@ import (
 
 const (
 	// A candidate's reach is its estimate, as a fraction of what it takes to survive. From likelyReach it probably will, and from possibleReach it might.
-	likelyReach, possibleReach = 0.9, 0.6
+	possibleReach = 0.6
 	// An item that many hold is estimated from a few lists, and among thousands some come out at a third of their totals.
-	sharedReach = 0.55
-	// To save a round, a query sends up to roundBytes of names.
+	// Thresholds are lowered in steps of this factor.
+	lowering = 0.75
+	// To save a round, a query sends up to roundBytes of names, or else k names.
 	roundBytes = 8000
 	// spareNames leaves room for a crowd that ties near the cut.
 	spareNames = 6000
@@ -23,6 +24,8 @@ const (
 	// usualItems is taken where only the cost of names is wanted.
 	usualItems = 1 << 20
 )
+
+var sharedReach, likelyReach = tune("SR", .6), tune("LR", .85)
 
 // maxNames bounds the items that are named for the top k.
 func maxNames(k int) int { return min(4*k+spareNames, report.MaxNames/2) }
@@ -66,15 +69,16 @@ type choice struct {
 	split
 	// names has the best candidate first.
 	names []item.ID
+	// nameless has the candidates that are to be opened, since they cannot be named. So many more are left to survive.
+	nameless []candidate
+	left     int
 	// lent counts the names that the branches have already, in the lender's reports.
 	lent int
 }
 
-// choose makes a choice from some candidates, which have the best first. It always names the k with the largest
+// choose makes a choice from some candidates, which have the best first. It always takes the k with the largest
 // lower bounds. If it must be sure, the thresholds sum to less than the k-th of those, whatever the estimates say.
-//
-// A name goes down every link, while a survivor costs an entry only at the branches that hold its item. So an item
-// that many hold is cheaper named. Any other is named only to save a round, which is worth only so many bytes.
+// It lowers the thresholds for as long as the names that this saves take longer than the ceilings that it adds.
 func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choice {
 	proven, limit := kthOf(candidates, q.depth, candidate.proven), uint64(math.MaxUint64)
 	if sure {
@@ -83,9 +87,32 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 	// Thresholds are safer for a τ that is too low, but names are better chosen for the likeliest.
 	low := kthOf(candidates, q.depth, func(c candidate) float64 { return c.low })
 	likeliest := likeliestTau(candidates, q.depth)
-	ch := choice{split: q.split(curves, low, limit)}
-	width, tied := q.nameBytes(2*q.depth), 0
+	seconds := func(c choice) float64 {
+		reporting, rates := q.reporting(c), q.spareRates()
+		return c.fleetSeconds() + q.slowest(func(l Link, b int) float64 {
+			l.Up = rates[b]
+			return reporting(l, b)
+		})
+	}
+	best := q.take(q.split(curves, low, limit), candidates, proven, likeliest)
+	for q.Alpha == 0 && len(best.names)+len(best.nameless) > harmlessNames && best.fleetSeconds() < midSeconds {
+		lower := q.take(q.split(curves, low, fractionOf(best.thresholdSum, lowering)), candidates, proven, likeliest)
+		if seconds(lower) >= seconds(best) {
+			break
+		}
+		best = lower
+	}
+	return best
+}
+
+// take chooses the candidates to ask about beside some thresholds.
+//
+// A name goes down every link, while a survivor costs an entry only at the branches that hold its item. So an item
+// that many hold is cheaper named. Any other is named only to save a round, which is worth only so many bytes.
+func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest float64) choice {
+	ch, width, tied := choice{split: s}, q.nameBytes(2*q.depth), 0
 	var savingARound []item.ID
+	var doubtful []candidate
 	for i, c := range candidates {
 		if c.lower == proven {
 			tied++
@@ -95,6 +122,12 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 		// links have high thresholds, so about half of their sum counts even for an item that all hold.
 		reach := c.high * usualLooseness / max(1, likeliest-float64(ch.thresholdSum)*(1-c.spread/2))
 		switch {
+		case c.nameless && needed:
+			ch.nameless = append(ch.nameless, c)
+		case c.nameless:
+			if reach >= likelyReach {
+				doubtful = append(doubtful, c)
+			}
 		case c.lent && (needed || reach >= possibleReach):
 			ch.names, ch.lent = append(ch.names, c.id), ch.lent+1
 		case needed || reach >= sharedReach && c.spread*report.EntryBytes > width:
@@ -103,8 +136,15 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 			savingARound = append(savingARound, c.id)
 		}
 	}
-	if float64(len(savingARound))*width <= roundBytes {
+	if float64(len(savingARound))*width <= roundBytes || len(savingARound) <= q.depth {
 		ch.names = append(ch.names, savingARound...)
+	} else {
+		ch.left = len(savingARound)
+	}
+	if len(doubtful)*report.EntryBytes <= roundBytes {
+		ch.nameless = append(ch.nameless, doubtful...)
+	} else {
+		ch.left += len(doubtful)
 	}
 	return ch
 }
@@ -116,12 +156,13 @@ func likeliestTau(candidates []candidate, k int) float64 {
 
 // reporting returns the cost of a round that asks for a choice.
 func (q *Query) reporting(c choice) cost {
-	down := float64(len(c.names)-c.lent) * q.nameBytes(len(c.names))
+	down := float64(len(c.names)-c.lent)*q.nameBytes(len(c.names)) + ceilingBytes(float64(len(c.nameless)+c.left), q.bits())
+	up := float64(len(c.names)*valueBytes + (len(c.nameless)+c.left)*report.EntryBytes/len(q.members))
 	return func(l Link, b int) float64 {
 		if c.impossible {
 			return math.Inf(1)
 		}
-		return l.Seconds(down, float64(len(c.names)*valueBytes)+q.newCeilingBytes(c.split, b))
+		return l.Seconds(down, up+q.newCeilingBytes(c.split, b))
 	}
 }
 

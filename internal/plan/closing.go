@@ -164,40 +164,30 @@ func (q *Query) askToOpen(peaks []proof.Peak, entries []float64) *Round {
 		for i, peak := range peaks {
 			fps[i] = peak.Fingerprint
 		}
-		if q.list == nil {
-			q.list = proof.NewList(q.question, nil, q.sift)
-		}
-		opening := proof.NewOpening(fps)
-		q.list.Open(q.present(), opening)
-		q.opened += len(fps)
-		list := report.NewListAsk(opening)
-		q.listing = true
-		q.notePromises(peaks)
-		round = q.askAll("survivors", func(b int, _ *member) *Read {
-			read := newRead(&wire.Ask{}, float64(list.Bytes()), report.EntryBytes*entries[b])
-			read.AskForList(list)
-			return read
-		})
+		q.promiseCeilings(peaks)
+		round.Purpose = "survivors"
+		q.open(round, fps, entries)
 	}
 	round.Paged = len(peaks) > unpagedEntries || q.bits() < item.FingerprintBits
 	return round
 }
 
-// notePromises records each branch's ceilings under some peaks, if the plan counts on those to raise τ. The branch must then
-// list an item for each. Otherwise one liar could force the last round to list every item, or leave the proof open.
-func (q *Query) notePromises(peaks []proof.Peak) {
-	if q.assured <= q.tau && (q.count > 1 || q.slack(q.tau) > 0) {
-		return
+// open adds to a round a list under some fingerprints, in which each branch is expected to have so many entries.
+func (q *Query) open(round *Round, fps []item.Fingerprint, entries []float64) {
+	if q.list == nil {
+		q.list = proof.NewList(q.question, nil, q.sift)
 	}
-	peaks = slices.SortedFunc(slices.Values(peaks), byFingerprint)
+	opening := proof.NewOpening(fps)
+	q.list.Open(q.present(), opening)
+	q.opened, q.listing = q.opened+len(fps), true
+	list := report.NewListAsk(opening)
 	for _, b := range q.present() {
-		cover := q.sum.Cover(b)
-		q.members[b].promised = map[item.Fingerprint]item.Level{}
-		for i, excess := range excessUnder(cover, peaks) {
-			if !cover.Vague(excess) {
-				q.members[b].promised[peaks[i].Fingerprint] = item.LevelOf(cover.Threshold + excess)
-			}
+		if round.Reads[b] == nil {
+			round.Reads[b] = newRead(&wire.Ask{}, 0, 0)
 		}
+		read := round.Reads[b]
+		read.AskForList(list)
+		read.Down, read.Up = read.Down+float64(list.Bytes()), read.Up+report.EntryBytes*entries[b]
 	}
 }
 
@@ -223,7 +213,7 @@ func (q *Query) openedEntries(peaks []proof.Peak) []float64 {
 	common := min(float64(len(peaks)), 4*(mean-float64(len(peaks))/float64(len(present))))
 	for i := 0; len(peaks) > 0 && i < len(present); i++ {
 		b := present[i]
-		strangers := float64(len(peaks)) * q.size(b) / float64(int(1)<<q.bits())
+		strangers := float64(len(peaks)) * q.strangers(b)
 		entries[b] = min(q.size(b), max(entries[b], common)+strangers)
 	}
 	return entries

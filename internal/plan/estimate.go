@@ -60,7 +60,9 @@ func newEstimator(lists []list) *estimator {
 
 // An observed item gathers the values that are on the lists.
 type observed struct {
+	// lower is the sum of those that came with the id, and seen that of all.
 	lower uint64
+	seen  float32
 	// hidden is what they stand for at other branches, and most the largest part of that.
 	hidden, most float32
 	spread       float32
@@ -74,8 +76,13 @@ func (e *estimator) observe(o observed, value uint64, weight float64) observed {
 	shown := min(1, max(e.shown[sizeBin(float64(value), weight)], own, 1e-6))
 	hidden := float32(value) * (1/shown - 1)
 	o.lower, o.hidden, o.most = o.lower+value, o.hidden+hidden, max(o.most, hidden)
-	o.spread, o.holders = o.spread+own/shown, o.holders+1
+	o.seen, o.spread, o.holders = o.seen+float32(value), o.spread+own/shown, o.holders+1
 	return o
+}
+
+// with adds what the runners-up have under o's fingerprint. That may be of another item, so it leaves the lower bound.
+func (o observed) with(r observed) observed {
+	return observed{o.lower, o.seen + r.seen, o.hidden + r.hidden, max(o.most, r.most), o.spread + r.spread, o.holders + r.holders}
 }
 
 // A candidate is an item that might be named.
@@ -88,6 +95,8 @@ type candidate struct {
 	spread float64
 	// lent means that another view has named it, and knows its total. Such an item is named if it only might survive.
 	lent bool
+	// nameless means that it is only a runner-up, so that its id has just the fingerprint, and lower is its value at one branch.
+	nameless bool
 }
 
 func knownCandidate(id item.ID, total uint64) candidate {
@@ -100,7 +109,8 @@ func (c candidate) proven() uint64 { return c.lower }
 // one branch holds alone is not taken for one that all do.
 func (o observed) candidate(id item.ID) candidate {
 	hidden, doubt := float64(max(0, o.hidden-o.most)), 1/math.Sqrt(float64(o.holders))
-	c := candidate{id: id, lower: o.lower, low: float64(o.lower) + hidden*(1-doubt/2), high: float64(o.lower) + hidden*(1+1.5*doubt)}
+	seen := max(float64(o.lower), float64(o.seen))
+	c := candidate{id: id, lower: o.lower, low: seen + hidden*(1-doubt/2), high: seen + hidden*(1+1.5*doubt)}
 	if o.holders > 1 {
 		c.spread = min(1, float64(o.spread))
 	}
@@ -112,17 +122,31 @@ func (r *rounds) leadingCandidates(n int) []candidate {
 	var lists []list
 	leading := slices.DeleteFunc(r.present(), func(b int) bool { return r.members[b].leaders() == nil })
 	for _, b := range leading {
-		lists = append(lists, list{r.members[b].said.Total, float64(r.members[b].leaders().Rest)})
+		lists = append(lists, list{r.members[b].said.Total, float64(r.members[b].leaders().Beyond)})
 	}
-	e, seen := newEstimator(lists), map[item.ID]observed{}
+	e, seen, runners := newEstimator(lists), map[item.ID]observed{}, map[item.Fingerprint]observed{}
 	for i, b := range leading {
+		for _, runner := range r.members[b].leaders().Runners {
+			before := runners[runner.Fingerprint()]
+			o := e.observe(before, runner.Least(), lists[i].weight)
+			o.lower = max(before.lower, runner.Least())
+			runners[runner.Fingerprint()] = o
+		}
 		for _, entry := range r.members[b].leaders().Entries {
 			seen[entry.ID] = e.observe(seen[entry.ID], entry.Value, lists[i].weight)
 		}
 	}
 	best := shortlist{n: n}
 	for id, o := range seen {
-		best.add(o.candidate(id))
+		best.add(o.with(runners[id.Fingerprint(r.bits())]).candidate(id))
+	}
+	for id := range seen {
+		delete(runners, id.Fingerprint(r.bits()))
+	}
+	for fp, o := range runners {
+		c := o.candidate(item.ID{Hi: uint64(fp) << (64 - r.bits())})
+		c.nameless = true
+		best.add(c)
 	}
 	return best.sorted()
 }

@@ -143,14 +143,29 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 			keys[b] = min(q.k+q.k/8, max(fewKeys, min(part, int(2*spare[b]/keyBytes))))
 		}
 	}
-	return q.askAll("leaders", func(b int, _ *member) *Read {
-		expected := float64(max(depths[b], all[b]))
+	rates := q.spareRates()
+	return q.askAll("leaders", func(b int, m *member) *Read {
+		leaders, runners := q.shorten(depths[b], m.Link, rates[b])
+		expected, size := float64(max(leaders, all[b])), math.Inf(1)
 		if found.sizes != nil {
-			expected = min(expected, 1.5*found.sizes[b]+8)
+			size = 1.5*found.sizes[b] + 8
 		}
-		up := histogramBytes + expected*report.EntryBytes + min(float64(keys[b]), expected)*keyBytes
-		return newRead(&wire.Ask{Leaders: uint32(depths[b]), AllLeaders: uint32(all[b]), LeaderKeys: uint32(keys[b])}, 0, up)
+		expected = min(expected, size)
+		up := histogramBytes + expected*report.EntryBytes + min(float64(runners), size-expected)*report.RunnerBytes + min(float64(keys[b]), expected)*keyBytes
+		return newRead(&wire.Ask{Leaders: uint32(leaders), Runners: uint32(runners), AllLeaders: uint32(all[b]), LeaderKeys: uint32(keys[b])}, 0, up)
 	})
+}
+
+var tR, tS, tO, tT = tune("R", 2), tune("S", 1.5), tune("O", 10), tune("T", 3)
+
+// shorten returns how many leaders and runners-up take the place of a list of some depth, on a link with some spare rate.
+// What a slow link has in common with the others is on a fast link's list too, so its ids would be wasted.
+func (q *Query) shorten(depth int, l Link, rate float64) (leaders, runners int) {
+	k := float64(q.depth)
+	most := min(float64(depth)*rate/max(l.Up, 1), max(ownSeconds, k*rowSeconds)*rate/report.EntryBytes)
+	leaders = min(depth, max(leastLeaders, int(most)))
+	depth = max(depth, int(min(tS*k, tO*k/float64(len(q.members)))), int(min(tR*float64(leaders), deepLeaders*k)))
+	return leaders, min(depth-leaders, report.MaxLeaders)
 }
 
 // spareBytes returns what each branch can send at almost no cost to the wait, or to the coordinator's memory.

@@ -7,18 +7,18 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
-	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
 )
 
 const (
 	// unpagedKeys is the most keys, of up to 2 KB, that a branch is asked for in one message.
-	unpagedKeys = 4000
+	unpagedKeys = 6000
 	// A branch is first asked for as many survivors' keys as it can send in fairSeconds. If that leaves some, all get twice the time, and so on.
 	fairSeconds = 0.05
 	// A candidate may well win if its estimate reaches this fraction of τ.
-	likelyWinner = 0.9
 )
+
+var likelyWinner = tune("LW", .95)
 
 // keyOrders decides which branches send which keys in one round. Keys are long,
 // so each is fetched from as few branches as is safe, and from fast links.
@@ -32,6 +32,8 @@ type keyOrders struct {
 type keyOrder struct {
 	fps   []item.Fingerprint
 	floor uint64
+	// doubtful counts the fingerprints under which the branch may well have nothing.
+	doubtful int
 	// held are those of the items that it has said it holds, so that it owes their keys.
 	held []item.ID
 }
@@ -66,39 +68,45 @@ func (o *keyOrders) soonest(fit func(b int) bool) int {
 	return best
 }
 
-// fromHolder orders an item's key, unless that is known, from one of the branches that hold it.
-func (o *keyOrders) fromHolder(id item.ID, holds func(b int) bool) {
+// fromHolder orders an item's key, unless that is known, from one of the branches that have given it a value.
+// The floor spares that branch the keys of the small items that share a fingerprint.
+func (o *keyOrders) fromHolder(id item.ID, value func(b int) uint64) {
 	if o.key(id) != "" {
 		return
 	}
-	if b := o.soonest(holds); b >= 0 {
-		o.orders[b].addHeld(id, 0, o.bits())
+	if b := o.soonest(func(b int) bool { return value(b) > 0 }); b >= 0 {
+		o.orders[b].addHeld(id, value(b)-1, o.bits())
 	}
 }
 
 // forNames orders the keys of some items whose values are in the reports.
 func (o *keyOrders) forNames(ids []item.ID) {
 	for _, id := range ids {
-		o.fromHolder(id, func(b int) bool { return o.hasNamed(b, id) })
+		o.fromHolder(id, func(b int) uint64 { return o.named(b, id) })
 	}
 }
 
-// hasNamed reports whether branch b's report gives an item a value.
-func (q *Query) hasNamed(b int, id item.ID) bool {
-	var value uint64
+// named returns the value that branch b's report gives an item, or 0.
+func (q *Query) named(b int, id item.ID) (value uint64) {
 	if r := q.reports[b]; r != nil {
 		value, _ = r.Of(id)
 	}
-	return value > 0
+	return value
 }
 
 // forLikelyWinners orders the keys of some candidates that the reports have values for. Those that
-// are well below the likeliest τ are ordered only from a branch that has little else to send.
-func (o *keyOrders) forLikelyWinners(candidates []candidate) {
-	cut, rates := likelyWinner*likeliestTau(candidates, o.k), o.spareRates()
+// are below cut are ordered only from a branch that has little else to send.
+func (o *keyOrders) forLikelyWinners(candidates []candidate, cut float64) {
+	rates := o.spareRates()
 	for _, c := range candidates {
-		o.fromHolder(c.id, func(b int) bool {
-			return (c.high >= cut || o.bytes(b) < politeSeconds*rates[b]) && o.hasNamed(b, c.id)
+		if c.nameless {
+			continue
+		}
+		o.fromHolder(c.id, func(b int) uint64 {
+			if len(o.orders[b].fps) >= unpagedKeys || c.high < cut && o.bytes(b) >= politeSeconds*rates[b] {
+				return 0
+			}
+			return o.named(b, c.id)
 		})
 	}
 }
@@ -107,11 +115,7 @@ func (o *keyOrders) forLikelyWinners(candidates []candidate) {
 func (o *keyOrders) forSubtotals() {
 	for _, t := range o.subtotals {
 		if e := t.Entry(); e.Value >= o.tau && e.Key == "" {
-			holders := slices.Sorted(slices.Values(t.Holders()))
-			o.fromHolder(e.ID, func(b int) bool {
-				_, holds := slices.BinarySearch(holders, uint16(b))
-				return holds
-			})
+			o.fromHolder(e.ID, t.ValueAt)
 		}
 	}
 }
@@ -121,35 +125,69 @@ func (o *keyOrders) forSubtotals() {
 // their thresholds, until the excess of those not asked is below the slack.
 // Then an item whose key nobody sends is below τ.
 func (o *keyOrders) forSurvivors(survivors []proof.Peak, slack uint64) {
-	left, fastest, rates := slices.SortedFunc(slices.Values(survivors), byFingerprint), o.byRate(), o.spareRates()
-	// Each branch takes the fingerprints in order, and goes on in its next turn from where it ran out of time.
-	const done = math.MaxUint32
-	from := make([]item.Fingerprint, len(o.members))
-	for seconds := fairSeconds; len(left) > 0 && len(fastest) > 0; seconds *= 2 {
-		for _, b := range fastest {
-			first, _ := slices.BinarySearchFunc(left, proof.Peak{Fingerprint: from[b]}, byFingerprint)
-			cover, rest := o.sum.Cover(b), left[first:]
-			from[b] = done
-			for i, excess := range excessUnder(cover, rest) {
-				if o.bytes(b) > seconds*rates[b] {
-					from[b] = rest[i].Fingerprint
-					break
-				}
-				o.orders[b].add(rest[i].Fingerprint, cover.Threshold)
-				rest[i].Excess -= excess
-			}
-			left = slices.DeleteFunc(left, func(p proof.Peak) bool { return p.Excess < max(slack, 1) })
+	peaks, slack := slices.SortedFunc(slices.Values(survivors), byFingerprint), max(slack, 1)
+	taken := o.takeUntil(peaks, slack)
+	// The first to be taken are the fastest, and a later one may have made them needless. The last are the dearest.
+	for _, t := range slices.Backward(taken) {
+		p, cover := &peaks[t.peak], o.sum.Cover(t.b)
+		if p.Excess+t.excess < slack {
+			p.Excess += t.excess
+			continue
 		}
-		fastest = slices.DeleteFunc(fastest, func(b int) bool { return from[b] == done })
+		o.orders[t.b].add(p.Fingerprint, cover.Threshold)
+		if cover.Vague(t.excess) {
+			o.orders[t.b].doubtful++
+		}
 	}
+}
+
+// A holding is by how much an item under a peak can be above branch b's threshold.
+type holding struct {
+	b, peak int
+	excess  uint64
+}
+
+// takeUntil takes branches' excess off some peaks until each is below the slack, and spreads that by the links' rates.
+func (o *keyOrders) takeUntil(peaks []proof.Peak, slack uint64) (taken []holding) {
+	if len(peaks) == 0 {
+		return nil
+	}
+	fastest, rates := o.byRate(), o.spareRates()
+	// Each branch takes the peaks in order, and goes on in its next turn from where it ran out of time.
+	next, keys, left := make([]int, len(o.members)), make([]float64, len(o.members)), len(peaks)
+	for seconds := fairSeconds; left > 0 && len(fastest) > 0; seconds *= 2 {
+		for _, b := range fastest {
+			cover, leaders := o.sum.Cover(b), o.members[b].leaders()
+			walk := cover.Walk()
+			for ; left > 0 && next[b] < len(peaks) && keys[b]*o.size <= seconds*rates[b]; next[b]++ {
+				p := &peaks[next[b]]
+				if p.Excess < slack {
+					continue
+				}
+				excess := walk.Excess(p.Fingerprint)
+				if p.Excess -= excess; p.Excess < slack {
+					left--
+				}
+				// Leaders and runners-up are more precise than ceilings.
+				if excess > 0 && leaders != nil {
+					excess = min(excess, max(leaders.Most(p.Fingerprint, o.bits()), cover.Threshold)-cover.Threshold)
+				}
+				if excess > 0 {
+					taken, keys[b] = append(taken, holding{b, next[b], excess}), keys[b]+1
+				}
+			}
+		}
+		fastest = slices.DeleteFunc(fastest, func(b int) bool { return next[b] == len(peaks) })
+	}
+	return taken
 }
 
 // keySize estimates a key on the wire by some of those that the query has seen.
 func (q *Query) keySize() float64 {
-	sum, count := keyBytes, 1
+	sum, count := squeezedKeyBytes, 1
 	for _, id := range q.sum.Names().IDs()[:min(q.sum.Names().Len(), 200)] {
 		if key := q.key(id); key != "" {
-			sum, count = sum+len(key)+report.KeyOverhead, count+1
+			sum, count = sum+len(key)*squeezedKeyBytes/keyBytes+1, count+1
 		}
 	}
 	return float64(sum) / float64(count)
@@ -182,6 +220,6 @@ func (r *rounds) orderKeys(round *Round, b int, order keyOrder) {
 	}
 	read := cmp.Or(round.Reads[b], newRead(&wire.Ask{}, 0, 0))
 	read.AskForKeys(order.fps, order.floor)
-	read.Down, read.Up = read.Down+float64(len(read.Ask.Keys.Under)), read.Up+float64(len(order.fps)*keyBytes)
+	read.Down, read.Up = read.Down+float64(len(read.Ask.Keys.Under)), read.Up+float64((len(order.fps)-order.doubtful*3/4)*squeezedKeyBytes)
 	round.Reads[b], round.Paged = read, round.Paged || len(order.fps) > unpagedKeys
 }

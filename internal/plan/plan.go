@@ -138,7 +138,7 @@ const (
 	valueBytes = 3
 	keyBytes   = 100
 	// squeezedKeyBytes is one of many keys that travel together.
-	squeezedKeyBytes = 50
+	squeezedKeyBytes = 40
 	histogramBytes   = 100
 )
 
@@ -173,8 +173,8 @@ type member struct {
 	standIn *report.Report
 	// owes has the items whose keys it must send in this round, since it has said that it holds them.
 	owes []item.ID
-	// promised has the levels that its list must still reach under some fingerprints.
-	promised map[item.Fingerprint]item.Level
+	// promised has the values that its list must still reach under some fingerprints.
+	promised map[item.Fingerprint]uint64
 }
 
 func newRounds(fleet Fleet, branches []Branch) rounds {
@@ -327,9 +327,9 @@ func (r *rounds) spareRates() []float64 {
 	}
 	// A few odd links do not count.
 	sorted := slices.Sorted(slices.Values(rates))
-	taken, fast := 2*sorted[len(sorted)/32]/3, sorted[len(sorted)-1-len(sorted)/8]
+	taken, fast := (tT-1)*sorted[len(sorted)/32]/tT, sorted[len(sorted)-1-len(sorted)/8]
 	for b, rate := range rates {
-		rates[b] = min(rate, max(rate-taken, rate/3)*fast/(fast-taken))
+		rates[b] = min(rate, max(rate-taken, rate/tT)*fast/(fast-taken))
 	}
 	return rates
 }

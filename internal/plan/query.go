@@ -130,7 +130,7 @@ func (q *Query) nextRound() *Round {
 
 var (
 	errGarbled   = errors.New("its report does not match its digest")
-	errUnfounded = errors.New("it has no item for one of its ceilings")
+	errUnfounded = errors.New("it has no item for one of its ceilings or runners-up")
 )
 
 // Accept implements Job.
@@ -150,15 +150,7 @@ func (q *Query) Accept(b int, reply *report.Reply) error {
 	if err != nil || !q.listing {
 		return err
 	}
-	promised := q.members[b].promised
-	for i := 0; i < len(reply.Listed) && len(promised) > 0; i++ {
-		e := reply.Listed[i]
-		// A difference may have left a ceiling one level too high.
-		if fp, level := e.ID.Fingerprint(q.bits()), item.LevelOf(e.Value); level == promised[fp] || level+1 == promised[fp] {
-			delete(promised, fp)
-		}
-	}
-	if !reply.More && len(promised) > 0 {
+	if !q.members[b].keeps(reply, q.bits()) {
 		return errUnfounded
 	}
 	return q.list.Page(b, reply.Page())

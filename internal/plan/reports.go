@@ -111,15 +111,16 @@ func (q *Query) askForReports() *Round {
 	}
 	if capped {
 		choice.names = choice.names[:min(len(choice.names), q.fewSurvivors())]
+		choice.nameless = choice.nameless[:min(len(choice.nameless), q.fewSurvivors())]
 	}
 	q.Guess = q.guessOf(choice, q.items(), q.Newcomers.latest())
 	q.names = q.Guess.names
 	// The likely winners' keys come along. That often saves the last round, and gives rows to an answer whose last round fails.
-	keys := q.newKeyOrders()
-	keys.forLikelyWinners(candidates[:min(len(candidates), 2*q.k+16, unpagedKeys)])
-	round := q.attach(q.askToReport(choice, capped), keys.orders)
+	keys, round, cut := q.newKeyOrders(), q.askToReport(choice, capped), likelyWinner*likeliestTau(candidates, q.k)
+	keys.openNameless(round, choice.nameless, cut)
+	keys.forLikelyWinners(candidates[:min(len(candidates), 2*q.k+16)], cut)
 	round.Alpha = q.Guess.alpha
-	return round
+	return q.attach(round, keys.orders)
 }
 
 // weigh decides whether stage 2 can be as chosen. If not, either a full list takes its place, or the ceilings are capped.

@@ -16,12 +16,14 @@ import (
 // shortest at which the thresholds are low enough. The longer it is, the higher α may be.
 const (
 	// α is lowAlpha if ceilings take no time, and nears highAlpha. At midSeconds it is half way.
-	lowAlpha, highAlpha, midSeconds = 0.3, 0.5, 0.25
+	midSeconds = 0.25
 	// fleetCeilings bounds the ceilings of one query, at about 2 bytes each.
 	fleetCeilings = 200e6
 	// fleetRate is how many bytes of ceilings a second cost a coordinator little.
 	fleetRate = 16e6
 )
+
+var lowAlpha, highAlpha = tune("LA", .3), tune("HA", .5)
 
 // A curve has the number of ceilings that each threshold would give one branch.
 type curve struct {
@@ -120,6 +122,12 @@ func newSplit(curves []*curve, level func(b int) item.Level) split {
 	return s
 }
 
+// fleetSeconds returns about how long the coordinator takes over the ceilings, at two bytes each.
+func (s split) fleetSeconds() float64 { return 2 * s.ceilings / fleetRate * tF }
+
+var slackSeconds = tune("SS", 3)
+var tF = tune("F", 1)
+
 // count returns about how many ceilings branch b has.
 func (s split) count(b int) float64 {
 	if c := s.curves[b]; c != nil {
@@ -157,10 +165,11 @@ func (q *Query) setCaps(s *split) {
 		}
 	}
 	s.caps = make([]item.Level, len(parts))
-	room := capFraction * max(0, s.tau-float64(s.thresholdSum))
+	slack := max(0, s.tau-float64(s.thresholdSum))
 	for b, part := range parts {
 		if part > 0 {
-			beyond := item.LevelOf(uint64(min(float64(s.levels[b].Ceiling())+room*part/sum+1, item.MaxValue)))
+			part = min(capFraction*part/sum, s.count(b)/q.ceilingsIn(slackSeconds*q.members[b].Link.Up))
+			beyond := item.LevelOf(uint64(min(float64(s.levels[b].Ceiling())+part*slack+1, item.MaxValue)))
 			s.caps[b] = min(beyond-1, s.levels[b]+mostCellLevels)
 		}
 	}

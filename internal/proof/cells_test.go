@@ -49,6 +49,7 @@ func TestPeaksAndWalksCountWhatCellsSpill(t *testing.T) {
 			branches = append(branches, slices.Repeat([]*proof.Bounds{b}, copies)...)
 		}
 		cut := 1 + r.Uint64N(1+slices.Max(want))
+		reach := len(slices.DeleteFunc(slices.Clone(want), func(excess uint64) bool { return excess < cut }))
 		peaks, below := add(proof.NoNames, branches, bits).Peaks(cut)
 		for _, peak := range peaks {
 			if peak.Excess != want[peak.Fingerprint] || peak.Excess < cut {
@@ -56,7 +57,7 @@ func TestPeaksAndWalksCountWhatCellsSpill(t *testing.T) {
 			}
 			want[peak.Fingerprint] = 0
 		}
-		if most := slices.Max(want); below < most || below >= cut {
+		if most := slices.Max(want); below < most || below >= cut && (below > most || reach < 8000) {
 			t.Fatalf("seed %d, at %d: %d below, want at least %d", seed, cut, below, most)
 		}
 	}

@@ -214,7 +214,7 @@ func (p *past) refute(b *proof.Bounds) error {
 	}
 	// beyond returns how much of the items cannot be had from some threshold and the ceilings.
 	beyond := func(threshold uint64) (sum uint64) {
-		all, singles := proof.Cover{Threshold: threshold, Ceilings: b.Ceilings}, proof.Cover{Threshold: threshold, Ceilings: b.Singles}
+		all, singles := proof.Cover{Threshold: threshold, Ceilings: b.Ceilings, Cells: b.Cells}, proof.Cover{Threshold: threshold, Ceilings: b.Singles}
 		for fp, items := range under {
 			left := all.Excess(fp)
 			for i, value := range slices.SortedFunc(slices.Values(items), func(a, b uint64) int { return cmp.Compare(b, a) }) {

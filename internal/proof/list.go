@@ -40,6 +40,23 @@ func (t *Subtotal) Holders() []uint16 {
 	return branches
 }
 
+// ValueAt returns the value that branch b has given, or 0.
+func (t *Subtotal) ValueAt(b int) uint64 {
+	if at, holds := t.find(b); holds {
+		return t.holders[at].value()
+	}
+	return 0
+}
+
+// find sorts the holders, and returns the place of branch b among them.
+func (t *Subtotal) find(b int) (at int, holds bool) {
+	if !t.sorted {
+		slices.Sort(t.holders)
+		t.sorted = true
+	}
+	return slices.BinarySearchFunc(t.holders, b, func(h holding, b int) int { return h.branch() - b })
+}
+
 // A holding is one branch's part of a subtotal, kept so that it can be taken out if the branch is lost later.
 // Holdings sort by branch.
 type holding uint64
@@ -62,6 +79,12 @@ var Everything = NewOpening(nil)
 
 // Fingerprints returns a copy of the fingerprints, in order.
 func (o *Opening) Fingerprints() []item.Fingerprint { return slices.Clone(o.fingerprints) }
+
+// Has reports whether fp is among them.
+func (o *Opening) Has(fp item.Fingerprint) bool {
+	_, has := slices.BinarySearch(o.fingerprints, fp)
+	return has
+}
 
 // A Page is a piece of one branch's list, with what the branch was asked to list.
 type Page struct {
@@ -191,10 +214,7 @@ func (l *List) Supplement(b int, from Source, entries []Entry) error {
 		if t == nil {
 			continue
 		}
-		if !t.sorted {
-			slices.Sort(t.holders)
-		}
-		at, holds := slices.BinarySearchFunc(t.holders, b, func(h holding, b int) int { return h.branch() - b })
+		at, holds := t.find(b)
 		if !holds {
 			l.count(b, e)
 			t.holders = slices.Insert(t.holders[:len(t.holders)-1], at, newHolding(b, e.Value))

@@ -26,6 +26,9 @@ func byFingerprint(a, b Peak) int { return cmp.Compare(a.Fingerprint, b.Fingerpr
 // MaxPeaks is the most fingerprints that are ever worth opening.
 const MaxPeaks = 1 << 18
 
+// mostSpilled bounds the peaks that are made of cells alone. Beside a missing branch's high threshold, a low cut could make millions.
+const mostSpilled = 1 << 13
+
 // These set only the speed.
 const (
 	// tableBits sizes the tables of sums, to stay in a core's cache.
@@ -73,6 +76,8 @@ type finder struct {
 
 	peaks []Peak
 	below uint64
+	// spilled counts the fingerprints of the buckets that reach the cut by what is spilled alone.
+	spilled int
 }
 
 // tables are for up to 2^tableBits consecutive buckets, by the low bits of their numbers. All sums are 0 between uses.
@@ -204,10 +209,11 @@ func (f *finder) refine(covers []Cover, first, end int) (next int) {
 
 // addSpilled deals with the fingerprints of a large bucket that have only what is spilled onto it.
 func (f *finder) addSpilled(bucket int) {
-	if spill := f.spills[uint16(bucket)]; spill < f.cut {
+	if spill := f.spills[uint16(bucket)]; spill < f.cut || f.spilled >= mostSpilled {
 		f.below = max(f.below, spill)
 		return
 	}
+	f.spilled += 1 << f.shift
 	for fp := f.start(bucket); fp < f.start(bucket+1); fp++ {
 		if *f.fineSum(fp) == 0 {
 			f.summed = append(f.summed, fp)

@@ -116,9 +116,8 @@ func (s *Sum) Names() *Names { return s.names }
 // Cover returns a branch's cover for the items that are not named. The caller must not change it.
 func (s *Sum) Cover(b int) Cover { return s.covers[b] }
 
-// Peaks returns the fingerprints whose excess is at least cut ≥ 1, or the highest
-// MaxPeaks of them, and a bound on the excess of all others. That is under cut
-// unless some peaks were left out, and then it is the highest of those.
+// Peaks returns the fingerprints whose excess is at least cut ≥ 1, and a bound on the excess of all others.
+// That is under cut unless there are too many peaks, and then it is the highest of those that were left out.
 func (s *Sum) Peaks(cut uint64) (peaks []Peak, below uint64) {
 	if s.below >= cut {
 		s.peaks, s.below = s.search(cut)

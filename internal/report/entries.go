@@ -2,6 +2,7 @@ package report
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
@@ -59,8 +60,8 @@ func readEntries(from *wire.Entries, secret item.Secret, wholeKeys bool, least u
 		return nil, errMalformed
 	}
 	entries := make([]proof.Entry, len(values))
-	for i, value := range values {
-		e := proof.Entry{Value: value}
+	for i := range entries {
+		e := &entries[i]
 		if !wholeKeys {
 			e.ID = item.ReadID(ids[i*item.IDBytes:])
 		} else if item.CheckKey(keys[i]) == nil {
@@ -68,10 +69,16 @@ func readEntries(from *wire.Entries, secret item.Secret, wholeKeys bool, least u
 		} else {
 			return nil, errMalformed
 		}
-		if value < least || value > item.MaxValue || i > 0 && byID(entries[i-1], e) >= 0 {
+	}
+	// Keys travel in any order.
+	if wholeKeys {
+		slices.SortFunc(entries, byID)
+	}
+	for i, value := range values {
+		if value < least || value > item.MaxValue || i > 0 && byID(entries[i-1], entries[i]) >= 0 {
 			return nil, errMalformed
 		}
-		entries[i] = e
+		entries[i].Value = value
 	}
 	return entries, nil
 }

@@ -50,6 +50,10 @@ func (p *pager) add(id item.ID, values *row, listed, keyed bool) error {
 			return errNoKey
 		}
 		p.page.Keys, p.size = append(p.page.Keys, []byte(key)), p.size+len(key)
+		// The key gives the id.
+		if entries := p.page.Listed; listed && !p.ask.WholeKeys {
+			entries.Ids = entries.Ids[:len(entries.Ids)-item.IDBytes]
+		}
 	}
 	if p.size > unpagedBytes {
 		return errTooLarge

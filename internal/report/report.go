@@ -238,6 +238,9 @@ type Leaders struct {
 	Entries []proof.Entry
 	// Rest is the largest value that is not among them.
 	Rest uint64
+	// Runners follow them, and no other item is above Beyond.
+	Runners []Runner
+	Beyond  uint64
 	// Histogram counts all the selected items. It guides plans, and proves nothing.
 	Histogram *item.Histogram
 	// Spilled means that the branch has items on disk, of which the histogram may leave out any number.

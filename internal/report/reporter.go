@@ -88,7 +88,7 @@ func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error, a
 }
 
 func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, send func(*wire.Tell) error) (err error) {
-	if ask == nil || max(mostLeaders(ask), ask.LeaderKeys, ask.List.GetSkipLeaders()) > MaxLeaders ||
+	if ask == nil || max(mostLeaders(ask), ask.Runners, ask.LeaderKeys, ask.List.GetSkipLeaders()) > MaxLeaders ||
 		ask.SpareBits >= item.FingerprintBits || max(ask.Report.GetThreshold(), ask.Report.GetCellCap()) >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings ||
 		len(ask.ValuesOfIds)%item.IDBytes != 0 {
 		return errMalformed
@@ -208,8 +208,12 @@ func (d *draft) cover(t Table, named []item.ID, least item.Level, most int) {
 
 func tellLeaders(t Table, n int, ask *wire.Ask, names *ShortNames) (*wire.Leaders, error) {
 	h, wholeKeys := t.Histogram(), ask.WholeKeys
-	top, rest := leaders(t, h, n)
-	told, size := &wire.Leaders{Entries: &wire.Entries{}, Rest: rest}, 0
+	top, rest := leaders(t, h, n+int(ask.Runners))
+	var runners []byte
+	if len(top) > n {
+		top, runners, rest = splitRunners(t, top, n, item.FingerprintBits-int(ask.SpareBits))
+	}
+	told, size := &wire.Leaders{Entries: &wire.Entries{}, Runners: runners, Rest: rest}, 0
 	for i, e := range top {
 		if (i+1)%pacedItems == 0 {
 			pace(t, pacedItems)
@@ -260,50 +264,51 @@ func leaders(t Table, h *item.Histogram, n int) (top []proof.Entry, rest uint64)
 		count += int(h[level])
 	}
 	top = make([]proof.Entry, 0, min(h.Above(level), 2*n+1))
-	// trim keeps the order, and so has to sort only the values of the level in which it cuts.
-	trim := func() {
-		if len(top) <= n {
-			return
-		}
-		var levels item.Histogram
-		for _, e := range top {
-			levels[item.LevelOf(e.Value)]++
-		}
-		pace(t, len(top))
-		cutLevel := levels.Leaving(n, 0)
-		values := make([]uint64, 0, levels[cutLevel])
-		for _, e := range top {
-			if item.LevelOf(e.Value) == cutLevel {
-				values = append(values, e.Value)
-			}
-		}
-		pace(t, len(top))
-		slices.Sort(values)
-		pace(t, len(top))
-		leftOut := len(values) - 1 - (n - levels.Above(cutLevel))
-		rest = values[leftOut]
-		larger, _ := slices.BinarySearch(values, rest+1)
-		ties := larger - 1 - leftOut
-		top = slices.DeleteFunc(top, func(e proof.Entry) bool {
-			if e.Value == rest {
-				ties--
-			}
-			return e.Value < rest || e.Value == rest && ties < 0
-		})
-	}
 	for id, value := range t.Above(level.Ceiling()) {
 		if value > rest {
 			top = append(top, proof.Entry{ID: id, Value: value})
 			if len(top) > 2*n {
-				trim()
+				top, rest = trim(t, top, n)
 			}
 		}
 	}
-	trim()
+	if len(top) > n {
+		top, rest = trim(t, top, n)
+	}
 	if rest == 0 && level > 0 { // the histogram has counted too many
 		lower := *h
 		clear(lower[level:])
 		return leaders(t, &lower, n)
 	}
 	return top, rest
+}
+
+// trim leaves the n largest of more than n items, and returns the largest value left out. It keeps
+// the order, and so has to sort only the values of the level in which it cuts.
+func trim(t Table, top []proof.Entry, n int) (_ []proof.Entry, rest uint64) {
+	var levels item.Histogram
+	for _, e := range top {
+		levels[item.LevelOf(e.Value)]++
+	}
+	pace(t, len(top))
+	cutLevel := levels.Leaving(n, 0)
+	values := make([]uint64, 0, levels[cutLevel])
+	for _, e := range top {
+		if item.LevelOf(e.Value) == cutLevel {
+			values = append(values, e.Value)
+		}
+	}
+	pace(t, len(top))
+	slices.Sort(values)
+	pace(t, len(top))
+	leftOut := len(values) - 1 - (n - levels.Above(cutLevel))
+	rest = values[leftOut]
+	larger, _ := slices.BinarySearch(values, rest+1)
+	ties := larger - 1 - leftOut
+	return slices.DeleteFunc(top, func(e proof.Entry) bool {
+		if e.Value == rest {
+			ties--
+		}
+		return e.Value < rest || e.Value == rest && ties < 0
+	}), rest
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -85,7 +86,7 @@ func (r *Request) MostBytes() int {
 	each += 8 * others
 	size := 256 + MostRising*pair + 8*r.Values
 	if leaders := mostLeaders(ask); leaders > 0 {
-		size += item.Levels*pair + int(leaders)*each + int(min(leaders, ask.LeaderKeys))*key
+		size += item.Levels*pair + int(leaders)*each + int(ask.Runners)*pair + int(min(leaders, ask.LeaderKeys))*key
 	}
 	if ask.Report != nil {
 		size += pair * ((1+others)*r.names.Len() + others + int(ask.Report.MostCeilings))
@@ -341,7 +342,8 @@ func readLeaders(told *wire.Leaders, ask *wire.Ask, secret item.Secret) (*Leader
 	if wire.Unpack(told.Histogram, item.Levels, func(c wire.Pair) { h[c.At] = uint32(min(c.N, math.MaxUint32)) }) != nil {
 		return nil, errMalformed
 	}
-	return &Leaders{entries, told.Rest, h, told.Spilled}, nil
+	l := &Leaders{Entries: entries, Rest: told.Rest, Histogram: h, Spilled: told.Spilled}
+	return l, l.readRunners(told.Runners, ask.Runners, item.FingerprintBits-int(ask.SpareBits))
 }
 
 func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, bits int) (err error) {
@@ -357,7 +359,7 @@ func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, 
 	if r.Ask.List == nil {
 		return nil
 	}
-	reply.Listed, reply.ListedAlso, err = readRows(tell.Listed, secret, r.Ask.WholeKeys, item.CounterSet(r.Ask.Also))
+	reply.Listed, reply.ListedAlso, err = readRows(r.withKeyedIDs(tell.Listed, reply.Keys, bits), secret, r.Ask.WholeKeys, item.CounterSet(r.Ask.Also))
 	if err != nil || r.Ask.Keys == nil {
 		return err
 	}
@@ -370,6 +372,23 @@ func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, 
 		}
 	}
 	return nil
+}
+
+// withKeyedIDs returns a list's entries with all their ids. Those whose keys are on the page have travelled without.
+func (r *Request) withKeyedIDs(listed *wire.Entries, keys map[item.ID]string, bits int) *wire.Entries {
+	if r.list == nil || r.Ask.WholeKeys || len(keys) == 0 || len(listed.GetIds())%item.IDBytes != 0 {
+		return listed
+	}
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(keys)), func(id item.ID) bool { return !r.list.opening.Has(id.Fingerprint(bits)) })
+	for id := range slices.Chunk(listed.GetIds(), item.IDBytes) {
+		ids = append(ids, item.ReadID(id))
+	}
+	slices.SortFunc(ids, item.ID.Compare)
+	whole := &wire.Entries{Values: listed.GetValues(), Also: listed.GetAlso()}
+	for _, id := range ids {
+		whole.Ids = id.Append(whole.Ids)
+	}
+	return whole
 }
 
 // describePage notes what the reply's list is of, by the ask that was sent.
@@ -429,6 +448,9 @@ func (reply *Reply) agrees(other *Reply) bool {
 		return false
 	}
 	if reply.Reported && reply != other && !other.Report.allowsNamed(reply.Report) {
+		return false
+	}
+	if !other.Leaders.allows(reply.Listed, reply.bits) {
 		return false
 	}
 	return other.Report.allows(reply.Listed) && other.Report.allowsAlso(reply.ListedAlso, func(i int) item.ID { return reply.Listed[i].ID })

@@ -48,6 +48,8 @@ type Ask struct {
 	LeaderKeys uint32 `protobuf:"varint,12,opt,name=leader_keys,json=leaderKeys,proto3" json:"leader_keys,omitempty"`
 	// If there are at most so many items, send them all as leaders, unless the report names them all.
 	AllLeaders uint32 `protobuf:"varint,13,opt,name=all_leaders,json=allLeaders,proto3" json:"all_leaders,omitempty"`
+	// Send so many of the items that follow the leaders as runners-up.
+	Runners uint32 `protobuf:"varint,85,opt,name=runners,proto3" json:"runners,omitempty"`
 	// A bit for each of some other counters. Their values go beside those of the report's names, and of the
 	// list's entries. The list then also has the items that are above 0 in one of those counters alone.
 	Also uint32 `protobuf:"varint,24,opt,name=also,proto3" json:"also,omitempty"`
@@ -175,6 +177,13 @@ func (x *Ask) GetLeaderKeys() uint32 {
 func (x *Ask) GetAllLeaders() uint32 {
 	if x != nil {
 		return x.AllLeaders
+	}
+	return 0
+}
+
+func (x *Ask) GetRunners() uint32 {
+	if x != nil {
+		return x.Runners
 	}
 	return 0
 }
@@ -763,7 +772,9 @@ type Leaders struct {
 	// Those of some of the entries: see leader_keys.
 	Keys [][]byte `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Some items are on disk. The histogram may count too few, and names need prefixes of 24 bits.
-	Spilled       bool `protobuf:"varint,56,opt,name=spilled,proto3" json:"spilled,omitempty"`
+	Spilled bool `protobuf:"varint,56,opt,name=spilled,proto3" json:"spilled,omitempty"`
+	// Pairs (fingerprint, how many grades its largest runner-up is below rest).
+	Runners       []byte `protobuf:"bytes,5,opt,name=runners,proto3" json:"runners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +842,13 @@ func (x *Leaders) GetSpilled() bool {
 		return x.Spilled
 	}
 	return false
+}
+
+func (x *Leaders) GetRunners() []byte {
+	if x != nil {
+		return x.Runners
+	}
+	return nil
 }
 
 // Entries are items with their values, in rising order of id.
@@ -1081,7 +1099,7 @@ var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
 	"\n" +
-	"\task.proto\x12\ftreetop.wire\x1a\vrecap.proto\"\xa0\x04\n" +
+	"\task.proto\x12\ftreetop.wire\x1a\vrecap.proto\"\xba\x04\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aleaders\x18\x01 \x01(\rR\aleaders\x12&\n" +
 	"\x04list\x18\x02 \x01(\v2\x12.treetop.wire.ListR\x04list\x12\x1d\n" +
@@ -1100,7 +1118,8 @@ const file_ask_proto_rawDesc = "" +
 	"\vleader_keys\x18\f \x01(\rR\n" +
 	"leaderKeys\x12\x1f\n" +
 	"\vall_leaders\x18\r \x01(\rR\n" +
-	"allLeaders\x12\x12\n" +
+	"allLeaders\x12\x18\n" +
+	"\arunners\x18U \x01(\rR\arunners\x12\x12\n" +
 	"\x04also\x18\x18 \x01(\rR\x04also\x12\"\n" +
 	"\rvalues_of_ids\x18\x19 \x01(\fR\vvaluesOfIds\x12,\n" +
 	"\x05recap\x18# \x01(\v2\x16.treetop.wire.RecapAskR\x05recap\"B\n" +
@@ -1152,13 +1171,14 @@ const file_ask_proto_rawDesc = "" +
 	"lost_until\x18\x1f \x01(\x03R\tlostUntilJ\x04\b\x18\x10\x19\"G\n" +
 	"\aOutline\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
-	"\bceilings\x18\x02 \x01(\fR\bceilings\"\x9a\x01\n" +
+	"\bceilings\x18\x02 \x01(\fR\bceilings\"\xb4\x01\n" +
 	"\aLeaders\x12/\n" +
 	"\aentries\x18\x01 \x01(\v2\x15.treetop.wire.EntriesR\aentries\x12\x12\n" +
 	"\x04rest\x18\x02 \x01(\x04R\x04rest\x12\x1c\n" +
 	"\thistogram\x18\x03 \x01(\fR\thistogram\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x18\n" +
-	"\aspilled\x188 \x01(\bR\aspilled\"[\n" +
+	"\aspilled\x188 \x01(\bR\aspilled\x12\x18\n" +
+	"\arunners\x18\x05 \x01(\fR\arunners\"[\n" +
 	"\aEntries\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +

@@ -205,7 +205,7 @@ func (b *backlog) add(now time.Duration, reply *report.Reply) {
 	b.heard = now
 	b.numbers, b.entries = b.numbers+numbersIn(reply), b.entries+len(reply.Listed)
 	if reply.Leaders != nil {
-		b.entries += len(reply.Leaders.Entries)
+		b.entries += len(reply.Leaders.Entries) + len(reply.Leaders.Runners)
 	}
 }
 
