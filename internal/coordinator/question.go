@@ -85,7 +85,13 @@ func (n *Node) readTop(query *httpapi.Query) (*question, error) {
 		q.Also = q.Also.With(n.findCounter(query, "also", name))
 	}
 	q.Selection.Filter, q.Selection.Depth = readFilter(query), int(query.Uint("depth", 0, 1, item.MaxDepth))
+	if group := query.Text("group"); group == "path" {
+		q.Selection.Depth += item.ByPath
+	} else if query.Has("group") {
+		query.Failf("group must be path, not %q; depth ranks directories, and /v1/traffic groups branches", group)
+	}
 	q.sources = n.readSources(query)
+	n.readComparison(query, q)
 	q.plan, q.Alpha, q.Cold = query.Text("plan"), query.Fraction("alpha"), query.Bool("cold")
 	switch {
 	case q.Tag != "" && (len(q.Tag) > maxTagBytes || item.CheckKey([]byte(q.Tag)) != nil):
@@ -135,7 +141,10 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 		}
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
-	answer.Coverage = n.coverage(q.Selection, q.Also.With(q.Selection.Counter), covered)
+	answer.Coverage = n.coverage(q.Selection, q.Also.Counters().With(q.Selection.Counter), covered)
+	if q.Also.Has(item.Before) {
+		answer.Before = n.comparison(q, answer.Snapshots(), asked)
+	}
 	addRatios(answer.Answer)
 	if answer.Unsaved != nil && doubt == nil {
 		doubt = &client.Unverified{Since: asked.UTC(), Reason: "this coordinator cannot save what it has counted"}

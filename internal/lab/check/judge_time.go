@@ -146,8 +146,13 @@ func (j *judge) storeLost(from, to time.Time) bool {
 
 // remembering reports whether a question uses, and adds to, what its coordinator remembers of all time.
 func remembering(x *Exchange) bool {
+	return usesMemory(x) && x.Answer.Since == nil && x.Answer.Until == nil
+}
+
+// usesMemory is remembering for any window.
+func usesMemory(x *Exchange) bool {
 	q := x.Question
-	return x.Answer != nil && x.Coordinator != anyCoordinator && q.Plan != "tput" && !q.Cold && q.Alpha == 0 && x.Answer.Since == nil && x.Answer.Until == nil
+	return x.Answer != nil && x.Coordinator != anyCoordinator && q.Plan != "tput" && !q.Cold && q.Alpha == 0
 }
 
 func filtered(q client.Question) bool { return len(q.Contains)+len(q.Exclude)+len(q.Suffix) > 0 }
@@ -158,14 +163,14 @@ func (j *judge) memory(branch int, readings []*reading) {
 	var witnesses []*reading
 	for _, r := range readings {
 		q, asked := r.Question, node{coordinatorPart, r.Coordinator}
-		if !r.missing && remembering(r.Exchange) && q.Prefix == "" && !filtered(q) && q.Depth == 0 && q.Where == nil && q.K <= 100 && !j.troubled(asked, r.oldest(), r.Received.Add(2*markDelay)) {
+		if !r.missing && remembering(r.Exchange) && q.Prefix == "" && !filtered(q) && q.Depth == 0 && !q.ByPath && q.Where == nil && q.K <= 100 && !j.troubled(asked, r.oldest(), r.Received.Add(2*markDelay)) {
 			witnesses = append(witnesses, r)
 		}
 	}
 	name := j.Branches[branch]
 	for i, x := range j.Exchanges {
 		// Only sums bound groups, and those of the other counters may be beyond the scale.
-		if !remembering(x) || x.Question.Depth > 0 && x.Question.By != "requests" || !x.lacks(name) {
+		if !remembering(x) || (x.Question.Depth > 0 || x.Question.ByPath) && x.Question.By != "requests" || !x.lacks(name) {
 			continue
 		}
 		for _, w := range slices.Backward(witnesses) {
@@ -181,6 +186,38 @@ func (j *judge) memory(branch int, readings []*reading) {
 	}
 }
 
+// windowMemory checks that a missing branch is bounded in a window that had begun when its coordinator last counted it.
+func (j *judge) windowMemory(branch int, readings []*reading) {
+	name := j.Branches[branch]
+	witnesses := slices.DeleteFunc(slices.Clone(readings), func(r *reading) bool { return r.missing || !usesMemory(r.Exchange) || r.unverified() })
+	for i, x := range j.Exchanges {
+		if !usesMemory(x) || x.Answer.Since == nil || x.Question.Depth > 0 && x.Question.By != "requests" || !x.lacks(name) {
+			continue
+		}
+		since, until := x.window()
+		if !j.isKept(since, x.Received) || !until.IsZero() && !j.isKept(until, x.Received) {
+			continue
+		}
+		// A loss or a doubted clock takes the bounds away, and may be noticed long after its fault.
+		// So a branch that has had either is held only to a window for which it has answered since.
+		upset := func(from time.Time) bool {
+			return j.troubled(node{branchPart, branch}, from, x.Received, wipe, rollBack, restore, twin, wrongClock, acceptLoss)
+		}
+		blameless := !upset(time.Time{}) && !j.hadAnotherDisk(name, x.Received)
+		for _, w := range slices.Backward(witnesses) {
+			if w.Coordinator != x.Coordinator || !w.Received.Before(x.oldest()) || !w.oldest().After(since) {
+				continue
+			}
+			answeredFor := w.windowed() && w.since.Equal(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())
+			if (blameless || answeredFor) && !j.troubled(node{coordinatorPart, x.Coordinator}, w.oldest(), x.Received, wipe, rollBack) {
+				_, bounded := x.Answer.Snapshots[name]
+				j.ofExchange(i, WindowBounded, bounded, "%s has no snapshot, though exchange %d counted it %v after the window began", name, w.exchange, w.oldest().Sub(since))
+				break
+			}
+		}
+	}
+}
+
 // settleTime is how long after an answer its coordinator may take to file the reports.
 const settleTime = time.Second
 
@@ -189,7 +226,7 @@ const settleTime = time.Second
 func (j *judge) newestReports(readings []*reading) {
 	asked := func(r *reading) string {
 		q := r.Question
-		return fmt.Sprint(r.Coordinator, q.By, q.K, q.Prefix, q.Contains, q.Exclude, q.Suffix, q.Depth, q.Where, r.Answer.RosterVersion)
+		return fmt.Sprint(r.Coordinator, q.By, q.K, q.Prefix, q.Contains, q.Exclude, q.Suffix, q.Depth, q.ByPath, q.Where, r.Answer.RosterVersion)
 	}
 	witnesses := map[string][]*reading{}
 	for _, r := range readings {

@@ -51,7 +51,7 @@ var plantedBugs = []struct {
 		{"proof/verdict.go", "(row.beats(v.rival) ||", "(true ||"},
 	}},
 	{"bounds another counter without the missing branches", Also, []Kind{kill, cutBoth}, []edit{
-		{"answer/answer.go", "countIf(amount.Exact, amount.Lower)", "countIf(true, amount.Lower)"},
+		{"answer/compare.go", "countIf(amount.Exact, amount.Lower)", "countIf(true, amount.Lower)"},
 	}},
 	{"gives a ratio of a counter that was left out", Also, []Kind{kill}, []edit{
 		{"coordinator/coverage.go", "coverage.PartlyCounted[counter]; !partly", "coverage.PartlyCounted[counter]; partly || !partly"},
@@ -86,6 +86,9 @@ var plantedBugs = []struct {
 	}},
 	{"forgets its views when it restarts", StaysBounded, []Kind{pause, blindStart}, []edit{
 		{"engine/files.go", "err = e.scheduler.Load(now, filepath.Base(path), body)", ""},
+	}},
+	{"bounds a missing branch in no window but a report's own", WindowBounded, []Kind{kill, cutBoth}, []edit{
+		{"outline/bound.go", "\tif !known {\n", "if !known || q.Selection.Windowed() {\n"},
 	}},
 	{"leaves late branches off the list", MissingListed, []Kind{pause, slow}, []edit{
 		{"answer/answer.go", "\t\tcase p.Missing &&", "case p.Missing && o.Reasons[names[b]].Reason == client.Late:\ncontinue\ncase p.Missing &&"},
