@@ -37,6 +37,8 @@ const (
 	sparseness = 64
 	// workerCeilings is the least work that is worth another goroutine, which must visit every branch again.
 	workerCeilings = 2_000_000
+	// mostGathered bounds the memory of the ceilings that wait for their turn.
+	mostGathered = 1 << 19
 )
 
 // findPeaks is Sum.Peaks for some covers. Each worker takes a range of the buckets.
@@ -87,7 +89,7 @@ type tables struct {
 	ahead  [1 << tableBits]uint16
 	// spills has what the cells spill onto each bucket, which the other sums leave out. At first each is its rise from the one before.
 	spills [1 << tableBits]uint64
-	// fine has the sums of some large buckets' fingerprints, each bucket's from its place. summed lists those fingerprints.
+	// fine has the sums of one turn's large buckets' fingerprints. A bucket's place is its number among the large ones. summed lists those fingerprints.
 	fine   [1 << tableBits]uint64
 	places [1 << tableBits]uint16
 	summed []item.Fingerprint
@@ -113,9 +115,8 @@ func (f *finder) search(covers []Cover, first, end int) {
 			spill += f.spills[at]
 			f.spills[at], f.coarse[at] = spill, saturate(f.coarse[at], spill)
 		}
-		for first < next {
-			first = f.refine(covers, first, next)
-		}
+		f.refine(covers, first, next)
+		first = next
 		if celled {
 			clear(f.spills[:])
 		}
@@ -165,27 +166,54 @@ func (f *finder) addCelled(c Cover, first, end int) {
 	}
 }
 
-// refine deals with the buckets from first on, until fine is full or they reach the
-// end. It returns the first bucket that is left.
-func (f *finder) refine(covers []Cover, first, end int) (next int) {
-	used := 0
-	for next = first; next < end && used < len(f.fine); next++ {
-		if sum := f.coarse[uint16(next)]; sum >= f.cut {
-			f.places[uint16(next)], used = uint16(used), used+1<<f.shift
+// refine deals with the buckets from first to end-1, in turns of as many large ones as fine has room for.
+func (f *finder) refine(covers []Cover, first, end int) {
+	var starts []int
+	for bucket, used := first, 0; bucket < end; bucket++ {
+		if sum := f.coarse[uint16(bucket)]; sum >= f.cut {
+			if used<<f.shift%len(f.fine) == 0 {
+				starts = append(starts, bucket)
+			}
+			f.places[uint16(bucket)], used = uint16(used), used+1
 		} else {
 			f.below = max(f.below, sum)
 		}
 	}
-	for bucket, large := next-1, next; bucket >= first; bucket-- {
+	for bucket, large := end-1, end; bucket >= first; bucket-- {
 		if f.coarse[uint16(bucket)] >= f.cut {
 			large = bucket
 		}
 		f.ahead[uint16(bucket)], f.coarse[uint16(bucket)] = uint16(large-bucket), 0
 	}
-	for i := 0; used > 0 && i < len(covers); i++ {
-		f.addFine(covers[i], first, next)
+	// A low cut makes hundreds of turns, and a cover has few ceilings in each. So covers are read only once while there is room.
+	gathered, room := make([][]Peak, len(starts)), mostGathered
+	if len(starts) > 1 {
+		covers = slices.DeleteFunc(slices.Clone(covers), func(c Cover) bool {
+			if c.Ceilings.Len() > room {
+				return false
+			}
+			f.eachInLarge(c, first, end, func(p Peak) {
+				turn := int(f.places[uint16(p.Fingerprint>>f.shift)]) << f.shift / len(f.fine)
+				gathered[turn], room = append(gathered[turn], p), room-1
+			})
+			return true
+		})
 	}
-	for bucket := first; used > 0 && bucket < next; bucket += max(1, int(f.ahead[uint16(bucket)])) {
+	starts = append(starts, end)
+	for turn, excesses := range gathered {
+		for _, p := range excesses {
+			f.addFine(p)
+		}
+		for _, c := range covers {
+			f.eachInLarge(c, starts[turn], starts[turn+1], f.addFine)
+		}
+		f.endTurn(starts[turn], starts[turn+1])
+	}
+}
+
+// endTurn takes the peaks of the buckets from first to next-1 out of fine.
+func (f *finder) endTurn(first, next int) {
+	for bucket := first; bucket < next; bucket += max(1, int(f.ahead[uint16(bucket)])) {
 		if f.ahead[uint16(bucket)] == 0 {
 			f.addSpilled(bucket)
 		}
@@ -205,7 +233,6 @@ func (f *finder) refine(covers []Cover, first, end int) (next int) {
 		f.peaks, f.below = keepHighest(f.peaks, f.below)
 		f.cut = max(f.cut, saturate(f.below, 1))
 	}
-	return next
 }
 
 // addSpilled deals with the fingerprints of a large bucket that have only what is spilled onto it.
@@ -243,8 +270,8 @@ func keepHighest(peaks []Peak, below uint64) ([]Peak, uint64) {
 	}), max(below, highest)
 }
 
-// addFine adds up the ceilings of c in those of the buckets from first to end-1 that are large.
-func (f *finder) addFine(c Cover, first, end int) {
+// eachInLarge gives the own excess of each ceiling of c in those of the buckets from first to end-1 that are large.
+func (f *finder) eachInLarge(c Cover, first, end int, each func(Peak)) {
 	walk, cells := c.Walk(), c.Walk()
 	for rest := walk.from(f.start(first + int(f.ahead[uint16(first)]))); len(rest) > 0; {
 		fp := rest[0].Fingerprint()
@@ -257,16 +284,20 @@ func (f *finder) addFine(c Cover, first, end int) {
 			continue
 		}
 		if excess, spill := rest[0].Level().Ceiling()-c.Threshold, cells.spill(fp); excess > spill {
-			sum := f.fineSum(fp)
-			if *sum == 0 {
-				f.summed = append(f.summed, fp)
-			}
-			*sum += excess - spill
+			each(Peak{fp, excess - spill})
 		}
 		rest = walk.from(fp + 1)
 	}
 }
 
+func (f *finder) addFine(p Peak) {
+	sum := f.fineSum(p.Fingerprint)
+	if *sum == 0 {
+		f.summed = append(f.summed, p.Fingerprint)
+	}
+	*sum += p.Excess
+}
+
 func (f *finder) fineSum(fp item.Fingerprint) *uint64 {
-	return &f.fine[f.places[uint16(fp>>f.shift)]+uint16(fp&(1<<f.shift-1))]
+	return &f.fine[f.places[uint16(fp>>f.shift)]<<f.shift+uint16(fp&(1<<f.shift-1))]
 }
