@@ -39,7 +39,8 @@ func appendDelta(to []byte, known, message []field) ([]byte, []field) {
 		present, changed := len(message) > 0 && message[0].id == old.id, false
 		if present {
 			now := &message[0]
-			if changed = now.n != old.n || !bytes.Equal(now.data, old.data); changed {
+			changed = now.n != old.n || !bytes.Equal(now.data, old.data)
+			if changed {
 				to = appendValue(to, old, now)
 				old.n, old.data = now.n, now.data
 			}
@@ -229,7 +230,8 @@ func (l *layout) appendKept(to []byte, fields []field) []byte {
 			head |= 1 << 4
 		}
 		to = binary.LittleEndian.AppendUint64(append(to, byte(head), byte(head>>8), byte(head>>16)), n)
-		if to = to[:len(to)-8+size]; len(data) > 0 {
+		to = to[:len(to)-8+size]
+		if len(data) > 0 {
 			to = append(to, data...)
 		}
 	}

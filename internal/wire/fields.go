@@ -188,11 +188,14 @@ func (l *layout) flatten(to []field, m proto.Message) (_ []field, err error) {
 			case asRecords:
 				if value.IsZero() {
 					continue
-				} else if f, err = p.marshal(holder); err != nil {
+				}
+				f, err = p.marshal(holder)
+				if err != nil {
 					return nil, err
 				}
 			}
-			if f.present = f.present || f.n != 0 || len(f.data) > 0; f.present {
+			if f.present || f.n != 0 || len(f.data) > 0 {
+				f.present = true
 				to = append(to, f)
 			}
 		}

@@ -235,7 +235,8 @@ func (c *Caller) Ask(request *Request) ([]byte, *Exchange, error) {
 	s := scratches.Get().(*scratch)
 	defer s.release()
 	var err error
-	if s.message, err = requestLayout.flatten(s.message[:0], request); err != nil {
+	s.message, err = requestLayout.flatten(s.message[:0], request)
+	if err != nil {
 		return nil, nil, err
 	}
 	c.mu.Lock()
@@ -253,7 +254,8 @@ func (c *Caller) Ask(request *Request) ([]byte, *Exchange, error) {
 		p := &x.pieces[1+i]
 		t := c.chooseForRead(p, read)
 		s.known, p.expected = s.expectRead(t, s.head)
-		if s.message, err = readLayout.flatten(s.message[:0], read); err != nil {
+		s.message, err = readLayout.flatten(s.message[:0], read)
+		if err != nil {
 			x.release(false)
 			return nil, nil, err
 		}

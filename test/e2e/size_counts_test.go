@@ -118,7 +118,8 @@ func (g grownTable) Histogram() *item.Histogram {
 func (g grownTable) grown(items iter.Seq2[item.ID, uint64], threshold uint64) iter.Seq2[item.ID, uint64] {
 	return func(yield func(item.ID, uint64) bool) {
 		for id, value := range items {
-			if value = g.grow(value); value > threshold && !yield(id, value) {
+			value = g.grow(value)
+			if value > threshold && !yield(id, value) {
 				return
 			}
 		}

@@ -102,7 +102,8 @@ func (s *standIn) Serve(_ context.Context, body []byte, send func([]byte) error)
 			} else {
 				part.Snapshot = pinned.(*wire.Snapshot)
 			}
-			if reply.Parts = append(reply.Parts, part); tell.More {
+			reply.Parts = append(reply.Parts, part)
+			if tell.More {
 				return write()
 			}
 			return nil
