@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
 )
 
 // What a stage will take is only an estimate, and an estimate must not cost an exact answer.
@@ -146,7 +147,7 @@ func (q *Query) overBudget() (branches []int, needed float64) {
 	}
 	// With nobody absent there is a shortfall, unless a branch has lied.
 	if q.shortfall == nil {
-		q.fallShort(q.listingCost(q.keySize()), 0)
+		q.fallShort(q.listingCost(q.keySize()+report.KeyOverhead), 0)
 	}
 	s := q.shortfall
 	if lost := q.lostOf(s.asked); len(lost) > 0 && len(q.spared()) == 0 {

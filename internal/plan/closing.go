@@ -47,7 +47,7 @@ func (q *Query) askToClose() *Round {
 	if dropped := q.dropped(); dropped.Upper >= q.tau && dropped.Key == "" {
 		enough = false
 	}
-	everything := closing{q.listingCost(q.keySize()), func() *Round { return q.askToListAll(true) }}
+	everything := closing{q.listingCost(q.keySize() + report.KeyOverhead), func() *Round { return q.askToListAll(true) }}
 	// If τ has fallen because a branch was lost on the way, the others are not to blame for what does not fit.
 	lost := slices.ContainsFunc(q.absent, func(b int) bool { return q.members[b].said != nil })
 	if !enough && lost && q.shortfall == nil && !q.fits(q.slowest(everything.cost)) {
@@ -244,7 +244,7 @@ func bySubtotal(a, b *proof.Subtotal) int {
 func (q *Query) askToListAll(wholeKeys bool) *Round {
 	each := float64(report.EntryBytes)
 	if wholeKeys {
-		each = q.keySize()
+		each = q.keySize() + report.KeyOverhead
 	}
 	q.listing, q.listedAll, q.names = true, true, proof.NoNames
 	q.list = proof.NewList(q.question, nil, q.sift)

@@ -15,10 +15,9 @@ const (
 	unpagedKeys = 6000
 	// A branch is first asked for as many survivors' keys as it can send in fairSeconds. If that leaves some, all get twice the time, and so on.
 	fairSeconds = 0.05
-	// A candidate may well win if its estimate reaches this fraction of τ.
+	// A candidate is likely to win if its estimate reaches this fraction of a low estimate of τ.
+	likelyWinner = 0.96
 )
-
-var likelyWinner = tune("LW", .95)
 
 // keyOrders decides which branches send which keys in one round. Keys are long,
 // so each is fetched from as few branches as is safe, and from fast links.
@@ -94,20 +93,24 @@ func (q *Query) named(b int, id item.ID) (value uint64) {
 	return value
 }
 
-// forLikelyWinners orders the keys of some candidates that the reports have values for. Those that
-// are below cut are ordered only from a branch that has little else to send.
-func (o *keyOrders) forLikelyWinners(candidates []candidate, cut float64) {
-	rates := o.spareRates()
-	for _, c := range candidates {
-		if c.nameless {
-			continue
+// forLikelyWinners orders the keys of the best candidates, from branches whose reports have values for them or else from their holders.
+// One that only might win is ordered only from a branch that has little else to send.
+func (o *keyOrders) forLikelyWinners(candidates []candidate, holders map[item.Fingerprint]int) {
+	tau, rates := kthOf(candidates, o.k, func(c candidate) float64 { return c.low }), o.spareRates()
+	for _, c := range candidates[:min(len(candidates), 2*o.k+16)] {
+		hasTime := func(b int) bool {
+			return len(o.orders[b].fps) < unpagedKeys && (c.high >= likelyWinner*tau || o.bytes(b) < politeSeconds*rates[b])
 		}
-		o.fromHolder(c.id, func(b int) uint64 {
-			if len(o.orders[b].fps) >= unpagedKeys || c.high < cut && o.bytes(b) >= politeSeconds*rates[b] {
-				return 0
-			}
-			return o.named(b, c.id)
-		})
+		if fp := c.id.Fingerprint(o.bits()); !c.nameless {
+			o.fromHolder(c.id, func(b int) uint64 {
+				if !hasTime(b) {
+					return 0
+				}
+				return o.named(b, c.id)
+			})
+		} else if b, opened := holders[fp]; opened && hasTime(b) {
+			o.orders[b].add(fp, c.lower-1)
+		}
 	}
 }
 

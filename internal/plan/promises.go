@@ -47,34 +47,32 @@ func (q *Query) promiseCeilings(peaks []proof.Peak) {
 	}
 }
 
-// openNameless adds to stage 2 a list under the candidates that cannot be named. The branch that
-// has given one its lower bound is held to that, and sends its key if it reaches cut.
-func (o *keyOrders) openNameless(round *Round, nameless []candidate, cut float64) {
+// openNameless adds to stage 2 a list under the candidates that cannot be named. It returns
+// the branch that has given each its lower bound, and holds the branch to that.
+func (q *Query) openNameless(round *Round, nameless []candidate) (holders map[item.Fingerprint]int) {
 	if len(nameless) == 0 {
-		return
+		return nil
 	}
-	wanted, entries := make(map[item.Fingerprint]candidate, len(nameless)), make([]float64, len(o.members))
+	lowers, entries, holders := map[item.Fingerprint]uint64{}, make([]float64, len(q.members)), map[item.Fingerprint]int{}
 	for _, c := range nameless {
-		wanted[c.id.Fingerprint(o.bits())] = c
+		lowers[c.id.Fingerprint(q.bits())] = c.lower
 	}
-	for _, b := range o.present() {
-		m := &o.members[b]
-		entries[b] = float64(len(wanted)) * o.strangers(b)
+	for _, b := range q.present() {
+		m := &q.members[b]
+		entries[b] = float64(len(lowers)) * q.strangers(b)
 		for _, r := range m.leaders().Runners {
-			c, opened := wanted[r.Fingerprint()]
+			fp := r.Fingerprint()
+			lower, opened := lowers[fp]
 			if !opened {
 				continue
 			}
 			entries[b]++
-			if r.Least() == c.lower {
-				m.promise(r.Fingerprint(), c.lower)
-				wanted[r.Fingerprint()] = candidate{}
-				if c.high >= cut && len(o.orders[b].fps) < unpagedKeys {
-					o.orders[b].add(r.Fingerprint(), c.lower-1)
-					entries[b]--
-				}
+			if _, held := holders[fp]; !held && r.Least() == lower {
+				m.promise(fp, lower)
+				holders[fp] = b
 			}
 		}
 	}
-	o.open(round, slices.Collect(maps.Keys(wanted)), entries)
+	q.open(round, slices.Collect(maps.Keys(lowers)), entries)
+	return holders
 }

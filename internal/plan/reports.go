@@ -116,9 +116,8 @@ func (q *Query) askForReports() *Round {
 	q.Guess = q.guessOf(choice, q.items(), q.Newcomers.latest())
 	q.names = q.Guess.names
 	// The likely winners' keys come along. That often saves the last round, and gives rows to an answer whose last round fails.
-	keys, round, cut := q.newKeyOrders(), q.askToReport(choice, capped), likelyWinner*likeliestTau(candidates, q.k)
-	keys.openNameless(round, choice.nameless, cut)
-	keys.forLikelyWinners(candidates[:min(len(candidates), 2*q.k+16)], cut)
+	keys, round := q.newKeyOrders(), q.askToReport(choice, capped)
+	keys.forLikelyWinners(candidates, q.openNameless(round, choice.nameless))
 	round.Alpha = q.Guess.alpha
 	return q.attach(round, keys.orders)
 }

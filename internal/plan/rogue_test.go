@@ -182,7 +182,7 @@ func TestOneBranchCannotPutTheOthersOverBudget(t *testing.T) {
 	reportOn := func(table reporttest.Table, mostCeilings uint32) func(*site, *wire.Ask, *wire.Tell) {
 		return func(s *site, ask *wire.Ask, page *wire.Tell) {
 			if page.Leaders != nil {
-				page.Leaders.Entries, page.Leaders.Rest, page.Leaders.Histogram = nil, 1<<21, pack(1, 1<<20)
+				page.Leaders.Entries, page.Leaders.Runners, page.Leaders.Rest, page.Leaders.Histogram = nil, nil, 1<<21, pack(1, 1<<20)
 				if mostCeilings > 0 {
 					page.Leaders.Histogram = pack(uint32(item.LevelOf(1<<21)), uint64(mostCeilings))
 				}
@@ -190,7 +190,7 @@ func TestOneBranchCannotPutTheOthersOverBudget(t *testing.T) {
 			ask = reporttest.Recode(ask)
 			if ask.Report != nil {
 				ask.Report.MostCeilings = mostCeilings
-				_ = s.reporter.Answer(table, ask, func(tell *wire.Tell) error { page.Report = tell.Report; return nil })
+				_ = s.reporter.Answer(table, ask, func(tell *wire.Tell) error { page.Report, page.Listed = tell.Report, tell.Listed; return nil })
 			}
 		}
 	}

@@ -76,7 +76,7 @@ type finder struct {
 
 	peaks []Peak
 	below uint64
-	// spilled counts the fingerprints of the buckets that reach the cut by what is spilled alone.
+	// spilled counts the fingerprints that reach the cut by what is spilled alone.
 	spilled int
 }
 
@@ -209,15 +209,16 @@ func (f *finder) refine(covers []Cover, first, end int) (next int) {
 
 // addSpilled deals with the fingerprints of a large bucket that have only what is spilled onto it.
 func (f *finder) addSpilled(bucket int) {
-	if spill := f.spills[uint16(bucket)]; spill < f.cut || f.spilled >= mostSpilled {
-		f.below = max(f.below, spill)
-		return
-	}
-	f.spilled += 1 << f.shift
+	spill := f.spills[uint16(bucket)]
 	for fp := f.start(bucket); fp < f.start(bucket+1); fp++ {
-		if *f.fineSum(fp) == 0 {
-			f.summed = append(f.summed, fp)
+		if *f.fineSum(fp) > 0 {
+			continue
 		}
+		if spill < f.cut || f.spilled == mostSpilled {
+			f.below = max(f.below, spill)
+			return
+		}
+		f.summed, f.spilled = append(f.summed, fp), f.spilled+1
 	}
 }
 

@@ -51,7 +51,7 @@ func TestASpoiltReplyIsNotBelieved(t *testing.T) {
 		"an entry over the runners":  {func(p *wire.Tell) { p.Leaders.Runners = pack(0, 100) }, errContradiction},
 		"a leader over its report":   {func(p *wire.Tell) { p.Leaders.Entries.Values[0] *= 2 }, errContradiction},
 		"leaders that omit a name":   {func(p *wire.Tell) { p.Leaders = &wire.Leaders{} }, errContradiction},
-		"an entry over its report":   {func(p *wire.Tell) { p.Listed.Values[0] *= 2 }, errContradiction},
+		"an entry over its report":   {func(p *wire.Tell) { p.Listed.Values[slices.Index(p.Listed.Values, 25_000)] *= 2 }, errContradiction},
 		"a shift off the scale":      {func(p *wire.Tell) { p.Report.Shift = item.Levels }, errMalformed},
 		"a threshold off it":         {func(p *wire.Tell) { p.Report.Raised = item.Levels - 20 }, errMalformed},
 		"a new ceiling off it":       {func(p *wire.Tell) { p.Report.FromNothing, p.Report.Added = true, pack(0, item.Levels-21) }, errMalformed},
