@@ -11,8 +11,9 @@ import (
 
 const (
 	// A candidate's reach is its estimate, as a fraction of what it takes to survive. From likelyReach it probably will, and from possibleReach it might.
-	possibleReach = 0.6
+	likelyReach, possibleReach = 0.85, 0.6
 	// An item that many hold is estimated from a few lists, and among thousands some come out at a third of their totals.
+	sharedReach = 0.6
 	// Thresholds are lowered in steps of this factor.
 	lowering = 0.75
 	// To save a round, a query sends up to roundBytes of names, or else k names.
@@ -24,8 +25,6 @@ const (
 	// usualItems is taken where only the cost of names is wanted.
 	usualItems = 1 << 20
 )
-
-var sharedReach, likelyReach = tune("SR", .6), tune("LR", .85)
 
 // maxNames bounds the items that are named for the top k.
 func maxNames(k int) int { return min(4*k+spareNames, report.MaxNames/2) }

@@ -28,6 +28,8 @@ const (
 	// Without a guess even the slowest branch sends leastLeaders, and ownLeaders times its even share of k, for the winners that are its own.
 	// Those only save a round, which is worth ownSeconds.
 	leastLeaders, ownLeaders, ownSeconds = 8, 8, 0.4
+	// With runners-up a list reaches ownRunners times that share, or mostOwn times k, and twice as far as its leaders.
+	ownRunners, mostOwn = 10, 1.5
 	// The fastest links list down to deepLeaders times k, if that takes at most rowSeconds for each of the k.
 	deepLeaders, rowSeconds = 24, 0.0004
 	// The catalogue makes a guess only from deepEnough times k candidates. Its last are those that it underrates most.
@@ -156,15 +158,13 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 	})
 }
 
-var tR, tS, tO, tT = tune("R", 2), tune("S", 1.5), tune("O", 10), tune("T", 3)
-
 // shorten returns how many leaders and runners-up take the place of a list of some depth, on a link with some spare rate.
 // What a slow link has in common with the others is on a fast link's list too, so its ids would be wasted.
 func (q *Query) shorten(depth int, l Link, rate float64) (leaders, runners int) {
 	k := float64(q.depth)
 	most := min(float64(depth)*rate/max(l.Up, 1), max(ownSeconds, k*rowSeconds)*rate/report.EntryBytes)
 	leaders = min(depth, max(leastLeaders, int(most)))
-	depth = max(depth, int(min(tS*k, tO*k/float64(len(q.members)))), int(min(tR*float64(leaders), deepLeaders*k)))
+	depth = max(depth, int(min(mostOwn*k, ownRunners*k/float64(len(q.members)))), int(min(2*float64(leaders), deepLeaders*k)))
 	return leaders, min(depth-leaders, report.MaxLeaders)
 }
 

@@ -94,12 +94,17 @@ func (q *Query) named(b int, id item.ID) (value uint64) {
 }
 
 // forLikelyWinners orders the keys of the best candidates, from branches whose reports have values for them or else from their holders.
-// One that only might win is ordered only from a branch that has little else to send.
+// Those that only might win get spareSeconds of each link.
 func (o *keyOrders) forLikelyWinners(candidates []candidate, holders map[item.Fingerprint]int) {
 	tau, rates := kthOf(candidates, o.k, func(c candidate) float64 { return c.low }), o.spareRates()
+	// likely has the bytes of each branch's order before the first candidate that only might win.
+	var likely []float64
 	for _, c := range candidates[:min(len(candidates), 2*o.k+16)] {
+		for c.high < likelyWinner*tau && len(likely) < len(o.orders) {
+			likely = append(likely, o.bytes(len(likely)))
+		}
 		hasTime := func(b int) bool {
-			return len(o.orders[b].fps) < unpagedKeys && (c.high >= likelyWinner*tau || o.bytes(b) < politeSeconds*rates[b])
+			return len(o.orders[b].fps) < unpagedKeys && (likely == nil || o.bytes(b)-likely[b] < spareSeconds*rates[b])
 		}
 		if fp := c.id.Fingerprint(o.bits()); !c.nameless {
 			o.fromHolder(c.id, func(b int) uint64 {
@@ -168,7 +173,8 @@ func (o *keyOrders) takeUntil(peaks []proof.Peak, slack uint64) (taken []holding
 					continue
 				}
 				excess := walk.Excess(p.Fingerprint)
-				if p.Excess -= excess; p.Excess < slack {
+				p.Excess -= excess
+				if p.Excess < slack {
 					left--
 				}
 				// Leaders and runners-up are more precise than ceilings.

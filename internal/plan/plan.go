@@ -332,9 +332,9 @@ func (r *rounds) spareRates() []float64 {
 	}
 	// A few odd links do not count.
 	sorted := slices.Sorted(slices.Values(rates))
-	taken, fast := (tT-1)*sorted[len(sorted)/32]/tT, sorted[len(sorted)-1-len(sorted)/8]
+	taken, fast := 2*sorted[len(sorted)/32]/3, sorted[len(sorted)-1-len(sorted)/8]
 	for b, rate := range rates {
-		rates[b] = min(rate, max(rate-taken, rate/tT)*fast/(fast-taken))
+		rates[b] = min(rate, max(rate-taken, rate/3)*fast/(fast-taken))
 	}
 	return rates
 }

@@ -16,14 +16,12 @@ import (
 // shortest at which the thresholds are low enough. The longer it is, the higher α may be.
 const (
 	// α is lowAlpha if ceilings take no time, and nears highAlpha. At midSeconds it is half way.
-	midSeconds = 0.25
+	lowAlpha, highAlpha, midSeconds = 0.3, 0.5, 0.25
 	// fleetCeilings bounds the ceilings of one query, at about 2 bytes each.
 	fleetCeilings = 200e6
 	// fleetRate is how many bytes of ceilings a second cost a coordinator little.
 	fleetRate = 16e6
 )
-
-var lowAlpha, highAlpha = tune("LA", .3), tune("HA", .5)
 
 // A curve has the number of ceilings that each threshold would give one branch.
 type curve struct {
@@ -123,10 +121,7 @@ func newSplit(curves []*curve, level func(b int) item.Level) split {
 }
 
 // fleetSeconds returns about how long the coordinator takes over the ceilings, at two bytes each.
-func (s split) fleetSeconds() float64 { return 2 * s.ceilings / fleetRate * tF }
-
-var slackSeconds = tune("SS", 3)
-var tF = tune("F", 1)
+func (s split) fleetSeconds() float64 { return 2 * s.ceilings / fleetRate }
 
 // count returns about how many ceilings branch b has.
 func (s split) count(b int) float64 {
@@ -151,6 +146,8 @@ const (
 	capFraction = nearFraction - 0.05
 	// Ceilings that take less than cellSeconds stay whole.
 	cellSeconds = 0.01
+	// One high cell can make an item survive, which costs a round. So a cap adds all of the slack only if the ceilings take slackSeconds.
+	slackSeconds = 3
 	// Few ceilings are over mostCellLevels above their threshold.
 	mostCellLevels = 10
 )

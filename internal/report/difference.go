@@ -122,7 +122,8 @@ func difference(base *Report, wider bool, r *draft, counters item.CounterSet) (d
 	addBelow(1 << r.bits)
 	d.Shift, d.Changed = shift, wire.Pack(changed)
 	var ofCells []proof.Ceiling
-	if d.CellShift = uint32(r.cells.Shift); d.CellShift > 0 {
+	d.CellShift = uint32(r.cells.Shift)
+	if d.CellShift > 0 {
 		ofCell := func(c proof.Ceiling) bool { return r.cells.First(c.Fingerprint()) == c.Fingerprint() }
 		ofCells = slices.DeleteFunc(slices.Clone(added), func(c proof.Ceiling) bool { return !ofCell(c) })
 		added = slices.DeleteFunc(added, ofCell)

@@ -166,7 +166,8 @@ type unsqueezer struct {
 
 func (u *unsqueezer) number(most int) int {
 	n, err := binary.ReadUvarint(u.text)
-	if u.failed = u.failed || err != nil || n > uint64(most); u.failed {
+	u.failed = u.failed || err != nil || n > uint64(most)
+	if u.failed {
 		return 0
 	}
 	return int(n)
