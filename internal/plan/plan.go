@@ -191,8 +191,9 @@ func newRounds(fleet Fleet, branches []Branch) rounds {
 // newQuestion returns what the job's proof is about.
 func (r *rounds) newQuestion(selection item.Selection, start time.Time) *proof.Question {
 	q := &proof.Question{Selection: selection, Also: r.also, Before: r.before, Start: start, Secret: r.Secret, Bits: r.bits(), Revoked: r.Revoked}
-	for _, m := range r.members {
-		q.Branches, q.Generations = append(q.Branches, m.Name), append(q.Generations, m.Generation)
+	q.Branches, q.Generations = make([]string, len(r.members)), make([]uint64, len(r.members))
+	for b := range r.members {
+		q.Branches[b], q.Generations[b] = r.members[b].Name, r.members[b].Generation
 	}
 	return q
 }
@@ -309,7 +310,8 @@ func (m *member) items() (n float64, known bool) {
 }
 
 // present returns the branches that are still answering.
-func (r *rounds) present() (branches []int) {
+func (r *rounds) present() []int {
+	branches := make([]int, 0, len(r.members)+1)
 	for b := range r.members {
 		if !r.members[b].Absent {
 			branches = append(branches, b)

@@ -128,7 +128,9 @@ func (r *Report) Complete() bool { return r.Threshold == 0 && r.Ceilings.Len() =
 
 // Held returns how many of the names are above 0.
 func (r *Report) Held() (n int) {
-	for _, value := range r.Values.Unpack() {
+	w := workspaces.Get().(*workspace)
+	defer w.release()
+	for _, value := range r.Values.AddTo(w.zeros(r.Values.Len())) {
 		n += int(min(value, 1))
 	}
 	return n
