@@ -3,8 +3,11 @@
 package e2e
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
+	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -41,14 +44,20 @@ func TestManyQuestionsAboutEqualCountsKeepToTheMemory(t *testing.T) {
 	outcomes, began := map[string]int{}, time.Now()
 	for i := range 48 {
 		all.Go(func() {
-			answer, err := c.api.Top(t.Context(), client.Question{By: "requests", K: *tiedRows, Exclude: []string{fmt.Sprint("x", i)}})
+			// Each asker has an address of its own.
+			dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(1+i))}}
+			asker := http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+			reply := must(asker.Get(fmt.Sprintf("%s/v1/top?by=requests&k=%d&exclude=x%d", c.url, *tiedRows, i)))(t)
+			defer reply.Body.Close()
+			var answer client.Answer
+			_ = json.NewDecoder(reply.Body).Decode(&answer) // a refusal has no status
+			outcome := fmt.Sprint(reply.StatusCode, " ", answer.Status)
+			if len(answer.Missing) > 0 {
+				outcome += " " + answer.Missing[0].Why()
+			}
 			mu.Lock()
 			defer mu.Unlock()
-			if err != nil {
-				outcomes["refused"]++
-			} else {
-				outcomes[string(answer.Status)]++
-			}
+			outcomes[outcome]++
 		})
 	}
 	all.Wait()

@@ -104,7 +104,7 @@ func (r largeRig) load(counts *regionalCounts, name string, n, seconds int, next
 		if answer.Status == client.Exact {
 			exact, rounds = exact+1, rounds+answer.Rounds
 			if err := counts.check(questions[i], answer); err != nil {
-				r.Errorf("the answer to %+v is wrong: %v", questions[i], err)
+				r.Errorf("the top %d by %s under %q are wrong: %v", answer.K, answer.By, questions[i].Prefix, err)
 			}
 		}
 	}

@@ -204,8 +204,9 @@ func startLargeFleet(t *testing.T, cores int) largeRig {
 		must(exec.Command("taskset", "-apc", *fleetCores, fmt.Sprint(r.node.PID())).Output())(t)
 	}
 	for first := 0; first < spec.Branches; first += standInsPerProcess {
-		child := exec.Command(os.Args[0], "-test.run=^TestStandIns$", fmt.Sprint("-fleet=", spec.Branches), "-profiles="+*profileDir, spec.PKI, r.node.Addr, fmt.Sprint(first))
-		child.Env, child.Stdout, child.Stderr = append(os.Environ(), "GOMAXPROCS=12", "GOGC=200"), os.Stdout, os.Stderr
+		child := exec.Command(os.Args[0], "-test.run=^TestStandIns$", fmt.Sprint("-fleet=", spec.Branches), fmt.Sprint("-fleet-seed=", *fleetSeed),
+			"-profiles="+*profileDir, spec.PKI, r.node.Addr, fmt.Sprint(first))
+		child.Env, child.Stdout, child.Stderr = append(os.Environ(), "GOMAXPROCS=12"), os.Stdout, os.Stderr
 		input := must(child.StdinPipe())(t)
 		must(0, child.Start())(t)
 		r.inputs = append(r.inputs, input)
