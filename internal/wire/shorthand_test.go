@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -167,7 +168,7 @@ func TestShorthandGivesTheVeryMessagesInAnyHistory(t *testing.T) {
 		for _, c := range open {
 			c.exchange.Drop()
 		}
-		if len(caller.free)+len(caller.bySubject) != len(caller.slots)-1 || slices.ContainsFunc(caller.slots, func(s slot) bool { return s.held != 0 }) {
+		if len(caller.free)+len(bytes.ReplaceAll(caller.tags[:], []byte{0}, nil)) != len(caller.slots)-1 || slices.ContainsFunc(caller.slots, func(s slot) bool { return s.held != 0 }) {
 			t.Fatalf("seed %d: a slot has leaked", seed)
 		}
 	}
@@ -319,4 +320,32 @@ func BenchmarkShorthand(b *testing.B) {
 			must(0, Decode(plain, &Reply{}))
 		}
 	})
+}
+
+// In a large fleet each connection's slots have left the processor's cache by its next call.
+func BenchmarkShorthandAcrossAFleet(b *testing.B) {
+	const branches, views = 2400, 100
+	dialogues := make([]*dialogue, branches)
+	for i := range dialogues {
+		dialogues[i] = newDialogue()
+	}
+	var requests [views]*Request
+	var pages [views][]byte
+	for view := range views {
+		for _, d := range dialogues {
+			d.carry(d.next(10, fmt.Sprint("/", view)))
+		}
+	}
+	for view, d := 0, dialogues[0]; view < views; view++ {
+		request, reply := d.next(0, fmt.Sprint("/", view))
+		body, exchange, _ := d.caller.Ask(request)
+		requests[view], pages[view] = request, must(must(d.callee.Hear(body, &Request{})).Write(reply))
+		exchange.Drop()
+	}
+	for b.Loop() {
+		view := rand.N(views)
+		_, exchange, _ := dialogues[rand.N(branches)].caller.Ask(requests[view])
+		must(0, exchange.Read(pages[view], &Reply{}))
+		exchange.Drop()
+	}
 }

@@ -3,6 +3,7 @@ package wire
 // This file chooses the templates that a request uses and makes. A poor choice costs only bytes.
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -15,11 +16,12 @@ type Caller struct {
 	// slots grows to most, not counting slot 0.
 	slots []slot
 	most  int
-	// bySubject has the slot with the newest template of each subject. The others that no call holds are free.
-	bySubject map[uint64]uint8
-	free      []uint8
+	free  []uint8
 	// lastRead is the subject of the last read that was answered.
 	lastRead uint64
+	// tags has the tagOf each slot that has its subject's newest template, and 0 for the others. Those are free unless a call holds them.
+	// It is searched in one or two lines of the processor's cache, where a map would miss four times in turn.
+	tags [1 + MaxSlots]byte
 }
 
 type slot struct {
@@ -39,7 +41,7 @@ func SlotsFor(kbps int) int { return min(max(1<<15/max(kbps, 1), 32), MaxSlots) 
 
 // NewCaller returns one that keeps so many templates, from 0 to MaxSlots. Each takes about 150 bytes.
 func NewCaller(slots int) *Caller {
-	return &Caller{slots: make([]slot, 1), most: min(slots, MaxSlots), bySubject: map[uint64]uint8{}}
+	return &Caller{slots: make([]slot, 1), most: min(slots, MaxSlots)}
 }
 
 func (c *Caller) chooseForHead(p *piece, request *Request) template {
@@ -72,9 +74,24 @@ func subjectOf(read *Read) uint64 {
 	return subject | 1
 }
 
+func tagOf(subject uint64) byte { return byte(subject>>56) | 1 }
+
+// newest returns the slot with the newest template of a subject, or 0.
+func (c *Caller) newest(subject uint64) uint8 {
+	for i := 0; ; i++ {
+		skip := bytes.IndexByte(c.tags[i:len(c.slots)], tagOf(subject))
+		i += skip
+		if skip < 0 {
+			return 0
+		} else if c.slots[i].subject == subject {
+			return uint8(i)
+		}
+	}
+}
+
 // use holds the slot of a subject, or returns 0.
 func (c *Caller) use(subject uint64) uint8 {
-	i := c.bySubject[subject]
+	i := c.newest(subject)
 	if i != 0 {
 		c.slots[i].held++
 		c.slots[i].used = c.serial
@@ -98,7 +115,7 @@ func (c *Caller) claim(subject uint64) (i uint8) {
 		if i == 0 {
 			return 0
 		}
-		delete(c.bySubject, c.slots[i].subject)
+		c.tags[i] = 0
 	}
 	c.slots[i] = slot{subject: subject, filled: c.serial, used: c.serial, held: 1}
 	return i
@@ -113,7 +130,7 @@ func (c *Caller) release(i uint8) {
 }
 
 func (c *Caller) freeIfIdle(i uint8) {
-	if s := &c.slots[i]; s.held == 0 && c.bySubject[s.subject] != i {
+	if s := &c.slots[i]; s.held == 0 && c.tags[i] == 0 {
 		*s, c.free = slot{}, append(c.free, i)
 	}
 }
@@ -149,11 +166,11 @@ func (x *Exchange) release(keep bool) {
 // adopt makes a slot that of its subject, unless a later request's reply has overtaken it.
 func (c *Caller) adopt(i uint8, t template) {
 	s := &c.slots[i]
-	old := c.bySubject[s.subject]
+	old := c.newest(s.subject)
 	if c.slots[old].filled > s.filled {
 		return
 	}
-	s.template, c.bySubject[s.subject] = t, i
+	s.template, c.tags[old], c.tags[i] = t, 0, tagOf(s.subject)
 	if old != 0 {
 		c.freeIfIdle(old)
 	}
