@@ -49,9 +49,6 @@ func (q *Query) assess(reports []*report.Report) {
 			a.absent = append(a.absent, b)
 			continue
 		}
-		if r != nil {
-			a.thresholdSum += r.Threshold
-		}
 		if r == nil || !q.givesEveryName(r) {
 			a.lacking = append(a.lacking, b)
 		}
@@ -60,6 +57,7 @@ func (q *Query) assess(reports []*report.Report) {
 		a.whole = proof.Add(q.question, q.names, boundsOf(reports))
 	}
 	a.sum = a.whole.Without(a.absent)
+	a.thresholdSum = a.sum.Thresholds()
 	for i, id := range q.names.IDs() {
 		lower, _ := a.sum.Named(i)
 		a.known = append(a.known, knownCandidate(id, lower))

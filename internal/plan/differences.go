@@ -41,8 +41,11 @@ func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
 // isLagging reports whether branch b has no base, or one with a far higher threshold than the guess gives it.
 func (r reportReads) isLagging(b int) bool {
 	m := &r.members[b]
-	return !m.Last.IsBaseFor(m.Epoch) || r.Guess.forBranch(m.Number).level+1 < item.LevelOf(m.Last.Threshold)
+	return !m.Last.IsBaseFor(m.Epoch) || r.Guess.forBranch(m.Number).level+1 < item.LevelOf(m.Last.Told().Threshold)
 }
+
+// needsHistogram reports whether branch b's report alone may say too little for the next split.
+func (r reportReads) needsHistogram(b int) bool { return r.isLagging(b) || r.Guess.lift > 0 }
 
 // read asks branch b for a difference from its own last report, or else from the lender's, or else from nothing.
 func (r reportReads) read(b int) *Read {
@@ -74,10 +77,11 @@ func (r reportReads) read(b int) *Read {
 func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renaming) *Read {
 	m := &r.members[b]
 	planned, wider := r.Guess.forBranch(m.Number), base != nil && base.Selection.Prefix != r.Selection.Prefix
+	wider = wider || m.startsLift(base, r.Guess.lift)
 	// The branch holds some ceilings already, and if it lags it is to send more.
 	var held, wanted float64
 	if base != nil && !wider {
-		held = float64(base.Ceilings.Len())
+		held = float64(base.Told().Ceilings.Len())
 	}
 	if wider || r.isLagging(b) {
 		wanted = min(float64(planned.ceilings), held+r.ceilingsIn(r.seconds*m.Link.Up))
@@ -87,6 +91,9 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	threshold := float64(planned.level.Ceiling() + 1)
 	growth := max(1.125, math.Pow((threshold+1)/threshold, 2))
 	most := max(growth*min(held, 4*float64(planned.ceilings)), 2*wanted) + r.ceilingsIn(r.spare[b]) + chanceCeilings
+	if r.Guess.lift > 0 {
+		most += liftDoubt * float64(planned.ceilings)
+	}
 	if r.byCount && planned.level > 0 {
 		planned.level, planned.cap, wanted = 0, 0, float64(planned.ceilings)+chanceCeilings
 		most = wanted
@@ -103,5 +110,6 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), up+r.celledBytes(max(0, wanted-held), planned.level, planned.cap))
 	ask := &wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider, CellCap: uint32(planned.cap)}
 	read.AskForReport(ask, base, renaming)
+	m.addLift(read, r.Guess.lift)
 	return read
 }

@@ -108,7 +108,7 @@ func (q *Query) askForDifferences(spare []float64) *Round {
 		case noThresholds && m.Last != nil && m.Last.Complete() && reads.renamer.Keeps(m.Last):
 			// All its items had names. If it has a new one, it lists them all, with the new keys.
 			read.Ask.LeaderKeys, read.Ask.AllLeaders = fewKeys, uint32(min(2*m.Last.Held()+leastLeaders, listedItems))
-		case reads.isLagging(b):
+		case reads.needsHistogram(b):
 			leaders = 1 // for the histogram
 		}
 		return withLeaders(read, leaders, depths[b])
@@ -165,8 +165,8 @@ func (q *Query) spareBytes() []float64 {
 }
 
 // replyRoom returns how many bytes of each branch's reply the coordinator's memory can easily spare.
-func (q *Query) replyRoom() float64 {
-	return cmp.Or(q.Replies, math.Inf(1)) / 2 / float64(len(q.members))
+func (r *rounds) replyRoom() float64 {
+	return cmp.Or(r.Replies, math.Inf(1)) / 2 / float64(len(r.members))
 }
 
 // leaderDepths returns how many leaders each branch sends so that the top k can be estimated.

@@ -49,6 +49,7 @@ type Guess struct {
 	alpha float64
 	// branches is by the branch's number.
 	branches []threshold
+	lifting
 	// Tau and the thresholds are for the window that starts at since.
 	since int64
 	// newcomers is the version of the Newcomers whose items have been named.
@@ -113,6 +114,7 @@ func (g *Guess) forBranch(number int) threshold {
 // setThresholds takes a split's thresholds for the members that have curves.
 func (g *Guess) setThresholds(members []member, s split) {
 	g.branches, g.alpha = slices.Clone(g.branches), float64(s.thresholdSum)/float64(g.Tau)
+	g.lifting = s.lifting
 	for b, c := range s.curves {
 		if c != nil {
 			g.setThreshold(members[b].Number, threshold{uint32(s.count(b)), s.levels[b], s.caps[b], true})
@@ -209,7 +211,7 @@ func (q *Query) plannedThresholdSum(g *Guess) (sum uint64) {
 	for _, b := range q.reported() {
 		sum += g.forBranch(q.members[b].Number).level.Ceiling()
 	}
-	return sum
+	return sum + g.reserved
 }
 
 // reported returns the present branches that some report speaks for.
@@ -226,7 +228,7 @@ func (q *Query) reported() (branches []int) {
 func (q *Query) retune(g *Guess) (seconds float64) {
 	// The thresholds that the branches have used may be higher than those that were planned.
 	planned, used := float64(q.plannedThresholdSum(g))/float64(g.Tau), float64(q.thresholdSum)/float64(g.Tau)
-	steady := math.Abs(planned-g.alpha) < alphaDrift && used < g.alpha+alphaDrift && planned > g.alpha/2
+	steady := math.Abs(planned-g.alpha) < alphaDrift && used < g.alpha+alphaDrift && planned > g.alpha/2 && !q.isOutdated(g.lifting)
 	// With few items there need be no thresholds at all.
 	few := used == 0 && !slices.ContainsFunc(q.reports, func(r *report.Report) bool { return r != nil && r.Ceilings.Len() > fewCeilings })
 	if steady || planned == 0 && (few || g.Tau == 1) {
@@ -236,7 +238,7 @@ func (q *Query) retune(g *Guess) (seconds float64) {
 	// If the sum is to rise, no threshold need fall, which would cost its branch new ceilings.
 	for b, c := range curves {
 		if c != nil && used < g.alpha {
-			c.lowest = item.LevelOf(q.reports[b].Threshold)
+			c.lowest = item.LevelOf(q.reports[b].Told().Threshold)
 		}
 	}
 	s := q.split(curves, float64(g.Tau), g.Tau)

@@ -53,6 +53,8 @@ type Round struct {
 	overran []int
 	// Alpha is the sum of the thresholds as a fraction of τ, or 0.
 	Alpha float64
+	// Hard, unless it is nil, says whether the view is worth a census.
+	Hard *bool
 	// State estimates the bytes that the job holds during the round, beside the reads and their replies.
 	State int
 }
@@ -110,6 +112,8 @@ type Branch struct {
 	Forgotten outline.Point
 	// Total is the sum of all its values when it was last heard from, or 0.
 	Total float64
+	// Standing is its part in the census.
+	Standing Standing
 }
 
 // A Link is what is known of a branch's link. Wrong figures cost time.

@@ -103,6 +103,9 @@ func (q *Query) Next() *Round {
 	q.spend(round)
 	q.shed(round)
 	round.State = q.stateBytes()
+	if q.Guess != nil {
+		round.Hard = new(q.Guess.hard)
+	}
 	return round
 }
 

@@ -51,7 +51,7 @@ func (r *Refresh) askForDifferences() *Round {
 	}
 	reads := q.newReportReads(spare, laggingSeconds)
 	return q.askAll("differences", func(b int, _ *member) *Read {
-		if reads.isLagging(b) {
+		if reads.needsHistogram(b) {
 			return withLeaders(reads.read(b), 1, 1) // for the histogram
 		}
 		return withLeaders(reads.read(b), 0, 1)

@@ -175,9 +175,7 @@ func (q *Query) askTheLacking() *Round {
 	kept, planned, most := q.thresholdSum, uint64(1), fractionOf(q.deepTau, coarseAlpha)
 	for _, b := range q.lacking {
 		planned += q.Guess.forBranch(q.members[b].Number).level.Ceiling()
-		if r := q.reports[b]; r != nil {
-			kept -= r.Threshold
-		}
+		kept -= q.sum.Cover(b).Threshold
 	}
 	if kept >= most {
 		return nil
@@ -209,7 +207,7 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		}
 		var base *report.Report
 		if m.fresh().IsBaseFor(m.Epoch) {
-			base, most = m.fresh(), most+float64(m.fresh().Ceilings.Len())
+			base, most = m.fresh(), most+float64(m.fresh().Told().Ceilings.Len())
 		}
 		items, known := m.items()
 		if !known {
@@ -219,7 +217,9 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		read := newRead(&wire.Ask{}, float64(renaming.Bytes()), float64(q.names.Len()*valueBytes)+expected)
 		ask := &wire.ReportAsk{View: q.View, Sure: true, Threshold: uint32(level), MostCeilings: uint32(min(most, report.MaxCeilings))}
 		ask.CellCap = uint32(c.caps[b])
+		ask.WiderBase = m.startsLift(base, c.lift)
 		read.AskForReport(ask, base, renaming)
+		m.addLift(read, c.lift)
 		return read
 	})
 }

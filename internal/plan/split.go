@@ -45,6 +45,9 @@ func newCurve(h *item.Histogram, part float64, held *report.Report) *curve {
 		} else if level < heldLevel && held != nil {
 			// Nothing is known below a report's threshold. Suppose the least skew that is worth a plan.
 			count = (had + 1) * math.Pow(float64(held.Threshold+1)/float64(level.Ceiling()+1), 2)
+			if items, known := held.Items(); known && held.Told().Threshold < held.Threshold {
+				count = min(count, items)
+			}
 		}
 		c.count[level] = float32(count)
 		if count <= report.MaxCeilings/2 || level >= heldLevel || i == 0 {
@@ -76,10 +79,13 @@ type split struct {
 	ceilings     float64
 	// impossible means that no thresholds are low enough, unless they give more ceilings than there is room for.
 	impossible bool
+	// seconds is the time that each link gets.
+	seconds float64
+	lifting
 }
 
-// split returns thresholds for a proof of about tau, which sum to less than limit.
-func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
+// splitBeside returns thresholds for a proof of about tau. Their sum counts what is reserved for lifts, and is less than limit.
+func (q *Query) splitBeside(reserved uint64, curves []*curve, tau float64, limit uint64) split {
 	spare := q.spareRates()
 	var rates []float64
 	for b, c := range curves {
@@ -91,6 +97,7 @@ func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 	fastest := max(kth(rates, 1+len(rates)/2), min(fleetRate/float64(len(rates)), q.replyRoom()))
 	within := func(seconds float64) (s split, low bool) {
 		s = newSplit(curves, func(b int) item.Level { return curves[b].leaving(q.ceilingsIn(seconds * min(spare[b], fastest))) })
+		s.seconds, s.thresholdSum = seconds, s.thresholdSum+reserved
 		alpha := cmp.Or(q.Alpha, lowAlpha+(highAlpha-lowAlpha)*seconds/(seconds+midSeconds))
 		return s, s.thresholdSum < limit && float64(s.thresholdSum) < alpha*tau
 	}

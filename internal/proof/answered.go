@@ -20,7 +20,7 @@ func (s *Sum) Without(places []int) *Sum {
 	}
 	rest := &Sum{
 		named: newNamed(s.names), question: s.question, bits: s.bits, branches: slices.Clone(s.branches), covers: slices.Clone(s.covers),
-		thresholdSum: s.thresholdSum, below: unsearched,
+		below: unsearched,
 	}
 	// In an outage nearly all of the whole's peaks are theirs.
 	if 2*len(gone) < len(s.branches) {
@@ -28,8 +28,9 @@ func (s *Sum) Without(places []int) *Sum {
 	}
 	for _, b := range gone {
 		rest.add(s.branches[b])
-		rest.branches[b], rest.covers[b], rest.thresholdSum = nil, Cover{}, rest.thresholdSum-s.covers[b].Threshold
+		rest.branches[b], rest.covers[b] = nil, Cover{}
 	}
+	rest.addThresholds()
 	for i := range s.exact {
 		rest.exact[i], rest.unknown[i] = s.exact[i]-rest.exact[i], s.unknown[i]-rest.unknown[i]
 	}

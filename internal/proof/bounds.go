@@ -162,6 +162,8 @@ type Bounds struct {
 	Sharers   int
 	Unweighed uint64
 	Bits      int
+	// lifted is nil, or has a tighter cover that holds only in a Sum (census.go).
+	lifted *lifted
 }
 
 // Of returns the least and the most that an item can have.

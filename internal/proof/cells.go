@@ -1,10 +1,6 @@
 package proof
 
-import (
-	"slices"
-
-	"github.com/fernway/treetop/internal/item"
-)
+import "github.com/fernway/treetop/internal/item"
 
 // Most of a ceiling's bytes are its fingerprint, and most ceilings are too low to matter to any
 // other item. So a branch may give a low ceiling for a whole cell, which is a range of fingerprints.
@@ -48,9 +44,6 @@ func (w *Walk) spill(fp item.Fingerprint) uint64 {
 // withoutCells returns looser bounds, whose threshold is as high as any cell's ceiling.
 func (b *Bounds) withoutCells() *Bounds {
 	plain, threshold := *b, max(b.Threshold, b.Cells.Cap.Ceiling())
-	above := func(all Ceilings) Ceilings {
-		return PackCeilings(slices.DeleteFunc(all.Unpack(), func(c Ceiling) bool { return c.Level().Ceiling() <= threshold }))
-	}
-	plain.Cover, plain.Singles, plain.Residual = Cover{Threshold: threshold, Ceilings: above(b.Ceilings)}, above(b.Singles), 0
+	plain.Cover, plain.Singles, plain.Residual = Cover{Threshold: threshold, Ceilings: b.Ceilings.above(threshold)}, b.Singles.above(threshold), 0
 	return &plain
 }

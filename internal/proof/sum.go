@@ -93,7 +93,7 @@ func Add(q *Question, names *Names, given []*Bounds) *Sum {
 			for b := w * len(branches) / len(parts); b < (w+1)*len(branches)/len(parts); b++ {
 				if bounds := branches[b]; bounds != nil {
 					parts[w].add(bounds)
-					s.covers[b] = bounds.Beyond(parts[w].match(bounds.Names))
+					s.covers[b] = bounds.besideLifts(parts[w].match(bounds.Names))
 				}
 			}
 		})
@@ -104,11 +104,19 @@ func Add(q *Question, names *Names, given []*Bounds) *Sum {
 			s.exact[i], s.unknown[i] = s.exact[i]+part.exact[i], s.unknown[i]+part.unknown[i]
 		}
 	}
+	s.addThresholds()
+	return s
+}
+
+func (s *Sum) addThresholds() {
+	s.thresholdSum = lifts(s.branches)
 	for _, cover := range s.covers {
 		s.thresholdSum += cover.Threshold
 	}
-	return s
 }
+
+// Thresholds returns the most that an item can have if it has neither a name nor a ceiling.
+func (s *Sum) Thresholds() uint64 { return s.thresholdSum }
 
 // Names returns the items that are summed one by one.
 func (s *Sum) Names() *Names { return s.names }

@@ -162,7 +162,7 @@ func (s *Sum) bound(v *Verdict, list *List, known func(item.ID) string) {
 	if !v.complete {
 		r.singles = s.singles(list, v.parts)
 	}
-	s.openRivals(&r, list, others.places)
+	s.openRivals(&r, list, others)
 	v.rival = r.all
 	if !v.complete {
 		v.strongest = s.strongest(&r, v.rows, list, v.k+1)
@@ -237,9 +237,10 @@ func (row Row) within(lower, upper uint64) Row {
 }
 
 // openRivals bounds the items under open fingerprints that have neither a name nor a subtotal.
-func (s *Sum) openRivals(r *rivals, list *List, others []int) {
-	base, covers := list.Dropped(), make([]Cover, len(others))
-	for i, b := range others {
+func (s *Sum) openRivals(r *rivals, list *List, others *unfinished) {
+	base, covers := list.Dropped(), make([]Cover, len(others.places))
+	base.Upper = saturate(base.Upper, lifts(others.branches))
+	for i, b := range others.places {
 		covers[i] = s.covers[b]
 		base.Upper = saturate(base.Upper, covers[i].Threshold)
 	}

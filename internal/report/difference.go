@@ -193,7 +193,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		return nil, errMalformed
 	}
 	old, carried := carry(base, ask.WiderBase, m, counters)
-	made := &draft{names: r.names, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size}
+	made := &draft{names: r.names, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size, lots: d.Lots}
 	if d.CellShift > 0 {
 		made.cells = proof.Cells{Shift: uint8(d.CellShift), Cap: item.Level(ask.CellCap)}
 	}
@@ -209,7 +209,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	buffer := buffers.Get().(*[]proof.Ceiling)
 	defer buffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], added+carried.Len())
-	ceilings, ok := move(*buffer, carried, item.LevelOf(base.Threshold), made.threshold, d, bits)
+	ceilings, ok := move(*buffer, carried, item.LevelOf(base.Told().Threshold), made.threshold, d, bits)
 	if err != nil || !ok || len(ceilings) > int(ask.MostCeilings) {
 		return nil, errMalformed
 	}
@@ -226,6 +226,10 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	report.digest = d.Digest
 	if err := made.resolve(report, twins, twinsAlso); err != nil {
 		return nil, err
+	}
+	if made.lots != 0 {
+		report.sent = cmp.Or(report.sent, new(report.Ceilings))
+		report.Lift(ask.Lift, made.lots, r.permit)
 	}
 	return report, nil
 }

@@ -146,7 +146,7 @@ func levelsOf(ceilings []proof.Ceiling) *item.Histogram {
 // Coarsened returns a report on the same snapshot with at most n ceilings. It
 // bounds the branch a little less tightly, and is no base.
 func (r *Report) Coarsened(n int) *Report {
-	coarse := &Report{Total: r.Total, Sampled: r.Sampled, Bounds: r.Bounds, ownsNames: r.ownsNames}
+	coarse := &Report{Total: r.Total, Sampled: r.Sampled, Bounds: r.Alone(), ownsNames: r.ownsNames}
 	if r.Ceilings.Len() > n {
 		ceilings, threshold := keepHighest(r.Ceilings.Unpack(), n, item.LevelOf(r.Threshold))
 		coarse.Residual, coarse.Singles = 0, proof.Ceilings{}
@@ -197,6 +197,8 @@ type draft struct {
 	// The ceilings bound the items that have none of the names.
 	ceilings []proof.Ceiling
 	cells    proof.Cells
+	// lots, unless it is 0, is the digest of those in which the threshold has a lift.
+	lots uint64
 	// shared means that several items above the threshold have one fingerprint.
 	shared bool
 	bits   int
@@ -210,7 +212,7 @@ func (d *draft) seal() *Report {
 		Names: proof.NoNames, Bits: d.bits, Cover: proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: proof.PackCeilings(d.ceilings), Cells: d.cells},
 	}}
 	var h xxh3.Hasher
-	_, _ = h.Write(littleEndian([]uint64{d.names.digest, uint64(d.size), r.Threshold, uint64(d.cells.Cap)<<16 | uint64(d.cells.Shift)<<8 | uint64(d.bits)}))
+	_, _ = h.Write(littleEndian([]uint64{d.names.digest + d.lots, uint64(d.size), r.Threshold, uint64(d.cells.Cap)<<16 | uint64(d.cells.Shift)<<8 | uint64(d.bits)}))
 	_, _ = h.Write(littleEndian(d.values))
 	_, _ = h.Write(littleEndian(d.ceilings))
 	for counter, column := range d.also {

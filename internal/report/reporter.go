@@ -72,6 +72,7 @@ type Reporter struct {
 	pageBytes int
 	bases     bases
 	watches   watches
+	ledgers   ledgers
 	// directories are those that outlines may refer to.
 	directories keptDirectories
 }
@@ -90,7 +91,7 @@ func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error, a
 func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, send func(*wire.Tell) error) (err error) {
 	if ask == nil || max(mostLeaders(ask), ask.LeaderKeys, ask.List.GetSkipLeaders()) > MaxLeaders ||
 		ask.SpareBits >= item.FingerprintBits || max(ask.Report.GetThreshold(), ask.Report.GetCellCap()) >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings ||
-		len(ask.ValuesOfIds)%item.IDBytes != 0 {
+		len(ask.ValuesOfIds)%item.IDBytes != 0 || ask.Report.GetLift() > item.MaxValue {
 		return errMalformed
 	}
 	bits, o := item.FingerprintBits-int(ask.SpareBits), others{item.CounterSet(ask.Also), also}
@@ -102,7 +103,7 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	made := nothing
 	if ask.Report != nil {
 		var asExpected bool
-		made, tell.Report, asExpected, err = tellReport(t, o, ask.Report, bases, bits)
+		made, tell.Report, asExpected, err = tellReport(t, o, ask.Report, bases, r.ledgers.forReport(ask.Report), bits)
 		if err != nil {
 			return err
 		}
@@ -121,6 +122,12 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	}
 	if ask.Outline != nil {
 		tell.Outline, err = r.tellOutline(t, ask.Outline, bits)
+		if err != nil {
+			return err
+		}
+	}
+	if ask.Census != nil {
+		tell.Declaration, err = r.ledgers.tell(t, ask.Census)
 		if err != nil {
 			return err
 		}
@@ -153,7 +160,7 @@ func mostLeaders(ask *wire.Ask) uint32 {
 
 // tellReport makes the report that ask describes, unless that needs a base which is gone. Things are not as the coordinator
 // expects if there is none, if the total has doubled since the base, or if the names are too short for so many items.
-func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
+func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *ledger, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
 	base := bases.find(ask.View, ask.Base)
 	if base == nil && ask.PrefixBits == 0 {
 		return nothing, nil, false, nil
@@ -168,7 +175,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 	if !ok {
 		return nothing, &wire.Difference{}, false, nil
 	}
-	draft.cover(t, found.ids, item.Level(ask.Threshold), int(ask.MostCeilings))
+	draft.cover(t, found.ids, item.Level(ask.Threshold), int(ask.MostCeilings), lots, ask.Lift)
 	draft.gather(item.Level(ask.CellCap), base)
 	d, fresh := difference(base, ask.WiderBase, draft, o.counters)
 	made = draft.seal()
@@ -186,12 +193,16 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 }
 
 // cover bounds all items but some, whose ids rise. It takes the lowest threshold, from least up, that gives at most so many ceilings.
-func (d *draft) cover(t Table, named []item.ID, least item.Level, most int) {
-	h := t.Histogram()
-	d.threshold = h.Leaving(most+len(named), least)
-	d.ceilings = make([]proof.Ceiling, 0, h.Above(d.threshold))
+// With a ledger, the items in its permitted lots may be higher by the lift.
+func (d *draft) cover(t Table, named []item.ID, least item.Level, most int, lots *ledger, lift uint64) {
+	h, quiet := t.Histogram(), len(named)
+	if lots != nil {
+		d.lots, quiet = lots.digest, quiet+2*lots.permitted // a lot seldom has two of a branch's items
+	}
+	d.threshold = h.Leaving(most+quiet, least)
+	d.ceilings = make([]proof.Ceiling, 0, min(h.Above(d.threshold), most))
 	unnamed := 0
-	for id, value := range t.Above(d.threshold.Ceiling()) {
+	for id, value := range lots.unpermitted(t.Above(d.threshold.Ceiling()), d.threshold.Ceiling()+lift) {
 		for len(named) > 0 && named[0].Compare(id) < 0 {
 			named = named[1:]
 		}

@@ -30,6 +30,7 @@ type Request struct {
 	keyed   []item.Fingerprint
 	outline *OutlineAsk
 	list    *ListAsk
+	permit  *proof.Permit
 }
 
 // AskForReport adds to the request a report on the renaming's names. Base may be nil if the renaming is whole.
@@ -83,7 +84,7 @@ func (r *Request) MostBytes() int {
 	}
 	others := item.CounterSet(ask.Also).Len()
 	each += 8 * others
-	size := 256 + MostRising*pair + 8*r.Values
+	size := 256 + MostRising*pair + 8*r.Values + 5*int(ask.Census.GetMost())
 	if leaders := mostLeaders(ask); leaders > 0 {
 		size += item.Levels*pair + int(leaders)*each + int(min(leaders, ask.LeaderKeys))*key
 	}
@@ -92,7 +93,7 @@ func (r *Request) MostBytes() int {
 		size += locatorBytes*mostStrangers + mostTwins*(entry+8*others)
 	}
 	if r.base != nil {
-		size += pair * r.base.Ceilings.Len()
+		size += pair * r.base.Told().Ceilings.Len()
 	}
 	if r.outline != nil {
 		size += r.outline.Up + pair*len(r.outline.directories)
@@ -150,6 +151,8 @@ type Reply struct {
 	Leaders *Leaders
 	// Outline is nil if none was asked for, or if the branch has forgotten its directories.
 	Outline *proof.Outline
+	// Declaration is nil unless the ask is part of a census.
+	Declaration *Declaration
 	// Recap is nil unless the branch has sent one, which package outline checks. Ahead is the page's.
 	Recap *wire.Recap
 	Ahead uint64
@@ -296,6 +299,12 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	}
 	if r.outline != nil && tell.Outline != nil {
 		reply.Outline, err = r.outline.read(tell.Outline, bits)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if ask.Census != nil {
+		reply.Declaration, err = readDeclaration(tell.Declaration, ask.Census)
 		if err != nil {
 			return nil, err
 		}

@@ -201,7 +201,7 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, guessed []*
 	if len(doubtful) == 0 {
 		return false, nil
 	}
-	unwanted := j.isUpkeep() && !j.warms
+	unwanted := j.isUpkeep() && !j.warms && !j.enrols
 	if !unwanted && (!incomplete || j.priority == Exempt || r.paged) {
 		return true, nil
 	}

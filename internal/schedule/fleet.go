@@ -67,7 +67,9 @@ type branch struct {
 	sharing []part
 	recorded
 	outlining
-	drain drain
+	// standing is its part in the census.
+	standing plan.Standing
+	drain    drain
 	// held is the memory that jobs hold for its replies.
 	held int
 }

@@ -74,6 +74,8 @@ type job struct {
 	// warms marks upkeep that makes a view anew. Unlike other upkeep it waits for the last few
 	// branches, since the next question would have to fetch any report that it left out.
 	warms bool
+	// enrols marks a job of the census, which waits for them too.
+	enrols bool
 	// familiar means that it starts from a guess that has served before.
 	familiar bool
 	// forerunner, if not nil, is a job that is still making that guess. This job follows it: it does not start until that one is over.

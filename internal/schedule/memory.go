@@ -56,7 +56,7 @@ func (s *Scheduler) cacheBytes() (size int) {
 	for _, c := range s.counters {
 		size += c.catalogueBytes + c.watcherBytes
 	}
-	return size + s.shelfBytes
+	return size + s.shelfBytes + s.census.bytes
 }
 
 // unpacked is how many times its size on the wire a reply takes in memory, with what is made of it. A report stays packed, and takes less.

@@ -99,6 +99,7 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 		j.planning, j.planned = false, t.rounds[i]
 		if j.planned != nil {
 			s.holdState(j, j.planned.State)
+			j.noteHardness()
 			s.measureRound(j)
 			s.priceRound(j)
 			continue

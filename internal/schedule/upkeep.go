@@ -26,6 +26,7 @@ const (
 
 type upkeep struct {
 	counters []counter
+	census   census
 	// next is when upkeep is next considered.
 	next time.Time
 	// upkeepSeconds is the seconds of the slowest links' time that upkeep has left.
@@ -93,6 +94,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 			s.survey(now, i)
 		}
 	}
+	s.enrol(now)
 	s.refreshViews(now)
 	s.fetchOutlines(now)
 }

@@ -59,6 +59,8 @@ type view struct {
 	standing bool
 	// hinted means that only other coordinators have been asked for it.
 	hinted bool
+	// hard means that without a census its reports are dear.
+	hard bool
 
 	freshness
 	// unsaved means that it has changed since it was saved, and gained that it now bounds a branch that it did not.
@@ -295,6 +297,9 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		b.Other, b.Moved = s.newestBounds(bounding, j.selection, b.Number)
 		lacking = lacking || b.Last == nil
 		b.Record, b.Forgotten = s.branches[b.Number].record, s.branches[b.Number].forgotten[kind]
+	}
+	if j.selection.Depth == 0 {
+		s.addStandings(branches)
 	}
 	if lacking || !guide.guess.Covers(j.k) {
 		options.Lender = lenderFor(j, s.covering(j))

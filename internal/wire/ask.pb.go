@@ -52,8 +52,9 @@ type Ask struct {
 	// list's entries. The list then also has the items that are above 0 in one of those counters alone.
 	Also uint32 `protobuf:"varint,24,opt,name=also,proto3" json:"also,omitempty"`
 	// After the values of values_of, send the value of the item with each of these ids, which follow one another.
-	ValuesOfIds   []byte    `protobuf:"bytes,25,opt,name=values_of_ids,json=valuesOfIds,proto3" json:"values_of_ids,omitempty"`
-	Recap         *RecapAsk `protobuf:"bytes,35,opt,name=recap,proto3" json:"recap,omitempty"`
+	ValuesOfIds   []byte     `protobuf:"bytes,25,opt,name=values_of_ids,json=valuesOfIds,proto3" json:"values_of_ids,omitempty"`
+	Recap         *RecapAsk  `protobuf:"bytes,35,opt,name=recap,proto3" json:"recap,omitempty"`
+	Census        *CensusAsk `protobuf:"bytes,95,opt,name=census,proto3" json:"census,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +201,165 @@ func (x *Ask) GetRecap() *RecapAsk {
 	return nil
 }
 
+func (x *Ask) GetCensus() *CensusAsk {
+	if x != nil {
+		return x.Census
+	}
+	return nil
+}
+
+// CensusAsk has the branch declare some lots, or tells it which of those were refused. A lot is the first bits of an id.
+type CensusAsk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The branch keeps its lots under this number.
+	Permit uint64 `protobuf:"fixed64,1,opt,name=permit,proto3" json:"permit,omitempty"`
+	Bits   uint32 `protobuf:"varint,2,opt,name=bits,proto3" json:"bits,omitempty"`
+	// If not 0, declare the first so many lots that have selected items and have not been answered.
+	Most uint32 `protobuf:"varint,3,opt,name=most,proto3" json:"most,omitempty"`
+	// Otherwise, a set: the places among the lots last declared of those that are refused. The others are permitted,
+	// but only if all the permitted lots then have this digest.
+	Refused       []byte `protobuf:"bytes,4,opt,name=refused,proto3" json:"refused,omitempty"`
+	Digest        uint64 `protobuf:"fixed64,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CensusAsk) Reset() {
+	*x = CensusAsk{}
+	mi := &file_ask_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CensusAsk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CensusAsk) ProtoMessage() {}
+
+func (x *CensusAsk) ProtoReflect() protoreflect.Message {
+	mi := &file_ask_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CensusAsk.ProtoReflect.Descriptor instead.
+func (*CensusAsk) Descriptor() ([]byte, []int) {
+	return file_ask_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CensusAsk) GetPermit() uint64 {
+	if x != nil {
+		return x.Permit
+	}
+	return 0
+}
+
+func (x *CensusAsk) GetBits() uint32 {
+	if x != nil {
+		return x.Bits
+	}
+	return 0
+}
+
+func (x *CensusAsk) GetMost() uint32 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
+func (x *CensusAsk) GetRefused() []byte {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+func (x *CensusAsk) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+type Declaration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the lots which are permitted under the ask's number.
+	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// A set: the new lots.
+	Lots []byte `protobuf:"bytes,2,opt,name=lots,proto3" json:"lots,omitempty"`
+	// How many selected items there are, and how many of those are in permitted lots. A table with items on disk gives 0 for all three.
+	Items         uint32 `protobuf:"varint,3,opt,name=items,proto3" json:"items,omitempty"`
+	Permitted     uint32 `protobuf:"varint,4,opt,name=permitted,proto3" json:"permitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Declaration) Reset() {
+	*x = Declaration{}
+	mi := &file_ask_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Declaration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Declaration) ProtoMessage() {}
+
+func (x *Declaration) ProtoReflect() protoreflect.Message {
+	mi := &file_ask_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Declaration.ProtoReflect.Descriptor instead.
+func (*Declaration) Descriptor() ([]byte, []int) {
+	return file_ask_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Declaration) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Declaration) GetLots() []byte {
+	if x != nil {
+		return x.Lots
+	}
+	return nil
+}
+
+func (x *Declaration) GetItems() uint32 {
+	if x != nil {
+		return x.Items
+	}
+	return 0
+}
+
+func (x *Declaration) GetPermitted() uint32 {
+	if x != nil {
+		return x.Permitted
+	}
+	return 0
+}
+
 // OutlineAsk asks for the ceilings of the largest items in each of some directories.
 // A key is in the longest directory that it starts with.
 type OutlineAsk struct {
@@ -215,7 +375,7 @@ type OutlineAsk struct {
 
 func (x *OutlineAsk) Reset() {
 	*x = OutlineAsk{}
-	mi := &file_ask_proto_msgTypes[1]
+	mi := &file_ask_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +387,7 @@ func (x *OutlineAsk) String() string {
 func (*OutlineAsk) ProtoMessage() {}
 
 func (x *OutlineAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[1]
+	mi := &file_ask_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +400,7 @@ func (x *OutlineAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutlineAsk.ProtoReflect.Descriptor instead.
 func (*OutlineAsk) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{1}
+	return file_ask_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OutlineAsk) GetDirectories() []byte {
@@ -272,7 +432,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_ask_proto_msgTypes[2]
+	mi := &file_ask_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +444,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[2]
+	mi := &file_ask_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +457,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{2}
+	return file_ask_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *List) GetAbove() uint64 {
@@ -333,7 +493,7 @@ type KeysAsk struct {
 
 func (x *KeysAsk) Reset() {
 	*x = KeysAsk{}
-	mi := &file_ask_proto_msgTypes[3]
+	mi := &file_ask_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +505,7 @@ func (x *KeysAsk) String() string {
 func (*KeysAsk) ProtoMessage() {}
 
 func (x *KeysAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[3]
+	mi := &file_ask_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +518,7 @@ func (x *KeysAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysAsk.ProtoReflect.Descriptor instead.
 func (*KeysAsk) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{3}
+	return file_ask_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeysAsk) GetUnder() []byte {
@@ -401,6 +561,9 @@ type ReportAsk struct {
 	FallbackLeaders uint32 `protobuf:"varint,8,opt,name=fallback_leaders,json=fallbackLeaders,proto3" json:"fallback_leaders,omitempty"`
 	// The base is a report on more keys. Only its names and their values are carried, and its total says nothing.
 	WiderBase bool `protobuf:"varint,9,opt,name=wider_base,json=widerBase,proto3" json:"wider_base,omitempty"`
+	// An item needs no ceiling if it is at most lift above the threshold, and in a lot that is permitted under this number.
+	Permit uint64 `protobuf:"fixed64,95,opt,name=permit,proto3" json:"permit,omitempty"`
+	Lift   uint64 `protobuf:"varint,96,opt,name=lift,proto3" json:"lift,omitempty"`
 	// The ceilings up to this level may each stand for a cell.
 	CellCap       uint32 `protobuf:"varint,5,opt,name=cell_cap,json=cellCap,proto3" json:"cell_cap,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -409,7 +572,7 @@ type ReportAsk struct {
 
 func (x *ReportAsk) Reset() {
 	*x = ReportAsk{}
-	mi := &file_ask_proto_msgTypes[4]
+	mi := &file_ask_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +584,7 @@ func (x *ReportAsk) String() string {
 func (*ReportAsk) ProtoMessage() {}
 
 func (x *ReportAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[4]
+	mi := &file_ask_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +597,7 @@ func (x *ReportAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAsk.ProtoReflect.Descriptor instead.
 func (*ReportAsk) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{4}
+	return file_ask_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReportAsk) GetView() uint32 {
@@ -521,6 +684,20 @@ func (x *ReportAsk) GetWiderBase() bool {
 	return false
 }
 
+func (x *ReportAsk) GetPermit() uint64 {
+	if x != nil {
+		return x.Permit
+	}
+	return 0
+}
+
+func (x *ReportAsk) GetLift() uint64 {
+	if x != nil {
+		return x.Lift
+	}
+	return 0
+}
+
 func (x *ReportAsk) GetCellCap() uint32 {
 	if x != nil {
 		return x.CellCap
@@ -544,8 +721,9 @@ type Tell struct {
 	// A key is on the same page as its entry, if it has one.
 	Keys [][]byte `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Pairs (fingerprint, level of the rise).
-	Rising  []byte   `protobuf:"bytes,8,opt,name=rising,proto3" json:"rising,omitempty"`
-	Outline *Outline `protobuf:"bytes,9,opt,name=outline,proto3" json:"outline,omitempty"`
+	Rising      []byte       `protobuf:"bytes,8,opt,name=rising,proto3" json:"rising,omitempty"`
+	Outline     *Outline     `protobuf:"bytes,9,opt,name=outline,proto3" json:"outline,omitempty"`
+	Declaration *Declaration `protobuf:"bytes,95,opt,name=declaration,proto3" json:"declaration,omitempty"`
 	// Only the first reply about a snapshot has it, and only if it has changed.
 	Recap *Recap `protobuf:"bytes,35,opt,name=recap,proto3" json:"recap,omitempty"`
 	// For each counter, the level of the traffic in the read's window that the branch was too full to count by name,
@@ -564,7 +742,7 @@ type Tell struct {
 
 func (x *Tell) Reset() {
 	*x = Tell{}
-	mi := &file_ask_proto_msgTypes[5]
+	mi := &file_ask_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +754,7 @@ func (x *Tell) String() string {
 func (*Tell) ProtoMessage() {}
 
 func (x *Tell) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[5]
+	mi := &file_ask_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +767,7 @@ func (x *Tell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tell.ProtoReflect.Descriptor instead.
 func (*Tell) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{5}
+	return file_ask_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tell) GetMore() bool {
@@ -662,6 +840,13 @@ func (x *Tell) GetOutline() *Outline {
 	return nil
 }
 
+func (x *Tell) GetDeclaration() *Declaration {
+	if x != nil {
+		return x.Declaration
+	}
+	return nil
+}
+
 func (x *Tell) GetRecap() *Recap {
 	if x != nil {
 		return x.Recap
@@ -711,7 +896,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_ask_proto_msgTypes[6]
+	mi := &file_ask_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +908,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[6]
+	mi := &file_ask_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +921,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{6}
+	return file_ask_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outline) GetDirectories() []byte {
@@ -770,7 +955,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_ask_proto_msgTypes[7]
+	mi := &file_ask_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +967,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[7]
+	mi := &file_ask_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +980,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{7}
+	return file_ask_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Leaders) GetEntries() *Entries {
@@ -848,7 +1033,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_ask_proto_msgTypes[8]
+	mi := &file_ask_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1045,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[8]
+	mi := &file_ask_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1058,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{8}
+	return file_ask_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entries) GetIds() []byte {
@@ -934,6 +1119,8 @@ type Difference struct {
 	// One more than the level of the number of selected items, or 0 if that is as in the base.
 	// A branch that has some on disk takes twice that number, and at least 2^26.
 	Size uint32 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
+	// The digest of the permitted lots, if the report uses the lift.
+	Lots uint64 `protobuf:"fixed64,95,opt,name=lots,proto3" json:"lots,omitempty"`
 	// If not 0, a cell is the fingerprints that differ only in their last so many bits.
 	CellShift uint32 `protobuf:"varint,14,opt,name=cell_shift,json=cellShift,proto3" json:"cell_shift,omitempty"`
 	// Like added, by the cell's number, for the ceilings that are under a cell's first fingerprint.
@@ -944,7 +1131,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_ask_proto_msgTypes[9]
+	mi := &file_ask_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1143,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[9]
+	mi := &file_ask_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1156,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{9}
+	return file_ask_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Difference) GetDigest() uint64 {
@@ -1063,6 +1250,13 @@ func (x *Difference) GetSize() uint32 {
 	return 0
 }
 
+func (x *Difference) GetLots() uint64 {
+	if x != nil {
+		return x.Lots
+	}
+	return 0
+}
+
 func (x *Difference) GetCellShift() uint32 {
 	if x != nil {
 		return x.CellShift
@@ -1081,7 +1275,7 @@ var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
 	"\n" +
-	"\task.proto\x12\ftreetop.wire\x1a\vrecap.proto\"\xa0\x04\n" +
+	"\task.proto\x12\ftreetop.wire\x1a\vrecap.proto\"\xd1\x04\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aleaders\x18\x01 \x01(\rR\aleaders\x12&\n" +
 	"\x04list\x18\x02 \x01(\v2\x12.treetop.wire.ListR\x04list\x12\x1d\n" +
@@ -1103,7 +1297,19 @@ const file_ask_proto_rawDesc = "" +
 	"allLeaders\x12\x12\n" +
 	"\x04also\x18\x18 \x01(\rR\x04also\x12\"\n" +
 	"\rvalues_of_ids\x18\x19 \x01(\fR\vvaluesOfIds\x12,\n" +
-	"\x05recap\x18# \x01(\v2\x16.treetop.wire.RecapAskR\x05recap\"B\n" +
+	"\x05recap\x18# \x01(\v2\x16.treetop.wire.RecapAskR\x05recap\x12/\n" +
+	"\x06census\x18_ \x01(\v2\x17.treetop.wire.CensusAskR\x06census\"}\n" +
+	"\tCensusAsk\x12\x16\n" +
+	"\x06permit\x18\x01 \x01(\x06R\x06permit\x12\x12\n" +
+	"\x04bits\x18\x02 \x01(\rR\x04bits\x12\x12\n" +
+	"\x04most\x18\x03 \x01(\rR\x04most\x12\x18\n" +
+	"\arefused\x18\x04 \x01(\fR\arefused\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\x06R\x06digest\"m\n" +
+	"\vDeclaration\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x12\n" +
+	"\x04lots\x18\x02 \x01(\fR\x04lots\x12\x14\n" +
+	"\x05items\x18\x03 \x01(\rR\x05items\x12\x1c\n" +
+	"\tpermitted\x18\x04 \x01(\rR\tpermitted\"B\n" +
 	"\n" +
 	"OutlineAsk\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x12\n" +
@@ -1114,7 +1320,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\xf3\x02\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\x9f\x03\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
@@ -1129,9 +1335,11 @@ const file_ask_proto_rawDesc = "" +
 	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
-	"wider_base\x18\t \x01(\bR\twiderBase\x12\x19\n" +
+	"wider_base\x18\t \x01(\bR\twiderBase\x12\x16\n" +
+	"\x06permit\x18_ \x01(\x06R\x06permit\x12\x12\n" +
+	"\x04lift\x18` \x01(\x04R\x04lift\x12\x19\n" +
 	"\bcell_cap\x18\x05 \x01(\rR\acellCapJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xf6\x03\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xb3\x04\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12\x18\n" +
@@ -1142,7 +1350,8 @@ const file_ask_proto_rawDesc = "" +
 	"\x06report\x18\x06 \x01(\v2\x18.treetop.wire.DifferenceR\x06report\x12\x12\n" +
 	"\x04keys\x18\a \x03(\fR\x04keys\x12\x16\n" +
 	"\x06rising\x18\b \x01(\fR\x06rising\x12/\n" +
-	"\aoutline\x18\t \x01(\v2\x15.treetop.wire.OutlineR\aoutline\x12)\n" +
+	"\aoutline\x18\t \x01(\v2\x15.treetop.wire.OutlineR\aoutline\x12;\n" +
+	"\vdeclaration\x18_ \x01(\v2\x19.treetop.wire.DeclarationR\vdeclaration\x12)\n" +
 	"\x05recap\x18# \x01(\v2\x13.treetop.wire.RecapR\x05recap\x12\x18\n" +
 	"\aunnamed\x18\f \x01(\fR\aunnamed\x12\x1a\n" +
 	"\bsqueezed\x187 \x01(\fR\bsqueezed\x12\x1d\n" +
@@ -1163,7 +1372,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\x04R\x06values\x12\x12\n" +
-	"\x04also\x18\x04 \x03(\x04R\x04also\"\xa8\x03\n" +
+	"\x04also\x18\x04 \x03(\x04R\x04also\"\xbc\x03\n" +
 	"\n" +
 	"Difference\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
@@ -1181,7 +1390,8 @@ const file_ask_proto_rawDesc = "" +
 	" \x01(\bR\x06shared\x12\x1c\n" +
 	"\tsyndromes\x18\v \x01(\fR\tsyndromes\x12+\n" +
 	"\x05twins\x18\f \x01(\v2\x15.treetop.wire.EntriesR\x05twins\x12\x12\n" +
-	"\x04size\x18\r \x01(\rR\x04size\x12\x1d\n" +
+	"\x04size\x18\r \x01(\rR\x04size\x12\x12\n" +
+	"\x04lots\x18_ \x01(\x06R\x04lots\x12\x1d\n" +
 	"\n" +
 	"cell_shift\x18\x0e \x01(\rR\tcellShift\x12\x1f\n" +
 	"\vadded_cells\x18\x0f \x01(\fR\n" +
@@ -1199,39 +1409,43 @@ func file_ask_proto_rawDescGZIP() []byte {
 	return file_ask_proto_rawDescData
 }
 
-var file_ask_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ask_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ask_proto_goTypes = []any{
-	(*Ask)(nil),        // 0: treetop.wire.Ask
-	(*OutlineAsk)(nil), // 1: treetop.wire.OutlineAsk
-	(*List)(nil),       // 2: treetop.wire.List
-	(*KeysAsk)(nil),    // 3: treetop.wire.KeysAsk
-	(*ReportAsk)(nil),  // 4: treetop.wire.ReportAsk
-	(*Tell)(nil),       // 5: treetop.wire.Tell
-	(*Outline)(nil),    // 6: treetop.wire.Outline
-	(*Leaders)(nil),    // 7: treetop.wire.Leaders
-	(*Entries)(nil),    // 8: treetop.wire.Entries
-	(*Difference)(nil), // 9: treetop.wire.Difference
-	(*RecapAsk)(nil),   // 10: treetop.wire.RecapAsk
-	(*Recap)(nil),      // 11: treetop.wire.Recap
+	(*Ask)(nil),         // 0: treetop.wire.Ask
+	(*CensusAsk)(nil),   // 1: treetop.wire.CensusAsk
+	(*Declaration)(nil), // 2: treetop.wire.Declaration
+	(*OutlineAsk)(nil),  // 3: treetop.wire.OutlineAsk
+	(*List)(nil),        // 4: treetop.wire.List
+	(*KeysAsk)(nil),     // 5: treetop.wire.KeysAsk
+	(*ReportAsk)(nil),   // 6: treetop.wire.ReportAsk
+	(*Tell)(nil),        // 7: treetop.wire.Tell
+	(*Outline)(nil),     // 8: treetop.wire.Outline
+	(*Leaders)(nil),     // 9: treetop.wire.Leaders
+	(*Entries)(nil),     // 10: treetop.wire.Entries
+	(*Difference)(nil),  // 11: treetop.wire.Difference
+	(*RecapAsk)(nil),    // 12: treetop.wire.RecapAsk
+	(*Recap)(nil),       // 13: treetop.wire.Recap
 }
 var file_ask_proto_depIdxs = []int32{
-	2,  // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
-	4,  // 1: treetop.wire.Ask.report:type_name -> treetop.wire.ReportAsk
-	3,  // 2: treetop.wire.Ask.keys:type_name -> treetop.wire.KeysAsk
-	1,  // 3: treetop.wire.Ask.outline:type_name -> treetop.wire.OutlineAsk
-	10, // 4: treetop.wire.Ask.recap:type_name -> treetop.wire.RecapAsk
-	7,  // 5: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
-	8,  // 6: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
-	9,  // 7: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
-	6,  // 8: treetop.wire.Tell.outline:type_name -> treetop.wire.Outline
-	11, // 9: treetop.wire.Tell.recap:type_name -> treetop.wire.Recap
-	8,  // 10: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
-	8,  // 11: treetop.wire.Difference.twins:type_name -> treetop.wire.Entries
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
+	6,  // 1: treetop.wire.Ask.report:type_name -> treetop.wire.ReportAsk
+	5,  // 2: treetop.wire.Ask.keys:type_name -> treetop.wire.KeysAsk
+	3,  // 3: treetop.wire.Ask.outline:type_name -> treetop.wire.OutlineAsk
+	12, // 4: treetop.wire.Ask.recap:type_name -> treetop.wire.RecapAsk
+	1,  // 5: treetop.wire.Ask.census:type_name -> treetop.wire.CensusAsk
+	9,  // 6: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
+	10, // 7: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
+	11, // 8: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
+	8,  // 9: treetop.wire.Tell.outline:type_name -> treetop.wire.Outline
+	2,  // 10: treetop.wire.Tell.declaration:type_name -> treetop.wire.Declaration
+	13, // 11: treetop.wire.Tell.recap:type_name -> treetop.wire.Recap
+	10, // 12: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
+	10, // 13: treetop.wire.Difference.twins:type_name -> treetop.wire.Entries
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_ask_proto_init() }
@@ -1246,7 +1460,7 @@ func file_ask_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ask_proto_rawDesc), len(file_ask_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
