@@ -52,7 +52,9 @@ func (q *Query) permits() (uncovered float64, holders uint64) {
 func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 	best := q.splitBeside(0, curves, tau, limit)
 	uncovered, holders := q.permits()
-	l := lifting{uncovered: uncovered, dear: best.seconds > liftSeconds, hard: best.seconds > hardSeconds && q.depth <= firstTierK}
+	l := lifting{uncovered: uncovered, dear: best.seconds > liftSeconds}
+	// A large k is dear on any traffic, and a group's id is not among those of the keys.
+	l.hard = best.seconds > hardSeconds && q.depth <= firstTierK && q.Selection.Depth == 0 && len(q.members) > leastGain*2*spareHolders
 	if l.dear && holders > 0 {
 		toBeat, room := best.seconds/2, min(tau*highAlpha, float64(limit))
 		for _, part := range []float64{0.75, 0.55, 0.3} {

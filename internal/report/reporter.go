@@ -180,6 +180,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *ledg
 	d, fresh := difference(base, ask.WiderBase, draft, o.counters)
 	made = draft.seal()
 	made.Total = t.Total()
+	d.Lots = draft.lots
 	d.Twins, d.Raised = found.twins, uint32(draft.threshold)-ask.Threshold
 	// The coordinator knows the strangers of the base.
 	room := min(roomFor(math.Ldexp(float64(found.chances), -names.form.Hash), ask.Sure), fresh)

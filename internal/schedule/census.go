@@ -18,6 +18,8 @@ const (
 	leastEnrol, mostEnrol = 5 * time.Second, time.Minute
 	// A census that no view has wanted for censusLife is dropped. After one that was of no use, none is made for censusRest.
 	censusLife, censusRest = viewLife, time.Hour
+	// Links that meet new keys faster than they can declare them never catch up.
+	mostAwaited = 15 * time.Minute
 )
 
 type census struct {
@@ -27,15 +29,14 @@ type census struct {
 	// enrolling means that there is one. The last began at enrolled, and the next may at due.
 	enrolling     bool
 	enrolled, due time.Time
-	// starting means that most branches have yet to catch up with it.
-	starting bool
+	// Until awaited, upkeep leaves hard views alone, since their reports will soon cost far less. It is zero once the branches have caught up.
+	awaited time.Time
 }
 
 // hardKeys returns a selection that includes all the hard views' keys, if there is such a view.
 func (s *Scheduler) hardKeys(now time.Time) (all item.Selection, any bool) {
 	for _, v := range s.all {
-		// A group's id is not among those of the keys.
-		if !v.hard || !v.regular() || v.selection.Depth != 0 {
+		if !v.hard || !v.regular() {
 			continue
 		}
 		at := v.key.at(now)
@@ -60,18 +61,18 @@ func (s *Scheduler) enrol(now time.Time) {
 	}
 	selection, wanted := s.hardKeys(now)
 	if !wanted {
-		c.starting = false
 		if c.table != nil && now.Sub(c.enrolled) > censusLife {
 			s.dropCensus()
 		}
 		return
 	}
-	if c.table == nil {
-		c.table, c.starting = new(plan.Census), true
-	}
 	members := slices.DeleteFunc(slices.Clone(s.roster), func(b *branch) bool { return b.Absence != nil || b.isLagging() })
 	if 2*len(members) <= len(s.roster) {
+		c.due = now.Add(leastEnrol)
 		return
+	}
+	if c.table == nil {
+		c.table, c.awaited = new(plan.Census), now.Add(mostAwaited)
 	}
 	j, since := s.startUpkeepJob(now, selection, 0, members, surveyBudget), min(now.Sub(c.enrolled), mostEnrol)
 	j.enrols, c.enrolling, c.enrolled = true, true, now
@@ -91,7 +92,11 @@ func (s *Scheduler) enrol(now time.Time) {
 			}
 		}
 		slices.Sort(fresh)
-		c.enrolling, c.bytes, c.starting = false, c.table.Bytes(), c.starting && 2*behind > len(members)
+		c.enrolling, c.bytes = false, c.table.Bytes()
+		if !c.awaited.IsZero() && (behind <= len(members)/stragglers || now.After(c.awaited)) && !c.table.Useless() {
+			c.awaited = time.Time{}
+			s.forgetPrices()
+		}
 		if pause := min(since.Seconds()*plan.FreshShare/max(fresh[len(fresh)/2], 1e-9), mostEnrol.Seconds()); behind == 0 {
 			c.due = j.start.Add(max(leastEnrol, seconds(pause)))
 		} else if behind <= len(members)/stragglers {
@@ -119,12 +124,27 @@ func (s *Scheduler) addStandings(branches []plan.Branch) {
 	}
 }
 
-// noteHardness takes from a job's planned round whether its view is hard.
-func (j *job) noteHardness() {
-	if j.view != nil && j.planned.Hard != nil {
-		j.view.hard = *j.planned.Hard
+// forgetPrices is for a census that is ready. What questions have cost without it would have too many refused.
+func (s *Scheduler) forgetPrices() {
+	clear(s.prices)
+	for i := range s.counters {
+		s.counters[i].warmingBytes = 0
 	}
 }
 
-// awaitsCensus reports whether upkeep should leave a view alone, since its reports will soon cost far less.
-func (s *Scheduler) awaitsCensus(v *view) bool { return v.hard && s.census.starting }
+// yieldsToCensus notes from a job's planned round whether its view is hard, and reports whether the job is upkeep that had better come later.
+func (s *Scheduler) yieldsToCensus(now time.Time, j *job) bool {
+	if j.view == nil || j.planned.Hard == nil {
+		return false
+	}
+	j.view.hard = *j.planned.Hard
+	if !j.view.hard || !j.warms {
+		return false
+	}
+	s.enrol(now)
+	return s.awaitsCensus(now, j.view)
+}
+
+func (s *Scheduler) awaitsCensus(now time.Time, v *view) bool {
+	return v.hard && now.Before(s.census.awaited)
+}

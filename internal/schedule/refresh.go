@@ -71,7 +71,7 @@ func (s *Scheduler) refreshViews(now time.Time) {
 			return
 		}
 		// A window that has slid on is left for its next question.
-		if busy[v] || s.awaitsCensus(v) || now.Before(v.notBefore) || v.slides && v.selection != v.key.at(now) {
+		if busy[v] || s.awaitsCensus(now, v) || now.Before(v.notBefore) || v.slides && v.selection != v.key.at(now) {
 			continue
 		}
 		next, sliding := s.isAboutToSlide(now, v)

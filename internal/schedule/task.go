@@ -97,9 +97,12 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 			r.Survivors = interim.Survivors
 		}
 		j.planning, j.planned = false, t.rounds[i]
+		if j.planned != nil && s.yieldsToCensus(now, j) {
+			s.drop(now, j)
+			continue
+		}
 		if j.planned != nil {
 			s.holdState(j, j.planned.State)
-			j.noteHardness()
 			s.measureRound(j)
 			s.priceRound(j)
 			continue
