@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"math/bits"
 	"math/rand/v2"
 
 	"github.com/fernway/treetop/internal/proof"
@@ -17,6 +18,8 @@ const (
 	spareHolders = 6
 	// A census is worth having only if the fleet has leastGain times as many branches as a lot has holders.
 	leastGain = 8
+	// One branch may declare one part in branchPart of the room, so that a rogue cannot fill the lots.
+	branchPart = 16
 	// A branch's first page is a sample of so many lots. A later one may take pageSeconds of its link, at about lotBytes each.
 	sampleLots, pageSeconds, lotBytes = 1024, 2, 1.5
 )
@@ -27,7 +30,9 @@ type Census struct {
 	terms proof.Terms
 	// It has permitted and refused so many lots, and has room for so many.
 	permitted, refused, room float64
-	unfit                    bool
+	// declared counts each branch's, by its number.
+	declared map[int]float64
+	unfit    bool
 }
 
 // Bytes is the memory that it takes.
@@ -41,14 +46,14 @@ func (c *Census) Worn() bool { return c.permitted > c.room }
 
 // size makes the census for a fleet with so many keys, within some memory.
 func (c *Census) size(keys float64, branches, memory int) {
-	bits := min(int(math.Log2(keys+sampleLots*float64(branches)))+1, int(math.Log2(float64(memory))), proof.MaxLotBits)
-	lots := math.Ldexp(1, bits)
+	width := min(bits.Len64(uint64(keys)+uint64(sampleLots*branches)), bits.Len(uint(memory/2)), proof.MaxLotBits)
+	lots := math.Ldexp(1, width)
 	mean := censusGrowth * keys / lots
 	holders := math.Ceil(mean + 3*math.Sqrt(mean) + spareHolders)
 	c.unfit = holders > math.MaxUint8 || leastGain*holders > float64(branches)
 	if !c.unfit {
-		c.terms, c.room = proof.Terms{Bits: bits, Holders: uint8(holders)}, min((mean+1)*lots, 0.9*report.MaxLots*float64(branches))
-		c.table = proof.NewCensus(c.terms)
+		c.terms, c.room = proof.Terms{Bits: width, Holders: uint8(holders)}, min((mean+1)*lots, 0.9*report.MaxLots*float64(branches))
+		c.table, c.declared = proof.NewCensus(c.terms), map[int]float64{}
 	}
 }
 
@@ -106,11 +111,16 @@ func (e *Enrolment) askForLots() *Round {
 				keys = append(keys, l.Items())
 			}
 		}
-		if e.census.size(report.CappedSum(keys), len(keys), e.memory); e.census.unfit {
+		e.census.size(report.CappedSum(keys), len(keys), e.memory)
+		if e.census.unfit {
 			return nil
 		}
 	}
 	return e.askAll("lots", func(_ int, m *member) *Read {
+		if e.census.declared[m.Number] > e.census.room/branchPart {
+			m.Standing.Behind = false
+			return nil
+		}
 		if m.permit() == nil {
 			m.Standing = Standing{permit: e.census.table.NewPermit(m.Name, e.random.Uint64()|1), epoch: m.Epoch, Behind: true}
 		}
@@ -138,6 +148,9 @@ func (e *Enrolment) readUnder(p *proof.Permit, ask *wire.CensusAsk) *Read {
 func (e *Enrolment) permitLots() *Round {
 	return e.askAll("permits", func(b int, m *member) *Read {
 		d, most := e.declared[b], e.pageOf(m)
+		if d == nil {
+			return nil
+		}
 		e.declared[b] = nil
 		held := m.permit().Find(d.Digest)
 		lots, err := d.Lots()
@@ -154,6 +167,7 @@ func (e *Enrolment) permitLots() *Round {
 		next, refused := e.census.table.Extend(held, lots)
 		permitted := float64(len(lots) - len(refused))
 		e.census.permitted, e.census.refused = e.census.permitted+permitted, e.census.refused+float64(len(refused))
+		e.census.declared[m.Number] += float64(len(lots))
 		e.offered[b] = m.Standing
 		e.offered[b].permit, e.offered[b].Covered = next, min(1, m.Standing.Covered+permitted/items)
 		return e.readUnder(next, &wire.CensusAsk{Refused: wire.PackSet(refused), Digest: next.Digest()})

@@ -48,6 +48,8 @@ type desk struct {
 	rogue func(prefix string, ask *wire.Ask, pages []*wire.Tell) []*wire.Tell
 	// totals has what the watches would know of some branches.
 	totals map[int]float64
+	// standings has their parts in a census.
+	standings map[int]Standing
 	// also has the other counters of its next jobs.
 	also item.CounterSet
 	// now is when its next job starts, and since and until are that job's window. The sites' counts are the same in any window.
@@ -76,7 +78,7 @@ func (d *desk) branches(v int) []Branch {
 	branches := make([]Branch, len(d.sites))
 	for b, s := range d.sites {
 		branches[b] = Branch{Name: s.name, Number: b, Epoch: s.epoch, Last: d.views[v].reports[b], Link: d.link(), Absent: d.rand.Float64() < d.lossRate}
-		branches[b].Total = d.totals[b]
+		branches[b].Total, branches[b].Standing = d.totals[b], d.standings[b]
 		for _, wider := range d.views[:v] {
 			if r := wider.reports[b]; r != nil && branches[b].Last == nil {
 				branches[b].Other = r

@@ -122,8 +122,8 @@ type lifted struct {
 // a later permit is for just those lots, then a Sum counts the lift only as often as one item can have it.
 func (b *Bounds) Lift(lift, digest uint64, p *Permit) {
 	b.lifted = &lifted{cover: b.Cover, lift: min(lift, item.MaxValue-b.Threshold)}
-	if p = p.Find(digest); p != nil {
-		b.lifted.terms, b.lifted.branch = p.terms, p.branch
+	if used := p.Find(digest); used != nil {
+		b.lifted.terms, b.lifted.branch = used.terms, used.branch
 	}
 	b.Threshold += b.lifted.lift
 	allSingle := b.Singles.Len() == b.Ceilings.Len()
