@@ -93,9 +93,6 @@ func (q *Query) slack(tau uint64) uint64 { return tau - min(tau, q.thresholdSum)
 
 // near returns the excess from which a fingerprint is worth knowing about. Without slack, that takes in an item that is one level above every threshold.
 func (q *Query) near() uint64 {
-	if g := q.Guess; g != nil && g.haze > 0 && g.haze < q.slack(q.deepTau) {
-		return g.haze + fractionOf(q.slack(q.deepTau)-g.haze, nearFraction)
-	}
 	return fractionOf(max(1, cmp.Or(q.slack(q.deepTau), q.slack(q.tau), q.thresholdSum/6)), nearFraction)
 }
 

@@ -93,7 +93,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 		needed := c.lower > proven || c.lower == proven && tied <= q.depth || i < q.depth+q.depth/8+8
 		// Each branch at which an item is small adds its threshold to the item's bound. Slow
 		// links have high thresholds, so about half of their sum counts even for an item that all hold.
-		reach := c.high * usualLooseness / max(1, likeliest-float64(ch.thresholdSum+ch.haze)*(1-c.spread/2))
+		reach := c.high * usualLooseness / max(1, likeliest-float64(ch.thresholdSum)*(1-c.spread/2))
 		switch {
 		case c.lent && (needed || reach >= possibleReach):
 			ch.names, ch.lent = append(ch.names, c.id), ch.lent+1

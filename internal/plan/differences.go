@@ -45,9 +45,7 @@ func (r reportReads) isLagging(b int) bool {
 }
 
 // needsHistogram reports whether branch b's report alone may say too little for the next split.
-func (r reportReads) needsHistogram(b int) bool {
-	return r.isLagging(b) || r.Guess.lift > 0 || r.Guess.haze > 0
-}
+func (r reportReads) needsHistogram(b int) bool { return r.isLagging(b) || r.Guess.lift > 0 }
 
 // read asks branch b for a difference from its own last report, or else from the lender's, or else from nothing.
 func (r reportReads) read(b int) *Read {
@@ -93,7 +91,7 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	threshold := float64(planned.level.Ceiling() + 1)
 	growth := max(1.125, math.Pow((threshold+1)/threshold, 2))
 	most := max(growth*min(held, 4*float64(planned.ceilings)), 2*wanted) + r.ceilingsIn(r.spare[b]) + chanceCeilings
-	if r.Guess.lift > 0 || r.Guess.haze > 0 {
+	if r.Guess.lift > 0 {
 		most += liftDoubt * float64(planned.ceilings)
 	}
 	if r.byCount && planned.level > 0 {
@@ -111,9 +109,6 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	}
 	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), up+r.celledBytes(max(0, wanted-held), planned.level, planned.cap))
 	ask := &wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider, CellCap: uint32(planned.cap)}
-	if f := r.Guess.filters[m.Number]; f.shift > 0 && planned.cap > 0 {
-		ask.CellShift, read.Up = uint32(f.shift), up+f.bytes*max(0, wanted-held)/float64(planned.ceilings+1)
-	}
 	read.AskForReport(ask, base, renaming)
 	m.addLift(read, r.Guess.lift)
 	return read

@@ -50,7 +50,6 @@ type Guess struct {
 	// branches is by the branch's number.
 	branches []threshold
 	lifting
-	filters map[int]filter
 	// Tau and the thresholds are for the window that starts at since.
 	since int64
 	// newcomers is the version of the Newcomers whose items have been named.
@@ -115,10 +114,7 @@ func (g *Guess) forBranch(number int) threshold {
 // setThresholds takes a split's thresholds for the members that have curves.
 func (g *Guess) setThresholds(members []member, s split) {
 	g.branches, g.alpha = slices.Clone(g.branches), float64(s.thresholdSum)/float64(g.Tau)
-	g.lifting, g.filters = s.lifting, map[int]filter{}
-	for b, f := range s.filters {
-		g.filters[members[b].Number] = f
-	}
+	g.lifting = s.lifting
 	for b, c := range s.curves {
 		if c != nil {
 			g.setThreshold(members[b].Number, threshold{uint32(s.count(b)), s.levels[b], s.caps[b], true})
@@ -232,7 +228,7 @@ func (q *Query) reported() (branches []int) {
 func (q *Query) retune(g *Guess) (seconds float64) {
 	// The thresholds that the branches have used may be higher than those that were planned.
 	planned, used := float64(q.plannedThresholdSum(g))/float64(g.Tau), float64(q.thresholdSum)/float64(g.Tau)
-	steady := math.Abs(planned-g.alpha) < alphaDrift && used < g.alpha+alphaDrift && planned >= g.alpha/2 && !q.isOutdated(g.lifting)
+	steady := math.Abs(planned-g.alpha) < alphaDrift && used < g.alpha+alphaDrift && planned > g.alpha/2 && !q.isOutdated(g.lifting)
 	// With few items there need be no thresholds at all.
 	few := used == 0 && !slices.ContainsFunc(q.reports, func(r *report.Report) bool { return r != nil && r.Ceilings.Len() > fewCeilings })
 	if steady || planned == 0 && (few || g.Tau == 1) {

@@ -20,8 +20,6 @@ const (
 type lifting struct {
 	// Every branch with a permit gets the lift. An item can have at most reserved of all those together.
 	lift, reserved uint64
-	// haze is what filters add to a random fingerprint.
-	haze uint64
 	// uncovered was the share of the fleet's items that had no permit.
 	uncovered float64
 	// dear means that a lift was worth trying, and hard that a census is worth keeping.
@@ -53,9 +51,6 @@ func (q *Query) permits() (uncovered float64, holders uint64) {
 // split returns thresholds for a proof of about tau, and a lift if that halves their time. Together they sum to less than limit.
 func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 	best := q.splitBeside(0, curves, tau, limit)
-	if useFilters && best.seconds > liftSeconds {
-		return q.filtered(best, tau, limit)
-	}
 	uncovered, holders := q.permits()
 	l := lifting{uncovered: uncovered, dear: best.seconds > liftSeconds}
 	// A large k is dear on any traffic, and a group's id is not among those of the keys.

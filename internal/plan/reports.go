@@ -79,7 +79,7 @@ func (q *Query) needsReports() bool {
 		return true
 	}
 	nearlyDone := q.slack(q.tau) > 0 && q.survivors <= q.fewSurvivors()
-	return !nearlyDone && q.thresholdSum+q.Guess.haze >= fractionOf(q.likelyTau(), coarseAlpha) && !q.fewStandOut()
+	return !nearlyDone && q.thresholdSum >= fractionOf(q.likelyTau(), coarseAlpha) && !q.fewStandOut()
 }
 
 // fewStandOut reports whether the highest peaks would leave few survivors even if they were as low as their levels allow.
@@ -217,9 +217,6 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		read := newRead(&wire.Ask{}, float64(renaming.Bytes()), float64(q.names.Len()*valueBytes)+expected)
 		ask := &wire.ReportAsk{View: q.View, Sure: true, Threshold: uint32(level), MostCeilings: uint32(min(most, report.MaxCeilings))}
 		ask.CellCap = uint32(c.caps[b])
-		if c.filters != nil {
-			ask.CellShift = uint32(c.filters[b].shift)
-		}
 		ask.WiderBase = m.startsLift(base, c.lift)
 		read.AskForReport(ask, base, renaming)
 		m.addLift(read, c.lift)

@@ -82,7 +82,6 @@ type split struct {
 	// seconds is the time that each link gets.
 	seconds float64
 	lifting
-	filters []filter
 }
 
 // splitBeside returns thresholds for a proof of about tau. Their sum counts what is reserved for lifts, and is less than limit.
@@ -141,9 +140,6 @@ func (q *Query) newCeilingBytes(s split, b int) float64 {
 	var held float64
 	if r := q.members[b].fresh(); r != nil {
 		held = float64(r.Ceilings.Len())
-	}
-	if s.filters != nil {
-		return s.filters[b].bytes
 	}
 	return q.celledBytes(max(s.count(b)-held, held/16), s.levels[b], s.caps[b])
 }

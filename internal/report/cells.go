@@ -18,7 +18,7 @@ const (
 
 // gather moves the ceilings up to some level to their cells. What the base has costs nothing, so a ceiling
 // stays whole if it is so there, and the base's cells are kept unless they have become too full.
-func (d *draft) gather(highest item.Level, base *Report, asked int) {
+func (d *draft) gather(highest item.Level, base *Report) {
 	if highest <= d.threshold || len(d.ceilings) == 0 {
 		return
 	}
@@ -27,7 +27,6 @@ func (d *draft) gather(highest item.Level, base *Report, asked int) {
 	if was := int(base.Cells.Shift); was > 0 && was <= shift+1 {
 		shift = was
 	}
-	shift = cmp.Or(asked, shift)
 	if shift <= 0 {
 		return
 	}

@@ -562,9 +562,8 @@ type ReportAsk struct {
 	// The base is a report on more keys. Only its names and their values are carried, and its total says nothing.
 	WiderBase bool `protobuf:"varint,9,opt,name=wider_base,json=widerBase,proto3" json:"wider_base,omitempty"`
 	// An item needs no ceiling if it is at most lift above the threshold, and in a lot that is permitted under this number.
-	Permit    uint64 `protobuf:"fixed64,95,opt,name=permit,proto3" json:"permit,omitempty"`
-	Lift      uint64 `protobuf:"varint,96,opt,name=lift,proto3" json:"lift,omitempty"`
-	CellShift uint32 `protobuf:"varint,97,opt,name=cell_shift,json=cellShift,proto3" json:"cell_shift,omitempty"`
+	Permit uint64 `protobuf:"fixed64,95,opt,name=permit,proto3" json:"permit,omitempty"`
+	Lift   uint64 `protobuf:"varint,96,opt,name=lift,proto3" json:"lift,omitempty"`
 	// The ceilings up to this level may each stand for a cell.
 	CellCap       uint32 `protobuf:"varint,5,opt,name=cell_cap,json=cellCap,proto3" json:"cell_cap,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -695,13 +694,6 @@ func (x *ReportAsk) GetPermit() uint64 {
 func (x *ReportAsk) GetLift() uint64 {
 	if x != nil {
 		return x.Lift
-	}
-	return 0
-}
-
-func (x *ReportAsk) GetCellShift() uint32 {
-	if x != nil {
-		return x.CellShift
 	}
 	return 0
 }
@@ -1328,7 +1320,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\xbe\x03\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\x9f\x03\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
@@ -1345,9 +1337,7 @@ const file_ask_proto_rawDesc = "" +
 	"\n" +
 	"wider_base\x18\t \x01(\bR\twiderBase\x12\x16\n" +
 	"\x06permit\x18_ \x01(\x06R\x06permit\x12\x12\n" +
-	"\x04lift\x18` \x01(\x04R\x04lift\x12\x1d\n" +
-	"\n" +
-	"cell_shift\x18a \x01(\rR\tcellShift\x12\x19\n" +
+	"\x04lift\x18` \x01(\x04R\x04lift\x12\x19\n" +
 	"\bcell_cap\x18\x05 \x01(\rR\acellCapJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xb3\x04\n" +
 	"\x04Tell\x12\x12\n" +
