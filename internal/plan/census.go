@@ -42,7 +42,7 @@ func (c *Census) Bytes() int { return 1 << c.terms.Bits }
 func (c *Census) Useless() bool { return c.unfit || c.refused > c.permitted }
 
 // Worn reports whether a new census would serve better. Lots stay counted when their keys are gone, and when a branch restarts.
-func (c *Census) Worn() bool { return c.permitted > c.room }
+func (c *Census) Worn() bool { return c.permitted+c.refused > c.room }
 
 // size makes the census for a fleet with so many keys, within some memory.
 func (c *Census) size(keys float64, branches, memory int) {
