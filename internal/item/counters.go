@@ -7,7 +7,13 @@ import (
 )
 
 // DefaultCounters returns the counters of a fleet that names none of its own.
-func DefaultCounters() []string { return []string{"requests", "bytes_saved", "misses", "bytes_missed"} }
+func DefaultCounters() []string { return append(TrafficCounters(), ErrorCounters()...) }
+
+// TrafficCounters returns the default counters that nearly every key has.
+func TrafficCounters() []string { return []string{"requests", "bytes_saved", "misses", "bytes_missed"} }
+
+// ErrorCounters returns the counters of the replies of two classes of status.
+func ErrorCounters() []string { return []string{"errors_4xx", "errors_5xx"} }
 
 // ReadyCounters is how many of a fleet's counters, from the first, are kept ready for questions
 // whether anyone asks or not. Until they are ranked by, the others are only surveyed, so that they bound a branch that goes away.
@@ -19,8 +25,11 @@ func Extends(counters, earlier []string) bool {
 	return len(earlier) <= len(counters) && slices.Equal(counters[:len(earlier)], earlier)
 }
 
-// A CounterSet has a bit for each of some positions in the fleet's list of counters.
-type CounterSet uint8
+// A CounterSet has a bit for each of some positions in the fleet's list of counters. A question's may also have Before and Now.
+type CounterSet uint16
+
+// Counters returns the set without Before and Now.
+func (s CounterSet) Counters() CounterSet { return s % (1 << MaxCounters) }
 
 // With returns the set with one more counter.
 func (s CounterSet) With(counter int) CounterSet { return s | 1<<counter }
@@ -29,7 +38,7 @@ func (s CounterSet) With(counter int) CounterSet { return s | 1<<counter }
 func (s CounterSet) Has(counter int) bool { return s>>counter&1 == 1 }
 
 // Len returns how many counters the set has.
-func (s CounterSet) Len() int { return bits.OnesCount8(uint8(s)) }
+func (s CounterSet) Len() int { return bits.OnesCount16(uint16(s)) }
 
 // Within reports whether a node that has so many counters has all of the set.
 func (s CounterSet) Within(counters int) bool { return s>>counters == 0 }
@@ -37,7 +46,7 @@ func (s CounterSet) Within(counters int) bool { return s>>counters == 0 }
 // All yields the counters in rising order, each after its place in the set.
 func (s CounterSet) All() iter.Seq2[int, int] {
 	return func(yield func(place, counter int) bool) {
-		for place, rest := 0, uint8(s); rest != 0 && yield(place, bits.TrailingZeros8(rest)); {
+		for place, rest := 0, uint16(s); rest != 0 && yield(place, bits.TrailingZeros16(rest)); {
 			place, rest = place+1, rest&(rest-1)
 		}
 	}
@@ -67,21 +76,24 @@ func (r Ratio) Of(totals map[string]uint64) *float64 {
 
 // LeftOut returns the counters that miss something because a batch names only some.
 //
-// The default counters all count a cache's requests, so a batch that names one of them leaves
-// out the others. Any other counter may have a producer of its own, and is left out only
+// The default counters all count a cache's requests, so a batch that names one of the TrafficCounters
+// leaves out the other defaults. Any other counter may have a producer of its own, and is left out only
 // by the batches that come before the first to name it.
 func LeftOut(counters []string, named, everNamed CounterSet) CounterSet {
-	var all, cache CounterSet
-	defaults := DefaultCounters()
+	var all, traffic, errors CounterSet
 	for counter, name := range counters {
 		all = all.With(counter)
-		if slices.Contains(defaults, name) {
-			cache = cache.With(counter)
+		if slices.Contains(TrafficCounters(), name) {
+			traffic = traffic.With(counter)
+		} else if slices.Contains(ErrorCounters(), name) {
+			errors = errors.With(counter)
 		}
 	}
-	concerned := all &^ cache &^ everNamed
-	if named&cache != 0 {
-		concerned |= cache
+	concerned := all &^ traffic &^ errors &^ everNamed
+	if named&traffic != 0 {
+		concerned |= traffic | errors
+	} else if named&errors != 0 {
+		concerned |= errors
 	}
 	return concerned &^ named
 }

@@ -52,9 +52,11 @@ type Ask struct {
 	// list's entries. The list then also has the items that are above 0 in one of those counters alone.
 	Also uint32 `protobuf:"varint,24,opt,name=also,proto3" json:"also,omitempty"`
 	// After the values of values_of, send the value of the item with each of these ids, which follow one another.
-	ValuesOfIds   []byte     `protobuf:"bytes,25,opt,name=values_of_ids,json=valuesOfIds,proto3" json:"values_of_ids,omitempty"`
-	Recap         *RecapAsk  `protobuf:"bytes,35,opt,name=recap,proto3" json:"recap,omitempty"`
-	Census        *CensusAsk `protobuf:"bytes,95,opt,name=census,proto3" json:"census,omitempty"`
+	ValuesOfIds []byte     `protobuf:"bytes,25,opt,name=values_of_ids,json=valuesOfIds,proto3" json:"values_of_ids,omitempty"`
+	Recap       *RecapAsk  `protobuf:"bytes,35,opt,name=recap,proto3" json:"recap,omitempty"`
+	Census      *CensusAsk `protobuf:"bytes,95,opt,name=census,proto3" json:"census,omitempty"`
+	// The window of item.Before in also, and of a selection by rise.
+	Before        *Window `protobuf:"bytes,110,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *Ask) GetRecap() *RecapAsk {
 func (x *Ask) GetCensus() *CensusAsk {
 	if x != nil {
 		return x.Census
+	}
+	return nil
+}
+
+func (x *Ask) GetBefore() *Window {
+	if x != nil {
+		return x.Before
 	}
 	return nil
 }
@@ -360,6 +369,155 @@ func (x *Declaration) GetPermitted() uint32 {
 	return 0
 }
 
+// Window is item.Window.
+type Window struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Window) Reset() {
+	*x = Window{}
+	mi := &file_ask_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Window) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Window) ProtoMessage() {}
+
+func (x *Window) ProtoReflect() protoreflect.Message {
+	mi := &file_ask_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Window.ProtoReflect.Descriptor instead.
+func (*Window) Descriptor() ([]byte, []int) {
+	return file_ask_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Window) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Window) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+// Earlier tells of the window of an ask's before.
+type Earlier struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	SinceSeq uint64                 `protobuf:"varint,1,opt,name=since_seq,json=sinceSeq,proto3" json:"since_seq,omitempty"`
+	Batches  uint64                 `protobuf:"varint,2,opt,name=batches,proto3" json:"batches,omitempty"`
+	// As in a Tell.
+	Unnamed   []byte `protobuf:"bytes,3,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	LostSince int64  `protobuf:"varint,4,opt,name=lost_since,json=lostSince,proto3" json:"lost_since,omitempty"`
+	LostUntil int64  `protobuf:"varint,5,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	// A level. In a selection by rise, an item's value is by how much more than this it has risen.
+	Floor uint32 `protobuf:"varint,6,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The level of about how many items either window has.
+	Items         uint32 `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Earlier) Reset() {
+	*x = Earlier{}
+	mi := &file_ask_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Earlier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Earlier) ProtoMessage() {}
+
+func (x *Earlier) ProtoReflect() protoreflect.Message {
+	mi := &file_ask_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Earlier.ProtoReflect.Descriptor instead.
+func (*Earlier) Descriptor() ([]byte, []int) {
+	return file_ask_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Earlier) GetSinceSeq() uint64 {
+	if x != nil {
+		return x.SinceSeq
+	}
+	return 0
+}
+
+func (x *Earlier) GetBatches() uint64 {
+	if x != nil {
+		return x.Batches
+	}
+	return 0
+}
+
+func (x *Earlier) GetUnnamed() []byte {
+	if x != nil {
+		return x.Unnamed
+	}
+	return nil
+}
+
+func (x *Earlier) GetLostSince() int64 {
+	if x != nil {
+		return x.LostSince
+	}
+	return 0
+}
+
+func (x *Earlier) GetLostUntil() int64 {
+	if x != nil {
+		return x.LostUntil
+	}
+	return 0
+}
+
+func (x *Earlier) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Earlier) GetItems() uint32 {
+	if x != nil {
+		return x.Items
+	}
+	return 0
+}
+
 // OutlineAsk asks for the ceilings of the largest items in each of some directories.
 // A key is in the longest directory that it starts with.
 type OutlineAsk struct {
@@ -375,7 +533,7 @@ type OutlineAsk struct {
 
 func (x *OutlineAsk) Reset() {
 	*x = OutlineAsk{}
-	mi := &file_ask_proto_msgTypes[3]
+	mi := &file_ask_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +545,7 @@ func (x *OutlineAsk) String() string {
 func (*OutlineAsk) ProtoMessage() {}
 
 func (x *OutlineAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[3]
+	mi := &file_ask_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +558,7 @@ func (x *OutlineAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutlineAsk.ProtoReflect.Descriptor instead.
 func (*OutlineAsk) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{3}
+	return file_ask_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OutlineAsk) GetDirectories() []byte {
@@ -432,7 +590,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_ask_proto_msgTypes[4]
+	mi := &file_ask_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +602,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[4]
+	mi := &file_ask_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +615,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{4}
+	return file_ask_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *List) GetAbove() uint64 {
@@ -493,7 +651,7 @@ type KeysAsk struct {
 
 func (x *KeysAsk) Reset() {
 	*x = KeysAsk{}
-	mi := &file_ask_proto_msgTypes[5]
+	mi := &file_ask_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +663,7 @@ func (x *KeysAsk) String() string {
 func (*KeysAsk) ProtoMessage() {}
 
 func (x *KeysAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[5]
+	mi := &file_ask_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +676,7 @@ func (x *KeysAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysAsk.ProtoReflect.Descriptor instead.
 func (*KeysAsk) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{5}
+	return file_ask_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeysAsk) GetUnder() []byte {
@@ -572,7 +730,7 @@ type ReportAsk struct {
 
 func (x *ReportAsk) Reset() {
 	*x = ReportAsk{}
-	mi := &file_ask_proto_msgTypes[6]
+	mi := &file_ask_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +742,7 @@ func (x *ReportAsk) String() string {
 func (*ReportAsk) ProtoMessage() {}
 
 func (x *ReportAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[6]
+	mi := &file_ask_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +755,7 @@ func (x *ReportAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAsk.ProtoReflect.Descriptor instead.
 func (*ReportAsk) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{6}
+	return file_ask_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReportAsk) GetView() uint32 {
@@ -734,15 +892,17 @@ type Tell struct {
 	Squeezed []byte `protobuf:"bytes,55,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
 	// If the read's window overlaps losses that were written off, the Unix seconds between which their batches may have arrived.
 	// The first is 0 if they may be from any earlier time. Every page has them.
-	LostSince     int64 `protobuf:"varint,30,opt,name=lost_since,json=lostSince,proto3" json:"lost_since,omitempty"`
-	LostUntil     int64 `protobuf:"varint,31,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	LostSince int64 `protobuf:"varint,30,opt,name=lost_since,json=lostSince,proto3" json:"lost_since,omitempty"`
+	LostUntil int64 `protobuf:"varint,31,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	// Every page has it, if the ask has before.
+	Before        *Earlier `protobuf:"bytes,110,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tell) Reset() {
 	*x = Tell{}
-	mi := &file_ask_proto_msgTypes[7]
+	mi := &file_ask_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +914,7 @@ func (x *Tell) String() string {
 func (*Tell) ProtoMessage() {}
 
 func (x *Tell) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[7]
+	mi := &file_ask_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +927,7 @@ func (x *Tell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tell.ProtoReflect.Descriptor instead.
 func (*Tell) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{7}
+	return file_ask_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tell) GetMore() bool {
@@ -882,6 +1042,13 @@ func (x *Tell) GetLostUntil() int64 {
 	return 0
 }
 
+func (x *Tell) GetBefore() *Earlier {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
 // An Outline has one ceiling for each item that is above its directory's threshold.
 type Outline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -896,7 +1063,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_ask_proto_msgTypes[8]
+	mi := &file_ask_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1075,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[8]
+	mi := &file_ask_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1088,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{8}
+	return file_ask_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outline) GetDirectories() []byte {
@@ -955,7 +1122,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_ask_proto_msgTypes[9]
+	mi := &file_ask_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1134,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[9]
+	mi := &file_ask_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1147,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{9}
+	return file_ask_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Leaders) GetEntries() *Entries {
@@ -1033,7 +1200,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_ask_proto_msgTypes[10]
+	mi := &file_ask_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1212,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[10]
+	mi := &file_ask_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1225,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{10}
+	return file_ask_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entries) GetIds() []byte {
@@ -1131,7 +1298,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_ask_proto_msgTypes[11]
+	mi := &file_ask_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1310,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[11]
+	mi := &file_ask_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1323,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{11}
+	return file_ask_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Difference) GetDigest() uint64 {
@@ -1275,7 +1442,7 @@ var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
 	"\n" +
-	"\task.proto\x12\ftreetop.wire\x1a\vrecap.proto\"\xd1\x04\n" +
+	"\task.proto\x12\ftreetop.wire\x1a\vrecap.proto\"\xff\x04\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aleaders\x18\x01 \x01(\rR\aleaders\x12&\n" +
 	"\x04list\x18\x02 \x01(\v2\x12.treetop.wire.ListR\x04list\x12\x1d\n" +
@@ -1298,7 +1465,8 @@ const file_ask_proto_rawDesc = "" +
 	"\x04also\x18\x18 \x01(\rR\x04also\x12\"\n" +
 	"\rvalues_of_ids\x18\x19 \x01(\fR\vvaluesOfIds\x12,\n" +
 	"\x05recap\x18# \x01(\v2\x16.treetop.wire.RecapAskR\x05recap\x12/\n" +
-	"\x06census\x18_ \x01(\v2\x17.treetop.wire.CensusAskR\x06census\"}\n" +
+	"\x06census\x18_ \x01(\v2\x17.treetop.wire.CensusAskR\x06census\x12,\n" +
+	"\x06before\x18n \x01(\v2\x14.treetop.wire.WindowR\x06before\"}\n" +
 	"\tCensusAsk\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\x06R\x06permit\x12\x12\n" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\x12\x12\n" +
@@ -1309,7 +1477,20 @@ const file_ask_proto_rawDesc = "" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x12\n" +
 	"\x04lots\x18\x02 \x01(\fR\x04lots\x12\x14\n" +
 	"\x05items\x18\x03 \x01(\rR\x05items\x12\x1c\n" +
-	"\tpermitted\x18\x04 \x01(\rR\tpermitted\"B\n" +
+	"\tpermitted\x18\x04 \x01(\rR\tpermitted\"4\n" +
+	"\x06Window\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xc4\x01\n" +
+	"\aEarlier\x12\x1b\n" +
+	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x18\n" +
+	"\abatches\x18\x02 \x01(\x04R\abatches\x12\x18\n" +
+	"\aunnamed\x18\x03 \x01(\fR\aunnamed\x12\x1d\n" +
+	"\n" +
+	"lost_since\x18\x04 \x01(\x03R\tlostSince\x12\x1d\n" +
+	"\n" +
+	"lost_until\x18\x05 \x01(\x03R\tlostUntil\x12\x14\n" +
+	"\x05floor\x18\x06 \x01(\rR\x05floor\x12\x14\n" +
+	"\x05items\x18\a \x01(\rR\x05items\"B\n" +
 	"\n" +
 	"OutlineAsk\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x12\n" +
@@ -1339,7 +1520,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x06permit\x18_ \x01(\x06R\x06permit\x12\x12\n" +
 	"\x04lift\x18` \x01(\x04R\x04lift\x12\x19\n" +
 	"\bcell_cap\x18\x05 \x01(\rR\acellCapJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xb3\x04\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xe2\x04\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12\x18\n" +
@@ -1358,7 +1539,8 @@ const file_ask_proto_rawDesc = "" +
 	"\n" +
 	"lost_since\x18\x1e \x01(\x03R\tlostSince\x12\x1d\n" +
 	"\n" +
-	"lost_until\x18\x1f \x01(\x03R\tlostUntilJ\x04\b\x18\x10\x19\"G\n" +
+	"lost_until\x18\x1f \x01(\x03R\tlostUntil\x12-\n" +
+	"\x06before\x18n \x01(\v2\x15.treetop.wire.EarlierR\x06beforeJ\x04\b\x18\x10\x19\"G\n" +
 	"\aOutline\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
 	"\bceilings\x18\x02 \x01(\fR\bceilings\"\x9a\x01\n" +
@@ -1409,43 +1591,47 @@ func file_ask_proto_rawDescGZIP() []byte {
 	return file_ask_proto_rawDescData
 }
 
-var file_ask_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ask_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_ask_proto_goTypes = []any{
 	(*Ask)(nil),         // 0: treetop.wire.Ask
 	(*CensusAsk)(nil),   // 1: treetop.wire.CensusAsk
 	(*Declaration)(nil), // 2: treetop.wire.Declaration
-	(*OutlineAsk)(nil),  // 3: treetop.wire.OutlineAsk
-	(*List)(nil),        // 4: treetop.wire.List
-	(*KeysAsk)(nil),     // 5: treetop.wire.KeysAsk
-	(*ReportAsk)(nil),   // 6: treetop.wire.ReportAsk
-	(*Tell)(nil),        // 7: treetop.wire.Tell
-	(*Outline)(nil),     // 8: treetop.wire.Outline
-	(*Leaders)(nil),     // 9: treetop.wire.Leaders
-	(*Entries)(nil),     // 10: treetop.wire.Entries
-	(*Difference)(nil),  // 11: treetop.wire.Difference
-	(*RecapAsk)(nil),    // 12: treetop.wire.RecapAsk
-	(*Recap)(nil),       // 13: treetop.wire.Recap
+	(*Window)(nil),      // 3: treetop.wire.Window
+	(*Earlier)(nil),     // 4: treetop.wire.Earlier
+	(*OutlineAsk)(nil),  // 5: treetop.wire.OutlineAsk
+	(*List)(nil),        // 6: treetop.wire.List
+	(*KeysAsk)(nil),     // 7: treetop.wire.KeysAsk
+	(*ReportAsk)(nil),   // 8: treetop.wire.ReportAsk
+	(*Tell)(nil),        // 9: treetop.wire.Tell
+	(*Outline)(nil),     // 10: treetop.wire.Outline
+	(*Leaders)(nil),     // 11: treetop.wire.Leaders
+	(*Entries)(nil),     // 12: treetop.wire.Entries
+	(*Difference)(nil),  // 13: treetop.wire.Difference
+	(*RecapAsk)(nil),    // 14: treetop.wire.RecapAsk
+	(*Recap)(nil),       // 15: treetop.wire.Recap
 }
 var file_ask_proto_depIdxs = []int32{
-	4,  // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
-	6,  // 1: treetop.wire.Ask.report:type_name -> treetop.wire.ReportAsk
-	5,  // 2: treetop.wire.Ask.keys:type_name -> treetop.wire.KeysAsk
-	3,  // 3: treetop.wire.Ask.outline:type_name -> treetop.wire.OutlineAsk
-	12, // 4: treetop.wire.Ask.recap:type_name -> treetop.wire.RecapAsk
+	6,  // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
+	8,  // 1: treetop.wire.Ask.report:type_name -> treetop.wire.ReportAsk
+	7,  // 2: treetop.wire.Ask.keys:type_name -> treetop.wire.KeysAsk
+	5,  // 3: treetop.wire.Ask.outline:type_name -> treetop.wire.OutlineAsk
+	14, // 4: treetop.wire.Ask.recap:type_name -> treetop.wire.RecapAsk
 	1,  // 5: treetop.wire.Ask.census:type_name -> treetop.wire.CensusAsk
-	9,  // 6: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
-	10, // 7: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
-	11, // 8: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
-	8,  // 9: treetop.wire.Tell.outline:type_name -> treetop.wire.Outline
-	2,  // 10: treetop.wire.Tell.declaration:type_name -> treetop.wire.Declaration
-	13, // 11: treetop.wire.Tell.recap:type_name -> treetop.wire.Recap
-	10, // 12: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
-	10, // 13: treetop.wire.Difference.twins:type_name -> treetop.wire.Entries
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 6: treetop.wire.Ask.before:type_name -> treetop.wire.Window
+	11, // 7: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
+	12, // 8: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
+	13, // 9: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
+	10, // 10: treetop.wire.Tell.outline:type_name -> treetop.wire.Outline
+	2,  // 11: treetop.wire.Tell.declaration:type_name -> treetop.wire.Declaration
+	15, // 12: treetop.wire.Tell.recap:type_name -> treetop.wire.Recap
+	4,  // 13: treetop.wire.Tell.before:type_name -> treetop.wire.Earlier
+	12, // 14: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
+	12, // 15: treetop.wire.Difference.twins:type_name -> treetop.wire.Entries
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ask_proto_init() }
@@ -1460,7 +1646,7 @@ func file_ask_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ask_proto_rawDesc), len(file_ask_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
