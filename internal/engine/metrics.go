@@ -42,6 +42,8 @@ func newMetrics(r prometheus.Registerer, usage func() schedule.Usage) metrics {
 		func() float64 { return float64(usage().CacheBytes) })
 	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "treetop_question_bytes", Help: "The memory that is set aside for the plans and replies of questions and upkeep under way."},
 		func() float64 { return float64(usage().JobBytes) })
+	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "treetop_census_covered_ratio", Help: "The share of the branches' keys that the census knows few others to hold. It is 0 while there is no census."},
+		func() float64 { return usage().Covered })
 	f.NewCounterFunc(prometheus.CounterOpts{Name: "treetop_upkeep_rounds_total", Help: "Rounds spent keeping views and catalogues ready, with nobody waiting."},
 		func() float64 { return float64(usage().UpkeepRounds) })
 	// A series that is born at 1 has no rate, so an alert would miss its first event.

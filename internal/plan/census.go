@@ -13,7 +13,7 @@ import (
 // This file keeps a census (proof/census.go) up to date, and lift.go uses it.
 const (
 	// A census has room for censusGrowth times the keys that the fleet had when it was made. It is then worn out.
-	censusGrowth = 3
+	censusGrowth = 4
 	// A lot has room for spareHolders beyond those that chance puts in it.
 	spareHolders = 6
 	// A census is worth having only if the fleet has leastGain times as many branches as a lot has holders.
@@ -52,7 +52,7 @@ func (c *Census) size(keys float64, branches, memory int) {
 	holders := math.Ceil(mean + 3*math.Sqrt(mean) + spareHolders)
 	c.unfit = holders > math.MaxUint8 || leastGain*holders > float64(branches)
 	if !c.unfit {
-		c.terms, c.room = proof.Terms{Bits: width, Holders: uint8(holders)}, min((mean+1)*lots, 0.9*report.MaxLots*float64(branches))
+		c.terms, c.room = proof.Terms{Bits: width, Holders: uint8(holders)}, min(censusGrowth*keys, 0.9*report.MaxLots*float64(branches))
 		c.table, c.declared = proof.NewCensus(c.terms), map[int]float64{}
 	}
 }
@@ -156,7 +156,7 @@ func (e *Enrolment) permitLots() *Round {
 		lots, err := d.Lots()
 		// A branch that has other lots than it was permitted begins again under a new number.
 		if held == nil || err != nil {
-			m.Standing = Standing{}
+			m.Standing = Standing{Behind: true}
 			return nil
 		}
 		items := max(d.Items, 1)

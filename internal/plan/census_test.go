@@ -110,7 +110,7 @@ func TestACensusSparesMostCeilingsOfAHardView(t *testing.T) {
 	d.sites[0] = scatteredDesk(1, sampleLots+100, 0).sites[0]
 	_, first := d.ask(t, 0, 10, 20)
 	plain := d.ceilingsTold()
-	if hard := first.rounds[1].Hard; hard == nil || !*hard {
+	if use := first.rounds[1].Census; use == nil || !use.Hard {
 		t.Fatal("the view is not taken to be hard")
 	}
 	for page := range uint64(2) {

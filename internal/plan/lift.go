@@ -26,6 +26,9 @@ type lifting struct {
 	dear, hard bool
 }
 
+// A CensusUse says whether a view is worth a census, and whether its reports have a lift.
+type CensusUse struct{ Hard, Lifted bool }
+
 // uncovered returns the share of the member's items that a lift does not help.
 func (m *member) uncovered() float64 {
 	if m.permit() == nil {

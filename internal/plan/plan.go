@@ -53,8 +53,8 @@ type Round struct {
 	overran []int
 	// Alpha is the sum of the thresholds as a fraction of τ, or 0.
 	Alpha float64
-	// Hard, unless it is nil, says whether the view is worth a census.
-	Hard *bool
+	// Census is nil unless the job has a guess.
+	Census *CensusUse
 	// State estimates the bytes that the job holds during the round, beside the reads and their replies.
 	State int
 }

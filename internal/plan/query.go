@@ -107,7 +107,7 @@ func (q *Query) Next() *Round {
 	q.shed(round)
 	round.State = q.stateBytes()
 	if q.Guess != nil {
-		round.Hard = new(q.Guess.hard)
+		round.Census = &CensusUse{q.Guess.hard, q.Guess.lift > 0}
 	}
 	return round
 }

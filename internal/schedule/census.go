@@ -16,10 +16,10 @@ const (
 	censusPart = 8
 	// Branches that have caught up declare their new keys as often as it takes to keep those few, within these bounds.
 	leastEnrol, mostEnrol = 5 * time.Second, time.Minute
-	// A census that no view has wanted for censusLife is dropped. After one that was of no use, none is made for censusRest.
-	censusLife, censusRest = viewLife, time.Hour
-	// Links that meet new keys faster than they can declare them never catch up.
+	// Links that meet new keys faster than they can declare them never catch up, so a census is awaited for at most mostAwaited.
 	mostAwaited = 15 * time.Minute
+	// A view that a census could not help does not call for another until after censusRest.
+	censusRest = 12 * time.Hour
 )
 
 type census struct {
@@ -31,26 +31,35 @@ type census struct {
 	enrolled, due time.Time
 	// Until awaited, upkeep leaves hard views alone, since their reports will soon cost far less. It is zero once the branches have caught up.
 	awaited time.Time
+	// used is when it was made, or when a round last had a lift.
+	used time.Time
 }
 
-// hardKeys returns a selection that includes all the hard views' keys, if there is such a view.
-func (s *Scheduler) hardKeys(now time.Time) (all item.Selection, any bool) {
+// hardness is a view's part of that.
+type hardness struct {
+	// hard means that its reports are dear without a census. None is kept for its sake before rested.
+	hard   bool
+	rested time.Time
+}
+
+func (v *view) wantsCensus(now time.Time) bool { return v.hard && v.regular() && !now.Before(v.rested) }
+
+// hardKeys returns a selection that includes the keys of all the views that want a census, if there are any.
+func (s *Scheduler) hardKeys(now time.Time) (all item.Selection, wanted bool) {
 	for _, v := range s.all {
-		if !v.hard || !v.regular() {
+		if !v.wantsCensus(now) {
 			continue
 		}
 		at := v.key.at(now)
-		if !any {
-			all, any = item.Selection{Counter: at.Counter, Prefix: at.Prefix, Since: at.Since}, true
+		if !wanted {
+			all, wanted = item.Selection{Counter: at.Counter, Prefix: at.Prefix, Since: at.Since}, true
 		}
 		all.Counter, all.Since = min(all.Counter, at.Counter), min(all.Since, at.Since)
-		if strings.HasPrefix(all.Prefix, at.Prefix) {
-			all.Prefix = at.Prefix
-		} else if !strings.HasPrefix(at.Prefix, all.Prefix) {
-			all.Prefix = ""
+		for !strings.HasPrefix(at.Prefix, all.Prefix) {
+			all.Prefix = strings.ToValidUTF8(all.Prefix[:len(all.Prefix)-1], "")
 		}
 	}
-	return all, any
+	return all, wanted
 }
 
 // enrol starts the census's next job, if that is wanted and due.
@@ -60,59 +69,73 @@ func (s *Scheduler) enrol(now time.Time) {
 		return
 	}
 	selection, wanted := s.hardKeys(now)
-	if !wanted {
-		if c.table != nil && now.Sub(c.enrolled) > censusLife {
-			s.dropCensus()
-		}
+	if c.table != nil && now.Sub(c.used) > viewLife {
+		s.giveUpCensus(now, selection)
+		return
+	} else if !wanted {
 		return
 	}
 	members := slices.DeleteFunc(slices.Clone(s.roster), func(b *branch) bool { return b.Absence != nil || b.isLagging() })
 	if 2*len(members) <= len(s.roster) {
-		c.due = now.Add(leastEnrol)
 		return
 	}
 	if c.table == nil {
-		c.table, c.awaited = new(plan.Census), now.Add(mostAwaited)
+		c.table, c.awaited, c.used = new(plan.Census), now.Add(mostAwaited), now
 	}
-	j, since := s.startUpkeepJob(now, selection, 0, members, surveyBudget), min(now.Sub(c.enrolled), mostEnrol)
+	j, pause := s.startUpkeepJob(now, selection, 0, members, surveyBudget), min(now.Sub(c.enrolled), mostEnrol)
 	j.enrols, c.enrolling, c.enrolled = true, true, now
 	j.make = func() plan.Job {
 		branches := s.planBranches(j)
 		s.addStandings(branches)
 		return plan.NewEnrolment(s.planFleet(), branches, c.table, s.memory()/censusPart, s.salts.Uint64())
 	}
-	j.finish = func(now time.Time) {
-		var fresh []float64
-		behind := 0
-		for i, b := range members {
-			b.standing = j.plan.(*plan.Enrolment).Standing(i)
-			fresh = append(fresh, b.standing.Fresh)
-			if b.standing.Behind {
-				behind++
-			}
+	j.finish = func(now time.Time) { s.endEnrolment(now, j, pause) }
+}
+
+// endEnrolment takes the job's results. Pause is the time from the start of the one before to its own.
+func (s *Scheduler) endEnrolment(now time.Time, j *job, pause time.Duration) {
+	c, behind := &s.census, 0
+	var fresh []float64
+	for i, b := range j.members {
+		b.standing = j.plan.(*plan.Enrolment).Standing(i)
+		fresh = append(fresh, b.standing.Fresh)
+		if b.standing.Behind {
+			behind++
 		}
-		slices.Sort(fresh)
-		c.enrolling, c.bytes = false, c.table.Bytes()
-		if !c.awaited.IsZero() && (behind <= len(members)/stragglers || now.After(c.awaited)) && !c.table.Useless() {
-			c.awaited = time.Time{}
-			s.forgetPrices()
-		}
-		if pause := min(since.Seconds()*plan.FreshShare/max(fresh[len(fresh)/2], 1e-9), mostEnrol.Seconds()); behind == 0 {
-			c.due = j.start.Add(max(leastEnrol, seconds(pause)))
-		} else if behind <= len(members)/stragglers {
-			c.due = j.start.Add(leastEnrol)
-		}
-		if c.table.Useless() {
-			c.due = now.Add(censusRest)
-		}
-		if c.table.Useless() || c.table.Worn() {
-			s.dropCensus()
-		}
+	}
+	slices.Sort(fresh)
+	c.enrolling, c.bytes = false, c.table.Bytes()
+	caughtUp := behind <= len(j.members)/stragglers
+	switch {
+	case c.table.Useless():
+		s.giveUpCensus(j.start, j.selection)
+	case c.table.Worn():
+		s.dropCensus()
+	case behind == 0:
+		next := pause.Seconds() * plan.FreshShare / max(fresh[len(fresh)/2], 1e-9)
+		c.due = j.start.Add(max(leastEnrol, seconds(min(next, mostEnrol.Seconds()))))
+	case caughtUp:
+		c.due = j.start.Add(leastEnrol)
+	}
+	if !c.awaited.IsZero() && (caughtUp || now.After(c.awaited)) {
+		c.awaited = time.Time{}
+		s.forgetPrices()
 	}
 }
 
+// giveUpCensus drops one that is of no use, and rests the views that reach as far back as its selection.
+// A shorter window has fewer keys, and may have none on disk, so it gets a try of its own.
+func (s *Scheduler) giveUpCensus(now time.Time, selection item.Selection) {
+	for _, v := range s.all {
+		if v.wantsCensus(now) && v.key.at(now).Since <= selection.Since {
+			v.rested = now.Add(censusRest)
+		}
+	}
+	s.dropCensus()
+}
+
 func (s *Scheduler) dropCensus() {
-	s.census = census{due: s.census.due}
+	s.census = census{}
 	for _, b := range s.branches {
 		b.standing = plan.Standing{}
 	}
@@ -124,6 +147,14 @@ func (s *Scheduler) addStandings(branches []plan.Branch) {
 	}
 }
 
+// covered returns the mean share of a branch's keys that the census has permitted.
+func (s *Scheduler) covered() (share float64) {
+	for i := 0; s.census.table != nil && i < len(s.roster); i++ {
+		share += s.roster[i].standing.Covered / float64(len(s.roster))
+	}
+	return share
+}
+
 // forgetPrices is for a census that is ready. What questions have cost without it would have too many refused.
 func (s *Scheduler) forgetPrices() {
 	clear(s.prices)
@@ -132,13 +163,17 @@ func (s *Scheduler) forgetPrices() {
 	}
 }
 
-// yieldsToCensus notes from a job's planned round whether its view is hard, and reports whether the job is upkeep that had better come later.
+// yieldsToCensus notes what a job's planned round makes of the census, and reports whether the job is upkeep that had better come later.
 func (s *Scheduler) yieldsToCensus(now time.Time, j *job) bool {
-	if j.view == nil || j.planned.Hard == nil {
+	use := j.planned.Census
+	if j.view == nil || use == nil {
 		return false
 	}
-	j.view.hard = *j.planned.Hard
-	if !j.view.hard || !j.warms {
+	j.view.hard = use.Hard
+	if use.Lifted {
+		s.census.used = now
+	}
+	if !use.Hard || !j.warms {
 		return false
 	}
 	s.enrol(now)
@@ -146,5 +181,5 @@ func (s *Scheduler) yieldsToCensus(now time.Time, j *job) bool {
 }
 
 func (s *Scheduler) awaitsCensus(now time.Time, v *view) bool {
-	return v.hard && now.Before(s.census.awaited)
+	return v.wantsCensus(now) && now.Before(s.census.awaited)
 }

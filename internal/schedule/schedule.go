@@ -242,6 +242,8 @@ type Usage struct {
 	// CacheBytes are in views and catalogues, and JobBytes set aside for the jobs under way.
 	CacheBytes, JobBytes int
 	UpkeepRounds         int
+	// Covered is the share of the keys that a census has permitted.
+	Covered float64
 	// OldestJob is when the oldest job under way began, or zero if there is none.
 	OldestJob time.Time
 }
@@ -249,6 +251,7 @@ type Usage struct {
 // Usage returns the present figures.
 func (s *Scheduler) Usage() Usage {
 	usage := Usage{Views: len(s.all), CacheBytes: s.cacheBytes(), JobBytes: s.jobBytes + s.stateBytes, UpkeepRounds: s.upkeepRounds}
+	usage.Covered = s.covered()
 	for _, j := range s.jobs {
 		usage.JobBytes += int(unsafe.Sizeof(*j))
 		if usage.OldestJob.IsZero() || j.arrived.Before(usage.OldestJob) {

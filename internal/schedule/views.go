@@ -60,10 +60,9 @@ type view struct {
 	standing bool
 	// hinted means that only other coordinators have been asked for it.
 	hinted bool
-	// hard means that without a census its reports are dear.
-	hard bool
 
 	freshness
+	hardness
 	// unsaved means that it has changed since it was saved, and gained that it now bounds a branch that it did not.
 	unsaved, gained bool
 	saved           time.Time
