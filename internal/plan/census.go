@@ -16,11 +16,11 @@ const (
 	censusGrowth = 4
 	// A lot has room for spareHolders beyond those that chance puts in it.
 	spareHolders = 6
-	// A census is worth having only if the fleet has leastGain times as many branches as a lot has holders.
-	leastGain = 8
+	// A census is worth having only if the fleet has leastGain times as many branches as a lot has holders. With leastBranches it mostly has.
+	leastGain, leastBranches = 6, 100
 	// One branch may declare one part in branchPart of the room, so that a rogue cannot fill the lots.
 	branchPart = 16
-	// A branch's first page is a sample of so many lots. A later one may take pageSeconds of its link, at about lotBytes each.
+	// A census's first page is a sample of so many lots from each branch. A later one may take pageSeconds of its link, at about lotBytes each.
 	sampleLots, pageSeconds, lotBytes = 1024, 2, 1.5
 )
 
@@ -134,7 +134,7 @@ func (e *Enrolment) askForLots() *Round {
 
 // pageOf returns how many lots a member may declare.
 func (e *Enrolment) pageOf(m *member) uint32 {
-	if m.Standing.Covered == 0 {
+	if e.census.permitted == 0 {
 		return sampleLots
 	}
 	return uint32(max(sampleLots, min(min(pageSeconds*m.Link.Up, e.replyRoom()/2)/lotBytes, report.MaxDeclared)))
@@ -147,12 +147,15 @@ func (e *Enrolment) readUnder(p *proof.Permit, ask *wire.CensusAsk) *Read {
 
 func (e *Enrolment) permitLots() *Round {
 	return e.askAll("permits", func(b int, m *member) *Read {
-		d, most := e.declared[b], e.pageOf(m)
+		d := e.declared[b]
 		if d == nil {
 			return nil
 		}
 		e.declared[b] = nil
 		held := m.permit().Find(d.Digest)
+		if held == nil && d.Digest == 0 {
+			held = m.permit().Emptied()
+		}
 		lots, err := d.Lots()
 		// A branch that has other lots than it was permitted begins again under a new number.
 		if held == nil || err != nil {
@@ -160,7 +163,7 @@ func (e *Enrolment) permitLots() *Round {
 			return nil
 		}
 		items := max(d.Items, 1)
-		m.Standing = Standing{held, m.Epoch, d.Permitted / items, float64(len(lots)) / items, len(lots) == int(most)}
+		m.Standing = Standing{held, m.Epoch, d.Permitted / items, float64(len(lots)) / items, len(lots) == d.Most()}
 		if len(lots) == 0 {
 			return nil
 		}

@@ -28,23 +28,25 @@ func (d *desk) enrol(t failer, c *Census, seed uint64) {
 	}
 }
 
-// Lots are so few that most are refused. Pages and questions overlap, answers are lost, branches forget their
+// Lots may be so few that most are refused. Pages and questions overlap, answers are lost, branches forget their
 // lots or have another's, and a copy of the coordinator permits other lots under the same numbers.
 func TestLiftedQueriesAgreeWithBruteForce(t *testing.T) {
 	t.Parallel()
+	// A shared key's small values add up to about as much as a winner.
+	plateau := func(r *rand.Rand, _ int) uint64 { return 1 + r.Uint64N(8) + r.Uint64N(16)/15*r.Uint64N(80) }
 	seeds, spared := tier.Size[uint64](24, 48), uint64(0)
 	for seed := range seeds {
 		r := rand.New(rand.NewPCG(seed, 1))
-		w := &world{r, pick(r, 0, 10, 200), pick(r, 60, 300), pick(r, append(valueLaws[:len(valueLaws):len(valueLaws)], zipf, zipf)...)}
-		d := newDesk(w.sites(pick(r, 3, 8, 16)), Link{RTT: .3, Up: 100, Down: 100, Share: 1})
-		d.rand, d.Bits, d.lossRate = r, pick(r, 6, 10, 24, 24), pick(r, 0, 0, .05)
-		terms := proof.Terms{Bits: pick(r, 4, 11, 16), Holders: pick[uint8](r, 1, 2)}
+		w := &world{r, pick(r, 0, 5, 20), 80, pick(r, plateau, plateau, plateau, pick(r, valueLaws...))}
+		d := newDesk(w.sites(pick(r, 4, 16, 16)), Link{RTT: .3, Up: 100, Down: 100, Share: 1})
+		d.rand, d.Bits, d.lossRate = r, pick(r, 6, 10, 16), pick(r, 0, 0, .05)
+		terms := proof.Terms{Bits: pick(r, 4, 12, 16, 16), Holders: pick[uint8](r, 1, 2)}
 		clone := newDesk(d.sites, plainLink)
 		clone.lossRate = .3
 		census, cloned := newCensus(terms), newCensus(terms)
 		d.enrol(t, census, 0)
 		for step := range uint64(12) {
-			v, k := pick(r, 0, 0, 1), pick(r, 1, 5, 20)
+			v, k := pick(r, 0, 0, 1), pick(r, 1, 3, 8)
 			branches := d.branches(v)
 			q := NewQuery(d.Fleet, k, branches, d.options(v, math.Inf(1)))
 			run := d.run(q, v, branches)
@@ -74,7 +76,7 @@ func TestLiftedQueriesAgreeWithBruteForce(t *testing.T) {
 			d.disturb(t, w, v, false)
 		}
 	}
-	if spared < seeds/8 {
+	if spared < seeds {
 		t.Errorf("only %d exact answers rested on a census, so little was tested", spared)
 	}
 }

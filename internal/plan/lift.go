@@ -57,7 +57,7 @@ func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 	uncovered, holders := q.permits()
 	l := lifting{uncovered: uncovered, dear: best.seconds > liftSeconds}
 	// A large k is dear on any traffic, and a group's id is not among those of the keys.
-	l.hard = best.seconds > hardSeconds && q.depth <= firstTierK && q.Selection.Depth == 0 && len(q.members) > leastGain*2*spareHolders
+	l.hard = best.seconds > hardSeconds && q.depth <= firstTierK && q.Selection.Depth == 0 && len(q.members) >= leastBranches
 	if l.dear && holders > 0 {
 		toBeat, room := best.seconds/2, min(tau*highAlpha, float64(limit))
 		for _, part := range []float64{0.75, 0.55, 0.3} {

@@ -92,19 +92,27 @@ func (c *Census) Extend(p *Permit, lots []Lot) (_ *Permit, refused []uint64) {
 	if p.terms != c.terms {
 		return nil, nil
 	}
-	next := &Permit{terms: c.terms, branch: p.branch, number: p.number, digest: p.digest}
+	digest := p.digest
 	for i, lot := range lots {
 		if c.counts[lot] >= c.terms.Holders {
 			refused = append(refused, uint64(i))
 			continue
 		}
 		c.counts[lot]++
-		next.digest += LotDigest(lot, c.terms.Bits, p.number)
+		digest += LotDigest(lot, c.terms.Bits, p.number)
 	}
+	return p.follow(digest), refused
+}
+
+// Emptied returns a later permit for no lots, for a branch that has forgotten them.
+func (p *Permit) Emptied() *Permit { return p.follow(0) }
+
+func (p *Permit) follow(digest uint64) *Permit {
+	next := &Permit{terms: p.terms, branch: p.branch, number: p.number, digest: digest}
 	for !p.later.CompareAndSwap(nil, next) {
 		p = p.later.Load()
 	}
-	return next, refused
+	return next
 }
 
 // lifted is what a branch has said with the help of a permit. An unnamed

@@ -207,9 +207,12 @@ func readDeclaration(told *wire.Declaration, ask *wire.CensusAsk) (*Declaration,
 	return &Declaration{told.Digest, float64(told.Items), float64(told.Permitted), told.Lots, ask}, nil
 }
 
+// Most returns how many lots the branch was allowed to declare.
+func (d *Declaration) Most() int { return int(d.ask.Most) }
+
 // Lots unpacks those that the branch has declared, which takes several times their memory.
 func (d *Declaration) Lots() ([]proof.Lot, error) {
-	return wire.UnpackSet(d.lots, 1<<d.ask.Bits, int(d.ask.Most))
+	return wire.UnpackSet(d.lots, 1<<d.ask.Bits, d.Most())
 }
 
 // AskToLift lets the request's report use a permit.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/workload"
 	"github.com/fernway/treetop/internal/testkit/tier"
@@ -13,7 +14,7 @@ import (
 
 // slowFleet has just enough branches for a census, on links so slow that a few thousand keys are dear.
 func slowFleet(t *testing.T, shape string) *Fleet {
-	w, badTraffic := workload.New(workload.Spec{Shape: shape, Seed: 1, Branches: 112, Counters: 8000, Rate: 8, Interval: time.Second})
+	w, badTraffic := workload.New(workload.Spec{Shape: shape, Seed: 1, Branches: 112, Counters: 8000, Rate: 1, Age: 80 * time.Minute, Interval: time.Second})
 	sites, badSites := launch.Spec{Branches: 112, Seed: 1, Links: "32kbps/300ms"}.Sites()
 	f, err := New(Config{Workload: w, Sites: sites, Seed: 1, Cores: 8})
 	if err := errors.Join(badTraffic, badSites, err); err != nil {
@@ -49,16 +50,17 @@ func TestACensusComesByItselfAndOutlivesRestarts(t *testing.T) {
 	f := slowFleet(t, "scattered")
 	_, cold := bytesOfAnswer(t, f, client.Question{By: "requests", K: 10, Cold: true})
 	// Every restart counts the lots again, so the first census wears out on the way.
-	for restart := range 7 {
+	for restart := range 5 {
 		where := []string{"name!=" + f.branches[restart].Name}
 		_, bytes := bytesOfAnswer(t, f, client.Question{By: "requests", K: 10, Where: where})
 		if f.covered() < .8 || bytes > cold/2 {
 			t.Fatalf("after %d restarts, %.2f of the keys are covered, and a new view takes %d bytes, against %d cold", restart, f.covered(), bytes, cold)
 		}
 		for _, b := range f.branches {
-			b.forgetBases()
+			b.setState(fault.State{Killed: true})
+			b.setState(fault.State{})
 		}
-		f.RunUntil(f.Now().Add(40 * time.Second))
+		f.RunUntil(f.Now().Add(90 * time.Second))
 	}
 }
 
