@@ -6,7 +6,7 @@ import (
 )
 
 // With a census, a part of τ can go to a lift in place of thresholds. That part is divided by the
-// holders of a lot, not by all branches. But a branch must then look at all its items, so a lift is used only where it saves much.
+// holders of a lot, not by all branches. But the thresholds fall, and a branch must look at every item above its own, so a lift is used only where it saves much.
 const (
 	// A split is hard if its ceilings take hardSeconds without a lift, which is about 8 KB of the slowest links. From liftSeconds on, a lift is tried.
 	hardSeconds, liftSeconds = 1.5, 0.25
@@ -14,6 +14,8 @@ const (
 	FreshShare = 0.01
 	// A report with a lift may have liftDoubt times the ceilings that were expected. They rise and fall with each page of the census.
 	liftDoubt = 4
+	// A branch goes through about scanRate items a second.
+	scanRate = 1e6
 )
 
 // A lifting is what a split or a guess makes of the census.
@@ -59,16 +61,26 @@ func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 	// A large k is dear on any traffic, and a group's id is not among those of the keys.
 	l.hard = best.seconds > hardSeconds && q.depth <= firstTierK && q.Selection.Depth == 0 && len(q.members) >= leastBranches
 	if l.dear && holders > 0 {
-		toBeat, room := best.seconds/2, min(tau*highAlpha, float64(limit))
+		toBeat, room := (best.seconds+best.scanSeconds(curves))/2, min(tau*highAlpha, float64(limit))
 		for _, part := range []float64{0.75, 0.55, 0.3} {
 			lift := min(uint64(part*room)/holders, item.MaxValue)
-			if s := q.splitBeside(lift*holders, q.lifted(curves, lift), tau, limit); !s.impossible && (s.seconds < toBeat || best.impossible) {
-				best, toBeat, l.lift, l.reserved = s, s.seconds, lift, lift*holders
+			s := q.splitBeside(lift*holders, q.lifted(curves, lift), tau, limit)
+			if seconds := s.seconds + s.scanSeconds(curves); !s.impossible && (seconds < toBeat || best.impossible) {
+				best, toBeat, l.lift, l.reserved = s, seconds, lift, lift*holders
 			}
 		}
 	}
 	best.lifting = l
 	return best
+}
+
+// scanSeconds estimates how long the busiest branch takes to go through its items above the threshold. The curves are without a lift.
+func (s split) scanSeconds(curves []*curve) (most float64) {
+	s.curves = curves
+	for b := range curves {
+		most = max(most, s.count(b)/scanRate)
+	}
+	return most
 }
 
 // lifted returns what some curves become with a lift.
