@@ -162,8 +162,8 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 // What a slow link has in common with the others is on a fast link's list too, so its ids would be wasted.
 func (q *Query) shorten(depth int, l Link, rate float64) (leaders, runners int) {
 	k := float64(q.depth)
-	most := min(float64(depth)*rate/max(l.Up, 1), max(ownSeconds, k*rowSeconds)*rate/report.EntryBytes)
-	leaders = min(depth, max(leastLeaders, int(most)))
+	bytes := min(float64(depth*report.EntryBytes)*rate/max(l.Up, 1), max(ownSeconds, k*rowSeconds)*rate)
+	leaders = min(depth, max(leastLeaders, int(bytes/(report.EntryBytes+report.RunnerBytes))))
 	depth = max(depth, int(min(mostOwn*k, ownRunners*k/float64(len(q.members)))), int(min(2*float64(leaders), deepLeaders*k)))
 	return leaders, min(depth-leaders, report.MaxLeaders)
 }

@@ -197,10 +197,13 @@ func (m *Mutator) value(field protoreflect.FieldDescriptor, old protoreflect.Val
 		return protoreflect.ValueOf(m.text(bytes.Clone(v)))
 	case protoreflect.Message:
 		if all := places(v); len(all) > 0 {
-			// A field that holds a message is favoured, or the deepest fields would hardly ever be reached.
+			// A field that holds a message or was never changed is favoured, or the deepest fields would hardly ever be reached.
 			p := oneOf(m.rng, all...)
 			if other := oneOf(m.rng, all...); other.field.Message() != nil && !other.field.IsMap() {
 				p = other
+			}
+			if i := slices.IndexFunc(all, func(p place) bool { return m.changed[string(p.field.FullName())] == 0 }); i >= 0 {
+				p = all[i]
 			}
 			m.change(p)
 		}
