@@ -235,13 +235,13 @@ func TestOneBranchHoldsOnlyItsShareOfTheMemory(t *testing.T) {
 
 func TestEvenTheOldestJobKeepsWithinTheMemory(t *testing.T) {
 	t.Parallel()
-	w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 4000)
+	w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 6000)
 	w.sent = func([]*Call) {
 		if w.jobBytes > w.memory() {
 			t.Errorf("jobs hold %d bytes of %d", w.jobBytes, w.memory())
 		}
 	}
-	if a, _ := w.await(t, &Question{K: 3000}); len(a.Missing) == 0 || a.Missing[0].Detail != noMemory.Detail {
+	if a, _ := w.await(t, &Question{K: 4500}); len(a.Missing) == 0 || a.Missing[0].Detail != noMemory.Detail {
 		t.Errorf("missing: %+v", a.Missing)
 	}
 }
