@@ -53,7 +53,7 @@ func (q *Query) permits() (uncovered float64, holders uint64) {
 	return uncovered / max(present, 1), holders
 }
 
-// split returns thresholds for a proof of about tau, and a lift if that halves their time. Together they sum to less than limit.
+// split returns thresholds for a proof of about tau, and a lift if that saves a third of their time. Together they sum to less than limit.
 func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 	best := q.splitBeside(0, curves, tau, limit)
 	uncovered, holders := q.permits()
@@ -61,7 +61,7 @@ func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 	// A large k is dear on any traffic, and a group's id is not among those of the keys.
 	l.hard = best.seconds > hardSeconds && q.depth <= firstTierK && q.Selection.Depth == 0 && len(q.members) >= leastBranches
 	if l.dear && holders > 0 {
-		toBeat, room := (best.seconds+best.scanSeconds(curves))/2, min(tau*highAlpha, float64(limit))
+		toBeat, room := (best.seconds+best.scanSeconds(curves))*2/3, min(tau*highAlpha, float64(limit))
 		for _, part := range []float64{0.75, 0.55, 0.3} {
 			lift := min(uint64(part*room)/holders, item.MaxValue)
 			s := q.splitBeside(lift*holders, q.lifted(curves, lift), tau, limit)
