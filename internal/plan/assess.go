@@ -29,7 +29,7 @@ type assessment struct {
 	assured uint64
 	// tau is the k-th largest of those, and deepTau the depth-th. Both are at least 1.
 	tau, deepTau uint64
-	// thresholdSum is the sum of the present branches' thresholds.
+	// thresholdSum is the sum of the present branches' thresholds, with what one item can have of their lifts.
 	thresholdSum uint64
 	// lacking are the present branches that have not given the value of every name.
 	lacking, absent []int

@@ -115,15 +115,15 @@ func (q *Query) isOutdated(l lifting) bool {
 	return uncovered > 2*l.uncovered || l.uncovered > 2*uncovered
 }
 
-// addLift lets a report's read use a lift, if there is one and the member has a permit.
+// addLift lets a report's read use a lift, if there is one and the member's permit covers any of its items.
 func (m *member) addLift(read *Read, lift uint64) {
-	if p := m.permit(); p != nil && lift > 0 {
-		read.AskToLift(p, lift)
+	if lift > 0 && m.uncovered() < 1 {
+		read.AskToLift(m.permit(), lift)
 	}
 }
 
 // startsLift reports whether a member's report with some lift would follow a base, which may be nil, that has none.
 // Nearly all the base's ceilings would then lapse, and it is cheaper to send the rest again.
 func (m *member) startsLift(base *report.Report, lift uint64) bool {
-	return base != nil && lift > 0 && m.permit() != nil && base.Told().Threshold == base.Threshold
+	return base != nil && lift > 0 && m.uncovered() < 1 && base.Told().Threshold == base.Threshold
 }

@@ -269,7 +269,7 @@ func (s *Sum) closedRival(list *List, other uint64) Row {
 		return Row{}
 	}
 	peaks, below := s.Peaks(max(1, other-min(other, s.thresholdSum)))
-	return Row{Upper: s.thresholdSum + highest(peaks, below, list.opened)}
+	return Row{Upper: saturate(s.thresholdSum, highest(peaks, below, list.opened))}
 }
 
 // highest bounds the excess of every fingerprint that is not open.

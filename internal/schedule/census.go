@@ -26,6 +26,8 @@ type census struct {
 	// table is nil if there is none. It belongs to the enrolment under way.
 	table *plan.Census
 	bytes int
+	// keys is the selection that the branches last declared.
+	keys item.Selection
 	// enrolling means that there is one. The last began at enrolled, and the next may at due.
 	enrolling     bool
 	enrolled, due time.Time
@@ -33,6 +35,13 @@ type census struct {
 	awaited time.Time
 	// used is when it was made, or when a round last had a lift.
 	used time.Time
+}
+
+// reaches reports whether a selection's items are likely to be among the keys that are declared. A plan
+// that wrongly counted on that would set its thresholds far too low. Nearly every key has some of the first counter.
+func (c *census) reaches(s item.Selection) bool {
+	counted := c.keys.Counter == 0 || c.keys.Counter == s.Counter
+	return c.table != nil && counted && s.Depth == 0 && s.Since >= c.keys.Since && strings.HasPrefix(s.Prefix, c.keys.Prefix)
 }
 
 // hardness is a view's part of that.
@@ -54,7 +63,10 @@ func (s *Scheduler) hardKeys(now time.Time) (all item.Selection, wanted bool) {
 		if !wanted {
 			all, wanted = item.Selection{Counter: at.Counter, Prefix: at.Prefix, Since: at.Since}, true
 		}
-		all.Counter, all.Since = min(all.Counter, at.Counter), min(all.Since, at.Since)
+		all.Since = min(all.Since, at.Since)
+		if at.Counter != all.Counter {
+			all.Counter = 0
+		}
 		for !strings.HasPrefix(at.Prefix, all.Prefix) {
 			all.Prefix = strings.ToValidUTF8(all.Prefix[:len(all.Prefix)-1], "")
 		}
@@ -104,7 +116,7 @@ func (s *Scheduler) endEnrolment(now time.Time, j *job, pause time.Duration) {
 		}
 	}
 	slices.Sort(fresh)
-	c.enrolling, c.bytes = false, c.table.Bytes()
+	c.enrolling, c.bytes, c.keys = false, c.table.Bytes(), j.selection
 	caughtUp := behind <= len(j.members)/stragglers
 	switch {
 	case c.table.Useless():

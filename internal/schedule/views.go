@@ -299,7 +299,7 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		lacking = lacking || b.Last == nil
 		b.Record, b.Forgotten = s.branches[b.Number].record, s.branches[b.Number].forgotten[kind]
 	}
-	if j.selection.Depth == 0 {
+	if s.census.reaches(j.selection) {
 		s.addStandings(branches)
 	}
 	if lacking || !guide.guess.Covers(j.k) {
