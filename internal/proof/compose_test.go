@@ -145,6 +145,9 @@ func (p *past) report(items map[string]uint64) *proof.Bounds {
 		}
 	}
 	b.Values, b.Ceilings, b.Singles = values(list...), packed(ceilings...), packed(singles...)
+	if b.Bits < 17 && p.IntN(3) == 0 {
+		gather(p.Rand, b)
+	}
 	return b
 }
 
@@ -212,7 +215,7 @@ func (p *past) refute(b *proof.Bounds) error {
 	}
 	// beyond returns how much of the items cannot be had from some threshold and the ceilings.
 	beyond := func(threshold uint64) (sum uint64) {
-		all, singles := proof.Cover{Threshold: threshold, Ceilings: b.Ceilings}, proof.Cover{Threshold: threshold, Ceilings: b.Singles}
+		all, singles := proof.Cover{Threshold: threshold, Ceilings: b.Ceilings, Cells: b.Cells}, proof.Cover{Threshold: threshold, Ceilings: b.Singles}
 		for fp, items := range under {
 			left := all.Excess(fp)
 			for i, value := range slices.SortedFunc(slices.Values(items), func(a, b uint64) int { return cmp.Compare(b, a) }) {

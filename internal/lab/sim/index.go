@@ -79,6 +79,8 @@ type index struct {
 
 // A library is what the counts of all branches share. It is safe for concurrent use.
 type library struct {
+	// ordered has some branches' slots in order of id, by the branch's index.
+	ordered sync.Map
 	*directories
 	workload *workload.Workload
 	secret   item.Secret
