@@ -29,7 +29,7 @@ type assessment struct {
 	assured uint64
 	// tau is the k-th largest of those, and deepTau the depth-th. Both are at least 1.
 	tau, deepTau uint64
-	// thresholdSum is the sum of the present branches' thresholds.
+	// thresholdSum is the sum of the present branches' thresholds, with what one item can have of their lifts.
 	thresholdSum uint64
 	// lacking are the present branches that have not given the value of every name.
 	lacking, absent []int
@@ -49,9 +49,6 @@ func (q *Query) assess(reports []*report.Report) {
 			a.absent = append(a.absent, b)
 			continue
 		}
-		if r != nil {
-			a.thresholdSum += r.Threshold
-		}
 		if r == nil || !q.givesEveryName(r) {
 			a.lacking = append(a.lacking, b)
 		}
@@ -60,6 +57,7 @@ func (q *Query) assess(reports []*report.Report) {
 		a.whole = proof.Add(q.question, q.names, boundsOf(reports))
 	}
 	a.sum = a.whole.Without(a.absent)
+	a.thresholdSum = a.sum.Thresholds()
 	for i, id := range q.names.IDs() {
 		lower, _ := a.sum.Named(i)
 		a.known = append(a.known, knownCandidate(id, lower))

@@ -110,7 +110,7 @@ func (q *Query) askForDifferences(spare []float64) *Round {
 		case noThresholds && m.Last != nil && m.Last.Complete() && reads.renamer.Keeps(m.Last):
 			// All its items had names. If it has a new one, it lists them all, with the new keys.
 			read.Ask.LeaderKeys, read.Ask.AllLeaders = fewKeys, uint32(min(2*m.Last.Held()+leastLeaders, listedItems))
-		case reads.isLagging(b):
+		case reads.needsHistogram(b):
 			leaders = 1 // for the histogram
 		}
 		return withLeaders(read, leaders, depths[b])
@@ -162,8 +162,8 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 // What a slow link has in common with the others is on a fast link's list too, so its ids would be wasted.
 func (q *Query) shorten(depth int, l Link, rate float64) (leaders, runners int) {
 	k := float64(q.depth)
-	most := min(float64(depth)*rate/max(l.Up, 1), max(ownSeconds, k*rowSeconds)*rate/report.EntryBytes)
-	leaders = min(depth, max(leastLeaders, int(most)))
+	bytes := min(float64(depth*report.EntryBytes)*rate/max(l.Up, 1), max(ownSeconds, k*rowSeconds)*rate)
+	leaders = min(depth, max(leastLeaders, int(bytes/(report.EntryBytes+report.RunnerBytes))))
 	depth = max(depth, int(min(mostOwn*k, ownRunners*k/float64(len(q.members)))), int(min(2*float64(leaders), deepLeaders*k)))
 	return leaders, min(depth-leaders, report.MaxLeaders)
 }
@@ -180,8 +180,8 @@ func (q *Query) spareBytes() []float64 {
 }
 
 // replyRoom returns how many bytes of each branch's reply the coordinator's memory can easily spare.
-func (q *Query) replyRoom() float64 {
-	return cmp.Or(q.Replies, math.Inf(1)) / 2 / float64(len(q.members))
+func (r *rounds) replyRoom() float64 {
+	return cmp.Or(r.Replies, math.Inf(1)) / 2 / float64(len(r.members))
 }
 
 // leaderDepths returns how many leaders each branch sends so that the top k can be estimated.

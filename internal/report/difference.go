@@ -194,7 +194,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	w := workspaces.Get().(*workspace)
 	defer w.release()
 	old, carried := w.carry(base, ask.WiderBase, m, counters)
-	made := &draft{workspace: w, columns: old, names: r.names, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size}
+	made := &draft{workspace: w, columns: old, names: r.names, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size, lots: d.Lots}
 	if d.CellShift > 0 {
 		made.cells = proof.Cells{Shift: uint8(d.CellShift), Cap: item.Level(ask.CellCap)}
 	}
@@ -206,7 +206,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	for place, counter := range counters.All() {
 		err = cmp.Or(err, increment(made.also[counter], d.Also[place], d.Signed))
 	}
-	was, count, ok := item.LevelOf(base.Threshold), carried.Len(), true
+	was, count, ok := item.LevelOf(base.Told().Threshold), carried.Len(), true
 	if count > 0 && len(d.Added)+len(d.AddedCells)+len(d.Changed) == 0 && d.Shift == 0 && made.threshold <= was {
 		made.packed, made.ceilingsDigest = carried, base.ceilingsDigest
 	} else {
@@ -228,6 +228,10 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	report.digest = d.Digest
 	if err := made.resolve(report, twins, twinsAlso); err != nil {
 		return nil, err
+	}
+	if made.lots != 0 {
+		report.sent = cmp.Or(report.sent, new(report.Ceilings))
+		report.Lift(ask.Lift, made.lots, r.permit)
 	}
 	return report, nil
 }

@@ -203,6 +203,9 @@ func (t *table) Total() float64             { return float64(t.total) }
 func (t *table) Histogram() *item.Histogram { return &t.histogram }
 
 func (t *table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
+	if t.isDeep(threshold) {
+		return t.walk(threshold)
+	}
 	return func(yield func(item.ID, uint64) bool) {
 		var cells [chunk]cell
 		c := t.counts
