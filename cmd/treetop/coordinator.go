@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -20,7 +19,6 @@ import (
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/link/protocol"
-	"github.com/fernway/treetop/internal/offheap"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/schedule"
 )
@@ -75,7 +73,6 @@ it over HTTP.`,
 			config.Counters, config.Hour, config.Retention = f.counters, f.hour, f.retention
 			config.Build, config.Now, config.Logger, config.Registry = buildVersion(), f.now, f.log, f.registry
 			config.Memory, config.LimitMemory = memoryMiB<<20, func(bytes int) { debug.SetMemoryLimit(int64(bytes)) }
-			offheap.GrowHeapInHugePages(cmp.Or(config.Memory, schedule.DefaultMemory(2400)))
 			hangups := make(chan os.Signal, 1)
 			signal.Notify(hangups, syscall.SIGHUP)
 			defer signal.Stop(hangups)
