@@ -98,7 +98,7 @@ func Add(q *Question, names *Names, given []*Bounds) *Sum {
 			for b := w * len(branches) / len(parts); b < (w+1)*len(branches)/len(parts); b++ {
 				if bounds := branches[b]; bounds != nil {
 					parts[w].add(bounds)
-					s.covers[b] = bounds.Beyond(parts[w].match(bounds.Names))
+					s.covers[b] = bounds.besideLifts(parts[w].match(bounds.Names))
 				}
 			}
 		})
@@ -109,11 +109,19 @@ func Add(q *Question, names *Names, given []*Bounds) *Sum {
 			s.exact[i], s.unknown[i] = s.exact[i]+part.exact[i], s.unknown[i]+part.unknown[i]
 		}
 	}
+	s.addThresholds()
+	return s
+}
+
+func (s *Sum) addThresholds() {
+	s.thresholdSum = lifts(s.branches)
 	for _, cover := range s.covers {
 		s.thresholdSum += cover.Threshold
 	}
-	return s
 }
+
+// Thresholds returns the most that an item can have if it has neither a name nor a ceiling.
+func (s *Sum) Thresholds() uint64 { return s.thresholdSum }
 
 // Names returns the items that are summed one by one.
 func (s *Sum) Names() *Names { return s.names }
@@ -121,9 +129,8 @@ func (s *Sum) Names() *Names { return s.names }
 // Cover returns a branch's cover for the items that are not named. The caller must not change it.
 func (s *Sum) Cover(b int) Cover { return s.covers[b] }
 
-// Peaks returns the fingerprints whose excess is at least cut ≥ 1, or the highest
-// MaxPeaks of them, and a bound on the excess of all others. That is under cut
-// unless some peaks were left out, and then it is the highest of those.
+// Peaks returns the fingerprints whose excess is at least cut ≥ 1, and a bound on the excess of all others.
+// That is under cut unless there are too many peaks, and then it is the highest of those that were left out.
 func (s *Sum) Peaks(cut uint64) (peaks []Peak, below uint64) {
 	if s.below >= cut {
 		s.peaks, s.below = s.search(cut)

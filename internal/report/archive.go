@@ -42,6 +42,7 @@ type archivedReport struct {
 type archivedCover struct {
 	Threshold uint64
 	Ceilings  raw
+	Cells     proof.Cells
 }
 
 // Lists of numbers are raw: as their little-endian bytes, which gob only has to copy.
@@ -78,7 +79,7 @@ func WriteReports(to *gob.Encoder, reports []*Report) error {
 	for i, r := range reports {
 		if err == nil && r != nil {
 			coarse := r.Coarsened(ArchivedCeilings)
-			cover := archivedCover{coarse.Threshold, littleEndian(coarse.Ceilings.Unpack())}
+			cover := archivedCover{coarse.Threshold, littleEndian(coarse.Ceilings.Unpack()), coarse.Cells}
 			err = to.Encode(archivedReport{undated(r.Source), r.Total, i, places[r.Names], r.Bits, littleEndian(r.Values.Unpack()), cover, r.Sampled})
 		}
 	}
@@ -106,7 +107,7 @@ func ReadReports(from *gob.Decoder) (map[int]*Report, error) {
 		}
 		reports[r.Index] = &Report{Total: r.Total, Sampled: r.Sampled, ownsNames: !owned[r.Names], Bounds: proof.Bounds{
 			Source: r.Source, Names: names[r.Names], Values: proof.PackValues(fromRaw[uint64](r.Values)), Bits: r.Bits,
-			Cover: proof.Cover{Threshold: r.Cover.Threshold, Ceilings: proof.PackCeilings(fromRaw[proof.Ceiling](r.Cover.Ceilings))},
+			Cover: proof.Cover{Threshold: r.Cover.Threshold, Ceilings: proof.PackCeilings(fromRaw[proof.Ceiling](r.Cover.Ceilings)), Cells: r.Cover.Cells},
 		}}
 		owned[r.Names] = true
 	}
