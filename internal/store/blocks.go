@@ -19,6 +19,7 @@ const (
 	trailerBytes = 12
 	// syncBytes paces the writing of a large file. Left to the end, its sync
 	// would hold up the log's for as long as the disk needs to write it all.
+	// Each part goes to the disk while the next is being made.
 	syncBytes = 1 << 20
 )
 
@@ -55,7 +56,8 @@ func (w *blockWriter) write(b []byte) {
 	}
 	w.offset += int64(len(b))
 	if w.err == nil && w.offset-w.synced >= syncBytes {
-		w.synced, w.err = w.offset, w.file.SyncData()
+		w.synced = w.offset
+		_, w.err = w.file.SyncTo((w.offset - int64(w.out.Buffered())) &^ (64<<10 - 1)) // whole pages, which will not change
 	}
 }
 

@@ -11,39 +11,45 @@ import (
 type boundKeys struct {
 	// entries has the entry of each batch. The last may still be growing.
 	entries [][]byte
-	// cells is a linear-probing table of entry<<32 | offset, or 0. keys ≤ 0.75 × len(cells).
+	// cells is a linear-probing table. A cell has the first bits of an id, then its entry and its offset there,
+	// or is 0. keys ≤ 0.75 × len(cells).
 	cells []uint64
 	keys  int
 }
 
-func (b *boundKeys) at(cell uint64) (uint32, item.ID) {
-	d := coding.Decoder{Rest: b.entries[cell>>32][uint32(cell):]}
-	return uint32(d.Uvarint() >> updateFlags), d.ID()
-}
+// A group has at most 1 + largeBytes/requestBytes entries, and the largest body makes one of under 256 MiB.
+const (
+	entryBits, offsetBits = 11, 30
+	placeMask             = 1<<(entryBits+offsetBits) - 1
+)
 
 func (b *boundKeys) find(id item.ID) (uint32, bool) {
 	if b.keys == 0 {
 		return 0, false
 	}
-	for i := firstCell(id.Hi, len(b.cells)); b.cells[i] != 0; i = nextCell(i, len(b.cells)) {
-		if slot, other := b.at(b.cells[i]); other == id {
+	for i := firstCell(id.Hi&^placeMask, len(b.cells)); b.cells[i] != 0; i = nextCell(i, len(b.cells)) {
+		if (b.cells[i]^id.Hi)&^placeMask != 0 {
+			continue
+		}
+		place := b.cells[i] & placeMask
+		d := coding.Decoder{Rest: b.entries[place>>offsetBits][place&(1<<offsetBits-1):]}
+		if slot := uint32(d.Uvarint() >> updateFlags); d.ID() == id {
 			return slot, true
 		}
 	}
 	return 0, false
 }
 
-// add notes that the update at an offset of the last entry binds a key.
-func (b *boundKeys) add(offset int) {
+// add notes that the update at an offset of the last entry binds an id.
+func (b *boundKeys) add(id item.ID, offset int) {
 	if 4*(b.keys+1) > 3*len(b.cells) {
 		b.rebuild(max(2*len(b.cells), 64))
 	}
-	b.insert(uint64(len(b.entries)-1)<<32 | uint64(offset))
+	b.insert(id.Hi&^placeMask | uint64(len(b.entries)-1)<<offsetBits | uint64(offset))
 }
 
 func (b *boundKeys) insert(cell uint64) {
-	_, id := b.at(cell)
-	i := firstCell(id.Hi, len(b.cells))
+	i := firstCell(cell&^placeMask, len(b.cells))
 	for b.cells[i] != 0 {
 		i = nextCell(i, len(b.cells))
 	}

@@ -107,8 +107,22 @@ func (f folder) readState() (*state, error) {
 // backlog measures the updates that are in the log and in no checkpoint. Its unit is the amount that makes a
 // checkpoint due, which grows with the store because the cost of a checkpoint does.
 func (s *Store) backlog() int64 {
-	l := s.opts.limits
-	return max(s.committer.logged/min(max(32*int64(s.rows.keys), l.minLogBytes), l.maxLogBytes), int64(s.fresh.bytes()/l.freshBytes))
+	return max(s.committer.logged/s.dueBytes(), int64(s.fresh.bytes()/s.opts.limits.freshBytes))
+}
+
+func (s *Store) dueBytes() int64 {
+	return min(max(32*int64(s.rows.keys), s.opts.limits.minLogBytes), s.opts.limits.maxLogBytes)
+}
+
+// checkpointLag measures how far batches have run ahead of the checkpoints. From 1 on they are
+// slowed, and from 2 on held. The caller holds s.mu.
+func (s *Store) checkpointLag() float64 {
+	h, limits := &s.undo, &s.opts.limits
+	lag := max(float64(s.committer.logged)/float64(s.dueBytes())-1, float64(s.fresh.bytes())/float64(limits.freshBytes))
+	if i := slices.IndexFunc(h.pins, func(p *Snapshot) bool { return p.internal }); i >= 0 && s.committer.checkpointed != nil {
+		lag = max(lag, float64(h.nextPosition()-h.pins[i].position)/float64(limits.checkpointUndo))
+	}
+	return lag
 }
 
 func (s *Store) checkpointDue() bool {
@@ -118,8 +132,7 @@ func (s *Store) checkpointDue() bool {
 // paceCheckpoints begins a checkpoint if one is due, and keeps batches from
 // running so far ahead that memory, the log or the next checkpoint would grow
 // without bound. They are held while the checkpoint is at work, and refused while it is failing.
-// Once keys move to the tail, checkpoints have whole key files to rewrite. Batches are then only slowed at first.
-func (s *Store) paceCheckpoints() (held, slowed bool, refusal error) {
+func (s *Store) paceCheckpoints() (held bool, refusal error) {
 	c := &s.committer
 	if s.resave.Swap(false) {
 		c.changes++
@@ -129,21 +142,18 @@ func (s *Store) paceCheckpoints() (held, slowed bool, refusal error) {
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	h := &s.undo
-	i := slices.IndexFunc(h.pins, func(p *Snapshot) bool { return p.internal })
-	ahead := func(times int) bool {
-		outrun := c.checkpointed != nil && i >= 0 && h.nextPosition()-h.pins[i].position > uint64(times*s.opts.limits.checkpointUndo)
-		return outrun || s.addingCounters() || s.backlog() > int64(times) || s.fresh.bytes() >= times*s.opts.limits.freshBytes || len(s.unsaved) >= mostUnsaved
-	}
 	s.forgetting.inTheWay.Store(s.backlog() > 0)
-	if !ahead(1) {
-		return false, false, nil
+	lag := s.checkpointLag()
+	if s.addingCounters() || len(s.unsaved) >= mostUnsaved {
+		lag = 2
+	}
+	if lag < 1 {
+		return false, nil
 	}
 	if s.checkpointErr != nil {
 		refusal = fmt.Errorf("%w: %w", ErrDisk, s.checkpointErr)
 	}
-	slowed = refusal == nil && s.editions.now.Load().Moved.Number > 0 && !ahead(2)
-	return refusal == nil && !slowed, slowed, refusal
+	return refusal == nil && lag >= 2, refusal
 }
 
 // A checkpoint saves the store as it was at the start of a segment of the log.
@@ -354,7 +364,7 @@ func (cp *checkpoint) write() error {
 		cp.mu.Unlock()
 	}
 	cp.state.Allowance = cp.allowance.Load()
-	_, _, err := cp.pin.saveCopy(fileName(valuesKind, cp.state.Number), len(cp.state.Counters), cp.state.Manifest.newestBaseline().Seq, cp.writeFreeSlots)
+	err := cp.pin.saveValues(fileName(valuesKind, cp.state.Number), cp.writeFreeSlots)
 	if err != nil {
 		return err
 	}
@@ -413,24 +423,23 @@ func (cp *checkpoint) mergedKeys() keySource {
 		if k.unmergeable { // all its keys are forgotten
 			continue
 		}
-		next := k.source()
-		sources = append(sources, func() (key []byte, slot uint32, err error) {
-			for live := false; !live; {
-				key, slot, err = next()
-				if isDamage(err) {
-					k.unmergeable, cp.planFailed = true, true
-				}
-				if key == nil || err != nil {
-					return nil, 0, err
-				}
-				cp.mu.RLock()
-				live = cp.rows.isAt(slot, k.Home)
-				cp.mu.RUnlock()
-				if !live {
-					cp.pace.background()
+		next := k.source(func(slots []uint32) error {
+			cp.pace.background()
+			cp.mu.RLock()
+			defer cp.mu.RUnlock()
+			for i, slot := range slots {
+				if !cp.rows.isAt(slot, k.Home) {
+					slots[i] = unwanted
 				}
 			}
-			return key, slot, nil
+			return nil
+		})
+		sources = append(sources, func() ([]byte, uint32, error) {
+			key, slot, err := next()
+			if isDamage(err) {
+				k.unmergeable, cp.planFailed = true, true
+			}
+			return key, slot, err
 		})
 	}
 	return mergeKeys(sources)
@@ -441,7 +450,7 @@ func (cp *checkpoint) adopt(added []*keyFile) {
 	cp.filesMu.Lock()
 	defer cp.filesMu.Unlock()
 	saved := cp.state
-	cp.saved = &saved
+	cp.saved, cp.savedAt = &saved, new(cp.pin.generation)
 	for _, k := range cp.merging {
 		cp.keyFiles = without(cp.keyFiles, k)
 		k.close()

@@ -34,8 +34,8 @@ import (
 // are bounded too.
 const requestBytes = 1024
 
-// updateRoom is more than an update takes in the log, its key aside.
-const updateRoom = 128
+// arenaBytes holds the entries of nearly any group that has no large batch.
+const arenaBytes = 2 * largeBytes
 
 type request struct {
 	plan    func(*group) (Receipt, error)
@@ -77,6 +77,11 @@ type committer struct {
 	sinceUpkeep int
 	warned      bool
 	prefetched  uint64
+	// Batches wait until paidAt, and waited is set if some have since the last group (throttle.go).
+	paidAt time.Time
+	waited bool
+	// arena is outside the heap, and holds each group's entries in turn.
+	arena []byte
 }
 
 // Apply adds a batch to the counters. It returns once the batch is synced and
@@ -167,6 +172,8 @@ func wake(c chan<- struct{}) {
 
 func (s *Store) commitLoop() {
 	c := &s.committer
+	c.arena = allocate[byte](arenaBytes)
+	defer free(&c.arena)
 	var patience <-chan time.Time
 	for {
 		// An empty event finds out when a failing disk is well again, in case
@@ -193,14 +200,10 @@ func (s *Store) commitLoop() {
 		default:
 		}
 		s.logTime()
-		held, slowed, refusal := s.paceCheckpoints()
+		held, refusal := s.paceCheckpoints()
 		patience = nil
-		if s.crowded() {
-			slowed = true
-			s.mover.slowedAt.Store(s.pace.now())
-		}
-		if waited, any := s.queue.longestWait(); any && slowed && !held && waited < s.opts.limits.patience {
-			held, patience = true, time.After(s.opts.limits.patience-waited)
+		if delay := s.delay(); delay > 0 && !held {
+			held, patience, c.waited = true, time.After(delay), true
 		}
 		if requests := s.queue.next(held); len(requests) > 0 {
 			s.commit(requests, refusal)
@@ -282,6 +285,7 @@ func (s *Store) write(g *group) error {
 		}
 	}
 	mustSpill := s.shedUndo()
+	s.charge(g.updates)
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted, s.unsure = c.log.end, nil, false, false
 	s.unlogged = nil
@@ -346,6 +350,7 @@ type group struct {
 	duplicates bool
 	// largeEntry is the one of them that is scratch, if any.
 	largeEntry []byte
+	arenaUsed  int
 
 	// Once they are logged, the process is told of the numbered batches, and of what an acceptance wrote off.
 	offers   []repair.Offer
@@ -483,12 +488,15 @@ func (g *group) find(id item.ID) (uint32, bool) {
 func (g *group) encode(h batchHeader, b *Batch) []byte {
 	var entry []byte
 	header := h.append(nil)
-	if isLarge[byte](len(b.packed)) {
-		// Room for every key to be new costs nothing until it is written, and growing would leave copies.
-		g.largeEntry = scratch[byte](len(header) + len(b.packed) + b.Len()*(binary.MaxVarintLen32+item.IDBytes) + item.MaxKeyBytes + updateRoom)
+	// Room for every key to be new costs nothing until it is written, and growing would leave copies.
+	most := len(header) + len(b.packed) + b.Len()*(binary.MaxVarintLen32+item.IDBytes) + item.MaxKeyBytes
+	switch room := g.committer.arena[g.arenaUsed:]; {
+	case most <= len(room):
+		entry = room[:0:most]
+		g.arenaUsed += most
+	case isLarge[byte](len(b.packed)):
+		g.largeEntry = scratch[byte](most)
 		entry = g.largeEntry[:0]
-	} else {
-		entry = make([]byte, 0, len(header)+b.Len()*(4+3*b.counters))
 	}
 	entry = append(entry, header...)
 	last := len(g.bound.entries)
@@ -506,9 +514,9 @@ func (g *group) encode(h batchHeader, b *Batch) []byte {
 				continue
 			}
 			slot, offset := g.rows.nextFree(g.nextSlot), len(entry)
-			entry = appendUpdate(roomFor(entry, len(key)+updateRoom), slot, id, key, u.increments[:b.counters])
+			entry = appendUpdate(entry, slot, id, key, u.increments[:b.counters])
 			g.bound.entries[last], g.nextSlot = entry, slot+1
-			g.bound.add(offset)
+			g.bound.add(id, offset)
 		}
 	}
 	return entry

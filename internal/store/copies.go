@@ -19,7 +19,6 @@ type copyReader struct {
 	chunks  int
 	pin     *Snapshot   // if it is a baseline that has no file yet
 	files   []*copyFile // otherwise its own, and those that it builds on
-	packed  packedColumn
 	scratch *column
 }
 
@@ -27,6 +26,10 @@ type copyReader struct {
 type copyFile struct {
 	blockBuffer
 	chunks, counters int
+	base             uint64 // the seq of the baseline on which it builds, or 0
+	// packed is the block parsed-1, if parsed is not 0.
+	packed packedColumn
+	parsed int
 }
 
 // block returns the number of a column's block, if the file has it.
@@ -36,6 +39,19 @@ func (f *copyFile) block(chunk, counter int) (block int, found bool) {
 		block = chunk*f.counters + counter
 	}
 	return block, chunk < f.chunks && counter < f.counters
+}
+
+// parse puts a block in f.packed.
+func (f *copyFile) parse(block int) error {
+	if f.parsed == block+1 {
+		return nil
+	}
+	f.parsed = 0
+	if err := f.packed.read(&f.blockBuffer, block); err != nil {
+		return err
+	}
+	f.parsed = block + 1
+	return nil
 }
 
 // readAhead prepares for a pass over most chunks of a counter. In older formats those are not adjacent.
@@ -58,7 +74,7 @@ func (f folder) openCopy(name string, b baseline, l *manifest) (_ *copyReader, e
 		if err != nil {
 			return nil, err
 		}
-		r.files = append(r.files, &copyFile{newBlockBuffer(file), blocksFor(int(b.Slots), chunkSlots), b.Counters})
+		r.files = append(r.files, &copyFile{blockBuffer: newBlockBuffer(file), chunks: blocksFor(int(b.Slots), chunkSlots), counters: b.Counters})
 		base, last := b.Base, file.blocks()-1
 		if file.format >= basedFormat {
 			text, err := file.read(last, new([]byte))
@@ -70,6 +86,7 @@ func (f folder) openCopy(name string, b baseline, l *manifest) (_ *copyReader, e
 		if base == 0 {
 			return r, nil
 		}
+		r.files[len(r.files)-1].base = base
 		var found bool
 		b, found = l.baselineAt(base)
 		if !found {
@@ -123,6 +140,7 @@ func (r *copyReader) column(chunk, counter int, values *column) error {
 		if !found {
 			continue
 		}
+		f.parsed = 0
 		if err := values.add(&f.blockBuffer, block); err != nil {
 			return err
 		}
@@ -130,12 +148,43 @@ func (r *copyReader) column(chunk, counter int, values *column) error {
 	return nil
 }
 
+// risenSince returns those of a chunk's slots whose counter may be higher in the copy than at an earlier baseline.
+func (r *copyReader) risenSince(seq uint64, chunk, counter int) (risen slotSet, _ error) {
+	if len(r.files) == 0 || r.files[0].base > seq || r.files[0].format < basedFormat {
+		return allSlots, nil
+	}
+	f := r.files[0]
+	block, found := f.block(chunk, counter)
+	if !found {
+		return risen, nil
+	}
+	if err := f.parse(block); err != nil {
+		return risen, err
+	}
+	for i, run := range &f.packed.runs {
+		if run.width > 0 {
+			risen[i*packSlots/64] |= uint64(run.mask) << (i * packSlots % 64)
+		}
+	}
+	return risen, nil
+}
+
+// dropShared leaves out of two copies the files that both have, which changes nothing in their difference.
+func dropShared(a, b *copyReader) {
+	for len(a.files) > 0 && len(b.files) > 0 && a.files[len(a.files)-1].name == b.files[len(b.files)-1].name {
+		for _, r := range []*copyReader{a, b} {
+			r.files[len(r.files)-1].close()
+			r.files = r.files[:len(r.files)-1]
+		}
+	}
+}
+
 // pick fills values with a counter of some slots, which are all in one chunk.
 func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
 	chunk, values := int(slots[0]/chunkSlots), values[:len(slots)]
 	clear(values)
 	switch {
-	case chunk >= r.chunks:
+	case chunk >= r.chunks || r.pin == nil && len(r.files) == 0:
 		return nil
 	case r.pin != nil:
 		return r.pin.read(func() { r.pin.load(slots, counter, values) })
@@ -155,11 +204,11 @@ func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
 		if !found {
 			continue
 		}
-		if err := r.packed.read(&f.blockBuffer, block); err != nil {
+		if err := f.parse(block); err != nil {
 			return err
 		}
 		for i, slot := range slots {
-			values[i] += r.packed.at(slot % chunkSlots)
+			values[i] += f.packed.at(slot % chunkSlots)
 		}
 	}
 	return nil
@@ -168,7 +217,7 @@ func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
 // saveBaseline writes the file of the baseline at which p is pinned.
 func (p *Snapshot) saveBaseline() error {
 	b, _ := p.manifest.baselineAt(p.Seq())
-	size, base, err := p.saveCopy(fileName(baselineKind, b.Seq), b.Counters, b.Base, func(*blockWriter) {})
+	size, base, err := p.saveCopy(fileName(baselineKind, b.Seq), b.Counters, b.Base, nil, func(*blockWriter) {})
 	switch allowance := &p.store.allowance; {
 	case err != nil:
 	case base != 0:
@@ -181,14 +230,48 @@ func (p *Snapshot) saveBaseline() error {
 	return err
 }
 
+// saveValues writes a checkpoint's values file. A bulk load changes few chunks from one to the next,
+// so it takes the blocks of the others from the last. Only a checkpoint may call it.
+func (p *Snapshot) saveValues(name string, more func(*blockWriter)) error {
+	s, counters := p.store, len(p.store.opts.Counters)
+	var last *copyFile
+	if s.savedAt != nil {
+		r, err := s.folder.openCopy(fileName(valuesKind, s.saved.Number), baseline{Slots: s.saved.Slots, Counters: counters}, s.saved.Manifest)
+		if err == nil { // else all is written anew
+			defer r.close()
+			r.readAhead()
+			last = r.files[0]
+		}
+	}
+	_, _, err := p.saveCopy(name, counters, p.manifest.newestBaseline().Seq, last, more)
+	return err
+}
+
+// unchanged returns a block of the last values file if that is still right, and if it and its base can be read.
+func (p *Snapshot) unchanged(last *copyFile, base *copyReader, chunk, counter int) (_ []byte, ok bool) {
+	block, found := last.block(chunk, counter)
+	if !found || p.read(func() { ok = p.store.rows.changedIn[chunk] <= *p.store.savedAt }) != nil || !ok {
+		return nil, false
+	}
+	for _, f := range base.files {
+		if block, found := f.block(chunk, counter); found {
+			if _, err := f.get(block); err != nil {
+				return nil, false
+			}
+		}
+	}
+	b, err := last.get(block)
+	return b, err == nil
+}
+
 // An unreadableBase is a failure to read the baseline on which a file was to build.
 type unreadableBase struct{ error }
 
 // saveCopy writes a file with so many of the snapshot's counters, then any blocks from more, and then the seq of its base.
 // It returns the file's size and base. If it cannot read the base it writes the counters whole, so that damage does not spread.
-func (p *Snapshot) saveCopy(name string, counters int, base uint64, more func(*blockWriter)) (size int64, _ uint64, err error) {
+func (p *Snapshot) saveCopy(name string, counters int, base uint64, last *copyFile, more func(*blockWriter)) (size int64, _ uint64, err error) {
 	err = p.store.folder.writeBlocks(name, func(w *blockWriter) error {
-		if err := p.writeColumns(w, counters, base); err != nil {
+		if err := p.writeColumns(w, counters, base, last); err != nil {
 			return err
 		}
 		more(w)
@@ -198,13 +281,13 @@ func (p *Snapshot) saveCopy(name string, counters int, base uint64, more func(*b
 	})
 	if unreadable, ok := errors.AsType[unreadableBase](err); ok {
 		p.store.noteDamage(unreadable.error)
-		return p.saveCopy(name, counters, 0, more)
+		return p.saveCopy(name, counters, 0, nil, more)
 	}
 	return size, base, err
 }
 
 // writeColumns writes every chunk of so many counters, less their values at a baseline.
-func (p *Snapshot) writeColumns(w *blockWriter, counters int, base uint64) error {
+func (p *Snapshot) writeColumns(w *blockWriter, counters int, base uint64, last *copyFile) error {
 	r, err := p.openBaseline(base)
 	if err != nil {
 		return unreadableBase{err}
@@ -216,6 +299,12 @@ func (p *Snapshot) writeColumns(w *blockWriter, counters int, base uint64) error
 	for counter := range counters {
 		for chunk := range blocksFor(int(p.slots), chunkSlots) {
 			p.store.pace.background()
+			if last != nil && last.base == base {
+				if same, ok := p.unchanged(last, r, chunk, counter); ok {
+					block = w.add(append(block, same...))
+					continue
+				}
+			}
 			if err := cmp.Or(p.column(chunk, counter, values), w.err); err != nil {
 				return err
 			}

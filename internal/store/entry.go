@@ -160,7 +160,7 @@ func (s *Store) apply(entry []byte) error {
 }
 
 func (s *Store) applyUpdates(d *coding.Decoder, trimmed bool) error {
-	stamp := s.undo.beginChanges() << valueBits
+	generation := s.undo.beginChanges()
 	s.recapper.meter.Fit(s.rows.keys)
 	var run [prefetchUpdates]loggedUpdate
 	for held := d.Rest; len(d.Rest) > 0; consume(&held, len(d.Rest)) {
@@ -174,7 +174,7 @@ func (s *Store) applyUpdates(d *coding.Decoder, trimmed bool) error {
 		// The syncs since the entry was planned have left few of its rows in the cache.
 		s.committer.prefetched += s.rows.prefetchRows(run[:n])
 		for i := range n {
-			if err := s.applyUpdate(&run[i], stamp); err != nil {
+			if err := s.applyUpdate(&run[i], generation); err != nil {
 				return err
 			}
 		}
@@ -185,7 +185,7 @@ func (s *Store) applyUpdates(d *coding.Decoder, trimmed bool) error {
 	return nil
 }
 
-func (s *Store) applyUpdate(u *loggedUpdate, stamp uint64) error {
+func (s *Store) applyUpdate(u *loggedUpdate, generation uint64) error {
 	r, slot := s.rows, u.slot
 	if u.binds {
 		if slot != r.nextFree(0) || int(slot) >= cap(r.home) {
@@ -197,6 +197,7 @@ func (s *Store) applyUpdate(u *loggedUpdate, stamp uint64) error {
 	}
 	row := r.row(slot)
 	s.undo.save(slot, row[2:])
+	r.changedIn[slot/chunkSlots] = generation
 	for c, increment := range u.increments[:r.counters] {
 		if increment == 0 {
 			continue
@@ -213,7 +214,7 @@ func (s *Store) applyUpdate(u *loggedUpdate, stamp uint64) error {
 		if increment > item.MaxValue-old {
 			return ErrOverflow
 		}
-		*word = stamp | (old + increment)
+		*word = generation<<valueBits | (old + increment)
 		r.largest = max(r.largest, old+increment)
 		s.changes[c].add(change{slot, old, old + increment}, s.opts.limits.changes)
 		s.recapper.meter.Add(row[0], c, increment)
@@ -238,7 +239,10 @@ func (s *Store) bind(slot uint32, id item.ID, key []byte) {
 }
 
 func (s *Store) applyEvent(e *event) error {
-	for _, slot := range e.Forget {
+	for i, slot := range e.Forget {
+		if i%prefetchUpdates == 0 {
+			s.committer.prefetched += s.rows.prefetchUnbinding(e.Forget[i:min(i+prefetchUpdates, len(e.Forget))])
+		}
 		if slot >= s.rows.slots() || s.rows.home[slot] == 0 {
 			return fmt.Errorf("slot %d has no key to forget", slot)
 		}

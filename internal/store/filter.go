@@ -41,16 +41,12 @@ type filter struct {
 // has reports whether a slot passes the filter, which may be nil.
 func (f *filter) has(slot uint32) bool { return f == nil || f.covers[f.codes[slot]] == 1 }
 
-// members appends those of the slots from first to end that pass the filter, which may be nil.
-func (f *filter) members(slots []uint32, first, end uint32) []uint32 {
-	for ; first < end; first += 64 {
-		word := uint64(1)<<(end-first) - 1
-		if f != nil {
-			word = choose(f.codes[first:end], &f.covers)
-		}
-		slots = appendBits(slots, first, word)
+// keep takes a bit for each of the 64 slots from first, and leaves those that pass the filter, which may be nil.
+func (f *filter) keep(first uint32, word uint64) uint64 {
+	if f == nil || word == 0 {
+		return word
 	}
-	return slots
+	return word & choose(f.codes[first:], &f.covers)
 }
 
 // appendBits appends those of the 64 slots from first whose bits are set in a word.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"container/heap"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -384,23 +385,28 @@ func (k *keyFile) slotsOfRanks(rank, end int, f func([]uint32) error) (err error
 	return err
 }
 
-// source returns all the file's keys, whatever their slots' homes.
-func (k *keyFile) source() keySource {
-	c := keyCursor{file: k}
+// unwanted is no slot.
+const unwanted = math.MaxUint32
+
+// source returns some of the file's keys. It shows choose each block of slots, to replace each by the
+// number that its key is to come with, or by unwanted. A loop that short waits for many cache lines at once.
+func (k *keyFile) source(choose func(slots []uint32) error) keySource {
+	c, rank := keyCursor{file: k}, -1
 	var slots []uint32
 	var buf []byte
 	return func() (key []byte, slot uint32, err error) {
-		rank := c.next
-		if rank == k.Keys {
-			return nil, 0, nil
-		}
-		if rank%slotsPerBlock == 0 {
-			slots, err = k.slotsAround(rank, slots, &buf)
-			if err != nil {
-				return nil, 0, err
+		for rank++; rank < k.Keys; rank++ {
+			if rank%slotsPerBlock == 0 {
+				slots, err = k.slotsAround(rank, slots, &buf)
+				if err := cmp.Or(err, choose(slots)); err != nil {
+					return nil, 0, err
+				}
+			}
+			if slot := slots[rank%slotsPerBlock]; slot != unwanted {
+				key, err = c.at(rank)
+				return key, slot, err
 			}
 		}
-		key, err = c.at(rank)
-		return key, slots[rank%slotsPerBlock], err
+		return nil, 0, nil
 	}
 }

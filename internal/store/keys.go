@@ -61,6 +61,12 @@ func (f *freshKeys) sorted(order []uint16, atOnce int, pace func()) keySource {
 			if len(part) == 0 {
 				return nil, 0, nil
 			}
+			if len(part)%16 == 0 { // these keys are scattered, and are fetched side by side
+				for _, i := range part[:16] {
+					key := f.key(first + int(i))
+					words[0] += uint64(key[0] + key[len(key)-1])
+				}
+			}
 			i := first + int(part[0])
 			part = part[1:]
 			return f.key(i), f.slots[i], nil

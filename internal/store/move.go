@@ -148,6 +148,9 @@ func (m *move) choose(p *Snapshot, want int) error {
 	each := func(chunk int, f func(counter int)) error {
 		clear(sums[:])
 		for counter := range m.opts.Counters {
+			if p.lacks(chunk, counter) {
+				continue
+			}
 			if err := cmp.Or(p.column(chunk, counter, values), spent.column(chunk, counter, less)); err != nil {
 				return err
 			}
@@ -162,7 +165,9 @@ func (m *move) choose(p *Snapshot, want int) error {
 	for chunk := range chunks {
 		err := each(chunk, func(counter int) {
 			for i, v := range values {
-				levels[counter][item.LevelOf(v-less[i])]++
+				if v > less[i] {
+					levels[counter][bucketLevels[bucketOf(v-less[i])]]++
+				}
 			}
 		})
 		if err != nil {
@@ -178,11 +183,12 @@ func (m *move) choose(p *Snapshot, want int) error {
 	defer freeScratch(&worthOf)
 	var counts [256]int
 	for chunk := range chunks {
-		worth, busy := worthOf[chunk*chunkSlots:][:chunkSlots], [chunkSlots]bool{}
+		worth, busy := worthOf[chunk*chunkSlots:][:chunkSlots], [chunkSlots]uint8{}
 		err := each(chunk, func(counter int) {
 			_ = lately.column(chunk, counter, before) // only a guide
 			for i, v := range values {
-				worth[i], busy[i] = max(worth[i], worths[counter][item.LevelOf(v-less[i])]), busy[i] || v > before[i]
+				worth[i] = max(worth[i], worths[counter][bucketLevels[bucketOf(v-less[i])]])
+				busy[i] |= uint8((before[i] - v) >> 63)
 			}
 		})
 		if err != nil {
@@ -191,7 +197,7 @@ func (m *move) choose(p *Snapshot, want int) error {
 		for i := range worth {
 			if sums[i] > maxInherited { // its slot could never be freed
 				worth[i] = 0
-			} else if worth[i] > 0 && busy[i] {
+			} else if worth[i] > 0 && busy[i] == 1 {
 				worth[i] += busyWorth
 			}
 		}
@@ -298,6 +304,9 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 			}
 		}
 		for counter := 0; counter < moved.Counters && len(places) > 0; counter++ {
+			if p.lacks(chunk, counter) {
+				continue
+			}
 			if err := spent.column(chunk, counter, last); err != nil {
 				return moved, err
 			}
@@ -363,21 +372,21 @@ func (m *move) mendAfter(err error) error {
 func (m *move) chosenKeys() func() ([]byte, int, error) {
 	var sources []keySource
 	for _, k := range m.files {
-		next, read := k.source(), 0
-		sources = append(sources, func() (key []byte, slot uint32, err error) {
-			for {
-				key, slot, err = next()
-				read++
-				if err == nil && read%keysPerBlock == 0 {
-					err = m.editions.config.Moving()
-				}
-				if isDamage(err) {
-					m.markUnmovable(k.Number)
-				}
-				if number, chosen := m.numberOf(slot); key == nil || err != nil || chosen && m.homes[number] == k.Home {
-					return key, uint32(number), err
+		next := k.source(func(slots []uint32) error {
+			for i, slot := range slots {
+				slots[i] = unwanted
+				if number, chosen := m.numberOf(slot); chosen && m.homes[number] == k.Home {
+					slots[i] = uint32(number)
 				}
 			}
+			return m.editions.config.Moving()
+		})
+		sources = append(sources, func() ([]byte, uint32, error) {
+			key, number, err := next()
+			if isDamage(err) {
+				m.markUnmovable(k.Number)
+			}
+			return key, number, err
 		})
 	}
 	next := mergeKeys(sources)

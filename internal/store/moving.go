@@ -70,11 +70,6 @@ func (s *Store) excess() int {
 	return s.rows.keys - max(s.opts.MemoryKeys, int(base))
 }
 
-// crowded reports whether batches should be slowed, so that a move can catch up. The caller may read the rows.
-func (s *Store) crowded() bool {
-	return s.excess() > s.opts.limits.spareKeys/16 && s.mover.failed() == nil
-}
-
 // hurried reports whether batches have lately waited for a move. Moves then give way to nothing, and merges are fewer and larger.
 func (s *Store) hurried() bool {
 	at := s.mover.slowedAt.Load()

@@ -5,6 +5,7 @@ package store
 //	go test ./internal/store -run '^$' -bench LongTail -benchtime 1x -timeout 1h -keys 100000000
 //
 // For a memory limit that includes the page cache, give as -binary a script that puts a branch into a cgroup and then runs the program.
+// Without cgroups, -memory-mb starves the branch of the cache much as that would, but enforces nothing.
 
 import (
 	"bytes"
@@ -17,12 +18,16 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
@@ -31,6 +36,30 @@ import (
 )
 
 var benchFleet = flag.String("fleet", "", "a folder in which BenchmarkLongTail leaves its fleet")
+
+var benchMemory = flag.Float64("memory-mb", 0, "BenchmarkLongTail drops the branch's files from the page cache while those and its memory are over so many MB")
+
+// squeeze drops a folder's files from the page cache, the one with the most there first, until they have at most so many MB.
+func squeeze(dir string, mostMB float64) {
+	cached, sum := map[*os.File]float64{}, 0.0
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "*"))) {
+		file, err := os.Open(path)
+		if err != nil {
+			continue // the branch has removed it
+		}
+		defer file.Close()
+		var stat unix.Cachestat_t
+		must(0, unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &stat, 0))
+		cached[file] = float64(stat.Cache) * float64(os.Getpagesize()) / 1e6
+		sum += cached[file]
+	}
+	for _, file := range slices.SortedFunc(maps.Keys(cached), func(a, b *os.File) int { return cmp.Compare(cached[b], cached[a]) }) {
+		if sum > mostMB {
+			must(0, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+			sum -= cached[file]
+		}
+	}
+}
 
 // tailKey returns a key of 100 bytes, of which 64 are random, and the size of its object. It is in one of 5,000 directories.
 func tailKey(key []byte, rank int) (_ []byte, size uint64) {
@@ -70,6 +99,9 @@ func (l *longTail) send(n int, update func(i int) (rank int, requests uint64)) e
 	for {
 		var status int
 		took := timed(func() { status = postWhole(l.URL+"/v1/updates", body) })
+		if took > time.Second || status != http.StatusOK {
+			report("  at "+time.Now().Format(time.TimeOnly), "status %d after %.0f ms", status, millis(took))
+		}
 		l.mu.Lock()
 		l.waits = append(l.waits, took)
 		if status == http.StatusTooManyRequests {
@@ -92,7 +124,8 @@ func (l *longTail) phase(what, dir string, do func()) {
 	defer l.mu.Unlock()
 	slices.Sort(l.waits)
 	if len(l.waits) > 0 {
-		report("  acknowledgements", "p99 %.0f ms, worst %.0f; %d refused", p99(l.waits), millis(slices.Max(l.waits)), l.refused)
+		prompt, _ := slices.BinarySearch(l.waits, time.Second)
+		report("  acknowledgements", "p99 %.0f ms, worst %.0f; of %d, %d took over 1 s and %d were refused", p99(l.waits), millis(slices.Max(l.waits)), len(l.waits), len(l.waits)-prompt, l.refused)
 	}
 	report("  disk", "%.0f MB at most, then %.0f", disk, folderMB(dir, ""))
 	l.waits, l.refused = nil, 0
@@ -186,6 +219,10 @@ func longTailAfter(b *testing.B, load func(*longTail, traffic)) {
 	t, hq, began := traffic{*benchKeys}, must(fleet.Client()), time.Now()
 	l := &longTail{gauged: gauged{fleet.Branches[0]}, requests: make([]atomic.Uint32, t.keys)}
 	dir := l.Dir
+	if *benchMemory > 0 {
+		pid := l.PID()
+		defer repeating(100*time.Millisecond, func() { squeeze(dir, *benchMemory-cmp.Or(residentMB(pid), *benchMemory)) })()
+	}
 	load(l, t)
 	flow := func() (stop func()) {
 		return repeating(100*time.Millisecond, func() { must(0, l.send(updatesPerSecond/10, func(int) (int, uint64) { return t.draw(), 1 })) })
@@ -260,7 +297,7 @@ func BenchmarkDaysOfNewKeys(b *testing.B) {
 					rank, sent = sent, sent+1
 				}
 				key, size := tailKey(nil, rank)
-				must(0, batch.Add(key, []uint64{1, size, 1, size}))
+				must(0, batch.Add(key, []uint64{1, size, 1, size, 0, 0}))
 			}
 			must(s.Apply(b.Context(), batch))
 			settle(s)

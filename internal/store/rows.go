@@ -2,7 +2,10 @@ package store
 
 import (
 	"bytes"
+	"math"
 	"math/bits"
+	"runtime"
+	"slices"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/store/sparse"
@@ -39,6 +42,8 @@ type rows struct {
 	firstFree uint32
 	// largest ≥ every counter of every row.
 	largest uint64
+	// changedIn has for each chunk the generation in which a counter last changed.
+	changedIn []uint64
 
 	// index is a linear-probing table. A cell holds slot+1 and a few bits of
 	// the id, or 0. An id's first cell rises with the id, so a range of ids is
@@ -49,6 +54,7 @@ type rows struct {
 func newRows(counters, dense int) *rows {
 	r := &rows{counters: counters, dense: dense, words: allocate[uint64](maxSlots * (2 + dense)), home: allocate[uint8](maxSlots)[:0]}
 	useHugePages(r.words)
+	r.changedIn = allocate[uint64](blocksFor(maxSlots, chunkSlots))
 	for range counters - dense {
 		r.sparse = append(r.sparse, sparse.New(maxSlots))
 	}
@@ -59,6 +65,7 @@ func (r *rows) free() {
 	if r != nil {
 		free(&r.words)
 		free(&r.home)
+		free(&r.changedIn)
 		free(&r.index)
 		for _, c := range r.sparse {
 			c.Free()
@@ -101,14 +108,27 @@ func (r *rows) value(slot uint32, counter int) uint64 {
 	return r.stamped(slot, counter) & item.MaxValue
 }
 
-// appendPresent appends those of the slots from a multiple of 64 to end that have a sparse counter.
-func (r *rows) appendPresent(slots []uint32, counter int, first, end uint32) []uint32 {
-	for c := r.sparse[counter-r.dense]; first < end; first += 64 {
-		if word := c.Present(first) & (1<<(end-first) - 1); word != 0 {
+// A slotSet has a bit for each slot of a chunk.
+type slotSet [chunkSlots / 64]uint64
+
+var allSlots = slotSet(slices.Repeat([]uint64{math.MaxUint64}, len(slotSet{})))
+
+// append appends the members that are before end. The chunk starts at first.
+func (set *slotSet) append(slots []uint32, first, end uint32) []uint32 {
+	for i := 0; first < end; i, first = i+1, first+64 {
+		if word := set[i] & (1<<(end-first) - 1); word != 0 {
 			slots = appendBits(slots, first, word)
 		}
 	}
 	return slots
+}
+
+// present returns those of a chunk's slots that may have a counter. It has always been 0 in the others.
+func (r *rows) present(chunk, counter int) slotSet {
+	if counter < r.dense {
+		return allSlots
+	}
+	return slotSet(r.sparse[counter-r.dense].Present(uint32(chunk * chunkSlots)))
 }
 
 // load reads a counter of some slots, stamps and all. Scattered rows are mostly
@@ -239,6 +259,27 @@ func (r *rows) prefetchRows(updates []loggedUpdate) (ignored uint64) {
 	return ignored
 }
 
+// prefetchUnbinding reads the cells of some slots, and then the rows of the cells after those.
+func (r *rows) prefetchUnbinding(slots []uint32) (ignored uint64) {
+	var cells [prefetchUpdates]int
+	for i, slot := range slots {
+		cells[i] = firstCell(r.id(min(slot, maxSlots-1)).Hi, len(r.index))
+	}
+	for _, at := range cells[:len(slots)] {
+		ignored += uint64(r.index[at])
+	}
+	neighbours := make([]uint32, 0, 16*prefetchUpdates)
+	for _, at := range cells[:len(slots)] {
+		for ; r.index[at] != 0; at = nextCell(at, len(r.index)) {
+			neighbours = append(neighbours, r.index[at]&slotMask-1)
+		}
+	}
+	for _, slot := range neighbours {
+		ignored += r.words[int(slot)*(2+r.dense)]
+	}
+	return ignored
+}
+
 const prefetchUpdates = 64
 
 // within returns, in no order, the slots whose ids have start ≤ Hi ≤ start+span for one of
@@ -296,14 +337,23 @@ func (r *rows) indexCells(more int) int {
 func (r *rows) largerIndex(more int, pace func()) []uint32 {
 	index := allocate[uint32](r.indexCells(more))
 	useHugePages(index)
-	for slot, home := range r.home {
-		if home != 0 {
-			insert(index, r.id(uint32(slot)), uint32(slot))
+	clear(index) // a page that is read first would take two faults
+	var cells [prefetchUpdates]uint32
+	for first := uint32(0); first < r.slots(); first += prefetchUpdates {
+		homes := r.home[first:min(first+prefetchUpdates, r.slots())]
+		for i := range homes {
+			cells[i] = index[firstCell(r.id(first+uint32(i)).Hi, len(index))]
 		}
-		if slot%chunkSlots == 0 {
+		for i, home := range homes {
+			if slot := first + uint32(i); home != 0 {
+				insert(index, r.id(slot), slot)
+			}
+		}
+		if first%chunkSlots == 0 {
 			pace()
 		}
 	}
+	runtime.KeepAlive(&cells)
 	return index
 }
 

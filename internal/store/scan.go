@@ -13,45 +13,21 @@ func (t *tally) scan(p *Snapshot) error {
 	s.scanTurn.Lock()
 	defer s.scanTurn.Unlock()
 	s.metrics.scans.Inc()
-	baselines, err := t.open(p)
+	r, err := t.openChunks(p)
 	if err != nil {
 		return err
 	}
-	defer baselines.close()
-	baselines.readAhead()
+	defer r.close()
 
 	// No deep head can turn out deeper than this.
 	sc := &scan{depth: min(max(int(p.slots)/deepOneIn, 2*t.listed, leastDepth), limits.headSlots)}
 	sc.above = make([]slotValue, 0, min(sc.depth+sc.depth/2+chunkSlots, int(p.slots)))
-	slots, values, fixed := make([]uint32, 0, chunkSlots), new(column), new(column)
-	var groups []uint32
-	var grouping *grouping
-	if t.tree != nil {
-		grouping = t.tree.grouping(t.reach.level)
-		defer free(&grouping.groups)
-	}
-	for first := uint32(0); first < p.slots; first += chunkSlots {
-		s.pace.read()
-		err := p.read(func() {
-			slots = t.members(s.rows, slots[:0], first, min(first+chunkSlots, p.slots))
-			if grouping != nil {
-				groups = grouping.appendGroups(groups[:0], slots)
-			}
-			if !t.ended() {
-				p.load(slots, t.counter, values[:])
-			}
-		})
-		if err == nil && len(slots) > 0 && t.readsBaselines() {
-			err = baselines.read(slots, fixed[:])
-			for i := range slots {
-				values[i] = t.value(values[i], fixed[i])
-			}
-		}
-		if err != nil {
+	for chunk := range blocksFor(int(p.slots), chunkSlots) {
+		if err := r.read(chunk); err != nil {
 			return err
 		}
-		slots = sc.addGrouped(slots, groups, values[:])
-		sc.add(slots, values[:len(slots)])
+		slots := sc.addGrouped(r.slots, r.groups, r.values[:])
+		sc.add(slots, r.values[:len(slots)])
 	}
 
 	t.position, t.summary, t.heads = t.positionOf(p), sc.summary, nil
@@ -62,16 +38,67 @@ func (t *tally) scan(p *Snapshot) error {
 	return nil
 }
 
-// members returns the selected slots from first to end, less any that surely have no value. It reuses
-// an empty list. The caller holds Store.mu.
-func (t *tally) members(r *rows, slots []uint32, first, end uint32) []uint32 {
-	if t.counter >= r.dense { // counters only rise, so one that is 0 now always was
-		return slices.DeleteFunc(r.appendPresent(slots, t.counter, first, end), func(slot uint32) bool { return !t.filter.has(slot) || !t.sieve.has(slot) })
+// A chunkReader reads a tally's values at a snapshot, fastest in the order of the chunks.
+type chunkReader struct {
+	tally     *tally
+	snapshot  *Snapshot
+	baselines *spanReader
+	grouping  *grouping
+	// Of the last chunk: the selected slots, less some that have no value; their groups, if the tally has any; and their values.
+	slots, groups []uint32
+	values, fixed column
+}
+
+func (t *tally) openChunks(p *Snapshot) (*chunkReader, error) {
+	baselines, err := t.open(p)
+	if err != nil {
+		return nil, err
 	}
-	if t.sieve != nil {
-		return t.sieve.appendKept(slots, first, end)
+	baselines.readAhead()
+	r := &chunkReader{tally: t, snapshot: p, baselines: baselines}
+	if t.tree != nil {
+		r.grouping = t.tree.grouping(t.reach.level)
 	}
-	return t.filter.members(slots, first, end)
+	return r, nil
+}
+
+func (r *chunkReader) close() {
+	r.baselines.close()
+	if r.grouping != nil {
+		free(&r.grouping.groups)
+	}
+}
+
+func (r *chunkReader) read(chunk int) (err error) {
+	t, p, first := r.tally, r.snapshot, uint32(chunk*chunkSlots)
+	p.store.pace.read()
+	set := allSlots
+	if t.ended() {
+		set, err = r.baselines.later.risenSince(t.sinceSeq, chunk, t.counter)
+		if err != nil {
+			return err
+		}
+	}
+	err = p.read(func() {
+		end, present := min(first+chunkSlots, p.slots), p.store.rows.present(chunk, t.counter)
+		for i, at := 0, first; at < end; i, at = i+1, at+64 {
+			set[i] = t.filter.keep(at, set[i]&present[i]&t.sieve.word(at))
+		}
+		r.slots = set.append(r.slots[:0], first, end)
+		if r.grouping != nil {
+			r.groups = r.grouping.appendGroups(r.groups[:0], r.slots)
+		}
+		if !t.ended() {
+			p.load(r.slots, t.counter, r.values[:])
+		}
+	})
+	if err == nil && len(r.slots) > 0 && t.readsBaselines() {
+		err = r.baselines.read(r.slots, r.fixed[:])
+		for i := range r.slots {
+			r.values[i] = t.value(r.values[i], r.fixed[i])
+		}
+	}
+	return err
 }
 
 // A scan adds up values, and keeps those above a floor. It raises the floor whenever they are too many.

@@ -32,12 +32,12 @@ func (sv *sieve) bytes() int { return sv.matcher.Bytes() + 8*cap(sv.kept) }
 // has reports whether a slot is kept by the sieve, which may be nil. A free slot may be either.
 func (sv *sieve) has(slot uint32) bool { return sv == nil || sv.kept[slot/64]>>(slot%64)&1 == 1 }
 
-// appendKept appends the kept slots from first, which is a multiple of 64, to end.
-func (sv *sieve) appendKept(slots []uint32, first, end uint32) []uint32 {
-	for ; first < end; first += 64 {
-		slots = appendBits(slots, first, sv.kept[first/64]&(1<<(end-first)-1))
+// word returns a bit for each of the 64 slots from a multiple of 64, as has would.
+func (sv *sieve) word(first uint32) uint64 {
+	if sv == nil {
+		return math.MaxUint64
 	}
-	return slots
+	return sv.kept[first/64]
 }
 
 // usual returns a word of the bits that slots have until their keys are read, which need note only the exceptions.

@@ -409,6 +409,12 @@ func (p *Snapshot) load(slots []uint32, counter int, values []uint64) {
 	}
 }
 
+// lacks reports whether a counter is surely 0 in all of a chunk, as it then is in every baseline.
+func (p *Snapshot) lacks(chunk, counter int) (lacks bool) {
+	_ = p.read(func() { lacks = p.store.rows.present(chunk, counter) == slotSet{} }) // the next read meets any failure
+	return lacks
+}
+
 // column fills values with a counter of the slots in one chunk.
 func (p *Snapshot) column(chunk, counter int, values *column) error {
 	first := uint32(chunk * chunkSlots)
@@ -418,7 +424,8 @@ func (p *Snapshot) column(chunk, counter int, values *column) error {
 		r, generations := p.store.rows, p.store.undo.generation-p.generation
 		if counter >= r.dense {
 			clear(values[:n])
-			for _, slot := range r.appendPresent(make([]uint32, 0, readSlots), counter, first, first+n) {
+			present := r.present(chunk, counter)
+			for _, slot := range present.append(make([]uint32, 0, readSlots), first, first+n) {
 				values[slot-first] = p.value(slot, counter)
 			}
 			return

@@ -186,6 +186,9 @@ func (k spanKey) open(p *Snapshot) (_ *spanReader, err error) {
 		r.close()
 		return nil, err
 	}
+	if k.moved.Number == 0 {
+		dropShared(r.later, r.earlier)
+	}
 	return r, nil
 }
 

@@ -19,7 +19,8 @@
 // takes next to no memory (span.go). What was learned about a selection is kept (tally.go), and
 // brought up to date from a log of recent changes. Which slots it has is known from prefixes
 // (filter.go), or from one pass over the keys (pass.go, sieve.go), as are their groups (tree.go).
-// Long work lets short reads pass (pace.go). The number of keys has a limit (full.go).
+// Long work lets short reads pass (pace.go), and slows a flood (throttle.go).
+// The number of keys has a limit (full.go).
 //
 // Memory holds only so many keys. The counts of the smallest move to the tail, on disk, and then
 // their slots are freed too (moving.go, editions.go). A table adds up the two (table.go).
@@ -203,7 +204,8 @@ type Store struct {
 	// filesMu is held to read files, and held for writing to retire them.
 	// Updates never wait for it.
 	filesMu  sync.RWMutex
-	saved    *state // the last checkpoint
+	saved    *state  // the last checkpoint
+	savedAt  *uint64 // its generation, if this process has written it
 	keyFiles []*keyFile
 	// keyFileBytes is their size.
 	keyFileBytes atomic.Int64

@@ -36,8 +36,8 @@ func (c *Column) Free() {
 	offheap.Release(&c.numbers)
 }
 
-// Present returns a bit for each of the 64 slots from a multiple of 64. Those without one are 0.
-func (c *Column) Present(first uint32) uint64 { return c.present[first/64] }
+// Present returns a bit for each slot from a multiple of 64 on. Those whose bit is clear are 0.
+func (c *Column) Present(first uint32) []uint64 { return c.present[first/64:] }
 
 func (c *Column) has(slot uint32) bool { return c.present[slot/64]>>(slot%64)&1 == 1 }
 

@@ -19,7 +19,7 @@ func TestAColumnEqualsAnArrayFromEmptyToFull(t *testing.T) {
 			continue
 		}
 		for slot := range uint32(slots) {
-			if got := c.Get(slot); got != want[slot] || c.Present(slot&^63)>>(slot%64)&1 != min(got, 1) {
+			if got := c.Get(slot); got != want[slot] || c.Present(slot &^ 63)[0]>>(slot%64)&1 != min(got, 1) {
 				t.Fatalf("after %d changes slot %d has %d, want %d", 2*n+2, slot, got, want[slot])
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"runtime"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -245,22 +246,37 @@ func (m *Move) Taken() int { return m.taken }
 // Write writes the run. Next gives the candidates' keys in rising order with their numbers, and then nil.
 func (m *Move) Write(number uint64, add Writer, next func() (key []byte, number int, err error)) (RunInfo, error) {
 	w := newRunWriter(m.config, number, m.edges, add, m.config.Moving)
-	for {
-		key, i, err := next()
-		if err := cmp.Or(err, w.err); err != nil {
-			return RunInfo{}, err
-		} else if key == nil {
-			break
+	var texts []byte
+	var numbers []uint64
+	var ends []int
+	for more := true; more; {
+		texts, numbers, ends = texts[:0], numbers[:0], append(ends[:0], 0)
+		for len(numbers) < prefetched {
+			key, number, err := next()
+			if err := cmp.Or(err, w.err); err != nil {
+				return RunInfo{}, err
+			} else if key == nil {
+				more = false
+				break
+			}
+			texts = append(texts, key...)
+			numbers, ends = append(numbers, uint64(number)), append(ends, len(texts))
 		}
-		if a := &m.arrivals[i]; m.states[i] == taken && a.id == m.config.Secret.ID(key) {
-			a.rank = uint32(w.addKey(key, m.historyOf(a)))
+		m.prefetch(numbers)
+		for n, i := range numbers {
+			if a, key := &m.arrivals[i], texts[ends[n]:ends[n+1]]; m.states[i] == taken && a.id == m.config.Secret.ID(key) {
+				a.rank = uint32(w.addKey(key, m.historyOf(a)))
+			}
 		}
 	}
 	if w.info.Keys != m.taken {
 		return RunInfo{}, ErrNoText
 	}
 	w.endKeys()
-	for _, word := range m.order {
+	for n, word := range m.order {
+		if n%prefetched == 0 {
+			m.prefetch(m.order[n:min(n+prefetched, len(m.order))])
+		}
 		if a := &m.arrivals[word&numberMask]; m.states[word&numberMask] == taken && w.err == nil {
 			w.addID(a.id, int(a.rank), m.historyOf(a))
 		}
@@ -268,6 +284,21 @@ func (m *Move) Write(number uint64, add Writer, next func() (key []byte, number 
 	info, err := w.finish()
 	m.live = info.Live
 	return info.RunInfo, err
+}
+
+const prefetched = 64
+
+// prefetch reads what writing some candidates will need, in loops that wait for many cache lines at once.
+func (m *Move) prefetch(numbers []uint64) {
+	var places [prefetched]uint32
+	var sum uint16
+	for i, word := range numbers {
+		places[i], sum = m.arrivals[word&numberMask].history, sum+uint16(m.states[word&numberMask])
+	}
+	for _, at := range places[:len(numbers)] {
+		sum += uint16(m.histories[:cap(m.histories)][at])
+	}
+	runtime.KeepAlive(sum)
 }
 
 // Result returns the Tail with the run that Write wrote.

@@ -1,0 +1,41 @@
+package store
+
+// Slowing a flood of updates. Checkpoints and moves work in the background, and memory has only so much room
+// for what comes meanwhile. Stopping the batches once it is full would make one of them wait for all of that
+// work. So each update instead costs a little time, which rises as the room is used up, and the next batch waits
+// for what those before it have cost. Ordinary traffic leaves longer gaps than that, and never waits.
+
+import "time"
+
+// Under full pressure, slowedUpdates cost all of limits.patience.
+const slowedUpdates = 1 << 15
+
+// pressure returns from 0 to 1 how hard batches must be slowed. The caller holds s.mu.
+func (s *Store) pressure() float64 {
+	var moves float64
+	if s.mover.failed() == nil {
+		early := s.opts.MemoryKeys - s.aim()
+		moves = float64(s.excess()+early) / float64(max(early/2, s.opts.limits.spareKeys/8)+1)
+	}
+	if moves >= 1 && (s.committer.waited || s.excess() > s.opts.limits.spareKeys/16) {
+		s.mover.slowedAt.Store(s.pace.now())
+	}
+	return min(max(moves, 4*(s.checkpointLag()-1), 0), 1)
+}
+
+// charge makes the next batches wait for a group's updates. The caller holds s.mu.
+func (s *Store) charge(updates int) {
+	c, now := &s.committer, time.Now()
+	cost := time.Duration(s.pressure() * float64(s.opts.limits.patience) * float64(updates) / slowedUpdates)
+	c.paidAt = now.Add(min(max(c.paidAt.Sub(now), 0)+cost, s.opts.limits.patience))
+	c.waited = false
+}
+
+// delay returns how much longer the batches in the queue should wait. None does for over limits.patience.
+func (s *Store) delay() time.Duration {
+	waited, any := s.queue.longestWait()
+	if !any {
+		return 0
+	}
+	return min(time.Until(s.committer.paidAt), s.opts.limits.patience-waited)
+}
