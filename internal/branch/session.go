@@ -275,6 +275,10 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed item.U
 			values = append(values, 0)
 			continue
 		}
+		if sum, known := snap.KnownSum(selection); known && report.IsSums(id) {
+			values = append(values, sum)
+			continue
+		}
 		table, err := snap.Select(selection)
 		if err != nil {
 			return nil, err

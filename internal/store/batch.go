@@ -43,8 +43,9 @@ type Batch struct {
 	condition func(progress iter.Seq2[string, uint64]) bool
 
 	batchBuffers
-	count   int
-	digests digests
+	outgrown []byte // the last of packed's arrays in the heap
+	count    int
+	digests  digests
 	// sum ≥ what the batch adds to any one counter, or else sum > MaxValue.
 	sum     uint64
 	unnamed item.CounterSet
@@ -138,6 +139,9 @@ func (b *Batch) makeRoom(more int) {
 		}
 		old := b.packed
 		b.packed = append(scratch[byte](size)[:0], old...)
+		if !isLarge[byte](cap(old)) {
+			b.outgrown = old
+		}
 		freeScratch(&old)
 	}
 }
@@ -146,7 +150,9 @@ func (b *Batch) makeRoom(more int) {
 func (b *Batch) Discard() {
 	if isLarge[byte](cap(b.packed)) {
 		free(&b.packed)
-	} else if b.packed != nil {
+		b.packed, b.outgrown = b.outgrown, nil
+	}
+	if b.packed != nil {
 		usedBuffers.Put(&batchBuffers{b.packed[:0], b.ids[:0]})
 	}
 	b.batchBuffers, b.spent = batchBuffers{}, true

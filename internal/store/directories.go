@@ -1,18 +1,23 @@
 package store
 
-import "github.com/fernway/treetop/internal/item"
+// Outlines need every item with its directory. Key files say which slots a directory has, but in no order
+// of slots, and reading rows and baselines in that order is slow. So a walk first notes the directory
+// of each slot, and then reads the values as a scan does. To spare memory it takes a range of slots at a time.
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/store/coding"
+)
 
 // hotByDirectory calls each for every item, in no order, with the place of its key's directory.
-// It reads few of the keys, since those in a file are sorted. It holds no lock while each runs.
+// It holds no lock while each runs.
 func (t *Table) hotByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) {
-	p, s := t.snapshot, t.snapshot.store
-	if !t.ready() {
+	if !t.ready() || !t.ok(t.keysByDirectory(dirs, each)) {
 		return
-	}
-	w := &directoryWalk{Table: t, dirs: dirs, each: each, met: allocate[uint64](int(p.slots/64 + 1))}
-	defer free(&w.met)
-	if t.ok(s.eachKeyInMemory(p.read, w.readMemory, w.endStep)) && t.ok(s.eachKeyFile(w.openFile, w.endStep)) {
-		w.emit()
 	}
 	for _, group := range t.groupsAbove(0) {
 		key, found := t.Key(group.id)
@@ -22,108 +27,144 @@ func (t *Table) hotByDirectory(dirs item.Directories, each func(dir int, id item
 	}
 }
 
-// A directoryWalk is the state of ByDirectory. It works in steps of at most readSlots slots.
+func (t *Table) keysByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) error {
+	p, s := t.snapshot, t.snapshot.store
+	r, err := t.tally.openChunks(p)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	var all []byte
+	for _, dir := range dirs {
+		all = coding.AppendBytes(all, []byte(dir))
+	}
+	w := &directoryWalk{Snapshot: p, dirs: dirs, dirsID: s.opts.Secret.ID(all), places: allocate[uint16](s.opts.limits.placedChunks * chunkSlots)}
+	defer free(&w.places)
+	var ids []item.ID
+	for chunk := range blocksFor(int(p.slots), chunkSlots) {
+		if chunk%s.opts.limits.placedChunks == 0 {
+			if err := w.place(uint32(chunk * chunkSlots)); err != nil {
+				return err
+			}
+		}
+		if err := cmp.Or(t.Err(), r.read(chunk)); err != nil {
+			return err
+		}
+		err := p.read(func() {
+			ids = ids[:0]
+			for _, slot := range r.slots {
+				ids = append(ids, s.rows.id(slot))
+			}
+		})
+		if err != nil {
+			return err
+		}
+		for i, slot := range r.slots {
+			if r.values[i] == 0 || len(r.groups) > 0 && r.groups[i] > 0 {
+				continue
+			}
+			place := w.places[slot-w.first]
+			if place == 0 {
+				return fmt.Errorf("no file holds the key of slot %d", slot)
+			}
+			each(int(place-1), ids[i], r.values[i])
+		}
+	}
+	return nil
+}
+
+// A directoryWalk finds the directories of a range of slots.
 type directoryWalk struct {
-	*Table
-	dirs item.Directories
-	each func(dir int, id item.ID, value uint64)
-	met  []uint64 // a bit for each slot, since a key that moves may be found twice
+	*Snapshot
+	dirs   item.Directories
+	dirsID item.ID
+	// places has for each slot from first on the place of its directory plus 1. A slot that passes
+	// to another key meanwhile may have either's, but has no value at the snapshot.
+	first  uint32
+	places []uint16
+}
 
-	// Of the step in hand.
-	slots  []uint32
-	places []int
+func (w *directoryWalk) place(first uint32) error {
+	s := w.store
+	w.first = first
+	clear(w.places)
+	if err := s.eachKeyInMemory(w.read, w.readMemory, s.pace.read); err != nil {
+		return err
+	}
+	return s.eachKeyFile(w.openFile, s.pace.read)
+}
 
-	// Of the steps since the last items were passed on.
-	g       gathered
-	gPlaces []int
+func (w *directoryWalk) wants(slot uint32, home uint8) bool {
+	return slot-w.first < uint32(len(w.places)) && w.store.rows.isAt(slot, home)
 }
 
 func (w *directoryWalk) readMemory(fresh *freshKeys, first, end int) {
 	for i := first; i < end; i++ {
-		w.slots, w.places = append(w.slots, fresh.slots[i]), append(w.places, w.dirs.Of(string(fresh.key(i))))
+		if slot := fresh.slots[i]; w.wants(slot, fresh.home) {
+			w.places[slot-w.first] = uint16(1 + w.dirs.Of(string(fresh.key(i))))
+		}
 	}
-	w.take(fresh.home)
 }
 
+// openFile returns a step that first finds the file's stretches, and then reads a block of its slots at each call.
 func (w *directoryWalk) openFile(file *keyFile) func() (more bool, err error) {
-	c := directoryCursor{keys: keyCursor{file: file}, dirs: w.dirs}
-	return func() (bool, error) {
-		slots, err := c.next()
+	known, keys := file.stretches.Load(), keyCursor{file: file}
+	if known == nil || known.dirsID != w.dirsID {
+		known, keys.blocks.ahead = &stretches{dirsID: w.dirsID}, 4*len(w.dirs) > file.firstSlotBlock()
+	}
+	var d coding.Decoder
+	var slots []uint32
+	var buf []byte
+	var rank int
+	var dir, left uint64 // of the stretch in hand
+	return func() (more bool, err error) {
+		if rank == 0 {
+			if overlaps, err := file.mayHaveSlots(w.first, w.first+uint32(len(w.places))); !overlaps {
+				return false, err
+			}
+			if known.keys < file.Keys {
+				return true, known.extend(&keys, w.dirs)
+			}
+			file.stretches.Store(known)
+			d.Rest = known.list
+		}
+		slots, err = file.slotsAround(rank, slots, &buf)
 		if err != nil {
 			return false, err
 		}
-		err = w.snapshot.read(func() {
+		rank += len(slots)
+		return rank < file.Keys, w.read(func() {
 			for _, slot := range slots {
-				w.slots, w.places = append(w.slots, slot), append(w.places, c.dir)
+				if left == 0 {
+					dir, left = d.Uvarint(), d.Uvarint()
+				}
+				left--
+				if w.wants(slot, file.Home) {
+					w.places[slot-w.first] = uint16(1 + dir)
+				}
 			}
-			w.take(file.Home)
 		})
-		return c.rank < file.Keys, err
 	}
 }
 
-// take keeps those of the step's slots that are selected, new to the walk and have a home, and reads
-// their rows. The caller holds Store.mu.
-func (w *directoryWalk) take(home uint8) {
-	p, n := w.snapshot, 0
-	for i, slot := range w.slots {
-		if slot < p.slots && p.store.rows.home[slot] == home && w.met[slot/64]>>(slot%64)&1 == 0 && w.tally.isItem(slot) {
-			w.met[slot/64] |= 1 << (slot % 64)
-			w.slots[n], w.places[n], n = slot, w.places[i], n+1
-		}
-	}
-	w.gather(&w.g, w.slots[:n])
-	w.slots, w.places, w.gPlaces = w.slots[:0], w.places[:0], append(w.gPlaces, w.places[:n]...)
+// stretches divides the first so many keys of a file among some directories. A coordinator
+// names the same ones for a day, so a file remembers the last that are whole.
+type stretches struct {
+	dirsID item.ID
+	keys   int
+	list   []byte // for each stretch of adjacent keys two uvarints: the place of their directory, and their number
 }
 
-func (w *directoryWalk) endStep() {
-	if len(w.g.slots) >= w.gatherSlots() {
-		w.emit()
-	}
-	w.Pace(readSlots)
-}
-
-// emit passes on the items that have been gathered.
-func (w *directoryWalk) emit() {
-	if w.inWindow(&w.g) {
-		for i, value := range w.g.values {
-			if value > 0 {
-				w.each(w.gPlaces[i], w.g.ids[i], value)
-			}
-		}
-	}
-	w.g.empty()
-	w.gPlaces = w.gPlaces[:0]
-}
-
-// A directoryCursor reads a key file's slots by rank, with their directories.
-type directoryCursor struct {
-	keys keyCursor
-	dirs item.Directories
-	// The keys from rank to end are in dir.
-	dir, rank, end int
-	block          []uint32
-	buf            []byte
-}
-
-// next returns at most readSlots slots, whose keys are all in c.dir.
-func (c *directoryCursor) next() (slots []uint32, err error) {
-	if c.rank == c.end {
-		c.dir, c.end, err = c.keys.run(c.dirs, c.rank)
+// extend adds the stretches of a few thousand more keys.
+func (s *stretches) extend(keys *keyCursor, dirs item.Directories) error {
+	for most := min(s.keys+slotsPerBlock, keys.file.Keys); s.keys < most; {
+		dir, end, err := keys.run(dirs, s.keys)
 		if err != nil {
-			return nil, err
+			return err
 		}
+		s.list, s.keys = binary.AppendUvarint(binary.AppendUvarint(s.list, uint64(dir)), uint64(end-s.keys)), end
 	}
-	if c.rank%slotsPerBlock == 0 {
-		c.block, err = c.keys.file.slotsAround(c.rank, c.block, &c.buf)
-		if err != nil {
-			return nil, err
-		}
-	}
-	slots = c.block[c.rank%slotsPerBlock:]
-	slots = slots[:min(len(slots), c.end-c.rank, readSlots)]
-	c.rank += len(slots)
-	return slots, nil
+	return nil
 }
 
 // run returns the directory of the key at a rank, and a later rank before which all keys are in it too.

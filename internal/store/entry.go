@@ -216,6 +216,7 @@ func (s *Store) applyUpdate(u *loggedUpdate, generation uint64) error {
 		}
 		*word = generation<<valueBits | (old + increment)
 		r.largest = max(r.largest, old+increment)
+		r.sums.add(c, increment)
 		s.changes[c].add(change{slot, old, old + increment}, s.opts.limits.changes)
 		s.recapper.meter.Add(row[0], c, increment)
 	}
@@ -251,6 +252,9 @@ func (s *Store) applyEvent(e *event) error {
 	e.upgrade(s.manifest, s.loggedCounters)
 	if e.Retire != nil && e.Retire.Horizon > s.manifest.Horizon {
 		s.committer.changes++
+	}
+	if e.Baseline != nil {
+		e.Baseline.Sums = s.rows.sums
 	}
 	s.manifest.addEvent(e)
 	if e.Baseline != nil && s.manifest.Seq > 0 {

@@ -180,7 +180,8 @@ type keyFile struct {
 	// unmovable is set by a move that has met damage in it.
 	unmovable atomic.Bool
 	// patch is set once a backup has failed.
-	patch atomic.Pointer[patch]
+	patch     atomic.Pointer[patch]
+	stretches atomic.Pointer[stretches]
 }
 
 func (f folder) openKeyFile(info keyFileInfo) (*keyFile, error) {
@@ -237,6 +238,16 @@ func (k *keyFile) eachBinding(i int, buf *[]byte, f func(slot uint32, rank int, 
 		f(slot, int(rank), id)
 	}
 	return nil
+}
+
+// mayHaveSlots reports whether the file's slots reach into those from first to end.
+func (k *keyFile) mayHaveSlots(first, end uint32) (bool, error) {
+	last := k.firstSlots[len(k.firstSlots)-1]
+	var err error
+	if last < first {
+		err = k.eachBinding(len(k.firstSlots)-1, new([]byte), func(slot uint32, _ int, _ item.ID) { last = slot })
+	}
+	return err == nil && first <= last && k.firstSlots[0] < end, err
 }
 
 // keyBuffers spares a long list an allocation for each of its keys, of 128 KiB if they are the longest. It is

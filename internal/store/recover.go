@@ -176,6 +176,7 @@ func (s *Store) loadValues() (free []bool, _ error) {
 				if v > 0 {
 					*r.at(first+uint32(i), counter) = v
 					r.largest = max(r.largest, v)
+					r.sums.add(counter, v)
 				}
 			}
 		}

@@ -42,6 +42,7 @@ type rows struct {
 	firstFree uint32
 	// largest ≥ every counter of every row.
 	largest uint64
+	sums    counterSums
 	// changedIn has for each chunk the generation in which a counter last changed.
 	changedIn []uint64
 

@@ -230,6 +230,7 @@ type Snapshot struct {
 	shipped bool
 	passed  int64
 	roofs   []item.Roof
+	sums    counterSums
 
 	// Guarded by store.mu.
 	closed   bool
@@ -273,7 +274,7 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
 	h := &s.undo
 	p := &Snapshot{
-		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure,
+		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure, sums: s.rows.sums,
 		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal, roofs: s.recapper.meter.Roofs(),
 	}
 	for counter := range s.changes {
