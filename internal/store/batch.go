@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
@@ -34,6 +35,7 @@ type Batch struct {
 	counters  int
 	producer  string
 	number    uint64
+	came      time.Time
 	numbering repair.Numbering
 	isNew     bool
 	bookmark  string
@@ -83,7 +85,7 @@ type Receipt struct {
 // NewBatch returns an empty batch. A producer numbers its batches from 1. The
 // producer "" is anonymous: its batches have no number, and always apply.
 func (s *Store) NewBatch(producer string, number uint64) *Batch {
-	b := &Batch{store: s, counters: len(s.opts.Counters), producer: producer, number: number}
+	b := &Batch{store: s, counters: len(s.opts.Counters), producer: producer, number: number, came: time.Now()}
 	if old, ok := usedBuffers.Get().(*batchBuffers); ok {
 		b.batchBuffers = *old
 	}
@@ -120,7 +122,7 @@ func (b *Batch) Add(key []byte, values []uint64) error {
 	}
 	b.count++
 	if b.count%pacedUpdates == 0 {
-		b.store.pace.step()
+		b.store.paceBatch()
 	}
 	id := b.store.opts.Secret.ID(key)
 	b.digests.add(id, values)

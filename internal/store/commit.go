@@ -44,7 +44,6 @@ type request struct {
 	receipt Receipt
 	err     error
 	done    chan struct{}
-	came    time.Time
 }
 
 type queue struct {
@@ -107,7 +106,7 @@ func (s *Store) alone(plan func(*group)) error {
 }
 
 func (s *Store) submit(ctx context.Context, r *request) (Receipt, error) {
-	r.done, r.came = make(chan struct{}), time.Now()
+	r.done = make(chan struct{})
 	q := &s.queue
 	q.mu.Lock()
 	if r.batch != nil && q.bytes > 0 && q.bytes+r.bytes > s.opts.limits.queueBytes {
@@ -150,14 +149,14 @@ func (q *queue) next(held bool) []*request {
 	return requests
 }
 
-// longestWait returns for how long the first request in the queue has waited, if there is one.
+// longestWait returns for how long the first request in the queue has waited, if that is a batch.
 func (q *queue) longestWait() (time.Duration, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.waiting) == 0 {
+	if len(q.waiting) == 0 || q.waiting[0].batch == nil {
 		return 0, false
 	}
-	return time.Since(q.waiting[0].came), true
+	return time.Since(q.waiting[0].batch.came), true
 }
 
 func (q *queue) signal() { wake(q.wake) }
@@ -503,7 +502,7 @@ func (g *group) encode(h batchHeader, b *Batch) []byte {
 	g.bound.entries = append(g.bound.entries, entry)
 	for run := range b.lastRuns {
 		if b.Len() > pacedUpdates {
-			g.pace.step()
+			g.paceBatch()
 		}
 		g.committer.prefetched += g.rows.prefetch(run)
 		for i := range run {

@@ -110,7 +110,7 @@ func (s *Store) initEditions() {
 	es := &s.editions
 	es.config = tail.Config{
 		Secret: s.opts.Secret, Counters: len(s.opts.Counters), Limits: s.opts.limits.tail,
-		Read: paced(s.pace.read), Background: paced(s.pace.background),
+		Read: paced(s.pace.read), Background: paced(s.paceMerge),
 		Moving: paced(func() {
 			if !s.hurried() || runtime.GOMAXPROCS(0) == 1 {
 				s.pace.background()

@@ -8,6 +8,8 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/store/tail"
 	"github.com/fernway/treetop/internal/window"
@@ -51,12 +53,16 @@ func (s *Store) move() error {
 	from := s.editions.now.Load()
 	m := &move{Store: s, Move: from.NewMove(want), from: from}
 	run, moved, err := m.write(number, want)
+	var cold *tail.Tail
+	if err == nil {
+		cold = m.Result(run)
+	}
 	m.Free()
 	for _, file := range m.files {
 		file.close()
 	}
 	if err == nil {
-		err = s.publish(number, m.Result(run), run, moved)
+		err = s.publish(number, cold, run, moved)
 	}
 	if err == nil {
 		s.mover.failure.Store(nil)
@@ -215,6 +221,7 @@ func (m *move) choose(p *Snapshot, want int) error {
 			k.unmovable.Store(isDamage(err))
 			return err
 		}
+		vfs.RandomReadsOption.Apply(again.file) // reading far ahead in all at once would overfill a small cache
 		m.files, movable[k.Home] = append(m.files, k.through(again)), true
 	}
 	eachSlot := func(f func(slot uint32, home uint8)) (err error) {

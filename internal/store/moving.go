@@ -32,6 +32,8 @@ type mover struct {
 	untidy, rewrite atomic.Bool
 	// slowedAt is when batches were last slowed for a move's sake, by the pacer's clock.
 	slowedAt atomic.Int64
+	// crowded is set if the last group left memory well over MemoryKeys.
+	crowded atomic.Bool
 	// reserveUsed counts the keys that have come in since memory became full. Only the committer uses it.
 	reserveUsed int
 }

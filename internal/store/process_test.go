@@ -156,7 +156,7 @@ func TestKill(t *testing.T) {
 }
 
 // tsv returns the rows of a batch.
-func tsv(fill func(adder)) string { return tsvOf(item.TrafficCounters(), fill) }
+func tsv(fill func(adder)) string { return tsvOf(item.DefaultCounters(), withErrors(fill)) }
 
 // tsvOf is tsv for the first few counters.
 func tsvOf(counters []string, fill func(adder)) string {

@@ -368,6 +368,27 @@ func BenchmarkFirstReads(b *testing.B) {
 			a.mu.RUnlock()
 		}
 	}
+	for range 12 {
+		c.Add(step)
+		t.pass(b, apply, 1.0/12, 0)
+		settle(a.Store)
+	}
+	for _, prefix := range []string{"", "/assets/site-2/", "/assets/site-3/123/"} {
+		p := a.Pin()
+		took := timed(func() {
+			for n := range 12 * len(a.opts.Counters) {
+				until := (c.Load()/step - int64(n%12)) * step
+				sel := item.Selection{Counter: n / 12, Prefix: prefix, Since: until - step, Until: until}
+				if _, known := p.KnownSum(sel); !known {
+					table := must(p.Select(sel))
+					must(table.Total(), table.Err())
+					table.Close()
+				}
+			}
+		})
+		report("a history of "+strconv.Quote(prefix), "12 points of every counter: %.0f ms", millis(took))
+		p.Close()
+	}
 	var views []*benchView
 	for i, text := range []string{"ffe", ".png", "kibana", "2013", "/robots", ".css", "utm_", "/site-3/1"} {
 		views = append(views, a.newView(1000+i, containing(text), 300, 500))

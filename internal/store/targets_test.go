@@ -11,6 +11,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -225,11 +226,25 @@ func openSubject(dir string, c *clock) subject {
 	return subject{must(openAgreed(Options{Dir: dir, Secret: testSecret, Now: c.now, Uptime: c.uptime}))}
 }
 
+// withErrors adds the last two counters to the first four. One key in 100 has errors_4xx, and one in 1,000 errors_5xx.
+func withErrors(fill func(adder)) func(adder) {
+	return func(add adder) {
+		var all [6]uint64
+		fill(func(key []byte, values []uint64) error {
+			all = [6]uint64{values[0], values[1], values[2], values[3]}
+			if n := crc32.Checksum(key, castagnoli) % 1000; n <= 10 {
+				all[4+n/10] = (values[0] + 9) / 10
+			}
+			must(0, add(key, all[:]))
+			return nil
+		})
+	}
+}
+
 func (s subject) apply(fill func(adder)) error {
 	b := s.NewBatch("", 0)
-	fill(b.Add)
-	_, err := s.Apply(context.Background(), b)
-	return err
+	withErrors(fill)(b.Add)
+	return errorOf(s.Apply(context.Background(), b))
 }
 
 // largest pins a snapshot and reads at least its n largest values.

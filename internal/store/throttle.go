@@ -17,7 +17,9 @@ func (s *Store) pressure() float64 {
 		early := s.opts.MemoryKeys - s.aim()
 		moves = float64(s.excess()+early) / float64(max(early/2, s.opts.limits.spareKeys/8)+1)
 	}
-	if moves >= 1 && (s.committer.waited || s.excess() > s.opts.limits.spareKeys/16) {
+	crowded := moves > 0 && s.excess() > s.opts.limits.spareKeys/16
+	s.mover.crowded.Store(crowded)
+	if crowded || moves > 0 && s.committer.waited {
 		s.mover.slowedAt.Store(s.pace.now())
 	}
 	return min(max(moves, 4*(s.checkpointLag()-1), 0), 1)
@@ -38,4 +40,19 @@ func (s *Store) delay() time.Duration {
 		return 0
 	}
 	return min(time.Until(s.committer.paidAt), s.opts.limits.patience-waited)
+}
+
+// paceBatch lets reads pass a large batch. In a flood the batch has waited enough, and would only give way to a move.
+func (s *Store) paceBatch() {
+	if !s.hurried() {
+		s.pace.step()
+	}
+}
+
+// paceMerge leaves most of a merge's time to the move that memory is waiting for.
+func (s *Store) paceMerge() {
+	if s.mover.crowded.Load() && s.hurried() && s.pace.due() {
+		time.Sleep(backgroundRest)
+	}
+	s.pace.background()
 }

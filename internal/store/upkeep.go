@@ -119,7 +119,7 @@ func (s *Store) warmBy(read func(*Table)) {
 	s.mu.RLock()
 	large := s.rows.slots() >= warmSlots
 	s.mu.RUnlock()
-	if !large {
+	if !large || s.hurried() { // a flood soon outdates all that is learned
 		return
 	}
 	p := s.Pin()

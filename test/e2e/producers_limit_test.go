@@ -57,7 +57,7 @@ func TestABranchThatStartedManyTimesWhileCutOffIsCounted(t *testing.T) {
 	for range starts {
 		s := must(store.Open(store.Options{Dir: "/b1", Branch: "b1", Secret: config.Identity.Secret(), FS: memory}))(t)
 		batch := s.NewBatch("", 0)
-		r.check(batch.Add([]byte("/a"), []uint64{1, 1, 0, 0}))
+		r.check(batch.Add([]byte("/a"), []uint64{1, 1, 0, 0, 0, 0}))
 		must(s.Apply(t.Context(), batch))(t)
 		r.check(s.Close())
 	}

@@ -1,6 +1,7 @@
 package tail
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -108,6 +109,23 @@ func (t *Tail) find(ids []item.ID, remember bool) ([]*record, error) {
 		}
 	}
 	return records, nil
+}
+
+// inherit gives a new Tail what an older one has looked up. Carry returns the same id's record in the new one,
+// if it knows. Most are nil: the largest keys have no record, and finding that out takes a read in every run.
+func (t *Tail) inherit(old *Tail, carry func(item.ID, *record) (_ *record, known bool)) *Tail {
+	old.mu.Lock()
+	t.records = maps.Clone(old.records)
+	old.mu.Unlock()
+	for id, r := range t.records {
+		if r, known := carry(id, r); known {
+			t.records[id] = r
+			t.recordBytes += r.bytes()
+		} else {
+			delete(t.records, id)
+		}
+	}
+	return t
 }
 
 func (r *record) bytes() int {

@@ -227,8 +227,16 @@ func (m *Merge) writeIDs(w *runWriter, failed **source) error {
 func (m *Merge) Result(now *Tail, run *Run) *Tail {
 	first := slices.IndexFunc(now.parts, func(p *part) bool { return p.Run == m.sources[0].Run })
 	before, merged, after := now.parts[:first], now.parts[first:first+len(m.sources)], now.parts[first+len(m.sources):]
+	with := func(result ...*part) *Tail {
+		return newTail(m.config, slices.Concat(before, result, after)).inherit(now, func(id item.ID, r *record) (*record, bool) {
+			if r == nil || int(r.part) < first {
+				return r, true
+			}
+			return &record{id, place{r.part - uint32(len(merged)-len(result)), r.rank}, r.history}, int(r.part) >= first+len(merged)
+		})
+	}
 	if run == nil {
-		return newTail(m.config, slices.Concat(before, after))
+		return with()
 	}
 	result := &part{Run: run, live: m.live}
 	for i, s := range m.sources {
@@ -250,5 +258,5 @@ func (m *Merge) Result(now *Tail, run *Run) *Tail {
 			}
 		}
 	}
-	return newTail(m.config, slices.Concat(before, []*part{result}, after))
+	return with(result)
 }

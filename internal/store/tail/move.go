@@ -303,5 +303,8 @@ func (m *Move) prefetch(numbers []uint64) {
 
 // Result returns the Tail with the run that Write wrote.
 func (m *Move) Result(run *Run) *Tail {
-	return newTail(m.config, append(m.parts, &part{Run: run, live: m.live}))
+	return newTail(m.config, append(m.parts, &part{Run: run, live: m.live})).inherit(m.Tail, func(id item.ID, r *record) (*record, bool) {
+		i, _ := slices.BinarySearch(m.order, id.Hi&^numberMask)
+		return r, i == len(m.order) || m.order[i] > id.Hi|numberMask
+	})
 }

@@ -317,19 +317,21 @@ func (c *bucketCursor) within(r idRange, f func(id item.ID, rank int, history []
 type tagCursor struct {
 	*Run
 	read  func(int) ([]byte, error)
-	group int // -1 before the first read
+	tags  uint64 // how many there can be, which spares tagOf's division
+	group int    // -1 before the first read
 	// tag is the first that is not below the last range, or the largest number if the group has none.
 	tag  uint64
 	rest coding.Decoder
 }
 
 func (r *Run) tagCursor() *tagCursor {
-	return &tagCursor{Run: r, read: r.file.Reader(false), group: -1}
+	return &tagCursor{Run: r, read: r.file.Reader(false), tags: uint64(r.buckets()) << tagBits, group: -1}
 }
 
 // mayHave errs towards yes, also if it cannot read the tags.
 func (c *tagCursor) mayHave(r idRange) bool {
-	first, last := c.tagOf(r.first), c.tagOf(r.last)
+	first, _ := bits.Mul64(r.first, c.tags)
+	last, _ := bits.Mul64(r.last, c.tags)
 	group := int(first >> tagBits / groupBuckets)
 	if group != c.group {
 		block, err := c.read(c.tagsBlock(group))
