@@ -113,20 +113,24 @@ func (e *End) take(now time.Duration, f frame, wire int) (time.Duration, error) 
 			e.noteBulk(now)
 		}
 	case piece:
-		if f.size > len(f.data) {
-			e.noteBulk(now)
-		}
-		return ackDelay, e.role.receive(now, f, wire)
+		return ackDelay, e.takePiece(now, f, wire)
 	case bundle:
 		// The first piece pays for the packet. Any of them may end the connection, through its Deliver.
 		for i := 0; i < len(f) && e.err == nil; i++ {
-			if _, err := e.take(now, f[i], wire*bit(i == 0)); err != nil {
+			if err := e.takePiece(now, f[i], wire*bit(i == 0)); err != nil {
 				return 0, err
 			}
 		}
 		return ackDelay, nil
 	}
 	return 0, e.role.receive(now, f, wire)
+}
+
+func (e *End) takePiece(now time.Duration, p piece, wire int) error {
+	if p.size > len(p.data) {
+		e.noteBulk(now)
+	}
+	return e.role.gather(now, p, wire)
 }
 
 // noteBulk notes that part of a long transfer has come. The answers to our probes may be queued behind the rest of it, so their count starts again.
@@ -149,12 +153,7 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 		traffic := airtime(int(newest.ahead+e.receivedBytes), min(e.way.rate, e.peerRate, delayRate))
 		p.timeTrip(now, max(now-newest.at-a.delay, 0), lengths, traffic)
 		e.settle(now, a, settled)
-		clear(settled)
-		if len(settled) == len(p.flight) && cap(p.flight) <= ackEvery {
-			p.flight = p.flight[:0]
-		} else {
-			p.flight = p.flight[len(settled):]
-		}
+		p.forget(len(settled))
 		e.lastAnswered, e.waitingSince, e.probes = now, Never, 0
 		if i := slices.IndexFunc(p.flight, func(s sentPacket) bool { return s.awaited }); i >= 0 {
 			e.waitingSince = p.flight[i].at
@@ -201,6 +200,9 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		}
 		for _, p := range s.pieces {
 			p.message.arrived = true
+			if arrived && p.message.shards() == 1 {
+				p.message.stopped = true
+			}
 		}
 	}
 	e.path.lastArrival = a.arrived
@@ -225,7 +227,7 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 func (e *End) lose(s *sentPacket) {
 	for _, p := range s.pieces {
 		if m := p.message; m.lose(p.index) {
-			m.awaited, e.Repairs = true, e.Repairs+1
+			m.awaited, m.aloneAt, e.Repairs = true, longAgo, e.Repairs+1
 			m.parity += bit(m.shards() == 1 && m.parity > 0) // losses come together, so the repair has a copy too
 			e.enqueue(m)
 		}
@@ -233,5 +235,6 @@ func (e *End) lose(s *sentPacket) {
 	if s.lost != nil {
 		s.lost()
 	}
+	clear(s.pieces)
 	s.pieces, s.lost = nil, nil
 }
