@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/schedule"
@@ -62,7 +63,10 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	}
 
 	history := client.History{Status: client.Exact, Key: key, Prefix: q.Selection.Prefix, Period: name, Points: make([]client.Point, count)}
-	err := n.itemInPeriods(r.Context(), q, cmp.Or(period.hours*n.hourSeconds(), window.Step(n.hourSeconds())), int64(count), func(i int64, a *client.ItemAnswer) {
+	lookups := make([]answer.Lookup, count)
+	err := n.itemInPeriods(r.Context(), q, cmp.Or(period.hours*n.hourSeconds(), window.Step(n.hourSeconds())), int64(count), func(i int64, found answer.Lookup) {
+		a := found.ItemAnswer
+		lookups[i] = found
 		for _, counts := range []map[string]client.Count{a.Lower, a.Totals} {
 			maps.DeleteFunc(counts, func(counter string, _ client.Count) bool { return by != "" && counter != by })
 		}
@@ -77,6 +81,11 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	for _, counter := range unusedCounters(by, lookups...) {
+		for _, p := range history.Points {
+			leaveOut(counter, &p.Coverage, p.Lower, p.Totals)
+		}
+	}
 	history.Points = slices.DeleteFunc(history.Points, func(p client.Point) bool { return p.Status == "" })
 	if slices.ContainsFunc(history.Points, func(p client.Point) bool { return p.Status != client.Exact }) {
 		history.Status = client.Incomplete
@@ -86,7 +95,7 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 
 // itemInPeriods asks about each of the last count periods of so many seconds that the fleet keeps, which the present one must be.
 // It hands on each answer as it comes, on any goroutine, since together their holders would take tens of megabytes in a large fleet.
-func (n *Node) itemInPeriods(ctx context.Context, q *question, seconds, count int64, take func(i int64, a *client.ItemAnswer)) error {
+func (n *Node) itemInPeriods(ctx context.Context, q *question, seconds, count int64, take func(i int64, found answer.Lookup)) error {
 	first := (n.config.Now().Unix()/seconds - count + 1) * seconds
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range count {
@@ -100,7 +109,7 @@ func (n *Node) itemInPeriods(ctx context.Context, q *question, seconds, count in
 		group.Go(func() error {
 			found, err := n.lookUp(ctx, &one)
 			if err == nil {
-				take(i, found.ItemAnswer)
+				take(i, found)
 			} else if errors.Is(err, schedule.ErrWindow) && !present {
 				return nil
 			}

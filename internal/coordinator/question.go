@@ -168,6 +168,12 @@ func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return explain(err)
 	}
+	for _, counter := range unusedCounters("", found) {
+		leaveOut(counter, &found.Coverage, found.Lower, found.Totals)
+		for _, holder := range found.Holders {
+			delete(holder.Values, counter)
+		}
+	}
 	return httpapi.WriteJSON(w, found.ItemAnswer)
 }
 

@@ -85,6 +85,13 @@ func (n *Node) traffic(ctx context.Context, q trafficQuestion) (*client.Traffic,
 		}
 		t.Groups = append(t.Groups, g)
 	}
+	for _, counter := range unusedCounters(q.order, found) {
+		leaveOut(counter, &t.Coverage)
+		leaveOutOfGroup(counter, &t.Total)
+		for i := range t.Groups {
+			leaveOutOfGroup(counter, &t.Groups[i])
+		}
+	}
 	sortGroups(t.Groups, q.order)
 	return t, nil
 }

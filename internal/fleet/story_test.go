@@ -143,7 +143,7 @@ func (s *story) restart(between func()) {
 
 func (s *story) apply(p *storyProducer, number int, b *storyBatch, isNew bool) (store.Receipt, error) {
 	batch := s.store.NewBatch(p.name, uint64(number))
-	must(0, batch.Add([]byte(b.key), []uint64{1, 0, 0, 0}))
+	must(0, batch.Add([]byte(b.key), []uint64{1, 0, 0, 0, 0, 0}))
 	switch {
 	case s.kind != replayed:
 		batch.Numbered(repair.Unstated, isNew)

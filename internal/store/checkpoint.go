@@ -297,11 +297,15 @@ func (cp *checkpoint) plan() {
 
 	files := slices.SortedStableFunc(slices.Values(cp.keyFiles), func(a, b *keyFile) int { return cmp.Compare(live[a.Home], live[b.Home]) })
 	var crowd []*keyFile
-	if sound := slices.DeleteFunc(slices.Clone(files), func(k *keyFile) bool { return k.unmergeable }); len(sound) >= cp.opts.limits.keyFiles {
+	mostFiles, mostKeys := cp.opts.limits.keyFiles, mergeKeysAtOnce
+	if cp.hurried() { // batches wait for a long checkpoint, and moves will soon have emptied these files
+		mostFiles, mostKeys = mostFiles*3/2, mostKeys/4
+	}
+	if sound := slices.DeleteFunc(slices.Clone(files), func(k *keyFile) bool { return k.unmergeable }); len(sound) >= mostFiles {
 		crowd = mostAlike(sound, &live)
 	}
 	for _, k := range files {
-		worn := cp.isWorn(k, k.Keys-live[k.Home]) && len(cp.merging) < mergeWidth && cp.merged.Keys < mergeKeysAtOnce && !k.unmergeable
+		worn := cp.isWorn(k, k.Keys-live[k.Home]) && len(cp.merging) < mergeWidth && cp.merged.Keys < mostKeys && !k.unmergeable
 		if worn || live[k.Home] == 0 || slices.Contains(crowd, k) {
 			cp.merging = append(cp.merging, k)
 			cp.merged.Keys += live[k.Home]

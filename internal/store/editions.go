@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -111,11 +110,7 @@ func (s *Store) initEditions() {
 	es.config = tail.Config{
 		Secret: s.opts.Secret, Counters: len(s.opts.Counters), Limits: s.opts.limits.tail,
 		Read: paced(s.pace.read), Background: paced(s.paceMerge),
-		Moving: paced(func() {
-			if !s.hurried() || runtime.GOMAXPROCS(0) == 1 {
-				s.pace.background()
-			}
-		}),
+		Moving: paced(s.pace.background),
 	}
 	es.open = []*edition{{Tail: tail.Empty(&es.config)}}
 	es.now.Store(es.open[0])

@@ -30,8 +30,6 @@ type mover struct {
 	blockedAt time.Time
 	// untidy is set if the folder may have files of the tail that nobody needs, and rewrite if the file of the dead may be damaged.
 	untidy, rewrite atomic.Bool
-	// slowedAt is when batches were last slowed for a move's sake, by the pacer's clock.
-	slowedAt atomic.Int64
 	// crowded is set if the last group left memory well over MemoryKeys.
 	crowded atomic.Bool
 	// reserveUsed counts the keys that have come in since memory became full. Only the committer uses it.
@@ -72,11 +70,8 @@ func (s *Store) excess() int {
 	return s.rows.keys - max(s.opts.MemoryKeys, int(base))
 }
 
-// hurried reports whether batches have lately waited for a move. Moves then give way to nothing, and merges are fewer and larger.
-func (s *Store) hurried() bool {
-	at := s.mover.slowedAt.Load()
-	return at > 0 && s.pace.now()-at < int64(20*s.opts.limits.retry)
-}
+// hurried reports whether batches have lately waited for a move. Merges are then fewer and larger.
+func (s *Store) hurried() bool { return s.pace.hurried() }
 
 // memoryFull says why memory takes no more keys, or returns nil.
 func (g *group) memoryFull() error {

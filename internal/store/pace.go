@@ -25,6 +25,8 @@ type pacer struct {
 	began time.Time
 	// When the poller was last waited for, and when a long read last took a step, since began.
 	polled, lastRead atomic.Int64
+	// hurriedUntil is later than now while batches have lately waited for background work (throttle.go).
+	hurriedUntil atomic.Int64
 }
 
 func (p *pacer) now() int64 { return int64(time.Since(p.began)) }
@@ -35,8 +37,17 @@ func (p *pacer) read() {
 	p.step()
 }
 
-// background paces work for which nobody is waiting. On one core it gives way to long reads too.
+func (p *pacer) hurried() bool { return p.now() < p.hurriedUntil.Load() }
+
+// background paces a checkpoint or a move. One that batches are waiting for gives way to nothing, unless there is only one core.
 func (p *pacer) background() {
+	if !p.hurried() || runtime.GOMAXPROCS(0) == 1 {
+		p.idle()
+	}
+}
+
+// idle paces work for which nobody is waiting. On one core it gives way to long reads too.
+func (p *pacer) idle() {
 	if last := p.lastRead.Load(); p.due() && last > 0 && p.now()-last < int64(backgroundRest) && runtime.GOMAXPROCS(0) == 1 {
 		time.Sleep(backgroundRest)
 		p.polled.Store(p.now())

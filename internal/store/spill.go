@@ -62,8 +62,8 @@ func (s *Store) spillUndo() {
 			return
 		}
 		first, length := h.spilledTo(), h.len()
-		pages := h.pages[first-h.firstPage() : h.made/pageEntries-h.firstPage()] // those that are full
-		pages = slices.Clone(pages[:min(len(pages), 1+limits.undoEntries/pageEntries)])
+		pages := h.pages[first-h.firstPage() : h.made/pageEntries-h.firstPage()]          // those that are full
+		pages = slices.Clone(pages[:min(len(pages), 1+limits.undoEntries/pageEntries/4)]) // sealing takes a copy
 		s.mu.RUnlock()
 		words, err := s.folder.mapCopy(first, pages, 8*length*uint64(h.width))
 		s.mu.Lock()

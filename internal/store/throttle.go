@@ -19,8 +19,8 @@ func (s *Store) pressure() float64 {
 	}
 	crowded := moves > 0 && s.excess() > s.opts.limits.spareKeys/16
 	s.mover.crowded.Store(crowded)
-	if crowded || moves > 0 && s.committer.waited {
-		s.mover.slowedAt.Store(s.pace.now())
+	if crowded || moves > 0.5 && s.committer.waited {
+		s.pace.hurriedUntil.Store(s.pace.now() + int64(20*s.opts.limits.retry))
 	}
 	return min(max(moves, 4*(s.checkpointLag()-1), 0), 1)
 }
@@ -54,5 +54,5 @@ func (s *Store) paceMerge() {
 	if s.mover.crowded.Load() && s.hurried() && s.pace.due() {
 		time.Sleep(backgroundRest)
 	}
-	s.pace.background()
+	s.pace.idle()
 }

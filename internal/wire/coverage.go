@@ -4,11 +4,22 @@ import "github.com/fernway/treetop/internal/item"
 
 // NewCoverage returns a coverage as it travels. Its seq is that of the reply's snapshot.
 func NewCoverage(c *item.Coverage) *Coverage {
-	told := &Coverage{Counters: uint32(c.Counters), KeptSince: c.KeptSince}
+	// The last counters are as good as absent while every batch has left them out, which takes no bytes to say.
+	counters := c.Counters
+	for ; counters > 1; counters-- {
+		if last := c.Omission(counters - 1); last.LeftOut != (item.Span{1, c.Seq}) || last.Named != (item.Span{}) {
+			break
+		}
+	}
+	told := &Coverage{Counters: uint32(counters), KeptSince: c.KeptSince}
 	if served := c.BytesServed; served[0] > 0 {
 		told.FirstBytesServed, told.AfterBytesServed = served[0], c.Seq-served[1]
 	}
 	for _, gap := range c.Gaps {
+		gap.Counters &= 1<<counters - 1
+		if gap.Counters == 0 {
+			continue
+		}
 		told.Gaps = append(told.Gaps, &Gap{
 			Counters: uint32(gap.Counters), Since: gap.Since,
 			FirstLeftOut: gap.LeftOut[0], AfterLeftOut: c.Seq - gap.LeftOut[1], FirstNamed: gap.Named[0], LastNamed: gap.Named[1],

@@ -134,7 +134,7 @@ func TestCountersAreAddedNodeByNode(t *testing.T) {
 	c.stop()
 	c = r.coordinator(0)
 	settled("", "exact /a=12")
-	wantItem(6)
+	wantItem(4)
 	c.wantAlso("also=requests", "exact /a requests=3")
 	// A branch that lacks a counter has counted none of it, and is not missing for that.
 	for query, want := range map[string]string{"by=misses": "exact /a=1", "also=misses": "exact /a=12"} {
@@ -145,7 +145,7 @@ func TestCountersAreAddedNodeByNode(t *testing.T) {
 	b.stop()
 	b = r.branch("b1")
 	settled("by=misses", "exact /a=1")
-	wantItem(6)
+	wantItem(4)
 	// To have a counter is not yet to count it.
 	wantPartly(t, c.wantAlso("by=misses&also=requests", "exact /a requests=3").Coverage, "misses at [a1 b1], never at 1")
 	added := r.clock.Add(10)
@@ -273,6 +273,8 @@ func TestAnUpgradeBringsTheErrorsInAnyOrder(t *testing.T) {
 			write(2)
 			wantPartly(t, c.want("by=errors_5xx", fmt.Sprint("exact /a=", counted)).Coverage, "errors_5xx at [a1], dated")
 			wantPartly(t, c.top("by=requests").Coverage, "")
+			one := must(c.api.Item(t.Context(), "/a", client.Question{Wait: time.Minute}))(t)
+			wantPartly(t, one.Coverage, "errors_4xx at [a1], dated; errors_5xx at [a1], dated")
 		})
 	}
 }

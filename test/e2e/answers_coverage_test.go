@@ -73,8 +73,7 @@ func TestBatchesThatNameOnlySomeCountersStillAddUpExactly(t *testing.T) {
 	wantPartly(t, c.wantAlso("by=requests&also=misses&"+window(0, 1), "exact /a misses=1 hit=0.75").Coverage, "")
 	wantPartly(t, c.wantAlso("by=requests&also=misses&"+window(2, 3), "exact /a misses=2 hit=0.00").Coverage, "")
 	one := must(c.api.Item(t.Context(), "/a", client.Question{Where: []string{"name=b1"}, Wait: time.Minute}))(t)
-	wantPartly(t, one.Coverage, "bytes_missed at [b1], never at 1; bytes_saved at [b1], never at 1; "+
-		"errors_4xx at [b1], never at 1; errors_5xx at [b1], never at 1; misses at [b1], never at 1")
+	wantPartly(t, one.Coverage, "bytes_missed at [b1], never at 1; bytes_saved at [b1], never at 1; misses at [b1], never at 1")
 }
 
 // gainsMisses gives the branch a batch while it has two counters, and starts it again with all four ten minutes later.

@@ -3,6 +3,7 @@ package coding
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -18,6 +19,12 @@ func (d *Decoder) Fail() { d.Rest, d.Bad = nil, true }
 
 // Uvarint reads a number.
 func (d *Decoder) Uvarint() uint64 {
+	if len(d.Rest) >= 8 {
+		if v, n := UvarintIn(binary.LittleEndian.Uint64(d.Rest)); n <= 8 {
+			d.Rest = d.Rest[n:]
+			return v
+		}
+	}
 	v, n := binary.Uvarint(d.Rest)
 	if n <= 0 {
 		d.Fail()
@@ -25,6 +32,16 @@ func (d *Decoder) Uvarint() uint64 {
 	}
 	d.Rest = d.Rest[n:]
 	return v
+}
+
+// UvarintIn returns the uvarint at the start of eight little-endian bytes, and its length.
+// That is over 8 if it goes on beyond them. It has no branch that a length could make go wrong.
+func UvarintIn(word uint64) (_ uint64, length int) {
+	ends := ^word & 0x8080808080808080
+	word &= ends ^ (ends - 1)
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x0fffffff | word&0x0fffffff00000000>>4, 1 + bits.TrailingZeros64(ends)/8
 }
 
 // Take reads so many bytes.

@@ -3,7 +3,6 @@ package tail
 import (
 	"cmp"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 	"sort"
 
@@ -131,16 +130,11 @@ func readSums(d *coding.Decoder, values []uint64, in places) {
 	for i := 0; i < len(values); i++ {
 		// Most lists are one piece, with a head of one byte. Its value is read with no branch on its length.
 		if at+9 <= len(b) && b[at]&0x81 == 0 && b[at] != 0 {
-			word := binary.LittleEndian.Uint64(b[at+1:])
-			if ends := ^word & 0x8080808080808080; ends != 0 {
-				word &= ends ^ (ends - 1)
-				word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
-				word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
-				word = word&0x0fffffff | word&0x0fffffff00000000>>4
+			if word, n := coding.UvarintIn(binary.LittleEndian.Uint64(b[at+1:])); n <= 8 {
 				if uint64(b[at])/2-1-in.first >= in.count {
 					word = 0
 				}
-				values[i], at = word, at+2+bits.TrailingZeros64(ends)/8
+				values[i], at = word, at+1+n
 				continue
 			}
 		}
