@@ -39,8 +39,6 @@ type baseline struct {
 	Counters int    `json:"counters"`
 	// Base is the Seq of the baseline on which the file builds, or 0 if it is whole. See copies.go.
 	Base uint64 `json:"base,omitempty"`
-	// Sums is filled in when the baseline applies. Those from before format 8 have none.
-	Sums counterSums `json:"sums,omitzero"`
 }
 
 // The baseline stands for each time t with after < t ≤ through.

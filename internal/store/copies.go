@@ -12,6 +12,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // A copyReader reads a copy of the counters. The zero value reads zeros.
@@ -19,6 +21,7 @@ type copyReader struct {
 	chunks  int
 	pin     *Snapshot   // if it is a baseline that has no file yet
 	files   []*copyFile // otherwise its own, and those that it builds on
+	sums    []uint64    // of each counter over all slots, unless its file is from before format 8
 	scratch *column
 }
 
@@ -81,7 +84,13 @@ func (f folder) openCopy(name string, b baseline, l *manifest) (_ *copyReader, e
 			if err != nil {
 				return nil, err
 			}
-			base, _ = binary.Uvarint(text)
+			d := coding.Decoder{Rest: text}
+			for base = d.Uvarint(); len(d.Rest) > 0 && len(r.files) == 1; {
+				r.sums = append(r.sums, d.Uvarint())
+			}
+			if d.Bad && b.Base != 0 { // a filler does not make a copy whole
+				return nil, file.malformed(last)
+			}
 		}
 		if base == 0 {
 			return r, nil
@@ -267,7 +276,7 @@ func (p *Snapshot) unchanged(last *copyFile, base *copyReader, chunk, counter in
 // An unreadableBase is a failure to read the baseline on which a file was to build.
 type unreadableBase struct{ error }
 
-// saveCopy writes a file with so many of the snapshot's counters, then any blocks from more, and then the seq of its base.
+// saveCopy writes a file with so many of the snapshot's counters, then any blocks from more, and then the seq of its base and the sums.
 // It returns the file's size and base. If it cannot read the base it writes the counters whole, so that damage does not spread.
 func (p *Snapshot) saveCopy(name string, counters int, base uint64, last *copyFile, more func(*blockWriter)) (size int64, _ uint64, err error) {
 	err = p.store.folder.writeBlocks(name, func(w *blockWriter) error {
@@ -275,7 +284,11 @@ func (p *Snapshot) saveCopy(name string, counters int, base uint64, last *copyFi
 			return err
 		}
 		more(w)
-		w.add(binary.AppendUvarint(nil, base))
+		block := binary.AppendUvarint(nil, base)
+		for _, sum := range p.sums[:counters] {
+			block = binary.AppendUvarint(block, sum)
+		}
+		w.add(block)
 		size = w.offset
 		return nil
 	})

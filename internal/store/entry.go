@@ -253,9 +253,6 @@ func (s *Store) applyEvent(e *event) error {
 	if e.Retire != nil && e.Retire.Horizon > s.manifest.Horizon {
 		s.committer.changes++
 	}
-	if e.Baseline != nil {
-		e.Baseline.Sums = s.rows.sums
-	}
 	s.manifest.addEvent(e)
 	if e.Baseline != nil && s.manifest.Seq > 0 {
 		s.recapper.meter.Cut(s.manifest.Seq)

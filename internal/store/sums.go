@@ -2,7 +2,7 @@ package store
 
 // The sum of a counter over all keys. Every increment is added to some slot, and no slot's counter ever
 // falls, not even when its key moves to the tail or is forgotten. So the sum in a window is that of all
-// slots at its end, less that at its start. The rows keep the first, and each baseline notes its own.
+// slots at its end, less that at its start. The rows keep the first, and each baseline's file has its own.
 
 import (
 	"math"
@@ -30,10 +30,18 @@ func (p *Snapshot) KnownSum(sel item.Selection) (sum uint64, known bool) {
 	return end[sel.Counter] - start[sel.Counter], err == nil && knowsStart && knowsEnd && end[sel.Counter] < sumTooLarge
 }
 
-func (p *Snapshot) sumsAt(seq uint64) (_ counterSums, known bool) {
+func (p *Snapshot) sumsAt(seq uint64) (sums counterSums, known bool) {
 	if seq == p.Seq() {
 		return p.sums, true
 	}
-	b, _ := p.manifest.baselineAt(seq)
-	return b.Sums, seq == 0 || b.Sums != counterSums{}
+	r, err := p.openBaseline(seq)
+	if err != nil { // a scan will meet it again
+		return sums, false
+	}
+	defer r.close()
+	if r.pin != nil {
+		return r.pin.sums, true
+	}
+	copy(sums[:], r.sums)
+	return sums, seq == 0 || r.sums != nil
 }
