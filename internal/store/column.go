@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/store/coding"
 )
 
@@ -32,7 +31,7 @@ func packedBytes(values int, width uint) int { return int((uint(values)*width + 
 
 func widthOf(v *run) uint {
 	all := v[0] | v[1] | v[2] | v[3] | v[4] | v[5] | v[6] | v[7] | v[8] | v[9] | v[10] | v[11] | v[12] | v[13] | v[14] | v[15]
-	return uint(bits.Len64(all & item.MaxValue))
+	return uint(bits.Len64(all & valueMask))
 }
 
 // pack writes a run at the start of b, and may overwrite the rest of packRoom.

@@ -27,7 +27,6 @@ import (
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/repair"
-	"github.com/fernway/treetop/internal/store/tail"
 )
 
 // requestBytes is charged to the queue for each request, so that empty ones
@@ -76,9 +75,10 @@ type committer struct {
 	sinceUpkeep int
 	warned      bool
 	prefetched  uint64
-	// Batches wait until paidAt, and waited is set if some have since the last group (throttle.go).
-	paidAt time.Time
-	waited bool
+	// Batches wait until paidAt, but none for over patience. Waited is set if some have since the last group (throttle.go).
+	patience time.Duration
+	paidAt   time.Time
+	waited   bool
 	// arena is outside the heap, and holds each group's entries in turn.
 	arena []byte
 }
@@ -426,54 +426,6 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	g.updates += b.Len()
 	g.sum = min(g.sum+b.sum, item.MaxValue+1)
 	return Receipt{Epoch: g.epoch, Seq: h.seq}, nil
-}
-
-// checkOverflow fails if b would take a counter past the limit. It looks at
-// single keys only when the sum of everything could.
-func (g *group) checkOverflow(b *Batch) error {
-	cold, room := g.editions.now.Load(), uint64(item.MaxValue)
-	if len(cold.editionInfo.Runs) > 0 {
-		room -= tail.MaxTotal
-	}
-	if g.rows.largest+g.sum+b.sum <= room {
-		return nil
-	}
-	batches, totals := append(slices.Clip(g.batches), b), map[item.ID]uint64{}
-	for c := range b.counters {
-		clear(totals)
-		nextSlot := g.nextSlot
-		for _, batch := range batches {
-			for run := range batch.runs {
-				for _, u := range run {
-					_, id, slot, known := g.countedAs(batch, &u)
-					total, seen := totals[id]
-					if !seen {
-						if !known {
-							slot = g.rows.nextFree(nextSlot)
-							nextSlot = slot + 1
-						}
-						if slot < g.rows.slots() {
-							total = g.rows.value(slot, c)
-						}
-					}
-					total += u.increments[c]
-					whole := total
-					if total > room && total <= item.MaxValue {
-						moved, err := g.movedTotals([]item.ID{id})
-						if err != nil {
-							return err
-						}
-						whole += moved[0][c]
-					}
-					if whole > item.MaxValue {
-						return &OverflowError{string(u.key)}
-					}
-					totals[id] = total
-				}
-			}
-		}
-	}
-	return nil
 }
 
 func (g *group) find(id item.ID) (uint32, bool) {

@@ -114,7 +114,8 @@ func (s *Store) initEditions() {
 	}
 	es.open = []*edition{{Tail: tail.Empty(&es.config)}}
 	es.now.Store(es.open[0])
-	es.turn, s.mover.moveDue, s.mover.mergeDue = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	es.turn = make(chan struct{}, 1)
+	s.mover.moveDue, s.mover.freeDue, s.mover.mergeDue = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 }
 
 // loadEdition opens the checkpoint's edition.
@@ -186,6 +187,14 @@ func (p *Snapshot) useEdition(e *edition) *edition {
 	e = cmp.Or(e, p.store.editions.now.Load())
 	p.editions = append(p.editions, e)
 	return e
+}
+
+// pinEdition returns the present edition, and a snapshot that keeps its files. The caller closes that soon.
+func (s *Store) pinEdition() (*Snapshot, *edition) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.pinLocked(s.opts.Now(), true)
+	return p, p.useEdition(nil)
 }
 
 // oldestEdition returns the one in use that has moved least. The caller holds s.mu.

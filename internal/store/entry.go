@@ -210,8 +210,8 @@ func (s *Store) applyUpdate(u *loggedUpdate, generation uint64) error {
 			s.undo.save(sparseRow+slot, values[:len(r.sparse)])
 		}
 		word := r.at(slot, c)
-		old := *word & item.MaxValue
-		if increment > item.MaxValue-old {
+		old := *word & valueMask
+		if increment > maxCounter-old {
 			return ErrOverflow
 		}
 		*word = generation<<valueBits | (old + increment)

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 )
 
-// A slot is reused only if its counters are at most maxInherited. They are not reset, so they use up part of the
-// item.MaxValue that the next key may reach.
+// A slot is reused only if its counters are at most maxInherited. They are not reset, so the next key's
+// counts come on top (overflow.go).
 const maxInherited = 1 << 40
 
 // forgetSlots is how many slots one event frees.

@@ -172,10 +172,7 @@ func (g *group) hasNewKey(b *Batch) (bool, error) {
 
 // movedTotals returns what the tail has for some rising ids. Only a batch that is near some limit needs that.
 func (g *group) movedTotals(ids []item.ID) ([][item.MaxCounters]uint64, error) {
-	g.mu.Lock()
-	p := g.pinLocked(g.opts.Now(), true)
-	e := p.useEdition(nil)
-	g.mu.Unlock()
+	p, e := g.pinEdition()
 	defer p.Close()
 	totals, err := e.Totals(ids, g.manifest.Horizon)
 	if err != nil {

@@ -20,7 +20,7 @@ import (
 var errNothingMoves = errors.New("no key in memory can move to the disk")
 
 type mover struct {
-	moveDue, mergeDue chan struct{}
+	moveDue, freeDue, mergeDue chan struct{}
 	// failure is why memory could not be relieved, until it has been.
 	failure atomic.Pointer[error]
 	// base is the fewest keys that memory has had since the start. A folder may open with far more than MemoryKeys.
@@ -141,16 +141,27 @@ func (s *Store) moveDue() bool {
 }
 
 func (s *Store) moveLoop() {
+	s.retrying(s.mover.moveDue, "moving keys to the disk", func() (bool, error) {
+		wake(s.mover.freeDue)
+		s.mu.RLock()
+		crowded := s.rows.keys > s.aim()
+		s.mu.RUnlock()
+		return crowded, s.moveIfDue()
+	})
+}
+
+// freeLoop asks for a checkpoint once no snapshot needs the slots of the keys that have moved, since they are
+// freed after one. It does not wait for the next move, as a full memory would refuse batches all that time.
+func (s *Store) freeLoop() {
 	var asked int64
 	var askedAt time.Time
-	s.retrying(s.mover.moveDue, "moving keys to the disk", func() (bool, error) {
-		// Slots are freed after a checkpoint, once no snapshot needs them.
+	s.retrying(s.mover.freeDue, "freeing slots", func() (bool, error) {
 		crowded, freeable := s.freeable()
 		if crowded && freeable > s.forgetting.moved.Load() && (asked != freeable || time.Since(askedAt) > 30*s.opts.limits.retry) {
 			asked, askedAt = freeable, time.Now()
 			s.askForCheckpoint()
 		}
-		return crowded, s.moveIfDue()
+		return crowded, nil
 	})
 }
 

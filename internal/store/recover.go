@@ -180,7 +180,7 @@ func (s *Store) loadValues() (free []bool, _ error) {
 				}
 			}
 		}
-		if r.largest > item.MaxValue {
+		if r.largest > maxCounter {
 			return nil, file.malformed(0)
 		}
 		if err := readFreeSlots(file, saved.chunks*counters+chunk, values); err != nil {

@@ -18,7 +18,8 @@ const (
 
 	// valueBits of a word hold a counter. The rest are its stamp: the generation
 	// in which it last changed (see undoLog).
-	valueBits = 50
+	valueBits = 51
+	valueMask = 1<<valueBits - 1
 
 	// chunkSlots is how many rows are read under one hold of the lock, and
 	// written in one block of a file.
@@ -106,7 +107,7 @@ func (r *rows) at(slot uint32, counter int) *uint64 {
 }
 
 func (r *rows) value(slot uint32, counter int) uint64 {
-	return r.stamped(slot, counter) & item.MaxValue
+	return r.stamped(slot, counter) & valueMask
 }
 
 // A slotSet has a bit for each slot of a chunk.

@@ -395,7 +395,7 @@ func (p *Snapshot) value(slot uint32, counter int) uint64 {
 			position, stamped = entry[1], entry[2+counter]
 		}
 	}
-	return stamped & item.MaxValue
+	return stamped & valueMask
 }
 
 // load is value for many slots. The caller holds store.mu.
@@ -406,7 +406,7 @@ func (p *Snapshot) load(slots []uint32, counter int, values []uint64) {
 		if p.mayHaveChanged(values[i], generations) {
 			values[i] = p.value(slot, counter)
 		}
-		values[i] &= item.MaxValue
+		values[i] &= valueMask
 	}
 }
 
@@ -437,7 +437,7 @@ func (p *Snapshot) column(chunk, counter int, values *column) error {
 			if p.mayHaveChanged(stamped, generations) {
 				stamped = p.value(first+uint32(i), counter)
 			}
-			values[i] = stamped & item.MaxValue
+			values[i] = stamped & valueMask
 		}
 	})
 }

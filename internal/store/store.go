@@ -33,7 +33,7 @@
 //
 // One goroutine writes the log and changes the rows (commit.go), another writes
 // checkpoints (checkpoint.go), and a third gets ready for the next questions (upkeep.go).
-// Two more move keys to the tail and merge its files.
+// Three more move keys to the tail, free their slots and merge its files.
 package store
 
 import (
@@ -136,7 +136,7 @@ var defaultLimits = limits{
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, placedChunks: 256, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
 	groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
-	moveKeys: 1_300_000, spareKeys: 700_000, patience: 600 * time.Millisecond, tail: tail.DefaultLimits,
+	moveKeys: 1_300_000, spareKeys: 700_000, patience: 800 * time.Millisecond, tail: tail.DefaultLimits,
 }
 
 func (o *Options) complete() error {
@@ -288,6 +288,7 @@ func Open(opts Options) (*Store, error) {
 	s.workers.Go(s.commitLoop)
 	s.workers.Go(s.upkeepLoop)
 	s.workers.Go(s.moveLoop)
+	s.workers.Go(s.freeLoop)
 	s.workers.Go(s.mergeLoop)
 	return s, nil
 }

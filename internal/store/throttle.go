@@ -14,12 +14,14 @@ const slowedUpdates = 1 << 15
 func (s *Store) pressure() float64 {
 	var moves float64
 	if s.mover.failed() == nil {
-		early := s.opts.MemoryKeys - s.aim()
-		moves = float64(s.excess()+early) / float64(max(early/2, s.opts.limits.spareKeys/8)+1)
+		early, spare := s.opts.MemoryKeys-s.aim(), s.opts.limits.spareKeys
+		ramp := func(keys, over int) float64 { return min(max(float64(keys)/float64(over+1), 0), 1) }
+		// The last third is kept for when the first two have not been enough.
+		moves = (2*ramp(s.excess()+early, max(early/2, spare/8)) + ramp(s.excess(), spare/8)) / 3
 	}
 	crowded := moves > 0 && s.excess() > s.opts.limits.spareKeys/16
 	s.mover.crowded.Store(crowded)
-	if crowded || moves > 0.5 && s.committer.waited {
+	if crowded || moves > 0.3 && s.committer.waited {
 		s.pace.hurriedUntil.Store(s.pace.now() + int64(20*s.opts.limits.retry))
 	}
 	return min(max(moves, 4*(s.checkpointLag()-1), 0), 1)
@@ -28,18 +30,19 @@ func (s *Store) pressure() float64 {
 // charge makes the next batches wait for a group's updates. The caller holds s.mu.
 func (s *Store) charge(updates int) {
 	c, now := &s.committer, time.Now()
-	cost := time.Duration(s.pressure() * float64(s.opts.limits.patience) * float64(updates) / slowedUpdates)
-	c.paidAt = now.Add(min(max(c.paidAt.Sub(now), 0)+cost, s.opts.limits.patience))
+	c.patience = time.Duration(s.pressure() * float64(s.opts.limits.patience))
+	cost := c.patience * time.Duration(updates) / slowedUpdates
+	c.paidAt = now.Add(min(max(c.paidAt.Sub(now), 0)+cost, c.patience))
 	c.waited = false
 }
 
-// delay returns how much longer the batches in the queue should wait. None does for over limits.patience.
+// delay returns how much longer the batches in the queue should wait.
 func (s *Store) delay() time.Duration {
 	waited, any := s.queue.longestWait()
 	if !any {
 		return 0
 	}
-	return min(time.Until(s.committer.paidAt), s.opts.limits.patience-waited)
+	return min(time.Until(s.committer.paidAt), s.committer.patience-waited)
 }
 
 // paceBatch lets reads pass a large batch. In a flood the batch has waited enough, and would only give way to a move.
