@@ -7,6 +7,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math/bits"
 	"slices"
 	"strings"
@@ -41,12 +42,32 @@ type filter struct {
 // has reports whether a slot passes the filter, which may be nil.
 func (f *filter) has(slot uint32) bool { return f == nil || f.covers[f.codes[slot]] == 1 }
 
-// keep takes a bit for each of the 64 slots from first, and leaves those that pass the filter, which may be nil.
-func (f *filter) keep(first uint32, word uint64) uint64 {
-	if f == nil || word == 0 {
-		return word
+// keep takes a bit for each slot from first on, and leaves those that pass the filter, which may be nil.
+func (f *filter) keep(first uint32, words []uint64) {
+	if f == nil {
+		return
 	}
-	return word & choose(f.codes[first:], &f.covers)
+	alone := bytes.Count(f.covers[:], []byte{1}) == 1 // as most are
+	for i, word := range words {
+		switch codes := f.codes[int(first)+64*i:]; {
+		case word == 0:
+		case alone && len(codes) >= 64:
+			words[i] &= equal((*[64]uint8)(codes), f.code)
+		default:
+			words[i] &= choose(codes, &f.covers)
+		}
+	}
+}
+
+// equal returns a bit for each byte that is a code. It compares eight at once.
+func equal(b *[64]uint8, code uint8) (word uint64) {
+	const ones, low = 0x0101010101010101, 0x7f7f7f7f7f7f7f7f
+	for i := 56; i >= 0; i -= 8 {
+		x := binary.LittleEndian.Uint64(b[i:]) ^ ones*uint64(code)
+		zeros := ^((x&low + low) | x | low) >> 7
+		word = word<<8 | zeros*0x0102040810204080>>56
+	}
+	return word
 }
 
 // appendBits appends those of the 64 slots from first whose bits are set in a word.
@@ -161,12 +182,9 @@ func (f *filter) assignCode(p *Snapshot, members []uint64) error {
 			inMemory[fresh.home] = 1
 		}
 		for i := first / 64; 64*i < end; i++ {
-			if members[i] == 0 {
-				continue
-			}
-			for word := members[i] &^ choose(s.rows.home[64*i:], &inMemory); word != 0; word &= word - 1 {
-				if code := &f.codes[64*i+bits.TrailingZeros64(word)]; f.covers[*code] == 0 {
-					*code = f.code
+			for word := members[i]; word != 0; word &= word - 1 {
+				if slot := 64*i + bits.TrailingZeros64(word); inMemory[s.rows.home[slot]]|f.covers[f.codes[slot]] == 0 {
+					f.codes[slot] = f.code
 				}
 			}
 		}

@@ -86,3 +86,19 @@ func TestASlotThatPassesToANewKeyWhileAPrefixLoadsIsNotInIt(t *testing.T) {
 		t.Errorf("the files had the members %b, and the prefix has the new key: %v", members, f.has(0))
 	}
 }
+
+func TestComparingCodesAgreesWithLookingThemUp(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for n := range 256 * 8 {
+		var codes [64]uint8
+		var table [256]uint8
+		code := uint8(n)
+		for i := range codes {
+			codes[i] = code ^ pick[uint8](rng, 0, 0, 1, 0x7f, 0x80, 0xff, uint8(rng.Uint32()))
+		}
+		table[code] = 1
+		if got, want := equal(&codes, code), choose(codes[:], &table); got != want {
+			t.Fatalf("%d in %v gives %x, want %x", code, codes, got, want)
+		}
+	}
+}

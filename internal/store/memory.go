@@ -14,7 +14,7 @@ import (
 // A word is a type that may be kept outside the heap. It must hold no pointers, since the collector would not see
 // them.
 type word interface {
-	uint8 | uint16 | uint32 | uint64 | item.ID | directory
+	uint8 | uint16 | uint32 | uint64 | item.ID | directory | slotValue
 }
 
 func sizeOf[T word]() int { return int(unsafe.Sizeof(*new(T))) }

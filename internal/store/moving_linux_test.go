@@ -20,6 +20,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -302,8 +303,12 @@ func BenchmarkDaysOfNewKeys(b *testing.B) {
 			must(s.Apply(b.Context(), batch))
 			settle(s)
 			if (n+1)%(7*6) == 0 {
-				report(fmt.Sprintf("%d new keys a day, day %d", daily, (n+1)/6), "%d keys, %d slots, %d runs; %.0f MB, of which the tail has %.0f; %.1f written a day",
-					s.Health().Keys, s.rows.slots(), len(s.editions.now.Load().editionInfo.Runs), folderMB(opts.Dir, ""), folderMB(opts.Dir, runKind), (writtenMB()-written)/7)
+				var memory runtime.MemStats
+				runtime.GC()
+				runtime.GC() // which empties the pools
+				runtime.ReadMemStats(&memory)
+				report(fmt.Sprintf("%d new keys a day, day %d", daily, (n+1)/6), "%d keys, %d slots, %.1f MB of heap, %d runs; %.0f MB, of which the tail has %.0f; %.1f written a day",
+					s.Health().Keys, s.rows.slots(), float64(memory.HeapAlloc)/1e6, len(s.editions.now.Load().editionInfo.Runs), folderMB(opts.Dir, ""), folderMB(opts.Dir, runKind), (writtenMB()-written)/7)
 				written = writtenMB()
 			}
 		}

@@ -21,7 +21,9 @@ func (t *tally) scan(p *Snapshot) error {
 
 	// No deep head can turn out deeper than this.
 	sc := &scan{depth: min(max(int(p.slots)/deepOneIn, 2*t.listed, leastDepth), limits.headSlots)}
-	sc.above = make([]slotValue, 0, min(sc.depth+sc.depth/2+chunkSlots, int(p.slots)))
+	room := scratch[slotValue](min(sc.depth+sc.depth/2+chunkSlots, int(p.slots)))
+	defer freeScratch(&room)
+	sc.above = room[:0]
 	for chunk := range blocksFor(int(p.slots), chunkSlots) {
 		if err := r.read(chunk); err != nil {
 			return err
@@ -82,8 +84,9 @@ func (r *chunkReader) read(chunk int) (err error) {
 	err = p.read(func() {
 		end, present := min(first+chunkSlots, p.slots), p.store.rows.present(chunk, t.counter)
 		for i, at := 0, first; at < end; i, at = i+1, at+64 {
-			set[i] = t.filter.keep(at, set[i]&present[i]&t.sieve.word(at))
+			set[i] &= present[i] & t.sieve.word(at)
 		}
+		t.filter.keep(first, set[:blocksFor(int(end-first), 64)])
 		r.slots = set.append(r.slots[:0], first, end)
 		if r.grouping != nil {
 			r.groups = r.grouping.appendGroups(r.groups[:0], r.slots)

@@ -412,6 +412,9 @@ func (p *Snapshot) load(slots []uint32, counter int, values []uint64) {
 
 // lacks reports whether a counter is surely 0 in all of a chunk, as it then is in every baseline.
 func (p *Snapshot) lacks(chunk, counter int) (lacks bool) {
+	if counter < p.store.rows.dense {
+		return false
+	}
 	_ = p.read(func() { lacks = p.store.rows.present(chunk, counter) == slotSet{} }) // the next read meets any failure
 	return lacks
 }

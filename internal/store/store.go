@@ -136,7 +136,7 @@ var defaultLimits = limits{
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, placedChunks: 256, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
 	groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
-	moveKeys: 1_300_000, spareKeys: 700_000, patience: 800 * time.Millisecond, tail: tail.DefaultLimits,
+	moveKeys: 1_300_000, spareKeys: 700_000, patience: 650 * time.Millisecond, tail: tail.DefaultLimits,
 }
 
 func (o *Options) complete() error {
