@@ -53,6 +53,8 @@ type Round struct {
 	overran []int
 	// Alpha is the sum of the thresholds as a fraction of τ, or 0.
 	Alpha float64
+	// Census is nil unless the job has a guess.
+	Census *CensusUse
 	// State estimates the bytes that the job holds during the round, beside the reads and their replies.
 	State int
 }
@@ -110,6 +112,8 @@ type Branch struct {
 	Forgotten outline.Point
 	// Total is the sum of all its values when it was last heard from, or 0.
 	Total float64
+	// Standing is its part in the census.
+	Standing Standing
 }
 
 // A Link is what is known of a branch's link. Wrong figures cost time.
@@ -138,7 +142,7 @@ const (
 	valueBytes = 3
 	keyBytes   = 100
 	// squeezedKeyBytes is one of many keys that travel together.
-	squeezedKeyBytes = 50
+	squeezedKeyBytes = 40
 	histogramBytes   = 100
 )
 
@@ -175,8 +179,8 @@ type member struct {
 	standIn *report.Report
 	// owes has the items whose keys it must send in this round, since it has said that it holds them.
 	owes []item.ID
-	// promised has the levels that its list must still reach under some fingerprints.
-	promised map[item.Fingerprint]item.Level
+	// promised has the values that its list must still reach under some fingerprints.
+	promised map[item.Fingerprint]uint64
 }
 
 func newRounds(fleet Fleet, branches []Branch) rounds {
@@ -191,8 +195,9 @@ func newRounds(fleet Fleet, branches []Branch) rounds {
 // newQuestion returns what the job's proof is about.
 func (r *rounds) newQuestion(selection item.Selection, start time.Time) *proof.Question {
 	q := &proof.Question{Selection: selection, Also: r.also, Before: r.before, Start: start, Secret: r.Secret, Bits: r.bits(), Revoked: r.Revoked}
-	for _, m := range r.members {
-		q.Branches, q.Generations = append(q.Branches, m.Name), append(q.Generations, m.Generation)
+	q.Branches, q.Generations = make([]string, len(r.members)), make([]uint64, len(r.members))
+	for b := range r.members {
+		q.Branches[b], q.Generations[b] = r.members[b].Name, r.members[b].Generation
 	}
 	return q
 }
@@ -309,7 +314,8 @@ func (m *member) items() (n float64, known bool) {
 }
 
 // present returns the branches that are still answering.
-func (r *rounds) present() (branches []int) {
+func (r *rounds) present() []int {
+	branches := make([]int, 0, len(r.members)+1)
 	for b := range r.members {
 		if !r.members[b].Absent {
 			branches = append(branches, b)

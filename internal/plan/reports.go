@@ -111,15 +111,15 @@ func (q *Query) askForReports() *Round {
 	}
 	if capped {
 		choice.names = choice.names[:min(len(choice.names), q.fewSurvivors())]
+		choice.nameless = choice.nameless[:min(len(choice.nameless), q.fewSurvivors())]
 	}
 	q.Guess = q.guessOf(choice, q.items(), q.Newcomers.latest())
 	q.names = q.Guess.names
 	// The likely winners' keys come along. That often saves the last round, and gives rows to an answer whose last round fails.
-	keys := q.newKeyOrders()
-	keys.forLikelyWinners(candidates[:min(len(candidates), 2*q.k+16, unpagedKeys)])
-	round := q.attach(q.askToReport(choice, capped), keys.orders)
+	keys, round := q.newKeyOrders(), q.askToReport(choice, capped)
+	keys.forLikelyWinners(candidates, q.openNameless(round, choice.nameless))
 	round.Alpha = q.Guess.alpha
-	return round
+	return q.attach(round, keys.orders)
 }
 
 // weigh decides whether stage 2 can be as chosen. If not, either a full list takes its place, or the ceilings are capped.
@@ -175,9 +175,7 @@ func (q *Query) askTheLacking() *Round {
 	kept, planned, most := q.thresholdSum, uint64(1), fractionOf(q.deepTau, coarseAlpha)
 	for _, b := range q.lacking {
 		planned += q.Guess.forBranch(q.members[b].Number).level.Ceiling()
-		if r := q.reports[b]; r != nil {
-			kept -= r.Threshold
-		}
+		kept -= q.sum.Cover(b).Threshold
 	}
 	if kept >= most {
 		return nil
@@ -209,7 +207,7 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		}
 		var base *report.Report
 		if m.fresh().IsBaseFor(m.Epoch) {
-			base, most = m.fresh(), most+float64(m.fresh().Ceilings.Len())
+			base, most = m.fresh(), most+float64(m.fresh().Told().Ceilings.Len())
 		}
 		items, known := m.items()
 		if !known {
@@ -217,7 +215,11 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		}
 		renaming := renamer.Whole(forms(items))
 		read := newRead(&wire.Ask{}, float64(renaming.Bytes()), float64(q.names.Len()*valueBytes)+expected)
-		read.AskForReport(&wire.ReportAsk{View: q.View, Sure: true, Threshold: uint32(level), MostCeilings: uint32(min(most, report.MaxCeilings))}, base, renaming)
+		ask := &wire.ReportAsk{View: q.View, Sure: true, Threshold: uint32(level), MostCeilings: uint32(min(most, report.MaxCeilings))}
+		ask.CellCap = uint32(c.caps[b])
+		ask.WiderBase = m.startsLift(base, c.lift)
+		read.AskForReport(ask, base, renaming)
+		m.addLift(read, c.lift)
 		return read
 	})
 }
