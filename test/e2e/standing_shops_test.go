@@ -39,7 +39,7 @@ func TestPrometheusNamesTheShop(t *testing.T) {
 	program := launchtest.Need(t, "prometheus")
 	r := newRig(t, 1, "hull", "york", "bath", "truro")
 	r.check(os.WriteFile(r.path("roster.csv"), []byte("name,kbps,Region\nhull,128,north\nyork,2000,north\nbath,2000,south\ntruro,2000,south\n"), 0o600))
-	c := r.coordinator(0, r.standing(guideExample(t, "text", 0)+"spread k=1&by=requests&sources=region\n"))
+	c := r.coordinator(0, r.standing(guideExample(t, "text", 0)+"spread k=1&by=requests&sources=region\nrising k=1&by=bytes_missed&group=path&last=10m&compare=1h&sort=rise\n"))
 	hull, york, truro := r.branch("hull"), r.branch("york"), r.branch("truro")
 	r.branch("bath", func(config *branch.Config) { config.Now = func() time.Time { return time.Now().Add(time.Hour) } })
 	for _, name := range []string{"hull", "york", "truro"} {
@@ -58,6 +58,7 @@ func TestPrometheusNamesTheShop(t *testing.T) {
 	await(`treetop_traffic_hit_ratio{region="north"}`, "branch", "hull=0 york=0.9")
 	await(`treetop_traffic_missing_branches > 0 unless on (branch) treetop_branch_up == 1 unless on (branch) treetop_traffic_per_second`, "branch", "truro=1")
 	await(`treetop_standing_source_traffic{value="north"}`, "label", "Region=19")
+	await(`treetop_standing_lower{question="rising"} - ignoring (counter) treetop_standing_before_upper`, "key", "/fw.bin=20000000")
 	alerts := r.prometheus + "/api/v1/alerts"
 	r.awaitPage(alerts, `"summary":"The cache at hull is fetching`)
 	r.awaitPage(alerts, `"TreetopBranchBehind"[^}]*},"annotations":{"branches":"truro "`)

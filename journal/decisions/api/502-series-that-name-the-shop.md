@@ -15,7 +15,7 @@ An alert read "1 branches have a shipper that has stopped". `sources` in a stand
 | How do questions change? | The file is read each second, and takes effect when two readings agree | SIGHUP, which also reloads the roster. An API, which needs the questions in the fleet's store |
 | Tokens in labels | Each value of over 8 bytes becomes a keyed hash | Cutting the query, which makes series collide. A list of names, which fails open. Hashing all of it, which hides `?id=7` |
 
-A hash is itself over 8 bytes, so a visitor who asks for a masked URL cannot make two series alike and fail the scrape. A token in the path is not noticed.
+A hash is itself over 8 bytes, so a visitor who asks for a masked URL cannot make two series alike and fail the scrape. In a path, only what follows `=` and a JSON Web Token are noticed.
 `ship --drop-param` and `--keep-param` keep tokens out of the keys themselves. They are flags of each shipper, as `--drop-query` is. One setting for the fleet would have to reach shippers through their branches, and is not built.
 
 The dashboard's queries and the alerts' names run against a real Prometheus in `TestPrometheusNamesTheShop`. Grafana itself was not run.
