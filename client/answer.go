@@ -330,7 +330,9 @@ type Loss struct {
 }
 
 // Answered reports whether the branch did answer, and counts with what it has.
-func (m Missing) Answered() bool { return !m.Silent && (m.Full || m.Gap || m.Unproven || m.Lost != nil) }
+func (m Missing) Answered() bool {
+	return !m.Silent && (m.Full || m.Gap || m.Unproven || m.Lost != nil)
+}
 
 // Why returns "full", "gap", "loss" or "unproven" for a branch that is marked so, and the Reason of any other.
 func (m Missing) Why() string {

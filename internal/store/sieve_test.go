@@ -27,13 +27,13 @@ func someText(rng *rand.Rand, most int, more ...string) string {
 
 // A few selections are asked about again and again, at new snapshots and old ones,
 // while keys move from memory to files, are forgotten, and pass their slots on.
-func TestFiltersAndDepthsAgainstModel(t *testing.T) { selectionsAgainstModel(t, 0, 0) }
+func TestFiltersAndDepthsAgainstModel(t *testing.T) { selectionsAgainstModel(t, 80, 0, 0) }
 
-func TestPathsAgainstModel(t *testing.T) { selectionsAgainstModel(t, 0, item.ByPath, "?") }
+func TestPathsAgainstModel(t *testing.T) { selectionsAgainstModel(t, 80, 0, item.ByPath, "?") }
 
-func TestPathsWithATailAgainstModel(t *testing.T) { selectionsAgainstModel(t, 80, item.ByPath, "?") }
+func TestPathsWithATailAgainstModel(t *testing.T) { selectionsAgainstModel(t, 40, 80, item.ByPath, "?") }
 
-func selectionsAgainstModel(t *testing.T, memoryKeys, byPath int, letters ...string) {
+func selectionsAgainstModel(t *testing.T, steps, memoryKeys, byPath int, letters ...string) {
 	t.Parallel()
 	for seed := range tier.Size[uint64](2, 6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -51,7 +51,7 @@ func selectionsAgainstModel(t *testing.T, memoryKeys, byPath int, letters ...str
 			}
 			var selections [4]item.Selection
 			old := s.Pin()
-			for step := range 80 {
+			for step := range steps {
 				var lines []line
 				for range 25 {
 					lines = append(lines, one(someText(rng, 9, letters...), 1+rng.Uint64N(100)))

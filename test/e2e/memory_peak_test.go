@@ -40,7 +40,12 @@ func TestManyQuestionsAboutEqualCountsKeepToTheMemory(t *testing.T) {
 	var all sync.WaitGroup
 	var mu sync.Mutex
 	outcomes, began := map[string]int{}, time.Now()
-	go func() { for i:=0;i<60;i++ { time.Sleep(time.Second); os.WriteFile(fmt.Sprint("/tmp/calls/m/",i,".heap"), largeRig{T:t,node:fleet.Coordinators[0]}.get("/debug/pprof/heap"),0o644) } }() //Z
+	go func() {
+		for i := 0; i < 60; i++ {
+			time.Sleep(time.Second)
+			os.WriteFile(fmt.Sprint("/tmp/calls/m/", i, ".heap"), largeRig{T: t, node: fleet.Coordinators[0]}.get("/debug/pprof/heap"), 0o644)
+		}
+	}() //Z
 	for i := range 48 {
 		all.Go(func() {
 			answer, err := c.api.Top(t.Context(), client.Question{By: "requests", K: *tiedRows, Exclude: []string{fmt.Sprint("x", i)}})

@@ -58,7 +58,8 @@ func TestPrometheusNamesTheShop(t *testing.T) {
 	await(`treetop_traffic_hit_ratio{region="north"}`, "branch", "hull=0 york=0.9")
 	await(`treetop_traffic_missing_branches > 0 unless on (branch) treetop_branch_up == 1 unless on (branch) treetop_traffic_per_second`, "branch", "truro=1")
 	await(`treetop_standing_source_traffic{value="north"}`, "label", "Region=19")
-	await(`treetop_standing_lower{question="rising"} - ignoring (counter) treetop_standing_before_upper`, "key", "/fw.bin=20000000")
+	await(`treetop_standing_lower{question="rising"} - ignoring (counter) treetop_standing_before_lower`, "key", "/fw.bin=20000000")
+	await(`treetop_standing_before_upper`, "key", "/fw.bin=+Inf") // since truro is missing
 	alerts := r.prometheus + "/api/v1/alerts"
 	r.awaitPage(alerts, `"summary":"The cache at hull is fetching`)
 	r.awaitPage(alerts, `"TreetopBranchBehind"[^}]*},"annotations":{"branches":"truro "`)
