@@ -28,6 +28,8 @@ const (
 	// Without a guess even the slowest branch sends leastLeaders, and ownLeaders times its even share of k, for the winners that are its own.
 	// Those only save a round, which is worth ownSeconds.
 	leastLeaders, ownLeaders, ownSeconds = 8, 8, 0.4
+	// With runners-up a list reaches ownRunners times that share, or mostOwn times k, and twice as far as its leaders.
+	ownRunners, mostOwn = 10, 1.5
 	// The fastest links list down to deepLeaders times k, if that takes at most rowSeconds for each of the k.
 	deepLeaders, rowSeconds = 24, 0.0004
 	// The catalogue makes a guess only from deepEnough times k candidates. Its last are those that it underrates most.
@@ -108,7 +110,7 @@ func (q *Query) askForDifferences(spare []float64) *Round {
 		case noThresholds && m.Last != nil && m.Last.Complete() && reads.renamer.Keeps(m.Last):
 			// All its items had names. If it has a new one, it lists them all, with the new keys.
 			read.Ask.LeaderKeys, read.Ask.AllLeaders = fewKeys, uint32(min(2*m.Last.Held()+leastLeaders, listedItems))
-		case reads.isLagging(b):
+		case reads.needsHistogram(b):
 			leaders = 1 // for the histogram
 		}
 		return withLeaders(read, leaders, depths[b])
@@ -143,14 +145,27 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 			keys[b] = min(q.k+q.k/8, max(fewKeys, min(part, int(2*spare[b]/keyBytes))))
 		}
 	}
-	return q.askAll("leaders", func(b int, _ *member) *Read {
-		expected := float64(max(depths[b], all[b]))
+	rates := q.spareRates()
+	return q.askAll("leaders", func(b int, m *member) *Read {
+		leaders, runners := q.shorten(depths[b], m.Link, rates[b])
+		expected, size := float64(max(leaders, all[b])), math.Inf(1)
 		if found.sizes != nil {
-			expected = min(expected, 1.5*found.sizes[b]+8)
+			size = 1.5*found.sizes[b] + 8
 		}
-		up := histogramBytes + expected*report.EntryBytes + min(float64(keys[b]), expected)*keyBytes
-		return newRead(&wire.Ask{Leaders: uint32(depths[b]), AllLeaders: uint32(all[b]), LeaderKeys: uint32(keys[b])}, 0, up)
+		expected = min(expected, size)
+		up := histogramBytes + expected*report.EntryBytes + min(float64(runners), size-expected)*report.RunnerBytes + min(float64(keys[b]), expected)*keyBytes
+		return newRead(&wire.Ask{Leaders: uint32(leaders), Runners: uint32(runners), AllLeaders: uint32(all[b]), LeaderKeys: uint32(keys[b])}, 0, up)
 	})
+}
+
+// shorten returns how many leaders and runners-up take the place of a list of some depth, on a link with some spare rate.
+// What a slow link has in common with the others is on a fast link's list too, so its ids would be wasted.
+func (q *Query) shorten(depth int, l Link, rate float64) (leaders, runners int) {
+	k := float64(q.depth)
+	bytes := min(float64(depth*report.EntryBytes)*rate/max(l.Up, 1), max(ownSeconds, k*rowSeconds)*rate)
+	leaders = min(depth, max(leastLeaders, int(bytes/(report.EntryBytes+report.RunnerBytes))))
+	depth = max(depth, int(min(mostOwn*k, ownRunners*k/float64(len(q.members)))), int(min(2*float64(leaders), deepLeaders*k)))
+	return leaders, min(depth-leaders, report.MaxLeaders)
 }
 
 // spareBytes returns what each branch can send at almost no cost to the wait, or to the coordinator's memory.
@@ -165,8 +180,8 @@ func (q *Query) spareBytes() []float64 {
 }
 
 // replyRoom returns how many bytes of each branch's reply the coordinator's memory can easily spare.
-func (q *Query) replyRoom() float64 {
-	return cmp.Or(q.Replies, math.Inf(1)) / 2 / float64(len(q.members))
+func (r *rounds) replyRoom() float64 {
+	return cmp.Or(r.Replies, math.Inf(1)) / 2 / float64(len(r.members))
 }
 
 // leaderDepths returns how many leaders each branch sends so that the top k can be estimated.

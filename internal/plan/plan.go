@@ -53,6 +53,8 @@ type Round struct {
 	overran []int
 	// Alpha is the sum of the thresholds as a fraction of τ, or 0.
 	Alpha float64
+	// Census is nil unless the job has a guess.
+	Census *CensusUse
 	// State estimates the bytes that the job holds during the round, beside the reads and their replies.
 	State int
 }
@@ -110,6 +112,8 @@ type Branch struct {
 	Forgotten outline.Point
 	// Total is the sum of all its values when it was last heard from, or 0.
 	Total float64
+	// Standing is its part in the census.
+	Standing Standing
 }
 
 // A Link is what is known of a branch's link. Wrong figures cost time.
@@ -138,7 +142,7 @@ const (
 	valueBytes = 3
 	keyBytes   = 100
 	// squeezedKeyBytes is one of many keys that travel together.
-	squeezedKeyBytes = 50
+	squeezedKeyBytes = 40
 	histogramBytes   = 100
 )
 
@@ -175,8 +179,8 @@ type member struct {
 	standIn *report.Report
 	// owes has the items whose keys it must send in this round, since it has said that it holds them.
 	owes []item.ID
-	// promised has the levels that its list must still reach under some fingerprints.
-	promised map[item.Fingerprint]item.Level
+	// promised has the values that its list must still reach under some fingerprints.
+	promised map[item.Fingerprint]uint64
 }
 
 func newRounds(fleet Fleet, branches []Branch) rounds {

@@ -45,6 +45,9 @@ func newCurve(h *item.Histogram, part float64, held *report.Report) *curve {
 		} else if level < heldLevel && held != nil {
 			// Nothing is known below a report's threshold. Suppose the least skew that is worth a plan.
 			count = (had + 1) * math.Pow(float64(held.Threshold+1)/float64(level.Ceiling()+1), 2)
+			if items, known := held.Items(); known && held.Told().Threshold < held.Threshold {
+				count = min(count, items)
+			}
 		}
 		c.count[level] = float32(count)
 		if count <= report.MaxCeilings/2 || level >= heldLevel || i == 0 {
@@ -67,15 +70,22 @@ func (c *curve) leaving(ceilings float64) item.Level {
 type split struct {
 	curves []*curve
 	levels []item.Level
+	// caps has the highest level at which each branch may give a ceiling for a whole cell.
+	caps []item.Level
+	// tau is what the thresholds are meant for.
+	tau float64
 	// thresholdSum is the sum of the thresholds, and ceilings what they leave at all branches together.
 	thresholdSum uint64
 	ceilings     float64
 	// impossible means that no thresholds are low enough, unless they give more ceilings than there is room for.
 	impossible bool
+	// seconds is the time that each link gets.
+	seconds float64
+	lifting
 }
 
-// split returns thresholds for a proof of about tau, which sum to less than limit.
-func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
+// splitBeside returns thresholds for a proof of about tau. Their sum counts what is reserved for lifts, and is less than limit.
+func (q *Query) splitBeside(reserved uint64, curves []*curve, tau float64, limit uint64) split {
 	spare := q.spareRates()
 	var rates []float64
 	for b, c := range curves {
@@ -87,6 +97,7 @@ func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 	fastest := max(kth(rates, 1+len(rates)/2), min(fleetRate/float64(len(rates)), q.replyRoom()))
 	within := func(seconds float64) (s split, low bool) {
 		s = newSplit(curves, func(b int) item.Level { return curves[b].leaving(q.ceilingsIn(seconds * min(spare[b], fastest))) })
+		s.seconds, s.thresholdSum = seconds, s.thresholdSum+reserved
 		alpha := cmp.Or(q.Alpha, lowAlpha+(highAlpha-lowAlpha)*seconds/(seconds+midSeconds))
 		return s, s.thresholdSum < limit && float64(s.thresholdSum) < alpha*tau
 	}
@@ -100,7 +111,8 @@ func (q *Query) split(curves []*curve, tau float64, limit uint64) split {
 			short = seconds
 		}
 	}
-	best.impossible = !possible || best.ceilings > fleetCeilings
+	best.tau, best.impossible = tau, !possible || best.ceilings > fleetCeilings
+	q.setCaps(&best)
 	return best
 }
 
@@ -114,6 +126,9 @@ func newSplit(curves []*curve, level func(b int) item.Level) split {
 	}
 	return s
 }
+
+// fleetSeconds returns about how long the coordinator takes over the ceilings, at two bytes each.
+func (s split) fleetSeconds() float64 { return 2 * s.ceilings / fleetRate }
 
 // count returns about how many ceilings branch b has.
 func (s split) count(b int) float64 {
@@ -129,5 +144,43 @@ func (q *Query) newCeilingBytes(s split, b int) float64 {
 	if r := q.members[b].fresh(); r != nil {
 		held = float64(r.Ceilings.Len())
 	}
-	return ceilingBytes(max(s.count(b)-held, held/16), q.bits())
+	return q.celledBytes(max(s.count(b)-held, held/16), s.levels[b], s.caps[b])
+}
+
+// A cell's ceiling takes a third of the bytes of a fingerprint's. But an item that many hold is in the same cell at
+// all of them, and must not make that whole cell survive. So the caps together add less to the thresholds than is near the cut.
+const (
+	capFraction = nearFraction - 0.05
+	// Ceilings that take less than cellSeconds stay whole.
+	cellSeconds = 0.01
+	// One high cell can make an item survive, which costs a round. So a cap adds all of the slack only if the ceilings take slackSeconds.
+	slackSeconds = 3
+	// Few ceilings are over mostCellLevels above their threshold.
+	mostCellLevels = 10
+)
+
+// setCaps shares capFraction of the slack among the branches. The slower a link, the more levels it gets.
+func (q *Query) setCaps(s *split) {
+	parts, sum := make([]float64, len(s.curves)), 0.0
+	for b := range parts {
+		if up := max(q.members[b].Link.Up, 1); s.count(b) > q.ceilingsIn(cellSeconds*up) {
+			parts[b] = float64(s.levels[b].Ceiling()+1) / up
+			sum += parts[b]
+		}
+	}
+	s.caps = make([]item.Level, len(parts))
+	slack := max(0, s.tau-float64(s.thresholdSum))
+	for b, part := range parts {
+		if part > 0 {
+			part = min(capFraction*part/sum, s.count(b)/q.ceilingsIn(slackSeconds*q.members[b].Link.Up))
+			beyond := item.LevelOf(uint64(min(float64(s.levels[b].Ceiling())+part*slack+1, item.MaxValue)))
+			s.caps[b] = min(beyond-1, s.levels[b]+mostCellLevels)
+		}
+	}
+}
+
+// celledBytes estimates n ceilings, if those up to some level are for cells. Every three levels about halve the rest.
+func (q *Query) celledBytes(n float64, threshold, highest item.Level) float64 {
+	whole := n * math.Exp2(-float64(max(highest, threshold)-threshold)/3)
+	return min(ceilingBytes(n, q.bits()), ceilingBytes(whole, q.bits())+(n-whole)*report.CellCeilingBytes)
 }

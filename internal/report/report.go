@@ -148,11 +148,11 @@ func levelsOf(ceilings []proof.Ceiling) *item.Histogram {
 // Coarsened returns a report on the same snapshot with at most n ceilings. It
 // bounds the branch a little less tightly, and is no base.
 func (r *Report) Coarsened(n int) *Report {
-	coarse := &Report{Total: r.Total, Sampled: r.Sampled, Bounds: r.Bounds, ownsNames: r.ownsNames}
+	coarse := &Report{Total: r.Total, Sampled: r.Sampled, Bounds: r.Alone(), ownsNames: r.ownsNames}
 	if r.Ceilings.Len() > n {
 		ceilings, threshold := keepHighest(r.Ceilings.Unpack(), n, item.LevelOf(r.Threshold))
 		coarse.Residual, coarse.Singles = 0, proof.Ceilings{}
-		coarse.Cover = proof.Cover{Threshold: threshold.Ceiling(), Ceilings: proof.PackCeilings(ceilings)}
+		coarse.Threshold, coarse.Ceilings = threshold.Ceiling(), proof.PackCeilings(ceilings)
 	}
 	return coarse
 }
@@ -199,10 +199,13 @@ type draft struct {
 	threshold item.Level
 	// The ceilings bound the items that have none of the names.
 	ceilings []proof.Ceiling
+	cells    proof.Cells
+	// lots, unless it is 0, is the digest of those in which the threshold has a lift.
+	lots uint64
 	// packed, unless it is empty, stands for the ceilings, which are the base's.
 	packed         proof.Ceilings
 	ceilingsDigest uint64
-	// shared means that some ceiling stands for several items.
+	// shared means that several items above the threshold have one fingerprint.
 	shared bool
 	bits   int
 	size   item.Level
@@ -215,8 +218,8 @@ func (d *draft) seal() *Report {
 		d.packed, d.ceilingsDigest = proof.PackCeilings(d.ceilings), xxh3.Hash(littleEndian(d.ceilings))
 	}
 	r := &Report{names: d.names, size: d.size, ceilingsDigest: d.ceilingsDigest}
-	r.Names, r.Bits, r.Cover = proof.NoNames, d.bits, proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: d.packed}
-	parts := append(make([]uint64, 0, 8), d.names.digest, uint64(d.size), r.Threshold, uint64(d.bits))
+	r.Names, r.Bits, r.Cover = proof.NoNames, d.bits, proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: d.packed, Cells: d.cells}
+	parts := append(make([]uint64, 0, 8), d.names.digest+d.lots, uint64(d.size), r.Threshold, uint64(d.cells.Cap)<<16|uint64(d.cells.Shift)<<8|uint64(d.bits))
 	parts = append(parts, xxh3.Hash(littleEndian(d.values)))
 	parts = append(parts, d.ceilingsDigest)
 	for counter, column := range d.also {
@@ -247,6 +250,9 @@ type Leaders struct {
 	Entries []proof.Entry
 	// Rest is the largest value that is not among them.
 	Rest uint64
+	// Runners follow them, and no other item is above Beyond.
+	Runners []Runner
+	Beyond  uint64
 	// Histogram counts all the selected items. It guides plans, and proves nothing.
 	Histogram *item.Histogram
 	// Spilled means that the branch has items on disk, of which the histogram may leave out any number.

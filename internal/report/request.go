@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -30,6 +31,7 @@ type Request struct {
 	keyed   []item.Fingerprint
 	outline *OutlineAsk
 	list    *ListAsk
+	permit  *proof.Permit
 }
 
 // AskForReport adds to the request a report on the renaming's names. Base may be nil if the renaming is whole.
@@ -83,16 +85,16 @@ func (r *Request) MostBytes() int {
 	}
 	others := item.CounterSet(ask.Also).Len()
 	each += 8 * others
-	size := 320 + MostRising*pair + 8*r.Values
+	size := 320 + MostRising*pair + 8*r.Values + 5*int(ask.Census.GetMost())
 	if leaders := mostLeaders(ask); leaders > 0 {
-		size += item.Levels*pair + int(leaders)*each + int(min(leaders, ask.LeaderKeys))*key
+		size += item.Levels*pair + int(leaders)*each + int(ask.Runners)*pair + int(min(leaders, ask.LeaderKeys))*key
 	}
 	if ask.Report != nil {
 		size += pair * ((1+others)*r.names.Len() + others + int(ask.Report.MostCeilings))
 		size += locatorBytes*mostStrangers + mostTwins*(entry+8*others)
 	}
 	if r.base != nil {
-		size += pair * r.base.Ceilings.Len()
+		size += pair * r.base.Told().Ceilings.Len()
 	}
 	if r.outline != nil {
 		size += r.outline.Up + pair*len(r.outline.directories)
@@ -152,6 +154,8 @@ type Reply struct {
 	Leaders *Leaders
 	// Outline is nil if none was asked for, or if the branch has forgotten its directories.
 	Outline *proof.Outline
+	// Declaration is nil unless the ask is part of a census.
+	Declaration *Declaration
 	// Recap is nil unless the branch has sent one, which package outline checks. Ahead is the page's.
 	Recap *wire.Recap
 	Ahead uint64
@@ -310,6 +314,12 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 			return nil, err
 		}
 	}
+	if ask.Census != nil {
+		reply.Declaration, err = readDeclaration(tell.Declaration, ask.Census)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if ask.Rising != 0 {
 		reply.Rising, err = readRising(tell.Rising, bits)
 		if err != nil {
@@ -351,7 +361,8 @@ func readLeaders(told *wire.Leaders, ask *wire.Ask, secret item.Secret) (*Leader
 	if wire.Unpack(told.Histogram, item.Levels, func(c wire.Pair) { h[c.At] = uint32(min(c.N, math.MaxUint32)) }) != nil {
 		return nil, errMalformed
 	}
-	return &Leaders{entries, told.Rest, h, told.Spilled}, nil
+	l := &Leaders{Entries: entries, Rest: told.Rest, Histogram: h, Spilled: told.Spilled}
+	return l, l.readRunners(told.Runners, ask.Runners, item.FingerprintBits-int(ask.SpareBits))
 }
 
 func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, bits int) (err error) {
@@ -367,7 +378,7 @@ func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, 
 	if r.Ask.List == nil {
 		return nil
 	}
-	reply.Listed, reply.ListedAlso, err = readRows(tell.Listed, secret, r.Ask.WholeKeys, item.CounterSet(r.Ask.Also))
+	reply.Listed, reply.ListedAlso, err = readRows(r.withKeyedIDs(tell.Listed, reply.Keys, bits), secret, r.Ask.WholeKeys, item.CounterSet(r.Ask.Also))
 	if err != nil || r.Ask.Keys == nil {
 		return err
 	}
@@ -380,6 +391,23 @@ func (r *Request) readListed(reply *Reply, tell *wire.Tell, secret item.Secret, 
 		}
 	}
 	return nil
+}
+
+// withKeyedIDs returns a list's entries with all their ids. Those whose keys are on the page have travelled without.
+func (r *Request) withKeyedIDs(listed *wire.Entries, keys map[item.ID]string, bits int) *wire.Entries {
+	if r.list == nil || r.Ask.WholeKeys || len(keys) == 0 || len(listed.GetIds())%item.IDBytes != 0 {
+		return listed
+	}
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(keys)), func(id item.ID) bool { return !r.list.opening.Has(id.Fingerprint(bits)) })
+	for id := range slices.Chunk(listed.GetIds(), item.IDBytes) {
+		ids = append(ids, item.ReadID(id))
+	}
+	slices.SortFunc(ids, item.ID.Compare)
+	whole := &wire.Entries{Values: listed.GetValues(), Also: listed.GetAlso()}
+	for _, id := range ids {
+		whole.Ids = id.Append(whole.Ids)
+	}
+	return whole
 }
 
 // describePage notes what the reply's list is of, by the ask that was sent.
@@ -442,6 +470,9 @@ func (reply *Reply) agrees(other *Reply) bool {
 		return false
 	}
 	if reply.Reported && reply != other && !other.Report.allowsNamed(reply.Report) {
+		return false
+	}
+	if !other.Leaders.allows(reply.Listed, reply.bits) {
 		return false
 	}
 	return other.Report.allows(reply.Listed) && other.Report.allowsAlso(reply.ListedAlso, func(i int) item.ID { return reply.Listed[i].ID })

@@ -267,12 +267,14 @@ func (d *draft) resolve(r *Report, twins []proof.Entry, twinsAlso proof.Columns)
 	}
 	r.Names = n.Names
 	r.Values, r.Also = named.pack()
+	// A cell's ceiling may be for another item under a stranger's fingerprint.
+	inCell := slices.ContainsFunc(more, func(c proof.Ceiling) bool { return r.Excess(c.Fingerprint()) > 0 })
 	sent := r.Ceilings
 	if len(more) > 0 {
 		slices.Sort(more)
 		r.sent, r.Ceilings = new(sent), proof.PackCeilings(proof.Merge(sent.AppendTo(d.workspace.ceilings[:0]), more))
 	}
-	if !d.shared && r.Ceilings.Len() == sent.Len()+len(more) {
+	if !d.shared && !inCell && r.Ceilings.Len() == sent.Len()+len(more) {
 		r.Singles = r.Ceilings
 	}
 	return nil
