@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -117,6 +118,9 @@ func (o observed) candidate(id item.ID) candidate {
 	return c
 }
 
+// rangeBitsFor returns by how many of their ids' first bits so many entries are to be divided, for a map of each part to stay in the processor's cache.
+func rangeBitsFor(entries int) int { return bits.Len(uint(entries / (32 << 10))) }
+
 // leadingCandidates returns the n best of the present members' leaders.
 func (r *rounds) leadingCandidates(n int) []candidate {
 	var lists []list
@@ -125,28 +129,41 @@ func (r *rounds) leadingCandidates(n int) []candidate {
 		lists = append(lists, list{r.members[b].said.Total, float64(r.members[b].leaders().Beyond)})
 	}
 	e, seen, runners := newEstimator(lists), map[item.ID]observed{}, map[item.Fingerprint]observed{}
+	// The lists are in order of id, and are taken one range at a time.
+	best, rest, count := shortlist{n: n}, make([]report.Leaders, len(leading)), 0
 	for i, b := range leading {
-		for _, runner := range r.members[b].leaders().Runners {
-			before := runners[runner.Fingerprint()]
-			o := e.observe(before, runner.Least(), lists[i].weight)
-			o.lower = max(before.lower, runner.Least())
-			runners[runner.Fingerprint()] = o
+		rest[i] = *r.members[b].leaders()
+		count += len(rest[i].Entries) + len(rest[i].Runners)
+	}
+	rangeBits := min(rangeBitsFor(count), r.bits())
+	for part := range item.Fingerprint(1) << rangeBits {
+		clear(seen)
+		clear(runners)
+		for i := range rest {
+			l := &rest[i]
+			for ; len(l.Runners) > 0 && l.Runners[0].Fingerprint()>>(r.bits()-rangeBits) == part; l.Runners = l.Runners[1:] {
+				runner := l.Runners[0]
+				before := runners[runner.Fingerprint()]
+				o := e.observe(before, runner.Least(), lists[i].weight)
+				o.lower = max(before.lower, runner.Least())
+				runners[runner.Fingerprint()] = o
+			}
+			for ; len(l.Entries) > 0 && l.Entries[0].ID.Hi>>(64-rangeBits) == uint64(part); l.Entries = l.Entries[1:] {
+				entry := &l.Entries[0]
+				seen[entry.ID] = e.observe(seen[entry.ID], entry.Value, lists[i].weight)
+			}
 		}
-		for _, entry := range r.members[b].leaders().Entries {
-			seen[entry.ID] = e.observe(seen[entry.ID], entry.Value, lists[i].weight)
+		for id, o := range seen {
+			best.add(o.with(runners[id.Fingerprint(r.bits())]).candidate(id))
 		}
-	}
-	best := shortlist{n: n}
-	for id, o := range seen {
-		best.add(o.with(runners[id.Fingerprint(r.bits())]).candidate(id))
-	}
-	for id := range seen {
-		delete(runners, id.Fingerprint(r.bits()))
-	}
-	for fp, o := range runners {
-		c := o.candidate(item.ID{Hi: uint64(fp) << (64 - r.bits())})
-		c.nameless = true
-		best.add(c)
+		for id := range seen {
+			delete(runners, id.Fingerprint(r.bits()))
+		}
+		for fp, o := range runners {
+			c := o.candidate(item.ID{Hi: uint64(fp) << (64 - r.bits())})
+			c.nameless = true
+			best.add(c)
+		}
 	}
 	return best.sorted()
 }

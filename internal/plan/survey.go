@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -123,9 +122,8 @@ func (s *Survey) numberItems() (numbers [][]int32, ids []item.ID, shared []bool)
 		n := len(s.members[b].leaders().Entries)
 		numbers[b], count = make([]int32, 0, n), count+n
 	}
-	// The lists are in order of id. Taking one range of ids at a time keeps the map in the processor's cache.
-	const perRange = 32 << 10
-	rangeBits, seen := bits.Len(uint(count/perRange)), map[item.ID]int32{}
+	// The lists are in order of id, and are taken one range at a time.
+	rangeBits, seen := rangeBitsFor(count), map[item.ID]int32{}
 	for part := range uint64(1) << rangeBits {
 		clear(seen)
 		for _, b := range present {

@@ -38,7 +38,14 @@ func (n *Names) Len() int { return len(n.ids) }
 
 // Index returns an item's place among the IDs.
 func (n *Names) Index(id item.ID) (i int, named bool) {
-	return slices.BinarySearchFunc(n.ids, id, item.ID.Compare)
+	for end := len(n.ids); i < end; {
+		if middle := (i + end) / 2; n.ids[middle].Hi < id.Hi || n.ids[middle].Hi == id.Hi && n.ids[middle].Lo < id.Lo {
+			i = middle + 1
+		} else {
+			end = middle
+		}
+	}
+	return i, i < len(n.ids) && n.ids[i] == id
 }
 
 // A Match says how one set of names differs from another.

@@ -262,13 +262,8 @@ func move(buffer []proof.Ceiling, carried proof.Ceilings, was, threshold item.Le
 	add := func(packed []byte, shift uint32) error {
 		room -= wire.Count(packed)
 		merged = buffer[room:room]
-		err := wire.Unpack(packed, 1<<bits>>shift, func(p wire.Pair) {
-			p.At <<= shift
-			if n := proof.Before(old, item.Fingerprint(p.At+1)); n > 0 {
-				merged, old = append(merged, old[:n]...), old[n:]
-			}
-			level := uint64(threshold) + p.N + 1
-			merged, valid = proof.Raise(merged, proof.NewCeiling(item.Fingerprint(p.At), item.Level(level))), valid && level < item.Levels
+		err := wire.UnpackBatches(packed, 1<<bits>>shift, func(added []wire.Pair) {
+			merged, old, valid = mergeAdded(merged, old, valid, added, shift, threshold)
 		})
 		if len(merged) > 0 {
 			old = append(merged, old...)
@@ -277,4 +272,18 @@ func move(buffer []proof.Ceiling, carried proof.Ceilings, was, threshold item.Le
 	}
 	errAdded := cmp.Or(add(d.Added, 0), add(d.AddedCells, d.CellShift))
 	return old, valid && errChanged == nil && errAdded == nil
+}
+
+// mergeAdded appends some added ceilings, and the old ones up to the last of them. It returns the other old ones too.
+func mergeAdded(merged, old []proof.Ceiling, valid bool, added []wire.Pair, shift uint32, threshold item.Level) (_, _ []proof.Ceiling, _ bool) {
+	for _, p := range added {
+		fp := item.Fingerprint(p.At << (shift % 32))
+		if len(old) > 0 && old[0].Fingerprint() <= fp {
+			n := proof.Before(old, fp+1)
+			merged, old = append(merged, old[:n]...), old[n:]
+		}
+		level := uint64(threshold) + p.N + 1
+		merged, valid = proof.Raise(merged, proof.NewCeiling(fp, item.Level(level))), valid && level < item.Levels
+	}
+	return merged, old, valid
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"sync"
 )
 
 // A Pair is a number at a position: a level at a fingerprint, an increment at
@@ -58,6 +59,17 @@ func PackFunc(n int, pair func(i int) Pair) []byte {
 // Unpack calls each for every pair in data, in order, and allocates nothing.
 // It fails at the first position that is not below limit.
 func Unpack(data []byte, limit int, each func(Pair)) error {
+	return UnpackBatches(data, limit, func(batch []Pair) {
+		for _, p := range batch {
+			each(p)
+		}
+	})
+}
+
+var batches = sync.Pool{New: func() any { return new([64]Pair) }}
+
+// UnpackBatches is Unpack for some pairs at a time. Each batch overwrites the last.
+func UnpackBatches(data []byte, limit int, each func([]Pair)) error {
 	if len(data) == 0 {
 		return nil
 	}
@@ -71,6 +83,8 @@ func Unpack(data []byte, limit int, each func(Pair)) error {
 		return ErrPairs
 	}
 	var batch [64]codes
+	pairs := batches.Get().(*[len(batch)]Pair)
+	defer batches.Put(pairs)
 	for next := uint64(0); count > 0; {
 		read := batch[:min(count, uint64(len(batch)))]
 		n := r.shortCodes(read, uint(gapOrder), uint(order))
@@ -80,14 +94,14 @@ func Unpack(data []byte, limit int, each func(Pair)) error {
 		if r.failed || r.at > 8*len(r.in) {
 			return ErrPairs
 		}
-		for _, c := range read[:n] {
+		for i, c := range read[:n] {
 			at := next + c.gap
 			if at >= uint64(limit) || at > math.MaxUint32 || c.n > MaxN {
 				return ErrPairs
 			}
-			each(Pair{uint32(at), c.n})
-			next = at + 1
+			pairs[i], next = Pair{uint32(at), c.n}, at+1
 		}
+		each(pairs[:n])
 		count -= uint64(n)
 	}
 	return nil
