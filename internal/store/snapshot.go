@@ -230,6 +230,7 @@ type Snapshot struct {
 	shipped bool
 	passed  int64
 	roofs   []item.Roof
+	sums    counterSums
 
 	// Guarded by store.mu.
 	closed   bool
@@ -273,7 +274,7 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
 	h := &s.undo
 	p := &Snapshot{
-		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure,
+		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure, sums: s.rows.sums,
 		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal, roofs: s.recapper.meter.Roofs(),
 	}
 	for counter := range s.changes {
@@ -394,7 +395,7 @@ func (p *Snapshot) value(slot uint32, counter int) uint64 {
 			position, stamped = entry[1], entry[2+counter]
 		}
 	}
-	return stamped & item.MaxValue
+	return stamped & valueMask
 }
 
 // load is value for many slots. The caller holds store.mu.
@@ -405,8 +406,17 @@ func (p *Snapshot) load(slots []uint32, counter int, values []uint64) {
 		if p.mayHaveChanged(values[i], generations) {
 			values[i] = p.value(slot, counter)
 		}
-		values[i] &= item.MaxValue
+		values[i] &= valueMask
 	}
+}
+
+// lacks reports whether a counter is surely 0 in all of a chunk, as it then is in every baseline.
+func (p *Snapshot) lacks(chunk, counter int) (lacks bool) {
+	if counter < p.store.rows.dense {
+		return false
+	}
+	_ = p.read(func() { lacks = p.store.rows.present(chunk, counter) == slotSet{} }) // the next read meets any failure
+	return lacks
 }
 
 // column fills values with a counter of the slots in one chunk.
@@ -418,7 +428,8 @@ func (p *Snapshot) column(chunk, counter int, values *column) error {
 		r, generations := p.store.rows, p.store.undo.generation-p.generation
 		if counter >= r.dense {
 			clear(values[:n])
-			for _, slot := range r.appendPresent(make([]uint32, 0, readSlots), counter, first, first+n) {
+			present := r.present(chunk, counter)
+			for _, slot := range present.append(make([]uint32, 0, readSlots), first, first+n) {
 				values[slot-first] = p.value(slot, counter)
 			}
 			return
@@ -429,7 +440,7 @@ func (p *Snapshot) column(chunk, counter int, values *column) error {
 			if p.mayHaveChanged(stamped, generations) {
 				stamped = p.value(first+uint32(i), counter)
 			}
-			values[i] = stamped & item.MaxValue
+			values[i] = stamped & valueMask
 		}
 	})
 }

@@ -19,7 +19,8 @@
 // takes next to no memory (span.go). What was learned about a selection is kept (tally.go), and
 // brought up to date from a log of recent changes. Which slots it has is known from prefixes
 // (filter.go), or from one pass over the keys (pass.go, sieve.go), as are their groups (tree.go).
-// Long work lets short reads pass (pace.go). The number of keys has a limit (full.go).
+// Long work lets short reads pass (pace.go), and slows a flood (throttle.go).
+// The number of keys has a limit (full.go).
 //
 // Memory holds only so many keys. The counts of the smallest move to the tail, on disk, and then
 // their slots are freed too (moving.go, editions.go). A table adds up the two (table.go).
@@ -32,7 +33,7 @@
 //
 // One goroutine writes the log and changes the rows (commit.go), another writes
 // checkpoints (checkpoint.go), and a third gets ready for the next questions (upkeep.go).
-// Two more move keys to the tail and merge its files.
+// Three more move keys to the tail, free their slots and merge its files.
 package store
 
 import (
@@ -115,6 +116,7 @@ type limits struct {
 	changes         int // of one counter that are kept for tallies to catch up with
 	headSlots       int // a longer result is streamed from the index
 	gatherSlots     int // for which a long read of a window goes to the baselines at once
+	placedChunks    int // whose slots' directories a walk notes at once
 	knownSlots      int // whose values in the baselines a span remembers
 	tallies         int
 	cacheBytes      int           // of all tallies, spans and sieves
@@ -132,9 +134,9 @@ var defaultLimits = limits{
 	denseCounters: 4, queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
-	headSlots: 1 << 18, gatherSlots: 1 << 15, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
+	headSlots: 1 << 18, gatherSlots: 1 << 15, placedChunks: 256, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
 	groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
-	moveKeys: 1_300_000, spareKeys: 700_000, patience: 600 * time.Millisecond, tail: tail.DefaultLimits,
+	moveKeys: 1_300_000, spareKeys: 700_000, patience: 650 * time.Millisecond, tail: tail.DefaultLimits,
 }
 
 func (o *Options) complete() error {
@@ -203,7 +205,8 @@ type Store struct {
 	// filesMu is held to read files, and held for writing to retire them.
 	// Updates never wait for it.
 	filesMu  sync.RWMutex
-	saved    *state // the last checkpoint
+	saved    *state  // the last checkpoint
+	savedAt  *uint64 // its generation, if this process has written it
 	keyFiles []*keyFile
 	// keyFileBytes is their size.
 	keyFileBytes atomic.Int64
@@ -285,6 +288,7 @@ func Open(opts Options) (*Store, error) {
 	s.workers.Go(s.commitLoop)
 	s.workers.Go(s.upkeepLoop)
 	s.workers.Go(s.moveLoop)
+	s.workers.Go(s.freeLoop)
 	s.workers.Go(s.mergeLoop)
 	return s, nil
 }
