@@ -58,3 +58,6 @@ The second reader also had 48 askers want 150 rows of equal counts at once, on a
 With arrivals spread out it was lower than before. So the runs are too few to rank the builds, but the bug is larger than the table shows.
 
 A small first-time question can wait out its deadline behind other small ones with a long `wait`, if those fill the memory: 30 to 60 s in one run with 16 of them.
+
+**To repeat it:** `go test -tags e2e ./test/e2e -v -run EqualCountsKeep -tied-rows 150`. With 48 addresses `fa30eee2` peaked at 656 MiB. After [630](../../decisions/scheduling/630-what-a-reply-costs.md) and cells it was 274 and 423, and 533 for 1,000 rows.
+From one address it stayed at 256 in three runs.

@@ -30,3 +30,4 @@
 | [190](190-ten-thousand-branches.md) | 10,000 branches on real hosts: one lock for all marks, a buffer that overflowed, and a slow restart. | |
 | [215](215-packed-reports.md) | Reports are kept packed, to save the coordinator's memory. | |
 | [471](471-calls-wait-for-the-cores.md) | A rush collapsed on two cores. Reads now wait where they can share a call. | |
+| [630](630-what-a-reply-costs.md) | What a reply costs a coordinator of 2,400 branches: garbage, first touches and surveys. Huge pages lost. | |
