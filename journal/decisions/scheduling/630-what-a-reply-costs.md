@@ -36,7 +36,7 @@ The last matters when a branch is away. The cut is then low, and 2,400 covers we
 
 | | `fa30eee2` | Since |
 | --- | --- | --- |
-| a call with one tiny read and its part of the answer, above the link, µs | about 80 | 55 to 90 |
+| a call with one tiny read and its part of the answer, above the link, µs | 67 (with huge pages) to 97 | 65 to 75 |
 | a question in a rush, with the link and upkeep, ms | 191, 238 | 134 to 204 |
 | the same on real hosts, 2,400 real branches of 25,000 to 30,000 counters, with the cheaper link | 330, on the shared host | 150 |
 
