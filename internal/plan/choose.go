@@ -14,9 +14,9 @@ const (
 	likelyReach, possibleReach = 0.85, 0.6
 	// An item that many hold is estimated from a few lists, and among thousands some come out at a third of their totals.
 	sharedReach = 0.6
-	// Thresholds are lowered in steps of this factor.
-	lowering = 0.75
-	// To save a round, a query sends up to roundBytes of names, or else k names.
+	// Thresholds are lowered by this factor, up to so many times.
+	lowering, lowerings = 0.75, 2
+	// To save a round, a query sends up to roundBytes of names.
 	roundBytes = 8000
 	// spareNames leaves room for a crowd that ties near the cut.
 	spareNames = 6000
@@ -94,7 +94,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 		})
 	}
 	best := q.take(q.split(curves, low, limit), candidates, proven, likeliest)
-	for q.Alpha == 0 && len(best.names)+len(best.nameless) > harmlessNames && best.fleetSeconds() < midSeconds {
+	for step := 0; step < lowerings && q.Alpha == 0 && len(best.names)+len(best.nameless) > harmlessNames && best.fleetSeconds() < midSeconds; step++ {
 		lower := q.take(q.split(curves, low, fractionOf(best.thresholdSum, lowering)), candidates, proven, likeliest)
 		if seconds(lower) >= seconds(best) {
 			break
@@ -106,8 +106,8 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 
 // take chooses the candidates to ask about beside some thresholds.
 //
-// A name goes down every link, while a survivor costs an entry only at the branches that hold its item. So an item
-// that many hold is cheaper named. Any other is named only to save a round, which is worth only so many bytes.
+// A name goes down every link, while a survivor costs an entry only at the branches that hold its item, and a key at one. So a likely
+// survivor that many hold is cheaper named. Any other is named only to save a round, which is worth only so many bytes.
 func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest float64) choice {
 	ch, width, tied := choice{split: s}, q.nameBytes(2*q.depth), 0
 	var savingARound []item.ID
@@ -129,16 +129,16 @@ func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest f
 			}
 		case c.lent && (needed || reach >= possibleReach):
 			ch.names, ch.lent = append(ch.names, c.id), ch.lent+1
-		case needed || reach >= sharedReach && c.spread*report.EntryBytes > width:
+		case needed || reach >= likelyReach && c.spread*report.EntryBytes+squeezedKeyBytes/float64(len(q.members)) > width:
 			ch.names = append(ch.names, c.id)
-		case reach >= likelyReach:
+		case reach >= likelyReach || reach >= sharedReach && c.spread*report.EntryBytes > width:
 			savingARound = append(savingARound, c.id)
 		}
 	}
-	if float64(len(savingARound))*width <= roundBytes || len(savingARound) <= q.depth {
+	if float64(len(savingARound))*width <= roundBytes {
 		ch.names = append(ch.names, savingARound...)
 	} else {
-		ch.left = len(savingARound)
+		ch.left = len(savingARound) / 2
 	}
 	if len(doubtful)*report.EntryBytes <= roundBytes {
 		ch.nameless = append(ch.nameless, doubtful...)

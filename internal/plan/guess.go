@@ -175,7 +175,9 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 		}
 	}
 	g = g.naming(learned)
-	g.Unsettled = len(q.lacking) == 0 && (len(q.unnamedNear(g)) > 0 || len(q.keylessNames(fractionOf(q.deepTau, keyFraction))) > 0)
+	// One branch's leaders have left it no base, and the guess no names near the cut.
+	alone := q.count == 1 && q.hasAloneDecided() && !q.members[0].listedAll()
+	g.Unsettled = len(q.lacking) == 0 && (alone || len(q.unnamedNear(g)) > 0 || len(q.keylessNames(fractionOf(q.deepTau, keyFraction))) > 0)
 	return g, seconds
 }
 

@@ -42,7 +42,8 @@ func (r *Refresh) Next() *Round {
 func (r *Refresh) askForDifferences() *Round {
 	q := r.q
 	q.startFrom(q.Guess)
-	if !r.fetch {
+	// The view of one branch may have only its leaders.
+	if m := &q.members[0]; !r.fetch && (len(q.members) > 1 || m.Last.IsBaseFor(m.Epoch)) {
 		return nil
 	}
 	spare := make([]float64, len(q.members))
