@@ -222,8 +222,7 @@ func (q *Query) guessFrom(found search) *Guess {
 	}
 	// Another view's totals are no estimates.
 	lent := len(candidates) >= q.depth && !slices.ContainsFunc(candidates[:q.depth], func(c candidate) bool { return !c.lent })
-	shallow := len(candidates) < deepEnough*q.depth && !found.complete && !lent
-	if len(candidates) == 0 || shallow && len(candidates) < q.depth {
+	if len(candidates) == 0 || len(candidates) < deepEnough*q.depth && !found.complete && !lent {
 		return nil
 	}
 	curves := make([]*curve, len(q.members))
@@ -232,24 +231,9 @@ func (q *Query) guessFrom(found search) *Guess {
 			curves[b] = newCurve(l.Histogram, found.parts[b], nil)
 		}
 	}
-	if shallow && !q.isFlat(curves) {
-		return nil
-	}
 	choice := q.choose(curves, candidates, false)
 	if q.slowest(q.reporting(choice)) > q.guessSeconds() {
 		return nil
 	}
 	return q.guessOf(choice, found.items, q.Catalogue.newcomers)
-}
-
-// isFlat reports whether most branches have half of their items above a quarter of their largest hundredth.
-// Leaders then say little of who wins, and ceilings for nearly all items are needed anyway, so even a poor guess is the better first round.
-func (q *Query) isFlat(curves []*curve) bool {
-	flat := 0
-	for _, c := range curves {
-		if c != nil && c.leaving(float64(c.count[0])/100).Ceiling() <= 4*(max(c.leaving(float64(c.count[0])/2).Ceiling(), 1)-1) {
-			flat++
-		}
-	}
-	return 2*flat > len(curves)
 }
