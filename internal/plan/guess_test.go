@@ -112,7 +112,7 @@ func TestAQueryThatCannotOpenACrowdOpensItsLikeliestMembers(t *testing.T) {
 func TestAQueryThatIsOverBudgetLeavesItsWorkToTheNext(t *testing.T) {
 	t.Parallel()
 	d := tiedDesk(40, 1500, .5, Link{RTT: .6, Up: 4e3, Down: 4e3, Share: 1})
-	const budget = 4
+	const budget = 3
 	if result, run := d.ask(t, 0, 300, budget); result.Exact() || result.Guess == nil {
 		t.Fatalf("%s: exact is %v, and the guess %v", run.story(), result.Exact(), result.Guess)
 	}

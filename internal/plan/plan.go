@@ -129,6 +129,16 @@ func (l Link) Seconds(down, up float64) float64 {
 	return l.RTT + send(down, l.DownCredit, l.Down) + send(up, l.UpCredit, l.Up)
 }
 
+// burstSeconds is how long an idle link may send at its whole rate.
+const burstSeconds = 4
+
+// ease falls from 1 as the way up uses its credit. A link that has none left is down to its
+// share, and other questions are waiting for most of that.
+func (l Link) ease() float64 {
+	least := max(l.Share*l.Share, 0.1)
+	return min(1, least+max(0, l.UpCredit)/max(burstSeconds*l.Up, 1))
+}
+
 // branchRate is about how many bytes of reply a branch can make in a second, however fast its link.
 const branchRate = 2e6
 
@@ -334,7 +344,7 @@ func (r *rounds) spareRates() []float64 {
 	sorted := slices.Sorted(slices.Values(rates))
 	taken, fast := 2*sorted[len(sorted)/32]/3, sorted[len(sorted)-1-len(sorted)/8]
 	for b, rate := range rates {
-		rates[b] = min(rate, max(rate-taken, rate/3)*fast/(fast-taken))
+		rates[b] = min(rate, max(rate-taken, rate/3)*fast/(fast-taken)) * r.members[b].Link.ease()
 	}
 	return rates
 }

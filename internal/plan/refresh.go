@@ -101,7 +101,10 @@ func (r *Refresh) askForKeys() *Round {
 		}
 	}
 	keys.forNames(q.keylessNames(fractionOf(q.deepTau, keyFraction)))
-	for _, order := range keys.orders {
+	// A slow link that holds many of those items gives the highest now, and the others after later questions.
+	for b, rate := range q.spareRates() {
+		order, most := &keys.orders[b], fewKeys+int(refreshSeconds*rate/keys.size)
+		order.fps = order.fps[:min(len(order.fps), most)]
 		for _, fp := range order.fps {
 			r.asked[fp] = true
 		}

@@ -718,8 +718,8 @@ type Tell struct {
 	// For each counter, the level of the traffic in the read's window that the branch was too full to count by name,
 	// whatever the prefix and filter, or 255 if the amount is not known. Zeros at the end are left out. Every page has it.
 	Unnamed []byte `protobuf:"bytes,12,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
-	// The keys of keys, listed, leaders and the leaders' entries, deflated (RFC 1951), in place of those. A newline follows each
-	// key, and a tab each list. Zeros pad it to over a quarter of that text's length.
+	// The keys of keys, listed, leaders and the leaders' entries, in place of those: see squeeze.go.
+	// Zeros pad it to over a quarter of their length.
 	Squeezed []byte `protobuf:"bytes,55,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
 	// If the read's window overlaps losses that were written off, the Unix seconds between which their batches may have arrived.
 	// The first is 0 if they may be from any earlier time. Every page has them.
@@ -1021,7 +1021,7 @@ func (x *Leaders) GetRunners() []byte {
 // Entries are items with their values, in rising order of id.
 type Entries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 16 bytes for each value, unless there is a key for each.
+	// 16 bytes for each value, unless there is a key for each. A list leaves out those whose keys are in the Tell.
 	Ids    []byte   `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
 	Keys   [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	Values []uint64 `protobuf:"varint,3,rep,packed,name=values,proto3" json:"values,omitempty"`
