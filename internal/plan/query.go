@@ -110,6 +110,9 @@ func (q *Query) Next() *Round {
 	q.spend(round)
 	q.shed(round)
 	round.State = q.stateBytes()
+	if q.Guess != nil {
+		round.Census = &CensusUse{q.Guess.hard, q.Guess.lift > 0}
+	}
 	return round
 }
 

@@ -128,7 +128,9 @@ func (r *Report) Complete() bool { return r.Threshold == 0 && r.Ceilings.Len() =
 
 // Held returns how many of the names are above 0.
 func (r *Report) Held() (n int) {
-	for _, value := range r.Values.Unpack() {
+	w := workspaces.Get().(*workspace)
+	defer w.release()
+	for _, value := range r.Values.AddTo(w.zeros(r.Values.Len())) {
 		n += int(min(value, 1))
 	}
 	return n
@@ -148,7 +150,7 @@ func levelsOf(ceilings []proof.Ceiling) *item.Histogram {
 // Coarsened returns a report on the same snapshot with at most n ceilings. It
 // bounds the branch a little less tightly, and is no base.
 func (r *Report) Coarsened(n int) *Report {
-	coarse := &Report{Total: r.Total, Sampled: r.Sampled, Bounds: r.Bounds, ownsNames: r.ownsNames}
+	coarse := &Report{Total: r.Total, Sampled: r.Sampled, Bounds: r.Alone(), ownsNames: r.ownsNames}
 	if r.Ceilings.Len() > n {
 		ceilings, threshold := keepHighest(r.Ceilings.Unpack(), n, item.LevelOf(r.Threshold))
 		coarse.Residual, coarse.Singles = 0, proof.Ceilings{}
@@ -200,6 +202,8 @@ type draft struct {
 	// The ceilings bound the items that have none of the names.
 	ceilings []proof.Ceiling
 	cells    proof.Cells
+	// lots, unless it is 0, is the digest of those in which the threshold has a lift.
+	lots uint64
 	// packed, unless it is empty, stands for the ceilings, which are the base's.
 	packed         proof.Ceilings
 	ceilingsDigest uint64
@@ -217,7 +221,7 @@ func (d *draft) seal() *Report {
 	}
 	r := &Report{names: d.names, size: d.size, ceilingsDigest: d.ceilingsDigest}
 	r.Names, r.Bits, r.Cover = proof.NoNames, d.bits, proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: d.packed, Cells: d.cells}
-	parts := append(make([]uint64, 0, 8), d.names.digest, uint64(d.size), r.Threshold, uint64(d.cells.Cap)<<16|uint64(d.cells.Shift)<<8|uint64(d.bits))
+	parts := append(make([]uint64, 0, 8), d.names.digest+d.lots, uint64(d.size), r.Threshold, uint64(d.cells.Cap)<<16|uint64(d.cells.Shift)<<8|uint64(d.bits))
 	parts = append(parts, xxh3.Hash(littleEndian(d.values)))
 	parts = append(parts, d.ceilingsDigest)
 	for counter, column := range d.also {

@@ -97,6 +97,10 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 			r.Survivors = interim.Survivors
 		}
 		j.planning, j.planned = false, t.rounds[i]
+		if j.planned != nil && s.yieldsToCensus(now, j) {
+			s.drop(now, j)
+			continue
+		}
 		if j.planned != nil {
 			s.holdState(j, j.planned.State)
 			s.measureRound(j)

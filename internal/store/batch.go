@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
@@ -34,6 +35,7 @@ type Batch struct {
 	counters  int
 	producer  string
 	number    uint64
+	came      time.Time
 	numbering repair.Numbering
 	isNew     bool
 	bookmark  string
@@ -43,8 +45,9 @@ type Batch struct {
 	condition func(progress iter.Seq2[string, uint64]) bool
 
 	batchBuffers
-	count   int
-	digests digests
+	outgrown []byte // the last of packed's arrays in the heap
+	count    int
+	digests  digests
 	// sum ≥ what the batch adds to any one counter, or else sum > MaxValue.
 	sum     uint64
 	unnamed item.CounterSet
@@ -82,7 +85,7 @@ type Receipt struct {
 // NewBatch returns an empty batch. A producer numbers its batches from 1. The
 // producer "" is anonymous: its batches have no number, and always apply.
 func (s *Store) NewBatch(producer string, number uint64) *Batch {
-	b := &Batch{store: s, counters: len(s.opts.Counters), producer: producer, number: number}
+	b := &Batch{store: s, counters: len(s.opts.Counters), producer: producer, number: number, came: time.Now()}
 	if old, ok := usedBuffers.Get().(*batchBuffers); ok {
 		b.batchBuffers = *old
 	}
@@ -119,7 +122,7 @@ func (b *Batch) Add(key []byte, values []uint64) error {
 	}
 	b.count++
 	if b.count%pacedUpdates == 0 {
-		b.store.pace.step()
+		b.store.paceBatch()
 	}
 	id := b.store.opts.Secret.ID(key)
 	b.digests.add(id, values)
@@ -138,6 +141,9 @@ func (b *Batch) makeRoom(more int) {
 		}
 		old := b.packed
 		b.packed = append(scratch[byte](size)[:0], old...)
+		if !isLarge[byte](cap(old)) {
+			b.outgrown = old
+		}
 		freeScratch(&old)
 	}
 }
@@ -146,7 +152,9 @@ func (b *Batch) makeRoom(more int) {
 func (b *Batch) Discard() {
 	if isLarge[byte](cap(b.packed)) {
 		free(&b.packed)
-	} else if b.packed != nil {
+		b.packed, b.outgrown = b.outgrown, nil
+	}
+	if b.packed != nil {
 		usedBuffers.Put(&batchBuffers{b.packed[:0], b.ids[:0]})
 	}
 	b.batchBuffers, b.spent = batchBuffers{}, true

@@ -20,7 +20,7 @@ import (
 var errNothingMoves = errors.New("no key in memory can move to the disk")
 
 type mover struct {
-	moveDue, mergeDue chan struct{}
+	moveDue, freeDue, mergeDue chan struct{}
 	// failure is why memory could not be relieved, until it has been.
 	failure atomic.Pointer[error]
 	// base is the fewest keys that memory has had since the start. A folder may open with far more than MemoryKeys.
@@ -30,8 +30,8 @@ type mover struct {
 	blockedAt time.Time
 	// untidy is set if the folder may have files of the tail that nobody needs, and rewrite if the file of the dead may be damaged.
 	untidy, rewrite atomic.Bool
-	// slowedAt is when batches were last slowed for a move's sake, by the pacer's clock.
-	slowedAt atomic.Int64
+	// crowded is set if the last group left memory well over MemoryKeys.
+	crowded atomic.Bool
 	// reserveUsed counts the keys that have come in since memory became full. Only the committer uses it.
 	reserveUsed int
 }
@@ -70,16 +70,8 @@ func (s *Store) excess() int {
 	return s.rows.keys - max(s.opts.MemoryKeys, int(base))
 }
 
-// crowded reports whether batches should be slowed, so that a move can catch up. The caller may read the rows.
-func (s *Store) crowded() bool {
-	return s.excess() > s.opts.limits.spareKeys/16 && s.mover.failed() == nil
-}
-
-// hurried reports whether batches have lately waited for a move. Moves then give way to nothing, and merges are fewer and larger.
-func (s *Store) hurried() bool {
-	at := s.mover.slowedAt.Load()
-	return at > 0 && s.pace.now()-at < int64(20*s.opts.limits.retry)
-}
+// hurried reports whether batches have lately waited for a move. Merges are then fewer and larger.
+func (s *Store) hurried() bool { return s.pace.hurried() }
 
 // memoryFull says why memory takes no more keys, or returns nil.
 func (g *group) memoryFull() error {
@@ -149,16 +141,27 @@ func (s *Store) moveDue() bool {
 }
 
 func (s *Store) moveLoop() {
+	s.retrying(s.mover.moveDue, "moving keys to the disk", func() (bool, error) {
+		wake(s.mover.freeDue)
+		s.mu.RLock()
+		crowded := s.rows.keys > s.aim()
+		s.mu.RUnlock()
+		return crowded, s.moveIfDue()
+	})
+}
+
+// freeLoop asks for a checkpoint once no snapshot needs the slots of the keys that have moved, since they are
+// freed after one. It does not wait for the next move, as a full memory would refuse batches all that time.
+func (s *Store) freeLoop() {
 	var asked int64
 	var askedAt time.Time
-	s.retrying(s.mover.moveDue, "moving keys to the disk", func() (bool, error) {
-		// Slots are freed after a checkpoint, once no snapshot needs them.
+	s.retrying(s.mover.freeDue, "freeing slots", func() (bool, error) {
 		crowded, freeable := s.freeable()
 		if crowded && freeable > s.forgetting.moved.Load() && (asked != freeable || time.Since(askedAt) > 30*s.opts.limits.retry) {
 			asked, askedAt = freeable, time.Now()
 			s.askForCheckpoint()
 		}
-		return crowded, s.moveIfDue()
+		return crowded, nil
 	})
 }
 

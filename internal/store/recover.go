@@ -176,10 +176,11 @@ func (s *Store) loadValues() (free []bool, _ error) {
 				if v > 0 {
 					*r.at(first+uint32(i), counter) = v
 					r.largest = max(r.largest, v)
+					r.sums.add(counter, v)
 				}
 			}
 		}
-		if r.largest > item.MaxValue {
+		if r.largest > maxCounter {
 			return nil, file.malformed(0)
 		}
 		if err := readFreeSlots(file, saved.chunks*counters+chunk, values); err != nil {
