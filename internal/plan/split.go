@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/fernway/treetop/internal/item"
@@ -169,13 +170,20 @@ func (q *Query) setCaps(s *split) {
 		}
 	}
 	s.caps = make([]item.Level, len(parts))
+	if sum == 0 {
+		return
+	}
 	slack := max(0, s.tau-float64(s.thresholdSum))
-	for b, part := range parts {
-		if part > 0 {
-			part = min(capFraction*part/sum, s.count(b)/q.ceilingsIn(slackSeconds*q.members[b].Link.Up))
-			beyond := item.LevelOf(uint64(min(float64(s.levels[b].Ceiling())+part*slack+1, item.MaxValue)))
-			s.caps[b] = min(beyond-1, s.levels[b]+mostCellLevels)
+	// A cap is a whole level, and low levels are far apart. So the slowest links round theirs up, for as long as there is room.
+	room := capFraction * slack
+	for _, b := range slices.Backward(q.byRate()) {
+		threshold := float64(s.levels[b].Ceiling())
+		wanted, most := capFraction*slack*parts[b]/sum, min(room, slack*s.count(b)/q.ceilingsIn(slackSeconds*q.members[b].Link.Up))
+		added := func(level item.Level) float64 { return float64(level.Ceiling()) - threshold }
+		for next := s.levels[b] + 1; next < min(s.levels[b]+mostCellLevels, item.Levels) && added(next-1) < wanted && added(next) <= most; next++ {
+			s.caps[b] = next
 		}
+		room -= max(0, added(s.caps[b]))
 	}
 }
 
