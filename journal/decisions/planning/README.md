@@ -20,4 +20,6 @@
 | [480](480-short-names.md) | Names sized by each branch's items, and syndromes that locate the strangers. | |
 | [481](481-sparing-the-slow-links.md) | Fewer leaders, ceilings and keys on slow links, one branch's leaders as the answer, and k = 10,000. | |
 | [482](482-a-large-branch-on-a-slow-link.md) | The last round counts on the ceilings for τ, and small fleets send more than k leaders. | |
+| [650](650-cells.md) | Low ceilings stand for cells of fingerprints, and why that gains only a fifth. | |
+| [651](651-runners-up.md) | Runners-up, shorter and fewer keys, and what still fills a slow link in a rush. | |
 | [660](660-a-census-of-rare-keys.md) | Hard traffic: filters against a census of the keys that few branches hold. | |
