@@ -2,7 +2,7 @@
 
 ## The problem
 
-We traced every read of the simulated everyday benchmark on seed 280102, whose p99 was 8.1 s. One large branch on a link of 128 Kb/s ran out of its allowance in the rush, and the nine slowest questions waited for it.
+We traced every read of the simulated everyday benchmark on seed 280102, whose p99 was 8.1 s. One large branch on a link of 128 Kb/s ran out of its allowance in the rush, and the nine slowest questions waited for it, or in the queue behind it.
 A top 1,000 on ten branches took 63 KB of that link, where we put its keys and values at about 13. The branch had sent too few leaders for its own winners, so τ was a quarter too low.
 Then 676 fingerprints survived, and the last round ordered 2,200 keys for them. More leaders would have cost 20 bytes each.
 
@@ -52,11 +52,11 @@ Simulated, with every answer checked, and none wrong or refused. Only the first 
 | fewer whole leaders on slow links | 5.39 | 12.7 |
 | with the queue's headway between calls | 5.75 | 14.4 |
 | a link without credit is spared, and refreshes are limited | 5.91 | 15.7 |
-| **as built** | **@P@** | **@W@** |
+| **as built** | **4.74** | **12.4** |
 | and a link may send 62% of its allowance at once, not 40% (not taken) | 4.69 | 12.1 |
 
 **So this seed still misses 4 s.** Sparing the link took 12% off its messages in the rush, and the p99 did not move: it needs about all of its allowance even so.
-The larger burst fails the link's tests that no call starves. New seeds 650001 and 650002 gave 2.01 and 3.00 s, where `fa30eee2` had @O@ on the first.
+The later steps cannot be told from the queue's own changes. The larger burst also fails the link's tests that no call starves. New seeds 650001 and 650002 gave 2.01 and 3.00 s, where `fa30eee2` had 2.20 on the first.
 
 ## What failed
 
