@@ -42,7 +42,8 @@ func (r *Refresh) Next() *Round {
 func (r *Refresh) askForDifferences() *Round {
 	q := r.q
 	q.startFrom(q.Guess)
-	if !r.fetch {
+	// The view of one branch may have only its leaders.
+	if m := &q.members[0]; !r.fetch && (len(q.members) > 1 || m.Last.IsBaseFor(m.Epoch)) {
 		return nil
 	}
 	spare := make([]float64, len(q.members))
@@ -100,7 +101,10 @@ func (r *Refresh) askForKeys() *Round {
 		}
 	}
 	keys.forNames(q.keylessNames(fractionOf(q.deepTau, keyFraction)))
-	for _, order := range keys.orders {
+	// A slow link that holds many of those items gives the highest now, and the others after later questions.
+	for b, rate := range q.spareRates() {
+		order, most := &keys.orders[b], fewKeys+int(refreshSeconds*rate/keys.size)
+		order.fps = order.fps[:min(len(order.fps), most)]
 		for _, fp := range order.fps {
 			r.asked[fp] = true
 		}
