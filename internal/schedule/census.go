@@ -18,6 +18,8 @@ const (
 	leastEnrol, mostEnrol = 5 * time.Second, time.Minute
 	// Links that meet new keys faster than they can declare them never catch up, so a census is awaited for at most mostAwaited.
 	mostAwaited = 15 * time.Minute
+	// A new census is no background work until it has caught up, or has had the hurried time.
+	hurried = 90 * time.Second
 	// A view that a census could not help does not call for another until after censusRest.
 	censusRest = 12 * time.Hour
 )
@@ -96,6 +98,10 @@ func (s *Scheduler) enrol(now time.Time) {
 	}
 	j, pause := s.startUpkeepJob(now, selection, 0, members, surveyBudget), min(now.Sub(c.enrolled), mostEnrol)
 	j.enrols, c.enrolling, c.enrolled = true, true, now
+	// Questions without it fill the links, and would leave no room for what can relieve them.
+	if now.Before(c.awaited.Add(hurried - mostAwaited)) {
+		j.priority = Ordinary
+	}
 	j.make = func() plan.Job {
 		branches := s.planBranches(j)
 		s.addStandings(branches)
