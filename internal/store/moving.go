@@ -189,6 +189,8 @@ func (s *Store) moveIfDue() error {
 	if !s.moveDue() {
 		return nil
 	}
+	// A long merge tidies nothing, and each edition that it leaves open keeps its caches. The merger will meet any failure too.
+	_ = s.tidyTail()
 	end, err := s.takeTurn()
 	if err != nil {
 		return err
