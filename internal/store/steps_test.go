@@ -16,10 +16,10 @@ const step = hour / 12
 
 func writtenMB() float64 { return float64(must(must(procfs.Self()).IO()).WChar) / 1e6 }
 
-// BenchmarkSteps measures what five-minute windows cost a branch with four counters.
+// BenchmarkSteps measures what five-minute windows cost a branch.
 func BenchmarkSteps(b *testing.B) {
 	dir, t, c := b.TempDir(), traffic{*benchKeys}, newClock()
-	opts := Options{Dir: dir, Secret: testSecret, Now: c.now, Uptime: c.uptime, Counters: []string{"requests", "bytes_saved", "misses", "bytes_missed"}}
+	opts := Options{Dir: dir, Secret: testSecret, Now: c.now, Uptime: c.uptime}
 	s := subject{must(openAgreed(opts))}
 	defer func() { s.Close() }()
 	// One request in five is a miss.

@@ -64,3 +64,5 @@
 | [571](571-another-disk-in-mid-replay.md) | A disk that came in mid-replay never saw the newest batch |
 | [572](572-the-batch-that-showed-the-gap.md) | The batch that showed a gap was not waited for (open) |
 | [612](612-a-stale-note-on-a-former-machine.md) | A stale note on a former machine undoes an accepted loss (open) |
+| [673](673-an-inherited-counter.md) | What a slot had inherited counted against its next key |
+| [674](674-a-backup-of-a-shipped-branch.md) | A backup's log was misread if a shipper had written to it |

@@ -25,3 +25,6 @@
 | [442](442-the-tail-at-full-size.md) | A branch with 100 million keys, under a limit of 600 MB. | |
 | [450](450-searching-keys-as-they-lie.md) | First filters and depths: sampling front-coded blocks, shared passes, and why no directory number is kept. | |
 | [451](451-what-intake-pays.md) | Intake: rows fetched ahead, and what the birthmarks cost. | |
+| [670](670-sparse-counters.md) | Counters after the fourth are sparse, and errors are counted by default. | |
+| [671](671-a-bulk-load.md) | A flood is slowed by degrees. A bulk load of 100 million keys. | |
+| [672](672-outlines-and-sums.md) | Where a branch's CPU went: outlines, sums without a scan, and what is not won back. | |
