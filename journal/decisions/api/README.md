@@ -14,7 +14,7 @@
 | [373](373-going-back-to-the-first-coordinator.md) | Clients leave an unverified coordinator, and return when it is well. | |
 | [421](421-reports-over-a-dead-machine.md) | Windows over a written-off loss, `--min-coverage` and `!=`. | |
 | [500](500-traffic-is-a-lookup.md) | Each branch's sums, as a lookup of all keys. | |
-| [501](501-counting-errors.md) | Errors as counters, and why they are not yet defaults. | |
+| [501](501-counting-errors.md) | Errors as counters, and why they are not yet defaults. | [670](../store/670-sparse-counters.md) |
 | [502](502-series-that-name-the-shop.md) | Series by branch, a file that may change, and tokens in labels. | |
 | [680](680-ranking-by-path.md) | Ranking by path, as the sum of two tables. | |
 | [681](681-comparing-and-rises.md) | An earlier window as another counter, and what can be proven of rises. | |

@@ -22,7 +22,8 @@ Baselines were sparse already. Two zeros would have added 2 bytes to each update
 Format 8 leaves out an update's last zero pairs, with two bits beside the slot, so a hit is 2 bytes shorter than before. A history leaves out its last empty lists, and a column counts them.
 `DaysOfNewKeys` has 96 MB on day 35 with six counters, as it had with four.
 
-STEPS
+`Steps`, at 5 million keys with errors on 1.1% of them, writes 242 MB an hour, where `fa30eee2` wrote 251 with four counters. It has 317 to 329 MB resident, against 312 to 338.
+Fifteen minutes of `Operators` took 371 MB. The two hours behind the manual's figures were not repeated.
 
 ## What else a default changes
 
