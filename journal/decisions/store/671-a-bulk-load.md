@@ -28,7 +28,7 @@ The benchmark drops the branch's files from the cache instead, which costs as ma
 | `6fcce3d3` | 80 to 125 | 40 | about 70; 6.9 s | over 100 | 703 |
 | `7d772f21`, with a patience of 0.8 s | 90, with 0.7 of a core | 18 | over 90; 3.6 s | over 70 | 646 |
 | the same with 0.65 s | 50 to 90, with 1.1 cores | 41 | about 20; 1.4 s | 203 | 726 |
-| `ace060f9` | 25 to 50 | 36 when this was written | none | 0 | 616 |
+| `ace060f9` | 25 to 50, and then up to 160 | 63, stopped for want of time | none up to 52 million, and then 86; 1.9 s | 0 | 646 |
 
 After the run to 100 million and a kill, the branch was ready in 2.2 s, and all 11 answers were right by brute force. It had 8.6 GB of disk, and 9.6 at most. First questions took up to 2.8 s, but 5,000 groups took 9 s, and a filter whose winners are in the tail 21 s.
 
