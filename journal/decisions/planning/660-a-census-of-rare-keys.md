@@ -1,6 +1,6 @@
 # A census of rare keys, and not a filter
 
-**Hard traffic is now answered exactly once a census is ready. The target for waits is met at 600 branches, and not shown at 2,400.** The target is 99% exact and a first-time small p99 of 6 s,
+**A census beats a filter by far. It meets the target at 600 branches, but `compound` still misses it at 2,400.** The target is 99% exact and a first-time small p99 of 6 s,
 at 2,400 × 100,000 in 4 GB. At 5 million counters it is one question in 10 s once registered, which we only worked out. No answer in any run was wrong.
 
 ## The problem
@@ -55,6 +55,8 @@ With a census the worst first-time small question took 1.5 and 1.7 s, and 3.7 s 
 
 **At 2,400 branches** and 4 GB we ran only `compound` (`6ca23d17`, seed 662, two minutes). All 314 answers were exact, and views and jobs held at most 1.65 GB. But first-time small questions took 3.8 s at the median and 10.4 s at worst,
 and the two dashboards, which opened together at 6 s, took up to 44 s. The census had evidently not caught up in its 90 s, and the questions then starved it. That led to the last row above.
+With that mended, a run of 45 s had both dashboards and 44 of the operators' questions together. It **refused 15 of 130,** and first-time small ones took up to 27 s. The slow links then carried more down (19%) than up (12%):
+one panel on the crowd had 1,300 names and 5,500 survivors.
 We stopped the old build's run at this size for want of memory; [journal 215](../scheduling/215-packed-reports.md) has 78% for an earlier one.
 
 - **With 1% failing** (`scattered`, 600 branches, seed 664), none of 129 was refused, against 42 without a census. Of small all-time answers' rows 73% were certain, against 70%. Two dashboards that opened together took up to 11 s.
