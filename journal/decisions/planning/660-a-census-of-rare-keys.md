@@ -53,7 +53,8 @@ A cell has the share that was exact, and the p99 of those answered.
 
 With a census the worst first-time small question took 1.5 and 1.7 s, and 3.7 s in the last row. The filter had no tuning, and its surviving cells were opened fingerprint by fingerprint, so it could do better; but not by the factor of five to ten in the bytes.
 
-**At 2,400 branches** and 4 GB we ran only `compound` (`6ca23d17`, seed 662, two minutes). All 314 answers were exact, and views and jobs held at most 1.65 GB. But first-time small questions took 3.8 s at the median and 10.4 s at worst,
+**At 2,400 branches** and 4 GB, with seed 662, `scattered` had all 203 answers of 90 s exact with the final code. Its four first-time small questions took at most 1.6 s, and first-time panels 9.2 s.
+On `compound` (`6ca23d17`, two minutes) all 314 answers were exact, and views and jobs held at most 1.65 GB. But first-time small questions took 3.8 s at the median and 10.4 s at worst,
 and the two dashboards, which opened together at 6 s, took up to 44 s. The census had evidently not caught up in its 90 s, and the questions then starved it. That led to the last row above.
 With that mended, a run of 45 s had both dashboards and 44 of the operators' questions together. It **refused 15 of 130,** and first-time small ones took up to 27 s. The slow links then carried more down (19%) than up (12%):
 one panel on the crowd had 1,300 names and 5,500 survivors.
