@@ -95,11 +95,22 @@ func (s *Scheduler) reserve(j *job) {
 		p.bytes = max(p.bytes, s.leastBytes(j.questions[0]))
 	}
 	n := float64(len(j.members))
+	j.rows = s.rowsOf(j)
 	// Only its plan can tell whether it is too large for its budget. So it reserves at most half, and can be admitted beside others.
-	links := min(p.bytes*float64(j.k+baseRows)*j.byteSeconds, j.budget.Seconds()/2)
+	links := min(p.bytes*j.rows*j.byteSeconds, j.budget.Seconds()/2)
 	breadth := n / float64(len(s.roster))
 	j.reserved = cost{links, breadth, p.port * n, p.cores * breadth}.atLeast(j.searching(simpleRead))
 	j.cost = j.reserved.atLeast(j.searching(usualRead))
+}
+
+// rowsOf returns how many rows a job is priced for. A large k costs no more than a small one under a prefix with few keys.
+func (s *Scheduler) rowsOf(j *job) float64 {
+	k := j.k
+	if c := s.counters[j.selection.Counter].catalogue; c != nil && j.selection.Prefix != "" && j.questions[0].learns() {
+		from, to := c.Under(j.selection.Prefix)
+		k = min(k, max(tiers[0], int(to-from)))
+	}
+	return float64(k + baseRows)
 }
 
 // searching returns a cost of so many seconds if the job is a first-time question. However few its bytes, each branch must
@@ -124,7 +135,7 @@ func (s *Scheduler) learnPrice(j *job) {
 	gain := j.spent.breadth / min(guessJobs+p.seen, priceJobs)
 	// In a job on few branches the one slowest link decides what was spent, and its branch could claim any rate.
 	if len(j.members) >= min(stragglers, len(s.roster)) {
-		p.bytes += gain * (j.spent.links/j.byteSeconds/float64(j.k+baseRows) - p.bytes)
+		p.bytes += gain * (j.spent.links/j.byteSeconds/j.rows - p.bytes)
 	}
 	p.port += gain * (j.spent.port/n - p.port)
 	// There is no first guess at a machine's speed, so the first job sets the price.

@@ -160,7 +160,7 @@ func (s *Scheduler) review(now time.Time, r *round) {
 	switch {
 	case !worthWaiting && !now.Before(j.waitUntil):
 		for _, b := range guessed {
-			b.noteLeftOut(now)
+			b.pace.noteLeftOut()
 		}
 		s.giveUp(now, r, func(c *Call) bool { return c == nil || !c.paused })
 	case len(r.paused) > 0 && gone > laggingAfter:
@@ -209,7 +209,9 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, guessed []*
 	if len(doubtful) > 0 && now.Before(s.graceEnd(r)) {
 		return true, nil
 	}
-	doubtful = slices.DeleteFunc(doubtful, func(member int) bool { return s.isPastRepair(now, r.calls[member]) })
+	doubtful = slices.DeleteFunc(doubtful, func(member int) bool {
+		return s.isPastRepair(now, r.calls[member]) || j.members[member].isSuspect(now) && r.hasHadItsTime(now, member, false)
+	})
 	if len(doubtful) > r.asked/stragglers {
 		return true, nil
 	}
@@ -217,7 +219,9 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, guessed []*
 	repair := !unwanted && len(doubtful) > r.asked/expendable
 	for _, member := range doubtful {
 		b := j.members[member]
-		if !r.hasHadItsTime(now, member, repair) || !unwanted && (s.config.Progress(r.calls[member]).Work > 0 || b.isSpared(now)) {
+		work := s.config.Progress(r.calls[member]).Work
+		busy := work > 0 && (repair || !j.familiar && work < usualWork)
+		if !r.hasHadItsTime(now, member, repair) || !unwanted && (busy || b.isSpared(now)) {
 			return true, nil
 		}
 		if !unwanted {
@@ -250,9 +254,12 @@ func (s *Scheduler) isOverworked(now time.Time, c *Call) bool {
 
 // isFailing reports whether there is evidence, short of silence on this call, that its branch is in trouble.
 func (s *Scheduler) isFailing(now time.Time, c *Call) bool {
-	earlier := c.branch.lingering
-	stalled := earlier != nil && (s.isSilent(now, earlier) || s.isOverworked(now, earlier))
-	return stalled || c.branch.overdue || c.branch.Slowed || s.isOverworked(now, c)
+	return s.hasStalled(now, c.branch) || c.branch.overdue || c.branch.Slowed || s.isOverworked(now, c)
+}
+
+// hasStalled reports whether a call that was given up is still evidence against its branch.
+func (s *Scheduler) hasStalled(now time.Time, b *branch) bool {
+	return b.lingering != nil && (s.isSilent(now, b.lingering) || s.isOverworked(now, b.lingering))
 }
 
 func anyCall(*Call) bool { return true }

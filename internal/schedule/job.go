@@ -56,6 +56,8 @@ type job struct {
 	turn     time.Time
 	// reserved is its cost as it was admitted, spent what it has used, and cost what it is still expected to.
 	reserved, spent, cost cost
+	// rows is what it was priced for.
+	rows float64
 	// plannedLinks is what its last planned round will take of the links.
 	plannedLinks float64
 	// onApproval means that it did not fit its budget, and is in the queue only because it had already waited.

@@ -220,6 +220,9 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 		j.lose(member, absence)
 	} else {
 		r.describe().Answered++
+		if !j.isUpkeep() {
+			j.members[member].pace.noteAnswer()
+		}
 	}
 	s.resume(r)
 	if r.open == 0 {

@@ -77,6 +77,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 	}
 	s.upkeepSeconds = min(s.upkeepSeconds+upkeepFraction*now.Sub(s.next.Add(-upkeepEvery)).Seconds(), upkeepBurst)
 	s.next = now.Add(upkeepEvery)
+	s.noteSuspects(now)
 	s.endLingering(now)
 	s.forgetSlots(now)
 	s.countClaims(now)
