@@ -20,13 +20,32 @@ const copiesPart, copiesBurst = 0.2, 3 * time.Second
 // A fleet counts as at least fewestLinks, so that a lossy link has copies in a small one too.
 const fewestLinks = 40
 
-// risk returns the chance that a round loses some packet, if all links lose as many as this one.
-func (e *End) risk() float64 {
-	return 1 - math.Exp(-2*float64(max(e.links, fewestLinks))*e.way.loss())
+// A copy may wait copyWait for a ride even on the farthest link.
+const copyWait = 150 * time.Millisecond
+
+// Longer waits end on instants that are copyGrid apart, so that one waking serves many links.
+const copyGrid = 8 * time.Millisecond
+
+// copyAt returns when a new message's copies may take packets of their own, if no later message has given them a ride. A round waits for
+// its farthest link, so a nearer one loses nothing by using its slack. But coming back for a copy costs a coordinator twice as much
+// as sending it now, so it waits only if the last message would have had a ride. A link that has lately lost two packets keeps its slack for repairs.
+func (e *End) copyAt(now time.Duration, m *outgoing) time.Duration {
+	at := max((now + e.slack).Truncate(copyGrid), now+copyWait)
+	if !m.mayRide() || now-e.lastQueued >= at-now || e.path.recentLosses >= 2 {
+		return now
+	}
+	return at
+}
+
+// weighLosses brings loss and risk up to date. The risk assumes that all links lose as many packets as this one.
+func (e *End) weighLosses() {
+	e.path.countLosses(e.congested)
+	e.loss = e.way.loss()
+	e.risk = 1 - math.Exp(-2*float64(max(e.links, fewestLinks))*e.loss)
 }
 
 func (e *End) hasRoomForParity(now time.Duration) bool {
-	times := 1 + (mostParity-1)*e.risk()
+	times := 1 + (mostParity-1)*e.risk
 	room, _ := e.account.room(now, quota{times * parityQuota.limit, times * parityQuota.keep})
 	return room > 0
 }
@@ -45,6 +64,6 @@ func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
 // spendOnParity counts a piece of parity that takes so many wire bytes.
 func (e *End) spendOnParity(now time.Duration, wire int) {
 	if !e.hasRoomForParity(now) {
-		e.copiesUntil = max(e.copiesUntil, now) + airtime(wire, e.risk()*copiesPart*e.refill())
+		e.copiesUntil = max(e.copiesUntil, now) + airtime(wire, e.risk*copiesPart*e.refill())
 	}
 }

@@ -123,12 +123,8 @@ func (s *Server) find(call uint64) (int, bool) {
 }
 
 func (s *Server) receive(now time.Duration, f frame, wire int) error {
-	if p, ok := f.(piece); !ok || p.flags.priority() != Exempt {
-		s.site.down.at(now).spent += float64(wire)
-	}
+	s.site.down.at(now).spent += float64(wire)
 	switch f := f.(type) {
-	case piece:
-		return s.gather(now, f)
 	case beat:
 		s.obey(now, f)
 	case grant:
@@ -141,7 +137,10 @@ func (s *Server) receive(now time.Duration, f frame, wire int) error {
 	return nil
 }
 
-func (s *Server) gather(now time.Duration, p piece) error {
+func (s *Server) gather(now time.Duration, p piece, wire int) error {
+	if p.flags.priority() != Exempt {
+		s.site.down.at(now).spent += float64(wire)
+	}
 	i, known := s.find(p.call)
 	switch {
 	case known:
@@ -185,7 +184,7 @@ func (s *Server) obey(now time.Duration, b beat) {
 		site.up.changeRoster(now, b.roster, now+b.testAfter)
 	}
 	site.share = b.share
-	s.share, s.peerRate, s.congested, s.links = b.share, site.up.usual, b.congested, b.links
+	s.share, s.peerRate, s.congested, s.links, s.slack = b.share, site.up.usual, b.congested, b.links, b.slack
 	if !s.Admitted() {
 		site.up.charge(now, total(s.way.odometer.spent(now))) // replies to requests that overtook the beat
 		s.way, site.up.ends = &site.up, append(site.up.ends, &s.End)
@@ -199,7 +198,7 @@ func (s *Server) obey(now time.Duration, b beat) {
 		s.takePart(now)
 	}
 	s.roster = b.roster
-	s.path.countLosses(b.congested)
+	s.weighLosses()
 	if now-s.lastAnswered > beatEvery {
 		// An idle branch sends nothing that it could time, so it takes the coordinator's round trip.
 		s.path.recent, s.path.latestRTT = least{b.rtt, b.rtt, now}, b.rtt
