@@ -70,7 +70,7 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 	o.Needed = result.Needed
 	o.Totals, o.Sampled = result.Totals, result.Sampled
 	if !result.Exact() {
-		o.Sizes = s.sizes(j)
+		o.Sizes, o.Needed = s.sizes(j), max(o.Needed, j.needed)
 	}
 	if v := j.view; v != nil {
 		s.headsDue = true

@@ -95,7 +95,7 @@ func isHeldUp(c *Call) bool { return c == nil || c.branch.replied.After(c.sent) 
 
 // latestEnd returns how long a round may go on past its deadline. If most of its branches are healthy and still at it,
 // then the question is hard, or the job's time went on the queue and on planning. Without them later rounds would be worth little,
-// so it leaves those little. If only some are, and our other calls hold them up, it leaves each later round half of a leastRound,
+// so it leaves those little. If only some are, and our other calls or their replies' length hold them up, it leaves each later round half of a leastRound,
 // or a sixth of what was left.
 func (s *Scheduler) latestEnd(now time.Time, r *round) time.Time {
 	j, healthy, heldUp := r.job, 0, false
@@ -104,7 +104,7 @@ func (s *Scheduler) latestEnd(now time.Time, r *round) time.Time {
 	}
 	for member, c := range r.calls {
 		if r.awaited[member] && (c == nil || !c.paused && !s.isSilent(now, c)) {
-			healthy, heldUp = healthy+1, heldUp || isHeldUp(c)
+			healthy, heldUp = healthy+1, heldUp || isHeldUp(c) || s.isOnSchedule(now, c)
 		}
 	}
 	each := min(j.leastRound()/2, j.lastMoment().Sub(r.start)/6)
@@ -155,6 +155,10 @@ func (s *Scheduler) graceEnd(r *round) time.Time {
 // review gives up on a round's open calls if they are not worth waiting for, unless someone has asked to wait.
 func (s *Scheduler) review(now time.Time, r *round) {
 	j := r.job
+	s.dropHopeless(now, r)
+	if r.open == 0 {
+		return
+	}
 	gone := now.Sub(r.merging).Seconds() / r.deadline.Sub(r.merging).Seconds()
 	worthWaiting, guessed := s.isWorthWaiting(now, r)
 	switch {

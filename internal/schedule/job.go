@@ -47,6 +47,8 @@ type job struct {
 	// absences has one entry for each member, nil while it is answering, and missing counts the others.
 	absences []*Absence
 	missing  int
+	// needed is the wait, in seconds, for the replies that were too long without one.
+	needed float64
 	// pinned says which members have replied, and so hold a snapshot for it.
 	pinned []bool
 

@@ -135,6 +135,9 @@ func (call *Call) Progress(now time.Duration) Progress {
 		sign = max(sign, c.waitingSince) // the request waits here because the branch does not answer
 	}
 	p := Progress{Silence: max(0, now-sign-2*c.backlog()-c.slowness(now)), Work: call.work}
+	if !call.paged && len(call.ahead) > 0 && c.tested() {
+		p.Needs = airtime(call.ahead[0].size, c.share*c.peerRate)
+	}
 	if p.Silence > c.signTakes() && c.drainsSoon() && !c.congested {
 		p.Unanswered = c.unanswered(now - 2*c.backlog())
 	}

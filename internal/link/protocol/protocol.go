@@ -107,6 +107,8 @@ type Progress struct {
 	Unanswered int
 	// Work is how long the branch has been saying that it is still making the reply, or its next page.
 	Work time.Duration
+	// Needs is how long the whole reply takes of the link's share. It is 0 until a piece has told its size, and for pages and untested links.
+	Needs time.Duration
 }
 
 // airtime returns how long so many bytes take at a rate.
