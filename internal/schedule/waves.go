@@ -24,6 +24,9 @@ const (
 	viewHeadways              = 2
 	// A read waits for slackUsed of the time that it has to spare, but for at most slackHeadways.
 	slackUsed, slackHeadways = 0.75, 8
+	// An idle link has credit for over 5 s at its rate. Below lowCredit seconds, calls are so
+	// far apart that their headers take one part in headerPart of its share, but at most sparingHeadway seconds.
+	lowCredit, headerPart, sparingHeadway = 3.5, 10, 0.25
 	// A light job waits gatherWaves, in case the rest of a dashboard is coming.
 	gatherWaves = 0.4
 	// Reads that share a call may always have briefBytes, which a link sends before longer messages.
@@ -74,6 +77,18 @@ func (s *Scheduler) headway() float64 {
 	return min(headwayWaves*s.wave(len(s.roster))*max(1, s.usualStretch), mostHeadway)
 }
 
+// headwayAt is longer for a link that is running out of its share, where each call's headers hold up the long replies.
+func (s *Scheduler) headwayAt(b *branch) float64 {
+	if b.isShortOfCredit() {
+		return max(s.headway(), min(headerPart*2*headerBytes*b.byteSeconds, sparingHeadway))
+	}
+	return s.headway()
+}
+
+func (b *branch) isShortOfCredit() bool {
+	return b.Link.UpCredit < lowCredit*b.Link.Up || b.Link.DownCredit < lowCredit*b.Link.Down
+}
+
 // gather holds a new job back for others that may share its calls, or the job itself.
 func (s *Scheduler) gather(now time.Time, j *job) {
 	if j.isLight() {
@@ -84,19 +99,21 @@ func (s *Scheduler) gather(now time.Time, j *job) {
 	}
 	if q := j.questions[0]; j.familiar && q.learns() {
 		if v := s.all[s.keyOf(q)]; v != nil {
-			j.notBefore = later(j.notBefore, earlier(v.asked, now).Add(seconds(viewHeadways*s.headway())))
+			j.notBefore = later(j.notBefore, earlier(v.asked, now).Add(seconds(max(viewHeadways*s.headway(), s.headwayAt(j.slowest)))))
 		}
 	}
 }
 
 // holdFor returns how long a new read waits for another's call before it makes its own. It could leave slack seconds later than its round's slowest.
 func (s *Scheduler) holdFor(now time.Time, p part, slack float64) time.Duration {
-	j, headway := p.round.job, s.headway()
+	j := p.round.job
+	b := j.members[p.member]
 	if !j.familiar || len(j.rounds) > 1 {
 		return 0
 	}
+	headway := s.headwayAt(b)
 	gap := headway + min(slackUsed*max(0, slack), slackHeadways*headway, mostShared)
-	return max(0, seconds(gap)-now.Sub(j.members[p.member].called).Abs())
+	return max(0, seconds(gap)-now.Sub(b.called).Abs())
 }
 
 // mayShare reports whether a read may travel with others, if there is room. A branch passes
@@ -119,6 +136,10 @@ func (s *Scheduler) board(now time.Time, first part) []part {
 	roomBeside := func(p part) float64 {
 		if p.round.job.priority != Urgent {
 			return room
+		}
+		// An ordinary call may have to wait for the share, of which some is kept for urgent ones.
+		if j.priority != Urgent && b.isShortOfCredit() {
+			return 0
 		}
 		return rate * max(p.round.due.Sub(now).Seconds()-b.Link.RTT, headway, leastDetour)
 	}
