@@ -62,6 +62,7 @@ type view struct {
 	hinted bool
 
 	freshness
+	hardness
 	// unsaved means that it has changed since it was saved, and gained that it now bounds a branch that it did not.
 	unsaved, gained bool
 	saved           time.Time
@@ -297,6 +298,9 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		b.Other, b.Moved = s.newestBounds(bounding, j.selection, b.Number)
 		lacking = lacking || b.Last == nil
 		b.Record, b.Forgotten = s.branches[b.Number].record, s.branches[b.Number].forgotten[kind]
+	}
+	if s.census.reaches(j.selection) {
+		s.addStandings(branches)
 	}
 	if lacking || !guide.guess.Covers(j.k) {
 		options.Lender = lenderFor(j, s.covering(j))

@@ -27,15 +27,14 @@ import (
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/repair"
-	"github.com/fernway/treetop/internal/store/tail"
 )
 
 // requestBytes is charged to the queue for each request, so that empty ones
 // are bounded too.
 const requestBytes = 1024
 
-// updateRoom is more than an update takes in the log, its key aside.
-const updateRoom = 128
+// arenaBytes holds the entries of nearly any group that has no large batch.
+const arenaBytes = 2 * largeBytes
 
 type request struct {
 	plan    func(*group) (Receipt, error)
@@ -44,7 +43,6 @@ type request struct {
 	receipt Receipt
 	err     error
 	done    chan struct{}
-	came    time.Time
 }
 
 type queue struct {
@@ -77,6 +75,12 @@ type committer struct {
 	sinceUpkeep int
 	warned      bool
 	prefetched  uint64
+	// Batches wait until paidAt, but none for over patience. Waited is set if some have since the last group (throttle.go).
+	patience time.Duration
+	paidAt   time.Time
+	waited   bool
+	// arena is outside the heap, and holds each group's entries in turn.
+	arena []byte
 }
 
 // Apply adds a batch to the counters. It returns once the batch is synced and
@@ -102,7 +106,7 @@ func (s *Store) alone(plan func(*group)) error {
 }
 
 func (s *Store) submit(ctx context.Context, r *request) (Receipt, error) {
-	r.done, r.came = make(chan struct{}), time.Now()
+	r.done = make(chan struct{})
 	q := &s.queue
 	q.mu.Lock()
 	if r.batch != nil && q.bytes > 0 && q.bytes+r.bytes > s.opts.limits.queueBytes {
@@ -145,14 +149,14 @@ func (q *queue) next(held bool) []*request {
 	return requests
 }
 
-// longestWait returns for how long the first request in the queue has waited, if there is one.
+// longestWait returns for how long the first request in the queue has waited, if that is a batch.
 func (q *queue) longestWait() (time.Duration, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.waiting) == 0 {
+	if len(q.waiting) == 0 || q.waiting[0].batch == nil {
 		return 0, false
 	}
-	return time.Since(q.waiting[0].came), true
+	return time.Since(q.waiting[0].batch.came), true
 }
 
 func (q *queue) signal() { wake(q.wake) }
@@ -167,6 +171,8 @@ func wake(c chan<- struct{}) {
 
 func (s *Store) commitLoop() {
 	c := &s.committer
+	c.arena = allocate[byte](arenaBytes)
+	defer free(&c.arena)
 	var patience <-chan time.Time
 	for {
 		// An empty event finds out when a failing disk is well again, in case
@@ -193,14 +199,10 @@ func (s *Store) commitLoop() {
 		default:
 		}
 		s.logTime()
-		held, slowed, refusal := s.paceCheckpoints()
+		held, refusal := s.paceCheckpoints()
 		patience = nil
-		if s.crowded() {
-			slowed = true
-			s.mover.slowedAt.Store(s.pace.now())
-		}
-		if waited, any := s.queue.longestWait(); any && slowed && !held && waited < s.opts.limits.patience {
-			held, patience = true, time.After(s.opts.limits.patience-waited)
+		if delay := s.delay(); delay > 0 && !held {
+			held, patience, c.waited = true, time.After(delay), true
 		}
 		if requests := s.queue.next(held); len(requests) > 0 {
 			s.commit(requests, refusal)
@@ -282,6 +284,7 @@ func (s *Store) write(g *group) error {
 		}
 	}
 	mustSpill := s.shedUndo()
+	s.charge(g.updates)
 	recovered := s.logErr != nil
 	s.logEnd, s.logErr, s.doubted, s.unsure = c.log.end, nil, false, false
 	s.unlogged = nil
@@ -346,6 +349,7 @@ type group struct {
 	duplicates bool
 	// largeEntry is the one of them that is scratch, if any.
 	largeEntry []byte
+	arenaUsed  int
 
 	// Once they are logged, the process is told of the numbered batches, and of what an acceptance wrote off.
 	offers   []repair.Offer
@@ -424,54 +428,6 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	return Receipt{Epoch: g.epoch, Seq: h.seq}, nil
 }
 
-// checkOverflow fails if b would take a counter past the limit. It looks at
-// single keys only when the sum of everything could.
-func (g *group) checkOverflow(b *Batch) error {
-	cold, room := g.editions.now.Load(), uint64(item.MaxValue)
-	if len(cold.editionInfo.Runs) > 0 {
-		room -= tail.MaxTotal
-	}
-	if g.rows.largest+g.sum+b.sum <= room {
-		return nil
-	}
-	batches, totals := append(slices.Clip(g.batches), b), map[item.ID]uint64{}
-	for c := range b.counters {
-		clear(totals)
-		nextSlot := g.nextSlot
-		for _, batch := range batches {
-			for run := range batch.runs {
-				for _, u := range run {
-					_, id, slot, known := g.countedAs(batch, &u)
-					total, seen := totals[id]
-					if !seen {
-						if !known {
-							slot = g.rows.nextFree(nextSlot)
-							nextSlot = slot + 1
-						}
-						if slot < g.rows.slots() {
-							total = g.rows.value(slot, c)
-						}
-					}
-					total += u.increments[c]
-					whole := total
-					if total > room && total <= item.MaxValue {
-						moved, err := g.movedTotals([]item.ID{id})
-						if err != nil {
-							return err
-						}
-						whole += moved[0][c]
-					}
-					if whole > item.MaxValue {
-						return &OverflowError{string(u.key)}
-					}
-					totals[id] = total
-				}
-			}
-		}
-	}
-	return nil
-}
-
 func (g *group) find(id item.ID) (uint32, bool) {
 	if slot, ok := g.rows.find(id); ok {
 		return slot, true
@@ -483,19 +439,22 @@ func (g *group) find(id item.ID) (uint32, bool) {
 func (g *group) encode(h batchHeader, b *Batch) []byte {
 	var entry []byte
 	header := h.append(nil)
-	if isLarge[byte](len(b.packed)) {
-		// Room for every key to be new costs nothing until it is written, and growing would leave copies.
-		g.largeEntry = scratch[byte](len(header) + len(b.packed) + b.Len()*(binary.MaxVarintLen32+item.IDBytes) + item.MaxKeyBytes + updateRoom)
+	// Room for every key to be new costs nothing until it is written, and growing would leave copies.
+	most := len(header) + len(b.packed) + b.Len()*(binary.MaxVarintLen32+item.IDBytes) + item.MaxKeyBytes
+	switch room := g.committer.arena[g.arenaUsed:]; {
+	case most <= len(room):
+		entry = room[:0:most]
+		g.arenaUsed += most
+	case isLarge[byte](len(b.packed)):
+		g.largeEntry = scratch[byte](most)
 		entry = g.largeEntry[:0]
-	} else {
-		entry = make([]byte, 0, len(header)+b.Len()*(4+3*b.counters))
 	}
 	entry = append(entry, header...)
 	last := len(g.bound.entries)
 	g.bound.entries = append(g.bound.entries, entry)
 	for run := range b.lastRuns {
 		if b.Len() > pacedUpdates {
-			g.pace.step()
+			g.paceBatch()
 		}
 		g.committer.prefetched += g.rows.prefetch(run)
 		for i := range run {
@@ -506,9 +465,9 @@ func (g *group) encode(h batchHeader, b *Batch) []byte {
 				continue
 			}
 			slot, offset := g.rows.nextFree(g.nextSlot), len(entry)
-			entry = appendUpdate(roomFor(entry, len(key)+updateRoom), slot, id, key, u.increments[:b.counters])
+			entry = appendUpdate(entry, slot, id, key, u.increments[:b.counters])
 			g.bound.entries[last], g.nextSlot = entry, slot+1
-			g.bound.add(offset)
+			g.bound.add(id, offset)
 		}
 	}
 	return entry

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"container/heap"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -179,7 +180,8 @@ type keyFile struct {
 	// unmovable is set by a move that has met damage in it.
 	unmovable atomic.Bool
 	// patch is set once a backup has failed.
-	patch atomic.Pointer[patch]
+	patch     atomic.Pointer[patch]
+	stretches atomic.Pointer[stretches]
 }
 
 func (f folder) openKeyFile(info keyFileInfo) (*keyFile, error) {
@@ -236,6 +238,16 @@ func (k *keyFile) eachBinding(i int, buf *[]byte, f func(slot uint32, rank int, 
 		f(slot, int(rank), id)
 	}
 	return nil
+}
+
+// mayHaveSlots reports whether the file's slots reach into those from first to end.
+func (k *keyFile) mayHaveSlots(first, end uint32) (bool, error) {
+	last := k.firstSlots[len(k.firstSlots)-1]
+	var err error
+	if last < first {
+		err = k.eachBinding(len(k.firstSlots)-1, new([]byte), func(slot uint32, _ int, _ item.ID) { last = slot })
+	}
+	return err == nil && first <= last && k.firstSlots[0] < end, err
 }
 
 // keyBuffers spares a long list an allocation for each of its keys, of 128 KiB if they are the longest. It is
@@ -384,23 +396,28 @@ func (k *keyFile) slotsOfRanks(rank, end int, f func([]uint32) error) (err error
 	return err
 }
 
-// source returns all the file's keys, whatever their slots' homes.
-func (k *keyFile) source() keySource {
-	c := keyCursor{file: k}
+// unwanted is no slot.
+const unwanted = math.MaxUint32
+
+// source returns some of the file's keys. It shows choose each block of slots, to replace each by the
+// number that its key is to come with, or by unwanted. A loop that short waits for many cache lines at once.
+func (k *keyFile) source(choose func(slots []uint32) error) keySource {
+	c, rank := keyCursor{file: k, blocks: blockBuffer{ahead: true}}, -1
 	var slots []uint32
 	var buf []byte
 	return func() (key []byte, slot uint32, err error) {
-		rank := c.next
-		if rank == k.Keys {
-			return nil, 0, nil
-		}
-		if rank%slotsPerBlock == 0 {
-			slots, err = k.slotsAround(rank, slots, &buf)
-			if err != nil {
-				return nil, 0, err
+		for rank++; rank < k.Keys; rank++ {
+			if rank%slotsPerBlock == 0 {
+				slots, err = k.slotsAround(rank, slots, &buf)
+				if err := cmp.Or(err, choose(slots)); err != nil {
+					return nil, 0, err
+				}
+			}
+			if slot := slots[rank%slotsPerBlock]; slot != unwanted {
+				key, err = c.at(rank)
+				return key, slot, err
 			}
 		}
-		key, err = c.at(rank)
-		return key, slots[rank%slotsPerBlock], err
+		return nil, 0, nil
 	}
 }

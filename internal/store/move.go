@@ -8,6 +8,8 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/store/tail"
 	"github.com/fernway/treetop/internal/window"
@@ -51,12 +53,16 @@ func (s *Store) move() error {
 	from := s.editions.now.Load()
 	m := &move{Store: s, Move: from.NewMove(want), from: from}
 	run, moved, err := m.write(number, want)
+	var cold *tail.Tail
+	if err == nil {
+		cold = m.Result(run)
+	}
 	m.Free()
 	for _, file := range m.files {
 		file.close()
 	}
 	if err == nil {
-		err = s.publish(number, m.Result(run), run, moved)
+		err = s.publish(number, cold, run, moved)
 	}
 	if err == nil {
 		s.mover.failure.Store(nil)
@@ -148,6 +154,9 @@ func (m *move) choose(p *Snapshot, want int) error {
 	each := func(chunk int, f func(counter int)) error {
 		clear(sums[:])
 		for counter := range m.opts.Counters {
+			if p.lacks(chunk, counter) {
+				continue
+			}
 			if err := cmp.Or(p.column(chunk, counter, values), spent.column(chunk, counter, less)); err != nil {
 				return err
 			}
@@ -162,7 +171,9 @@ func (m *move) choose(p *Snapshot, want int) error {
 	for chunk := range chunks {
 		err := each(chunk, func(counter int) {
 			for i, v := range values {
-				levels[counter][item.LevelOf(v-less[i])]++
+				if v > less[i] {
+					levels[counter][bucketLevels[bucketOf(v-less[i])]]++
+				}
 			}
 		})
 		if err != nil {
@@ -178,11 +189,12 @@ func (m *move) choose(p *Snapshot, want int) error {
 	defer freeScratch(&worthOf)
 	var counts [256]int
 	for chunk := range chunks {
-		worth, busy := worthOf[chunk*chunkSlots:][:chunkSlots], [chunkSlots]bool{}
+		worth, busy := worthOf[chunk*chunkSlots:][:chunkSlots], [chunkSlots]uint8{}
 		err := each(chunk, func(counter int) {
 			_ = lately.column(chunk, counter, before) // only a guide
 			for i, v := range values {
-				worth[i], busy[i] = max(worth[i], worths[counter][item.LevelOf(v-less[i])]), busy[i] || v > before[i]
+				worth[i] = max(worth[i], worths[counter][bucketLevels[bucketOf(v-less[i])]])
+				busy[i] |= uint8((before[i] - v) >> 63)
 			}
 		})
 		if err != nil {
@@ -191,7 +203,7 @@ func (m *move) choose(p *Snapshot, want int) error {
 		for i := range worth {
 			if sums[i] > maxInherited { // its slot could never be freed
 				worth[i] = 0
-			} else if worth[i] > 0 && busy[i] {
+			} else if worth[i] > 0 && busy[i] == 1 {
 				worth[i] += busyWorth
 			}
 		}
@@ -209,6 +221,7 @@ func (m *move) choose(p *Snapshot, want int) error {
 			k.unmovable.Store(isDamage(err))
 			return err
 		}
+		vfs.RandomReadsOption.Apply(again.file) // reading far ahead in all at once would overfill a small cache
 		m.files, movable[k.Home] = append(m.files, k.through(again)), true
 	}
 	eachSlot := func(f func(slot uint32, home uint8)) (err error) {
@@ -298,6 +311,9 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 			}
 		}
 		for counter := 0; counter < moved.Counters && len(places) > 0; counter++ {
+			if p.lacks(chunk, counter) {
+				continue
+			}
 			if err := spent.column(chunk, counter, last); err != nil {
 				return moved, err
 			}
@@ -363,21 +379,21 @@ func (m *move) mendAfter(err error) error {
 func (m *move) chosenKeys() func() ([]byte, int, error) {
 	var sources []keySource
 	for _, k := range m.files {
-		next, read := k.source(), 0
-		sources = append(sources, func() (key []byte, slot uint32, err error) {
-			for {
-				key, slot, err = next()
-				read++
-				if err == nil && read%keysPerBlock == 0 {
-					err = m.editions.config.Moving()
-				}
-				if isDamage(err) {
-					m.markUnmovable(k.Number)
-				}
-				if number, chosen := m.numberOf(slot); key == nil || err != nil || chosen && m.homes[number] == k.Home {
-					return key, uint32(number), err
+		next := k.source(func(slots []uint32) error {
+			for i, slot := range slots {
+				slots[i] = unwanted
+				if number, chosen := m.numberOf(slot); chosen && m.homes[number] == k.Home {
+					slots[i] = uint32(number)
 				}
 			}
+			return m.editions.config.Moving()
+		})
+		sources = append(sources, func() ([]byte, uint32, error) {
+			key, number, err := next()
+			if isDamage(err) {
+				m.markUnmovable(k.Number)
+			}
+			return key, number, err
 		})
 	}
 	next := mergeKeys(sources)
