@@ -12,18 +12,6 @@ const (
 	waitFactor = 6
 )
 
-// repliesLike returns how many replies as long as the one to a read are expected of its branch, with that one.
-// Leaders without their keys are followed by reports and survivors, and a second round's reports by survivors.
-func (p part) repliesLike() time.Duration {
-	switch ask, round := p.read.Ask, len(p.round.job.rounds); {
-	case round == 1 && ask.Report == nil && ask.Leaders > 0 && !ask.WholeKeys:
-		return 3
-	case round == 2 && ask.Report != nil:
-		return 2
-	}
-	return 1
-}
-
 // dropHopeless ends the calls whose replies are too long for a question that has no wait, and notes the wait that would do.
 func (s *Scheduler) dropHopeless(now time.Time, r *round) {
 	j := r.job
@@ -35,7 +23,7 @@ func (s *Scheduler) dropHopeless(now time.Time, r *round) {
 		if c == nil || len(c.parts) > 1 || c.branch.Slowed {
 			continue
 		}
-		needs := s.config.Progress(c).Needs * c.parts[0].repliesLike()
+		needs := s.config.Progress(c).Needs
 		// A short reply that is late was held up by others, and a wait is no cure for that.
 		// Once the question must be asked again, no long reply is worth its link.
 		if needs < defaultBudget || j.needed == 0 && c.sent.Add(seconds(wireFactor*needs.Seconds())).Before(last) {

@@ -9,7 +9,8 @@ import (
 
 func TestAQuestionThatCannotEndInTimeIsSoonToldItsWait(t *testing.T) {
 	t.Parallel()
-	for branches := 1; branches <= 2; branches++ {
+	// With two branches the long reply is that of the second round.
+	for branches, soon := range map[int]time.Duration{1: 5 * time.Second, 2: 30 * time.Second} {
 		f := newFleet(t, branches, 30_000, Config{Cores: 8, Sites: newSites(t, branches, "64kbps/600ms")})
 		f.RunUntil(f.Now().Add(2 * time.Minute))
 		ask := func(q client.Question) (got *client.Answer, took time.Duration) {
@@ -28,7 +29,7 @@ func TestAQuestionThatCannotEndInTimeIsSoonToldItsWait(t *testing.T) {
 			t.Errorf("%d branches: a question that matches nothing is %s", branches, few.Status)
 		}
 		told, took := ask(client.Question{})
-		if took > 5*time.Second || told.WaitNeededSeconds == 0 || len(told.Missing) == 0 || told.Missing[0].Reason != client.OverBudget {
+		if took > soon || told.WaitNeededSeconds == 0 || len(told.Missing) == 0 || told.Missing[0].Reason != client.OverBudget {
 			t.Fatalf("%d branches: after %v it is %s, lacks %v and names %v s", branches, took, told.Status, told.Missing, told.WaitNeededSeconds)
 		}
 		if again, _ := ask(client.Question{Wait: time.Duration(told.WaitNeededSeconds) * time.Second}); again.Status != client.Exact {
