@@ -32,3 +32,4 @@
 | [471](471-calls-wait-for-the-cores.md) | A rush collapsed on two cores. Reads now wait where they can share a call. | |
 | [640](640-one-headway.md) | One headway spaces the calls to a branch and the reads of a view. Slow links needed it too. | |
 | [641](641-suspects-and-hopeless-replies.md) | Evidence against a branch is remembered, and a reply's size tells a question its wait. | |
+| [630](630-what-a-reply-costs.md) | What a reply costs a coordinator of 2,400 branches: garbage, first touches and surveys. Huge pages lost. | |
