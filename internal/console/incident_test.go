@@ -119,10 +119,17 @@ func TestWorkingAnIncident(t *testing.T) {
 	b.photograph("rise")
 	b.click("#ranking tbody a")
 	b.see("#ranking tbody tr", "?sig=")
-	b.eval(`document.querySelector('#over-time button[value="5m"]').click()`)
-	b.await(`document.querySelectorAll("#over-time .column .known").length > 0 && document.querySelector("#over-time .column:has(.known)").ariaLabel.match(/:\d\d(:\d\d)? /)[0]`,
-		strings.TrimSuffix(began.Format(":04:05"), ":00")+" ")
+	seeStart := func(chart string) {
+		b.eval(fmt.Sprintf(`document.querySelector('%s button[value="5m"]').click()`, chart))
+		b.await(fmt.Sprintf(`document.querySelectorAll("%[1]s .column .known").length > 0 && document.querySelector("%[1]s .column:has(.known)").ariaLabel.match(/:\d\d(:\d\d)? /)[0]`, chart),
+			strings.TrimSuffix(began.Format(":04:05"), ":00")+" ")
+	}
+	seeStart("#over-time")
 	b.photograph("incident")
+	b.click("#ranking tbody a")
+	b.see("#item-key", "?sig=0") // the calls tie, so the first leads
+	b.see("#item-body .history", "The tallest is")
+	seeStart("#item-body")
 }
 
 // sendPast gives a new branch one miss of a key, a little over an hour ago.

@@ -958,7 +958,7 @@ components:
         roster_version: {type: integer, format: int64}
         age_seconds: {type: number, description: 0 unless `max_age` let an earlier answer serve.}
         all_traffic: {type: number, description: "The sum over every selected key, to about seven digits. It may lack that of missing branches, even where the items have it, so divide by it only in an exact answer."}
-        traffic_is_estimate: {type: boolean, description: "Present if all_traffic, sources and answered.traffic may be too large or too small. A branch with over a million keys on disk under the prefix has put the filter to only a sample of those. The items, their bounds and status do not rest on that."}
+        traffic_is_estimate: {type: boolean, description: "Present if all_traffic, sources and answered.traffic may be too large or too small. A branch with over a million keys on disk under the prefix has put the filter, or group=path, to only a sample of those. The items, their bounds and status do not rest on that."}
         sources:
           type: object
           description: By label, if the question had `sources`. The values with the most traffic come first.

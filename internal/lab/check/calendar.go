@@ -53,6 +53,17 @@ func (c Calendar) isKept(edge, at time.Time) bool {
 	return age+c.Hour <= c.leap() && edge.Equal(c.floor(edge, c.spacing(age)))
 }
 
+// widened returns the oldest edge to which the start of a window may be moved at some time.
+func (c Calendar) widened(start, at time.Time) time.Time {
+	return c.floor(start, c.spacing(at.Sub(start)))
+}
+
+// isNear reports whether an edge has moved no further than to the next that is kept at some time.
+func (c Calendar) isNear(asked, used, at time.Time) bool {
+	before, spacing := c.widened(asked, at), c.spacing(at.Sub(asked))
+	return used.Sub(asked).Abs() < spacing && !used.Before(before) && !used.After(before.Add(spacing))
+}
+
 // spacing returns the most that lies between the edges that are kept around a time of some age.
 func (c Calendar) spacing(age time.Duration) time.Duration {
 	if age+c.step() <= stepHours*c.Hour {

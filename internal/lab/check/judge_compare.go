@@ -19,6 +19,7 @@ func (j *judge) comparison(i int, readings []*reading) {
 	if !j.ofExchange(i, Windows, holds, "its earlier window, %+v, does not hold its own less %v", a.Before, shift) {
 		return
 	}
+	j.ofExchange(i, Last, !j.clockIsRight(x) || j.isNear(a.Since.Add(-shift), a.Before.Since, x.Received), "its earlier window, %+v, starts too early", a.Before)
 	// Each choice is of a branch's spans in the two windows, in one order of the batches in doubt.
 	choices, worlds := make([][][2]span, len(readings)), 1
 	for b, r := range readings {

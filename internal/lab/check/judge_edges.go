@@ -24,10 +24,7 @@ func (j *judge) windowUsed(i int, readings []*reading) {
 			j.ofExchange(i, Last, until.IsZero() && j.startsLast(x, since, doubt, j.spacing(q.Last)), format+", on a wrong clock", since, until)
 		}
 	case q.Widen:
-		// near reports whether an edge has moved no further than to the next that is kept.
-		near := func(asked, used time.Time) bool {
-			return !clockIsRight || used.Sub(asked).Abs() < j.spacing(x.Received.Sub(asked))
-		}
+		near := func(asked, used time.Time) bool { return !clockIsRight || j.isNear(asked, used, x.Received) }
 		right := !since.After(q.Since) && near(q.Since, since) && !until.Before(q.Until) && (until.IsZero() && q.Until.IsZero() || near(q.Until, until))
 		j.ofExchange(i, Last, right, format, since, until)
 	case j.Forgetful && q.Since.IsZero():
@@ -131,7 +128,9 @@ func (j *judge) outOfReach(x *Exchange) bool {
 	if q.Compare != 0 { // the refusal names the edge of the earlier window
 		_, named, _ := strings.Cut(x.Failure, "no baseline at ")
 		edge, _ := time.Parse(time.RFC3339, strings.SplitAfter(named, "Z")[0])
-		edges = append(edges, edge)
+		if oldest := j.widened(j.widened(edges[0], x.Received).Add(-q.Compare), x.Received); !edge.Before(oldest) || !j.clockIsRight(x) {
+			edges = append(edges, edge)
+		}
 	}
 	for i, edge := range edges {
 		kept := j.leap()

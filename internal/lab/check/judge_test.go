@@ -397,6 +397,21 @@ func TestJudge(t *testing.T) {
 	}
 }
 
+func TestAnEdgeIsNeverWidenedPastOneThatIsKept(t *testing.T) {
+	hour := func(h float64) time.Time { return time.Unix(1000*86400+int64(h*3600), 0) } // from a midnight
+	for _, test := range []struct {
+		asked, used, now float64
+		near             bool
+	}{
+		{5, 0, 60, true}, {5, 24, 80, true}, {5, -1, 60, false}, {5, 25, 80, false}, {0, 24, 80, false},
+		{5.5, 5, 50, true}, {5.5, 4.75, 50, false}, {5, 0, 50, false},
+	} {
+		if (Calendar{time.Hour}).isNear(hour(test.asked), hour(test.used), hour(test.now)) != test.near {
+			t.Errorf("want %+v", test)
+		}
+	}
+}
+
 func TestOnlyALeapBackFreesTheHoursAhead(t *testing.T) {
 	leap := Calendar{ShortHour}.leap()
 	right := newHistory(&Life{Origin: fromNothing, Started: at(0)}, nil)

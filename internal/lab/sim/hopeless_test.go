@@ -10,7 +10,7 @@ import (
 func TestAQuestionThatCannotEndInTimeIsSoonToldItsWait(t *testing.T) {
 	t.Parallel()
 	// With two branches the long reply is that of the second round.
-	for branches, soon := range map[int]time.Duration{1: 5 * time.Second, 2: 30 * time.Second} {
+	for branches, soon := range map[int]time.Duration{1: 5 * time.Second, 2: 25 * time.Second} {
 		f := newFleet(t, branches, 30_000, Config{Cores: 8, Sites: newSites(t, branches, "64kbps/600ms")})
 		f.RunUntil(f.Now().Add(2 * time.Minute))
 		ask := func(q client.Question) (got *client.Answer, took time.Duration) {
