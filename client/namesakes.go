@@ -37,8 +37,9 @@ type Namesakes struct {
 	// Imported has what imports have counted. Importing means that one is unfinished, and that the name has no Producers yet.
 	Imported  []ImportedFile `json:"imported,omitempty"`
 	Importing bool           `json:"importing,omitempty"`
-	// Params are the fleet's, as the branch has last heard them.
-	Params Params `json:"params,omitzero"`
+	// Params are the fleet's, as the branch has last heard them, from the Settings of SettingsVersion. That is 0 if it has heard none.
+	Params          Params `json:"params,omitzero"`
+	SettingsVersion int64  `json:"settings_version,omitzero"`
 }
 
 // NamesakesHeader has what Seen returned when a shipper last found that it may go on. If the namesakes' batches

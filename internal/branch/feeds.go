@@ -358,7 +358,8 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	found := client.Namesakes{Senders: n.feeds.senders(name), Counters: n.config.Counters, HourSeconds: int64(n.config.Hour / time.Second)}
-	found.Params = n.settings.current().Params
+	settings := n.settings.current()
+	found.Params, found.SettingsVersion = settings.Params, settings.Version
 	// This comes first, so that the snapshot has all of an import that has ended.
 	importing := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return importName.MatchString(f.Name) })
 	snap := n.store.Pin()

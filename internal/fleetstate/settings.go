@@ -11,13 +11,14 @@ import (
 // ErrStaleSettings means that a change was made from another version than the one in force.
 var ErrStaleSettings = errors.New("someone else has changed the settings meanwhile")
 
-// SetSettings returns s with other settings, or s itself if it has them.
+// SetSettings returns s with other settings, or s itself if the change has been made already.
 // A branch keeps the highest version that it has heard. So a new one starts from the time, and is above any that a store has lost.
+// Settings that s has get a new version too, since the branches may have such lost ones.
 func (s *State) SetSettings(to client.Settings, now time.Time, random Random) (*State, error) {
-	switch {
-	case slices.Equal(to.Coordinators, s.Settings.Coordinators) && to.Params.Equal(s.Settings.Params):
-		return s, nil
-	case to.Version != s.Settings.Version:
+	if to.Version != s.Settings.Version {
+		if slices.Equal(to.Coordinators, s.Settings.Coordinators) && to.Params.Equal(s.Settings.Params) {
+			return s, nil
+		}
 		return nil, ErrStaleSettings
 	}
 	next := *s

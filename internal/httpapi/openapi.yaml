@@ -617,6 +617,7 @@ paths:
                   imported: {type: array, items: {type: object}, description: "How far imports have counted each file."}
                   importing: {type: boolean, description: "An import is unfinished, and the name has no namesakes yet."}
                   params: {type: object, description: "The fleet's drop_params or keep_params, as the branch has last heard them."}
+                  settings_version: {type: integer, description: "The version of the settings that those are from. It is absent if the branch has heard none."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/feeds/{name}:

@@ -146,7 +146,7 @@ func describe(r fleetstate.Recovery) (report client.AcceptedRoster, _ error) {
 		FromCopy: r.FromCopy, WrittenOff: []string{}, EndedInvitations: append([]string{}, r.Ended...),
 	}
 	for _, loss := range r.Lost {
-		report.WrittenOff = append(report.WrittenOff, fmt.Sprintf("%d or more roster changes, revocations or joins: %v", loss.Changes, loss.Veto))
+		report.WrittenOff = append(report.WrittenOff, fmt.Sprintf("%d or more roster changes, settings, revocations or joins: %v", loss.Changes, loss.Veto))
 	}
 	for _, stored := range r.Displaced {
 		other, err := unpackRoster(stored)

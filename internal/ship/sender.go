@@ -133,8 +133,13 @@ func (s *sender) ask(ctx context.Context) (client.Namesakes, error) {
 	if branch.Importing {
 		return branch, errImporting
 	}
-	if had := s.outbox.current(); branch.HourSeconds != had.HourSeconds || !branch.Params.Equal(had.Params) {
-		err = s.outbox.update(func(next *sending) { next.HourSeconds, next.Params = branch.HourSeconds, branch.Params })
+	if had := s.outbox.current(); branch.HourSeconds != had.HourSeconds || branch.SettingsVersion > had.SettingsVersion {
+		err = s.outbox.update(func(next *sending) {
+			next.HourSeconds = branch.HourSeconds
+			if branch.SettingsVersion > next.SettingsVersion {
+				next.Params, next.SettingsVersion = branch.Params, branch.SettingsVersion
+			}
+		})
 	}
 	return branch, err
 }

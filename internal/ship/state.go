@@ -60,8 +60,9 @@ type sending struct {
 	Counters []countersFrom `json:"counters,omitzero"`
 	// HourSeconds is the fleet's hour, as last heard.
 	HourSeconds int64 `json:"hour_seconds,omitzero"`
-	// Params are the fleet's too.
-	Params client.Params `json:"params,omitzero"`
+	// Params are the fleet's too, from the highest SettingsVersion heard: a branch on a new or old disk may not have that yet.
+	Params          client.Params `json:"params,omitzero"`
+	SettingsVersion int64         `json:"settings_version,omitzero"`
 }
 
 type countersFrom struct {

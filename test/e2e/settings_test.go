@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -98,7 +99,22 @@ func TestParametersAreDroppedByTheFleetsSetting(t *testing.T) {
 		return nil
 	})
 
+	// A branch on a new disk has no settings until it meets a coordinator.
 	shipper.stop()
+	b.stop()
+	c.stop()
+	r.check(os.Remove(must(filepath.Glob(r.path("*/fleet-settings")))(t)[0]))
+	b = r.branch("b1")
+	toBranch = must(client.New(client.Config{Servers: []string{b.url}}))(t)
+	once := ship.Config{Log: r.path("access.log"), Dir: r.path("outbox"), Name: "nginx", Rules: rules, Client: toBranch, Logger: r.logger("shipper"), Once: true}
+	for range 2 { // the first may read its line before it has asked the branch
+		request("access.log", "/d?token=y", time.Now())
+		r.check(ship.Run(t.Context(), once))
+	}
+	c = r.coordinator(0)
+	c.await("b1", client.StateUp)
+	c.want("by=requests&prefix=/d", "exact /d=2")
+
 	rules.KeepParams = []string{"token"}
 	request("access.log", "/c?v=1&token=z", time.Now())
 	startShipper()
