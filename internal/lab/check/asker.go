@@ -194,6 +194,7 @@ func (r *run) ask(ctx context.Context, x *Exchange) int {
 	x.Received = now()
 	if err != nil {
 		x.Answer, x.Item, x.History, x.Failure, x.Refused = nil, nil, nil, err.Error(), errors.Is(err, errRefused)
+		x.Attempts = attemptsOf(limited)
 		if ctx.Err() != nil {
 			return -1
 		}

@@ -7,9 +7,11 @@ package check
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -19,6 +21,17 @@ type lostWaits struct {
 	wait time.Duration
 	// owed is the time that has yet to be added to the patience.
 	owed atomic.Int64
+
+	mu       sync.Mutex
+	attempts []string
+}
+
+// attemptsOf describes the requests that a client which fails over has made, under a context from withPatience.
+func attemptsOf(ctx context.Context) []string {
+	lost := ctx.Value((*lostWaits)(nil)).(*lostWaits)
+	lost.mu.Lock()
+	defer lost.mu.Unlock()
+	return slices.Clone(lost.attempts)
 }
 
 // withPatience limits a question that has the given wait.
@@ -50,8 +63,19 @@ func (f failingOver) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, sent, before := request.Context(), time.Now(), f.kills(request.URL.Host)
 	response, err := f.RoundTripper.RoundTrip(request)
 	killed := err != nil && f.kills(request.URL.Host) > before
-	if lost, ok := ctx.Value((*lostWaits)(nil)).(*lostWaits); ok && killed && ctx.Err() == nil && request.URL.Path != "/readyz" {
+	lost, ok := ctx.Value((*lostWaits)(nil)).(*lostWaits)
+	if !ok || request.URL.Path == "/readyz" {
+		return response, err
+	}
+	if killed && ctx.Err() == nil {
 		lost.owed.Add(int64(min(time.Since(sent), lost.wait)))
 	}
+	outcome := fmt.Sprint(err)
+	if response != nil {
+		outcome = fmt.Sprintf("%d, Retry-After %q", response.StatusCode, response.Header.Get("Retry-After"))
+	}
+	lost.mu.Lock()
+	defer lost.mu.Unlock()
+	lost.attempts = append(lost.attempts, fmt.Sprintf("%s at %s for %v: %s", request.URL.Host, sent.UTC().Format(time.TimeOnly), time.Since(sent).Round(time.Millisecond), outcome))
 	return response, err
 }

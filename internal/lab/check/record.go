@@ -125,6 +125,8 @@ type Exchange struct {
 	Traffic *client.Traffic    `json:",omitempty"`
 	History *client.History    `json:",omitempty"`
 	Failure string             `json:",omitempty"`
+	// Attempts has each request of a client that failed over, and yet got no answer.
+	Attempts []string `json:",omitempty"`
 	// Scraped has the values that Prometheus would get for a standing Answer, by series. It may be nil.
 	Scraped map[string]string `json:",omitempty"`
 	// read is when a standing answer was read, once unfold has moved Sent.
