@@ -68,3 +68,4 @@
 | [410](410-the-fourteenth-check.md) | Short names, partial answers, traffic and the tail, from outside: an honest branch blamed, and three lesser faults. | |
 | [411](411-breaking-the-tail.md) | The tail on real processes: no wrong row or lost update, but a sampled sum that passed for exact, and a flood that held up new keys. | |
 | [412](412-breaking-the-short-messages.md) | Short names, shorthand and the new queue, read, recounted and held against the old build: no wrong answer, and two mends. | |
+| [710](710-the-fifteenth-check.md) | Paths, rises, errors, settings and a census, from outside: no loss or wrong answer. A second reading of the exceptions to P30. | |
