@@ -13,6 +13,9 @@ No change hides a wrong answer. Five tests are tightened, and three changes stay
 | The transcript `planning`: a flood of 31, not 30 | No, one more question is admitted. | It ended with eight questions unanswered, where it had had six. It now runs until all are. The 23rd answer comes at 20.7 s, and came at 19.8. |
 | `sim.TestAQuestionThatCannotEndInTimeIsSoonToldItsWait`: 30 s for two branches, not 5 | No. The test is new, and its limit was raised after it failed. | The aim was given up, as [641](../decisions/scheduling/641-suspects-and-hopeless-replies.md) says: two branches are told after 23 s. The manual promises no more. The limit is now 25 s. |
 
+The tighter judge found nothing in one new run (6 branches, seed 274006163, 342 faults, 42 comparisons). In the saved record of seed 581147272, with 185 comparisons, it finds only the refused batches of [673](../bugs/store/673-an-inherited-counter.md).
+The rule for edges has a test of its own. The two rules on `compare` have no planted lie.
+
 ## Less strict, and left so
 
 | Test | Verdict |
