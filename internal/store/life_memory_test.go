@@ -3,6 +3,7 @@ package store
 import (
 	"reflect"
 	"slices"
+	"time"
 )
 
 // A store's memory may follow its keys, and not its age. A key has a row of 33 bytes, its part of
@@ -77,13 +78,13 @@ func (l *life) closeAndWeigh() {
 }
 
 // reachable returns about the bytes that v refers to. It does not follow
-// interfaces or functions, behind which are the test's file system and clocks.
+// interfaces or functions, behind which are the test's file system and clocks, nor the time zone, which the whole process shares.
 func reachable(v reflect.Value, seen map[uintptr]bool) (size int) {
 	switch v.Kind() {
 	case reflect.String:
 		return v.Len()
 	case reflect.Pointer:
-		if v.IsNil() || seen[v.Pointer()] {
+		if v.IsNil() || seen[v.Pointer()] || v.Type() == reflect.TypeFor[*time.Location]() {
 			return 0
 		}
 		seen[v.Pointer()] = true
