@@ -95,7 +95,7 @@ func isHeldUp(c *Call) bool { return c == nil || c.branch.replied.After(c.sent) 
 
 // latestEnd returns how long a round may go on past its deadline. If most of its branches are healthy and still at it,
 // then the question is hard, or the job's time went on the queue and on planning. Without them later rounds would be worth little,
-// so it leaves those little. If only some are, and our other calls hold them up, it leaves each later round half of a leastRound,
+// so it leaves those little. If only some are, and our other calls or their replies' length hold them up, it leaves each later round half of a leastRound,
 // or a sixth of what was left.
 func (s *Scheduler) latestEnd(now time.Time, r *round) time.Time {
 	j, healthy, heldUp := r.job, 0, false
@@ -104,7 +104,7 @@ func (s *Scheduler) latestEnd(now time.Time, r *round) time.Time {
 	}
 	for member, c := range r.calls {
 		if r.awaited[member] && (c == nil || !c.paused && !s.isSilent(now, c)) {
-			healthy, heldUp = healthy+1, heldUp || isHeldUp(c)
+			healthy, heldUp = healthy+1, heldUp || isHeldUp(c) || s.isOnSchedule(now, c)
 		}
 	}
 	each := min(j.leastRound()/2, j.lastMoment().Sub(r.start)/6)
@@ -155,12 +155,16 @@ func (s *Scheduler) graceEnd(r *round) time.Time {
 // review gives up on a round's open calls if they are not worth waiting for, unless someone has asked to wait.
 func (s *Scheduler) review(now time.Time, r *round) {
 	j := r.job
+	s.dropHopeless(now, r)
+	if r.open == 0 {
+		return
+	}
 	gone := now.Sub(r.merging).Seconds() / r.deadline.Sub(r.merging).Seconds()
 	worthWaiting, guessed := s.isWorthWaiting(now, r)
 	switch {
 	case !worthWaiting && !now.Before(j.waitUntil):
 		for _, b := range guessed {
-			b.noteLeftOut(now)
+			b.pace.noteLeftOut()
 		}
 		s.giveUp(now, r, func(c *Call) bool { return c == nil || !c.paused })
 	case len(r.paused) > 0 && gone > laggingAfter:
@@ -209,7 +213,9 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, guessed []*
 	if len(doubtful) > 0 && now.Before(s.graceEnd(r)) {
 		return true, nil
 	}
-	doubtful = slices.DeleteFunc(doubtful, func(member int) bool { return s.isPastRepair(now, r.calls[member]) })
+	doubtful = slices.DeleteFunc(doubtful, func(member int) bool {
+		return s.isPastRepair(now, r.calls[member]) || j.members[member].isSuspect(now) && r.hasHadItsTime(now, member, false)
+	})
 	if len(doubtful) > r.asked/stragglers {
 		return true, nil
 	}
@@ -217,7 +223,9 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, guessed []*
 	repair := !unwanted && len(doubtful) > r.asked/expendable
 	for _, member := range doubtful {
 		b := j.members[member]
-		if !r.hasHadItsTime(now, member, repair) || !unwanted && (s.config.Progress(r.calls[member]).Work > 0 || b.isSpared(now)) {
+		work := s.config.Progress(r.calls[member]).Work
+		busy := work > 0 && (repair || !j.familiar && work < usualWork)
+		if !r.hasHadItsTime(now, member, repair) || !unwanted && (busy || b.isSpared(now)) {
 			return true, nil
 		}
 		if !unwanted {
@@ -250,9 +258,12 @@ func (s *Scheduler) isOverworked(now time.Time, c *Call) bool {
 
 // isFailing reports whether there is evidence, short of silence on this call, that its branch is in trouble.
 func (s *Scheduler) isFailing(now time.Time, c *Call) bool {
-	earlier := c.branch.lingering
-	stalled := earlier != nil && (s.isSilent(now, earlier) || s.isOverworked(now, earlier))
-	return stalled || c.branch.overdue || c.branch.Slowed || s.isOverworked(now, c)
+	return s.hasStalled(now, c.branch) || c.branch.overdue || c.branch.Slowed || s.isOverworked(now, c)
+}
+
+// hasStalled reports whether a call that was given up is still evidence against its branch.
+func (s *Scheduler) hasStalled(now time.Time, b *branch) bool {
+	return b.lingering != nil && (s.isSilent(now, b.lingering) || s.isOverworked(now, b.lingering))
 }
 
 func anyCall(*Call) bool { return true }
