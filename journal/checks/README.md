@@ -68,5 +68,6 @@
 | [410](410-the-fourteenth-check.md) | Short names, partial answers, traffic and the tail, from outside: an honest branch blamed, and three lesser faults. | |
 | [411](411-breaking-the-tail.md) | The tail on real processes: no wrong row or lost update, but a sampled sum that passed for exact, and a flood that held up new keys. | |
 | [412](412-breaking-the-short-messages.md) | Short names, shorthand and the new queue, read, recounted and held against the old build: no wrong answer, and two mends. | |
+| [712](712-breaking-the-census.md) | The census, cells, runners-up, squeezed keys and rises, read and recounted: no wrong answer, but long waits for a restarted branch on a very slow link. | |
 | [711](711-breaking-sparse-counters.md) | Format 8, stored sums and upgrades against a recount: no wrong count, but two restores that upset the settings. | |
 | [710](710-the-fifteenth-check.md) | Paths, rises, errors, settings and a census, from outside: no loss or wrong answer. A second reading of the exceptions to P30. | |
