@@ -55,8 +55,9 @@ With 48 branches scaled to 2,400, the cost of numbers × 0.38 to match the real 
 | new seeds 5, 6 and 7 | 0 of 2,902 | 5.7, 3.2, 7.4 | 2.9, 1.8, 2.8 |
 | seed 2 | 1 of 960 | 9.0 | 3.3 |
 | really 2,400 branches of 10,000 counters, seed 6402, two minutes with one rush after one of idling | 0 of 657 | 3.15 | 1.25, and 2.44 in the rush |
+| the next two minutes, with 1% failing and no healthy branch left out twice | 0 of 655 | 4.19 | 2.71, and 4.41 |
 
-Those costs are lower than the defaults, so this is not the scheduler's gain alone. Branches so small flatter the links and the cores. A run of 2,400 with faults was not finished.
+Those costs are lower than the defaults, so this is not the scheduler's gain alone. Branches so small flatter the links and the cores.
 
 **The target of 2.5 s is missed.** With no idling first, the first survey competes, and the p99 was nearly twice as long. On seed 2 two new dashboards open during a rush, and the p99 was 4.8 s even with cores that cost nothing.
 Next would be to plan a first round before it queues, so that its real bytes order it.

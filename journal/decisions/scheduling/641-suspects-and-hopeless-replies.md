@@ -11,7 +11,7 @@ All but one were to a faulty branch. Lossy, throttled and congested links show o
 | a branch may be left out once for twelve answers, even while it works | 1.23 | 4.69 |
 | **and evidence is remembered for two minutes** | 0.98 | **1.57** |
 
-In the last row the faults also began 20 s before the questions, and not with them, so not all of its gain is the rule's. No healthy branch was left out more than once in any row. This is one seed, and misses the target of 1.4 s.
+In the last row the faults also began 20 s before the questions, and not with them, so not all of its gain is the rule's. No healthy branch was left out more than once in any row. This is one seed, and misses the target of 1.4 s. With two cores and the whole mix, 2,400 branches [miss it by far](640-one-headway.md#where-it-stands).
 
 ## A question that cannot end in time
 
