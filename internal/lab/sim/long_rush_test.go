@@ -50,13 +50,13 @@ func TestARushIsRefusedNoLongerThanItsWorkTakes(t *testing.T) {
 	}
 }
 
-// Each branch sends 86 KB for a question, at a share of 8 KB a second. Twenty cannot all begin in two minutes and end 70 s later.
+// Each question takes many seconds of a share of 8 KB a second. Forty cannot all begin in two minutes and end 70 s later.
 func TestNoQuestionOfALargeRushIsRefusedForMinutes(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, 540, "a question was refused for") {
 		return
 	}
-	if longest := longestRefusal(t, 20); longest > 2*time.Minute {
+	if longest := longestRefusal(t, 40); longest > 2*time.Minute {
 		t.Errorf("a question was refused for %v", longest)
 	}
 }

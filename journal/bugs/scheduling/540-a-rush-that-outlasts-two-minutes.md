@@ -27,4 +27,6 @@ Also tried, at 128 Kb/s: light questions lost their priority while a claim was 4
 **Why no order is enough.** In the test, twenty askers each put a question for which a branch sends 86 KB, at a share of 8 KB a second. That is 215 s of the link.
 If all were admitted within two minutes, some could not end 70 s later, and would list healthy branches as `late`. So refusals give way, as they lose nothing. A question with a long enough `wait` is queued instead.
 
+Questions have since become cheaper, and twenty fit. The cause is unchanged, so the test now has forty.
+
 **Test.** `sim.TestNoQuestionOfALargeRushIsRefusedForMinutes`, marked as expected to fail. `sim.TestARushIsRefusedNoLongerThanItsWorkTakes` holds what is true: each gets an exact answer in its turn.
