@@ -19,10 +19,10 @@ const (
 	outlineShare, stepPart = 0.03, 0.8
 	// outlineOverhead is about what an outline takes of the link for each of its own bytes.
 	outlineOverhead = 1.15
-	// An outline has at most mostOutline bytes. Slower links get a half, a quarter and so on, and none that would be under leastOutline.
-	mostOutline, leastOutline = 24 << 10, 192
+	// An outline has at most mostOutline bytes. Slower links get a fifth less, as often as need be, and none that would be under leastOutline.
+	mostOutline, leastOutline = 64 << 10, 192
 	// All of a fleet's take at most outlineDisk bytes, and those in memory one part in shelfPart of that.
-	outlineDisk, shelfPart = 8 << 30, 16
+	outlineDisk, shelfPart = 16 << 30, 16
 	// So many jobs run at once, each for at most one part in outlineParts of the fleet, or for leastOutlined branches.
 	mostOutlineJobs, outlineParts, leastOutlined = 2, 16, 32
 	// No job starts while the questions ahead of it have over quietBacklog seconds of work.
@@ -96,7 +96,7 @@ func (s *Scheduler) dueOutline(now time.Time, b *branch) (_ outline.Want, bytes 
 	}
 	step, counters := s.stepTime(), min(item.ReadyCounters, len(s.counters))
 	rate := outlineShare * b.Link.Share * min(b.Link.Up, b.Nominal)
-	for bytes = mostOutline; bytes >= leastOutline; bytes /= 2 {
+	for bytes = mostOutline; bytes >= leastOutline; bytes -= bytes / 5 {
 		if float64(counters*bytes)*outlineOverhead <= stepPart*rate*step.Seconds() && bytes*counters*outline.Slots*len(s.roster) <= outlineDisk {
 			break
 		}

@@ -38,7 +38,7 @@ const fullFleet = "full"
 const fullStaff = "operators=400,analysts=40"
 
 // fullFaults leaves out hung disks, whose filter would slow every read of every row.
-const fullFaults = "faults=0.01,outage=2m,only=kill/pause/cut/cut-up/cut-down/flap/slow/throttle/lossy/congest"
+const fullFaults = "outage=2m,only=kill/pause/cut/cut-up/cut-down/flap/slow/throttle/lossy/congest"
 
 // fourDashboards is the case for which panels have targets.
 const fourDashboards = "dashboards=4,panels=16,poll=30s,rushes=0s"
@@ -81,9 +81,9 @@ var fleets = []fleet{
 	}, []row{
 		{"full", "branches of 5M counters and 3,000 updates/s, two coordinators of 2 cores and etcd; 400 operators, 40 analysts and rushes",
 			load(fullStaff+",rushes=%v,for=%v", 2*time.Minute, 4*time.Minute), judgeFull},
-		{"full-faults", "the same with 1% of the branches failing",
-			load(fullStaff+","+fullFaults+",rushes=%v,for=%v", 2*time.Minute, 3*time.Minute), judgeFullFaults},
-		{"full-crash", "besides, a region is cut off for a minute, and then a coordinator and etcd's leader are killed in a rush", crash, judgeFullCrash},
+		{"full-faults", "the same with 1% of the branches away: half of those dead, and half failing in turn",
+			load(fullStaff+","+fullFaults+",faults=0.005,dead=0.005,rushes=%v,for=%v", 2*time.Minute, 3*time.Minute), judgeFullFaults},
+		{"full-crash", "1% failing; a region is cut off for a minute, and then a coordinator and etcd's leader are killed in a rush", crash, judgeFullCrash},
 		{"full-cores", "all branches up, and one rush, after the coordinators have started again with 8 cores",
 			load(fullStaff+",cores=8,rushes=24h,rush-at=%v,for=%v", time.Minute, 2*time.Minute), judgeFull},
 	}},
@@ -92,7 +92,7 @@ var fleets = []fleet{
 // crash has its kills half way through a rush.
 func crash(scale func(time.Duration) time.Duration) string {
 	rush := scale(90 * time.Second)
-	return fmt.Sprintf("load,%s,%s,cut=r01,return=%v,rushes=24h,rush-at=%v,kill-coordinator=%v,kill-etcd=%[5]v,revive-coordinator=20s,for=%v",
+	return fmt.Sprintf("load,%s,%s,faults=0.01,cut=r01,return=%v,rushes=24h,rush-at=%v,kill-coordinator=%v,kill-etcd=%[5]v,revive-coordinator=20s,for=%v",
 		fullStaff, fullFaults, scale(time.Minute), rush, rush+8*time.Second, rush+scale(90*time.Second))
 }
 
