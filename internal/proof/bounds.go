@@ -43,10 +43,10 @@ func (n *Names) Index(id item.ID) (i int, named bool) {
 
 // A Match says how one set of names differs from another.
 type Match struct {
-	// Dropped has the places in the first set of the items that the second lacks, and Added the reverse.
-	Dropped, Added []int
-	// kept has the items of both.
-	kept []run
+	// Dropped has the places in the first set of the items that the second lacks.
+	Dropped []int
+	// kept has the items of both, and added those of the second alone.
+	kept, added []run
 }
 
 // A run is n items that follow one another in both sets, starting at from in the first and at to in the second.
@@ -55,13 +55,18 @@ type run struct{ from, to, n int }
 // NewMatch compares two sets.
 func NewMatch(from, to *Names) *Match {
 	a, b := from.ids, to.ids
-	m := Match{Dropped: make([]int, 0, max(0, len(a)-len(b))), Added: make([]int, 0, max(0, len(b)-len(a)))}
+	m := Match{Dropped: make([]int, 0, max(0, len(a)-len(b)))}
 	for i, j := 0, 0; i < len(a) || j < len(b); {
 		switch {
 		case j == len(b) || i < len(a) && a[i].Compare(b[j]) < 0:
 			m.Dropped, i = append(m.Dropped, i), i+1
 		case i == len(a) || a[i] != b[j]:
-			m.Added, j = append(m.Added, j), j+1
+			r := run{to: j}
+			for j++; j < len(b) && (i == len(a) || b[j].Hi < a[i].Hi); {
+				j++
+			}
+			r.n = j - r.to
+			m.added = append(m.added, r)
 		default:
 			r := run{from: i, to: j}
 			for i < len(a) && j < len(b) && a[i] == b[j] {
@@ -128,11 +133,12 @@ func Merge(a, b []Ceiling) []Ceiling {
 }
 
 // A Cover bounds items by fingerprint: an item is at most its fingerprint's
-// ceiling, or the threshold if there is none.
+// ceiling or its cell's, whichever is higher, or the threshold if there is neither.
 type Cover struct {
 	Threshold uint64
 	// Every ceiling is above the threshold.
 	Ceilings Ceilings
+	Cells    Cells
 }
 
 // Excess returns by how much the bound for fp is above the threshold.
@@ -161,6 +167,8 @@ type Bounds struct {
 	Sharers   int
 	Unweighed uint64
 	Bits      int
+	// lifted is nil, or has a tighter cover that holds only in a Sum (census.go).
+	lifted *lifted
 }
 
 // Of returns the least and the most that an item can have.
@@ -186,7 +194,7 @@ func (b *Bounds) Beyond(match *Match) Cover {
 	if len(more) == 0 {
 		return b.Cover
 	}
-	return Cover{b.Threshold, PackCeilings(Merge(b.Ceilings.Unpack(), more))}
+	return Cover{b.Threshold, PackCeilings(Merge(b.Ceilings.Unpack(), more)), b.Cells}
 }
 
 // dropped returns a ceiling for each of the dropped names that is above the threshold, in order of fingerprint.

@@ -72,6 +72,7 @@ type Reporter struct {
 	pageBytes int
 	bases     bases
 	watches   watches
+	ledgers   ledgers
 	// directories are those that outlines may refer to.
 	directories keptDirectories
 }
@@ -88,9 +89,9 @@ func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error, a
 }
 
 func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, send func(*wire.Tell) error) (err error) {
-	if ask == nil || max(mostLeaders(ask), ask.LeaderKeys, ask.List.GetSkipLeaders()) > MaxLeaders ||
-		ask.SpareBits >= item.FingerprintBits || ask.Report.GetThreshold() >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings ||
-		len(ask.ValuesOfIds)%item.IDBytes != 0 {
+	if ask == nil || max(mostLeaders(ask), ask.Runners, ask.LeaderKeys, ask.List.GetSkipLeaders()) > MaxLeaders ||
+		ask.SpareBits >= item.FingerprintBits || max(ask.Report.GetThreshold(), ask.Report.GetCellCap()) >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings ||
+		len(ask.ValuesOfIds)%item.IDBytes != 0 || ask.Report.GetLift() > item.MaxValue {
 		return errMalformed
 	}
 	bits, o := item.FingerprintBits-int(ask.SpareBits), others{item.CounterSet(ask.Also), also}
@@ -102,7 +103,7 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	made := nothing
 	if ask.Report != nil {
 		var asExpected bool
-		made, tell.Report, asExpected, err = tellReport(t, o, ask.Report, bases, bits)
+		made, tell.Report, asExpected, err = tellReport(t, o, ask.Report, bases, r.ledgers.forReport(ask.Report), bits)
 		if err != nil {
 			return err
 		}
@@ -121,6 +122,12 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	}
 	if ask.Outline != nil {
 		tell.Outline, err = r.tellOutline(t, ask.Outline, bits)
+		if err != nil {
+			return err
+		}
+	}
+	if ask.Census != nil {
+		tell.Declaration, err = r.ledgers.tell(t, ask.Census)
 		if err != nil {
 			return err
 		}
@@ -153,7 +160,7 @@ func mostLeaders(ask *wire.Ask) uint32 {
 
 // tellReport makes the report that ask describes, unless that needs a base which is gone. Things are not as the coordinator
 // expects if there is none, if the total has doubled since the base, or if the names are too short for so many items.
-func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
+func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *ledger, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
 	base := bases.find(ask.View, ask.Base)
 	if base == nil && ask.PrefixBits == 0 {
 		return nothing, nil, false, nil
@@ -168,10 +175,12 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 	if !ok {
 		return nothing, &wire.Difference{}, false, nil
 	}
-	draft.cover(t, found.ids, item.Level(ask.Threshold), int(ask.MostCeilings))
+	draft.cover(t, found.ids, item.Level(ask.Threshold), int(ask.MostCeilings), lots, ask.Lift)
+	draft.gather(item.Level(ask.CellCap), base)
 	d, fresh := difference(base, ask.WiderBase, draft, o.counters)
 	made = draft.seal()
 	made.Total = t.Total()
+	d.Lots = draft.lots
 	d.Twins, d.Raised = found.twins, uint32(draft.threshold)-ask.Threshold
 	// The coordinator knows the strangers of the base.
 	room := min(roomFor(math.Ldexp(float64(found.chances), -names.form.Hash), ask.Sure), fresh)
@@ -185,12 +194,16 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, bits int) 
 }
 
 // cover bounds all items but some, whose ids rise. It takes the lowest threshold, from least up, that gives at most so many ceilings.
-func (d *draft) cover(t Table, named []item.ID, least item.Level, most int) {
-	h := t.Histogram()
-	d.threshold = h.Leaving(most+len(named), least)
-	d.ceilings = make([]proof.Ceiling, 0, h.Above(d.threshold))
+// With a ledger, the items in its permitted lots may be higher by the lift.
+func (d *draft) cover(t Table, named []item.ID, least item.Level, most int, lots *ledger, lift uint64) {
+	h, quiet := t.Histogram(), len(named)
+	if lots != nil {
+		d.lots, quiet = lots.digest, quiet+2*lots.permitted // a lot seldom has two of a branch's items
+	}
+	d.threshold = h.Leaving(most+quiet, least)
+	d.ceilings = make([]proof.Ceiling, 0, min(h.Above(d.threshold), most))
 	unnamed := 0
-	for id, value := range t.Above(d.threshold.Ceiling()) {
+	for id, value := range lots.unpermitted(t.Above(d.threshold.Ceiling()), d.threshold.Ceiling()+lift) {
 		for len(named) > 0 && named[0].Compare(id) < 0 {
 			named = named[1:]
 		}
@@ -207,8 +220,12 @@ func (d *draft) cover(t Table, named []item.ID, least item.Level, most int) {
 
 func tellLeaders(t Table, n int, ask *wire.Ask, names *ShortNames) (*wire.Leaders, error) {
 	h, wholeKeys := t.Histogram(), ask.WholeKeys
-	top, rest := leaders(t, h, n)
-	told, size := &wire.Leaders{Entries: &wire.Entries{}, Rest: rest}, 0
+	top, rest := leaders(t, h, n+int(ask.Runners))
+	var runners []byte
+	if len(top) > n {
+		top, runners, rest = splitRunners(t, top, n, item.FingerprintBits-int(ask.SpareBits))
+	}
+	told, size := &wire.Leaders{Entries: &wire.Entries{}, Runners: runners, Rest: rest}, 0
 	for i, e := range top {
 		if (i+1)%pacedItems == 0 {
 			pace(t, pacedItems)
@@ -259,50 +276,51 @@ func leaders(t Table, h *item.Histogram, n int) (top []proof.Entry, rest uint64)
 		count += int(h[level])
 	}
 	top = make([]proof.Entry, 0, min(h.Above(level), 2*n+1))
-	// trim keeps the order, and so has to sort only the values of the level in which it cuts.
-	trim := func() {
-		if len(top) <= n {
-			return
-		}
-		var levels item.Histogram
-		for _, e := range top {
-			levels[item.LevelOf(e.Value)]++
-		}
-		pace(t, len(top))
-		cutLevel := levels.Leaving(n, 0)
-		values := make([]uint64, 0, levels[cutLevel])
-		for _, e := range top {
-			if item.LevelOf(e.Value) == cutLevel {
-				values = append(values, e.Value)
-			}
-		}
-		pace(t, len(top))
-		slices.Sort(values)
-		pace(t, len(top))
-		leftOut := len(values) - 1 - (n - levels.Above(cutLevel))
-		rest = values[leftOut]
-		larger, _ := slices.BinarySearch(values, rest+1)
-		ties := larger - 1 - leftOut
-		top = slices.DeleteFunc(top, func(e proof.Entry) bool {
-			if e.Value == rest {
-				ties--
-			}
-			return e.Value < rest || e.Value == rest && ties < 0
-		})
-	}
 	for id, value := range t.Above(level.Ceiling()) {
 		if value > rest {
 			top = append(top, proof.Entry{ID: id, Value: value})
 			if len(top) > 2*n {
-				trim()
+				top, rest = trim(t, top, n)
 			}
 		}
 	}
-	trim()
+	if len(top) > n {
+		top, rest = trim(t, top, n)
+	}
 	if rest == 0 && level > 0 { // the histogram has counted too many
 		lower := *h
 		clear(lower[level:])
 		return leaders(t, &lower, n)
 	}
 	return top, rest
+}
+
+// trim leaves the n largest of more than n items, and returns the largest value left out. It keeps
+// the order, and so has to sort only the values of the level in which it cuts.
+func trim(t Table, top []proof.Entry, n int) (_ []proof.Entry, rest uint64) {
+	var levels item.Histogram
+	for _, e := range top {
+		levels[item.LevelOf(e.Value)]++
+	}
+	pace(t, len(top))
+	cutLevel := levels.Leaving(n, 0)
+	values := make([]uint64, 0, levels[cutLevel])
+	for _, e := range top {
+		if item.LevelOf(e.Value) == cutLevel {
+			values = append(values, e.Value)
+		}
+	}
+	pace(t, len(top))
+	slices.Sort(values)
+	pace(t, len(top))
+	leftOut := len(values) - 1 - (n - levels.Above(cutLevel))
+	rest = values[leftOut]
+	larger, _ := slices.BinarySearch(values, rest+1)
+	ties := larger - 1 - leftOut
+	return slices.DeleteFunc(top, func(e proof.Entry) bool {
+		if e.Value == rest {
+			ties--
+		}
+		return e.Value < rest || e.Value == rest && ties < 0
+	}), rest
 }

@@ -35,8 +35,9 @@ type job struct {
 	// also has the counters that go beside the selection's, and where is as in a viewKey.
 	also  item.CounterSet
 	where string
-	// before is the window with which it compares, if any.
+	// before is the window with which it compares, if any, and rises is as in its questions.
 	before item.Window
+	rises  int
 	// view is nil for a job that leaves no reports.
 	view      *view
 	questions []*Question
@@ -76,6 +77,8 @@ type job struct {
 	// warms marks upkeep that makes a view anew. Unlike other upkeep it waits for the last few
 	// branches, since the next question would have to fetch any report that it left out.
 	warms bool
+	// enrols marks a job of the census, which waits for them too.
+	enrols bool
 	// familiar means that it starts from a guess that has served before.
 	familiar bool
 	// forerunner, if not nil, is a job that is still making that guess. This job follows it: it does not start until that one is over.
