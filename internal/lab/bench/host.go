@@ -26,6 +26,8 @@ type Setup struct {
 	Traffic workload.Spec
 	// Hour is the length of the fleet's hour.
 	Hour time.Duration
+	// Prelude is how much live traffic is loaded after a backdated load, as if it had come just before the start.
+	Prelude time.Duration
 	// Record is a folder in which to note acknowledgements, so that the host can
 	// start again on its data. "": note them in memory only.
 	Record string
@@ -44,6 +46,7 @@ func (s *Setup) RegisterFlags(flags *pflag.FlagSet) {
 	// Without this a dashboard's window holds the loaded day, and later slides to a different part of the load at each branch (journal 202). It is
 	// off so that the everyday benchmark can be compared with older builds. Turn it on for a run that outlasts its windows (journal 690).
 	flags.DurationVar(&s.Traffic.Backdate, "backdate", 0, "count the load so long before the start, so that shorter windows hold only live traffic")
+	flags.DurationVar(&s.Prelude, "prelude", 0, "with --backdate: also load the live traffic of so long before the start, so that short windows are full")
 	flags.StringVar(&s.Profiles, "profiles", "", "keep the coordinators' profiles and metrics of every 15 s in this `FOLDER`, and one branch's of every minute")
 	flags.DurationVar(&s.Hour, "hour", time.Hour, "the length of the fleet's hour; shorten it to measure windows")
 }
@@ -62,6 +65,9 @@ func (s Setup) resolve() (*workload.Workload, launch.Spec, error) {
 	}
 	if s.Hour < time.Second || s.Hour%time.Second != 0 {
 		return nil, s.Fleet, errors.New("--hour must be a whole number of seconds")
+	}
+	if s.Prelude != 0 && (s.Prelude < 0 || s.Prelude+s.Hour > s.Traffic.Backdate || s.Traffic.Today > 0) {
+		return nil, s.Fleet, errors.New("--prelude needs a --backdate that is longer by an hour, and no --today")
 	}
 	hour := "--hour=" + s.Hour.String()
 	s.Fleet.Names, s.Fleet.NoWait = w.Names(), true
@@ -134,6 +140,7 @@ func startNodes(ctx context.Context, setup Setup, runBegan time.Time, log io.Wri
 		// The middle of a step is in the same windows by every host's clock.
 		step := window.Step(int64(setup.Hour / time.Second))
 		h.feed.DateLoad(runBegan.Add(-w.Spec.Backdate).Unix()/step*step + step/2)
+		h.feed.AddPrelude(setup.Prelude, runBegan)
 	}
 	if setup.Record != "" {
 		if err := h.feed.Record(setup.Record); err != nil {

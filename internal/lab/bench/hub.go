@@ -222,7 +222,7 @@ func (h *hub) muster(ctx context.Context, patience time.Duration) (leftOut []int
 	return leftOut
 }
 
-// servingBranches returns the branches of the hosts that are serving, and how many counters those have loaded.
+// servingBranches returns the branches of the hosts that are serving, rising, and how many counters those have loaded.
 func (h *hub) servingBranches() (branches []int, loaded int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -231,6 +231,7 @@ func (h *hub) servingBranches() (branches []int, loaded int64) {
 			branches, loaded = append(branches, r.branches...), loaded+r.loaded+r.last.Loaded
 		}
 	}
+	slices.Sort(branches)
 	return branches, loaded
 }
 

@@ -177,8 +177,9 @@ func (c Config) divide(config *bench.Config, port int) error {
 	if n < others {
 		return fmt.Errorf("%d branches are too few for %d hosts", n, others)
 	}
-	if i >= 0 {
-		spec.Run = append(spec.Run, fmt.Sprintf("branches:%d-%d", i*n/others, (i+1)*n/others-1))
+	// Upkeep takes the roster a stretch at a time. Neighbours on one host would all want its cores at once.
+	for branch := i; i >= 0 && branch < n; branch += others {
+		spec.Run = append(spec.Run, fmt.Sprint("branches:", branch))
 	}
 	return nil
 }

@@ -80,7 +80,7 @@ func TestEveryFigureIsMeasured(t *testing.T) {
 func TestHostsDivideEachFleet(t *testing.T) {
 	t.Parallel()
 	c := smallConfig(io.Discard)
-	c.Fleet.Branches, c.Large, c.Fleet.PKI, c.Port, c.Rows = 10, 31, "pki", 7070, []string{"large", "full"}
+	c.Fleet.Branches, c.Large, c.Fleet.PKI, c.Port, c.Rows = 4, 7, "pki", 7070, []string{"large", "full"}
 	c.Hosts, c.Headquarters = 6, []string{"a", "b", "c"}
 	var parts []string
 	for c.ThisHost = range c.Hosts {
@@ -98,9 +98,9 @@ func TestHostsDivideEachFleet(t *testing.T) {
 		"[]" + large, "[etcd:0]" + full,
 		"[coordinator:0]" + large, "[etcd:1 coordinator:0]" + full,
 		"[]" + large, "[etcd:2 coordinator:1]" + full,
-		"[branches:0-9]" + large, "[branches:0-2]" + full,
-		"[branches:10-19]" + large, "[branches:3-5]" + full,
-		"[branches:20-30]" + large, "[branches:6-9]" + full,
+		"[branches:0 branches:3 branches:6]" + large, "[branches:0 branches:3]" + full,
+		"[branches:1 branches:4]" + large, "[branches:1]" + full,
+		"[branches:2 branches:5]" + large, "[branches:2]" + full,
 	}
 	if !slices.Equal(parts, want) {
 		t.Errorf("got  %q\nwant %q", parts, want)

@@ -46,6 +46,9 @@ type Feed struct {
 	lines    []*line
 	// dated is the Unix time at which the load counts, or 0.
 	dated int64
+	// So many live batches are dated too, before preludeEnd.
+	prelude    uint64
+	preludeEnd time.Time
 
 	loaded, live, lost atomic.Int64
 }
@@ -104,9 +107,20 @@ func (f *Feed) Record(dir string) error {
 // do. The feed takes its batches to have been acknowledged then. Call it before Load.
 func (f *Feed) DateLoad(unix int64) { f.dated = unix }
 
-func (f *Feed) isDated(l *line, n uint64) bool {
-	branch := f.workload.Branches[l.Branch]
-	return f.dated != 0 && n <= branch.LoadBatches-branch.TodayBatches
+// AddPrelude has Load send the first live batches too, dated so that they fill some time before end. It needs DateLoad, and no Spec.Today.
+func (f *Feed) AddPrelude(length time.Duration, end time.Time) {
+	f.prelude, f.preludeEnd = uint64(length/f.workload.Spec.Interval), end
+}
+
+// dateOf returns the Unix time at which a line's batch n counts, or 0 if it counts on arrival.
+func (f *Feed) dateOf(l *line, n uint64) int64 {
+	switch branch := f.workload.Branches[l.Branch]; {
+	case n <= branch.LoadBatches-branch.TodayBatches:
+		return f.dated
+	case n > branch.LoadBatches && n <= branch.LoadBatches+f.prelude:
+		return f.preludeEnd.Add(-time.Duration(branch.LoadBatches+f.prelude+1-n) * f.workload.Spec.Interval).Unix()
+	}
+	return 0
 }
 
 // Close frees the feed's connections and files.
@@ -119,9 +133,9 @@ func (f *Feed) Close() {
 	}
 }
 
-// Load sends every branch the batches that come before the live ones.
+// Load sends every branch the batches that come before the live ones, and any prelude.
 func (f *Feed) Load(ctx context.Context) error {
-	return f.load(ctx, func(b Branch) uint64 { return b.LoadBatches })
+	return f.load(ctx, func(b Branch) uint64 { return b.LoadBatches + f.prelude })
 }
 
 // LoadUntilMidnight is like Load, but leaves out the traffic of Spec.Today.
@@ -223,8 +237,8 @@ func (f *Feed) deliver(ctx context.Context, l *line, buf *buffer) error {
 		f.live.Add(int64(len(buf.rows)))
 	}
 	now := time.Now().UnixNano()
-	if f.isDated(l, n) {
-		now = f.dated * int64(time.Second)
+	if date := f.dateOf(l, n); date != 0 {
+		now = time.Unix(date, 0).Add(time.Second / 2).UnixNano()
 	}
 	l.acked = append(l.acked, now)
 	if l.record != nil {
@@ -241,8 +255,8 @@ func (f *Feed) post(ctx context.Context, l *line, n uint64, body []byte) (uint64
 		return 0, fmt.Errorf("%w: %w", errRefused, err)
 	}
 	request.Header.Set("Content-Type", "text/tab-separated-values")
-	if f.isDated(l, n) {
-		request.Header.Set(client.LinesHeader, fmt.Sprintf(`{"ended":[%d,%[1]d]}`, f.dated))
+	if date := f.dateOf(l, n); date != 0 {
+		request.Header.Set(client.LinesHeader, fmt.Sprintf(`{"ended":[%d,%[1]d]}`, date))
 	}
 	response, err := f.client.Do(request)
 	if err != nil {
