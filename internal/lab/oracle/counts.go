@@ -38,8 +38,12 @@ func (c *counts) restart(since uint64) {
 
 // seek makes the counts those of a span's live batches, by adding batches or taking them back.
 func (c *counts) seek(span Span) {
-	if since := max(span.Since, c.workload.Branches[c.branch].LoadBatches); len(c.shelves) == 0 || c.since != since {
+	since := max(span.Since, c.workload.Branches[c.branch].LoadBatches)
+	if len(c.shelves) == 0 || c.since < since {
 		c.restart(since)
+	}
+	for ; c.since > since; c.since-- {
+		c.apply(c.since, 1)
 	}
 	for ; c.seq < span.Seq; c.seq++ {
 		c.apply(c.seq+1, 1)

@@ -84,12 +84,13 @@ func (o Oracle) search(ctx context.Context, searches []Search) ([][]workload.Ite
 				ends[span.Since] = max(ends[span.Since], span.Seq)
 			}
 		}
-		for since, seq := range ends {
+		// Each earlier start only adds batches to the last replay.
+		for _, since := range slices.Backward(slices.Sorted(maps.Keys(ends))) {
 			open := make([]bool, len(searches))
 			for n, s := range searches {
 				open[n] = s.Spans[i].Since == since && len(s.Floors[i]) > 0 && !found[n].full()
 			}
-			for n, items := range c.search(Span{since, seq}, searches, open, sorter) {
+			for n, items := range c.search(Span{since, ends[since]}, searches, open, sorter) {
 				found[n].add(items)
 			}
 		}
