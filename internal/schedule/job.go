@@ -48,6 +48,8 @@ type job struct {
 	// absences has one entry for each member, nil while it is answering, and missing counts the others.
 	absences []*Absence
 	missing  int
+	// needed is the wait, in seconds, for the replies that were too long without one.
+	needed float64
 	// pinned says which members have replied, and so hold a snapshot for it.
 	pinned []bool
 
@@ -57,6 +59,8 @@ type job struct {
 	turn     time.Time
 	// reserved is its cost as it was admitted, spent what it has used, and cost what it is still expected to.
 	reserved, spent, cost cost
+	// rows is what it was priced for.
+	rows float64
 	// plannedLinks is what its last planned round will take of the links.
 	plannedLinks float64
 	// onApproval means that it did not fit its budget, and is in the queue only because it had already waited.
