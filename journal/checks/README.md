@@ -72,3 +72,4 @@
 | [712](712-breaking-the-census.md) | The census, cells, runners-up, squeezed keys and rises, read and recounted: no wrong answer, but long waits for a restarted branch on a very slow link. | |
 | [711](711-breaking-sparse-counters.md) | Format 8, stored sums and upgrades against a recount: no wrong count, but two restores that upset the settings. | |
 | [710](710-the-fifteenth-check.md) | Paths, rises, errors, settings and a census, from outside: no loss or wrong answer. A second reading of the exceptions to P30. | |
+| [692](692-the-whole-fleet.md) | 2,400 branches of 5M counters: nothing lost, but two cores refuse a ninth of the questions. | |

@@ -43,6 +43,6 @@ Four hosts of 8 cores and 32 GB, for 10 core-hours. The build was `61dc4801` mer
 
 - **Fifty full-size branches fit a host's memory and disk, but not its cores.** Each took 350 MB, 480 MB of disk and a tenth of a core. In `full-crash` that fleet refused 236 of 546 questions while its coordinator took 0.3 of a core. So the whole fleet needs about 100 hosts, and three branches to a core will still make their reads look slow.
 - With 800 small branches on a host, eight cores for the coordinator were little better than two. Small branches on few hosts cannot stand in for the fleet.
-- One host lost power with 12 branches on the disk that loses unsynced writes. All 76,455 acknowledged batches were kept, and none of 1,122 answers was wrong. The other two runs' answers were not all checked then; those of the third were later, and were right.
+- One host lost power with 12 branches on the disk that loses unsynced writes. All 76,455 acknowledged batches were kept, and none of 1,122 answers was wrong. Nor was any of the third run's 821. The first run's were not checked.
 - **We had guessed that backdating was enough.** But `last=15m` then held a minute or two of traffic, and a familiar panel's differences took 5 to 23 KB. `--prelude` loads a quarter of an hour of live traffic first.
 - Outlines are fetched from a stretch of the roster at a time, and a host had such a stretch. Branches are now dealt to hosts in turn. We did not measure either change alone.

@@ -35,6 +35,21 @@ The size of the fleet is not the cause. Small branches are worse because a narro
 
 So **the aims are missed**, but for questions on all keys or a first directory. `certain_among_answered` is at or near 100% throughout.
 
+[The whole fleet](../../checks/692-the-whole-fleet.md#rows-certain) had 87% for all time, and 99% in windows that panels poll.
+
+## A day and a week
+
+`lab sim --branches 100 --counters 20000 --interval 5s`, with a short `--hour`, after more than eight of its days. No answer was wrong. Cells are % of small questions' rows certain, and the answers.
+
+| One branch | All time | `last=24h` | `last=168h` |
+| --- | --- | --- | --- |
+| is away at a time, for up to six of its hours; `--hour 5m --rate 10 --links 2000kbps/300ms --seed 690008` | 96.4 (326) | 93.2 (616) | 90.5 (151) |
+| has been dead for 36 of its hours; the same | 94.5 (281) | unbounded, as promised (369) | 83.9 (66) |
+| is away at a time; `--hour 1m --rate 2 --age 1h --links 20000kbps/100ms --seed 690006` | 92.9 (227) | 87.9 (365) | 74.9 (95) |
+| has just died; the same | 97.6 (259) | 92.6 (553) | 80.1 (158) |
+
+The second fleet has so little traffic that many rows tie at one request. In it one branch was bounded by nothing but its roof of all time, and we did not find why.
+
 ## A wrong turn
 
 Our first probe said that roofs cost under one point on large branches, and so we turned to the outlines' depth. But a query lets go of a branch's earlier reports once it answers, so the probe had never seen a wider one.
