@@ -46,12 +46,25 @@ None of its 2,211 unverified answers lacked a cause, where the fourteenth check 
 | | What failed in the first run | Cause | Outcome |
 | --- | --- | --- | --- |
 | 1 | 71097306, `stays-bounded`: a missing branch had no bound in its two newest windows, in five answers. | Probably a late request: its last snapshot was taken 2.2 s after the question, just after a restart and while its writes failed. | P30 allows a doubted clock, and the known issues now say that lateness is one. The rule has no new exception. |
-| 2 | Lab, 71097321, `available`: one question of a client that fails over, with `alpha=0.95`, had no answer after 120 s. | **Not known.** The first 49 s had two lost stores and two killed coordinators. In the other 71 s others were answered, though slowly in the last 30. It may be [bug 540](../bugs/scheduling/540-a-rush-that-outlasts-two-minutes.md). | Not excused. The lab now records each attempt of such a question. |
+| 2 | Lab, 71097321, `available`: one question of a client that fails over, with `alpha=0.95`, had no answer after 120 s. | Probably a dear question, begun late. The first 49 s had two lost stores and two killed coordinators, which left 71 s, and P58 allows 70. | Not excused. The lab now records each attempt of such a question. |
 | 3 | 71097309 and shipping's 71097330: a branch and a shipper died. | Ours. The shell that had begun the check exited, and the kernel hung up on paused processes. The shipper ended by SIGHUP, and the paused branch within 0.2 s of that shell. | The script warns of it, and a death's record has its signal. |
 
 For finding 1 we first suspected `compare`, which all five answers had. A story with the same restart, failing writes and questions then held one request for 1 s or for 2.3 s, twice each, with the recap's refusals logged.
 At 1 s every window was bounded. At 2.3 s the newest one or two were not, and the branch had left their edges out for its clock. Clocks must agree within 2 s here, and within 30 s with a real hour.
 A branch could keep the edges that an earlier request had confirmed. That touches the rules on clocks for a rare gain, and was not done.
+
+For finding 2 we suspected a lost wake-up in the new scheduler, and found none by reading. The question is on keys that are all alike, so every branch must list them: 4 s alone, on idle links.
+Two runs of the lab then made it every sixth question. Under faults its rounds took up to 69 s, each beginning as the last ended. Eight of 34 askings passed 120 s, each after several failures at headquarters,
+and their last attempts had run for 64 s at most. So the symptom needs no fault of the scheduler. The first record cannot prove that it had none.
+
+## The lab's rule for windows
+
+`window-bounded` broke once in the tests, with seed 300548233. The branch had been cut off three times in the 3.3 s before the answer, and pinned a snapshot 2.7 s after its question. The lab's clocks must agree within 1 s.
+That fits finding 1, though the record does not show the recap itself. Two trials logged every refused edge, and every window that a record failed to bound. Each of those lacked its edge: two for a doubted clock, and the rest, as far as the logs reach, for a loss or for age.
+Of 128 doubted recaps, 53 lacked edges of 5 s before or more, as this one must have.
+
+The rule demanded more than P30. It now waives the bound if, since the branch was counted, a cut or a pause has been lifted, its link or disk was slowed, or it pinned a snapshot later than the tolerance.
+In six saved records that leaves 91 of 158 demands. A branch that stays away is held to it as before.
 
 ## Not checked
 

@@ -129,6 +129,9 @@ func TestJudge(t *testing.T) {
 		delete(x.Answer.Snapshots, "b0")
 		x.Answer.UnlistedUpper, s.Exchanges = nil, append(s.Exchanges, x)
 	}
+	cutUntil := func(s story, end float64) {
+		s.Faults = append(s.Faults, &Fault{Part: branchPart, Kind: cutBoth, Began: at(16), Struck: at(16), Lifted: at(end), Ended: at(end)})
+	}
 	// retained asks without a window, long after b1 has had its batches replayed. It counts b1 from start.
 	retained := func(s story, start Progress) {
 		s.Forgetful, s.Trials, s.Lives[2].Ended, s.Lives[3].Ended = true, nil, at(200), at(200)
@@ -257,6 +260,8 @@ func TestJudge(t *testing.T) {
 			delete(s.Exchanges[3].Answer.Snapshots, "b0")
 		}},
 		{"a branch is unbounded in a window in which it was counted", WindowBounded, func(s story) { unboundedSince(s, 10) }},
+		{"a branch is unbounded in a window while it stays cut off", WindowBounded, func(s story) { unboundedSince(s, 10); cutUntil(s, 19.5) }},
+		{"a branch is unbounded in a window after a cut has held its requests", "", func(s story) { unboundedSince(s, 10); cutUntil(s, 17.9) }},
 		{"a branch is unbounded in a window that began after it left", "", func(s story) { unboundedSince(s, 16) }},
 		{"a dead branch is not listed", MissingListed, func(s story) { s.Exchanges[3] = answered(17, "a", none, Progress{3, 2}, "b", none, first) }},
 		{"a branch is passed over", MissingListed, func(s story) { delete(s.Exchanges[1].Answer.Snapshots, "b1") }},

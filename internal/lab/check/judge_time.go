@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // freshness checks that each branch that answered was read after the question
@@ -210,13 +211,28 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 				continue
 			}
 			answeredFor := w.windowed() && w.since.Equal(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())
-			if (blameless || answeredFor) && !j.troubled(node{coordinatorPart, x.Coordinator}, w.oldest(), x.Received, wipe, rollBack) {
+			if (blameless || answeredFor) && !j.askedLate(branch, readings, x, w.oldest()) && !j.troubled(node{coordinatorPart, x.Coordinator}, w.oldest(), x.Received, wipe, rollBack) {
 				_, bounded := x.Answer.Snapshots[name]
 				j.ofExchange(i, WindowBounded, bounded, "%s has no snapshot, though exchange %d counted it %v after the window began", name, w.exchange, w.oldest().Sub(since))
 				break
 			}
 		}
 	}
+}
+
+// askedLate reports whether, between a time and an answer, the branch may have replied to a request that had taken longer than clocks may differ.
+// That puts its clock in doubt, which takes its newest edges away. A branch that stays cut off or paused replies to nothing.
+func (j *judge) askedLate(branch int, readings []*reading, x *Exchange, from time.Time) bool {
+	between := func(t time.Time) bool { return t.After(from) && t.Before(x.Received) }
+	lifted := func(f *Fault) bool {
+		return slices.Contains([]Kind{cutBoth, cutUp, cutDown, pause}, f.Kind) && between(f.Lifted)
+	}
+	late := func(r *reading) bool {
+		return r.Coordinator == x.Coordinator && !r.missing && between(r.TakenAt) && r.TakenAt.Sub(r.Sent) > window.ClockTolerance(j.Hour)
+	}
+	own := node{branchPart, branch}
+	return j.troubled(own, from, x.Received, slow, throttle, lossy, congest, hangDisk) || slices.ContainsFunc(j.faults[own], lifted) ||
+		slices.ContainsFunc(j.faults[node{coordinatorPart, x.Coordinator}], lifted) || slices.ContainsFunc(readings, late)
 }
 
 // settleTime is how long after an answer its coordinator may take to file the reports.
