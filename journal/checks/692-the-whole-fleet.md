@@ -51,9 +51,10 @@ Its rush still refused 34. In its last 40 s the median was 1.6 s and the worst 6
 
 **4. Healthy branches are left out.** That row took in 99.6% of them, against a target of 99.9%, and 24 answers lacked three or more. The table counts those as answered.
 
-- A few jobs queued for over 40 s and then ran out of time. One answer lacked 2,377 branches.
-- Four branches that never had a fault were `late` in 19 to 28 answers each, for 25 to 64 s on end. They were on four hosts, and all had 256 Kb/s or less upwards. Three began as the first of those long-queued jobs started.
-  So we suspect a backlog on their links, and not a starved host. **We did not find the cause.**
+- Eleven of those had queued for 42 to 50 s, which left their rounds a few seconds each. Three lacked over 2,200 branches.
+- Four branches that never had a fault were `late` in 19 to 28 answers each. By when the questions were due, that seemed to last a minute. By when their jobs started, it lasted 4 to 17 s, and one dashboard's poll is most of each count.
+  All four have 256 Kb/s or less upwards, and each spell began within 15 s of the start of a job for 200 or 1,000 items. An answer that is incomplete anyway does not wait for the last few.
+  So a short backlog on their links would explain it. The record has no link's queue, so that is an inference.
 
 ## Why the simulation said 3.15 s
 
