@@ -1,6 +1,6 @@
 # 692. The whole fleet
 
-[690](../decisions/lab/690-the-question-for-many-hosts.md) has the question. **The target is missed by far:** a coordinator of two cores cannot keep up even between rushes. Nothing acknowledged was lost.
+[690](../decisions/lab/690-the-question-for-many-hosts.md) has the question. **The target is missed by far:** a coordinator of two cores cannot keep up even between rushes. No answer was wrong, and nothing acknowledged was lost.
 
 ## The run
 
@@ -28,7 +28,7 @@ No link carried over 45% of its rate for 20 s. No node died unbidden, and no que
 
 All 5,556,958 acknowledged batches were kept: no branch asked for one again, and each took a later one after the last answer.
 
-The check of the 4,385 answers was still running when this was written.
+All 4,385 answers were checked in full, unlisted keys included, and none was wrong. That took 9 core-hours and 10 GB.
 
 ## Why it is slow
 
