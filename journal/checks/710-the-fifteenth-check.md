@@ -39,7 +39,7 @@ The judge now counts each use of an exception, and whether the bound was given a
 | Build | S | Load | Passed | Outside: faults, batches, answers |
 | --- | --- | --- | --- | --- |
 | `a38a14bf` | 71097300 | 20 to 200 on 32 cores | 49 of 53 | 2,103, 177,652 and 37,644 |
-| `a4afd03d`, the random runs and shipping | 71138500 | about 100, beside CI | 10 of 15, and the other five once [a rule was mended](#the-second-run) | 1,897, 147,789 and 24,754 |
+| `a4afd03d` | 71138500 | 30 to 230, beside CI | 48 of 53, and the other five once [a rule was mended](#the-second-run) | 2,097, 154,897 and 26,697 |
 
 No run was repeated. None showed a lost batch, or a wrong total or bound. In the first, 7,462 answers were by path, 3,412 by errors, 3,090 compared and 2,699 by rise. Of those 1,406, 968, 189 and 143 were exact.
 None of its 2,211 unverified answers lacked a cause, where the fourteenth check had 54 at twice the load.
@@ -72,7 +72,7 @@ In six saved records that leaves 91 of 158 demands. A branch that stays away is 
 Five random runs broke `answered`, in six answers. Each was by rise, with branches away, and said that the top of the others was not proven. Every figure was true: the last row tied with the bound on the rest, or was below it.
 The manual and P21 allow that, so the rule was wrong. It now lets a list of rises be unproven only if it is short, or some row fails to beat that bound. The five records pass that judge, and were not made again.
 
-The stories, the lab's runs and the cases had not ended when this was written.
+All 33 stories, the lab's four runs, both of shipping and all 52 cases passed. Findings 1 to 3 did not come back.
 
 ## Not checked
 
