@@ -3,11 +3,14 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // A message's length says little about its memory: an empty string takes 2 bytes
@@ -22,6 +25,8 @@ const (
 
 // ErrTooMany is wrapped by the error of a message that is beyond MaxFields or MaxNumbers.
 var ErrTooMany = errors.New("too many elements")
+
+var errBeyondLimits = fmt.Errorf("%w: a message may have %d fields and %d numbers", ErrTooMany, MaxFields, MaxNumbers)
 
 // Decode is proto.Unmarshal for a peer's message. It allocates nothing for one
 // that is beyond the limits, and drops the fields that this build does not know.
@@ -38,19 +43,24 @@ func Decode(data []byte, into proto.Message) error {
 // A decoder merges fields into the parts of one message, within the limits for the whole.
 type decoder struct {
 	census
-	// ofRequest means that there are no limits, and that unknown fields are kept.
-	ofRequest bool
-	plain     []byte
+	// ofRequest means that unknown fields are kept. Unless limited, the message need not be held to the limits.
+	ofRequest, limited bool
+	plain              []byte
 }
 
-func (d *decoder) begin(ofRequest bool) { d.census, d.ofRequest = census{}, ofRequest }
+// begin starts on a request, or on a reply of so many bytes. Every field and number takes a byte
+// at least, there or in a template, so a short reply is within the limits.
+func (d *decoder) begin(ofRequest bool, bytes int) {
+	const fromTemplates = (1 + mostItems) * (mostKnown + mostKept)
+	d.census, d.ofRequest, d.limited = census{}, ofRequest, !ofRequest && bytes+fromTemplates > min(MaxFields, MaxNumbers)
+}
 
-func (d *decoder) merge(into proto.Message, f *field) error {
-	if mergeProducer(into, f) {
+func (d *decoder) merge(into proto.Message, id fieldID, n uint64, data []byte) error {
+	if mergeProducer(into, id, data) {
 		return nil
 	}
-	d.plain = f.appendRecords(d.plain[:0])
-	if !d.ofRequest {
+	d.plain = appendRecords(d.plain[:0], id, n, data)
+	if d.limited {
 		if err := d.count(d.plain, into.ProtoReflect().Descriptor()); err != nil {
 			return err
 		}
@@ -58,24 +68,44 @@ func (d *decoder) merge(into proto.Message, f *field) error {
 	return proto.UnmarshalOptions{Merge: true, DiscardUnknown: !d.ofRequest}.Unmarshal(d.plain, into)
 }
 
+// split returns the contents of some records, which must all be bytes with one number.
+func (d *decoder) split(data []byte, number protowire.Number) ([][]byte, error) {
+	n := 0
+	for r := (coding.Decoder{Rest: data}); len(r.Rest) > 0; n++ {
+		if tag, _ := r.Uvarint(), r.Bytes(); r.Bad || tag != protowire.EncodeTag(number, protowire.BytesType) {
+			return nil, errMalformed
+		}
+	}
+	d.fields += n
+	if d.limited && d.fields > MaxFields {
+		return nil, errBeyondLimits
+	}
+	list, r := make([][]byte, n), coding.Decoder{Rest: data}
+	for i := range list {
+		r.Uvarint()
+		list[i] = slices.Clip(r.Bytes())
+	}
+	return list, nil
+}
+
 // mergeProducer reports whether it has merged the progress or the claim of one producer.
 // Most replies have those, and protobuf takes as long for a map as for all the rest.
-func mergeProducer(into proto.Message, f *field) bool {
+func mergeProducer(into proto.Message, id fieldID, data []byte) bool {
 	const key, batch, claim = 1<<3 | protowire.BytesType, 2<<3 | protowire.VarintType, 2<<3 | protowire.BytesType
-	if f.id != progressField && f.id != claimsField {
+	if id != progressField && id != claimsField {
 		return false
 	}
-	r := reader{rest: f.data}
-	first, producer, second, n := protowire.Type(r.byte()), r.take(r.uvarint()), protowire.Type(r.byte()), r.uvarint()
-	if r.failed || first != key || !utf8.Valid(producer) {
+	r := coding.Decoder{Rest: data}
+	first, producer, second, n := protowire.Type(readByte(&r)), r.Bytes(), protowire.Type(readByte(&r)), r.Uvarint()
+	if r.Bad || first != key || !utf8.Valid(producer) {
 		return false
 	}
-	if s, ok := into.(*Standing); ok && s.Progress == nil && second == batch && len(r.rest) == 0 {
+	if s, ok := into.(*Standing); ok && s.Progress == nil && second == batch && len(r.Rest) == 0 {
 		s.Progress = map[string]uint64{string(producer): n}
 		return true
 	}
-	if t, ok := into.(*Tip); ok && t.Claims == nil && second == claim && uint64(len(r.rest)) == n {
-		if c := (&Claim{}); Decode(r.rest, c) == nil {
+	if t, ok := into.(*Tip); ok && t.Claims == nil && second == claim && uint64(len(r.Rest)) == n {
+		if c := (&Claim{}); Decode(r.Rest, c) == nil {
 			t.Claims = map[string]*Claim{string(producer): c}
 			return true
 		}
@@ -100,7 +130,7 @@ func (c *census) count(data []byte, message protoreflect.MessageDescriptor) erro
 		}
 		c.fields++
 		if c.fields > MaxFields || c.numbers > MaxNumbers {
-			return fmt.Errorf("%w: a message may have %d fields and %d numbers", ErrTooMany, MaxFields, MaxNumbers)
+			return errBeyondLimits
 		}
 		data = data[size:]
 	}

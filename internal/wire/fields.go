@@ -1,17 +1,20 @@
 package wire
 
-// This file turns a message into a flat list of fields, and back. It finds the fields by reflection,
-// so one can be added without a change here. Numbers and bytes, which are nearly all that a usual call
-// has, go straight from and to the message's struct. All others go through protobuf, as records.
+// This file takes a message's fields from its struct, and puts them there. It finds their places by
+// reflection, once, so a field can be added without a change here. Numbers and bytes, which are nearly all that
+// a usual call has, are read and written in place. All others go through protobuf, as records.
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"math"
 	"math/bits"
 	"reflect"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -29,6 +32,12 @@ const records = protowire.StartGroupType
 // lastNumber is the highest that a field can have. It stands for all that the writer does not know.
 const lastNumber = 1<<13 - 1
 
+// noField comes after every field.
+const noField fieldID = math.MaxUint32
+
+// A short id has at most shortBits.
+const shortBits = 19
+
 func newFieldID(in int, number protowire.Number, kind protowire.Type) fieldID {
 	return fieldID(in)<<29 | fieldID(number)<<3 | fieldID(kind)
 }
@@ -38,29 +47,25 @@ func (id fieldID) kind() protowire.Type     { return protowire.Type(id & 7) }
 func (id fieldID) number() protowire.Number { return protowire.Number(id << 3 >> 6) }
 func (id fieldID) hasData() bool            { return id.kind() == protowire.BytesType || id.kind() == records }
 
+// as returns the id of the same field with another type.
+func (id fieldID) as(kind protowire.Type) fieldID { return id&^7 | fieldID(kind) }
+
 // short returns the id with its message in the lowest three bits, which makes a varint of one or two bytes.
 func (id fieldID) short() uint64 { return uint64(bits.RotateLeft32(uint32(id), 3)) }
 
 func fromShort(short uint64) fieldID { return fieldID(bits.RotateLeft32(uint32(short), -3)) }
-
-// A field has n or data, by its type. One that is not present keeps the value that it last had.
-type field struct {
-	id      fieldID
-	present bool
-	n       uint64
-	data    []byte
-}
 
 // A form is how a struct holds a field.
 type form uint8
 
 const (
 	asRecords form = iota
-	asUint
-	asInt
+	as64Bits
+	as32Bits
 	asBool
-	asFloat
 	asBytes
+	// A list of bytes travels as records too, but is read without protobuf.
+	asList
 	// An inner message is taken apart, and its own field is empty bytes.
 	asInner
 	// Items are messages that are coded one by one. Their own field is a varint: their count.
@@ -71,35 +76,42 @@ var plainKinds = map[protoreflect.Kind]struct {
 	form
 	protowire.Type
 }{
-	protoreflect.Uint64Kind:  {asUint, protowire.VarintType},
-	protoreflect.Uint32Kind:  {asUint, protowire.VarintType},
-	protoreflect.Fixed64Kind: {asUint, protowire.Fixed64Type},
-	protoreflect.Fixed32Kind: {asUint, protowire.Fixed32Type},
-	protoreflect.Int64Kind:   {asInt, protowire.VarintType},
+	protoreflect.Uint64Kind:  {as64Bits, protowire.VarintType},
+	protoreflect.Uint32Kind:  {as32Bits, protowire.VarintType},
+	protoreflect.Fixed64Kind: {as64Bits, protowire.Fixed64Type},
+	protoreflect.Fixed32Kind: {as32Bits, protowire.Fixed32Type},
+	protoreflect.Int64Kind:   {as64Bits, protowire.VarintType},
 	protoreflect.BoolKind:    {asBool, protowire.VarintType},
-	protoreflect.FloatKind:   {asFloat, protowire.Fixed32Type},
+	protoreflect.FloatKind:   {as32Bits, protowire.Fixed32Type},
 	protoreflect.BytesKind:   {asBytes, protowire.BytesType},
 }
 
 // A place is where a struct holds a field.
 type place struct {
-	id   fieldID
-	form form
+	// The field is absent if the word at offset has none of the bits of mask.
+	mask   uint64
+	id     fieldID
+	offset uint16
+	form   form
 	// index is that of the struct's field, and inner the number of the message in it, if that is taken apart.
 	index, inner uint8
 	// wrapper is nil unless the field is one of a oneof.
 	wrapper reflect.Type
 }
 
+// mostMessages is how many a layout may have.
+const mostMessages = 8
+
 // A layout has the places of a message, and of those of its inner messages that are taken apart. Message 0 is the outermost.
 type layout struct {
-	// places is by message, and then in order of id.
-	places [][]place
-	ids    map[string]fieldID
-	// items is that of the field that is asItems, or 0.
-	items fieldID
+	// structs and places are by message. Places are in order of id, and the last is that of the unknown fields.
+	structs []reflect.Type
+	places  [][]place
+	ids     map[string]fieldID
 	// From message bulk on, bytes are seldom the same twice.
 	bulk int
+	// A reply's echoed field is a template's echo, and a request's is expected to repeat that.
+	echoed fieldID
 }
 
 // newLayout takes the path of the items and that of the first bulky message, either of which may be
@@ -120,14 +132,22 @@ func newLayout(m proto.Message, items, bulk string, inner ...string) *layout {
 				p.form, p.inner, messages[path] = asInner, uint8(slices.Index(inner, path)+1), message.NewField(f).Message()
 			case isPlain && !f.HasPresence() && !f.IsList():
 				p.form, kind = plain.form, plain.Type
+			case f.IsList() && f.Kind() == protoreflect.BytesKind:
+				p.form = asList
 			}
 			p.id = newFieldID(in, f.Number(), kind)
 			l.ids[path], places = p.id, append(places, p)
 		}
 		slices.SortFunc(places, func(a, b place) int { return cmp.Compare(a.id, b.id) })
-		l.places = append(l.places, places)
+		holder := reflect.TypeOf(message.Interface()).Elem()
+		unknown, _ := holder.FieldByName("unknownFields")
+		if !unknown.Type.ConvertibleTo(reflect.TypeFor[[]byte]()) {
+			panic("protobuf no longer keeps unknown fields as bytes")
+		}
+		last := place{id: newFieldID(in, lastNumber, records), form: asBytes}
+		last.aim(holder, unknown)
+		l.structs, l.places = append(l.structs, holder), append(l.places, append(places, last))
 	}
-	l.items = l.ids[items]
 	return l
 }
 
@@ -145,173 +165,189 @@ func locate(message protoreflect.Message, f protoreflect.FieldDescriptor) (p pla
 	if value := holder.Field(int(p.index)); value.Kind() == reflect.Interface {
 		p.wrapper = value.Elem().Type()
 	}
+	p.aim(holder.Type(), holder.Type().Field(int(p.index)))
 	return p
+}
+
+func (p *place) aim(holder reflect.Type, f reflect.StructField) {
+	if f.Offset+8 > holder.Size() {
+		panic("the word of " + f.Name + " runs past its struct")
+	}
+	var mask [8]byte
+	for i := range min(f.Type.Size(), 8) {
+		mask[i] = 0xff
+	}
+	p.offset, p.mask = uint16(f.Offset), binary.NativeEndian.Uint64(mask[:])
+}
+
+func (l *layout) holder(in int, at unsafe.Pointer) reflect.Value {
+	return reflect.NewAt(l.structs[in], at).Elem()
 }
 
 func messageOf(holder reflect.Value) proto.Message { return holder.Addr().Interface().(proto.Message) }
 
-// flatten appends a message's fields, in order of id. They share its bytes.
-func (l *layout) flatten(to []field, m proto.Message) (_ []field, err error) {
-	holders := [8]reflect.Value{reflect.ValueOf(m).Elem()}
+// flatten gives w the fields of a message, which must have the layout's type.
+func (l *layout) flatten(w *deltaWriter, message unsafe.Pointer) error {
+	holders := [mostMessages]unsafe.Pointer{message}
 	for in, places := range l.places {
 		holder := holders[in]
-		if !holder.IsValid() {
+		if holder == nil {
 			continue
 		}
 		for i := range places {
 			p := &places[i]
-			value, f := holder.Field(int(p.index)), field{id: p.id}
-			if p.wrapper != nil && (value.IsNil() || value.Elem().Type() != p.wrapper) {
+			at := unsafe.Add(holder, p.offset)
+			if binary.NativeEndian.Uint64((*[8]byte)(at)[:])&p.mask == 0 {
 				continue
 			}
-			switch p.form {
-			case asUint:
-				f.n = value.Uint()
-			case asInt:
-				f.n = uint64(value.Int())
-			case asBool:
-				if value.Bool() {
-					f.n = 1
-				}
-			case asFloat:
-				f.n = uint64(math.Float32bits(float32(value.Float())))
-			case asBytes:
-				f.data = value.Bytes()
-			case asItems:
-				f.n = uint64(value.Len())
-			case asInner:
-				f.present = !value.IsNil()
-				if p.wrapper != nil {
-					value = value.Elem().Elem().Field(0)
-				}
-				holders[p.inner] = value.Elem()
-			case asRecords:
-				if value.IsZero() {
+			if p.wrapper != nil {
+				chosen := l.holder(in, holder).Field(int(p.index)).Elem()
+				if chosen.Type() != p.wrapper {
 					continue
 				}
-				f, err = p.marshal(holder)
-				if err != nil {
-					return nil, err
+				at = chosen.UnsafePointer()
+			}
+			switch p.form {
+			case as64Bits:
+				w.put(p.id, *(*uint64)(at), nil)
+			case as32Bits:
+				w.put(p.id, uint64(*(*uint32)(at)), nil)
+			case asBool:
+				w.put(p.id, 1, nil)
+			case asBytes:
+				if data := *(*[]byte)(at); len(data) > 0 {
+					w.put(p.id, 0, data)
+				}
+			case asItems:
+				if n := len(*(*[]unsafe.Pointer)(at)); n > 0 {
+					w.put(p.id, uint64(n), nil)
+				}
+			case asInner:
+				w.put(p.id, 0, nil)
+				holders[p.inner] = *(*unsafe.Pointer)(at)
+			default:
+				if err := p.marshal(w, l.holder(in, holder)); err != nil {
+					return err
 				}
 			}
-			if f.present || f.n != 0 || len(f.data) > 0 {
-				f.present = true
-				to = append(to, f)
-			}
-		}
-		if unknown := messageOf(holder).ProtoReflect().GetUnknown(); len(unknown) > 0 {
-			to = append(to, field{id: newFieldID(in, lastNumber, records), present: true, data: unknown})
 		}
 	}
-	return to, nil
+	return nil
 }
 
-// marshal returns a field as its records or, if that is one of bytes, as those bytes.
-func (p *place) marshal(holder reflect.Value) (field, error) {
+// marshal gives w a field as its records or, if that is one of bytes, as those bytes.
+func (p *place) marshal(w *deltaWriter, holder reflect.Value) error {
 	alone := reflect.New(holder.Type()).Elem()
 	alone.Field(int(p.index)).Set(holder.Field(int(p.index)))
 	// Only maps in order can be patched.
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(messageOf(alone))
 	if _, kind, tag := protowire.ConsumeTag(data); kind == protowire.BytesType {
 		if content, size := protowire.ConsumeBytes(data[tag:]); tag+size == len(data) {
-			return field{id: p.id, present: true, data: content}, err
+			w.put(p.id, 0, content)
+			return err
 		}
 	}
-	return field{id: newFieldID(p.id.in(), p.id.number(), records), present: len(data) > 0, data: data}, err
+	if len(data) > 0 {
+		w.put(p.id.as(records), 0, data)
+	}
+	return err
 }
 
-// fill gives an empty message its fields, but for the items. It shares their bytes.
-func (l *layout) fill(m proto.Message, fields []field, d *decoder) error {
-	holders := [8]reflect.Value{reflect.ValueOf(m).Elem()}
+// Spares are the inner messages of one message, kept to be filled again.
+type spares [mostMessages]struct {
+	holder reflect.Value
+	at     unsafe.Pointer
+}
+
+// take returns an empty message. If s is nil, that is a new one.
+func (s *spares) take(l *layout, in uint8) unsafe.Pointer {
+	if s == nil {
+		return reflect.New(l.structs[in]).UnsafePointer()
+	}
+	spare := &s[in]
+	if spare.at == nil {
+		made := reflect.New(l.structs[in])
+		spare.holder, spare.at = made.Elem(), made.UnsafePointer()
+	} else {
+		spare.holder.SetZero()
+	}
+	return spare.at
+}
+
+// fill gives the fields of a delta to an empty message, which must have the layout's type. It shares the delta's bytes.
+// It leaves out the items, and returns how many there are. It reads the whole delta even if it fails.
+func (l *layout) fill(message unsafe.Pointer, r *deltaReader, d *decoder, spare *spares) (items uint64, err error) {
+	holders := [mostMessages]unsafe.Pointer{message}
 	in, places := 0, l.places[0]
-	for i := range fields {
-		f := &fields[i]
-		holder := holders[f.id.in()]
-		if !f.present || !holder.IsValid() {
+	for r.begin(); ; {
+		id, n, data, lent := r.field()
+		if id == noField {
+			return items, err
+		}
+		holder := holders[id.in()]
+		if holder == nil || err != nil {
 			continue
 		}
-		if f.id.in() != in {
-			in, places = f.id.in(), l.places[f.id.in()]
+		if id.in() != in {
+			in, places = id.in(), l.places[id.in()]
 		}
-		for len(places) > 1 && places[0].id < f.id {
+		for places[0].id < id.as(0) {
 			places = places[1:]
 		}
 		p := &places[0]
-		if p.id != f.id || p.form == asRecords {
-			if err := d.merge(messageOf(holder), f); err != nil {
-				return err
-			}
+		isList := p.form == asList && p.id.as(records) == id
+		if p.id != id && !isList || p.form == asRecords || len(places) == 1 {
+			err = d.merge(messageOf(l.holder(in, holder)), id, n, data)
 			continue
 		}
 		d.fields++
-		switch value := holder.Field(int(p.index)); p.form {
-		case asUint:
-			value.SetUint(f.n)
-		case asInt:
-			value.SetInt(int64(f.n))
+		if lent && len(data) > 0 {
+			data = bytes.Clone(data)
+		}
+		switch at := unsafe.Add(holder, p.offset); p.form {
+		case as64Bits:
+			*(*uint64)(at) = n
+		case as32Bits:
+			*(*uint32)(at) = uint32(n)
 		case asBool:
-			value.SetBool(f.n != 0)
-		case asFloat:
-			value.SetFloat(float64(math.Float32frombits(uint32(f.n))))
+			*(*bool)(at) = n != 0
 		case asBytes:
-			if len(f.data) > 0 {
-				value.SetBytes(slices.Clip(f.data))
+			if len(data) > 0 {
+				*(*[]byte)(at) = slices.Clip(data)
 			}
+		case asList:
+			if list := (*[][]byte)(at); isList {
+				*list, err = d.split(data, id.number())
+			} else {
+				*list = [][]byte{slices.Clip(data)}
+			}
+		case asItems:
+			items = n
 		case asInner:
 			if p.wrapper != nil {
-				value.Set(reflect.New(p.wrapper.Elem()))
-				value = value.Elem().Elem().Field(0)
+				chosen := reflect.New(p.wrapper.Elem())
+				l.holder(in, holder).Field(int(p.index)).Set(chosen)
+				at = chosen.UnsafePointer()
 			}
-			value.Set(reflect.New(value.Type().Elem()))
-			holders[p.inner] = value.Elem()
+			holders[p.inner] = spare.take(l, p.inner)
+			*(*unsafe.Pointer)(at) = holders[p.inner]
 		}
 	}
-	return nil
 }
 
 // appendRecords appends a field as protobuf.
-func (f *field) appendRecords(to []byte) []byte {
-	if f.id.kind() == records {
-		return append(to, f.data...)
+func appendRecords(to []byte, id fieldID, n uint64, data []byte) []byte {
+	if id.kind() == records {
+		return append(to, data...)
 	}
-	to = protowire.AppendTag(to, f.id.number(), f.id.kind())
-	switch f.id.kind() {
+	to = protowire.AppendTag(to, id.number(), id.kind())
+	switch id.kind() {
 	case protowire.VarintType:
-		return protowire.AppendVarint(to, f.n)
+		return protowire.AppendVarint(to, n)
 	case protowire.Fixed64Type:
-		return protowire.AppendFixed64(to, f.n)
+		return protowire.AppendFixed64(to, n)
 	case protowire.Fixed32Type:
-		return protowire.AppendFixed32(to, uint32(f.n))
+		return protowire.AppendFixed32(to, uint32(n))
 	}
-	return protowire.AppendBytes(to, f.data)
-}
-
-// search returns where a field is, or belongs. The lists are short.
-func search(fields []field, id fieldID) (i int, found bool) {
-	for i < len(fields) && fields[i].id < id {
-		i++
-	}
-	return i, i < len(fields) && fields[i].id == id
-}
-
-// valueOf returns the number in a field that is present.
-func valueOf(fields []field, id fieldID) (n uint64, present bool) {
-	if i, found := search(fields, id); found && fields[i].present {
-		return fields[i].n, true
-	}
-	return 0, false
-}
-
-// predict gives a field the value of another message's field, if that is present.
-func predict(fields []field, id fieldID, others []field, other fieldID) []field {
-	n, present := valueOf(others, other)
-	if !present {
-		return fields
-	}
-	i, found := search(fields, id)
-	if !found {
-		fields = slices.Insert(fields, i, field{})
-	}
-	fields[i] = field{id: id, present: true, n: n}
-	return fields
+	return protowire.AppendBytes(to, data)
 }

@@ -18,10 +18,10 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"sync"
+	"unsafe"
 
-	"google.golang.org/protobuf/proto"
+	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // MaxSlots is how many templates a connection may have. Slot 0 is always empty, and is never filled.
@@ -32,10 +32,7 @@ const mostItems = 2 * MaxReads
 
 var (
 	requestLayout, readLayout, replyLayout, partLayout *layout
-	// Each of the first three is expected to have the value of one of the others.
-	knownSeqField, pinField, baseField, seqField, oldestPinField, digestField fieldID
-
-	progressField, claimsField fieldID
+	pinField, progressField, claimsField               fieldID
 )
 
 func init() {
@@ -45,71 +42,72 @@ func init() {
 	replyLayout = newLayout(&Reply{}, "parts", "", "snapshot", "standing", "standing.coverage", "standing.tip")
 	partLayout = newLayout(&Part{}, "", "tell", "snapshot", "tell", "tell.report")
 
-	knownSeqField, seqField = requestLayout.ids["known_seq"], replyLayout.ids["snapshot.seq"]
-	pinField, oldestPinField = readLayout.ids["pin"], requestLayout.ids["reads.oldest_pin"]
-	baseField, digestField = readLayout.ids["ask.report.base"], partLayout.ids["tell.report.digest"]
+	requestLayout.echoed, replyLayout.echoed = requestLayout.ids["known_seq"], replyLayout.ids["snapshot.seq"]
+	readLayout.echoed, partLayout.echoed = readLayout.ids["ask.report.base"], partLayout.ids["tell.report.digest"]
+	pinField = readLayout.ids["pin"]
 	progressField, claimsField = replyLayout.ids["standing.progress"], replyLayout.ids["standing.tip.claims"]
 }
 
 // A scratch has the buffers for coding one message.
 type scratch struct {
 	decoder
-	coded, kept                []byte
-	head, known, told, message []field
+	w     deltaWriter
+	r     deltaReader
+	coded []byte
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func (s *scratch) release() {
-	if cap(s.coded)+cap(s.plain) <= 64<<10 {
+	s.r.Rest = nil
+	if cap(s.coded)+cap(s.w.values)+cap(s.plain) <= 128<<10 {
 		scratches.Put(s)
 	}
 }
 
-// expectHead returns the fields that a request is expected to have, and the template of its reply.
-func (s *scratch) expectHead(t template) (fields []field, reply template) {
-	s.head, reply = t.fields(s.head[:0])
-	s.told, _ = reply.fields(s.told[:0])
-	s.head = predict(s.head, knownSeqField, s.told, seqField)
-	return s.head, reply
-}
-
-// expectRead does the same for a read and its part, given the request's head.
-func (s *scratch) expectRead(t template, head []field) (fields []field, part template) {
-	s.known, part = t.fields(s.known[:0])
-	s.told, _ = part.fields(s.told[:0])
-	s.known = predict(predict(s.known, baseField, s.told, digestField), pinField, head, oldestPinField)
-	return s.known, part
-}
-
 // A piece is a call's head, or one of its reads.
 type piece struct {
-	// It uses the template in slot from, and fills slot into.
-	from, into uint8
-	// expected is the template of its reply, and next the start of the template that it makes.
-	expected, next template
+	// It uses the template in slot from, and makes next for slot into. That is nil if into is 0.
+	known, next *template
+	from, into  uint8
 }
 
-// keep adds some fields to the piece's next template. It leaves room for a reply like the last.
-func (s *scratch) keep(p *piece, l *layout, fields []field) {
-	if p.into == 0 {
-		return
+// noTemplate is that of slot 0. It serves the pages after the first too, and any part that had no read.
+var (
+	noTemplate template
+	noPiece    = piece{known: &noTemplate}
+)
+
+func pieceAt(pieces []piece, i int) *piece {
+	if i < len(pieces) {
+		return &pieces[i]
 	}
-	s.kept = l.appendKept(s.kept[:0], fields)
-	if size := len(p.next) + len(s.kept) + templateSlack; p.next == nil {
-		p.next = slices.Grow(p.next, size+len(p.expected))
-	} else if size > cap(p.next) {
-		p.next = append(make(template, 0, size), p.next...)
-	}
-	p.next = append(p.next, s.kept...)
+	return &noPiece
 }
 
-// pieceOfPart returns the piece of a reply's i-th part, which is empty if there was no such read.
-func pieceOfPart(pieces []piece, i int) *piece {
-	if i+1 < len(pieces) {
-		return &pieces[i+1]
+// start has c and k go through one half of a piece. A read is expected to have the oldest pin.
+func (p *piece) start(c *cursor, k *keeper, h half, l *layout, oldestPin uint64) {
+	c.expected = [2]expectation{}
+	if h == asked {
+		c.expected = [...]expectation{{l.echoed, p.known.echo}, {pinField, oldestPin}}
 	}
-	return &piece{}
+	c.start(p.known, h)
+	k.start(p.next, h, l)
+}
+
+// write appends the delta of a message of the layout's type.
+func (s *scratch) write(p *piece, h half, l *layout, message unsafe.Pointer, oldestPin uint64) error {
+	p.start(&s.w.known, &s.w.next, h, l, oldestPin)
+	s.w.begin()
+	err := l.flatten(&s.w, message)
+	s.coded = s.w.end(s.coded)
+	return err
+}
+
+// read is the inverse of write, as far as layout.fill goes.
+func (s *scratch) read(p *piece, h half, l *layout, message unsafe.Pointer, oldestPin uint64, spare *spares) (items uint64, _ error) {
+	p.start(&s.r.known, &s.r.next, h, l, oldestPin)
+	return l.fill(message, &s.r, &s.decoder, spare)
 }
 
 // A Callee is a branch's end of one connection's shorthand. It is safe for concurrent use.
@@ -120,59 +118,55 @@ type Callee struct {
 
 type filled struct {
 	serial uint64
-	template
+	// A request that has been given up may still be using it, so it never changes.
+	template *template
 }
 
 // An Answering writes the reply to one request.
 type Answering struct {
 	callee *Callee
 	serial uint64
+	// pieces is nil after the first page.
 	pieces []piece
-	paged  bool
 }
 
 // ErrGivenUp is the error of a request that comes after its template has been replaced.
 var ErrGivenUp = errors.New("the coordinator has given it up")
 
-// Hear decodes a request. That shares bytes with the templates, so they must not be changed.
+// Hear decodes a request.
 func (c *Callee) Hear(body []byte, request *Request) (*Answering, error) {
-	s, r := scratches.Get().(*scratch), &reader{rest: bytes.Clone(body)}
+	s := scratches.Get().(*scratch)
 	defer s.release()
-	a, givenUp := &Answering{callee: c, serial: r.uvarint()}, false
-	next := func() (p piece, t template) {
-		p.from, p.into = r.byte(), r.byte()
+	r := &s.r.Decoder
+	*r = coding.Decoder{Rest: bytes.Clone(body)}
+	a, givenUp := &Answering{callee: c, serial: r.Uvarint()}, false
+	next := func() *piece {
+		p := piece{known: &noTemplate, from: readByte(r), into: readByte(r)}
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if p.from == 0 {
-			return p, nil
-		} else if int(p.from) >= len(c.slots) || c.slots[p.from].template == nil {
-			r.fail()
-			return p, nil
+		if int(p.from) < len(c.slots) && c.slots[p.from].template != nil {
+			p.known, givenUp = c.slots[p.from].template, givenUp || c.slots[p.from].serial >= a.serial
+		} else if p.from != 0 {
+			r.Fail()
 		}
-		givenUp = givenUp || c.slots[p.from].serial >= a.serial
-		return p, c.slots[p.from].template
+		if p.into != 0 {
+			p.next = p.known.clone() // for its room
+		}
+		a.pieces = append(a.pieces, p)
+		return &a.pieces[len(a.pieces)-1]
 	}
-	p, t := next()
-	s.head, p.expected = s.expectHead(t)
-	s.head = r.delta(s.head)
-	s.keep(&p, requestLayout, s.head)
-	n, _ := valueOf(s.head, requestLayout.items)
-	s.begin(true)
+	s.begin(true, len(body))
 	request.Reset()
-	err := requestLayout.fill(request, s.head, &s.decoder)
-	a.pieces = append(make([]piece, 0, 1+min(n, mostItems)), p)
+	n, err := s.read(next(), asked, requestLayout, unsafe.Pointer(request), 0, nil)
 	for reads := request.GetReads(); reads != nil && n <= mostItems && len(a.pieces) <= int(n); {
-		p, t := next()
-		s.known, p.expected = s.expectRead(t, s.head)
-		s.known = r.delta(s.known)
-		s.keep(&p, readLayout, s.known)
 		read := &Read{}
-		a.pieces, reads.Reads, err = append(a.pieces, p), append(reads.Reads, read), cmp.Or(err, readLayout.fill(read, s.known, &s.decoder))
+		_, bad := s.read(next(), asked, readLayout, unsafe.Pointer(read), reads.OldestPin, nil)
+		reads.Reads, err = append(reads.Reads, read), cmp.Or(err, bad)
 	}
 	switch {
 	case givenUp:
 		return nil, ErrGivenUp
-	case n > mostItems || r.failed || len(r.rest) > 0:
+	case n > mostItems || r.Bad || len(r.Rest) > 0:
 		return nil, errMalformed
 	}
 	return a, err
@@ -183,26 +177,15 @@ func (a *Answering) Write(reply *Reply) ([]byte, error) {
 	s := scratches.Get().(*scratch)
 	defer s.release()
 	s.coded = s.coded[:0]
-	write := func(p *piece, l *layout, m proto.Message) (err error) {
-		s.message, err = l.flatten(s.message[:0], m)
-		s.known, _ = p.expected.fields(s.known[:0])
-		s.coded, s.known = appendDelta(s.coded, s.known, s.message)
-		if !a.paged {
-			s.keep(p, l, s.known)
-		}
-		return err
-	}
-	err := write(&a.pieces[0], replyLayout, reply)
+	err := s.write(pieceAt(a.pieces, 0), told, replyLayout, unsafe.Pointer(reply), 0)
 	for i, part := range reply.Parts {
-		err = cmp.Or(err, write(pieceOfPart(a.pieces, i), partLayout, part))
+		err = cmp.Or(err, s.write(pieceAt(a.pieces, 1+i), told, partLayout, unsafe.Pointer(part), 0))
 	}
 	if err != nil {
 		return nil, err
 	}
-	if !a.paged {
-		a.paged = true
-		a.callee.fill(a.serial, a.pieces)
-	}
+	a.callee.fill(a.serial, a.pieces)
+	a.pieces = nil
 	return bytes.Clone(s.coded), nil
 }
 
@@ -222,79 +205,97 @@ func (c *Callee) fill(serial uint64, pieces []piece) {
 // An Exchange is one call, at the coordinator. It holds its slots until it is confirmed or dropped.
 type Exchange struct {
 	caller *Caller
-	serial uint64
 	pieces []piece
 	// read means that the first page has been read.
 	read bool
-	// ended belongs to the caller's mu.
-	ended bool
+	// These belong to the caller's mu. An exchange that is dropped while it is being read ends when that is over.
+	reading, dropped, ended bool
 }
 
 // Ask encodes a request. Requests may then travel in any order, or not at all.
 func (c *Caller) Ask(request *Request) ([]byte, *Exchange, error) {
 	s := scratches.Get().(*scratch)
 	defer s.release()
-	var err error
-	s.message, err = requestLayout.flatten(s.message[:0], request)
-	if err != nil {
-		return nil, nil, err
-	}
+	reads := request.GetReads().GetReads()
+	x := &Exchange{caller: c, pieces: make([]piece, 1+len(reads))}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.serial++
-	reads := request.GetReads().GetReads()
-	x := &Exchange{caller: c, serial: c.serial, pieces: make([]piece, 1+len(reads))}
+	c.choose(x.pieces, request)
 	p := &x.pieces[0]
-	t := c.chooseForHead(p, request)
-	s.head, p.expected = s.expectHead(t)
-	s.coded = append(binary.AppendUvarint(s.coded[:0], x.serial), p.from, p.into)
-	s.coded, s.head = appendDelta(s.coded, s.head, s.message)
-	s.keep(p, requestLayout, s.head)
-	for i, read := range reads {
+	s.coded = append(binary.AppendUvarint(s.coded[:0], c.serial), p.from, p.into)
+	err := s.write(p, asked, requestLayout, unsafe.Pointer(request), 0)
+	for i := 0; i < len(reads) && err == nil; i++ {
 		p := &x.pieces[1+i]
-		t := c.chooseForRead(p, read)
-		s.known, p.expected = s.expectRead(t, s.head)
-		s.message, err = readLayout.flatten(s.message[:0], read)
-		if err != nil {
-			x.release(false)
-			return nil, nil, err
-		}
-		s.coded, s.known = appendDelta(append(s.coded, p.from, p.into), s.known, s.message)
-		s.keep(p, readLayout, s.known)
+		s.coded = append(s.coded, p.from, p.into)
+		err = s.write(p, asked, readLayout, unsafe.Pointer(reads[i]), request.GetReads().OldestPin)
+	}
+	if err != nil {
+		x.release(false)
+		return nil, nil, err
 	}
 	return bytes.Clone(s.coded), x, nil
 }
 
-// Read decodes the reply, or its next page, within the limits of Decode.
-// The reply shares bytes with the page and the templates, so they must not be changed.
+// Read decodes the reply, or its next page, within the limits of Decode. The reply shares bytes with the page.
 func (x *Exchange) Read(page []byte, reply *Reply) error {
-	s, r := scratches.Get().(*scratch), &reader{rest: page}
-	defer s.release()
-	read := func(p *piece, l *layout, fields []field) []field {
-		fields, _ = p.expected.fields(fields[:0])
-		fields = r.delta(fields)
-		if !x.read {
-			s.keep(p, l, fields)
-		}
-		return fields
+	reply.Reset()
+	return x.decode(page, reply, nil)
+}
+
+// A Room has the structs of one reply at a time. Those of a usual part are twice as large as its bytes, and are garbage as soon as they have been checked.
+type Room struct {
+	reply Reply
+	head  spares
+	parts []spares
+}
+
+// ReadInto is Read for a reply that holds only until the room is used again. So do its parts, and the
+// inner messages that docs/wire.md lists. Any other message, bytes, list or map in them may be kept.
+func (x *Exchange) ReadInto(page []byte, room *Room) (*Reply, error) {
+	room.reply = Reply{Parts: room.reply.Parts[:0]}
+	return &room.reply, x.decode(page, &room.reply, room)
+}
+
+// sparesOf returns those of the i-th part, or of the head if i is -1.
+func (r *Room) sparesOf(i int) *spares {
+	switch {
+	case r == nil:
+		return nil
+	case i < 0:
+		return &r.head
+	case i == len(r.parts):
+		r.parts = append(r.parts, spares{})
 	}
-	s.head = read(&x.pieces[0], replyLayout, s.head)
-	n, _ := valueOf(s.head, replyLayout.items)
+	return &r.parts[i]
+}
+
+func (x *Exchange) decode(page []byte, reply *Reply, room *Room) error {
+	var pieces []piece
+	if !x.read {
+		x.beginReading()
+		defer x.endReading()
+		pieces = x.pieces
+	}
+	s := scratches.Get().(*scratch)
+	defer s.release()
+	s.r.Decoder = coding.Decoder{Rest: page}
+	s.begin(false, len(page))
+	n, err := s.read(pieceAt(pieces, 0), told, replyLayout, unsafe.Pointer(reply), 0, room.sparesOf(-1))
 	if n > mostItems {
 		return ErrTooMany
 	}
-	s.begin(false)
-	reply.Reset()
-	err := replyLayout.fill(reply, s.head, &s.decoder)
-	parts := make([]Part, n)
-	reply.Parts = slices.Grow(reply.Parts, len(parts))
-	for i := range parts {
-		s.known = read(pieceOfPart(x.pieces, i), partLayout, s.known)
-		reply.Parts, err = append(reply.Parts, &parts[i]), cmp.Or(err, partLayout.fill(&parts[i], s.known, &s.decoder))
+	for i := range int(n) {
+		spare := room.sparesOf(i)
+		part := spare.take(partLayout, 0)
+		_, bad := s.read(pieceAt(pieces, 1+i), told, partLayout, part, 0, spare)
+		reply.Parts, err = append(reply.Parts, (*Part)(part)), cmp.Or(err, bad)
 	}
-	if r.failed || len(r.rest) > 0 {
+	if s.r.Bad || len(s.r.Rest) > 0 {
 		return errMalformed
 	}
-	x.read = true
+	if pieces != nil {
+		x.read = true
+	}
 	return err
 }

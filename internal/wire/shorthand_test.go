@@ -286,7 +286,7 @@ func FuzzShorthand(f *testing.F) {
 			_ = exchange.Read(data, &Reply{})
 			exchange.Confirm()
 		}
-		if slices.ContainsFunc(d.caller.slots, func(s slot) bool { return len(s.template) > 4<<10 }) {
+		if slices.ContainsFunc(d.caller.slots, func(s slot) bool { return len(s.template.fields) > 4<<10 }) {
 			t.Error("a template is over 4 KiB")
 		}
 	})

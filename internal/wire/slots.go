@@ -13,9 +13,8 @@ import (
 type Caller struct {
 	mu     sync.Mutex
 	serial uint64
-	// slots grows to most, not counting slot 0.
+	// slots grows to its capacity. It never moves, since open calls point to its templates.
 	slots []slot
-	most  int
 	free  []uint8
 	// lastRead is the subject of the last read that was answered.
 	lastRead uint64
@@ -25,8 +24,9 @@ type Caller struct {
 }
 
 type slot struct {
-	template
-	subject uint64
+	// The call that fills the slot writes its template without the lock.
+	template template
+	subject  uint64
 	// filled is the serial of the request that fills it, and used that of the last to use it.
 	filled, used uint64
 	// held counts the uses and the filling by open calls.
@@ -41,26 +41,32 @@ func SlotsFor(kbps int) int { return min(max(1<<15/max(kbps, 1), 32), MaxSlots) 
 
 // NewCaller returns one that keeps so many templates, from 0 to MaxSlots. Each takes about 150 bytes.
 func NewCaller(slots int) *Caller {
-	return &Caller{slots: make([]slot, 1), most: min(slots, MaxSlots)}
+	return &Caller{slots: make([]slot, 1, 1+min(slots, MaxSlots))}
 }
 
-func (c *Caller) chooseForHead(p *piece, request *Request) template {
-	p.from = c.use(headSubject)
+// choose gives slots to the pieces of a request.
+func (c *Caller) choose(pieces []piece, request *Request) {
+	reads := request.GetReads()
+	pieces[0].from = c.use(headSubject)
 	// A later round has no standing and an old snapshot, so it says nothing of the next call.
-	if reads := request.GetReads(); reads == nil || reads.Take {
-		p.into = c.claim(headSubject)
+	if reads == nil || reads.Take {
+		pieces[0].into = c.claim(headSubject)
 	}
-	return c.slots[p.from].template
-}
-
-func (c *Caller) chooseForRead(p *piece, read *Read) template {
-	subject := subjectOf(read)
-	p.from = c.use(subject)
-	if p.from == 0 && c.lastRead != headSubject {
-		p.from = c.use(c.lastRead)
+	for i, read := range reads.GetReads() {
+		p, subject := &pieces[1+i], subjectOf(read)
+		p.from = c.use(subject)
+		if p.from == 0 && c.lastRead != headSubject {
+			p.from = c.use(c.lastRead)
+		}
+		p.into = c.claim(subject)
 	}
-	p.into = c.claim(subject)
-	return c.slots[p.from].template
+	for i := range pieces {
+		p := &pieces[i]
+		p.known = &c.slots[p.from].template
+		if p.into != 0 {
+			p.next = &c.slots[p.into].template
+		}
+	}
 }
 
 func subjectOf(read *Read) uint64 {
@@ -104,7 +110,7 @@ func (c *Caller) claim(subject uint64) (i uint8) {
 	switch n := len(c.free); {
 	case n > 0:
 		i, c.free = c.free[n-1], c.free[:n-1]
-	case len(c.slots) <= c.most:
+	case len(c.slots) < cap(c.slots):
 		i, c.slots = uint8(len(c.slots)), append(c.slots, slot{})
 	default:
 		for j := 1; j < len(c.slots); j++ {
@@ -117,7 +123,8 @@ func (c *Caller) claim(subject uint64) (i uint8) {
 		}
 		c.tags[i] = 0
 	}
-	c.slots[i] = slot{subject: subject, filled: c.serial, used: c.serial, held: 1}
+	s := &c.slots[i]
+	s.subject, s.filled, s.used, s.held = subject, c.serial, c.serial, 1
 	return i
 }
 
@@ -131,7 +138,7 @@ func (c *Caller) release(i uint8) {
 
 func (c *Caller) freeIfIdle(i uint8) {
 	if s := &c.slots[i]; s.held == 0 && c.tags[i] == 0 {
-		*s, c.free = slot{}, append(c.free, i)
+		c.free = append(c.free, i)
 	}
 }
 
@@ -144,7 +151,27 @@ func (x *Exchange) Drop() { x.end(false) }
 func (x *Exchange) end(keep bool) {
 	x.caller.mu.Lock()
 	defer x.caller.mu.Unlock()
-	x.release(keep)
+	if x.reading {
+		x.dropped = true
+	} else {
+		x.release(keep)
+	}
+}
+
+// beginReading keeps the exchange's templates as they are until endReading.
+func (x *Exchange) beginReading() {
+	x.caller.mu.Lock()
+	defer x.caller.mu.Unlock()
+	x.reading = true
+}
+
+func (x *Exchange) endReading() {
+	x.caller.mu.Lock()
+	defer x.caller.mu.Unlock()
+	x.reading = false
+	if x.dropped {
+		x.release(false)
+	}
 }
 
 func (x *Exchange) release(keep bool) {
@@ -156,7 +183,11 @@ func (x *Exchange) release(keep bool) {
 	for i := range x.pieces {
 		p := &x.pieces[i]
 		if keep && p.into != 0 {
-			c.adopt(p.into, p.next)
+			c.adopt(p.into)
+		}
+		// The reply may still be read, when other calls have filled these slots.
+		if !x.read {
+			p.known, p.next = p.known.clone(), nil
 		}
 		c.release(p.from)
 		c.release(p.into)
@@ -164,13 +195,13 @@ func (x *Exchange) release(keep bool) {
 }
 
 // adopt makes a slot that of its subject, unless a later request's reply has overtaken it.
-func (c *Caller) adopt(i uint8, t template) {
+func (c *Caller) adopt(i uint8) {
 	s := &c.slots[i]
 	old := c.newest(s.subject)
 	if c.slots[old].filled > s.filled {
 		return
 	}
-	s.template, c.tags[old], c.tags[i] = t, 0, tagOf(s.subject)
+	c.tags[old], c.tags[i] = 0, tagOf(s.subject)
 	if old != 0 {
 		c.freeIfIdle(old)
 	}
