@@ -67,7 +67,7 @@ func (e *Engine) start(calls []*call) {
 	for _, c := range calls {
 		c.mu.Lock()
 		if !c.cancelled {
-			request := link.Request{Priority: c.Priority, Paged: c.Paged, MaxReply: c.MostBytes}
+			request := link.Request{Priority: c.Priority, Paged: c.Paged, MoreReply: c.MostBytes}
 			c.sent = c.member.Call(c.Reads, request, func(r fleet.Reply) {
 				if r.Len() <= smallReply {
 					e.smallReplies.push(reply{c, r})
@@ -99,18 +99,41 @@ func (e *Engine) cancel(c *call) {
 	}
 }
 
+// A desk has what one batch of replies is read with. The parts of the i-th are from ends[i] to ends[i+1].
+type desk struct {
+	room  fleet.Room
+	parts []schedule.Part
+	ends  []int
+}
+
+var desks = sync.Pool{New: func() any { return new(desk) }}
+
+// decode adds a reply's parts.
+func (d *desk) decode(r reply) {
+	told, absence := r.Parts(&d.room)
+	if absence != nil {
+		d.parts = append(d.parts, r.call.Failed(absence)...)
+	}
+	for i := range told {
+		part := schedule.Part{Absence: told[i].Absence}
+		if part.Absence == nil {
+			part = r.call.Read(i, told[i].Page, r.Len()/len(told))
+		}
+		d.parts = append(d.parts, part)
+	}
+	d.ends = append(d.ends, len(d.parts))
+}
+
 // read decodes replies, and then tells the scheduler of them all at once.
 func (e *Engine) read(ctx context.Context, replies []reply) {
-	decoded := make([][]schedule.Part, len(replies))
-	for i, r := range replies {
-		told, absence := r.Parts()
-		decoded[i] = r.call.Failed(absence)
-		for j, p := range told {
-			decoded[i][j].Absence = p.Absence
-			if p.Absence == nil {
-				decoded[i][j] = r.call.Read(j, p.Page, r.Len()/len(told))
-			}
-		}
+	d := desks.Get().(*desk)
+	defer func() {
+		clear(d.parts)
+		desks.Put(d)
+	}()
+	d.parts, d.ends = d.parts[:0], append(d.ends[:0], 0)
+	for _, r := range replies {
+		d.decode(r)
 	}
 	e.locked(func(now time.Time) {
 		// Shutting down says nothing about the branch.
@@ -121,9 +144,10 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 			if e.calls[r.call.Call] == nil {
 				continue
 			}
-			first := decoded[i][0].Reply
+			parts := d.parts[d.ends[i]:d.ends[i+1]]
+			first := parts[0].Reply
 			more := first != nil && first.More
-			e.scheduler.Replied(now, r.call.Call, decoded[i])
+			e.scheduler.Replied(now, r.call.Call, parts)
 			if !r.call.Paged && !more {
 				delete(e.calls, r.call.Call)
 			} else if !more {

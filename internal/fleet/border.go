@@ -43,10 +43,10 @@ func violation(code client.Violation, format string, args ...any) *Absence {
 }
 
 // decode reads the first message of a reply, or a later page if before is nil.
-func (s *session) decode(exchange *wire.Exchange, body []byte, before *basis) (*wire.Reply, *Absence) {
-	reply := &wire.Reply{}
+func (s *session) decode(exchange *wire.Exchange, body []byte, before *basis, room *wire.Room) (*wire.Reply, *Absence) {
+	reply, err := exchange.ReadInto(body, room)
 	var bad *Absence
-	switch err := exchange.Read(body, reply); {
+	switch {
 	case errors.Is(err, wire.ErrTooMany):
 		bad = violation(client.ViolationSize, "its reply has %v", err)
 	case err != nil:

@@ -96,7 +96,7 @@ func TestALaterRoundBesideAFirstHasItsOwnSnapshotAndIsNotFresh(t *testing.T) {
 		reply.Parts = []*wire.Part{{Snapshot: &wire.Snapshot{Seq: 3, TakenAtMillis: year}, Ahead: 1}, {}}
 		pages <- reply
 		close(pages)
-		parts, absence := (<-replies).Parts()
+		parts, absence := (<-replies).Parts(new(Room))
 		if !valid && (absence == nil || absence.Violation != client.ViolationSnapshot) {
 			t.Errorf("a part in the year 10000 gave %v", absence)
 		} else if valid && (absence != nil || parts[0].Snapshot.Seq != 2 || !parts[0].Asked.IsZero() || parts[1].Snapshot.Seq != 5 || parts[1].Asked.IsZero()) {

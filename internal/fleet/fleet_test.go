@@ -218,7 +218,7 @@ func (p *puppet) round(t testing.TB, m *Member, first bool) (pagedCall, func(pag
 
 // next returns the next page of the reply to a single read.
 func next(call pagedCall) (Part, error) {
-	parts, absence := (<-call.pages).Parts()
+	parts, absence := (<-call.pages).Parts(new(Room))
 	call.Resume()
 	if absence == nil {
 		absence = parts[0].Absence

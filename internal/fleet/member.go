@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -196,7 +197,7 @@ func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Repl
 		return c
 	}
 	// The caller's limit is for the parts, and a standing comes beside them.
-	if request.MaxReply > 0 {
+	if request.MaxReply > 0 || request.MoreReply != nil {
 		request.MaxReply = min(request.MaxReply+maxSessionReply, link.MaxMessage)
 	}
 	c.call = c.session.conn.Call(context.Background(), request)
@@ -228,32 +229,39 @@ type Reply struct {
 // Len returns the reply's length in bytes.
 func (r Reply) Len() int { return len(r.body) }
 
+// A Room has the parts of one reply at a time, as a wire.Room has its messages.
+type Room struct {
+	messages wire.Room
+	parts    []Part
+}
+
 // Parts checks the reply and learns from it, so it is called once. It returns one
 // part for each read or, if the whole call has failed, why.
-func (r Reply) Parts() (parts []Part, _ *Absence) {
+func (r Reply) Parts(room *Room) (parts []Part, _ *Absence) {
 	switch c := r.call; {
 	case c.absence != nil:
 		return nil, c.absence
 	case r.err != nil:
 		c.absence = c.lost(r.err)
 	default:
-		parts, c.absence = c.accept(r.body)
+		parts, c.absence = c.accept(r.body, room)
 	}
 	r.call.exchange.Drop() // unless a reply has confirmed it
 	return parts, r.call.absence
 }
 
-func (c *Call) accept(body []byte) ([]Part, *Absence) {
+func (c *Call) accept(body []byte, room *Room) ([]Part, *Absence) {
 	s, before := c.session, &c.before
 	if c.snapshot != nil {
 		before = nil
 	}
-	reply, bad := s.decode(c.exchange, body, before)
+	reply, bad := s.decode(c.exchange, body, before, &room.messages)
 	if bad != nil {
 		return nil, bad
 	}
 	if reply.Snapshot != nil {
-		c.snapshot, c.next.Branch, c.next.Sender = reply.Snapshot, s.branch.name, s.sender
+		c.snapshot = &wire.Snapshot{Seq: reply.Snapshot.Seq, TakenAtMillis: reply.Snapshot.TakenAtMillis}
+		c.next.Branch, c.next.Sender = s.branch.name, s.sender
 		if c.reads.Take {
 			c.next.Asked, c.next.Generation = c.before.at, max(c.before.mark.Generation, reply.Standing.GetGeneration())
 			c.next.Coverage = reply.Standing.GetCoverage().Item(s.epoch, reply.Snapshot.Seq)
@@ -279,21 +287,22 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 	if reply.Refusal != nil {
 		return nil, refused(reply.Refusal)
 	}
-	parts := make([]Part, len(reply.Parts))
+	room.parts = slices.Grow(room.parts[:0], len(reply.Parts))[:len(reply.Parts)]
 	for i, p := range reply.Parts {
-		page, snapshot := c.next, cmp.Or(p.Snapshot, c.snapshot)
-		if !c.reads.Takes(i) {
-			page.Asked, page.Generation, page.Coverage = time.Time{}, 0, nil
-		}
-		page.Read, page.Tell, page.Ahead = c.reads.Reads[i], p.Tell, p.Ahead
-		page.Snapshot = report.Snapshot{Epoch: s.epoch, Seq: snapshot.Seq - p.Ahead, SinceSeq: p.SinceSeq, TakenAtMillis: snapshot.TakenAtMillis}
-		parts[i] = Part{Page: page}
+		part, snapshot := &room.parts[i], cmp.Or(p.Snapshot, c.snapshot)
 		if p.Refusal != nil {
-			parts[i] = Part{Absence: refused(p.Refusal)}
+			*part = Part{Absence: refused(p.Refusal)}
+			continue
 		}
+		*part = Part{Page: c.next}
+		if !c.reads.Takes(i) {
+			part.Asked, part.Generation, part.Coverage = time.Time{}, 0, nil
+		}
+		part.Read, part.Tell, part.Ahead = c.reads.Reads[i], p.Tell, p.Ahead
+		part.Snapshot = report.Snapshot{Epoch: s.epoch, Seq: snapshot.Seq - p.Ahead, SinceSeq: p.SinceSeq, TakenAtMillis: snapshot.TakenAtMillis}
 	}
 	c.next.Number++
-	return parts, nil
+	return room.parts, nil
 }
 
 func refused(refusal *wire.Refusal) *Absence {

@@ -288,7 +288,7 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, priority 
 	} else if err != nil {
 		return nil, before, err
 	}
-	reply, bad := s.decode(exchange, body, &before)
+	reply, bad := s.decode(exchange, body, &before, new(wire.Room))
 	if bad != nil {
 		return nil, before, bad
 	} else if reply.Snapshot == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
@@ -96,17 +97,37 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 	return m
 }
 
-// timesOf returns the times of a recap's edges, in their order.
-func timesOf(step, hour int64) []int64 {
-	times := slices.DeleteFunc(window.Edges(step, hour), func(time int64) bool { return time <= item.NoStart })
-	return append([]int64{item.NoWindow, item.NoStart}, times...)
+// lastTimes has the last result of timesOf, since all branches are in the same step.
+var lastTimes atomic.Pointer[stepTimes]
+
+type stepTimes struct {
+	step, hour int64
+	times      []int64
 }
 
-// readEdges returns the edges at some times. It takes those that were not told from some older ones.
-func readEdges(times, told []int64, older item.Edges) (edges item.Edges) {
+// timesOf returns the times of a recap's edges, in their order. The caller must not change them.
+func timesOf(step, hour int64) []int64 {
+	if last := lastTimes.Load(); last != nil && last.step == step && last.hour == hour {
+		return last.times
+	}
+	times := slices.DeleteFunc(window.Edges(step, hour), func(time int64) bool { return time <= item.NoStart })
+	times = append([]int64{item.NoWindow, item.NoStart}, times...)
+	lastTimes.Store(&stepTimes{step, hour, times})
+	return times
+}
+
+// readEdges returns the edges at some times. It takes those that were not told from some older ones, and shares those if they are the same.
+func readEdges(times, told []int64, older item.Edges) item.Edges {
 	var last uint64
+	edges, rest := make(item.Edges, 0, 128), older
 	for i, time := range times {
-		seq, known := older.At(time)
+		var seq uint64
+		known := len(rest) > 0 && rest[0].Time == time
+		if known {
+			seq, rest = rest[0].Seq, rest[1:]
+		} else {
+			seq, known = rest.At(time)
+		}
 		if i < len(told) {
 			last += uint64(told[i])
 			seq, known = last-1, last > 0
@@ -115,7 +136,10 @@ func readEdges(times, told []int64, older item.Edges) (edges item.Edges) {
 			edges = append(edges, item.Edge{Time: time, Seq: seq})
 		}
 	}
-	return edges
+	if slices.Equal(edges, older) {
+		return older
+	}
+	return append(item.Edges(nil), edges...)
 }
 
 // followsFrom reports whether some older edges and the recent ones of a recap make all of its edges.
@@ -126,11 +150,26 @@ func followsFrom(older item.Edges, m *wire.Recap, all item.Edges, hour int64) bo
 func idOf(r *item.Recap) uint64 {
 	le := binary.LittleEndian
 	content := le.AppendUint64(le.AppendUint64(make([]byte, 0, 2<<10), uint64(r.Step)), r.Losses)
-	content, _ = binary.Append(content, le, r.Roofs) // they have a fixed size
+	for _, roof := range r.Roofs {
+		content = append(le.AppendUint64(le.AppendUint64(content, roof.SinceSeq), roof.Seq), byteOf(roof.Open))
+		for _, levels := range [...][item.MaxCounters]item.Level{roof.Most, roof.Sum} {
+			for _, level := range levels {
+				content = append(content, byte(level))
+			}
+		}
+		content = append(content, byteOf(roof.Full))
+	}
 	for _, e := range r.Edges {
 		content = le.AppendUint64(le.AppendUint64(content, uint64(e.Time)), e.Seq)
 	}
 	return xxh3.Hash(content) | 1
+}
+
+func byteOf(b bool) byte {
+	if b {
+		return 1
+	}
+	return 0
 }
 
 var errRecap = errors.New("the recap is malformed")

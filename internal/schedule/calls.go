@@ -44,8 +44,6 @@ type Call struct {
 	Reads    *wire.Reads
 	Priority Priority
 	Paged    bool
-	// MostBytes bounds the parts of an honest reply, or of each page.
-	MostBytes int
 
 	secret item.Secret
 	branch *branch
@@ -90,6 +88,17 @@ func (c *Call) Read(i int, page report.Page, bytes int) Part {
 	return Part{Reply: reply, Bytes: bytes}
 }
 
+// MostBytes bounds the parts of an honest reply, or of each page. It may be called on any goroutine.
+func (c *Call) MostBytes() (bytes int) {
+	if c.Reads.Take {
+		bytes = outline.MostRecapBytes
+	}
+	for _, p := range c.parts {
+		bytes += p.read.MostBytes()
+	}
+	return bytes
+}
+
 // Request returns the i-th read as the coordinator holds it. A simulation answers that, and so need not decode the message.
 func (c *Call) Request(i int) *report.Request { return &c.parts[i].read.Request }
 
@@ -114,16 +123,16 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 	}
 	if c.Reads.Take {
 		b.askForRecap(parts[slices.IndexFunc(parts, part.isFirst)].read.Ask)
-		c.MostBytes += outline.MostRecapBytes
 	}
-	for _, p := range parts {
+	reads := make([]wire.Read, len(parts))
+	c.Reads.Reads = make([]*wire.Read, len(parts))
+	for i, p := range parts {
 		j := p.round.job
 		// The branch keeps its pin while the others are waited for.
 		lease := max(0, j.deadline.Sub(now)) + 3*j.leastRound() + leastBudget
-		read := &wire.Read{Pin: j.pin, LeaseSeconds: uint32(lease.Seconds()), Selection: p.round.selection, Ask: p.read.Ask}
-		read.Again = c.Reads.Take && !p.isFirst()
-		c.Reads.Reads = append(c.Reads.Reads, read)
-		c.MostBytes += p.read.MostBytes()
+		read := &reads[i]
+		read.Pin, read.LeaseSeconds, read.Again = j.pin, uint32(lease.Seconds()), c.Reads.Take && !p.isFirst()
+		read.Selection, read.Ask, c.Reads.Reads[i] = p.round.selection, p.read.Ask, read
 		p.round.calls[p.member] = c
 		p.round.describe().BytesSent += int64(p.read.Down)
 	}
@@ -144,15 +153,19 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 	if c.ended {
 		return
 	}
+	// The reads that pin share a snapshot, so the record needs only one of them, and any that has a recap.
+	heard := false
 	for i, p := range c.parts {
 		if reply := parts[i].Reply; reply != nil && p.read.Ask.Rising != 0 {
 			s.counters[p.round.job.selection.Counter].observe(c.branch.number, reply.Total)
 		}
 		got := parts[i]
-		if got.Reply != nil && c.Reads.Takes(i) {
-			if err := s.hear(c.branch, p.read.Ask, got.Reply); err != nil {
+		if got.Reply != nil && (!heard || got.Reply.Recap != nil) && c.Reads.Takes(i) {
+			err := s.hear(c.branch, p.read.Ask, got.Reply)
+			if err != nil {
 				got = Part{Bytes: got.Bytes, invalid: err}
 			}
+			heard = err == nil
 		}
 		s.accept(now, c, p, got)
 	}

@@ -14,11 +14,12 @@ const minWindow, maxWindow = 64 << 10, 384 << 10
 
 // A Call is one request and its reply.
 type Call struct {
-	caller   *Caller
-	id       uint64
-	maxReply int
-	paged    bool
-	deliver  func([]byte, error)
+	caller    *Caller
+	id        uint64
+	maxReply  int
+	moreReply func() int
+	paged     bool
+	deliver   func([]byte, error)
 	// err is why the call has left caller.calls: io.EOF after a whole reply.
 	err     error
 	request *outgoing
@@ -49,7 +50,7 @@ func (m *inbound) memory() int { return m.incoming.memory() + len(m.message) }
 func (c *Caller) Call(now time.Duration, request Request) *Call {
 	call := &Call{
 		caller: c, id: c.nextCall, maxReply: cmp.Or(request.MaxReply, MaxMessage), paged: request.Paged, deliver: request.Deliver,
-		wantedAt: now, workSince: Never,
+		moreReply: request.MoreReply, wantedAt: now, workSince: Never,
 	}
 	switch {
 	case c.err != nil:
@@ -174,6 +175,9 @@ func (call *Call) receive(p piece) error {
 		*m = inbound{flags: p.flags, complete: true, message: message}
 	}
 	call.hold(m.memory() - before)
+	if p.size > call.maxReply && call.moreReply != nil {
+		call.maxReply, call.moreReply = min(call.maxReply+call.moreReply(), MaxMessage), nil
+	}
 	switch {
 	case p.size > call.maxReply && (p.flags&flagFailed == 0 || p.size > maxText):
 		call.Cancel(fmt.Errorf("%w: %d bytes, where %d are allowed", ErrTooLong, p.size, call.maxReply))

@@ -70,6 +70,8 @@ type Request struct {
 	Paged bool
 	// MaxReply bounds the reply, or each page of it, in bytes; 0 means MaxMessage.
 	MaxReply int
+	// MoreReply, if not nil, returns how far a reply may go beyond that. It is called only for one that does, and must not block.
+	MoreReply func() int
 	// Deliver gets the reply or an error, once. For a paged call it gets each page and then
 	// an error, io.EOF if all is well, and after each page it gets nothing until Resume.
 	// It may run before Call has returned. It holds up the connection and perhaps all
