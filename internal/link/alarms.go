@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/prefetch"
 )
 
 // A connection moves its alarm with nearly every packet, and the alarm seldom rings. So the alarms of one socket are
@@ -29,6 +30,8 @@ type alarms struct {
 type alarm struct {
 	place int
 	ring  func()
+	// needs is what ringing will touch.
+	needs footprint
 }
 
 func newAlarms(origin time.Time) *alarms {
@@ -39,10 +42,10 @@ func newAlarms(origin time.Time) *alarms {
 }
 
 // add returns an alarm that is not set. It may still ring just after it has been moved or removed.
-func (s *alarms) add(ring func()) *alarm {
+func (s *alarms) add(ring func(), needs footprint) *alarm {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	a := &alarm{len(s.all), ring}
+	a := &alarm{len(s.all), ring, needs}
 	s.all, s.due = append(s.all, a), append(s.due, protocol.Never)
 	return a
 }
@@ -79,7 +82,14 @@ func (s *alarms) arm(at time.Duration) {
 
 func (s *alarms) ring() {
 	var few [64]*alarm
-	for _, a := range s.takeDue(few[:0]) {
+	due := s.takeDue(few[:0])
+	for i, a := range due {
+		if i == 0 {
+			a.needs.prefetchToSend()
+		}
+		if i+1 < len(due) {
+			due[i+1].needs.prefetchToSend()
+		}
 		a.ring()
 	}
 }
@@ -91,6 +101,7 @@ func (s *alarms) takeDue(due []*alarm) []*alarm {
 	now, next := time.Since(s.origin), protocol.Never
 	for i, at := range s.due {
 		if at <= now {
+			prefetch.Of(s.all[i])
 			due, s.due[i] = append(due, s.all[i]), protocol.Never
 		} else {
 			next = min(next, at)

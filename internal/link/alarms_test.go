@@ -22,7 +22,7 @@ func TestAlarmsRingOnceAndOnTimeAsTheyAreMovedAndRemoved(t *testing.T) {
 					if by := time.Since(origin) - time.Duration(due[i].Swap(int64(protocol.Never))); by < 0 || by > late {
 						t.Errorf("alarm %d of %d rang %v late", i, count, by)
 					}
-				})
+				}, footprint{})
 			}
 			for i := range all {
 				add(i)

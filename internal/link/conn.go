@@ -48,6 +48,9 @@ func newConn(l *Listener, q *quic.Conn, cert *x509.Certificate, kbps int) (*Conn
 	return c, c.start(&c.caller.End)
 }
 
+// Prefetcher returns a function that asks the processor for what a call will touch. That is worth doing about a microsecond ahead.
+func (c *Conn) Prefetcher() func() { return c.footprint().prefetchToSend }
+
 // Name returns the name in the branch's certificate.
 func (c *Conn) Name() string { return c.cert.Subject.CommonName }
 

@@ -71,7 +71,7 @@ func (e *endpoint) start(end *protocol.End) error {
 		now := e.enter()
 		e.armed = protocol.Never
 		e.leave(now)
-	})
+	}, e.footprint())
 	e.metrics.connections.Inc()
 	err := e.mux.add(e)
 	if err != nil {

@@ -137,6 +137,10 @@ func sendWaves(t *testing.T, conns []*Conn, waits []time.Duration) {
 	const burst, burstEvery = 125, 2500 * time.Microsecond
 	var waves sync.WaitGroup
 	random, replies := rand.New(rand.NewPCG(*waveSeed, 1)), loadReplies()
+	var prefetchers []func()
+	for _, c := range conns {
+		prefetchers = append(prefetchers, c.Prefetcher())
+	}
 	for i := range waits {
 		start, size := time.Now(), int(*loadBytes*math.Exp(0.6*random.NormFloat64()))
 		var done atomic.Int64
@@ -154,6 +158,7 @@ func sendWaves(t *testing.T, conns []*Conn, waits []time.Duration) {
 			if j%burst == 0 {
 				time.Sleep(time.Until(start.Add(time.Duration(j/burst) * burstEvery)))
 			}
+			prefetchers[j]()
 			c.Call(context.Background(), request)
 		}
 		time.Sleep(time.Until(start.Add(time.Duration((0.5 + random.Float64()) * float64(*waveEvery)))))

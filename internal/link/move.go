@@ -43,10 +43,7 @@ type moves struct {
 	// Until doubtedUntil, the senders of late copies are challenged too.
 	doubtedUntil time.Duration
 	// lately has some of the addresses that were challenged. One that is pushed out is only challenged sooner.
-	lately [8]struct {
-		route udp.Route
-		at    time.Duration
-	}
+	lately []challenged
 
 	// second has answered at some time, and was last heard at secondAt. It has sent alone packets since the present address sent one, at presentAt.
 	second              udp.Route
@@ -54,6 +51,11 @@ type moves struct {
 	alone               int
 	// doubled means that the present address has been heard since second answered, so one of them is a stranger's.
 	doubled bool
+}
+
+type challenged struct {
+	route udp.Route
+	at    time.Duration
 }
 
 var routeSeed = maphash.MakeSeed()
@@ -116,6 +118,9 @@ func (c *Conn) arrived(now time.Duration, from udp.Route, p protocol.Packet, fre
 	every := challengeEvery
 	if from == m.to || from == m.second && !unanswered {
 		every = rechallengeEvery
+	}
+	if m.lately == nil {
+		m.lately = make([]challenged, 8)
 	}
 	last := &m.lately[maphash.Comparable(routeSeed, from)%uint64(len(m.lately))]
 	if last.route == from && now-last.at < every {

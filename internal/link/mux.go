@@ -51,23 +51,36 @@ type mux struct {
 	alarms *alarms
 
 	mu        sync.Mutex // comes after an endpoint's
-	endpoints map[connectionID]*endpoint
+	endpoints map[connectionID]footprint
 }
 
 // newMux returns a coordinator's mux or, if dialled is set, a branch's. Up to queue packets wait for QUIC.
 func newMux(socket udp.Socket, envelopes *envelopes, queue int, origin time.Time, dialled func(wire int) bool, drew func(wire int)) *mux {
 	m := &mux{
 		socket: socket, dialled: dialled, drew: drew, envelopes: envelopes, handshakes: make(chan handshakeDatagram, queue),
-		origin: origin, alarms: newAlarms(origin), stopped: make(chan struct{}), pongs: make(chan struct{}, 1), endpoints: map[connectionID]*endpoint{},
+		origin: origin, alarms: newAlarms(origin), stopped: make(chan struct{}), pongs: make(chan struct{}, 1), endpoints: map[connectionID]footprint{},
 	}
 	if dialled == nil {
 		m.disowns = rate.NewLimiter(disownsPerSecond, disownsAtOnce)
 	}
+	socket.Preview(m.preview)
 	go func() {
 		defer close(m.stopped)
 		m.err = socket.Receive(m.take)
 	}()
 	return m
+}
+
+func (m *mux) find(id connectionID) footprint {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.endpoints[id]
+}
+
+func (m *mux) preview(packet []byte) {
+	if len(packet) >= idBytes {
+		m.find(readID(packet)).prefetchToReceive()
+	}
 }
 
 func (m *mux) take(packet []byte, from udp.Route) {
@@ -79,10 +92,7 @@ func (m *mux) take(packet []byte, from udp.Route) {
 		return
 	}
 	id := readID(packet)
-	m.mu.Lock()
-	e := m.endpoints[id]
-	m.mu.Unlock()
-	if e != nil {
+	if e := m.find(id).endpoint; e != nil {
 		e.take(packet, from)
 	} else if m.disowns != nil && len(packet) > protocol.SealBytes && m.disowns.Allow() {
 		// The answer is shorter than any packet that draws one, so it can neither amplify nor loop.
@@ -144,10 +154,10 @@ func (m *mux) repeatsTooSoon() bool {
 func (m *mux) add(e *endpoint) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.endpoints[e.keys.id] != nil {
+	if m.endpoints[e.keys.id].endpoint != nil {
 		return errors.New("another connection has the same id")
 	}
-	m.endpoints[e.keys.id] = e
+	m.endpoints[e.keys.id] = e.footprint()
 	m.fit()
 	return nil
 }
@@ -155,7 +165,7 @@ func (m *mux) add(e *endpoint) error {
 func (m *mux) remove(e *endpoint) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.endpoints[e.keys.id] == e {
+	if m.endpoints[e.keys.id].endpoint == e {
 		delete(m.endpoints, e.keys.id)
 		m.fit()
 	}
@@ -175,7 +185,7 @@ func (m *mux) close(reason string) error {
 	endpoints := slices.Collect(maps.Values(m.endpoints))
 	m.mu.Unlock()
 	for i, e := range endpoints {
-		e.close(protocol.CodeClosed, reason)
+		e.endpoint.close(protocol.CodeClosed, reason)
 		if i%50 == 49 {
 			time.Sleep(time.Millisecond)
 		}

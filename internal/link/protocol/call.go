@@ -34,6 +34,10 @@ type Call struct {
 	wantedAt     time.Duration
 	// The branch has been making the reply since workSince, or Never, and last said so after work.
 	workSince, work time.Duration
+
+	// The request and the first message ahead are in here, so that a call is one object.
+	sent  outgoing
+	first [1]inbound
 }
 
 // An inbound is a reply or a page, on its way or whole.
@@ -48,6 +52,7 @@ func (m *inbound) memory() int { return m.incoming.memory() + len(m.message) }
 
 // Call starts a call. The request must have a Deliver.
 func (c *Caller) Call(now time.Duration, request Request) *Call {
+	c.prefetchOpen()
 	call := &Call{
 		caller: c, id: c.nextCall, maxReply: cmp.Or(request.MaxReply, MaxMessage), paged: request.Paged, deliver: request.Deliver,
 		moreReply: request.MoreReply, wantedAt: now, workSince: Never,
@@ -66,7 +71,8 @@ func (c *Caller) Call(now time.Duration, request Request) *Call {
 	}
 	f := flags(min(request.Priority, Background))<<priorityShift | flags(bit(request.Paged))*flagPaged
 	c.calls, c.nextCall = append(c.calls, call), c.nextCall+1
-	call.request = c.send(now, header{call: call.id, flags: f}, request.Body, false)
+	call.request, call.ahead = &call.sent, call.first[:0]
+	c.send(now, call.request, header{call: call.id, flags: f}, request.Body, false)
 	call.request.awaited = true
 	return call
 }
@@ -93,7 +99,7 @@ func (call *Call) finish(err error) {
 	c.calls = slices.DeleteFunc(c.calls, func(open *Call) bool { return open == call })
 	c.unread, c.finishedCalls = c.unread-call.unread, c.finishedCalls+1
 	call.request.stopped = true
-	call.err, call.request, call.ahead, call.unread = err, nil, nil, 0
+	call.err, call.request, call.ahead, call.first, call.unread = err, nil, nil, [1]inbound{}, 0
 	if !call.awaitsResume && (call.paged || err != io.EOF) {
 		call.deliver(nil, err)
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/fernway/treetop/internal/prefetch"
 )
 
 const (
@@ -48,6 +50,11 @@ type Caller struct {
 	// grants has the paged calls whose branch must be told of pages that were taken.
 	grants []*Call
 
+	// A few calls, messages and ends have their lists in here, which spares the processor a wait for each.
+	fewCalls    [4]*Call
+	fewMessages [4]*outgoing
+	oneEnd      [1]*End
+
 	// movedAt is when the branch's address last changed.
 	movedAt time.Duration
 	// Knocked is set when the branch knocks. The owner clears it.
@@ -59,7 +66,9 @@ func NewCaller(now time.Duration, config Config, fleet *Fleet, branch string, kb
 	c := &Caller{fleet: fleet, down: newWay(now, rosterRate(kbps)), upFellAt: longAgo, lastSign: now, owesBeat: true}
 	c.down.tested = true // the branch tests for it
 	c.testAt = fleet.testTurn(now, longTestSize(c.down.roster))
+	c.down.ends = c.oneEnd[:0]
 	c.init(now, config, c, &c.down, fleet.share)
+	c.calls, c.queue = c.fewCalls[:0], c.fewMessages[:0]
 	c.past, c.useful = fleet.past(branch), usefulPart(c.loss)
 	c.past.count(&c.past.open, 1, &fleet.links)
 	// A process that crashes may have had a round trip's worth on its way, which nobody has counted.
@@ -112,6 +121,35 @@ func (c *Caller) stop() {
 }
 
 func (c *Caller) closedError() error { return fmt.Errorf("%w: %v", ErrClosed, c.err) }
+
+// A Footprint lists the objects that each step of a Caller touches. That of a Server is empty.
+type Footprint struct {
+	caller *Caller
+	past   *linkPast
+}
+
+// Footprint returns the end's, which never changes.
+func (e *End) Footprint() Footprint {
+	caller, _ := e.role.(*Caller)
+	return Footprint{caller, e.past}
+}
+
+// Prefetch needs no lock.
+func (f Footprint) Prefetch() {
+	prefetch.Of(f.caller)
+	prefetch.Of(f.past)
+}
+
+// prefetchOpen asks for what a packet may acknowledge or answer.
+func (e *End) prefetchOpen() {
+	if c, ok := e.role.(*Caller); ok {
+		prefetch.Slice(c.path.flight[:min(len(c.path.flight)+1, cap(c.path.flight), ackEvery)])
+		prefetch.Slice(c.cargo)
+		for _, call := range c.calls[:min(len(c.calls), len(c.fewCalls))] {
+			prefetch.Of(call)
+		}
+	}
+}
 
 // OpenCalls returns how many calls are open.
 func (c *Caller) OpenCalls() int { return len(c.calls) }

@@ -20,9 +20,9 @@ const trainPackets, trainPart = 4, 0.025
 
 func (e *End) trainGap() time.Duration { return airtime(2*maxWire, e.pace()) + timerGrain }
 
-// send queues a message.
-func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoing {
-	m := newOutgoing(h, body, e.loss)
+// send makes m a new message, and queues it.
+func (e *End) send(now time.Duration, m *outgoing, h header, body []byte, paged bool) {
+	*m = *newOutgoing(h, body, e.loss)
 	if paged || h.flags.priority() == Background {
 		m.parity = 0 // nobody would notice a repair
 	}
@@ -30,7 +30,6 @@ func (e *End) send(now time.Duration, h header, body []byte, paged bool) *outgoi
 	m.aloneAt = e.copyAt(now, m)
 	e.lastQueued = now
 	e.enqueue(m)
-	return m
 }
 
 func (e *End) enqueue(m *outgoing) {

@@ -385,5 +385,7 @@ func (j *Job) queue(now time.Duration, f flags, message []byte) {
 		j.server.lastShown = max(j.server.lastShown, now-j.server.statusEvery()+ackDelay)
 	}
 	h := header{j.header.call, j.header.flags | f, j.taken + len(j.sent)}
-	j.sent, j.unread = append(j.sent, j.server.send(now, h, message, j.Paged)), j.unread+max(len(message), maxShard)
+	m := new(outgoing)
+	j.server.send(now, m, h, message, j.Paged)
+	j.sent, j.unread = append(j.sent, m), j.unread+max(len(message), maxShard)
 }

@@ -125,7 +125,7 @@ type inbox struct {
 }
 
 // receive passes on up to batchSize packets that are waiting, and returns how many.
-func (in *inbox) receive(fd int32, take func([]byte, Route)) int {
+func (in *inbox) receive(fd int32, preview func([]byte), take func([]byte, Route)) int {
 	for i := range batchSize - in.ready {
 		in.point(i, in.data[i][:], unix.CmsgSpace(unix.SizeofInet6Pktinfo))
 	}
@@ -134,6 +134,9 @@ func (in *inbox) receive(fd int32, take func([]byte, Route)) int {
 		count = 0
 	}
 	in.ready = batchSize - int(count)
+	for i := range count {
+		preview(in.data[i][:in.headers[i].received])
+	}
 	for i := range count {
 		h := &in.headers[i]
 		take(in.data[i][:h.received], in.labels[i].route(h.Controllen > 0))

@@ -45,6 +45,8 @@ type Socket interface {
 	// Receive passes each packet to take, which may change it but not keep it, until the socket is closed.
 	// Packets from different senders may be passed at the same time.
 	Receive(take func(packet []byte, from Route)) error
+	// Preview, if called before Receive, may be shown a packet shortly before take gets it, to prefetch what that will need.
+	Preview(func(packet []byte))
 	// Send does not keep the packet. It drops one that cannot be sent, as the network might.
 	Send(packet []byte, to Route)
 	// Gather sets how long packets may be left to gather, so that one waking serves many.
@@ -86,6 +88,7 @@ func (s Plain) Send(packet []byte, to Route) {
 	_, _ = s.WriteTo(packet, net.UDPAddrFromAddrPort(to.Remote))
 }
 
+func (Plain) Preview(func([]byte))   {}
 func (Plain) Gather(time.Duration)   {}
 func (Plain) Dropped() int64         { return 0 }
 func (Plain) Backlog() time.Duration { return 0 }

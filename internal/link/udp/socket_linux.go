@@ -38,8 +38,9 @@ const (
 // It stays outside Go's poller, which would wake a thread for every packet. The kernel gives one
 // sender's packets to one socket, which keeps them in order. It does not matter which, or if a NAT changes that.
 type Port struct {
-	addr  *net.UDPAddr
-	pause atomic.Int64 // nanoseconds; see Gather
+	addr    *net.UDPAddr
+	pause   atomic.Int64 // nanoseconds; see Gather
+	preview func([]byte)
 	// unsent counts the packets that were dropped on their way out.
 	unsent atomic.Int64
 
@@ -67,7 +68,7 @@ func GrowBuffer(fd, size int) {
 
 // OpenPort is Open with receive buffers of so many bytes in all, each of which grow asks the host for.
 func OpenPort(addr string, buffer int, grow func(fd, size int)) (*Port, error) {
-	s := new(Port)
+	s := &Port{preview: func([]byte) {}}
 	s.outbox.filled.L = &s.outbox.mu
 	each, timeout := buffer/readers(), unix.NsecToTimeval(int64(patience))
 	// The first socket binds without SO_REUSEPORT, and so fails if any other process has the port.
@@ -134,6 +135,8 @@ func bind(addr string, shared bool) (fd int, bound *net.UDPAddr, err error) {
 	return fd, conn.LocalAddr().(*net.UDPAddr), errors.Join(failure, err)
 }
 
+func (s *Port) Preview(preview func([]byte)) { s.preview = preview }
+
 func (s *Port) Gather(pause time.Duration) { s.pause.Store(int64(pause)) }
 
 // readers is how many goroutines may read at once. The rest of the cores are for what they have read.
@@ -175,7 +178,7 @@ func (s *Port) readTurns(fds []unix.PollFd, buffer *inbox, take func([]byte, Rou
 		return false, err
 	}
 	for _, fd := range fds {
-		if fd.Revents != 0 && buffer.receive(fd.Fd, take) == batchSize {
+		if fd.Revents != 0 && buffer.receive(fd.Fd, s.preview, take) == batchSize {
 			more = true
 		}
 	}
