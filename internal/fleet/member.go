@@ -12,6 +12,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/prefetch"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/roster"
@@ -167,6 +168,10 @@ type Part struct {
 // that takes no pin fails if the branch has been without a connection since its pin
 // was taken. Call fills in the request's Body and Deliver. See link.Request for what deliver may do.
 func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Reply)) *Call {
+	prefetch.Of(m.branch)
+	for _, read := range reads.Reads {
+		prefetch.Of(read.Ask)
+	}
 	b, c := m.branch, &Call{reads: reads}
 	request.Deliver = func(body []byte, err error) { deliver(Reply{c, body, err}) }
 	// The mark is read before the snapshot is asked for.
@@ -174,6 +179,13 @@ func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Repl
 	// The lock keeps a renewal from retiring the connection before the call is open.
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	prefetch.Slice(b.sessions)
+	prefetch.Slice(mark.Tips)
+	if s := b.up; s != nil {
+		prefetch.Of(s)
+		prefetch.Of(s.caller)
+		s.prefetchConn()
+	}
 	v := b.judge()
 	if !v.usable {
 		c.absence = v.absence()
@@ -229,6 +241,25 @@ type Reply struct {
 // Len returns the reply's length in bytes.
 func (r Reply) Len() int { return len(r.body) }
 
+// Prefetch asks the processor for what Parts will touch, so many pointers deep. Each depth, from 0 to 2, should follow the one before by some microseconds.
+func (r Reply) Prefetch(depth int) {
+	switch c := r.call; {
+	case depth == 0:
+		prefetch.Of(c)
+	case c.session == nil:
+	case depth == 1:
+		prefetch.Of(c.session)
+		prefetch.Of(c.exchange)
+		prefetch.Of(c.reads)
+		c.before.prefetch()
+	default:
+		prefetch.Of(c.session.branch)
+		prefetch.Of(c.session.caller)
+		prefetch.Slice(c.reads.Reads)
+		prefetch.Slice(r.body)
+	}
+}
+
 // A Room has the parts of one reply at a time, as a wire.Room has its messages.
 type Room struct {
 	messages wire.Room
@@ -252,6 +283,9 @@ func (r Reply) Parts(room *Room) (parts []Part, _ *Absence) {
 
 func (c *Call) accept(body []byte, room *Room) ([]Part, *Absence) {
 	s, before := c.session, &c.before
+	for _, read := range c.reads.Reads {
+		prefetch.Of(read)
+	}
 	if c.snapshot != nil {
 		before = nil
 	}

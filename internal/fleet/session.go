@@ -11,6 +11,7 @@ import (
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/prefetch"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
@@ -67,6 +68,8 @@ type session struct {
 	branch *branch
 	conn   *link.Conn
 	caller *wire.Caller
+	// prefetchConn never changes.
+	prefetchConn func()
 	// serial is that of its certificate.
 	serial string
 	sender proof.Sender
@@ -116,7 +119,7 @@ func newSession(b *branch, conn *link.Conn) *session {
 	entry, _ := b.fleet.ledger.Roster().Find(b.name)
 	return &session{
 		branch: b, conn: conn, caller: wire.NewCaller(wire.SlotsFor(entry.Kbps)), serial: serial, sender: senderOf(serial), wake: make(chan struct{}, 1),
-		facts: facts{certificate: conn.Certificate(), tip: tip},
+		prefetchConn: conn.Prefetcher(), facts: facts{certificate: conn.Certificate(), tip: tip},
 	}
 }
 
@@ -329,6 +332,14 @@ func (s *session) basis(now time.Time, mark roster.Mark) basis {
 		at: now, wall: s.branch.fleet.config.Now().Round(0), clock: s.clock, mark: mark, seq: s.seq, progress: s.progress, accepted: s.accepted,
 		epoch: s.epoch, tip: s.tip, whole: s.whole,
 	}
+}
+
+// prefetch asks for what a reply is held against.
+func (b *basis) prefetch() {
+	b.mark.Prefetch()
+	prefetch.Map(b.progress)
+	prefetch.Map(b.tip.Claims)
+	prefetch.Slice(b.tip.Past)
 }
 
 // complete returns what a standing says, with what it leaves out because the request knew it.

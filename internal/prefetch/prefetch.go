@@ -7,7 +7,10 @@
 // A prefetch is only a hint. It reads no value, so it needs no lock, and any pointer may be nil.
 package prefetch
 
-import "unsafe"
+import (
+	"reflect"
+	"unsafe"
+)
 
 // most bounds what one call asks for. The processor follows a longer run by itself.
 const most = 4 << 10
@@ -16,7 +19,19 @@ const most = 4 << 10
 func Of[T any](p *T) { At(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
 // Slice asks for a slice's elements.
-func Slice[T any](s []T) { At(unsafe.Pointer(unsafe.SliceData(s)), uintptr(len(s))*unsafe.Sizeof(s[0])) }
+func Slice[T any](s []T) {
+	At(unsafe.Pointer(unsafe.SliceData(s)), uintptr(len(s))*unsafe.Sizeof(s[0]))
+}
+
+// Cell asks for the i-th element of a slice, if it has one.
+func Cell[T any](s []T, i int) {
+	if i < len(s) {
+		Of(&s[i])
+	}
+}
+
+// Map asks for a map's header, which is the first of the objects that a look-up goes through.
+func Map[M ~map[K]V, K comparable, V any](m M) { At(reflect.ValueOf(m).UnsafePointer(), 1) }
 
 // At asks for so many bytes.
 func At(p unsafe.Pointer, bytes uintptr) {

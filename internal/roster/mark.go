@@ -8,6 +8,7 @@ import (
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/prefetch"
 )
 
 // Accepting a loss forgives the batches that were acknowledged before it, and no
@@ -63,6 +64,14 @@ type Epoch struct {
 	Ended bool `json:"ended,omitempty"`
 	// Version rises each time that Ended is set or cleared. It is cleared if two processes were alive at once.
 	Version uint64 `json:"version,omitempty"`
+}
+
+// Prefetch asks the processor for what a usual mark points to.
+func (m *Mark) Prefetch() {
+	prefetch.Map(m.Progress)
+	prefetch.Slice(m.Tips)
+	prefetch.Slice(m.Epochs)
+	prefetch.Of(m.Coverage)
 }
 
 // Bytes returns about the most that m's progress, tips and forgiven epochs can take in JSON.

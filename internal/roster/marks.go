@@ -14,6 +14,7 @@ import (
 
 	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/prefetch"
 )
 
 // The keys of the marks. stillKey and movingKey are followed by a shard's number, and largeKey by a branch's name.
@@ -54,6 +55,17 @@ type markShard struct {
 	changed uint64
 	// inFlight means that the last call of pack took the shard.
 	inFlight bool
+}
+
+func (s *markShard) prefetch() {
+	for _, held := range s.sorted {
+		prefetch.Of(held)
+	}
+}
+
+func (p *packer) prefetch() {
+	prefetch.Slice(p.still.bytes)
+	prefetch.Slice(p.moving.bytes)
 }
 
 type heldMark struct {
@@ -111,13 +123,15 @@ func (m *marks) with(branch string, f func(*markShard, *heldMark)) {
 	if s.byName == nil {
 		s.byName = map[string]*heldMark{}
 	}
-	if s.byName[branch] == nil {
-		s.byName[branch] = &heldMark{branch: branch}
-		s.byName[branch].set(Mark{})
-		i, _ := slices.BinarySearchFunc(s.sorted, branch, func(h *heldMark, name string) int { return strings.Compare(h.branch, name) })
-		s.sorted = slices.Insert(s.sorted, i, s.byName[branch])
-	}
 	held := s.byName[branch]
+	prefetch.Of(held)
+	if held == nil {
+		held = &heldMark{branch: branch}
+		held.set(Mark{})
+		i, _ := slices.BinarySearchFunc(s.sorted, branch, func(h *heldMark, name string) int { return strings.Compare(h.branch, name) })
+		s.byName[branch], s.sorted = held, slices.Insert(s.sorted, i, held)
+	}
+	held.packed.prefetch()
 	since := held.mark.Since
 	f(s, held)
 	if held.mark.Since != since {
@@ -130,6 +144,7 @@ func (m *marks) each(f func(*markShard, *heldMark)) {
 	for n := range m.shards {
 		s := &m.shards[n]
 		s.mu.Lock()
+		s.prefetch()
 		for _, held := range s.sorted {
 			f(s, held)
 		}
@@ -317,6 +332,10 @@ func (m *marks) packWhere(wanted func(*markShard) bool, add func(*packer, *heldM
 		s.mu.Lock()
 		if wanted(s) {
 			p.reset()
+			s.prefetch()
+			for _, held := range s.sorted {
+				held.packed.prefetch()
+			}
 			for _, held := range s.sorted {
 				add(&p, held, packed)
 			}

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/internal/prefetch"
 )
 
 // A Caller is a coordinator's end of one connection's shorthand. It is safe for concurrent use.
@@ -46,14 +48,23 @@ func NewCaller(slots int) *Caller {
 
 // choose gives slots to the pieces of a request.
 func (c *Caller) choose(pieces []piece, request *Request) {
-	reads := request.GetReads()
+	reads, subjects := request.GetReads(), make([]uint64, 0, MaxReads)
+	c.prefetchSlot(headSubject)
+	for _, read := range reads.GetReads() {
+		subjects = append(subjects, subjectOf(read))
+		c.prefetchSlot(subjects[len(subjects)-1])
+		prefetch.Of(read.GetAsk().GetReport())
+	}
+	for _, i := range c.free[max(0, len(c.free)-len(pieces)):] {
+		prefetch.Of(&c.slots[i])
+	}
 	pieces[0].from = c.use(headSubject)
 	// A later round has no standing and an old snapshot, so it says nothing of the next call.
 	if reads == nil || reads.Take {
 		pieces[0].into = c.claim(headSubject)
 	}
-	for i, read := range reads.GetReads() {
-		p, subject := &pieces[1+i], subjectOf(read)
+	for i, subject := range subjects {
+		p := &pieces[1+i]
 		p.from = c.use(subject)
 		if p.from == 0 && c.lastRead != headSubject {
 			p.from = c.use(c.lastRead)
@@ -66,6 +77,22 @@ func (c *Caller) choose(pieces []piece, request *Request) {
 		if p.into != 0 {
 			p.next = &c.slots[p.into].template
 		}
+		p.prefetch()
+	}
+}
+
+// prefetchSlot asks for the slot that a subject is likely to have.
+func (c *Caller) prefetchSlot(subject uint64) {
+	if i := bytes.IndexByte(c.tags[:len(c.slots)], tagOf(subject)); i >= 0 {
+		prefetch.Of(&c.slots[i])
+	}
+}
+
+// prefetch asks for the fields of a piece's templates.
+func (p *piece) prefetch() {
+	prefetch.Slice(p.known.fields)
+	if p.next != nil {
+		prefetch.Slice(p.next.fields[:cap(p.next.fields)])
 	}
 }
 
@@ -160,9 +187,19 @@ func (x *Exchange) end(keep bool) {
 
 // beginReading keeps the exchange's templates as they are until endReading.
 func (x *Exchange) beginReading() {
+	prefetch.Of(x.caller)
+	prefetch.Slice(x.pieces)
 	x.caller.mu.Lock()
 	defer x.caller.mu.Unlock()
 	x.reading = true
+	prefetch.Slice(x.caller.free)
+	for _, p := range x.pieces {
+		prefetch.Of(p.known)
+		prefetch.Of(p.next)
+	}
+	for i := range x.pieces {
+		x.pieces[i].prefetch()
+	}
 }
 
 func (x *Exchange) endReading() {
