@@ -21,12 +21,7 @@ const acceptedFile = "accepted.json"
 func (n *Node) saveAccepted() error {
 	n.accepting.Lock()
 	defer n.accepting.Unlock()
-	since := map[string]uint64{}
-	for branch, mark := range n.ledger.Marks() {
-		if mark.Since > 0 {
-			since[branch] = mark.Since
-		}
-	}
+	since := n.ledger.Voided()
 	text, _ := json.Marshal(since) // strings and numbers cannot fail
 	if len(since) == 0 || string(text) == n.accepted {
 		return nil

@@ -31,8 +31,9 @@ type Stamp struct {
 
 // Bytes returns the stamp as a coordinator signs it.
 func (s Stamp) Bytes() []byte {
-	message, _ := binary.Append(nil, binary.LittleEndian, s) // its size is fixed
-	return message
+	le := binary.LittleEndian
+	message := le.AppendUint64(le.AppendUint64(make([]byte, 0, 32), s.Era), s.Number)
+	return le.AppendUint64(le.AppendUint64(message, s.ID), uint64(s.Version))
 }
 
 // Evidence is a stamp that a coordinator of the fleet has made.

@@ -217,6 +217,17 @@ func (l *Ledger) Marks() map[string]Mark {
 	return all
 }
 
+// Voided returns the Since of each mark that has one.
+func (l *Ledger) Voided() map[string]uint64 {
+	since := map[string]uint64{}
+	l.marks.each(func(_ *markShard, held *heldMark) {
+		if held.mark.Since > 0 {
+			since[held.branch] = held.mark.Since
+		}
+	})
+	return since
+}
+
 // Raise is RaiseBy on a word that cannot be revoked.
 func (l *Ledger) Raise(branch string, mark Mark) { l.RaiseBy(branch, "", mark) }
 

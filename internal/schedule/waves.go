@@ -129,8 +129,9 @@ func (p part) bytes() float64 { return p.read.Down + p.read.Up }
 // board returns a read, with the other jobs' reads of its branch that can travel with it, at the first one's priority.
 // A reply is of no use until it is whole. So an urgent read goes with less urgent ones only if they hardly delay its round.
 func (s *Scheduler) board(now time.Time, first part) []part {
-	parts, j := []part{first}, first.round.job
+	j := first.round.job
 	b, headway := j.members[first.member], s.headway()
+	parts := append(make([]part, 0, min(len(b.sharing), wire.MaxReads)), first)
 	rate := min(b.Link.Up, b.Link.Down)
 	room := max(briefBytes, min(2*headway, mostShared)*rate)
 	roomBeside := func(p part) float64 {
