@@ -66,6 +66,18 @@ hundreds of thousands of keys.
 `TestAnalystsAreAnsweredAndChecked` had questions refused, while they spent 3 to 5 s outside the coordinator and the emulator ran 320 ms late.
 So `scripts/test-all` runs the packages of whole fleets after the others, and few at a time. That is also faster: **8 minutes 50 s**. No test's limit, timing or seed changed.
 
+## The longest tests, later
+
+The store's tail and more simulations took the whole to 27 minutes, of which `store` and `lab/sim` needed 15 to 17 each. So we did what we had declined above.
+
+| Change | What it gains | What it costs |
+| --- | --- | --- |
+| `18307e14`: four tests run at full size without the race detector | with it they took twenty minutes | three meet it only at their quick sizes, and one never |
+| `40937e10`: a test of power losses runs in eight parts | it took one core for nine minutes | nothing |
+| `40937e10`: two simulations and a flood of keys run beside the rest, without the race detector | they took seven to twelve minutes each | they never meet it |
+
+The 27 minutes were measured after the first change. With all three, `make test` took 15 and 18 minutes on two machines, and 12,600 CPU seconds on the second. That is 6.6 minutes of 32 cores.
+
 ## Flaky tests
 
 | Failure | Cause | Mend |
