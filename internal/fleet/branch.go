@@ -35,8 +35,9 @@ const (
 
 // A branch is all that is known under one name.
 type branch struct {
-	fleet *Fleet
-	name  string
+	fleet   *Fleet
+	name    string
+	account roster.Account
 	// connections limits how often the name connects.
 	connections *rate.Limiter
 	// changed is set when absence or epoch changes, and cleared when Member.Status reads them.
@@ -161,7 +162,7 @@ func (b *branch) change(absence *Absence, epoch uint64) {
 
 // followSince counts it as a change if the ledger has voided reports of the branch. The caller holds b.mu.
 func (b *branch) followSince() {
-	if since := b.fleet.ledger.Mark(b.name).Since; since != b.since {
+	if since := b.account.Mark().Since; since != b.since {
 		b.since = since
 		b.change(b.absence, b.epoch)
 	}

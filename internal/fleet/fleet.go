@@ -283,6 +283,7 @@ func (f *Fleet) branchLocked(name string) *branch {
 	b := f.branches[name]
 	if b == nil {
 		b = &branch{fleet: f, name: name, state: client.StateDown, connections: rate.NewLimiter(connectionsPerSecond, connectionsAtOnce)}
+		b.account.Open(f.ledger, name)
 		f.branches[name], f.all = b, append(f.all, b)
 	}
 	return b

@@ -18,6 +18,7 @@ import (
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/testkit/poison"
 	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -218,7 +219,14 @@ func (p *puppet) round(t testing.TB, m *Member, first bool) (pagedCall, func(pag
 
 // next returns the next page of the reply to a single read.
 func next(call pagedCall) (Part, error) {
-	parts, absence := (<-call.pages).Parts(new(Room))
+	room := new(Room)
+	parts, absence := (<-call.pages).Parts(room)
+	// The fleet must keep none of the room's messages.
+	reply := &room.messages.Reply
+	for _, p := range reply.Parts {
+		poison.Messages(p.Snapshot, p)
+	}
+	poison.Messages(reply.Snapshot, reply.Standing.GetCoverage(), reply.Standing.GetTip(), reply.Standing, reply)
 	call.Resume()
 	if absence == nil {
 		absence = parts[0].Absence

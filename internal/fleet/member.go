@@ -121,7 +121,7 @@ func (m *Member) Status() Status {
 	b.changed.Store(false)
 	absence, setbacks := b.absence, b.setbacks
 	b.mu.Unlock()
-	mark := b.fleet.ledger.Mark(b.name)
+	mark := b.account.Mark()
 	if v.usable {
 		return Status{Generation: mark.Since, Setbacks: setbacks, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
 	}
@@ -174,8 +174,9 @@ func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Repl
 	}
 	b, c := m.branch, &Call{reads: reads}
 	request.Deliver = func(body []byte, err error) { deliver(Reply{c, body, err}) }
+	b.account.Prefetch()
 	// The mark is read before the snapshot is asked for.
-	mark := b.fleet.ledger.Mark(b.name)
+	mark := b.account.Mark()
 	// The lock keeps a renewal from retiring the connection before the call is open.
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -257,6 +258,8 @@ func (r Reply) Prefetch(depth int) {
 		prefetch.Of(c.session.caller)
 		prefetch.Slice(c.reads.Reads)
 		prefetch.Slice(r.body)
+		prefetch.Entries(c.before.progress)
+		prefetch.Entries(c.before.tip.Claims)
 	}
 }
 
@@ -283,6 +286,7 @@ func (r Reply) Parts(room *Room) (parts []Part, _ *Absence) {
 
 func (c *Call) accept(body []byte, room *Room) ([]Part, *Absence) {
 	s, before := c.session, &c.before
+	s.branch.account.Prefetch()
 	for _, read := range c.reads.Reads {
 		prefetch.Of(read)
 	}

@@ -270,7 +270,7 @@ func (s *session) confirm(debt *wire.Debt) {
 // exchange sends one of the session's own requests. The reply has a snapshot.
 func (s *session) exchange(ctx context.Context, request *wire.Request, priority link.Priority) (*wire.Reply, basis, error) {
 	s.branch.mu.Lock()
-	before := s.basis(time.Now(), s.branch.fleet.ledger.Mark(s.branch.name))
+	before := s.basis(time.Now(), s.branch.account.Mark())
 	if s.tellStamp(request).Stamp != nil {
 		priority = link.Urgent // a confirmation may be waiting for it
 	}
@@ -405,7 +405,7 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	if owed := standing.GetOwed(); owed != nil {
 		mark.Progress, s.knownOwed = mark.Progress.Join(owed.Progress), owed.Id
 	}
-	b.fleet.ledger.RaiseBy(b.name, s.serial, mark)
+	b.account.RaiseBy(s.serial, mark)
 	if v.duplicate {
 		// Each would be told of the other's batches for as long as both run.
 		return unreachable(detailDuplicate)

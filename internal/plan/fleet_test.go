@@ -18,6 +18,7 @@ import (
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
 	"github.com/fernway/treetop/internal/testkit/mutation"
+	"github.com/fernway/treetop/internal/testkit/poison"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -255,10 +256,12 @@ func (r *run) step(t failer) bool {
 }
 
 func (r *run) deliver(t failer, b int, read *Read, tell *wire.Tell, number int) bool {
+	tell = proto.CloneOf(tell)
 	reply, err := read.Read(reporttest.Secret, report.Page{
 		Branch: r.sites[b].name, Read: &wire.Read{Selection: wire.NewSelection(r.selection), Ask: read.Ask},
 		Snapshot: report.Snapshot{Epoch: r.sites[b].epoch, Seq: uint64(r.pins[b]), TakenAtMillis: r.start.UnixMilli()}, Asked: r.start, Number: number, Tell: tell,
 	})
+	poison.Messages(tell.GetReport(), tell) // as a wire.Room does
 	if err == nil {
 		err = r.job.Accept(b, reply)
 	}

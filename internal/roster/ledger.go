@@ -13,6 +13,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/fleetstate"
+	"github.com/fernway/treetop/internal/prefetch"
 )
 
 const (
@@ -205,7 +206,7 @@ func (l *Ledger) Invitation(branch string) fleetstate.Invitation {
 func (l *Ledger) Invitations() map[string]fleetstate.Invitation { return l.state().Invitations }
 
 // Mark returns how far a branch is known to have got.
-func (l *Ledger) Mark(branch string) Mark { return l.marks.get(branch) }
+func (l *Ledger) Mark(branch string) Mark { return l.marks.placeOf(branch).get() }
 
 // Voidings rises whenever the ledger learns, from a branch or from the store, of an accepted loss that voids reports.
 func (l *Ledger) Voidings() uint64 { return l.marks.voidings.Load() }
@@ -238,10 +239,34 @@ func (l *Ledger) Raise(branch string, mark Mark) { l.RaiseBy(branch, "", mark) }
 // may not have that many producers, so it lacks some of the mark's, and is behind
 // until it has them or its loss is accepted.
 func (l *Ledger) RaiseBy(branch, serial string, mark Mark) {
-	switch adds, refused := l.marks.raise(branch, serial, mark, l.Revoked); {
+	l.raise(l.marks.placeOf(branch), serial, mark)
+}
+
+func (l *Ledger) raise(p *markPlace, serial string, mark Mark) {
+	switch adds, refused := l.marks.raise(p, serial, mark, l.Revoked); {
 	case refused:
 		l.retractions.Add(1)
 	case adds:
 		signal(l.saveDue)
 	}
 }
+
+// An Account reaches one branch's mark without looking up its name, which takes longer than raising the mark.
+type Account struct {
+	ledger *Ledger
+	place  markPlace
+}
+
+// Open makes an empty account that of a branch.
+func (a *Account) Open(l *Ledger, branch string) {
+	a.ledger, a.place.branch, a.place.shard = l, branch, l.marks.placeOf(branch).shard
+}
+
+// Mark is Ledger.Mark.
+func (a *Account) Mark() Mark { return a.place.get() }
+
+// RaiseBy is Ledger.RaiseBy.
+func (a *Account) RaiseBy(serial string, mark Mark) { a.ledger.raise(&a.place, serial, mark) }
+
+// Prefetch asks the processor for the mark.
+func (a *Account) Prefetch() { prefetch.Of(a.place.held.Load()) }

@@ -105,31 +105,48 @@ func hashParts(still, moving []byte) uint64 {
 	return maphash.Bytes(stillSeed, still) ^ maphash.Bytes(movingSeed, moving)
 }
 
-func (m *marks) get(branch string) Mark {
-	s := &m.shards[fleetstate.Shard(branch)]
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if held := s.byName[branch]; held != nil {
+// A markPlace is where one branch's mark is. Its held is nil until the mark has been found, and then never changes.
+type markPlace struct {
+	branch string
+	shard  *markShard
+	held   atomic.Pointer[heldMark]
+}
+
+func (m *marks) placeOf(branch string) *markPlace {
+	return &markPlace{branch: branch, shard: &m.shards[fleetstate.Shard(branch)]}
+}
+
+// find returns the mark, or nil if there is none. The caller holds the shard's lock.
+func (p *markPlace) find() *heldMark {
+	if p.held.Load() == nil {
+		p.held.Store(p.shard.byName[p.branch])
+	}
+	return p.held.Load()
+}
+
+func (p *markPlace) get() Mark {
+	p.shard.mu.Lock()
+	defer p.shard.mu.Unlock()
+	if held := p.find(); held != nil {
 		return held.mark
 	}
 	return Mark{}
 }
 
 // with calls f under the lock of a branch's mark, which it adds if there is none.
-func (m *marks) with(branch string, f func(*markShard, *heldMark)) {
-	s := &m.shards[fleetstate.Shard(branch)]
+func (m *marks) with(p *markPlace, f func(*markShard, *heldMark)) {
+	s := p.shard
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byName == nil {
 		s.byName = map[string]*heldMark{}
 	}
-	held := s.byName[branch]
-	prefetch.Of(held)
+	held := p.find()
 	if held == nil {
-		held = &heldMark{branch: branch}
+		held = &heldMark{branch: p.branch}
 		held.set(Mark{})
-		i, _ := slices.BinarySearchFunc(s.sorted, branch, func(h *heldMark, name string) int { return strings.Compare(h.branch, name) })
-		s.byName[branch], s.sorted = held, slices.Insert(s.sorted, i, held)
+		i, _ := slices.BinarySearchFunc(s.sorted, p.branch, func(h *heldMark, name string) int { return strings.Compare(h.branch, name) })
+		s.byName[p.branch], s.sorted = held, slices.Insert(s.sorted, i, held)
 	}
 	held.packed.prefetch()
 	since := held.mark.Since
@@ -165,8 +182,8 @@ func (m Mark) addsTo(old Mark) bool {
 
 // raise merges what the holder of a certificate has shown into a mark, and reports whether that
 // adds anything. If it does and the certificate is revoked, the mark stays as it is.
-func (m *marks) raise(branch, serial string, mark Mark, revoked func(serial string) bool) (adds, refused bool) {
-	m.with(branch, func(s *markShard, held *heldMark) {
+func (m *marks) raise(p *markPlace, serial string, mark Mark, revoked func(serial string) bool) (adds, refused bool) {
+	m.with(p, func(s *markShard, held *heldMark) {
 		old := held.mark
 		mark = old.Merge(mark)
 		if !mark.forgives(old) && len(mark.Progress) > len(old.Progress) && mark.Progress.Bytes() > MaxProgressBytes {
@@ -256,7 +273,7 @@ func (m *marks) absorbShard(n int, found records, largeKeys []string) error {
 
 // meet merges one stored mark. One with no hash is not from the packed records, so those get it.
 func (m *marks) meet(stored packedMark) {
-	m.with(stored.branch, func(s *markShard, held *heldMark) {
+	m.with(m.placeOf(stored.branch), func(s *markShard, held *heldMark) {
 		if stored.hash != 0 {
 			if held.met == stored.hash {
 				return

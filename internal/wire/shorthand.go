@@ -245,7 +245,8 @@ func (x *Exchange) Read(page []byte, reply *Reply) error {
 
 // A Room has the structs of one reply at a time. Those of a usual part are twice as large as its bytes, and are garbage as soon as they have been checked.
 type Room struct {
-	reply Reply
+	// Reply is the last that was read.
+	Reply Reply
 	head  spares
 	parts []spares
 }
@@ -253,8 +254,8 @@ type Room struct {
 // ReadInto is Read for a reply that holds only until the room is used again. So do its parts, and the
 // inner messages that docs/wire.md lists. Any other message, bytes, list or map in them may be kept.
 func (x *Exchange) ReadInto(page []byte, room *Room) (*Reply, error) {
-	room.reply = Reply{Parts: room.reply.Parts[:0]}
-	return &room.reply, x.decode(page, &room.reply, room)
+	room.Reply = Reply{Parts: room.Reply.Parts[:0]}
+	return &room.Reply, x.decode(page, &room.Reply, room)
 }
 
 // sparesOf returns those of the i-th part, or of the head if i is -1.

@@ -36,7 +36,7 @@ var plantedBugs = []struct {
 		{"repair/offer.go", "case o.Number <= last:", "case o.Number < last:"},
 	}},
 	{"names an old epoch after a restart", OneSnapshot, []Kind{kill}, []edit{
-		{"fleet/member.go", "\tparts := make([]Part, len(reply.Parts))\n", "\tparts := make([]Part, len(reply.Parts))\ns.branch.mu.Lock()\nif len(s.branch.sessions) > 0 {\ns = s.branch.sessions[0]\n}\ns.branch.mu.Unlock()\n"},
+		{"fleet/member.go", "\troom.parts = slices.Grow(room.parts[:0], len(reply.Parts))[:len(reply.Parts)]\n", "\troom.parts = slices.Grow(room.parts[:0], len(reply.Parts))[:len(reply.Parts)]\ns.branch.mu.Lock()\nif len(s.branch.sessions) > 0 {\ns = s.branch.sessions[0]\n}\ns.branch.mu.Unlock()\n"},
 	}},
 	{"reads rows that changed after the pin", Exact, []Kind{slow}, []edit{
 		{"store/snapshot.go", "&generationMask < generations", "&generationMask < 0"},
