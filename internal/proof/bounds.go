@@ -88,7 +88,11 @@ func NewMatch(from, to *Names) *Match {
 // AddValues adds, to the sums for the second set's items, the values that they have in the first.
 func (m *Match) AddValues(second []uint64, first Values) {
 	for _, r := range m.kept {
-		first.addTo(second[r.to:][:r.n], r.from)
+		if r.n == 1 {
+			second[r.to] += first.At(r.from)
+		} else {
+			first.addTo(second[r.to:][:r.n], r.from)
+		}
 	}
 }
 
@@ -117,26 +121,58 @@ func Raise(ceilings []Ceiling, c Ceiling) []Ceiling {
 }
 
 // Before returns how many of some ceilings in rising order come before a fingerprint.
-// It is for walks in many steps: if the answer is small, it is quicker than a binary search.
-func Before(ceilings []Ceiling, fp item.Fingerprint) (n int) {
-	const stride = 16 // a line of the processor's cache
-	for n+stride < len(ceilings) && ceilings[n+stride].Fingerprint() < fp {
-		n += stride
+// Fingerprints are hashes, so it starts where an even spread would put that one.
+func Before(ceilings []Ceiling, fp item.Fingerprint) int {
+	if len(ceilings) == 0 || ceilings[0].Fingerprint() >= fp {
+		return 0
 	}
-	for n < len(ceilings) && ceilings[n].Fingerprint() < fp {
-		n++
+	first, last := ceilings[0].Fingerprint(), ceilings[len(ceilings)-1].Fingerprint()
+	if last < fp {
+		return len(ceilings)
 	}
-	return n
+	// Once these loops have ended, ceilings[low] is before fp and ceilings[high] is not.
+	low := int(uint64(len(ceilings)-1) * uint64(fp-first) / uint64(last-first))
+	high := low
+	for step := 4; ceilings[low].Fingerprint() >= fp; step *= 2 {
+		low, high = max(low-step, 0), low
+	}
+	for step := 4; ceilings[high].Fingerprint() < fp; step *= 2 {
+		low, high = high, min(high+step, len(ceilings)-1)
+	}
+	for n := high - low; n > 1; n -= n / 2 {
+		low += n / 2 * isBefore(ceilings[low+n/2], fp)
+	}
+	return low + 1
 }
 
-// Merge returns the higher ceiling under each fingerprint of two lists in rising order. It is quickest if b is short.
-func Merge(a, b []Ceiling) []Ceiling {
-	merged := make([]Ceiling, 0, len(a)+len(b))
+// isBefore returns 1 if c comes before fp, or else 0. A processor could not foresee which, so it takes no branch.
+func isBefore(c Ceiling, fp item.Fingerprint) int { return int(uint32(c.Fingerprint()-fp) >> 31) }
+
+// Merge returns the higher ceiling under each fingerprint of two lists in rising order. Only b may have several under one.
+func Merge(a, b []Ceiling) []Ceiling { return MergeInto(nil, a, b) }
+
+// MergeInto is Merge in some room that it overwrites, if that is enough. It is quickest if b is the shorter.
+func MergeInto(room, a, b []Ceiling) []Ceiling {
+	// Some of a are copied at once, and only then is it found how many of those belong there.
+	type eight = [8]Ceiling
+	merged, n, i := slices.Grow(room[:0], len(a)+len(b))[:len(a)+len(b)], 0, 0
 	for _, c := range b {
-		n := Before(a, c.Fingerprint()+1)
-		merged, a = Raise(append(merged, a[:n]...), c), a[n:]
+		end, taken := c.Fingerprint()+1, len(eight{})
+		for ; taken == len(eight{}) && i+len(eight{}) <= len(a); n, i = n+taken, i+taken {
+			some := (*eight)(a[i:])
+			*(*[4]Ceiling)(merged[n:]), *(*[4]Ceiling)(merged[n+4:]) = [4]Ceiling(some[:]), [4]Ceiling(some[4:])
+			if some[7].Fingerprint() >= end {
+				taken = 4 * isBefore(some[3], end)
+				taken += 2 * isBefore(some[(taken+1)&7], end)
+				taken += isBefore(some[taken&7], end)
+			}
+		}
+		for ; i < len(a) && a[i].Fingerprint() < end; n, i = n+1, i+1 {
+			merged[n] = a[i]
+		}
+		n = len(Raise(merged[:n], c))
 	}
-	return append(merged, a...)
+	return append(merged[:n], a[i:]...)
 }
 
 // A Cover bounds items by fingerprint: an item is at most its fingerprint's
@@ -206,7 +242,7 @@ func (b *Bounds) Beyond(match *Match) Cover {
 
 // dropped returns a ceiling for each of the dropped names that is above the threshold, in order of fingerprint.
 func (b *Bounds) dropped(match *Match) []Ceiling {
-	if b.Sharers > 0 {
+	if b.Sharers > 0 || len(match.Dropped) == 0 {
 		return nil
 	}
 	ceilings := make([]Ceiling, 0, len(match.Dropped))

@@ -2,8 +2,8 @@ package proof
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -33,15 +33,16 @@ const mostSpilled = 1 << 13
 const (
 	// tableBits sizes the tables of sums, to stay in a core's cache.
 	tableBits = 16
+	tableLen  = 1 << tableBits
 	// With sparseness buckets for each ceiling of a mean branch, chance alone brings few to the cut.
-	sparseness = 64
-	// workerCeilings is the least work that is worth another goroutine, which must visit every branch again.
-	workerCeilings = 2_000_000
+	sparseness = 16
+	// partLen ceilings are sorted into cells and others at a time.
+	partLen = 512
 	// mostGathered bounds the memory of the ceilings that wait for their turn.
 	mostGathered = 1 << 19
 )
 
-// findPeaks is Sum.Peaks for some covers. Each worker takes a range of the buckets.
+// findPeaks is Sum.Peaks for some covers.
 func findPeaks(covers []Cover, width int, cut uint64) (peaks []Peak, below uint64) {
 	total := 0
 	for _, c := range covers {
@@ -55,19 +56,13 @@ func findPeaks(covers []Cover, width int, cut uint64) (peaks []Peak, below uint6
 		}
 	}
 	buckets := 1 << (width - shift)
-	workers := min(runtime.GOMAXPROCS(0), 16, buckets, 1+total/workerCeilings)
-	found, belows := make([][]Peak, workers), make([]uint64, workers)
-	var wg sync.WaitGroup
-	for w := range workers {
-		wg.Go(func() {
-			f := finder{tables: tablesPool.Get().(*tables), shift: uint(shift), cut: cut}
-			f.search(covers, w*buckets/workers, (w+1)*buckets/workers)
-			found[w], belows[w] = f.peaks, f.below
-			tablesPool.Put(f.tables)
-		})
+	f := finder{tables: tablesPool.Get().(*tables), shift: uint(shift), cut: cut, n: min(buckets, tableLen)}
+	defer tablesPool.Put(f.tables)
+	for ; f.first < buckets; f.first += f.n {
+		f.sumBuckets(covers)
+		f.refine(covers)
 	}
-	wg.Wait()
-	return keepHighest(slices.Concat(found...), slices.Max(belows))
+	return keepHighest(f.peaks, f.below)
 }
 
 // A finder gathers the peaks of some buckets. A fingerprint's bucket is fingerprint >> shift.
@@ -75,6 +70,8 @@ type finder struct {
 	*tables
 	shift uint
 	cut   uint64
+	// The tables are for n buckets from first on, which is a multiple of n.
+	first, n int
 
 	peaks []Peak
 	below uint64
@@ -82,109 +79,128 @@ type finder struct {
 	spilled int
 }
 
-// tables are for up to 2^tableBits consecutive buckets, by the low bits of their numbers. All sums are 0 between uses.
+// tables are for some consecutive buckets, by the low bits of their numbers.
 type tables struct {
-	// coarse has each bucket's sum. The bucket is large if that reaches the cut, and ahead says how far it is to the next that is.
-	coarse [1 << tableBits]uint64
-	ahead  [1 << tableBits]uint16
-	// spills has what the cells spill onto each bucket, which the other sums leave out. At first each is its rise from the one before.
-	spills [1 << tableBits]uint64
-	// fine has the sums of one turn's large buckets' fingerprints. A bucket's place is its number among the large ones. summed lists those fingerprints.
-	fine   [1 << tableBits]uint64
-	places [1 << tableBits]uint16
+	// sums starts with a tree of cells: the cell of 2^d buckets that has the i-th is at (n+i) >> d. In the end
+	// n+i has all that is spilled onto that bucket, and 2n+i the sum of what its fingerprints have beyond that.
+	sums [3 * tableLen]uint64
+	// A bucket is large if those two together reach the cut. Places has how many before it are.
+	places [tableLen + 1]uint32
+	// fine has the sums of one turn's large buckets' fingerprints, and is 0 between turns. Summed lists those fingerprints.
+	fine   [tableLen]uint64
 	summed []item.Fingerprint
+	// whole and cells are room for part.
+	whole, cells [partLen]Ceiling
 }
 
 var tablesPool = sync.Pool{New: func() any { return new(tables) }}
 
-// search looks in the buckets from first to end-1, one table of them at a time.
-func (f *finder) search(covers []Cover, first, end int) {
-	for first < end {
-		next := min(end, first+len(f.coarse))
-		celled := false
-		for _, c := range covers {
-			if c.Cells.Shift > 0 {
-				celled = true
-				f.addCelled(c, first, next)
-			} else {
-				f.addCoarse(c, first, next)
-			}
-		}
-		for bucket, spill := first, uint64(0); celled && bucket < next; bucket++ {
-			at := uint16(bucket)
-			spill += f.spills[at]
-			f.spills[at], f.coarse[at] = spill, saturate(f.coarse[at], spill)
-		}
-		f.refine(covers, first, next)
-		first = next
-		if celled {
-			clear(f.spills[:])
-		}
+// start returns the first fingerprint of the tables' i-th bucket.
+func (f *finder) start(i int) item.Fingerprint { return item.Fingerprint((f.first + i) << f.shift) }
+
+// spill returns what the cells spill onto a fingerprint.
+func (f *finder) spill(fp item.Fingerprint) uint64 { return f.sums[f.n+f.index(fp)] }
+
+// index returns where the tables have a fingerprint's bucket.
+func (f *finder) index(fp item.Fingerprint) int { return int(uint16(fp >> (f.shift % 32))) }
+
+// sumBuckets fills the sums.
+func (f *finder) sumBuckets(covers []Cover) {
+	clear(f.sums[:3*f.n])
+	var all uint64
+	for i := range covers {
+		all |= f.addCoarse(&covers[i])
+	}
+	for i := 2; i < 2*f.n; i++ {
+		f.sums[i] += f.sums[i/2]
+	}
+	// A fingerprint's sum fits 64 bits, but a bucket's may not. It cannot wrap around without its highest bit having been set.
+	for i := 0; all > math.MaxInt64 && i < f.n; i++ {
+		f.sums[2*f.n+i] = math.MaxUint64
 	}
 }
 
-// start returns a bucket's first fingerprint.
-func (f *finder) start(bucket int) item.Fingerprint { return item.Fingerprint(bucket << f.shift) }
-
-// addCoarse adds up the ceilings of c in the buckets from first to end-1.
-func (f *finder) addCoarse(c Cover, first, end int) {
-	coarse, shift, walk := &f.coarse, f.shift%32, c.Walk()
-	for rest := walk.from(f.start(first)); len(rest) > 0; rest = walk.from(rest[len(rest)-1].Fingerprint() + 1) {
-		for _, ceiling := range rest {
-			bucket := ceiling.Fingerprint() >> shift
-			if int(bucket) >= end {
-				return
-			}
-			coarse[uint16(bucket)] = saturate(coarse[uint16(bucket)], ceiling.Level().Ceiling()-c.Threshold)
-		}
+// addCoarse adds the ceilings of c to the sums, and returns every bit that one of those has had.
+func (f *finder) addCoarse(c *Cover) (all uint64) {
+	if c.Ceilings.Len() == 0 {
+		return 0
 	}
-}
-
-// addCelled is addCoarse for a cover with cells. The first cell may start before the first bucket.
-func (f *finder) addCelled(c Cover, first, end int) {
-	walk, cell, spill := c.Walk(), item.Fingerprint(0), uint64(0)
-	for rest := walk.from(c.Cells.First(f.start(first))); len(rest) > 0; rest = walk.from(rest[len(rest)-1].Fingerprint() + 1) {
-		for _, ceiling := range rest {
-			fp := ceiling.Fingerprint()
-			at := int(fp >> f.shift)
-			if at >= end {
-				return
-			}
-			if start := c.Cells.First(fp); start == fp {
-				cell, spill = fp, c.spillOf(ceiling)
-				f.spills[uint16(max(at, first))] += spill
-				if after := at + 1<<(uint(c.Cells.Shift)-f.shift); after < end {
-					f.spills[uint16(after)] -= spill
-				}
-			} else if start != cell {
-				spill = 0
-			}
-			if excess := ceiling.Level().Ceiling() - c.Threshold; excess > spill && at >= first {
-				f.coarse[uint16(at)] = saturate(f.coarse[uint16(at)], excess-spill)
-			}
-		}
+	walk, end := c.Walk(), f.start(f.n)
+	// A cell that starts before the tables covers them all.
+	if c.Cells.First(f.start(0)) < f.start(0) {
+		f.sums[1] += walk.spill(f.start(0))
 	}
-}
-
-// refine deals with the buckets from first to end-1, in turns of as many large ones as fine has room for.
-func (f *finder) refine(covers []Cover, first, end int) {
-	var starts []int
-	for bucket, used := first, 0; bucket < end; bucket++ {
-		if sum := f.coarse[uint16(bucket)]; sum >= f.cut {
-			if used<<f.shift%len(f.fine) == 0 {
-				starts = append(starts, bucket)
-			}
-			f.places[uint16(bucket)], used = uint16(used), used+1
+	for some := walk.from(f.start(0)); len(some) > 0 && some[0].Fingerprint() < end; some = walk.after(some) {
+		some = some[:Before(some, end)]
+		if c.Cells.Shift == 0 {
+			all |= f.addWhole(c, some)
 		} else {
-			f.below = max(f.below, sum)
+			all |= f.addCelled(c, some)
 		}
 	}
-	for bucket, large := end-1, end; bucket >= first; bucket-- {
-		if f.coarse[uint16(bucket)] >= f.cut {
-			large = bucket
-		}
-		f.ahead[uint16(bucket)], f.coarse[uint16(bucket)] = uint16(large-bucket), 0
+	return all
+}
+
+// addWhole is addCoarse for some ceilings of a cover without cells.
+func (f *finder) addWhole(c *Cover, ceilings []Ceiling) (all uint64) {
+	sums, shift, threshold := (*[tableLen]uint64)(f.sums[2*f.n:]), (f.shift+8)%32, c.Threshold
+	for _, ceiling := range ceilings {
+		sum := &sums[uint16(ceiling>>shift)]
+		*sum += ceiling.Level().Ceiling() - threshold
+		all |= *sum
 	}
+	return all
+}
+
+// addCelled is addWhole for a cover with cells. Ceilings of both kinds come in no order, so they are first parted without a branch.
+func (f *finder) addCelled(c *Cover, ceilings []Ceiling) (all uint64) {
+	for some := range slices.Chunk(ceilings, len(f.whole)) {
+		whole, cells := f.part(some, NewCeiling(1<<c.Cells.Shift-1, 0))
+		all |= f.addWhole(c, whole) | f.addCells(c, cells)
+	}
+	return all
+}
+
+// part returns the ceilings that have some bit of a mask, and the others.
+//
+//go:noinline
+func (t *tables) part(ceilings []Ceiling, mask Ceiling) (whole, cells []Ceiling) {
+	n := uint(0)
+	for i, ceiling := range ceilings {
+		t.cells[n%partLen], t.whole[(uint(i)-n)%partLen] = ceiling, ceiling
+		n += uint((uint64(ceiling&mask) - 1) >> 63)
+	}
+	return t.whole[:uint(len(ceilings))-n], t.cells[:n]
+}
+
+// addCells is addWhole for ceilings that are each under the first fingerprint of a cell.
+func (f *finder) addCells(c *Cover, ceilings []Ceiling) (all uint64) {
+	sums, n, threshold, most := &f.sums, f.n, c.Threshold, c.spillOf(NewCeiling(0, c.Cells.Cap))
+	depth := min(uint(c.Cells.Shift)-f.shift, uint(bits.Len(uint(n))-1)) % 32
+	for _, ceiling := range ceilings {
+		i, excess := f.index(ceiling.Fingerprint()), ceiling.Level().Ceiling()-threshold
+		if excess > most {
+			sums[2*n+i] += excess - most
+			all, excess = all|sums[2*n+i], most
+		}
+		sums[(n+i)>>depth] += excess
+	}
+	return all
+}
+
+// refine deals with the tables' buckets, in turns of as many large ones as fine has room for.
+func (f *finder) refine(covers []Cover) {
+	var starts []int
+	large, below, spills := 0, f.below, f.sums[f.n:][:f.n]
+	for i, sum := range f.sums[2*f.n:][:f.n] {
+		if sum = saturate(sum, spills[i]); sum < f.cut {
+			below = max(below, sum)
+		} else if large++; (large-1)<<f.shift%len(f.fine) == 0 {
+			starts = append(starts, i)
+		}
+		f.places[i+1] = uint32(large)
+	}
+	f.below = below
 	// A low cut makes hundreds of turns, and a cover has few ceilings in each. So covers are read only once while there is room.
 	gathered, room := make([][]Peak, len(starts)), mostGathered
 	if len(starts) > 1 {
@@ -192,14 +208,14 @@ func (f *finder) refine(covers []Cover, first, end int) {
 			if c.Ceilings.Len() > room {
 				return false
 			}
-			f.eachInLarge(c, first, end, func(p Peak) {
-				turn := int(f.places[uint16(p.Fingerprint>>f.shift)]) << f.shift / len(f.fine)
+			f.eachInLarge(c, 0, f.n, func(p Peak) {
+				turn := int(f.places[f.index(p.Fingerprint)]) << f.shift / len(f.fine)
 				gathered[turn], room = append(gathered[turn], p), room-1
 			})
 			return true
 		})
 	}
-	starts = append(starts, end)
+	starts = append(starts, f.n)
 	for turn, excesses := range gathered {
 		for _, p := range excesses {
 			f.addFine(p)
@@ -213,14 +229,14 @@ func (f *finder) refine(covers []Cover, first, end int) {
 
 // endTurn takes the peaks of the buckets from first to next-1 out of fine.
 func (f *finder) endTurn(first, next int) {
-	for bucket := first; bucket < next; bucket += max(1, int(f.ahead[uint16(bucket)])) {
-		if f.ahead[uint16(bucket)] == 0 {
+	for bucket := first; bucket < next; bucket++ {
+		if f.places[bucket+1] > f.places[bucket] {
 			f.addSpilled(bucket)
 		}
 	}
 	for _, fp := range f.summed {
 		sum := f.fineSum(fp)
-		*sum += f.spills[uint16(fp>>f.shift)]
+		*sum += f.spill(fp)
 		if *sum >= f.cut {
 			f.peaks = append(f.peaks, Peak{fp, *sum})
 		} else {
@@ -237,7 +253,7 @@ func (f *finder) endTurn(first, next int) {
 
 // addSpilled deals with the fingerprints of a large bucket that have only what is spilled onto it.
 func (f *finder) addSpilled(bucket int) {
-	spill := f.spills[uint16(bucket)]
+	spill := f.spill(f.start(bucket))
 	for fp := f.start(bucket); fp < f.start(bucket+1); fp++ {
 		if *f.fineSum(fp) > 0 {
 			continue
@@ -273,22 +289,39 @@ func keepHighest(peaks []Peak, below uint64) ([]Peak, uint64) {
 
 // eachInLarge gives the own excess of each ceiling of c in those of the buckets from first to end-1 that are large.
 func (f *finder) eachInLarge(c Cover, first, end int, each func(Peak)) {
-	walk, cells := c.Walk(), c.Walk()
-	for rest := walk.from(f.start(first + int(f.ahead[uint16(first)]))); len(rest) > 0; {
-		fp := rest[0].Fingerprint()
-		bucket := int(fp >> f.shift)
-		if bucket >= end {
-			return
+	walk, cells, limit := c.Walk(), c.Walk(), f.start(end)
+	for some := walk.from(f.start(first)); len(some) > 0 && some[0].Fingerprint() < limit; some = walk.after(some) {
+		some = some[:Before(some, limit)]
+		for rest := f.fromLarge(some); len(rest) > 0; rest = f.fromLarge(rest[1:]) {
+			fp := rest[0].Fingerprint()
+			if excess, spill := rest[0].Level().Ceiling()-c.Threshold, cells.spill(fp); excess > spill {
+				each(Peak{fp, excess - spill})
+			}
 		}
-		if ahead := int(f.ahead[uint16(bucket)]); ahead > 0 {
-			rest = walk.from(f.start(bucket + ahead))
-			continue
-		}
-		if excess, spill := rest[0].Level().Ceiling()-c.Threshold, cells.spill(fp); excess > spill {
-			each(Peak{fp, excess - spill})
-		}
-		rest = walk.from(fp + 1)
 	}
+}
+
+// fromLarge returns some ceilings from the first that is in a large bucket. Such buckets are mostly rare, so it passes many ceilings at a step.
+func (f *finder) fromLarge(ceilings []Ceiling) []Ceiling {
+	const stride = 16
+	places, shift := &f.places, (f.shift+8)%32
+	for i := 0; i < len(ceilings); {
+		// The first step is to the first ceiling at or after the next large bucket.
+		passed := places[uint16(ceilings[i]>>shift)]
+		for i+stride < len(ceilings) && places[1+int(uint16(ceilings[i+stride]>>shift))] == passed {
+			i += stride
+		}
+		for ; i < len(ceilings); i++ {
+			at := int(uint16(ceilings[i] >> shift))
+			if places[at+1] == passed {
+				continue
+			} else if places[at+1] > places[at] {
+				return ceilings[i:]
+			}
+			break
+		}
+	}
+	return nil
 }
 
 func (f *finder) addFine(p Peak) {
@@ -300,5 +333,5 @@ func (f *finder) addFine(p Peak) {
 }
 
 func (f *finder) fineSum(fp item.Fingerprint) *uint64 {
-	return &f.fine[f.places[uint16(fp>>f.shift)]<<f.shift+uint16(fp&(1<<f.shift-1))]
+	return &f.fine[uint16(f.places[f.index(fp)])<<f.shift+uint16(fp&(1<<f.shift-1))]
 }

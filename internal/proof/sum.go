@@ -2,9 +2,7 @@ package proof
 
 import (
 	"math"
-	"runtime"
 	"slices"
-	"sync"
 )
 
 // A Sum is what the bounds of all branches add up to. It is made afresh for
@@ -43,9 +41,6 @@ type named struct {
 // mostMatches bounds the memory of the matches when many branches have names of their own.
 const mostMatches = 64
 
-// workerValues is the least work that is worth another goroutine. It sets only the speed.
-const workerValues = 2_000_000
-
 func newNamed(names *Names) named {
 	return named{names, make([]uint64, names.Len()), make([]uint64, names.Len()), map[*Names]*Match{}}
 }
@@ -63,17 +58,20 @@ func (n named) match(from *Names) *Match {
 	return match
 }
 
-func (n named) add(bounds *Bounds) {
-	match, walk := n.match(bounds.Names), bounds.Walk()
+// add returns the match of the bounds' names.
+func (n named) add(bounds *Bounds) *Match {
+	match := n.match(bounds.Names)
 	match.AddValues(n.exact, bounds.Values)
-	if bounds.Threshold == 0 && bounds.Ceilings.Len() == 0 {
-		return
+	if len(match.added) == 0 || bounds.Threshold == 0 && bounds.Ceilings.Len() == 0 {
+		return match
 	}
+	walk := bounds.Walk()
 	for _, r := range match.added {
 		for i := r.to; i < r.to+r.n; i++ {
 			n.unknown[i] += bounds.Threshold + walk.Excess(n.names.ids[i].Fingerprint(bounds.Bits))
 		}
 	}
+	return match
 }
 
 // Named bounds the total of the i-th name.
@@ -83,30 +81,10 @@ func (n named) Named(i int) (lower, upper uint64) { return n.exact[i], n.exact[i
 // that the question does not admit. The names need not be those that the branches were asked for.
 func Add(q *Question, names *Names, given []*Bounds) *Sum {
 	branches := make([]*Bounds, len(q.Branches))
+	s := &Sum{named: newNamed(names), question: q, bits: q.Bits, branches: branches, covers: make([]Cover, len(branches)), below: unsearched}
 	for b, bounds := range given {
 		if q.Admits(b, bounds) {
-			branches[b] = bounds
-		}
-	}
-	s := &Sum{named: newNamed(names), question: q, bits: q.Bits, branches: branches, covers: make([]Cover, len(branches)), below: unsearched}
-	// Each worker adds up a range of the branches.
-	parts := make([]named, min(runtime.GOMAXPROCS(0), 1+len(branches)*names.Len()/workerValues))
-	var wg sync.WaitGroup
-	for w := range parts {
-		wg.Go(func() {
-			parts[w] = newNamed(names)
-			for b := w * len(branches) / len(parts); b < (w+1)*len(branches)/len(parts); b++ {
-				if bounds := branches[b]; bounds != nil {
-					parts[w].add(bounds)
-					s.covers[b] = bounds.besideLifts(parts[w].match(bounds.Names))
-				}
-			}
-		})
-	}
-	wg.Wait()
-	for _, part := range parts {
-		for i := range s.exact {
-			s.exact[i], s.unknown[i] = s.exact[i]+part.exact[i], s.unknown[i]+part.unknown[i]
+			s.branches[b], s.covers[b] = bounds, bounds.besideLifts(s.add(bounds))
 		}
 	}
 	s.addThresholds()

@@ -23,10 +23,12 @@ var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: newShor
 
 // carry returns what the branch's copy of a base has for some new names, and its ceilings. A wider base
 // gives no ceilings: most are for other keys, and would cost more to remove than the rest to send.
-func (w *workspace) carry(base *Report, wider bool, m match, counters item.CounterSet) (c columns, ceilings proof.Ceilings) {
-	c = columns{m.carry(w, base.bySlot(w, base.Values, func(s *stray) uint64 { return s.value })), proof.NewColumns(counters, 0)}
+func (w *workspace) carry(base *Report, wider bool, m match, n int, counters item.CounterSet) (c columns, ceilings proof.Ceilings) {
+	clear(w.others[:])
+	c.values = m.carry(w, base.bySlot(w, base.Values, func(s *stray) uint64 { return s.value }), n)
 	for _, counter := range counters.All() {
-		c.also[counter] = m.carry(w, base.bySlot(w, base.AlsoOf(counter), func(s *stray) uint64 { return s.also[counter] }))
+		c.also = w.others[:counter+1]
+		c.also[counter] = m.carry(w, base.bySlot(w, base.AlsoOf(counter), func(s *stray) uint64 { return s.also[counter] }), n)
 	}
 	if wider {
 		return c, proof.Ceilings{}
@@ -72,7 +74,7 @@ func bestShift(old, now []proof.Ceiling) (best uint32) {
 // It assumes nothing about how the two are related. It also counts the names that r holds and the base did not.
 func difference(base *Report, wider bool, r *draft, counters item.CounterSet) (d *wire.Difference, fresh int) {
 	var changed []wire.Pair
-	old, packed := r.carry(base, wider, base.names.match(r.names), counters)
+	old, packed := r.carry(base, wider, base.names.match(r.names), len(r.values), counters)
 	d = &wire.Difference{FromNothing: base == nothing, Signed: hasFallen(old.values, r.values), Shared: r.shared && len(r.ceilings) > 0}
 	for _, counter := range counters.All() {
 		d.Signed = d.Signed || hasFallen(old.also[counter], r.also[counter])
@@ -163,13 +165,17 @@ func packIncrements(old, now []uint64, signed bool) []byte {
 }
 
 // increment adds to some values what packIncrements made.
-func increment(values []uint64, packed []byte, signed bool) error {
-	return wire.Unpack(packed, len(values), func(p wire.Pair) {
-		if signed {
-			p.N = p.N>>1 ^ -(p.N & 1)
+func (w *workspace) increment(values []uint64, packed []byte, signed bool) error {
+	w.pairs.Reset(packed, len(values))
+	for batch := w.pairs.Next(); len(batch) > 0; batch = w.pairs.Next() {
+		for _, p := range batch {
+			if signed {
+				p.N = p.N>>1 ^ -(p.N & 1)
+			}
+			values[p.At] = (values[p.At] + p.N) & item.MaxValue
 		}
-		values[p.At] = (values[p.At] + p.N) & item.MaxValue
-	})
+	}
+	return w.pairs.Err()
 }
 
 var errDigest = errors.New("its report does not match its digest")
@@ -181,7 +187,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		return nil, errDigest
 	}
 	if d.FromNothing {
-		base, m = nothing, nothing.names.match(r.names)
+		base, m = nothing, nil
 	}
 	added := wire.Count(d.Added) + wire.Count(d.AddedCells)
 	if d.CellShift >= uint32(bits) || d.CellShift > 0 && ask.CellCap == 0 {
@@ -191,9 +197,9 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		len(d.Also) != counters.Len() || len(d.Syndromes)%locatorBytes != 0 || len(d.Syndromes) > locatorBytes*mostStrangers || len(d.Twins.GetValues()) > mostTwins {
 		return nil, errMalformed
 	}
-	w := workspaces.Get().(*workspace)
+	w := newWorkspace()
 	defer w.release()
-	old, carried := w.carry(base, ask.WiderBase, m, counters)
+	old, carried := w.carry(base, ask.WiderBase, m, len(r.names.short), counters)
 	made := &draft{workspace: w, columns: old, names: r.names, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size, lots: d.Lots}
 	if d.CellShift > 0 {
 		made.cells = proof.Cells{Shift: uint8(d.CellShift), Cap: item.Level(ask.CellCap)}
@@ -202,16 +208,15 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		made.size = item.Level(d.Size - 1)
 	}
 	made.expect(base, m)
-	err := increment(made.values, d.Increments, d.Signed)
+	err := w.increment(made.values, d.Increments, d.Signed)
 	for place, counter := range counters.All() {
-		err = cmp.Or(err, increment(made.also[counter], d.Also[place], d.Signed))
+		err = cmp.Or(err, w.increment(made.also[counter], d.Also[place], d.Signed))
 	}
 	was, count, ok := item.LevelOf(base.Told().Threshold), carried.Len(), true
 	if count > 0 && len(d.Added)+len(d.AddedCells)+len(d.Changed) == 0 && d.Shift == 0 && made.threshold <= was {
 		made.packed, made.ceilingsDigest = carried, base.ceilingsDigest
 	} else {
-		w.ceilings = slices.Grow(w.ceilings[:0], added+count)
-		made.ceilings, ok = move(w.ceilings, carried, was, made.threshold, d, bits)
+		made.ceilings, ok = w.move(carried, was, made.threshold, d, bits)
 		count = len(made.ceilings)
 	}
 	if err != nil || !ok || count > int(ask.MostCeilings) {
@@ -236,54 +241,72 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	return report, nil
 }
 
-// move returns the ceilings that d makes of the carried ones, which are above the level was. It
-// builds them in an empty buffer that has room for the carried and the added ones.
-func move(buffer []proof.Ceiling, carried proof.Ceilings, was, threshold item.Level, d *wire.Difference, bits int) (merged []proof.Ceiling, valid bool) {
-	// The carried ceilings go to the end of the buffer, so that the merge never overtakes them.
-	room := wire.Count(d.Added) + wire.Count(d.AddedCells)
-	old := carried.AppendTo(buffer[room:room])
+// move returns the ceilings that d makes of the carried ones, which are above the level was.
+func (w *workspace) move(carried proof.Ceilings, was, threshold item.Level, d *wire.Difference, bits int) (_ []proof.Ceiling, valid bool) {
+	w.carried = carried.AppendTo(w.carried[:0])
+	old := w.carried
 	if d.Shift > 0 {
+		var levels [256]item.Level
+		for level := range item.Levels {
+			levels[level] = shifted(item.Level(level), d.Shift)
+		}
 		for i, c := range old {
-			old[i] = proof.NewCeiling(c.Fingerprint(), shifted(c.Level(), d.Shift))
+			old[i] = proof.NewCeiling(c.Fingerprint(), levels[c.Level()])
 		}
 	}
 	if threshold > was {
 		old = keepAbove(old, threshold)
 	}
-	valid, lapsed := true, false
-	errChanged := wire.Unpack(d.Changed, len(old), func(p wire.Pair) {
-		level := int64(old[p.At].Level()) + int64(p.N/2+1)*(1-2*int64(p.N%2))
-		valid, lapsed = valid && level >= int64(threshold) && level < item.Levels, lapsed || level == int64(threshold)
-		old[p.At] = proof.NewCeiling(old[p.At].Fingerprint(), item.Level(level))
-	})
-	if lapsed {
-		old = keepAbove(old, threshold)
+	old, valid = w.change(old, d.Changed, threshold)
+	if !valid || !w.readAdded(&w.whole, d.Added, bits, 0, threshold) || !w.readAdded(&w.ofCells, d.AddedCells, bits, d.CellShift, threshold) {
+		return nil, false
 	}
-	add := func(packed []byte, shift uint32) error {
-		room -= wire.Count(packed)
-		merged = buffer[room:room]
-		err := wire.UnpackBatches(packed, 1<<bits>>shift, func(added []wire.Pair) {
-			merged, old, valid = mergeAdded(merged, old, valid, added, shift, threshold)
-		})
-		if len(merged) > 0 {
-			old = append(merged, old...)
-		}
-		return err
-	}
-	errAdded := cmp.Or(add(d.Added, 0), add(d.AddedCells, d.CellShift))
-	return old, valid && errChanged == nil && errAdded == nil
+	return merge(&w.merged, old, merge(&w.added, w.whole, w.ofCells)), true
 }
 
-// mergeAdded appends some added ceilings, and the old ones up to the last of them. It returns the other old ones too.
-func mergeAdded(merged, old []proof.Ceiling, valid bool, added []wire.Pair, shift uint32, threshold item.Level) (_, _ []proof.Ceiling, _ bool) {
-	for _, p := range added {
-		fp := item.Fingerprint(p.At << (shift % 32))
-		if len(old) > 0 && old[0].Fingerprint() <= fp {
-			n := proof.Before(old, fp+1)
-			merged, old = append(merged, old[:n]...), old[n:]
-		}
-		level := uint64(threshold) + p.N + 1
-		merged, valid = proof.Raise(merged, proof.NewCeiling(fp, item.Level(level))), valid && level < item.Levels
+// merge returns one of two lists if the other is empty, and else merges them in some room.
+func merge(room *[]proof.Ceiling, a, b []proof.Ceiling) []proof.Ceiling {
+	if len(a) < len(b) {
+		a, b = b, a
 	}
-	return merged, old, valid
+	if len(b) == 0 {
+		return a
+	}
+	*room = proof.MergeInto(*room, a, b)
+	return *room
+}
+
+// change moves some ceilings in place, and removes those that fall to the threshold.
+func (w *workspace) change(ceilings []proof.Ceiling, packed []byte, threshold item.Level) (_ []proof.Ceiling, valid bool) {
+	// Those that are kept are ceilings[:kept] and ceilings[rest:].
+	kept, rest := 0, 0
+	w.pairs.Reset(packed, len(ceilings))
+	for batch := w.pairs.Next(); len(batch) > 0; batch = w.pairs.Next() {
+		for _, p := range batch {
+			c := &ceilings[p.At]
+			level := int64(c.Level()) + int64(p.N/2+1)*(1-2*int64(p.N%2))
+			if level < int64(threshold) || level >= item.Levels {
+				return nil, false
+			}
+			*c = proof.NewCeiling(c.Fingerprint(), item.Level(level))
+			if level == int64(threshold) {
+				kept, rest = kept+copy(ceilings[kept:], ceilings[rest:p.At]), int(p.At)+1
+			}
+		}
+	}
+	return append(ceilings[:kept], ceilings[rest:]...), w.pairs.Err() == nil
+}
+
+// readAdded reads into a list what packAdded made.
+func (w *workspace) readAdded(into *[]proof.Ceiling, packed []byte, bits int, shift uint32, threshold item.Level) (valid bool) {
+	added, highest := slices.Grow((*into)[:0], wire.Count(packed)), uint64(0)
+	w.pairs.Reset(packed, 1<<bits>>shift)
+	for batch := w.pairs.Next(); len(batch) > 0; batch = w.pairs.Next() {
+		for _, p := range batch {
+			level := uint64(threshold) + p.N + 1
+			added, highest = append(added, proof.NewCeiling(item.Fingerprint(p.At<<(shift%32)), item.Level(level))), max(highest, level)
+		}
+	}
+	*into = added
+	return highest < item.Levels && w.pairs.Err() == nil
 }

@@ -104,6 +104,8 @@ type ShortNames struct {
 	*proof.Names
 	slots            []int32
 	witnesses, meant []uint64
+	// toSlots takes the place of each of those ids to its slot, and toPlaces takes it back.
+	toSlots, toPlaces match
 }
 
 // Shorten gives each id its name in some form.
@@ -117,6 +119,11 @@ func Shorten(names *proof.Names, form Form) *ShortNames {
 	for i, name := range each {
 		slot, _ := slices.BinarySearch(n.short, name)
 		n.slots[i], n.meant[slot] = int32(slot), witnesses[i]
+	}
+	for i, slot := range n.slots {
+		if witnesses[i] == n.meant[slot] {
+			n.toSlots, n.toPlaces = n.toSlots.with(i, int(slot)), n.toPlaces.with(int(slot), i)
+		}
 	}
 	return n
 }
@@ -140,33 +147,59 @@ func (n *ShortNames) mayName(id item.ID) bool {
 	return named
 }
 
-// A match has, for each slot of some names, the slot of the same name among a base's, or -1.
-type match []int32
+// A match says where the numbers of one list go in another.
+type match []run
 
-// match compares n with some new names. Those of different forms have nothing in common.
-func (n *ShortNames) match(to *ShortNames) match {
-	m, old := make(match, len(to.short)), 0
-	for slot, name := range to.short {
-		for old < len(n.short) && n.short[old] < name {
+// A run is n numbers that follow one another in both lists.
+type run struct{ from, to, n int }
+
+// with returns the match with one more number.
+func (m match) with(from, to int) match {
+	if last := len(m) - 1; last >= 0 && m[last].from+m[last].n == from && m[last].to+m[last].n == to {
+		m[last].n++
+		return m
+	}
+	return append(m, run{from, to, 1})
+}
+
+// match takes each slot to that of the same name among some new names. Those of different forms have nothing in common.
+func (n *ShortNames) match(to *ShortNames) (m match) {
+	for old, slot := 0, 0; n.form == to.form && old < len(n.short) && slot < len(to.short); {
+		switch a, b := n.short[old], to.short[slot]; {
+		case a < b:
 			old++
-		}
-		m[slot] = -1
-		if n.form == to.form && old < len(n.short) && n.short[old] == name {
-			m[slot] = int32(old)
+		case a > b:
+			slot++
+		default:
+			m, old, slot = m.with(old, slot), old+1, slot+1
 		}
 	}
 	return m
 }
 
-// carry returns for each slot what the base has for its name, or 0. The base's list may be empty.
-func (m match) carry(w *workspace, old []uint64) []uint64 {
-	carried := w.zeros(len(m))
-	for slot := 0; slot < len(m) && len(old) > 0; slot++ {
-		if from := m[slot]; from >= 0 {
-			carried[slot] = old[from]
-		}
+// carry returns a list of n numbers, which are 0 unless they come from the old list.
+// That may be empty, and may itself be returned.
+func (m match) carry(w *workspace, old []uint64, n int) []uint64 {
+	if len(old) == n && len(m) == 1 && m[0].n == n {
+		return old
+	}
+	carried := w.zeros(n)
+	for i := 0; i < len(m) && len(old) > 0; i++ {
+		copy(carried[m[i].to:], old[m[i].from:][:m[i].n])
 	}
 	return carried
+}
+
+// unmatched returns the places in a list of n numbers to which nothing goes. The runs must rise.
+func (m match) unmatched(n int) (places []uint64) {
+	at := 0
+	for _, r := range append(slices.Clip(m), run{to: n}) {
+		for ; at < r.to; at++ {
+			places = append(places, uint64(at))
+		}
+		at += r.n
+	}
+	return places
 }
 
 // A Renaming says how to get from one set of short names to another. The
@@ -185,7 +218,7 @@ func (r *Renaming) from(names *ShortNames) match {
 	if r.matches == nil {
 		r.matches = map[*ShortNames]match{}
 	}
-	if r.matches[names] == nil {
+	if _, known := r.matches[names]; !known {
 		r.matches[names] = names.match(r.to)
 	}
 	return r.matches[names]
@@ -253,17 +286,10 @@ func (r *Renamer) newRenaming(from *ShortNames) *Renaming {
 		r.byForm[from.form] = from
 	}
 	to := r.shorten(from.form)
-	var dropped, added []uint64
-	for slot, kept := range to.match(from) {
-		if kept < 0 {
-			dropped = append(dropped, uint64(slot))
-		}
-	}
 	renaming := &Renaming{to: to}
-	for slot, old := range renaming.from(from) {
-		if old < 0 {
-			added = append(added, to.short[slot])
-		}
+	dropped, added := to.match(from).unmatched(len(from.short)), renaming.from(from).unmatched(len(to.short))
+	for i, slot := range added {
+		added[i] = to.short[slot]
 	}
 	renaming.drop, renaming.add, renaming.added = wire.PackSet(dropped), wire.PackSet(added), len(added)
 	return renaming

@@ -128,7 +128,7 @@ func (r *Report) Complete() bool { return r.Threshold == 0 && r.Ceilings.Len() =
 
 // Held returns how many of the names are above 0.
 func (r *Report) Held() (n int) {
-	w := workspaces.Get().(*workspace)
+	w := newWorkspace()
 	defer w.release()
 	for _, value := range r.Values.AddTo(w.zeros(r.Values.Len())) {
 		n += int(min(value, 1))
@@ -137,7 +137,7 @@ func (r *Report) Held() (n int) {
 }
 
 // Levels counts the report's ceilings by level.
-func (r *Report) Levels() *item.Histogram { return levelsOf(r.Ceilings.Unpack()) }
+func (r *Report) Levels() *item.Histogram { return r.Ceilings.Levels() }
 
 func levelsOf(ceilings []proof.Ceiling) *item.Histogram {
 	var counts item.Histogram
@@ -183,14 +183,6 @@ type columns struct {
 	also   proof.Columns
 }
 
-func (c *columns) pack() (values proof.Values, also []proof.Values) {
-	also = make([]proof.Values, len(c.also))
-	for counter, column := range c.also {
-		also[counter] = proof.PackValues(column)
-	}
-	return proof.PackValues(c.values), also
-}
-
 // A draft is a report as its branch sees it. The branch makes one from its table, and the coordinator from a base and a difference.
 type draft struct {
 	*workspace
@@ -198,6 +190,8 @@ type draft struct {
 	// The columns and the witnesses of the items that they are of are by slot.
 	columns
 	witnesses []uint64
+	// At the coordinator only the doubted slots can have other witnesses than are meant. If there are none, the list is the names' own.
+	doubted   []int
 	threshold item.Level
 	// The ceilings bound the items that have none of the names.
 	ceilings []proof.Ceiling

@@ -170,7 +170,8 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *ledg
 		return nil, nil, false, err
 	}
 	base = cmp.Or(base, nothing)
-	draft := &draft{names: names, bits: bits, size: sizeOf(t)}
+	draft := &draft{workspace: newWorkspace(), names: names, bits: bits, size: sizeOf(t)}
+	defer draft.release()
 	found, ok := draft.lookUp(t, o, ask.Sure)
 	if !ok {
 		return nothing, &wire.Difference{}, false, nil
@@ -187,7 +188,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *ledg
 	draft.attest(d, made.digest, min(room, mostStrangers))
 	made.digest = d.Digest
 	if ask.View != 0 {
-		made.Values, made.Also = draft.pack()
+		made.Values, made.Also = draft.packer.Pack(draft.values, draft.also)
 		bases.keep(ask.View, made)
 	}
 	return made, d, room <= mostStrangers && (base == nothing || ask.WiderBase || made.Total <= 2*base.Total), nil

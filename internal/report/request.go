@@ -171,13 +171,13 @@ type Reply struct {
 
 	bits int
 	ask  *wire.Ask
-	// page is the list's page, but for its entries.
-	page proof.Page
+	// page is the list's page, but for its entries, or nil.
+	page *proof.Page
 }
 
 // Page returns the reply's part of a list. No List takes that of a reply which has none.
 func (reply *Reply) Page() proof.Page {
-	page := reply.page
+	page := *cmp.Or(reply.page, new(proof.Page))
 	page.Source, page.Bits, page.More, page.Entries, page.Also = reply.Source, reply.bits, reply.More, reply.Listed, reply.ListedAlso
 	return page
 }
@@ -254,8 +254,10 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 		len(tell.Values) != r.Values || slices.ContainsFunc(tell.Values, func(v uint64) bool { return v > item.MaxValue && !IsSums(ask.Lookup) }) {
 		return nil, errMalformed
 	}
-	if err := tell.Unsqueeze(r.MostBytes()); err != nil {
-		return nil, err
+	if len(tell.Squeezed) > 0 {
+		if err := tell.Unsqueeze(r.MostBytes()); err != nil {
+			return nil, err
+		}
 	}
 	source := proof.Source{Branch: page.Branch, Selection: page.Read.Selection.Item(), Snapshot: page.Snapshot, Asked: page.Asked, Generation: page.Generation}
 	source.Sender, source.Coverage = page.Sender, page.Coverage
@@ -412,10 +414,13 @@ func (r *Request) withKeyedIDs(listed *wire.Entries, keys map[item.ID]string, bi
 
 // describePage notes what the reply's list is of, by the ask that was sent.
 func (r *Request) describePage(reply *Reply, number int) error {
-	list, page := r.Ask.List, &reply.page
-	switch {
-	case list == nil:
+	list := r.Ask.List
+	if list == nil {
 		return nil
+	}
+	page := new(proof.Page)
+	reply.page = page
+	switch {
 	case len(list.Under) == 0:
 		page.Opening = proof.Everything
 	case r.list != nil && bytes.Equal(list.Under, r.list.under) && list.SkipLeaders == 0:

@@ -129,24 +129,37 @@ func (d *draft) weighted() []uint64 {
 	return list
 }
 
-// firstSyndrome is that of the weighted list. It reduces once for many products, which have at most 112 bits each.
+// firstSyndrome is that of the weighted list.
 func (d *draft) firstSyndrome() (sum uint64) {
-	const safe = 1 << 12
-	for first := 0; first < len(d.values); first += safe {
-		var high, low uint64
-		values := d.values[first:min(first+safe, len(d.values))]
-		for i, witness := range d.witnesses[first:][:len(values)] {
-			weight := values[i] + min(values[i], 1)
-			if len(d.also) > 0 && d.holds(first+i) {
-				weight = values[i] + 1
-			}
-			h, l := bits.Mul64(witness, weight)
-			l, carry := bits.Add64(low, l, 0)
-			high, low = high+h+carry, l
+	held := d.values
+	if len(d.also) > 0 {
+		held = d.clone(held)
+	}
+	for _, column := range d.also {
+		for slot, value := range column {
+			held[slot] |= value
 		}
-		sum = plus(sum, reduce(high<<(64-witnessBits)+low>>witnessBits+low&prime))
+	}
+	for first := 0; first < len(held); first += safeProducts {
+		sum = plus(sum, weightedSum(d.witnesses[first:min(first+safeProducts, len(held))], d.values[first:], held[first:]))
 	}
 	return sum
+}
+
+// A witness times a weight has at most 112 bits, so safeProducts of them can be added before the sum is reduced.
+const safeProducts = 1 << 12
+
+//go:noinline
+func weightedSum(witnesses, values, held []uint64) uint64 {
+	var high, low uint64
+	values, held = values[:len(witnesses)], held[:len(witnesses)]
+	for i, witness := range witnesses {
+		h, l := bits.Mul64(witness, values[i]+-held[i]>>63)
+		l, carry := bits.Add64(low, l, 0)
+		high, _ = bits.Add64(high, h, carry)
+		low = l
+	}
+	return reduce(high<<(64-witnessBits) + low>>witnessBits + low&prime)
 }
 
 // attest adds to a difference the digest of its report, and syndromes with room for so many strangers. The first goes into the digest.
@@ -161,21 +174,30 @@ func (d *draft) attest(told *wire.Difference, digest uint64, room int) {
 // expect gives a draft that still has the base's values the witnesses that the branch is expected to have found: those
 // that it had in the base where that held the name, and elsewhere those that are meant.
 func (d *draft) expect(base *Report, m match) {
-	d.witnesses = d.clone(d.names.meant)
-	old := base.names.meant
-	if len(base.strays) > 0 {
-		old = d.clone(old)
-		for _, s := range base.strays {
-			old[s.slot] = s.witness
-		}
-	} else if base.names == d.names {
+	d.witnesses = d.names.meant
+	if base.names == d.names && len(base.strays) == 0 {
 		return
 	}
-	for slot, from := range m {
-		if from >= 0 && old[from] != d.witnesses[slot] && d.holds(slot) {
-			d.witnesses[slot] = old[from]
+	old := d.clone(base.names.meant)
+	for _, s := range base.strays {
+		old[s.slot] = s.witness
+	}
+	for _, r := range m {
+		meant := d.names.meant[r.to:][:r.n]
+		for i, witness := range old[r.from:][:r.n] {
+			if witness != meant[i] && d.holds(r.to+i) {
+				d.doubt(r.to+i, witness)
+			}
 		}
 	}
+}
+
+// doubt gives a slot a witness that may not be the one that was meant.
+func (d *draft) doubt(slot int, witness uint64) {
+	if d.doubted == nil {
+		d.witnesses = d.clone(d.witnesses)
+	}
+	d.witnesses[slot], d.doubted = witness, append(d.doubted, slot)
 }
 
 // verify corrects the witnesses by what the branch has attested. It fails unless the branch has a report with that digest, and all its strangers are found.
@@ -191,7 +213,7 @@ func (d *draft) verify(told *wire.Difference, digest uint64) bool {
 	}
 	found, ok := mismatches(d.weighted(), sums)
 	for _, m := range found {
-		d.witnesses[m.at] = plus(d.witnesses[m.at], over(m.by, d.values[m.at]+1))
+		d.doubt(m.at, plus(d.witnesses[m.at], over(m.by, d.values[m.at]+1)))
 	}
 	return ok
 }
@@ -218,15 +240,12 @@ func (d *draft) stray(slot int) stray {
 func (d *draft) resolve(r *Report, twins []proof.Entry, twinsAlso proof.Columns) error {
 	n := d.names
 	meant := func(column []uint64) []uint64 {
-		values := d.zeros(len(n.slots))
-		for i, slot := range n.slots {
-			if d.witnesses[slot] == n.witnesses[i] {
-				values[i] = column[slot]
-			}
+		if len(d.doubted)+len(twins) > 0 {
+			column = d.clone(column) // some values are about to change
 		}
-		return values
+		return n.toPlaces.carry(d.workspace, column, n.Len())
 	}
-	named := columns{meant(d.values), make(proof.Columns, len(d.also))}
+	named := columns{meant(d.values), make(proof.Columns, len(d.also), item.MaxColumns)}
 	for counter, column := range d.also {
 		if column != nil {
 			named.also[counter] = meant(column)
@@ -238,13 +257,14 @@ func (d *draft) resolve(r *Report, twins []proof.Entry, twinsAlso proof.Columns)
 			more = append(more, proof.NewCeiling(fp, item.LevelOf(value)))
 		}
 	}
-	for slot, witness := range d.witnesses {
+	slices.Sort(d.doubted)
+	for _, slot := range slices.Compact(d.doubted) {
+		witness := d.witnesses[slot]
 		if witness == n.meant[slot] || !d.holds(slot) {
 			continue
 		}
 		r.strays = append(r.strays, d.stray(slot))
-		// The item may be another of the names, if two are the same.
-		if !n.has(slot, witness) {
+		if !n.place(&named, d.stray(slot)) {
 			bound(n.form.fingerprint(n.short[slot], witness, d.bits), d.values[slot])
 		}
 	}
@@ -266,13 +286,13 @@ func (d *draft) resolve(r *Report, twins []proof.Entry, twinsAlso proof.Columns)
 		}
 	}
 	r.Names = n.Names
-	r.Values, r.Also = named.pack()
+	r.Values, r.Also = d.packer.Pack(named.values, named.also)
 	// A cell's ceiling may be for another item under a stranger's fingerprint.
 	inCell := slices.ContainsFunc(more, func(c proof.Ceiling) bool { return r.Excess(c.Fingerprint()) > 0 })
 	sent := r.Ceilings
 	if len(more) > 0 {
 		slices.Sort(more)
-		r.sent, r.Ceilings = new(sent), proof.PackCeilings(proof.Merge(sent.AppendTo(d.workspace.ceilings[:0]), more))
+		r.sent, r.Ceilings = new(sent), proof.PackCeilings(proof.MergeInto(d.merged, sent.AppendTo(d.carried[:0]), more))
 	}
 	if !d.shared && !inCell && r.Ceilings.Len() == sent.Len()+len(more) {
 		r.Singles = r.Ceilings
@@ -280,16 +300,27 @@ func (d *draft) resolve(r *Report, twins []proof.Entry, twinsAlso proof.Columns)
 	return nil
 }
 
-// has reports whether one of the ids in a slot has some witness.
-func (n *ShortNames) has(slot int, witness uint64) bool {
-	prefix := n.form.prefixOf(n.short[slot])
+// place gives each id in a stray's slot its values: 0, unless it is the stray's item, as it may be if two ids have one name.
+// It reports whether one is.
+func (n *ShortNames) place(named *columns, s stray) (found bool) {
+	prefix := n.form.prefixOf(n.short[s.slot])
 	i, _ := n.Index(item.ID{Hi: uint64(prefix) << (64 - n.form.Prefix)})
 	for ; i < n.Len() && n.IDs()[i].Fingerprint(n.form.Prefix) == prefix; i++ {
-		if int(n.slots[i]) == slot && n.witnesses[i] == witness {
-			return true
+		if int(n.slots[i]) != s.slot {
+			continue
+		}
+		var own stray
+		if n.witnesses[i] == s.witness {
+			own, found = s, true
+		}
+		named.values[i] = own.value
+		for counter, column := range named.also {
+			if column != nil {
+				column[i] = own.also[counter]
+			}
 		}
 	}
-	return false
+	return found
 }
 
 // bySlot returns one of a report's columns as the branch has it. Of returns a stray's value in that column.
@@ -298,10 +329,7 @@ func (r *Report) bySlot(w *workspace, column proof.Values, of func(*stray) uint6
 	if r.names.slots == nil || len(values) == 0 {
 		return values
 	}
-	slotted := w.zeros(len(r.names.short))
-	for i, slot := range r.names.slots {
-		slotted[slot] += values[i]
-	}
+	slotted := r.names.toSlots.carry(w, values, len(r.names.short))
 	for i := range r.strays {
 		slotted[r.strays[i].slot] = of(&r.strays[i])
 	}

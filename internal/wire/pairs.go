@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"math/bits"
-	"sync"
 )
 
 // A Pair is a number at a position: a level at a fingerprint, an increment at
@@ -59,50 +58,55 @@ func PackFunc(n int, pair func(i int) Pair) []byte {
 // Unpack calls each for every pair in data, in order, and allocates nothing.
 // It fails at the first position that is not below limit.
 func Unpack(data []byte, limit int, each func(Pair)) error {
-	return UnpackBatches(data, limit, func(batch []Pair) {
+	var r PairReader
+	r.Reset(data, limit)
+	for batch := r.Next(); len(batch) > 0; batch = r.Next() {
 		for _, p := range batch {
 			each(p)
 		}
-	})
+	}
+	return r.Err()
 }
 
-var batches = sync.Pool{New: func() any { return new([64]Pair) }}
+// A PairReader is Unpack for some pairs at a time.
+type PairReader struct {
+	bitReader
+	gapOrder, order uint
+	// So many pairs are left, and the next one's position is from next to limit-1.
+	left, next, limit uint64
+	batch             [64]Pair
+}
 
-// UnpackBatches is Unpack for some pairs at a time. Each batch overwrites the last.
-func UnpackBatches(data []byte, limit int, each func([]Pair)) error {
-	if len(data) == 0 {
+// Reset starts on some data, whose positions must be below limit.
+func (r *PairReader) Reset(data []byte, limit int) {
+	count, header := binary.Uvarint(data)
+	r.bitReader = bitReader{in: data[max(header, 0):]}
+	r.gapOrder, r.order = uint(r.read(6)), uint(r.read(6))
+	r.left, r.next, r.limit = count, 0, min(uint64(limit), math.MaxUint32+1)
+	r.failed = len(data) > 0 && header <= 0 || max(r.gapOrder, r.order) > maxOrder
+}
+
+// Next returns some more pairs, which overwrite the last. It returns none at the end, or after an error.
+func (r *PairReader) Next() []Pair {
+	batch := r.batch[:min(r.left, uint64(len(r.batch)))]
+	for n := 0; n < len(batch) && !r.failed; n++ {
+		if n += r.shortPairs(batch[n:]); n < len(batch) {
+			at, number := r.next+r.code(int(r.gapOrder)), r.code(int(r.order))
+			batch[n], r.next, r.failed = Pair{uint32(at), number}, at+1, r.failed || number > MaxN
+		}
+		r.failed = r.failed || r.next > r.limit || r.at > 8*len(r.in)
+	}
+	if r.failed {
 		return nil
 	}
-	count, header := binary.Uvarint(data)
-	if header <= 0 {
+	r.left -= uint64(len(batch))
+	return batch
+}
+
+// Err returns ErrPairs if the data that has been read is malformed.
+func (r *PairReader) Err() error {
+	if r.failed {
 		return ErrPairs
-	}
-	r := bitReader{in: data[header:]}
-	gapOrder, order := int(r.read(6)), int(r.read(6))
-	if gapOrder > maxOrder || order > maxOrder {
-		return ErrPairs
-	}
-	var batch [64]codes
-	pairs := batches.Get().(*[len(batch)]Pair)
-	defer batches.Put(pairs)
-	for next := uint64(0); count > 0; {
-		read := batch[:min(count, uint64(len(batch)))]
-		n := r.shortCodes(read, uint(gapOrder), uint(order))
-		if n < len(read) {
-			read[n], n = codes{r.code(gapOrder), r.code(order)}, n+1
-		}
-		if r.failed || r.at > 8*len(r.in) {
-			return ErrPairs
-		}
-		for i, c := range read[:n] {
-			at := next + c.gap
-			if at >= uint64(limit) || at > math.MaxUint32 || c.n > MaxN {
-				return ErrPairs
-			}
-			pairs[i], next = Pair{uint32(at), c.n}, at+1
-		}
-		each(pairs[:n])
-		count -= uint64(n)
 	}
 	return nil
 }
@@ -202,9 +206,6 @@ func (r *bitReader) code(order int) uint64 {
 	return q<<order | r.read(order)
 }
 
-// codes are the two numbers of a pair as they are written.
-type codes struct{ gap, n uint64 }
-
 // tableBits is the length of the longest quotient in the table.
 const tableBits = 12
 
@@ -220,24 +221,30 @@ var quotients = func() (table [1 << tableBits]struct{ q, length uint8 }) {
 	return table
 }()
 
-// shortCodes does the work of code several times faster, for as many pairs as it can, and returns how many
-// that is. It stops near the end of the input, and at a pair that one word does not hold with the next quotient.
-func (r *bitReader) shortCodes(into []codes, gapOrder, order uint) (n int) {
-	in, at, next := r.in, uint(r.at), r.peek()
-	gapUnit, unit := uint64(1)<<gapOrder, uint64(1)<<order
-	for ; n < len(into) && at/8+8 <= uint(len(in)); n++ {
+// shortPairs does the work of code several times faster, for as many pairs as it can, and returns how many
+// that is. It stops at a pair that one word does not hold with the next quotient.
+func (r *PairReader) shortPairs(into []Pair) (n int) {
+	if len(r.in) < 8 {
+		return 0
+	}
+	in, at, position, ahead := r.in, uint(r.at), r.next, r.peek()
+	last, gapUnit, unit := uint(len(in)-8), uint64(1)<<r.gapOrder, uint64(1)<<r.order
+	for ; n < len(into); n++ {
 		// The first quotient comes from the last word, so that it need not wait for this one to be loaded.
-		word, gap := binary.LittleEndian.Uint64(in[at/8:])>>(at%8), quotients[next%(1<<tableBits)]
-		first := uint(gap.length) + gapOrder
+		// Past the end the word is nonsense, but the caller then refuses the batch.
+		from := min(at/8, last)
+		word, gap := binary.LittleEndian.Uint64(in[from:from+8:from+8])>>((at-8*from)%64), quotients[ahead%(1<<tableBits)]
+		first := uint(gap.length) + r.gapOrder
 		rest := word >> (first % 64)
 		number := quotients[rest%(1<<tableBits)]
-		second := uint(number.length) + order
+		second := uint(number.length) + r.order
 		if first+second > 57-tableBits {
 			break
 		}
-		next, at = rest>>(second%64), at+first+second
-		into[n] = codes{uint64(gap.q)*gapUnit + word>>(gap.length%64)&(gapUnit-1), uint64(number.q)*unit + rest>>(number.length%64)&(unit-1)}
+		ahead, at = rest>>(second%64), at+first+second
+		position += uint64(gap.q)*gapUnit + word>>(gap.length%64)&(gapUnit-1) + 1
+		into[n] = Pair{uint32(position - 1), uint64(number.q)*unit + rest>>(number.length%64)&(unit-1)}
 	}
-	r.at = int(at)
+	r.at, r.next = int(at), position
 	return n
 }
