@@ -1,9 +1,8 @@
 package plan
 
 import (
-	"math"
-
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/prefetch"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -50,14 +49,22 @@ func (r reportReads) needsHistogram(b int) bool { return r.isLagging(b) || r.Gue
 // read asks branch b for a difference from its own last report, or else from the lender's, or else from nothing.
 func (r reportReads) read(b int) *Read {
 	m := &r.members[b]
+	if b+4 < len(r.members) {
+		prefetch.Of(r.members[b+4].Last)
+		if next := r.members[b+1].Last; next != nil {
+			prefetch.Slice(next.Also)
+		}
+	}
 	items, known := m.Last.Items()
 	if !known {
 		items = max(sizeDoubt*r.Guess.items/float64(len(r.members)), report.Unlisted)
 	}
 	// renaming keeps a base's form for as long as that serves.
 	renaming := func(base *report.Report) *report.Renaming {
-		if base != nil && r.renamer.From(base).Form().Suits(r.names.Len(), items) {
-			return r.renamer.From(base)
+		if base != nil {
+			if kept := r.renamer.From(base); kept.Form().Suits(r.names.Len(), items) {
+				return kept
+			}
 		}
 		return r.renamer.Whole(r.forms(items))
 	}
@@ -89,7 +96,8 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	// The branch may send enough ceilings that it need not raise its threshold until its counts have grown by a whole level.
 	// Low levels are furthest apart, so they allow the most growth.
 	threshold := float64(planned.level.Ceiling() + 1)
-	growth := max(1.125, math.Pow((threshold+1)/threshold, 2))
+	step := (threshold + 1) / threshold
+	growth := max(1.125, step*step)
 	most := max(growth*min(held, 4*float64(planned.ceilings)), 2*wanted) + r.ceilingsIn(r.spare[b]) + chanceCeilings
 	if r.Guess.lift > 0 {
 		most += liftDoubt * float64(planned.ceilings)

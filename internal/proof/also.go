@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/prefetch"
 )
 
 // Columns has other counters of some items: c[counter][i] belongs to the i-th item.
@@ -33,48 +34,97 @@ type Amount struct {
 	Exact bool
 }
 
-// amounts returns one counter of each row, summed over the branches that count. A
-// branch gives its value in its bounds, or by a list that has had that counter.
-func (s *Sum) amounts(counter int, rows []Row, list *List, counts func(b int) bool) []Amount {
-	ranked := counter == s.question.Selection.Counter
-	ids := make([]item.ID, len(rows))
-	for i, row := range rows {
-		ids[i] = s.question.Secret.ID([]byte(row.Key))
+// addAmounts gives each of a verdict's rows the question's other counters.
+func (s *Sum) addAmounts(v *Verdict, list *List) {
+	q, ids := s.question, make([]item.ID, len(v.rows))
+	for i, row := range v.rows {
+		ids[i] = q.Secret.ID([]byte(row.Key))
 	}
-	names := NewNames(slices.Clone(ids))
-	// An item with a subtotal takes from the bounds only the values of branches that are not in the list.
-	all, unlisted, listsWhole := newNamed(names), newNamed(names), true
-	for b, bounds := range s.branches {
-		r := list.readers[b]
-		if !counts(b) {
-			listsWhole = listsWhole && !r.heard
+	for _, counter := range q.counters().All() {
+		if v.complete && !q.Also.Has(counter) {
 			continue
 		}
-		// An item that it does not name counts as one unknown value.
-		column := &Bounds{Names: NoNames, Cover: Cover{Threshold: 1}, Bits: item.FingerprintBits}
-		if bounds != nil && ranked {
-			column.Names, column.Values = bounds.Names, bounds.Values
-		} else if bounds != nil && bounds.AlsoOf(counter).Len() > 0 && bounds.gives(s.question, counter) {
-			column.Names, column.Values = bounds.Names, bounds.Also[counter]
+		names := NewNames(slices.Clone(ids))
+		t := tally{s, list, counter, newNamed(names), newNamed(names), true}
+		t.add(v.parts, false)
+		if !v.complete {
+			// A subtotal may have values of branches that have since gone missing.
+			answered := t
+			for b, p := range v.parts {
+				answered.listsWhole = answered.listsWhole && !(p.Missing && list.readers[b].heard)
+			}
+			v.alsoAnswered[counter] = answered.amounts(ids)
 		}
-		all.add(column)
-		switch {
-		case !r.heard:
-			unlisted.add(column)
-		case r.finished < list.passes || !ranked && r.lacks.Has(counter):
-			listsWhole = false
+		if q.Also.Has(counter) {
+			t.add(v.parts, true)
+			v.also[counter] = t.amounts(ids)
 		}
 	}
+}
+
+// A tally adds up one counter of some items. A branch gives its value in its bounds, or by a list that has had that counter.
+type tally struct {
+	sum     *Sum
+	list    *List
+	counter int
+	// listed adds up the bounds of the branches that are in the list, and unlisted those of the others.
+	listed, unlisted named
+	// listsWhole means that the list has all that the former have under its fingerprints.
+	listsWhole bool
+}
+
+func (t *tally) isRanked() bool { return t.counter == t.sum.question.Selection.Counter }
+
+// add takes in the branches that are missing, or else all others.
+func (t *tally) add(parts []Part, missing bool) {
+	// An item that a branch does not name counts as one unknown value.
+	column := &Bounds{Cover: Cover{Threshold: 1}, Bits: item.FingerprintBits}
+	for b, bounds := range t.sum.branches {
+		if parts[b].Missing != missing {
+			continue
+		}
+		t.prefetchAfter(b)
+		column.Names, column.Values = t.column(bounds)
+		if r := &t.list.readers[b]; r.heard {
+			t.listed.add(column)
+			t.listsWhole = t.listsWhole && r.finished >= t.list.passes && (t.isRanked() || !r.lacks.Has(t.counter))
+		} else {
+			t.unlisted.add(column)
+		}
+	}
+}
+
+// column returns the values that some bounds, which may be nil, give in the counter.
+func (t *tally) column(b *Bounds) (*Names, Values) {
+	if b != nil && t.isRanked() {
+		return b.Names, b.Values
+	} else if b != nil && b.AlsoOf(t.counter).Len() > 0 && b.gives(t.sum.question, t.counter) {
+		return b.Names, b.Also[t.counter]
+	}
+	return NoNames, Values{}
+}
+
+func (t *tally) prefetchAfter(b int) {
+	if next := prefetchAfter(t.sum.branches, b); next != nil {
+		prefetch.Slice(next.Also)
+		_, values := t.column(t.sum.branches[b+1])
+		values.Prefetch()
+	}
+}
+
+// amounts returns the sums so far of its items, in any order.
+func (t *tally) amounts(ids []item.ID) []Amount {
 	amounts := make([]Amount, len(ids))
 	for row, id := range ids {
-		i, _ := names.Index(id)
-		amounts[row] = Amount{all.exact[i], all.unknown[i] == 0}
-		if t := list.open[id]; t != nil && !amounts[row].Exact && list.floor == 0 {
-			listed := t.alsoOf(counter)
-			if ranked {
-				listed = t.entry.Value
+		i, _ := t.listed.names.Index(id)
+		unlisted, whole := t.unlisted.exact[i], t.unlisted.unknown[i] == 0
+		amounts[row] = Amount{unlisted + t.listed.exact[i], whole && t.listed.unknown[i] == 0}
+		if subtotal := t.list.open[id]; subtotal != nil && !amounts[row].Exact && t.list.floor == 0 {
+			listed := subtotal.alsoOf(t.counter)
+			if t.isRanked() {
+				listed = subtotal.entry.Value
 			}
-			amounts[row] = Amount{max(all.exact[i], listed+unlisted.exact[i]), listsWhole && unlisted.unknown[i] == 0}
+			amounts[row] = Amount{max(amounts[row].Lower, unlisted+listed), whole && t.listsWhole}
 		}
 	}
 	return amounts

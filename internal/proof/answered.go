@@ -20,7 +20,7 @@ func (s *Sum) Without(places []int) *Sum {
 	}
 	rest := &Sum{
 		named: newNamed(s.names), question: s.question, bits: s.bits, branches: slices.Clone(s.branches), covers: slices.Clone(s.covers),
-		below: unsearched,
+		lifted: s.lifted, below: unsearched,
 	}
 	// In an outage nearly all of the whole's peaks are theirs.
 	if 2*len(gone) < len(s.branches) {

@@ -88,13 +88,18 @@ func NewMatch(from, to *Names) *Match {
 // AddValues adds, to the sums for the second set's items, the values that they have in the first.
 func (m *Match) AddValues(second []uint64, first Values) {
 	for _, r := range m.kept {
-		if r.n == 1 {
-			second[r.to] += first.At(r.from)
-		} else {
+		if r.n > shortRun {
 			first.addTo(second[r.to:][:r.n], r.from)
+			continue
+		}
+		for i := range r.n {
+			second[r.to+i] += first.At(r.from + i)
 		}
 	}
 }
+
+// The values of a shortRun are quicker read one by one.
+const shortRun = 3
 
 // A Ceiling says that no unnamed item under a fingerprint is above a level.
 // Ceilings sort by fingerprint, and then by level.

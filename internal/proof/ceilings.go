@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/prefetch"
 )
 
 // Ceilings is a list of ceilings whose fingerprints strictly rise. It never changes, and the zero Ceilings is empty.
@@ -100,6 +101,9 @@ func (c Ceilings) Bytes() int {
 	}
 	return 4 * len(c.plain)
 }
+
+// Prefetch asks the processor for the first of them.
+func (c Ceilings) Prefetch() { prefetch.Slice(c.plain) }
 
 // Unpack returns a copy of the ceilings.
 func (c Ceilings) Unpack() []Ceiling { return c.AppendTo(nil) }

@@ -9,7 +9,7 @@ import (
 	"github.com/fernway/treetop/internal/proof"
 )
 
-// The last seeds have so many ceilings that cells lie across the borders between tables and between workers.
+// The last seeds have so many ceilings that cells lie across the borders between tables.
 func TestPeaksAndWalksCountWhatCellsSpill(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(102) {

@@ -41,7 +41,7 @@ func TestPackedValuesAgreeWithAPlainList(t *testing.T) {
 func TestPackedCeilingsAgreeWithAPlainList(t *testing.T) {
 	t.Parallel()
 	const end = 1 << item.FingerprintBits
-	for seed := range uint64(2000) {
+	for seed := range uint64(3000) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		var plain []Ceiling
 		n, step, lowest := someLength(r), 1<<r.IntN(item.FingerprintBits+1), 2+r.IntN(item.Levels-2)
@@ -55,6 +55,9 @@ func TestPackedCeilingsAgreeWithAPlainList(t *testing.T) {
 		}
 		slices.Sort(probes)
 		cover := Cover{Threshold: 1, Ceilings: PackCeilings(plain)}
+		if seed%3 > 0 {
+			cover.Ceilings = Ceilings{packed: packCeilings(plain)}
+		}
 		if got := cover.Ceilings.AppendTo([]Ceiling{7}); cover.Ceilings.Len() != len(plain) || got[0] != 7 || !slices.Equal(got[1:], plain) {
 			t.Fatalf("seed %d: %x became %x", seed, plain, got)
 		}
@@ -64,6 +67,29 @@ func TestPackedCeilingsAgreeWithAPlainList(t *testing.T) {
 			if walked := walk.Excess(fp); walked != excess[fp] || cover.Excess(fp) != excess[fp] {
 				t.Fatalf("seed %d: %x has %d, and %d in a walk; want %d", seed, fp, cover.Excess(fp), walked, excess[fp])
 			}
+		}
+	}
+}
+
+func TestAMergeHasTheHigherCeilingUnderEachFingerprint(t *testing.T) {
+	for seed := range uint64(2000) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		end := 1 << r.IntN(item.FingerprintBits+1)
+		highest := func(list []Ceiling) (highest []Ceiling) {
+			for _, c := range slices.Sorted(slices.Values(list)) {
+				highest = Raise(highest, c)
+			}
+			return highest
+		}
+		draw := func() (list []Ceiling) {
+			for range r.IntN(1 << r.IntN(8)) {
+				list = append(list, NewCeiling(item.Fingerprint(1<<item.FingerprintBits-1-r.IntN(end)), item.Level(r.IntN(item.Levels))))
+			}
+			return slices.Sorted(slices.Values(list))
+		}
+		a, b := highest(draw()), draw()
+		if got, want := MergeInto(draw(), a, b), highest(slices.Concat(a, b)); !slices.Equal(got, want) {
+			t.Fatalf("seed %d: %x and %x give %x", seed, a, b, got)
 		}
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/prefetch"
 )
 
 // A question has millions of ceilings, and nearly all their sums are too small to
@@ -36,8 +36,6 @@ const (
 	tableLen  = 1 << tableBits
 	// With sparseness buckets for each ceiling of a mean branch, chance alone brings few to the cut.
 	sparseness = 16
-	// partLen ceilings are sorted into cells and others at a time.
-	partLen = 512
 	// mostGathered bounds the memory of the ceilings that wait for their turn.
 	mostGathered = 1 << 19
 )
@@ -56,8 +54,8 @@ func findPeaks(covers []Cover, width int, cut uint64) (peaks []Peak, below uint6
 		}
 	}
 	buckets := 1 << (width - shift)
-	f := finder{tables: tablesPool.Get().(*tables), shift: uint(shift), cut: cut, n: min(buckets, tableLen)}
-	defer tablesPool.Put(f.tables)
+	f := finder{tables: takeTables(), shift: uint(shift), cut: cut, n: min(buckets, tableLen)}
+	defer f.release()
 	for ; f.first < buckets; f.first += f.n {
 		f.sumBuckets(covers)
 		f.refine(covers)
@@ -81,42 +79,74 @@ type finder struct {
 
 // tables are for some consecutive buckets, by the low bits of their numbers.
 type tables struct {
-	// sums starts with a tree of cells: the cell of 2^d buckets that has the i-th is at (n+i) >> d. In the end
-	// n+i has all that is spilled onto that bucket, and 2n+i the sum of what its fingerprints have beyond that.
+	// sums has, for each bucket, the sum of what its fingerprints have beyond what cells spill onto them. Then come the
+	// sums of the cells: see cellAt. In the end that of one bucket has all that is spilled onto it.
 	sums [3 * tableLen]uint64
 	// A bucket is large if those two together reach the cut. Places has how many before it are.
 	places [tableLen + 1]uint32
 	// fine has the sums of one turn's large buckets' fingerprints, and is 0 between turns. Summed lists those fingerprints.
 	fine   [tableLen]uint64
 	summed []item.Fingerprint
-	// whole and cells are room for part.
-	whole, cells [partLen]Ceiling
 }
 
-var tablesPool = sync.Pool{New: func() any { return new(tables) }}
+// cellAt returns where the sums have the cell of so many buckets that starts at the i-th. A larger one is told by its middle.
+func cellAt(i, buckets int) int {
+	if buckets == 1 {
+		return tableLen + i
+	}
+	return 2*tableLen + i + buckets/2
+}
+
+// spareTables are few and large, so a sync.Pool would keep making them anew.
+var spareTables = make(chan *tables, 8)
+
+func takeTables() *tables {
+	select {
+	case t := <-spareTables:
+		return t
+	default:
+		return new(tables)
+	}
+}
+
+func (t *tables) release() {
+	select {
+	case spareTables <- t:
+	default:
+	}
+}
 
 // start returns the first fingerprint of the tables' i-th bucket.
 func (f *finder) start(i int) item.Fingerprint { return item.Fingerprint((f.first + i) << f.shift) }
 
 // spill returns what the cells spill onto a fingerprint.
-func (f *finder) spill(fp item.Fingerprint) uint64 { return f.sums[f.n+f.index(fp)] }
+func (f *finder) spill(fp item.Fingerprint) uint64 { return f.sums[cellAt(f.index(fp), 1)] }
 
 // index returns where the tables have a fingerprint's bucket.
 func (f *finder) index(fp item.Fingerprint) int { return int(uint16(fp >> (f.shift % 32))) }
 
+func (f *finder) isLarge(i int) bool { return f.places[i+1] > f.places[i] }
+
 // sumBuckets fills the sums.
 func (f *finder) sumBuckets(covers []Cover) {
-	clear(f.sums[:3*f.n])
+	for third := range slices.Chunk(f.sums[:], tableLen) {
+		clear(third[:f.n])
+	}
 	var all uint64
 	for i := range covers {
+		f.prefetchAfter(covers, i)
 		all |= f.addCoarse(&covers[i])
 	}
-	for i := 2; i < 2*f.n; i++ {
-		f.sums[i] += f.sums[i/2]
+	for half := f.n / 2; half > 0; half /= 2 {
+		cells, halves := f.sums[cellAt(0, 2*half):], f.sums[cellAt(0, half):]
+		for i := 0; i < f.n; i += 2 * half {
+			halves[i] += cells[i]
+			halves[i+half] += cells[i]
+		}
 	}
 	// A fingerprint's sum fits 64 bits, but a bucket's may not. It cannot wrap around without its highest bit having been set.
 	for i := 0; all > math.MaxInt64 && i < f.n; i++ {
-		f.sums[2*f.n+i] = math.MaxUint64
+		f.sums[i] = math.MaxUint64
 	}
 }
 
@@ -128,7 +158,7 @@ func (f *finder) addCoarse(c *Cover) (all uint64) {
 	walk, end := c.Walk(), f.start(f.n)
 	// A cell that starts before the tables covers them all.
 	if c.Cells.First(f.start(0)) < f.start(0) {
-		f.sums[1] += walk.spill(f.start(0))
+		f.sums[cellAt(0, f.n)] += walk.spill(f.start(0))
 	}
 	for some := walk.from(f.start(0)); len(some) > 0 && some[0].Fingerprint() < end; some = walk.after(some) {
 		some = some[:Before(some, end)]
@@ -141,62 +171,61 @@ func (f *finder) addCoarse(c *Cover) (all uint64) {
 	return all
 }
 
-// addWhole is addCoarse for some ceilings of a cover without cells.
-func (f *finder) addWhole(c *Cover, ceilings []Ceiling) (all uint64) {
-	sums, shift, threshold := (*[tableLen]uint64)(f.sums[2*f.n:]), (f.shift+8)%32, c.Threshold
-	for _, ceiling := range ceilings {
-		sum := &sums[uint16(ceiling>>shift)]
-		*sum += ceiling.Level().Ceiling() - threshold
-		all |= *sum
-	}
-	return all
-}
-
-// addCelled is addWhole for a cover with cells. Ceilings of both kinds come in no order, so they are first parted without a branch.
-func (f *finder) addCelled(c *Cover, ceilings []Ceiling) (all uint64) {
-	for some := range slices.Chunk(ceilings, len(f.whole)) {
-		whole, cells := f.part(some, NewCeiling(1<<c.Cells.Shift-1, 0))
-		all |= f.addWhole(c, whole) | f.addCells(c, cells)
-	}
-	return all
-}
-
-// part returns the ceilings that have some bit of a mask, and the others.
+// addWhole is addCoarse for some ceilings of a cover without cells. Kept apart, its loop stays in registers.
 //
 //go:noinline
-func (t *tables) part(ceilings []Ceiling, mask Ceiling) (whole, cells []Ceiling) {
-	n := uint(0)
-	for i, ceiling := range ceilings {
-		t.cells[n%partLen], t.whole[(uint(i)-n)%partLen] = ceiling, ceiling
-		n += uint((uint64(ceiling&mask) - 1) >> 63)
-	}
-	return t.whole[:uint(len(ceilings))-n], t.cells[:n]
-}
-
-// addCells is addWhole for ceilings that are each under the first fingerprint of a cell.
-func (f *finder) addCells(c *Cover, ceilings []Ceiling) (all uint64) {
-	sums, n, threshold, most := &f.sums, f.n, c.Threshold, c.spillOf(NewCeiling(0, c.Cells.Cap))
-	depth := min(uint(c.Cells.Shift)-f.shift, uint(bits.Len(uint(n))-1)) % 32
+func (f *finder) addWhole(c *Cover, ceilings []Ceiling) (all uint64) {
+	sums, shift, threshold := &f.sums, (f.shift+8)%32, c.Threshold
 	for _, ceiling := range ceilings {
-		i, excess := f.index(ceiling.Fingerprint()), ceiling.Level().Ceiling()-threshold
-		if excess > most {
-			sums[2*n+i] += excess - most
-			all, excess = all|sums[2*n+i], most
-		}
-		sums[(n+i)>>depth] += excess
+		i := uint16(ceiling >> shift)
+		sum := sums[i] + ceiling.Level().Ceiling() - threshold
+		sums[i], all = sum, all|sum
 	}
 	return all
+}
+
+// addCelled is addWhole for a cover with cells.
+//
+//go:noinline
+func (f *finder) addCelled(c *Cover, ceilings []Ceiling) (all uint64) {
+	sums, shift, threshold := &f.sums, (f.shift+8)%32, c.Threshold
+	toCell, most := cellAt(0, min(1<<(uint(c.Cells.Shift)-f.shift), f.n)), c.spillOf(NewCeiling(0, c.Cells.Cap))
+	mask, overCap := NewCeiling(1<<c.Cells.Shift-1, math.MaxUint8), Ceiling(c.Cells.Cap)+1
+	for _, ceiling := range ceilings {
+		i, excess := int(uint16(ceiling>>shift)), ceiling.Level().Ceiling()-threshold
+		// Under a cell's first fingerprint, the mask leaves only the level.
+		if ceiling&mask-overCap < 1<<8-overCap {
+			sums[i] += excess - most
+			all, excess = all|sums[i], most
+		}
+		// Ceilings of both kinds come in no order, so this takes no branch.
+		i += toCell & int((int64(ceiling&mask)-1<<8)>>63)
+		sum := sums[i] + excess
+		sums[i], all = sum, all|sum
+	}
+	return all
+}
+
+// prefetchAfter asks for about those ceilings of the next cover that are in the tables' buckets.
+func (f *finder) prefetchAfter(covers []Cover, i int) {
+	if i+1 < len(covers) {
+		plain := covers[i+1].Ceilings.plain
+		prefetch.Slice(plain[len(plain)*int(f.start(0)>>8)>>(item.FingerprintBits-8):])
+	}
 }
 
 // refine deals with the tables' buckets, in turns of as many large ones as fine has room for.
 func (f *finder) refine(covers []Cover) {
 	var starts []int
-	large, below, spills := 0, f.below, f.sums[f.n:][:f.n]
-	for i, sum := range f.sums[2*f.n:][:f.n] {
-		if sum = saturate(sum, spills[i]); sum < f.cut {
+	large, below, spills := 0, f.below, f.sums[cellAt(0, 1):][:f.n]
+	for i, sum := range f.sums[:f.n] {
+		if sum := saturate(sum, spills[i]); sum < f.cut {
 			below = max(below, sum)
-		} else if large++; (large-1)<<f.shift%len(f.fine) == 0 {
-			starts = append(starts, i)
+		} else {
+			if large<<f.shift%len(f.fine) == 0 {
+				starts = append(starts, i)
+			}
+			large++
 		}
 		f.places[i+1] = uint32(large)
 	}
@@ -220,7 +249,10 @@ func (f *finder) refine(covers []Cover) {
 		for _, p := range excesses {
 			f.addFine(p)
 		}
-		for _, c := range covers {
+		for i, c := range covers {
+			if len(gathered) == 1 {
+				f.prefetchAfter(covers, i)
+			}
 			f.eachInLarge(c, starts[turn], starts[turn+1], f.addFine)
 		}
 		f.endTurn(starts[turn], starts[turn+1])
@@ -230,7 +262,7 @@ func (f *finder) refine(covers []Cover) {
 // endTurn takes the peaks of the buckets from first to next-1 out of fine.
 func (f *finder) endTurn(first, next int) {
 	for bucket := first; bucket < next; bucket++ {
-		if f.places[bucket+1] > f.places[bucket] {
+		if f.isLarge(bucket) {
 			f.addSpilled(bucket)
 		}
 	}
@@ -306,19 +338,15 @@ func (f *finder) fromLarge(ceilings []Ceiling) []Ceiling {
 	const stride = 16
 	places, shift := &f.places, (f.shift+8)%32
 	for i := 0; i < len(ceilings); {
-		// The first step is to the first ceiling at or after the next large bucket.
 		passed := places[uint16(ceilings[i]>>shift)]
 		for i+stride < len(ceilings) && places[1+int(uint16(ceilings[i+stride]>>shift))] == passed {
 			i += stride
 		}
-		for ; i < len(ceilings); i++ {
-			at := int(uint16(ceilings[i] >> shift))
-			if places[at+1] == passed {
-				continue
-			} else if places[at+1] > places[at] {
-				return ceilings[i:]
-			}
-			break
+		for i < len(ceilings) && places[1+int(uint16(ceilings[i]>>shift))] == passed {
+			i++
+		}
+		if i < len(ceilings) && f.isLarge(f.index(ceilings[i].Fingerprint())) {
+			return ceilings[i:]
 		}
 	}
 	return nil

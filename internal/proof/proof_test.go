@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"testing"
 
@@ -69,7 +68,7 @@ func firstFingerprints(n item.Fingerprint, level item.Level) (ceilings []proof.C
 	return ceilings
 }
 
-// There are enough ceilings for several goroutines, and more peaks than are kept.
+// There are more peaks than are kept.
 // With so many, each bucket is one fingerprint, and so the bound on the others is exact.
 func TestPeaksAreTheSumsOfTheExcess(t *testing.T) {
 	t.Parallel()
@@ -150,7 +149,7 @@ func TestPeaksAreFoundInBucketsOfAnySize(t *testing.T) {
 	}
 }
 
-// Every fingerprint has a ceiling, so some are on either side of each border between tables and between workers.
+// Every fingerprint has a ceiling, so some are on either side of each border between tables.
 func TestNoCeilingIsLostOrCountedTwiceAtABorder(t *testing.T) {
 	t.Parallel()
 	b := &proof.Bounds{Names: proof.NoNames, Bits: 17, Cover: proof.Cover{Ceilings: packed(firstFingerprints(1<<17, 1)...)}}
@@ -162,8 +161,7 @@ func TestNoCeilingIsLostOrCountedTwiceAtABorder(t *testing.T) {
 	}
 }
 
-func TestNoBranchIsLostOrCountedTwiceBetweenWorkers(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+func TestNoBranchIsLostOrCountedTwice(t *testing.T) {
 	const pairs = 1001
 	ids := make([]item.ID, 2000)
 	for i := range ids {

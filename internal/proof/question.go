@@ -96,6 +96,7 @@ func (s *Sum) parts(list *List, givenUp []int) []Part {
 	// The sources are copied, so that a verdict does not keep the bounds in memory.
 	sources := make([]Source, len(parts))
 	for b, bounds := range s.branches {
+		prefetchAfter(s.branches, b)
 		p := &parts[b]
 		p.Missing = p.Missing || bounds == nil || bounds.Asked.Before(q.Start) || list.readers[b].finished < list.passes
 		if bounds != nil && !(p.Missing && bounds.precedesWindow()) {

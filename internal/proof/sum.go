@@ -3,6 +3,8 @@ package proof
 import (
 	"math"
 	"slices"
+
+	"github.com/fernway/treetop/internal/prefetch"
 )
 
 // A Sum is what the bounds of all branches add up to. It is made afresh for
@@ -13,6 +15,8 @@ type Sum struct {
 	bits     int
 	// branches has nil for a branch of which nothing is known.
 	branches []*Bounds
+	// lifted is false if none of them has a lift.
+	lifted bool
 
 	// The total of an item that is not named is at most thresholdSum, plus its fingerprint's excess in each of the covers.
 	covers       []Cover
@@ -83,16 +87,33 @@ func Add(q *Question, names *Names, given []*Bounds) *Sum {
 	branches := make([]*Bounds, len(q.Branches))
 	s := &Sum{named: newNamed(names), question: q, bits: q.Bits, branches: branches, covers: make([]Cover, len(branches)), below: unsearched}
 	for b, bounds := range given {
+		if next := prefetchAfter(given, b); next != nil {
+			next.Values.Prefetch()
+		}
 		if q.Admits(b, bounds) {
 			s.branches[b], s.covers[b] = bounds, bounds.besideLifts(s.add(bounds))
+			s.lifted = s.lifted || bounds.lifted != nil
 		}
 	}
 	s.addThresholds()
 	return s
 }
 
+// prefetchAfter is for a loop over some bounds, which have long left the processor's cache. It asks for
+// those of a later step, and returns those of a nearer one, or nil, so that the caller can ask for their lists.
+func prefetchAfter(all []*Bounds, b int) *Bounds {
+	const near, far = 3, 8
+	if b+far >= len(all) {
+		return nil
+	}
+	prefetch.Of(all[b+far])
+	return all[b+near]
+}
+
 func (s *Sum) addThresholds() {
-	s.thresholdSum = lifts(s.branches)
+	if s.lifted {
+		s.thresholdSum = lifts(s.branches)
+	}
 	for _, cover := range s.covers {
 		s.thresholdSum += cover.Threshold
 	}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"github.com/fernway/treetop/internal/prefetch"
 )
 
 // Values is a packed list of values. It never changes, and the zero Values is empty.
@@ -100,6 +102,9 @@ func (v Values) Len() int { return v.n }
 
 // Bytes returns the memory that they take.
 func (v Values) Bytes() int { return len(v.data) }
+
+// Prefetch asks the processor for them.
+func (v Values) Prefetch() { prefetch.Slice(v.data) }
 
 // At returns the i-th value.
 func (v Values) At(i int) uint64 {

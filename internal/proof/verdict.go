@@ -113,13 +113,8 @@ func (s *Sum) Judge(k int, e Evidence) Verdict {
 			v.shares[row.Key] = all[row.Key]
 		}
 	}
-	for _, counter := range s.question.Also.All() {
-		v.also[counter] = s.amounts(counter, v.rows, list, func(int) bool { return true })
-	}
-	if !v.complete && s.question.Also != 0 {
-		for _, counter := range s.question.counters().All() {
-			v.alsoAnswered[counter] = s.amounts(counter, v.rows, list, func(b int) bool { return !v.parts[b].Missing })
-		}
+	if s.question.Also != 0 {
+		s.addAmounts(&v, list)
 	}
 	return v
 }
@@ -170,6 +165,9 @@ func (s *Sum) bound(v *Verdict, list *List, known func(item.ID) string) {
 	slices.SortFunc(v.rows, ByRank)
 	// Whichever rows are listed, some other will be a rival that is at least this strong.
 	other := v.rival.Upper
+	if !v.complete {
+		other = max(other, upperAfter(v.rows, v.k))
+	}
 	for i, row := range v.rows {
 		if !row.listable() {
 			other = max(other, row.Upper)
@@ -178,6 +176,16 @@ func (s *Sum) bound(v *Verdict, list *List, known func(item.ID) string) {
 		}
 	}
 	v.rival = stronger(v.rival, s.closedRival(list, other))
+}
+
+// upperAfter returns the upper bound that follows the k highest of some rows, or 0.
+func upperAfter(rows []Row, k int) uint64 {
+	uppers := make([]uint64, max(len(rows), k+1))
+	for i, row := range rows {
+		uppers[i] = row.Upper
+	}
+	slices.Sort(uppers)
+	return uppers[len(uppers)-1-k]
 }
 
 // unfinished adds up the bounds of the branches that have not finished a list, for its

@@ -197,6 +197,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		len(d.Also) != counters.Len() || len(d.Syndromes)%locatorBytes != 0 || len(d.Syndromes) > locatorBytes*mostStrangers || len(d.Twins.GetValues()) > mostTwins {
 		return nil, errMalformed
 	}
+	base.prefetch(added+len(d.Changed) > 0)
 	w := newWorkspace()
 	defer w.release()
 	old, carried := w.carry(base, ask.WiderBase, m, len(r.names.short), counters)
@@ -239,6 +240,17 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		report.Lift(ask.Lift, made.lots, r.permit)
 	}
 	return report, nil
+}
+
+// prefetch asks the processor for the report's values, and perhaps its ceilings, so that it waits for them all at once.
+func (r *Report) prefetch(ceilings bool) {
+	r.Values.Prefetch()
+	if ceilings {
+		r.Ceilings.Prefetch()
+	}
+	for _, values := range r.Also {
+		values.Prefetch()
+	}
 }
 
 // move returns the ceilings that d makes of the carried ones, which are above the level was.

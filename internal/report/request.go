@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/prefetch"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -24,8 +25,9 @@ type Request struct {
 	// Values is how many values the ask is for.
 	Values int
 
-	base  *Report
-	names *ShortNames
+	base      *Report
+	baseBytes int
+	names     *ShortNames
 	// match is from the base's names to those.
 	match   match
 	keyed   []item.Fingerprint
@@ -43,7 +45,7 @@ func (r *Request) AskForReport(ask *wire.ReportAsk, base *Report, renaming *Rena
 		ask.PrefixBits, ask.HashBits, ask.Salt = uint32(form.Prefix), uint32(form.Hash), form.Salt
 	}
 	if base != nil {
-		ask.Base, r.match = base.digest, renaming.from(base.names)
+		ask.Base, r.match, r.baseBytes = base.digest, renaming.from(base.names), base.Bytes()
 	}
 }
 
@@ -68,12 +70,10 @@ func (r *Request) AskForKeys(fps []item.Fingerprint, floor uint64) {
 }
 
 // BaseBytes is the memory of the base, which the reply's report will about match.
-func (r *Request) BaseBytes() int {
-	if r.base == nil {
-		return 0
-	}
-	return r.base.Bytes()
-}
+func (r *Request) BaseBytes() int { return r.baseBytes }
+
+// Prefetch asks the processor for the base. It spares Read a wait if it is called a microsecond earlier.
+func (r *Request) Prefetch() { prefetch.Of(r.base) }
 
 // MostBytes bounds an honest reply on the wire, or each page of it.
 func (r *Request) MostBytes() int {

@@ -90,7 +90,8 @@ func (r *PairReader) Reset(data []byte, limit int) {
 func (r *PairReader) Next() []Pair {
 	batch := r.batch[:min(r.left, uint64(len(r.batch)))]
 	for n := 0; n < len(batch) && !r.failed; n++ {
-		if n += r.shortPairs(batch[n:]); n < len(batch) {
+		n += r.shortPairs(batch[n:])
+		if n < len(batch) {
 			at, number := r.next+r.code(int(r.gapOrder)), r.code(int(r.order))
 			batch[n], r.next, r.failed = Pair{uint32(at), number}, at+1, r.failed || number > MaxN
 		}
