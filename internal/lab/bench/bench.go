@@ -129,11 +129,11 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	defer live.closeClients()
 	b := &bench{
 		Config: config, testbed: live, selection: selection{sites: host.fleet.Sites}, midnight: host.midnight,
-		oracle: oracle.New(host.workload, host.feed.Acknowledged),
+		oracle: oracle.New(host.workload, host.acknowledged),
 	}
 	b.report.Fleet = b.describe(host.workload)
 	fleet := &b.report.Fleet
-	fleet.Coordinators, fleet.Hosts, fleet.MeanCounters = len(host.fleet.Coordinators), 1, host.feed.Counts().Loaded/int64(len(host.branches))
+	fleet.Coordinators, fleet.Hosts, fleet.MeanCounters = len(host.fleet.Coordinators), 1, host.fed().Loaded/int64(len(host.branches))
 	return b.runPhases(ctx)
 }
 

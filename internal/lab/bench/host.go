@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +15,9 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/sim"
 	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -47,6 +50,9 @@ func (s *Setup) RegisterFlags(flags *pflag.FlagSet) {
 	// off so that the everyday benchmark can be compared with older builds. Turn it on for a run that outlasts its windows (journal 690).
 	flags.DurationVar(&s.Traffic.Backdate, "backdate", 0, "count the load so long before the start, so that shorter windows hold only live traffic")
 	flags.DurationVar(&s.Prelude, "prelude", 0, "with --backdate: also load the live traffic of so long before the start, so that short windows are full")
+	// This fits thousands of full-size branches in a few cores. It is off because they have no store, and many have the same counts. Turn it on to
+	// measure a coordinator (journal 780).
+	flags.IntVar(&s.Traffic.Models, "stand-ins", 0, "run stand-ins in place of the branches, with the counts of so many branches among them, such as 48")
 	flags.StringVar(&s.Profiles, "profiles", "", "keep the coordinators' profiles and metrics of every 15 s in this `FOLDER`, and one branch's of every minute")
 	flags.DurationVar(&s.Hour, "hour", time.Hour, "the length of the fleet's hour; shorten it to measure windows")
 }
@@ -69,8 +75,11 @@ func (s Setup) resolve() (*workload.Workload, launch.Spec, error) {
 	if s.Prelude != 0 && (s.Prelude < 0 || s.Prelude+s.Hour > s.Traffic.Backdate || s.Traffic.Today > 0) {
 		return nil, s.Fleet, errors.New("--prelude needs a --backdate that is longer by an hour, and no --today")
 	}
+	if s.Traffic.Models > 0 && s.Traffic.Today > 0 {
+		return nil, s.Fleet, errors.New("--stand-ins does not go with --today")
+	}
 	hour := "--hour=" + s.Hour.String()
-	s.Fleet.Names, s.Fleet.NoWait = w.Names(), true
+	s.Fleet.Names, s.Fleet.NoWait, s.Fleet.StandIns = w.Names(), true, s.Traffic.Models > 0
 	s.Fleet.BranchArgs = append([]string{hour}, s.Fleet.BranchArgs...)
 	s.Fleet.CoordinatorArgs = append([]string{hour}, s.Fleet.CoordinatorArgs...)
 	return w, s.Fleet, s.Fleet.Validate()
@@ -84,6 +93,8 @@ type Host struct {
 	feed     *workload.Feed
 	meter    *meter
 	weather  *weather
+	// standIns, unless it is nil, has the branches' traffic, and the feed has no targets.
+	standIns *sim.StandIns
 	// branches are the host's, by their places in the fleet.
 	branches []int
 	// midnight is the hour on which the traffic of "today" starts, and ready when live traffic began.
@@ -135,6 +146,9 @@ func startNodes(ctx context.Context, setup Setup, runBegan time.Time, log io.Wri
 		counts := h.weather.here[branch].Link.Counts()
 		return Bytes{counts.Up.Bytes, counts.Down.Bytes}
 	})
+	if spec.StandIns {
+		targets = nil
+	}
 	h.feed = workload.NewFeed(w, targets)
 	if w.Spec.Backdate > 0 {
 		// The middle of a step is in the same windows by every host's clock.
@@ -155,11 +169,11 @@ func startNodes(ctx context.Context, setup Setup, runBegan time.Time, log io.Wri
 // startTraffic loads the branches, and sets the live traffic going.
 func (h *Host) startTraffic(ctx context.Context, log io.Writer) error {
 	began := time.Now()
-	if err := h.feed.LoadUntilMidnight(ctx); err != nil {
+	if err := cmp.Or(h.startStandIns(), h.feed.LoadUntilMidnight(ctx)); err != nil {
 		return err
 	}
 	h.midnight = nextHour(time.Now(), h.setup.Hour)
-	fmt.Fprintf(log, "Loaded %d counters in %.0f s.\n", h.feed.Counts().Loaded, time.Since(began).Seconds())
+	fmt.Fprintf(log, "Loaded %d counters in %.0f s.\n", h.fed().Loaded, time.Since(began).Seconds())
 	if h.workload.Spec.Today > 0 {
 		fmt.Fprintf(log, "Loading today's traffic once the hour strikes, at %s.\n", h.midnight.Format(time.TimeOnly))
 		sleepUntil(ctx, h.midnight.Add(time.Second))
@@ -176,6 +190,44 @@ func (h *Host) startTraffic(ctx context.Context, log io.Writer) error {
 		h.running.Go(func() { h.note(h.fleet.KeepProfiles(running, h.setup.Profiles)) })
 	}
 	return nil
+}
+
+// startStandIns loads and connects the fleet's stand-ins, if it has any.
+func (h *Host) startStandIns() error {
+	if h.workload.Spec.Models == 0 {
+		return nil
+	} else if len(h.branches) < len(h.fleet.Sites) {
+		return errors.New("--stand-ins needs a fleet on one host")
+	}
+	identity, err := pki.Load(h.fleet.Branches[0].Identity)
+	if err != nil {
+		return err
+	}
+	// With threads to spare, the kernel wakes the links on time while the models are busy.
+	workers := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(2 * workers)
+	h.standIns, err = sim.NewStandIns(h.workload, identity.Secret(), h.setup.Hour, h.setup.Prelude, workers)
+	if err != nil {
+		return err
+	}
+	for _, b := range h.fleet.Branches {
+		b.StandIn(func(ctx context.Context) { h.standIns.Run(ctx, b) })
+	}
+	return nil
+}
+
+func (h *Host) fed() workload.FeedCounts {
+	if h.standIns != nil {
+		return h.standIns.Fed()
+	}
+	return h.feed.Counts()
+}
+
+func (h *Host) acknowledged(t time.Time) []uint64 {
+	if h.standIns != nil {
+		return h.standIns.Acknowledged(t)
+	}
+	return h.feed.Acknowledged(t)
 }
 
 func (h *Host) note(err error) {
@@ -263,7 +315,7 @@ func (h *Host) readMeters(period time.Duration) Reading {
 	since := time.Now().Add(-period)
 	r := Reading{
 		Ready: h.ready, Wire: h.meter.wire(), Peak: h.meter.peak(since), PeakShare: h.meter.peakShare(since), Lateness: h.fleet.Emulator.Lateness(),
-		Ports: h.fleet.Emulator.PortCounts(), Feed: h.feed.Counts(), Branches: h.fleet.BranchUsage(), Lab: ownUsage(),
+		Ports: h.fleet.Emulator.PortCounts(), Feed: h.fed(), Branches: h.fleet.BranchUsage(), Lab: ownUsage(),
 	}
 	for _, c := range h.fleet.Coordinators {
 		r.Coordinators = append(r.Coordinators, c.Usage())
@@ -278,6 +330,9 @@ func (h *Host) readMeters(period time.Duration) Reading {
 func (h *Host) trouble() string {
 	if lost := h.feed.Counts().Lost; lost > 0 {
 		return fmt.Sprintf("branches asked again for %d batches that they had acknowledged", lost)
+	}
+	if h.standIns != nil {
+		h.note(h.standIns.Err())
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

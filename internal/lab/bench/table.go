@@ -111,6 +111,9 @@ func (r Result) print(w io.Writer) {
 		r.Simulated.print(w, r)
 	} else {
 		fmt.Fprintf(w, "Coordinator: %v. All branches: %v. The lab: %v.\n", r.Coordinators, r.Branches, r.Lab)
+		if answers := r.All.Questions - r.All.Refused; answers > 0 {
+			fmt.Fprintf(w, "An answer took %.0f ms of the coordinator's cores, upkeep included.\n", 1e3*r.Coordinators.Cores*r.Seconds/float64(answers))
+		}
 		fmt.Fprintf(w, "Emulator: %s.\n", r.Emulator)
 	}
 	if in, out := r.Ports.Up, r.Ports.Down; out.Packets > 0 {

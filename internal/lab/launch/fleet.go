@@ -184,6 +184,9 @@ func (f *Fleet) start(ctx context.Context) error {
 			return err
 		}
 	}
+	if f.spec.StandIns {
+		return f.spareCoordinators()
+	}
 	// A window keeps thousands of programs from competing to start.
 	group, starting := errgroup.WithContext(ctx)
 	group.SetLimit(max(8, 2*runtime.NumCPU()))
@@ -237,7 +240,7 @@ func (f *Fleet) WaitConnected(ctx context.Context) error {
 
 // unconnected counts the connections still awaited, and describes one.
 func (f *Fleet) unconnected(ctx context.Context) (waiting int, why error) {
-	running := slices.DeleteFunc(slices.Clone(f.Branches), func(b *Branch) bool { return !b.Running() })
+	running := slices.DeleteFunc(slices.Clone(f.Branches), func(b *Branch) bool { return !b.Running() && !f.spec.StandIns })
 	answered, silence := false, errors.New("no coordinator is running")
 	for _, url := range f.CoordinatorURLs {
 		i := slices.IndexFunc(f.Coordinators, func(c *Coordinator) bool { return c.URL == url })
@@ -356,6 +359,11 @@ func (f *Fleet) Stop() {
 				}
 				return nil
 			})
+		}
+		for _, b := range f.Branches {
+			if f.spec.StandIns {
+				group.Go(func() error { b.StandIn(nil); return nil })
+			}
 		}
 		_ = group.Wait() // what could not be wiped is tried again below
 		f.parent.stop()

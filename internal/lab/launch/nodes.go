@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,6 +34,8 @@ type Branch struct {
 	stateMu     sync.Mutex
 	state       fault.State
 	releaseDisk func()
+	standIn     func(context.Context)
+	stopStandIn func()
 }
 
 // A Coordinator is a coordinator that runs on this host.

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -97,8 +98,8 @@ func humble(pid int) {
 	})
 }
 
-// ownCores returns the numbers of the cores on which the launcher may run.
-func ownCores() (cores []int) {
+// ownCores returns the numbers of the cores on which the launcher could run at first.
+var ownCores = sync.OnceValue(func() (cores []int) {
 	var set unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &set) // it fails only beyond 1,024 cores, and the set is then empty
 	for core := 0; len(cores) < set.Count(); core++ {
@@ -107,7 +108,7 @@ func ownCores() (cores []int) {
 		}
 	}
 	return cores
-}
+})
 
 // confine holds a program to some cores. GOMAXPROCS alone would leave out its threads in system calls.
 func confine(pid int, cores []int) (failure error) {

@@ -78,6 +78,8 @@ type Spec struct {
 	// launcher, where a large fleet's would queue. No disk can then be hung.
 	// That is why it is off. Set it for a large fleet whose disks need not hang, as 'lab bench' does. The gain was not measured (journal 82).
 	DirectDisks bool
+	// StandIns gives each branch its link and its identity, but no process: see Branch.StandIn.
+	StandIns bool
 
 	// BranchArgs and CoordinatorArgs are added to the nodes' command lines, and
 	// Env (NAME=VALUE) to their environments.

@@ -16,7 +16,15 @@ func (b *Branch) SetState(s fault.State) (err error) {
 		// There is no process to hold up. The next one is, if these faults outlast the kill.
 		s.Paused, s.DiskHung = false, false
 	}
+	standIn := b.fleet.spec.StandIns
+	if standIn && (s.Killed || s.Paused || s.DiskHung) {
+		// A stand-in has no process and no disk, so it only falls silent.
+		s.CutUp, s.CutDown, s.Paused, s.DiskHung = true, true, false, false
+	}
 	was := b.state
+	if standIn && was.Killed && !s.Killed {
+		b.restartStandIn()
+	}
 	b.state = s
 	if s.Shape != was.Shape {
 		b.Link.Set(s.Shape)
@@ -25,6 +33,7 @@ func (b *Branch) SetState(s fault.State) (err error) {
 		b.Link.Cut(s.CutUp, s.CutDown)
 	}
 	switch {
+	case standIn:
 	case s.Killed && !was.Killed:
 		b.Kill()
 	case was.Killed && !s.Killed:

@@ -274,11 +274,7 @@ func (o Oracle) group(trials []*trial) []*docket {
 		}
 		d.trials, d.cut = append(d.trials, t), min(d.cut, t.cut)
 		for b, s := range t.Snapshots.Spans {
-			if e := &d.envelope[b]; e.empty() {
-				*e = s
-			} else if !s.empty() {
-				*e = Span{min(e.Since, s.Since), max(e.Seq, s.Seq)}
-			}
+			d.envelope[b] = d.envelope[b].with(s)
 		}
 	}
 	return dockets

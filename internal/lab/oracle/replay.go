@@ -17,6 +17,16 @@ type Span struct{ Since, Seq uint64 }
 
 func (s Span) empty() bool { return s.Seq <= s.Since }
 
+// with returns the shortest span that holds the batches of both.
+func (s Span) with(other Span) Span {
+	if s.empty() {
+		return other
+	} else if other.empty() {
+		return s
+	}
+	return Span{min(s.Since, other.Since), max(s.Seq, other.Seq)}
+}
+
 // A Search asks for the keys that a selection ranks by themselves, and that reach a floor at some branch.
 type Search struct {
 	Counter   int
@@ -45,14 +55,14 @@ const maxGathered = 1 << 19
 // maxKept is the most branches for which an Oracle keeps counts, at up to 36 bytes a key.
 const maxKept = 16
 
-// eachBranch calls f for each branch, with counts to replay it in. Calls with the same worker do not overlap.
+// eachBranch calls f for each of the workload's models, with counts to replay it in. Calls with the same worker do not overlap.
 func (o Oracle) eachBranch(ctx context.Context, f func(worker, branch int, c *counts)) error {
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for worker := range o.Workers {
 		wg.Go(func() {
 			c := new(counts)
-			for b := int(next.Add(1) - 1); b < len(o.Workload.Branches) && ctx.Err() == nil; b = int(next.Add(1) - 1) {
+			for b := int(next.Add(1) - 1); b < o.Workload.Models() && ctx.Err() == nil; b = int(next.Add(1) - 1) {
 				if o.kept != nil {
 					c = &o.kept[b]
 				} else {
@@ -73,8 +83,9 @@ func (o Oracle) eachBranch(ctx context.Context, f func(worker, branch int, c *co
 // Searches that start at the same batch share a replay, up to the latest of their ends.
 func (o Oracle) search(ctx context.Context, searches []Search) ([][]workload.Item, error) {
 	found, selections := make([]itemSet, len(searches)), make([]Selection, len(searches))
+	searches = slices.Clone(searches)
 	for n, s := range searches {
-		selections[n] = s.Selection
+		selections[n], searches[n] = s.Selection, s.atModels(o.Workload.Models())
 	}
 	sorter := newSorter(o.Workload, selections)
 	err := o.eachBranch(ctx, func(_, i int, c *counts) {
@@ -100,6 +111,18 @@ func (o Oracle) search(ctx context.Context, searches []Search) ([][]workload.Ite
 		results[n] = found[n].sorted()
 	}
 	return results, err
+}
+
+// atModels returns a search that finds at the first so many branches all that s finds at those that repeat them.
+func (s Search) atModels(models int) Search {
+	spans, floors := slices.Clone(s.Spans[:models]), slices.Clone(s.Floors[:models])
+	for b := models; b < len(s.Spans); b++ {
+		if len(s.Floors[b]) > 0 {
+			spans[b%models], floors[b%models] = spans[b%models].with(s.Spans[b]), s.Floors[b] // floors go by traffic, so theirs are equal
+		}
+	}
+	s.Spans, s.Floors = spans, floors
+	return s
 }
 
 // search returns what each open search finds in a span of the branch.
@@ -163,7 +186,7 @@ func (o Oracle) Lookup(ctx context.Context, lookups []Lookup) ([]Totals, error) 
 		}
 	}
 	err := o.eachBranch(ctx, func(worker, i int, c *counts) {
-		first, stops := stopsAt(i, len(lookups), func(n int) [][]Span {
+		first, stops := o.stopsAt(i, len(lookups), func(n int) [][]Span {
 			if len(lookups[n].Items) == 0 {
 				return nil
 			}
@@ -183,7 +206,7 @@ func (o Oracle) Lookup(ctx context.Context, lookups []Lookup) ([]Totals, error) 
 			}
 			values := loaded[s.request]
 			c.held(l.Items, func(n int, shelf *shelfCounts) {
-				totals[n], values = totals[n]+s.sign*(values[0]+shelf.of(l.Items[n])[l.Counter]), values[1:]
+				totals[n], values = totals[n]+s.factor()*(values[0]+shelf.of(l.Items[n])[l.Counter]), values[1:]
 			})
 		}
 	})
@@ -194,20 +217,31 @@ func (o Oracle) Lookup(ctx context.Context, lookups []Lookup) ([]Totals, error) 
 	return totals, err
 }
 
-// A stop is an end of the span in one row of a request.
+// A stop is an end of some branches' span in one row of a request. The branches have one model.
 type stop struct {
 	seq          uint64
 	request, row int
 	sign         uint64
+	branches     []int
 }
 
-// stopsAt returns where a replay of branch i starts, and its stops in order.
-func stopsAt(i, requests int, spansOf func(request int) [][]Span) (first uint64, stops []stop) {
+// factor is what the stop adds to its row for each count of the model.
+func (s stop) factor() uint64 { return s.sign * uint64(len(s.branches)) }
+
+// stopsAt returns where a replay of model i starts, and its stops in order.
+func (o Oracle) stopsAt(i, requests int, spansOf func(request int) [][]Span) (first uint64, stops []stop) {
 	first = math.MaxUint64
+	sharers := map[Span][]int{}
 	for n := range requests {
 		for row, spans := range spansOf(n) {
-			if s := spans[i]; !s.empty() {
-				stops = append(stops, stop{s.Since, n, row, minus}, stop{s.Seq, n, row, 1})
+			clear(sharers)
+			for b := i; b < len(spans); b += o.Workload.Models() {
+				if !spans[b].empty() {
+					sharers[spans[b]] = append(sharers[spans[b]], b)
+				}
+			}
+			for s, branches := range sharers {
+				stops = append(stops, stop{s.Since, n, row, minus, branches}, stop{s.Seq, n, row, 1, branches})
 				first = min(first, s.Since)
 			}
 		}

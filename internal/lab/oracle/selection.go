@@ -125,7 +125,7 @@ func (o Oracle) takeCensuses(ctx context.Context, censuses []Census) ([][]Count,
 	}
 	sorter := newSorter(o.Workload, selections)
 	err := o.eachBranch(ctx, func(_, i int, c *counts) {
-		seq, stops := stopsAt(i, len(censuses), func(n int) [][]Span { return censuses[n].Spans })
+		seq, stops := o.stopsAt(i, len(censuses), func(n int) [][]Span { return censuses[n].Spans })
 		// The keys that are in no group are summed under "".
 		sums := make([]map[string]uint64, len(censuses))
 		for n := range sums {
@@ -157,11 +157,15 @@ func (o Oracle) takeCensuses(ctx context.Context, censuses []Census) ([][]Count,
 			met = met[:0]
 			result := results[s.request][s.row]
 			mu.Lock()
+			var traffic uint64
 			for group, sum := range sums[s.request] {
-				result.Traffic[i] += s.sign * sum
+				traffic += sum
 				if group != "" {
-					result.Groups[group] += s.sign * sum
+					result.Groups[group] += s.factor() * sum
 				}
+			}
+			for _, b := range s.branches {
+				result.Traffic[b] += s.sign * traffic
 			}
 			mu.Unlock()
 		}

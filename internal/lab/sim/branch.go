@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -55,6 +56,18 @@ type branch struct {
 	looked mark
 }
 
+// load gives the branch its counts up to a time.
+func (b *branch) load(now time.Time) {
+	f := b.fleet
+	all := f.library.newCounts(b.Index, 0)
+	b.counts, all.gauge = []*counts{all}, &gauge{Meter: item.NewMeter(counters, 0), cuts: []uint64{b.seqAt(f.loadedAt)}}
+	all.seek(b.seqAt(f.liveAt))
+	if now.After(f.liveAt) {
+		recapped{b, b.seqAt(now), now}.Recap() // which cuts the meter at each edge on the way
+	}
+	f.loaded.Add(int64(all.tablesOf(now, item.Selection{}, 1<<counters-1)[0].histogram.Above(0)))
+}
+
 func (b *branch) start() {
 	b.epoch, b.held, b.selected = b.fleet.random.Uint64()|1, nil, map[item.Selection]bool{{}: true}
 	b.site, b.workshop = new(protocol.Site), workshop{readyAt: map[made]time.Duration{}}
@@ -85,11 +98,11 @@ func (b *branch) setState(state fault.State) {
 func (b *branch) seqAt(t time.Time) uint64 {
 	w := b.fleet.config.Workload
 	traffic, interval := w.Branches[b.Index], w.Spec.Interval
-	live := t.Sub(origin) - Start - interval*time.Duration(b.Index)/time.Duration(len(w.Branches))
+	live := t.Sub(b.fleet.liveAt) - interval*time.Duration(b.Index)/time.Duration(len(w.Branches))
 	switch {
-	case t.Before(origin.Add(-Start - w.Spec.Backdate)):
+	case t.Before(b.fleet.loadedAt):
 		return 0
-	case t.Before(origin.Add(Start)):
+	case t.Before(b.fleet.liveAt):
 		return traffic.LoadBatches - traffic.TodayBatches
 	}
 	return traffic.LoadBatches + uint64((max(live, 0)+interval-1)/interval)
@@ -108,12 +121,29 @@ func needsDisk(selected map[item.Selection]bool, reads *wire.Reads, keys int, hu
 	return needs
 }
 
-// A session is the branch's side of one connection. It belongs to the branch's work in the pool.
+// A source has the data of a session: a branch, or a stand-in.
+type source interface {
+	// fresh returns the seq of a snapshot that some reads take now.
+	fresh(now time.Time, reads *wire.Reads) uint64
+	standing(seq uint64, request *wire.Request) *wire.Standing
+	recapped(now time.Time, seq uint64) outline.Snapshot
+	// read calls send with each page of the reply to one read, of the snapshot that ends at seq.
+	read(now time.Time, reporter answerer, seq uint64, read *wire.Read, send func(*wire.Part)) (keysRead int, err error)
+}
+
+func (b *branch) fresh(now time.Time, _ *wire.Reads) uint64 { return b.seqAt(now) }
+
+func (b *branch) recapped(now time.Time, seq uint64) outline.Snapshot { return recapped{b, seq, now} }
+
+// A session is the branch's side of one connection. In a simulation it belongs to the branch's work in the pool.
 type session struct {
 	branch *branch
+	source source
 	callee wire.Callee
-	pins   map[uint64]pin
 	recaps outline.Teller
+	// mu guards pins and mostReads, for a stand-in serves several calls at once.
+	mu   sync.Mutex
+	pins map[uint64]pin
 	// mostReads is the most round trips that any one pin has served.
 	mostReads int
 	// keysRead counts the keys that the last request has read.
@@ -140,14 +170,22 @@ func (s *session) serve(now time.Time, reporters func(read int) answerer, body [
 	if err != nil {
 		s.branch.fleet.failf("a request is malformed: %v", err)
 	}
-	reads, reply := request.GetReads(), &wire.Reply{}
-	s.keysRead = 0
-	send := func() {
+	s.keysRead = s.answer(now, reporters, request, func(reply *wire.Reply) {
 		page, err := answering.Write(reply)
 		if err != nil {
 			s.branch.fleet.failf("a reply cannot be encoded: %v", err)
 		}
-		pages, reply = append(pages, page), &wire.Reply{}
+		pages = append(pages, page)
+	})
+	return pages
+}
+
+// answer calls write with each page of the reply to a request for reads.
+func (s *session) answer(now time.Time, reporters func(read int) answerer, request *wire.Request, write func(*wire.Reply)) (keysRead int) {
+	reads, reply := request.GetReads(), &wire.Reply{}
+	send := func() {
+		write(reply)
+		reply = &wire.Reply{}
 	}
 	if n := len(reads.Reads); n == 0 || n > wire.MaxReads || n > 1 && slices.ContainsFunc(reads.Reads, func(r *wire.Read) bool { return r.Ask.GetPaged() }) {
 		s.branch.fleet.failf("a branch was sent %d reads that it cannot serve together", n)
@@ -158,11 +196,11 @@ func (s *session) serve(now time.Time, reporters func(read int) answerer, body [
 	if leader < 0 {
 		reply.Refusal = lost
 		send()
-		return pages
+		return 0
 	}
 	reply.Snapshot = snapshots[leader]
 	if reads.Take {
-		reply.Standing = s.branch.standing(reply.Snapshot.Seq, request.KnownSeq)
+		reply.Standing = s.source.standing(reply.Snapshot.Seq, request)
 	}
 	for i, read := range reads.Reads {
 		if snapshots[i] == nil {
@@ -171,9 +209,9 @@ func (s *session) serve(now time.Time, reporters func(read int) answerer, body [
 		}
 		var recap *wire.Recap
 		if reads.Takes(i) {
-			recap = s.recaps.Tell(recapped{s.branch, snapshots[i].Seq, now}, read.Ask.Recap, s.branch.fleet.hour())
+			recap = s.recaps.Tell(s.source.recapped(now, snapshots[i].Seq), read.Ask.Recap, s.branch.fleet.hour())
 		}
-		err := s.read(now, reporters(i), snapshots[i].Seq, read, func(part *wire.Part) {
+		keys, err := s.source.read(now, reporters(i), snapshots[i].Seq, read, func(part *wire.Part) {
 			if snapshots[i] != snapshots[leader] {
 				part.Snapshot = snapshots[i]
 			}
@@ -183,19 +221,22 @@ func (s *session) serve(now time.Time, reporters func(read int) answerer, body [
 				send()
 			}
 		})
+		keysRead += keys
 		if err != nil {
 			s.branch.fleet.failf("%s refused a read: %v", s.branch.Name, err)
 			reply.Parts = append(reply.Parts, &wire.Part{Refusal: &wire.Refusal{Detail: err.Error()}})
 		}
 	}
 	send()
-	return pages
+	return keysRead
 }
 
 // acquire returns the snapshot of each read, or nil for one that is gone.
 func (s *session) acquire(now time.Time, reads *wire.Reads) []*wire.Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	snapshots := make([]*wire.Snapshot, len(reads.Reads))
-	fresh := &wire.Snapshot{Seq: s.branch.seqAt(now), TakenAtMillis: now.UnixMilli()}
+	fresh := &wire.Snapshot{Seq: s.source.fresh(now, reads), TakenAtMillis: now.UnixMilli()}
 	for i, read := range reads.Reads {
 		p, held := s.pins[read.Pin]
 		switch {
@@ -232,11 +273,10 @@ func (s *session) renew(now time.Time, reads *wire.Reads) {
 	}
 }
 
-// read calls send with each page of the reply to one read, of the snapshot that ends at seq.
-func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.Read, send func(*wire.Part)) error {
-	b, selection := s.branch, read.Selection.Item()
+func (b *branch) read(now time.Time, reporter answerer, seq uint64, read *wire.Read, send func(*wire.Part)) (keysRead int, err error) {
+	selection := read.Selection.Item()
 	if _, ok := b.fleet.library.numbers[selection.Prefix]; !ok {
-		return fmt.Errorf("the traffic has no directory %q", selection.Prefix)
+		return 0, fmt.Errorf("the traffic has no directory %q", selection.Prefix)
 	}
 	since, end := b.span(selection, seq)
 	var unnamed item.Unnamed
@@ -252,7 +292,7 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 			values.Add(all.upTo(s, since, &b.looked), workload.Minus)
 			values.Add(all.upTo(s, end, &b.looked), 1)
 		}
-		return tell(&wire.Tell{Values: values[:]})
+		return 0, tell(&wire.Tell{Values: values[:]})
 	}
 	c := b.countsOf(selection, seq)
 	byName := func(t *table) report.Table { return grouped{t} }
@@ -272,9 +312,8 @@ func (s *session) read(now time.Time, reporter answerer, seq uint64, read *wire.
 	for _, counter := range item.CounterSet(read.Ask.Also).All() {
 		also = append(also, byName(tables[counter]))
 	}
-	err := reporter.Answer(byName(t), read.Ask, tell, also...)
-	s.keysRead += t.keysRead
-	return err
+	err = reporter.Answer(byName(t), read.Ask, tell, also...)
+	return t.keysRead, err
 }
 
 // span returns the batches in a selection's window, since+1 to end, of the snapshot that ends at seq.

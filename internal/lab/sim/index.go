@@ -96,7 +96,7 @@ type library struct {
 
 func newLibrary(w *workload.Workload, secret item.Secret, d *directories) *library {
 	lengths, cells := map[uint32]int{}, 1
-	for _, b := range w.Branches {
+	for _, b := range w.Branches[:w.Models()] {
 		for _, shelf := range b.Shelves {
 			cells += shelf.Len
 			lengths[shelf.Pool] = max(lengths[shelf.Pool], shelf.Len)

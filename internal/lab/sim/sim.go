@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -86,13 +87,15 @@ type Fleet struct {
 	pool         *pool
 	branches     []*branch
 	coordinators []*coordinator
+	// The load counts at loadedAt, but for today's. That counts at liveAt, when the live traffic begins.
+	loadedAt, liveAt time.Time
 
 	// published is the roster as coordinators see it.
 	roster    []*branch
 	published *answer.Roster
 	hints     map[string]schedule.Hint
 	peak      schedule.Usage
-	loaded    int64
+	loaded    atomic.Int64
 	// up and down are those of the slowest links.
 	up, down Ledger
 	// done is the work of all coordinators so far.
@@ -109,7 +112,7 @@ func New(config Config) (*Fleet, error) {
 		return nil, err
 	}
 	f := &Fleet{config: config, random: rand.New(rand.NewPCG(config.Seed, 0x51)), pool: newPool(config.Workers), hints: map[string]schedule.Hint{}}
-	f.now = Start
+	f.now, f.loadedAt, f.liveAt = Start, origin.Add(-Start-config.Workload.Spec.Backdate), origin.Add(Start)
 	for i := range f.secret {
 		f.secret[i] = byte(f.random.Uint32())
 	}
@@ -123,16 +126,10 @@ func New(config Config) (*Fleet, error) {
 			b.up, b.down = f.up, f.down
 		}
 		b.start()
-		f.branches, loading = append(f.branches, b), append(loading, f.pool.start(i, func() {
-			b.counts = []*counts{f.library.newCounts(i, 0)}
-			b.counts[0].gauge = &gauge{Meter: item.NewMeter(counters, 0), cuts: []uint64{b.seqAt(origin)}}
-			b.counts[0].seek(b.seqAt(origin.Add(Start)))
-			b.counts[0].tablesOf(origin, item.Selection{}, 1<<counters-1)
-		}))
+		f.branches, loading = append(f.branches, b), append(loading, f.pool.start(i, func() { b.load(f.liveAt) }))
 	}
-	for i, w := range loading {
+	for _, w := range loading {
 		w.wait()
-		f.loaded += int64(f.branches[i].counts[0].table(origin, item.Selection{}, 0).histogram.Above(0))
 	}
 	f.publish(f.branches, 1)
 	for i := range max(config.Coordinators, 1) {
@@ -413,7 +410,7 @@ func (f *Fleet) Acknowledged(t time.Time) []uint64 {
 }
 
 // Loaded returns how many counters the branches were loaded with.
-func (f *Fleet) Loaded() int64 { return f.loaded }
+func (f *Fleet) Loaded() int64 { return f.loaded.Load() }
 
 // Carried returns what a branch's link has carried.
 func (f *Fleet) Carried(branch int) (up, down netmodel.Flow) {

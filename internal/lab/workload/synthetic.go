@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -59,6 +60,8 @@ func newSynthetic(spec Spec, shape Shape) (*synthetic, []Branch, error) {
 	if spec.Branches < 1 || spec.Counters < 1 || spec.Age < 0 || spec.Today < 0 {
 		return nil, nil, errors.New("there must be at least one branch and one counter, and the age must not be negative")
 	}
+	all := spec.Branches
+	spec.Branches = cmp.Or(spec.Models, all)
 	s := &synthetic{
 		zipf: newZipf(shape.Skew, int(shape.Crowd), spec.Counters), tree: newTree(spec.Seed, shape), spec: spec, shape: shape,
 		tastes:   quantiles(1<<8, func(z float64) float64 { return math.Exp(shape.Taste*z - shape.Taste*shape.Taste/2) }),
@@ -86,6 +89,10 @@ func newSynthetic(spec Spec, shape Shape) (*synthetic, []Branch, error) {
 	}
 	if shape.Churn > 0 {
 		s.leaders = s.leadingRates()
+	}
+	for i := spec.Branches; i < all; i++ {
+		s.branches, branches = append(s.branches, s.branches[i%spec.Branches]), append(branches, branches[i%spec.Branches])
+		branches[i].Name = fmt.Sprintf("b%04d", i)
 	}
 	return s, branches, nil
 }

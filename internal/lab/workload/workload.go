@@ -30,6 +30,8 @@ type Spec struct {
 	Data     string `json:"data,omitempty"`
 	Seed     uint64 `json:"seed"`
 	Branches int    `json:"branches"`
+	// Models, if it is above 0, is how many branches differ. Branch i has the very traffic of branch i % Models.
+	Models int `json:"models,omitempty"`
 	// Counters is how many keys a branch can be asked for. A key that has had
 	// no request in Age is not loaded.
 	Counters int `json:"counters"`
@@ -124,6 +126,9 @@ func New(spec Spec) (*Workload, error) {
 	if !(spec.Rate > 0) || spec.Interval <= 0 {
 		return nil, errors.New("a workload's rate and interval must be above 0")
 	}
+	if spec.Models < 0 || spec.Models > 0 && (spec.Data != "" || spec.Models > spec.Branches) {
+		return nil, errors.New("a workload has no more models than branches, and none with real counts")
+	}
 	w := &Workload{Spec: spec}
 	var err error
 	if spec.Data != "" {
@@ -144,6 +149,9 @@ func New(spec Spec) (*Workload, error) {
 	return w, nil
 }
 
+// Models returns how many branches differ. They come first, and the rest repeat them in turn.
+func (w *Workload) Models() int { return cmp.Or(w.Spec.Models, len(w.Branches)) }
+
 // Names returns the branches' names, in order.
 func (w *Workload) Names() []string {
 	names := make([]string, len(w.Branches))
@@ -159,6 +167,7 @@ func (w *Workload) AppendBatch(rows []Update, branch int, n uint64) []Update {
 	if n <= loads {
 		return w.source.load(rows, branch, n-1)
 	}
+	branch %= w.Models()
 	rows = w.source.live(rows, branch, n-loads-1)
 	cache := newCache(w.Spec.Seed, branch)
 	cache.countLiveMisses(rows[before:], n)

@@ -1,0 +1,308 @@
+package sim
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"math/bits"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/outline"
+	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// StandIns are simulated branches on the real clock, which answer real coordinators over the real link.
+//
+// A few cores cannot work out the replies of thousands of full-size branches in time. So the workload has only a few
+// models, and all stand-ins of one model have its counts. Each has its own link and session, but a read is worked
+// out once for all that are asked it at the same snapshot. To make that the usual case, a question's first read at
+// any of them chooses the snapshot for the others.
+type StandIns struct {
+	fleet  *Fleet
+	models []*model
+	hello  *wire.Hello
+	// workers has a value for each read that is being worked out. The other cores are left to the links.
+	workers chan struct{}
+}
+
+// A model is what some stand-ins share.
+type model struct {
+	// work guards the branch and the reporter.
+	work     sync.Mutex
+	branch   *branch
+	reporter *report.Alike
+
+	// seqs is by a coordinator's process and its pin, recaps by seq and step, and replies by a digest of a read and its seq.
+	seqs    memo[[2]uint64, uint64]
+	recaps  memo[[2]uint64, *item.Recap]
+	replies memo[xxh3.Uint128, worked]
+}
+
+// A worked is a reply whose report, if it has one, has so many ceilings of the most that it might.
+type worked struct {
+	ceilings int
+	most     uint32
+	raised   bool
+	parts    []*wire.Part
+	err      error
+}
+
+// A memo computes each value once, and keeps it for at least memoLife. It is safe for concurrent use.
+type memo[K comparable, V any] struct {
+	mu          sync.Mutex
+	young, old  map[K]func() V
+	youngerThan time.Time
+}
+
+const memoLife = 15 * time.Second
+
+func (m *memo[K, V]) get(key K, compute func() V) V {
+	m.mu.Lock()
+	get := m.young[key]
+	if get == nil {
+		get = m.old[key]
+	}
+	if get == nil {
+		if time.Since(m.youngerThan) > memoLife {
+			m.young, m.old, m.youngerThan = map[K]func() V{}, m.young, time.Now()
+		}
+		get = sync.OnceValue(compute)
+		m.young[key] = get
+	}
+	m.mu.Unlock()
+	return get()
+}
+
+// NewStandIns loads the models of a workload, whose live traffic began a prelude ago. So many workers work out their replies.
+func NewStandIns(w *workload.Workload, secret item.Secret, hour, prelude time.Duration, workers int) (*StandIns, error) {
+	dirs, err := newDirectories(w.Prefixes())
+	if err != nil {
+		return nil, err
+	}
+	now, step := time.Now(), window.Step(int64(hour/time.Second))
+	f := &Fleet{config: Config{Workload: w, Hour: hour}, secret: secret, library: newLibrary(w, secret, dirs), loadedAt: now.Add(-w.Spec.Backdate), liveAt: now.Add(-prelude)}
+	f.library.windows = max(f.library.windows, standInWindows)
+	s := &StandIns{fleet: f, hello: wire.NewHello("stand-in", secret, item.DefaultCounters(), hour, 0), workers: make(chan struct{}, workers)}
+	var loading sync.WaitGroup
+	for i := range w.Models() {
+		m := &model{branch: &branch{Site: launch.Site{Index: i, Name: w.Branches[i].Name}, fleet: f}}
+		m.reporter, s.models = report.NewReporter(secret, report.PageBytes).ForAlike(len(w.Branches)/w.Models()), append(s.models, m)
+		loading.Go(func() {
+			s.work(m, func() {
+				m.branch.load(now)
+				// A store has the latest steps at hand, and a replay of them takes far longer.
+				for since := now.Unix() / step * step; since > f.liveAt.Unix()-step; since -= step {
+					m.branch.countsOf(item.Selection{Since: since}, m.branch.seqAt(now))
+				}
+			})
+		})
+	}
+	loading.Wait()
+	return s, nil
+}
+
+// standInWindows is how many windows a model keeps at least. Replaying one would hold up all of its stand-ins.
+const standInWindows = 8
+
+func (s *StandIns) work(m *model, f func()) {
+	m.work.Lock()
+	defer m.work.Unlock()
+	s.workers <- struct{}{}
+	defer func() { <-s.workers }()
+	f()
+}
+
+// Acknowledged returns how many batches each branch had acknowledged before t.
+func (s *StandIns) Acknowledged(t time.Time) []uint64 {
+	if now := time.Now(); t.After(now) {
+		t = now
+	}
+	counts := make([]uint64, len(s.fleet.config.Workload.Branches))
+	for i := range counts {
+		counts[i] = s.models[i%len(s.models)].branch.seqAt(t)
+	}
+	return counts
+}
+
+// Fed returns what a feed would have sent to real branches.
+func (s *StandIns) Fed() workload.FeedCounts {
+	w := s.fleet.config.Workload
+	return workload.FeedCounts{
+		Loaded: s.fleet.Loaded() * int64(len(w.Branches)) / int64(len(s.models)),
+		Live:   int64(w.Spec.Rate * float64(len(w.Branches)) * time.Since(s.fleet.liveAt).Seconds()),
+	}
+}
+
+// Err is that of a Fleet.
+func (s *StandIns) Err() error { return s.fleet.Err() }
+
+// Run is one process of a branch, and lasts until ctx ends.
+func (s *StandIns) Run(ctx context.Context, b *launch.Branch) {
+	identity, err := pki.Load(b.Identity)
+	if err == nil {
+		m, epoch, newest := s.models[b.Index%len(s.models)], rand.Uint64()|1, new(atomic.Uint64)
+		err = link.Dial(ctx, link.DialConfig{Identity: identity, Coordinators: b.Link.Addrs(), Logger: slog.New(slog.DiscardHandler), NewHandler: func() link.Handler {
+			h := &standIn{StandIns: s, model: m, epoch: epoch, newest: newest}
+			h.session = session{branch: m.branch, source: h, pins: map[uint64]pin{}}
+			return h
+		}})
+	}
+	if err != nil {
+		s.fleet.failf("the stand-in for %s cannot start: %v", b.Name, err)
+	}
+}
+
+// A standIn is the link.Handler of one connection, and the source of its session.
+type standIn struct {
+	*StandIns
+	model   *model
+	session session
+	epoch   uint64
+	// newest is the seq of the process's newest snapshot, and process the number of the coordinator's process.
+	newest  *atomic.Uint64
+	process atomic.Uint64
+}
+
+// standInRun is the run of every stand-in's lineage.
+const standInRun = 2
+
+func (*standIn) Close() {}
+
+func (h *standIn) Serve(_ context.Context, body []byte, send func([]byte) error) error {
+	request, now := &wire.Request{}, time.Now()
+	answering, err := h.session.callee.Hear(body, request)
+	write := func(reply *wire.Reply) {
+		if err == nil {
+			body, err = answering.Write(reply)
+		}
+		if err == nil {
+			err = send(body)
+		}
+	}
+	if err == nil && request.GetReads() != nil {
+		h.session.answer(now, func(int) answerer { return h.model.reporter }, request, write)
+		return err
+	}
+	snapshot := &wire.Snapshot{Seq: h.fresh(now, nil), TakenAtMillis: now.UnixMilli()}
+	reply := &wire.Reply{Snapshot: snapshot, Standing: h.standing(snapshot.Seq, request)}
+	if hello := request.GetHello(); hello != nil {
+		snapshot.Epoch, reply.Hello = h.epoch, proto.CloneOf(h.hello)
+		h.process.Store(hello.Process)
+	}
+	write(reply)
+	return err
+}
+
+// fresh returns a seq that the model has had since each of the reads' questions began, and that is no less than any that the process has given.
+func (h *standIn) fresh(now time.Time, reads *wire.Reads) (seq uint64) {
+	present := func() uint64 { return h.model.branch.seqAt(now) }
+	if reads == nil {
+		seq = present()
+	}
+	for i, read := range reads.GetReads() {
+		if reads.Takes(i) {
+			seq = max(seq, h.model.seqs.get([2]uint64{h.process.Load(), read.Pin}, present))
+		}
+	}
+	for {
+		if old := h.newest.Load(); h.newest.CompareAndSwap(old, max(old, seq)) {
+			return max(old, seq)
+		}
+	}
+}
+
+func (h *standIn) standing(seq uint64, request *wire.Request) *wire.Standing {
+	s := h.model.branch.standing(seq, request)
+	s.Held, s.Coverage.FirstBytesServed = 1<<len(request.Tips)-1, 0
+	if request.KnownSeq == 0 {
+		s.Tip.Run = standInRun
+	}
+	return s
+}
+
+// A standInRecap is an outline.Snapshot whose recap has been worked out.
+type standInRecap struct {
+	recapped
+	recap *item.Recap
+}
+
+func (p standInRecap) Recap() item.Recap { return *p.recap }
+
+func (p standInRecap) End() lineage.Tip {
+	return lineage.Tip{Point: lineage.Point{Run: standInRun, Seq: p.seq}}
+}
+
+func (h *standIn) recapped(now time.Time, seq uint64) outline.Snapshot {
+	p := recapped{h.model.branch, seq, now}
+	return standInRecap{p, h.model.recaps.get([2]uint64{seq, uint64(now.Unix() / window.Step(h.fleet.hour()))}, func() (r *item.Recap) {
+		h.work(h.model, func() { r = new(p.Recap()) })
+		return r
+	})}
+}
+
+// read shares a reply among stand-ins whose limits on ceilings and leaders differ, as those do with each link's rate.
+// The first one's report serves all whom it fits. A limit that binds is rounded down.
+func (h *standIn) read(now time.Time, reporter answerer, seq uint64, read *wire.Read, send func(*wire.Part)) (keysRead int, err error) {
+	ask := read.Ask
+	ask.Leaders, ask.Runners, ask.LeaderKeys, ask.AllLeaders = roughly(ask.Leaders), roughly(ask.Runners), roughly(ask.LeaderKeys), roughly(ask.AllLeaders)
+	ask.Recap = nil // the session has told it
+	if ask.Report != nil {
+		ask.Report.FallbackLeaders = min(ask.Report.FallbackLeaders, fallbackLeaders)
+	}
+	most := ask.GetReport().GetMostCeilings()
+	reply := h.replyTo(now, reporter, seq, read, 0, most)
+	if reply.most != most && (reply.raised || reply.ceilings > int(most)) {
+		most = roughly(most)
+		reply = h.replyTo(now, reporter, seq, read, most+1, most)
+	}
+	for _, part := range reply.parts {
+		send(proto.CloneOf(part))
+	}
+	return 0, reply.err
+}
+
+// fallbackLeaders is about what the slowest links are allowed.
+const fallbackLeaders = 20
+
+// roughly rounds down to three significant bits.
+func roughly(n uint32) uint32 { return n &^ (1<<max(bits.Len32(n)-3, 0) - 1) }
+
+// replyTo returns the reply that is kept for a read with one limit on its ceilings. If there is none, it works one out with another.
+func (h *standIn) replyTo(now time.Time, reporter answerer, seq uint64, read *wire.Read, keptFor, most uint32) worked {
+	if ask := read.Ask.GetReport(); ask != nil {
+		defer func(was uint32) { ask.MostCeilings = was }(ask.MostCeilings)
+		ask.MostCeilings = keptFor
+	}
+	asked, err := proto.MarshalOptions{Deterministic: true}.Marshal(&wire.Read{Selection: read.Selection, Ask: read.Ask})
+	if err != nil {
+		return worked{err: err}
+	}
+	return h.model.replies.get(xxh3.Hash128(binary.AppendUvarint(asked, seq)), func() worked {
+		if ask := read.Ask.GetReport(); ask != nil {
+			ask.MostCeilings = most
+		}
+		w := worked{most: most}
+		h.work(h.model, func() {
+			h.model.reporter.Ceilings = int(most)
+			_, w.err = h.model.branch.read(now, reporter, seq, read, func(part *wire.Part) {
+				w.parts, w.raised = append(w.parts, proto.CloneOf(part)), w.raised || part.Tell.GetReport().GetRaised() > 0
+			})
+			w.ceilings = h.model.reporter.Ceilings
+		})
+		return w
+	})
+}
