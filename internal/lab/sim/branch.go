@@ -14,6 +14,7 @@ import (
 	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/report/reporttest"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -293,6 +294,9 @@ func (b *branch) read(now time.Time, reporter answerer, seq uint64, read *wire.R
 			values.Add(all.upTo(s, end, &b.looked), 1)
 		}
 		return 0, tell(&wire.Tell{Values: values[:]})
+	}
+	if selection.Counter >= counters { // a real coordinator also asks about those that the traffic leaves at 0
+		return 0, reporter.Answer(reporttest.Table{}, read.Ask, tell)
 	}
 	c := b.countsOf(selection, seq)
 	byName := func(t *table) report.Table { return grouped{t} }

@@ -2,9 +2,7 @@ package sim
 
 import (
 	"context"
-	"encoding/binary"
 	"log/slog"
-	"math/bits"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -50,41 +48,7 @@ type model struct {
 	seqs    memo[[2]uint64, uint64]
 	recaps  memo[[2]uint64, *item.Recap]
 	replies memo[xxh3.Uint128, worked]
-}
-
-// A worked is a reply whose report, if it has one, has so many ceilings of the most that it might.
-type worked struct {
-	ceilings int
-	most     uint32
-	raised   bool
-	parts    []*wire.Part
-	err      error
-}
-
-// A memo computes each value once, and keeps it for at least memoLife. It is safe for concurrent use.
-type memo[K comparable, V any] struct {
-	mu          sync.Mutex
-	young, old  map[K]func() V
-	youngerThan time.Time
-}
-
-const memoLife = 15 * time.Second
-
-func (m *memo[K, V]) get(key K, compute func() V) V {
-	m.mu.Lock()
-	get := m.young[key]
-	if get == nil {
-		get = m.old[key]
-	}
-	if get == nil {
-		if time.Since(m.youngerThan) > memoLife {
-			m.young, m.old, m.youngerThan = map[K]func() V{}, m.young, time.Now()
-		}
-		get = sync.OnceValue(compute)
-		m.young[key] = get
-	}
-	m.mu.Unlock()
-	return get()
+	lookups memo[lookup, []found]
 }
 
 // NewStandIns loads the models of a workload, whose live traffic began a prelude ago. So many workers work out their replies.
@@ -252,57 +216,4 @@ func (h *standIn) recapped(now time.Time, seq uint64) outline.Snapshot {
 		h.work(h.model, func() { r = new(p.Recap()) })
 		return r
 	})}
-}
-
-// read shares a reply among stand-ins whose limits on ceilings and leaders differ, as those do with each link's rate.
-// The first one's report serves all whom it fits. A limit that binds is rounded down.
-func (h *standIn) read(now time.Time, reporter answerer, seq uint64, read *wire.Read, send func(*wire.Part)) (keysRead int, err error) {
-	ask := read.Ask
-	ask.Leaders, ask.Runners, ask.LeaderKeys, ask.AllLeaders = roughly(ask.Leaders), roughly(ask.Runners), roughly(ask.LeaderKeys), roughly(ask.AllLeaders)
-	ask.Recap = nil // the session has told it
-	if ask.Report != nil {
-		ask.Report.FallbackLeaders = min(ask.Report.FallbackLeaders, fallbackLeaders)
-	}
-	most := ask.GetReport().GetMostCeilings()
-	reply := h.replyTo(now, reporter, seq, read, 0, most)
-	if reply.most != most && (reply.raised || reply.ceilings > int(most)) {
-		most = roughly(most)
-		reply = h.replyTo(now, reporter, seq, read, most+1, most)
-	}
-	for _, part := range reply.parts {
-		send(proto.CloneOf(part))
-	}
-	return 0, reply.err
-}
-
-// fallbackLeaders is about what the slowest links are allowed.
-const fallbackLeaders = 20
-
-// roughly rounds down to three significant bits.
-func roughly(n uint32) uint32 { return n &^ (1<<max(bits.Len32(n)-3, 0) - 1) }
-
-// replyTo returns the reply that is kept for a read with one limit on its ceilings. If there is none, it works one out with another.
-func (h *standIn) replyTo(now time.Time, reporter answerer, seq uint64, read *wire.Read, keptFor, most uint32) worked {
-	if ask := read.Ask.GetReport(); ask != nil {
-		defer func(was uint32) { ask.MostCeilings = was }(ask.MostCeilings)
-		ask.MostCeilings = keptFor
-	}
-	asked, err := proto.MarshalOptions{Deterministic: true}.Marshal(&wire.Read{Selection: read.Selection, Ask: read.Ask})
-	if err != nil {
-		return worked{err: err}
-	}
-	return h.model.replies.get(xxh3.Hash128(binary.AppendUvarint(asked, seq)), func() worked {
-		if ask := read.Ask.GetReport(); ask != nil {
-			ask.MostCeilings = most
-		}
-		w := worked{most: most}
-		h.work(h.model, func() {
-			h.model.reporter.Ceilings = int(most)
-			_, w.err = h.model.branch.read(now, reporter, seq, read, func(part *wire.Part) {
-				w.parts, w.raised = append(w.parts, proto.CloneOf(part)), w.raised || part.Tell.GetReport().GetRaised() > 0
-			})
-			w.ceilings = h.model.reporter.Ceilings
-		})
-		return w
-	})
 }
