@@ -258,8 +258,6 @@ func (r Reply) Prefetch(depth int) {
 		prefetch.Of(c.session.caller)
 		prefetch.Slice(c.reads.Reads)
 		prefetch.Slice(r.body)
-		prefetch.Entries(c.before.progress)
-		prefetch.Entries(c.before.tip.Claims)
 	}
 }
 

@@ -337,8 +337,6 @@ func (s *session) basis(now time.Time, mark roster.Mark) basis {
 // prefetch asks for what a reply is held against.
 func (b *basis) prefetch() {
 	b.mark.Prefetch()
-	prefetch.Map(b.progress)
-	prefetch.Map(b.tip.Claims)
 	prefetch.Slice(b.tip.Past)
 }
 

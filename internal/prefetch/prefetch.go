@@ -7,10 +7,7 @@
 // A prefetch is only a hint. It reads no value, so it needs no lock, and any pointer may be nil.
 package prefetch
 
-import (
-	"reflect"
-	"unsafe"
-)
+import "unsafe"
 
 // most bounds what one call asks for. The processor follows a longer run by itself.
 const most = 4 << 10
@@ -27,18 +24,6 @@ func Slice[T any](s []T) {
 func Cell[T any](s []T, i int) {
 	if i < len(s) {
 		Of(&s[i])
-	}
-}
-
-// Map asks for a map's header, which is the first of the objects that a look-up goes through.
-func Map[M ~map[K]V, K comparable, V any](m M) { At(reflect.ValueOf(m).UnsafePointer(), 1) }
-
-// Entries asks for the first entries of a small map, once its header has come. It reads that, so the map must not be changing.
-// If Go moves the pointer to the entries from the header's third word, this only stops helping.
-func Entries[M ~map[K]V, K comparable, V any](m M) {
-	if len(m) > 0 {
-		entries := (*[3]uintptr)(reflect.ValueOf(m).UnsafePointer())[2]
-		lines(entries&^63, entries+64)
 	}
 }
 

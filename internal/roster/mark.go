@@ -68,7 +68,6 @@ type Epoch struct {
 
 // Prefetch asks the processor for what a usual mark points to.
 func (m *Mark) Prefetch() {
-	prefetch.Map(m.Progress)
 	prefetch.Slice(m.Tips)
 	prefetch.Slice(m.Epochs)
 	prefetch.Of(m.Coverage)

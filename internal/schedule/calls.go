@@ -109,6 +109,7 @@ func (c *Call) Read(i int, page report.Page, bytes int) Part {
 	if i == 0 {
 		for _, p := range c.parts {
 			prefetch.Of(p.read.Ask)
+			p.read.Prefetch()
 		}
 	}
 	reply, err := c.parts[i].read.Read(c.secret, page)
