@@ -105,7 +105,7 @@ func (h *standIn) replyTo(now time.Time, reporter answerer, seq uint64, read *wi
 		w := worked{most: most}
 		h.work(h.model, func() {
 			h.model.reporter.Ceilings = int(most)
-			_, w.err = h.model.branch.read(now, lookingUp{reporter, h.model, lookup{selection: read.Selection.Item(), seq: seq}}, seq, read, func(part *wire.Part) {
+			_, w.err = h.model.branch.read(now, lookingUp{reporter, h.model, fingerprintsAt{selection: read.Selection.Item(), seq: seq}}, seq, read, func(part *wire.Part) {
 				w.parts, w.raised = append(w.parts, proto.CloneOf(part)), w.raised || part.Tell.GetReport().GetRaised() > 0
 			})
 			w.ceilings = h.model.reporter.Ceilings
@@ -132,10 +132,10 @@ func (h *standIn) outlineFor(now time.Time, reporter answerer, seq uint64, read 
 type lookingUp struct {
 	answerer
 	model *model
-	at    lookup
+	at    fingerprintsAt
 }
 
-type lookup struct {
+type fingerprintsAt struct {
 	selection    item.Selection
 	seq          uint64
 	fingerprints xxh3.Uint128

@@ -48,7 +48,7 @@ type model struct {
 	seqs    memo[[2]uint64, uint64]
 	recaps  memo[[2]uint64, *item.Recap]
 	replies memo[xxh3.Uint128, worked]
-	lookups memo[lookup, []found]
+	lookups memo[fingerprintsAt, []found]
 }
 
 // NewStandIns loads the models of a workload, whose live traffic began a prelude ago. So many workers work out their replies.
