@@ -38,6 +38,8 @@ import (
 
 var benchFleet = flag.String("fleet", "", "a folder in which BenchmarkLongTail leaves its fleet")
 
+var benchProfiles = flag.String("profiles", "", "a folder in which BenchmarkLongTail saves profiles of each minute")
+
 var benchMemory = flag.Float64("memory-mb", 0, "BenchmarkLongTail drops the branch's files from the page cache while those and its memory are over so many MB")
 
 // squeeze drops a folder's files from the page cache, the one with the most there first, until they have at most so many MB.
@@ -223,6 +225,9 @@ func longTailAfter(b *testing.B, load func(*longTail, traffic)) {
 	if *benchMemory > 0 {
 		pid := l.PID()
 		defer repeating(100*time.Millisecond, func() { squeeze(dir, *benchMemory-cmp.Or(residentMB(pid), *benchMemory)) })()
+	}
+	if *benchProfiles != "" {
+		go func() { must(0, fleet.KeepProfiles(b.Context(), *benchProfiles)) }()
 	}
 	load(l, t)
 	flow := func() (stop func()) {
