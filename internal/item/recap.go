@@ -8,7 +8,9 @@ type Recap struct {
 	// Step is the start of the step in which the snapshot was taken, in Unix seconds.
 	Step  int64
 	Edges Edges
-	Roofs []Roof
+	// Doubted has those that are left out only because the request's time did not confirm the branch's, as when it came late.
+	Doubted Edges
+	Roofs   []Roof
 	// Losses counts those that the branch's disk has learned of.
 	Losses uint64
 }

@@ -46,6 +46,9 @@ type life struct {
 	// taken has each snapshot that was pinned, by its time.
 	taken map[int64]Point
 
+	// doubtsFrom, unless it is 0, is the first time whose edge the next request comes too late to confirm.
+	doubtsFrom int64
+
 	record      *Record
 	unconfirmed bool
 	underWay    []func()
@@ -153,7 +156,11 @@ func (l *life) read(want Want) {
 	l.millis++
 	p := &pinned{l.batches[l.epoch], item.Recap{Step: l.millis / 1000, Roofs: l.meter.Roofs(), Losses: l.losses}}
 	for _, time := range timesOf(p.recap.Step, testHour) {
-		p.recap.Edges = append(p.recap.Edges, item.Edge{Time: time, Seq: seqAt(p.batches, time)})
+		edges := &p.recap.Edges
+		if l.doubtsFrom != 0 && time >= l.doubtsFrom {
+			edges = &p.recap.Doubted
+		}
+		*edges = append(*edges, item.Edge{Time: time, Seq: seqAt(p.batches, time)})
 	}
 	l.taken[l.millis] = Point{l.epoch, uint64(len(p.batches))}
 	since, end := seqAt(p.batches, s.Since), seqAt(p.batches, cmp.Or(s.Until, 1<<40))
@@ -352,6 +359,49 @@ func TestOutlinesOutliveARestartButNoLoss(t *testing.T) {
 		if kept := len(l.record.tile(0, 0, 5)) == 5; kept != c.kept || !kept && len(l.record.Outlines)+len(l.record.Older) > 0 {
 			t.Errorf("after %s it has %+v", name, l.record)
 		}
+	}
+}
+
+func TestALateRequestTakesNoConfirmedEdgeAway(t *testing.T) {
+	t.Parallel()
+	const steps = 8 // more than every recap has
+	for name, c := range map[string]struct {
+		fault func(*life)
+		kept  bool
+	}{
+		"nothing":            {func(*life) {}, true},
+		"a restart":          {func(l *life) { l.start(l.batches[1]) }, true},
+		"a loss":             {func(l *life) { l.losses++ }, false},
+		"a shift of batches": {func(l *life) { l.start(l.batches[1][1:]) }, false},
+	} {
+		l := newLife(t, 1)
+		l.exchange(Want{})
+		saved := l.save()
+		want := func(when string, last int64) {
+			for time := int64(firstSecond + 1); time <= l.millis/1000; time++ {
+				if bounded := l.bound(item.Selection{Since: time}, Point{}) != nil; bounded != (time <= last) {
+					t.Errorf("after %s and %s, step %d is bounded: %t", name, when, time-firstSecond, bounded)
+				}
+			}
+		}
+		l.fetchAll(steps)
+		c.fault(l)
+		last := int64(firstSecond)
+		if c.kept {
+			last += steps
+		}
+		l.doubtsFrom = firstSecond + 1
+		for range 3 {
+			l.count()
+			l.millis += 1000
+			l.exchange(Want{})
+			want("a late request", last)
+		}
+		l.kill(saved)
+		want("a coordinator's kill", last)
+		l.doubtsFrom = 0
+		l.exchange(Want{})
+		want("a prompt request", l.millis/1000)
 	}
 }
 

@@ -72,13 +72,9 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 	if e := ask.GetEarlier(); e != nil {
 		m.Follows = p.LeadsThrough(lineage.Tip{Point: lineage.Point{Run: e.Run, Seq: e.Seq}, Digest: e.Digest})
 	}
-	var last uint64
-	for _, time := range times {
-		seq, known := r.Edges.At(time)
-		if known {
-			seq++
-		}
-		m.Edges, last = append(m.Edges, int64(seq-last)), seq
+	m.Edges = tellEdges(times, r.Edges)
+	if len(r.Doubted) > 0 {
+		m.Doubted = tellEdges(times, r.Doubted)
 	}
 	if !ask.GetWhole() && followsFrom(t.knownEdges, m, r.Edges, hour) {
 		m.Edges = m.Edges[:min(recentEdges, len(times))]
@@ -100,6 +96,18 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 func timesOf(step, hour int64) []int64 {
 	times := slices.DeleteFunc(window.Edges(step, hour), func(time int64) bool { return time <= item.NoStart })
 	return append([]int64{item.NoWindow, item.NoStart}, times...)
+}
+
+func tellEdges(times []int64, edges item.Edges) (told []int64) {
+	var last uint64
+	for _, time := range times {
+		seq, known := edges.At(time)
+		if known {
+			seq++
+		}
+		told, last = append(told, int64(seq-last)), seq
+	}
+	return told
 }
 
 // readEdges returns the edges at some times. It takes those that were not told from some older ones.

@@ -23,10 +23,14 @@ type recapper struct {
 func (p *Snapshot) Recap() item.Recap {
 	l, step := p.manifest, p.store.stepSeconds()
 	r := item.Recap{Step: p.takenAt.Unix() / step * step, Roofs: slices.Clone(p.roofs), Losses: l.LossCount}
+	hopeful := &Snapshot{store: p.store, manifest: l, takenAt: p.takenAt, known: p.known, confirmed: p.known, shipped: p.shipped, passed: p.passed}
 	add := func(time int64, sel item.Selection) {
-		since, until, lost, err := p.window(sel)
-		if err == nil && !lost.Any() && p.logFault(sel, since, until) == 0 && !l.LackedKeys.Overlaps(since, until) {
+		if since, sound := p.startOf(sel); sound {
 			r.Edges = append(r.Edges, item.Edge{Time: time, Seq: since})
+		} else if p.confirmed != hopeful.confirmed {
+			if since, sound := hopeful.startOf(sel); sound {
+				r.Doubted = append(r.Doubted, item.Edge{Time: time, Seq: since})
+			}
 		}
 	}
 	add(item.NoWindow, item.Selection{})
@@ -46,6 +50,12 @@ func (p *Snapshot) Recap() item.Recap {
 		r.Roofs[i].Full = l.OverflowAllowed && slices.ContainsFunc(l.Counted[:len(p.store.opts.Counters)], overflowed)
 	}
 	return r
+}
+
+// startOf returns how many batches come before a selection's window, and whether nothing is amiss in it. It reads no rows.
+func (p *Snapshot) startOf(sel item.Selection) (since uint64, sound bool) {
+	since, until, lost, err := p.window(sel)
+	return since, err == nil && !lost.Any() && p.logFault(sel, since, until) == 0 && !p.manifest.LackedKeys.Overlaps(since, until)
 }
 
 // roofOfAll returns a roof of all that was kept at some snapshot of this process, or nil if that cannot be read.

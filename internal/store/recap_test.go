@@ -2,7 +2,9 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -42,6 +44,31 @@ func (l *life) checkRecap(p *Snapshot, r *item.Recap, sel item.Selection, table 
 				l.Fatalf("in counter %d, a key has had %d under %+v", counter, hot, roof)
 			}
 		}
+	}
+}
+
+func TestALateRequestLeavesTheNewestEdgeDoubted(t *testing.T) {
+	t.Parallel()
+	m := startMachine(t, 0)
+	m.add(0, 1)
+	m.Store(at(1) - 5)
+	m.meet(0)
+	mustSend(t, m.s, "", 0, one("/a", 1))
+	m.Add(10)
+	mustSend(t, m.s, "", 0, one("/a", 1))
+	recap := func(sent time.Time) item.Recap {
+		m.request(sent, 1)
+		p := m.s.PinFor(m.heard)
+		defer p.Close()
+		return p.Recap()
+	}
+	sent, edge := m.trueTime(), item.Edge{Time: at(1), Seq: 2}
+	if r := recap(sent); !slices.Contains(r.Edges, edge) || r.Doubted != nil {
+		t.Errorf("a prompt request gets %+v", r)
+	}
+	m.Add(40)
+	if r := recap(sent); slices.Contains(r.Edges, edge) || !slices.Contains(r.Doubted, edge) {
+		t.Errorf("a late request gets %+v", r)
 	}
 }
 

@@ -100,7 +100,9 @@ type Recap struct {
 	Losses uint64      `protobuf:"varint,5,opt,name=losses,proto3" json:"losses,omitempty"`
 	End    *LineageEnd `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
 	// The lineage leads through the ask's earlier end.
-	Follows       bool `protobuf:"varint,7,opt,name=follows,proto3" json:"follows,omitempty"`
+	Follows bool `protobuf:"varint,7,opt,name=follows,proto3" json:"follows,omitempty"`
+	// The doubted edges, in the form of edges. It is empty if there are none, and else has every time.
+	Doubted       []int64 `protobuf:"zigzag64,170,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *Recap) GetFollows() bool {
 		return x.Follows
 	}
 	return false
+}
+
+func (x *Recap) GetDoubted() []int64 {
+	if x != nil {
+		return x.Doubted
+	}
+	return nil
 }
 
 // Roof is item.Roof.
@@ -323,7 +332,7 @@ const file_recap_proto_rawDesc = "" +
 	"\bRecapAsk\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\x06R\x05known\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x122\n" +
-	"\aearlier\x18\x03 \x01(\v2\x18.treetop.wire.LineageEndR\aearlier\"\xc9\x01\n" +
+	"\aearlier\x18\x03 \x01(\v2\x18.treetop.wire.LineageEndR\aearlier\"\xe4\x01\n" +
 	"\x05Recap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
@@ -331,7 +340,8 @@ const file_recap_proto_rawDesc = "" +
 	"\x05roofs\x18\x04 \x03(\v2\x12.treetop.wire.RoofR\x05roofs\x12\x16\n" +
 	"\x06losses\x18\x05 \x01(\x04R\x06losses\x12*\n" +
 	"\x03end\x18\x06 \x01(\v2\x18.treetop.wire.LineageEndR\x03end\x12\x18\n" +
-	"\afollows\x18\a \x01(\bR\afollows\"z\n" +
+	"\afollows\x18\a \x01(\bR\afollows\x12\x19\n" +
+	"\adoubted\x18\xaa\x01 \x03(\x12R\adoubted\"z\n" +
 	"\x04Roof\x12\x1b\n" +
 	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x1d\n" +
 	"\abatches\x18\x02 \x01(\x04H\x00R\abatches\x88\x01\x01\x12\x16\n" +

@@ -261,7 +261,7 @@ func TestJudge(t *testing.T) {
 		}},
 		{"a branch is unbounded in a window in which it was counted", WindowBounded, func(s story) { unboundedSince(s, 10) }},
 		{"a branch is unbounded in a window while it stays cut off", WindowBounded, func(s story) { unboundedSince(s, 10); cutUntil(s, 19.5) }},
-		{"a branch is unbounded in a window after a cut has held its requests", "", func(s story) { unboundedSince(s, 10); cutUntil(s, 17.9) }},
+		{"a branch is unbounded in a window after a cut has held its requests", WindowBounded, func(s story) { unboundedSince(s, 10); cutUntil(s, 17.9) }},
 		{"a branch is unbounded in a window that began after it left", "", func(s story) { unboundedSince(s, 16) }},
 		{"a dead branch is not listed", MissingListed, func(s story) { s.Exchanges[3] = answered(17, "a", none, Progress{3, 2}, "b", none, first) }},
 		{"a branch is passed over", MissingListed, func(s story) { delete(s.Exchanges[1].Answer.Snapshots, "b1") }},

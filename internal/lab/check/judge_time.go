@@ -190,7 +190,10 @@ func (j *judge) memory(branch int, readings []*reading) {
 // windowMemory checks that a missing branch is bounded in a window that had begun when its coordinator last counted it.
 func (j *judge) windowMemory(branch int, readings []*reading) {
 	name := j.Branches[branch]
-	witnesses := slices.DeleteFunc(slices.Clone(readings), func(r *reading) bool { return r.missing || !usesMemory(r.Exchange) || r.unverified() })
+	// A request that took longer than clocks may differ confirms no new edge. It takes none away either, so earlier witnesses stand.
+	witnesses := slices.DeleteFunc(slices.Clone(readings), func(r *reading) bool {
+		return r.missing || !usesMemory(r.Exchange) || r.unverified() || r.TakenAt.Sub(r.oldest()) > window.ClockTolerance(j.Hour)
+	})
 	for i, x := range j.Exchanges {
 		// Nothing bounds the rises at a missing branch.
 		if q := x.Question; !usesMemory(x) || x.Answer.Since == nil || (q.Depth > 0 || q.ByPath) && q.By != "requests" || q.ByRise || !x.lacks(name) {
@@ -211,28 +214,13 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 				continue
 			}
 			answeredFor := w.windowed() && w.since.Equal(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())
-			if (blameless || answeredFor) && !j.askedLate(branch, readings, x, w.oldest()) && !j.troubled(node{coordinatorPart, x.Coordinator}, w.oldest(), x.Received, wipe, rollBack) {
+			if (blameless || answeredFor) && !j.troubled(node{coordinatorPart, x.Coordinator}, w.oldest(), x.Received, wipe, rollBack) {
 				_, bounded := x.Answer.Snapshots[name]
 				j.ofExchange(i, WindowBounded, bounded, "%s has no snapshot, though exchange %d counted it %v after the window began", name, w.exchange, w.oldest().Sub(since))
 				break
 			}
 		}
 	}
-}
-
-// askedLate reports whether, between a time and an answer, the branch may have replied to a request that had taken longer than clocks may differ.
-// That puts its clock in doubt, which takes its newest edges away. A branch that stays cut off or paused replies to nothing.
-func (j *judge) askedLate(branch int, readings []*reading, x *Exchange, from time.Time) bool {
-	between := func(t time.Time) bool { return t.After(from) && t.Before(x.Received) }
-	lifted := func(f *Fault) bool {
-		return slices.Contains([]Kind{cutBoth, cutUp, cutDown, pause}, f.Kind) && between(f.Lifted)
-	}
-	late := func(r *reading) bool {
-		return r.Coordinator == x.Coordinator && !r.missing && between(r.TakenAt) && r.TakenAt.Sub(r.Sent) > window.ClockTolerance(j.Hour)
-	}
-	own := node{branchPart, branch}
-	return j.troubled(own, from, x.Received, slow, throttle, lossy, congest, hangDisk) || slices.ContainsFunc(j.faults[own], lifted) ||
-		slices.ContainsFunc(j.faults[node{coordinatorPart, x.Coordinator}], lifted) || slices.ContainsFunc(readings, late)
 }
 
 // settleTime is how long after an answer its coordinator may take to file the reports.
