@@ -8,8 +8,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // Every file but the log is a list of checksummed blocks, then an index of
@@ -106,9 +104,16 @@ func (b *blockFile) readIndex(trailerAt int64) error {
 		return err
 	}
 	b.offsets = append(make([]int64, 0, 2+len(index)/2), headerBytes) // most lengths take two bytes
-	for d := (coding.Decoder{Rest: index}); len(d.Rest) > 0; {
-		b.offsets = append(b.offsets, b.offsets[b.blocks()]+int64(min(d.Uvarint(), uint64(indexAt)))+4)
+	offsets, at := b.offsets, int64(headerBytes)
+	for len(index) > 0 {
+		length, n := binary.Uvarint(index) // lengths are so alike that its branches are foreseen
+		if n <= 0 {
+			return b.folder.damage(b.name, indexAt, "the index does not fit the blocks")
+		}
+		at += int64(min(length, uint64(indexAt))) + 4
+		offsets, index = append(offsets, at), index[n:]
 	}
+	b.offsets = offsets
 	if b.offsets[b.blocks()] != indexAt {
 		return b.folder.damage(b.name, indexAt, "the index does not fit the blocks")
 	}

@@ -195,7 +195,7 @@ func (s *Store) applyUpdate(u *loggedUpdate, generation uint64) error {
 	} else if slot >= r.slots() || r.home[slot] == 0 {
 		return fmt.Errorf("slot %d has no key", slot)
 	}
-	row := r.row(slot)
+	row, code := r.row(slot), s.tallies.prefixes.codeAt(slot)
 	s.undo.save(slot, row[2:])
 	r.changedIn[slot/chunkSlots] = generation
 	for c, increment := range u.increments[:r.counters] {
@@ -217,7 +217,7 @@ func (s *Store) applyUpdate(u *loggedUpdate, generation uint64) error {
 		*word = generation<<valueBits | (old + increment)
 		r.largest = max(r.largest, old+increment)
 		r.sums.add(c, increment)
-		s.changes[c].add(change{slot, old, old + increment}, s.opts.limits.changes)
+		s.changes[c].add(slot, code, old, old+increment, s.opts.limits.changes)
 		s.recapper.meter.Add(row[0], c, increment)
 	}
 	return nil

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/fernway/treetop/internal/item"
 )
 
 // prefixes has the codes of the slots. Its fields but loading are guarded by Store.mu.
@@ -37,6 +39,10 @@ type filter struct {
 	ready  bool  // all its slots have a code that it covers
 	// covers is 1 for its own code and for those of the longer prefixes that start with it.
 	covers [256]uint8
+	// nested is set unless it has only ever covered its own, as most have.
+	nested bool
+	// loggedFrom is where each log of changes ended as it became ready. The codes that are logged from there on serve it.
+	loggedFrom [item.MaxCounters]uint64
 }
 
 // has reports whether a slot passes the filter, which may be nil.
@@ -47,16 +53,23 @@ func (f *filter) keep(first uint32, words []uint64) {
 	if f == nil {
 		return
 	}
-	alone := bytes.Count(f.covers[:], []byte{1}) == 1 // as most are
 	for i, word := range words {
 		switch codes := f.codes[int(first)+64*i:]; {
 		case word == 0:
-		case alone && len(codes) >= 64:
-			words[i] &= equal((*[64]uint8)(codes), f.code)
+		case len(codes) >= 64:
+			words[i] &= f.among((*[64]uint8)(codes))
 		default:
 			words[i] &= choose(codes, &f.covers)
 		}
 	}
+}
+
+// among returns a bit for each code that passes the filter.
+func (f *filter) among(codes *[64]uint8) uint64 {
+	if f.nested {
+		return choose(codes[:], &f.covers)
+	}
+	return equal(codes, f.code)
 }
 
 // equal returns a bit for each byte that is a code. It compares eight at once.
@@ -130,6 +143,14 @@ func (ps *prefixes) codeOf(key []byte) uint8 {
 	return 0
 }
 
+// codeAt returns the code that a slot has.
+func (ps *prefixes) codeAt(slot uint32) uint8 {
+	if ps.codes == nil {
+		return 0
+	}
+	return ps.codes[slot]
+}
+
 // admit notes that a slot has been bound to a key.
 func (ps *prefixes) admit(slot uint32, key []byte) {
 	if ps.codes != nil {
@@ -201,6 +222,9 @@ func (f *filter) assignCode(p *Snapshot, members []uint64) error {
 			}
 		}
 		f.ready = true
+		for counter := range s.changes {
+			f.loggedFrom[counter] = s.changes[counter].end
+		}
 	})
 }
 
@@ -239,6 +263,9 @@ func (f *filter) takeCode(p *Snapshot) error {
 		slices.SortFunc(f.coded, func(a, b *filter) int { return len(b.prefix) - len(a.prefix) })
 		for _, other := range f.coded {
 			other.covers[code], f.covers[other.code] = startsWith(f, other), startsWith(other, f)
+			if other != f {
+				other.nested, f.nested = other.nested || other.covers[code] == 1, f.nested || f.covers[other.code] == 1
+			}
 		}
 	})
 }
@@ -263,14 +290,21 @@ func (s *Store) freeCode() (code uint8, err error) {
 	if err != nil || code == 0 {
 		return 0, cmp.Or(err, ErrOverloaded)
 	}
-	return code, s.eachChunkLocked(s.whileOpen, func(first, end int) {
-		rest := ps.codes[first:end]
+	bequeath := func(rest []uint8) {
 		for i := bytes.IndexByte(rest, code); i >= 0; i = bytes.IndexByte(rest, code) {
 			for rest = rest[i:]; len(rest) > 0 && rest[0] == code; rest = rest[1:] {
 				rest[0] = heir
 			}
 		}
-	})
+	}
+	err = s.eachChunkLocked(s.whileOpen, func(first, end int) { bequeath(ps.codes[first:end]) })
+	return code, cmp.Or(err, s.whileOpen(func() {
+		for _, log := range s.changes {
+			for _, page := range log.pages {
+				bequeath(page.codes[:])
+			}
+		}
+	}))
 }
 
 // findInFiles sets the bit of each slot whose key has a prefix and is in a file. Where most of a

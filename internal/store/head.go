@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// A tally's deep head has about one item in deepOneIn, and at least leastDepth, whatever
-	// was asked. So the question's next round, and the next question, need no scan.
-	deepOneIn, leastDepth = 64, 256
-	// A scan also makes shorter heads, each with one in headRatio of the slots of the one before.
-	headRatio = 8
+	// A tally's deep head has about one item in deepOneIn, and at least limits.deepSlots, whatever
+	// was asked. So the question's list, its next round and the next question need no further scan.
+	deepOneIn = 64
+	// A scan also makes shorter heads, each with one in headRatio of the slots of the one before, down to leastDepth.
+	headRatio, leastDepth = 8, 256
 	// shortHeads is how many other heads a tally keeps, for the thresholds that are in use.
 	shortHeads = 4
 )
@@ -34,7 +34,7 @@ func (h *head) outgrown() bool { return len(h.slots)+len(h.risen) > 2*h.depth }
 
 // deepSlots returns how many items the deep head should have.
 func (t *tally) deepSlots(limits *limits) int {
-	return min(max(t.summary.levels.Above(0)/deepOneIn, 2*t.listed, leastDepth), limits.headSlots)
+	return min(max(t.summary.levels.Above(0)/deepOneIn, 2*t.listed, limits.deepSlots), limits.headSlots)
 }
 
 // candidates returns in id order the slots whose values may be above threshold at a snapshot, and
@@ -167,7 +167,7 @@ const readSlots = 256
 func (p *Snapshot) inChunks(slots []uint32, f func([]uint32)) error {
 	for chunk := range slices.Chunk(slots, readSlots) {
 		if len(slots) > longRead {
-			p.store.pace.read()
+			p.paceLong()
 		}
 		if err := p.read(func() { f(chunk) }); err != nil {
 			return err
@@ -199,7 +199,7 @@ func (p *Snapshot) inIDOrder(slots []uint32) ([]uint32, error) {
 	}
 	pace := func() {
 		if len(keys) > chunkSlots {
-			p.store.pace.read()
+			p.paceLong()
 		}
 	}
 	sorted := make([]uint64, len(keys))

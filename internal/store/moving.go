@@ -311,16 +311,12 @@ func (s *Store) rehearseEdition(t *edition) {
 		if was.moved == t.movedAfter(was.sinceSeq) || !more() {
 			continue
 		}
-		was.mu.Lock()
-		scanned, listed := was.scanned(), was.listed
-		was.mu.Unlock()
-		if scanned {
-			p := s.Pin()
-			if table, err := p.hotTableOf(was.tallyKey, t); err == nil {
-				_ = p.write(func() { table.tally.usedAt = was.usedAt })
-				table.rehearse(listed)
+		s.rehearse(was, func(p *Snapshot) (*Table, error) {
+			table, err := p.hotTableOf(was.tallyKey, t)
+			if err == nil {
+				err = p.write(func() { table.tally.usedAt = was.usedAt })
 			}
-			p.Close()
-		}
+			return table, err
+		})
 	}
 }

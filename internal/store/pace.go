@@ -4,6 +4,9 @@ package store
 // of it. While a goroutine computes, Go looks at the network only every 10 ms, and
 // runtime.Gosched does not look either. So all long work comes in short steps, and
 // between them it waits for the network poller, behind whatever else has arrived.
+//
+// On one core, work also has a rank: short reads, then long reads, then what nobody
+// waits for. Each rests between its steps while a higher one is at work.
 
 import (
 	"os"
@@ -16,25 +19,33 @@ import (
 const (
 	// timeSlice is how long the work may go on without a look at the network, which costs about 10 µs.
 	timeSlice = 250 * time.Microsecond
-	// backgroundRest leaves nearly all of the core to a long read, and starves no checkpoint.
+	// backgroundRest leaves nearly all of the core to a higher rank, and starves no lower one.
 	backgroundRest = 2 * time.Millisecond
 )
 
 // A pacer is called between the steps of long work, without Store.mu.
 type pacer struct {
 	began time.Time
-	// When the poller was last waited for, and when a long read last took a step, since began.
-	polled, lastRead atomic.Int64
+	// When the poller was last waited for, and when a short read and any read last took a step, since began.
+	polled, lastShort, lastRead atomic.Int64
 	// hurriedUntil is later than now while batches have lately waited for background work (throttle.go).
 	hurriedUntil atomic.Int64
 }
 
 func (p *pacer) now() int64 { return int64(time.Since(p.began)) }
 
+// short is called by the work that a familiar question needs.
+func (p *pacer) short() {
+	now := p.now()
+	p.lastShort.Store(now)
+	p.lastRead.Store(now)
+	p.step()
+}
+
 // read is called by a read that has proved long, so that short ones can pass it.
 func (p *pacer) read() {
 	p.lastRead.Store(p.now())
-	p.step()
+	p.giveWay(p.lastShort.Load())
 }
 
 func (p *pacer) hurried() bool { return p.now() < p.hurriedUntil.Load() }
@@ -46,9 +57,12 @@ func (p *pacer) background() {
 	}
 }
 
-// idle paces work for which nobody is waiting. On one core it gives way to long reads too.
-func (p *pacer) idle() {
-	if last := p.lastRead.Load(); p.due() && last > 0 && p.now()-last < int64(backgroundRest) && runtime.GOMAXPROCS(0) == 1 {
+// idle paces work for which nobody is waiting.
+func (p *pacer) idle() { p.giveWay(p.lastRead.Load()) }
+
+// giveWay rests if the last step of some other work was just now.
+func (p *pacer) giveWay(last int64) {
+	if p.due() && last > 0 && p.now()-last < int64(backgroundRest) && runtime.GOMAXPROCS(0) == 1 {
 		time.Sleep(backgroundRest)
 		p.polled.Store(p.now())
 	}
@@ -63,6 +77,17 @@ func (p *pacer) step() {
 		awaitPoller()
 		p.polled.Store(p.now())
 	}
+}
+
+// paceLong and paceShort pace a snapshot's reads. A rehearsal's have the lowest rank.
+func (p *Snapshot) paceLong()  { p.paceBy(p.store.pace.read) }
+func (p *Snapshot) paceShort() { p.paceBy(p.store.pace.short) }
+
+func (p *Snapshot) paceBy(pace func()) {
+	if p.rehearsing {
+		pace = p.store.pace.idle
+	}
+	pace()
 }
 
 // pollerPipe is nil if the process has no descriptors to spare.

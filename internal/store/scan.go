@@ -10,8 +10,10 @@ import (
 // scan makes the tally anew, by reading every selected slot of a snapshot. The caller holds t.mu.
 func (t *tally) scan(p *Snapshot) error {
 	s, limits := p.store, &p.store.opts.limits
-	s.scanTurn.Lock()
-	defer s.scanTurn.Unlock()
+	if !p.rehearsing { // that gives way to the scans that would wait for it
+		s.scanTurn.Lock()
+		defer s.scanTurn.Unlock()
+	}
 	s.metrics.scans.Inc()
 	r, err := t.openChunks(p)
 	if err != nil {
@@ -20,7 +22,7 @@ func (t *tally) scan(p *Snapshot) error {
 	defer r.close()
 
 	// No deep head can turn out deeper than this.
-	sc := &scan{depth: min(max(int(p.slots)/deepOneIn, 2*t.listed, leastDepth), limits.headSlots)}
+	sc := &scan{depth: min(max(int(p.slots)/deepOneIn, 2*t.listed, limits.deepSlots), limits.headSlots)}
 	room := scratch[slotValue](min(sc.depth+sc.depth/2+chunkSlots, int(p.slots)))
 	defer freeScratch(&room)
 	sc.above = room[:0]
@@ -73,7 +75,7 @@ func (r *chunkReader) close() {
 
 func (r *chunkReader) read(chunk int) (err error) {
 	t, p, first := r.tally, r.snapshot, uint32(chunk*chunkSlots)
-	p.store.pace.read()
+	p.paceLong()
 	set := allSlots
 	if t.ended() {
 		set, err = r.baselines.later.risenSince(t.sinceSeq, chunk, t.counter)

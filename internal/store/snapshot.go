@@ -226,6 +226,7 @@ type Snapshot struct {
 	position   uint64                   // of the first undo entry made after it
 	changed    [item.MaxCounters]uint64 // where each counter's log of changes ended
 	internal   bool                     // a checkpoint or a baseline depends on it
+	rehearsing bool                     // no question waits for its reads
 	// If the branch is shipped to, its shippers had sent every line from before passed.
 	shipped bool
 	passed  int64
@@ -448,7 +449,7 @@ func (p *Snapshot) column(chunk, counter int, values *column) error {
 // duplicateLocked pins an open snapshot once more. The caller holds store.mu.
 func (p *Snapshot) duplicateLocked() *Snapshot {
 	h, twin := &p.store.undo, *p
-	twin.held, twin.editions = nil, nil
+	twin.held, twin.editions, twin.rehearsing = nil, nil, false
 	h.pins = slices.Insert(h.pins, slices.Index(h.pins, p), &twin)
 	return &twin
 }

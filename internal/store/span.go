@@ -7,6 +7,8 @@ package store
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -58,7 +60,7 @@ func (sp *span) inWindow(p *Snapshot, slots []uint32, values []uint64, short boo
 	if !sp.readsBaselines() {
 		return nil
 	}
-	fetch := sp.fetch
+	fetch := func(p *Snapshot, slots []uint32) ([]uint64, error) { return sp.fetch(p, slots, p.paceLong) }
 	if short && len(slots) < p.store.opts.limits.knownSlots {
 		fetch = sp.recall
 	}
@@ -84,7 +86,7 @@ func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
 		fixed[i] = amount
 	}
 	sp.mu.Unlock()
-	fetched, err := sp.fetch(p, unknown)
+	fetched, err := sp.fetch(p, unknown, p.paceShort)
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +101,12 @@ func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
 	return fixed, nil
 }
 
+func (sp *span) knownSlots() []uint32 {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	return slices.AppendSeq(make([]uint32, 0, len(sp.known)), maps.Keys(sp.known))
+}
+
 func (sp *span) forgetKnown() {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
@@ -106,7 +114,7 @@ func (sp *span) forgetKnown() {
 }
 
 // fetch returns the fixed amounts of some slots, which may repeat. It reads each of their chunks once.
-func (k spanKey) fetch(p *Snapshot, slots []uint32) ([]uint64, error) {
+func (k spanKey) fetch(p *Snapshot, slots []uint32, pace func()) ([]uint64, error) {
 	if len(slots) == 0 {
 		return nil, nil
 	}
@@ -122,7 +130,7 @@ func (k spanKey) fetch(p *Snapshot, slots []uint32) ([]uint64, error) {
 	var some []uint32
 	var amounts []uint64
 	for _, places := range groups {
-		p.store.pace.step()
+		pace()
 		some, amounts = some[:0], amounts[:0]
 		for _, place := range places {
 			some, amounts = append(some, slots[place]), append(amounts, 0)

@@ -239,9 +239,7 @@ func TestASlidingWindowIsScannedBeforeItMoves(t *testing.T) {
 		if scans := poll(); scans > 0 && minute > 0 {
 			t.Errorf("the poll in minute %d waited for %d scans", minute, scans)
 		}
-		p := w.Pin()
-		p.slide()
-		p.Close()
+		w.slide()
 	}
 	// The windows move 14 times and once, and the first of them stays at one baseline for three steps.
 	if w.scans() > 2*(2+14+1) {

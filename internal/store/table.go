@@ -52,7 +52,7 @@ const (
 // Pace counts work on so many rows, and lets other work pass once the read is long.
 func (t *Table) Pace(rows int) {
 	if t.rowsRead.Add(int64(rows)) > longRead {
-		t.snapshot.store.pace.read()
+		t.snapshot.paceLong()
 	}
 }
 

@@ -37,8 +37,9 @@ type tally struct {
 	holders int // open tables
 	usedAt  time.Duration
 
-	// mayMove is the open window that was last asked for, until upkeep has made ready the one that follows it.
+	// mayMove is the open window that was last asked for. Upkeep has made ready the one that follows it at the time movedFor.
 	mayMove   atomic.Pointer[item.Selection]
+	movedFor  atomic.Int64
 	headBytes atomic.Int64
 
 	mu       sync.Mutex // guards the rest
@@ -130,7 +131,9 @@ func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
 	position := t.positionOf(p)
 	later, err := t.span.changes(p, position, t.position)
 	if err == nil && later.first > position {
-		later, err = spanChanges{first: position}, t.scan(p)
+		later, err = new(spanChanges), t.scan(p)
+	} else if err == nil {
+		err = cmp.Or(later.choose(p, t, position), later.lookUp(p, t.span))
 	}
 	if err != nil {
 		return summary{}, err
@@ -140,7 +143,7 @@ func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
 	}
 	sum = t.summary
 	sum.groups = slices.Clone(sum.groups)
-	err = later.each(p, t, position, func(slot uint32, from, to uint64) {
+	err = later.each(p, t, func(slot uint32, from, to uint64) {
 		if group := t.groupOf(slot); group > 0 {
 			sum.groups[group-1] -= to - from
 		} else {
@@ -194,9 +197,18 @@ func (t *tally) catchUp(p *Snapshot) error {
 	for _, t := range behind {
 		if t.position < changes.first {
 			t.heads = nil
+		} else if err := changes.choose(p, t, t.position); err != nil {
+			return err
+		}
+	}
+	if err := changes.lookUp(p, t.span); err != nil {
+		return err
+	}
+	for _, t := range behind {
+		if !t.scanned() {
 			continue
 		}
-		if err := changes.each(p, t, t.position, t.rise); err != nil {
+		if err := changes.each(p, t, t.rise); err != nil {
 			t.heads = nil
 			return err
 		}
@@ -221,72 +233,6 @@ func (t *tally) rise(slot uint32, from, to uint64) {
 			h.risen = append(h.risen, slot)
 		}
 	}
-}
-
-// spanChanges is a part of a log of changes, from the position first on, with each slot's fixed amount if there are any.
-type spanChanges struct {
-	first uint64
-	pages [][]change
-	fixed []uint64
-}
-
-// changes returns as many of the changes between two positions as the log still has.
-func (sp *span) changes(p *Snapshot, from, to uint64) (c spanChanges, err error) {
-	err = p.read(func() {
-		log := &p.store.changes[sp.counter]
-		c.first = min(max(from, log.first), to)
-		c.pages = log.between(c.first, to)
-	})
-	if err != nil || !sp.readsBaselines() {
-		return c, err
-	}
-	slots := make([]uint32, 0, to-c.first)
-	for _, page := range c.pages {
-		for i := range page {
-			slots = append(slots, page[i].slot)
-		}
-	}
-	c.fixed, err = sp.fetch(p, slots)
-	return c, err
-}
-
-// each calls do with the values in the window before and after each change that a tally keeps, from a position on.
-func (c spanChanges) each(p *Snapshot, t *tally, position uint64, do func(slot uint32, from, to uint64)) (err error) {
-	n, skipped := 0, int(position-c.first)
-	var places [pageChanges]uint8
-	for pages := range slices.Chunk(c.pages, chunkSlots/pageChanges) {
-		p.store.pace.step()
-		err = p.read(func() {
-			for _, page := range pages {
-				for _, i := range t.kept(page, max(skipped-n, 0), &places) {
-					var fixed uint64
-					if c.fixed != nil {
-						fixed = c.fixed[n+int(i)]
-					}
-					do(page[i].slot, page[i].from-fixed, page[i].to-fixed)
-				}
-				n += len(page)
-			}
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// kept returns the places of a page's changes that the tally keeps, from first on. The caller holds Store.mu.
-func (t *tally) kept(page []change, first int, places *[pageChanges]uint8) []uint8 {
-	n, f := 0, t.filter
-	for i := first; i < len(page); i++ {
-		places[n] = uint8(i)
-		if f != nil {
-			n += int(f.covers[f.codes[page[i].slot]]) // without a branch, many codes are fetched at once
-		} else if t.sieve.has(page[i].slot) {
-			n++
-		}
-	}
-	return places[:n]
 }
 
 // tallyIdle is how long a tally is kept after its last question.

@@ -19,6 +19,8 @@ const (
 	warmEvery = 10 * time.Second
 	// slideNotice is how long before a step the windows that will then be asked for are scanned.
 	slideNotice = time.Minute
+	// slideRest is how many times its own length each of those scans is followed by rest, while there is time.
+	slideRest = 15
 	// An open window is kept up to date for windowIdle after its last question. By then its passes over
 	// a baseline have cost as much as a scan, and a dashboard leaves some behind every five minutes.
 	windowIdle = 3 * time.Minute
@@ -38,8 +40,24 @@ func (s *Store) upkeepLoop() {
 			s.evict()
 			s.watchRoom()
 			wake(s.mover.mergeDue)
-			s.warm()
 		}
+	}
+}
+
+// warmLoop is apart from upkeepLoop, since it rests between its scans.
+func (s *Store) warmLoop() {
+	for s.rest(warmEvery) {
+		s.warm()
+	}
+}
+
+// rest reports whether the store is still open after it.
+func (s *Store) rest(d time.Duration) bool {
+	select {
+	case <-s.stop:
+		return false
+	case <-time.After(d):
+		return true
 	}
 }
 
@@ -110,17 +128,21 @@ func (s *Store) catchUp() {
 }
 
 // warm scans all keys by the counters that are kept ready, and the windows that dashboards are about to move to.
-func (s *Store) warm() { s.warmBy(func(t *Table) { t.Histogram() }) }
+func (s *Store) warm() {
+	if s.warmBy(func(t *Table) { t.Histogram() }) {
+		s.slide()
+	}
+}
 
 // warmMemory leaves out the tail, for which a start should not wait.
 func (s *Store) warmMemory() { s.warmBy(func(t *Table) { t.hotHistogram() }) }
 
-func (s *Store) warmBy(read func(*Table)) {
+func (s *Store) warmBy(read func(*Table)) (worthIt bool) {
 	s.mu.RLock()
 	large := s.rows.slots() >= warmSlots
 	s.mu.RUnlock()
 	if !large || s.hurried() { // a flood soon outdates all that is learned
-		return
+		return false
 	}
 	p := s.Pin()
 	defer p.Close()
@@ -130,57 +152,70 @@ func (s *Store) warmBy(read func(*Table)) {
 			t.Close()
 		}
 	}
-	p.slide()
+	return true
 }
 
 // slide prepares for the next step. Shortly before it, each open window in use is scanned with the start that it
 // will then have, whose baseline exists already. The store cannot tell which windows slide, so some scans are
-// wasted.
-func (p *Snapshot) slide() {
-	s := p.store
+// wasted. Every branch does this in the same minute, perhaps on one host, so each rests between its scans.
+func (s *Store) slide() {
+	s.mu.RLock()
+	now, _ := s.now()
+	tallies := slices.DeleteFunc(slices.Collect(maps.Values(s.tallies.all)), func(t *tally) bool {
+		return s.uptime()-t.usedAt > windowIdle || t.mayMove.Load() == nil
+	})
+	s.mu.RUnlock()
 	step := s.stepSeconds()
-	next := time.Unix((p.takenAt.Unix()/step+1)*step, 0)
-	if next.Sub(p.takenAt) > slideNotice {
+	next := time.Unix((now.Unix()/step+1)*step, 0)
+	if next.Sub(now) > slideNotice {
 		return
 	}
-	var tallies []*tally
-	_ = p.read(func() {
-		tallies = slices.DeleteFunc(slices.Collect(maps.Values(s.tallies.all)), func(t *tally) bool { return s.uptime()-t.usedAt > windowIdle })
-	})
-	grid := window.At(next, s.hourSeconds())
-	for _, t := range tallies {
-		asked := t.mayMove.Swap(nil)
-		if asked == nil {
-			continue
-		}
-		t.mu.Lock()
-		scanned, listed := t.scanned(), t.listed
-		t.mu.Unlock()
+	grid, deadline := window.At(next, s.hourSeconds()), time.Now().Add(next.Sub(now)*2/3)
+	for i, t := range tallies {
 		// A window that starts further back than the steps go moves only with the hour.
-		sel, move := *asked, step
+		sel, move := *t.mayMove.Load(), step
 		if !grid.Allows(time.Unix(sel.Since+step, 0)) {
 			move = s.hourSeconds()
 		}
-		if scanned && next.Unix()%move == 0 {
-			sel.Since += move
-			p.rehearse(sel, listed)
+		if sel.Since += move; next.Unix()%move != 0 || t.movedFor.Swap(next.Unix()) == next.Unix() {
+			continue
+		}
+		began := time.Now()
+		s.rehearse(t, func(p *Snapshot) (*Table, error) { return p.table(sel) })
+		if !s.rest(min(slideRest*time.Since(began), time.Until(deadline)/time.Duration(len(tallies)-i))) {
+			return
 		}
 	}
 }
 
-// rehearse reads the summary of a selection and, unless n is 0, about n of its largest items.
-func (p *Snapshot) rehearse(sel item.Selection, n int) {
-	if t, err := p.table(sel); err == nil {
-		t.rehearse(n)
+// rehearse gives a table what the tally that it will replace has: a summary and the largest items, if
+// that was scanned, and the fixed amounts of the slots that questions have needed.
+func (s *Store) rehearse(was *tally, open func(*Snapshot) (*Table, error)) {
+	was.mu.Lock()
+	scanned, listed := was.scanned(), was.listed
+	was.mu.Unlock()
+	p := s.Pin()
+	defer p.Close()
+	_ = p.write(func() { p.rehearsing = true })
+	t, err := open(p)
+	if err != nil || t.tally == nil && t.halves == nil {
+		return
 	}
-}
-
-// rehearse closes the table.
-func (t *Table) rehearse(n int) {
 	defer t.Close()
+	if t.tally != nil {
+		t.tally.mu.Lock()
+		t.tally.listed = max(t.tally.listed, listed) // or its scan may be too shallow
+		t.tally.mu.Unlock()
+		if sp := t.tally.span; sp.readsBaselines() && sp.bytes() < was.span.bytes() {
+			_, _ = sp.recall(p, was.span.knownSlots())
+		}
+	}
+	if !scanned {
+		return
+	}
 	levels := t.Histogram()
-	if n > 0 {
-		for range t.Above(levels.Leaving(n+n/3, 0).Ceiling()) {
+	if listed > 0 {
+		for range t.Above(levels.Leaving(listed+listed/3, 0).Ceiling()) {
 		}
 	}
 }
