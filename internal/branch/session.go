@@ -178,6 +178,11 @@ func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads)
 
 func isPaged(read *wire.Read) bool { return read.Ask.GetPaged() }
 
+// isWatch reports whether an ask wants only the items that are rising, which are a hint.
+func isWatch(ask *wire.Ask) bool {
+	return ask.GetRising() != 0 && proto.Equal(ask, &wire.Ask{Rising: ask.Rising, SpareBits: ask.SpareBits, Recap: ask.Recap})
+}
+
 // read calls send with each page of the reply to one read.
 func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*wire.Part) error) error {
 	selection := read.Selection.Item()
@@ -209,6 +214,12 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 			return err
 		}
 		return tell(&wire.Tell{Values: values})
+	}
+	// In a bulk load what rises says nothing, and each look would scan anew both memory and the tail.
+	if isWatch(read.Ask) && s.node.store.Flooded() {
+		if sum, known := p.KnownSum(selection); known {
+			return tell(&wire.Tell{Total: float32(sum)})
+		}
 	}
 	if err := s.node.reporter.Answer(t.ranked, read.Ask, tell, t.also...); err != nil {
 		return cmp.Or(failure(), err) // the table knows why a key could not be read

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-	"sync"
 	"time"
 
 	"github.com/fernway/treetop/internal/anonymous"
@@ -67,7 +66,8 @@ type batchBuffers struct {
 }
 
 // usedBuffers recycles the buffers of batches, which would otherwise be most of a busy branch's garbage.
-var usedBuffers sync.Pool
+// A sync.Pool would lose them in a bulk load, whose batches each wait for several collections.
+var usedBuffers = make(chan batchBuffers, 4)
 
 type update struct {
 	id         item.ID
@@ -86,8 +86,9 @@ type Receipt struct {
 // producer "" is anonymous: its batches have no number, and always apply.
 func (s *Store) NewBatch(producer string, number uint64) *Batch {
 	b := &Batch{store: s, counters: len(s.opts.Counters), producer: producer, number: number, came: time.Now()}
-	if old, ok := usedBuffers.Get().(*batchBuffers); ok {
-		b.batchBuffers = *old
+	select {
+	case b.batchBuffers = <-usedBuffers:
+	default:
 	}
 	return b
 }
@@ -150,12 +151,16 @@ func (b *Batch) makeRoom(more int) {
 
 // Discard frees a batch that will not be passed to Apply.
 func (b *Batch) Discard() {
+	used := len(b.packed)
 	if isLarge[byte](cap(b.packed)) {
 		free(&b.packed)
 		b.packed, b.outgrown = b.outgrown, nil
 	}
-	if b.packed != nil {
-		usedBuffers.Put(&batchBuffers{b.packed[:0], b.ids[:0]})
+	if b.packed != nil && cap(b.packed) <= 4*used+largeBytes/16 { // large ones go once the batches are small
+		select {
+		case usedBuffers <- batchBuffers{b.packed[:0], b.ids[:0]}:
+		default:
+		}
 	}
 	b.batchBuffers, b.spent = batchBuffers{}, true
 }

@@ -76,7 +76,7 @@ func (sp *span) changes(p *Snapshot, from, to uint64) (c *spanChanges, err error
 func (c *spanChanges) eachPage(p *Snapshot, f func(n int, page *changePage)) (err error) {
 	const atOnce = chunkSlots / pageChanges
 	for first := 0; first < len(c.pages) && err == nil; first += atOnce {
-		p.store.pace.short()
+		p.paceShort()
 		err = p.read(func() {
 			for n := first; n < min(first+atOnce, len(c.pages)); n++ {
 				f(n, c.pages[n])
@@ -143,7 +143,7 @@ func (c *spanChanges) lookUp(p *Snapshot, sp *span) (err error) {
 			slots = append(slots, c.pages[n].slots[bits.TrailingZeros64(word)])
 		}
 	}
-	c.fixed, err = sp.fetch(p, slots, p.store.pace.short)
+	c.fixed, err = sp.fetch(p, slots, p.paceShort)
 	return err
 }
 

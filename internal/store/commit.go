@@ -79,6 +79,8 @@ type committer struct {
 	patience time.Duration
 	paidAt   time.Time
 	waited   bool
+	// groupTime is about the longest that the last few groups have taken.
+	groupTime time.Duration
 	// arena is outside the heap, and holds each group's entries in turn.
 	arena []byte
 }
@@ -150,13 +152,21 @@ func (q *queue) next(held bool) []*request {
 }
 
 // longestWait returns for how long the first request in the queue has waited, if that is a batch.
-func (q *queue) longestWait() (time.Duration, bool) {
+// Ended is the longest that any will have waited at its end, if they start now and each group takes some time.
+func (q *queue) longestWait(each time.Duration) (waited, ended time.Duration, _ bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.waiting) == 0 || q.waiting[0].batch == nil {
-		return 0, false
+		return 0, 0, false
 	}
-	return time.Since(q.waiting[0].batch.came), true
+	now, bytes := time.Now(), 0
+	for _, r := range q.waiting {
+		if r.batch != nil {
+			ended = max(ended, now.Sub(r.batch.came)+each*time.Duration(1+bytes/largeBytes))
+			bytes += min(r.bytes, largeBytes)
+		}
+	}
+	return now.Sub(q.waiting[0].batch.came), ended, true
 }
 
 func (q *queue) signal() { wake(q.wake) }
@@ -205,7 +215,9 @@ func (s *Store) commitLoop() {
 			held, patience, c.waited = true, time.After(delay), true
 		}
 		if requests := s.queue.next(held); len(requests) > 0 {
+			began := time.Now()
 			s.commit(requests, refusal)
+			c.groupTime = max(time.Since(began), c.groupTime*3/4)
 			s.queue.signal()
 		}
 	}

@@ -79,15 +79,22 @@ func (p *pacer) step() {
 	}
 }
 
-// paceLong and paceShort pace a snapshot's reads. A rehearsal's have the lowest rank.
-func (p *Snapshot) paceLong()  { p.paceBy(p.store.pace.read) }
-func (p *Snapshot) paceShort() { p.paceBy(p.store.pace.short) }
-
-func (p *Snapshot) paceBy(pace func()) {
-	if p.rehearsing {
-		pace = p.store.pace.idle
+// paceLong paces a snapshot's long reads. Those of upkeep have the lowest rank.
+func (p *Snapshot) paceLong() {
+	if p.upkeep {
+		p.store.pace.idle()
+	} else {
+		p.store.pace.read()
 	}
-	pace()
+}
+
+// paceShort paces its short ones. In those upkeep holds tallies that a question may want, and so does not rest.
+func (p *Snapshot) paceShort() {
+	if p.upkeep {
+		p.store.pace.step()
+	} else {
+		p.store.pace.short()
+	}
 }
 
 // pollerPipe is nil if the process has no descriptors to spare.

@@ -10,7 +10,7 @@ import (
 // scan makes the tally anew, by reading every selected slot of a snapshot. The caller holds t.mu.
 func (t *tally) scan(p *Snapshot) error {
 	s, limits := p.store, &p.store.opts.limits
-	if !p.rehearsing { // that gives way to the scans that would wait for it
+	if !p.upkeep { // that gives way to the scans that would wait for it
 		s.scanTurn.Lock()
 		defer s.scanTurn.Unlock()
 	}

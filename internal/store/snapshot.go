@@ -173,13 +173,18 @@ func (h *undoLog) compact() {
 	h.pages = slices.Delete(h.pages, int((h.made+pageEntries-1)/pageEntries-h.dropped/pageEntries), len(h.pages))
 }
 
-// undoInHeap is how many entries of the undo log may stay in memory, once it is compacted.
-func (s *Store) undoInHeap() uint64 {
+// tailUndo stands for both limits on the undo log once there is a tail. Each new key then takes a freed
+// slot, and so an entry. A bulk load makes millions under one pin, just while moves need the memory.
+const tailUndo = 1 << 16
+
+// undoInHeap returns how many entries of the undo log may stay in memory once it is compacted, and by how many it may then grow.
+func (s *Store) undoInHeap() (kept, growth uint64) {
 	limits := &s.opts.limits
-	if s.editions.now.Load().Moved.Number > 0 { // moves need the memory
-		return uint64(limits.undoEntries)
+	if s.editions.now.Load().Moved.Number > 0 {
+		kept = uint64(min(limits.undoEntries, tailUndo))
+		return kept, kept
 	}
-	return uint64(max(limits.undoEntries, min(2*int(s.rows.slots()), limits.keptUndo)))
+	return uint64(max(limits.undoEntries, min(2*int(s.rows.slots()), limits.keptUndo))), uint64(limits.undoEntries)
 }
 
 // shedUndo keeps the undo log within its limits, by compacting it. If it is still too long, it must be spilled.
@@ -187,13 +192,14 @@ func (s *Store) undoInHeap() uint64 {
 func (s *Store) shedUndo() (mustSpill bool) {
 	h := &s.undo
 	h.compacted = min(h.compacted, h.inHeap())
-	if h.inHeap() <= h.compacted+uint64(s.opts.limits.undoEntries) {
+	kept, growth := s.undoInHeap()
+	if h.inHeap() <= h.compacted+growth {
 		return false
 	}
 	h.compact()
 	h.compacted = h.inHeap()
 	s.shedPins(hasEntry / 2) // newest has no more bits
-	return h.inHeap() > s.undoInHeap()
+	return h.inHeap() > kept
 }
 
 // shedPins invalidates the snapshots that need over so many entries of the undo log.
@@ -226,7 +232,7 @@ type Snapshot struct {
 	position   uint64                   // of the first undo entry made after it
 	changed    [item.MaxCounters]uint64 // where each counter's log of changes ended
 	internal   bool                     // a checkpoint or a baseline depends on it
-	rehearsing bool                     // no question waits for its reads
+	upkeep     bool                     // no question waits for its reads
 	// If the branch is shipped to, its shippers had sent every line from before passed.
 	shipped bool
 	passed  int64
@@ -449,7 +455,7 @@ func (p *Snapshot) column(chunk, counter int, values *column) error {
 // duplicateLocked pins an open snapshot once more. The caller holds store.mu.
 func (p *Snapshot) duplicateLocked() *Snapshot {
 	h, twin := &p.store.undo, *p
-	twin.held, twin.editions, twin.rehearsing = nil, nil, false
+	twin.held, twin.editions, twin.upkeep = nil, nil, false
 	h.pins = slices.Insert(h.pins, slices.Index(h.pins, p), &twin)
 	return &twin
 }

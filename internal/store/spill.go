@@ -54,7 +54,7 @@ func (h *undoLog) freeSpills() {
 // the committer, which alone changes pages, and so can read them without the lock.
 func (s *Store) spillUndo() {
 	h, limits := &s.undo, &s.opts.limits
-	most := s.undoInHeap()
+	most, _ := s.undoInHeap()
 	for {
 		s.mu.RLock()
 		if h.inHeap() <= most {

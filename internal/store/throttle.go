@@ -36,14 +36,18 @@ func (s *Store) charge(updates int) {
 	c.waited = false
 }
 
-// delay returns how much longer the batches in the queue should wait.
+// delay returns how much longer the batches in the queue should wait. On a slow machine that is less, so that they still end in time.
 func (s *Store) delay() time.Duration {
-	waited, any := s.queue.longestWait()
+	c := &s.committer
+	waited, ended, any := s.queue.longestWait(c.groupTime)
 	if !any {
 		return 0
 	}
-	return min(time.Until(s.committer.paidAt), s.committer.patience-waited)
+	return min(time.Until(c.paidAt), c.patience-waited, s.opts.limits.patience*5/4-ended)
 }
+
+// Flooded reports whether batches have lately waited for memory to be freed.
+func (s *Store) Flooded() bool { return s.hurried() }
 
 // paceBatch lets reads pass a large batch. In a flood the batch has waited enough, and would only give way to a move.
 func (s *Store) paceBatch() {

@@ -91,6 +91,7 @@ func (s *Store) catchUp() {
 	s.mu.Lock()
 	now, _ := s.now()
 	p, longestLag := s.pinLocked(now, false), 2*uint64(s.catchUpEvery())
+	p.upkeep = true
 	var tallies, idle []*tally
 	for _, t := range s.tallies.all {
 		switch {
@@ -111,6 +112,7 @@ func (s *Store) catchUp() {
 	}
 	needed := p.changed
 	for _, t := range tallies {
+		s.pace.background()
 		t.mu.Lock()
 		if t.position+longestLag <= t.positionOf(p) {
 			_ = t.catchUp(p)
@@ -196,7 +198,7 @@ func (s *Store) rehearse(was *tally, open func(*Snapshot) (*Table, error)) {
 	was.mu.Unlock()
 	p := s.Pin()
 	defer p.Close()
-	_ = p.write(func() { p.rehearsing = true })
+	_ = p.write(func() { p.upkeep = true })
 	t, err := open(p)
 	if err != nil || t.tally == nil && t.halves == nil {
 		return
