@@ -179,7 +179,8 @@ func (s *Store) slide() {
 		if !grid.Allows(time.Unix(sel.Since+step, 0)) {
 			move = s.hourSeconds()
 		}
-		if sel.Since += move; next.Unix()%move != 0 || t.movedFor.Swap(next.Unix()) == next.Unix() {
+		sel.Since += move
+		if next.Unix()%move != 0 || t.movedFor.Swap(next.Unix()) == next.Unix() {
 			continue
 		}
 		began := time.Now()
