@@ -2,12 +2,12 @@ package proof
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
-	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/prefetch"
 )
 
 // A question has millions of ceilings, and nearly all their sums are too small to
@@ -33,15 +33,14 @@ const mostSpilled = 1 << 13
 const (
 	// tableBits sizes the tables of sums, to stay in a core's cache.
 	tableBits = 16
+	tableLen  = 1 << tableBits
 	// With sparseness buckets for each ceiling of a mean branch, chance alone brings few to the cut.
-	sparseness = 64
-	// workerCeilings is the least work that is worth another goroutine, which must visit every branch again.
-	workerCeilings = 2_000_000
+	sparseness = 16
 	// mostGathered bounds the memory of the ceilings that wait for their turn.
 	mostGathered = 1 << 19
 )
 
-// findPeaks is Sum.Peaks for some covers. Each worker takes a range of the buckets.
+// findPeaks is Sum.Peaks for some covers.
 func findPeaks(covers []Cover, width int, cut uint64) (peaks []Peak, below uint64) {
 	total := 0
 	for _, c := range covers {
@@ -55,19 +54,13 @@ func findPeaks(covers []Cover, width int, cut uint64) (peaks []Peak, below uint6
 		}
 	}
 	buckets := 1 << (width - shift)
-	workers := min(runtime.GOMAXPROCS(0), 16, buckets, 1+total/workerCeilings)
-	found, belows := make([][]Peak, workers), make([]uint64, workers)
-	var wg sync.WaitGroup
-	for w := range workers {
-		wg.Go(func() {
-			f := finder{tables: tablesPool.Get().(*tables), shift: uint(shift), cut: cut}
-			f.search(covers, w*buckets/workers, (w+1)*buckets/workers)
-			found[w], belows[w] = f.peaks, f.below
-			tablesPool.Put(f.tables)
-		})
+	f := finder{tables: takeTables(), shift: uint(shift), cut: cut, n: min(buckets, tableLen)}
+	defer f.release()
+	for ; f.first < buckets; f.first += f.n {
+		f.sumBuckets(covers)
+		f.refine(covers)
 	}
-	wg.Wait()
-	return keepHighest(slices.Concat(found...), slices.Max(belows))
+	return keepHighest(f.peaks, f.below)
 }
 
 // A finder gathers the peaks of some buckets. A fingerprint's bucket is fingerprint >> shift.
@@ -75,6 +68,8 @@ type finder struct {
 	*tables
 	shift uint
 	cut   uint64
+	// The tables are for n buckets from first on, which is a multiple of n.
+	first, n int
 
 	peaks []Peak
 	below uint64
@@ -82,109 +77,159 @@ type finder struct {
 	spilled int
 }
 
-// tables are for up to 2^tableBits consecutive buckets, by the low bits of their numbers. All sums are 0 between uses.
+// tables are for some consecutive buckets, by the low bits of their numbers.
 type tables struct {
-	// coarse has each bucket's sum. The bucket is large if that reaches the cut, and ahead says how far it is to the next that is.
-	coarse [1 << tableBits]uint64
-	ahead  [1 << tableBits]uint16
-	// spills has what the cells spill onto each bucket, which the other sums leave out. At first each is its rise from the one before.
-	spills [1 << tableBits]uint64
-	// fine has the sums of one turn's large buckets' fingerprints. A bucket's place is its number among the large ones. summed lists those fingerprints.
-	fine   [1 << tableBits]uint64
-	places [1 << tableBits]uint16
+	// sums has, for each bucket, the sum of what its fingerprints have beyond what cells spill onto them. Then come the
+	// sums of the cells: see cellAt. In the end that of one bucket has all that is spilled onto it.
+	sums [3 * tableLen]uint64
+	// A bucket is large if those two together reach the cut. Places has how many before it are.
+	places [tableLen + 1]uint32
+	// fine has the sums of one turn's large buckets' fingerprints, and is 0 between turns. Summed lists those fingerprints.
+	fine   [tableLen]uint64
 	summed []item.Fingerprint
 }
 
-var tablesPool = sync.Pool{New: func() any { return new(tables) }}
+// cellAt returns where the sums have the cell of so many buckets that starts at the i-th. A larger one is told by its middle.
+func cellAt(i, buckets int) int {
+	if buckets == 1 {
+		return tableLen + i
+	}
+	return 2*tableLen + i + buckets/2
+}
 
-// search looks in the buckets from first to end-1, one table of them at a time.
-func (f *finder) search(covers []Cover, first, end int) {
-	for first < end {
-		next := min(end, first+len(f.coarse))
-		celled := false
-		for _, c := range covers {
-			if c.Cells.Shift > 0 {
-				celled = true
-				f.addCelled(c, first, next)
-			} else {
-				f.addCoarse(c, first, next)
-			}
-		}
-		for bucket, spill := first, uint64(0); celled && bucket < next; bucket++ {
-			at := uint16(bucket)
-			spill += f.spills[at]
-			f.spills[at], f.coarse[at] = spill, saturate(f.coarse[at], spill)
-		}
-		f.refine(covers, first, next)
-		first = next
-		if celled {
-			clear(f.spills[:])
-		}
+// spareTables are few and large, so a sync.Pool would keep making them anew.
+var spareTables = make(chan *tables, 8)
+
+func takeTables() *tables {
+	select {
+	case t := <-spareTables:
+		return t
+	default:
+		return new(tables)
 	}
 }
 
-// start returns a bucket's first fingerprint.
-func (f *finder) start(bucket int) item.Fingerprint { return item.Fingerprint(bucket << f.shift) }
-
-// addCoarse adds up the ceilings of c in the buckets from first to end-1.
-func (f *finder) addCoarse(c Cover, first, end int) {
-	coarse, shift, walk := &f.coarse, f.shift%32, c.Walk()
-	for rest := walk.from(f.start(first)); len(rest) > 0; rest = walk.from(rest[len(rest)-1].Fingerprint() + 1) {
-		for _, ceiling := range rest {
-			bucket := ceiling.Fingerprint() >> shift
-			if int(bucket) >= end {
-				return
-			}
-			coarse[uint16(bucket)] = saturate(coarse[uint16(bucket)], ceiling.Level().Ceiling()-c.Threshold)
-		}
+func (t *tables) release() {
+	select {
+	case spareTables <- t:
+	default:
 	}
 }
 
-// addCelled is addCoarse for a cover with cells. The first cell may start before the first bucket.
-func (f *finder) addCelled(c Cover, first, end int) {
-	walk, cell, spill := c.Walk(), item.Fingerprint(0), uint64(0)
-	for rest := walk.from(c.Cells.First(f.start(first))); len(rest) > 0; rest = walk.from(rest[len(rest)-1].Fingerprint() + 1) {
-		for _, ceiling := range rest {
-			fp := ceiling.Fingerprint()
-			at := int(fp >> f.shift)
-			if at >= end {
-				return
-			}
-			if start := c.Cells.First(fp); start == fp {
-				cell, spill = fp, c.spillOf(ceiling)
-				f.spills[uint16(max(at, first))] += spill
-				if after := at + 1<<(uint(c.Cells.Shift)-f.shift); after < end {
-					f.spills[uint16(after)] -= spill
-				}
-			} else if start != cell {
-				spill = 0
-			}
-			if excess := ceiling.Level().Ceiling() - c.Threshold; excess > spill && at >= first {
-				f.coarse[uint16(at)] = saturate(f.coarse[uint16(at)], excess-spill)
-			}
+// start returns the first fingerprint of the tables' i-th bucket.
+func (f *finder) start(i int) item.Fingerprint { return item.Fingerprint((f.first + i) << f.shift) }
+
+// spill returns what the cells spill onto a fingerprint.
+func (f *finder) spill(fp item.Fingerprint) uint64 { return f.sums[cellAt(f.index(fp), 1)] }
+
+// index returns where the tables have a fingerprint's bucket.
+func (f *finder) index(fp item.Fingerprint) int { return int(uint16(fp >> (f.shift % 32))) }
+
+func (f *finder) isLarge(i int) bool { return f.places[i+1] > f.places[i] }
+
+// sumBuckets fills the sums.
+func (f *finder) sumBuckets(covers []Cover) {
+	for third := range slices.Chunk(f.sums[:], tableLen) {
+		clear(third[:f.n])
+	}
+	var all uint64
+	for i := range covers {
+		f.prefetchAfter(covers, i)
+		all |= f.addCoarse(&covers[i])
+	}
+	for half := f.n / 2; half > 0; half /= 2 {
+		cells, halves := f.sums[cellAt(0, 2*half):], f.sums[cellAt(0, half):]
+		for i := 0; i < f.n; i += 2 * half {
+			halves[i] += cells[i]
+			halves[i+half] += cells[i]
 		}
+	}
+	// A fingerprint's sum fits 64 bits, but a bucket's may not. It cannot wrap around without its highest bit having been set.
+	for i := 0; all > math.MaxInt64 && i < f.n; i++ {
+		f.sums[i] = math.MaxUint64
 	}
 }
 
-// refine deals with the buckets from first to end-1, in turns of as many large ones as fine has room for.
-func (f *finder) refine(covers []Cover, first, end int) {
-	var starts []int
-	for bucket, used := first, 0; bucket < end; bucket++ {
-		if sum := f.coarse[uint16(bucket)]; sum >= f.cut {
-			if used<<f.shift%len(f.fine) == 0 {
-				starts = append(starts, bucket)
-			}
-			f.places[uint16(bucket)], used = uint16(used), used+1
+// addCoarse adds the ceilings of c to the sums, and returns every bit that one of those has had.
+func (f *finder) addCoarse(c *Cover) (all uint64) {
+	if c.Ceilings.Len() == 0 {
+		return 0
+	}
+	walk, end := c.Walk(), f.start(f.n)
+	// A cell that starts before the tables covers them all.
+	if c.Cells.First(f.start(0)) < f.start(0) {
+		f.sums[cellAt(0, f.n)] += walk.spill(f.start(0))
+	}
+	for some := walk.from(f.start(0)); len(some) > 0 && some[0].Fingerprint() < end; some = walk.after(some) {
+		some = some[:Before(some, end)]
+		if c.Cells.Shift == 0 {
+			all |= f.addWhole(c, some)
 		} else {
-			f.below = max(f.below, sum)
+			all |= f.addCelled(c, some)
 		}
 	}
-	for bucket, large := end-1, end; bucket >= first; bucket-- {
-		if f.coarse[uint16(bucket)] >= f.cut {
-			large = bucket
-		}
-		f.ahead[uint16(bucket)], f.coarse[uint16(bucket)] = uint16(large-bucket), 0
+	return all
+}
+
+// addWhole is addCoarse for some ceilings of a cover without cells. Kept apart, its loop stays in registers.
+//
+//go:noinline
+func (f *finder) addWhole(c *Cover, ceilings []Ceiling) (all uint64) {
+	sums, shift, threshold := &f.sums, (f.shift+8)%32, c.Threshold
+	for _, ceiling := range ceilings {
+		i := uint16(ceiling >> shift)
+		sum := sums[i] + ceiling.Level().Ceiling() - threshold
+		sums[i], all = sum, all|sum
 	}
+	return all
+}
+
+// addCelled is addWhole for a cover with cells.
+//
+//go:noinline
+func (f *finder) addCelled(c *Cover, ceilings []Ceiling) (all uint64) {
+	sums, shift, threshold := &f.sums, (f.shift+8)%32, c.Threshold
+	toCell, most := cellAt(0, min(1<<(uint(c.Cells.Shift)-f.shift), f.n)), c.spillOf(NewCeiling(0, c.Cells.Cap))
+	mask, overCap := NewCeiling(1<<c.Cells.Shift-1, math.MaxUint8), Ceiling(c.Cells.Cap)+1
+	for _, ceiling := range ceilings {
+		i, excess := int(uint16(ceiling>>shift)), ceiling.Level().Ceiling()-threshold
+		// Under a cell's first fingerprint, the mask leaves only the level.
+		if ceiling&mask-overCap < 1<<8-overCap {
+			sums[i] += excess - most
+			all, excess = all|sums[i], most
+		}
+		// Ceilings of both kinds come in no order, so this takes no branch.
+		i += toCell & int((int64(ceiling&mask)-1<<8)>>63)
+		sum := sums[i] + excess
+		sums[i], all = sum, all|sum
+	}
+	return all
+}
+
+// prefetchAfter asks for about those ceilings of the next cover that are in the tables' buckets.
+func (f *finder) prefetchAfter(covers []Cover, i int) {
+	if i+1 < len(covers) {
+		plain := covers[i+1].Ceilings.plain
+		prefetch.Slice(plain[len(plain)*int(f.start(0)>>8)>>(item.FingerprintBits-8):])
+	}
+}
+
+// refine deals with the tables' buckets, in turns of as many large ones as fine has room for.
+func (f *finder) refine(covers []Cover) {
+	var starts []int
+	large, below, spills := 0, f.below, f.sums[cellAt(0, 1):][:f.n]
+	for i, sum := range f.sums[:f.n] {
+		if sum := saturate(sum, spills[i]); sum < f.cut {
+			below = max(below, sum)
+		} else {
+			if large<<f.shift%len(f.fine) == 0 {
+				starts = append(starts, i)
+			}
+			large++
+		}
+		f.places[i+1] = uint32(large)
+	}
+	f.below = below
 	// A low cut makes hundreds of turns, and a cover has few ceilings in each. So covers are read only once while there is room.
 	gathered, room := make([][]Peak, len(starts)), mostGathered
 	if len(starts) > 1 {
@@ -192,19 +237,22 @@ func (f *finder) refine(covers []Cover, first, end int) {
 			if c.Ceilings.Len() > room {
 				return false
 			}
-			f.eachInLarge(c, first, end, func(p Peak) {
-				turn := int(f.places[uint16(p.Fingerprint>>f.shift)]) << f.shift / len(f.fine)
+			f.eachInLarge(c, 0, f.n, func(p Peak) {
+				turn := int(f.places[f.index(p.Fingerprint)]) << f.shift / len(f.fine)
 				gathered[turn], room = append(gathered[turn], p), room-1
 			})
 			return true
 		})
 	}
-	starts = append(starts, end)
+	starts = append(starts, f.n)
 	for turn, excesses := range gathered {
 		for _, p := range excesses {
 			f.addFine(p)
 		}
-		for _, c := range covers {
+		for i, c := range covers {
+			if len(gathered) == 1 {
+				f.prefetchAfter(covers, i)
+			}
 			f.eachInLarge(c, starts[turn], starts[turn+1], f.addFine)
 		}
 		f.endTurn(starts[turn], starts[turn+1])
@@ -213,14 +261,14 @@ func (f *finder) refine(covers []Cover, first, end int) {
 
 // endTurn takes the peaks of the buckets from first to next-1 out of fine.
 func (f *finder) endTurn(first, next int) {
-	for bucket := first; bucket < next; bucket += max(1, int(f.ahead[uint16(bucket)])) {
-		if f.ahead[uint16(bucket)] == 0 {
+	for bucket := first; bucket < next; bucket++ {
+		if f.isLarge(bucket) {
 			f.addSpilled(bucket)
 		}
 	}
 	for _, fp := range f.summed {
 		sum := f.fineSum(fp)
-		*sum += f.spills[uint16(fp>>f.shift)]
+		*sum += f.spill(fp)
 		if *sum >= f.cut {
 			f.peaks = append(f.peaks, Peak{fp, *sum})
 		} else {
@@ -237,7 +285,7 @@ func (f *finder) endTurn(first, next int) {
 
 // addSpilled deals with the fingerprints of a large bucket that have only what is spilled onto it.
 func (f *finder) addSpilled(bucket int) {
-	spill := f.spills[uint16(bucket)]
+	spill := f.spill(f.start(bucket))
 	for fp := f.start(bucket); fp < f.start(bucket+1); fp++ {
 		if *f.fineSum(fp) > 0 {
 			continue
@@ -273,22 +321,35 @@ func keepHighest(peaks []Peak, below uint64) ([]Peak, uint64) {
 
 // eachInLarge gives the own excess of each ceiling of c in those of the buckets from first to end-1 that are large.
 func (f *finder) eachInLarge(c Cover, first, end int, each func(Peak)) {
-	walk, cells := c.Walk(), c.Walk()
-	for rest := walk.from(f.start(first + int(f.ahead[uint16(first)]))); len(rest) > 0; {
-		fp := rest[0].Fingerprint()
-		bucket := int(fp >> f.shift)
-		if bucket >= end {
-			return
+	walk, cells, limit := c.Walk(), c.Walk(), f.start(end)
+	for some := walk.from(f.start(first)); len(some) > 0 && some[0].Fingerprint() < limit; some = walk.after(some) {
+		some = some[:Before(some, limit)]
+		for rest := f.fromLarge(some); len(rest) > 0; rest = f.fromLarge(rest[1:]) {
+			fp := rest[0].Fingerprint()
+			if excess, spill := rest[0].Level().Ceiling()-c.Threshold, cells.spill(fp); excess > spill {
+				each(Peak{fp, excess - spill})
+			}
 		}
-		if ahead := int(f.ahead[uint16(bucket)]); ahead > 0 {
-			rest = walk.from(f.start(bucket + ahead))
-			continue
-		}
-		if excess, spill := rest[0].Level().Ceiling()-c.Threshold, cells.spill(fp); excess > spill {
-			each(Peak{fp, excess - spill})
-		}
-		rest = walk.from(fp + 1)
 	}
+}
+
+// fromLarge returns some ceilings from the first that is in a large bucket. Such buckets are mostly rare, so it passes many ceilings at a step.
+func (f *finder) fromLarge(ceilings []Ceiling) []Ceiling {
+	const stride = 16
+	places, shift := &f.places, (f.shift+8)%32
+	for i := 0; i < len(ceilings); {
+		passed := places[uint16(ceilings[i]>>shift)]
+		for i+stride < len(ceilings) && places[1+int(uint16(ceilings[i+stride]>>shift))] == passed {
+			i += stride
+		}
+		for i < len(ceilings) && places[1+int(uint16(ceilings[i]>>shift))] == passed {
+			i++
+		}
+		if i < len(ceilings) && f.isLarge(f.index(ceilings[i].Fingerprint())) {
+			return ceilings[i:]
+		}
+	}
+	return nil
 }
 
 func (f *finder) addFine(p Peak) {
@@ -300,5 +361,5 @@ func (f *finder) addFine(p Peak) {
 }
 
 func (f *finder) fineSum(fp item.Fingerprint) *uint64 {
-	return &f.fine[f.places[uint16(fp>>f.shift)]<<f.shift+uint16(fp&(1<<f.shift-1))]
+	return &f.fine[uint16(f.places[f.index(fp)])<<f.shift+uint16(fp&(1<<f.shift-1))]
 }
