@@ -73,13 +73,9 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 	if e := ask.GetEarlier(); e != nil {
 		m.Follows = p.LeadsThrough(lineage.Tip{Point: lineage.Point{Run: e.Run, Seq: e.Seq}, Digest: e.Digest})
 	}
-	var last uint64
-	for _, time := range times {
-		seq, known := r.Edges.At(time)
-		if known {
-			seq++
-		}
-		m.Edges, last = append(m.Edges, int64(seq-last)), seq
+	m.Edges = tellEdges(times, r.Edges)
+	if len(r.Doubted) > 0 {
+		m.Doubted = tellEdges(times, r.Doubted)
 	}
 	if !ask.GetWhole() && followsFrom(t.knownEdges, m, r.Edges, hour) {
 		m.Edges = m.Edges[:min(recentEdges, len(times))]
@@ -103,6 +99,18 @@ var lastTimes atomic.Pointer[stepTimes]
 type stepTimes struct {
 	step, hour int64
 	times      []int64
+}
+
+func tellEdges(times []int64, edges item.Edges) (told []int64) {
+	var last uint64
+	for _, time := range times {
+		seq, known := edges.At(time)
+		if known {
+			seq++
+		}
+		told, last = append(told, int64(seq-last)), seq
+	}
+	return told
 }
 
 // timesOf returns the times of a recap's edges, in their order. The caller must not change them.
