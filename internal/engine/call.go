@@ -7,7 +7,6 @@ import (
 
 	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/prefetch"
 	"github.com/fernway/treetop/internal/schedule"
 )
 
@@ -134,20 +133,7 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 	}()
 	d.parts, d.ends = d.parts[:0], append(d.ends[:0], 0)
 	for _, r := range replies {
-		prefetch.Of(r.call)
-	}
-	// Each step asks for one depth more of each of the next replies.
-	const depths = 3
-	for i := -depths; i < len(replies); i++ {
-		for depth := range depths {
-			if next := i + depths - depth; next >= 0 && next < len(replies) {
-				replies[next].Prefetch(depth)
-				replies[next].call.Prefetch(depth)
-			}
-		}
-		if i >= 0 {
-			d.decode(replies[i])
-		}
+		d.decode(r)
 	}
 	e.locked(func(now time.Time) {
 		// Shutting down says nothing about the branch.

@@ -242,25 +242,6 @@ type Reply struct {
 // Len returns the reply's length in bytes.
 func (r Reply) Len() int { return len(r.body) }
 
-// Prefetch asks the processor for what Parts will touch, so many pointers deep. Each depth, from 0 to 2, should follow the one before by some microseconds.
-func (r Reply) Prefetch(depth int) {
-	switch c := r.call; {
-	case depth == 0:
-		prefetch.Of(c)
-	case c.session == nil:
-	case depth == 1:
-		prefetch.Of(c.session)
-		prefetch.Of(c.exchange)
-		prefetch.Of(c.reads)
-		c.before.prefetch()
-	default:
-		prefetch.Of(c.session.branch)
-		prefetch.Of(c.session.caller)
-		prefetch.Slice(c.reads.Reads)
-		prefetch.Slice(r.body)
-	}
-}
-
 // A Room has the parts of one reply at a time, as a wire.Room has its messages.
 type Room struct {
 	messages wire.Room
@@ -270,6 +251,7 @@ type Room struct {
 // Parts checks the reply and learns from it, so it is called once. It returns one
 // part for each read or, if the whole call has failed, why.
 func (r Reply) Parts(room *Room) (parts []Part, _ *Absence) {
+	prefetch.Of(r.call)
 	switch c := r.call; {
 	case c.absence != nil:
 		return nil, c.absence
@@ -284,10 +266,9 @@ func (r Reply) Parts(room *Room) (parts []Part, _ *Absence) {
 
 func (c *Call) accept(body []byte, room *Room) ([]Part, *Absence) {
 	s, before := c.session, &c.before
-	s.branch.account.Prefetch()
-	for _, read := range c.reads.Reads {
-		prefetch.Of(read)
-	}
+	prefetch.Of(s)
+	prefetch.Slice(body)
+	before.mark.Prefetch()
 	if c.snapshot != nil {
 		before = nil
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/prefetch"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/wire"
@@ -332,12 +331,6 @@ func (s *session) basis(now time.Time, mark roster.Mark) basis {
 		at: now, wall: s.branch.fleet.config.Now().Round(0), clock: s.clock, mark: mark, seq: s.seq, progress: s.progress, accepted: s.accepted,
 		epoch: s.epoch, tip: s.tip, whole: s.whole,
 	}
-}
-
-// prefetch asks for what a reply is held against.
-func (b *basis) prefetch() {
-	b.mark.Prefetch()
-	prefetch.Slice(b.tip.Past)
 }
 
 // complete returns what a standing says, with what it leaves out because the request knew it.

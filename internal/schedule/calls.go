@@ -79,30 +79,6 @@ type Part struct {
 	invalid error
 }
 
-// Prefetch asks the processor for what Read will touch, as fleet.Reply.Prefetch does. It may be called on any goroutine.
-func (c *Call) Prefetch(depth int) {
-	switch depth {
-	case 0:
-		prefetch.Of(c)
-	case 1:
-		prefetch.Slice(c.parts)
-	default:
-		for _, p := range c.parts {
-			prefetch.Of(p.read)
-		}
-	}
-}
-
-// prefetch asks for a read's cells in the columns of its round and its job.
-func (p part) prefetch() {
-	r, j := p.round, p.round.job
-	prefetch.Of(p.read)
-	prefetch.Cell(r.reads, p.member)
-	prefetch.Cell(r.awaited, p.member)
-	prefetch.Cell(r.calls, p.member)
-	prefetch.Cell(j.pinned, p.member)
-}
-
 // Read checks the i-th part of a reply, which is so many bytes long. It may be
 // slow, and may be called on any goroutine.
 func (c *Call) Read(i int, page report.Page, bytes int) Part {
@@ -183,20 +159,6 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 	if c.ended {
 		return
-	}
-	prefetch.Of(c.branch)
-	for i, p := range c.parts {
-		p.prefetch()
-		prefetch.Of(parts[i].Reply)
-		prefetch.Cell(p.round.links, p.member)
-		prefetch.Cell(p.round.job.members, p.member)
-		prefetch.Cell(p.round.job.held, p.member)
-	}
-	prefetch.Of(c.branch.record)
-	for _, p := range c.parts {
-		if v := p.round.job.view; v != nil {
-			prefetch.Cell(v.reports, c.branch.number)
-		}
 	}
 	// The reads that pin share a snapshot, so the record needs only one of them, and any that has a recap.
 	heard := false

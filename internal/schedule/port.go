@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/wire"
-	"github.com/fernway/treetop/internal/prefetch"
 )
 
 // All links meet at the coordinator's port. A round that left at once would overflow
@@ -53,7 +52,6 @@ func (s *Scheduler) sendCalls(now time.Time) {
 				break
 			}
 			r.unsent = r.unsent[1:]
-			r.prefetchUnsent()
 			switch {
 			case !p.isUnsent():
 			case s.repliesDue[s.slotOf(now, j.members[member])] >= replySlot.Seconds():
@@ -73,26 +71,6 @@ func (s *Scheduler) sendCalls(now time.Time) {
 		if passed != nil || len(r.unsent) > 0 && s.portFree.Sub(now) > portBurst {
 			s.wakeBy(later(s.portFree.Add(-portBurst/2), now.Add(portBurst/2)))
 			return
-		}
-	}
-}
-
-// prefetchUnsent asks the processor for what the round's next three calls will touch, one pointer deeper for each that is nearer.
-func (r *round) prefetchUnsent() {
-	for i, member := range r.unsent[:min(len(r.unsent), 3)] {
-		if r.calls[member] != nil || !r.awaited[member] {
-			continue
-		}
-		switch b := r.job.members[member]; i {
-		case 2:
-			prefetch.Of(b)
-		case 1:
-			prefetch.Slice(b.sharing)
-			prefetch.Of(b.record)
-		default:
-			for _, p := range b.sharing {
-				p.prefetch()
-			}
 		}
 	}
 }

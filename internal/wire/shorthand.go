@@ -38,7 +38,7 @@ var (
 func init() {
 	file_session_proto_init() // the layouts need its descriptors
 	requestLayout = newLayout(&Request{}, "reads.reads", "", "reads")
-	readLayout = newLayout(&Read{}, "", "ask", "selection", "ask", "ask.report", "ask.recap")
+	readLayout = newLayout(&Read{}, "", "ask", "selection", "ask", "ask.report", "ask.recap", "ask.list", "ask.keys")
 	replyLayout = newLayout(&Reply{}, "parts", "", "snapshot", "standing", "standing.coverage", "standing.tip")
 	partLayout = newLayout(&Part{}, "", "tell", "snapshot", "tell", "tell.report")
 
@@ -92,7 +92,7 @@ func (p *piece) start(c *cursor, k *keeper, h half, l *layout, oldestPin uint64)
 		c.expected = [...]expectation{{l.echoed, p.known.echo}, {pinField, oldestPin}}
 	}
 	c.start(p.known, h)
-	k.start(p.next, h, l)
+	k.start(p.next, h, l, len(p.known.fields))
 }
 
 // write appends the delta of a message of the layout's type.
@@ -150,7 +150,7 @@ func (c *Callee) Hear(body []byte, request *Request) (*Answering, error) {
 			r.Fail()
 		}
 		if p.into != 0 {
-			p.next = p.known.clone() // for its room
+			p.next = new(template)
 		}
 		a.pieces = append(a.pieces, p)
 		return &a.pieces[len(a.pieces)-1]

@@ -26,7 +26,7 @@ type template struct {
 }
 
 func (t template) clone() *template {
-	t.fields = append(slices.Grow([]byte(nil), len(t.fields)+8), t.fields...)
+	t.grow(0)
 	return &t
 }
 
@@ -93,15 +93,19 @@ type keeper struct {
 	echoed     fieldID
 }
 
-// start keeps the template's array, so a slot that has been filled before needs no allocation.
-func (k *keeper) start(t *template, h half, l *layout) {
+// start expects a template of about so many bytes. It keeps its array, so a slot that has been filled before needs no allocation.
+func (k *keeper) start(t *template, h half, l *layout, bytes int) {
 	*k = keeper{t, h, mostKept, l.bulk, l.echoed}
-	if t != nil && h == asked {
-		t.split = 0
+	if t == nil {
+		return
 	}
-	if t != nil {
-		t.fields, t.counts[h], t.counts[told], t.echo = t.fields[:t.split], 0, 0, 0
+	if h == asked {
+		t.fields, t.split = t.fields[:0], 0
+		if cap(t.fields) < bytes {
+			t.grow(bytes)
+		}
 	}
+	t.fields, t.counts[h], t.counts[told], t.echo = t.fields[:t.split], 0, 0, 0
 }
 
 func (k *keeper) keep(id fieldID, present bool, n uint64, data []byte) {
@@ -118,7 +122,7 @@ func (k *keeper) keep(id fieldID, present bool, n uint64, data []byte) {
 	}
 	at, size := len(t.fields), (bits.Len64(n)+7)/8
 	if need := 3 + 8 + len(data); cap(t.fields)-at < need {
-		t.fields = append(slices.Grow([]byte(nil), at+need+growth), t.fields...)
+		t.grow(need)
 	}
 	head := uint32(id.short())<<5 | uint32(size)
 	if present {
@@ -138,5 +142,7 @@ func (k *keeper) keep(id fieldID, present bool, n uint64, data []byte) {
 	}
 }
 
-// A template grows by so many bytes beyond its need. There are too many for doubling.
-const growth = 48
+// grow moves the fields to an array with room for so many more bytes, and a few. There are too many templates for doubling.
+func (t *template) grow(bytes int) {
+	t.fields = append(slices.Grow([]byte(nil), len(t.fields)+bytes+32), t.fields...)
+}
