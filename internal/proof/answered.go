@@ -15,7 +15,13 @@ import (
 // Without returns the sum of all but some branches. It takes time only for those, and shares s's search for peaks.
 func (s *Sum) Without(places []int) *Sum {
 	gone := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(places))), func(b int) bool { return s.branches[b] == nil })
-	if len(gone) == 0 {
+	return s.replacing(gone, make([]*Bounds, len(gone)), 0)
+}
+
+// replacing returns the sum in which each of some distinct branches, all of which have bounds, has others or none.
+// That must add no more than gain to any fingerprint's excess.
+func (s *Sum) replacing(places []int, bounds []*Bounds, gain uint64) *Sum {
+	if len(places) == 0 {
 		return s
 	}
 	rest := &Sum{
@@ -23,33 +29,41 @@ func (s *Sum) Without(places []int) *Sum {
 		lifted: s.lifted, below: unsearched,
 	}
 	// In an outage nearly all of the whole's peaks are theirs.
-	if 2*len(gone) < len(s.branches) {
-		rest.whole, rest.gone = s, gone
+	if 2*len(places) < len(s.branches) {
+		rest.whole, rest.replaced, rest.gain = s, places, gain
 	}
-	for _, b := range gone {
+	for _, b := range places {
 		rest.add(s.branches[b])
-		rest.branches[b], rest.covers[b] = nil, Cover{}
 	}
-	rest.addThresholds()
 	for i := range s.exact {
 		rest.exact[i], rest.unknown[i] = s.exact[i]-rest.exact[i], s.unknown[i]-rest.unknown[i]
 	}
+	for i, b := range places {
+		rest.branches[b], rest.covers[b] = nil, Cover{}
+		if bounds[i] != nil {
+			rest.put(b, bounds[i])
+		}
+	}
+	rest.addThresholds()
 	return rest
 }
 
-// search finds a sum's peaks. If it can, it takes the whole's, less the excess of the branches that are gone.
+// search finds a sum's peaks. If it can, it takes the whole's, and changes the excess of the branches that were replaced.
 func (s *Sum) search(cut uint64) (peaks []Peak, below uint64) {
-	if s.whole != nil {
-		peaks, below = s.whole.Peaks(cut)
+	// A search of the whole for a lower cut would take longer than one of s.
+	shared := s.whole != nil && (s.gain == 0 || saturate(s.whole.below, s.gain) < cut)
+	if shared {
+		peaks, below = s.whole.Peaks(cut - s.gain)
+		below = saturate(below, s.gain)
 	}
-	if s.whole == nil || below >= cut {
+	if !shared || below >= cut {
 		return findPeaks(s.covers, s.bits, cut)
 	}
 	slices.SortFunc(peaks, byFingerprint)
-	for _, b := range s.gone {
-		walk := s.whole.covers[b].Walk()
+	for _, b := range s.replaced {
+		old, walk := s.whole.covers[b].Walk(), s.covers[b].Walk()
 		for i := range peaks {
-			peaks[i].Excess -= walk.Excess(peaks[i].Fingerprint)
+			peaks[i].Excess += walk.Excess(peaks[i].Fingerprint) - old.Excess(peaks[i].Fingerprint)
 		}
 	}
 	return slices.DeleteFunc(peaks, func(p Peak) bool { return p.Excess == 0 }), below

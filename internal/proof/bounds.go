@@ -158,26 +158,28 @@ func Merge(a, b []Ceiling) []Ceiling { return MergeInto(nil, a, b) }
 
 // MergeInto is Merge in some room that it overwrites, if that is enough. It is quickest if b is the shorter.
 func MergeInto(room, a, b []Ceiling) []Ceiling {
-	// Some of a are copied at once, and only then is it found how many of those belong there.
-	type eight = [8]Ceiling
-	merged, n, i := slices.Grow(room[:0], len(a)+len(b))[:len(a)+len(b)], 0, 0
+	merged := slices.Grow(room[:0], len(a)+len(b))
 	for _, c := range b {
-		end, taken := c.Fingerprint()+1, len(eight{})
-		for ; taken == len(eight{}) && i+len(eight{}) <= len(a); n, i = n+taken, i+taken {
-			some := (*eight)(a[i:])
-			*(*[4]Ceiling)(merged[n:]), *(*[4]Ceiling)(merged[n+4:]) = [4]Ceiling(some[:]), [4]Ceiling(some[4:])
-			if some[7].Fingerprint() >= end {
-				taken = 4 * isBefore(some[3], end)
-				taken += 2 * isBefore(some[(taken+1)&7], end)
-				taken += isBefore(some[taken&7], end)
-			}
+		// A processor cannot foresee the length of a short copy, so a whole stretch is copied, and then cut.
+		if end := c.Fingerprint() + 1; len(a) >= len(stretch{}) && a[len(stretch{})-1].Fingerprint() >= end {
+			n := (*stretch)(a).before(end)
+			merged, a = append(merged, a[:len(stretch{})]...)[:len(merged)+n], a[n:]
+		} else {
+			n := Before(a, end)
+			merged, a = append(merged, a[:n]...), a[n:]
 		}
-		for ; i < len(a) && a[i].Fingerprint() < end; n, i = n+1, i+1 {
-			merged[n] = a[i]
-		}
-		n = len(Raise(merged[:n], c))
+		merged = Raise(merged, c)
 	}
-	return append(merged[:n], a[i:]...)
+	return append(merged, a...)
+}
+
+type stretch [64]Ceiling
+
+// before is Before for a fingerprint that the last ceiling does not come before.
+func (s *stretch) before(fp item.Fingerprint) int {
+	n := 16 * (isBefore(s[15], fp) + isBefore(s[31], fp) + isBefore(s[47], fp)) & 48
+	n += 4 * (isBefore(s[n+3], fp) + isBefore(s[n+7], fp) + isBefore(s[n+11], fp)) & 12
+	return n + isBefore(s[n], fp) + isBefore(s[n+1], fp) + isBefore(s[n+2], fp)
 }
 
 // A Cover bounds items by fingerprint: an item is at most its fingerprint's

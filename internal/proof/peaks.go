@@ -71,22 +71,24 @@ type finder struct {
 	// The tables are for n buckets from first on, which is a multiple of n.
 	first, n int
 
-	peaks []Peak
-	below uint64
+	// summed lists the fingerprints that have a sum in fine.
+	summed []item.Fingerprint
+	peaks  []Peak
+	below  uint64
 	// spilled counts the fingerprints that reach the cut by what is spilled alone.
 	spilled int
 }
 
 // tables are for some consecutive buckets, by the low bits of their numbers.
 type tables struct {
+	adder
 	// sums has, for each bucket, the sum of what its fingerprints have beyond what cells spill onto them. Then come the
 	// sums of the cells: see cellAt. In the end that of one bucket has all that is spilled onto it.
 	sums [3 * tableLen]uint64
 	// A bucket is large if those two together reach the cut. Places has how many before it are.
 	places [tableLen + 1]uint32
-	// fine has the sums of one turn's large buckets' fingerprints, and is 0 between turns. Summed lists those fingerprints.
-	fine   [tableLen]uint64
-	summed []item.Fingerprint
+	// fine has the sums of one turn's large buckets' fingerprints, and is 0 between turns.
+	fine [tableLen]uint64
 }
 
 // cellAt returns where the sums have the cell of so many buckets that starts at the i-th. A larger one is told by its middle.
@@ -132,10 +134,9 @@ func (f *finder) sumBuckets(covers []Cover) {
 	for third := range slices.Chunk(f.sums[:], tableLen) {
 		clear(third[:f.n])
 	}
-	var all uint64
 	for i := range covers {
 		f.prefetchAfter(covers, i)
-		all |= f.addCoarse(&covers[i])
+		f.addCoarse(&covers[i])
 	}
 	for half := f.n / 2; half > 0; half /= 2 {
 		cells, halves := f.sums[cellAt(0, 2*half):], f.sums[cellAt(0, half):]
@@ -144,66 +145,71 @@ func (f *finder) sumBuckets(covers []Cover) {
 			halves[i+half] += cells[i]
 		}
 	}
-	// A fingerprint's sum fits 64 bits, but a bucket's may not. It cannot wrap around without its highest bit having been set.
-	for i := 0; all > math.MaxInt64 && i < f.n; i++ {
-		f.sums[i] = math.MaxUint64
-	}
 }
 
-// addCoarse adds the ceilings of c to the sums, and returns every bit that one of those has had.
-func (f *finder) addCoarse(c *Cover) (all uint64) {
+// addCoarse adds the ceilings of c to the sums.
+func (f *finder) addCoarse(c *Cover) {
 	if c.Ceilings.Len() == 0 {
-		return 0
+		return
 	}
 	walk, end := c.Walk(), f.start(f.n)
+	f.adder = adder{threshold: c.Threshold, toBucket: f.shift + 8}
+	if c.Cells.Shift > 0 {
+		f.inCell, f.overCap = NewCeiling(1<<c.Cells.Shift-1, math.MaxUint8), int64(c.Cells.Cap)+1
+		f.levelsOverCap = 1<<8 - f.overCap
+		f.toCell = int64(cellAt(0, min(1<<(uint(c.Cells.Shift)-f.shift), f.n)))
+	}
 	// A cell that starts before the tables covers them all.
 	if c.Cells.First(f.start(0)) < f.start(0) {
 		f.sums[cellAt(0, f.n)] += walk.spill(f.start(0))
 	}
 	for some := walk.from(f.start(0)); len(some) > 0 && some[0].Fingerprint() < end; some = walk.after(some) {
 		some = some[:Before(some, end)]
-		if c.Cells.Shift == 0 {
-			all |= f.addWhole(c, some)
-		} else {
-			all |= f.addCelled(c, some)
+		for n := f.addUsual(some); n < len(some); n += 1 + f.addUsual(some[n+1:]) {
+			f.addAny(c, some[n])
 		}
 	}
-	return all
 }
 
-// addWhole is addCoarse for some ceilings of a cover without cells. Kept apart, its loop stays in registers.
-//
-//go:noinline
-func (f *finder) addWhole(c *Cover, ceilings []Ceiling) (all uint64) {
-	sums, shift, threshold := &f.sums, (f.shift+8)%32, c.Threshold
-	for _, ceiling := range ceilings {
-		i := uint16(ceiling >> shift)
-		sum := sums[i] + ceiling.Level().Ceiling() - threshold
-		sums[i], all = sum, all|sum
+// addAny is addCoarse for one ceiling. A fingerprint's sum fits 64 bits, but a bucket's may not.
+func (f *finder) addAny(c *Cover, ceiling Ceiling) {
+	fp, excess := ceiling.Fingerprint(), ceiling.Level().Ceiling()-c.Threshold
+	i := f.index(fp)
+	if c.Cells.Shift > 0 && c.Cells.First(fp) == fp {
+		f.sums[i+int(f.toCell)] += c.spillOf(ceiling)
+		excess -= c.spillOf(ceiling)
 	}
-	return all
+	f.sums[i] = saturate(f.sums[i], excess)
 }
 
-// addCelled is addWhole for a cover with cells.
+// An adder has what addUsual needs to know of a cover.
+type adder struct {
+	threshold uint64
+	// A ceiling >> toBucket is its bucket. A cell's sum is toCell after that of its first bucket.
+	toBucket uint
+	toCell   int64
+	// Of a cell's ceiling, the mask inCell leaves only the level. Of any other it leaves more.
+	inCell Ceiling
+	// overCap is the lowest of the levels above the cap.
+	overCap, levelsOverCap int64
+}
+
+// addUsual does the work of addAny for as long as each excess goes to one sum, and that is far from full. It returns how many it has added.
+// Those of cells come in no order among the others, so it tells them apart without a branch.
 //
 //go:noinline
-func (f *finder) addCelled(c *Cover, ceilings []Ceiling) (all uint64) {
-	sums, shift, threshold := &f.sums, (f.shift+8)%32, c.Threshold
-	toCell, most := cellAt(0, min(1<<(uint(c.Cells.Shift)-f.shift), f.n)), c.spillOf(NewCeiling(0, c.Cells.Cap))
-	mask, overCap := NewCeiling(1<<c.Cells.Shift-1, math.MaxUint8), Ceiling(c.Cells.Cap)+1
-	for _, ceiling := range ceilings {
-		i, excess := int(uint16(ceiling>>shift)), ceiling.Level().Ceiling()-threshold
-		// Under a cell's first fingerprint, the mask leaves only the level.
-		if ceiling&mask-overCap < 1<<8-overCap {
-			sums[i] += excess - most
-			all, excess = all|sums[i], most
+func (t *tables) addUsual(ceilings []Ceiling) int {
+	toBucket, inCell, overCap, levels := t.toBucket%32, t.inCell, t.overCap, uint64(t.levelsOverCap)
+	for n, c := range ceilings {
+		over := int64(c&inCell) - overCap
+		at := int64(uint16(c>>toBucket)) + over>>63&t.toCell
+		sum := t.sums[at]
+		if uint64(over) < levels || int64(sum) < 0 {
+			return n
 		}
-		// Ceilings of both kinds come in no order, so this takes no branch.
-		i += toCell & int((int64(ceiling&mask)-1<<8)>>63)
-		sum := sums[i] + excess
-		sums[i], all = sum, all|sum
+		t.sums[at] = sum + c.Level().Ceiling() - t.threshold
 	}
-	return all
+	return len(ceilings)
 }
 
 // prefetchAfter asks for about those ceilings of the next cover that are in the tables' buckets.

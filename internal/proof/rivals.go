@@ -19,21 +19,27 @@ func (b *Bounds) singlesBeyond(match *Match) Ceilings {
 	if len(all) == 0 && b.Singles.Len() == b.Ceilings.Len() {
 		return b.Ceilings
 	}
-	singles, walk := b.Singles.Unpack(), b.Walk()
 	// A cell's ceiling may be for another item under the same fingerprint.
+	walk := b.Walk()
 	for _, c := range all {
 		if walk.spill(c.Fingerprint()) > 0 {
 			all = append(all, c)
 		}
 	}
+	slices.Sort(all)
+	singles, named := b.Singles.Unpack(), all
+	all = make([]Ceiling, 0, len(named)+2*b.Ceilings.Len()-len(singles))
 	for _, c := range b.Ceilings.Unpack() {
-		all = append(all, c)
-		if _, single := slices.BinarySearch(singles, c); !single {
+		n := Before(named, c.Fingerprint())
+		all, named = append(append(all, named[:n]...), c), named[n:]
+		singles = singles[Before(singles, c.Fingerprint()):]
+		if len(singles) > 0 && singles[0] == c {
+			singles = singles[1:]
+		} else {
 			all = append(all, c) // a second time, so that it is not alone
 		}
 	}
-	slices.Sort(all)
-	return alone(all)
+	return alone(append(all, named...))
 }
 
 // A singleSum is the part of a fingerprint's excess that comes from so many single ceilings.
@@ -59,28 +65,31 @@ func (s *Sum) singles(list *List, parts []Part) (singles []singleCover) {
 	return singles
 }
 
-// singleSums adds up the single ceilings under some peaks. In an outage there are millions under other fingerprints.
-func (r *rivals) singleSums(peaks []Peak) map[item.Fingerprint]singleSum {
-	singleSums := make(map[item.Fingerprint]singleSum, len(peaks))
-	for _, peak := range peaks {
-		singleSums[peak.Fingerprint] = singleSum{}
-	}
-	var ceilings []Ceiling
-	for _, cover := range r.singles {
-		ceilings = cover.Ceilings.AppendTo(ceilings[:0])
-		for _, c := range ceilings {
-			sum, isPeak := singleSums[c.Fingerprint()]
-			if isPeak {
-				singleSums[c.Fingerprint()] = singleSum{sum.excess + c.Level().Ceiling() - cover.Threshold, sum.ceilings + cover.sharers}
+// singleSums adds up the single ceilings under each of some peaks, which are in order of fingerprint.
+func singleSums(singles []singleCover, peaks []Peak) []singleSum {
+	sums := make([]singleSum, len(peaks))
+	for _, cover := range singles {
+		// In an outage there are millions of either kind, so each list is searched for the next of the other.
+		walk := cover.Walk()
+		for i := 0; i < len(peaks); {
+			rest := walk.from(peaks[i].Fingerprint)
+			if len(rest) == 0 {
+				break
+			} else if c := rest[0]; c.Fingerprint() == peaks[i].Fingerprint {
+				sum := sums[i]
+				sums[i] = singleSum{sum.excess + c.Level().Ceiling() - cover.Threshold, sum.ceilings + cover.sharers}
 			}
+			skipped, _ := slices.BinarySearchFunc(peaks[i+1:], Peak{Fingerprint: rest[0].Fingerprint()}, byFingerprint)
+			i += 1 + skipped
 		}
 	}
-	return singleSums
+	return sums
 }
 
 // rivals bounds the items that have neither a name nor a subtotal.
 type rivals struct {
-	singles []singleCover
+	// singles is nil if no ceiling is to count as single.
+	singles func() []singleCover
 	// Each of the few stands for one item, and many for all the others. None is stronger than all.
 	few       []Row
 	many, all Row
@@ -94,9 +103,13 @@ func (r *rivals) add(base Row, peaks []Peak, below uint64) {
 	if len(peaks) == 0 {
 		return
 	}
-	singleSums := r.singleSums(peaks)
-	for _, peak := range peaks {
-		s := singleSums[peak.Fingerprint]
+	var singles []singleCover
+	if r.singles != nil {
+		singles = r.singles()
+	}
+	slices.SortFunc(peaks, byFingerprint)
+	for i, s := range singleSums(singles, peaks) {
+		peak := peaks[i]
 		rest := peak.Excess - s.excess
 		r.many, r.all = stronger(r.many, above(rest)), stronger(r.all, above(peak.Excess))
 		for j := 1; j <= s.ceilings; j++ {
@@ -133,19 +146,30 @@ func (s *Sum) strongest(r *rivals, rows []Row, list *List, n int) []Row {
 
 // withoutResiduals bounds the k+1 strongest items as if the branches that have a Residual had no items in it, and returns the sum of the residuals.
 func (s *Sum) withoutResiduals(v Verdict, list *List, key func(item.ID) string) (large []Row, residuals uint64) {
-	branches := slices.Clone(s.branches)
-	for b, bounds := range branches {
-		if bounds != nil && bounds.Residual > 0 {
-			branches[b], residuals = new(*bounds), saturate(residuals, bounds.Residual)
-			branches[b].Threshold = bounds.Unweighed
-		}
-	}
+	lighter, residuals := s.lightened()
 	if residuals == 0 {
 		return nil, 0
 	}
 	v.rows = nil
-	Add(s.question, s.names, branches).bound(&v, list, key)
+	lighter.bound(&v, list, key)
 	return v.strongest, residuals
+}
+
+// lightened returns the sum in which each branch that has a Residual has only the threshold that is Unweighed.
+func (s *Sum) lightened() (sum *Sum, residuals uint64) {
+	var places []int
+	var lighter []*Bounds
+	var gain uint64
+	for b, bounds := range s.branches {
+		if bounds != nil && bounds.Residual > 0 {
+			light := new(*bounds)
+			light.Threshold = bounds.Unweighed
+			places, lighter, residuals = append(places, b), append(lighter, light), saturate(residuals, bounds.Residual)
+			// A ceiling's excess grows by what the threshold loses. A name that the sum lacks may become a ceiling, and is then rounded up.
+			gain += max(item.LevelOf(bounds.Threshold).Ceiling(), light.Threshold) - light.Threshold
+		}
+	}
+	return s.replacing(places, lighter, gain), residuals
 }
 
 // leastSafe returns the lowest of the rows' lower bounds that k other items cannot all reach, or 0.

@@ -24,9 +24,10 @@ type Sum struct {
 	// peaks has some fingerprints' excess, and below bounds that of all others.
 	peaks []Peak
 	below uint64
-	// whole, unless it is nil, is the sum that also has the branches that are gone.
-	whole *Sum
-	gone  []int
+	// whole, unless it is nil, is a sum that differs only in the replaced branches. No fingerprint's excess is over gain above its excess there.
+	whole    *Sum
+	replaced []int
+	gain     uint64
 }
 
 // unsearched is below before any peaks have been looked for.
@@ -91,12 +92,17 @@ func Add(q *Question, names *Names, given []*Bounds) *Sum {
 			next.Values.Prefetch()
 		}
 		if q.Admits(b, bounds) {
-			s.branches[b], s.covers[b] = bounds, bounds.besideLifts(s.add(bounds))
-			s.lifted = s.lifted || bounds.lifted != nil
+			s.put(b, bounds)
 		}
 	}
 	s.addThresholds()
 	return s
+}
+
+// put adds the bounds of a branch that has none yet.
+func (s *Sum) put(b int, bounds *Bounds) {
+	s.branches[b], s.covers[b] = bounds, bounds.besideLifts(s.add(bounds))
+	s.lifted = s.lifted || bounds.lifted != nil
 }
 
 // prefetchAfter is for a loop over some bounds, which have long left the processor's cache. It asks for

@@ -21,11 +21,19 @@ type Values struct {
 const (
 	blockLen  = 64
 	headBytes = 4
-	// padding follows the last number of a list, so that any number can be read or written as one word.
-	padding = 8
+	// padding follows the last number of a list, so that a window can start at any.
+	padding = 40
 	// blockBytes is more than a block of values can take.
 	blockBytes = 8 * blockLen
 )
+
+// A window has room to read or write four values as whole words, with one check of the list's bounds.
+type window [padding]byte
+
+func windowAt(data []byte, at uint) *window { return (*window)(data[at : at+padding : at+padding]) }
+
+func (w *window) get(at uint) uint64        { return binary.LittleEndian.Uint64(w[at%32:]) }
+func (w *window) put(at uint, value uint64) { binary.LittleEndian.PutUint64(w[at%32:], value) }
 
 // blocksFor returns how many blocks n numbers take.
 func blocksFor(n int) int { return (n + blockLen - 1) / blockLen }
@@ -67,7 +75,7 @@ func appendValues(data []byte, values []uint64) []byte {
 	list, end := data[start:cap(data)], blocks*headBytes
 	for i := range blocks {
 		part := inBlock(values, i)
-		width := putBlock((*[blockBytes + padding]byte)(list[end:]), part)
+		width := putBlock(list[end:], part)
 		binary.LittleEndian.PutUint32(list[i*headBytes:], uint32(end<<3|width))
 		end += width * len(part)
 	}
@@ -78,15 +86,21 @@ func appendValues(data []byte, values []uint64) []byte {
 // putBlock writes a block's values, and returns the bytes of each. Kept apart, its loops stay in registers.
 //
 //go:noinline
-func putBlock(to *[blockBytes + padding]byte, values []uint64) int {
+func putBlock(data []byte, values []uint64) int {
 	var all uint64
 	for _, value := range values {
 		all |= value
 	}
-	width, at := uint(bits.Len64(all)+7)/8, uint(0)
-	for _, value := range values {
-		binary.LittleEndian.PutUint64(to[at%blockBytes:], value)
-		at += width
+	width, at, i := uint(bits.Len64(all)+7)/8, uint(0), 0
+	for ; i < len(values)-3; i, at = i+4, at+4*width {
+		w, four := windowAt(data, at), values[i:i+4:i+4]
+		w.put(0, four[0])
+		w.put(width, four[1])
+		w.put(2*width, four[2])
+		w.put(3*width, four[3])
+	}
+	for ; i < len(values); i, at = i+1, at+width {
+		windowAt(data, at).put(0, values[i])
 	}
 	return int(width)
 }
@@ -134,9 +148,15 @@ func (v Values) addTo(sums []uint64, from int) {
 
 //go:noinline
 func addBlock(sums []uint64, data []byte, width uint) {
-	at, mask := uint32(0), uint64(1)<<(8*width%64)-1
-	for i := range sums {
-		sums[i] += binary.LittleEndian.Uint64(data[at:uint(at)+8:uint(at)+8]) & mask
-		at += uint32(width)
+	mask, at, i := uint64(1)<<(8*width%64)-1, uint(0), 0
+	for ; i < len(sums)-3; i, at = i+4, at+4*width {
+		w, four := windowAt(data, at), sums[i:i+4:i+4]
+		four[0] += w.get(0) & mask
+		four[1] += w.get(width) & mask
+		four[2] += w.get(2*width) & mask
+		four[3] += w.get(3*width) & mask
+	}
+	for ; i < len(sums); i, at = i+1, at+width {
+		sums[i] += windowAt(data, at).get(0) & mask
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -155,7 +156,7 @@ func (s *Sum) bound(v *Verdict, list *List, known func(item.ID) string) {
 	}
 	var r rivals
 	if !v.complete {
-		r.singles = s.singles(list, v.parts)
+		r.singles = sync.OnceValue(func() []singleCover { return s.singles(list, v.parts) })
 	}
 	s.openRivals(&r, list, others)
 	v.rival = r.all

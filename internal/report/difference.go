@@ -223,7 +223,11 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	if err != nil || !ok || count > int(ask.MostCeilings) {
 		return nil, errMalformed
 	}
-	twins, twinsAlso, err := readRows(d.Twins, item.Secret{}, false, counters)
+	var twins []proof.Entry
+	var twinsAlso proof.Columns
+	if d.Twins != nil {
+		twins, twinsAlso, err = readRows(d.Twins, item.Secret{}, false, counters)
+	}
 	if err != nil {
 		return nil, err
 	}

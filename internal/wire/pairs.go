@@ -71,19 +71,34 @@ func Unpack(data []byte, limit int, each func(Pair)) error {
 // A PairReader is Unpack for some pairs at a time.
 type PairReader struct {
 	bitReader
-	gapOrder, order uint
+	gaps, numbers order
 	// So many pairs are left, and the next one's position is from next to limit-1.
 	left, next, limit uint64
 	batch             [64]Pair
+	// text has the bytes of one batch of short pairs, where they can be read without a check of the bounds.
+	text [textBytes + 8]byte
+}
+
+const textBytes = 512
+
+// An order says how many low bits of a code are written plainly. Its unit is 2 to that power.
+type order struct {
+	bits       uint
+	unit, mask uint64
+}
+
+func (r *bitReader) order() order {
+	bits := uint(r.read(6))
+	return order{bits, 1 << bits, 1<<bits - 1}
 }
 
 // Reset starts on some data, whose positions must be below limit.
 func (r *PairReader) Reset(data []byte, limit int) {
 	count, header := binary.Uvarint(data)
 	r.bitReader = bitReader{in: data[max(header, 0):]}
-	r.gapOrder, r.order = uint(r.read(6)), uint(r.read(6))
+	r.gaps, r.numbers = r.order(), r.order()
 	r.left, r.next, r.limit = count, 0, min(uint64(limit), math.MaxUint32+1)
-	r.failed = len(data) > 0 && header <= 0 || max(r.gapOrder, r.order) > maxOrder
+	r.failed = len(data) > 0 && header <= 0 || max(r.gaps.bits, r.numbers.bits) > maxOrder
 }
 
 // Next returns some more pairs, which overwrite the last. It returns none at the end, or after an error.
@@ -92,7 +107,7 @@ func (r *PairReader) Next() []Pair {
 	for n := 0; n < len(batch) && !r.failed; n++ {
 		n += r.shortPairs(batch[n:])
 		if n < len(batch) {
-			at, number := r.next+r.code(int(r.gapOrder)), r.code(int(r.order))
+			at, number := r.next+r.code(int(r.gaps.bits)), r.code(int(r.numbers.bits))
 			batch[n], r.next, r.failed = Pair{uint32(at), number}, at+1, r.failed || number > MaxN
 		}
 		r.failed = r.failed || r.next > r.limit || r.at > 8*len(r.in)
@@ -210,13 +225,14 @@ func (r *bitReader) code(order int) uint64 {
 // tableBits is the length of the longest quotient in the table.
 const tableBits = 12
 
-// quotients has the quotient that each string of bits starts with, and its length. One that is too long has the length 64.
-var quotients = func() (table [1 << tableBits]struct{ q, length uint8 }) {
+// quotients has the quotient that each string of bits starts with << 8 | its length. One that is too long has the length 64.
+var quotients = func() (table [1 << tableBits]uint16) {
 	for i := range table {
 		r := bitReader{in: []byte{byte(i), byte(i >> 8)}}
-		table[i].q, table[i].length = uint8(r.code(0)), uint8(r.at)
+		q := r.code(0)
+		table[i] = uint16(q<<8) | uint16(r.at)
 		if r.at > tableBits {
-			table[i].length = 64
+			table[i] = 64
 		}
 	}
 	return table
@@ -225,27 +241,36 @@ var quotients = func() (table [1 << tableBits]struct{ q, length uint8 }) {
 // shortPairs does the work of code several times faster, for as many pairs as it can, and returns how many
 // that is. It stops at a pair that one word does not hold with the next quotient.
 func (r *PairReader) shortPairs(into []Pair) (n int) {
-	if len(r.in) < 8 {
-		return 0
-	}
-	in, at, position, ahead := r.in, uint(r.at), r.next, r.peek()
-	last, gapUnit, unit := uint(len(in)-8), uint64(1)<<r.gapOrder, uint64(1)<<r.order
-	for ; n < len(into); n++ {
-		// The first quotient comes from the last word, so that it need not wait for this one to be loaded.
-		// Past the end the word is nonsense, but the caller then refuses the batch.
-		from := min(at/8, last)
-		word, gap := binary.LittleEndian.Uint64(in[from:from+8:from+8])>>((at-8*from)%64), quotients[ahead%(1<<tableBits)]
-		first := uint(gap.length) + r.gapOrder
-		rest := word >> (first % 64)
-		number := quotients[rest%(1<<tableBits)]
-		second := uint(number.length) + r.order
-		if first+second > 57-tableBits {
-			break
-		}
-		ahead, at = rest>>(second%64), at+first+second
-		position += uint64(gap.q)*gapUnit + word>>(gap.length%64)&(gapUnit-1) + 1
-		into[n] = Pair{uint32(position - 1), uint64(number.q)*unit + rest>>(number.length%64)&(unit-1)}
-	}
-	r.at, r.next = int(at), position
+	// Past the end of the input the text is nonsense, but the caller refuses a batch that gets there.
+	start := min(r.at/8, len(r.in))
+	copy(r.text[:len(into)*shortPairBits/8+16], r.in[start:])
+	n, bits := r.readText(into, uint(r.at%8))
+	r.at += int(bits) - r.at%8
 	return n
+}
+
+// shortPairBits is the most that a short pair takes.
+const shortPairBits = 57 - tableBits
+
+// readText reads short pairs from some bit of the text on, and returns the bit that follows them. Kept apart, its loop stays in registers.
+//
+//go:noinline
+func (r *PairReader) readText(into []Pair, at uint) (n int, end uint) {
+	ahead := binary.LittleEndian.Uint64(r.text[:]) >> (at % 8)
+	for n := range into {
+		// The first quotient comes from the last word, so that it need not wait for this one to be loaded.
+		gap := uint(quotients[ahead%(1<<tableBits)])
+		word := binary.LittleEndian.Uint64(r.text[at/8%textBytes:]) >> ((at%8 + gap) % 64)
+		position := r.next + uint64(gap>>8)*r.gaps.unit + word&r.gaps.mask
+		word >>= r.gaps.bits % 64
+		number := uint(quotients[word%(1<<tableBits)])
+		bits := (gap+number)%256 + r.gaps.bits + r.numbers.bits
+		if bits > shortPairBits {
+			return n, at
+		}
+		word >>= number % 64
+		into[n] = Pair{uint32(position), uint64(number>>8)*r.numbers.unit + word&r.numbers.mask}
+		r.next, at, ahead = position+1, at+bits, word>>(r.numbers.bits%64)
+	}
+	return len(into), at
 }
