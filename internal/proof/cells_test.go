@@ -62,3 +62,51 @@ func TestPeaksAndWalksCountWhatCellsSpill(t *testing.T) {
 		}
 	}
 }
+
+// Small cells make many tables, which large ones cover whole. Many branches make more ceilings than can wait for their turns.
+func TestCellsOfEverySizeLieAcrossTablesAndTurns(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		r := rand.New(rand.NewPCG(seed, 3))
+		bits, copies, n, shifts := 19, 1, 1+r.IntN(6), []int{1, 16 + r.IntN(3), r.IntN(19)}
+		if seed%10 == 0 {
+			bits, copies, n, shifts = 21, 250, 1200, []int{0, 6, 6 + r.IntN(3)}
+		}
+		want := make([]uint64, 1<<bits)
+		var branches []*proof.Bounds
+		for _, shift := range shifts {
+			b := &proof.Bounds{Names: proof.NoNames, Bits: bits}
+			b.Cells = proof.Cells{Shift: uint8(shift), Cap: item.Level(1 + r.IntN(12))}
+			ceilings := make([]proof.Ceiling, n)
+			for i := range ceilings {
+				fp := item.Fingerprint(r.IntN(len(want)))
+				ceilings[i] = proof.NewCeiling(pick(r, fp, b.Cells.First(fp)), item.Level(1+r.IntN(14)))
+			}
+			ceilings = proof.Merge(nil, slices.Sorted(slices.Values(ceilings)))
+			levels := make([]item.Level, len(want))
+			for _, c := range ceilings {
+				fp := c.Fingerprint()
+				for other := fp; b.Cells.First(other) == fp; other++ {
+					levels[other] = min(c.Level(), b.Cells.Cap)
+				}
+				levels[fp] = max(levels[fp], c.Level())
+			}
+			for fp, level := range levels {
+				want[fp] += uint64(copies) * level.Ceiling()
+			}
+			b.Ceilings = packed(ceilings...)
+			branches = append(branches, slices.Repeat([]*proof.Bounds{b}, copies)...)
+		}
+		cut := 1 + r.Uint64N(slices.Max(want))
+		peaks, below := add(proof.NoNames, branches, bits).Peaks(cut)
+		for _, peak := range peaks {
+			if peak.Excess != want[peak.Fingerprint] || peak.Excess < cut {
+				t.Fatalf("seed %d, at %d: %v should have %d", seed, cut, peak, want[peak.Fingerprint])
+			}
+			want[peak.Fingerprint] = 0
+		}
+		if most := slices.Max(want); below < most || below >= cut && below > most {
+			t.Fatalf("seed %d, at %d: %d below, want at least %d", seed, cut, below, most)
+		}
+	}
+}

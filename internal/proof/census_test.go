@@ -120,7 +120,8 @@ func TestOnlyABranchsOwnPermitSparesItsLift(t *testing.T) {
 			bounds.Lift(uint64(10*(b+1)), digest, p)
 			branches = append(branches, bounds)
 		}
-		sum := proof.Add(&proof.Question{Branches: names, Secret: secret, Bits: 8}, proof.NoNames, branches)
+		branches = append(branches, &proof.Bounds{Names: proof.NoNames, Bits: 8})
+		sum := proof.Add(&proof.Question{Branches: append(names, ""), Secret: secret, Bits: 8}, proof.NoNames, branches)
 		if got, rest := sum.Thresholds(), sum.Without([]int{1, 3}).Thresholds(); got != test.want || rest != 2+10+30 {
 			t.Errorf("%s: the thresholds count %d, not %d, and %d without two branches", name, got, test.want, rest)
 		}

@@ -35,7 +35,7 @@ const (
 	tableBits = 16
 	tableLen  = 1 << tableBits
 	// With sparseness buckets for each ceiling of a mean branch, chance alone brings few to the cut.
-	sparseness = 16
+	sparseness = 32
 	// mostGathered bounds the memory of the ceilings that wait for their turn.
 	mostGathered = 1 << 19
 )
@@ -53,6 +53,7 @@ func findPeaks(covers []Cover, width int, cut uint64) (peaks []Peak, below uint6
 			shift = min(shift, int(c.Cells.Shift))
 		}
 	}
+	covers = byCells(covers)
 	buckets := 1 << (width - shift)
 	f := finder{tables: takeTables(), shift: uint(shift), cut: cut, n: min(buckets, tableLen)}
 	defer f.release()
@@ -61,6 +62,22 @@ func findPeaks(covers []Cover, width int, cut uint64) (peaks []Peak, below uint6
 		f.refine(covers)
 	}
 	return keepHighest(f.peaks, f.below)
+}
+
+// byCells returns the covers that have ceilings, in order of the size of their cells.
+func byCells(covers []Cover) []Cover {
+	sorted, shifts := make([]Cover, 0, len(covers)), uint64(0)
+	for i := range covers {
+		shifts |= 1 << covers[i].Cells.Shift
+	}
+	for ; shifts != 0; shifts &= shifts - 1 {
+		for i := range covers {
+			if c := &covers[i]; int(c.Cells.Shift) == bits.TrailingZeros64(shifts) && c.Ceilings.Len() > 0 {
+				sorted = append(sorted, *c)
+			}
+		}
+	}
+	return sorted
 }
 
 // A finder gathers the peaks of some buckets. A fingerprint's bucket is fingerprint >> shift.
@@ -81,22 +98,15 @@ type finder struct {
 
 // tables are for some consecutive buckets, by the low bits of their numbers.
 type tables struct {
-	adder
-	// sums has, for each bucket, the sum of what its fingerprints have beyond what cells spill onto them. Then come the
-	// sums of the cells: see cellAt. In the end that of one bucket has all that is spilled onto it.
-	sums [3 * tableLen]uint64
-	// A bucket is large if those two together reach the cut. Places has how many before it are.
+	// sums has a bound on the excess of each bucket's fingerprints.
+	sums [tableLen]uint64
+	// A bucket is large if that reaches the cut. Places has how many before it are.
 	places [tableLen + 1]uint32
+	// spills has what the cells spill onto each large bucket, by its place. Until its turn has ended, that is as
+	// a rise from the one before. Before there are places, it has such rises of what is still to be added to the sums.
+	spills [tableLen + 1]uint64
 	// fine has the sums of one turn's large buckets' fingerprints, and is 0 between turns.
 	fine [tableLen]uint64
-}
-
-// cellAt returns where the sums have the cell of so many buckets that starts at the i-th. A larger one is told by its middle.
-func cellAt(i, buckets int) int {
-	if buckets == 1 {
-		return tableLen + i
-	}
-	return 2*tableLen + i + buckets/2
 }
 
 // spareTables are few and large, so a sync.Pool would keep making them anew.
@@ -121,95 +131,73 @@ func (t *tables) release() {
 // start returns the first fingerprint of the tables' i-th bucket.
 func (f *finder) start(i int) item.Fingerprint { return item.Fingerprint((f.first + i) << f.shift) }
 
-// spill returns what the cells spill onto a fingerprint.
-func (f *finder) spill(fp item.Fingerprint) uint64 { return f.sums[cellAt(f.index(fp), 1)] }
-
 // index returns where the tables have a fingerprint's bucket.
 func (f *finder) index(fp item.Fingerprint) int { return int(uint16(fp >> (f.shift % 32))) }
 
 func (f *finder) isLarge(i int) bool { return f.places[i+1] > f.places[i] }
 
-// sumBuckets fills the sums.
+// cellLen returns how many of the tables' buckets are in a cell.
+func (f *finder) cellLen(c Cells) int { return min(max(1<<c.Shift>>f.shift, 1), f.n) }
+
+// sumBuckets fills the sums from some covers, in order of the size of their cells. To tell a cell's ceiling from any
+// other would take longer than to add it. So all that the covers with one size add to a cell's first bucket is spilled.
 func (f *finder) sumBuckets(covers []Cover) {
-	for third := range slices.Chunk(f.sums[:], tableLen) {
-		clear(third[:f.n])
+	clear(f.sums[:f.n])
+	clear(f.spills[:f.n+1])
+	var all uint64
+	for i := 0; i < len(covers); {
+		size := f.cellLen(covers[i].Cells)
+		f.spillFirsts(size, 1)
+		for ; i < len(covers) && f.cellLen(covers[i].Cells) == size; i++ {
+			f.prefetchAfter(covers, i)
+			all |= f.addCoarse(&covers[i])
+		}
+		f.spillFirsts(size, size)
 	}
-	for i := range covers {
-		f.prefetchAfter(covers, i)
-		f.addCoarse(&covers[i])
-	}
-	for half := f.n / 2; half > 0; half /= 2 {
-		cells, halves := f.sums[cellAt(0, 2*half):], f.sums[cellAt(0, half):]
-		for i := 0; i < f.n; i += 2 * half {
-			halves[i] += cells[i]
-			halves[i+half] += cells[i]
+	for i, spill := 0, uint64(0); i < f.n; i++ {
+		spill += f.spills[i]
+		f.sums[i] += spill
+		// A fingerprint's sum fits 64 bits, but a bucket's may not. It has at most two parts for each size.
+		if all > math.MaxUint64/(2*(tableBits+1)) {
+			f.sums[i] = math.MaxUint64
 		}
 	}
 }
 
-// addCoarse adds the ceilings of c to the sums.
-func (f *finder) addCoarse(c *Cover) {
-	if c.Ceilings.Len() == 0 {
-		return
+// spillFirsts takes the sum out of the first bucket of each cell of some size, and spills it onto so many buckets.
+func (f *finder) spillFirsts(size, onto int) {
+	for i := 0; i < f.n && size > 1; i += size {
+		f.spills[i] += f.sums[i]
+		f.spills[i+onto] -= f.sums[i]
+		f.sums[i] = 0
 	}
+}
+
+// addCoarse adds the ceilings of c to the sums, and returns every bit that one of those has had.
+func (f *finder) addCoarse(c *Cover) (all uint64) {
 	walk, end := c.Walk(), f.start(f.n)
-	f.adder = adder{threshold: c.Threshold, toBucket: f.shift + 8}
-	if c.Cells.Shift > 0 {
-		f.inCell, f.overCap = NewCeiling(1<<c.Cells.Shift-1, math.MaxUint8), int64(c.Cells.Cap)+1
-		f.levelsOverCap = 1<<8 - f.overCap
-		f.toCell = int64(cellAt(0, min(1<<(uint(c.Cells.Shift)-f.shift), f.n)))
-	}
-	// A cell that starts before the tables covers them all.
+	// A cell may start before the tables.
 	if c.Cells.First(f.start(0)) < f.start(0) {
-		f.sums[cellAt(0, f.n)] += walk.spill(f.start(0))
+		f.sums[0] += walk.spill(f.start(0))
 	}
 	for some := walk.from(f.start(0)); len(some) > 0 && some[0].Fingerprint() < end; some = walk.after(some) {
-		some = some[:Before(some, end)]
-		for n := f.addUsual(some); n < len(some); n += 1 + f.addUsual(some[n+1:]) {
-			f.addAny(c, some[n])
-		}
+		all |= addExcess(&f.sums, some[:Before(some, end)], c.Threshold, f.shift)
 	}
+	return all | f.sums[0]
 }
 
-// addAny is addCoarse for one ceiling. A fingerprint's sum fits 64 bits, but a bucket's may not.
-func (f *finder) addAny(c *Cover, ceiling Ceiling) {
-	fp, excess := ceiling.Fingerprint(), ceiling.Level().Ceiling()-c.Threshold
-	i := f.index(fp)
-	if c.Cells.Shift > 0 && c.Cells.First(fp) == fp {
-		f.sums[i+int(f.toCell)] += c.spillOf(ceiling)
-		excess -= c.spillOf(ceiling)
-	}
-	f.sums[i] = saturate(f.sums[i], excess)
-}
-
-// An adder has what addUsual needs to know of a cover.
-type adder struct {
-	threshold uint64
-	// A ceiling >> toBucket is its bucket. A cell's sum is toCell after that of its first bucket.
-	toBucket uint
-	toCell   int64
-	// Of a cell's ceiling, the mask inCell leaves only the level. Of any other it leaves more.
-	inCell Ceiling
-	// overCap is the lowest of the levels above the cap.
-	overCap, levelsOverCap int64
-}
-
-// addUsual does the work of addAny for as long as each excess goes to one sum, and that is far from full. It returns how many it has added.
-// Those of cells come in no order among the others, so it tells them apart without a branch.
+// addExcess is most of a search. Kept apart, its loop stays in registers.
 //
 //go:noinline
-func (t *tables) addUsual(ceilings []Ceiling) int {
-	toBucket, inCell, overCap, levels := t.toBucket%32, t.inCell, t.overCap, uint64(t.levelsOverCap)
-	for n, c := range ceilings {
-		over := int64(c&inCell) - overCap
-		at := int64(uint16(c>>toBucket)) + over>>63&t.toCell
-		sum := t.sums[at]
-		if uint64(over) < levels || int64(sum) < 0 {
-			return n
-		}
-		t.sums[at] = sum + c.Level().Ceiling() - t.threshold
+func addExcess(sums *[tableLen]uint64, ceilings []Ceiling, threshold uint64, shift uint) (all uint64) {
+	scale := uint64(1) << (32 - 8) >> shift // quicker than a shift by a variable
+	_ = sums[0]
+	for _, c := range ceilings {
+		i := uint16(uint64(c) * scale >> 32)
+		sum := sums[i] + c.Level().Ceiling() - threshold
+		sums[i], all = sum, all|sum
 	}
-	return len(ceilings)
+	return all
 }
 
 // prefetchAfter asks for about those ceilings of the next cover that are in the tables' buckets.
@@ -223,9 +211,9 @@ func (f *finder) prefetchAfter(covers []Cover, i int) {
 // refine deals with the tables' buckets, in turns of as many large ones as fine has room for.
 func (f *finder) refine(covers []Cover) {
 	var starts []int
-	large, below, spills := 0, f.below, f.sums[cellAt(0, 1):][:f.n]
+	large, below := 0, f.below
 	for i, sum := range f.sums[:f.n] {
-		if sum := saturate(sum, spills[i]); sum < f.cut {
+		if sum < f.cut {
 			below = max(below, sum)
 		} else {
 			if large<<f.shift%len(f.fine) == 0 {
@@ -236,6 +224,12 @@ func (f *finder) refine(covers []Cover) {
 		f.places[i+1] = uint32(large)
 	}
 	f.below = below
+	if large == 0 {
+		return
+	}
+	// The first turn takes in the cells that start before its first large bucket.
+	starts[0] = 0
+	clear(f.spills[:large+1])
 	// A low cut makes hundreds of turns, and a cover has few ceilings in each. So covers are read only once while there is room.
 	gathered, room := make([][]Peak, len(starts)), mostGathered
 	if len(starts) > 1 {
@@ -269,12 +263,13 @@ func (f *finder) refine(covers []Cover) {
 func (f *finder) endTurn(first, next int) {
 	for bucket := first; bucket < next; bucket++ {
 		if f.isLarge(bucket) {
+			f.spills[f.places[bucket]+1] += f.spills[f.places[bucket]]
 			f.addSpilled(bucket)
 		}
 	}
 	for _, fp := range f.summed {
 		sum := f.fineSum(fp)
-		*sum += f.spill(fp)
+		*sum += f.spills[f.places[f.index(fp)]]
 		if *sum >= f.cut {
 			f.peaks = append(f.peaks, Peak{fp, *sum})
 		} else {
@@ -291,7 +286,7 @@ func (f *finder) endTurn(first, next int) {
 
 // addSpilled deals with the fingerprints of a large bucket that have only what is spilled onto it.
 func (f *finder) addSpilled(bucket int) {
-	spill := f.spill(f.start(bucket))
+	spill := f.spills[f.places[bucket]]
 	for fp := f.start(bucket); fp < f.start(bucket+1); fp++ {
 		if *f.fineSum(fp) > 0 {
 			continue
@@ -325,34 +320,49 @@ func keepHighest(peaks []Peak, below uint64) ([]Peak, uint64) {
 	}), max(below, highest)
 }
 
-// eachInLarge gives the own excess of each ceiling of c in those of the buckets from first to end-1 that are large.
+// eachInLarge gives the own excess of each ceiling of c in those of the buckets from first to end-1 that
+// are large. It adds to the spills those of the cells that start there.
 func (f *finder) eachInLarge(c Cover, first, end int, each func(Peak)) {
-	walk, cells, limit := c.Walk(), c.Walk(), f.start(end)
+	walk, limit, size := c.Walk(), f.start(end), f.cellLen(c.Cells)
+	cell, spill := c.Cells.First(f.start(first)), walk.spill(f.start(first))
+	if first == 0 && cell < f.start(0) {
+		f.spills[0] += spill
+	}
 	for some := walk.from(f.start(first)); len(some) > 0 && some[0].Fingerprint() < limit; some = walk.after(some) {
-		some = some[:Before(some, limit)]
-		for rest := f.fromLarge(some); len(rest) > 0; rest = f.fromLarge(rest[1:]) {
-			fp := rest[0].Fingerprint()
-			if excess, spill := rest[0].Level().Ceiling()-c.Threshold, cells.spill(fp); excess > spill {
-				each(Peak{fp, excess - spill})
+		for rest := f.nearLarge(some[:Before(some, limit)], size); len(rest) > 0; rest = f.nearLarge(rest[1:], size) {
+			fp, excess := rest[0].Fingerprint(), rest[0].Level().Ceiling()-c.Threshold
+			if c.Cells.Shift > 0 && c.Cells.First(fp) == fp {
+				cell, spill = fp, c.spillOf(rest[0])
+				f.spills[f.places[f.index(fp)]] += spill
+				f.spills[f.places[f.index(fp)+size]] -= spill
+			}
+			if c.Cells.First(fp) == cell {
+				excess -= min(excess, spill)
+			}
+			if excess > 0 && f.isLarge(f.index(fp)) {
+				each(Peak{fp, excess})
 			}
 		}
 	}
 }
 
-// fromLarge returns some ceilings from the first that is in a large bucket. Such buckets are mostly rare, so it passes many ceilings at a step.
-func (f *finder) fromLarge(ceilings []Ceiling) []Ceiling {
+// nearLarge returns some ceilings from the first that has a large bucket between itself and the end
+// of its cell of some size. Such buckets are mostly rare, so it passes many ceilings at a step.
+func (f *finder) nearLarge(ceilings []Ceiling, size int) []Ceiling {
 	const stride = 16
-	places, shift := &f.places, (f.shift+8)%32
+	places, shift := &f.places, f.shift%32
+	// through returns how many buckets are large up to the end of a ceiling's cell.
+	through := func(c Ceiling) uint32 { return places[1+int(uint16(c.Fingerprint()>>shift)|uint16(size-1))] }
 	for i := 0; i < len(ceilings); {
-		passed := places[uint16(ceilings[i]>>shift)]
-		for i+stride < len(ceilings) && places[1+int(uint16(ceilings[i+stride]>>shift))] == passed {
+		passed := places[f.index(ceilings[i].Fingerprint())]
+		if through(ceilings[i]) > passed {
+			return ceilings[i:]
+		}
+		for i+stride < len(ceilings) && through(ceilings[i+stride]) == passed {
 			i += stride
 		}
-		for i < len(ceilings) && places[1+int(uint16(ceilings[i]>>shift))] == passed {
+		for i < len(ceilings) && through(ceilings[i]) == passed {
 			i++
-		}
-		if i < len(ceilings) && f.isLarge(f.index(ceilings[i].Fingerprint())) {
-			return ceilings[i:]
 		}
 	}
 	return nil
