@@ -90,15 +90,15 @@ func ReadCatalogue(r io.Reader, secret item.Secret, numbers []int) (*Catalogue, 
 	if err != nil {
 		return nil, err
 	}
-	c := &Catalogue{Dictionary: dictionary}
+	var listings []*report.Listing
 	for number, l := range saved {
 		if number >= len(numbers) {
 			return nil, errArchive
 		}
-		c.listings = grown(c.listings, numbers[number])
-		c.listings[numbers[number]] = l
+		listings = grown(listings, numbers[number])
+		listings[numbers[number]] = l
 	}
-	return c, nil
+	return newCatalogue(dictionary, listings), nil
 }
 
 // grown returns list with room for an entry at index.

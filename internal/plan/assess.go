@@ -215,8 +215,11 @@ func (q *Query) size(b int) float64 {
 		reported = float64(r.Values.Len() + r.Ceilings.Len())
 	}
 	if l := q.Catalogue.listing(m.Number); l != nil {
-		first, end := q.Catalogue.Under(q.Selection.Prefix)
-		return max(reported, float64(l.Histogram.Above(0))*float64(end-first+1)/float64(len(q.Catalogue.Keys())+1))
+		if q.catalogued == 0 {
+			first, end := q.Catalogue.Under(q.Selection.Prefix)
+			q.catalogued = float64(end-first+1) / float64(q.Catalogue.Len()+1)
+		}
+		return max(reported, float64(l.Histogram.Above(0))*q.catalogued)
 	}
 	// Most of a branch's items are below its threshold.
 	return 10 * reported

@@ -18,6 +18,40 @@ type Catalogue struct {
 	listings []*report.Listing
 	// newcomers is the version of the Newcomers when the survey began.
 	newcomers uint64
+	// The listings' entries are here again in order of key, so that a search reads one stretch of memory. Those
+	// of the key at some place are from starts[place] to starts[place+1]. Each has a branch's number, and about its value.
+	starts    []int32
+	sightings []sighting
+}
+
+const sightingBytes = 8
+
+type sighting struct {
+	number int32
+	value  float32
+}
+
+func newCatalogue(d *report.Dictionary, listings []*report.Listing) *Catalogue {
+	// While the entries are being placed, each key's start is one further on, and moves to its end.
+	starts := make([]int32, d.Len()+2)
+	for _, l := range listings {
+		items, _ := l.Entries()
+		for _, at := range items {
+			starts[at+2]++
+		}
+	}
+	for at := 1; at < len(starts); at++ {
+		starts[at] += starts[at-1]
+	}
+	sightings := make([]sighting, starts[len(starts)-1])
+	for number, l := range listings {
+		items, values := l.Entries()
+		for i, at := range items {
+			sightings[starts[at+1]] = sighting{int32(number), float32(values[i])}
+			starts[at+1]++
+		}
+	}
+	return &Catalogue{Dictionary: d, listings: listings, starts: starts, sightings: sightings}
 }
 
 func (c *Catalogue) listing(number int) *report.Listing {
@@ -48,9 +82,7 @@ func (c *Catalogue) Bytes() (size int) {
 	if c == nil {
 		return 0
 	}
-	for _, key := range c.Keys() {
-		size += 72 + len(key)
-	}
+	size = c.Dictionary.Bytes() + 4*len(c.starts) + sightingBytes*len(c.sightings)
 	for _, l := range c.listings {
 		if l != nil {
 			size += l.Bytes()
@@ -66,9 +98,9 @@ func (c *Catalogue) BytesOf(number int) int {
 		return 0
 	}
 	size := l.Bytes()
-	items, _ := l.Within(c.Under(""))
+	items, _ := l.Entries()
 	for _, at := range items {
-		size += 72 + len(c.Keys()[at])
+		size += report.PlaceBytes + 4 + sightingBytes + len(c.Key(at))
 	}
 	return size
 }
@@ -76,7 +108,7 @@ func (c *Catalogue) BytesOf(number int) int {
 func (c *Catalogue) key(id item.ID) string {
 	if c != nil {
 		if at, found := c.Find(id); found {
-			return strings.Clone(c.Keys()[at])
+			return strings.Clone(c.Key(at))
 		}
 	}
 	return ""
@@ -109,56 +141,56 @@ const (
 
 // search returns the n best candidates, by their counts of all time. The catalogue knows nothing of groups.
 func (c *Catalogue) search(selection item.Selection, members []member, n int) search {
-	var lists []list
-	for _, m := range members {
-		if l := c.listing(m.Number); l != nil {
+	if c == nil || selection.Depth != 0 {
+		return search{}
+	}
+	// listOf has each branch's place among the lists plus 1, by its number.
+	lists, listOf := make([]list, 0, len(members)), make([]int32, len(c.listings))
+	for b := range members {
+		if l := c.listing(members[b].Number); l != nil {
 			lists = append(lists, list{l.Total, float64(l.Rest)})
+			listOf[members[b].Number] = int32(len(lists))
 		}
 	}
-	if len(lists) <= len(members)*9/10 || selection.Depth != 0 {
+	if len(lists) <= len(members)*9/10 {
 		return search{}
 	}
 	first, end := c.Under(selection.Prefix)
-	selected, part := c.selected(selection)
-	s := search{parts: make([]float64, len(members)), sizes: make([]float64, len(members)), complete: len(lists) == len(members)}
-	e, seen := newEstimator(lists), make([]observed, end-first)
-	for b, m := range members {
+	e, best, found := newEstimator(lists), newShortlist(n, int(end-first)), make([]int32, len(lists))
+	matcher, filtered, selected := selection.Matcher(), !selection.PrefixOnly(), 0
+	var text []byte
+	for at := first; at < end; at++ {
+		if filtered {
+			if text = append(text[:0], c.Key(at)...); !matcher.Keeps(text) {
+				continue
+			}
+		}
+		selected++
+		var o observed
+		for _, s := range c.sightings[c.starts[at]:c.starts[at+1]] {
+			if list := int(listOf[s.number]) - 1; list >= 0 {
+				e.observe(&o, s.value, list)
+				found[list]++
+			}
+		}
+		if o.holders > 0 && o.mayReach(best.floor) {
+			o.lower = uint64(min(o.seen, 1<<63))
+			best.add(o.candidate(c.ID(at)))
+		}
+	}
+	s := search{candidates: best.sorted(), parts: make([]float64, len(members)), sizes: make([]float64, len(members)), complete: len(lists) == len(members)}
+	part := float64(selected) / float64(max(c.Len(), 1))
+	for b := range members {
+		m := &members[b]
 		l := c.listing(m.Number)
 		if l == nil {
 			continue
 		}
-		items, values := l.Within(first, end)
-		found, all := 0.0, l.Histogram.Above(0)
-		for i, at := range items {
-			if selected[at-first] {
-				seen[at-first], found = e.observe(seen[at-first], values[i], l.Total), found+1
-			}
-		}
 		// A branch that has grown since its listing may have as many times more items.
-		growth := min(max(m.Total/max(l.Total, 1), 1), mostGrowth)
-		s.parts[b] = growth * (found + priorItems*part) / float64(l.Len()+priorItems)
+		growth, all := min(max(m.Total/max(l.Total, 1), 1), mostGrowth), l.Histogram.Above(0)
+		s.parts[b] = growth * (float64(found[listOf[m.Number]-1]) + priorItems*part) / float64(l.Len()+priorItems)
 		s.sizes[b], s.complete = s.parts[b]*float64(all), s.complete && l.Rest == 0 && l.Len() == all
 		s.items += s.sizes[b]
 	}
-	best := shortlist{n: n}
-	for i, o := range seen {
-		if o.holders > 0 {
-			best.add(o.candidate(c.ID(first + int32(i))))
-		}
-	}
-	s.candidates = best.sorted()
 	return s
-}
-
-// selected says which of the keys under a selection's prefix pass its filter, and what part those are of all keys.
-func (c *Catalogue) selected(selection item.Selection) (selected []bool, part float64) {
-	first, end := c.Under(selection.Prefix)
-	selected, matcher := make([]bool, end-first), selection.Matcher()
-	for i, key := range c.Keys()[first:end] {
-		selected[i] = selection.PrefixOnly() || matcher.Keeps([]byte(key))
-		if selected[i] {
-			part += 1 / float64(len(c.Keys()))
-		}
-	}
-	return selected, part
 }

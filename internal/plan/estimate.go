@@ -1,9 +1,7 @@
 package plan
 
 import (
-	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -26,35 +24,44 @@ type list struct{ weight, rest float64 }
 // An estimator knows which fraction of the traffic is at branches whose lists show
 // a value of some size, relative to the branch's traffic.
 type estimator struct {
-	// weight is that of all lists, and none counts for more than most.
-	weight, most float64
-	// shown is by sizeBin.
-	shown [sizeBins]float32
+	// standsFor has 1 over that fraction, by sizeBin.
+	standsFor [sizeBins]float32
+	scales    []scale
 }
 
-const sizeBins = 1 << 10
+// A scale has 1 over a list's traffic, its share of all the lists' traffic, and 1 over that share.
+type scale struct{ perWeight, share, standsFor float32 }
+
+const (
+	sizeBins = 1 << 10
+	// leastShown bounds what one value can stand for.
+	leastShown = 1e-6
+)
 
 // sizeBin puts a ratio on a scale of four steps to each doubling.
-func sizeBin(value, weight float64) int {
-	return int(math.Float32bits(float32(value/max(weight, 1))) >> 21 % sizeBins)
-}
+func sizeBin(ratio float32) uint32 { return math.Float32bits(ratio) >> 21 % sizeBins }
 
 func newEstimator(lists []list) *estimator {
 	weights := make([]float64, len(lists))
 	for i, l := range lists {
 		weights[i] = l.weight
 	}
-	e := &estimator{most: outsized * report.TotalCap(weights)}
+	most, all := outsized*report.TotalCap(weights), 0.0
 	for _, l := range lists {
-		e.weight += min(l.weight, e.most)
+		all += min(l.weight, most)
 	}
-	for _, l := range lists {
-		l.weight = min(l.weight, e.most)
-		bin := sizeBin(l.rest, l.weight)
-		e.shown[bin] += float32(l.weight / max(e.weight, 1))
+	e := &estimator{scales: make([]scale, len(lists))}
+	var from [sizeBins]float32
+	for i, l := range lists {
+		weight := min(l.weight, most)
+		share := float32(weight / max(all, 1))
+		e.scales[i] = scale{float32(1 / max(weight, 1)), share, 1 / min(1, max(share, leastShown))}
+		from[sizeBin(float32(l.rest)*e.scales[i].perWeight)] += share
 	}
-	for bin := 1; bin < sizeBins; bin++ {
-		e.shown[bin] += e.shown[bin-1]
+	var shown float32
+	for bin, share := range from {
+		shown += share
+		e.standsFor[bin] = 1 / min(1, max(shown, leastShown))
 	}
 	return e
 }
@@ -70,15 +77,19 @@ type observed struct {
 	holders      int32
 }
 
-// observe returns o with one more value, from a branch with so much traffic.
-func (e *estimator) observe(o observed, value uint64, weight float64) observed {
-	weight = min(weight, e.most)
-	own := float32(weight / max(e.weight, 1))
-	shown := min(1, max(e.shown[sizeBin(float64(value), weight)], own, 1e-6))
-	hidden := float32(value) * (1/shown - 1)
-	o.lower, o.hidden, o.most = o.lower+value, o.hidden+hidden, max(o.most, hidden)
-	o.seen, o.spread, o.holders = o.seen+float32(value), o.spread+own/shown, o.holders+1
-	return o
+// observe adds to o a value from one of the lists, but not to its lower bound.
+func (e *estimator) observe(o *observed, value float32, list int) {
+	s := &e.scales[list]
+	// Positive floats are in the order of their bits, which compare without a branch.
+	standsFor := math.Float32frombits(min(math.Float32bits(e.standsFor[sizeBin(value*s.perWeight)]), math.Float32bits(s.standsFor)))
+	hidden := value * (standsFor - 1)
+	o.hidden, o.most = o.hidden+hidden, math.Float32frombits(max(math.Float32bits(o.most), math.Float32bits(hidden)))
+	o.seen, o.spread, o.holders = o.seen+value, o.spread+s.share*standsFor, o.holders+1
+}
+
+// mayReach reports whether o's candidate could have so much as its high. It costs far less than making that.
+func (o *observed) mayReach(high float64) bool {
+	return float64(1.001*o.seen+2.5*(o.hidden-o.most)) >= high
 }
 
 // with adds what the runners-up have under o's fingerprint. That may be of another item, so it leaves the lower bound.
@@ -118,118 +129,68 @@ func (o observed) candidate(id item.ID) candidate {
 	return c
 }
 
-// rangeBitsFor returns by how many of their ids' first bits so many entries are to be divided, for a map of each part to stay in the processor's cache.
-func rangeBitsFor(entries int) int { return bits.Len(uint(entries / (32 << 10))) }
+// A tally has what has been observed of some items.
+type tally struct {
+	numbering
+	observed []observed
+}
+
+func (t *tally) of(id item.ID) *observed {
+	number, isNew := t.number(id)
+	if isNew {
+		t.observed = append(slices.Grow(t.observed[:number], cap(t.ids)-number), observed{})
+	}
+	return &t.observed[number]
+}
 
 // leadingCandidates returns the n best of the present members' leaders.
 func (r *rounds) leadingCandidates(n int) []candidate {
-	var lists []list
-	leading := slices.DeleteFunc(r.present(), func(b int) bool { return r.members[b].leaders() == nil })
-	for _, b := range leading {
-		lists = append(lists, list{r.members[b].said.Total, float64(r.members[b].leaders().Beyond)})
+	lists, rest, count := make([]list, 0, len(r.members)), make([]report.Leaders, 0, len(r.members)), 0
+	for _, b := range r.present() {
+		if l := r.members[b].leaders(); l != nil {
+			lists, rest = append(lists, list{r.members[b].said.Total, float64(l.Beyond)}), append(rest, *l)
+			count += len(l.Entries) + len(l.Runners)
+		}
 	}
-	e, seen, runners := newEstimator(lists), map[item.ID]observed{}, map[item.Fingerprint]observed{}
+	e, best, bits := newEstimator(lists), newShortlist(n, count), r.bits()
+	idOf := func(fp item.Fingerprint) item.ID { return item.ID{Hi: uint64(fp) << (64 - bits)} }
 	// The lists are in order of id, and are taken one range at a time.
-	best, rest, count := shortlist{n: n}, make([]report.Leaders, len(leading)), 0
-	for i, b := range leading {
-		rest[i] = *r.members[b].leaders()
-		count += len(rest[i].Entries) + len(rest[i].Runners)
-	}
-	rangeBits := min(rangeBitsFor(count), r.bits())
+	var seen, runners tally
+	rangeBits := min(rangeBitsFor(count), bits)
 	for part := range item.Fingerprint(1) << rangeBits {
-		clear(seen)
-		clear(runners)
+		seen.reset()
+		runners.reset()
 		for i := range rest {
-			l := &rest[i]
-			for ; len(l.Runners) > 0 && l.Runners[0].Fingerprint()>>(r.bits()-rangeBits) == part; l.Runners = l.Runners[1:] {
-				runner := l.Runners[0]
-				before := runners[runner.Fingerprint()]
-				o := e.observe(before, runner.Least(), lists[i].weight)
-				o.lower = max(before.lower, runner.Least())
-				runners[runner.Fingerprint()] = o
+			entries, ups := rest[i].Entries, rest[i].Runners
+			for ; len(ups) > 0 && ups[0].Fingerprint()>>(bits-rangeBits) == part; ups = ups[1:] {
+				o, value := runners.of(idOf(ups[0].Fingerprint())), ups[0].Least()
+				e.observe(o, float32(value), i)
+				o.lower = max(o.lower, value)
 			}
-			for ; len(l.Entries) > 0 && l.Entries[0].ID.Hi>>(64-rangeBits) == uint64(part); l.Entries = l.Entries[1:] {
-				entry := &l.Entries[0]
-				seen[entry.ID] = e.observe(seen[entry.ID], entry.Value, lists[i].weight)
+			for ; len(entries) > 0 && entries[0].ID.Hi>>(64-rangeBits) == uint64(part); entries = entries[1:] {
+				o := seen.of(entries[0].ID)
+				e.observe(o, float32(entries[0].Value), i)
+				o.lower += entries[0].Value
+			}
+			rest[i].Entries, rest[i].Runners = entries, ups
+		}
+		named := make([]bool, len(runners.ids))
+		for number, id := range seen.ids {
+			o := seen.observed[number]
+			if up, found := runners.find(idOf(id.Fingerprint(bits))); found {
+				o, named[up] = o.with(runners.observed[up]), true
+			}
+			if o.mayReach(best.floor) {
+				best.add(o.candidate(id))
 			}
 		}
-		for id, o := range seen {
-			best.add(o.with(runners[id.Fingerprint(r.bits())]).candidate(id))
-		}
-		for id := range seen {
-			delete(runners, id.Fingerprint(r.bits()))
-		}
-		for fp, o := range runners {
-			c := o.candidate(item.ID{Hi: uint64(fp) << (64 - r.bits())})
-			c.nameless = true
-			best.add(c)
+		for number, id := range runners.ids {
+			if o := &runners.observed[number]; !named[number] && o.mayReach(best.floor) {
+				c := o.candidate(id)
+				c.nameless = true
+				best.add(c)
+			}
 		}
 	}
 	return best.sorted()
-}
-
-// A shortlist keeps the n candidates that might be the largest, of any number that it is given.
-type shortlist struct {
-	n    int
-	kept []candidate
-	// last is the n-th as of the latest sort, once there have been so many.
-	last *candidate
-}
-
-func (s *shortlist) add(c candidate) {
-	if s.last == nil || byPromise(c, *s.last) < 0 {
-		s.kept = append(s.kept, c)
-	}
-	if len(s.kept) == 2*s.n {
-		s.sorted()
-	}
-}
-
-// sorted returns them, the best first.
-func (s *shortlist) sorted() []candidate {
-	slices.SortFunc(s.kept, byPromise)
-	if len(s.kept) >= s.n {
-		s.kept, s.last = s.kept[:s.n], new(s.kept[s.n-1])
-	}
-	return s.kept
-}
-
-func byPromise(a, b candidate) int {
-	if a.high != b.high {
-		return cmp.Compare(b.high, a.high)
-	}
-	return a.id.Compare(b.id)
-}
-
-// merged returns the n best of some estimates and some candidates whose totals are known. Those replace any estimate of theirs.
-func merged(estimates, known []candidate, n int) []candidate {
-	best, isKnown := shortlist{n: n}, map[item.ID]bool{}
-	for _, c := range known {
-		best.add(c)
-		isKnown[c.id] = true
-	}
-	for _, c := range estimates {
-		if !isKnown[c.id] {
-			best.add(c)
-		}
-	}
-	return best.sorted()
-}
-
-// kth returns the k-th largest of values, and at least 1. It sorts them.
-func kth[T uint64 | float64](values []T, k int) T {
-	if len(values) < k {
-		return 1
-	}
-	slices.Sort(values)
-	return max(1, values[len(values)-k])
-}
-
-// kthOf returns the k-th largest of some figure of the candidates, and at least 1.
-func kthOf[T uint64 | float64](candidates []candidate, k int, figure func(candidate) T) T {
-	values := make([]T, len(candidates))
-	for i, c := range candidates {
-		values[i] = figure(c)
-	}
-	return kth(values, k)
 }

@@ -172,8 +172,8 @@ func (q *Query) shorten(depth int, l Link, rate float64) (leaders, runners int) 
 func (q *Query) spareBytes() []float64 {
 	farthest, rates := q.slowest(roundTrip), q.spareRates()
 	spare := make([]float64, len(q.members))
-	for b, m := range q.members {
-		spare[b] = rates[b] * min(politeSeconds, max(0, farthest-m.Link.RTT)+spareSeconds)
+	for b := range q.members {
+		spare[b] = rates[b] * min(politeSeconds, max(0, farthest-q.members[b].Link.RTT)+spareSeconds)
 		spare[b] = min(spare[b], q.replyRoom())
 	}
 	return spare
@@ -231,6 +231,7 @@ func (q *Query) guessFrom(found search) *Guess {
 			curves[b] = newCurve(l.Histogram, found.parts[b], nil)
 		}
 	}
+	defer release(curves)
 	choice := q.choose(curves, candidates, false)
 	if q.slowest(q.reporting(choice)) > q.guessSeconds() {
 		return nil

@@ -237,6 +237,7 @@ func (q *Query) retune(g *Guess) (seconds float64) {
 		return 0
 	}
 	curves := q.curves(q.reported())
+	defer release(curves)
 	// If the sum is to rise, no threshold need fall, which would cost its branch new ceilings.
 	for b, c := range curves {
 		if c != nil && used < g.alpha {

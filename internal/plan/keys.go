@@ -17,6 +17,8 @@ const (
 	fairSeconds = 0.05
 	// A candidate is likely to win if its estimate reaches this fraction of a low estimate of τ.
 	likelyWinner = 0.96
+	// A key comes from one of the enoughHolders nearest branches that hold its item.
+	enoughHolders = 48
 )
 
 // keyOrders decides which branches send which keys in one round. Keys are long,
@@ -54,43 +56,84 @@ func (o *keyOrder) addHeld(id item.ID, above uint64, bits int) {
 	o.held = append(o.held, id)
 }
 
-// soonest returns the present branch that could first send one more key, of those that pass a test, or -1.
-func (o *keyOrders) soonest(fit func(b int) bool) int {
-	best, least := -1, math.Inf(1)
-	for b := range o.members {
-		m := &o.members[b]
-		seconds := m.Link.RTT + (o.bytes(b)+16*o.size)/max(m.Link.Up, 1)
-		if seconds < least && !m.Absent && fit(b) {
-			best, least = b, seconds
+// A holder is a branch that has given an item a value, or a fingerprint an excess.
+type holder struct {
+	b     int
+	value uint64
+}
+
+// secondsFor estimates when branch b could send one more key.
+func (o *keyOrders) secondsFor(b int) float64 {
+	l := &o.members[b].Link
+	return l.RTT + (o.bytes(b)+16*o.size)/max(l.Up, 1)
+}
+
+// soonest returns the present holder that could first send one more key, if there is any.
+func (o *keyOrders) soonest(holders []holder) (best holder, found bool) {
+	least := math.Inf(1)
+	for _, h := range holders {
+		if seconds := o.secondsFor(h.b); seconds < least && !o.members[h.b].Absent {
+			best, least, found = h, seconds, true
 		}
 	}
-	return best
+	return best, found
 }
 
-// fromHolder orders an item's key, unless that is known, from one of the branches that have given it a value.
+// fromHolder orders an item's key from one of the branches that have given it a value.
 // The floor spares that branch the keys of the small items that share a fingerprint.
-func (o *keyOrders) fromHolder(id item.ID, value func(b int) uint64) {
-	if o.key(id) != "" {
-		return
-	}
-	if b := o.soonest(func(b int) bool { return value(b) > 0 }); b >= 0 {
-		o.orders[b].addHeld(id, value(b)-1, o.bits())
+func (o *keyOrders) fromHolder(id item.ID, holders []holder) {
+	if h, found := o.soonest(holders); found {
+		o.orders[h.b].addHeld(id, h.value-1, o.bits())
 	}
 }
 
-// forNames orders the keys of some items whose values are in the reports.
+// holdersOf returns, for each of some items, the present branches whose reports give it a value. It stops at the enoughHolders that are soonest.
+func (o *keyOrders) holdersOf(ids []item.ID) [][]holder {
+	if len(ids) == 0 {
+		return nil
+	}
+	holders, wanting, places := make([][]holder, len(ids)), make([]int, len(ids)), numbering{}
+	for i, id := range ids {
+		wanting[i], _ = places.number(id)
+	}
+	// named has each item's place among the query's names, or -1.
+	named := make([]int, len(ids))
+	for i, id := range ids {
+		var found bool
+		if named[i], found = o.names.Index(id); !found {
+			named[i] = -1
+		}
+	}
+	for _, b := range sortedBy(o.present(), o.secondsFor) {
+		r := o.reports[b]
+		add := func(i, name int) {
+			if value := r.Values.At(name); value > 0 && len(holders[i]) < enoughHolders {
+				holders[i] = append(holders[i], holder{b, value})
+			}
+		}
+		switch {
+		case r == nil:
+		case r.Names == o.names:
+			wanting = slices.DeleteFunc(wanting, func(i int) bool { return named[i] < 0 || len(holders[i]) == enoughHolders })
+			for _, i := range wanting {
+				add(i, named[i])
+			}
+		default:
+			for name, id := range r.Names.IDs() {
+				if i, wanted := places.find(id); wanted {
+					add(i, name)
+				}
+			}
+		}
+	}
+	return holders
+}
+
+// forNames orders the keys of some items, which differ, and whose values are in the reports.
 func (o *keyOrders) forNames(ids []item.ID) {
-	for _, id := range ids {
-		o.fromHolder(id, func(b int) uint64 { return o.named(b, id) })
+	for i, holders := range o.holdersOf(ids) {
+		o.fromHolder(ids[i], holders)
 	}
-}
-
-// named returns the value that branch b's report gives an item, or 0.
-func (q *Query) named(b int, id item.ID) (value uint64) {
-	if r := q.reports[b]; r != nil {
-		value, _ = r.Of(id)
-	}
-	return value
 }
 
 // forLikelyWinners orders the keys of the best candidates, from branches whose reports have values for them or else from their holders.
@@ -99,7 +142,9 @@ func (o *keyOrders) forLikelyWinners(candidates []candidate, holders map[item.Fi
 	tau, rates := kthOf(candidates, o.k, func(c candidate) float64 { return c.low }), o.spareRates()
 	// likely has the bytes of each branch's order before the first candidate that only might win.
 	var likely []float64
-	for _, c := range candidates[:min(len(candidates), 2*o.k+16)] {
+	keyless := slices.DeleteFunc(slices.Clone(candidates[:min(len(candidates), 2*o.k+16)]), func(c candidate) bool { return !c.nameless && o.key(c.id) != "" })
+	held := o.holdersOf(idsOf(slices.DeleteFunc(slices.Clone(keyless), func(c candidate) bool { return c.nameless })))
+	for _, c := range keyless {
 		for c.high < likelyWinner*tau && len(likely) < len(o.orders) {
 			likely = append(likely, o.bytes(len(likely)))
 		}
@@ -107,12 +152,8 @@ func (o *keyOrders) forLikelyWinners(candidates []candidate, holders map[item.Fi
 			return len(o.orders[b].fps) < unpagedKeys && (likely == nil || o.bytes(b)-likely[b] < spareSeconds*rates[b])
 		}
 		if fp := c.id.Fingerprint(o.bits()); !c.nameless {
-			o.fromHolder(c.id, func(b int) uint64 {
-				if !hasTime(b) {
-					return 0
-				}
-				return o.named(b, c.id)
-			})
+			o.fromHolder(c.id, slices.DeleteFunc(held[0], func(h holder) bool { return !hasTime(h.b) }))
+			held = held[1:]
 		} else if b, opened := holders[fp]; opened && hasTime(b) {
 			o.orders[b].add(fp, c.lower-1)
 		}
@@ -121,9 +162,16 @@ func (o *keyOrders) forLikelyWinners(candidates []candidate, holders map[item.Fi
 
 // forSubtotals orders the keys of those that reach τ.
 func (o *keyOrders) forSubtotals() {
+	var holders []holder
 	for _, t := range o.subtotals {
-		if e := t.Entry(); e.Value >= o.tau && e.Key == "" {
-			o.fromHolder(e.ID, t.ValueAt)
+		if e := t.Entry(); e.Value >= o.tau && e.Key == "" && o.key(e.ID) == "" {
+			holders = holders[:0]
+			for b, value := range t.Values() {
+				if value > 0 {
+					holders = append(holders, holder{b, value})
+				}
+			}
+			o.fromHolder(e.ID, holders)
 		}
 	}
 }

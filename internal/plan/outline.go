@@ -49,10 +49,10 @@ func directoryAt(key string, depth int) string {
 
 // directories returns those of the catalogue's keys, the widest first.
 func (c *Catalogue) directories() []directory {
-	counts := map[string]int{"": len(c.Keys()) + 1}
+	counts := map[string]int{"": c.Len() + 1}
 	for depth := 1; depth <= deepestDirectory; depth++ {
-		for at := 0; at < len(c.Keys()); at++ {
-			key := c.Keys()[at]
+		for at := 0; at < c.Len(); at++ {
+			key := c.Key(int32(at))
 			if name := directoryAt(key, depth); name != "" && counts[name] == 0 {
 				first, end := c.Under(name)
 				counts[name] = int(end - first)

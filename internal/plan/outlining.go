@@ -18,13 +18,13 @@ type OutlineAsks struct {
 
 // For returns the asks to use at some time: the same, unless they have had their life or the catalogue has twice the keys.
 func (a OutlineAsks) For(c *Catalogue, now time.Time, life time.Duration) OutlineAsks {
-	if a.ofSize != nil && now.Sub(a.chosen).Abs() < life && len(c.Keys()) <= 2*a.keys {
+	if a.ofSize != nil && now.Sub(a.chosen).Abs() < life && c.Len() <= 2*a.keys {
 		return a
 	}
 	var mu sync.Mutex
 	var widest []directory
 	asks := map[int]*report.OutlineAsk{}
-	return OutlineAsks{now, len(c.Keys()), func(bytes int) *report.OutlineAsk {
+	return OutlineAsks{now, c.Len(), func(bytes int) *report.OutlineAsk {
 		mu.Lock()
 		defer mu.Unlock()
 		if c != nil {

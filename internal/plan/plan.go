@@ -178,6 +178,9 @@ type rounds struct {
 	also item.CounterSet
 	// before is the window with which every read compares, if any.
 	before item.Window
+	// fastest and rates keep what byRate and spareRates have found, since the links do not change during a job.
+	fastest []int
+	rates   []float64
 }
 
 // A member is one branch's part in a job.
@@ -336,32 +339,54 @@ func (r *rounds) present() []int {
 
 // byRate returns the present branches, the fastest first.
 func (r *rounds) byRate() []int {
-	return sortedBy(r.present(), func(b int) float64 { return -r.members[b].Link.Up })
+	return slices.DeleteFunc(slices.Clone(r.allByRate()), func(b int) bool { return r.members[b].Absent })
+}
+
+// allByRate is byRate for the absent branches too. The caller must not change the list.
+func (r *rounds) allByRate() []int {
+	if r.fastest == nil {
+		r.fastest = make([]int, len(r.members))
+		for b := range r.fastest {
+			r.fastest[b] = b
+		}
+		sortedBy(r.fastest, func(b int) float64 { return -r.members[b].Link.Up })
+	}
+	return r.fastest
 }
 
 // spareRates returns how many bytes a second each link can give to work that another could do in its place. Values and headers
 // load all links alike, and take about two thirds of a slow one when it is busy. So the slow links get less than their rates would say.
+// The caller must not change the list.
 func (r *rounds) spareRates() []float64 {
-	rates := make([]float64, len(r.members))
-	for b, m := range r.members {
-		rates[b] = max(m.Link.Up, 1)
+	if r.rates != nil {
+		return r.rates
+	}
+	r.rates = make([]float64, len(r.members))
+	for b := range r.members {
+		r.rates[b] = r.members[b].Link.Up
 	}
 	// A few odd links do not count.
-	sorted := slices.Sorted(slices.Values(rates))
-	taken, fast := 2*sorted[len(sorted)/32]/3, sorted[len(sorted)-1-len(sorted)/8]
-	for b, rate := range rates {
-		rates[b] = min(rate, max(rate-taken, rate/3)*fast/(fast-taken)) * r.members[b].Link.ease()
+	n := len(r.rates)
+	taken, fast := 2*kth(r.rates, n-n/32)/3, kth(r.rates, 1+n/8)
+	for b := range r.members {
+		rate := max(r.members[b].Link.Up, 1)
+		r.rates[b] = min(rate, max(rate-taken, rate/3)*fast/(fast-taken)) * r.members[b].Link.ease()
 	}
-	return rates
+	return r.rates
 }
 
-// sortedBy puts branches in rising order of some figure, and then of their places.
+// sortedBy puts branches in rising order of some figure's first 24 bits, and then of their places.
 func sortedBy(branches []int, figure func(b int) float64) []int {
-	figures := make([]float64, slices.Max(append(branches, 0))+1)
-	for _, b := range branches {
-		figures[b] = figure(b)
+	// Plain numbers sort several times faster than by a function.
+	order := make([]int64, len(branches))
+	for i, b := range branches {
+		bits := int32(math.Float32bits(float32(figure(b))))
+		order[i] = int64(bits^bits>>31&math.MaxInt32)<<32 | int64(b)
 	}
-	slices.SortFunc(branches, func(a, b int) int { return cmp.Or(cmp.Compare(figures[a], figures[b]), a-b) })
+	slices.Sort(order)
+	for i, o := range order {
+		branches[i] = int(uint32(o))
+	}
 	return branches
 }
 

@@ -73,6 +73,8 @@ type Query struct {
 	expected uint64
 	// spent estimates the seconds that the rounds so far have taken.
 	spent float64
+	// catalogued is about the part of the catalogue's keys that are under the prefix. It is 0 until it is needed.
+	catalogued float64
 	// shortfall is set once a stage has looked too long for the budget.
 	shortfall *shortfall
 

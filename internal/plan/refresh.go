@@ -95,11 +95,7 @@ func (r *Refresh) askForKeys() *Round {
 	r.guess, _ = q.nextGuess()
 	r.guess.Unsettled = false
 	keys := q.newKeyOrders()
-	for _, peak := range q.unnamedNear(r.guess) {
-		if !named[peak.Fingerprint] {
-			keys.orderLargest(peak)
-		}
-	}
+	keys.orderLargest(slices.DeleteFunc(slices.Clone(q.unnamedNear(r.guess)), func(p proof.Peak) bool { return named[p.Fingerprint] }))
 	keys.forNames(q.keylessNames(fractionOf(q.deepTau, keyFraction)))
 	// A slow link that holds many of those items gives the highest now, and the others after later questions.
 	for b, rate := range q.spareRates() {
@@ -112,15 +108,24 @@ func (r *Refresh) askForKeys() *Round {
 	return q.attach(q.keysRound(), keys.orders)
 }
 
-// orderLargest asks for the keys under a peak at the branch that can first send them, of those that have a fair part of it.
-func (o *keyOrders) orderLargest(peak proof.Peak) {
-	excess, present := make([]uint64, len(o.members)), o.present()
+// orderLargest asks for the keys under each of some peaks at the branch that can first send them, of those that have a fair part of it.
+func (o *keyOrders) orderLargest(peaks []proof.Peak) {
+	sorted, present := slices.SortedFunc(slices.Values(peaks), byFingerprint), o.byRate()
+	holders, most := make([][]holder, len(peaks)), make([]uint64, len(peaks))
+	fair := func(i int) uint64 { return min(most[i], 2*sorted[i].Excess/uint64(len(present))+most[i]/4+1) }
 	for _, b := range present {
-		excess[b] = o.sum.Cover(b).Excess(peak.Fingerprint)
+		for i, excess := range excessUnder(o.sum.Cover(b), sorted) {
+			if most[i] = max(most[i], excess); excess >= fair(i) {
+				holders[i] = append(holders[i], holder{b, excess})
+			}
+		}
 	}
-	fair := min(slices.Max(excess), 2*peak.Excess/uint64(len(present))+slices.Max(excess)/4+1)
-	b := o.soonest(func(b int) bool { return excess[b] >= fair })
-	o.orders[b].add(peak.Fingerprint, o.sum.Cover(b).Threshold)
+	for _, peak := range peaks {
+		i, _ := slices.BinarySearchFunc(sorted, peak, byFingerprint)
+		if h, found := o.soonest(slices.DeleteFunc(holders[i], func(h holder) bool { return h.value < fair(i) })); found {
+			o.orders[h.b].add(peak.Fingerprint, o.sum.Cover(h.b).Threshold)
+		}
+	}
 }
 
 // Accept implements Job.

@@ -99,6 +99,7 @@ func (q *Query) askForReports() *Round {
 		return round
 	}
 	curves, candidates := q.curves(q.present()), q.candidates()
+	defer release(curves)
 	choice := q.choose(curves, candidates, true)
 	// The view may be kept for a larger k than the question can afford.
 	if !q.fits(q.slowest(q.reporting(choice))) && q.depth > q.k {

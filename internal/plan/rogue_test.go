@@ -230,8 +230,8 @@ func TestAFalseTotalBarelyMovesTheEstimates(t *testing.T) {
 		lists := slices.Repeat([]list{{1000, 1}}, 100)
 		lists[0] = list{total, total}
 		e, o := newEstimator(lists), observed{}
-		for range 99 {
-			o = e.observe(o, 10, 1000)
+		for i := range 99 {
+			e.observe(&o, 10, 1+i)
 		}
 		return o.candidate(item.ID{}).high
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/report"
@@ -31,12 +32,27 @@ type curve struct {
 	lowest item.Level
 }
 
+var spareCurves = sync.Pool{New: func() any { return new(curve) }}
+
+// release gives up some curves, any of which may be nil.
+func release(curves []*curve) {
+	for _, c := range curves {
+		if c != nil {
+			spareCurves.Put(c)
+		}
+	}
+}
+
 // newCurve draws on a histogram, of which the selection is some part, on the
 // report that the coordinator holds, or on both.
 func newCurve(h *item.Histogram, part float64, held *report.Report) *curve {
-	c, have, heldLevel := &curve{}, &item.Histogram{}, item.Level(item.Levels)
+	c, have, heldLevel := spareCurves.Get().(*curve), &item.Histogram{}, item.Level(item.Levels)
+	most := math.Inf(1)
 	if held != nil {
 		have, heldLevel = held.Levels(), item.LevelOf(held.Threshold)
+		if items, known := held.Items(); known && held.Told().Threshold < held.Threshold {
+			most = items
+		}
 	}
 	var all, had float64
 	for i := range item.Levels {
@@ -45,10 +61,8 @@ func newCurve(h *item.Histogram, part float64, held *report.Report) *curve {
 			count = max(all, had)
 		} else if level < heldLevel && held != nil {
 			// Nothing is known below a report's threshold. Suppose the least skew that is worth a plan.
-			count = (had + 1) * math.Pow(float64(held.Threshold+1)/float64(level.Ceiling()+1), 2)
-			if items, known := held.Items(); known && held.Told().Threshold < held.Threshold {
-				count = min(count, items)
-			}
+			fall := float64(held.Threshold+1) / float64(level.Ceiling()+1)
+			count = min((had+1)*fall*fall, most)
 		}
 		c.count[level] = float32(count)
 		if count <= report.MaxCeilings/2 || level >= heldLevel || i == 0 {

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -44,11 +43,20 @@ type Survey struct {
 	own     int
 	seconds []float64
 	made    *Catalogue
-	// known has the listed items' keys that some catalogue has. keyless has each member's other entries.
-	known   []string
-	keyless [][]keylessEntry
-	// items counts those that are listed.
-	items int
+	// Each listed item has a number. numbers has those of each member's entries, and items is by number.
+	numbers [][]int32
+	items   []surveyed
+	// borrowed has the listed items' keys that only another counter's catalogue has.
+	borrowed []string
+}
+
+// A surveyed item is on some branch's list.
+type surveyed struct {
+	id item.ID
+	// old is its place in the old catalogue, or -1.
+	old int32
+	// shared means that several branches list it, known that some catalogue has its key, and ordered that a branch has been asked for that.
+	shared, known, ordered bool
 }
 
 // NewSurvey returns a job that surveys the branches that are not Absent. They are all that the fleet has.
@@ -70,11 +78,8 @@ func (s *Survey) Next() *Round {
 
 func (s *Survey) askForLists() *Round {
 	// A branch has its place among the whole fleet, however few are surveyed.
-	order, depths := make([]int, len(s.members)), make([]int, len(s.members))
-	for b := range order {
-		order[b] = b
-	}
-	for i, b := range sortedBy(order, func(b int) float64 { return -s.members[b].Link.Up }) {
+	order, depths := s.allByRate(), make([]int, len(s.members))
+	for i, b := range order {
 		switch {
 		case i >= len(order)/10:
 			s.seconds[b] = listSeconds
@@ -106,66 +111,63 @@ func (s *Survey) askForLists() *Round {
 
 func (s *Survey) isFull(b int) bool { return s.Full != nil && s.Full[b] }
 
-// A keylessEntry is a listed item whose key is worth fetching.
-type keylessEntry struct {
-	id    item.ID
-	value uint64
-	// number is the item's in the survey. own means that it is among the branch's own largest.
-	number int32
-	own    bool
-}
-
-// numberItems gives each listed item a number, and returns those of each member's entries, and each item's id and whether several list it.
-func (s *Survey) numberItems() (numbers [][]int32, ids []item.ID, shared []bool) {
-	numbers, present, count := make([][]int32, len(s.members)), s.present(), 0
+// numberItems gives each listed item a number, and looks for its key in the catalogues.
+func (s *Survey) numberItems() {
+	present, count := s.present(), 0
+	s.numbers = make([][]int32, len(s.members))
+	rest := make([][]proof.Entry, len(s.members))
 	for _, b := range present {
-		n := len(s.members[b].leaders().Entries)
-		numbers[b], count = make([]int32, 0, n), count+n
+		rest[b] = s.members[b].leaders().Entries
+		s.numbers[b], count = make([]int32, 0, len(rest[b])), count+len(rest[b])
 	}
 	// The lists are in order of id, and are taken one range at a time.
-	rangeBits, seen := rangeBitsFor(count), map[item.ID]int32{}
+	var seen numbering
+	rangeBits := rangeBitsFor(count / 2)
 	for part := range uint64(1) << rangeBits {
-		clear(seen)
+		seen.reset()
+		first := len(s.items)
 		for _, b := range present {
-			for _, e := range s.members[b].leaders().Entries[len(numbers[b]):] {
-				if e.ID.Hi>>(64-rangeBits) != part {
-					break
+			entries, numbers := rest[b], s.numbers[b]
+			for ; len(entries) > 0 && entries[0].ID.Hi>>(64-rangeBits) == part; entries = entries[1:] {
+				number, isNew := seen.number(entries[0].ID)
+				if isNew {
+					s.items = append(s.items, surveyed{id: entries[0].ID, old: -1})
 				}
-				number, listed := seen[e.ID]
-				if !listed {
-					number, seen[e.ID] = int32(len(ids)), int32(len(ids))
-					ids, shared = append(ids, e.ID), append(shared, false)
+				numbers, s.items[first+number].shared = append(numbers, int32(first+number)), !isNew
+			}
+			rest[b], s.numbers[b] = entries, numbers
+		}
+		s.findKeys(s.items[first:])
+		if part == 0 {
+			s.items = slices.Grow(s.items, min(count, len(s.items)<<rangeBits*9/8)-len(s.items))
+		}
+	}
+}
+
+func (s *Survey) findKeys(items []surveyed) {
+	for i := 0; s.old != nil && i < len(items); i++ {
+		items[i].old, items[i].known = s.old.Find(items[i].id)
+	}
+	for _, c := range s.catalogues {
+		for i := 0; c != nil && c != s.old && i < len(items); i++ {
+			if it := &items[i]; !it.known {
+				if at, found := c.Find(it.id); found {
+					it.known, s.borrowed = true, append(s.borrowed, c.Key(at))
 				}
-				numbers[b], shared[number] = append(numbers[b], number), listed
 			}
 		}
 	}
-	return numbers, ids, shared
 }
 
 func (s *Survey) askForKeys() *Round {
-	numbers, ids, shared := s.numberItems()
-	known := make([]bool, len(ids))
-	for _, c := range append([]*Catalogue{s.old}, s.catalogues...) {
-		for number := 0; c != nil && number < len(ids); number++ {
-			if !known[number] {
-				if at, found := c.Find(ids[number]); found {
-					known[number], s.known = true, append(s.known, c.Keys()[at])
-				}
-			}
+	s.numberItems()
+	room := mostKeys - fleetItems
+	for i := range s.items {
+		if s.items[i].known {
+			room--
 		}
 	}
-	s.keyless, s.items = make([][]keylessEntry, len(s.members)), len(ids)
-	for _, b := range s.present() {
-		entries := s.members[b].leaders().Entries
-		isOwn := amongLargest(entries, s.own)
-		for i, e := range entries {
-			if number := numbers[b][i]; !known[number] && (shared[number] || isOwn(e)) {
-				s.keyless[b] = append(s.keyless[b], keylessEntry{e.ID, e.Value, number, isOwn(e)})
-			}
-		}
-	}
-	return s.askHolders(func(e keylessEntry) bool { return e.own || len(s.known)+len(s.keys) < mostKeys-fleetItems })
+	return s.askHolders(func(it *surveyed, isOwn bool) bool { return isOwn || it.shared && len(s.keys) < room })
 }
 
 func largestFirst(a, b proof.Entry) int {
@@ -199,30 +201,44 @@ func amongLargest(entries []proof.Entry, n int) func(proof.Entry) bool {
 // askForLostKeys orders again the keys that lost branches owed. Every survey asks the fastest
 // holder first, so one that always fails would keep the most popular keys out for good.
 func (s *Survey) askForLostKeys() *Round {
-	if !slices.Contains(slices.Collect(maps.Values(s.keys)), "") {
+	lost := map[item.ID]bool{}
+	for b := range s.members {
+		for _, id := range s.members[b].owes {
+			lost[id] = s.keys[id] == ""
+		}
+	}
+	if len(lost) == 0 {
 		return nil
 	}
-	return s.askHolders(func(e keylessEntry) bool {
-		key, asked := s.keys[e.id]
-		return asked && key == ""
-	})
+	return s.askHolders(func(it *surveyed, _ bool) bool { return lost[it.id] })
 }
 
 // askHolders orders each key that is wanted from the fastest branch that has listed its item, and has time for it.
-func (s *Survey) askHolders(wanted func(keylessEntry) bool) *Round {
-	round, ordered := s.keysRound(), make([]bool, s.items)
-	var entries []keylessEntry
+// IsOwn means that the item is among that branch's own largest.
+func (s *Survey) askHolders(wanted func(it *surveyed, isOwn bool) bool) *Round {
+	// Most entries need no key, and this is small enough to stay in the processor's cache.
+	round, settled := s.keysRound(), make([]bool, len(s.items))
+	for number := range s.items {
+		settled[number] = s.items[number].known
+	}
+	var chosen []int
 	for _, b := range s.byRate() {
-		m, order := &s.members[b], keyOrder{}
-		entries = slices.DeleteFunc(append(entries[:0], s.keyless[b]...), func(e keylessEntry) bool { return ordered[e.number] || !wanted(e) })
-		slices.SortFunc(entries, func(a, b keylessEntry) int {
-			return largestFirst(proof.Entry{ID: a.id, Value: a.value}, proof.Entry{ID: b.id, Value: b.value})
-		})
-		for _, e := range entries {
-			if float64(len(order.fps)*keyBytes) < s.seconds[b]*m.Link.Up {
-				order.addHeld(e.id, e.value-1, s.bits())
-				ordered[e.number] = true
+		entries, numbers := s.members[b].leaders().Entries, s.numbers[b]
+		isOwn := amongLargest(entries, s.own)
+		chosen = chosen[:0]
+		for i, number := range numbers {
+			if !settled[number] && wanted(&s.items[number], isOwn(entries[i])) {
+				chosen = append(chosen, i)
 			}
+		}
+		if most := int(math.Ceil(s.seconds[b] * s.members[b].Link.Up / keyBytes)); len(chosen) > most {
+			selectNth(chosen, most, func(i, j int) int { return largestFirst(entries[i], entries[j]) })
+			chosen = chosen[:most]
+		}
+		order := keyOrder{fps: make([]item.Fingerprint, 0, len(chosen)), held: make([]item.ID, 0, len(chosen))}
+		for _, i := range chosen {
+			order.addHeld(entries[i].ID, entries[i].Value-1, s.bits())
+			settled[numbers[i]], s.items[numbers[i]].ordered = true, true
 		}
 		s.orderKeys(round, b, order)
 	}
@@ -231,33 +247,70 @@ func (s *Survey) askHolders(wanted func(keylessEntry) bool) *Round {
 
 // build makes the catalogue from the new lists and the old ones that it has not replaced.
 func (s *Survey) build() {
-	keys := s.known
-	for _, key := range s.keys {
-		if key != "" {
-			keys = append(keys, key)
+	dictionary := s.newDictionary()
+	placeOf := make([]int32, len(s.items))
+	for number := range s.items {
+		placeOf[number] = -1
+		if it := &s.items[number]; it.known || it.ordered {
+			placeOf[number], _ = dictionary.Find(it.id)
 		}
 	}
-	if s.old != nil {
-		keys = append(keys, s.keptKeys()...)
+	lister := report.NewLister(dictionary)
+	var listings []*report.Listing
+	var places []int32
+	for b := range s.members {
+		m := &s.members[b]
+		listings = grown(listings, m.Number)
+		if m.leaders() == nil {
+			continue
+		}
+		places = places[:0]
+		for _, number := range s.numbers[b] {
+			places = append(places, placeOf[number])
+		}
+		// The entries of a branch that was lost just after it had sent them have no numbers.
+		for _, e := range m.leaders().Entries[len(places):] {
+			at, _ := dictionary.Find(e.ID)
+			places = append(places, at)
+		}
+		listings[m.Number] = lister.List(m.said, places)
 	}
-	c := &Catalogue{Dictionary: report.NewDictionary(s.Secret, keys)}
-	lister := report.NewLister(c.Dictionary)
-	for _, m := range s.members {
-		c.listings = grown(c.listings, m.Number)
-		if m.leaders() != nil {
-			c.listings[m.Number] = lister.List(m.said)
+	for _, number := range s.kept() {
+		listings = grown(listings, number)
+		listings[number] = s.old.listing(number).In(dictionary)
+	}
+	s.made = newCatalogue(dictionary, listings)
+	// Newcomers from before a survey of the whole fleet are on its lists.
+	s.made.newcomers = s.newcomers
+	if s.old != nil && len(s.present()) <= len(s.members)/2 {
+		s.made.newcomers = s.old.newcomers
+	}
+}
+
+// newDictionary returns one with the keys of the new lists, and of the listings that are kept.
+func (s *Survey) newDictionary() *report.Dictionary {
+	more := slices.Grow(s.borrowed, len(s.keys))
+	for _, key := range s.keys {
+		if key != "" {
+			more = append(more, key)
+		}
+	}
+	if s.old == nil {
+		return report.NewDictionary(s.Secret, more)
+	}
+	kept := make([]bool, s.old.Len())
+	for i := range s.items {
+		if at := s.items[i].old; at >= 0 {
+			kept[at] = true
 		}
 	}
 	for _, number := range s.kept() {
-		c.listings = grown(c.listings, number)
-		c.listings[number] = s.old.listing(number).In(c.Dictionary)
+		items, _ := s.old.listing(number).Entries()
+		for _, at := range items {
+			kept[at] = true
+		}
 	}
-	// Newcomers from before a survey of the whole fleet are on its lists.
-	c.newcomers = s.newcomers
-	if s.old != nil && len(s.present()) <= len(s.members)/2 {
-		c.newcomers = s.old.newcomers
-	}
-	s.made = c
+	return s.old.With(s.Secret, kept, more)
 }
 
 // kept returns the numbers of the branches whose old listings this survey has not replaced.
@@ -269,20 +322,6 @@ func (s *Survey) kept() []int {
 		}
 	}
 	return slices.DeleteFunc(numbers, func(number int) bool { return s.old.listing(number) == nil })
-}
-
-// keptKeys returns the keys of those listings.
-func (s *Survey) keptKeys() (keys []string) {
-	taken := make([]bool, len(s.old.Keys()))
-	for _, number := range s.kept() {
-		items, _ := s.old.listing(number).Within(s.old.Under(""))
-		for _, at := range items {
-			if !taken[at] {
-				taken[at], keys = true, append(keys, s.old.Keys()[at])
-			}
-		}
-	}
-	return keys
 }
 
 // Catalogue returns the new catalogue, once Next has returned nil.

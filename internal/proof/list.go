@@ -3,6 +3,7 @@ package proof
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"math"
 	"slices"
 
@@ -40,12 +41,15 @@ func (t *Subtotal) Holders() []uint16 {
 	return branches
 }
 
-// ValueAt returns the value that branch b has given, or 0.
-func (t *Subtotal) ValueAt(b int) uint64 {
-	if at, holds := t.find(b); holds {
-		return t.holders[at].value()
+// Values yields each of those branches, with its value.
+func (t *Subtotal) Values() iter.Seq2[int, uint64] {
+	return func(yield func(int, uint64) bool) {
+		for _, h := range t.holders {
+			if !yield(h.branch(), h.value()) {
+				return
+			}
+		}
 	}
-	return 0
 }
 
 // find sorts the holders, and returns the place of branch b among them.

@@ -134,7 +134,7 @@ type archivedListing struct {
 
 // WriteListings writes a dictionary, and those of some listings that are in it. Any may be nil.
 func WriteListings(to *gob.Encoder, d *Dictionary, listings []*Listing) error {
-	head, places := archivedDictionary{Keys: len(d.keys)}, map[*string]int{}
+	head, places := archivedDictionary{Keys: d.Len()}, map[*string]int{}
 	var all []archivedListing
 	for i, l := range listings {
 		if l == nil || l.dictionary != d {
@@ -152,7 +152,7 @@ func WriteListings(to *gob.Encoder, d *Dictionary, listings []*Listing) error {
 	}
 	head.Listings = len(all)
 	err := to.Encode(head)
-	for keys := range slices.Chunk(d.keys, keysAtOnce) {
+	for keys := range slices.Chunk(d.Keys(), keysAtOnce) {
 		err = cmp.Or(err, to.Encode(keys))
 	}
 	for i := 0; err == nil && i < len(all); i++ {
@@ -182,7 +182,7 @@ func ReadListings(from *gob.Decoder, secret item.Secret) (*Dictionary, map[int]*
 			return nil, nil, err
 		}
 		items, values := fromRaw[int32](a.Items), fromRaw[uint64](a.Values)
-		if n := len(items); n != len(values) || n > 0 && int(items[n-1]) >= len(d.keys) ||
+		if n := len(items); n != len(values) || n > 0 && int(items[n-1]) >= d.Len() ||
 			a.Directories >= len(head.Directories) || len(a.Outline.Ends) != len(head.Directories[a.Directories]) {
 			return nil, nil, errArchive
 		}

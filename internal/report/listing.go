@@ -13,36 +13,71 @@ import (
 // A Dictionary has some keys in rising order, so that a prefix is a range of places.
 // The listings of many branches share one, and so hold each key once. It never changes.
 type Dictionary struct {
-	keys []string
-	ids  []item.ID
-	// slots is a hash table of the places, each plus 1. At least half of it is empty.
+	// The key at some place is text[starts[place]:starts[place+1]]. The collector has nothing to follow in either.
+	text   string
+	starts []int
+	ids    []item.ID
+	// slots is a hash table of the places, each plus 1, in about the order of the ids. At least half of it is empty.
 	slots []int32
 }
 
+// PlaceBytes is the most memory that a dictionary takes for a key, beside its text.
+const PlaceBytes = 8 + item.IDBytes + 16
+
 // NewDictionary takes over some keys, which may be in any order.
 func NewDictionary(secret item.Secret, keys []string) *Dictionary {
-	slices.Sort(keys)
-	keys = joined(slices.Compact(keys))
-	d := &Dictionary{keys, make([]item.ID, len(keys)), make([]int32, 2<<bits.Len(uint(len(keys))))}
-	for at, key := range keys {
-		d.ids[at] = secret.ID([]byte(key))
-		*d.slot(d.ids[at]) = int32(at + 1)
-	}
-	return d
+	return new(Dictionary).With(secret, nil, keys)
 }
 
-// joined returns a copy of some keys that lie one after another in memory. The collector then has one object to visit, and not a million.
-func joined(keys []string) []string {
-	all, copies := strings.Join(keys, ""), make([]string, len(keys))
-	for i, key := range keys {
-		copies[i], all = all[:len(key)], all[len(key):]
+// With returns a dictionary of d's keys at the places that are kept, and of some more, which it takes over. Only those are sorted and hashed.
+func (d *Dictionary) With(secret item.Secret, kept []bool, more []string) *Dictionary {
+	slices.Sort(more)
+	more = slices.Compact(more)
+	n, size := len(more), 0
+	for _, key := range more {
+		size += len(key)
 	}
-	return copies
+	for at, keep := range kept {
+		if keep {
+			n, size = n+1, size+len(d.Key(int32(at)))
+		}
+	}
+	made := &Dictionary{starts: make([]int, 1, n+1), ids: make([]item.ID, 0, n), slots: make([]int32, 2<<bits.Len(uint(n)))}
+	var text strings.Builder
+	text.Grow(size)
+	add := func(key string, id item.ID) {
+		text.WriteString(key)
+		made.starts, made.ids = append(made.starts, text.Len()), append(made.ids, id)
+	}
+	var buffer []byte
+	for at := int32(0); int(at) < len(kept) || len(more) > 0; {
+		switch {
+		case int(at) < len(kept) && (!kept[at] || len(more) > 0 && d.Key(at) == more[0]):
+			at++
+		case int(at) < len(kept) && (len(more) == 0 || d.Key(at) < more[0]):
+			add(d.Key(at), d.ids[at])
+			at++
+		default:
+			buffer = append(buffer[:0], more[0]...)
+			add(more[0], secret.ID(buffer))
+			more = more[1:]
+		}
+	}
+	made.text = text.String()
+	for at, id := range made.ids {
+		*made.slot(id) = int32(at + 1)
+	}
+	return made
+}
+
+// home returns the first slot that can have an item's place.
+func (d *Dictionary) home(id item.ID) uint64 {
+	return id.Hi >> bits.LeadingZeros64(uint64(len(d.slots)-1))
 }
 
 // slot returns the slot that has an item's place, or else the empty one where that belongs.
 func (d *Dictionary) slot(id item.ID) *int32 {
-	for i := id.Lo; ; i++ {
+	for i := d.home(id); ; i++ {
 		slot := &d.slots[i&uint64(len(d.slots)-1)]
 		if *slot == 0 || d.ids[*slot-1] == id {
 			return slot
@@ -56,16 +91,31 @@ func (d *Dictionary) Find(id item.ID) (at int32, found bool) {
 	return at, at >= 0
 }
 
-// Keys returns the keys by place. The caller must not change them, and should clone any that it keeps: one holds all in memory.
-func (d *Dictionary) Keys() []string { return d.keys }
+// Len returns how many keys there are.
+func (d *Dictionary) Len() int { return len(d.ids) }
+
+// Bytes is the memory that the dictionary holds.
+func (d *Dictionary) Bytes() int { return len(d.text) + (8+item.IDBytes)*len(d.ids) + 4*len(d.slots) }
+
+// Key returns the key at a place. The caller should clone one that it keeps, since it holds all in memory.
+func (d *Dictionary) Key(at int32) string { return d.text[d.starts[at]:d.starts[at+1]] }
+
+// Keys returns a new list of every Key.
+func (d *Dictionary) Keys() []string {
+	keys := make([]string, d.Len())
+	for at := range keys {
+		keys[at] = d.Key(int32(at))
+	}
+	return keys
+}
 
 // ID returns the id of the item at a place.
 func (d *Dictionary) ID(at int32) item.ID { return d.ids[at] }
 
 // Under returns the places of the keys that start with prefix: from first to end-1.
 func (d *Dictionary) Under(prefix string) (first, end int32) {
-	from, _ := slices.BinarySearch(d.keys, prefix)
-	n := sort.Search(len(d.keys)-from, func(i int) bool { return !strings.HasPrefix(d.keys[from+i], prefix) })
+	from := sort.Search(d.Len(), func(at int) bool { return d.Key(int32(at)) >= prefix })
+	n := sort.Search(d.Len()-from, func(i int) bool { return !strings.HasPrefix(d.Key(int32(from+i)), prefix) })
 	return int32(from), int32(from + n)
 }
 
@@ -91,9 +141,9 @@ type Lister struct {
 	// dirs has the directory of each place, for each set of directories so far.
 	dirs map[*string][]uint16
 	// The rest are reused from one listing to the next. Each of order is a place << 32 | an index in kept.
-	kept     []proof.Entry
-	keptDirs []uint16
-	order    []uint64
+	kept, left []proof.Entry
+	keptDirs   []uint16
+	order      []uint64
 }
 
 // NewLister returns a Lister.
@@ -103,7 +153,7 @@ func NewLister(d *Dictionary) *Lister { return &Lister{Dictionary: d, dirs: map[
 func (d *Lister) directoryOfEach(dirs item.Directories) []uint16 {
 	of := d.dirs[&dirs[0]]
 	if of == nil {
-		of = make([]uint16, len(d.keys))
+		of = make([]uint16, d.Len())
 		for dir, name := range dirs {
 			for at, end := d.Under(name); at < end; at++ {
 				of[at] = uint16(dir)
@@ -114,39 +164,30 @@ func (d *Lister) directoryOfEach(dirs item.Directories) []uint16 {
 	return of
 }
 
-// List takes a reply that has leaders. Those whose keys are not in the dictionary are left to the outline.
-func (d *Lister) List(reply *Reply) *Listing {
+// List takes a reply that has leaders, and the place of each. Those that are not at that place, or have -1, are left to the outline.
+func (d *Lister) List(reply *Reply, places []int32) *Listing {
 	leaders := reply.Leaders
-	// These loads miss the processor's cache. In a loop of their own the misses overlap.
-	d.order = d.order[:0]
-	for i := range leaders.Entries {
-		d.order = append(d.order, uint64(d.slots[leaders.Entries[i].ID.Lo&uint64(len(d.slots)-1)]))
-	}
-	likely := d.order
-	d.kept, d.order = d.kept[:0], d.order[:0]
+	d.kept, d.order, d.left = d.kept[:0], d.order[:0], d.left[:0]
 	for i, e := range leaders.Entries {
-		at := int32(likely[i]) - 1
-		if at >= 0 && d.ids[at] != e.ID {
-			at, _ = d.Find(e.ID)
-		}
-		if at >= 0 {
+		if at := places[i]; at >= 0 && d.ids[at] == e.ID {
 			d.kept, d.order = append(d.kept, e), append(d.order, uint64(at)<<32|uint64(len(d.kept)))
-		}
-	}
-	outline, n := reply.Outline, len(d.kept)
-	if outline == nil || leaders.Rest == 0 && n == len(leaders.Entries) {
-		outline = leaders.Outline(reply.bits)
-	}
-	d.keptDirs = append(d.keptDirs[:0], make([]uint16, n)...)
-	if len(outline.Directories) > 1 {
-		of := d.directoryOfEach(outline.Directories)
-		for i, placed := range d.order {
-			d.keptDirs[i] = of[placed>>32]
+		} else {
+			d.left = append(d.left, e)
 		}
 	}
 	l := &Listing{
 		Total: reply.Total, Rest: leaders.Rest, Histogram: leaders.Histogram, source: reply.Source, dictionary: d.Dictionary,
-		items: make([]int32, n), values: make([]uint64, n), outline: outline.Without(d.kept, d.keptDirs),
+		items: make([]int32, len(d.kept)), values: make([]uint64, len(d.kept)),
+	}
+	if reply.Outline == nil || leaders.Rest == 0 && len(d.left) == 0 {
+		l.outline = (&Leaders{Entries: d.left, Rest: leaders.Rest}).Outline(reply.bits)
+	} else {
+		of := d.directoryOfEach(reply.Outline.Directories)
+		d.keptDirs = d.keptDirs[:0]
+		for _, placed := range d.order {
+			d.keptDirs = append(d.keptDirs, of[placed>>32])
+		}
+		l.outline = reply.Outline.Without(d.kept, d.keptDirs)
 	}
 	slices.Sort(d.order)
 	for i, placed := range d.order {
@@ -183,8 +224,16 @@ func (l *Listing) Bytes() int {
 	return 1024 + 12*len(l.items) + OutlinedBytes*len(l.outline.Ceilings) + DirectoryBytes*len(l.outline.Ends)
 }
 
-// Within returns the items whose places are from first to end-1, and their values. The caller must not change them.
-func (l *Listing) Within(first, end int32) (items []int32, values []uint64) {
+// Entries returns the items' places and their values. The caller must not change them. The listing may be nil.
+func (l *Listing) Entries() (items []int32, values []uint64) {
+	if l == nil {
+		return nil, nil
+	}
+	return l.items, l.values
+}
+
+// within returns the Entries whose places are from first to end-1.
+func (l *Listing) within(first, end int32) (items []int32, values []uint64) {
 	from, _ := slices.BinarySearch(l.items, first)
 	to, _ := slices.BinarySearch(l.items, end)
 	return l.items[from:to], l.values[from:to]
@@ -195,7 +244,7 @@ func (l *Listing) Report(prefix string) *Report {
 	if !strings.HasPrefix(prefix, l.source.Selection.Prefix) {
 		return nil
 	}
-	items, values := l.Within(l.dictionary.Under(prefix))
+	items, values := l.within(l.dictionary.Under(prefix))
 	ids := make([]item.ID, len(items))
 	for i, at := range items {
 		ids[i] = l.dictionary.ids[at]
@@ -217,10 +266,10 @@ func (l *Listing) Report(prefix string) *Report {
 
 // Groups returns what the listing proves about the items of a selection with a depth, but for its window, or nil.
 func (l *Listing) Groups(s item.Selection, secret item.Secret) *proof.Bounds {
-	items, values := l.Within(l.dictionary.Under(s.Prefix))
+	items, values := l.within(l.dictionary.Under(s.Prefix))
 	leaders := make([]proof.Entry, len(items))
 	for i, at := range items {
-		leaders[i] = proof.Entry{Key: l.dictionary.keys[at], Value: values[i]}
+		leaders[i] = proof.Entry{Key: l.dictionary.Key(at), Value: values[i]}
 	}
 	groups := l.outline.Groups(s, secret, leaders)
 	if groups == nil || l.source.Selection != (item.Selection{Counter: l.source.Selection.Counter}) {
