@@ -5,12 +5,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/prefetch"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/roster"
@@ -119,7 +121,7 @@ func (m *Member) Status() Status {
 	b.changed.Store(false)
 	absence, setbacks := b.absence, b.setbacks
 	b.mu.Unlock()
-	mark := b.fleet.ledger.Mark(b.name)
+	mark := b.account.Mark()
 	if v.usable {
 		return Status{Generation: mark.Since, Setbacks: setbacks, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
 	}
@@ -166,13 +168,25 @@ type Part struct {
 // that takes no pin fails if the branch has been without a connection since its pin
 // was taken. Call fills in the request's Body and Deliver. See link.Request for what deliver may do.
 func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Reply)) *Call {
+	prefetch.Of(m.branch)
+	for _, read := range reads.Reads {
+		prefetch.Of(read.Ask)
+	}
 	b, c := m.branch, &Call{reads: reads}
 	request.Deliver = func(body []byte, err error) { deliver(Reply{c, body, err}) }
+	b.account.Prefetch()
 	// The mark is read before the snapshot is asked for.
-	mark := b.fleet.ledger.Mark(b.name)
+	mark := b.account.Mark()
 	// The lock keeps a renewal from retiring the connection before the call is open.
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	prefetch.Slice(b.sessions)
+	prefetch.Slice(mark.Tips)
+	if s := b.up; s != nil {
+		prefetch.Of(s)
+		prefetch.Of(s.caller)
+		s.prefetchConn()
+	}
 	v := b.judge()
 	if !v.usable {
 		c.absence = v.absence()
@@ -196,7 +210,7 @@ func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Repl
 		return c
 	}
 	// The caller's limit is for the parts, and a standing comes beside them.
-	if request.MaxReply > 0 {
+	if request.MaxReply > 0 || request.MoreReply != nil {
 		request.MaxReply = min(request.MaxReply+maxSessionReply, link.MaxMessage)
 	}
 	c.call = c.session.conn.Call(context.Background(), request)
@@ -228,32 +242,64 @@ type Reply struct {
 // Len returns the reply's length in bytes.
 func (r Reply) Len() int { return len(r.body) }
 
+// Prefetch asks the processor for what Parts will touch, so many pointers deep. Each depth, from 0 to 2, should follow the one before by some microseconds.
+func (r Reply) Prefetch(depth int) {
+	switch c := r.call; {
+	case depth == 0:
+		prefetch.Of(c)
+	case c.session == nil:
+	case depth == 1:
+		prefetch.Of(c.session)
+		prefetch.Of(c.exchange)
+		prefetch.Of(c.reads)
+		c.before.prefetch()
+	default:
+		prefetch.Of(c.session.branch)
+		prefetch.Of(c.session.caller)
+		prefetch.Slice(c.reads.Reads)
+		prefetch.Slice(r.body)
+		prefetch.Entries(c.before.progress)
+		prefetch.Entries(c.before.tip.Claims)
+	}
+}
+
+// A Room has the parts of one reply at a time, as a wire.Room has its messages.
+type Room struct {
+	messages wire.Room
+	parts    []Part
+}
+
 // Parts checks the reply and learns from it, so it is called once. It returns one
 // part for each read or, if the whole call has failed, why.
-func (r Reply) Parts() (parts []Part, _ *Absence) {
+func (r Reply) Parts(room *Room) (parts []Part, _ *Absence) {
 	switch c := r.call; {
 	case c.absence != nil:
 		return nil, c.absence
 	case r.err != nil:
 		c.absence = c.lost(r.err)
 	default:
-		parts, c.absence = c.accept(r.body)
+		parts, c.absence = c.accept(r.body, room)
 	}
 	r.call.exchange.Drop() // unless a reply has confirmed it
 	return parts, r.call.absence
 }
 
-func (c *Call) accept(body []byte) ([]Part, *Absence) {
+func (c *Call) accept(body []byte, room *Room) ([]Part, *Absence) {
 	s, before := c.session, &c.before
+	s.branch.account.Prefetch()
+	for _, read := range c.reads.Reads {
+		prefetch.Of(read)
+	}
 	if c.snapshot != nil {
 		before = nil
 	}
-	reply, bad := s.decode(c.exchange, body, before)
+	reply, bad := s.decode(c.exchange, body, before, &room.messages)
 	if bad != nil {
 		return nil, bad
 	}
 	if reply.Snapshot != nil {
-		c.snapshot, c.next.Branch, c.next.Sender = reply.Snapshot, s.branch.name, s.sender
+		c.snapshot = &wire.Snapshot{Seq: reply.Snapshot.Seq, TakenAtMillis: reply.Snapshot.TakenAtMillis}
+		c.next.Branch, c.next.Sender = s.branch.name, s.sender
 		if c.reads.Take {
 			c.next.Asked, c.next.Generation = c.before.at, max(c.before.mark.Generation, reply.Standing.GetGeneration())
 			c.next.Coverage = reply.Standing.GetCoverage().Item(s.epoch, reply.Snapshot.Seq)
@@ -279,21 +325,22 @@ func (c *Call) accept(body []byte) ([]Part, *Absence) {
 	if reply.Refusal != nil {
 		return nil, refused(reply.Refusal)
 	}
-	parts := make([]Part, len(reply.Parts))
+	room.parts = slices.Grow(room.parts[:0], len(reply.Parts))[:len(reply.Parts)]
 	for i, p := range reply.Parts {
-		page, snapshot := c.next, cmp.Or(p.Snapshot, c.snapshot)
-		if !c.reads.Takes(i) {
-			page.Asked, page.Generation, page.Coverage = time.Time{}, 0, nil
-		}
-		page.Read, page.Tell, page.Ahead = c.reads.Reads[i], p.Tell, p.Ahead
-		page.Snapshot = report.Snapshot{Epoch: s.epoch, Seq: snapshot.Seq - p.Ahead, SinceSeq: p.SinceSeq, TakenAtMillis: snapshot.TakenAtMillis}
-		parts[i] = Part{Page: page}
+		part, snapshot := &room.parts[i], cmp.Or(p.Snapshot, c.snapshot)
 		if p.Refusal != nil {
-			parts[i] = Part{Absence: refused(p.Refusal)}
+			*part = Part{Absence: refused(p.Refusal)}
+			continue
 		}
+		*part = Part{Page: c.next}
+		if !c.reads.Takes(i) {
+			part.Asked, part.Generation, part.Coverage = time.Time{}, 0, nil
+		}
+		part.Read, part.Tell, part.Ahead = c.reads.Reads[i], p.Tell, p.Ahead
+		part.Snapshot = report.Snapshot{Epoch: s.epoch, Seq: snapshot.Seq - p.Ahead, SinceSeq: p.SinceSeq, TakenAtMillis: snapshot.TakenAtMillis}
 	}
 	c.next.Number++
-	return parts, nil
+	return room.parts, nil
 }
 
 func refused(refusal *wire.Refusal) *Absence {

@@ -8,6 +8,7 @@ import (
 	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/prefetch"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -44,8 +45,6 @@ type Call struct {
 	Reads    *wire.Reads
 	Priority Priority
 	Paged    bool
-	// MostBytes bounds the parts of an honest reply, or of each page.
-	MostBytes int
 
 	secret item.Secret
 	branch *branch
@@ -80,14 +79,54 @@ type Part struct {
 	invalid error
 }
 
+// Prefetch asks the processor for what Read will touch, as fleet.Reply.Prefetch does. It may be called on any goroutine.
+func (c *Call) Prefetch(depth int) {
+	switch depth {
+	case 0:
+		prefetch.Of(c)
+	case 1:
+		prefetch.Slice(c.parts)
+	default:
+		for _, p := range c.parts {
+			prefetch.Of(p.read)
+		}
+	}
+}
+
+// prefetch asks for a read's cells in the columns of its round and its job.
+func (p part) prefetch() {
+	r, j := p.round, p.round.job
+	prefetch.Of(p.read)
+	prefetch.Cell(r.reads, p.member)
+	prefetch.Cell(r.awaited, p.member)
+	prefetch.Cell(r.calls, p.member)
+	prefetch.Cell(j.pinned, p.member)
+}
+
 // Read checks the i-th part of a reply, which is so many bytes long. It may be
 // slow, and may be called on any goroutine.
 func (c *Call) Read(i int, page report.Page, bytes int) Part {
+	if i == 0 {
+		for _, p := range c.parts {
+			prefetch.Of(p.read.Ask)
+		}
+	}
 	reply, err := c.parts[i].read.Read(c.secret, page)
 	if err != nil {
 		return Part{Bytes: bytes, invalid: err}
 	}
 	return Part{Reply: reply, Bytes: bytes}
+}
+
+// MostBytes bounds the parts of an honest reply, or of each page. It may be called on any goroutine.
+func (c *Call) MostBytes() (bytes int) {
+	if c.Reads.Take {
+		bytes = outline.MostRecapBytes
+	}
+	for _, p := range c.parts {
+		bytes += p.read.MostBytes()
+	}
+	return bytes
 }
 
 // Request returns the i-th read as the coordinator holds it. A simulation answers that, and so need not decode the message.
@@ -114,16 +153,16 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 	}
 	if c.Reads.Take {
 		b.askForRecap(parts[slices.IndexFunc(parts, part.isFirst)].read.Ask)
-		c.MostBytes += outline.MostRecapBytes
 	}
-	for _, p := range parts {
+	reads := make([]wire.Read, len(parts))
+	c.Reads.Reads = make([]*wire.Read, len(parts))
+	for i, p := range parts {
 		j := p.round.job
 		// The branch keeps its pin while the others are waited for.
 		lease := max(0, j.deadline.Sub(now)) + 3*j.leastRound() + leastBudget
-		read := &wire.Read{Pin: j.pin, LeaseSeconds: uint32(lease.Seconds()), Selection: p.round.selection, Ask: p.read.Ask}
-		read.Again = c.Reads.Take && !p.isFirst()
-		c.Reads.Reads = append(c.Reads.Reads, read)
-		c.MostBytes += p.read.MostBytes()
+		read := &reads[i]
+		read.Pin, read.LeaseSeconds, read.Again = j.pin, uint32(lease.Seconds()), c.Reads.Take && !p.isFirst()
+		read.Selection, read.Ask, c.Reads.Reads[i] = p.round.selection, p.read.Ask, read
 		p.round.calls[p.member] = c
 		p.round.describe().BytesSent += int64(p.read.Down)
 	}
@@ -144,15 +183,33 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 	if c.ended {
 		return
 	}
+	prefetch.Of(c.branch)
+	for i, p := range c.parts {
+		p.prefetch()
+		prefetch.Of(parts[i].Reply)
+		prefetch.Cell(p.round.links, p.member)
+		prefetch.Cell(p.round.job.members, p.member)
+		prefetch.Cell(p.round.job.held, p.member)
+	}
+	prefetch.Of(c.branch.record)
+	for _, p := range c.parts {
+		if v := p.round.job.view; v != nil {
+			prefetch.Cell(v.reports, c.branch.number)
+		}
+	}
+	// The reads that pin share a snapshot, so the record needs only one of them, and any that has a recap.
+	heard := false
 	for i, p := range c.parts {
 		if reply := parts[i].Reply; reply != nil && p.read.Ask.Rising != 0 {
 			s.counters[p.round.job.selection.Counter].observe(c.branch.number, reply.Total)
 		}
 		got := parts[i]
-		if got.Reply != nil && c.Reads.Takes(i) {
-			if err := s.hear(c.branch, p.read.Ask, got.Reply); err != nil {
+		if got.Reply != nil && (!heard || got.Reply.Recap != nil) && c.Reads.Takes(i) {
+			err := s.hear(c.branch, p.read.Ask, got.Reply)
+			if err != nil {
 				got = Part{Bytes: got.Bytes, invalid: err}
 			}
+			heard = err == nil
 		}
 		s.accept(now, c, p, got)
 	}

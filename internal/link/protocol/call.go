@@ -14,11 +14,12 @@ const minWindow, maxWindow = 64 << 10, 384 << 10
 
 // A Call is one request and its reply.
 type Call struct {
-	caller   *Caller
-	id       uint64
-	maxReply int
-	paged    bool
-	deliver  func([]byte, error)
+	caller    *Caller
+	id        uint64
+	maxReply  int
+	moreReply func() int
+	paged     bool
+	deliver   func([]byte, error)
 	// err is why the call has left caller.calls: io.EOF after a whole reply.
 	err     error
 	request *outgoing
@@ -33,6 +34,10 @@ type Call struct {
 	wantedAt     time.Duration
 	// The branch has been making the reply since workSince, or Never, and last said so after work.
 	workSince, work time.Duration
+
+	// The request and the first message ahead are in here, so that a call is one object.
+	sent  outgoing
+	first [1]inbound
 }
 
 // An inbound is a reply or a page, on its way or whole.
@@ -47,9 +52,10 @@ func (m *inbound) memory() int { return m.incoming.memory() + len(m.message) }
 
 // Call starts a call. The request must have a Deliver.
 func (c *Caller) Call(now time.Duration, request Request) *Call {
+	c.prefetchOpen()
 	call := &Call{
 		caller: c, id: c.nextCall, maxReply: cmp.Or(request.MaxReply, MaxMessage), paged: request.Paged, deliver: request.Deliver,
-		wantedAt: now, workSince: Never,
+		moreReply: request.MoreReply, wantedAt: now, workSince: Never,
 	}
 	switch {
 	case c.err != nil:
@@ -65,7 +71,8 @@ func (c *Caller) Call(now time.Duration, request Request) *Call {
 	}
 	f := flags(min(request.Priority, Background))<<priorityShift | flags(bit(request.Paged))*flagPaged
 	c.calls, c.nextCall = append(c.calls, call), c.nextCall+1
-	call.request = c.send(now, header{call: call.id, flags: f}, request.Body, false)
+	call.request, call.ahead = &call.sent, call.first[:0]
+	c.send(now, call.request, header{call: call.id, flags: f}, request.Body, false)
 	call.request.awaited = true
 	return call
 }
@@ -92,7 +99,7 @@ func (call *Call) finish(err error) {
 	c.calls = slices.DeleteFunc(c.calls, func(open *Call) bool { return open == call })
 	c.unread, c.finishedCalls = c.unread-call.unread, c.finishedCalls+1
 	call.request.stopped = true
-	call.err, call.request, call.ahead, call.unread = err, nil, nil, 0
+	call.err, call.request, call.ahead, call.first, call.unread = err, nil, nil, [1]inbound{}, 0
 	if !call.awaitsResume && (call.paged || err != io.EOF) {
 		call.deliver(nil, err)
 	}
@@ -174,6 +181,9 @@ func (call *Call) receive(p piece) error {
 		*m = inbound{flags: p.flags, complete: true, message: message}
 	}
 	call.hold(m.memory() - before)
+	if p.size > call.maxReply && call.moreReply != nil {
+		call.maxReply, call.moreReply = min(call.maxReply+call.moreReply(), MaxMessage), nil
+	}
 	switch {
 	case p.size > call.maxReply && (p.flags&flagFailed == 0 || p.size > maxText):
 		call.Cancel(fmt.Errorf("%w: %d bytes, where %d are allowed", ErrTooLong, p.size, call.maxReply))

@@ -1,0 +1,50 @@
+// Package prefetch asks the processor for memory that will soon be used.
+//
+// A coordinator visits thousands of branches in turn, so each one's objects have left the cache by its next
+// visit. Fetching them one after another takes several times as long as the work on them. Asking for the next
+// branch's while working on this one's hides that wait.
+//
+// A prefetch is only a hint. It reads no value, so it needs no lock, and any pointer may be nil.
+package prefetch
+
+import (
+	"reflect"
+	"unsafe"
+)
+
+// most bounds what one call asks for. The processor follows a longer run by itself.
+const most = 4 << 10
+
+// Of asks for the whole of an object.
+func Of[T any](p *T) { At(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
+// Slice asks for a slice's elements.
+func Slice[T any](s []T) {
+	At(unsafe.Pointer(unsafe.SliceData(s)), uintptr(len(s))*unsafe.Sizeof(s[0]))
+}
+
+// Cell asks for the i-th element of a slice, if it has one.
+func Cell[T any](s []T, i int) {
+	if i < len(s) {
+		Of(&s[i])
+	}
+}
+
+// Map asks for a map's header, which is the first of the objects that a look-up goes through.
+func Map[M ~map[K]V, K comparable, V any](m M) { At(reflect.ValueOf(m).UnsafePointer(), 1) }
+
+// Entries asks for the first entries of a small map, once its header has come. It reads that, so the map must not be changing.
+// If Go moves the pointer to the entries from the header's third word, this only stops helping.
+func Entries[M ~map[K]V, K comparable, V any](m M) {
+	if len(m) > 0 {
+		entries := (*[3]uintptr)(reflect.ValueOf(m).UnsafePointer())[2]
+		lines(entries&^63, entries+64)
+	}
+}
+
+// At asks for so many bytes.
+func At(p unsafe.Pointer, bytes uintptr) {
+	if p != nil {
+		lines(uintptr(p)&^63, uintptr(p)+min(bytes, most))
+	}
+}
