@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/fernway/treetop/internal/item"
@@ -130,6 +131,18 @@ type search struct {
 	items        float64
 	// complete means that every branch listed all that it had.
 	complete bool
+	// reach is the total from which an item that all branches hold alike is on several lists, and so has its key in the catalogue.
+	reach float64
+}
+
+// missed estimates how many items reach tau and are no candidates. Those that many branches hold are taken to go on beyond the reach by Zipf's law.
+func (s search) missed(tau float64) (n float64) {
+	for _, c := range s.candidates {
+		if c.low >= s.reach && c.spread >= wideSpread {
+			n++
+		}
+	}
+	return n * max(0, s.reach/tau-1)
 }
 
 const (
@@ -137,6 +150,8 @@ const (
 	priorItems = 32
 	// mostGrowth is the most that a branch is believed to have outgrown its listing by.
 	mostGrowth = 8
+	// An item must be on severalLists to be estimated. It is one that many hold if it is large at wideSpread of the branches.
+	severalLists, wideSpread = 4, 0.25
 )
 
 // search returns the n best candidates, by their counts of all time. The catalogue knows nothing of groups.
@@ -179,6 +194,7 @@ func (c *Catalogue) search(selection item.Selection, members []member, n int) se
 		}
 	}
 	s := search{candidates: best.sorted(), parts: make([]float64, len(members)), sizes: make([]float64, len(members)), complete: len(lists) == len(members)}
+	s.reach = reachOf(lists)
 	part := float64(selected) / float64(max(c.Len(), 1))
 	for b := range members {
 		m := &members[b]
@@ -193,4 +209,14 @@ func (c *Catalogue) search(selection item.Selection, members []member, n int) se
 		s.items += s.sizes[b]
 	}
 	return s
+}
+
+func reachOf(lists []list) float64 {
+	ratios, weights := make([]float64, len(lists)), make([]float64, len(lists))
+	for i, l := range lists {
+		ratios[i], weights[i] = l.rest/max(l.weight, 1), l.weight
+	}
+	n := min(severalLists, len(lists)) - 1
+	selectNth(ratios, n, cmp.Compare)
+	return ratios[n] * report.CappedSum(weights)
 }

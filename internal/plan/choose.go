@@ -14,6 +14,8 @@ const (
 	likelyReach, possibleReach = 0.85, 0.6
 	// An item that many hold is estimated from a few lists, and among thousands some come out at a third of their totals.
 	sharedReach = 0.6
+	// So do those that regionBranches or more hold, if it happens that those sent few leaders. They get the room that is left.
+	regionBranches = 3
 	// Thresholds are lowered by this factor, up to so many times.
 	lowering, lowerings = 0.75, 2
 	// To save a round, a query sends up to roundBytes of names.
@@ -110,7 +112,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 // survivor that many hold is cheaper named. Any other is named only to save a round, which is worth only so many bytes.
 func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest float64) choice {
 	ch, width, tied := choice{split: s}, q.nameBytes(2*q.depth), 0
-	var savingARound []item.ID
+	var savingARound, regional []item.ID
 	var doubtful []candidate
 	for i, c := range candidates {
 		if c.lower == proven {
@@ -133,10 +135,13 @@ func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest f
 			ch.names = append(ch.names, c.id)
 		case reach >= likelyReach || reach >= sharedReach && c.spread*report.EntryBytes > width:
 			savingARound = append(savingARound, c.id)
+		case reach >= sharedReach && c.spread*float64(len(q.members)) >= regionBranches && q.count > 0:
+			regional = append(regional, c.id)
 		}
 	}
 	if float64(len(savingARound))*width <= roundBytes {
-		ch.names = append(ch.names, savingARound...)
+		savingARound = append(savingARound, regional...)
+		ch.names = append(ch.names, savingARound[:min(len(savingARound), int(roundBytes/width))]...)
 	} else {
 		ch.left = len(savingARound) / 2
 	}

@@ -17,6 +17,8 @@ const (
 	tiedSubtotals = 250_000
 	// unpagedEntries is the most entries that a branch is expected to list in one message.
 	unpagedEntries = 50_000
+	// A sample of the survivors has about sampledPairs of a peak and a branch.
+	sampledPairs = 32_000
 	// A ceiling is about usualLooseness times its item's value, and hardly ever mostLooseness times.
 	usualLooseness, mostLooseness = 1.15, 1.4
 )
@@ -80,6 +82,9 @@ func (q *Query) askToClose() *Round {
 // closeWithARoundToSpare opens what is likely to survive. Keys are long, and most
 // survivors lose. So if it pays, it leaves the last round to bring the winners' keys alone.
 func (q *Query) closeWithARoundToSpare() *Round {
+	if survivors, _ := q.peaksAbove(q.slack(q.tau)); len(survivors) == 0 && len(q.keylessNames(q.tau)) == 0 {
+		return nil
+	}
 	tau := q.likelyTau()
 	keyed, _ := q.opening(tau, true)
 	bare, _ := q.opening(tau, false)
@@ -194,8 +199,11 @@ func (q *Query) open(round *Round, fps []item.Fingerprint, entries []float64) {
 // openedEntries estimates how many items each branch would list under some peaks. A sample of them shows for how
 // many it has a ceiling. Below its threshold it may also hold those that many others have.
 func (q *Query) openedEntries(peaks []proof.Peak) []float64 {
+	if len(peaks) == 0 {
+		return make([]float64, len(q.members))
+	}
 	var sample []proof.Peak
-	for i := 0; i < len(peaks); i += 1 + len(peaks)/64 {
+	for i := 0; i < len(peaks); i += 1 + len(peaks)/max(16, min(64, sampledPairs/len(q.members))) {
 		sample = append(sample, peaks[i])
 	}
 	slices.SortFunc(sample, byFingerprint)
@@ -211,8 +219,7 @@ func (q *Query) openedEntries(peaks []proof.Peak) []float64 {
 	}
 	// A peak that one branch holds says nothing of the others.
 	common := min(float64(len(peaks)), 4*(mean-float64(len(peaks))/float64(len(present))))
-	for i := 0; len(peaks) > 0 && i < len(present); i++ {
-		b := present[i]
+	for _, b := range present {
 		strangers := float64(len(peaks)) * q.strangers(b)
 		entries[b] = min(q.size(b), max(entries[b], common)+strangers)
 	}

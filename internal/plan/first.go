@@ -34,6 +34,8 @@ const (
 	deepLeaders, rowSeconds = 24, 0.0004
 	// The catalogue makes a guess only from deepEnough times k candidates. Its last are those that it underrates most.
 	deepEnough = 3
+	// Nor does it make one that is expected to miss over one part in missedParts of the winners.
+	missedParts = 8
 )
 
 func (q *Query) guessSeconds() float64 { return min(q.Budget, longestGuess) }
@@ -186,7 +188,9 @@ func (r *rounds) replyRoom() float64 {
 
 // leaderDepths returns how many leaders each branch sends so that the top k can be estimated.
 func (q *Query) leaderDepths(spare []float64) []int {
-	depths, fastest, rates := make([]int, len(q.members)), q.byRate(), q.spareRates()
+	depths, rates, farthest := make([]int, len(q.members)), q.spareRates(), q.slowest(roundTrip)
+	// The longest lists are for the links that can send most while the round waits anyway.
+	fastest := sortedBy(q.present(), func(b int) float64 { return -rates[b] * (farthest - q.members[b].Link.RTT + politeSeconds) })
 	// The last of k winners can be far down every list. The larger k is, the longer a second round takes if they are missed.
 	deepest := min(deepLeaders*float64(q.depth), max(2*float64(q.depth), cmp.Or(q.Replies, math.Inf(1))/32/report.EntryBytes))
 	for i, b := range fastest {
@@ -194,7 +198,7 @@ func (q *Query) leaderDepths(spare []float64) []int {
 		own := min(q.depth+1, leastLeaders+ownLeaders*q.depth/len(fastest), int(ownSeconds*rates[b]/report.EntryBytes)+leastLeaders)
 		// In a small fleet any one branch may have all the winners. If it lists fewer than k, τ comes from the others, and all its items survive.
 		needed := max(own, listDepth(1.25*float64(q.depth+1), i), min(q.depth+1, 4*(q.depth+1)/len(fastest)))
-		wanted := max(listDepth(4*float64(q.depth)*math.Sqrt(float64(len(fastest))), i), q.depth/2)
+		wanted := listDepth(4*float64(q.depth)*math.Sqrt(float64(len(fastest))), i)
 		deep := min(listDepth(deepest, i), int(float64(q.depth)*rowSeconds*rates[b]/report.EntryBytes))
 		depths[b] = min(max(needed, deep, min(wanted, int(spare[b]/report.EntryBytes))), report.MaxLeaders)
 	}
@@ -223,6 +227,10 @@ func (q *Query) guessFrom(found search) *Guess {
 	// Another view's totals are no estimates.
 	lent := len(candidates) >= q.depth && !slices.ContainsFunc(candidates[:q.depth], func(c candidate) bool { return !c.lent })
 	if len(candidates) == 0 || len(candidates) < deepEnough*q.depth && !found.complete && !lent {
+		return nil
+	}
+	// Each winner that is missed lowers the thresholds, and then costs every branch an entry. Leaders take no more rounds than that.
+	if !lent && found.missed(likeliestTau(candidates, q.depth)) > float64(leastLeaders+q.depth/missedParts) {
 		return nil
 	}
 	curves := make([]*curve, len(q.members))

@@ -19,6 +19,8 @@ const (
 	likelyWinner = 0.96
 	// A key comes from one of the enoughHolders nearest branches that hold its item.
 	enoughHolders = 48
+	// With a round to spare, no more than likelyHolders are asked under one survivor. To be sure of its key may take most of the fleet.
+	likelyHolders = 8
 )
 
 // keyOrders decides which branches send which keys in one round. Keys are long,
@@ -211,16 +213,21 @@ func (o *keyOrders) takeUntil(peaks []proof.Peak, slack uint64) (taken []holding
 	fastest, rates := o.byRate(), o.spareRates()
 	// Each branch takes the peaks in order, and goes on in its next turn from where it ran out of time.
 	next, keys, left := make([]int, len(o.members)), make([]float64, len(o.members)), len(peaks)
+	asked, most := make([]int, len(peaks)), math.MaxInt
+	if o.count == 1 {
+		most = likelyHolders
+	}
 	for seconds := fairSeconds; left > 0 && len(fastest) > 0; seconds *= 2 {
 		for _, b := range fastest {
 			cover, leaders := o.sum.Cover(b), o.members[b].leaders()
 			walk := cover.Walk()
 			for ; left > 0 && next[b] < len(peaks) && keys[b]*o.size <= seconds*rates[b]; next[b]++ {
 				p := &peaks[next[b]]
-				if p.Excess < slack {
+				if p.Excess < slack || asked[next[b]] == most {
 					continue
 				}
 				excess := walk.Excess(p.Fingerprint)
+				vague := cover.Vague(excess)
 				p.Excess -= excess
 				if p.Excess < slack {
 					left--
@@ -231,6 +238,12 @@ func (o *keyOrders) takeUntil(peaks []proof.Peak, slack uint64) (taken []holding
 				}
 				if excess > 0 {
 					taken, keys[b] = append(taken, holding{b, next[b], excess}), keys[b]+1
+					if !vague {
+						asked[next[b]]++
+					}
+					if asked[next[b]] == most && p.Excess >= slack {
+						left--
+					}
 				}
 			}
 		}

@@ -23,6 +23,10 @@ const (
 	fleetCeilings = 200e6
 	// fleetRate is how many bytes of ceilings a second cost a coordinator little.
 	fleetRate = 16e6
+	// So many tenths of the links send fewer ceilings than they have time for.
+	cappedTenths = 7
+	// mostUneven bounds the relativeSizes, either way.
+	mostUneven = 2.0
 )
 
 // A curve has the number of ceilings that each threshold would give one branch.
@@ -108,10 +112,11 @@ func (q *Query) splitBeside(reserved uint64, curves []*curve, tau float64, limit
 			rates = append(rates, spare[b])
 		}
 	}
-	// All ceilings also reach the coordinator. So no link counts as faster than the median, unless the fleet is small and there is memory.
-	fastest := max(kth(rates, 1+len(rates)/2), min(fleetRate/float64(len(rates)), q.replyRoom()))
+	// All ceilings also reach the coordinator. So the faster links all count as the slowest of them, unless the fleet is small and there is memory.
+	fastest := max(kth(rates, 1+len(rates)*cappedTenths/10), min(fleetRate/float64(len(rates)), q.replyRoom()))
+	sizes := relativeSizes(curves, q.depth)
 	within := func(seconds float64) (s split, low bool) {
-		s = newSplit(curves, func(b int) item.Level { return curves[b].leaving(q.ceilingsIn(seconds * min(spare[b], fastest))) })
+		s = newSplit(curves, func(b int) item.Level { return curves[b].leaving(q.ceilingsIn(seconds * min(spare[b], fastest*sizes[b]))) })
 		s.seconds, s.thresholdSum = seconds, s.thresholdSum+reserved
 		alpha := cmp.Or(q.Alpha, lowAlpha+(highAlpha-lowAlpha)*seconds/(seconds+midSeconds))
 		return s, s.thresholdSum < limit && float64(s.thresholdSum) < alpha*tau
@@ -129,6 +134,22 @@ func (q *Query) splitBeside(reserved uint64, curves []*curve, tau float64, limit
 	best.tau, best.impossible = tau, !possible || best.ceilings > fleetCeilings
 	q.setCaps(&best)
 	return best
+}
+
+// relativeSizes returns how many ceilings each branch should send for one of a mean branch's, if its link allows. A large
+// branch's ceiling takes more off the sum of the thresholds. Under Zipf's law the fewest are needed if each sends by about the root of its traffic.
+func relativeSizes(curves []*curve, k int) []float64 {
+	sizes, sum, n := make([]float64, len(curves)), 0.0, 0.0
+	for b, c := range curves {
+		if c != nil {
+			sizes[b] = math.Sqrt(float64(c.leaving(float64(k)).Ceiling() + 1))
+			sum, n = sum+sizes[b], n+1
+		}
+	}
+	for b, size := range sizes {
+		sizes[b] = min(max(size*n/max(sum, 1), 1/mostUneven), mostUneven)
+	}
+	return sizes
 }
 
 func newSplit(curves []*curve, level func(b int) item.Level) split {

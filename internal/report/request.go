@@ -486,10 +486,23 @@ func (reply *Reply) agrees(other *Reply) bool {
 // allowsNamed reports whether the values of another report's names are within r's bounds.
 func (r *Report) allowsNamed(other *Report) bool {
 	c, ids := cursor{bounds: &r.Bounds, walk: r.Walk()}, other.Names.IDs()
-	for i, id := range ids {
-		if !c.allows(id, other.Values.At(i)) {
+	w := workspaces.Get().(*workspace)
+	defer w.release()
+	// Most are small, and come before the next of r's own names.
+	var next uint64
+	for i, value := range other.Values.AddTo(w.zeros(len(ids))) {
+		if ids[i].Hi < next && value <= r.Threshold {
+			continue
+		}
+		if !c.allows(ids[i], value) {
 			return false
 		}
+		if next = math.MaxUint64; c.name < r.Names.Len() {
+			next = r.Names.IDs()[c.name].Hi
+		}
+	}
+	if len(r.Also) == 0 {
+		return true
 	}
 	also := make(proof.Columns, len(other.Also))
 	for counter, values := range other.Also {
