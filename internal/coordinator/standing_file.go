@@ -11,9 +11,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
+	"github.com/fernway/treetop/internal/crew"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/textfile"
@@ -135,25 +135,14 @@ func (n *Node) askStanding(ctx context.Context) {
 	if n.config.StandingFile == "" {
 		return
 	}
-	var asking sync.WaitGroup
+	var asking crew.Crew[*standingQuestion]
 	defer asking.Wait()
-	stops := map[*standingQuestion]context.CancelFunc{}
 	var seen string
 	for {
 		questions := n.standingQuestions()
-		for s, stop := range stops {
-			if !slices.Contains(questions, s) {
-				stop()
-				delete(stops, s)
-			}
-		}
-		for i, s := range questions {
-			if stops[s] == nil {
-				var own context.Context
-				own, stops[s] = context.WithCancel(ctx)
-				asking.Go(func() { n.keepAsking(own, s, n.config.StandingEvery*time.Duration(i)/time.Duration(len(questions))) })
-			}
-		}
+		asking.Keep(ctx, questions, func(ctx context.Context, s *standingQuestion) {
+			n.keepAsking(ctx, s, n.config.StandingEvery*time.Duration(slices.Index(questions, s))/time.Duration(len(questions)))
+		})
 		select {
 		case <-ctx.Done():
 			return

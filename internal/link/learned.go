@@ -2,27 +2,16 @@ package link
 
 import (
 	"context"
-	"slices"
+
+	"github.com/fernway/treetop/internal/crew"
 )
 
 // followLearned maintains a connection to each address that config.Learned has, until ctx ends.
 func (d *dialer) followLearned(ctx context.Context) {
-	hangUps := map[string]context.CancelFunc{}
+	var dialling crew.Crew[string]
+	defer dialling.Wait()
 	for ctx.Err() == nil {
-		wanted := d.config.Learned()
-		for addr, hangUp := range hangUps {
-			if !slices.Contains(wanted, addr) {
-				hangUp()
-				delete(hangUps, addr)
-			}
-		}
-		for _, addr := range wanted {
-			if hangUps[addr] == nil {
-				dialling, hangUp := context.WithCancel(ctx)
-				hangUps[addr] = hangUp
-				d.running.Go(func() { d.maintain(dialling, addr) })
-			}
-		}
+		dialling.Keep(ctx, d.config.Learned(), d.maintain)
 		select {
 		case <-d.config.LearnedChanged:
 		case <-ctx.Done():
