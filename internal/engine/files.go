@@ -22,7 +22,7 @@ import (
 // checksum also covers the format, the secret and the counters, so a file from
 // another version or fleet looks damaged, and is dropped.
 const (
-	savedFormat = "treetop view 8"
+	savedFormat = "treetop view 9"
 	saveEvery   = 250 * time.Millisecond
 )
 

@@ -28,12 +28,16 @@ type Head struct {
 
 // SavedHead returns the head of a record that is not nil.
 func (r *Record) SavedHead() Head {
-	h := Head{Source: r.Head, Recap: r.Told, Serial: r.Serial, Voids: r.Voids}
-	if !bytes.Equal(r.Base, r.Told) {
-		h.Base = r.Base
-	}
+	h := Head{Source: r.Head, Recap: r.Told, Base: r.savedBase(), Serial: r.Serial, Voids: r.Voids}
 	h.Source.Asked = time.Time{}
 	return h
+}
+
+func (r *Record) savedBase() []byte {
+	if bytes.Equal(r.Base, r.Told) {
+		return nil
+	}
+	return r.Base
 }
 
 // Restore returns the record that a head and an earlier or later record, which may be nil, amount to.

@@ -8,84 +8,82 @@ import (
 	"github.com/fernway/treetop/internal/proof"
 )
 
-// Heads are those of some records as they are saved. Every answer waits for that, and gob would take several times as long over a list of structs.
-type Heads struct {
-	// Packed has each head in turn: its numbers, and then its texts, each after its length. All are varints.
-	Packed []byte
-	// Gaps has those of the coverages that have any, by the head's index.
-	Gaps map[int][]item.Omission
-}
-
-// A flatHead has all of a head but its gaps.
-type flatHead struct {
-	numbers [15]uint64
-	texts   [3][]byte
-}
+// Every answer waits for all the heads to be saved, so they are written with no reflection and no garbage. A head is its
+// numbers, those of each gap in its coverage, and then its texts, each after its length. All numbers are varints.
+type (
+	headNumbers [16]uint64
+	gapNumbers  [6]uint64
+)
 
 const hasCoverage, notFed = 1, 2
 
-// HeadsOf returns the heads of some records, none of which is nil.
-func HeadsOf(records []*Record) Heads {
-	const usualBytes = 200
-	all := Heads{make([]byte, 0, usualBytes*len(records)), map[int][]item.Omission{}}
-	for i, r := range records {
-		h, c, flags := r.SavedHead(), item.Coverage{}, uint64(0)
-		s := &h.Source
-		if s.Coverage != nil {
-			c, flags = *s.Coverage, hasCoverage
-		}
-		if c.NotFed {
-			flags |= notFed
-		}
-		if len(c.Gaps) > 0 {
-			all.Gaps[i] = c.Gaps
-		}
-		flat := flatHead{[...]uint64{
-			h.Serial, h.Voids, s.Snapshot.Epoch, s.Snapshot.Seq, uint64(s.Snapshot.TakenAtMillis), uint64(s.Sender), s.Generation, flags,
-			c.Seq ^ s.Snapshot.Seq, c.Epoch ^ s.Snapshot.Epoch, uint64(c.Counters), uint64(c.KeptSince), c.BytesServed[0], c.BytesServed[1], s.Snapshot.SinceSeq,
-		}, [...][]byte{[]byte(s.Branch), h.Recap, h.Base}}
-		for _, n := range flat.numbers {
-			all.Packed = binary.AppendUvarint(all.Packed, n)
-		}
-		for _, text := range flat.texts {
-			all.Packed = append(binary.AppendUvarint(all.Packed, uint64(len(text))), text...)
-		}
+// AppendHead appends the SavedHead of a record that is not nil.
+func (r *Record) AppendHead(b []byte) []byte {
+	s, c, flags := &r.Head, &item.Coverage{}, uint64(0)
+	if s.Coverage != nil {
+		c, flags = s.Coverage, hasCoverage
 	}
-	return all
+	if c.NotFed {
+		flags |= notFed
+	}
+	head := headNumbers{
+		r.Serial, r.Voids, s.Snapshot.Epoch, s.Snapshot.Seq, uint64(s.Snapshot.TakenAtMillis), uint64(s.Sender), s.Generation, flags,
+		c.Seq ^ s.Snapshot.Seq, c.Epoch ^ s.Snapshot.Epoch, uint64(c.Counters), uint64(c.KeptSince), c.BytesServed[0], c.BytesServed[1],
+		s.Snapshot.SinceSeq, uint64(len(c.Gaps)),
+	}
+	b = appendNumbers(b, head[:])
+	for _, g := range c.Gaps {
+		gap := gapNumbers{uint64(g.Counters), g.LeftOut[0], g.LeftOut[1], g.Named[0], g.Named[1], uint64(g.Since)}
+		b = appendNumbers(b, gap[:])
+	}
+	return appendText(appendText(appendText(b, s.Branch), r.Told), r.savedBase())
 }
 
-// All is the inverse of HeadsOf. It reports whether they are whole.
-func (all Heads) All() (heads []Head, whole bool) {
-	rest, whole := all.Packed, true
-	next := func() uint64 {
-		n, size := binary.Uvarint(rest)
-		rest, whole = rest[max(size, 0):], whole && size > 0
-		return n
+func appendNumbers(b []byte, numbers []uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
 	}
-	for whole && len(rest) > 0 {
-		var flat flatHead
-		for i := range flat.numbers {
-			flat.numbers[i] = next()
+	return b
+}
+
+func appendText[T string | []byte](b []byte, text T) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
+}
+
+// CutHead is the inverse of AppendHead. It reports whether the data starts with a whole head.
+func CutHead(data []byte) (h Head, rest []byte, whole bool) {
+	rest, whole = data, true
+	read := func(numbers []uint64) {
+		for i := range numbers {
+			n, size := binary.Uvarint(rest)
+			numbers[i], rest, whole = n, rest[max(size, 0):], whole && size > 0
 		}
-		for i := range flat.texts {
-			size := next()
-			if size > uint64(len(rest)) {
-				return nil, false
-			}
-			flat.texts[i], rest = slices.Concat(rest[:size]), rest[size:]
-		}
-		n := &flat.numbers
-		h := Head{Serial: n[0], Voids: n[1], Recap: flat.texts[1], Base: flat.texts[2], Source: proof.Source{
-			Branch: string(flat.texts[0]), Sender: proof.Sender(n[5]), Generation: n[6],
-			Snapshot: proof.Snapshot{Epoch: n[2], Seq: n[3], TakenAtMillis: int64(n[4]), SinceSeq: n[14]},
-		}}
-		if n[7]&hasCoverage != 0 {
-			h.Source.Coverage = &item.Coverage{
-				Seq: n[8] ^ n[3], Epoch: n[9] ^ n[2], Counters: int(n[10]), KeptSince: int64(n[11]), BytesServed: item.Span{n[12], n[13]},
-				Gaps: all.Gaps[len(heads)], NotFed: n[7]&notFed != 0,
-			}
-		}
-		heads = append(heads, h)
 	}
-	return heads, whole
+	var n headNumbers
+	read(n[:])
+	c := item.Coverage{
+		Seq: n[8] ^ n[3], Epoch: n[9] ^ n[2], Counters: int(n[10]), KeptSince: int64(n[11]), BytesServed: item.Span{n[12], n[13]}, NotFed: n[7]&notFed != 0,
+	}
+	for whole && uint64(len(c.Gaps)) < n[15] {
+		var g gapNumbers
+		read(g[:])
+		c.Gaps = append(c.Gaps, item.Omission{Counters: item.CounterSet(g[0]), LeftOut: item.Span{g[1], g[2]}, Named: item.Span{g[3], g[4]}, Since: int64(g[5])})
+	}
+	var texts [3][]byte
+	for i := range texts {
+		var size [1]uint64
+		read(size[:])
+		if size[0] > uint64(len(rest)) {
+			return Head{}, nil, false
+		}
+		texts[i], rest = slices.Concat(rest[:size[0]]), rest[size[0]:]
+	}
+	h = Head{Serial: n[0], Voids: n[1], Recap: texts[1], Base: texts[2], Source: proof.Source{
+		Branch: string(texts[0]), Sender: proof.Sender(n[5]), Generation: n[6],
+		Snapshot: proof.Snapshot{Epoch: n[2], Seq: n[3], TakenAtMillis: int64(n[4]), SinceSeq: n[14]},
+	}}
+	if n[7]&hasCoverage != 0 {
+		h.Source.Coverage = &c
+	}
+	return h, rest, whole
 }

@@ -18,7 +18,7 @@ func anyOf[T any](random *rand.Rand) T {
 // The snapshots and coverages are drawn by reflection, so a new field that is not saved fails this.
 func TestHeadsComeBackAsTheyWere(t *testing.T) {
 	random := rand.New(rand.NewSource(1))
-	var records []*Record
+	var saved []byte
 	var want []Head
 	for range 200 {
 		r := &Record{Serial: random.Uint64(), Voids: random.Uint64(), Told: append(anyOf[[]byte](random), 1), Base: append(anyOf[[]byte](random), 2)}
@@ -29,14 +29,22 @@ func TestHeadsComeBackAsTheyWere(t *testing.T) {
 		if c := r.Head.Coverage; c != nil && len(c.Gaps) < 25 {
 			c.Gaps = nil
 		}
-		records, want = append(records, r), append(want, r.SavedHead())
+		saved, want = r.AppendHead(saved), append(want, r.SavedHead())
+		alone := r.AppendHead(nil)
+		for _, size := range []int{len(alone) - 1, random.Intn(len(alone))} {
+			if _, _, whole := CutHead(alone[:size]); whole {
+				t.Fatal("a head that is cut short passes for whole")
+			}
+		}
 	}
-	saved := HeadsOf(records)
-	if got, whole := saved.All(); !whole || !reflect.DeepEqual(got, want) {
-		t.Errorf("%d heads of %d came back, or some have changed", len(got), len(want))
+	for i := range want {
+		got, rest, whole := CutHead(saved)
+		if !whole || !reflect.DeepEqual(got, want[i]) {
+			t.Fatalf("head %d has changed", i)
+		}
+		saved = rest
 	}
-	saved.Packed = saved.Packed[:len(saved.Packed)-1]
-	if _, whole := saved.All(); whole {
-		t.Error("heads that are cut short pass for whole")
+	if len(saved) > 0 {
+		t.Errorf("%d bytes are left over", len(saved))
 	}
 }

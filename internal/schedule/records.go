@@ -1,10 +1,10 @@
 package schedule
 
 import (
-	"encoding/gob"
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -73,39 +73,59 @@ func (s *Scheduler) letGo(number int, r *report.Report) {
 	}
 }
 
-// savedHeads has the heads, and those of their branches' points that are not zero. Each of Had is the number of a head, a kind, a seq and
-// an epoch. That is XORed with the head's, which leaves little to write.
-type savedHeads struct {
-	Heads outline.Heads
-	Had   []uint64
-}
-
 // UnsavedHeads returns the file that is to be synced before any answer so far is passed on, if that is due or is wanted again.
+// It has the length of all the branches' points, those points, and then their heads in the same order.
 func (s *Scheduler) UnsavedHeads(again bool) (_ File, due bool) {
 	if !s.headsDue && !again {
 		return File{}, false
 	}
 	s.headsDue = false
-	known, had := make([]*outline.Record, 0, len(s.branches)), make([]uint64, 0, 8*len(s.branches))
+	const usualPoints = 24
+	known, points := make([]*outline.Record, 0, len(s.branches)), make([]byte, 4, 4+usualPoints*len(s.branches))
 	for _, b := range s.branches {
-		if b.record == nil {
-			continue
+		if b.record != nil {
+			known, points = append(known, b.record), appendPoints(points, b.had[:4*len(s.counters)], b.record.Head.Snapshot.Epoch)
 		}
-		for kind, p := range b.had[:4*len(s.counters)] {
-			if p != (outline.Point{}) {
-				had = append(had, uint64(len(known)), uint64(kind), p.Seq, p.Epoch)
-			}
-		}
-		known = append(known, b.record)
 	}
+	binary.LittleEndian.PutUint32(points, uint32(len(points)-4))
 	return File{HeadsFile, func(w io.Writer) error {
-		saved := savedHeads{outline.HeadsOf(known), slices.Clone(had)}
-		for point := range slices.Chunk(saved.Had, 4) {
-			point[3] ^= known[point[0]].Head.Snapshot.Epoch
+		_, err := w.Write(points)
+		var head []byte
+		for i := 0; err == nil && i < len(known); i++ {
+			head = known[i].AppendHead(head[:0])
+			_, err = w.Write(head)
 		}
-		return gob.NewEncoder(w).Encode(&saved)
+		return err
 	}}, true
 }
+
+// appendPoints appends those that are not zero, each after its kind plus one, and then a zero. Their epochs are XORed with the usual one.
+func appendPoints(b []byte, points []outline.Point, epoch uint64) []byte {
+	for kind, p := range points {
+		if p != (outline.Point{}) {
+			b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(kind+1)), p.Seq), p.Epoch^epoch)
+		}
+	}
+	return append(b, 0)
+}
+
+// readPoints is the inverse of appendPoints.
+func readPoints(from io.ByteReader, points []outline.Point, epoch uint64) error {
+	for {
+		kind, err := from.ReadByte()
+		if kind == 0 {
+			return err
+		}
+		seq, badSeq := binary.ReadUvarint(from)
+		other, badEpoch := binary.ReadUvarint(from)
+		if badSeq != nil || badEpoch != nil || int(kind) > len(points) {
+			return errHeads
+		}
+		points[kind-1] = outline.Point{Epoch: other ^ epoch, Seq: seq}
+	}
+}
+
+var errHeads = errors.New("its parts do not fit together")
 
 func (s *Scheduler) allRecords() []*outline.Record {
 	all := make([]*outline.Record, len(s.branches))
@@ -124,24 +144,21 @@ func (s *Scheduler) unsavedRecords(now time.Time, stopping bool) []File {
 	return []File{{recordsFile, s.shelf.Write(s.allRecords())}}
 }
 
-func (s *Scheduler) loadHeads(from io.Reader) error {
-	var saved savedHeads
-	if err := gob.NewDecoder(from).Decode(&saved); err != nil {
-		return err
+func (s *Scheduler) loadHeads(data []byte) error {
+	if len(data) < 4 || int64(binary.LittleEndian.Uint32(data)) > int64(len(data)-4) {
+		return errHeads
 	}
-	heads, fits := saved.Heads.All()
-	for point := range slices.Chunk(saved.Had, 4) {
-		fits = fits && len(point) == 4 && point[0] < uint64(len(heads)) && point[1] < uint64(len(recorded{}.had))
-	}
-	if !fits {
-		return errors.New("its parts do not fit together")
-	}
-	for point := range slices.Chunk(saved.Had, 4) {
-		head := &heads[point[0]].Source
-		s.branchNamed(head.Branch).had[point[1]] = outline.Point{Epoch: point[3] ^ head.Snapshot.Epoch, Seq: point[2]}
-	}
-	for _, h := range heads {
+	end := 4 + binary.LittleEndian.Uint32(data)
+	for points, heads := bytes.NewReader(data[4:end]), data[end:]; len(heads) > 0 || points.Len() > 0; {
+		h, rest, whole := outline.CutHead(heads)
+		if !whole {
+			return errHeads
+		}
+		heads = rest
 		b := s.branchNamed(h.Source.Branch)
+		if err := readPoints(points, b.had[:], h.Source.Snapshot.Epoch); err != nil {
+			return err
+		}
 		record, err := h.Restore(b.record, s.hour())
 		if err != nil {
 			return err

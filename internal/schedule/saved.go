@@ -145,7 +145,7 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	r := bytes.NewReader(data)
 	switch name {
 	case HeadsFile:
-		return s.loadHeads(r)
+		return s.loadHeads(data)
 	case recordsFile:
 		return s.loadRecords(r)
 	}
