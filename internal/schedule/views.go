@@ -9,6 +9,7 @@ import (
 
 	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/report"
 )
@@ -76,10 +77,12 @@ type view struct {
 type kept struct {
 	*report.Report
 	pin uint64
+	// at is the report's snapshot. With it many views can be searched for the newest, though none of their reports is in the processor's cache.
+	at outline.Point
 }
 
 // keptBytes is about what a view takes for each branch, without the report.
-const keptBytes = 24
+const keptBytes = 32
 
 type views struct {
 	all map[viewKey]*view
@@ -295,7 +298,7 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 			b.Total = c.totals[b.Number]
 		}
 		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
-		b.Other, b.Moved = s.newestBounds(bounding, j.selection, b.Number)
+		b.Other, b.Moved = s.newestBounds(bounding, &j.selection, b.Number)
 		lacking = lacking || b.Last == nil
 		b.Record, b.Forgotten = s.branches[b.Number].record, s.branches[b.Number].forgotten[kind]
 	}
@@ -341,20 +344,27 @@ func mayInclude(selection, other item.Selection) bool {
 }
 
 // newestBounds returns a branch's newest report that stands and includes a selection, and its newest on the same keys in any open window. Either may be nil.
-func (s *Scheduler) newestBounds(views []*view, selection item.Selection, number int) (best, moved *report.Report) {
+func (s *Scheduler) newestBounds(views []*view, selection *item.Selection, number int) (_, _ *report.Report) {
+	best, moved := &kept{}, &kept{}
 	for _, v := range views {
-		r := v.report(number)
-		if r == nil || !s.stands(s.branches[number], &r.Source) {
+		if v.report(number) == nil {
 			continue
 		}
-		if r.Supersedes(best) && r.Selection.Includes(selection) {
+		r := &v.reports[number]
+		if !r.isBefore(best) && r.Supersedes(best.Report) && s.stands(s.branches[number], &r.Source) && r.Selection.Includes(*selection) {
 			best = r
 		}
-		if on := &r.Selection; on.Since != 0 && on.Until == 0 && on.Prefix == selection.Prefix && on.Filter == selection.Filter && r.Supersedes(moved) {
+		sameKeys := selection.Windowed() && v.selection.Prefix == selection.Prefix && v.selection.Filter == selection.Filter
+		if sameKeys && !r.isBefore(moved) && r.Selection.Since != 0 && r.Selection.Until == 0 && r.Supersedes(moved.Report) && s.stands(s.branches[number], &r.Source) {
 			moved = r
 		}
 	}
-	return best, moved
+	return best.Report, moved.Report
+}
+
+// isBefore reports whether r is known to have fewer batches than another of its branch, and so cannot supersede it.
+func (r *kept) isBefore(other *kept) bool {
+	return r.at.Epoch == other.at.Epoch && r.at.Seq < other.at.Seq
 }
 
 // lenderFor returns the view that has named the most of a job's keys, among its own and those of the whole roster.
@@ -388,7 +398,8 @@ func (v *view) keep(number int, r *report.Report, pin uint64) (displaced *report
 		newer = r.Snapshot.Seq > old.Snapshot.Seq
 	}
 	if old.Report == nil || newer {
-		v.reports[number], v.halved, v.unsaved, v.gained = kept{r, pin}, 0, true, v.gained || old.Report == nil
+		v.reports[number] = kept{r, pin, outline.Point{Epoch: r.Snapshot.Epoch, Seq: r.Snapshot.Seq}}
+		v.halved, v.unsaved, v.gained = 0, true, v.gained || old.Report == nil
 	}
 	switch {
 	case old.Report == nil || old.Selection == r.Selection:
