@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/fernway/treetop/internal/coordinator"
+	"github.com/fernway/treetop/internal/cores"
 	"github.com/fernway/treetop/internal/engine"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/link/protocol"
@@ -85,6 +86,7 @@ it over HTTP.`,
 			defer cancel()
 			go reloadOn(ctx, hangups, inTerminal, node, f.log)
 			go collectEarly(ctx, coordinatorGCPercent)
+			go cores.Oversubscribe(ctx)
 			return node.Run(ctx)
 		},
 	}

@@ -13,7 +13,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/cores"
 	"github.com/fernway/treetop/internal/engine/replybudget"
 	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/item"
@@ -73,6 +73,8 @@ type Engine struct {
 	// alarm goes off when the scheduler next wants to advance.
 	alarm   *time.Timer
 	workers sync.WaitGroup
+	// turns has an entry for each urgent plan that is having its turn.
+	turns chan struct{}
 
 	observer observer
 	callQueues
@@ -108,10 +110,11 @@ func New(config Config) (*Engine, error) {
 		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), alarm: time.NewTimer(0), callQueues: newCallQueues(),
 		syncFile: (*os.File).Sync, replies: replybudget.New(), askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
 	}
+	e.turns = make(chan struct{}, cores.Count())
 	e.heads = headKeeper{turn: make(chan struct{}, 1), patience: diskPatience}
 	e.scheduler = schedule.New(schedule.Config{
 		Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
-		Hour: config.Hour, Memory: config.Memory, Cores: runtime.GOMAXPROCS(0), Progress: e.progress, Backlog: e.backlog, ReadOutline: e.readOutline,
+		Hour: config.Hour, Memory: config.Memory, Cores: cores.Count(), Progress: e.progress, Backlog: e.backlog, ReadOutline: e.readOutline,
 	})
 	e.replies.SetLimit(e.scheduler.ReplyLimit())
 	e.metrics = newMetrics(config.Registerer, func() (usage schedule.Usage) {
@@ -220,7 +223,7 @@ func (e *Engine) advance(now time.Time) {
 	}
 	for _, task := range actions.Compute {
 		e.workers.Go(func() {
-			task.Run()
+			task.RunBy(e.compute)
 			e.event(func(now time.Time) { e.scheduler.Computed(now, task) })
 		})
 	}

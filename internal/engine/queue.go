@@ -2,9 +2,10 @@ package engine
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
+
+	"github.com/fernway/treetop/internal/cores"
 )
 
 // A queue passes work to a few goroutines in batches. Waking a goroutine costs more
@@ -21,7 +22,7 @@ type queue[T any] struct {
 }
 
 func newQueue[T any](batch int) *queue[T] {
-	return &queue[T]{batch: batch, wake: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	return &queue[T]{batch: batch, wake: make(chan struct{}, cores.Count())}
 }
 
 // push does not block.

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/fernway/treetop/internal/cores"
 	"github.com/fernway/treetop/internal/peeraddr"
 )
 
@@ -86,7 +86,7 @@ func newListener(inner net.Listener, withTLS bool, memory int, registry promethe
 		l.connCost = l.anonymousLimit / int(files.Cur/2)
 	}
 	if withTLS {
-		l.cores = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+		l.cores = make(chan struct{}, max(cores.Count()/2, 1))
 	}
 	l.evicted = promauto.With(registry).NewCounter(prometheus.CounterOpts{
 		Name: "treetop_http_connections_evicted_total", Help: "Connections that had shown no token, closed to make room for others.",

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -15,16 +16,29 @@ import (
 type Task struct {
 	start    time.Time
 	priority Priority
-	jobs     []*job
-	plans    []plan.Job
-	rounds   []*plan.Round
+	// haste is the priority, or Background if nobody waits for any of the jobs.
+	haste  Priority
+	jobs   []*job
+	plans  []plan.Job
+	rounds []*plan.Round
+	// took is the processor time of them all, in nanoseconds.
+	took atomic.Int64
 }
 
 // Run does the task's work, which may take a while. It touches nothing that the Scheduler uses meanwhile.
 func (t *Task) Run() {
+	t.RunBy(func(_ Priority, plan func()) time.Duration {
+		plan()
+		return 0
+	})
+}
+
+// RunBy is Run, but passes each job's work to run, on a goroutine of its own, with how much haste there is.
+// Run returns the processor time that it took, or 0 if it cannot tell.
+func (t *Task) RunBy(run func(haste Priority, plan func()) time.Duration) {
 	var wg sync.WaitGroup
 	for i, p := range t.plans {
-		wg.Go(func() { t.rounds[i] = p.Next() })
+		wg.Go(func() { t.took.Add(int64(run(t.haste, func() { t.rounds[i] = p.Next() }))) })
 	}
 	wg.Wait()
 }
@@ -58,7 +72,7 @@ func (s *Scheduler) planRounds(now time.Time) {
 			if !quick && (s.computing[j.priority] >= s.width(j.priority) || j.plan == nil && !s.mayMakePlan(now, j)) {
 				continue
 			}
-			t = &Task{start: now, priority: j.priority}
+			t = &Task{start: now, priority: j.priority, haste: Background}
 			s.out.Compute = append(s.out.Compute, t)
 			s.computing[j.priority]++
 		}
@@ -67,6 +81,9 @@ func (s *Scheduler) planRounds(now time.Time) {
 		}
 		if j.plan == nil {
 			j.plan = j.make()
+		}
+		if !j.isUpkeep() {
+			t.haste = j.priority
 		}
 		j.asker.planning++
 		j.planning = true
@@ -88,7 +105,8 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 		}
 		// An urgent job is planned at once, beside any others, and so holds up none. A stall says nothing of what a plan costs.
 		if t.priority == Ordinary && !s.resumed.After(t.start) {
-			s.spend(now, j, cost{cores: now.Sub(t.start).Seconds() / float64(len(t.jobs)*s.width(Ordinary))})
+			took := cmp.Or(time.Duration(t.took.Load()), now.Sub(t.start))
+			s.spend(now, j, cost{cores: took.Seconds() / float64(len(t.jobs)*s.width(Ordinary))})
 		}
 		if p, ok := j.plan.(interface{ Interim() plan.Interim }); ok && len(j.rounds) > 0 {
 			r, interim := &j.rounds[len(j.rounds)-1], p.Interim()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +15,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/fernway/treetop/internal/cores"
 )
 
 const (
@@ -137,7 +138,7 @@ func bind(addr string, shared bool) (fd int, bound *net.UDPAddr, err error) {
 func (s *Port) Gather(pause time.Duration) { s.pause.Store(int64(pause)) }
 
 // readers is how many goroutines may read at once. The rest of the cores are for what they have read.
-func readers() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxReaders) }
+func readers() int { return min(max(cores.Count()/2, 1), maxReaders) }
 
 // Receive divides the sockets among the readers.
 func (s *Port) Receive(take func([]byte, Route)) error {

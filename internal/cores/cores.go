@@ -1,0 +1,102 @@
+// Package cores keeps short work from waiting behind long computations.
+//
+// Go's scheduler has no priorities. While all of its processors compute, a goroutine that wakes waits 10 to 20 ms for each
+// one ahead of it, and a question passes through some thirty goroutines in turn. A system call that blocks keeps its
+// processor idle for as long. The kernel does better: a thread that wakes takes a core from one that has been computing.
+//
+// So [Oversubscribe] gives Go more processors than there are cores, which leaves the choice to the kernel, and [Yielding] runs a
+// computation on a thread that gets little of a core while others want it.
+package cores
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// spare is enough for the computations that yield on a few cores, and for some system calls that block.
+const spare = 6
+
+// count is the number of cores while GOMAXPROCS is more than that, and otherwise 0.
+var count atomic.Int32
+
+// Count returns how many cores the process may use. Size pools of workers by this, and not by GOMAXPROCS.
+func Count() int {
+	if n := count.Load(); n > 0 {
+		return int(n)
+	}
+	return runtime.GOMAXPROCS(0)
+}
+
+// Oversubscribe adds spare processors, once the kernel is seen to hold the process to its cores. Under a quota, or a GOMAXPROCS that is
+// below the number of cores, they would take more than the process was given. It returns then, or when ctx ends.
+func Oversubscribe(ctx context.Context) {
+	for allowed() > Count() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+	}
+	n := Count()
+	count.Store(int32(n))
+	runtime.GOMAXPROCS(n + spare)
+}
+
+// Yielding calls f on a thread whose nice value is higher by so much, and returns the processor time that it took. Goroutines that f starts do not yield.
+func Yielding(nice int, f func()) time.Duration {
+	took := make(chan time.Duration)
+	go func() {
+		// Only root may take a priority back. So the thread stays locked, and ends with the goroutine.
+		runtime.LockOSThread()
+		t := thisThread()
+		if t.isMain() {
+			// This one never ends, and stands for the process. While it is held, the next goroutine gets another.
+			defer runtime.UnlockOSThread()
+			took <- Yielding(nice, f)
+			return
+		}
+		t.lower(nice)
+		yielded.add(t)
+		f()
+		took <- yielded.remove(t)
+	}()
+	return <-took
+}
+
+// Yielded returns the processor time of all calls of Yielding so far, with those that are under way.
+func Yielded() time.Duration {
+	yielded.mu.Lock()
+	defer yielded.mu.Unlock()
+	all := yielded.ended
+	for t, before := range yielded.running {
+		all += t.cpuTime() - before
+	}
+	return all
+}
+
+var yielded = account{running: map[thread]time.Duration{}}
+
+type account struct {
+	mu sync.Mutex
+	// running has what each thread had used before it began to yield.
+	running map[thread]time.Duration
+	ended   time.Duration
+}
+
+func (a *account) add(t thread) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.running[t] = t.cpuTime()
+}
+
+func (a *account) remove(t thread) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	took := t.cpuTime() - a.running[t]
+	delete(a.running, t)
+	a.ended += took
+	return took
+}

@@ -1,0 +1,64 @@
+package cores
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+)
+
+func ownNice(t *testing.T) int {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	nice, err := thisThread().nice()
+	if err != nil {
+		t.Error(err)
+	}
+	return nice
+}
+
+func TestOnlyTheWorkThatYieldsHasALowerPriority(t *testing.T) {
+	usual := ownNice(t)
+	var all sync.WaitGroup
+	for range 50 {
+		all.Go(func() {
+			Yielding(2, func() {
+				if got := ownNice(t); got != min(usual+2, 19) {
+					t.Errorf("work that yields has the nice value %d, and other work %d", got, usual)
+				}
+			})
+			if got := ownNice(t); got != usual {
+				t.Errorf("other work has gone from the nice value %d to %d", usual, got)
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestTimeCountsAsYieldedWhileItIsSpent(t *testing.T) {
+	const work = 5 * time.Millisecond
+	before, began := Yielded(), time.Now()
+	took := Yielding(1, func() {
+		for Yielded()-before < work && time.Since(began) < time.Minute {
+			runtime.Gosched()
+		}
+	})
+	if took < work || took > time.Since(began) || took > time.Second || Yielded()-before != took {
+		t.Errorf("%v of work took %v, and added %v", work, took, Yielded()-before)
+	}
+}
+
+func TestSpareProcessorsNeverAddCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	defer count.Store(0)
+	ended, end := context.WithCancel(t.Context())
+	end()
+	for _, given := range []int{max(allowed()-1, 1), allowed()} {
+		runtime.GOMAXPROCS(given)
+		Oversubscribe(ended)
+		if procs := runtime.GOMAXPROCS(0); Count() != given || procs > given != (given == allowed()) {
+			t.Errorf("given %d of %d cores, it counts on %d and has %d processors", given, allowed(), Count(), procs)
+		}
+	}
+}

@@ -1,0 +1,19 @@
+//go:build !linux
+
+package cores
+
+import (
+	"runtime"
+	"time"
+)
+
+func allowed() int { return runtime.NumCPU() }
+
+// A thread here has no nice value of its own, and its time is not measured.
+type thread struct{}
+
+func thisThread() thread { return thread{} }
+
+func (thread) isMain() bool           { return false }
+func (thread) lower(int)              {}
+func (thread) cpuTime() time.Duration { return 0 }
