@@ -45,11 +45,14 @@ func Oversubscribe(ctx context.Context) {
 	runtime.GOMAXPROCS(n + spare)
 }
 
-// Yielding calls f on a thread whose nice value is higher by so much, and returns the processor time that it took. Goroutines that f starts do not yield.
+// grace is how long a computation runs before it yields. Most end sooner, and on a busy host would only lose by yielding.
+const grace = 10 * time.Millisecond
+
+// Yielding calls f on a thread whose nice value rises by so much, and returns the processor time that it took. Goroutines that f
+// starts do not yield. Nor does f if there are no spare processors: it would keep one from the others for longer.
 func Yielding(nice int, f func()) time.Duration {
 	took := make(chan time.Duration)
 	go func() {
-		// Only root may take a priority back. So the thread stays locked, and ends with the goroutine.
 		runtime.LockOSThread()
 		t := thisThread()
 		if t.isMain() {
@@ -58,10 +61,15 @@ func Yielding(nice int, f func()) time.Duration {
 			took <- Yielding(nice, f)
 			return
 		}
-		t.lower(nice)
 		yielded.add(t)
+		lowered := make(chan bool)
+		timer := time.AfterFunc(grace, func() { lowered <- count.Load() > 0 && t.lower(nice) })
 		f()
 		took <- yielded.remove(t)
+		// Only root may take a priority back. So a thread that was lowered stays locked, and ends with the goroutine.
+		if timer.Stop() || !<-lowered {
+			runtime.UnlockOSThread()
+		}
 	}()
 	return <-took
 }

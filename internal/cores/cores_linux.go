@@ -28,10 +28,10 @@ func (t thread) nice() (int, error) {
 	return 20 - priority, err
 }
 
-func (t thread) lower(by int) {
-	if nice, err := t.nice(); err == nil {
-		_ = unix.Setpriority(unix.PRIO_PROCESS, int(t), nice+by) // if that is refused, the thread shares evenly
-	}
+// lower reports whether the kernel has let it.
+func (t thread) lower(by int) bool {
+	nice, err := t.nice()
+	return err == nil && unix.Setpriority(unix.PRIO_PROCESS, int(t), nice+by) == nil
 }
 
 // cpuTime returns 0 if the kernel does not say.

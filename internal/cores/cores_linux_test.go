@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -19,21 +20,29 @@ func ownNice(t *testing.T) int {
 }
 
 func TestOnlyTheWorkThatYieldsHasALowerPriority(t *testing.T) {
+	defer count.Store(0)
 	usual := ownNice(t)
-	var all sync.WaitGroup
-	for range 50 {
-		all.Go(func() {
-			Yielding(2, func() {
-				if got := ownNice(t); got != min(usual+2, 19) {
-					t.Errorf("work that yields has the nice value %d, and other work %d", got, usual)
-				}
-			})
-			if got := ownNice(t); got != usual {
-				t.Errorf("other work has gone from the nice value %d to %d", usual, got)
+	synctest.Test(t, func(t *testing.T) {
+		for cores, want := range []int{usual, min(usual+2, 19)} {
+			count.Store(int32(cores))
+			var all sync.WaitGroup
+			for range 50 {
+				all.Go(func() {
+					Yielding(2, func() {
+						early := ownNice(t)
+						time.Sleep(2 * grace)
+						if late := ownNice(t); early != usual || late != want {
+							t.Errorf("its nice value went from %d to %d, and not from %d to %d", early, late, usual, want)
+						}
+					})
+					if got := ownNice(t); got != usual {
+						t.Errorf("other work has gone from the nice value %d to %d", usual, got)
+					}
+				})
 			}
-		})
-	}
-	all.Wait()
+			all.Wait()
+		}
+	})
 }
 
 func TestTimeCountsAsYieldedWhileItIsSpent(t *testing.T) {

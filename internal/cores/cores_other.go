@@ -15,5 +15,5 @@ type thread struct{}
 func thisThread() thread { return thread{} }
 
 func (thread) isMain() bool           { return false }
-func (thread) lower(int)              {}
+func (thread) lower(int) bool         { return false }
 func (thread) cpuTime() time.Duration { return 0 }
