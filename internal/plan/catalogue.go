@@ -176,7 +176,8 @@ func (c *Catalogue) search(selection item.Selection, members []member, n int) se
 	var text []byte
 	for at := first; at < end; at++ {
 		if filtered {
-			if text = append(text[:0], c.Key(at)...); !matcher.Keeps(text) {
+			text = append(text[:0], c.Key(at)...)
+			if !matcher.Keeps(text) {
 				continue
 			}
 		}

@@ -102,7 +102,8 @@ func (o *keyOrders) holdersOf(ids []item.ID) [][]holder {
 	named := make([]int, len(ids))
 	for i, id := range ids {
 		var found bool
-		if named[i], found = o.names.Index(id); !found {
+		named[i], found = o.names.Index(id)
+		if !found {
 			named[i] = -1
 		}
 	}

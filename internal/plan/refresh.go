@@ -115,7 +115,8 @@ func (o *keyOrders) orderLargest(peaks []proof.Peak) {
 	fair := func(i int) uint64 { return min(most[i], 2*sorted[i].Excess/uint64(len(present))+most[i]/4+1) }
 	for _, b := range present {
 		for i, excess := range excessUnder(o.sum.Cover(b), sorted) {
-			if most[i] = max(most[i], excess); excess >= fair(i) {
+			most[i] = max(most[i], excess)
+			if excess >= fair(i) {
 				holders[i] = append(holders[i], holder{b, excess})
 			}
 		}

@@ -148,7 +148,8 @@ func (n *numbering) number(id item.ID) (number int, isNew bool) {
 		}
 	}
 	slot := n.slot(id)
-	if isNew = *slot == 0; isNew {
+	isNew = *slot == 0
+	if isNew {
 		n.ids = append(n.ids, id)
 		*slot = int32(len(n.ids))
 	}

@@ -497,7 +497,8 @@ func (r *Report) allowsNamed(other *Report) bool {
 		if !c.allows(ids[i], value) {
 			return false
 		}
-		if next = math.MaxUint64; c.name < r.Names.Len() {
+		next = math.MaxUint64
+		if c.name < r.Names.Len() {
 			next = r.Names.IDs()[c.name].Hi
 		}
 	}

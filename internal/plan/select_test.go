@@ -28,3 +28,25 @@ func TestSelectingAgreesWithSorting(t *testing.T) {
 		}
 	})
 }
+
+func TestANumberingAgreesWithAMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var n numbering
+		want := map[item.ID]int{}
+		for _, drawn := range rapid.SliceOfN(rapid.Uint64Range(0, 400), 100, 600).Draw(t, "ids") {
+			if drawn == 400 {
+				n.reset()
+				clear(want)
+			}
+			id := item.ID{Hi: drawn % 20 << 40, Lo: drawn / 20}
+			_, had := want[id]
+			if !had {
+				want[id] = len(want)
+			}
+			_, found := n.find(id)
+			if number, isNew := n.number(id); found != had || isNew == had || number != want[id] {
+				t.Fatalf("%v has the number %d, and not %d", id, number, want[id])
+			}
+		}
+	})
+}

@@ -1,0 +1,51 @@
+package plan
+
+import (
+	"fmt"
+	"testing"
+)
+
+// zipfDesk has surveyed 40 slow branches, which have some keys in common and as many of their own.
+func zipfDesk(t *testing.T) *desk {
+	sites := tabulate(40, 1500, "/all/%d", func(i, _ int) uint64 { return uint64(1e6 / (i + 1)) })
+	for b, s := range sites {
+		own := map[string]uint64{}
+		for i := range 1500 {
+			own[fmt.Sprint("/", b, "/", i)] = uint64(5e5 / (i + 1))
+		}
+		s.add(own)
+	}
+	d := newDesk(sites, slowLink)
+	d.survey(t, 1)
+	return d
+}
+
+// The branches' own keys give the catalogue enough candidates for either k, but its lists end before the last of 1,000 winners.
+func TestACutBeyondTheCataloguesReachIsNotGuessed(t *testing.T) {
+	t.Parallel()
+	d := zipfDesk(t)
+	options := d.options(0, 60)
+	for k, want := range map[int]string{100: "guess", 1000: "leaders"} {
+		if round := NewQuery(d.Fleet, k, d.branches(0), options).Next(); round.Purpose != want {
+			t.Errorf("the top %d begin with %s", k, round.Purpose)
+		}
+	}
+}
+
+func TestFewBranchesSendTheKeyOfAWinnerThatAGuessHasMissed(t *testing.T) {
+	t.Parallel()
+	d := zipfDesk(t)
+	for _, s := range d.sites {
+		s.add(map[string]uint64{"/new": 2e6})
+	}
+	result, run := d.ask(t, 0, 10, 60)
+	asked := 0
+	for _, read := range run.rounds[len(run.rounds)-1].Reads {
+		if read != nil && read.Ask.Keys != nil {
+			asked++
+		}
+	}
+	if !result.Exact() || len(run.rounds) != 2 || asked > likelyHolders {
+		t.Errorf("%s asked %d branches for keys", run.story(), asked)
+	}
+}
