@@ -244,7 +244,9 @@ func (m *measurement) record(e *exchange, outages []Outage, t *classSamples) (r 
 			continue
 		}
 		t.healthy.count(!absent)
+		outcome.Healthy++
 		if absent {
+			outcome.LeftOut++
 			m.timesLeftOut[absence.Branch]++
 		}
 		if absent && len(r.HealthyMissing) < 3 {

@@ -75,11 +75,12 @@ func TestClassesAreKeptApart(t *testing.T) {
 
 func TestGivingUpIsNotFast(t *testing.T) {
 	m := newMeasurement(t)
-	m.last[0].Outages = []Outage{{Branch: 1, From: at(10), To: at(20)}}
+	m.last[0].Outages = []Outage{{Branch: 1, From: at(10), To: at(20)}, {Branch: 3, From: at(26), To: at(27)}}
 	m.add("all up", 5, 1, "b0002")
-	m.add("one down", 15, 1, "b0001", "b0002")
+	m.add("one down and one left out", 15, 1, "b0001", "b0002")
 	m.add("elsewhere", 16, 1, "b0002").question.Where = []string{"region=r02"}
 	m.add("reconnecting", 25, 1, "b0001")
+	m.add("one down", 26, 1, "b0003")
 	m.add("long back", 60, 1, "b0001")
 	m.add("failed", 70, 1).err = errors.New("refused")
 	m.verdicts[m.add("wrong", 80, 1)] = oracle.Verdict{Faults: []string{"a wrong total"}}
@@ -93,7 +94,7 @@ func TestGivingUpIsNotFast(t *testing.T) {
 	if down, back := r.Classes[1], r.Classes[3]; !near(down.Healthy, 2./3) || back.Healthy != 1 || back.HealthyAtOnce != .75 {
 		t.Errorf("healthy branches included: %v with one down; %v or %v just after", down.Healthy, back.Healthy, back.HealthyAtOnce)
 	}
-	if !near(r.MeanOut, .1) || r.Wrong != 1 || len(r.Problems) != 1 {
+	if !near(r.MeanOut, .11) || r.Wrong != 1 || len(r.Problems) != 1 {
 		t.Errorf("%v branches out, %d wrong, problems %q", r.MeanOut, r.Wrong, r.Problems)
 	}
 	if text, err := json.Marshal(r); err != nil || !strings.Contains(string(text), `"worst":null`) {

@@ -38,17 +38,18 @@ type Outcome struct {
 	// A question that was neither Answered nor Refused (HTTP 429) failed.
 	Answered, Refused bool
 	Exact, Wrong      bool
-	// Faults is whether any branch that it was about had a fault.
-	Faults bool
-	Rounds int
+	// Faults is whether any branch that it was about had a fault. So many were Healthy, and the answer has LeftOut so many of those.
+	Faults           bool
+	Healthy, LeftOut int
+	Rounds           int
 	// Rows counts the answer's items, and Certain those proven to be in the top k.
 	Rows, Certain int
 }
 
 // Wait returns the seconds that the outcome counts as. Giving up is not fast: it is
-// infinite unless the answer is right, and exact or else excused by a fault.
+// infinite unless the answer is right, and exact or else excused by a fault. No fault excuses leaving out over 0.1% of the healthy branches.
 func (o Outcome) Wait() Figure {
-	if !o.Answered || o.Wrong || !o.Exact && !o.Faults {
+	if !o.Answered || o.Wrong || !o.Exact && !o.Faults || 1000*o.LeftOut > o.Healthy {
 		return Infinite
 	}
 	return Figure(o.Done.Sub(o.Due).Seconds())
