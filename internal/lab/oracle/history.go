@@ -1,7 +1,6 @@
 package oracle
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"time"
@@ -58,10 +57,8 @@ func (o Oracle) Cases(h History) (cases []Case) {
 	return cases
 }
 
-// checkPoints holds each point against the sums of the snapshots that it names.
-func (o Oracle) checkPoints(ctx context.Context, trials []*trial) error {
-	var dockets []*docket
-	var sums []*trial
+// sortPoints returns a docket for each counter of each point that has a key, and the points that have none.
+func (o Oracle) sortPoints(trials []*trial) (dockets []*docket, sums []*trial) {
 	for _, t := range trials {
 		if exact := t.Answer.Status == client.Exact; exact && !maps.Equal(t.Point.Totals, t.Point.Lower) || !exact && t.Point.Totals != nil {
 			t.faultf("a point has totals just when it is exact, and they equal its lower bounds")
@@ -78,10 +75,11 @@ func (o Oracle) checkPoints(ctx context.Context, trials []*trial) error {
 			dockets = append(dockets, &docket{trials: []*trial{t}, counter: counter, items: items})
 		}
 	}
-	totals, err := o.sum(ctx, dockets, (*docket).spans)
-	if err != nil {
-		return err
-	}
+	return dockets, sums
+}
+
+// checkPoints holds each point against the sums of the snapshots that it names.
+func checkPoints(dockets []*docket, totals []Totals) {
 	for i, d := range dockets {
 		t, counter := d.trials[0], workload.CounterNames[d.counter]
 		var total uint64
@@ -92,5 +90,4 @@ func (o Oracle) checkPoints(ctx context.Context, trials []*trial) error {
 			t.faultf("from %v, %q has %d %s, not %d", t.Since, t.Point.Key, total, counter, got)
 		}
 	}
-	return o.checkSums(ctx, sums)
 }

@@ -7,19 +7,21 @@
 // can only be contradicted by a key whose total reaches a cut that the answer
 // itself implies. Counts only grow, so answers to one question share an
 // envelope, from their earliest start to their latest end at each branch, in
-// which every total is at least what it is in any of them. Three replays do the rest:
+// which every total is at least what it is in any of them. Two replays do the rest:
 //
-//  1. Split the cut among the branches that can hold a key. A key that reaches
-//     the cut reaches its part at some branch. Gather those keys.
-//  2. Sum them over the envelope, and keep those that do reach the cut.
-//  3. Sum these rivals, and the listed keys, at each answer's own snapshots.
+//  1. Split the cut among the parts of the fleet that can hold a key. A key that reaches
+//     the cut reaches its share in some part. Gather those keys (sweep.go).
+//  2. Sum these rivals, and the listed keys, at each answer's own snapshots.
 //     Sum the listed keys' other counters too, where the question had also.
 //
-// A group is too many keys for that, so a fourth replay adds up all the groups
-// of a question that has a depth. It also gives each branch's traffic, for sources.
+// If the rivals are very many, a replay in between sums them over the envelope, and keeps those that do reach the cut.
+//
+// A group is too many keys for that, so the first replay also adds up all the groups
+// of a question that has a depth, and each branch's traffic, for sources (census.go).
 package oracle
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -124,19 +126,14 @@ type Oracle struct {
 	Unrecorded func(branch int, t time.Time) bool
 
 	acknowledged func(time.Time) []uint64
-	// kept holds, if there are few branches, each one's counts as the last replay
-	// left them. A check then costs as much after hours of traffic as after minutes.
-	kept []counts
+	// mostSums is how many rivals may be summed, over all trials, before it pays to sum them over the envelopes first.
+	mostSums int
 }
 
 // New returns an oracle that leaves half of the cores to the fleet. acknowledged returns how
 // many batches each branch had acknowledged before a time: where clocks leave doubt, the fewest.
 func New(w *workload.Workload, acknowledged func(time.Time) []uint64) Oracle {
-	o := Oracle{Workload: w, Workers: max(1, runtime.GOMAXPROCS(0)/2), acknowledged: acknowledged}
-	if len(w.Branches) <= maxKept {
-		o.kept = make([]counts, len(w.Branches))
-	}
-	return o
+	return Oracle{Workload: w, Workers: max(1, runtime.GOMAXPROCS(0)/2), acknowledged: acknowledged, mostSums: 1 << 25}
 }
 
 // A trial is a case being checked.
@@ -191,38 +188,24 @@ func (o Oracle) Check(ctx context.Context, cases []Case) ([]Verdict, error) {
 			rankings = append(append(rankings, t), o.amongAnswered(t)...)
 		}
 	}
-	if err := o.checkRankings(ctx, rankings); err != nil {
+	dockets, err := o.gather(ctx, rankings)
+	if err != nil {
 		return nil, err
 	}
-	if err := o.checkPoints(ctx, points); err != nil {
+	keys, sums := o.sortPoints(points)
+	totals, err := o.sum(ctx, slices.Concat(dockets, keys), (*docket).spans)
+	if err != nil {
+		return nil, err
+	}
+	o.checkRankings(dockets, totals)
+	checkPoints(keys, totals[len(dockets):])
+	if err := o.checkSums(ctx, sums); err != nil {
 		return nil, err
 	}
 	return verdicts, nil
 }
 
-func (o Oracle) checkRankings(ctx context.Context, trials []*trial) error {
-	if len(trials) == 0 {
-		return nil
-	}
-	if err := o.count(ctx, trials); err != nil {
-		return err
-	}
-	dockets := o.group(trials)
-	if err := o.gather(ctx, dockets); err != nil {
-		return err
-	}
-	envelopes, err := o.sum(ctx, dockets, func(d *docket) [][]Span { return [][]Span{d.envelope} })
-	if err != nil {
-		return err
-	}
-	for i, d := range dockets {
-		d.keepRivals(o.Workload, envelopes[i][0])
-		dockets = append(dockets, d.others(o.Workload)...)
-	}
-	totals, err := o.sum(ctx, dockets, (*docket).spans)
-	if err != nil {
-		return err
-	}
+func (o Oracle) checkRankings(dockets []*docket, totals []Totals) {
 	for i, d := range dockets {
 		keys, counter := make([]string, len(d.items)), workload.CounterNames[d.counter]
 		for j, it := range d.items {
@@ -242,7 +225,6 @@ func (o Oracle) checkRankings(ctx context.Context, trials []*trial) error {
 			}
 		}
 	}
-	return nil
 }
 
 // spans returns those of each trial.
@@ -280,55 +262,87 @@ func (o Oracle) group(trials []*trial) []*docket {
 	return dockets
 }
 
-// floors splits the docket's cut, for each pool, among the branches that
-// hold it, in proportion to their traffic. Rounding only ever lowers a floor.
-func (d *docket) floors(w *workload.Workload) [][]uint64 {
-	weights := map[uint32]float64{}
-	for b, branch := range w.Branches {
-		for _, shelf := range branch.Shelves {
-			if !d.envelope[b].empty() {
-				weights[shelf.Pool] += branch.Weight
-			}
+// gather returns the trials' dockets, each with its listed items and all that might reach its cut. It also takes the trials' censuses.
+func (o Oracle) gather(ctx context.Context, trials []*trial) ([]*docket, error) {
+	dockets := o.group(trials)
+	censuses, give := censusesFor(trials)
+	counts, err := o.search(ctx, dockets, censuses)
+	if err != nil {
+		return nil, err
+	}
+	give(counts)
+	// A sweep takes every window to run on until the last one ends. One of its own may find fewer.
+	crowded, windows := map[int64][]*docket{}, map[int64]bool{}
+	for _, d := range dockets {
+		windows[d.since()] = true
+		if len(d.items) > maxGathered {
+			crowded[d.since()] = append(crowded[d.since()], d)
 		}
 	}
-	floors := make([][]uint64, len(w.Branches))
-	for b, branch := range w.Branches {
-		if d.cut == noCut || d.envelope[b].empty() {
-			continue
-		}
-		for _, shelf := range branch.Shelves {
-			floors[b] = append(floors[b], max(1, uint64(float64(d.cut)*branch.Weight/weights[shelf.Pool]*(1-1e-9))))
+	for _, some := range crowded {
+		if len(windows) > 1 && err == nil {
+			_, err = o.search(ctx, some, nil)
 		}
 	}
-	return floors
-}
-
-// gather sets each docket's items to all that might reach its cut.
-func (o Oracle) gather(ctx context.Context, dockets []*docket) error {
-	searches := make([]Search, len(dockets))
-	for i, d := range dockets {
-		searches[i] = Search{d.counter, d.selection, d.envelope, d.floors(o.Workload)}
-	}
-	found, err := o.search(ctx, searches)
-	for i, d := range dockets {
-		d.items = found[i]
+	sums := 0
+	for _, d := range dockets {
 		if len(d.items) > maxGathered {
 			d.items = nil
 			for _, t := range d.trials {
 				t.ListedOnly = true
 			}
 		}
+		sums += len(d.items) * len(d.trials)
+	}
+	if sums > o.mostSums && err == nil {
+		err = o.narrow(ctx, dockets)
+	}
+	for _, d := range dockets {
+		d.addListed(o.Workload)
+		dockets = append(dockets, d.others(o.Workload)...)
+	}
+	return dockets, err
+}
+
+func (d *docket) since() int64 { return d.trials[0].Since.Unix() }
+
+// search sets the items of the dockets that have a cut, in one sweep.
+func (o Oracle) search(ctx context.Context, dockets []*docket, censuses []Census) ([][]Count, error) {
+	dockets = slices.DeleteFunc(slices.Clone(dockets), func(d *docket) bool { return d.cut == noCut })
+	slices.SortFunc(dockets, func(a, b *docket) int { return cmp.Compare(b.since(), a.since()) })
+	searches, window := make([]search, len(dockets)), 0
+	for i, d := range dockets {
+		if i > 0 && d.since() != dockets[i-1].since() {
+			window++
+		}
+		searches[i] = search{d.counter, d.selection, d.cut, d.envelope, window}
+	}
+	found, counts, err := o.sweep(ctx, searches, censuses)
+	for i, d := range dockets {
+		d.items = found[i]
+	}
+	return counts, err
+}
+
+// narrow leaves each docket the items that reach its cut over its envelope.
+func (o Oracle) narrow(ctx context.Context, dockets []*docket) error {
+	envelopes, err := o.sum(ctx, dockets, func(d *docket) [][]Span { return [][]Span{d.envelope} })
+	for i, d := range dockets {
+		var rivals []workload.Item
+		for n, it := range d.items {
+			if envelopes[i][0][n] >= d.cut {
+				rivals = append(rivals, it)
+			}
+		}
+		d.items = rivals
 	}
 	return err
 }
 
-// keepRivals narrows the items to those that reach the cut, and adds the listed ones.
-func (d *docket) keepRivals(w *workload.Workload, envelope []uint64) {
+func (d *docket) addListed(w *workload.Workload) {
 	keep := map[workload.Item]bool{}
-	for i, it := range d.items {
-		if envelope[i] >= d.cut {
-			keep[it] = true
-		}
+	for _, it := range d.items {
+		keep[it] = true
 	}
 	listed := func(key string) {
 		if it, ok := w.Item(key); ok && d.selection.ranksAlone(key) {
@@ -352,7 +366,7 @@ func (d *docket) others(w *workload.Workload) (dockets []*docket) {
 		other := &docket{counter: counter, selection: d.selection, also: true}
 		other.trials = slices.DeleteFunc(slices.Clone(d.trials), func(t *trial) bool { return !slices.Contains(t.Also, name) })
 		if len(other.trials) > 0 {
-			other.keepRivals(w, nil)
+			other.addListed(w)
 			dockets = append(dockets, other)
 		}
 	}

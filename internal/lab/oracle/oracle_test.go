@@ -22,12 +22,16 @@ var start = time.Now().Add(-2 * time.Hour)
 func after(n uint64) time.Time { return start.Add(time.Duration(n)*time.Minute + 30*time.Second) }
 
 func newOracle(t testing.TB, shape string, seed uint64) Oracle {
-	w, err := workload.New(workload.Spec{Shape: shape, Seed: seed, Branches: 50, Counters: 150, Age: time.Minute, Rate: 8, Interval: time.Second})
+	return newOracleOf(t, shape, seed, 50, 0)
+}
+
+func newOracleOf(t testing.TB, shape string, seed uint64, branches, models int) Oracle {
+	w, err := workload.New(workload.Spec{Shape: shape, Seed: seed, Branches: branches, Models: models, Counters: 150, Age: time.Minute, Rate: 8, Interval: time.Second})
 	if err != nil {
 		t.Fatal(err)
 	}
 	return New(w, func(t time.Time) []uint64 {
-		return slices.Repeat([]uint64{uint64(min(max(0, t.Sub(start)/time.Minute), lastBatch))}, 50)
+		return slices.Repeat([]uint64{uint64(min(max(0, t.Sub(start)/time.Minute), lastBatch))}, branches)
 	})
 }
 
@@ -68,8 +72,10 @@ func answer(w *workload.Workload, c Case, since, seq uint64) (Case, client.Item)
 	return c, client.Item{}
 }
 
-func everyNth(n int) (branches []int) {
-	for b := 0; b < 50; b += n {
+func everyNth(n int) []int { return everyNthOf(n, 50) }
+
+func everyNthOf(n, all int) (branches []int) {
+	for b := 0; b < all; b += n {
 		branches = append(branches, b)
 	}
 	return branches
@@ -93,14 +99,20 @@ func TestAgreesWithBruteForce(t *testing.T) {
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
 	r := rand.New(rand.NewPCG(seed, 0))
+	// These have several branches in every region, or repeat a few models. The first sums its rivals over the envelopes.
+	oracles := []Oracle{newOracleOf(t, "lopsided", seed, 150, 0), newOracleOf(t, "drifting", seed, 150, 0), newOracleOf(t, "mixed", seed, 50, 4)}
+	oracles[0].mostSums = 0
 	for _, shape := range []string{"shared", "mixed", "lopsided", "drifting", "buried", "disjoint", "flat", "shallow,crowd=40,churn=60"} {
-		o := newOracle(t, shape, seed)
+		oracles = append(oracles, newOracle(t, shape, seed))
+	}
+	for _, o := range oracles {
+		shape := o.Workload.Spec.Shape
 		var cases []Case
 		var wrong []bool
 		for range 24 {
 			c := Case{
 				By: workload.CounterNames[r.IntN(len(workload.CounterNames))], K: []int{1, 20, 25, 10_000}[r.IntN(4)],
-				Selection: Selection{Prefix: []string{"", "", "/img/", "/video/3/"}[r.IntN(4)]}, Branches: everyNth([]int{1, 1, 7}[r.IntN(3)]),
+				Selection: Selection{Prefix: []string{"", "", "/img/", "/video/3/"}[r.IntN(4)]}, Branches: everyNthOf([]int{1, 1, 7}[r.IntN(3)], len(o.Workload.Branches)),
 			}
 			c, next := answer(o.Workload, c, []uint64{0, 0, 9}[r.IntN(3)], 10+r.Uint64N(40))
 			cases, wrong = append(cases, c), append(wrong, false)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,16 +26,6 @@ func (s Span) with(other Span) Span {
 	return Span{min(s.Since, other.Since), max(s.Seq, other.Seq)}
 }
 
-// A Search asks for the keys that a selection ranks by themselves, and that reach a floor at some branch.
-type Search struct {
-	Counter   int
-	Selection Selection
-	// Spans has an entry for each branch. So has Floors: one
-	// floor for each of the branch's shelves, or none to skip the branch.
-	Spans  []Span
-	Floors [][]uint64
-}
-
 // A Lookup asks for the totals of some items.
 type Lookup struct {
 	Counter int
@@ -49,119 +38,21 @@ type Lookup struct {
 // Totals answers a Lookup, with a row for each row of its Spans and a column for each item.
 type Totals [][]uint64
 
-// maxGathered bounds the memory that a flat workload, or a wild answer, can take.
-const maxGathered = 1 << 19
+const minus = workload.Minus
 
-// maxKept is the most branches for which an Oracle keeps counts, at up to 36 bytes a key.
-const maxKept = 16
-
-// eachBranch calls f for each of the workload's models, with counts to replay it in. Calls with the same worker do not overlap.
-func (o Oracle) eachBranch(ctx context.Context, f func(worker, branch int, c *counts)) error {
+// each calls f for each number below n. Calls with the same worker do not overlap.
+func (o Oracle) each(ctx context.Context, n int, f func(worker, i int)) error {
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for worker := range o.Workers {
 		wg.Go(func() {
-			c := new(counts)
-			for b := int(next.Add(1) - 1); b < o.Workload.Models() && ctx.Err() == nil; b = int(next.Add(1) - 1) {
-				if o.kept != nil {
-					c = &o.kept[b]
-				} else {
-					c.shelves = c.shelves[:0]
-				}
-				c.mu.Lock()
-				c.workload, c.branch = o.Workload, b
-				f(worker, b, c)
-				c.mu.Unlock()
+			for i := int(next.Add(1) - 1); i < n && ctx.Err() == nil; i = int(next.Add(1) - 1) {
+				f(worker, i)
 			}
 		})
 	}
 	wg.Wait()
 	return ctx.Err()
-}
-
-// search may return more items than were asked for. It returns fewer only if it returns more than maxGathered.
-// Searches that start at the same batch share a replay, up to the latest of their ends.
-func (o Oracle) search(ctx context.Context, searches []Search) ([][]workload.Item, error) {
-	found, selections := make([]itemSet, len(searches)), make([]Selection, len(searches))
-	searches = slices.Clone(searches)
-	for n, s := range searches {
-		selections[n], searches[n] = s.Selection, s.atModels(o.Workload.Models())
-	}
-	sorter := newSorter(o.Workload, selections)
-	err := o.eachBranch(ctx, func(_, i int, c *counts) {
-		ends := map[uint64]uint64{}
-		for _, s := range searches {
-			if span := s.Spans[i]; len(s.Floors[i]) > 0 {
-				ends[span.Since] = max(ends[span.Since], span.Seq)
-			}
-		}
-		// Each earlier start only adds batches to the last replay.
-		for _, since := range slices.Backward(slices.Sorted(maps.Keys(ends))) {
-			open := make([]bool, len(searches))
-			for n, s := range searches {
-				open[n] = s.Spans[i].Since == since && len(s.Floors[i]) > 0 && !found[n].full()
-			}
-			for n, items := range c.search(Span{since, ends[since]}, searches, open, sorter) {
-				found[n].add(items)
-			}
-		}
-	})
-	results := make([][]workload.Item, len(searches))
-	for n := range found {
-		results[n] = found[n].sorted()
-	}
-	return results, err
-}
-
-// atModels returns a search that finds at the first so many branches all that s finds at those that repeat them.
-func (s Search) atModels(models int) Search {
-	spans, floors := slices.Clone(s.Spans[:models]), slices.Clone(s.Floors[:models])
-	for b := models; b < len(s.Spans); b++ {
-		if len(s.Floors[b]) > 0 {
-			spans[b%models], floors[b%models] = spans[b%models].with(s.Spans[b]), s.Floors[b] // floors go by traffic, so theirs are equal
-		}
-	}
-	s.Spans, s.Floors = spans, floors
-	return s
-}
-
-// search returns what each open search finds in a span of the branch.
-func (c *counts) search(span Span, searches []Search, open []bool, sorter *workload.Sorter[kind]) [][]workload.Item {
-	c.seek(span)
-	found := make([][]workload.Item, len(searches))
-	for shelf := range c.shelves {
-		s := &c.shelves[shelf]
-		// lowest has, for each kind of key, the lowest floor of each counter. No floor is 0.
-		var lowest []workload.Values
-		for rank := range s.places {
-			it := workload.NewItem(s.pool, rank)
-			v := c.workload.Loaded(c.branch, it, span.Since, span.Seq)
-			v.Add(*s.of(it), 1)
-			if v[0]|v[1] == 0 {
-				continue
-			}
-			k := sorter.Of(it)
-			lowest = reaching(lowest, k.number)
-			floors := &lowest[k.number]
-			if floors[0] == 0 {
-				*floors = workload.Values{noCut, noCut, noCut, noCut}
-				for _, n := range k.alone {
-					if search := &searches[n]; open[n] {
-						floors[search.Counter] = min(floors[search.Counter], search.Floors[c.branch][shelf])
-					}
-				}
-			}
-			if v[0] < floors[0] && v[1] < floors[1] && v[2] < floors[2] && v[3] < floors[3] {
-				continue
-			}
-			for _, n := range k.alone {
-				if search := &searches[n]; open[n] && v[search.Counter] >= search.Floors[c.branch][shelf] {
-					found[n] = append(found[n], it)
-				}
-			}
-		}
-	}
-	return found
 }
 
 // reaching lengthens a list with zeros until it has a place.
@@ -175,39 +66,50 @@ func reaching[T any](list []T, place int) []T {
 // Lookup answers the lookups. It replays each branch once, and stops at the ends
 // of every span: to subtract the values at its start and to add those at its end.
 func (o Oracle) Lookup(ctx context.Context, lookups []Lookup) ([]Totals, error) {
-	parts := make([][]Totals, o.Workers)
-	for worker := range parts {
-		for _, t := range lookups {
-			totals := make(Totals, len(t.Spans))
+	var all []workload.Item
+	for _, l := range lookups {
+		all = append(all, l.Items...)
+	}
+	slices.Sort(all)
+	all = slices.Compact(all)
+	// slots has the place in all of each item of each lookup.
+	slots, parts, workers := make([][]uint32, len(lookups)), make([][]Totals, o.Workers), make([]counts, o.Workers)
+	for n, l := range lookups {
+		for _, it := range l.Items {
+			slot, _ := slices.BinarySearch(all, it)
+			slots[n] = append(slots[n], uint32(slot))
+		}
+		for worker := range parts {
+			totals := make(Totals, len(l.Spans))
 			for row := range totals {
-				totals[row] = make([]uint64, len(t.Items))
+				totals[row] = make([]uint64, len(l.Items))
 			}
 			parts[worker] = append(parts[worker], totals)
 		}
 	}
-	err := o.eachBranch(ctx, func(worker, i int, c *counts) {
-		first, stops := o.stopsAt(i, len(lookups), func(n int) [][]Span {
+	err := o.each(ctx, o.Workload.Models(), func(worker, b int) {
+		stops := o.stopsAt(b, len(lookups), func(n int) [][]Span {
 			if len(lookups[n].Items) == 0 {
 				return nil
 			}
 			return lookups[n].Spans
 		})
-		// loaded has each lookup's items over the load's batches from first to the last stop within it.
-		loaded, ends := make([][]uint64, len(lookups)), make([]uint64, len(lookups))
+		if len(stops) == 0 {
+			return
+		}
+		c := &workers[worker]
+		c.restart(o.Workload, b, all, stops[0].seq)
 		for _, s := range stops {
-			c.seek(Span{first, s.seq})
-			l, totals := &lookups[s.request], parts[worker][s.request][s.row]
-			if end := min(s.seq, o.Workload.Branches[i].LoadBatches); loaded[s.request] == nil || end != ends[s.request] {
-				values := []uint64{}
-				c.held(l.Items, func(n int, _ *shelfCounts) {
-					values = append(values, o.Workload.Loaded(i, l.Items[n], first, end)[l.Counter])
-				})
-				loaded[s.request], ends[s.request] = values, end
+			if s.seq == stops[0].seq {
+				continue
 			}
-			values := loaded[s.request]
-			c.held(l.Items, func(n int, shelf *shelfCounts) {
-				totals[n], values = totals[n]+s.factor()*(values[0]+shelf.of(l.Items[n])[l.Counter]), values[1:]
-			})
+			c.seek(s.seq)
+			totals := parts[worker][s.request][s.row]
+			for _, shelf := range o.Workload.Branches[b].Shelves {
+				for n, end := held(lookups[s.request].Items, shelf); n < end; n++ {
+					totals[n] += s.factor() * c.values[slots[s.request][n]][lookups[s.request].Counter]
+				}
+			}
 		}
 	})
 	var totals []Totals
@@ -215,6 +117,63 @@ func (o Oracle) Lookup(ctx context.Context, lookups []Lookup) ([]Totals, error) 
 		totals = addTotals(totals, part)
 	}
 	return totals, err
+}
+
+// held returns the range of some rising items that are on a shelf.
+func held(items []workload.Item, shelf workload.Shelf) (first, end int) {
+	first, _ = slices.BinarySearch(items, workload.NewItem(shelf.Pool, 0))
+	end, _ = slices.BinarySearch(items, workload.NewItem(shelf.Pool, shelf.Len))
+	return first, end
+}
+
+// counts are the sums of some rising items over one branch's batches, from a start up to seq.
+type counts struct {
+	workload *workload.Workload
+	branch   int
+	items    []workload.Item
+	seq      uint64
+	// values has an entry for each item, which holds only if the branch has that on a shelf.
+	values []workload.Values
+	// places has, for each rank of each shelf, one more than its place among the items, or 0.
+	places [][]uint32
+	rows   []workload.Update
+}
+
+func (c *counts) restart(w *workload.Workload, branch int, items []workload.Item, since uint64) {
+	shelves := w.Branches[branch].Shelves
+	c.workload, c.branch, c.items, c.seq = w, branch, items, since
+	c.values, c.places = reaching(c.values, len(items)), reaching(c.places, len(shelves))
+	for i, shelf := range shelves {
+		c.places[i] = append(c.places[i][:0], make([]uint32, shelf.Len)...)
+		for n, end := held(items, shelf); n < end; n++ {
+			c.places[i][items[n].Rank()], c.values[n] = uint32(n+1), workload.Values{}
+		}
+	}
+}
+
+// seek adds the batches up to seq. From those of the load, the workload can draw any one item without the others.
+func (c *counts) seek(seq uint64) {
+	branch := &c.workload.Branches[c.branch]
+	if end := min(seq, branch.LoadBatches); c.seq < end {
+		for _, shelf := range branch.Shelves {
+			for n, last := held(c.items, shelf); n < last; n++ {
+				c.values[n].Add(c.workload.Loaded(c.branch, c.items[n], c.seq, end), 1)
+			}
+		}
+		c.seq = end
+	}
+	for ; c.seq < seq; c.seq++ {
+		c.rows = c.workload.AppendBatch(c.rows[:0], c.branch, c.seq+1)
+		for i := range c.rows {
+			u, shelf := &c.rows[i], 0
+			for branch.Shelves[shelf].Pool != u.Item.Pool() {
+				shelf++
+			}
+			if place := c.places[shelf][u.Item.Rank()]; place > 0 {
+				c.values[place-1].Add(u.Values, 1)
+			}
+		}
+	}
 }
 
 // A stop is an end of some branches' span in one row of a request. The branches have one model.
@@ -228,9 +187,8 @@ type stop struct {
 // factor is what the stop adds to its row for each count of the model.
 func (s stop) factor() uint64 { return s.sign * uint64(len(s.branches)) }
 
-// stopsAt returns where a replay of model i starts, and its stops in order.
-func (o Oracle) stopsAt(i, requests int, spansOf func(request int) [][]Span) (first uint64, stops []stop) {
-	first = math.MaxUint64
+// stopsAt returns those of a replay of model i, in order.
+func (o Oracle) stopsAt(i, requests int, spansOf func(request int) [][]Span) (stops []stop) {
 	sharers := map[Span][]int{}
 	for n := range requests {
 		for row, spans := range spansOf(n) {
@@ -242,13 +200,11 @@ func (o Oracle) stopsAt(i, requests int, spansOf func(request int) [][]Span) (fi
 			}
 			for s, branches := range sharers {
 				stops = append(stops, stop{s.Since, n, row, minus, branches}, stop{s.Seq, n, row, 1, branches})
-				first = min(first, s.Since)
 			}
 		}
 	}
-	stops = slices.DeleteFunc(stops, func(s stop) bool { return s.seq == first })
 	slices.SortFunc(stops, func(a, b stop) int { return cmp.Compare(a.seq, b.seq) })
-	return first, stops
+	return stops
 }
 
 // addTotals adds part to sum, which may be nil, and returns the result.
@@ -284,12 +240,6 @@ func (s *itemSet) add(items []workload.Item) {
 		}
 		s.items[it] = struct{}{}
 	}
-}
-
-func (s *itemSet) full() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.items) > maxGathered
 }
 
 func (s *itemSet) sorted() []workload.Item {

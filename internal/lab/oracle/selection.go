@@ -2,13 +2,11 @@ package oracle
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/workload"
@@ -66,116 +64,9 @@ func (s Selection) Group(key string) string {
 // ranksAlone reports whether a key is kept and is in no group.
 func (s Selection) ranksAlone(key string) bool { return s.Keeps(key) && s.Group(key) == "" }
 
-// A kind is keys that some selections all treat alike.
-type kind struct {
-	// number is from 0, and key is one of the kind.
-	number int
-	key    string
-	// alone has the places of the selections that rank the keys by themselves.
-	alone []int
-}
-
-func newSorter(w *workload.Workload, selections []Selection) *workload.Sorter[kind] {
-	var prefixes, texts []string
-	for _, s := range selections {
-		prefixes, texts = append(prefixes, s.Prefix), slices.Concat(texts, s.Contains, s.Exclude, s.Suffix)
-	}
-	kinds := 0
-	return workload.NewSorter(w, prefixes, texts, func(key string) kind {
-		k := kind{number: kinds, key: key}
-		for n, s := range selections {
-			if s.ranksAlone(key) {
-				k.alone = append(k.alone, n)
-			}
-		}
-		kinds++
-		return k
-	})
-}
-
-// A Census asks for the sums of all of a selection's keys, by group and by branch.
-type Census struct {
-	Counter   int
-	Selection Selection
-	// Each row of Spans has an entry for each branch.
-	Spans [][]Span
-}
-
-// A Count answers one row of a Census.
-type Count struct {
-	// Groups leaves out the keys that are ranked by themselves.
-	Groups map[string]uint64
-	// Traffic has an entry for each branch.
-	Traffic []uint64
-}
-
-// takeCensuses replays each branch once, keeps running sums for each census, and
-// stops at the ends of every span: to subtract the sums at its start and to add those at its end.
-func (o Oracle) takeCensuses(ctx context.Context, censuses []Census) ([][]Count, error) {
-	var mu sync.Mutex
-	results := make([][]Count, len(censuses))
-	for n, census := range censuses {
-		for range census.Spans {
-			results[n] = append(results[n], Count{map[string]uint64{}, make([]uint64, len(o.Workload.Branches))})
-		}
-	}
-	selections := make([]Selection, len(censuses))
-	for n, census := range censuses {
-		selections[n] = census.Selection
-	}
-	sorter := newSorter(o.Workload, selections)
-	err := o.eachBranch(ctx, func(_, i int, c *counts) {
-		seq, stops := o.stopsAt(i, len(censuses), func(n int) [][]Span { return censuses[n].Spans })
-		// The keys that are in no group are summed under "".
-		sums := make([]map[string]uint64, len(censuses))
-		for n := range sums {
-			sums[n] = map[string]uint64{}
-		}
-		// Rows are first summed by their kinds, of which there are far fewer. met has those since the last stop.
-		var byKind []workload.Values
-		var met []*kind
-		for _, s := range stops {
-			for ; seq < s.seq; seq++ {
-				c.rows = o.Workload.AppendBatch(c.rows[:0], c.branch, seq+1)
-				for _, u := range c.rows {
-					k := sorter.Of(u.Item)
-					byKind = reaching(byKind, k.number)
-					if byKind[k.number] == (workload.Values{}) {
-						met = append(met, k)
-					}
-					byKind[k.number].Add(u.Values, 1)
-				}
-			}
-			for _, k := range met {
-				for n := range censuses {
-					if c := &censuses[n]; c.Selection.Keeps(k.key) {
-						sums[n][c.Selection.Group(k.key)] += byKind[k.number][c.Counter]
-					}
-				}
-				byKind[k.number] = workload.Values{}
-			}
-			met = met[:0]
-			result := results[s.request][s.row]
-			mu.Lock()
-			var traffic uint64
-			for group, sum := range sums[s.request] {
-				traffic += sum
-				if group != "" {
-					result.Groups[group] += s.factor() * sum
-				}
-			}
-			for _, b := range s.branches {
-				result.Traffic[b] += s.sign * traffic
-			}
-			mu.Unlock()
-		}
-	})
-	return results, err
-}
-
-// count gives each trial that has groups or sources its Count for each counter, over the whole fleet.
+// censusesFor returns those of the trials that have groups or sources, and a function that gives each its Count for each counter.
 // Trials of one selection and counter share a census, whatever their windows.
-func (o Oracle) count(ctx context.Context, trials []*trial) error {
+func censusesFor(trials []*trial) (_ []Census, give func([][]Count)) {
 	type question struct{ counter, selection string }
 	byQuestion := map[question][]*trial{}
 	for _, t := range trials {
@@ -189,9 +80,6 @@ func (o Oracle) count(ctx context.Context, trials []*trial) error {
 		}
 	}
 	questions := slices.Collect(maps.Keys(byQuestion))
-	if len(questions) == 0 {
-		return nil
-	}
 	censuses := make([]Census, len(questions))
 	for n, q := range questions {
 		censuses[n] = Census{Counter: slices.Index(workload.CounterNames[:], q.counter), Selection: byQuestion[q][0].Selection}
@@ -199,13 +87,13 @@ func (o Oracle) count(ctx context.Context, trials []*trial) error {
 			censuses[n].Spans = append(censuses[n].Spans, t.Snapshots.Spans)
 		}
 	}
-	results, err := o.takeCensuses(ctx, censuses)
-	for n, q := range questions {
-		for row, t := range byQuestion[q] {
-			t.counts[q.counter] = results[n][row]
+	return censuses, func(results [][]Count) {
+		for n, q := range questions {
+			for row, t := range byQuestion[q] {
+				t.counts[q.counter] = results[n][row]
+			}
 		}
 	}
-	return err
 }
 
 // sourceDigits is how near to the truth a source's traffic must be, as a share of it.

@@ -33,7 +33,7 @@ func (o Oracle) checkSums(ctx context.Context, trials []*trial) error {
 			censuses = append(censuses, Census{counter, t.Selection, [][]Span{t.Snapshots.Spans}})
 		}
 	}
-	counts, err := o.takeCensuses(ctx, censuses)
+	_, counts, err := o.sweep(ctx, nil, censuses)
 	if err != nil {
 		return err
 	}

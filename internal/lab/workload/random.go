@@ -32,8 +32,11 @@ func mix(x uint64) uint64 {
 	return x ^ x>>31
 }
 
+// skip returns the stream as it will be after so many draws.
+func (s stream) skip(draws int) stream { return s + stream(draws)*0x9e3779b97f4a7c15 }
+
 func (s *stream) next() uint64 {
-	*s += 0x9e3779b97f4a7c15
+	*s = s.skip(1)
 	return mix(uint64(*s))
 }
 

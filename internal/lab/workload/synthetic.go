@@ -212,19 +212,48 @@ func (s *synthetic) live(rows []Update, branch int, n uint64) []Update {
 	p := &s.branches[branch]
 	r := newStream(s.spec.Seed, forLive, uint64(branch)).fork(n)
 	keenest := float64(s.tastes[len(s.tastes)-1])
+	// Most tries are not kept. They go through short loops without a branch that is hard to foresee, so that they overlap.
+	var tried [64]Item
+	var masses [len(tried)]float64
+	var shelves, kept [len(tried)]uint8
 	for left := s.spec.batchRows(p.weight, &r); left > 0; {
-		st, u := &p.stock[0], r.float()
-		for i := 1; i < len(p.stock) && u > st.share; i++ {
-			st, u = &p.stock[i], u-st.share
+		tries, n := min(len(tried), 4*left), 0
+		for i := range tries {
+			draw := r.skip(2 * i)
+			u, at := draw.float(), 0
+			for next := 1; next < len(p.stock); next++ {
+				share := p.stock[next-1].share
+				past := oneIf(at == next-1) & oneIf(u > share)
+				u, at = u-math.Float64frombits(math.Float64bits(share)&uint64(-past)), at+past
+			}
+			shelves[i], masses[i] = uint8(at), u/p.stock[at].share*p.stock[at].mass
 		}
-		it := NewItem(st.Pool, min(s.rankAt(u/st.share*st.mass), st.Len-1))
-		if r.float()*keenest < s.tasteFor(p, it) {
-			rows = append(rows, s.update(it, 1))
-			left--
+		for i := range tries {
+			st := &p.stock[shelves[i]]
+			tried[i] = NewItem(st.Pool, min(s.rankAt(masses[i]), st.Len-1))
 		}
+		for i := range tries {
+			draw := r.skip(2*i + 1)
+			kept[n] = uint8(i)
+			n += oneIf(draw.float()*keenest < s.tasteFor(p, tried[i]))
+		}
+		if n >= left {
+			n, tries = left, int(kept[left-1])+1
+		}
+		for _, i := range kept[:n] {
+			rows = append(rows, s.update(tried[i], 1))
+		}
+		r, left = r.skip(2*tries), left-n
 	}
 	if s.shape.Churn > 0 {
 		rows = s.appendSurges(rows, branch, n, &r)
 	}
 	return rows
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
 }
