@@ -19,7 +19,7 @@ const (
 	longestLease = 2 * time.Hour
 )
 
-// A pin is the snapshot of one question. Its set's mu guards all but the snapshot, rounds and risen.
+// A pin is the snapshot of one question. Its set's mu guards all but the snapshot, rounds, spent and risen.
 type pin struct {
 	snapshot
 	// sharers counts the pins that have the same snapshot, and are still open.
@@ -28,6 +28,8 @@ type pin struct {
 	// readers > 0 keeps the pin open, whatever the lease says.
 	readers int
 	rounds  atomic.Int64
+	// spent means that no further round can come, so it gets no lease.
+	spent atomic.Bool
 	// risen is what the first round of a question by rise has found.
 	risen atomic.Pointer[report.Risen]
 	// expires is when the lease ends if there are no readers.
@@ -152,6 +154,8 @@ func (s *pinSet) releaseLocked(pins []*pin, reads *wire.Reads) {
 		p.readers--
 		if s.pins[p.number] != p {
 			s.closeIfUnread(p)
+		} else if p.spent.Load() {
+			s.drop(p)
 		} else {
 			s.lease(p, min(cmp.Or(time.Duration(reads.Reads[i].LeaseSeconds)*time.Second, defaultLease), longestLease))
 		}

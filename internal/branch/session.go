@@ -218,6 +218,7 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 	// In a bulk load what rises says nothing, and each look would scan anew both memory and the tail.
 	if isWatch(read.Ask) && s.node.store.Flooded() {
 		if sum, known := p.KnownSum(selection); known {
+			p.spent.Store(true) // only a branch that names risers is asked for their keys
 			return tell(&wire.Tell{Total: float32(sum)})
 		}
 	}

@@ -140,9 +140,10 @@ const aheadBytes = 128 << 10
 // A blockBuffer reads the blocks of one file, and keeps those that came with the last.
 type blockBuffer struct {
 	*blockFile
-	ahead      bool
-	first, end int // the blocks in buf
-	buf        []byte
+	// With ahead it reads many blocks at once, and with early it has the kernel fetch the next as many meanwhile.
+	ahead, early bool
+	first, end   int // the blocks in buf
+	buf          []byte
 }
 
 // spareBuffers has the memory of closed blockBuffers. One poll of a dashboard opens dozens.
@@ -176,6 +177,9 @@ func (b *blockBuffer) get(block int) ([]byte, error) {
 			return b.read(block, &b.buf) // the fault may lie in a later block
 		}
 		b.first, b.end = block, end
+		if b.early {
+			_ = b.file.Prefetch(b.offsets[end], aheadBytes) // only a hint
+		}
 	}
 	start := b.offsets[b.first]
 	return b.folder.unseal(b.name, b.offsets[block], b.buf[b.offsets[block]-start:b.offsets[block+1]-start])

@@ -25,12 +25,23 @@ type changeLog struct {
 	// None is ever overwritten, so a reader may keep them after it lets go of Store.mu.
 	pages      []*changePage
 	first, end uint64
+	most       int // about how many are kept
 }
 
-// add appends a change, and keeps about so many.
-func (l *changeLog) add(slot uint32, code uint8, from, to uint64, most int) {
+// limitChanges spares a flood the logs that no tally reads. The caller holds s.mu.
+func (s *Store) limitChanges() {
+	most, flood := s.opts.limits.changes, s.hurried()
+	for c := range s.changes {
+		s.changes[c].most = most
+		if flood && !s.tallies.count(c) {
+			s.changes[c].most = 0
+		}
+	}
+}
+
+func (l *changeLog) add(slot uint32, code uint8, from, to uint64) {
 	if l.end%pageChanges == 0 {
-		l.dropBefore(l.end - min(l.end, uint64(most)))
+		l.dropBefore(l.end - min(l.end, uint64(l.most)))
 		l.pages = append(l.pages, new(changePage))
 	}
 	page, i := l.pages[len(l.pages)-1], l.end%pageChanges

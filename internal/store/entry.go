@@ -162,6 +162,7 @@ func (s *Store) apply(entry []byte) error {
 func (s *Store) applyUpdates(d *coding.Decoder, trimmed bool) error {
 	generation := s.undo.beginChanges()
 	s.recapper.meter.Fit(s.rows.keys)
+	s.limitChanges()
 	var run [prefetchUpdates]loggedUpdate
 	for held := d.Rest; len(d.Rest) > 0; consume(&held, len(d.Rest)) {
 		n := 0
@@ -217,7 +218,7 @@ func (s *Store) applyUpdate(u *loggedUpdate, generation uint64) error {
 		*word = generation<<valueBits | (old + increment)
 		r.largest = max(r.largest, old+increment)
 		r.sums.add(c, increment)
-		s.changes[c].add(slot, code, old, old+increment, s.opts.limits.changes)
+		s.changes[c].add(slot, code, old, old+increment)
 		s.recapper.meter.Add(row[0], c, increment)
 	}
 	return nil

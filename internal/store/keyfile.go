@@ -402,7 +402,7 @@ const unwanted = math.MaxUint32
 // source returns some of the file's keys. It shows choose each block of slots, to replace each by the
 // number that its key is to come with, or by unwanted. A loop that short waits for many cache lines at once.
 func (k *keyFile) source(choose func(slots []uint32) error) keySource {
-	c, rank := keyCursor{file: k, blocks: blockBuffer{ahead: true}}, -1
+	c, rank := keyCursor{file: k, blocks: blockBuffer{ahead: true, early: true}}, -1
 	var slots []uint32
 	var buf []byte
 	return func() (key []byte, slot uint32, err error) {

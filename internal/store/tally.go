@@ -293,6 +293,16 @@ func (ts *tallies) add(key tallyKey) *tally {
 	return t
 }
 
+// count reports whether some tally is of a counter.
+func (ts *tallies) count(counter int) bool {
+	for key := range ts.spans {
+		if key.counter == counter {
+			return true
+		}
+	}
+	return false
+}
+
 func (ts *tallies) drop(t *tally) {
 	delete(ts.all, t.tallyKey)
 	if t.filter != nil {
