@@ -34,14 +34,16 @@ func check(t testing.TB, err error) {
 }
 
 // start runs a branch that has no coordinator, until the test ends.
-func start(t testing.TB) *Node {
+func start(t testing.TB) *Node { return startWith(t, 0) }
+
+func startWith(t testing.TB, memoryKeys int) *Node {
 	authority, err := pki.Init(t.TempDir())
 	check(t, err)
 	path, err := authority.Issue("b1", pki.DefaultLifetime)
 	check(t, err)
 	identity, err := pki.Load(path)
 	check(t, err)
-	n, err := Open(Config{Dir: t.TempDir(), Identity: identity, HTTP: httpapi.Config{Addr: "127.0.0.1:0"}})
+	n, err := Open(Config{Dir: t.TempDir(), Identity: identity, HTTP: httpapi.Config{Addr: "127.0.0.1:0"}, MemoryKeys: memoryKeys})
 	check(t, err)
 	done := make(chan error)
 	go func() { done <- n.Run(t.Context()) }()

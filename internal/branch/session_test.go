@@ -73,6 +73,26 @@ func refusalOf(reply *wire.Reply) *wire.Refusal {
 
 func lost(reply *wire.Reply) bool { return refusalOf(reply).GetCode() == wire.Refusal_PIN_LOST }
 
+func TestAWatchInABulkLoadGetsOnlyTheTotalAndHoldsNoPin(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	const keys = 50_000
+	n, body := startWith(t, 1000), []byte("key\trequests\n")
+	for i := range keys {
+		body = append(body, "/"+strconv.Itoa(i)+"\t2\n"...)
+	}
+	want(t, post(t, n, "", string(body)), "200", "")
+	s := n.newSession()
+	defer s.Close()
+	parts := ask(t, s, taking(&wire.Read{Pin: 1, Ask: &wire.Ask{Rising: 1}}, &wire.Read{Pin: 2, Ask: &wire.Ask{Rising: 1, Leaders: 1}})).Parts
+	if parts[0].Tell.Total != 2*keys || parts[1].Tell.Total != 2*keys || parts[1].Tell.Leaders == nil {
+		t.Errorf("it tells %v", parts)
+	}
+	if !lost(ask(t, s, reading(&wire.Read{Pin: 1}))) || lost(ask(t, s, reading(&wire.Read{Pin: 2}))) {
+		t.Error("it has not freed just the watch's pin")
+	}
+}
+
 func TestAQuestionReadsOneSnapshotOrNone(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

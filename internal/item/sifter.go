@@ -27,6 +27,9 @@ type Sifter struct {
 	// seams has startsRest and inText for each hash of two bytes.
 	seams [1 << seamBits]uint8
 
+	// lacked has for each text the place of the byte that some keys last lacked.
+	lacked [MaxFilterTexts]int
+
 	// Of the keys in hand: which have each text, and how many more places may be compared.
 	having [MaxFilterTexts]uint64
 	tries  int
@@ -98,8 +101,8 @@ func (s *Sifter) KeepsEach(k *Keys) (kept uint64) {
 		return s.keepsPaths(k)
 	}
 	clear(s.having[:len(s.texts)])
-	if len(s.places) > 1 {
-		s.tries = len(k.text) / 2
+	s.tries = len(k.text) / 2
+	if len(s.places) > 1 && s.maySpell(k) {
 		s.find(k, k)
 		s.find(k, s.seamsOf(k))
 	}
@@ -131,6 +134,21 @@ func (s *Sifter) KeepsEach(k *Keys) (kept uint64) {
 		}
 	}
 	return kept
+}
+
+// maySpell reports whether some keys have between them all the bytes of any text. Sorted neighbours are
+// alike, so they mostly lack one, and the same as the last did. Looking for a byte is far quicker than sampling.
+func (s *Sifter) maySpell(k *Keys) bool {
+	for i, text := range s.texts {
+		at, left := &s.lacked[i], len(text)
+		for ; left > 0 && bytes.IndexByte(k.text, text[*at]) >= 0; left-- {
+			*at = (*at + 1) % len(text)
+		}
+		if left == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // endsWell is hasSuffix for one of some keys.

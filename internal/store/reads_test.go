@@ -360,11 +360,13 @@ func BenchmarkFirstReads(b *testing.B) {
 				v.also = 0b1101
 			}
 			var first time.Duration
+			cpu := cpuTime()
 			pprof.Do(b.Context(), pprof.Labels("case", s.what), func(context.Context) { first = a.ask(v) })
+			cpu = cpuTime() - cpu
 			time.Sleep(time.Second)
 			again := a.ask(v)
 			a.mu.RLock()
-			report(s.what, "%s: %.0f ms, and %.1f a second later; the caches have %.0f MB", how, millis(first), millis(again), float64(a.tallies.bytes())/1e6)
+			report(s.what, "%s: %.0f ms (%.0f of CPU), and %.1f a second later; the caches have %.0f MB", how, millis(first), millis(cpu), millis(again), float64(a.tallies.bytes())/1e6)
 			a.mu.RUnlock()
 		}
 	}
