@@ -202,13 +202,22 @@ func (m *Mutator) value(field protoreflect.FieldDescriptor, old protoreflect.Val
 			if other := oneOf(m.rng, all...); other.field.Message() != nil && !other.field.IsMap() {
 				p = other
 			}
-			if i := slices.IndexFunc(all, func(p place) bool { return m.changed[string(p.field.FullName())] == 0 }); i >= 0 {
+			if i := slices.IndexFunc(all, func(p place) bool { return m.hasUnchanged(p.field) }); i >= 0 {
 				p = all[i]
 			}
 			m.change(p)
 		}
 	}
 	return old
+}
+
+// hasUnchanged reports whether a field, or any below it, was never changed. No message holds its own type.
+func (m *Mutator) hasUnchanged(field protoreflect.FieldDescriptor) bool {
+	found := m.changed[string(field.FullName())] == 0
+	for i := 0; !found && field.Message() != nil && !field.IsMap() && i < field.Message().Fields().Len(); i++ {
+		found = m.hasUnchanged(field.Message().Fields().Get(i))
+	}
+	return found
 }
 
 func (m *Mutator) number(old uint64) uint64 {
