@@ -16,7 +16,12 @@ func zipfDesk(t *testing.T) *desk {
 		s.add(own)
 	}
 	d := newDesk(sites, slowLink)
-	d.survey(t, 1)
+	// Each survey has time for only some of the keys.
+	for range 4 {
+		s := NewSurvey(d.Fleet, d.branches(0), 0, []*Catalogue{d.catalogue}, nil)
+		d.run(s, 0, d.branches(0)).toEnd(t)
+		d.catalogue = s.Catalogue()
+	}
 	return d
 }
 
@@ -25,6 +30,9 @@ func TestACutBeyondTheCataloguesReachIsNotGuessed(t *testing.T) {
 	t.Parallel()
 	d := zipfDesk(t)
 	options := d.options(0, 60)
+	if d.catalogue.Len() < deepEnough*1000 {
+		t.Fatalf("the catalogue has only %d keys", d.catalogue.Len())
+	}
 	for k, want := range map[int]string{100: "guess", 1000: "leaders"} {
 		if round := NewQuery(d.Fleet, k, d.branches(0), options).Next(); round.Purpose != want {
 			t.Errorf("the top %d begin with %s", k, round.Purpose)
