@@ -115,9 +115,13 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	if r.Guess.items > 0 {
 		wanted = min(wanted, r.Guess.items/float64(len(r.members)))
 	}
-	read := newRead(&wire.Ask{}, float64(renaming.Bytes()), up+r.celledBytes(max(0, wanted-held), planned.level, planned.cap))
-	ask := &wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider, CellCap: uint32(planned.cap)}
-	read.AskForReport(ask, base, renaming)
+	// The two are always used together, so they share an allocation.
+	both := &struct {
+		wire.Ask
+		report wire.ReportAsk
+	}{report: wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider, CellCap: uint32(planned.cap)}}
+	read := newRead(&both.Ask, float64(renaming.Bytes()), up+r.celledBytes(max(0, wanted-held), planned.level, planned.cap))
+	read.AskForReport(&both.report, base, renaming)
 	m.addLift(read, r.Guess.lift)
 	return read
 }

@@ -71,6 +71,8 @@ func TestCellsOfEverySizeLieAcrossTablesAndTurns(t *testing.T) {
 		bits, copies, n, shifts := 19, 1, 1+r.IntN(6), []int{1, 16 + r.IntN(3), r.IntN(19)}
 		if seed%10 == 0 {
 			bits, copies, n, shifts = 21, 250, 1200, []int{0, 6, 6 + r.IntN(3)}
+		} else if seed%10 == 1 {
+			copies, n, shifts = 250, 2400, []int{1, 18}
 		}
 		want := make([]uint64, 1<<bits)
 		var branches []*proof.Bounds
