@@ -111,7 +111,7 @@ func New(config Config) (*Engine, error) {
 	e.heads = headKeeper{turn: make(chan struct{}, 1), patience: diskPatience}
 	e.scheduler = schedule.New(schedule.Config{
 		Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
-		Hour: config.Hour, Memory: config.Memory, Cores: runtime.GOMAXPROCS(0), Progress: e.progress, Load: e.coreLoad, ReadOutline: e.readOutline,
+		Hour: config.Hour, Memory: config.Memory, Cores: runtime.GOMAXPROCS(0), Progress: e.progress, Backlog: e.backlog, ReadOutline: e.readOutline,
 	})
 	e.replies.SetLimit(e.scheduler.ReplyLimit())
 	e.metrics = newMetrics(config.Registerer, func() (usage schedule.Usage) {

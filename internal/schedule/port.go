@@ -44,7 +44,7 @@ func (s *Scheduler) sendCalls(now time.Time) {
 			continue
 		}
 		var passed []int
-		for len(r.unsent) > 0 && !s.nextCall().After(now) {
+		for len(r.unsent) > 0 && s.portFree.Sub(now) <= portBurst {
 			member := r.unsent[0]
 			p := part{r, member, r.reads[member]}
 			if leaves := r.start.Add(r.holds[member]); p.isUnsent() && leaves.After(now) && !now.Before(r.start) {
@@ -59,6 +59,7 @@ func (s *Scheduler) sendCalls(now time.Time) {
 			default:
 				if pins == nil {
 					pins = s.openPins()
+					s.measureStretch(now)
 				}
 				s.sendCall(now, s.board(now, p), pins)
 			}
@@ -67,8 +68,8 @@ func (s *Scheduler) sendCalls(now time.Time) {
 			r.unsent = append(passed, r.unsent...)
 		}
 		// Later jobs wait too, or their far branches would take every slot before this one's near ones could.
-		if passed != nil || len(r.unsent) > 0 && s.nextCall().After(now) {
-			s.wakeBy(later(s.nextCall(), now).Add(portBurst / 2))
+		if passed != nil || len(r.unsent) > 0 && s.portFree.Sub(now) > portBurst {
+			s.wakeBy(later(s.portFree.Add(-portBurst/2), now.Add(portBurst/2)))
 			return
 		}
 	}
@@ -90,17 +91,16 @@ func (s *Scheduler) forgetSlots(now time.Time) {
 // isUnsent reports whether the read is wanted, and has not left.
 func (p part) isUnsent() bool { return p.round.awaited[p.member] && p.round.calls[p.member] == nil }
 
-// chargePort pauses after a call, and divides that time among its reads.
+// chargePort pauses after a call, and divides that time among its reads. The stretch is no cost of theirs: the longer it is, the more reads share a call.
 func (s *Scheduler) chargePort(now time.Time, c *Call) {
 	var down, up float64
 	for _, p := range c.parts {
 		down, up = down+p.read.Down, up+p.read.Up
 	}
-	pause, work := s.Port.seconds(down, up), effortOf(1, float64(len(c.parts)), min(up, mostCharged))*s.effortSeconds
+	pause := s.Port.seconds(down, up)
 	for _, p := range c.parts {
-		p.round.port += max(pause, work) / float64(len(c.parts))
+		p.round.port += pause / float64(len(c.parts))
 	}
-	s.portFree = later(s.portFree, now).Add(seconds(pause))
-	s.coresFree = later(s.coresFree, now).Add(seconds(work))
+	s.portFree = later(s.portFree, now).Add(seconds(pause * s.stretch))
 	s.repliesDue[s.slotOf(now, c.branch)] += pause
 }

@@ -50,7 +50,7 @@ func TestShortRepliesComeNoFasterThanThePortCarries(t *testing.T) {
 
 // callsOfARush asks for a prefix every 30 ms while calls wait so long for a core. It returns the calls, once all are answered.
 func callsOfARush(t *testing.T, backlog time.Duration, filter item.Filter) (calls []*Call) {
-	w := newWorld(Config{NoUpkeep: true, Load: func() (_, _ time.Duration) { return 0, backlog }})
+	w := newWorld(Config{NoUpkeep: true, Backlog: func() time.Duration { return backlog }})
 	w.port = Port{Packets: 2000, Bytes: 1e9}
 	for i := range 24 {
 		w.add(time.Duration(50+10*i)*time.Millisecond, 512, "west", 200)

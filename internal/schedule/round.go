@@ -163,7 +163,6 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 // accept gives a page of a member's reply to the job, unless it is no longer wanted.
 func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 	r, j := p.round, p.round.job
-	s.effort += effortOf(1/float64(len(c.parts)), 1, float64(got.Bytes))
 	// A reply may be larger than the plan expected. Pages are merged as they come, and take no more.
 	if r.calls[p.member] == c && !r.paged && !s.hold(j, p.member, max(0, unpacked*(got.Bytes-int(p.read.Up)))) {
 		got = Part{Absence: noMemory, Bytes: got.Bytes}

@@ -48,9 +48,8 @@ type Config struct {
 	Cores int
 	// Progress returns the evidence on a call that has been sent and has not ended. It is called during Advance.
 	Progress func(*Call) Progress
-	// Load, if not nil, returns the processor time that the process has used, and how long calls and packets
-	// now wait for a core. It is called during Advance.
-	Load func() (used, backlog time.Duration)
+	// Backlog, if not nil, returns how long calls and packets now wait for a core. It is called during Advance.
+	Backlog func() time.Duration
 	// ReadOutline returns the contents of a file from UnsavedOutlines, or nil. Tasks call it, so it must not wait long.
 	ReadOutline func(name string) []byte
 	// NoUpkeep leaves the links alone between questions.
@@ -139,7 +138,6 @@ type Scheduler struct {
 	fleet
 	queue
 	waves
-	cores
 	views
 	upkeep
 	records
@@ -191,7 +189,6 @@ func (s *Scheduler) newTag() uint32 { return 1<<27 | s.random.Uint32()>>5 }
 // Advance does what is due, and returns all that has been decided since it was last called.
 func (s *Scheduler) Advance(now time.Time) Actions {
 	s.noticeStall(now)
-	s.measureCores(now)
 	s.startUpkeep(now)
 	s.wake = s.next
 	s.startRounds(now)

@@ -20,7 +20,8 @@ import (
 // First-time questions and later rounds are never held. They are few, and theirs are the long waits.
 const (
 	// A headway is headwayWaves stretched waves, and at most mostHeadway seconds.
-	mostHeadway = 1.0
+	headwayWaves, mostHeadway = 2, 1.0
+	viewHeadways              = 2
 	// A read waits for slackUsed of the time that it has to spare, but for at most slackHeadways.
 	slackUsed, slackHeadways = 0.75, 8
 	// An idle link has credit for over 5 s at its rate. Below lowCredit seconds, calls are so
@@ -33,23 +34,47 @@ const (
 	briefBytes, mostShared = 4 * packetBytes, 0.5
 	// Other reads may make an urgent one late by a headway, or by leastDetour seconds.
 	leastDetour = 0.05
+	// mostBacklog is the longest wait for a core that lengthens the pauses.
+	mostBacklog = 100 * time.Millisecond
+	// The cores are pressed from a stretch of pressedStretch. What can wait then does, but for at most mostPressed.
+	pressedStretch, mostPressed = 2, time.Minute
 )
 
-const headwayWaves, viewHeadways = 8, 2
-
 type waves struct {
+	// stretch is the factor on the pauses between calls, as of stretched. usualStretch is its mean over about a second.
+	stretch, usualStretch float64
+	stretched             time.Time
 	// gathered is when the latest group of light jobs starts.
 	gathered time.Time
+	// calm is when the cores were last seen not to be pressed by questions.
+	calm time.Time
+}
+
+// measureStretch is called before each burst of calls. Calls that wait for a core can no longer share, so the burst is followed by
+// a pause as long as that wait, and the reads wait here instead. The limit keeps a flood at the port from stopping them.
+func (s *Scheduler) measureStretch(now time.Time) {
+	s.stretch = 1
+	if s.config.Backlog != nil {
+		s.stretch += float64(min(s.config.Backlog(), mostBacklog)) / float64(portBurst)
+	}
+	s.usualStretch += (s.stretch - s.usualStretch) * min(now.Sub(s.stretched).Abs().Seconds(), 1)
+	s.stretched = now
+	if s.usualStretch < pressedStretch || !slices.ContainsFunc(s.jobs, func(j *job) bool { return !j.isUpkeep() }) {
+		s.calm = now
+	}
+}
+
+// isPressed reports whether work that nobody waits for should leave the cores to the questions.
+func (s *Scheduler) isPressed(now time.Time) bool {
+	return s.calm.Before(s.stretched) && now.Sub(s.calm) < mostPressed
 }
 
 // wave returns the seconds that a short call to each of so many branches takes of the port.
-func (s *Scheduler) wave(branches int) float64 {
-	return float64(branches) * max(s.Port.seconds(0, 0), callEffort*s.effortSeconds)
-}
+func (s *Scheduler) wave(branches int) float64 { return float64(branches) * s.Port.seconds(0, 0) }
 
 // headway is in seconds.
 func (s *Scheduler) headway() float64 {
-	return min(headwayWaves*s.wave(len(s.roster)), mostHeadway)
+	return min(headwayWaves*s.wave(len(s.roster))*max(1, s.usualStretch), mostHeadway)
 }
 
 // headwayAt is longer for a link that is running out of its share, where each call's headers hold up the long replies.

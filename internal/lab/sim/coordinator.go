@@ -102,7 +102,7 @@ func (c *coordinator) start() {
 	p := &process{coordinator: c, started: f.now, calls: map[*schedule.Call]*call{}}
 	p.scheduler = schedule.New(schedule.Config{
 		Secret: f.secret, Counters: counters, Hour: f.config.Hour, Memory: f.config.Memory, Cores: f.config.Cores, Seed: f.random.Uint64(), Progress: p.progress,
-		Load:        p.cores.load,
+		Backlog:     func() time.Duration { return p.cores.backlog() },
 		ReadOutline: c.readOutline,
 	})
 	p.cores, p.backlogs = cores{fleet: f, freeAt: make([]time.Duration, f.config.Cores)}, map[uint64]*backlog{}

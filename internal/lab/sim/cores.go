@@ -149,15 +149,6 @@ func (c *cores) take(d time.Duration) time.Duration {
 // backlog returns how long new work waits for a core.
 func (c *cores) backlog() time.Duration { return max(0, slices.Min(c.freeAt)-c.fleet.now) }
 
-// load returns the time that the process has had by now, and the backlog.
-func (c *cores) load() (used, backlog time.Duration) {
-	used = c.used
-	for _, at := range c.freeAt {
-		used -= max(0, at-c.fleet.now)
-	}
-	return used, c.backlog()
-}
-
 // spend returns when one of each of some units, which are short, will have been done.
 func (c *cores) spend(some ...Unit) time.Duration {
 	var d time.Duration
