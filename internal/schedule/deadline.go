@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -18,7 +17,7 @@ import (
 //   - most branches have answered, and this one has been working on it for too long,
 //     or its link has slowed, or an earlier call to it has stalled; or
 //   - the answer is incomplete anyway, or nobody has asked for it, and the branch has been silent through
-//     one repair, or is one of the last few and has had the time that it should need (straggler.go).
+//     one repair, or is one of the last few and lags (straggler.go).
 //
 // An answer that is incomplete anyway gives no grace to a branch that is known to be failing.
 //
@@ -160,11 +159,11 @@ func (s *Scheduler) review(now time.Time, r *round) {
 		return
 	}
 	gone := now.Sub(r.merging).Seconds() / r.deadline.Sub(r.merging).Seconds()
-	worthWaiting, guessed := s.isWorthWaiting(now, r)
+	worthWaiting, lapsed := s.isWorthWaiting(now, r)
 	switch {
 	case !worthWaiting && !now.Before(j.waitUntil):
-		for _, b := range guessed {
-			b.pace.noteLeftOut()
+		for _, b := range lapsed {
+			b.pace.noteLeftOut(now)
 		}
 		s.giveUp(now, r, func(c *Call) bool { return c == nil || !c.paused })
 	case len(r.paused) > 0 && gone > laggingAfter:
@@ -184,11 +183,11 @@ func (s *Scheduler) review(now time.Time, r *round) {
 	}
 }
 
-// isWorthWaiting applies the rules at the top of this file. If it is not, guessed has the branches which only an estimate lets a question leave out.
-func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, guessed []*branch) {
+// isWorthWaiting applies the rules at the top of this file. If it is not, lapsed is as from mayGoWithout.
+func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, lapsed []*branch) {
 	j := r.job
 	mostAnswered, incomplete := r.open-len(r.paused) <= r.asked/2, j.missing > 0
-	var doubtful []int
+	var doubtful []*Call
 	for member, c := range r.calls {
 		switch {
 		case !r.awaited[member] || c != nil && c.paused:
@@ -199,40 +198,17 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, guessed []*
 		case !mostAnswered:
 			return true, nil
 		default:
-			doubtful = append(doubtful, member)
+			doubtful = append(doubtful, c)
 		}
 	}
 	if len(doubtful) == 0 {
 		return false, nil
 	}
-	unwanted := j.isUpkeep() && !j.warms && !j.enrols
-	if !unwanted && (!incomplete || j.priority == Exempt || r.paged) {
+	if !j.isUnwanted() && (!incomplete || j.priority == Exempt || r.paged) {
 		return true, nil
 	}
-	doubtful = slices.DeleteFunc(doubtful, func(member int) bool { return j.members[member].isDelayed() })
-	if len(doubtful) > 0 && now.Before(s.graceEnd(r)) {
-		return true, nil
-	}
-	doubtful = slices.DeleteFunc(doubtful, func(member int) bool {
-		return s.isPastRepair(now, r.calls[member]) || j.members[member].isSuspect(now) && r.hasHadItsTime(now, member, false)
-	})
-	if len(doubtful) > r.asked/stragglers {
-		return true, nil
-	}
-	// So few may be missing from an answer that they need not have the time for a repair.
-	repair := !unwanted && len(doubtful) > r.asked/expendable
-	for _, member := range doubtful {
-		b := j.members[member]
-		work := s.config.Progress(r.calls[member]).Work
-		busy := work > 0 && (repair || !j.familiar && work < usualWork)
-		if !r.hasHadItsTime(now, member, repair) || !unwanted && (busy || b.isSpared(now)) {
-			return true, nil
-		}
-		if !unwanted {
-			guessed = append(guessed, b)
-		}
-	}
-	return false, guessed
+	done, lapsed := s.mayGoWithout(now, r, doubtful)
+	return !done, lapsed
 }
 
 // isSilent reports whether the branch has given no sign of the call for too long. If the coordinator has stood still, that counts from when it ran again.

@@ -108,6 +108,9 @@ type job struct {
 
 func (j *job) isUpkeep() bool { return len(j.questions) == 0 }
 
+// isUnwanted reports whether nobody would miss the replies of a few of its branches.
+func (j *job) isUnwanted() bool { return j.isUpkeep() && !j.warms && !j.enrols }
+
 func (j *job) follows() bool { return j.forerunner != nil }
 
 // isHeld reports whether none of the job's questions may start yet.

@@ -44,8 +44,6 @@ type round struct {
 	// port has those that the calls have taken of the port.
 	links []float64
 	port  float64
-	// before has, by member, the work that it should have been through when the round started: see pace.
-	before []float64
 	// drains means that its reads count in their branches' drains, and services has what they have shown.
 	drains   bool
 	services []service
@@ -94,7 +92,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	planned, n := j.planned, len(j.members)
 	r := &round{
 		job: j, paged: planned.Paged, selection: wire.NewSelection(j.selection),
-		reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n), before: make([]float64, n),
+		reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n),
 		start: now, heard: now, merging: now,
 	}
 	if planned.Trial {
@@ -124,7 +122,6 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		r.unsent = append(r.unsent, member)
 		takes[member] = l.Seconds(read.Down, read.Up)
 		r.links[member] = s.linkCost(b, read.Down, read.Up)
-		r.before[member] = b.pace.book(now, takes[member]-l.RTT, j.priority != Background)
 		expected.port += s.Port.seconds(read.Down, read.Up)
 		if p := (part{r, member, read}); p.mayShare() {
 			b.sharing = append(b.sharing, p)
@@ -239,7 +236,7 @@ func (s *Scheduler) endRound(now time.Time, r *round) {
 	// A call that lingers keeps the round alive.
 	r.reads, r.trial = nil, nil
 	r.unsent, r.holds = nil, nil
-	r.links, r.before = nil, nil
+	r.links = nil
 	s.spend(now, j, used)
 	// A first-time question mostly takes two rounds.
 	r.learnDrains(now, used.atLeast(j.searching(usualRead/2)).seconds())

@@ -2,69 +2,99 @@ package schedule
 
 import "time"
 
-// An answer that is incomplete anyway does not wait long for its last few branches, since a link that has just
-// slowed still gives signs of life. Only an estimate can tell that one from a healthy link, so the estimate is generous.
-// It allows for all that we have lately asked of the link, and holds against none whose share we have used up.
-// It can still be wrong, so it leaves out only a branch that has mostly been in time. One that is always slow is waited for,
-// unless there has lately been evidence against it. Most faults show only now and then.
+// An answer that is incomplete anyway does not wait long for its last few branches, since a link that has just slowed still
+// gives signs of life. A call's lag tells that one from a healthy link: it is the time that neither our own traffic, nor the share,
+// nor the branch's work explains. A healthy link can lag too, so only a branch that has mostly been in time is left out for it.
+// One that always lags is waited for, unless there has lately been evidence against it. Most faults show only now and then.
 const (
 	// An incomplete answer may lack one healthy branch in expendable.
 	expendable = 1000
 	// A link is delayed if its round trip is longDelay seconds over the usual one. That rises by tripDrift with each look at the fleet, so a lasting change becomes usual.
 	longDelay, tripDrift = 0.75, 0.001
-	// An estimate may leave a branch out once at first, and once more for each answersPerLapse of its answers. Up to mostLapses can be saved up.
+	// A branch may be left out for its lag once at first, and once more for each answersPerLapse of its answers. Up to mostLapses can be saved up.
 	answersPerLapse, mostLapses = 12, 20
+	// A lapse lasts until the branch is in time again, but for at most longestLapse. So a rush does not use them all up.
+	longestLapse = 2 * time.Second
 	// A branch is suspect for suspectFor after there was evidence against it.
 	suspectFor = 2 * time.Minute
-	// A branch may work on a first-time question for usualWork before an estimate can leave it out.
+	// An expendable branch may work on a call for usualWork.
 	usualWork = 1500 * time.Millisecond
 )
 
-// A pace is what a healthy link should need for the work that it has been given.
+// A pace is how well a branch has kept up.
 type pace struct {
-	// booked is the seconds that all reads so far should have taken it. It should be through with them at freeAt.
-	booked float64
-	freeAt time.Time
 	// usualTrip is about the shortest round trip that its connections have lately had, in seconds.
 	usualTrip float64
-	// answers counts those that it has given to questions, less answersPerLapse for each time that an estimate has left it out.
+	// answers counts those that it has given to questions, less answersPerLapse for each lapse.
 	answers int
-	// failed is when there was last evidence against it.
-	failed time.Time
+	// lapsed is when its present lapse began, or zero. failed is when there was last evidence against it.
+	lapsed, failed time.Time
 }
 
-// book returns how much work the link should have been through by now. It adds a read, if that is one which others must wait for.
-func (p *pace) book(now time.Time, cost float64, counts bool) (done float64) {
-	p.freeAt = later(p.freeAt, now)
-	done = p.booked - p.freeAt.Sub(now).Seconds()
-	if !counts {
-		return done - cost
+// mayGoWithout reports whether a round that need not be whole may end without some calls, against which there is no firm evidence.
+// If so, lapsed has the branches which only their lag lets a question leave out.
+func (s *Scheduler) mayGoWithout(now time.Time, r *round, calls []*Call) (_ bool, lapsed []*branch) {
+	var lagging []*Call
+	for _, c := range calls {
+		switch {
+		case c.branch.isDelayed() || s.isPastRepair(now, c):
+		case c.branch.isSuspect(now) && s.lagOf(now, c, 0) >= leastGrace:
+		default:
+			lagging = append(lagging, c)
+		}
+		if len(lagging) > r.asked/stragglers {
+			return false, nil
+		}
 	}
-	p.booked, p.freeAt = p.booked+cost, p.freeAt.Add(seconds(cost))
-	return done
-}
-
-// hasHadItsTime reports whether a member has had a grace beyond the time for its read, for those that were ahead
-// of that or may have passed it, and for a round trip. With repair it has had a second round trip.
-func (r *round) hasHadItsTime(now time.Time, member int, repair bool) bool {
-	b := r.job.members[member]
-	trips := b.Link.RTT
-	if repair {
-		trips *= 2
+	for _, c := range lagging {
+		work, patience := usualWork, leastGrace
+		switch {
+		case r.job.isUnwanted():
+			work = 0
+		case c.branch.pace.isSpared(now):
+			return false, nil
+		case len(lagging) > r.asked/expendable:
+			// So many may not be missing for one lost packet each.
+			work, patience = time.Hour, leastGrace+seconds(c.branch.Link.RTT)
+		}
+		if s.lagOf(now, c, work) < patience {
+			return false, nil
+		}
+		if !r.job.isUnwanted() {
+			lapsed = append(lapsed, c.branch)
+		}
 	}
-	return now.Sub(r.calls[member].sent) >= seconds(b.pace.booked-r.before[member]+trips)+leastGrace
+	return true, lapsed
 }
 
-// isSpared reports whether no estimate may leave the branch out: that has happened too often, or its link is waiting for its share.
-func (b *branch) isSpared(now time.Time) bool {
-	return b.pace.answers < 0 || min(b.Link.UpCredit, b.Link.DownCredit) < b.pace.freeAt.Sub(now).Seconds()*b.Link.Up+packetBytes
+// lagOf returns a call's lag, with any work beyond what is allowed. If the coordinator has stood still, it counts from when that ran again.
+func (s *Scheduler) lagOf(now time.Time, c *Call, work time.Duration) time.Duration {
+	p := s.config.Progress(c)
+	return min(p.Lag+max(0, p.Work-work), now.Sub(s.resumed))
 }
 
 // isDelayed reports whether the branch's round trip has grown far too long. A link says that it has slowed only while it has nothing of ours to blame.
 func (b *branch) isDelayed() bool { return b.Link.RTT > b.pace.usualTrip+longDelay }
 
-func (p *pace) noteAnswer()  { p.answers = min(p.answers+1, mostLapses*answersPerLapse) }
-func (p *pace) noteLeftOut() { p.answers -= answersPerLapse }
+func (p *pace) isLapsed(now time.Time) bool { return now.Sub(p.lapsed).Abs() < longestLapse }
+
+// isSpared reports whether the branch has been left out for its lag too often.
+func (p *pace) isSpared(now time.Time) bool { return p.answers < 0 && !p.isLapsed(now) }
+
+func (p *pace) noteAnswer() {
+	p.answers, p.lapsed = min(p.answers+1, mostLapses*answersPerLapse), time.Time{}
+}
+
+func (p *pace) noteLeftOut(now time.Time) {
+	if p.isLapsed(now) {
+		return
+	}
+	// One that had only just earned a lapse always lags, and has it for a single answer.
+	p.answers -= answersPerLapse
+	if p.answers >= 0 {
+		p.lapsed = now
+	}
+}
 
 // noteSuspects remembers the evidence that there is now.
 func (s *Scheduler) noteSuspects(now time.Time) {

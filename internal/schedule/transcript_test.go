@@ -19,7 +19,7 @@ import (
 //
 //	start [upkeep] [port=PACKETS] [port-bytes=N] [memory=KiB] [planning=D]
 //	add n=N rtt=D kbps=N [region=R] [keys=N]
-//	set FIRST [LAST] [silent] [working] [queued] [repeats] [delay=D] [extra-rtt=D] [rtt=D] [kbps=N] [slowed] [down] [restart]
+//	set FIRST [LAST] [silent] [working] [queued] [lagging] [repeats] [delay=D] [extra-rtt=D] [rtt=D] [kbps=N] [slowed] [down] [restart]
 //	    gives those branches just these faults
 //	ask TAG [k=N] [prefix=P] [region=R] [wait=D] [max-age=D] [asker=A] [n=N]
 //	withdraw TAG
@@ -85,6 +85,7 @@ func (s *script) set() {
 		epoch := site.Epoch
 		site.Branch, site.silent, site.working = s.healthy[i], s.HasArg("silent"), s.HasArg("working")
 		site.queued, site.repeats, site.Slowed = s.HasArg("queued"), s.HasArg("repeats"), s.HasArg("slowed")
+		site.lagging = s.HasArg("lagging")
 		site.delay, site.extraRTT = arg(s, "delay", time.Duration(0)), arg(s, "extra-rtt", time.Duration(0))
 		site.Link.RTT = arg(s, "rtt", seconds(site.Link.RTT)).Seconds()
 		site.Link.Up = arg(s, "kbps", site.Link.Up/125) * 125

@@ -63,8 +63,9 @@ type site struct {
 	recapped uint64
 	// A silent site loses what is sent to it, which the link sends again every repairEvery.
 	// Any other takes delay over each read. Meanwhile it may say that it is working, or that the reply is queued on the link.
-	silent, working, queued bool
-	delay                   time.Duration
+	// A lagging one gives signs of life, though its link has nothing to do.
+	silent, working, queued, lagging bool
+	delay                            time.Duration
 	// A site that repeats sends each reply again at once, and a round trip later.
 	repeats bool
 	// extraRTT is part of the round trip that the coordinator has not learned.
@@ -96,13 +97,17 @@ func newWorld(config Config) *world {
 }
 
 func (w *world) progress(c *Call) Progress {
-	switch s, waited := w.sites[c.Place], w.now.Sub(w.open[c]); {
+	s, waited := w.sites[c.Place], w.now.Sub(w.open[c])
+	lag := max(0, waited-seconds(s.Link.RTT))
+	switch {
+	case s.lagging:
+		return Progress{Lag: lag}
 	case s.queued || w.flowing[c]:
 		return Progress{}
 	case s.working:
-		return Progress{Work: max(0, waited-seconds(s.Link.RTT))}
+		return Progress{Work: lag}
 	default:
-		return Progress{Silence: waited}
+		return Progress{Silence: waited, Lag: lag}
 	}
 }
 

@@ -34,6 +34,9 @@ type Call struct {
 	wantedAt     time.Duration
 	// The branch has been making the reply since workSince, or Never, and last said so after work.
 	workSince, work time.Duration
+	// Its lag counts from lagFrom at the earliest, when the caller had received so many bytes. The branch has worked on it for so long.
+	lagFrom, worked time.Duration
+	received        int64
 
 	// The request and the first message ahead are in here, so that a call is one object.
 	sent  outgoing
@@ -55,7 +58,7 @@ func (c *Caller) Call(now time.Duration, request Request) *Call {
 	c.prefetchOpen()
 	call := &Call{
 		caller: c, id: c.nextCall, maxReply: cmp.Or(request.MaxReply, MaxMessage), paged: request.Paged, deliver: request.Deliver,
-		moreReply: request.MoreReply, wantedAt: now, workSince: Never,
+		moreReply: request.MoreReply, wantedAt: now, workSince: Never, received: c.receivedBytes,
 	}
 	switch {
 	case c.err != nil:
@@ -141,7 +144,7 @@ func (call *Call) Progress(now time.Duration) Progress {
 	default:
 		sign = max(sign, c.waitingSince) // the request waits here because the branch does not answer
 	}
-	p := Progress{Silence: max(0, now-sign-2*c.backlog()-c.slowness(now)), Work: call.work}
+	p := Progress{Silence: max(0, now-sign-2*c.backlog()-c.slowness(now)), Work: call.work, Lag: call.lag(now)}
 	if !call.paged && len(call.ahead) > 0 && c.tested() {
 		p.Needs = airtime(call.ahead[0].size, c.share*c.peerRate)
 	}
@@ -149,6 +152,17 @@ func (call *Call) Progress(now time.Duration) Progress {
 		p.Unanswered = c.unanswered(now - 2*c.backlog())
 	}
 	return p
+}
+
+// lag returns Progress.Lag.
+func (call *Call) lag(now time.Duration) time.Duration {
+	c := call.caller
+	// The branch's own account is ahead of this one, so it may be waiting for room while some seems to be left.
+	if room, _ := c.upAccount.room(now, quotas[ordinaryQuota]); room < usualBurst/4 || !call.Sent() {
+		call.lagFrom, call.received = now, c.receivedBytes
+	}
+	carried := airtime(min(call.request.size, maxWire), c.way.rate) + airtime(int(c.receivedBytes-call.received), keptUp*c.peerRate)
+	return max(0, now-max(call.lagFrom, call.wantedAt, call.request.leftAt)-c.path.rtt()-call.worked-carried-2*c.backlog())
 }
 
 func (call *Call) noteWork(now time.Duration, working bool) {
@@ -159,6 +173,7 @@ func (call *Call) noteWork(now time.Duration, working bool) {
 	// A branch first speaks of a call after ackDelay.
 	call.answered, call.workSince = true, min(call.workSince, now-ackDelay)
 	call.request.stopped, call.work = true, now-call.workSince
+	call.worked = max(call.worked, call.work)
 }
 
 // receive takes a piece of the reply.
