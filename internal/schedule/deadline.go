@@ -130,6 +130,9 @@ func (s *Scheduler) endRounds(now time.Time) {
 			}
 			r.deadline = earlier(latest, now.Add(time.Second))
 		}
+		if trails := r.open <= r.asked/stragglers && now.Sub(j.arrived) < j.budget; trails != r.trails {
+			r.trails, s.reordered = trails, true
+		}
 		review := later(s.graceEnd(r), r.reviewed.Add(reviewEvery))
 		if j.missing > 0 && !r.paged && r.open <= max(1, r.asked/stragglers) {
 			review = earlier(review, later(now, r.reviewed.Add(reviewEvery)))

@@ -47,6 +47,9 @@ type queue struct {
 	// nextStart is when time alone next lets a job start, or zero.
 	nextStart time.Time
 
+	// cores is how fast ordinary jobs get through while some wait to start, and the cores are pressed.
+	cores drain
+
 	askers map[string]*asker
 	// upkeeper owns the jobs of upkeep.
 	upkeeper asker
@@ -184,7 +187,7 @@ func (s *Scheduler) isAnyPassedOver(now time.Time) bool {
 	for _, a := range s.askers {
 		urgent += a.load[Urgent].read(now)
 	}
-	return urgent >= urgentFraction && slices.ContainsFunc(s.jobs, func(j *job) bool {
+	return (urgent >= urgentFraction || s.usualStretch >= pressedStretch) && slices.ContainsFunc(s.jobs, func(j *job) bool {
 		return j.priority == Ordinary && !j.isUpkeep() && j.cost.seconds() > 0 && now.Sub(j.arrived) > max(j.budget, defaultBudget)
 	})
 }
@@ -253,7 +256,8 @@ type backlog struct {
 type delay struct{ short, long float64 }
 
 func (b *backlog) add(j *job) {
-	if j.priority > Ordinary || j.isUpkeep() || j.follows() {
+	// A cost leaves out the last few links, so one of those cannot hold up the queue.
+	if j.priority > Ordinary || j.isUpkeep() || j.follows() || j.round != nil && j.round.trails {
 		return
 	}
 	b.addCost(j.cost, j.costToShort(), j.slowest)
@@ -336,11 +340,14 @@ func (s *Scheduler) reorder(now time.Time) {
 	s.reordered, s.nextStart = false, time.Time{}
 	slices.SortStableFunc(s.jobs, (*job).compare)
 	var ahead backlog
+	s.cores.open = 0
 	for _, j := range slices.Clone(s.jobs) {
 		near := ahead.of(j) < startBacklog && !j.follows()
 		at := j.notBefore
 		if !near {
 			at = j.lastStart()
+		} else if !j.started && s.isViewBehind(now, j) {
+			at = later(at, j.arrived.Add(mostGathering))
 		}
 		switch {
 		case j.started || j.isHeld():
@@ -351,6 +358,9 @@ func (s *Scheduler) reorder(now time.Time) {
 			s.drop(now, j)
 		default:
 			s.startQuestions(now, j)
+		}
+		if !j.started && !near && !j.follows() && s.usualStretch >= pressedStretch {
+			s.cores.open++
 		}
 		// One that is waiting for memory keeps no link busy.
 		if j.planned == nil {

@@ -37,6 +37,8 @@ type round struct {
 	// heard is when the last reply came, not counting those of the last few branches.
 	// reviewed is when the open calls were last looked at.
 	heard, reviewed time.Time
+	// trails means that it is waiting only for its last few branches, and its job is within its budget.
+	trails bool
 	// merging is when its lists last went on without a lagging one, or else its start.
 	merging time.Time
 

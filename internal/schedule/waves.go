@@ -29,6 +29,8 @@ const (
 	lowCredit, headerPart, sparingHeadway = 3.5, 10, 0.25
 	// A light job waits gatherWaves, in case the rest of a dashboard is coming.
 	gatherWaves = 0.4
+	// It waits for an earlier job on its view for at most mostGathering.
+	mostGathering = 4 * time.Second
 	// Reads that share a call may always have briefBytes, which a link sends before longer messages.
 	// They may also take its link for two headways, but for at most mostShared seconds.
 	briefBytes, mostShared = 4 * packetBytes, 0.5
@@ -102,6 +104,22 @@ func (s *Scheduler) gather(now time.Time, j *job) {
 			j.notBefore = later(j.notBefore, earlier(v.asked, now).Add(seconds(max(viewHeadways*s.headway(), s.headwayAt(j.slowest)))))
 		}
 	}
+}
+
+// isViewBehind reports whether an earlier job on a light one's view is behind with its first round. To start now would gain
+// little, and would have the cores or a slow link do the same work again. Meanwhile more questions share the job.
+func (s *Scheduler) isViewBehind(now time.Time, j *job) bool {
+	return j.isLight() && j.waitUntil.IsZero() && j.questions[0].learns() && slices.ContainsFunc(s.jobs, func(other *job) bool {
+		if other.view == nil || !other.isLight() || other.selection != j.selection || other.where != j.where || !other.waitUntil.IsZero() {
+			return false
+		}
+		return len(other.rounds) == 0 || len(other.rounds) == 1 && other.round != nil && other.round.isBehind(now)
+	})
+}
+
+// isBehind reports whether a round's calls are late in leaving, or its replies in coming.
+func (r *round) isBehind(now time.Time) bool {
+	return len(r.unsent) > 0 && now.Sub(r.start) > r.holds[r.unsent[0]]+seconds(leastDetour) || now.Sub(r.due) > seconds(busyBacklog)
 }
 
 // holdFor returns how long a new read waits for another's call before it makes its own. It could leave slack seconds later than its round's slowest.
