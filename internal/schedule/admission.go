@@ -156,7 +156,7 @@ func (s *Scheduler) hasTimeFor(now time.Time, j *job, older precedence, hasClaim
 	case backlog < startBacklog && (j.priority == Urgent || backlog+older.pressing.of(j) < startBacklog):
 		return true
 	}
-	drag := max(dragOn(j.members), s.cores.drag*float64(min(1, j.priority)))
+	drag := dragOn(j.members)
 	// Its own cost is the least certain part, and may reach into the time between its budget and its deadline.
 	leeway := min(seconds(j.cost.seconds()*drag), j.deadline.Sub(j.arrived)-j.budget)
 	fits := func(work float64, budget time.Duration) bool { return seconds(work*drag) <= budget+leeway }

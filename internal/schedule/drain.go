@@ -64,25 +64,13 @@ func (r *round) learnDrains(now time.Time, cost float64) {
 // reviseDrags works out each branch's drag. A drag is at least 1, and returns to that while nothing queues.
 func (s *Scheduler) reviseDrags(now time.Time) {
 	for _, b := range s.roster {
-		b.drain.revise(now)
-		if b.Absence != nil || b.Slowed {
-			b.drain.drag = 1
+		d := &b.drain
+		d.drag = 1
+		if d.seconds.rate <= d.cost.rate || b.Absence != nil || b.Slowed {
+			continue
 		}
-	}
-	if s.cores.open > 0 {
-		s.cores.seconds.add(now, upkeepEvery.Seconds())
-	}
-	s.cores.revise(now)
-}
-
-func (d *drain) revise(now time.Time) {
-	d.drag = 1
-	if d.seconds.rate == 0 {
-		return
-	}
-	span := loadHalfLife.Seconds() / math.Ln2
-	if measured, cost := d.seconds.read(now)*span, d.cost.read(now)*span; measured > cost && cost > 0 {
-		d.drag += (measured/cost - 1) * measured / (measured + halfBelieved)
+		measured := d.seconds.read(now) * loadHalfLife.Seconds() / math.Ln2
+		d.drag += (d.seconds.rate/d.cost.rate - 1) * measured / (measured + halfBelieved)
 	}
 }
 

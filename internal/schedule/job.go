@@ -177,9 +177,6 @@ func (s *Scheduler) drop(now time.Time, j *job) {
 	if j.round != nil {
 		s.giveUp(now, j.round, anyCall)
 	}
-	if s.cores.open > 0 && j.started && j.priority == Ordinary && j.asker != &s.upkeeper {
-		s.cores.cost.add(now, j.reserved.atLeast(cost{links: usualRead}).seconds()*min(1, float64(len(j.members))))
-	}
 	// Calls that are still open refer to the job, and must not keep its replies alive.
 	j.over = true
 	j.plan = nil

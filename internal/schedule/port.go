@@ -123,6 +123,8 @@ func (s *Scheduler) chargePort(now time.Time, c *Call) {
 	for _, p := range c.parts {
 		p.round.port += pause / float64(len(c.parts))
 	}
-	s.portFree = later(s.portFree, now.Add(-seconds(portBurst.Seconds()*(s.stretch-1)))).Add(seconds(pause * s.stretch))
+	// Busy cores wake the scheduler late. That time counts towards the pauses, up to a burst that the port can take.
+	since := now.Add(-seconds(portBurst.Seconds() * (s.stretch - 1)))
+	s.portFree = later(s.portFree, since).Add(seconds(pause * s.stretch))
 	s.repliesDue[s.slotOf(now, c.branch)] += pause
 }

@@ -47,9 +47,6 @@ type queue struct {
 	// nextStart is when time alone next lets a job start, or zero.
 	nextStart time.Time
 
-	// cores is how fast ordinary jobs get through while some wait to start, and the cores are pressed.
-	cores drain
-
 	askers map[string]*asker
 	// upkeeper owns the jobs of upkeep.
 	upkeeper asker
@@ -180,8 +177,8 @@ func (s *Scheduler) mayBeUrgent(now time.Time, a *asker) bool {
 	return a.load[Urgent].read(now) < urgentFraction && queued < startBacklog
 }
 
-// isAnyPassedOver reports whether an ordinary job is past its budget and still has work to do, while urgent ones take much of the coordinator.
-// New light jobs then queue behind it. Otherwise those of many askers together could keep the links from it for good.
+// isAnyPassedOver reports whether an ordinary job is past its budget and still has work to do, while urgent ones take much of the links, or the cores are pressed.
+// New light jobs then queue behind it. Otherwise those of many askers together could keep those from it for good.
 func (s *Scheduler) isAnyPassedOver(now time.Time) bool {
 	urgent := 0.0
 	for _, a := range s.askers {
@@ -340,7 +337,6 @@ func (s *Scheduler) reorder(now time.Time) {
 	s.reordered, s.nextStart = false, time.Time{}
 	slices.SortStableFunc(s.jobs, (*job).compare)
 	var ahead backlog
-	s.cores.open = 0
 	for _, j := range slices.Clone(s.jobs) {
 		near := ahead.of(j) < startBacklog && !j.follows()
 		at := j.notBefore
@@ -358,9 +354,6 @@ func (s *Scheduler) reorder(now time.Time) {
 			s.drop(now, j)
 		default:
 			s.startQuestions(now, j)
-		}
-		if !j.started && !near && !j.follows() && s.usualStretch >= pressedStretch {
-			s.cores.open++
 		}
 		// One that is waiting for memory keeps no link busy.
 		if j.planned == nil {
